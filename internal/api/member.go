@@ -1,0 +1,86 @@
+package api
+
+import (
+	"time"
+
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+// What a member answers on its control port, from before etcd boots. A request that names another
+// identity is refused with fleet.Mismatch, since addresses are reused.
+var (
+	LookMember = rpc.New[LookRequest, MemberState]("member/look", pki.Operator, pki.Agent)
+	// Propose makes one membership change, and returns when the leader has applied it.
+	Propose = rpc.New[ProposeRequest, rpc.None]("member/propose", pki.Operator)
+	// HandOver asks the leader to pass leadership on.
+	HandOver = rpc.New[HandOverRequest, rpc.None]("member/hand-over", pki.Operator)
+	// Hash hashes the keys at a revision; at the current one if that is zero.
+	Hash = rpc.New[HashRequest, HashReply]("member/hash", pki.Operator)
+	// Ready is the load balancer's probe.
+	Ready = rpc.New[ReadyRequest, bool]("member/ready", pki.Platform)
+)
+
+// LookRequest asks for a member's state.
+type LookRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	// Prove, unless zero, has the member try for this long to commit and apply a barrier first,
+	// gate open or not. A member that knows of no leader answers at once.
+	Prove time.Duration `json:"prove,omitempty"`
+}
+
+// MemberState is a running member's view.
+type MemberState struct {
+	// Booted is false until etcd runs; the rest is then zero.
+	Booted bool `json:"booted"`
+	// Proved is set if the barrier committed. The rest was read after that.
+	Proved     bool             `json:"proved,omitempty"`
+	Leader     fleet.MemberID   `json:"leader,omitempty"`
+	Term       fleet.Term       `json:"term,omitempty"`
+	Commit     fleet.Index      `json:"commit,omitempty"`
+	Applied    fleet.Index      `json:"applied,omitempty"`
+	Revision   fleet.Revision   `json:"revision,omitempty"`
+	Membership fleet.Membership `json:"membership,omitempty"`
+	// Leased is set while the member holds a lease, which it needs for its gate to open.
+	Leased bool `json:"leased,omitempty"`
+	// Floor has no Starts; the agent adds them.
+	Floor fleet.Floor `json:"floor,omitzero"`
+	// Bytes is the size of its database plus any snapshot that it is receiving.
+	Bytes int64 `json:"bytes,omitempty"`
+	// Latency is how long its disk lately took to sync, or has been stuck on one.
+	Latency time.Duration `json:"latency,omitempty"`
+}
+
+// ProposeRequest is refused with NotLeader, Mismatch (the membership is not Proposal.From), Busy
+// (an earlier change is not applied) or Behind (Proposal.CaughtUp did not catch up in a second or two).
+type ProposeRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	Proposal fleet.Proposal `json:"proposal"`
+}
+
+// HandOverRequest names the leader and its successor.
+type HandOverRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	To       fleet.MemberID `json:"to"`
+}
+
+// HashRequest names a member and a revision.
+type HashRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	Revision fleet.Revision `json:"revision,omitempty"`
+}
+
+// HashReply is comparable with another only if both revisions are equal.
+type HashReply struct {
+	Hash      uint32         `json:"hash"`
+	Revision  fleet.Revision `json:"revision"`
+	Compacted fleet.Revision `json:"compacted"`
+}
+
+// ReadyRequest asks whether the member can answer the cluster's clients: it is a voter with a
+// leader and an open gate. If it can't, the reply is held for up to Wait in case that changes.
+type ReadyRequest struct {
+	Cluster fleet.ClusterName `json:"cluster"`
+	Wait    time.Duration     `json:"wait,omitempty"`
+}

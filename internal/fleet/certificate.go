@@ -1,0 +1,103 @@
+package fleet
+
+import "time"
+
+// Origin is the history that a generation begins with.
+type Origin struct {
+	// Source is the volume that restarts as the only voter.
+	Source VolumeID `json:"source"`
+	// Log is the source's log. It is zero for an empty source or a backup.
+	Log Log `json:"log,omitzero"`
+	// Backup, if set, is restored onto the source.
+	Backup *Backup `json:"backup,omitempty"`
+	// Memberships are those that may have been the last committed one.
+	Memberships []Membership `json:"memberships,omitempty"`
+	// Committed is the highest entry known to be committed, which the source had to hold.
+	Committed Position `json:"committed,omitzero"`
+	// MinRevision is set by an override: the revision moves to it, and older history is compacted.
+	MinRevision Revision `json:"minRevision,omitempty"`
+}
+
+// Certificate is the immutable record of why a generation was created.
+type Certificate struct {
+	Cluster    ClusterName `json:"cluster"`
+	Generation Generation  `json:"generation"`
+	At         time.Time   `json:"at"`
+	By         OperatorID  `json:"by"`
+	// DownSince is when the operator first saw no quorum.
+	DownSince time.Time `json:"downSince,omitzero"`
+	// Case is everything that the verdict was reached from, so that it can be reached again.
+	Case     Case      `json:"case"`
+	Origin   Origin    `json:"origin"`
+	Why      string    `json:"why"`
+	Override *Override `json:"override,omitempty"`
+}
+
+// Case is the whole input of a verdict.
+type Case struct {
+	UID ClusterUID `json:"uid"`
+	// Opened is the generation whose writes must be kept; Closing is the one being closed.
+	Opened  Generation `json:"opened"`
+	Closing Generation `json:"closing"`
+	// Earlier is the origin of Closing, if that generation never opened.
+	Earlier   *Origin   `json:"earlier,omitempty"`
+	Witnesses []Witness `json:"witnesses"`
+	// Floors are those of Opened's members, past and present.
+	Floors Floors `json:"floors,omitempty"`
+}
+
+// Witness is a volume on record and what it said.
+type Witness struct {
+	Volume VolumeID `json:"volume"`
+	// Member is its ID in the generation that last opened; zero if it had none.
+	Member MemberID `json:"member"`
+	// Unsound is set if its data was found to differ from the other members'.
+	Unsound bool `json:"unsound,omitempty"`
+	// Testimony is nil if the volume is out of reach.
+	Testimony *Testimony `json:"testimony,omitempty"`
+}
+
+// Backup names a snapshot in the backup store.
+type Backup struct {
+	Key      string    `json:"key"`
+	SHA256   string    `json:"sha256"`
+	Bytes    int64     `json:"bytes"`
+	Applied  Position  `json:"applied"`
+	Revision Revision  `json:"revision"`
+	At       time.Time `json:"at"`
+}
+
+// Block says why a cluster can't be recovered without loss, and what an override would keep.
+type Block struct {
+	// Plan identifies this evidence. An override must name it.
+	Plan string `json:"plan"`
+	// Cause is the commonest reason among the volumes that don't count; Why is one sentence.
+	Cause Reason `json:"cause"`
+	Why   string `json:"why"`
+	// Missing are the volumes that would help, and Need is how many of them it takes.
+	Missing []VolumeID `json:"missing,omitempty"`
+	Need    int        `json:"need"`
+	// Source or Backup is what an override would rebuild from. Both are unset if nothing is left.
+	Source VolumeID `json:"source,omitempty"`
+	Backup *Backup  `json:"backup,omitempty"`
+	// Every write up to Guaranteed, and GuaranteedRevision, survives an override.
+	Guaranteed         Position `json:"guaranteed"`
+	GuaranteedRevision Revision `json:"guaranteedRevision"`
+	// LostEntries and LostRevisions are known to be lost by an override. They are lower bounds.
+	LostEntries   uint64 `json:"lostEntries"`
+	LostRevisions int64  `json:"lostRevisions"`
+}
+
+// Override is a person's recorded decision to go on without a majority.
+type Override struct {
+	Cluster ClusterName `json:"cluster"`
+	Plan    string      `json:"plan"`
+	By      string      `json:"by"`
+	At      time.Time   `json:"at"`
+	Reason  string      `json:"reason"`
+	// Generation is the one that was blocked, and Block is what the person saw.
+	Generation Generation `json:"generation"`
+	Block      Block      `json:"block"`
+	// ConfirmedStopped is the person's word that the missing members can't run or write.
+	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
+}

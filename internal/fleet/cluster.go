@@ -1,0 +1,151 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+)
+
+// Spec is what a tenant asked for.
+type Spec struct {
+	Name     ClusterName `json:"name"`
+	Members  int         `json:"members"`
+	Priority int         `json:"priority,omitempty"`
+	// Layout has a zone, rack or machine for each first member.
+	Layout []string `json:"layout,omitempty"`
+	Tuning Tuning   `json:"tuning,omitzero"`
+	// Seed is a backup to build the first generation from, in place of an empty source.
+	Seed *Backup `json:"seed,omitempty"`
+}
+
+// Tuning is the part of a spec that etcd takes when a member starts. Zero values are the defaults.
+type Tuning struct {
+	QuotaBytes int64 `json:"quotaBytes,omitempty"`
+	// Compaction is how long history is kept. Zero leaves compaction to the tenant.
+	Compaction time.Duration `json:"compaction,omitempty"`
+}
+
+// Phase is where a generation is in its life.
+type Phase string
+
+// A cluster begins in generation 0, Closing: its first generation is a recovery from nothing.
+const (
+	Opening Phase = "Opening" // decided, with its gates shut
+	Open    Phase = "Open"
+	Closing Phase = "Closing" // gets no permit, lease or membership change
+)
+
+// Cluster is a cluster's record in the ledger. Every write to it is a compare-and-swap.
+type Cluster struct {
+	UID        ClusterUID `json:"uid"`
+	Spec       Spec       `json:"spec"`
+	Generation Generation `json:"generation"`
+	Phase      Phase      `json:"phase"`
+	// Opened is the last generation that clients could see. Only its volumes are evidence.
+	Opened Generation `json:"opened"`
+	// Origin is what the newest certificate decided.
+	Origin  Origin    `json:"origin,omitzero"`
+	Members []Member  `json:"members"`
+	Retired []Retired `json:"retired,omitempty"`
+	// Serial is the last number used for a volume or member ID.
+	Serial uint32 `json:"serial"`
+	// Proposal is the one membership change that may be in flight.
+	Proposal *Proposal `json:"proposal,omitempty"`
+	// Override is a data-loss override that has not been carried out yet.
+	Override *Override `json:"override,omitempty"`
+	// Blocked is why the cluster waits, for people. No step depends on it.
+	Blocked *Block `json:"blocked,omitempty"`
+	// Verified is the highest member ID among voters whose hashes were last found equal.
+	Verified MemberID `json:"verified,omitempty"`
+	// Pause stops all work on the cluster.
+	Pause    *Pause `json:"pause,omitempty"`
+	Deleting bool   `json:"deleting,omitempty"`
+}
+
+// NewCluster returns the record of a cluster that has yet to be created.
+func NewCluster(uid ClusterUID, spec Spec) Cluster {
+	return Cluster{UID: uid, Spec: spec, Phase: Closing}
+}
+
+// Role is a member's part in the current generation, as last confirmed by a leader.
+type Role string
+
+// The roles, in the order that a member takes them.
+const (
+	Joining Role = "joining" // not in the membership yet
+	Learner Role = "learner"
+	Voter   Role = "voter"
+)
+
+// Member is a volume and the etcd member that runs, or will run, on it.
+type Member struct {
+	Volume VolumeID `json:"volume"`
+	ID     MemberID `json:"id"`
+	Role   Role     `json:"role"`
+	// Former is its ID in the generation that last opened, while a later one has not.
+	Former MemberID `json:"former,omitempty"`
+	// Fresh is set until a volume that was created for this member has run. Only then may it be
+	// initialised from nothing.
+	Fresh bool `json:"fresh,omitempty"`
+	// Want is the zone, rack or machine where a fresh volume should go.
+	Want string `json:"want,omitempty"`
+	// Machine, Address and Starts are as of when it last entered the membership or moved.
+	Machine MachineID `json:"machine,omitempty"`
+	Address Address   `json:"address,omitzero"`
+	Starts  Starts    `json:"starts,omitempty"`
+	// Evict asks for the member to be replaced.
+	Evict *Eviction `json:"evict,omitempty"`
+}
+
+// Eviction asks the planner to replace a member: add a learner, catch it up, remove, promote.
+type Eviction struct {
+	Why string `json:"why"`
+	// To is the zone, rack or machine for its replacement; empty for the best place.
+	To string `json:"to,omitempty"`
+	// Unsound means that its data is wrong: it is stopped at once, and is never a source.
+	Unsound bool `json:"unsound,omitempty"`
+}
+
+// Retired is a volume that no member uses any more.
+type Retired struct {
+	Volume VolumeID `json:"volume"`
+	Member MemberID `json:"member"`
+	Why    string   `json:"why"`
+	// Keep is set for a volume that an override gave up on. It may hold the lost writes.
+	Keep bool `json:"keep,omitempty"`
+}
+
+// Pause is a person's order to leave a cluster, or the fleet, alone.
+type Pause struct {
+	By     string    `json:"by"`
+	Reason string    `json:"reason"`
+	Until  time.Time `json:"until"`
+}
+
+// Active reports whether the pause is in force. A nil pause is not.
+func (p *Pause) Active(now time.Time) bool { return p != nil && now.Before(p.Until) }
+
+// Settings are the fleet-wide choices, kept in the ledger.
+type Settings struct {
+	Rebalance bool        `json:"rebalance"`
+	Pause     *Pause      `json:"pause,omitempty"`
+	Drained   []MachineID `json:"drained,omitempty"`
+}
+
+// Identity returns what the member's volume must say of itself.
+func (c Cluster) Identity(m Member) Identity {
+	return Identity{UID: c.UID, Volume: m.Volume, Member: m.ID}
+}
+
+// Member returns the member on a volume, to read or change, or nil.
+func (c *Cluster) Member(v VolumeID) *Member {
+	if i := slices.IndexFunc(c.Members, func(m Member) bool { return m.Volume == v }); i >= 0 {
+		return &c.Members[i]
+	}
+	return nil
+}
+
+// Clone returns a copy whose fields, members and retired volumes can be assigned freely.
+func (c Cluster) Clone() Cluster {
+	c.Members, c.Retired = slices.Clone(c.Members), slices.Clone(c.Retired)
+	return c
+}

@@ -1,0 +1,161 @@
+// Package rpc carries typed calls between the parts: JSON over HTTP/2 with mutual TLS.
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+)
+
+const (
+	maxRequestBytes = 16 << 20
+	maxErrorBytes   = 4 << 10
+	maxStreams      = 4096
+	// A connection that stays silent for pingAfter and then for pingTimeout is dropped.
+	pingAfter, pingTimeout = 5 * time.Second, 5 * time.Second
+	dialTimeout            = 3 * time.Second
+	idleTimeout            = time.Minute
+)
+
+// None is an empty request or reply.
+type None struct{}
+
+// Method is one call: its path, its types and who may make it.
+type Method[Req, Reply any] struct {
+	Path    string
+	Callers []pki.Role
+}
+
+// New declares a method.
+func New[Req, Reply any](path string, callers ...pki.Role) Method[Req, Reply] {
+	return Method[Req, Reply]{Path: "/v1/" + path, Callers: callers}
+}
+
+// NewClient returns a client for servers of one role.
+func NewClient(creds *pki.Credentials, server pki.Role) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: creds.Client(server), ForceAttemptHTTP2: true, MaxConnsPerHost: 1,
+		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: dialTimeout,
+		IdleConnTimeout: idleTimeout, HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+	}}
+}
+
+// Call makes the call at host:port. A handler's *fleet.Refusal comes back as one.
+func (m Method[Req, Reply]) Call(ctx context.Context, c *http.Client, addr string, req Req) (Reply, error) {
+	var reply Reply
+	body, err := m.Open(ctx, c, addr, req)
+	if err != nil {
+		return reply, err
+	}
+	defer body.Close()
+	return reply, json.NewDecoder(body).Decode(&reply)
+}
+
+// Open makes the call and returns the reply as a stream, for a method served by HandleStream.
+func (m Method[Req, Reply]) Open(ctx context.Context, c *http.Client, addr string, req Req) (io.ReadCloser, error) {
+	text, err := json.Marshal(req)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+m.Path, bytes.NewReader(text))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusConflict {
+		refusal := new(fleet.Refusal)
+		if err := json.NewDecoder(response.Body).Decode(refusal); err != nil {
+			return nil, err
+		}
+		return nil, refusal
+	}
+	text, _ = io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	return nil, fmt.Errorf("%s%s: %s", addr, m.Path, bytes.TrimSpace(text))
+}
+
+// Handle serves the method.
+func (m Method[Req, Reply]) Handle(mux *http.ServeMux, handler func(context.Context, Req) (Reply, error)) {
+	m.HandleStream(mux, func(ctx context.Context, req Req, w http.ResponseWriter) error {
+		reply, err := handler(ctx, req)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(w).Encode(reply)
+	})
+}
+
+// HandleStream serves the method with a handler that writes its own reply. Once it has begun to
+// write, it must report a failure by panicking with http.ErrAbortHandler.
+func (m Method[Req, Reply]) HandleStream(mux *http.ServeMux, handler func(context.Context, Req, http.ResponseWriter) error) {
+	serve := func(w http.ResponseWriter, r *http.Request) error {
+		caller, err := pki.IdentityOf(r.TLS.PeerCertificates[0])
+		if err != nil || !slices.Contains(m.Callers, caller.Role) {
+			return fleet.Refuse(fleet.Denied, "the certificate of %s may not call %s", caller, m.Path)
+		}
+		var req Req
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&req); err != nil {
+			return fleet.Refuse(fleet.Invalid, "%s: %v", m.Path, err)
+		}
+		return handler(context.WithValue(r.Context(), callerKey{}, caller), req, w)
+	}
+	mux.HandleFunc("POST "+m.Path, func(w http.ResponseWriter, r *http.Request) {
+		err := serve(w, r)
+		if refusal, ok := errors.AsType[*fleet.Refusal](err); ok {
+			w.WriteHeader(http.StatusConflict)
+			_ = json.NewEncoder(w).Encode(refusal) // the caller may have gone
+		} else if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		}
+	})
+}
+
+type callerKey struct{}
+
+// Caller returns the identity in the certificate of a handler's caller.
+func Caller(ctx context.Context) pki.Identity {
+	id, _ := ctx.Value(callerKey{}).(pki.Identity)
+	return id
+}
+
+// Serve answers calls on the listener until ctx ends.
+func Serve(ctx context.Context, l net.Listener, creds *pki.Credentials, handler http.Handler) error {
+	server := &http.Server{
+		Handler: handler, TLSConfig: creds.Server(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * idleTimeout,
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.ServeTLS(l, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// BadCertificate reports whether a call failed because one side refused the other's certificate.
+// Whatever refused is alive.
+func BadCertificate(err error) bool {
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return true
+	}
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "remote error" || fleet.ReasonOf(err) == fleet.Denied
+}

@@ -1,0 +1,66 @@
+// Package member runs one etcd member behind the gate, and answers for it on a control port.
+package member
+
+import (
+	"strconv"
+
+	"github.com/spf13/pflag"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+)
+
+// Config is what an agent starts a member with.
+type Config struct {
+	// Volume is the volume's directory, as an absolute path. The member takes its lock, so the agent
+	// lets go of it first; the member waits a few seconds for that.
+	Volume string
+	// Identity and Starts must equal the manifest's. The agent bumps the start counter first.
+	Identity fleet.Identity
+	Starts   fleet.Starts
+	Address  fleet.Address
+	// Credentials has a certificate for pki.Member, named for the cluster and valid for the hosts
+	// in Address.
+	Credentials pki.Dir
+	Tuning      fleet.Tuning
+	// Fenced is a time by which the volume was on this machine and, if it has been rewritten, sealed.
+	// The member takes no part in its cluster until old proofs of quorum have run out, counting
+	// from then. Zero stands for the start of the process, which is always safe.
+	Fenced api.Uptime
+}
+
+// Args returns the arguments of the member's process, after the name of the binary.
+func (c Config) Args() []string {
+	return []string{
+		"member", "--volume", c.Volume,
+		"--uid", string(c.Identity.UID), "--name", string(c.Identity.Volume),
+		"--id", strconv.FormatUint(uint64(c.Identity.Member), 10), "--starts", strconv.FormatUint(uint64(c.Starts), 10),
+		"--client", c.Address.Client, "--peer", c.Address.Peer, "--control", c.Address.Control,
+		"--credentials", string(c.Credentials),
+		"--quota-bytes", strconv.FormatInt(c.Tuning.QuotaBytes, 10), "--compaction", c.Tuning.Compaction.String(),
+		"--fenced", strconv.FormatInt(int64(c.Fenced), 10),
+	}
+}
+
+// Env returns what to add to the environment of the member's process.
+func (Config) Env() []string {
+	// The Go runtime sizes itself before main runs. The member takes more cores when it needs them.
+	return []string{"GOMAXPROCS=2"}
+}
+
+// Bind declares the flags that Args writes.
+func (c *Config) Bind(f *pflag.FlagSet) {
+	f.StringVar(&c.Volume, "volume", "", "the volume's directory")
+	f.StringVar((*string)(&c.Identity.UID), "uid", "", "the cluster's UID")
+	f.StringVar((*string)(&c.Identity.Volume), "name", "", "the volume's ID")
+	f.Uint64Var((*uint64)(&c.Identity.Member), "id", 0, "the member's ID")
+	f.Uint64Var((*uint64)(&c.Starts), "starts", 0, "the volume's start counter")
+	f.StringVar(&c.Address.Client, "client", "", "host:port for etcd clients")
+	f.StringVar(&c.Address.Peer, "peer", "", "host:port for the cluster's other members")
+	f.StringVar(&c.Address.Control, "control", "", "host:port for the agent and the operators")
+	f.StringVar((*string)(&c.Credentials), "credentials", "", "the directory of the member's certificate")
+	f.Int64Var(&c.Tuning.QuotaBytes, "quota-bytes", 0, "the most that the database may grow to (default 16 GiB)")
+	f.DurationVar(&c.Tuning.Compaction, "compaction", 0, "how long history is kept (default: until the tenant compacts it)")
+	f.Int64Var((*int64)(&c.Fenced), "fenced", 0, "CLOCK_BOOTTIME in nanoseconds when the volume was here and sealed (default: now)")
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"regexp"
+	"time"
+
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+// What any operator answers for people who may read.
+var (
+	// Ping finds a live operator. It reads nothing.
+	Ping = rpc.New[rpc.None, rpc.None]("admin/ping", pki.Admin, pki.Viewer)
+	// GetOverview needs no ledger quorum.
+	GetOverview = rpc.New[rpc.None, Overview]("admin/overview", pki.Admin, pki.Viewer)
+	// Assess takes a fresh look at a cluster, and changes nothing.
+	Assess = rpc.New[fleet.ClusterName, Assessment]("admin/assess", pki.Admin, pki.Viewer)
+	// ListCertificates returns a cluster's certificates, oldest first.
+	ListCertificates = rpc.New[fleet.ClusterName, []fleet.Certificate]("admin/certificates", pki.Admin, pki.Viewer)
+	// ListOverrides returns every override ever given, oldest first.
+	ListOverrides = rpc.New[rpc.None, []fleet.Override]("admin/overrides", pki.Admin, pki.Viewer)
+)
+
+// What any operator answers for people who may change things. Each call is safe to repeat.
+var (
+	// Apply creates and changes clusters. It deletes none.
+	Apply = rpc.New[ApplyRequest, Applied]("admin/apply", pki.Admin)
+	// AdmitTenant gives a cluster's stable address and a certificate that opens it.
+	AdmitTenant = rpc.New[TenantRequest, TenantReply]("admin/tenant", pki.Admin)
+	// GiveOverride records a data-loss override, unless the evidence is no longer the plan's.
+	GiveOverride = rpc.New[OverrideRequest, fleet.Override]("admin/override", pki.Admin)
+)
+
+// ApplyRequest is the clusters and settings of a fleet file.
+type ApplyRequest struct {
+	Specs []fleet.Spec `json:"specs"`
+	// Rebalance is left as it is if nil.
+	Rebalance *bool `json:"rebalance,omitempty"`
+	// DryRun reports what would change, and changes nothing.
+	DryRun bool `json:"dryRun,omitempty"`
+}
+
+// Applied says what Apply did.
+type Applied struct {
+	Created   []fleet.ClusterName `json:"created"`
+	Changed   []fleet.ClusterName `json:"changed"`
+	Unchanged []fleet.ClusterName `json:"unchanged"`
+	// Unlisted are in the fleet and not in the request. They are left alone.
+	Unlisted []fleet.ClusterName `json:"unlisted"`
+}
+
+// TenantRequest asks for a cluster's client credentials.
+type TenantRequest struct {
+	Cluster   fleet.ClusterName `json:"cluster"`
+	PublicKey []byte            `json:"publicKey"`
+}
+
+// TenantReply is a cluster's stable address, as host:port, and the certificate.
+type TenantReply struct {
+	Endpoint string     `json:"endpoint"`
+	Signed   pki.Signed `json:"signed"`
+}
+
+// OverrideRequest accepts the loss that one plan describes.
+type OverrideRequest struct {
+	Cluster          fleet.ClusterName `json:"cluster"`
+	Plan             string            `json:"plan"`
+	Reason           string            `json:"reason"`
+	ConfirmedStopped bool              `json:"confirmedStopped,omitempty"`
+}
+
+// AdminTimeout bounds one attempt at any of these calls.
+const AdminTimeout = 45 * time.Second
+
+var clusterName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
+
+// CheckName refuses what can't be a cluster's name. Names become paths and ledger keys.
+func CheckName(name fleet.ClusterName) error {
+	if !clusterName.MatchString(string(name)) {
+		return fleet.Refuse(fleet.Invalid, "%.80q is not a cluster's name: use up to 63 lower-case letters, digits and inner hyphens", name)
+	}
+	return nil
+}

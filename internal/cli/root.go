@@ -8,11 +8,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/version"
 
 	"requorum/internal/fleet"
 )
@@ -30,9 +35,26 @@ type globals struct {
 	output string
 }
 
+func defaultDir() string { return cmp.Or(os.Getenv("REQUORUM_DIR"), ".requorum") }
+
 var commands []func(*globals) *cobra.Command
 
 func register(c ...func(*globals) *cobra.Command) { commands = append(commands, c...) }
+
+// sections is the order of the help page. A command that is not listed comes last.
+var sections = []struct {
+	title string
+	names []string
+}{
+	{"Start here:", []string{"demo", "up", "down", "env"}},
+	{"See what is happening:", []string{"status", "list", "explain", "plan", "console", "whatif"}},
+	{"Act in an incident:", []string{"override", "prioritize", "pause", "resume"}},
+	{"Check afterwards:", []string{"verify", "report", "audit", "overrides", "salvage"}},
+	{"Change the fleet:", []string{"apply", "import", "delete", "drain", "undrain", "credentials"}},
+	{"Any stopped etcd, with no fleet:", []string{"inspect", "rescue"}},
+	{"Break a local fleet:", []string{"sim", "drill"}},
+	{"Run one part:", []string{"operator", "agent", "member"}},
+}
 
 // print writes v as JSON if that was asked for, and calls text otherwise.
 func (g *globals) print(cmd *cobra.Command, v any, text func(io.Writer)) error {
@@ -47,37 +69,95 @@ func (g *globals) print(cmd *cobra.Command, v any, text func(io.Writer)) error {
 
 // Main runs the command line and returns its exit code.
 func Main() int {
-	g, began := &globals{}, false
-	root := &cobra.Command{
-		Use: "requorum", Short: "Bring etcd clusters back from quorum loss without losing a write",
-		SilenceUsage: true, SilenceErrors: true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			if g.output != "text" && g.output != "json" {
-				return fmt.Errorf("-o takes text or json, not %q", g.output)
-			}
-			err := cmd.ValidateRequiredFlags()
-			began = err == nil
-			return err
-		},
-	}
-	root.PersistentFlags().StringVar(&g.dir, "dir", cmp.Or(os.Getenv("REQUORUM_DIR"), ".requorum"), "the fleet's directory (or REQUORUM_DIR)")
-	root.PersistentFlags().StringVarP(&g.output, "output", "o", "text", "text or json")
-	for _, command := range commands {
-		root.AddCommand(command(g))
-	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	err := root.ExecuteContext(ctx)
+	return execute(ctx, os.Args[1:], os.Stdout, os.Stderr)
+}
+
+func execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	g, began := &globals{}, false
+	root := newRoot(g)
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		switch g.output {
+		case "text":
+			slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+		case "json":
+			slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+		default:
+			return fmt.Errorf("-o takes text or json, not %q", g.output)
+		}
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		began = err == nil
+		return err
+	}
+	root.SetArgs(args)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "requorum:", err)
-	refusal, refused := errors.AsType[*fleet.Refusal](err)
-	switch {
-	case !began, refused && (refusal.Reason == fleet.Invalid || refusal.Reason == fleet.NotFound):
+	fmt.Fprintln(stderr, "requorum:", err)
+	if next := g.nextAfter(cmd, err, began); next != "" {
+		fmt.Fprintln(stderr, "Try:", next)
+	}
+	switch reason := fleet.ReasonOf(err); {
+	case !began, reason == fleet.Invalid, reason == fleet.NotFound:
 		return exitUsage
-	case refused:
+	case reason != "":
 		return exitRefused
 	}
 	return exitFailed
+}
+
+func newRoot(g *globals) *cobra.Command {
+	root := &cobra.Command{
+		Use: "requorum", Short: "Bring etcd clusters back from quorum loss without losing a write",
+		Long: "Requorum brings etcd clusters back from quorum loss without losing an acknowledged write.\n\n" +
+			"Exit codes: 0 done, 1 failed, 2 wrong usage or input, 3 refused or blocked for safety.",
+		Example: "  requorum demo\n  requorum up --detach && requorum status",
+		Version: buildVersion(), SilenceUsage: true, SilenceErrors: true,
+	}
+	root.PersistentFlags().StringVar(&g.dir, "dir", defaultDir(), "the fleet's directory (or REQUORUM_DIR)")
+	root.PersistentFlags().StringVarP(&g.output, "output", "o", "text", "text or json")
+	_ = root.MarkPersistentFlagDirname("dir") // both fail only for a flag that does not exist
+	_ = root.RegisterFlagCompletionFunc("output", cobra.FixedCompletions([]string{"text", "json"}, cobra.ShellCompDirectiveNoFileComp))
+
+	var all []*cobra.Command
+	for _, command := range commands {
+		all = append(all, refuseUnknownSubcommands(command(g)))
+	}
+	for _, section := range sections {
+		root.AddGroup(&cobra.Group{ID: section.title, Title: section.title})
+		for _, name := range section.names {
+			if i := slices.IndexFunc(all, func(c *cobra.Command) bool { return c.Name() == name }); i >= 0 {
+				all[i].GroupID = section.title
+				root.AddCommand(all[i])
+				all = slices.Delete(all, i, i+1)
+			}
+		}
+	}
+	root.AddCommand(all...)
+	return root
+}
+
+func init() { cobra.EnableCommandSorting = false }
+
+// refuseUnknownSubcommands makes a mistyped subcommand an error. Below the root, cobra prints help
+// and exits 0.
+func refuseUnknownSubcommands(c *cobra.Command) *cobra.Command {
+	if c.HasSubCommands() && !c.Runnable() {
+		c.Args = cobra.NoArgs
+		c.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	}
+	return c
+}
+
+// buildVersion relies on the go command, which stamps the tag or the commit that it builds.
+func buildVersion() string {
+	own := "(devel)"
+	if info, ok := debug.ReadBuildInfo(); ok {
+		own = cmp.Or(info.Main.Version, own)
+	}
+	return fmt.Sprintf("%s (etcd %s, %s)", own, version.Version, runtime.Version())
 }

@@ -42,6 +42,8 @@ type Cluster struct {
 	Phase      Phase      `json:"phase"`
 	// Opened is the last generation that clients could see. Only its volumes are evidence.
 	Opened Generation `json:"opened"`
+	// Openings says when the last few generations opened, for people. No step depends on it.
+	Openings []OpenedAt `json:"openings,omitempty"`
 	// Origin is what the newest certificate decided.
 	Origin  Origin    `json:"origin,omitzero"`
 	Members []Member  `json:"members"`

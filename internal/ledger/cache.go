@@ -1,0 +1,224 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"requorum/internal/fleet"
+)
+
+// Cached returns a record as the replica last applied it. It may be old.
+func (s *Store) Cached(name fleet.ClusterName) (Record, bool) {
+	s.cache.mu.RLock()
+	defer s.cache.mu.RUnlock()
+	r, ok := s.cache.records[name]
+	r.Cluster = r.Clone()
+	return r, ok
+}
+
+// All returns the cached records, by name.
+func (s *Store) All() []Record {
+	s.cache.mu.RLock()
+	all := slices.AppendSeq(make([]Record, 0, len(s.cache.records)), maps.Values(s.cache.records))
+	s.cache.mu.RUnlock()
+	for i := range all {
+		all[i].Cluster = all[i].Clone()
+	}
+	slices.SortFunc(all, func(a, b Record) int { return cmp.Compare(a.Spec.Name, b.Spec.Name) })
+	return all
+}
+
+// CachedSettings returns the settings as the replica last applied them.
+func (s *Store) CachedSettings() fleet.Settings {
+	s.cache.mu.RLock()
+	defer s.cache.mu.RUnlock()
+	settings := s.cache.settings
+	settings.Drained = slices.Clone(settings.Drained)
+	return settings
+}
+
+// OnChange calls f for every cached cluster, and from then on for each one that is written or
+// deleted. f may read the cache. It must not block or call Sync, since the cache waits for it.
+func (s *Store) OnChange(f func(fleet.ClusterName)) {
+	s.cache.mu.Lock()
+	s.cache.listeners = append(s.cache.listeners, f)
+	names := slices.Collect(maps.Keys(s.cache.records))
+	s.cache.mu.Unlock()
+	for _, name := range names {
+		f(name)
+	}
+}
+
+// Ready is closed when the cache has first been loaded from a quorum.
+func (s *Store) Ready() <-chan struct{} { return s.cache.ready }
+
+// Sync returns when the cache reflects a linearizable read that began after the call.
+func (s *Store) Sync(ctx context.Context) error {
+	return s.call(ctx, func(ctx context.Context, server *etcdserver.EtcdServer) error {
+		if err := server.LinearizableReadNotify(ctx); err != nil {
+			return err
+		}
+		return s.cache.await(ctx, server, server.KV().Rev())
+	})
+}
+
+// cache holds the decoded records and settings.
+type cache struct {
+	ready     chan struct{}
+	markReady func()
+
+	mu       sync.RWMutex
+	records  map[fleet.ClusterName]Record
+	opened   map[fleet.ClusterUID]fleet.Generation
+	settings fleet.Settings
+	// The cache is as source had it at revision. advanced is closed and replaced when that changes.
+	source    *etcdserver.EtcdServer
+	revision  int64
+	advanced  chan struct{}
+	listeners []func(fleet.ClusterName)
+}
+
+func newCache() *cache {
+	c := &cache{
+		ready: make(chan struct{}), advanced: make(chan struct{}),
+		records: map[fleet.ClusterName]Record{}, opened: map[fleet.ClusterUID]fleet.Generation{},
+	}
+	c.markReady = sync.OnceFunc(func() { close(c.ready) })
+	return c
+}
+
+func (c *cache) openedOf(uid fleet.ClusterUID) fleet.Generation {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.opened[uid]
+}
+
+func (c *cache) await(ctx context.Context, source *etcdserver.EtcdServer, revision int64) error {
+	for {
+		c.mu.RLock()
+		reached, advanced := c.source == source && c.revision >= revision, c.advanced
+		c.mu.RUnlock()
+		if reached {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// follow loads the cache from a quorum and keeps it current, until that fails or ctx ends. A value
+// that it can't decode stops it, so that Sync fails and nothing is granted on half a ledger.
+func (c *cache) follow(ctx context.Context, server *etcdserver.EtcdServer) error {
+	revision, err := c.load(ctx, server)
+	if err != nil {
+		return err
+	}
+	c.markReady()
+	stream := server.Watchable().NewWatchStream()
+	defer stream.Close()
+	// Watching every key, not only those cached, makes every revision arrive: Sync needs no more.
+	if _, err := stream.Watch(ctx, 0, []byte{0}, []byte{}, revision+1); err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case news, ok := <-stream.Chan():
+			if !ok || news.CompactRevision != 0 {
+				return mvcc.ErrCompacted
+			}
+			if len(news.Events) == 0 {
+				continue
+			}
+			if err := c.apply(server, news.Events, news.Events[len(news.Events)-1].Kv.ModRevision); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (c *cache) load(ctx context.Context, server *etcdserver.EtcdServer) (int64, error) {
+	clusters, err := server.Range(ctx, under(clusterPrefix))
+	if err != nil {
+		return 0, err
+	}
+	at := oneKey(settingsKey)
+	at.Revision, at.Serializable = clusters.Header.Revision, true
+	settings, err := server.Range(ctx, at)
+	if err != nil {
+		return 0, err
+	}
+	// Everything is deleted and put back in one step, so that readers see no gap.
+	events := []*mvccpb.Event{{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(settingsKey)}}}
+	c.mu.RLock()
+	for name := range c.records {
+		events = append(events, &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(clusterKey(name))}})
+	}
+	c.mu.RUnlock()
+	for _, kv := range append(clusters.Kvs, settings.Kvs...) {
+		events = append(events, &mvccpb.Event{Kv: kv})
+	}
+	return at.Revision, c.apply(server, events, at.Revision)
+}
+
+func (c *cache) apply(source *etcdserver.EtcdServer, events []*mvccpb.Event, revision int64) error {
+	changed := map[fleet.ClusterName]*Record{}
+	var settings *fleet.Settings
+	for _, event := range events {
+		var err error
+		deleted := event.Type == mvccpb.Event_DELETE
+		if name, ok := strings.CutPrefix(string(event.Kv.Key), clusterPrefix); ok {
+			var r *Record
+			if !deleted {
+				r = new(Record)
+				*r, err = recordOf(event.Kv)
+			}
+			changed[fleet.ClusterName(name)] = r
+		} else if name == settingsKey {
+			if settings = new(fleet.Settings); !deleted {
+				*settings, err = valueOf[fleet.Settings](event.Kv)
+			}
+		}
+		if err != nil {
+			return errors.Join(errUnreadable, err)
+		}
+	}
+
+	c.mu.Lock()
+	for name, r := range changed {
+		delete(c.opened, c.records[name].UID)
+		delete(c.records, name)
+		if r != nil {
+			c.records[name], c.opened[r.UID] = *r, r.Opened
+		}
+	}
+	if settings != nil {
+		c.settings = *settings
+	}
+	close(c.advanced)
+	c.source, c.revision, c.advanced = source, revision, make(chan struct{})
+	listeners := c.listeners
+	c.mu.Unlock()
+
+	for name := range changed {
+		for _, f := range listeners {
+			f(name)
+		}
+	}
+	return nil
+}
+
+var errUnreadable = errors.New("the ledger holds a value that this operator can't read")

@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+
+	"requorum/internal/fleet"
+)
+
+// peers maps each replica to the host:port of its ledger.
+type peers map[fleet.OperatorID]string
+
+// peersOf checks the operators' rpc addresses, and returns their ledgers'.
+func peersOf(self fleet.OperatorID, operators map[fleet.OperatorID]string) (peers, error) {
+	if n := len(operators); n != 1 && n != 3 && n != 5 {
+		return nil, fleet.Refuse(fleet.Invalid, "the ledger needs 1, 3 or 5 operators, not %d", n)
+	}
+	if _, ok := operators[self]; !ok {
+		return nil, fleet.Refuse(fleet.Invalid, "operator %q is not among the peers", self)
+	}
+	p := peers{}
+	for name, address := range operators {
+		host, text, _ := net.SplitHostPort(address)
+		port, err := strconv.ParseUint(text, 10, 16)
+		if err != nil || host == "" || port == 0 || port == 65535 {
+			return nil, fleet.Refuse(fleet.Invalid, "the address of %s must be host:port with a port from 1 to 65534, not %q", name, address)
+		}
+		address = net.JoinHostPort(host, strconv.FormatUint(port+1, 10))
+		if other, taken := p.at("https://" + address); taken {
+			return nil, fleet.Refuse(fleet.Invalid, "%s and %s have the same address", name, other)
+		}
+		p[name] = address
+	}
+	return p, nil
+}
+
+func (p peers) names() []fleet.OperatorID { return slices.Sorted(maps.Keys(p)) }
+
+func (p peers) url(name fleet.OperatorID) string { return "https://" + p[name] }
+
+// at returns the replica that has a peer URL.
+func (p peers) at(url string) (fleet.OperatorID, bool) {
+	for name := range p {
+		if p.url(name) == url {
+			return name, true
+		}
+	}
+	return "", false
+}

@@ -30,6 +30,15 @@ var clusterName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?$`)
 
 // Load reads and parses the file at path.
 func Load(path string) (*File, error) {
+	text, err := ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, text)
+}
+
+// ReadFile returns a file's text, or enough of it to show that it is over the limit.
+func ReadFile(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, fleet.Refuse(fleet.Invalid, "%v", err)
@@ -39,24 +48,29 @@ func Load(path string) (*File, error) {
 	if err != nil {
 		return nil, fleet.Refuse(fleet.Invalid, "%v", err)
 	}
-	return Parse(path, text)
+	return text, nil
 }
 
 // Parse reads a fleet file. A wrong one is refused with fleet.Invalid, its name, the line and the cause.
-func Parse(name string, text []byte) (*File, error) {
+func Parse(name string, text []byte) (f *File, err error) {
+	if err := Decode(name, text, func(root Value) { f = root.Fleet() }); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Decode hands a YAML file's root to read, and returns the first mistake that was found in it.
+func Decode(name string, text []byte, read func(root Value)) error {
 	if len(text) > MaxBytes {
-		return nil, fleet.Refuse(fleet.Invalid, "%s is over the limit of %d MiB", name, MaxBytes>>20)
+		return fleet.Refuse(fleet.Invalid, "%s is over the limit of %d MiB", name, MaxBytes>>20)
 	}
 	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), text)
 	if err != nil {
-		return nil, fleet.Refuse(fleet.Invalid, "%s: %v", name, err)
+		return fleet.Refuse(fleet.Invalid, "%s: %v", name, err)
 	}
 	r := &reader{name: name, anchors: map[string]ast.Node{}}
-	f := r.file(r.document(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))))
-	if r.err != nil {
-		return nil, r.err
-	}
-	return f, nil
+	read(r.document(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))))
+	return r.err
 }
 
 // document returns the text's only YAML document.

@@ -17,8 +17,10 @@ var (
 	GetOverview = rpc.New[rpc.None, Overview]("admin/overview", pki.Admin, pki.Viewer)
 	// Assess takes a fresh look at a cluster, and changes nothing.
 	Assess = rpc.New[fleet.ClusterName, Assessment]("admin/assess", pki.Admin, pki.Viewer)
-	// ListCertificates returns a cluster's certificates, oldest first.
-	ListCertificates = rpc.New[fleet.ClusterName, []fleet.Certificate]("admin/certificates", pki.Admin, pki.Viewer)
+	// GetStatus needs no ledger quorum.
+	GetStatus = rpc.New[StatusRequest, Status]("admin/status", pki.Admin, pki.Viewer)
+	// GetHistory reads a cluster's record and certificates linearizably.
+	GetHistory = rpc.New[fleet.ClusterName, History]("admin/history", pki.Admin, pki.Viewer)
 	// ListOverrides returns every override ever given, oldest first.
 	ListOverrides = rpc.New[rpc.None, []fleet.Override]("admin/overrides", pki.Admin, pki.Viewer)
 )
@@ -31,6 +33,14 @@ var (
 	AdmitTenant = rpc.New[TenantRequest, TenantReply]("admin/tenant", pki.Admin)
 	// GiveOverride records a data-loss override, unless the evidence is no longer the plan's.
 	GiveOverride = rpc.New[OverrideRequest, fleet.Override]("admin/override", pki.Admin)
+	// SetPause pauses or resumes. It returns the pause that is then in force, or nil.
+	SetPause = rpc.New[PauseRequest, *fleet.Pause]("admin/pause", pki.Admin)
+	// Prioritize changes a cluster's priority.
+	Prioritize = rpc.New[PriorityRequest, rpc.None]("admin/prioritize", pki.Admin)
+	// Delete marks a cluster for deletion, with all its data.
+	Delete = rpc.New[DeleteRequest, rpc.None]("admin/delete", pki.Admin)
+	// Drain empties machines and keeps them empty, or ends that.
+	Drain = rpc.New[DrainRequest, rpc.None]("admin/drain", pki.Admin)
 )
 
 // ApplyRequest is the clusters and settings of a fleet file.
@@ -69,6 +79,40 @@ type OverrideRequest struct {
 	Plan             string            `json:"plan"`
 	Reason           string            `json:"reason"`
 	ConfirmedStopped bool              `json:"confirmedStopped,omitempty"`
+}
+
+// History is a cluster's record, and its certificates from the oldest.
+type History struct {
+	Record       fleet.Cluster       `json:"record"`
+	Certificates []fleet.Certificate `json:"certificates"`
+}
+
+// PauseRequest is for one cluster, or for the fleet if Fleet is set.
+type PauseRequest struct {
+	Cluster fleet.ClusterName `json:"cluster,omitempty"`
+	Fleet   bool              `json:"fleet,omitempty"`
+	// Resume ends the pause. Otherwise it lasts For this long.
+	Resume bool          `json:"resume,omitempty"`
+	For    time.Duration `json:"for,omitempty"`
+	Reason string        `json:"reason,omitempty"`
+}
+
+// PriorityRequest gives a cluster a priority. Higher recovers first.
+type PriorityRequest struct {
+	Cluster  fleet.ClusterName `json:"cluster"`
+	Priority int               `json:"priority"`
+}
+
+// DeleteRequest names the UID too, so that a late copy can't delete a new cluster of that name.
+type DeleteRequest struct {
+	Cluster fleet.ClusterName `json:"cluster"`
+	UID     fleet.ClusterUID  `json:"uid"`
+}
+
+// DrainRequest starts draining machines, or stops if Undo is set.
+type DrainRequest struct {
+	Machines []fleet.MachineID `json:"machines"`
+	Undo     bool              `json:"undo,omitempty"`
 }
 
 // AdminTimeout bounds one attempt at any of these calls.

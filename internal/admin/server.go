@@ -1,0 +1,143 @@
+// Package admin is the side of an operator that people call. It shows the fleet and records their
+// decisions in the ledger; the reconciler carries them out.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"unicode"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/ledger"
+	"requorum/internal/orchestrator"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+const (
+	// maxSwaps bounds how often a change starts again after losing a race with the reconciler.
+	maxSwaps       = 50
+	maxReasonBytes = 1000
+)
+
+// Inspector is the operator's view of the world.
+type Inspector interface {
+	// Overview answers from memory.
+	Overview() api.Overview
+	// Assess takes a fresh look, and changes nothing.
+	Assess(ctx context.Context, name fleet.ClusterName) (api.Assessment, error)
+}
+
+// Deps are the parts of an operator that the handlers use.
+type Deps struct {
+	Store     *ledger.Store
+	Authority *pki.Authority
+	Scheduler orchestrator.Scheduler
+	Inspector Inspector
+}
+
+// Server answers people's calls.
+type Server struct {
+	Deps
+	timeline timeline
+}
+
+// Mount serves every admin call on mux. Run the result's Sample for progress over time.
+func Mount(mux *http.ServeMux, deps Deps) *Server {
+	s := &Server{Deps: deps}
+	api.Ping.Handle(mux, func(context.Context, rpc.None) (rpc.None, error) { return rpc.None{}, nil })
+	api.GetOverview.Handle(mux, func(context.Context, rpc.None) (api.Overview, error) { return deps.overview() })
+	api.GetStatus.Handle(mux, s.status)
+	api.Assess.Handle(mux, s.assess)
+	api.GetHistory.Handle(mux, s.history)
+	api.ListOverrides.Handle(mux, func(ctx context.Context, _ rpc.None) ([]fleet.Override, error) { return deps.Store.Overrides(ctx) })
+	api.Apply.Handle(mux, s.apply)
+	api.AdmitTenant.Handle(mux, s.admitTenant)
+	api.GiveOverride.Handle(mux, s.override)
+	api.SetPause.Handle(mux, s.setPause)
+	api.Prioritize.Handle(mux, s.prioritize)
+	api.Delete.Handle(mux, s.delete)
+	api.Drain.Handle(mux, s.drain)
+	return s
+}
+
+// overview fails until the ledger has been read, since the fleet would look empty. That is not a
+// refusal, so that the caller asks another operator.
+func (d Deps) overview() (api.Overview, error) {
+	select {
+	case <-d.Store.Ready():
+		return d.Inspector.Overview(), nil
+	default:
+		return api.Overview{}, errors.New("this operator has not yet reached a quorum of the ledger")
+	}
+}
+
+func (s *Server) get(ctx context.Context, name fleet.ClusterName) (ledger.Record, error) {
+	if err := api.CheckName(name); err != nil {
+		return ledger.Record{}, err
+	}
+	return s.Store.Get(ctx, name)
+}
+
+func (s *Server) assess(ctx context.Context, name fleet.ClusterName) (api.Assessment, error) {
+	if err := api.CheckName(name); err != nil {
+		return api.Assessment{}, err
+	}
+	return s.Inspector.Assess(ctx, name)
+}
+
+func (s *Server) history(ctx context.Context, name fleet.ClusterName) (api.History, error) {
+	record, err := s.get(ctx, name)
+	if err != nil {
+		return api.History{}, err
+	}
+	certificates, err := s.Store.Certificates(ctx, name)
+	return api.History{Record: record.Cluster, Certificates: certificates}, err
+}
+
+func (s *Server) admitTenant(ctx context.Context, req api.TenantRequest) (api.TenantReply, error) {
+	if _, err := s.get(ctx, req.Cluster); err != nil {
+		return api.TenantReply{}, err
+	}
+	endpoint, err := s.Scheduler.Endpoint(ctx, req.Cluster)
+	if err != nil {
+		return api.TenantReply{}, fmt.Errorf("asking the scheduler for the address of %s: %w", req.Cluster, err)
+	}
+	signed, err := s.Authority.Sign(req.PublicKey, pki.Identity{Role: pki.Tenant, Name: string(req.Cluster)})
+	return api.TenantReply{Endpoint: endpoint, Signed: signed}, err
+}
+
+// update changes a record by compare-and-swap. It calls change again after each lost race, and
+// writes nothing if change says that there is nothing to do.
+func (s *Server) update(ctx context.Context, name fleet.ClusterName, change func(*fleet.Cluster) (bool, error)) error {
+	for range maxSwaps {
+		record, err := s.get(ctx, name)
+		if err != nil {
+			return err
+		}
+		if changed, err := change(&record.Cluster); err != nil || !changed {
+			return err
+		}
+		if _, err := s.Store.Put(ctx, record, nil); fleet.ReasonOf(err) != fleet.Mismatch {
+			return err
+		}
+	}
+	return fmt.Errorf("the record of %s changed under %d attempts to update it", name, maxSwaps)
+}
+
+// checkReason keeps a reason to one line of plain text, since terminals and logs will show it.
+func checkReason(reason string) error {
+	switch {
+	case strings.TrimSpace(reason) == "":
+		return fleet.Refuse(fleet.Invalid, "the reason is empty, and it is kept for whoever asks why later")
+	case len(reason) > maxReasonBytes:
+		return fleet.Refuse(fleet.Invalid, "the reason has %d bytes, and the limit is %d", len(reason), maxReasonBytes)
+	case strings.ContainsFunc(reason, unicode.IsControl):
+		return fleet.Refuse(fleet.Invalid, "the reason must be one line, with no control characters")
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package api
+
+import (
+	"time"
+
+	"requorum/internal/fleet"
+)
+
+// StatusRequest asks for the status, and with Detail for every cluster and the timeline too.
+type StatusRequest struct {
+	Detail bool `json:"detail,omitempty"`
+}
+
+// Status is the fleet on one screen.
+type Status struct {
+	At        time.Time          `json:"at"`
+	Operator  fleet.OperatorID   `json:"operator"`
+	Operators []fleet.OperatorID `json:"operators"`
+	Counts    Counts             `json:"counts"`
+	// Oldest is the cluster whose observation is oldest.
+	Oldest   *Summary `json:"oldest,omitempty"`
+	Machines int      `json:"machines"`
+	// SilentMachines answer nothing. Silent names them by the widest zone or rack that is all silent.
+	SilentMachines int       `json:"silentMachines"`
+	Silent         []string  `json:"silent,omitempty"`
+	Incident       *Incident `json:"incident,omitempty"`
+	// Waiting counts the steps that admission holds back, by resource.
+	Waiting map[string]int `json:"waiting,omitempty"`
+
+	Blocked []BlockedGroup `json:"blocked,omitempty"`
+	// Unblockers are the places whose volumes would unblock the most clusters, the best first.
+	Unblockers []Unblocker `json:"unblockers,omitempty"`
+
+	// Pause is the fleet's, and Paused has the clusters' own. Only pauses in force are listed.
+	Pause  *fleet.Pause                      `json:"pause,omitempty"`
+	Paused map[fleet.ClusterName]fleet.Pause `json:"paused,omitempty"`
+	// Draining counts the volumes that each drained machine still has.
+	Draining map[fleet.MachineID]int `json:"draining,omitempty"`
+
+	Clusters []Summary `json:"clusters,omitempty"`
+	Timeline []Sample  `json:"timeline,omitempty"`
+}
+
+// Counts puts each cluster in one state. Writable is Healthy plus Degraded.
+type Counts struct {
+	Clusters   int `json:"clusters"`
+	Writable   int `json:"writable"`
+	Healthy    int `json:"healthy"`
+	Degraded   int `json:"degraded"`
+	Recovering int `json:"recovering"`
+	Blocked    int `json:"blocked"`
+	Creating   int `json:"creating"`
+	Unknown    int `json:"unknown"`
+}
+
+// Count counts clusters by state.
+func Count(clusters []Summary) Counts {
+	by := map[State]int{}
+	for _, c := range clusters {
+		by[c.State]++
+	}
+	n := Counts{
+		Clusters: len(clusters), Writable: by[Healthy] + by[Degraded], Healthy: by[Healthy], Degraded: by[Degraded],
+		Recovering: by[Recovering], Blocked: by[Blocked], Creating: by[Creating],
+	}
+	n.Unknown = n.Clusters - n.Writable - n.Down() - n.Creating
+	return n
+}
+
+// Down counts the clusters that are known to have lost quorum.
+func (n Counts) Down() int { return n.Recovering + n.Blocked }
+
+// Sample is the counts at one time.
+type Sample struct {
+	At time.Time `json:"at"`
+	Counts
+}
+
+// Incident lasts from when a cluster loses quorum, or loses members with a machine, until every
+// cluster is back at full size.
+type Incident struct {
+	// Since is when this operator first saw it.
+	Since time.Time `json:"since"`
+	Cause string    `json:"cause"`
+	// Peak is the most clusters that were down at once.
+	Peak int `json:"peak"`
+	// Limit is what holds progress back.
+	Limit string `json:"limit"`
+	// WritableIn and FullSizeIn extrapolate recent progress, leaving out blocked clusters. Each is
+	// zero if nothing is left, or if there has been no progress to extrapolate.
+	WritableIn time.Duration `json:"writableIn,omitempty"`
+	FullSizeIn time.Duration `json:"fullSizeIn,omitempty"`
+}
+
+// BlockedGroup is the clusters that are blocked for one cause, the highest priority first.
+type BlockedGroup struct {
+	Cause    fleet.Reason        `json:"cause"`
+	Clusters []fleet.ClusterName `json:"clusters"`
+}
+
+// Unblocker is a zone, rack or machine, and what the return of its volumes alone would do.
+type Unblocker struct {
+	Place    string           `json:"place"`
+	Unblocks int              `json:"unblocks"`
+	Volumes  []fleet.VolumeID `json:"volumes"`
+}

@@ -1,0 +1,176 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"requorum/internal/admission"
+	"requorum/internal/evidence"
+	"requorum/internal/fleet"
+)
+
+// closing seals and hears the volumes of a closed generation until they prove a source.
+func (p *planner) closing() {
+	c := p.Cluster
+	if c.Opened == 0 {
+		p.decide(fleet.Case{UID: c.UID}, fleet.Origin{Backup: c.Spec.Seed}, "the cluster is new", nil)
+		return
+	}
+	if c.Generation != c.Opened && c.Origin.Backup != nil {
+		p.decide(p.evidence(), c.Origin, "the backup that the override chose is restored again", nil)
+		return
+	}
+	p.downSince()
+	evidenceNow := p.evidence()
+	verdict := evidence.Judge(evidenceNow)
+	if verdict.Origin != nil {
+		p.decide(evidenceNow, *verdict.Origin, verdict.Why, nil)
+		return
+	}
+	testified := p.takeTestimony(c.Generation)
+	coming := p.members(func(m fleet.Member) bool { return !m.Fresh && p.movable(m.Volume) })
+	switch {
+	case !testified && c.Blocked == nil:
+		p.placeAtHand()
+		p.conclude("Generation %d is closed, and its volumes are being sealed and read.", c.Generation)
+	case len(coming) >= verdict.Need:
+		p.gather(coming, verdict.Need)
+	case c.Override != nil:
+		p.override(evidenceNow, testified, coming)
+	default:
+		p.block(verdict, testified)
+	}
+}
+
+// evidence assembles the case. Among equally fresh logs the first wins, so the volumes that could
+// start soonest come first.
+func (p *planner) evidence() fleet.Case {
+	c := p.Cluster
+	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, Floors: fleet.Floors{}}
+	if c.Generation != c.Opened {
+		all.Earlier = &c.Origin
+	}
+	for id, floor := range p.Floors {
+		if id.Generation() == c.Opened {
+			all.Floors[id] = floor
+		}
+	}
+	rank := func(m fleet.Member) int {
+		if m.Evict != nil {
+			return 2
+		}
+		return min(p.progress(m.Volume), 1)
+	}
+	for _, m := range slices.SortedStableFunc(slices.Values(c.Members), func(a, b fleet.Member) int { return cmp.Compare(rank(a), rank(b)) }) {
+		w := fleet.Witness{Volume: m.Volume, Member: m.Former, Unsound: m.Evict != nil && m.Evict.Unsound, Testimony: p.Volumes[m.Volume].testimony()}
+		if c.Generation == c.Opened {
+			w.Member, all.Floors[m.ID] = m.ID, p.floor(m)
+		}
+		all.Witnesses = append(all.Witnesses, w)
+	}
+	return all
+}
+
+func (p *planner) floor(m fleet.Member) fleet.Floor {
+	return p.Floors[m.ID].Merge(fleet.Floor{Starts: m.Starts})
+}
+
+func (p *planner) downSince() time.Time { return p.since(Condition{Name: "down"}) }
+
+// override carries out a recorded override, once the members that it gives up on can no longer
+// answer anyone (rule 11).
+func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) {
+	o := *p.Cluster.Override
+	for _, m := range coming {
+		p.bring(m, admission.Down)
+	}
+	fenced := p.fenced(c, o)
+	if !testified || len(coming) > 0 && !p.lasted("short", "", true, blockGrace) {
+		p.conclude("The override waits for the remaining volumes to be sealed and read.")
+		return
+	}
+	origin, refusal := evidence.Overridden(c, o)
+	switch {
+	case refusal != nil && p.lasted("void", "", true, replaceGrace):
+		p.next.Override = nil
+		p.conclude("The override is void: %s.", refusal.Detail)
+	case refusal != nil:
+		p.conclude("The override waits: %s.", refusal.Detail)
+	case fenced:
+		p.decide(c, origin, "overridden by "+o.By+": "+o.Block.Why, &o)
+	}
+}
+
+// fenced reports whether no member of the closed generation can answer a client any more.
+func (p *planner) fenced(c fleet.Case, o fleet.Override) bool {
+	if c.Earlier != nil || o.ConfirmedStopped {
+		return true // an earlier certificate fenced the generation that last opened
+	}
+	problems := evidence.Judge(c).Problems
+	allStopped, anchor := true, fleet.VolumeID("")
+	for _, m := range p.Cluster.Members {
+		t := p.Volumes[m.Volume].testimony()
+		sealed := t != nil && t.SealedThrough >= c.Closing
+		allStopped = allStopped && (sealed || m.Role == fleet.Joining)
+		// A voter is marked for eviction before its removal is proposed, so one without the mark
+		// is in every membership that may be in force, and no challenge succeeds without it.
+		if sealed && problems[m.Volume] == nil && m.Role == fleet.Voter && m.Evict == nil {
+			anchor = m.Volume
+		}
+	}
+	switch {
+	case allStopped:
+		return true
+	case anchor == "":
+		p.conclude("The override waits: no sound voter can be sealed, so it needs word that the missing members are stopped (override again with --confirm-stopped).")
+		return false
+	}
+	// A tenth more allows for clocks that run at different rates.
+	wait := p.Policy.Lease + p.Policy.Lease/10 - p.Now.Sub(p.since(Condition{Name: "fenced", Generation: c.Closing}))
+	p.conclude("The override waits %s more for the missing members' leases to run out.", wait.Round(time.Second))
+	return wait <= 0
+}
+
+// decide begins the next generation (rule 5).
+func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override *fleet.Override) {
+	old, next := p.Cluster, &p.next
+	next.Generation, next.Phase, next.Proposal, next.Override = old.Generation+1, fleet.Opening, nil, nil
+	// Other volumes can rejoin only if the source's history carries on unchanged.
+	carriesOn := origin.MinRevision == 0 && origin.Log.Last.Index > 0
+	problems := evidence.Judge(c).Problems
+	origin.Copies = len(c.Witnesses) - len(problems)
+	if origin.Backup != nil {
+		origin.Source = ""
+	}
+	for _, m := range old.Members {
+		if !carriesOn && m.Volume != origin.Source {
+			p.retire(m, why, old.Opened != 0 && !m.Fresh && (override != nil || m.Former != 0))
+			continue
+		}
+		next.Serial++
+		kept := next.Member(m.Volume)
+		kept.ID, kept.Role, kept.Starts = fleet.NewMemberID(next.Generation, next.Serial), fleet.Joining, 0
+		if old.Generation == old.Opened {
+			kept.Former = m.ID
+		}
+	}
+	if old.Opened == 0 {
+		layout := make([]string, old.Spec.Members)
+		copy(layout, old.Spec.Layout)
+		for _, want := range layout {
+			p.recruit(want)
+		}
+	} else if origin.Source == "" {
+		p.recruit("")
+	}
+	origin.Source = cmp.Or(origin.Source, next.Members[0].Volume)
+	source := next.Member(origin.Source)
+	source.Role, source.Evict = fleet.Voter, nil
+	next.Origin, p.out.Steps = origin, nil
+	p.out.Certificate = &fleet.Certificate{
+		Cluster: old.Spec.Name, Generation: next.Generation, At: p.Now, By: p.Operator,
+		DownSince: p.before[Condition{Name: "down"}], Case: c, Origin: origin, Why: why, Override: override,
+	}
+	p.conclude("Generation %d begins from %s: %s.", next.Generation, origin.Source, why)
+}

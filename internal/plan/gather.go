@@ -1,0 +1,145 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"requorum/internal/admission"
+	"requorum/internal/evidence"
+	"requorum/internal/fleet"
+)
+
+// withoutQuorum handles an open generation in which no member could commit. It waits if the members
+// can come back as they are, and otherwise gathers a majority of volumes and closes the generation.
+func (p *planner) withoutQuorum() {
+	voters := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter })
+	majority := fleet.Majority(len(voters))
+	resumable := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.resumable(m) })
+	for _, m := range resumable {
+		p.run(m, admission.Down)
+	}
+	if len(resumable) >= majority && !p.leaderless(resumable) {
+		p.out.Verdict = Repair
+		p.conclude("%d of %d voters can run where they are, so the cluster waits for them to elect a leader.", len(resumable), len(voters))
+		return
+	}
+	p.downSince()
+	promising := p.members(func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		return m.Role == fleet.Voter && s.atHand() && s.Agent.Identity == p.Cluster.Identity(m) && s.Agent.Fault == nil
+	})
+	if len(promising) < majority {
+		coming := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.movable(m.Volume) })
+		if need := majority - len(promising); len(coming) >= need {
+			p.gather(coming, need)
+			return
+		}
+		if verdict := evidence.Foresee(p.evidence()); verdict.Origin == nil {
+			p.block(verdict, p.takeTestimony(0))
+			return
+		}
+	}
+	p.close("There is no quorum, and a majority of volumes is at hand")
+}
+
+func (p *planner) members(keep func(fleet.Member) bool) []fleet.Member {
+	return slices.DeleteFunc(slices.Clone(p.next.Members), func(m fleet.Member) bool { return !keep(m) })
+}
+
+// resumable reports whether a member runs, or could, at the address that its peers know.
+func (p *planner) resumable(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	switch {
+	case s.BadCertificate: // alive, whatever else is wrong
+		return true
+	case s.Where.Machine != m.Machine || s.Moving != nil:
+		return false
+	case s.Agent == nil:
+		return s.Member != nil || p.Machines[m.Machine].ID != "" && !p.Machines[m.Machine].Silent && !p.lasted("mute", m.Volume, true, hungGrace)
+	}
+	return s.Agent.Address == m.Address && s.Agent.Fault == nil && p.defect(m) == nil && !p.hung(m, hungGrace)
+}
+
+// leaderless reports whether members that should be able to elect a leader have long failed to.
+func (p *planner) leaderless(members []fleet.Member) bool {
+	return p.lasted("leaderless", "", !slices.ContainsFunc(members, func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		return s.BadCertificate || s.Member != nil && (!s.Member.Booted || s.Member.Leader != 0)
+	}), electionGrace)
+}
+
+// gather moves the need volumes that are furthest along, and the rest as hedges: they must move
+// sooner or later, and one may overtake a slow call.
+func (p *planner) gather(coming []fleet.Member, need int) {
+	p.conclude("The cluster has no quorum, and waits for %d more of its volumes to be attached to live machines.", need)
+	slices.SortStableFunc(coming, func(a, b fleet.Member) int { return cmp.Compare(p.progress(a.Volume), p.progress(b.Volume)) })
+	for _, m := range coming {
+		class := admission.Hedge
+		if need > 0 {
+			class = admission.Down
+		}
+		p.bring(m, class)
+		if call := p.Volumes[m.Volume].Moving; call == nil || !p.lasted(string(call.Verb), m.Volume, true, slowMove) {
+			need--
+		}
+	}
+	p.placeAtHand()
+}
+
+// placeAtHand asks for the start of each volume that has arrived, so that the scheduler's delay
+// passes while the evidence is weighed.
+func (p *planner) placeAtHand() {
+	for _, m := range p.Cluster.Members {
+		if s := p.Volumes[m.Volume]; s.atHand() && s.Agent.Fault == nil {
+			p.bring(m, admission.Down)
+		}
+	}
+}
+
+// close ends the generation (rule 2). The seals follow once the ledger has taken that.
+func (p *planner) close(why string) {
+	p.next.Phase, p.out.Steps = fleet.Closing, nil
+	p.takeTestimony(p.Cluster.Generation)
+	p.placeAtHand()
+	p.conclude("%s, so generation %d closes.", why, p.Cluster.Generation)
+}
+
+// takeTestimony asks each volume that an agent answers for, and reports whether all have spoken.
+func (p *planner) takeTestimony(seal fleet.Generation) (complete bool) {
+	complete = true
+	for _, m := range p.Cluster.Members {
+		s := p.Volumes[m.Volume]
+		if s.Agent == nil {
+			continue
+		}
+		t := s.testimony()
+		lacking := t == nil || t.SealedThrough < seal
+		if lacking || p.Now.Sub(s.TestifiedAt) > rereadAfter {
+			p.testify(m.Volume, seal, admission.Down)
+		}
+		complete = complete && (!lacking || p.lasted("untestified", m.Volume, true, replaceGrace))
+	}
+	return complete
+}
+
+// block reports a cluster that can't reach a majority (rule 10). It still fetches what it can, since
+// an override should have the freshest survivor, but holds no place among the urgent.
+func (p *planner) block(verdict evidence.Verdict, testified bool) {
+	coming := p.members(func(m fleet.Member) bool { return !m.Fresh && p.movable(m.Volume) })
+	for _, m := range coming {
+		p.bring(m, admission.Repair)
+	}
+	block := evidence.Blocked(p.evidence(), verdict, p.Backup)
+	p.out.Problems = verdict.Problems
+	switch {
+	case testified && (len(coming) == 0 || p.lasted("short", "", true, blockGrace)):
+		p.out.Block = &block
+	case p.Cluster.Blocked != nil:
+		p.out.Block = p.Cluster.Blocked
+	default:
+		p.conclude("The cluster has no quorum, and its remaining volumes are being read.")
+		return
+	}
+	p.out.Verdict = Blocked
+	p.conclude("The cluster is blocked: %s. It recovers by itself when %d of %v can testify.", p.out.Block.Why, p.out.Block.Need, p.out.Block.Missing)
+}

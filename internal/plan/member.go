@@ -1,0 +1,139 @@
+package plan
+
+import (
+	"time"
+
+	"requorum/internal/admission"
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+)
+
+// crashLoop is how many crashes in a row make a member worth replacing.
+const crashLoop = 5
+
+// advance takes a member one step toward running as its ID in this generation.
+func (p *planner) advance(m fleet.Member, class admission.Class) {
+	s := p.Volumes[m.Volume]
+	if s.Member != nil {
+		return
+	}
+	p.bring(m, class)
+	if s.atHand() && s.Agent.Identity.Generation() < p.Cluster.Generation {
+		p.rewrite(m, class)
+	}
+	p.run(m, class)
+}
+
+// rewrite makes a volume that has not been in this generation's membership into its new member.
+func (p *planner) rewrite(m fleet.Member, class admission.Class) {
+	s, c := p.Volumes[m.Volume], p.Cluster
+	r := api.RewriteRequest{Kind: api.AsWarm, From: s.Agent.Identity.Member, To: c.Identity(m), Origin: c.Origin}
+	switch {
+	case p.unbornSource(m):
+		if !s.placed() {
+			return // its log must name its address
+		}
+		r.Kind, r.PeerURL, r.KeepFrom = api.AsSource, s.Agent.Address.PeerURL(), p.keepFrom()
+	case m.Role != fleet.Joining:
+		return
+	case r.From == 0:
+		r.Kind = api.AsEmpty
+	}
+	if r.From != 0 || m.Fresh {
+		p.do(m.Volume, class, Step{Rewrite: &r})
+	}
+}
+
+// unbornSource reports whether m is the source, and has not been seen to lead yet.
+func (p *planner) unbornSource(m fleet.Member) bool {
+	return p.Cluster.Phase == fleet.Opening && m.Volume == p.Cluster.Origin.Source && m.Starts == 0
+}
+
+// keepFrom is the lowest commit among the volumes that may rejoin warm.
+func (p *planner) keepFrom() fleet.Index {
+	lowest := p.Cluster.Origin.Log.Last.Index
+	for _, m := range p.Cluster.Members {
+		if floor := p.Floors[m.Former].Commit.Index; floor > 0 {
+			lowest = min(lowest, floor)
+		}
+	}
+	return lowest
+}
+
+// run gives a permit to a member that is ready for one.
+func (p *planner) run(m fleet.Member, class admission.Class) {
+	s, id := p.Volumes[m.Volume], p.Cluster.Identity(m)
+	if s.placed() && !s.Agent.Running && s.Agent.Identity == id && s.Agent.Fault == nil && s.Agent.SealedThrough < id.Generation() {
+		p.do(m.Volume, class, Step{Run: &api.Permit{Identity: id, Starts: s.Agent.Starts, Floor: p.floor(m), Tuning: p.Cluster.Spec.Tuning}})
+	}
+}
+
+// hung reports whether the member's process has existed, without answering, for the grace.
+func (p *planner) hung(m fleet.Member, grace time.Duration) bool {
+	s := p.Volumes[m.Volume]
+	exists := s.Agent != nil && s.Agent.Running && s.Agent.Identity.Member == m.ID
+	return p.lasted("hung", m.Volume, exists && s.Member == nil && !s.BadCertificate, grace)
+}
+
+// defect returns why the member will never run as its ID on this volume, or nil if it might.
+func (p *planner) defect(m fleet.Member) *fleet.Refusal {
+	s := p.Volumes[m.Volume]
+	switch {
+	case m.Evict != nil && m.Evict.Unsound:
+		return fleet.Refuse(fleet.Diverged, "%s", m.Evict.Why)
+	case s.Agent != nil && s.Agent.Crashes >= crashLoop:
+		return fleet.Refuse(fleet.Unchecked, "its member crashed %d times in a row", s.Agent.Crashes)
+	case s.Member != nil || s.BadCertificate || s.Moving != nil || m.Fresh && s.Where.Version == 0:
+		return nil
+	case p.gone(m.Volume):
+		return fleet.Refuse(fleet.Empty, "the volume no longer exists")
+	case p.lasted("unreachable", m.Volume, s.Where.Status == orchestrator.Unreachable && s.Agent == nil, replaceGrace):
+		return fleet.Refuse(fleet.OutOfReach, "it can't be attached to a live machine")
+	case s.Agent == nil:
+		return nil
+	case !s.Agent.Mounted:
+		if p.lasted("unmounted", m.Volume, true, absentGrace) {
+			return fleet.Refuse(fleet.Empty, "it is not mounted on %s", s.Where.Machine)
+		}
+		return nil
+	}
+	return p.diskDefect(m, s)
+}
+
+func (p *planner) diskDefect(m fleet.Member, s Seen) *fleet.Refusal {
+	held, blank := s.Agent.Identity, s.Agent.Identity == fleet.Identity{}
+	fault := s.Agent.Fault
+	if s.RewriteFailed != nil && held.Member != m.ID {
+		fault = s.RewriteFailed
+	} else if blank && m.Fresh {
+		return nil
+	}
+	if fault != nil {
+		if definite(fault.Reason) || p.lasted("unreadable", m.Volume, true, replaceGrace) {
+			return fault
+		}
+		return nil
+	}
+	rewritable := m.Role == fleet.Joining || p.unbornSource(m)
+	switch {
+	case blank:
+		return fleet.Refuse(fleet.Empty, "it has no manifest")
+	case held.UID != p.Cluster.UID || held.Volume != m.Volume:
+		return fleet.Refuse(fleet.Foreign, "it holds the data of %s", held.Volume)
+	case s.Agent.SealedThrough >= p.Cluster.Generation:
+		return fleet.Refuse(fleet.Sealed, "it is sealed through generation %d", s.Agent.SealedThrough)
+	case held.Member == m.ID:
+		return nil
+	case !rewritable || held.Generation() >= p.Cluster.Generation:
+		return fleet.Refuse(fleet.RolledBack, "it holds member %v, not %v", held.Member, m.ID)
+	case p.Policy.Cold && m.Role == fleet.Joining:
+		return fleet.Refuse(fleet.Foreign, "warm rejoin is turned off")
+	}
+	return nil
+}
+
+// definite reports whether a reason is a finding about the data, and not a failure to look.
+func definite(r fleet.Reason) bool {
+	return r == fleet.Empty || r == fleet.Damaged || r == fleet.Foreign || r == fleet.Duplicate || r == fleet.RolledBack || r == fleet.Diverged
+}

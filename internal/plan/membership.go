@@ -1,0 +1,150 @@
+package plan
+
+import (
+	"slices"
+
+	"requorum/internal/admission"
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+)
+
+// catchUpSlack is how far behind a member may seem and still be worth the leader's exact check.
+const catchUpSlack = 1000
+
+// adopt brings the record into line with a membership that has just committed an entry.
+func (p *planner) adopt(membership fleet.Membership) {
+	if p.next.Proposal != nil && !p.next.Proposal.From.Equal(membership) {
+		p.next.Proposal = nil // applied, or overtaken and so void
+	}
+	for _, was := range p.Cluster.Members {
+		peer, in := membership.Find(was.ID)
+		if !in {
+			if was.Role != fleet.Joining {
+				p.retire(was, evictionReason(was), false)
+			}
+			continue
+		}
+		m, s := p.next.Member(was.Volume), p.Volumes[was.Volume]
+		if m.Role, m.Fresh = fleet.Voter, false; peer.Learner {
+			m.Role = fleet.Learner
+		}
+		if s.placed() && s.Agent.Identity.Member == m.ID && slices.Contains(peer.URLs, s.Agent.Address.PeerURL()) {
+			p.note(m)
+		}
+	}
+}
+
+func evictionReason(m fleet.Member) string {
+	if m.Evict == nil {
+		return "it left the membership"
+	}
+	return m.Evict.Why
+}
+
+// note records where a member runs, and its start counter.
+func (p *planner) note(m *fleet.Member) {
+	s := p.Volumes[m.Volume]
+	m.Machine, m.Address, m.Starts, m.Fresh = s.Where.Machine, s.Agent.Address, max(m.Starts, s.Agent.Starts), false
+}
+
+// changeMembership records the next membership change and asks the leader for it (rule 9). A later
+// proposal may replace an earlier one: both name one membership, so at most one is ever applied.
+func (p *planner) changeMembership(quorum api.MemberState, class admission.Class) {
+	proposal := p.wantedChange(quorum)
+	if proposal == nil {
+		// An earlier request may still be on its way, so its record stays until the membership
+		// moves. One to add a learner can do no harm: a learner that is not on record is removed.
+		if p.next.Proposal != nil && p.next.Proposal.Kind == fleet.AddLearner {
+			p.next.Proposal = nil
+		}
+		return
+	}
+	proposal.From = quorum.Membership
+	p.next.Proposal = proposal
+	leaders := p.members(func(m fleet.Member) bool { return m.ID == quorum.Leader })
+	if len(leaders) == 0 {
+		return
+	}
+	leader, id := leaders[0], p.Cluster.Identity(leaders[0])
+	if proposal.Kind != fleet.Remove || proposal.Member != leader.ID {
+		p.do(leader.Volume, class, Step{Propose: &api.ProposeRequest{Identity: id, Proposal: *proposal}})
+	} else if heirs := p.members(func(m fleet.Member) bool { return p.serving(m) && m.ID != leader.ID }); len(heirs) > 0 {
+		heir := heirs[max(0, slices.IndexFunc(heirs, func(m fleet.Member) bool { return m.Evict == nil }))]
+		p.do(leader.Volume, class, Step{HandOver: &api.HandOverRequest{Identity: id, To: heir.ID}})
+	}
+}
+
+func (p *planner) wantedChange(quorum api.MemberState) *fleet.Proposal {
+	var learner *fleet.Member
+	for _, peer := range quorum.Membership {
+		i := slices.IndexFunc(p.next.Members, func(m fleet.Member) bool { return m.ID == peer.ID })
+		if i < 0 || peer.Learner && p.next.Members[i].Evict != nil {
+			return &fleet.Proposal{Change: fleet.Change{Kind: fleet.Remove, Member: peer.ID}}
+		}
+		m := &p.next.Members[i]
+		if s := p.Volumes[m.Volume]; s.placed() && s.Agent.Identity.Member == m.ID && p.freeURL(quorum, s) {
+			return &fleet.Proposal{Change: fleet.Change{Kind: fleet.UpdateURL, Member: m.ID, URLs: []string{s.Agent.Address.PeerURL()}}}
+		}
+		if peer.Learner {
+			learner = m
+		}
+	}
+	if learner == nil {
+		if leaver := p.leaver(quorum); leaver != nil && len(p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && m.Evict == nil })) >= p.Cluster.Spec.Members {
+			return &fleet.Proposal{Change: fleet.Change{Kind: fleet.Remove, Member: leaver.ID}}
+		}
+		return p.nextLearner(quorum)
+	}
+	if s := p.Volumes[learner.Volume]; !s.booted() || s.Member.Applied+catchUpSlack < quorum.Commit {
+		return nil
+	}
+	change := fleet.Change{Kind: fleet.Promote, Member: learner.ID}
+	// A voter that is down goes first, or it would raise the quorum without helping to reach it.
+	voters := len(quorum.Membership.Voters())
+	if leaver := p.leaver(quorum); leaver != nil && voters >= enoughCopies && (voters >= p.Cluster.Spec.Members || !p.serving(*leaver)) {
+		change = fleet.Change{Kind: fleet.Remove, Member: leaver.ID}
+	}
+	return &fleet.Proposal{Change: change, CaughtUp: learner.ID}
+}
+
+// freeURL reports whether no peer has the URL at which the volume's member is placed.
+func (p *planner) freeURL(quorum api.MemberState, s Seen) bool {
+	return !slices.ContainsFunc(quorum.Membership, func(peer fleet.Peer) bool { return slices.Contains(peer.URLs, s.Agent.Address.PeerURL()) })
+}
+
+// leaver picks an evicted voter that the cluster can lose now: one that is down, if there is any.
+func (p *planner) leaver(quorum api.MemberState) *fleet.Member {
+	leavers := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && m.Evict != nil })
+	if i := slices.IndexFunc(leavers, func(m fleet.Member) bool { return !p.serving(m) }); i >= 0 {
+		return &leavers[i]
+	}
+	if len(leavers) > 0 && len(p.members(p.serving)) == len(quorum.Membership.Voters()) {
+		return &leavers[0]
+	}
+	return nil
+}
+
+// canSpare reports whether the cluster keeps its quorum without the member.
+func (p *planner) canSpare(m fleet.Member, quorum api.MemberState) bool {
+	others := p.members(func(other fleet.Member) bool { return other.ID != m.ID && p.serving(other) })
+	return len(others) >= fleet.Majority(len(quorum.Membership.Voters()))
+}
+
+// nextLearner adds a joiner that has already booted, so that none holds up the others. The one that
+// has the most goes first, but a proposal that is on record stands.
+func (p *planner) nextLearner(quorum api.MemberState) *fleet.Proposal {
+	ready := p.members(func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		return m.Role == fleet.Joining && m.Evict == nil && s.booted() && s.placed() && s.Agent.Starts > 0 && p.freeURL(quorum, s)
+	})
+	if len(ready) == 0 {
+		return nil
+	}
+	i := slices.IndexFunc(ready, func(m fleet.Member) bool { return p.next.Proposal != nil && p.next.Proposal.Member == m.ID })
+	if i < 0 {
+		i = max(0, slices.IndexFunc(ready, func(m fleet.Member) bool { return m.Former != 0 }))
+	}
+	m := p.next.Member(ready[i].Volume)
+	p.note(m)
+	return &fleet.Proposal{Change: fleet.Change{Kind: fleet.AddLearner, Member: m.ID, URLs: []string{m.Address.PeerURL()}}}
+}

@@ -1,0 +1,59 @@
+package plan
+
+import (
+	"time"
+
+	"requorum/internal/fleet"
+)
+
+// Memory is when each condition that still holds was first seen. It only ever makes the planner
+// wait, so an operator that takes over starts with none and waits again.
+type Memory map[Condition]time.Time
+
+// Condition is something that can hold for a while, of a volume or of the cluster.
+type Condition struct {
+	Name       string
+	Volume     fleet.VolumeID
+	Generation fleet.Generation
+	// Progress restarts the wait whenever it changes.
+	Progress [2]uint64
+}
+
+// How long each condition must last before the planner acts on it. Safety rests on none of them.
+const (
+	// silentGrace: the machine of a member that the cluster can do without is silent.
+	silentGrace = 3 * time.Second
+	// hungGrace: a member's process exists and does not answer, in a cluster that needs it.
+	hungGrace = 3 * time.Second
+	// restartGrace: the same, in a cluster with a quorum.
+	restartGrace = 10 * time.Second
+	// electionGrace: enough members have booted, and none knows of a leader.
+	electionGrace = 10 * time.Second
+	// absentGrace: a volume is not where the scheduler, whose reads are late, says that it is.
+	absentGrace = 4 * time.Second
+	// replaceGrace: a volume is out of reach, or can't be read or rewritten.
+	replaceGrace = 10 * time.Second
+	// stuckGrace: a member that is behind gains neither entries nor bytes.
+	stuckGrace = time.Minute
+	// slowMove: a scheduler call has taken so long that its hedge becomes as urgent.
+	slowMove = 5 * time.Second
+	// blockGrace: volumes that can't make a majority are still on their way.
+	blockGrace = 20 * time.Second
+	// rereadAfter: testimony of a cluster that waits is taken again.
+	rereadAfter = 5 * time.Second
+)
+
+// since returns when the condition was first seen, and remembers that it holds now.
+func (p *planner) since(c Condition) time.Time {
+	first, ok := p.before[c]
+	if !ok {
+		first = p.Now
+	}
+	p.out.Memory[c] = first
+	return first
+}
+
+// lasted reports whether a condition of this generation holds, and has for at least the grace.
+func (p *planner) lasted(name string, v fleet.VolumeID, holds bool, grace time.Duration) bool {
+	return holds && p.Now.Sub(p.since(Condition{Name: name, Volume: v, Generation: p.Cluster.Generation})) >= grace
+}

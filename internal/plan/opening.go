@@ -1,0 +1,81 @@
+package plan
+
+import (
+	"fmt"
+
+	"requorum/internal/admission"
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+)
+
+// The voters that a generation needs before it opens (rule 6): two, or three if that many survive.
+const fewestCopies, enoughCopies = 2, 3
+
+// opening boots the source and the joiners together, joins them one at a time, and opens the gates
+// once enough copies vote. No client has seen the generation, so any trouble abandons it.
+func (p *planner) opening(quorum *api.MemberState) {
+	if why := p.spoiled(quorum); why != "" {
+		p.close(why)
+		return
+	}
+	if quorum != nil {
+		p.adopt(quorum.Membership)
+	}
+	usable := p.members(func(m fleet.Member) bool { return !p.evictIfDefective(m) })
+	survivors := 0
+	for _, m := range usable {
+		if p.Volumes[m.Volume].atHand() && !m.Fresh {
+			survivors++
+		}
+	}
+	for _, m := range usable {
+		class := admission.Down
+		if survivors >= fewestCopies && (m.Fresh || !p.Volumes[m.Volume].atHand()) {
+			class = admission.NoSpare
+		}
+		p.advance(m, class)
+	}
+	p.staff()
+	want := max(fewestCopies, min(enoughCopies, survivors, p.Cluster.Origin.Copies))
+	if quorum == nil {
+		p.conclude("Generation %d waits for its source, %s, to start.", p.Cluster.Generation, p.Cluster.Origin.Source)
+		return
+	}
+	p.changeMembership(*quorum, admission.Down)
+	if have := len(quorum.Membership.Voters()); have < want {
+		p.conclude("Generation %d has %d of the %d voters that it needs to open.", p.Cluster.Generation, have, want)
+		return
+	}
+	p.next.Phase, p.next.Opened = fleet.Open, p.Cluster.Generation
+	p.renewLeases(admission.Down)
+	p.conclude("Generation %d opens.", p.Cluster.Generation)
+}
+
+// spoiled returns why the generation can't be expected to open, or "".
+func (p *planner) spoiled(quorum *api.MemberState) string {
+	joined := p.members(func(m fleet.Member) bool { return m.Role != fleet.Joining })
+	for _, m := range joined {
+		s := p.Volumes[m.Volume]
+		defect := p.defect(m)
+		switch {
+		case defect != nil:
+			p.evict(m, defect.Error())
+			return fmt.Sprintf("%s failed before the gates opened (%v)", m.Volume, defect)
+		case p.silent(m.Volume) && s.Member == nil && !m.Fresh, p.hung(m, restartGrace):
+			return fmt.Sprintf("%s fell silent before the gates opened", m.Volume)
+		}
+	}
+	if quorum == nil && p.Volumes[p.Cluster.Origin.Source].booted() && p.leaderless(joined) {
+		return "No leader was elected"
+	}
+	return ""
+}
+
+// renewLeases opens the gates of the voters that hold no lease.
+func (p *planner) renewLeases(class admission.Class) {
+	for _, m := range p.next.Members {
+		if s := p.Volumes[m.Volume]; m.Role == fleet.Voter && s.booted() && !s.Member.Leased {
+			p.do(m.Volume, class, Step{Renew: true})
+		}
+	}
+}

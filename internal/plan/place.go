@@ -1,0 +1,121 @@
+package plan
+
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+
+	"requorum/internal/admission"
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+)
+
+// scatter blurs the machines' loads by up to this many volumes. Hundreds of clusters choose from one
+// stale view of the loads, and would otherwise all pick the emptiest machine.
+const scatter = 8
+
+// bring takes a member's volume one step toward being placed on a live machine. It is attached where
+// the member will next run, so that one move serves both the testimony and the start.
+func (p *planner) bring(m fleet.Member, class admission.Class) {
+	s := p.Volumes[m.Volume]
+	verb, to := orchestrator.Verb(""), s.Where.Machine
+	switch {
+	case s.Moving != nil || s.placed():
+	case m.Fresh && s.Where.Version == 0:
+		verb, to = orchestrator.Create, p.choose(m)
+	case s.Where.Status != orchestrator.Available:
+	case s.Where.Machine == "":
+		verb, to = orchestrator.Attach, p.choose(m)
+	case s.atHand():
+		verb = orchestrator.Start
+	case p.silent(m.Volume) && p.choose(m) != "":
+		verb = orchestrator.Detach
+	}
+	if verb != "" && to != "" {
+		p.do(m.Volume, class, Step{Schedule: verb, Machine: to})
+	}
+}
+
+// silent reports whether nothing is heard from the machine that has the volume.
+func (p *planner) silent(v fleet.VolumeID) bool {
+	s := p.Volumes[v]
+	return s.Agent == nil && !s.BadCertificate && p.Machines[s.Where.Machine].Silent
+}
+
+// gone reports whether the volume no longer exists.
+func (p *planner) gone(v fleet.VolumeID) bool {
+	s := p.Volumes[v]
+	missing := s.Where.Status == orchestrator.Gone && !s.atHand()
+	return missing && s.Where.Version != 0 || p.lasted("gone", v, missing, absentGrace)
+}
+
+// movable reports whether a volume that no agent answers for could be brought to one.
+func (p *planner) movable(v fleet.VolumeID) bool {
+	s := p.Volumes[v]
+	unmounted := p.lasted("unmounted", v, s.Agent != nil && !s.Agent.Mounted && s.Moving == nil, absentGrace)
+	return !s.atHand() && !unmounted && s.Where.Status != orchestrator.Unreachable && !p.gone(v)
+}
+
+// progress ranks a volume by how soon it could run: lower is sooner.
+func (p *planner) progress(v fleet.VolumeID) int {
+	s := p.Volumes[v]
+	ranks := []bool{s.placed(), s.atHand(), s.Moving != nil && s.Moving.Verb == orchestrator.Attach, s.Where.Machine == "", s.Moving != nil, true}
+	return slices.Index(ranks, true)
+}
+
+// choose picks a live machine for a member: where it is wanted, else the zone and then the rack with
+// the fewest of its cluster's members, and never a machine that has another. It may find none.
+func (p *planner) choose(m fleet.Member) fleet.MachineID {
+	taken := p.neighbours(m)
+	zone := p.Volumes[m.Volume].Where.Zone
+	var best fleet.MachineID
+	var bestCost [4]int
+	for id, machine := range p.Machines {
+		if machine.Silent || machine.Drained || machine.Volumes >= machine.Capacity || taken[string(id)] > 0 || zone != "" && zone != machine.Zone {
+			continue
+		}
+		cost := [4]int{0, taken[machine.Zone], taken[machine.Rack], machine.Volumes + jitter(m.Volume, id)}
+		if m.Want != "" && !machine.In(m.Want) {
+			cost[0] = 1
+		}
+		if best == "" || cmp.Or(slices.Compare(cost[:], bestCost[:]), cmp.Compare(id, best)) < 0 {
+			best, bestCost = id, cost
+		}
+	}
+	if best == "" {
+		p.out.Problems[m.Volume] = fleet.Refuse(fleet.NotPlaced, "no live machine has room for it")
+	}
+	p.bound[m.Volume] = best
+	return best
+}
+
+// neighbours counts the cluster's other members in each machine, rack and zone.
+func (p *planner) neighbours(m fleet.Member) map[string]int {
+	taken := map[string]int{}
+	for _, other := range p.next.Members {
+		s := p.Volumes[other.Volume]
+		at := cmp.Or(p.bound[other.Volume], s.Where.Machine)
+		if s.Moving != nil && s.Moving.Verb != orchestrator.Detach {
+			at = s.Moving.Machine
+		}
+		machine, known := p.Machines[at]
+		switch {
+		case other.Volume == m.Volume:
+		case !known:
+			taken[other.Want]++
+		case other.Evict == nil:
+			taken[machine.Zone]++
+			taken[machine.Rack]++
+			taken[string(at)]++
+		case p.Volumes[other.Volume].Member != nil:
+			taken[string(at)]++
+		}
+	}
+	return taken
+}
+
+func jitter(v fleet.VolumeID, m fleet.MachineID) int {
+	h := fnv.New64a()
+	_, _ = h.Write([]byte(string(m) + string(v))) // never fails
+	return int((h.Sum64() * 0x9e3779b97f4a7c15 >> 32) % scatter)
+}

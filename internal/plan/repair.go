@@ -1,0 +1,117 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"requorum/internal/admission"
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+)
+
+// withQuorum brings an open generation that takes writes to its full size.
+func (p *planner) withQuorum(quorum api.MemberState) {
+	p.adopt(quorum.Membership)
+	voters := len(quorum.Membership.Voters())
+	serving := len(p.members(p.serving))
+	class := admission.Background
+	if serving <= fleet.Majority(voters) {
+		class = admission.NoSpare
+	} else if serving < p.Cluster.Spec.Members {
+		class = admission.Repair
+	}
+	for _, m := range p.members(func(fleet.Member) bool { return true }) {
+		p.tend(m, quorum, class)
+	}
+	p.staff()
+	p.changeMembership(quorum, class)
+	p.renewLeases(class)
+	p.out.Verdict = Repair
+	evicting := slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool { return m.Evict != nil })
+	if size := p.Cluster.Spec.Members; serving != size || len(p.next.Members) != size || evicting {
+		p.conclude("The cluster takes writes, with %d voters running of the %d wanted.", serving, size)
+		return
+	}
+	if p.Cluster.Verified >= slices.Max(quorum.Membership.Voters()) {
+		p.deleteRetired()
+	}
+	p.out.Verdict = None
+	p.conclude("The cluster takes writes, with all %d voters running.", serving)
+}
+
+func (p *planner) serving(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	return m.Role == fleet.Voter && s.booted() && s.Member.Leader != 0
+}
+
+// tend keeps one member running as itself if it can, and marks it for replacement if it can't.
+func (p *planner) tend(m fleet.Member, quorum api.MemberState, class admission.Class) {
+	s := p.Volumes[m.Volume]
+	if p.evictIfDefective(m) {
+		if m.Evict != nil && m.Evict.Unsound && s.atHand() && s.Agent.Running && p.canSpare(m, quorum) {
+			p.testify(m.Volume, p.Cluster.Generation, class)
+		}
+		return
+	}
+	if s.booted() && m.Role != fleet.Joining && s.Member.Applied+catchUpSlack < quorum.Commit || m.Role == fleet.Learner && s.booted() {
+		stalled := Condition{Name: "stalled", Volume: m.Volume, Progress: [2]uint64{uint64(s.Member.Applied), uint64(s.Member.Bytes)}}
+		if p.Now.Sub(p.since(stalled)) > stuckGrace {
+			p.evict(m, "it is behind, and gains neither entries nor bytes")
+		}
+	}
+	if id := p.Cluster.Identity(m); p.hung(m, stuckGrace) {
+		p.evict(m, "it does not answer, even when restarted")
+	} else if p.hung(m, restartGrace) {
+		p.do(m.Volume, class, Step{Restart: &id})
+	}
+	// A member that the cluster can do without is given a moment to come back where it is.
+	if quiet := m.Role != fleet.Joining && p.silent(m.Volume); !quiet || p.lasted("silent", m.Volume, true, silentGrace) {
+		p.advance(m, class)
+	}
+}
+
+// evictIfDefective marks a member that can't run for replacement, and reports whether it can't.
+func (p *planner) evictIfDefective(m fleet.Member) bool {
+	defect := p.defect(m)
+	if defect != nil {
+		p.out.Problems[m.Volume] = defect
+		p.evict(m, defect.Error())
+	}
+	return defect != nil
+}
+
+func (p *planner) evict(m fleet.Member, why string) {
+	if m := p.next.Member(m.Volume); m.Evict == nil {
+		m.Evict = &fleet.Eviction{Why: why}
+	}
+}
+
+// staff keeps as many members on record as the spec wants, not counting those on their way out.
+func (p *planner) staff() {
+	staying := p.members(func(m fleet.Member) bool { return m.Evict == nil })
+	size := p.Cluster.Spec.Members
+	var to string
+	for _, m := range p.members(func(m fleet.Member) bool { return m.Evict != nil }) {
+		to = cmp.Or(m.Evict.To, to)
+		// Until the generation opens, its joiners may be needed again as evidence.
+		witness := p.Cluster.Phase == fleet.Opening && m.Former != 0
+		proposed := p.next.Proposal != nil && p.next.Proposal.Member == m.ID
+		if m.Role == fleet.Joining && !witness && !proposed {
+			p.retire(m, m.Evict.Why, false)
+		}
+	}
+	for range size - len(staying) {
+		p.recruit(to)
+	}
+	if len(staying) > size && p.Cluster.Phase == fleet.Open {
+		p.evict(slices.MaxFunc(staying, func(a, b fleet.Member) int { return cmp.Compare(p.surplus(a), p.surplus(b)) }), "the cluster shrinks")
+	}
+}
+
+// surplus ranks the members to drop: those that don't serve, and then those in the fullest zone.
+func (p *planner) surplus(m fleet.Member) int {
+	if !p.serving(m) {
+		return len(p.next.Members)
+	}
+	return p.neighbours(m)[p.Machines[p.Volumes[m.Volume].Where.Machine].Zone]
+}

@@ -20,7 +20,7 @@ func (s *Server) setPause(ctx context.Context, req api.PauseRequest) (*fleet.Pau
 		if req.For <= 0 || req.For > maxPause {
 			return nil, fleet.Refuse(fleet.Invalid, "a pause lasts more than 0s and at most %s, not %s", maxPause, req.For)
 		}
-		if err := checkReason(req.Reason); err != nil {
+		if err := api.CheckReason(req.Reason); err != nil {
 			return nil, err
 		}
 		pause = &fleet.Pause{By: rpc.Caller(ctx).Name, Reason: req.Reason, Until: time.Now().Add(req.For).UTC()}

@@ -13,7 +13,7 @@ import (
 // override records a person's decision to lose data (rule 10). It rests on a look begun after the
 // request arrived, never on the block that the record notes.
 func (s *Server) override(ctx context.Context, req api.OverrideRequest) (fleet.Override, error) {
-	if err := checkReason(req.Reason); err != nil {
+	if err := api.CheckReason(req.Reason); err != nil {
 		return fleet.Override{}, err
 	}
 	look, err := s.assess(ctx, req.Cluster)

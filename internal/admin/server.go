@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
-	"unicode"
 
 	"requorum/internal/api"
 	"requorum/internal/fleet"
@@ -18,11 +16,8 @@ import (
 	"requorum/internal/rpc"
 )
 
-const (
-	// maxSwaps bounds how often a change starts again after losing a race with the reconciler.
-	maxSwaps       = 50
-	maxReasonBytes = 1000
-)
+// maxSwaps bounds how often a change starts again after losing a race with the reconciler.
+const maxSwaps = 50
 
 // Inspector is the operator's view of the world.
 type Inspector interface {
@@ -53,6 +48,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.GetOverview.Handle(mux, func(context.Context, rpc.None) (api.Overview, error) { return deps.overview() })
 	api.GetStatus.Handle(mux, s.status)
 	api.Assess.Handle(mux, s.assess)
+	api.GetRecord.Handle(mux, s.record)
 	api.GetHistory.Handle(mux, s.history)
 	api.ListOverrides.Handle(mux, func(ctx context.Context, _ rpc.None) ([]fleet.Override, error) { return deps.Store.Overrides(ctx) })
 	api.Apply.Handle(mux, s.apply)
@@ -88,6 +84,14 @@ func (s *Server) assess(ctx context.Context, name fleet.ClusterName) (api.Assess
 		return api.Assessment{}, err
 	}
 	return s.Inspector.Assess(ctx, name)
+}
+
+func (s *Server) record(ctx context.Context, name fleet.ClusterName) (fleet.Cluster, error) {
+	if record, ok := s.Store.Cached(name); ok {
+		return record.Cluster, nil
+	}
+	record, err := s.get(ctx, name) // only the ledger can say that there is none
+	return record.Cluster, err
 }
 
 func (s *Server) history(ctx context.Context, name fleet.ClusterName) (api.History, error) {
@@ -127,17 +131,4 @@ func (s *Server) update(ctx context.Context, name fleet.ClusterName, change func
 		}
 	}
 	return fmt.Errorf("the record of %s changed under %d attempts to update it", name, maxSwaps)
-}
-
-// checkReason keeps a reason to one line of plain text, since terminals and logs will show it.
-func checkReason(reason string) error {
-	switch {
-	case strings.TrimSpace(reason) == "":
-		return fleet.Refuse(fleet.Invalid, "the reason is empty, and it is kept for whoever asks why later")
-	case len(reason) > maxReasonBytes:
-		return fleet.Refuse(fleet.Invalid, "the reason has %d bytes, and the limit is %d", len(reason), maxReasonBytes)
-	case strings.ContainsFunc(reason, unicode.IsControl):
-		return fleet.Refuse(fleet.Invalid, "the reason must be one line, with no control characters")
-	}
-	return nil
 }

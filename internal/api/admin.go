@@ -2,7 +2,9 @@ package api
 
 import (
 	"regexp"
+	"strings"
 	"time"
+	"unicode"
 
 	"requorum/internal/fleet"
 	"requorum/internal/pki"
@@ -124,6 +126,21 @@ var clusterName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 func CheckName(name fleet.ClusterName) error {
 	if !clusterName.MatchString(string(name)) {
 		return fleet.Refuse(fleet.Invalid, "%.80q is not a cluster's name: use up to 63 lower-case letters, digits and inner hyphens", name)
+	}
+	return nil
+}
+
+const maxReasonBytes = 1000
+
+// CheckReason keeps a reason to one line of plain text, since terminals and logs will show it.
+func CheckReason(reason string) error {
+	switch {
+	case strings.TrimSpace(reason) == "":
+		return fleet.Refuse(fleet.Invalid, "the reason is empty, and it is kept for whoever asks why later")
+	case len(reason) > maxReasonBytes:
+		return fleet.Refuse(fleet.Invalid, "the reason has %d bytes, and the limit is %d", len(reason), maxReasonBytes)
+	case strings.ContainsFunc(reason, unicode.IsControl):
+		return fleet.Refuse(fleet.Invalid, "the reason must be one line, with no control characters")
 	}
 	return nil
 }

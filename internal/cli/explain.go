@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/access"
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+)
+
+// generationsShown keeps the text of a cluster with a long history to one screen.
+const generationsShown = 8
+
+func init() { register(explainCommand) }
+
+func explainCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use: "explain CLUSTER", Short: "Show a cluster's evidence, the verdict and its past generations",
+		Long: "Take a fresh look at a cluster's volumes, and show the evidence, the verdict and the certificates\n" +
+			"of its generations. Nothing changes. An entry is written index@generation.term.",
+		Example: "  requorum explain billing\n  requorum explain billing -o json   # with all the testimony in each certificate",
+		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
+		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			e, err := client.Explain(cmd.Context(), fleet.ClusterName(args[0]))
+			if err != nil {
+				return err
+			}
+			return g.print(cmd, e, func(w io.Writer) { g.showExplanation(w, e) })
+		}),
+	}
+}
+
+func (g *globals) showExplanation(w io.Writer, e access.Explanation) {
+	s := e.Summary
+	fmt.Fprintf(w, "%s is %s: generation %d (%s), %d of %d voters, priority %d\n\n",
+		s.Name, s.State, s.Generation, e.Record.Phase, s.Voters, s.Members, e.Record.Spec.Priority)
+	showVolumes(w, e.Assessment)
+	fmt.Fprintln(w)
+	g.showConclusion(w, e.Assessment)
+	for _, r := range e.Record.Retired {
+		if r.Keep {
+			fmt.Fprintf(w, "Volume %s is kept, since it may hold writes that an override gave up.\n", r.Volume)
+		}
+	}
+	if len(e.Certificates) > 0 {
+		fmt.Fprintln(w)
+		showCertificates(w, e.Certificates)
+	}
+	if e.Block != nil && e.Record.Override == nil {
+		fmt.Fprintf(w, "\nNext: %s\n", g.command("plan %s", s.Name))
+	}
+}
+
+func showVolumes(w io.Writer, a api.Assessment) {
+	table := newColumns(w, "VOLUME", "MEMBER", "ROLE", "MACHINE", "SEALED", "LAST ENTRY", "COMMIT", "VERDICT")
+	for _, v := range a.Volumes {
+		role, sealed := string(v.Role), "no"
+		if v.Leads {
+			role = "leader"
+		}
+		if v.Sealed {
+			sealed = "yes"
+		}
+		table.row(v.Volume, orDash(v.Member), orDash(role), orDash(v.Machine), sealed, orDash(v.Last), orDash(v.Commit), volumeVerdict(a, v))
+	}
+	table.flush()
+}
+
+func volumeVerdict(a api.Assessment, v api.VolumeLine) string {
+	switch {
+	case v.Problem != nil:
+		return strings.TrimSuffix(v.Problem.Error(), ": ")
+	case a.Block != nil && a.Block.Source == v.Volume:
+		return "counts; the freshest survivor"
+	case a.Verdict == "blocked" || a.Verdict == "recover":
+		return "counts"
+	}
+	return "sound"
+}
+
+// showConclusion prints the verdict, and what the cluster does or waits for next.
+func (g *globals) showConclusion(w io.Writer, a api.Assessment) {
+	fmt.Fprintln(w, oneLine(a.Conclusion))
+	if len(a.Steps) > 0 {
+		fmt.Fprintf(w, "Next steps: %s\n", oneLine(strings.Join(a.Steps, "; ")))
+	}
+	if a.Place > 0 {
+		fmt.Fprintf(w, "It is number %d in its queue.\n", a.Place)
+	}
+	if a.Place > 1 {
+		fmt.Fprintf(w, "To move it up: %s\n", g.command("prioritize %s %d", a.Summary.Name, a.Record.Spec.Priority+100))
+	}
+	if p := a.Record.Pause; p.Active(time.Now()) {
+		fmt.Fprintf(w, "Paused %s\nTo go on: %s\n", oneLine(describePause(*p)), g.command("resume %s", a.Summary.Name))
+	}
+	if o := a.Record.Override; o != nil {
+		fmt.Fprintf(w, "%s gave an override at %s, which is being carried out: %s\n", oneLine(o.By), timestamp(o.At), oneLine(o.Reason))
+	}
+}
+
+func showCertificates(w io.Writer, certificates []fleet.Certificate) {
+	table := newColumns(w, "GENERATION", "DECIDED", "BY", "SOURCE", "LAST ENTRY", "WHY")
+	for _, c := range slices.Backward(certificates[max(0, len(certificates)-generationsShown):]) {
+		why := c.Why
+		if o := c.Override; o != nil {
+			why += fmt.Sprintf(" [override by %s: %s]", o.By, o.Reason)
+		}
+		table.row(c.Generation, timestamp(c.At), c.By, sourceOf(c.Origin), orDash(c.Origin.Log.Last), why)
+	}
+	table.flush()
+	if hidden := len(certificates) - generationsShown; hidden > 0 {
+		fmt.Fprintf(w, "%d earlier ones are shown by -o json.\n", hidden)
+	}
+}
+
+func sourceOf(o fleet.Origin) string {
+	if o.Backup != nil {
+		return "backup " + o.Backup.Key
+	}
+	return string(o.Source)
+}

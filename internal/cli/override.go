@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/access"
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/rpc"
+)
+
+func init() { register(overrideCommand, overridesCommand) }
+
+func overrideCommand(g *globals) *cobra.Command {
+	var (
+		req      api.OverrideRequest
+		file     string
+		accepted bool
+	)
+	cmd := &cobra.Command{
+		Use:   "override {CLUSTER --plan ID | -f PLANS} --accept-data-loss --reason TEXT",
+		Short: "Rebuild a blocked cluster without a majority, and accept the loss",
+		Long: "Record that you accept the loss in a plan, in the name on your certificate. The operator then\n" +
+			"carries it out. It is refused if the evidence is no longer what the plan showed.\n\n" +
+			"The members that are given up may be alive, so the operator first waits out their lease.\n" +
+			"--confirm-stopped skips that wait. If it is not true, two copies can take writes.",
+		Example: "  requorum override billing --plan 4f9a1c07 --accept-data-loss --reason 'z0 burned down'\n" +
+			"  requorum plan --blocked > plans.yaml   # then review it\n" +
+			"  requorum override -f plans.yaml --accept-data-loss --reason 'z0 burned down'",
+		Args: oneClusterUnless("file"), ValidArgsFunction: g.completeClusters(),
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			if !accepted {
+				return fleet.Refuse(fleet.Invalid, "an override can lose acknowledged writes, so it needs --accept-data-loss")
+			}
+			if file != "" {
+				return g.overrideMany(cmd, client, file, req.Reason)
+			}
+			req.Cluster = fleet.ClusterName(args[0])
+			given, err := access.Change(cmd.Context(), client, api.GiveOverride, req)
+			if err != nil {
+				return g.try(err, "plan %s", req.Cluster)
+			}
+			return g.print(cmd, given, func(w io.Writer) {
+				fmt.Fprintf(w, "Recorded the override of %s by %s.\nIt keeps %s, and loses %s.\nFollow it with: %s\n",
+					given.Cluster, oneLine(given.By), keeps(given.Block.Guaranteed.Index, given.Block.GuaranteedRevision),
+					describeLoss(given.Block), g.command("explain %s", given.Cluster))
+			})
+		}),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&req.Plan, "plan", "", "the `ID` that requorum plan showed")
+	flags.StringVarP(&file, "file", "f", "", "a reviewed file of `PLANS` from requorum plan --blocked")
+	flags.BoolVar(&accepted, "accept-data-loss", false, "accept that acknowledged writes may be lost")
+	flags.StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the override for good")
+	flags.BoolVar(&req.ConfirmedStopped, "confirm-stopped", false, "you know that the missing members are stopped, or cut off from their disks")
+	cmd.MarkFlagsOneRequired("plan", "file")
+	cmd.MarkFlagsMutuallyExclusive("plan", "file")
+	cmd.MarkFlagsMutuallyExclusive("confirm-stopped", "file") // the file says it for each cluster
+	_ = cmd.MarkFlagRequired("reason")
+	return cmd
+}
+
+// overrideResult is what became of one plan in a file.
+type overrideResult struct {
+	Cluster  fleet.ClusterName `json:"cluster"`
+	Plan     string            `json:"plan"`
+	Recorded bool              `json:"recorded"`
+	Error    string            `json:"error,omitempty"`
+
+	refused bool
+}
+
+// overrideMany judges each plan by itself: one cluster's new evidence does not hold up the others.
+func (g *globals) overrideMany(cmd *cobra.Command, client *access.Client, file, reason string) error {
+	if err := api.CheckReason(reason); err != nil {
+		return err
+	}
+	requests, err := readPlanFile(file)
+	if err != nil {
+		return err
+	}
+	results, err := forEach(cmd, requests, func(ctx context.Context, req api.OverrideRequest) (overrideResult, error) {
+		req.Reason = reason
+		_, err := access.Change(ctx, client, api.GiveOverride, req)
+		result := overrideResult{Cluster: req.Cluster, Plan: req.Plan, Recorded: err == nil, refused: fleet.ReasonOf(err) != ""}
+		if fleet.ReasonOf(err) == fleet.Denied || errors.Is(err, access.ErrNoOperator) {
+			return result, err
+		} else if err != nil {
+			result.Error = err.Error()
+		}
+		return result, nil
+	})
+	if fleet.ReasonOf(err) != "" {
+		return err
+	} else if err != nil {
+		return advisedError{err, g.command("overrides") + " to see which were recorded"}
+	}
+	var refused, failed int
+	for _, r := range results {
+		if r.refused {
+			refused++
+		} else if !r.Recorded {
+			failed++
+		}
+	}
+	err = g.print(cmd, results, func(w io.Writer) {
+		table := newColumns(w, "CLUSTER", "PLAN", "RESULT")
+		for _, r := range results {
+			if r.Recorded {
+				r.Error = "recorded"
+			}
+			table.row(r.Cluster, r.Plan, r.Error)
+		}
+		table.flush()
+	})
+	switch {
+	case failed > 0:
+		return advisedError{fmt.Errorf("%d of %s got no answer", failed, counted(len(results), "override")), g.command("overrides") + " to see which were recorded"}
+	case refused > 0:
+		return g.try(fleet.Refuse(fleet.Mismatch, "refused %d of %s, and recorded the rest", refused, counted(len(results), "override")), "plan --blocked")
+	}
+	return err
+}
+
+func overridesCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use: "overrides", Short: "List every override ever given",
+		Example: "  requorum overrides -o json",
+		Args:    cobra.NoArgs,
+		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
+			all, err := access.Read(cmd.Context(), client, api.ListOverrides, rpc.None{})
+			if err != nil {
+				return err
+			}
+			return g.print(cmd, append([]fleet.Override{}, all...), func(w io.Writer) {
+				if len(all) == 0 {
+					fmt.Fprintln(w, "No override has been given.")
+					return
+				}
+				table := newColumns(w, "AT", "CLUSTER", "PLAN", "BY", "LOSES", "REASON")
+				for _, o := range all {
+					table.row(timestamp(o.At), o.Cluster, o.Plan, o.By, describeLoss(o.Block), o.Reason)
+				}
+				table.flush()
+			})
+		}),
+	}
+}

@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/access"
+	"requorum/internal/api"
+)
+
+const (
+	watchEvery  = time.Second
+	clearScreen = "\x1b[H\x1b[2J"
+	// namesShown keeps each list of names to one line.
+	namesShown = 4
+	barWidth   = 30
+)
+
+func init() { register(statusCommand) }
+
+func statusCommand(g *globals) *cobra.Command {
+	var watch bool
+	cmd := &cobra.Command{
+		Use: "status", Short: "Show the fleet on one screen",
+		Example: "  requorum status --watch\n  requorum status -o json",
+		Args:    cobra.NoArgs,
+		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
+			redraw := ""
+			if watch && g.output == "text" && onTerminal(cmd.OutOrStdout()) {
+				redraw = clearScreen
+			}
+			for tick := time.Tick(watchEvery); ; {
+				status, err := access.Read(cmd.Context(), client, api.GetStatus, api.StatusRequest{})
+				if err == nil {
+					err = g.print(cmd, status, func(w io.Writer) {
+						screen := bytes.NewBufferString(redraw) // one write, so that it does not flicker
+						g.showStatus(screen, status)
+						if watch {
+							screen.WriteString("\n")
+						}
+						_, _ = screen.WriteTo(w)
+					})
+				} else if watch && cmd.Context().Err() == nil {
+					fmt.Fprintf(cmd.ErrOrStderr(), "%s%s  %v\nStill trying.\n", redraw, timestamp(time.Now()), err)
+				}
+				if !watch {
+					return err
+				}
+				select {
+				case <-cmd.Context().Done():
+					return nil
+				case <-tick:
+				}
+			}
+		}),
+	}
+	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "refresh every second until interrupted")
+	return cmd
+}
+
+func (g *globals) showStatus(w io.Writer, s api.Status) {
+	n := s.Counts
+	switch {
+	case s.Incident != nil:
+		fmt.Fprintf(w, "INCIDENT for %s: %s\n", rounded(s.At.Sub(s.Incident.Since)), s.Incident.Cause)
+	case n.Clusters == 0:
+		fmt.Fprintf(w, "The fleet has no clusters. Create some with: %s\n", g.command("apply -f FLEET"))
+	case n.Healthy == n.Clusters:
+		fmt.Fprintln(w, "Every cluster is writable and at full size.")
+	default:
+		fmt.Fprintf(w, "No incident. At full size: %d of %s.\n", n.Healthy, counted(n.Clusters, "cluster"))
+	}
+	if s.Pause != nil {
+		fmt.Fprintf(w, "PAUSED %s\nNothing is recovered until then, or: %s\n", oneLine(describePause(*s.Pause)), g.command("resume --fleet"))
+	}
+	fmt.Fprintln(w)
+	showCounts(w, n)
+	fmt.Fprintln(w)
+
+	facts := newColumns(w)
+	if i := s.Incident; i != nil {
+		if i.Peak > 0 {
+			facts.row("Progress", fmt.Sprintf("%d down now, %d at the worst", n.Down(), i.Peak))
+		}
+		facts.row("Limited by", i.Limit)
+		if left := timeLeft(*i, n); left != "" {
+			facts.row("Time left", left)
+		}
+	}
+	if s.Oldest != nil {
+		facts.row("Oldest observation", fmt.Sprintf("%s ago (%s)", rounded(s.Oldest.Age), s.Oldest.Name))
+	}
+	machines := fmt.Sprintf("%d of %d answer", s.Machines-s.SilentMachines, s.Machines)
+	if len(s.Silent) > 0 {
+		machines += "; silent: " + firstFew(s.Silent, namesShown)
+	}
+	facts.row("Machines", machines)
+	facts.row("Operators", fmt.Sprintf("%s alive; this is %s's view at %s", firstFew(s.Operators, len(s.Operators)), s.Operator, timestamp(s.At)))
+	if len(s.Paused) > 0 {
+		facts.row("Paused", firstFew(slices.Sorted(maps.Keys(s.Paused)), namesShown))
+	}
+	if len(s.Draining) > 0 {
+		var drains []string
+		for _, machine := range slices.Sorted(maps.Keys(s.Draining)) {
+			drains = append(drains, fmt.Sprintf("%s (%s left)", machine, counted(s.Draining[machine], "volume")))
+		}
+		facts.row("Drained", firstFew(drains, namesShown))
+	}
+	facts.flush()
+	g.showBlocked(w, s)
+}
+
+// showCounts prints a sum: the rows at the margin add up to the last.
+func showCounts(w io.Writer, n api.Counts) {
+	row := func(label string, count int, note string) {
+		fmt.Fprintln(w, strings.TrimRight(fmt.Sprintf("%-18s%6d  %s", label, count, note), " "))
+	}
+	bar := func(count int) string {
+		if count == n.Clusters {
+			return ""
+		}
+		full := barWidth * count / n.Clusters
+		return fmt.Sprintf("%s%s %d%%", strings.Repeat("█", full), strings.Repeat("░", barWidth-full), 100*count/n.Clusters)
+	}
+	row("Writable", n.Writable, bar(n.Writable))
+	row("  at full size", n.Healthy, bar(n.Healthy))
+	row("  short of voters", n.Degraded, "")
+	row("Recovering", n.Recovering, "")
+	row("Blocked", n.Blocked, "")
+	if n.Creating > 0 {
+		row("Creating", n.Creating, "")
+	}
+	row("Unknown", n.Unknown, "")
+	row("All clusters", n.Clusters, "")
+}
+
+func timeLeft(i api.Incident, n api.Counts) string {
+	var parts []string
+	estimate := func(goal string, d time.Duration) {
+		if d == 0 {
+			parts = append(parts, goal+": no progress yet to judge by")
+		} else {
+			parts = append(parts, fmt.Sprintf("%s in about %s", goal, d))
+		}
+	}
+	if n.Recovering > 0 {
+		estimate("writable", i.WritableIn)
+	}
+	if n.Recovering == 0 && n.Degraded > 0 || i.FullSizeIn > i.WritableIn {
+		estimate("full size", i.FullSizeIn)
+	}
+	if len(parts) > 0 && n.Blocked > 0 {
+		parts = append(parts, "blocked clusters left out")
+	}
+	return strings.Join(parts, "; ")
+}
+
+func (g *globals) showBlocked(w io.Writer, s api.Status) {
+	if len(s.Blocked) == 0 {
+		return
+	}
+	fmt.Fprintln(w)
+	causes := newColumns(w, "BLOCKED BY VOLUMES THAT ARE", "COUNT", "CLUSTERS")
+	for _, group := range s.Blocked {
+		causes.row(group.Cause, len(group.Clusters), firstFew(group.Clusters, namesShown))
+	}
+	if len(s.Unblockers) > 0 {
+		causes.row("", "", "")
+		causes.row("BRINGING BACK THE VOLUMES OF", "FREES", "VOLUMES")
+		for _, u := range s.Unblockers {
+			causes.row(u.Place, u.Unblocks, firstFew(u.Volumes, namesShown))
+		}
+	}
+	causes.flush()
+	fmt.Fprintf(w, "\nNext: %s\n", g.command("plan %s", s.Blocked[0].Clusters[0]))
+	if s.Counts.Blocked > 1 {
+		fmt.Fprintf(w, "  or: %s > plans.yaml\n", g.command("plan --blocked"))
+	}
+}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"requorum/internal/api"
 	"requorum/internal/fleet"
 	"requorum/internal/pki"
 )
@@ -24,10 +23,6 @@ type Config struct {
 	// in Address.
 	Credentials pki.Dir
 	Tuning      fleet.Tuning
-	// Fenced is a time by which the volume was on this machine and, if it has been rewritten, sealed.
-	// The member takes no part in its cluster until old proofs of quorum have run out, counting
-	// from then. Zero stands for the start of the process, which is always safe.
-	Fenced api.Uptime
 }
 
 // Args returns the arguments of the member's process, after the name of the binary.
@@ -39,14 +34,13 @@ func (c Config) Args() []string {
 		"--client", c.Address.Client, "--peer", c.Address.Peer, "--control", c.Address.Control,
 		"--credentials", string(c.Credentials),
 		"--quota-bytes", strconv.FormatInt(c.Tuning.QuotaBytes, 10), "--compaction", c.Tuning.Compaction.String(),
-		"--fenced", strconv.FormatInt(int64(c.Fenced), 10),
 	}
 }
 
 // Env returns what to add to the environment of the member's process.
 func (Config) Env() []string {
 	// The Go runtime sizes itself before main runs. The member takes more cores when it needs them.
-	return []string{"GOMAXPROCS=2"}
+	return []string{"GOMAXPROCS=" + strconv.Itoa(idleProcs)}
 }
 
 // Bind declares the flags that Args writes.
@@ -62,5 +56,4 @@ func (c *Config) Bind(f *pflag.FlagSet) {
 	f.StringVar((*string)(&c.Credentials), "credentials", "", "the directory of the member's certificate")
 	f.Int64Var(&c.Tuning.QuotaBytes, "quota-bytes", 0, "the most that the database may grow to (default 16 GiB)")
 	f.DurationVar(&c.Tuning.Compaction, "compaction", 0, "how long history is kept (default: until the tenant compacts it)")
-	f.Int64Var((*int64)(&c.Fenced), "fenced", 0, "CLOCK_BOOTTIME in nanoseconds when the volume was here and sealed (default: now)")
 }

@@ -1,0 +1,116 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/rpc"
+)
+
+// hashWait is how long a member may take to reach the revision that it is asked to hash.
+const hashWait = 2 * time.Second
+
+func (m *member) controlCalls() http.Handler {
+	mux := http.NewServeMux()
+	api.LookMember.Handle(mux, m.look)
+	api.FollowMember.HandleStream(mux, m.follow)
+	api.PushLease.Handle(mux, m.takeLease)
+	api.Propose.Handle(mux, m.propose)
+	api.HandOver.Handle(mux, m.handOver)
+	api.Hash.Handle(mux, m.hash)
+	api.Ready.Handle(mux, m.ready)
+	return mux
+}
+
+// state never waits for the database, nor for more than a moment for the disk.
+func (m *member) state() api.MemberState {
+	if !m.isBooted() {
+		return api.MemberState{}
+	}
+	m.raiseFloor()
+	now := m.standing()
+	s := api.MemberState{
+		Booted: true, Leader: now.leader, Leased: now.leased, Membership: now.membership, Term: fleet.Term(m.node.Term()),
+		Commit: fleet.Index(m.node.CommittedIndex()), Applied: fleet.Index(m.node.AppliedIndex()),
+	}
+	m.disk.describe(&s)
+	return s
+}
+
+func (m *member) look(ctx context.Context, req api.LookRequest) (api.MemberState, error) {
+	if err := m.expect(req.Identity); err != nil {
+		return api.MemberState{}, err
+	}
+	if req.Prove <= 0 || !m.isBooted() || !m.node.HasLeader() {
+		return m.state(), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, req.Prove)
+	defer cancel()
+	proved := m.node.Barrier(ctx) == nil
+	s := m.state()
+	if proved {
+		s.Proved, s.Revision = true, fleet.Revision(m.node.KV().Rev())
+	}
+	return s, nil
+}
+
+func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseWriter) error {
+	if err := m.expect(id); err != nil {
+		return err
+	}
+	out := json.NewEncoder(w)
+	for ctx.Err() == nil {
+		changed, due := m.gate.Changed(), time.After(api.FollowEvery)
+		if out.Encode(m.state()) != nil || http.NewResponseController(w).Flush() != nil {
+			panic(http.ErrAbortHandler)
+		}
+		select {
+		case <-changed:
+		case <-due:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (m *member) ready(ctx context.Context, req api.ReadyRequest) (bool, error) {
+	if own := m.Identity.Volume.Cluster(); req.Cluster != own {
+		return false, fleet.Refuse(fleet.Mismatch, "this is a member of %s, not of %s", own, req.Cluster)
+	}
+	return m.gate.Await(ctx, req.Wait) == nil, nil
+}
+
+func (m *member) handOver(ctx context.Context, req api.HandOverRequest) (rpc.None, error) {
+	if err := m.expectLeader(req.Identity); err != nil {
+		return rpc.None{}, err
+	}
+	if to, ok := m.node.membership().Find(req.To); !ok || to.Learner {
+		return rpc.None{}, fleet.Refuse(fleet.Mismatch, "member %s is not a voter", req.To)
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return rpc.None{}, m.node.MoveLeader(ctx, uint64(req.Identity.Member), uint64(req.To))
+}
+
+func (m *member) hash(ctx context.Context, req api.HashRequest) (api.HashReply, error) {
+	if err := m.expectBooted(req.Identity); err != nil {
+		return api.HashReply{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, hashWait)
+	defer cancel()
+	if poll(ctx, func() (bool, error) { return m.node.KV().Rev() >= int64(req.Revision), nil }) != nil {
+		return api.HashReply{}, fleet.Refuse(fleet.Behind, "the member has not reached revision %d", req.Revision)
+	}
+	hash, _, err := m.node.KV().HashStorage().HashByRev(int64(req.Revision))
+	if errors.Is(err, mvcc.ErrCompacted) {
+		return api.HashReply{}, fleet.Refuse(fleet.Mismatch, "revision %d has been compacted", req.Revision)
+	}
+	return api.HashReply{Hash: hash.Hash, Revision: fleet.Revision(hash.Revision), Compacted: fleet.Revision(hash.CompactRevision)}, err
+}

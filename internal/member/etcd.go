@@ -1,0 +1,78 @@
+package member
+
+import (
+	"cmp"
+	"os"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/logutil"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.uber.org/zap"
+
+	"requorum/internal/etcddir"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+)
+
+const (
+	defaultQuotaBytes = 16 << 30
+	// A member keeps entries in memory so that others can rejoin without a full copy. That is worth
+	// more the larger the database: one entry for each bytesPerKeptEntry, within these bounds.
+	minKeptEntries, maxKeptEntries = 5_000, 100_000
+	bytesPerKeptEntry              = 32 << 10
+	// typicalEntryBytes sizes the log files to reach as far back as the entries in memory.
+	typicalEntryBytes = 4 << 10
+)
+
+// etcdConfig is embed's defaults with Requorum's changes. The member builds the server itself, as
+// embed does, because embed starts Raft at once and opens no client port without a quorum.
+func (m *member) etcdConfig() (config.ServerConfig, error) {
+	logger, err := logutil.CreateDefaultZapLogger(zap.ErrorLevel)
+	if err != nil {
+		return config.ServerConfig{}, err
+	}
+	urls, err := types.NewURLs([]string{m.Address.ClientURL()})
+	if err != nil {
+		return config.ServerConfig{}, fleet.Refuse(fleet.Invalid, "the client address: %v", err)
+	}
+	peerURLs, err := types.NewURLs([]string{m.Address.PeerURL()})
+	if err != nil {
+		return config.ServerConfig{}, fleet.Refuse(fleet.Invalid, "the peer address: %v", err)
+	}
+	kept := int64(minKeptEntries)
+	if db, err := os.Stat(datadir.ToBackendFileName(m.dataDir())); err == nil {
+		kept = min(max(kept, db.Size()/bytesPerKeptEntry), maxKeptEntries)
+	}
+	etcddir.UseSmallSegments()
+	d := embed.NewConfig()
+	return config.ServerConfig{
+		Name: string(m.Identity.Volume), DataDir: m.dataDir(), ClientURLs: urls, PeerURLs: peerURLs, Logger: logger,
+		PeerTLSInfo: transport.TLSInfo{
+			CertFile: m.Credentials.Cert(), KeyFile: m.Credentials.Key(), TrustedCAFile: m.Credentials.CA(),
+			AllowedCNs: []string{m.holder(pki.Member).CommonName()},
+		},
+		ClientCertAuthEnabled: true,
+
+		// The gate's window relies on a follower's loyalty for a whole election time-out, so ticks
+		// are never fast-forwarded. The planner judges membership changes, so etcd doesn't.
+		TickMs: d.TickMs, ElectionTicks: d.ElectionTicks(), PreVote: true, InitialElectionTickAdvance: false,
+		StrictReconfigCheck: false, MaxLearners: etcddir.MaxLearners,
+
+		SnapshotCount: d.SnapshotCount, SnapshotCatchUpEntries: uint64(kept), MaxSnapFiles: d.MaxSnapFiles,
+		MaxWALFiles: d.MaxWalFiles + uint(kept*typicalEntryBytes/etcddir.SegmentBytes),
+
+		QuotaBackendBytes: cmp.Or(m.Tuning.QuotaBytes, defaultQuotaBytes), BackendFreelistType: bbolt.FreelistMapType,
+		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction,
+
+		MaxTxnOps: d.MaxTxnOps, MaxRequestBytes: d.MaxRequestBytes, MaxConcurrentStreams: d.MaxConcurrentStreams,
+		AuthToken: d.AuthToken, BcryptCost: d.BcryptCost, TokenTTL: d.AuthTokenTTL,
+		WarningApplyDuration: time.Second, WarningUnaryRequestDuration: time.Second,
+		CompactHashCheckTime: d.CompactHashCheckTime, DowngradeCheckTime: d.DowngradeCheckTime,
+		V2Deprecation: d.V2DeprecationEffective(), ServerFeatureGate: d.ServerFeatureGate, Metrics: d.Metrics,
+	}, nil
+}

@@ -1,0 +1,143 @@
+// Package gate decides whether a member may answer a client (rules 8 and 11). It may only if it is
+// a voter, holds a lease, and can prove that its cluster has a quorum.
+package gate
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/pkg/v3/notify"
+
+	"requorum/internal/api"
+)
+
+const (
+	// patience is how long a call waits for a shut gate, which may be about to open.
+	patience = time.Second
+	// proofTimeout outlasts one election.
+	proofTimeout = 3 * time.Second
+)
+
+// Why a gate does not answer.
+var (
+	errNotVoter = errors.New("this member is not a voter")
+	errNoLease  = errors.New("this member holds no lease")
+	errNoLeader = errors.New("this member has no leader")
+	errStarting = errors.New("this member has only just started")
+	errNoQuorum = errors.New("this member can't prove that its cluster has a quorum")
+)
+
+// Raft is what the gate needs from etcd.
+type Raft interface {
+	// Voter and HasLeader are the member's own view. They never block.
+	Voter() bool
+	HasLeader() bool
+	// Barrier proposes an entry, and returns when this member has applied it.
+	Barrier(context.Context) error
+	// ReadIndex returns when this member has applied all that its leader had committed.
+	ReadIndex(context.Context) error
+}
+
+// Gate is one member's gate. It starts shut.
+type Gate struct {
+	raft      Raft
+	notBefore api.Uptime
+	lease     latest
+	proof     proof
+	changed   *notify.Notifier
+}
+
+// New returns a gate that stays shut until notBefore, whatever lease it is given.
+func New(raft Raft, notBefore api.Uptime) *Gate {
+	g := &Gate{raft: raft, notBefore: notBefore, changed: notify.NewNotifier()}
+	g.proof.barrier, g.proof.advanced = raft.Barrier, notify.NewNotifier()
+	time.AfterFunc(notBefore.Sub(api.Now()), g.Wake)
+	return g
+}
+
+// Extend makes the lease last at least until then.
+func (g *Gate) Extend(until api.Uptime) {
+	g.lease.raise(until)
+	g.Wake()
+}
+
+// LeaseLeft is how long the lease still runs. It is negative if there is none.
+func (g *Gate) LeaseLeft() time.Duration { return g.lease.load().Sub(api.Now()) }
+
+// Wake tells those who wait that the member's role, leader or lease may have changed.
+func (g *Gate) Wake() { g.changed.Notify() }
+
+// Changed is closed by the next Wake.
+func (g *Gate) Changed() <-chan struct{} { return g.changed.Receive() }
+
+// Shut returns why the gate is shut, or nil. An open gate still needs a proof for each answer.
+func (g *Gate) Shut() error {
+	switch {
+	case !g.raft.Voter():
+		return errNotVoter
+	case g.LeaseLeft() <= 0:
+		return errNoLease
+	case api.Now() < g.notBefore:
+		return errStarting
+	case !g.raft.HasLeader():
+		return errNoLeader
+	}
+	return nil
+}
+
+// Await waits up to limit for the gate to open, and returns why it is still shut.
+func (g *Gate) Await(ctx context.Context, limit time.Duration) error {
+	if g.Shut() == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for {
+		changed := g.Changed()
+		if err := g.Shut(); err == nil || ctx.Err() != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// enter admits a request that does not go through the log. When it returns nil, the member's
+// database has every write that was acknowledged, in any generation, before the call.
+func (g *Gate) enter(ctx context.Context) error {
+	if err := g.Await(ctx, patience); err != nil {
+		return err
+	}
+	return g.proof.since(ctx, api.Now())
+}
+
+// push admits a message that no request has just been admitted for, such as a watch's event.
+func (g *Gate) push(ctx context.Context) error {
+	if err := g.enter(ctx); err != nil {
+		return err
+	}
+	return g.leave()
+}
+
+// leave is the last check before a reply. The process may have been paused since any earlier one.
+func (g *Gate) leave() error {
+	if g.LeaseLeft() <= 0 {
+		return errNoLease
+	}
+	return nil
+}
+
+// latest is a time that only moves forward.
+type latest struct{ at atomic.Int64 }
+
+func (l *latest) load() api.Uptime { return api.Uptime(l.at.Load()) }
+
+func (l *latest) raise(to api.Uptime) {
+	for old := l.at.Load(); old < int64(to) && !l.at.CompareAndSwap(old, int64(to)); {
+		old = l.at.Load()
+	}
+}

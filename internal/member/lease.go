@@ -1,0 +1,106 @@
+package member
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+const (
+	renewCheckEvery  = 500 * time.Millisecond
+	challengeTimeout = 3 * time.Second
+	// Agents renew long before this share of the lease is left, so voters are asked only when the
+	// agent or every operator is down.
+	renewBelow = 0.4
+	// unopenedEvery spaces the challenges of a member that does not know its generation to be open.
+	unopenedEvery = 3 * time.Second
+)
+
+// challenge is answered after a fresh synced write to an unsealed volume. The reply is how long a
+// lease lasts, or zero if the voter does not know that its generation has opened.
+var challenge = rpc.New[peerRef, time.Duration]("peer/challenge", pki.Member)
+
+func (m *member) takeLease(_ context.Context, l api.Lease) (none rpc.None, err error) {
+	if err := m.expect(l.Identity); err != nil {
+		return none, err
+	}
+	if l.Duration <= 0 || l.Until > api.Now().Add(l.Duration) {
+		return none, fleet.Refuse(fleet.Invalid, "a lease of %s can't end %s from now", l.Duration, l.Until.Sub(api.Now()))
+	}
+	m.gate.Extend(l.Until)
+	return none, m.notes.markOpened(l.Duration)
+}
+
+// renewLease keeps a whole cluster serving with no operator (rule 11).
+func (m *member) renewLease(ctx context.Context) {
+	failing := false
+	for {
+		pause := renewCheckEvery
+		if m.notes.lease() == 0 {
+			pause = unopenedEvery
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+		if !m.node.Voter() || !m.node.HasLeader() || m.gate.LeaseLeft().Seconds() > renewBelow*m.notes.lease().Seconds() {
+			continue
+		}
+		err := m.challengeVoters(ctx)
+		if err != nil && !failing {
+			slog.Warn("the voters can't renew this member's lease", "left", max(0, m.gate.LeaseLeft()), "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (m *member) challengeVoters(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, challengeTimeout)
+	defer cancel()
+	asked := api.Now()
+	// An override seals one voter of the membership in force. An older one might not contain it.
+	if err := m.node.Barrier(ctx); err != nil {
+		return err
+	}
+	voters := slices.DeleteFunc(m.node.membership(), func(p fleet.Peer) bool { return p.Learner })
+	leases := make([]time.Duration, len(voters))
+	var all errgroup.Group
+	for i, voter := range voters {
+		all.Go(func() (err error) {
+			ref := peerRef{m.Identity.UID, voter.ID}
+			if voter.ID == m.Identity.Member {
+				leases[i], err = m.answerChallenge(ctx, ref)
+			} else {
+				leases[i], err = challenge.Call(ctx, m.peers, peerAddress(voter), ref)
+			}
+			return err
+		})
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	leases = slices.DeleteFunc(leases, func(d time.Duration) bool { return d <= 0 })
+	if len(leases) == 0 {
+		return fleet.Refuse(fleet.Mismatch, "no voter knows that generation %d has opened", m.Identity.Generation())
+	}
+	lease := slices.Min(leases)
+	m.gate.Extend(asked.Add(lease))
+	return m.notes.markOpened(lease)
+}
+
+func (m *member) answerChallenge(_ context.Context, ref peerRef) (time.Duration, error) {
+	if err := m.expectPeer(ref); err != nil {
+		return 0, err
+	}
+	if err := m.lock.Prove(m.Identity); err != nil {
+		return 0, err
+	}
+	return m.notes.lease(), nil
+}

@@ -1,0 +1,104 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"expvar"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/auth"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/metadata"
+
+	"requorum/internal/fleet"
+)
+
+// pollEvery paces the short waits for things that etcd does not announce.
+const pollEvery = 2 * time.Millisecond
+
+// node is the etcd server, in Requorum's terms.
+type node struct {
+	*etcdserver.EtcdServer
+	self fleet.MemberID
+	// voter stays false until the server is set, so the gate asks nothing else before then.
+	voter atomic.Bool
+}
+
+func (n *node) Voter() bool     { return n.voter.Load() }
+func (n *node) HasLeader() bool { return n.Lead() != raft.None }
+func (n *node) leads() bool     { return n.Lead() == uint64(n.self) }
+
+// Barrier commits a request for the alarms. It changes nothing, needs no user, and no alarm stops it.
+func (n *node) Barrier(ctx context.Context) error {
+	_, err := n.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
+	return err
+}
+
+// ReadIndex borrows the cheapest linearizable read. etcd looks for a user only after the read.
+func (n *node) ReadIndex(ctx context.Context) error {
+	_, err := n.MemberList(metadata.NewIncomingContext(ctx, nil), &pb.MemberListRequest{Linearizable: true})
+	if errors.Is(err, auth.ErrUserEmpty) {
+		return nil
+	}
+	return err
+}
+
+// membership is the one that this member has applied.
+func (n *node) membership() fleet.Membership {
+	var members fleet.Membership
+	for _, m := range n.Cluster().Members() {
+		members = append(members, fleet.Peer{ID: fleet.MemberID(m.ID), Learner: m.IsLearner, URLs: m.PeerURLs})
+	}
+	return members.Sorted()
+}
+
+// tell hands Raft a message as if it had come from a peer.
+func (n *node) tell(ctx context.Context, from fleet.MemberID, m *raftpb.Message) error {
+	m.From, m.To = new(uint64(from)), new(uint64(n.self))
+	return n.Process(ctx, m)
+}
+
+// raftStatus is Raft's own state, which etcd publishes only as a variable of the process.
+func raftStatus() raft.Status { return expvar.Get("raft.status").(expvar.Func)().(raft.Status) }
+
+// settle waits until the membership in the log is applied. A sole voter then campaigns, which it
+// would otherwise put off for 1 to 2 s.
+func (n *node) settle(ctx context.Context) error {
+	commit := raftStatus().GetCommit()
+	return poll(ctx, func() (bool, error) {
+		if raftStatus().Applied < commit {
+			return false, nil
+		}
+		if n.HasLeader() || !slices.Equal(n.membership().Voters(), []fleet.MemberID{n.self}) {
+			return true, nil
+		}
+		return false, n.tell(ctx, n.self, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+	})
+}
+
+// poll returns when done does, with true or an error, or when ctx ends.
+func poll(ctx context.Context, done func() (bool, error)) error {
+	for {
+		if ok, err := done(); ok || err != nil {
+			return err
+		}
+		if !sleep(ctx, pollEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

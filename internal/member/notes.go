@@ -1,0 +1,90 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"requorum/internal/fleet"
+)
+
+const notesFile, notesVersion = "member.json", 1
+
+// notes are what a member remembers on its volume. They mean nothing to the volume's next member.
+type notes struct {
+	path     string
+	identity fleet.Identity
+	// ranBefore is set unless this is the member's first process.
+	ranBefore bool
+	// opened is how long a lease lasts, and zero until the generation is known to have opened.
+	opened  atomic.Int64
+	writing sync.Mutex
+}
+
+type storedNotes struct {
+	Version  int            `json:"version"`
+	Identity fleet.Identity `json:"identity"`
+	Lease    time.Duration  `json:"lease,omitempty"`
+}
+
+func readNotes(dir string, id fleet.Identity) (*notes, error) {
+	n := &notes{path: filepath.Join(dir, notesFile), identity: id}
+	text, err := os.ReadFile(n.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return n, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var stored storedNotes
+	switch err := json.Unmarshal(text, &stored); {
+	case stored.Version > notesVersion:
+		return nil, fleet.Refuse(fleet.Unchecked, "%s has version %d, and this Requorum reads up to %d", n.path, stored.Version, notesVersion)
+	case err != nil:
+		n.ranBefore = true // with no lease: the careful reading of both
+	case stored.Identity == id:
+		n.ranBefore = true
+		n.opened.Store(int64(stored.Lease))
+	}
+	return n, nil
+}
+
+func (n *notes) lease() time.Duration { return time.Duration(n.opened.Load()) }
+
+func (n *notes) markStarted() error {
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	return n.write(n.lease())
+}
+
+func (n *notes) markOpened(lease time.Duration) error {
+	if n.lease() == lease {
+		return nil
+	}
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	return n.write(lease)
+}
+
+func (n *notes) write(lease time.Duration) error {
+	// What the member knows is true whether or not the disk has room for it.
+	n.opened.Store(int64(lease))
+	text, err := json.Marshal(storedNotes{notesVersion, n.identity, lease})
+	if err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(n.path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := renameio.WriteFile(n.path, text, 0o600, renameio.WithTempDir(dir.Name())); err != nil {
+		return err
+	}
+	return dir.Sync()
+}

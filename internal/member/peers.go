@@ -1,0 +1,111 @@
+package member
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+)
+
+const headerTimeout = 10 * time.Second
+
+// peerRef names the member that a call between members is for.
+type peerRef struct {
+	UID    fleet.ClusterUID `json:"uid"`
+	Member fleet.MemberID   `json:"member"`
+}
+
+func (m *member) expectPeer(ref peerRef) error {
+	return m.expect(fleet.Identity{UID: ref.UID, Volume: m.Identity.Volume, Member: ref.Member})
+}
+
+func peerAddress(p fleet.Peer) string { return strings.TrimPrefix(p.URLs[0], "https://") }
+
+// admit returns a TLS configuration that completes a handshake only with these identities. One
+// with no name stands for its whole role.
+func (m *member) admit(callers ...pki.Identity) *tls.Config {
+	config := m.creds.Server()
+	config.VerifyConnection = func(s tls.ConnectionState) error {
+		id, err := pki.IdentityOf(s.PeerCertificates[0])
+		if err == nil && !slices.Contains(callers, id) && !slices.Contains(callers, pki.Identity{Role: id.Role}) {
+			err = fmt.Errorf("the certificate of %s does not open this port of %s", id, m.Identity.Volume)
+		}
+		return err
+	}
+	return config
+}
+
+// servePeers answers the cluster's own members, and nobody else.
+func (m *member) servePeers(l net.Listener) error {
+	mux := http.NewServeMux()
+	mux.Handle("/", etcdhttp.NewPeerHandler(m.node.Logger(), m.node.EtcdServer))
+	mux.HandleFunc(rafthttp.RaftPrefix, m.raftPost)
+	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.snapshotPost)
+	awaitEntry.Handle(mux, m.holdEntry)
+	challenge.Handle(mux, m.answerChallenge)
+	server := &http.Server{
+		Handler: mux, TLSConfig: m.admit(m.holder(pki.Member)), ReadHeaderTimeout: headerTimeout,
+		// Members of other clusters dial an address that was once their peer's ten times a second.
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	return server.ServeTLS(l, "", "")
+}
+
+func (m *member) raftPost(w http.ResponseWriter, r *http.Request) {
+	m.node.RaftHandler().ServeHTTP(m.raftReply(w, r), r)
+}
+
+func (m *member) snapshotPost(w http.ResponseWriter, r *http.Request) {
+	reply := m.raftReply(w, r)
+	m.disk.receiving.Store(0)
+	r.Body = countedBody{r.Body, &m.disk.receiving}
+	m.node.RaftHandler().ServeHTTP(reply, r)
+	if reply.status != http.StatusNoContent {
+		m.disk.receiving.Store(0)
+	}
+}
+
+// raftReply keeps a reused address harmless. etcd answers 403 to a message for another member, and
+// the sender takes any 403 to mean that it was removed, and stops: even a healthy leader.
+type raftReply struct {
+	http.ResponseWriter
+	senderRemoved bool
+	status        int
+}
+
+func (m *member) raftReply(w http.ResponseWriter, r *http.Request) *raftReply {
+	sender, err := types.IDFromString(r.Header.Get("X-Server-From"))
+	return &raftReply{ResponseWriter: w, senderRemoved: err == nil && m.node.IsIDRemoved(uint64(sender))}
+}
+
+func (r *raftReply) WriteHeader(status int) {
+	if status == http.StatusForbidden && !r.senderRemoved {
+		status = http.StatusMisdirectedRequest
+	}
+	r.status = status
+	r.ResponseWriter.WriteHeader(status)
+}
+
+type countedBody struct {
+	io.ReadCloser
+	count *atomic.Int64
+}
+
+func (b countedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.count.Add(int64(n))
+	return n, err
+}

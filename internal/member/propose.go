@@ -1,0 +1,186 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+const (
+	changeTimeout = 5 * time.Second
+	catchUpWait   = 2 * time.Second
+	// A leader nudges a learner after firstNudge, then half as often each time, until Raft's own
+	// heartbeats are as quick.
+	firstNudge, lastNudge = 5 * time.Millisecond, 100 * time.Millisecond
+)
+
+// awaitEntry returns when the learner has applied an entry of the leader's term, and durably holds it.
+var awaitEntry = rpc.New[entryRequest, rpc.None]("peer/await-entry", pki.Member)
+
+type entryRequest struct {
+	peerRef
+	Entry fleet.Position `json:"entry"`
+}
+
+func (m *member) expectLeader(id fleet.Identity) error {
+	if err := m.expectBooted(id); err != nil {
+		return err
+	}
+	if !m.node.leads() {
+		return fleet.Refuse(fleet.NotLeader, "member %s does not lead", id.Member)
+	}
+	return nil
+}
+
+// propose makes one membership change (rule 9).
+func (m *member) propose(ctx context.Context, req api.ProposeRequest) (none rpc.None, err error) {
+	if err := m.expectLeader(req.Identity); err != nil {
+		return none, err
+	}
+	if m.proposing.Swap(true) {
+		return none, fleet.Refuse(fleet.Busy, "another membership change is in progress")
+	}
+	defer m.proposing.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	// Once a barrier is applied, so is every earlier change, even one whose proposer gave up.
+	if err := m.node.Barrier(ctx); err != nil {
+		return none, fleet.Refuse(fleet.Busy, "the leader has not applied its whole log: %v", err)
+	}
+	commit := fleet.Position{Term: fleet.Term(m.node.Term()), Index: fleet.Index(m.node.CommittedIndex())}
+	if err := m.expectLeader(req.Identity); err != nil {
+		return none, err
+	}
+	p, before := req.Proposal, m.node.membership()
+	if !before.Equal(p.From) {
+		return none, fleet.Refuse(fleet.Mismatch, "the membership is %v, not %v", before, p.From)
+	}
+	entry, err := changeEntry(p.Change, before)
+	if err != nil {
+		return none, err
+	}
+	if p.Kind == fleet.Promote {
+		p.CaughtUp = p.Member
+	}
+	if p.CaughtUp != 0 {
+		if err := m.catchUp(ctx, before, p.CaughtUp, commit); err != nil {
+			return none, err
+		}
+	}
+	return none, m.commitChange(ctx, p, entry, commit.Term)
+}
+
+func (m *member) commitChange(ctx context.Context, p fleet.Proposal, entry *raftpb.Entry, term fleet.Term) error {
+	// etcd's own calls would forward the change to a new leader, whose membership nobody checked.
+	// Raft drops a proposal that names a term unless this member still leads in it.
+	proposal := &raftpb.Message{Type: raftpb.MsgProp.Enum(), Term: new(uint64(term)), Entries: []*raftpb.Entry{entry}}
+	if err := m.node.tell(ctx, m.Identity.Member, proposal); err != nil {
+		return err
+	}
+	err := m.node.Barrier(ctx)
+	m.gate.Wake()
+	peer, present := m.node.membership().Find(p.Member)
+	switch {
+	case p.Kind == fleet.AddLearner && present:
+		m.nudge(ctx, p.Member)
+		return nil
+	case p.Kind == fleet.Promote && present && !peer.Learner,
+		p.Kind == fleet.Remove && !present,
+		p.Kind == fleet.UpdateURL && slices.Equal(peer.URLs, p.URLs):
+		return nil
+	case err != nil:
+		return fmt.Errorf("the change may yet be committed: %w", err)
+	}
+	return fleet.Refuse(fleet.Busy, "Raft dropped the change")
+}
+
+// changeEntry returns a change as etcd logs it, if etcd would accept it.
+func changeEntry(c fleet.Change, from fleet.Membership) (*raftpb.Entry, error) {
+	peer, present := from.Find(c.Member)
+	body := membership.ConfigChangeContext{Member: membership.Member{ID: types.ID(c.Member)}}
+	var kind raftpb.ConfChangeType
+	switch {
+	case c.Kind == fleet.AddLearner && !present && c.Member != 0:
+		kind, body.IsLearner = raftpb.ConfChangeAddLearnerNode, true
+	case c.Kind == fleet.Promote && peer.Learner:
+		kind, body.IsPromote = raftpb.ConfChangeAddNode, true
+	case c.Kind == fleet.Remove && present && (peer.Learner || len(from.Voters()) > 1):
+		kind = raftpb.ConfChangeRemoveNode
+	case c.Kind == fleet.UpdateURL && present:
+		kind = raftpb.ConfChangeUpdateNode
+	default:
+		return nil, fleet.Refuse(fleet.Invalid, "can't %s member %s in the membership %v", c.Kind, c.Member, from)
+	}
+	if c.Kind == fleet.AddLearner || c.Kind == fleet.UpdateURL {
+		// Every member would crash on applying a malformed URL, and again at each boot.
+		if _, err := types.NewURLs(c.URLs); err != nil {
+			return nil, fleet.Refuse(fleet.Invalid, "the URLs of member %s: %v", c.Member, err)
+		}
+		for _, other := range from {
+			if other.ID != c.Member && slices.ContainsFunc(c.URLs, func(u string) bool { return slices.Contains(other.URLs, u) }) {
+				return nil, fleet.Refuse(fleet.Invalid, "member %s has the URLs %v already", other.ID, other.URLs)
+			}
+		}
+		body.PeerURLs = c.URLs
+	}
+	text, err := json.Marshal(body)
+	if err != nil {
+		return nil, err
+	}
+	entryType, data, err := raftpb.MarshalConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(c.Member)), Context: text})
+	return &raftpb.Entry{Type: entryType.Enum(), Data: data}, err
+}
+
+// catchUp asks the learner itself (rule 6). The leader's record of its progress says nothing of
+// what it has applied, or of whether it is still running.
+func (m *member) catchUp(ctx context.Context, members fleet.Membership, id fleet.MemberID, commit fleet.Position) error {
+	learner, _ := members.Find(id)
+	if !learner.Learner {
+		return fleet.Refuse(fleet.Invalid, "member %s is not a learner in %v", id, members)
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	go func() {
+		for d := firstNudge; d < lastNudge && sleep(ctx, d); d *= 2 {
+			m.nudge(ctx, id)
+		}
+	}()
+	if _, err := awaitEntry.Call(ctx, m.peers, peerAddress(learner), entryRequest{peerRef{m.Identity.UID, id}, commit}); err != nil {
+		return fleet.Refuse(fleet.Behind, "learner %s has not applied entry %s: %v", id, commit, err)
+	}
+	return nil
+}
+
+// nudge makes the leader send a learner what it lacks now. Its first message is often lost, since
+// Raft learns of the learner before the transport does, and Raft would wait for a heartbeat's reply.
+// A learner's reply counts toward no quorum.
+func (m *member) nudge(ctx context.Context, learner fleet.MemberID) {
+	_ = m.node.tell(ctx, learner, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum()}) // only a short cut
+}
+
+func (m *member) holdEntry(ctx context.Context, req entryRequest) (none rpc.None, err error) {
+	if err := m.expectPeer(req.peerRef); err != nil {
+		return none, err
+	}
+	select {
+	case <-m.node.ApplyWait(uint64(req.Entry.Index)):
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+	// etcd may apply an entry before it has written it. The term tells it from an old tail.
+	return none, poll(ctx, func() (bool, error) {
+		log, err := m.log.Sync()
+		return log.Last.Term >= req.Entry.Term && log.Last.Index >= req.Entry.Index, err
+	})
+}

@@ -1,0 +1,52 @@
+package member
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// idleProcs is what most members need. Each further one costs wake-ups, times hundreds of members.
+	idleProcs = 2
+	maxProcs  = 16
+	bootProcs = 4
+	// bootGCPercent relaxes the collector while etcd decodes every value to rebuild its index.
+	bootGCPercent = 400
+	scaleEvery    = 500 * time.Millisecond
+	// A member doubles its cores when it keeps them busier than growAbove, and halves them below shrinkBelow.
+	growAbove, shrinkBelow = 0.5, 0.1
+)
+
+// hurry tunes the Go runtime for etcd's boot, and returns the way back.
+func hurry() (relax func()) {
+	procs := runtime.GOMAXPROCS(min(bootProcs, runtime.NumCPU()))
+	percent := debug.SetGCPercent(bootGCPercent)
+	return func() {
+		debug.SetGCPercent(percent)
+		runtime.GOMAXPROCS(procs)
+	}
+}
+
+// scaleProcs gives the member as many cores as its load needs.
+func scaleProcs(ctx context.Context) {
+	for used := cpuTime(); sleep(ctx, scaleEvery); {
+		before, procs := used, runtime.GOMAXPROCS(0)
+		used = cpuTime()
+		switch load := (used - before).Seconds() / scaleEvery.Seconds() / float64(procs); {
+		case load > growAbove:
+			runtime.GOMAXPROCS(min(2*procs, maxProcs, runtime.NumCPU()))
+		case load < shrinkBelow:
+			runtime.GOMAXPROCS(max(procs/2, idleProcs))
+		}
+	}
+}
+
+func cpuTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // fails only for an unknown clock
+	return time.Duration(t.Nano())
+}

@@ -37,7 +37,10 @@ func (c *Client) Tenant(ctx context.Context, name fleet.ClusterName) (Tenant, er
 	if err := api.CheckName(name); err != nil {
 		return Tenant{}, err
 	}
-	dir := c.dir.tenant(name)
+	return c.tenantIn(ctx, c.dir.tenant(name), name)
+}
+
+func (c *Client) tenantIn(ctx context.Context, dir pki.Dir, name fleet.ClusterName) (Tenant, error) {
 	public, err := c.publicKey(dir)
 	if err != nil {
 		return Tenant{}, err

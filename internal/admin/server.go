@@ -51,6 +51,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.GetRecord.Handle(mux, s.record)
 	api.GetHistory.Handle(mux, s.history)
 	api.ListOverrides.Handle(mux, func(ctx context.Context, _ rpc.None) ([]fleet.Override, error) { return deps.Store.Overrides(ctx) })
+	api.WhatIf.Handle(mux, s.whatIf)
 	api.Apply.Handle(mux, s.apply)
 	api.AdmitTenant.Handle(mux, s.admitTenant)
 	api.GiveOverride.Handle(mux, s.override)
@@ -70,6 +71,16 @@ func (d Deps) overview() (api.Overview, error) {
 	default:
 		return api.Overview{}, errors.New("this operator has not yet reached a quorum of the ledger")
 	}
+}
+
+// records returns every cluster as this replica last applied it.
+func (s *Server) records() []fleet.Cluster {
+	all := s.Store.All()
+	records := make([]fleet.Cluster, len(all))
+	for i, r := range all {
+		records[i] = r.Cluster
+	}
+	return records
 }
 
 func (s *Server) get(ctx context.Context, name fleet.ClusterName) (ledger.Record, error) {

@@ -23,11 +23,7 @@ func (s *Server) status(_ context.Context, req api.StatusRequest) (api.Status, e
 	}
 	now := time.Now()
 	past := s.timeline.add(view, now)
-	var records []fleet.Cluster
-	for _, r := range s.Store.All() {
-		records = append(records, r.Cluster)
-	}
-	status := summarize(view, records, s.Store.CachedSettings(), past, now)
+	status := summarize(view, s.records(), s.Store.CachedSettings(), past, now)
 	if req.Detail {
 		status.Clusters, status.Timeline = view.Clusters, past.samples
 	}

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/access"
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/review"
+)
+
+func init() { register(reportCommand, auditCommand) }
+
+// reviewEach applies a review to the histories of the named clusters, or of all.
+func reviewEach[T any](cmd *cobra.Command, client *access.Client, named []string, f func(api.History) []T) ([]T, error) {
+	names, err := choose(cmd.Context(), client, named, everyCluster)
+	if err != nil {
+		return nil, err
+	}
+	lists, err := forEach(cmd, names, func(ctx context.Context, name fleet.ClusterName) ([]T, error) {
+		history, err := access.Read(ctx, client, api.GetHistory, name)
+		if len(named) == 0 && fleet.ReasonOf(err) == fleet.NotFound {
+			return nil, nil // deleted since it was listed
+		}
+		return f(history), err
+	})
+	return append([]T{}, slices.Concat(lists...)...), err
+}
+
+func reportCommand(g *globals) *cobra.Command {
+	var since time.Duration
+	cmd := &cobra.Command{
+		Use: "report [CLUSTER...]", Short: "Show each tenant's downtime, source and loss, and who approved it",
+		Long: "List each loss of quorum that needed a new generation. Downtime runs from when the operator saw\n" +
+			"no quorum until the gates opened, so clients were down for a little longer.",
+		Example: "  requorum report --since 24h\n  requorum report billing -o json", ValidArgsFunction: g.completeClusters(),
+		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			if since < 0 {
+				return fleet.Refuse(fleet.Invalid, "--since counts back from now, and can't be negative")
+			}
+			outages, err := reviewEach(cmd, client, args, review.Outages)
+			if err != nil {
+				return err
+			}
+			outages = slices.DeleteFunc(outages, func(o review.Outage) bool {
+				return since > 0 && !o.Ongoing && time.Since(o.DownAt) > since && time.Since(o.UpAt) > since
+			})
+			return g.print(cmd, outages, func(w io.Writer) { showOutages(w, outages) })
+		}),
+	}
+	cmd.Flags().DurationVar(&since, "since", 0, "only outages within this long before now (default: all)")
+	return cmd
+}
+
+func showOutages(w io.Writer, outages []review.Outage) {
+	if len(outages) == 0 {
+		fmt.Fprintln(w, "No outage is on record.")
+		return
+	}
+	var ongoing, overridden int
+	var longest time.Duration
+	table := newColumns(w, "CLUSTER", "DOWN AT", "DOWNTIME", "GENERATION", "SOURCE", "LOSS", "APPROVED BY")
+	for _, o := range outages {
+		at, downtime, loss, approver := "-", "not on record", "none", "-"
+		if !o.DownAt.IsZero() {
+			at = timestamp(o.DownAt)
+		}
+		if o.Ongoing {
+			ongoing, downtime, loss = ongoing+1, "still down", "-"
+		} else if !o.UpAt.IsZero() {
+			longest, downtime = max(longest, o.UpAt.Sub(o.DownAt)), rounded(o.UpAt.Sub(o.DownAt))
+		}
+		if given := o.Override; given != nil {
+			overridden++
+			loss = fmt.Sprintf("after revision %d: %s", given.Block.GuaranteedRevision, describeLoss(given.Block))
+			approver = given.By + ": " + given.Reason
+		}
+		table.row(o.Cluster, at, downtime, fmt.Sprintf("%d to %s", o.From, orDash(o.To)), orDash(sourceOf(fleet.Origin{Source: o.Source, Backup: o.Backup})), loss, approver)
+	}
+	table.flush()
+	fmt.Fprintf(w, "\n%s: %d over, %d still down, %d with an override.", counted(len(outages), "outage"), len(outages)-ongoing, ongoing, overridden)
+	if longest > 0 {
+		fmt.Fprintf(w, " The longest that is over took %s.", rounded(longest))
+	}
+	fmt.Fprintln(w)
+}
+
+func auditCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use: "audit [CLUSTER...]", Short: "Check every certificate again from its own testimony",
+		Long: "Fetch the certificates, and reach each verdict again here, from the testimony that it records.\n" +
+			"It exits 1 if one does not follow from its testimony.",
+		Example: "  requorum audit\n  requorum audit billing -o json", ValidArgsFunction: g.completeClusters(),
+		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			findings, err := reviewEach(cmd, client, args, review.Audit)
+			if err != nil {
+				return err
+			}
+			wrong := slices.DeleteFunc(slices.Clone(findings), func(f review.Finding) bool { return f.Problem == "" })
+			err = g.print(cmd, findings, func(w io.Writer) {
+				kinds := map[string]int{}
+				for _, f := range findings {
+					kinds[f.Kind]++
+				}
+				for _, f := range wrong {
+					fmt.Fprintf(w, "%s, generation %d: %s\n", f.Cluster, f.Generation, oneLine(f.Problem))
+				}
+				fmt.Fprintf(w, "Certificates that follow from their testimony: %d of %d (%s, %s, %s).\n", len(findings)-len(wrong), len(findings),
+					counted(kinds["creation"], "creation"), counted(kinds["recovery"], "recovery"), counted(kinds["override"], "override"))
+			})
+			if len(wrong) > 0 {
+				return advisedError{fmt.Errorf("%s failed the audit", counted(len(wrong), "certificate")), g.command("explain %s -o json", wrong[0].Cluster)}
+			}
+			return err
+		}),
+	}
+}

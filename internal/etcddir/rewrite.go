@@ -1,0 +1,226 @@
+package etcddir
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+)
+
+// stagedName is where a new member directory is built, and where the old one lies until it is removed.
+const stagedName = "member.staged"
+
+// Rewrite atomically and durably makes a stopped member's directory into the target. It does nothing
+// if the directory has the target's IDs already.
+//
+// It builds a whole member directory beside the old one, with a hard link to the database where
+// that stays as it is, and exchanges the two. If the new one is not made from all of the old, the
+// old stays in the data directory as member.before-ID.
+func Rewrite(dataDir string, t Target) error {
+	if err := t.Check(); err != nil {
+		return err
+	}
+	live, staged := filepath.Join(dataDir, memberName), memberDir(filepath.Join(dataDir, stagedName))
+	if IsSealed(dataDir) {
+		return fleet.Refuse(fleet.Sealed, "%s was sealed by a rescue", dataDir)
+	}
+	if err := os.RemoveAll(string(staged)); err != nil {
+		return err
+	}
+	if owner, err := Owner(dataDir); owner == t.IDs {
+		return syncPaths(dataDir, filepath.Dir(dataDir)) // the last try may have ended before this
+	} else if err != nil && fleet.ReasonOf(err) == "" {
+		return err
+	}
+	unlock, err := Lock(dataDir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	from, whole, err := t.material(dataDir)
+	if err != nil {
+		return err
+	}
+	if !whole {
+		staged = memberDir(live + ".before-" + t.IDs.Member.String())
+	}
+	if err := staged.build(t, from, os.Link); err != nil {
+		return errors.Join(err, os.RemoveAll(string(staged)))
+	}
+	err = exchange(string(staged), live)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.Rename(string(staged), live)
+	}
+	if err != nil {
+		return err
+	}
+	if err := syncPaths(dataDir, filepath.Dir(dataDir)); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(dataDir, stagedName))
+}
+
+// material reads what the target is made from, and says whether that is all the directory holds.
+func (t Target) material(dataDir string) (from contents, whole bool, err error) {
+	c, err := read(dataDir)
+	if t.usesData() {
+		if err != nil && (c.disk == nil || t.Kind != api.AsSource || t.Origin.MinRevision == 0) {
+			return c, false, err
+		}
+		return c, err == nil, t.accepts(c.disk)
+	}
+	empty := fleet.ReasonOf(err) == fleet.Empty
+	switch {
+	case err != nil && fleet.ReasonOf(err) == "":
+		return c, false, err
+	case t.Kind == api.AsSource && t.Snapshot == "" && !empty && (err != nil || c.disk.Revision > 1):
+		return c, false, fleet.Refuse(fleet.Mismatch, "it holds data, and the origin is empty")
+	}
+	return contents{disk: &fleet.Disk{}}, empty, nil
+}
+
+// build makes a durable member directory. place puts an unchanged database into it.
+func (m memberDir) build(t Target, from contents, place func(from, to string) error) error {
+	if err := os.RemoveAll(string(m)); err != nil {
+		return err
+	}
+	// The data directory's parent is never created: it may be a volume that was just detached.
+	for _, dir := range []string{filepath.Dir(string(m)), string(m), m.wal(), m.snap()} {
+		if err := os.Mkdir(dir, fileutil.PrivateDirMode); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	log, err := m.buildDatabase(t, from, place)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.Go(func() error { return syncPaths(m.db(), m.snap(), string(m)) })
+	group.Go(func() error {
+		if err := m.writeLog(log, from.dir); err != nil {
+			return err
+		}
+		return syncPaths(m.wal())
+	})
+	return group.Wait()
+}
+
+// buildDatabase returns the log that goes with the database that it made.
+func (m memberDir) buildDatabase(t Target, from contents, place func(from, to string) error) (newLog, error) {
+	job := settlement{Database: m.db(), MinRevision: t.Origin.MinRevision, Self: newMember(t.IDs.Member, t.Name, t.PeerURL)}
+	var last fleet.Index
+	switch {
+	case t.Kind == api.AsSource && t.Snapshot != "":
+		db, err := copySnapshot(t.Snapshot, m.db())
+		if err != nil {
+			return newLog{}, err
+		}
+		last = db.applied.Index
+	case t.Kind == api.AsSource && t.Origin.MinRevision != 0:
+		var err error
+		if from.db == nil {
+			err = createDatabase(m.db())
+		} else {
+			err = copyFile(from.db.path, m.db())
+		}
+		if err != nil {
+			return newLog{}, err
+		}
+		job.From, job.Tail, last = from.dir, after(from.disk.Log, from.disk.Applied), from.disk.Log.Last.Index
+	case from.db == nil:
+		return t.plan(from.disk), createDatabase(m.db())
+	default:
+		return t.plan(from.disk), place(from.db.path, m.db())
+	}
+	log := t.planSettled(last)
+	job.Applied = log.kept.Base
+	return log, job.run()
+}
+
+// createDatabase makes an empty one, so that a log without a database is always damage.
+func createDatabase(path string) error {
+	db, err := bbolt.Open(path, fileutil.PrivateFileMode, nil)
+	if err != nil {
+		return err
+	}
+	return db.Close()
+}
+
+func copyFile(from, to string) error {
+	in, _, err := openRegular(from)
+	if err != nil {
+		return err
+	}
+	defer release(in)
+	return createFile(to, func(out *os.File) error { _, err := io.Copy(out, in); return err })
+}
+
+func createFile(path string, write func(*os.File) error) error {
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileutil.PrivateFileMode)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(out), out.Close())
+}
+
+func exchange(a, b string) error {
+	if err := unix.Renameat2(unix.AT_FDCWD, a, unix.AT_FDCWD, b, unix.RENAME_EXCHANGE); err != nil {
+		return &os.LinkError{Op: "exchange", Old: a, New: b, Err: err}
+	}
+	return nil
+}
+
+// Lock takes the lock that a running etcd holds on its database, so that none can start until
+// unlock is called. It refuses with Busy if one is running, even a paused one. It changes no byte.
+func Lock(dataDir string) (unlock func(), err error) {
+	m := locate(dataDir)
+	f, _, err := openRegular(m.db())
+	if errors.Is(err, fs.ErrNotExist) {
+		return func() {}, m.checkLogUnlocked()
+	} else if err != nil {
+		return nil, err
+	}
+	if err = unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		err = fleet.Refuse(fleet.Busy, "%s is in use by another process", dataDir)
+	} else if err == nil {
+		err = m.checkLogUnlocked()
+	}
+	// A child that another goroutine is forking shares the descriptor, so closing it is not enough.
+	unlock = func() { _ = unix.Flock(int(f.Fd()), unix.LOCK_UN); release(f) }
+	if err != nil {
+		unlock()
+		return nil, err
+	}
+	return unlock, nil
+}
+
+// checkLogUnlocked finds an etcd whose database was deleted or is being replaced by a snapshot.
+func (m memberDir) checkLogUnlocked() error {
+	names, err := m.segments()
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	s, err := m.openSegment(names[len(names)-1], nil)
+	if err != nil {
+		return err
+	}
+	defer release(s.file)
+	lock := unix.Flock_t{Type: unix.F_RDLCK}
+	if err := unix.FcntlFlock(s.file.Fd(), unix.F_OFD_GETLK, &lock); err != nil {
+		return fmt.Errorf("look for a lock on %s: %w", s.file.Name(), err)
+	}
+	if lock.Type != unix.F_UNLCK {
+		return fleet.Refuse(fleet.Busy, "%s is in use by another process", filepath.Dir(string(m)))
+	}
+	return nil
+}

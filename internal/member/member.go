@@ -22,6 +22,9 @@ import (
 	"requorum/internal/volume"
 )
 
+// lockWait is how long the agent, or a killed process, may take to let go of the volume.
+const lockWait = 5 * time.Second
+
 type member struct {
 	Config
 	creds *pki.Credentials
@@ -91,6 +94,10 @@ func open(c Config) (*member, error) {
 		return nil, fleet.Refuse(fleet.Denied, "the certificate in %s is for %s, not %s", c.Credentials, creds.Identity, want)
 	}
 	lock, err := volume.Hold(c.Volume, c.Identity)
+	for deadline := time.Now().Add(lockWait); fleet.ReasonOf(err) == fleet.Busy && time.Now().Before(deadline); {
+		time.Sleep(pollEvery)
+		lock, err = volume.Hold(c.Volume, c.Identity)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,11 @@ var (
 	// RenewNow makes the agent renew its lease with the calling operator, and returns when its
 	// members have it. This is how gates open.
 	RenewNow = rpc.New[rpc.None, rpc.None]("agent/renew", pki.Operator)
+	// AskReport returns a full report, from memory.
+	AskReport = rpc.New[rpc.None, Report]("agent/report", pki.Operator)
+	// Restart kills a running member, and returns when it is dead. The agent then restarts it as it
+	// does one that crashed. Each call that finds the member running kills it again.
+	Restart = rpc.New[fleet.Identity, rpc.None]("agent/restart", pki.Operator)
 	// ShareFloors gives an agent the floors of members that share a cluster with its own.
 	ShareFloors = rpc.New[map[fleet.ClusterUID]fleet.Floors, rpc.None]("agent/floors", pki.Agent)
 )

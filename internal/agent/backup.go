@@ -1,0 +1,93 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"requorum/internal/api"
+	"requorum/internal/backup"
+	"requorum/internal/fleet"
+)
+
+const (
+	defaultBackupRate  = 40e6
+	defaultBackupsKept = 3
+)
+
+func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fleet.Backup, _ error) {
+	p, err := a.processOf(req.Identity)
+	if err != nil {
+		return none, err
+	}
+	var serving bool
+	if a.locked(func() { serving = p.state.Serving(p.Identity.Member) }); !serving {
+		// Its generation may never open, or may have been given up.
+		return none, fleet.Refuse(fleet.Behind, "member %s is not serving, so it is not backed up", req.Identity.Volume)
+	}
+	spool, release, err := a.takeSpool()
+	if err != nil {
+		return none, err
+	}
+	defer release()
+	store, err := backup.Open(ctx, a.BackupURL)
+	if err != nil {
+		return none, err
+	}
+	defer store.Close()
+	// Only the upload is throttled. While etcd is being read, it can't reuse the pages that it frees.
+	if err := a.snapshot(ctx, p, spool); err != nil {
+		return none, err
+	}
+	cluster := backup.Cluster{Name: req.Identity.Volume.Cluster(), UID: req.Identity.UID}
+	taken, err := store.Put(ctx, cluster, spool, cmp.Or(req.BytesPerSecond, defaultBackupRate))
+	if err != nil {
+		return none, err
+	}
+	if err := store.Prune(ctx, cluster, cmp.Or(req.Keep, defaultBackupsKept)); err != nil {
+		slog.Warn("can't delete old backups", "cluster", cluster.Name, "err", err)
+	}
+	return taken, nil
+}
+
+func (a *agent) spoolPath() string { return filepath.Join(a.Machine.State(), "spool") }
+
+// takeSpool returns the path of the agent's one scratch file, so that it holds one copy of a
+// database at most.
+func (a *agent) takeSpool() (path string, release func(), _ error) {
+	if !a.spooling.TryLock() {
+		return "", nil, fleet.Refuse(fleet.Busy, "%s is copying another database", a.machine)
+	}
+	return a.spoolPath(), func() {
+		_ = os.Remove(a.spoolPath()) // it may not have been made
+		a.spooling.Unlock()
+	}, nil
+}
+
+func (a *agent) snapshot(ctx context.Context, p *process, path string) error {
+	// A connection of its own keeps a large copy from delaying the member's lease and state.
+	stream, err := api.SnapshotMember.Open(ctx, a.snapshots, p.Address.Control, p.Identity)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, stream)
+	return errors.Join(err, f.Close())
+}
+
+func (a *agent) fetchBackup(b fleet.Backup, path string) error {
+	store, err := backup.Open(a.life, a.BackupURL)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return store.Fetch(a.life, b, path)
+}

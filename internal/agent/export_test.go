@@ -1,0 +1,7 @@
+package agent
+
+// AfterStep returns the configuration with a function to call between steps.
+func (c Config) AfterStep(f func(step string)) Config {
+	c.afterStep = f
+	return c
+}

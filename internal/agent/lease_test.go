@@ -1,0 +1,129 @@
+package agent_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+func (c *tenant) state() api.MemberState {
+	creds := c.credentials(pki.Identity{Role: pki.Operator, Name: "looker"})
+	client := rpc.NewClient(creds, pki.Member)
+	defer client.CloseIdleConnections()
+	state, err := api.LookMember.Call(c.t.Context(), client, c.at.Control, api.LookRequest{Identity: c.id})
+	require.NoError(c.t, err)
+	return state
+}
+
+func TestRenewNowOpensTheGateBeforeItReturns(t *testing.T) {
+	w := newWorld(t)
+	m := w.newMachine()
+	m.create("bank").signal(syscall.SIGSTOP)
+	w.eachOperator(func(o *operator) { o.shut = true })
+	c := m.attach("shop")
+	must(m, api.Rewrite, c.firstRewrite())
+	must(m, api.Run, c.permit())
+	must(m, api.RenewNow, rpc.None{})
+	require.False(t, c.state().Leased)
+
+	w.eachOperator(func(o *operator) { o.shut, o.silent = false, o != w.operators[0] })
+	must(m, api.RenewNow, rpc.None{})
+	require.True(t, c.state().Leased)
+}
+
+func TestLeasesAreRenewedByWhicheverOperatorIsLeft(t *testing.T) {
+	w := newWorld(t)
+	w.eachOperator(func(o *operator) { o.lease = 3 * time.Second })
+	c := w.newMachine().create("shop")
+	for _, left := range w.operators {
+		w.eachOperator(func(o *operator) { o.silent, o.renewals = o != left, 0 })
+		w.eventually("it has renewed twice", func() bool { return get(left, func() int { return left.renewals }) >= 2 })
+		c.write(1)
+	}
+}
+
+func TestEveryOperatorHearsTheNewestState(t *testing.T) {
+	w := newWorld(t)
+	deaf := w.operators[2]
+	deaf.set(func() { deaf.silent = true })
+	c := w.newMachine().create("shop")
+	floor := c.awaitFloor()
+	hears := func(o *operator) {
+		w.eventually("the member is reported", func() bool {
+			hint := o.hint(c.id.Volume)
+			return hint.Serving && hint.Leads && hint.Member == c.id.Member && hint.Floor.Revision >= floor.Revision && hint.Floor.Starts == 1
+		})
+	}
+	hears(w.operators[1])
+	deaf.set(func() { deaf.silent = false })
+	hears(deaf)
+	deaf.set(func() { deaf.hints = nil }) // as after its restart
+	hears(deaf)
+
+	c.signal(syscall.SIGSTOP)
+	w.eventually("the pause shows", func() bool {
+		hint := deaf.hint(c.id.Volume)
+		return hint.Running && !hint.Serving && hint.Latency > time.Second
+	})
+}
+
+func TestAFloorOutlivesItsMachineAndTheOperators(t *testing.T) {
+	w := newWorld(t)
+	first, second := w.newMachine(), w.newMachine()
+	w.eachOperator(func(o *operator) { o.sharers = []string{second.Listen} })
+	c := first.create("shop")
+	old := filepath.Join(w.dir, "old")
+	c.copyTo(old)
+	w.eachOperator(func(o *operator) { o.silent = true })
+	c.write(5)
+	floor := c.awaitFloor()
+	heard := func() bool {
+		return must(second, api.LookVolume, c.ref()).Floors[c.id.Member].Revision >= floor.Revision
+	}
+	w.eventually("the other agent has the floor", heard)
+	c.powerOff()
+	saved := filepath.Join(second.Machine.State(), "floors.json")
+	asAgent := rpc.NewClient(w.credentials(pki.Identity{Role: pki.Agent, Name: "third"}), pki.Agent)
+	_, err := api.ShareFloors.Call(t.Context(), asAgent, second.Listen, map[fleet.ClusterUID]fleet.Floors{"other": {1: {Starts: 1}}})
+	require.NoError(t, err)
+	w.eventually("it has saved again", func() bool {
+		text, _ := os.ReadFile(saved)
+		return bytes.Contains(text, []byte(`"other"`))
+	})
+	second.restartAgent("")
+	require.True(t, heard())
+
+	c.machine = second
+	require.NoError(t, os.Rename(old, c.path()))
+	c.place()
+	_, err = call(second, api.Run, c.permit())
+	refused(t, fleet.RolledBack, err)
+}
+
+func TestCertificatesRenewThemselves(t *testing.T) {
+	w := newWorld(t)
+	w.authority.Life = 15 * time.Second
+	m := w.newMachine()
+	c := m.attach("shop")
+	member := pki.Dir(filepath.Join(m.Machine.State(), "members", "shop"))
+	w.eventually("the member's is there before it is needed", func() bool { _, expiry := member.Deadlines(); return !expiry.IsZero() })
+	must(m, api.Rewrite, c.firstRewrite())
+	must(m, api.Run, c.permit())
+	pids := c.pids()
+	_, last := member.Deadlines()
+	w.eventually("the first ones have expired", func() bool { return time.Now().After(last.Add(time.Second)) })
+	m.restartAgent("") // so that every connection is a new one
+	c.write(1)
+	c.awaitFloor()
+	require.Equal(t, pids, c.pids())
+}

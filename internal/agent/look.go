@@ -1,0 +1,167 @@
+package agent
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"requorum/internal/api"
+	"requorum/internal/backup"
+	"requorum/internal/fleet"
+	"requorum/internal/rpc"
+	"requorum/internal/volume"
+)
+
+// lookPatience is how long a look waits for a manifest before it answers with the last one seen.
+const lookPatience = 500 * time.Millisecond
+
+// view is what a glance at a volume's directory, manifest and placement showed.
+type view struct {
+	began time.Time
+	// dir is nil if the volume is not mounted, or could not be checked.
+	dir      fs.FileInfo
+	manifest volume.Manifest
+	// unreadable is why the manifest is not known: Damaged or Unchecked. A missing one is known.
+	unreadable *fleet.Refusal
+	address    fleet.Address
+	// placementErr is set if it is not known whether the member is placed here.
+	placementErr error
+}
+
+func (v view) mounted() bool { return v.dir != nil || v.unreadable != nil }
+
+// glance reads the volume's small files, without its lock. It hangs if the disk does.
+func (a *agent) glance(s *slot) view {
+	v := view{began: time.Now()}
+	v.address, v.placementErr = a.placement(s.id)
+	dir, err := os.Stat(s.dir)
+	switch {
+	case err == nil:
+		v.dir = dir
+		v.manifest, v.unreadable = readManifest(s.dir)
+	case !errors.Is(err, fs.ErrNotExist):
+		v.unreadable = unchecked(err)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	old := s.view
+	if v.began.Before(old.began) {
+		return v
+	}
+	s.view = v
+	if old.mounted() != v.mounted() || old.manifest != v.manifest {
+		a.announce()
+	}
+	return v
+}
+
+// readManifest returns the zero manifest for a volume that has none.
+func readManifest(dir string) (volume.Manifest, *fleet.Refusal) {
+	m, refusal := volume.Read(dir)
+	if refusal != nil && refusal.Reason == fleet.Empty {
+		return m, nil
+	}
+	return m, refusal
+}
+
+// placement returns the member's address, which is zero if it is not placed on this machine.
+func (a *agent) placement(id fleet.VolumeID) (fleet.Address, error) {
+	var address fleet.Address
+	text, err := os.ReadFile(a.Machine.Placement(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return address, nil
+	} else if err == nil {
+		err = json.Unmarshal(text, &address)
+	}
+	if err != nil {
+		return fleet.Address{}, fmt.Errorf("the placement of %s: %w", id, err)
+	}
+	return address, nil
+}
+
+// glanceBriefly is a glance that gives up on a disk that hangs.
+func (a *agent) glanceBriefly(ctx context.Context, s *slot) view {
+	ctx, cancel := context.WithTimeout(ctx, lookPatience)
+	defer cancel()
+	seen := make(chan view, 1)
+	select {
+	case s.glances <- struct{}{}:
+		go func() {
+			seen <- a.glance(s)
+			<-s.glances
+		}()
+	case <-ctx.Done():
+	}
+	select {
+	case v := <-seen:
+		return v
+	case <-ctx.Done():
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	v := s.view
+	v.unreadable = fleet.Refuse(fleet.Unchecked, "the manifest of volume %s did not answer in %s", s.id, lookPatience)
+	return v
+}
+
+func (a *agent) look(ctx context.Context, ref api.VolumeRef) (api.VolumeState, error) {
+	s, release, err := a.use(ref.Volume)
+	if err != nil {
+		return api.VolumeState{}, err
+	}
+	defer release()
+	v := a.glanceBriefly(ctx, s)
+	state := api.VolumeState{
+		Mounted: v.mounted(), Address: v.address, Fault: v.unreadable, Floors: a.floors.of(cmp.Or(ref.UID, v.manifest.Identity.UID)),
+		Identity: v.manifest.Identity, Starts: v.manifest.Starts, SealedThrough: v.manifest.SealedThrough,
+	}
+	a.locked(func() {
+		state.Running, state.Crashes = s.running(), s.crashes
+		if state.Fault == nil && s.fault != nil {
+			state.Fault = s.fault.refusal
+		}
+	})
+	return state, nil
+}
+
+// inventory looks at every volume at once, so that those that hang cost one wait between them.
+func (a *agent) inventory(ctx context.Context, _ rpc.None) (api.Inventory, error) {
+	if err := a.scan(false); err != nil {
+		return api.Inventory{}, err
+	}
+	all := api.Inventory{Machine: a.machine, Volumes: map[fleet.VolumeID]api.VolumeState{}, BackupBytesRead: backup.BytesRead()}
+	var ids []fleet.VolumeID
+	a.locked(func() { ids = slices.Collect(maps.Keys(a.slots)) })
+	var looks sync.WaitGroup
+	for _, id := range ids {
+		looks.Go(func() {
+			if state, err := a.look(ctx, api.VolumeRef{Volume: id}); err == nil && state.Mounted {
+				a.locked(func() { all.Volumes[id] = state })
+			}
+		})
+	}
+	looks.Wait()
+	return all, nil
+}
+
+func (s *slot) running() bool { return s.proc != nil || s.watch != nil }
+
+// unchecked is the refusal for failed I/O, which says nothing about the data.
+func unchecked(err error) *fleet.Refusal { return fleet.Refuse(fleet.Unchecked, "%v", err) }
+
+// finding returns the refusal in err, or Unchecked if it has none. It is nil for no error.
+func finding(err error) *fleet.Refusal {
+	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok || err == nil {
+		return refusal
+	}
+	return unchecked(err)
+}

@@ -1,0 +1,114 @@
+package agent_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+// operator plays an operator's side of the agent's calls.
+type operator struct {
+	addr   string
+	agents *http.Client
+
+	mu sync.Mutex
+	// silent makes it hang, as a dead machine does. shut makes it grant nothing.
+	silent, shut bool
+	lease        time.Duration
+	sharers      []string
+	hints        map[fleet.VolumeID]api.VolumeHint
+	reports      int
+	renewals     int
+}
+
+func (w *world) newOperator() *operator {
+	creds := w.credentials(pki.Identity{Role: pki.Operator, Name: fmt.Sprintf("op%d", len(w.operators))})
+	l, err := net.Listen("tcp", w.address())
+	require.NoError(w.t, err)
+	o := &operator{addr: l.Addr().String(), agents: rpc.NewClient(creds, pki.Agent), lease: time.Minute}
+	mux := http.NewServeMux()
+	api.SendReport.Handle(mux, o.report)
+	api.RenewLease.Handle(mux, o.renew)
+	api.SignCertificate.Handle(mux, func(ctx context.Context, req api.SignRequest) (pki.Signed, error) {
+		id := rpc.Caller(ctx)
+		if req.Volume != "" {
+			id = pki.Identity{Role: pki.Member, Name: string(req.Volume.Cluster())}
+		}
+		return w.authority.Sign(req.PublicKey, id, w.host)
+	})
+	go func() {
+		_ = rpc.Serve(w.t.Context(), l, creds, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if get(o, func() bool { return o.silent }) {
+				<-r.Context().Done()
+				return
+			}
+			mux.ServeHTTP(out, r)
+		}))
+	}()
+	return o
+}
+
+func get[T any](o *operator, f func() T) T {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return f()
+}
+
+func (o *operator) set(f func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	f()
+}
+
+func (o *operator) report(_ context.Context, r api.Report) (api.ReportAck, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.reports++
+	if r.Full {
+		o.hints = map[fleet.VolumeID]api.VolumeHint{}
+	} else if o.hints == nil {
+		return api.ReportAck{Stamp: int64(o.reports), WantFull: true}, nil
+	}
+	for _, hint := range r.Volumes {
+		o.hints[hint.Volume] = hint
+	}
+	for _, gone := range r.Gone {
+		delete(o.hints, gone)
+	}
+	return api.ReportAck{Stamp: int64(o.reports)}, nil
+}
+
+func (o *operator) hint(v fleet.VolumeID) api.VolumeHint {
+	return get(o, func() api.VolumeHint { return o.hints[v] })
+}
+
+func (o *operator) renew(_ context.Context, req api.LeaseRequest) (api.LeaseGrant, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.renewals++
+	grant := api.LeaseGrant{Duration: o.lease, Agents: map[fleet.ClusterUID][]string{}}
+	if !o.shut {
+		grant.Covers = req.Members
+	}
+	for _, id := range grant.Covers {
+		grant.Agents[id.UID] = slices.Clone(o.sharers)
+	}
+	return grant, nil
+}
+
+func refused(t *testing.T, want fleet.Reason, err error) {
+	t.Helper()
+	require.Equal(t, want, fleet.ReasonOf(err), "%v", err)
+}

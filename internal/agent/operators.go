@@ -1,0 +1,101 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+const (
+	// hedgeAfter is what a silent operator costs: the next one is asked too, after this long.
+	hedgeAfter = 250 * time.Millisecond
+	askTimeout = 3 * time.Second
+)
+
+// operators asks whichever operator answers.
+type operators struct {
+	client *http.Client
+	addrs  []string
+	// first is the index of the one that answered last.
+	first atomic.Int64
+	// indexes maps the names in their certificates to indexes, as far as they have been seen.
+	indexes sync.Map
+}
+
+func newOperators(creds *pki.Credentials, addrs []string) *operators {
+	o := &operators{client: rpc.NewClient(creds, pki.Operator), addrs: addrs}
+	for _, c := range creds.Identity.Name { // machines start with different operators
+		o.first.Add(int64(c))
+	}
+	return o
+}
+
+// ask calls the operators in turn, without waiting out a silent one, and returns the first answer.
+// It begins with the named one, if any, and asks all at once if it has not met that one yet.
+func ask[Req, Reply any](ctx context.Context, o *operators, name string, m rpc.Method[Req, Reply], req Req) (none Reply, _ error) {
+	first, hedge := int(o.first.Load()), hedgeAfter
+	if i, ok := o.indexes.Load(name); ok {
+		first = i.(int)
+	} else if name != "" {
+		hedge = 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	type answer struct {
+		from  int
+		reply Reply
+		err   error
+	}
+	answers := make(chan answer, len(o.addrs))
+	var failures []error
+	for asked := 0; len(failures) < len(o.addrs); {
+		var next <-chan time.Time
+		if asked < len(o.addrs) {
+			i := (first + asked) % len(o.addrs)
+			go func() {
+				reply, err := m.Call(o.meeting(ctx, i), o.client, o.addrs[i], req)
+				answers <- answer{i, reply, err}
+			}()
+			asked, next = asked+1, time.After(hedge)
+		}
+		select {
+		case <-next:
+		case got := <-answers:
+			if got.err == nil {
+				o.first.Store(int64(got.from))
+				return got.reply, nil
+			}
+			failures = append(failures, got.err)
+		}
+	}
+	// An operator's refusal is not the agent's, so it must not pass for one further up.
+	return none, errors.New("no operator answered: " + errors.Join(failures...).Error())
+}
+
+// meeting notes the name of the operator that a call reaches.
+func (o *operators) meeting(ctx context.Context, i int) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if conn, ok := got.Conn.(*tls.Conn); ok {
+			if id, err := pki.IdentityOf(conn.ConnectionState().PeerCertificates[0]); err == nil {
+				o.indexes.Store(id.Name, i)
+			}
+		}
+	}})
+}
+
+// signer gets certificates for the member on a volume, or for the agent itself if that is empty.
+func (o *operators) signer(volume fleet.VolumeID) pki.Signer {
+	return func(ctx context.Context, publicKey []byte) (pki.Signed, error) {
+		return ask(ctx, o, "", api.SignCertificate, api.SignRequest{PublicKey: publicKey, Volume: volume})
+	}
+}

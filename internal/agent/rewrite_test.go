@@ -1,0 +1,122 @@
+package agent_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/volume"
+)
+
+func TestARewriteIsAtomicWhereverTheAgentDies(t *testing.T) {
+	t.Parallel()
+	for step, happened := range map[string]bool{"rewrite: intended": false, "rewrite: swapped": true, "rewrite: finished": true} {
+		t.Run(step, func(t *testing.T) {
+			c := newWorld(t).newMachine().attach("shop")
+			for _, next := range []func() api.RewriteRequest{c.firstRewrite, func() api.RewriteRequest { return c.nextRewrite(c.seal()) }} {
+				req := next()
+				c.restartAgent(step)
+				_, err := call(c.machine, api.Rewrite, req)
+				require.Error(t, err)
+				c.restartAgent("")
+				testimony := must(c.machine, api.Testify, api.TestifyRequest{VolumeRef: c.ref()})
+				switch {
+				case happened:
+					require.Nil(t, testimony.Fault)
+					require.Equal(t, req.To, testimony.Identity)
+				case req.From == 0:
+					require.Equal(t, fleet.Empty, testimony.Fault.Reason)
+				default:
+					require.Nil(t, testimony.Fault)
+					require.Equal(t, c.id, testimony.Identity)
+				}
+				c.resume(req)
+				c.write(5)
+			}
+		})
+	}
+}
+
+func TestARewriteSurvivesAKillOrADetachAtAnyInstant(t *testing.T) {
+	w := newWorld(t)
+	c, other := w.newMachine().create("shop"), w.newMachine()
+	for round := range 12 {
+		req, first := c.nextRewrite(c.seal()), c.machine
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			_, _ = call(first, api.Rewrite, req) // it may or may not get through
+		}()
+		time.Sleep(time.Duration(round) * 1500 * time.Microsecond)
+		if round%2 == 0 {
+			c.killAgent()
+			<-done
+			c.restartAgent("")
+		} else {
+			left := c.path()
+			c.machine, other = other, first
+			require.NoError(t, os.Rename(left, c.path()))
+			<-done
+			require.NoDirExists(t, left)
+			c.place()
+			req.PeerURL = c.at.PeerURL()
+		}
+		c.resume(req)
+		c.write(2)
+	}
+}
+
+func TestDataIsNeverInitialisedOver(t *testing.T) {
+	c := newWorld(t).newMachine().create("shop")
+	pids := c.pids()
+	for _, req := range []api.RewriteRequest{
+		{Kind: api.AsEmpty}, {Kind: api.AsEmpty, From: c.id.Member}, {Kind: api.AsSource}, {Kind: api.AsSource, From: c.id.Member},
+		{Kind: api.AsSource, From: c.id.Member, Origin: fleet.Origin{Backup: &fleet.Backup{Key: "any"}}},
+	} {
+		req.To, req.PeerURL = identity("shop", 1, 2), c.at.PeerURL()
+		_, err := call(c.machine, api.Rewrite, req)
+		refused(t, fleet.Mismatch, err)
+	}
+	must(c.machine, api.Rewrite, c.firstRewrite()) // a late copy of the one that made it
+	require.Equal(t, pids, c.pids())
+	c.verify()
+
+	c.powerOff()
+	require.NoError(t, os.Remove(volume.ManifestPath(c.path())))
+	c.restartAgent("")
+	_, err := call(c.machine, api.Rewrite, api.RewriteRequest{Kind: api.AsEmpty, To: identity("shop", 1, 2)})
+	refused(t, fleet.Mismatch, err)
+}
+
+func TestAWipedVolumeIsNotMadeIntoItsOldMemberAgain(t *testing.T) {
+	c := newWorld(t).newMachine().create("shop")
+	require.NoError(t, os.Rename(c.path(), filepath.Join(c.dir, "lost")))
+	c.eventually("the member is dead", func() bool { return !c.look().Running })
+	_, err := call(c.machine, api.Rewrite, c.firstRewrite())
+	refused(t, fleet.Empty, err)
+	require.NoDirExists(t, c.path())
+
+	require.NoError(t, os.Mkdir(c.path(), 0o700))
+	_, err = call(c.machine, api.Rewrite, c.firstRewrite())
+	refused(t, fleet.RolledBack, err)
+}
+
+func TestARefusedWarmRewriteLeavesTheOldMemberSealed(t *testing.T) {
+	c := newWorld(t).newMachine().create("shop")
+	c.awaitFloor()
+	elsewhere := fleet.Position{Term: 7, Index: 1}
+	_, err := call(c.machine, api.Rewrite, api.RewriteRequest{
+		Kind: api.AsWarm, From: c.id.Member, To: identity("shop", 1, 2), Origin: fleet.Origin{Log: fleet.Log{Base: elsewhere, Last: elsewhere}},
+	})
+	refused(t, fleet.Diverged, err)
+	state := c.look()
+	require.Equal(t, c.id, state.Identity)
+	require.EqualValues(t, 1, state.SealedThrough)
+	require.Empty(t, c.pids())
+	c.resume(c.nextRewrite(c.seal()))
+}

@@ -1,0 +1,236 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"requorum/internal/api"
+	"requorum/internal/evidence"
+	"requorum/internal/fleet"
+	"requorum/internal/member"
+	"requorum/internal/rpc"
+	"requorum/internal/volume"
+)
+
+const (
+	// The first restart is immediate. Later ones wait twice as long each, between these bounds.
+	minBackOff, maxBackOff = 250 * time.Millisecond, 10 * time.Second
+	// steadyAfter is how long a member must run for its crashes to be forgotten.
+	steadyAfter = 30 * time.Second
+)
+
+func (a *agent) run(ctx context.Context, permit api.Permit) (none rpc.None, _ error) {
+	s, release, err := a.use(permit.Identity.Volume)
+	if err != nil {
+		return none, err
+	}
+	defer release()
+	p, err := inTurn(ctx, a, s, true, func() (*process, error) {
+		var p *process
+		a.locked(func() { p = s.proc })
+		if p == nil {
+			return a.start(s, permit)
+		} else if p.Identity != permit.Identity {
+			return nil, fleet.Refuse(fleet.Mismatch, "member %s of cluster %s runs on volume %s", p.Identity.Member, p.Identity.UID, s.id)
+		}
+		return p, nil
+	})
+	if err != nil {
+		return none, err
+	}
+	select {
+	case <-p.booted:
+		return none, nil
+	case <-p.ended:
+		return none, fmt.Errorf("member %s ended before it had booted: %s", s.id, lastLine(a.logPath(s.id)))
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+// start spends a permit: it checks the volume, bumps its counter and only then starts the process.
+// The caller has the volume's turn.
+func (a *agent) start(s *slot, permit api.Permit) (*process, error) {
+	began := time.Now()
+	v := a.glance(s)
+	if v.placementErr != nil {
+		return nil, v.placementErr
+	} else if v.address == (fleet.Address{}) {
+		return nil, fleet.Refuse(fleet.NotPlaced, "the orchestrator has not started %s on %s", s.id, a.machine)
+	}
+	lock, m, err := a.vet(s, permit)
+	a.noteFault(s, permit, err)
+	if err != nil {
+		return nil, err
+	}
+	config := member.Config{Volume: s.dir, Identity: permit.Identity, Starts: m.Starts + 1, Address: v.address, Tuning: permit.Tuning}
+	if config.Credentials, err = a.memberCredentials(a.life, s.id, false); err == nil {
+		m.Starts = config.Starts
+		err = lock.Write(m)
+		a.noteFault(s, permit, err)
+	}
+	lock.Release()
+	if err != nil {
+		return nil, err
+	}
+	a.reached("start: counted")
+	a.floors.raise(permit.Identity, permit.Floor.Merge(fleet.Floor{Starts: m.Starts}))
+	p, err := spawn(a.Binary, config, a.logPath(s.id))
+	if err != nil {
+		return nil, err
+	}
+	a.reached("start: spawned")
+	p.dir = v.dir
+	a.supervise(s, p)
+	slog.Info("started", "volume", s.id, "member", config.Identity.Member, "starts", config.Starts, "pid", p.pid, "took", time.Since(began))
+	return p, nil
+}
+
+// vet makes the checks of rules 1 and 7, and returns the volume locked if it passes them.
+func (a *agent) vet(s *slot, permit api.Permit) (*volume.Lock, volume.Manifest, error) {
+	id := permit.Identity
+	sealed := a.seals.through(refOf(id))
+	if sealed >= id.Generation() {
+		return nil, volume.Manifest{}, fleet.Refuse(fleet.Sealed, "volume %s is sealed through generation %d", s.id, sealed)
+	}
+	// Another volume's directory may be here by mistake, and its lock is not ours to wait for.
+	if v := a.glance(s); v.unreadable != nil || !Owns(v.manifest, refOf(id)) {
+		return nil, volume.Manifest{}, a.unowned(s, refOf(id), v, 0).Fault
+	}
+	lock, m, err := a.lockSettled(s)
+	if err != nil {
+		return nil, m, err
+	}
+	refusal := MayRun(m, permit)
+	if refusal == nil {
+		t, err := a.readLocked(s, lock, m)
+		if refusal = finding(err); refusal == nil {
+			refusal = evidence.Sound(t, id, permit.Floor.Merge(a.floors.member(id)))
+		}
+	}
+	if refusal != nil {
+		lock.Release()
+		return nil, m, refusal
+	}
+	return lock, m, nil
+}
+
+// noteFault records what a check says about the volume, or clears the last fault.
+func (a *agent) noteFault(s *slot, permit api.Permit, err error) {
+	var found *fault
+	if refusal := finding(err); refusal != nil && refusal.Reason != fleet.Sealed && refusal.Reason != fleet.Mismatch {
+		found = &fault{refusal: refusal, permit: permit, at: time.Now()}
+	} else if refusal != nil {
+		return // the permit is at fault, not the volume
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if found != nil && (s.fault == nil || s.fault.refusal.Reason != found.refusal.Reason) {
+		slog.Warn("the member may not start", "volume", s.id, "why", found.refusal)
+		a.announce()
+	}
+	s.fault = found
+}
+
+// supervise puts a process under the agent's watch.
+func (a *agent) supervise(s *slot, p *process) {
+	watch := &api.Permit{Identity: p.Identity, Starts: p.Starts, Tuning: p.Tuning}
+	a.locked(func() { s.proc, s.watch = p, watch })
+	if sealed := a.seals.through(refOf(p.Identity)); sealed >= p.Identity.Generation() {
+		a.fence(s, refOf(p.Identity), sealed) // the seal came while it was being started
+	}
+	a.announce()
+	a.renewSoon.raise()
+	ctx, cancel := context.WithCancel(a.life)
+	go a.follow(ctx, s, p)
+	go func() {
+		exit := p.wait()
+		cancel()
+		var crashes int
+		a.locked(func() {
+			if s.proc = nil; s.watch == watch {
+				s.crashes++
+				crashes = s.crashes
+			}
+		})
+		close(p.ended)
+		a.announce()
+		if crashes > 0 && a.life.Err() == nil {
+			slog.Warn("the member ended", "volume", s.id, "exit", exit, "crashes", crashes, "last", lastLine(a.logPath(s.id)))
+			a.restart(s, watch, backOff(crashes))
+		}
+	}()
+}
+
+func backOff(crashes int) time.Duration {
+	if crashes < 2 {
+		return 0
+	}
+	const maxDoublings = 16
+	return min(minBackOff<<min(crashes-2, maxDoublings), maxBackOff)
+}
+
+// restart starts a member that crashed under this agent's watch, unless the watch has ended since.
+// A restart that is refused ends the watch, so that the next start needs a permit (rule 7).
+func (a *agent) restart(s *slot, watch *api.Permit, after time.Duration) {
+	if !sleep(a.life, after) {
+		return
+	}
+	_, err := inTurn(a.life, a, s, true, func() (*process, error) {
+		var wanted bool
+		if a.locked(func() { wanted = s.watch == watch }); !wanted {
+			return nil, nil
+		}
+		return a.start(s, *watch)
+	})
+	if err == nil {
+		return
+	}
+	slog.Warn("the member was not restarted", "volume", s.id, "why", err)
+	if fleet.ReasonOf(err) == fleet.Unchecked {
+		a.noteFault(s, *watch, err) // a check that hangs can't record that itself
+	}
+	a.locked(func() {
+		if s.watch == watch {
+			s.watch = nil
+		}
+	})
+	a.announce()
+}
+
+// processOf returns the member's process, if it runs on this machine.
+func (a *agent) processOf(id fleet.Identity) (*process, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if s := a.slots[id.Volume]; s != nil && s.proc != nil && s.proc.Identity == id {
+		return s.proc, nil
+	}
+	return nil, fleet.Refuse(fleet.Mismatch, "member %s of %s does not run on %s", id.Member, id.Volume, a.machine)
+}
+
+// restartNow kills a member, and returns when it is dead. It is then restarted like one that crashed.
+func (a *agent) restartNow(ctx context.Context, id fleet.Identity) (none rpc.None, _ error) {
+	p, err := a.processOf(id)
+	if err != nil {
+		return none, err
+	}
+	slog.Warn("killing the member", "volume", id.Volume, "why", rpc.Caller(ctx).String()+" asked for a restart")
+	p.kill()
+	select {
+	case <-p.ended:
+		return none, nil
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,129 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"requorum/internal/etcddir"
+	"requorum/internal/fleet"
+	"requorum/internal/rpc"
+	"requorum/internal/volume"
+)
+
+const (
+	// A fault is checked again after recheckEvery, or later if reading the volume would otherwise
+	// take more than one part in recheckShare of the time.
+	recheckEvery = 3 * time.Second
+	recheckShare = 50
+)
+
+// tend looks after one volume. It is the only periodic work that touches the volume, so a disk that
+// hangs stops this loop and nothing else.
+func (a *agent) tend(ctx context.Context, s *slot) {
+	var known os.FileInfo
+	for s.check.wait(ctx) {
+		var p *process
+		a.locked(func() { p, s.glancing = s.proc, time.Now() })
+		v := a.glance(s)
+		if v.dir != nil && !os.SameFile(known, v.dir) {
+			if known == nil {
+				go a.keepCertified(ctx, s.id)
+			}
+			if p == nil && v.manifest.Identity != (fleet.Identity{}) {
+				go prefetch(s)
+			}
+			known = v.dir
+		}
+		if p != nil {
+			a.guard(s, p, v)
+		}
+		a.locked(func() { s.glancing = time.Time{} })
+		a.recheck(ctx, s)
+	}
+}
+
+// prefetch warms a volume's cache while the scheduler places its member.
+func prefetch(s *slot) {
+	if err := etcddir.Prefetch(volume.DataDir(s.dir)); err != nil {
+		slog.Debug("can't prefetch", "volume", s.id, "err", err)
+	}
+}
+
+// guard kills a member that is no longer writing to its volume: etcd would go on acknowledging
+// writes to files that nobody will ever read.
+func (a *agent) guard(s *slot, p *process, v view) {
+	if p.dir == nil {
+		p.dir = v.dir // it was adopted; its open files show whether it is really in there
+	}
+	why := astray(p, v)
+	if why == "" {
+		why = p.files.lost(p)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if why == "" {
+		if time.Since(p.since) > steadyAfter && p.state.Booted && s.proc == p {
+			s.crashes = 0
+		}
+		return
+	}
+	if s.proc == p {
+		slog.Warn("killing the member", "volume", s.id, "why", why)
+		p.kill()
+		if v.dir == nil {
+			s.watch = nil // if the volume comes back, it may have run elsewhere
+		}
+	}
+}
+
+// astray says why a member may not go on running, judging by a view taken after it started.
+func astray(p *process, v view) string {
+	switch {
+	case v.unreadable != nil && v.unreadable.Reason == fleet.Unchecked:
+		return ""
+	case v.dir == nil:
+		return "its volume has left the machine"
+	case !os.SameFile(p.dir, v.dir):
+		return "its volume's directory was replaced"
+	case v.placementErr == nil && v.address != p.Address:
+		return "it is no longer placed at its address"
+	case v.unreadable != nil:
+		return v.unreadable.Detail
+	case v.manifest.Admits(p.Identity) != nil:
+		return v.manifest.Admits(p.Identity).Detail
+	case v.manifest.Starts != p.Starts:
+		return fmt.Sprintf("its start counter went from %d to %d", p.Starts, v.manifest.Starts)
+	}
+	return ""
+}
+
+// recheck makes the checks of a refused start again, and clears the fault if they pass.
+func (a *agent) recheck(ctx context.Context, s *slot) {
+	var f *fault
+	a.locked(func() {
+		if s.fault != nil && time.Since(s.fault.at) > max(recheckEvery, recheckShare*s.readTook) {
+			f = s.fault
+		}
+	})
+	if f == nil {
+		return
+	}
+	// A check that hangs leaves the fault standing, which is all that its error would say.
+	_, _ = inTurn(ctx, a, s, false, func() (rpc.None, error) {
+		var current bool
+		if a.locked(func() { current = s.fault == f }); !current {
+			return rpc.None{}, nil
+		}
+		lock, _, err := a.vet(s, f.permit)
+		if err == nil {
+			lock.Release()
+		} else if reason := fleet.ReasonOf(err); reason == fleet.Sealed || reason == fleet.Mismatch {
+			err = nil // the start that was refused is no longer in question
+		}
+		a.noteFault(s, f.permit, err)
+		return rpc.None{}, nil
+	})
+}

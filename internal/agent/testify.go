@@ -1,0 +1,269 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"requorum/internal/api"
+	"requorum/internal/etcddir"
+	"requorum/internal/fleet"
+	"requorum/internal/volume"
+)
+
+const (
+	// lockPatience is how long to wait for a lock that some other process holds, such as a member
+	// that the last agent killed just before it died itself.
+	lockPatience = time.Second
+	lockRetry    = 10 * time.Millisecond
+)
+
+func (a *agent) testify(ctx context.Context, req api.TestifyRequest) (fleet.Testimony, error) {
+	s, release, err := a.use(req.Volume)
+	if err != nil {
+		return fleet.Testimony{}, err
+	}
+	defer release()
+	if req.Seal != 0 {
+		// This needs nothing from the volume, so the member stops even if its disk hangs.
+		a.fence(s, req.VolumeRef, req.Seal)
+	}
+	t, err := inTurn(ctx, a, s, true, func() (fleet.Testimony, error) {
+		if req.Seal == 0 {
+			return a.readUnsealed(s, req.VolumeRef)
+		}
+		return a.sealAndRead(s, req.VolumeRef, req.Seal)
+	})
+	if err != nil {
+		if t.Fault = finding(err); t.Fault.Reason == fleet.Mismatch {
+			return fleet.Testimony{}, err
+		}
+	}
+	t.Volume, t.Machine = req.Volume, a.machine
+	return t, nil
+}
+
+// fence keeps the volume's members up to a generation from running on this machine. It returns the
+// process that it killed, if any, which may not have died yet.
+func (a *agent) fence(s *slot, ref api.VolumeRef, through fleet.Generation) *process {
+	a.seals.add(ref, through)
+	covers := func(id fleet.Identity) bool { return id.UID == ref.UID && id.Generation() <= through }
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if s.watch != nil && covers(s.watch.Identity) {
+		s.watch = nil
+	}
+	if s.proc == nil || !covers(s.proc.Identity) {
+		return nil
+	}
+	s.proc.kill()
+	return s.proc
+}
+
+// stop fences the volume and waits until its member is dead.
+func (a *agent) stop(s *slot, ref api.VolumeRef, through fleet.Generation) error {
+	if p := a.fence(s, ref, through); p != nil {
+		select {
+		case <-p.ended:
+		case <-a.life.Done():
+			return a.life.Err()
+		}
+	}
+	return nil
+}
+
+// sealAndRead is rule 2: no process, then a durable mark, and only then the content.
+func (a *agent) sealAndRead(s *slot, ref api.VolumeRef, through fleet.Generation) (fleet.Testimony, error) {
+	if err := a.stop(s, ref, through); err != nil {
+		return fleet.Testimony{}, err
+	}
+	a.reached("seal: stopped")
+	if v := a.glance(s); v.unreadable != nil || !Owns(v.manifest, ref) {
+		// There is no manifest to mark. The agent's own seal stops whatever is put back here.
+		if err := a.seals.save(); err != nil {
+			return fleet.Testimony{}, err
+		}
+		return a.unowned(s, ref, v, through), nil
+	}
+	lock, m, err := a.lockSettled(s)
+	if err != nil {
+		return fleet.Testimony{}, err
+	}
+	defer lock.Release()
+	if refusal := MaySeal(m, ref, through); refusal != nil {
+		return fleet.Testimony{}, refusal
+	}
+	if !Owns(m, ref) { // its first rewrite never took effect
+		return a.unowned(s, ref, a.glance(s), through), a.seals.save()
+	}
+	if m.SealedThrough >= through {
+		err = lock.Sync()
+	} else if err = lock.Write(m.Seal(through)); err == nil {
+		slog.Info("sealed", "volume", s.id, "through", through)
+	}
+	if err != nil {
+		return fleet.Testimony{}, err
+	}
+	a.reached("seal: marked")
+	a.glance(s)
+	return a.readLocked(s, lock, m.Seal(through))
+}
+
+// readUnsealed reads a volume and changes nothing.
+func (a *agent) readUnsealed(s *slot, ref api.VolumeRef) (fleet.Testimony, error) {
+	v := a.glance(s)
+	if v.unreadable != nil || !Owns(v.manifest, ref) {
+		return a.unowned(s, ref, v, a.seals.through(ref)), nil
+	}
+	m, err := settle(s.dir, v.manifest)
+	if err != nil {
+		return fleet.Testimony{}, err
+	}
+	t := a.read(s, m)
+	if now, err := os.Stat(s.dir); err != nil || !os.SameFile(now, v.dir) {
+		return fleet.Testimony{}, fleet.Refuse(fleet.Unchecked, "volume %s was detached while it was read", s.id)
+	}
+	return t, nil
+}
+
+// unowned is the testimony of a volume with no manifest of its own.
+func (a *agent) unowned(s *slot, ref api.VolumeRef, v view, sealed fleet.Generation) fleet.Testimony {
+	t := fleet.Testimony{Identity: v.manifest.Identity, Starts: v.manifest.Starts, SealedThrough: sealed}
+	switch {
+	case v.unreadable != nil:
+		t.Fault = v.unreadable
+	case v.dir == nil:
+		t.Fault = fleet.Refuse(fleet.Empty, "volume %s is not mounted on %s", s.id, a.machine)
+	case t.Identity != fleet.Identity{}:
+		t.Fault = foreign(v.manifest, ref)
+	default:
+		if has, err := hasData(s.dir); err != nil {
+			t.Fault = unchecked(err)
+		} else if has {
+			t.Fault = fleet.Refuse(fleet.Damaged, "volume %s has data, but no manifest to say whose", s.id)
+		} else {
+			t.Fault = fleet.Refuse(fleet.Empty, "volume %s has no manifest and no data", s.id)
+		}
+	}
+	if t.Fault.Reason == fleet.Unchecked {
+		// It may be a sound volume without a mark, which could run on another machine.
+		t.SealedThrough = 0
+	}
+	return t
+}
+
+// readLocked reads a volume, and makes sure that what it read was the locked one throughout.
+func (a *agent) readLocked(s *slot, lock *volume.Lock, m volume.Manifest) (fleet.Testimony, error) {
+	t := a.read(s, m)
+	if err := lock.Attached(); err != nil {
+		return fleet.Testimony{}, err
+	}
+	return t, nil
+}
+
+// read reads the data, and checks that it is the data that the manifest speaks of.
+func (a *agent) read(s *slot, m volume.Manifest) fleet.Testimony {
+	began := time.Now()
+	disk, err := etcddir.Read(volume.DataDir(s.dir))
+	a.locked(func() { s.readTook = time.Since(began) })
+	t := fleet.Testimony{
+		Volume: s.id, Machine: a.machine, Identity: m.Identity, Starts: m.Starts, SealedThrough: m.SealedThrough,
+		Disk: disk, Fault: finding(err),
+	}
+	// A log that is damaged from its first byte names nobody.
+	if disk != nil && (err == nil || disk.Member != 0) {
+		if refusal := sameOwner(m.Identity, etcddir.IDs{Cluster: disk.EtcdCluster, Member: disk.Member}); refusal != nil {
+			t.Disk, t.Fault = nil, refusal
+		}
+	}
+	return t
+}
+
+func idsOf(id fleet.Identity) etcddir.IDs {
+	return etcddir.IDs{Cluster: id.UID.EtcdClusterID(id.Generation()), Member: id.Member}
+}
+
+func sameOwner(id fleet.Identity, log etcddir.IDs) *fleet.Refusal {
+	if want := idsOf(id); log != want {
+		return fleet.Refuse(fleet.Foreign, "the log on volume %s is that of member %s of etcd cluster %x, and its manifest says %s of %x",
+			id.Volume, log.Member, log.Cluster, want.Member, want.Cluster)
+	}
+	return nil
+}
+
+// hasData reports false only for a data directory that is known to hold nothing.
+func hasData(dir string) (bool, error) {
+	_, err := etcddir.Owner(volume.DataDir(dir))
+	if fleet.ReasonOf(err) == fleet.Empty { // no log, but there may be a database
+		_, err = etcddir.Read(volume.DataDir(dir))
+	}
+	if reason := fleet.ReasonOf(err); err == nil || reason == fleet.Empty || reason == fleet.Damaged {
+		return reason != fleet.Empty, nil
+	}
+	return true, err
+}
+
+// lockSettled takes the volume's lock and returns its manifest, after ending any rewrite that was
+// interrupted.
+func (a *agent) lockSettled(s *slot) (*volume.Lock, volume.Manifest, error) {
+	lock, err := volume.TryLock(s.dir)
+	for began := time.Now(); fleet.ReasonOf(err) == fleet.Busy; lock, err = volume.TryLock(s.dir) {
+		if time.Since(began) > lockPatience {
+			return nil, volume.Manifest{}, fleet.Refuse(fleet.Unchecked, "a process that this agent does not watch holds the lock of volume %s", s.id)
+		}
+		time.Sleep(lockRetry)
+	}
+	if err != nil {
+		return nil, volume.Manifest{}, err
+	}
+	m, err := settleDurably(s.dir, lock)
+	if err != nil {
+		lock.Release()
+		return nil, m, err
+	}
+	return lock, m, nil
+}
+
+func settleDurably(dir string, lock *volume.Lock) (volume.Manifest, error) {
+	found, refusal := readManifest(dir)
+	if refusal != nil {
+		return found, refusal
+	}
+	m, err := settle(dir, found)
+	if err != nil || m == found {
+		return m, errors.Join(err, lock.Attached())
+	}
+	// The rewrite may have died between its swap and its sync, and the manifest must not get ahead.
+	if err := syncDirs(dir); err != nil {
+		return m, err
+	}
+	return m, lock.Write(m)
+}
+
+// settle asks the log whether a pending rewrite took effect.
+func settle(dir string, m volume.Manifest) (volume.Manifest, error) {
+	if m.Becoming == (fleet.Identity{}) {
+		return m, nil
+	}
+	owner, err := etcddir.Owner(volume.DataDir(dir))
+	if err != nil && fleet.ReasonOf(err) == "" {
+		return m, err
+	}
+	if owner != idsOf(m.Becoming) {
+		return m.Settle(0), nil
+	}
+	return m.Settle(owner.Member), nil
+}
+
+func syncDirs(root string) error {
+	return filepath.WalkDir(root+"/", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		return syncDir(path)
+	})
+}

@@ -1,0 +1,102 @@
+// Package backup keeps etcd snapshots in a directory or an object store, as the last resort of an
+// override. Automatic recovery never reads them.
+//
+// A backup is two objects under CLUSTER/UID/: the snapshot, which stock etcdutl restores, and a
+// record with its checksum. The record is written last, so a backup without one does not exist.
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"gocloud.dev/blob"
+	"gocloud.dev/blob/fileblob"
+	_ "gocloud.dev/blob/s3blob" // registers s3://
+
+	"requorum/internal/fleet"
+)
+
+// Store is a backup store. It is safe for concurrent use.
+type Store struct {
+	bucket *blob.Bucket
+	// dir is set for a directory, whose driver syncs nothing.
+	dir string
+}
+
+// Cluster names whose backups are meant. A new cluster with an old name has none.
+type Cluster struct {
+	Name fleet.ClusterName
+	UID  fleet.ClusterUID
+}
+
+func (c Cluster) prefix() string {
+	return url.PathEscape(string(c.Name)) + "/" + url.PathEscape(string(c.UID)) + "/"
+}
+
+var bytesRead atomic.Int64
+
+// BytesRead is how many bytes of snapshots this process has read from any store.
+func BytesRead() int64 { return bytesRead.Load() }
+
+// Open opens the store at a gocloud.dev/blob URL, or in a directory, which it makes if need be.
+func Open(ctx context.Context, location string) (*Store, error) {
+	if location == "" {
+		return nil, fleet.Refuse(fleet.Invalid, "there is no backup store: give --backup-url")
+	}
+	if !strings.Contains(location, "://") {
+		return openDir(location)
+	}
+	u, err := url.Parse(location)
+	switch {
+	case err != nil:
+		return nil, fleet.Refuse(fleet.Invalid, "the backup store's URL: %v", err)
+	case u.Scheme == fileblob.Scheme && u.Host == ".":
+		return openDir("." + u.Path)
+	case u.Scheme == fileblob.Scheme && (u.Host != "" && u.Host != "localhost" || u.Path == ""):
+		return nil, fleet.Refuse(fleet.Invalid, "%s names no absolute path: write file:///DIR", u.Redacted())
+	case u.Scheme == fileblob.Scheme:
+		return openDir(u.Path)
+	}
+	bucket, err := blob.OpenBucket(ctx, u.String())
+	if err != nil {
+		return nil, fleet.Refuse(fleet.Invalid, "the backup store: %v", err)
+	}
+	return &Store{bucket: bucket}, nil
+}
+
+func openDir(dir string) (*Store, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	bucket, err := fileblob.OpenBucket(dir, &fileblob.Options{CreateDir: true, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
+	if err != nil {
+		return nil, fmt.Errorf("the backup store: %w", err)
+	}
+	return &Store{bucket: bucket, dir: dir}, nil
+}
+
+// Close releases the store.
+func (s *Store) Close() error { return s.bucket.Close() }
+
+// sync makes an object durable. An object store has done so by the time that a write returns.
+func (s *Store) sync(key string) error {
+	if s.dir == "" {
+		return nil
+	}
+	for path := filepath.Join(s.dir, key); ; path = filepath.Dir(path) {
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(f.Sync(), f.Close()); err != nil || path == s.dir {
+			return err
+		}
+	}
+}

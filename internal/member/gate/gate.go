@@ -112,12 +112,28 @@ func (g *Gate) enter(ctx context.Context) error {
 	if err := g.Await(ctx, patience); err != nil {
 		return err
 	}
-	return g.proof.since(ctx, api.Now())
+	arrived := api.Now()
+	if err := g.proof.recent(ctx, arrived); err != nil {
+		return err
+	}
+	if g.proof.proposed.load() >= arrived {
+		return nil // an entry proposed since then has done the work of a ReadIndex
+	}
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	if g.raft.ReadIndex(ctx) == nil {
+		return nil
+	}
+	// The leader may have changed. A barrier is sent again until the next one takes it.
+	return g.proof.since(ctx, arrived)
 }
 
-// push admits a message that no request has just been admitted for, such as a watch's event.
+// push admits a message to the client that is not itself a proof, such as a watch's event.
 func (g *Gate) push(ctx context.Context) error {
-	if err := g.enter(ctx); err != nil {
+	if err := g.Await(ctx, patience); err != nil {
+		return err
+	}
+	if err := g.proof.recent(ctx, api.Now()); err != nil {
 		return err
 	}
 	return g.leave()

@@ -10,8 +10,13 @@ import (
 	"requorum/internal/api"
 )
 
-// Window is how long a proof of quorum counts for.
-const Window = 0
+// Window is how long a proof of quorum counts for, from when its entry was proposed. No gate opens,
+// and no restarted member votes, for that long after its process starts. It is well under the
+// election time-out, for which a follower that wrote the entry refuses to elect another leader.
+const Window = 400 * time.Millisecond
+
+// renewAfter is the age at which a proof in use is replaced, so that readers need not wait for that.
+const renewAfter = Window * 3 / 4
 
 // retryEvery spaces barriers while none commits. Raft drops a proposal without a word, so one may
 // be lost; it may also be slow, so earlier ones stay in flight, up to proofTimeout/retryEvery.
@@ -28,6 +33,14 @@ type proof struct {
 	mu sync.Mutex
 	// launched is when the newest barrier was proposed.
 	launched api.Uptime
+}
+
+// recent returns nil once there is a proof that counts at the given time.
+func (p *proof) recent(ctx context.Context, at api.Uptime) error {
+	if at.Sub(p.proposed.load()) > renewAfter {
+		p.launch()
+	}
+	return p.since(ctx, at.Add(-Window))
 }
 
 // since returns nil once an entry proposed at t or later has been applied.

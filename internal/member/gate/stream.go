@@ -81,7 +81,7 @@ func (s *stream) endWhenShut() {
 // HTTP is the gate for plain HTTP requests that show no keys, such as /health and /metrics.
 func (g *Gate) HTTP(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := g.push(r.Context()); err != nil {
+		if err := g.enter(r.Context()); err != nil {
 			http.Error(w, "requorum: "+err.Error(), http.StatusServiceUnavailable)
 			return
 		}

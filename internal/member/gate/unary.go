@@ -42,7 +42,7 @@ func (g *Gate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, hand
 	}
 	readLocally(req)
 	reply, err := handler(ctx, req)
-	if shut := g.leave(); shut != nil {
+	if shut := g.push(ctx); shut != nil {
 		return nil, refuse(ctx, shut)
 	}
 	return reply, err

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
@@ -51,7 +52,8 @@ func (m *member) etcdConfig() (config.ServerConfig, error) {
 	etcddir.UseSmallSegments()
 	d := embed.NewConfig()
 	return config.ServerConfig{
-		Name: string(m.Identity.Volume), DataDir: m.dataDir(), ClientURLs: urls, PeerURLs: peerURLs, Logger: logger,
+		Name: string(m.Identity.Volume), DataDir: m.dataDir(), ClientURLs: urls, PeerURLs: peerURLs,
+		Logger: logger.WithOptions(zap.AddStacktrace(zap.PanicLevel), zap.WrapCore(func(c zapcore.Core) zapcore.Core { return quiet{c} })),
 		PeerTLSInfo: transport.TLSInfo{
 			CertFile: m.Credentials.Cert(), KeyFile: m.Credentials.Key(), TrustedCAFile: m.Credentials.CA(),
 			AllowedCNs: []string{m.holder(pki.Member).CommonName()},
@@ -75,4 +77,14 @@ func (m *member) etcdConfig() (config.ServerConfig, error) {
 		CompactHashCheckTime: d.CompactHashCheckTime, DowngradeCheckTime: d.DowngradeCheckTime,
 		V2Deprecation: d.V2DeprecationEffective(), ServerFeatureGate: d.ServerFeatureGate, Metrics: d.Metrics,
 	}, nil
+}
+
+// quiet drops the error that etcd logs on every new database, and puts right 4 s later.
+type quiet struct{ zapcore.Core }
+
+func (q quiet) Check(e zapcore.Entry, c *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if e.Message == "failed to update storage version" {
+		return c
+	}
+	return q.Core.Check(e, c)
 }

@@ -54,7 +54,7 @@ func (m *member) renewLease(ctx context.Context) {
 			continue
 		}
 		err := m.challengeVoters(ctx)
-		if err != nil && !failing {
+		if err != nil && !failing && m.notes.lease() > 0 {
 			slog.Warn("the voters can't renew this member's lease", "left", max(0, m.gate.LeaseLeft()), "error", err)
 		}
 		failing = err != nil

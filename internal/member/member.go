@@ -135,6 +135,7 @@ func (m *member) boot(ctx context.Context, settled api.Uptime) error {
 	relax := hurry()
 	defer relax()
 	go etcddir.Prefetch(m.dataDir()) //nolint:errcheck // etcd reads the same files, and reports what is wrong
+	go m.raiseFloor()                // the first sync reads the whole log
 	if m.node.EtcdServer, err = etcdserver.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)
 	}

@@ -1,0 +1,279 @@
+package member
+
+import (
+	"crypto/rand"
+	"flag"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+)
+
+var bootMB = flag.Int("boot-mb", 2000, "the size of the database in BenchmarkBoot")
+
+// target is three members, Requorum's or stock.
+type target struct {
+	clients []*clientv3.Client
+	pids    []int
+}
+
+// contenders are stock etcd as it comes, stock etcd at its fastest (gRPC on a port of its own), and ours.
+var contenders = []struct {
+	name  string
+	start func(*testing.B) target
+}{
+	{"stock", func(b *testing.B) target { return stock(b, false) }},
+	{"stock-split", func(b *testing.B) target { return stock(b, true) }},
+	{"gate", func(b *testing.B) (t target) {
+		_, members := whole(b)
+		for _, p := range members {
+			t.clients, t.pids = append(t.clients, p.client()), append(t.pids, p.cmd.Process.Pid)
+		}
+		return t
+	}},
+}
+
+func stockCommand(b *testing.B, p *process, args ...string) *exec.Cmd {
+	path, err := exec.Command("go", "tool", "-n", "go.etcd.io/etcd/server/v3").Output()
+	require.NoError(b, err)
+	args = append(args, "--name", string(p.Identity.Volume), "--data-dir", p.dataDir(), "--log-level", "error",
+		"--quota-backend-bytes", strconv.Itoa(defaultQuotaBytes),
+		"--listen-client-urls", p.Address.ClientURL(), "--advertise-client-urls", p.Address.ClientURL(),
+		"--listen-peer-urls", p.Address.PeerURL(), "--initial-advertise-peer-urls", p.Address.PeerURL())
+	for _, port := range []string{"--", "--peer-"} {
+		args = append(args, port+"cert-file", p.Credentials.Cert(), port+"key-file", p.Credentials.Key(), port+"trusted-ca-file", p.Credentials.CA())
+	}
+	cmd := exec.Command(strings.TrimSpace(string(path)), args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+func stock(b *testing.B, split bool) (t target) {
+	c := newCluster(b)
+	members := []*process{c.place(1), c.place(1), c.place(1)}
+	var initial []string
+	for _, p := range members {
+		initial = append(initial, string(p.Identity.Volume)+"="+p.Address.PeerURL())
+	}
+	for _, p := range members {
+		args := []string{"--initial-cluster", strings.Join(initial, ",")}
+		if split {
+			args = append(args, "--listen-client-http-urls", "https://"+p.Address.Control)
+		}
+		p.launch(stockCommand(b, p, args...))
+		t.clients, t.pids = append(t.clients, p.client()), append(t.pids, p.cmd.Process.Pid)
+	}
+	for _, client := range t.clients {
+		c.put(client, "k", "v")
+	}
+	return t
+}
+
+// cpu is the time that the members have run for, from each process's own clock.
+func (t target) cpu(b *testing.B) (sum time.Duration) {
+	for _, pid := range t.pids {
+		var used unix.Timespec
+		require.NoError(b, unix.ClockGettime(int32(^pid<<3|2), &used))
+		sum += time.Duration(used.Nano())
+	}
+	return sum
+}
+
+func kilobyte() string {
+	value := make([]byte, 1024)
+	_, _ = rand.Read(value) // never fails
+	return string(value)
+}
+
+// closedLoop makes n calls from so many workers, and returns how long each took.
+func closedLoop(b *testing.B, n, workers int, call func(i int) error) []time.Duration {
+	took := make([]time.Duration, n)
+	var next atomic.Int64
+	var all errgroup.Group
+	for range workers {
+		all.Go(func() error {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				start := time.Now()
+				if err := call(i); err != nil {
+					return err
+				}
+				took[i] = time.Since(start)
+			}
+			return nil
+		})
+	}
+	require.NoError(b, all.Wait())
+	return took
+}
+
+// BenchmarkGate sends 1 KB values to all three members in turn, over mutual TLS.
+func BenchmarkGate(b *testing.B) {
+	for _, call := range []string{"put", "get"} {
+		for _, workers := range []int{1, 64} {
+			for _, contender := range contenders {
+				b.Run(fmt.Sprintf("call=%s/clients=%d/etcd=%s", call, workers, contender.name), func(b *testing.B) {
+					t, value := contender.start(b), kilobyte()
+					put := func(i int) error { return errOf(t.clients[i%3].Put(b.Context(), strconv.Itoa(i%1000), value)) }
+					do := put
+					if call == "get" {
+						do = func(i int) error { return errOf(t.clients[i%3].Get(b.Context(), strconv.Itoa(i%1000))) }
+					}
+					closedLoop(b, 1000, 64, put)
+					for warm := time.Now().Add(2 * time.Second); time.Now().Before(warm); {
+						closedLoop(b, 20*workers, workers, do)
+					}
+					cpu := t.cpu(b)
+					b.ResetTimer()
+					took := closedLoop(b, b.N, workers, do)
+					b.StopTimer()
+					slices.Sort(took)
+					b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "calls/s")
+					b.ReportMetric(took[b.N*99/100].Seconds()*1e3, "p99-ms")
+					b.ReportMetric((t.cpu(b)-cpu).Seconds()*1e6/float64(b.N), "cpu-µs/call")
+				})
+			}
+		}
+	}
+}
+
+// BenchmarkQuietCluster is a typical tenant: 7.5 writes a second, half as many reads, one watch.
+func BenchmarkQuietCluster(b *testing.B) {
+	for _, load := range []string{"idle", "typical"} {
+		for _, contender := range contenders {
+			b.Run(fmt.Sprintf("load=%s/etcd=%s", load, contender.name), func(b *testing.B) {
+				t, value := contender.start(b), kilobyte()
+				client := t.clients[1]
+				events := client.Watch(b.Context(), "k")
+				time.Sleep(2 * time.Second)
+				cpu, tick := t.cpu(b), time.Tick(2*time.Second/15)
+				for i := 0; b.Loop(); i++ {
+					if <-tick; load == "typical" {
+						require.NoError(b, errOf(client.Put(b.Context(), "k", value)))
+						<-events
+						if i%2 == 0 {
+							require.NoError(b, errOf(client.Get(b.Context(), "k")))
+						}
+					}
+				}
+				b.ReportMetric((t.cpu(b)-cpu).Seconds()*1e3/3/b.Elapsed().Seconds(), "millicores/member")
+			})
+		}
+	}
+}
+
+// BenchmarkJoin times a booted learner from the first proposal to its first answer as a voter.
+func BenchmarkJoin(b *testing.B) {
+	for _, kind := range []api.RewriteKind{api.AsEmpty, api.AsWarm} {
+		b.Run("learner="+string(kind), func(b *testing.B) {
+			var boot, slowest time.Duration
+			for b.Loop() {
+				b.StopTimer()
+				c, old := whole(b)
+				c.put(old[0].client(), "k", "v")
+				for _, p := range old {
+					p.kill()
+				}
+				next := c.recover(old[0], old[1])
+				if kind == api.AsEmpty {
+					require.NoError(b, os.RemoveAll(next[1].dataDir()))
+					next[1].rewrite(kind, fleet.Origin{})
+				}
+				start := time.Now()
+				next[0].run()
+				boot += time.Since(start)
+				next[1].run().grant(time.Hour)
+				client := next[1].client()
+				require.NoError(b, errOf(client.Status(b.Context(), next[1].Address.ClientURL())))
+				time.Sleep(time.Second)
+				b.StartTimer()
+				start = time.Now()
+				next[0].join(next[1])
+				c.put(client, "k", "w")
+				slowest = max(slowest, time.Since(start))
+				b.StopTimer()
+				next[0].kill()
+				next[1].kill()
+				b.StartTimer()
+			}
+			b.ReportMetric(slowest.Seconds()*1e3, "max-ms")
+			b.ReportMetric(boot.Seconds()*1e3/float64(b.N), "source-boot-ms")
+		})
+	}
+}
+
+// BenchmarkBoot times a sole voter with 1 KB values from the start of its process to its first write.
+func BenchmarkBoot(b *testing.B) {
+	c := newCluster(b)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	const batch = 100
+	loader := p.client()
+	// With its key and its share of a page, a value takes about a third more.
+	closedLoop(b, *bootMB*750/batch, 16, func(int) error {
+		var puts []clientv3.Op
+		for range batch {
+			puts = append(puts, clientv3.OpPut("/preload/"+rand.Text(), kilobyte()))
+		}
+		return errOf(loader.Txn(b.Context()).Then(puts...).Commit())
+	})
+	b.Logf("the database has %d MB", p.state().Bytes>>20)
+	p.kill()
+	for _, cache := range []string{"warm", "cold"} {
+		for _, etcd := range []string{"stock", "gate"} {
+			b.Run(fmt.Sprintf("cache=%s/etcd=%s", cache, etcd), func(b *testing.B) {
+				for b.Loop() {
+					b.StopTimer()
+					cmd := p.command()
+					if etcd == "stock" {
+						cmd = stockCommand(b, p)
+					}
+					if cache == "cold" {
+						evict(b, p)
+					}
+					b.StartTimer()
+					p.launch(cmd)
+					if etcd == "gate" {
+						p.state()
+						p.grant(time.Hour)
+					} else {
+						eventually(b, func() error { return p.web(http.MethodGet, "/version", "") })
+					}
+					c.put(p.client(), "k", "v")
+					b.StopTimer()
+					b.ReportMetric(target{pids: []int{cmd.Process.Pid}}.cpu(b).Seconds(), "cpu-s")
+					p.kill()
+					b.StartTimer()
+				}
+			})
+		}
+	}
+}
+
+func evict(b *testing.B, p *process) {
+	logs, err := filepath.Glob(filepath.Join(datadir.ToWALDir(p.dataDir()), "*"))
+	require.NoError(b, err)
+	for _, path := range append(logs, datadir.ToBackendFileName(p.dataDir())) {
+		f, err := os.Open(path)
+		require.NoError(b, err)
+		require.NoError(b, f.Sync())
+		require.NoError(b, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+		require.NoError(b, f.Close())
+	}
+}

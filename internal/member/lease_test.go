@@ -1,0 +1,120 @@
+package member
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sys/unix"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/volume"
+)
+
+const shortLease = 3 * time.Second
+
+func leased(s api.MemberState) bool   { return s.Leased }
+func unleased(s api.MemberState) bool { return s.Booted && !s.Leased }
+
+func TestAWholeClusterRenewsItsOwnLease(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members := c.form(3)
+	time.Sleep(2 * unopenedEvery)
+	for _, p := range members {
+		require.False(t, p.state().Leased, "no voter knows that the generation has opened")
+	}
+	members[1].grant(shortLease)
+	members[2].await(leased)
+	time.Sleep(2 * shortLease)
+	for _, p := range members {
+		p.kill()
+	}
+	for _, p := range members {
+		p.start()
+	}
+	for _, p := range members {
+		p.await(leased)
+		c.put(p.client(), "k", "v")
+	}
+}
+
+func TestOneVoterCanEndTheLease(t *testing.T) {
+	for name, fence := range map[string]func(*process){
+		"stopped": (*process).kill,
+		"sealed":  func(p *process) { p.writeManifest(volume.Manifest{Identity: p.Identity, SealedThrough: 1}) },
+		"cut off from its disk": func(p *process) {
+			require.NoError(p.c.t, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			members := c.form(3)
+			serve(shortLease, members...)
+			fence(members[2])
+			time.Sleep(shortLease)
+			for _, p := range members[:2] {
+				conn := p.dial(c.tenant)
+				c.refuses(p.reads(conn, 1), p.writes(conn, 1))
+			}
+			serve(time.Hour, members[0])
+			c.put(members[0].client(), "k", "the operator can still renew it")
+		})
+	}
+}
+
+func TestALeaseNamesItsMemberAndEndsInTime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	other := p.Identity
+	other.Member = fleet.NewMemberID(2, 1)
+	for want, lease := range map[fleet.Reason]api.Lease{
+		fleet.Mismatch: {Identity: other, Until: api.Now().Add(time.Minute), Duration: time.Minute},
+		fleet.Invalid:  {Identity: p.Identity, Until: api.Now().Add(time.Hour), Duration: time.Minute},
+	} {
+		require.Equal(t, want, fleet.ReasonOf(errOf(api.PushLease.Call(c.context(), c.agent, p.Address.Control, lease))))
+	}
+	require.False(t, p.state().Leased)
+}
+
+func TestNoTenantLeaseRunsOutBehindAShutGate(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	const seconds = 6
+	client := members[0].client()
+	c.put(client, "k", "held", clientv3.WithLease(c.tenantLease(client, seconds)))
+	for _, p := range members {
+		p.kill()
+	}
+	next := c.recover(members[0])
+	next[0].run().await(unleased)
+	time.Sleep(2 * seconds * time.Second)
+	serve(time.Hour, next...)
+	client = next[0].client()
+	require.Equal(t, "held", c.get(client, "k"))
+	require.Eventually(t, func() bool { return c.get(client, "k") == "" }, soon, 100*time.Millisecond, "and it runs out once the gate is open")
+}
+
+// A leader lasts for 1 to 2 s without a quorum, and a recovery commits all that it logs meanwhile.
+func TestALeaderWithoutQuorumLogsNoRevocation(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	client := members[0].client()
+	lease := c.tenantLease(client, 10)
+	c.put(client, "k", "held", clientv3.WithLease(lease))
+	_, err := client.KeepAliveOnce(c.context(), lease)
+	require.NoError(t, err)
+	time.Sleep(10*time.Second - 3*holdEvery)
+	members[1].signal(syscall.SIGSTOP)
+	members[2].signal(syscall.SIGSTOP)
+	members[0].await(func(s api.MemberState) bool { return s.Leader == 0 })
+	members[0].kill()
+	next := c.recover(members[0])
+	serve(time.Hour, next[0].run())
+	require.Equal(t, "held", c.get(next[0].client(), "k"))
+}

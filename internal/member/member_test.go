@@ -1,0 +1,205 @@
+package member
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/api"
+	"requorum/internal/etcddir"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/volume"
+)
+
+func TestAMemberStartsOnlyOnTheVolumeThatItWasTold(t *testing.T) {
+	for name, test := range map[string]struct {
+		spoil func(*process)
+		want  fleet.Reason
+	}{
+		"sealed":        {func(p *process) { p.writeManifest(volume.Manifest{Identity: p.Identity, SealedThrough: 1}) }, fleet.Sealed},
+		"start counter": {func(p *process) { p.Starts++ }, fleet.Mismatch},
+		"identity":      {func(p *process) { p.Identity.UID = "another" }, fleet.Foreign},
+		"another's log": {func(p *process) { p.Identity.Member++; p.writeManifest(volume.Manifest{Identity: p.Identity}) }, fleet.Foreign},
+		"no log":        {func(p *process) { require.NoError(p.c.t, os.RemoveAll(p.dataDir())) }, fleet.Empty},
+		"no volume":     {func(p *process) { require.NoError(p.c.t, os.RemoveAll(p.Volume)) }, fleet.Empty},
+		"in use":        {func(p *process) { p.run() }, fleet.Busy},
+		"certificate":   {func(p *process) { p.Credentials = p.c.issue(pki.Member, "bank").Dir }, fleet.Denied},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newCluster(t).create(api.AsSource)
+			test.spoil(p)
+			out, err := p.command().CombinedOutput()
+			require.Error(t, err)
+			require.True(t, strings.HasPrefix(string(out), string(test.want)+": "), "%s", out)
+		})
+	}
+}
+
+func TestAMemberStopsWhenItsVolumeIsDeleted(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t).form(1)[0]
+	require.NoError(t, os.Rename(p.Volume, p.Volume+".gone"))
+	select {
+	case <-p.exited:
+	case <-time.After(soon):
+		require.Fail(t, "it is still running")
+	}
+}
+
+func TestFloorsCoverTheLastWriteOfAnIdleCluster(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	revision := fleet.Revision(c.put(members[1].client(), "k", "v"))
+	for _, p := range members {
+		stream, err := api.FollowMember.Open(c.context(), c.agent, p.Address.Control, p.Identity)
+		require.NoError(t, err)
+		var s api.MemberState
+		for states := json.NewDecoder(stream); s.Floor.Revision < revision; {
+			require.NoError(t, states.Decode(&s))
+		}
+		require.NoError(t, stream.Close())
+		require.Equal(t, revision, s.Floor.Revision)
+		require.Positive(t, s.Bytes)
+		require.Positive(t, s.Latency)
+		disk, err := etcddir.Read(p.dataDir())
+		require.NoError(t, err)
+		require.True(t, disk.Log.Holds(s.Floor.Commit))
+		require.GreaterOrEqual(t, disk.Commit.Index, s.Floor.Commit.Index)
+	}
+}
+
+func TestAFlushNeedsNoFlush(t *testing.T) {
+	var idle idleness
+	at := func(n int) api.Uptime { return api.Uptime(time.Duration(n) * idleAfter) }
+	require.False(t, idle.flushDue(7, at(1)))
+	require.False(t, idle.flushDue(8, at(2)), "still committing")
+	require.True(t, idle.flushDue(8, at(3)))
+	idle.flushing()
+	require.False(t, idle.flushDue(9, at(4)))
+	require.False(t, idle.flushDue(9, at(9)))
+	require.False(t, idle.flushDue(10, at(10)))
+	require.True(t, idle.flushDue(10, at(11)))
+}
+
+func TestAProposalIsRefusedUnlessAllIsAsItSays(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members, learner := c.form(2), c.create(api.AsEmpty).run()
+	leader, earlier := members[0], members[0].state().Membership
+	leader.change(fleet.AddLearner, learner)
+	now := leader.state().Membership
+	learner.await(func(s api.MemberState) bool { return s.Membership.Equal(now) })
+	learner.signal(syscall.SIGSTOP)
+	promote := fleet.Change{Kind: fleet.Promote, Member: learner.Identity.Member}
+	remove := fleet.Change{Kind: fleet.Remove, Member: members[1].Identity.Member}
+	add := func(urls ...string) fleet.Change { return fleet.Change{Kind: fleet.AddLearner, Member: 99, URLs: urls} }
+	for _, test := range []struct {
+		to       *process
+		proposal fleet.Proposal
+		want     fleet.Reason
+	}{
+		{members[1], fleet.Proposal{Change: remove, From: now}, fleet.NotLeader},
+		{leader, fleet.Proposal{Change: remove, From: earlier}, fleet.Mismatch},
+		{leader, fleet.Proposal{Change: promote, From: now}, fleet.Behind},
+		{leader, fleet.Proposal{Change: remove, From: now, CaughtUp: promote.Member}, fleet.Behind},
+		{leader, fleet.Proposal{Change: fleet.Change{Kind: fleet.AddVoter, Member: 99}, From: now}, fleet.Invalid},
+		{leader, fleet.Proposal{Change: add(), From: now}, fleet.Invalid},
+		{leader, fleet.Proposal{Change: add("no url"), From: now}, fleet.Invalid},
+		{leader, fleet.Proposal{Change: add(learner.Address.PeerURL()), From: now}, fleet.Invalid},
+	} {
+		err := test.to.propose(test.proposal)
+		require.Equal(t, test.want, fleet.ReasonOf(err), "%+v: %v", test.proposal.Change, err)
+	}
+	require.Equal(t, now, leader.state().Membership)
+
+	learner.signal(syscall.SIGCONT)
+	leader.change(fleet.Promote, learner)
+	require.Len(t, leader.state().Membership.Voters(), 3)
+}
+
+func TestOnlyOneOfTwoRacingChangesIsMade(t *testing.T) {
+	t.Parallel()
+	leader := newCluster(t).form(2)[0]
+	for round := range 10 {
+		from := leader.state().Membership
+		results := make(chan error)
+		for i := range 4 {
+			change := fleet.Change{Kind: fleet.AddLearner, Member: fleet.MemberID(100 + 4*round + i), URLs: []string{newAddress().PeerURL()}}
+			go func() { results <- leader.propose(fleet.Proposal{Change: change, From: from}) }()
+		}
+		made := 0
+		for range 4 {
+			if <-results == nil {
+				made++
+			}
+		}
+		require.Equal(t, 1, made)
+		require.Len(t, leader.state().Membership, len(from)+1)
+	}
+}
+
+func TestAJoinerIsSentASnapshotAndHashesTheSame(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	leader := c.form(1)[0]
+	serve(time.Hour, leader)
+	client, ctx := leader.client(), c.context()
+	var load errgroup.Group
+	load.SetLimit(200)
+	for i := range minKeptEntries + 500 {
+		load.Go(func() error { return errOf(client.Put(ctx, fmt.Sprint(i), "v")) })
+	}
+	require.NoError(t, load.Wait())
+	joiner := leader.join(c.create(api.AsEmpty).run())
+	serve(time.Hour, joiner)
+	require.Equal(t, "v", c.get(joiner.client(), "0"))
+	want, err := api.Hash.Call(ctx, c.operator, leader.Address.Control, api.HashRequest{Identity: leader.Identity})
+	require.NoError(t, err)
+	c.put(client, "later", "v")
+	got, err := api.Hash.Call(ctx, c.operator, joiner.Address.Control, api.HashRequest{Identity: joiner.Identity, Revision: want.Revision})
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+}
+
+func TestAVoterMovesAsItselfAndTakesTheLead(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	mover := members[2]
+	mover.await(func(s api.MemberState) bool { return len(s.Membership.Voters()) == 3 })
+	mover.kill()
+	c.put(members[0].client(), "k", "v")
+	mover.Address = newAddress()
+	members[0].change(fleet.UpdateURL, mover)
+	serve(time.Hour, mover.run())
+	require.Equal(t, "v", c.get(mover.client(), "k"))
+	request := api.HandOverRequest{Identity: members[0].Identity, To: mover.Identity.Member}
+	require.NoError(t, errOf(api.HandOver.Call(c.context(), c.operator, members[0].Address.Control, request)))
+	mover.change(fleet.Remove, members[0])
+	require.Equal(t, []fleet.MemberID{members[1].Identity.Member, mover.Identity.Member}, mover.state().Membership.Voters())
+	c.put(mover.client(), "k", "w")
+}
+
+// Stock etcd answers the leader's heartbeat with 403, which the leader takes for its own removal.
+func TestAReusedAddressHarmsNobody(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	members[2].kill()
+	joiner := c.create(api.AsEmpty)
+	joiner.Address = members[2].Address
+	joiner.run()
+	_, err := members[2].look(0)
+	require.Equal(t, fleet.Mismatch, fleet.ReasonOf(err))
+	time.Sleep(3 * time.Second)
+	members[0].change(fleet.Remove, members[2])
+	serve(time.Hour, members[0].join(joiner))
+	c.put(joiner.client(), "k", "v")
+}

@@ -154,6 +154,7 @@ func TestAVolumeThatAnotherProcessHoldsIsNotSealed(t *testing.T) {
 	w := newWorld(t)
 	c, next := w.newMachine().create("shop"), w.newMachine()
 	c.killAgent()
+	c.signal(syscall.SIGSTOP)
 	require.NoError(t, os.Rename(c.path(), next.Machine.Volume(c.id.Volume)))
 	testimony := must(next, api.Testify, c.sealRequest())
 	require.Equal(t, fleet.Unchecked, testimony.Fault.Reason)

@@ -88,6 +88,8 @@ func (a *agent) sealAndRead(s *slot, ref api.VolumeRef, through fleet.Generation
 			return fleet.Testimony{}, err
 		}
 		return a.unowned(s, ref, v, through), nil
+	} else if refusal := MaySeal(v.manifest, ref, through); refusal != nil {
+		return fleet.Testimony{}, refusal // its member may be running, and holding the lock
 	}
 	lock, m, err := a.lockSettled(s)
 	if err != nil {

@@ -37,6 +37,11 @@ type launch struct {
 
 // TestMain lets the test binary stand in for requorum, so that agents and members are real processes.
 func TestMain(m *testing.M) {
+	if pid, err := strconv.Atoi(os.Getenv("AGENT_TEST_PID")); err == nil {
+		go exitWith(pid)
+	} else if err := os.Setenv("AGENT_TEST_PID", strconv.Itoa(os.Getpid())); err != nil {
+		panic(err)
+	}
 	switch {
 	case len(os.Args) > 1 && os.Args[1] == "member":
 		os.Exit(cli.Main())
@@ -45,6 +50,14 @@ func TestMain(m *testing.M) {
 		os.Exit(1)
 	}
 	os.Exit(m.Run())
+}
+
+// exitWith ends this process when the tests' own has, even by a panic or a time-out.
+func exitWith(pid int) {
+	for syscall.Kill(pid, 0) == nil {
+		time.Sleep(5 * time.Second)
+	}
+	os.Exit(1)
 }
 
 func mortalAgent(arg string) error {

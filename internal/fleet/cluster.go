@@ -56,8 +56,10 @@ type Cluster struct {
 	Override *Override `json:"override,omitempty"`
 	// Blocked is why the cluster waits, for people. No step depends on it.
 	Blocked *Block `json:"blocked,omitempty"`
-	// Verified is the highest member ID among voters whose hashes were last found equal.
-	Verified MemberID `json:"verified,omitempty"`
+	// Verified are the members whose hashes were last found equal.
+	Verified []MemberID `json:"verified,omitempty"`
+	// Dispute is set while the copies differ and no majority agrees. It needs a person.
+	Dispute string `json:"dispute,omitempty"`
 	// Pause stops all work on the cluster.
 	Pause    *Pause `json:"pause,omitempty"`
 	Deleting bool   `json:"deleting,omitempty"`
@@ -131,6 +133,8 @@ type Settings struct {
 	Rebalance bool        `json:"rebalance"`
 	Pause     *Pause      `json:"pause,omitempty"`
 	Drained   []MachineID `json:"drained,omitempty"`
+	// LongestLease is the longest that any operator has granted.
+	LongestLease time.Duration `json:"longestLease,omitempty"`
 }
 
 // Identity returns what the member's volume must say of itself.
@@ -150,4 +154,25 @@ func (c *Cluster) Member(v VolumeID) *Member {
 func (c Cluster) Clone() Cluster {
 	c.Members, c.Retired = slices.Clone(c.Members), slices.Clone(c.Retired)
 	return c
+}
+
+// Settled reports whether the record shows an open generation at full size, with nothing under way.
+func (c Cluster) Settled() bool {
+	unsettled := slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role != Voter || m.Evict != nil })
+	return c.Phase == Open && len(c.Members) == c.Spec.Members && !unsettled && c.Blocked == nil && !c.Deleting
+}
+
+// IsVerified reports whether every voter's keys were found equal to the others'.
+func (c Cluster) IsVerified() bool {
+	return !slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role == Voter && !slices.Contains(c.Verified, m.ID) })
+}
+
+// HasLearner reports whether a member is catching up.
+func (c Cluster) HasLearner() bool {
+	return slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role == Learner })
+}
+
+// HasRetired reports whether the volume is on record as retired.
+func (c Cluster) HasRetired(v VolumeID) bool {
+	return slices.ContainsFunc(c.Retired, func(r Retired) bool { return r.Volume == v })
 }

@@ -20,6 +20,7 @@ func (p *planner) withoutQuorum() {
 	}
 	if len(resumable) >= majority && !p.leaderless(resumable) {
 		p.out.Verdict = Repair
+		p.replaceBadLeader()
 		p.conclude("%d of %d voters can run where they are, so the cluster waits for them to elect a leader.", len(resumable), len(voters))
 		return
 	}
@@ -72,13 +73,14 @@ func (p *planner) leaderless(members []fleet.Member) bool {
 // sooner or later, and one may overtake a slow call.
 func (p *planner) gather(coming []fleet.Member, need int) {
 	p.conclude("The cluster has no quorum, and waits for %d more of its volumes to be attached to live machines.", need)
+	hedge := p.lasted("gathering", "", true, hedgeDelay)
 	slices.SortStableFunc(coming, func(a, b fleet.Member) int { return cmp.Compare(p.progress(a.Volume), p.progress(b.Volume)) })
 	for _, m := range coming {
-		class := admission.Hedge
 		if need > 0 {
-			class = admission.Down
+			p.bring(m, admission.Down)
+		} else if hedge {
+			p.bring(m, admission.Hedge)
 		}
-		p.bring(m, class)
 		if call := p.Volumes[m.Volume].Moving; call == nil || !p.lasted(string(call.Verb), m.Volume, true, slowMove) {
 			need--
 		}

@@ -35,6 +35,9 @@ const (
 	replaceGrace = 10 * time.Second
 	// stuckGrace: a member that is behind gains neither entries nor bytes.
 	stuckGrace = time.Minute
+	// hedgeDelay: a cluster waits for volumes. Until then its hedges could take the scheduler's
+	// burst from clusters that the same fault took down, and that have yet to ask.
+	hedgeDelay = 900 * time.Millisecond
 	// slowMove: a scheduler call has taken so long that its hedge becomes as urgent.
 	slowMove = 5 * time.Second
 	// blockGrace: volumes that can't make a majority are still on their way.

@@ -25,6 +25,9 @@ type Observation struct {
 	Machines map[fleet.MachineID]Machine
 	// Backup is the newest one, if the cluster was blocked and the store has any.
 	Backup *fleet.Backup
+	Chores Chores
+	// Comparison is the result of a Compare step, given once.
+	Comparison *Comparison
 }
 
 // Policy is what an operator was configured with.
@@ -58,6 +61,8 @@ type Seen struct {
 	// Testimony is the latest that this operator took, and TestifiedAt is when.
 	Testimony   *fleet.Testimony
 	TestifiedAt time.Time
+	// Latency is the member's, as last reported.
+	Latency time.Duration
 	// Moving is the scheduler call in flight.
 	Moving *orchestrator.Call
 	// RewriteFailed is why the last rewrite for the member's current ID failed.

@@ -47,6 +47,7 @@ func (p *planner) opening(quorum *api.MemberState) {
 		return
 	}
 	p.next.Phase, p.next.Opened = fleet.Open, p.Cluster.Generation
+	p.next.NoteOpening(p.Now)
 	p.renewLeases(admission.Down)
 	p.conclude("Generation %d opens.", p.Cluster.Generation)
 }

@@ -60,7 +60,9 @@ func (p *planner) quorum() *api.MemberState {
 	return best
 }
 
-func (p *planner) conclude(format string, args ...any) { p.out.Conclusion = fmt.Sprintf(format, args...) }
+func (p *planner) conclude(format string, args ...any) {
+	p.out.Conclusion = fmt.Sprintf(format, args...)
+}
 
 // do adds a step for a volume. Its machine is the volume's unless the step names one.
 func (p *planner) do(v fleet.VolumeID, class admission.Class, s Step) {

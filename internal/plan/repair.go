@@ -12,6 +12,7 @@ import (
 // withQuorum brings an open generation that takes writes to its full size.
 func (p *planner) withQuorum(quorum api.MemberState) {
 	p.adopt(quorum.Membership)
+	p.replaceBadLeader()
 	voters := len(quorum.Membership.Voters())
 	serving := len(p.members(p.serving))
 	class := admission.Background
@@ -27,16 +28,20 @@ func (p *planner) withQuorum(quorum api.MemberState) {
 	p.changeMembership(quorum, class)
 	p.renewLeases(class)
 	p.out.Verdict = Repair
-	evicting := slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool { return m.Evict != nil })
-	if size := p.Cluster.Spec.Members; serving != size || len(p.next.Members) != size || evicting {
-		p.conclude("The cluster takes writes, with %d voters running of the %d wanted.", serving, size)
-		return
+	whole := p.next.Settled() && serving == p.Cluster.Spec.Members
+	p.doChores(whole)
+	switch {
+	case p.next.Dispute != "":
+		p.conclude("The cluster takes writes and needs a person: %s.", p.next.Dispute)
+	case !whole:
+		p.conclude("The cluster takes writes, with %d voters running of the %d wanted.", serving, p.Cluster.Spec.Members)
+	default:
+		if p.next.IsVerified() {
+			p.deleteRetired()
+		}
+		p.out.Verdict = None
+		p.conclude("The cluster takes writes, with all %d voters running.", serving)
 	}
-	if p.Cluster.Verified >= slices.Max(quorum.Membership.Voters()) {
-		p.deleteRetired()
-	}
-	p.out.Verdict = None
-	p.conclude("The cluster takes writes, with all %d voters running.", serving)
 }
 
 func (p *planner) serving(m fleet.Member) bool {

@@ -52,6 +52,7 @@ type Step struct {
 	Run      *api.Permit
 	Restart  *fleet.Identity
 	Renew    bool
+	Compare  *CompareRequest
 	// Propose and HandOver go to the member on Volume, which leads.
 	Propose  *api.ProposeRequest
 	HandOver *api.HandOverRequest
@@ -77,6 +78,8 @@ func (s Step) Kind() string {
 		return "run"
 	case s.Restart != nil:
 		return "restart"
+	case s.Compare != nil:
+		return "compare"
 	case s.Renew:
 		return "renew"
 	case s.Propose != nil:

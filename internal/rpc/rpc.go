@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -115,7 +116,7 @@ func (m Method[Req, Reply]) HandleStream(mux *http.ServeMux, handler func(contex
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&req); err != nil {
 			return fleet.Refuse(fleet.Invalid, "%s: %v", m.Path, err)
 		}
-		return handler(context.WithValue(r.Context(), callerKey{}, caller), req, w)
+		return handler(context.WithValue(r.Context(), callerKey{}, r.TLS.PeerCertificates[0]), req, w)
 	}
 	mux.HandleFunc("POST "+m.Path, func(w http.ResponseWriter, r *http.Request) {
 		err := serve(w, r)
@@ -132,8 +133,25 @@ type callerKey struct{}
 
 // Caller returns the identity in the certificate of a handler's caller.
 func Caller(ctx context.Context) pki.Identity {
-	id, _ := ctx.Value(callerKey{}).(pki.Identity)
+	cert, ok := ctx.Value(callerKey{}).(*x509.Certificate)
+	if !ok {
+		return pki.Identity{}
+	}
+	id, _ := pki.IdentityOf(cert) // it was read before the handler was called
 	return id
+}
+
+// CallerHosts returns the hosts that the certificate of a handler's caller may serve on.
+func CallerHosts(ctx context.Context) []string {
+	cert, ok := ctx.Value(callerKey{}).(*x509.Certificate)
+	if !ok {
+		return nil
+	}
+	hosts := slices.Clone(cert.DNSNames)
+	for _, ip := range cert.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
 }
 
 // Serve answers calls on the listener until ctx ends.

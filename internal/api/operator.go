@@ -1,0 +1,31 @@
+package api
+
+import (
+	"requorum/internal/admission"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+// What operators ask of each other.
+var (
+	// Heartbeat shows that a replica is alive, and what waits in its queues.
+	Heartbeat = rpc.New[rpc.None, Pulse]("peer/heartbeat", pki.Operator)
+	// AskFloors returns the floors that a replica has heard of.
+	AskFloors = rpc.New[fleet.ClusterUID, fleet.Floors]("peer/floors", pki.Operator)
+	// AskOwner has the replica that owns a cluster assess it, since only it knows what is queued.
+	AskOwner = rpc.New[fleet.ClusterName, Assessment]("peer/assess", pki.Operator)
+)
+
+// Pulse is a replica's answer to a heartbeat.
+type Pulse struct {
+	// Able is set while it can reach the ledger, the scheduler and some agents, and so owns a share.
+	Able   bool             `json:"able"`
+	Queues map[string]Queue `json:"queues,omitempty"`
+}
+
+// Queue is what waits for one resource at one replica.
+type Queue struct {
+	Length int            `json:"length"`
+	First  admission.Rank `json:"first"`
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/fleet"
+	"requorum/internal/operator"
+	"requorum/internal/orchestrator"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+func init() { register(operatorCommand) }
+
+func operatorCommand(*globals) *cobra.Command {
+	var cfg operator.Config
+	var credentials, authority, scheduler string
+	var peers map[string]string
+	var certLife time.Duration
+	var admit, shares, warm bool
+	cmd := &cobra.Command{
+		Use: "operator", Short: "Run one replica of the operator, with its member of the ledger", Args: cobra.NoArgs,
+		Example: "  requorum operator --state /var/lib/requorum --credentials pki/op0 --authority pki/authority \\\n" +
+			"    --peers op0=a:7000,op1=b:7000,op2=c:7000 --scheduler s:7100 --backup-url s3://backups",
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cfg.Lease < time.Second || cfg.SuspectAfter <= 0 || certLife <= 0 || cfg.Backups.Every < 0 || cfg.Backups.Keep < 1 {
+				return fleet.Refuse(fleet.Invalid, "--lease must be at least 1s, and --suspect-after, --certificate-life and --backup-keep above zero")
+			}
+			if cfg.Credentials, err = pki.Load(pki.Dir(credentials)); err != nil {
+				return err
+			}
+			if cfg.Authority, err = pki.LoadAuthority(authority); err != nil {
+				return err
+			}
+			cfg.Authority.Life, cfg.Peers = certLife, map[fleet.OperatorID]string{}
+			for id, addr := range peers {
+				cfg.Peers[fleet.OperatorID(id)] = addr
+			}
+			cfg.Scheduler = orchestrator.Dial(cfg.Credentials, scheduler)
+			cfg.Agents, cfg.Members = rpc.NewClient(cfg.Credentials, pki.Agent), rpc.NewClient(cfg.Credentials, pki.Member)
+			cfg.NoAdmission, cfg.NoShares, cfg.Cold = !admit, !shares, !warm
+			return operator.Run(cmd.Context(), cfg)
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&cfg.State, "state", "", "this replica's directory")
+	f.StringVar(&credentials, "credentials", "", "the directory of its certificate, which names it")
+	f.StringVar(&authority, "authority", "", "the directory of the fleet's certificate authority")
+	f.StringToStringVar(&peers, "peers", nil, "every replica as NAME=HOST:PORT; each also uses the next two ports")
+	f.StringVar(&scheduler, "scheduler", "", "the scheduler's HOST:PORT")
+	f.DurationVar(&cfg.Lease, "lease", time.Minute, "how long a member serves without word from an operator or all its peers")
+	f.DurationVar(&cfg.SuspectAfter, "suspect-after", operator.DefaultSuspectAfter, "how long a machine may be silent before its volumes can be moved")
+	f.DurationVar(&certLife, "certificate-life", pki.DefaultLife, "how long the certificates that it signs last")
+	f.StringVar(&cfg.Backups.URL, "backup-url", "", "the backup store, as a gocloud.dev/blob URL")
+	f.DurationVar(&cfg.Backups.Every, "backup-every", time.Hour, "how often each cluster is backed up; 0 for never")
+	f.IntVar(&cfg.Backups.Keep, "backup-keep", 24, "how many of each cluster's backups are kept")
+	f.BoolVar(&admit, "admission", true, "order and pace the steps; false sends each at once, for comparison")
+	f.BoolVar(&shares, "shares", true, "share the clusters among the replicas; false leaves one active, for comparison")
+	f.BoolVar(&warm, "warm", true, "let surviving volumes rejoin with their data; false replaces them, for comparison")
+	for _, name := range []string{"state", "credentials", "authority", "peers", "scheduler", "backup-url"} {
+		_ = cmd.MarkFlagRequired(name) // fails only for a flag that does not exist
+	}
+	return cmd
+}

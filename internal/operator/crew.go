@@ -1,0 +1,129 @@
+package operator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/fleet"
+	"requorum/internal/plan"
+)
+
+const (
+	// reviewEvery is how often every cluster's hints are gone through, whatever has been reported.
+	reviewEvery = 5 * time.Second
+	// routineLooks bounds the looks at clusters that take writes, so that they leave room for the rest.
+	routineLooks = 16
+)
+
+// crew runs a worker for each owned cluster that needs one. A healthy cluster has none.
+type crew struct {
+	ctx     context.Context
+	o       *Operator
+	routine chan struct{}
+	// calm is set while no cluster in the fleet seems to be down or short of voters.
+	calm atomic.Bool
+	// chores are the clusters chosen for optional work.
+	chores atomic.Pointer[map[fleet.ClusterName]plan.Chores]
+	signal chan struct{}
+
+	mu       sync.Mutex
+	woken    map[fleet.ClusterName]struct{}
+	workers  map[fleet.ClusterName]*worker
+	compared map[fleet.ClusterName]time.Time
+}
+
+func newCrew(ctx context.Context, o *Operator) *crew {
+	c := &crew{
+		ctx: ctx, o: o, routine: make(chan struct{}, routineLooks), signal: make(chan struct{}, 1),
+		woken: map[fleet.ClusterName]struct{}{}, workers: map[fleet.ClusterName]*worker{}, compared: map[fleet.ClusterName]time.Time{},
+	}
+	c.chores.Store(new(map[fleet.ClusterName]plan.Chores))
+	return c
+}
+
+// wake asks for a cluster to be considered soon. It never blocks.
+func (c *crew) wake(name fleet.ClusterName) {
+	c.mu.Lock()
+	c.woken[name] = struct{}{}
+	c.mu.Unlock()
+	notify(c.signal)
+}
+
+func notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func (c *crew) wakeAll() {
+	for _, r := range c.o.store.All() {
+		c.wake(r.Spec.Name)
+	}
+}
+
+func (c *crew) run(ctx context.Context) {
+	go every(ctx, reviewEvery, c.review)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.signal:
+		}
+		c.mu.Lock()
+		woken := c.woken
+		c.woken = map[fleet.ClusterName]struct{}{}
+		c.mu.Unlock()
+		for name := range woken {
+			c.consider(name)
+		}
+	}
+}
+
+func (c *crew) consider(name fleet.ClusterName) {
+	if w := c.worker(name); w != nil {
+		notify(w.signal)
+		return
+	}
+	if r, ok := c.o.store.Cached(name); ok && c.mayWork(r.Cluster) && c.needsLook(r.Cluster) {
+		w := newWorker(c.o, name)
+		c.mu.Lock()
+		c.workers[name] = w
+		c.mu.Unlock()
+		go func() {
+			w.run(c.ctx)
+			c.mu.Lock()
+			delete(c.workers, name)
+			c.mu.Unlock()
+			c.wake(name) // news may have come while it was leaving
+		}()
+	}
+}
+
+func (c *crew) worker(name fleet.ClusterName) *worker {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.workers[name]
+}
+
+func (c *crew) mayWork(r fleet.Cluster) bool {
+	now := time.Now()
+	return c.o.peers.owner(r.Spec.Name) == c.o.id && !r.Pause.Active(now) && !c.o.store.CachedSettings().Pause.Active(now)
+}
+
+// needsLook reports whether the record or the hints leave any doubt that there is nothing to do.
+func (c *crew) needsLook(r fleet.Cluster) bool {
+	s := c.o.hints.survey(r)
+	if !r.Settled() || s.serving != r.Spec.Members || s.slowLeader || c.choresOf(r) != (plan.Chores{}) {
+		return true
+	}
+	return slices.ContainsFunc(r.Retired, func(retired fleet.Retired) bool {
+		where := c.o.inventory.volume(retired.Volume)
+		seen := c.o.hints.sighting(where.Machine, retired.Volume)
+		unsealed := seen.Known && seen.Volume != "" && (seen.Running || !seen.Sealed)
+		return unsealed || plan.Deletable(r, retired, where)
+	})
+}

@@ -1,0 +1,210 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+	"requorum/internal/plan"
+	"requorum/internal/rpc"
+)
+
+// What one operator may have under way at once.
+const (
+	bootsPerMachine  = 4
+	copiesPerMachine = 2
+	restoresAtOnce   = 5
+	comparesAtOnce   = 2
+)
+
+// How long each kind of step may take.
+const (
+	scheduleTimeout = time.Minute
+	testifyTimeout  = 30 * time.Second
+	longTimeout     = 30 * time.Minute // restores, boots and hashes grow with the data
+	commandTimeout  = 5 * time.Second
+	// copyHold is the longest that one full copy keeps its machine's slot.
+	copyHold = 5 * time.Minute
+	// retryAfter is the pause that a full queue of the scheduler's asks for.
+	retryAfter = time.Second
+)
+
+// result is what a worker's own steps have shown of a volume.
+type result struct {
+	testimony     *fleet.Testimony
+	testifiedAt   time.Time
+	rewriteFailed *fleet.Refusal
+	rewroteFor    fleet.MemberID
+}
+
+func resourceOf(s plan.Step, c fleet.Cluster) resource {
+	switch {
+	case s.Schedule == orchestrator.Delete:
+		return resource{name: string(orchestrator.Detach)} // it is one, to the scheduler's limits
+	case s.Schedule != "":
+		return resource{name: string(s.Schedule)}
+	case s.Run != nil:
+		return resource{name: "boot", machine: s.Machine, limit: bootsPerMachine}
+	case s.Rewrite != nil && s.Rewrite.Kind == api.AsSource && s.Rewrite.Origin.Backup != nil:
+		return resource{name: "restore", limit: restoresAtOnce}
+	case s.Compare != nil:
+		return resource{name: "compare", limit: comparesAtOnce}
+	}
+	if m := copyTarget(s, c); m != nil {
+		return resource{name: "copy", machine: m.Machine, limit: copiesPerMachine}
+	}
+	return resource{name: "call", limit: math.MaxInt}
+}
+
+// copyTarget returns the member that a step sets off a full copy to, or nil.
+func copyTarget(s plan.Step, c fleet.Cluster) *fleet.Member {
+	if s.Propose == nil || s.Propose.Proposal.Kind != fleet.AddLearner {
+		return nil
+	}
+	for _, m := range c.Members {
+		if m.ID == s.Propose.Proposal.Member && m.Former == 0 {
+			return &m
+		}
+	}
+	return nil
+}
+
+// execute makes a step's call, and calls release when the step no longer needs its resource.
+func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, release func()) (err error) {
+	held := false
+	defer func() {
+		if !held {
+			release()
+		}
+	}()
+	if s.Schedule != "" {
+		return w.schedule(ctx, s, release)
+	}
+	o := w.o
+	agent, member := o.hints.machine(s.Machine).Agent, o.inventory.volume(s.Volume).Address.Control
+	if m := c.Member(s.Volume); m != nil && m.Machine == s.Machine {
+		member = m.Address.Control
+	}
+	ctx, stop := o.untilSilent(ctx, s.Machine)
+	defer stop()
+	switch {
+	case s.Testify != nil:
+		var t fleet.Testimony
+		if t, err = ask(ctx, testifyTimeout, api.Testify, o.Agents, agent, *s.Testify); err == nil {
+			w.keep(s.Volume, func(r *result) { r.testimony, r.testifiedAt = &t, time.Now() })
+		}
+	case s.Rewrite != nil:
+		_, err = ask(ctx, longTimeout, api.Rewrite, o.Agents, agent, *s.Rewrite)
+		w.keep(s.Volume, func(r *result) { r.rewriteFailed, r.rewroteFor = asRefusal(err), s.Rewrite.To.Member })
+	case s.Run != nil:
+		_, err = ask(ctx, longTimeout, api.Run, o.Agents, agent, *s.Run)
+		w.mu.Lock()
+		clear(w.mute)
+		w.mu.Unlock()
+	case s.Restart != nil:
+		_, err = ask(ctx, commandTimeout, api.Restart, o.Agents, agent, *s.Restart)
+	case s.Renew:
+		_, err = ask(ctx, commandTimeout, api.RenewNow, o.Agents, agent, rpc.None{})
+	case s.Propose != nil:
+		_, err = ask(ctx, commandTimeout, api.Propose, o.Members, member, *s.Propose)
+		if m := copyTarget(s, c); err == nil && m != nil {
+			held = true
+			go w.holdWhileCopying(context.WithoutCancel(ctx), c, *m, release)
+		}
+	case s.HandOver != nil:
+		_, err = ask(ctx, commandTimeout, api.HandOver, o.Members, member, *s.HandOver)
+	case s.Compare != nil:
+		err = w.compare(ctx, c, *s.Compare)
+	}
+	return err
+}
+
+func (w *worker) keep(v fleet.VolumeID, change func(*result)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r := w.results[v]
+	change(&r)
+	w.results[v] = r
+}
+
+func asRefusal(err error) *fleet.Refusal {
+	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok || err == nil {
+		return refusal
+	}
+	return fleet.Refuse(fleet.Unchecked, "%v", err)
+}
+
+// untilSilent gives up on a call when its machine falls silent, since the call would hang and keep
+// its lane. A member that lives without its agent is still asked.
+func (o *Operator) untilSilent(ctx context.Context, machine fleet.MachineID) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	if !o.hints.machine(machine).Silent {
+		go every(ctx, api.ReportEvery, func() {
+			if o.hints.machine(machine).Silent {
+				cancel()
+			}
+		})
+	}
+	return ctx, cancel
+}
+
+// schedule makes a scheduler call that may have waited long. The newest hints can veto it.
+func (w *worker) schedule(ctx context.Context, s plan.Step, begun func()) error {
+	silent := w.o.hints.machine(s.Machine).Silent
+	switch {
+	case s.Schedule == orchestrator.Detach && !silent:
+		return fleet.Refuse(fleet.Mismatch, "%s answers again", s.Machine)
+	case (s.Schedule == orchestrator.Attach || s.Schedule == orchestrator.Start) && silent:
+		return fleet.Refuse(fleet.Mismatch, "%s has fallen silent", s.Machine)
+	}
+	_, err := within(ctx, scheduleTimeout, func(ctx context.Context) (orchestrator.Volume, error) {
+		return w.o.inventory.call(ctx, s.Call(), begun)
+	})
+	if fleet.ReasonOf(err) == fleet.Busy {
+		w.o.queues.backOff(resourceOf(s, fleet.Cluster{}), retryAfter)
+	}
+	return err
+}
+
+// holdWhileCopying keeps a machine's slot until the new learner has received the data.
+func (w *worker) holdWhileCopying(ctx context.Context, c fleet.Cluster, m fleet.Member, release func()) {
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, copyHold)
+	defer cancel()
+	every(ctx, catchUpEvery, func() {
+		state, err := ask(ctx, commandTimeout, api.LookMember, w.o.Members, m.Address.Control, api.LookRequest{Identity: c.Identity(m)})
+		if err != nil || state.Applied > 0 {
+			cancel()
+		}
+	})
+}
+
+// compare has the voters hash their keys at one revision. A check that could not run shows nothing.
+func (w *worker) compare(ctx context.Context, c fleet.Cluster, request plan.CompareRequest) error {
+	defer w.o.crew.noteCompared(w.name)
+	replies := make([]api.HashReply, len(request.Members))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, m := range request.Members {
+		group.Go(func() (err error) {
+			replies[i], err = ask(ctx, longTimeout, api.Hash, w.o.Members, m.Address.Control, api.HashRequest{Identity: c.Identity(m), Revision: request.Revision})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	found := plan.Comparison{}
+	for i, m := range request.Members {
+		found[m.ID] = replies[i]
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.comparison = &found
+	return nil
+}

@@ -1,0 +1,136 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/plan"
+)
+
+// assessTimeout bounds an assessment by the cluster's owner, and each reading of a volume for one.
+const assessTimeout = 5 * time.Second
+
+// Overview is the whole fleet as the hints and the ledger's cache show it.
+func (o *Operator) Overview() api.Overview {
+	view := api.Overview{Operator: o.id, Operators: o.peers.living(), Clusters: []api.Summary{}, Waiting: map[string]int{}}
+	for _, r := range o.store.All() {
+		view.Clusters = append(view.Clusters, o.summarize(r.Cluster))
+	}
+	for id, m := range *o.hints.machines.Load() {
+		view.Machines = append(view.Machines, api.MachineView{
+			ID: id, Zone: m.Zone, Rack: m.Rack, Volumes: m.Volumes, Capacity: m.Capacity, Age: o.hints.sighting(id, "").Age, Silent: m.Silent,
+		})
+	}
+	slices.SortFunc(view.Machines, func(a, b api.MachineView) int { return cmp.Compare(a.ID, b.ID) })
+	for _, queues := range append(o.peers.queues(), o.queues.summary()) {
+		for name, q := range queues {
+			view.Waiting[name] += q.Length
+		}
+	}
+	return view
+}
+
+func (o *Operator) summarize(c fleet.Cluster) api.Summary {
+	s := o.hints.survey(c)
+	row := api.Summary{Name: c.Spec.Name, Generation: c.Generation, Members: c.Spec.Members, Voters: s.serving, Age: s.age}
+	switch whole := s.serving >= c.Spec.Members; {
+	case c.Blocked != nil:
+		row.State = api.Blocked
+	case c.Opened == 0:
+		row.State = api.Creating
+	case c.Phase != fleet.Open:
+		row.State, row.Voters = api.Recovering, 0
+	case whole && s.serving == s.voters:
+		row.State = api.Healthy
+	case !s.down():
+		row.State = api.Degraded
+	case s.serving+s.unknown >= fleet.Majority(s.voters) && s.unknown > 0:
+		row.State = api.Unknown
+	default:
+		row.State = api.Recovering
+	}
+	return row
+}
+
+// Assess takes a fresh look at a cluster and changes nothing. The owner is asked if it answers.
+func (o *Operator) Assess(ctx context.Context, name fleet.ClusterName) (api.Assessment, error) {
+	if owner := o.peers.owner(name); owner != "" && owner != o.id {
+		if a, err := ask(ctx, assessTimeout, api.AskOwner, o.peers.client, o.Peers[owner], name); err == nil {
+			return a, nil
+		}
+	}
+	return o.assessHere(ctx, name)
+}
+
+func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (api.Assessment, error) {
+	record, err := o.store.Get(ctx, name)
+	if err != nil {
+		return api.Assessment{}, err
+	}
+	// A worker of its own, which takes no step, borrows what the real one has learned.
+	w, place := newWorker(o, name), 0
+	if working := o.crew.worker(name); working != nil {
+		place = working.lend(w)
+	}
+	seen, _, err := w.observe(ctx, record, w.urgent(record.Cluster))
+	if err != nil {
+		return api.Assessment{}, err
+	}
+	if d := plan.Next(seen, w.memory); d.Verdict == plan.Recover || d.Verdict == plan.Blocked {
+		o.readVolumes(ctx, seen)
+		if plan.Next(seen, w.memory).Verdict == plan.Blocked {
+			seen.Backup = w.newestBackup(ctx, record.Cluster)
+		}
+	}
+	a := plan.Assess(seen, w.memory)
+	a.Summary, a.Place = o.summarize(record.Cluster), place
+	if pause := cmp.Or(record.Pause, o.store.CachedSettings().Pause); pause.Active(time.Now()) {
+		a.Conclusion = "Paused by " + pause.By + " (" + pause.Reason + "). Otherwise: " + a.Conclusion
+	}
+	return a, nil
+}
+
+// lend copies what a worker knows to another, and returns its best place in any queue.
+func (w *worker) lend(to *worker) (place int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	to.memory, to.backup, to.backupAt = w.memory, w.backup, w.backupAt
+	maps.Copy(to.results, w.results)
+	for key := range w.mute {
+		to.mute[key] = true
+	}
+	for l, j := range w.jobs {
+		to.jobs[l] = &job{step: j.step, state: j.state}
+		if at := w.o.queues.place(j.ticket); at > 0 && (place == 0 || at < place) {
+			place = at
+		}
+	}
+	return place
+}
+
+// readVolumes takes testimony without sealing anything.
+func (o *Operator) readVolumes(ctx context.Context, seen plan.Observation) {
+	var group sync.WaitGroup
+	var mu sync.Mutex
+	for v, s := range maps.Clone(seen.Volumes) {
+		if s.Agent == nil || seen.Cluster.Member(v) == nil {
+			continue
+		}
+		group.Go(func() {
+			request := api.TestifyRequest{VolumeRef: api.VolumeRef{UID: seen.Cluster.UID, Volume: v}}
+			if t, err := ask(ctx, assessTimeout, api.Testify, o.Agents, seen.Machines[s.Where.Machine].Agent, request); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				s.Testimony, s.TestifiedAt = &t, seen.Now
+				seen.Volumes[v] = s
+			}
+		})
+	}
+	group.Wait()
+}

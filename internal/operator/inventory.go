@@ -1,0 +1,170 @@
+package operator
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+)
+
+const (
+	// listEvery is the pause between two listings, and listTimeout bounds one.
+	listEvery, listTimeout = time.Second, time.Minute
+	// listRest is how many times as long as a listing took the next one waits, in a large fleet.
+	listRest = 3
+	// listTrusted is how long a listing shows that the scheduler is in reach.
+	listTrusted = 30 * time.Second
+)
+
+// inventory is the scheduler's word on volumes and machines, from its listings and its replies.
+type inventory struct {
+	scheduler orchestrator.Scheduler
+	changed   func(fleet.ClusterName)
+
+	mu        sync.RWMutex
+	volumes   map[fleet.VolumeID]orchestrator.Volume
+	machines  []orchestrator.Machine
+	attached  map[fleet.MachineID]int
+	arriving  map[fleet.VolumeID]fleet.MachineID
+	endpoints map[fleet.ClusterName]string
+	listed    time.Time
+}
+
+func newInventory(s orchestrator.Scheduler, changed func(fleet.ClusterName)) *inventory {
+	return &inventory{
+		scheduler: s, changed: changed, volumes: map[fleet.VolumeID]orchestrator.Volume{}, attached: map[fleet.MachineID]int{},
+		arriving: map[fleet.VolumeID]fleet.MachineID{}, endpoints: map[fleet.ClusterName]string{},
+	}
+}
+
+func (in *inventory) run(ctx context.Context) {
+	var next time.Time
+	every(ctx, listEvery, func() {
+		began := time.Now()
+		if began.Before(next) {
+			return
+		}
+		if err := in.list(ctx); err != nil {
+			slog.Warn("the scheduler could not be listed", "error", err)
+			return
+		}
+		next = time.Now().Add(min(listRest*time.Since(began), listTrusted/3))
+	})
+}
+
+func (in *inventory) list(ctx context.Context) error {
+	machines, err := within(ctx, listTimeout, in.scheduler.Machines)
+	if err != nil {
+		return err
+	}
+	volumes, err := within(ctx, listTimeout, in.scheduler.Volumes)
+	if err != nil {
+		return err
+	}
+	for _, v := range volumes {
+		in.learn(v)
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.machines, in.listed = machines, time.Now()
+	return nil
+}
+
+// learn keeps the newer of two records of a volume, whichever arrives first.
+func (in *inventory) learn(v orchestrator.Volume) {
+	in.mu.Lock()
+	old := in.volumes[v.ID]
+	newer := v.Version > old.Version
+	if newer {
+		in.volumes[v.ID] = v
+		in.attached[old.Machine]--
+		in.attached[v.Machine]++
+	}
+	in.mu.Unlock()
+	if newer {
+		in.changed(v.ID.Cluster())
+	}
+}
+
+// forget drops a volume that is no longer on any record.
+func (in *inventory) forget(v fleet.VolumeID) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.attached[in.volumes[v].Machine]--
+	delete(in.volumes, v)
+}
+
+// call makes a scheduler call and learns from the reply.
+func (in *inventory) call(ctx context.Context, call orchestrator.Call, begun func()) (orchestrator.Volume, error) {
+	if call.Verb == orchestrator.Attach {
+		in.mu.Lock()
+		in.arriving[call.Volume] = call.Machine
+		in.mu.Unlock()
+		defer func() {
+			in.mu.Lock()
+			defer in.mu.Unlock()
+			delete(in.arriving, call.Volume)
+		}()
+	}
+	v, err := in.scheduler.Do(ctx, call, begun)
+	if err == nil {
+		in.learn(v)
+	}
+	return v, err
+}
+
+func (in *inventory) fresh() bool {
+	in.mu.RLock()
+	defer in.mu.RUnlock()
+	return time.Since(in.listed) < listTrusted
+}
+
+func (in *inventory) volume(id fleet.VolumeID) orchestrator.Volume {
+	in.mu.RLock()
+	defer in.mu.RUnlock()
+	v, known := in.volumes[id]
+	if !known && time.Since(in.listed) < listTrusted {
+		v.Status = orchestrator.Gone
+	}
+	return v
+}
+
+// holds reports whether a volume is on a machine, or on its way there.
+func (in *inventory) holds(m fleet.MachineID, v fleet.VolumeID) bool {
+	in.mu.RLock()
+	defer in.mu.RUnlock()
+	return in.volumes[v].Machine == m || in.arriving[v] == m
+}
+
+// eachMachine calls f with every machine and the number of volumes on it or on their way.
+func (in *inventory) eachMachine(f func(orchestrator.Machine, int)) {
+	in.mu.RLock()
+	defer in.mu.RUnlock()
+	coming := map[fleet.MachineID]int{}
+	for _, m := range in.arriving {
+		coming[m]++
+	}
+	for _, m := range in.machines {
+		f(m, in.attached[m.ID]+coming[m.ID])
+	}
+}
+
+// endpoint returns a cluster's stable address, which never changes.
+func (in *inventory) endpoint(ctx context.Context, name fleet.ClusterName) (string, error) {
+	in.mu.RLock()
+	addr, known := in.endpoints[name]
+	in.mu.RUnlock()
+	if known {
+		return addr, nil
+	}
+	addr, err := in.scheduler.Endpoint(ctx, name)
+	if err == nil {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.endpoints[name] = addr
+	}
+	return addr, err
+}

@@ -1,0 +1,144 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"time"
+
+	"requorum/internal/admission"
+	"requorum/internal/fleet"
+	"requorum/internal/plan"
+)
+
+const (
+	schedulerLane = "scheduler"
+	// A step that fails is tried again after firstRetry, then twice as long, up to lastRetry.
+	firstRetry, lastRetry = 20 * time.Millisecond, 2 * time.Second
+)
+
+// lane holds one job at a time: a volume's scheduler call, or its step of one other kind.
+type lane struct {
+	kind   string
+	volume fleet.VolumeID
+}
+
+func laneOf(s plan.Step) lane {
+	if s.Schedule != "" {
+		return lane{schedulerLane, s.Volume}
+	}
+	return lane{s.Kind(), s.Volume}
+}
+
+type jobState int
+
+const (
+	queued jobState = iota
+	running
+	// finished: the look in progress may be older than its effect, so its lane stays taken.
+	finished
+	// reaped: the lane is free again, and remembers how long to wait if the step is wanted again.
+	reaped
+)
+
+// job is a step that has been asked for.
+type job struct {
+	step   plan.Step
+	ticket *ticket
+	state  jobState
+	retry  time.Duration
+	// notBefore is when the same step may be tried again.
+	notBefore time.Time
+}
+
+// want makes the queued jobs match the steps. Jobs that are running carry on.
+func (w *worker) want(ctx context.Context, c fleet.Cluster, steps []plan.Step) {
+	wanted := map[lane]plan.Step{}
+	for _, s := range steps {
+		wanted[laneOf(s)] = s
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	asked := map[lane]time.Time{}
+	for l, j := range w.jobs {
+		s, still := wanted[l]
+		same := still && reflect.DeepEqual(s, j.step) && j.ticket.Priority == c.Spec.Priority
+		if j.state == reaped && !still || j.state == queued && !same && w.o.queues.withdraw(j.ticket) {
+			asked[l] = j.ticket.Queued
+			delete(w.jobs, l)
+		}
+	}
+	for l, s := range wanted {
+		j := &job{step: s, retry: firstRetry}
+		if old := w.jobs[l]; old != nil {
+			same := old.step.String() == s.String()
+			if old.state != reaped || same && time.Now().Before(old.notBefore) {
+				continue
+			}
+			if same {
+				j.retry = min(2*old.retry, lastRetry)
+			}
+		}
+		request := admission.Request{Class: s.Class, Priority: c.Spec.Priority, Since: w.since, Queued: time.Now()}
+		if first, ok := asked[l]; ok {
+			request.Queued = first
+		}
+		j.ticket = &ticket{Request: request, resource: resourceOf(s, c), start: func(release func()) { go w.work(ctx, c, j, release) }}
+		w.jobs[l] = j
+		w.o.queues.add(j.ticket)
+	}
+}
+
+func (w *worker) work(ctx context.Context, c fleet.Cluster, j *job, release func()) {
+	w.mu.Lock()
+	j.state = running
+	w.mu.Unlock()
+	began := time.Now()
+	err := w.execute(ctx, c, j.step, release)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	j.state, j.notBefore = finished, time.Now().Add(j.retry)
+	if err == nil {
+		w.log.Info("done", "step", j.step.String(), "class", j.step.Class, "waited", began.Sub(j.ticket.Queued), "took", time.Since(began))
+	} else if !errors.Is(err, context.Canceled) {
+		w.log.Warn("failed", "step", j.step.String(), "took", time.Since(began), "error", err)
+	}
+	notify(w.signal)
+}
+
+// reap frees the lanes of finished jobs, since the look that begins now will see their effects. A
+// step that is wanted again counts as having failed, whatever it returned, so nothing can spin.
+func (w *worker) reap() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, j := range w.jobs {
+		if j.state == finished {
+			j.state = reaped
+			time.AfterFunc(time.Until(j.notBefore), func() {
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				if w.jobs[laneOf(j.step)] == j {
+					notify(w.signal)
+				}
+			})
+		}
+	}
+}
+
+func (w *worker) idle() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.jobs) == 0
+}
+
+// onlyQueued reports whether the cluster has steps, and all of them wait their turn.
+func (w *worker) onlyQueued() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, j := range w.jobs {
+		if j.state != queued {
+			return false
+		}
+	}
+	return len(w.jobs) > 0
+}

@@ -1,0 +1,118 @@
+package operator
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+	"requorum/internal/plan"
+	"requorum/internal/rpc"
+)
+
+const (
+	// sweepEvery is how often the machines are checked for overdue reports, and publishEvery how
+	// often the planner's picture of them is renewed if none has changed.
+	sweepEvery, publishEvery = 25 * time.Millisecond, 250 * time.Millisecond
+	// overdue is how long after a report the next is missed.
+	overdue = 2 * api.ReportEvery
+	// reprobeEvery spaces the direct requests to a machine that stays silent.
+	reprobeEvery = 2 * time.Second
+	// startGrace is how long after its own start an operator calls no machine silent.
+	startGrace = 3 * time.Second
+)
+
+// patience is how long a direct request waits for its answer.
+func (o *Operator) patience() time.Duration { return max(o.SuspectAfter-overdue, api.ReportEvery) }
+
+// run watches for machines that fall silent. It takes both a missed report and an unanswered
+// direct request, so late reports alone never move anything.
+func (h *hints) run(ctx context.Context) {
+	var published time.Time
+	every(ctx, sweepEvery, func() {
+		moved, news := h.sweep(ctx)
+		if news || time.Since(published) > publishEvery {
+			h.publish()
+			published = time.Now()
+		}
+		for _, v := range moved {
+			h.o.crew.wake(v.Cluster())
+		}
+	})
+}
+
+// sweep probes overdue machines, and returns the volumes of those whose state has changed.
+func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
+	machines := *h.machines.Load()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for id, machine := range machines {
+		m := h.reportOf(id)
+		quiet := h.age(m) > overdue
+		if quiet && !m.probing && (!m.silent || time.Since(m.probed) > reprobeEvery) {
+			m.probing = true
+			go h.probe(ctx, machine.Machine)
+		}
+		m.silent = m.silent && quiet
+		// A machine that answered its last probe has reports that are merely late, and is not
+		// called late again until a probe too is slow.
+		late := quiet && (m.silent || m.heard.Sub(m.probed).Abs() > sweepEvery || h.age(m) > overdue+api.ReportEvery)
+		if m.late != late || m.silent != machine.Silent {
+			m.late, news = late, true
+			for v := range m.volumes {
+				moved = append(moved, v)
+			}
+		}
+	}
+	return moved, news
+}
+
+func (h *hints) probe(ctx context.Context, machine orchestrator.Machine) {
+	// It ends before the looks that the same missed report set off, so that they can act on it.
+	began, limit := time.Now(), h.o.patience()-3*sweepEvery
+	r, err := ask(ctx, limit, api.AskReport, h.o.Agents, machine.Agent, rpc.None{})
+	if err == nil {
+		h.take(machine.ID, r, time.Since(began) < maxReportAge)
+	} else { // a refused connection is as quiet as a dead machine, and gets as long
+		time.Sleep(limit - time.Since(began))
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	m := h.reportOf(machine.ID)
+	m.probing, m.probed = false, time.Now()
+	selfPaused := time.Since(began) > 2*limit
+	switch {
+	case rpc.BadCertificate(err):
+		m.silent = false
+		slog.Error("a certificate was refused", "machine", machine.ID, "error", err)
+	case err != nil && !selfPaused && !m.silent && m.heard.Before(began) && time.Since(h.began) > startGrace:
+		m.silent = true
+		slog.Warn("machine is silent", "machine", machine.ID, "error", err)
+	}
+}
+
+func (h *hints) publish() {
+	drained, machines := h.o.store.CachedSettings().Drained, map[fleet.MachineID]plan.Machine{}
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	h.o.inventory.eachMachine(func(m orchestrator.Machine, volumes int) {
+		r := h.reports[m.ID]
+		machines[m.ID] = plan.Machine{Machine: m, Volumes: volumes, Silent: r != nil && r.silent, Drained: slices.Contains(drained, m.ID)}
+	})
+	h.machines.Store(&machines)
+}
+
+func (h *hints) machine(id fleet.MachineID) plan.Machine { return (*h.machines.Load())[id] }
+
+// hearsAny reports whether any machine is in reach. An operator that hears none is itself cut off.
+func (h *hints) hearsAny() bool {
+	for _, m := range *h.machines.Load() {
+		if !m.Silent {
+			return true
+		}
+	}
+	return false
+}

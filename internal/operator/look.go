@@ -1,0 +1,207 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/ledger"
+	"requorum/internal/plan"
+	"requorum/internal/rpc"
+)
+
+const (
+	// agentFirst is how long an agent has to say where its member is, before the scheduler's address
+	// for it is tried.
+	agentFirst = 50 * time.Millisecond
+	// leaderFirst is how long the leader has to prove a quorum, before each follower tries too.
+	leaderFirst = 100 * time.Millisecond
+)
+
+// look is one fresh look at a cluster's volumes and members.
+type look struct {
+	w       *worker
+	cluster fleet.Cluster
+	// thorough waits even for members on machines that are known to be silent, once.
+	thorough bool
+	// proved is closed when a member has proved a quorum.
+	proved    chan struct{}
+	markProof func()
+}
+
+// observe reads the record from the ledger while it looks at the members of an earlier copy of it.
+// The observation holds only if the two turn out to be one version.
+func (w *worker) observe(ctx context.Context, record ledger.Record, thorough bool) (plan.Observation, ledger.Record, error) {
+	c := record.Cluster
+	var group sync.WaitGroup
+	var current ledger.Record
+	var readErr, floorsErr error
+	group.Go(func() {
+		current, readErr = within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) { return w.o.store.Get(ctx, w.name) })
+	})
+	if w.floorsRead != c.Generation || c.Phase == fleet.Closing {
+		group.Go(func() { w.o.peers.fetchFloors(ctx, c.UID) })
+		group.Go(func() {
+			var floors fleet.Floors
+			floors, floorsErr = within(ctx, ledgerTimeout, func(ctx context.Context) (fleet.Floors, error) { return w.o.store.Floors(ctx, c.UID) })
+			w.o.hints.mergeFloors(c.UID, floors)
+		})
+	}
+	seen := plan.Observation{Operator: w.o.id, Cluster: c, Volumes: w.known(c), Chores: w.o.crew.choresOf(c)}
+	l := look{w: w, cluster: c, thorough: thorough, proved: make(chan struct{})}
+	l.markProof = sync.OnceFunc(func() { close(l.proved) })
+	answers := map[fleet.VolumeID]*plan.Seen{}
+	for v, s := range seen.Volumes {
+		answers[v] = &s
+		group.Go(func() { l.volume(ctx, v, &s) })
+	}
+	group.Wait()
+	for v, s := range answers {
+		seen.Volumes[v] = *s
+	}
+	if err := errors.Join(readErr, floorsErr); err != nil {
+		return seen, current, err
+	}
+	w.floorsRead = c.Generation
+	seen.Now, seen.Floors, seen.Machines = time.Now(), w.o.hints.floorsOf(c.UID), *w.o.hints.machines.Load()
+	seen.Policy = plan.Policy{Lease: max(w.o.Lease, w.o.store.CachedSettings().LongestLease), Cold: w.o.Cold}
+	w.mu.Lock()
+	seen.Comparison, w.comparison = w.comparison, nil
+	w.mu.Unlock()
+	// The backup store is asked only about a cluster that is blocked.
+	if thorough && (c.Blocked != nil || plan.Next(seen, w.recall()).Verdict == plan.Blocked) {
+		seen.Backup = w.newestBackup(ctx, c)
+	}
+	return seen, current, nil
+}
+
+func (w *worker) recall() plan.Memory {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.memory
+}
+
+// known returns what the scheduler and this worker's own steps have shown of each volume.
+func (w *worker) known(c fleet.Cluster) map[fleet.VolumeID]plan.Seen {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	all := map[fleet.VolumeID]plan.Seen{}
+	add := func(v fleet.VolumeID, id fleet.MemberID) {
+		r := w.results[v]
+		s := plan.Seen{Where: w.o.inventory.volume(v), Testimony: r.testimony, TestifiedAt: r.testifiedAt}
+		if r.rewroteFor == id {
+			s.RewriteFailed = r.rewriteFailed
+		}
+		if j := w.jobs[lane{schedulerLane, v}]; j != nil && j.state == running {
+			s.Moving = new(j.step.Call())
+		}
+		s.Latency = w.o.hints.sighting(s.Where.Machine, v).Latency
+		all[v] = s
+	}
+	for _, m := range c.Members {
+		add(m.Volume, m.ID)
+	}
+	for _, r := range c.Retired {
+		add(r.Volume, r.Member)
+	}
+	return all
+}
+
+// volume asks a volume's agent, and then its member. Either may be alive without the other.
+func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen) {
+	o, machine := l.w.o, l.w.o.hints.machine(s.Where.Machine)
+	if machine.ID == "" {
+		return
+	}
+	answered, badAgent := make(chan struct{}), false
+	go func() {
+		defer close(answered)
+		if machine.Silent {
+			return
+		}
+		state, err := ask(ctx, o.patience(), api.LookVolume, o.Agents, machine.Agent, api.VolumeRef{UID: l.cluster.UID, Volume: v})
+		if badAgent = rpc.BadCertificate(err); err == nil {
+			s.Agent = &state
+			o.hints.mergeFloors(l.cluster.UID, state.Floors)
+		}
+	}()
+	addr, limit := s.Where.Address, o.patience()
+	select {
+	case <-answered:
+		if s.Agent != nil && s.Agent.Running {
+			addr = s.Agent.Address
+		} else if s.Agent != nil {
+			return
+		}
+	case <-time.After(agentFirst):
+		limit -= agentFirst
+	}
+	var err error
+	if m := l.cluster.Member(v); m != nil && addr.Control != "" && l.cluster.Phase != fleet.Closing {
+		s.Member, err = l.member(ctx, *m, addr.Control, limit, machine.Silent && !l.thorough)
+	}
+	<-answered
+	s.BadCertificate = badAgent || rpc.BadCertificate(err)
+	if s.BadCertificate {
+		l.w.log.Error("a certificate was refused", "volume", v, "machine", machine.ID, "error", err)
+	}
+}
+
+// member asks a member for its state and, if it votes, for proof of a quorum. A member that left
+// its last request unanswered is asked in the background, so that the dead slow only one look.
+func (l look) member(ctx context.Context, m fleet.Member, addr string, limit time.Duration, presumeMute bool) (*api.MemberState, error) {
+	w, key, began := l.w, fmt.Sprint(m.ID, addr), time.Now()
+	request := api.LookRequest{Identity: l.cluster.Identity(m)}
+	plain := func() (api.MemberState, error) {
+		state, err := ask(ctx, limit, api.LookMember, w.o.Members, addr, request)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.mute[key] = false; !errors.Is(err, context.DeadlineExceeded) {
+			delete(w.mute, key)
+		}
+		w.spoke[key] = err == nil
+		return state, err
+	}
+	w.mu.Lock()
+	asking, mute := w.mute[key]
+	if mute = mute || presumeMute && !w.spoke[key]; mute {
+		w.mute[key] = true
+	}
+	w.mu.Unlock()
+	if mute {
+		if !asking {
+			go func() {
+				if _, err := plain(); err == nil {
+					notify(w.signal)
+				}
+			}()
+		}
+		return nil, context.DeadlineExceeded
+	}
+	state, err := plain()
+	if err != nil {
+		return nil, err
+	}
+	if state.Leader == 0 || m.Role != fleet.Voter {
+		return &state, nil
+	}
+	if state.Leader != m.ID {
+		select {
+		case <-l.proved:
+			return &state, nil
+		case <-time.After(leaderFirst):
+		}
+	}
+	request.Prove = max(limit-time.Since(began)-agentFirst, leaderFirst)
+	if proof, err := ask(ctx, request.Prove+agentFirst, api.LookMember, w.o.Members, addr, request); err == nil {
+		state = proof
+	}
+	if state.Proved {
+		l.markProof()
+	}
+	return &state, nil
+}

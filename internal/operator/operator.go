@@ -1,0 +1,149 @@
+// Package operator is the reconciler: it looks at clusters, asks the planner, and carries out the
+// steps in the order that admission allows. It decides nothing about safety itself.
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/admin"
+	"requorum/internal/api"
+	"requorum/internal/backup"
+	"requorum/internal/fleet"
+	"requorum/internal/ledger"
+	"requorum/internal/orchestrator"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+// DefaultSuspectAfter is how long a machine may be silent before its volumes can be taken from it.
+const DefaultSuspectAfter = 1200 * time.Millisecond
+
+// metricsPort is the offset from the operator's own port. The ledger has the one between.
+const metricsPort = 2
+
+// Config is one replica's settings.
+type Config struct {
+	// State is the replica's own directory.
+	State       string
+	Credentials *pki.Credentials
+	Authority   *pki.Authority
+	// Peers has every replica's host:port, this one's too.
+	Peers     map[fleet.OperatorID]string
+	Scheduler orchestrator.Scheduler
+	// Agents and Members are the clients that reach them.
+	Agents, Members *http.Client
+	Lease           time.Duration
+	SuspectAfter    time.Duration
+	Backups         Backups
+
+	// These turn one mechanism off each, to measure what it is worth. None affects safety.
+	NoAdmission, NoShares, Cold bool
+}
+
+// Operator is one running replica.
+type Operator struct {
+	Config
+	id        fleet.OperatorID
+	store     *ledger.Store
+	backups   *backup.Store
+	inventory *inventory
+	hints     *hints
+	peers     *peers
+	queues    *queues
+	crew      *crew
+}
+
+// Run runs a replica until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	o := &Operator{Config: cfg, id: fleet.OperatorID(cfg.Credentials.Identity.Name)}
+	var err error
+	if o.backups, err = backup.Open(ctx, cfg.Backups.URL); err != nil {
+		return err
+	}
+	defer o.backups.Close()
+	calls, metrics, err := o.listen()
+	if err != nil {
+		return err
+	}
+	o.store, err = ledger.Start(ctx, ledger.Config{Dir: filepath.Join(cfg.State, "ledger"), Credentials: cfg.Credentials, Peers: cfg.Peers})
+	if err != nil {
+		return errors.Join(err, calls.Close(), metrics.Close())
+	}
+	defer o.store.Close()
+
+	group, ctx := errgroup.WithContext(ctx)
+	o.crew = newCrew(ctx, o)
+	o.inventory = newInventory(cfg.Scheduler, o.crew.wake)
+	o.hints = newHints(o)
+	o.peers = newPeers(o)
+	o.queues = newQueues(o.peers.rivals, cfg.NoAdmission)
+	o.store.OnChange(o.crew.wake)
+
+	mux := http.NewServeMux()
+	api.SendReport.Handle(mux, o.hints.receive)
+	api.RenewLease.Handle(mux, o.grantLease)
+	api.SignCertificate.Handle(mux, o.sign)
+	api.Heartbeat.Handle(mux, o.peers.pulse)
+	api.AskFloors.Handle(mux, func(_ context.Context, uid fleet.ClusterUID) (fleet.Floors, error) { return o.hints.floorsOf(uid), nil })
+	api.AskOwner.Handle(mux, o.assessHere)
+	deps := admin.Deps{Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o}
+	people := admin.Mount(mux, deps)
+
+	host, _, _ := net.SplitHostPort(cfg.Peers[o.id]) // listen has checked it
+	go cfg.Credentials.Dir.KeepFresh(ctx, cfg.Authority.Signer(cfg.Credentials.Identity, host))
+	group.Go(func() error { return rpc.Serve(ctx, calls, cfg.Credentials, mux) })
+	group.Go(func() error { return rpc.Serve(ctx, metrics, cfg.Credentials, admin.Metrics(deps)) })
+	for _, loop := range []func(context.Context){
+		people.Sample, o.inventory.run, o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.checkpointFloors, o.keepBackups,
+	} {
+		group.Go(func() error { loop(ctx); return nil })
+	}
+	return group.Wait()
+}
+
+func (o *Operator) listen() (calls, metrics net.Listener, err error) {
+	host, port, err := net.SplitHostPort(o.Peers[o.id])
+	number, notNumber := strconv.Atoi(port)
+	if err != nil || notNumber != nil {
+		return nil, nil, fleet.Refuse(fleet.Invalid, "the peers give no host:port for %s, whose certificate this is", o.id)
+	}
+	if calls, err = net.Listen("tcp", o.Peers[o.id]); err != nil {
+		return nil, nil, err
+	}
+	if metrics, err = net.Listen("tcp", net.JoinHostPort(host, fmt.Sprint(number+metricsPort))); err != nil {
+		return nil, nil, errors.Join(err, calls.Close())
+	}
+	return calls, metrics, nil
+}
+
+// every calls f now and then after each period, until ctx ends.
+func every(ctx context.Context, period time.Duration, f func()) {
+	for tick := time.Tick(period); ctx.Err() == nil; {
+		f()
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// within runs a call under a time limit.
+func within[T any](ctx context.Context, limit time.Duration, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return call(ctx)
+}
+
+// ask makes one call under a time limit.
+func ask[Req, Reply any](ctx context.Context, limit time.Duration, m rpc.Method[Req, Reply], c *http.Client, addr string, req Req) (Reply, error) {
+	return within(ctx, limit, func(ctx context.Context) (Reply, error) { return m.Call(ctx, c, addr, req) })
+}

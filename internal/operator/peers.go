@@ -1,0 +1,157 @@
+package operator
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/admission"
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+const (
+	// A replica that misses heartbeats for takeOverAfter loses its share. Two owners of one cluster
+	// only waste calls, so this can be short.
+	heartbeatEvery, takeOverAfter = 50 * time.Millisecond, 500 * time.Millisecond
+	// ledgerTrusted is how long a replica keeps its share without reaching the ledger. It spans an
+	// election.
+	ledgerCheckEvery, ledgerTrusted = 500 * time.Millisecond, 3 * time.Second
+)
+
+// peers shares the clusters among the replicas that are able to work.
+type peers struct {
+	o      *Operator
+	client *http.Client
+	able   atomic.Bool
+
+	mu     sync.RWMutex
+	pulses map[fleet.OperatorID]pulse
+	alive  []fleet.OperatorID
+}
+
+type pulse struct {
+	api.Pulse
+	at time.Time
+}
+
+func newPeers(o *Operator) *peers {
+	return &peers{o: o, client: rpc.NewClient(o.Credentials, pki.Operator), pulses: map[fleet.OperatorID]pulse{}}
+}
+
+func (p *peers) pulse(context.Context, rpc.None) (api.Pulse, error) {
+	return api.Pulse{Able: p.able.Load(), Queues: p.o.queues.summary()}, nil
+}
+
+func (p *peers) run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for id, addr := range p.o.Peers {
+		if id != p.o.id {
+			group.Go(func() { every(ctx, heartbeatEvery, func() { p.listen(ctx, id, addr) }) })
+		}
+	}
+	var synced atomic.Pointer[time.Time]
+	synced.Store(new(time.Time))
+	group.Go(func() {
+		every(ctx, ledgerCheckEvery, func() {
+			if p.o.syncLedger(ctx) == nil {
+				synced.Store(new(time.Now()))
+			}
+		})
+	})
+	every(ctx, sweepEvery, func() {
+		p.able.Store(time.Since(*synced.Load()) < ledgerTrusted && p.o.inventory.fresh() && p.o.hints.hearsAny())
+		if alive, changed := p.recount(); changed {
+			slog.Info("the clusters are shared anew", "operators", alive)
+			p.o.crew.wakeAll()
+		}
+	})
+}
+
+func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string) {
+	reply, err := ask(ctx, takeOverAfter, api.Heartbeat, p.client, addr, rpc.None{})
+	if err != nil {
+		return
+	}
+	p.mu.Lock()
+	p.pulses[id] = pulse{reply, time.Now()}
+	p.mu.Unlock()
+	p.o.queues.dispatchShared()
+}
+
+func (p *peers) recount() (alive []fleet.OperatorID, changed bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.pulses, func(_ fleet.OperatorID, last pulse) bool { return !last.Able || time.Since(last.at) > takeOverAfter })
+	alive = slices.Collect(maps.Keys(p.pulses))
+	if p.able.Load() {
+		alive = append(alive, p.o.id)
+	}
+	slices.Sort(alive)
+	changed, p.alive = !slices.Equal(alive, p.alive), alive
+	return alive, changed
+}
+
+func (p *peers) living() []fleet.OperatorID {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.alive
+}
+
+// owner picks by rendezvous hashing, so that a replica's death moves only its own share.
+func (p *peers) owner(name fleet.ClusterName) (owner fleet.OperatorID) {
+	if p.o.NoShares {
+		name = ""
+	}
+	var highest uint64
+	for _, id := range p.living() {
+		sum := sha256.Sum256([]byte(string(id) + "/" + string(name)))
+		if weight := binary.BigEndian.Uint64(sum[:]); weight >= highest {
+			owner, highest = id, weight
+		}
+	}
+	return owner
+}
+
+// queues returns what waits at each of the other replicas.
+func (p *peers) queues() (all []map[string]api.Queue) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, last := range p.pulses {
+		all = append(all, last.Queues)
+	}
+	return all
+}
+
+func (p *peers) rivals(resource string) (ranks []admission.Rank) {
+	for _, queues := range p.queues() {
+		if q, waiting := queues[resource]; waiting {
+			ranks = append(ranks, q.First)
+		}
+	}
+	return ranks
+}
+
+// fetchFloors asks the other replicas directly, in case they heard a report that this one missed.
+func (p *peers) fetchFloors(ctx context.Context, uid fleet.ClusterUID) {
+	var group sync.WaitGroup
+	for _, id := range p.living() {
+		if id != p.o.id {
+			group.Go(func() {
+				floors, _ := ask(ctx, takeOverAfter, api.AskFloors, p.client, p.o.Peers[id], uid) // one source among several
+				p.o.hints.mergeFloors(uid, floors)
+			})
+		}
+	}
+	group.Wait()
+}

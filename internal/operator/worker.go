@@ -1,0 +1,167 @@
+package operator
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"requorum/internal/fleet"
+	"requorum/internal/ledger"
+	"requorum/internal/plan"
+)
+
+const (
+	// How long a worker waits for news before it looks again: at a cluster that is down, at one that
+	// is blocked or takes writes, and at one that only waits its turn.
+	urgentEvery, routineEvery, queuedEvery = 500 * time.Millisecond, time.Second, 10 * time.Second
+	// catchUpEvery is the pace while a learner catches up, which no report announces.
+	catchUpEvery = 100 * time.Millisecond
+	// routineDelay holds back the first look at a cluster that still seems to take writes, since the
+	// same fault has probably taken others down.
+	routineDelay = time.Second
+	// maxLook is the longest that a look can take and still be acted on. The operator itself may
+	// have been paused in the middle of it.
+	maxLook       = 4 * time.Second
+	ledgerTimeout = 3 * time.Second
+	// retryPause follows a pass that failed.
+	retryPause = 50 * time.Millisecond
+)
+
+// worker reconciles one cluster.
+type worker struct {
+	o      *Operator
+	name   fleet.ClusterName
+	log    *slog.Logger
+	signal chan struct{}
+	// since is when the trouble began.
+	since time.Time
+	// floorsRead is the generation in which the ledger's and peers' floors were last read.
+	floorsRead fleet.Generation
+
+	mu         sync.Mutex // guards the rest
+	memory     plan.Memory
+	conclusion string
+	jobs       map[lane]*job
+	results    map[fleet.VolumeID]result
+	comparison *plan.Comparison
+	backup     *fleet.Backup
+	backupAt   time.Time
+	// mute has the members that left their last request unanswered; true while one is in flight.
+	// spoke has those that answered it.
+	mute, spoke map[string]bool
+}
+
+func newWorker(o *Operator, name fleet.ClusterName) *worker {
+	return &worker{
+		o: o, name: name, log: slog.With("cluster", name), signal: make(chan struct{}, 1), since: time.Now(),
+		jobs: map[lane]*job{}, results: map[fleet.VolumeID]result{}, mute: map[string]bool{}, spoke: map[string]bool{},
+	}
+}
+
+func (w *worker) run(ctx context.Context) {
+	defer w.want(ctx, fleet.Cluster{}, nil)
+	var record ledger.Record
+	for ctx.Err() == nil {
+		cached, exists := w.o.store.Cached(w.name)
+		if cached.Version > record.Version {
+			record = cached
+		}
+		if !exists || !w.o.crew.mayWork(record.Cluster) {
+			return
+		}
+		pause := routineDelay - time.Since(w.since)
+		if urgent := w.urgent(record.Cluster); urgent || pause <= 0 {
+			var err error
+			if record, pause, err = w.pass(ctx, record, urgent); err != nil {
+				w.log.Debug("the pass failed", "error", err)
+				pause = retryPause
+			}
+		}
+		if pause > 0 && w.idle() && !w.o.crew.needsLook(record.Cluster) {
+			return
+		}
+		select {
+		case <-w.signal:
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (w *worker) urgent(c fleet.Cluster) bool {
+	return c.Phase != fleet.Open || w.o.hints.survey(c).down()
+}
+
+// pass looks, decides and acts once. It returns the newest record and how long to wait for news.
+func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (ledger.Record, time.Duration, error) {
+	if !urgent || record.Opened == 0 {
+		w.o.crew.routine <- struct{}{}
+		defer func() { <-w.o.crew.routine }()
+	}
+	select {
+	case <-w.signal: // this pass covers it
+	default:
+	}
+	w.reap()
+	began := time.Now()
+	seen, current, err := w.observe(ctx, record, urgent)
+	if err != nil {
+		return record, 0, err
+	}
+	if current.Version != record.Version || time.Since(began) > maxLook || !w.o.crew.mayWork(current.Cluster) {
+		return current, 0, nil
+	}
+	decision := w.decide(seen)
+	pause := w.pace(decision, record.Cluster, urgent)
+	if decision.Forget {
+		return record, pause, w.o.store.Delete(ctx, record)
+	}
+	if decision.Record != nil {
+		current, err = within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) {
+			return w.o.store.Put(ctx, ledger.Record{Cluster: *decision.Record, Version: record.Version}, decision.Certificate)
+		})
+		if err != nil {
+			return record, 0, err
+		}
+		w.recorded(record.Cluster, current.Cluster)
+		pause = 0
+	}
+	w.want(ctx, current.Cluster, decision.Steps)
+	return current, pause, nil
+}
+
+func (w *worker) decide(seen plan.Observation) plan.Decision {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	decision := plan.Next(seen, w.memory)
+	if decision.Conclusion != w.conclusion {
+		w.log.Info(decision.Conclusion, "generation", seen.Cluster.Generation, "verdict", decision.Verdict)
+	}
+	w.memory, w.conclusion = decision.Memory, decision.Conclusion
+	return decision
+}
+
+// recorded drops what is known of volumes that have left the record.
+func (w *worker) recorded(before, after fleet.Cluster) {
+	for _, r := range before.Retired {
+		if !after.HasRetired(r.Volume) {
+			w.o.inventory.forget(r.Volume)
+		}
+	}
+	if after.Opened != before.Opened {
+		w.o.hints.pruneFloors(after)
+	}
+}
+
+func (w *worker) pace(d plan.Decision, c fleet.Cluster, urgent bool) time.Duration {
+	switch {
+	case c.HasLearner() && d.Verdict != plan.Blocked && c.Proposal == nil:
+		return catchUpEvery
+	case urgent && d.Verdict != plan.Blocked && c.Opened != 0:
+		return urgentEvery
+	case d.Verdict != plan.Blocked && w.onlyQueued():
+		return queuedEvery
+	}
+	return routineEvery
+}

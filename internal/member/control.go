@@ -26,6 +26,7 @@ func (m *member) controlCalls() http.Handler {
 	api.HandOver.Handle(mux, m.handOver)
 	api.Hash.Handle(mux, m.hash)
 	api.Ready.Handle(mux, m.ready)
+	api.SnapshotMember.HandleStream(mux, m.snapshot)
 	return mux
 }
 

@@ -1,0 +1,27 @@
+package member
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+	"net/http"
+
+	"requorum/internal/fleet"
+)
+
+// snapshot sends the agent a snapshot file, for a backup.
+func (m *member) snapshot(_ context.Context, id fleet.Identity, w http.ResponseWriter) error {
+	if err := m.expectBooted(id); err != nil {
+		return err
+	}
+	snapshot, sum := m.node.Backend().Snapshot(), sha256.New()
+	defer snapshot.Close()
+	_, err := snapshot.WriteTo(io.MultiWriter(w, sum))
+	if err == nil {
+		_, err = w.Write(sum.Sum(nil))
+	}
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"time"
+
+	"requorum/internal/access"
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/rpc"
+	"requorum/internal/sim/proc"
+	"requorum/internal/sim/wire"
+)
+
+const (
+	awaitEvery = 200 * time.Millisecond
+	// Up gives up after patience with no progress, or once a part has exited maxExits times.
+	patience, maxExits = 3 * time.Minute, 3
+	// Up stops waiting for clusters that have been Blocked for blockedFor.
+	blockedFor = 15 * time.Second
+	// applyBatch bounds the clusters in one request.
+	applyBatch = 500
+	maxNamed   = 5
+)
+
+// errProgress is returned by a step that is not done, and has come closer.
+var errProgress = errors.New("not done yet")
+
+// until repeats a step until it succeeds or is refused, while this host and its parts stay up.
+func (f *Fleet) until(ctx context.Context, step func() error) error {
+	var before map[string]int
+	for deadline := time.Now().Add(patience); ; time.Sleep(awaitEvery) {
+		state, err := ask(ctx, f, wire.Poll, f.site.HostAddr(f.site.Self), nil)
+		if err == nil {
+			if before == nil {
+				before = map[string]int{}
+				maps.Copy(before, state.Exits)
+			}
+			for name, exits := range state.Exits {
+				if exits-before[name] >= maxExits {
+					return f.lastWords(name, "keeps exiting")
+				}
+			}
+			err = step()
+		}
+		switch reason := fleet.ReasonOf(err); {
+		case err == nil, reason != "" && reason != fleet.Busy:
+			return err
+		case ctx.Err() != nil:
+			return fmt.Errorf("interrupted before the fleet was up: %w", context.Cause(ctx))
+		case !f.host.Alive():
+			return f.lastWords(proc.Host, "has ended")
+		case errors.Is(err, errProgress):
+			deadline = time.Now().Add(patience)
+		case time.Now().After(deadline):
+			return fmt.Errorf("no progress for %s (the logs are in %s): %w", patience, f.site.Dir.Path("logs"), err)
+		}
+	}
+}
+
+// await creates the clusters and waits for them. The world's limits come on only after that, so
+// that creating a fleet is quick and teaches the operator nothing about them.
+func (f *Fleet) await(ctx context.Context, o Options) error {
+	var scheduler wire.SchedulerState
+	err := f.until(ctx, func() (err error) {
+		if _, err = f.Counters(ctx); err == nil {
+			scheduler, err = ask(ctx, f, wire.Count, f.site.Scheduler.Addr(), rpc.None{})
+		}
+		return err
+	})
+	if err != nil || f.site.Bare {
+		return err
+	}
+	operators, err := access.Open(f.Dir)
+	if err != nil {
+		return err
+	}
+	defer operators.Close()
+	file := o.File
+	if file == nil && !scheduler.Enforced {
+		file = &f.site.File
+	}
+	c := census{progress: o.Progress, fresh: !scheduler.Enforced}
+	if file != nil {
+		c.expected = len(file.Clusters)
+		for first := 0; first == 0 || first < c.expected; first += applyBatch {
+			request := api.ApplyRequest{Specs: file.Clusters[first:min(first+applyBatch, c.expected)], Rebalance: &file.Rebalance}
+			if err := f.until(ctx, func() error { _, err := operators.Apply(ctx, request); return err }); err != nil {
+				return err
+			}
+		}
+	} else if len(f.site.File.Clusters) > 0 {
+		c.grace = time.Now().Add(blockedFor) // an operator that has just started may not have read its ledger
+	}
+	err = f.until(ctx, func() error {
+		overview, err := operators.Overview(ctx)
+		if err != nil {
+			return err
+		}
+		return c.take(overview.Clusters, time.Now())
+	})
+	if err != nil || scheduler.Enforced {
+		return err
+	}
+	return f.until(ctx, func() error { return f.Enforce(ctx) })
+}
+
+// A census follows the clusters on their way to health.
+type census struct {
+	progress func(healthy, total int)
+	fresh    bool
+	expected int
+	grace    time.Time
+
+	best                int
+	improved, unsettled time.Time
+}
+
+func (c *census) take(clusters []api.Summary, now time.Time) error {
+	var ailing []string
+	score, blocked := 0, 0
+	for _, row := range clusters {
+		if score += row.Voters; row.State != api.Healthy {
+			ailing = append(ailing, fmt.Sprintf("%s is %s", row.Name, row.State))
+		}
+		if row.State == api.Blocked {
+			blocked++
+		}
+	}
+	healthy, total := len(clusters)-len(ailing), max(len(clusters), c.expected)
+	if c.progress != nil {
+		c.progress(healthy, total)
+	}
+	if healthy == total && (total > 0 || now.After(c.grace)) {
+		return nil
+	}
+	if healthy+blocked < total || c.unsettled.IsZero() {
+		c.unsettled = now
+	}
+	if score += healthy; score > c.best || c.improved.IsZero() {
+		c.best, c.improved = score, now
+		return errProgress
+	}
+	news := fmt.Sprintf("%d of %d clusters are healthy: %s", healthy, total, strings.Join(ailing[:min(len(ailing), maxNamed)], ", "))
+	if !c.fresh && (now.Sub(c.unsettled) > blockedFor || now.Sub(c.improved) > patience-blockedFor) {
+		return fleet.Refuse(fleet.OutOfReach, "the fleet is running, but only %s; `requorum status` says why", news)
+	}
+	return errors.New(news)
+}

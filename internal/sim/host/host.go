@@ -1,0 +1,156 @@
+// Package host runs one host's share of a simulated fleet. It is the storage system for the host's
+// volumes, the supervisor of its processes, and the hand that inflicts faults on them.
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+	"requorum/internal/sim/layout"
+	"requorum/internal/sim/proc"
+	"requorum/internal/sim/wire"
+	"requorum/internal/sim/world"
+)
+
+type host struct {
+	layout.Site
+	binary string
+	client *http.Client
+	nodes  map[string]*node
+	limits atomic.Pointer[world.Limits]
+	// bytesCopied is the size of the snapshots that its members have received.
+	bytesCopied atomic.Int64
+
+	mu         sync.Mutex // guards the rest
+	conditions map[string]wire.Condition
+	exits      map[string]int
+	volumes    map[fleet.VolumeID]*turnstile
+	outbound   map[fleet.MachineID]*world.Link
+
+	inflicting sync.Mutex // one fault at a time
+}
+
+// A node is a machine, or an operator's machine, on this host.
+type node struct {
+	layout.Node
+	machine layout.Machine // zero for an operator's
+	inbound *world.Link
+	relay   *relay
+	// still is held by whoever changes the node's condition, or acts on what it is.
+	still sync.Mutex
+}
+
+// Run runs the site's share until ctx ends or it is told to stop, and then ends all its processes.
+// After a crash it adopts those that it finds, and keeps the faults that were in force.
+func Run(ctx context.Context, site layout.Site) error {
+	lock := flock.New(site.Dir.Path("sim", "host.lock"))
+	if mine, err := lock.TryLock(); err != nil {
+		return err
+	} else if !mine {
+		return fleet.Refuse(fleet.Busy, "the host in %s is already running", site.Dir)
+	}
+	defer lock.Close()
+	creds, err := site.Dir.Platform()
+	if err != nil {
+		return err
+	}
+	h, err := open(site, creds)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", site.HostAddr(site.Self))
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, n := range h.nodes {
+		if n.relay != nil {
+			group.Go(func() error { return n.relay.run(ctx) })
+		}
+	}
+	group.Go(func() error { return h.supervise(ctx) })
+	group.Go(func() error { return rpc.Serve(ctx, listener, creds, h.routes(stop)) })
+	return errors.Join(group.Wait(), Shutdown(site.Dir))
+}
+
+// Shutdown ends every process in a host's directory but the caller, and forgets the faults.
+func Shutdown(dir layout.Dir) error {
+	if err := proc.KillAll(dir, func(proc.Process) bool { return true }); err != nil {
+		return err
+	}
+	return os.RemoveAll(dir.Faults())
+}
+
+func open(site layout.Site, creds *pki.Credentials) (*host, error) {
+	h := &host{
+		Site: site, client: rpc.NewClient(creds, pki.Platform), nodes: map[string]*node{},
+		conditions: map[string]wire.Condition{}, exits: map[string]int{},
+		volumes: map[fleet.VolumeID]*turnstile{}, outbound: map[fleet.MachineID]*world.Link{},
+	}
+	h.limits.Store(&world.Limits{})
+	var err error
+	if h.binary, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	if err := layout.Read(site.Dir.Faults(), &h.conditions); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	for _, n := range site.Nodes() {
+		if n.Host == site.Self {
+			h.nodes[n.Name] = &node{Node: n, inbound: world.NewLink()}
+		}
+	}
+	for _, m := range site.Machines {
+		if n := h.nodes[string(m.ID)]; n != nil {
+			n.machine, n.relay = m, newRelay(site, m)
+		}
+	}
+	if err := h.prepareDisks(); err != nil {
+		return nil, fmt.Errorf("prepare the disks: %w", err)
+	}
+	return h, nil
+}
+
+func (h *host) routes(stop func()) http.Handler {
+	mux := http.NewServeMux()
+	h.serveVolumes(mux)
+	wire.Inflict.Handle(mux, h.inflict)
+	wire.Poll.Handle(mux, func(_ context.Context, limits *world.Limits) (wire.HostState, error) {
+		if limits != nil {
+			h.limits.Store(limits)
+		}
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return wire.HostState{Conditions: maps.Clone(h.conditions), Exits: maps.Clone(h.exits), BytesCopied: h.bytesCopied.Load()}, nil
+	})
+	wire.Ps.Handle(mux, func(context.Context, rpc.None) ([]proc.Process, error) {
+		all, err := proc.List(h.Site)
+		return append(all, proc.Process{Role: proc.Host, Name: proc.Host, PID: os.Getpid(), Host: h.Self}), err
+	})
+	wire.Stop.Handle(mux, func(context.Context, rpc.None) (rpc.None, error) {
+		stop()
+		return rpc.None{}, nil
+	})
+	return mux
+}
+
+func (h *host) condition(n *node) wire.Condition {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.conditions[n.Name]
+}

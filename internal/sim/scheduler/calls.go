@@ -1,0 +1,164 @@
+package scheduler
+
+import (
+	"context"
+	"regexp"
+	"time"
+
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+	"requorum/internal/sim/world"
+)
+
+var volumeID = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}\.[0-9]{1,10}$`)
+
+// do takes a call through its queue and its latency. It goes on if the caller gives up.
+func (s *scheduler) do(ctx context.Context, call orchestrator.Call, begun func()) (orchestrator.Volume, error) {
+	turn, err := s.admit(call)
+	if err != nil {
+		return orchestrator.Volume{}, err
+	}
+	<-turn
+	begun()
+	ctx = context.WithoutCancel(ctx)
+	// As in a storage driver, the calls on one volume run one after another. So a second copy of a
+	// slow call can't overtake it.
+	defer s.occupy(call.Volume)()
+	if err = s.settle(ctx, call.Volume); err == nil {
+		if due, applies := s.begin(call); applies {
+			err = s.carryOut(ctx, call, due)
+		}
+	}
+	if fleet.ReasonOf(err) == fleet.OutOfReach {
+		err = nil // the call changed nothing, which the volume shows
+	}
+	return s.look(call.Volume).Volume, err
+}
+
+func (s *scheduler) admit(call orchestrator.Call) (<-chan struct{}, error) {
+	bucket := s.buckets[call.Verb]
+	switch _, known := s.machines[call.Machine]; {
+	case bucket == nil:
+		return nil, fleet.Refuse(fleet.Invalid, "the scheduler has no call %.80q", call.Verb)
+	case !volumeID.MatchString(string(call.Volume)):
+		return nil, fleet.Refuse(fleet.Invalid, "%.80q is not a volume's ID", call.Volume)
+	case !known && call.Verb != orchestrator.Delete:
+		return nil, fleet.Refuse(fleet.Invalid, "there is no machine %.80q", call.Machine)
+	}
+	turn, admitted := bucket.Join()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.counters.Calls[call.Verb]++; !admitted {
+		s.counters.Refusals[call.Verb]++
+		return nil, fleet.Refuse(fleet.Busy, "the %s queue is full; retry after 1 s", call.Verb)
+	}
+	return turn, nil
+}
+
+// occupy waits until nothing else works on the volume, and returns the function that frees it.
+func (s *scheduler) occupy(id fleet.VolumeID) func() {
+	for {
+		free, other := s.tryOccupy(id)
+		if free != nil {
+			return free
+		}
+		<-other
+	}
+}
+
+func (s *scheduler) tryOccupy(id fleet.VolumeID) (free func(), other <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if other := s.busy[id]; other != nil {
+		return nil, other
+	}
+	done := make(chan struct{})
+	s.busy[id] = done
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.busy, id)
+		close(done)
+	}, nil
+}
+
+// begin reports whether the volume is as the call expects, and if so when the call is due to end.
+func (s *scheduler) begin(call orchestrator.Call) (due time.Time, applies bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.recordOf(call.Volume)
+	available, here := r.Status == orchestrator.Available, r.Machine == call.Machine
+	switch call.Verb {
+	case orchestrator.Create:
+		applies = r.Status == orchestrator.Gone
+	case orchestrator.Detach:
+		applies = available && here
+	case orchestrator.Attach:
+		applies = available && r.Machine == "" && (r.Zone == "" || r.Zone == s.machines[call.Machine].Zone) && s.hasRoom(call.Machine)
+	case orchestrator.Start:
+		applies = available && here && r.Address == fleet.Address{}
+	case orchestrator.Delete:
+		// One that is out of reach may still have a writer, so it can't be called Gone.
+		applies = !r.Deleted && r.Status != orchestrator.Unreachable
+	}
+	if !applies {
+		return time.Time{}, false
+	}
+	s.journal.volumes[r.ID] = r
+	if call.Verb == orchestrator.Attach {
+		s.arriving[r.ID] = call.Machine
+	}
+	if due = time.Now(); s.limits.Delays {
+		if r.Attempts == nil {
+			r.Attempts = map[orchestrator.Verb]int{}
+		}
+		due = due.Add(time.Duration(s.slowness * float64(world.Latency(s.File.Seed, r.ID, call.Verb, r.Attempts[call.Verb]))))
+		r.Attempts[call.Verb]++
+	}
+	return due, true
+}
+
+func (s *scheduler) hasRoom(machine fleet.MachineID) bool {
+	used := 0
+	for _, r := range s.journal.volumes {
+		if r.Machine == machine {
+			used++
+		}
+	}
+	for id, to := range s.arriving {
+		if to == machine && s.journal.volumes[id].Machine == "" {
+			used++
+		}
+	}
+	return used < s.File.Topology.VolumesPerMachine
+}
+
+// recordOf returns the volume's record, or a new one that says it is Gone.
+func (s *scheduler) recordOf(id fleet.VolumeID) *record {
+	if r := s.journal.volumes[id]; r != nil {
+		return r
+	}
+	return &record{Volume: orchestrator.Volume{ID: id, Version: s.next(), Status: orchestrator.Gone}, Deleted: true}
+}
+
+// look returns a copy of the volume's record, to read.
+func (s *scheduler) look(id fleet.VolumeID) record {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return *s.recordOf(id)
+}
+
+// update changes a record, durably.
+func (s *scheduler) update(id fleet.VolumeID, change func(*record)) error {
+	s.mu.Lock()
+	r := s.recordOf(id)
+	before, wasDeleted := r.Volume, r.Deleted
+	if change(r); r.Volume != before || r.Deleted != wasDeleted {
+		s.publish(r)
+	}
+	if s.journal.volumes[id] = r; r.Deleted && len(r.Strays) == 0 {
+		delete(s.journal.volumes, id)
+	}
+	s.mu.Unlock()
+	return s.journal.saveVolume(id)
+}

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"requorum/internal/fleet"
+	"requorum/internal/fleetfile"
+	"requorum/internal/sim/host"
+	"requorum/internal/sim/layout"
+	"requorum/internal/sim/proc"
+)
+
+// Options say what Up starts.
+type Options struct {
+	// File is needed for a new fleet. For one that exists, only its clusters and Rebalance may differ.
+	File *fleetfile.File
+	// Binary is the requorum executable; this process's own by default.
+	Binary string
+	// OperatorFlags and AgentFlags are added to those parts' command lines, and kept with a new fleet.
+	OperatorFlags, AgentFlags []string
+	// Bare starts only the world, for a caller that runs members itself: no operators, agents or clusters.
+	Bare bool
+	// Progress is called a few times a second while Up waits.
+	Progress func(healthy, total int)
+}
+
+// Up starts the fleet in dir, making it if there is none, and returns when its clusters are healthy.
+// The fleet outlives the caller. If Up fails it stops what it started, with one exception: an
+// existing fleet whose clusters won't all heal is left running, since it takes a running fleet to
+// mend them, and Up returns it together with a refusal.
+func Up(ctx context.Context, dir string, o Options) (*Fleet, error) {
+	path := layout.Resolve(dir)
+	var (
+		fresh *layout.Layout
+		claim io.Closer
+	)
+	site, err := layout.Open(dir)
+	if fleet.ReasonOf(err) == fleet.NotFound && o.File != nil {
+		if fresh, claim, err = claimBlock(*o.File); err == nil {
+			defer claim.Close()
+			fresh.Bare, fresh.OperatorFlags, fresh.AgentFlags = o.Bare, o.OperatorFlags, o.AgentFlags
+			err = os.MkdirAll(string(path), 0o700)
+		}
+	} else if err == nil && o.File != nil {
+		err = sameWorld(site.File, *o.File)
+	}
+	if err != nil {
+		return nil, err
+	}
+	lock := flock.New(string(path), flock.SetFlag(os.O_RDONLY))
+	if mine, err := lock.TryLock(); err != nil || !mine {
+		return nil, cmp.Or[error](err, fleet.Refuse(fleet.Busy, "another `requorum up` is starting the fleet in %s", dir))
+	}
+	defer lock.Close()
+	if fresh != nil {
+		if err := create(path, fresh); err != nil {
+			return nil, err
+		}
+	}
+	f, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	running, err := proc.Scan(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(running) == 0 && fresh == nil && len(f.site.Hosts) == 1 {
+		err = f.renew()
+	}
+	if err == nil {
+		err = f.StartHost(ctx, o.Binary)
+	}
+	if err == nil {
+		err = f.await(ctx, o)
+	}
+	if err == nil || fleet.ReasonOf(err) == fleet.OutOfReach {
+		return f, err
+	}
+	if len(running) == 0 {
+		err = errors.Join(err, host.Shutdown(path))
+	}
+	return nil, err
+}
+
+// sameWorld refuses a file that would change more than a running operator can.
+func sameWorld(have, want fleetfile.File) error {
+	for _, field := range []struct {
+		name       string
+		have, want any
+	}{
+		{"seed", have.Seed, want.Seed}, {"world", have.World, want.World}, {"topology", have.Topology, want.Topology},
+		{"lease", have.Lease, want.Lease}, {"backups", have.Backups, want.Backups},
+	} {
+		if field.have != field.want {
+			return fleet.Refuse(fleet.Invalid, "the fleet in this directory has %s %+v, which can't change: use another --dir for a new fleet", field.name, field.have)
+		}
+	}
+	return nil
+}
+
+// renew replaces certificates that may have run out while the fleet was down.
+func (f *Fleet) renew() error {
+	authority, err := f.Authority()
+	if err != nil {
+		return err
+	}
+	return certify(f.site, authority)
+}
+
+// HostArgs are the arguments by which the host in a directory is recognised.
+func HostArgs(dir string) []string {
+	return []string{"sim", proc.Host, "--dir", string(layout.Resolve(dir))}
+}
+
+// StartHost starts this host's share in the background, unless it runs, and waits until it answers.
+func (f *Fleet) StartHost(ctx context.Context, binary string) error {
+	if !f.findHost() {
+		self, err := os.Executable()
+		if err := errors.Join(err, os.MkdirAll(f.site.Dir.Path("logs"), 0o755)); err != nil {
+			return err
+		}
+		log, err := os.OpenFile(f.site.Dir.Log(proc.Host), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		cmd := exec.Command(cmp.Or(binary, self), HostArgs(f.Dir)...)
+		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true}
+		if err := cmd.Start(); err != nil {
+			return err
+		}
+		f.host = proc.Track(Process{}, cmd.Process.Pid)
+		go func() { _ = cmd.Wait() }() // its log says why it ended
+	}
+	return f.until(ctx, func() error { return nil })
+}
+
+func (f *Fleet) findHost() bool {
+	hosts, _ := proc.Select(f.site.Dir, func(p Process) bool { return p.Role == proc.Host }) // Up has just read /proc
+	if len(hosts) > 0 {
+		f.host = hosts[0]
+	}
+	return len(hosts) > 0
+}
+
+// Attend stays with a fleet that Up returned, and stops it when ctx ends. If its host ends first, as
+// it does when someone else calls Down, Attend stops what is left here.
+func (f *Fleet) Attend(ctx context.Context) error {
+	for tick := time.Tick(awaitEvery); f.host.Alive(); {
+		select {
+		case <-ctx.Done():
+			return f.Down(ctx)
+		case <-tick:
+		}
+	}
+	if f.findHost() { // another Up has already taken over
+		return nil
+	}
+	return host.Shutdown(f.site.Dir)
+}
+
+// lastWords returns an error with the end of a log.
+func (f *Fleet) lastWords(name, what string) error {
+	const tailBytes = 1000
+	var tail []byte
+	if log, err := os.Open(f.site.Dir.Log(name)); err == nil {
+		_, _ = log.Seek(-tailBytes, io.SeekEnd) // a shorter log is read whole
+		tail, _ = io.ReadAll(log)
+		_ = log.Close()
+	}
+	return fmt.Errorf("%s %s; %s ends with:\n%s", name, what, f.site.Dir.Log(name), tail)
+}

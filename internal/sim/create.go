@@ -131,9 +131,9 @@ func certify(site layout.Site, authority *pki.Authority) error {
 	issue := func(dir pki.Dir, role pki.Role, name string, hosts ...string) {
 		group.Go(func() error { return authority.Issue(dir, pki.Identity{Role: role, Name: name}, hosts...) })
 	}
-	var addresses []string
+	var addresses, relays []string
 	for _, m := range site.Machines {
-		if m.Host == site.Self {
+		if relays = append(relays, m.Address); m.Host == site.Self {
 			issue(site.Dir.Credentials(string(m.ID)), pki.Agent, string(m.ID), m.Address)
 			addresses = append(addresses, m.Address)
 		}
@@ -141,9 +141,11 @@ func certify(site layout.Site, authority *pki.Authority) error {
 	if len(addresses) > 0 {
 		issue(site.Dir.Relay(), pki.Operator, "relay", slices.Compact(addresses)...)
 	}
+	// An agent's reports pass through a relay at its own address, so the operators answer there too.
+	relays = slices.Compact(slices.Sorted(slices.Values(relays)))
 	for _, o := range site.Operators {
 		if o.Host == site.Self {
-			issue(site.Dir.Credentials(string(o.ID)), pki.Operator, string(o.ID), o.Address)
+			issue(site.Dir.Credentials(string(o.ID)), pki.Operator, string(o.ID), append([]string{o.Address}, relays...)...)
 		}
 	}
 	issue(site.Dir.Credentials("platform"), pki.Platform, site.Self, site.Self)

@@ -33,6 +33,7 @@ type Deps struct {
 	Authority *pki.Authority
 	Scheduler orchestrator.Scheduler
 	Inspector Inspector
+	BackupURL string
 }
 
 // Server answers people's calls.
@@ -53,6 +54,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.ListOverrides.Handle(mux, func(ctx context.Context, _ rpc.None) ([]fleet.Override, error) { return deps.Store.Overrides(ctx) })
 	api.WhatIf.Handle(mux, s.whatIf)
 	api.Apply.Handle(mux, s.apply)
+	api.GetBackupURL.Handle(mux, func(context.Context, rpc.None) (string, error) { return deps.BackupURL, nil })
 	api.AdmitTenant.Handle(mux, s.admitTenant)
 	api.GiveOverride.Handle(mux, s.override)
 	api.SetPause.Handle(mux, s.setPause)

@@ -31,6 +31,8 @@ var (
 var (
 	// Apply creates and changes clusters. It deletes none.
 	Apply = rpc.New[ApplyRequest, Applied]("admin/apply", pki.Admin)
+	// GetBackupURL says where the backup store is, which is where an import leaves its data.
+	GetBackupURL = rpc.New[rpc.None, string]("admin/backup-url", pki.Admin)
 	// AdmitTenant gives a cluster's stable address and a certificate that opens it.
 	AdmitTenant = rpc.New[TenantRequest, TenantReply]("admin/tenant", pki.Admin)
 	// GiveOverride records a data-loss override, unless the evidence is no longer the plan's.

@@ -51,7 +51,7 @@ var sections = []struct {
 	{"Act in an incident:", []string{"override", "prioritize", "pause", "resume"}},
 	{"Check afterwards:", []string{"verify", "report", "audit", "overrides", "salvage"}},
 	{"Change the fleet:", []string{"apply", "import", "delete", "drain", "undrain", "credentials"}},
-	{"Any stopped etcd, with no fleet:", []string{"inspect", "rescue"}},
+	{"Any stopped etcd, with no fleet:", []string{"inspect", "rescue", "unseal"}},
 	{"Break a local fleet:", []string{"sim", "drill"}},
 	{"Run one part:", []string{"operator", "agent", "member"}},
 }

@@ -1,6 +1,7 @@
 package etcddir
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/fnv"
@@ -34,6 +35,8 @@ type bolt struct {
 	// budget is how many more pages may be read. A tree reaches each page once, so this ends the
 	// walk of a graph that only looks like one.
 	budget int64
+	// from, if set, makes a walk ascend, leaving out the subtrees that are wholly below this key.
+	from []byte
 }
 
 type boltMeta struct {
@@ -96,7 +99,7 @@ func viewBolt(path string, read func(*bolt) error) error {
 	if meta.pages > uint64(info.Size()/meta.pageSize) {
 		return damaged("the database is cut short: %d bytes of %d pages", info.Size(), meta.pages)
 	}
-	err = read(&bolt{f, meta, 2 * int64(meta.pages)})
+	err = read(&bolt{file: f, boltMeta: meta, budget: 2 * int64(meta.pages)})
 	if now, nowErr := readMeta(f); nowErr != nil {
 		return nowErr
 	} else if now != meta {
@@ -135,7 +138,7 @@ func (b *bolt) buckets() (map[string][]byte, error) {
 	return found, err
 }
 
-// walk visits a bucket from its last key to its first. A missing bucket is empty.
+// walk visits a bucket from its last key to its first, unless b.from is set. A missing bucket is empty.
 func (b *bolt) walk(header []byte, visit visitor) (err error) {
 	if header == nil {
 		return nil
@@ -164,9 +167,15 @@ func (b *bolt) walkNode(node []byte, depth int, visit visitor) error {
 	if kind != leafPage && (kind != branchPage || count == 0) || pageHeadBytes+count*elementBytes > len(node) {
 		return damaged(malformed)
 	}
-	for i := count - 1; i >= 0; i-- {
+	for i := range count {
+		if b.from == nil {
+			i = count - 1 - i
+		}
 		element := node[pageHeadBytes+i*elementBytes:]
 		if kind == branchPage {
+			if b.from != nil && i+1 < count && startsBelow(element[elementBytes:], b.from) {
+				continue
+			}
 			child, err := b.node(native.Uint64(element[8:]))
 			if err == nil {
 				err = b.walkNode(child, depth-1, visit)
@@ -187,4 +196,11 @@ func (b *bolt) walkNode(node []byte, depth int, visit visitor) error {
 		}
 	}
 	return nil
+}
+
+// startsBelow reports whether a branch element's subtree begins below the key.
+func startsBelow(element, key []byte) bool {
+	at := int64(native.Uint32(element))
+	end := at + int64(native.Uint32(element[4:]))
+	return end <= int64(len(element)) && bytes.Compare(element[at:end], key) < 0
 }

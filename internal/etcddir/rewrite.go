@@ -2,7 +2,6 @@ package etcddir
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -38,7 +37,7 @@ func Rewrite(dataDir string, t Target) error {
 		return err
 	}
 	if owner, err := Owner(dataDir); owner == t.IDs {
-		return syncPaths(dataDir, filepath.Dir(dataDir)) // the last try may have ended before this
+		return syncDataDir(dataDir) // the last try may have ended before this
 	} else if err != nil && fleet.ReasonOf(err) == "" {
 		return err
 	}
@@ -57,14 +56,7 @@ func Rewrite(dataDir string, t Target) error {
 	if err := staged.build(t, from, os.Link); err != nil {
 		return errors.Join(err, os.RemoveAll(string(staged)))
 	}
-	err = exchange(string(staged), live)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = os.Rename(string(staged), live)
-	}
-	if err != nil {
-		return err
-	}
-	if err := syncPaths(dataDir, filepath.Dir(dataDir)); err != nil {
+	if err := replace(live, string(staged)); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(dataDir, stagedName))
@@ -103,6 +95,11 @@ func (m memberDir) build(t Target, from contents, place func(from, to string) er
 	log, err := m.buildDatabase(t, from, place)
 	if err != nil {
 		return err
+	}
+	if t.stock {
+		if err := m.writeSnap(log); err != nil {
+			return err
+		}
 	}
 	var group errgroup.Group
 	group.Go(func() error { return syncPaths(m.db(), m.snap(), string(m)) })
@@ -173,6 +170,21 @@ func createFile(path string, write func(*os.File) error) error {
 	return errors.Join(write(out), out.Close())
 }
 
+// replace durably puts a sibling in the place of a path, and what was there, if anything, in its place.
+func replace(path, sibling string) error {
+	err := exchange(sibling, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.Rename(sibling, path)
+	}
+	if err != nil {
+		return err
+	}
+	return syncDataDir(filepath.Dir(path))
+}
+
+// syncDataDir includes the directory's own name, which may be new.
+func syncDataDir(dataDir string) error { return syncPaths(dataDir, dataDir+"/..") }
+
 func exchange(a, b string) error {
 	if err := unix.Renameat2(unix.AT_FDCWD, a, unix.AT_FDCWD, b, unix.RENAME_EXCHANGE); err != nil {
 		return &os.LinkError{Op: "exchange", Old: a, New: b, Err: err}
@@ -180,47 +192,3 @@ func exchange(a, b string) error {
 	return nil
 }
 
-// Lock takes the lock that a running etcd holds on its database, so that none can start until
-// unlock is called. It refuses with Busy if one is running, even a paused one. It changes no byte.
-func Lock(dataDir string) (unlock func(), err error) {
-	m := locate(dataDir)
-	f, _, err := openRegular(m.db())
-	if errors.Is(err, fs.ErrNotExist) {
-		return func() {}, m.checkLogUnlocked()
-	} else if err != nil {
-		return nil, err
-	}
-	if err = unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		err = fleet.Refuse(fleet.Busy, "%s is in use by another process", dataDir)
-	} else if err == nil {
-		err = m.checkLogUnlocked()
-	}
-	// A child that another goroutine is forking shares the descriptor, so closing it is not enough.
-	unlock = func() { _ = unix.Flock(int(f.Fd()), unix.LOCK_UN); release(f) }
-	if err != nil {
-		unlock()
-		return nil, err
-	}
-	return unlock, nil
-}
-
-// checkLogUnlocked finds an etcd whose database was deleted or is being replaced by a snapshot.
-func (m memberDir) checkLogUnlocked() error {
-	names, err := m.segments()
-	if err != nil || len(names) == 0 {
-		return err
-	}
-	s, err := m.openSegment(names[len(names)-1], nil)
-	if err != nil {
-		return err
-	}
-	defer release(s.file)
-	lock := unix.Flock_t{Type: unix.F_RDLCK}
-	if err := unix.FcntlFlock(s.file.Fd(), unix.F_OFD_GETLK, &lock); err != nil {
-		return fmt.Errorf("look for a lock on %s: %w", s.file.Name(), err)
-	}
-	if lock.Type != unix.F_UNLCK {
-		return fleet.Refuse(fleet.Busy, "%s is in use by another process", filepath.Dir(string(m)))
-	}
-	return nil
-}

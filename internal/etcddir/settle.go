@@ -121,8 +121,11 @@ func (s settlement) settle() error {
 		schema.MustUnsafeSaveConfStateToBackend(lg, tx, &raftpb.ConfState{Voters: []uint64{uint64(s.Self.ID)}})
 	}
 	if s.MinRevision != 0 {
-		// etcd boots at no less than its scheduled compaction, and then carries that out.
-		mvcc.UnsafeSetScheduledCompact(tx, int64(max(s.MinRevision, db.revision+1)))
+		// etcd boots at no less than its last compaction. Calling that finished leaves the old
+		// revisions on disk until the next one, and keeps a pass over them out of the recovery.
+		revision := int64(max(s.MinRevision, db.revision+1))
+		mvcc.UnsafeSetScheduledCompact(tx, revision)
+		mvcc.UnsafeSetFinishedCompact(tx, revision)
 	}
 	schema.UnsafeUpdateConsistentIndexForce(tx, uint64(s.Applied.Index), uint64(s.Applied.Term))
 	tx.Unlock()
@@ -173,6 +176,9 @@ func request(e entry) *pb.InternalRaftRequest {
 	if e.kind != raftpb.EntryNormal || len(e.payload) == 0 || proto.Unmarshal(e.payload, r) != nil ||
 		r.ClusterMemberAttrSet != nil || r.ClusterVersionSet != nil || r.DowngradeInfoSet != nil {
 		return nil
+	}
+	if proto.Size(r) == proto.Size(&pb.InternalRaftRequest{ID: r.ID})+len(r.ProtoReflect().GetUnknown()) {
+		return nil // a request of the v2 API, which shares only the ID field
 	}
 	return r
 }

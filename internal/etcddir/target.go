@@ -28,6 +28,15 @@ type Target struct {
 	Snapshot string
 	// KeepFrom asks a source to keep the entries after this index, where they are on disk.
 	KeepFrom fleet.Index
+	// stock is set for a directory that stock etcd will start, under any name.
+	stock bool
+}
+
+func (t Target) metadata() metadata {
+	if t.stock {
+		return metadata{IDs: t.IDs}
+	}
+	return metadata{t.IDs, t.Name}
 }
 
 // Check refuses a target that is incomplete, before anything is touched.
@@ -87,7 +96,7 @@ func everyMember(d *fleet.Disk) (ids []fleet.MemberID) {
 
 // plan returns the log that makes the data into the target. No data is the zero Disk.
 func (t Target) plan(d *fleet.Disk) newLog {
-	l := newLog{metadata: metadata{t.IDs, t.Name}, members: d.Membership, term: max(t.Generation.FirstTerm(), d.Log.Last.Term)}
+	l := newLog{metadata: t.metadata(), members: d.Membership, term: max(t.Generation.FirstTerm(), d.Log.Last.Term)}
 	if t.Kind != api.AsSource {
 		// It is in no membership, so it can't campaign. The leader's log or snapshot will add it.
 		l.kept, l.commit = after(d.Log, d.Applied), d.Commit.Index
@@ -115,7 +124,7 @@ func (t Target) plan(d *fleet.Disk) newLog {
 func (t Target) planSettled(last fleet.Index) newLog {
 	base := fleet.Position{Term: t.Generation.FirstTerm(), Index: last + 1}
 	return newLog{
-		metadata: metadata{t.IDs, t.Name}, kept: fleet.Log{Base: base, Last: base},
+		metadata: t.metadata(), kept: fleet.Log{Base: base, Last: base},
 		members: fleet.Membership{{ID: t.IDs.Member}}, term: base.Term, commit: base.Index,
 	}
 }

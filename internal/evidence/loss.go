@@ -9,9 +9,9 @@ import (
 	"requorum/internal/fleet"
 )
 
-// revisionLeap is how far an override moves the revision past the highest one known. At 10,000
+// RevisionLeap is how far an override moves the revision past the highest one known. At 10,000
 // writes a second, that covers a day of writes that no report mentioned.
-const revisionLeap = 1_000_000_000
+const RevisionLeap = 1_000_000_000
 
 // Blocked describes a case whose verdict has no origin (rule 10). backup is the newest, or nil.
 func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
@@ -106,7 +106,7 @@ func Overridden(c fleet.Case, o fleet.Override) (fleet.Origin, *fleet.Refusal) {
 	if c.Earlier != nil {
 		highest = max(highest, c.Earlier.MinRevision)
 	}
-	origin.MinRevision = highest + revisionLeap
+	origin.MinRevision = highest + RevisionLeap
 	c.Witnesses = slices.DeleteFunc(slices.Clone(c.Witnesses), func(w fleet.Witness) bool {
 		return w.Testimony == nil || w.Testimony.SealedThrough < c.Closing
 	})

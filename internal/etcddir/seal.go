@@ -1,0 +1,116 @@
+package etcddir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"requorum/internal/fleet"
+)
+
+// Lock takes the lock that a running etcd holds on its database, so that none can start until
+// unlock is called. It refuses with Busy if one is running, even a paused one. It changes no byte.
+func Lock(dataDir string) (unlock func(), err error) { return lock(dataDir, unix.LOCK_EX) }
+
+// LockToRead is like Lock, but does not exclude other readers.
+func LockToRead(dataDir string) (unlock func(), err error) { return lock(dataDir, unix.LOCK_SH) }
+
+func lock(dataDir string, how int) (unlock func(), err error) {
+	m, busy := locate(dataDir), false
+	unlock = func() {}
+	switch f, _, err := openRegular(m.db()); {
+	case err == nil:
+		// A child that another goroutine is forking shares the descriptor, so closing it is not enough.
+		unlock = func() { _ = unix.Flock(int(f.Fd()), unix.LOCK_UN); release(f) }
+		err = unix.Flock(int(f.Fd()), how|unix.LOCK_NB)
+		if busy = errors.Is(err, unix.EWOULDBLOCK); err != nil && !busy {
+			unlock()
+			return nil, fmt.Errorf("lock %s: %w", m.db(), err)
+		}
+	case !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	}
+	if !busy {
+		busy, err = m.logLocked()
+	}
+	if busy {
+		err = fleet.Refuse(fleet.Busy, "%s is in use by another process", dataDir)
+	}
+	if err != nil {
+		unlock()
+		return nil, err
+	}
+	return unlock, nil
+}
+
+// logLocked finds an etcd whose database was deleted or is being replaced by a snapshot.
+func (m memberDir) logLocked() (bool, error) {
+	names, err := m.segments()
+	if err != nil || len(names) == 0 {
+		return false, err
+	}
+	s, err := m.openSegment(names[len(names)-1], nil)
+	if err != nil {
+		return false, err
+	}
+	defer release(s.file)
+	lock := unix.Flock_t{Type: unix.F_RDLCK}
+	if err := unix.FcntlFlock(s.file.Fd(), unix.F_OFD_GETLK, &lock); err != nil {
+		return false, fmt.Errorf("look for a lock on %s: %w", s.file.Name(), err)
+	}
+	return lock.Type != unix.F_UNLCK, nil
+}
+
+// IsDataDir reports whether a directory is, or could only be, etcd's: it has a member directory or
+// a seal, or nothing at all.
+func IsDataDir(dir string) bool {
+	files, err := os.ReadDir(dir)
+	others := false
+	for _, f := range files {
+		if f.Name() == memberName {
+			return true
+		}
+		others = others || f.Name() != "lost+found"
+	}
+	return err == nil && !others
+}
+
+// Seal makes stock etcd refuse a data directory, by exchanging its member directory for a file that
+// holds the note. Moving or deleting the data would not do: etcd would start an empty cluster.
+// A directory that is sealed already is left as it is.
+func Seal(dataDir string, note []byte) error {
+	if IsSealed(dataDir) {
+		return syncPaths(dataDir)
+	}
+	live, aside := filepath.Join(dataDir, memberName), filepath.Join(dataDir, sealedName)
+	if err := createFile(aside, func(f *os.File) error { _, err := f.Write(note); return errors.Join(err, f.Sync()) }); err != nil {
+		return err
+	}
+	return replace(live, aside)
+}
+
+// SealNote returns the note of a sealed directory.
+func SealNote(dataDir string) ([]byte, error) {
+	return os.ReadFile(filepath.Join(dataDir, memberName))
+}
+
+// Unseal undoes Seal exactly.
+func Unseal(dataDir string) error {
+	live, aside := filepath.Join(dataDir, memberName), filepath.Join(dataDir, sealedName)
+	if IsSealed(dataDir) {
+		if err := exchange(live, aside); errors.Is(err, fs.ErrNotExist) {
+			aside = live // it was empty
+		} else if err != nil {
+			return err
+		}
+	}
+	// Unlike os.Remove, this can't take a directory.
+	if err := unix.Unlink(aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return &os.PathError{Op: "remove", Path: aside, Err: err}
+	}
+	return syncPaths(dataDir)
+}

@@ -80,7 +80,7 @@ func TestEveryOperatorHearsTheNewestState(t *testing.T) {
 func TestAFloorOutlivesItsMachineAndTheOperators(t *testing.T) {
 	w := newWorld(t)
 	first, second := w.newMachine(), w.newMachine()
-	w.eachOperator(func(o *operator) { o.sharers = []string{second.Listen} })
+	w.eachOperator(func(o *operator) { o.sharers["uid-shop"] = []string{second.Listen} })
 	c := first.create("shop")
 	old := filepath.Join(w.dir, "old")
 	c.copyTo(old)

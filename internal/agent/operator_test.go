@@ -27,7 +27,7 @@ type operator struct {
 	// silent makes it hang, as a dead machine does. shut makes it grant nothing.
 	silent, shut bool
 	lease        time.Duration
-	sharers      []string
+	sharers      map[fleet.ClusterUID][]string
 	hints        map[fleet.VolumeID]api.VolumeHint
 	reports      int
 	renewals     int
@@ -37,7 +37,7 @@ func (w *world) newOperator() *operator {
 	creds := w.credentials(pki.Identity{Role: pki.Operator, Name: fmt.Sprintf("op%d", len(w.operators))})
 	l, err := net.Listen("tcp", w.address())
 	require.NoError(w.t, err)
-	o := &operator{addr: l.Addr().String(), agents: rpc.NewClient(creds, pki.Agent), lease: time.Minute}
+	o := &operator{addr: l.Addr().String(), agents: rpc.NewClient(creds, pki.Agent), lease: time.Minute, sharers: map[fleet.ClusterUID][]string{}}
 	mux := http.NewServeMux()
 	api.SendReport.Handle(mux, o.report)
 	api.RenewLease.Handle(mux, o.renew)
@@ -103,7 +103,7 @@ func (o *operator) renew(_ context.Context, req api.LeaseRequest) (api.LeaseGran
 		grant.Covers = req.Members
 	}
 	for _, id := range grant.Covers {
-		grant.Agents[id.UID] = slices.Clone(o.sharers)
+		grant.Agents[id.UID] = slices.Clone(o.sharers[id.UID])
 	}
 	return grant, nil
 }

@@ -79,7 +79,7 @@ func mortalAgent(arg string) error {
 
 // world is one test's authority, operators and machines, on a loopback address of its own.
 type world struct {
-	t         *testing.T
+	t         testing.TB
 	dir, host string
 	port      int
 	authority *pki.Authority
@@ -92,7 +92,7 @@ func newWorld(t *testing.T) *world {
 	return newSerialWorld(t)
 }
 
-func newSerialWorld(t *testing.T) *world {
+func newSerialWorld(t testing.TB) *world {
 	w := &world{t: t, dir: t.TempDir(), host: fmt.Sprintf("127.%d.%d.%d", 200+rand.N(50), rand.N(256), 1+rand.N(254)), port: 17000}
 	var err error
 	w.authority, err = pki.CreateAuthority(filepath.Join(w.dir, "ca"))
@@ -193,7 +193,7 @@ func (m *machine) shutDown() {
 		return len(pids) == 0
 	})
 	text, _ := os.ReadFile(m.logPath())
-	if m.t.Failed() || testing.Verbose() {
+	if m.t.Failed() {
 		m.t.Logf("%s:\n%s", m.logPath(), text)
 	}
 	require.NotContains(m.t, string(text), "DATA RACE")

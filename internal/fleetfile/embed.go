@@ -12,6 +12,14 @@ type Fields = fields
 // Fleet reads a whole fleet.
 func (v value) Fleet() *File { return v.r.file(v) }
 
+// Source returns the value as YAML.
+func (v value) Source() string {
+	if v.empty() {
+		return ""
+	}
+	return v.node.String() + "\n"
+}
+
 // Fail records a mistake, unless there is an earlier one.
 func (v value) Fail(format string, args ...any) { v.fail(format, args...) }
 

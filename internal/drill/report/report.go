@@ -89,6 +89,9 @@ type Guarantee struct {
 
 // Costs are what the recovery used, from the first fault on.
 type Costs struct {
+	// BytesCopied went from member to member. BytesMoved are volumes that the simulation carried
+	// between hosts, which real storage would not have to.
+	BytesMoved      int64 `json:"bytesMoved"`
 	BytesCopied     int64 `json:"bytesCopied"`
 	BackupBytesRead int64 `json:"backupBytesRead"`
 	SchedulerCalls  int64 `json:"schedulerCalls"`
@@ -250,6 +253,14 @@ func Merge(shards []*Report) (*Report, error) {
 		}
 		all.Clusters, all.Length = append(all.Clusters, s.Clusters...), max(all.Length, s.Length)
 		all.Latency.Merge(s.Latency)
+		// The counters are the whole fleet's, and a shard sees only its own host's operators.
+		if c := all.Costs; c != nil && s.Costs != nil {
+			all.Costs = &Costs{
+				max(c.BytesMoved, s.Costs.BytesMoved), max(c.BytesCopied, s.Costs.BytesCopied), max(c.BackupBytesRead, s.Costs.BackupBytesRead),
+				max(c.SchedulerCalls, s.Costs.SchedulerCalls), max(c.Refusals, s.Costs.Refusals),
+				max(c.OperatorCores, s.Costs.OperatorCores), max(c.OperatorBytes, s.Costs.OperatorBytes),
+			}
+		}
 	}
 	if len(shards) < first.Shards {
 		return nil, fleet.Refuse(fleet.Invalid, "shard %d of %d is missing", len(shards), first.Shards)

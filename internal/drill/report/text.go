@@ -67,6 +67,9 @@ func (r *Report) Text(w io.Writer) {
 	if c := r.Costs; c != nil {
 		fmt.Fprintf(table, "scheduler\t%d calls, %d refused\n", c.SchedulerCalls, c.Refusals)
 		fmt.Fprintf(table, "bytes\t%s copied, %s read from the backup store\n", humanize.Bytes(uint64(c.BytesCopied)), humanize.Bytes(uint64(c.BackupBytesRead)))
+		if c.BytesMoved > 0 {
+			fmt.Fprintf(table, "moved between hosts\t%s\n", humanize.Bytes(uint64(c.BytesMoved)))
+		}
 		if c.OperatorBytes > 0 {
 			fmt.Fprintf(table, "busiest operator\t%.2f cores, %s\n", c.OperatorCores, humanize.Bytes(uint64(c.OperatorBytes)))
 		}

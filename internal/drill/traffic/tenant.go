@@ -25,6 +25,9 @@ import (
 // to two minutes, and would be measured in place of the recovery.
 const redial = 100 * time.Millisecond
 
+// recentProbes is how many probes in a row must go unacknowledged for a cluster to look down.
+const recentProbes = 3
+
 // Dial returns a stock client that redials quickly. It connects when it is first used.
 func Dial(endpoints []string, config *tls.Config) (*clientv3.Client, error) {
 	return dial(endpoints, config, redial)
@@ -281,6 +284,13 @@ func (t *Tenant) Probes() []history.Op {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return settled(t.probes)
+}
+
+// Writable reports whether one of the last few probes was acknowledged.
+func (t *Tenant) Writable() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.probes[max(len(t.probes)-recentProbes, 0):], func(p *history.Op) bool { return p.Answered })
 }
 
 // Acknowledged counts the writes acknowledged so far.

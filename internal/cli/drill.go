@@ -1,0 +1,233 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"requorum/internal/drill"
+	"requorum/internal/drill/contender"
+	"requorum/internal/drill/report"
+	"requorum/internal/fleet"
+)
+
+func init() { register(drillCommand, demoCommand) }
+
+// maxSeed keeps a new seed short enough to type again.
+const maxSeed = 1_000_000
+
+func newSeed() uint64 { return 1 + rand.Uint64N(maxSeed) }
+
+// reportFiles are where a report is written, besides standard output.
+type reportFiles struct{ json, plot string }
+
+func (f *reportFiles) flags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.json, "json", "", "also write the report as JSON to this file")
+	cmd.Flags().StringVar(&f.plot, "plot", "", "write a plot of clusters writable over time to this SVG file")
+}
+
+// check finds a wrong path before a long run, and not after it.
+func (f *reportFiles) check() error {
+	for _, path := range []string{f.json, f.plot} {
+		if info, err := os.Stat(filepath.Dir(path)); err != nil || !info.IsDir() {
+			return fleet.Refuse(fleet.Invalid, "%s can't be written: %s is not a directory", path, filepath.Dir(path))
+		}
+	}
+	return nil
+}
+
+func (f *reportFiles) finish(g *globals, cmd *cobra.Command, r *report.Report) error {
+	err := g.print(cmd, r, r.Text)
+	if f.json != "" {
+		text, failed := json.Marshal(r)
+		err = errors.Join(err, failed, renameio.WriteFile(f.json, append(text, '\n'), 0o644))
+	}
+	if f.plot != "" {
+		err = errors.Join(err, renameio.WriteFile(f.plot, report.Plot([]*report.Report{r}), 0o644))
+	}
+	if !r.Summary.Passed {
+		err = errors.Join(err, fmt.Errorf("the drill failed, with seed %d", r.Seed))
+	}
+	return err
+}
+
+func drillCommand(g *globals) *cobra.Command {
+	var (
+		o             drill.Options
+		files         reportFiles
+		shard, start  string
+		operatorFlags []string
+	)
+	cmd := &cobra.Command{
+		Use: "drill SCENARIO", Short: "Run a scenario's traffic and faults, and judge what clients saw", Args: cobra.ExactArgs(1),
+		Long: "Start a fleet, send traffic through real etcd clients, inject the scenario's faults, and check\n" +
+			"every request and reply. With --dir, drill the fleet that is running there, and leave it running.",
+		Example: "  requorum drill scenarios/storm.yaml --json storm.json\n" +
+			"  requorum drill scenarios/storm.yaml --contender reattach --seed 7\n" +
+			"  requorum drill scenarios/storm.yaml --operator-flag=--admission=false\n" +
+			"  requorum drill scenarios/harborline.yaml --dir fleet --seed 7 --shard 3/40 --start 1800000000",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			sc, err := drill.Load(args[0])
+			if err != nil {
+				return err
+			}
+			sc.OperatorFlags = append(sc.OperatorFlags, operatorFlags...)
+			if err := errors.Join(files.check(), parseShard(shard, &o), parseStart(start, &o)); err != nil {
+				return err
+			}
+			// REQUORUM_DIR is not enough: a drill breaks a running fleet only when it is named.
+			if o.Attach = cmd.Flags().Changed("dir"); o.Attach {
+				o.Dir = g.dir
+			}
+			if !cmd.Flags().Changed("seed") {
+				if o.Shards > 1 {
+					return fleet.Refuse(fleet.Invalid, "shards need a common --seed")
+				}
+				o.Seed = newSeed()
+			}
+			o.Log = func(line string) { fmt.Fprintln(cmd.ErrOrStderr(), line) }
+			r, err := drill.Run(cmd.Context(), *sc, o)
+			if r == nil || cmd.Context().Err() != nil {
+				return err
+			}
+			return errors.Join(files.finish(g, cmd, r), err)
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&o.Seed, "seed", 0, "the seed of the traffic and the world's delays (default: a new one)")
+	flags.StringVar(&o.Contender, "contender", report.Requorum, "what recovers the clusters: requorum, restore, force or reattach")
+	flags.BoolVar(&o.Keep, "keep", false, "keep the fleet's directory, with its logs and every history")
+	flags.StringArrayVar(&operatorFlags, "operator-flag", nil, "a flag for the operators, such as --warm=false; may be repeated")
+	flags.StringVar(&shard, "shard", "", "with --dir: send the traffic of shard I/N, counted from 0; shard 0 injects the faults")
+	flags.StringVar(&start, "start", "", "when the traffic begins, as Unix seconds or RFC 3339 (default: once the data is loaded)")
+	flags.BoolVar(&o.Outside, "outside-faults", false, "with --dir and --start: inject nothing, since something else will, on time")
+	files.flags(cmd)
+	cmd.AddCommand(drillMergeCommand(g), drillPlotCommand(), drillFleetCommand(), drillMemberCommand())
+	return cmd
+}
+
+func parseShard(text string, o *drill.Options) error {
+	if text == "" {
+		return nil
+	}
+	i, n, _ := strings.Cut(text, "/")
+	shard, err := strconv.Atoi(i)
+	if o.Shards, _ = strconv.Atoi(n); err != nil || o.Shards < 1 {
+		return fleet.Refuse(fleet.Invalid, "--shard must look like 0/4, not %q", text)
+	}
+	o.Shard = shard
+	return nil
+}
+
+func parseStart(text string, o *drill.Options) error {
+	if text == "" {
+		return nil
+	}
+	var err error
+	if seconds, notNumber := strconv.ParseInt(text, 10, 64); notNumber == nil {
+		o.Start = time.Unix(seconds, 0)
+	} else if o.Start, err = time.Parse(time.RFC3339, text); err != nil {
+		return fleet.Refuse(fleet.Invalid, "--start must be Unix seconds or look like 2030-01-02T15:04:05Z, not %q", text)
+	}
+	if wait := time.Until(o.Start); wait < 0 || wait > 24*time.Hour {
+		return fleet.Refuse(fleet.Invalid, "--start must be within the next day, and is %s", o.Start.Format(time.RFC3339))
+	}
+	return nil
+}
+
+func loadReports(paths []string) (reports []*report.Report, err error) {
+	reports = make([]*report.Report, len(paths))
+	for i := 0; i < len(paths) && err == nil; i++ {
+		reports[i], err = report.Load(paths[i])
+	}
+	return reports, err
+}
+
+func drillMergeCommand(g *globals) *cobra.Command {
+	var files reportFiles
+	cmd := &cobra.Command{
+		Use: "merge JSON...", Short: "Make one report of the JSON of every shard of a run", Args: cobra.MinimumNArgs(1),
+		Example: "  requorum drill merge shard-*.json --json harborline.json",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			shards, err := loadReports(args)
+			if err = errors.Join(err, files.check()); err != nil {
+				return err
+			}
+			r, err := report.Merge(shards)
+			if err != nil {
+				return err
+			}
+			return files.finish(g, cmd, r)
+		},
+	}
+	files.flags(cmd)
+	return cmd
+}
+
+func drillPlotCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "plot JSON...", Short: "Print an SVG plot of clusters writable over time, with a line for each run", Args: cobra.MinimumNArgs(1),
+		Example: "  requorum drill plot requorum.json reattach.json restore.json > storm.svg",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			runs, err := loadReports(args)
+			if err == nil {
+				_, err = cmd.OutOrStdout().Write(report.Plot(runs))
+			}
+			return err
+		},
+	}
+}
+
+func drillFleetCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "fleet SCENARIO", Short: "Print a scenario's fleet file, to start it by hand", Args: cobra.ExactArgs(1),
+		Example: "  requorum drill fleet scenarios/harborline.yaml > fleet.yaml",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			sc, err := drill.Load(args[0])
+			if err == nil {
+				_, err = io.WriteString(cmd.OutOrStdout(), sc.FleetText)
+			}
+			return err
+		},
+	}
+}
+
+func drillMemberCommand() *cobra.Command {
+	var volume, config string
+	cmd := &cobra.Command{
+		Use: "member", Short: "Run stock etcd for a contender", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return contender.RunMember(cmd.Context(), volume, config) },
+	}
+	cmd.Flags().StringVar(&volume, "volume", "", "the volume's directory")
+	cmd.Flags().StringVar(&config, "config", "", "the member's settings, as JSON")
+	return cmd
+}
+
+func demoCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use: "demo", Short: "Start a small fleet, kill a zone under load, and check every write", Args: cobra.NoArgs,
+		Long: "Start a small fleet in a temporary directory, write to it, kill a zone, show the recovery,\n" +
+			"check every acknowledged write, and clean up.",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			out := cmd.OutOrStdout()
+			if g.output == "json" {
+				out = cmd.ErrOrStderr()
+			}
+			r, err := drill.Demo(cmd.Context(), drill.Options{Seed: newSeed()}, out)
+			if r == nil || cmd.Context().Err() != nil {
+				return err
+			}
+			return errors.Join(new(reportFiles).finish(g, cmd, r), err)
+		},
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -63,6 +64,13 @@ func (s *Store) Ready() <-chan struct{} { return s.cache.ready }
 
 // Sync returns when the cache reflects a linearizable read that began after the call.
 func (s *Store) Sync(ctx context.Context) error {
+	if err := s.corroborate(ctx); err != nil {
+		return err
+	}
+	return s.sync(ctx)
+}
+
+func (s *Store) sync(ctx context.Context) error {
 	return s.call(ctx, func(ctx context.Context, server *etcdserver.EtcdServer) error {
 		if err := server.LinearizableReadNotify(ctx); err != nil {
 			return err
@@ -114,6 +122,16 @@ func (c *cache) await(ctx context.Context, source *etcdserver.EtcdServer, revisi
 		case <-advanced:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+	}
+}
+
+// keep follows the server until ctx ends.
+func (c *cache) keep(ctx context.Context, server *etcdserver.EtcdServer) {
+	for ok := true; ok; ok = pause(ctx, retryPause) {
+		if err := c.follow(ctx, server); errors.Is(err, errUnreadable) {
+			slog.Error("the ledger's cache has stopped", "error", err)
+			pause(ctx, callTimeout)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -46,16 +45,20 @@ func Create(dir string, self fleet.OperatorID, operators map[fleet.OperatorID]st
 			Data: pbutil.MustMarshalMessage(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(member)), Context: context}),
 		})
 	}
-	data := filepath.Join(dir, "etcd")
+	data := directory(dir).data()
+	useSmallSegments()
 	if err := os.MkdirAll(datadir.ToSnapDir(data), 0o700); err != nil {
 		return err
 	}
 	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(data), pbutil.MustMarshalMessage(&pb.Metadata{
-		NodeID: new(uint64(id)), ClusterID: new(uint64(fleet.ClusterUID("ledger").EtcdClusterID(generation))),
+		NodeID: new(uint64(id)), ClusterID: new(uint64(uid.EtcdClusterID(generation))),
 	}))
 	if err != nil {
 		return fmt.Errorf("creating the ledger's log: %w", err)
 	}
 	state := &raftpb.HardState{Term: new(uint64(generation.FirstTerm())), Commit: new(uint64(len(entries)))}
-	return errors.Join(log.Save(state, entries), log.Close())
+	if err := errors.Join(log.Save(state, entries), log.Close()); err != nil {
+		return err
+	}
+	return directory(dir).write(manifest{Operator: self, Address: p[self], Member: id})
 }

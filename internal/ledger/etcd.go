@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"context"
 	"net/url"
+	"sync"
 	"time"
 
 	"go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/logutil"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/config"
@@ -12,6 +15,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
 
+	"requorum/internal/api"
+	"requorum/internal/etcddir"
+	"requorum/internal/fleet"
 	"requorum/internal/pki"
 )
 
@@ -29,9 +35,27 @@ const (
 	snapshotEvery  = 2000
 )
 
+// uid gives each generation of the ledger its own etcd cluster ID.
+const uid fleet.ClusterUID = "ledger"
+
+var useSmallSegments = sync.OnceFunc(etcddir.UseSmallSegments)
+
+func target(kind api.RewriteKind, member fleet.MemberID) etcddir.Target {
+	g := member.Generation()
+	return etcddir.Target{Kind: kind, IDs: etcddir.IDs{Cluster: uid.EtcdClusterID(g), Member: member}, Generation: g}
+}
+
+func leads(server *etcdserver.EtcdServer) bool { return server.Leader() == server.MemberID() }
+
+// barrier commits and applies an entry that changes nothing.
+func barrier(ctx context.Context, server *etcdserver.EtcdServer) error {
+	_, err := server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
+	return err
+}
+
 // startEtcd runs the etcd server without listeners: the replica owns the peer port, because it must
 // answer there while etcd can't run, and calls come from inside the process.
-func (r *replica) startEtcd() (*etcdserver.EtcdServer, error) {
+func (r *replica) startEtcd(dataDir string) (*etcdserver.EtcdServer, error) {
 	logs := logutil.DefaultZapLoggerConfig
 	logs.Level, logs.DisableStacktrace = zap.NewAtomicLevelAt(zap.ErrorLevel), true
 	logger, err := logs.Build()
@@ -45,12 +69,12 @@ func (r *replica) startEtcd() (*etcdserver.EtcdServer, error) {
 	}
 	defaults := embed.NewConfig()
 	server, err := etcdserver.NewServer(config.ServerConfig{
-		Name: string(r.self), DataDir: r.dataDir(), Logger: logger.Named("ledger"),
+		Name: string(r.self), DataDir: dataDir, Logger: logger.Named("ledger"),
 		PeerURLs: []url.URL{{Scheme: "https", Host: r.peers[r.self]}}, PeerTLSInfo: tls,
 		TickMs: uint(heartbeat.Milliseconds()), ElectionTicks: electionTicks, PreVote: true,
 		SnapshotCount: snapshotEvery, SnapshotCatchUpEntries: catchUpEntries,
 		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: history,
-		QuotaBackendBytes: quotaBytes, MaxRequestBytes: maxRequestBytes, MaxLearners: len(r.peers),
+		QuotaBackendBytes: quotaBytes, MaxRequestBytes: maxRequestBytes, MaxLearners: etcddir.MaxLearners,
 		BackendFreelistType: bbolt.FreelistMapType,
 
 		MaxSnapFiles: defaults.MaxSnapFiles, MaxWALFiles: defaults.MaxWalFiles, MaxTxnOps: defaults.MaxTxnOps,

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"net/http"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -38,18 +39,23 @@ type Record struct {
 // Store is one operator's access to the ledger. Without a quorum a call fails when its context
 // ends, or after callTimeout. A write that fails with anything but a refusal may still take effect.
 type Store struct {
-	replica *replica
-	cache   *cache
+	replica   *replica
+	cache     *cache
+	sightings sightings
 }
 
 // Start runs this operator's replica until ctx ends or Close is called. It does not wait for a quorum.
 func Start(ctx context.Context, cfg Config) (*Store, error) {
-	c := newCache()
-	r, err := startReplica(ctx, cfg, c)
+	r, err := newReplica(cfg)
 	if err != nil {
 		return nil, err
 	}
-	return &Store{replica: r, cache: c}, nil
+	s := &Store{replica: r, cache: r.cache, sightings: sightings{newest: map[fleet.ClusterUID]fleet.Identity{}}}
+	mux := http.NewServeMux()
+	if err := r.start(ctx, mux); err != nil {
+		return nil, err
+	}
+	return s, nil
 }
 
 // Close stops the replica and waits for it.
@@ -57,6 +63,9 @@ func (s *Store) Close() { s.replica.close() }
 
 // Get reads a record linearizably. It refuses with fleet.NotFound if there is none.
 func (s *Store) Get(ctx context.Context, name fleet.ClusterName) (Record, error) {
+	if err := s.corroborate(ctx); err != nil {
+		return Record{}, err
+	}
 	kvs, err := s.read(ctx, oneKey(clusterKey(name)))
 	if err != nil {
 		return Record{}, err
@@ -73,6 +82,9 @@ func (s *Store) Put(ctx context.Context, r Record, cert *fleet.Certificate) (Rec
 	name := r.Spec.Name
 	if name == "" {
 		return Record{}, fleet.Refuse(fleet.Invalid, "the record has no cluster name")
+	}
+	if err := s.corroborate(ctx); err != nil {
+		return Record{}, err
 	}
 	also := new(pb.TxnRequest)
 	if cert != nil {

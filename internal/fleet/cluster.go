@@ -60,6 +60,9 @@ type Cluster struct {
 	Verified []MemberID `json:"verified,omitempty"`
 	// Dispute is set while the copies differ and no majority agrees. It needs a person.
 	Dispute string `json:"dispute,omitempty"`
+	// Unproved is set by a rebuild of the ledger while the cluster's volumes don't prove its state.
+	// The rest of the record may then be old, and no step is taken on it.
+	Unproved *Block `json:"unproved,omitempty"`
 	// Pause stops all work on the cluster.
 	Pause    *Pause `json:"pause,omitempty"`
 	Deleting bool   `json:"deleting,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"requorum/internal/fleet"
@@ -40,7 +41,9 @@ func (c *cache) lacks(id fleet.Identity) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	r, ok := c.records[id.Volume.Cluster()]
-	return ok && r.UID == id.UID && !unproved(r.Cluster) && (id.Generation() > r.Generation || uint32(id.Member) > r.Serial)
+	newer := ok && r.UID == id.UID && (id.Generation() > r.Generation || uint32(id.Member) > r.Serial)
+	// A rebuild already knows that it can't account for these.
+	return newer && r.Unproved == nil && !slices.ContainsFunc(r.Retired, func(x fleet.Retired) bool { return x.Volume == id.Volume })
 }
 
 // corroborate checks the sightings against a read of the ledger that begins after them.
@@ -67,5 +70,3 @@ func (s *Store) corroborate(ctx context.Context) error {
 	maps.DeleteFunc(s.sightings.newest, func(uid fleet.ClusterUID, id fleet.Identity) bool { return seen[uid] == id })
 	return nil
 }
-
-func unproved(fleet.Cluster) bool { return false }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"requorum/internal/evidence"
 	"requorum/internal/fleet"
 )
 
@@ -72,7 +73,7 @@ func judge(m manifest, disk fleet.Disk, answers map[fleet.OperatorID]answer, oth
 		doubted = doubted || a.Unchecked
 	}
 
-	voters := disk.Membership.Voters()
+	voters := evidence.Memberships(disk, disk.Commit.Index)[0].Voters()
 	size := len(voters)
 	if !slices.Contains(voters, m.Member) {
 		// It may have been promoted since, so it never vouches for itself alone.

@@ -22,12 +22,10 @@ func peersOf(self fleet.OperatorID, operators map[fleet.OperatorID]string) (peer
 	}
 	p := peers{}
 	for name, address := range operators {
-		host, text, _ := net.SplitHostPort(address)
-		port, err := strconv.ParseUint(text, 10, 16)
-		if err != nil || host == "" || port == 0 || port == 65535 {
-			return nil, fleet.Refuse(fleet.Invalid, "the address of %s must be host:port with a port from 1 to 65534, not %q", name, address)
+		address, err := ledgerAddress(address)
+		if err != nil {
+			return nil, err
 		}
-		address = net.JoinHostPort(host, strconv.FormatUint(port+1, 10))
 		if other, taken := p.at("https://" + address); taken {
 			return nil, fleet.Refuse(fleet.Invalid, "%s and %s have the same address", name, other)
 		}
@@ -48,4 +46,14 @@ func (p peers) at(url string) (fleet.OperatorID, bool) {
 		}
 	}
 	return "", false
+}
+
+// ledgerAddress returns the host:port of the ledger of the operator at an rpc host:port.
+func ledgerAddress(operator string) (string, error) {
+	host, text, _ := net.SplitHostPort(operator)
+	port, err := strconv.ParseUint(text, 10, 16)
+	if err != nil || host == "" || port == 0 || port == 65535 {
+		return "", fleet.Refuse(fleet.Invalid, "an operator's address must be host:port with a port from 1 to 65534, not %q", operator)
+	}
+	return net.JoinHostPort(host, strconv.FormatUint(port+1, 10)), nil
 }

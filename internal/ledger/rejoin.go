@@ -46,14 +46,18 @@ func (r *replica) rejoin(ctx context.Context) error {
 	defer cancel()
 	member, err := readmit.Call(ctx, r.client, r.peers[leader], a.Seat.ID)
 	r.answers.forget(leader)
-	if err != nil {
+	if reason := fleet.ReasonOf(err); reason == fleet.Busy || reason == fleet.Mismatch || reason == fleet.NotLeader {
+		return nil // the next answer says whom to ask, and for what
+	} else if err != nil {
 		return err
 	}
 	slog.Warn("this replica of the ledger rejoins as a learner", "operator", r.self, "member", member)
 	if err := os.RemoveAll(r.dir.staging()); err != nil {
 		return err
 	}
-	if err := etcddir.Rewrite(r.dir.staging(), target(api.AsEmpty, member)); err != nil {
+	t := target(api.AsEmpty, member)
+	t.Name = string(r.self)
+	if err := etcddir.Rewrite(r.dir.staging(), t); err != nil {
 		return err
 	}
 	return r.become(member)

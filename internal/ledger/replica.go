@@ -110,6 +110,7 @@ func (r *replica) start(ctx context.Context, mux *http.ServeMux, beside ...func(
 	exchange.Handle(mux, r.answer)
 	readmit.Handle(mux, r.readmit)
 	promote.Handle(mux, r.promote)
+	status.Handle(mux, r.status)
 	mux.HandleFunc("/", r.serveRaft)
 
 	ctx, cancel := context.WithCancel(ctx)

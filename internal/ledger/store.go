@@ -7,11 +7,16 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"requorum/internal/fleet"
+	"requorum/internal/ledger/restate"
+	"requorum/internal/orchestrator"
 	"requorum/internal/pki"
+	"requorum/internal/rpc"
 )
 
 // maxSwaps bounds how often a read-modify-write starts again after losing a race.
@@ -25,6 +30,9 @@ type Config struct {
 	Credentials *pki.Credentials
 	// Peers has every operator's rpc host:port, this one's too. The ledger uses the next port.
 	Peers map[fleet.OperatorID]string
+	// A rebuild needs the Scheduler to find the volumes, and waits out the Lease.
+	Scheduler orchestrator.Scheduler
+	Lease     time.Duration
 }
 
 // Version changes with every write of a record. Zero is a record that does not exist.
@@ -42,6 +50,10 @@ type Store struct {
 	replica   *replica
 	cache     *cache
 	sightings sightings
+
+	surveyor   restate.Surveyor
+	lease      time.Duration
+	rebuilding sync.Mutex
 }
 
 // Start runs this operator's replica until ctx ends or Close is called. It does not wait for a quorum.
@@ -51,8 +63,10 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{replica: r, cache: r.cache, sightings: sightings{newest: map[fleet.ClusterUID]fleet.Identity{}}}
+	s.surveyor, s.lease = restate.Surveyor{Scheduler: cfg.Scheduler, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}, cfg.Lease
 	mux := http.NewServeMux()
-	if err := r.start(ctx, mux); err != nil {
+	rebuild.Handle(mux, s.rebuild)
+	if err := r.start(ctx, mux, s.keepProving); err != nil {
 		return nil, err
 	}
 	return s, nil

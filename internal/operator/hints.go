@@ -63,6 +63,7 @@ func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
 	for _, v := range r.Volumes {
 		if v.Member != 0 {
 			h.raise(v.UID, v.Member, v.Floor)
+			h.o.store.Observe(fleet.Identity{UID: v.UID, Volume: v.Volume, Member: v.Member})
 		}
 	}
 	m := h.reportOf(id)

@@ -126,6 +126,7 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen) {
 		state, err := ask(ctx, o.patience(), api.LookVolume, o.Agents, machine.Agent, api.VolumeRef{UID: l.cluster.UID, Volume: v})
 		if badAgent = rpc.BadCertificate(err); err == nil {
 			s.Agent = &state
+			o.store.Observe(state.Identity)
 			o.hints.mergeFloors(l.cluster.UID, state.Floors)
 		}
 	}()

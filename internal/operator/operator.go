@@ -74,7 +74,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	o.store, err = ledger.Start(ctx, ledger.Config{Dir: filepath.Join(cfg.State, "ledger"), Credentials: cfg.Credentials, Peers: cfg.Peers})
+	o.store, err = ledger.Start(ctx, ledger.Config{
+		Dir: filepath.Join(cfg.State, "ledger"), Credentials: cfg.Credentials, Peers: cfg.Peers, Scheduler: cfg.Scheduler, Lease: cfg.Lease,
+	})
 	if err != nil {
 		return errors.Join(err, calls.Close(), metrics.Close())
 	}

@@ -32,6 +32,10 @@ func Next(o Observation, memory Memory) Decision {
 	switch {
 	case o.Cluster.Deleting:
 		p.deleteCluster()
+	case o.Cluster.Unproved != nil:
+		p.conclude("The cluster is blocked: %s.", o.Cluster.Unproved.Why)
+		p.out.Verdict, p.out.Block = Blocked, o.Cluster.Unproved
+		return p.out
 	case o.Cluster.Phase == fleet.Closing:
 		p.closing()
 	case o.Cluster.Phase == fleet.Opening:

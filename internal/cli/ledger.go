@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/access"
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/ledger"
+)
+
+func init() { register(ledgerCommand) }
+
+func ledgerCommand(g *globals) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "ledger", Short: "Look at the operators' own ledger, and bring it back",
+		Long: "The operators act only while their ledger has a quorum. It replaces one lost or old replica by\n" +
+			"itself. With the disks of a majority, rescue loses nothing. With fewer, rebuild.",
+		Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(ledgerStatusCommand(g), ledgerRescueCommand(g), ledgerRebuildCommand(g))
+	return cmd
+}
+
+func replicasOf(client *access.Client) (r ledger.Remote) {
+	r.Client, r.Operators = client.Direct()
+	return r
+}
+
+func ledgerStatusCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use: "status", Short: "Show each replica of the ledger, with or without a quorum",
+		Example: "  requorum ledger status", Args: cobra.NoArgs,
+		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
+			all := replicasOf(client).Status(cmd.Context())
+			return g.print(cmd, all, func(w io.Writer) {
+				table := newColumns(w, "OPERATOR", "ADDRESS", "ROLE", "MEMBER", "LAST ENTRY", "WHY")
+				for _, s := range all {
+					table.row(orDash(s.Operator), s.Address, s.Role, orDash(s.Member), orDash(s.Last), orDash(s.Why))
+				}
+				table.flush()
+			})
+		}),
+	}
+}
+
+func ledgerRescueCommand(g *globals) *cobra.Command {
+	var address string
+	cmd := &cobra.Command{
+		Use: "rescue DIR...", Short: "Bring the ledger back from a majority of its disks, with nothing lost",
+		Long: "Each DIR is the ledger directory of a stopped operator (STATE/ledger). All are sealed, and the\n" +
+			"first becomes the ledger's only voter, with the freshest log. Start its operator next. The\n" +
+			"other operators join it by themselves when they run, whatever their disks hold.",
+		Example: "  requorum ledger rescue /var/lib/requorum/ledger /mnt/op1-disk/ledger",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, dirs []string) error {
+			rescued, err := ledger.Rescue(dirs, address)
+			if rescued.Why == "" {
+				return err
+			}
+			return errors.Join(err, g.print(cmd, rescued, func(w io.Writer) {
+				table := newColumns(w, "DIRECTORY", "OPERATOR", "LAST ENTRY", "PROBLEM")
+				for _, d := range rescued.Disks {
+					table.row(d.Path, orDash(d.Operator), orDash(d.Last), orDash(d.Problem))
+				}
+				if table.flush(); err == nil {
+					fmt.Fprintf(w, "\nRescued: %s.\nStart %s. It runs the ledger alone until the other operators join it.\n", oneLine(rescued.Why), rescued.Operator)
+				}
+			}))
+		},
+	}
+	cmd.Flags().StringVar(&address, "address", "", "a new `HOST:PORT` for the first directory's operator, as in its --peers")
+	return cmd
+}
+
+func ledgerRebuildCommand(g *globals) *cobra.Command {
+	var (
+		req      ledger.RebuildRequest
+		accepted bool
+	)
+	cmd := &cobra.Command{
+		Use: "rebuild --accept-data-loss --reason TEXT", Short: "Rebuild the ledger from what is left of it and from the volumes",
+		Long: "For a ledger that has lost most of its disks, or is an old copy. The operators must be running,\n" +
+			"on empty disks if need be. They wait out one lease, read every volume, and record the override\n" +
+			"in the name on your certificate.\n\n" +
+			"The ledger's newest specs, certificates and overrides may be lost. Tenants' data is not touched,\n" +
+			"and a cluster whose volumes don't prove its state stays blocked.",
+		Example: "  requorum ledger rebuild --accept-data-loss --reason 'the disks of op1 and op2 were destroyed'",
+		Args:    cobra.NoArgs,
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, _ []string) error {
+			if !accepted {
+				return fleet.Refuse(fleet.Invalid, "a rebuild can lose the ledger's newest records, so it needs --accept-data-loss")
+			}
+			if err := api.CheckReason(req.Reason); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.ErrOrStderr(), "A rebuild first waits out the leases that the old ledger granted (a minute by default).")
+			rebuilt, err := replicasOf(client).Rebuild(cmd.Context(), req)
+			if err != nil {
+				return g.try(err, "ledger status")
+			}
+			return g.print(cmd, rebuilt, func(w io.Writer) {
+				fmt.Fprintf(w, "Rebuilt the ledger on %s, with %s. The other operators join it by themselves.\n", rebuilt.Operator, counted(rebuilt.Clusters, "cluster"))
+				if len(rebuilt.WithoutSpec) > 0 {
+					fmt.Fprintf(w, "Known only from their volumes: %s.\n", firstFew(rebuilt.WithoutSpec, namesShown))
+				}
+				if len(rebuilt.Unproved) > 0 {
+					fmt.Fprintf(w, "Blocked until more of their volumes can be read: %s.\n", firstFew(rebuilt.Unproved, namesShown))
+				}
+				fmt.Fprintf(w, "Put back any specs that were lost with: %s\n", g.command("apply -f FLEET"))
+			})
+		}),
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&accepted, "accept-data-loss", false, "accept that the ledger's newest records may be lost")
+	flags.StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the override for good")
+	flags.BoolVar(&req.ConfirmedStopped, "confirm-stopped", false, "you know that the operators which don't answer can't run")
+	_ = cmd.MarkFlagRequired("reason")
+	return cmd
+}

@@ -1,0 +1,146 @@
+package ledger
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
+)
+
+func (b *bed) dirs(replicas ...int) (dirs []string) {
+	for _, i := range replicas {
+		dirs = append(dirs, b.configs[i].Dir)
+	}
+	return dirs
+}
+
+func TestRescueKeepsWhatOnlyTheOtherDiskHolds(t *testing.T) {
+	t.Parallel()
+	b := running(t, 3)
+	b.stop(0)
+	stop := b.keepWriting(1)
+	b.heard(1, 2)
+	b.put(1, "missed-by-op0")
+	b.stop(2, 1)
+	acknowledged := stop()
+
+	rescued, err := Rescue(b.dirs(0, 1), "")
+	require.NoError(t, err)
+	require.Equal(t, b.configs[1].Dir, rescued.Source)
+	b.start(0)
+	b.put(0, "alone")
+	b.start(2, 1) // op2 was never sealed, and still has the old generation
+	b.whole()
+	b.holds(append(acknowledged, "missed-by-op0", "alone")...)
+}
+
+func TestRescueRefusesAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	b := running(t, 3)
+	b.stop(0)
+	restore := b.copyOf(0)
+	b.start(0)
+	b.put(0, "a")
+	b.heard(0, 1, 2)
+	refused := func(want fleet.Reason, dirs ...string) Rescued {
+		t.Helper()
+		rescued, err := Rescue(dirs, "")
+		require.Equal(t, want, fleet.ReasonOf(err), err)
+		return rescued
+	}
+	refused(fleet.Unsealed, b.dirs(0, 1)...)
+	b.stop(0, 1, 2)
+	refused(fleet.OutOfReach, b.dirs(1)...)
+	refused(fleet.OutOfReach, b.configs[1].Dir, t.TempDir())
+	refused(fleet.Invalid, b.dirs(1, 1)...)
+	twin := t.TempDir()
+	require.NoError(t, os.CopyFS(twin, os.DirFS(b.configs[1].Dir)))
+	require.Equal(t, fleet.Duplicate, refused(fleet.OutOfReach, b.configs[1].Dir, twin).Disks[1].Problem.Reason)
+	restore()
+	require.Equal(t, fleet.RolledBack, refused(fleet.OutOfReach, b.dirs(1, 0)...).Disks[1].Problem.Reason)
+
+	b.start(0, 1, 2)
+	b.whole()
+	b.holds("a")
+	require.EqualValues(t, 1, b.member(1).Generation())
+}
+
+// noVolumes is a scheduler of a fleet that has none.
+type noVolumes struct{ orchestrator.Scheduler }
+
+func (noVolumes) Volumes(context.Context) ([]orchestrator.Volume, error)   { return nil, nil }
+func (noVolumes) Machines(context.Context) ([]orchestrator.Machine, error) { return nil, nil }
+
+func rebuildable(t *testing.T) (*bed, func(pki.Role, RebuildRequest) (Rebuilt, error)) {
+	b := newBed(t, 3)
+	for i := range b.configs {
+		b.configs[i].Scheduler, b.configs[i].Lease = noVolumes{}, time.Second
+	}
+	b.start(0, 1, 2)
+	b.ready(0, 1, 2)
+	return b, func(role pki.Role, req RebuildRequest) (Rebuilt, error) {
+		p := b.configs[0].Peers
+		return Remote{rpc.NewClient(b.credentials(role, "ada"), pki.Operator), []string{p["op0"], p["op1"], p["op2"]}}.Rebuild(t.Context(), req)
+	}
+}
+
+func TestRebuildStartsFromWhatIsLeftAndIsRecorded(t *testing.T) {
+	t.Parallel()
+	b, rebuild := rebuildable(t)
+	req := RebuildRequest{Reason: "two disks burned"}
+	old := b.put(2, "a")
+	_, err := rebuild(pki.Admin, req)
+	require.ErrorContains(t, err, "has a quorum")
+	b.stop(0, 1)
+	restores := []func(){b.copyOf(0), b.copyOf(1)}
+	b.wipe(0, 1)
+	_, err = rebuild(pki.Admin, req)
+	require.ErrorContains(t, err, "[op0 op1] don't answer")
+	b.start(0, 1)
+	_, err = rebuild(pki.Viewer, req)
+	require.Equal(t, fleet.Denied, fleet.ReasonOf(err))
+
+	rebuilt, err := rebuild(pki.Admin, req)
+	require.NoError(t, err)
+	require.EqualValues(t, "op2", rebuilt.Operator)
+	b.whole()
+	b.holds("a")
+	_, err = b.stores[0].Put(t.Context(), old, nil)
+	require.Equal(t, fleet.Mismatch, fleet.ReasonOf(err), "a version from before the rebuild")
+	overrides, err := b.stores[0].Overrides(t.Context())
+	require.NoError(t, err)
+	require.Len(t, overrides, 1)
+	require.Equal(t, []string{"ada", req.Reason}, []string{overrides[0].By, overrides[0].Reason})
+
+	// The two lost disks turn up again. They are a majority of the old ledger, and must not run it.
+	b.put(2, "b")
+	b.stop(0, 1)
+	for _, restore := range restores {
+		restore()
+	}
+	b.start(0, 1)
+	b.says(0, "has ended")
+	b.says(1, "has ended")
+	b.refusesWrites(0)
+}
+
+func TestRebuildNeedsNoDiskAtAll(t *testing.T) {
+	t.Parallel()
+	b, rebuild := rebuildable(t)
+	b.stop(0, 1, 2)
+	b.wipe(0, 1, 2)
+	b.start(1)
+	_, err := rebuild(pki.Admin, RebuildRequest{Reason: "all gone", ConfirmedStopped: true})
+	require.NoError(t, err)
+	b.put(1, "a")
+	b.start(0, 2)
+	b.whole()
+	b.holds("a")
+}

@@ -105,7 +105,7 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 	case s.Run != nil:
 		_, err = ask(ctx, longTimeout, api.Run, o.Agents, agent, *s.Run)
 		w.mu.Lock()
-		clear(w.mute)
+		delete(w.mute, member)
 		w.mu.Unlock()
 	case s.Restart != nil:
 		_, err = ask(ctx, commandTimeout, api.Restart, o.Agents, agent, *s.Restart)

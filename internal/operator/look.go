@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -20,6 +19,9 @@ const (
 	agentFirst = 50 * time.Millisecond
 	// leaderFirst is how long the leader has to prove a quorum, before each follower tries too.
 	leaderFirst = 100 * time.Millisecond
+	// spokeLately is how long a member that answered without its agent is expected to do so again.
+	spokeLately = 2 * routineEvery
+	hastyProof  = 30 * time.Millisecond
 )
 
 // look is one fresh look at a cluster's volumes and members.
@@ -28,6 +30,9 @@ type look struct {
 	cluster fleet.Cluster
 	// thorough waits even for members on machines that are known to be silent, once.
 	thorough bool
+	// hasty is set when the last look waited in vain for a proof, and too few voters are in reach
+	// to give one. This look then gives them only as long as a sound cluster needs.
+	hasty bool
 	// proved is closed when a member has proved a quorum.
 	proved    chan struct{}
 	markProof func()
@@ -52,7 +57,8 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 		})
 	}
 	seen := plan.Observation{Operator: w.o.id, Cluster: c, Volumes: w.known(c), Chores: w.o.crew.choresOf(c)}
-	l := look{w: w, cluster: c, thorough: thorough, proved: make(chan struct{})}
+	l := look{w: w, cluster: c, thorough: thorough && c.Phase == fleet.Open, proved: make(chan struct{})}
+	l.hasty = w.unproved && w.fewInReach(seen)
 	l.markProof = sync.OnceFunc(func() { close(l.proved) })
 	answers := map[fleet.VolumeID]*plan.Seen{}
 	for v, s := range seen.Volumes {
@@ -60,8 +66,10 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 		group.Go(func() { l.volume(ctx, v, &s) })
 	}
 	group.Wait()
+	w.unproved = thorough
 	for v, s := range answers {
 		seen.Volumes[v] = *s
+		w.unproved = w.unproved && (s.Member == nil || !s.Member.Proved)
 	}
 	if err := errors.Join(readErr, floorsErr); err != nil {
 		return seen, current, err
@@ -77,6 +85,20 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 		seen.Backup = w.newestBackup(ctx, c)
 	}
 	return seen, current, nil
+}
+
+// fewInReach reports whether a majority of the voters are on silent machines, or have left theirs.
+func (w *worker) fewInReach(seen plan.Observation) bool {
+	voters, inReach := 0, 0
+	for _, m := range seen.Cluster.Members {
+		if m.Role == fleet.Voter {
+			voters++
+			if seen.Volumes[m.Volume].Where.Machine == m.Machine && !w.o.hints.machine(m.Machine).Silent {
+				inReach++
+			}
+		}
+	}
+	return inReach < fleet.Majority(voters)
 }
 
 func (w *worker) recall() plan.Memory {
@@ -155,22 +177,24 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen) {
 // member asks a member for its state and, if it votes, for proof of a quorum. A member that left
 // its last request unanswered is asked in the background, so that the dead slow only one look.
 func (l look) member(ctx context.Context, m fleet.Member, addr string, limit time.Duration, presumeMute bool) (*api.MemberState, error) {
-	w, key, began := l.w, fmt.Sprint(m.ID, addr), time.Now()
+	w, began := l.w, time.Now()
 	request := api.LookRequest{Identity: l.cluster.Identity(m)}
 	plain := func() (api.MemberState, error) {
 		state, err := ask(ctx, limit, api.LookMember, w.o.Members, addr, request)
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if w.mute[key] = false; !errors.Is(err, context.DeadlineExceeded) {
-			delete(w.mute, key)
+		if w.mute[addr] = false; !errors.Is(err, context.DeadlineExceeded) {
+			delete(w.mute, addr)
 		}
-		w.spoke[key] = err == nil
+		if err == nil {
+			w.spoke[addr] = time.Now()
+		}
 		return state, err
 	}
 	w.mu.Lock()
-	asking, mute := w.mute[key]
-	if mute = mute || presumeMute && !w.spoke[key]; mute {
-		w.mute[key] = true
+	asking, mute := w.mute[addr]
+	if mute = mute || presumeMute && w.spoke[addr].Before(time.Now().Add(-spokeLately)); mute {
+		w.mute[addr] = true
 	}
 	w.mu.Unlock()
 	if mute {
@@ -190,7 +214,7 @@ func (l look) member(ctx context.Context, m fleet.Member, addr string, limit tim
 	if state.Leader == 0 || m.Role != fleet.Voter {
 		return &state, nil
 	}
-	if state.Leader != m.ID {
+	if state.Leader != m.ID && !l.hasty {
 		select {
 		case <-l.proved:
 			return &state, nil
@@ -198,6 +222,9 @@ func (l look) member(ctx context.Context, m fleet.Member, addr string, limit tim
 		}
 	}
 	request.Prove = max(limit-time.Since(began)-agentFirst, leaderFirst)
+	if l.hasty {
+		request.Prove = hastyProof
+	}
 	if proof, err := ask(ctx, request.Prove+agentFirst, api.LookMember, w.o.Members, addr, request); err == nil {
 		state = proof
 	}

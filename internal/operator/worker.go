@@ -38,6 +38,8 @@ type worker struct {
 	since time.Time
 	// floorsRead is the generation in which the ledger's and peers' floors were last read.
 	floorsRead fleet.Generation
+	// unproved is set if the last look waited for proof of a quorum, and got none.
+	unproved bool
 
 	mu         sync.Mutex // guards the rest
 	memory     plan.Memory
@@ -48,14 +50,15 @@ type worker struct {
 	backup     *fleet.Backup
 	backupAt   time.Time
 	// mute has the members that left their last request unanswered; true while one is in flight.
-	// spoke has those that answered it.
-	mute, spoke map[string]bool
+	mute map[string]bool
+	// spoke is when each last answered.
+	spoke map[string]time.Time
 }
 
 func newWorker(o *Operator, name fleet.ClusterName) *worker {
 	return &worker{
 		o: o, name: name, log: slog.With("cluster", name), signal: make(chan struct{}, 1), since: time.Now(),
-		jobs: map[lane]*job{}, results: map[fleet.VolumeID]result{}, mute: map[string]bool{}, spoke: map[string]bool{},
+		jobs: map[lane]*job{}, results: map[fleet.VolumeID]result{}, mute: map[string]bool{}, spoke: map[string]time.Time{},
 	}
 }
 

@@ -70,6 +70,11 @@ func (c *Client) Overview(ctx context.Context) (api.Overview, error) {
 	return Read(ctx, c, api.GetOverview, rpc.None{})
 }
 
+// Status returns the fleet on one screen.
+func (c *Client) Status(ctx context.Context, req api.StatusRequest) (api.Status, error) {
+	return Read(ctx, c, api.GetStatus, req)
+}
+
 // Assess takes a fresh look at one cluster.
 func (c *Client) Assess(ctx context.Context, name fleet.ClusterName) (api.Assessment, error) {
 	return Read(ctx, c, api.Assess, name)

@@ -55,6 +55,34 @@ func Write(dir string, operators []string, authority *pki.Authority, person stri
 	return d.writeOperators(operators)
 }
 
+// Grant makes out a directory that reaches the same fleet as dir, with one person's credentials and
+// no others. It returns where they are.
+func Grant(dir, out, authorityDir string, id pki.Identity) (pki.Dir, error) {
+	from, err := within(dir)
+	if err != nil {
+		return "", err
+	}
+	operators, err := from.readOperators()
+	if err != nil {
+		return "", err
+	}
+	authority, err := pki.LoadAuthority(authorityDir)
+	if errors.Is(err, os.ErrNotExist) {
+		return "", fleet.Refuse(fleet.NotFound, "%s holds no certificate authority: name its directory with --authority", authorityDir)
+	}
+	if err != nil {
+		return "", err
+	}
+	to, err := within(out)
+	if err != nil {
+		return "", err
+	}
+	if err := authority.Issue(to.person(id.Role), id); err != nil {
+		return "", err
+	}
+	return to.person(id.Role), to.writeOperators(operators)
+}
+
 func (d directory) writeOperators(operators []string) error {
 	text, err := json.MarshalIndent(addresses{formatVersion, operators}, "", "  ")
 	if err != nil {

@@ -37,8 +37,15 @@ func (s *Server) override(ctx context.Context, req api.OverrideRequest) (fleet.O
 // accept puts the override into the record, if the look supports it and the record is still the
 // one that was looked at.
 func accept(c *fleet.Cluster, look api.Assessment, req api.OverrideRequest, by string, now time.Time) (changed bool, err error) {
-	if given := c.Override; given != nil && given.Plan == req.Plan && (given.ConfirmedStopped || !req.ConfirmedStopped) {
-		return false, nil
+	if given := c.Override; given != nil && given.Plan == req.Plan {
+		if given.ConfirmedStopped || !req.ConfirmedStopped {
+			return false, nil
+		}
+		// The loss is accepted already. The word that the members are stopped is a record of its own.
+		confirmed := *given
+		confirmed.By, confirmed.At, confirmed.Reason, confirmed.ConfirmedStopped = by, now, req.Reason, true
+		c.Override = &confirmed
+		return true, nil
 	}
 	switch block := look.Block; {
 	case c.Deleting:

@@ -101,6 +101,10 @@ func (g *globals) showConclusion(w io.Writer, a api.Assessment) {
 	}
 	if o := a.Record.Override; o != nil {
 		fmt.Fprintf(w, "%s gave an override at %s, which is being carried out: %s\n", oneLine(o.By), timestamp(o.At), oneLine(o.Reason))
+		if !o.ConfirmedStopped {
+			fmt.Fprintf(w, "Only if you know that the missing members can't run or write, this ends its wait:\n  %s\n",
+				g.command("override %s --plan %s --accept-data-loss --confirm-stopped --reason 'HOW YOU KNOW'", o.Cluster, shellWord(o.Plan)))
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func statusCommand(g *globals) *cobra.Command {
 				redraw = clearScreen
 			}
 			for tick := time.Tick(watchEvery); ; {
-				status, err := access.Read(cmd.Context(), client, api.GetStatus, api.StatusRequest{})
+				status, err := client.Status(cmd.Context(), api.StatusRequest{})
 				if err == nil {
 					err = g.print(cmd, status, func(w io.Writer) {
 						screen := bytes.NewBufferString(redraw) // one write, so that it does not flicker
@@ -172,7 +172,8 @@ func (g *globals) showBlocked(w io.Writer, s api.Status) {
 		causes.row(group.Cause, len(group.Clusters), firstFew(group.Clusters, namesShown))
 	}
 	if len(s.Unblockers) > 0 {
-		causes.row("", "", "")
+		causes.flush()
+		fmt.Fprintln(w)
 		causes.row("BRINGING BACK THE VOLUMES OF", "FREES", "VOLUMES")
 		for _, u := range s.Unblockers {
 			causes.row(u.Place, u.Unblocks, firstFew(u.Volumes, namesShown))

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/access"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+)
+
+func init() { register(credentialsCommand) }
+
+var personName = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM._@+-]{0,47}$`)
+
+func credentialsCommand(g *globals) *cobra.Command {
+	var authorityDir, out, role string
+	cmd := &cobra.Command{
+		Use: "credentials NAME --out DIR [--role viewer|admin]", Short: "Give a person credentials in their own name",
+		Long: "Write a directory that its holder passes as --dir. A viewer can read; an admin can also change things\n" +
+			"and open any tenant's cluster, and overrides are recorded under NAME. This needs the authority's key:\n" +
+			"an admin's certificate is not enough, so one admin can't act in another's name.",
+		Example: "  requorum credentials dana --role admin --out dana && requorum status --dir dana\n  requorum credentials prometheus --out scraper",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			id := pki.Identity{Role: pki.Role(role), Name: args[0]}
+			if id.Role != pki.Viewer && id.Role != pki.Admin {
+				return fleet.Refuse(fleet.Invalid, "--role takes viewer or admin, not %q", role)
+			}
+			if !personName.MatchString(id.Name) {
+				return fleet.Refuse(fleet.Invalid, "%.80q is not a name: use up to 48 letters, digits and . _ @ + -", id.Name)
+			}
+			if entries, _ := os.ReadDir(out); len(entries) > 0 {
+				return fleet.Refuse(fleet.Invalid, "%s is not empty, and whoever is given it would get what it holds", out)
+			}
+			if authorityDir == "" {
+				authorityDir = g.localAuthority()
+			}
+			files, err := access.Grant(g.dir, out, authorityDir, id)
+			if err != nil {
+				return err
+			}
+			reply := map[string]string{"identity": id.String(), "dir": out, "cacert": files.CA(), "cert": files.Cert(), "key": files.Key()}
+			return g.print(cmd, reply, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote credentials for %s, which renew themselves while they are used.\nUse them with: requorum status --dir %s\n", id, shellWord(out))
+			})
+		},
+	}
+	cmd.Flags().StringVar(&role, "role", string(pki.Viewer), "viewer or admin")
+	cmd.Flags().StringVar(&out, "out", "", "the new `DIR`")
+	cmd.Flags().StringVar(&authorityDir, "authority", "", "the `DIR` of the fleet's certificate authority (default: a local fleet's)")
+	_ = cmd.MarkFlagRequired("out")
+	return cmd
+}
+
+func (g *globals) localAuthority() string { return filepath.Join(g.dir, "authority") }

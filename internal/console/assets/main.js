@@ -1,0 +1,98 @@
+// Logging in, and keeping the page current.
+
+import { showChart } from './chart.js';
+import { showCluster, showNoCluster } from './cluster.js';
+import { showFleet, showMap } from './fleet.js';
+import { byId } from './page.js';
+
+// A cluster is refreshed less often, since each look reads its volumes.
+const fleetEvery = 1000, clusterEvery = 3000, patience = 15000;
+
+const fragment = () => new URLSearchParams(location.hash.slice(1));
+const chosen = () => fragment().get('cluster');
+let clusters = [];
+
+async function read(path) {
+  const token = sessionStorage.token;
+  const response = await fetch(path, { headers: { Authorization: `Bearer ${encodeURIComponent(token)}` }, signal: AbortSignal.timeout(patience) });
+  if (response.ok) return response.json();
+  const why = await response.text();
+  if (response.status === 401 && token === sessionStorage.token) askForToken(why);
+  throw new Error(why);
+}
+
+function askForToken(why) {
+  sessionStorage.removeItem('token');
+  byId('login-error').textContent = why;
+  byId('login').hidden = false;
+  byId('fleet').hidden = byId('trouble').hidden = true;
+  byId('token').focus();
+}
+
+const redrawMap = () => showMap(clusters, chosen(), byId('filter').value);
+
+async function refreshFleet() {
+  try {
+    const status = await read('api/status');
+    clusters = status.clusters ?? [];
+    byId('login').hidden = byId('trouble').hidden = true;
+    byId('fleet').hidden = false;
+    byId('fleet').classList.remove('stale');
+    showFleet(status);
+    showChart(status);
+    redrawMap();
+  } catch (error) {
+    // An old picture must not pass for the present.
+    byId('trouble').textContent = `The fleet can't be read, so anything below is out of date. Still trying.\n${error.message}`;
+    byId('trouble').hidden = !sessionStorage.token;
+    byId('fleet').classList.add('stale');
+  }
+}
+
+async function refreshCluster() {
+  const name = chosen();
+  if (!name) return showNoCluster('Choose a cluster on the map to see its evidence and history.');
+  try {
+    const explanation = await read(`api/clusters/${encodeURIComponent(name)}`);
+    if (name === chosen()) showCluster(explanation);
+  } catch (error) {
+    if (name === chosen()) showNoCluster(`${name} can't be read: ${error.message}`);
+  }
+}
+
+async function keep(refresh, every) {
+  if (sessionStorage.token && !document.hidden) await refresh();
+  setTimeout(keep, every, refresh, every);
+}
+
+function logIn(token) {
+  sessionStorage.token = token.trim();
+  refreshFleet();
+  refreshCluster();
+}
+
+// The link's token is in the fragment, which no server sees, and it leaves the history at once.
+function takeTokenFromLink() {
+  const token = fragment().get('token');
+  if (!token) return;
+  history.replaceState(null, '', location.pathname);
+  logIn(token);
+}
+
+byId('login').addEventListener('submit', (event) => {
+  event.preventDefault();
+  logIn(byId('token').value);
+  byId('token').value = '';
+});
+byId('filter').addEventListener('input', redrawMap);
+addEventListener('hashchange', () => {
+  takeTokenFromLink();
+  redrawMap();
+  if (chosen()) showNoCluster(`Looking at ${chosen()}…`);
+  refreshCluster();
+});
+
+takeTokenFromLink();
+if (!sessionStorage.token) askForToken('');
+keep(refreshFleet, fleetEvery);
+keep(refreshCluster, clusterEvery);

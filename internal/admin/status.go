@@ -107,10 +107,10 @@ func silentPlaces(machines []api.MachineView) (places []string, silent int) {
 
 // cause says only what is seen: a silent machine may be dead, paused or cut off.
 func cause(s api.Status) string {
-	switch {
-	case s.SilentMachines == 0:
+	switch s.SilentMachines {
+	case 0:
 		return "members or their volumes failed, and every machine answers now"
-	case s.SilentMachines == s.Machines:
+	case s.Machines:
 		return fmt.Sprintf("all %d machines are silent, or %s is cut off from them", s.Machines, s.Operator)
 	}
 	places, verb := strings.Join(s.Silent[:min(len(s.Silent), maxNamed)], ", "), "is"

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"regexp"
 
 	"github.com/spf13/cobra"
@@ -12,6 +11,7 @@ import (
 	"requorum/internal/access"
 	"requorum/internal/fleet"
 	"requorum/internal/pki"
+	"requorum/internal/sim/layout"
 )
 
 func init() { register(credentialsCommand) }
@@ -39,7 +39,7 @@ func credentialsCommand(g *globals) *cobra.Command {
 				return fleet.Refuse(fleet.Invalid, "%s is not empty, and whoever is given it would get what it holds", out)
 			}
 			if authorityDir == "" {
-				authorityDir = g.localAuthority()
+				authorityDir = layout.Resolve(g.dir).Authority()
 			}
 			files, err := access.Grant(g.dir, out, authorityDir, id)
 			if err != nil {
@@ -57,5 +57,3 @@ func credentialsCommand(g *globals) *cobra.Command {
 	_ = cmd.MarkFlagRequired("out")
 	return cmd
 }
-
-func (g *globals) localAuthority() string { return filepath.Join(g.dir, "authority") }

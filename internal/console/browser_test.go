@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/admin/admintest"
@@ -50,8 +51,12 @@ func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
 func (b browser) await(condition string, args ...any) {
 	b.t.Helper()
 	condition = fmt.Sprintf(condition, args...)
-	_, err := chromedp.Run(b.ctx, chromedp.Poll[bool](condition, chromedp.WithPollingTimeout(time.Minute), chromedp.WithPollingInterval(50*time.Millisecond)))
-	require.NoError(b.t, err, condition)
+	// chromedp.Poll would do, but just after a navigation it can ask the page that has gone.
+	require.EventuallyWithT(b.t, func(t *assert.CollectT) {
+		holds, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](condition))
+		require.NoError(t, err)
+		require.True(t, holds)
+	}, time.Minute, 50*time.Millisecond, condition)
 }
 
 func (b browser) awaitText(text string) {

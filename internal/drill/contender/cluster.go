@@ -59,11 +59,12 @@ type member struct {
 
 type cluster struct {
 	*Contender
-	spec    fleet.Spec
-	tls     *tls.Config
-	serial  uint32
-	members []*member
-	backup  fleet.Backup
+	spec     fleet.Spec
+	endpoint string
+	tls      *tls.Config
+	serial   uint32
+	members  []*member
+	backup   fleet.Backup
 
 	// Guarded by queue.mu: how many more members it needs to be writable, and its moves.
 	need  int
@@ -131,7 +132,7 @@ func (c *cluster) build(ctx context.Context) error {
 		return err
 	}
 	c.tls = creds.Client(pki.Member)
-	if _, err := c.queue.scheduler.Endpoint(ctx, c.spec.Name); err != nil {
+	if c.endpoint, err = c.queue.scheduler.Endpoint(ctx, c.spec.Name); err != nil {
 		return err
 	}
 	err = all(ctx, c.members, func(ctx context.Context, m *member) error {
@@ -191,8 +192,10 @@ func (c *cluster) volumeDir(m *member) string { return c.fleet.MachineDir(m.mach
 
 // launch starts etcd on a volume that is placed.
 func (c *cluster) launch(m *member, s settings) error {
-	host, _, _ := net.SplitHostPort(m.address.Client) // the scheduler's
-	creds, err := c.issue(string(m.volume), pki.Identity{Role: pki.Member, Name: string(c.spec.Name)}, host, loopback)
+	// Both addresses are the scheduler's.
+	host, _, _ := net.SplitHostPort(m.address.Client)
+	gateway, _, _ := net.SplitHostPort(c.endpoint)
+	creds, err := c.issue(string(m.volume), pki.Identity{Role: pki.Member, Name: string(c.spec.Name)}, host, gateway, loopback)
 	if err != nil {
 		return err
 	}

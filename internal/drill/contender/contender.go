@@ -150,9 +150,9 @@ func (c *Contender) find(name fleet.ClusterName) *cluster {
 }
 
 // Connect returns a cluster's stable address and credentials.
-func (c *Contender) Connect(ctx context.Context, name fleet.ClusterName) ([]string, *tls.Config, error) {
-	endpoint, err := c.queue.scheduler.Endpoint(ctx, name)
-	return []string{"https://" + endpoint}, c.find(name).tls, err
+func (c *Contender) Connect(_ context.Context, name fleet.ClusterName) ([]string, *tls.Config, error) {
+	cl := c.find(name)
+	return []string{"https://" + cl.endpoint}, cl.tls, nil
 }
 
 // Arm takes the backups that Restore needs, and switches the world's limits on.

@@ -33,6 +33,8 @@ type Deps struct {
 	Authority *pki.Authority
 	Scheduler orchestrator.Scheduler
 	Inspector Inspector
+	// Agents is a client for the agents, with the operator's certificate.
+	Agents    *http.Client
 	BackupURL string
 }
 
@@ -61,6 +63,8 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.Prioritize.Handle(mux, s.prioritize)
 	api.Delete.Handle(mux, s.delete)
 	api.Drain.Handle(mux, s.drain)
+	api.ListKept.Handle(mux, s.listKept)
+	api.Salvage.HandleStream(mux, s.salvage)
 	return s
 }
 

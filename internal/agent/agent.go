@@ -95,7 +95,8 @@ func (s signal) wait(ctx context.Context) bool {
 	}
 }
 
-// Serve runs an agent on the listener until ctx ends. Its members go on running.
+// Serve runs an agent on the listener until ctx ends. Its members go on running. It must be the
+// whole work of its process.
 func Serve(ctx context.Context, l net.Listener, c Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -126,6 +127,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	}
 	defer lock.Close()
 	etcddir.UseSmallSegments()
+	tuneRuntime()
 	if err := errors.Join(a.adopt(), a.scan(false)); err != nil {
 		return err
 	}
@@ -171,7 +173,8 @@ func (a *agent) routes() http.Handler {
 	api.Rewrite.Handle(mux, a.rewrite)
 	api.Run.Handle(mux, a.run)
 	api.RenewNow.Handle(mux, a.renewNow)
-	api.ShareFloors.Handle(mux, a.hearFloors)
+	api.FollowFloors.HandleStream(mux, a.tellFloors)
+	api.SalvageVolume.HandleStream(mux, a.salvage)
 	api.AskReport.Handle(mux, func(context.Context, rpc.None) (api.Report, error) { return changes(nil, a.hints()), nil })
 	api.Restart.Handle(mux, a.restartNow)
 	api.GetInventory.Handle(mux, a.inventory)

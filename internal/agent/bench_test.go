@@ -2,7 +2,9 @@ package agent_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -65,19 +67,8 @@ func BenchmarkSteadyState(b *testing.B) {
 		})
 	}
 	name := func(i int) fleet.ClusterName { return fleet.ClusterName(fmt.Sprint("shop-", i%members)) }
-	mux := http.NewServeMux()
-	api.ShareFloors.Handle(mux, func(context.Context, map[fleet.ClusterUID]fleet.Floors) (rpc.None, error) { return rpc.None{}, nil })
 	for i := range peers {
-		creds, id := w.credentials(pki.Identity{Role: pki.Agent, Name: fmt.Sprint("peer", i)}), identity(name(i), uint32(2+i), 1)
-		l, err := net.Listen("tcp", w.address())
-		require.NoError(b, err)
-		load.Go(func() { _ = rpc.Serve(ctx, l, creds, mux) })
-		w.eachOperator(func(o *operator) { o.sharers[id.UID] = append(o.sharers[id.UID], l.Addr().String()) })
-		client, floor := rpc.NewClient(creds, pki.Agent), fleet.Floor{}
-		every(time.Second, func() {
-			floor.Commit.Index++
-			_, _ = api.ShareFloors.Call(ctx, client, m.Listen, map[fleet.ClusterUID]fleet.Floors{id.UID: {id.Member: floor}})
-		})
+		w.playAgent(ctx, identity(name(i), uint32(2+i), 1), m)
 	}
 	for i := range members {
 		c := m.create(name(i))
@@ -93,6 +84,29 @@ func BenchmarkSteadyState(b *testing.B) {
 	b.ReportMetric(100*(m.cpu()-before).Seconds()/b.Elapsed().Seconds(), "%core")
 	b.ReportMetric(m.megabytes("VmRSS"), "RSS-MB")
 	b.ReportMetric(m.megabytes("RssAnon"), "own-MB")
+}
+
+// playAgent stands in for an agent that has a busy member, and shares floors with a real one.
+func (w *world) playAgent(ctx context.Context, id fleet.Identity, with *machine) {
+	creds, mux := w.credentials(pki.Identity{Role: pki.Agent, Name: string(id.Volume)}), http.NewServeMux()
+	api.FollowFloors.HandleStream(mux, func(ctx context.Context, _ []fleet.ClusterUID, out http.ResponseWriter) error {
+		time.Sleep(rand.N(time.Second))
+		for floor := (fleet.Floor{}); ctx.Err() == nil; time.Sleep(time.Second) {
+			floor.Commit.Index++
+			_ = json.NewEncoder(out).Encode(map[fleet.ClusterUID]fleet.Floors{id.UID: {id.Member: floor}})
+			_ = http.NewResponseController(out).Flush()
+		}
+		return nil
+	})
+	l, err := net.Listen("tcp", w.address())
+	require.NoError(w.t, err)
+	go func() { _ = rpc.Serve(ctx, l, creds, mux) }()
+	w.eachOperator(func(o *operator) { o.sharers[id.UID] = append(o.sharers[id.UID], l.Addr().String()) })
+	go func() {
+		if stream, err := api.FollowFloors.Open(ctx, rpc.NewClient(creds, pki.Agent), with.Listen, []fleet.ClusterUID{id.UID}); err == nil {
+			_, _ = io.Copy(io.Discard, stream)
+		}
+	}()
 }
 
 func (m *machine) proc(name string) string {

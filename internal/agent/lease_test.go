@@ -1,9 +1,10 @@
 package agent_test
 
 import (
-	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -80,33 +81,32 @@ func TestEveryOperatorHearsTheNewestState(t *testing.T) {
 func TestAFloorOutlivesItsMachineAndTheOperators(t *testing.T) {
 	w := newWorld(t)
 	first, second := w.newMachine(), w.newMachine()
-	w.eachOperator(func(o *operator) { o.sharers["uid-shop"] = []string{second.Listen} })
-	c := first.create("shop")
+	w.eachOperator(func(o *operator) { o.sharers["uid-shop"] = []string{first.Listen, second.Listen} })
+	c, fellow := first.create("shop"), second.attachAs(identity("shop", 2, 1))
+	fellow.resume(fellow.firstRewrite())
+	saved := func(text string) func() bool {
+		return func() bool {
+			all, _ := os.ReadFile(filepath.Join(second.Machine.State(), "floors.json"))
+			return strings.Contains(string(all), text)
+		}
+	}
+	w.eventually("the other agent knows whom to follow", saved(first.Listen))
 	old := filepath.Join(w.dir, "old")
 	c.copyTo(old)
+
 	w.eachOperator(func(o *operator) { o.silent = true })
-	c.write(5)
-	floor := c.awaitFloor()
-	heard := func() bool {
-		return must(second, api.LookVolume, c.ref()).Floors[c.id.Member].Revision >= floor.Revision
-	}
-	w.eventually("the other agent has the floor", heard)
-	c.powerOff()
-	saved := filepath.Join(second.Machine.State(), "floors.json")
-	asAgent := rpc.NewClient(w.credentials(pki.Identity{Role: pki.Agent, Name: "third"}), pki.Agent)
-	_, err := api.ShareFloors.Call(t.Context(), asAgent, second.Listen, map[fleet.ClusterUID]fleet.Floors{"other": {1: {Starts: 1}}})
-	require.NoError(t, err)
-	w.eventually("it has saved again", func() bool {
-		text, _ := os.ReadFile(saved)
-		return bytes.Contains(text, []byte(`"other"`))
-	})
+	first.restartAgent("")
 	second.restartAgent("")
-	require.True(t, heard())
+	c.write(5)
+	w.eventually("the other agent has saved the floor", saved(fmt.Sprintf(`"revision":%d}`, c.awaitFloor().Revision)))
+	c.powerOff()
+	second.restartAgent("")
 
 	c.machine = second
 	require.NoError(t, os.Rename(old, c.path()))
 	c.place()
-	_, err = call(second, api.Run, c.permit())
+	require.Greater(t, int(c.look().Floors[c.id.Member].Revision), len(c.written))
+	_, err := call(second, api.Run, c.permit())
 	refused(t, fleet.RolledBack, err)
 }
 

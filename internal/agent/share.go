@@ -2,8 +2,11 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
+	"maps"
 	"net/http"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"requorum/internal/api"
@@ -12,91 +15,121 @@ import (
 	"requorum/internal/rpc"
 )
 
-const shareTimeout = 2 * time.Second
+const (
+	refollowAfter = time.Second
+	// maxFollowed bounds the clusters in one stream, at many times what a machine can attach.
+	maxFollowed = 1024
+)
 
-// sharer gives this machine's floors to the other agents of the same clusters, so that they survive
-// both this machine and the operators (rule 7).
+type floorsByCluster = map[fleet.ClusterUID]fleet.Floors
+
+// sharer exchanges floors with the other agents of this machine's clusters, so that a floor
+// survives both its member's machine and the operators (rule 7). There are some fifty such agents,
+// so each pair keeps a stream open: a call for each second's news costs several times as much.
 type sharer struct {
 	client *http.Client
-	mu     sync.Mutex
-	peers  map[string]*peer
+	newest atomic.Pointer[edition]
+	// followed is used only on the agent's beat.
+	followed map[string]subscription
 }
 
-type peer struct {
-	// busy is set while a call is in flight, and only that call uses has.
-	busy bool
-	has  map[fleet.Identity]fleet.Floor
+// edition is the floors of this machine's own members at one beat. It never changes.
+type edition struct {
+	floors   floorsByCluster
+	replaced chan struct{}
+}
+
+type subscription struct {
+	clusters []fleet.ClusterUID
+	end      context.CancelFunc
 }
 
 func newSharer(creds *pki.Credentials) *sharer {
-	return &sharer{client: rpc.NewClient(creds, pki.Agent), peers: map[string]*peer{}}
+	sh := &sharer{client: rpc.NewClient(creds, pki.Agent), followed: map[string]subscription{}}
+	sh.newest.Store(&edition{replaced: make(chan struct{})})
+	return sh
 }
 
-// shareFloors sends each agent what it lacks, in one call.
+// shareFloors publishes this machine's floors, and follows those of the agents that it should.
 func (a *agent) shareFloors() {
-	owed := map[string]map[fleet.Identity]fleet.Floor{}
+	own := floorsByCluster{}
 	a.locked(func() {
 		for _, s := range a.slots {
 			id := s.identity()
-			floor := a.floors.member(id)
-			for _, addr := range a.floors.agents(id.UID) {
-				if owed[addr] == nil {
-					owed[addr] = map[fleet.Identity]fleet.Floor{}
-				}
-				owed[addr][id] = floor
+			if own[id.UID] == nil {
+				own[id.UID] = fleet.Floors{}
 			}
+			own[id.UID][id.Member] = a.floors.member(id)
 		}
 	})
 	sh := a.sharer
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	for addr := range sh.peers {
-		if owed[addr] == nil {
-			delete(sh.peers, addr)
+	close(sh.newest.Swap(&edition{own, make(chan struct{})}).replaced)
+
+	wanted := map[string][]fleet.ClusterUID{}
+	for _, uid := range slices.Sorted(maps.Keys(own)) {
+		for _, addr := range a.floors.agents(uid) {
+			wanted[addr] = append(wanted[addr], uid)
 		}
 	}
-	for addr, floors := range owed {
-		if sh.peers[addr] == nil {
-			sh.peers[addr] = new(peer)
+	for addr, sub := range sh.followed {
+		if !slices.Equal(sub.clusters, wanted[addr]) {
+			sub.end()
+			delete(sh.followed, addr)
 		}
-		if p := sh.peers[addr]; !p.busy {
-			if news := p.lacks(floors); len(news) > 0 {
-				p.busy = true
-				go sh.send(a.life, addr, p, news, floors)
+	}
+	for addr, clusters := range wanted {
+		if _, ok := sh.followed[addr]; !ok {
+			ctx, end := context.WithCancel(a.life)
+			sh.followed[addr] = subscription{clusters, end}
+			go func() {
+				for again := true; again; again = sleep(ctx, refollowAfter) {
+					a.hearFloors(ctx, addr, clusters)
+				}
+			}()
+		}
+	}
+}
+
+// hearFloors returns when the stream breaks. A dead agent is the operator's to notice and to report.
+func (a *agent) hearFloors(ctx context.Context, addr string, clusters []fleet.ClusterUID) {
+	stream, err := api.FollowFloors.Open(ctx, a.sharer.client, addr, clusters)
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	for in := json.NewDecoder(stream); ; {
+		var news floorsByCluster
+		if in.Decode(&news) != nil {
+			return
+		}
+		for _, uid := range clusters {
+			for member, floor := range news[uid] {
+				a.floors.raise(fleet.Identity{UID: uid, Member: member}, floor)
 			}
 		}
 	}
 }
 
-func (p *peer) lacks(floors map[fleet.Identity]fleet.Floor) map[fleet.ClusterUID]fleet.Floors {
-	news := map[fleet.ClusterUID]fleet.Floors{}
-	for id, floor := range floors {
-		if p.has[id] != floor {
-			if news[id.UID] == nil {
-				news[id.UID] = fleet.Floors{}
+func (a *agent) tellFloors(ctx context.Context, clusters []fleet.ClusterUID, w http.ResponseWriter) error {
+	if len(clusters) > maxFollowed {
+		return fleet.Refuse(fleet.Invalid, "one stream has the floors of %d clusters at most, not %d", maxFollowed, len(clusters))
+	}
+	var sent floorsByCluster
+	for out := json.NewEncoder(w); ; {
+		now, news := a.sharer.newest.Load(), floorsByCluster{}
+		for _, uid := range clusters {
+			if !maps.Equal(sent[uid], now.floors[uid]) {
+				news[uid] = now.floors[uid]
 			}
-			news[id.UID][id.Member] = floor
+		}
+		if len(news) > 0 && (out.Encode(news) != nil || http.NewResponseController(w).Flush() != nil) {
+			panic(http.ErrAbortHandler)
+		}
+		sent = now.floors
+		select {
+		case <-now.replaced:
+		case <-ctx.Done():
+			return nil
 		}
 	}
-	return news
-}
-
-func (sh *sharer) send(ctx context.Context, addr string, p *peer, news map[fleet.ClusterUID]fleet.Floors, all map[fleet.Identity]fleet.Floor) {
-	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
-	defer cancel()
-	if _, err := api.ShareFloors.Call(ctx, sh.client, addr, news); err != nil {
-		all = nil // it may have lost what it had, too
-	}
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	p.busy, p.has = false, all
-}
-
-func (a *agent) hearFloors(_ context.Context, news map[fleet.ClusterUID]fleet.Floors) (rpc.None, error) {
-	for uid, floors := range news {
-		for member, floor := range floors {
-			a.floors.raise(fleet.Identity{UID: uid, Member: member}, floor)
-		}
-	}
-	return rpc.None{}, nil
 }

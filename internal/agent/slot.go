@@ -127,6 +127,8 @@ func inTurn[T any](ctx context.Context, a *agent, s *slot, impatient bool, work 
 	var result T
 	done := make(chan error, 1)
 	go func() {
+		addCores(1)
+		defer addCores(-1)
 		var err error
 		result, err = work()
 		a.locked(func() { s.users, s.turnSince = s.users-1, time.Time{} })

@@ -30,7 +30,11 @@ type tenant struct {
 
 // attach gives the machine an empty volume, with its member placed.
 func (m *machine) attach(cluster fleet.ClusterName) *tenant {
-	c := &tenant{machine: m, id: identity(cluster, 1, 1)}
+	return m.attachAs(identity(cluster, 1, 1))
+}
+
+func (m *machine) attachAs(id fleet.Identity) *tenant {
+	c := &tenant{machine: m, id: id}
 	require.NoError(m.t, os.Mkdir(c.path(), 0o700))
 	c.place()
 	return c

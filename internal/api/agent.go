@@ -29,8 +29,9 @@ var (
 	// Restart kills a running member, and returns when it is dead. The agent then restarts it as it
 	// does one that crashed. Each call that finds the member running kills it again.
 	Restart = rpc.New[fleet.Identity, rpc.None]("agent/restart", pki.Operator)
-	// ShareFloors gives an agent the floors of members that share a cluster with its own.
-	ShareFloors = rpc.New[map[fleet.ClusterUID]fleet.Floors, rpc.None]("agent/floors", pki.Agent)
+	// FollowFloors is another agent's stream, read with Open and a json.Decoder. It has the floors of
+	// this machine's members of those clusters, at once and then every second that they change.
+	FollowFloors = rpc.New[[]fleet.ClusterUID, map[fleet.ClusterUID]fleet.Floors]("agent/floors", pki.Agent)
 )
 
 // VolumeRef names a volume and the cluster that it should belong to.

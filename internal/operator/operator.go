@@ -97,7 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 	api.Heartbeat.Handle(mux, o.peers.pulse)
 	api.AskFloors.Handle(mux, func(_ context.Context, uid fleet.ClusterUID) (fleet.Floors, error) { return o.hints.floorsOf(uid), nil })
 	api.AskOwner.Handle(mux, o.assessHere)
-	deps := admin.Deps{BackupURL: cfg.Backups.URL, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o}
+	deps := admin.Deps{BackupURL: cfg.Backups.URL, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
 	people := admin.Mount(mux, deps)
 
 	host, _, _ := net.SplitHostPort(cfg.Peers[o.id]) // listen has checked it

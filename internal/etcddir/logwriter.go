@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -41,6 +42,8 @@ type logWriter struct {
 	head []byte
 }
 
+func newLogWriter(w io.Writer) *logWriter { return &logWriter{out: bufio.NewWriterSize(w, scanBuffer)} }
+
 func (w *logWriter) write(kind int64, data []byte) {
 	w.crc = crc32.Update(w.crc, castagnoli, data)
 	h := append(w.head[:0], zeros[:wordBytes]...)
@@ -67,7 +70,7 @@ func (m memberDir) writeLog(l newLog, from memberDir) (err error) {
 	if err := fileutil.Preallocate(f, wal.SegmentSizeBytes, true); err != nil {
 		return err
 	}
-	w := &logWriter{out: bufio.NewWriterSize(f, scanBuffer)}
+	w := newLogWriter(f)
 	w.write(wal.CrcType, nil)
 	w.write(wal.MetadataType, l.marshal())
 	w.write(wal.SnapshotType, pbutil.MustMarshalMessage(&walpb.Snapshot{Index: new(uint64), Term: new(uint64)}))

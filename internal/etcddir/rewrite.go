@@ -191,4 +191,3 @@ func exchange(a, b string) error {
 	}
 	return nil
 }
-

@@ -252,7 +252,10 @@ func TestEveryKindOfSourceKeepsLeasesAuthAndAlarms(t *testing.T) {
 				_, err := server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: server.Alarms()[0].MemberID, Alarm: pb.AlarmType_NOSPACE})
 				return err
 			})
-			b.eventually(func(ctx context.Context) error { _, err := server.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: 7}); return err })
+			b.eventually(func(ctx context.Context) error {
+				_, err := server.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: 7})
+				return err
+			})
 			require.Empty(t, a.get("").Kvs, "the keys are still on their lease")
 			requireSame(t, a, b)
 			_, err = a.client.Get(t.Context(), "k")

@@ -97,6 +97,7 @@ func (s settlement) settle() error {
 	for _, bucket := range schema.AllBuckets {
 		tx.UnsafeCreateBucket(bucket)
 	}
+	schema.UnsafeUpdateConsistentIndexForce(tx, uint64(s.Applied.Index), uint64(s.Applied.Term))
 	tx.Unlock()
 	if s.Tail.Last != s.Tail.Base {
 		if err := s.applyTail(lg, be); err != nil {
@@ -127,7 +128,6 @@ func (s settlement) settle() error {
 		mvcc.UnsafeSetScheduledCompact(tx, revision)
 		mvcc.UnsafeSetFinishedCompact(tx, revision)
 	}
-	schema.UnsafeUpdateConsistentIndexForce(tx, uint64(s.Applied.Index), uint64(s.Applied.Term))
 	tx.Unlock()
 	return be.Close()
 }

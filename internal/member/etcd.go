@@ -28,6 +28,9 @@ const (
 	bytesPerKeptEntry              = 32 << 10
 	// typicalEntryBytes sizes the log files to reach as far back as the entries in memory.
 	typicalEntryBytes = 4 << 10
+	// BatchInterval is how often the database is committed. A write is durable in the log, so this
+	// only bounds what a restart replays; at etcd's 100 ms, the database makes most of the syncs.
+	BatchInterval = 3 * time.Second
 )
 
 // etcdConfig is embed's defaults with Requorum's changes. The member builds the server itself, as
@@ -69,7 +72,8 @@ func (m *member) etcdConfig() (config.ServerConfig, error) {
 		MaxWALFiles: d.MaxWalFiles + uint(kept*typicalEntryBytes/etcddir.SegmentBytes),
 
 		QuotaBackendBytes: cmp.Or(m.Tuning.QuotaBytes, defaultQuotaBytes), BackendFreelistType: bbolt.FreelistMapType,
-		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction,
+		BackendBatchInterval: BatchInterval,
+		AutoCompactionMode:   embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction,
 
 		MaxTxnOps: d.MaxTxnOps, MaxRequestBytes: d.MaxRequestBytes, MaxConcurrentStreams: d.MaxConcurrentStreams,
 		AuthToken: d.AuthToken, BcryptCost: d.BcryptCost, TokenTTL: d.AuthTokenTTL,

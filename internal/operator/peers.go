@@ -69,9 +69,14 @@ func (p *peers) run(ctx context.Context) {
 			}
 		})
 	})
+	unable := time.Now()
 	every(ctx, sweepEvery, func() {
-		p.able.Store(time.Since(*synced.Load()) < ledgerTrusted && p.o.inventory.fresh() && p.o.hints.hearsAny())
-		if alive, changed := p.recount(); changed {
+		if p.able.Store(time.Since(*synced.Load()) < ledgerTrusted && p.o.inventory.fresh() && p.o.hints.hearsAny()); !p.able.Load() {
+			unable = time.Now()
+		}
+		// It takes its share only when the others have had time to say that they can work too, and
+		// to let go of that share.
+		if alive, changed := p.recount(time.Since(unable) > takeOverAfter); changed {
 			slog.Info("the clusters are shared anew", "operators", alive)
 			p.o.crew.wakeAll()
 		}
@@ -89,12 +94,12 @@ func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string) {
 	p.o.queues.dispatchShared()
 }
 
-func (p *peers) recount() (alive []fleet.OperatorID, changed bool) {
+func (p *peers) recount(working bool) (alive []fleet.OperatorID, changed bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.pulses, func(_ fleet.OperatorID, last pulse) bool { return !last.Able || time.Since(last.at) > takeOverAfter })
 	alive = slices.Collect(maps.Keys(p.pulses))
-	if p.able.Load() {
+	if working {
 		alive = append(alive, p.o.id)
 	}
 	slices.Sort(alive)

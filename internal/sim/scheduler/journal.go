@@ -48,6 +48,9 @@ type journal struct {
 	volumes      map[fleet.VolumeID]*record
 	endpoints    map[fleet.ClusterName]int // numbered as they were made
 	nextEndpoint int
+
+	batchMu sync.Mutex
+	open    *batch
 }
 
 func openJournal(path string, guard sync.Locker) (*journal, error) {
@@ -55,7 +58,6 @@ func openJournal(path string, guard sync.Locker) (*journal, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	db.MaxBatchDelay = time.Millisecond
 	j := &journal{db: db, guard: guard, volumes: map[fleet.VolumeID]*record{}, endpoints: map[fleet.ClusterName]int{}}
 	err = db.Update(func(tx *bbolt.Tx) error {
 		metas := map[string]meta{metaBucket: {Format: layout.Format}}
@@ -116,18 +118,53 @@ func (j *journal) saveEndpoint(cluster fleet.ClusterName) error {
 	return j.save(endpointBucket, string(cluster), func() any { return j.endpoints[cluster] })
 }
 
-// save writes a value as it is when the batch runs, so the newest always wins.
+// A batch is the saves that share one commit.
+type batch struct {
+	values map[[2]string]func() any
+	commit func() error
+}
+
+// save writes a value as it is when its batch runs, so the newest always wins. A batch stays open
+// for as long as the one before it takes, which bbolt's own Batch does not: on a slow disk its
+// commits queue up one behind the other.
 func (j *journal) save(bucket, key string, value func() any) error {
-	return j.db.Batch(func(tx *bbolt.Tx) error {
-		j.guard.Lock()
+	j.batchMu.Lock()
+	if j.open == nil {
+		b := &batch{values: map[[2]string]func() any{}}
+		b.commit = sync.OnceValue(func() error { return j.db.Update(func(tx *bbolt.Tx) error { return j.write(tx, b) }) })
+		j.open = b
+	}
+	b := j.open
+	b.values[[2]string{bucket, key}] = value
+	j.batchMu.Unlock()
+	err := b.commit()
+	j.seal(b) // in case the transaction never began
+	return err
+}
+
+func (j *journal) seal(b *batch) {
+	j.batchMu.Lock()
+	defer j.batchMu.Unlock()
+	if j.open == b {
+		j.open = nil
+	}
+}
+
+func (j *journal) write(tx *bbolt.Tx, b *batch) error {
+	j.seal(b)
+	j.guard.Lock()
+	defer j.guard.Unlock()
+	for at, value := range b.values {
+		bucket, key := tx.Bucket([]byte(at[0])), []byte(at[1])
 		text, err := json.Marshal(value())
-		j.guard.Unlock()
-		switch {
-		case err != nil:
-			return err
-		case string(text) == "null":
-			return tx.Bucket([]byte(bucket)).Delete([]byte(key))
+		if err == nil && string(text) == "null" {
+			err = bucket.Delete(key)
+		} else if err == nil {
+			err = bucket.Put(key, text)
 		}
-		return tx.Bucket([]byte(bucket)).Put([]byte(key), text)
-	})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -75,6 +75,9 @@ func (p *planner) changeMembership(quorum api.MemberState, class admission.Class
 }
 
 func (p *planner) wantedChange(quorum api.MemberState) *fleet.Proposal {
+	if proposal := p.vacateURL(quorum); proposal != nil {
+		return proposal
+	}
 	var learner *fleet.Member
 	for _, peer := range quorum.Membership {
 		i := slices.IndexFunc(p.next.Members, func(m fleet.Member) bool { return m.ID == peer.ID })
@@ -90,7 +93,8 @@ func (p *planner) wantedChange(quorum api.MemberState) *fleet.Proposal {
 		}
 	}
 	if learner == nil {
-		if leaver := p.leaver(quorum); leaver != nil && len(p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && m.Evict == nil })) >= p.Cluster.Spec.Members {
+		// A surplus voter goes at once, since its machine may be the only room for the next joiner.
+		if leaver := p.leaver(quorum); leaver != nil && len(quorum.Membership.Voters()) > p.Cluster.Spec.Members {
 			return &fleet.Proposal{Change: fleet.Change{Kind: fleet.Remove, Member: leaver.ID}}
 		}
 		return p.nextLearner(quorum)
@@ -105,6 +109,21 @@ func (p *planner) wantedChange(quorum api.MemberState) *fleet.Proposal {
 		change = fleet.Change{Kind: fleet.Remove, Member: leaver.ID}
 	}
 	return &fleet.Proposal{Change: change, CaughtUp: learner.ID}
+}
+
+// vacateURL frees a URL that a peer has left and another member has been given, since etcd lets no
+// two peers share one. It compares only strings, and dials without the fragment.
+func (p *planner) vacateURL(quorum api.MemberState) *fleet.Proposal {
+	for _, peer := range quorum.Membership {
+		there := p.members(func(m fleet.Member) bool {
+			s := p.Volumes[m.Volume]
+			return s.placed() && slices.Contains(peer.URLs, s.Agent.Address.PeerURL())
+		})
+		if len(there) == 1 && there[0].ID != peer.ID {
+			return &fleet.Proposal{Change: fleet.Change{Kind: fleet.UpdateURL, Member: peer.ID, URLs: []string{peer.URLs[0] + "#" + peer.ID.String()}}}
+		}
+	}
+	return nil
 }
 
 // freeURL reports whether no peer has the URL at which the volume's member is placed.

@@ -19,6 +19,11 @@ func (p *planner) advance(m fleet.Member, class admission.Class) {
 		return
 	}
 	p.bring(m, class)
+	// Waiting for room can't help a volume that is tied to a full zone, or that a surplus voter keeps out.
+	stuck := s.Where.Zone != "" || len(p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter })) > p.Cluster.Spec.Members
+	if to, chosen := p.bound[m.Volume]; p.lasted("homeless", m.Volume, chosen && to == "" && stuck && s.Where.Version != 0, replaceGrace) {
+		p.evict(m, "no machine that can attach it has room")
+	}
 	if s.atHand() && s.Agent.Identity.Generation() < p.Cluster.Generation {
 		p.rewrite(m, class)
 	}
@@ -48,6 +53,13 @@ func (p *planner) rewrite(m fleet.Member, class admission.Class) {
 // unbornSource reports whether m is the source, and has not been seen to lead yet.
 func (p *planner) unbornSource(m fleet.Member) bool {
 	return p.Cluster.Phase == fleet.Opening && m.Volume == p.Cluster.Origin.Source && m.Starts == 0
+}
+
+// awaitsRewrite reports whether m is the source, and still holds its former member. The certificate
+// has weighed that member's faults, which an override may accept, so only the rewrite can fail it.
+func (p *planner) awaitsRewrite(m fleet.Member) bool {
+	held := p.Volumes[m.Volume].Agent.Identity
+	return p.unbornSource(m) && held.Volume == m.Volume && held.Member != m.ID
 }
 
 // keepFrom is the lowest commit among the volumes that may rejoin warm.
@@ -82,7 +94,7 @@ func (p *planner) defect(m fleet.Member) *fleet.Refusal {
 	switch {
 	case m.Evict != nil && m.Evict.Unsound:
 		return fleet.Refuse(fleet.Diverged, "%s", m.Evict.Why)
-	case s.Agent != nil && s.Agent.Crashes >= crashLoop:
+	case s.Agent != nil && s.Agent.Crashes >= crashLoop && !p.awaitsRewrite(m):
 		return fleet.Refuse(fleet.Unchecked, "its member crashed %d times in a row", s.Agent.Crashes)
 	case s.Member != nil || s.BadCertificate || s.Moving != nil || m.Fresh && s.Where.Version == 0:
 		return nil
@@ -108,6 +120,8 @@ func (p *planner) diskDefect(m fleet.Member, s Seen) *fleet.Refusal {
 		fault = s.RewriteFailed
 	} else if blank && m.Fresh {
 		return nil
+	} else if p.awaitsRewrite(m) {
+		fault = nil
 	}
 	if fault != nil {
 		if definite(fault.Reason) || p.lasted("unreadable", m.Volume, true, replaceGrace) {

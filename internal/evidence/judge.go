@@ -44,7 +44,7 @@ func Judge(c fleet.Case) Verdict {
 			Memberships: weight.Memberships, Committed: weight.Committed,
 		}
 		if c.Earlier != nil {
-			v.Origin.MinRevision = c.Earlier.MinRevision
+			v.Origin.MinRevision, v.Origin.Revision = c.Earlier.MinRevision, c.Earlier.Revision
 		}
 	}
 	return v

@@ -41,6 +41,10 @@ func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
 		d := source.Disk
 		b.Source = source.Volume
 		b.Guaranteed, b.GuaranteedRevision = Guarantee(d, marks)
+		if e := c.Earlier; e != nil && e.MinRevision != 0 && d.Commit.Term.Generation() > c.Opened {
+			// It has been rebuilt on an earlier override, and its indexes and revisions run past that loss.
+			b.Guaranteed, b.GuaranteedRevision = e.Committed, e.Revision
+		}
 		keptIndex, keptRevision = d.Log.Last.Index, d.Revision+fleet.Revision(d.Log.Last.Index-d.Applied.Index)
 	}
 	for _, mark := range marks {
@@ -99,7 +103,7 @@ func planID(c fleet.Case, b fleet.Block) string {
 // Overridden returns the origin that an override leads to. It is refused unless a sealed volume,
 // or the backup, still holds all that the person was promised.
 func Overridden(c fleet.Case, o fleet.Override) (fleet.Origin, *fleet.Refusal) {
-	origin, highest := fleet.Origin{Committed: o.Block.Guaranteed}, o.Block.GuaranteedRevision
+	origin, highest := fleet.Origin{Committed: o.Block.Guaranteed, Revision: o.Block.GuaranteedRevision}, o.Block.GuaranteedRevision
 	for _, mark := range commits(c) {
 		highest = max(highest, mark.Revision)
 	}

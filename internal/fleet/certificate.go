@@ -14,6 +14,8 @@ type Origin struct {
 	Memberships []Membership `json:"memberships,omitempty"`
 	// Committed is the highest entry known to be committed, which the source had to hold.
 	Committed Position `json:"committed,omitzero"`
+	// Revision is set by an override, which guaranteed every write up to it, and up to Committed.
+	Revision Revision `json:"revision,omitempty"`
 	// Copies is how many surviving volumes were at hand.
 	Copies int `json:"copies,omitempty"`
 	// MinRevision is set by an override: the revision moves to it, and older history is compacted.

@@ -1,0 +1,244 @@
+package seeded
+
+import (
+	"maps"
+	"time"
+
+	"requorum/internal/agent"
+	"requorum/internal/api"
+	"requorum/internal/evidence"
+	"requorum/internal/fleet"
+	"requorum/internal/volume"
+)
+
+// The agent's verbs. They take package agent's steps in its order, and make its own checks.
+
+var errLocked = fleet.Refuse(fleet.Busy, "the volume is locked")
+
+func (m *machine) mounts(d *disk) bool { return d.on == m && d.unmounted == 0 }
+
+func (m *machine) address(d *disk) (none fleet.Address) {
+	if d.on != m {
+		return none
+	}
+	return d.where().Address
+}
+
+// glance reads the manifest, which is zero if there is none.
+func (m *machine) glance(d *disk) (none volume.Manifest, _ *fleet.Refusal) {
+	switch {
+	case !m.mounts(d):
+		return none, nil
+	case d.unreadable > 0:
+		return none, fleet.Refuse(fleet.Unchecked, "input/output error")
+	case d.damage == damagedManifest:
+		return none, fleet.Refuse(fleet.Damaged, "the manifest does not match its checksum")
+	}
+	return d.manifest, nil
+}
+
+func ref(d *disk) api.VolumeRef { return api.VolumeRef{UID: uid, Volume: d.id} }
+
+func (m *machine) look(d *disk) *api.VolumeState {
+	s := m.slot(d)
+	manifest, fault := m.glance(d)
+	if fault == nil {
+		fault = s.fault
+	}
+	return &api.VolumeState{
+		Mounted: m.mounts(d), Address: m.address(d), Identity: manifest.Identity, Starts: manifest.Starts, SealedThrough: manifest.SealedThrough,
+		Running: s.process != nil || s.watch != nil, Crashes: s.crashes, Fault: fault,
+	}
+}
+
+// owned reports whether the volume has a manifest of its own, to check or to mark.
+func (m *machine) owned(d *disk) bool {
+	manifest, fault := m.glance(d)
+	return fault == nil && agent.Owns(manifest, ref(d)) && agent.Owns(d.settled(), ref(d))
+}
+
+func (m *machine) read(d *disk) fleet.Testimony {
+	manifest, fault := m.glance(d)
+	t := fleet.Testimony{Volume: d.id, Machine: m.ID, Identity: manifest.Identity, Starts: manifest.Starts, SealedThrough: m.seals[d.id], Fault: fault}
+	switch {
+	case m.owned(d):
+		t.Identity, t.SealedThrough = d.settled().Identity, manifest.SealedThrough
+		t.Disk, t.Fault = d.read()
+	case fault != nil && fault.Reason == fleet.Unchecked:
+		t.SealedThrough = 0
+	case fault == nil && t.Identity == fleet.Identity{}:
+		t.Fault = fleet.Refuse(fleet.Empty, "it is not mounted, or has no manifest")
+	case fault == nil:
+		t.Fault = fleet.Refuse(fleet.Foreign, "it holds the data of %s", t.Identity.Volume)
+	}
+	return t
+}
+
+// fence keeps the volume's members up to a generation from running on this machine.
+func (m *machine) fence(d *disk, through fleet.Generation) {
+	s := m.slot(d)
+	m.seals[d.id] = max(m.seals[d.id], through)
+	if s.watch != nil && s.watch.Identity.Generation() <= through {
+		s.watch = nil
+	}
+	if s.process != nil && s.process.id.Generation() <= through {
+		s.process.exit("sealed")
+	}
+}
+
+// then takes a verb's next step, holding the volume's lock. Any fault can come in between.
+func (m *machine) then(d *disk, step string, reply func(*fleet.Refusal), do func()) {
+	s, open, life := m.slot(d), d.files, m.agent
+	s.locked = true
+	m.w.reached(step, d, nil)
+	m.w.after(life, m.w.between(ms, 15*ms), func() {
+		if s.locked = false; !m.mounts(d) || d.files != open || d.unreadable > 0 {
+			reply(fleet.Refuse(fleet.Unchecked, "the volume was detached, or can't be written"))
+			return
+		}
+		do()
+		open.remember()
+	})
+}
+
+func (m *machine) testify(d *disk, seal fleet.Generation, reply func(fleet.Testimony, *fleet.Refusal)) {
+	if seal != 0 {
+		m.fence(d, seal)
+	}
+	refuse := func(refusal *fleet.Refusal) { reply(fleet.Testimony{}, refusal) }
+	if m.slot(d).locked {
+		refuse(errLocked)
+	} else if seal == 0 || !m.owned(d) {
+		reply(m.read(d), nil)
+	} else if refusal := agent.MaySeal(d.settled(), ref(d), seal); refusal != nil {
+		refuse(refusal)
+	} else {
+		m.then(d, "stopped", refuse, func() {
+			d.manifest = d.settled().Seal(seal)
+			m.then(d, "sealed", refuse, func() { reply(m.read(d), nil) })
+		})
+	}
+}
+
+func (m *machine) rewrite(d *disk, req api.RewriteRequest, reply func(*fleet.Refusal)) {
+	s := m.slot(d)
+	_, refusal := m.glance(d)
+	switch {
+	case s.locked:
+		refusal = errLocked
+	case !m.mounts(d):
+		refusal = fleet.Refuse(fleet.Empty, "it is not mounted")
+	}
+	if refusal != nil {
+		reply(refusal)
+		return
+	}
+	held := agent.Contents{HasData: d.last != nil, TargetRan: m.floors[req.To.Member].Starts > 0}
+	if done, refusal := agent.MayRewrite(d.settled().Seal(m.seals[d.id]), held, req); done || refusal != nil {
+		if done {
+			d.manifest = d.settled()
+		}
+		reply(refusal)
+		return
+	}
+	m.fence(d, req.To.Generation()-1)
+	d.manifest = agent.Intend(d.settled(), req.To)
+	m.then(d, "intended", reply, func() {
+		rewritten, refusal := m.w.rewritten(&d.contents, req)
+		if refusal != nil {
+			d.manifest = d.settled()
+			reply(refusal)
+			return
+		}
+		if d.data = rewritten; d.damage == damagedLog {
+			d.damage = intact
+		}
+		m.w.count("rewrite as " + string(req.Kind))
+		m.then(d, "swapped", reply, func() {
+			d.manifest, s.fault, s.crashes = d.settled(), nil, 0
+			reply(nil)
+		})
+	})
+}
+
+// vet makes the checks of rules 1 and 7 before a start.
+func (m *machine) vet(d *disk, permit api.Permit) *fleet.Refusal {
+	if m.seals[d.id] >= permit.Identity.Generation() {
+		return fleet.Refuse(fleet.Sealed, "this agent has sealed it")
+	}
+	if !m.owned(d) {
+		return m.read(d).Fault
+	}
+	if refusal := agent.MayRun(d.settled(), permit); refusal != nil {
+		return refusal
+	}
+	return evidence.Sound(m.read(d), permit.Identity, permit.Floor.Merge(m.floors[permit.Identity.Member]))
+}
+
+func (m *machine) noteFault(s *slot, permit api.Permit, refusal *fleet.Refusal) {
+	if refusal != nil && (refusal.Reason == fleet.Sealed || refusal.Reason == fleet.Mismatch) {
+		if s.refused == permit {
+			s.fault = nil
+		}
+		return // the permit is at fault, not the volume
+	}
+	s.fault, s.refused = refusal, permit
+}
+
+// run spends a permit. known are the floors that its issuer had, for the checker alone.
+func (m *machine) run(d *disk, permit api.Permit, known fleet.Floors, reply func(*fleet.Refusal)) {
+	w, s, address := m.w, m.slot(d), m.address(d)
+	switch {
+	case s.locked || s.process != nil:
+		reply(errLocked)
+		return
+	case address == fleet.Address{} || d.stopped >= permit.Identity.Generation():
+		reply(fleet.Refuse(fleet.NotPlaced, "it is not placed here"))
+		return
+	}
+	refusal := m.vet(d, permit)
+	if m.noteFault(s, permit, refusal); refusal != nil {
+		w.log("%s refuses to start %s: %v", m.ID, d.id, refusal)
+		w.count("start refused: " + string(refusal.Reason))
+		reply(refusal)
+		return
+	}
+	id := permit.Identity
+	w.trusted(&d.contents, known[id.Member].Merge(m.floors[id.Member]))
+	d.manifest = d.settled()
+	d.manifest.Starts++
+	starts := d.manifest.Starts
+	m.floors[id.Member] = m.floors[id.Member].Merge(permit.Floor).Merge(fleet.Floor{Starts: starts})
+	maps.Copy(m.savedFloors, m.floors)
+	m.then(d, "counted", reply, func() {
+		if m.seals[d.id] >= id.Generation() || m.address(d) != address || d.stopped >= id.Generation() {
+			reply(fleet.Refuse(fleet.Sealed, "it was sealed or moved while it was being started"))
+			return
+		}
+		p := &process{
+			actor: &actor{host: m.host}, w: w, id: id, starts: starts, address: address, url: address.PeerURL(),
+			machine: m, disk: d, files: d.files, born: w.now, syncTime: pick(w, w.mix.syncTimes),
+		}
+		p.state, w.processes = d.db, append(w.processes, p)
+		s.supervise(p)
+		w.log("%v starts", p)
+		w.after(p.actor, w.between(20*ms, 700*ms), func() {
+			defer p.crashOnPanic()
+			if p.files.damage != intact || !p.writable() {
+				p.exit("it can't open its data")
+				return
+			}
+			p.boot()
+			w.every(p.actor, time.Second, p.keepLease)
+			reply(nil)
+			w.reached("booted", d, nil)
+		})
+	})
+}
+
+// restart kills a member that hangs. Its watch then starts it again.
+func (m *machine) restart(d *disk, id fleet.Identity) {
+	if p := m.slot(d).process; p != nil && p.id == id {
+		p.exit("restarted")
+	}
+}

@@ -1,0 +1,230 @@
+package seeded
+
+import (
+	"reflect"
+	"slices"
+
+	"requorum/internal/evidence"
+	"requorum/internal/fleet"
+	"requorum/internal/plan"
+)
+
+// The checks of the operator's decisions against the truth.
+
+// recorded checks each change to the ledger.
+func (w *world) recorded(before, after fleet.Cluster) {
+	t := &w.truth
+	if after.Proposal != nil && after.Proposal != before.Proposal {
+		t.proposals = append(t.proposals, *after.Proposal)
+	}
+	if before.Phase == fleet.Closing && after.Generation == before.Generation && after.Phase != fleet.Closing {
+		w.breach("a closed generation stays closed", "generation %d is %s again", after.Generation, after.Phase)
+	}
+	if before.Blocked == nil && after.Blocked != nil {
+		w.count("blocked")
+	}
+	if after.Opened == before.Opened {
+		return
+	}
+	old, first := t.tips[before.Opened], t.tips[after.Opened]
+	switch {
+	case len(first.members.Voters()) < 2:
+		w.breach("shut until two copies", "generation %d opened with %v", after.Opened, first.members)
+	case old == nil:
+	case t.override != nil:
+		w.count("recovery by override")
+		w.keptGuarantee(t.override.Block, old, first)
+	case !first.holds(old):
+		w.lost("no acknowledged write is lost", "the new generation lacks it", old.firstMissing(first))
+	default:
+		w.count("recovery without loss")
+	}
+	t.openings, t.override = append(t.openings, opening{after.Opened, first, t.override != nil}), nil
+}
+
+// keptGuarantee checks a generation that an override led to against what the person was told.
+func (w *world) keptGuarantee(told fleet.Block, old, first *entry) {
+	missing := old.firstMissing(first)
+	if missing == nil {
+		return
+	}
+	w.count("override lost entries")
+	if missing.Index <= told.Guaranteed.Index {
+		w.lost("an override keeps its guarantee", "the guarantee was "+told.Guaranteed.String(), missing)
+	}
+	for _, e := range old.since(missing.Index - 1) {
+		if e.payload != nil && e.payload.write && e.revision <= told.GuaranteedRevision {
+			w.lost("an override keeps its guarantee", "its revision was guaranteed", missing)
+		}
+	}
+}
+
+// judged checks a decision that the ledger has taken. witnessed is what each volume really held.
+func (w *world) judged(o *operator, p *pass, d plan.Decision, witnessed map[fleet.VolumeID]contents) {
+	t, was := &w.truth, p.Cluster
+	if was.Phase != fleet.Closing && d.Record.Phase == fleet.Closing {
+		w.count("closed while " + string(was.Phase))
+		if was.Phase == fleet.Open && p.steady != nil && p.steady == w.steadyLeader(o) && w.disturbed < p.began {
+			w.breach("a cluster with a quorum is not forced", "%v leads in plain sight", p.steady)
+		}
+	}
+	cert := d.Certificate
+	if cert == nil || was.Opened == 0 {
+		return
+	}
+	t.progressed = w.now
+	w.log("certificate: %s; origin %+v", cert.Why, cert.Origin)
+	if was.Phase != fleet.Closing {
+		w.breach("close before deciding", "generation %d was %s", was.Generation, was.Phase)
+	}
+	if cert.Override != nil {
+		w.overridden(was, *d.Record, cert, witnessed[cert.Origin.Source])
+		return
+	}
+	problems, floors := evidence.Judge(cert.Case).Problems, p.knownFloors()
+	for _, witness := range cert.Case.Witnesses {
+		if held := witnessed[witness.Volume]; problems[witness.Volume] == nil {
+			w.trusted(&held, floors[witness.Member])
+		}
+	}
+	if t.override == nil {
+		source := witnessed[cert.Origin.Source]
+		if _, last, _ := source.span(); !last.holds(t.tips[was.Opened]) {
+			w.lost("no acknowledged write is lost", "the source lacks it", t.tips[was.Opened].firstMissing(last))
+		}
+	}
+}
+
+func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, source contents) {
+	t, told := &w.truth, cert.Override.Block
+	if was.Override == nil || !reflect.DeepEqual(*was.Override, *cert.Override) {
+		w.breach("only a recorded override goes on", "%+v is not on record", cert.Override)
+	}
+	t.override = cert.Override
+	var kept *entry
+	if cert.Origin.Backup != nil {
+		w.count("override from a backup")
+		kept = w.backupOf(*cert.Origin.Backup)
+	} else {
+		_, kept, _ = source.usable().span()
+	}
+	old := t.tips[was.Opened]
+	lost := 0
+	if missing := old.firstMissing(kept); missing != nil {
+		lost = int(old.Index - missing.Index + 1)
+		for _, m := range was.Members {
+			if d := w.volume(m.Volume); d != nil && d.last != nil && d.last.holds(missing) && now.Member(m.Volume) == nil && d.manifest.Identity.Volume == m.Volume {
+				t.givenUp[m.Volume] = true
+			}
+		}
+	}
+	if told.Source == cert.Origin.Source && kept.Position == told.Guaranteed && told.LostEntries > uint64(lost) && len(t.unseen) == 0 {
+		w.breach("the known loss is a lower bound", "%d entries were said to be lost, and %d are", told.LostEntries, lost)
+	}
+	if slices.ContainsFunc(w.processes, func(p *process) bool { return p.id.Generation() == was.Opened && p.leader != 0 }) {
+		w.count("override with the old generation alive")
+	}
+}
+
+// steadyLeader returns the leader of a quorum that works, and that the operator can reach, or nil.
+func (w *world) steadyLeader(o *operator) *process {
+	well := func(p *process) bool {
+		return p.node != nil && p.awake() && p.attached() && p.writable() && p.stalled+p.slow == 0
+	}
+	for _, leader := range w.processes {
+		if !well(leader) || !leader.leads() || !w.ledger.covers(leader.id) || !w.net.joins(o.host, leader.host) || w.net.lossy+w.net.chaotic > 0 {
+			continue
+		}
+		following := 0
+		for _, p := range w.processes {
+			peer, found := leader.state.members.Find(p.id.Member)
+			if found && !peer.Learner && well(p) && p.hard.term == leader.hard.term && p.leader == leader.id.Member &&
+				p.files.last.Index >= leader.hard.commit && p.files.last.Term == leader.hard.term && w.net.joins(p.host, leader.host) && leader.knows(p) {
+				following++
+			}
+		}
+		if following >= fleet.Majority(len(leader.state.members.Voters())) {
+			return leader
+		}
+	}
+	return nil
+}
+
+// proposed checks a membership change as it enters the leader's log (rules 6 and 9).
+func (w *world) proposed(leader *process, proposal fleet.Proposal, commit fleet.Position) {
+	w.count("proposed " + string(proposal.Kind))
+	w.log("%v proposes %v", leader, proposal.Change)
+	if !slices.ContainsFunc(w.truth.proposals, func(other fleet.Proposal) bool { return reflect.DeepEqual(other, proposal) }) {
+		w.breach("a membership change is recorded first", "%v is not", proposal.Change)
+	}
+	if proposal.Kind != fleet.Promote {
+		return
+	}
+	if !slices.ContainsFunc(w.processes, func(p *process) bool {
+		return p.id.Member == proposal.Member && p.files.last.Index >= commit.Index && p.state.Index >= commit.Index
+	}) {
+		w.breach("only a learner that has caught up is promoted", "%v lacks %v", proposal.Member, commit)
+	}
+}
+
+// deleting checks the decision to delete a volume (rules 1 and 6).
+func (w *world) deleting(p *pass, v fleet.VolumeID) {
+	voters := 0
+	for _, m := range p.Cluster.Members {
+		if m.Role == fleet.Voter && slices.Contains(p.Cluster.Verified, m.ID) {
+			voters++
+		}
+	}
+	if !p.Cluster.HasRetired(v) || p.Cluster.Phase != fleet.Open || voters < p.Cluster.Spec.Members {
+		w.breach("no volume is deleted early", "%s is to be deleted from %s", v, describe(p.Cluster))
+	}
+}
+
+// deleted checks a deletion as it takes effect.
+func (w *world) deleted(d *disk) {
+	w.count("volume deleted")
+	c := w.ledger.record
+	peer, member := w.truth.tips[c.Opened].members.Find(d.member)
+	if c.Member(d.id) != nil || w.truth.givenUp[d.id] || member && !peer.Learner && d.manifest.Identity.Volume == d.id {
+		w.breach("no volume is deleted early", "%s is still needed", d.id)
+	}
+}
+
+// stillBlocked checks that a cluster which stays blocked, with everything in reach, has to.
+func (w *world) stillBlocked(block fleet.Block) {
+	c := w.ledger.record
+	if w.truth.override != nil {
+		return // the old generation was given up for good
+	}
+	sound := map[fleet.MemberID]bool{}
+	tip := w.truth.tips[c.Opened]
+	var freshest *entry
+	var commit fleet.Index
+	for _, d := range w.volumes {
+		id := d.settled().Identity
+		if d.last == nil || d.damage != intact || d.undone != nil || d.unmounted > 0 || id.UID != uid || id.Volume != d.id {
+			continue
+		}
+		if m := c.Member(d.id); m != nil && id.Generation() > c.Opened {
+			id.Member = m.Former
+		}
+		if id.Generation() != c.Opened {
+			continue
+		}
+		sound[id.Member] = true
+		_, last, committed := d.span()
+		if commit = max(commit, min(committed.Index, tip.Index)); freshest == nil || last.Compare(freshest.Position) > 0 {
+			freshest = last
+		}
+	}
+	if freshest == nil || !freshest.holds(tip) {
+		return
+	}
+	for _, e := range freshest.since(max(commit, 1) - 1) {
+		voters := e.members.Voters()
+		if e.Term.Generation() <= c.Opened && len(filter(voters, func(id fleet.MemberID) bool { return sound[id] })) < fleet.Majority(len(voters)) {
+			return
+		}
+	}
+	w.breach("never blocked with a sound majority", "%s; the sound members are %v", block.Why, sound)
+}

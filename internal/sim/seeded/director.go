@@ -1,0 +1,221 @@
+package seeded
+
+import (
+	"slices"
+	"time"
+
+	"requorum/internal/fleet"
+)
+
+// mix is what one seed's world is like. Each seed turns some faults off, since a run with all of
+// them seldom goes deep into any.
+type mix struct {
+	members, operators int
+	// racing operators all reconcile the cluster at once. A hasty person overrides at first sight.
+	racing, hasty, zonal, cold, backups bool
+	// guarded agents kill a member whose volume has gone. Safety must not depend on it, so
+	// the others do that only once the faults have stopped.
+	guarded bool
+	// flush is how readily the backend commits, and logLength how many entries a log keeps.
+	flush      float64
+	logLength  fleet.Index
+	batchBytes uint64
+	syncTimes  []time.Duration
+	moveTime   time.Duration
+	// ruin is how many volumes may yet be spoiled for good.
+	ruin   int
+	faults []string
+}
+
+func (w *world) drawMix() mix {
+	m := mix{
+		members: pick(w, []int{3, 3, 5}), operators: pick(w, []int{2, 2, 3}),
+		racing: w.chance(0.3), hasty: w.chance(0.4), zonal: w.chance(0.15), cold: w.chance(0.1), backups: w.chance(0.5), guarded: w.chance(0.5),
+		flush: pick(w, []float64{0.05, 0.5, 1}), logLength: pick(w, []fleet.Index{6, 40, 1000}), batchBytes: pick(w, []uint64{256, 1 << 20, 1 << 20}),
+		syncTimes: pick(w, [][]time.Duration{{3 * ms}, {3 * ms, 3 * ms, 40 * ms}, {3 * ms, 120 * ms}}),
+		moveTime:  pick(w, []time.Duration{100 * ms, 600 * ms, 2500 * ms}), ruin: pick(w, []int{0, 1, 1, 2, 2, 4}),
+	}
+	share := pick(w, []float64{0.2, 0.5, 1})
+	for _, f := range faults {
+		if w.chance(share) {
+			m.faults = append(m.faults, f.name)
+		}
+	}
+	return m
+}
+
+// trap waits for a number of steps, of any part, and then springs on the one that took the last.
+type trap struct {
+	steps  int
+	spring func(step string, at aim)
+}
+
+// aim is where a fault strikes.
+type aim struct {
+	disk     *disk
+	operator *operator
+}
+
+// reached marks a step. Whatever springs here does so before the part takes its next one.
+func (w *world) reached(step string, d *disk, o *operator) {
+	w.traps = slices.DeleteFunc(w.traps, func(t *trap) bool {
+		if t.steps--; t.steps == 0 {
+			w.after(nil, 0, func() { t.spring(step, aim{d, o}) })
+		}
+		return t.steps == 0
+	})
+}
+
+// direct lets the cluster form, usually, and then runs the episodes of faults.
+func (w *world) direct() {
+	if w.ledger.record.Opened == 0 && !w.chance(0.02) {
+		w.after(nil, time.Second, w.direct)
+		return
+	}
+	at := w.between(0, 5*time.Second)
+	for range 1 + w.rand.IntN(4) {
+		w.after(nil, at, w.episode)
+		at += w.between(200*ms, pick(w, []time.Duration{2 * time.Second, 12 * time.Second, 30 * time.Second}))
+	}
+	w.after(nil, at+w.between(0, 10*time.Second), w.becalm)
+}
+
+// episode is one blow under load, and more that wait for later steps.
+func (w *world) episode() {
+	for range 1 + w.rand.IntN(5) {
+		w.after(nil, w.between(0, 30*ms), w.request)
+	}
+	if w.chance(0.3) {
+		w.strike(aim{})
+	}
+	blow := func() { w.inject(pick(w, blows), aim{}) }
+	if w.chance(0.25) { // amid a membership change
+		w.inject(pick(w, reshapes), aim{})
+		w.traps = append(w.traps, &trap{1 + w.rand.IntN(25), func(string, aim) { blow() }})
+	} else if w.chance(0.8) {
+		w.after(nil, w.between(5*ms, 40*ms), blow)
+	}
+	for range w.rand.IntN(4) {
+		w.traps = append(w.traps, &trap{1 + w.rand.IntN(pick(w, []int{20, 90})), func(step string, at aim) {
+			if w.strike(at) {
+				w.count("fault at step " + step)
+			}
+		}})
+	}
+}
+
+// strike injects one of this seed's faults.
+func (w *world) strike(at aim) bool {
+	name := pick(w, w.mix.faults)
+	i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
+	return i >= 0 && w.inject(faults[i], at)
+}
+
+func (w *world) inject(f fault, at aim) bool {
+	if w.calm != 0 {
+		return false
+	}
+	if at.disk == nil || !at.disk.exists() || w.chance(0.3) {
+		at.disk = pick(w, w.memberDisks())
+	}
+	if at.operator == nil || at.operator.dead {
+		at.operator = pick(w, w.operators)
+	}
+	if at.disk == nil {
+		return false
+	}
+	w.log("FAULT %s (at %s on %s, %s)", f.name, at.disk.id, at.disk.where().Machine, at.operator.id)
+	if !f.inject(w, at) {
+		w.log("  did nothing")
+		return false
+	}
+	w.disturbed = w.now
+	w.count("fault " + f.name)
+	return true
+}
+
+func (w *world) memberDisks() []*disk {
+	return filter(w.volumes, func(d *disk) bool { return d.exists() && w.ledger.record.Member(d.id) != nil })
+}
+
+// until ends a fault after a while, at some later step, or when the faults stop.
+func (w *world) until(what string, undo func()) {
+	done := false
+	once := func() {
+		if !done {
+			done, w.disturbed = true, w.now
+			w.log("END of %s", what)
+			undo()
+			for range 3 {
+				w.after(nil, w.between(0, time.Second), w.request)
+			}
+		}
+	}
+	w.undo = append(w.undo, once)
+	switch w.rand.IntN(6) {
+	case 0:
+		w.after(nil, w.between(10*ms, 2*time.Second), once)
+	case 1, 2:
+		w.after(nil, w.between(time.Second, 30*time.Second), once)
+	case 3, 4:
+		w.traps = append(w.traps, &trap{1 + w.rand.IntN(70), func(step string, _ aim) {
+			if !done {
+				w.count("fault ended at a step")
+			}
+			once()
+		}})
+	}
+}
+
+// becalm ends every fault that can end. From then on the cluster must heal.
+func (w *world) becalm() {
+	if w.ledger.record.Override != nil && w.mix.hasty && w.chance(0.9) { // let it run its course first
+		w.after(nil, 3*time.Second, w.becalm)
+		return
+	}
+	w.log("CALM")
+	w.calm = w.now
+	for _, undo := range w.undo {
+		undo()
+	}
+	w.every(nil, time.Second, func() {
+		if w.whole() {
+			w.lastWord()
+		}
+		if w.now-w.calm > calmLimit {
+			w.breach("every recoverable cluster recovers", "it is still %s", describe(w.ledger.record))
+		}
+	})
+}
+
+// whole reports whether the cluster is at full size, both on record and in truth, with nothing left over.
+func (w *world) whole() bool {
+	c := w.ledger.record
+	tip := w.truth.tips[c.Generation]
+	if c.Phase != fleet.Open || len(c.Members) != c.Spec.Members || len(tip.members) != c.Spec.Members || len(tip.members.Voters()) != c.Spec.Members {
+		return false
+	}
+	for _, m := range c.Members {
+		if m.Evict != nil || m.Role != fleet.Voter || len(w.serving(m)) == 0 {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(c.Retired, func(r fleet.Retired) bool { return !r.Keep })
+}
+
+func (w *world) serving(m fleet.Member) []*process {
+	return filter(w.processes, func(p *process) bool { return p.id.Member == m.ID && p.attached() && p.gateOpen() })
+}
+
+// lastWord ends the run once every member has taken a write.
+func (w *world) lastWord() {
+	members := w.ledger.record.Members
+	left := len(members)
+	for _, m := range members {
+		w.ask(w.serving(m)[0], true, func() {
+			if left--; left == 0 {
+				w.end("whole")
+			}
+		})
+	}
+}

@@ -1,0 +1,177 @@
+package seeded
+
+import (
+	"slices"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+	"requorum/internal/volume"
+)
+
+const uid fleet.ClusterUID = "uid"
+
+// data is an etcd data directory. The zero value is an empty one.
+type data struct {
+	cluster fleet.EtcdClusterID
+	member  fleet.MemberID
+	// The log has the entries after base, up to last. db is the last entry in the backend.
+	base, last, db *entry
+	hardState
+}
+
+type hardState struct {
+	term   fleet.Term
+	vote   uint64
+	commit fleet.Index
+}
+
+type damage int
+
+const (
+	intact damage = iota
+	damagedLog
+	damagedDatabase
+	damagedManifest
+)
+
+// contents is everything on a volume. Assigning it copies the volume.
+type contents struct {
+	manifest volume.Manifest
+	data
+	damage damage
+	// undone is set if storage silently took this copy back in time.
+	undone *undone
+}
+
+// undone is what a rollback took away.
+type undone struct {
+	// from is the volume as it was, and to as it was left.
+	from, to contents
+	earlier  *undone
+}
+
+// files are contents that a process has open. It goes on writing to them after they are deleted.
+type files struct {
+	contents
+	// past has earlier contents, to roll back to.
+	past []contents
+}
+
+func (f *files) remember() { f.past = append(f.past, f.contents) }
+
+// disk is a volume.
+type disk struct {
+	*files
+	id fleet.VolumeID
+	// on is the machine that it is attached to, or nil.
+	on *machine
+	// records are the scheduler's, oldest first.
+	records []record
+	// The faults in force.
+	unreadable, unmounted, unreachable int
+	// stopped is the generation through which a person has promised that no member will run on it.
+	stopped fleet.Generation
+}
+
+func (d *disk) where() orchestrator.Volume { return d.records[len(d.records)-1].Volume }
+
+func (d *disk) exists() bool { return d.where().Status != orchestrator.Gone }
+
+func (w *world) volume(id fleet.VolumeID) *disk {
+	if i := slices.IndexFunc(w.volumes, func(d *disk) bool { return d.id == id }); i >= 0 {
+		return w.volumes[i]
+	}
+	return nil
+}
+
+// settled is the manifest once any rewrite that was cut short is accounted for.
+func (c *contents) settled() volume.Manifest { return c.manifest.Settle(c.member) }
+
+// span returns the history that the directory can reproduce, and how much of it is committed.
+func (d data) span() (base, last, commit *entry) {
+	if !d.last.holds(d.db) {
+		return d.db, d.db, d.db
+	}
+	return d.base, d.last, d.last.at(max(d.commit, d.db.Index))
+}
+
+// usable is the data without a damaged log.
+func (c *contents) usable() data {
+	d := c.data
+	if c.damage == damagedLog {
+		d.base, d.last, d.commit = d.db, d.db, d.db.Index
+	}
+	return d
+}
+
+// read stands in for etcddir.Read.
+func (c *contents) read() (*fleet.Disk, *fleet.Refusal) {
+	var fault *fleet.Refusal
+	switch {
+	case c.last == nil:
+		return nil, fleet.Refuse(fleet.Empty, "there is no etcd data")
+	case c.damage == damagedDatabase:
+		return nil, fleet.Refuse(fleet.Damaged, "the database is corrupt")
+	case c.damage == damagedLog:
+		fault = fleet.Refuse(fleet.Damaged, "the log is corrupt")
+	}
+	d := c.usable()
+	base, last, commit := d.span()
+	found := &fleet.Disk{
+		EtcdCluster: d.cluster, Member: d.member, Log: fleet.Log{Base: base.Position, Last: last.Position}, Written: d.last.Position,
+		Commit: commit.Position, Applied: d.db.Position, Revision: d.db.revision, Membership: d.db.members, Removed: d.db.removed,
+	}
+	for _, e := range last.since(base.Index) {
+		if e.parent == base || e.Term != e.parent.Term {
+			found.Log.Runs = append(found.Log.Runs, e.Position)
+		}
+		if change := e.change(); change != nil && e.Index > d.db.Index {
+			found.Changes = append(found.Changes, fleet.LoggedChange{Change: *change, Index: e.Index})
+		}
+	}
+	return found, fault
+}
+
+// rewritten stands in for etcddir.Rewrite.
+func (w *world) rewritten(c *contents, req api.RewriteRequest) (data, *fleet.Refusal) {
+	root, source, term := w.history.root, req.Kind == api.AsSource, req.To.Generation().FirstTerm()
+	d := data{cluster: uid.EtcdClusterID(req.To.Generation()), member: req.To.Member, base: root, last: root, db: root}
+	if req.Kind == api.AsWarm || source && req.Origin.Backup == nil && req.Origin.Log.Last.Index != 0 {
+		found, fault := c.read()
+		switch {
+		case fault != nil && (found == nil || !source || req.Origin.MinRevision == 0):
+			return d, fault
+		case !source && !req.Origin.Log.Holds(found.Commit):
+			return d, fleet.Refuse(fleet.Diverged, "it committed %v", found.Commit)
+		case source && found.Log.Last != req.Origin.Log.Last:
+			return d, fleet.Refuse(fleet.Mismatch, "the log ends at %v", found.Log.Last)
+		}
+		d.base, d.last, _ = c.usable().span()
+		d.db, d.commit = c.db, found.Commit.Index
+	}
+	d.term = max(term, d.last.Term)
+	switch {
+	case !source:
+		d.base = d.db
+		return d, nil
+	case req.Origin.Backup != nil:
+		d.last = w.backupOf(*req.Origin.Backup)
+		fallthrough
+	case req.Origin.MinRevision != 0:
+		// The database is changed outside the log, which begins where no other has been.
+		e := w.history.grow(d.last, term)
+		e.revision, e.members = max(e.revision, req.Origin.MinRevision), fleet.Membership{{ID: d.member, URLs: []string{req.PeerURL}}}
+		d.base, d.last, d.db = e, e, e
+	default:
+		d.base = d.last.at(max(min(req.KeepFrom, d.db.Index), d.base.Index))
+		old := d.last.members
+		d.last = w.history.appendChange(d.last, term, fleet.Change{Kind: fleet.AddVoter, Member: d.member, URLs: []string{req.PeerURL + "#" + d.member.String()}})
+		for _, peer := range old {
+			d.last = w.history.appendChange(d.last, term, fleet.Change{Kind: fleet.Remove, Member: peer.ID})
+		}
+		d.last = w.history.appendChange(d.last, term, fleet.Change{Kind: fleet.UpdateURL, Member: d.member, URLs: []string{req.PeerURL}})
+	}
+	d.commit = d.last.Index
+	return d, nil
+}

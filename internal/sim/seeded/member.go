@@ -1,0 +1,206 @@
+package seeded
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+)
+
+const (
+	changeTimeout = 5 * time.Second
+	catchUpWait   = 2 * time.Second
+	catchUpPoll   = 100 * ms
+)
+
+// process is a running member: etcd behind a gate.
+type process struct {
+	*actor
+	etcd
+	w       *world
+	id      fleet.Identity
+	starts  fleet.Starts
+	address fleet.Address
+	url     string
+	machine *machine
+	disk    *disk
+	files   *files
+	// detached is set when a forced detach has cut its writes.
+	detached bool
+	// A sync takes up to syncTime, or much longer while the disk is slow.
+	syncTime time.Duration
+	slow     int
+	born     time.Duration
+
+	floor fleet.Floor
+	// The gate is open until leasedUntil. knowsOpen is set once it has had a lease.
+	leasedUntil time.Duration
+	knowsOpen   bool
+	// proposingUntil keeps membership changes one at a time.
+	proposingUntil time.Duration
+}
+
+func (p *process) String() string {
+	return fmt.Sprintf("%s/%v on %s", p.id.Volume, p.id.Member, p.machine.ID)
+}
+
+func (p *process) slowness() time.Duration { return time.Duration(min(p.slow, 1)) * 700 * ms }
+
+func (p *process) writable() bool { return !p.detached && p.disk.unreadable == 0 }
+
+// attached reports whether the process still writes to the volume that it was started on.
+func (p *process) attached() bool {
+	return !p.detached && p.disk.files == p.files && p.disk.unmounted == 0
+}
+
+// exit ends the process. Its last commit index may have reached the page cache, and so the disk.
+func (p *process) exit(why string) {
+	if p.dead {
+		return
+	}
+	if p.node != nil && p.writable() && !p.machine.off && p.hard.term == p.files.term && p.w.chance(0.3) {
+		p.files.commit = p.hard.commit
+	}
+	p.w.log("%v ends: %s", p, why)
+	p.dead = true
+	p.w.processes = filter(p.w.processes, func(other *process) bool { return other != p })
+	p.machine.ended(p)
+}
+
+// propose sends an entry to the leader, and calls done if this process comes to apply it.
+func (p *process) propose(what payload) {
+	if p.node != nil && p.leader != 0 {
+		what.proposer = p
+		p.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(p.id.Member)), Entries: []*pb.Entry{p.w.history.encode(&what)}})
+	}
+}
+
+func (p *process) barrier(done func()) { p.propose(payload{done: func(*entry) { done() }}) }
+
+func (p *process) leased() bool { return p.w.now < p.leasedUntil }
+
+// extendLease counts the lease from when it was asked for, on the machine's own clock.
+func (p *process) extendLease(asked time.Duration) {
+	p.leasedUntil, p.knowsOpen = max(p.leasedUntil, asked+p.machine.lease), true
+}
+
+func (p *process) votes() bool {
+	peer, found := p.state.members.Find(p.id.Member)
+	return found && !peer.Learner
+}
+
+func (p *process) gateOpen() bool { return p.node != nil && p.leased() && p.votes() }
+
+// serve is the gate (rule 8): a lease before and after, and a commit in between.
+func (p *process) serve(write bool, reply func(*entry)) {
+	if !p.gateOpen() {
+		return
+	}
+	p.propose(payload{write: write, done: func(e *entry) {
+		if p.gateOpen() {
+			reply(e)
+		}
+	}})
+}
+
+// raiseFloor notes the highest committed entry in the synced log.
+func (p *process) raiseFloor() {
+	if f := p.files; p.node != nil && f.commit > p.floor.Commit.Index {
+		e := f.last.at(f.commit)
+		p.floor.Commit, p.floor.Revision = e.Position, min(e.revision, p.state.revision)
+	}
+}
+
+func (p *process) look() *api.MemberState {
+	if p.node == nil {
+		return &api.MemberState{}
+	}
+	p.raiseFloor()
+	return &api.MemberState{
+		Booted: true, Leader: p.leader, Term: p.hard.term, Commit: max(p.hard.commit, p.applied), Applied: p.applied,
+		Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.slowness(),
+	}
+}
+
+// keepLease renews the lease with no operator, by a challenge to every voter (rule 11).
+func (p *process) keepLease() {
+	if p.node == nil || !p.votes() || p.leasedUntil-p.w.now > lease*4/10 || !p.knowsOpen && !p.w.chance(0.2) {
+		return
+	}
+	asked := p.w.now
+	p.barrier(func() {
+		voters, open := p.state.members.Voters(), false
+		unanswered := slices.Clone(voters)
+		for _, voter := range filter(p.w.processes, p.knows) {
+			p.w.send(p.host, voter.actor, func() {
+				if !voter.writable() || !voter.attached() || voter.files.manifest.Admits(voter.id) != nil {
+					return
+				}
+				knows := voter.knowsOpen
+				p.w.send(voter.host, p.actor, func() {
+					unanswered = slices.DeleteFunc(unanswered, func(id fleet.MemberID) bool { return id == voter.id.Member })
+					if open = open || knows; open && len(unanswered) == 0 {
+						p.w.count("lease from the voters")
+						p.extendLease(asked)
+					}
+				})
+			})
+		}
+	})
+}
+
+// changeMembership is the leader's part of rule 9.
+func (p *process) changeMembership(proposal fleet.Proposal, reply func(*fleet.Refusal)) {
+	if p.node == nil || !p.leads() || p.w.now < p.proposingUntil {
+		reply(fleet.Refuse(fleet.Busy, "it does not lead, or has a change in progress"))
+		return
+	}
+	deadline := p.w.now + changeTimeout
+	p.proposingUntil = deadline
+	finish := func(refusal *fleet.Refusal) {
+		if p.proposingUntil == deadline {
+			p.proposingUntil = 0
+		}
+		reply(refusal)
+	}
+	p.barrier(func() {
+		commit, term := p.state.Position, p.hard.term
+		if p.w.now >= deadline || !p.leads() || !p.state.members.Equal(proposal.From) {
+			finish(fleet.Refuse(fleet.Mismatch, "the membership is %v", p.state.members))
+			return
+		}
+		p.awaitLearner(proposal.CaughtUp, commit, p.w.now+catchUpWait, func(caughtUp bool) {
+			if !caughtUp || p.w.now >= deadline || !p.leads() || p.hard.term != term {
+				finish(fleet.Refuse(fleet.Behind, "%v has not applied %v", proposal.CaughtUp, commit))
+				return
+			}
+			p.w.proposed(p, proposal, commit)
+			p.propose(payload{change: &proposal.Change, done: func(*entry) { finish(nil) }})
+			p.w.reached("proposed", p.disk, nil)
+		})
+	})
+}
+
+// awaitLearner waits until the learner has itself applied the entry, and durably holds it.
+func (p *process) awaitLearner(id fleet.MemberID, commit fleet.Position, until time.Duration, done func(bool)) {
+	learner := p.peer(id)
+	there := learner != nil && p.knows(learner) && p.w.answers(p.host, learner.actor) && learner.writable()
+	switch {
+	case id == 0, there && learner.applied >= commit.Index && learner.files.last.Term >= commit.Term && learner.files.last.Index >= commit.Index:
+		done(true)
+	case p.w.now >= until:
+		done(false)
+	default:
+		p.w.after(p.actor, catchUpPoll, func() { p.awaitLearner(id, commit, until, done) })
+	}
+}
+
+func (p *process) handOver(to fleet.MemberID) {
+	if p.node != nil && p.leads() {
+		p.step(&pb.Message{Type: pb.MsgTransferLeader.Enum(), From: new(uint64(to))})
+	}
+}

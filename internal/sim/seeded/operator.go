@@ -1,0 +1,286 @@
+package seeded
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+	"requorum/internal/plan"
+)
+
+const (
+	suspectAfter    = 1500 * ms
+	maxLook         = 4 * time.Second
+	lookTimeout     = 700 * ms
+	checkpointEvery = 2 * time.Second
+	// The pauses between passes: after progress, while there is work, and while there is none.
+	soon, busyEvery, idleEvery = 30 * ms, 700 * ms, 2500 * ms
+)
+
+// operator is one life of a replica. A crash loses all of it.
+type operator struct {
+	*actor
+	w  *world
+	id fleet.OperatorID
+
+	heard      [firstOperator]time.Duration
+	floors     fleet.Floors
+	memory     plan.Memory
+	comparison *plan.Comparison
+	notes      map[fleet.VolumeID]*notes
+	// calls has the deadline of each step in flight.
+	calls map[callKey]time.Duration
+	// A pass begins at due, unless one is under way.
+	due     time.Duration
+	passing bool
+	said    string
+}
+
+// notes are what an operator remembers of a volume.
+type notes struct {
+	where       orchestrator.Volume
+	moving      *orchestrator.Call
+	testimony   *fleet.Testimony
+	testifiedAt time.Time
+	// witnessed is what the volume really held when it testified, for the checker alone.
+	witnessed     contents
+	rewriteFailed map[fleet.MemberID]*fleet.Refusal
+}
+
+// pass is one look at the cluster.
+type pass struct {
+	plan.Observation
+	version int
+	began   time.Duration
+	// steady is the leader of a quorum that was plain to see when the pass began.
+	steady *process
+	// waiting counts the answers still to come.
+	waiting int
+	decided bool
+}
+
+func (w *world) addOperator() {
+	w.operators = append(w.operators, nil)
+	w.startOperator(len(w.operators) - 1)
+}
+
+func (w *world) startOperator(i int) {
+	o := &operator{
+		actor: &actor{host: firstOperator + host(i)}, w: w, id: fleet.OperatorID(fmt.Sprint("op", i)),
+		floors: fleet.Floors{}, notes: map[fleet.VolumeID]*notes{}, calls: map[callKey]time.Duration{},
+	}
+	for m := range o.heard {
+		o.heard[m] = w.now
+	}
+	w.operators[i] = o
+	w.every(o.actor, checkpointEvery, func() {
+		if o.hasLedger() {
+			w.ledger.floors.Merge(o.floors)
+		}
+	})
+	o.wake(w.between(0, busyEvery))
+}
+
+func (o *operator) hasLedger() bool { return o.w.ledger.down == 0 && o.w.net.joins(o.host, ledgerHost) }
+
+// owns reports whether the operator believes that the cluster is its to reconcile.
+func (o *operator) owns() bool {
+	first := slices.IndexFunc(o.w.operators, func(other *operator) bool { return other.awake() && other.hasLedger() })
+	return o.hasLedger() && (o.w.mix.racing || o.w.operators[first] == o)
+}
+
+func (o *operator) time() time.Time { return time.Unix(1e9, 0).Add(o.w.now) }
+
+func (o *operator) notesOn(v fleet.VolumeID) *notes {
+	if o.notes[v] == nil {
+		o.notes[v] = &notes{rewriteFailed: map[fleet.MemberID]*fleet.Refusal{}}
+	}
+	return o.notes[v]
+}
+
+func (n *notes) learn(v orchestrator.Volume) {
+	if v.Version >= n.where.Version {
+		n.where = v
+	}
+}
+
+// wake asks for a pass within d.
+func (o *operator) wake(d time.Duration) {
+	due := o.w.now + d
+	if o.due != 0 && o.due <= due {
+		return
+	}
+	o.due = due
+	o.w.after(o.actor, d, func() {
+		if o.due != due {
+			return
+		}
+		if o.due = 0; o.passing {
+			o.wake(4 * soon)
+		} else {
+			o.begin()
+		}
+	})
+}
+
+// begin reads the record. The members are read later, and the operator may be paused in between.
+func (o *operator) begin() {
+	w := o.w
+	if !o.owns() {
+		o.memory = nil
+		o.wake(busyEvery)
+		return
+	}
+	o.passing = true
+	p := &pass{version: w.ledger.version, began: w.now, steady: w.steadyLeader(o), Observation: plan.Observation{
+		Operator: o.id, Policy: plan.Policy{Lease: lease, Cold: w.mix.cold}, Cluster: w.ledger.record,
+		Volumes: map[fleet.VolumeID]plan.Seen{}, Floors: maps.Clone(w.ledger.floors),
+	}}
+	if p.Cluster.Blocked != nil && w.backup != nil {
+		p.Backup = &w.backup.Backup
+	}
+	w.after(o.actor, w.latency(), func() { o.look(p) })
+}
+
+func (o *operator) look(p *pass) {
+	var reached []*process
+	for _, m := range p.Cluster.Members {
+		if member := o.lookAt(p, m.Volume, p.Cluster.Identity(m)); member != nil && member.node != nil && member.leader != 0 && m.Role == fleet.Voter {
+			reached = append(reached, member)
+		}
+	}
+	for _, r := range p.Cluster.Retired {
+		o.lookAt(p, r.Volume, fleet.Identity{})
+	}
+	// Barriers are most of a run's cost, so the followers are not always asked for one.
+	if leaders := filter(reached, (*process).leads); len(leaders) > 0 && o.w.chance(0.9) {
+		reached = leaders
+	}
+	for _, member := range reached {
+		p.waiting++
+		member.barrier(func() {
+			state := member.look()
+			state.Proved = true
+			o.w.send(member.host, o.actor, func() { o.proved(p, member.id.Volume, state) })
+		})
+	}
+	wait := lookTimeout
+	if p.waiting == 0 {
+		wait = o.w.latency()
+	}
+	o.w.after(o.actor, wait, func() { o.decide(p) })
+}
+
+// lookAt asks the agent and the member where the scheduler last said that the volume is.
+func (o *operator) lookAt(p *pass, v fleet.VolumeID, id fleet.Identity) (member *process) {
+	w, n := o.w, o.notesOn(v)
+	n.learn(w.listed(v))
+	seen := plan.Seen{Where: n.where, Moving: n.moving, Testimony: n.testimony, TestifiedAt: n.testifiedAt, RewriteFailed: n.rewriteFailed[id.Member]}
+	if m := w.machine(n.where.Machine); m != nil && !o.silent(m) && w.answers(o.host, m.agent) {
+		seen.Agent, o.heard[m.host] = m.look(w.volume(v)), w.now
+		p.Floors.Merge(m.floors)
+	}
+	at := n.where.Address
+	if seen.Agent != nil {
+		at = seen.Agent.Address
+	}
+	asked := p.Cluster.Phase != fleet.Closing && (seen.Agent == nil || seen.Agent.Running)
+	if member = w.listening(at, id); asked && member != nil && w.answers(o.host, member.actor) {
+		seen.Member = member.look()
+	} else {
+		member = nil
+	}
+	p.Volumes[v] = seen
+	return member
+}
+
+// listening returns the process at an address, if it is the member that the caller means.
+func (w *world) listening(at fleet.Address, id fleet.Identity) *process {
+	if i := slices.IndexFunc(w.processes, func(p *process) bool { return p.id == id && p.address == at }); i >= 0 {
+		return w.processes[i]
+	}
+	return nil
+}
+
+func (o *operator) proved(p *pass, v fleet.VolumeID, state *api.MemberState) {
+	if seen := p.Volumes[v]; !p.decided && !seen.Member.Proved {
+		seen.Member = state
+		p.Volumes[v] = seen
+		if p.waiting--; p.waiting == 0 {
+			o.decide(p)
+		}
+	}
+}
+
+func (o *operator) silent(m *machine) bool { return o.w.now-o.heard[m.host] > suspectAfter }
+
+func (o *operator) machines() map[fleet.MachineID]plan.Machine {
+	all := make(map[fleet.MachineID]plan.Machine, len(o.w.machines))
+	for _, m := range o.w.machines {
+		all[m.ID] = plan.Machine{Machine: m.Machine, Silent: o.silent(m)}
+	}
+	return all
+}
+
+func (o *operator) decide(p *pass) {
+	if p.decided {
+		return
+	}
+	w := o.w
+	if p.decided = true; w.now-p.began > maxLook {
+		o.passing = false
+		o.wake(soon)
+		return
+	}
+	p.Now, p.Machines, p.Chores.Compare = o.time(), o.machines(), !p.Cluster.IsVerified()
+	p.Comparison, o.comparison = o.comparison, nil
+	p.Floors.Merge(o.floors)
+	d := plan.Next(p.Observation, o.memory)
+	o.memory = d.Memory
+	if w.trace != nil && d.Conclusion != o.said {
+		o.said = d.Conclusion
+		w.log("%s: %s %v", o.id, d.Conclusion, d.Problems)
+	}
+	witnessed := map[fleet.VolumeID]contents{}
+	if d.Certificate != nil {
+		for v, n := range o.notes {
+			witnessed[v] = n.witnessed
+		}
+	}
+	if d.Record != nil {
+		w.reached("decided", nil, o)
+	}
+	w.after(o.actor, w.latency(), func() {
+		o.passing = false
+		if d.Record != nil {
+			if !o.hasLedger() || !w.swap(p.version, *d.Record, string(o.id)) {
+				o.wake(4 * soon)
+				return
+			}
+			w.judged(o, p, d, witnessed)
+			p.Cluster = *d.Record
+			w.reached("recorded", nil, o)
+			o.wake(soon)
+		}
+		w.after(o.actor, 0, func() { o.act(p, d) })
+	})
+}
+
+func (o *operator) act(p *pass, d plan.Decision) {
+	for _, step := range d.Steps {
+		o.take(p, step)
+	}
+	switch d.Verdict {
+	case plan.None:
+		o.wake(idleEvery)
+	case plan.Blocked:
+		o.w.consider(p, *d.Block)
+		o.wake(idleEvery)
+	default:
+		o.wake(busyEvery)
+	}
+}

@@ -1,0 +1,134 @@
+package seeded
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+)
+
+// readAge is how old the scheduler's reads are.
+const readAge = time.Second
+
+// record is the scheduler's word on a volume, from some time on.
+type record struct {
+	orchestrator.Volume
+	since time.Duration
+}
+
+func (w *world) amend(d *disk, change func(*orchestrator.Volume)) {
+	v := d.where()
+	change(&v)
+	w.serial++
+	v.Version = w.serial
+	d.records = append(d.records, record{v, w.now})
+}
+
+// listed is what the scheduler's list says of a volume.
+func (w *world) listed(id fleet.VolumeID) orchestrator.Volume {
+	if d := w.volume(id); d != nil {
+		for _, r := range slices.Backward(d.records) {
+			if r.since+readAge <= w.now {
+				return r.Volume
+			}
+		}
+	}
+	return orchestrator.Volume{ID: id, Status: orchestrator.Gone}
+}
+
+// schedule makes a call. It takes effect whatever becomes of the caller.
+func (w *world) schedule(call orchestrator.Call, reply func(orchestrator.Volume)) {
+	delay := w.between(50*ms, w.mix.moveTime)
+	if w.calm == 0 && w.chance(0.01) {
+		delay = 30 * time.Second
+	}
+	w.after(nil, delay, func() {
+		d := w.volume(call.Volume)
+		if d == nil && call.Verb != orchestrator.Create {
+			reply(w.listed(call.Volume))
+			return
+		}
+		if d == nil {
+			d = w.create(call)
+		}
+		if d.where().Status == orchestrator.Available {
+			w.move(d, call)
+		}
+		reply(d.where())
+		w.reached(string(call.Verb), d, nil)
+	})
+}
+
+func (w *world) create(call orchestrator.Call) *disk {
+	w.serial++
+	v := orchestrator.Volume{ID: call.Volume, Version: w.serial, Status: orchestrator.Available}
+	if w.mix.zonal {
+		v.Zone = w.machine(call.Machine).Zone
+	}
+	d := &disk{files: &files{}, id: call.Volume, records: []record{{v, w.now}}}
+	d.remember()
+	w.volumes = append(w.volumes, d)
+	return d
+}
+
+func (w *world) move(d *disk, call orchestrator.Call) {
+	m, v := w.machine(call.Machine), d.where()
+	switch {
+	case call.Verb == orchestrator.Delete:
+		w.deleted(d)
+		w.destroy(d)
+	case call.Verb == orchestrator.Detach && d.on == m:
+		for _, p := range w.processes {
+			if p.disk == d && !p.detached {
+				w.count("detached under a live process")
+				p.detached, p.files = true, &files{contents: p.files.contents}
+			}
+		}
+		d.on = nil
+		w.amend(d, func(v *orchestrator.Volume) { v.Machine, v.Address = "", fleet.Address{} })
+	case call.Verb == orchestrator.Attach && d.on == nil && (v.Zone == "" || v.Zone == m.Zone):
+		d.on = m
+		w.amend(d, func(v *orchestrator.Volume) { v.Machine = m.ID })
+	case call.Verb == orchestrator.Start && d.on == m && v.Address == fleet.Address{}:
+		address := w.freeAddress(m)
+		w.amend(d, func(v *orchestrator.Volume) { v.Address = address })
+	default:
+		return
+	}
+	w.log("scheduler: %s %s %s", call.Verb, call.Volume, call.Machine)
+}
+
+// freeAddress takes the lowest port that is not in use, so addresses are reused as soon as can be.
+func (w *world) freeAddress(m *machine) fleet.Address {
+	for port := 1; ; port++ {
+		at := fmt.Sprintf("%s:%d", m.ID, port)
+		address := fleet.Address{Client: at, Peer: at, Control: at}
+		if !slices.ContainsFunc(w.volumes, func(d *disk) bool { return d.where().Address == address }) &&
+			!slices.ContainsFunc(w.processes, func(p *process) bool { return p.address == address }) {
+			return address
+		}
+	}
+}
+
+// destroy loses a volume. A process that has its files open goes on writing to them.
+func (w *world) destroy(d *disk) {
+	d.on, d.files = nil, &files{}
+	w.amend(d, func(v *orchestrator.Volume) { v.Status, v.Machine, v.Address = orchestrator.Gone, "", fleet.Address{} })
+}
+
+// strand puts a volume out of the scheduler's reach, and returns what brings it back.
+func (w *world) strand(d *disk) (restore func()) {
+	add := func(delta int) {
+		if d.unreachable += delta; d.exists() {
+			w.amend(d, func(v *orchestrator.Volume) {
+				if v.Status = orchestrator.Available; d.unreachable > 0 {
+					v.Status = orchestrator.Unreachable
+				}
+			})
+		}
+	}
+	add(1)
+	return func() { add(-1) }
+}

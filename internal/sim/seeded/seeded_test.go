@@ -1,0 +1,99 @@
+package seeded
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	seeds = flag.Uint64("seeds", 20_000, "how many seeds to run")
+	first = flag.Uint64("first", 1, "the first seed")
+	seed  = flag.Uint64("seed", 0, "run only this seed, and print its trace")
+	limit = flag.Int("breaches", 20, "stop after this many breaches")
+)
+
+// tally is the sum of many runs.
+type tally struct {
+	runs     int
+	counts   map[string]int
+	breaches map[uint64]*Breach
+}
+
+func runSeeds(from, n uint64) tally {
+	// Runs make garbage fast and keep almost none, so the default would collect all the time.
+	defer debug.SetGCPercent(debug.SetGCPercent(2000))
+	sum := tally{counts: map[string]int{}, breaches: map[uint64]*Breach{}}
+	var taken atomic.Uint64
+	var mu sync.Mutex
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := taken.Add(1); i <= n; i = taken.Add(1) {
+				result := Run(from+i-1, nil)
+				mu.Lock()
+				sum.runs++
+				for what, count := range result.Counts {
+					sum.counts[what] += count
+				}
+				if result.Breach != nil {
+					sum.breaches[from+i-1] = result.Breach
+				}
+				if len(sum.breaches) >= *limit {
+					taken.Store(n)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return sum
+}
+
+func TestSeeds(t *testing.T) {
+	if *seed != 0 {
+		require.Nil(t, Run(*seed, os.Stdout).Breach)
+		return
+	}
+	sum := runSeeds(*first, *seeds)
+	var report strings.Builder
+	for _, what := range slices.Sorted(maps.Keys(sum.counts)) {
+		fmt.Fprintf(&report, "%12d %s\n", sum.counts[what], what)
+	}
+	t.Logf("%d runs:\n%s", sum.runs, &report)
+	for _, s := range slices.Sorted(maps.Keys(sum.breaches)) {
+		t.Errorf("seed %d: %v", s, sum.breaches[s])
+	}
+	require.False(t, t.Failed(), "replay one with: go test ./internal/sim/seeded -run TestSeeds -seed N")
+
+	// Runs in which little happened would prove little.
+	for _, f := range slices.Concat(faults, blows) {
+		require.Positive(t, sum.counts["fault "+f.name], "the fault %q never took effect", f.name)
+	}
+	require.Greater(t, sum.counts["recovery without loss"], sum.runs/4)
+	require.Greater(t, sum.counts["ended whole"], sum.runs*9/10)
+	for _, what := range []string{"closed while Opening", "override with the old generation alive", "override from a backup", "lease from the voters", "snapshot installed", "swap lost"} {
+		require.Positive(t, sum.counts[what], what)
+	}
+}
+
+func TestASeedReplaysItsRun(t *testing.T) {
+	for s := range uint64(100) {
+		var once, again bytes.Buffer
+		traced := Run(s, &once)
+		Run(s, &again)
+		require.Equal(t, once.String(), again.String(), "seed %d", s)
+		require.Equal(t, traced, Run(s, nil), "tracing changed seed %d", s)
+	}
+}

@@ -1,0 +1,128 @@
+package seeded
+
+import (
+	"slices"
+	"time"
+
+	"requorum/internal/fleet"
+)
+
+// truth is what really happened, which no part of the simulated system can see.
+type truth struct {
+	// tips has each generation's highest committed entry.
+	tips map[fleet.Generation]*entry
+	// openings has each generation that opened.
+	openings []opening
+	// override is the one that the generation being built rests on, if any.
+	override *fleet.Override
+	seen     seen
+	// unseen are the rollbacks that no surviving floor showed, of volumes that were then trusted.
+	unseen    []*undone
+	proposals []fleet.Proposal
+	// givenUp has the volumes that may hold writes which an override dropped.
+	givenUp map[fleet.VolumeID]bool
+	// progressed is when a generation was last decided.
+	progressed time.Duration
+}
+
+type opening struct {
+	generation fleet.Generation
+	// first is all that it had committed when it opened.
+	first      *entry
+	overridden bool
+}
+
+// seen is the newest state that any client has been shown.
+type seen struct {
+	generation fleet.Generation
+	entry      *entry
+	revision   fleet.Revision
+}
+
+// successor returns the generation that opened next after g.
+func (t *truth) successor(g fleet.Generation) *opening {
+	i := slices.IndexFunc(t.openings, func(o opening) bool { return o.generation == g })
+	if i < 0 || i+1 == len(t.openings) {
+		return nil
+	}
+	return &t.openings[i+1]
+}
+
+// committed checks that a generation has one history, and adds nothing to it once it is replaced.
+func (w *world) committed(p *process, e *entry) {
+	g := p.id.Generation()
+	// A joiner replays its own past as it boots. That counts once the generation builds on it.
+	if e.committedIn == g || e.Term.Generation() != g {
+		return
+	}
+	tip := w.truth.tips[g]
+	switch {
+	case tip == nil || e.holds(tip):
+		w.truth.tips[g] = e
+	case !tip.holds(e):
+		w.lost("one history in a generation", p.String()+" commits another", tip.firstMissing(e), e.firstMissing(tip))
+	}
+	for marked := e; marked != nil && marked.committedIn != g; marked = marked.parent {
+		marked.committedIn = g
+	}
+	if next := w.truth.successor(g); next != nil && !next.overridden && !next.first.holds(e) {
+		w.lost("the old generation never commits again", p.String()+" did", e.firstMissing(next.first))
+	}
+}
+
+// answered checks one reply to a client. before is what clients had seen when the request was sent.
+func (w *world) answered(p *process, write bool, before seen, e *entry) {
+	t, g := &w.truth, p.id.Generation()
+	w.count(map[bool]string{true: "writes acknowledged", false: "reads answered"}[write])
+	next := t.successor(g)
+	switch {
+	case !slices.ContainsFunc(t.openings, func(o opening) bool { return o.generation == g }):
+		w.breach("shut until open", "%v answered in a generation that never opened", p)
+	case before.generation > g || next != nil && next.overridden:
+		w.breach("one generation at a time", "%v answered after a later generation had opened", p)
+	case before.entry != nil && !e.holds(before.entry) && (before.generation == g || !w.overriddenSince(before.generation)):
+		w.lost("no stale read", p.String()+" answered without it", before.entry.firstMissing(e))
+	case before.generation < g && e.revision < before.revision:
+		w.breach("revisions never go back", "%v answered at revision %d, after %d", p, e.revision, before.revision)
+	}
+	if g > t.seen.generation || g == t.seen.generation && e.Index > t.seen.entry.Index {
+		t.seen = seen{g, e, max(t.seen.revision, e.revision)}
+	}
+}
+
+func (w *world) overriddenSince(g fleet.Generation) bool {
+	return slices.ContainsFunc(w.truth.openings, func(o opening) bool { return o.generation > g && o.overridden })
+}
+
+// trusted notes that a volume resumes as a member or counts as evidence, given the newest floor that
+// survived. If storage had taken it back in time to no earlier than that floor, nobody could tell.
+func (w *world) trusted(c *contents, floor fleet.Floor) {
+	if c.undone == nil || slices.Contains(w.truth.unseen, c.undone) {
+		return
+	}
+	if left := c.undone.to; c.manifest.Starts >= floor.Starts && (left.last == nil || c.last.Index >= floor.Commit.Index) {
+		w.count("rollback unseen")
+		w.log("%s is trusted: it holds its floor, %+v", c.manifest.Identity.Volume, floor)
+		w.truth.unseen = append(w.truth.unseen, c.undone)
+		if c.undone.earlier != nil {
+			w.trusted(&contents{manifest: c.manifest, data: c.data, undone: c.undone.earlier}, floor)
+		}
+	}
+}
+
+// lost reports a committed entry that is gone. The only excuse is rule 7's window: this very entry,
+// or the vote that elected its leader, was silently undone on a volume that still held its floor.
+// Raft promises nothing after that, so the run ends.
+func (w *world) lost(promise, how string, entries ...*entry) {
+	for _, u := range w.truth.unseen {
+		for _, e := range entries {
+			switch from, to := u.from, u.to; {
+			case from.last.holds(e) && (to.last == nil || !to.last.holds(e)):
+				w.end("in rule 7's window: an entry was undone")
+			case (from.term != to.term || from.vote != to.vote) && to.term <= e.Term && e.Term <= from.term && e.Term.Generation() == from.member.Generation():
+				w.end("in rule 7's window: a vote was undone")
+			}
+		}
+	}
+	w.breach(promise, "entry %v was committed, and %s", entries[0].Position, how)
+}

@@ -59,8 +59,13 @@ func (s *Store) OnChange(f func(fleet.ClusterName)) {
 	}
 }
 
-// Ready is closed when the cache has first been loaded from a quorum.
-func (s *Store) Ready() <-chan struct{} { return s.cache.ready }
+// Ready is closed once the cache has been loaded from a quorum. If the replica is later found to be
+// old, the cache is emptied, and Ready returns an open channel again until it has rejoined.
+func (s *Store) Ready() <-chan struct{} {
+	s.cache.mu.RLock()
+	defer s.cache.mu.RUnlock()
+	return s.cache.ready
+}
 
 // Sync returns when the cache reflects a linearizable read that began after the call.
 func (s *Store) Sync(ctx context.Context) error {
@@ -81,10 +86,9 @@ func (s *Store) sync(ctx context.Context) error {
 
 // cache holds the decoded records and settings.
 type cache struct {
-	ready     chan struct{}
-	markReady func()
-
-	mu       sync.RWMutex
+	mu sync.RWMutex
+	// ready is closed while source is set.
+	ready    chan struct{}
 	records  map[fleet.ClusterName]Record
 	opened   map[fleet.ClusterUID]fleet.Generation
 	settings fleet.Settings
@@ -96,12 +100,10 @@ type cache struct {
 }
 
 func newCache() *cache {
-	c := &cache{
+	return &cache{
 		ready: make(chan struct{}), advanced: make(chan struct{}),
 		records: map[fleet.ClusterName]Record{}, opened: map[fleet.ClusterUID]fleet.Generation{},
 	}
-	c.markReady = sync.OnceFunc(func() { close(c.ready) })
-	return c
 }
 
 func (c *cache) openedOf(uid fleet.ClusterUID) fleet.Generation {
@@ -143,7 +145,6 @@ func (c *cache) follow(ctx context.Context, server *etcdserver.EtcdServer) error
 	if err != nil {
 		return err
 	}
-	c.markReady()
 	stream := server.Watchable().NewWatchStream()
 	defer stream.Close()
 	// Watching every key, not only those cached, makes every revision arrive: Sync needs no more.
@@ -180,16 +181,26 @@ func (c *cache) load(ctx context.Context, server *etcdserver.EtcdServer) (int64,
 		return 0, err
 	}
 	// Everything is deleted and put back in one step, so that readers see no gap.
+	events := c.deleteAll()
+	for _, kv := range append(clusters.Kvs, settings.Kvs...) {
+		events = append(events, &mvccpb.Event{Kv: kv})
+	}
+	return at.Revision, c.apply(server, events, at.Revision)
+}
+
+// forget empties the cache, so that nobody is shown records of a ledger that has ended.
+func (c *cache) forget() {
+	_ = c.apply(nil, c.deleteAll(), 0) // a deletion decodes nothing
+}
+
+func (c *cache) deleteAll() []*mvccpb.Event {
 	events := []*mvccpb.Event{{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(settingsKey)}}}
 	c.mu.RLock()
 	for name := range c.records {
 		events = append(events, &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(clusterKey(name))}})
 	}
 	c.mu.RUnlock()
-	for _, kv := range append(clusters.Kvs, settings.Kvs...) {
-		events = append(events, &mvccpb.Event{Kv: kv})
-	}
-	return at.Revision, c.apply(server, events, at.Revision)
+	return events
 }
 
 func (c *cache) apply(source *etcdserver.EtcdServer, events []*mvccpb.Event, revision int64) error {
@@ -225,6 +236,11 @@ func (c *cache) apply(source *etcdserver.EtcdServer, events []*mvccpb.Event, rev
 	}
 	if settings != nil {
 		c.settings = *settings
+	}
+	if c.source == nil && source != nil {
+		close(c.ready)
+	} else if c.source != nil && source == nil {
+		c.ready = make(chan struct{})
 	}
 	close(c.advanced)
 	c.source, c.revision, c.advanced = source, revision, make(chan struct{})

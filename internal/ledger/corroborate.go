@@ -17,7 +17,7 @@ import (
 // before it answers another Get, Put or Sync, and needs a rebuild.
 func (s *Store) Observe(id fleet.Identity) {
 	select {
-	case <-s.cache.ready:
+	case <-s.Ready():
 		if !s.cache.lacks(id) {
 			return
 		}

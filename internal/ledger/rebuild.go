@@ -76,6 +76,7 @@ func (s *Store) rebuild(ctx context.Context, req RebuildRequest) (Rebuilt, error
 	}
 	r.data.Lock()
 	defer r.data.Unlock()
+	r.cache.forget()
 	r.idle(false, "is rebuilding the ledger for "+override.By)
 
 	out := Rebuilt{Operator: r.self, Generation: generationAfter(ended.Through, time.Now(), uint32(slices.Index(r.peers.names(), r.self)))}

@@ -250,6 +250,7 @@ func TestAVolumeShowsThatAllReplicasAreOld(t *testing.T) {
 	require.ErrorContains(t, b.stores[1].Sync(t.Context()), "old copy")
 	b.says(0, "old copy")
 	b.says(2, "old copy")
+	require.Empty(t, b.stores[2].All(), "the old records are no longer shown")
 	b.stop(0, 1, 2)
 	b.start(0, 2)
 	b.refusesWrites(0)

@@ -181,6 +181,7 @@ func (r *replica) supervise(ctx context.Context) {
 func (r *replica) step(ctx context.Context, impatient bool) error {
 	m := r.notes.get()
 	if why := r.barred(m); why != "" {
+		r.cache.forget()
 		r.idle(false, why)
 		return r.rejoin(ctx)
 	}

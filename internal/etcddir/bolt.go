@@ -120,7 +120,7 @@ func (b *bolt) node(id uint64) ([]byte, error) {
 	if b.budget -= 1 + more; native.Uint64(node) != id || id+uint64(more) >= b.pages || more*b.pageSize > maxNodeBytes || b.budget < 0 {
 		return nil, damaged("page %d of the database is malformed", id)
 	}
-	node = append(node, make([]byte, more*b.pageSize)...)
+	node = slices.Grow(node, int(more*b.pageSize))[:(1+more)*b.pageSize]
 	_, err := b.file.ReadAt(node[b.pageSize:], int64(id+1)*b.pageSize)
 	return node, err
 }

@@ -89,12 +89,11 @@ func (f *Follower) nextSegment(drain func() error) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	previous, buffer := f.segment, []byte(nil)
-	if previous == nil {
-		if buffer = make([]byte, 0, followBuffer); len(names) == 0 {
-			return false, fleet.Refuse(fleet.Empty, "there is no log")
-		}
-	} else {
+	if len(names) == 0 {
+		return false, fleet.Refuse(fleet.Empty, "there is no log")
+	}
+	previous := f.segment
+	if previous != nil {
 		names = slices.DeleteFunc(names, func(n segmentName) bool { return n.seq <= previous.name.seq })
 		if len(names) == 0 {
 			return false, nil
@@ -103,13 +102,12 @@ func (f *Follower) nextSegment(drain func() error) (bool, error) {
 		if err := drain(); err != nil {
 			return false, err
 		}
-		buffer = previous.window
 		if names[0].seq != previous.name.seq+1 { // purged before it was read
 			f.reset()
 			previous = nil
 		}
 	}
-	next, err := f.dir.openSegment(names[0], buffer)
+	next, err := f.dir.openSegment(names[0], make([]byte, 0, followBuffer))
 	if err != nil {
 		return false, err
 	}

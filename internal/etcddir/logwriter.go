@@ -39,14 +39,14 @@ type newLog struct {
 type logWriter struct {
 	out  *bufio.Writer
 	crc  uint32
-	head []byte
+	head [wordBytes + maxHeadBytes]byte
 }
 
 func newLogWriter(w io.Writer) *logWriter { return &logWriter{out: bufio.NewWriterSize(w, scanBuffer)} }
 
 func (w *logWriter) write(kind int64, data []byte) {
 	w.crc = crc32.Update(w.crc, castagnoli, data)
-	h := append(w.head[:0], zeros[:wordBytes]...)
+	h := w.head[:wordBytes]
 	h = protowire.AppendVarint(append(h, typeTag), uint64(kind))
 	h = protowire.AppendVarint(append(h, crcTag), uint64(w.crc))
 	if kind != wal.CrcType {
@@ -57,7 +57,6 @@ func (w *logWriter) write(kind int64, data []byte) {
 	for _, b := range [][]byte{h, data, zeros[:padding]} {
 		_, _ = w.out.Write(b)
 	}
-	w.head = h
 }
 
 // writeLog writes the log as one durable segment, copying the kept entries from another directory.

@@ -23,7 +23,7 @@ const (
 	// scanBuffer fits in a core's cache between the read and the checksum.
 	scanBuffer = 256 << 10
 
-	typeTag, crcTag, dataTag = 1<<3 | 0, 2<<3 | 0, 3<<3 | 2
+	typeTag, crcTag, dataTag = 1 << 3, 2 << 3, 3<<3 | 2
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

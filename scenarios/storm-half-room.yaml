@@ -1,5 +1,5 @@
-# The storm, with room for only half the replacements: zones z1 and z2 hold 277 members and have 416
-# places, which leaves 139 for the 233 members of z0. Every cluster must still become writable.
+# The storm, with room for only half the replacements: z1 and z2 hold 322 members and have 416 places,
+# which leaves 94 for the 188 members of z0. Every cluster must still become writable.
 fleet:
   world: {preset: reference, opsPerSecond: 5, burst: 10}
   topology: {zones: 3, racksPerZone: 4, machinesPerRack: 4, operators: 3, volumesPerMachine: 13}
@@ -10,9 +10,9 @@ fleet:
     - {name: lost5a, count: 30, members: 5, layout: [z0, z0, z0, z1, z2]}
     - {name: lost5b, count: 7,  members: 5, layout: [z0, z0, z0, z1, z2]}
     - {name: kept3,  count: 22, members: 3, layout: [z0, z1, z2]}
-    - {name: kept5a, count: 22, members: 5, layout: [z0, z1, z1, z2, z2]}
-    - {name: kept5b, count: 8,  members: 5, layout: [z0, z0, z1, z1, z2]}
-    - {name: kept5c, count: 8,  members: 5, layout: [z0, z0, z1, z2, z2]}
+    - {name: kept5a, count: 9,  members: 5, layout: [z0, z1, z1, z2, z2]}
+    - {name: kept5b, count: 14, members: 5, layout: [z1, z1, z1, z2, z2]}
+    - {name: kept5c, count: 15, members: 5, layout: [z1, z1, z2, z2, z2]}
 traffic: {writesPerSecond: 900}
 groups:
   - {name: lost3a, data: 1MB, outcome: degraded}

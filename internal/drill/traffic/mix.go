@@ -90,17 +90,17 @@ func pickSize(r *rand.Rand) int {
 // a reader can check every byte without keeping any.
 const (
 	headerBytes = 20
-	noiseBytes  = 1 << 20
+	noiseBits   = 20
 )
 
 var noise = sync.OnceValue(func() []byte {
-	b := make([]byte, noiseBytes+largeValue)
+	b := make([]byte, 1<<noiseBits+largeValue)
 	_, _ = stream(0, "noise").Read(b) // never fails
 	return b
 })
 
 func filler(t history.Token, size int) []byte {
-	at := uint64(t) * 0x9e3779b97f4a7c15 >> 40 % noiseBytes
+	at := uint64(t) * 0x9e3779b97f4a7c15 >> (64 - noiseBits)
 	return noise()[at:][:size-headerBytes]
 }
 

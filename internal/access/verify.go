@@ -76,10 +76,10 @@ func (v *Verification) check(ctx context.Context, record fleet.Cluster, endpoint
 	defer etcd.Close()
 	probe, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	// Deleting a key that does not exist goes through the log like any write, and is synced by a
-	// majority, but makes no revision and no watch event.
+	// A put whose condition is false goes through the log and the quota like any write, and is synced
+	// by a majority, but makes no key, revision or watch event.
 	absent := "\x00requorum-verify/" + rand.Text()
-	wrote, err := etcd.Delete(probe, absent)
+	wrote, err := etcd.Txn(probe).If(clientv3.Compare(clientv3.Version(absent), "<", 0)).Then(clientv3.OpPut(absent, "")).Commit()
 	if err != nil {
 		return fmt.Errorf("the write failed: %w", err)
 	}
@@ -105,7 +105,7 @@ func (v *Verification) check(ctx context.Context, record fleet.Cluster, endpoint
 }
 
 // compareVoters hashes each voter's keys at one revision. again says that the tenant got in the way.
-func (v *Verification) compareVoters(ctx context.Context, etcd *clientv3.Client, record fleet.Cluster) (again bool, err error) {
+func (v *Verification) compareVoters(ctx context.Context, etcd clientv3.Maintenance, record fleet.Cluster) (again bool, err error) {
 	var first *clientv3.HashKVResponse
 	var failures []error
 	var answering []fleet.Member

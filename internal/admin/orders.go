@@ -52,6 +52,37 @@ func (s *Server) prioritize(ctx context.Context, req api.PriorityRequest) (rpc.N
 	})
 }
 
+func (s *Server) replace(ctx context.Context, req api.ReplaceRequest) (rpc.None, error) {
+	if err := api.CheckReason(req.Reason); err != nil {
+		return rpc.None{}, err
+	}
+	slog.Warn("asked to replace", "by", rpc.Caller(ctx), "volume", req.Volume, "wrongData", req.WrongData, "reason", req.Reason)
+	return rpc.None{}, s.update(ctx, req.Volume.Cluster(), func(c *fleet.Cluster) (bool, error) { return evict(c, req, rpc.Caller(ctx).Name) })
+}
+
+// evict marks a member for replacement. A copy that is called wrong stops being evidence, so that is
+// allowed only to settle a dispute, and never for the last copy that is not.
+func evict(c *fleet.Cluster, req api.ReplaceRequest, by string) (changed bool, err error) {
+	m := c.Member(req.Volume)
+	trusted := func(other fleet.Member) bool {
+		return other.Volume != req.Volume && other.Role == fleet.Voter && (other.Evict == nil || !other.Evict.Unsound)
+	}
+	switch {
+	case m == nil:
+		return false, fleet.Refuse(fleet.NotFound, "%s has no member named %.80q; `requorum explain %[1]s` lists them", c.Spec.Name, req.Volume)
+	case m.Evict != nil && (m.Evict.Unsound || !req.WrongData):
+		return false, nil
+	case c.Phase != fleet.Open:
+		return false, fleet.Refuse(fleet.Busy, "%s is being recovered, and its members can be replaced once it is open", c.Spec.Name)
+	case req.WrongData && c.Dispute == "":
+		return false, fleet.Refuse(fleet.Mismatch, "the copies of %s are not in dispute: a copy that differs from a majority is replaced by itself", c.Spec.Name)
+	case req.WrongData && !slices.ContainsFunc(c.Members, trusted):
+		return false, fleet.Refuse(fleet.Mismatch, "%s is the last copy of %s that has not been called wrong", req.Volume, c.Spec.Name)
+	}
+	m.Evict = &fleet.Eviction{Why: by + " asked: " + req.Reason, Unsound: req.WrongData}
+	return true, nil
+}
+
 func (s *Server) delete(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
 	slog.Warn("asked to delete", "by", rpc.Caller(ctx), "cluster", req.Cluster, "uid", req.UID)
 	err := s.update(ctx, req.Cluster, func(c *fleet.Cluster) (bool, error) {

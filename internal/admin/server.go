@@ -61,6 +61,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.GiveOverride.Handle(mux, s.override)
 	api.SetPause.Handle(mux, s.setPause)
 	api.Prioritize.Handle(mux, s.prioritize)
+	api.Replace.Handle(mux, s.replace)
 	api.Delete.Handle(mux, s.delete)
 	api.Drain.Handle(mux, s.drain)
 	api.ListKept.Handle(mux, s.listKept)

@@ -55,7 +55,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 		states[c.Name] = c.State
 	}
 	var blocked []fleet.Cluster
-	held := 0 // clusters that need work, and are paused
+	var held holds
 	for _, c := range records {
 		state := states[c.Spec.Name]
 		if state == api.Blocked {
@@ -64,8 +64,14 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 		if c.Pause.Active(now) {
 			s.Paused[c.Spec.Name] = *c.Pause
 			if state == api.Recovering || state == api.Degraded {
-				held++
+				held.paused++
 			}
+		}
+		if c.Override != nil {
+			held.overridden++
+		}
+		if c.Dispute != "" {
+			s.Disputed = append(s.Disputed, c.Spec.Name)
 		}
 	}
 	s.Blocked, s.Unblockers = groupByCause(blocked), unblockers(blocked, view.Machines)
@@ -123,8 +129,11 @@ func cause(s api.Status) string {
 	return fmt.Sprintf("%s %s silent (%d of %d machines)", places, verb, s.SilentMachines, s.Machines)
 }
 
+// holds counts the clusters that need work and are paused, and those with an override under way.
+type holds struct{ paused, overridden int }
+
 // limit names the one thing that holds progress back most.
-func limit(s api.Status, machines []api.MachineView, held int) string {
+func limit(s api.Status, machines []api.MachineView, held holds) string {
 	room := 0
 	for _, m := range machines {
 		if _, drained := s.Draining[m.ID]; !m.Silent && !drained {
@@ -140,12 +149,14 @@ func limit(s api.Status, machines []api.MachineView, held int) string {
 	switch working := s.Counts.Recovering + s.Counts.Degraded; {
 	case s.Pause != nil:
 		return "the fleet is paused"
-	case working > 0 && held == working:
+	case working > 0 && held.paused == working:
 		return "every cluster that needs work is paused"
 	case working > 0 && room <= 0:
 		return "no live machine has room for another volume"
 	case longest != "":
 		return fmt.Sprintf("the queue for %s, where %d steps wait", longest, s.Waiting[longest])
+	case held.overridden > 0 && held.overridden >= s.Counts.Recovering:
+		return "the overrides, which wait until the missing members can no longer answer"
 	case working > 0:
 		return "the steps under way; nothing is queued"
 	case s.Counts.Blocked > 0:

@@ -100,6 +100,7 @@ func TestWhatLimitsProgress(t *testing.T) {
 	require.Contains(t, limitOf(view, fleet.Settings{Pause: &fleet.Pause{Until: noon}}), "nothing is queued", "that pause has expired")
 	require.Equal(t, "the fleet is paused", limitOf(view, fleet.Settings{Pause: pause}))
 	require.Contains(t, limitOf(view, fleet.Settings{}, fleet.Cluster{Spec: fleet.Spec{Name: "Recovering0"}, Pause: pause}), "is paused")
+	require.Contains(t, limitOf(view, fleet.Settings{}, fleet.Cluster{Override: new(fleet.Override)}), "the overrides")
 	view.Waiting = map[string]int{"attach": 30, "start": 4}
 	require.Equal(t, "the queue for attach, where 30 steps wait", limitOf(view, fleet.Settings{}))
 	for i := range view.Machines {

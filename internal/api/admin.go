@@ -41,6 +41,8 @@ var (
 	SetPause = rpc.New[PauseRequest, *fleet.Pause]("admin/pause", pki.Admin)
 	// Prioritize changes a cluster's priority.
 	Prioritize = rpc.New[PriorityRequest, rpc.None]("admin/prioritize", pki.Admin)
+	// Replace marks a member for replacement.
+	Replace = rpc.New[ReplaceRequest, rpc.None]("admin/replace", pki.Admin)
 	// Delete marks a cluster for deletion, with all its data.
 	Delete = rpc.New[DeleteRequest, rpc.None]("admin/delete", pki.Admin)
 	// Drain empties machines and keeps them empty, or ends that.
@@ -105,6 +107,13 @@ type PauseRequest struct {
 type PriorityRequest struct {
 	Cluster  fleet.ClusterName `json:"cluster"`
 	Priority int               `json:"priority"`
+}
+
+// ReplaceRequest names a member by its volume. WrongData is a person's word that its keys are wrong.
+type ReplaceRequest struct {
+	Volume    fleet.VolumeID `json:"volume"`
+	Reason    string         `json:"reason"`
+	WrongData bool           `json:"wrongData,omitempty"`
 }
 
 // DeleteRequest names the UID too, so that a late copy can't delete a new cluster of that name.

@@ -30,6 +30,8 @@ type Status struct {
 	Blocked []BlockedGroup `json:"blocked,omitempty"`
 	// Unblockers are the places whose volumes would unblock the most clusters, the best first.
 	Unblockers []Unblocker `json:"unblockers,omitempty"`
+	// Disputed are the clusters whose copies differ with no majority. They need a person.
+	Disputed []fleet.ClusterName `json:"disputed,omitempty"`
 
 	// Pause is the fleet's, and Paused has the clusters' own. Only pauses in force are listed.
 	Pause  *fleet.Pause                      `json:"pause,omitempty"`

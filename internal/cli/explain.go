@@ -97,7 +97,10 @@ func (g *globals) showConclusion(w io.Writer, a api.Assessment) {
 		fmt.Fprintf(w, "To move it up: %s\n", g.command("prioritize %s %d", a.Summary.Name, a.Record.Spec.Priority+100))
 	}
 	if p := a.Record.Pause; p.Active(time.Now()) {
-		fmt.Fprintf(w, "Paused %s\nTo go on: %s\n", oneLine(describePause(*p)), g.command("resume %s", a.Summary.Name))
+		fmt.Fprintf(w, "The pause ends at %s, or with: %s\n", timestamp(p.Until), g.command("resume %s", a.Summary.Name))
+	}
+	if a.Record.Dispute != "" {
+		fmt.Fprintf(w, "Find the wrong copy by reading each member's own address, and then: %s\n", g.command("replace VOLUME --wrong-data --reason 'WHY'"))
 	}
 	if o := a.Record.Override; o != nil {
 		fmt.Fprintf(w, "%s gave an override at %s, which is being carried out: %s\n", oneLine(o.By), timestamp(o.At), oneLine(o.Reason))
@@ -113,7 +116,7 @@ func showCertificates(w io.Writer, certificates []fleet.Certificate) {
 	for _, c := range slices.Backward(certificates[max(0, len(certificates)-generationsShown):]) {
 		why := c.Why
 		if o := c.Override; o != nil {
-			why += fmt.Sprintf(" [override by %s: %s]", o.By, o.Reason)
+			why += fmt.Sprintf(" (%s)", o.Reason)
 		}
 		table.row(c.Generation, timestamp(c.At), c.By, sourceOf(c.Origin), orDash(c.Origin.Log.Last), why)
 	}

@@ -251,3 +251,19 @@ func TestUsageMistakesExitTwo(t *testing.T) {
 	}
 	require.Contains(t, o.run(0, "--version"), "etcd 3.7")
 }
+
+func TestADisputeIsSettledAgainstOneCopyAndNeverAll(t *testing.T) {
+	o, look := newOnCall(t), admintest.Healthy("split", "z1r0m0", "z2r0m0")
+	look.Record.Dispute = "its copies differ"
+	o.Add(look)
+	require.Contains(t, o.run(0, "status"), "COPIES DIFFER, with no majority, in split")
+	require.Contains(t, o.run(0, "explain", "split"), "requorum replace VOLUME --wrong-data")
+	o.run(3, "replace", "billing.1", "--wrong-data", "--reason", "a hunch")
+	o.run(2, "replace", "split.9", "--reason", "a typo")
+	o.run(0, "replace", "split.1", "--wrong-data", "--reason", "it lacks a key")
+	o.run(0, "replace", "split.1", "--reason", "this must not clear the mark")
+	o.run(3, "replace", "split.2", "--wrong-data", "--reason", "this one too")
+	members := o.Record("split").Members
+	require.True(t, members[0].Evict.Unsound)
+	require.Nil(t, members[1].Evict)
+}

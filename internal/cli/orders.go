@@ -13,7 +13,7 @@ import (
 	"requorum/internal/fleet"
 )
 
-func init() { register(pauseCommand, resumeCommand, prioritizeCommand) }
+func init() { register(pauseCommand, resumeCommand, prioritizeCommand, replaceCommand) }
 
 func pauseCommand(g *globals) *cobra.Command {
 	req := new(api.PauseRequest)
@@ -82,4 +82,28 @@ func prioritizeCommand(g *globals) *cobra.Command {
 			return g.print(cmd, req, func(w io.Writer) { fmt.Fprintf(w, "%s has priority %d.\n", req.Cluster, req.Priority) })
 		}),
 	}
+}
+
+func replaceCommand(g *globals) *cobra.Command {
+	var req api.ReplaceRequest
+	cmd := &cobra.Command{
+		Use: "replace VOLUME --reason TEXT", Short: "Replace one member with a new copy",
+		Long: "Replace a member with a new one, which catches up before the old one leaves. Where copies differ and\n" +
+			"no majority agrees, --wrong-data says which to give up: it is never again a source or evidence.",
+		Example: "  requorum replace billing.2 --reason 'its disk reports errors'\n  requorum replace billing.3 --wrong-data --reason 'it lacks /invoices/7'",
+		Args:    cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			req.Volume = fleet.VolumeID(args[0])
+			if _, err := access.Change(cmd.Context(), client, api.Replace, req); err != nil {
+				return g.try(err, "explain %s", req.Volume.Cluster())
+			}
+			return g.print(cmd, req, func(w io.Writer) {
+				fmt.Fprintf(w, "Replacing %s. Follow it with: %s\n", req.Volume, g.command("explain %s", req.Volume.Cluster()))
+			})
+		}),
+	}
+	cmd.Flags().StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the old volume")
+	cmd.Flags().BoolVar(&req.WrongData, "wrong-data", false, "settle a dispute against this copy")
+	_ = cmd.MarkFlagRequired("reason")
+	return cmd
 }

@@ -50,7 +50,7 @@ var sections = []struct {
 	{"See what is happening:", []string{"status", "list", "explain", "plan", "console", "whatif"}},
 	{"Act in an incident:", []string{"override", "prioritize", "pause", "resume", "ledger"}},
 	{"Check afterwards:", []string{"verify", "report", "audit", "overrides", "salvage"}},
-	{"Change the fleet:", []string{"apply", "import", "delete", "drain", "undrain", "credentials"}},
+	{"Change the fleet:", []string{"apply", "import", "delete", "replace", "drain", "undrain", "credentials"}},
 	{"Any stopped etcd, with no fleet:", []string{"inspect", "rescue", "unseal"}},
 	{"Break a local fleet:", []string{"sim", "drill"}},
 	{"Run one part:", []string{"operator", "agent", "member"}},

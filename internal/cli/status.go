@@ -80,6 +80,9 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 	if s.Pause != nil {
 		fmt.Fprintf(w, "PAUSED %s\nNothing is recovered until then, or: %s\n", oneLine(describePause(*s.Pause)), g.command("resume --fleet"))
 	}
+	if len(s.Disputed) > 0 {
+		fmt.Fprintf(w, "COPIES DIFFER, with no majority, in %s. Next: %s\n", firstFew(s.Disputed, namesShown), g.command("explain %s", s.Disputed[0]))
+	}
 	fmt.Fprintln(w)
 	showCounts(w, n)
 	fmt.Fprintln(w)

@@ -2,13 +2,15 @@
 
 import { address, byId, clock, duration, el, firstFew, fromNanoseconds, number, show, swatch, table } from './page.js';
 
+const link = (name) => el('a', { href: address(name) }, name);
+
 export function showFleet(status) {
   showBanner(status);
   showCounts(status.counts);
   showBlocked(status);
 }
 
-function showBanner({ at, counts, incident, oldest, pause, machines, silentMachines, operator, operators }) {
+function showBanner({ at, counts, incident, oldest, pause, disputed, machines, silentMachines, operator, operators }) {
   let headline = `No incident. ${number(counts.healthy)} of ${number(counts.clusters)} clusters are at full size.`;
   if (incident) headline = `Incident for ${duration(new Date(at) - new Date(incident.since))}: ${incident.cause}`;
   byId('headline').textContent = headline;
@@ -16,6 +18,7 @@ function showBanner({ at, counts, incident, oldest, pause, machines, silentMachi
   document.title = counts.writable < counts.clusters ? `(${counts.clusters - counts.writable}) Requorum` : 'Requorum';
   const facts = [
     ['Paused', pause && `by ${pause.by} until ${clock(pause.until)}: ${pause.reason}`],
+    ['Copies differ, and need a person', disputed && el('span', { class: 'problem' }, firstFew(disputed, 5, link))],
     ['Limited by', incident?.limit],
     ['Writable in', incident?.writableIn && `about ${fromNanoseconds(incident.writableIn)}`],
     ['Full size in', incident?.fullSizeIn && `about ${fromNanoseconds(incident.fullSizeIn)}`],
@@ -38,7 +41,6 @@ function showCounts(n) {
 }
 
 function showBlocked({ blocked = [], unblockers = [] }) {
-  const link = (name) => el('a', { href: address(name) }, name);
   byId('blocked').hidden = blocked.length === 0;
   show(byId('blocked'), el('h2', {}, 'Blocked'),
     table(['By volumes that are', 'Count', 'Clusters'], blocked.map((g) => [g.cause, number(g.clusters.length), firstFew(g.clusters, 5, link)])),

@@ -65,7 +65,11 @@ func (r Request) Rank(now time.Time) Rank {
 
 // Compare is negative if r goes before other.
 func (r Request) Compare(other Request, now time.Time) int {
-	return cmp.Or(r.Rank(now).Compare(other.Rank(now)), r.Since.Compare(other.Since))
+	rank, age := r.Rank(now), r.Since.Compare(other.Since)
+	if rank.Class == Hedge {
+		age = -age // the cluster whose first move went last has the most to gain from a second
+	}
+	return cmp.Or(rank.Compare(other.Rank(now)), age)
 }
 
 // Resource is the state of one thing that steps wait for.

@@ -81,7 +81,7 @@ func hostCommand(g *globals) *cobra.Command {
 			if detach {
 				return f.StartHost(cmd.Context(), "")
 			}
-			if args := sim.HostArgs(g.dir); !slices.Equal(os.Args[1:], args) { // `down` finds it by them
+			if args := host.Args(layout.Resolve(g.dir)); !slices.Equal(os.Args[1:], args) { // `down` finds it by them
 				self, err := os.Executable()
 				if err != nil {
 					return err
@@ -116,6 +116,8 @@ func partCommands(g *globals) []*cobra.Command {
 		cmd.Flags().StringVar(&name, "name", proc.Gateway+"0", "its name in the list of processes, which for a gateway says which one it is")
 		return cmd
 	}
+	keeper := part(proc.Keeper, "Restart the host when it crashes", host.Keep)
+	keeper.Hidden = true
 	holder := part(proc.Holder, "Keep a dead machine's sockets open", nil)
 	holder.Hidden, holder.RunE = true, func(cmd *cobra.Command, _ []string) error {
 		<-cmd.Context().Done()
@@ -136,6 +138,6 @@ func partCommands(g *globals) []*cobra.Command {
 			}
 			return fleet.Refuse(fleet.Invalid, "--name must be from gateway0 to gateway%d", len(site.Gateways)-1)
 		}),
-		holder,
+		keeper, holder,
 	}
 }

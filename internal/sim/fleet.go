@@ -189,13 +189,16 @@ func (f *Fleet) refresh(ctx context.Context, hosts []string) error {
 
 // Down stops every process of the fleet, and keeps its data.
 func (f *Fleet) Down(ctx context.Context) error {
-	_ = onHosts(f.otherHosts(), func(host string) error {
-		// A host that is stopping may not live to answer.
-		_, err := ask(context.WithoutCancel(ctx), f, wire.Stop, f.site.HostAddr(host), rpc.None{})
-		return err
+	err := onHosts(f.otherHosts(), func(host string) error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), faultTimeout)
+		defer cancel()
+		if _, err := wire.Stop.Call(ctx, f.client, f.site.HostAddr(host), rpc.None{}); !errors.Is(err, syscall.ECONNREFUSED) {
+			return err
+		}
+		return nil
 	})
 	f.client.CloseIdleConnections()
-	return host.Shutdown(f.site.Dir)
+	return errors.Join(err, host.Shutdown(f.site.Dir))
 }
 
 // Down stops the fleet in dir. It stops this host's processes even if the directory is damaged or gone.

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
-	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -118,56 +116,30 @@ func (f *Fleet) renew() error {
 	return certify(f.site, authority)
 }
 
-// HostArgs are the arguments by which the host in a directory is recognised.
-func HostArgs(dir string) []string {
-	return []string{"sim", proc.Host, "--dir", string(layout.Resolve(dir))}
-}
-
 // StartHost starts this host's share in the background, unless it runs, and waits until it answers.
-func (f *Fleet) StartHost(ctx context.Context, binary string) error {
-	if !f.findHost() {
-		self, err := os.Executable()
-		if err := errors.Join(err, os.MkdirAll(f.site.Dir.Path("logs"), 0o755)); err != nil {
-			return err
-		}
-		log, err := os.OpenFile(f.site.Dir.Log(proc.Host), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-		if err != nil {
-			return err
-		}
-		defer log.Close()
-		cmd := exec.Command(cmp.Or(binary, self), HostArgs(f.Dir)...)
-		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true}
-		if err := cmd.Start(); err != nil {
-			return err
-		}
-		f.host = proc.Track(Process{}, cmd.Process.Pid)
-		go func() { _ = cmd.Wait() }() // its log says why it ended
+func (f *Fleet) StartHost(ctx context.Context, binary string) (err error) {
+	if f.host, err = host.Start(f.site.Dir, binary); err != nil {
+		return err
 	}
 	return f.until(ctx, func() error { return nil })
 }
 
-func (f *Fleet) findHost() bool {
-	hosts, _ := proc.Select(f.site.Dir, func(p Process) bool { return p.Role == proc.Host }) // Up has just read /proc
-	if len(hosts) > 0 {
-		f.host = hosts[0]
-	}
-	return len(hosts) > 0
-}
-
-// Attend stays with a fleet that Up returned, and stops it when ctx ends. If its host ends first, as
-// it does when someone else calls Down, Attend stops what is left here.
+// Attend stays with a fleet that Up returned until someone else stops it, or stops it when ctx ends.
 func (f *Fleet) Attend(ctx context.Context) error {
-	for tick := time.Tick(awaitEvery); f.host.Alive(); {
+	for tick, watched := time.Tick(awaitEvery), f.host; ; {
 		select {
 		case <-ctx.Done():
 			return f.Down(ctx)
 		case <-tick:
 		}
+		if !watched.Alive() {
+			left, err := proc.Scan(f.site.Dir)
+			if len(left) == 0 {
+				return err
+			}
+			watched = left[0]
+		}
 	}
-	if f.findHost() { // another Up has already taken over
-		return nil
-	}
-	return host.Shutdown(f.site.Dir)
 }
 
 // lastWords returns an error with the end of a log.

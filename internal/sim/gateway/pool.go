@@ -79,11 +79,12 @@ func (p *pool) keep(ctx context.Context, b *backend) {
 	defer closeAll()
 	for ready := true; ready && ctx.Err() == nil; {
 		p.mark(b, serving)
-		for sleep(ctx, probeEvery) && p.probe(ctx, b, 0, probeTimeout) { //nolint:revive // the condition does the work
+		for ready {
+			ready = sleep(ctx, probeEvery) && p.probe(ctx, b, 0, probeTimeout)
 		}
 		p.mark(b, nil)
 		grace, cancel := context.WithTimeout(ctx, closeAfter)
-		for ready = false; !ready && sleep(grace, reprobeAfter); {
+		for !ready && sleep(grace, reprobeAfter) {
 			ready = p.probe(grace, b, closeAfter, closeAfter)
 		}
 		cancel()

@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
@@ -25,14 +26,17 @@ import (
 	"requorum/internal/sim/world"
 )
 
+// replyTime is how long a host outlives its processes, to say that it has ended them.
+const replyTime = 200 * time.Millisecond
+
 type host struct {
 	layout.Site
 	binary string
+	creds  *pki.Credentials
 	client *http.Client
 	nodes  map[string]*node
 	limits atomic.Pointer[world.Limits]
-	// bytesCopied is the size of the snapshots that its members have received.
-	bytesCopied atomic.Int64
+	copies *copies
 
 	mu         sync.Mutex // guards the rest
 	conditions map[string]wire.Condition
@@ -83,9 +87,26 @@ func Run(ctx context.Context, site layout.Site) error {
 			group.Go(func() error { return n.relay.run(ctx) })
 		}
 	}
-	group.Go(func() error { return h.supervise(ctx) })
-	group.Go(func() error { return rpc.Serve(ctx, listener, creds, h.routes(stop)) })
-	return errors.Join(group.Wait(), Shutdown(site.Dir))
+	group.Go(func() error { return h.copies.run(ctx) })
+	supervising, dismiss := context.WithCancel(ctx)
+	defer dismiss()
+	dismissed := make(chan struct{})
+	group.Go(func() error {
+		defer close(dismissed)
+		return h.supervise(supervising)
+	})
+	mux := h.routes()
+	wire.Stop.Handle(mux, func(context.Context, rpc.None) (rpc.None, error) {
+		dismiss()
+		<-dismissed
+		defer time.AfterFunc(replyTime, stop)
+		return rpc.None{}, Shutdown(site.Dir)
+	})
+	group.Go(func() error { return rpc.Serve(ctx, listener, creds, mux) })
+	if err := group.Wait(); err != nil {
+		return err // as after a crash, what runs is left for the next host
+	}
+	return Shutdown(site.Dir)
 }
 
 // Shutdown ends every process in a host's directory but the caller, and forgets the faults.
@@ -98,11 +119,12 @@ func Shutdown(dir layout.Dir) error {
 
 func open(site layout.Site, creds *pki.Credentials) (*host, error) {
 	h := &host{
-		Site: site, client: rpc.NewClient(creds, pki.Platform), nodes: map[string]*node{},
+		Site: site, creds: creds, client: rpc.NewClient(creds, pki.Platform), nodes: map[string]*node{},
 		conditions: map[string]wire.Condition{}, exits: map[string]int{},
 		volumes: map[fleet.VolumeID]*turnstile{}, outbound: map[fleet.MachineID]*world.Link{},
 	}
 	h.limits.Store(&world.Limits{})
+	h.copies = &copies{host: h, in: map[string]int{}, out: map[string]int{}}
 	var err error
 	if h.binary, err = os.Executable(); err != nil {
 		return nil, err
@@ -126,7 +148,7 @@ func open(site layout.Site, creds *pki.Credentials) (*host, error) {
 	return h, nil
 }
 
-func (h *host) routes(stop func()) http.Handler {
+func (h *host) routes() *http.ServeMux {
 	mux := http.NewServeMux()
 	h.serveVolumes(mux)
 	wire.Inflict.Handle(mux, h.inflict)
@@ -136,15 +158,11 @@ func (h *host) routes(stop func()) http.Handler {
 		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		return wire.HostState{Conditions: maps.Clone(h.conditions), Exits: maps.Clone(h.exits), BytesCopied: h.bytesCopied.Load()}, nil
+		return wire.HostState{Conditions: maps.Clone(h.conditions), Exits: maps.Clone(h.exits), BytesCopied: h.copies.bytes.Load()}, nil
 	})
 	wire.Ps.Handle(mux, func(context.Context, rpc.None) ([]proc.Process, error) {
 		all, err := proc.List(h.Site)
 		return append(all, proc.Process{Role: proc.Host, Name: proc.Host, PID: os.Getpid(), Host: h.Self}), err
-	})
-	wire.Stop.Handle(mux, func(context.Context, rpc.None) (rpc.None, error) {
-		stop()
-		return rpc.None{}, nil
 	})
 	return mux
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"requorum/internal/pki"
 	"requorum/internal/sim/proc"
 	"requorum/internal/sim/store"
 )
@@ -51,6 +53,7 @@ func (h *host) parts() []*part {
 			all = append(all, &part{Process: proc.Process{Role: role, Name: name}, args: h.simArgs(role, name), listens: listens})
 		}
 	}
+	own(proc.Keeper, proc.Keeper, h.Self, "")
 	own(proc.Scheduler, proc.Scheduler, h.Scheduler.Host, h.Scheduler.Addr())
 	own(proc.Store, proc.Store, h.Store.Host, h.Store.Addr())
 	for i, g := range h.Gateways {
@@ -125,7 +128,9 @@ func (h *host) supervise(ctx context.Context) error {
 	signal.Notify(exited, unix.SIGCHLD)
 	awaited := slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return p.listens == "" })
 	for {
-		awaited = slices.DeleteFunc(awaited, func(p *part) bool { return time.Since(began) > headStart || h.ready(p) })
+		for len(awaited) > 0 && (time.Since(began) > headStart || h.ready(awaited[0])) {
+			awaited = awaited[1:]
+		}
 		for _, p := range parts {
 			if p.Role != proc.Operator || len(awaited) == 0 {
 				h.tend(p)
@@ -148,8 +153,15 @@ func (h *host) ready(p *part) bool {
 	if n := h.nodes[p.Machine]; n != nil && h.condition(n).Silent() {
 		return true
 	}
-	conn, err := net.DialTimeout("tcp", p.listens, superviseEvery)
-	return err == nil && conn.Close() == nil
+	server := pki.Platform
+	if p.Role == proc.Agent {
+		server = pki.Agent
+	}
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: restartAfter}, "tcp", p.listens, h.creds.Client(server))
+	if err == nil {
+		_ = conn.Close()
+	}
+	return err == nil
 }
 
 func (h *host) tend(p *part) {
@@ -189,7 +201,7 @@ func (h *host) noteExit(p *part, why string) {
 // spawn starts this binary in a session of its own, with the extra descriptors open. It goes round
 // os/exec, which would wait for the child itself and switch shared sockets to blocking mode.
 func (h *host) spawn(name string, args []string, extra ...int) (int, error) {
-	log, err := os.OpenFile(h.Dir.Log(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	log, err := openLog(h.Dir, name)
 	if err != nil {
 		return 0, err
 	}

@@ -36,7 +36,7 @@ func (h *host) at(place string, v fleet.VolumeID) string {
 
 func (h *host) prepareDisks() error {
 	err := errors.Join(os.RemoveAll(h.at(arriving, "")), os.RemoveAll(h.at(trash, "")))
-	dirs := []string{h.at(shelf, ""), h.at(leaving, ""), h.at(arriving, ""), h.at(trash, ""), h.Dir.Path("logs")}
+	dirs := []string{h.at(shelf, ""), h.at(leaving, ""), h.at(arriving, ""), h.at(trash, "")}
 	for _, n := range h.nodes {
 		if m := h.Dir.Machine(n.machine.ID); n.machine.ID != "" {
 			dirs = append(dirs, m.Volumes(), m.State(), filepath.Dir(m.Placement("")), filepath.Dir(h.formerPlacement(n, "")))
@@ -191,7 +191,7 @@ func (h *host) attach(m wire.Move) error {
 				return err
 			}
 		}
-		if err := errors.Join(h.discard(dir.Volume(m.Volume)), os.MkdirAll(dir.Volumes(), 0o755)); err != nil {
+		if err := errors.Join(h.discard(dir.Volume(m.Volume)), h.discard(h.at(leaving, m.Volume)), os.MkdirAll(dir.Volumes(), 0o755)); err != nil {
 			return err
 		}
 		return os.Rename(shelved, dir.Volume(m.Volume))

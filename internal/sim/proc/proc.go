@@ -26,6 +26,8 @@ const (
 	Scheduler = "scheduler"
 	Gateway   = "gateway"
 	Store     = "store"
+	// Keeper restarts the host.
+	Keeper = "keeper"
 	// Holder keeps a dead machine's sockets open.
 	Holder = "holder"
 )
@@ -118,7 +120,7 @@ func identify(dir layout.Dir, args []string) Process {
 		}
 		return p
 	}
-	if args[0] == "sim" && flag("--dir") == string(dir) && slices.Contains([]string{Host, Scheduler, Gateway, Store, Holder}, args[1]) {
+	if args[0] == "sim" && flag("--dir") == string(dir) && slices.Contains([]string{Host, Scheduler, Gateway, Store, Keeper, Holder}, args[1]) {
 		return Process{Role: args[1], Name: cmp.Or(flag("--name"), args[1])}
 	}
 	return Process{}

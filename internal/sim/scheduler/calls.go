@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"fmt"
 	"regexp"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"requorum/internal/orchestrator"
 	"requorum/internal/sim/world"
 )
+
+// maxPerVolume bounds the calls that have left the queue and wait for one volume.
+const maxPerVolume = 64
 
 var volumeID = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}\.[0-9]{1,10}$`)
 
@@ -23,7 +27,11 @@ func (s *scheduler) do(ctx context.Context, call orchestrator.Call, begun func()
 	ctx = context.WithoutCancel(ctx)
 	// As in a storage driver, the calls on one volume run one after another. So a second copy of a
 	// slow call can't overtake it.
-	defer s.occupy(call.Volume)()
+	free, inLine := s.occupy(call.Volume, maxPerVolume)
+	if !inLine {
+		return orchestrator.Volume{}, fmt.Errorf("%d calls are already waiting for %s", maxPerVolume, call.Volume)
+	}
+	defer free()
 	if err = s.settle(ctx, call.Volume); err == nil {
 		if due, applies := s.begin(call); applies {
 			err = s.carryOut(ctx, call, due)
@@ -55,31 +63,27 @@ func (s *scheduler) admit(call orchestrator.Call) (<-chan struct{}, error) {
 	return turn, nil
 }
 
-// occupy waits until nothing else works on the volume, and returns the function that frees it.
-func (s *scheduler) occupy(id fleet.VolumeID) func() {
-	for {
-		free, other := s.tryOccupy(id)
-		if free != nil {
-			return free
-		}
-		<-other
-	}
-}
-
-func (s *scheduler) tryOccupy(id fleet.VolumeID) (free func(), other <-chan struct{}) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if other := s.busy[id]; other != nil {
-		return nil, other
-	}
+// occupy waits its turn to work on a volume, unless there are already that many in line, and
+// returns the function that frees it.
+func (s *scheduler) occupy(id fleet.VolumeID, most int) (free func(), inLine bool) {
 	done := make(chan struct{})
-	s.busy[id] = done
+	s.mu.Lock()
+	ahead := s.busy[id]
+	if inLine = len(ahead) < most; inLine {
+		s.busy[id] = append(ahead, done)
+	}
+	s.mu.Unlock()
+	if inLine && len(ahead) > 0 {
+		<-ahead[len(ahead)-1]
+	}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.busy, id)
+		if s.busy[id] = s.busy[id][1:]; len(s.busy[id]) == 0 {
+			delete(s.busy, id)
+		}
 		close(done)
-	}, nil
+	}, inLine
 }
 
 // begin reports whether the volume is as the call expects, and if so when the call is due to end.
@@ -119,12 +123,7 @@ func (s *scheduler) begin(call orchestrator.Call) (due time.Time, applies bool) 
 }
 
 func (s *scheduler) hasRoom(machine fleet.MachineID) bool {
-	used := 0
-	for _, r := range s.journal.volumes {
-		if r.Machine == machine {
-			used++
-		}
-	}
+	used := s.attached[machine]
 	for id, to := range s.arriving {
 		if to == machine && s.journal.volumes[id].Machine == "" {
 			used++

@@ -29,6 +29,8 @@ type record struct {
 	Attempts map[orchestrator.Verb]int `json:"attempts,omitempty"`
 	// Deleted is set for a volume that is Gone on request, and so is no longer listed.
 	Deleted bool `json:"deleted,omitempty"`
+
+	counted fleet.MachineID // the machine whose room it was last published as using
 }
 
 type meta struct {

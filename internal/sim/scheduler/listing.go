@@ -30,6 +30,12 @@ func (s *scheduler) publish(r *record) {
 	s.listing.pending = append(s.listing.pending, change{time.Now(), r.Volume, r.Deleted})
 	s.listing.catchUp(s.limits.ReadAge)
 	s.route(r.Volume)
+	if r.counted != "" {
+		s.attached[r.counted]--
+	}
+	if r.counted = r.Machine; r.counted != "" {
+		s.attached[r.counted]++
+	}
 }
 
 func (l *listing) find(id fleet.VolumeID) (int, bool) {

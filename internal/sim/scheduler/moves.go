@@ -180,8 +180,8 @@ func (s *scheduler) tidy(ctx context.Context) {
 	group.SetLimit(maxTidying)
 	for _, id := range untidy {
 		group.Go(func() error {
-			free, _ := s.tryOccupy(id)
-			if free == nil {
+			free, idle := s.occupy(id, 1)
+			if !idle {
 				return nil
 			}
 			defer free()

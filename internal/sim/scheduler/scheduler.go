@@ -39,7 +39,8 @@ type scheduler struct {
 	slowness float64
 	slowOver *time.Timer
 	counters wire.Counters
-	busy     map[fleet.VolumeID]chan struct{}
+	busy     map[fleet.VolumeID][]chan struct{}
+	attached map[fleet.MachineID]int
 	arriving map[fleet.VolumeID]fleet.MachineID // attaches in flight, which have their room
 	health   health
 	listing  listing
@@ -68,8 +69,8 @@ func Run(ctx context.Context, site layout.Site) error {
 func open(site layout.Site, client *http.Client) (*scheduler, error) {
 	s := &scheduler{
 		Layout: site.Layout, client: client, machines: map[fleet.MachineID]layout.Machine{}, hosts: map[string]*hostView{},
-		reads: rate.NewLimiter(rate.Inf, 1), slowness: 1, busy: map[fleet.VolumeID]chan struct{}{},
-		arriving: map[fleet.VolumeID]fleet.MachineID{},
+		reads: rate.NewLimiter(rate.Inf, 1), slowness: 1, busy: map[fleet.VolumeID][]chan struct{}{},
+		attached: map[fleet.MachineID]int{}, arriving: map[fleet.VolumeID]fleet.MachineID{},
 		counters: wire.Counters{Calls: map[orchestrator.Verb]int64{}, Refusals: map[orchestrator.Verb]int64{}},
 		health:   health{machines: map[fleet.MachineID]machineView{}},
 		routes:   routes{clusters: map[fleet.ClusterName]*route{}, changed: make(chan struct{})},

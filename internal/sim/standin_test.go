@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"requorum/internal/api"
 	"requorum/internal/cli"
@@ -57,6 +58,8 @@ func runStandIn() {
 	_ = flags.Parse(os.Args[2:]) // exits on an error
 	defer must(volume.TryLock(*dir)).Release()
 	log := must(os.OpenFile(filepath.Join(*dir, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	snap := filepath.Join(*dir, "etcd", "member", "snap")
+	must(0, os.MkdirAll(snap, 0o700))
 	var unready atomic.Bool
 	obey := func(verb, arg string) (err error) {
 		switch verb {
@@ -71,6 +74,12 @@ func runStandIn() {
 		case "send":
 			conn := must(net.Dial("tcp", arg))
 			defer conn.Close()
+			// However slow the host is to notice the two copies, the test times only what follows.
+			for rate := 0; rate != 125e6/2; time.Sleep(time.Millisecond) {
+				must(0, must(conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
+					rate = must(unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE))
+				}))
+			}
 			if _, err = conn.Write(make([]byte, snapshotBytes)); err == nil {
 				must(0, conn.(*net.TCPConn).CloseWrite())
 				_, err = io.ReadAll(conn)
@@ -81,8 +90,6 @@ func runStandIn() {
 	ctx := context.Background()
 	go tcp.Serve(ctx, must(net.Listen("tcp", *peer)), func(conn net.Conn) {
 		defer conn.Close()
-		snap := filepath.Join(*dir, "etcd", "member", "snap")
-		must(0, os.MkdirAll(snap, 0o700))
 		file := must(os.CreateTemp(snap, "tmp"))
 		must(io.Copy(file, conn))
 		must(0, os.Rename(file.Name(), filepath.Join(snap, "1.snap.db")))
@@ -106,7 +113,7 @@ func runStandIn() {
 
 const (
 	patience, glance = 90 * time.Second, 20 * time.Millisecond
-	snapshotBytes    = 250_000_000
+	snapshotBytes    = 125_000_000
 )
 
 // A bench is a bare fleet, with stand-ins for members.

@@ -42,6 +42,8 @@ func TestTheBackupStoreIsABucketThatCountsAndSlowsReads(t *testing.T) {
 	began := time.Now()
 	require.True(t, bytes.Equal(big, must(bucket.ReadAll(ctx, "a/big"))))
 	require.Greater(t, time.Since(began), 500*time.Millisecond)
-	require.Equal(t, "345", string(must(io.ReadAll(must(bucket.NewRangeReader(ctx, "a/big", 3, 3, nil))))))
+	part := must(bucket.NewRangeReader(ctx, "a/big", 3, 3, nil))
+	defer part.Close()
+	require.Equal(t, "345", string(must(io.ReadAll(part))))
 	require.EqualValues(t, len(big)+3, must(b.Counters(ctx)).BackupBytesRead)
 }

@@ -216,6 +216,7 @@ func TestAReattachedVolumeIsCold(t *testing.T) {
 }
 
 func TestCopiesFromOneMachineShareItsRateAndAreCounted(t *testing.T) {
+	t.Parallel()
 	b := upBare(t, t.TempDir(), fleetfile.Reference)
 	var copies []func()
 	for i, to := range []fleet.MachineID{"z1r0m0", "z2r0m0"} {
@@ -231,8 +232,8 @@ func TestCopiesFromOneMachineShareItsRateAndAreCounted(t *testing.T) {
 		copying.Go(send)
 	}
 	copying.Wait()
-	t.Log("500 MB took", time.Since(began))
-	require.Greater(t, time.Since(began), 2*time.Second, "4 s at 125 MB/s, less what passes before the host notices")
+	t.Log("250 MB took", time.Since(began))
+	require.Greater(t, time.Since(began), 1800*time.Millisecond)
 	require.Eventually(t, func() bool { return must(b.Counters(t.Context())).BytesCopied == 2*snapshotBytes }, patience, glance)
 }
 

@@ -209,7 +209,7 @@ func (p *pacer) limit(bytesPerSecond uint64) (sender string) {
 				continue
 			}
 			_ = unix.SetsockoptUint64(socket, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond) // it may be closing
-			if info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_sent > most {
+			if info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_sent >= most {
 				most, sender = info.Bytes_sent, peer.Machine
 			}
 		}

@@ -44,7 +44,7 @@ type rig struct {
 
 var reference = fleetfile.World{Preset: fleetfile.Reference, Volumes: fleetfile.Regional}
 
-func withRig(t *testing.T, w fleetfile.World, test func(*rig), changes ...func(*fleetfile.File)) {
+func withRig(t *testing.T, w fleetfile.World, test func(*testing.T, *rig), changes ...func(*fleetfile.File)) {
 	synctest.Test(t, func(t *testing.T) {
 		file := fleetfile.Default()
 		file.World = w
@@ -65,7 +65,7 @@ func withRig(t *testing.T, w fleetfile.World, test func(*rig), changes ...func(*
 		require.NoError(t, os.Mkdir(r.site.Dir.Path("sim"), 0o700))
 		r.boot()
 		defer func() { r.stop() }()
-		test(r)
+		test(t, r)
 	})
 }
 

@@ -26,7 +26,7 @@ const (
 )
 
 func TestCallsTakeTheirDrawnLatencyOnceTheLimitsAreOn(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		require.Less(t, seconds(func() { r.placed("a.1", "z0r0m0") }), saving)
 		r.limit()
 		attempts := map[orchestrator.Verb]int{}
@@ -51,7 +51,7 @@ func (r *rig) flood(calls *sync.WaitGroup, verb orchestrator.Verb, n int) *atomi
 }
 
 func TestEachVerbHasItsOwnBucketAndDuplicatesAreNotMerged(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		r.limit()
 		var calls sync.WaitGroup
 		defer calls.Wait()
@@ -74,7 +74,7 @@ func TestEachVerbHasItsOwnBucketAndDuplicatesAreNotMerged(t *testing.T) {
 }
 
 func TestACallTakesEffectAfterItsCallerGivesUp(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		r.placed("a.1", "z0r0m0")
 		r.limit()
 		ctx, giveUp := context.WithCancel(t.Context())
@@ -85,7 +85,7 @@ func TestACallTakesEffectAfterItsCallerGivesUp(t *testing.T) {
 }
 
 func TestSlowDividesRatesAndMultipliesLatenciesForATime(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		r.limit()
 		_, _ = r.slow(t.Context(), wire.Slowdown{Factor: 5, For: 35 * time.Second})
 		var calls sync.WaitGroup
@@ -101,7 +101,7 @@ func TestSlowDividesRatesAndMultipliesLatenciesForATime(t *testing.T) {
 }
 
 func TestAMachineTakes39Volumes(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		r.limit()
 		var calls sync.WaitGroup
 		var attached atomic.Int32
@@ -125,7 +125,7 @@ func TestAMachineTakes39Volumes(t *testing.T) {
 }
 
 func TestAMachineIsReadyFor50SecondsWhetherDeadOrPaused(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		r.limit()
 		r.set(wire.Condition{Dead: true}, "z0r0m0")
 		r.set(wire.Condition{Paused: true}, "z0r0m1")
@@ -140,7 +140,7 @@ func TestAMachineIsReadyFor50SecondsWhetherDeadOrPaused(t *testing.T) {
 }
 
 func TestReadsAreASecondOld(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		before := r.placed("a.1", "z0r0m0")
 		r.limit()
 		after := r.call(detach, "a.1", "z0r0m0")
@@ -153,7 +153,7 @@ func TestReadsAreASecondOld(t *testing.T) {
 }
 
 func TestReadsComeAt100ASecondAnd500APage(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		var calls sync.WaitGroup
 		for i := range 501 {
 			calls.Go(func() { _, _ = r.try(create, fleet.NewVolumeID("a", uint32(i)), "z0r0m0") })
@@ -177,7 +177,7 @@ func TestReadsComeAt100ASecondAnd500APage(t *testing.T) {
 }
 
 func TestARegionalVolumeLeavesItsDeadZone(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		r.placed("a.1", "z0r0m0")
 		r.set(wire.Condition{Dead: true}, "z0r0m0", "z0r0m1", "z0r0m2")
 		r.call(detach, "a.1", "z0r0m0")
@@ -189,7 +189,7 @@ func TestARegionalVolumeLeavesItsDeadZone(t *testing.T) {
 }
 
 func TestAZonalVolumeStaysInItsZoneAndIsOutOfReachWithIt(t *testing.T) {
-	withRig(t, fleetfile.World{Preset: fleetfile.Reference, Volumes: fleetfile.Zonal}, func(r *rig) {
+	withRig(t, fleetfile.World{Preset: fleetfile.Reference, Volumes: fleetfile.Zonal}, func(t *testing.T, r *rig) {
 		require.Equal(t, "z0", r.placed("a.1", "z0r0m0").Zone)
 		r.set(wire.Condition{Dead: true}, "z0r0m0", "z0r0m1", "z0r0m2")
 		stuck := r.call(detach, "a.1", "z0r0m0")
@@ -204,7 +204,7 @@ func TestAZonalVolumeStaysInItsZoneAndIsOutOfReachWithIt(t *testing.T) {
 
 func TestASilentMachineGetsNoVolumeOrMember(t *testing.T) {
 	for _, c := range []wire.Condition{{Dead: true}, {Paused: true}} {
-		withRig(t, reference, func(r *rig) {
+		withRig(t, reference, func(t *testing.T, r *rig) {
 			r.placed("a.1", "z1r0m0")
 			r.call(detach, "a.1", "z1r0m0")
 			r.call(create, "a.2", "z0r0m0")
@@ -220,7 +220,7 @@ func TestASilentMachineGetsNoVolumeOrMember(t *testing.T) {
 }
 
 func TestACallChangesNothingUnlessTheVolumeIsAsItExpects(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		was := r.placed("a.1", "z0r0m0")
 		for _, verb := range []orchestrator.Verb{create, detach, attach, start} {
 			require.Equal(t, was, r.call(verb, "a.1", "z1r0m0"))
@@ -234,7 +234,7 @@ func TestACallChangesNothingUnlessTheVolumeIsAsItExpects(t *testing.T) {
 }
 
 func TestALostHostIsDeadMachinesWithUnreachableVolumes(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		r.placed("a.1", "z0r0m0")
 		r.hostsDo(func() { r.cut["h0"] = true })
 		time.Sleep(time.Minute)
@@ -253,7 +253,7 @@ func TestALostHostIsDeadMachinesWithUnreachableVolumes(t *testing.T) {
 }
 
 func TestAVolumeIsGoneWhenAFaultLosesItOrAMoveFindsNothing(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		r.placed("a.1", "z0r0m0")
 		r.placed("a.2", "z1r0m0")
 		r.set(wire.Condition{Dead: true, Lost: []fleet.VolumeID{"a.1"}}, "z0r0m0")
@@ -266,7 +266,7 @@ func TestAVolumeIsGoneWhenAFaultLosesItOrAMoveFindsNothing(t *testing.T) {
 
 func TestAMoveWhoseReplyIsLostLeavesOneCopyDetached(t *testing.T) {
 	for _, path := range []string{wire.Detach.Path, wire.Fetch.Path, wire.Attach.Path} {
-		withRig(t, reference, func(r *rig) {
+		withRig(t, reference, func(t *testing.T, r *rig) {
 			r.placed("a.1", "z0r0m0")
 			r.hostsDo(func() { r.loseReply = path })
 			_, err := r.try(detach, "a.1", "z0r0m0")
@@ -285,7 +285,7 @@ func TestAMoveWhoseReplyIsLostLeavesOneCopyDetached(t *testing.T) {
 }
 
 func TestStateAndLimitsSurviveARestartAndVersionsRise(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		was := r.placed("a.1", "z0r0m0")
 		first, _ := r.endpoint(t.Context(), "a")
 		r.limit()
@@ -303,7 +303,7 @@ func TestStateAndLimitsSurviveARestartAndVersionsRise(t *testing.T) {
 }
 
 func TestANewerFormatIsRefused(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		r.journal.meta.Format++
 		require.NoError(t, r.journal.saveMeta())
 		r.stop()
@@ -313,7 +313,7 @@ func TestANewerFormatIsRefused(t *testing.T) {
 }
 
 func TestAGatewayHearsOnlyOfItsOwnSharesChanges(t *testing.T) {
-	withRig(t, reference, func(r *rig) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
 		for _, cluster := range []fleet.ClusterName{"a", "b", "c", "d"} {
 			_, err := r.endpoint(t.Context(), cluster)
 			require.NoError(t, err)

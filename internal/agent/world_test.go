@@ -43,11 +43,11 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	switch {
-	case len(os.Args) > 1 && os.Args[1] == "member":
-		os.Exit(cli.Main())
 	case len(os.Args) > 2 && os.Args[1] == "mortal-agent":
 		fmt.Println(mortalAgent(os.Args[2]))
 		os.Exit(1)
+	case len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-"):
+		os.Exit(cli.Main())
 	}
 	os.Exit(m.Run())
 }

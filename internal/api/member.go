@@ -44,6 +44,8 @@ type MemberState struct {
 	Membership fleet.Membership `json:"membership,omitempty"`
 	// Leased is set while the member holds a lease, which it needs for its gate to open.
 	Leased bool `json:"leased,omitempty"`
+	// NoSpace is set while etcd's NOSPACE alarm is raised.
+	NoSpace bool `json:"noSpace,omitempty"`
 	// Floor has no Starts; the agent adds them.
 	Floor fleet.Floor `json:"floor,omitzero"`
 	// Bytes is the size of its database plus any snapshot that it is receiving.

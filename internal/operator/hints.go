@@ -20,6 +20,8 @@ const maxReportAge = 2 * time.Second
 type hints struct {
 	o     *Operator
 	began time.Time
+	// observe is told of every member on any disk.
+	observe func(fleet.Identity)
 	// machines is the latest picture of the fleet for the planner. It is replaced, never changed.
 	machines atomic.Pointer[map[fleet.MachineID]plan.Machine]
 
@@ -40,8 +42,8 @@ type report struct {
 	probed       time.Time
 }
 
-func newHints(o *Operator) *hints {
-	h := &hints{o: o, began: time.Now(), reports: map[fleet.MachineID]*report{}, floors: map[fleet.ClusterUID]fleet.Floors{}}
+func newHints(o *Operator, observe func(fleet.Identity)) *hints {
+	h := &hints{o: o, observe: observe, began: time.Now(), reports: map[fleet.MachineID]*report{}, floors: map[fleet.ClusterUID]fleet.Floors{}}
 	h.machines.Store(new(map[fleet.MachineID]plan.Machine))
 	return h
 }
@@ -63,7 +65,7 @@ func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
 	for _, v := range r.Volumes {
 		if v.Member != 0 {
 			h.raise(v.UID, v.Member, v.Floor)
-			h.o.store.Observe(fleet.Identity{UID: v.UID, Volume: v.Volume, Member: v.Member})
+			h.observe(fleet.Identity{UID: v.UID, Volume: v.Volume, Member: v.Member})
 		}
 	}
 	m := h.reportOf(id)

@@ -12,7 +12,7 @@ import (
 func testHints(t *testing.T) *hints {
 	o := &Operator{}
 	o.crew = newCrew(t.Context(), o)
-	return newHints(o)
+	return newHints(o, func(fleet.Identity) {})
 }
 
 func hint(serving bool, commit fleet.Index) api.VolumeHint {

@@ -85,7 +85,7 @@ func Run(ctx context.Context, cfg Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	o.crew = newCrew(ctx, o)
 	o.inventory = newInventory(cfg.Scheduler, o.crew.wake)
-	o.hints = newHints(o)
+	o.hints = newHints(o, o.store.Observe)
 	o.peers = newPeers(o)
 	o.queues = newQueues(o.peers.rivals, cfg.NoAdmission)
 	o.store.OnChange(o.crew.wake)

@@ -42,6 +42,9 @@ func (p *planner) withQuorum(quorum api.MemberState) {
 		p.out.Verdict = None
 		p.conclude("The cluster takes writes, with all %d voters running.", serving)
 	}
+	if quorum.NoSpace {
+		p.conclude("The cluster has a quorum, and refuses puts because it is over its quota: compact and defragment it, then run `etcdctl alarm disarm`.")
+	}
 }
 
 func (p *planner) serving(m fleet.Member) bool {

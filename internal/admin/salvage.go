@@ -40,11 +40,12 @@ func (s *Server) listKept(ctx context.Context, name fleet.ClusterName) ([]api.Ke
 
 func (s *Server) salvage(ctx context.Context, id fleet.VolumeID, w http.ResponseWriter) error {
 	kept, err := s.examineKept(ctx, id.Cluster(), func(v fleet.VolumeID) bool { return v == id })
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if len(kept) == 0 {
+	case len(kept) == 0:
 		return fleet.Refuse(fleet.NotFound, "%.80q is not a volume that an override gave up on", id)
-	} else if kept[0].Last == (fleet.Position{}) && kept[0].Problem != nil {
+	case kept[0].Last == fleet.Position{} && kept[0].Problem != nil:
 		return kept[0].Problem
 	}
 	lines, err := api.SalvageVolume.Open(ctx, s.Agents, kept[0].agent, kept[0].request)

@@ -43,14 +43,7 @@ func (v view) mounted() bool { return v.dir != nil || v.unreadable != nil }
 func (a *agent) glance(s *slot) view {
 	v := view{began: time.Now()}
 	v.address, v.placementErr = a.placement(s.id)
-	dir, err := os.Stat(s.dir)
-	switch {
-	case err == nil:
-		v.dir = dir
-		v.manifest, v.unreadable = readManifest(s.dir)
-	case !errors.Is(err, fs.ErrNotExist):
-		v.unreadable = unchecked(err)
-	}
+	v.dir, v.manifest, v.unreadable = readMounted(s.dir)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	old := s.view
@@ -62,6 +55,28 @@ func (a *agent) glance(s *slot) view {
 		a.announce()
 	}
 	return v
+}
+
+// readMounted returns a volume's directory, which is nil if there is none, and its manifest.
+func readMounted(path string) (dir fs.FileInfo, m volume.Manifest, _ *fleet.Refusal) {
+	dir, err := os.Stat(path)
+	if err == nil {
+		var refusal *fleet.Refusal
+		if m, refusal = readManifest(path); m != (volume.Manifest{}) || refusal != nil {
+			return dir, m, refusal
+		}
+		// A volume that was detached between those two calls must not pass for a blank one.
+		var again fs.FileInfo
+		if again, err = os.Stat(path); err == nil && !os.SameFile(dir, again) {
+			err = fmt.Errorf("%s was replaced while it was read", path)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, m, nil
+	} else if err != nil {
+		return nil, m, unchecked(err)
+	}
+	return dir, m, nil
 }
 
 // readManifest returns the zero manifest for a volume that has none.

@@ -32,8 +32,8 @@ func (s *seals) add(ref api.VolumeRef, through fleet.Generation) {
 	if through <= s.throughLocked(ref) {
 		return
 	}
-	kept := slices.DeleteFunc(s.value, func(old seal) bool { return old.VolumeRef == ref })
-	s.value, s.dirty = append(kept[max(len(kept)+1-maxSeals, 0):], seal{ref, through}), true
+	all := append(slices.DeleteFunc(s.value, func(old seal) bool { return old.VolumeRef == ref }), seal{ref, through})
+	s.value, s.dirty = all[max(len(all)-maxSeals, 0):], true
 }
 
 func (s *seals) through(ref api.VolumeRef) fleet.Generation {

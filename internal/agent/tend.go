@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	// A fault is checked again after recheckEvery, or later if reading the volume would otherwise
-	// take more than one part in recheckShare of the time.
-	recheckEvery = 3 * time.Second
-	recheckShare = 50
+	// A fault is checked again after recheckShare times as long as a read takes, within these bounds.
+	minRecheck, maxRecheck = 3 * time.Second, 30 * time.Second
+	recheckShare           = 20
 )
 
 // tend looks after one volume. It is the only periodic work that touches the volume, so a disk that
@@ -104,7 +103,7 @@ func astray(p *process, v view) string {
 func (a *agent) recheck(ctx context.Context, s *slot) {
 	var f *fault
 	a.locked(func() {
-		if s.fault != nil && time.Since(s.fault.at) > max(recheckEvery, recheckShare*s.readTook) {
+		if s.fault != nil && time.Since(s.fault.at) > min(max(recheckShare*s.readTook, minRecheck), maxRecheck) {
 			f = s.fault
 		}
 	})

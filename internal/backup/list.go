@@ -8,6 +8,8 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -19,39 +21,29 @@ import (
 )
 
 const (
-	// formatVersion is the newest format of a record that this program knows.
-	formatVersion  = 1
-	maxRecordBytes = 4 << 10
-
 	snapshotSuffix = ".db"
-	recordSuffix   = ".json"
 	damagedSuffix  = ".damaged"
+	// A record's format is in its name, so that retention reads no object.
+	recordSuffix   = ".v1.json"
+	maxRecordBytes = 4 << 10
 
 	// abandonedAfter is when an object that belongs to no backup is taken for a failed upload.
 	abandonedAfter = 24 * time.Hour
 )
 
-type record struct {
-	Version int `json:"version"`
-	fleet.Backup
-}
+var recordName = regexp.MustCompile(`\.v(\d+)\.json$`)
+
+// listing is a cluster's objects, by key.
+type listing map[string]*blob.ListObject
 
 // List returns a cluster's backups, the freshest first. It leaves out those known to be damaged.
 func (s *Store) List(ctx context.Context, c Cluster) ([]fleet.Backup, error) {
-	objects, err := s.objects(ctx, c)
-	if err != nil {
-		return nil, err
-	}
-	return s.backups(ctx, objects, len(objects))
+	return s.backups(ctx, c, math.MaxInt)
 }
 
 // Newest returns a cluster's freshest backup, or nil if it has none.
 func (s *Store) Newest(ctx context.Context, c Cluster) (*fleet.Backup, error) {
-	objects, err := s.objects(ctx, c)
-	if err != nil {
-		return nil, err
-	}
-	newest, err := s.backups(ctx, objects, 1)
+	newest, err := s.backups(ctx, c, 1)
 	if len(newest) == 0 {
 		return nil, err
 	}
@@ -59,26 +51,24 @@ func (s *Store) Newest(ctx context.Context, c Cluster) (*fleet.Backup, error) {
 }
 
 // Prune deletes all but the freshest keep backups, and what failed uploads left. It always keeps one.
+// It judges by names alone, so call it after a Put, when the freshest is known to be sound.
 func (s *Store) Prune(ctx context.Context, c Cluster, keep int) error {
-	objects, err := s.objects(ctx, c)
+	objects, err := s.list(ctx, c)
 	if err != nil {
 		return err
 	}
-	backups, err := s.backups(ctx, objects, len(objects))
-	if err != nil {
-		return err
-	}
+	keep, keys := max(keep, 1), objects.snapshots()
 	var doomed []string
-	for i, b := range backups {
-		if i >= max(keep, 1) {
-			doomed = append(doomed, b.Key+recordSuffix, b.Key)
+	for i, key := range keys {
+		if i >= keep {
+			doomed = append(doomed, key+recordSuffix, key)
 		}
-		delete(objects, b.Key)
-		delete(objects, b.Key+recordSuffix)
+		delete(objects, key)
+		delete(objects, key+recordSuffix)
 	}
-	// A damaged backup may be all that a cluster has, so those wait until there are enough sound ones.
+	// A damaged backup may be all that a cluster has, so those wait until there are enough others.
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		if len(backups) >= max(keep, 1) && time.Since(objects[key].ModTime) > abandonedAfter {
+		if len(keys) >= keep && time.Since(objects[key].ModTime) > abandonedAfter {
 			doomed = append(doomed, key)
 		}
 	}
@@ -90,8 +80,8 @@ func (s *Store) Prune(ctx context.Context, c Cluster, keep int) error {
 	return nil
 }
 
-func (s *Store) objects(ctx context.Context, c Cluster) (map[string]*blob.ListObject, error) {
-	objects := map[string]*blob.ListObject{}
+func (s *Store) list(ctx context.Context, c Cluster) (listing, error) {
+	objects := listing{}
 	for list := s.bucket.List(&blob.ListOptions{Prefix: c.prefix()}); ; {
 		object, err := list.Next(ctx)
 		if errors.Is(err, io.EOF) {
@@ -99,32 +89,42 @@ func (s *Store) objects(ctx context.Context, c Cluster) (map[string]*blob.ListOb
 		} else if err != nil {
 			return nil, fmt.Errorf("list the backups of %s: %w", c.Name, err)
 		}
+		if name := recordName.FindStringSubmatch(object.Key); name != nil && name[0] != recordSuffix {
+			return nil, fmt.Errorf("backup %s has format %s, which this program does not read: upgrade it", object.Key, name[1])
+		}
 		objects[object.Key] = object
 	}
 }
 
+// snapshots returns the keys of those that have a record and no mark of damage, the freshest first.
+func (l listing) snapshots() []string {
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(l)), func(key string) bool {
+		return !strings.HasSuffix(key, snapshotSuffix) || l[key+recordSuffix] == nil || l[key+damagedSuffix] != nil
+	})
+	slices.Reverse(keys)
+	return keys
+}
+
 // backups reads records, the freshest first, until it has found limit whole backups.
-func (s *Store) backups(ctx context.Context, objects map[string]*blob.ListObject, limit int) ([]fleet.Backup, error) {
-	var found []fleet.Backup
-	for _, key := range slices.Backward(slices.Sorted(maps.Keys(objects))) {
-		described := objects[key+recordSuffix]
-		if len(found) == limit || !strings.HasSuffix(key, snapshotSuffix) || described == nil || described.Size > maxRecordBytes || objects[key+damagedSuffix] != nil {
-			continue
+func (s *Store) backups(ctx context.Context, c Cluster, limit int) (found []fleet.Backup, _ error) {
+	objects, err := s.list(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range objects.snapshots() {
+		var text []byte
+		if objects[key+recordSuffix].Size <= maxRecordBytes {
+			if text, err = s.bucket.ReadAll(ctx, key+recordSuffix); gcerrors.Code(err) == gcerrors.NotFound {
+				continue // just pruned
+			} else if err != nil {
+				return nil, err
+			}
 		}
-		text, err := s.bucket.ReadAll(ctx, described.Key)
-		if gcerrors.Code(err) == gcerrors.NotFound { // just pruned
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		var r record
-		switch err := json.Unmarshal(text, &r); {
-		case r.Version > formatVersion:
-			return nil, fmt.Errorf("backup %s has format %d, and this program reads up to %d: upgrade it", key, r.Version, formatVersion)
-		case err != nil || r.Key != key || r.Bytes != objects[key].Size:
+		var b fleet.Backup
+		if json.Unmarshal(text, &b) != nil || b.Key != key || b.Bytes != objects[key].Size {
 			slog.Warn("a backup does not match its record, and is left out", "key", key)
-		default:
-			found = append(found, r.Backup)
+		} else if found = append(found, b); len(found) == limit {
+			break
 		}
 	}
 	return found, nil

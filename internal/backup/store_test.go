@@ -84,8 +84,10 @@ func contract(t *testing.T, s *Store) {
 		require.NoError(t, s.bucket.WriteAll(t.Context(), cut.Key, small[1:], nil))
 		require.Equal(t, fleet.Damaged, fleet.ReasonOf(s.Fetch(t.Context(), flipped, path)))
 		require.NoFileExists(t, path)
-		require.NoError(t, s.Prune(t.Context(), c, 1))
 		require.Equal(t, []fleet.Backup{sound}, listed(t, s, c))
+		fresh := putAt(t, s, c, 1, 4, small)
+		require.NoError(t, s.Prune(t.Context(), c, 3))
+		require.Equal(t, []fleet.Backup{fresh, sound}, listed(t, s, c))
 	})
 	t.Run("an upload that fails is no backup", func(t *testing.T) {
 		c, broken := Cluster{"failed", "u"}, errors.New("the member died")
@@ -96,7 +98,7 @@ func contract(t *testing.T, s *Store) {
 	t.Run("a newer format is refused, and not pruned", func(t *testing.T) {
 		c := Cluster{"newer", "u"}
 		b := putAt(t, s, c, 1, 1, small)
-		require.NoError(t, s.bucket.WriteAll(t.Context(), b.Key+recordSuffix, []byte(`{"version":2}`), nil))
+		require.NoError(t, s.bucket.WriteAll(t.Context(), b.Key+".v2.json", []byte("{}"), nil))
 		_, err := s.Newest(t.Context(), c)
 		require.ErrorContains(t, err, "format 2")
 		require.ErrorContains(t, s.Prune(t.Context(), c, 1), "format 2")

@@ -54,7 +54,7 @@ func (s *Store) put(ctx context.Context, c Cluster, b fleet.Backup, snapshot io.
 		return fleet.Backup{}, err
 	}
 	b.SHA256, b.Bytes = hex.EncodeToString(sum.Sum(nil)), int64(size)
-	text, err := json.Marshal(record{formatVersion, b})
+	text, err := json.Marshal(b)
 	if err != nil {
 		return fleet.Backup{}, err
 	}

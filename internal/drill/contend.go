@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/drill/contender"
 	"requorum/internal/fleet"
+	"requorum/internal/fleetfile"
 )
 
 // checkContender refuses what a script for one incident could not take part in.
@@ -22,6 +23,9 @@ func checkContender(name string, sc *Scenario) error {
 		if !together && s.Do != Slow && s.Do != DelayStatus || s.When != "" {
 			return fleet.Refuse(fleet.Invalid, "%s handles only targets that are killed at one moment, and can't run step %d, %s", name, i+1, s)
 		}
+	}
+	if sc.Fleet.World.Volumes == fleetfile.Zonal {
+		return fleet.Refuse(fleet.Invalid, "%s is scripted only for regional volumes", name)
 	}
 	if slices.ContainsFunc(sc.Groups, func(g Group) bool { return g.Outcome == Blocked || g.Outcome == Overridden }) || len(sc.OperatorFlags) > 0 {
 		return fleet.Refuse(fleet.Invalid, "%s has no operator to block, override or take flags", name)

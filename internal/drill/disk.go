@@ -148,7 +148,7 @@ func (d *Drill) damage(s Step, clusters []*cluster, running []sim.Process, hit m
 	}
 	if s.Do != Save && !s.Live {
 		for _, p := range running {
-			if p.Role == AgentProcess && !p.Paused && slices.Contains(machines, string(p.Machine)) {
+			if p.Role == AgentProcess && !p.Paused && slices.Contains(machines, p.Machine) {
 				err = errors.Join(err, halt(p.PID, syscall.SIGSTOP))
 				defer func() { err = errors.Join(err, send(p.PID, syscall.SIGCONT)) }()
 			}

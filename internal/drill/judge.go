@@ -60,7 +60,7 @@ func (d *Drill) judge(ctx context.Context, length time.Duration) *report.Report 
 	r := &report.Report{
 		Version: report.Version, Scenario: d.scenario.Name, Contender: o.Contender, Seed: o.Seed,
 		Started: cmp.Or(o.Start, d.epoch).UTC(), Shard: o.Shard, Shards: o.Shards,
-		Steady: report.Seconds(d.scenario.Steady), Length: report.Seconds(length), Events: d.events,
+		Steady: report.Seconds(d.scenario.Steady), Length: report.Seconds(length), Events: d.events, Problems: []string{},
 	}
 	var err error
 	if r.Costs, err = d.meter.end(ctx, d.Fleet); err != nil {
@@ -92,7 +92,7 @@ func (d *Drill) judge(ctx context.Context, length time.Duration) *report.Report 
 		return nil
 	})
 	slices.SortFunc(r.Clusters, func(a, b report.Cluster) int { return cmp.Compare(a.Name, b.Name) })
-	r.Problems = append(d.problems, traffic.problems()...)
+	r.Problems = append(r.Problems, slices.Concat(d.problems, traffic.problems())...)
 	r.Summarize()
 	return r
 }

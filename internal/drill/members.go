@@ -153,7 +153,7 @@ func (d *Drill) member(v fleet.VolumeID, running []sim.Process) Member {
 	m := Member{Volume: v}
 	m.Machine, m.Dir = d.locate(v)
 	for _, p := range running {
-		if p.Role == MemberProcess && string(p.Name) == string(v) && string(p.Machine) == string(m.Machine) {
+		if p.Role == MemberProcess && p.Name == string(v) && p.Machine == string(m.Machine) {
 			m.PID, m.ClientURL = p.PID, p.ClientURL
 		}
 	}
@@ -214,13 +214,13 @@ func signal(s Step, running []sim.Process, hit map[*cluster][]Member) (victims [
 		var chosen bool
 		switch {
 		case s.Target != "":
-			chosen = within(string(p.Machine), s.Target) || string(p.Name) == s.Target
+			chosen = within(p.Machine, s.Target) || p.Name == s.Target
 		case role == AgentProcess:
-			chosen = slices.Contains(machines, string(p.Machine))
+			chosen = slices.Contains(machines, p.Machine)
 		default:
 			chosen = slices.ContainsFunc(members, func(m Member) bool { return m.PID == p.PID })
 		}
-		if !chosen || string(p.Role) != role {
+		if !chosen || p.Role != role {
 			continue
 		}
 		if sent, err = sent+1, errors.Join(err, send(p.PID, s.Signal)); role == MemberProcess && s.Signal != syscall.SIGCONT {

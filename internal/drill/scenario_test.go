@@ -73,7 +73,7 @@ func TestAWrongFileGetsItsLineAndCause(t *testing.T) {
 		"faults: [{do: slow, factor: 5}]":                  "needs factor and for",
 		"faults: [{do: pause, target: z0, volumes: lose}]": "can't have volumes",
 		"groups: [{name: a, outcome: overridden}]":         "no step does that",
-		"trafic: {}": `no field "trafic"`,
+		"load: {}": `no field "load"`,
 	} {
 		_, err := Parse("s.yaml", []byte("fleet: {clusters: [{name: a}]}\n"+text))
 		require.Equal(t, fleet.Invalid, fleet.ReasonOf(err), text)

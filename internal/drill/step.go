@@ -173,7 +173,7 @@ func (c *cluster) endSilence(at time.Duration) {
 // stopped returns the members that a step on the targets stops.
 func stopped(s Step, running []sim.Process, targets []string) (victims []fleet.VolumeID) {
 	for _, p := range running {
-		in := func(target string) bool { return within(string(p.Machine), target) }
+		in := func(target string) bool { return within(p.Machine, target) }
 		if (s.Do == Kill || s.Do == Pause) && p.Role == MemberProcess && slices.ContainsFunc(targets, in) {
 			victims = append(victims, fleet.VolumeID(p.Name))
 		}
@@ -188,7 +188,7 @@ func (d *Drill) simulate(ctx context.Context, s Step, running []sim.Process, hit
 		targets = machinesOf(hit)
 	}
 	if d.rival != nil && s.Do == Kill {
-		d.rival.Killed(s.Target, time.Now())
+		d.rival.Killed(s.Target, volumes)
 	}
 	done := make(chan error, len(targets))
 	for _, target := range targets {

@@ -59,11 +59,12 @@ type Contender struct {
 	end  context.CancelFunc
 	work sync.WaitGroup
 
-	mu       sync.Mutex
-	load     map[fleet.MachineID]int
-	dead     map[fleet.MachineID]bool
-	failures []error
-	noticed  sync.Once
+	mu   sync.Mutex
+	load map[fleet.MachineID]int
+	// kept has the dead machines whose volumes can be moved.
+	dead, kept map[fleet.MachineID]bool
+	failures   []error
+	noticed    sync.Once
 }
 
 // Start builds the fleet file's clusters in a bare fleet. The world's limits are not yet on.
@@ -71,7 +72,7 @@ func Start(ctx context.Context, kind string, f *sim.Fleet, binary string) (_ *Co
 	c := &Contender{
 		kind: kind, binary: binary, dir: filepath.Join(f.Dir, "contender"), fleet: f,
 		queue: queue{scheduler: f.Scheduler(), queued: map[orchestrator.Verb]int{}},
-		load:  map[fleet.MachineID]int{}, dead: map[fleet.MachineID]bool{},
+		load:  map[fleet.MachineID]int{}, dead: map[fleet.MachineID]bool{}, kept: map[fleet.MachineID]bool{},
 	}
 	c.life, c.end = context.WithCancel(context.WithoutCancel(ctx))
 	defer func() {
@@ -212,43 +213,37 @@ func (c *Contender) Close() {
 	}
 }
 
-// Killed tells of a place that died at a time. A contender handles one incident: the places that it
-// has been told of by Detection after the first.
-func (c *Contender) Killed(place string, at time.Time) {
+// Killed tells of a place that has just died, and of its volumes. A contender handles one incident:
+// the places that it has been told of by Detection after the first.
+func (c *Contender) Killed(place string, volumes sim.Volumes) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range c.machines {
-		c.dead[m.ID] = c.dead[m.ID] || m.In(place)
+		if m.In(place) {
+			c.dead[m.ID], c.kept[m.ID] = true, volumes == sim.Keep
+		}
 	}
 	c.noticed.Do(func() {
 		c.work.Go(func() {
-			if pause(c.life, time.Until(at.Add(Detection))) {
-				c.fail(c.respond(c.life))
+			if pause(c.life, Detection) {
+				c.fail(c.respond())
 			}
 		})
 	})
 }
 
 // respond plans every cluster's moves, and then runs all the scripts at once.
-func (c *Contender) respond(ctx context.Context) error {
-	volumes, err := c.queue.scheduler.Volumes(ctx)
-	if err != nil {
-		return err
-	}
-	kept := map[fleet.VolumeID]bool{}
-	for _, v := range volumes {
-		kept[v.ID] = v.Status == orchestrator.Available
-	}
+func (c *Contender) respond() error {
 	var moves []*move
 	var scripts []func()
 	for _, cl := range c.clusters {
-		script, err := cl.plan(kept)
+		script, err := cl.plan()
 		if err != nil {
 			return err
 		}
 		moves = append(moves, cl.moves...)
 		scripts = append(scripts, func() {
-			if err := script(ctx); err != nil {
+			if err := script(c.life); err != nil {
 				c.fail(fmt.Errorf("%s: %w", cl.spec.Name, err))
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,9 +21,10 @@ type script func(context.Context) error
 
 // plan gives every dead member a move, and returns the cluster's script. Reattach moves the volumes
 // that were kept. The others make new ones, except that Force needs one to force.
-func (c *cluster) plan(kept map[fleet.VolumeID]bool) (script, error) {
+func (c *cluster) plan() (script, error) {
 	var survivors, dead, abandoned []*member
 	c.mu.Lock()
+	kept := maps.Clone(c.kept)
 	for _, m := range c.members {
 		if c.dead[m.machine] {
 			dead = append(dead, m)
@@ -42,7 +44,7 @@ func (c *cluster) plan(kept map[fleet.VolumeID]bool) (script, error) {
 	moved := 0
 	for _, m := range dead {
 		var err error
-		if kept[m.volume] && (c.kind == Reattach || c.kind == Force && len(survivors)+moved == 0) {
+		if kept[m.machine] && (c.kind == Reattach || c.kind == Force && len(survivors)+moved == 0) {
 			moved++
 			m.from, m.helps = m.machine, true
 			m.machine, err = c.place("")

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -50,10 +51,12 @@ var contenders = []struct {
 	}},
 }
 
+var stockPath = sync.OnceValues(exec.Command("go", "tool", "-n", "go.etcd.io/etcd/server/v3").Output)
+
 func stockCommand(b *testing.B, p *process, args ...string) *exec.Cmd {
-	path, err := exec.Command("go", "tool", "-n", "go.etcd.io/etcd/server/v3").Output()
+	path, err := stockPath()
 	require.NoError(b, err)
-	args = append(args, "--name", string(p.Identity.Volume), "--data-dir", p.dataDir(), "--log-level", "error",
+	args = append(args, "--name", string(p.Identity.Volume), "--data-dir", p.dataDir(), "--log-level", "error", "--peer-skip-client-san-verification",
 		"--quota-backend-bytes", strconv.Itoa(defaultQuotaBytes),
 		"--listen-client-urls", p.Address.ClientURL(), "--advertise-client-urls", p.Address.ClientURL(),
 		"--listen-peer-urls", p.Address.PeerURL(), "--initial-advertise-peer-urls", p.Address.PeerURL())
@@ -140,13 +143,15 @@ func BenchmarkGate(b *testing.B) {
 						closedLoop(b, 20*workers, workers, do)
 					}
 					cpu := t.cpu(b)
-					b.ResetTimer()
-					took := closedLoop(b, b.N, workers, do)
-					b.StopTimer()
+					var took []time.Duration
+					for b.Loop() {
+						took = append(took, closedLoop(b, 50*workers, workers, do)...)
+					}
 					slices.Sort(took)
-					b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "calls/s")
-					b.ReportMetric(took[b.N*99/100].Seconds()*1e3, "p99-ms")
-					b.ReportMetric((t.cpu(b)-cpu).Seconds()*1e6/float64(b.N), "cpu-µs/call")
+					b.ReportMetric(0, "ns/op")
+					b.ReportMetric(float64(len(took))/b.Elapsed().Seconds(), "calls/s")
+					b.ReportMetric(took[len(took)*99/100].Seconds()*1e3, "p99-ms")
+					b.ReportMetric((t.cpu(b)-cpu).Seconds()*1e6/float64(len(took)), "cpu-µs/call")
 				})
 			}
 		}

@@ -126,7 +126,7 @@ func (m *member) syncLog() {
 
 // followDisk returns when the volume is gone. etcd would go on acknowledging writes to deleted files.
 func (m *member) followDisk(ctx context.Context) error {
-	for sleep(ctx, api.FollowEvery) {
+	for range chores(ctx) {
 		if err := m.lock.Attached(); err != nil {
 			return fmt.Errorf("lost the volume: %w", err)
 		}

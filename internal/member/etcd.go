@@ -31,6 +31,8 @@ const (
 	// BatchInterval is how often the database is committed. A write is durable in the log, so this
 	// only bounds what a restart replays; at etcd's 100 ms, the database makes most of the syncs.
 	BatchInterval = 3 * time.Second
+	// batchLimit commits a busy database sooner, since reads copy whatever is not committed.
+	batchLimit = 2500
 )
 
 // etcdConfig is embed's defaults with Requorum's changes. The member builds the server itself, as
@@ -72,8 +74,8 @@ func (m *member) etcdConfig() (config.ServerConfig, error) {
 		MaxWALFiles: d.MaxWalFiles + uint(kept*typicalEntryBytes/etcddir.SegmentBytes),
 
 		QuotaBackendBytes: cmp.Or(m.Tuning.QuotaBytes, defaultQuotaBytes), BackendFreelistType: bbolt.FreelistMapType,
-		BackendBatchInterval: BatchInterval,
-		AutoCompactionMode:   embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction,
+		BackendBatchInterval: BatchInterval, BackendBatchLimit: batchLimit,
+		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction,
 
 		MaxTxnOps: d.MaxTxnOps, MaxRequestBytes: d.MaxRequestBytes, MaxConcurrentStreams: d.MaxConcurrentStreams,
 		AuthToken: d.AuthToken, BcryptCost: d.BcryptCost, TokenTTL: d.AuthTokenTTL,

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -10,9 +11,11 @@ import (
 )
 
 const (
-	lookEvery = 150 * time.Millisecond
+	// The member's chores all run at multiples of lookEvery, so that they share their wake-ups.
+	lookEvery  = 250 * time.Millisecond
+	choreEvery = 2 * lookEvery
 	// idleAfter is how long a leader sees no commit before it writes the last one down.
-	idleAfter = 280 * time.Millisecond
+	idleAfter = lookEvery * 9 / 10
 	// flushTimeout bounds that barrier.
 	flushTimeout = time.Second
 )
@@ -64,6 +67,22 @@ func (m *member) followRaft(ctx context.Context) {
 			}
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// chores yields every choreEvery until ctx ends.
+func chores(ctx context.Context) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		for tick := time.Tick(choreEvery); ; {
+			select {
+			case now := <-tick:
+				if !yield(now) {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -241,7 +242,7 @@ func TestADetachedMajorityThatWakesRefusesEverything(t *testing.T) {
 	for _, p := range zombies {
 		p.await(func(s api.MemberState) bool { return s.Floor.Revision >= fleet.Revision(revision) })
 	}
-	time.Sleep(2 * idleAfter)
+	time.Sleep(BatchInterval + time.Second)
 	members[2].kill()
 	for _, p := range zombies {
 		p.signal(syscall.SIGSTOP)
@@ -330,7 +331,12 @@ func TestEachPortAdmitsOnlyItsOwn(t *testing.T) {
 	operator, strangers := c.issue(pki.Operator, "op1"), []*pki.Credentials{c.issue(pki.Tenant, "bank"), c.issue(pki.Member, "bank"), c.issue(pki.Agent, "m1")}
 	require.NoError(t, get(peer, p.Address.PeerURL()+"/members"))
 	for _, creds := range append(strangers, c.tenant, operator) {
-		require.ErrorContains(t, get(creds, p.Address.PeerURL()+"/members"), "certificate", creds.Identity)
+		require.Error(t, get(creds, p.Address.PeerURL()+"/members"), creds.Identity)
+		// In TLS 1.3 the refusal follows the handshake, and a client that writes may see only a reset.
+		conn, err := tls.Dial("tcp", p.Address.Peer, creds.Client(pki.Member))
+		require.NoError(t, err)
+		require.ErrorContains(t, errOf(conn.Read(make([]byte, 1))), "bad certificate", creds.Identity)
+		_ = conn.Close()
 	}
 	require.NoError(t, get(c.tenant, p.Address.ClientURL()+"/version"))
 	for _, creds := range append(strangers, peer, operator) {

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	renewCheckEvery  = 500 * time.Millisecond
 	challengeTimeout = 3 * time.Second
 	// Agents renew long before this share of the lease is left, so voters are asked only when the
 	// agent or every operator is down.
@@ -41,14 +40,10 @@ func (m *member) takeLease(_ context.Context, l api.Lease) (none rpc.None, err e
 
 // renewLease keeps a whole cluster serving with no operator (rule 11).
 func (m *member) renewLease(ctx context.Context) {
-	failing := false
-	for {
-		pause := renewCheckEvery
-		if m.notes.lease() == 0 {
-			pause = unopenedEvery
-		}
-		if !sleep(ctx, pause) {
-			return
+	failing, tried := false, time.Now()
+	for now := range chores(ctx) {
+		if m.notes.lease() == 0 && now.Sub(tried) < unopenedEvery {
+			continue
 		}
 		if !m.node.Voter() || !m.node.HasLeader() || m.gate.LeaseLeft().Seconds() > renewBelow*m.notes.lease().Seconds() {
 			continue
@@ -57,7 +52,7 @@ func (m *member) renewLease(ctx context.Context) {
 		if err != nil && !failing && m.notes.lease() > 0 {
 			slog.Warn("the voters can't renew this member's lease", "left", max(0, m.gate.LeaseLeft()), "error", err)
 		}
-		failing = err != nil
+		failing, tried = err != nil, now
 	}
 }
 

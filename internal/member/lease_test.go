@@ -109,7 +109,7 @@ func TestALeaderWithoutQuorumLogsNoRevocation(t *testing.T) {
 	c.put(client, "k", "held", clientv3.WithLease(lease))
 	_, err := client.KeepAliveOnce(c.context(), lease)
 	require.NoError(t, err)
-	time.Sleep(10*time.Second - 3*holdEvery)
+	time.Sleep(10*time.Second - 1200*time.Millisecond)
 	members[1].signal(syscall.SIGSTOP)
 	members[2].signal(syscall.SIGSTOP)
 	members[0].await(func(s api.MemberState) bool { return s.Leader == 0 })

@@ -11,12 +11,11 @@ import (
 
 const (
 	// idleProcs is what most members need. Each further one costs wake-ups, times hundreds of members.
-	idleProcs = 2
+	idleProcs = 1
 	maxProcs  = 16
 	bootProcs = 4
 	// bootGCPercent relaxes the collector while etcd decodes every value to rebuild its index.
 	bootGCPercent = 400
-	scaleEvery    = 500 * time.Millisecond
 	// A member doubles its cores when it keeps them busier than growAbove, and halves them below shrinkBelow.
 	growAbove, shrinkBelow = 0.5, 0.1
 )
@@ -33,10 +32,11 @@ func hurry() (relax func()) {
 
 // scaleProcs gives the member as many cores as its load needs.
 func scaleProcs(ctx context.Context) {
-	for used := cpuTime(); sleep(ctx, scaleEvery); {
+	used := cpuTime()
+	for range chores(ctx) {
 		before, procs := used, runtime.GOMAXPROCS(0)
 		used = cpuTime()
-		switch load := (used - before).Seconds() / scaleEvery.Seconds() / float64(procs); {
+		switch load := (used - before).Seconds() / choreEvery.Seconds() / float64(procs); {
 		case load > growAbove:
 			runtime.GOMAXPROCS(min(2*procs, maxProcs, runtime.NumCPU()))
 		case load < shrinkBelow:

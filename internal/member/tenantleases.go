@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// holdEvery, and a ReadIndex that times out after as long again, fit well inside the shortest
-	// lease that etcd grants, which is 2 s.
-	holdEvery = 400 * time.Millisecond
+	// quorumWait is how long a leader listens for a quorum before it holds the leases.
+	quorumWait = 300 * time.Millisecond
 	// maxRenewals bounds the renewals in flight. One for a lease that has already run out blocks.
 	maxRenewals = 64
 )
@@ -21,11 +20,11 @@ const (
 // leader lets leases run out, and etcd starts them all afresh with each new one.
 func (m *member) holdTenantLeases(ctx context.Context) {
 	var lastCommit uint64
-	for sleep(ctx, holdEvery) {
+	for range chores(ctx) {
 		commit := m.node.CommittedIndex()
 		committing := commit != lastCommit
 		lastCommit = commit
-		open := m.gate.Shut() == nil && m.gate.LeaseLeft() > holdEvery
+		open := m.gate.Shut() == nil && m.gate.LeaseLeft() > choreEvery
 		if !m.node.leads() || open && committing {
 			continue
 		}
@@ -50,7 +49,7 @@ func (m *member) holdTenantLeases(ctx context.Context) {
 }
 
 func (m *member) hearsQuorum(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, holdEvery)
+	ctx, cancel := context.WithTimeout(ctx, quorumWait)
 	defer cancel()
 	return m.node.ReadIndex(ctx) == nil
 }

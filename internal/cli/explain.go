@@ -43,10 +43,14 @@ func (g *globals) showExplanation(w io.Writer, e access.Explanation) {
 	showVolumes(w, e.Assessment)
 	fmt.Fprintln(w)
 	g.showConclusion(w, e.Assessment)
+	var kept []fleet.VolumeID
 	for _, r := range e.Record.Retired {
 		if r.Keep {
-			fmt.Fprintf(w, "Volume %s is kept, since it may hold writes that an override gave up.\n", r.Volume)
+			kept = append(kept, r.Volume)
 		}
+	}
+	if len(kept) > 0 {
+		fmt.Fprintf(w, "The writes that an override gave up may be on %s. To export them: %s\n", firstFew(kept, namesShown), g.command("salvage %s", s.Name))
 	}
 	if len(e.Certificates) > 0 {
 		fmt.Fprintln(w)

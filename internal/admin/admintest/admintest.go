@@ -35,12 +35,12 @@ type Bed struct {
 	Authority *pki.Authority
 	Store     *ledger.Store
 
-	t     *testing.T
+	t     testing.TB
 	world *world
 }
 
 // Start runs the operator until the test ends. It has three zones of two racks of two machines.
-func Start(t *testing.T) *Bed {
+func Start(t testing.TB) *Bed {
 	b := &Bed{Dir: t.TempDir(), AuthorityDir: t.TempDir(), t: t, world: &world{looks: map[fleet.ClusterName]api.Assessment{}}}
 	b.world.view = api.Overview{Operator: "op0", Operators: []fleet.OperatorID{"op0"}, Machines: Machines(2, 2)}
 	var err error

@@ -78,7 +78,7 @@ func importCommand(g *globals) *cobra.Command {
 func (im *importer) fromSnapshot(ctx context.Context, path string) error {
 	err := im.upload(ctx, path)
 	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok && refusal.Reason == fleet.Damaged {
-		return fleet.Refuse(fleet.Invalid, "%s is not a sound etcd snapshot: %s", path, refusal.Detail)
+		return fleet.Refuse(fleet.Invalid, "not a sound etcd snapshot: %s", refusal.Detail)
 	} else if err != nil {
 		return err
 	}

@@ -132,7 +132,7 @@ func adviseBlocked(err error, r rescue.Report, dirs []string) error {
 	if fleet.ReasonOf(err) != fleet.OutOfReach {
 		return err
 	}
-	next := "requorum inspect with more of the members' directories"
+	next := "requorum inspect with every stopped member's directory"
 	if r.Source != "" {
 		next += fmt.Sprintf(", or requorum rescue %s %s --accept-data-loss --reason TEXT", shellWords(dirs), rescueFlags)
 	}

@@ -308,9 +308,10 @@ func TestABadSnapshotIsRefused(t *testing.T) {
 	n.put("needle", 1, 10)
 	n.stop()
 	for name, spoil := range map[string]func([]byte) []byte{
-		"flipped": func(b []byte) []byte { b[occurrences(b, "needle")[0]]++; return b },
-		"cut":     func(b []byte) []byte { return b[:8192] },
-		"empty":   func([]byte) []byte { return nil },
+		"flipped":             func(b []byte) []byte { b[occurrences(b, "needle")[0]]++; return b },
+		"cut":                 func(b []byte) []byte { return b[:8192] },
+		"a member's database": func(b []byte) []byte { return b[:len(b)-32] },
+		"empty":               func([]byte) []byte { return nil },
 	} {
 		fresh := newNode(t, "b")
 		target := fresh.target(api.AsSource, 1, 1, fleet.Log{})

@@ -10,8 +10,7 @@ import (
 	"requorum/internal/fleet"
 )
 
-// copySnapshot checks a snapshot file and copies its database. A snapshot from etcd's API ends with
-// a SHA-256 of the rest; a plain copy of a database file does not.
+// copySnapshot checks a snapshot file and copies its database.
 func copySnapshot(from, to string) (*database, error) {
 	in, size, err := openRegular(from)
 	if err != nil {
@@ -24,17 +23,18 @@ func copySnapshot(from, to string) (*database, error) {
 	return readDatabase(to)
 }
 
-// checkSum copies a snapshot's database to out.
+// checkSum copies a snapshot's database to out. A snapshot ends with a SHA-256 of the rest. A member's
+// own database file does not, and is refused: the newest writes are only in the log beside it.
 func checkSum(in *os.File, size int64, out io.Writer) error {
 	trailer, sum := size%sectorBytes, sha256.New()
-	if trailer != 0 && trailer != sha256.Size {
-		return damaged("%s is cut short, or is not an etcd snapshot", in.Name())
+	if trailer != sha256.Size {
+		return damaged("%s has no checksum at its end: it is cut short, or is not from `etcdctl snapshot save`", in.Name())
 	}
 	if _, err := io.CopyN(io.MultiWriter(out, sum), in, size-trailer); err != nil {
 		return err
 	}
 	want, err := io.ReadAll(in)
-	if err == nil && trailer != 0 && !bytes.Equal(want, sum.Sum(nil)) {
+	if err == nil && !bytes.Equal(want, sum.Sum(nil)) {
 		return damaged("%s does not match its own checksum", in.Name())
 	}
 	return err

@@ -111,6 +111,9 @@ func (e *Evidence) judge() {
 		}
 	}
 	for _, f := range e.findings {
+		if f.inUse && e.Verdict != Safe { // no rescue would go on, so none is offered
+			e.Why, e.source, e.Source = fmt.Sprintf("%s is in use, and counts only once its etcd is stopped", f.path), nil, ""
+		}
 		e.Volumes = append(e.Volumes, f.volume(weight.Memberships))
 	}
 }

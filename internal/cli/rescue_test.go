@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/api"
+	"requorum/internal/backup"
+	"requorum/internal/etcddir"
+	"requorum/internal/fleet"
+)
+
+// stoppedMember returns the data directory of a cluster of one.
+func stoppedMember(t *testing.T) string {
+	dir := filepath.Join(t.TempDir(), "it's old")
+	require.NoError(t, etcddir.Rewrite(dir, etcddir.Target{
+		Kind: api.AsSource, IDs: etcddir.IDs{Cluster: 1, Member: 1}, Generation: 1, PeerURL: "http://127.0.0.1:1",
+	}))
+	return dir
+}
+
+func TestInspectRescueAndUnsealKeepTheirExitCodesAndFields(t *testing.T) {
+	o, old, empty := newOnCall(t), stoppedMember(t)+"/", t.TempDir()
+	var report struct {
+		Verdict, Source string
+		GuaranteedIndex json.Number
+		Volumes         []map[string]any
+	}
+	o.json(&report, "inspect", old, empty)
+	require.Equal(t, []any{"safe", old, json.Number("1")}, []any{report.Verdict, report.Source, report.GuaranteedIndex})
+	require.Subset(t, report.Volumes[1], map[string]any{"path": empty, "counts": false, "reason": "empty: there is no etcd data"})
+	require.Contains(t, o.run(0, "inspect", old), "requorum rescue "+shellWord(old))
+	require.Contains(t, o.run(3, "inspect", empty), "Not checked:")
+	o.run(2, "inspect", filepath.Join(empty, "mistyped"))
+
+	flags := []string{"rescue", "--out", filepath.Join(t.TempDir(), "new"), "--name", "n", "--peer-url", "http://127.0.0.1:2"}
+	o.run(2, append(flags, old, "--accept-data-loss")...)
+	o.run(3, append(flags, empty, "--accept-data-loss", "--reason", "nothing is left")...)
+	require.Contains(t, o.run(0, append(flags, old)...), "etcd --data-dir")
+	require.True(t, etcddir.IsSealed(old))
+	o.run(2, append(flags, old)...)
+	o.run(0, "unseal", old)
+	require.False(t, etcddir.IsSealed(old))
+}
+
+func TestImportSeedsANewClusterAndSealsTheOldOne(t *testing.T) {
+	o, old, location := newOnCall(t), stoppedMember(t), t.TempDir()
+	run := func(code int, args ...string) string {
+		return o.run(code, append([]string{"import", "--wait", "0", "--backup-url", location}, args...)...)
+	}
+	require.Contains(t, run(2, "billing", old), "exists")
+	run(2, "legacy", old, "--members", "4")
+	run(3, "legacy", t.TempDir())
+	require.Contains(t, run(2, "legacy", filepath.Join(old, "member/snap/db")), "snapshot save")
+	require.False(t, etcddir.IsSealed(old))
+
+	run(0, "legacy", old, "--members", "5")
+	require.True(t, etcddir.IsSealed(old))
+	require.Contains(t, run(3, "rival", old), "cluster legacy")
+	record, err := o.Store.Get(t.Context(), "legacy")
+	require.NoError(t, err)
+	require.Equal(t, []any{5, fleet.Index(1)}, []any{record.Spec.Members, record.Spec.Seed.Applied.Index})
+
+	store, err := backup.Open(t.Context(), location)
+	require.NoError(t, err)
+	snapshot := filepath.Join(t.TempDir(), "snapshot.db")
+	require.NoError(t, store.Fetch(t.Context(), *record.Spec.Seed, snapshot))
+	require.NoError(t, store.Close())
+	run(0, "copy", snapshot)
+}

@@ -51,7 +51,7 @@ func (m memberDir) read() (contents, error) {
 	switch missing := errors.Is(dbErr, fs.ErrNotExist); {
 	case err != nil:
 		return contents{}, err
-	case len(names) == 0 && (missing || dbErr == nil && db.applied.Index == 0):
+	case len(names) == 0 && missing:
 		return contents{}, fleet.Refuse(fleet.Empty, "there is no etcd data")
 	case missing:
 		return contents{}, damaged("the database file is missing")

@@ -405,3 +405,16 @@ func TestAKilledRewriteLeavesTheOldOrTheNewAndCanBeRunAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestALockThatOutlivesItsProcessIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	dir := written(t)
+	lingering, err := Lock(dir)
+	require.NoError(t, err)
+	time.AfterFunc(20*time.Millisecond, lingering)
+	unlock, err := Lock(dir)
+	require.NoError(t, err)
+	defer unlock()
+	_, err = LockToRead(dir)
+	require.Equal(t, fleet.Busy, fleet.ReasonOf(err))
+}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,35 +20,41 @@ func Lock(dataDir string) (unlock func(), err error) { return lock(dataDir, unix
 // LockToRead is like Lock, but does not exclude other readers.
 func LockToRead(dataDir string) (unlock func(), err error) { return lock(dataDir, unix.LOCK_SH) }
 
+// The database's lock lasts as long as its mapping, which the kernel may keep for a moment after
+// the process is gone. The log's lock ends with the process, so it tells the two cases apart.
+const lockLinger, lockPoll = 5 * time.Second, 2 * time.Millisecond
+
 func lock(dataDir string, how int) (unlock func(), err error) {
-	m, busy := locate(dataDir), false
-	unlock = func() {}
+	m := locate(dataDir)
+	take, unlock := func() error { return nil }, func() {}
 	switch f, _, err := openRegular(m.db()); {
 	case err == nil:
+		take = func() error { return unix.Flock(int(f.Fd()), how|unix.LOCK_NB) }
 		// A child that another goroutine is forking shares the descriptor, so closing it is not enough.
 		unlock = func() { _ = unix.Flock(int(f.Fd()), unix.LOCK_UN); release(f) }
-		err = unix.Flock(int(f.Fd()), how|unix.LOCK_NB)
-		if busy = errors.Is(err, unix.EWOULDBLOCK); err != nil && !busy {
-			unlock()
-			return nil, fmt.Errorf("lock %s: %w", m.db(), err)
-		}
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	}
-	if !busy {
-		busy, err = m.logLocked()
-	}
-	if busy {
-		err = fleet.Refuse(fleet.Busy, "%s is in use by another process", dataDir)
-	}
-	if err != nil {
+	for end := time.Now().Add(lockLinger); ; time.Sleep(lockPoll) {
+		taking := take()
+		running, err := m.logLocked()
+		switch held := errors.Is(taking, unix.EWOULDBLOCK); {
+		case running, held && time.Now().After(end):
+			err = fleet.Refuse(fleet.Busy, "%s is in use by another process", dataDir)
+		case err != nil:
+		case held:
+			continue
+		case taking != nil:
+			err = fmt.Errorf("lock %s: %w", m.db(), taking)
+		default:
+			return unlock, nil
+		}
 		unlock()
 		return nil, err
 	}
-	return unlock, nil
 }
 
-// logLocked finds an etcd whose database was deleted or is being replaced by a snapshot.
+// logLocked also finds an etcd whose database was deleted or is being replaced by a snapshot.
 func (m memberDir) logLocked() (bool, error) {
 	names, err := m.segments()
 	if err != nil || len(names) == 0 {

@@ -72,6 +72,7 @@ func (l *load) compare(t testing.TB, c cluster) (report Report, rescued, forced 
 	require.NoError(t, os.RemoveAll(dirs[0]))
 	report, err := Inspect(dirs[1:])
 	require.NoError(t, err)
+	require.Equal(t, Safe, report.Verdict, "%+v", report)
 	force, ours := newServer(t, c[0].version, "forced"), newServer(t, c[0].version, "rescued")
 	force.dir = clone(t, report.Source)
 	_, err = Rescue(ours.request(dirs[1:]...))

@@ -123,8 +123,10 @@ func countersCommand(g *globals) *cobra.Command {
 					table.row(verb, c.Calls[verb], c.Refusals[verb])
 				}
 				table.flush()
-				fmt.Fprintf(w, "\nCopied between members: %s\nRead from the backup store: %s\nMoved between hosts: %s, which delayed attaches by %s in all\n",
-					humanize.Bytes(uint64(c.BytesCopied)), humanize.Bytes(uint64(c.BackupBytesRead)), humanize.Bytes(uint64(c.BytesMoved)), rounded(c.MoveDelay))
+				fmt.Fprintf(w, "\nCopied between members: %s\nRead from the backup store: %s\nMoved between hosts: %s, which delayed attaches by %s in all\n"+
+					"Calls outlasted their latency by %s in all, and one by %s\n",
+					humanize.Bytes(uint64(c.BytesCopied)), humanize.Bytes(uint64(c.BackupBytesRead)), humanize.Bytes(uint64(c.BytesMoved)), rounded(c.MoveDelay),
+					rounded(c.Overrun), rounded(c.WorstOverrun))
 			})
 		}),
 	}

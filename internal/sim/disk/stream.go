@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/sim/layout"
@@ -21,6 +22,7 @@ const (
 	blockSize = 256 << 10
 	// maxCopies bounds the attempts to copy a directory that keeps changing.
 	maxCopies = 100
+	maxVisits = 16
 )
 
 var zeros = make([]byte, blockSize)
@@ -147,19 +149,23 @@ func Chill(dir string) error {
 		if err != nil {
 			return err
 		}
-		// Only clean pages can be dropped.
-		return errors.Join(unix.Fdatasync(int(f.Fd())), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
+		// Only clean pages can be dropped. This cleans them without waiting for the file system's journal.
+		const clean = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
+		return errors.Join(unix.SyncFileRange(int(f.Fd()), 0, 0, clean), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
 	})
 }
 
-// eachFile visits the regular files and directories.
+// eachFile visits the regular files and directories together, so that their syncs share a commit.
 func eachFile(dir string, visit func(path string) error) error {
-	return walk(dir, func(path string, info fs.FileInfo) error {
-		if !info.Mode().IsRegular() && !info.IsDir() {
-			return nil
+	var visits errgroup.Group
+	visits.SetLimit(maxVisits)
+	err := walk(dir, func(path string, info fs.FileInfo) error {
+		if info.Mode().IsRegular() || info.IsDir() {
+			visits.Go(func() error { return visit(path) })
 		}
-		return visit(path)
+		return nil
 	})
+	return errors.Join(err, visits.Wait())
 }
 
 func walk(dir string, visit func(string, fs.FileInfo) error) error {

@@ -11,10 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"requorum/internal/fleet"
-	"requorum/internal/sim/layout"
 	"requorum/internal/sim/proc"
 	"requorum/internal/sim/wire"
 )
@@ -45,12 +42,16 @@ func (h *host) place(_ context.Context, m wire.Move) (address fleet.Address, err
 		if err != nil {
 			return err
 		}
-		return renameio.WriteFile(dir.Placement(m.Volume), text, 0o644, renameio.WithTempDir(h.at(arriving, "")))
+		draft := h.at(arriving, m.Volume) + ".json"
+		if err := errors.Join(os.WriteFile(draft, text, 0o644), h.sync(draft)); err != nil {
+			return err
+		}
+		return os.Rename(draft, dir.Placement(m.Volume))
 	})
 	if err != nil {
 		return address, err
 	}
-	return address, layout.Sync(filepath.Dir(dir.Placement(m.Volume)))
+	return address, h.sync(filepath.Dir(dir.Placement(m.Volume)))
 }
 
 // A claim is a volume's present or former address on a machine.

@@ -170,7 +170,7 @@ func (h *host) shelved(m wire.Move) error {
 			slog.Warn("a volume stays in the page cache", "volume", m.Volume, "error", err)
 		}
 	}
-	return layout.Sync(h.at(shelf, ""))
+	return h.sync(h.at(shelf, ""))
 }
 
 func (h *host) attach(m wire.Move) error {
@@ -199,7 +199,7 @@ func (h *host) attach(m wire.Move) error {
 	if err != nil {
 		return err
 	}
-	return layout.Sync(dir.Volumes())
+	return h.sync(dir.Volumes())
 }
 
 func (h *host) fetch(ctx context.Context, m wire.Move) (int64, error) {
@@ -240,6 +240,13 @@ func (h *host) export(ctx context.Context, m wire.Move, to io.Writer) error {
 		panic(http.ErrAbortHandler)
 	}
 	return nil
+}
+
+func (h *host) sync(path string) error {
+	if !h.Durable() {
+		return nil
+	}
+	return layout.Sync(path)
 }
 
 // discard takes a directory away at once, if there is one, and deletes it in the background.

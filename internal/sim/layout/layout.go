@@ -98,6 +98,11 @@ func (l *Layout) Nodes() []Node {
 	return nodes
 }
 
+// Durable reports whether a move must be on disk before it is reported done, because hosts can lose
+// power one at a time. On one host it would wait for syncs on the disk that all the members share,
+// and take far longer than the world says.
+func (l *Layout) Durable() bool { return len(l.Hosts) > 1 }
+
 // HostAddr returns the host:port of a host's disk host.
 func (l *Layout) HostAddr(host string) string {
 	for _, h := range l.Hosts {

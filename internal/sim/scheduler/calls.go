@@ -35,12 +35,21 @@ func (s *scheduler) do(ctx context.Context, call orchestrator.Call, begun func()
 	if err = s.settle(ctx, call.Volume); err == nil {
 		if due, applies := s.begin(call); applies {
 			err = s.carryOut(ctx, call, due)
+			s.countOverrun(time.Since(due))
 		}
 	}
 	if fleet.ReasonOf(err) == fleet.OutOfReach {
 		err = nil // the call changed nothing, which the volume shows
 	}
 	return s.look(call.Volume).Volume, err
+}
+
+func (s *scheduler) countOverrun(by time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.limits.Delays && by > 0 {
+		s.counters.Overrun, s.counters.WorstOverrun = s.counters.Overrun+by, max(s.counters.WorstOverrun, by)
+	}
 }
 
 func (s *scheduler) admit(call orchestrator.Call) (<-chan struct{}, error) {

@@ -77,15 +77,13 @@ func (s *scheduler) poll(ctx context.Context, h *hostView) {
 		s.reassess()
 	}
 	s.mu.Unlock()
-	var saves sync.WaitGroup // as many as one host has volumes, and all in a few batches
 	for _, id := range gone {
-		saves.Go(func() {
+		go func() { // as many as one host has volumes, sharing a few syncs
 			if err := s.journal.saveVolume(id); err != nil {
 				slog.Error("the loss of a volume was not recorded", "volume", id, "error", err)
 			}
-		})
+		}()
 	}
-	saves.Wait()
 }
 
 // markLost marks as Gone the volumes that a fault destroyed, unless they changed after the question.

@@ -1,18 +1,23 @@
 package scheduler
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
-	"time"
 
-	"go.etcd.io/bbolt"
+	"github.com/google/renameio/v2"
 
 	"requorum/internal/fleet"
 	"requorum/internal/orchestrator"
 	"requorum/internal/sim/layout"
 )
+
+// maxAppended bounds the lines that are added before the journal is written afresh.
+const maxAppended = 500_000
 
 // A record is all that the scheduler knows of a volume.
 type record struct {
@@ -39,134 +44,164 @@ type meta struct {
 	Enforced bool   `json:"enforced"`
 }
 
-const metaBucket, volumeBucket, endpointBucket = "meta", "volumes", "endpoints"
+// An entry is a line of the journal. It replaces the earlier ones about the same thing.
+type entry struct {
+	Meta *meta `json:"meta,omitempty"`
+	// A Volume with no Record has been forgotten.
+	Volume   fleet.VolumeID    `json:"volume,omitempty"`
+	Record   *record           `json:"record,omitempty"`
+	Cluster  fleet.ClusterName `json:"cluster,omitempty"`
+	Endpoint int               `json:"endpoint,omitempty"`
+}
 
 // A journal is the state that outlives the scheduler's process. Its owner changes it under guard,
-// and saves what changed after letting go, so that no sync holds up other calls.
+// and saves what changed after letting go, so that the disk holds up no other call.
 type journal struct {
-	db           *bbolt.DB
 	guard        sync.Locker
 	meta         meta
 	volumes      map[fleet.VolumeID]*record
 	endpoints    map[fleet.ClusterName]int // numbered as they were made
 	nextEndpoint int
 
-	batchMu sync.Mutex
-	open    *batch
+	path string
+	// durable has each save wait for a sync.
+	durable bool
+
+	syncing sync.Mutex // taken before writing
+	synced  int
+
+	writing            sync.Mutex // taken before guard
+	file               *os.File
+	written, lastFresh int
+	// torn is set after a failed write. Nothing is appended until the file has been written afresh.
+	torn bool
+
+	savedEndpoints sync.Map
 }
 
-func openJournal(path string, guard sync.Locker) (*journal, error) {
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: 5 * time.Second})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+func openJournal(path string, guard sync.Locker, durable bool) (*journal, error) {
+	j := &journal{
+		guard: guard, meta: meta{Format: layout.Format}, volumes: map[fleet.VolumeID]*record{}, endpoints: map[fleet.ClusterName]int{},
+		path: path, durable: durable,
 	}
-	j := &journal{db: db, guard: guard, volumes: map[fleet.VolumeID]*record{}, endpoints: map[fleet.ClusterName]int{}}
-	err = db.Update(func(tx *bbolt.Tx) error {
-		metas := map[string]meta{metaBucket: {Format: layout.Format}}
-		if err := load(tx, metaBucket, metas); err != nil {
-			return err
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	// A power loss can leave part of a line, or zeros, after the last sync.
+	text, _, _ = bytes.Cut(text, []byte{0})
+	for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
+		if err := j.replay(line); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		j.meta = metas[metaBucket]
-		if err := layout.CheckFormat(j.meta.Format); err != nil {
-			return err
-		}
-		return errors.Join(load(tx, volumeBucket, j.volumes), load(tx, endpointBucket, j.endpoints))
-	})
-	if j.meta.Starts++; err == nil {
-		err = j.saveMeta()
+	}
+	j.meta.Starts++
+	return j, j.rewrite()
+}
+
+func (j *journal) replay(line []byte) error {
+	var e entry
+	switch err := json.Unmarshal(line, &e); {
+	case err != nil:
+		return err
+	case e.Meta != nil:
+		j.meta = *e.Meta
+	case e.Record != nil:
+		j.volumes[e.Volume] = e.Record
+	case e.Volume != "":
+		delete(j.volumes, e.Volume)
+	default:
+		j.endpoints[e.Cluster], j.nextEndpoint = e.Endpoint, max(j.nextEndpoint, e.Endpoint+1)
+	}
+	return layout.CheckFormat(j.meta.Format)
+}
+
+// rewrite durably replaces the file with one line for each thing.
+func (j *journal) rewrite() error {
+	var text bytes.Buffer
+	out := json.NewEncoder(&text)
+	j.guard.Lock()
+	err := out.Encode(entry{Meta: &j.meta})
+	for id, r := range j.volumes {
+		err = errors.Join(err, out.Encode(entry{Volume: id, Record: r}))
+	}
+	for cluster, n := range j.endpoints {
+		err = errors.Join(err, out.Encode(entry{Cluster: cluster, Endpoint: n}))
+	}
+	j.guard.Unlock()
+	if j.torn = true; err == nil {
+		err = renameio.WriteFile(j.path, text.Bytes(), 0o600, renameio.WithTempDir(filepath.Dir(j.path)))
 	}
 	if err != nil {
-		j.close()
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	for _, n := range j.endpoints {
-		j.nextEndpoint = max(j.nextEndpoint, n+1)
-	}
-	return j, nil
-}
-
-func load[K ~string, V any](tx *bbolt.Tx, name string, into map[K]V) error {
-	bucket, err := tx.CreateBucketIfNotExists([]byte(name))
-	if err != nil {
 		return err
 	}
-	return bucket.ForEach(func(key, text []byte) error {
-		var value V
-		err := json.Unmarshal(text, &value)
-		into[K(key)] = value
-		return err
-	})
-}
-
-func (j *journal) close() { _ = j.db.Close() } // every save was synced
-
-func (j *journal) saveMeta() error {
-	return j.save(metaBucket, metaBucket, func() any { return j.meta })
-}
-
-func (j *journal) saveVolume(id fleet.VolumeID) error {
-	return j.save(volumeBucket, string(id), func() any { return j.volumes[id] })
-}
-
-func (j *journal) saveEndpoint(cluster fleet.ClusterName) error {
-	saved := false
-	err := j.db.View(func(tx *bbolt.Tx) error {
-		saved = tx.Bucket([]byte(endpointBucket)).Get([]byte(cluster)) != nil
-		return nil
-	})
-	if err != nil || saved {
-		return err
-	}
-	return j.save(endpointBucket, string(cluster), func() any { return j.endpoints[cluster] })
-}
-
-// A batch is the saves that share one commit.
-type batch struct {
-	values map[[2]string]func() any
-	commit func() error
-}
-
-// save writes a value as it is when its batch runs, so the newest always wins. A batch stays open
-// for as long as the one before it takes, which bbolt's own Batch does not: on a slow disk its
-// commits queue up one behind the other.
-func (j *journal) save(bucket, key string, value func() any) error {
-	j.batchMu.Lock()
-	if j.open == nil {
-		b := &batch{values: map[[2]string]func() any{}}
-		b.commit = sync.OnceValue(func() error { return j.db.Update(func(tx *bbolt.Tx) error { return j.write(tx, b) }) })
-		j.open = b
-	}
-	b := j.open
-	b.values[[2]string{bucket, key}] = value
-	j.batchMu.Unlock()
-	err := b.commit()
-	j.seal(b) // in case the transaction never began
+	j.close()
+	j.file, err = os.OpenFile(j.path, os.O_WRONLY|os.O_APPEND, 0)
+	err = errors.Join(err, layout.Sync(filepath.Dir(j.path)))
+	j.torn, j.lastFresh = err != nil, j.written
 	return err
 }
 
-func (j *journal) seal(b *batch) {
-	j.batchMu.Lock()
-	defer j.batchMu.Unlock()
-	if j.open == b {
-		j.open = nil
-	}
+func (j *journal) close() { _ = j.file.Close() } // a failed write was reported when it was made
+
+func (j *journal) saveMeta() error { return j.save(func() entry { return entry{Meta: &j.meta} }) }
+
+func (j *journal) saveVolume(id fleet.VolumeID) error {
+	return j.save(func() entry { return entry{Volume: id, Record: j.volumes[id]} })
 }
 
-func (j *journal) write(tx *bbolt.Tx, b *batch) error {
-	j.seal(b)
-	j.guard.Lock()
-	defer j.guard.Unlock()
-	for at, value := range b.values {
-		bucket, key := tx.Bucket([]byte(at[0])), []byte(at[1])
-		text, err := json.Marshal(value())
-		if err == nil && string(text) == "null" {
-			err = bucket.Delete(key)
-		} else if err == nil {
-			err = bucket.Put(key, text)
-		}
-		if err != nil {
-			return err
-		}
+func (j *journal) saveEndpoint(cluster fleet.ClusterName) error {
+	if _, saved := j.savedEndpoints.Load(cluster); saved {
+		return nil
 	}
-	return nil
+	err := j.save(func() entry { return entry{Cluster: cluster, Endpoint: j.endpoints[cluster]} })
+	if err == nil {
+		j.savedEndpoints.Store(cluster, true)
+	}
+	return err
+}
+
+// save appends an entry as it is at that moment, so the newest always comes last.
+func (j *journal) save(current func() entry) error {
+	j.writing.Lock()
+	j.guard.Lock()
+	line, err := json.Marshal(current())
+	j.guard.Unlock()
+	if j.written++; err == nil && !j.torn {
+		_, err = j.file.Write(append(line, '\n'))
+		j.torn = err != nil
+	}
+	mine, mustSync := j.written, j.durable || j.torn
+	j.writing.Unlock()
+	if err != nil || !mustSync {
+		return err
+	}
+	return j.syncThrough(mine)
+}
+
+// flush syncs whatever has been saved.
+func (j *journal) flush() error {
+	j.writing.Lock()
+	written := j.written
+	j.writing.Unlock()
+	return j.syncThrough(written)
+}
+
+// syncThrough returns once a line is durable. All who wait meanwhile share the next sync.
+func (j *journal) syncThrough(line int) (err error) {
+	j.syncing.Lock()
+	defer j.syncing.Unlock()
+	if j.synced >= line {
+		return nil
+	}
+	j.writing.Lock()
+	if j.torn || j.written-j.lastFresh > maxAppended {
+		err = j.rewrite()
+	}
+	file, written := j.file, j.written
+	j.writing.Unlock()
+	if err = errors.Join(err, file.Sync()); err == nil {
+		j.synced = written
+	}
+	return err
 }

@@ -73,7 +73,7 @@ func (r *rig) boot() {
 	var err error
 	r.scheduler, err = open(r.site, &http.Client{Transport: r})
 	require.NoError(r.t, err)
-	r.journal.db.NoSync = true
+	r.journal.durable = false
 	ctx, cancel := context.WithCancel(r.t.Context())
 	r.stop = func() {
 		cancel()

@@ -5,6 +5,7 @@ package scheduler
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -83,7 +84,7 @@ func open(site layout.Site, client *http.Client) (*scheduler, error) {
 		s.machines[m.ID], s.hosts[m.Host] = m, &hostView{name: m.Host, addr: site.HostAddr(m.Host), heard: time.Now()}
 	}
 	var err error
-	if s.journal, err = openJournal(site.Dir.Path("sim", "scheduler.db"), &s.mu); err != nil {
+	if s.journal, err = openJournal(site.Dir.Path("sim", "scheduler.jsonl"), &s.mu, site.Durable()); err != nil {
 		return nil, err
 	}
 	s.version = s.journal.meta.Starts << 32
@@ -107,6 +108,11 @@ func (s *scheduler) start(ctx context.Context) {
 	}
 	first.Wait()
 	go every(ctx, tidyEvery, func() { s.tidy(ctx) })
+	go every(ctx, tidyEvery, func() {
+		if err := s.journal.flush(); err != nil {
+			slog.Error("the journal is not on disk", "error", err)
+		}
+	})
 }
 
 func every(ctx context.Context, period time.Duration, do func()) {

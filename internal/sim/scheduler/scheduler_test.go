@@ -21,18 +21,18 @@ import (
 const (
 	create, detach, attach, start, remove = orchestrator.Create, orchestrator.Detach, orchestrator.Attach, orchestrator.Start, orchestrator.Delete
 
-	// saving allows for the journal's batching, which runs on the fake clock too.
-	saving = 0.02
+	// rounding is the tolerance of a time on the fake clock, in seconds.
+	rounding = 0.011
 )
 
 func TestCallsTakeTheirDrawnLatencyOnceTheLimitsAreOn(t *testing.T) {
 	withRig(t, reference, func(t *testing.T, r *rig) {
-		require.Less(t, seconds(func() { r.placed("a.1", "z0r0m0") }), saving)
+		require.Less(t, seconds(func() { r.placed("a.1", "z0r0m0") }), rounding)
 		r.limit()
 		attempts := map[orchestrator.Verb]int{}
 		for _, verb := range []orchestrator.Verb{create, attach, start, detach, attach, start, remove} {
 			want := world.Latency(1, "a.2", verb, attempts[verb])
-			require.InDelta(t, want.Seconds(), seconds(func() { r.call(verb, "a.2", "z0r0m1") }), saving, verb)
+			require.InDelta(t, want.Seconds(), seconds(func() { r.call(verb, "a.2", "z0r0m1") }), rounding, verb)
 			attempts[verb]++
 		}
 	})
@@ -92,11 +92,11 @@ func TestSlowDividesRatesAndMultipliesLatenciesForATime(t *testing.T) {
 		begun := r.flood(&calls, start, 400)
 		time.Sleep(time.Second + 10*time.Millisecond)
 		require.EqualValues(t, 100, begun.Load(), "the 100 refusals have used up this second's 10 tokens")
-		require.InDelta(t, 5*world.Latency(1, "b.1", create, 0).Seconds(), seconds(func() { r.call(create, "b.1", "z0r0m0") }), saving)
+		require.InDelta(t, 5*world.Latency(1, "b.1", create, 0).Seconds(), seconds(func() { r.call(create, "b.1", "z0r0m0") }), rounding)
 		calls.Wait()
 		require.EqualValues(t, 100+200, begun.Load())
 		time.Sleep(35 * time.Second)
-		require.InDelta(t, world.Latency(1, "b.2", create, 0).Seconds(), seconds(func() { r.call(create, "b.2", "z0r0m0") }), saving)
+		require.InDelta(t, world.Latency(1, "b.2", create, 0).Seconds(), seconds(func() { r.call(create, "b.2", "z0r0m0") }), rounding)
 	})
 }
 
@@ -172,7 +172,7 @@ func TestReadsComeAt100ASecondAnd500APage(t *testing.T) {
 				r.listed()
 				r.ready(0)
 			}
-		}), saving)
+		}), rounding)
 	}, func(f *fleetfile.File) { f.Topology.MachinesPerRack = 200 })
 }
 
@@ -212,7 +212,7 @@ func TestASilentMachineGetsNoVolumeOrMember(t *testing.T) {
 			r.set(c, "z0r0m0")
 			r.limit()
 			took := seconds(func() { require.Empty(t, r.call(attach, "a.1", "z0r0m0").Machine) })
-			require.InDelta(t, world.Latency(1, "a.1", attach, 0).Seconds(), took, saving, "a quick no would give the machine's state away")
+			require.InDelta(t, world.Latency(1, "a.1", attach, 0).Seconds(), took, rounding, "a quick no would give the machine's state away")
 			require.Zero(t, r.call(start, "a.2", "z0r0m0").Address)
 			r.directoriesAre(map[string]string{"h1 a.1": "", "h0 a.2": "z0r0m0"})
 		})
@@ -299,6 +299,31 @@ func TestStateAndLimitsSurviveARestartAndVersionsRise(t *testing.T) {
 		again, _ := r.endpoint(t.Context(), "a")
 		require.Equal(t, []string{"g0:100", "g1:100", "g0:100"}, []string{first, second, again})
 		require.Greater(t, seconds(func() { r.call(detach, "a.1", "z0r0m0") }), 1.0)
+	})
+}
+
+func TestATornJournalKeepsItsWholeLines(t *testing.T) {
+	for _, tail := range []string{`{"volume":"a.1","rec`, "\x00\x00\x00}\n"} {
+		withRig(t, reference, func(t *testing.T, r *rig) {
+			was := r.placed("a.1", "z0r0m0")
+			_, err := r.journal.file.WriteString(tail)
+			require.NoError(t, err)
+			r.stop()
+			r.boot()
+			require.Equal(t, was.Address, r.listed()[0].Address)
+		})
+	}
+}
+
+func TestAFailedWriteIsReportedAndTheNextMendsTheJournal(t *testing.T) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
+		r.journal.close()
+		_, err := r.try(create, "a.1", "z0r0m0")
+		require.Error(t, err)
+		r.placed("a.2", "z0r0m0")
+		r.stop()
+		r.boot()
+		require.Len(t, r.listed(), 2)
 	})
 }
 

@@ -139,6 +139,10 @@ type Counters struct {
 	BytesMoved int64         `json:"bytesMoved"`
 	MoveTime   time.Duration `json:"moveTime"`
 	MoveDelay  time.Duration `json:"moveDelay"`
+	// Overrun is the time by which all calls together outlasted their latency, and WorstOverrun the
+	// most for one. They are the simulation's own cost, MoveDelay included.
+	Overrun      time.Duration `json:"overrun"`
+	WorstOverrun time.Duration `json:"worstOverrun"`
 	// BytesCopied is the size of the snapshots that members have received from their peers.
 	BytesCopied     int64 `json:"bytesCopied"`
 	BackupBytesRead int64 `json:"backupBytesRead"`

@@ -16,6 +16,7 @@ import (
 	"requorum/internal/api"
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
+	product "requorum/internal/member"
 	"requorum/internal/pki"
 	"requorum/internal/rpc"
 	"requorum/internal/volume"
@@ -113,5 +114,7 @@ func (s settings) config(dir string) *embed.Config {
 	}
 	// The best case: with the check, each new member waits 5 s for the cluster to be called healthy.
 	c.StrictReconfigCheck = false
+	// Tuning that is no part of a recovery is the same for all.
+	c.BackendBatchInterval = product.BatchInterval
 	return c
 }

@@ -17,7 +17,7 @@ var (
 	// generation as opened.
 	PushLease = rpc.New[Lease, rpc.None]("member/lease", pki.Agent)
 	// FollowMember is a stream, read with Open and a json.Decoder. It sends the state at once, again
-	// as soon as Booted, Leader, Leased or Membership changes, and every FollowEvery otherwise.
+	// as soon as the member boots, gets a leader or a lease, or is promoted, and every FollowEvery.
 	FollowMember = rpc.New[fleet.Identity, MemberState]("member/follow", pki.Agent)
 )
 

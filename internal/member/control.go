@@ -37,14 +37,13 @@ func (m *member) state() api.MemberState {
 	if !m.isBooted() {
 		return api.MemberState{}
 	}
-	m.raiseFloor()
 	now := m.standing()
 	s := api.MemberState{
 		Booted: true, Leader: now.leader, Leased: now.leased, Membership: now.membership, Term: fleet.Term(m.node.Term()),
 		Commit: fleet.Index(m.node.CommittedIndex()), Applied: fleet.Index(m.node.AppliedIndex()),
 	}
 	s.NoSpace = slices.ContainsFunc(m.node.Alarms(), func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_NOSPACE })
-	m.disk.describe(&s)
+	m.disk.describe(m.node, &s)
 	return s
 }
 
@@ -71,7 +70,7 @@ func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseW
 	}
 	out := json.NewEncoder(w)
 	for ctx.Err() == nil {
-		changed, due := m.gate.Changed(), time.After(api.FollowEvery)
+		changed, due := m.gate.Changed(), time.After(untilChore())
 		if out.Encode(m.state()) != nil || http.NewResponseController(w).Flush() != nil {
 			panic(http.ErrAbortHandler)
 		}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,115 +16,77 @@ import (
 	"requorum/internal/fleet"
 )
 
-const (
-	// maxSamples reaches back further than the synced commit index ever lags on a working disk.
-	maxSamples = 64
-	// A look at the disk that takes longer than reportWait is reported as latency, not waited for.
-	reportWait = 50 * time.Millisecond
-)
+// A reading of the disk that takes longer than reportWait is left to the next report.
+const reportWait = 30 * time.Millisecond
 
-// sample says that the revision had been reached by the time the index was applied.
-type sample struct {
-	index    fleet.Index
-	revision fleet.Revision
-}
-
-// disk is what the member last learned of its volume. Reading it never blocks on I/O.
+// disk is what the member last learned of its volume.
 type disk struct {
-	sampling atomic.Bool
 	// receiving counts the bytes of a snapshot that has not yet become the database.
 	receiving atomic.Int64
 
-	mu      sync.Mutex
-	backend backend.Backend
-	bytes   int64
-	samples []sample
-	floor   fleet.Floor
-	latency time.Duration
-	// syncing is when the sync in progress began, and synced is closed when it ends.
-	syncing api.Uptime
-	synced  chan struct{}
-	syncs   syncTimes
+	mu sync.Mutex
+	// reading is closed when the reading in progress ends.
+	reading chan struct{}
+	// waiting is when that reading began to wait for a sync, if it does.
+	waiting  api.Uptime
+	backend  backend.Backend
+	bytes    int64
+	revision fleet.Revision
+	floor    fleet.Floor
+	syncs    syncTimes
 }
 
-// sample notes the database's revision and size, unless an earlier call is still waiting for them.
-func (d *disk) sample(n *node) {
-	if d.sampling.Swap(true) {
-		return
+// describe fills in what the disk says. It waits only a moment, since the disk may hang, and the
+// database is locked for as long as a snapshot takes to apply.
+func (d *disk) describe(n *node, s *api.MemberState) {
+	d.mu.Lock()
+	if d.reading == nil {
+		d.reading = make(chan struct{})
+		go d.read(n)
 	}
-	defer d.sampling.Store(false)
-	revision := fleet.Revision(n.KV().Rev())
-	index, db := fleet.Index(n.CommittedIndex()), n.Backend()
+	reading := d.reading
+	d.mu.Unlock()
+	select {
+	case <-reading:
+	case <-time.After(reportWait):
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	s.Floor, s.Revision, s.Bytes, s.Latency = d.floor, d.revision, d.bytes+d.receiving.Load(), d.syncs.mean
+	if d.waiting != 0 {
+		s.Latency = max(s.Latency, api.Now().Sub(d.waiting))
+	}
+}
+
+// read raises the floor (rule 7) to what is committed now, as soon as that is in the synced log.
+func (d *disk) read(n *node) {
+	// In this order: the revision and the term come from entries up to the commit index.
+	db, revision, term := n.Backend(), fleet.Revision(n.KV().Rev()), n.Term()
+	d.mu.Lock()
 	if d.backend != nil && d.backend != db {
 		d.receiving.Store(0)
 	}
-	d.backend, d.bytes = db, db.Size()
-	// The index is zero until etcd has committed something since its boot.
-	if last := len(d.samples) - 1; index > 0 && (last < 0 || d.samples[last].revision != revision) {
-		d.samples = append(d.samples[max(0, len(d.samples)-maxSamples):], sample{index, revision})
-	}
-}
-
-// describe fills in what the disk says.
-func (d *disk) describe(s *api.MemberState) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	s.Floor, s.Bytes, s.Latency = d.floor, d.bytes+d.receiving.Load(), d.latency
-	if len(d.samples) > 0 {
-		s.Revision = d.samples[len(d.samples)-1].revision
-	}
-	if d.synced != nil {
-		s.Latency = max(s.Latency, api.Now().Sub(d.syncing))
-	}
-}
-
-// raiseFloor starts a sync of the log unless one is running, and waits a little for it. Doing this
-// just before a report keeps the reported floor as young as it can be.
-func (m *member) raiseFloor() {
-	d := &m.disk
-	d.mu.Lock()
-	if d.synced == nil {
-		d.syncing, d.synced = api.Now(), make(chan struct{})
-		go m.syncLog()
-	}
-	synced := d.synced
+	d.backend, d.bytes, d.revision, d.waiting = db, db.Size(), revision, api.Now()
 	d.mu.Unlock()
-	select {
-	case <-synced:
-	case <-time.After(reportWait):
-	}
-}
 
-func (m *member) syncLog() {
-	durable, err := m.log.Sync()
-	if err != nil {
-		slog.Warn("can't read the floor", "error", err)
-	}
-	d := &m.disk
+	status, _ := awaitSaved(context.Background(), raftStatus().GetCommit()) // the context never ends
+
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	floor := fleet.Floor{Commit: durable.Commit}
-	for _, s := range slices.Backward(d.samples) {
-		if s.index <= durable.Commit.Index {
-			floor.Revision = s.revision
-			break
-		}
+	d.syncs.update()
+	// An earlier entry has Raft's current term, so this one has too. Until etcd's first sync, the
+	// log may end in what a killed process wrote and never synced.
+	if status.GetTerm() == term && d.syncs.count > 0 {
+		saved := fleet.Position{Term: fleet.Term(term), Index: fleet.Index(status.Applied)}
+		d.floor = d.floor.Merge(fleet.Floor{Commit: saved, Revision: revision})
 	}
-	if err == nil {
-		d.floor = d.floor.Merge(floor)
-	}
-	if mean, ok := d.syncs.sinceLast(); ok {
-		d.latency = mean
-	}
-	close(d.synced)
-	d.synced = nil
+	close(d.reading)
+	d.reading, d.waiting = nil, 0
 }
 
 // followDisk returns when the volume is gone. etcd would go on acknowledging writes to deleted files.
 func (m *member) followDisk(ctx context.Context) error {
-	for range chores(ctx) {
+	for nextChore(ctx) {
 		if err := m.lock.Attached(); err != nil {
 			return fmt.Errorf("lost the volume: %w", err)
 		}
@@ -143,19 +103,18 @@ var etcdSyncs = sync.OnceValue(func() prometheus.Metric {
 	return taken.ExistingCollector.(prometheus.Metric)
 })
 
-// syncTimes are that timer's totals when it was last read.
+// syncTimes are that timer's totals when it was last read, and the mean of the latest syncs.
 type syncTimes struct {
 	count   uint64
 	seconds float64
+	mean    time.Duration
 }
 
-// sinceLast returns the mean time of the syncs since the last call, if there were any.
-func (t *syncTimes) sinceLast() (time.Duration, bool) {
+func (t *syncTimes) update() {
 	var metric dto.Metric
 	if etcdSyncs().Write(&metric) != nil || metric.Histogram.GetSampleCount() == t.count {
-		return 0, false
+		return
 	}
-	last := *t
-	*t = syncTimes{metric.Histogram.GetSampleCount(), metric.Histogram.GetSampleSum()}
-	return time.Duration((t.seconds - last.seconds) / float64(t.count-last.count) * float64(time.Second)), true
+	count, seconds := metric.Histogram.GetSampleCount(), metric.Histogram.GetSampleSum()
+	*t = syncTimes{count, seconds, time.Duration((seconds - t.seconds) / float64(count-t.count) * float64(time.Second))}
 }

@@ -174,7 +174,7 @@ func (p *process) start() *process { return p.launch(p.command()) }
 func (p *process) launch(cmd *exec.Cmd) *process {
 	p.cmd, p.exited = cmd, make(chan struct{})
 	p.cmd.Stderr = p.c.t.Output()
-	require.NoError(p.c.t, p.cmd.Start())
+	require.NoError(p.c.t, Start(p.cmd))
 	go func(cmd *exec.Cmd, exited chan struct{}) {
 		_ = cmd.Wait() // it is always killed
 		close(exited)
@@ -306,5 +306,5 @@ func (c *cluster) get(client *clientv3.Client, key string, options ...clientv3.O
 
 func eventually(t testing.TB, try func() error) {
 	t.Helper()
-	require.EventuallyWithT(t, func(t *assert.CollectT) { require.NoError(t, try()) }, soon, pollEvery)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.NoError(t, try()) }, soon, 2*time.Millisecond)
 }

@@ -41,8 +41,8 @@ func (m *member) takeLease(_ context.Context, l api.Lease) (none rpc.None, err e
 // renewLease keeps a whole cluster serving with no operator (rule 11).
 func (m *member) renewLease(ctx context.Context) {
 	failing, tried := false, time.Now()
-	for now := range chores(ctx) {
-		if m.notes.lease() == 0 && now.Sub(tried) < unopenedEvery {
+	for nextChore(ctx) {
+		if m.notes.lease() == 0 && time.Since(tried) < unopenedEvery {
 			continue
 		}
 		if !m.node.Voter() || !m.node.HasLeader() || m.gate.LeaseLeft().Seconds() > renewBelow*m.notes.lease().Seconds() {
@@ -52,7 +52,7 @@ func (m *member) renewLease(ctx context.Context) {
 		if err != nil && !failing && m.notes.lease() > 0 {
 			slog.Warn("the voters can't renew this member's lease", "left", max(0, m.gate.LeaseLeft()), "error", err)
 		}
-		failing, tried = err != nil, now
+		failing, tried = err != nil, time.Now()
 	}
 }
 

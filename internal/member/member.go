@@ -30,7 +30,6 @@ type member struct {
 	creds *pki.Credentials
 	lock  *volume.Lock
 	notes *notes
-	log   *etcddir.Follower
 	peers *http.Client
 	node  *node
 	gate  *gate.Gate
@@ -95,7 +94,7 @@ func open(c Config) (*member, error) {
 	}
 	lock, err := volume.Hold(c.Volume, c.Identity)
 	for deadline := time.Now().Add(lockWait); fleet.ReasonOf(err) == fleet.Busy && time.Now().Before(deadline); {
-		time.Sleep(pollEvery)
+		time.Sleep(firstPoll)
 		lock, err = volume.Hold(c.Volume, c.Identity)
 	}
 	if err != nil {
@@ -121,7 +120,7 @@ func open(c Config) (*member, error) {
 		return nil, err
 	}
 	return &member{
-		Config: c, creds: creds, lock: lock, notes: notes, log: etcddir.Follow(c.dataDir()),
+		Config: c, creds: creds, lock: lock, notes: notes,
 		peers: rpc.NewClient(creds, pki.Member), node: &node{self: c.Identity.Member}, booted: make(chan struct{}),
 	}, nil
 }
@@ -135,7 +134,6 @@ func (m *member) boot(ctx context.Context, settled api.Uptime) error {
 	relax := hurry()
 	defer relax()
 	go etcddir.Prefetch(m.dataDir()) //nolint:errcheck // etcd reads the same files, and reports what is wrong
-	go m.raiseFloor()                // the first sync reads the whole log
 	if m.node.EtcdServer, err = etcdserver.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)
 	}

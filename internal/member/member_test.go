@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -58,6 +59,7 @@ func TestAMemberStopsWhenItsVolumeIsDeleted(t *testing.T) {
 func TestFloorsCoverTheLastWriteOfAnIdleCluster(t *testing.T) {
 	t.Parallel()
 	c, members := whole(t)
+	written := members[0].state().Commit + 1
 	revision := fleet.Revision(c.put(members[1].client(), "k", "v"))
 	for _, p := range members {
 		stream, err := api.FollowMember.Open(c.context(), c.agent, p.Address.Control, p.Identity)
@@ -73,21 +75,42 @@ func TestFloorsCoverTheLastWriteOfAnIdleCluster(t *testing.T) {
 		disk, err := etcddir.Read(p.dataDir())
 		require.NoError(t, err)
 		require.True(t, disk.Log.Holds(s.Floor.Commit))
-		require.GreaterOrEqual(t, disk.Commit.Index, s.Floor.Commit.Index)
+		require.GreaterOrEqual(t, disk.Written.Index, s.Floor.Commit.Index)
+		require.GreaterOrEqual(t, s.Floor.Commit.Index, written)
 	}
 }
 
-func TestAFlushNeedsNoFlush(t *testing.T) {
-	var idle idleness
-	at := func(n int) api.Uptime { return api.Uptime(time.Duration(n) * idleAfter) }
-	require.False(t, idle.flushDue(7, at(1)))
-	require.False(t, idle.flushDue(8, at(2)), "still committing")
-	require.True(t, idle.flushDue(8, at(3)))
-	idle.flushing()
-	require.False(t, idle.flushDue(9, at(4)))
-	require.False(t, idle.flushDue(9, at(9)))
-	require.False(t, idle.flushDue(10, at(10)))
-	require.True(t, idle.flushDue(10, at(11)))
+// The log's files are all that survives here, as after a crash at that very moment.
+func TestAFloorIsNeverAboveTheLog(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	ctx, stop := context.WithCancel(c.context())
+	var load errgroup.Group
+	for i := range 8 {
+		client := members[i%3].client()
+		load.Go(func() error {
+			for ctx.Err() == nil {
+				_, _ = client.Put(ctx, "k", "v") // a pause may cost it its leader
+			}
+			return nil
+		})
+	}
+	for i, seen := 0, 0; seen < 30; i++ {
+		p := members[i%3]
+		floor := p.state().Floor
+		p.signal(syscall.SIGSTOP)
+		disk, err := etcddir.Read(p.dataDir())
+		p.signal(syscall.SIGCONT)
+		require.NoError(t, err)
+		require.True(t, disk.Log.Holds(floor.Commit), "%v in %+v", floor.Commit, disk.Log)
+		require.GreaterOrEqual(t, disk.Written.Index, floor.Commit.Index)
+		require.LessOrEqual(t, int64(floor.Revision), int64(floor.Commit.Index), "no entry makes two revisions")
+		if floor.Revision > 100 {
+			seen++
+		}
+	}
+	stop()
+	require.NoError(t, load.Wait())
 }
 
 func TestAProposalIsRefusedUnlessAllIsAsItSays(t *testing.T) {

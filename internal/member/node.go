@@ -6,7 +6,6 @@ import (
 	"expvar"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/auth"
@@ -17,9 +16,6 @@ import (
 
 	"requorum/internal/fleet"
 )
-
-// pollEvery paces the short waits for things that etcd does not announce.
-const pollEvery = 2 * time.Millisecond
 
 // node is the etcd server, in Requorum's terms.
 type node struct {
@@ -66,39 +62,26 @@ func (n *node) tell(ctx context.Context, from fleet.MemberID, m *raftpb.Message)
 // raftStatus is Raft's own state, which etcd publishes only as a variable of the process.
 func raftStatus() raft.Status { return expvar.Get("raft.status").(expvar.Func)().(raft.Status) }
 
-// settle waits until the membership in the log is applied. A sole voter then campaigns, which it
-// would otherwise put off for 1 to 2 s.
+// awaitSaved returns Raft's state once the entry at index is committed and in the synced log. Raft
+// calls an entry applied when etcd's loop asks for the next batch, which it does after the sync.
+func awaitSaved(ctx context.Context, index uint64) (status raft.Status, err error) {
+	err = poll(ctx, func() (bool, error) {
+		status = raftStatus()
+		return status.Applied >= index, nil
+	})
+	return status, err
+}
+
+// settle waits until the membership in the log is applied, as etcd's loop does for a member that
+// doesn't lead. A sole voter then campaigns, which it would otherwise put off for 1 to 2 s.
 func (n *node) settle(ctx context.Context) error {
-	commit := raftStatus().GetCommit()
+	if _, err := awaitSaved(ctx, raftStatus().GetCommit()); err != nil {
+		return err
+	}
 	return poll(ctx, func() (bool, error) {
-		if raftStatus().Applied < commit {
-			return false, nil
-		}
 		if n.HasLeader() || !slices.Equal(n.membership().Voters(), []fleet.MemberID{n.self}) {
 			return true, nil
 		}
 		return false, n.tell(ctx, n.self, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
 	})
-}
-
-// poll returns when done does, with true or an error, or when ctx ends.
-func poll(ctx context.Context, done func() (bool, error)) error {
-	for {
-		if ok, err := done(); ok || err != nil {
-			return err
-		}
-		if !sleep(ctx, pollEvery) {
-			return ctx.Err()
-		}
-	}
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -25,12 +25,12 @@ const (
 	firstNudge, lastNudge = 5 * time.Millisecond, 100 * time.Millisecond
 )
 
-// awaitEntry returns when the learner has applied an entry of the leader's term, and durably holds it.
+// awaitEntry returns when the learner has applied a committed entry, and durably holds it.
 var awaitEntry = rpc.New[entryRequest, rpc.None]("peer/await-entry", pki.Member)
 
 type entryRequest struct {
 	peerRef
-	Entry fleet.Position `json:"entry"`
+	Index fleet.Index `json:"index"`
 }
 
 func (m *member) expectLeader(id fleet.Identity) error {
@@ -58,7 +58,7 @@ func (m *member) propose(ctx context.Context, req api.ProposeRequest) (none rpc.
 	if err := m.node.Barrier(ctx); err != nil {
 		return none, fleet.Refuse(fleet.Busy, "the leader has not applied its whole log: %v", err)
 	}
-	commit := fleet.Position{Term: fleet.Term(m.node.Term()), Index: fleet.Index(m.node.CommittedIndex())}
+	term, commit := fleet.Term(m.node.Term()), fleet.Index(m.node.CommittedIndex())
 	if err := m.expectLeader(req.Identity); err != nil {
 		return none, err
 	}
@@ -78,7 +78,7 @@ func (m *member) propose(ctx context.Context, req api.ProposeRequest) (none rpc.
 			return none, err
 		}
 	}
-	return none, m.commitChange(ctx, p, entry, commit.Term)
+	return none, m.commitChange(ctx, p, entry, term)
 }
 
 func (m *member) commitChange(ctx context.Context, p fleet.Proposal, entry *raftpb.Entry, term fleet.Term) error {
@@ -144,7 +144,7 @@ func changeEntry(c fleet.Change, from fleet.Membership) (*raftpb.Entry, error) {
 
 // catchUp asks the learner itself (rule 6). The leader's record of its progress says nothing of
 // what it has applied, or of whether it is still running.
-func (m *member) catchUp(ctx context.Context, members fleet.Membership, id fleet.MemberID, commit fleet.Position) error {
+func (m *member) catchUp(ctx context.Context, members fleet.Membership, id fleet.MemberID, commit fleet.Index) error {
 	learner, _ := members.Find(id)
 	if !learner.Learner {
 		return fleet.Refuse(fleet.Invalid, "member %s is not a learner in %v", id, members)
@@ -157,7 +157,7 @@ func (m *member) catchUp(ctx context.Context, members fleet.Membership, id fleet
 		}
 	}()
 	if _, err := awaitEntry.Call(ctx, m.peers, peerAddress(learner), entryRequest{peerRef{m.Identity.UID, id}, commit}); err != nil {
-		return fleet.Refuse(fleet.Behind, "learner %s has not applied entry %s: %v", id, commit, err)
+		return fleet.Refuse(fleet.Behind, "learner %s has not applied entry %d: %v", id, commit, err)
 	}
 	return nil
 }
@@ -174,13 +174,11 @@ func (m *member) holdEntry(ctx context.Context, req entryRequest) (none rpc.None
 		return none, err
 	}
 	select {
-	case <-m.node.ApplyWait(uint64(req.Entry.Index)):
+	case <-m.node.ApplyWait(uint64(req.Index)):
 	case <-ctx.Done():
 		return none, ctx.Err()
 	}
-	// etcd may apply an entry before it has written it. The term tells it from an old tail.
-	return none, poll(ctx, func() (bool, error) {
-		log, err := m.log.Sync()
-		return log.Last.Term >= req.Entry.Term && log.Last.Index >= req.Entry.Index, err
-	})
+	// etcd may apply an entry before it has written it.
+	_, err = awaitSaved(ctx, uint64(req.Index))
+	return none, err
 }

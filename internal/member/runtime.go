@@ -11,9 +11,10 @@ import (
 
 const (
 	// idleProcs is what most members need. Each further one costs wake-ups, times hundreds of members.
-	idleProcs = 1
-	maxProcs  = 16
-	bootProcs = 4
+	idleProcs  = 1
+	timerSlack = time.Millisecond
+	maxProcs   = 16
+	bootProcs  = 4
 	// bootGCPercent relaxes the collector while etcd decodes every value to rebuild its index.
 	bootGCPercent = 400
 	// A member doubles its cores when it keeps them busier than growAbove, and halves them below shrinkBelow.
@@ -33,7 +34,7 @@ func hurry() (relax func()) {
 // scaleProcs gives the member as many cores as its load needs.
 func scaleProcs(ctx context.Context) {
 	used := cpuTime()
-	for range chores(ctx) {
+	for nextChore(ctx) {
 		before, procs := used, runtime.GOMAXPROCS(0)
 		used = cpuTime()
 		switch load := (used - before).Seconds() / choreEvery.Seconds() / float64(procs); {

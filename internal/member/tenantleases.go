@@ -20,7 +20,7 @@ const (
 // leader lets leases run out, and etcd starts them all afresh with each new one.
 func (m *member) holdTenantLeases(ctx context.Context) {
 	var lastCommit uint64
-	for range chores(ctx) {
+	for nextChore(ctx) {
 		commit := m.node.CommittedIndex()
 		committing := commit != lastCommit
 		lastCommit = commit

@@ -1,0 +1,52 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"requorum/internal/fleet"
+)
+
+// standing is the part of a member's state whose changes others want at once.
+type standing struct {
+	leader     fleet.MemberID
+	leased     bool
+	membership fleet.Membership
+}
+
+func (m *member) standing() standing {
+	return standing{fleet.MemberID(m.node.Lead()), m.gate.LeaseLeft() > 0, m.node.membership()}
+}
+
+func (s standing) equal(t standing) bool {
+	return s.leader == t.leader && s.leased == t.leased && s.membership.Equal(t.membership)
+}
+
+// followRaft tells the gate, and all who wait on it, of the member's standing. It sees a new leader
+// or its own promotion at once, and anything else at the next beat.
+func (m *member) followRaft(ctx context.Context) {
+	var last standing
+	var applied <-chan struct{}
+	for {
+		elected := m.node.LeaderChangedNotify()
+		// Until it votes, any entry may be the one that promotes it. Asking before the look leaves no gap.
+		if applied == nil && !m.node.Voter() {
+			applied = m.node.ApplyWait(m.node.AppliedIndex() + 1)
+		}
+		if now := m.standing(); !now.equal(last) {
+			m.node.voter.Store(slices.Contains(now.membership.Voters(), m.Identity.Member))
+			m.gate.Wake()
+			last = now
+		}
+		select {
+		case <-elected:
+		case <-applied:
+			applied = nil
+			sleep(ctx, firstPoll) // after a snapshot the applied index lags, and the wait ends at once
+		case <-time.After(untilChore()):
+		case <-ctx.Done():
+			return
+		}
+	}
+}

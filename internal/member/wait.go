@@ -1,0 +1,45 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"requorum/internal/api"
+)
+
+const (
+	// A wait for something that etcd does not announce looks again after firstPoll, and then less often.
+	firstPoll, lastPoll = time.Millisecond, 32 * time.Millisecond
+	choreEvery          = api.FollowEvery
+)
+
+var started = time.Now()
+
+// untilChore is the time to the process's next beat. All periodic work shares that beat, because a
+// wake-up costs a quiet member more than the work does.
+func untilChore() time.Duration { return choreEvery - time.Since(started)%choreEvery }
+
+// nextChore waits for the beat, and reports false if ctx ended first.
+func nextChore(ctx context.Context) bool { return sleep(ctx, untilChore()) }
+
+// poll returns when done does, with true or an error, or when ctx ends.
+func poll(ctx context.Context, done func() (bool, error)) error {
+	for pause := firstPoll; ; pause = min(pause*3/2, lastPoll) {
+		if ok, err := done(); ok || err != nil {
+			return err
+		}
+		if !sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

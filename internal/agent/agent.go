@@ -175,7 +175,7 @@ func (a *agent) routes() http.Handler {
 	api.RenewNow.Handle(mux, a.renewNow)
 	api.FollowFloors.HandleStream(mux, a.tellFloors)
 	api.SalvageVolume.HandleStream(mux, a.salvage)
-	api.AskReport.Handle(mux, func(context.Context, rpc.None) (api.Report, error) { return changes(nil, a.hints()), nil })
+	api.AskReport.Handle(mux, func(context.Context, rpc.None) (api.Report, error) { return api.Changes(nil, a.hints()), nil })
 	api.Restart.Handle(mux, a.restartNow)
 	api.GetInventory.Handle(mux, a.inventory)
 	api.TakeBackup.Handle(mux, a.takeBackup)

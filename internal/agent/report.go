@@ -26,7 +26,7 @@ func (a *agent) report(addr string, due signal) {
 	var echo int64
 	for failing := false; due.wait(a.life); {
 		now := a.hints()
-		report := changes(known, now)
+		report := api.Changes(known, now)
 		report.Echo = echo
 		ctx, cancel := context.WithTimeout(a.life, reportTimeout)
 		ack, err := api.SendReport.Call(ctx, a.operators.client, addr, report)
@@ -42,22 +42,6 @@ func (a *agent) report(addr string, due signal) {
 			due.raise() // the operator can't use, or can't date, what it has just been sent
 		}
 	}
-}
-
-// changes returns the report that takes an operator from known to now. It is full if known is nil.
-func changes(known, now hints) api.Report {
-	report := api.Report{Full: known == nil}
-	for id, hint := range now {
-		if known[id] != hint {
-			report.Volumes = append(report.Volumes, hint)
-		}
-	}
-	for id := range known {
-		if _, ok := now[id]; !ok {
-			report.Gone = append(report.Gone, id)
-		}
-	}
-	return report
 }
 
 // hints describes every volume from memory alone.

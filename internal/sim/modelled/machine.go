@@ -1,0 +1,250 @@
+package modelled
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+	"requorum/internal/rpc"
+)
+
+// These are the real agent's.
+const (
+	reportTimeout = 2 * time.Second
+	renewEvery    = lease / 6
+	unleasedEvery = 500 * time.Millisecond
+)
+
+// machine is a modelled agent. It speaks the real calls over its own TLS connections.
+type machine struct {
+	orchestrator.Machine
+	// control is where all of its members answer.
+	control   string
+	client    *http.Client
+	operators map[fleet.OperatorID]string
+	dead      atomic.Bool
+	// news has a signal for each operator's stream of reports.
+	news []chan struct{}
+
+	mu      sync.Mutex // taken after a cluster's, if both are
+	volumes map[fleet.VolumeID]*volume
+	room    int
+}
+
+func (m *machine) all() []*volume {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Values(m.volumes))
+}
+
+// on calls f with a volume that is attached here, under its cluster's lock.
+func (m *machine) on(id fleet.VolumeID, f func(*volume) error) error {
+	m.mu.Lock()
+	v := m.volumes[id]
+	m.mu.Unlock()
+	err := error(fleet.Refuse(fleet.NotFound, "%s is not on %s", id, m.ID))
+	if v != nil {
+		v.locked(func() {
+			if v.machine == m {
+				err = f(v)
+			}
+		})
+	}
+	return err
+}
+
+// change is like on, after the time that the work takes, and has the result reported at once.
+func (m *machine) change(id fleet.VolumeID, takes time.Duration, f func(*volume) error) (rpc.None, error) {
+	time.Sleep(takes)
+	err := m.on(id, func(v *volume) error {
+		defer v.cluster.advance(time.Now())
+		return f(v)
+	})
+	for _, signal := range m.news {
+		select {
+		case signal <- struct{}{}:
+		default:
+		}
+	}
+	return rpc.None{}, err
+}
+
+// asMember refuses a call to a member that does not run here.
+func asMember(id fleet.Identity, f func(*volume) error) func(*volume) error {
+	return func(v *volume) error {
+		if !v.running || v.identity != id {
+			return fleet.Refuse(fleet.Mismatch, "member %s does not run here", id.Member)
+		}
+		return f(v)
+	}
+}
+
+// handler answers for the agent and its members. A dead machine is silent, and resets nothing.
+func (m *machine) handler() http.Handler {
+	mux := http.NewServeMux()
+	api.AskReport.Handle(mux, func(context.Context, rpc.None) (api.Report, error) {
+		return api.Changes(nil, m.hints()), nil
+	})
+	api.LookVolume.Handle(mux, m.look)
+	api.Testify.Handle(mux, func(_ context.Context, r api.TestifyRequest) (t fleet.Testimony, err error) {
+		_, err = m.change(r.Volume, readTime, func(v *volume) error {
+			if v.identity.Generation() > r.Seal && r.Seal != 0 {
+				return fleet.Refuse(fleet.Mismatch, "%s is in a later generation", r.Volume)
+			} else if r.Seal != 0 {
+				v.stop()
+			}
+			v.sealed = max(v.sealed, r.Seal)
+			t = v.testimony()
+			return nil
+		})
+		return t, err
+	})
+	api.Rewrite.Handle(mux, func(_ context.Context, r api.RewriteRequest) (rpc.None, error) {
+		return m.change(r.To.Volume, rewriteTime, func(v *volume) error { return v.rewrite(r) })
+	})
+	api.Run.Handle(mux, m.run)
+	api.RenewNow.Handle(mux, func(ctx context.Context, _ rpc.None) (rpc.None, error) {
+		err := m.renew(ctx, m.operators[fleet.OperatorID(rpc.Caller(ctx).Name)])
+		return rpc.None{}, err
+	})
+	api.LookMember.Handle(mux, func(_ context.Context, r api.LookRequest) (s api.MemberState, err error) {
+		if r.Prove > 0 {
+			time.Sleep(commitTime)
+		}
+		err = m.on(r.Identity.Volume, asMember(r.Identity, func(v *volume) error {
+			s = v.state()
+			s.Proved = r.Prove > 0 && s.Leader != 0
+			return nil
+		}))
+		return s, err
+	})
+	api.Propose.Handle(mux, func(_ context.Context, r api.ProposeRequest) (rpc.None, error) {
+		return m.change(r.Identity.Volume, commitTime, asMember(r.Identity, func(v *volume) error { return v.propose(r.Proposal) }))
+	})
+	api.Hash.Handle(mux, func(_ context.Context, r api.HashRequest) (api.HashReply, error) {
+		return api.HashReply{Revision: r.Revision}, nil // the model has no data that could differ
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if m.dead.Load() {
+			<-r.Context().Done()
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func (m *machine) look(_ context.Context, ref api.VolumeRef) (s api.VolumeState, _ error) {
+	_ = m.on(ref.Volume, func(v *volume) error { // one that is not here is not mounted
+		s = api.VolumeState{
+			Mounted: true, Address: v.where.Address, Identity: v.identity, Starts: v.starts, SealedThrough: v.sealed,
+			Running: v.running, Floors: fleet.Floors{},
+		}
+		for _, other := range v.cluster.volumes {
+			if other.last.Term.Generation() == other.identity.Generation() && other.identity.Member != 0 {
+				s.Floors[other.identity.Member] = other.floor()
+			}
+		}
+		return nil
+	})
+	return s, nil
+}
+
+func (m *machine) run(_ context.Context, p api.Permit) (rpc.None, error) {
+	id := p.Identity
+	_, err := m.change(id.Volume, 0, func(v *volume) error {
+		if v.identity != id || v.starts != p.Starts || v.sealed >= id.Generation() || v.where.Address.Peer == "" {
+			return fleet.Refuse(fleet.Mismatch, "the permit does not fit %s", id.Volume)
+		}
+		v.starts, v.running = v.starts+1, true
+		return nil
+	})
+	if err != nil {
+		return rpc.None{}, err
+	}
+	return m.change(id.Volume, bootTime, asMember(id, func(v *volume) error { v.booted = true; return nil }))
+}
+
+func (m *machine) hints() map[fleet.VolumeID]api.VolumeHint {
+	volumes := m.all()
+	hints := make(map[fleet.VolumeID]api.VolumeHint, len(volumes))
+	for _, v := range volumes {
+		v.locked(func() {
+			if v.machine == m {
+				hints[v.where.ID] = v.hint()
+			}
+		})
+	}
+	return hints
+}
+
+// report keeps one operator up to date, with one call in flight.
+func (m *machine) report(ctx context.Context, operator string, news chan struct{}) {
+	var known map[fleet.VolumeID]api.VolumeHint
+	var echo int64
+	for tick := time.Tick(api.ReportEvery); ctx.Err() == nil && !m.dead.Load(); {
+		now := m.hints()
+		report := api.Changes(known, now)
+		report.Echo = echo
+		call, cancel := context.WithTimeout(ctx, reportTimeout)
+		ack, err := api.SendReport.Call(call, m.client, operator, report)
+		cancel()
+		if known, echo = now, ack.Stamp; err != nil || ack.WantFull {
+			known = nil
+		}
+		select {
+		case <-tick:
+		case <-news:
+		}
+	}
+}
+
+// keepLeases renews with any operator. Leases never run out in the model: a run is too short.
+func (m *machine) keepLeases(ctx context.Context) {
+	operators := slices.Collect(maps.Values(m.operators))
+	due := time.Now().Add(rand.N(renewEvery))
+	for ; ctx.Err() == nil && !m.dead.Load(); time.Sleep(unleasedEvery) {
+		waits := slices.ContainsFunc(m.all(), func(v *volume) (unleased bool) {
+			v.cluster.mu.Lock()
+			defer v.cluster.mu.Unlock()
+			return v.running && !v.leased
+		})
+		if !waits && time.Now().Before(due) {
+			continue
+		}
+		if m.renew(ctx, operators[0]) == nil {
+			due = time.Now().Add(renewEvery)
+		} else {
+			operators = append(operators[1:], operators[0])
+		}
+	}
+}
+
+func (m *machine) renew(ctx context.Context, operator string) error {
+	var request api.LeaseRequest
+	for _, v := range m.all() {
+		v.locked(func() {
+			if v.running {
+				request.Members = append(request.Members, v.identity)
+			}
+		})
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	grant, err := api.RenewLease.Call(ctx, m.client, operator, request)
+	for _, id := range grant.Covers {
+		_ = m.on(id.Volume, asMember(id, func(v *volume) error { // it may have stopped since
+			v.leased = true
+			v.cluster.advance(time.Now())
+			return nil
+		}))
+	}
+	return err
+}

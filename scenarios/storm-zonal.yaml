@@ -1,5 +1,5 @@
 # The storm, with volumes that are out of reach while their zone is down. The 60 clusters are blocked
-# and silent, and their time to writable includes the zone's absence: the report has the time of its return.
+# and silent, and their time to writable includes the zone's absence. The report also times them from its return.
 fleet:
   world: {preset: reference, opsPerSecond: 5, burst: 10, volumes: zonal}
   topology: {zones: 3, racksPerZone: 4, machinesPerRack: 4, operators: 3}

@@ -17,8 +17,9 @@ import (
 
 const (
 	// noticeTime is how long an operator may go on calling a cluster healthy after a fault.
-	noticeTime  = 3 * time.Second
-	viewTimeout = 5 * time.Second
+	noticeTime     = 3 * time.Second
+	looksPerSecond = 10
+	viewTimeout    = 5 * time.Second
 	// progressEvery is the least time between two lines of progress.
 	progressEvery = 2 * time.Second
 )
@@ -118,21 +119,37 @@ func (d *Drill) look(ctx context.Context) error {
 
 // awaitHealthy keeps the traffic from starting on a fleet that is still busy with something else.
 func (d *Drill) awaitHealthy(ctx context.Context) error {
-	return d.poll(ctx, d.lookEvery(), func() error {
+	var stranger error
+	err := d.poll(ctx, d.lookEvery(), func() (err error) {
 		if err := d.look(ctx); err != nil {
 			return err
 		}
+		if i := slices.IndexFunc(d.clusters, func(c *cluster) bool { return c.view.State == "" }); i >= 0 {
+			stranger = fleet.Refuse(fleet.NotFound, "the fleet has no cluster called %s", d.clusters[i].spec.Name)
+			return nil
+		}
+		if d.original, err = d.Fleet.Ps(ctx); err != nil {
+			return err
+		}
+		members := membersByCluster(d.original)
 		for _, c := range d.clusters {
+			if n := len(members[c.spec.Name]); n != c.spec.Members {
+				return fmt.Errorf("%s has %d processes before any fault, and the scenario gives it %d members", c.spec.Name, n, c.spec.Members)
+			}
 			if c.view.State != api.Healthy {
-				return fmt.Errorf("%s is %s before any fault", c.spec.Name, cmp.Or(c.view.State, api.Unknown))
+				return fmt.Errorf("%s is %s before any fault", c.spec.Name, c.view.State)
 			}
 			c.initial, c.before, c.viewed, c.wholeSince = c.view.Generation, c.view.Generation, 0, 0
 		}
 		return nil
 	})
+	return cmp.Or(stranger, err)
 }
 
-func (d *Drill) lookEvery() time.Duration { return traffic.ProbeEvery(len(d.scenario.Fleet.Clusters)) }
+// lookEvery grows with the shards, so that together they are no load on the operators.
+func (d *Drill) lookEvery() time.Duration {
+	return max(traffic.ProbeEvery(len(d.scenario.Fleet.Clusters)), time.Duration(d.options.Shards)*time.Second/looksPerSecond)
+}
 
 // observe follows the subject's view until ctx ends, and tells of progress.
 func (d *Drill) observe(ctx context.Context) {
@@ -144,13 +161,14 @@ func (d *Drill) observe(ctx context.Context) {
 		if d.now() < saidAt+progressEvery {
 			continue
 		}
-		if line := d.progress(); line != said && ctx.Err() == nil {
+		if line := d.progress(); line != said && line != "" && ctx.Err() == nil {
 			said, saidAt = line, d.now()
 			d.logf("%6.1f s  %s", saidAt.Seconds(), line)
 		}
 	}
 }
 
+// progress is empty just after a fault, when the last probes don't show it yet.
 func (d *Drill) progress() string {
 	var writable, whole, renewed, blocked int
 	for _, c := range d.clusters {
@@ -160,6 +178,9 @@ func (d *Drill) progress() string {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if n := len(d.events); n > 0 && d.now() < time.Duration(d.events[n-1].At)+progressEvery/2 {
+		return ""
+	}
 	for _, c := range d.clusters {
 		if c.whole() {
 			whole++

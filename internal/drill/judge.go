@@ -84,7 +84,9 @@ func (d *Drill) judge(ctx context.Context, length time.Duration) *report.Report 
 		result := d.result(c, h)
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		r.Clusters, d.problems = append(r.Clusters, result), append(d.problems, c.shortfalls(result)...)
+		if r.Clusters = append(r.Clusters, result); !d.aborted {
+			d.problems = append(d.problems, c.shortfalls(result)...)
+		}
 		traffic.add(h.Ops, cmp.Or(d.first.From, length))
 		if !c.lostQuorum && len(result.Outages) > 0 {
 			recordLatency(&r.Latency, h.Ops, d.first.From, time.Duration(result.Outages[0].To), repaired)
@@ -105,6 +107,7 @@ func (d *Drill) history(ctx context.Context, c *cluster) *history.History {
 		if final, err = c.tenant.ReadFinal(ctx); err != nil {
 			d.problem("%s could not be read back: %v", c.spec.Name, err)
 		}
+	case d.aborted:
 	case c.view.State != api.Blocked || c.group.Outcome != Blocked && c.group.Outcome != Either:
 		d.problem("%s could not be read back: it is not writable", c.spec.Name)
 	}

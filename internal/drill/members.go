@@ -69,7 +69,20 @@ func (d *Drill) Members(ctx context.Context, name fleet.ClusterName, selector st
 	return d.pick(ctx, d.byName[name], selector, running)
 }
 
-func (d *Drill) choose(ctx context.Context, s Step, clusters []*cluster) (map[*cluster][]Member, []sim.Process, error) {
+// choose picks a step's members. A phase can come before their processes do, so a signal waits for them.
+func (d *Drill) choose(ctx context.Context, s Step, clusters []*cluster) (hit map[*cluster][]Member, running []sim.Process, err error) {
+	early := s.When != "" && s.Do == Signal && cmp.Or(s.Process, MemberProcess) == MemberProcess && s.Signal != syscall.SIGCONT
+	timeout := d.poll(ctx, phaseEvery, func() error {
+		hit, running, err = d.chooseNow(ctx, s, clusters)
+		if err == nil && early && !slices.ContainsFunc(flatten(hit), func(m Member) bool { return m.PID != 0 }) {
+			return errors.New("no such member is running")
+		}
+		return nil
+	})
+	return hit, running, cmp.Or(err, timeout)
+}
+
+func (d *Drill) chooseNow(ctx context.Context, s Step, clusters []*cluster) (map[*cluster][]Member, []sim.Process, error) {
 	running, err := d.Fleet.Ps(ctx)
 	if err != nil {
 		return nil, nil, err

@@ -70,6 +70,10 @@ type Drill struct {
 	clusters []*cluster
 	byName   map[fleet.ClusterName]*cluster
 	meter    meter
+	// aborted is set if a step failed, so that no outcome can be expected.
+	aborted bool
+	// original are the processes before any fault.
+	original []sim.Process
 
 	// mu guards what follows, and each cluster's state.
 	mu sync.Mutex
@@ -196,12 +200,11 @@ func (d *Drill) prepare(ctx context.Context) error {
 		}
 	}
 	d.logf("loading %s into %d clusters", humanize.Bytes(uint64(data)), len(d.clusters))
-	processes, err := d.Fleet.Ps(ctx)
-	if err != nil {
+	if err := d.awaitHealthy(ctx); err != nil {
 		return err
 	}
-	members := membersByCluster(processes)
-	err = each(ctx, d.clusters, fanOut, func(ctx context.Context, c *cluster) (err error) {
+	members := membersByCluster(d.original)
+	err := each(ctx, d.clusters, fanOut, func(ctx context.Context, c *cluster) (err error) {
 		config := traffic.Config{
 			Cluster: c.spec.Name, Seed: d.options.Seed, Writes: c.rate, PreloadBytes: c.group.Data,
 			ProbeEvery: traffic.ProbeEvery(len(sc.Fleet.Clusters)), SpyEvery: sc.SpyEvery,
@@ -250,6 +253,7 @@ func (d *Drill) exercise(ctx context.Context) time.Duration {
 	wg.Go(func() { d.observe(running) })
 	for i, s := range d.scenario.Faults {
 		if err := d.step(ctx, s); err != nil {
+			d.aborted = true
 			d.problem("step %d, %s: %v", i+1, s, err)
 			return d.now()
 		}

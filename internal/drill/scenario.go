@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"requorum/internal/fleet"
 	"requorum/internal/fleetfile"
 	"requorum/internal/sim"
@@ -189,7 +191,7 @@ func (s Step) String() string {
 		words[0] = "custom fault"
 	}
 	if s.Do == Signal {
-		words = append(words, "("+s.Signal.String()+")", s.Process)
+		words = append(words, unix.SignalName(s.Signal), s.Process)
 	}
 	if s.perCluster() {
 		words = append(words, s.Group, s.Members, string(s.Damage))

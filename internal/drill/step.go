@@ -24,7 +24,7 @@ func (d *Drill) injects() bool { return d.options.Shard == 0 && !d.options.Outsi
 
 func (d *Drill) step(ctx context.Context, s Step) error {
 	if s.simulated() && !d.injects() {
-		return d.witness(ctx, s)
+		return d.account(ctx, s)
 	}
 	if err := sleep(ctx, s.At-d.now()); err != nil {
 		return err
@@ -64,7 +64,7 @@ func (d *Drill) act(ctx context.Context, s Step, clusters []*cluster) error {
 	if s.Do != "" && s.perCluster() {
 		hit, running, err = d.choose(ctx, s, clusters)
 	} else {
-		running, err = d.Fleet.Ps(ctx)
+		running, err = d.running(ctx)
 	}
 	if err != nil {
 		return err
@@ -91,12 +91,21 @@ func (d *Drill) act(ctx context.Context, s Step, clusters []*cluster) error {
 	return err
 }
 
-// witness keeps account of a fault that another process injects.
-func (d *Drill) witness(ctx context.Context, s Step) error {
+// running lists the processes before a fault. Asking a thousand hosts would delay the first fault,
+// and load them as it strikes, so a running fleet is taken to be as it was.
+func (d *Drill) running(ctx context.Context) ([]sim.Process, error) {
+	if d.options.Attach && d.first.To == 0 {
+		return d.original, nil
+	}
+	return d.Fleet.Ps(ctx)
+}
+
+// account notes a fault that another process injects.
+func (d *Drill) account(ctx context.Context, s Step) error {
 	if err := sleep(ctx, s.At-outsideMargin-d.now()); err != nil {
 		return err
 	}
-	running, err := d.Fleet.Ps(ctx)
+	running, err := d.running(ctx)
 	if err != nil {
 		return err
 	}

@@ -153,6 +153,8 @@ type Summary struct {
 	Writable  *Spread `json:"writable"`
 	TwoVoters Spread  `json:"twoVoters,omitzero"`
 	FullSize  Spread  `json:"fullSize"`
+	// Unblocked counts from the last step, over the clusters that were blocked and then served.
+	Unblocked Spread `json:"unblocked,omitzero"`
 	// LostQuorum and KeptQuorum count clusters. The outage and latencies are of those that kept it.
 	LostQuorum    int     `json:"lostQuorum"`
 	KeptQuorum    int     `json:"keptQuorum"`
@@ -208,6 +210,12 @@ func (r *Report) Summarize() {
 	}
 	s.TwoVoters = spread(r.where(func(c Cluster) bool { return c.TwoVoters != 0 }), func(c Cluster) Seconds { return c.TwoVoters })
 	s.FullSize = spread(r.where(func(c Cluster) bool { return c.Hit && c.Serves }), func(c Cluster) Seconds { return c.FullSize })
+	s.Unblocked = spread(r.where(func(c Cluster) bool { return c.Blocked != nil && c.Serves && len(r.Events) > 0 }), func(c Cluster) Seconds {
+		if len(c.Outages) == 0 || c.Outages[0].To == Never {
+			return Never
+		}
+		return max(c.Outages[0].To-r.Events[len(r.Events)-1].At, 0)
+	})
 	s.P99Before, s.P99InRepair, s.P99After = r.Latency.Before.p99(), r.Latency.InRepair.p99(), r.Latency.After.p99()
 	for _, h := range r.Latency.Windows {
 		s.WorstP99 = max(s.WorstP99, h.p99())

@@ -77,6 +77,9 @@ func (r *Report) Text(w io.Writer) {
 	if s.TwoVoters.Clusters > 0 {
 		fmt.Fprintf(table, "time to two voters\t%s\n", s.TwoVoters)
 	}
+	if s.Unblocked.Clusters > 0 {
+		fmt.Fprintf(table, "blocked, then writable\t%s after the last step, over %d clusters\n", s.Unblocked, s.Unblocked.Clusters)
+	}
 	if s.FullSize.Clusters > 0 {
 		fmt.Fprintf(table, "time to full size\t%s, over %d clusters\n", s.FullSize, s.FullSize.Clusters)
 	}

@@ -16,7 +16,7 @@ news would then hold up thirty-nine others.
 A refused override does not print the new plan's ID, only the command that shows it with its loss. An ID in the
 error would be pasted.
 
-The first version required a fresh block for every request. That left an override stuck if it turned out to need
+The first version required a fresh block for every request. That would have left an override stuck if it turned out to need
 `--confirm-stopped` and the cluster no longer showed as blocked. Now a request that names the pending plan only adds
 that word, and it is recorded as a second override under the name of whoever gave it.
 

@@ -9,7 +9,7 @@ count on the revision not moving.
 | Delete a key that does not exist | Yes | No | **No** |
 | A transaction with a put whose condition is false | Yes | No | Yes |
 
-The first was ruled out on paper. The second was built, and passed on healthy, recovered and blocked clusters. It
+The first was ruled out on paper. The second was built, and gave the right answer on healthy, recovered and blocked clusters. It
 was wrong: etcd allows deletes under a NOSPACE alarm, so that a tenant can make room. With the alarm raised on a
 real cluster, `verify` printed that 1 of 1 took a write.
 

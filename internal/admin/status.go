@@ -154,7 +154,7 @@ func limit(s api.Status, machines []api.MachineView, held holds) string {
 	case working > 0 && room <= 0:
 		return "no live machine has room for another volume"
 	case longest != "":
-		return fmt.Sprintf("the queue for %s, where %d steps wait", longest, s.Waiting[longest])
+		return fmt.Sprintf("the queue for %s (%d waiting)", longest, s.Waiting[longest])
 	case held.overridden > 0 && held.overridden >= s.Counts.Recovering:
 		return "the overrides, which wait until the missing members can no longer answer"
 	case working > 0:

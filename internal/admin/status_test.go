@@ -79,8 +79,9 @@ func TestTimeLeftIsExtrapolatedOnlyFromRecentProgress(t *testing.T) {
 	}
 	require.Zero(t, leftAt(0, 0))
 	require.Zero(t, leftAt(1, 100))
-	require.Equal(t, 20*time.Second, leftAt(6, 80))
-	require.Equal(t, 10*time.Second, leftAt(11, 50))
+	require.Zero(t, leftAt(6, 80), "one drop gives no rate")
+	require.Equal(t, 15*time.Second, leftAt(11, 60))
+	require.Equal(t, 10*time.Second, leftAt(12, 50))
 	require.Zero(t, leftAt(60, 50), "it has stalled")
 }
 
@@ -102,7 +103,7 @@ func TestWhatLimitsProgress(t *testing.T) {
 	require.Contains(t, limitOf(view, fleet.Settings{}, fleet.Cluster{Spec: fleet.Spec{Name: "Recovering0"}, Pause: pause}), "is paused")
 	require.Contains(t, limitOf(view, fleet.Settings{}, fleet.Cluster{Override: new(fleet.Override)}), "the overrides")
 	view.Waiting = map[string]int{"attach": 30, "start": 4}
-	require.Equal(t, "the queue for attach, where 30 steps wait", limitOf(view, fleet.Settings{}))
+	require.Equal(t, "the queue for attach (30 waiting)", limitOf(view, fleet.Settings{}))
 	for i := range view.Machines {
 		view.Machines[i].Capacity = 4
 	}

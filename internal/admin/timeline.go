@@ -72,23 +72,24 @@ func (p progress) after(view api.Overview, now time.Time) progress {
 	return p
 }
 
-// timeLeft extrapolates the fall of a count from its highest point in the window. It is zero if
-// the count has not fallen, since any figure would be a guess.
+// timeLeft extrapolates the fall of a count within the window, from its first drop below its highest
+// point. The wait for that drop is the latency of one recovery, and says nothing of their rate. The
+// result is zero until there has been a second drop, since any figure would be a guess.
 func (p progress) timeLeft(now time.Time, count func(api.Counts) int) time.Duration {
-	left := count(p.samples[len(p.samples)-1].Counts)
-	highest, at, until, earliest := left, now, now, now.Add(-rateWindow)
-	for _, s := range slices.Backward(p.samples) {
-		if !until.After(earliest) {
+	last := len(p.samples) - 1
+	left, highest, top := count(p.samples[last].Counts), 0, last
+	for i := last; i >= 0; i-- {
+		if n := count(p.samples[i].Counts); n > highest {
+			highest, top = n, i
+		}
+		if p.samples[i].At.Before(now.Add(-rateWindow)) {
 			break
 		}
-		// The time spent at the highest point counts: it is how long the next ones take too.
-		if count(s.Counts) >= highest {
-			highest, at = count(s.Counts), slices.MaxFunc([]time.Time{s.At, earliest}, time.Time.Compare)
-		}
-		until = s.At
 	}
-	if left == 0 || highest == left {
+	drop := p.samples[min(top+1, last)]
+	done := count(drop.Counts) - left
+	if left == 0 || done <= 0 {
 		return 0
 	}
-	return max(time.Second, (now.Sub(at) * time.Duration(left) / time.Duration(highest-left)).Round(time.Second))
+	return max(time.Second, (now.Sub(drop.At) * time.Duration(left) / time.Duration(done)).Round(time.Second))
 }

@@ -66,7 +66,7 @@ func spawn(binary string, c member.Config, logPath string) (*process, error) {
 	cmd.Env = append(os.Environ(), c.Env()...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
+	if err := member.Start(cmd); err != nil {
 		return nil, err
 	}
 	p, err := newProcess(cmd.Process.Pid, c)

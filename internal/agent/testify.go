@@ -243,6 +243,9 @@ func settleDurably(dir string, lock *volume.Lock) (volume.Manifest, error) {
 	if err := syncDirs(dir); err != nil {
 		return m, err
 	}
+	if err := etcddir.Discard(volume.DataDir(dir)); err != nil { // half of a new log, or all of the old
+		return m, err
+	}
 	return m, lock.Write(m)
 }
 

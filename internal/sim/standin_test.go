@@ -119,16 +119,16 @@ const (
 // A bench is a bare fleet, with stand-ins for members.
 type bench struct {
 	*sim.Fleet
-	t *testing.T
+	t testing.TB
 }
 
-func upBare(t *testing.T, dir, preset string) bench {
+func upBare(t testing.TB, dir, preset string) bench {
 	file := fleetfile.Default()
 	file.World.Preset, file.Topology.MachinesPerRack, file.Topology.VolumesPerMachine = preset, 2, 2
 	return bench{up(t, dir, sim.Options{File: &file, Bare: true}), t}
 }
 
-func up(t *testing.T, dir string, o sim.Options) *sim.Fleet {
+func up(t testing.TB, dir string, o sim.Options) *sim.Fleet {
 	t.Cleanup(func() { _ = sim.Down(context.Background(), dir) })
 	f, err := sim.Up(t.Context(), dir, o)
 	require.NoError(t, err)
@@ -167,7 +167,7 @@ type line struct {
 	replies *bufio.Reader
 }
 
-func dial(t *testing.T, addr string) *line {
+func dial(t testing.TB, addr string) *line {
 	var conn net.Conn
 	require.Eventually(t, func() bool { conn, _ = net.Dial("tcp", addr); return conn != nil }, patience, glance)
 	t.Cleanup(func() { _ = conn.Close() })
@@ -186,7 +186,7 @@ func (l *line) within(d time.Duration, order string) (string, error) {
 func (l *line) say(order string) string { return must(l.within(patience, order)) }
 
 // find returns the processes with a role and, unless it is empty, a name.
-func find(t *testing.T, f *sim.Fleet, role, name string) (found []sim.Process) {
+func find(t testing.TB, f *sim.Fleet, role, name string) (found []sim.Process) {
 	for _, p := range must(f.Ps(t.Context())) {
 		if p.Role == role && (name == "" || p.Name == name) {
 			found = append(found, p)

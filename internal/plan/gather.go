@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"requorum/internal/admission"
+	"requorum/internal/api"
 	"requorum/internal/evidence"
 	"requorum/internal/fleet"
 )
@@ -65,8 +66,14 @@ func (p *planner) resumable(m fleet.Member) bool {
 func (p *planner) leaderless(members []fleet.Member) bool {
 	return p.lasted("leaderless", "", !slices.ContainsFunc(members, func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
-		return s.BadCertificate || s.Member != nil && (!s.Member.Booted || s.Member.Leader != 0)
+		return s.BadCertificate || s.Member != nil && (!s.Member.Booted || s.Member.Leader != 0 && timesOut(m, *s.Member))
 	}), electionGrace)
+}
+
+// timesOut reports whether a member would notice that its leader is gone. One that has yet to hear
+// of its own promotion never campaigns, and so goes on naming a dead leader for ever.
+func timesOut(m fleet.Member, state api.MemberState) bool {
+	return slices.Contains(state.Membership.Voters(), m.ID)
 }
 
 // gather moves the need volumes that are furthest along, and the rest as hedges: they must move

@@ -1,0 +1,162 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+)
+
+func TestARecoveryStepByStep(t *testing.T) {
+	s := healthy(3)
+	s.kill(2, 3)
+	s.loseQuorum()
+	require.Contains(t, s.next(), "detach c.2 on m2")
+	require.Equal(t, fleet.Open, s.Cluster.Phase, "it closes only once a majority is in reach")
+
+	s.arrive(2, 4)
+	require.Subset(t, s.next(), []string{"seal c.1 on m1", "seal c.2 on m4"})
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+
+	s.testify(1, 11, 1)
+	s.testify(2, 12, 0)
+	require.Contains(t, s.next(), "seal c.2 on m4")
+	require.Nil(t, s.last.Certificate, "a volume that was only read does not count")
+
+	s.testify(2, 12, 1)
+	s.next()
+	require.Equal(t, vol(2), s.last.Certificate.Origin.Source)
+	require.EqualValues(t, 2, s.Cluster.Generation)
+	require.EqualValues(t, 1, s.Cluster.Opened)
+	for _, m := range s.Cluster.Members {
+		require.EqualValues(t, 2, m.ID.Generation())
+		require.EqualValues(t, 1, m.Former.Generation())
+	}
+
+	s.see(2, func(v *Seen) { v.Agent.Address = address(4) })
+	require.Subset(t, s.next(), []string{"rewrite c.1 as warm on m1", "rewrite c.2 as source on m4"})
+
+	source := &api.MemberState{Booted: true, Proved: true, Leader: s.member(2).ID, Membership: fleet.Membership{{ID: s.member(2).ID, URLs: []string{address(4).PeerURL()}}}}
+	s.see(2, func(v *Seen) { v.Agent.Identity, v.Member = s.Cluster.Identity(*s.member(2)), source })
+	s.see(1, func(v *Seen) {
+		v.Agent.Identity, v.Member = s.Cluster.Identity(*s.member(1)), &api.MemberState{Booted: true}
+	})
+	require.Contains(t, s.next(), "propose add-learner 200000004 through c.2")
+
+	source.Membership = append(fleet.Membership{{ID: s.member(1).ID, Learner: true, URLs: []string{address(1).PeerURL()}}}, source.Membership...)
+	require.Contains(t, s.next(), "propose promote 200000004 through c.2")
+	require.Equal(t, s.member(1).ID, s.Cluster.Proposal.CaughtUp)
+	require.Equal(t, fleet.Opening, s.Cluster.Phase, "one copy is too few (rule 6)")
+
+	source.Membership = source.Membership.Sorted()
+	source.Membership[0].Learner = false
+	require.Subset(t, s.next(), []string{"renew c.1 on m1", "renew c.2 on m4"})
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+	require.EqualValues(t, 2, s.Cluster.Opened)
+}
+
+func TestRule1ProofOfQuorumOutranksEveryHint(t *testing.T) {
+	s := healthy(3)
+	s.kill(2, 3)
+	s.after(time.Hour)
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+	require.Equal(t, Repair, s.last.Verdict)
+}
+
+func TestMembersThatCanResumeAreNotForced(t *testing.T) {
+	s := healthy(3)
+	s.Floors[s.member(2).ID] = fleet.Floor{Commit: entry(9)}
+	for n := 1; n <= 3; n++ {
+		s.see(n, func(v *Seen) { v.Member, v.Agent.Running = nil, false })
+	}
+	require.Equal(t, []string{"run c.1 on m1", "run c.2 on m2", "run c.3 on m3"}, s.next())
+	require.Equal(t, fleet.Floor{Starts: 1, Commit: entry(9)}, s.last.Steps[1].Run.Floor, "the permit carries the floor (rule 7)")
+	require.Nil(t, s.last.Record)
+}
+
+func TestAnUnwittingVoterDoesNotKeepADeadLeaderAlive(t *testing.T) {
+	s := healthy(3)
+	s.kill(1)
+	s.loseQuorum()
+	s.see(2, func(v *Seen) { v.Member.Leader, v.Member.Membership[1].Learner = s.member(1).ID, true })
+	s.after(electionGrace)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}
+
+func TestRule2AClosedGenerationGetsNoPermit(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Phase = fleet.Closing
+	s.see(3, func(v *Seen) { v.Member, v.Agent.Running = nil, false })
+	require.Equal(t, []string{"seal c.1 on m1", "seal c.2 on m2", "seal c.3 on m3"}, s.next())
+	require.Equal(t, fleet.Closing, s.Cluster.Phase, "even though it has a quorum again")
+}
+
+func TestRule10BlocksUntilAVolumeReturns(t *testing.T) {
+	s := healthy(3)
+	s.strand(2, 3)
+	require.Equal(t, []string{"read c.1 on m1"}, s.next())
+
+	s.testify(1, 12, 0)
+	s.after(time.Hour)
+	require.Equal(t, Blocked, s.last.Verdict)
+	require.Equal(t, []fleet.VolumeID{vol(2), vol(3)}, s.Cluster.Blocked.Missing)
+	require.Equal(t, fleet.Open, s.Cluster.Phase, "so that its members can simply come back")
+
+	s.arrive(3, 4)
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+	require.Nil(t, s.Cluster.Blocked)
+}
+
+func TestRule11AnOverrideWaitsOutTheLease(t *testing.T) {
+	s := overridden()
+	s.after(lease)
+	require.Nil(t, s.last.Certificate, "clocks may run at different rates")
+
+	s.memory = nil
+	s.after(lease)
+	require.Nil(t, s.last.Certificate, "an operator that takes over starts again")
+
+	s.Now = s.Now.Add(lease / 10)
+	s.next()
+	require.NotNil(t, s.last.Certificate.Override)
+	require.Len(t, s.Cluster.Retired, 2)
+	for _, r := range s.Cluster.Retired {
+		require.True(t, r.Keep, "%s may hold the lost writes", r.Volume)
+	}
+}
+
+func TestRule11AVoterThatIsLeavingFencesNobody(t *testing.T) {
+	s := overridden()
+	s.member(1).Evict = &fleet.Eviction{}
+	s.after(time.Hour)
+	require.Nil(t, s.last.Certificate)
+
+	s.Cluster.Override.ConfirmedStopped = true
+	s.next()
+	require.NotNil(t, s.last.Certificate)
+}
+
+func TestAnOverriddenSourceIsRewrittenDespiteItsFormerFaults(t *testing.T) {
+	s := overridden()
+	s.after(2 * lease)
+	s.see(1, func(v *Seen) { v.Agent.Fault, v.Agent.Crashes = fleet.Refuse(fleet.Damaged, "its log"), crashLoop })
+	require.Contains(t, s.next(), "rewrite c.1 as source on m1")
+
+	s.see(1, func(v *Seen) { v.RewriteFailed = fleet.Refuse(fleet.Damaged, "its database") })
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase, "a failed rewrite does abandon the generation")
+}
+
+func TestANewClusterIsARecoveryFromNothing(t *testing.T) {
+	s := healthy(3)
+	s.Cluster, s.Volumes = fleet.NewCluster("uid", fleet.Spec{Name: "c", Members: 3, Layout: []string{"z5", "r4", "m1"}}), nil
+	s.next()
+	require.EqualValues(t, 1, s.last.Certificate.Generation)
+	require.Equal(t, []string{"create c.1 on m5", "create c.2 on m4", "create c.3 on m1"}, s.next())
+	require.Equal(t, orchestrator.Create, s.last.Steps[0].Call().Verb)
+}

@@ -1,0 +1,146 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+)
+
+func TestAHealthyClusterIsLeftAlone(t *testing.T) {
+	s := healthy(5)
+	require.Empty(t, s.after(time.Hour))
+	require.Nil(t, s.last.Record)
+	require.Equal(t, None, s.last.Verdict)
+}
+
+func TestRule1CouldNotCheckIsNotDamaged(t *testing.T) {
+	for reason, atOnce := range map[fleet.Reason]bool{fleet.Damaged: true, fleet.RolledBack: true, fleet.Unchecked: false} {
+		s := healthy(3)
+		s.see(3, func(v *Seen) { v.Member, v.Agent.Running, v.Agent.Fault = nil, false, fleet.Refuse(reason, "") })
+		require.NotContains(t, s.next(), "run c.3 on m3")
+		require.Equal(t, atOnce, s.member(3).Evict != nil, reason)
+	}
+}
+
+func TestRule1OnlyRetiredVolumesOfAWholeVerifiedClusterAreDeleted(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*scene)
+		want   bool
+	}{
+		"whole and verified":      {func(*scene) {}, true},
+		"not verified":            {func(s *scene) { s.Cluster.Verified = s.Cluster.Verified[1:] }, false},
+		"a member down":           {func(s *scene) { s.kill(3) }, false},
+		"given up by an override": {func(s *scene) { s.Cluster.Retired[0].Keep = true }, false},
+	} {
+		s := healthy(3)
+		s.Cluster.Retired = []fleet.Retired{{Volume: vol(9)}}
+		s.see(9, func(v *Seen) { v.Where = orchestrator.Volume{Version: 1, Status: orchestrator.Available} })
+		c.change(s)
+		if steps := s.next(); c.want {
+			require.Equal(t, []string{"delete c.9"}, steps, name)
+		} else {
+			require.NotContains(t, steps, "delete c.9", name)
+		}
+	}
+}
+
+func TestRule9ReplacesAVoterOneChangeAtATime(t *testing.T) {
+	s := healthy(3)
+	s.see(3, func(v *Seen) { *v = Seen{Where: orchestrator.Volume{Version: 2, Status: orchestrator.Gone}} })
+	s.next()
+	require.True(t, s.member(4).Fresh)
+
+	s.Cluster.Members, s.Cluster.Serial = s.Cluster.Members[:3], 3
+	s.add(fleet.Joining)
+	leader := s.Volumes[vol(1)].Member
+	s.Volumes[vol(2)].Member.Proved = false
+	require.Equal(t, []string{"propose add-learner 100000004 through c.1"}, s.next())
+	require.Equal(t, leader.Membership, s.Cluster.Proposal.From)
+
+	s.member(4).Role = fleet.Learner
+	leader.Membership, leader.Commit = s.membership(), 10+catchUpSlack+1
+	require.Empty(t, s.next(), "the learner is far behind")
+
+	leader.Commit = 10
+	require.Equal(t, []string{"propose remove 100000003 through c.1"}, s.next())
+	require.Equal(t, s.member(4).ID, s.Cluster.Proposal.CaughtUp)
+
+	leader.Membership = append(leader.Membership[:2:2], leader.Membership[3])
+	require.Equal(t, []string{"propose promote 100000004 through c.1"}, s.next())
+	require.True(t, s.Cluster.HasRetired(vol(3)))
+}
+
+func TestRule9ASoundVoterMovesAsItself(t *testing.T) {
+	s := healthy(3)
+	s.kill(3)
+	require.Empty(t, s.next())
+	require.Equal(t, []string{"detach c.3 on m3"}, s.after(silentGrace))
+
+	s.arrive(3, 4)
+	s.see(3, func(v *Seen) { v.Agent.Address = address(4) })
+	require.ElementsMatch(t, []string{"run c.3 on m4", "propose update-url 100000003 through c.1"}, s.next())
+	require.Nil(t, s.member(3).Evict)
+}
+
+func TestALeaderHandsOverBeforeItIsRemoved(t *testing.T) {
+	s := healthy(3)
+	s.add(fleet.Voter)
+	s.member(1).Evict = &fleet.Eviction{}
+	require.Equal(t, []string{"hand-over c.1 on m1"}, s.next())
+}
+
+func TestAJoinerCanTakeADepartedVotersAddress(t *testing.T) {
+	s := healthy(3)
+	s.add(fleet.Joining)
+	s.see(3, func(v *Seen) { *v = Seen{Where: orchestrator.Volume{Version: 2, Status: orchestrator.Gone}} })
+	s.see(4, func(v *Seen) { v.Agent.Address = address(3) })
+	require.Equal(t, []string{"propose update-url 100000003 through c.1"}, s.next())
+
+	for n := 1; n <= 2; n++ {
+		s.Volumes[vol(n)].Member.Membership[2].URLs = s.Cluster.Proposal.URLs
+	}
+	require.Equal(t, []string{"propose add-learner 100000004 through c.1"}, s.next())
+}
+
+func TestASurplusVoterLeavesWithoutWaitingForRoom(t *testing.T) {
+	s := healthy(3)
+	s.add(fleet.Voter)
+	s.kill(5)
+	s.member(2).Evict, s.member(3).Evict = &fleet.Eviction{}, &fleet.Eviction{}
+	require.Equal(t, []string{"propose remove 100000002 through c.1"}, s.next())
+}
+
+func TestAVolumeTiedToAFullZoneIsReplaced(t *testing.T) {
+	for zone, replaced := range map[string]bool{"z3": true, "": false} {
+		s := healthy(3)
+		s.kill(3, 4, 5)
+		s.see(3, func(v *Seen) { v.Where.Machine, v.Where.Zone = "", zone })
+		s.after(replaceGrace)
+		require.Equal(t, replaced, s.member(3).Evict != nil, "zone %q", zone)
+	}
+}
+
+func TestADivergedMinorityIsTakenOutOfService(t *testing.T) {
+	compare := func(hashes ...uint32) *scene {
+		s := healthy(3)
+		s.Comparison = &Comparison{}
+		for i, hash := range hashes {
+			(*s.Comparison)[s.member(i+1).ID] = api.HashReply{Hash: hash, Revision: 7}
+		}
+		s.next()
+		s.Comparison = nil
+		return s
+	}
+	s := compare(1, 1, 2)
+	require.True(t, s.member(3).Evict.Unsound)
+	require.Contains(t, s.next(), "seal c.3 on m3")
+
+	s = compare(1, 2)
+	require.NotEmpty(t, s.Cluster.Dispute, "one against one needs a person")
+	require.Nil(t, s.member(2).Evict)
+}

@@ -205,6 +205,7 @@ func (m *machine) run(d *disk, permit api.Permit, known fleet.Floors, reply func
 	}
 	id := permit.Identity
 	w.trusted(&d.contents, known[id.Member].Merge(m.floors[id.Member]))
+	w.starting(d, id)
 	d.manifest = d.settled()
 	d.manifest.Starts++
 	starts := d.manifest.Starts

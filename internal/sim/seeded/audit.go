@@ -23,6 +23,9 @@ func (w *world) recorded(before, after fleet.Cluster) {
 	if before.Blocked == nil && after.Blocked != nil {
 		w.count("blocked")
 	}
+	if before.Phase != after.Phase {
+		w.reached(map[fleet.Phase]string{fleet.Closing: "closed", fleet.Opening: "certified", fleet.Open: "opened"}[after.Phase], nil, nil)
+	}
 	if after.Opened == before.Opened {
 		return
 	}
@@ -60,7 +63,7 @@ func (w *world) keptGuarantee(told fleet.Block, old, first *entry) {
 }
 
 // judged checks a decision that the ledger has taken. witnessed is what each volume really held.
-func (w *world) judged(o *operator, p *pass, d plan.Decision, witnessed map[fleet.VolumeID]contents) {
+func (w *world) judged(o *operator, p *pass, d plan.Decision, witnessed map[fleet.VolumeID]witnessed) {
 	t, was := &w.truth, p.Cluster
 	if was.Phase != fleet.Closing && d.Record.Phase == fleet.Closing {
 		w.count("closed while " + string(was.Phase))
@@ -78,21 +81,61 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision, witnessed map[flee
 		w.breach("close before deciding", "generation %d was %s", was.Generation, was.Phase)
 	}
 	if cert.Override != nil {
-		w.overridden(was, *d.Record, cert, witnessed[cert.Origin.Source])
+		w.overridden(was, *d.Record, cert, witnessed[cert.Origin.Source].contents)
 		return
 	}
 	problems, floors := evidence.Judge(cert.Case).Problems, p.knownFloors()
+	var sound []fleet.MemberID
 	for _, witness := range cert.Case.Witnesses {
-		if held := witnessed[witness.Volume]; problems[witness.Volume] == nil {
-			w.trusted(&held, floors[witness.Member])
+		if problems[witness.Volume] != nil {
+			continue
+		}
+		held := witnessed[witness.Volume]
+		if id := held.settled().Identity; held.running || held.manifest.SealedThrough < was.Generation || held.damage != intact || id.UID != uid || id.Volume != witness.Volume {
+			w.breach("only sealed, intact volumes count", "%s does, with %+v", witness.Volume, held.manifest)
+		}
+		w.trusted(&held.contents, floors[witness.Member])
+		sound, t.sealed[witness.Volume] = append(sound, witness.Member), was.Generation
+	}
+	if t.override != nil {
+		return
+	}
+	tip := t.tips[was.Opened]
+	_, last, _ := witnessed[cert.Origin.Source].span()
+	for id, floor := range floors {
+		if id.Generation() == was.Opened && floor.Commit.Index > last.Index {
+			w.breach("the source holds every commit reported", "it ends at %v, below a floor", last.Position)
 		}
 	}
-	if t.override == nil {
-		source := witnessed[cert.Origin.Source]
-		if _, last, _ := source.span(); !last.holds(t.tips[was.Opened]) {
-			w.lost("no acknowledged write is lost", "the source lacks it", t.tips[was.Opened].firstMissing(last))
+	if !last.holds(tip) {
+		w.lost("no acknowledged write is lost", "the source lacks it", tip.firstMissing(last))
+	}
+	// After an abandoned generation, the first certificate's majority stands.
+	if lacking := withoutMajority(last.since(tip.Index-1), sound); lacking != nil && was.Generation == was.Opened {
+		w.breach("a majority of every membership testifies", "%v are none of %v", sound, lacking.members)
+	}
+}
+
+// witnessed is what a volume really held when it testified.
+type witnessed struct {
+	contents
+	// running is set if a process could still write to it.
+	running bool
+}
+
+func (w *world) witness(d *disk) witnessed {
+	return witnessed{d.contents, slices.ContainsFunc(w.processes, func(p *process) bool { return p.files == d.files })}
+}
+
+// withoutMajority returns the first entry among whose voters the members are no majority, or nil.
+func withoutMajority(entries []*entry, members []fleet.MemberID) *entry {
+	for _, e := range entries {
+		voters := e.members.Voters()
+		if 2*len(filter(voters, func(id fleet.MemberID) bool { return slices.Contains(members, id) })) <= len(voters) {
+			return e
 		}
 	}
+	return nil
 }
 
 func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, source contents) {
@@ -196,7 +239,7 @@ func (w *world) stillBlocked(block fleet.Block) {
 	if w.truth.override != nil {
 		return // the old generation was given up for good
 	}
-	sound := map[fleet.MemberID]bool{}
+	var sound []fleet.MemberID
 	tip := w.truth.tips[c.Opened]
 	var freshest *entry
 	var commit fleet.Index
@@ -211,7 +254,7 @@ func (w *world) stillBlocked(block fleet.Block) {
 		if id.Generation() != c.Opened {
 			continue
 		}
-		sound[id.Member] = true
+		sound = append(sound, id.Member)
 		_, last, committed := d.span()
 		if commit = max(commit, min(committed.Index, tip.Index)); freshest == nil || last.Compare(freshest.Position) > 0 {
 			freshest = last
@@ -220,11 +263,8 @@ func (w *world) stillBlocked(block fleet.Block) {
 	if freshest == nil || !freshest.holds(tip) {
 		return
 	}
-	for _, e := range freshest.since(max(commit, 1) - 1) {
-		voters := e.members.Voters()
-		if e.Term.Generation() <= c.Opened && len(filter(voters, func(id fleet.MemberID) bool { return sound[id] })) < fleet.Majority(len(voters)) {
-			return
-		}
+	own := filter(freshest.since(max(commit, 1)-1), func(e *entry) bool { return e.Term.Generation() <= c.Opened })
+	if withoutMajority(own, sound) == nil {
+		w.breach("never blocked with a sound majority", "%s; the sound members are %v", block.Why, sound)
 	}
-	w.breach("never blocked with a sound majority", "%s; the sound members are %v", block.Why, sound)
 }

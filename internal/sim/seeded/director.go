@@ -16,6 +16,11 @@ type mix struct {
 	// guarded agents kill a member whose volume has gone. Safety must not depend on it, so
 	// the others do that only once the faults have stopped.
 	guarded bool
+	// reporting is off in runs whose floors never arrive, which leaves the other rules on their own.
+	reporting bool
+	// writes is their share of requests. Leases are shorter than in production, so that many run out.
+	writes float64
+	lease  time.Duration
 	// flush is how readily the backend commits, and logLength how many entries a log keeps.
 	flush      float64
 	logLength  fleet.Index
@@ -31,6 +36,7 @@ func (w *world) drawMix() mix {
 	m := mix{
 		members: pick(w, []int{3, 3, 5}), operators: pick(w, []int{2, 2, 3}),
 		racing: w.chance(0.3), hasty: w.chance(0.4), zonal: w.chance(0.15), cold: w.chance(0.1), backups: w.chance(0.5), guarded: w.chance(0.5),
+		reporting: w.chance(0.7), writes: pick(w, []float64{0.1, 0.6, 0.9}), lease: pick(w, []time.Duration{5 * time.Second, 8 * time.Second, 20 * time.Second}),
 		flush: pick(w, []float64{0.05, 0.5, 1}), logLength: pick(w, []fleet.Index{6, 40, 1000}), batchBytes: pick(w, []uint64{256, 1 << 20, 1 << 20}),
 		syncTimes: pick(w, [][]time.Duration{{3 * ms}, {3 * ms, 3 * ms, 40 * ms}, {3 * ms, 120 * ms}}),
 		moveTime:  pick(w, []time.Duration{100 * ms, 600 * ms, 2500 * ms}), ruin: pick(w, []int{0, 1, 1, 2, 2, 4}),
@@ -44,8 +50,17 @@ func (w *world) drawMix() mix {
 	return m
 }
 
-// trap waits for a number of steps, of any part, and then springs on the one that took the last.
+// allSteps are the steps that a fault can follow: the operator's, the scheduler's, the agent's and
+// the member's.
+var allSteps = []string{
+	"decided", "recorded", "read", "seal", "rewrite", "run", "propose", "renew", "create", "detach", "attach", "start", "delete",
+	"stopped", "sealed", "intended", "swapped", "counted", "booted", "elected", "proposed", "changed", "closed", "certified", "opened",
+}
+
+// trap waits for a number of steps, and then springs on the part that took the last.
 type trap struct {
+	// only names the kind of step that counts. If it is empty, all do.
+	only   string
 	steps  int
 	spring func(step string, at aim)
 }
@@ -59,8 +74,11 @@ type aim struct {
 // reached marks a step. Whatever springs here does so before the part takes its next one.
 func (w *world) reached(step string, d *disk, o *operator) {
 	w.traps = slices.DeleteFunc(w.traps, func(t *trap) bool {
+		if t.only != "" && t.only != step {
+			return false
+		}
 		if t.steps--; t.steps == 0 {
-			w.after(nil, 0, func() { t.spring(step, aim{d, o}) })
+			w.after(nil, pick(w, []time.Duration{0, 0, w.between(0, 12*ms)}), func() { t.spring(step, aim{d, o}) })
 		}
 		return t.steps == 0
 	})
@@ -82,25 +100,58 @@ func (w *world) direct() {
 
 // episode is one blow under load, and more that wait for later steps.
 func (w *world) episode() {
-	for range 1 + w.rand.IntN(5) {
-		w.after(nil, w.between(0, 30*ms), w.request)
+	var lead time.Duration
+	if w.chance(0.6) {
+		w.inject(pick(w, skews), aim{})
+		lead = w.between(0, pick(w, []time.Duration{time.Second, 5 * time.Second}))
 	}
-	if w.chance(0.3) {
+	if w.chance(0.2) {
 		w.strike(aim{})
 	}
-	blow := func() { w.inject(pick(w, blows), aim{}) }
-	if w.chance(0.25) { // amid a membership change
-		w.inject(pick(w, reshapes), aim{})
-		w.traps = append(w.traps, &trap{1 + w.rand.IntN(25), func(string, aim) { blow() }})
-	} else if w.chance(0.8) {
-		w.after(nil, w.between(5*ms, 40*ms), blow)
+	blow := func() {
+		for range w.rand.IntN(5) {
+			w.after(nil, w.between(0, 10*ms), w.request)
+		}
+		w.after(nil, w.between(0, 20*ms), func() {
+			w.inject(pick(w, blows), aim{})
+			w.waylay()
+		})
 	}
+	switch w.rand.IntN(10) {
+	case 0:
+		w.waylay()
+	case 1, 2, 3: // amid a membership change
+		w.inject(pick(w, reshapes), aim{})
+		w.traps = append(w.traps, &trap{pick(w, []string{"proposed", "changed"}), 1 + w.rand.IntN(3), func(string, aim) {
+			if w.chance(0.4) {
+				w.inject(pick(w, skews), aim{})
+				w.after(nil, w.between(0, time.Second), blow)
+			} else {
+				w.inject(pick(w, blows), aim{})
+				w.waylay()
+			}
+		}})
+	default:
+		w.after(nil, lead, blow)
+	}
+}
+
+// waylay lays second faults in the way of whatever comes next.
+func (w *world) waylay() {
 	for range w.rand.IntN(4) {
-		w.traps = append(w.traps, &trap{1 + w.rand.IntN(pick(w, []int{20, 90})), func(step string, at aim) {
+		w.setTrap(func(step string, at aim) {
 			if w.strike(at) {
 				w.count("fault at step " + step)
 			}
-		}})
+		})
+	}
+}
+
+func (w *world) setTrap(spring func(string, aim)) {
+	if w.chance(0.5) {
+		w.traps = append(w.traps, &trap{pick(w, allSteps), 1 + w.rand.IntN(2), spring})
+	} else {
+		w.traps = append(w.traps, &trap{"", 1 + w.rand.IntN(pick(w, []int{20, 90})), spring})
 	}
 }
 
@@ -152,18 +203,20 @@ func (w *world) until(what string, undo func()) {
 		}
 	}
 	w.undo = append(w.undo, once)
-	switch w.rand.IntN(6) {
+	switch w.rand.IntN(7) {
 	case 0:
 		w.after(nil, w.between(10*ms, 2*time.Second), once)
 	case 1, 2:
 		w.after(nil, w.between(time.Second, 30*time.Second), once)
 	case 3, 4:
-		w.traps = append(w.traps, &trap{1 + w.rand.IntN(70), func(step string, _ aim) {
+		w.setTrap(func(string, aim) {
 			if !done {
 				w.count("fault ended at a step")
 			}
 			once()
-		}})
+		})
+	case 5:
+		w.traps = append(w.traps, &trap{"opened", 1, func(string, aim) { w.after(nil, w.between(0, 3*time.Second), once) }})
 	}
 }
 

@@ -198,6 +198,9 @@ func (p *process) apply() {
 		change := e.change()
 		if change != nil && !e.rejected {
 			p.node.ApplyConfChange(confChange(*change))
+			if p.leads() {
+				p.w.reached("changed", p.disk, nil)
+			}
 		}
 		if (change != nil || p.w.chance(p.w.mix.flush/4)) && p.w.chance(0.7) && p.writable() {
 			p.write(p.commitBackend)

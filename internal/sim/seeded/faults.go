@@ -35,11 +35,8 @@ var blows = []fault{
 	}},
 }
 
-// reshapes begin a membership change.
-var reshapes = []fault{{"eviction", evict}, {"eviction", evict}, {"resize", resize}}
-
-var faults = slices.Concat(spoilers, reshapes[1:], blows[1:3], []fault{
-	{"kill", onProcess(func(_ *world, p *process) { p.exit("killed") })},
+// skews make the members' logs, databases or views of the membership differ.
+var skews = []fault{
 	{"member paused", onProcess(func(w *world, p *process) { w.until("the member's pause", w.pause(p.actor)) })},
 	{"backend stalls", onProcess(stall)},
 	{"leader's backend stalls", onLeader(stall)},
@@ -53,6 +50,19 @@ var faults = slices.Concat(spoilers, reshapes[1:], blows[1:3], []fault{
 			w.ask(p, true, func() {})
 		}
 	})},
+	{"member cut off from its peers", onProcess(func(w *world, p *process) {
+		self, others := []host{p.host}, hostsOf(filter(w.machines, func(m *machine) bool { return m != p.machine }))
+		w.until("the member's partition", all(w.net.cut(self, others), w.net.cut(others, self)))
+	})},
+	{"lossy network", raise("the lossy network", func(w *world, _ aim) *int { return &w.net.lossy })},
+	{"messages late, twice or never", raise("the chaos", func(w *world, _ aim) *int { return &w.net.chaotic })},
+}
+
+// reshapes begin a membership change.
+var reshapes = []fault{{"eviction", evict}, {"eviction", evict}, {"resize", resize}}
+
+var faults = slices.Concat(spoilers, skews, reshapes[1:], blows[1:3], []fault{
+	{"kill", onProcess(func(_ *world, p *process) { p.exit("killed") })},
 	{"power loss", onMachine((*world).powerLoss)},
 	{"machine dies", onMachine((*world).death)},
 	{"machine paused", onMachine((*world).pauseMachines)},
@@ -94,8 +104,6 @@ var faults = slices.Concat(spoilers, reshapes[1:], blows[1:3], []fault{
 		return true
 	}},
 	{"ledger down", raise("the ledger's outage", func(w *world, _ aim) *int { return &w.ledger.down })},
-	{"lossy network", raise("the lossy network", func(w *world, _ aim) *int { return &w.net.lossy })},
-	{"messages late, twice or never", raise("the chaos", func(w *world, _ aim) *int { return &w.net.chaotic })},
 	{"volume unreadable", raise("the read errors", func(_ *world, at aim) *int { return &at.disk.unreadable })},
 	{"volume not mounted", raise("the missing mount", func(_ *world, at aim) *int { return &at.disk.unmounted })},
 	{"volume out of reach", func(w *world, at aim) bool {

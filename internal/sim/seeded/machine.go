@@ -54,7 +54,7 @@ func (w *world) addMachine(zone, rack int) {
 	id := fmt.Sprintf("z%dr%d", zone, rack)
 	m := &machine{
 		Machine: orchestrator.Machine{ID: fleet.MachineID(id), Zone: id[:2], Rack: id + "-", Capacity: 39, Ready: true},
-		w:       w, host: host(len(w.machines)), lease: w.between(lease*96/100, lease*104/100),
+		w:       w, host: host(len(w.machines)), lease: w.between(w.mix.lease*96/100, w.mix.lease*104/100),
 		seals: map[fleet.VolumeID]fleet.Generation{}, savedFloors: fleet.Floors{},
 	}
 	w.machines = append(w.machines, m)
@@ -205,7 +205,7 @@ func (m *machine) renew(o *operator, done func()) {
 		}
 		covered := filter(members, func(p *process) bool { return w.ledger.covers(p.id) })
 		w.send(o.host, agent, func() {
-			m.renewAt = asked + lease/6
+			m.renewAt = asked + w.mix.lease/6
 			for _, p := range covered {
 				w.after(p.actor, 0, func() { p.extendLease(asked) })
 			}

@@ -109,7 +109,7 @@ func (p *process) serve(write bool, reply func(*entry)) {
 
 // raiseFloor notes the highest committed entry in the synced log.
 func (p *process) raiseFloor() {
-	if f := p.files; p.node != nil && f.commit > p.floor.Commit.Index {
+	if f := p.files; p.node != nil && f.commit > p.floor.Commit.Index && p.w.mix.reporting {
 		e := f.last.at(f.commit)
 		p.floor.Commit, p.floor.Revision = e.Position, min(e.revision, p.state.revision)
 	}
@@ -128,7 +128,7 @@ func (p *process) look() *api.MemberState {
 
 // keepLease renews the lease with no operator, by a challenge to every voter (rule 11).
 func (p *process) keepLease() {
-	if p.node == nil || !p.votes() || p.leasedUntil-p.w.now > lease*4/10 || !p.knowsOpen && !p.w.chance(0.2) {
+	if p.node == nil || !p.votes() || p.leasedUntil-p.w.now > p.w.mix.lease*4/10 || !p.knowsOpen && !p.w.chance(0.2) {
 		return
 	}
 	asked := p.w.now

@@ -47,7 +47,7 @@ type notes struct {
 	testimony   *fleet.Testimony
 	testifiedAt time.Time
 	// witnessed is what the volume really held when it testified, for the checker alone.
-	witnessed     contents
+	witnessed     witnessed
 	rewriteFailed map[fleet.MemberID]*fleet.Refusal
 }
 
@@ -137,7 +137,7 @@ func (o *operator) begin() {
 	}
 	o.passing = true
 	p := &pass{version: w.ledger.version, began: w.now, steady: w.steadyLeader(o), Observation: plan.Observation{
-		Operator: o.id, Policy: plan.Policy{Lease: lease, Cold: w.mix.cold}, Cluster: w.ledger.record,
+		Operator: o.id, Policy: plan.Policy{Lease: w.mix.lease, Cold: w.mix.cold}, Cluster: w.ledger.record,
 		Volumes: map[fleet.VolumeID]plan.Seen{}, Floors: maps.Clone(w.ledger.floors),
 	}}
 	if p.Cluster.Blocked != nil && w.backup != nil {
@@ -245,10 +245,10 @@ func (o *operator) decide(p *pass) {
 		o.said = d.Conclusion
 		w.log("%s: %s %v", o.id, d.Conclusion, d.Problems)
 	}
-	witnessed := map[fleet.VolumeID]contents{}
+	held := map[fleet.VolumeID]witnessed{}
 	if d.Certificate != nil {
 		for v, n := range o.notes {
-			witnessed[v] = n.witnessed
+			held[v] = n.witnessed
 		}
 	}
 	if d.Record != nil {
@@ -261,7 +261,7 @@ func (o *operator) decide(p *pass) {
 				o.wake(4 * soon)
 				return
 			}
-			w.judged(o, p, d, witnessed)
+			w.judged(o, p, d, held)
 			p.Cluster = *d.Record
 			w.reached("recorded", nil, o)
 			o.wake(soon)

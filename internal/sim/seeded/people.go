@@ -21,7 +21,7 @@ const (
 func (w *world) request() {
 	p := pick(w, filter(w.processes, (*process).gateOpen))
 	if p != nil {
-		w.ask(p, w.chance(0.6), func() {})
+		w.ask(p, w.chance(w.mix.writes), func() {})
 	}
 }
 
@@ -73,7 +73,7 @@ func (w *world) consider(p *pass, block fleet.Block) {
 			c.Phase = fleet.Closing
 			c.Override = &fleet.Override{Plan: block.Plan, By: "a person", Generation: c.Generation, Block: block}
 		})
-		w.after(nil, w.between(2*lease, 5*lease), func() { w.confirmStopped(block.Plan) })
+		w.after(nil, w.between(2*w.mix.lease, 4*w.mix.lease), func() { w.confirmStopped(block.Plan) })
 	}
 }
 

@@ -15,8 +15,6 @@ import (
 
 const (
 	ms = time.Millisecond
-	// lease is shorter than in production, so that many run out in one run.
-	lease = 8 * time.Second
 	// calmLimit is how long a cluster may take to become whole once the faults have stopped.
 	calmLimit = 6 * time.Minute
 	// maxEvents stops a run that spins without time passing.
@@ -92,7 +90,7 @@ func (w *world) build() {
 	w.mix = w.drawMix()
 	w.log("%+v", w.mix)
 	w.history.init()
-	w.truth = truth{tips: map[fleet.Generation]*entry{}, givenUp: map[fleet.VolumeID]bool{}}
+	w.truth = truth{tips: map[fleet.Generation]*entry{}, givenUp: map[fleet.VolumeID]bool{}, sealed: map[fleet.VolumeID]fleet.Generation{}}
 	w.ledger = ledger{record: fleet.NewCluster(uid, fleet.Spec{Name: "c", Members: w.mix.members}), floors: fleet.Floors{}}
 	for zone := range zones {
 		for rack := range machinesPerZone {

@@ -81,6 +81,9 @@ func TestSeeds(t *testing.T) {
 	for _, f := range slices.Concat(faults, blows) {
 		require.Positive(t, sum.counts["fault "+f.name], "the fault %q never took effect", f.name)
 	}
+	for _, step := range allSteps {
+		require.Positive(t, sum.counts["fault at step "+step], "no fault came at the step %q", step)
+	}
 	require.Greater(t, sum.counts["recovery without loss"], sum.runs/4)
 	require.Greater(t, sum.counts["ended whole"], sum.runs*9/10)
 	for _, what := range []string{"closed while Opening", "override with the old generation alive", "override from a backup", "lease from the voters", "snapshot installed", "swap lost"} {

@@ -11,11 +11,11 @@ var spoilers = []fault{
 	{"volume rolled back", spoil(rollBack)},
 	{"log cut short", spoil(cutLog)},
 	{"volume overwritten by a copy", spoil(func(w *world, d *disk) bool {
-		other := pick(w, filter(w.memberDisks(), func(other *disk) bool { return other != d && other.last != nil }))
+		other := pick(w, filter(w.memberDisks(), func(other *disk) bool { return other != d && other.own() }))
 		return other != nil && w.replace(d, other.contents)
 	})},
 	{"volumes swapped", spoil(func(w *world, d *disk) bool {
-		other := pick(w, filter(w.memberDisks(), func(other *disk) bool { return other != d }))
+		other := pick(w, filter(w.memberDisks(), func(other *disk) bool { return other != d && other.own() }))
 		if other == nil {
 			return false
 		}
@@ -55,12 +55,17 @@ func loseVolume(w *world, at aim) bool {
 // spoil spends one of the seed's allowance of ruined volumes.
 func spoil(do func(*world, *disk) bool) func(*world, aim) bool {
 	return func(w *world, at aim) bool {
-		if w.mix.ruin == 0 || at.disk.last == nil || !do(w, at.disk) {
+		if w.mix.ruin == 0 || !at.disk.own() || !do(w, at.disk) {
 			return false
 		}
 		w.mix.ruin--
 		return true
 	}
+}
+
+// own reports whether the volume holds data of its own.
+func (d *disk) own() bool {
+	return d.last != nil && d.settled().Identity.UID == uid && d.settled().Identity.Volume == d.id
 }
 
 func (w *world) stop(d *disk) {

@@ -56,7 +56,7 @@ func (o *operator) take(p *pass, step plan.Step) {
 	case step.Testify != nil:
 		toAgent(func() {
 			m.testify(d, step.Testify.Seal, func(t fleet.Testimony, refusal *fleet.Refusal) {
-				held := d.contents
+				held := w.witness(d)
 				answer(refusal, func() {
 					if refusal == nil {
 						n.testimony, n.testifiedAt, n.witnessed = &t, o.time(), held

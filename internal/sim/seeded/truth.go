@@ -21,6 +21,8 @@ type truth struct {
 	proposals []fleet.Proposal
 	// givenUp has the volumes that may hold writes which an override dropped.
 	givenUp map[fleet.VolumeID]bool
+	// sealed has the generation through which each volume was counted as sealed.
+	sealed map[fleet.VolumeID]fleet.Generation
 	// progressed is when a generation was last decided.
 	progressed time.Duration
 }
@@ -94,19 +96,24 @@ func (w *world) overriddenSince(g fleet.Generation) bool {
 	return slices.ContainsFunc(w.truth.openings, func(o opening) bool { return o.generation > g && o.overridden })
 }
 
-// trusted notes that a volume resumes as a member or counts as evidence, given the newest floor that
-// survived. If storage had taken it back in time to no earlier than that floor, nobody could tell.
+// trusted checks a volume that resumes as a member or counts as evidence, against the newest floor
+// that survived. If storage took it back in time to no earlier than that floor, nobody could tell.
 func (w *world) trusted(c *contents, floor fleet.Floor) {
-	if c.undone == nil || slices.Contains(w.truth.unseen, c.undone) {
-		return
+	id := c.manifest.Identity
+	if c.manifest.Starts < floor.Starts || c.last.Index < floor.Commit.Index {
+		w.breach("no volume below its floor is trusted", "%s has %d starts and ends at %v, and its floor is %+v", id.Volume, c.manifest.Starts, c.last.Position, floor)
 	}
-	if left := c.undone.to; c.manifest.Starts >= floor.Starts && (left.last == nil || c.last.Index >= floor.Commit.Index) {
+	for u := c.undone; u != nil && !slices.Contains(w.truth.unseen, u); u = u.earlier {
 		w.count("rollback unseen")
-		w.log("%s is trusted: it holds its floor, %+v", c.manifest.Identity.Volume, floor)
-		w.truth.unseen = append(w.truth.unseen, c.undone)
-		if c.undone.earlier != nil {
-			w.trusted(&contents{manifest: c.manifest, data: c.data, undone: c.undone.earlier}, floor)
-		}
+		w.log("%s is trusted: it holds its floor, %+v", id.Volume, floor)
+		w.truth.unseen = append(w.truth.unseen, u)
+	}
+}
+
+// starting checks that a volume whose testimony counted stays stopped, unless storage undid the seal.
+func (w *world) starting(d *disk, id fleet.Identity) {
+	if w.truth.sealed[d.id] >= id.Generation() && d.undone == nil {
+		w.breach("a sealed volume never runs again", "%s starts as %v", d.id, id.Member)
 	}
 }
 

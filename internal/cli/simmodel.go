@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,6 +39,8 @@ func modelCommand(g *globals) *cobra.Command {
 			}
 			// The model's own listeners would log each connection that an operator gives up on.
 			slog.SetDefault(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError})))
+			// Every core that the model spends on its own garbage is one that the operators lack.
+			debug.SetGCPercent(400)
 			r, err := modelled.Run(cmd.Context(), o)
 			if err != nil {
 				return err

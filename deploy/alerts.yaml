@@ -18,12 +18,12 @@ groups:
           next: requorum status
 
       - alert: RequorumControlPlaneDown
-        expr: (sum(requorum_ledger_loaded) or vector(0)) <= (count(up{job="requorum"}) or vector(0)) / 2
+        expr: (max(requorum_operators) or vector(0)) == 0
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: Most operators are down, so nothing recovers and degraded clusters shut after one lease
-          next: requorum status
+          summary: No operator is able to work, so nothing recovers and degraded clusters shut after one lease
+          next: requorum ledger status
 
       - alert: RequorumOperatorDown
         expr: count(up{job="requorum"} == 0) > 0

@@ -8,8 +8,8 @@ tests:
       - { series: 'requorum_clusters{instance="op2",state="Recovering"}', values: 0 560 0x9 }
       - { series: 'requorum_clusters{instance="op1",state="Blocked"}', values: 0 40x10 }
       - { series: 'requorum_clusters{instance="op2",state="Blocked"}', values: 0 40x10 }
-      - { series: 'requorum_ledger_loaded{instance="op1"}', values: 1x11 }
-      - { series: 'requorum_ledger_loaded{instance="op2"}', values: 1x11 }
+      - { series: 'requorum_operators{instance="op1"}', values: 2x11 }
+      - { series: 'requorum_operators{instance="op2"}', values: 2x11 }
       - { series: 'up{job="requorum",instance="op0"}', values: 1 0x10 }
       - { series: 'up{job="requorum",instance="op1"}', values: 1x11 }
       - { series: 'up{job="requorum",instance="op2"}', values: 1x11 }
@@ -38,9 +38,9 @@ tests:
       - { series: 'requorum_clusters{instance="op0",state="Unknown"}', values: 0x11 }
       - { series: 'requorum_clusters{instance="op1",state="Unknown"}', values: 0x11 }
       - { series: 'requorum_clusters{instance="op2",state="Unknown"}', values: 4000x11 }
-      - { series: 'requorum_ledger_loaded{instance="op0"}', values: 1x11 }
-      - { series: 'requorum_ledger_loaded{instance="op1"}', values: 1x11 }
-      - { series: 'requorum_ledger_loaded{instance="op2"}', values: 1x11 }
+      - { series: 'requorum_operators{instance="op0"}', values: 2x11 }
+      - { series: 'requorum_operators{instance="op1"}', values: 2x11 }
+      - { series: 'requorum_operators{instance="op2"}', values: 0x11 }
       - { series: 'up{job="requorum",instance="op0"}', values: 1x11 }
       - { series: 'up{job="requorum",instance="op1"}', values: 1x11 }
       - { series: 'up{job="requorum",instance="op2"}', values: 1x11 }
@@ -50,7 +50,7 @@ tests:
   - name: two operators of three down is a page
     interval: 1m
     input_series:
-      - { series: 'requorum_ledger_loaded{instance="op0"}', values: 1x5 }
+      - { series: 'requorum_operators{instance="op0"}', values: 0x5 }
       - { series: 'up{job="requorum",instance="op0"}', values: 1x5 }
       - { series: 'up{job="requorum",instance="op1"}', values: 0x5 }
       - { series: 'up{job="requorum",instance="op2"}', values: 0x5 }
@@ -61,8 +61,8 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations:
-              summary: Most operators are down, so nothing recovers and degraded clusters shut after one lease
-              next: requorum status
+              summary: No operator is able to work, so nothing recovers and degraded clusters shut after one lease
+              next: requorum ledger status
 
   - name: so is no metric at all
     alert_rule_test: [*controlPlaneDown]
@@ -73,7 +73,7 @@ tests:
       - { series: 'requorum_clusters{instance="op0",state="Degraded"}', values: 7x130 }
       - { series: 'requorum_oldest_observation_seconds{instance="op0"}', values: 45x130 }
       - { series: 'requorum_fleet_paused{instance="op0"}', values: 1x130 }
-      - { series: 'requorum_ledger_loaded{instance="op0"}', values: 1x130 }
+      - { series: 'requorum_operators{instance="op0"}', values: 2x130 }
       - { series: 'up{job="requorum",instance="op0"}', values: 1x130 }
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})

@@ -20,6 +20,9 @@ after 1.5 s, and a change after 8 s; those two are judgements, not measurements.
 late copy, and the changes that destroy data are closed against it: an override names its plan, and a delete names
 the cluster's UID. A late `pause`, `prioritize` or `drain` remains possible, and shows in `status`.
 
+The quickest operator is not always the one to believe: one that is cut off from the ledger and the agents is idle,
+and sees nothing but silence. It delays its answer to a ping by 250 ms, so it is asked only when no other can be.
+
 A refusal ends the call, and any other error moves on to the next operator. This is why an operator that has not
 read the ledger yet answers with an error. Its empty view would otherwise have been printed as a fleet with no
 clusters.

@@ -22,8 +22,11 @@ const (
 	hedgeReadAfter, hedgeWriteAfter = 1500 * time.Millisecond, 8 * time.Second
 )
 
-// ErrNoOperator is wrapped by the error of a call that reached no operator.
-var ErrNoOperator = errors.New("no operator answers")
+// The error of a call wraps ErrNoOperator if it reached none, and ErrAllFailed if each that it reached failed.
+var (
+	ErrNoOperator = errors.New("no operator answers")
+	ErrAllFailed  = errors.New("no operator could do it")
+)
 
 // Client calls a fleet's operators. It is safe for concurrent use.
 type Client struct {
@@ -135,7 +138,7 @@ func hedge[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Rep
 		}
 	}
 	if len(failures) > 0 {
-		return none, errors.Join(failures...)
+		return none, fmt.Errorf("%w:\n%w", ErrAllFailed, errors.Join(failures...))
 	}
 	for _, err := range silent {
 		if rpc.BadCertificate(err) {

@@ -42,7 +42,7 @@ var (
 	machinesMetric  = describe("machines", "Machines by zone, and by whether they are live or silent.", "zone", "state")
 	roomMetric      = describe("volume_room", "Further volumes that a zone's live machines can attach.", "zone")
 	waitingMetric   = describe("waiting_steps", "Steps that admission holds back, by resource.", "resource")
-	operatorsMetric = describe("operators", "Operators that this one knows to be alive.")
+	operatorsMetric = describe("operators", "Operators that this one knows to be able to work, itself included.")
 	pausedMetric    = describe("fleet_paused", "Whether a person has paused the whole fleet.")
 )
 

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
+	"time"
 
 	"requorum/internal/api"
 	"requorum/internal/fleet"
@@ -42,12 +44,14 @@ type Deps struct {
 type Server struct {
 	Deps
 	timeline timeline
+	// idle is set while this operator can't work, as when it is cut off from the ledger or the agents.
+	idle atomic.Bool
 }
 
 // Mount serves every admin call on mux. Run the result's Sample for progress over time.
 func Mount(mux *http.ServeMux, deps Deps) *Server {
 	s := &Server{Deps: deps}
-	api.Ping.Handle(mux, func(context.Context, rpc.None) (rpc.None, error) { return rpc.None{}, nil })
+	api.Ping.Handle(mux, s.ping)
 	api.GetOverview.Handle(mux, func(context.Context, rpc.None) (api.Overview, error) { return deps.overview() })
 	api.GetStatus.Handle(mux, s.status)
 	api.Assess.Handle(mux, s.assess)
@@ -67,6 +71,17 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.ListKept.Handle(mux, s.listKept)
 	api.Salvage.HandleStream(mux, s.salvage)
 	return s
+}
+
+// idleHandicap lets the operators that are working answer a ping first. One that is not has a poor
+// view, and is still better than none.
+const idleHandicap = 250 * time.Millisecond
+
+func (s *Server) ping(context.Context, rpc.None) (rpc.None, error) {
+	if s.idle.Load() {
+		time.Sleep(idleHandicap)
+	}
+	return rpc.None{}, nil
 }
 
 // overview fails until the ledger has been read, since the fleet would look empty. That is not a

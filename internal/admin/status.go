@@ -147,6 +147,8 @@ func limit(s api.Status, machines []api.MachineView, held holds) string {
 		}
 	}
 	switch working := s.Counts.Recovering + s.Counts.Degraded; {
+	case len(s.Operators) == 0:
+		return "no operator is able to work"
 	case s.Pause != nil:
 		return "the fleet is paused"
 	case working > 0 && held.paused == working:

@@ -29,7 +29,7 @@ func twelveMachines(silent ...string) (all []api.MachineView) {
 }
 
 func viewOf(states map[api.State]int, silent ...string) api.Overview {
-	view := api.Overview{Operator: "op1", Machines: twelveMachines(silent...)}
+	view := api.Overview{Operator: "op1", Operators: []fleet.OperatorID{"op1"}, Machines: twelveMachines(silent...)}
 	for state, n := range states {
 		for i := range n {
 			view.Clusters = append(view.Clusters, api.Summary{Name: fleet.ClusterName(fmt.Sprint(state, i)), State: state})

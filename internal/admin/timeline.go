@@ -13,8 +13,8 @@ const (
 	sampleEvery = time.Second
 	// maxSamples bounds the timeline. Only changes are kept, so it can reach far back.
 	maxSamples = 1800
-	// rateWindow is how much recent progress an estimate rests on.
-	rateWindow = 15 * time.Second
+	// rateWindow is how much recent progress an estimate rests on, and leastSpan is the least.
+	rateWindow, leastSpan = 15 * time.Second, 3 * time.Second
 )
 
 // timeline is the counts over time, as this operator saw them since it started.
@@ -39,7 +39,8 @@ func (s *Server) Sample(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case now := <-tick:
-			if view, err := s.overview(); err == nil {
+			view, err := s.overview()
+			if s.idle.Store(!slices.Contains(view.Operators, view.Operator)); err == nil {
 				s.timeline.add(view, now)
 			}
 		}
@@ -88,7 +89,7 @@ func (p progress) timeLeft(now time.Time, count func(api.Counts) int) time.Durat
 	}
 	drop := p.samples[min(top+1, last)]
 	done := count(drop.Counts) - left
-	if left == 0 || done <= 0 {
+	if left == 0 || done <= 0 || now.Sub(drop.At) < leastSpan {
 		return 0
 	}
 	return max(time.Second, (now.Sub(drop.At) * time.Duration(left) / time.Duration(done)).Round(time.Second))

@@ -58,6 +58,8 @@ func (g *globals) nextAfter(cmd *cobra.Command, err error, began bool) string {
 		return ""
 	case errors.Is(err, access.ErrNoOperator):
 		return g.command("sim ps") + " to see what runs, or " + g.command("up --detach") + " if the fleet is down"
+	case errors.Is(err, access.ErrAllFailed):
+		return g.command("ledger status")
 	case reason == fleet.Denied:
 		return "requorum credentials --help"
 	case reason == fleet.NotFound && strings.Contains(cmd.Use, "CLUSTER"):

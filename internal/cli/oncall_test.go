@@ -72,6 +72,12 @@ func TestStatusLeadsToTheNextCommand(t *testing.T) {
 	require.Regexp(t, `shop-2.3 +100000003 +voter +z1r0m0 +no +904@1.2 +900 +counts`, o.run(0, "explain", "shop-2"))
 }
 
+func TestStatusSaysWhenNoOperatorCanWork(t *testing.T) {
+	o := newOnCall(t)
+	o.See(func(view *api.Overview) { view.Operators = nil })
+	require.Regexp(t, `(?s)NO OPERATOR IS WORKING.*requorum ledger status.*Limited by +no operator is able to work`, o.run(0, "status"))
+}
+
 func TestWatchGoesOnWhileNoOperatorAnswers(t *testing.T) {
 	o := newOnCall(t)
 	require.NoError(t, access.Write(o.Dir, []string{"127.0.0.1:0"}, o.Authority, "sam"))

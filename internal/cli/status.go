@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -77,6 +78,9 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 	default:
 		fmt.Fprintf(w, "No incident. At full size: %d of %s.\n", n.Healthy, counted(n.Clusters, "cluster"))
 	}
+	if len(s.Operators) == 0 {
+		fmt.Fprintf(w, "NO OPERATOR IS WORKING that %s knows of: it lacks a quorum of the ledger, the scheduler or the agents.\nNext: %s\n", s.Operator, g.command("ledger status"))
+	}
 	if s.Pause != nil {
 		fmt.Fprintf(w, "PAUSED %s\nNothing is recovered until then, or: %s\n", oneLine(describePause(*s.Pause)), g.command("resume --fleet"))
 	}
@@ -105,7 +109,7 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 		machines += "; silent: " + firstFew(s.Silent, namesShown)
 	}
 	facts.row("Machines", machines)
-	facts.row("Operators", fmt.Sprintf("%s alive; this is %s's view at %s", firstFew(s.Operators, len(s.Operators)), s.Operator, timestamp(s.At)))
+	facts.row("Operators", fmt.Sprintf("%s working; this is %s's view at %s", cmp.Or(firstFew(s.Operators, len(s.Operators)), "none"), s.Operator, timestamp(s.At)))
 	if len(s.Paused) > 0 {
 		facts.row("Paused", firstFew(slices.Sorted(maps.Keys(s.Paused)), namesShown))
 	}
@@ -148,7 +152,7 @@ func timeLeft(i api.Incident, n api.Counts) string {
 	var parts []string
 	estimate := func(goal string, d time.Duration) {
 		if d == 0 {
-			parts = append(parts, goal+": no progress yet to judge by")
+			parts = append(parts, goal+": too little progress to judge by")
 		} else {
 			parts = append(parts, fmt.Sprintf("%s in about %s", goal, d))
 		}

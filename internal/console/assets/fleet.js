@@ -24,7 +24,7 @@ function showBanner({ at, counts, incident, oldest, pause, disputed, machines, s
     ['Full size in', incident?.fullSizeIn && `about ${fromNanoseconds(incident.fullSizeIn)}`],
     ['Most down at once', incident?.peak && number(incident.peak)],
     ['Machines that answer', `${number(machines - silentMachines)} of ${number(machines)}`],
-    ['Operators alive', operators?.join(', ')],
+    ['Operators working', operators?.join(', ') || el('span', { class: 'problem' }, 'none')],
     ['Oldest observation', oldest && `${fromNanoseconds(oldest.age)} ago`],
   ];
   show(byId('facts'), facts.filter(([, value]) => value).map(([name, value]) => el('div', {}, el('dt', {}, name), el('dd', {}, value))));

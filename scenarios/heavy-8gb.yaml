@@ -1,4 +1,5 @@
 # One cluster of three with 8 GB of values. Two members' machines die, and their volumes survive.
+# The fault waits for etcd to purge the log of the bulk load, which it does every 30 s.
 fleet:
   world: {preset: reference}
   topology: {zones: 3, racksPerZone: 1, machinesPerRack: 2, operators: 3}
@@ -10,6 +11,6 @@ traffic: {writesPerSecond: 200}
 groups:
   - {name: heavy, data: 8GB}
 faults:
-  - {at: 20s, do: kill, target: z0r0m0}
-  - {at: 20s, do: kill, target: z0r0m1}
+  - {at: 40s, do: kill, target: z0r0m0}
+  - {at: 40s, do: kill, target: z0r0m1}
 grace: 10m

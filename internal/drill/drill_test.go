@@ -2,6 +2,7 @@ package drill_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -208,4 +209,37 @@ func TestShardsOfARunningFleetMerge(t *testing.T) {
 	require.True(t, find(t, r, "lost").LostQuorum)
 	require.True(t, find(t, r, "kept").Hit, "the shard that injects nothing knows what was hit")
 	require.Equal(t, 1, r.Summary.Writable.Clusters)
+}
+
+func TestEachDamageChangesTheVolume(t *testing.T) {
+	t.Parallel()
+	sc := drilltest.Scenario(t, `
+fleet: {rebalance: false, clusters: [{name: a, count: 11}]}
+traffic: {writesPerSecond: 110, spyEvery: 1s}
+`)
+	sc.Faults = []drill.Step{{At: 2 * time.Second, Do: drill.Wipe}, {Do: drill.Delete}, {Do: drill.Copy}}
+	for _, damage := range []drill.Damage{
+		drill.FlipLog, drill.TearLog, drill.CutLog, drill.NoLog, drill.BadDatabase, drill.NoDatabase, drill.BadManifest, drill.NoManifest,
+	} {
+		sc.Faults = append(sc.Faults, drill.Step{Do: drill.Corrupt, Damage: damage})
+	}
+	for i := range sc.Faults {
+		sc.Faults[i].Group, sc.Faults[i].Members = fmt.Sprint("a-", i), drill.Minority
+	}
+	var intact []fleet.ClusterName
+	r := drilltest.Run(t, sc, drill.Options{Settled: func(ctx context.Context, d *drill.Drill) error {
+		for _, name := range d.Clusters("") {
+			record, err := d.Record(ctx, name)
+			if err != nil {
+				return err
+			}
+			if record.Serial == 3 {
+				intact = append(intact, name)
+			}
+		}
+		return nil
+	}})
+	require.Empty(t, r.Failures())
+	// A torn write is the one damage that a sound disk can have, so that member may carry on.
+	require.Subset(t, []fleet.ClusterName{"a-4"}, intact, "every other damaged member was replaced")
 }

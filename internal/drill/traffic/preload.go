@@ -14,6 +14,10 @@ const (
 	// batchKeys is the most operations that etcd allows in a transaction.
 	batchKeys       = 128
 	batchesInFlight = 16
+	// snapshotEvery is etcd's default number of entries between Raft snapshots.
+	snapshotEvery = 10_000
+	agedAbove     = 128 << 20
+	agingInFlight = 128
 )
 
 func preloadKey(i int) string { return fmt.Sprintf("preload/%09d", i) }
@@ -46,7 +50,7 @@ func (t *Tenant) preload(ctx context.Context) error {
 	if err != nil || int(there.Count) == t.preloadKeys() {
 		return err // an earlier run on this fleet has done it
 	}
-	return t.eachBatch(ctx, func(ctx context.Context, first int, values string) error {
+	err = t.eachBatch(ctx, func(ctx context.Context, first int, values string) error {
 		puts := make([]clientv3.Op, len(values)/preloadValue)
 		for i := range puts {
 			puts[i] = clientv3.OpPut(preloadKey(first+i), values[i*preloadValue:][:preloadValue])
@@ -54,6 +58,25 @@ func (t *Tenant) preload(ctx context.Context) error {
 		_, err := t.Client.Txn(ctx).Then(puts...).Commit()
 		return err
 	})
+	if err != nil || t.PreloadBytes < agedAbove {
+		return err
+	}
+	return t.age(ctx)
+}
+
+// age commits entries that change nothing, until every member has taken a Raft snapshot past the
+// load. A boot replays the log since the last one, which would otherwise be up to 1.3 GB of batches
+// that no long-lived cluster has.
+func (t *Tenant) age(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(agingInFlight)
+	for range snapshotEvery + 1 {
+		group.Go(func() error {
+			_, err := persist(ctx, func(ctx context.Context) (*clientv3.DeleteResponse, error) { return t.Client.Delete(ctx, t.prefix) })
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // checkPreload compares every byte, and counts the keys that are not as they were written.

@@ -30,7 +30,10 @@ const (
 // errProgress is returned by a step that is not done, and has come closer.
 var errProgress = errors.New("not done yet")
 
-// until repeats a step until it succeeds or is refused, while this host and its parts stay up.
+// errAiling is why Up stops waiting for an existing fleet, and leaves it running.
+var errAiling = fleet.Refuse(fleet.OutOfReach, "the fleet is running, but not all of it has healed")
+
+// until repeats a step until it succeeds or never will, while this host and its parts stay up.
 func (f *Fleet) until(ctx context.Context, step func() error) error {
 	var before map[string]int
 	for deadline := time.Now().Add(patience); ; time.Sleep(awaitEvery) {
@@ -48,7 +51,7 @@ func (f *Fleet) until(ctx context.Context, step func() error) error {
 			err = step()
 		}
 		switch reason := fleet.ReasonOf(err); {
-		case err == nil, reason != "" && reason != fleet.Busy:
+		case err == nil, reason == fleet.Invalid, reason == fleet.Denied, errors.Is(err, errAiling):
 			return err
 		case ctx.Err() != nil:
 			return fmt.Errorf("interrupted before the fleet was up: %w", context.Cause(ctx))
@@ -57,7 +60,7 @@ func (f *Fleet) until(ctx context.Context, step func() error) error {
 		case errors.Is(err, errProgress):
 			deadline = time.Now().Add(patience)
 		case time.Now().After(deadline):
-			return fmt.Errorf("no progress for %s (the logs are in %s): %w", patience, f.site.Dir.Path("logs"), err)
+			return fmt.Errorf("no progress for %s (the logs are in %s): %s", patience, f.site.Dir.Path("logs"), err.Error())
 		}
 	}
 }
@@ -147,7 +150,7 @@ func (c *census) take(clusters []api.Summary, now time.Time) error {
 	}
 	news := fmt.Sprintf("%d of %d clusters are healthy: %s", healthy, total, strings.Join(ailing[:min(len(ailing), maxNamed)], ", "))
 	if !c.fresh && (now.Sub(c.unsettled) > blockedFor || now.Sub(c.improved) > patience-blockedFor) {
-		return fleet.Refuse(fleet.OutOfReach, "the fleet is running, but only %s; `requorum status` says why", news)
+		return fmt.Errorf("%w; %s; `requorum status` says why", errAiling, news)
 	}
 	return errors.New(news)
 }

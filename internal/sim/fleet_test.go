@@ -104,6 +104,21 @@ func TestDownEndsEverythingOfOneFleetAndUpBringsItBack(t *testing.T) {
 	writes(t, client, 2)
 }
 
+func TestUpLeavesABlockedFleetRunningAndSaysSo(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	f := up(t, dir, sim.Options{File: small()})
+	writes(t, etcdClient(t, dir), 1)
+	members := find(t, f, "member", "")
+	require.NoError(t, f.Down(t.Context()))
+	require.NoError(t, errors.Join(os.RemoveAll(members[0].Volume), os.RemoveAll(members[1].Volume)))
+	cmd := requorum("up", "--detach", "--dir", dir)
+	out, _ := cmd.CombinedOutput()
+	require.Contains(t, string(out), "a is Blocked")
+	require.Equal(t, 3, cmd.ProcessState.ExitCode())
+	require.Len(t, find(t, f, "operator", ""), 3)
+}
+
 func TestAnyPartThatIsKilledByHandComesBack(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -49,8 +50,8 @@ func Up(ctx context.Context, dir string, o Options) (*Fleet, error) {
 			fresh.Bare, fresh.OperatorFlags, fresh.AgentFlags = o.Bare, o.OperatorFlags, o.AgentFlags
 			err = os.MkdirAll(string(path), 0o700)
 		}
-	} else if err == nil && o.File != nil {
-		err = sameWorld(site.File, *o.File)
+	} else if err == nil {
+		err = unchanged(site.Layout, o)
 	}
 	if err != nil {
 		return nil, err
@@ -82,7 +83,7 @@ func Up(ctx context.Context, dir string, o Options) (*Fleet, error) {
 	if err == nil {
 		err = f.await(ctx, o)
 	}
-	if err == nil || fleet.ReasonOf(err) == fleet.OutOfReach {
+	if err == nil || errors.Is(err, errAiling) {
 		return f, err
 	}
 	if len(running) == 0 {
@@ -91,8 +92,12 @@ func Up(ctx context.Context, dir string, o Options) (*Fleet, error) {
 	return nil, err
 }
 
-// sameWorld refuses a file that would change more than a running operator can.
-func sameWorld(have, want fleetfile.File) error {
+// unchanged refuses options that would change more of a fleet than its operators can.
+func unchanged(l *layout.Layout, o Options) error {
+	if flags := slices.Concat(o.OperatorFlags, o.AgentFlags); len(flags) > 0 && !slices.Equal(flags, slices.Concat(l.OperatorFlags, l.AgentFlags)) {
+		return fleet.Refuse(fleet.Invalid, "the fleet in this directory was made with other flags, which can't change: use another --dir for a new fleet")
+	}
+	have, want := l.File, *cmp.Or(o.File, &l.File)
 	for _, field := range []struct {
 		name       string
 		have, want any

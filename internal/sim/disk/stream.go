@@ -102,7 +102,7 @@ func Receive(r io.Reader, dir string) error {
 		switch err = in.Decode(&p); {
 		case err != nil:
 		case p.End:
-			return eachFile(dir, layout.Sync)
+			return Sync(dir)
 		case p.Path == "":
 			_, err = file.WriteAt(p.Data, p.Offset)
 		case p.Mode.IsDir():
@@ -141,6 +141,9 @@ func fingerprint(dir string) string {
 	})
 	return fmt.Sprint(all.String(), err)
 }
+
+// Sync makes a directory and all that is in it durable.
+func Sync(dir string) error { return eachFile(dir, layout.Sync) }
 
 // Chill drops a directory's files from the page cache.
 func Chill(dir string) error {

@@ -75,8 +75,16 @@ func Run(ctx context.Context, site layout.Site) error {
 	if err != nil {
 		return err
 	}
+	inherited, err := proc.Scan(site.Dir)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", site.HostAddr(site.Self))
 	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if err := h.checkReach(listener); err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancel(ctx)
@@ -103,10 +111,10 @@ func Run(ctx context.Context, site layout.Site) error {
 		return rpc.None{}, Shutdown(site.Dir)
 	})
 	group.Go(func() error { return rpc.Serve(ctx, listener, creds, mux) })
-	if err := group.Wait(); err != nil {
+	if err = group.Wait(); err != nil && len(inherited) > 0 {
 		return err // as after a crash, what runs is left for the next host
 	}
-	return Shutdown(site.Dir)
+	return errors.Join(err, Shutdown(site.Dir))
 }
 
 // Shutdown ends every process in a host's directory but the caller, and forgets the faults.
@@ -146,6 +154,20 @@ func open(site layout.Site, creds *pki.Credentials) (*host, error) {
 		return nil, fmt.Errorf("prepare the disks: %w", err)
 	}
 	return h, nil
+}
+
+// checkReach refuses a host whose own name leads to loopback while the others' don't, as it does in
+// Debian's default /etc/hosts. Everything here would listen where nobody else can connect.
+func (h *host) checkReach(listener net.Listener) error {
+	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return nil
+	}
+	for _, other := range h.Hosts[:min(2, len(h.Hosts))] {
+		if at, err := net.ResolveTCPAddr("tcp", other.Addr()); err == nil && !at.IP.IsLoopback() {
+			return fleet.Refuse(fleet.Invalid, "here %s is %s, which %s can't reach: correct /etc/hosts, or lay the fleet out with IP addresses", h.Self, listener.Addr(), other.Host)
+		}
+	}
+	return nil
 }
 
 func (h *host) routes() *http.ServeMux {

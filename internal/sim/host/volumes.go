@@ -45,6 +45,10 @@ func (h *host) prepareDisks() error {
 	for _, dir := range dirs {
 		err = errors.Join(err, os.MkdirAll(dir, 0o755))
 	}
+	// Whoever copied the directory here may not have synced it. No log means that it has never run.
+	if err == nil && h.Durable() && !exists(h.Dir.Log(proc.Keeper)) {
+		err = disk.Sync(string(h.Dir))
+	}
 	return err
 }
 

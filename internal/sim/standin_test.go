@@ -36,6 +36,8 @@ func TestMain(m *testing.M) {
 	switch {
 	case len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-"):
 		m.Run()
+	case os.Getenv(scribbleVariable) != "":
+		scribble(os.Getenv(scribbleVariable))
 	case os.Args[1] == "stand-in":
 		runStandIn()
 	default:

@@ -203,6 +203,9 @@ func tenant(t *testing.T) (n *node, revision int64) {
 	}
 	tail := []*raftpb.Entry{
 		swap("leased", "swap1", revision), swap("swap1", "swap2", revision+1),
+		asEntry(&pb.InternalRaftRequest{Authenticate: &pb.InternalAuthenticateRequest{Name: "root", SimpleToken: "token"}}),
+		asEntry(&pb.InternalRaftRequest{Header: as("root"), Compaction: &pb.CompactionRequest{Revision: revision}}),
+		asEntry(&pb.InternalRaftRequest{Header: as("root"), LeaseGrant: &pb.LeaseGrantRequest{ID: 8, TTL: 3600}}),
 		asEntry(&pb.InternalRaftRequest{Header: as("guest"), Put: &pb.PutRequest{Key: []byte("denied")}}),
 		asEntry(&pb.InternalRaftRequest{Header: as("root"), Alarm: &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: uint64(n.id), Alarm: pb.AlarmType_NOSPACE}}),
 		asEntry(&pb.InternalRaftRequest{Header: as("root"), Put: &pb.PutRequest{Key: []byte("full")}}),
@@ -256,6 +259,8 @@ func TestEveryKindOfSourceKeepsLeasesAuthAndAlarms(t *testing.T) {
 				_, err := server.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: 7})
 				return err
 			})
+			_, err = server.LeaseRevoke(root, &pb.LeaseRevokeRequest{ID: 8})
+			require.NoError(t, err, "the tail granted it")
 			require.Empty(t, a.get("").Kvs, "the keys are still on their lease")
 			requireSame(t, a, b)
 			_, err = a.client.Get(t.Context(), "k")

@@ -91,6 +91,8 @@ func vet(c fleet.Case, w fleet.Witness) *fleet.Refusal {
 	switch {
 	case w.Testimony == nil:
 		return fleet.Refuse(fleet.OutOfReach, "it has not testified")
+	case w.Crashing:
+		return fleet.Refuse(fleet.Unchecked, "its member crashes at each start, and will be tried again")
 	case w.Unsound:
 		return fleet.Refuse(fleet.Diverged, "its keys differed from the other members'")
 	}

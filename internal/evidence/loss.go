@@ -75,7 +75,7 @@ func Guarantee(d fleet.Disk, marks []fleet.Floor) (fleet.Position, fleet.Revisio
 func lastResort(c fleet.Case) *Copy {
 	var sound, unsound []Copy
 	for _, w := range c.Witnesses {
-		if !genuine(c, w) || w.Testimony.Disk.Log.Last.Index == 0 {
+		if !genuine(c, w) || w.Crashing || w.Testimony.Disk.Log.Last.Index == 0 {
 			continue
 		}
 		if found := (Copy{w.Volume, w.Member, *w.Testimony.Disk}); w.Unsound {
@@ -107,10 +107,7 @@ func Overridden(c fleet.Case, o fleet.Override) (fleet.Origin, *fleet.Refusal) {
 	for _, mark := range commits(c) {
 		highest = max(highest, mark.Revision)
 	}
-	if c.Earlier != nil {
-		highest = max(highest, c.Earlier.MinRevision)
-	}
-	origin.MinRevision = highest + RevisionLeap
+	origin.MinRevision = max(highest, c.MinRevision) + RevisionLeap
 	c.Witnesses = slices.DeleteFunc(slices.Clone(c.Witnesses), func(w fleet.Witness) bool {
 		return w.Testimony == nil || w.Testimony.SealedThrough < c.Closing
 	})

@@ -46,6 +46,8 @@ type Case struct {
 	// Earlier is the origin of Closing, if that generation never opened.
 	Earlier   *Origin   `json:"earlier,omitempty"`
 	Witnesses []Witness `json:"witnesses"`
+	// MinRevision is the last that an override moved the revision to.
+	MinRevision Revision `json:"minRevision,omitempty"`
 	// Floors are those of Opened's members, past and present.
 	Floors Floors `json:"floors,omitempty"`
 }
@@ -57,6 +59,8 @@ type Witness struct {
 	Member MemberID `json:"member"`
 	// Unsound is set if its data was found to differ from the other members'.
 	Unsound bool `json:"unsound,omitempty"`
+	// Crashing is set while its member is taken to crash at each start, so that it is no source.
+	Crashing bool `json:"crashing,omitempty"`
 	// Testimony is nil if the volume is out of reach.
 	Testimony *Testimony `json:"testimony,omitempty"`
 }

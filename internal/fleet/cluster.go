@@ -48,6 +48,8 @@ type Cluster struct {
 	Origin  Origin    `json:"origin,omitzero"`
 	Members []Member  `json:"members"`
 	Retired []Retired `json:"retired,omitempty"`
+	// MinRevision is the last that an override moved the revision to.
+	MinRevision Revision `json:"minRevision,omitempty"`
 	// Serial is the last number used for a volume or member ID.
 	Serial uint32 `json:"serial"`
 	// Proposal is the one membership change that may be in flight.

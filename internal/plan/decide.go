@@ -22,6 +22,7 @@ func (p *planner) closing() {
 		return
 	}
 	p.downSince()
+	p.resting = p.members(p.rests)
 	evidenceNow := p.evidence()
 	verdict := evidence.Judge(evidenceNow)
 	if verdict.Origin != nil {
@@ -43,11 +44,22 @@ func (p *planner) closing() {
 	}
 }
 
+// rests reports whether a member is left out because it kept crashing in an abandoned generation.
+// Its database may be damaged more deeply than an agent reads, and its log is likely the freshest, so
+// it would be the source for ever. The cause may also pass, so it is tried again, ever less often.
+func (p *planner) rests(m fleet.Member) bool {
+	c, agent := p.Cluster, p.Volumes[m.Volume].Agent
+	if c.Generation == c.Opened || agent == nil || agent.Crashes < crashLoop {
+		return false
+	}
+	return c.Override != nil || !p.lasted("resting", m.Volume, true, firstRest<<min(c.Generation-c.Opened-1, restDoublings))
+}
+
 // evidence assembles the case. Among equally fresh logs the first wins, so the volumes that could
 // start soonest come first.
 func (p *planner) evidence() fleet.Case {
 	c := p.Cluster
-	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, Floors: fleet.Floors{}}
+	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, MinRevision: c.MinRevision, Floors: fleet.Floors{}}
 	if c.Generation != c.Opened {
 		all.Earlier = &c.Origin
 	}
@@ -64,6 +76,7 @@ func (p *planner) evidence() fleet.Case {
 	}
 	for _, m := range slices.SortedStableFunc(slices.Values(c.Members), func(a, b fleet.Member) int { return cmp.Compare(rank(a), rank(b)) }) {
 		w := fleet.Witness{Volume: m.Volume, Member: m.Former, Unsound: m.Evict != nil && m.Evict.Unsound, Testimony: p.Volumes[m.Volume].testimony()}
+		w.Crashing = slices.Contains(p.resting, m)
 		if c.Generation == c.Opened {
 			w.Member, all.Floors[m.ID] = m.ID, p.floor(m)
 		}
@@ -167,7 +180,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	origin.Source = cmp.Or(origin.Source, next.Members[0].Volume)
 	source := next.Member(origin.Source)
 	source.Role, source.Evict = fleet.Voter, nil
-	next.Origin, p.out.Steps = origin, nil
+	next.Origin, next.MinRevision, p.out.Steps = origin, max(old.MinRevision, origin.MinRevision), nil
 	p.out.Certificate = &fleet.Certificate{
 		Cluster: old.Spec.Name, Generation: next.Generation, At: p.Now, By: p.Operator,
 		DownSince: p.before[Condition{Name: "down"}], Case: c, Origin: origin, Why: why, Override: override,

@@ -20,6 +20,8 @@ type planner struct {
 	out  Decision
 	// bound has the machines chosen for volumes in this call.
 	bound map[fleet.VolumeID]fleet.MachineID
+	// resting are the members that may not be the source for now.
+	resting []fleet.Member
 }
 
 // Next decides what to do about a cluster.

@@ -160,3 +160,34 @@ func TestANewClusterIsARecoveryFromNothing(t *testing.T) {
 	require.Equal(t, []string{"create c.1 on m5", "create c.2 on m4", "create c.3 on m1"}, s.next())
 	require.Equal(t, orchestrator.Create, s.last.Steps[0].Call().Verb)
 }
+
+func TestASourceThatKeepsCrashingGivesWay(t *testing.T) {
+	abandoned := func(otherLast int) *scene {
+		s := healthy(3)
+		s.strand(3)
+		s.Cluster.Phase = fleet.Closing
+		s.testify(1, 12, 2)
+		s.testify(2, otherLast, 2)
+		s.next()
+		s.see(1, func(v *Seen) { v.Agent.Crashes = crashLoop })
+		s.Cluster.Phase = fleet.Closing
+		s.next()
+		return s
+	}
+	require.Equal(t, vol(2), abandoned(12).last.Certificate.Origin.Source)
+
+	s := abandoned(11)
+	require.Equal(t, Blocked, s.last.Verdict, "the other lacks an entry")
+	require.Equal(t, vol(2), s.Cluster.Blocked.Source, "an override must not choose it again")
+	s.after(firstRest)
+	require.Equal(t, vol(1), s.last.Certificate.Origin.Source, "the cause may have passed")
+}
+
+func TestRule10AnOverrideMovesTheRevisionPastTheLastOne(t *testing.T) {
+	s := overridden()
+	const earlier = 7_000_000_000
+	s.Cluster.MinRevision = earlier
+	s.after(2 * lease)
+	require.Greater(t, s.Cluster.Origin.MinRevision, fleet.Revision(earlier))
+	require.Equal(t, s.Cluster.Origin.MinRevision, s.Cluster.MinRevision)
+}

@@ -225,7 +225,7 @@ func (m *machine) run(d *disk, permit api.Permit, known fleet.Floors, reply func
 		w.log("%v starts", p)
 		w.after(p.actor, w.between(20*ms, 700*ms), func() {
 			defer p.crashOnPanic()
-			if p.files.damage != intact || !p.writable() {
+			if p.files.damage != intact || d.crashing > 0 || !p.writable() {
 				p.exit("it can't open its data")
 				return
 			}

@@ -91,7 +91,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision, witnessed map[flee
 			continue
 		}
 		held := witnessed[witness.Volume]
-		if id := held.settled().Identity; held.running || held.manifest.SealedThrough < was.Generation || held.damage != intact || id.UID != uid || id.Volume != witness.Volume {
+		if id := held.settled().Identity; held.running || held.manifest.SealedThrough < was.Generation || held.damage != intact && held.damage != damagedPage || id.UID != uid || id.Volume != witness.Volume {
 			w.breach("only sealed, intact volumes count", "%s does, with %+v", witness.Volume, held.manifest)
 		}
 		w.trusted(&held.contents, floors[witness.Member])
@@ -248,7 +248,11 @@ func (w *world) stillBlocked(block fleet.Block) {
 		if d.last == nil || d.damage != intact || d.undone != nil || d.unmounted > 0 || id.UID != uid || id.Volume != d.id {
 			continue
 		}
-		if m := c.Member(d.id); m != nil && id.Generation() > c.Opened {
+		if m := c.Member(d.id); m != nil && m.Evict != nil && m.Evict.Unsound && w.mix.diverged {
+			continue // the hashes may have gone against it
+		} else if d.on != nil && d.on.slot(d).crashes >= 5 && c.Generation-c.Opened > 3 {
+			continue // it crashed in so many generations that its next try is further off than patience
+		} else if m != nil && id.Generation() > c.Opened {
 			id.Member = m.Former
 		}
 		if id.Generation() != c.Opened {

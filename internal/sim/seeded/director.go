@@ -28,8 +28,10 @@ type mix struct {
 	syncTimes  []time.Duration
 	moveTime   time.Duration
 	// ruin is how many volumes may yet be spoiled for good.
-	ruin   int
-	faults []string
+	ruin int
+	// diverged is set once a database has been given a wrong value.
+	diverged bool
+	faults   []string
 }
 
 func (w *world) drawMix() mix {
@@ -249,7 +251,7 @@ func (w *world) whole() bool {
 		return false
 	}
 	for _, m := range c.Members {
-		if m.Evict != nil || m.Role != fleet.Voter || len(w.serving(m)) == 0 {
+		if m.Evict != nil || m.Role != fleet.Voter || len(w.serving(m)) == 0 || w.volume(m.Volume).diverged != w.volume(c.Members[0].Volume).diverged {
 			return false
 		}
 	}

@@ -18,6 +18,8 @@ type data struct {
 	// The log has the entries after base, up to last. db is the last entry in the backend.
 	base, last, db *entry
 	hardState
+	// diverged is set if the database has a wrong value, which only a comparison of hashes shows.
+	diverged bool
 }
 
 type hardState struct {
@@ -33,6 +35,8 @@ const (
 	damagedLog
 	damagedDatabase
 	damagedManifest
+	// damagedPage is deeper than an agent reads. etcd finds it, and crashes, at each boot.
+	damagedPage
 )
 
 // contents is everything on a volume. Assigning it copies the volume.
@@ -69,7 +73,7 @@ type disk struct {
 	// records are the scheduler's, oldest first.
 	records []record
 	// The faults in force.
-	unreadable, unmounted, unreachable int
+	unreadable, unmounted, unreachable, crashing int
 	// stopped is the generation through which a person has promised that no member will run on it.
 	stopped fleet.Generation
 }
@@ -148,7 +152,7 @@ func (w *world) rewritten(c *contents, req api.RewriteRequest) (data, *fleet.Ref
 			return d, fleet.Refuse(fleet.Mismatch, "the log ends at %v", found.Log.Last)
 		}
 		d.base, d.last, _ = c.usable().span()
-		d.db, d.commit = c.db, found.Commit.Index
+		d.db, d.commit, d.diverged = c.db, found.Commit.Index, c.diverged
 	}
 	d.term = max(term, d.last.Term)
 	switch {

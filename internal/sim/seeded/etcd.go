@@ -129,6 +129,7 @@ func (p *process) save(rd raft.Ready) {
 	if snapshot {
 		e := p.w.history.entries[binary.BigEndian.Uint64(rd.Snapshot.GetData())]
 		p.entries, p.state, p.applied, p.committed = []*entry{e}, e, e.Index, slices.Clone(rd.CommittedEntries)
+		p.files.diverged = rd.Snapshot.GetData()[8] == 1
 		p.w.count("snapshot installed")
 	}
 	for _, raw := range rd.Entries {
@@ -330,9 +331,9 @@ func (s storage) LastIndex() (uint64, error) { return uint64(s.entries[len(s.ent
 
 // Snapshot is the database as it is now, which is what etcd sends.
 func (s storage) Snapshot() (*pb.Snapshot, error) {
-	e := s.state
+	e, diverged := s.state, map[bool]byte{true: 1}[s.files.diverged]
 	return &pb.Snapshot{
-		Data:     binary.BigEndian.AppendUint64(nil, e.number),
+		Data:     append(binary.BigEndian.AppendUint64(nil, e.number), diverged),
 		Metadata: &pb.SnapshotMetadata{ConfState: e.confState(), Index: new(uint64(e.Index)), Term: new(uint64(e.Term))},
 	}, nil
 }

@@ -1,6 +1,7 @@
 package seeded
 
 import (
+	"cmp"
 	"slices"
 
 	"requorum/internal/fleet"
@@ -23,6 +24,27 @@ var blows = []fault{
 		w.partition(machines, w.disksOn(machines))
 		return true
 	})},
+	{"majority hidden from some operators", onMajority(func(w *world, machines []*machine) bool {
+		inside, blind := hostsOf(machines), []host{firstOperator}
+		for _, m := range w.machines {
+			if !slices.Contains(machines, m) {
+				blind = append(blind, m.host)
+			}
+		}
+		undo := []func(){w.net.cut(inside, blind), w.net.cut(blind, inside)}
+		for _, d := range w.disksOn(machines) {
+			undo = append(undo, w.strand(d))
+		}
+		w.until("the hiding", all(undo...))
+		return true
+	})},
+	{"all but one alive out of reach", func(w *world, at aim) bool {
+		disks := w.memberDisks()
+		leaving := pick(w, filter(disks, func(d *disk) bool { return w.ledger.record.Member(d.id).Evict != nil }))
+		machines := w.machinesOf(filter(disks, func(d *disk) bool { return d != cmp.Or(leaving, at.disk) }))
+		w.partition(machines, w.disksOn(machines))
+		return true
+	}},
 	{"all lose power", func(w *world, at aim) bool {
 		w.powerLoss(w.machinesOf(w.memberDisks()))
 		if w.chance(0.5) {
@@ -63,6 +85,10 @@ var reshapes = []fault{{"eviction", evict}, {"eviction", evict}, {"resize", resi
 
 var faults = slices.Concat(spoilers, skews, reshapes[1:], blows[1:3], []fault{
 	{"kill", onProcess(func(_ *world, p *process) { p.exit("killed") })},
+	{"member crashes at each boot", func(w *world, at aim) bool {
+		w.stop(at.disk)
+		return raise("the crashes", func(_ *world, at aim) *int { return &at.disk.crashing })(w, at)
+	}},
 	{"power loss", onMachine((*world).powerLoss)},
 	{"machine dies", onMachine((*world).death)},
 	{"machine paused", onMachine((*world).pauseMachines)},

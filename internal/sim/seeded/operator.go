@@ -236,7 +236,7 @@ func (o *operator) decide(p *pass) {
 		o.wake(soon)
 		return
 	}
-	p.Now, p.Machines, p.Chores.Compare = o.time(), o.machines(), !p.Cluster.IsVerified()
+	p.Now, p.Machines, p.Chores.Compare = o.time(), o.machines(), !p.Cluster.IsVerified() || w.chance(0.1)
 	p.Comparison, o.comparison = o.comparison, nil
 	p.Floors.Merge(o.floors)
 	d := plan.Next(p.Observation, o.memory)

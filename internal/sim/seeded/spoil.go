@@ -36,8 +36,12 @@ var spoilers = []fault{
 		}
 		return true
 	})},
+	{"database diverges", spoil(func(w *world, d *disk) bool {
+		d.diverged, w.mix.diverged = true, true
+		return true
+	})},
 	{"volume damaged", spoil(func(w *world, d *disk) bool {
-		d.damage = pick(w, []damage{damagedLog, damagedLog, damagedDatabase, damagedManifest})
+		d.damage = pick(w, []damage{damagedLog, damagedLog, damagedDatabase, damagedManifest, damagedPage, damagedPage})
 		if w.chance(0.5) {
 			w.stop(d)
 		}

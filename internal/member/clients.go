@@ -17,27 +17,22 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 
 	"requorum/internal/pki"
 )
 
-var errOperatorCall = status.Error(codes.PermissionDenied, "requorum: an operator may only take a snapshot or ask for the status")
-
-// serveClients answers the cluster's tenant, and lets operators take backups.
+// serveClients answers the cluster's tenant, and nobody else.
 func (m *member) serveClients(ctx context.Context, l net.Listener) error {
-	config := m.admit(m.holder(pki.Tenant), pki.Identity{Role: pki.Operator})
+	config := m.admit(pki.Tenant)
 	// gRPC clients offer only h2. Whoever can speak HTTP/1.1 is not one.
 	config.NextProtos = []string{"http/1.1", "h2"}
 	web, inside := newHandoff(l.Addr()), newHandoff(l.Addr())
 	// An interceptor given this way runs before etcd's own.
 	server := v3rpc.Server(m.node.EtcdServer, nil, nil,
 		grpc.Creds(clientPort{credentials.NewTLS(config), config, web}), grpc.ConnectionTimeout(headerTimeout),
-		grpc.UnaryInterceptor(m.unary), grpc.StreamInterceptor(m.stream),
+		grpc.UnaryInterceptor(m.unary), grpc.StreamInterceptor(m.gate.Stream),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
 	local := v3client.New(m.node.EtcdServer)
 	v3lockpb.RegisterLockServer(server, v3lock.NewLockServer(local))
@@ -50,47 +45,12 @@ func (m *member) serveClients(ctx context.Context, l net.Listener) error {
 }
 
 func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	_, isStatus := req.(*pb.StatusRequest)
-	switch {
-	case isStatus && !m.node.IsMemberExist(m.node.MemberID()):
+	if _, ok := req.(*pb.StatusRequest); ok && !m.node.IsMemberExist(m.node.MemberID()) {
 		// etcd panics if it is asked before it has learned of itself.
 		header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.Identity.Member)}
 		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{"requorum: this member has not joined yet"}}, nil
-	case !isStatus && fromOperator(ctx):
-		return nil, errOperatorCall
 	}
 	return m.gate.Unary(ctx, req, info, handler)
-}
-
-func (m *member) stream(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if fromOperator(s.Context()) {
-		if info.FullMethod != pb.Maintenance_Snapshot_FullMethodName {
-			return errOperatorCall
-		}
-		s = rootStream{s, m.node.AuthStore().WithRoot(s.Context())}
-	}
-	return m.gate.Stream(srv, s, info, handler)
-}
-
-// rootStream lets a backup through when the tenant has turned on etcd's own users.
-type rootStream struct {
-	grpc.ServerStream
-	ctx context.Context
-}
-
-func (s rootStream) Context() context.Context { return s.ctx }
-
-func fromOperator(ctx context.Context) bool {
-	p, _ := peer.FromContext(ctx)
-	return isOperator(p.AuthInfo.(credentials.TLSInfo).State)
-}
-
-func isOperator(s tls.ConnectionState) bool {
-	if len(s.PeerCertificates) == 0 {
-		return false
-	}
-	id, _ := pki.IdentityOf(s.PeerCertificates[0]) // read without error in the handshake
-	return id.Role == pki.Operator
 }
 
 // clientPort shares one port between gRPC and HTTP. etcd does that by running gRPC inside net/http,
@@ -115,9 +75,6 @@ func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 	state := conn.ConnectionState()
 	if state.NegotiatedProtocol == "h2" {
 		return conn, credentials.TLSInfo{State: state}, nil
-	}
-	if isOperator(state) {
-		return nil, nil, errOperatorCall
 	}
 	if err := conn.SetDeadline(time.Time{}); err != nil {
 		return nil, nil, err

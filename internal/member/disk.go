@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/api"
 	"requorum/internal/fleet"
@@ -84,11 +86,16 @@ func (d *disk) read(n *node) {
 	d.reading, d.waiting = nil, 0
 }
 
-// followDisk returns when the volume is gone. etcd would go on acknowledging writes to deleted files.
+// followDisk returns when the volume or its log is gone. etcd would go on acknowledging writes to
+// deleted files.
 func (m *member) followDisk(ctx context.Context) error {
 	for nextChore(ctx) {
-		if err := m.lock.Attached(); err != nil {
+		now, err := os.Stat(datadir.ToWALDir(m.dataDir()))
+		if err != nil {
 			return fmt.Errorf("lost the volume: %w", err)
+		}
+		if !os.SameFile(now, m.logDir) {
+			return fmt.Errorf("the data in %s was replaced while it was in use", m.Volume)
 		}
 	}
 	return nil

@@ -171,6 +171,15 @@ func (p *process) status() *pb.StatusResponse {
 	return s
 }
 
+func (p *process) backup() error {
+	stream, err := api.SnapshotMember.Open(p.c.context(), p.c.agent, p.Address.Control, p.Identity)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return errOf(io.Copy(io.Discard, stream))
+}
+
 func TestOnlyALeasedVoterAnswers(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
@@ -178,6 +187,7 @@ func TestOnlyALeasedVoterAnswers(t *testing.T) {
 	conn := voters[1].dial(c.tenant)
 	c.refuses(voters[1].reads(conn, 1), voters[1].writes(conn, 1))
 	require.False(t, voters[1].ready(0))
+	require.Equal(t, fleet.Busy, fleet.ReasonOf(voters[1].backup()))
 	require.False(t, voters[1].status().IsLearner)
 
 	serve(time.Hour, voters...)
@@ -344,7 +354,6 @@ func TestEachPortAdmitsOnlyItsOwn(t *testing.T) {
 		require.Error(t, p.reads(p.dial(creds), 0)["range"](c.context()), creds.Identity)
 		require.Error(t, p.reads(p.dial(creds), 0)["watch"](c.context()), creds.Identity)
 	}
-	require.NoError(t, p.reads(p.dial(operator), 0)["snapshot"](c.context()))
 }
 
 func TestAuthAndAFullDatabaseStopNothingOfOurs(t *testing.T) {
@@ -371,6 +380,6 @@ func TestAuthAndAFullDatabaseStopNothingOfOurs(t *testing.T) {
 	proved, err := joiner.look(soon)
 	require.NoError(t, err)
 	require.True(t, proved.Proved)
-	require.NoError(t, joiner.reads(joiner.dial(c.issue(pki.Operator, "op1")), 0)["snapshot"](ctx))
+	require.NoError(t, joiner.backup())
 	require.ErrorContains(t, joiner.web(http.MethodPost, "/v3/kv/range", `{"key":"aw=="}`), "user name is empty")
 }

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/api"
 	"requorum/internal/etcddir"
@@ -27,13 +29,14 @@ const lockWait = 5 * time.Second
 
 type member struct {
 	Config
-	creds *pki.Credentials
-	lock  *volume.Lock
-	notes *notes
-	peers *http.Client
-	node  *node
-	gate  *gate.Gate
-	disk  disk
+	creds  *pki.Credentials
+	lock   *volume.Lock
+	logDir os.FileInfo
+	notes  *notes
+	peers  *http.Client
+	node   *node
+	gate   *gate.Gate
+	disk   disk
 	// booted is closed when node may be used.
 	booted    chan struct{}
 	proposing atomic.Bool
@@ -115,12 +118,16 @@ func open(c Config) (*member, error) {
 	if want := (etcddir.IDs{Cluster: c.Identity.UID.EtcdClusterID(c.Identity.Generation()), Member: c.Identity.Member}); owner != want {
 		return nil, fleet.Refuse(fleet.Foreign, "the log is of member %s in cluster %x, not %s in %x", owner.Member, owner.Cluster, want.Member, want.Cluster)
 	}
+	logDir, err := os.Stat(datadir.ToWALDir(c.dataDir()))
+	if err != nil {
+		return nil, err
+	}
 	notes, err := readNotes(c.Volume, c.Identity)
 	if err != nil {
 		return nil, err
 	}
 	return &member{
-		Config: c, creds: creds, lock: lock, notes: notes,
+		Config: c, creds: creds, lock: lock, logDir: logDir, notes: notes,
 		peers: rpc.NewClient(creds, pki.Member), node: &node{self: c.Identity.Member}, booted: make(chan struct{}),
 	}, nil
 }

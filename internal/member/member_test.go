@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"requorum/internal/api"
 	"requorum/internal/etcddir"
@@ -45,14 +47,24 @@ func TestAMemberStartsOnlyOnTheVolumeThatItWasTold(t *testing.T) {
 	}
 }
 
-func TestAMemberStopsWhenItsVolumeIsDeleted(t *testing.T) {
-	t.Parallel()
-	p := newCluster(t).form(1)[0]
-	require.NoError(t, os.Rename(p.Volume, p.Volume+".gone"))
-	select {
-	case <-p.exited:
-	case <-time.After(soon):
-		require.Fail(t, "it is still running")
+func TestAMemberStopsWhenItsDataIsTakenAway(t *testing.T) {
+	for name, take := range map[string]func(*process) error{
+		"moved":   func(p *process) error { return os.Rename(p.Volume, p.Volume+".gone") },
+		"deleted": func(p *process) error { return os.RemoveAll(datadir.ToWALDir(p.dataDir())) },
+		"swapped": func(p *process) error {
+			return unix.Renameat2(unix.AT_FDCWD, p.dataDir(), unix.AT_FDCWD, p.c.create(api.AsEmpty).dataDir(), unix.RENAME_EXCHANGE)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newCluster(t).form(1)[0]
+			require.NoError(t, take(p))
+			select {
+			case <-p.exited:
+			case <-time.After(soon):
+				require.Fail(t, "it is still running")
+			}
+		})
 	}
 }
 
@@ -209,6 +221,14 @@ func TestAVoterMovesAsItselfAndTakesTheLead(t *testing.T) {
 	mover.change(fleet.Remove, members[0])
 	require.Equal(t, []fleet.MemberID{members[1].Identity.Member, mover.Identity.Member}, mover.state().Membership.Voters())
 	c.put(mover.client(), "k", "w")
+}
+
+func TestALeaderCanRemoveItself(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	members[0].change(fleet.Remove, members[0])
+	c.put(members[1].client(), "k", "v")
+	require.Len(t, members[1].state().Membership, 2)
 }
 
 // Stock etcd answers the leader's heartbeat with 403, which the leader takes for its own removal.

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -34,13 +33,13 @@ func (m *member) expectPeer(ref peerRef) error {
 
 func peerAddress(p fleet.Peer) string { return strings.TrimPrefix(p.URLs[0], "https://") }
 
-// admit returns a TLS configuration that completes a handshake only with these identities. One
-// with no name stands for its whole role.
-func (m *member) admit(callers ...pki.Identity) *tls.Config {
+// admit returns a TLS configuration that completes a handshake only with this cluster's members, or
+// only with its tenant.
+func (m *member) admit(role pki.Role) *tls.Config {
 	config := m.creds.Server()
 	config.VerifyConnection = func(s tls.ConnectionState) error {
 		id, err := pki.IdentityOf(s.PeerCertificates[0])
-		if err == nil && !slices.Contains(callers, id) && !slices.Contains(callers, pki.Identity{Role: id.Role}) {
+		if err == nil && id != m.holder(role) {
 			err = fmt.Errorf("the certificate of %s does not open this port of %s", id, m.Identity.Volume)
 		}
 		return err
@@ -57,7 +56,7 @@ func (m *member) servePeers(l net.Listener) error {
 	awaitEntry.Handle(mux, m.holdEntry)
 	challenge.Handle(mux, m.answerChallenge)
 	server := &http.Server{
-		Handler: mux, TLSConfig: m.admit(m.holder(pki.Member)), ReadHeaderTimeout: headerTimeout,
+		Handler: mux, TLSConfig: m.admit(pki.Member), ReadHeaderTimeout: headerTimeout,
 		// Members of other clusters dial an address that was once their peer's ten times a second.
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -70,6 +71,10 @@ func (m *member) propose(ctx context.Context, req api.ProposeRequest) (none rpc.
 	if err != nil {
 		return none, err
 	}
+	// Raft drops a change until it has itself noted that the last one was applied.
+	if _, err := awaitSaved(ctx, uint64(commit)); err != nil {
+		return none, err
+	}
 	if p.Kind == fleet.Promote {
 		p.CaughtUp = p.Member
 	}
@@ -88,21 +93,34 @@ func (m *member) commitChange(ctx context.Context, p fleet.Proposal, entry *raft
 	if err := m.node.tell(ctx, m.Identity.Member, proposal); err != nil {
 		return err
 	}
-	err := m.node.Barrier(ctx)
-	m.gate.Wake()
-	peer, present := m.node.membership().Find(p.Member)
-	switch {
-	case p.Kind == fleet.AddLearner && present:
-		m.nudge(ctx, p.Member)
-		return nil
-	case p.Kind == fleet.Promote && present && !peer.Learner,
-		p.Kind == fleet.Remove && !present,
-		p.Kind == fleet.UpdateURL && slices.Equal(peer.URLs, p.URLs):
-		return nil
-	case err != nil:
+	err := poll(ctx, func() (bool, error) {
+		if leads := m.node.leads(); made(p.Change, m.node.membership()) {
+			return true, nil
+		} else if !leads {
+			return false, errors.New("the member no longer leads")
+		}
+		return false, nil
+	})
+	if err != nil {
 		return fmt.Errorf("the change may yet be committed: %w", err)
 	}
-	return fleet.Refuse(fleet.Busy, "Raft dropped the change")
+	if p.Kind == fleet.AddLearner {
+		m.nudge(ctx, p.Member)
+	}
+	m.gate.Wake()
+	return nil
+}
+
+// made reports whether a membership shows the change.
+func made(c fleet.Change, in fleet.Membership) bool {
+	switch peer, present := in.Find(c.Member); c.Kind {
+	case fleet.Remove:
+		return !present
+	case fleet.Promote:
+		return present && !peer.Learner
+	default:
+		return present && slices.Equal(peer.URLs, c.URLs)
+	}
 }
 
 // changeEntry returns a change as etcd logs it, if etcd would accept it.

@@ -10,9 +10,12 @@ import (
 )
 
 // snapshot sends the agent a snapshot file, for a backup.
-func (m *member) snapshot(_ context.Context, id fleet.Identity, w http.ResponseWriter) error {
+func (m *member) snapshot(ctx context.Context, id fleet.Identity, w http.ResponseWriter) error {
 	if err := m.expectBooted(id); err != nil {
 		return err
+	}
+	if err := m.gate.Enter(ctx); err != nil {
+		return fleet.Refuse(fleet.Busy, "%v", err)
 	}
 	snapshot, sum := m.node.Backend().Snapshot(), sha256.New()
 	defer snapshot.Close()

@@ -106,9 +106,9 @@ func (g *Gate) Await(ctx context.Context, limit time.Duration) error {
 	}
 }
 
-// enter admits a request that does not go through the log. When it returns nil, the member's
+// Enter admits a request that does not go through the log. When it returns nil, the member's
 // database has every write that was acknowledged, in any generation, before the call.
-func (g *Gate) enter(ctx context.Context) error {
+func (g *Gate) Enter(ctx context.Context) error {
 	if err := g.Await(ctx, patience); err != nil {
 		return err
 	}

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+
+	"requorum/internal/api"
 )
 
-// A silent stream ends when its gate has been shut for longer than an election takes, so that its
-// client goes elsewhere.
-const streamCheckEvery, streamPatience = time.Second, 3 * time.Second
+// A silent stream ends when its gate has been shut for longer than an election takes, or when no
+// quorum can be proved, so that its client goes elsewhere. Its proofs may be as old as silentProof.
+const streamCheckEvery, streamPatience, silentProof = 2 * time.Second, 3 * time.Second, 5 * time.Second
 
 // Stream is the gate for streams: it checks every message, in both directions.
 func (g *Gate) Stream(srv any, inner grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
@@ -45,7 +47,7 @@ func (s *stream) RecvMsg(m any) error {
 	if err := s.ServerStream.RecvMsg(m); err != nil {
 		return err
 	}
-	if err := s.pass(s.gate.enter(s.ctx)); err != nil {
+	if err := s.pass(s.gate.Enter(s.ctx)); err != nil {
 		return err
 	}
 	readLocally(m)
@@ -70,7 +72,7 @@ func (s *stream) pass(shut error) error {
 func (s *stream) endWhenShut() {
 	tick := time.NewTicker(streamCheckEvery)
 	defer tick.Stop()
-	for s.pass(s.gate.Await(s.ctx, streamPatience)) == nil {
+	for s.pass(s.gate.Await(s.ctx, streamPatience)) == nil && s.pass(s.gate.proof.since(s.ctx, api.Now().Add(-silentProof))) == nil {
 		select {
 		case <-tick.C:
 		case <-s.ctx.Done():
@@ -81,7 +83,7 @@ func (s *stream) endWhenShut() {
 // HTTP is the gate for plain HTTP requests that show no keys, such as /health and /metrics.
 func (g *Gate) HTTP(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := g.enter(r.Context()); err != nil {
+		if err := g.Enter(r.Context()); err != nil {
 			http.Error(w, "requorum: "+err.Error(), http.StatusServiceUnavailable)
 			return
 		}

@@ -37,7 +37,7 @@ func (g *Gate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, hand
 			return g.write(ctx, req, handler)
 		}
 	}
-	if err := g.enter(ctx); err != nil {
+	if err := g.Enter(ctx); err != nil {
 		return nil, refuse(ctx, err)
 	}
 	readLocally(req)

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"requorum/internal/api"
 	"requorum/internal/backup"
@@ -17,6 +18,10 @@ import (
 const (
 	defaultBackupRate  = 40e6
 	defaultBackupsKept = 3
+	// A download gets fetchGrace plus its time at slowestFetch, in bytes a second. Without a bound,
+	// a store that hangs would hold the volume for good.
+	fetchGrace   = 2 * time.Minute
+	slowestFetch = 2e6
 )
 
 func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fleet.Backup, _ error) {
@@ -84,10 +89,12 @@ func (a *agent) snapshot(ctx context.Context, p *process, path string) error {
 }
 
 func (a *agent) fetchBackup(b fleet.Backup, path string) error {
-	store, err := backup.Open(a.life, a.BackupURL)
+	ctx, cancel := context.WithTimeout(a.life, fetchGrace+time.Duration(b.Bytes/slowestFetch)*time.Second)
+	defer cancel()
+	store, err := backup.Open(ctx, a.BackupURL)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	return store.Fetch(a.life, b, path)
+	return store.Fetch(ctx, b, path)
 }

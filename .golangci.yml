@@ -2,7 +2,7 @@ version: "2"
 
 run:
   tests: true
-  build-tags: [external]
+  build-tags: [external, mutants]
   timeout: 15m
   allow-parallel-runners: true
 
@@ -13,7 +13,6 @@ linters:
     - copyloopvar
     - depguard
     - durationcheck
-    - errname
     - errorlint
     - gocheckcompilerdirectives
     - gocritic

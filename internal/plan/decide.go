@@ -117,15 +117,15 @@ func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) 
 
 // fenced reports whether no member of the closed generation can answer a client any more.
 func (p *planner) fenced(c fleet.Case, o fleet.Override) bool {
-	if c.Earlier != nil || o.ConfirmedStopped {
-		return true // an earlier certificate fenced the generation that last opened
+	if o.ConfirmedStopped || c.Earlier != nil && c.Earlier.MinRevision != 0 {
+		return true // by a person's word, or by an earlier override
 	}
 	problems := evidence.Judge(c).Problems
 	allStopped, anchor := true, fleet.VolumeID("")
 	for _, m := range p.Cluster.Members {
 		t := p.Volumes[m.Volume].testimony()
 		sealed := t != nil && t.SealedThrough >= c.Closing
-		allStopped = allStopped && (sealed || m.Role == fleet.Joining)
+		allStopped = allStopped && (sealed || m.Role == fleet.Joining && m.Former.Generation() != c.Opened)
 		// A voter is marked for eviction before its removal is proposed, so one without the mark
 		// is in every membership that may be in force, and no challenge succeeds without it.
 		if sealed && problems[m.Volume] == nil && m.Role == fleet.Voter && m.Evict == nil {
@@ -135,6 +135,8 @@ func (p *planner) fenced(c fleet.Case, o fleet.Override) bool {
 	switch {
 	case allStopped:
 		return true
+	case c.Earlier != nil:
+		// A sealed majority has ended its commits, and so its renewals, but not its replies.
 	case anchor == "":
 		p.conclude("The override waits: no sound voter can be sealed, so it needs word that the missing members are stopped (override again with --confirm-stopped).")
 		return false

@@ -191,3 +191,19 @@ func TestRule10AnOverrideMovesTheRevisionPastTheLastOne(t *testing.T) {
 	require.Greater(t, s.Cluster.Origin.MinRevision, fleet.Revision(earlier))
 	require.Equal(t, s.Cluster.Origin.MinRevision, s.Cluster.MinRevision)
 }
+
+func TestRule11AnOverrideOfAnAbandonedGenerationWaitsToo(t *testing.T) {
+	s := healthy(3)
+	s.strand(3)
+	s.Cluster.Phase = fleet.Closing
+	s.testify(1, 11, 2)
+	s.testify(2, 12, 1)
+	s.next()
+	s.strand(2)
+	s.after(time.Second)
+	s.Cluster.Override = &fleet.Override{Block: *s.Cluster.Blocked}
+	s.after(lease)
+	require.Nil(t, s.last.Certificate, "c.3 may yet acknowledge a write that only c.2 holds")
+	s.after(lease / 10)
+	require.NotNil(t, s.last.Certificate)
+}

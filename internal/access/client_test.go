@@ -136,10 +136,14 @@ func TestOnlyAnOldCertificateIsRenewed(t *testing.T) {
 			return fresh.Sign(req.PublicKey, rpc.Caller(ctx))
 		})
 	})
-	bed.Authority.Life = time.Hour
 	require.NoError(t, access.Write(bed.Dir, []string{address}, bed.Authority, "sam"))
 	client, err := access.Open(bed.Dir)
 	require.NoError(t, err)
+	_, err = access.Read(t.Context(), client, api.Ping, rpc.None{})
+	require.NoError(t, err)
+	// The open connection carries on, so the certificate can be made due without racing its expiry.
+	bed.Authority.Life = 0
+	require.NoError(t, access.Write(bed.Dir, []string{address}, bed.Authority, "sam"))
 	require.NoError(t, client.Renew(t.Context()))
 	require.NoError(t, client.Renew(t.Context()))
 	require.EqualValues(t, 1, signed.Load())

@@ -37,6 +37,10 @@ func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
 	case backup != nil && (source == nil || backup.Applied.Compare(source.Disk.Log.Last) > 0):
 		b.Backup, b.Guaranteed, b.GuaranteedRevision = backup, backup.Applied, backup.Revision
 		keptIndex, keptRevision = backup.Applied.Index, backup.Revision
+		if backup.Revision < c.MinRevision && backup.Applied.Term.Generation() < c.Opened {
+			// An override has since reused some of its indexes for other writes, and nobody knows which.
+			b.Guaranteed, b.GuaranteedRevision = fleet.Position{}, 0
+		}
 	case source != nil:
 		d := source.Disk
 		b.Source = source.Volume

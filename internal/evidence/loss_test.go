@@ -91,3 +91,15 @@ func TestRule10ASecondOverrideGuaranteesNoMoreThanTheFirst(t *testing.T) {
 	require.Equal(t, at(1, 10), b.Guaranteed)
 	require.EqualValues(t, 100, b.GuaranteedRevision)
 }
+
+func TestRule10ABackupFromBeforeAnOverrideGuaranteesNothingAfterIt(t *testing.T) {
+	backup := &fleet.Backup{Key: "k", Applied: at(1, 50), Revision: 140}
+	c := fleet.Case{UID: uid, Opened: 2, Closing: 2}
+	require.Equal(t, at(1, 50), blocked(c, backup).Guaranteed, "a recovery without loss keeps the history")
+
+	c.MinRevision = RevisionLeap
+	b := blocked(c, backup)
+	require.Equal(t, backup, b.Backup)
+	require.Zero(t, b.Guaranteed)
+	require.Zero(t, b.GuaranteedRevision)
+}

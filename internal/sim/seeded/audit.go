@@ -62,8 +62,8 @@ func (w *world) keptGuarantee(told fleet.Block, old, first *entry) {
 	}
 }
 
-// judged checks a decision that the ledger has taken. witnessed is what each volume really held.
-func (w *world) judged(o *operator, p *pass, d plan.Decision, witnessed map[fleet.VolumeID]witnessed) {
+// judged checks a decision that the ledger has taken.
+func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 	t, was := &w.truth, p.Cluster
 	if was.Phase != fleet.Closing && d.Record.Phase == fleet.Closing {
 		w.count("closed while " + string(was.Phase))
@@ -81,7 +81,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision, witnessed map[flee
 		w.breach("close before deciding", "generation %d was %s", was.Generation, was.Phase)
 	}
 	if cert.Override != nil {
-		w.overridden(was, *d.Record, cert, witnessed[cert.Origin.Source].contents)
+		w.overridden(was, *d.Record, cert, p.witnessed[cert.Origin.Source])
 		return
 	}
 	problems, floors := evidence.Judge(cert.Case).Problems, p.knownFloors()
@@ -90,7 +90,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision, witnessed map[flee
 		if problems[witness.Volume] != nil {
 			continue
 		}
-		held := witnessed[witness.Volume]
+		held := p.witnessed[witness.Volume]
 		if id := held.settled().Identity; held.running || held.manifest.SealedThrough < was.Generation || held.damage != intact && held.damage != damagedPage || id.UID != uid || id.Volume != witness.Volume {
 			w.breach("only sealed, intact volumes count", "%s does, with %+v", witness.Volume, held.manifest)
 		}
@@ -101,7 +101,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision, witnessed map[flee
 		return
 	}
 	tip := t.tips[was.Opened]
-	_, last, _ := witnessed[cert.Origin.Source].span()
+	_, last, _ := p.witnessed[cert.Origin.Source].span()
 	for id, floor := range floors {
 		if id.Generation() == was.Opened && floor.Commit.Index > last.Index {
 			w.breach("the source holds every commit reported", "it ends at %v, below a floor", last.Position)
@@ -123,8 +123,8 @@ type witnessed struct {
 	running bool
 }
 
-func (w *world) witness(d *disk) witnessed {
-	return witnessed{d.contents, slices.ContainsFunc(w.processes, func(p *process) bool { return p.files == d.files })}
+func (w *world) witness(d *disk) *witnessed {
+	return &witnessed{d.contents, slices.ContainsFunc(w.processes, func(p *process) bool { return p.files == d.files })}
 }
 
 // withoutMajority returns the first entry among whose voters the members are no majority, or nil.
@@ -138,7 +138,7 @@ func withoutMajority(entries []*entry, members []fleet.MemberID) *entry {
 	return nil
 }
 
-func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, source contents) {
+func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, source *witnessed) {
 	t, told := &w.truth, cert.Override.Block
 	if was.Override == nil || !reflect.DeepEqual(*was.Override, *cert.Override) {
 		w.breach("only a recorded override goes on", "%+v is not on record", cert.Override)

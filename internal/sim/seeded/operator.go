@@ -47,7 +47,7 @@ type notes struct {
 	testimony   *fleet.Testimony
 	testifiedAt time.Time
 	// witnessed is what the volume really held when it testified, for the checker alone.
-	witnessed     witnessed
+	witnessed     *witnessed
 	rewriteFailed map[fleet.MemberID]*fleet.Refusal
 }
 
@@ -57,7 +57,8 @@ type pass struct {
 	version int
 	began   time.Duration
 	// steady is the leader of a quorum that was plain to see when the pass began.
-	steady *process
+	steady    *process
+	witnessed map[fleet.VolumeID]*witnessed
 	// waiting counts the answers still to come.
 	waiting int
 	decided bool
@@ -136,7 +137,7 @@ func (o *operator) begin() {
 		return
 	}
 	o.passing = true
-	p := &pass{version: w.ledger.version, began: w.now, steady: w.steadyLeader(o), Observation: plan.Observation{
+	p := &pass{version: w.ledger.version, began: w.now, steady: w.steadyLeader(o), witnessed: map[fleet.VolumeID]*witnessed{}, Observation: plan.Observation{
 		Operator: o.id, Policy: plan.Policy{Lease: w.mix.lease, Cold: w.mix.cold}, Cluster: w.ledger.record,
 		Volumes: map[fleet.VolumeID]plan.Seen{}, Floors: maps.Clone(w.ledger.floors),
 	}}
@@ -194,7 +195,9 @@ func (o *operator) lookAt(p *pass, v fleet.VolumeID, id fleet.Identity) (member 
 	} else {
 		member = nil
 	}
-	p.Volumes[v] = seen
+	if p.Volumes[v] = seen; n.testimony != nil {
+		p.witnessed[v] = n.witnessed
+	}
 	return member
 }
 
@@ -245,12 +248,6 @@ func (o *operator) decide(p *pass) {
 		o.said = d.Conclusion
 		w.log("%s: %s %v", o.id, d.Conclusion, d.Problems)
 	}
-	held := map[fleet.VolumeID]witnessed{}
-	if d.Certificate != nil {
-		for v, n := range o.notes {
-			held[v] = n.witnessed
-		}
-	}
 	if d.Record != nil {
 		w.reached("decided", nil, o)
 	}
@@ -261,7 +258,7 @@ func (o *operator) decide(p *pass) {
 				o.wake(4 * soon)
 				return
 			}
-			w.judged(o, p, d, held)
+			w.judged(o, p, d)
 			p.Cluster = *d.Record
 			w.reached("recorded", nil, o)
 			o.wake(soon)

@@ -74,7 +74,7 @@ func Decode(name string, text []byte, read func(root Value)) error {
 }
 
 // document returns the text's only YAML document.
-func (r *reader) document(text string) value {
+func (r *reader) document(text string) Value {
 	root, tokens, depth := r.at("the file", 1, nil), lexer.Tokenize(text), 0
 	for _, t := range tokens {
 		switch t.Type {
@@ -84,16 +84,16 @@ func (r *reader) document(text string) value {
 			depth--
 		}
 		if depth > maxDepth || t.Type == token.SequenceEntryType && t.Position.Column > 8*maxDepth {
-			r.at("", t.Position.Line, nil).fail("the file is nested too deeply")
+			r.at("", t.Position.Line, nil).Fail("the file is nested too deeply")
 			return root
 		}
 	}
 	parsed, err := parser.Parse(tokens, 0)
 	if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
-		r.at("", syntax.GetToken().Position.Line, nil).fail("%.200s", syntax.GetMessage())
+		r.at("", syntax.GetToken().Position.Line, nil).Fail("%.200s", syntax.GetMessage())
 		return root
 	} else if err != nil {
-		root.fail("%v", err)
+		root.Fail("%v", err)
 		return root
 	}
 	for _, doc := range parsed.Docs {
@@ -102,102 +102,103 @@ func (r *reader) document(text string) value {
 		}
 		next := r.at("the file", doc.Body.GetToken().Position.Line, doc.Body)
 		if root.node != nil {
-			next.fail("a second YAML document begins; a fleet file has one")
+			next.Fail("a second YAML document begins; a fleet file has one")
 		}
 		root = next
 	}
 	if root.empty() {
-		root.fail("the file is empty")
+		root.Fail("the file is empty")
 	}
 	return root
 }
 
-func (r *reader) file(root value) *File {
-	f, topology, entries := Default(), root, []entry(nil)
-	root.mapping(fields{
-		"seed": func(v value) {
+// Fleet reads a whole fleet.
+func (v Value) Fleet() *File {
+	f, topology, entries := Default(), v, []entry(nil)
+	v.Mapping(Fields{
+		"seed": func(v Value) {
 			var err error
-			if f.Seed, err = strconv.ParseUint(v.text(), 10, 64); err != nil {
-				v.fail("seed must be a whole number, 0 or more, not %.60q", v.text())
+			if f.Seed, err = strconv.ParseUint(v.Text(), 10, 64); err != nil {
+				v.Fail("seed must be a whole number, 0 or more, not %.60q", v.Text())
 			}
 		},
 		"world":     f.World.read,
-		"topology":  func(v value) { topology = v; f.Topology.read(v) },
-		"lease":     func(v value) { f.Lease = v.duration(time.Second, time.Hour) },
-		"rebalance": func(v value) { f.Rebalance = v.boolean() },
+		"topology":  func(v Value) { topology = v; f.Topology.read(v) },
+		"lease":     func(v Value) { f.Lease = v.Duration(time.Second, time.Hour) },
+		"rebalance": func(v Value) { f.Rebalance = v.Boolean() },
 		"backups":   f.Backups.read,
-		"clusters":  func(v value) { v.list(func(v value) { entries = append(entries, readEntry(v)) }) },
+		"clusters":  func(v Value) { v.List(func(v Value) { entries = append(entries, readEntry(v)) }) },
 	})
 	if t := f.Topology; t.Zones*t.RacksPerZone*t.MachinesPerRack > MaxMachines {
-		topology.fail("the topology has over %d machines", MaxMachines)
+		topology.Fail("the topology has over %d machines", MaxMachines)
 	}
-	if r.err == nil {
+	if v.r.err == nil {
 		f.expand(entries)
 	}
 	return &f
 }
 
-func (w *World) read(v value) {
-	v.mapping(fields{
-		"preset":       func(v value) { w.Preset = v.oneOf(Instant, Reference) },
-		"opsPerSecond": func(v value) { w.OpsPerSecond = v.number(0.1, 100_000) },
-		"burst":        func(v value) { w.Burst = v.integer(1, 1_000_000) },
-		"volumes":      func(v value) { w.Volumes = v.oneOf(Regional, Zonal) },
+func (w *World) read(v Value) {
+	v.Mapping(Fields{
+		"preset":       func(v Value) { w.Preset = v.OneOf(Instant, Reference) },
+		"opsPerSecond": func(v Value) { w.OpsPerSecond = v.Number(0.1, 100_000) },
+		"burst":        func(v Value) { w.Burst = v.Integer(1, 1_000_000) },
+		"volumes":      func(v Value) { w.Volumes = v.OneOf(Regional, Zonal) },
 	})
 }
 
-func (t *Topology) read(v value) {
-	v.mapping(fields{
-		"zones":             func(v value) { t.Zones = v.integer(1, 100) },
-		"racksPerZone":      func(v value) { t.RacksPerZone = v.integer(1, 1000) },
-		"machinesPerRack":   func(v value) { t.MachinesPerRack = v.integer(1, 1000) },
-		"operators":         func(v value) { v.oneOf("1", "3", "5"); t.Operators = v.integer(1, 5) },
-		"volumesPerMachine": func(v value) { t.VolumesPerMachine = v.integer(1, MaxVolumesPerMachine) },
+func (t *Topology) read(v Value) {
+	v.Mapping(Fields{
+		"zones":             func(v Value) { t.Zones = v.Integer(1, 100) },
+		"racksPerZone":      func(v Value) { t.RacksPerZone = v.Integer(1, 1000) },
+		"machinesPerRack":   func(v Value) { t.MachinesPerRack = v.Integer(1, 1000) },
+		"operators":         func(v Value) { v.OneOf("1", "3", "5"); t.Operators = v.Integer(1, 5) },
+		"volumesPerMachine": func(v Value) { t.VolumesPerMachine = v.Integer(1, MaxVolumesPerMachine) },
 	})
 }
 
-func (b *Backups) read(v value) {
-	v.mapping(fields{
-		"url": func(v value) {
-			b.URL = v.text()
+func (b *Backups) read(v Value) {
+	v.Mapping(Fields{
+		"url": func(v Value) {
+			b.URL = v.Text()
 			if u, err := url.Parse(b.URL); err != nil || u.Scheme != "file" && u.Scheme != "s3" {
-				v.fail("url must look like file:///path or s3://bucket")
+				v.Fail("url must look like file:///path or s3://bucket")
 			}
 		},
-		"every": func(v value) { b.Every = v.duration(time.Second, 30*24*time.Hour) },
-		"keep":  func(v value) { b.Keep = v.integer(1, 1000) },
+		"every": func(v Value) { b.Every = v.Duration(time.Second, 30*24*time.Hour) },
+		"keep":  func(v Value) { b.Keep = v.Integer(1, 1000) },
 	})
 }
 
 // An entry is one item of the list of clusters.
 type entry struct {
-	value
+	Value
 	spec   fleet.Spec
 	count  int // zero for a cluster with no suffix
-	layout value
+	layout Value
 }
 
-func readEntry(v value) entry {
-	e := entry{value: v, layout: v, spec: fleet.Spec{Members: 3}}
-	v.mapping(fields{
-		"name": func(v value) {
-			if !clusterName.MatchString(v.word()) || len(v.word()) > MaxNameLength {
-				v.fail("name must be up to %d letters, digits and inner hyphens, not %.60q", MaxNameLength, v.text())
+func readEntry(v Value) entry {
+	e := entry{Value: v, layout: v, spec: fleet.Spec{Members: 3}}
+	v.Mapping(Fields{
+		"name": func(v Value) {
+			if !clusterName.MatchString(v.Word()) || len(v.Word()) > MaxNameLength {
+				v.Fail("name must be up to %d letters, digits and inner hyphens, not %.60q", MaxNameLength, v.Text())
 			}
-			e.spec.Name = fleet.ClusterName(v.word())
+			e.spec.Name = fleet.ClusterName(v.Word())
 		},
-		"count":    func(v value) { e.count = v.integer(1, MaxClusters) },
-		"members":  func(v value) { v.oneOf("3", "5"); e.spec.Members = v.integer(3, 5) },
-		"priority": func(v value) { e.spec.Priority = v.integer(-1_000_000, 1_000_000) },
-		"layout": func(v value) {
+		"count":    func(v Value) { e.count = v.Integer(1, MaxClusters) },
+		"members":  func(v Value) { v.OneOf("3", "5"); e.spec.Members = v.Integer(3, 5) },
+		"priority": func(v Value) { e.spec.Priority = v.Integer(-1_000_000, 1_000_000) },
+		"layout": func(v Value) {
 			e.layout = v
-			v.list(func(v value) { e.spec.Layout = append(e.spec.Layout, v.word()) })
+			v.List(func(v Value) { e.spec.Layout = append(e.spec.Layout, v.Word()) })
 		},
-		"quota":      func(v value) { e.spec.Tuning.QuotaBytes = v.size(1<<20, 128<<30) },
-		"compaction": func(v value) { e.spec.Tuning.Compaction = v.duration(time.Second, 365*24*time.Hour) },
+		"quota":      func(v Value) { e.spec.Tuning.QuotaBytes = v.Size(1<<20, 128<<30) },
+		"compaction": func(v Value) { e.spec.Tuning.Compaction = v.Duration(time.Second, 365*24*time.Hour) },
 	})
 	if e.spec.Name == "" {
-		v.fail("a cluster needs a name")
+		v.Fail("a cluster needs a name")
 	}
 	return e
 }
@@ -208,9 +209,9 @@ func (f *File) expand(entries []entry) {
 	for _, e := range entries {
 		n := max(e.count, 1)
 		if len(f.Clusters)+n > MaxClusters {
-			e.fail("the file has over %d clusters", MaxClusters)
+			e.Fail("the file has over %d clusters", MaxClusters)
 		} else if err := room.take(e.spec, n); err != nil {
-			e.layout.fail("%s: %v", e.spec.Name, err)
+			e.layout.Fail("%s: %v", e.spec.Name, err)
 		}
 		for i := 0; i < n && e.r.err == nil; i++ {
 			spec := e.spec
@@ -218,7 +219,7 @@ func (f *File) expand(entries []entry) {
 				spec.Name = fleet.ClusterName(fmt.Sprint(spec.Name, "-", i))
 			}
 			if line, taken := lines[spec.Name]; taken {
-				e.fail("there is already a cluster called %s, on line %d", spec.Name, line)
+				e.Fail("there is already a cluster called %s, on line %d", spec.Name, line)
 			}
 			lines[spec.Name], f.Clusters = e.line, append(f.Clusters, spec)
 		}

@@ -26,49 +26,52 @@ type reader struct {
 	err     error
 }
 
-// A value is a node with the key and line to blame for it.
-type value struct {
+// A Value is a node with the key and line to blame for it. A file that embeds a fleet, such as a
+// scenario, reads its own fields with these methods too.
+type Value struct {
 	r    *reader
 	key  string
 	line int
 	node ast.Node
 }
 
-type fields map[string]func(value)
+// Fields has a function for each field of a mapping.
+type Fields map[string]func(Value)
 
-func (v value) fail(format string, args ...any) {
+// Fail records a mistake, unless there is an earlier one.
+func (v Value) Fail(format string, args ...any) {
 	if v.r.err == nil {
 		v.r.err = fleet.Refuse(fleet.Invalid, "%s: line %d: %s", v.r.name, v.line, fmt.Sprintf(format, args...))
 	}
 }
 
 // at looks through anchors and aliases.
-func (r *reader) at(key string, line int, node ast.Node) value {
-	v := value{r, key, line, node}
+func (r *reader) at(key string, line int, node ast.Node) Value {
+	v := Value{r, key, line, node}
 	if r.values++; r.values > maxValues {
-		v.fail("the file has over %d values", maxValues)
+		v.Fail("the file has over %d values", maxValues)
 	}
 	switch n := node.(type) {
 	case *ast.AnchorNode:
 		v.node, r.anchors[n.Name.GetToken().Value] = n.Value, n.Value
 	case *ast.AliasNode:
 		if v.node = r.anchors[n.Value.GetToken().Value]; v.node == nil {
-			v.fail("there is no anchor for %s", n)
+			v.Fail("there is no anchor for %s", n)
 		}
 	}
 	return v
 }
 
-func (v value) empty() bool { return v.r.err != nil || v.node == nil || v.node.Type() == ast.NullType }
+func (v Value) empty() bool { return v.r.err != nil || v.node == nil || v.node.Type() == ast.NullType }
 
-// mapping reads each field, whatever its letter case, with the function of its name.
-func (v value) mapping(known fields) {
+// Mapping reads each field, whatever its letter case, with the function of its name.
+func (v Value) Mapping(known Fields) {
 	if v.empty() {
 		return
 	}
 	m, ok := v.node.(*ast.MappingNode)
 	if !ok {
-		v.fail("%s must be a mapping of fields to values", v.key)
+		v.Fail("%s must be a mapping of fields to values", v.key)
 		return
 	}
 	names, seen := slices.Sorted(maps.Keys(known)), map[int]bool{}
@@ -77,9 +80,9 @@ func (v value) mapping(known fields) {
 		field := v.r.at(key.Value, key.Position.Line, pair.Value)
 		switch i := slices.IndexFunc(names, func(n string) bool { return strings.EqualFold(n, key.Value) }); {
 		case i < 0:
-			field.fail("%s has no field %.60q; it has %s", v.key, key.Value, strings.Join(names, ", "))
+			field.Fail("%s has no field %.60q; it has %s", v.key, key.Value, strings.Join(names, ", "))
 		case seen[i]:
-			field.fail("%s is given twice", names[i])
+			field.Fail("%s is given twice", names[i])
 		case v.r.err == nil:
 			seen[i] = true
 			known[names[i]](field)
@@ -87,13 +90,14 @@ func (v value) mapping(known fields) {
 	}
 }
 
-func (v value) list(each func(value)) {
+// List reads each item.
+func (v Value) List(each func(Value)) {
 	if v.empty() {
 		return
 	}
 	items, ok := v.node.(*ast.SequenceNode)
 	if !ok {
-		v.fail("%s must be a list", v.key)
+		v.Fail("%s must be a list", v.key)
 		return
 	}
 	for _, item := range items.Values {
@@ -103,64 +107,79 @@ func (v value) list(each func(value)) {
 	}
 }
 
-// text returns a scalar as it was typed, so that YAML's guess at its type changes nothing.
-func (v value) text() string {
+// Text returns a scalar as it was typed, so that YAML's guess at its type changes nothing.
+func (v Value) Text() string {
 	switch v.node.(type) {
 	case *ast.StringNode, *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode:
 		return strings.TrimSpace(v.node.GetToken().Value)
 	}
-	v.fail("%s needs one plain value", v.key)
+	v.Fail("%s needs one plain value", v.key)
 	return ""
 }
 
-func (v value) word() string { return strings.ToLower(v.text()) }
+// Word reads a scalar in lower case.
+func (v Value) Word() string { return strings.ToLower(v.Text()) }
 
-func (v value) oneOf(choices ...string) string {
-	if !slices.Contains(choices, v.word()) {
-		v.fail("%s must be %s, not %.60q", v.key, strings.Join(choices, " or "), v.text())
+// OneOf reads one of the given words.
+func (v Value) OneOf(choices ...string) string {
+	if !slices.Contains(choices, v.Word()) {
+		v.Fail("%s must be %s, not %.60q", v.key, strings.Join(choices, " or "), v.Text())
 	}
-	return v.word()
+	return v.Word()
 }
 
-func (v value) boolean() bool {
-	switch v.word() {
+// Boolean reads true or false.
+func (v Value) Boolean() bool {
+	switch v.Word() {
 	case "yes", "on":
 		return true
 	case "no", "off":
 		return false
 	}
-	return v.oneOf("true", "false") == "true"
+	return v.OneOf("true", "false") == "true"
 }
 
-func (v value) integer(least, most int) int {
-	n, err := strconv.Atoi(v.text())
+// Integer reads a whole number in a range.
+func (v Value) Integer(least, most int) int {
+	n, err := strconv.Atoi(v.Text())
 	if err != nil || n < least || n > most {
-		v.fail("%s must be a whole number from %d to %d, not %.60q", v.key, least, most, v.text())
+		v.Fail("%s must be a whole number from %d to %d, not %.60q", v.key, least, most, v.Text())
 		return least
 	}
 	return n
 }
 
-func (v value) number(least, most float64) float64 {
-	n, err := strconv.ParseFloat(v.text(), 64)
+// Number reads a number in a range.
+func (v Value) Number(least, most float64) float64 {
+	n, err := strconv.ParseFloat(v.Text(), 64)
 	if err != nil || math.IsNaN(n) || n < least || n > most {
-		v.fail("%s must be a number from %g to %g, not %.60q", v.key, least, most, v.text())
+		v.Fail("%s must be a number from %g to %g, not %.60q", v.key, least, most, v.Text())
 	}
 	return n
 }
 
-func (v value) duration(least, most time.Duration) time.Duration {
-	d, err := time.ParseDuration(strings.ReplaceAll(v.word(), " ", ""))
+// Duration reads a time with its unit.
+func (v Value) Duration(least, most time.Duration) time.Duration {
+	d, err := time.ParseDuration(strings.ReplaceAll(v.Word(), " ", ""))
 	if err != nil || d < least || d > most {
-		v.fail("%s must be a time with its unit, such as 90s or 5m, from %s to %s, not %.60q", v.key, least, most, v.text())
+		v.Fail("%s must be a time with its unit, such as 90s or 5m, from %s to %s, not %.60q", v.key, least, most, v.Text())
 	}
 	return d
 }
 
-func (v value) size(least, most uint64) int64 {
-	n, err := humanize.ParseBytes(v.text())
-	if err != nil || n < least || n > most || strings.Contains(v.text(), ",") { // 1,5GB could be 1.5 or 15
-		v.fail("%s must be a size such as 8GiB or 1.5GB, from %s to %s, not %.60q", v.key, humanize.IBytes(least), humanize.IBytes(most), v.text())
+// Size reads a number of bytes with its unit.
+func (v Value) Size(least, most uint64) int64 {
+	n, err := humanize.ParseBytes(v.Text())
+	if err != nil || n < least || n > most || strings.Contains(v.Text(), ",") { // 1,5GB could be 1.5 or 15
+		v.Fail("%s must be a size such as 8GiB or 1.5GB, from %s to %s, not %.60q", v.key, humanize.IBytes(least), humanize.IBytes(most), v.Text())
 	}
 	return int64(n)
+}
+
+// Source returns the value as YAML.
+func (v Value) Source() string {
+	if v.empty() {
+		return ""
+	}
+	return v.node.String() + "\n"
 }

@@ -260,7 +260,7 @@ func ask[Req, Reply any](ctx context.Context, f *Fleet, method rpc.Method[Req, R
 
 func explainSilence(err error) error {
 	if errors.Is(err, syscall.ECONNREFUSED) {
-		return fmt.Errorf("the simulation is not running; `requorum up --detach` starts it: %w", err)
+		return fmt.Errorf("the simulation is not running; `requorum up --detach` starts it, or `requorum sim host` on one of many hosts: %w", err)
 	}
 	return err
 }

@@ -41,7 +41,7 @@ type piece struct {
 }
 
 // Send writes a directory as a stream. It leaves out holes and zeros, which are most of a small
-// volume: etcd allocates its logs 64 MB at a time.
+// volume: etcd allocates its log files ahead.
 func Send(w io.Writer, dir string) error {
 	out, block := gob.NewEncoder(w), make([]byte, blockSize)
 	err := walk(dir, func(path string, info fs.FileInfo) error {

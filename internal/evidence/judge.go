@@ -83,7 +83,15 @@ func weighAgain(c fleet.Case, copies []Copy, committed fleet.Position) Weight {
 	if earlier.MinRevision != 0 {
 		return Weight{Need: 1, Why: fmt.Sprintf("no sound volume holds what the override chose, to %v", earlier.Log.Last)}
 	}
-	return weighAgainst(copies, higher(committed, earlier.Committed), earlier.Memberships)
+	committed = higher(committed, earlier.Committed)
+	// The earlier memberships may include one that only a volume now lost had logged. A database that
+	// has applied nothing void can say afresh which there are.
+	if source := freshest(copies); source != nil && source.Disk.Applied.Index <= committed.Index {
+		if afresh := weighAgainst(copies, committed, Memberships(source.Disk, committed.Index)); afresh.Need == 0 {
+			return afresh
+		}
+	}
+	return weighAgainst(copies, committed, earlier.Memberships)
 }
 
 // vet returns why a witness does not count, or nil.

@@ -123,3 +123,13 @@ func TestADivergedCopyCountsForNothing(t *testing.T) {
 	require.Nil(t, Judge(caseOf(witness(1), diverged)).Origin)
 	require.Equal(t, volume(1), Judge(caseOf(witness(1), diverged, witness(3))).Origin.Source)
 }
+
+func TestRule6AChangeThatOnlyTheLostSourceLoggedDoesNotBlock(t *testing.T) {
+	before, after := members(1, 2, 3, -4), members(1, 2, 3, 4)
+	earlier := fleet.Origin{Log: witness(4, tail(at(1, 11))).Testimony.Disk.Log, Committed: at(1, 10), Memberships: []fleet.Membership{before, after}}
+	require.NotNil(t, Judge(abandoned(earlier, witness(1, knows(before), rewritten), witness(2, knows(before), rewritten), absent(4))).Origin)
+
+	earlier.Committed = at(1, 9)
+	require.Nil(t, Judge(abandoned(earlier, witness(1, knows(before), rewritten), witness(2, knows(before), rewritten), absent(4))).Origin,
+		"what they applied may have been committed only by the abandoned generation")
+}

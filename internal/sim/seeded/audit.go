@@ -200,6 +200,9 @@ func (w *world) proposed(leader *process, proposal fleet.Proposal, commit fleet.
 	if !slices.ContainsFunc(w.truth.proposals, func(other fleet.Proposal) bool { return reflect.DeepEqual(other, proposal) }) {
 		w.breach("a membership change is recorded first", "%v is not", proposal.Change)
 	}
+	if logged := leader.entries[len(leader.entries)-1].members; !logged.Equal(proposal.From) && len(w.truth.unseen) == 0 {
+		w.breach("one membership change at a time", "%v is for %v, and the log leads to %v", proposal.Change, proposal.From, logged)
+	}
 	if proposal.Kind != fleet.Promote {
 		return
 	}

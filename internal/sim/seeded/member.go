@@ -81,6 +81,18 @@ func (p *process) propose(what payload) {
 
 func (p *process) barrier(done func()) { p.propose(payload{done: func(*entry) { done() }}) }
 
+// prove is a barrier that begins after the membership was applied, so a majority has synced its commit.
+func (p *process) prove(done func()) {
+	before := p.state.members
+	p.barrier(func() {
+		if p.state.members.Equal(before) {
+			done()
+		} else {
+			p.barrier(done)
+		}
+	})
+}
+
 func (p *process) leased() bool { return p.w.now < p.leasedUntil }
 
 // extendLease counts the lease from when it was asked for, on the machine's own clock.

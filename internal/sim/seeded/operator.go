@@ -163,7 +163,7 @@ func (o *operator) look(p *pass) {
 	}
 	for _, member := range reached {
 		p.waiting++
-		member.barrier(func() {
+		member.prove(func() {
 			state := member.look()
 			state.Proved = true
 			o.w.send(member.host, o.actor, func() { o.proved(p, member.id.Volume, state) })

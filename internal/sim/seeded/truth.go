@@ -80,7 +80,9 @@ func (w *world) answered(p *process, write bool, before seen, e *entry) {
 	switch {
 	case !slices.ContainsFunc(t.openings, func(o opening) bool { return o.generation == g }):
 		w.breach("shut until open", "%v answered in a generation that never opened", p)
-	case before.generation > g || next != nil && next.overridden:
+	// Rule 11 waits for no member that is cut off from its disk. It can commit nothing, so all that it
+	// has left to say is a reply to a request from before, as if the network had held that up.
+	case before.generation > g || next != nil && next.overridden && !p.detached:
 		w.breach("one generation at a time", "%v answered after a later generation had opened", p)
 	case before.entry != nil && !e.holds(before.entry) && (before.generation == g || !w.overriddenSince(before.generation)):
 		w.lost("no stale read", p.String()+" answered without it", before.entry.firstMissing(e))
@@ -121,13 +123,14 @@ func (w *world) starting(d *disk, id fleet.Identity) {
 // or the vote that elected its leader, was silently undone on a volume that still held its floor.
 // Raft promises nothing after that, so the run ends.
 func (w *world) lost(promise, how string, entries ...*entry) {
+	floors := map[bool]string{false: ", with no floors reported"}[w.mix.reporting]
 	for _, u := range w.truth.unseen {
 		for _, e := range entries {
 			switch from, to := u.from, u.to; {
 			case from.last.holds(e) && (to.last == nil || !to.last.holds(e)):
-				w.end("in rule 7's window: an entry was undone")
+				w.end("in rule 7's window: an entry was undone" + floors)
 			case (from.term != to.term || from.vote != to.vote) && to.term <= e.Term && e.Term <= from.term && e.Term.Generation() == from.member.Generation():
-				w.end("in rule 7's window: a vote was undone")
+				w.end("in rule 7's window: a vote was undone" + floors)
 			}
 		}
 	}

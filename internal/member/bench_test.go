@@ -238,6 +238,7 @@ func BenchmarkBoot(b *testing.B) {
 		}
 		return errOf(loader.Txn(b.Context()).Then(puts...).Commit())
 	})
+	time.Sleep(2 * BatchInterval)
 	b.Logf("the database has %d MB", p.state().Bytes>>20)
 	p.kill()
 	for _, cache := range []string{"warm", "cold"} {

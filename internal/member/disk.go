@@ -2,15 +2,12 @@ package member
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	dto "github.com/prometheus/client_model/go"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
@@ -18,8 +15,11 @@ import (
 	"requorum/internal/fleet"
 )
 
-// A reading of the disk that takes longer than reportWait is left to the next report.
-const reportWait = 30 * time.Millisecond
+const (
+	// A reading of the disk that takes longer than reportWait is left to the next report.
+	reportWait     = 30 * time.Millisecond
+	maxReplayBytes = 32 << 20
+)
 
 // disk is what the member last learned of its volume.
 type disk struct {
@@ -101,27 +101,14 @@ func (m *member) followDisk(ctx context.Context) error {
 	return nil
 }
 
-// etcdSyncs is etcd's own timer of its log's syncs. Registering a twin is the way to get hold of it.
-var etcdSyncs = sync.OnceValue(func() prometheus.Metric {
-	twin := prometheus.NewHistogram(prometheus.HistogramOpts{
-		Name: "etcd_disk_wal_fsync_duration_seconds", Help: "The latency distributions of fsync called by WAL.",
-	})
-	taken, _ := errors.AsType[prometheus.AlreadyRegisteredError](prometheus.Register(twin))
-	return taken.ExistingCollector.(prometheus.Metric)
-})
-
-// syncTimes are that timer's totals when it was last read, and the mean of the latest syncs.
-type syncTimes struct {
-	count   uint64
-	seconds float64
-	mean    time.Duration
-}
-
-func (t *syncTimes) update() {
-	var metric dto.Metric
-	if etcdSyncs().Write(&metric) != nil || metric.Histogram.GetSampleCount() == t.count {
-		return
+// boundReplay has etcd mark a snapshot in its log after every maxReplayBytes. A boot reads all that
+// follows the last mark, and etcd counts only entries: 10,000 large ones are gigabytes.
+func (m *member) boundReplay(ctx context.Context) {
+	var marked float64
+	for nextChore(ctx) {
+		if written := logBytes().GetGauge().GetValue(); written-marked > maxReplayBytes {
+			m.node.ForceSnapshot()
+			marked = written
+		}
 	}
-	count, seconds := metric.Histogram.GetSampleCount(), metric.Histogram.GetSampleSum()
-	*t = syncTimes{count, seconds, time.Duration((seconds - t.seconds) / float64(count-t.count) * float64(time.Second))}
 }

@@ -24,7 +24,7 @@ const (
 	defaultQuotaBytes = 16 << 30
 	// A member keeps entries in memory so that others can rejoin without a full copy. That is worth
 	// more the larger the database: one entry for each bytesPerKeptEntry, within these bounds.
-	minKeptEntries, maxKeptEntries = 5_000, 100_000
+	minKeptEntries, maxKeptEntries = 10_000, 50_000
 	bytesPerKeptEntry              = 32 << 10
 	// typicalEntryBytes sizes the log files to reach as far back as the entries in memory.
 	typicalEntryBytes = 4 << 10

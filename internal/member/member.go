@@ -73,6 +73,7 @@ func Run(ctx context.Context, c Config) error {
 		go m.followRaft(life)
 		go m.renewLease(life)
 		go m.holdTenantLeases(life)
+		go m.boundReplay(life)
 		go scaleProcs(life)
 		close(m.booted)
 		m.gate.Wake()

@@ -2,7 +2,6 @@ package member
 
 import (
 	"cmp"
-	"os"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -11,7 +10,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -37,7 +35,7 @@ const (
 
 // etcdConfig is embed's defaults with Requorum's changes. The member builds the server itself, as
 // embed does, because embed starts Raft at once and opens no client port without a quorum.
-func (m *member) etcdConfig() (config.ServerConfig, error) {
+func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 	logger, err := logutil.CreateDefaultZapLogger(zap.ErrorLevel)
 	if err != nil {
 		return config.ServerConfig{}, err
@@ -50,10 +48,7 @@ func (m *member) etcdConfig() (config.ServerConfig, error) {
 	if err != nil {
 		return config.ServerConfig{}, fleet.Refuse(fleet.Invalid, "the peer address: %v", err)
 	}
-	kept := int64(minKeptEntries)
-	if db, err := os.Stat(datadir.ToBackendFileName(m.dataDir())); err == nil {
-		kept = min(max(kept, db.Size()/bytesPerKeptEntry), maxKeptEntries)
-	}
+	kept := min(max(minKeptEntries, databaseBytes/bytesPerKeptEntry), maxKeptEntries)
 	etcddir.UseSmallSegments()
 	d := embed.NewConfig()
 	return config.ServerConfig{

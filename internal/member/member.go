@@ -135,11 +135,15 @@ func open(c Config) (*member, error) {
 
 // boot starts etcd, and returns when it has its log's membership and, as a sole voter, leads.
 func (m *member) boot(ctx context.Context, settled api.Uptime) error {
-	config, err := m.etcdConfig()
+	var databaseBytes int64
+	if db, err := os.Stat(datadir.ToBackendFileName(m.dataDir())); err == nil {
+		databaseBytes = db.Size()
+	}
+	config, err := m.etcdConfig(databaseBytes)
 	if err != nil {
 		return err
 	}
-	relax := hurry()
+	relax := hurry(databaseBytes)
 	defer relax()
 	go etcddir.Prefetch(m.dataDir()) //nolint:errcheck // etcd reads the same files, and reports what is wrong
 	if m.node.EtcdServer, err = etcdserver.NewServer(config); err != nil {

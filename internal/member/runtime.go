@@ -17,18 +17,31 @@ const (
 	bootProcs  = 4
 	// bootGCPercent relaxes the collector while etcd decodes every value to rebuild its index.
 	bootGCPercent = 400
+	// A smaller database has too small an index to repay the memory that huge pages waste.
+	hugeAbove, maxHugeHeap = 128 << 20, 4 << 30
 	// A member doubles its cores when it keeps them busier than growAbove, and halves them below shrinkBelow.
 	growAbove, shrinkBelow = 0.5, 0.1
 )
 
 // hurry tunes the Go runtime for etcd's boot, and returns the way back.
-func hurry() (relax func()) {
+func hurry(databaseBytes int64) (relax func()) {
+	if databaseBytes >= hugeAbove {
+		adviseHugeHeap(min(databaseBytes, maxHugeHeap))
+	}
 	procs := runtime.GOMAXPROCS(min(bootProcs, runtime.NumCPU()))
 	percent := debug.SetGCPercent(bootGCPercent)
 	return func() {
 		debug.SetGCPercent(percent)
 		runtime.GOMAXPROCS(procs)
 	}
+}
+
+// adviseHugeHeap has the next bytes of heap backed by huge pages. Rebuilding the key index is one
+// thread chasing pointers, and spends most of its time translating addresses. The block is never
+// touched, so it costs nothing until the allocator, to which it returns, uses it.
+func adviseHugeHeap(bytes int64) {
+	_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // a kernel without them only boots slower
+	runtime.GC()
 }
 
 // scaleProcs gives the member as many cores as its load needs.

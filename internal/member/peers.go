@@ -74,6 +74,8 @@ func (m *member) snapshotPost(w http.ResponseWriter, r *http.Request) {
 	m.node.RaftHandler().ServeHTTP(reply, r)
 	if reply.status != http.StatusNoContent {
 		m.disk.receiving.Store(0)
+	} else if m.node.AppliedIndex() == 0 {
+		hurry(m.disk.receiving.Load()) // an empty learner's real boot begins now
 	}
 }
 

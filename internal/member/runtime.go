@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,32 +14,21 @@ const (
 	timerSlack = time.Millisecond
 	maxProcs   = 16
 	bootProcs  = 4
-	// bootGCPercent relaxes the collector while etcd decodes every value to rebuild its index.
-	bootGCPercent = 400
 	// A smaller database has too small an index to repay the memory that huge pages waste.
-	hugeAbove, maxHugeHeap = 128 << 20, 4 << 30
+	hurryAbove, maxHugeHeap = 64 << 20, 4 << 30
 	// A member doubles its cores when it keeps them busier than growAbove, and halves them below shrinkBelow.
 	growAbove, shrinkBelow = 0.5, 0.1
 )
 
-// hurry tunes the Go runtime for etcd's boot, and returns the way back.
-func hurry(databaseBytes int64) (relax func()) {
-	if databaseBytes >= hugeAbove {
-		adviseHugeHeap(min(databaseBytes, maxHugeHeap))
+// hurry prepares the runtime for etcd to rebuild a database's key index. That is one thread chasing
+// pointers, so huge pages help it. The block is never touched, and costs nothing until the
+// allocator, to which it returns, uses it.
+func hurry(databaseBytes int64) {
+	if databaseBytes < hurryAbove {
+		return
 	}
-	procs := runtime.GOMAXPROCS(min(bootProcs, runtime.NumCPU()))
-	percent := debug.SetGCPercent(bootGCPercent)
-	return func() {
-		debug.SetGCPercent(percent)
-		runtime.GOMAXPROCS(procs)
-	}
-}
-
-// adviseHugeHeap has the next bytes of heap backed by huge pages. Rebuilding the key index is one
-// thread chasing pointers, and spends most of its time translating addresses. The block is never
-// touched, so it costs nothing until the allocator, to which it returns, uses it.
-func adviseHugeHeap(bytes int64) {
-	_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // a kernel without them only boots slower
+	runtime.GOMAXPROCS(min(bootProcs, runtime.NumCPU()))
+	_ = unix.Madvise(make([]byte, min(databaseBytes, maxHugeHeap)), unix.MADV_HUGEPAGE) // a kernel without them only boots slower
 	runtime.GC()
 }
 

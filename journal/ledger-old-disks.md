@@ -1,0 +1,55 @@
+# Who vouches for the ledger's own disks
+
+A tenant's member needs a permit from the ledger. The ledger's replicas have nobody above them, and
+they must come back by themselves after all three were stopped, or with only two.
+
+## The case that shaped it
+
+op2 is down. op0 and op1 commit a decision and stop. op0's disk is replaced by an older copy. op0 and
+op2 return, make a majority, and have never heard of the decision.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep the floors in the ledger itself | It can't be read without the quorum whose soundness is in question |
+| Start only on the word of all the others | Safe, but two of three would never come back after a zone loss and a restart |
+| Always rejoin as a learner | Needs a quorum of the others, so no restart of all three works |
+| Each replica keeps the others' floors in a file, and a majority's word is enough | Chosen |
+
+It stops the case above whenever op2 saw op0 later than the copy was taken. If it didn't, the two
+disks are exactly those of an honest pair that stopped at that moment, and no rule between them can
+tell. So there are two later checks, which can't prevent the fork but stop it from going on:
+
+- op0 notes what its disk held when it started without op1, and gives op1 no newer floor until that
+  has been compared. Sending floors at once would overwrite the evidence.
+- Every member ID is in the ledger before it is on a volume, so an agent's report can prove the ledger
+  old. This also covers a restore of all three disks, which no replica can see. A ledger position
+  stored on every agent would catch lost specs and pauses too. It was not built: it needs a synced
+  write on each machine, and the decisions that can lose data all leave a member ID behind.
+
+The start counter is raised only after the check. Raised before it, as a tenant's is, an old disk would
+reach the recorded count by being started often enough.
+
+The peer port is the replica's own listener, with etcd's handler behind it. `embed` opens that port
+only with a running etcd, and a replica must answer there exactly when it can't run.
+
+## Rebuilding from the volumes
+
+The simple way is to close every cluster and give it a new generation. That restarts 4,000 healthy
+clusters for a fault that touched none, so a cluster is taken as it runs where that can be proved. The
+proof is a count: a generation opens on two volumes, so with at most one unread, no later one can
+have opened.
+
+Nothing on a disk says whether a generation opened. Taking an opened one for unopened lets any single
+volume be the next source, and loses writes. The other mistake can only block a cluster, so it is the
+one that a rebuild makes, even against an old record that says `Opening`.
+
+## What went wrong
+
+- The first rule counted voters from the database. A new or rescued replica has them only in its log,
+  so a ledger of one waited for a second witness for ever.
+- A fleet test read generation 1 of a cluster right after a rebuild had written generation 2. The
+  answer came from another operator, whose cache still held the ledger that had been found old. A
+  replica that is barred now empties its cache.
+
+On real processes, an operator with an empty disk voted again 1.9 s after it was started (6.1 s at a
+load average of several hundred).

@@ -162,6 +162,7 @@ func TestContenders(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sc := drilltest.Scenario(t, zoneLoss)
+			sc.Fleet.Clusters = append(sc.Fleet.Clusters, fleet.Spec{Name: "no-survivor", Members: 3, Layout: []string{"z0", "z0", "z0"}})
 			r := drilltest.Run(t, sc, drill.Options{Contender: name})
 			require.Empty(t, r.Problems)
 			lost, kept := find(t, r, "lost"), find(t, r, "kept")

@@ -95,6 +95,8 @@ func (m *meter) end(ctx context.Context, f *sim.Fleet) (*report.Costs, error) {
 		BytesCopied:     now.BytesCopied - m.counters.BytesCopied,
 		BytesMoved:      now.BytesMoved - m.counters.BytesMoved,
 		BackupBytesRead: now.BackupBytesRead - m.counters.BackupBytesRead,
+		Overrun:         report.Seconds(now.Overrun - m.counters.Overrun),
+		MoveDelay:       report.Seconds(now.MoveDelay - m.counters.MoveDelay),
 		OperatorBytes:   m.peak,
 	}
 	for verb, n := range now.Calls {

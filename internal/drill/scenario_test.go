@@ -92,8 +92,8 @@ func TestPlacesMatchWholeNames(t *testing.T) {
 
 func TestQuorumLossIsJudgedFromWhatWasInjected(t *testing.T) {
 	running := []sim.Process{{Name: "a.1"}, {Name: "a.2"}, {Name: "a.3"}}
-	at := func(s time.Duration) history.Window {
-		return history.Window{From: s * time.Second, To: s * time.Second}
+	at := func(s int64) history.Window {
+		return history.Window{From: time.Duration(s) * time.Second, To: time.Duration(s) * time.Second}
 	}
 	healthy := api.Summary{State: api.Healthy, Voters: 3}
 	for name, c := range map[string]struct {

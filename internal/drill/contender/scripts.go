@@ -176,7 +176,7 @@ func (c *cluster) rebuild(ctx context.Context, survivors, abandoned []*member) e
 			if n > 0 {
 				err = c.join(ctx, base, m)
 			} else if base = m; c.kind == Force {
-				err = c.serve(ctx, m, settings{Force: true})
+				err = c.force(ctx, m)
 			} else if err = c.restore(ctx, m); err == nil {
 				err = c.serve(ctx, m, settings{})
 			}
@@ -191,6 +191,20 @@ func (c *cluster) rebuild(ctx context.Context, survivors, abandoned []*member) e
 		}
 	}
 	return nil
+}
+
+// force restarts a member as a cluster of one. If its volume has moved, it still has its old peer URL.
+func (c *cluster) force(ctx context.Context, m *member) error {
+	if err := c.serve(ctx, m, settings{Force: true}); err != nil {
+		return err
+	}
+	return until(ctx, func(ctx context.Context) error {
+		peers, found, err := membership(ctx, m, m)
+		if err == nil && found == nil {
+			_, err = m.client.MemberUpdate(ctx, peers[0].ID, []string{m.peerURL})
+		}
+		return err
+	})
 }
 
 // discard deletes dead members' volumes, which at real sizes the disk has no room to keep.

@@ -96,6 +96,10 @@ type Costs struct {
 	BackupBytesRead int64 `json:"backupBytesRead"`
 	SchedulerCalls  int64 `json:"schedulerCalls"`
 	Refusals        int64 `json:"refusals"`
+	// Overrun is how far the scheduler's calls, all together, outlasted their drawn latency. It is the
+	// simulation's own cost, and includes MoveDelay, the wait for volumes to be carried between hosts.
+	Overrun   Seconds `json:"overrun"`
+	MoveDelay Seconds `json:"moveDelay"`
 	// OperatorCores and OperatorBytes are the busiest operator's mean CPU and peak resident memory.
 	OperatorCores float64 `json:"operatorCores"`
 	OperatorBytes int64   `json:"operatorBytes"`
@@ -266,6 +270,7 @@ func Merge(shards []*Report) (*Report, error) {
 			all.Costs = &Costs{
 				max(c.BytesMoved, s.Costs.BytesMoved), max(c.BytesCopied, s.Costs.BytesCopied), max(c.BackupBytesRead, s.Costs.BackupBytesRead),
 				max(c.SchedulerCalls, s.Costs.SchedulerCalls), max(c.Refusals, s.Costs.Refusals),
+				max(c.Overrun, s.Costs.Overrun), max(c.MoveDelay, s.Costs.MoveDelay),
 				max(c.OperatorCores, s.Costs.OperatorCores), max(c.OperatorBytes, s.Costs.OperatorBytes),
 			}
 		}

@@ -65,10 +65,10 @@ func (r *Report) Text(w io.Writer) {
 		fmt.Fprintf(table, "their write p99\t%s before, %s during the repair, %s after\n", millis(s.P99Before), millis(s.P99InRepair), millis(s.P99After))
 	}
 	if c := r.Costs; c != nil {
-		fmt.Fprintf(table, "scheduler\t%d calls, %d refused\n", c.SchedulerCalls, c.Refusals)
+		fmt.Fprintf(table, "scheduler\t%d calls, %d refused; the simulation added %s to them in all\n", c.SchedulerCalls, c.Refusals, c.Overrun)
 		fmt.Fprintf(table, "bytes\t%s copied, %s read from the backup store\n", humanize.Bytes(uint64(c.BytesCopied)), humanize.Bytes(uint64(c.BackupBytesRead)))
 		if c.BytesMoved > 0 {
-			fmt.Fprintf(table, "moved between hosts\t%s\n", humanize.Bytes(uint64(c.BytesMoved)))
+			fmt.Fprintf(table, "moved between hosts\t%s, which was %s of that\n", humanize.Bytes(uint64(c.BytesMoved)), c.MoveDelay)
 		}
 		if c.OperatorBytes > 0 {
 			fmt.Fprintf(table, "busiest operator\t%.2f cores, %s\n", c.OperatorCores, humanize.Bytes(uint64(c.OperatorBytes)))

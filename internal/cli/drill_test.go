@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDrillRefusesWrongInputBeforeItStartsAnything(t *testing.T) {
+	const storm, zonal = "../../scenarios/storm.yaml", "../../scenarios/storm-zonal.yaml"
+	for args, want := range map[string]string{
+		"missing.yaml":                        "no such file",
+		storm + " --contender magic":          `not "magic"`,
+		zonal + " --contender force":          "handles only targets that are killed",
+		storm + " --shard two":                "must look like 0/4",
+		storm + " --shard 0/2":                "common --seed",
+		storm + " --shard 2/2 --seed 1":       "no shard 2/2",
+		storm + " --shard 0/2 --seed 1":       "need a running fleet",
+		storm + " --start 5":                  "within the next day",
+		storm + " --json missing/report.json": "can't be written",
+		"merge " + storm:                      "not a drill's JSON",
+	} {
+		var out strings.Builder
+		require.Equal(t, exitUsage, execute(t.Context(), strings.Fields("drill "+args), &out, &out), args)
+		require.Contains(t, out.String(), want)
+	}
+}

@@ -15,7 +15,7 @@ const (
 	maxProcs   = 16
 	bootProcs  = 4
 	// A smaller database has too small an index to repay the memory that huge pages waste.
-	hurryAbove, maxHugeHeap = 64 << 20, 4 << 30
+	hurryAbove, maxHugeHeap = 64 << 20, 3 << 30
 	// A member doubles its cores when it keeps them busier than growAbove, and halves them below shrinkBelow.
 	growAbove, shrinkBelow = 0.5, 0.1
 )
@@ -28,7 +28,7 @@ func hurry(databaseBytes int64) {
 		return
 	}
 	runtime.GOMAXPROCS(min(bootProcs, runtime.NumCPU()))
-	_ = unix.Madvise(make([]byte, min(databaseBytes, maxHugeHeap)), unix.MADV_HUGEPAGE) // a kernel without them only boots slower
+	_ = unix.Madvise(make([]byte, min(databaseBytes/2, maxHugeHeap)), unix.MADV_HUGEPAGE) // a kernel without them only boots slower
 	runtime.GC()
 }
 

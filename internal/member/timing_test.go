@@ -11,7 +11,7 @@ import (
 // Every published figure assumes these.
 func TestMembersRunWithEtcdsDefaultTiming(t *testing.T) {
 	m := member{Config: Config{Volume: t.TempDir(), Address: fleet.Address{Client: "127.0.0.1:1", Peer: "127.0.0.1:2"}}}
-	c, err := m.etcdConfig()
+	c, err := m.etcdConfig(0)
 	require.NoError(t, err)
 	require.EqualValues(t, 100, c.TickMs)
 	require.Equal(t, 10, c.ElectionTicks)

@@ -33,8 +33,9 @@ func BenchmarkFailover(b *testing.B) {
 
 func BenchmarkPut(b *testing.B) {
 	bed := running(b, 3)
-	r, err := newRecord("c"), error(nil)
+	r := newRecord("c")
 	for b.Loop() {
+		var err error
 		r, err = bed.stores[0].Put(b.Context(), r, nil)
 		require.NoError(b, err)
 	}

@@ -27,7 +27,7 @@ const (
 	// Ports count down from topPort, away from those that the kernel gives to connections. Only the
 	// largest fleets reach the low ones that the machine's own services use.
 	topPort, portsPerOperator = 32000, 3
-	recordsAtOnce               = 256
+	recordsAtOnce             = 256
 )
 
 // site is a run's directory, addresses, certificates and operators.

@@ -56,12 +56,16 @@ func (m *member) look(ctx context.Context, req api.LookRequest) (api.MemberState
 	}
 	ctx, cancel := context.WithTimeout(ctx, req.Prove)
 	defer cancel()
-	proved := m.node.Barrier(ctx) == nil
-	s := m.state()
-	if proved {
-		s.Proved, s.Revision = true, fleet.Revision(m.node.KV().Rev())
+	// Only a barrier proposed after a membership was applied shows that a majority has synced its commit.
+	for before := m.node.membership(); m.node.Barrier(ctx) == nil; {
+		s := m.state()
+		if s.Membership.Equal(before) {
+			s.Proved, s.Revision = true, fleet.Revision(m.node.KV().Rev())
+			return s, nil
+		}
+		before = s.Membership
 	}
-	return s, nil
+	return m.state(), nil
 }
 
 func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseWriter) error {

@@ -26,6 +26,9 @@ func (s *Store) Observe(id fleet.Identity) {
 	s.sightings.mu.Lock()
 	defer s.sightings.mu.Unlock()
 	if id.Member > s.sightings.newest[id.UID].Member {
+		if s.sightings.newest == nil {
+			s.sightings.newest = map[fleet.ClusterUID]fleet.Identity{}
+		}
 		s.sightings.newest[id.UID] = id
 	}
 }
@@ -68,5 +71,9 @@ func (s *Store) corroborate(ctx context.Context) error {
 	s.sightings.mu.Lock()
 	defer s.sightings.mu.Unlock()
 	maps.DeleteFunc(s.sightings.newest, func(uid fleet.ClusterUID, id fleet.Identity) bool { return seen[uid] == id })
+	if len(s.sightings.newest) == 0 {
+		// At the start it has every cluster. An emptied map keeps that size, and each call would copy it.
+		s.sightings.newest = nil
+	}
 	return nil
 }

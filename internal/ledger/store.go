@@ -62,7 +62,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{replica: r, cache: r.cache, sightings: sightings{newest: map[fleet.ClusterUID]fleet.Identity{}}}
+	s := &Store{replica: r, cache: r.cache}
 	s.surveyor, s.lease = restate.Surveyor{Scheduler: cfg.Scheduler, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}, cfg.Lease
 	mux := http.NewServeMux()
 	rebuild.Handle(mux, s.rebuild)

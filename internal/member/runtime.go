@@ -17,7 +17,7 @@ const (
 	// A smaller database has too small an index to repay the memory that huge pages waste.
 	hurryAbove, maxHugeHeap = 64 << 20, 3 << 30
 	// A member doubles its cores when it keeps them busier than growAbove, and halves them below shrinkBelow.
-	growAbove, shrinkBelow = 0.5, 0.1
+	growAbove, shrinkBelow = 0.2, 0.04
 )
 
 // hurry prepares the runtime for etcd to rebuild a database's key index. That is one thread chasing

@@ -116,11 +116,12 @@ func (p *planner) defect(m fleet.Member) *fleet.Refusal {
 func (p *planner) diskDefect(m fleet.Member, s Seen) *fleet.Refusal {
 	held, blank := s.Agent.Identity, s.Agent.Identity == fleet.Identity{}
 	fault := s.Agent.Fault
-	if s.RewriteFailed != nil && held.Member != m.ID {
+	switch {
+	case s.RewriteFailed != nil && held.Member != m.ID:
 		fault = s.RewriteFailed
-	} else if blank && m.Fresh {
+	case blank && m.Fresh:
 		return nil
-	} else if p.awaitsRewrite(m) {
+	case p.awaitsRewrite(m):
 		fault = nil
 	}
 	if fault != nil {

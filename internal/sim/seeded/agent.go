@@ -8,6 +8,7 @@ import (
 	"requorum/internal/api"
 	"requorum/internal/evidence"
 	"requorum/internal/fleet"
+	"requorum/internal/member/gate"
 	"requorum/internal/volume"
 )
 
@@ -223,7 +224,11 @@ func (m *machine) run(d *disk, permit api.Permit, known fleet.Floors, reply func
 		p.state, w.processes = d.db, append(w.processes, p)
 		s.supervise(p)
 		w.log("%v starts", p)
-		w.after(p.actor, w.between(20*ms, 700*ms), func() {
+		bootTime := w.between(20*ms, 700*ms)
+		if d.last.Term.Generation() == id.Generation() {
+			bootTime = max(bootTime, gate.Window) // an earlier process of this member may hold a proof
+		}
+		w.after(p.actor, bootTime, func() {
 			defer p.crashOnPanic()
 			if p.files.damage != intact || d.crashing > 0 || !p.writable() {
 				p.exit("it can't open its data")

@@ -33,11 +33,18 @@ type etcd struct {
 	// committed waits to be applied, while the backend stalls.
 	committed []*pb.Entry
 	stalled   int
+	readers   []reader
 	// saving is set while a Ready is in hand, and unblock finishes one that waits for the backend.
 	saving  bool
 	unblock func()
 	// Raft draws its election time-outs from crypto/rand, so the simulation keeps its own.
 	campaignAt time.Duration
+}
+
+// reader is a ReadIndex that waits for its index to be applied.
+type reader struct {
+	index fleet.Index
+	*payload
 }
 
 func (p *process) boot() {
@@ -68,7 +75,7 @@ func (p *process) tick() {
 		p.node.Tick()
 		p.postponeCampaign()
 	} else {
-		p.node.TickQuiesced() //nolint:staticcheck // the only way to age Raft's lease without its own random time-out
+		p.node.TickQuiesced() // the only way to age Raft's lease without its own random time-out
 		if p.w.now >= p.campaignAt || len(p.state.members) == 1 {
 			p.postponeCampaign()
 			_ = p.node.Campaign() // a learner refuses
@@ -107,6 +114,9 @@ func (p *process) pump() {
 		if p.leads() {
 			p.transmit(rd.Messages)
 		}
+		for _, state := range rd.ReadStates {
+			p.readers = append(p.readers, reader{fleet.Index(state.Index), p.w.history.payloads[binary.BigEndian.Uint64(state.RequestCtx)]})
+		}
 		snapshot := !raft.IsEmptySnap(rd.Snapshot)
 		if !snapshot {
 			p.committed = append(p.committed, rd.CommittedEntries...)
@@ -133,8 +143,8 @@ func (p *process) save(rd raft.Ready) {
 		p.w.count("snapshot installed")
 	}
 	for _, raw := range rd.Entries {
-		kept := p.entries[:raw.GetIndex()-uint64(p.entries[0].Index)]
-		p.entries = append(kept, p.w.history.extend(kept[len(kept)-1], raw))
+		p.entries = p.entries[:raw.GetIndex()-uint64(p.entries[0].Index)]
+		p.entries = append(p.entries, p.w.history.extend(p.entries[len(p.entries)-1], raw))
 	}
 	if !raft.IsEmptyHardState(rd.HardState) {
 		p.hard = hardState{fleet.Term(rd.GetTerm()), rd.GetVote(), fleet.Index(rd.GetCommit())}
@@ -213,6 +223,12 @@ func (p *process) apply() {
 			p.exit("it was removed")
 		}
 	}
+	p.readers = slices.DeleteFunc(p.readers, func(r reader) bool {
+		if r.index <= p.applied {
+			p.w.after(p.actor, 0, func() { r.done(p.state) })
+		}
+		return r.index <= p.applied
+	})
 }
 
 // catchUp goes on after the backend has stalled.

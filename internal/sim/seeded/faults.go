@@ -72,6 +72,17 @@ var skews = []fault{
 			w.ask(p, true, func() {})
 		}
 	})},
+	{"leader paused with a tail", onLeader(func(w *world, p *process) {
+		mend := w.net.cut([]host{p.host}, hostsOf(w.machines))
+		for range 1 + w.rand.IntN(6) {
+			w.ask(p, w.chance(0.7), func() {})
+		}
+		w.after(nil, 150*ms, func() {
+			if mend(); w.calm == 0 {
+				w.pauseMachines([]*machine{p.machine})
+			}
+		})
+	})},
 	{"member cut off from its peers", onProcess(func(w *world, p *process) {
 		self, others := []host{p.host}, hostsOf(filter(w.machines, func(m *machine) bool { return m != p.machine }))
 		w.until("the member's partition", all(w.net.cut(self, others), w.net.cut(others, self)))

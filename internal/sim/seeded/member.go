@@ -2,7 +2,6 @@ package seeded
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -40,6 +39,8 @@ type process struct {
 	// The gate is open until leasedUntil. knowsOpen is set once it has had a lease.
 	leasedUntil time.Duration
 	knowsOpen   bool
+	// provenAt is when it proposed the last entry that it has applied.
+	provenAt time.Duration
 	// proposingUntil keeps membership changes one at a time.
 	proposingUntil time.Duration
 }
@@ -71,16 +72,6 @@ func (p *process) exit(why string) {
 	p.machine.ended(p)
 }
 
-// propose sends an entry to the leader, and calls done if this process comes to apply it.
-func (p *process) propose(what payload) {
-	if p.node != nil && p.leader != 0 {
-		what.proposer = p
-		p.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(p.id.Member)), Entries: []*pb.Entry{p.w.history.encode(&what)}})
-	}
-}
-
-func (p *process) barrier(done func()) { p.propose(payload{done: func(*entry) { done() }}) }
-
 // prove is a barrier that begins after the membership was applied, so a majority has synced its commit.
 func (p *process) prove(done func()) {
 	before := p.state.members
@@ -93,36 +84,12 @@ func (p *process) prove(done func()) {
 	})
 }
 
-func (p *process) leased() bool { return p.w.now < p.leasedUntil }
-
-// extendLease counts the lease from when it was asked for, on the machine's own clock.
-func (p *process) extendLease(asked time.Duration) {
-	p.leasedUntil, p.knowsOpen = max(p.leasedUntil, asked+p.machine.lease), true
-}
-
-func (p *process) votes() bool {
-	peer, found := p.state.members.Find(p.id.Member)
-	return found && !peer.Learner
-}
-
-func (p *process) gateOpen() bool { return p.node != nil && p.leased() && p.votes() }
-
-// serve is the gate (rule 8): a lease before and after, and a commit in between.
-func (p *process) serve(write bool, reply func(*entry)) {
-	if !p.gateOpen() {
-		return
-	}
-	p.propose(payload{write: write, done: func(e *entry) {
-		if p.gateOpen() {
-			reply(e)
-		}
-	}})
-}
-
 // raiseFloor notes the highest committed entry in the synced log.
 func (p *process) raiseFloor() {
-	if f := p.files; p.node != nil && f.commit > p.floor.Commit.Index && p.w.mix.reporting {
-		e := f.last.at(f.commit)
+	if p.node == nil || p.hard.commit <= p.floor.Commit.Index || !p.w.mix.reporting {
+		return
+	}
+	if e := p.files.last.at(p.hard.commit); e.Term == p.term() {
 		p.floor.Commit, p.floor.Revision = e.Position, min(e.revision, p.state.revision)
 	}
 }
@@ -136,33 +103,6 @@ func (p *process) look() *api.MemberState {
 		Booted: true, Leader: p.leader, Term: p.hard.term, Commit: max(p.hard.commit, p.applied), Applied: p.applied,
 		Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.slowness(),
 	}
-}
-
-// keepLease renews the lease with no operator, by a challenge to every voter (rule 11).
-func (p *process) keepLease() {
-	if p.node == nil || !p.votes() || p.leasedUntil-p.w.now > p.w.mix.lease*4/10 || !p.knowsOpen && !p.w.chance(0.2) {
-		return
-	}
-	asked := p.w.now
-	p.barrier(func() {
-		voters, open := p.state.members.Voters(), false
-		unanswered := slices.Clone(voters)
-		for _, voter := range filter(p.w.processes, p.knows) {
-			p.w.send(p.host, voter.actor, func() {
-				if !voter.writable() || !voter.attached() || voter.files.manifest.Admits(voter.id) != nil {
-					return
-				}
-				knows := voter.knowsOpen
-				p.w.send(voter.host, p.actor, func() {
-					unanswered = slices.DeleteFunc(unanswered, func(id fleet.MemberID) bool { return id == voter.id.Member })
-					if open = open || knows; open && len(unanswered) == 0 {
-						p.w.count("lease from the voters")
-						p.extendLease(asked)
-					}
-				})
-			})
-		}
-	})
 }
 
 // changeMembership is the leader's part of rule 9.

@@ -31,6 +31,9 @@ func (w *world) ask(p *process, write bool, answered func()) {
 		p.serve(write, func(e *entry) {
 			w.answered(p, write, before, e)
 			answered()
+			if w.chance(0.3) { // often enough within the window of the last proof
+				w.after(nil, w.between(0, 600*ms), func() { w.ask(p, w.chance(w.mix.writes), func() {}) })
+			}
 		})
 	})
 }

@@ -24,6 +24,7 @@ var spoilers = []fault{
 	})},
 	{"volume swapped with another tenant's", spoil(func(w *world, d *disk) bool {
 		own, foreign := d.contents, d.contents
+		foreign.manifest = d.settled()
 		foreign.manifest.Identity.UID, foreign.cluster = "other", 1
 		foreign.base, foreign.last, foreign.db, foreign.commit = w.history.root, w.history.root, w.history.root, 0
 		w.replace(d, foreign)

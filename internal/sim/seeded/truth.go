@@ -54,7 +54,9 @@ func (t *truth) successor(g fleet.Generation) *opening {
 func (w *world) committed(p *process, e *entry) {
 	g := p.id.Generation()
 	// A joiner replays its own past as it boots. That counts once the generation builds on it.
-	if e.committedIn == g || e.Term.Generation() != g {
+	// A detached process may commit a stale tail, on hearing a heartbeat that was meant for its
+	// successor. It must show that to nobody, which the checks of replies see to.
+	if e.committedIn == g || e.Term.Generation() != g || p.detached && e.Term != p.term() {
 		return
 	}
 	tip := w.truth.tips[g]
@@ -84,6 +86,8 @@ func (w *world) answered(p *process, write bool, before seen, e *entry) {
 	// has left to say is a reply to a request from before, as if the network had held that up.
 	case before.generation > g || next != nil && next.overridden && !p.detached:
 		w.breach("one generation at a time", "%v answered after a later generation had opened", p)
+	case !t.tips[g].holds(e):
+		w.lost("only what is committed is answered", p.String()+" answered with a stale tail in its place", t.tips[g].at(e.Index), e.firstMissing(t.tips[g]))
 	case before.entry != nil && !e.holds(before.entry) && (before.generation == g || !w.overriddenSince(before.generation)):
 		w.lost("no stale read", p.String()+" answered without it", before.entry.firstMissing(e))
 	case before.generation < g && e.revision < before.revision:

@@ -169,6 +169,9 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 		if old.Generation == old.Opened {
 			kept.Former = m.ID
 		}
+		if problems[m.Volume] == nil {
+			kept.Evict = nil // it is sound and at hand, and the cluster needs it now; it can move later
+		}
 	}
 	if old.Opened == 0 {
 		layout := make([]string, old.Spec.Members)

@@ -21,7 +21,10 @@ func (p *planner) opening(quorum *api.MemberState) {
 	if quorum != nil {
 		p.adopt(quorum.Membership)
 	}
-	usable := p.members(func(m fleet.Member) bool { return !p.evictIfDefective(m) })
+	// An evicted joiner is never added, so it is neither started nor waited for.
+	usable := p.members(func(m fleet.Member) bool {
+		return !p.evictIfDefective(m) && (m.Evict == nil || m.Role != fleet.Joining)
+	})
 	survivors := 0
 	for _, m := range usable {
 		if p.Volumes[m.Volume].atHand() && !m.Fresh {

@@ -207,3 +207,23 @@ func TestRule11AnOverrideOfAnAbandonedGenerationWaitsToo(t *testing.T) {
 	s.after(lease / 10)
 	require.NotNil(t, s.last.Certificate)
 }
+
+func TestRule6AGenerationDoesNotWaitForAJoinerThatIsNeverAdded(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Phase, s.Cluster.Origin = fleet.Opening, fleet.Origin{Source: vol(1), Copies: 3}
+	s.member(3).Role, s.member(3).Former, s.member(3).Evict = fleet.Joining, 1, &fleet.Eviction{}
+	s.Volumes[vol(1)].Member.Membership = s.membership()
+	s.next()
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+}
+
+func TestASoundWitnessRejoinsThoughItWasToBeReplaced(t *testing.T) {
+	s := healthy(3)
+	s.strand(3)
+	s.Cluster.Phase, s.member(2).Evict, s.member(3).Evict = fleet.Closing, &fleet.Eviction{}, &fleet.Eviction{}
+	s.testify(1, 10, 1)
+	s.testify(2, 10, 1)
+	s.next()
+	require.Nil(t, s.member(2).Evict)
+	require.NotNil(t, s.member(3).Evict)
+}

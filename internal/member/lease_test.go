@@ -1,6 +1,7 @@
 package member
 
 import (
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -101,20 +102,33 @@ func TestNoTenantLeaseRunsOutBehindAShutGate(t *testing.T) {
 }
 
 // A leader lasts for 1 to 2 s without a quorum, and a recovery commits all that it logs meanwhile.
+// How long depends on its clock's phase, so several clusters try, each with leases due all through that time.
 func TestALeaderWithoutQuorumLogsNoRevocation(t *testing.T) {
-	t.Parallel()
-	c, members := whole(t)
-	client := members[0].client()
-	lease := c.tenantLease(client, 10)
-	c.put(client, "k", "held", clientv3.WithLease(lease))
-	_, err := client.KeepAliveOnce(c.context(), lease)
-	require.NoError(t, err)
-	time.Sleep(10*time.Second - 1200*time.Millisecond)
-	members[1].signal(syscall.SIGSTOP)
-	members[2].signal(syscall.SIGSTOP)
-	members[0].await(func(s api.MemberState) bool { return s.Leader == 0 })
-	members[0].kill()
-	next := c.recover(members[0])
-	serve(time.Hour, next[0].run())
-	require.Equal(t, "held", c.get(next[0].client(), "k"))
+	for range 5 {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			c, members := whole(t)
+			const seconds = 5
+			client, due := members[0].client(), map[string]time.Time{}
+			for i := range 30 {
+				due[strconv.Itoa(i)] = time.Now().Add(seconds * time.Second)
+				c.put(client, strconv.Itoa(i), "held", clientv3.WithLease(c.tenantLease(client, seconds)))
+				time.Sleep(100 * time.Millisecond)
+			}
+			time.Sleep(time.Until(due["0"]))
+			members[1].signal(syscall.SIGSTOP)
+			members[2].signal(syscall.SIGSTOP)
+			noticed := time.Now().Add(1200 * time.Millisecond)
+			members[0].await(func(s api.MemberState) bool { return s.Leader == 0 })
+			members[0].kill()
+			next := c.recover(members[0])
+			serve(time.Hour, next[0].run())
+			client = next[0].client()
+			for key, at := range due {
+				if at.After(noticed) {
+					require.Equal(t, "held", c.get(client, key), "due %s after the leader should have noticed", at.Sub(noticed))
+				}
+			}
+		})
+	}
 }

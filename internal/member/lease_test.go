@@ -104,10 +104,11 @@ func TestNoTenantLeaseRunsOutBehindAShutGate(t *testing.T) {
 // A leader lasts for 1 to 2 s without a quorum, and a recovery commits all that it logs meanwhile.
 // How long depends on its clock's phase, so several clusters try, each with leases due all through that time.
 func TestALeaderWithoutQuorumLogsNoRevocation(t *testing.T) {
-	for range 5 {
+	for phase := range 5 {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			c, members := whole(t)
+			time.Sleep(time.Duration(phase) * time.Second / 5)
 			const seconds = 5
 			client, due := members[0].client(), map[string]time.Time{}
 			for i := range 30 {

@@ -231,7 +231,8 @@ func TestALeaderCanRemoveItself(t *testing.T) {
 	require.Len(t, members[1].state().Membership, 2)
 }
 
-// Stock etcd answers the leader's heartbeat with 403, which the leader takes for its own removal.
+// etcd means to answer a message for another member with 403, which the sender would take for its
+// own removal. This pins that it answers 500.
 func TestAReusedAddressHarmsNobody(t *testing.T) {
 	t.Parallel()
 	c, members := whole(t)

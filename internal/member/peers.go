@@ -2,6 +2,7 @@ package member
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -11,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
@@ -51,7 +51,6 @@ func (m *member) admit(role pki.Role) *tls.Config {
 func (m *member) servePeers(l net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", etcdhttp.NewPeerHandler(m.node.Logger(), m.node.EtcdServer))
-	mux.HandleFunc(rafthttp.RaftPrefix, m.raftPost)
 	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.snapshotPost)
 	awaitEntry.Handle(mux, m.holdEntry)
 	challenge.Handle(mux, m.answerChallenge)
@@ -63,41 +62,14 @@ func (m *member) servePeers(l net.Listener) error {
 	return server.ServeTLS(l, "", "")
 }
 
-func (m *member) raftPost(w http.ResponseWriter, r *http.Request) {
-	m.node.RaftHandler().ServeHTTP(m.raftReply(w, r), r)
-}
-
+// snapshotPost counts a snapshot as it arrives, so that a slow copy can be told from a stuck one.
 func (m *member) snapshotPost(w http.ResponseWriter, r *http.Request) {
-	reply := m.raftReply(w, r)
 	m.disk.receiving.Store(0)
 	r.Body = countedBody{r.Body, &m.disk.receiving}
-	m.node.RaftHandler().ServeHTTP(reply, r)
-	if reply.status != http.StatusNoContent {
-		m.disk.receiving.Store(0)
-	} else if m.node.AppliedIndex() == 0 {
+	m.node.RaftHandler().ServeHTTP(w, r)
+	if m.node.AppliedIndex() == 0 {
 		hurry(m.disk.receiving.Load()) // an empty learner's real boot begins now
 	}
-}
-
-// raftReply keeps a reused address harmless. etcd answers 403 to a message for another member, and
-// the sender takes any 403 to mean that it was removed, and stops: even a healthy leader.
-type raftReply struct {
-	http.ResponseWriter
-	senderRemoved bool
-	status        int
-}
-
-func (m *member) raftReply(w http.ResponseWriter, r *http.Request) *raftReply {
-	sender, err := types.IDFromString(r.Header.Get("X-Server-From"))
-	return &raftReply{ResponseWriter: w, senderRemoved: err == nil && m.node.IsIDRemoved(uint64(sender))}
-}
-
-func (r *raftReply) WriteHeader(status int) {
-	if status == http.StatusForbidden && !r.senderRemoved {
-		status = http.StatusMisdirectedRequest
-	}
-	r.status = status
-	r.ResponseWriter.WriteHeader(status)
 }
 
 type countedBody struct {
@@ -107,6 +79,8 @@ type countedBody struct {
 
 func (b countedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.count.Add(int64(n))
+	if b.count.Add(int64(n)); err != nil && !errors.Is(err, io.EOF) {
+		b.count.Store(0)
+	}
 	return n, err
 }

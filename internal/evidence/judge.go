@@ -97,6 +97,8 @@ func weighAgain(c fleet.Case, copies []Copy, committed fleet.Position) Weight {
 // vet returns why a witness does not count, or nil.
 func vet(c fleet.Case, w fleet.Witness) *fleet.Refusal {
 	switch {
+	case w.Gone:
+		return fleet.Refuse(fleet.Empty, "the storage system says that it is destroyed")
 	case w.Testimony == nil:
 		return fleet.Refuse(fleet.OutOfReach, "it has not testified")
 	case w.Crashing:

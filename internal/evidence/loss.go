@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 
 	"requorum/internal/fleet"
@@ -19,12 +20,13 @@ func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
 	count, marks := map[fleet.Reason]int{}, commits(c)
 	for _, w := range c.Witnesses {
 		if problem := v.Problems[w.Volume]; problem != nil {
-			b.Missing = append(b.Missing, w.Volume)
-			count[problem.Reason]++
+			if count[problem.Reason]++; !w.Gone {
+				b.Missing = append(b.Missing, w.Volume)
+			}
 		}
 	}
 	slices.Sort(b.Missing)
-	for _, volume := range b.Missing {
+	for _, volume := range slices.Sorted(maps.Keys(v.Problems)) {
 		if reason := v.Problems[volume].Reason; count[reason] > count[b.Cause] {
 			b.Cause = reason
 		}

@@ -61,7 +61,9 @@ type Witness struct {
 	Unsound bool `json:"unsound,omitempty"`
 	// Crashing is set while its member is taken to crash at each start, so that it is no source.
 	Crashing bool `json:"crashing,omitempty"`
-	// Testimony is nil if the volume is out of reach.
+	// Gone is set if the storage system says that the volume is destroyed.
+	Gone bool `json:"gone,omitempty"`
+	// Testimony is nil if the volume is gone or out of reach.
 	Testimony *Testimony `json:"testimony,omitempty"`
 }
 

@@ -76,7 +76,7 @@ func (p *planner) evidence() fleet.Case {
 	}
 	for _, m := range slices.SortedStableFunc(slices.Values(c.Members), func(a, b fleet.Member) int { return cmp.Compare(rank(a), rank(b)) }) {
 		w := fleet.Witness{Volume: m.Volume, Member: m.Former, Unsound: m.Evict != nil && m.Evict.Unsound, Testimony: p.Volumes[m.Volume].testimony()}
-		w.Crashing = slices.Contains(p.resting, m)
+		w.Crashing, w.Gone = slices.Contains(p.resting, m), p.gone(m.Volume)
 		if c.Generation == c.Opened {
 			w.Member, all.Floors[m.ID] = m.ID, p.floor(m)
 		}

@@ -150,5 +150,9 @@ func (p *planner) block(verdict evidence.Verdict, testified bool) {
 		return
 	}
 	p.out.Verdict = Blocked
-	p.conclude("The cluster is blocked: %s. It recovers by itself when %d of %v can testify.", p.out.Block.Why, p.out.Block.Need, p.out.Block.Missing)
+	if b := p.out.Block; b.Need > len(b.Missing) {
+		p.conclude("The cluster is blocked: %s. Too few of its volumes still exist for waiting to help.", b.Why)
+	} else {
+		p.conclude("The cluster is blocked: %s. It recovers by itself when %d of %v can testify.", b.Why, b.Need, b.Missing)
+	}
 }

@@ -227,3 +227,20 @@ func TestASoundWitnessRejoinsThoughItWasToBeReplaced(t *testing.T) {
 	require.Nil(t, s.member(2).Evict)
 	require.NotNil(t, s.member(3).Evict)
 }
+
+func TestRule10NobodyIsToldToWaitForADestroyedVolume(t *testing.T) {
+	s := healthy(3)
+	s.strand(2, 3)
+	s.testify(1, 12, 0)
+	destroy := func(n int) { s.see(n, func(v *Seen) { v.Where.Status = orchestrator.Gone }) }
+	destroy(2)
+	s.next()
+	require.Equal(t, []fleet.VolumeID{vol(3)}, s.last.Block.Missing)
+	require.Equal(t, fleet.Empty, s.last.Problems[vol(2)].Reason)
+
+	destroy(3)
+	s.next()
+	require.Equal(t, fleet.Empty, s.last.Block.Cause)
+	require.Empty(t, s.last.Block.Missing)
+	require.Contains(t, s.last.Conclusion, "Too few of its volumes still exist")
+}

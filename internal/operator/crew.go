@@ -16,13 +16,15 @@ const (
 	reviewEvery = 5 * time.Second
 	// routineLooks bounds the looks at clusters that take writes, so that they leave room for the rest.
 	routineLooks = 16
+	// urgentLooks bounds the others. Each makes about ten calls, and more at once only time out.
+	urgentLooks = 64
 )
 
 // crew runs a worker for each owned cluster that needs one. A healthy cluster has none.
 type crew struct {
-	ctx     context.Context
-	o       *Operator
-	routine chan struct{}
+	ctx             context.Context
+	o               *Operator
+	routine, urgent chan struct{}
 	// calm is set while no cluster in the fleet seems to be down or short of voters.
 	calm atomic.Bool
 	// chores are the clusters chosen for optional work.
@@ -37,7 +39,7 @@ type crew struct {
 
 func newCrew(ctx context.Context, o *Operator) *crew {
 	c := &crew{
-		ctx: ctx, o: o, routine: make(chan struct{}, routineLooks), signal: make(chan struct{}, 1),
+		ctx: ctx, o: o, routine: make(chan struct{}, routineLooks), urgent: make(chan struct{}, urgentLooks), signal: make(chan struct{}, 1),
 		woken: map[fleet.ClusterName]struct{}{}, workers: map[fleet.ClusterName]*worker{}, compared: map[fleet.ClusterName]time.Time{},
 	}
 	c.chores.Store(new(map[fleet.ClusterName]plan.Chores))
@@ -117,7 +119,7 @@ func (c *crew) mayWork(r fleet.Cluster) bool {
 // needsLook reports whether the record or the hints leave any doubt that there is nothing to do.
 func (c *crew) needsLook(r fleet.Cluster) bool {
 	s := c.o.hints.survey(r)
-	if !r.Settled() || s.serving != r.Spec.Members || s.slowLeader || c.choresOf(r) != (plan.Chores{}) {
+	if !r.Settled() || s.serving+s.unknown != r.Spec.Members || s.stricken() || s.slowLeader || c.choresOf(r) != (plan.Chores{}) {
 		return true
 	}
 	return slices.ContainsFunc(r.Retired, func(retired fleet.Retired) bool {

@@ -28,6 +28,8 @@ type hints struct {
 	mu      sync.RWMutex
 	reports map[fleet.MachineID]*report
 	floors  map[fleet.ClusterUID]fleet.Floors
+	// alarms is how late the reports of live machines have lately been.
+	alarms falseAlarms
 }
 
 // report is the sum of one machine's reports.
@@ -62,15 +64,18 @@ func (h *hints) receive(ctx context.Context, r api.Report) (api.ReportAck, error
 func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
 	var changed []fleet.VolumeID
 	h.mu.Lock()
+	m := h.reportOf(id)
 	for _, v := range r.Volumes {
 		if v.Member != 0 {
 			h.raise(v.UID, v.Member, v.Floor)
 			h.observe(fleet.Identity{UID: v.UID, Volume: v.Volume, Member: v.Member})
 		}
 	}
-	m := h.reportOf(id)
 	current := recent && (r.Full || m.volumes != nil)
 	if current {
+		if !m.heard.IsZero() && !m.silent {
+			h.alarms.note(h.age(m))
+		}
 		changed = m.update(r)
 	}
 	h.mu.Unlock()
@@ -154,7 +159,9 @@ type sighting struct {
 	api.VolumeHint
 	// Known is false if the machine has not reported, or is overdue.
 	Known, Silent bool
-	Age           time.Duration
+	// Suspect is set if it is overdue, and reports have been arriving in good time until now.
+	Suspect bool
+	Age     time.Duration
 }
 
 func (h *hints) sighting(id fleet.MachineID, v fleet.VolumeID) sighting {
@@ -164,7 +171,7 @@ func (h *hints) sighting(id fleet.MachineID, v fleet.VolumeID) sighting {
 	if m == nil {
 		return sighting{}
 	}
-	return sighting{VolumeHint: m.volumes[v], Known: m.volumes != nil && !m.late, Silent: m.silent, Age: h.age(m)}
+	return sighting{VolumeHint: m.volumes[v], Known: m.volumes != nil && !m.late, Silent: m.silent, Suspect: m.late && m.volumes != nil && h.age(m) > h.alarms.allowance(), Age: h.age(m)}
 }
 
 func (h *hints) age(m *report) time.Duration {
@@ -177,12 +184,18 @@ func (h *hints) age(m *report) time.Duration {
 // survey is what the hints say of a cluster.
 type survey struct {
 	voters, serving, unknown int
-	slowLeader               bool
-	age                      time.Duration
+	// absent counts the voters that are known not to run, or whose machines seem to have just died.
+	absent     int
+	slowLeader bool
+	age        time.Duration
 }
 
 // down reports whether the hints fail to show a quorum.
 func (s survey) down() bool { return s.serving < fleet.Majority(s.voters) }
+
+// stricken reports whether too few voters are left to elect a leader. Most clusters that are down
+// after a fault are only holding an election, and a look at each of them would crowd out these.
+func (s survey) stricken() bool { return s.voters-s.absent < fleet.Majority(s.voters) }
 
 func (h *hints) survey(c fleet.Cluster) (s survey) {
 	for _, m := range c.Members {
@@ -198,6 +211,9 @@ func (h *hints) survey(c fleet.Cluster) (s survey) {
 			s.serving++
 		} else if !seen.Known && !seen.Silent {
 			s.unknown++
+		}
+		if seen.Silent || seen.Suspect || seen.Known && (!seen.Running || seen.Member != m.ID) {
+			s.absent++
 		}
 		s.slowLeader = s.slowLeader || seen.Known && seen.Leads && seen.Latency >= plan.SlowLeader
 	}

@@ -78,7 +78,7 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (api.
 	if working := o.crew.worker(name); working != nil {
 		place = working.lend(w)
 	}
-	seen, _, err := w.observe(ctx, record, w.urgent(record.Cluster))
+	seen, _, err := w.observe(ctx, record, w.thorough(record.Cluster))
 	if err != nil {
 		return api.Assessment{}, err
 	}

@@ -21,12 +21,36 @@ const (
 	overdue = 2 * api.ReportEvery
 	// reprobeEvery spaces the direct requests to a machine that stays silent.
 	reprobeEvery = 2 * time.Second
+	// The longest gap between a live machine's reports counts for gapRemembered, up to maxAllowance.
+	gapRemembered, maxAllowance = 5 * time.Second, 8 * time.Second
 	// startGrace is how long after its own start an operator calls no machine silent.
 	startGrace = 3 * time.Second
 )
 
 // patience is how long a direct request waits for its answer.
 func (o *Operator) patience() time.Duration { return max(o.SuspectAfter-overdue, api.ReportEvery) }
+
+// falseAlarms remembers the longest recent gap between the reports of a machine that was alive. An
+// operator that is short of CPU hears every machine late. If it took that for silence, it would look
+// at every cluster, fall further behind, and in the end force clusters that have a quorum.
+type falseAlarms struct {
+	gap time.Duration
+	at  time.Time
+}
+
+func (f *falseAlarms) note(gap time.Duration) {
+	if gap > overdue && (gap > f.gap || time.Since(f.at) > gapRemembered) {
+		f.gap, f.at = gap, time.Now()
+	}
+}
+
+// allowance is how long a machine must be quiet for that to mean anything; zero in calm times.
+func (f *falseAlarms) allowance() time.Duration {
+	if time.Since(f.at) > gapRemembered {
+		return 0
+	}
+	return min(2*f.gap, maxAllowance)
+}
 
 // run watches for machines that fall silent. It takes both a missed report and an unanswered
 // direct request, so late reports alone never move anything.
@@ -88,7 +112,7 @@ func (h *hints) probe(ctx context.Context, machine orchestrator.Machine) {
 	case rpc.BadCertificate(err):
 		m.silent = false
 		slog.Error("a certificate was refused", "machine", machine.ID, "error", err)
-	case err != nil && !selfPaused && !m.silent && m.heard.Before(began) && time.Since(h.began) > startGrace:
+	case err != nil && !selfPaused && !m.silent && m.heard.Before(began) && h.age(m) > h.alarms.allowance() && time.Since(h.began) > startGrace:
 		m.silent = true
 		slog.Warn("machine is silent", "machine", machine.ID, "error", err)
 	}

@@ -93,22 +93,26 @@ func (w *worker) run(ctx context.Context) {
 }
 
 func (w *worker) urgent(c fleet.Cluster) bool {
-	return c.Phase != fleet.Open || w.o.hints.survey(c).down()
+	return c.Phase != fleet.Open || w.o.hints.survey(c).stricken()
 }
+
+func (w *worker) thorough(c fleet.Cluster) bool { return w.urgent(c) || w.o.hints.survey(c).down() }
 
 // pass looks, decides and acts once. It returns the newest record and how long to wait for news.
 func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (ledger.Record, time.Duration, error) {
+	slots := w.o.crew.urgent
 	if !urgent || record.Opened == 0 {
-		w.o.crew.routine <- struct{}{}
-		defer func() { <-w.o.crew.routine }()
+		slots = w.o.crew.routine
 	}
+	slots <- struct{}{}
+	defer func() { <-slots }()
 	select {
 	case <-w.signal: // this pass covers it
 	default:
 	}
 	w.reap()
 	began := time.Now()
-	seen, current, err := w.observe(ctx, record, urgent)
+	seen, current, err := w.observe(ctx, record, w.thorough(record.Cluster))
 	if err != nil {
 		return record, 0, err
 	}

@@ -183,7 +183,8 @@ func BenchmarkQuietCluster(b *testing.B) {
 	}
 }
 
-// BenchmarkJoin times a booted learner from the first proposal to its first answer as a voter.
+// BenchmarkJoin times a booted learner from the first proposal until, as a voter, it has answered
+// the burst of 200 writes that waited for it.
 func BenchmarkJoin(b *testing.B) {
 	for _, kind := range []api.RewriteKind{api.AsEmpty, api.AsWarm} {
 		b.Run("learner="+string(kind), func(b *testing.B) {
@@ -210,7 +211,7 @@ func BenchmarkJoin(b *testing.B) {
 				b.StartTimer()
 				start = time.Now()
 				next[0].join(next[1])
-				c.put(client, "k", "w")
+				closedLoop(b, 200, 200, func(int) error { return errOf(client.Put(b.Context(), "k", "w")) })
 				slowest = max(slowest, time.Since(start))
 				b.StopTimer()
 				next[0].kill()

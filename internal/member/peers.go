@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
@@ -19,7 +21,7 @@ import (
 	"requorum/internal/pki"
 )
 
-const headerTimeout = 10 * time.Second
+const headerTimeout, strangerWait = 10 * time.Second, time.Second
 
 // peerRef names the member that a call between members is for.
 type peerRef struct {
@@ -51,6 +53,7 @@ func (m *member) admit(role pki.Role) *tls.Config {
 func (m *member) servePeers(l net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", etcdhttp.NewPeerHandler(m.node.Logger(), m.node.EtcdServer))
+	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.streamGet)
 	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.snapshotPost)
 	awaitEntry.Handle(mux, m.holdEntry)
 	challenge.Handle(mux, m.answerChallenge)
@@ -60,6 +63,18 @@ func (m *member) servePeers(l net.Listener) error {
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	return server.ServeTLS(l, "", "")
+}
+
+// streamGet keeps a peer that this member has yet to learn of waiting. Turned away, it would try
+// again in 100 ms, and until then messages would take a path that drops all but 64 of a burst.
+func (m *member) streamGet(w http.ResponseWriter, r *http.Request) {
+	if from, err := types.IDFromString(r.Header.Get("X-Server-From")); err == nil {
+		ctx, cancel := context.WithTimeout(r.Context(), strangerWait)
+		defer cancel()
+		// If it stays unknown, etcd says so.
+		_ = poll(ctx, func() (bool, error) { return m.node.IsMemberExist(from) || m.node.IsIDRemoved(uint64(from)), nil })
+	}
+	m.node.RaftHandler().ServeHTTP(w, r)
 }
 
 // snapshotPost counts a snapshot as it arrives, so that a slow copy can be told from a stuck one.

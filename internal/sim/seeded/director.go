@@ -191,34 +191,40 @@ func (w *world) memberDisks() []*disk {
 	return filter(w.volumes, func(d *disk) bool { return d.exists() && w.ledger.record.Member(d.id) != nil })
 }
 
-// until ends a fault after a while, at some later step, or when the faults stop.
-func (w *world) until(what string, undo func()) {
+// lasting notes a fault that lasts until the faults stop, and returns what ends it sooner.
+func (w *world) lasting(what string, undo func()) (end func()) {
 	done := false
-	once := func() {
-		if !done {
-			done, w.disturbed = true, w.now
-			w.log("END of %s", what)
-			undo()
-			for range 3 {
-				w.after(nil, w.between(0, time.Second), w.request)
-			}
+	end = func() {
+		if done {
+			return
+		}
+		done, w.disturbed = true, w.now
+		w.log("END of %s", what)
+		undo()
+		for range 4 {
+			w.after(nil, w.between(0, pick(w, []time.Duration{100 * ms, time.Second})), w.request)
 		}
 	}
-	w.undo = append(w.undo, once)
+	w.undo = append(w.undo, end)
+	return end
+}
+
+func (w *world) soonAfter(step string, do func()) {
+	w.traps = append(w.traps, &trap{step, 1, func(string, aim) { w.after(nil, w.between(0, 3*time.Second), do) }})
+}
+
+// until ends a fault after a while, at some later step, or when the faults stop.
+func (w *world) until(what string, undo func()) {
+	end := w.lasting(what, undo)
 	switch w.rand.IntN(7) {
 	case 0:
-		w.after(nil, w.between(10*ms, 2*time.Second), once)
+		w.after(nil, w.between(10*ms, 2*time.Second), end)
 	case 1, 2:
-		w.after(nil, w.between(time.Second, 30*time.Second), once)
+		w.after(nil, w.between(time.Second, 30*time.Second), end)
 	case 3, 4:
-		w.setTrap(func(string, aim) {
-			if !done {
-				w.count("fault ended at a step")
-			}
-			once()
-		})
+		w.setTrap(func(string, aim) { end() })
 	case 5:
-		w.traps = append(w.traps, &trap{"opened", 1, func(string, aim) { w.after(nil, w.between(0, 3*time.Second), once) }})
+		w.soonAfter("opened", end)
 	}
 }
 

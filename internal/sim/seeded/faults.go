@@ -13,11 +13,10 @@ type fault struct {
 	inject func(*world, aim) bool
 }
 
-// blows take away a quorum.
+// blows take away a quorum, or a leader.
 var blows = []fault{
 	{"majority loses power", onMajority((*world).powerLoss)},
 	{"majority dies", onMajority((*world).death)},
-	{"majority paused", onMajority((*world).pauseMachines)},
 	{"majority paused", onMajority((*world).pauseMachines)},
 	{"majority partitioned", onMajority((*world).isolate)},
 	{"majority alive out of reach", onMajority(func(w *world, machines []*machine) bool {
@@ -45,6 +44,21 @@ var blows = []fault{
 		w.partition(machines, w.disksOn(machines))
 		return true
 	}},
+	{"leader cut off with a tail until it has moved", onLeader(func(w *world, p *process) {
+		self, others := []host{p.host}, filter(hostsOf(w.machines), func(h host) bool { return h != p.host })
+		for _, o := range w.operators {
+			others = append(others, o.host)
+		}
+		mend := w.lasting("the leader's partition", all(w.net.cut(self, others), w.net.cut(others, self)))
+		w.soonAfter("booted", mend)
+		for range 1 + w.rand.IntN(100) { // often more than the others commit meanwhile
+			w.ask(p, w.chance(0.7), func() {})
+		}
+	})},
+	{"majority paused until it is replaced", onMajority(func(w *world, machines []*machine) bool {
+		w.soonAfter("opened", w.lasting("the pause", w.pause(actorsOn(machines)...)))
+		return true
+	})},
 	{"all lose power", func(w *world, at aim) bool {
 		w.powerLoss(w.machinesOf(w.memberDisks()))
 		if w.chance(0.5) {
@@ -258,16 +272,19 @@ func (w *world) death(machines []*machine) bool {
 	return true
 }
 
-func (w *world) pauseMachines(machines []*machine) bool {
-	var actors []*actor
+func actorsOn(machines []*machine) (actors []*actor) {
 	for _, m := range machines {
-		w.log("  %s is paused", m.ID)
 		actors = append(actors, m.agent)
 		for _, p := range m.processes() {
 			actors = append(actors, p.actor)
 		}
 	}
-	w.until("the pause", w.pause(actors...))
+	return actors
+}
+
+func (w *world) pauseMachines(machines []*machine) bool {
+	w.log("  hosts %v are paused", hostsOf(machines))
+	w.until("the pause", w.pause(actorsOn(machines)...))
 	return true
 }
 

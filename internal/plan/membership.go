@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"time"
 
 	"requorum/internal/admission"
 	"requorum/internal/api"
@@ -10,6 +11,9 @@ import (
 
 // catchUpSlack is how far behind a member may seem and still be worth the leader's exact check.
 const catchUpSlack = 1000
+
+// copyBytesPerSecond is a guess at how fast an empty member gets its data and indexes it.
+const copyBytesPerSecond = 100 << 20
 
 // adopt brings the record into line with a membership that has just committed an entry.
 func (p *planner) adopt(membership fleet.Membership) {
@@ -161,9 +165,22 @@ func (p *planner) nextLearner(quorum api.MemberState) *fleet.Proposal {
 	}
 	i := slices.IndexFunc(ready, func(m fleet.Member) bool { return p.next.Proposal != nil && p.next.Proposal.Member == m.ID })
 	if i < 0 {
-		i = max(0, slices.IndexFunc(ready, func(m fleet.Member) bool { return m.Former != 0 }))
+		i = slices.IndexFunc(ready, func(m fleet.Member) bool { return m.Former != 0 })
 	}
-	m := p.next.Member(ready[i].Volume)
+	if i < 0 && p.awaitsWarm(quorum.Bytes) {
+		return nil
+	}
+	m := p.next.Member(ready[max(i, 0)].Volume)
 	p.note(m)
 	return &fleet.Proposal{Change: fleet.Change{Kind: fleet.AddLearner, Member: m.ID, URLs: []string{m.Address.PeerURL()}}}
+}
+
+// awaitsWarm reports whether empty joiners should leave the learner's place free for one that has
+// the data. They boot first, and would hold it for a whole copy, so they wait as long as that takes.
+func (p *planner) awaitsWarm(databaseBytes int64) bool {
+	copyTakes := time.Duration(databaseBytes/copyBytesPerSecond) * time.Second
+	coming := slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+		return m.Role == fleet.Joining && m.Former != 0 && m.Evict == nil && (p.Volumes[m.Volume].atHand() || p.movable(m.Volume))
+	})
+	return coming && !p.lasted("outwaited", "", true, copyTakes)
 }

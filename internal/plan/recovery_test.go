@@ -59,6 +59,32 @@ func TestARecoveryStepByStep(t *testing.T) {
 	require.EqualValues(t, 2, s.Cluster.Opened)
 }
 
+func TestAnEmptyJoinerWaitsForAWarmOneAsLongAsItsCopyWouldTake(t *testing.T) {
+	const addWarm, addEmpty = "propose add-learner 100000002 through c.1", "propose add-learner 100000003 through c.1"
+	booting := func(databaseBytes int64) *scene {
+		s := healthy(1)
+		s.Cluster.Spec.Members, s.Cluster.Phase, s.Cluster.Origin.Source = 3, fleet.Opening, vol(1)
+		s.add(fleet.Joining).Former = 7
+		s.add(fleet.Joining)
+		s.see(1, func(v *Seen) { v.Member.Bytes = databaseBytes })
+		s.see(2, func(v *Seen) { v.Member.Booted = false })
+		return s
+	}
+	require.Contains(t, booting(16<<20).next(), addEmpty, "a small copy is quicker than any wait")
+
+	s := booting(20 * copyBytesPerSecond)
+	require.NotContains(t, s.after(19*time.Second), addEmpty)
+	s.see(2, func(v *Seen) { v.Member.Booted = true })
+	require.Contains(t, s.next(), addWarm)
+
+	require.Contains(t, booting(20*copyBytesPerSecond).after(20*time.Second), addEmpty, "the warm one may never boot")
+
+	s = booting(20 * copyBytesPerSecond)
+	s.strand(2)
+	s.see(1, func(v *Seen) { v.Member.Proved, v.Member.Leader = true, s.member(1).ID })
+	require.Contains(t, s.next(), addEmpty, "a volume out of reach is not waited for")
+}
+
 func TestRule1ProofOfQuorumOutranksEveryHint(t *testing.T) {
 	s := healthy(3)
 	s.kill(2, 3)

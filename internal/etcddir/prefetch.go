@@ -21,13 +21,14 @@ func Prefetch(dataDir string) error {
 	if err != nil {
 		return err
 	}
-	paths := []string{m.db()}
+	var paths []string
 	for _, name := range names {
 		paths = append(paths, filepath.Join(m.wal(), name.String()))
 	}
 	var group errgroup.Group
 	group.SetLimit(prefetchers)
-	for _, path := range paths {
+	// The log comes first, since the testimony waits for it.
+	for _, path := range append(paths, m.db()) {
 		f, size, err := openRegular(path)
 		if err != nil {
 			group.Go(func() error { return err })

@@ -10,6 +10,7 @@ import (
 	"requorum/internal/drill/contender"
 	"requorum/internal/fleet"
 	"requorum/internal/fleetfile"
+	"requorum/internal/sim"
 )
 
 // checkContender refuses what a script for one incident could not take part in.
@@ -42,4 +43,16 @@ func (d *Drill) startContender(ctx context.Context) error {
 		d.subject = d.rival
 	}
 	return err
+}
+
+// tellRival tells the contender of every kill at once. They are one incident, and ending a large
+// member takes longer than the contender waits.
+func (d *Drill) tellRival() {
+	d.told.Do(func() {
+		for _, s := range d.scenario.Faults {
+			if s.Do == Kill {
+				d.rival.Killed(s.Target, cmp.Or(s.Volumes, sim.Keep))
+			}
+		}
+	})
 }

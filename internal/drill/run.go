@@ -66,6 +66,7 @@ type Drill struct {
 	subject  subject
 	// rival is the subject, if that is not Requorum.
 	rival    *contender.Contender
+	told     sync.Once
 	epoch    time.Time
 	clusters []*cluster
 	byName   map[fleet.ClusterName]*cluster

@@ -197,7 +197,7 @@ func (d *Drill) simulate(ctx context.Context, s Step, running []sim.Process, hit
 		targets = machinesOf(hit)
 	}
 	if d.rival != nil && s.Do == Kill {
-		d.rival.Killed(s.Target, volumes)
+		d.tellRival()
 	}
 	done := make(chan error, len(targets))
 	for _, target := range targets {

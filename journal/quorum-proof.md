@@ -51,6 +51,12 @@ first of which kills it. The barrier has no such case.
 
 ## Wrong guesses
 
+- An applied entry is not always a committed one. The seeded simulation found a deposed leader whose
+  volume had moved, and whose successor had caught up. The new leader knows both by one ID, so its
+  heartbeat gave the old process the successor's commit index. Raft took it without comparing logs, and
+  etcd applied and acknowledged a tail that nobody else held. Both proofs had this hole. Now an entry
+  counts only if the last one applied is of Raft's current term
+  (`TestAMovedLeadersOldProcessAcknowledgesNoneOfItsTail`).
 - Measured one after another, or together for only 4 s, the gate seemed up to 47% slower than stock.
   Stock etcd starts later, and so finished its run alone.
 - `/health` and `/metrics` first needed only the recent commit, and answered for 400 ms after quorum

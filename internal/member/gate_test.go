@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"syscall"
@@ -272,6 +273,46 @@ func TestADetachedMajorityThatWakesRefusesEverything(t *testing.T) {
 	c.refuses(reads...)
 	c.refuses(writes...)
 	require.Equal(t, "new", c.get(next[1].client(), "k"))
+}
+
+// The new leader's heartbeat tells the old process to commit as far as its successor has got, and
+// Raft believes it without comparing logs. The old process keeps its disk here, so that it lives to answer.
+func TestAMovedLeadersOldProcessAcknowledgesNoneOfItsTail(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	old, rest := members[0], members[1:]
+	kv := pb.NewKVClient(old.dial(c.tenant))
+	require.NoError(t, errOf(kv.Put(c.context(), &pb.PutRequest{Key: key})))
+	for _, p := range rest {
+		p.kill()
+	}
+	const tail = 100
+	results := make(chan error, tail)
+	for range tail {
+		go func() { results <- errOf(kv.Put(c.context(), &pb.PutRequest{Key: []byte("tail")})) }()
+	}
+	old.await(func(s api.MemberState) bool { return s.Leader == 0 })
+	old.signal(syscall.SIGSTOP)
+
+	successor := &process{c: c, Config: old.Config}
+	successor.Volume, successor.Address = old.Volume+".moved", newAddress()
+	require.NoError(t, os.CopyFS(successor.Volume, os.DirFS(old.Volume)))
+	for _, p := range rest {
+		p.start()
+	}
+	leader := rest[0]
+	if leader.await(func(s api.MemberState) bool { return s.Leader != 0 }).Leader != leader.Identity.Member {
+		leader = rest[1]
+	}
+	leader.change(fleet.UpdateURL, successor)
+	commit := leader.state().Commit
+	successor.run().await(func(s api.MemberState) bool { return s.Floor.Commit.Index >= commit })
+	successor.kill()
+
+	old.signal(syscall.SIGCONT)
+	for range tail {
+		require.Error(t, <-results)
+	}
 }
 
 func TestEveryReadSeesTheLastWrite(t *testing.T) {

@@ -31,8 +31,19 @@ func (n *node) leads() bool     { return n.Lead() == uint64(n.self) }
 
 // Barrier commits a request for the alarms. It changes nothing, needs no user, and no alarm stops it.
 func (n *node) Barrier(ctx context.Context) error {
-	_, err := n.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
-	return err
+	for {
+		if _, err := n.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET}); err != nil || n.InTerm() {
+			return err
+		}
+	}
+}
+
+// InTerm reports whether the last entry applied is of Raft's current term. If not, what was applied
+// may never have been committed: a leader that takes this process for its successor on a moved
+// volume sends that one's commit index, and Raft applies its own old tail up to it.
+func (n *node) InTerm() bool {
+	applied := n.Term()
+	return applied == raftStatus().GetTerm()
 }
 
 // ReadIndex borrows the cheapest linearizable read. etcd looks for a user only after the read.

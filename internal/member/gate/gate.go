@@ -36,6 +36,8 @@ type Raft interface {
 	HasLeader() bool
 	// Barrier proposes an entry, and returns when this member has applied it.
 	Barrier(context.Context) error
+	// InTerm reports whether all that this member has applied so far is known to be committed.
+	InTerm() bool
 	// ReadIndex returns when this member has applied all that its leader had committed.
 	ReadIndex(context.Context) error
 }

@@ -22,11 +22,14 @@ import (
 type cluster struct {
 	barrier  func(context.Context) error
 	barriers atomic.Int64
+	deposed  bool
 }
 
 func (*cluster) Voter() bool                     { return true }
 func (*cluster) HasLeader() bool                 { return true }
 func (*cluster) ReadIndex(context.Context) error { return nil }
+
+func (c *cluster) InTerm() bool { return !c.deposed }
 
 func (c *cluster) Barrier(ctx context.Context) error {
 	c.barriers.Add(1)
@@ -99,6 +102,14 @@ func TestAWriteThatOutlivesTheLeaseIsNeitherAcknowledgedNorSentAgain(t *testing.
 
 	_, err = g.Unary(t.Context(), &pb.PutRequest{}, nil, answer)
 	require.ErrorIs(t, err, errNotSent)
+}
+
+func TestAWriteFromAnEarlierTermNeedsALaterCommit(t *testing.T) {
+	t.Parallel()
+	_, err := leased(&cluster{barrier: commits, deposed: true}).Unary(t.Context(), &pb.PutRequest{}, nil, answer)
+	require.NoError(t, err)
+	_, err = leased(&cluster{barrier: detached, deposed: true}).Unary(t.Context(), &pb.PutRequest{}, nil, answer)
+	require.ErrorContains(t, err, "outcome is unknown")
 }
 
 func TestNoLeaseOpensAGateBeforeItsTime(t *testing.T) {

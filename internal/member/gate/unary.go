@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -58,9 +59,13 @@ func (g *Gate) write(ctx context.Context, req any, handler grpc.UnaryHandler) (a
 	proposed := api.Now()
 	reply, err := handler(ctx, req)
 	check := g.leave
-	if err == nil {
+	switch {
+	case err == nil && g.raft.InTerm():
 		g.proof.record(proposed)
-	} else if status.Code(err) != codes.Unavailable && ctx.Err() == nil {
+	case err == nil:
+		// The term changed meanwhile. The write stands if a later entry does.
+		check = func() error { return cmp.Or(g.proof.since(ctx, api.Now()), g.leave()) }
+	case status.Code(err) != codes.Unavailable && ctx.Err() == nil:
 		// etcd refuses some writes from its own state, which may be stale.
 		check = func() error { return g.push(ctx) }
 	}

@@ -3,13 +3,11 @@ package member
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"requorum/internal/api"
 	"requorum/internal/fleet"
@@ -110,14 +108,10 @@ func (m *member) hash(ctx context.Context, req api.HashRequest) (api.HashReply, 
 	if err := m.expectBooted(req.Identity); err != nil {
 		return api.HashReply{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, hashWait)
+	waiting, cancel := context.WithTimeout(ctx, hashWait)
 	defer cancel()
-	if poll(ctx, func() (bool, error) { return m.node.KV().Rev() >= int64(req.Revision), nil }) != nil {
+	if poll(waiting, func() (bool, error) { return m.node.KV().Rev() >= int64(req.Revision), nil }) != nil {
 		return api.HashReply{}, fleet.Refuse(fleet.Behind, "the member has not reached revision %d", req.Revision)
 	}
-	hash, _, err := m.node.KV().HashStorage().HashByRev(int64(req.Revision))
-	if errors.Is(err, mvcc.ErrCompacted) {
-		return api.HashReply{}, fleet.Refuse(fleet.Mismatch, "revision %d has been compacted", req.Revision)
-	}
-	return api.HashReply{Hash: hash.Hash, Revision: fleet.Revision(hash.Revision), Compacted: fleet.Revision(hash.CompactRevision)}, err
+	return m.node.hash(ctx, req.Revision)
 }

@@ -53,7 +53,11 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 	states := map[fleet.ClusterName]api.State{}
 	for _, c := range view.Clusters {
 		states[c.Name] = c.State
+		if c.NoSpace {
+			s.NoSpace = append(s.NoSpace, c.Name)
+		}
 	}
+	slices.Sort(s.NoSpace)
 	var blocked []fleet.Cluster
 	var held holds
 	for _, c := range records {

@@ -153,6 +153,7 @@ type VolumeHint struct {
 	Serving bool         `json:"serving,omitempty"`
 	Leads   bool         `json:"leads,omitempty"`
 	Sealed  bool         `json:"sealed,omitempty"`
+	NoSpace bool         `json:"noSpace,omitempty"`
 	Fault   fleet.Reason `json:"fault,omitempty"`
 	Floor   fleet.Floor  `json:"floor,omitzero"`
 	Bytes   int64        `json:"bytes,omitempty"`

@@ -32,6 +32,8 @@ type Status struct {
 	Unblockers []Unblocker `json:"unblockers,omitempty"`
 	// Disputed are the clusters whose copies differ with no majority. They need a person.
 	Disputed []fleet.ClusterName `json:"disputed,omitempty"`
+	// NoSpace are those that refuse puts because they are over their quota. They count as writable.
+	NoSpace []fleet.ClusterName `json:"noSpace,omitempty"`
 
 	// Pause is the fleet's, and Paused has the clusters' own. Only pauses in force are listed.
 	Pause  *fleet.Pause                      `json:"pause,omitempty"`

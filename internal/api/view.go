@@ -26,6 +26,8 @@ type Summary struct {
 	Generation fleet.Generation  `json:"generation"`
 	Members    int               `json:"members"`
 	Voters     int               `json:"voters"`
+	// NoSpace is set while the cluster refuses puts because it is over its quota.
+	NoSpace bool `json:"noSpace,omitempty"`
 	// Age is that of the oldest observation behind this row.
 	Age time.Duration `json:"age"`
 }

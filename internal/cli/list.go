@@ -47,7 +47,11 @@ func listCommand(g *globals) *cobra.Command {
 			return g.print(cmd, rows, func(w io.Writer) {
 				table := newColumns(w, "NAME", "STATE", "GENERATION", "VOTERS", "SEEN")
 				for _, c := range rows {
-					table.row(c.Name, c.State, c.Generation, fmt.Sprintf("%d/%d", c.Voters, c.Members), rounded(c.Age)+" ago")
+					state := string(c.State)
+					if c.NoSpace {
+						state += " (over quota)"
+					}
+					table.row(c.Name, state, c.Generation, fmt.Sprintf("%d/%d", c.Voters, c.Members), rounded(c.Age)+" ago")
 				}
 				table.flush()
 			})

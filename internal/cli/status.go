@@ -73,7 +73,7 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 		fmt.Fprintf(w, "INCIDENT for %s: %s\n", rounded(s.At.Sub(s.Incident.Since)), s.Incident.Cause)
 	case n.Clusters == 0:
 		fmt.Fprintf(w, "The fleet has no clusters. Create some with: %s\n", g.command("apply -f FLEET"))
-	case n.Healthy == n.Clusters:
+	case n.Healthy == n.Clusters && len(s.NoSpace) == 0:
 		fmt.Fprintln(w, "Every cluster is writable and at full size.")
 	default:
 		fmt.Fprintf(w, "No incident. At full size: %d of %s.\n", n.Healthy, counted(n.Clusters, "cluster"))
@@ -86,6 +86,9 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 	}
 	if len(s.Disputed) > 0 {
 		fmt.Fprintf(w, "COPIES DIFFER, with no majority, in %s. Next: %s\n", firstFew(s.Disputed, namesShown), g.command("explain %s", s.Disputed[0]))
+	}
+	if len(s.NoSpace) > 0 {
+		fmt.Fprintf(w, "OVER QUOTA, and refusing puts: %s. Next: %s\n", firstFew(s.NoSpace, namesShown), g.command("explain %s", s.NoSpace[0]))
 	}
 	fmt.Fprintln(w)
 	showCounts(w, n)

@@ -58,6 +58,9 @@ type Cluster struct {
 	Override *Override `json:"override,omitempty"`
 	// Blocked is why the cluster waits, for people. No step depends on it.
 	Blocked *Block `json:"blocked,omitempty"`
+	// DownSince is when the quorum was first missed, if the cluster has since been blocked or closed.
+	// It too is only for people.
+	DownSince time.Time `json:"downSince,omitzero"`
 	// Verified are the members whose hashes were last found equal.
 	Verified []MemberID `json:"verified,omitempty"`
 	// Dispute is set while the copies differ and no majority agrees. It needs a person.
@@ -164,7 +167,7 @@ func (c Cluster) Clone() Cluster {
 // Settled reports whether the record shows an open generation at full size, with nothing under way.
 func (c Cluster) Settled() bool {
 	unsettled := slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role != Voter || m.Evict != nil })
-	return c.Phase == Open && len(c.Members) == c.Spec.Members && !unsettled && c.Blocked == nil && !c.Deleting
+	return c.Phase == Open && len(c.Members) == c.Spec.Members && !unsettled && c.Blocked == nil && c.DownSince.IsZero() && !c.Deleting
 }
 
 // IsVerified reports whether every voter's keys were found equal to the others'.

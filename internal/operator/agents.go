@@ -70,13 +70,21 @@ func (o *Operator) sign(ctx context.Context, request api.SignRequest) (pki.Signe
 
 // checkpointFloors makes the floors of this replica's share outlive every operator (rule 7).
 func (o *Operator) checkpointFloors(ctx context.Context) {
+	var before map[fleet.ClusterUID]fleet.ClusterName
 	every(ctx, checkpointEvery, func() {
-		batch := map[fleet.ClusterUID]fleet.Floors{}
+		batch, now := map[fleet.ClusterUID]fleet.Floors{}, map[fleet.ClusterUID]fleet.ClusterName{}
 		for _, r := range o.store.All() {
+			now[r.UID] = r.Spec.Name
+			delete(before, r.UID)
 			if o.hints.pruneFloors(r.Cluster); o.peers.owner(r.Spec.Name) == o.id {
 				batch[r.UID] = o.hints.floorsOf(r.UID)
 			}
 		}
+		for uid, name := range before { // deleted since the last round
+			o.hints.forgetFloors(uid)
+			o.crew.forget(name)
+		}
+		before = now
 		if err := o.store.CheckpointFloors(ctx, batch); err != nil && ctx.Err() == nil {
 			slog.Warn("floors were not checkpointed", "error", err)
 		}

@@ -87,3 +87,9 @@ func (c *crew) noteCompared(name fleet.ClusterName) {
 	defer c.mu.Unlock()
 	c.compared[name] = time.Now()
 }
+
+func (c *crew) forget(name fleet.ClusterName) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.compared, name)
+}

@@ -23,6 +23,9 @@ const (
 	comparesAtOnce   = 2
 )
 
+// restoring is the resource of the rewrites that read the backup store.
+const restoring = "restore"
+
 // How long each kind of step may take.
 const (
 	scheduleTimeout = time.Minute
@@ -52,7 +55,7 @@ func resourceOf(s plan.Step, c fleet.Cluster) resource {
 	case s.Run != nil:
 		return resource{name: "boot", machine: s.Machine, limit: bootsPerMachine}
 	case s.Rewrite != nil && s.Rewrite.Kind == api.AsSource && s.Rewrite.Origin.Backup != nil:
-		return resource{name: "restore", limit: restoresAtOnce}
+		return resource{name: restoring, limit: restoresAtOnce}
 	case s.Compare != nil:
 		return resource{name: "compare", limit: comparesAtOnce}
 	}
@@ -101,7 +104,9 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 		}
 	case s.Rewrite != nil:
 		_, err = ask(ctx, longTimeout, api.Rewrite, o.Agents, agent, *s.Rewrite)
-		w.keep(s.Volume, func(r *result) { r.rewriteFailed, r.rewroteFor = asRefusal(err), s.Rewrite.To.Member })
+		if !errors.Is(err, context.Canceled) {
+			w.keep(s.Volume, func(r *result) { r.rewriteFailed, r.rewroteFor = asRefusal(err), s.Rewrite.To.Member })
+		}
 	case s.Run != nil:
 		_, err = ask(ctx, longTimeout, api.Run, o.Agents, agent, *s.Run)
 		w.mu.Lock()

@@ -42,6 +42,7 @@ type report struct {
 	late, silent bool
 	probing      bool
 	probed       time.Time
+	reach
 }
 
 func newHints(o *Operator, observe func(fleet.Identity)) *hints {
@@ -154,6 +155,12 @@ func (h *hints) pruneFloors(c fleet.Cluster) {
 	maps.DeleteFunc(h.floors[c.UID], func(id fleet.MemberID, _ fleet.Floor) bool { return id.Generation() < c.Opened })
 }
 
+func (h *hints) forgetFloors(uid fleet.ClusterUID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.floors, uid)
+}
+
 // sighting is the last word of one volume.
 type sighting struct {
 	api.VolumeHint
@@ -186,6 +193,7 @@ type survey struct {
 	voters, serving, unknown int
 	// absent counts the voters that are known not to run, or whose machines seem to have just died.
 	absent     int
+	noSpace    bool
 	slowLeader bool
 	age        time.Duration
 }
@@ -215,6 +223,7 @@ func (h *hints) survey(c fleet.Cluster) (s survey) {
 		if seen.Silent || seen.Suspect || seen.Known && (!seen.Running || seen.Member != m.ID) {
 			s.absent++
 		}
+		s.noSpace = s.noSpace || seen.Known && seen.Serving && seen.NoSpace
 		s.slowLeader = s.slowLeader || seen.Known && seen.Leads && seen.Latency >= plan.SlowLeader
 	}
 	return s

@@ -17,6 +17,8 @@ const (
 	listRest = 3
 	// listTrusted is how long a listing shows that the scheduler is in reach.
 	listTrusted = 30 * time.Second
+	// listLag is well over the age of the scheduler's reads, which may lack a volume just made.
+	listLag = 10 * time.Second
 )
 
 // inventory is the scheduler's word on volumes and machines, from its listings and its replies.
@@ -26,6 +28,7 @@ type inventory struct {
 
 	mu        sync.RWMutex
 	volumes   map[fleet.VolumeID]orchestrator.Volume
+	named     map[fleet.VolumeID]time.Time // when the scheduler last did
 	machines  []orchestrator.Machine
 	attached  map[fleet.MachineID]int
 	arriving  map[fleet.VolumeID]fleet.MachineID
@@ -36,7 +39,7 @@ type inventory struct {
 func newInventory(s orchestrator.Scheduler, changed func(fleet.ClusterName)) *inventory {
 	return &inventory{
 		scheduler: s, changed: changed, volumes: map[fleet.VolumeID]orchestrator.Volume{}, attached: map[fleet.MachineID]int{},
-		arriving: map[fleet.VolumeID]fleet.MachineID{}, endpoints: map[fleet.ClusterName]string{},
+		arriving: map[fleet.VolumeID]fleet.MachineID{}, endpoints: map[fleet.ClusterName]string{}, named: map[fleet.VolumeID]time.Time{},
 	}
 }
 
@@ -56,6 +59,7 @@ func (in *inventory) run(ctx context.Context) {
 }
 
 func (in *inventory) list(ctx context.Context) error {
+	began := time.Now()
 	machines, err := within(ctx, listTimeout, in.scheduler.Machines)
 	if err != nil {
 		return err
@@ -69,6 +73,12 @@ func (in *inventory) list(ctx context.Context) error {
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	// A volume that another replica deleted just leaves the listing, and must stop taking up room.
+	for id, at := range in.named {
+		if began.Sub(at) > listLag {
+			in.drop(id)
+		}
+	}
 	in.machines, in.listed = machines, time.Now()
 	return nil
 }
@@ -77,6 +87,7 @@ func (in *inventory) list(ctx context.Context) error {
 func (in *inventory) learn(v orchestrator.Volume) {
 	in.mu.Lock()
 	old := in.volumes[v.ID]
+	in.named[v.ID] = time.Now()
 	newer := v.Version > old.Version
 	if newer {
 		in.volumes[v.ID] = v
@@ -93,8 +104,13 @@ func (in *inventory) learn(v orchestrator.Volume) {
 func (in *inventory) forget(v fleet.VolumeID) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	in.drop(v)
+}
+
+func (in *inventory) drop(v fleet.VolumeID) {
 	in.attached[in.volumes[v].Machine]--
 	delete(in.volumes, v)
+	delete(in.named, v)
 }
 
 // call makes a scheduler call and learns from the reply.

@@ -15,6 +15,8 @@ const (
 	schedulerLane = "scheduler"
 	// A step that fails is tried again after firstRetry, then twice as long, up to lastRetry.
 	firstRetry, lastRetry = 20 * time.Millisecond, 2 * time.Second
+	// A start or rewrite that shows no effect for firstPatience is sent again, then after twice as long.
+	firstPatience = 10 * time.Second
 )
 
 // lane holds one job at a time: a volume's scheduler call, or its step of one other kind.
@@ -48,7 +50,24 @@ type job struct {
 	state  jobState
 	retry  time.Duration
 	// notBefore is when the same step may be tried again.
-	notBefore time.Time
+	notBefore      time.Time
+	began          time.Time
+	took, patience time.Duration
+	// abandon stops the wait for the reply.
+	abandon context.CancelFunc
+}
+
+// forlorn reports whether to stop waiting for a start or a rewrite. They may rightly take many
+// minutes, so one whose request or reply was lost, or whose disk hangs, would hold its lane and its
+// machine's slot that long. An agent finishes what it has begun, so giving up costs nothing.
+func (j *job) forlorn(c fleet.Cluster, wanted plan.Step, still bool) bool {
+	switch {
+	case j.state != running || j.step.Run == nil && j.step.Rewrite == nil:
+		return false
+	case c.Member(j.step.Volume) == nil || still && wanted.Machine != j.step.Machine:
+		return true
+	}
+	return still && j.ticket.resource.name != restoring && time.Since(j.began) > j.patience
 }
 
 // want makes the queued jobs match the steps. Jobs that are running carry on.
@@ -63,20 +82,23 @@ func (w *worker) want(ctx context.Context, c fleet.Cluster, steps []plan.Step) {
 	for l, j := range w.jobs {
 		s, still := wanted[l]
 		same := still && reflect.DeepEqual(s, j.step) && j.ticket.Priority == c.Spec.Priority
+		if j.forlorn(c, s, still) {
+			j.abandon()
+		}
 		if j.state == reaped && !still || j.state == queued && !same && w.o.queues.withdraw(j.ticket) {
 			asked[l] = j.ticket.Queued
 			delete(w.jobs, l)
 		}
 	}
 	for l, s := range wanted {
-		j := &job{step: s, retry: firstRetry}
+		j := &job{step: s, retry: firstRetry, patience: firstPatience}
 		if old := w.jobs[l]; old != nil {
 			same := old.step.String() == s.String()
 			if old.state != reaped || same && time.Now().Before(old.notBefore) {
 				continue
 			}
 			if same {
-				j.retry = min(2*old.retry, lastRetry)
+				j.retry, j.patience = min(2*old.retry, lastRetry), min(max(old.patience, 2*old.took), longTimeout)
 			}
 		}
 		request := admission.Request{Class: s.Class, Priority: c.Spec.Priority, Since: w.since, Queued: time.Now()}
@@ -90,14 +112,16 @@ func (w *worker) want(ctx context.Context, c fleet.Cluster, steps []plan.Step) {
 }
 
 func (w *worker) work(ctx context.Context, c fleet.Cluster, j *job, release func()) {
-	w.mu.Lock()
-	j.state = running
-	w.mu.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	began := time.Now()
+	w.mu.Lock()
+	j.state, j.began, j.abandon = running, began, cancel
+	w.mu.Unlock()
 	err := w.execute(ctx, c, j.step, release)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	j.state, j.notBefore = finished, time.Now().Add(j.retry)
+	j.state, j.notBefore, j.took = finished, time.Now().Add(j.retry), time.Since(began)
 	if err == nil {
 		w.log.Info("done", "step", j.step.String(), "class", j.step.Class, "waited", began.Sub(j.ticket.Queued), "took", time.Since(began))
 	} else if !errors.Is(err, context.Canceled) {

@@ -76,11 +76,14 @@ func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 	for id, machine := range machines {
 		m := h.reportOf(id)
 		quiet := h.age(m) > overdue
-		if quiet && !m.probing && (!m.silent || time.Since(m.probed) > reprobeEvery) {
+		if m.silent && (!quiet || m.vouchedFor()) {
+			m.silent, m.unanswered = false, time.Time{}
+		}
+		m.cutOff = m.outOfReach(h.alarms.allowance())
+		if (quiet || !m.unanswered.IsZero()) && !m.probing && (!m.silent && !m.cutOff || time.Since(m.probed) > reprobeEvery) {
 			m.probing = true
 			go h.probe(ctx, machine.Machine)
 		}
-		m.silent = m.silent && quiet
 		// A machine that answered its last probe has reports that are merely late, and is not
 		// called late again until a probe too is slow.
 		late := quiet && (m.silent || m.heard.Sub(m.probed).Abs() > sweepEvery || h.age(m) > overdue+api.ReportEvery)
@@ -108,8 +111,14 @@ func (h *hints) probe(ctx context.Context, machine orchestrator.Machine) {
 	m := h.reportOf(machine.ID)
 	m.probing, m.probed = false, time.Now()
 	selfPaused := time.Since(began) > 2*limit
+	if m.refused = rpc.BadCertificate(err); err == nil {
+		m.unanswered = time.Time{}
+	} else if m.unanswered.IsZero() {
+		m.unanswered = began
+	}
 	switch {
-	case rpc.BadCertificate(err):
+	case m.vouchedFor() && !m.refused:
+	case m.refused:
 		m.silent = false
 		slog.Error("a certificate was refused", "machine", machine.ID, "error", err)
 	case err != nil && !selfPaused && !m.silent && m.heard.Before(began) && h.age(m) > h.alarms.allowance() && time.Since(h.began) > startGrace:
@@ -124,7 +133,10 @@ func (h *hints) publish() {
 	defer h.mu.RUnlock()
 	h.o.inventory.eachMachine(func(m orchestrator.Machine, volumes int) {
 		r := h.reports[m.ID]
-		machines[m.ID] = plan.Machine{Machine: m, Volumes: volumes, Silent: r != nil && r.silent, Drained: slices.Contains(drained, m.ID)}
+		machines[m.ID] = plan.Machine{
+			Machine: m, Volumes: volumes, Drained: slices.Contains(drained, m.ID),
+			Silent: r != nil && r.silent, CutOff: r != nil && r.cutOff,
+		}
 	})
 	h.machines.Store(&machines)
 }

@@ -121,7 +121,8 @@ func (w *worker) known(c fleet.Cluster) map[fleet.VolumeID]plan.Seen {
 		if j := w.jobs[lane{schedulerLane, v}]; j != nil && j.state == running {
 			s.Moving = new(j.step.Call())
 		}
-		s.Latency = w.o.hints.sighting(s.Where.Machine, v).Latency
+		hint := w.o.hints.sighting(s.Where.Machine, v)
+		s.Latency, s.Vouched = hint.Latency, hint.Known && hint.Serving && hint.Member == id
 		all[v] = s
 	}
 	for _, m := range c.Members {
@@ -139,14 +140,16 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen) {
 	if machine.ID == "" {
 		return
 	}
-	answered, badAgent := make(chan struct{}), false
+	answered, agentErr := make(chan struct{}), error(nil)
 	go func() {
 		defer close(answered)
 		if machine.Silent {
 			return
 		}
 		state, err := ask(ctx, o.patience(), api.LookVolume, o.Agents, machine.Agent, api.VolumeRef{UID: l.cluster.UID, Volume: v})
-		if badAgent = rpc.BadCertificate(err); err == nil {
+		if agentErr = err; err != nil && fleet.ReasonOf(err) == "" {
+			o.hints.noteUnanswered(machine.ID)
+		} else if err == nil {
 			s.Agent = &state
 			o.store.Observe(state.Identity)
 			o.hints.mergeFloors(l.cluster.UID, state.Floors)
@@ -168,9 +171,11 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen) {
 		s.Member, err = l.member(ctx, *m, addr.Control, limit, machine.Silent && !l.thorough)
 	}
 	<-answered
-	s.BadCertificate = badAgent || rpc.BadCertificate(err)
-	if s.BadCertificate {
-		l.w.log.Error("a certificate was refused", "volume", v, "machine", machine.ID, "error", err)
+	for _, err := range []error{agentErr, err} {
+		if rpc.BadCertificate(err) {
+			s.BadCertificate, s.CertificateError = true, err.Error()
+			l.w.log.Error("a certificate was refused", "volume", v, "machine", machine.ID, "error", err)
+		}
 	}
 }
 

@@ -41,9 +41,11 @@ type Config struct {
 	Scheduler orchestrator.Scheduler
 	// Agents and Members are the clients that reach them.
 	Agents, Members *http.Client
-	Lease           time.Duration
-	SuspectAfter    time.Duration
-	Backups         Backups
+	// Front, if set, stands before the handler of the calls that the replica answers.
+	Front        func(http.Handler) http.Handler
+	Lease        time.Duration
+	SuspectAfter time.Duration
+	Backups      Backups
 
 	// These turn one mechanism off each, to measure what it is worth. None affects safety.
 	NoAdmission, NoShares, Cold bool
@@ -100,9 +102,12 @@ func Run(ctx context.Context, cfg Config) error {
 	deps := admin.Deps{BackupURL: cfg.Backups.URL, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
 	people := admin.Mount(mux, deps)
 
-	host, _, _ := net.SplitHostPort(cfg.Peers[o.id]) // listen has checked it
-	go cfg.Credentials.Dir.KeepFresh(ctx, cfg.Authority.Signer(cfg.Credentials.Identity, host))
-	group.Go(func() error { return rpc.Serve(ctx, calls, cfg.Credentials, mux) })
+	handler := http.Handler(mux)
+	if cfg.Front != nil {
+		handler = cfg.Front(mux)
+	}
+	go cfg.Credentials.Dir.KeepFresh(ctx, cfg.Authority.Signer(cfg.Credentials.Identity, cfg.Credentials.Hosts...))
+	group.Go(func() error { return rpc.Serve(ctx, calls, cfg.Credentials, handler) })
 	group.Go(func() error { return rpc.Serve(ctx, metrics, cfg.Credentials, admin.Metrics(deps)) })
 	for _, loop := range []func(context.Context){
 		people.Sample, o.inventory.run, o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.checkpointFloors, o.keepBackups,

@@ -48,8 +48,8 @@ func newPeers(o *Operator) *peers {
 	return &peers{o: o, client: rpc.NewClient(o.Credentials, pki.Operator), pulses: map[fleet.OperatorID]pulse{}}
 }
 
-func (p *peers) pulse(context.Context, rpc.None) (api.Pulse, error) {
-	return api.Pulse{Able: p.able.Load(), Queues: p.o.queues.summary()}, nil
+func (p *peers) pulse(_ context.Context, missed []fleet.MachineID) (api.Pulse, error) {
+	return api.Pulse{Able: p.able.Load(), Queues: p.o.queues.summary(), Heard: p.o.hints.vouch(missed), CutOff: p.o.hints.cutOffFrom()}, nil
 }
 
 func (p *peers) run(ctx context.Context) {
@@ -76,7 +76,7 @@ func (p *peers) run(ctx context.Context) {
 		}
 		// It takes its share only when the others have had time to say that they can work too, and
 		// to let go of that share.
-		if alive, changed := p.recount(time.Since(unable) > takeOverAfter); changed {
+		if alive, changed := p.recount(time.Since(unable) > takeOverAfter, p.o.hints.cutOffFrom()); changed {
 			slog.Info("the clusters are shared anew", "operators", alive)
 			p.o.crew.wakeAll()
 		}
@@ -84,9 +84,13 @@ func (p *peers) run(ctx context.Context) {
 }
 
 func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string) {
-	reply, err := ask(ctx, takeOverAfter, api.Heartbeat, p.client, addr, rpc.None{})
+	asked := time.Now()
+	reply, err := ask(ctx, takeOverAfter, api.Heartbeat, p.client, addr, p.o.hints.missed())
 	if err != nil {
 		return
+	}
+	if reply.Able { // one that can't act for a machine must not keep the others from acting
+		p.o.hints.takeWord(asked, reply.Heard)
 	}
 	p.mu.Lock()
 	p.pulses[id] = pulse{reply, time.Now()}
@@ -94,13 +98,20 @@ func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string) {
 	p.o.queues.dispatchShared()
 }
 
-func (p *peers) recount(working bool) (alive []fleet.OperatorID, changed bool) {
+// recount shares the clusters among the able replicas that are cut off from the fewest machines.
+func (p *peers) recount(working bool, cutOff int) (alive []fleet.OperatorID, changed bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.pulses, func(_ fleet.OperatorID, last pulse) bool { return !last.Able || time.Since(last.at) > takeOverAfter })
-	alive = slices.Collect(maps.Keys(p.pulses))
+	byCutOff := map[int][]fleet.OperatorID{}
+	for id, last := range p.pulses {
+		byCutOff[last.CutOff] = append(byCutOff[last.CutOff], id)
+	}
 	if working {
-		alive = append(alive, p.o.id)
+		byCutOff[cutOff] = append(byCutOff[cutOff], p.o.id)
+	}
+	if len(byCutOff) > 0 {
+		alive = byCutOff[slices.Min(slices.Collect(maps.Keys(byCutOff)))]
 	}
 	slices.Sort(alive)
 	changed, p.alive = !slices.Equal(alive, p.alive), alive
@@ -150,13 +161,13 @@ func (p *peers) rivals(resource string) (ranks []admission.Rank) {
 // fetchFloors asks the other replicas directly, in case they heard a report that this one missed.
 func (p *peers) fetchFloors(ctx context.Context, uid fleet.ClusterUID) {
 	var group sync.WaitGroup
-	for _, id := range p.living() {
-		if id != p.o.id {
-			group.Go(func() {
-				floors, _ := ask(ctx, takeOverAfter, api.AskFloors, p.client, p.o.Peers[id], uid) // one source among several
-				p.o.hints.mergeFloors(uid, floors)
-			})
-		}
+	p.mu.RLock()
+	for id := range p.pulses {
+		group.Go(func() {
+			floors, _ := ask(ctx, takeOverAfter, api.AskFloors, p.client, p.o.Peers[id], uid) // one source among several
+			p.o.hints.mergeFloors(uid, floors)
+		})
 	}
+	p.mu.RUnlock()
 	group.Wait()
 }

@@ -122,6 +122,8 @@ func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (l
 	decision := w.decide(seen)
 	pause := w.pace(decision, record.Cluster, urgent)
 	if decision.Forget {
+		ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+		defer cancel()
 		return record, pause, w.o.store.Delete(ctx, record)
 	}
 	if decision.Record != nil {

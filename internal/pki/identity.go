@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -50,4 +51,13 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 		return Identity{}, errors.New("the certificate names no Requorum identity")
 	}
 	return Identity{Role(cert.URIs[0].Host), strings.TrimPrefix(cert.URIs[0].Path, "/")}, nil
+}
+
+// HostsOf returns the hosts that a certificate may serve on.
+func HostsOf(cert *x509.Certificate) []string {
+	hosts := slices.Clone(cert.DNSNames)
+	for _, ip := range cert.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
 }

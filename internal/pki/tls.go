@@ -11,7 +11,9 @@ import (
 type Credentials struct {
 	Dir      Dir
 	Identity Identity
-	roots    *x509.CertPool
+	// Hosts are those that the certificate could serve on when it was loaded.
+	Hosts []string
+	roots *x509.CertPool
 }
 
 // Load checks and opens the credentials in dir.
@@ -28,6 +30,7 @@ func Load(dir Dir) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.Hosts = HostsOf(pair.Leaf)
 	c.Identity, err = IdentityOf(pair.Leaf)
 	return c, err
 }

@@ -52,7 +52,7 @@ func Assess(o Observation, memory Memory) api.Assessment {
 func absence(s Seen) *fleet.Refusal {
 	switch {
 	case s.BadCertificate:
-		return fleet.Refuse(fleet.Denied, "it is alive, and a certificate was refused: see the operator's log")
+		return fleet.Refuse(fleet.Denied, "it is alive, and a certificate was refused: %s", s.CertificateError)
 	case s.Member != nil:
 		return nil
 	case s.Moving != nil:

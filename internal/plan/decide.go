@@ -188,7 +188,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	next.Origin, next.MinRevision, p.out.Steps = origin, max(old.MinRevision, origin.MinRevision), nil
 	p.out.Certificate = &fleet.Certificate{
 		Cluster: old.Spec.Name, Generation: next.Generation, At: p.Now, By: p.Operator,
-		DownSince: p.before[Condition{Name: "down"}], Case: c, Origin: origin, Why: why, Override: override,
+		DownSince: cmp.Or(old.DownSince, p.before[Condition{Name: "down"}]), Case: c, Origin: origin, Why: why, Override: override,
 	}
 	p.conclude("Generation %d begins from %s: %s.", next.Generation, origin.Source, why)
 }

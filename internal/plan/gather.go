@@ -57,7 +57,7 @@ func (p *planner) resumable(m fleet.Member) bool {
 	case s.Where.Machine != m.Machine || s.Moving != nil:
 		return false
 	case s.Agent == nil:
-		return s.Member != nil || p.Machines[m.Machine].ID != "" && !p.Machines[m.Machine].Silent && !p.lasted("mute", m.Volume, true, hungGrace)
+		return s.Member != nil || s.Vouched || p.Machines[m.Machine].ID != "" && !p.Machines[m.Machine].Silent && !p.lasted("mute", m.Volume, true, hungGrace)
 	}
 	return s.Agent.Address == m.Address && s.Agent.Fault == nil && p.defect(m) == nil && !p.hung(m, hungGrace)
 }
@@ -66,7 +66,7 @@ func (p *planner) resumable(m fleet.Member) bool {
 func (p *planner) leaderless(members []fleet.Member) bool {
 	return p.lasted("leaderless", "", !slices.ContainsFunc(members, func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
-		return s.BadCertificate || s.Member != nil && (!s.Member.Booted || s.Member.Leader != 0 && timesOut(m, *s.Member))
+		return s.BadCertificate || s.Member == nil && s.Vouched || s.Member != nil && (!s.Member.Booted || s.Member.Leader != 0 && timesOut(m, *s.Member))
 	}), electionGrace)
 }
 

@@ -85,7 +85,7 @@ func (p *planner) run(m fleet.Member, class admission.Class) {
 func (p *planner) hung(m fleet.Member, grace time.Duration) bool {
 	s := p.Volumes[m.Volume]
 	exists := s.Agent != nil && s.Agent.Running && s.Agent.Identity.Member == m.ID
-	return p.lasted("hung", m.Volume, exists && s.Member == nil && !s.BadCertificate, grace)
+	return p.lasted("hung", m.Volume, exists && s.Member == nil && !s.BadCertificate && !s.Vouched, grace)
 }
 
 // defect returns why the member will never run as its ID on this volume, or nil if it might.

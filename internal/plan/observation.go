@@ -44,8 +44,15 @@ type Machine struct {
 	// Volumes counts those attached or on their way.
 	Volumes int
 	// Silent is set if its agent neither reports nor answers.
-	Silent  bool
+	Silent bool
+	// CutOff is set if it is alive, and this operator's requests don't get through to its agent.
+	CutOff  bool
 	Drained bool
+}
+
+// hasRoom reports whether another volume may go to the machine.
+func (m Machine) hasRoom() bool {
+	return !m.Silent && !m.CutOff && !m.Drained && m.Volumes < m.Capacity
 }
 
 // Seen is all that is known of one volume.
@@ -58,6 +65,10 @@ type Seen struct {
 	Member *api.MemberState
 	// BadCertificate is set if either of them, or this operator, refused a certificate.
 	BadCertificate bool
+	// CertificateError says whose, and why.
+	CertificateError string
+	// Vouched is set if the agent's report, which is not overdue, says that the member serves.
+	Vouched bool
 	// Testimony is the latest that this operator took, and TestifiedAt is when.
 	Testimony   *fleet.Testimony
 	TestifiedAt time.Time

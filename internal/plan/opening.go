@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"time"
 
 	"requorum/internal/admission"
 	"requorum/internal/api"
@@ -49,7 +50,7 @@ func (p *planner) opening(quorum *api.MemberState) {
 		p.conclude("Generation %d has %d of the %d voters that it needs to open.", p.Cluster.Generation, have, want)
 		return
 	}
-	p.next.Phase, p.next.Opened = fleet.Open, p.Cluster.Generation
+	p.next.Phase, p.next.Opened, p.next.DownSince = fleet.Open, p.Cluster.Generation, time.Time{}
 	p.next.NoteOpening(p.Now)
 	p.renewLeases(admission.Down)
 	p.conclude("Generation %d opens.", p.Cluster.Generation)

@@ -71,7 +71,7 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 	var best fleet.MachineID
 	var bestCost [4]int
 	for id, machine := range p.Machines {
-		if machine.Silent || machine.Drained || machine.Volumes >= machine.Capacity || taken[string(id)] > 0 || zone != "" && zone != machine.Zone {
+		if !machine.hasRoom() || taken[string(id)] > 0 || zone != "" && zone != machine.Zone {
 			continue
 		}
 		cost := [4]int{0, taken[machine.Zone], taken[machine.Rack], machine.Volumes + jitter(m.Volume, id)}

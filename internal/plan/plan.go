@@ -49,6 +49,10 @@ func Next(o Observation, memory Memory) Decision {
 	}
 	p.sealRetired()
 	p.next.Blocked = p.out.Block
+	// The time rides on a write that is made anyway, so that it outlives this operator.
+	if since, down := p.out.Memory[Condition{Name: "down"}]; down && p.next.DownSince.IsZero() && (p.next.Blocked != nil || p.next.Phase != fleet.Open) {
+		p.next.DownSince = since
+	}
 	if !reflect.DeepEqual(p.next, o.Cluster) {
 		p.out.Record = &p.next
 	}

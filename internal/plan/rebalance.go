@@ -25,7 +25,7 @@ type Topology struct {
 func NewTopology(machines map[fleet.MachineID]Machine) Topology {
 	t := Topology{machines, map[string][]fleet.MachineID{}, map[string][]fleet.MachineID{}}
 	for id, m := range machines {
-		if !m.Silent && !m.Drained && m.Volumes < m.Capacity {
+		if m.hasRoom() {
 			t.zones[m.Zone], t.racks[m.Rack] = append(t.zones[m.Zone], id), append(t.racks[m.Rack], id)
 		}
 	}

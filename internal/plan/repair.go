@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"requorum/internal/admission"
 	"requorum/internal/api"
@@ -11,6 +12,7 @@ import (
 
 // withQuorum brings an open generation that takes writes to its full size.
 func (p *planner) withQuorum(quorum api.MemberState) {
+	p.next.DownSince = time.Time{}
 	p.adopt(quorum.Membership)
 	p.replaceBadLeader()
 	voters := len(quorum.Membership.Voters())
@@ -73,7 +75,7 @@ func (p *planner) tend(m fleet.Member, quorum api.MemberState, class admission.C
 		p.do(m.Volume, class, Step{Restart: &id})
 	}
 	// A member that the cluster can do without is given a moment to come back where it is.
-	if quiet := m.Role != fleet.Joining && p.silent(m.Volume); !quiet || p.lasted("silent", m.Volume, true, silentGrace) {
+	if quiet := m.Role != fleet.Joining && p.silent(m.Volume) && s.Member == nil; !quiet || p.lasted("silent", m.Volume, true, silentGrace) {
 		p.advance(m, class)
 	}
 }

@@ -147,11 +147,7 @@ func CallerHosts(ctx context.Context) []string {
 	if !ok {
 		return nil
 	}
-	hosts := slices.Clone(cert.DNSNames)
-	for _, ip := range cert.IPAddresses {
-		hosts = append(hosts, ip.String())
-	}
-	return hosts
+	return pki.HostsOf(cert)
 }
 
 // Serve answers calls on the listener until ctx ends.

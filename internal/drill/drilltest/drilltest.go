@@ -80,7 +80,10 @@ func Scenario(t testing.TB, text string) drill.Scenario {
 func Run(t testing.TB, sc drill.Scenario, o drill.Options) *report.Report {
 	t.Helper()
 	seed, _ := strconv.ParseUint(os.Getenv("REQUORUM_SEED"), 10, 64) // unset is zero
-	o.Seed, o.Binary, o.Log = cmp.Or(o.Seed, seed, rand.Uint64N(1e9)), Binary(t), func(line string) { t.Log(line) }
+	o.Seed, o.Log = cmp.Or(o.Seed, seed, rand.Uint64N(1e9)), func(line string) { t.Log(line) }
+	if o.Binary == "" {
+		o.Binary = Binary(t)
+	}
 	if !o.Attach {
 		dir, err := os.MkdirTemp("", "requorum-drill-")
 		require.NoError(t, err)

@@ -1,0 +1,41 @@
+package operator
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+)
+
+// listing is a scheduler that can only be read.
+type listing struct {
+	orchestrator.Scheduler
+	volumes []orchestrator.Volume
+}
+
+func (l *listing) Volumes(context.Context) ([]orchestrator.Volume, error) { return l.volumes, nil }
+
+func (l *listing) Machines(context.Context) ([]orchestrator.Machine, error) { return nil, nil }
+
+func TestAVolumeThatLeavesTheListingStopsTakingRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		on := func(id fleet.VolumeID) orchestrator.Volume {
+			return orchestrator.Volume{ID: id, Version: 1, Machine: "m"}
+		}
+		scheduler := &listing{volumes: []orchestrator.Volume{on("a.1"), on("b.1")}}
+		in := newInventory(scheduler, func(fleet.ClusterName) {})
+		require.NoError(t, in.list(t.Context()))
+		time.Sleep(2 * listLag)
+		scheduler.volumes = scheduler.volumes[1:]
+		in.learn(on("c.1")) // too new for the listing
+		require.NoError(t, in.list(t.Context()))
+		require.Equal(t, 2, in.attached["m"])
+		require.Equal(t, orchestrator.Gone, in.volume("a.1").Status)
+		require.Equal(t, on("c.1"), in.volume("c.1"))
+	})
+}

@@ -1,0 +1,96 @@
+package operator
+
+import (
+	"time"
+
+	"requorum/internal/fleet"
+)
+
+const (
+	// vouchTrusted is how long another replica's word on a machine counts.
+	vouchTrusted = 3 * time.Second
+	// cutOffAfter is how long a live machine must leave every direct request unanswered before this
+	// replica takes the fault for its own.
+	cutOffAfter = 3 * time.Second
+)
+
+// reach is what tells a dead machine from one that only this replica is cut off from.
+type reach struct {
+	// vouched is the latest time at which another replica heard the machine.
+	vouched time.Time
+	// unanswered is when direct requests began to fail; zero once one is answered.
+	unanswered time.Time
+	// refused is set if the last one failed over a certificate.
+	refused bool
+	// cutOff is outOfReach as of the last sweep.
+	cutOff bool
+}
+
+// vouchedFor reports whether another replica has lately heard the machine, after this one stopped
+// hearing it. All replicas lose a machine that dies within one report of each other, so this never
+// delays a real recovery.
+func (m *report) vouchedFor() bool {
+	return m.vouched.After(m.heard.Add(overdue)) && time.Since(m.vouched) < vouchTrusted
+}
+
+// outOfReach reports whether the machine is alive, and this replica can't give it commands. The
+// allowance keeps one that is only short of CPU from passing its share to others that are too.
+func (m *report) outOfReach(allowance time.Duration) bool {
+	alive := m.heard.After(m.unanswered) || m.vouchedFor()
+	return !m.silent && !m.unanswered.IsZero() && (m.refused || alive && time.Since(m.unanswered) > cutOffAfter+allowance)
+}
+
+// noteUnanswered has a machine probed until it answers, even if its reports arrive.
+func (h *hints) noteUnanswered(id fleet.MachineID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if m := h.reportOf(id); m.unanswered.IsZero() {
+		m.unanswered = time.Now()
+	}
+}
+
+// missed lists the machines to ask the other replicas about.
+func (h *hints) missed() (ids []fleet.MachineID) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	for id, m := range h.reports {
+		if m.late {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// vouch says how long ago this replica heard each of the machines, leaving out those long quiet.
+func (h *hints) vouch(ids []fleet.MachineID) map[fleet.MachineID]time.Duration {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	ages := map[fleet.MachineID]time.Duration{}
+	for _, id := range ids {
+		if m := h.reports[id]; m != nil && time.Since(m.heard) < vouchTrusted {
+			ages[id] = time.Since(m.heard)
+		}
+	}
+	return ages
+}
+
+// takeWord records another replica's answer to a question that was sent at the time asked.
+func (h *hints) takeWord(asked time.Time, ages map[fleet.MachineID]time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for id, age := range ages {
+		if m, at := h.reportOf(id), asked.Add(-age); at.After(m.vouched) {
+			m.vouched = at
+		}
+	}
+}
+
+// cutOffFrom counts the live machines that this replica can't reach.
+func (h *hints) cutOffFrom() (n int) {
+	for _, m := range *h.machines.Load() {
+		if m.CutOff {
+			n++
+		}
+	}
+	return n
+}

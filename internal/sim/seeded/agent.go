@@ -151,6 +151,9 @@ func (m *machine) rewrite(d *disk, req api.RewriteRequest, reply func(*fleet.Ref
 			reply(refusal)
 			return
 		}
+		if d.member.Generation() >= req.To.Generation() {
+			m.w.breach("a late command changes nothing", "%s goes back from %v to %v", d.id, d.member, req.To.Member)
+		}
 		if d.data = rewritten; d.damage == damagedLog {
 			d.damage = intact
 		}

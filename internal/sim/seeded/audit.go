@@ -203,6 +203,9 @@ func (w *world) proposed(leader *process, proposal fleet.Proposal, commit fleet.
 	if logged := leader.entries[len(leader.entries)-1].members; !logged.Equal(proposal.From) && len(w.truth.unseen) == 0 {
 		w.breach("one membership change at a time", "%v is for %v, and the log leads to %v", proposal.Change, proposal.From, logged)
 	}
+	if slices.ContainsFunc(proposal.From, func(peer fleet.Peer) bool { return peer.ID.Generation() != leader.id.Generation() }) {
+		w.breach("no phantom member", "generation %d has %v", leader.id.Generation(), proposal.From)
+	}
 	if proposal.Kind != fleet.Promote {
 		return
 	}

@@ -291,20 +291,28 @@ func TestAMovedLeadersOldProcessAcknowledgesNoneOfItsTail(t *testing.T) {
 	for range tail {
 		go func() { results <- errOf(kv.Put(c.context(), &pb.PutRequest{Key: []byte("tail")})) }()
 	}
-	old.await(func(s api.MemberState) bool { return s.Leader == 0 })
+	time.Sleep(300 * time.Millisecond)
 	old.signal(syscall.SIGSTOP)
 
 	successor := &process{c: c, Config: old.Config}
 	successor.Volume, successor.Address = old.Volume+".moved", newAddress()
 	require.NoError(t, os.CopyFS(successor.Volume, os.DirFS(old.Volume)))
-	for _, p := range rest {
-		p.start()
+	restart := func() *process {
+		for _, p := range rest {
+			p.kill()
+		}
+		for _, p := range rest {
+			p.start()
+		}
+		if rest[0].await(func(s api.MemberState) bool { return s.Leader != 0 }).Leader == rest[0].Identity.Member {
+			return rest[0]
+		}
+		return rest[1]
 	}
-	leader := rest[0]
-	if leader.await(func(s api.MemberState) bool { return s.Leader != 0 }).Leader != leader.Identity.Member {
-		leader = rest[1]
-	}
-	leader.change(fleet.UpdateURL, successor)
+	restart().change(fleet.UpdateURL, successor)
+	// The entries on their way to the old address would overwrite the tail. They are lost with their sender.
+	leader := restart()
+	require.NoError(t, errOf(leader.look(soon)))
 	commit := leader.state().Commit
 	successor.run().await(func(s api.MemberState) bool { return s.Floor.Commit.Index >= commit })
 	successor.kill()

@@ -32,6 +32,10 @@ a lone writer misses the 10% target: run by run it was 1%, 19% and 6% above spli
 misses the 25% target for reads, and costs a sync on every member for each. In a 50-member drill the
 window added at most 9% to the entries of the four clusters sampled, counting failed compares as its own.
 
+That table predates the check of the term described below. With it, 64 writers got 97%, 84% and 97% of
+split etcd's throughput in three runs, with a p99 of 89%, 132% and 113% of its own. The host was too
+busy to settle whether that meets the target.
+
 400 ms is longer than a client that writes every 250 ms needs, so such a client causes no barrier.
 
 ## What the window costs
@@ -56,7 +60,7 @@ first of which kills it. The barrier has no such case.
   heartbeat gave the old process the successor's commit index. Raft took it without comparing logs, and
   etcd applied and acknowledged a tail that nobody else held. Both proofs had this hole. Now an entry
   counts only if the last one applied is of Raft's current term
-  (`TestAMovedLeadersOldProcessAcknowledgesNoneOfItsTail`).
+  (`TestAMovedLeadersOldProcessAcknowledgesNoneOfItsTail`, which failed 4 of 4 runs without the check).
 - Measured one after another, or together for only 4 s, the gate seemed up to 47% slower than stock.
   Stock etcd starts later, and so finished its run alone.
 - `/health` and `/metrics` first needed only the recent commit, and answered for 400 ms after quorum

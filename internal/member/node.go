@@ -5,6 +5,7 @@ import (
 	"errors"
 	"expvar"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,7 +23,8 @@ type node struct {
 	*etcdserver.EtcdServer
 	self fleet.MemberID
 	// voter stays false until the server is set, so the gate asks nothing else before then.
-	voter atomic.Bool
+	voter    atomic.Bool
+	raftTerm termReader
 }
 
 func (n *node) Voter() bool     { return n.voter.Load() }
@@ -43,7 +45,25 @@ func (n *node) Barrier(ctx context.Context) error {
 // volume sends that one's commit index, and Raft applies its own old tail up to it.
 func (n *node) InTerm() bool {
 	applied := n.Term()
-	return applied == raftStatus().GetTerm()
+	return applied == n.raftTerm.read()
+}
+
+// termReader lets the writes of one batch share a question to Raft.
+type termReader struct {
+	begun atomic.Uint64
+	mu    sync.Mutex
+	term  uint64
+}
+
+// read returns Raft's term as of some time after the call.
+func (r *termReader) read() uint64 {
+	before := r.begun.Load()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.begun.CompareAndSwap(before, before+1) {
+		r.term = raftStatus().GetTerm()
+	}
+	return r.term
 }
 
 // ReadIndex borrows the cheapest linearizable read. etcd looks for a user only after the read.

@@ -44,6 +44,8 @@ func (p *planner) rewrite(m fleet.Member, class admission.Class) {
 		return
 	case r.From == 0:
 		r.Kind = api.AsEmpty
+	default:
+		r.Exact = r.From != m.Former
 	}
 	if r.From != 0 || m.Fresh {
 		p.do(m.Volume, class, Step{Rewrite: &r})

@@ -270,3 +270,22 @@ func TestRule10NobodyIsToldToWaitForADestroyedVolume(t *testing.T) {
 	require.Empty(t, s.last.Block.Missing)
 	require.Contains(t, s.last.Conclusion, "Too few of its volumes still exist")
 }
+
+func TestRule6WhatAnAbandonedGenerationCommittedIsCheckedExactly(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Phase = fleet.Closing
+	for n := 1; n <= 3; n++ {
+		s.testify(n, 10, 2)
+	}
+	s.next()
+	s.see(3, func(v *Seen) { v.Agent.Identity.Member = fleet.NewMemberID(2, 6) })
+	s.Cluster.Generation = 3
+	require.Equal(t, []string{"rewrite c.1 as source on m1", "rewrite c.2 as warm on m2", "rewrite c.3 as warm on m3"}, s.next())
+	require.False(t, s.last.Steps[1].Rewrite.Exact)
+	require.True(t, s.last.Steps[2].Rewrite.Exact)
+
+	log := fleet.Log{Base: entry(20), Last: entry(30)}
+	require.True(t, log.Shows(entry(19), false))
+	require.False(t, log.Shows(entry(19), true))
+	require.True(t, log.Shows(entry(20), true))
+}

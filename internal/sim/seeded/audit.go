@@ -175,7 +175,7 @@ func (w *world) steadyLeader(o *operator) *process {
 		return p.node != nil && p.awake() && p.attached() && p.writable() && p.stalled+p.slow == 0
 	}
 	for _, leader := range w.processes {
-		if !well(leader) || !leader.leads() || !w.ledger.covers(leader.id) || !w.net.joins(o.host, leader.host) || w.net.lossy+w.net.chaotic > 0 {
+		if !well(leader) || !leader.leads() || leader.id.Generation() != w.ledger.record.Generation || !w.net.joins(o.host, leader.host) || w.net.lossy+w.net.chaotic > 0 {
 			continue
 		}
 		following := 0

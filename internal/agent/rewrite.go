@@ -66,6 +66,7 @@ func (a *agent) rewriteInTurn(s *slot, req api.RewriteRequest) error {
 		if detached := lock.Attached(); detached != nil {
 			return detached // whatever the rewrite found, it was not looking at the volume
 		}
+		a.doubt(s)
 		if _, unsettled := settleDurably(s.dir, lock); unsettled != nil {
 			slog.Warn("a failed rewrite is left to be settled later", "volume", s.id, "err", unsettled)
 		}

@@ -152,7 +152,7 @@ func (a *agent) supervise(s *slot, p *process) {
 		a.locked(func() {
 			if s.proc = nil; s.watch == watch {
 				s.crashes++
-				crashes = s.crashes
+				crashes, s.doubted = s.crashes, s.doubted || gaveUp(exit)
 			}
 		})
 		close(p.ended)

@@ -42,7 +42,10 @@ type slot struct {
 	watch   *api.Permit
 	crashes int
 	fault   *fault
-	lease   api.Lease
+	// doubted is set from a failure that a bad page could explain, until a scrub finds none.
+	doubted  bool
+	scrubbed scrubbed
+	lease    api.Lease
 }
 
 // fault is a refused start, with what it takes to check it again.

@@ -33,6 +33,11 @@ func (a *agent) testify(ctx context.Context, req api.TestifyRequest) (fleet.Test
 		a.fence(s, req.VolumeRef, req.Seal)
 	}
 	t, err := inTurn(ctx, a, s, true, func() (fleet.Testimony, error) {
+		if req.Thorough {
+			if file, err := os.Stat(etcddir.DatabasePath(volume.DataDir(s.dir))); err == nil && file.Size() <= maxRoutineScrub {
+				a.doubt(s)
+			}
+		}
 		if req.Seal == 0 {
 			return a.readUnsealed(s, req.VolumeRef)
 		}
@@ -175,6 +180,12 @@ func (a *agent) read(s *slot, m volume.Manifest) fleet.Testimony {
 	t := fleet.Testimony{
 		Volume: s.id, Machine: a.machine, Identity: m.Identity, Starts: m.Starts, SealedThrough: m.SealedThrough,
 		Disk: disk, Fault: finding(err),
+	}
+	if disk != nil {
+		if damage := a.scrub(s); damage != nil {
+			t.Disk, t.Fault = nil, damage
+			return t
+		}
 	}
 	// A log that is damaged from its first byte names nobody.
 	if disk != nil && (err == nil || disk.Member != 0) {

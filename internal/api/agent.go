@@ -68,6 +68,9 @@ type TestifyRequest struct {
 	// refused if the volume belongs to a later one. Another cluster's or volume's manifest is left
 	// as it is. With zero nothing changes, and the member may be running.
 	Seal fleet.Generation `json:"seal,omitempty"`
+	// Thorough reads the whole database too, unless it is very large. An override gives up every
+	// volume but one, so that one had better boot.
+	Thorough bool `json:"thorough,omitempty"`
 }
 
 // RewriteKind is what a rewrite makes of a volume.

@@ -7,7 +7,6 @@ import (
 	"unicode/utf8"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -90,13 +89,13 @@ func salvageKeys(b *bolt, above fleet.Revision, out *json.Encoder) error {
 	}
 	b.from = binary.BigEndian.AppendUint64(nil, uint64(above))
 	return b.walk(buckets[schema.Key.String()], func(key, value []byte) error {
-		revision, deleted, err := parseRevision(key)
+		revision, _, err := parseRevision(key)
 		if err != nil || revision <= above {
 			return err
 		}
-		var kv mvccpb.KeyValue
-		if proto.Unmarshal(value, &kv) != nil {
-			return damaged("the database has a malformed key at revision %d", revision)
+		kv, deleted, err := parseKey(key, value)
+		if err != nil {
+			return err
 		}
 		op := describePut(&pb.PutRequest{Key: kv.Key, Value: kv.Value, Lease: kv.Lease})
 		if deleted {

@@ -42,6 +42,7 @@ const (
 type result struct {
 	testimony     *fleet.Testimony
 	testifiedAt   time.Time
+	thorough      bool
 	rewriteFailed *fleet.Refusal
 	rewroteFor    fleet.MemberID
 }
@@ -100,7 +101,7 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 	case s.Testify != nil:
 		var t fleet.Testimony
 		if t, err = ask(ctx, testifyTimeout, api.Testify, o.Agents, agent, *s.Testify); err == nil {
-			w.keep(s.Volume, func(r *result) { r.testimony, r.testifiedAt = &t, time.Now() })
+			w.keep(s.Volume, func(r *result) { r.testimony, r.testifiedAt, r.thorough = &t, time.Now(), s.Testify.Thorough })
 		}
 	case s.Rewrite != nil:
 		_, err = ask(ctx, longTimeout, api.Rewrite, o.Agents, agent, *s.Rewrite)

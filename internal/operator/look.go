@@ -115,6 +115,9 @@ func (w *worker) known(c fleet.Cluster) map[fleet.VolumeID]plan.Seen {
 	add := func(v fleet.VolumeID, id fleet.MemberID) {
 		r := w.results[v]
 		s := plan.Seen{Where: w.o.inventory.volume(v), Testimony: r.testimony, TestifiedAt: r.testifiedAt}
+		if c.Override != nil && !r.thorough {
+			s.Testimony = nil // so that it is taken again, in full
+		}
 		if r.rewroteFor == id {
 			s.RewriteFailed = r.rewriteFailed
 		}

@@ -87,7 +87,8 @@ func (p *planner) do(v fleet.VolumeID, class admission.Class, s Step) {
 }
 
 func (p *planner) testify(v fleet.VolumeID, seal fleet.Generation, class admission.Class) {
-	p.do(v, class, Step{Testify: &api.TestifyRequest{VolumeRef: api.VolumeRef{UID: p.Cluster.UID, Volume: v}, Seal: seal}})
+	thorough := seal == 0 || p.Cluster.Override != nil // only a cluster that is blocked reads without sealing
+	p.do(v, class, Step{Testify: &api.TestifyRequest{VolumeRef: api.VolumeRef{UID: p.Cluster.UID, Volume: v}, Seal: seal, Thorough: thorough}})
 }
 
 // recruit adds a member on a volume that has yet to be created.

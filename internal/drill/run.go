@@ -311,3 +311,6 @@ func (d *Drill) Clusters(group string) (names []fleet.ClusterName) {
 // Client returns a client of the cluster's stable address. What it does is not recorded, and it
 // must leave the keys under drill/ and preload/ alone.
 func (d *Drill) Client(name fleet.ClusterName) *clientv3.Client { return d.byName[name].tenant.Client }
+
+// Dir is the fleet's directory, for a test that runs commands on it.
+func (d *Drill) Dir() string { return d.options.Dir }

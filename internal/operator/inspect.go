@@ -122,6 +122,10 @@ func (o *Operator) readVolumes(ctx context.Context, seen plan.Observation) {
 		if s.Agent == nil || seen.Cluster.Member(v) == nil {
 			continue
 		}
+		// Another read of a disk that hangs would hang, and of one that can't be sealed would hide that.
+		if t := s.Testimony; t != nil && t.Machine == s.Where.Machine && t.Fault != nil && t.Fault.Reason == fleet.Unchecked {
+			continue
+		}
 		group.Go(func() {
 			request := api.TestifyRequest{VolumeRef: api.VolumeRef{UID: seen.Cluster.UID, Volume: v}}
 			if t, err := ask(ctx, assessTimeout, api.Testify, o.Agents, seen.Machines[s.Where.Machine].Agent, request); err == nil {

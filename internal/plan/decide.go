@@ -33,7 +33,7 @@ func (p *planner) closing() {
 	coming := p.members(func(m fleet.Member) bool { return !m.Fresh && p.movable(m.Volume) })
 	switch {
 	case !testified && c.Blocked == nil:
-		p.placeAtHand()
+		p.gather(coming, 0) // as hedges: one of those at hand may hang, or be too full to seal
 		p.conclude("Generation %d is closed, and its volumes are being sealed and read.", c.Generation)
 	case len(coming) >= verdict.Need:
 		p.gather(coming, verdict.Need)
@@ -128,7 +128,7 @@ func (p *planner) fenced(c fleet.Case, o fleet.Override) bool {
 		allStopped = allStopped && (sealed || m.Role == fleet.Joining && m.Former.Generation() != c.Opened)
 		// A voter is marked for eviction before its removal is proposed, so one without the mark
 		// is in every membership that may be in force, and no challenge succeeds without it.
-		if sealed && problems[m.Volume] == nil && m.Role == fleet.Voter && m.Evict == nil {
+		if sealed && p.current(m, *t, problems[m.Volume]) && m.Role == fleet.Voter && m.Evict == nil {
 			anchor = m.Volume
 		}
 	}
@@ -138,13 +138,20 @@ func (p *planner) fenced(c fleet.Case, o fleet.Override) bool {
 	case c.Earlier != nil:
 		// A sealed majority has ended its commits, and so its renewals, but not its replies.
 	case anchor == "":
-		p.conclude("The override waits: no sound voter can be sealed, so it needs word that the missing members are stopped (override again with --confirm-stopped).")
+		p.conclude("The override waits: no voter can be sealed, so it needs word that the missing members are stopped (override again with --confirm-stopped).")
 		return false
 	}
 	// A tenth more allows for clocks that run at different rates.
 	wait := p.Policy.Lease + p.Policy.Lease/10 - p.Now.Sub(p.since(Condition{Name: "fenced", Generation: c.Closing}))
 	p.conclude("The override waits %s more for the missing members' leases to run out.", wait.Round(time.Second))
 	return wait <= 0
+}
+
+// current reports whether sealing the volume stopped its member, and not just some copy of it. Bad
+// data doesn't matter on the member's own machine, or under the manifest of its last start.
+func (p *planner) current(m fleet.Member, t fleet.Testimony, problem *fleet.Refusal) bool {
+	return problem == nil || t.Machine == m.Machine ||
+		problem.Reason == fleet.Damaged && t.Identity == p.Cluster.Identity(m) && t.Starts >= p.floor(m).Starts
 }
 
 // decide begins the next generation (rule 5).

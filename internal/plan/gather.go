@@ -126,7 +126,9 @@ func (p *planner) takeTestimony(seal fleet.Generation) (complete bool) {
 		if lacking || p.Now.Sub(s.TestifiedAt) > rereadAfter {
 			p.testify(m.Volume, seal, admission.Down)
 		}
-		complete = complete && (!lacking || p.lasted("untestified", m.Volume, true, replaceGrace))
+		if overdue := p.lasted("untestified", m.Volume, lacking, replaceGrace); lacking && !overdue {
+			complete = false
+		}
 	}
 	return complete
 }

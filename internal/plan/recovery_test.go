@@ -289,3 +289,39 @@ func TestRule6WhatAnAbandonedGenerationCommittedIsCheckedExactly(t *testing.T) {
 	require.False(t, log.Shows(entry(19), true))
 	require.True(t, log.Shows(entry(20), true))
 }
+
+func TestRule11ADamagedVoterFencesToo(t *testing.T) {
+	s := overridden()
+	s.Volumes[vol(1)].Testimony.Fault = fleet.Refuse(fleet.Damaged, "its log is cut short")
+	s.after(lease)
+	require.Nil(t, s.last.Certificate)
+	s.after(lease / 10)
+	require.NotNil(t, s.last.Certificate)
+}
+
+func TestRule11AnOldCopyOnAnotherMachineFencesNobody(t *testing.T) {
+	s := overridden()
+	s.arrive(1, 4)
+	s.testify(1, 12, 1)
+	s.member(1).Starts = 2
+	s.after(time.Hour)
+	require.Nil(t, s.last.Certificate)
+	require.Contains(t, s.last.Conclusion, "--confirm-stopped")
+}
+
+func TestAVolumeThatCannotBeSealedHoldsUpNoOther(t *testing.T) {
+	s := healthy(3)
+	s.kill(3)
+	s.loseQuorum()
+	s.Cluster.Phase = fleet.Closing
+	s.testify(1, 12, 1)
+	require.Contains(t, s.after(hedgeDelay), "detach c.3 on m3")
+}
+
+func TestVolumesThatDoNotTestifyAreWaitedForTogether(t *testing.T) {
+	s := healthy(3)
+	s.loseQuorum()
+	s.Cluster.Phase = fleet.Closing
+	s.after(replaceGrace)
+	require.Equal(t, Blocked, s.last.Verdict)
+}

@@ -49,9 +49,13 @@ every seal and after the attach, needs no word from the agent, and overlaps the 
 Within one generation, the danger is an old leader that gets heartbeats from the earlier process of a
 voter that has moved, while the rest elect another. A follower that wrote the proof's entry refuses to
 vote for a whole election time-out, so ticks are never fast-forwarded, and a restarted member waits out
-the window before it votes. A hand-over skips that refusal. To matter, it would have to coincide with a
-moved voter's earlier process that receives the old leader's heartbeats and none of its entries, the
-first of which kills it. The barrier has no such case.
+the window before it votes. 
+
+Raft's own hand-over skips that refusal, while the old leader still leads. If it heard nothing of the
+election, and a moved voter's earlier process answered its heartbeats, it could serve a stale read for the
+rest of the window. Holding every new leader's writes for 400 ms would close that, at a cost to every
+election. Instead the old leader steps down first, and only then tells its heir to campaign, in that term
+alone. If the heir loses, an ordinary election follows. The barrier has no such case.
 
 ## Wrong guesses
 

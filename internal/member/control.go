@@ -11,7 +11,6 @@ import (
 
 	"requorum/internal/api"
 	"requorum/internal/fleet"
-	"requorum/internal/rpc"
 )
 
 // hashWait is how long a member may take to reach the revision that it is asked to hash.
@@ -90,18 +89,6 @@ func (m *member) ready(ctx context.Context, req api.ReadyRequest) (bool, error) 
 		return false, fleet.Refuse(fleet.Mismatch, "this is a member of %s, not of %s", own, req.Cluster)
 	}
 	return m.gate.Await(ctx, req.Wait) == nil, nil
-}
-
-func (m *member) handOver(ctx context.Context, req api.HandOverRequest) (rpc.None, error) {
-	if err := m.expectLeader(req.Identity); err != nil {
-		return rpc.None{}, err
-	}
-	if to, ok := m.node.membership().Find(req.To); !ok || to.Learner {
-		return rpc.None{}, fleet.Refuse(fleet.Mismatch, "member %s is not a voter", req.To)
-	}
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
-	return rpc.None{}, m.node.MoveLeader(ctx, uint64(req.Identity.Member), uint64(req.To))
 }
 
 func (m *member) hash(ctx context.Context, req api.HashRequest) (api.HashReply, error) {

@@ -247,3 +247,18 @@ func TestAReusedAddressHarmsNobody(t *testing.T) {
 	serve(time.Hour, members[0].join(joiner))
 	c.put(joiner.client(), "k", "v")
 }
+
+func TestALeaderStepsDownBeforeItsHeirIsAsked(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	leader, heir := members[0], members[1]
+	commit := leader.state().Commit
+	heir.await(func(s api.MemberState) bool { return s.Applied >= commit })
+	before := leader.state().Term
+	heir.kill()
+	request := api.HandOverRequest{Identity: leader.Identity, To: heir.Identity.Member}
+	require.Error(t, errOf(api.HandOver.Call(c.context(), c.operator, leader.Address.Control, request)))
+	// Raft's own transfer would have left it leading in its old term.
+	leader.await(func(s api.MemberState) bool { return s.Term > before && s.Leader != 0 })
+	c.put(leader.client(), "k", "v")
+}

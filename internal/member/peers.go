@@ -56,6 +56,7 @@ func (m *member) servePeers(l net.Listener) error {
 	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.streamGet)
 	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.snapshotPost)
 	awaitEntry.Handle(mux, m.holdEntry)
+	succeed.Handle(mux, m.campaign)
 	challenge.Handle(mux, m.answerChallenge)
 	server := &http.Server{
 		Handler: mux, TLSConfig: m.admit(pki.Member), ReadHeaderTimeout: headerTimeout,

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"hash/crc32"
@@ -63,8 +64,13 @@ func (n *node) writeChanges(sum io.Writer, first, end int64) {
 	defer tx.RUnlock()
 	// With a limit, etcd would favour the rows that it has yet to commit, and skip others.
 	keys, values := tx.UnsafeRange(schema.Key, key(first), key(end), 0)
-	for i := range keys {
-		_, _ = sum.Write(keys[i]) // never fails
-		_, _ = sum.Write(values[i])
+	var last []byte
+	for i, row := range keys {
+		// From a commit until the next write, the rows of that commit come twice.
+		if bytes.Compare(row, last) > 0 {
+			_, _ = sum.Write(row) // never fails
+			_, _ = sum.Write(values[i])
+			last = row
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/internal/api"
+	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
 )
 
@@ -47,4 +48,26 @@ func TestTheHashCoversKeysAndHistory(t *testing.T) {
 		require.NotEqual(t, before, otherBefore, "write %d", odd)
 		require.Equal(t, outlivesCompaction, after != otherAfter, "write %d", odd)
 	}
+}
+
+func TestTheHashIsTheSameOnceTheDatabaseCommits(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	client, ctx := p.client(), c.context()
+	for _, value := range []string{"a", "b", "c"} {
+		c.put(client, "k", value)
+	}
+	buffered, err := api.Hash.Call(ctx, c.operator, p.Address.Control, api.HashRequest{Identity: p.Identity})
+	require.NoError(t, err)
+	eventually(t, func() error {
+		if disk, err := etcddir.Read(p.dataDir()); err != nil || disk.Revision < buffered.Revision {
+			return fmt.Errorf("the database has not committed: %w", err)
+		}
+		return nil
+	})
+	committed, err := api.Hash.Call(ctx, c.operator, p.Address.Control, api.HashRequest{Identity: p.Identity})
+	require.NoError(t, err)
+	require.Equal(t, buffered, committed)
 }

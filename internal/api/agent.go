@@ -137,7 +137,7 @@ type Report struct {
 	Echo int64 `json:"echo,omitempty"`
 	// Full says that Volumes has every volume, not only those changed since the last acknowledgement.
 	Full    bool             `json:"full,omitempty"`
-	Volumes []VolumeHint     `json:"volumes,omitempty"`
+	Volumes VolumeHints      `json:"volumes,omitempty"`
 	Gone    []fleet.VolumeID `json:"gone,omitempty"`
 }
 

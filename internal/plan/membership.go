@@ -2,7 +2,6 @@ package plan
 
 import (
 	"slices"
-	"time"
 
 	"requorum/internal/admission"
 	"requorum/internal/api"
@@ -11,9 +10,6 @@ import (
 
 // catchUpSlack is how far behind a member may seem and still be worth the leader's exact check.
 const catchUpSlack = 1000
-
-// copyBytesPerSecond is a guess at how fast an empty member gets its data and indexes it.
-const copyBytesPerSecond = 100 << 20
 
 // adopt brings the record into line with a membership that has just committed an entry.
 func (p *planner) adopt(membership fleet.Membership) {
@@ -178,9 +174,8 @@ func (p *planner) nextLearner(quorum api.MemberState) *fleet.Proposal {
 // awaitsWarm reports whether empty joiners should leave the learner's place free for one that has
 // the data. They boot first, and would hold it for a whole copy, so they wait as long as that takes.
 func (p *planner) awaitsWarm(databaseBytes int64) bool {
-	copyTakes := time.Duration(databaseBytes/copyBytesPerSecond) * time.Second
 	coming := slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
 		return m.Role == fleet.Joining && m.Former != 0 && m.Evict == nil && (p.Volumes[m.Volume].atHand() || p.movable(m.Volume))
 	})
-	return coming && !p.lasted("outwaited", "", true, copyTakes)
+	return coming && !p.lasted("outwaited", "", true, timeFor(databaseBytes, copyBytesPerSecond))
 }

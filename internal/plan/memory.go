@@ -49,6 +49,19 @@ const (
 	rereadAfter = 5 * time.Second
 )
 
+// The rates that waits which grow with the data assume.
+const (
+	// copyBytesPerSecond: an empty member gets its data and indexes it, typically.
+	copyBytesPerSecond = 100 << 20
+	// indexBytesPerSecond: etcd indexes tiny keys on a busy machine, at worst.
+	indexBytesPerSecond = 30 << 20
+)
+
+// timeFor rounds down to seconds, so that a small database adds no wait.
+func timeFor(bytes, perSecond int64) time.Duration {
+	return time.Duration(bytes/perSecond) * time.Second
+}
+
 // since returns when the condition was first seen, and remembers that it holds now.
 func (p *planner) since(c Condition) time.Time {
 	first, ok := p.before[c]

@@ -65,7 +65,8 @@ func (p *planner) tend(m fleet.Member, quorum api.MemberState, class admission.C
 	}
 	if s.booted() && m.Role != fleet.Joining && s.Member.Applied+catchUpSlack < quorum.Commit || m.Role == fleet.Learner && s.booted() {
 		stalled := Condition{Name: "stalled", Volume: m.Volume, Progress: [2]uint64{uint64(s.Member.Applied), uint64(s.Member.Bytes)}}
-		if p.Now.Sub(p.since(stalled)) > stuckGrace {
+		// A member shows no progress while it indexes a snapshot, and its replacement would take as long.
+		if p.Now.Sub(p.since(stalled)) > stuckGrace+timeFor(s.Member.Bytes, indexBytesPerSecond) {
 			p.evict(m, "it is behind, and gains neither entries nor bytes")
 		}
 	}

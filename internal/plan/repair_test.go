@@ -144,3 +144,17 @@ func TestADivergedMinorityIsTakenOutOfService(t *testing.T) {
 	require.NotEmpty(t, s.Cluster.Dispute, "one against one needs a person")
 	require.Nil(t, s.member(2).Evict)
 }
+
+func TestALearnerIsGivenTimeToIndexItsSnapshot(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Spec.Members = 4
+	s.add(fleet.Learner)
+	for n := 1; n <= 3; n++ {
+		s.see(n, func(v *Seen) { v.Member.Commit, v.Member.Applied = 5000, 5000 })
+	}
+	s.see(4, func(v *Seen) { v.Member.Applied, v.Member.Bytes = 0, 300*indexBytesPerSecond })
+	s.after(stuckGrace + 300*time.Second)
+	require.Nil(t, s.member(4).Evict)
+	s.after(time.Second)
+	require.NotNil(t, s.member(4).Evict)
+}

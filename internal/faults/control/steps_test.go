@@ -1,0 +1,238 @@
+package control_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/api"
+	"requorum/internal/drill"
+	"requorum/internal/fleet"
+	"requorum/internal/sim"
+)
+
+// maxRounds bounds the outages that it may take to spring every trap. A crash at one step can hide
+// the moment of another that was in flight.
+const maxRounds = 12
+
+// traps are the moments at which a fault has yet to strike.
+type traps struct {
+	mu    sync.Mutex
+	armed map[string]bool
+}
+
+func arm(names ...string) *traps {
+	t := &traps{armed: map[string]bool{}}
+	for _, name := range names {
+		t.armed[name] = true
+	}
+	return t
+}
+
+func around(moments []moment, kinds ...string) (names []string) {
+	for _, kind := range kinds {
+		for _, at := range moments {
+			names = append(names, fmt.Sprint(at, " ", kind))
+		}
+	}
+	return names
+}
+
+// spring reports whether the trap was armed.
+func (t *traps) spring(name string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	defer delete(t.armed, name)
+	return t.armed[name]
+}
+
+func (t *traps) left() []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Sorted(maps.Keys(t.armed))
+}
+
+// exhaust takes a cluster's quorum until every trap has sprung.
+func (s *stage) exhaust(name fleet.ClusterName, t *traps) {
+	for round := 0; len(t.left()) > 0; round++ {
+		require.Less(s, round, maxRounds, "no recovery reached %v", t.left())
+		s.outage(name)
+	}
+}
+
+const oneCluster = `
+fleet: {rebalance: false, topology: {machinesPerRack: 2}, clusters: [{name: a}]}
+groups: [{name: a, data: 200KB, generation: new}]`
+
+func TestTheOperatorCrashesAroundEverySideEffect(t *testing.T) {
+	play(t, oneCluster, func(s *stage) {
+		traps := arm(around([]moment{before, after}, "detach", "attach", "start", "seal", "source", "warm", "run", "add-learner", "promote", "renew")...)
+		var mu sync.Mutex
+		dead := map[int]bool{}
+		s.lose(func(c call) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			if !dead[c.PID] && traps.spring(fmt.Sprint(c.Moment, " ", c.effect().kind)) {
+				dead[c.PID] = syscall.Kill(c.PID, syscall.SIGKILL) == nil
+			}
+			return dead[c.PID]
+		})
+		s.exhaust("a", traps)
+	})
+}
+
+func TestAnAgentCrashesAroundEverySideEffect(t *testing.T) {
+	const during moment = "during"
+	play(t, oneCluster, func(s *stage) {
+		traps := arm(around([]moment{before, during, after}, "seal", "source", "warm", "run")...)
+		traps.armed["before renew"], traps.armed["after renew"] = true, true
+		s.lose(func(c call) bool {
+			kind := c.effect().kind
+			switch {
+			case traps.spring(fmt.Sprint(c.Moment, " ", kind)):
+				send(syscall.SIGKILL, s.processes(drill.AgentProcess, s.machine(c)))
+			case c.Moment == before && traps.spring(fmt.Sprint(during, " ", kind)):
+				agent := s.processes(drill.AgentProcess, s.machine(c))
+				time.AfterFunc(5*time.Millisecond, func() { send(syscall.SIGKILL, agent) }) // each takes 10 ms or more
+			}
+			return false
+		})
+		s.exhaust("a", traps)
+	})
+}
+
+// Each cluster is named for its second fault. All three of its volumes survive the first, so the
+// two that the second leaves are a majority.
+func TestTheSourceOrFirstLearnerFailsAtEveryStep(t *testing.T) {
+	var names []string
+	for _, fault := range []string{"dies", "wiped"} {
+		for victim, rewrite := range map[string]string{"source": "source", "learner": "warm"} {
+			for _, at := range []string{"before-" + rewrite, "after-" + rewrite, "after-run", "after-add-learner", "before-promote"} {
+				names = append(names, victim+"-"+fault+"-"+at)
+			}
+		}
+	}
+	// After this the generation may open, and a wiped voter of two is then a lost majority.
+	names = append(names, "source-dies-after-promote", "learner-dies-after-promote")
+	scenario := "traffic: {writesPerSecond: 220}\nfleet:\n  rebalance: false\n  topology: {machinesPerRack: 2}\n  clusters:\n"
+	for _, name := range names {
+		scenario += fmt.Sprintf("  - {name: %s, layout: [z0, z0, z1]}\n", name)
+	}
+	play(t, scenario, func(s *stage) {
+		traps := arm(names...)
+		s.lose(func(c call) bool {
+			e := c.effect()
+			name := e.volume.Cluster()
+			if e.kind == "" || !strings.HasSuffix(string(name), fmt.Sprint(c.Moment, "-", e.kind)) {
+				return false
+			}
+			r, err := s.Record(s.ctx, name)
+			if err != nil {
+				s.Error(err)
+				return false
+			}
+			victim, wantSource := e.volume, strings.HasPrefix(string(name), "source")
+			if i := slices.IndexFunc(r.Members, func(m fleet.Member) bool { return m.ID == e.learner }); i >= 0 && !wantSource {
+				victim = r.Members[i].Volume
+			}
+			if wantSource == (victim == r.Origin.Source) && traps.spring(string(name)) {
+				if err := s.strike(victim, strings.Contains(string(name), "wiped")); err != nil {
+					s.Error(err)
+				}
+			}
+			return false
+		})
+		var records []fleet.Cluster
+		for _, name := range s.Clusters("") {
+			records = append(records, s.record(name))
+		}
+		s.kill(sim.Keep, "z0r0")
+		for _, r := range records {
+			s.recovered(r)
+		}
+		s.whole("")
+		require.Empty(s, traps.left())
+	})
+}
+
+// strike kills a volume's member, if it runs. With wipe it empties the volume too. Otherwise, if
+// there is no member yet, it kills the first that starts.
+func (s *stage) strike(v fleet.VolumeID, wipe bool) error {
+	running := func() []sim.Process {
+		return slices.DeleteFunc(s.processes(drill.MemberProcess, "all"), func(p sim.Process) bool { return p.Name != string(v) })
+	}
+	member := running()
+	if !wipe {
+		go func() {
+			for ; len(member) == 0 && s.ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				member = running()
+			}
+			send(syscall.SIGKILL, member)
+		}()
+		return nil
+	}
+	send(syscall.SIGSTOP, member)
+	defer send(syscall.SIGKILL, member)
+	files, err := filepath.Glob(filepath.Join(s.Fleet.Dir, "machines", "*", "volumes", string(v), "*"))
+	if len(files) == 0 {
+		return fmt.Errorf("%s has nothing to wipe", v)
+	}
+	for _, file := range files {
+		err = errors.Join(err, os.RemoveAll(file))
+	}
+	return err
+}
+
+const fourClusters = `
+fleet:
+  rebalance: false
+  topology: {machinesPerRack: 2}
+  clusters: [{name: a, count: 4, layout: [z0, z0, z1]}]
+traffic: {writesPerSecond: 80}
+groups: [{name: a, data: 100KB, generation: new}]`
+
+// With no heartbeats, each of the three operators takes every cluster for its own.
+func TestOperatorsRace(t *testing.T) {
+	play(t, fourClusters, func(s *stage) {
+		var actors sync.Map
+		s.lose(func(c call) bool {
+			if e := c.effect(); e.volume.Cluster() == "a-0" {
+				actors.Store(c.Operator, true)
+			}
+			return c.Path == api.Heartbeat.Path
+		})
+		for range 4 {
+			s.outage("a-0")
+		}
+		s.heal()
+		count := 0
+		for range actors.Range {
+			count++
+		}
+		require.Greater(s, count, 1, "operators that acted on one cluster")
+		for _, name := range s.Clusters("") {
+			s.eventually(func() error {
+				r, machines := s.record(name), map[fleet.MachineID]bool{}
+				for _, m := range r.Members {
+					machines[m.Machine] = true
+				}
+				if !r.Settled() || len(machines) != len(r.Members) {
+					text, _ := json.Marshal(r.Members)
+					return fmt.Errorf("%s is not on three machines: %s", name, text)
+				}
+				return nil
+			})
+		}
+	})
+}

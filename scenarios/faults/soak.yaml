@@ -1,0 +1,121 @@
+# Each zone in turn dies with its operator, and comes back: 36 times, in about ten minutes. With one
+# of three zones down every cluster has a majority in another, so most kills take many quorums.
+fleet:
+  rebalance: false
+  clusters:
+    - {name: three, count: 14, layout: [z0, z0, z1]}
+    - {name: five, count: 4, members: 5, layout: [z0, z0, z0, z1, z2]}
+traffic: {writesPerSecond: 200, spyEvery: 1s}
+groups:
+  - {name: three, data: 200KB}
+  - {name: five, data: 1MB}
+steady: 2s
+faults:
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}
+  - {after: 4s, do: kill, target: z0}
+  - {do: whole}
+  - {do: revive, target: z0}
+  - {after: 4s, do: kill, target: z1}
+  - {do: whole}
+  - {do: revive, target: z1}
+  - {after: 4s, do: kill, target: z2}
+  - {do: whole}
+  - {do: revive, target: z2}

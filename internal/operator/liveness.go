@@ -19,6 +19,8 @@ const (
 	sweepEvery, publishEvery = 25 * time.Millisecond, 250 * time.Millisecond
 	// overdue is how long after a report the next is missed.
 	overdue = 2 * api.ReportEvery
+	// insistEvery spaces the attempts of one probe, if they fail at once.
+	insistEvery = 75 * time.Millisecond
 	// reprobeEvery spaces the direct requests to a machine that stays silent.
 	reprobeEvery = 2 * time.Second
 	// The longest gap between a live machine's reports counts for gapRemembered, up to maxAllowance.
@@ -100,11 +102,9 @@ func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 func (h *hints) probe(ctx context.Context, machine orchestrator.Machine) {
 	// It ends before the looks that the same missed report set off, so that they can act on it.
 	began, limit := time.Now(), h.o.patience()-3*sweepEvery
-	r, err := ask(ctx, limit, api.AskReport, h.o.Agents, machine.Agent, rpc.None{})
+	r, err := within(ctx, limit, func(ctx context.Context) (api.Report, error) { return h.insist(ctx, machine.Agent) })
 	if err == nil {
 		h.take(machine.ID, r, time.Since(began) < maxReportAge)
-	} else { // a refused connection is as quiet as a dead machine, and gets as long
-		time.Sleep(limit - time.Since(began))
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -124,6 +124,22 @@ func (h *hints) probe(ctx context.Context, machine orchestrator.Machine) {
 	case err != nil && !selfPaused && !m.silent && m.heard.Before(began) && h.age(m) > h.alarms.allowance() && time.Since(h.began) > startGrace:
 		m.silent = true
 		slog.Warn("machine is silent", "machine", machine.ID, "error", err)
+	}
+}
+
+// insist asks an agent until ctx ends. A refused connection is as quiet as a dead machine, and gets
+// as long. And TLS 1.3 refuses a client's certificate after the handshake, so that about one such
+// refusal in fifteen shows only as a broken connection.
+func (h *hints) insist(ctx context.Context, agent string) (r api.Report, err error) {
+	for {
+		if r, err = api.AskReport.Call(ctx, h.o.Agents, agent, rpc.None{}); err == nil || rpc.BadCertificate(err) {
+			return r, err
+		}
+		select {
+		case <-ctx.Done():
+			return r, err
+		case <-time.After(insistEvery):
+		}
 	}
 }
 

@@ -68,6 +68,9 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 	group.Wait()
 	w.unproved = thorough
 	for v, s := range answers {
+		// Read last, so that a machine which died during the look vouches for nothing.
+		hint, m := w.o.hints.sighting(s.Where.Machine, v), c.Member(v)
+		s.Latency, s.Vouched = hint.Latency, hint.Known && hint.Serving && m != nil && hint.Member == m.ID
 		seen.Volumes[v] = *s
 		w.unproved = w.unproved && (s.Member == nil || !s.Member.Proved)
 	}
@@ -124,8 +127,6 @@ func (w *worker) known(c fleet.Cluster) map[fleet.VolumeID]plan.Seen {
 		if j := w.jobs[lane{schedulerLane, v}]; j != nil && j.state == running {
 			s.Moving = new(j.step.Call())
 		}
-		hint := w.o.hints.sighting(s.Where.Machine, v)
-		s.Latency, s.Vouched = hint.Latency, hint.Known && hint.Serving && hint.Member == id
 		all[v] = s
 	}
 	for _, m := range c.Members {

@@ -1,6 +1,9 @@
 package operator
 
 import (
+	"net"
+	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +12,9 @@ import (
 
 	"requorum/internal/api"
 	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+	"requorum/internal/pki"
+	"requorum/internal/rpc"
 )
 
 func TestAPeersWordCountsOnlyIfItHeardTheMachineLater(t *testing.T) {
@@ -38,5 +44,38 @@ func TestTheReplicasThatReachTheMostMachinesDoTheWork(t *testing.T) {
 	for cutOff, want := range map[int][]fleet.OperatorID{0: {"op0"}, 1: {"op0", "op1"}, 2: {"op1"}} {
 		alive, _ := p.recount(true, cutOff)
 		require.Equal(t, want, alive)
+	}
+}
+
+func TestAnAgentThatRefusesThisOperatorIsNeverSilent(t *testing.T) {
+	authority, err := pki.CreateAuthority(t.TempDir())
+	require.NoError(t, err)
+	issue := func(role pki.Role, life time.Duration) *pki.Credentials {
+		dir := pki.Dir(t.TempDir())
+		authority.Life = life
+		require.NoError(t, authority.Issue(dir, pki.Identity{Role: role, Name: "x"}, "127.0.0.1"))
+		creds, err := pki.Load(dir)
+		require.NoError(t, err)
+		return creds
+	}
+	agent, expired := issue(pki.Agent, time.Hour), issue(pki.Operator, -time.Minute)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = rpc.Serve(t.Context(), listener, agent, http.NotFoundHandler()) }()
+
+	h := testHints(t)
+	h.began, h.o.SuspectAfter, h.o.Agents = h.began.Add(-time.Hour), time.Minute, rpc.NewClient(expired, pki.Agent)
+	var probes sync.WaitGroup
+	for id := range 200 {
+		probes.Go(func() {
+			h.probe(t.Context(), orchestrator.Machine{ID: fleet.MachineID(rune(id)), Agent: listener.Addr().String()})
+		})
+		if id%4 == 0 {
+			probes.Wait()
+		}
+	}
+	probes.Wait()
+	for _, m := range h.reports {
+		require.True(t, m.refused && !m.silent)
 	}
 }

@@ -151,8 +151,14 @@ func (w *worker) decide(seen plan.Observation) plan.Decision {
 	return decision
 }
 
-// recorded drops what is known of volumes that have left the record.
+// recorded drops what is known of volumes that have left the record. It logs why a member is
+// replaced, which the record forgets once that is done.
 func (w *worker) recorded(before, after fleet.Cluster) {
+	for _, m := range after.Members {
+		if was := before.Member(m.Volume); m.Evict != nil && was != nil && (was.Evict == nil || *was.Evict != *m.Evict) {
+			w.log.Warn("a member is to be replaced", "volume", m.Volume, "why", m.Evict.Why)
+		}
+	}
 	for _, r := range before.Retired {
 		if !after.HasRetired(r.Volume) {
 			w.o.inventory.forget(r.Volume)

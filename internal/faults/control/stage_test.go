@@ -36,7 +36,7 @@ const (
 
 var (
 	fleets = make(chan struct{}, fleetsAtOnce)
-	crash  = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*`)
+	crash  = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*|.*keys differ.*`)
 )
 
 // stage is a running fleet under load, as a test's script sees it.
@@ -91,7 +91,8 @@ func (s *stage) audit() {
 		recoveries += len(h.Record.Openings) - 1
 	}
 	s.Logf("%d recoveries", recoveries)
-	// The simulation restarts what crashes, which would hide it. `go test -race` reaches every part.
+	// A part that crashed, or a copy that diverged, is soon mended and so hidden. `go test -race`
+	// reaches every part.
 	for _, pattern := range []string{"logs/*.log", "machines/*/agent/logs/*.log"} {
 		for _, log := range must(filepath.Glob(filepath.Join(s.Fleet.Dir, pattern)))(s) {
 			text, _ := os.ReadFile(log) // an agent may have just removed it

@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -19,6 +18,7 @@ import (
 	"requorum/internal/api"
 	"requorum/internal/drill"
 	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
 	"requorum/internal/sim"
 )
 
@@ -221,18 +221,42 @@ func TestOperatorsRace(t *testing.T) {
 			count++
 		}
 		require.Greater(s, count, 1, "operators that acted on one cluster")
-		for _, name := range s.Clusters("") {
-			s.eventually(func() error {
-				r, machines := s.record(name), map[fleet.MachineID]bool{}
-				for _, m := range r.Members {
-					machines[m.Machine] = true
-				}
-				if !r.Settled() || len(machines) != len(r.Members) {
-					text, _ := json.Marshal(r.Members)
-					return fmt.Errorf("%s is not on three machines: %s", name, text)
-				}
-				return nil
-			})
-		}
+		s.spread()
 	})
+}
+
+// Two operators with different views may each choose the same machine. Here the test is the rival.
+func TestTwoMembersThatLandOnOneMachineAreSpreadAgain(t *testing.T) {
+	play(t, oneCluster, func(s *stage) {
+		was := s.record("a")
+		var moved sync.Map
+		s.lose(func(c call) bool {
+			if e := c.effect(); c.Moment == before && e.kind == "attach" && was.Member(e.volume) != nil {
+				v, err := s.Fleet.Scheduler().Do(s.ctx, orchestrator.Call{Verb: orchestrator.Attach, Volume: e.volume, Machine: was.Members[2].Machine}, nil)
+				moved.Store(v.Machine, err)
+			}
+			return false
+		})
+		s.kill(sim.Keep, string(was.Members[0].Machine), string(was.Members[1].Machine))
+		s.recovered(was)
+		s.spread()
+		err, shared := moved.Load(was.Members[2].Machine)
+		require.True(s, shared && err == nil, "no volume went to the survivor's machine: %v", err)
+	})
+}
+
+// spread waits until every cluster is whole, with a machine for each member.
+func (s *stage) spread() {
+	for _, name := range s.Clusters("") {
+		s.eventually(func() error {
+			r, machines := s.record(name), map[fleet.MachineID]bool{}
+			for _, m := range r.Members {
+				machines[m.Machine] = true
+			}
+			if len(machines) != r.Spec.Members {
+				return fmt.Errorf("%s is on %v", name, machines)
+			}
+			return s.isWhole(name)
+		})
+	}
 }

@@ -101,6 +101,8 @@ func vet(c fleet.Case, w fleet.Witness) *fleet.Refusal {
 		return fleet.Refuse(fleet.Empty, "the storage system says that it is destroyed")
 	case w.Testimony == nil:
 		return fleet.Refuse(fleet.OutOfReach, "it has not testified")
+	case w.Crashing && w.Failure != nil:
+		return fleet.Refuse(fleet.Unchecked, "it could not be rewritten, and will be tried again: %s", w.Failure.Detail)
 	case w.Crashing:
 		return fleet.Refuse(fleet.Unchecked, "its member crashes at each start, and will be tried again")
 	case w.Unsound:

@@ -59,8 +59,10 @@ type Witness struct {
 	Member MemberID `json:"member"`
 	// Unsound is set if its data was found to differ from the other members'.
 	Unsound bool `json:"unsound,omitempty"`
-	// Crashing is set while its member is taken to crash at each start, so that it is no source.
-	Crashing bool `json:"crashing,omitempty"`
+	// Crashing is set while its member is taken to fail at each start, so that it is no source.
+	// Failure is why, if it is its rewrite that fails.
+	Crashing bool     `json:"crashing,omitempty"`
+	Failure  *Refusal `json:"failure,omitempty"`
 	// Gone is set if the storage system says that the volume is destroyed.
 	Gone bool `json:"gone,omitempty"`
 	// Testimony is nil if the volume is gone or out of reach.

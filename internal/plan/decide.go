@@ -44,15 +44,21 @@ func (p *planner) closing() {
 	}
 }
 
-// rests reports whether a member is left out because it kept crashing in an abandoned generation.
-// Its database may be damaged more deeply than an agent reads, and its log is likely the freshest, so
+// rests reports whether a member is left out because it kept crashing in an abandoned generation, or
+// could not be rewritten for it. Its volume may be full, say, and its log is likely the freshest, so
 // it would be the source for ever. The cause may also pass, so it is tried again, ever less often.
 func (p *planner) rests(m fleet.Member) bool {
 	c, agent := p.Cluster, p.Volumes[m.Volume].Agent
-	if c.Generation == c.Opened || agent == nil || agent.Crashes < crashLoop {
+	if c.Generation == c.Opened || agent == nil || agent.Crashes < crashLoop && !p.unwritable(m) {
 		return false
 	}
 	return c.Override != nil || !p.lasted("resting", m.Volume, true, firstRest<<min(c.Generation-c.Opened-1, restDoublings))
+}
+
+// unwritable reports whether the member's rewrite has gone on failing, with no finding about its data.
+func (p *planner) unwritable(m fleet.Member) bool {
+	failure := p.Volumes[m.Volume].RewriteFailed
+	return p.lasted("unwritable", m.Volume, failure != nil && !definite(failure.Reason), replaceGrace/2)
 }
 
 // evidence assembles the case. Among equally fresh logs the first wins, so the volumes that could
@@ -76,7 +82,9 @@ func (p *planner) evidence() fleet.Case {
 	}
 	for _, m := range slices.SortedStableFunc(slices.Values(c.Members), func(a, b fleet.Member) int { return cmp.Compare(rank(a), rank(b)) }) {
 		w := fleet.Witness{Volume: m.Volume, Member: m.Former, Unsound: m.Evict != nil && m.Evict.Unsound, Testimony: p.Volumes[m.Volume].testimony()}
-		w.Crashing, w.Gone = slices.Contains(p.resting, m), p.gone(m.Volume)
+		if w.Crashing, w.Gone = slices.Contains(p.resting, m), p.gone(m.Volume); w.Crashing {
+			w.Failure = p.Volumes[m.Volume].RewriteFailed
+		}
 		if c.Generation == c.Opened {
 			w.Member, all.Floors[m.ID] = m.ID, p.floor(m)
 		}

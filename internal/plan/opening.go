@@ -15,6 +15,7 @@ const fewestCopies, enoughCopies = 2, 3
 // opening boots the source and the joiners together, joins them one at a time, and opens the gates
 // once enough copies vote. No client has seen the generation, so any trouble abandons it.
 func (p *planner) opening(quorum *api.MemberState) {
+	p.members(p.unwritable) // timed from now, in case the generation is abandoned
 	if why := p.spoiled(quorum); why != "" {
 		p.close(why)
 		return

@@ -325,3 +325,26 @@ func TestVolumesThatDoNotTestifyAreWaitedForTogether(t *testing.T) {
 	s.after(replaceGrace)
 	require.Equal(t, Blocked, s.last.Verdict)
 }
+
+func TestVolumesThatAreAllFullBlockAndSayWhy(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Phase = fleet.Closing
+	for n := 1; n <= 3; n++ {
+		s.testify(n, 10, 1)
+	}
+	s.next()
+	for n := 1; n <= 3; n++ {
+		s.see(n, func(v *Seen) { v.RewriteFailed = fleet.Refuse(fleet.Unchecked, "no space left on device") })
+	}
+	s.after(replaceGrace)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+	for n := 1; n <= 3; n++ {
+		s.see(n, func(v *Seen) { v.TestifiedAt, v.Testimony.SealedThrough = s.Now, 2 })
+	}
+	s.next()
+	require.Equal(t, Blocked, s.last.Verdict)
+	require.Contains(t, s.last.Problems[vol(2)].Detail, "no space left")
+
+	s.after(firstRest)
+	require.NotNil(t, s.last.Certificate, "room may have been made")
+}

@@ -41,7 +41,7 @@ func (p *planner) opening(quorum *api.MemberState) {
 		p.advance(m, class)
 	}
 	p.staff()
-	want := 1
+	want := max(fewestCopies, min(enoughCopies, survivors, p.Cluster.Origin.Copies))
 	if quorum == nil {
 		p.conclude("Generation %d waits for its source, %s, to start.", p.Cluster.Generation, p.Cluster.Origin.Source)
 		return

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/fleet"
@@ -30,9 +31,10 @@ const (
 	NoDatabase  Damage = "no-database"
 	BadManifest Damage = "bad-manifest"
 	NoManifest  Damage = "no-manifest"
+	WrongValue  Damage = "wrong-value" // changes one preloaded value, and leaves the database well formed
 )
 
-var damages = []Damage{FlipLog, TearLog, CutLog, NoLog, BadDatabase, NoDatabase, BadManifest, NoManifest}
+var damages = []Damage{FlipLog, TearLog, CutLog, NoLog, BadDatabase, NoDatabase, BadManifest, NoManifest, WrongValue}
 
 // exitWait bounds the wait for a signal to take effect.
 const exitWait = 10 * time.Second
@@ -55,6 +57,8 @@ func (k Damage) Apply(dir string) error {
 		return os.Remove(volume.ManifestPath(dir))
 	case BadDatabase:
 		return edit(database, invert)
+	case WrongValue:
+		return alterValue(database)
 	case BadManifest:
 		return edit(volume.ManifestPath(dir), invert)
 	}
@@ -73,6 +77,25 @@ func (k Damage) Apply(dir string) error {
 			clear(used[len(used)/2:])
 		}
 	})
+}
+
+func alterValue(database string) error {
+	db, err := bbolt.Open(database, 0, &bbolt.Options{Timeout: exitWait, NoFreelistSync: true})
+	if err != nil {
+		return err
+	}
+	return errors.Join(db.Update(func(tx *bbolt.Tx) error {
+		keys := tx.Bucket([]byte("key"))
+		cursor := keys.Cursor()
+		for k, record := cursor.First(); k != nil; k, record = cursor.Next() {
+			if bytes.Contains(record, []byte("preload/")) {
+				record = bytes.Clone(record)
+				record[len(record)-1]++ // a record ends with its value
+				return keys.Put(k, record)
+			}
+		}
+		return fmt.Errorf("%s has no preloaded key yet", database)
+	}), db.Close())
 }
 
 // edit changes a file in place, so that a process that has it open sees the change.

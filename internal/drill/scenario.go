@@ -114,6 +114,8 @@ const (
 	AwaitWhole Action = "whole"
 	// Override is AwaitBlocked, and then accepts each one's plan.
 	Override Action = "override"
+	// Rebalance turns rebalancing on, and waits until each is whole with no majority in one zone.
+	Rebalance Action = "rebalance"
 )
 
 // The ways to choose a cluster's members. A zone, rack or machine chooses those in it.
@@ -180,7 +182,9 @@ func (s Step) onDisk() bool {
 	return slices.Contains([]Action{Wipe, Delete, Save, Rollback, Copy, Swap, Corrupt}, s.Do)
 }
 
-func (s Step) byPerson() bool { return s.Do == AwaitBlocked || s.Do == AwaitWhole || s.Do == Override }
+func (s Step) byPerson() bool {
+	return slices.Contains([]Action{AwaitBlocked, AwaitWhole, Override, Rebalance}, s.Do)
+}
 
 // perCluster reports whether the step acts on each cluster of its group, and not once.
 func (s Step) perCluster() bool { return s.Target == "" && s.Do != Slow && s.Func == nil }

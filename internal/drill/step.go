@@ -230,6 +230,10 @@ func (d *Drill) attend(ctx context.Context, s Step, c *cluster) error {
 	switch s.Do {
 	case Override:
 		return d.Override(ctx, c.spec.Name, s.ConfirmedStopped)
+	case Rebalance:
+		if err := d.rebalance(ctx, c); err != nil {
+			return err
+		}
 	case AwaitBlocked:
 		_, err := d.awaitBlocked(ctx, c)
 		return err

@@ -117,7 +117,7 @@ func TestConcurrentCallsLeaveOneTenantKey(t *testing.T) {
 	require.NoError(t, err)
 	creds, err := pki.Load(pki.Dir(filepath.Dir(tenant.Cert)))
 	require.NoError(t, err)
-	require.Equal(t, pki.Identity{Role: pki.Tenant, Name: "billing"}, creds.Identity)
+	require.Equal(t, pki.TenantOf("billing", bed.Record("billing").UID), creds.Identity)
 
 	_, err = client.Tenant(t.Context(), "../admin")
 	require.Equal(t, fleet.Invalid, fleet.ReasonOf(err))

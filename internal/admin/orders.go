@@ -65,7 +65,7 @@ func (s *Server) replace(ctx context.Context, req api.ReplaceRequest) (rpc.None,
 func evict(c *fleet.Cluster, req api.ReplaceRequest, by string) (changed bool, err error) {
 	m := c.Member(req.Volume)
 	trusted := func(other fleet.Member) bool {
-		return other.Volume != req.Volume && other.Role == fleet.Voter && (other.Evict == nil || !other.Evict.Unsound)
+		return other.Volume != req.Volume && other.Role == fleet.Voter && !other.Unsound() && (m.Side == 0 || other.Side != m.Side)
 	}
 	switch {
 	case m == nil:
@@ -79,7 +79,11 @@ func evict(c *fleet.Cluster, req api.ReplaceRequest, by string) (changed bool, e
 	case req.WrongData && !slices.ContainsFunc(c.Members, trusted):
 		return false, fleet.Refuse(fleet.Mismatch, "%s is the last copy of %s that has not been called wrong", req.Volume, c.Spec.Name)
 	}
-	m.Evict = &fleet.Eviction{Why: by + " asked: " + req.Reason, Unsound: req.WrongData}
+	if why := by + " asked: " + req.Reason; req.WrongData {
+		c.Condemn(req.Volume, why)
+	} else {
+		m.Evict = &fleet.Eviction{Why: why}
+	}
 	return true, nil
 }
 

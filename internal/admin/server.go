@@ -137,14 +137,15 @@ func (s *Server) history(ctx context.Context, name fleet.ClusterName) (api.Histo
 }
 
 func (s *Server) admitTenant(ctx context.Context, req api.TenantRequest) (api.TenantReply, error) {
-	if _, err := s.get(ctx, req.Cluster); err != nil {
+	record, err := s.get(ctx, req.Cluster)
+	if err != nil {
 		return api.TenantReply{}, err
 	}
 	endpoint, err := s.Scheduler.Endpoint(ctx, req.Cluster)
 	if err != nil {
 		return api.TenantReply{}, fmt.Errorf("asking the scheduler for the address of %s: %w", req.Cluster, err)
 	}
-	signed, err := s.Authority.Sign(req.PublicKey, pki.Identity{Role: pki.Tenant, Name: string(req.Cluster)})
+	signed, err := s.Authority.Sign(req.PublicKey, pki.TenantOf(req.Cluster, record.UID))
 	return api.TenantReply{Endpoint: endpoint, Signed: signed}, err
 }
 

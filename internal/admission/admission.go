@@ -20,7 +20,7 @@ const (
 )
 
 func (c Class) String() string {
-	return [...]string{"none", "down", "hedge", "no-spare", "repair", "background"}[c]
+	return [...]string{"none", "down", "hedge", "no-spare", "repair", "background"}[max(c, 0)]
 }
 
 const (
@@ -54,13 +54,10 @@ func (r Rank) Compare(other Rank) int {
 	return cmp.Or(cmp.Compare(r.Class, other.Class), cmp.Compare(other.Priority, r.Priority))
 }
 
-// Rank returns the request's rank now. One that has climbed past the top class leads it.
+// Rank returns the request's rank now. It goes on climbing past the top class, so that those
+// that have waited about as long keep their order of priority.
 func (r Request) Rank(now time.Time) Rank {
-	class := r.Class - Class(now.Sub(r.Queued)/ageing)
-	if class < Down {
-		return Rank{Down, int(^uint(0) >> 1)}
-	}
-	return Rank{class, r.Priority}
+	return Rank{r.Class - Class(now.Sub(r.Queued)/ageing), r.Priority}
 }
 
 // Compare is negative if r goes before other.

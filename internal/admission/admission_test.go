@@ -40,6 +40,11 @@ func TestNothingStarves(t *testing.T) {
 	}
 }
 
+func TestALongQueueKeepsItsOrderOfPriority(t *testing.T) {
+	older, dearer := request(Down, 0, time.Hour, 3*ageing+time.Second), request(Down, 1, time.Minute, 3*ageing)
+	require.Negative(t, dearer.Compare(older, now))
+}
+
 func TestAdmits(t *testing.T) {
 	first := request(NoSpare, 1, 0, 0)
 	for name, c := range map[string]struct {

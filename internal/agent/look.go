@@ -141,6 +141,9 @@ func (a *agent) look(ctx context.Context, ref api.VolumeRef) (api.VolumeState, e
 	}
 	a.locked(func() {
 		state.Running, state.Crashes = s.running(), s.crashes
+		if s.proc != nil {
+			state.Tuning = s.proc.Tuning
+		}
 		if state.Fault == nil && s.fault != nil {
 			state.Fault = s.fault.refusal
 		}

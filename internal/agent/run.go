@@ -211,11 +211,19 @@ func (a *agent) processOf(id fleet.Identity) (*process, error) {
 }
 
 // restartNow kills a member, and returns when it is dead. It is then restarted like one that crashed.
-func (a *agent) restartNow(ctx context.Context, id fleet.Identity) (none rpc.None, _ error) {
+func (a *agent) restartNow(ctx context.Context, permit api.Permit) (none rpc.None, _ error) {
+	id := permit.Identity
 	p, err := a.processOf(id)
 	if err != nil {
 		return none, err
+	} else if p.Starts != permit.Starts {
+		return none, fleet.Refuse(fleet.Mismatch, "member %s is at start %d, not %d", id.Member, p.Starts, permit.Starts)
 	}
+	a.locked(func() {
+		if s := a.slots[id.Volume]; s != nil && s.proc == p && s.watch != nil && s.watch.Tuning != permit.Tuning {
+			s.watch.Tuning, s.crashes = permit.Tuning, 0 // a row of new specs is no crash loop
+		}
+	})
 	slog.Warn("killing the member", "volume", id.Volume, "why", rpc.Caller(ctx).String()+" asked for a restart")
 	p.kill()
 	select {

@@ -77,7 +77,10 @@ func TestAMemberOutlivesItsAgentAndIsRestartedByTheNext(t *testing.T) {
 
 	for crashes, crash := range []func(){
 		func() { c.signal(syscall.SIGKILL) }, func() { c.signal(syscall.SIGTERM) },
-		func() { c.signal(syscall.SIGSTOP); must(c.machine, api.Restart, c.id) },
+		func() {
+			c.signal(syscall.SIGSTOP)
+			must(c.machine, api.Restart, api.Permit{Identity: c.id, Starts: c.look().Starts})
+		},
 	} {
 		stop, starts := c.load(), c.look().Starts
 		crash()
@@ -87,7 +90,7 @@ func TestAMemberOutlivesItsAgentAndIsRestartedByTheNext(t *testing.T) {
 		require.EqualValues(t, crashes+2, c.look().Starts)
 		require.Positive(t, c.look().Crashes)
 	}
-	_, err := call(c.machine, api.Restart, identity("shop", 1, 2))
+	_, err := call(c.machine, api.Restart, api.Permit{Identity: identity("shop", 1, 2)})
 	refused(t, fleet.Mismatch, err)
 }
 

@@ -10,7 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
+	"requorum/internal/volume"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	maxLineBytes              = 1 << 10
 	// leftoverLife is how long the log and certificate of a departed member are kept.
 	leftoverLife = 24 * time.Hour
+	// supersededLife is how long people have to examine the damaged data that an override replaced.
+	supersededLife, supersededEvery = 7 * 24 * time.Hour, time.Hour
 )
 
 func (a *agent) logDir() string { return filepath.Join(a.Machine.State(), "logs") }
@@ -51,6 +55,12 @@ func (a *agent) sweep() {
 				slog.Warn("can't tidy the agent's directory", "err", err)
 			}
 		}
+	}
+}
+
+func sweepVolume(s *slot) {
+	if err := etcddir.RemoveSuperseded(volume.DataDir(s.dir), time.Now().Add(-supersededLife)); err != nil {
+		slog.Warn("can't tidy a volume", "volume", s.id, "err", err)
 	}
 }
 

@@ -127,7 +127,7 @@ func (c *tenant) replaceWith(dir string) {
 }
 
 func (c *tenant) client() *clientv3.Client {
-	creds := c.credentials(pki.Identity{Role: pki.Tenant, Name: string(c.id.Volume.Cluster())})
+	creds := c.credentials(pki.TenantOf(c.id.Volume.Cluster(), c.id.UID))
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{c.at.ClientURL()}, TLS: creds.Client(pki.Member), Logger: zap.NewNop()})
 	require.NoError(c.t, err)
 	return client

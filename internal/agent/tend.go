@@ -23,6 +23,7 @@ const (
 // hangs stops this loop and nothing else.
 func (a *agent) tend(ctx context.Context, s *slot) {
 	var known os.FileInfo
+	var swept time.Time
 	for s.check.wait(ctx) {
 		var p *process
 		a.locked(func() { p, s.glancing = s.proc, time.Now() })
@@ -41,6 +42,10 @@ func (a *agent) tend(ctx context.Context, s *slot) {
 		}
 		a.locked(func() { s.glancing = time.Time{} })
 		a.recheck(ctx, s)
+		if p != nil && time.Since(swept) > supersededEvery {
+			swept = time.Now()
+			go sweepVolume(s)
+		}
 	}
 }
 

@@ -26,9 +26,9 @@ var (
 	RenewNow = rpc.New[rpc.None, rpc.None]("agent/renew", pki.Operator)
 	// AskReport returns a full report, from memory.
 	AskReport = rpc.New[rpc.None, Report]("agent/report", pki.Operator)
-	// Restart kills a running member, and returns when it is dead. The agent then restarts it as it
-	// does one that crashed. Each call that finds the member running kills it again.
-	Restart = rpc.New[fleet.Identity, rpc.None]("agent/restart", pki.Operator)
+	// Restart kills the process that has the permit's start count, and returns when it is dead. The
+	// agent then restarts it as it does one that crashed, with the permit's tuning.
+	Restart = rpc.New[Permit, rpc.None]("agent/restart", pki.Operator)
 	// FollowFloors is another agent's stream, read with Open and a json.Decoder. It has the floors of
 	// this machine's members of those clusters, at once and then every second that they change.
 	FollowFloors = rpc.New[[]fleet.ClusterUID, map[fleet.ClusterUID]fleet.Floors]("agent/floors", pki.Agent)
@@ -52,6 +52,8 @@ type VolumeState struct {
 	SealedThrough fleet.Generation `json:"sealedThrough,omitempty"`
 	// Running is set while there is a process, even a paused one, or the agent is about to restart it.
 	Running bool `json:"running,omitempty"`
+	// Tuning is what the running member was started with.
+	Tuning fleet.Tuning `json:"tuning,omitzero"`
 	// Crashes counts the member's exits since it last ran for a while.
 	Crashes int `json:"crashes,omitempty"`
 	// Fault is why the last start or restart was refused: Empty, Damaged, Foreign, RolledBack or
@@ -163,8 +165,10 @@ type VolumeHint struct {
 	Fault   fleet.Reason `json:"fault,omitempty"`
 	Floor   fleet.Floor  `json:"floor,omitzero"`
 	Bytes   int64        `json:"bytes,omitempty"`
-	// Latency is how long its disk lately took to sync, or has been stuck on one.
+	// Latency and Lagging are as in MemberState. Tuning is what the member was started with.
 	Latency time.Duration `json:"latency,omitempty"`
+	Lagging bool          `json:"lagging,omitempty"`
+	Tuning  fleet.Tuning  `json:"tuning,omitzero"`
 }
 
 // LeaseRequest names the members on the calling machine.

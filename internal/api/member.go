@@ -16,6 +16,8 @@ var (
 	Propose = rpc.New[ProposeRequest, rpc.None]("member/propose", pki.Operator)
 	// HandOver asks the leader to pass leadership on.
 	HandOver = rpc.New[HandOverRequest, rpc.None]("member/hand-over", pki.Operator)
+	// Bar shuts the member's gate for as long as its process lives. It goes on voting.
+	Bar = rpc.New[fleet.Identity, rpc.None]("member/bar", pki.Operator)
 	// Hash hashes the keys at a revision; at the current one if that is zero.
 	Hash = rpc.New[HashRequest, HashReply]("member/hash", pki.Operator)
 	// Ready is the load balancer's probe.
@@ -50,8 +52,14 @@ type MemberState struct {
 	Floor fleet.Floor `json:"floor,omitzero"`
 	// Bytes is the size of its database plus any snapshot that it is receiving.
 	Bytes int64 `json:"bytes,omitempty"`
-	// Latency is how long its disk lately took to sync, or has been stuck on one.
+	// Latency is the longest that it has lately had to wait: for a sync, for the CPU, or to apply an entry.
 	Latency time.Duration `json:"latency,omitempty"`
+	// Laggards are the voters that have for a second acknowledged none of this leader's entries.
+	Laggards []fleet.MemberID `json:"laggards,omitempty"`
+	// Lagging is set if there are any, or if the member has for as long applied nothing that it could.
+	Lagging bool `json:"lagging,omitempty"`
+	// Barred is set once its gate is shut for good.
+	Barred bool `json:"barred,omitempty"`
 }
 
 // ProposeRequest is refused with NotLeader, Mismatch (the membership is not Proposal.From), Busy

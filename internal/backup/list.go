@@ -72,7 +72,16 @@ func (s *Store) Prune(ctx context.Context, c Cluster, keep int) error {
 			doomed = append(doomed, key)
 		}
 	}
-	for _, key := range doomed {
+	return s.remove(ctx, doomed...)
+}
+
+// Delete removes one backup, if it is there.
+func (s *Store) Delete(ctx context.Context, b fleet.Backup) error {
+	return s.remove(ctx, b.Key+recordSuffix, b.Key)
+}
+
+func (s *Store) remove(ctx context.Context, keys ...string) error {
+	for _, key := range keys {
 		if err := s.bucket.Delete(ctx, key); err != nil && gcerrors.Code(err) != gcerrors.NotFound {
 			return err
 		}

@@ -51,7 +51,7 @@ func Rewrite(dataDir string, t Target) error {
 		return err
 	}
 	if !whole {
-		staged = memberDir(live + ".before-" + t.IDs.Member.String())
+		staged = memberDir(filepath.Join(dataDir, supersededPrefix) + t.IDs.Member.String())
 	}
 	if err := staged.build(t, from, os.Link); err != nil {
 		return errors.Join(err, os.RemoveAll(string(staged)))

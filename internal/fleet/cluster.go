@@ -104,8 +104,21 @@ type Member struct {
 	Machine MachineID `json:"machine,omitempty"`
 	Address Address   `json:"address,omitzero"`
 	Starts  Starts    `json:"starts,omitempty"`
+	// Copied is set from when it is given the leader's database until that is found equal to all the
+	// others. Meanwhile, that it agrees with the leader shows nothing.
+	Copied bool `json:"copied,omitempty"`
+	// Side is, during a dispute, the same number for all whose keys are the same. Zero is unknown.
+	Side int `json:"side,omitempty"`
+	// CutOff is the last time that a leader was moved for its sake.
+	CutOff CutOff `json:"cutOff,omitzero"`
 	// Evict asks for the member to be replaced.
 	Evict *Eviction `json:"evict,omitempty"`
+}
+
+// CutOff says that a follower and a leader could not exchange entries.
+type CutOff struct {
+	From MemberID  `json:"from"`
+	At   time.Time `json:"at"`
 }
 
 // Eviction asks the planner to replace a member: add a learner, catch it up, remove, promote.
@@ -113,7 +126,7 @@ type Eviction struct {
 	Why string `json:"why"`
 	// To is the zone, rack or machine for its replacement; empty for the best place.
 	To string `json:"to,omitempty"`
-	// Unsound means that its data is wrong: it is stopped at once, and is never a source.
+	// Unsound means that its data is wrong: it answers no client, and is never a source.
 	Unsound bool `json:"unsound,omitempty"`
 }
 

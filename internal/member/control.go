@@ -11,6 +11,7 @@ import (
 
 	"requorum/internal/api"
 	"requorum/internal/fleet"
+	"requorum/internal/rpc"
 )
 
 // hashWait is how long a member may take to reach the revision that it is asked to hash.
@@ -23,6 +24,7 @@ func (m *member) controlCalls() http.Handler {
 	api.PushLease.Handle(mux, m.takeLease)
 	api.Propose.Handle(mux, m.propose)
 	api.HandOver.Handle(mux, m.handOver)
+	api.Bar.Handle(mux, m.bar)
 	api.Hash.Handle(mux, m.hash)
 	api.Ready.Handle(mux, m.ready)
 	api.SnapshotMember.HandleStream(mux, m.snapshot)
@@ -40,7 +42,9 @@ func (m *member) state() api.MemberState {
 		Commit: fleet.Index(m.node.CommittedIndex()), Applied: fleet.Index(m.node.AppliedIndex()),
 	}
 	s.NoSpace = slices.ContainsFunc(m.node.Alarms(), func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_NOSPACE })
+	s.Barred = m.gate.Barred()
 	m.disk.describe(m.node, &s)
+	m.pulse.describe(&s)
 	return s
 }
 
@@ -71,13 +75,14 @@ func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseW
 	}
 	out := json.NewEncoder(w)
 	for ctx.Err() == nil {
-		changed, due := m.gate.Changed(), time.After(untilChore())
+		changed, due := m.gate.Changed(), time.Now().Add(untilChore())
 		if out.Encode(m.state()) != nil || http.NewResponseController(w).Flush() != nil {
 			panic(http.ErrAbortHandler)
 		}
 		select {
 		case <-changed:
-		case <-due:
+		case <-time.After(time.Until(due)):
+			m.pulse.beat(due)
 		case <-ctx.Done():
 		}
 	}
@@ -89,6 +94,13 @@ func (m *member) ready(ctx context.Context, req api.ReadyRequest) (bool, error) 
 		return false, fleet.Refuse(fleet.Mismatch, "this is a member of %s, not of %s", own, req.Cluster)
 	}
 	return m.gate.Await(ctx, req.Wait) == nil, nil
+}
+
+func (m *member) bar(_ context.Context, id fleet.Identity) (none rpc.None, err error) {
+	if err = m.expect(id); err == nil {
+		m.gate.Bar()
+	}
+	return none, err
 }
 
 func (m *member) hash(ctx context.Context, req api.HashRequest) (api.HashReply, error) {

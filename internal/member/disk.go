@@ -30,12 +30,13 @@ type disk struct {
 	// reading is closed when the reading in progress ends.
 	reading chan struct{}
 	// waiting is when that reading began to wait for a sync, if it does.
-	waiting  api.Uptime
-	backend  backend.Backend
-	bytes    int64
-	revision fleet.Revision
-	floor    fleet.Floor
-	syncs    syncTimes
+	waiting   api.Uptime
+	backend   backend.Backend
+	bytes     int64
+	revision  fleet.Revision
+	floor     fleet.Floor
+	syncs     syncTimes
+	followers followers
 }
 
 // describe fills in what the disk says. It waits only a moment, since the disk may hang, and the
@@ -55,6 +56,7 @@ func (d *disk) describe(n *node, s *api.MemberState) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s.Floor, s.Revision, s.Bytes, s.Latency = d.floor, d.revision, d.bytes+d.receiving.Load(), d.syncs.mean
+	s.Laggards = d.followers.laggards()
 	if d.waiting != 0 {
 		s.Latency = max(s.Latency, api.Now().Sub(d.waiting))
 	}
@@ -76,6 +78,7 @@ func (d *disk) read(n *node) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.syncs.update()
+	d.followers = d.followers.after(status)
 	// An earlier entry has Raft's current term, so this one has too. Until etcd's first sync, the
 	// log may end in what a killed process wrote and never synced.
 	if status.GetTerm() == term && d.syncs.count > 0 {

@@ -387,7 +387,7 @@ func TestEachPortAdmitsOnlyItsOwn(t *testing.T) {
 	}
 	peer, err := pki.Load(p.Credentials)
 	require.NoError(t, err)
-	operator, strangers := c.issue(pki.Operator, "op1"), []*pki.Credentials{c.issue(pki.Tenant, "bank"), c.issue(pki.Member, "bank"), c.issue(pki.Agent, "m1")}
+	operator, strangers := c.issue(pki.Operator, "op1"), []*pki.Credentials{c.issue(pki.Tenant, "bank"), c.issue(pki.Tenant, pki.TenantOf("shop", "deleted").Name), c.issue(pki.Member, "bank"), c.issue(pki.Agent, "m1")}
 	require.NoError(t, get(peer, p.Address.PeerURL()+"/members"))
 	for _, creds := range append(strangers, c.tenant, operator) {
 		require.Error(t, get(creds, p.Address.PeerURL()+"/members"), creds.Identity)

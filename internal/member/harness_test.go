@@ -74,7 +74,7 @@ func newCluster(t testing.TB) *cluster {
 	require.NoError(t, err)
 	c.agent = rpc.NewClient(c.issue(pki.Agent, "m0"), pki.Member)
 	c.operator = rpc.NewClient(c.issue(pki.Operator, "op0"), pki.Member)
-	c.tenant = c.issue(pki.Tenant, "shop")
+	c.tenant = c.issue(pki.Tenant, pki.TenantOf("shop", testUID).Name)
 	return c
 }
 

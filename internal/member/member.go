@@ -37,6 +37,7 @@ type member struct {
 	node   *node
 	gate   *gate.Gate
 	disk   disk
+	pulse  pulse
 	// booted is closed when node may be used.
 	booted    chan struct{}
 	proposing atomic.Bool
@@ -190,5 +191,8 @@ func (c Config) dataDir() string { return volume.DataDir(c.Volume) }
 
 // holder is the identity of this cluster's members or of its tenant.
 func (c Config) holder(role pki.Role) pki.Identity {
+	if role == pki.Tenant {
+		return pki.TenantOf(c.Identity.Volume.Cluster(), c.Identity.UID)
+	}
 	return pki.Identity{Role: role, Name: string(c.Identity.Volume.Cluster())}
 }

@@ -80,9 +80,9 @@ func (o *Operator) checkpointFloors(ctx context.Context) {
 				batch[r.UID] = o.hints.floorsOf(r.UID)
 			}
 		}
-		for uid, name := range before { // deleted since the last round
+		for uid := range before { // deleted since the last round
 			o.hints.forgetFloors(uid)
-			o.crew.forget(name)
+			o.crew.forget(uid)
 		}
 		before = now
 		if err := o.store.CheckpointFloors(ctx, batch); err != nil && ctx.Err() == nil {

@@ -5,50 +5,101 @@ import (
 	"time"
 
 	"requorum/internal/fleet"
+	"requorum/internal/ledger"
 	"requorum/internal/plan"
 )
 
 const (
-	// Each operator moves members of at most this many clusters at once, or one in relocateShare.
-	relocateAtOnce, relocateShare = 4, 50
+	// Each operator moves or restarts members of at most this many clusters at once, or one in disturbShare.
+	disturbAtOnce, disturbShare = 4, 50
 	// compareEvery is how often a cluster's copies are compared when nothing has changed.
 	compareEvery = 6 * time.Hour
 	// compareAtOnce bounds the clusters that wait to be compared.
 	compareAtOnce = 64
-	// compareRetry is the pause after a comparison, which may have shown nothing.
-	compareRetry = 10 * time.Second
+	// After a comparison comes a rest of compareRest, plus compareShare times as long as it took.
+	compareRest, compareShare = 2 * time.Second, 10
+	// incidentLimit is how long one cluster's trouble holds optional work back. One that can't be
+	// mended must not keep the rest from being backed up and made safer.
+	incidentLimit = 10 * time.Minute
+	// steadyAfter is how long after an incident, or a machine's return, members stay where they are.
+	steadyAfter = 10 * time.Second
 )
 
-func (c *crew) choresFor(name fleet.ClusterName) plan.Chores { return (*c.chores.Load())[name] }
+// comparison is when a cluster's last one ended, and how long it took.
+type comparison struct {
+	at   time.Time
+	took time.Duration
+}
+
+// troubles follows incidents from one review to the next.
+type troubles struct {
+	since  map[fleet.ClusterUID]time.Time
+	silent int
+	// last is when a cluster was last short of voters, or the silent machines changed in number.
+	last time.Time
+}
+
+// weigh says whether no cluster is down, and whether none has been short of voters for a while.
+func (t *troubles) weigh(now time.Time, records []ledger.Record, machines map[fleet.MachineID]plan.Machine, survey func(fleet.Cluster) survey) (calm, steady bool) {
+	calm, since, silent := true, map[fleet.ClusterUID]time.Time{}, 0
+	for _, r := range records {
+		s := survey(r.Cluster)
+		down := r.Phase != fleet.Open || s.down()
+		if r.Blocked != nil || r.Deleting || r.Opened == 0 || r.Pause.Active(now) || !down && s.absent == 0 {
+			continue
+		}
+		first, known := t.since[r.UID]
+		if !known {
+			first = now
+		}
+		if since[r.UID] = first; now.Sub(first) < incidentLimit {
+			calm = calm && !down
+			if down || s.silent > 0 || known { // a member that restarts in place is soon back
+				t.last = now
+			}
+		}
+	}
+	for _, m := range machines {
+		if m.Silent {
+			silent++
+		}
+	}
+	if silent != t.silent {
+		t.last = now
+	}
+	t.since, t.silent = since, silent
+	return calm, now.Sub(t.last) >= steadyAfter
+}
 
 // review goes through every cluster, and picks the few that get optional work next.
 func (c *crew) review() {
 	records, machines := c.o.store.All(), *c.o.hints.machines.Load()
-	calm, relocating := true, 0
+	calm, steady := c.troubles.weigh(time.Now(), records, machines, c.o.hints.survey)
+	c.calm.Store(calm)
+	c.steady.Store(steady)
+	turns, comparisons := max(disturbAtOnce, len(records)/disturbShare), compareAtOnce
 	for _, r := range records {
-		// A blocked cluster may wait for days, and must not stop the rest from being made safer.
-		if s := c.o.hints.survey(r.Cluster); r.Blocked == nil && !r.Pause.Active(time.Now()) && r.Opened != 0 && (r.Phase != fleet.Open || s.down()) {
-			calm = false
-		}
-		if c.mayWork(r.Cluster) && r.Blocked == nil && slices.ContainsFunc(r.Members, func(m fleet.Member) bool { return m.Evict != nil || m.Role != fleet.Voter }) {
-			relocating++
+		changing := slices.ContainsFunc(r.Members, func(m fleet.Member) bool { return m.Evict != nil || m.Role != fleet.Voter })
+		if changing && r.Blocked == nil && c.mayWork(r.Cluster) {
+			turns--
 		}
 	}
-	c.calm.Store(calm)
-	relocations, comparisons := max(relocateAtOnce, len(records)/relocateShare)-relocating, compareAtOnce
 	chores, rebalance, topology := map[fleet.ClusterName]plan.Chores{}, c.o.store.CachedSettings().Rebalance, plan.NewTopology(machines)
 	for _, r := range records {
-		var todo plan.Chores
 		if !calm || r.Phase != fleet.Open || !c.mayWork(r.Cluster) {
 			continue
 		}
-		if relocations > 0 && r.Settled() && c.o.hints.survey(r.Cluster).serving == r.Spec.Members {
-			if todo.Relocate = topology.Relocation(r.Cluster, rebalance); todo.Relocate != nil {
-				relocations--
-			}
-		}
+		var todo plan.Chores
 		if todo.Compare = comparisons > 0 && c.comparisonDue(r.Cluster); todo.Compare {
 			comparisons--
+		}
+		if s := c.o.hints.survey(r.Cluster); steady && turns > 0 && r.Settled() && s.serving == r.Spec.Members {
+			if todo.Retune = s.mistuned; r.IsVerified() || todo.Compare && r.Dispute == "" {
+				todo.Relocate = topology.Relocation(r.Cluster, rebalance)
+			}
+			if todo.Retune || todo.Relocate != nil {
+				turns--
+			}
 		}
 		if todo != (plan.Chores{}) {
 			chores[r.Spec.Name] = todo
@@ -62,34 +113,36 @@ func (c *crew) comparisonDue(r fleet.Cluster) bool {
 	s := c.o.hints.survey(r)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	last, ever := c.compared[r.Spec.Name]
-	if !r.IsVerified() && s.serving == s.voters && r.Dispute == "" {
-		return time.Since(last) > compareRetry
-	}
+	last, ever := c.compared[r.UID]
 	if !ever {
-		c.compared[r.Spec.Name] = time.Now().Add(-stagger(r.Spec.Name, compareEvery))
+		last.at = time.Now().Add(-stagger(r.Spec.Name, compareEvery) - compareRest)
+		c.compared[r.UID] = last
 	}
-	return ever && time.Since(last) > compareEvery
+	// A change that is under way would soon void the result. One that waits for room may last.
+	if r.AwaitsComparison() && s.serving == s.voters && !r.HasLearner() {
+		return time.Since(last.at) >= compareRest+compareShare*last.took
+	}
+	return time.Since(last.at) > compareEvery
 }
 
 // choresOf returns the chores of the last review that are still to do.
 func (c *crew) choresOf(r fleet.Cluster) plan.Chores {
-	todo := c.choresFor(r.Spec.Name)
+	todo := (*c.chores.Load())[r.Spec.Name]
 	todo.Compare = todo.Compare && c.comparisonDue(r)
-	if !c.calm.Load() {
-		todo.Relocate = nil
+	if !c.steady.Load() {
+		todo.Relocate, todo.Retune = nil, false
 	}
 	return todo
 }
 
-func (c *crew) noteCompared(name fleet.ClusterName) {
+func (c *crew) noteCompared(uid fleet.ClusterUID, began time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.compared[name] = time.Now()
+	c.compared[uid] = comparison{time.Now(), time.Since(began)}
 }
 
-func (c *crew) forget(name fleet.ClusterName) {
+func (c *crew) forget(uid fleet.ClusterUID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	delete(c.compared, name)
+	delete(c.compared, uid)
 }

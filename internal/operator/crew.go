@@ -25,8 +25,11 @@ type crew struct {
 	ctx             context.Context
 	o               *Operator
 	routine, urgent chan struct{}
-	// calm is set while no cluster in the fleet seems to be down or short of voters.
-	calm atomic.Bool
+	// calm is set while no cluster in the fleet seems to be down, and steady once none has been
+	// short of voters either for a while.
+	calm, steady atomic.Bool
+	// troubles is the review's own.
+	troubles troubles
 	// chores are the clusters chosen for optional work.
 	chores atomic.Pointer[map[fleet.ClusterName]plan.Chores]
 	signal chan struct{}
@@ -34,13 +37,13 @@ type crew struct {
 	mu       sync.Mutex
 	woken    map[fleet.ClusterName]struct{}
 	workers  map[fleet.ClusterName]*worker
-	compared map[fleet.ClusterName]time.Time
+	compared map[fleet.ClusterUID]comparison
 }
 
 func newCrew(ctx context.Context, o *Operator) *crew {
 	c := &crew{
 		ctx: ctx, o: o, routine: make(chan struct{}, routineLooks), urgent: make(chan struct{}, urgentLooks), signal: make(chan struct{}, 1),
-		woken: map[fleet.ClusterName]struct{}{}, workers: map[fleet.ClusterName]*worker{}, compared: map[fleet.ClusterName]time.Time{},
+		woken: map[fleet.ClusterName]struct{}{}, workers: map[fleet.ClusterName]*worker{}, compared: map[fleet.ClusterUID]comparison{},
 	}
 	c.chores.Store(new(map[fleet.ClusterName]plan.Chores))
 	return c
@@ -91,6 +94,9 @@ func (c *crew) consider(name fleet.ClusterName) {
 		return
 	}
 	if r, ok := c.o.store.Cached(name); ok && c.mayWork(r.Cluster) && c.needsLook(r.Cluster) {
+		if r.Phase == fleet.Open && r.Blocked == nil && c.o.hints.survey(r.Cluster).stricken() {
+			c.steady.Store(false) // sooner than the next review would
+		}
 		w := newWorker(c.o, name)
 		c.mu.Lock()
 		c.workers[name] = w
@@ -119,13 +125,13 @@ func (c *crew) mayWork(r fleet.Cluster) bool {
 // needsLook reports whether the record or the hints leave any doubt that there is nothing to do.
 func (c *crew) needsLook(r fleet.Cluster) bool {
 	s := c.o.hints.survey(r)
-	if !r.Settled() || s.serving+s.unknown != r.Spec.Members || s.stricken() || s.slowLeader || c.choresOf(r) != (plan.Chores{}) {
+	if !r.Settled() || s.serving+s.unknown != r.Spec.Members || s.stricken() || s.ailing || c.choresOf(r) != (plan.Chores{}) {
 		return true
 	}
 	return slices.ContainsFunc(r.Retired, func(retired fleet.Retired) bool {
 		where := c.o.inventory.volume(retired.Volume)
 		seen := c.o.hints.sighting(where.Machine, retired.Volume)
-		unsealed := seen.Known && seen.Volume != "" && (seen.Running || !seen.Sealed)
+		unsealed := seen.Known && seen.Volume != "" && (seen.Running || seen.UID == r.UID && !seen.Sealed)
 		return unsealed || plan.Deletable(r, retired, where)
 	})
 }

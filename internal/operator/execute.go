@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -115,6 +116,8 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 		w.mu.Unlock()
 	case s.Restart != nil:
 		_, err = ask(ctx, commandTimeout, api.Restart, o.Agents, agent, *s.Restart)
+	case s.Bar != nil:
+		_, err = ask(ctx, commandTimeout, api.Bar, o.Members, member, *s.Bar)
 	case s.Renew:
 		_, err = ask(ctx, commandTimeout, api.RenewNow, o.Agents, agent, rpc.None{})
 	case s.Propose != nil:
@@ -192,18 +195,19 @@ func (w *worker) holdWhileCopying(ctx context.Context, c fleet.Cluster, m fleet.
 }
 
 // compare has the voters hash their keys at one revision. A check that could not run shows nothing.
+// A difference costs a member its place, so it must be found twice.
 func (w *worker) compare(ctx context.Context, c fleet.Cluster, request plan.CompareRequest) error {
-	defer w.o.crew.noteCompared(w.name)
-	replies := make([]api.HashReply, len(request.Members))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, m := range request.Members {
-		group.Go(func() (err error) {
-			replies[i], err = ask(ctx, longTimeout, api.Hash, w.o.Members, m.Address.Control, api.HashRequest{Identity: c.Identity(m), Revision: request.Revision})
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	defer w.o.crew.noteCompared(c.UID, time.Now())
+	replies, err := w.hashes(ctx, c, request)
+	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(replies, func(r api.HashReply) bool { return r != replies[0] }) {
+		if again, err := w.hashes(ctx, c, request); err != nil {
+			return err
+		} else if !slices.Equal(again, replies) {
+			return fleet.Refuse(fleet.Unchecked, "the hashes were %v, and then %v", replies, again)
+		}
 	}
 	found := plan.Comparison{}
 	for i, m := range request.Members {
@@ -213,4 +217,16 @@ func (w *worker) compare(ctx context.Context, c fleet.Cluster, request plan.Comp
 	defer w.mu.Unlock()
 	w.comparison = &found
 	return nil
+}
+
+func (w *worker) hashes(ctx context.Context, c fleet.Cluster, request plan.CompareRequest) ([]api.HashReply, error) {
+	replies := make([]api.HashReply, len(request.Members))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, m := range request.Members {
+		group.Go(func() (err error) {
+			replies[i], err = ask(ctx, longTimeout, api.Hash, w.o.Members, m.Address.Control, api.HashRequest{Identity: c.Identity(m), Revision: request.Revision})
+			return err
+		})
+	}
+	return replies, group.Wait()
 }

@@ -192,10 +192,15 @@ func (h *hints) age(m *report) time.Duration {
 type survey struct {
 	voters, serving, unknown int
 	// absent counts the voters that are known not to run, or whose machines seem to have just died.
-	absent     int
-	noSpace    bool
-	slowLeader bool
-	age        time.Duration
+	absent int
+	// silent counts those of them whose machines are silent.
+	silent int
+	// ailing is set if the leader is slow, or a voter lags or has restarted unseen.
+	ailing bool
+	// mistuned is set if a voter runs with another tuning than the spec's.
+	mistuned bool
+	age      time.Duration
+	noSpace  bool
 }
 
 // down reports whether the hints fail to show a quorum.
@@ -224,7 +229,13 @@ func (h *hints) survey(c fleet.Cluster) (s survey) {
 			s.absent++
 		}
 		s.noSpace = s.noSpace || seen.Known && seen.Serving && seen.NoSpace
-		s.slowLeader = s.slowLeader || seen.Known && seen.Leads && seen.Latency >= plan.SlowLeader
+		if seen.Silent {
+			s.silent++
+		}
+		if seen.Known && seen.Member == m.ID {
+			s.ailing = s.ailing || seen.Leads && seen.Latency >= plan.SlowLeader || seen.Lagging || seen.Floor.Starts > m.Starts
+			s.mistuned = s.mistuned || seen.Serving && seen.Tuning != c.Spec.Tuning
+		}
 	}
 	return s
 }

@@ -122,6 +122,7 @@ func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (l
 	decision := w.decide(seen)
 	pause := w.pace(decision, record.Cluster, urgent)
 	if decision.Forget {
+		w.o.thinBackups(ctx, record.Cluster)
 		ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 		defer cancel()
 		return record, pause, w.o.store.Delete(ctx, record)

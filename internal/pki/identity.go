@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"requorum/internal/fleet"
 )
 
 // Role is what a certificate allows.
@@ -17,7 +19,7 @@ const (
 	Operator Role = "operator" // named op0, op1, ...
 	Agent    Role = "agent"    // named for its machine
 	Member   Role = "member"   // named for its cluster
-	Tenant   Role = "tenant"   // named for its cluster; opens only that cluster's client port
+	Tenant   Role = "tenant"   // see TenantOf
 	Admin    Role = "admin"    // a person who may change things
 	Viewer   Role = "viewer"   // a person who may only read
 	Platform Role = "platform" // the orchestrator's own parts
@@ -29,6 +31,12 @@ const scheme = "requorum"
 type Identity struct {
 	Role Role   `json:"role"`
 	Name string `json:"name"`
+}
+
+// TenantOf is the identity that opens one cluster's client port, and not that of a later cluster
+// with the same name.
+func TenantOf(name fleet.ClusterName, uid fleet.ClusterUID) Identity {
+	return Identity{Tenant, string(name) + "/" + string(uid)}
 }
 
 func (i Identity) String() string { return string(i.Role) + "/" + i.Name }

@@ -1,9 +1,8 @@
 package plan
 
 import (
-	"fmt"
-	"maps"
 	"slices"
+	"time"
 
 	"requorum/internal/admission"
 	"requorum/internal/api"
@@ -11,65 +10,50 @@ import (
 	"requorum/internal/orchestrator"
 )
 
+// retuneGrace is how long every member must have been well before one is restarted by choice.
+const retuneGrace = 2 * time.Second
+
 // Chores is the optional work that a cluster has been given a turn at.
 type Chores struct {
 	Relocate *Relocation
 	Compare  bool
+	// Retune restarts the members that run with another quota or compaction than the spec's.
+	Retune bool
 }
-
-// CompareRequest asks for each member's hash at one revision.
-type CompareRequest struct {
-	Members  []fleet.Member
-	Revision fleet.Revision
-}
-
-// Comparison is the answer of every member that was asked.
-type Comparison map[fleet.MemberID]api.HashReply
 
 // doChores starts optional work in a cluster that has a quorum.
-func (p *planner) doChores(whole bool) {
-	if r := p.Chores.Relocate; r != nil && whole && p.next.Member(r.Volume) != nil {
-		p.next.Member(r.Volume).Evict = &fleet.Eviction{Why: r.Why, To: r.To}
-	}
-	voters := p.members(func(m fleet.Member) bool { return p.serving(m) && (m.Evict == nil || !m.Evict.Unsound) })
+func (p *planner) doChores(quorum api.MemberState, whole bool) {
 	if p.Comparison != nil {
 		p.judgeCopies(*p.Comparison)
-	} else if p.Chores.Compare && len(voters) >= fewestCopies {
-		request := CompareRequest{Members: voters, Revision: p.Volumes[voters[0].Volume].Member.Revision}
-		for _, m := range voters {
-			request.Revision = min(request.Revision, p.Volumes[m.Volume].Member.Revision)
-		}
-		p.do(p.Cluster.Members[0].Volume, admission.Background, Step{Compare: &request})
+	} else if p.Chores.Compare {
+		p.compare()
+	}
+	if !whole || !p.next.Settled() {
+		return
+	}
+	// Each move copies the leader, so moves that were not checked could leave no other copy.
+	if r := p.Chores.Relocate; r != nil && p.next.IsVerified() && p.next.Member(r.Volume) != nil {
+		p.next.Member(r.Volume).Evict = &fleet.Eviction{Why: r.Why, To: r.To}
+	} else if p.Chores.Retune {
+		p.retune(quorum)
 	}
 }
 
-// judgeCopies takes out of service the members whose keys differ from a majority's.
-func (p *planner) judgeCopies(found Comparison) {
-	votes := map[api.HashReply]int{}
-	var revision, compacted fleet.Revision
-	for id, reply := range found {
-		if id.Generation() != p.Cluster.Generation || len(votes) > 0 && (reply.Revision != revision || reply.Compacted != compacted) {
-			return // not comparable, which shows nothing
-		}
-		votes[reply]++
-		revision, compacted = reply.Revision, reply.Compacted
-	}
-	voters := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter })
-	p.next.Dispute = ""
-	if len(votes) == 1 {
-		p.next.Verified = slices.Sorted(maps.Keys(found))
-		return
-	}
-	p.next.Verified, p.next.Dispute = nil, fmt.Sprintf("its copies differ at revision %d, and no majority agrees", revision)
-	for agreed, n := range votes {
-		if n < fleet.Majority(len(voters)) {
-			continue
-		}
-		p.next.Dispute = ""
-		for _, m := range voters {
-			if reply, asked := found[m.ID]; asked && reply != agreed {
-				p.next.Member(m.Volume).Evict = &fleet.Eviction{Why: fmt.Sprintf("its keys differ from a majority's at revision %d", revision), Unsound: true}
-			}
+// retune restarts one member that has the wrong tuning, while all are well. The leader goes last,
+// and hands over first.
+func (p *planner) retune(quorum api.MemberState) {
+	unwell := p.members(func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		return !p.keepsUp(m) || !s.Member.Leased || s.Agent == nil || p.sinceStart("well", m) < retuneGrace
+	})
+	stale := p.members(func(m fleet.Member) bool {
+		return len(unwell) == 0 && p.Volumes[m.Volume].Agent.Tuning != p.Cluster.Spec.Tuning
+	})
+	if i := slices.IndexFunc(stale, func(m fleet.Member) bool { return m.ID != quorum.Leader }); i >= 0 {
+		p.restart(stale[i], admission.Background)
+	} else if len(stale) > 0 {
+		if heir, found := p.heir(stale[0]); found {
+			p.handOver(stale[0], heir, admission.Background)
 		}
 	}
 }

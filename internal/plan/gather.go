@@ -8,6 +8,7 @@ import (
 	"requorum/internal/api"
 	"requorum/internal/evidence"
 	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
 )
 
 // withoutQuorum handles an open generation in which no member could commit. It waits if the members
@@ -54,8 +55,10 @@ func (p *planner) resumable(m fleet.Member) bool {
 	switch {
 	case s.BadCertificate: // alive, whatever else is wrong
 		return true
-	case s.Where.Machine != m.Machine || s.Moving != nil:
+	case s.Where.Machine != m.Machine || s.Moving != nil && (s.Member == nil || s.Moving.Verb == orchestrator.Detach):
 		return false
+	case m.Unsound(): // its vote is as good as any
+		return s.Member != nil
 	case s.Agent == nil:
 		return s.Member != nil || s.Vouched || p.Machines[m.Machine].ID != "" && !p.Machines[m.Machine].Silent && !p.lasted("mute", m.Volume, true, hungGrace)
 	}

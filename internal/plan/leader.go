@@ -16,56 +16,114 @@ const (
 	// heirFactor is how many times as fast as the leader its heir must be. So nothing moves when all
 	// are slow, and leadership never moves back to a member that is still slow.
 	heirFactor = 4
-	// A bad leader is asked to hand over after handOverGrace, and restarted after deposeGrace.
-	handOverGrace, deposeGrace = 2 * time.Second, 7 * time.Second
+	// A slow leader is asked to hand over after handOverGrace, and restarted deposeGrace after that.
+	handOverGrace, deposeGrace = time.Second, 2500 * time.Millisecond
+	// cutOffGrace outlasts the time that a restarted follower takes to be connected again.
+	cutOffGrace = 3 * time.Second
+	// blameLife is how long a follower that was cut off from one leader is not held against another.
+	blameLife = 10 * time.Minute
 )
 
-// replaceBadLeader moves leadership off a member that is slow, or that some followers can't hear.
-// It needs no proof of quorum, which such a leader may be too slow to give.
+// replaceBadLeader moves leadership off a member that is slow, wrong, or cut off from a follower. It
+// needs no proof of quorum, which such a leader may be too slow to give.
 func (p *planner) replaceBadLeader() {
-	leaders := p.members(func(m fleet.Member) bool {
-		return slices.ContainsFunc(p.Cluster.Members, func(other fleet.Member) bool {
-			return p.serving(other) && p.Volumes[other.Volume].Member.Leader == m.ID
-		})
-	})
-	if len(leaders) != 1 {
+	voters := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter })
+	// Followers are timed too, so that a slow member which wins an election gets no new grace.
+	slowFor := map[fleet.VolumeID]time.Duration{}
+	for _, m := range voters {
+		if heir, found := p.heir(m); p.latency(m) >= SlowLeader && p.Volumes[m.Volume].Agent != nil && (found && p.latency(m) >= heirFactor*p.latency(heir) || p.electing(m)) {
+			slowFor[m.Volume] = p.sinceStart("slow", m)
+		}
+	}
+	leader, known := p.leader()
+	heir, found := p.heir(leader)
+	if !known || !found {
 		return
 	}
-	leader := leaders[0]
-	followers := p.members(func(m fleet.Member) bool { return p.serving(m) && m.ID != leader.ID })
-	heirs := slices.DeleteFunc(slices.Clone(followers), func(m fleet.Member) bool {
-		return m.Evict != nil || p.latency(m) >= SlowLeader || p.Volumes[m.Volume].Member.Applied+catchUpSlack < p.highestCommit()
-	})
-	if len(heirs) == 0 {
-		return
+	slow := slowFor[leader.Volume]
+	if p.cutOff(leader) || slow >= handOverGrace || leader.Unsound() {
+		p.handOver(leader, heir, admission.NoSpare)
 	}
-	heir := slices.MinFunc(heirs, func(a, b fleet.Member) int { return cmp.Compare(p.latency(a), p.latency(b)) })
-	slow := p.latency(leader) >= max(SlowLeader, heirFactor*p.latency(heir))
-	unsound := leader.Evict != nil && leader.Evict.Unsound
-	id := p.Cluster.Identity(leader)
-	if p.lasted("slow", leader.Volume, slow, handOverGrace) || p.unheard(leader) || unsound {
-		p.do(leader.Volume, admission.NoSpare, Step{HandOver: &api.HandOverRequest{Identity: id, To: heir.ID}})
-	}
-	voters := len(p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter }))
-	if p.lasted("slow", leader.Volume, slow, deposeGrace) && len(followers) >= fleet.Majority(voters) && p.Volumes[leader.Volume].Agent != nil {
-		p.do(leader.Volume, admission.NoSpare, Step{Restart: &id})
+	others := p.members(func(m fleet.Member) bool { return p.serving(m) && m.ID != leader.ID })
+	if p.lasted("asked", leader.Volume, slow >= handOverGrace, deposeGrace) && len(others) >= fleet.Majority(len(voters)) {
+		p.restart(leader, admission.NoSpare)
 	}
 }
 
-// unheard reports whether a running voter has for a while known no leader, though there is one. It
-// is held against only the first leader seen with it: if a second goes unheard too, the fault is the
-// follower's, and moving leadership again would only flap.
-func (p *planner) unheard(leader fleet.Member) (unheard bool) {
-	for _, m := range p.Cluster.Members {
+// electing reports whether a voter other than m is quick, and between leaders.
+func (p *planner) electing(m fleet.Member) bool {
+	return slices.ContainsFunc(p.next.Members, func(other fleet.Member) bool {
+		return other.Role == fleet.Voter && p.Volumes[other.Volume].booted() && !p.serving(other) && heirFactor*p.latency(other) <= p.latency(m)
+	})
+}
+
+func (p *planner) handOver(leader, heir fleet.Member, class admission.Class) {
+	p.do(leader.Volume, class, Step{HandOver: &api.HandOverRequest{Identity: p.Cluster.Identity(leader), To: heir.ID}})
+}
+
+// leader is the one that is named in the latest term. It may be too slow to speak for itself.
+func (p *planner) leader() (fleet.Member, bool) {
+	var latest api.MemberState
+	for _, m := range p.members(p.serving) {
+		if s := p.Volumes[m.Volume].Member; s.Term >= latest.Term {
+			latest = *s
+		}
+	}
+	if i := slices.IndexFunc(p.next.Members, func(m fleet.Member) bool { return m.ID == latest.Leader }); i >= 0 {
+		return p.next.Members[i], true
+	}
+	return fleet.Member{}, false
+}
+
+// heir picks the quickest follower that is well and caught up. One that is on its way out will do
+// only in place of a leader whose keys are wrong.
+func (p *planner) heir(leader fleet.Member) (fleet.Member, bool) {
+	heirs := p.members(func(m fleet.Member) bool {
+		wanted := m.Evict == nil || leader.Unsound() && !m.Unsound()
+		return m.ID != leader.ID && wanted && p.keepsUp(m) && (p.latency(m) < SlowLeader || leader.Unsound())
+	})
+	if len(heirs) == 0 {
+		return fleet.Member{}, false
+	}
+	return slices.MinFunc(heirs, func(a, b fleet.Member) int { return cmp.Compare(p.latency(a), p.latency(b)) }), true
+}
+
+// keepsUp reports whether a voter follows its leader closely.
+func (p *planner) keepsUp(m fleet.Member) bool {
+	leader, _ := p.leader()
+	return p.serving(m) && p.Volumes[m.Volume].Member.Applied+catchUpSlack >= p.highestCommit() && !p.lagsBehind(m, leader)
+}
+
+// lagsBehind reports whether the leader says that a voter acknowledges none of its entries.
+func (p *planner) lagsBehind(m, leader fleet.Member) bool {
+	s := p.Volumes[leader.Volume].Member
+	return s != nil && slices.Contains(s.Laggards, m.ID)
+}
+
+// cutOff reports whether a voter that is well in itself lags: it can't hear the leader, or can't be
+// heard. The record holds that against one leader only. If the voter is cut off from the next too,
+// the fault is its own, and moving leadership again would only flap.
+func (p *planner) cutOff(leader fleet.Member) (cutOff bool) {
+	for _, m := range p.members(func(m fleet.Member) bool { return p.lagsBehind(m, leader) }) {
 		s := p.Volumes[m.Volume]
-		if m.Role != fleet.Voter || !s.booted() || s.Member.Leader != 0 || s.Where.Machine != m.Machine {
+		if !s.booted() || s.Where.Machine != m.Machine || m.Evict != nil || p.latency(m) >= SlowLeader {
 			continue
 		}
-		since := p.since(Condition{Name: "deaf", Volume: m.Volume})
-		under := p.since(Condition{Name: "deaf", Volume: m.Volume, Progress: [2]uint64{uint64(leader.ID)}})
-		unheard = unheard || under.Equal(since) && p.Now.Sub(since) >= 2*handOverGrace
+		// Its bytes grow while it receives a full copy, and also for a while if it is only unheard.
+		receiving := uint64(s.Member.Bytes)
+		if s.Member.Applied+catchUpSlack >= p.highestCommit() {
+			receiving = 0
+		}
+		if p.Now.Sub(p.since(Condition{Name: "cut off", Volume: m.Volume, Progress: [2]uint64{uint64(leader.ID), receiving}})) < cutOffGrace {
+			continue
+		}
+		kept := p.next.Member(m.Volume)
+		if p.Now.Sub(m.CutOff.At).Abs() > blameLife {
+			kept.CutOff = fleet.CutOff{From: leader.ID, At: p.Now.UTC()}
+		}
+		cutOff = cutOff || kept.CutOff.From == leader.ID
 	}
-	return unheard
+	return cutOff
 }
 
 func (p *planner) latency(m fleet.Member) time.Duration {

@@ -44,6 +44,9 @@ func evictionReason(m fleet.Member) string {
 // note records where a member runs, and its start counter.
 func (p *planner) note(m *fleet.Member) {
 	s := p.Volumes[m.Volume]
+	if s.Agent.Starts > m.Starts { // anything may have happened to a database that was closed
+		p.next.Verified = slices.DeleteFunc(slices.Clone(p.next.Verified), func(id fleet.MemberID) bool { return id == m.ID })
+	}
 	m.Machine, m.Address, m.Starts, m.Fresh = s.Where.Machine, s.Agent.Address, max(m.Starts, s.Agent.Starts), false
 }
 
@@ -143,12 +146,6 @@ func (p *planner) leaver(quorum api.MemberState) *fleet.Member {
 	return nil
 }
 
-// canSpare reports whether the cluster keeps its quorum without the member.
-func (p *planner) canSpare(m fleet.Member, quorum api.MemberState) bool {
-	others := p.members(func(other fleet.Member) bool { return other.ID != m.ID && p.serving(other) })
-	return len(others) >= fleet.Majority(len(quorum.Membership.Voters()))
-}
-
 // nextLearner adds a joiner that has already booted, so that none holds up the others. The one that
 // has the most goes first, but a proposal that is on record stands.
 func (p *planner) nextLearner(quorum api.MemberState) *fleet.Proposal {
@@ -156,7 +153,8 @@ func (p *planner) nextLearner(quorum api.MemberState) *fleet.Proposal {
 		s := p.Volumes[m.Volume]
 		return m.Role == fleet.Joining && m.Evict == nil && s.booted() && s.placed() && s.Agent.Starts > 0 && p.freeURL(quorum, s)
 	})
-	if len(ready) == 0 {
+	// A learner gets the leader's database, so it waits for a leader whose keys are not known to be wrong.
+	if len(ready) == 0 || p.Cluster.Phase == fleet.Open && p.spreadsWrongKeys(quorum) {
 		return nil
 	}
 	i := slices.IndexFunc(ready, func(m fleet.Member) bool { return p.next.Proposal != nil && p.next.Proposal.Member == m.ID })
@@ -168,6 +166,7 @@ func (p *planner) nextLearner(quorum api.MemberState) *fleet.Proposal {
 	}
 	m := p.next.Member(ready[max(i, 0)].Volume)
 	p.note(m)
+	m.Copied = m.Copied || m.Former == 0
 	return &fleet.Proposal{Change: fleet.Change{Kind: fleet.AddLearner, Member: m.ID, URLs: []string{m.Address.PeerURL()}}}
 }
 

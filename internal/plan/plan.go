@@ -82,6 +82,9 @@ func (p *planner) do(v fleet.VolumeID, class admission.Class, s Step) {
 	if p.Cluster.Opened == 0 {
 		class = max(class, admission.Repair) // nobody is waiting on a cluster that never existed
 	}
+	if p.Cluster.Phase == fleet.Opening && p.Cluster.Origin.Backup != nil {
+		class = max(class, admission.Hedge) // a restore needs a new volume for every member, and must not hold up a recovery
+	}
 	s.Volume, s.Class = v, class
 	p.out.Steps = append(p.out.Steps, s)
 }
@@ -103,13 +106,15 @@ func (p *planner) recruit(want string) *fleet.Member {
 
 func (p *planner) retire(m fleet.Member, why string, keep bool) {
 	p.next.Members = slices.DeleteFunc(p.next.Members, func(other fleet.Member) bool { return other.Volume == m.Volume })
+	p.next.Verified = nil // its volume is deleted only after a comparison from now on
 	p.next.Retired = append(p.next.Retired, fleet.Retired{Volume: m.Volume, Member: m.ID, Why: why, Keep: keep})
 }
 
 // sealRetired stops whatever could still run on a retired volume, once it is in reach.
 func (p *planner) sealRetired() {
 	for _, r := range p.Cluster.Retired {
-		if s := p.Volumes[r.Volume]; s.atHand() && (s.Agent.Running || s.Agent.SealedThrough < r.Member.Generation()) {
+		// A volume with no manifest of its own can't be marked, and nothing will start on it.
+		if s := p.Volumes[r.Volume]; s.atHand() && (s.Agent.Running || s.Agent.Identity.UID == p.Cluster.UID && s.Agent.Identity.Volume == r.Volume && s.Agent.SealedThrough < r.Member.Generation()) {
 			p.testify(r.Volume, r.Member.Generation(), admission.Background)
 		}
 	}

@@ -31,7 +31,7 @@ func (p *planner) withQuorum(quorum api.MemberState) {
 	p.renewLeases(class)
 	p.out.Verdict = Repair
 	whole := p.next.Settled() && serving == p.Cluster.Spec.Members
-	p.doChores(whole)
+	p.doChores(quorum, whole)
 	switch {
 	case p.next.Dispute != "":
 		p.conclude("The cluster takes writes and needs a person: %s.", p.next.Dispute)
@@ -45,7 +45,7 @@ func (p *planner) withQuorum(quorum api.MemberState) {
 		p.conclude("The cluster takes writes, with all %d voters running.", serving)
 	}
 	if quorum.NoSpace {
-		p.conclude("The cluster has a quorum, and refuses puts because it is over its quota: compact and defragment it, then run `etcdctl alarm disarm`.")
+		p.conclude("The cluster has a quorum, and refuses puts because it is over its quota: raise the quota, or compact and defragment it, and then run `etcdctl alarm disarm`.")
 	}
 }
 
@@ -56,29 +56,46 @@ func (p *planner) serving(m fleet.Member) bool {
 
 // tend keeps one member running as itself if it can, and marks it for replacement if it can't.
 func (p *planner) tend(m fleet.Member, quorum api.MemberState, class admission.Class) {
-	s := p.Volumes[m.Volume]
 	if p.evictIfDefective(m) {
-		if m.Evict != nil && m.Evict.Unsound && s.atHand() && s.Agent.Running && p.canSpare(m, quorum) {
-			p.testify(m.Volume, p.Cluster.Generation, class)
+		if m.Unsound() {
+			p.withdraw(m, quorum)
 		}
 		return
 	}
-	if s.booted() && m.Role != fleet.Joining && s.Member.Applied+catchUpSlack < quorum.Commit || m.Role == fleet.Learner && s.booted() {
-		stalled := Condition{Name: "stalled", Volume: m.Volume, Progress: [2]uint64{uint64(s.Member.Applied), uint64(s.Member.Bytes)}}
-		// A member shows no progress while it indexes a snapshot, and its replacement would take as long.
-		if p.Now.Sub(p.since(stalled)) > stuckGrace+timeFor(s.Member.Bytes, indexBytesPerSecond) {
-			p.evict(m, "it is behind, and gains neither entries nor bytes")
-		}
+	if p.stuck(m, quorum) {
+		p.evict(m, "it is behind, and gains neither entries nor bytes")
 	}
-	if id := p.Cluster.Identity(m); p.hung(m, stuckGrace) {
+	if p.hung(m, stuckGrace) {
 		p.evict(m, "it does not answer, even when restarted")
-	} else if p.hung(m, restartGrace) {
-		p.do(m.Volume, class, Step{Restart: &id})
+	} else if p.hung(m, 0) && p.sinceStart("hung", m) >= restartGrace {
+		p.restart(m, class)
 	}
 	// A member that the cluster can do without is given a moment to come back where it is.
-	if quiet := m.Role != fleet.Joining && p.silent(m.Volume) && s.Member == nil; !quiet || p.lasted("silent", m.Volume, true, silentGrace) {
+	if quiet := m.Role != fleet.Joining && p.silent(m.Volume) && p.Volumes[m.Volume].Member == nil; !quiet || p.lasted("silent", m.Volume, true, silentGrace) {
 		p.advance(m, class)
 	}
+}
+
+// stuck reports whether a member has long been behind with no progress. Each look commits an entry,
+// so one that keeps up always shows some.
+func (p *planner) stuck(m fleet.Member, quorum api.MemberState) bool {
+	s := p.Volumes[m.Volume]
+	if !s.booted() || m.Role == fleet.Joining || m.Role == fleet.Voter && s.Member.Applied >= quorum.Commit {
+		return false
+	}
+	stalled := Condition{Name: "stalled", Volume: m.Volume, Progress: [2]uint64{uint64(s.Member.Applied), uint64(s.Member.Bytes)}}
+	// A member shows no progress while it indexes a snapshot, and its replacement would take as long.
+	return p.Now.Sub(p.since(stalled)) > stuckGrace+timeFor(s.Member.Bytes, indexBytesPerSecond)
+}
+
+// sinceStart is how long a condition has held of the member's present process, so that a restart
+// is given time to work. The agent must have answered.
+func (p *planner) sinceStart(name string, m fleet.Member) time.Duration {
+	return p.Now.Sub(p.since(Condition{Name: name, Volume: m.Volume, Progress: [2]uint64{uint64(m.ID), uint64(p.Volumes[m.Volume].Agent.Starts)}}))
+}
+
+func (p *planner) restart(m fleet.Member, class admission.Class) {
+	p.do(m.Volume, class, Step{Restart: &api.Permit{Identity: p.Cluster.Identity(m), Starts: p.Volumes[m.Volume].Agent.Starts, Tuning: p.Cluster.Spec.Tuning}})
 }
 
 // evictIfDefective marks a member that can't run for replacement, and reports whether it can't.

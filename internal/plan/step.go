@@ -50,7 +50,8 @@ type Step struct {
 	Testify  *api.TestifyRequest
 	Rewrite  *api.RewriteRequest
 	Run      *api.Permit
-	Restart  *fleet.Identity
+	Restart  *api.Permit
+	Bar      *fleet.Identity
 	Renew    bool
 	Compare  *CompareRequest
 	// Propose and HandOver go to the member on Volume, which leads.
@@ -78,6 +79,8 @@ func (s Step) Kind() string {
 		return "run"
 	case s.Restart != nil:
 		return "restart"
+	case s.Bar != nil:
+		return "bar"
 	case s.Compare != nil:
 		return "compare"
 	case s.Renew:

@@ -23,6 +23,7 @@ const (
 // Why a gate does not answer.
 var (
 	errNotVoter = errors.New("this member is not a voter")
+	errBarred   = errors.New("this member's keys differ from the others'")
 	errNoLease  = errors.New("this member holds no lease")
 	errNoLeader = errors.New("this member has no leader")
 	errStarting = errors.New("this member has only just started")
@@ -47,6 +48,7 @@ type Gate struct {
 	raft      Raft
 	notBefore api.Uptime
 	lease     latest
+	barred    atomic.Bool
 	proof     proof
 	changed   *notify.Notifier
 }
@@ -65,6 +67,15 @@ func (g *Gate) Extend(until api.Uptime) {
 	g.Wake()
 }
 
+// Bar shuts the gate for good.
+func (g *Gate) Bar() {
+	g.barred.Store(true)
+	g.Wake()
+}
+
+// Barred reports whether Bar was called.
+func (g *Gate) Barred() bool { return g.barred.Load() }
+
 // LeaseLeft is how long the lease still runs. It is negative if there is none.
 func (g *Gate) LeaseLeft() time.Duration { return g.lease.load().Sub(api.Now()) }
 
@@ -77,6 +88,8 @@ func (g *Gate) Changed() <-chan struct{} { return g.changed.Receive() }
 // Shut returns why the gate is shut, or nil. An open gate still needs a proof for each answer.
 func (g *Gate) Shut() error {
 	switch {
+	case g.Barred():
+		return errBarred
 	case !g.raft.Voter():
 		return errNotVoter
 	case g.LeaseLeft() <= 0:

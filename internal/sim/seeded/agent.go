@@ -46,9 +46,13 @@ func (m *machine) look(d *disk) *api.VolumeState {
 	if fault == nil {
 		fault = s.fault
 	}
+	var tuning fleet.Tuning
+	if s.process != nil {
+		tuning = s.process.tuning
+	}
 	return &api.VolumeState{
 		Mounted: m.mounts(d), Address: m.address(d), Identity: manifest.Identity, Starts: manifest.Starts, SealedThrough: manifest.SealedThrough,
-		Running: s.process != nil || s.watch != nil, Crashes: s.crashes, Fault: fault,
+		Running: s.process != nil || s.watch != nil, Crashes: s.crashes, Fault: fault, Tuning: tuning,
 	}
 }
 
@@ -224,6 +228,7 @@ func (m *machine) run(d *disk, permit api.Permit, known fleet.Floors, reply func
 			actor: &actor{host: m.host}, w: w, id: id, starts: starts, address: address, url: address.PeerURL(),
 			machine: m, disk: d, files: d.files, born: w.now, syncTime: pick(w, w.mix.syncTimes),
 		}
+		p.tuning = permit.Tuning
 		p.state, w.processes = d.db, append(w.processes, p)
 		s.supervise(p)
 		w.log("%v starts", p)
@@ -246,8 +251,12 @@ func (m *machine) run(d *disk, permit api.Permit, known fleet.Floors, reply func
 }
 
 // restart kills a member that hangs. Its watch then starts it again.
-func (m *machine) restart(d *disk, id fleet.Identity) {
-	if p := m.slot(d).process; p != nil && p.id == id {
-		p.exit("restarted")
+func (m *machine) restart(d *disk, permit api.Permit) {
+	if s := m.slot(d); s.process != nil && s.process.id == permit.Identity && s.process.starts == permit.Starts {
+		if s.watch != nil && s.watch.Tuning != permit.Tuning {
+			s.watch.Tuning, s.crashes = permit.Tuning, 0
+		}
+		m.w.count("restart")
+		s.process.exit("restarted")
 	}
 }

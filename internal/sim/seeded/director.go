@@ -239,6 +239,7 @@ func (w *world) becalm() {
 	for _, undo := range w.undo {
 		undo()
 	}
+	w.every(nil, patience/4, w.settleDispute)
 	w.every(nil, time.Second, func() {
 		if w.whole() {
 			w.lastWord()

@@ -73,6 +73,7 @@ func (p *process) tick() {
 	defer p.crashOnPanic()
 	if p.node.BasicStatus().RaftState == raft.StateLeader {
 		p.node.Tick()
+		p.commits = [...]fleet.Index{p.commits[1], p.commits[2], p.commits[3], p.hard.commit}
 		p.postponeCampaign()
 	} else {
 		p.node.TickQuiesced() // the only way to age Raft's lease without its own random time-out
@@ -108,6 +109,7 @@ func (p *process) pump() {
 		if rd.SoftState != nil && p.leader != fleet.MemberID(rd.Lead) {
 			if p.leader = fleet.MemberID(rd.Lead); p.leads() {
 				p.w.log("%v leads", p)
+				p.tookOffice()
 				p.w.reached("elected", p.disk, nil)
 			}
 		}
@@ -253,7 +255,10 @@ func (p *process) transmit(messages []*pb.Message) {
 			delay = w.between(0, 700*ms)
 		}
 		if m.GetType() == pb.MsgSnap {
-			delay = w.between(10*ms, time.Second)
+			if delay = w.between(10*ms, time.Second); w.upkeep.copyTime != 0 && arrives && !to.votes() {
+				delay, w.upkeep.copyTime = w.upkeep.copyTime, 0
+				to.receiving, to.copyTime = w.now, delay
+			}
 			status := map[bool]raft.SnapshotStatus{true: raft.SnapshotFinish, false: raft.SnapshotFailure}[arrives]
 			w.after(p.actor, delay, func() { p.node.ReportSnapshot(m.GetTo(), status) })
 		}

@@ -108,7 +108,7 @@ var skews = []fault{
 // reshapes begin a membership change.
 var reshapes = []fault{{"eviction", evict}, {"eviction", evict}, {"resize", resize}}
 
-var faults = slices.Concat(spoilers, skews, reshapes[1:], blows[1:3], []fault{
+var faults = slices.Concat(spoilers, skews, requests, reshapes[1:], blows[1:3], []fault{
 	{"kill", onProcess(func(_ *world, p *process) { p.exit("killed") })},
 	{"member crashes at each boot", func(w *world, at aim) bool {
 		w.stop(at.disk)

@@ -60,7 +60,7 @@ func (p *process) votes() bool {
 }
 
 func (p *process) gateOpen() bool {
-	return p.node != nil && p.leased() && p.votes() && p.w.now >= p.born+gate.Window
+	return p.node != nil && p.leased() && p.votes() && !p.barred && p.w.now >= p.born+gate.Window
 }
 
 // serve answers a client. A write is its own proof, and a read needs ReadIndex and a recent commit.

@@ -106,7 +106,7 @@ func (m *machine) slot(d *disk) *slot {
 }
 
 func (s *slot) supervise(p *process) {
-	s.process, s.watch = p, &api.Permit{Identity: p.id, Starts: p.starts}
+	s.process, s.watch = p, &api.Permit{Identity: p.id, Starts: p.starts, Tuning: p.tuning}
 }
 
 // ended restarts a member that crashed under the agent's watch.
@@ -168,6 +168,7 @@ func (m *machine) report(running bool) {
 	for _, o := range w.operators {
 		if o.awake() && w.net.carries(m.host, o.host) {
 			o.heard[m.host] = w.now
+			m.hint(o)
 		}
 	}
 	if !running {

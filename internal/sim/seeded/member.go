@@ -20,6 +20,7 @@ const (
 type process struct {
 	*actor
 	etcd
+	health
 	w       *world
 	id      fleet.Identity
 	starts  fleet.Starts
@@ -101,7 +102,8 @@ func (p *process) look() *api.MemberState {
 	p.raiseFloor()
 	return &api.MemberState{
 		Booted: true, Leader: p.leader, Term: p.hard.term, Commit: max(p.hard.commit, p.applied), Applied: p.applied,
-		Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.slowness(),
+		Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.delay(),
+		Barred: p.barred, Bytes: p.received(), Laggards: p.laggards(),
 	}
 }
 
@@ -152,7 +154,7 @@ func (p *process) awaitLearner(id fleet.MemberID, commit fleet.Position, until t
 }
 
 func (p *process) handOver(to fleet.MemberID) {
-	if p.node != nil && p.leads() {
+	if p.w.count("hand-over"); p.node != nil && p.leads() && !p.stubborn {
 		p.step(&pb.Message{Type: pb.MsgTransferLeader.Enum(), From: new(uint64(to))})
 	}
 }

@@ -224,7 +224,7 @@ func (o *operator) silent(m *machine) bool { return o.w.now-o.heard[m.host] > su
 func (o *operator) machines() map[fleet.MachineID]plan.Machine {
 	all := make(map[fleet.MachineID]plan.Machine, len(o.w.machines))
 	for _, m := range o.w.machines {
-		all[m.ID] = plan.Machine{Machine: m.Machine, Silent: o.silent(m)}
+		all[m.ID] = plan.Machine{Machine: m.Machine, Silent: o.silent(m), Drained: o.w.upkeep.drained[m.host] > 0}
 	}
 	return all
 }
@@ -239,7 +239,8 @@ func (o *operator) decide(p *pass) {
 		o.wake(soon)
 		return
 	}
-	p.Now, p.Machines, p.Chores.Compare = o.time(), o.machines(), !p.Cluster.IsVerified() || w.chance(0.1)
+	p.Now, p.Machines = o.time(), o.machines()
+	p.Chores = w.chores(p)
 	p.Comparison, o.comparison = o.comparison, nil
 	p.Floors.Merge(o.floors)
 	d := plan.Next(p.Observation, o.memory)

@@ -56,6 +56,7 @@ type world struct {
 	processes []*process
 	operators []*operator
 	backup    *backup
+	upkeep    upkeep
 
 	// traps are faults, and ends of pauses, that wait for a step.
 	traps []*trap
@@ -68,7 +69,10 @@ type world struct {
 }
 
 // Run simulates one seed. If trace is not nil, it gets a line for everything that happens.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, trace io.Writer) Result { return play(seed, trace, (*world).direct) }
+
+// play runs a world in which the script decides what goes wrong.
+func play(seed uint64, trace io.Writer, script func(*world)) (result Result) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace, result: Result{Counts: map[string]int{}}}
 	defer func() {
 		if r := recover(); r != nil {
@@ -78,6 +82,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		result = w.result
 	}()
 	w.build()
+	script(w)
 	for events := 0; !w.ended && w.next(); events++ {
 		if events == maxEvents {
 			w.breach("progress", "time stands still")
@@ -102,7 +107,6 @@ func (w *world) build() {
 	}
 	w.every(nil, clientEvery, w.request)
 	w.every(nil, backupEvery, w.takeBackup)
-	w.direct()
 }
 
 func (w *world) count(what string) { w.result.Counts[what]++ }

@@ -1,0 +1,110 @@
+package seeded
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"requorum/internal/fleet"
+	"requorum/internal/plan"
+)
+
+// upkeep is what people ask of a cluster that has a quorum.
+type upkeep struct {
+	rebalance bool
+	drained   [firstOperator]int
+	// copyTime, unless zero, is how long the next snapshot takes to arrive.
+	copyTime time.Duration
+	leader   fleet.MemberID
+}
+
+// health is what can be amiss with a running member, short of a crash.
+type health struct {
+	tuning fleet.Tuning
+	barred bool
+	// A stubborn leader ignores requests to hand over.
+	stubborn bool
+	// A snapshot has been on its way since receiving, and takes copyTime.
+	receiving, copyTime time.Duration
+	// commits has a leader's commit index at each of its last ticks.
+	commits [4]fleet.Index
+}
+
+// requests give the operator optional work, amid whatever else goes on.
+var requests = []fault{
+	{"new tuning", func(w *world, _ aim) bool {
+		w.edit(func(c *fleet.Cluster) { c.Spec.Tuning.QuotaBytes++ })
+		return true
+	}},
+	{"rebalancing", func(w *world, _ aim) bool {
+		w.upkeep.rebalance = true
+		return true
+	}},
+	{"machine drained", func(w *world, at aim) bool {
+		return at.disk.on != nil && raise("the drain", func(w *world, at aim) *int { return &w.upkeep.drained[at.disk.on.host] })(w, at)
+	}},
+}
+
+// chores gives the cluster a turn at all its optional work, whatever else is going on.
+func (w *world) chores(p *pass) plan.Chores {
+	return plan.Chores{
+		Compare: p.Cluster.AwaitsComparison() || w.chance(0.1), Retune: true,
+		Relocate: plan.NewTopology(p.Machines).Relocation(p.Cluster, w.upkeep.rebalance),
+	}
+}
+
+// delay is the latency that a member reports.
+func (p *process) delay() time.Duration {
+	if p.stalled > 0 && len(p.committed) > 0 {
+		return time.Second
+	}
+	return p.slowness()
+}
+
+// received is how many bytes of a snapshot have arrived, at one a millisecond.
+func (p *process) received() int64 {
+	return min(p.w.now-p.receiving, p.copyTime).Milliseconds()
+}
+
+func (p *process) tookOffice() {
+	if clear(p.commits[:]); p.w.upkeep.leader != p.id.Member {
+		p.w.upkeep.leader = p.id.Member
+		p.w.count("leaders")
+	}
+}
+
+// laggards are the voters that have not acknowledged what this leader had committed a second ago.
+func (p *process) laggards() (ids []fleet.MemberID) {
+	p.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if p.leads() && id != uint64(p.id.Member) && !progress.IsLearner && fleet.Index(progress.Match) < p.commits[0] {
+			ids = append(ids, fleet.MemberID(id))
+		}
+	})
+	return ids
+}
+
+// settleDispute is a person who reads each copy, and names one that is wrong.
+func (w *world) settleDispute() {
+	c := w.ledger.record
+	wrong := func(m fleet.Member) bool { d := w.volume(m.Volume); return d != nil && d.diverged }
+	sided := filter(c.Members, func(m fleet.Member) bool { return m.Role == fleet.Voter && m.Side != 0 && !m.Unsound() })
+	if c.Dispute == "" || c.Phase != fleet.Open || len(sided) == 0 {
+		return
+	}
+	m := sided[max(0, slices.IndexFunc(sided, wrong))]
+	if slices.ContainsFunc(sided, func(other fleet.Member) bool { return other.Side != m.Side }) {
+		w.count("dispute settled")
+		w.edit(func(c *fleet.Cluster) { c.Condemn(m.Volume, "a person asked") })
+	}
+}
+
+// hint has an operator look within a second at a leader that is slow or has a laggard.
+func (m *machine) hint(o *operator) {
+	for _, s := range m.slots {
+		if p := s.process; p != nil && p.node != nil && p.leads() && (p.delay() >= plan.SlowLeader || len(p.laggards()) > 0) {
+			o.wake(time.Second)
+		}
+	}
+}

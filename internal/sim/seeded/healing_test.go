@@ -1,0 +1,266 @@
+package seeded
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/fleet"
+)
+
+const (
+	healSeeds = 100
+	// healWithin is the promise for a bad leader. aftermath is long enough to show any flapping.
+	healWithin, aftermath = 10 * time.Second, 45 * time.Second
+)
+
+// ward is a whole cluster under load, to which one thing happens. Every promise that a run checks
+// holds here too.
+type ward struct {
+	*world
+	leader, follower, third *process
+	began                   time.Duration
+	// serial and before are the record's serial and the counts at that time.
+	serial uint32
+	before map[string]int
+}
+
+func (w *ward) since(what string) int { return w.result.Counts[what] - w.before[what] }
+
+func (w *ward) expect(ok bool, what string) {
+	if !ok {
+		w.breach("healing", "%s; it is %s", what, describe(w.ledger.record))
+	}
+}
+
+// within calls then once a condition holds, which it must within the limit.
+func (w *ward) within(limit time.Duration, what string, holds func() bool, then func()) {
+	if holds() {
+		then()
+		return
+	}
+	w.expect(limit > 0, "it never came about that "+what)
+	w.after(nil, 100*ms, func() { w.within(limit-100*ms, what, holds, then) })
+}
+
+func (w *ward) settled() bool { return w.whole() && w.ledger.record.IsVerified() }
+
+func (w *ward) has(p *process) bool { return w.ledger.record.Member(p.id.Volume) != nil }
+
+// heals ends the run once the cluster is whole again, with so many new members and without some old ones.
+func (w *ward) heals(recruits int, gone ...*process) {
+	w.within(calmLimit, "it is whole", func() bool { return w.settled() && !slices.ContainsFunc(gone, w.has) }, func() {
+		n := int(w.ledger.record.Serial - w.serial)
+		w.expect(n == recruits, fmt.Sprintf("%d members were recruited, not %d", n, recruits))
+		w.end("healed")
+	})
+}
+
+// deposes expects a new leader in time, and no other after it.
+func (w *ward) deposes(then func()) {
+	w.within(healWithin, "another member leads", func() bool {
+		return slices.ContainsFunc(w.processes, func(p *process) bool { return p.leads() && p.id != w.leader.id })
+	}, func() {
+		elections := w.since("leaders")
+		w.after(nil, aftermath, func() {
+			w.expect(w.since("leaders") == elections, "leadership moved again")
+			then()
+		})
+	})
+}
+
+func (w *ward) done() { w.end("healed") }
+
+func (w *ward) cut(from *process, to ...*process) {
+	for _, p := range to {
+		w.net.cut([]host{from.host}, []host{p.host})
+	}
+}
+
+func (w *ward) diverge(p *process) { p.files.diverged, w.mix.diverged = true, true }
+
+// cleansed expects a wrong copy to stop answering soon after it is found, and every copy to be right in the end.
+func (w *ward) cleansed(wrong *process, recruits int) {
+	w.within(calmLimit, "it is found", func() bool { return w.ledger.record.Member(wrong.id.Volume).Unsound() }, func() {
+		w.within(3*time.Second, "it answers no client", func() bool { return wrong.dead || !wrong.gateOpen() }, func() {
+			w.within(calmLimit, "it is whole", w.settled, func() {
+				w.expect(!w.memberDisks()[0].diverged, "the wrong keys won")
+				w.heals(recruits, wrong)
+			})
+		})
+	})
+}
+
+func (w *ward) newcomer(then func(*process)) {
+	var found []*process
+	w.within(calmLimit, "a learner is added", func() bool {
+		found = filter(w.processes, func(p *process) bool { return p.born > w.began })
+		return len(found) > 0 && w.ledger.record.HasLearner()
+	}, func() { then(found[0]) })
+}
+
+var ailments = map[string]func(*ward){
+	"the leader is stalled": func(w *ward) {
+		w.pause(w.leader.actor)
+		w.deposes(func() {
+			w.expect(w.since("restart") == 1, "it was not restarted exactly once")
+			w.heals(0)
+		})
+	},
+	"the leader's disk is slow":     func(w *ward) { w.leader.slow++; w.deposes(w.done) },
+	"the leader applies nothing":    func(w *ward) { w.leader.stalled++; w.deposes(w.done) },
+	"a follower can't hear it":      func(w *ward) { w.cut(w.leader, w.follower); w.deposes(func() { w.heals(0) }) },
+	"it can't hear a follower":      func(w *ward) { w.cut(w.follower, w.leader); w.deposes(func() { w.heals(0) }) },
+	"a slow leader won't hand over": stubbornLeader,
+	"all are slow": func(w *ward) {
+		for _, p := range w.processes {
+			p.slow++
+		}
+		w.after(nil, aftermath, func() {
+			w.expect(w.since("hand-over")+w.since("restart") == 0, "the leader was moved")
+			w.done()
+		})
+	},
+	"nobody can hear a follower": func(w *ward) {
+		w.cut(w.follower, filter(w.processes, func(p *process) bool { return p != w.follower })...)
+		w.within(calmLimit, "it is given up", func() bool { return w.ledger.record.Member(w.follower.id.Volume).Evict != nil }, func() {
+			w.expect(w.since("leaders") <= 1, "leadership flapped")
+			w.heals(1, w.follower)
+		})
+	},
+	"a follower's keys differ": func(w *ward) { w.diverge(w.follower); w.cleansed(w.follower, 1) },
+	"the leader's keys differ": func(w *ward) { w.diverge(w.leader); w.cleansed(w.leader, 1) },
+	"one against one":          oneAgainstOne,
+	"a volume is lost":         func(w *ward) { w.destroy(w.follower.disk); w.heals(1, w.follower) },
+	"a member crashes at each boot": func(w *ward) {
+		w.follower.disk.crashing++
+		w.stop(w.follower.disk)
+		w.heals(1, w.follower)
+	},
+	"a member falls far behind": func(w *ward) { w.follower.stalled++; w.heals(1, w.follower) },
+	"a learner is stuck": func(w *ward) {
+		w.upkeep.copyTime = 3 * time.Second
+		evict(w.world, aim{disk: w.follower.disk})
+		w.newcomer(func(learner *process) {
+			learner.stalled++
+			w.heals(2, w.follower, learner)
+		})
+	},
+	"a copy takes three minutes": func(w *ward) {
+		w.upkeep.copyTime = 3 * time.Minute
+		evict(w.world, aim{disk: w.follower.disk})
+		w.after(nil, 3*time.Minute, func() {
+			w.expect(w.has(w.follower), "the copy was quick")
+			w.heals(1, w.follower)
+		})
+	},
+	"the leader is lost during a replacement": func(w *ward) {
+		w.upkeep.copyTime = 3 * time.Second
+		evict(w.world, aim{disk: w.follower.disk})
+		w.newcomer(func(*process) {
+			w.destroy(w.leader.disk)
+			w.heals(2, w.follower, w.leader)
+		})
+	},
+	"a machine is drained": func(w *ward) { w.upkeep.drained[w.leader.host]++; w.heals(1, w.leader) },
+	"a zone dies and returns": func(w *ward) {
+		w.upkeep.rebalance = true
+		zone := filter(w.machines, func(m *machine) bool { return m.Zone == w.leader.machine.Zone })
+		for _, m := range zone {
+			m.powerOff()
+		}
+		w.after(nil, aftermath, func() {
+			// Racing operators may have put two volumes on one machine, which has cost a move already.
+			w.serial = w.ledger.record.Serial
+			for _, m := range zone {
+				m.powerOn()
+			}
+			w.after(nil, 2*aftermath, func() {
+				held := map[string]int{}
+				for _, d := range w.memberDisks() {
+					held[d.on.Zone]++
+					w.expect(held[d.on.Zone] < fleet.Majority(w.mix.members), d.on.Zone+" holds a majority")
+				}
+				w.heals(1)
+			})
+		})
+	},
+	"the quota changes": func(w *ward) {
+		w.edit(func(c *fleet.Cluster) { c.Spec.Tuning.QuotaBytes = 1 })
+		w.within(calmLimit, "every member has it", func() bool {
+			up := filter(w.processes, func(p *process) bool { return p.node != nil })
+			w.expect(len(up) >= w.mix.members-1, "two members are down at once")
+			return len(filter(up, func(p *process) bool { return p.tuning.QuotaBytes == 1 })) == w.mix.members
+		}, func() {
+			w.expect(w.since("restart") == w.mix.members, "each was not restarted once")
+			w.heals(0)
+		})
+	},
+}
+
+func stubbornLeader(w *ward) {
+	w.leader.slow++
+	w.leader.stubborn = true
+	w.within(healWithin, "it is restarted", func() bool { return w.leader.dead }, func() { w.heals(0) })
+}
+
+// oneAgainstOne leaves a wrong leader and one right copy, so all the new members are wrong too.
+func oneAgainstOne(w *ward) {
+	if w.mix.members != 3 {
+		w.edit(func(c *fleet.Cluster) { c.Spec.Members = 3 })
+		w.mix.members = 3
+		w.admit(oneAgainstOne)
+		return
+	}
+	w.destroy(w.third.disk)
+	w.diverge(w.leader)
+	w.within(calmLimit, "a person is asked", func() bool { return w.ledger.record.Dispute != "" }, func() {
+		w.after(nil, aftermath, func() {
+			c := w.ledger.record
+			w.expect(c.Dispute != "" && !slices.ContainsFunc(c.Members, fleet.Member.Unsound), "it was decided without a person")
+			w.settleDispute()
+			w.cleansed(w.leader, 3)
+		})
+	})
+}
+
+// admit waits until the cluster has been whole for a while, and then makes it ill.
+func (w *ward) admit(ail func(*ward)) {
+	w.within(calmLimit, "it forms", w.settled, func() {
+		w.after(nil, w.between(3*time.Second, 6*time.Second), func() {
+			followers := filter(w.processes, func(p *process) bool { return !p.leads() })
+			w.leader, w.follower, w.third = filter(w.processes, (*process).leads)[0], followers[0], followers[1]
+			w.began, w.serial, w.before = w.now, w.ledger.record.Serial, maps.Clone(w.result.Counts)
+			w.log("AILMENT, with %v leading and %v following", w.leader, w.follower)
+			ail(w)
+		})
+	})
+}
+
+func TestHealing(t *testing.T) {
+	for name, ail := range ailments {
+		script := func(w *world) {
+			// Short logs make a joiner need a snapshot.
+			w.mix.zonal, w.mix.guarded, w.mix.logLength = false, true, 6
+			(&ward{world: w}).admit(ail)
+		}
+		t.Run(name, func(t *testing.T) {
+			if *seed != 0 {
+				require.Nil(t, play(*seed, os.Stdout, script).Breach)
+				return
+			}
+			t.Parallel()
+			for s := uint64(1); s <= healSeeds; s++ {
+				result := play(s, nil, script)
+				require.Nil(t, result.Breach, "seed %d: %v", s, result.Breach)
+				require.Equal(t, 1, result.Counts["ended healed"], "seed %d", s)
+				require.Zero(t, result.Counts["closed while Open"], "seed %d: a cluster with a quorum was forced", s)
+			}
+		})
+	}
+}

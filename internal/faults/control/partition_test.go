@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -161,14 +160,8 @@ func TestDowntimeIsReportedWholeWhenTheOperatorsChange(t *testing.T) {
 	play(t, oneCluster, func(s *stage) {
 		r := s.record("a")
 		s.kill(sim.Unreachable, string(r.Members[0].Machine), string(r.Members[1].Machine))
-		s.eventually(func() error {
-			if s.record("a").Blocked == nil {
-				return errors.New("it is not blocked")
-			}
-			return nil
-		})
+		require.Equal(s, fleet.OutOfReach, s.blocked("a").Cause)
 		blocked := time.Now()
-		require.Equal(s, fleet.OutOfReach, s.record("a").Blocked.Cause)
 		s.kill(sim.Keep, "op0", "op1", "op2")
 		// The members stay dead, and a volume comes back: only a recovery can end this.
 		s.kill(sim.Keep, string(r.Members[0].Machine), string(r.Members[1].Machine))

@@ -260,6 +260,18 @@ func (s *stage) recovered(was fleet.Cluster) {
 	})
 }
 
+// blocked waits until the ledger says why a cluster waits.
+func (s *stage) blocked(name fleet.ClusterName) (block *fleet.Block) {
+	s.Helper()
+	s.eventually(func() error {
+		if block = s.record(name).Blocked; block == nil {
+			return fmt.Errorf("%s is not blocked", name)
+		}
+		return nil
+	})
+	return block
+}
+
 // processes lists those of a role in any of the places.
 func (s *stage) processes(role string, places ...string) []sim.Process {
 	all, err := s.Fleet.Ps(s.ctx)

@@ -1,13 +1,9 @@
 package control_test
 
 import (
-	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -110,88 +106,6 @@ func TestAnAgentCrashesAroundEverySideEffect(t *testing.T) {
 		})
 		s.exhaust("a", traps)
 	})
-}
-
-// Each cluster is named for its second fault. All three of its volumes survive the first, so the
-// two that the second leaves are a majority.
-func TestTheSourceOrFirstLearnerFailsAtEveryStep(t *testing.T) {
-	var names []string
-	for _, fault := range []string{"dies", "wiped"} {
-		for victim, rewrite := range map[string]string{"source": "source", "learner": "warm"} {
-			for _, at := range []string{"before-" + rewrite, "after-" + rewrite, "after-run", "after-add-learner", "before-promote"} {
-				names = append(names, victim+"-"+fault+"-"+at)
-			}
-		}
-	}
-	// After this the generation may open, and a wiped voter of two is then a lost majority.
-	names = append(names, "source-dies-after-promote", "learner-dies-after-promote")
-	scenario := "traffic: {writesPerSecond: 220}\nfleet:\n  rebalance: false\n  topology: {machinesPerRack: 2}\n  clusters:\n"
-	for _, name := range names {
-		scenario += fmt.Sprintf("  - {name: %s, layout: [z0, z0, z1]}\n", name)
-	}
-	play(t, scenario, func(s *stage) {
-		traps := arm(names...)
-		s.lose(func(c call) bool {
-			e := c.effect()
-			name := e.volume.Cluster()
-			if e.kind == "" || !strings.HasSuffix(string(name), fmt.Sprint(c.Moment, "-", e.kind)) {
-				return false
-			}
-			r, err := s.Record(s.ctx, name)
-			if err != nil {
-				s.Error(err)
-				return false
-			}
-			victim, wantSource := e.volume, strings.HasPrefix(string(name), "source")
-			if i := slices.IndexFunc(r.Members, func(m fleet.Member) bool { return m.ID == e.learner }); i >= 0 && !wantSource {
-				victim = r.Members[i].Volume
-			}
-			if wantSource == (victim == r.Origin.Source) && traps.spring(string(name)) {
-				if err := s.strike(victim, strings.Contains(string(name), "wiped")); err != nil {
-					s.Error(err)
-				}
-			}
-			return false
-		})
-		var records []fleet.Cluster
-		for _, name := range s.Clusters("") {
-			records = append(records, s.record(name))
-		}
-		s.kill(sim.Keep, "z0r0")
-		for _, r := range records {
-			s.recovered(r)
-		}
-		s.whole("")
-		require.Empty(s, traps.left())
-	})
-}
-
-// strike kills a volume's member, if it runs. With wipe it empties the volume too. Otherwise, if
-// there is no member yet, it kills the first that starts.
-func (s *stage) strike(v fleet.VolumeID, wipe bool) error {
-	running := func() []sim.Process {
-		return slices.DeleteFunc(s.processes(drill.MemberProcess, "all"), func(p sim.Process) bool { return p.Name != string(v) })
-	}
-	member := running()
-	if !wipe {
-		go func() {
-			for ; len(member) == 0 && s.ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-				member = running()
-			}
-			send(syscall.SIGKILL, member)
-		}()
-		return nil
-	}
-	send(syscall.SIGSTOP, member)
-	defer send(syscall.SIGKILL, member)
-	files, err := filepath.Glob(filepath.Join(s.Fleet.Dir, "machines", "*", "volumes", string(v), "*"))
-	if len(files) == 0 {
-		return fmt.Errorf("%s has nothing to wipe", v)
-	}
-	for _, file := range files {
-		err = errors.Join(err, os.RemoveAll(file))
-	}
-	return err
 }
 
 const fourClusters = `

@@ -1,0 +1,165 @@
+package control_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/drill"
+	"requorum/internal/fleet"
+	"requorum/internal/sim"
+)
+
+// victim returns the source, or a learner, if the effect concerns one.
+func (s *stage) victim(e effect, source bool) fleet.VolumeID {
+	r, err := s.Record(s.ctx, e.volume.Cluster())
+	if err != nil {
+		s.Error(err)
+	}
+	v := e.volume
+	if i := slices.IndexFunc(r.Members, func(m fleet.Member) bool { return m.ID == e.learner }); i >= 0 && !source {
+		v = r.Members[i].Volume
+	}
+	if err != nil || source != (v == r.Origin.Source) {
+		return ""
+	}
+	return v
+}
+
+// Each cluster is named for its second fault. All three of its volumes survive the first, so the
+// two that the second leaves are a majority.
+func TestTheSourceOrFirstLearnerFailsAtEveryStep(t *testing.T) {
+	var names []string
+	for _, fault := range []string{"dies", "wiped"} {
+		for victim, rewrite := range map[string]string{"source": "source", "learner": "warm"} {
+			for _, at := range []string{"before-" + rewrite, "after-" + rewrite, "after-run", "after-add-learner", "before-promote"} {
+				names = append(names, victim+"-"+fault+"-"+at)
+			}
+		}
+	}
+	// After this the generation may open, and a wiped voter of two is then a lost majority.
+	names = append(names, "source-dies-after-promote", "learner-dies-after-promote")
+	scenario := "traffic: {writesPerSecond: 220}\nfleet:\n  rebalance: false\n  topology: {machinesPerRack: 2}\n  clusters:\n"
+	for _, name := range names {
+		scenario += fmt.Sprintf("  - {name: %s, layout: [z0, z0, z1]}\n", name)
+	}
+	play(t, scenario, func(s *stage) {
+		traps := arm(names...)
+		s.lose(func(c call) bool {
+			e := c.effect()
+			name := e.volume.Cluster()
+			if e.kind == "" || !strings.HasSuffix(string(name), fmt.Sprint(c.Moment, "-", e.kind)) {
+				return false
+			}
+			if victim := s.victim(e, strings.HasPrefix(string(name), "source")); victim != "" && traps.spring(string(name)) {
+				if err := s.strike(victim, strings.Contains(string(name), "wiped")); err != nil {
+					s.Error(err)
+				}
+			}
+			return false
+		})
+		var records []fleet.Cluster
+		for _, name := range s.Clusters("") {
+			records = append(records, s.record(name))
+		}
+		s.kill(sim.Keep, "z0r0")
+		for _, r := range records {
+			s.recovered(r)
+		}
+		s.whole("")
+		require.Empty(s, traps.left())
+	})
+}
+
+// strike kills a volume's member, if it runs. With wipe it empties the volume too. Otherwise, if
+// there is no member yet, it kills the first that starts.
+func (s *stage) strike(v fleet.VolumeID, wipe bool) error {
+	running := func() []sim.Process {
+		return slices.DeleteFunc(s.processes(drill.MemberProcess, "all"), func(p sim.Process) bool { return p.Name != string(v) })
+	}
+	member := running()
+	if !wipe {
+		go func() {
+			for ; len(member) == 0 && s.ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				member = running()
+			}
+			send(syscall.SIGKILL, member)
+		}()
+		return nil
+	}
+	send(syscall.SIGSTOP, member)
+	defer send(syscall.SIGKILL, member)
+	files, err := filepath.Glob(filepath.Join(s.Fleet.Dir, "machines", "*", "volumes", string(v), "*"))
+	if len(files) == 0 {
+		return fmt.Errorf("%s has nothing to wipe", v)
+	}
+	for _, file := range files {
+		err = errors.Join(err, os.RemoveAll(file))
+	}
+	return err
+}
+
+
+// killHolder kills the machine that has a volume.
+func (s *stage) killHolder(v fleet.VolumeID, volumes sim.Volumes) error {
+	for _, m := range s.Fleet.Layout().Machines {
+		if _, err := os.Stat(s.Fleet.MachineDir(m.ID).Volume(v)); err == nil {
+			return s.Fleet.Kill(s.ctx, string(m.ID), volumes)
+		}
+	}
+	return fmt.Errorf("no machine has %s", v)
+}
+
+func TestAThirdMachineDiesDuringARecovery(t *testing.T) {
+	play(t, oneCluster, func(s *stage) {
+		for _, fault := range []struct {
+			at      string
+			source  bool
+			volumes sim.Volumes
+		}{
+			{"after seal", false, sim.Lose},
+			{"before source", true, sim.Lose},
+			{"after source", true, sim.Keep},
+			{"before add-learner", false, sim.Keep},
+			{"after add-learner", true, sim.Lose},
+			{"before promote", false, sim.Lose},
+			{"after promote", true, sim.Keep},
+		} {
+			trap := arm(fault.at)
+			s.lose(func(c call) bool {
+				if e := c.effect(); fmt.Sprint(c.Moment, " ", e.kind) == fault.at {
+					if v := s.victim(e, fault.source); v != "" && trap.spring(fault.at) {
+						if err := s.killHolder(v, fault.volumes); err != nil {
+							s.Error(err)
+						}
+					}
+				}
+				return false
+			})
+			s.exhaust("a", trap)
+		}
+	})
+}
+
+// Clients may have seen the generation, and one voter of two is no majority.
+func TestLosingOneOfTheTwoVotersThatOpenedBlocks(t *testing.T) {
+	play(t, strings.Replace(oneCluster, "generation: new", "outcome: blocked", 1), func(s *stage) {
+		was := s.record("a")
+		s.lose(func(c call) bool { return c.Moment == before && c.effect().kind == "create" })
+		s.kill(sim.Lose, string(was.Members[0].Machine))
+		s.kill(sim.Keep, string(was.Members[1].Machine))
+		s.recovered(was)
+		source := s.record("a").Origin.Source
+		require.NoError(s, s.killHolder(source, sim.Lose))
+		block := s.blocked("a")
+		require.Equal(s, fleet.Empty, block.Cause, block.Why)
+	})
+}

@@ -43,6 +43,7 @@ const (
 type result struct {
 	testimony     *fleet.Testimony
 	testifiedAt   time.Time
+	testifiedIn   fleet.Generation
 	thorough      bool
 	rewriteFailed *fleet.Refusal
 	rewroteFor    fleet.MemberID
@@ -102,7 +103,9 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 	case s.Testify != nil:
 		var t fleet.Testimony
 		if t, err = ask(ctx, testifyTimeout, api.Testify, o.Agents, agent, *s.Testify); err == nil {
-			w.keep(s.Volume, func(r *result) { r.testimony, r.testifiedAt, r.thorough = &t, time.Now(), s.Testify.Thorough })
+			w.keep(s.Volume, func(r *result) {
+				r.testimony, r.testifiedAt, r.testifiedIn, r.thorough = &t, time.Now(), c.Generation, s.Testify.Thorough
+			})
 		}
 	case s.Rewrite != nil:
 		_, err = ask(ctx, longTimeout, api.Rewrite, o.Agents, agent, *s.Rewrite)

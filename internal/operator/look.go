@@ -74,6 +74,11 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 		seen.Volumes[v] = *s
 		w.unproved = w.unproved && (s.Member == nil || !s.Member.Proved)
 	}
+	select {
+	case <-l.proved:
+		w.forgetTestimony()
+	default:
+	}
 	if err := errors.Join(readErr, floorsErr); err != nil {
 		return seen, current, err
 	}
@@ -104,6 +109,17 @@ func (w *worker) fewInReach(seen plan.Observation) bool {
 	return inReach < fleet.Majority(voters)
 }
 
+// forgetTestimony is for when the logs have moved on. In the next outage, what a volume said before
+// would be short of its floor, and a sound disk would pass for one that was rolled back.
+func (w *worker) forgetTestimony() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for v, r := range w.results {
+		r.testimony = nil
+		w.results[v] = r
+	}
+}
+
 func (w *worker) recall() plan.Memory {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -118,7 +134,7 @@ func (w *worker) known(c fleet.Cluster) map[fleet.VolumeID]plan.Seen {
 	add := func(v fleet.VolumeID, id fleet.MemberID) {
 		r := w.results[v]
 		s := plan.Seen{Where: w.o.inventory.volume(v), Testimony: r.testimony, TestifiedAt: r.testifiedAt}
-		if c.Override != nil && !r.thorough {
+		if r.testifiedIn != c.Generation || c.Override != nil && !r.thorough {
 			s.Testimony = nil // so that it is taken again, in full
 		}
 		if r.rewroteFor == id {

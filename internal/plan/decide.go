@@ -81,6 +81,9 @@ func (p *planner) evidence() fleet.Case {
 		return min(p.progress(m.Volume), 1)
 	}
 	for _, m := range slices.SortedStableFunc(slices.Values(c.Members), func(a, b fleet.Member) int { return cmp.Compare(rank(a), rank(b)) }) {
+		if m.Fresh && m.Role == fleet.Joining {
+			continue // it was never proposed as a member, so waiting for it could not help
+		}
 		w := fleet.Witness{Volume: m.Volume, Member: m.Former, Unsound: m.Evict != nil && m.Evict.Unsound, Testimony: p.Volumes[m.Volume].testimony()}
 		if w.Crashing, w.Gone = slices.Contains(p.resting, m), p.gone(m.Volume); w.Crashing {
 			w.Failure = p.Volumes[m.Volume].RewriteFailed

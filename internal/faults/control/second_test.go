@@ -161,5 +161,7 @@ func TestLosingOneOfTheTwoVotersThatOpenedBlocks(t *testing.T) {
 		require.NoError(s, s.killHolder(source, sim.Lose))
 		block := s.blocked("a")
 		require.Equal(s, fleet.Empty, block.Cause, block.Why)
+		require.Empty(s, block.Missing, "no volume is left that could help")
+		require.NotEmpty(s, block.Source, "the other voter is sound")
 	})
 }

@@ -1,0 +1,130 @@
+package disks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/access"
+	"requorum/internal/api"
+	"requorum/internal/drill"
+	"requorum/internal/drill/drilltest"
+	"requorum/internal/fleet"
+	"requorum/internal/sim"
+)
+
+func (s *sleepers) overridden() {
+	s.Groups = []drill.Group{{Name: "three", Outcome: drill.Overridden}, {Name: "five", Outcome: drill.Overridden}}
+	s.Faults = append(s.Faults, drill.Step{Do: drill.Pause, Target: "z0", Volumes: sim.Unreachable}, drill.Step{Do: drill.Override})
+}
+
+// It has its disks and a quorum of its own, so only its lease can have shut it.
+func TestAnOverriddenMajorityWakesLaterAndRefusesEverything(t *testing.T) {
+	s := newSleepers(t, 5*time.Second)
+	s.overridden()
+	s.Faults = append(s.Faults, drill.Step{Do: drill.AwaitWhole}, drill.Step{Each: s.wake}, drill.Step{Do: drill.Resume, Target: "z0"})
+	pass(t, s.Scenario)
+}
+
+// The majority runs on, unseen, while the override waits. It acknowledges writes until its lease ends,
+// which must be before its successor answers. Salvage gives them back.
+func TestAnOverriddenMajorityIsAliveAndIsSalvaged(t *testing.T) {
+	s := newSleepers(t, 30*time.Second)
+	s.overridden()
+	const lost = "written-behind-the-override"
+	s.Faults = append(s.Faults,
+		drill.Step{Each: func(ctx context.Context, _ *drill.Drill, name fleet.ClusterName) error {
+			for _, z := range s.zombies[name] {
+				signal(syscall.SIGCONT, z.PID)
+			}
+			return put(ctx, s.zombies[name][0].client, lost)
+		}},
+		drill.Step{Do: drill.AwaitWhole}, drill.Step{Do: drill.Resume, Target: "z0"},
+		drill.Step{Each: func(ctx context.Context, d *drill.Drill, name fleet.ClusterName) error {
+			return errors.Join(expectKeys(name, lost, 0).Func(ctx, d), await(ctx, time.Second, func() error {
+				out, err := exec.CommandContext(ctx, drilltest.Binary(t), "salvage", string(name), "--dir", d.Dir()).CombinedOutput()
+				if err != nil || !strings.Contains(string(out), lost) {
+					return errors.Join(err, fmt.Errorf("the salvage of %s lacks an acknowledged write: %.500s", name, out))
+				}
+				return nil
+			}))
+		}})
+	pass(t, s.Scenario)
+}
+
+// The lease is longer than the test would wait.
+func TestAnOverrideWaitsUntilTheMissingAreConfirmedStopped(t *testing.T) {
+	pass(t, alone(t, drill.Group{Outcome: drill.Overridden},
+		drill.Step{Do: drill.Kill, Group: only, Members: drill.Majority, Volumes: sim.Unreachable},
+		drill.Step{Do: drill.Override},
+		drill.Step{After: 3 * time.Second, Func: func(ctx context.Context, d *drill.Drill) error {
+			r, err := d.Record(ctx, only)
+			if err != nil || r.Override == nil || r.Generation != 1 {
+				return errors.Join(err, fmt.Errorf("the override did not wait: %+v", r))
+			}
+			_, err = access.Change(ctx, d.Admin, api.GiveOverride, api.OverrideRequest{Cluster: only, Plan: r.Override.Plan, Reason: "test", ConfirmedStopped: true})
+			return err
+		}},
+		drill.Step{Do: drill.AwaitWhole}, drill.Step{Do: drill.Revive, Target: drill.All}))
+}
+
+func TestAnOperatorThatTakesOverAnOverrideWaitsAWholeLeaseAgain(t *testing.T) {
+	const lease = 15 * time.Second
+	var first fleet.OperatorID
+	var killed time.Time
+	sc := alone(t, drill.Group{Outcome: drill.Overridden},
+		// This recovery shows which operator owns the cluster.
+		drill.Step{Do: drill.Kill, Group: only, Members: drill.Majority}, drill.Step{Do: drill.AwaitWhole},
+		drill.Step{Do: drill.Pause, Group: only, Members: drill.Majority, Volumes: sim.Unreachable},
+		drill.Step{Do: drill.Override},
+		drill.Step{After: lease / 4, Func: func(ctx context.Context, d *drill.Drill) (err error) {
+			if first, err = owner(ctx, d); err != nil {
+				return err
+			}
+			killed = time.Now()
+			return d.Fleet.Kill(ctx, string(first), sim.Keep)
+		}},
+		drill.Step{Do: drill.AwaitWhole}, drill.Step{Do: drill.Resume, Target: drill.All},
+		drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
+			all, err := certificates(ctx, d, only)
+			for _, c := range all {
+				if c.Override != nil && (c.By == first || c.At.Sub(killed) < lease) {
+					return fmt.Errorf("%s carried out the override %s after %s was killed", c.By, c.At.Sub(killed), first)
+				}
+			}
+			return err
+		}})
+	sc.Fleet.Lease = lease
+	pass(t, sc)
+}
+
+// No volume counts, and the best of them still has most of the writes.
+func TestAnOverrideWhenEveryVolumeIsBad(t *testing.T) {
+	sc := drilltest.Scenario(t, `
+fleet: {rebalance: false, lease: 5s, topology: {zones: 4, racksPerZone: 1, machinesPerRack: 2, operators: 3}, clusters: [
+  {name: old, layout: [z0, z1, z2]}, {name: flipped, layout: [z0, z1, z2]}, {name: cut, layout: [z0, z1, z2]}, {name: last, layout: [z3, z3, z1]}]}
+groups:
+  - {name: old, outcome: overridden}
+  - {name: flipped, outcome: overridden}
+  - {name: cut, outcome: overridden}
+  - {name: last, outcome: overridden}
+faults:
+  - {at: 2s, do: save, group: old}
+  - {after: 5s, do: rollback, group: old}
+  - {do: corrupt, damage: flip-log, group: flipped}
+  - {do: corrupt, damage: cut-log, group: cut}
+  - {do: kill, target: z3, volumes: lose}
+  - {do: corrupt, damage: flip-log, group: last, members: z1}
+  - {do: override}
+`)
+	for _, c := range pass(t, sc).Clusters {
+		require.Greater(t, c.Blocked.Revision, fleet.Revision(1), c.Name)
+	}
+}

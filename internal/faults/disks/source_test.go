@@ -1,0 +1,207 @@
+package disks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sys/unix"
+
+	"requorum/internal/drill"
+	"requorum/internal/drill/drilltest"
+	"requorum/internal/etcddir"
+	"requorum/internal/fleet"
+	"requorum/internal/sim"
+	"requorum/internal/volume"
+)
+
+// only is the cluster in a fleet of one.
+const only = "a"
+
+// alone is a fleet of one cluster. Its lease outlasts any time for which a test stops the operators.
+func alone(t *testing.T, group drill.Group, faults ...drill.Step) drill.Scenario {
+	sc := drilltest.Scenario(t, `fleet: {rebalance: false, lease: 10m, clusters: [{name: a, layout: [z0, z1, z2]}],
+  topology: {zones: 3, racksPerZone: 1, machinesPerRack: 3, operators: 3}}`)
+	group.Name, sc.Faults = only, faults
+	sc.Groups, sc.Faults[0].At = []drill.Group{group}, max(faults[0].At, calm)
+	return sc
+}
+
+func logOf(m drill.Member) (fleet.Position, error) {
+	disk, err := etcddir.Read(volume.DataDir(m.Dir))
+	if err != nil {
+		return fleet.Position{}, err
+	}
+	return disk.Log.Last, nil
+}
+
+// stranded is a leader with a tail that no follower has. The followers are dead, and every agent and
+// operator is stopped until wake is called.
+type stranded struct {
+	leader    drill.Member
+	followers []drill.Member
+	wake      func()
+}
+
+// strand kills a cluster's followers, and sends its leader writes that it can log but not commit.
+func strand(ctx context.Context, t *testing.T, d *drill.Drill, writes int) (s stranded, err error) {
+	s.wake = func() {}
+	if s.leader, s.followers, err = roles(ctx, d, only); err != nil {
+		return s, err
+	}
+	client, err := connect(ctx, t, d, s.leader)
+	if err != nil {
+		return s, err
+	}
+	if s.wake, err = stop(ctx, d, controls); err != nil {
+		return s, err
+	}
+	if err := kill(ctx, d, s.followers...); err != nil {
+		return s, err
+	}
+	return s, sendInVain(ctx, client, writes)
+}
+
+// sendInVain sends writes under tail/, none of which may be acknowledged.
+func sendInVain(ctx context.Context, client *clientv3.Client, writes int) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var group sync.WaitGroup
+	failures := make([]error, writes)
+	for i := range writes {
+		group.Go(func() {
+			if _, err := client.Put(ctx, fmt.Sprint("tail/", i), ""); err == nil {
+				failures[i] = errors.New("a write was acknowledged without a quorum")
+			}
+		})
+	}
+	group.Wait()
+	return errors.Join(failures...)
+}
+
+// expectSources checks which volumes the generations after the first began from.
+func expectSources(check func(sources []fleet.VolumeID) bool) drill.Step {
+	return drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
+		all, err := certificates(ctx, d, only)
+		var sources []fleet.VolumeID
+		for _, c := range all {
+			if c.Generation > 1 {
+				sources = append(sources, c.Origin.Source)
+			}
+		}
+		if err == nil && !check(sources) {
+			return fmt.Errorf("the sources were %v", sources)
+		}
+		return err
+	}}
+}
+
+// The page is not read until the source boots. It must be tried once, and never again.
+func TestTheFreshestVolumeHasABadPage(t *testing.T) {
+	t.Parallel()
+	for name, third := range map[string]sim.Volumes{"two others are sound": sim.Keep, "one other is sound": sim.Lose} {
+		t.Run(name, func(t *testing.T) {
+			var s stranded
+			sc := alone(t, drill.Group{Data: 256 << 10}, drill.Step{At: floorsSettle, Func: func(ctx context.Context, d *drill.Drill) (err error) {
+				s, err = strand(ctx, t, d, 10)
+				defer s.wake()
+				if err != nil {
+					return err
+				}
+				wakeLeader, err := stop(ctx, d, func(p sim.Process) bool { return p.PID == s.leader.PID })
+				defer wakeLeader()
+				return errors.Join(err, spoilOldPage(s.leader.Dir),
+					killMachines(ctx, d, sim.Keep, s.followers[0]), killMachines(ctx, d, third, s.followers[1]))
+			}})
+			if third == sim.Lose {
+				sc.Groups[0].Outcome = drill.Overridden
+				sc.Faults = append(sc.Faults, drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
+					return errors.Join(awaitReason(ctx, d, only, fleet.Damaged, s.leader), awaitReason(ctx, d, only, fleet.Empty, s.followers[1]))
+				}}, drill.Step{Do: drill.Override, ConfirmedStopped: true})
+			}
+			sc.Faults = append(sc.Faults, drill.Step{Do: drill.AwaitWhole}, expectSources(func(sources []fleet.VolumeID) bool {
+				return len(sources) == 2 && sources[0] == s.leader.Volume && sources[1] != s.leader.Volume
+			}))
+			pass(t, sc)
+		})
+	}
+}
+
+// An override gives up on every volume but one, so it must not choose one that can't boot.
+func TestAnOverrideAvoidsABadPage(t *testing.T) {
+	var s stranded
+	sc := alone(t, drill.Group{Data: 256 << 10, Outcome: drill.Overridden},
+		drill.Step{At: floorsSettle, Func: func(ctx context.Context, d *drill.Drill) (err error) {
+			s, err = strand(ctx, t, d, 10)
+			defer s.wake()
+			if err != nil {
+				return err
+			}
+			wakeLeader, err := stop(ctx, d, func(p sim.Process) bool { return p.PID == s.leader.PID })
+			defer wakeLeader()
+			return errors.Join(err, spoilOldPage(s.leader.Dir), drill.FlipLog.Apply(s.followers[0].Dir), wipe(s.followers[1].Dir))
+		}},
+		drill.Step{Do: drill.Override}, drill.Step{Do: drill.AwaitWhole},
+		expectSources(func(sources []fleet.VolumeID) bool { return len(sources) == 1 && sources[0] == s.followers[0].Volume }))
+	pass(t, sc)
+}
+
+// It can be sealed and read, and has no room for its new log.
+func TestTheFreshestVolumeIsFull(t *testing.T) {
+	var s stranded
+	limitFiles := func(ctx context.Context, d *drill.Drill, bytes uint64) error {
+		agents, err := processes(ctx, d, agentsOf(s.leader))
+		if err != nil {
+			return err
+		}
+		return unix.Prlimit(agents[0], unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil)
+	}
+	pass(t, alone(t, drill.Group{},
+		drill.Step{Func: func(ctx context.Context, d *drill.Drill) (err error) {
+			s, err = strand(ctx, t, d, 200)
+			defer s.wake()
+			if err != nil {
+				return err
+			}
+			return errors.Join(limitFiles(ctx, d, 4096), killMachines(ctx, d, sim.Keep, s.followers...))
+		}},
+		drill.Step{When: drill.WhenOpen, Func: func(ctx context.Context, d *drill.Drill) error { return limitFiles(ctx, d, unix.RLIM_INFINITY) }},
+		expectSources(func(sources []fleet.VolumeID) bool {
+			return len(sources) == 2 && sources[0] == s.leader.Volume && sources[1] != s.leader.Volume
+		})))
+}
+
+func TestADeposedLeaderWithTheLongestLogIsNotTheSource(t *testing.T) {
+	var s stranded
+	r := pass(t, alone(t, drill.Group{Generation: drill.NewGeneration},
+		drill.Step{Func: func(ctx context.Context, d *drill.Drill) (err error) {
+			s, err = strand(ctx, t, d, 2000)
+			defer s.wake()
+			if err != nil {
+				return err
+			}
+			agents, err := processes(ctx, d, agentsOf(s.followers...))
+			if err = errors.Join(err, kill(ctx, d, s.leader)); err != nil {
+				return err
+			}
+			signal(unix.SIGCONT, agents...) // they restart the followers, which elect another
+			if err := errors.Join(put(ctx, d.Client(only), "after"), killMachines(ctx, d, sim.Keep, s.followers[0]), killMachines(ctx, d, sim.Lose, s.followers[1])); err != nil {
+				return err
+			}
+			longest, err := logOf(s.leader)
+			newest, newestErr := logOf(s.followers[0])
+			if longest.Index <= newest.Index || longest.Term >= newest.Term {
+				return fmt.Errorf("the deposed leader's log ends at %v, and its successor's at %v", longest, newest)
+			}
+			return errors.Join(err, newestErr)
+		}},
+		drill.Step{Do: drill.AwaitWhole},
+		expectSources(func(sources []fleet.VolumeID) bool { return sources[0] == s.followers[0].Volume }),
+		expectKeys(only, "after", 1), expectKeys(only, "tail/", 0)))
+	require.True(t, r.Clusters[0].LostQuorum)
+}

@@ -1,4 +1,4 @@
-# Each zone in turn dies with its operator, and comes back: 36 times, in about ten minutes. With one
+# Each zone in turn dies with its operator, and comes back: 36 times, in about six minutes. With one
 # of three zones down every cluster has a majority in another, so most kills take many quorums.
 fleet:
   rebalance: false

@@ -21,8 +21,7 @@ import (
 )
 
 const (
-	snapshotSuffix = ".db"
-	damagedSuffix  = ".damaged"
+	damagedSuffix = ".damaged"
 	// A record's format is in its name, so that retention reads no object.
 	recordSuffix   = ".v1.json"
 	maxRecordBytes = 4 << 10
@@ -32,6 +31,9 @@ const (
 )
 
 var recordName = regexp.MustCompile(`\.v(\d+)\.json$`)
+
+// snapshotSuffix ends a snapshot's key with its size, so that a listing shows one that was cut short.
+func snapshotSuffix(size int64) string { return fmt.Sprintf("-%d.db", size) }
 
 // listing is a cluster's objects, by key.
 type listing map[string]*blob.ListObject
@@ -51,7 +53,7 @@ func (s *Store) Newest(ctx context.Context, c Cluster) (*fleet.Backup, error) {
 }
 
 // Prune deletes all but the freshest keep backups, and what failed uploads left. It always keeps one.
-// It judges by names alone, so call it after a Put, when the freshest is known to be sound.
+// It judges by names and sizes alone, so call it after a Put, when the freshest is known to be sound.
 func (s *Store) Prune(ctx context.Context, c Cluster, keep int) error {
 	objects, err := s.list(ctx, c)
 	if err != nil {
@@ -105,10 +107,10 @@ func (s *Store) list(ctx context.Context, c Cluster) (listing, error) {
 	}
 }
 
-// snapshots returns the keys of those that have a record and no mark of damage, the freshest first.
+// snapshots returns the keys of those that have their size, a record and no mark of damage, the freshest first.
 func (l listing) snapshots() []string {
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(l)), func(key string) bool {
-		return !strings.HasSuffix(key, snapshotSuffix) || l[key+recordSuffix] == nil || l[key+damagedSuffix] != nil
+		return !strings.HasSuffix(key, snapshotSuffix(l[key].Size)) || l[key+recordSuffix] == nil || l[key+damagedSuffix] != nil
 	})
 	slices.Reverse(keys)
 	return keys

@@ -27,7 +27,7 @@ func open(t *testing.T, location string) *Store {
 }
 
 func putAt(t *testing.T, s *Store, c Cluster, term fleet.Term, index fleet.Index, content []byte) fleet.Backup {
-	b, err := s.put(t.Context(), c, fleet.Backup{Applied: fleet.Position{Term: term, Index: index}, At: time.Now().UTC()}, bytes.NewReader(content))
+	b, err := s.put(t.Context(), c, fleet.Backup{Applied: fleet.Position{Term: term, Index: index}, Bytes: int64(len(content)), At: time.Now().UTC()}, bytes.NewReader(content))
 	require.NoError(t, err)
 	return b
 }
@@ -84,9 +84,10 @@ func contract(t *testing.T, s *Store) {
 		require.NoError(t, s.bucket.WriteAll(t.Context(), cut.Key, small[1:], nil))
 		require.Equal(t, fleet.Damaged, fleet.ReasonOf(s.Fetch(t.Context(), flipped, path)))
 		require.NoFileExists(t, path)
+		require.NoError(t, s.Prune(t.Context(), c, 1))
 		require.Equal(t, []fleet.Backup{sound}, listed(t, s, c))
 		fresh := putAt(t, s, c, 1, 4, small)
-		require.NoError(t, s.Prune(t.Context(), c, 3))
+		require.NoError(t, s.Prune(t.Context(), c, 2))
 		require.Equal(t, []fleet.Backup{fresh, sound}, listed(t, s, c))
 	})
 	t.Run("an upload that fails is no backup", func(t *testing.T) {

@@ -38,12 +38,16 @@ func (s *Store) Put(ctx context.Context, c Cluster, path string, bytesPerSecond 
 		return fleet.Backup{}, err
 	}
 	defer f.Close()
-	return s.put(ctx, c, fleet.Backup{Applied: applied, Revision: revision, At: time.Now().UTC()}, pace(ctx, f, bytesPerSecond))
+	info, err := f.Stat()
+	if err != nil {
+		return fleet.Backup{}, err
+	}
+	return s.put(ctx, c, fleet.Backup{Applied: applied, Revision: revision, Bytes: info.Size(), At: time.Now().UTC()}, pace(ctx, f, bytesPerSecond))
 }
 
 func (s *Store) put(ctx context.Context, c Cluster, b fleet.Backup, snapshot io.Reader) (fleet.Backup, error) {
 	// Keys sort by position in the log, so the newest backup is the freshest whatever the clocks say.
-	b.Key = fmt.Sprintf("%s%016x-%016x-%s%s", c.prefix(), b.Applied.Term, b.Applied.Index, b.At.Format("20060102T150405.000000000Z"), snapshotSuffix)
+	b.Key = fmt.Sprintf("%s%016x-%016x-%s%s", c.prefix(), b.Applied.Term, b.Applied.Index, b.At.Format("20060102T150405.000000000Z"), snapshotSuffix(b.Bytes))
 	sum := sha256.New()
 	var size counter
 	options := &blob.WriterOptions{ContentType: "application/octet-stream", BufferSize: partBytes, MaxConcurrency: 1}

@@ -48,7 +48,7 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 	if _, ok := req.(*pb.StatusRequest); ok && !m.node.IsMemberExist(m.node.MemberID()) {
 		// etcd panics if it is asked before it has learned of itself.
 		header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.Identity.Member)}
-		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{"requorum: this member has not joined yet"}}, nil
+		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{"requorum: this member has not joined yet, or has been removed"}}, nil
 	}
 	return m.gate.Unary(ctx, req, info, handler)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/api"
@@ -109,27 +110,57 @@ func TestALeaderWithoutQuorumLogsNoRevocation(t *testing.T) {
 			t.Parallel()
 			c, members := whole(t)
 			time.Sleep(time.Duration(phase) * time.Second / 5)
-			const seconds = 5
+			const seconds = 10
 			client, due := members[0].client(), map[string]time.Time{}
-			for i := range 30 {
+			// These run out just as the quorum goes, and must not hold up the renewal of the rest.
+			var abandoned errgroup.Group
+			for range 2 * maxRenewals {
+				abandoned.Go(func() error { return errOf(client.Grant(c.context(), seconds)) })
+			}
+			stop := time.Now().Add(seconds*time.Second - 100*time.Millisecond)
+			require.NoError(t, abandoned.Wait())
+			for i := 0; i < 30 && time.Until(stop) > 0; i++ {
 				due[strconv.Itoa(i)] = time.Now().Add(seconds * time.Second)
 				c.put(client, strconv.Itoa(i), "held", clientv3.WithLease(c.tenantLease(client, seconds)))
 				time.Sleep(100 * time.Millisecond)
 			}
-			time.Sleep(time.Until(due["0"]))
+			time.Sleep(time.Until(stop))
 			members[1].signal(syscall.SIGSTOP)
 			members[2].signal(syscall.SIGSTOP)
-			noticed := time.Now().Add(1200 * time.Millisecond)
-			members[0].await(func(s api.MemberState) bool { return s.Leader == 0 })
+			noticed := members[0].awaitStepDown(1200 * time.Millisecond)
 			members[0].kill()
 			next := c.recover(members[0])
 			serve(time.Hour, next[0].run())
-			client = next[0].client()
+			reply, err := next[0].client().Get(c.context(), "", clientv3.WithPrefix())
+			require.NoError(t, err)
+			for _, kv := range reply.Kvs {
+				delete(due, string(kv.Key))
+			}
 			for key, at := range due {
-				if at.After(noticed) {
-					require.Equal(t, "held", c.get(client, key), "due %s after the leader should have noticed", at.Sub(noticed))
-				}
+				require.False(t, at.After(noticed), "%s is gone, and was due %s after the leader should have noticed", key, at.Sub(noticed))
 			}
 		})
 	}
+}
+
+// awaitStepDown returns once a member has no leader. Its result is when the member had run for d
+// since its last commit, or the present if it has not. A slow answer counts as a prompt one, so a
+// host that starves the member moves that moment, and an idle host does not.
+func (p *process) awaitStepDown(d time.Duration) time.Time {
+	const prompt = 25 * time.Millisecond
+	var ran time.Duration
+	var commit fleet.Index
+	last, reached := time.Now(), time.Time{}
+	p.await(func(s api.MemberState) bool {
+		now := time.Now()
+		if s.Commit != commit {
+			commit, ran = s.Commit, 0
+		}
+		if ran < d {
+			ran, reached = ran+min(now.Sub(last), prompt), now
+		}
+		last = now
+		return s.Leader == 0
+	})
+	return reached
 }

@@ -90,6 +90,16 @@ func TestFloorsCoverTheLastWriteOfAnIdleCluster(t *testing.T) {
 		require.GreaterOrEqual(t, disk.Written.Index, s.Floor.Commit.Index)
 		require.GreaterOrEqual(t, s.Floor.Commit.Index, written)
 	}
+
+	// An entry that is synced and not committed may yet be replaced, so no floor covers it.
+	members[1].kill()
+	members[2].kill()
+	ctx, cancel := context.WithTimeout(c.context(), time.Second)
+	defer cancel()
+	_, err := members[0].client().Put(ctx, "k", "never committed")
+	require.Error(t, err)
+	s := members[0].await(func(s api.MemberState) bool { return s.Leader == 0 })
+	require.LessOrEqual(t, s.Floor.Commit.Index, s.Commit)
 }
 
 // The log's files are all that survives here, as after a crash at that very moment.

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -36,7 +37,8 @@ func (m *member) holdTenantLeases(ctx context.Context) {
 		// A leader with no quorum would log a revocation, and a recovery commits the whole log.
 		var renewals errgroup.Group
 		renewals.SetLimit(maxRenewals)
-		for _, l := range list.Leases {
+		// etcd lists the soonest first. Those that have run out go last, or they could fill every slot.
+		for _, l := range slices.Backward(list.Leases) {
 			renewals.Go(func() error {
 				if m.node.leads() {
 					_, _ = m.node.LeaseRenew(root, lease.LeaseID(l.ID)) // it may have been revoked since

@@ -32,8 +32,22 @@ func overlapping(r *rand.Rand, n, spread int) []Op {
 	return s.Ops
 }
 
+// naiveAfterOverride is the same register, beginning as whatever is seen first.
+var naiveAfterOverride = porcupine.Model{
+	Init: func() any { return nil },
+	Step: func(state, input, _ any) (bool, any) {
+		if o := input.(Op); state == nil && o.Wrote {
+			return true, Cell{o.Token, o.Revision}
+		} else if state == nil {
+			state = o.Saw
+		}
+		return naive.Step(state, input, nil)
+	},
+}
+
 func TestTheGuidedSearchAgreesWithTheNaiveOne(t *testing.T) {
 	r, verdicts := rand.New(rand.NewPCG(1, 2)), map[bool]int{}
+	afterOverride := 0
 	for range 20_000 {
 		ops := overlapping(r, 10, 3)
 		o, other := &ops[r.IntN(len(ops))], ops[r.IntN(len(ops))]
@@ -48,8 +62,12 @@ func TestTheGuidedSearchAgreesWithTheNaiveOne(t *testing.T) {
 		want, kept := porcupine.CheckOperations(naive, operations(ops)), thin(ops)
 		require.Equal(t, want, porcupine.CheckOperations(model(kept, false), operations(kept)), "%+v", ops)
 		verdicts[want]++
+		if ops = ops[3:]; porcupine.CheckOperations(model(thin(ops), true), operations(thin(ops))) {
+			require.True(t, porcupine.CheckOperations(naiveAfterOverride, operations(ops)), "after an override: %+v", ops)
+			afterOverride++
+		}
 	}
-	require.Greater(t, min(verdicts[true], verdicts[false]), 2000)
+	require.Greater(t, min(verdicts[true], verdicts[false], afterOverride), 2000)
 }
 
 func TestHundredsOfConcurrentRequestsAreDecidedEitherWay(t *testing.T) {

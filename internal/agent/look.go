@@ -105,7 +105,14 @@ func (a *agent) placement(id fleet.VolumeID) (fleet.Address, error) {
 
 // glanceBriefly is a glance that gives up on a disk that hangs.
 func (a *agent) glanceBriefly(ctx context.Context, s *slot) view {
-	ctx, cancel := context.WithTimeout(ctx, lookPatience)
+	patience := lookPatience
+	a.locked(func() {
+		// A disk that is known to hang would otherwise slow every step of its cluster's recovery.
+		if s.stuck() {
+			patience /= 10
+		}
+	})
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	seen := make(chan view, 1)
 	select {

@@ -121,8 +121,9 @@ func (a *agent) recheck(ctx context.Context, s *slot) {
 		if a.locked(func() { current = s.fault == f }); !current {
 			return rpc.None{}, nil
 		}
-		lock, _, err := a.vet(s, f.permit)
+		lock, m, err := a.vet(s, f.permit)
 		if err == nil {
+			err = lock.Write(m) // as a start would: a full volume passes every check that only reads
 			lock.Release()
 		} else if reason := fleet.ReasonOf(err); reason == fleet.Sealed || reason == fleet.Mismatch {
 			err = nil // the start that was refused is no longer in question

@@ -43,6 +43,7 @@ func pass(t *testing.T, sc drill.Scenario) *report.Report {
 	recoveries := 0
 	for _, c := range r.Clusters {
 		recoveries += len(c.Generations) - 1
+		t.Logf("%s was writable after %s, in generations %v", c.Name, c.Writable, c.Generations)
 	}
 	t.Logf("checked by %s: %d recoveries, %d acknowledged writes", t.Name(), recoveries, r.Summary.Acknowledged)
 	return r
@@ -210,7 +211,7 @@ func awaitReason(ctx context.Context, d *drill.Drill, name fleet.ClusterName, wa
 		for _, line := range a.Volumes {
 			named := slices.ContainsFunc(volumes, func(m drill.Member) bool { return m.Volume == line.Volume })
 			if named && (line.Problem == nil || line.Problem.Reason != want) {
-				return fmt.Errorf("%s should be shown as %s, not as %v", line.Volume, want, line.Problem)
+				return fmt.Errorf("%s should be shown as %s, not as %s", line.Volume, want, fmt.Sprint(line.Problem))
 			}
 		}
 		return nil

@@ -46,28 +46,21 @@ func newPlague(t *testing.T, layout, zone string, selectors ...string) *plague {
 	p := &plague{Scenario: drilltest.Scenario(t, text.String()), copies: t.TempDir(), chosen: map[fleet.ClusterName][]drill.Member{}}
 	p.Groups = []drill.Group{{Name: "bad-page", Data: 256 << 10}}
 	p.Faults = []drill.Step{
-		{At: calm, Func: p.save},
+		{At: calm, Each: p.save},
 		{After: floorsSettle, Func: func(ctx context.Context, d *drill.Drill) error { return p.strike(ctx, d, zone, selectors) }},
 	}
 	return p
 }
 
-// save copies every volume, as a crash would have left it.
-func (p *plague) save(ctx context.Context, d *drill.Drill) error {
-	for _, name := range d.Clusters("") {
-		members, err := d.Members(ctx, name, drill.All)
-		if err != nil {
-			return err
-		}
-		for _, m := range members {
-			wake, err := stop(ctx, d, func(p sim.Process) bool { return p.PID == m.PID })
-			err = errors.Join(err, os.CopyFS(filepath.Join(p.copies, string(m.Volume)), os.DirFS(m.Dir)))
-			if wake(); err != nil {
-				return err
-			}
-		}
+// save copies a cluster's volumes, as a crash would have left them.
+func (p *plague) save(ctx context.Context, d *drill.Drill, name fleet.ClusterName) error {
+	members, err := d.Members(ctx, name, drill.All)
+	for _, m := range members {
+		wake, stopErr := stop(ctx, d, func(p sim.Process) bool { return p.PID == m.PID })
+		err = errors.Join(err, stopErr, os.CopyFS(filepath.Join(p.copies, string(m.Volume)), os.DirFS(m.Dir)))
+		wake()
 	}
-	return nil
+	return err
 }
 
 func (p *plague) victim(m drill.Member) victim {
@@ -131,6 +124,14 @@ func neverBlocked(ctx context.Context, d *drill.Drill) error {
 	return errors.Join(blocked, err)
 }
 
+func bystanderIsUntouched(ctx context.Context, d *drill.Drill) error {
+	r, err := d.Record(ctx, bystander)
+	if err == nil && int(r.Serial) != r.Spec.Members {
+		return fmt.Errorf("the bystander has had a member replaced: %+v", r.Members)
+	}
+	return err
+}
+
 func TestABadVolumeIsReplacedWhileAQuorumRemains(t *testing.T) {
 	p := newPlague(t, "[z0, z1, z2]", "", drill.Leader)
 	p.Faults = append(p.Faults, drill.Step{Do: drill.AwaitWhole}, drill.Step{Func: func(ctx context.Context, d *drill.Drill) (err error) {
@@ -143,6 +144,7 @@ func TestABadVolumeIsReplacedWhileAQuorumRemains(t *testing.T) {
 		}
 		return err
 	}})
+	p.Faults = append(p.Faults, drill.Step{Func: bystanderIsUntouched})
 	pass(t, p.Scenario) // which also requires that no generation has changed
 }
 
@@ -151,7 +153,7 @@ func TestTwoSoundVolumesAreEnoughAfterAZoneIsLost(t *testing.T) {
 	for name, bad := range map[string]string{"one that moves is bad": "z0", "the survivor is bad": "z1"} {
 		t.Run(name, func(t *testing.T) {
 			p := newPlague(t, "[z0, z0, z1]", "z0", bad)
-			p.Faults = append(p.Faults, drill.Step{Func: neverBlocked})
+			p.Faults = append(p.Faults, drill.Step{Func: neverBlocked}, drill.Step{Func: bystanderIsUntouched})
 			for _, c := range pass(t, p.Scenario).Clusters {
 				require.Equal(t, c.Name != bystander, len(c.Generations) > 1, "%s went through %v", c.Name, c.Generations)
 			}

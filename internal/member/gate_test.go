@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -431,4 +432,30 @@ func TestAuthAndAFullDatabaseStopNothingOfOurs(t *testing.T) {
 	require.True(t, proved.Proved)
 	require.NoError(t, joiner.backup())
 	require.ErrorContains(t, joiner.web(http.MethodPost, "/v3/kv/range", `{"key":"aw=="}`), "user name is empty")
+}
+
+func TestABarredMemberVotesAndAnswersNoClient(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members := c.form(2)
+	serve(time.Hour, members...)
+	barred, ctx := members[1], c.context()
+	client := barred.client()
+	c.put(client, "before", "yes")
+	require.NoError(t, errOf(api.Bar.Call(ctx, c.operator, barred.Address.Control, barred.Identity)))
+	c.put(members[0].client(), "after", "yes")
+	require.ErrorContains(t, errOf(pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("before")})), "keys differ")
+}
+
+func TestALeaderNamesAVoterThatAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members := c.form(3)
+	require.NoError(t, members[2].cmd.Process.Signal(syscall.SIGSTOP))
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(members[:2], func(p *process) bool {
+			s, err := api.LookMember.Call(t.Context(), c.operator, p.Address.Control, api.LookRequest{Identity: p.Identity, Prove: time.Second})
+			return err == nil && s.Lagging && slices.Equal(s.Laggards, []fleet.MemberID{members[2].Identity.Member})
+		})
+	}, time.Minute, 100*time.Millisecond)
 }

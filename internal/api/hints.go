@@ -22,7 +22,9 @@ func (h *VolumeHint) pack(p *packer) {
 	packNumber(p, &h.Floor.Revision)
 	packNumber(p, &h.Bytes)
 	packNumber(p, &h.Latency)
-	flags := []*bool{&h.Running, &h.Serving, &h.Leads, &h.Sealed, &h.NoSpace}
+	packNumber(p, &h.Tuning.QuotaBytes)
+	packNumber(p, &h.Tuning.Compaction)
+	flags := []*bool{&h.Running, &h.Serving, &h.Leads, &h.Sealed, &h.NoSpace, &h.Lagging}
 	var bits uint64
 	for i, flag := range flags {
 		if *flag {

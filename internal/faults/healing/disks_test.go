@@ -63,6 +63,7 @@ groups: [{name: slow-copy, data: 3MB}]
 			p.delay(sick, syncs, 80*time.Second)
 			p.replaced(sick.Volume, began)
 			require.GreaterOrEqual(p, time.Since(began), time.Minute)
+			require.Zero(p, p.steps("hand-over"), "a slow follower is not the leader's fault")
 		},
 		// Only a full copy reads the database's file, 32 KiB at a time. etcd itself maps it.
 		"slow-copy": func(p patient) {

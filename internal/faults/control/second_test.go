@@ -107,7 +107,6 @@ func (s *stage) strike(v fleet.VolumeID, wipe bool) error {
 	return err
 }
 
-
 // killHolder kills the machine that has a volume.
 func (s *stage) killHolder(v fleet.VolumeID, volumes sim.Volumes) error {
 	for _, m := range s.Fleet.Layout().Machines {

@@ -1,0 +1,27 @@
+# A copy is not a witness
+
+**Problem.** The first rule for diverged copies was a plain vote: hash every voter, and replace whoever differs from a
+majority. Writing a test for one against one showed that the rule could hardly ever reach that case. Comparisons follow
+a join, and the joiner has just been given the leader's database. So a wrong leader, a right follower and a lost third
+become two wrong against one right, and the only right copy is replaced and then deleted.
+
+| option | why not |
+| --- | --- |
+| Compare before each replacement | It puts a full read of the database ahead of a repair, when the cluster has no spare |
+| Never count a member that was ever copied | In time all of them are |
+| Always ask a person | One altered follower among three is common, and clear |
+| **A majority must also have more originals than the rest** | Chosen. A member is a copy from its join until a comparison finds all voters equal |
+
+The same reasoning makes rebalancing wait for a comparison before each move. Two unchecked moves would leave a cluster of
+three with nothing but copies of its leader.
+
+**What followed.** A person's `--wrong-data` now condemns a whole side, which can be two of three voters. Stopping both
+would end the quorum, so a wrong member's gate is barred and it goes on voting: its log is sound, and only its keys are
+not. The seeded simulation then showed a hand-over among such members being taken for a loss of quorum, which would have
+blocked the cluster. A running member now counts toward an election whatever its keys.
+
+**A false alarm.** In the first run that restarted members under load, a healthy member was condemned. A change made at the
+same time, to hash each row once just after a commit, is the likely cure, and the alarm has not come back. Since a
+difference costs a member its place, the hashes are now taken twice and must repeat.
+
+**Not covered.** A survivor that rejoins warm, and is so far behind that it gets a full copy, still counts as an original.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/api"
@@ -103,64 +102,51 @@ func TestNoTenantLeaseRunsOutBehindAShutGate(t *testing.T) {
 }
 
 // A leader lasts for 1 to 2 s without a quorum, and a recovery commits all that it logs meanwhile.
-// How long depends on its clock's phase, so several clusters try, each with leases due all through that time.
+// The leases are due all through that time, and every one that was due after the quorum went must be kept.
 func TestALeaderWithoutQuorumLogsNoRevocation(t *testing.T) {
-	for phase := range 5 {
-		t.Run("", func(t *testing.T) {
-			t.Parallel()
-			c, members := whole(t)
-			time.Sleep(time.Duration(phase) * time.Second / 5)
-			const seconds = 10
-			client, due := members[0].client(), map[string]time.Time{}
-			// These run out just as the quorum goes, and must not hold up the renewal of the rest.
-			var abandoned errgroup.Group
-			for range 2 * maxRenewals {
-				abandoned.Go(func() error { return errOf(client.Grant(c.context(), seconds)) })
-			}
-			stop := time.Now().Add(seconds*time.Second - 100*time.Millisecond)
-			require.NoError(t, abandoned.Wait())
-			for i := 0; i < 30 && time.Until(stop) > 0; i++ {
-				due[strconv.Itoa(i)] = time.Now().Add(seconds * time.Second)
-				c.put(client, strconv.Itoa(i), "held", clientv3.WithLease(c.tenantLease(client, seconds)))
-				time.Sleep(100 * time.Millisecond)
-			}
-			time.Sleep(time.Until(stop))
-			members[1].signal(syscall.SIGSTOP)
-			members[2].signal(syscall.SIGSTOP)
-			noticed := members[0].awaitStepDown(1200 * time.Millisecond)
-			members[0].kill()
-			next := c.recover(members[0])
-			serve(time.Hour, next[0].run())
-			reply, err := next[0].client().Get(c.context(), "", clientv3.WithPrefix())
-			require.NoError(t, err)
-			for _, kv := range reply.Kvs {
-				delete(due, string(kv.Key))
-			}
-			for key, at := range due {
-				require.False(t, at.After(noticed), "%s is gone, and was due %s after the leader should have noticed", key, at.Sub(noticed))
-			}
-		})
+	t.Parallel()
+	c, members := whole(t)
+	const seconds = 10
+	client, due := members[0].client(), map[string]time.Time{}
+	stop := time.Now().Add(seconds*time.Second - 100*time.Millisecond)
+	for i := 0; i < 200 && time.Until(stop) > 0; i++ {
+		due[strconv.Itoa(i)] = time.Now().Add(seconds * time.Second)
+		c.put(client, strconv.Itoa(i), "held", clientv3.WithLease(c.tenantLease(client, seconds)))
+		time.Sleep(5 * time.Millisecond)
+	}
+	time.Sleep(time.Until(stop))
+	members[1].kill()
+	members[2].kill()
+	lost := time.Now()
+	members[0].await(func(s api.MemberState) bool { return s.Leader == 0 })
+	members[0].kill()
+	next := c.recover(members[0])
+	serve(time.Hour, next[0].run())
+	reply, err := next[0].client().Get(c.context(), "", clientv3.WithPrefix())
+	require.NoError(t, err)
+	for _, kv := range reply.Kvs {
+		delete(due, string(kv.Key))
+	}
+	for key, at := range due {
+		require.False(t, at.After(lost), "%s is gone, and was due %s after the quorum went", key, at.Sub(lost))
 	}
 }
 
-// awaitStepDown returns once a member has no leader. Its result is when the member had run for d
-// since its last commit, or the present if it has not. A slow answer counts as a prompt one, so a
-// host that starves the member moves that moment, and an idle host does not.
-func (p *process) awaitStepDown(d time.Duration) time.Time {
-	const prompt = 25 * time.Millisecond
-	var ran time.Duration
-	var commit fleet.Index
-	last, reached := time.Now(), time.Time{}
-	p.await(func(s api.MemberState) bool {
-		now := time.Now()
-		if s.Commit != commit {
-			commit, ran = s.Commit, 0
-		}
-		if ran < d {
-			ran, reached = ran+min(now.Sub(last), prompt), now
-		}
-		last = now
-		return s.Leader == 0
-	})
-	return reached
+// The leader still leads when it wakes, and finds that every lease has run out.
+func TestNoTenantLeaseRunsOutWhileTheClusterIsPaused(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	const seconds = 10
+	client := members[0].client()
+	c.put(client, "k", "held", clientv3.WithLease(c.tenantLease(client, seconds)))
+	for _, p := range members {
+		p.signal(syscall.SIGSTOP)
+	}
+	time.Sleep((seconds + 1) * time.Second)
+	for _, p := range members {
+		p.signal(syscall.SIGCONT)
+	}
+	woke := time.Now()
+	require.Eventually(t, func() bool { return c.get(client, "k") == "" }, soon, 100*time.Millisecond)
+	require.Greater(t, time.Since(woke), seconds*time.Second)
 }

@@ -35,6 +35,7 @@ type member struct {
 	notes  *notes
 	peers  *http.Client
 	node   *node
+	lessor *tenantLessor
 	gate   *gate.Gate
 	disk   disk
 	pulse  pulse
@@ -149,6 +150,7 @@ func (m *member) boot(ctx context.Context, settled api.Uptime) error {
 	if m.node.EtcdServer, err = etcdserver.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)
 	}
+	m.lessor = interposeLessor(m.node.EtcdServer)
 	if m.notes.ranBefore {
 		// Its earlier process may be alive on another machine, lending heartbeats to an old leader.
 		time.Sleep(settled.Sub(api.Now()))

@@ -2,51 +2,95 @@ package member
 
 import (
 	"context"
+	"reflect"
 	"slices"
+	"sync"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/lease"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// quorumWait is how long a leader listens for a quorum before it holds the leases.
-	quorumWait = 300 * time.Millisecond
-	// maxRenewals bounds the renewals in flight. One for a lease that has already run out blocks.
-	maxRenewals = 64
+	// quorumWait is how long a leader listens for a quorum before it starts the leases afresh.
+	quorumWait = 700 * time.Millisecond
+	// stalledAfter is longer than any turn of holdTenantLeases in a process that is running.
+	stalledAfter = choreEvery + quorumWait + 300*time.Millisecond
 )
 
-// holdTenantLeases renews the tenant's leases for as long as the tenant can't (rule 6). Only a
-// leader lets leases run out, and etcd starts them all afresh with each new one.
+// tenantLessor stands between etcd's lessor and its server, which revokes only what is sent on due.
+type tenantLessor struct {
+	lease.Lessor
+	due chan []*lease.Lease
+
+	mu      sync.Mutex
+	primary bool
+}
+
+// interposeLessor must be called before the server starts. etcd has no hook here, and nothing from
+// outside can get ahead of a leader that wakes from a pause, so this sets a private field.
+func interposeLessor(server *etcdserver.EtcdServer) *tenantLessor {
+	field := reflect.ValueOf(server).Elem().FieldByName("lessor")
+	slot := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*lease.Lessor)
+	l := &tenantLessor{Lessor: *slot, due: make(chan []*lease.Lease)}
+	*slot = l
+	return l
+}
+
+func (l *tenantLessor) ExpiredLeasesC() <-chan []*lease.Lease { return l.due }
+
+func (l *tenantLessor) Promote(extend time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.primary = true
+	l.Lessor.Promote(extend)
+}
+
+func (l *tenantLessor) Demote() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.primary = false
+	l.Lessor.Demote()
+}
+
+// restart gives every lease its whole life again, even one that has run out, as an election does.
+func (l *tenantLessor) restart() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.primary {
+		l.Lessor.Demote() // which releases the renewals that wait for a revocation
+		l.Lessor.Promote(0)
+	}
+}
+
+// holdTenantLeases lets a lease run out only while the tenant could have renewed it (rule 6). A
+// leader with no quorum would otherwise log a revocation, and a recovery commits the whole log.
 func (m *member) holdTenantLeases(ctx context.Context) {
 	var lastCommit uint64
-	for nextChore(ctx) {
+	for last := time.Now(); ; {
+		var expired []*lease.Lease
+		select {
+		case <-ctx.Done():
+			return
+		case expired = <-m.lessor.Lessor.ExpiredLeasesC():
+		case <-time.After(untilChore()):
+		}
+		// Some may have been restarted since etcd found them.
+		expired = slices.DeleteFunc(expired, func(l *lease.Lease) bool { return l.Remaining() > 0 })
 		commit := m.node.CommittedIndex()
 		committing := commit != lastCommit
 		lastCommit = commit
-		open := m.gate.Shut() == nil && m.gate.LeaseLeft() > choreEvery
-		if !m.node.leads() || open && committing {
-			continue
+		serving := m.node.leads() && m.gate.Shut() == nil &&
+			(len(expired) == 0 && (committing || len(m.lessor.Leases()) == 0) || m.hearsQuorum(ctx))
+		before := last
+		if last = time.Now(); !serving || last.Sub(before) > stalledAfter {
+			m.lessor.restart()
+		} else if len(expired) > 0 {
+			select {
+			case m.lessor.due <- expired:
+			case <-ctx.Done():
+			}
 		}
-		root := m.node.AuthStore().WithRoot(ctx)
-		list, err := m.node.LeaseLeases(root, &pb.LeaseLeasesRequest{})
-		if err != nil || len(list.Leases) == 0 || open && m.hearsQuorum(ctx) {
-			continue
-		}
-		// A leader with no quorum would log a revocation, and a recovery commits the whole log.
-		var renewals errgroup.Group
-		renewals.SetLimit(maxRenewals)
-		// etcd lists the soonest first. Those that have run out go last, or they could fill every slot.
-		for _, l := range slices.Backward(list.Leases) {
-			renewals.Go(func() error {
-				if m.node.leads() {
-					_, _ = m.node.LeaseRenew(root, lease.LeaseID(l.ID)) // it may have been revoked since
-				}
-				return nil
-			})
-		}
-		_ = renewals.Wait() // none returns an error
 	}
 }
 

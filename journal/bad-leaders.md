@@ -19,7 +19,8 @@ worker's memory. With two operators racing, the simulation moved the leader ther
 blaming another one. It is now in the record.
 
 **Graces.** With 2 s before a hand-over and 5 s before a restart, some seeds had no new leader after 10 s. The worker
-already waits 1 s before its first look, so they became 1 s and 3.5 s. On real processes a leader that gets 100 ms of CPU in
+already waits 1 s before its first look, so they became 1 s and 3.5 s; the simulation was given the hints that wake a
+worker at the same time. On real processes a leader that gets 100 ms of CPU in
 every 800 was replaced after 7.3 s with the first, and 4.1 s with the second (one run each, on a busy host).
 
 **A restart names its start.** A restart that is wanted again looks just like one that failed, and would have killed the

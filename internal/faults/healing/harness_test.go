@@ -111,8 +111,6 @@ func (p patient) members(selector string) []drill.Member {
 func (p patient) leader() drill.Member   { return p.members(drill.Leader)[0] }
 func (p patient) follower() drill.Member { return p.members(drill.Followers)[0] }
 
-func (p patient) has(v fleet.VolumeID) bool { return new(p.record()).Member(v) != nil }
-
 // whole waits for a cluster that is at full size, verified, and rid of its old volumes.
 func (p patient) whole() (r fleet.Cluster) {
 	p.Helper()

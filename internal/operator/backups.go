@@ -71,7 +71,9 @@ func (o *Operator) keepBackups(ctx context.Context) {
 				continue
 			}
 			running[c.UID] = true
+			o.backingUp.Store(c.UID, true)
 			go func() {
+				defer o.backingUp.Delete(c.UID)
 				if began := time.Now(); o.backUp(ctx, c) {
 					ended <- outcome{c.UID, o.Backups.nextSlot(c.Spec.Name, began)}
 				} else {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,6 +63,8 @@ type Operator struct {
 	peers     *peers
 	queues    *queues
 	crew      *crew
+	// backingUp has the UIDs of the clusters whose backups are being taken.
+	backingUp sync.Map
 }
 
 // Run runs a replica until ctx ends.

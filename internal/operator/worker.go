@@ -122,6 +122,9 @@ func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (l
 	decision := w.decide(seen)
 	pause := w.pace(decision, record.Cluster, urgent)
 	if decision.Forget {
+		if _, unfinished := w.o.backingUp.Load(record.UID); unfinished {
+			return record, pause, nil // it would be left beside the one that is kept
+		}
 		w.o.thinBackups(ctx, record.Cluster)
 		ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 		defer cancel()

@@ -174,7 +174,10 @@ var ailments = map[string]func(*ward){
 		for _, m := range zone {
 			m.powerOff()
 		}
-		w.after(nil, aftermath, func() {
+		moved := func() bool {
+			return w.now-w.began > aftermath && w.settled() && len(w.disksOn(zone)) == 0
+		}
+		w.within(calmLimit, "it is whole without the zone", moved, func() {
 			// Racing operators may have put two volumes on one machine, which has cost a move already.
 			w.serial = w.ledger.record.Serial
 			for _, m := range zone {

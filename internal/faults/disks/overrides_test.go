@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"requorum/internal/access"
 	"requorum/internal/api"
@@ -18,6 +19,7 @@ import (
 	"requorum/internal/drill/drilltest"
 	"requorum/internal/fleet"
 	"requorum/internal/sim"
+	"requorum/internal/sim/proc"
 )
 
 func (s *sleepers) overridden() {
@@ -30,6 +32,31 @@ func TestAnOverriddenMajorityWakesLaterAndRefusesEverything(t *testing.T) {
 	s := newSleepers(t, 5*time.Second)
 	s.overridden()
 	s.Faults = append(s.Faults, drill.Step{Do: drill.AwaitWhole}, drill.Step{Each: s.wake}, drill.Step{Do: drill.Resume, Target: "z0"})
+	pass(t, s.Scenario)
+}
+
+// Its lease is still good and its volumes still seem mounted, as after a forced detach in a cloud. It
+// exchanges heartbeats, so only the want of a commit can shut it.
+func TestAMajorityCutOffFromItsDisksWakesAndRefusesEverything(t *testing.T) {
+	s := newSleepers(t, 10*time.Minute)
+	s.overridden()
+	// The first write would end it. So the traffic is probes alone, and none is left in its sockets
+	// or in its database's batch.
+	s.Writes, s.SpyEvery, s.Faults[2].ConfirmedStopped = 16, 0, true
+	s.Faults[1] = drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
+		gateways, err := processes(ctx, d, func(p sim.Process) bool { return p.Role == proc.Gateway })
+		signal(syscall.SIGSTOP, gateways...)
+		defer signal(syscall.SIGKILL, gateways...) // and its host restarts it
+		time.Sleep(floorsSettle)
+		return errors.Join(err, d.Fleet.Pause(ctx, "z0", sim.Unreachable))
+	}}
+	s.Groups[0].Generation, s.Groups[1].Generation = drill.NewGeneration, drill.NewGeneration
+	s.Faults = append(s.Faults, drill.Step{Do: drill.AwaitWhole}, drill.Step{Each: func(ctx context.Context, d *drill.Drill, name fleet.ClusterName) (err error) {
+		for _, z := range s.zombies[name] {
+			err = errors.Join(err, unix.Prlimit(z.PID, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+		}
+		return errors.Join(err, s.wake(ctx, d, name))
+	}})
 	pass(t, s.Scenario)
 }
 

@@ -165,8 +165,12 @@ func (z zombie) calls() map[string]func(context.Context) error {
 	}
 }
 
-// raise wakes paused members, and not the agents that would kill them. Every kind of call is waiting
-// for each when it wakes, and is made again for longer than an election takes. None may be answered.
+// writes would end a member that is cut off from its disk, and so hide what it does with the rest.
+var writes = []string{"put", "delete", "lease grant"}
+
+// raise wakes paused members, and not the agents that would kill them. Every kind of read is waiting
+// for each when it wakes, and is made again for longer than an election takes. Then come the writes.
+// None may be answered.
 func raise(ctx context.Context, d *drill.Drill, zombies []zombie) error {
 	var pids []int
 	for _, z := range zombies {
@@ -183,6 +187,9 @@ func raise(ctx context.Context, d *drill.Drill, zombies []zombie) error {
 	for _, z := range zombies {
 		for name, call := range z.calls() {
 			group.Go(func() {
+				if slices.Contains(writes, name) {
+					time.Sleep(3 * time.Second)
+				}
 				for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 					if call(ctx) == nil {
 						mu.Lock()
@@ -231,7 +238,7 @@ func (s *sleepers) wake(ctx context.Context, d *drill.Drill, name fleet.ClusterN
 	return raise(ctx, d, s.zombies[name])
 }
 
-// Their leases are still good, so only the proof of a quorum stands between them and their clients.
+// Their leases are still good. They find that their volumes have left, and must answer nothing until then.
 func TestADetachedMajorityRunsAgainAndRefusesEverything(t *testing.T) {
 	s := newSleepers(t, 10*time.Minute)
 	s.Faults = append(s.Faults, drill.Step{Do: drill.Pause, Target: "z0"}, drill.Step{Do: drill.AwaitWhole},

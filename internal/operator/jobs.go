@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/admission"
 	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
 	"requorum/internal/plan"
 )
 
@@ -91,6 +92,9 @@ func (w *worker) want(ctx context.Context, c fleet.Cluster, steps []plan.Step) {
 		}
 	}
 	for l, s := range wanted {
+		if s.Schedule == orchestrator.Attach && w.filling(s) {
+			continue // the end of that call brings a new look
+		}
 		j := &job{step: s, retry: firstRetry, patience: firstPatience}
 		if old := w.jobs[l]; old != nil {
 			same := old.step.String() == s.String()
@@ -109,6 +113,18 @@ func (w *worker) want(ctx context.Context, c fleet.Cluster, steps []plan.Step) {
 		w.jobs[l] = j
 		w.o.queues.add(j.ticket)
 	}
+}
+
+// filling reports whether another of the cluster's volumes is bound for the step's machine. An attach
+// that leaves its queue during a look can't be withdrawn, and the plan from that look may give its
+// machine to another member. The caller holds w.mu.
+func (w *worker) filling(s plan.Step) bool {
+	for _, j := range w.jobs {
+		if j.state != reaped && j.step.Schedule == orchestrator.Attach && j.step.Machine == s.Machine && j.step.Volume != s.Volume {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *worker) work(ctx context.Context, c fleet.Cluster, j *job, release func()) {

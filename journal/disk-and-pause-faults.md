@@ -18,8 +18,10 @@ below cost time or gave a wrong reason.
 | A voter on a full volume was never replaced | Still 2 of 3 voters after 3 minutes | The agent's recheck only read, and so cleared the fault every 3 s; the operator acts after 10. It now writes the manifest back |
 | Volumes that could not be sealed stopped the others from being gathered | A detached volume waited 20 s to be attached: 10 s for each of two, one after the other | The rest come as hedges while testimony is awaited, and the waits overlap |
 | `explain` called those volumes `unsealed` | Its own read, which doesn't seal, succeeded and replaced the failure | It keeps a failed testimony |
-| A volume that hung slowed its cluster's recovery | 10.4 s, beside about 4 s for the other kinds on the same busy machine | Each look waited 0.5 s for it. One that is known to hang gets 50 ms |
+| A volume that hung slowed its cluster's recovery | 10.4 s, beside about 4 s for the other kinds on the same busy machine | Each look waited 0.5 s for it. One that is known to hang gets 50 ms: 6.4 s, beside 3.5 s |
 | An override waited for ever if its only survivor was damaged | By reading rule 11: only a *sound* voter could end the challenges | A seal stops a member whatever its data. It counts if made on the member's own machine, or on the manifest of its last start |
+| An override from a rolled-back volume was abandoned | One run in three. A look fell between the rewrite's last write and the clearing of the old member's fault | The fault is cleared first |
+| That cluster then stayed blocked | The same run: the source was held to the floor that the override had just given up | After an override, a source need hold only what that chose |
 
 ## When to read a whole database
 

@@ -141,7 +141,7 @@ func (a *agent) look(ctx context.Context, ref api.VolumeRef) (api.VolumeState, e
 		return api.VolumeState{}, err
 	}
 	defer release()
-	v := a.glanceBriefly(ctx, s)
+	v := a.glanceBriefly(ctx, s) // before the fault, which a rewrite clears before it changes the manifest
 	state := api.VolumeState{
 		Mounted: v.mounted(), Address: v.address, Fault: v.unreadable, Floors: a.floors.of(cmp.Or(ref.UID, v.manifest.Identity.UID)),
 		Identity: v.manifest.Identity, Starts: v.manifest.Starts, SealedThrough: v.manifest.SealedThrough,

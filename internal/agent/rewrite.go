@@ -72,12 +72,13 @@ func (a *agent) rewriteInTurn(s *slot, req api.RewriteRequest) error {
 		}
 		return err
 	}
+	// Before the manifest names the new member, or a look would charge it with the old one's faults.
+	a.locked(func() { s.fault, s.crashes = nil, 0 })
 	a.reached("rewrite: swapped")
 	if err := lock.Write(m.Settle(req.To.Member)); err != nil {
 		return err
 	}
 	a.reached("rewrite: finished")
-	a.locked(func() { s.fault, s.crashes = nil, 0 })
 	slog.Info("rewritten", "volume", s.id, "as", req.Kind, "member", req.To.Member, "took", time.Since(began))
 	return nil
 }

@@ -108,7 +108,11 @@ func vet(c fleet.Case, w fleet.Witness) *fleet.Refusal {
 	case w.Unsound:
 		return fleet.Refuse(fleet.Diverged, "its keys differed from the other members'")
 	}
-	if problem := Sound(*w.Testimony, expected(c, w), c.Floors[w.Member]); problem != nil {
+	floor := c.Floors[w.Member]
+	if c.Earlier != nil && c.Earlier.MinRevision != 0 {
+		floor = fleet.Floor{} // an override has accepted the loss, and a source need hold only what it chose
+	}
+	if problem := Sound(*w.Testimony, expected(c, w), floor); problem != nil {
 		return problem
 	}
 	if w.Testimony.SealedThrough < c.Closing {

@@ -103,3 +103,13 @@ func TestRule10ABackupFromBeforeAnOverrideGuaranteesNothingAfterIt(t *testing.T)
 	require.Zero(t, b.Guaranteed)
 	require.Zero(t, b.GuaranteedRevision)
 }
+
+func TestRule10ARolledBackSourceNeedsOnlyOneOverride(t *testing.T) {
+	source := witness(1, rewritten)
+	chosen := fleet.Origin{Source: source.Volume, Log: source.Testimony.Disk.Log, MinRevision: RevisionLeap}
+	c := withFloor(abandoned(chosen, source), 1, fleet.Floor{Commit: at(1, 50)})
+	require.Equal(t, source.Volume, Judge(c).Origin.Source)
+
+	c.Earlier.Log.Last = at(1, 11)
+	require.Nil(t, Judge(c).Origin, "it lacks what the override chose")
+}

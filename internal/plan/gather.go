@@ -23,6 +23,9 @@ func (p *planner) withoutQuorum() {
 	if len(resumable) >= majority && !p.leaderless(resumable) {
 		p.out.Verdict = Repair
 		p.replaceBadLeader()
+		for _, m := range p.next.Members {
+			p.keepStalled(m)
+		}
 		p.conclude("%d of %d voters can run where they are, so the cluster waits for them to elect a leader.", len(resumable), len(voters))
 		return
 	}

@@ -97,3 +97,19 @@ func TestAStaleSchedulerCallForcesNoGeneration(t *testing.T) {
 	s.next()
 	require.Equal(t, fleet.Open, s.Cluster.Phase)
 }
+
+func TestALookThatFailsDoesNotReprieveAStuckMember(t *testing.T) {
+	s := healthy(3)
+	s.see(3, func(v *Seen) { v.Member.Applied, v.Member.Proved = 1, false })
+	s.after(stuckGrace / 2)
+	state := s.Volumes[vol(3)].Member
+	s.see(3, func(v *Seen) { v.Member = nil })
+	s.next()
+	s.see(1, func(v *Seen) { v.Member.Proved = false })
+	s.see(2, func(v *Seen) { v.Member.Proved = false })
+	s.next()
+	s.see(1, func(v *Seen) { v.Member.Proved = true })
+	s.see(3, func(v *Seen) { v.Member = state })
+	s.after(stuckGrace/2 + time.Second)
+	require.NotNil(t, s.member(3).Evict)
+}

@@ -80,12 +80,26 @@ func (p *planner) tend(m fleet.Member, quorum api.MemberState, class admission.C
 // so one that keeps up always shows some.
 func (p *planner) stuck(m fleet.Member, quorum api.MemberState) bool {
 	s := p.Volumes[m.Volume]
-	if !s.booted() || m.Role == fleet.Joining || m.Role == fleet.Voter && s.Member.Applied >= quorum.Commit {
+	if !s.booted() {
+		p.keepStalled(m)
+		return false
+	}
+	if m.Role == fleet.Joining || m.Role == fleet.Voter && s.Member.Applied >= quorum.Commit {
 		return false
 	}
 	stalled := Condition{Name: "stalled", Volume: m.Volume, Progress: [2]uint64{uint64(s.Member.Applied), uint64(s.Member.Bytes)}}
 	// A member shows no progress while it indexes a snapshot, and its replacement would take as long.
 	return p.Now.Sub(p.since(stalled)) > stuckGrace+timeFor(s.Member.Bytes, indexBytesPerSecond)
+}
+
+// keepStalled carries the wait for a stuck member over a few looks that can't judge it. On a busy
+// machine, it could otherwise begin again for ever.
+func (p *planner) keepStalled(m fleet.Member) {
+	for c := range p.before {
+		if c.Name == "stalled" && c.Volume == m.Volume && !p.lasted("unjudged", m.Volume, true, restartGrace) {
+			p.since(c)
+		}
+	}
 }
 
 // sinceStart is how long a condition has held of the member's present process, so that a restart

@@ -2,7 +2,7 @@
 # loses a majority of its machines, and must recover without waiting for them.
 fleet:
   world: {preset: reference, opsPerSecond: 5, burst: 10}
-  topology: {zones: 3, racksPerZone: 2, machinesPerRack: 3}
+  topology: {zones: 3, racksPerZone: 3, machinesPerRack: 3}
   rebalance: false
   lease: 10s
   backups: {every: 15s, keep: 2}
@@ -16,8 +16,7 @@ groups:
   - {name: cheap, data: 2MB, outcome: overridden}
   - {name: lossless, data: 2MB}
 faults:
-  - {at: 30s, do: wipe, group: cheap}
-  - {do: wipe, group: dear}
+  - {at: 30s, do: kill, group: cheap, volumes: lose} # their machines hold all of dear too
   - {do: blocked, group: cheap}
   - {do: blocked, group: dear}
   - {do: override, group: cheap, confirmedStopped: true}

@@ -27,7 +27,7 @@ outages until every trap has sprung, and fail if one never does.
 | Members that the operator could not reach, with agents that it could, were "hung" after 3 s, and a cluster with a quorum was closed | Reading. With the fix off, the test's cluster was forced | An agent's current report that the member serves is a veto |
 | Testimony outlived its outage. In a second outage a sound voter was called `rolled-back`, and the plan said that no sound volume had testified | The test of losing one of two voters, which asserts the reason | Testimony is dropped when the generation changes or a quorum is proved |
 | The same plan named a joiner that had never been created as a volume worth waiting for | The same run | It is no witness |
-| One operator, with no rival, put two of a cluster's members on one machine | Two tests failed in repeated runs at a load average above 150, because a member was being moved before their first fault | An attach that left its queue during a look could not be withdrawn, and the next plan gave its machine away. A worker now holds back an attach to a machine that another of its own is bound for |
+| One operator, with no rival, put two of a cluster's members on one machine | Two tests failed in repeated runs at a load average above 150, because a member was being moved before their first fault | An attach that left its queue during a look could not be withdrawn, and the next plan gave its machine away. A worker now holds back an attach to a machine that another of its own is bound for. Of new clusters, 3 of 180 had it before, and 0 of 580 after |
 | A refused client certificate could pass for a dead machine | 400 calls with an expired certificate: 25 failed as a broken pipe or closed connection | A probe asks every 75 ms until its time is up |
 | A volume that another replica deleted stayed in this one's inventory, so machines looked ever fuller | Reading: the scheduler stops listing it, and only the deleter saw the reply | Drop a volume that no listing has named for 10 s |
 | A lost start or rewrite held its lane, and a boot slot, for 30 minutes | Reading | Sent again after 10 s, doubling. Abandoned if its volume moves or leaves the record |
@@ -69,4 +69,6 @@ and a large log takes long to read. On a real connection, pings end the wait in 
 
 `scenarios/faults/soak.yaml`, on a 32-core machine at a load average of 60 to 100: 36 zone kills in
 354 s, 478 recoveries, 56,036 acknowledged writes, none lost. Every cluster was whole again 4.4 to 7.3 s
-after each kill.
+after each kill. With racks as the targets, so that the operators live throughout, it made 500 recoveries
+and lost none of 60,422 writes. One operator went from 180 goroutines and 32 MB of heap to 216 and 43 MB,
+which includes its member of the ledger.

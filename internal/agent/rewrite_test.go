@@ -120,3 +120,18 @@ func TestARefusedWarmRewriteLeavesTheOldMemberSealed(t *testing.T) {
 	require.Empty(t, c.pids())
 	c.resume(c.nextRewrite(c.seal()))
 }
+
+func TestANewMemberIsNeverShownWithTheOldOnesFault(t *testing.T) {
+	c := newWorld(t).newMachine().create("shop")
+	c.powerOff()
+	c.restartAgent("hang at rewrite: finished")
+	permit := c.permit()
+	permit.Floor.Commit = fleet.Position{Term: fleet.Generation(1).FirstTerm() + 1, Index: 1e6}
+	_, err := call(c.machine, api.Run, permit)
+	refused(t, fleet.RolledBack, err)
+
+	req := c.nextRewrite(c.seal())
+	go func() { _, _ = call(c.machine, api.Rewrite, req) }() // it never returns
+	c.eventually("the manifest names the new member", func() bool { return c.look().Identity == req.To })
+	require.Nil(t, c.look().Fault)
+}

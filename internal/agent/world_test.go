@@ -74,6 +74,9 @@ func mortalAgent(arg string) error {
 			_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 			select {}
 		}
+		if "hang at "+step == c.DieAt {
+			select {}
+		}
 	}))
 }
 

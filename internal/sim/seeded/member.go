@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	changeTimeout = 5 * time.Second
-	catchUpWait   = 2 * time.Second
-	catchUpPoll   = 100 * ms
+	changeTimeout   = 5 * time.Second
+	catchUpWait     = 2 * time.Second
+	lastEntriesWait = 30 * ms
+	catchUpPoll     = 100 * ms
 )
 
 // process is a running member: etcd behind a gate.
@@ -153,8 +154,16 @@ func (p *process) awaitLearner(id fleet.MemberID, commit fleet.Position, until t
 	}
 }
 
+// handOver steps down, and only then has the heir campaign.
 func (p *process) handOver(to fleet.MemberID) {
-	if p.w.count("hand-over"); p.node != nil && p.leads() && !p.stubborn {
-		p.step(&pb.Message{Type: pb.MsgTransferLeader.Enum(), From: new(uint64(to))})
+	p.w.count("hand-over")
+	heir := p.peer(to)
+	if p.node == nil || !p.leads() || p.stubborn || heir == nil || p.node.Status().Progress[uint64(to)].Match < uint64(p.hard.commit) {
+		return
 	}
+	term := uint64(p.term())
+	p.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(to)), Term: new(term + 1)})
+	p.w.after(p.actor, lastEntriesWait, func() {
+		p.w.send(p.host, heir.actor, func() { heir.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(to)), Term: new(term)}) })
+	})
 }

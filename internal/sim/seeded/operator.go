@@ -190,7 +190,11 @@ func (o *operator) lookAt(p *pass, v fleet.VolumeID, id fleet.Identity) (member 
 		at = seen.Agent.Address
 	}
 	asked := p.Cluster.Phase != fleet.Closing && (seen.Agent == nil || seen.Agent.Running)
-	if member = w.listening(at, id); asked && member != nil && w.answers(o.host, member.actor) {
+	if member = w.listening(at, id); member != nil {
+		// The agent's reports may arrive though no request gets through.
+		seen.Vouched = member.awake() && member.gateOpen() && member.leader != 0 && w.now-o.heard[member.host] <= 2*reportEvery
+	}
+	if asked && member != nil && w.answers(o.host, member.actor) {
 		seen.Member = member.look()
 	} else {
 		member = nil
@@ -224,7 +228,10 @@ func (o *operator) silent(m *machine) bool { return o.w.now-o.heard[m.host] > su
 func (o *operator) machines() map[fleet.MachineID]plan.Machine {
 	all := make(map[fleet.MachineID]plan.Machine, len(o.w.machines))
 	for _, m := range o.w.machines {
-		all[m.ID] = plan.Machine{Machine: m.Machine, Silent: o.silent(m), Drained: o.w.upkeep.drained[m.host] > 0}
+		all[m.ID] = plan.Machine{
+			Machine: m.Machine, Silent: o.silent(m), Drained: o.w.upkeep.drained[m.host] > 0,
+			CutOff: !o.silent(m) && !o.w.net.carries(o.host, m.host),
+		}
 	}
 	return all
 }

@@ -220,6 +220,7 @@ func oneAgainstOne(w *ward) {
 		w.admit(oneAgainstOne)
 		return
 	}
+	w.stop(w.third.disk) // or it could still be compared, from its deleted files
 	w.destroy(w.third.disk)
 	w.diverge(w.leader)
 	w.within(calmLimit, "a person is asked", func() bool { return w.ledger.record.Dispute != "" }, func() {

@@ -157,8 +157,19 @@ func (p *process) awaitLearner(id fleet.MemberID, commit fleet.Position, until t
 // handOver steps down, and only then has the heir campaign.
 func (p *process) handOver(to fleet.MemberID) {
 	p.w.count("hand-over")
+	if !p.stubborn {
+		p.stepDown(to, p.hard.commit, p.w.now+changeTimeout)
+	}
+}
+
+// stepDown first waits for the heir to reach the commit index.
+func (p *process) stepDown(to fleet.MemberID, commit fleet.Index, until time.Duration) {
 	heir := p.peer(to)
-	if p.node == nil || !p.leads() || p.stubborn || heir == nil || p.node.Status().Progress[uint64(to)].Match < uint64(p.hard.commit) {
+	if p.node == nil || !p.leads() || heir == nil || p.w.now >= until {
+		return
+	}
+	if p.node.Status().Progress[uint64(to)].Match < uint64(commit) {
+		p.w.after(p.actor, lastEntriesWait, func() { p.stepDown(to, commit, until) })
 		return
 	}
 	term := uint64(p.term())

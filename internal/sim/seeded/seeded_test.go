@@ -38,7 +38,7 @@ func runSeeds(from, n uint64) tally {
 	var taken atomic.Uint64
 	var mu sync.Mutex
 	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
+	for range max(runtime.GOMAXPROCS(0)/2, 1) { // the rest are for the package that runs beside this one
 		workers.Go(func() {
 			for i := taken.Add(1); i <= n; i = taken.Add(1) {
 				result := Run(from+i-1, nil)

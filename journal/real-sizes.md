@@ -30,8 +30,8 @@ needs over 4 s. So the empty one held the place for its whole copy, and a comple
 
 Seconds after each recovery the log said that no member could commit, and one write took 1.35 to 1.47 s in each of
 three runs. etcd's `HashByRev` holds the shared read transaction while it reads the whole database, and every write needs that
-lock. The operator asks all voters at once, after each join and every six hours. On a busy host, `first-version` took 3.2 s over it, and the
-drill counted a second outage.
+lock. The operator asks all voters at once, after each join and every six hours. On a busy host, `first-version` took 3.2 s over it, which
+broke the run of probes and added 7.7 s to its time.
 
 Asking one voter at a time would still stop that voter's clients. So the member has its own hash: the keys as of the last compaction, from
 the index, and then every later change, 128 to a transaction. It takes about as long (1.2 to 2.0 s at 2 GB, 4 to 5 s at 8 GB; 7 to 8 s at 2 GB on

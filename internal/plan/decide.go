@@ -135,11 +135,11 @@ func (p *planner) fenced(c fleet.Case, o fleet.Override) bool {
 	allStopped, anchor := true, fleet.VolumeID("")
 	for _, m := range p.Cluster.Members {
 		t := p.Volumes[m.Volume].testimony()
-		sealed := t != nil && t.SealedThrough >= c.Closing
-		allStopped = allStopped && (sealed || m.Role == fleet.Joining && m.Former.Generation() != c.Opened)
+		stopped := t != nil && t.SealedThrough >= c.Closing && p.current(m, *t, problems[m.Volume])
+		allStopped = allStopped && (stopped || m.Role == fleet.Joining && m.Former.Generation() != c.Opened)
 		// A voter is marked for eviction before its removal is proposed, so one without the mark
 		// is in every membership that may be in force, and no challenge succeeds without it.
-		if sealed && p.current(m, *t, problems[m.Volume]) && m.Role == fleet.Voter && m.Evict == nil {
+		if stopped && m.Role == fleet.Voter && m.Evict == nil {
 			anchor = m.Volume
 		}
 	}

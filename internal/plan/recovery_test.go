@@ -309,6 +309,32 @@ func TestRule11AnOldCopyOnAnotherMachineFencesNobody(t *testing.T) {
 	require.Contains(t, s.last.Conclusion, "--confirm-stopped")
 }
 
+func TestRule11OnlySealsThatStopEveryMemberSpareTheWait(t *testing.T) {
+	oldCopiesOn := func(second, third int) *scene {
+		s := healthy(3)
+		s.loseQuorum()
+		s.Cluster.Phase = fleet.Closing
+		s.testify(1, 12, 1)
+		for n, machine := range map[int]int{2: second, 3: third} {
+			s.arrive(n, machine)
+			s.testify(n, 10, 1)
+			s.member(n).Starts = 2
+		}
+		s.after(replaceGrace)
+		s.Cluster.Override = &fleet.Override{Block: *s.Cluster.Blocked}
+		return s
+	}
+	s := oldCopiesOn(2, 3)
+	s.next()
+	require.NotNil(t, s.last.Certificate, "each member's own agent has stopped it")
+
+	s = oldCopiesOn(4, 5)
+	s.after(lease)
+	require.EqualValues(t, 1, s.Cluster.Generation, "the real disks of c.2 and c.3 may still serve, on m2 and m3")
+	s.after(lease / 10)
+	require.NotNil(t, s.last.Certificate)
+}
+
 func TestAVolumeThatCannotBeSealedHoldsUpNoOther(t *testing.T) {
 	s := healthy(3)
 	s.kill(3)

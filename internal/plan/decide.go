@@ -109,7 +109,7 @@ func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) 
 	for _, m := range coming {
 		p.bring(m, admission.Down)
 	}
-	fenced := p.fenced(c, o)
+	fenced, needsWord := p.fenced(c, o)
 	if !testified || len(coming) > 0 && !p.lasted("short", "", true, blockGrace) {
 		p.conclude("The override waits for the remaining volumes to be sealed and read.")
 		return
@@ -121,15 +121,19 @@ func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) 
 		p.conclude("The override is void: %s.", refusal.Detail)
 	case refusal != nil:
 		p.conclude("The override waits: %s.", refusal.Detail)
+	case needsWord:
+		// Only a person or a missing volume ends this wait, so it must not pass for a recovery under way.
+		p.out.Verdict, p.out.Block = Blocked, &o.Block
 	case fenced:
 		p.decide(c, origin, "overridden by "+o.By+": "+o.Block.Why, &o)
 	}
 }
 
-// fenced reports whether no member of the closed generation can answer a client any more.
-func (p *planner) fenced(c fleet.Case, o fleet.Override) bool {
+// fenced reports whether no member of the closed generation can answer a client any more, and
+// if not, whether waiting is no use.
+func (p *planner) fenced(c fleet.Case, o fleet.Override) (fenced, needsWord bool) {
 	if o.ConfirmedStopped || c.Earlier != nil && c.Earlier.MinRevision != 0 {
-		return true // by a person's word, or by an earlier override
+		return true, false // by a person's word, or by an earlier override
 	}
 	problems := evidence.Judge(c).Problems
 	allStopped, anchor := true, fleet.VolumeID("")
@@ -145,17 +149,17 @@ func (p *planner) fenced(c fleet.Case, o fleet.Override) bool {
 	}
 	switch {
 	case allStopped:
-		return true
+		return true, false
 	case c.Earlier != nil:
 		// A sealed majority has ended its commits, and so its renewals, but not its replies.
 	case anchor == "":
 		p.conclude("The override waits: no voter can be sealed, so it needs word that the missing members are stopped (override again with --confirm-stopped).")
-		return false
+		return false, true
 	}
 	// A tenth more allows for clocks that run at different rates.
 	wait := p.Policy.Lease + p.Policy.Lease/10 - p.Now.Sub(p.since(Condition{Name: "fenced", Generation: c.Closing}))
 	p.conclude("The override waits %s more for the missing members' leases to run out.", wait.Round(time.Second))
-	return wait <= 0
+	return wait <= 0, false
 }
 
 // current reports whether sealing the volume stopped its member, and not just some copy of it. Bad

@@ -161,10 +161,13 @@ func TestRule11AVoterThatIsLeavingFencesNobody(t *testing.T) {
 	s.member(1).Evict = &fleet.Eviction{}
 	s.after(time.Hour)
 	require.Nil(t, s.last.Certificate)
+	require.Equal(t, Blocked, s.last.Verdict, "it needs a person")
+	require.Equal(t, &s.Cluster.Override.Block, s.Cluster.Blocked)
 
 	s.Cluster.Override.ConfirmedStopped = true
 	s.next()
 	require.NotNil(t, s.last.Certificate)
+	require.Nil(t, s.Cluster.Blocked)
 }
 
 func TestAnOverriddenSourceIsRewrittenDespiteItsFormerFaults(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,7 +35,7 @@ type plague struct {
 
 // newPlague spoils, in every cluster, the members that the selectors choose. If zone is set, that
 // zone dies at the same moment.
-func newPlague(t *testing.T, layout, zone string, selectors func(kind int) []string) *plague {
+func newPlague(t *testing.T, layout, zone string, selectors ...string) *plague {
 	var text strings.Builder
 	fmt.Fprintf(&text, "traffic: {writesPerSecond: %d, spyEvery: 1s}\nfleet:\n  rebalance: false\n  lease: 10s\n", 12*len(kinds))
 	text.WriteString("  topology: {zones: 3, racksPerZone: 1, machinesPerRack: 3, operators: 3}\n  clusters:\n")
@@ -72,11 +71,11 @@ func (p *plague) victim(m drill.Member) victim {
 	return victim{dir: m.Dir, earlier: filepath.Join(p.copies, string(m.Volume)), sibling: copyOf(m.Volume.Cluster()), stranger: copyOf(bystander)}
 }
 
-func (p *plague) strike(ctx context.Context, d *drill.Drill, zone string, selectors func(kind int) []string) error {
+func (p *plague) strike(ctx context.Context, d *drill.Drill, zone string, selectors []string) error {
 	var victims, inZone []drill.Member
-	for i, k := range kinds {
+	for _, k := range kinds {
 		name := fleet.ClusterName(k.name)
-		for _, selector := range selectors(i) {
+		for _, selector := range selectors {
 			members, err := d.Members(ctx, name, selector)
 			if err != nil {
 				return err
@@ -134,7 +133,7 @@ func bystanderIsUntouched(ctx context.Context, d *drill.Drill) error {
 }
 
 func TestABadVolumeIsReplacedWhileAQuorumRemains(t *testing.T) {
-	p := newPlague(t, "[z0, z1, z2]", "", func(int) []string { return []string{drill.Leader} })
+	p := newPlague(t, "[z0, z1, z2]", "", drill.Leader)
 	p.Faults = append(p.Faults, drill.Step{Do: drill.AwaitWhole}, drill.Step{Func: func(ctx context.Context, d *drill.Drill) (err error) {
 		for _, k := range kinds {
 			name := fleet.ClusterName(k.name)
@@ -149,21 +148,22 @@ func TestABadVolumeIsReplacedWhileAQuorumRemains(t *testing.T) {
 	pass(t, p.Scenario) // which also requires that no generation has changed
 }
 
-// The bad volume is one that has to move for half of the kinds, and the survivor for the rest. Which
-// half is drawn for each run.
 func TestTwoSoundVolumesAreEnoughAfterAZoneIsLost(t *testing.T) {
-	first := rand.IntN(2)
-	t.Logf("the first kind is in z%d", first)
-	p := newPlague(t, "[z0, z0, z1]", "z0", func(kind int) []string { return []string{fmt.Sprint("z", (first+kind)%2)} })
-	p.Faults = append(p.Faults, drill.Step{Func: neverBlocked}, drill.Step{Func: bystanderIsUntouched})
-	for _, c := range pass(t, p.Scenario).Clusters {
-		require.Equal(t, c.Name != bystander, len(c.Generations) > 1, "%s went through %v", c.Name, c.Generations)
+	t.Parallel()
+	for name, bad := range map[string]string{"one that moves is bad": "z0", "the survivor is bad": "z1"} {
+		t.Run(name, func(t *testing.T) {
+			p := newPlague(t, "[z0, z0, z1]", "z0", bad)
+			p.Faults = append(p.Faults, drill.Step{Func: neverBlocked}, drill.Step{Func: bystanderIsUntouched})
+			for _, c := range pass(t, p.Scenario).Clusters {
+				require.Equal(t, c.Name != bystander, len(c.Generations) > 1, "%s went through %v", c.Name, c.Generations)
+			}
+		})
 	}
 }
 
 // A fault that passes costs nothing. Any other needs an override, which rebuilds from the third volume.
 func TestTwoBadVolumesBlockWithTheTrueReason(t *testing.T) {
-	p := newPlague(t, "[z0, z1, z2]", "z0", func(int) []string { return []string{"z1", "z2"} })
+	p := newPlague(t, "[z0, z1, z2]", "z0", "z1", "z2")
 	var ends []drill.Step
 	for _, k := range kinds {
 		name, group := fleet.ClusterName(k.name), drill.Group{Name: k.name, Data: 256 << 10}

@@ -11,7 +11,7 @@ no code with the drill and is not kept here, so that nobody tunes the product to
 
 A run is a new fleet of 12 machines and 3 operators, with four clusters of 3 and one of 5. Its seed draws the
 world (instant or reference, regional or zonal), a lease of 4 to 9 s, and a subset of 24 kinds of fault. For
-40 s a fault begins every 1 to 4 s and lasts up to 12 s, so they overlap. Then all is revived, whatever stays
+40 s a fault begins every 1 to 4 s on average and lasts up to 12 s, so they overlap. Then all is revived, whatever stays
 blocked is overridden, and every cluster has 100 s to be whole.
 
 | what fails | how |
@@ -48,6 +48,10 @@ frozen process can't do, and on waking etcd's own expiry ran first. Stock etcd d
 The member now forwards an expiry only after hearing a quorum, and otherwise restarts all leases. Both tests
 failed 5 times of 5 on the old code and passed 5 of 5 on the new.
 
+**An override that needed a person looked like a recovery.** In two runs a cluster had no voter left to seal, so
+its override waited for `--confirm-stopped`. It showed as `Recovering` for as long as we watched, and the runbook
+says that that needs nothing. It now stays `Blocked`.
+
 Two more came from reading the history of tests that had been changed:
 
 - **Expired leases held up the rest.** Renewing one blocks, etcd lists them first, and there were 64 slots. With
@@ -57,7 +61,8 @@ Two more came from reading the history of tests that had been changed:
   pruning stopped reading records, and that hid a truncated backup being counted. The old assertion is back.
 
 The floor test had stopped checking that a floor is committed, and the guided linearizability search had never
-been compared with the naive one after an override. Both checks were added, and passed.
+been compared with the naive one after an override. Both checks were added, and passed. A test of bad volumes
+that had been halved for time has all 34 cases again.
 
 One wrong guess: two runs seemed to show a learner that had served. It was a voter just removed by a
 rebalance, whose `Status` said that it had not joined yet. The message was corrected, and the checker now

@@ -70,6 +70,10 @@ At 8 GB the survivor was the later one, by 2.4 s. Its old process took 1.1 s to 
 the other machine's read-ahead and the deletion of the lost volume. Two copies need the moved volume, and its member may not run before it is placed. So no boot can
 begin sooner, and `reattach` pays for the same one, and then for an election.
 
+A run at 8 GB with both volumes moved lost 9.4 s between the placement and the start. Every sync on the host stalled, the ledger's
+too, and the operators dropped their shares for 4 s. Two read-aheads of 11 GB were under way on the one disk, which is the likely cause, but other
+work used that disk too. Real volumes don't share a disk with the ledger. We have not tried fewer read-ahead threads.
+
 We tried the index alone, on 1.95 million keys in order and a warm cache, three times each:
 
 | setting | opening bbolt, s | index, s |

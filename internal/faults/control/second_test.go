@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -52,10 +53,18 @@ func TestTheSourceOrFirstLearnerFailsAtEveryStep(t *testing.T) {
 		scenario += fmt.Sprintf("  - {name: %s, layout: [z0, z0, z1]}\n", name)
 	}
 	play(t, scenario, func(s *stage) {
-		traps := arm(names...)
+		traps, struck := arm(names...), map[fleet.ClusterName]chan struct{}{}
+		for _, name := range names {
+			struck[fleet.ClusterName(name)] = make(chan struct{})
+		}
 		s.lose(func(c call) bool {
 			e := c.effect()
 			name := e.volume.Cluster()
+			// The operator sees a step's effect without its reply, and would race on to open the
+			// generation while the fault that is named for that step was still being made.
+			if c.Moment == before && e.kind == "promote" && !strings.HasSuffix(string(name), "-promote") {
+				await(s, struck[name])
+			}
 			if e.kind == "" || !strings.HasSuffix(string(name), fmt.Sprint(c.Moment, "-", e.kind)) {
 				return false
 			}
@@ -63,6 +72,7 @@ func TestTheSourceOrFirstLearnerFailsAtEveryStep(t *testing.T) {
 				if err := s.strike(victim, strings.Contains(string(name), "wiped")); err != nil {
 					s.Error(err)
 				}
+				close(struck[name])
 			}
 			return false
 		})
@@ -77,6 +87,13 @@ func TestTheSourceOrFirstLearnerFailsAtEveryStep(t *testing.T) {
 		s.whole("")
 		require.Empty(s, traps.left())
 	})
+}
+
+func await(s *stage, done <-chan struct{}) {
+	select {
+	case <-done:
+	case <-s.ctx.Done():
+	}
 }
 
 // strike kills a volume's member, if it runs. With wipe it empties the volume too. Otherwise, if
@@ -133,8 +150,14 @@ func TestAThirdMachineDiesDuringARecovery(t *testing.T) {
 			{"after promote", true, sim.Keep},
 		} {
 			trap := arm(fault.at)
+			var striking sync.RWMutex // as above, no promotion overtakes the fault
 			s.lose(func(c call) bool {
-				if e := c.effect(); fmt.Sprint(c.Moment, " ", e.kind) == fault.at {
+				if e := c.effect(); fmt.Sprint(c.Moment, " ", e.kind) != fault.at && e.kind == "promote" {
+					striking.RLock()
+					defer striking.RUnlock()
+				} else if fmt.Sprint(c.Moment, " ", e.kind) == fault.at {
+					striking.Lock()
+					defer striking.Unlock()
 					if v := s.victim(e, fault.source); v != "" && trap.spring(fault.at) {
 						if err := s.killHolder(v, fault.volumes); err != nil {
 							s.Error(err)

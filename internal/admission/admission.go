@@ -13,6 +13,7 @@ type Class int
 // The classes.
 const (
 	Down       Class = iota + 1 // the cluster takes no writes until this is done
+	Overtake                    // a second way up for a cluster whose first is slow
 	Hedge                       // a second way up for a cluster that is down
 	NoSpare                     // one more failure would take the cluster down
 	Repair                      // short of full size
@@ -20,7 +21,7 @@ const (
 )
 
 func (c Class) String() string {
-	return [...]string{"none", "down", "hedge", "no-spare", "repair", "background"}[max(c, 0)]
+	return [...]string{"none", "down", "overtake", "hedge", "no-spare", "repair", "background"}[max(c, 0)]
 }
 
 const (

@@ -20,8 +20,8 @@ const (
 	// routineDelay holds back the first look at a cluster that still seems to take writes, since the
 	// same fault has probably taken others down.
 	routineDelay = time.Second
-	// maxLook is the longest that a look can take and still be acted on. The operator itself may
-	// have been paused in the middle of it.
+	// maxLook is how far a look can outlast its time-outs and still be acted on. The operator itself
+	// may have been paused in the middle of it.
 	maxLook       = 4 * time.Second
 	ledgerTimeout = 3 * time.Second
 	// retryPause follows a pass that failed.
@@ -116,7 +116,7 @@ func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (l
 	if err != nil {
 		return record, 0, err
 	}
-	if current.Version != record.Version || time.Since(began) > maxLook || !w.o.crew.mayWork(current.Cluster) {
+	if current.Version != record.Version || time.Since(began) > maxLook+w.o.patience() || !w.o.crew.mayWork(current.Cluster) {
 		return current, 0, nil
 	}
 	decision := w.decide(seen)

@@ -88,14 +88,19 @@ func (p *planner) gather(coming []fleet.Member, need int) {
 	p.conclude("The cluster has no quorum, and waits for %d more of its volumes to be attached to live machines.", need)
 	hedge := p.lasted("gathering", "", true, hedgeDelay)
 	slices.SortStableFunc(coming, func(a, b fleet.Member) int { return cmp.Compare(p.progress(a.Volume), p.progress(b.Volume)) })
-	for _, m := range coming {
-		if need > 0 {
+	slow := 0
+	for i, m := range coming {
+		switch {
+		case i < need:
 			p.bring(m, admission.Down)
-		} else if hedge {
+		case i < need+slow:
+			// Not Down: if the whole scheduler is slow, it would take another cluster's first move.
+			p.bring(m, admission.Overtake)
+		case hedge:
 			p.bring(m, admission.Hedge)
 		}
-		if call := p.Volumes[m.Volume].Moving; call == nil || !p.lasted(string(call.Verb), m.Volume, true, slowMove) {
-			need--
+		if call := p.Volumes[m.Volume].Moving; call != nil && p.lasted(string(call.Verb), m.Volume, true, slowMove) {
+			slow++
 		}
 	}
 	p.placeAtHand()

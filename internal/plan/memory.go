@@ -38,7 +38,7 @@ const (
 	// hedgeDelay: a cluster waits for volumes. Until then its hedges could take the scheduler's
 	// burst from clusters that the same fault took down, and that have yet to ask.
 	hedgeDelay = 900 * time.Millisecond
-	// slowMove: a scheduler call has taken so long that its hedge becomes as urgent.
+	// slowMove: a scheduler call has taken so long that its hedge goes before the others.
 	slowMove = 5 * time.Second
 	// blockGrace: volumes that can't make a majority are still on their way.
 	blockGrace = 20 * time.Second

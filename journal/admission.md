@@ -44,6 +44,8 @@ The cluster whose first move went last has the most to gain from a second.
 The window needs the scheduler to say when a call leaves its queue. That is an assumption about the world: a real scheduler may
 only say when a call is done.
 
-A scheduler five times slower should cost about 100 s, and it cost 169 s. We suspect two constants that don't scale, and have tested
-neither. A call that takes over 5 s makes its hedge as urgent as itself, which then holds for most calls. And a step that has waited 2
-minutes climbs a class.
+**A wrong guess.** A call that took over 5 s used to make its hedge as urgent as a first move. With the whole scheduler five times
+slower nearly every call does, so each cluster moved all its volumes before the next got one, and the storm took 169 s where about 100
+was expected. Such a hedge now has a class of its own, after every first move. On 18 clusters at 1.5 calls/s slowed five times, with one
+seed and both at once, the p99 fell from 141.7 to 83.5 s, and full size went from 182 to 187 s. The cost is that a truly stuck call is
+overtaken only once the first moves are out, which leaves its cluster about as late as the last one.

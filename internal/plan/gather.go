@@ -30,6 +30,7 @@ func (p *planner) withoutQuorum() {
 		return
 	}
 	p.downSince()
+	unprovedLong := p.lasted("unproved", "", true, proofGrace)
 	promising := p.members(func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
 		return m.Role == fleet.Voter && s.atHand() && s.Agent.Identity == p.Cluster.Identity(m) && s.Agent.Fault == nil
@@ -44,6 +45,15 @@ func (p *planner) withoutQuorum() {
 			p.block(verdict, p.takeTestimony(0))
 			return
 		}
+	}
+	// Raft drops a barrier without a word, and a leader that has lost its quorum soon steps down.
+	if !unprovedLong && slices.ContainsFunc(p.Cluster.Members, func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		return s.booted() && s.Member.Leader == m.ID
+	}) {
+		p.placeAtHand()
+		p.conclude("A member still leads, so it is asked again to prove a quorum.")
+		return
 	}
 	p.close("There is no quorum, and a majority of volumes is at hand")
 }

@@ -29,6 +29,8 @@ const (
 	restartGrace = 10 * time.Second
 	// electionGrace: enough members have booted, and none knows of a leader.
 	electionGrace = 10 * time.Second
+	// proofGrace: a member says that it leads, and can't commit a barrier.
+	proofGrace = 3 * time.Second
 	// absentGrace: a volume is not where the scheduler, whose reads are late, says that it is.
 	absentGrace = 4 * time.Second
 	// replaceGrace: a volume is out of reach, or can't be read or rewritten.

@@ -70,14 +70,17 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 	zone := p.Volumes[m.Volume].Where.Zone
 	var best fleet.MachineID
 	var bestCost [4]int
+	// Two members on one machine are better than a cluster that stays down. One moves on later.
+	mayShare := !m.Fresh && p.Cluster.Phase != fleet.Opening && p.quorum() == nil
 	for id, machine := range p.Machines {
-		if !machine.hasRoom() || taken[string(id)] > 0 || zone != "" && zone != machine.Zone {
+		if !machine.hasRoom() || taken[string(id)] > 0 && !mayShare || zone != "" && zone != machine.Zone {
 			continue
 		}
 		cost := [4]int{0, taken[machine.Zone], taken[machine.Rack], machine.Volumes + jitter(m.Volume, id)}
 		if m.Want != "" && !machine.In(m.Want) {
 			cost[0] = 1
 		}
+		cost[0] += 2 * taken[string(id)]
 		if best == "" || cmp.Or(slices.Compare(cost[:], bestCost[:]), cmp.Compare(id, best)) < 0 {
 			best, bestCost = id, cost
 		}

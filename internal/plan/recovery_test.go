@@ -377,3 +377,25 @@ func TestVolumesThatAreAllFullBlockAndSayWhy(t *testing.T) {
 	s.after(firstRest)
 	require.NotNil(t, s.last.Certificate, "room may have been made")
 }
+
+func TestOneLostBarrierDoesNotForceAClusterWhoseLeaderIsInSight(t *testing.T) {
+	s := healthy(3)
+	s.kill(2)
+	s.arrive(3, 4)
+	s.see(3, func(v *Seen) { v.Member = nil })
+	s.Volumes[vol(1)].Member.Proved = false
+	s.next()
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+	s.after(proofGrace)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}
+
+func TestAClusterThatIsDownSharesAMachineIfThereIsNoOther(t *testing.T) {
+	s := healthy(3)
+	s.kill(2, 3, 4)
+	s.loseQuorum()
+	s.see(2, func(v *Seen) { v.Where.Machine = "" })
+	require.Contains(t, s.next(), "attach c.2 on m5")
+	s.kill(5)
+	require.Contains(t, s.next(), "attach c.2 on m1")
+}

@@ -94,10 +94,17 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 		if id := held.settled().Identity; held.running || held.manifest.SealedThrough < was.Generation || held.damage != intact && held.damage != damagedPage || id.UID != uid || id.Volume != witness.Volume {
 			w.breach("only sealed, intact volumes count", "%s does, with %+v", witness.Volume, held.manifest)
 		}
-		w.trusted(&held.contents, floors[witness.Member])
+		if t.override == nil {
+			w.trusted(&held.contents, floors[witness.Member])
+		}
 		sound, t.sealed[witness.Volume] = append(sound, witness.Member), was.Generation
 	}
-	if t.override != nil {
+	if t.override != nil { // it gave up the floors, and what it chose stands in their place
+		if cert.Origin.Backup == nil {
+			if _, last, _ := p.witnessed[cert.Origin.Source].span(); !last.holds(t.chosen) {
+				w.breach("an override keeps its guarantee", "the next source lacks %v", t.chosen.Position)
+			}
+		}
 		return
 	}
 	tip := t.tips[was.Opened]
@@ -151,6 +158,7 @@ func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, sour
 	} else {
 		_, kept, _ = source.usable().span()
 	}
+	t.chosen = kept
 	old := t.tips[was.Opened]
 	lost := 0
 	if missing := old.firstMissing(kept); missing != nil {

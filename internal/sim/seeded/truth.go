@@ -15,7 +15,9 @@ type truth struct {
 	openings []opening
 	// override is the one that the generation being built rests on, if any.
 	override *fleet.Override
-	seen     seen
+	// chosen is the history that it chose.
+	chosen *entry
+	seen   seen
 	// unseen are the rollbacks that no surviving floor showed, of volumes that were then trusted.
 	unseen    []*undone
 	proposals []fleet.Proposal

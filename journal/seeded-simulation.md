@@ -119,8 +119,8 @@ At commit af27d94, seeds 1 to 1,000,000 took 148 minutes of CPU, for 438 simulat
 None of the 11 lost a write or gave a stale read.
 
 - Nine forced a cluster that had a leader in sight. Seven were bug 15, during a hand-over. In one the leader
-  had been promoted but was still a learner on record, and the operator asks only voters for proof; the
-  3 s may not cover that. In one the barrier failed for a reason that was not traced.
+  had been promoted but was still a learner on record, and the operator asked only voters for proof; it
+  now asks any member that leads. In one the barrier failed for a reason that was not traced.
 - One was bug 16.
 - In one, a new cluster's only member lost its data before anyone had joined, and was made again under the
   same ID. No client or peer had seen the first, so this is harmless, but the checker reports it.

@@ -236,7 +236,7 @@ func (l look) member(ctx context.Context, m fleet.Member, addr string, limit tim
 	if err != nil {
 		return nil, err
 	}
-	if state.Leader == 0 || m.Role != fleet.Voter {
+	if state.Leader == 0 || m.Role != fleet.Voter && state.Leader != m.ID { // a leader may still be a learner on record
 		return &state, nil
 	}
 	if state.Leader != m.ID && !l.hasty {

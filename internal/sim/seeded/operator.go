@@ -150,7 +150,7 @@ func (o *operator) begin() {
 func (o *operator) look(p *pass) {
 	var reached []*process
 	for _, m := range p.Cluster.Members {
-		if member := o.lookAt(p, m.Volume, p.Cluster.Identity(m)); member != nil && member.node != nil && member.leader != 0 && m.Role == fleet.Voter {
+		if member := o.lookAt(p, m.Volume, p.Cluster.Identity(m)); member != nil && member.node != nil && member.leader != 0 && (m.Role == fleet.Voter || member.leader == m.ID) {
 			reached = append(reached, member)
 		}
 	}

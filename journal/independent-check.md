@@ -70,4 +70,10 @@ ignores a status that has no term.
 
 ## Results
 
-[Promises](../docs/promises.md#how-much-was-checked) has the counts.
+[Promises](../docs/promises.md#how-much-was-checked) has the counts. After 124 runs on earlier commits, the check
+was repeated with new seeds at cdd8a59 (from 7100, 7200 and 7300; 14 runs) and at f7aaa34 (from 8100, 8200 and
+8300; 6 runs). The last six happened to carry out no override. A seed fixes the fleet and the order of the faults,
+but not their timing against the product, so it does not replay a run.
+
+Seed 7103 was flagged, and is no fault: every volume of a cluster was wiped before its first backup, so the override
+was refused. Its plan did say that one returning volume would be enough, where three are needed. That is not fixed.

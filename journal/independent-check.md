@@ -76,4 +76,4 @@ was repeated with new seeds at cdd8a59 (from 7100, 7200 and 7300; 14 runs) and a
 but not their timing against the product, so it does not replay a run.
 
 Seed 7103 was flagged, and is no fault: every volume of a cluster was wiped before its first backup, so the override
-was refused. Its plan did say that one returning volume would be enough, where three are needed. That is not fixed.
+was refused. Its plan did say that one returning volume would be enough, where three are needed. That was fixed afterwards.

@@ -162,6 +162,10 @@ func (p *planner) block(verdict evidence.Verdict, testified bool) {
 		p.bring(m, admission.Repair)
 	}
 	block := evidence.Blocked(p.evidence(), verdict, p.Backup)
+	if c := p.Cluster; c.Generation == c.Opened && len(verdict.Problems) == len(c.Members) {
+		// With no sound volume to name the membership, the record's is the best guess.
+		block.Need = fleet.Majority(len(p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter })))
+	}
 	p.out.Problems = verdict.Problems
 	switch {
 	case testified && (len(coming) == 0 || p.lasted("short", "", true, blockGrace)):

@@ -27,3 +27,11 @@ func TestASlowMovesHedgeWaitsForEveryFirstMove(t *testing.T) {
 	s.after(slowMove)
 	require.Equal(t, []admission.Class{admission.Overtake, admission.Hedge}, classes())
 }
+
+func TestWithNoSoundVolumeAMajorityMustReturn(t *testing.T) {
+	s := healthy(5)
+	s.strand(1, 2, 3, 4, 5)
+	s.next()
+	require.Equal(t, Blocked, s.last.Verdict)
+	require.Equal(t, 3, s.last.Block.Need)
+}

@@ -20,13 +20,17 @@ import (
 // takes it to be done that much after.
 const outsideMargin = 2 * time.Second
 
+// leastCalm is how long the traffic runs before any step. A run fails if nothing was answered before
+// its first fault, and a step with no time of its own would race the first request.
+const leastCalm = time.Second
+
 func (d *Drill) injects() bool { return d.options.Shard == 0 && !d.options.Outside }
 
 func (d *Drill) step(ctx context.Context, s Step) error {
 	if s.simulated() && !d.injects() {
 		return d.account(ctx, s)
 	}
-	if err := sleep(ctx, s.At-d.now()); err != nil {
+	if err := sleep(ctx, max(s.At, leastCalm)-d.now()); err != nil {
 		return err
 	}
 	clusters := d.group(s.Group)

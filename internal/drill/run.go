@@ -123,14 +123,14 @@ func Run(ctx context.Context, sc Scenario, o Options) (r *report.Report, err err
 
 func (o Options) check(sc *Scenario) error {
 	simple := !slices.ContainsFunc(sc.Faults, func(s Step) bool { return s.When != "" || !s.byPerson() && (!s.simulated() || s.perCluster()) })
-	timed := !slices.ContainsFunc(sc.Faults, func(s Step) bool { return s.simulated() && (s.At == 0 || s.After != 0) })
+	timed := !slices.ContainsFunc(sc.Faults, func(s Step) bool { return s.simulated() && (s.At < leastCalm || s.After != 0) })
 	switch {
 	case o.Shard < 0 || o.Shard >= o.Shards || o.Shards > len(sc.Fleet.Clusters):
 		return fleet.Refuse(fleet.Invalid, "there is no shard %d/%d of %d clusters; shards count from 0", o.Shard, o.Shards, len(sc.Fleet.Clusters))
 	case (o.Shards > 1 || o.Outside) && (!o.Attach || o.Start.IsZero()):
 		return fleet.Refuse(fleet.Invalid, "shards and outside faults need a running fleet and a common start time")
 	case (o.Shards > 1 || o.Outside) && !timed:
-		return fleet.Refuse(fleet.Invalid, "with shards or outside faults, every fault needs `at`, and none may have `after`")
+		return fleet.Refuse(fleet.Invalid, "with shards or outside faults, every fault needs `at`, of 1s or more, and none may have `after`")
 	case o.Attach && !simple:
 		return fleet.Refuse(fleet.Invalid, "a running fleet may span hosts, so it takes only the simulation's faults, on targets, and no `when`")
 	case o.Attach && (o.Contender != report.Requorum || len(sc.OperatorFlags) > 0):

@@ -42,6 +42,7 @@ func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
 		if backup.Revision < c.MinRevision && backup.Applied.Term.Generation() < c.Opened {
 			// An override has since reused some of its indexes for other writes, and nobody knows which.
 			b.Guaranteed, b.GuaranteedRevision = fleet.Position{}, 0
+			keptRevision = c.MinRevision // the revisions that it leapt over were never used
 		}
 	case source != nil:
 		d := source.Disk

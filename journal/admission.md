@@ -47,5 +47,6 @@ only say when a call is done.
 **A wrong guess.** A call that took over 5 s used to make its hedge as urgent as a first move. With the whole scheduler five times
 slower nearly every call does, so each cluster moved all its volumes before the next got one, and the storm took 169 s where about 100
 was expected. Such a hedge now has a class of its own, after every first move. On 18 clusters at 1.5 calls/s slowed five times, with one
-seed and both at once, the p99 fell from 141.7 to 83.5 s, and full size went from 182 to 187 s. The cost is that a truly stuck call is
+seed and both at once, the p99 fell from 141.7 to 83.5 s, and full size went from 182 to 187 s. The full storm fell
+from 169.2 to 88.4 s (9ac4fa3). The cost is that a truly stuck call is
 overtaken only once the first moves are out, which leaves its cluster about as late as the last one.

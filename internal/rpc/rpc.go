@@ -24,6 +24,8 @@ const (
 	maxRequestBytes = 16 << 20
 	maxErrorBytes   = 4 << 10
 	maxStreams      = 4096
+	// maxFrameBytes is also the size of the buffer that a caller keeps for each Upload.
+	maxFrameBytes = 16 << 10
 	// A connection that stays silent for pingAfter and then for pingTimeout is dropped.
 	pingAfter, pingTimeout = 5 * time.Second, 5 * time.Second
 	dialTimeout            = 3 * time.Second
@@ -70,7 +72,21 @@ func (m Method[Req, Reply]) Open(ctx context.Context, c *http.Client, addr strin
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+m.Path, bytes.NewReader(text))
+	return m.post(ctx, c, addr, bytes.NewReader(text))
+}
+
+// Upload makes a call whose request is a stream, for a method served by HandleUpload.
+func (m Method[Req, Reply]) Upload(ctx context.Context, c *http.Client, addr string, stream io.Reader) (reply Reply, _ error) {
+	body, err := m.post(ctx, c, addr, stream)
+	if err != nil {
+		return reply, err
+	}
+	defer body.Close()
+	return reply, json.NewDecoder(body).Decode(&reply)
+}
+
+func (m Method[Req, Reply]) post(ctx context.Context, c *http.Client, addr string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+m.Path, body)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +105,7 @@ func (m Method[Req, Reply]) Open(ctx context.Context, c *http.Client, addr strin
 		}
 		return nil, refusal
 	}
-	text, _ = io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 	return nil, fmt.Errorf("%s%s: %s", addr, m.Path, bytes.TrimSpace(text))
 }
 
@@ -107,16 +123,33 @@ func (m Method[Req, Reply]) Handle(mux *http.ServeMux, handler func(context.Cont
 // HandleStream serves the method with a handler that writes its own reply. Once it has begun to
 // write, it must report a failure by panicking with http.ErrAbortHandler.
 func (m Method[Req, Reply]) HandleStream(mux *http.ServeMux, handler func(context.Context, Req, http.ResponseWriter) error) {
+	m.route(mux, func(ctx context.Context, body io.ReadCloser, w http.ResponseWriter) error {
+		var req Req
+		if err := json.NewDecoder(http.MaxBytesReader(w, body, maxRequestBytes)).Decode(&req); err != nil {
+			return fleet.Refuse(fleet.Invalid, "%s: %v", m.Path, err)
+		}
+		return handler(ctx, req, w)
+	})
+}
+
+// HandleUpload serves the method with a handler that reads its own request, and must bound it.
+func (m Method[Req, Reply]) HandleUpload(mux *http.ServeMux, handler func(context.Context, io.Reader) (Reply, error)) {
+	m.route(mux, func(ctx context.Context, body io.ReadCloser, w http.ResponseWriter) error {
+		reply, err := handler(ctx, body)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(w).Encode(reply)
+	})
+}
+
+func (m Method[Req, Reply]) route(mux *http.ServeMux, handler func(context.Context, io.ReadCloser, http.ResponseWriter) error) {
 	serve := func(w http.ResponseWriter, r *http.Request) error {
 		caller, err := pki.IdentityOf(r.TLS.PeerCertificates[0])
 		if err != nil || !slices.Contains(m.Callers, caller.Role) {
 			return fleet.Refuse(fleet.Denied, "the certificate of %s may not call %s", caller, m.Path)
 		}
-		var req Req
-		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&req); err != nil {
-			return fleet.Refuse(fleet.Invalid, "%s: %v", m.Path, err)
-		}
-		return handler(context.WithValue(r.Context(), callerKey{}, r.TLS.PeerCertificates[0]), req, w)
+		return handler(context.WithValue(r.Context(), callerKey{}, r.TLS.PeerCertificates[0]), r.Body, w)
 	}
 	mux.HandleFunc("POST "+m.Path, func(w http.ResponseWriter, r *http.Request) {
 		err := serve(w, r)
@@ -154,7 +187,7 @@ func CallerHosts(ctx context.Context) []string {
 func Serve(ctx context.Context, l net.Listener, creds *pki.Credentials, handler http.Handler) error {
 	server := &http.Server{
 		Handler: handler, TLSConfig: creds.Server(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * idleTimeout,
-		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameBytes},
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

@@ -69,18 +69,21 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 	taken := p.neighbours(m)
 	zone := p.Volumes[m.Volume].Where.Zone
 	var best fleet.MachineID
-	var bestCost [4]int
+	var bestCost [5]int
 	// Two members on one machine are better than a cluster that stays down. One moves on later.
 	mayShare := !m.Fresh && p.Cluster.Phase != fleet.Opening && p.quorum() == nil
 	for id, machine := range p.Machines {
 		if !machine.hasRoom() || taken[string(id)] > 0 && !mayShare || zone != "" && zone != machine.Zone {
 			continue
 		}
-		cost := [4]int{0, taken[machine.Zone], taken[machine.Rack], machine.Volumes + jitter(m.Volume, id)}
+		cost := [5]int{0, taken[machine.Zone], taken[machine.Rack], 0, machine.Volumes + jitter(m.Volume, id)}
 		if m.Want != "" && !machine.In(m.Want) {
 			cost[0] = 1
 		}
 		cost[0] += 2 * taken[string(id)]
+		if m.Fresh && p.gaveUpOn(id) {
+			cost[3] = 1
+		}
 		if best == "" || cmp.Or(slices.Compare(cost[:], bestCost[:]), cmp.Compare(id, best)) < 0 {
 			best, bestCost = id, cost
 		}
@@ -90,6 +93,12 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 	}
 	p.bound[m.Volume] = best
 	return best
+}
+
+// gaveUpOn reports whether a machine has one of the cluster's retired volumes. What ailed that member
+// may be the machine, so its successor goes elsewhere if that is as well spread.
+func (p *planner) gaveUpOn(id fleet.MachineID) bool {
+	return slices.ContainsFunc(p.next.Retired, func(r fleet.Retired) bool { return p.Volumes[r.Volume].Where.Machine == id })
 }
 
 // neighbours counts the cluster's other members in each machine, rack and zone.

@@ -158,3 +158,13 @@ func TestALearnerIsGivenTimeToIndexItsSnapshot(t *testing.T) {
 	s.after(time.Second)
 	require.NotNil(t, s.member(4).Evict)
 }
+
+func TestASuccessorAvoidsTheMachineOfAMemberThatWasGivenUp(t *testing.T) {
+	for _, c := range []struct{ bad, other int }{{4, 5}, {5, 4}} {
+		s := healthy(3)
+		s.Cluster.Members[2].Evict = &fleet.Eviction{}
+		s.Cluster.Retired = []fleet.Retired{{Volume: vol(9)}}
+		s.see(9, func(v *Seen) { v.Where = orchestrator.Volume{Version: 1, Machine: machineID(c.bad)} })
+		require.Contains(t, s.after(time.Second), "create c.4 on "+string(machineID(c.other)))
+	}
+}

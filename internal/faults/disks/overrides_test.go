@@ -41,7 +41,8 @@ func TestAMajorityCutOffFromItsDisksWakesAndRefusesEverything(t *testing.T) {
 	s := newSleepers(t, 10*time.Minute)
 	s.overridden()
 	// The first write would end it. So the traffic is probes alone, and none is left in its sockets
-	// or in its database's batch.
+	// or in its database's batch. It is sent writes only once it has had time to answer reads.
+	s.holdWrites = 3 * time.Second
 	s.Writes, s.SpyEvery, s.Faults[2].ConfirmedStopped = 16, 0, true
 	s.Faults[1] = drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
 		gateways, err := processes(ctx, d, func(p sim.Process) bool { return p.Role == proc.Gateway })

@@ -165,13 +165,12 @@ func (z zombie) calls() map[string]func(context.Context) error {
 	}
 }
 
-// writes would end a member that is cut off from its disk, and so hide what it does with the rest.
 var writes = []string{"put", "delete", "lease grant"}
 
-// raise wakes paused members, and not the agents that would kill them. Every kind of read is waiting
-// for each when it wakes, and is made again for longer than an election takes. Then come the writes.
-// None may be answered.
-func raise(ctx context.Context, d *drill.Drill, zombies []zombie) error {
+// raise wakes paused members, and not the agents that would kill them. Every kind of call is waiting
+// for each when it wakes, unless the writes are held back, and is made again for longer than an
+// election takes. None may be answered.
+func raise(ctx context.Context, d *drill.Drill, zombies []zombie, holdWrites time.Duration) error {
 	var pids []int
 	for _, z := range zombies {
 		pids = append(pids, z.PID)
@@ -188,7 +187,7 @@ func raise(ctx context.Context, d *drill.Drill, zombies []zombie) error {
 		for name, call := range z.calls() {
 			group.Go(func() {
 				if slices.Contains(writes, name) {
-					time.Sleep(3 * time.Second)
+					time.Sleep(holdWrites)
 				}
 				for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 					if call(ctx) == nil {
@@ -214,6 +213,8 @@ type sleepers struct {
 	drill.Scenario
 	mu      sync.Mutex
 	zombies map[fleet.ClusterName][]zombie
+	// holdWrites is how long after the reads the first write is sent to them.
+	holdWrites time.Duration
 }
 
 func newSleepers(t *testing.T, lease time.Duration) *sleepers {
@@ -235,7 +236,7 @@ func (s *sleepers) wake(ctx context.Context, d *drill.Drill, name fleet.ClusterN
 	if err := put(ctx, d.Client(name), "haunted"); err != nil {
 		return err
 	}
-	return raise(ctx, d, s.zombies[name])
+	return raise(ctx, d, s.zombies[name], s.holdWrites)
 }
 
 // Their leases are still good. They find that their volumes have left, and must answer nothing until then.

@@ -73,16 +73,17 @@ func runStandIn() {
 			err = os.WriteFile(filepath.Join(*dir, arg), nil, 0o600)
 		case "ready":
 			unready.Store(arg == "no")
-		case "send":
+		case "send", "rush":
 			conn := must(net.Dial("tcp", arg))
 			defer conn.Close()
-			// However slow the host is to notice the two copies, the test times only what follows.
-			for rate := 0; rate != 125e6/2; time.Sleep(time.Millisecond) {
+			// However slow the host is to notice the two copies, a send is timed only from then.
+			size := map[string]int{"send": snapshotBytes, "rush": 2 * snapshotBytes}[verb]
+			for rate := 0; verb == "send" && rate != 125e6/2; time.Sleep(time.Millisecond) {
 				must(0, must(conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
 					rate = must(unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE))
 				}))
 			}
-			if _, err = conn.Write(make([]byte, snapshotBytes)); err == nil {
+			if _, err = conn.Write(make([]byte, size)); err == nil {
 				must(0, conn.(*net.TCPConn).CloseWrite())
 				_, err = io.ReadAll(conn)
 			}

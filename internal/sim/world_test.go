@@ -215,15 +215,15 @@ func TestAReattachedVolumeIsCold(t *testing.T) {
 	require.Zero(t, cached("z1r0m0"))
 }
 
-func TestCopiesFromOneMachineShareItsRateAndAreCounted(t *testing.T) {
-	t.Parallel()
+// copyTwice has two members of one machine each send a snapshot, and returns how long that took.
+func copyTwice(t *testing.T, verb string, bytesEach int64) time.Duration {
 	b := upBare(t, t.TempDir(), fleetfile.Reference)
 	var copies []func()
 	for i, to := range []fleet.MachineID{"z1r0m0", "z2r0m0"} {
 		cluster := fleet.ClusterName(strconv.Itoa(i))
 		sender, _ := b.standIn(fleet.NewVolumeID(cluster, 1), "z0r0m0")
 		_, receiver := b.standIn(fleet.NewVolumeID(cluster, 2), to)
-		copies = append(copies, func() { sender.say("send " + receiver.Peer) })
+		copies = append(copies, func() { sender.say(verb + " " + receiver.Peer) })
 	}
 	require.NoError(t, b.Enforce(t.Context()))
 	var copying sync.WaitGroup
@@ -232,9 +232,20 @@ func TestCopiesFromOneMachineShareItsRateAndAreCounted(t *testing.T) {
 		copying.Go(send)
 	}
 	copying.Wait()
-	t.Log("250 MB took", time.Since(began))
-	require.Greater(t, time.Since(began), 1800*time.Millisecond)
-	require.Eventually(t, func() bool { return must(b.Counters(t.Context())).BytesCopied == 2*snapshotBytes }, patience, glance)
+	took := time.Since(began)
+	t.Log(2*bytesEach, "bytes took", took)
+	require.Eventually(t, func() bool { return must(b.Counters(t.Context())).BytesCopied == 2*bytesEach }, patience, glance)
+	return took
+}
+
+func TestCopiesFromOneMachineShareItsRateAndAreCounted(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, copyTwice(t, "send", snapshotBytes), 1800*time.Millisecond)
+}
+
+func TestCopiesThatRunAheadOfTheHostAreHeldBack(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, copyTwice(t, "rush", 2*snapshotBytes), 2*time.Second, "4 s at 125 MB/s, less what passes before the host notices")
 }
 
 func TestDelayedReportsArriveLateEvenIfTheAgentGivesUp(t *testing.T) {

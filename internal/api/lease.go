@@ -24,6 +24,10 @@ var (
 // FollowEvery is how often a member that is not paused or stuck sends its state to its agent.
 const FollowEvery = 500 * time.Millisecond
 
+// ProofLife is how long after a member proposed its last committed entry it may still reply to a
+// client. A member that is cut off from its disk commits nothing, so it is mute after that (rule 11).
+const ProofLife = 4 * time.Second
+
 // Uptime is a reading of CLOCK_BOOTTIME. All processes of a machine share that clock. It never
 // steps, and it keeps running while a process is paused or the machine is suspended.
 type Uptime time.Duration

@@ -28,7 +28,7 @@ func overrideCommand(g *globals) *cobra.Command {
 		Long: "Record that you accept the loss in a plan, in the name on your certificate. The operator then\n" +
 			"carries it out. It is refused if the evidence is no longer what the plan showed.\n\n" +
 			"The members that are given up may be alive, so the operator first waits out their lease.\n" +
-			"--confirm-stopped skips that wait. If it is not true, two copies can take writes.",
+			"--confirm-stopped cuts that wait to 5 s. If it is not true, two copies can take writes.",
 		Example: "  requorum override billing --plan 4f9a1c07 --accept-data-loss --reason 'z0 burned down'\n" +
 			"  requorum plan --blocked > plans.yaml   # then review it\n" +
 			"  requorum override -f plans.yaml --accept-data-loss --reason 'z0 burned down'",

@@ -151,15 +151,24 @@ func (g *Gate) push(ctx context.Context) error {
 	if err := g.proof.recent(ctx, api.Now()); err != nil {
 		return err
 	}
-	return g.leave()
+	return g.leave(ctx)
 }
 
-// leave is the last check before a reply. The process may have been paused since any earlier one.
-func (g *Gate) leave() error {
-	if g.LeaseLeft() <= 0 {
-		return errNoLease
+// leave is the last check before a reply. The process may have been paused since any earlier one,
+// and an override may have overtaken it meanwhile.
+func (g *Gate) leave(ctx context.Context) error {
+	for {
+		now := api.Now()
+		if g.lease.load() <= now {
+			return errNoLease
+		}
+		if now.Sub(g.proof.proposed.load()) <= api.ProofLife {
+			return nil
+		}
+		if err := g.proof.since(ctx, now); err != nil {
+			return err
+		}
 	}
-	return nil
 }
 
 // latest is a time that only moves forward.

@@ -104,6 +104,23 @@ func TestAWriteThatOutlivesTheLeaseIsNeitherAcknowledgedNorSentAgain(t *testing.
 	require.ErrorIs(t, err, errNotSent)
 }
 
+func TestAWriteThatWasPausedAfterItsCommitNeedsANewOne(t *testing.T) {
+	t.Parallel()
+	paused := func(context.Context, any) (any, error) {
+		time.Sleep(api.ProofLife + time.Millisecond)
+		return "done", nil
+	}
+	var both sync.WaitGroup
+	both.Go(func() {
+		_, err := leased(&cluster{barrier: commits}).Unary(t.Context(), &pb.PutRequest{}, nil, paused)
+		assert.NoError(t, err)
+	})
+	reply, err := leased(&cluster{barrier: detached}).Unary(t.Context(), &pb.PutRequest{}, nil, paused)
+	both.Wait()
+	require.Nil(t, reply, "an override may have given it up")
+	require.ErrorContains(t, err, "outcome is unknown")
+}
+
 func TestAWriteFromAnEarlierTermNeedsALaterCommit(t *testing.T) {
 	t.Parallel()
 	_, err := leased(&cluster{barrier: commits, deposed: true}).Unary(t.Context(), &pb.PutRequest{}, nil, answer)

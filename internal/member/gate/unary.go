@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -64,12 +63,19 @@ func (g *Gate) write(ctx context.Context, req any, handler grpc.UnaryHandler) (a
 		g.proof.record(proposed)
 	case err == nil:
 		// The term changed meanwhile. The write stands if a later entry does.
-		check = func() error { return cmp.Or(g.proof.since(ctx, api.Now()), g.leave()) }
+		check = func(ctx context.Context) error {
+			if err := g.proof.since(ctx, api.Now()); err != nil {
+				return err
+			}
+			return g.leave(ctx)
+		}
 	case status.Code(err) != codes.Unavailable && ctx.Err() == nil:
 		// etcd refuses some writes from its own state, which may be stale.
-		check = func() error { return g.push(ctx) }
+		check = g.push
+	case g.LeaseLeft() > 0:
+		return nil, err // it shows nothing, and so needs no proof
 	}
-	if shut := check(); shut != nil {
+	if shut := check(ctx); shut != nil {
 		return nil, status.Errorf(codes.Unavailable, "requorum: the write's outcome is unknown: %v", shut)
 	}
 	return reply, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"requorum/internal/admission"
+	"requorum/internal/api"
 	"requorum/internal/evidence"
 	"requorum/internal/fleet"
 )
@@ -42,23 +43,6 @@ func (p *planner) closing() {
 	default:
 		p.block(verdict, testified)
 	}
-}
-
-// rests reports whether a member is left out because it kept crashing in an abandoned generation, or
-// could not be rewritten for it. Its volume may be full, say, and its log is likely the freshest, so
-// it would be the source for ever. The cause may also pass, so it is tried again, ever less often.
-func (p *planner) rests(m fleet.Member) bool {
-	c, agent := p.Cluster, p.Volumes[m.Volume].Agent
-	if c.Generation == c.Opened || agent == nil || agent.Crashes < crashLoop && !p.unwritable(m) {
-		return false
-	}
-	return c.Override != nil || !p.lasted("resting", m.Volume, true, firstRest<<min(c.Generation-c.Opened-1, restDoublings))
-}
-
-// unwritable reports whether the member's rewrite has gone on failing, with no finding about its data.
-func (p *planner) unwritable(m fleet.Member) bool {
-	failure := p.Volumes[m.Volume].RewriteFailed
-	return p.lasted("unwritable", m.Volume, failure != nil && !definite(failure.Reason), replaceGrace/2)
 }
 
 // evidence assembles the case. Among equally fresh logs the first wins, so the volumes that could
@@ -109,7 +93,7 @@ func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) 
 	for _, m := range coming {
 		p.bring(m, admission.Down)
 	}
-	fenced, needsWord := p.fenced(c, o)
+	fenced, needsWord := p.fenced(c, o.ConfirmedStopped, testified)
 	if !testified || len(coming) > 0 && !p.lasted("short", "", true, blockGrace) {
 		p.conclude("The override waits for the remaining volumes to be sealed and read.")
 		return
@@ -131,9 +115,9 @@ func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) 
 
 // fenced reports whether no member of the closed generation can answer a client any more, and
 // if not, whether waiting is no use.
-func (p *planner) fenced(c fleet.Case, o fleet.Override) (fenced, needsWord bool) {
-	if o.ConfirmedStopped || c.Earlier != nil && c.Earlier.MinRevision != 0 {
-		return true, false // by a person's word, or by an earlier override
+func (p *planner) fenced(c fleet.Case, confirmed, testified bool) (fenced, needsWord bool) {
+	if c.Earlier != nil && c.Earlier.MinRevision != 0 {
+		return true, false // by an earlier override
 	}
 	problems := evidence.Judge(c).Problems
 	allStopped, anchor := true, fleet.VolumeID("")
@@ -148,19 +132,23 @@ func (p *planner) fenced(c fleet.Case, o fleet.Override) (fenced, needsWord bool
 		}
 	}
 	switch {
-	case allStopped:
-		return true, false
+	case allStopped || confirmed && testified:
+		// A member that was cut off from its disk may be alive, with a reply in hand.
+		p.conclude("The override waits a moment, until no member that lost its disk can still reply.")
+		return p.lasted("stopped", "", true, withDrift(api.ProofLife)), false
 	case c.Earlier != nil:
 		// A sealed majority has ended its commits, and so its renewals, but not its replies.
 	case anchor == "":
 		p.conclude("The override waits: no voter can be sealed, so it needs word that the missing members are stopped (override again with --confirm-stopped).")
 		return false, true
 	}
-	// A tenth more allows for clocks that run at different rates.
-	wait := p.Policy.Lease + p.Policy.Lease/10 - p.Now.Sub(p.since(Condition{Name: "fenced", Generation: c.Closing}))
+	wait := withDrift(p.Policy.Lease) - p.Now.Sub(p.since(Condition{Name: "fenced", Generation: c.Closing}))
 	p.conclude("The override waits %s more for the missing members' leases to run out.", wait.Round(time.Second))
 	return wait <= 0, false
 }
+
+// withDrift adds a tenth to a wait, for clocks that run at different rates.
+func withDrift(d time.Duration) time.Duration { return d + d/10 }
 
 // current reports whether sealing the volume stopped its member, and not just some copy of it. Bad
 // data doesn't matter on the member's own machine, or under the manifest of its last start.

@@ -44,9 +44,8 @@ const (
 	slowMove = 5 * time.Second
 	// blockGrace: volumes that can't make a majority are still on their way.
 	blockGrace = 20 * time.Second
-	// firstRest: a member that kept crashing is the only possible source. It doubles with each
-	// abandoned generation, up to restDoublings times.
-	firstRest, restDoublings = 5 * time.Second, 7
+	// firstRest: a member that kept crashing is the only possible source.
+	firstRest = 5 * time.Second
 	// rereadAfter: testimony of a cluster that waits is taken again.
 	rereadAfter = 5 * time.Second
 )

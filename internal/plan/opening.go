@@ -22,6 +22,9 @@ func (p *planner) opening(quorum *api.MemberState) {
 	}
 	if quorum != nil {
 		p.adopt(quorum.Membership)
+	} else if p.retried(p.Cluster.Origin.Source) {
+		p.retrySource()
+		return
 	}
 	// An evicted joiner is never added, so it is neither started nor waited for.
 	usable := p.members(func(m fleet.Member) bool {
@@ -64,6 +67,7 @@ func (p *planner) spoiled(quorum *api.MemberState) string {
 		s := p.Volumes[m.Volume]
 		defect := p.defect(m)
 		switch {
+		case p.retried(m.Volume):
 		case defect != nil:
 			p.evict(m, defect.Error())
 			return fmt.Sprintf("%s failed before the gates opened (%v)", m.Volume, defect)

@@ -165,7 +165,9 @@ func TestRule11AVoterThatIsLeavingFencesNobody(t *testing.T) {
 	require.Equal(t, &s.Cluster.Override.Block, s.Cluster.Blocked)
 
 	s.Cluster.Override.ConfirmedStopped = true
-	s.next()
+	s.after(api.ProofLife)
+	require.Nil(t, s.last.Certificate, "they may only be cut off from their disks")
+	s.after(api.ProofLife / 10)
 	require.NotNil(t, s.last.Certificate)
 	require.Nil(t, s.Cluster.Blocked)
 }
@@ -328,7 +330,9 @@ func TestRule11OnlySealsThatStopEveryMemberSpareTheWait(t *testing.T) {
 		return s
 	}
 	s := oldCopiesOn(2, 3)
-	s.next()
+	s.after(api.ProofLife)
+	require.Nil(t, s.last.Certificate, "an earlier process, whose volume was detached, may have a reply in hand")
+	s.after(api.ProofLife / 10)
 	require.NotNil(t, s.last.Certificate, "each member's own agent has stopped it")
 
 	s = oldCopiesOn(4, 5)
@@ -366,16 +370,15 @@ func TestVolumesThatAreAllFullBlockAndSayWhy(t *testing.T) {
 		s.see(n, func(v *Seen) { v.RewriteFailed = fleet.Refuse(fleet.Unchecked, "no space left on device") })
 	}
 	s.after(replaceGrace)
-	require.Equal(t, fleet.Closing, s.Cluster.Phase)
-	for n := 1; n <= 3; n++ {
-		s.see(n, func(v *Seen) { v.TestifiedAt, v.Testimony.SealedThrough = s.Now, 2 })
-	}
-	s.next()
 	require.Equal(t, Blocked, s.last.Verdict)
 	require.Contains(t, s.last.Problems[vol(2)].Detail, "no space left")
 
-	s.after(firstRest)
-	require.NotNil(t, s.last.Certificate, "room may have been made")
+	require.Subset(t, s.after(time.Hour), []string{"rewrite c.1 as source on m1", "rewrite c.2 as warm on m2"}, "room may have been made")
+	require.EqualValues(t, 2, s.Cluster.Generation, "a try costs no generation")
+
+	s.see(2, func(v *Seen) { v.RewriteFailed = nil })
+	s.after(restartGrace)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase, "c.2 has room now")
 }
 
 func TestOneLostBarrierDoesNotForceAClusterWhoseLeaderIsInSight(t *testing.T) {

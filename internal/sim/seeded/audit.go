@@ -264,8 +264,6 @@ func (w *world) stillBlocked(block fleet.Block) {
 		}
 		if m := c.Member(d.id); m != nil && m.Evict != nil && m.Evict.Unsound && w.mix.diverged {
 			continue // the hashes may have gone against it
-		} else if d.on != nil && d.on.slot(d).crashes >= 5 && c.Generation-c.Opened > 3 {
-			continue // it crashed in so many generations that its next try is further off than patience
 		} else if m != nil && id.Generation() > c.Opened {
 			id.Member = m.Former
 		}

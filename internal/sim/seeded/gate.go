@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"requorum/internal/api"
 	"requorum/internal/fleet"
 	"requorum/internal/member/gate"
 )
@@ -68,11 +69,7 @@ func (p *process) serve(write bool, reply func(*entry)) {
 	if !p.gateOpen() {
 		return
 	}
-	leave := func(e *entry) {
-		if p.leased() {
-			reply(e)
-		}
-	}
+	leave := func(e *entry) { p.leave(func() { reply(e) }) }
 	if write {
 		p.commit(true, leave)
 		return
@@ -86,6 +83,17 @@ func (p *process) serve(write bool, reply func(*entry)) {
 		p.w.count("read by ReadIndex")
 		p.step(&pb.Message{Type: pb.MsgReadIndex.Enum(), Entries: []*pb.Entry{p.w.history.encode(&payload{done: read})}})
 	})
+}
+
+// leave is the last check before a reply. The process may have been paused since any earlier one.
+func (p *process) leave(reply func()) {
+	switch {
+	case !p.leased():
+	case p.w.now-p.provenAt <= api.ProofLife:
+		reply()
+	default:
+		p.barrier(func() { p.leave(reply) })
+	}
 }
 
 // keepLease renews the lease with no operator, by a challenge to every voter (rule 11).

@@ -60,6 +60,9 @@ func (p *process) attached() bool {
 	return !p.detached && p.disk.files == p.files && p.disk.unmounted == 0
 }
 
+// cutOff takes the disk from a process that lives on.
+func (p *process) cutOff() { p.detached, p.files = true, &files{contents: p.files.contents} }
+
 // exit ends the process. Its last commit index may have reached the page cache, and so the disk.
 func (p *process) exit(why string) {
 	if p.dead {

@@ -80,14 +80,18 @@ func (w *world) consider(p *pass, block fleet.Block) {
 	}
 }
 
-// confirmStopped is the person's word, kept: the missing members are stopped first.
+// confirmStopped is the person's word, kept: each member is first stopped, or cut off from its disk.
 func (w *world) confirmStopped(plan string) {
 	given := w.ledger.record.Override
 	if given == nil || given.Plan != plan {
 		return
 	}
 	for _, p := range w.processes {
-		p.exit("a person stopped it")
+		if w.chance(0.5) {
+			p.exit("a person stopped it")
+		} else {
+			p.cutOff()
+		}
 	}
 	for _, d := range w.volumes {
 		d.stopped = max(d.stopped, given.Generation)

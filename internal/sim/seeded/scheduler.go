@@ -83,7 +83,7 @@ func (w *world) move(d *disk, call orchestrator.Call) {
 		for _, p := range w.processes {
 			if p.disk == d && !p.detached {
 				w.count("detached under a live process")
-				p.detached, p.files = true, &files{contents: p.files.contents}
+				p.cutOff()
 			}
 		}
 		d.on = nil

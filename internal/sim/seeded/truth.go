@@ -84,9 +84,7 @@ func (w *world) answered(p *process, write bool, before seen, e *entry) {
 	switch {
 	case !slices.ContainsFunc(t.openings, func(o opening) bool { return o.generation == g }):
 		w.breach("shut until open", "%v answered in a generation that never opened", p)
-	// Rule 11 waits for no member that is cut off from its disk. It can commit nothing, so all that it
-	// has left to say is a reply to a request from before, as if the network had held that up.
-	case before.generation > g || next != nil && next.overridden && !p.detached:
+	case before.generation > g || next != nil && next.overridden:
 		w.breach("one generation at a time", "%v answered after a later generation had opened", p)
 	case !t.tips[g].holds(e):
 		w.lost("only what is committed is answered", p.String()+" answered with a stale tail in its place", t.tips[g].at(e.Index), e.firstMissing(t.tips[g]))

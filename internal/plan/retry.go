@@ -1,0 +1,76 @@
+package plan
+
+import (
+	"fmt"
+
+	"requorum/internal/admission"
+	"requorum/internal/evidence"
+	"requorum/internal/fleet"
+)
+
+// A source can fail with nothing wrong in its evidence: etcd crashes at each start, or the volume is
+// too full to rewrite. Its log is likely the freshest, so it would be chosen again and again. It gives
+// way to any other copy that will do. If there is none, its generation stays and it is tried there, since
+// the cause may pass, and a try then costs no generation and changes no plan.
+
+// failing reports whether a member keeps crashing, or can't be rewritten.
+func (p *planner) failing(m fleet.Member) bool {
+	agent := p.Volumes[m.Volume].Agent
+	return agent != nil && (agent.Crashes >= crashLoop || p.unwritable(m))
+}
+
+// unwritable reports whether the member's rewrite has gone on failing, with no finding about its data.
+func (p *planner) unwritable(m fleet.Member) bool {
+	failure := p.Volumes[m.Volume].RewriteFailed
+	return p.lasted("unwritable", m.Volume, failure != nil && !definite(failure.Reason), replaceGrace/2)
+}
+
+// rests reports whether a member that failed in an abandoned generation is left out for now, so that
+// the others have time to testify.
+func (p *planner) rests(m fleet.Member) bool {
+	c := p.Cluster
+	return c.Generation != c.Opened && p.failing(m) && (c.Override != nil || !p.lasted("resting", m.Volume, true, firstRest))
+}
+
+// retried reports whether the volume is a source that fails, and is still being tried. One that is made
+// from nothing or from a backup is not: a new volume does as well.
+func (p *planner) retried(v fleet.VolumeID) bool {
+	c, s := p.Cluster, p.Volumes[v]
+	if v != c.Origin.Source || c.Opened == 0 || c.Origin.Backup != nil || !s.atHand() {
+		return false
+	}
+	m := *c.Member(v)
+	if s.Agent.Identity == c.Identity(m) {
+		return s.Agent.Running && s.Agent.Crashes >= crashLoop
+	}
+	return p.awaitsRewrite(m) && p.unwritable(m) && s.RewriteFailed.Reason == fleet.Unchecked
+}
+
+// retrySource abandons the generation if another copy could be the source, and is blocked until then.
+func (p *planner) retrySource() {
+	source := p.Cluster.Origin.Source
+	p.resting = p.members(func(m fleet.Member) bool {
+		up := p.lasted("up", m.Volume, m.Volume != source && p.Volumes[m.Volume].booted(), hungGrace)
+		return p.failing(m) && !up
+	})
+	// Those that failed before are tried too, even if they are evicted and so will never be added.
+	for _, m := range p.members(func(m fleet.Member) bool { return m.Volume == source || m.Former != 0 }) {
+		if p.failing(m) || p.defect(m) == nil {
+			p.advance(m, admission.Repair)
+		}
+	}
+	testified := p.takeTestimony(0)
+	verdict := evidence.Foresee(p.evidence())
+	if verdict.Origin == nil {
+		p.block(verdict, testified)
+		return
+	}
+	// One that is still booting may be about to crash in the same way.
+	other := verdict.Origin.Source
+	if s := p.Volumes[other]; p.lasted("replaceable", other, true, restartGrace) || s.booted() && s.Agent.Crashes == 0 {
+		p.evict(*p.Cluster.Member(source), verdict.Problems[source].Error())
+		p.close(fmt.Sprintf("%s keeps failing, and %s can take its place", source, other))
+		return
+	}
+	p.conclude("The source, %s, keeps failing, and %s is being tried.", source, other)
+}

@@ -1,0 +1,69 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+)
+
+// crashingSource is generation 2 of a cluster that has lost c.3. Its source is c.1, whose log ends at
+// entry 12, and which crashes at each start. c.2 has booted.
+func crashingSource(otherLast int) *scene {
+	s := healthy(3)
+	s.strand(3)
+	s.Cluster.Phase = fleet.Closing
+	s.testify(1, 12, 1)
+	s.testify(2, otherLast, 1)
+	s.next()
+	for n := 1; n <= 2; n++ {
+		s.see(n, func(v *Seen) { v.Agent.Identity, v.Agent.Running = s.Cluster.Identity(*s.member(n)), true })
+	}
+	s.see(1, func(v *Seen) { v.Agent.Crashes = crashLoop })
+	s.see(2, func(v *Seen) { v.Member = &api.MemberState{Booted: true} })
+	return s
+}
+
+func TestACrashingSourceIsAbandonedAtOnceForACopyThatBoots(t *testing.T) {
+	s := crashingSource(12)
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+
+	s = crashingSource(12)
+	s.see(2, func(v *Seen) { v.Member, v.Agent.Crashes = nil, crashLoop-1 })
+	s.next()
+	require.Equal(t, fleet.Opening, s.Cluster.Phase, "the other is about to fail too")
+	s.see(2, func(v *Seen) { v.Agent.Crashes = crashLoop })
+	s.after(time.Hour)
+	require.Equal(t, fleet.Opening, s.Cluster.Phase)
+	require.Equal(t, Blocked, s.last.Verdict)
+}
+
+func TestTheOnlyPossibleSourceIsTriedInOneGenerationUntilItRuns(t *testing.T) {
+	s := crashingSource(11)
+	s.next()
+	require.Equal(t, Blocked, s.last.Verdict)
+	require.Equal(t, vol(2), s.Cluster.Blocked.Source, "an override must not choose it again")
+	plan := s.Cluster.Blocked.Plan
+
+	s.after(time.Hour)
+	require.Equal(t, fleet.Opening, s.Cluster.Phase)
+	require.Equal(t, plan, s.Cluster.Blocked.Plan, "a person has time to read the plan")
+
+	id := s.member(1).ID
+	s.see(1, func(v *Seen) {
+		v.Member = &api.MemberState{Booted: true, Proved: true, Leader: id, Membership: fleet.Membership{{ID: id, URLs: []string{address(1).PeerURL()}}}}
+	})
+	require.Contains(t, s.next(), "propose add-learner 200000005 through c.1")
+	require.Nil(t, s.Cluster.Blocked)
+}
+
+func TestACrashingSourceThatItsAgentGaveUpOnIsAbandoned(t *testing.T) {
+	s := crashingSource(11)
+	s.see(1, func(v *Seen) { v.Agent.Running = false })
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}

@@ -16,7 +16,8 @@ import (
 
 func init() { register(credentialsCommand) }
 
-var personName = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM._@+-]{0,47}$`)
+// personName takes 2 MB to compile, which every member and agent would otherwise pay for.
+const personName = `^[\pL\pN][\pL\pN\pM._@+-]{0,47}$`
 
 func credentialsCommand(g *globals) *cobra.Command {
 	var authorityDir, out, role string
@@ -32,7 +33,7 @@ func credentialsCommand(g *globals) *cobra.Command {
 			if id.Role != pki.Viewer && id.Role != pki.Admin {
 				return fleet.Refuse(fleet.Invalid, "--role takes viewer or admin, not %q", role)
 			}
-			if !personName.MatchString(id.Name) {
+			if !regexp.MustCompile(personName).MatchString(id.Name) {
 				return fleet.Refuse(fleet.Invalid, "%.80q is not a name: use up to 48 letters, digits and . _ @ + -", id.Name)
 			}
 			if entries, _ := os.ReadDir(out); len(entries) > 0 {

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"flag"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -29,7 +30,7 @@ import (
 
 var bootMB = flag.Int("boot-mb", 2000, "the size of the database in BenchmarkBoot")
 
-// target is three members, Requorum's or stock.
+// target is a cluster, Requorum's or stock.
 type target struct {
 	clients []*clientv3.Client
 	pids    []int
@@ -38,13 +39,18 @@ type target struct {
 // contenders are stock etcd as it comes, stock etcd at its fastest (gRPC on a port of its own), and ours.
 var contenders = []struct {
 	name  string
-	start func(*testing.B) target
+	start func(b *testing.B, size int) target
 }{
-	{"stock", func(b *testing.B) target { return stock(b, false) }},
-	{"stock-split", func(b *testing.B) target { return stock(b, true) }},
-	{"gate", func(b *testing.B) (t target) {
-		_, members := whole(b)
+	{"stock", func(b *testing.B, size int) target { return stock(b, size, false) }},
+	{"stock-split", func(b *testing.B, size int) target { return stock(b, size, true) }},
+	{"gate", func(b *testing.B, size int) (t target) {
+		c := newCluster(b)
+		members := c.form(size)
+		serve(time.Hour, members...)
 		for _, p := range members {
+			states, err := api.FollowMember.Open(b.Context(), c.agent, p.Address.Control, p.Identity)
+			require.NoError(b, err)
+			go io.Copy(io.Discard, states) //nolint:errcheck // it ends with the member
 			t.clients, t.pids = append(t.clients, p.client()), append(t.pids, p.cmd.Process.Pid)
 		}
 		return t
@@ -68,12 +74,13 @@ func stockCommand(b *testing.B, p *process, args ...string) *exec.Cmd {
 	return cmd
 }
 
-func stock(b *testing.B, split bool) (t target) {
+func stock(b *testing.B, size int, split bool) (t target) {
 	c := newCluster(b)
-	members := []*process{c.place(1), c.place(1), c.place(1)}
+	var members []*process
 	var initial []string
-	for _, p := range members {
-		initial = append(initial, string(p.Identity.Volume)+"="+p.Address.PeerURL())
+	for range size {
+		p := c.place(1)
+		members, initial = append(members, p), append(initial, string(p.Identity.Volume)+"="+p.Address.PeerURL())
 	}
 	for _, p := range members {
 		args := []string{"--initial-cluster", strings.Join(initial, ",")}
@@ -132,7 +139,7 @@ func BenchmarkGate(b *testing.B) {
 		for _, workers := range []int{1, 64} {
 			for _, contender := range contenders {
 				b.Run(fmt.Sprintf("call=%s/clients=%d/etcd=%s", call, workers, contender.name), func(b *testing.B) {
-					t, value := contender.start(b), kilobyte()
+					t, value := contender.start(b, 3), kilobyte()
 					put := func(i int) error { return errOf(t.clients[i%3].Put(b.Context(), strconv.Itoa(i%1000), value)) }
 					do := put
 					if call == "get" {
@@ -154,31 +161,6 @@ func BenchmarkGate(b *testing.B) {
 					b.ReportMetric((t.cpu(b)-cpu).Seconds()*1e6/float64(len(took)), "cpu-µs/call")
 				})
 			}
-		}
-	}
-}
-
-// BenchmarkQuietCluster is a typical tenant: 7.5 writes a second, half as many reads, one watch.
-func BenchmarkQuietCluster(b *testing.B) {
-	for _, load := range []string{"idle", "typical"} {
-		for _, contender := range contenders {
-			b.Run(fmt.Sprintf("load=%s/etcd=%s", load, contender.name), func(b *testing.B) {
-				t, value := contender.start(b), kilobyte()
-				client := t.clients[1]
-				events := client.Watch(b.Context(), "k")
-				time.Sleep(2 * time.Second)
-				cpu, tick := t.cpu(b), time.Tick(2*time.Second/15)
-				for i := 0; b.Loop(); i++ {
-					if <-tick; load == "typical" {
-						require.NoError(b, errOf(client.Put(b.Context(), "k", value)))
-						<-events
-						if i%2 == 0 {
-							require.NoError(b, errOf(client.Get(b.Context(), "k")))
-						}
-					}
-				}
-				b.ReportMetric((t.cpu(b)-cpu).Seconds()*1e3/3/b.Elapsed().Seconds(), "millicores/member")
-			})
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -50,6 +51,8 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 	}
 	kept := min(max(minKeptEntries, databaseBytes/bytesPerKeptEntry), maxKeptEntries)
 	etcddir.UseSmallSegments()
+	rafthttp.ConnReadTimeout = streamSilence
+	hideRoundTrips()
 	d := embed.NewConfig()
 	return config.ServerConfig{
 		Name: string(m.Identity.Volume), DataDir: m.dataDir(), ClientURLs: urls, PeerURLs: peerURLs,

@@ -23,6 +23,14 @@ import (
 
 const headerTimeout, strangerWait = 10 * time.Second, time.Second
 
+const (
+	probeHold = 2 * time.Minute
+	// A stream between peers carries a sign of life three times in streamSilence, beside Raft's own heartbeats.
+	streamSilence = 30 * time.Second
+	// peerTimeout is stock etcd's limit on each read and write at the peer port.
+	peerTimeout = rafthttp.DefaultConnReadTimeout
+)
+
 // peerRef names the member that a call between members is for.
 type peerRef struct {
 	UID    fleet.ClusterUID `json:"uid"`
@@ -55,6 +63,7 @@ func (m *member) servePeers(l net.Listener) error {
 	mux.Handle("/", etcdhttp.NewPeerHandler(m.node.Logger(), m.node.EtcdServer))
 	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.streamGet)
 	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.snapshotPost)
+	mux.HandleFunc(rafthttp.ProbingPrefix, m.probeGet)
 	awaitEntry.Handle(mux, m.holdEntry)
 	succeed.Handle(mux, m.campaign)
 	challenge.Handle(mux, m.answerChallenge)
@@ -75,6 +84,13 @@ func (m *member) streamGet(w http.ResponseWriter, r *http.Request) {
 		// If it stays unknown, etcd says so.
 		_ = poll(ctx, func() (bool, error) { return m.node.IsMemberExist(from) || m.node.IsIDRemoved(uint64(from)), nil })
 	}
+	m.node.RaftHandler().ServeHTTP(w, r)
+}
+
+// probeGet answers late, so that the next probe comes late too. etcd would make a new TLS connection
+// to each peer every 4 s, only to time the round trip for a metric.
+func (m *member) probeGet(w http.ResponseWriter, r *http.Request) {
+	time.Sleep(probeHold)
 	m.node.RaftHandler().ServeHTTP(w, r)
 }
 

@@ -94,7 +94,7 @@ func salvageKeys(b *bolt, above fleet.Revision, out *json.Encoder) error {
 			return err
 		}
 		kv, deleted, err := parseKey(key, value)
-		if err != nil {
+		if kv == nil {
 			return err
 		}
 		op := describePut(&pb.PutRequest{Key: kv.Key, Value: kv.Value, Lease: kv.Lease})

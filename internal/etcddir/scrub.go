@@ -42,10 +42,11 @@ func Scrub(dataDir string) error {
 	})
 }
 
-// parseKey reads an element of the key bucket.
+// parseKey reads an element of the key bucket. It returns no kv for the empty one with which
+// `etcdutl snapshot restore --bump-revision` moves the revision.
 func parseKey(key, value []byte) (kv *mvccpb.KeyValue, deleted bool, err error) {
 	revision, deleted, err := parseRevision(key)
-	if err != nil {
+	if err != nil || len(value) == 0 {
 		return nil, false, err
 	}
 	kv = &mvccpb.KeyValue{}

@@ -1,9 +1,13 @@
 package etcddir
 
 import (
+	"bytes"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/etcdutl/v3/snapshot"
+	"go.uber.org/zap"
 
 	"requorum/internal/fleet"
 )
@@ -32,4 +36,25 @@ func TestAScrubFindsTheOldPagesThatAReadPassesOver(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, fleet.Damaged, fleet.ReasonOf(Scrub(dir)), name)
 	}
+}
+
+// `etcdutl snapshot restore --bump-revision` marks the new revision with a row that holds no key.
+func TestARestoreWithABumpedRevisionIsSound(t *testing.T) {
+	n := alone(t, "a")
+	n.put("k/", 3, 10)
+	n.stop()
+	saved, restored := filepath.Join(t.TempDir(), "snapshot.db"), filepath.Join(t.TempDir(), "etcd")
+	require.NoError(t, WriteSnapshot(n.dir, n.read().Log.Last, saved))
+	require.NoError(t, snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
+		SnapshotPath: saved, OutputDataDir: restored, Name: n.name, PeerURLs: []string{n.peer}, InitialCluster: n.name + "=" + n.peer,
+		RevisionBump: 1000, MarkCompacted: true,
+	}))
+	n.dir = restored
+	n.start().ready().put("later/", 1, 10)
+	n.stop()
+	require.NoError(t, Scrub(n.dir))
+
+	var lines bytes.Buffer
+	require.NoError(t, Salvage(n.dir, fleet.Log{}, 1, &lines))
+	require.Equal(t, 4, bytes.Count(lines.Bytes(), []byte(`"op":"put"`)), lines.String())
 }

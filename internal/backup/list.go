@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"math"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -92,19 +95,56 @@ func (s *Store) remove(ctx context.Context, keys ...string) error {
 }
 
 func (s *Store) list(ctx context.Context, c Cluster) (listing, error) {
+	list := s.listBucket
+	if s.dir != "" {
+		list = s.listDir
+	}
+	objects, err := list(ctx, c.prefix())
+	if err != nil {
+		return nil, fmt.Errorf("list the backups of %s: %w", c.Name, err)
+	}
+	for key := range objects {
+		if name := recordName.FindStringSubmatch(key); name != nil && name[0] != recordSuffix {
+			return nil, fmt.Errorf("backup %s has format %s, which this program does not read: upgrade it", key, name[1])
+		}
+	}
+	return objects, nil
+}
+
+func (s *Store) listBucket(ctx context.Context, prefix string) (listing, error) {
 	objects := listing{}
-	for list := s.bucket.List(&blob.ListOptions{Prefix: c.prefix()}); ; {
+	for list := s.bucket.List(&blob.ListOptions{Prefix: prefix}); ; {
 		object, err := list.Next(ctx)
 		if errors.Is(err, io.EOF) {
 			return objects, nil
 		} else if err != nil {
-			return nil, fmt.Errorf("list the backups of %s: %w", c.Name, err)
-		}
-		if name := recordName.FindStringSubmatch(object.Key); name != nil && name[0] != recordSuffix {
-			return nil, fmt.Errorf("backup %s has format %s, which this program does not read: upgrade it", object.Key, name[1])
+			return nil, err
 		}
 		objects[object.Key] = object
 	}
+}
+
+// listDir does not use the driver, which lists a directory that it can't read as empty.
+func (s *Store) listDir(_ context.Context, prefix string) (listing, error) {
+	entries, err := os.ReadDir(filepath.Join(s.dir, prefix))
+	if errors.Is(err, fs.ErrNotExist) { // the cluster has none, if the store itself is there
+		_, err = os.Stat(s.dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	objects := listing{}
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if errors.Is(err, fs.ErrNotExist) || entry.IsDir() {
+			continue // just pruned, or not ours
+		} else if err != nil {
+			return nil, err
+		}
+		key := prefix + entry.Name()
+		objects[key] = &blob.ListObject{Key: key, Size: info.Size(), ModTime: info.ModTime()}
+	}
+	return objects, nil
 }
 
 // snapshots returns the keys of those that have their size, a record and no mark of damage, the freshest first.

@@ -7,10 +7,8 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -19,6 +17,7 @@ import (
 	"gocloud.dev/blob/fileblob"
 	_ "gocloud.dev/blob/s3blob" // registers s3://
 
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 )
 
@@ -91,11 +90,7 @@ func (s *Store) sync(key string) error {
 		return nil
 	}
 	for path := filepath.Join(s.dir, key); ; path = filepath.Dir(path) {
-		f, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(f.Sync(), f.Close()); err != nil || path == s.dir {
+		if err := durable.Sync(path); err != nil || path == s.dir {
 			return err
 		}
 	}

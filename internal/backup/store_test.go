@@ -148,3 +148,20 @@ func TestAnUploadIsThrottled(t *testing.T) {
 		require.InDelta(t, 10, time.Since(began).Seconds(), 0.01)
 	})
 }
+
+func TestADirectoryThatCannotBeReadIsNotEmpty(t *testing.T) {
+	c := Cluster{"shop", "u"}
+	for name, spoil := range map[string]func(dir string) error{
+		"the cluster's": func(dir string) error {
+			return errors.Join(os.Rename(dir+"/shop", dir+"/away"), os.Symlink("shop", dir+"/shop"))
+		},
+		"the store's": os.RemoveAll,
+	} {
+		dir := filepath.Join(t.TempDir(), "store")
+		s := open(t, dir)
+		putAt(t, s, c, 1, 1, []byte("a snapshot"))
+		require.NoError(t, spoil(dir))
+		_, err := s.Newest(t.Context(), c)
+		require.Error(t, err, name)
+	}
+}

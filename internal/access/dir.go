@@ -9,8 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 	"requorum/internal/pki"
 )
@@ -88,7 +87,7 @@ func (d directory) writeOperators(operators []string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(d.addresses(), append(text, '\n'), 0o644)
+	return durable.WriteFile(d.addresses(), append(text, '\n'), 0o644)
 }
 
 func (d directory) readOperators() ([]string, error) {

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,4 +135,20 @@ func TestANewMemberIsNeverShownWithTheOldOnesFault(t *testing.T) {
 	go func() { _, _ = call(c.machine, api.Rewrite, req) }() // it never returns
 	c.eventually("the manifest names the new member", func() bool { return c.look().Identity == req.To })
 	require.Nil(t, c.look().Fault)
+}
+
+// A real volume has a lost+found that only root may read. Root can read anything but a path that is too long.
+func TestAnInterruptedRewriteIsEndedBesideADirectoryThatCannotBeRead(t *testing.T) {
+	c := newWorld(t).newMachine().create("shop")
+	root, err := os.OpenRoot(c.path())
+	require.NoError(t, err)
+	defer root.Close()
+	require.NoError(t, root.MkdirAll("lost+found"+strings.Repeat("/"+strings.Repeat("x", 250), 17), 0o700))
+
+	req := c.nextRewrite(c.seal())
+	c.restartAgent("rewrite: swapped")
+	_, err = call(c.machine, api.Rewrite, req)
+	require.Error(t, err)
+	c.restartAgent("")
+	c.resume(req)
 }

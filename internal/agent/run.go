@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"requorum/internal/api"
+	"requorum/internal/etcddir"
 	"requorum/internal/evidence"
 	"requorum/internal/fleet"
 	"requorum/internal/member"
@@ -68,7 +69,9 @@ func (a *agent) start(s *slot, permit api.Permit) (*process, error) {
 	config := member.Config{Volume: s.dir, Identity: permit.Identity, Starts: m.Starts + 1, Address: v.address, Tuning: permit.Tuning}
 	if config.Credentials, err = a.memberCredentials(a.life, s.id, false); err == nil {
 		m.Starts = config.Starts
-		err = lock.Write(m)
+		if err = etcddir.Flush(volume.DataDir(s.dir)); err == nil {
+			err = lock.Write(m)
+		}
 		a.noteFault(s, permit, err)
 	}
 	lock.Release()

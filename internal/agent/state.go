@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"sync"
 
-	"github.com/google/renameio/v2"
+	"requorum/internal/durable"
 )
 
 // stateVersion is the newest format of the agent's own files that this program knows.
@@ -59,10 +58,7 @@ func (f *stateFile[T]) save() error {
 	f.dirty = false
 	f.mu.Unlock()
 	if err == nil {
-		err = renameio.WriteFile(f.path, text, 0o600, renameio.WithTempDir(filepath.Dir(f.path)))
-	}
-	if err == nil {
-		err = syncDir(filepath.Dir(f.path))
+		err = durable.WriteFile(f.path, text, 0o600)
 	}
 	if err != nil {
 		f.mu.Lock()
@@ -70,12 +66,4 @@ func (f *stateFile[T]) save() error {
 		f.mu.Unlock()
 	}
 	return err
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -3,10 +3,8 @@ package agent
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 
 	"requorum/internal/api"
@@ -251,10 +249,7 @@ func settleDurably(dir string, lock *volume.Lock) (volume.Manifest, error) {
 		return m, errors.Join(err, lock.Attached())
 	}
 	// The rewrite may have died between its swap and its sync, and the manifest must not get ahead.
-	if err := syncDirs(dir); err != nil {
-		return m, err
-	}
-	if err := etcddir.Discard(volume.DataDir(dir)); err != nil { // half of a new log, or all of the old
+	if err := etcddir.EndRewrite(volume.DataDir(dir)); err != nil {
 		return m, err
 	}
 	return m, lock.Write(m)
@@ -273,13 +268,4 @@ func settle(dir string, m volume.Manifest) (volume.Manifest, error) {
 		return m.Settle(0), nil
 	}
 	return m.Settle(owner.Member), nil
-}
-
-func syncDirs(root string) error {
-	return filepath.WalkDir(root+"/", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.IsDir() {
-			return err
-		}
-		return syncDir(path)
-	})
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"requorum/internal/api"
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 )
 
@@ -23,7 +24,7 @@ func BenchmarkLog(b *testing.B) {
 				w.save(1, i, w.entries(1, i+1, 10, 4000)...)
 			}
 		})
-		require.NoError(b, syncPaths(segmentPaths(b, dir)...))
+		require.NoError(b, durable.Sync(segmentPaths(b, dir)...))
 		d, err := Read(dir)
 		require.NoError(b, err)
 		run := func(name string, f func()) {
@@ -46,7 +47,7 @@ func BenchmarkLog(b *testing.B) {
 				for b.Loop() {
 					b.StopTimer()
 					copied := clone(b, dir)
-					require.NoError(b, syncPaths(append(segmentPaths(b, copied), locate(copied).db())...))
+					require.NoError(b, durable.Sync(append(segmentPaths(b, copied), locate(copied).db())...))
 					b.StartTimer()
 					require.NoError(b, Rewrite(copied, Target{
 						Kind: api.AsSource, IDs: IDs{2, 2}, Generation: 1, PeerURL: "https://a:1", Origin: fleet.Origin{Log: d.Log}, KeepFrom: keepFrom,

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 )
 
@@ -29,5 +30,5 @@ func Found(dataDir string, ids IDs, voters fleet.Membership) error {
 	if err := m.writeLog(log, m); err != nil {
 		return err
 	}
-	return syncPaths(m.db(), m.snap(), m.wal(), string(m), dataDir, filepath.Dir(dataDir))
+	return durable.Sync(m.db(), m.snap(), m.wal(), string(m), dataDir, filepath.Dir(dataDir))
 }

@@ -113,20 +113,6 @@ func openRegular(path string) (*os.File, int64, error) {
 // release closes a file that was only read, which can lose nothing.
 func release(f *os.File) { _ = f.Close() }
 
-// syncPaths makes files and directories durable.
-func syncPaths(paths ...string) error {
-	for _, path := range paths {
-		f, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(f.Sync(), f.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func damaged(format string, args ...any) error { return fleet.Refuse(fleet.Damaged, format, args...) }
 
 func isDamage(err error) bool { return fleet.ReasonOf(err) == fleet.Damaged }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/api"
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 )
 
@@ -102,12 +103,12 @@ func (m memberDir) build(t Target, from contents, place func(from, to string) er
 		}
 	}
 	var group errgroup.Group
-	group.Go(func() error { return syncPaths(m.db(), m.snap(), string(m)) })
+	group.Go(func() error { return durable.Sync(m.db(), m.snap(), string(m)) })
 	group.Go(func() error {
 		if err := m.writeLog(log, from.dir); err != nil {
 			return err
 		}
-		return syncPaths(m.wal())
+		return durable.Sync(m.wal())
 	})
 	return group.Wait()
 }
@@ -183,7 +184,16 @@ func replace(path, sibling string) error {
 }
 
 // syncDataDir includes the directory's own name, which may be new.
-func syncDataDir(dataDir string) error { return syncPaths(dataDir, dataDir+"/..") }
+func syncDataDir(dataDir string) error { return durable.Sync(dataDir, dataDir+"/..") }
+
+// EndRewrite tidies up after a rewrite that was interrupted. It makes the swap durable, if there was
+// one, and removes half of a new log or all of the old.
+func EndRewrite(dataDir string) error {
+	if err := syncDataDir(dataDir); err != nil {
+		return ignore(err, fs.ErrNotExist) // it had yet to make the directory
+	}
+	return Discard(dataDir)
+}
 
 func exchange(a, b string) error {
 	if err := unix.Renameat2(unix.AT_FDCWD, a, unix.AT_FDCWD, b, unix.RENAME_EXCHANGE); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 )
 
@@ -91,7 +92,7 @@ func IsDataDir(dir string) bool {
 // A directory that is sealed already is left as it is.
 func Seal(dataDir string, note []byte) error {
 	if IsSealed(dataDir) {
-		return syncPaths(dataDir)
+		return durable.Sync(dataDir)
 	}
 	live, aside := filepath.Join(dataDir, memberName), filepath.Join(dataDir, sealedName)
 	if err := createFile(aside, func(f *os.File) error { _, err := f.Write(note); return errors.Join(err, f.Sync()) }); err != nil {
@@ -119,5 +120,5 @@ func Unseal(dataDir string) error {
 	if err := unix.Unlink(aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return &os.PathError{Op: "remove", Path: aside, Err: err}
 	}
-	return syncPaths(dataDir)
+	return durable.Sync(dataDir)
 }

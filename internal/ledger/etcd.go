@@ -56,6 +56,9 @@ func barrier(ctx context.Context, server *etcdserver.EtcdServer) error {
 // startEtcd runs the etcd server without listeners: the replica owns the peer port, because it must
 // answer there while etcd can't run, and calls come from inside the process.
 func (r *replica) startEtcd(dataDir string) (*etcdserver.EtcdServer, error) {
+	if err := etcddir.Flush(dataDir); err != nil {
+		return nil, err
+	}
 	logs := logutil.DefaultZapLoggerConfig
 	logs.Level, logs.DisableStacktrace = zap.NewAtomicLevelAt(zap.ErrorLevel), true
 	logger, err := logs.Build()

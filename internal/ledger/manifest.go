@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 )
 
@@ -62,14 +62,7 @@ func (d directory) write(m manifest) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(d.manifest(), text, 0o600); err != nil {
-		return err
-	}
-	dir, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.WriteFile(d.manifest(), text, 0o600)
 }
 
 // manifest is what a replica knows about itself and the others, apart from the ledger's log.
@@ -125,6 +118,8 @@ type notebook struct {
 	mu     sync.Mutex
 	m      manifest
 	closed bool
+	// unsaved is set while m has a change that could not be written.
+	unsaved bool
 }
 
 // close keeps a call that outlives the replica from writing to a directory that is no longer locked.
@@ -151,8 +146,10 @@ func (n *notebook) update(change func(*manifest)) error {
 	}
 	before, next := n.m.clone(), n.m.clone()
 	change(&next)
-	if n.m = next; next.Member == 0 || reflect.DeepEqual(before, next) {
+	if n.m = next; next.Member == 0 || !n.unsaved && reflect.DeepEqual(before, next) {
 		return nil
 	}
-	return n.dir.write(next)
+	err := n.dir.write(next)
+	n.unsaved = err != nil
+	return err
 }

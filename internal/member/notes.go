@@ -9,8 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 )
 
@@ -78,13 +77,5 @@ func (n *notes) write(lease time.Duration) error {
 	if err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(n.path))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	if err := renameio.WriteFile(n.path, text, 0o600, renameio.WithTempDir(dir.Name())); err != nil {
-		return err
-	}
-	return dir.Sync()
+	return durable.WriteFile(n.path, text, 0o600)
 }

@@ -11,7 +11,7 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"requorum/internal/durable"
 )
 
 const (
@@ -43,7 +43,7 @@ func CreateAuthority(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := renameio.WriteFile(Dir(dir).Cert(), certPEM(der), 0o644); err != nil {
+	if err := durable.WriteFile(Dir(dir).Cert(), certPEM(der), 0o644); err != nil {
 		return nil, err
 	}
 	return LoadAuthority(dir)

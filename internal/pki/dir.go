@@ -12,7 +12,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"requorum/internal/durable"
 )
 
 // Dir is a directory of credentials. Its key never changes, so a renewal replaces a single file.
@@ -41,7 +41,7 @@ func (d Dir) PublicKey() ([]byte, error) {
 
 // Install stores a certificate for the directory's key.
 func (d Dir) Install(s Signed) error {
-	return errors.Join(renameio.WriteFile(d.CA(), s.CA, 0o644), renameio.WriteFile(d.Cert(), s.Cert, 0o644))
+	return errors.Join(durable.WriteFile(d.CA(), s.CA, 0o644), durable.WriteFile(d.Cert(), s.Cert, 0o644))
 }
 
 func (d Dir) readKey() (crypto.Signer, error) {
@@ -65,5 +65,5 @@ func (d Dir) newKey() (crypto.Signer, error) {
 	if err := errors.Join(err, os.MkdirAll(string(d), 0o700)); err != nil {
 		return nil, err
 	}
-	return key, renameio.WriteFile(d.Key(), pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: der}), 0o600)
+	return key, durable.WriteFile(d.Key(), pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: der}), 0o600)
 }

@@ -10,9 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
 	"requorum/internal/api"
+	"requorum/internal/durable"
 	"requorum/internal/etcddir"
 	"requorum/internal/evidence"
 	"requorum/internal/fleet"
@@ -123,7 +122,7 @@ func (e *Evidence) build(out string, target etcddir.Target, lossAccepted string)
 		func() error { return os.MkdirAll(out, 0o700) },
 		func() error { return etcddir.Seal(out, note) },
 		func() error { return etcddir.Stage(e.Source, out, target) },
-		func() error { return renameio.WriteFile(record, note, 0o600) },
+		func() error { return durable.WriteFile(record, note, 0o600) },
 		func() error { return e.Seal(out, lossAccepted) },
 	} {
 		if err := step(); err != nil {

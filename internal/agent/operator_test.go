@@ -15,6 +15,7 @@ import (
 	"requorum/internal/api"
 	"requorum/internal/fleet"
 	"requorum/internal/pki"
+	"requorum/internal/reporting"
 	"requorum/internal/rpc"
 )
 
@@ -39,7 +40,7 @@ func (w *world) newOperator() *operator {
 	require.NoError(w.t, err)
 	o := &operator{addr: l.Addr().String(), agents: rpc.NewClient(creds, pki.Agent), lease: time.Minute, sharers: map[fleet.ClusterUID][]string{}}
 	mux := http.NewServeMux()
-	api.SendReport.Handle(mux, o.report)
+	reporting.Receive(mux, o.report)
 	api.RenewLease.Handle(mux, o.renew)
 	api.SignCertificate.Handle(mux, func(ctx context.Context, req api.SignRequest) (pki.Signed, error) {
 		id := rpc.Caller(ctx)
@@ -72,14 +73,14 @@ func (o *operator) set(f func()) {
 	f()
 }
 
-func (o *operator) report(_ context.Context, r api.Report) (api.ReportAck, error) {
+func (o *operator) report(_ fleet.MachineID, r api.Report) api.ReportAck {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.reports++
 	if r.Full {
 		o.hints = map[fleet.VolumeID]api.VolumeHint{}
 	} else if o.hints == nil {
-		return api.ReportAck{Stamp: int64(o.reports), WantFull: true}, nil
+		return api.ReportAck{Stamp: int64(o.reports), WantFull: true}
 	}
 	for _, hint := range r.Volumes {
 		o.hints[hint.Volume] = hint
@@ -87,7 +88,7 @@ func (o *operator) report(_ context.Context, r api.Report) (api.ReportAck, error
 	for _, gone := range r.Gone {
 		delete(o.hints, gone)
 	}
-	return api.ReportAck{Stamp: int64(o.reports)}, nil
+	return api.ReportAck{Stamp: int64(o.reports)}
 }
 
 func (o *operator) hint(v fleet.VolumeID) api.VolumeHint {

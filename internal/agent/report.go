@@ -1,54 +1,30 @@
 package agent
 
 import (
-	"context"
-	"log/slog"
 	"time"
 
 	"requorum/internal/api"
 	"requorum/internal/fleet"
+	"requorum/internal/reporting"
 )
 
 const (
-	reportTimeout = 2 * time.Second
 	// silentAfter is how long a member may say nothing and still be reported as serving.
 	silentAfter = 3 * api.FollowEvery
 	// stuckAfter is how long a glance may take before the volume is reported as Unchecked.
 	stuckAfter = 3 * time.Second
 )
 
-type hints map[fleet.VolumeID]api.VolumeHint
-
-// report keeps one operator up to date. Each report is the difference between the newest state and
-// the last one acknowledged, so a slow operator never faces a backlog.
+// report keeps one operator up to date.
 func (a *agent) report(addr string, due signal) {
-	var known hints
-	var echo int64
-	for failing := false; due.wait(a.life); {
-		now := a.hints()
-		report := api.Changes(known, now)
-		report.Echo = echo
-		ctx, cancel := context.WithTimeout(a.life, reportTimeout)
-		ack, err := api.SendReport.Call(ctx, a.operators.client, addr, report)
-		cancel()
-		if err != nil && !failing && a.life.Err() == nil {
-			slog.Warn("can't report", "operator", addr, "err", err)
-		}
-		known, echo, failing = now, ack.Stamp, err != nil
-		if failing || ack.WantFull {
-			known = nil
-		}
-		if ack.WantFull && !report.Full || report.Echo == 0 && echo != 0 {
-			due.raise() // the operator can't use, or can't date, what it has just been sent
-		}
-	}
+	(&reporting.Sender{Client: a.operators.client, Operator: addr, Due: due, Hints: a.hints}).Run(a.life)
 }
 
 // hints describes every volume from memory alone.
-func (a *agent) hints() hints {
+func (a *agent) hints() reporting.Hints {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	all := make(hints, len(a.slots))
+	all := make(reporting.Hints, len(a.slots))
 	for id, s := range a.slots {
 		if s.view.mounted() || s.proc != nil || s.stuck() {
 			all[id] = a.hint(s)

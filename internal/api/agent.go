@@ -120,8 +120,10 @@ type Permit struct {
 
 // What an operator answers for agents.
 var (
-	// SendReport goes to every operator every ReportEvery, with one call in flight to each.
+	// SendReport begins an agent's reports to an operator. Every operator gets one every ReportEvery.
 	SendReport = rpc.New[Report, ReportAck]("operator/report", pki.Agent)
+	// StreamReports carries those that follow an acknowledged one, each as a frame.
+	StreamReports = rpc.New[Report, ReportAck]("operator/reports", pki.Agent)
 	// RenewLease rests on a linearizable ledger read begun after the request arrived.
 	RenewLease = rpc.New[LeaseRequest, LeaseGrant]("operator/lease", pki.Agent)
 	// SignCertificate renews the caller's own certificate, or gives an agent one for a member whose
@@ -134,16 +136,16 @@ const ReportEvery = 250 * time.Millisecond
 
 // Report is an agent's news. It is only ever a hint.
 type Report struct {
-	// Echo is the Stamp of the last acknowledgement, which bounds this report's age with no shared
-	// clock. It is zero in the first report and after a failed one; such a report is Full.
+	// Echo is the Stamp of the last acknowledgement plus the time since, which bounds this report's age
+	// with no shared clock. It is zero in the first report and after a failed one; such a report is Full.
 	Echo int64 `json:"echo,omitempty"`
-	// Full says that Volumes has every volume, not only those changed since the last acknowledgement.
+	// Full says that Volumes has every volume, not only those changed since the last report.
 	Full    bool             `json:"full,omitempty"`
 	Volumes VolumeHints      `json:"volumes,omitempty"`
 	Gone    []fleet.VolumeID `json:"gone,omitempty"`
 }
 
-// ReportAck answers a report.
+// ReportAck answers a report, or the last one of a stream.
 type ReportAck struct {
 	Stamp int64 `json:"stamp"`
 	// WantFull asks for a full report next.

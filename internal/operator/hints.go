@@ -1,8 +1,6 @@
 package operator
 
 import (
-	"context"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,7 +8,6 @@ import (
 	"requorum/internal/api"
 	"requorum/internal/fleet"
 	"requorum/internal/plan"
-	"requorum/internal/rpc"
 )
 
 // maxReportAge is the oldest that a report can be and still say what is happening now.
@@ -24,17 +21,17 @@ type hints struct {
 	observe func(fleet.Identity)
 	// machines is the latest picture of the fleet for the planner. It is replaced, never changed.
 	machines atomic.Pointer[map[fleet.MachineID]plan.Machine]
+	floors   floors
 
 	mu      sync.RWMutex
 	reports map[fleet.MachineID]*report
-	floors  map[fleet.ClusterUID]fleet.Floors
 	// alarms is how late the reports of live machines have lately been.
 	alarms falseAlarms
 }
 
 // report is the sum of one machine's reports.
 type report struct {
-	volumes map[fleet.VolumeID]api.VolumeHint // nil until a full report has come
+	volumes map[fleet.VolumeID]*held // nil until a full report has come
 	// heard is a time at which volumes was true, or later.
 	heard time.Time
 	// late is set while its reports are overdue and it has not answered a direct request; silent
@@ -45,8 +42,14 @@ type report struct {
 	reach
 }
 
+// held is the last hint of a volume, and a short way to its member's floor.
+type held struct {
+	api.VolumeHint
+	floor *floor
+}
+
 func newHints(o *Operator, observe func(fleet.Identity)) *hints {
-	h := &hints{o: o, observe: observe, began: time.Now(), reports: map[fleet.MachineID]*report{}, floors: map[fleet.ClusterUID]fleet.Floors{}}
+	h := &hints{o: o, observe: observe, began: time.Now(), reports: map[fleet.MachineID]*report{}}
 	h.machines.Store(new(map[fleet.MachineID]plan.Machine))
 	return h
 }
@@ -54,30 +57,33 @@ func newHints(o *Operator, observe func(fleet.Identity)) *hints {
 // stamp is a steady clock's reading that no other run of the operator is likely to give.
 func (h *hints) stamp() int64 { return h.began.UnixNano() + int64(time.Since(h.began)) }
 
-func (h *hints) receive(ctx context.Context, r api.Report) (api.ReportAck, error) {
+func (h *hints) receive(from fleet.MachineID, r api.Report) api.ReportAck {
 	age := time.Duration(h.stamp() - r.Echo)
-	current := h.take(fleet.MachineID(rpc.Caller(ctx).Name), r, age >= 0 && age < maxReportAge)
-	return api.ReportAck{Stamp: h.stamp(), WantFull: !current}, nil
+	current := h.take(from, r, age >= 0 && age < maxReportAge)
+	return api.ReportAck{Stamp: h.stamp(), WantFull: !current}
 }
 
 // take records a report, and says whether the machine's picture is now current. A floor is true
 // however late it comes.
 func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
-	var changed []fleet.VolumeID
-	h.mu.Lock()
-	m := h.reportOf(id)
-	for _, v := range r.Volumes {
-		if v.Member != 0 {
-			h.raise(v.UID, v.Member, v.Floor)
+	for i := range r.Volumes {
+		if v := &r.Volumes[i]; v.Member != 0 {
 			h.observe(fleet.Identity{UID: v.UID, Volume: v.Volume, Member: v.Member})
 		}
 	}
+	var changed []fleet.VolumeID
+	h.mu.Lock()
+	m := h.reportOf(id)
 	current := recent && (r.Full || m.volumes != nil)
 	if current {
 		if !m.heard.IsZero() && !m.silent {
 			h.alarms.note(h.age(m))
 		}
-		changed = m.update(r)
+		changed = m.update(r, &h.floors)
+	} else {
+		for _, v := range r.Volumes {
+			h.floors.raise(nil, v.UID, v.Member, v.Floor)
+		}
 	}
 	h.mu.Unlock()
 	for _, v := range changed {
@@ -94,16 +100,22 @@ func (h *hints) reportOf(id fleet.MachineID) *report {
 }
 
 // update applies a report, and returns the volumes whose news is worth a look.
-func (m *report) update(r api.Report) (changed []fleet.VolumeID) {
+func (m *report) update(r api.Report, floors *floors) (changed []fleet.VolumeID) {
 	old := m.volumes
 	if r.Full {
-		m.volumes = make(map[fleet.VolumeID]api.VolumeHint, len(r.Volumes))
+		m.volumes = make(map[fleet.VolumeID]*held, len(r.Volumes))
 	}
 	for _, v := range r.Volumes {
-		if was := old[v.Volume]; gist(was) != gist(v) {
-			changed = append(changed, v.Volume)
+		was := old[v.Volume]
+		news := was == nil || gist(was.VolumeHint) != gist(v)
+		if news {
+			was, changed = &held{VolumeHint: v}, append(changed, v.Volume)
 		}
-		m.volumes[v.Volume] = v
+		if news || r.Full {
+			m.volumes[v.Volume] = was
+		}
+		was.Floor, was.Bytes, was.Latency = v.Floor, v.Bytes, v.Latency
+		was.floor = floors.raise(was.floor, v.UID, v.Member, v.Floor)
 	}
 	for _, v := range r.Gone {
 		delete(m.volumes, v)
@@ -125,42 +137,6 @@ func gist(v api.VolumeHint) api.VolumeHint {
 	return v
 }
 
-func (h *hints) raise(uid fleet.ClusterUID, id fleet.MemberID, floor fleet.Floor) {
-	if h.floors[uid] == nil {
-		h.floors[uid] = fleet.Floors{}
-	}
-	h.floors[uid][id] = h.floors[uid][id].Merge(floor)
-}
-
-func (h *hints) mergeFloors(uid fleet.ClusterUID, floors fleet.Floors) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for id, floor := range floors {
-		h.raise(uid, id, floor)
-	}
-}
-
-func (h *hints) floorsOf(uid fleet.ClusterUID) fleet.Floors {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	floors := fleet.Floors{}
-	maps.Copy(floors, h.floors[uid])
-	return floors
-}
-
-// pruneFloors drops the floors of generations before the one that last opened.
-func (h *hints) pruneFloors(c fleet.Cluster) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	maps.DeleteFunc(h.floors[c.UID], func(id fleet.MemberID, _ fleet.Floor) bool { return id.Generation() < c.Opened })
-}
-
-func (h *hints) forgetFloors(uid fleet.ClusterUID) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	delete(h.floors, uid)
-}
-
 // sighting is the last word of one volume.
 type sighting struct {
 	api.VolumeHint
@@ -174,18 +150,30 @@ type sighting struct {
 func (h *hints) sighting(id fleet.MachineID, v fleet.VolumeID) sighting {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	m := h.reports[id]
-	if m == nil {
-		return sighting{}
-	}
-	return sighting{VolumeHint: m.volumes[v], Known: m.volumes != nil && !m.late, Silent: m.silent, Suspect: m.late && m.volumes != nil && h.age(m) > h.alarms.allowance(), Age: h.age(m)}
+	return h.sightingAt(time.Now(), id, v)
 }
 
-func (h *hints) age(m *report) time.Duration {
-	if m.heard.IsZero() {
-		return time.Since(h.began)
+// sightingAt needs h.mu.
+func (h *hints) sightingAt(now time.Time, id fleet.MachineID, v fleet.VolumeID) (s sighting) {
+	m := h.reports[id]
+	if m == nil {
+		return s
 	}
-	return time.Since(m.heard)
+	if last := m.volumes[v]; last != nil {
+		s.VolumeHint = last.VolumeHint
+	}
+	s.Known, s.Silent, s.Age = m.volumes != nil && !m.late, m.silent, h.ageAt(now, m)
+	s.Suspect = m.late && m.volumes != nil && s.Age > h.alarms.allowance()
+	return s
+}
+
+func (h *hints) age(m *report) time.Duration { return h.ageAt(time.Now(), m) }
+
+func (h *hints) ageAt(now time.Time, m *report) time.Duration {
+	if m.heard.IsZero() {
+		return now.Sub(h.began)
+	}
+	return now.Sub(m.heard)
 }
 
 // survey is what the hints say of a cluster.
@@ -211,11 +199,14 @@ func (s survey) down() bool { return s.serving < fleet.Majority(s.voters) }
 func (s survey) stricken() bool { return s.voters-s.absent < fleet.Majority(s.voters) }
 
 func (h *hints) survey(c fleet.Cluster) (s survey) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	now := time.Now()
 	for _, m := range c.Members {
 		if m.Role != fleet.Voter {
 			continue
 		}
-		seen := h.sighting(m.Machine, m.Volume)
+		seen := h.sightingAt(now, m.Machine, m.Volume)
 		s.voters++
 		if !seen.Silent {
 			s.age = max(s.age, seen.Age)

@@ -44,3 +44,12 @@ func TestOnlyNewsWakesACluster(t *testing.T) {
 	h.take("m", api.Report{Full: true}, true)
 	require.Contains(t, h.o.crew.woken, fleet.ClusterName("a"))
 }
+
+func TestAFloorThatWasForgottenIsHeardAgain(t *testing.T) {
+	h := testHints(t)
+	h.take("m", api.Report{Full: true, Volumes: []api.VolumeHint{hint(true, 1)}}, true)
+	h.forgetFloors("u")
+	require.Empty(t, h.floorsOf("u"))
+	h.take("m", api.Report{Volumes: []api.VolumeHint{hint(true, 2)}}, true)
+	require.EqualValues(t, 2, h.floorsOf("u")[1].Commit.Index)
+}

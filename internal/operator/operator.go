@@ -22,6 +22,7 @@ import (
 	"requorum/internal/ledger"
 	"requorum/internal/orchestrator"
 	"requorum/internal/pki"
+	"requorum/internal/reporting"
 	"requorum/internal/rpc"
 )
 
@@ -96,7 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.store.OnChange(o.crew.wake)
 
 	mux := http.NewServeMux()
-	api.SendReport.Handle(mux, o.hints.receive)
+	reporting.Receive(mux, o.hints.receive)
 	api.RenewLease.Handle(mux, o.grantLease)
 	api.SignCertificate.Handle(mux, o.sign)
 	api.Heartbeat.Handle(mux, o.peers.pulse)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"requorum/internal/api"
 	"requorum/internal/cli"
 	"requorum/internal/fleet"
 	"requorum/internal/operator"
@@ -157,10 +158,43 @@ func (t tap) client(creds *pki.Credentials, server pki.Role) *http.Client {
 func (t tap) front(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		from, _ := pki.IdentityOf(r.TLS.PeerCertificates[0]) // the handler refuses one without
-		if from.Role != pki.Agent && from.Role != pki.Operator || t.pass(r.Context(), call{Path: r.URL.Path, From: from.Name, Body: peek(r)}, arriving) == nil {
-			next.ServeHTTP(w, r)
+		switch c := (call{Path: r.URL.Path, From: from.Name}); {
+		case from.Role != pki.Agent && from.Role != pki.Operator:
+		case c.Path == api.StreamReports.Path:
+			r.Body = &tappedReports{ReadCloser: r.Body, frames: api.NewReportReader(r.Body), pass: func(report []byte) error {
+				return t.pass(r.Context(), call{Path: api.SendReport.Path, From: from.Name, Body: report}, arriving)
+			}}
+		default:
+			if c.Body = peek(r); t.pass(r.Context(), c, arriving) != nil {
+				return
+			}
 		}
+		next.ServeHTTP(w, r)
 	})
+}
+
+// tappedReports shows the referee each report of a stream as a call of its own. One that is lost
+// takes the rest of its stream with it.
+type tappedReports struct {
+	io.ReadCloser
+	frames *api.ReportReader
+	pass   func(report []byte) error
+	passed bytes.Buffer
+}
+
+func (t *tappedReports) Read(p []byte) (int, error) {
+	if t.passed.Len() == 0 {
+		report, err := t.frames.Next()
+		if err != nil {
+			return 0, err
+		}
+		text, err := json.Marshal(report)
+		if err := errors.Join(err, t.pass(text)); err != nil {
+			return 0, err
+		}
+		t.passed.Write(report.AppendFrame(nil))
+	}
+	return t.passed.Read(p)
 }
 
 type tappedScheduler struct {

@@ -13,12 +13,13 @@ import (
 	"requorum/internal/api"
 	"requorum/internal/fleet"
 	"requorum/internal/orchestrator"
+	"requorum/internal/reporting"
 	"requorum/internal/rpc"
 )
 
 // These are the real agent's.
 const (
-	reportTimeout = 2 * time.Second
+	askTimeout    = 3 * time.Second
 	renewEvery    = lease / 6
 	unleasedEvery = 500 * time.Millisecond
 )
@@ -32,7 +33,9 @@ type machine struct {
 	operators map[fleet.OperatorID]string
 	dead      atomic.Bool
 	// news has a signal for each operator's stream of reports.
-	news []chan struct{}
+	news       []chan struct{}
+	newest     atomic.Pointer[reporting.Hints]
+	announcing sync.Mutex
 
 	mu      sync.Mutex // taken after a cluster's, if both are
 	volumes map[fleet.VolumeID]*volume
@@ -68,12 +71,7 @@ func (m *machine) change(id fleet.VolumeID, takes time.Duration, f func(*volume)
 		defer v.cluster.advance(time.Now())
 		return f(v)
 	})
-	for _, signal := range m.news {
-		select {
-		case signal <- struct{}{}:
-		default:
-		}
-	}
+	m.announce()
 	return rpc.None{}, err
 }
 
@@ -185,23 +183,29 @@ func (m *machine) hints() map[fleet.VolumeID]api.VolumeHint {
 	return hints
 }
 
-// report keeps one operator up to date, with one call in flight.
-func (m *machine) report(ctx context.Context, operator string, news chan struct{}) {
-	var known map[fleet.VolumeID]api.VolumeHint
-	var echo int64
-	for tick := time.Tick(api.ReportEvery); ctx.Err() == nil && !m.dead.Load(); {
-		now := m.hints()
-		report := api.Changes(known, now)
-		report.Echo = echo
-		call, cancel := context.WithTimeout(ctx, reportTimeout)
-		ack, err := api.SendReport.Call(call, m.client, operator, report)
-		cancel()
-		if known, echo = now, ack.Stamp; err != nil || ack.WantFull {
-			known = nil
-		}
+// report beats for the real agent's sender, one for each operator, until the machine dies.
+func (m *machine) report(ctx context.Context) {
+	for z, due := range m.news {
+		sender := reporting.Sender{Client: m.client, Operator: m.operators[operatorIn(z)], Due: due, Hints: func() reporting.Hints { return *m.newest.Load() }}
+		go sender.Run(ctx)
+	}
+	for tick := time.Tick(api.ReportEvery); ctx.Err() == nil; <-tick {
+		m.announce()
+	}
+}
+
+// announce has every operator sent a report now.
+func (m *machine) announce() {
+	if m.dead.Load() {
+		return
+	}
+	m.announcing.Lock()
+	defer m.announcing.Unlock()
+	m.newest.Store(new(m.hints()))
+	for _, due := range m.news {
 		select {
-		case <-tick:
-		case <-news:
+		case due <- struct{}{}:
+		default:
 		}
 	}
 }
@@ -236,7 +240,7 @@ func (m *machine) renew(ctx context.Context, operator string) error {
 			}
 		})
 	}
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	grant, err := api.RenewLease.Call(ctx, m.client, operator, request)
 	for _, id := range grant.Covers {

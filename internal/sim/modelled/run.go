@@ -160,9 +160,7 @@ func (s *site) start(ctx context.Context, m *model, o Options) (*scheduler, erro
 	}
 	for _, machine := range m.machines {
 		time.AfterFunc(rand.N(time.Second), func() {
-			for z, news := range machine.news {
-				go machine.report(ctx, s.peers[operatorIn(z)], news)
-			}
+			go machine.report(ctx)
 			machine.keepLeases(ctx)
 		})
 	}

@@ -1,0 +1,85 @@
+package operator
+
+import (
+	"maps"
+	"sync"
+
+	"requorum/internal/fleet"
+)
+
+// floors has the highest floor that this replica has heard of for each member.
+type floors struct {
+	mu        sync.Mutex
+	byCluster map[fleet.ClusterUID]map[fleet.MemberID]*floor
+}
+
+type floor struct {
+	fleet.Floor
+	// dropped is set once it is no longer in byCluster.
+	dropped bool
+}
+
+// raise returns where the member's floor is kept. Passing that in the next time, for the same member,
+// saves looking it up: every busy member's floor rises twice a second.
+func (f *floors) raise(at *floor, uid fleet.ClusterUID, id fleet.MemberID, to fleet.Floor) *floor {
+	if id == 0 {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if at == nil || at.dropped {
+		at = f.find(uid, id)
+	}
+	at.Floor = at.Merge(to)
+	return at
+}
+
+func (f *floors) find(uid fleet.ClusterUID, id fleet.MemberID) *floor {
+	if f.byCluster == nil {
+		f.byCluster = map[fleet.ClusterUID]map[fleet.MemberID]*floor{}
+	}
+	if f.byCluster[uid] == nil {
+		f.byCluster[uid] = map[fleet.MemberID]*floor{}
+	}
+	if f.byCluster[uid][id] == nil {
+		f.byCluster[uid][id] = new(floor)
+	}
+	return f.byCluster[uid][id]
+}
+
+func (f *floors) drop(uid fleet.ClusterUID, unwanted func(fleet.MemberID) bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.byCluster[uid], func(id fleet.MemberID, at *floor) bool {
+		at.dropped = unwanted(id)
+		return at.dropped
+	})
+	if len(f.byCluster[uid]) == 0 {
+		delete(f.byCluster, uid)
+	}
+}
+
+func (h *hints) mergeFloors(uid fleet.ClusterUID, floors fleet.Floors) {
+	for id, floor := range floors {
+		h.floors.raise(nil, uid, id, floor)
+	}
+}
+
+func (h *hints) floorsOf(uid fleet.ClusterUID) fleet.Floors {
+	h.floors.mu.Lock()
+	defer h.floors.mu.Unlock()
+	floors := fleet.Floors{}
+	for id, at := range h.floors.byCluster[uid] {
+		floors[id] = at.Floor
+	}
+	return floors
+}
+
+// pruneFloors drops the floors of generations before the one that last opened.
+func (h *hints) pruneFloors(c fleet.Cluster) {
+	h.floors.drop(c.UID, func(id fleet.MemberID) bool { return id.Generation() < c.Opened })
+}
+
+func (h *hints) forgetFloors(uid fleet.ClusterUID) {
+	h.floors.drop(uid, func(fleet.MemberID) bool { return true })
+}

@@ -1,0 +1,182 @@
+package reporting_test
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/quick"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/pki"
+	"requorum/internal/reporting"
+	"requorum/internal/rpc"
+)
+
+const patience, glance = time.Minute, 5 * time.Millisecond
+
+// pair is a sender whose hints change at every report, and an operator that dates them.
+type pair struct {
+	t *testing.T
+
+	mu        sync.Mutex
+	sent, got reporting.Hints
+	calls     map[string]int
+	reports   int
+	// frozen stops the changes, and stalled holds the operator until it is closed.
+	frozen  bool
+	stalled chan struct{}
+	// misdated counts the reports that claimed to be newer than they can be.
+	misdated int
+}
+
+func start(t *testing.T) *pair {
+	authority, err := pki.CreateAuthority(t.TempDir())
+	require.NoError(t, err)
+	issue := func(role pki.Role) *pki.Credentials {
+		dir := pki.Dir(t.TempDir())
+		require.NoError(t, authority.Issue(dir, pki.Identity{Role: role, Name: "x"}, "127.0.0.1"))
+		creds, err := pki.Load(dir)
+		require.NoError(t, err)
+		return creds
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	p, mux, began := &pair{t: t, calls: map[string]int{}}, http.NewServeMux(), time.Now()
+	reporting.Receive(mux, func(_ fleet.MachineID, r api.Report) api.ReportAck {
+		var stalled chan struct{}
+		if p.locked(func() { stalled = p.stalled }); stalled != nil {
+			<-stalled
+		}
+		return p.take(r, int64(time.Hour+time.Since(began)))
+	})
+	operator := issue(pki.Operator)
+	go func() {
+		_ = rpc.Serve(t.Context(), listener, operator, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			p.locked(func() { p.calls[r.URL.Path]++ })
+			mux.ServeHTTP(w, r)
+		}))
+	}()
+	due := make(chan struct{})
+	go func() {
+		for ; ; time.Sleep(glance) {
+			select {
+			case due <- struct{}{}:
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+	go (&reporting.Sender{Client: rpc.NewClient(issue(pki.Agent), pki.Operator), Operator: listener.Addr().String(), Due: due, Hints: p.hints}).Run(t.Context())
+	return p
+}
+
+func (p *pair) locked(f func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f()
+}
+
+func (p *pair) hints() reporting.Hints {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if n := p.sent["busy.1"].Bytes + 1; !p.frozen {
+		p.sent = reporting.Hints{"quiet.1": {Volume: "quiet.1"}, "busy.1": {Volume: "busy.1", Bytes: n}}
+		brief := fleet.NewVolumeID("brief", uint32(n))
+		p.sent[brief] = api.VolumeHint{Volume: brief}
+	}
+	return p.sent
+}
+
+func (p *pair) take(r api.Report, stamp int64) api.ReportAck {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if r.Echo > stamp {
+		p.misdated++
+	}
+	if stamp-r.Echo > int64(2*time.Second) || !r.Full && p.got == nil {
+		return api.ReportAck{Stamp: stamp, WantFull: true}
+	}
+	if p.reports++; r.Full {
+		p.got = reporting.Hints{}
+	}
+	for _, h := range r.Volumes {
+		p.got[h.Volume] = h
+	}
+	for _, v := range r.Gone {
+		delete(p.got, v)
+	}
+	return api.ReportAck{Stamp: stamp}
+}
+
+func (p *pair) await(done func() bool) {
+	p.t.Helper()
+	require.Eventually(p.t, func() (is bool) { p.locked(func() { is = done() }); return is }, patience, glance)
+}
+
+func (p *pair) agree() {
+	p.t.Helper()
+	p.locked(func() { p.frozen = true })
+	p.await(func() bool { return maps.Equal(p.sent, p.got) })
+	p.locked(func() { require.Zero(p.t, p.misdated) })
+}
+
+func TestStreamsFollowEachOtherAndCarryMostReports(t *testing.T) {
+	t.Parallel()
+	p := start(t)
+	p.await(func() bool {
+		return p.calls[api.StreamReports.Path] >= 2 && p.reports > 10*(p.calls[api.SendReport.Path]+p.calls[api.StreamReports.Path])
+	})
+	p.agree()
+}
+
+func TestAnOperatorThatForgetsIsToldEverythingAgain(t *testing.T) {
+	t.Parallel()
+	p := start(t)
+	p.await(func() bool { return p.reports > 10 })
+	p.locked(func() { p.got = nil })
+	p.agree()
+}
+
+func TestAStreamThatIsNotReadIsGivenUp(t *testing.T) {
+	t.Parallel()
+	p, stalled, before := start(t), make(chan struct{}), 0
+	p.await(func() bool { return p.reports > 10 })
+	p.locked(func() { p.stalled, before = stalled, p.calls[api.SendReport.Path] })
+	p.await(func() bool { return p.calls[api.SendReport.Path] > before })
+	close(stalled)
+	p.agree()
+}
+
+func TestFramesSurviveAndAShortOneIsRefused(t *testing.T) {
+	require.NoError(t, quick.Check(func(echo int64, hint api.VolumeHint, gone fleet.VolumeID) bool {
+		sent := api.Report{Echo: echo, Volumes: api.VolumeHints{hint, {}}, Gone: []fleet.VolumeID{gone}}
+		one := sent.AppendFrame(nil)
+		frames := api.NewReportReader(bytes.NewReader(sent.AppendFrame(one)))
+		for range 2 {
+			got, err := frames.Next()
+			require.NoError(t, err)
+			require.Equal(t, sent, got)
+		}
+		_, err := frames.Next()
+		require.ErrorIs(t, err, io.EOF)
+		for n := 1; n < len(one); n++ {
+			_, err := api.NewReportReader(bytes.NewReader(one[:n])).Next()
+			require.Error(t, err)
+			require.NotErrorIs(t, err, io.EOF)
+		}
+		return true
+	}, nil))
+}
+
+func TestAFrameThatIsTooLargeIsRefused(t *testing.T) {
+	_, err := api.NewReportReader(bytes.NewReader([]byte{255, 255, 255, 255})).Next()
+	require.Equal(t, fleet.Invalid, fleet.ReasonOf(err))
+}

@@ -1,0 +1,121 @@
+// Package reporting carries an agent's reports to one operator, and has both ends of that.
+//
+// Single calls go back and forth until the operator has the whole picture and can date it. After
+// that the changes go as a stream, which nothing answers until it ends.
+package reporting
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+)
+
+const (
+	// ackTimeout is how long an operator has to acknowledge a call or a stream that has ended.
+	ackTimeout = 2 * time.Second
+	// streamFor bounds what an operator that has stalled finds waiting: about twenty reports.
+	streamFor = 5 * time.Second
+	// The sender's clock may run faster than the operator's, by up to one part in drift.
+	drift = 100
+)
+
+// Hints describes every volume on a machine.
+type Hints = map[fleet.VolumeID]api.VolumeHint
+
+// Sender keeps one operator up to date.
+type Sender struct {
+	Client   *http.Client
+	Operator string
+	// Due asks for a report, and Hints returns a map that nobody changes afterwards.
+	Due   <-chan struct{}
+	Hints func() Hints
+
+	// known is what the operator has been sent, or nil if it needs everything.
+	known Hints
+	// stamp is from its last acknowledgement, which came at stamped.
+	stamp   int64
+	stamped time.Time
+}
+
+// Run sends reports until ctx ends.
+func (s *Sender) Run(ctx context.Context) {
+	for failing := false; ctx.Err() == nil; {
+		select {
+		case <-s.Due:
+		case <-ctx.Done():
+			return
+		}
+		err := s.call(ctx)
+		if err == nil && s.known == nil {
+			err = s.call(ctx) // the operator could not date the first
+		}
+		if err != nil && !failing && ctx.Err() == nil {
+			slog.Warn("can't report", "operator", s.Operator, "err", err)
+		}
+		failing = err != nil
+		for s.known != nil {
+			s.stream(ctx)
+		}
+	}
+}
+
+// next returns the difference between the newest state and the last one sent.
+func (s *Sender) next() api.Report {
+	var echo int64
+	if since := time.Since(s.stamped); s.stamp != 0 {
+		echo = s.stamp + int64(since-since/drift)
+	}
+	now := s.Hints()
+	report := api.Changes(s.known, now)
+	s.known, report.Echo = now, echo
+	return report
+}
+
+func (s *Sender) acknowledged(ack api.ReportAck, err error) {
+	if s.stamp, s.stamped = ack.Stamp, time.Now(); err != nil || ack.WantFull {
+		s.known = nil
+	}
+}
+
+func (s *Sender) call(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ackTimeout)
+	defer cancel()
+	ack, err := api.SendReport.Call(ctx, s.Client, s.Operator, s.next())
+	s.acknowledged(ack, err)
+	return err
+}
+
+// stream sends each report that falls due, for streamFor or until the operator ends the call.
+func (s *Sender) stream(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, streamFor+api.ReportEvery+ackTimeout)
+	defer cancel()
+	in, out := io.Pipe()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		defer out.Close()
+		var frame []byte
+		// It ends just after a report, so that the next stream is open before another is due.
+		for began := time.Now(); time.Since(began) < streamFor; {
+			select {
+			case <-s.Due:
+			case <-ctx.Done():
+				return
+			}
+			frame = s.next().AppendFrame(frame[:0])
+			if _, err := out.Write(frame); err != nil {
+				return
+			}
+		}
+	}()
+	ack, err := api.StreamReports.Upload(ctx, s.Client, s.Operator, in)
+	cancel()
+	_ = in.Close() // never fails
+	<-written
+	s.acknowledged(ack, err)
+}

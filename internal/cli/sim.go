@@ -40,7 +40,7 @@ func simCommand(g *globals) *cobra.Command {
 	cmd.AddCommand(
 		psCommand(g), kill, g.faultCommand("revive", "Bring back what was killed, and its volumes", "z0", (*sim.Fleet).Revive),
 		pause, g.faultCommand("resume", "Wake what was paused, and bring back its volumes", "z0", (*sim.Fleet).Resume),
-		delay, slowCommand(g), countersCommand(g), layoutCommand(g), hostCommand(g), modelCommand(g),
+		delay, slowCommand(g), countersCommand(g), layoutCommand(g), hostCommand(g), modelCommand(g), socketsCommand(),
 	)
 	cmd.AddCommand(partCommands(g)...)
 	return cmd

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"requorum/internal/sim/modelled"
+	"requorum/internal/sim/sockets"
 )
 
 func modelCommand(g *globals) *cobra.Command {
@@ -23,7 +24,7 @@ func modelCommand(g *globals) *cobra.Command {
 			"scheduler has the reference world's delays, and its rates grow with the fleet. After measuring\n" +
 			"the healthy fleet it kills z0 and op0, which takes the quorum of 15% of the clusters.\n\n" +
 			"The members hold no data and serve no clients, so this says nothing about safety.",
-		Example: "  taskset -c 0-7 requorum sim model --clusters 4000",
+		Example: "  taskset -c 8-31 requorum sim model --clusters 40000 --operator-cpus 0-7",
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if o.Binary, err = os.Executable(); err != nil {
 				return err
@@ -39,8 +40,8 @@ func modelCommand(g *globals) *cobra.Command {
 			}
 			// The model's own listeners would log each connection that an operator gives up on.
 			slog.SetDefault(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError})))
-			// Every core that the model spends on its own garbage is one that the operators lack.
-			debug.SetGCPercent(400)
+			// A model that stops for its own garbage makes its agents late.
+			debug.SetGCPercent(300)
 			r, err := modelled.Run(cmd.Context(), o)
 			if err != nil {
 				return err
@@ -58,8 +59,18 @@ func modelCommand(g *globals) *cobra.Command {
 	f.DurationVar(&o.Steady, "steady", 20*time.Second, "how long to measure the healthy fleet")
 	f.DurationVar(&o.Patience, "patience", 3*time.Minute, "how long to wait for the start, and for the recovery")
 	f.StringArrayVar(&o.OperatorFlags, "operator-flag", nil, "a `FLAG` to pass to each operator")
+	f.StringVar(&o.OperatorCPUs, "operator-cpus", "", "the processors that the operators share, as a `LIST` for taskset")
 	f.BoolVar(&keep, "keep", false, "keep the operators' logs and state")
 	return cmd
+}
+
+func socketsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "sockets", Short: "Hold some of a modelled fleet's sockets", Args: cobra.NoArgs, Hidden: true,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return sockets.Hold(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	}
 }
 
 func printModelled(w io.Writer, r modelled.Result) {
@@ -71,8 +82,9 @@ func printModelled(w io.Writer, r modelled.Result) {
 	}
 	fmt.Fprintf(w, "Modelled: %d clusters on %d machines, seed %d. The operators and their ledger are real.\n\n", r.Clusters, r.Machines, r.Seed)
 	table := newColumns(w)
-	table.row("cores", fmt.Sprintf("%d, of which the model itself used %.1f while healthy", r.Cores, r.ModelCores))
+	table.row("cores", fmt.Sprintf("%d for the operators, who used %.1f in the recovery; the model itself used %.1f while healthy", r.Cores, r.RecoveryCores, r.ModelCores))
 	table.row("busiest operator, healthy", fmt.Sprintf("%.2f cores, %d MB, view age p99 %.2f s", r.OperatorCores, r.OperatorBytes/1e6, r.ViewAgeP99))
+	table.row("slowest call, healthy", fmt.Sprintf("status %.2f s, explain %.2f s", r.Status, r.Explain))
 	table.row("clusters", fmt.Sprintf("%d lost quorum, %d recovered, %d forced that had kept it", r.LostQuorum, r.Recovered, r.Forced))
 	table.row("scheduler", fmt.Sprintf("%d calls, %d refused", r.SchedulerCalls, r.SchedulerRefusals))
 	table.row("time to writable, modelled", fmt.Sprintf("p50 %s, p99 %s, max %s", at(r.P50), at(r.P99), at(r.Max)))

@@ -69,7 +69,7 @@ func (v *volume) locked(f func()) {
 
 // inTouch reports whether the member runs in the group, at the address that its peers know.
 func (v *volume) inTouch(g *group) (peer fleet.Peer, ok bool) {
-	if !v.booted || v.machine.dead.Load() {
+	if !v.booted || v.machine.dead() {
 		return peer, false
 	}
 	peer, ok = g.membership.Find(v.identity.Member)

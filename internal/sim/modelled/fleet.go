@@ -107,7 +107,10 @@ func (m *model) found(name fleet.ClusterName, hosts []*machine) fleet.Cluster {
 func (m *model) killZone() {
 	m.fault.Store(new(time.Now()))
 	for _, machine := range m.machines {
-		machine.dead.Store(machine.Zone == "z0")
+		if machine.Zone == "z0" {
+			machine.net.Silent.Store(true)
+			machine.stop()
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"requorum/internal/orchestrator"
 	"requorum/internal/reporting"
 	"requorum/internal/rpc"
+	"requorum/internal/sim/sockets"
 )
 
 // These are the real agent's.
@@ -31,7 +32,9 @@ type machine struct {
 	control   string
 	client    *http.Client
 	operators map[fleet.OperatorID]string
-	dead      atomic.Bool
+	net       sockets.Host
+	// stop ends its reports and renewals.
+	stop context.CancelFunc
 	// news has a signal for each operator's stream of reports.
 	news       []chan struct{}
 	newest     atomic.Pointer[reporting.Hints]
@@ -41,6 +44,8 @@ type machine struct {
 	volumes map[fleet.VolumeID]*volume
 	room    int
 }
+
+func (m *machine) dead() bool { return m.net.Silent.Load() }
 
 func (m *machine) all() []*volume {
 	m.mu.Lock()
@@ -85,7 +90,7 @@ func asMember(id fleet.Identity, f func(*volume) error) func(*volume) error {
 	}
 }
 
-// handler answers for the agent and its members. A dead machine is silent, and resets nothing.
+// handler answers for the agent and its members.
 func (m *machine) handler() http.Handler {
 	mux := http.NewServeMux()
 	api.AskReport.Handle(mux, func(context.Context, rpc.None) (api.Report, error) {
@@ -130,13 +135,7 @@ func (m *machine) handler() http.Handler {
 	api.Hash.Handle(mux, func(_ context.Context, r api.HashRequest) (api.HashReply, error) {
 		return api.HashReply{Revision: r.Revision}, nil // the model has no data that could differ
 	})
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if m.dead.Load() {
-			<-r.Context().Done()
-			return
-		}
-		mux.ServeHTTP(w, r)
-	})
+	return mux
 }
 
 func (m *machine) look(_ context.Context, ref api.VolumeRef) (s api.VolumeState, _ error) {
@@ -183,7 +182,7 @@ func (m *machine) hints() map[fleet.VolumeID]api.VolumeHint {
 	return hints
 }
 
-// report beats for the real agent's sender, one for each operator, until the machine dies.
+// report beats for the real agent's sender, one for each operator.
 func (m *machine) report(ctx context.Context) {
 	for z, due := range m.news {
 		sender := reporting.Sender{Client: m.client, Operator: m.operators[operatorIn(z)], Due: due, Hints: func() reporting.Hints { return *m.newest.Load() }}
@@ -196,9 +195,6 @@ func (m *machine) report(ctx context.Context) {
 
 // announce has every operator sent a report now.
 func (m *machine) announce() {
-	if m.dead.Load() {
-		return
-	}
 	m.announcing.Lock()
 	defer m.announcing.Unlock()
 	m.newest.Store(new(m.hints()))
@@ -214,7 +210,7 @@ func (m *machine) announce() {
 func (m *machine) keepLeases(ctx context.Context) {
 	operators := slices.Collect(maps.Values(m.operators))
 	due := time.Now().Add(rand.N(renewEvery))
-	for ; ctx.Err() == nil && !m.dead.Load(); time.Sleep(unleasedEvery) {
+	for ; ctx.Err() == nil; time.Sleep(unleasedEvery) {
 		waits := slices.ContainsFunc(m.all(), func(v *volume) (unleased bool) {
 			v.cluster.mu.Lock()
 			defer v.cluster.mu.Unlock()

@@ -7,21 +7,16 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"os"
-	"runtime"
+	"net"
+	"os/exec"
 	"slices"
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
-	"requorum/internal/api"
 	"requorum/internal/drill/history"
 	"requorum/internal/fleet"
 	"requorum/internal/fleetfile"
 	"requorum/internal/pki"
-	"requorum/internal/rpc"
 	"requorum/internal/sim/world"
 )
 
@@ -32,10 +27,10 @@ const (
 	minClusters, maxClusters = 100, 48_000
 	// maxMachines keeps two ports for each below topPort.
 	maxMachines = 12_000
-	// A machine has two listeners, a connection to each operator, and two from each.
-	filesPerMachine, spareFiles = 2 + 3*zones, 500
-	viewSamples                 = 5
-	lookEvery                   = 250 * time.Millisecond
+	// bootApart spreads the agents' starts: the one model makes the handshakes of them all.
+	bootApart   = time.Millisecond
+	viewSamples = 5
+	lookEvery   = 250 * time.Millisecond
 )
 
 // Options describe a run.
@@ -46,6 +41,8 @@ type Options struct {
 	// Dir is an empty directory for the operators' state and logs. Binary is requorum's path.
 	Dir, Binary   string
 	OperatorFlags []string
+	// OperatorCPUs, if set, lists the processors that the operators share, as taskset takes them.
+	OperatorCPUs string
 	// Steady is how long the healthy fleet is measured, and Patience bounds each wait.
 	Steady, Patience time.Duration
 	Progress         func(string)
@@ -58,13 +55,18 @@ type Result struct {
 	Clusters int    `json:"clusters"`
 	Machines int    `json:"machines"`
 	Seed     uint64 `json:"seed"`
-	// Cores were shared by the operators and the model, which used ModelCores of them while healthy.
+	// Cores were shared by the operators. The model itself used ModelCores while the fleet was healthy.
 	Cores      int     `json:"cores"`
 	ModelCores float64 `json:"modelCores"`
 	// These are the busiest operator's, while the fleet was healthy.
 	OperatorCores float64 `json:"operatorCores"`
 	OperatorBytes int     `json:"operatorBytes"`
 	ViewAgeP99    float64 `json:"viewAgeP99"`
+	// Status and Explain are the slowest of a few such calls to each operator.
+	Status  float64 `json:"status"`
+	Explain float64 `json:"explain"`
+	// RecoveryCores is what the two live operators used together, until the last cluster was writable.
+	RecoveryCores float64 `json:"recoveryCores"`
 	// Of the clusters that LostQuorum, Recovered were writable at the end. Forced ones had kept it.
 	LostQuorum int `json:"lostQuorum"`
 	Recovered  int `json:"recovered"`
@@ -78,20 +80,16 @@ type Result struct {
 }
 
 func (o *Options) check() error {
-	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
-		return err
-	}
 	o.Machines = cmp.Or(o.Machines, o.Clusters/clustersPerMachine)
-	switch need := (o.Machines+zones*machinesPerRack)*filesPerMachine + spareFiles; {
+	switch {
 	case o.Clusters < minClusters || o.Clusters > maxClusters:
 		return fleet.Refuse(fleet.Invalid, "the model takes from %d to %d clusters, not %d", minClusters, maxClusters, o.Clusters)
 	case o.Machines < 1 || o.Machines > maxMachines:
 		return fleet.Refuse(fleet.Invalid, "the model takes from 1 to %d machines, not %d", maxMachines, o.Machines)
 	case o.Steady <= 0 || o.Patience <= 0:
 		return fleet.Refuse(fleet.Invalid, "the times to measure and to wait must be above zero")
-	case uint64(need) > files.Cur:
-		return fleet.Refuse(fleet.Invalid, "%d machines need %d open files, and the limit is %d: ask for fewer with --machines", o.Machines, need, files.Cur)
+	case o.OperatorCPUs != "" && exec.Command("taskset", "--cpu-list", o.OperatorCPUs, "true").Run() != nil:
+		return fleet.Refuse(fleet.Invalid, "taskset can't run a program on the processors %q", o.OperatorCPUs)
 	}
 	return nil
 }
@@ -101,15 +99,15 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	if err := o.check(); err != nil {
 		return Result{}, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	s, err := newSite(o.Dir)
 	if err != nil {
 		return Result{}, err
 	}
-	defer s.stopOperators()
+	defer s.stop()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	m, records := newModel(o.Clusters, o.Machines, o.Seed, s.address)
-	r := Result{Modelled: true, Clusters: o.Clusters, Machines: len(m.machines), Seed: o.Seed, Cores: runtime.NumCPU(), LostQuorum: len(m.doomed)}
+	r := Result{Modelled: true, Clusters: o.Clusters, Machines: len(m.machines), Seed: o.Seed, LostQuorum: len(m.doomed)}
 	o.Progress(fmt.Sprintf("writing %d clusters on %d machines to the ledger", r.Clusters, r.Machines))
 	if err := s.seed(ctx, records); err != nil {
 		return r, err
@@ -128,7 +126,13 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	}
 	m.killZone()
 	var outages []time.Duration
-	await(ctx, o.Patience, func() bool { outages = m.outages(); return len(outages) == r.LostQuorum })
+	cores, err := coresDuring(pidsOf(s.operators[1:]), func() {
+		await(ctx, o.Patience, func() bool { outages = m.outages(); return len(outages) == r.LostQuorum })
+	})
+	if err != nil {
+		return r, err
+	}
+	r.RecoveryCores = sum(cores)
 	r.Recovered, r.Forced, r.SchedulerCalls, r.SchedulerRefusals = len(outages), m.forced(), scheduler.calls.Load(), scheduler.refusals.Load()
 	outages = append(outages, slices.Repeat([]time.Duration{history.Never}, r.LostQuorum-r.Recovered)...)
 	for q, at := range map[float64]**float64{0.5: &r.P50, 0.99: &r.P99, 1: &r.Max} {
@@ -149,99 +153,26 @@ func (s *site) start(ctx context.Context, m *model, o Options) (*scheduler, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := s.serve(ctx, address, platform, scheduler.handler()); err != nil {
+	l, err := net.Listen("tcp", address)
+	if err != nil {
 		return nil, err
 	}
-	if err := s.listen(ctx, m.machines); err != nil {
+	go serve(ctx, l, platform, scheduler.handler())
+	if err := s.listen(ctx, o.Binary, m.machines); err != nil {
 		return nil, err
 	}
-	if err := s.startOperators(o.Binary, address, o.OperatorFlags); err != nil {
+	if err := s.startOperators(o, address); err != nil {
 		return nil, err
 	}
 	for _, machine := range m.machines {
-		time.AfterFunc(rand.N(time.Second), func() {
-			go machine.report(ctx)
-			machine.keepLeases(ctx)
+		life, stop := context.WithCancel(ctx)
+		machine.stop = stop
+		time.AfterFunc(rand.N(time.Second+time.Duration(len(m.machines))*bootApart), func() {
+			go machine.report(life)
+			machine.keepLeases(life)
 		})
 	}
 	return scheduler, nil
-}
-
-// measureHealthy waits until every operator is at work and sees every cluster healthy, and then
-// takes the steady state's figures.
-func (s *site) measureHealthy(ctx context.Context, o Options, r *Result) error {
-	viewer, err := s.credentials(pki.Viewer, "viewer")
-	if err != nil {
-		return err
-	}
-	client := rpc.NewClient(viewer, pki.Operator)
-	var healthy int
-	for name, address := range s.peers {
-		if !await(ctx, o.Patience, func() bool {
-			view := overview(ctx, client, address)
-			healthy = len(slices.DeleteFunc(view.Clusters, func(c api.Summary) bool { return c.State != api.Healthy }))
-			return healthy == o.Clusters && len(view.Operators) == zones
-		}) {
-			return cmp.Or(ctx.Err(), fmt.Errorf("with no fault, %s still sees only %d of %d clusters healthy after %s", name, healthy, o.Clusters, o.Patience))
-		}
-	}
-
-	o.Progress(fmt.Sprintf("measuring the healthy fleet for %s", o.Steady))
-	pids := []int{os.Getpid()}
-	for _, cmd := range s.operators {
-		pids = append(pids, cmd.Process.Pid)
-	}
-	before, err := usage(pids)
-	if err != nil {
-		return err
-	}
-	began := time.Now()
-	await(ctx, o.Steady, func() bool { return false })
-	after, err := usage(pids)
-	if err != nil {
-		return err
-	}
-	cores := func(i int) float64 { return (after[i].CPUTime() - before[i].CPUTime()) / time.Since(began).Seconds() }
-	r.ModelCores = cores(0)
-	for i := 1; i < len(pids); i++ {
-		r.OperatorCores, r.OperatorBytes = max(r.OperatorCores, cores(i)), max(r.OperatorBytes, after[i].ResidentMemory())
-	}
-	for _, address := range s.peers {
-		var ages []time.Duration
-		for range viewSamples {
-			for _, c := range overview(ctx, client, address).Clusters {
-				ages = append(ages, c.Age)
-			}
-		}
-		if len(ages) == 0 {
-			return cmp.Or(ctx.Err(), fmt.Errorf("the operator at %s stopped answering", address))
-		}
-		r.ViewAgeP99 = max(r.ViewAgeP99, history.Quantile(ages, 0.99).Seconds())
-	}
-	return ctx.Err()
-}
-
-// overview is empty if the operator does not answer.
-func overview(ctx context.Context, client *http.Client, operator string) api.Overview {
-	ctx, cancel := context.WithTimeout(ctx, api.AdminTimeout)
-	defer cancel()
-	view, _ := api.GetOverview.Call(ctx, client, operator, rpc.None{})
-	return view
-}
-
-func usage(pids []int) (all []procfs.ProcStat, _ error) {
-	for _, pid := range pids {
-		process, err := procfs.NewProc(pid)
-		if err != nil {
-			return nil, err
-		}
-		stat, err := process.Stat()
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, stat)
-	}
-	return all, nil
 }
 
 // await reports whether done came true in time.

@@ -84,7 +84,7 @@ func (s *scheduler) handler() http.Handler {
 		first, _ := strconv.Atoi(string(from)) // the empty cursor is zero
 		for _, m := range s.machines[first:min(first+world.PageSize, len(s.machines))] {
 			listed := m.Machine
-			listed.Ready = !m.dead.Load() || time.Since(*s.fault.Load()) < world.NotReadyAfter
+			listed.Ready = !m.dead() || time.Since(*s.fault.Load()) < world.NotReadyAfter
 			page.Items = append(page.Items, listed)
 		}
 		if first+world.PageSize < len(s.machines) {

@@ -21,22 +21,26 @@ import (
 	"requorum/internal/ledger"
 	"requorum/internal/pki"
 	"requorum/internal/rpc"
+	"requorum/internal/sim/sockets"
 )
 
 const (
 	// Ports count down from topPort, away from those that the kernel gives to connections. Only the
 	// largest fleets reach the low ones that the machine's own services use.
 	topPort, portsPerOperator = 32000, 3
-	recordsAtOnce             = 256
+	// A machine has two listeners, a connection to each operator, and two from each: 11 open files.
+	machinesPerHolder = 1024
+	recordsAtOnce     = 256
 )
 
-// site is a run's directory, addresses, certificates and operators.
+// site is a run's directory, addresses, certificates and processes.
 type site struct {
 	dir, host string
 	port      int
 	authority *pki.Authority
 	peers     map[fleet.OperatorID]string
-	operators []*exec.Cmd
+	// holders have the machines' sockets.
+	operators, holders []*exec.Cmd
 }
 
 func newSite(dir string) (s *site, err error) {
@@ -93,21 +97,28 @@ func (s *site) seed(ctx context.Context, records []fleet.Cluster) error {
 	return puts.Wait()
 }
 
-func (s *site) serve(ctx context.Context, address string, creds *pki.Credentials, handler http.Handler) error {
-	l, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
+func serve(ctx context.Context, l net.Listener, creds *pki.Credentials, handler http.Handler) {
+	if err := rpc.Serve(ctx, l, creds, handler); err != nil && ctx.Err() == nil {
+		slog.Error("a modelled part stopped listening", "part", creds.Identity, "error", err)
 	}
-	go func() {
-		if err := rpc.Serve(ctx, l, creds, handler); err != nil {
-			slog.Error("a modelled part stopped listening", "address", address, "error", err)
-		}
-	}()
-	return nil
+}
+
+// startHolder runs a process that holds sockets.
+func (s *site) startHolder(binary string) (*sockets.Pool, error) {
+	cmd := exec.Command(binary, "sim", "sockets")
+	// One goroutine does all its writing, and more processors would only spin.
+	cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=2")
+	out, errOut := cmd.StdinPipe()
+	in, errIn := cmd.StdoutPipe()
+	if err := errors.Join(errOut, errIn, cmd.Start()); err != nil {
+		return nil, err
+	}
+	s.holders = append(s.holders, cmd)
+	return sockets.NewPool(in, out), nil
 }
 
 // listen has the machines answer, and gives each a client with a certificate in its own name.
-func (s *site) listen(ctx context.Context, machines []*machine) error {
+func (s *site) listen(ctx context.Context, binary string, machines []*machine) error {
 	agent, errAgent := s.credentials(pki.Agent, "agents")
 	member, errMember := s.credentials(pki.Member, "members")
 	if err := errors.Join(errAgent, errMember); err != nil {
@@ -118,7 +129,15 @@ func (s *site) listen(ctx context.Context, machines []*machine) error {
 	if err := errors.Join(errPublic, errKey); err != nil {
 		return err
 	}
-	for _, m := range machines {
+	var pool *sockets.Pool
+	for i, m := range machines {
+		if i%machinesPerHolder == 0 {
+			var err error
+			if pool, err = s.startHolder(binary); err != nil {
+				return err
+			}
+		}
+		m.net.Pool = pool
 		signed, err := s.authority.Sign(public, pki.Identity{Role: pki.Agent, Name: string(m.ID)})
 		if err != nil {
 			return err
@@ -128,20 +147,26 @@ func (s *site) listen(ctx context.Context, machines []*machine) error {
 			return err
 		}
 		m.client, m.operators = rpc.NewClient(agent, pki.Operator), s.peers
-		m.client.Transport.(*http.Transport).TLSClientConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
+		transport := m.client.Transport.(*http.Transport)
+		transport.DialContext = m.net.Dial
+		transport.TLSClientConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
 		for range s.peers {
 			m.news = append(m.news, make(chan struct{}, 1))
 		}
 		handler := m.handler()
-		if err := errors.Join(s.serve(ctx, m.Agent, agent, handler), s.serve(ctx, m.control, member, handler)); err != nil {
-			return err
+		for address, creds := range map[string]*pki.Credentials{m.Agent: agent, m.control: member} {
+			l, err := m.net.Listen(ctx, address)
+			if err != nil {
+				return err
+			}
+			go serve(ctx, l, creds, handler)
 		}
 	}
 	return nil
 }
 
 // startOperators runs the real operators, each as its own process.
-func (s *site) startOperators(binary, scheduler string, flags []string) error {
+func (s *site) startOperators(o Options, scheduler string) error {
 	var peers []string
 	for name, address := range s.peers {
 		peers = append(peers, string(name)+"="+address)
@@ -152,11 +177,15 @@ func (s *site) startOperators(binary, scheduler string, flags []string) error {
 		if err != nil {
 			return err
 		}
-		cmd := exec.Command(binary, append([]string{
-			"operator", "--state", filepath.Join(s.dir, name), "--credentials", filepath.Join(s.dir, "credentials", name),
+		args := append([]string{
+			o.Binary, "operator", "--state", filepath.Join(s.dir, name), "--credentials", filepath.Join(s.dir, "credentials", name),
 			"--authority", filepath.Join(s.dir, "authority"), "--peers", strings.Join(peers, ","), "--scheduler", scheduler,
 			"--lease", lease.String(), "--backup-url", "file://" + s.dir, "--backup-every", "0",
-		}, flags...)...)
+		}, o.OperatorFlags...)
+		if o.OperatorCPUs != "" {
+			args = append([]string{"taskset", "--cpu-list", o.OperatorCPUs}, args...)
+		}
+		cmd := exec.Command(args[0], args[1:]...)
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
 			return err
@@ -166,8 +195,8 @@ func (s *site) startOperators(binary, scheduler string, flags []string) error {
 	return nil
 }
 
-func (s *site) stopOperators() {
-	for _, cmd := range s.operators {
+func (s *site) stop() {
+	for _, cmd := range append(s.operators, s.holders...) {
 		_, _ = cmd.Process.Kill(), cmd.Wait() // it may have ended already, and its status is the signal
 	}
 }

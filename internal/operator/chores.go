@@ -73,7 +73,7 @@ func (t *troubles) weigh(now time.Time, records []ledger.Record, machines map[fl
 
 // review goes through every cluster, and picks the few that get optional work next.
 func (c *crew) review() {
-	records, machines := c.o.store.All(), *c.o.hints.machines.Load()
+	records, machines := c.o.store.All(), c.o.hints.machines()
 	calm, steady := c.troubles.weigh(time.Now(), records, machines, c.o.hints.survey)
 	c.calm.Store(calm)
 	c.steady.Store(steady)

@@ -19,12 +19,13 @@ type hints struct {
 	began time.Time
 	// observe is told of every member on any disk.
 	observe func(fleet.Identity)
-	// machines is the latest picture of the fleet for the planner. It is replaced, never changed.
-	machines atomic.Pointer[map[fleet.MachineID]plan.Machine]
-	floors   floors
+	picture atomic.Pointer[picture]
+	floors  floors
 
 	mu      sync.RWMutex
 	reports map[fleet.MachineID]*report
+	// late has the machines that were, at the last sweep. It is replaced, never changed.
+	late []fleet.MachineID
 	// alarms is how late the reports of live machines have lately been.
 	alarms falseAlarms
 }
@@ -50,7 +51,7 @@ type held struct {
 
 func newHints(o *Operator, observe func(fleet.Identity)) *hints {
 	h := &hints{o: o, observe: observe, began: time.Now(), reports: map[fleet.MachineID]*report{}}
-	h.machines.Store(new(map[fleet.MachineID]plan.Machine))
+	h.picture.Store(new(picture))
 	return h
 }
 

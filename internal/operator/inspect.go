@@ -22,7 +22,7 @@ func (o *Operator) Overview() api.Overview {
 	for _, r := range o.store.All() {
 		view.Clusters = append(view.Clusters, o.summarize(r.Cluster))
 	}
-	for id, m := range *o.hints.machines.Load() {
+	for id, m := range o.hints.machines() {
 		view.Machines = append(view.Machines, api.MachineView{
 			ID: id, Zone: m.Zone, Rack: m.Rack, Volumes: m.Volumes, Capacity: m.Capacity, Age: o.hints.sighting(id, "").Age, Silent: m.Silent,
 		})

@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/fleet"
 	"requorum/internal/orchestrator"
+	"requorum/internal/plan"
 )
 
 const (
@@ -155,17 +156,19 @@ func (in *inventory) holds(m fleet.MachineID, v fleet.VolumeID) bool {
 	return in.volumes[v].Machine == m || in.arriving[v] == m
 }
 
-// eachMachine calls f with every machine and the number of volumes on it or on their way.
-func (in *inventory) eachMachine(f func(orchestrator.Machine, int)) {
+// loads returns every machine, with the number of volumes on it or on their way.
+func (in *inventory) loads() []plan.Machine {
 	in.mu.RLock()
 	defer in.mu.RUnlock()
 	coming := map[fleet.MachineID]int{}
 	for _, m := range in.arriving {
 		coming[m]++
 	}
-	for _, m := range in.machines {
-		f(m, in.attached[m.ID]+coming[m.ID])
+	all := make([]plan.Machine, len(in.machines))
+	for i, m := range in.machines {
+		all[i] = plan.Machine{Machine: m, Volumes: in.attached[m.ID] + coming[m.ID]}
 	}
+	return all
 }
 
 // endpoint returns a cluster's stable address, which never changes.

@@ -72,24 +72,29 @@ func (h *hints) run(ctx context.Context) {
 
 // sweep probes overdue machines, and returns the volumes of those whose state has changed.
 func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
-	machines := *h.machines.Load()
+	p := h.picture.Load()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for id, machine := range machines {
-		m := h.reportOf(id)
-		quiet := h.age(m) > overdue
+	now, allowance := time.Now(), h.alarms.allowance()
+	h.late = nil
+	for _, m := range p.watched {
+		age := h.ageAt(now, m.report)
+		quiet := age > overdue
 		if m.silent && (!quiet || m.vouchedFor()) {
 			m.silent, m.unanswered = false, time.Time{}
 		}
-		m.cutOff = m.outOfReach(h.alarms.allowance())
-		if (quiet || !m.unanswered.IsZero()) && !m.probing && (!m.silent && !m.cutOff || time.Since(m.probed) > reprobeEvery) {
+		m.cutOff = m.outOfReach(allowance)
+		if (quiet || !m.unanswered.IsZero()) && !m.probing && (!m.silent && !m.cutOff || now.Sub(m.probed) > reprobeEvery) {
 			m.probing = true
-			go h.probe(ctx, machine.Machine)
+			go h.probe(ctx, p.machines[m.id].Machine)
 		}
 		// A machine that answered its last probe has reports that are merely late, and is not
 		// called late again until a probe too is slow.
-		late := quiet && (m.silent || m.heard.Sub(m.probed).Abs() > sweepEvery || h.age(m) > overdue+api.ReportEvery)
-		if m.late != late || m.silent != machine.Silent {
+		late := quiet && (m.silent || m.heard.Sub(m.probed).Abs() > sweepEvery || age > overdue+api.ReportEvery)
+		if late {
+			h.late = append(h.late, m.id)
+		}
+		if m.late != late || m.silent != m.wasSilent {
 			m.late, news = late, true
 			for v := range m.volumes {
 				moved = append(moved, v)
@@ -143,28 +148,50 @@ func (h *hints) insist(ctx context.Context, agent string) (r api.Report, err err
 	}
 }
 
-func (h *hints) publish() {
-	drained, machines := h.o.store.CachedSettings().Drained, map[fleet.MachineID]plan.Machine{}
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	h.o.inventory.eachMachine(func(m orchestrator.Machine, volumes int) {
-		r := h.reports[m.ID]
-		machines[m.ID] = plan.Machine{
-			Machine: m, Volumes: volumes, Drained: slices.Contains(drained, m.ID),
-			Silent: r != nil && r.silent, CutOff: r != nil && r.cutOff,
-		}
-	})
-	h.machines.Store(&machines)
+// picture is the fleet's machines at one moment. It is replaced, never changed.
+type picture struct {
+	machines       map[fleet.MachineID]plan.Machine
+	zones          plan.Zones
+	silent, cutOff int
+	// watched has them in a form that is quick to go through, forty times a second.
+	watched []watched
 }
 
-func (h *hints) machine(id fleet.MachineID) plan.Machine { return (*h.machines.Load())[id] }
+type watched struct {
+	*report
+	id        fleet.MachineID
+	wasSilent bool
+}
+
+func (h *hints) publish() {
+	listed, drained := h.o.inventory.loads(), h.o.store.CachedSettings().Drained
+	p := &picture{machines: make(map[fleet.MachineID]plan.Machine, len(listed)), zones: plan.Zones{}, watched: make([]watched, len(listed))}
+	h.mu.Lock()
+	for i, m := range listed {
+		r := h.reportOf(m.ID)
+		p.watched[i], listed[i].Silent, listed[i].CutOff = watched{r, m.ID, r.silent}, r.silent, r.cutOff
+	}
+	h.mu.Unlock()
+	for _, m := range listed {
+		m.Drained = slices.Contains(drained, m.ID)
+		p.machines[m.ID] = m
+		p.zones.Add(m)
+		if m.Silent {
+			p.silent++
+		}
+		if m.CutOff {
+			p.cutOff++
+		}
+	}
+	h.picture.Store(p)
+}
+
+func (h *hints) machines() map[fleet.MachineID]plan.Machine { return h.picture.Load().machines }
+
+func (h *hints) machine(id fleet.MachineID) plan.Machine { return h.machines()[id] }
 
 // hearsAny reports whether any machine is in reach. An operator that hears none is itself cut off.
 func (h *hints) hearsAny() bool {
-	for _, m := range *h.machines.Load() {
-		if !m.Silent {
-			return true
-		}
-	}
-	return false
+	p := h.picture.Load()
+	return p.silent < len(p.machines)
 }

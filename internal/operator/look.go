@@ -83,7 +83,8 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 		return seen, current, err
 	}
 	w.floorsRead = c.Generation
-	seen.Now, seen.Floors, seen.Machines = time.Now(), w.o.hints.floorsOf(c.UID), *w.o.hints.machines.Load()
+	picture := w.o.hints.picture.Load()
+	seen.Now, seen.Floors, seen.Machines, seen.Zones = time.Now(), w.o.hints.floorsOf(c.UID), picture.machines, picture.zones
 	seen.Policy = plan.Policy{Lease: max(w.o.Lease, w.o.store.CachedSettings().LongestLease), Cold: w.o.Cold}
 	w.mu.Lock()
 	seen.Comparison, w.comparison = w.comparison, nil

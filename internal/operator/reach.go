@@ -50,15 +50,10 @@ func (h *hints) noteUnanswered(id fleet.MachineID) {
 }
 
 // missed lists the machines to ask the other replicas about.
-func (h *hints) missed() (ids []fleet.MachineID) {
+func (h *hints) missed() []fleet.MachineID {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	for id, m := range h.reports {
-		if m.late {
-			ids = append(ids, id)
-		}
-	}
-	return ids
+	return h.late
 }
 
 // vouch says how long ago this replica heard each of the machines, leaving out those long quiet.
@@ -86,11 +81,4 @@ func (h *hints) takeWord(asked time.Time, ages map[fleet.MachineID]time.Duration
 }
 
 // cutOffFrom counts the live machines that this replica can't reach.
-func (h *hints) cutOffFrom() (n int) {
-	for _, m := range *h.machines.Load() {
-		if m.CutOff {
-			n++
-		}
-	}
-	return n
-}
+func (h *hints) cutOffFrom() int { return h.picture.Load().cutOff }

@@ -23,6 +23,8 @@ type Observation struct {
 	Floors fleet.Floors
 	// Machines is the whole fleet's. It is shared, and never changed.
 	Machines map[fleet.MachineID]Machine
+	// Zones indexes Machines, and is shared too. If nil, it is made when needed.
+	Zones Zones
 	// Backup is the newest one, if the cluster was blocked and the store has any.
 	Backup *fleet.Backup
 	Chores Chores

@@ -14,6 +14,9 @@ import (
 // stale view of the loads, and would otherwise all pick the emptiest machine.
 const scatter = 8
 
+// candidates is how many of a zone's machines, all as well spread as can be, are compared by load.
+const candidates = 32
+
 // bring takes a member's volume one step toward being placed on a live machine. It is attached where
 // the member will next run, so that one move serves both the testimony and the start.
 func (p *planner) bring(m fleet.Member, class admission.Class) {
@@ -67,25 +70,42 @@ func (p *planner) progress(v fleet.VolumeID) int {
 // the fewest of its cluster's members, and never a machine that has another. It may find none.
 func (p *planner) choose(m fleet.Member) fleet.MachineID {
 	taken := p.neighbours(m)
-	zone := p.Volumes[m.Volume].Where.Zone
+	only := p.Volumes[m.Volume].Where.Zone
 	var best fleet.MachineID
 	var bestCost [5]int
 	// Two members on one machine are better than a cluster that stays down. One moves on later.
 	mayShare := !m.Fresh && p.Cluster.Phase != fleet.Opening && p.quorum() == nil
-	for id, machine := range p.Machines {
-		if !machine.hasRoom() || taken[string(id)] > 0 && !mayShare || zone != "" && zone != machine.Zone {
+	if p.Zones == nil {
+		p.Zones = zonesOf(p.Machines)
+	}
+	for name, zone := range p.Zones {
+		if !zone.room || only != "" && only != name {
 			continue
 		}
-		cost := [5]int{0, taken[machine.Zone], taken[machine.Rack], 0, machine.Volumes + jitter(m.Volume, id)}
-		if m.Want != "" && !machine.In(m.Want) {
-			cost[0] = 1
-		}
-		cost[0] += 2 * taken[string(id)]
-		if m.Fresh && p.gaveUpOn(id) {
-			cost[3] = 1
-		}
-		if best == "" || cmp.Or(slices.Compare(cost[:], bestCost[:]), cmp.Compare(id, best)) < 0 {
-			best, bestCost = id, cost
+		ideal := 0
+		for id := range zone.walk(m.Volume) {
+			machine := p.Machines[id]
+			if !machine.hasRoom() || taken[string(id)] > 0 && !mayShare {
+				continue
+			}
+			cost := [5]int{0, taken[machine.Zone], taken[machine.Rack], 0, machine.Volumes + jitter(m.Volume, id)}
+			unwanted := m.Want != "" && !machine.In(m.Want)
+			if unwanted {
+				cost[0] = 1
+			}
+			cost[0] += 2 * taken[string(id)]
+			if m.Fresh && p.gaveUpOn(id) {
+				cost[3] = 1
+			}
+			if best == "" || cmp.Or(slices.Compare(cost[:], bestCost[:]), cmp.Compare(id, best)) < 0 {
+				best, bestCost = id, cost
+			}
+			// No other machine in the zone can beat such a one, except by its load.
+			if (!unwanted || p.Zones[m.Want] != nil) && taken[string(id)]+cost[2]+cost[3] == 0 {
+				if ideal++; ideal == candidates {
+					break
+				}
+			}
 		}
 	}
 	if best == "" {
@@ -126,8 +146,10 @@ func (p *planner) neighbours(m fleet.Member) map[string]int {
 	return taken
 }
 
-func jitter(v fleet.VolumeID, m fleet.MachineID) int {
+func jitter(v fleet.VolumeID, m fleet.MachineID) int { return hash(string(m)+string(v)) % scatter }
+
+func hash(text string) int {
 	h := fnv.New64a()
-	_, _ = h.Write([]byte(string(m) + string(v))) // never fails
-	return int((h.Sum64() * 0x9e3779b97f4a7c15 >> 32) % scatter)
+	_, _ = h.Write([]byte(text)) // never fails
+	return int(h.Sum64() * 0x9e3779b97f4a7c15 >> 32)
 }

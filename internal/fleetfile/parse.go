@@ -68,14 +68,14 @@ func Decode(name string, text []byte, read func(root Value)) error {
 	if err != nil {
 		return fleet.Refuse(fleet.Invalid, "%s: %v", name, err)
 	}
-	r := &reader{name: name, anchors: map[string]ast.Node{}}
-	read(r.document(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))))
+	r := &reader{name: name, text: strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), anchors: map[string]ast.Node{}}
+	read(r.document())
 	return r.err
 }
 
 // document returns the text's only YAML document.
-func (r *reader) document(text string) Value {
-	root, tokens, depth := r.at("the file", 1, nil), lexer.Tokenize(text), 0
+func (r *reader) document() Value {
+	root, tokens, depth := r.at("the file", 1, nil), lexer.Tokenize(r.text), 0
 	for _, t := range tokens {
 		switch t.Type {
 		case token.SequenceStartType, token.MappingStartType:

@@ -75,6 +75,7 @@ func TestAWrongFileGetsItsLineAndCause(t *testing.T) {
 		"seed: 1\n---\nseed: 2":                           "line 3: a second YAML document",
 		"seed: 1\nlease: [60s":                            "line 2: ",
 		"seed: -1":                                        "line 1: seed must be a whole number",
+		"seed: 1\nlease:\u00a060s":                        "no-break space",
 		"lease: 60":                                       "line 1: lease must be a time with its unit",
 		"world:\n  preset: fast":                          "line 2: preset must be instant or reference",
 		"world: {opsPerSecond: .nan}":                     "line 1: opsPerSecond needs one plain value",

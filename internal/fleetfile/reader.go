@@ -21,6 +21,7 @@ const maxValues = 2_000_000
 // A reader turns YAML nodes into values. It keeps the first mistake, and reads nothing after it.
 type reader struct {
 	name    string
+	text    string
 	anchors map[string]ast.Node
 	values  int
 	err     error
@@ -40,9 +41,15 @@ type Fields map[string]func(Value)
 
 // Fail records a mistake, unless there is an earlier one.
 func (v Value) Fail(format string, args ...any) {
-	if v.r.err == nil {
-		v.r.err = fleet.Refuse(fleet.Invalid, "%s: line %d: %s", v.r.name, v.line, fmt.Sprintf(format, args...))
+	if v.r.err != nil {
+		return
 	}
+	cause := fmt.Sprintf(format, args...)
+	// Text pasted from a web page has them, and no editor shows them.
+	if lines := strings.Split(v.r.text, "\n"); v.line >= 1 && v.line <= len(lines) && strings.Contains(lines[v.line-1], "\u00a0") {
+		cause += " (the line has a no-break space, which YAML does not take for a space)"
+	}
+	v.r.err = fleet.Refuse(fleet.Invalid, "%s: line %d: %s", v.r.name, v.line, cause)
 }
 
 // at looks through anchors and aliases.

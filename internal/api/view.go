@@ -26,6 +26,8 @@ type Summary struct {
 	Generation fleet.Generation  `json:"generation"`
 	Members    int               `json:"members"`
 	Voters     int               `json:"voters"`
+	// OnTwoVoters is set while an open generation has only two, and so can't spare either's volume.
+	OnTwoVoters bool `json:"onTwoVoters,omitempty"`
 	// NoSpace is set while the cluster refuses puts because it is over its quota.
 	NoSpace bool `json:"noSpace,omitempty"`
 	// Age is that of the oldest observation behind this row.

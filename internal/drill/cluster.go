@@ -42,6 +42,8 @@ type cluster struct {
 	// view is the subject's word as of viewed. wholeSince is Never unless that says whole.
 	view               api.Summary
 	viewed, wholeSince time.Duration
+	// onTwoVoters is how long that word has been that it had only two, as of the look at looked.
+	onTwoVoters, looked time.Duration
 	// initial is its generation before the drill, and before is that before the current incident.
 	initial, before fleet.Generation
 
@@ -88,7 +90,10 @@ func (c *cluster) harm(running []sim.Process, victims []fleet.VolumeID, when his
 
 // see takes in the subject's word on the cluster.
 func (c *cluster) see(s api.Summary, now time.Duration) {
-	c.view, c.viewed = s, now-s.Age
+	if c.view.OnTwoVoters && c.hit {
+		c.onTwoVoters += now - c.looked
+	}
+	c.view, c.viewed, c.looked = s, now-s.Age, now
 	if s.State != api.Healthy || s.Voters < c.spec.Members {
 		c.wholeSince = history.Never
 		return

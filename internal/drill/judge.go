@@ -138,7 +138,7 @@ func (d *Drill) result(c *cluster, h *history.History) report.Cluster {
 		FaultAt: report.Seconds(fault.From), Writable: report.Seconds(history.Total(outages)), FullSize: report.Never,
 		LongestWait: report.Seconds(history.LongestWait(probes, d.first.From)),
 		Generations: []fleet.Generation{c.initial}, Blocked: c.guarantee, Requests: len(h.Ops),
-		Verdict: history.Check(h, checkPatience),
+		OnTwoVoters: report.Seconds(c.onTwoVoters), Verdict: history.Check(h, checkPatience),
 	}
 	if c.whole() {
 		r.FullSize = report.Seconds(max(c.wholeSince-fault.From, 0))

@@ -39,6 +39,7 @@ func (o *Operator) Overview() api.Overview {
 func (o *Operator) summarize(c fleet.Cluster) api.Summary {
 	s := o.hints.survey(c)
 	row := api.Summary{Name: c.Spec.Name, Generation: c.Generation, Members: c.Spec.Members, Voters: s.serving, Age: s.age, NoSpace: s.noSpace}
+	row.OnTwoVoters = c.Phase == fleet.Open && s.voters == 2
 	switch whole := s.serving >= c.Spec.Members; {
 	case c.Blocked != nil:
 		row.State = api.Blocked

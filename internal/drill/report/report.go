@@ -70,6 +70,8 @@ type Cluster struct {
 	Writable  Seconds `json:"writable"`
 	TwoVoters Seconds `json:"twoVoters,omitempty"`
 	FullSize  Seconds `json:"fullSize"`
+	// OnTwoVoters is how long it was open with only two, by the operator's word at each look.
+	OnTwoVoters Seconds `json:"onTwoVoters,omitempty"`
 	// LongestWait is the longest that its probes went unacknowledged.
 	LongestWait Seconds `json:"longestWait"`
 	// Generations are those that answered clients.
@@ -157,6 +159,8 @@ type Summary struct {
 	Writable  *Spread `json:"writable"`
 	TwoVoters Spread  `json:"twoVoters,omitzero"`
 	FullSize  Spread  `json:"fullSize"`
+	// OnTwoVoters is over the clusters that spent any time so.
+	OnTwoVoters Spread `json:"onTwoVoters,omitzero"`
 	// Unblocked counts from the last step, over the clusters that were blocked and then served.
 	Unblocked Spread `json:"unblocked,omitzero"`
 	// LostQuorum and KeptQuorum count clusters. The outage and latencies are of those that kept it.
@@ -213,6 +217,7 @@ func (r *Report) Summarize() {
 		s.Writable = new(spread(r.measured(), func(c Cluster) Seconds { return c.Writable }))
 	}
 	s.TwoVoters = spread(r.where(func(c Cluster) bool { return c.TwoVoters != 0 }), func(c Cluster) Seconds { return c.TwoVoters })
+	s.OnTwoVoters = spread(r.where(func(c Cluster) bool { return c.OnTwoVoters != 0 }), func(c Cluster) Seconds { return c.OnTwoVoters })
 	s.FullSize = spread(r.where(func(c Cluster) bool { return c.Hit && c.Serves }), func(c Cluster) Seconds { return c.FullSize })
 	s.Unblocked = spread(r.where(func(c Cluster) bool { return c.Blocked != nil && c.Serves && len(r.Events) > 0 }), func(c Cluster) Seconds {
 		if len(c.Outages) == 0 || c.Outages[0].To == Never {

@@ -77,6 +77,9 @@ func (r *Report) Text(w io.Writer) {
 	if s.TwoVoters.Clusters > 0 {
 		fmt.Fprintf(table, "time to two voters\t%s\n", s.TwoVoters)
 	}
+	if s.OnTwoVoters.Clusters > 0 {
+		fmt.Fprintf(table, "open on two voters\t%s, over %d clusters\n", s.OnTwoVoters, s.OnTwoVoters.Clusters)
+	}
 	if s.Unblocked.Clusters > 0 {
 		fmt.Fprintf(table, "blocked, then writable\t%s after the last step, over %d clusters\n", s.Unblocked, s.Unblocked.Clusters)
 	}

@@ -15,13 +15,14 @@ const (
 	Down       Class = iota + 1 // the cluster takes no writes until this is done
 	Overtake                    // a second way up for a cluster whose first is slow
 	Hedge                       // a second way up for a cluster that is down
+	Fragile                     // one more lost volume would block the cluster
 	NoSpare                     // one more failure would take the cluster down
 	Repair                      // short of full size
 	Background                  // nothing is wrong
 )
 
 func (c Class) String() string {
-	return [...]string{"none", "down", "overtake", "hedge", "no-spare", "repair", "background"}[max(c, 0)]
+	return [...]string{"none", "down", "overtake", "hedge", "fragile", "no-spare", "repair", "background"}[max(c, 0)]
 }
 
 const (
@@ -40,6 +41,8 @@ type Request struct {
 	// Since is when the cluster's trouble began. Older goes first, so that recoveries that are under
 	// way finish before more begin.
 	Since time.Time
+	// HeadStart makes the trouble count as that much older. It orders the clusters of one fault.
+	HeadStart time.Duration
 	// Queued is when this step was first asked for.
 	Queued time.Time
 }
@@ -63,7 +66,7 @@ func (r Request) Rank(now time.Time) Rank {
 
 // Compare is negative if r goes before other.
 func (r Request) Compare(other Request, now time.Time) int {
-	rank, age := r.Rank(now), r.Since.Compare(other.Since)
+	rank, age := r.Rank(now), r.Since.Add(-r.HeadStart).Compare(other.Since.Add(-other.HeadStart))
 	if rank.Class == Hedge {
 		age = -age // the cluster whose first move went last has the most to gain from a second
 	}

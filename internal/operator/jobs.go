@@ -105,7 +105,7 @@ func (w *worker) want(ctx context.Context, c fleet.Cluster, steps []plan.Step) {
 				j.retry, j.patience = min(2*old.retry, lastRetry), min(max(old.patience, 2*old.took), longTimeout)
 			}
 		}
-		request := admission.Request{Class: s.Class, Priority: c.Spec.Priority, Since: w.since, Queued: time.Now()}
+		request := admission.Request{Class: s.Class, Priority: c.Spec.Priority, Since: w.since, HeadStart: s.HeadStart, Queued: time.Now()}
 		if first, ok := asked[l]; ok {
 			request.Queued = first
 		}

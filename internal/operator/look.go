@@ -70,7 +70,7 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 	for v, s := range answers {
 		// Read last, so that a machine which died during the look vouches for nothing.
 		hint, m := w.o.hints.sighting(s.Where.Machine, v), c.Member(v)
-		s.Latency, s.Vouched = hint.Latency, hint.Known && hint.Serving && m != nil && hint.Member == m.ID
+		s.Latency, s.Bytes, s.Vouched = hint.Latency, hint.Bytes, hint.Known && hint.Serving && m != nil && hint.Member == m.ID
 		seen.Volumes[v] = *s
 		w.unproved = w.unproved && (s.Member == nil || !s.Member.Proved)
 	}

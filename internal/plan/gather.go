@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"requorum/internal/admission"
 	"requorum/internal/api"
@@ -114,6 +115,25 @@ func (p *planner) gather(coming []fleet.Member, need int) {
 		}
 	}
 	p.placeAtHand()
+}
+
+// headStart orders the clusters that one fault took down. Those with the longest boot go first, so
+// that it passes while the others wait. Clusters of three go last: they open on two voters, and no
+// third volume moves until every cluster has had its first move.
+func (p *planner) headStart() time.Duration {
+	var bytes int64
+	for _, m := range p.Cluster.Members {
+		if s := p.Volumes[m.Volume]; s.Member != nil {
+			bytes = max(bytes, s.Bytes, s.Member.Bytes)
+		} else {
+			bytes = max(bytes, s.Bytes)
+		}
+	}
+	boot := time.Duration(bytes>>20) * bootPerMiB
+	if fleet.Majority(p.Cluster.Spec.Members) < enoughCopies {
+		return boot
+	}
+	return boot + oneFault
 }
 
 // placeAtHand asks for the start of each volume that has arrived, so that the scheduler's delay

@@ -40,6 +40,8 @@ const (
 	// hedgeDelay: a cluster waits for volumes. Until then its hedges could take the scheduler's
 	// burst from clusters that the same fault took down, and that have yet to ask.
 	hedgeDelay = 900 * time.Millisecond
+	// oneFault: the clusters that one fault takes down are all noticed within this time.
+	oneFault = time.Second
 	// slowMove: a scheduler call has taken so long that its hedge goes before the others.
 	slowMove = 5 * time.Second
 	// blockGrace: volumes that can't make a majority are still on their way.
@@ -56,6 +58,8 @@ const (
 	copyBytesPerSecond = 100 << 20
 	// indexBytesPerSecond: etcd indexes tiny keys on a busy machine, at worst.
 	indexBytesPerSecond = 30 << 20
+	// bootPerMiB: etcd boots from a database that it already has, typically.
+	bootPerMiB = 2500 * time.Microsecond
 )
 
 // timeFor rounds down to seconds, so that a small database adds no wait.

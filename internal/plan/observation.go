@@ -74,8 +74,9 @@ type Seen struct {
 	// Testimony is the latest that this operator took, and TestifiedAt is when.
 	Testimony   *fleet.Testimony
 	TestifiedAt time.Time
-	// Latency is the member's, as last reported.
+	// Latency and Bytes are the member's, as last reported.
 	Latency time.Duration
+	Bytes   int64
 	// Moving is the scheduler call in flight.
 	Moving *orchestrator.Call
 	// RewriteFailed is why the last rewrite for the member's current ID failed.

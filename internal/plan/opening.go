@@ -36,15 +36,19 @@ func (p *planner) opening(quorum *api.MemberState) {
 			survivors++
 		}
 	}
+	want := max(fewestCopies, min(enoughCopies, survivors, p.Cluster.Origin.Copies))
+	regrow := admission.NoSpare
+	if want == fewestCopies {
+		regrow = admission.Fragile
+	}
 	for _, m := range usable {
 		class := admission.Down
 		if survivors >= fewestCopies && (m.Fresh || !p.Volumes[m.Volume].atHand()) {
-			class = admission.NoSpare
+			class = regrow
 		}
 		p.advance(m, class)
 	}
 	p.staff()
-	want := max(fewestCopies, min(enoughCopies, survivors, p.Cluster.Origin.Copies))
 	if quorum == nil {
 		p.conclude("Generation %d waits for its source, %s, to start.", p.Cluster.Generation, p.Cluster.Origin.Source)
 		return

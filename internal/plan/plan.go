@@ -85,7 +85,9 @@ func (p *planner) do(v fleet.VolumeID, class admission.Class, s Step) {
 	if p.Cluster.Phase == fleet.Opening && p.Cluster.Origin.Backup != nil {
 		class = max(class, admission.Hedge) // a restore needs a new volume for every member, and must not hold up a recovery
 	}
-	s.Volume, s.Class = v, class
+	if s.Volume, s.Class = v, class; s.Schedule != "" && class <= admission.Hedge {
+		s.HeadStart = p.headStart()
+	}
 	p.out.Steps = append(p.out.Steps, s)
 }
 

@@ -18,9 +18,13 @@ func (p *planner) withQuorum(quorum api.MemberState) {
 	voters := len(quorum.Membership.Voters())
 	serving := len(p.members(p.serving))
 	class := admission.Background
-	if serving <= fleet.Majority(voters) {
+	sound := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.defect(m) == nil })
+	switch {
+	case len(sound) <= fleet.Majority(voters):
+		class = admission.Fragile
+	case serving <= fleet.Majority(voters):
 		class = admission.NoSpare
-	} else if serving < p.Cluster.Spec.Members {
+	case serving < p.Cluster.Spec.Members:
 		class = admission.Repair
 	}
 	for _, m := range p.members(func(fleet.Member) bool { return true }) {

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"time"
 
 	"requorum/internal/admission"
 	"requorum/internal/api"
@@ -39,12 +40,14 @@ type Decision struct {
 	Problems   map[fleet.VolumeID]*fleet.Refusal
 }
 
-// Step is one call. Exactly one of the fields after Class is set.
+// Step is one call. Exactly one of the fields after HeadStart is set.
 type Step struct {
 	Volume fleet.VolumeID
 	// Machine is the agent to call, or the one that the scheduler call names.
 	Machine fleet.MachineID
 	Class   admission.Class
+	// HeadStart is for admission, as the class is.
+	HeadStart time.Duration
 
 	Schedule orchestrator.Verb
 	Testify  *api.TestifyRequest

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/api"
@@ -65,6 +66,8 @@ type cluster struct {
 	serial   uint32
 	members  []*member
 	backup   fleet.Backup
+	// order is its place among the clusters of one urgency.
+	order int
 
 	// Guarded by queue.mu: how many more members it needs to be writable, and its moves.
 	need  int
@@ -189,6 +192,15 @@ func (c *cluster) follower(m *member) error {
 }
 
 func (c *cluster) volumeDir(m *member) string { return c.fleet.MachineDir(m.machine).Volume(m.volume) }
+
+// bytes is the size of its first member's database, which a script would know from its monitoring.
+func (c *cluster) bytes() int64 {
+	info, err := os.Stat(datadir.ToBackendFileName(volume.DataDir(c.volumeDir(c.members[0]))))
+	if err != nil {
+		return 0 // it was lost
+	}
+	return info.Size()
+}
 
 // launch starts etcd on a volume that is placed.
 func (c *cluster) launch(m *member, s settings) error {

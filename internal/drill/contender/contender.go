@@ -236,7 +236,13 @@ func (c *Contender) Killed(place string, volumes sim.Volumes) {
 func (c *Contender) respond() error {
 	var moves []*move
 	var scripts []func()
+	// The longest boots go first, so that they pass while the others wait.
+	bytes := map[*cluster]int64{}
 	for _, cl := range c.clusters {
+		bytes[cl] = cl.bytes()
+	}
+	for i, cl := range slices.SortedStableFunc(slices.Values(c.clusters), func(a, b *cluster) int { return cmp.Compare(bytes[b], bytes[a]) }) {
+		cl.order = i
 		script, err := cl.plan()
 		if err != nil {
 			return err

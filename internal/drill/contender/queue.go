@@ -18,15 +18,18 @@ const (
 	// callAttempts bounds the tries of one call. A refused one is tried again after retryAfter.
 	callAttempts = 10
 	retryAfter   = time.Second
+	// slowCall is how long a needed call takes before its hedge goes ahead of the others.
+	slowCall = 5 * time.Second
 )
 
 // urgency orders the calls that wait.
 type urgency int
 
 const (
-	needed urgency = iota // its cluster is down until it is done
-	hedge                 // its cluster is down, and another move is ahead of it
-	repair                // its cluster is writable
+	needed   urgency = iota // its cluster is down until it is done
+	overtake                // its cluster is down, and the move ahead of it is slow
+	hedge                   // its cluster is down, and another move is ahead of it
+	repair                  // its cluster is writable
 )
 
 // The stages of a move are the calls that it has finished. A new volume is created, not detached.
@@ -42,9 +45,10 @@ type move struct {
 	cluster *cluster
 	member  *member
 	stage   int
-	// sent is set once the call of this stage has left the queue.
-	sent bool
-	turn chan struct{}
+	// sent is set once the call of this stage has left the queue, and sentAt is when.
+	sent   bool
+	sentAt time.Time
+	turn   chan struct{}
 }
 
 func (m *move) verb() orchestrator.Verb {
@@ -60,11 +64,13 @@ func (m *move) urgency() urgency {
 	if c.need == 0 {
 		return repair
 	}
-	ahead := 0
+	ahead, slow := 0, 0
 	for i, other := range c.moves {
 		level := other.stage == m.stage && (other.sent || i < slices.Index(c.moves, m))
 		if other != m && other.member.helps && (other.stage > m.stage || level) {
-			ahead++
+			if ahead++; other.sent && time.Since(other.sentAt) > slowCall {
+				slow++
+			}
 		}
 	}
 	switch {
@@ -72,6 +78,8 @@ func (m *move) urgency() urgency {
 		return repair
 	case ahead < c.need:
 		return needed
+	case ahead < c.need+slow:
+		return overtake
 	}
 	return hedge
 }
@@ -112,11 +120,15 @@ func (q *queue) dispatch() {
 		}
 	}
 	slices.SortStableFunc(waiting, func(a, b *move) int {
-		return cmp.Or(cmp.Compare(urgencies[a], urgencies[b]), cmp.Compare(b.cluster.spec.Priority, a.cluster.spec.Priority))
+		order := cmp.Compare(a.cluster.order, b.cluster.order)
+		if urgencies[a] == hedge {
+			order = -order // the cluster whose first move went last has the most to gain from a second
+		}
+		return cmp.Or(cmp.Compare(urgencies[a], urgencies[b]), cmp.Compare(b.cluster.spec.Priority, a.cluster.spec.Priority), order)
 	})
 	for _, m := range waiting {
 		if q.queued[m.verb()] < window && (urgencies[m] != repair || m.stage < earliestNeeded) {
-			m.sent = true
+			m.sent, m.sentAt = true, time.Now()
 			q.queued[m.verb()]++
 			m.turn <- struct{}{}
 		}

@@ -2,6 +2,7 @@ package contender
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,10 +20,11 @@ func broken(need int) *cluster {
 
 func TestEveryDownClusterMovesOneVolumeBeforeAnyHedges(t *testing.T) {
 	kept, a, b, c := broken(0), broken(1), broken(1), broken(1)
+	a.order, b.order, c.order = 1, 2, 3
 	q := queue{queued: map[orchestrator.Verb]int{}}
 	q.add([]*move{kept.moves[0], a.moves[0], a.moves[1], b.moves[0], b.moves[1], c.moves[0], c.moves[1]})
 	require.Equal(t, window, q.queued[orchestrator.Detach])
-	for _, next := range []*move{a.moves[0], b.moves[0], c.moves[0], a.moves[1], b.moves[1], c.moves[1], kept.moves[0]} {
+	for _, next := range []*move{a.moves[0], b.moves[0], c.moves[0], c.moves[1], b.moves[1], a.moves[1], kept.moves[0]} {
 		require.Len(t, next.turn, 1)
 		q.change(func() { q.queued[orchestrator.Detach]-- })
 		sent := 0
@@ -37,8 +39,10 @@ func TestEveryDownClusterMovesOneVolumeBeforeAnyHedges(t *testing.T) {
 func TestAHedgeThatOvertakesIsTheOneNeeded(t *testing.T) {
 	c := broken(1)
 	slow, other := c.moves[0], c.moves[1]
-	slow.sent = true
+	slow.sent, slow.sentAt = true, time.Now()
 	require.Equal(t, []urgency{needed, hedge}, []urgency{slow.urgency(), other.urgency()})
+	slow.sentAt = slow.sentAt.Add(-2 * slowCall)
+	require.Equal(t, overtake, other.urgency())
 	other.stage = toAttach
 	require.Equal(t, []urgency{hedge, needed}, []urgency{slow.urgency(), other.urgency()})
 }

@@ -42,7 +42,8 @@ caches a copy of its write buffer, and a commit does not invalidate that copy. U
 database and the buffer gives the last commit's rows twice. It showed only because the drill's traffic had just stopped. A test now hashes on
 both sides of a commit; it failed three times in three before the fix.
 
-`requorum verify` uses the tenant's API, and so etcd's own hash. It still holds up each voter's clients in turn.
+`requorum verify` asks for the same hash, on the control port. We did not put it behind the tenant's `HashKV`: its value differs from etcd's, which
+needs a private part of the index, and a tenant may compare that with `etcdutl hashkv`. So a tenant's own `HashKV` still stalls a voter, as on stock etcd.
 
 ## A learner that indexes looks stuck
 

@@ -15,6 +15,7 @@ import (
 	"requorum/internal/api"
 	"requorum/internal/fleet"
 	"requorum/internal/pki"
+	"requorum/internal/rpc"
 )
 
 const (
@@ -61,14 +62,19 @@ func (c *Client) Verify(ctx context.Context, name fleet.ClusterName) (Verificati
 		return Verification{}, err
 	}
 	v := Verification{Cluster: name, Generation: history.Record.Generation, Members: history.Record.Spec.Members}
-	if err := v.check(ctx, history.Record, tenant.Endpoints, config); err != nil {
+	members := rpc.NewClient(c.creds, pki.Member)
+	defer members.CloseIdleConnections()
+	hash := func(ctx context.Context, m fleet.Member, at fleet.Revision) (api.HashReply, error) {
+		return api.Hash.Call(ctx, members, m.Address.Control, api.HashRequest{Identity: history.Record.Identity(m), Revision: at})
+	}
+	if err := v.check(ctx, history.Record, tenant.Endpoints, config, hash); err != nil {
 		v.Problem = err.Error()
 	}
 	v.OK = v.Problem == ""
 	return v, ctx.Err()
 }
 
-func (v *Verification) check(ctx context.Context, record fleet.Cluster, endpoints []string, config *tls.Config) error {
+func (v *Verification) check(ctx context.Context, record fleet.Cluster, endpoints []string, config *tls.Config, hash hasher) error {
 	etcd, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: config, Logger: zap.NewNop()})
 	if err != nil {
 		return err
@@ -96,7 +102,7 @@ func (v *Verification) check(ctx context.Context, record fleet.Cluster, endpoint
 	}
 	v.Read, v.Revision = true, fleet.Revision(read.Header.Revision)
 	for attempt := 1; ; attempt++ {
-		again, err := v.compareVoters(ctx, etcd, record)
+		again, err := v.compareVoters(ctx, etcd, hash, record)
 		if !again || attempt == hashAttempts {
 			return err
 		}
@@ -104,9 +110,12 @@ func (v *Verification) check(ctx context.Context, record fleet.Cluster, endpoint
 	}
 }
 
+// hasher asks a member for its own hash. etcd's HashKV would stop its writes until it had read the database.
+type hasher func(context.Context, fleet.Member, fleet.Revision) (api.HashReply, error)
+
 // compareVoters hashes each voter's keys at one revision. again says that the tenant got in the way.
-func (v *Verification) compareVoters(ctx context.Context, etcd clientv3.Maintenance, record fleet.Cluster) (again bool, err error) {
-	var first *clientv3.HashKVResponse
+func (v *Verification) compareVoters(ctx context.Context, etcd clientv3.Maintenance, hashOf hasher, record fleet.Cluster) (again bool, err error) {
+	var first *api.HashReply
 	var failures []error
 	var answering []fleet.Member
 	v.Agreeing = 0
@@ -129,15 +138,15 @@ func (v *Verification) compareVoters(ctx context.Context, etcd clientv3.Maintena
 	}
 	for _, m := range answering {
 		hashing, cancel := context.WithTimeout(ctx, hashTimeout)
-		hash, err := etcd.HashKV(hashing, m.Address.ClientURL(), int64(v.Revision))
+		hash, err := hashOf(hashing, m, v.Revision)
 		inTime := hashing.Err() == nil
 		cancel()
 		switch {
 		case err != nil:
 			return inTime, fmt.Errorf("%s gave no hash: %w", m.Volume, err)
 		case first == nil:
-			first = hash
-		case hash.CompactRevision != first.CompactRevision:
+			first = &hash
+		case hash.Compacted != first.Compacted:
 			return true, fmt.Errorf("%s is compacted to another revision, so its hash can't be compared", m.Volume)
 		case hash.Hash != first.Hash:
 			return false, fmt.Errorf("the keys of %s and %s differ at revision %d", answering[0].Volume, m.Volume, v.Revision)

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"requorum/internal/api"
 	"requorum/internal/fleet"
 )
 
@@ -25,8 +26,9 @@ func (c copies) Status(_ context.Context, url string) (*clientv3.StatusResponse,
 	return &clientv3.StatusResponse{Header: c.at[url].Header}, nil
 }
 
-func (c copies) HashKV(_ context.Context, url string, _ int64) (*clientv3.HashKVResponse, error) {
-	return c.at[url], nil
+func (c copies) hash(_ context.Context, m fleet.Member, at fleet.Revision) (api.HashReply, error) {
+	held := c.at[m.Address.ClientURL()]
+	return api.HashReply{Hash: held.Hash, Revision: at, Compacted: fleet.Revision(held.CompactRevision)}, nil
 }
 
 func TestOnlyEqualHashesFromEveryVoterPass(t *testing.T) {
@@ -48,7 +50,7 @@ func TestOnlyEqualHashesFromEveryVoterPass(t *testing.T) {
 		}
 		spoil(&record, members)
 		v := Verification{Members: 3}
-		if _, err := v.compareVoters(t.Context(), members, record); problem == "" {
+		if _, err := v.compareVoters(t.Context(), members, members.hash, record); problem == "" {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, problem)

@@ -19,7 +19,7 @@ var (
 	// Bar shuts the member's gate for as long as its process lives. It goes on voting.
 	Bar = rpc.New[fleet.Identity, rpc.None]("member/bar", pki.Operator)
 	// Hash hashes the keys at a revision; at the current one if that is zero.
-	Hash = rpc.New[HashRequest, HashReply]("member/hash", pki.Operator)
+	Hash = rpc.New[HashRequest, HashReply]("member/hash", pki.Operator, pki.Admin)
 	// Ready is the load balancer's probe.
 	Ready = rpc.New[ReadyRequest, bool]("member/ready", pki.Platform)
 )

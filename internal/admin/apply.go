@@ -14,6 +14,7 @@ import (
 	"requorum/internal/fleet"
 	"requorum/internal/ledger"
 	"requorum/internal/orchestrator"
+	"requorum/internal/plan"
 	"requorum/internal/rpc"
 )
 
@@ -33,7 +34,8 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	for _, spec := range req.Specs {
 		specs[spec.Name] = spec
 	}
-	if err := s.checkLayouts(ctx, applied.Created, specs); err != nil || req.DryRun {
+	seats, err := s.layOut(ctx, applied.Created, specs)
+	if err != nil || req.DryRun {
 		return applied, err
 	}
 	if req.Rebalance != nil && *req.Rebalance != s.Store.CachedSettings().Rebalance {
@@ -44,7 +46,7 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	writes, writing := errgroup.WithContext(ctx)
 	writes.SetLimit(applyFanOut)
 	for _, name := range applied.Created {
-		writes.Go(func() error { return s.create(writing, specs[name]) })
+		writes.Go(func() error { return s.create(writing, specs[name], seats[name]) })
 	}
 	for _, name := range applied.Changed {
 		writes.Go(func() error { return s.respecify(writing, specs[name]) })
@@ -56,9 +58,10 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	return applied, nil
 }
 
-func (s *Server) create(ctx context.Context, spec fleet.Spec) error {
-	uid := fleet.ClusterUID(strings.ToLower(rand.Text()))
-	_, err := s.Store.Put(ctx, ledger.Record{Cluster: fleet.NewCluster(uid, spec)}, nil)
+func (s *Server) create(ctx context.Context, spec fleet.Spec, seats []fleet.MachineID) error {
+	c := fleet.NewCluster(fleet.ClusterUID(strings.ToLower(rand.Text())), spec)
+	c.Seats = seats
+	_, err := s.Store.Put(ctx, ledger.Record{Cluster: c}, nil)
 	if fleet.ReasonOf(err) == fleet.Mismatch { // another caller, or another copy of this call, was first
 		return s.respecify(ctx, spec)
 	}
@@ -131,25 +134,32 @@ func checkSpec(spec fleet.Spec) error {
 	return api.CheckName(spec.Name)
 }
 
-// checkLayouts refuses a place that the fleet does not have. The cluster would wait for it forever.
-func (s *Server) checkLayouts(ctx context.Context, created []fleet.ClusterName, specs map[fleet.ClusterName]fleet.Spec) error {
+// layOut seats the new clusters, if any has a layout. It refuses a place that the fleet does not have,
+// for which the cluster would wait forever.
+func (s *Server) layOut(ctx context.Context, created []fleet.ClusterName, specs map[fleet.ClusterName]fleet.Spec) (map[fleet.ClusterName][]fleet.MachineID, error) {
 	wantedBy := map[string]fleet.ClusterName{}
+	var fresh []fleet.Spec
 	for _, name := range created {
+		fresh = append(fresh, specs[name])
 		for _, place := range specs[name].Layout {
 			wantedBy[place] = name
 		}
 	}
 	if len(wantedBy) == 0 {
-		return nil
+		return nil, nil
 	}
 	machines, err := s.Scheduler.Machines(ctx)
 	if err != nil {
-		return fmt.Errorf("asking the scheduler for its machines: %w", err)
+		return nil, fmt.Errorf("asking the scheduler for its machines: %w", err)
 	}
 	for place, name := range wantedBy {
 		if !slices.ContainsFunc(machines, func(m orchestrator.Machine) bool { return m.In(place) }) {
-			return fleet.Refuse(fleet.Invalid, "the layout of %s names %q, and this fleet has no such zone, rack or machine", name, place)
+			return nil, fleet.Refuse(fleet.Invalid, "the layout of %s names %q, and this fleet has no such zone, rack or machine", name, place)
 		}
 	}
-	return nil
+	var existing []fleet.Cluster
+	for _, r := range s.Store.All() {
+		existing = append(existing, r.Cluster)
+	}
+	return plan.Seat(fresh, existing, machines), nil
 }

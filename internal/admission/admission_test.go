@@ -71,3 +71,12 @@ func TestWindowFollowsTheSchedulersRate(t *testing.T) {
 	}
 	require.Greater(t, Window(500), Window(5))
 }
+
+func TestAHeadStartOrdersOneFaultAndReversesItsHedges(t *testing.T) {
+	for class, sign := range map[Class]int{Down: -1, Hedge: 1} {
+		ahead, other := request(class, 0, time.Second, 0), request(class, 0, 2*time.Second, 0)
+		ahead.HeadStart = 2 * time.Second
+		require.Equal(t, sign, ahead.Compare(other, now), class)
+		require.Equal(t, -sign, ahead.Compare(request(class, 0, time.Minute, 0), now), "an earlier fault")
+	}
+}

@@ -48,6 +48,8 @@ type Cluster struct {
 	Origin  Origin    `json:"origin,omitzero"`
 	Members []Member  `json:"members"`
 	Retired []Retired `json:"retired,omitempty"`
+	// Seats are the machines picked for the first members, until those are on record.
+	Seats []MachineID `json:"seats,omitempty"`
 	// MinRevision is the last that an override moved the revision to.
 	MinRevision Revision `json:"minRevision,omitempty"`
 	// Serial is the last number used for a volume or member ID.
@@ -100,6 +102,8 @@ type Member struct {
 	Fresh bool `json:"fresh,omitempty"`
 	// Want is the zone, rack or machine where a fresh volume should go.
 	Want string `json:"want,omitempty"`
+	// Seat is the machine that was picked for a first member, until it has run.
+	Seat MachineID `json:"seat,omitempty"`
 	// Machine, Address and Starts are as of when it last entered the membership or moved.
 	Machine MachineID `json:"machine,omitempty"`
 	Address Address   `json:"address,omitzero"`

@@ -184,11 +184,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 		}
 	}
 	if old.Opened == 0 {
-		layout := make([]string, old.Spec.Members)
-		copy(layout, old.Spec.Layout)
-		for _, want := range layout {
-			p.recruit(want)
-		}
+		p.recruitFirst()
 	} else if origin.Source == "" {
 		p.recruit("")
 	}

@@ -2,10 +2,12 @@ package plan
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/admission"
+	"requorum/internal/fleet"
 	"requorum/internal/orchestrator"
 )
 
@@ -34,4 +36,35 @@ func TestWithNoSoundVolumeAMajorityMustReturn(t *testing.T) {
 	s.next()
 	require.Equal(t, Blocked, s.last.Verdict)
 	require.Equal(t, 3, s.last.Block.Need)
+}
+
+func TestLongBootsGoFirstAndClustersOfThreeLast(t *testing.T) {
+	headStart := func(size int, bytes int64) time.Duration {
+		s := healthy(size)
+		s.kill([]int{2, 3, 4}[:size/2+1]...)
+		s.loseQuorum()
+		s.see(2, func(v *Seen) { v.Bytes = bytes })
+		require.Equal(t, []string{"detach c.2 on m2"}, s.next())
+		return s.last.Steps[0].HeadStart
+	}
+	require.IsIncreasing(t, []time.Duration{headStart(3, 1<<20), headStart(3, 64<<20), headStart(5, 1<<20), headStart(3, 2<<30)})
+}
+
+func TestAClusterThatCannotSpareAVolumeIsRepairedFirst(t *testing.T) {
+	class := func(s *scene) admission.Class {
+		require.NotEmpty(t, s.after(silentGrace))
+		return s.last.Steps[0].Class
+	}
+	offline, lost, two := healthy(3), healthy(3), healthy(3)
+	offline.kill(3)
+	require.Equal(t, admission.NoSpare, class(offline), "its third volume could still testify")
+	lost.kill(3)
+	lost.see(3, func(v *Seen) { v.Where.Status = orchestrator.Gone })
+	require.Equal(t, admission.Fragile, class(lost))
+	two.member(3).Role = fleet.Joining
+	two.kill(3)
+	for n := 1; n <= 2; n++ {
+		two.see(n, func(v *Seen) { v.Member.Membership = two.membership() })
+	}
+	require.Equal(t, admission.Fragile, class(two))
 }

@@ -25,10 +25,10 @@ func (p *planner) bring(m fleet.Member, class admission.Class) {
 	switch {
 	case s.Moving != nil || s.placed():
 	case m.Fresh && s.Where.Version == 0:
-		verb, to = orchestrator.Create, p.choose(m)
+		verb, to = orchestrator.Create, p.destination(m)
 	case s.Where.Status != orchestrator.Available:
 	case s.Where.Machine == "":
-		verb, to = orchestrator.Attach, p.choose(m)
+		verb, to = orchestrator.Attach, p.destination(m)
 	case s.atHand():
 		verb = orchestrator.Start
 	case p.silent(m.Volume) && p.choose(m) != "":

@@ -88,18 +88,29 @@ func Rescue(dirs []string, address string) (Rescued, error) {
 	if err := dir.stageSource(directory(out.Source), fleet.Origin{Log: weight.Source.Disk.Log}, home, member); err != nil {
 		return out, err
 	}
-	for _, d := range out.Disks {
-		if m := d.manifest; m.Member != 0 {
-			m.Seal = m.Seal.merge(seal{Through: out.Generation - 1})
-			if err := directory(d.Path).write(m); err != nil {
-				return out, err
-			}
+	// The first round changes nothing. It finds a disk that is full or read-only before any is sealed,
+	// since no rescue can use the sealed ones again.
+	for _, through := range []fleet.Generation{0, out.Generation - 1} {
+		if err := sealAll(out.Disks, through); err != nil {
+			return out, err
 		}
 	}
 	if err := dir.install(); err != nil {
 		return out, err
 	}
 	return out, dir.write(home.succeed(member))
+}
+
+func sealAll(disks []RescuedDisk, through fleet.Generation) error {
+	for _, d := range disks {
+		if m := d.manifest; m.Member != 0 {
+			m.Seal = m.Seal.merge(seal{Through: through})
+			if err := directory(d.Path).write(m); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func sameFile(a, b string) bool {

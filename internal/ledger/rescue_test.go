@@ -3,10 +3,12 @@ package ledger
 import (
 	"context"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"requorum/internal/fleet"
 	"requorum/internal/orchestrator"
@@ -39,6 +41,28 @@ func TestRescueKeepsWhatOnlyTheOtherDiskHolds(t *testing.T) {
 	b.start(2, 1) // op2 was never sealed, and still has the old generation
 	b.whole()
 	b.holds(append(acknowledged, "missed-by-op0", "alone")...)
+}
+
+// A disk that was mounted read-only, or is full, must not leave the others sealed with no successor.
+func TestARescueThatCannotSealOneDiskCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	b := running(t, 3)
+	b.put(0, "a")
+	b.stop(0, 1, 2)
+	// Even root can't replace a manifest where the name of the new file would be too long.
+	unwritable := t.TempDir()
+	for room := unix.PathMax - len("/etcd/member/snap/db") - 2; len(unwritable) < room; {
+		unwritable += "/" + strings.Repeat("x", min(200, room-len(unwritable)))
+	}
+	require.NoError(t, os.MkdirAll(unwritable, 0o700))
+	require.NoError(t, os.Link(directory(b.configs[2].Dir).manifest(), directory(unwritable).manifest()))
+	_, err := Rescue(append(b.dirs(0, 1), unwritable), "")
+	require.ErrorIs(t, err, unix.ENAMETOOLONG)
+
+	_, err = Rescue(b.dirs(0, 1), "")
+	require.NoError(t, err)
+	b.start(0, 1, 2)
+	b.holds("a")
 }
 
 func TestRescueRefusesAndChangesNothing(t *testing.T) {

@@ -49,6 +49,7 @@ func Run(ctx context.Context, c Config) error {
 	// The process starts after its volume was attached, and after every seal that its generation
 	// rests on. By this time, no proof of quorum from before those counts any more.
 	settled := api.Now().Add(gate.Window)
+	beatWithNeighbours(c.Volume)
 	m, err := open(c)
 	if err != nil {
 		return err

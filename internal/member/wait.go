@@ -2,6 +2,8 @@ package member
 
 import (
 	"context"
+	"hash/crc32"
+	"path/filepath"
 	"time"
 
 	"requorum/internal/api"
@@ -13,11 +15,18 @@ const (
 	choreEvery          = api.FollowEvery
 )
 
-var started = time.Now()
+// phase is where the beat falls on the machine's clock.
+var phase time.Duration
+
+// beatWithNeighbours gives all of a machine's members one beat, so that their agent wakes once to
+// hear them all. The directory stands for the machine, since several may share a host.
+func beatWithNeighbours(volume string) {
+	phase = time.Duration(crc32.ChecksumIEEE([]byte(filepath.Dir(volume))))
+}
 
 // untilChore is the time to the process's next beat. All periodic work shares that beat, because a
 // wake-up costs a quiet member more than the work does.
-func untilChore() time.Duration { return choreEvery - time.Since(started)%choreEvery }
+func untilChore() time.Duration { return choreEvery - (time.Duration(api.Now())+phase)%choreEvery }
 
 // nextChore waits for the beat, and reports false if ctx ended first.
 func nextChore(ctx context.Context) bool { return sleep(ctx, untilChore()) }

@@ -127,7 +127,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	}
 	defer lock.Close()
 	etcddir.UseSmallSegments()
-	tuneRuntime()
+	addCores(0)
 	if err := errors.Join(a.adopt(), a.scan(false)); err != nil {
 		return err
 	}

@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// gcPercent trades a little CPU for a heap that stays near what is live.
-const gcPercent = 50
+// At rest the agent trades a little CPU for a heap that stays near what is live.
+const restingGCPercent, workingGCPercent = 20, 100
 
 // cores gives the agent one core, and another for each volume that it is working on. At rest it
 // wakes some hundred times a second to do very little, and with spare cores most of that cost is
@@ -17,14 +17,14 @@ var cores struct {
 	busy int
 }
 
-func tuneRuntime() {
-	debug.SetGCPercent(gcPercent)
-	addCores(0)
-}
-
 func addCores(n int) {
 	cores.Lock()
 	defer cores.Unlock()
 	cores.busy += n
 	runtime.GOMAXPROCS(min(1+cores.busy, runtime.NumCPU()))
+	if cores.busy > 0 {
+		debug.SetGCPercent(workingGCPercent)
+	} else {
+		debug.SetGCPercent(restingGCPercent)
+	}
 }

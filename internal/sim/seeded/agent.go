@@ -68,7 +68,9 @@ func (m *machine) read(d *disk) fleet.Testimony {
 	switch {
 	case m.owned(d):
 		t.Identity, t.SealedThrough = d.settled().Identity, manifest.SealedThrough
-		t.Disk, t.Fault = d.read()
+		if t.Disk, t.Fault = d.read(); d.damage == damagedPage && m.slot(d).doubted && m.w.mix.scrubs {
+			t.Disk, t.Fault = nil, fleet.Refuse(fleet.Damaged, "a page of the database is corrupt")
+		}
 	case fault != nil && fault.Reason == fleet.Unchecked:
 		t.SealedThrough = 0
 	case fault == nil && t.Identity == fleet.Identity{}:
@@ -96,7 +98,7 @@ func (m *machine) then(d *disk, step string, reply func(*fleet.Refusal), do func
 	s, open, life := m.slot(d), d.files, m.agent
 	s.locked = true
 	m.w.reached(step, d, nil)
-	m.w.after(life, m.w.between(ms, 15*ms), func() {
+	m.w.after(life, m.w.pace(m.w.between(ms, 15*ms)), func() {
 		if s.locked = false; !m.mounts(d) || d.files != open || d.unreadable > 0 {
 			reply(fleet.Refuse(fleet.Unchecked, "the volume was detached, or can't be written"))
 			return
@@ -106,8 +108,9 @@ func (m *machine) then(d *disk, step string, reply func(*fleet.Refusal), do func
 	})
 }
 
-func (m *machine) testify(d *disk, seal fleet.Generation, reply func(fleet.Testimony, *fleet.Refusal)) {
-	if seal != 0 {
+func (m *machine) testify(d *disk, req api.TestifyRequest, reply func(fleet.Testimony, *fleet.Refusal)) {
+	seal := req.Seal
+	if m.slot(d).doubted = m.slot(d).doubted || req.Thorough; seal != 0 {
 		m.fence(d, seal)
 	}
 	refuse := func(refusal *fleet.Refusal) { reply(fleet.Testimony{}, refusal) }
@@ -232,16 +235,18 @@ func (m *machine) run(d *disk, permit api.Permit, known fleet.Floors, reply func
 		p.state, w.processes = d.db, append(w.processes, p)
 		s.supervise(p)
 		w.log("%v starts", p)
-		bootTime := w.between(20*ms, 700*ms)
-		if d.last.Term.Generation() == id.Generation() {
-			bootTime = max(bootTime, gate.Window) // an earlier process of this member may hold a proof
+		bootTime := w.pace(w.between(20*ms, 700*ms))
+		if d.ran == id.Member {
+			bootTime = max(bootTime, gate.Window)
 		}
 		w.after(p.actor, bootTime, func() {
 			defer p.crashOnPanic()
 			if p.files.damage != intact || d.crashing > 0 || !p.writable() {
+				s.doubted = true
 				p.exit("it can't open its data")
 				return
 			}
+			p.files.ran = id.Member
 			p.boot()
 			w.every(p.actor, time.Second, p.keepLease)
 			reply(nil)

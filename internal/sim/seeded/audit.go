@@ -76,7 +76,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 		return
 	}
 	t.progressed = w.now
-	w.log("certificate: %s; origin %+v", cert.Why, cert.Origin)
+	w.log("certificate: %s; from %q to %v, with %v", cert.Why, cert.Origin.Source, cert.Origin.Log.Last, cert.Origin.Memberships)
 	if was.Phase != fleet.Closing {
 		w.breach("close before deciding", "generation %d was %s", was.Generation, was.Phase)
 	}

@@ -35,7 +35,7 @@ const (
 	damagedLog
 	damagedDatabase
 	damagedManifest
-	// damagedPage is deeper than an agent reads. etcd finds it, and crashes, at each boot.
+	// damagedPage is deeper than an agent reads, unless in doubt. etcd crashes on it at each boot.
 	damagedPage
 )
 
@@ -44,6 +44,8 @@ type contents struct {
 	manifest volume.Manifest
 	data
 	damage damage
+	// ran is the member that last booted on it.
+	ran fleet.MemberID
 	// undone is set if storage silently took this copy back in time.
 	undone *undone
 }

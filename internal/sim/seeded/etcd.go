@@ -61,6 +61,9 @@ func (p *process) boot() {
 	p.postponeCampaign()
 	p.w.every(p.actor, tickEvery, p.tick)
 	p.pump()
+	if slices.Equal(p.state.members.Voters(), []fleet.MemberID{p.id.Member}) {
+		p.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(p.id.Member))})
+	}
 }
 
 func (p *process) postponeCampaign() {

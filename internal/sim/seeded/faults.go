@@ -3,6 +3,7 @@ package seeded
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"requorum/internal/fleet"
 )
@@ -19,6 +20,12 @@ var blows = []fault{
 	{"majority dies", onMajority((*world).death)},
 	{"majority paused", onMajority((*world).pauseMachines)},
 	{"majority partitioned", onMajority((*world).isolate)},
+	{"majority partitioned with a busy reader", onMajority(func(w *world, machines []*machine) bool {
+		for _, p := range filter(w.processes, func(p *process) bool { return p.leads() && slices.Contains(machines, p.machine) }) {
+			w.race(p, w.now+4*time.Second)
+		}
+		return w.isolate(machines)
+	})},
 	{"majority alive out of reach", onMajority(func(w *world, machines []*machine) bool {
 		w.partition(machines, w.disksOn(machines))
 		return true

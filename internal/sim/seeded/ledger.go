@@ -63,7 +63,7 @@ func describe(c fleet.Cluster) string {
 		parts = append(parts, "blocked")
 	}
 	if c.Override != nil {
-		parts = append(parts, fmt.Sprintf("override %+v", c.Override.Block))
+		parts = append(parts, fmt.Sprintf("override from %q, or else a backup, to %v", c.Override.Block.Source, c.Override.Block.Guaranteed))
 	}
 	return strings.Join(parts, ", ")
 }

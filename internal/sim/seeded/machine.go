@@ -14,7 +14,8 @@ import (
 const (
 	reportEvery = 500 * ms
 	steadyAfter = 30 * time.Second
-	maxBackOff  = 10 * time.Second
+	// The first restart is immediate. Later ones wait twice as long each, between these bounds.
+	minBackOff, maxBackOff = 250 * ms, 10 * time.Second
 	// crashLimit stands for the shift that would overflow.
 	crashLimit = 16
 )
@@ -43,6 +44,8 @@ type slot struct {
 	// watch is the permit for a restart after a crash.
 	watch   *api.Permit
 	crashes int
+	// doubted is set once there is a reason to read the whole database.
+	doubted bool
 	// fault is why the permit refused was.
 	fault   *fleet.Refusal
 	refused api.Permit
@@ -120,8 +123,11 @@ func (m *machine) ended(p *process) {
 	if watch == nil {
 		return
 	}
-	s.crashes++
-	m.w.after(m.agent, min(60*ms<<min(s.crashes, crashLimit), maxBackOff), func() {
+	backOff := ms
+	if s.crashes++; s.crashes > 1 {
+		backOff = min(minBackOff<<min(s.crashes-2, crashLimit), maxBackOff)
+	}
+	m.w.after(m.agent, backOff, func() {
 		if s.watch == watch {
 			s.watch = nil
 			m.run(s.disk, *watch, nil, func(*fleet.Refusal) {})

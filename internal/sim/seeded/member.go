@@ -2,6 +2,7 @@ package seeded
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -84,7 +85,7 @@ func (p *process) prove(done func()) {
 		if p.state.members.Equal(before) {
 			done()
 		} else {
-			p.barrier(done)
+			p.prove(done)
 		}
 	})
 }
@@ -153,14 +154,15 @@ func (p *process) awaitLearner(id fleet.MemberID, commit fleet.Position, until t
 	case p.w.now >= until:
 		done(false)
 	default:
-		p.w.after(p.actor, catchUpPoll, func() { p.awaitLearner(id, commit, until, done) })
+		p.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(id))}) // the nudge: a reply that it never sent
+		p.w.after(p.actor, p.w.pace(catchUpPoll), func() { p.awaitLearner(id, commit, until, done) })
 	}
 }
 
 // handOver steps down, and only then has the heir campaign.
 func (p *process) handOver(to fleet.MemberID) {
 	p.w.count("hand-over")
-	if !p.stubborn {
+	if slices.Contains(p.state.members.Voters(), to) && !p.stubborn {
 		p.stepDown(to, p.hard.commit, p.w.now+changeTimeout)
 	}
 }

@@ -13,10 +13,13 @@ import (
 )
 
 const (
-	suspectAfter    = 1500 * ms
-	maxLook         = 4 * time.Second
-	lookTimeout     = 700 * ms
-	checkpointEvery = 2 * time.Second
+	suspectAfter = 1500 * ms
+	maxLook      = 4 * time.Second
+	lookTimeout  = 700 * ms
+	// The leader has leaderFirst to prove a quorum, before each follower tries too. A hasty look gives
+	// them all hastyProof.
+	leaderFirst, hastyProof = 100 * ms, 30 * ms
+	checkpointEvery         = 2 * time.Second
 	// The pauses between passes: after progress, while there is work, and while there is none.
 	soon, busyEvery, idleEvery = 30 * ms, 700 * ms, 2500 * ms
 )
@@ -38,6 +41,8 @@ type operator struct {
 	due     time.Duration
 	passing bool
 	said    string
+	// unproved is set if the last look got no proof of a quorum.
+	unproved bool
 }
 
 // notes are what an operator remembers of a volume.
@@ -46,6 +51,8 @@ type notes struct {
 	moving      *orchestrator.Call
 	testimony   *fleet.Testimony
 	testifiedAt time.Time
+	testifiedIn fleet.Generation
+	thorough    bool
 	// witnessed is what the volume really held when it testified, for the checker alone.
 	witnessed     *witnessed
 	rewriteFailed map[fleet.MemberID]*fleet.Refusal
@@ -60,8 +67,8 @@ type pass struct {
 	steady    *process
 	witnessed map[fleet.VolumeID]*witnessed
 	// waiting counts the answers still to come.
-	waiting int
-	decided bool
+	waiting         int
+	proved, decided bool
 }
 
 func (w *world) addOperator() {
@@ -109,6 +116,8 @@ func (n *notes) learn(v orchestrator.Volume) {
 	}
 }
 
+func (o *operator) wakeSoon() { o.wake(o.w.pace(soon)) }
+
 // wake asks for a pass within d.
 func (o *operator) wake(d time.Duration) {
 	due := o.w.now + d
@@ -121,7 +130,7 @@ func (o *operator) wake(d time.Duration) {
 			return
 		}
 		if o.due = 0; o.passing {
-			o.wake(4 * soon)
+			o.wake(o.w.pace(4 * soon))
 		} else {
 			o.begin()
 		}
@@ -157,29 +166,52 @@ func (o *operator) look(p *pass) {
 	for _, r := range p.Cluster.Retired {
 		o.lookAt(p, r.Volume, fleet.Identity{})
 	}
-	// Barriers are most of a run's cost, so the followers are not always asked for one.
-	if leaders := filter(reached, (*process).leads); len(leaders) > 0 && o.w.chance(0.9) {
-		reached = leaders
+	wait, hasty := lookTimeout, o.unproved && o.fewInReach(p)
+	if p.waiting = len(reached); p.waiting == 0 {
+		wait = o.w.latency()
+	} else if hasty {
+		wait = hastyProof
 	}
 	for _, member := range reached {
-		p.waiting++
+		var delay time.Duration
+		if !member.leads() && !hasty {
+			delay = leaderFirst
+		}
+		o.w.after(o.actor, delay, func() { o.askForProof(p, member) })
+	}
+	o.w.after(o.actor, wait, func() { o.decide(p) })
+}
+
+// fewInReach reports whether a majority of the voters are on silent machines, or have left theirs.
+func (o *operator) fewInReach(p *pass) bool {
+	voters := filter(p.Cluster.Members, func(m fleet.Member) bool { return m.Role == fleet.Voter })
+	inReach := filter(voters, func(m fleet.Member) bool {
+		at := o.w.machine(m.Machine)
+		return at != nil && p.Volumes[m.Volume].Where.Machine == m.Machine && !o.silent(at)
+	})
+	return len(inReach) < fleet.Majority(len(voters))
+}
+
+func (o *operator) askForProof(p *pass, member *process) {
+	if p.decided {
+		return
+	}
+	o.w.after(member.actor, 0, func() {
 		member.prove(func() {
 			state := member.look()
 			state.Proved = true
 			o.w.send(member.host, o.actor, func() { o.proved(p, member.id.Volume, state) })
 		})
-	}
-	wait := lookTimeout
-	if p.waiting == 0 {
-		wait = o.w.latency()
-	}
-	o.w.after(o.actor, wait, func() { o.decide(p) })
+	})
 }
 
 // lookAt asks the agent and the member where the scheduler last said that the volume is.
 func (o *operator) lookAt(p *pass, v fleet.VolumeID, id fleet.Identity) (member *process) {
 	w, n := o.w, o.notesOn(v)
 	n.learn(w.listed(v))
+	if n.testifiedIn != p.Cluster.Generation || p.Cluster.Override != nil && !n.thorough {
+		n.testimony = nil
+	}
 	seen := plan.Seen{Where: n.where, Moving: n.moving, Testimony: n.testimony, TestifiedAt: n.testifiedAt, RewriteFailed: n.rewriteFailed[id.Member]}
 	if m := w.machine(n.where.Machine); m != nil && !o.silent(m) && w.answers(o.host, m.agent) {
 		seen.Agent, o.heard[m.host] = m.look(w.volume(v)), w.now
@@ -214,12 +246,18 @@ func (w *world) listening(at fleet.Address, id fleet.Identity) *process {
 }
 
 func (o *operator) proved(p *pass, v fleet.VolumeID, state *api.MemberState) {
-	if seen := p.Volumes[v]; !p.decided && !seen.Member.Proved {
-		seen.Member = state
-		p.Volumes[v] = seen
-		if p.waiting--; p.waiting == 0 {
-			o.decide(p)
-		}
+	seen := p.Volumes[v]
+	if p.decided || seen.Member.Proved {
+		return
+	}
+	seen.Member, p.proved = state, true
+	p.Volumes[v] = seen
+	for _, n := range o.notes {
+		n.testimony = nil // the logs have moved on
+	}
+	// A slow leader's proof often comes together with its followers'.
+	if p.waiting--; p.waiting == 0 || o.w.now-p.began < leaderFirst || o.w.chance(0.5) {
+		o.decide(p)
 	}
 }
 
@@ -243,9 +281,10 @@ func (o *operator) decide(p *pass) {
 	w := o.w
 	if p.decided = true; w.now-p.began > maxLook {
 		o.passing = false
-		o.wake(soon)
+		o.wakeSoon()
 		return
 	}
+	o.unproved = !p.proved
 	p.Now, p.Machines = o.time(), o.machines()
 	p.Chores = w.chores(p)
 	p.Comparison, o.comparison = o.comparison, nil
@@ -269,7 +308,7 @@ func (o *operator) decide(p *pass) {
 			w.judged(o, p, d)
 			p.Cluster = *d.Record
 			w.reached("recorded", nil, o)
-			o.wake(soon)
+			o.wakeSoon()
 		}
 		w.after(o.actor, 0, func() { o.act(p, d) })
 	})

@@ -25,17 +25,36 @@ func (w *world) request() {
 	}
 }
 
+// ask sends a request, and often another soon after its answer, within the window of the last proof.
 func (w *world) ask(p *process, write bool, answered func()) {
+	w.askOnce(p, write, func() {
+		answered()
+		if w.chance(0.3) {
+			w.after(nil, w.between(0, 600*ms), func() { w.ask(p, w.chance(w.mix.writes), func() {}) })
+		}
+	})
+}
+
+func (w *world) askOnce(p *process, write bool, answered func()) {
 	before := w.truth.seen
 	w.after(p.actor, w.latency(), func() {
 		p.serve(write, func(e *entry) {
 			w.answered(p, write, before, e)
 			answered()
-			if w.chance(0.3) { // often enough within the window of the last proof
-				w.after(nil, w.between(0, 600*ms), func() { w.ask(p, w.chance(w.mix.writes), func() {}) })
-			}
 		})
 	})
+}
+
+// race reads from one member, and writes to any of a later generation, as fast as two clients can.
+func (w *world) race(old *process, until time.Duration) {
+	if old.dead || w.now > until {
+		return
+	}
+	if p := pick(w, filter(w.processes, func(p *process) bool { return p.gateOpen() && p.id.Generation() > old.id.Generation() })); p != nil {
+		w.askOnce(p, true, func() {})
+	}
+	w.askOnce(old, false, func() {})
+	w.after(nil, w.between(20*ms, 80*ms), func() { w.race(old, until) })
 }
 
 type backup struct {

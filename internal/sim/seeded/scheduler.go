@@ -40,7 +40,7 @@ func (w *world) listed(id fleet.VolumeID) orchestrator.Volume {
 
 // schedule makes a call. It takes effect whatever becomes of the caller.
 func (w *world) schedule(call orchestrator.Call, reply func(orchestrator.Volume)) {
-	delay := w.between(50*ms, w.mix.moveTime)
+	delay := w.pace(w.between(50*ms, w.mix.moveTime))
 	if w.calm == 0 && w.chance(0.01) {
 		delay = 30 * time.Second
 	}

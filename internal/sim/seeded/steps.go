@@ -39,7 +39,7 @@ func (o *operator) take(p *pass, step plan.Step) {
 				learn()
 			}
 			if delete(o.calls, key); refusal == nil {
-				o.wake(soon)
+				o.wakeSoon()
 			} else {
 				w.log("%s: %v: %v", o.id, step, refusal)
 			}
@@ -55,11 +55,12 @@ func (o *operator) take(p *pass, step plan.Step) {
 	switch {
 	case step.Testify != nil:
 		toAgent(func() {
-			m.testify(d, step.Testify.Seal, func(t fleet.Testimony, refusal *fleet.Refusal) {
+			m.testify(d, *step.Testify, func(t fleet.Testimony, refusal *fleet.Refusal) {
 				held := w.witness(d)
 				answer(refusal, func() {
 					if refusal == nil {
 						n.testimony, n.testifiedAt, n.witnessed = &t, o.time(), held
+						n.testifiedIn, n.thorough = p.Cluster.Generation, step.Testify.Thorough
 					}
 				})
 			})
@@ -89,7 +90,8 @@ func (o *operator) take(p *pass, step plan.Step) {
 
 func (o *operator) schedule(p *pass, step plan.Step, n *notes) {
 	w, call := o.w, step.Call()
-	if m := w.machine(call.Machine); n.moving != nil || call.Verb == orchestrator.Detach && !o.silent(m) {
+	silent := call.Machine != "" && o.silent(w.machine(call.Machine))
+	if n.moving != nil || call.Verb == orchestrator.Detach && !silent || (call.Verb == orchestrator.Attach || call.Verb == orchestrator.Start) && silent {
 		return
 	}
 	if call.Verb == orchestrator.Delete {
@@ -100,7 +102,7 @@ func (o *operator) schedule(p *pass, step plan.Step, n *notes) {
 	settle := func() {
 		if n.moving == &call {
 			n.moving = nil
-			o.wake(soon)
+			o.wakeSoon()
 		}
 	}
 	w.after(o.actor, schedulerTimeout, settle)
@@ -129,7 +131,7 @@ func (o *operator) compare(p *pass, request plan.CompareRequest) {
 		found[m.ID] = api.HashReply{Hash: uint32(e.number) | map[bool]uint32{true: 1 << 31}[member.files.diverged], Revision: request.Revision}
 	}
 	o.comparison = &found
-	o.wake(soon)
+	o.wakeSoon()
 }
 
 // knownFloors are all the floors that survived to this pass, for the checker.

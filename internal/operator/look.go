@@ -31,7 +31,7 @@ type look struct {
 	// thorough waits even for members on machines that are known to be silent, once.
 	thorough bool
 	// hasty is set when the last look waited in vain for a proof, and too few voters are in reach
-	// to give one. This look then gives them only as long as a sound cluster needs.
+	// to give one. This look then gives followers only as long as a sound cluster needs.
 	hasty bool
 	// proved is closed when a member has proved a quorum.
 	proved    chan struct{}
@@ -248,7 +248,7 @@ func (l look) member(ctx context.Context, m fleet.Member, addr string, limit tim
 		}
 	}
 	request.Prove = max(limit-time.Since(began)-agentFirst, leaderFirst)
-	if l.hasty {
+	if l.hasty && state.Leader != m.ID { // a leader may have voters that the record lacks, and a slow disk
 		request.Prove = hastyProof
 	}
 	if proof, err := ask(ctx, request.Prove+agentFirst, api.LookMember, w.o.Members, addr, request); err == nil {

@@ -17,7 +17,7 @@ const (
 	maxLook      = 4 * time.Second
 	lookTimeout  = 700 * ms
 	// The leader has leaderFirst to prove a quorum, before each follower tries too. A hasty look gives
-	// them all hastyProof.
+	// followers only hastyProof.
 	leaderFirst, hastyProof = 100 * ms, 30 * ms
 	checkpointEvery         = 2 * time.Second
 	// The pauses between passes: after progress, while there is work, and while there is none.
@@ -169,7 +169,7 @@ func (o *operator) look(p *pass) {
 	wait, hasty := lookTimeout, o.unproved && o.fewInReach(p)
 	if p.waiting = len(reached); p.waiting == 0 {
 		wait = o.w.latency()
-	} else if hasty {
+	} else if hasty && !slices.ContainsFunc(reached, (*process).leads) {
 		wait = hastyProof
 	}
 	for _, member := range reached {

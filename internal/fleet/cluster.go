@@ -122,6 +122,7 @@ type Member struct {
 // CutOff says that a follower and a leader could not exchange entries.
 type CutOff struct {
 	From MemberID  `json:"from"`
+	Term Term      `json:"term,omitempty"`
 	At   time.Time `json:"at"`
 }
 

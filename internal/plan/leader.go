@@ -101,8 +101,8 @@ func (p *planner) lagsBehind(m, leader fleet.Member) bool {
 }
 
 // cutOff reports whether a voter that is well in itself lags: it can't hear the leader, or can't be
-// heard. The record holds that against one leader only. If the voter is cut off from the next too,
-// the fault is its own, and moving leadership again would only flap.
+// heard. The record holds that against one term of office only. If the voter is cut off from the next
+// leader too, or its vote can't elect one, the fault is its own, and another hand-over would only flap.
 func (p *planner) cutOff(leader fleet.Member) (cutOff bool) {
 	for _, m := range p.members(func(m fleet.Member) bool { return p.lagsBehind(m, leader) }) {
 		s := p.Volumes[m.Volume]
@@ -117,11 +117,11 @@ func (p *planner) cutOff(leader fleet.Member) (cutOff bool) {
 		if p.Now.Sub(p.since(Condition{Name: "cut off", Volume: m.Volume, Progress: [2]uint64{uint64(leader.ID), receiving}})) < cutOffGrace {
 			continue
 		}
-		kept := p.next.Member(m.Volume)
+		kept, term := p.next.Member(m.Volume), p.Volumes[leader.Volume].Member.Term
 		if p.Now.Sub(m.CutOff.At).Abs() > blameLife {
-			kept.CutOff = fleet.CutOff{From: leader.ID, At: p.Now.UTC()}
+			kept.CutOff = fleet.CutOff{From: leader.ID, Term: term, At: p.Now.UTC()}
 		}
-		cutOff = cutOff || kept.CutOff.From == leader.ID
+		cutOff = cutOff || kept.CutOff.From == leader.ID && kept.CutOff.Term == term
 	}
 	return cutOff
 }

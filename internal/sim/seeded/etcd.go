@@ -17,6 +17,8 @@ import (
 const (
 	tickEvery     = 400 * ms
 	electionTicks = 3
+	// keepLog is etcd's releaseDelayAfterSnapshot.
+	keepLog = 30 * time.Second
 )
 
 // etcd is a process's Raft node, with the order of writes that etcd's server gives it.
@@ -37,6 +39,8 @@ type etcd struct {
 	// saving is set while a Ready is in hand, and unblock finishes one that waits for the backend.
 	saving  bool
 	unblock func()
+	// Raft's storage is not compacted while a snapshot is being sent, nor for a while after.
+	keepLogUntil time.Duration
 	// Raft draws its election time-outs from crypto/rand, so the simulation keeps its own.
 	campaignAt time.Duration
 }
@@ -182,7 +186,9 @@ func (p *process) syncLog(snapshot bool) {
 		f.base, f.db = p.entries[0], p.state
 	} else if p.applied > f.base.Index+p.w.mix.logLength && f.last.holds(p.state) {
 		f.db, f.base = p.state, f.last.at(min(p.applied-p.w.mix.logLength/2, f.commit))
-		p.entries = p.entries[f.base.Index-p.entries[0].Index:]
+		if p.w.now >= p.keepLogUntil {
+			p.entries = p.entries[f.base.Index-p.entries[0].Index:]
+		}
 	}
 }
 
@@ -259,8 +265,11 @@ func (p *process) transmit(messages []*pb.Message) {
 		}
 		if m.GetType() == pb.MsgSnap {
 			if delay = w.between(10*ms, time.Second); w.upkeep.copyTime != 0 && arrives && !to.votes() {
-				delay, w.upkeep.copyTime = w.upkeep.copyTime, 0
+				delay = w.upkeep.copyTime
 				to.receiving, to.copyTime = w.now, delay
+			}
+			if arrives {
+				p.keepLogUntil = max(p.keepLogUntil, w.now+delay+keepLog)
 			}
 			status := map[bool]raft.SnapshotStatus{true: raft.SnapshotFinish, false: raft.SnapshotFailure}[arrives]
 			w.after(p.actor, delay, func() { p.node.ReportSnapshot(m.GetTo(), status) })

@@ -15,9 +15,11 @@ import (
 type upkeep struct {
 	rebalance bool
 	drained   [firstOperator]int
-	// copyTime, unless zero, is how long the next snapshot takes to arrive.
+	// copyTime, unless zero, is how long each snapshot takes to reach a learner.
 	copyTime time.Duration
-	leader   fleet.MemberID
+	// leader is the last member to be elected, and electedAt is when, unless it has been elected again.
+	leader    fleet.MemberID
+	electedAt time.Duration
 }
 
 // health is what can be amiss with a running member, short of a crash.
@@ -68,11 +70,18 @@ func (p *process) received() int64 {
 	return min(p.w.now-p.receiving, p.copyTime).Milliseconds()
 }
 
+// tookOffice counts every election, except that a new leader may be elected once more straight away:
+// a rival from the same election can still depose it.
 func (p *process) tookOffice() {
-	if clear(p.commits[:]); p.w.upkeep.leader != p.id.Member {
-		p.w.upkeep.leader = p.id.Member
-		p.w.count("leaders")
+	const settling = 3 * time.Second
+	clear(p.commits[:])
+	u := &p.w.upkeep
+	if u.leader == p.id.Member && u.electedAt != 0 && p.w.now-u.electedAt < settling {
+		u.electedAt = 0
+		return
 	}
+	u.leader, u.electedAt = p.id.Member, p.w.now
+	p.w.count("leaders")
 }
 
 // laggards are the voters that have not acknowledged what this leader had committed a second ago.

@@ -50,12 +50,14 @@ func (w *ward) within(limit time.Duration, what string, holds func() bool, then 
 
 func (w *ward) settled() bool { return w.whole() && w.ledger.record.IsVerified() }
 
+func (w *ward) recruits() int { return int(w.ledger.record.Serial - w.serial) }
+
 func (w *ward) has(p *process) bool { return w.ledger.record.Member(p.id.Volume) != nil }
 
 // heals ends the run once the cluster is whole again, with so many new members and without some old ones.
 func (w *ward) heals(recruits int, gone ...*process) {
 	w.within(calmLimit, "it is whole", func() bool { return w.settled() && !slices.ContainsFunc(gone, w.has) }, func() {
-		n := int(w.ledger.record.Serial - w.serial)
+		n := w.recruits()
 		w.expect(n == recruits, fmt.Sprintf("%d members were recruited, not %d", n, recruits))
 		w.end("healed")
 	})
@@ -151,6 +153,17 @@ var ailments = map[string]func(*ward){
 			w.heals(2, w.follower, learner)
 		})
 	},
+	"a learner's machine is cut off from its peers": func(w *ward) {
+		w.upkeep.copyTime = 3 * time.Second
+		evict(w.world, aim{disk: w.follower.disk})
+		w.newcomer(func(learner *process) {
+			for _, p := range filter(w.processes, func(p *process) bool { return p.host != learner.host }) {
+				w.cut(learner, p)
+				w.cut(p, learner)
+			}
+			w.heals(2, w.follower, learner)
+		})
+	},
 	"a copy takes three minutes": func(w *ward) {
 		w.upkeep.copyTime = 3 * time.Minute
 		evict(w.world, aim{disk: w.follower.disk})
@@ -169,28 +182,16 @@ var ailments = map[string]func(*ward){
 	},
 	"a machine is drained": func(w *ward) { w.upkeep.drained[w.leader.host]++; w.heals(1, w.leader) },
 	"a zone dies and returns": func(w *ward) {
-		w.upkeep.rebalance = true
-		zone := filter(w.machines, func(m *machine) bool { return m.Zone == w.leader.machine.Zone })
-		for _, m := range zone {
-			m.powerOff()
-		}
+		zone := w.killZone()
 		moved := func() bool {
 			return w.now-w.began > aftermath && w.settled() && len(w.disksOn(zone)) == 0
 		}
-		w.within(calmLimit, "it is whole without the zone", moved, func() {
-			// Racing operators may have put two volumes on one machine, which has cost a move already.
-			w.serial = w.ledger.record.Serial
-			for _, m := range zone {
-				m.powerOn()
-			}
-			w.after(nil, 2*aftermath, func() {
-				held := map[string]int{}
-				for _, d := range w.memberDisks() {
-					held[d.on.Zone]++
-					w.expect(held[d.on.Zone] < fleet.Majority(w.mix.members), d.on.Zone+" holds a majority")
-				}
-				w.heals(1)
-			})
+		w.within(calmLimit, "it is whole without the zone", moved, func() { w.reviveZone(zone, func() { w.heals(1) }) })
+	},
+	"a zone returns whether or not its members have left": func(w *ward) {
+		zone := w.killZone()
+		w.after(nil, aftermath, func() {
+			w.reviveZone(zone, func() { w.heals(min(1, w.recruits())) })
 		})
 	},
 	"the quota changes": func(w *ward) {
@@ -204,6 +205,34 @@ var ailments = map[string]func(*ward){
 			w.heals(0)
 		})
 	},
+}
+
+func (w *ward) killZone() []*machine {
+	w.upkeep.rebalance = true
+	zone := filter(w.machines, func(m *machine) bool { return m.Zone == w.leader.machine.Zone })
+	for _, m := range zone {
+		m.powerOff()
+	}
+	return zone
+}
+
+// reviveZone expects that in the end no zone holds a majority. Recruits are counted afresh from now.
+func (w *ward) reviveZone(zone []*machine, then func()) {
+	// Volumes move as themselves, but racing operators may have put two on one machine.
+	allowed := map[bool]int{true: 1}[w.mix.racing]
+	w.expect(w.recruits() <= allowed, fmt.Sprintf("%d members were recruited while the zone was away", w.recruits()))
+	w.serial = w.ledger.record.Serial
+	for _, m := range zone {
+		m.powerOn()
+	}
+	w.after(nil, 2*aftermath, func() {
+		held := map[string]int{}
+		for _, d := range w.memberDisks() {
+			held[d.on.Zone]++
+			w.expect(held[d.on.Zone] < fleet.Majority(w.mix.members), d.on.Zone+" holds a majority")
+		}
+		then()
+	})
 }
 
 func stubbornLeader(w *ward) {

@@ -68,3 +68,26 @@ func TestAClusterThatCannotSpareAVolumeIsRepairedFirst(t *testing.T) {
 	}
 	require.Equal(t, admission.Fragile, class(two))
 }
+
+func TestNothingIsBuiltOnAVolumeThatIsBeingDetached(t *testing.T) {
+	s := healthy(3)
+	s.kill(2, 3)
+	s.loseQuorum()
+	s.machine(2, func(m *Machine) { m.Silent = false })
+	s.arrive(2, 2)
+	s.see(2, func(v *Seen) {
+		v.Agent.Address, v.Moving = address(2), &orchestrator.Call{Verb: orchestrator.Detach, Volume: vol(2), Machine: machineID(2)}
+	})
+	require.Equal(t, []string{"detach c.3 on m3"}, s.after(hedgeDelay))
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+}
+
+func TestAVolumeIsNotDrawnBackToItsFirstPlace(t *testing.T) {
+	s := healthy(3)
+	s.machine(4, func(m *Machine) { m.Zone, m.Rack = "z1", "r1" })
+	s.machine(3, func(m *Machine) { m.Zone, m.Rack, m.Drained = "z1", "r1", true })
+	s.member(3).Want = "r1"
+	s.next()
+	s.see(3, func(v *Seen) { *v = Seen{Where: orchestrator.Volume{Version: 2, Status: orchestrator.Available}} })
+	require.Equal(t, []string{"attach c.3 on m5"}, s.next())
+}

@@ -48,7 +48,8 @@ func (p *planner) note(m *fleet.Member) {
 		p.next.Verified = slices.DeleteFunc(slices.Clone(p.next.Verified), func(id fleet.MemberID) bool { return id == m.ID })
 	}
 	m.Machine, m.Address, m.Starts, m.Fresh = s.Where.Machine, s.Agent.Address, max(m.Starts, s.Agent.Starts), false
-	m.Seat = ""
+	// The layout is only where it starts. A volume that had to leave must not be drawn back there.
+	m.Want, m.Seat = "", ""
 }
 
 // changeMembership records the next membership change and asks the leader for it (rule 9). A later

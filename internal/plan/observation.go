@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"maps"
 	"time"
 
 	"requorum/internal/api"
@@ -81,6 +82,19 @@ type Seen struct {
 	Moving *orchestrator.Call
 	// RewriteFailed is why the last rewrite for the member's current ID failed.
 	RewriteFailed *fleet.Refusal
+}
+
+// withoutLeaving leaves out what an agent says of a volume that is being detached. Its machine has
+// come back, but the call can't be withdrawn, and would take down whatever was built on the volume.
+func withoutLeaving(volumes map[fleet.VolumeID]Seen) map[fleet.VolumeID]Seen {
+	volumes = maps.Clone(volumes)
+	for v, s := range volumes {
+		if s.Moving != nil && s.Moving.Verb == orchestrator.Detach {
+			s.Agent = nil
+			volumes[v] = s
+		}
+	}
+	return volumes
 }
 
 // atHand reports whether an agent can read the volume now.

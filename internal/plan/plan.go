@@ -26,6 +26,7 @@ type planner struct {
 
 // Next decides what to do about a cluster.
 func Next(o Observation, memory Memory) Decision {
+	o.Volumes = withoutLeaving(o.Volumes)
 	p := &planner{
 		Observation: o, before: memory, next: o.Cluster.Clone(), bound: map[fleet.VolumeID]fleet.MachineID{},
 		out: Decision{Memory: Memory{}, Verdict: Recover, Problems: map[fleet.VolumeID]*fleet.Refusal{}},

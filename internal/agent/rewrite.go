@@ -107,7 +107,7 @@ func (a *agent) mayRewrite(s *slot, m volume.Manifest, req api.RewriteRequest) (
 
 func (a *agent) rewriteData(s *slot, lock *volume.Lock, req api.RewriteRequest) error {
 	target := etcddir.Target{
-		Kind: req.Kind, IDs: idsOf(req.To), Generation: req.To.Generation(),
+		Kind: req.Kind, IDs: etcddir.IDsOf(req.To), Generation: req.To.Generation(),
 		Name: string(s.id), PeerURL: req.PeerURL, Origin: req.Origin, KeepFrom: req.KeepFrom, Exact: req.Exact,
 	}
 	if req.Kind == api.AsSource && req.Origin.Backup != nil {

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"time"
@@ -11,13 +10,6 @@ import (
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
 	"requorum/internal/volume"
-)
-
-const (
-	// lockPatience is how long to wait for a lock that some other process holds, such as a member
-	// that the last agent killed just before it died itself.
-	lockPatience = time.Second
-	lockRetry    = 10 * time.Millisecond
 )
 
 func (a *agent) testify(ctx context.Context, req api.TestifyRequest) (fleet.Testimony, error) {
@@ -194,12 +186,8 @@ func (a *agent) read(s *slot, m volume.Manifest) fleet.Testimony {
 	return t
 }
 
-func idsOf(id fleet.Identity) etcddir.IDs {
-	return etcddir.IDs{Cluster: id.UID.EtcdClusterID(id.Generation()), Member: id.Member}
-}
-
 func sameOwner(id fleet.Identity, log etcddir.IDs) *fleet.Refusal {
-	if want := idsOf(id); log != want {
+	if want := etcddir.IDsOf(id); log != want {
 		return fleet.Refuse(fleet.Foreign, "the log on volume %s is that of member %s of etcd cluster %x, and its manifest says %s of %x",
 			id.Volume, log.Member, log.Cluster, want.Member, want.Cluster)
 	}
@@ -216,56 +204,4 @@ func hasData(dir string) (bool, error) {
 		return reason != fleet.Empty, nil
 	}
 	return true, err
-}
-
-// lockSettled takes the volume's lock and returns its manifest, after ending any rewrite that was
-// interrupted.
-func (a *agent) lockSettled(s *slot) (*volume.Lock, volume.Manifest, error) {
-	lock, err := volume.TryLock(s.dir)
-	for began := time.Now(); fleet.ReasonOf(err) == fleet.Busy; lock, err = volume.TryLock(s.dir) {
-		if time.Since(began) > lockPatience {
-			return nil, volume.Manifest{}, fleet.Refuse(fleet.Unchecked, "a process that this agent does not watch holds the lock of volume %s", s.id)
-		}
-		time.Sleep(lockRetry)
-	}
-	if err != nil {
-		return nil, volume.Manifest{}, err
-	}
-	m, err := settleDurably(s.dir, lock)
-	if err != nil {
-		lock.Release()
-		return nil, m, err
-	}
-	return lock, m, nil
-}
-
-func settleDurably(dir string, lock *volume.Lock) (volume.Manifest, error) {
-	found, refusal := readManifest(dir)
-	if refusal != nil {
-		return found, refusal
-	}
-	m, err := settle(dir, found)
-	if err != nil || m == found {
-		return m, errors.Join(err, lock.Attached())
-	}
-	// The rewrite may have died between its swap and its sync, and the manifest must not get ahead.
-	if err := etcddir.EndRewrite(volume.DataDir(dir)); err != nil {
-		return m, err
-	}
-	return m, lock.Write(m)
-}
-
-// settle asks the log whether a pending rewrite took effect.
-func settle(dir string, m volume.Manifest) (volume.Manifest, error) {
-	if m.Becoming == (fleet.Identity{}) {
-		return m, nil
-	}
-	owner, err := etcddir.Owner(volume.DataDir(dir))
-	if err != nil && fleet.ReasonOf(err) == "" {
-		return m, err
-	}
-	if owner != idsOf(m.Becoming) {
-		return m.Settle(0), nil
-	}
-	return m.Settle(owner.Member), nil
 }

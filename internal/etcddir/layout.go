@@ -36,6 +36,9 @@ type IDs struct {
 	Member  fleet.MemberID
 }
 
+// IDsOf returns those of a fleet's member.
+func IDsOf(id fleet.Identity) IDs { return IDs{id.UID.EtcdClusterID(id.Generation()), id.Member} }
+
 // memberDir is the directory, inside a data directory, that holds all of etcd's files.
 type memberDir string
 
@@ -116,3 +119,10 @@ func release(f *os.File) { _ = f.Close() }
 func damaged(format string, args ...any) error { return fleet.Refuse(fleet.Damaged, format, args...) }
 
 func isDamage(err error) bool { return fleet.ReasonOf(err) == fleet.Damaged }
+
+func ignore(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
+}

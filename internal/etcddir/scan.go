@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -109,6 +110,19 @@ func (m memberDir) entries(l fleet.Log, visit func(e entry, raw []byte) error) e
 		}
 	}
 	return fmt.Errorf("entry %d left the log in %s while it was being read", next, m)
+}
+
+// Checksum covers the entries of a directory's log l from after one index up to another. Stock etcd
+// can give two histories one cluster ID and the same terms, and then only their entries differ.
+func Checksum(dataDir string, l fleet.Log, above, through fleet.Index) (sum uint32, err error) {
+	base, _ := l.At(above)
+	part := after(l, base)
+	part.Last, _ = l.At(through)
+	err = locate(dataDir).entries(part, func(e entry, _ []byte) error {
+		sum = crc32.Update(sum, castagnoli, e.payload)
+		return nil
+	})
+	return sum, err
 }
 
 // Owner returns the IDs in the log's metadata, which a rewrite changes atomically with all the rest.

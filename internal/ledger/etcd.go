@@ -41,8 +41,7 @@ const uid fleet.ClusterUID = "ledger"
 var useSmallSegments = sync.OnceFunc(etcddir.UseSmallSegments)
 
 func target(kind api.RewriteKind, member fleet.MemberID) etcddir.Target {
-	g := member.Generation()
-	return etcddir.Target{Kind: kind, IDs: etcddir.IDs{Cluster: uid.EtcdClusterID(g), Member: member}, Generation: g}
+	return etcddir.Target{Kind: kind, IDs: etcddir.IDsOf(fleet.Identity{UID: uid, Member: member}), Generation: member.Generation()}
 }
 
 func leads(server *etcdserver.EtcdServer) bool { return server.Leader() == server.MemberID() }

@@ -174,13 +174,14 @@ func (h *host) routes() *http.ServeMux {
 	mux := http.NewServeMux()
 	h.serveVolumes(mux)
 	wire.Inflict.Handle(mux, h.inflict)
+	started := time.Now().UnixNano()
 	wire.Poll.Handle(mux, func(_ context.Context, limits *world.Limits) (wire.HostState, error) {
 		if limits != nil {
 			h.limits.Store(limits)
 		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		return wire.HostState{Conditions: maps.Clone(h.conditions), Exits: maps.Clone(h.exits), BytesCopied: h.copies.bytes.Load()}, nil
+		return wire.HostState{Conditions: maps.Clone(h.conditions), Exits: maps.Clone(h.exits), BytesCopied: h.copies.bytes.Load(), Started: started}, nil
 	})
 	wire.Ps.Handle(mux, func(context.Context, rpc.None) ([]proc.Process, error) {
 		all, err := proc.List(h.Site)

@@ -66,6 +66,7 @@ func (s *scheduler) poll(ctx context.Context, h *hostView) {
 	s.mu.Lock()
 	wasLost, was := h.lost, h.state.Conditions
 	if err == nil {
+		s.counters.BytesCopied += copiedSince(h.state, state)
 		h.heard, h.state = time.Now(), state
 	}
 	if h.lost = time.Since(h.heard) >= lostAfter; h.lost != wasLost {
@@ -84,6 +85,14 @@ func (s *scheduler) poll(ctx context.Context, h *hostView) {
 			}
 		}()
 	}
+}
+
+// copiedSince is what a host has copied between two answers. One that restarts counts from zero.
+func copiedSince(before, now wire.HostState) int64 {
+	if now.Started != before.Started {
+		return now.BytesCopied
+	}
+	return now.BytesCopied - before.BytesCopied
 }
 
 // markLost marks as Gone the volumes that a fault destroyed, unless they changed after the question.

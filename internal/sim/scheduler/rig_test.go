@@ -38,6 +38,8 @@ type rig struct {
 	places     map[string]string // "host volume" to a machine, or "" for the shelf
 	conditions map[string]wire.Condition
 	cut        map[string]bool
+	// copied and started are what each host says of its copies.
+	copied, started int64
 	// loseReply has a call take effect once without its reply arriving.
 	loseReply string
 }
@@ -103,7 +105,7 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	silent := func(m wire.Move) bool { return r.conditions[string(m.Machine)].Silent() }
 	wire.Poll.Handle(mux, func(context.Context, *world.Limits) (wire.HostState, error) {
-		return wire.HostState{Conditions: r.conditions}, nil
+		return wire.HostState{Conditions: r.conditions, BytesCopied: r.copied, Started: r.started}, nil
 	})
 	wire.Detach.Handle(mux, func(_ context.Context, m wire.Move) (rpc.None, error) {
 		return rpc.None{}, step(m, r.conditions[string(m.Machine)].Unreachable, host, "")

@@ -191,9 +191,6 @@ func (s *scheduler) count(context.Context, rpc.None) (wire.SchedulerState, error
 	defer s.mu.Unlock()
 	c := s.counters
 	c.Calls, c.Refusals = maps.Clone(c.Calls), maps.Clone(c.Refusals)
-	for _, h := range s.hosts {
-		c.BytesCopied += h.state.BytesCopied
-	}
 	return wire.SchedulerState{Enforced: s.journal.meta.Enforced, Counters: c}, nil
 }
 

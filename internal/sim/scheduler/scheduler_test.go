@@ -353,3 +353,14 @@ func TestAGatewayHearsOnlyOfItsOwnSharesChanges(t *testing.T) {
 		require.Equal(t, []wire.Route{{Cluster: "d", Listen: "g1:101", Members: []fleet.Address{placed.Address}}}, news.Routes)
 	})
 }
+
+func TestCopiesStayCountedWhenAHostRestarts(t *testing.T) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
+		r.hostsDo(func() { r.copied = 100 })
+		r.hostsDo(func() { r.copied = 150 })
+		r.hostsDo(func() { r.copied, r.started = 20, 1 })
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.EqualValues(t, 3*170, r.counters.BytesCopied)
+	})
+}

@@ -60,8 +60,10 @@ type HostState struct {
 	Conditions map[string]Condition `json:"conditions,omitempty"`
 	// Exits counts, by the name of its log, each process's exits that no fault caused.
 	Exits map[string]int `json:"exits,omitempty"`
-	// BytesCopied is the size of the snapshots that its members have received from their peers.
+	// BytesCopied is the size of the snapshots that its members have received from their peers since
+	// Started, in nanoseconds of its own clock.
 	BytesCopied int64 `json:"bytesCopied,omitempty"`
+	Started     int64 `json:"started"`
 }
 
 // Condition is what has been done to a machine. The zero value is a healthy one.

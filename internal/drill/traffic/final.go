@@ -111,22 +111,31 @@ func (t *Tenant) ReadFinal(ctx context.Context) (*history.Final, error) {
 
 // replay reads the cluster's own log of writes, from as far back as it goes.
 func (t *Tenant) replay(ctx context.Context, final *history.Final, end fleet.Revision) error {
-	last := final.BaseRevision
-	_, err := persist(ctx, func(ctx context.Context) (struct{}, error) {
-		for reply := range t.Client.Watch(ctx, t.prefix, clientv3.WithPrefix(), clientv3.WithRev(int64(last+1))) {
-			if reply.CompactRevision != 0 {
-				last = fleet.Revision(reply.CompactRevision)
-				final.BaseRevision, final.Log = last, nil
-			}
-			for _, e := range t.events(reply) {
-				if final.Log, last = append(final.Log, e), e.Revision; last >= end {
-					return struct{}{}, nil
+	for last := final.BaseRevision; last < end; {
+		// A long log takes many attempts. Only one that brings nothing has failed.
+		_, err := persist(ctx, func(ctx context.Context) (struct{}, error) {
+			from := last
+			for reply := range t.Client.Watch(ctx, t.prefix, clientv3.WithPrefix(), clientv3.WithRev(int64(last+1))) {
+				if reply.CompactRevision != 0 {
+					last = fleet.Revision(reply.CompactRevision)
+					final.BaseRevision, final.Log = last, nil
+				}
+				for _, e := range t.events(reply) {
+					if final.Log, last = append(final.Log, e), e.Revision; last >= end {
+						return struct{}{}, nil
+					}
 				}
 			}
+			if last > from && last < end {
+				return struct{}{}, nil
+			}
+			return struct{}{}, fmt.Errorf("the watch ended at revision %d of %d", last, end)
+		})
+		if err != nil {
+			return err
 		}
-		return struct{}{}, fmt.Errorf("the watch ended at revision %d of %d", last, end)
-	})
-	return err
+	}
+	return nil
 }
 
 func (t *Tenant) list(ctx context.Context, at fleet.Revision) (map[string]history.Cell, error) {

@@ -79,6 +79,10 @@ func (p *planner) keepFrom() fleet.Index {
 func (p *planner) run(m fleet.Member, class admission.Class) {
 	s, id := p.Volumes[m.Volume], p.Cluster.Identity(m)
 	if s.placed() && !s.Agent.Running && s.Agent.Identity == id && s.Agent.Fault == nil && s.Agent.SealedThrough < id.Generation() {
+		if p.unbornSource(m) {
+			// It commits alone, so the ledger must know first. Wiped, it would be made again under this ID.
+			p.next.Member(m.Volume).Fresh = false
+		}
 		p.do(m.Volume, class, Step{Run: &api.Permit{Identity: id, Starts: s.Agent.Starts, Floor: p.floor(m), Tuning: p.Cluster.Spec.Tuning}})
 	}
 }

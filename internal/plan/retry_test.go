@@ -67,3 +67,15 @@ func TestACrashingSourceThatItsAgentGaveUpOnIsAbandoned(t *testing.T) {
 	s.next()
 	require.Equal(t, fleet.Closing, s.Cluster.Phase)
 }
+
+func TestANewClustersSourceIsNeverMadeTwice(t *testing.T) {
+	s := healthy(1)
+	s.Cluster.Opened, s.Cluster.Phase, s.Cluster.Origin.Source = 0, fleet.Opening, vol(1)
+	s.member(1).Fresh, s.member(1).Starts = true, 0
+	s.see(1, func(v *Seen) { v.Member, v.Agent.Running, v.Agent.Starts = nil, false, 0 })
+	require.Contains(t, s.next(), "run c.1 on m1")
+
+	s.see(1, func(v *Seen) { v.Agent.Identity = fleet.Identity{} })
+	require.NotContains(t, s.next(), "rewrite c.1 as source on m1")
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}

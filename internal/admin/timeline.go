@@ -11,6 +11,8 @@ import (
 
 const (
 	sampleEvery = time.Second
+	// sampleRest is how many times as long as a sample took the next one waits, in a large fleet.
+	sampleRest, maxSampleRest = 30, 10 * time.Second
 	// maxSamples bounds the timeline. Only changes are kept, so it can reach far back.
 	maxSamples = 1800
 	// rateWindow is how much recent progress an estimate rests on, and leastSpan is the least.
@@ -34,15 +36,16 @@ type progress struct {
 
 // Sample keeps the timeline until ctx ends.
 func (s *Server) Sample(ctx context.Context) {
-	for tick := time.Tick(sampleEvery); ; {
+	for rest := sampleEvery; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case now := <-tick:
+		case now := <-time.After(rest):
 			view, err := s.overview()
 			if s.idle.Store(!slices.Contains(view.Operators, view.Operator)); err == nil {
 				s.timeline.add(view, now)
 			}
+			rest = min(max(sampleEvery, sampleRest*time.Since(now)), maxSampleRest)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -9,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -21,22 +21,56 @@ import (
 func (s *Store) Cached(name fleet.ClusterName) (Record, bool) {
 	s.cache.mu.RLock()
 	defer s.cache.mu.RUnlock()
-	r, ok := s.cache.records[name]
-	r.Cluster = r.Clone()
-	return r, ok
+	if r := s.cache.records[name]; r != nil {
+		return Record{r.Clone(), r.Version}, true
+	}
+	return Record{}, false
 }
 
 // All returns the cached records, by name.
 func (s *Store) All() []Record {
-	s.cache.mu.RLock()
-	all := slices.AppendSeq(make([]Record, 0, len(s.cache.records)), maps.Values(s.cache.records))
-	s.cache.mu.RUnlock()
-	for i := range all {
-		all[i].Cluster = all[i].Clone()
+	all := []Record{}
+	for r := range s.Each {
+		all = append(all, Record{r.Clone(), r.Version})
 	}
-	slices.SortFunc(all, func(a, b Record) int { return cmp.Compare(a.Spec.Name, b.Spec.Name) })
 	return all
 }
+
+// Each visits the cached records by name, without copying them. They must not be changed.
+func (s *Store) Each(yield func(*Record) bool) {
+	for _, name := range s.cache.sortedNames() {
+		s.cache.mu.RLock()
+		r := s.cache.records[name]
+		s.cache.mu.RUnlock()
+		if r != nil && !yield(r) {
+			return
+		}
+	}
+}
+
+func (c *cache) sortedNames() []fleet.ClusterName {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.names == nil {
+		c.names = slices.Sorted(maps.Keys(c.records))
+	}
+	return c.names
+}
+
+// Fresh is Get for a caller that treats the record as it does a cached one. It decodes nothing.
+func (s *Store) Fresh(ctx context.Context, name fleet.ClusterName) (Record, error) {
+	if err := s.Sync(ctx); err != nil {
+		return Record{}, err
+	}
+	r, ok := s.Cached(name)
+	if !ok {
+		return s.Get(ctx, name) // deleted, or the cache has been emptied since
+	}
+	return r, nil
+}
+
+// Loads counts the times that the cache was loaded anew. In between, its records only go forward.
+func (s *Store) Loads() int64 { return s.cache.loads.Load() }
 
 // CachedSettings returns the settings as the replica last applied them.
 func (s *Store) CachedSettings() fleet.Settings {
@@ -88,8 +122,11 @@ func (s *Store) sync(ctx context.Context) error {
 type cache struct {
 	mu sync.RWMutex
 	// ready is closed while source is set.
-	ready    chan struct{}
-	records  map[fleet.ClusterName]Record
+	ready   chan struct{}
+	records map[fleet.ClusterName]*Record
+	// names has their keys in order, or is nil. It is replaced, never changed.
+	names    []fleet.ClusterName
+	loads    atomic.Int64
 	opened   map[fleet.ClusterUID]fleet.Generation
 	settings fleet.Settings
 	// The cache is as source had it at revision. advanced is closed and replaced when that changes.
@@ -102,7 +139,7 @@ type cache struct {
 func newCache() *cache {
 	return &cache{
 		ready: make(chan struct{}), advanced: make(chan struct{}),
-		records: map[fleet.ClusterName]Record{}, opened: map[fleet.ClusterUID]fleet.Generation{},
+		records: map[fleet.ClusterName]*Record{}, opened: map[fleet.ClusterUID]fleet.Generation{},
 	}
 }
 
@@ -185,6 +222,7 @@ func (c *cache) load(ctx context.Context, server *etcdserver.EtcdServer) (int64,
 	for _, kv := range append(clusters.Kvs, settings.Kvs...) {
 		events = append(events, &mvccpb.Event{Kv: kv})
 	}
+	defer c.loads.Add(1)
 	return at.Revision, c.apply(server, events, at.Revision)
 }
 
@@ -228,10 +266,17 @@ func (c *cache) apply(source *etcdserver.EtcdServer, events []*mvccpb.Event, rev
 
 	c.mu.Lock()
 	for name, r := range changed {
-		delete(c.opened, c.records[name].UID)
-		delete(c.records, name)
+		old := c.records[name]
+		if old != nil {
+			delete(c.opened, old.UID)
+		}
 		if r != nil {
-			c.records[name], c.opened[r.UID] = *r, r.Opened
+			c.records[name], c.opened[r.UID] = r, r.Opened
+		} else {
+			delete(c.records, name)
+		}
+		if old == nil || r == nil {
+			c.names = nil
 		}
 	}
 	if settings != nil {

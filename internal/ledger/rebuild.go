@@ -252,7 +252,7 @@ func (c *cache) unproved() map[fleet.ClusterName]Record {
 	held := map[fleet.ClusterName]Record{}
 	for name, r := range c.records {
 		if r.Unproved != nil && !r.Pause.Active(time.Now()) && !c.settings.Pause.Active(time.Now()) {
-			held[name] = r
+			held[name] = *r
 		}
 	}
 	return held

@@ -73,7 +73,7 @@ func (o *Operator) checkpointFloors(ctx context.Context) {
 	var before map[fleet.ClusterUID]fleet.ClusterName
 	every(ctx, checkpointEvery, func() {
 		batch, now := map[fleet.ClusterUID]fleet.Floors{}, map[fleet.ClusterUID]fleet.ClusterName{}
-		for _, r := range o.store.All() {
+		for r := range o.store.Each {
 			now[r.UID] = r.Spec.Name
 			delete(before, r.UID)
 			if o.hints.pruneFloors(r.Cluster); o.peers.owner(r.Spec.Name) == o.id {

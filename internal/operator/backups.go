@@ -87,7 +87,7 @@ func (o *Operator) keepBackups(ctx context.Context) {
 // dueBackups returns when each owned cluster's next backup is due, and those that are due now.
 func (o *Operator) dueBackups(before map[fleet.ClusterUID]time.Time) (due map[fleet.ClusterUID]time.Time, waiting []fleet.Cluster) {
 	due, now := map[fleet.ClusterUID]time.Time{}, time.Now()
-	for _, r := range o.store.All() {
+	for r := range o.store.Each {
 		if o.peers.owner(r.Spec.Name) != o.id {
 			continue
 		}

@@ -106,7 +106,10 @@ func (c *crew) review() {
 		}
 	}
 	c.chores.Store(&chores)
-	c.wakeAll()
+	for name := range chores {
+		c.wake(name)
+	}
+	c.nudgeAll()
 }
 
 func (c *crew) comparisonDue(r fleet.Cluster) bool {

@@ -14,17 +14,13 @@ import (
 const (
 	// reviewEvery is how often every cluster's hints are gone through, whatever has been reported.
 	reviewEvery = 5 * time.Second
-	// routineLooks bounds the looks at clusters that take writes, so that they leave room for the rest.
-	routineLooks = 16
-	// urgentLooks bounds the others. Each makes about ten calls, and more at once only time out.
-	urgentLooks = 64
 )
 
 // crew runs a worker for each owned cluster that needs one. A healthy cluster has none.
 type crew struct {
-	ctx             context.Context
-	o               *Operator
-	routine, urgent chan struct{}
+	ctx   context.Context
+	o     *Operator
+	turns *turns
 	// calm is set while no cluster in the fleet seems to be down, and steady once none has been
 	// short of voters either for a while.
 	calm, steady atomic.Bool
@@ -34,25 +30,31 @@ type crew struct {
 	chores atomic.Pointer[map[fleet.ClusterName]plan.Chores]
 	signal chan struct{}
 
-	mu       sync.Mutex
-	woken    map[fleet.ClusterName]struct{}
+	mu sync.Mutex
+	// woken has the clusters to consider; true for those with news.
+	woken    map[fleet.ClusterName]bool
 	workers  map[fleet.ClusterName]*worker
 	compared map[fleet.ClusterUID]comparison
 }
 
 func newCrew(ctx context.Context, o *Operator) *crew {
 	c := &crew{
-		ctx: ctx, o: o, routine: make(chan struct{}, routineLooks), urgent: make(chan struct{}, urgentLooks), signal: make(chan struct{}, 1),
-		woken: map[fleet.ClusterName]struct{}{}, workers: map[fleet.ClusterName]*worker{}, compared: map[fleet.ClusterUID]comparison{},
+		ctx: ctx, o: o, turns: newTurns(), signal: make(chan struct{}, 1),
+		woken: map[fleet.ClusterName]bool{}, workers: map[fleet.ClusterName]*worker{}, compared: map[fleet.ClusterUID]comparison{},
 	}
 	c.chores.Store(new(map[fleet.ClusterName]plan.Chores))
 	return c
 }
 
-// wake asks for a cluster to be considered soon. It never blocks.
-func (c *crew) wake(name fleet.ClusterName) {
+// wake asks for a cluster to be considered soon, and looked at again if it has a worker. It never blocks.
+func (c *crew) wake(name fleet.ClusterName) { c.note(name, true) }
+
+// nudge is like wake, but a worker looks again only if someone else has changed the record.
+func (c *crew) nudge(name fleet.ClusterName) { c.note(name, false) }
+
+func (c *crew) note(name fleet.ClusterName, news bool) {
 	c.mu.Lock()
-	c.woken[name] = struct{}{}
+	c.woken[name] = c.woken[name] || news
 	c.mu.Unlock()
 	notify(c.signal)
 }
@@ -64,9 +66,9 @@ func notify(signal chan<- struct{}) {
 	}
 }
 
-func (c *crew) wakeAll() {
-	for _, r := range c.o.store.All() {
-		c.wake(r.Spec.Name)
+func (c *crew) nudgeAll() {
+	for r := range c.o.store.Each {
+		c.nudge(r.Spec.Name)
 	}
 }
 
@@ -80,17 +82,23 @@ func (c *crew) run(ctx context.Context) {
 		}
 		c.mu.Lock()
 		woken := c.woken
-		c.woken = map[fleet.ClusterName]struct{}{}
+		c.woken = map[fleet.ClusterName]bool{}
 		c.mu.Unlock()
-		for name := range woken {
-			c.consider(name)
+		for name, news := range woken {
+			c.consider(name, news)
 		}
 	}
 }
 
-func (c *crew) consider(name fleet.ClusterName) {
-	if w := c.worker(name); w != nil {
+func (c *crew) consider(name fleet.ClusterName, news bool) {
+	if w := c.worker(name); w != nil && news {
 		notify(w.signal)
+		return
+	} else if w != nil {
+		notify(w.nudged)
+		return
+	}
+	if c.o.peers.owner(name) != c.o.id {
 		return
 	}
 	if r, ok := c.o.store.Cached(name); ok && c.mayWork(r.Cluster) && c.needsLook(r.Cluster) {

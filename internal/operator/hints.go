@@ -17,7 +17,7 @@ const maxReportAge = 2 * time.Second
 type hints struct {
 	o     *Operator
 	began time.Time
-	// observe is told of every member on any disk.
+	// observe is told of every member on any disk, whenever there is news of it.
 	observe func(fleet.Identity)
 	picture atomic.Pointer[picture]
 	floors  floors
@@ -67,11 +67,6 @@ func (h *hints) receive(from fleet.MachineID, r api.Report) api.ReportAck {
 // take records a report, and says whether the machine's picture is now current. A floor is true
 // however late it comes.
 func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
-	for i := range r.Volumes {
-		if v := &r.Volumes[i]; v.Member != 0 {
-			h.observe(fleet.Identity{UID: v.UID, Volume: v.Volume, Member: v.Member})
-		}
-	}
 	var changed []fleet.VolumeID
 	h.mu.Lock()
 	m := h.reportOf(id)
@@ -81,9 +76,15 @@ func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
 			h.alarms.note(h.age(m))
 		}
 		changed = m.update(r, &h.floors)
+		for _, id := range changed {
+			if v := m.volumes[id]; v != nil {
+				h.show(v.VolumeHint)
+			}
+		}
 	} else {
 		for _, v := range r.Volumes {
 			h.floors.raise(nil, v.UID, v.Member, v.Floor)
+			h.show(v)
 		}
 	}
 	h.mu.Unlock()
@@ -91,6 +92,23 @@ func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
 		h.o.crew.wake(v.Cluster())
 	}
 	return current
+}
+
+func (h *hints) show(v api.VolumeHint) {
+	if v.Member != 0 {
+		h.observe(fleet.Identity{UID: v.UID, Volume: v.Volume, Member: v.Member})
+	}
+}
+
+// showAll is for a ledger that may have gone back in time since it was last shown them.
+func (h *hints) showAll() {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	for _, m := range h.reports {
+		for _, v := range m.volumes {
+			h.show(v.VolumeHint)
+		}
+	}
 }
 
 func (h *hints) reportOf(id fleet.MachineID) *report {

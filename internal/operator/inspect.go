@@ -19,7 +19,7 @@ const assessTimeout = 5 * time.Second
 // Overview is the whole fleet as the hints and the ledger's cache show it.
 func (o *Operator) Overview() api.Overview {
 	view := api.Overview{Operator: o.id, Operators: o.peers.living(), Clusters: []api.Summary{}, Waiting: map[string]int{}}
-	for _, r := range o.store.All() {
+	for r := range o.store.Each {
 		view.Clusters = append(view.Clusters, o.summarize(r.Cluster))
 	}
 	for id, m := range o.hints.machines() {

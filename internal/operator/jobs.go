@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"math"
 	"reflect"
 	"time"
 
@@ -71,8 +72,9 @@ func (j *job) forlorn(c fleet.Cluster, wanted plan.Step, still bool) bool {
 	return still && j.ticket.resource.name != restoring && time.Since(j.began) > j.patience
 }
 
-// want makes the queued jobs match the steps. Jobs that are running carry on.
-func (w *worker) want(ctx context.Context, c fleet.Cluster, steps []plan.Step) {
+// want makes the queued jobs match the steps. Jobs that are running carry on. It reports whether a
+// new one is a short command that waits for no turn.
+func (w *worker) want(ctx context.Context, c fleet.Cluster, steps []plan.Step) (commanded bool) {
 	wanted := map[lane]plan.Step{}
 	for _, s := range steps {
 		wanted[laneOf(s)] = s
@@ -98,7 +100,11 @@ func (w *worker) want(ctx context.Context, c fleet.Cluster, steps []plan.Step) {
 		j := &job{step: s, retry: firstRetry, patience: firstPatience}
 		if old := w.jobs[l]; old != nil {
 			same := old.step.String() == s.String()
-			if old.state != reaped || same && time.Now().Before(old.notBefore) {
+			if old.state != reaped {
+				continue
+			}
+			if wait := time.Until(old.notBefore); same && wait > 0 {
+				time.AfterFunc(wait, func() { notify(w.signal) })
 				continue
 			}
 			if same {
@@ -112,7 +118,9 @@ func (w *worker) want(ctx context.Context, c fleet.Cluster, steps []plan.Step) {
 		j.ticket = &ticket{Request: request, resource: resourceOf(s, c), start: func(release func()) { go w.work(ctx, c, j, release) }}
 		w.jobs[l] = j
 		w.o.queues.add(j.ticket)
+		commanded = commanded || j.ticket.resource.limit == math.MaxInt && s.Rewrite == nil
 	}
+	return commanded
 }
 
 // filling reports whether another of the cluster's volumes is bound for the step's machine. An attach
@@ -154,13 +162,6 @@ func (w *worker) reap() {
 	for _, j := range w.jobs {
 		if j.state == finished {
 			j.state = reaped
-			time.AfterFunc(time.Until(j.notBefore), func() {
-				w.mu.Lock()
-				defer w.mu.Unlock()
-				if w.jobs[laneOf(j.step)] == j {
-					notify(w.signal)
-				}
-			})
 		}
 	}
 }

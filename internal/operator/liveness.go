@@ -21,8 +21,9 @@ const (
 	overdue = 2 * api.ReportEvery
 	// insistEvery spaces the attempts of one probe, if they fail at once.
 	insistEvery = 75 * time.Millisecond
-	// reprobeEvery spaces the direct requests to a machine that stays silent.
-	reprobeEvery = 2 * time.Second
+	// reprobeEvery spaces the direct requests to a machine that stays silent, and reprobeApart those
+	// to all of them. One that comes back says so itself.
+	reprobeEvery, reprobeApart = 2 * time.Second, 4 * time.Millisecond
 	// The longest gap between a live machine's reports counts for gapRemembered, up to maxAllowance.
 	gapRemembered, maxAllowance = 5 * time.Second, 8 * time.Second
 	// startGrace is how long after its own start an operator calls no machine silent.
@@ -58,7 +59,12 @@ func (f *falseAlarms) allowance() time.Duration {
 // direct request, so late reports alone never move anything.
 func (h *hints) run(ctx context.Context) {
 	var published time.Time
+	var shownTo int64
 	every(ctx, sweepEvery, func() {
+		if loads := h.o.store.Loads(); loads != shownTo {
+			shownTo = loads
+			h.showAll()
+		}
 		moved, news := h.sweep(ctx)
 		if news || time.Since(published) > publishEvery {
 			h.publish()
@@ -75,7 +81,7 @@ func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 	p := h.picture.Load()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now, allowance := time.Now(), h.alarms.allowance()
+	now, allowance, reprobe := time.Now(), h.alarms.allowance(), max(reprobeEvery, time.Duration(p.silent)*reprobeApart)
 	h.late = nil
 	for _, m := range p.watched {
 		age := h.ageAt(now, m.report)
@@ -84,7 +90,7 @@ func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 			m.silent, m.unanswered = false, time.Time{}
 		}
 		m.cutOff = m.outOfReach(allowance)
-		if (quiet || !m.unanswered.IsZero()) && !m.probing && (!m.silent && !m.cutOff || now.Sub(m.probed) > reprobeEvery) {
+		if (quiet || !m.unanswered.IsZero()) && !m.probing && (!m.silent && !m.cutOff || now.Sub(m.probed) > reprobe) {
 			m.probing = true
 			go h.probe(ctx, p.machines[m.id].Machine)
 		}

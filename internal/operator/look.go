@@ -42,11 +42,11 @@ type look struct {
 // The observation holds only if the two turn out to be one version.
 func (w *worker) observe(ctx context.Context, record ledger.Record, thorough bool) (plan.Observation, ledger.Record, error) {
 	c := record.Cluster
-	var group sync.WaitGroup
+	var group, quiet sync.WaitGroup
 	var current ledger.Record
 	var readErr, floorsErr error
 	group.Go(func() {
-		current, readErr = within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) { return w.o.store.Get(ctx, w.name) })
+		current, readErr = within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) { return w.o.store.Fresh(ctx, w.name) })
 	})
 	if w.floorsRead != c.Generation || c.Phase == fleet.Closing {
 		group.Go(func() { w.o.peers.fetchFloors(ctx, c.UID) })
@@ -63,9 +63,15 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 	answers := map[fleet.VolumeID]*plan.Seen{}
 	for v, s := range seen.Volumes {
 		answers[v] = &s
-		group.Go(func() { l.volume(ctx, v, &s) })
+		if hint := w.o.hints.sighting(s.Where.Machine, v); hint.Silent || hint.Suspect {
+			quiet.Go(func() { l.volume(ctx, v, &s) })
+		} else {
+			group.Go(func() { l.volume(ctx, v, &s) })
+		}
 	}
 	group.Wait()
+	w.yield()
+	quiet.Wait()
 	w.unproved = thorough
 	for v, s := range answers {
 		// Read last, so that a machine which died during the look vouches for nothing.

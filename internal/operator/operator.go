@@ -94,7 +94,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.hints = newHints(o, o.store.Observe)
 	o.peers = newPeers(o)
 	o.queues = newQueues(o.peers.rivals, cfg.NoAdmission)
-	o.store.OnChange(o.crew.wake)
+	o.store.OnChange(o.crew.nudge)
 
 	mux := http.NewServeMux()
 	reporting.Receive(mux, o.hints.receive)

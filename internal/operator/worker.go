@@ -3,7 +3,9 @@ package operator
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"requorum/internal/fleet"
@@ -30,16 +32,21 @@ const (
 
 // worker reconciles one cluster.
 type worker struct {
-	o      *Operator
-	name   fleet.ClusterName
-	log    *slog.Logger
-	signal chan struct{}
+	o              *Operator
+	name           fleet.ClusterName
+	log            *slog.Logger
+	signal, nudged chan struct{}
 	// since is when the trouble began.
 	since time.Time
 	// floorsRead is the generation in which the ledger's and peers' floors were last read.
 	floorsRead fleet.Generation
 	// unproved is set if the last look waited for proof of a quorum, and got none.
 	unproved bool
+	// counted is where the worker is counted, among the down or the degraded; nil for neither.
+	counted *atomic.Int64
+	// looked is set once a look has ended. yield is the turn's, during one.
+	looked bool
+	yield  func()
 
 	mu         sync.Mutex // guards the rest
 	memory     plan.Memory
@@ -57,13 +64,14 @@ type worker struct {
 
 func newWorker(o *Operator, name fleet.ClusterName) *worker {
 	return &worker{
-		o: o, name: name, log: slog.With("cluster", name), signal: make(chan struct{}, 1), since: time.Now(),
+		o: o, name: name, log: slog.With("cluster", name), signal: make(chan struct{}, 1), nudged: make(chan struct{}, 1), since: time.Now(), yield: func() {},
 		jobs: map[lane]*job{}, results: map[fleet.VolumeID]result{}, mute: map[string]bool{}, spoke: map[string]time.Time{},
 	}
 }
 
 func (w *worker) run(ctx context.Context) {
 	defer w.want(ctx, fleet.Cluster{}, nil)
+	defer w.count(nil)
 	var record ledger.Record
 	for ctx.Err() == nil {
 		cached, exists := w.o.store.Cached(w.name)
@@ -74,7 +82,8 @@ func (w *worker) run(ctx context.Context) {
 			return
 		}
 		pause := routineDelay - time.Since(w.since)
-		if urgent := w.urgent(record.Cluster); urgent || pause <= 0 {
+		urgent := w.urgent(record.Cluster)
+		if w.count(w.o.crew.turns.counter(record.Cluster, urgent)); urgent || pause <= 0 {
 			var err error
 			if record, pause, err = w.pass(ctx, record, urgent); err != nil {
 				w.log.Debug("the pass failed", "error", err)
@@ -84,11 +93,32 @@ func (w *worker) run(ctx context.Context) {
 		if pause > 0 && w.idle() && !w.o.crew.needsLook(record.Cluster) {
 			return
 		}
+		w.rest(ctx, record, pause)
+	}
+}
+
+// rest waits for news, a record that is not the worker's own, or the end of its share.
+func (w *worker) rest(ctx context.Context, record ledger.Record, pause time.Duration) {
+	for over := time.After(pause); ; {
 		select {
+		case <-w.nudged:
+			if r, exists := w.o.store.Cached(w.name); exists && r.Version <= record.Version && w.o.crew.mayWork(r.Cluster) {
+				continue
+			}
 		case <-w.signal:
-		case <-time.After(pause):
+		case <-over:
 		case <-ctx.Done():
 		}
+		return
+	}
+}
+
+func (w *worker) count(in *atomic.Int64) {
+	if w.counted != nil {
+		w.counted.Add(-1)
+	}
+	if w.counted = in; in != nil {
+		in.Add(1)
 	}
 }
 
@@ -100,12 +130,9 @@ func (w *worker) thorough(c fleet.Cluster) bool { return w.urgent(c) || w.o.hint
 
 // pass looks, decides and acts once. It returns the newest record and how long to wait for news.
 func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (ledger.Record, time.Duration, error) {
-	slots := w.o.crew.urgent
-	if !urgent || record.Opened == 0 {
-		slots = w.o.crew.routine
-	}
-	slots <- struct{}{}
-	defer func() { <-slots }()
+	turn := w.o.crew.turns.take(ctx, urgent && record.Opened != 0, !w.looked)
+	defer turn.end()
+	w.yield = turn.yield
 	select {
 	case <-w.signal: // this pass covers it
 	default:
@@ -119,8 +146,9 @@ func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (l
 	if current.Version != record.Version || time.Since(began) > maxLook+w.o.patience() || !w.o.crew.mayWork(current.Cluster) {
 		return current, 0, nil
 	}
+	w.looked = true
 	decision := w.decide(seen)
-	pause := w.pace(decision, record.Cluster, urgent)
+	pause := w.pace(decision, seen, urgent)
 	if decision.Forget {
 		if _, unfinished := w.o.backingUp.Load(record.UID); unfinished {
 			return record, pause, nil // it would be left beside the one that is kept
@@ -138,9 +166,11 @@ func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (l
 			return record, 0, err
 		}
 		w.recorded(record.Cluster, current.Cluster)
+	}
+	// A new record may allow more. But a command's end brings a look anyway.
+	if commanded := w.want(ctx, current.Cluster, decision.Steps); decision.Record != nil && !commanded {
 		pause = 0
 	}
-	w.want(ctx, current.Cluster, decision.Steps)
 	return current, pause, nil
 }
 
@@ -173,14 +203,34 @@ func (w *worker) recorded(before, after fleet.Cluster) {
 	}
 }
 
-func (w *worker) pace(d plan.Decision, c fleet.Cluster, urgent bool) time.Duration {
+func (w *worker) pace(d plan.Decision, seen plan.Observation, urgent bool) time.Duration {
+	pause, c := routineEvery, seen.Cluster
 	switch {
-	case c.HasLearner() && d.Verdict != plan.Blocked && c.Proposal == nil:
+	case d.Verdict == plan.Blocked:
+		return pause
+	case c.HasLearner() && c.Proposal == nil:
 		return catchUpEvery
-	case urgent && d.Verdict != plan.Blocked && c.Opened != 0:
-		return urgentEvery
-	case d.Verdict != plan.Blocked && w.onlyQueued():
-		return queuedEvery
+	case urgent && c.Opened != 0:
+		pause = urgentEvery
+	case w.onlyQueued():
+		pause = queuedEvery
 	}
-	return routineEvery
+	// The end of a scheduler call brings a look, and so does a report. Only a grace ends unannounced.
+	if poll := w.o.crew.turns.poll(urgent); w.awaitsScheduler(d, seen) && poll > pause {
+		if !d.Due.IsZero() {
+			poll = min(poll, max(time.Until(d.Due), pause))
+		}
+		return poll
+	}
+	return pause
+}
+
+// awaitsScheduler reports whether nothing but the scheduler's calls can take the cluster further.
+func (w *worker) awaitsScheduler(d plan.Decision, seen plan.Observation) bool {
+	moving, proved := len(d.Steps) > 0, false
+	for _, s := range seen.Volumes {
+		moving, proved = moving || s.Moving != nil, proved || s.Member != nil && s.Member.Proved
+	}
+	onlyMoves := !slices.ContainsFunc(d.Steps, func(s plan.Step) bool { return s.Schedule == "" })
+	return moving && onlyMoves && (proved || seen.Cluster.Phase == fleet.Open && w.fewInReach(seen))
 }

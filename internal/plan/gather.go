@@ -31,7 +31,7 @@ func (p *planner) withoutQuorum() {
 		return
 	}
 	p.downSince()
-	unprovedLong := p.lasted("unproved", "", true, proofGrace)
+	unprovedLong := p.Now.Sub(p.since(Condition{Name: "unproved", Generation: p.Cluster.Generation})) >= proofGrace
 	promising := p.members(func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
 		return m.Role == fleet.Voter && s.atHand() && s.Agent.Identity == p.Cluster.Identity(m) && s.Agent.Fault == nil

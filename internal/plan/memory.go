@@ -79,5 +79,12 @@ func (p *planner) since(c Condition) time.Time {
 
 // lasted reports whether a condition of this generation holds, and has for at least the grace.
 func (p *planner) lasted(name string, v fleet.VolumeID, holds bool, grace time.Duration) bool {
-	return holds && p.Now.Sub(p.since(Condition{Name: name, Volume: v, Generation: p.Cluster.Generation})) >= grace
+	if !holds {
+		return false
+	}
+	ends := p.since(Condition{Name: name, Volume: v, Generation: p.Cluster.Generation}).Add(grace)
+	if ends.After(p.Now) && (p.out.Due.IsZero() || ends.Before(p.out.Due)) {
+		p.out.Due = ends
+	}
+	return !ends.After(p.Now)
 }

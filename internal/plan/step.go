@@ -32,6 +32,8 @@ type Decision struct {
 	Steps []Step
 	// Memory goes into the next call.
 	Memory Memory
+	// Due, unless zero, is when the first grace that is running ends.
+	Due time.Time
 
 	// The rest is for people.
 	Verdict    Verdict

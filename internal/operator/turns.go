@@ -1,0 +1,88 @@
+package operator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"requorum/internal/fleet"
+)
+
+const (
+	// routineLooks bounds the looks at clusters that take writes, so that they leave room for the rest.
+	routineLooks = 16
+	// urgentLooks bounds the others. Each makes about ten calls, and more at once only time out.
+	urgentLooks = 64
+	// vigils bounds the urgent looks that wait out a time-out. They cost sockets, and no CPU.
+	vigils = 512
+	// While more clusters are down than can be looked at at once, the others get this many looks a second.
+	routineInStorm = 50
+	// pollApart spaces the looks that no news asked for, at clusters that wait for the scheduler.
+	pollApart, longestPoll = 10 * time.Millisecond, time.Minute
+)
+
+// turns shares an operator's time among the clusters that want a look.
+type turns struct {
+	routine, urgent, vigil chan struct{}
+	trickle                *rate.Limiter
+	// down and degraded count the workers of clusters that are, leaving out the blocked.
+	down, degraded atomic.Int64
+}
+
+func newTurns() *turns {
+	return &turns{
+		routine: make(chan struct{}, routineLooks), urgent: make(chan struct{}, urgentLooks), vigil: make(chan struct{}, vigils),
+		trickle: rate.NewLimiter(routineInStorm, 1),
+	}
+}
+
+// counter returns where a cluster's worker is counted, or nil.
+func (t *turns) counter(c fleet.Cluster, urgent bool) *atomic.Int64 {
+	switch {
+	case c.Blocked != nil || c.Opened == 0 || c.Deleting:
+		return nil
+	case urgent:
+		return &t.down
+	}
+	return &t.degraded
+}
+
+// turn is one look's. Both functions may be called more than once.
+type turn struct {
+	// yield says that the look now only waits for machines that seem to be dead.
+	yield, end func()
+}
+
+func hold(slots chan struct{}) (release func()) {
+	slots <- struct{}{}
+	return sync.OnceFunc(func() { <-slots })
+}
+
+// take waits for a turn. first is set for a look that may have to wait for the dead.
+func (t *turns) take(ctx context.Context, urgent, first bool) turn {
+	switch {
+	case !urgent:
+		release := hold(t.routine)
+		if t.down.Load() > urgentLooks {
+			_ = t.trickle.Wait(ctx) // if ctx has ended, so will the look
+		}
+		return turn{yield: func() {}, end: release}
+	case !first:
+		return turn{yield: func() {}, end: hold(t.urgent)}
+	}
+	vigil := hold(t.vigil)
+	release := hold(t.urgent)
+	return turn{yield: release, end: func() { release(); vigil() }}
+}
+
+// poll is how long a cluster that waits for the scheduler goes without a look, if it has no news.
+func (t *turns) poll(urgent bool) time.Duration {
+	among := t.down.Load()
+	if !urgent {
+		among += t.degraded.Load()
+	}
+	return min(time.Duration(among)*pollApart, longestPoll)
+}

@@ -1,8 +1,8 @@
-# What we assume of etcd, bbolt, the file system and S3
+# What we assume of etcd, bbolt, gRPC, the file system and S3
 
 **Problem.** Several safety rules rest on how etcd behaves inside, which no API promises, and a test can
-pass by timing. So the riskiest assumptions were read against the source of etcd 3.7.4, raft 3.7.0 and
-gocloud.dev 0.51.0. Repeat this at each upgrade.
+pass by timing. So the riskiest assumptions were read against the source of etcd 3.7.4, raft 3.7.0, bbolt 1.5.0,
+gRPC 1.84.0 and gocloud.dev 0.51.0. Repeat this at each upgrade.
 
 ## Those that hold
 
@@ -17,6 +17,14 @@ gocloud.dev 0.51.0. Repeat this at each upgrade.
 | A backup's long read doesn't stall writes by holding up a remap | etcd maps 1.1 times the quota from the start | none |
 | etcd's Go client sends a write again only after two exact messages | `client/v3/retry.go` compares the text | the gate's tests |
 | A failed upload is never offered | `Bucket.Upload` closes its writer even after a read error, so a short object may remain. It has no record, and not the size in its key | `TestWhatAFailedUploadLeftIsPrunedOnceItIsOld` |
+| A database can be read with no lock, if its meta page is the same afterwards | bbolt releases the pages that a commit freed only when the next write begins (`ReleasePendingPages`), so the second commit is the first that can overwrite them | `TestARunningMemberIsReadAndFollowedUnderLoad` |
+| The newer valid meta page is the state, and the file reaches its last page | `DB.meta` chooses the same way; `grow` extends and syncs the file before a commit uses it | `TestDamageIsFoundAndATearIsNot` |
+| A snapshot is whole pages and then 32 bytes | `Tx.WriteTo` writes exactly `Tx.Size`, and etcd commits its batch first | the backup tests |
+| A running etcd holds `flock` on its database | bbolt takes it in `Open`. A defragmentation lets go of it for a moment, so the log's lock is checked too | `rescue`'s tests of directories in use |
+| The gate runs before etcd's own interceptors | gRPC puts `UnaryInterceptor` ahead of `ChainUnaryInterceptor`, which is all that etcd uses | the gate's tests |
+| gRPC leaves a connection alone after `ErrConnDispatched` | It doesn't close it. It does clear its deadline, so a tenant's first HTTP request may have no time limit | the gate's tests over HTTP |
+| A read-only transaction holds only ranges | `IsTxnReadonly` is false for a nested one, which the gate then treats as a write | none |
+| A leader keeps its log during a long copy | It skips compaction while a snapshot is in flight, and for 30 s after | none on real processes |
 
 Raft's `Applied` is right for floors but says nothing of the commit index on disk: `Save` doesn't sync a
 change to that alone. So a member that is killed just after it applies an addition or a promotion may
@@ -31,6 +39,15 @@ allows it, and a look counts a membership as proved only after a later entry com
 | Pruning removes all that a failed upload left | The SDK aborts a multipart upload that fails, but a killed agent can't, and S3 lists no parts as objects | Not fixed. It costs storage and no data; [backups](../docs/backups.md) asks for a lifecycle rule |
 | Any Linux file system will do | The manifest needs `RENAME_EXCHANGE` and the lock needs `flock` on a directory. NFS has no `RENAME_EXCHANGE` | The write fails with an error, so nothing counts as sealed. [The agent](../docs/agent.md) states the need |
 | `ForceSnapshot` may be called from any goroutine | It sets a plain `bool` that the applier reads and clears | Left. A lost request delays one snapshot mark by 32 MB of log |
+| What a member reads from its log at boot is on the disk | A process killed between a write and its sync leaves entries in the page cache. etcd syncs nothing at boot, and a follower acknowledges an entry that it has already without writing. So that entry could count toward a commit, and a power cut before the member's next write would drop it, below any floor. bbolt has the same gap with its newest meta page | Fixed for members and the ledger: `etcddir.Flush` before each start. `TestWhatAKilledMemberOnlyWroteIsSyncedBeforeItRunsAgain` finds the dirty pages without it. The loss itself was reasoned, not staged |
+| Every row of the key bucket is a key | `etcdutl snapshot restore --bump-revision` writes an empty row. A scrub called every copy of such an imported database damaged, and a salvage stopped at it | Fixed. `TestARestoreWithABumpedRevisionIsSound` |
+| A listing that fails is an error | gocloud's file driver skips what it can't read, so a broken mount had "no backups" | Fixed: directories are listed directly. `TestADirectoryThatCannotBeReadIsNotEmpty`. An empty mount point still looks like an empty store |
+| A store that can't be listed may be treated as empty | `plan` then showed "backup: none", and a person could accept an older survivor's loss for nothing | Fixed: the plan says so. The override is still allowed, since the store may have died with the zone. `TestAPlanSaysWhenTheBackupStoreCannotBeListed` |
+| The agent may read all of a volume | ext4's `lost+found` is root's. Ending an interrupted rewrite synced every directory, so an agent without root could never have done it | Fixed: only the two that the swap changes. `TestAnInterruptedRewriteIsEndedBesideADirectoryThatCannotBeRead` |
+| `renameio.WriteFile` is durable | It syncs the file and not its name. Four callers knew; keys, certificates and the authority could be undone by a power cut | Fixed, in one place: `durable.WriteFile`. No test cuts the power |
+| A ledger manifest that is unchanged in memory is on the disk | After a failed write, the second try at the same seal reported success | Fixed. `TestASealThatCouldNotBeWrittenIsNotDoneAtTheSecondTry` |
+| A disk that a ledger rescue can read, it can seal | One that is full or mounted read-only left the earlier ones sealed with no successor, and then only a rebuild could go on | Fixed: every manifest is first written back unchanged. `TestARescueThatCannotSealOneDiskCanBeRunAgain`. A kill between the first seal and the last write, a few syncs later, still needs a rebuild |
+| A sync that failed will fail again | Linux reports the error once, and keeps the pages in its cache as if written. etcd exits, and is restarted on a log that only seems whole | Left. Once the cache is gone it shows as a hole or as a log below its floor, and the volume doesn't count |
 
-bbolt's page format and gRPC's transport were not read again for this. Tests on files that real etcd
-wrote, and with real clients, stand in for that.
+Several of these tests fail a file operation with a path that is too long or a link to itself, since the
+tests may run as root, whom no permission stops.

@@ -39,6 +39,7 @@ type user struct {
 
 func up(t *testing.T, fleetFile string) user {
 	u := user{t, drilltest.Binary(t), t.TempDir()}
+	drilltest.AwaitRoom(t)
 	t.Cleanup(func() {
 		if t.Failed() {
 			out, _ := u.try("explain", "shop")

@@ -85,6 +85,7 @@ func Run(t testing.TB, sc drill.Scenario, o drill.Options) *report.Report {
 		o.Binary = Binary(t)
 	}
 	if !o.Attach {
+		AwaitRoom(t)
 		dir, err := os.MkdirTemp("", "requorum-drill-")
 		require.NoError(t, err)
 		o.Dir, o.Keep = dir, true

@@ -29,15 +29,9 @@ import (
 	"requorum/internal/sim"
 )
 
-const (
-	patience, pollEvery = 2 * time.Minute, 100 * time.Millisecond
-	fleetsAtOnce        = 3
-)
+const patience, pollEvery = 2 * time.Minute, 100 * time.Millisecond
 
-var (
-	fleets = make(chan struct{}, fleetsAtOnce)
-	crash  = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*|.*keys differ.*`)
-)
+var crash = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*|.*keys differ.*`)
 
 // stage is a running fleet under load, as a test's script sees it.
 type stage struct {
@@ -52,8 +46,6 @@ type stage struct {
 // that every certificate follows from its testimony.
 func play(t *testing.T, scenario string, script func(*stage)) {
 	t.Parallel()
-	fleets <- struct{}{}
-	defer func() { <-fleets }()
 	binary, err := os.Executable()
 	require.NoError(t, err)
 	sc, s := drilltest.Scenario(t, scenario), &stage{T: t}

@@ -29,16 +29,11 @@ const (
 	patience = 2 * time.Minute
 )
 
-// fleets bounds the fleets that run at once.
-var fleets = make(chan struct{}, 3)
-
 func TestMain(m *testing.M) { drilltest.Main(m) }
 
 // pass runs a scenario, in parallel with others, and requires that every check passes.
 func pass(t *testing.T, sc drill.Scenario) *report.Report {
 	t.Parallel()
-	fleets <- struct{}{}
-	defer func() { <-fleets }()
 	r := drilltest.Pass(t, sc)
 	recoveries := 0
 	for _, c := range r.Clusters {

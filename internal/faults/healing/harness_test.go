@@ -26,15 +26,12 @@ import (
 )
 
 const (
-	fleetsAtOnce = 3
-	deadline     = 3 * time.Minute
-	pollEvery    = 100 * time.Millisecond
-	callTimeout  = 3 * time.Second
+	deadline    = 3 * time.Minute
+	pollEvery   = 100 * time.Millisecond
+	callTimeout = 3 * time.Second
 	// calm is the traffic before the first fault. It outlasts the databases' commit interval.
 	calm = 5 * time.Second
 )
-
-var fleets = make(chan struct{}, fleetsAtOnce)
 
 func TestMain(m *testing.M) { drilltest.Main(m) }
 
@@ -45,8 +42,6 @@ func run(t *testing.T, scenario string, steps ...drill.Step) {
 
 func play(t *testing.T, sc drill.Scenario, steps ...drill.Step) {
 	t.Parallel()
-	fleets <- struct{}{}
-	defer func() { <-fleets }()
 	sc.Faults = append(sc.Faults, steps...)
 	drilltest.Pass(t, sc)
 }

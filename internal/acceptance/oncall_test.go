@@ -3,6 +3,8 @@ package acceptance
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -185,4 +187,18 @@ func TestTheLifeOfAClusterUnderLoad(t *testing.T) {
 			require.NotEqual(t, "wiki", process.Cluster)
 		}
 	})
+}
+
+func TestAPlanSaysWhenTheBackupStoreCannotBeListed(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	require.NoError(t, os.Symlink("shop", filepath.Join(store, "shop")))
+	u := up(t, shopFleet+"backups: {url: 'file://"+store+"'}\n")
+	u.run("sim", "kill", "z0", "--volumes", "lose")
+	u.await(api.Blocked, 1)
+	u.eventually(func(t *assert.CollectT) {
+		plan, _ := u.try("plan", "shop") // a failure lacks the words too
+		require.Contains(t, plan, "unknown: the store could not be listed")
+	})
+	require.Contains(t, u.run("plan", "--blocked"), "may have a fresher backup")
 }

@@ -55,6 +55,8 @@ func accept(c *fleet.Cluster, look api.Assessment, req api.OverrideRequest, by s
 	case block.Plan != req.Plan || c.UID != look.Record.UID || c.Generation != look.Record.Generation || c.Opened != look.Record.Opened:
 		// The new plan's ID is left out: it must be read with what it would lose, not pasted.
 		return false, fleet.Refuse(fleet.Mismatch, "%.80q is not the plan for the evidence that %s has now", req.Plan, req.Cluster)
+	case block.Source == "" && block.Backup == nil && look.BackupsUnchecked:
+		return false, fleet.Refuse(fleet.Unchecked, "%s has no surviving volume in reach, and the backup store could not be listed", req.Cluster)
 	case block.Source == "" && block.Backup == nil:
 		return false, fleet.Refuse(fleet.Empty, "%s has no surviving volume in reach and no backup to rebuild from", req.Cluster)
 	}

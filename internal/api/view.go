@@ -73,6 +73,8 @@ type Assessment struct {
 	Backup             *fleet.Backup  `json:"backup,omitempty"`
 	GuaranteedIndex    fleet.Index    `json:"guaranteedIndex"`
 	GuaranteedRevision fleet.Revision `json:"guaranteedRevision"`
+	// BackupsUnchecked is set if the store could not be listed, so that it may have a fresher one.
+	BackupsUnchecked bool `json:"backupsUnchecked,omitempty"`
 }
 
 // VolumeLine is one volume's row in an assessment.

@@ -105,6 +105,9 @@ func optionsOf(a api.Assessment, now time.Time) []planOption {
 	}
 	survivor := planOption{Name: "survivor", From: "none in reach", Keeps: "-", Loses: "-"}
 	backup := planOption{Name: "backup", From: "none", Keeps: "-", Loses: "-"}
+	if a.BackupsUnchecked {
+		backup.From = "unknown: the store could not be listed"
+	}
 	if newest := a.Backup; b.Backup != nil || newest != nil {
 		if b.Backup != nil {
 			newest = b.Backup

@@ -147,24 +147,39 @@ func (o *Operator) thinBackups(ctx context.Context, c fleet.Cluster) {
 	}
 }
 
-// newestBackup returns what an override could fall back on. If the store can't be asked, the last
-// answer stands.
+// listed is what the store last said of a cluster's backups. If it could not be asked, the answer
+// before that stands.
+type listed struct {
+	newest *fleet.Backup
+	at     time.Time
+	err    error
+}
+
+// qualify tells a person who may override that "no fresher backup" is not known to be true.
+func (l listed) qualify(a *api.Assessment) {
+	if l.err != nil && a.Block != nil {
+		a.BackupsUnchecked = true
+		a.Conclusion += " The backup store could not be listed, and may have a fresher backup: " + l.err.Error()
+	}
+}
+
+// newestBackup returns what an override could fall back on.
 func (w *worker) newestBackup(ctx context.Context, c fleet.Cluster) *fleet.Backup {
 	w.mu.Lock()
-	newest, at := w.backup, w.backupAt
+	last := w.backups
 	w.mu.Unlock()
-	if time.Since(at) < relistAfter {
-		return newest
+	if time.Since(last.at) < relistAfter {
+		return last.newest
 	}
 	found, err := within(ctx, relistTimeout, func(ctx context.Context) (*fleet.Backup, error) {
 		return w.o.backups.Newest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
 	})
 	if err != nil {
 		w.log.Warn("the backup store could not be listed", "error", err)
-		found = newest
+		found = last.newest
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.backup, w.backupAt = found, time.Now()
+	w.backups = listed{found, time.Now(), err}
 	return found
 }

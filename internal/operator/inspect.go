@@ -90,6 +90,7 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (api.
 		}
 	}
 	a := plan.Assess(seen, w.memory)
+	w.backups.qualify(&a)
 	a.Summary, a.Place = o.summarize(record.Cluster), place
 	if pause := cmp.Or(record.Pause, o.store.CachedSettings().Pause); pause.Active(time.Now()) {
 		a.Conclusion = "Paused by " + pause.By + " (" + pause.Reason + "). Otherwise: " + a.Conclusion
@@ -101,7 +102,7 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (api.
 func (w *worker) lend(to *worker) (place int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	to.memory, to.backup, to.backupAt = w.memory, w.backup, w.backupAt
+	to.memory, to.backups = w.memory, w.backups
 	maps.Copy(to.results, w.results)
 	for key := range w.mute {
 		to.mute[key] = true

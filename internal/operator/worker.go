@@ -54,8 +54,7 @@ type worker struct {
 	jobs       map[lane]*job
 	results    map[fleet.VolumeID]result
 	comparison *plan.Comparison
-	backup     *fleet.Backup
-	backupAt   time.Time
+	backups    listed
 	// mute has the members that left their last request unanswered; true while one is in flight.
 	mute map[string]bool
 	// spoke is when each last answered.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A fleet under load keeps about two cores busy, and needs more in a recovery. With less, its
+	// A fleet under load can keep two cores busy, and wants more in a recovery. With less, its
 	// processes stall for seconds, which is a fault that the test did not ask for.
 	coresPerFleet    = 4
 	fleetsPerPackage = 3

@@ -174,7 +174,11 @@ func (p *process) start() *process { return p.launch(p.command()) }
 func (p *process) launch(cmd *exec.Cmd) *process {
 	p.cmd, p.exited = cmd, make(chan struct{})
 	p.cmd.Stderr = p.c.t.Output()
-	require.NoError(p.c.t, Start(p.cmd))
+	if cmd.Args[0] == os.Args[0] {
+		require.NoError(p.c.t, Start(cmd))
+	} else {
+		require.NoError(p.c.t, cmd.Start()) // stock etcd, with the usual timer slack
+	}
 	go func(cmd *exec.Cmd, exited chan struct{}) {
 		_ = cmd.Wait() // it is always killed
 		close(exited)

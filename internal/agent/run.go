@@ -80,6 +80,9 @@ func (a *agent) start(s *slot, permit api.Permit) (*process, error) {
 	}
 	a.reached("start: counted")
 	a.floors.raise(permit.Identity, permit.Floor.Merge(fleet.Floor{Starts: m.Starts}))
+	if api.Now().Sub(api.Uptime(s.prefetched.Load())) > warmFor {
+		go prefetch(s)
+	}
 	p, err := spawn(a.Binary, config, a.logPath(s.id))
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"requorum/internal/api"
@@ -28,6 +29,8 @@ type slot struct {
 	glances chan struct{}
 	check   signal
 	end     context.CancelFunc
+	// prefetched is the api.Uptime at which the volume was last read ahead.
+	prefetched atomic.Int64
 
 	// The rest is guarded by agent.mu.
 	users     int

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"requorum/internal/api"
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
 	"requorum/internal/rpc"
@@ -17,6 +18,8 @@ const (
 	// A fault is checked again after recheckShare times as long as a read takes, within these bounds.
 	minRecheck, maxRecheck = 3 * time.Second, 30 * time.Second
 	recheckShare           = 20
+	// warmFor is how long a volume that was read ahead is taken to be in the page cache.
+	warmFor = time.Minute
 )
 
 // tend looks after one volume. It is the only periodic work that touches the volume, so a disk that
@@ -51,6 +54,7 @@ func (a *agent) tend(ctx context.Context, s *slot) {
 
 // prefetch warms a volume's cache while the scheduler places its member.
 func prefetch(s *slot) {
+	s.prefetched.Store(int64(api.Now()))
 	if err := etcddir.Prefetch(volume.DataDir(s.dir)); err != nil {
 		slog.Debug("can't prefetch", "volume", s.id, "err", err)
 	}

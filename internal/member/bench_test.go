@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/api"
+	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
 )
 
@@ -239,6 +240,9 @@ func BenchmarkBoot(b *testing.B) {
 					b.StartTimer()
 					p.launch(cmd)
 					if etcd == "gate" {
+						if cache == "cold" {
+							require.NoError(b, etcddir.Prefetch(p.dataDir())) // as its agent would
+						}
 						p.state()
 						p.grant(time.Hour)
 					} else {

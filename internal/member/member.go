@@ -146,7 +146,6 @@ func (m *member) boot(ctx context.Context, settled api.Uptime) error {
 		return err
 	}
 	hurry(databaseBytes)
-	go etcddir.Prefetch(m.dataDir()) //nolint:errcheck // etcd reads the same files, and reports what is wrong
 	if m.node.EtcdServer, err = etcdserver.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)
 	}

@@ -23,7 +23,7 @@ func TestAPeersProbeIsHeldAndNotTimed(t *testing.T) {
 	defer cancel()
 	probe, err := http.NewRequestWithContext(ctx, http.MethodGet, members[0].Address.PeerURL()+rafthttp.ProbingPrefix, nil)
 	require.NoError(t, err)
-	prober := &http.Transport{TLSClientConfig: own.Client(pki.Member)} // HTTP/1.1, as etcd's is
+	prober := &http.Transport{TLSClientConfig: own.Client(pki.Member)}           // HTTP/1.1, as etcd's is
 	require.ErrorIs(t, errOf(prober.RoundTrip(probe)), context.DeadlineExceeded) //nolint:bodyclose // there is no reply
 
 	c.put(members[0].client(), "k", "v")

@@ -32,7 +32,7 @@ func (m *member) serveClients(ctx context.Context, l net.Listener) error {
 	// An interceptor given this way runs before etcd's own.
 	server := v3rpc.Server(m.node.EtcdServer, nil, nil,
 		grpc.Creds(clientPort{credentials.NewTLS(config), config, web}), grpc.ConnectionTimeout(headerTimeout),
-		grpc.UnaryInterceptor(m.unary), grpc.StreamInterceptor(m.gate.Stream),
+		grpc.UnaryInterceptor(m.unary), grpc.StreamInterceptor(m.stream),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
 	local := v3client.New(m.node.EtcdServer)
 	v3lockpb.RegisterLockServer(server, v3lock.NewLockServer(local))
@@ -50,7 +50,7 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 		header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.Identity.Member)}
 		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{"requorum: this member has not joined yet, or has been removed"}}, nil
 	}
-	return m.gate.Unary(ctx, req, info, handler)
+	return m.gate.Unary(m.voidLostToken(ctx), req, info, handler)
 }
 
 // clientPort shares one port between gRPC and HTTP. etcd does that by running gRPC inside net/http,

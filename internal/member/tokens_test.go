@@ -1,0 +1,40 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+)
+
+func TestATokenFromEntriesThatWereLostIsRefusedAndNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members := c.form(2)
+	serve(time.Hour, members...)
+	client, conn := members[0].client(), members[1].dial(c.tenant)
+	c.put(client, "k", "v")
+	require.NoError(t, errors.Join(errOf(client.UserAdd(c.context(), "root", "secret")), errOf(client.UserGrantRole(c.context(), "root", "root")), errOf(client.AuthEnable(c.context()))))
+	with := func(token string) context.Context {
+		return metadata.AppendToOutgoingContext(c.context(), rpctypes.TokenFieldNameGRPC, token)
+	}
+	const lost = "abcdefghijklmnop.1000000000"
+	kv := pb.NewKVClient(conn)
+	require.ErrorIs(t, errOf(kv.Range(with(lost), &pb.RangeRequest{Key: []byte("k")})), rpctypes.ErrGRPCInvalidAuthToken)
+	require.ErrorIs(t, errOf(kv.Put(with(lost), &pb.PutRequest{Key: []byte("k")})), rpctypes.ErrGRPCInvalidAuthToken)
+	watch, err := pb.NewWatchClient(conn).Watch(with(lost))
+	require.NoError(t, err)
+	require.NoError(t, watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}}))
+	created, err := watch.Recv()
+	require.NoError(t, err)
+	require.Contains(t, created.CancelReason, "invalid auth token")
+
+	fresh, err := client.Authenticate(with(lost), "root", "secret")
+	require.NoError(t, err)
+	require.NoError(t, errOf(kv.Put(with(fresh.Token), &pb.PutRequest{Key: []byte("k")})), "another member's new token is good at once")
+}

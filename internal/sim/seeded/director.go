@@ -69,7 +69,7 @@ func (w *world) pace(d time.Duration) time.Duration {
 // allSteps are the steps that a fault can follow: the operator's, the scheduler's, the agent's and
 // the member's.
 var allSteps = []string{
-	"decided", "recorded", "read", "seal", "rewrite", "run", "propose", "renew", "create", "detach", "attach", "start", "delete",
+	"decided", "recorded", "read", "seal", "rewrite", "run", "propose", "renew", "scheduled", "create", "detach", "attach", "start", "delete",
 	"stopped", "sealed", "intended", "swapped", "counted", "booted", "elected", "proposed", "changed", "closed", "certified", "opened",
 }
 
@@ -129,7 +129,7 @@ func (w *world) episode() {
 			w.after(nil, w.between(0, 10*ms), w.request)
 		}
 		w.after(nil, w.between(0, 20*ms), func() {
-			w.inject(pick(w, blows), aim{})
+			w.inject(pick(w, w.blows), aim{})
 			w.waylay()
 		})
 	}
@@ -143,7 +143,7 @@ func (w *world) episode() {
 				w.inject(pick(w, skews), aim{})
 				w.after(nil, w.between(0, time.Second), blow)
 			} else {
-				w.inject(pick(w, blows), aim{})
+				w.inject(pick(w, w.blows), aim{})
 				w.waylay()
 			}
 		}})

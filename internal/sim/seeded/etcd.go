@@ -228,6 +228,10 @@ func (p *process) apply() {
 			p.write(p.commitBackend)
 		}
 		if e.payload != nil && e.payload.proposer == p && e.payload.done != nil {
+			if strike := p.onApply; strike != nil && e.payload.write {
+				p.onApply = nil
+				p.w.after(nil, 0, strike)
+			}
 			p.w.after(p.actor, 0, func() { e.payload.done(e) })
 		}
 		if change != nil && slices.Contains(e.removed, p.id.Member) {

@@ -3,7 +3,6 @@ package seeded
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"requorum/internal/fleet"
 )
@@ -15,17 +14,11 @@ type fault struct {
 }
 
 // blows take away a quorum, or a leader.
-var blows = []fault{
+var blows = slices.Concat([]fault{
 	{"majority loses power", onMajority((*world).powerLoss)},
 	{"majority dies", onMajority((*world).death)},
 	{"majority paused", onMajority((*world).pauseMachines)},
 	{"majority partitioned", onMajority((*world).isolate)},
-	{"majority partitioned with a busy reader", onMajority(func(w *world, machines []*machine) bool {
-		for _, p := range filter(w.processes, func(p *process) bool { return p.leads() && slices.Contains(machines, p.machine) }) {
-			w.race(p, w.now+4*time.Second)
-		}
-		return w.isolate(machines)
-	})},
 	{"majority alive out of reach", onMajority(func(w *world, machines []*machine) bool {
 		w.partition(machines, w.disksOn(machines))
 		return true
@@ -51,17 +44,6 @@ var blows = []fault{
 		w.partition(machines, w.disksOn(machines))
 		return true
 	}},
-	{"leader cut off with a tail until it has moved", onLeader(func(w *world, p *process) {
-		self, others := []host{p.host}, filter(hostsOf(w.machines), func(h host) bool { return h != p.host })
-		for _, o := range w.operators {
-			others = append(others, o.host)
-		}
-		mend := w.lasting("the leader's partition", all(w.net.cut(self, others), w.net.cut(others, self)))
-		w.soonAfter("booted", mend)
-		for range 1 + w.rand.IntN(100) { // often more than the others commit meanwhile
-			w.ask(p, w.chance(0.7), func() {})
-		}
-	})},
 	{"majority paused until it is replaced", onMajority(func(w *world, machines []*machine) bool {
 		w.soonAfter("opened", w.lasting("the pause", w.pause(actorsOn(machines)...)))
 		return true
@@ -76,7 +58,7 @@ var blows = []fault{
 	{"majority dies and a volume is spoiled", func(w *world, at aim) bool {
 		return onMajority((*world).death)(w, at) && w.inject(pick(w, spoilers), at)
 	}},
-}
+}, races)
 
 // skews make the members' logs, databases or views of the membership differ.
 var skews = []fault{

@@ -44,6 +44,8 @@ type process struct {
 	knowsOpen   bool
 	// provenAt is when it proposed the last entry that it has applied.
 	provenAt time.Duration
+	// onApply is a fault that waits for it to apply a write of its own.
+	onApply func()
 	// proposingUntil keeps membership changes one at a time.
 	proposingUntil time.Duration
 }

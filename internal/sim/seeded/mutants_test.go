@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -18,11 +19,11 @@ import (
 
 var mutantSeeds = flag.Int("mutant-seeds", 100_000, "how many seeds may be tried on each mutant")
 
-// mutant is a weakened rule. testdata/mutants.txt has a paragraph for each: its name, and then for
-// each edit a file under internal/, a line of "- old text" and a line of "+ new text".
+// mutant is a weakened rule. testdata/mutants.txt has a paragraph for each: its name, perhaps a
+// line of "blow: name" to catch it sooner, and then for each edit a file under internal/, a line of "- old text" and a line of "+ new text".
 type mutant struct {
-	name  string
-	edits [][3]string
+	name, blow string
+	edits      [][3]string
 }
 
 func readMutants(t *testing.T) (mutants []mutant) {
@@ -31,6 +32,9 @@ func readMutants(t *testing.T) (mutants []mutant) {
 	for paragraph := range strings.SplitSeq(strings.TrimSpace(string(text)), "\n\n") {
 		lines := strings.Split(paragraph, "\n")
 		m := mutant{name: lines[0]}
+		if name, found := strings.CutPrefix(lines[1], "blow: "); found {
+			m.blow, lines = name, lines[1:]
+		}
 		for i := 1; i < len(lines); i += 3 {
 			m.edits = append(m.edits, [3]string{lines[i], strings.TrimPrefix(lines[i+1], "- "), strings.TrimPrefix(lines[i+2], "+ ")})
 		}
@@ -68,10 +72,14 @@ func TestEachWeakenedRuleIsCaught(t *testing.T) {
 	firstBreach := regexp.MustCompile(`seed (\d+): ([^:]+):`)
 	for _, m := range readMutants(t) {
 		t.Run(m.name, func(t *testing.T) {
-			out, err := exec.Command("go", "test", m.overlay(t), "-vet=off", "-timeout=1h", ".", "-run=TestSeeds", "-breaches=1", fmt.Sprint("-seeds=", *mutantSeeds)).CombinedOutput()
+			t.Parallel()
+			out, err := exec.Command("go", "test", m.overlay(t), "-vet=off", "-ldflags=-s -w", "-timeout=1h", ".", "-run=TestSeeds", "-breaches=1", "-blow="+m.blow, fmt.Sprint("-seeds=", *mutantSeeds)).CombinedOutput()
 			require.Error(t, err, "%d seeds did not catch it", *mutantSeeds)
 			found := firstBreach.FindSubmatch(out)
 			require.NotNil(t, found, "it failed, but broke no promise:\n%s", out)
+			caught, err := strconv.ParseUint(string(found[1]), 10, 64)
+			require.NoError(t, err)
+			require.Nil(t, runWith(m.blow, caught, nil).Breach, "seed %d fails with no rule weakened", caught)
 			t.Logf("| %s | %s | %s |", m.name, found[1], found[2])
 		})
 	}

@@ -45,18 +45,6 @@ func (w *world) askOnce(p *process, write bool, answered func()) {
 	})
 }
 
-// race reads from one member, and writes to any of a later generation, as fast as two clients can.
-func (w *world) race(old *process, until time.Duration) {
-	if old.dead || w.now > until {
-		return
-	}
-	if p := pick(w, filter(w.processes, func(p *process) bool { return p.gateOpen() && p.id.Generation() > old.id.Generation() })); p != nil {
-		w.askOnce(p, true, func() {})
-	}
-	w.askOnce(old, false, func() {})
-	w.after(nil, w.between(20*ms, 80*ms), func() { w.race(old, until) })
-}
-
 type backup struct {
 	fleet.Backup
 	generation fleet.Generation

@@ -58,6 +58,8 @@ type world struct {
 	backup    *backup
 	upkeep    upkeep
 
+	// blows are those that episodes draw from.
+	blows []fault
 	// traps are faults, and ends of pauses, that wait for a step.
 	traps []*trap
 	// undo ends the faults that are in force.
@@ -73,7 +75,7 @@ func Run(seed uint64, trace io.Writer) Result { return play(seed, trace, (*world
 
 // play runs a world in which the script decides what goes wrong.
 func play(seed uint64, trace io.Writer, script func(*world)) (result Result) {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace, result: Result{Counts: map[string]int{}}}
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace, blows: blows, result: Result{Counts: map[string]int{}}}
 	defer func() {
 		if r := recover(); r != nil {
 			w.breach("no panic", "%v\n%s", r, debug.Stack())
@@ -100,6 +102,11 @@ func (w *world) build() {
 	for zone := range zones {
 		for rack := range machinesPerZone {
 			w.addMachine(zone, rack)
+		}
+	}
+	if w.chance(0.5) { // seats chosen long before, and perhaps badly
+		for range w.mix.members {
+			w.ledger.record.Seats = append(w.ledger.record.Seats, pick(w, w.machines).ID)
 		}
 	}
 	for range w.mix.operators {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -21,6 +22,7 @@ var (
 	seeds = flag.Uint64("seeds", 20_000, "how many seeds to run")
 	first = flag.Uint64("first", 1, "the first seed")
 	seed  = flag.Uint64("seed", 0, "run only this seed, and print its trace")
+	blow  = flag.String("blow", "", "strike only with the blow of this name")
 	limit = flag.Int("breaches", 20, "stop after this many breaches")
 )
 
@@ -29,6 +31,16 @@ type tally struct {
 	runs     int
 	counts   map[string]int
 	breaches map[uint64]*Breach
+}
+
+// runWith is Run, with only one kind of blow if any is named.
+func runWith(blow string, seed uint64, trace io.Writer) Result {
+	return play(seed, trace, func(w *world) {
+		if blow != "" {
+			w.blows = filter(blows, func(f fault) bool { return f.name == blow })
+		}
+		w.direct()
+	})
 }
 
 func runSeeds(from, n uint64) tally {
@@ -41,7 +53,7 @@ func runSeeds(from, n uint64) tally {
 	for range max(runtime.GOMAXPROCS(0)/2, 1) { // the rest are for the package that runs beside this one
 		workers.Go(func() {
 			for i := taken.Add(1); i <= n; i = taken.Add(1) {
-				result := Run(from+i-1, nil)
+				result := runWith(*blow, from+i-1, nil)
 				mu.Lock()
 				sum.runs++
 				for what, count := range result.Counts {
@@ -62,8 +74,9 @@ func runSeeds(from, n uint64) tally {
 }
 
 func TestSeeds(t *testing.T) {
+	require.True(t, *blow == "" || slices.ContainsFunc(blows, func(f fault) bool { return f.name == *blow }), "there is no blow %q", *blow)
 	if *seed != 0 {
-		require.Nil(t, Run(*seed, os.Stdout).Breach)
+		require.Nil(t, runWith(*blow, *seed, os.Stdout).Breach)
 		return
 	}
 	sum := runSeeds(*first, *seeds)
@@ -78,7 +91,7 @@ func TestSeeds(t *testing.T) {
 	require.False(t, t.Failed(), "replay one with: go test ./internal/sim/seeded -run TestSeeds -seed N")
 
 	// Runs in which little happened would prove little.
-	for _, f := range slices.Concat(faults, blows) {
+	for _, f := range slices.Concat(faults, filter(blows, func(f fault) bool { return *blow == "" || f.name == *blow })) {
 		require.Positive(t, sum.counts["fault "+f.name], "the fault %q never took effect", f.name)
 	}
 	for _, step := range allSteps {

@@ -99,6 +99,7 @@ func (o *operator) schedule(p *pass, step plan.Step, n *notes) {
 	}
 	n.moving = &call
 	w.log("%s: %v", o.id, step)
+	w.reached("scheduled", w.volume(step.Volume), o)
 	settle := func() {
 		if n.moving == &call {
 			n.moving = nil

@@ -6,10 +6,10 @@ sync, and one that ran ahead of the disk would make an honest volume look rolled
 
 | option | result |
 | --- | --- |
-| A dozen separate machines | The plan. None could be had |
+| A dozen separate machines | None could be had at first. [Run later](#on-separate-machines) |
 | Torn sectors written by a test | Already in `etcddir`'s tests. They check the reader, and not the order of anyone's syncs |
 | Copying a loop device's image while its users are stopped | Not atomic against write-back, so it could show states that no power cut leaves. Not tried |
-| **A file system for each host, shut down with no flush** | Chosen: `scripts/power-and-partitions`. Each host is also a network namespace, which gives real partitions |
+| **A file system for each host, shut down with no flush** | Chosen for everyday use: `scripts/power-and-partitions`. Each host is also a network namespace, which gives real partitions |
 
 Each round kills a zone. While the volumes arrive it cuts the power of three surviving hosts, then
 partitions a host one way or both, revives the zone and cuts an operator's power.
@@ -31,3 +31,30 @@ mount, so a file system that had been shut down came back still shut down. `nsen
 
 **What it doesn't show.** The hosts share a kernel and a clock. Cuts land at random, so few fall inside a
 given 10 ms seal. No host is destroyed.
+
+## On separate machines
+
+Thirteen VMs of 1 to 4 cores, 2 ms apart, ran one fleet of `scenarios/many-hosts-faults.yaml` through six drills at
+370854b. In the first four a zone died every 12 to 20 s and came back. A power loss there drops what was not synced.
+
+| seed | on top of the zones | recoveries | acknowledged writes | lost |
+| --- | --- | --- | --- | --- |
+| 101 | At random: 9 power losses, 13 partitions of one host, one way or both, and 4 pauses | 231 | 25,679 | 0 |
+| 102 | All nine disk hosts lose power at once, seven times, and once the operators too. 27 cuts fell inside a rewrite | 273 | 26,815 | 0 |
+| 103 | The same five times, with capped disks and 0.3% packet loss. 26 cuts fell inside a seal | 216 | 31,951 | 0 |
+| 104 | 288 clock steps of 5 s to an hour, either way. A zone, the operators and all three zones cut off; a zone one way | 139 | 36,316 | 0 |
+| 105 | A disk host destroyed as a zone dies. An operator's host destroyed, and replaced with an empty one | 0 | 48,826 | 0 |
+| 106 | Two more disk hosts and an operator's destroyed, one of them as a rack dies | 50 | 46,957 | 0 |
+
+A sixth host was destroyed, with a zone killed, between the last two drills, so some of those 50 had no traffic.
+Every check passed, and `audit` accepted all 941 certificates. The fleet ended whole on five of its nine disk hosts.
+
+**Aiming a cut.** A random cut almost never lands in a seal. A watcher on each host stops the agent when it sees
+`member.staged` appear, or a higher `sealedThrough` in the spare manifest, and the power goes after that. Of the 26
+seals, 18 were caught before the rename and 8 after it. The first watcher looked for `member.sealed`, which only
+`rescue` makes, and caught none.
+
+**Found.** Nothing in the product. The drill reported 18 EB copied: it summed the hosts' counters, which a power loss resets.
+
+**A wrong guess.** Seed 105 was meant to take quorums, and took none. With rebalancing off, members drift to the zone
+that died least recently, so a long-lived fleet no longer has the scenario's layout.

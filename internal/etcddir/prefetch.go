@@ -7,11 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	prefetchers = 8
-	// prefetchChunk is each prefetcher's share at a time.
-	prefetchChunk = 16 << 20
-)
+// A prefetch has this many chunks of this size in flight. Every sync on the disk, or through the
+// machine's link to its disks, waits behind them.
+const prefetchers, prefetchChunk = 4, 1 << 20
 
 // Prefetch reads a directory into the page cache, to hide a cold boot. Run it beside the boot: etcd
 // faults its database in from one thread, which leaves most of a disk's queue empty.
@@ -37,7 +35,11 @@ func Prefetch(dataDir string) error {
 		defer release(f)
 		for at := int64(0); at < size; at += prefetchChunk {
 			group.Go(func() error {
-				// Unlike a read, this copies nothing; unlike advice, it is not cut to the read-ahead limit.
+				// A fault would make the kernel read far beyond the chunk, and advice does not.
+				if err := unix.Fadvise(int(f.Fd()), at, prefetchChunk, unix.FADV_WILLNEED); err != nil {
+					return err
+				}
+				// This waits for the chunk, and unlike a read copies nothing.
 				chunk, err := unix.Mmap(int(f.Fd()), at, int(min(prefetchChunk, size-at)), unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE)
 				if err != nil {
 					return err

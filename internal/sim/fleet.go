@@ -55,6 +55,7 @@ type Fleet struct {
 	creds  *pki.Credentials
 	client *http.Client
 	host   Process // once StartHost has started or found it
+	lister proc.Lister
 }
 
 // Open returns the fleet in dir, running or not.
@@ -106,7 +107,7 @@ func (f *Fleet) BackupURL() string { return store.URL(f.site.Store.Addr(), f.cre
 
 // Ps lists the fleet's processes. It leaves out those of another host that does not answer.
 func (f *Fleet) Ps(ctx context.Context) ([]Process, error) {
-	all, err := proc.List(f.site)
+	all, err := f.lister.List(f.site)
 	var mu sync.Mutex
 	if err := onHosts(f.otherHosts(), func(host string) error {
 		more, err := ask(ctx, f, wire.Ps, f.site.HostAddr(host), rpc.None{})

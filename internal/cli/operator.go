@@ -9,7 +9,6 @@ import (
 	"requorum/internal/operator"
 	"requorum/internal/orchestrator"
 	"requorum/internal/pki"
-	"requorum/internal/rpc"
 )
 
 func init() { register(operatorCommand) }
@@ -39,7 +38,9 @@ func operatorCommand(*globals) *cobra.Command {
 				cfg.Peers[fleet.OperatorID(id)] = addr
 			}
 			cfg.Scheduler = orchestrator.Dial(cfg.Credentials, scheduler)
-			cfg.Agents, cfg.Members = rpc.NewClient(cfg.Credentials, pki.Agent), rpc.NewClient(cfg.Credentials, pki.Member)
+			if cfg.Agents, cfg.Members, err = operator.Clients(cfg.Credentials); err != nil {
+				return err
+			}
 			cfg.NoAdmission, cfg.NoShares, cfg.Cold = !admit, !shares, !warm
 			return operator.Run(cmd.Context(), cfg)
 		},

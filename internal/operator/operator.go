@@ -6,11 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"path/filepath"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +53,17 @@ type Config struct {
 
 	// These turn one mechanism off each, to measure what it is worth. None affects safety.
 	NoAdmission, NoShares, Cold bool
+}
+
+// Clients returns clients for agents and for members that leave half of the process's open files for
+// the agents' own connections and the ledger, which stops if it can't open its log.
+func Clients(creds *pki.Credentials) (agents, members *http.Client, _ error) {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return nil, nil, err
+	}
+	limit := int(min(files.Cur, math.MaxInt32))
+	return rpc.NewBoundedClient(creds, pki.Agent, limit/3), rpc.NewBoundedClient(creds, pki.Member, limit/8), nil
 }
 
 // Operator is one running replica.

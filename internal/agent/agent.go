@@ -169,6 +169,7 @@ func (a *agent) openState() (*flock.Flock, error) {
 func (a *agent) routes() http.Handler {
 	mux := http.NewServeMux()
 	api.LookVolume.Handle(mux, a.look)
+	api.LookBoth.Handle(mux, a.lookBoth)
 	api.Testify.Handle(mux, a.testify)
 	api.Rewrite.Handle(mux, a.rewrite)
 	api.Run.Handle(mux, a.run)

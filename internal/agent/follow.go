@@ -67,7 +67,7 @@ func (a *agent) hear(s *slot, p *process, state api.MemberState) {
 	before, old := a.hint(s), p.state
 	p.late = p.overdue()
 	p.state, p.heard = state, time.Now()
-	if !sameNews(before, a.hint(s)) {
+	if before.Gist() != a.hint(s).Gist() {
 		a.announce()
 	}
 	if old.Leased && !state.Leased || old.Leased && !old.Membership.Equal(state.Membership) {

@@ -24,6 +24,9 @@ import (
 // lookPatience is how long a look waits for a manifest before it answers with the last one seen.
 const lookPatience = 500 * time.Millisecond
 
+// relayPatience is how long a look waits for the member. The operator asks a slower one itself.
+const relayPatience = 30 * time.Millisecond
+
 // view is what a glance at a volume's directory, manifest and placement showed.
 type view struct {
 	began time.Time
@@ -156,6 +159,18 @@ func (a *agent) look(ctx context.Context, ref api.VolumeRef) (api.VolumeState, e
 		}
 	})
 	return state, nil
+}
+
+func (a *agent) lookBoth(ctx context.Context, id fleet.Identity) (both api.BothStates, err error) {
+	if both.VolumeState, err = a.look(ctx, api.VolumeRef{UID: id.UID, Volume: id.Volume}); err != nil || !both.Running || both.Identity != id {
+		return both, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayPatience)
+	defer cancel()
+	if state, err := api.LookMember.Call(ctx, a.members, both.Address.Control, api.LookRequest{Identity: id}); err == nil {
+		both.Member = &state
+	}
+	return both, nil
 }
 
 // inventory looks at every volume at once, so that those that hang cost one wait between them.

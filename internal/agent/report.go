@@ -59,9 +59,3 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 	}
 	return h
 }
-
-// sameNews reports whether two hints differ only in what can wait for the next beat.
-func sameNews(a, b api.VolumeHint) bool {
-	a.Floor, a.Bytes, a.Latency = b.Floor, b.Bytes, b.Latency
-	return a == b
-}

@@ -15,6 +15,8 @@ var (
 	// LookVolume answers from the manifest, placement and process as they are now. It never waits
 	// for the volume's lock or for a hanging disk.
 	LookVolume = rpc.New[VolumeRef, VolumeState]("agent/look", pki.Operator)
+	// LookBoth is LookVolume, and then LookMember by the agent, which has a connection to it already.
+	LookBoth = rpc.New[fleet.Identity, BothStates]("agent/look-both", pki.Operator)
 	// Testify reads a volume, after sealing it if asked. Faults are in the testimony, not errors.
 	Testify = rpc.New[TestifyRequest, fleet.Testimony]("agent/testify", pki.Operator)
 	// Rewrite atomically makes a volume a member of a generation.
@@ -61,6 +63,13 @@ type VolumeState struct {
 	Fault *fleet.Refusal `json:"fault,omitempty"`
 	// Floors are all that this agent has heard of for the cluster.
 	Floors fleet.Floors `json:"floors,omitempty"`
+}
+
+// BothStates is a volume's state and its member's.
+type BothStates struct {
+	VolumeState
+	// Member is nil unless the member that was named answered at once.
+	Member *MemberState `json:"member,omitempty"`
 }
 
 // TestifyRequest asks what a volume holds.
@@ -150,6 +159,8 @@ type ReportAck struct {
 	Stamp int64 `json:"stamp"`
 	// WantFull asks for a full report next.
 	WantFull bool `json:"wantFull,omitempty"`
+	// Rest, if set, asks for a report without news only on every other beat.
+	Rest bool `json:"rest,omitempty"`
 }
 
 // VolumeHint is the news of one volume. A change in Floor, Bytes or Latency alone is sent about
@@ -171,6 +182,12 @@ type VolumeHint struct {
 	Latency time.Duration `json:"latency,omitempty"`
 	Lagging bool          `json:"lagging,omitempty"`
 	Tuning  fleet.Tuning  `json:"tuning,omitzero"`
+}
+
+// Gist is the hint without the figures that change all the time.
+func (h VolumeHint) Gist() VolumeHint {
+	h.Floor, h.Bytes, h.Latency = fleet.Floor{}, 0, 0
+	return h
 }
 
 // LeaseRequest names the members on the calling machine.

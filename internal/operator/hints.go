@@ -20,12 +20,18 @@ type hints struct {
 	// observe is told of every member on any disk, whenever there is news of it.
 	observe func(fleet.Identity)
 	picture atomic.Pointer[picture]
-	floors  floors
+	// large is set for good once the agents are asked for half as many reports.
+	large  atomic.Bool
+	floors floors
 
 	mu      sync.RWMutex
 	reports map[fleet.MachineID]*report
 	// late has the machines that were, at the last sweep. It is replaced, never changed.
 	late []fleet.MachineID
+	// swept is the time of that sweep, and newcomer when a machine was last heard for the first time.
+	swept, newcomer time.Time
+	// probes counts those under way.
+	probes int
 	// alarms is how late the reports of live machines have lately been.
 	alarms falseAlarms
 }
@@ -61,7 +67,7 @@ func (h *hints) stamp() int64 { return h.began.UnixNano() + int64(time.Since(h.b
 func (h *hints) receive(from fleet.MachineID, r api.Report) api.ReportAck {
 	age := time.Duration(h.stamp() - r.Echo)
 	current := h.take(from, r, age >= 0 && age < maxReportAge)
-	return api.ReportAck{Stamp: h.stamp(), WantFull: !current}
+	return api.ReportAck{Stamp: h.stamp(), WantFull: !current, Rest: h.large.Load()}
 }
 
 // take records a report, and says whether the machine's picture is now current. A floor is true
@@ -72,8 +78,10 @@ func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
 	m := h.reportOf(id)
 	current := recent && (r.Full || m.volumes != nil)
 	if current {
-		if !m.heard.IsZero() && !m.silent {
-			h.alarms.note(h.age(m))
+		if gap := h.age(m); m.heard.IsZero() {
+			h.newcomer = time.Now()
+		} else if !m.silent && gap > h.overdue() {
+			h.alarms.note(gap)
 		}
 		changed = m.update(r, &h.floors)
 		for _, id := range changed {
@@ -114,6 +122,7 @@ func (h *hints) showAll() {
 func (h *hints) reportOf(id fleet.MachineID) *report {
 	if h.reports[id] == nil {
 		h.reports[id] = &report{}
+		h.large.Store(len(h.reports) > largeFleet)
 	}
 	return h.reports[id]
 }
@@ -150,10 +159,11 @@ func (m *report) update(r api.Report, floors *floors) (changed []fleet.VolumeID)
 	return append(changed, r.Gone...)
 }
 
-// gist is a hint without the figures that change all the time.
+// gist also keeps whether the member is slow.
 func gist(v api.VolumeHint) api.VolumeHint {
-	v.Floor, v.Bytes, v.Latency = fleet.Floor{}, 0, min(v.Latency, plan.SlowLeader).Truncate(plan.SlowLeader)
-	return v
+	g := v.Gist()
+	g.Latency = min(v.Latency, plan.SlowLeader).Truncate(plan.SlowLeader)
+	return g
 }
 
 // sighting is the last word of one volume.

@@ -19,6 +19,11 @@ const (
 	sweepEvery, publishEvery = 25 * time.Millisecond, 250 * time.Millisecond
 	// overdue is how long after a report the next is missed.
 	overdue = 2 * api.ReportEvery
+	// In a fleet of over largeFleet machines, agents that have no news leave out every other report.
+	// A direct request then gets that much less time, so a machine is called silent as soon.
+	largeFleet = 2048
+	// maxProbes bounds the direct requests under way, each of which may need a socket.
+	maxProbes = 1024
 	// insistEvery spaces the attempts of one probe, if they fail at once.
 	insistEvery = 75 * time.Millisecond
 	// reprobeEvery spaces the direct requests to a machine that stays silent, and reprobeApart those
@@ -28,10 +33,41 @@ const (
 	gapRemembered, maxAllowance = 5 * time.Second, 8 * time.Second
 	// startGrace is how long after its own start an operator calls no machine silent.
 	startGrace = 3 * time.Second
+	// gathering is how long after its start it may wait for agents that are still making contact.
+	gathering = time.Minute
 )
 
 // patience is how long a direct request waits for its answer.
 func (o *Operator) patience() time.Duration { return max(o.SuspectAfter-overdue, api.ReportEvery) }
+
+func (h *hints) skipped() time.Duration {
+	if h.large.Load() {
+		return api.ReportEvery
+	}
+	return 0
+}
+
+func (h *hints) overdue() time.Duration { return overdue + h.skipped() }
+
+// lastChance is what is left of SuspectAfter when a report is overdue.
+func (h *hints) lastChance() time.Duration { return max(h.o.patience()-h.skipped(), api.ReportEvery) }
+
+// timeFor returns how long a look waits for a machine, and how much of that is for its agent alone.
+// While reports come as they have lately, a slow answer is more likely this replica's own doing, and
+// a handshake with each member would slow it further.
+func (h *hints) timeFor(id fleet.MachineID) (limit, forAgent time.Duration) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	m := h.reports[id]
+	switch {
+	case m == nil || m.silent:
+		return h.o.patience(), agentFirst
+	case m.late:
+		return h.lastChance(), agentFirst
+	}
+	unmissed := max(h.overdue()-api.ReportEvery, h.alarms.allowance()) - h.age(m)
+	return h.o.patience(), max(agentFirst, min(unmissed, h.o.patience()/2))
+}
 
 // falseAlarms remembers the longest recent gap between the reports of a machine that was alive. An
 // operator that is short of CPU hears every machine late. If it took that for silence, it would look
@@ -42,7 +78,7 @@ type falseAlarms struct {
 }
 
 func (f *falseAlarms) note(gap time.Duration) {
-	if gap > overdue && (gap > f.gap || time.Since(f.at) > gapRemembered) {
+	if gap > f.gap || time.Since(f.at) > gapRemembered {
 		f.gap, f.at = gap, time.Now()
 	}
 }
@@ -81,22 +117,34 @@ func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 	p := h.picture.Load()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now, allowance, reprobe := time.Now(), h.alarms.allowance(), max(reprobeEvery, time.Duration(p.silent)*reprobeApart)
+	now := time.Now()
+	if stall := now.Sub(h.swept); !h.swept.IsZero() && stall > api.ReportEvery {
+		h.alarms.note(stall + h.overdue() - api.ReportEvery) // the reports that it held up have yet to be read
+	}
+	h.swept = now
+	arriving := now.Sub(h.newcomer) < h.overdue() && now.Sub(h.began) < gathering
+	allowance, reprobe := h.alarms.allowance(), max(reprobeEvery, time.Duration(p.silent)*reprobeApart)
+	// A probe that ends within the allowance could show nothing, and would add to the load that caused it.
+	missed := h.overdue()
+	worthAsking := max(missed, allowance-h.lastChance())
 	h.late = nil
 	for _, m := range p.watched {
+		if arriving && m.heard.IsZero() && m.probed.IsZero() {
+			continue
+		}
 		age := h.ageAt(now, m.report)
-		quiet := age > overdue
+		quiet := age > worthAsking || m.silent && age > missed
 		if m.silent && (!quiet || m.vouchedFor()) {
 			m.silent, m.unanswered = false, time.Time{}
 		}
 		m.cutOff = m.outOfReach(allowance)
-		if (quiet || !m.unanswered.IsZero()) && !m.probing && (!m.silent && !m.cutOff || now.Sub(m.probed) > reprobe) {
-			m.probing = true
+		if (quiet || !m.unanswered.IsZero()) && !m.probing && h.probes < maxProbes && (!m.silent && !m.cutOff || now.Sub(m.probed) > reprobe) {
+			m.probing, h.probes = true, h.probes+1
 			go h.probe(ctx, p.machines[m.id].Machine)
 		}
 		// A machine that answered its last probe has reports that are merely late, and is not
 		// called late again until a probe too is slow.
-		late := quiet && (m.silent || m.heard.Sub(m.probed).Abs() > sweepEvery || age > overdue+api.ReportEvery)
+		late := quiet && (m.silent || m.heard.Sub(m.probed).Abs() > sweepEvery || age > missed+api.ReportEvery)
 		if late {
 			h.late = append(h.late, m.id)
 		}
@@ -112,7 +160,7 @@ func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 
 func (h *hints) probe(ctx context.Context, machine orchestrator.Machine) {
 	// It ends before the looks that the same missed report set off, so that they can act on it.
-	began, limit := time.Now(), h.o.patience()-3*sweepEvery
+	began, limit := time.Now(), h.lastChance()-3*sweepEvery
 	r, err := within(ctx, limit, func(ctx context.Context) (api.Report, error) { return h.insist(ctx, machine.Agent) })
 	if err == nil {
 		h.take(machine.ID, r, time.Since(began) < maxReportAge)
@@ -120,7 +168,7 @@ func (h *hints) probe(ctx context.Context, machine orchestrator.Machine) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	m := h.reportOf(machine.ID)
-	m.probing, m.probed = false, time.Now()
+	m.probing, m.probed, h.probes = false, time.Now(), h.probes-1
 	selfPaused := time.Since(began) > 2*limit
 	if m.refused = rpc.BadCertificate(err); err == nil {
 		m.unanswered = time.Time{}

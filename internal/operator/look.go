@@ -14,14 +14,16 @@ import (
 )
 
 const (
-	// agentFirst is how long an agent has to say where its member is, before the scheduler's address
-	// for it is tried.
+	// agentFirst is the least time that an agent has to say where its member is, before the scheduler's
+	// address for it is tried.
 	agentFirst = 50 * time.Millisecond
 	// leaderFirst is how long the leader has to prove a quorum, before each follower tries too.
 	leaderFirst = 100 * time.Millisecond
 	// spokeLately is how long a member that answered without its agent is expected to do so again.
 	spokeLately = 2 * routineEvery
-	hastyProof  = 30 * time.Millisecond
+	// yieldAfter is how long a look keeps its turn once it waits only for machines that seem dead.
+	yieldAfter = 10 * time.Millisecond
+	hastyProof = 30 * time.Millisecond
 )
 
 // look is one fresh look at a cluster's volumes and members.
@@ -70,8 +72,9 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 		}
 	}
 	group.Wait()
-	w.yield()
+	yielding := time.AfterFunc(yieldAfter, w.yield)
 	quiet.Wait()
+	yielding.Stop()
 	w.unproved = thorough
 	for v, s := range answers {
 		// Read last, so that a machine which died during the look vouches for nothing.
@@ -167,35 +170,42 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen) {
 	if machine.ID == "" {
 		return
 	}
+	// A closed generation's members are not asked, and a retired volume has none.
+	m, id := l.cluster.Member(v), fleet.Identity{UID: l.cluster.UID, Volume: v}
+	if m != nil && l.cluster.Phase != fleet.Closing {
+		id = l.cluster.Identity(*m)
+	}
+	limit, forAgent := o.hints.timeFor(machine.ID)
 	answered, agentErr := make(chan struct{}), error(nil)
+	var both api.BothStates
 	go func() {
 		defer close(answered)
 		if machine.Silent {
 			return
 		}
-		state, err := ask(ctx, o.patience(), api.LookVolume, o.Agents, machine.Agent, api.VolumeRef{UID: l.cluster.UID, Volume: v})
-		if agentErr = err; err != nil && fleet.ReasonOf(err) == "" {
+		if both, agentErr = ask(ctx, limit, api.LookBoth, o.Agents, machine.Agent, id); agentErr == nil {
+			s.Agent = &both.VolumeState
+			o.store.Observe(both.Identity)
+			o.hints.mergeFloors(l.cluster.UID, both.Floors)
+		} else if fleet.ReasonOf(agentErr) == "" {
 			o.hints.noteUnanswered(machine.ID)
-		} else if err == nil {
-			s.Agent = &state
-			o.store.Observe(state.Identity)
-			o.hints.mergeFloors(l.cluster.UID, state.Floors)
 		}
 	}()
-	addr, limit := s.Where.Address, o.patience()
+	var relayed *api.MemberState
+	addr, left := s.Where.Address, limit
 	select {
 	case <-answered:
 		if s.Agent != nil && s.Agent.Running {
-			addr = s.Agent.Address
+			addr, relayed = s.Agent.Address, both.Member
 		} else if s.Agent != nil {
 			return
 		}
-	case <-time.After(agentFirst):
-		limit -= agentFirst
+	case <-time.After(forAgent):
+		left -= forAgent
 	}
 	var err error
-	if m := l.cluster.Member(v); m != nil && addr.Control != "" && l.cluster.Phase != fleet.Closing {
-		s.Member, err = l.member(ctx, *m, addr.Control, limit, machine.Silent && !l.thorough)
+	if id.Member != 0 && addr.Control != "" {
+		s.Member, err = l.member(ctx, *m, addr.Control, left, relayed, machine.Silent && !l.thorough)
 	}
 	<-answered
 	for _, err := range []error{agentErr, err} {
@@ -208,11 +218,12 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen) {
 
 // member asks a member for its state and, if it votes, for proof of a quorum. A member that left
 // its last request unanswered is asked in the background, so that the dead slow only one look.
-func (l look) member(ctx context.Context, m fleet.Member, addr string, limit time.Duration, presumeMute bool) (*api.MemberState, error) {
+// What its agent has relayed saves a handshake, but proof is taken only from the member itself.
+func (l look) member(ctx context.Context, m fleet.Member, addr string, limit time.Duration, relayed *api.MemberState, presumeMute bool) (*api.MemberState, error) {
 	w, began := l.w, time.Now()
 	request := api.LookRequest{Identity: l.cluster.Identity(m)}
 	plain := func() (api.MemberState, error) {
-		state, err := ask(ctx, limit, api.LookMember, w.o.Members, addr, request)
+		state, err := ask(ctx, limit, api.LookMember, w.o.Members, addr, api.LookRequest{Identity: l.cluster.Identity(m)})
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		if w.mute[addr] = false; !errors.Is(err, context.DeadlineExceeded) {
@@ -239,8 +250,10 @@ func (l look) member(ctx context.Context, m fleet.Member, addr string, limit tim
 		}
 		return nil, context.DeadlineExceeded
 	}
-	state, err := plain()
-	if err != nil {
+	state, err := api.MemberState{}, error(nil)
+	if relayed != nil {
+		state = *relayed
+	} else if state, err = plain(); err != nil {
 		return nil, err
 	}
 	if state.Leader == 0 || m.Role != fleet.Voter && state.Leader != m.ID { // a leader may still be a learner on record
@@ -259,6 +272,10 @@ func (l look) member(ctx context.Context, m fleet.Member, addr string, limit tim
 	}
 	if proof, err := ask(ctx, request.Prove+agentFirst, api.LookMember, w.o.Members, addr, request); err == nil {
 		state = proof
+	} else if relayed != nil { // one that this replica can't reach must not pass for one that can't commit
+		if state, err = plain(); err != nil {
+			return nil, err
+		}
 	}
 	if state.Proved {
 		l.markProof()

@@ -70,11 +70,12 @@ func (h *hints) vouch(ids []fleet.MachineID) map[fleet.MachineID]time.Duration {
 }
 
 // takeWord records another replica's answer to a question that was sent at the time asked.
+// Where reports are further apart, its word must be that much later to count.
 func (h *hints) takeWord(asked time.Time, ages map[fleet.MachineID]time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for id, age := range ages {
-		if m, at := h.reportOf(id), asked.Add(-age); at.After(m.vouched) {
+		if m, at := h.reportOf(id), asked.Add(-age-h.skipped()); at.After(m.vouched) {
 			m.vouched = at
 		}
 	}

@@ -71,7 +71,8 @@ func (t *turns) take(ctx context.Context, urgent, first bool) turn {
 		}
 		return turn{yield: func() {}, end: release}
 	case !first:
-		return turn{yield: func() {}, end: hold(t.urgent)}
+		release := hold(t.urgent)
+		return turn{yield: release, end: release}
 	}
 	vigil := hold(t.vigil)
 	release := hold(t.urgent)

@@ -8,6 +8,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"time"
 
@@ -40,6 +41,9 @@ type Sender struct {
 	// stamp is from its last acknowledgement, which came at stamped.
 	stamp   int64
 	stamped time.Time
+	// resting is as that acknowledgement asked, and sent is the time of the last report.
+	resting bool
+	sent    time.Time
 }
 
 // Run sends reports until ctx ends.
@@ -64,20 +68,25 @@ func (s *Sender) Run(ctx context.Context) {
 	}
 }
 
+// canWait reports whether this beat may be left out. The next one comes in time.
+func (s *Sender) canWait(now Hints) bool {
+	return s.resting && time.Since(s.sent) < api.ReportEvery*5/4 &&
+		maps.EqualFunc(s.known, now, func(a, b api.VolumeHint) bool { return a.Gist() == b.Gist() })
+}
+
 // next returns the difference between the newest state and the last one sent.
-func (s *Sender) next() api.Report {
+func (s *Sender) next(now Hints) api.Report {
 	var echo int64
 	if since := time.Since(s.stamped); s.stamp != 0 {
 		echo = s.stamp + int64(since-since/drift)
 	}
-	now := s.Hints()
 	report := api.Changes(s.known, now)
-	s.known, report.Echo = now, echo
+	s.known, s.sent, report.Echo = now, time.Now(), echo
 	return report
 }
 
 func (s *Sender) acknowledged(ack api.ReportAck, err error) {
-	if s.stamp, s.stamped = ack.Stamp, time.Now(); err != nil || ack.WantFull {
+	if s.stamp, s.stamped, s.resting = ack.Stamp, time.Now(), ack.Rest; err != nil || ack.WantFull {
 		s.known = nil
 	}
 }
@@ -85,14 +94,14 @@ func (s *Sender) acknowledged(ack api.ReportAck, err error) {
 func (s *Sender) call(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, ackTimeout)
 	defer cancel()
-	ack, err := api.SendReport.Call(ctx, s.Client, s.Operator, s.next())
+	ack, err := api.SendReport.Call(ctx, s.Client, s.Operator, s.next(s.Hints()))
 	s.acknowledged(ack, err)
 	return err
 }
 
 // stream sends each report that falls due, for streamFor or until the operator ends the call.
 func (s *Sender) stream(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, streamFor+api.ReportEvery+ackTimeout)
+	ctx, cancel := context.WithTimeout(ctx, streamFor+2*api.ReportEvery+ackTimeout)
 	defer cancel()
 	in, out := io.Pipe()
 	written := make(chan struct{})
@@ -101,13 +110,17 @@ func (s *Sender) stream(ctx context.Context) {
 		defer out.Close()
 		var frame []byte
 		// It ends just after a report, so that the next stream is open before another is due.
-		for began := time.Now(); time.Since(began) < streamFor; {
+		for began := time.Now(); s.sent.Sub(began) < streamFor; {
 			select {
 			case <-s.Due:
 			case <-ctx.Done():
 				return
 			}
-			frame = s.next().AppendFrame(frame[:0])
+			now := s.Hints()
+			if s.canWait(now) {
+				continue
+			}
+			frame = s.next(now).AppendFrame(frame[:0])
 			if _, err := out.Write(frame); err != nil {
 				return
 			}

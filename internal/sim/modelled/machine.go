@@ -97,6 +97,11 @@ func (m *machine) handler() http.Handler {
 		return api.Changes(nil, m.hints()), nil
 	})
 	api.LookVolume.Handle(mux, m.look)
+	api.LookBoth.Handle(mux, func(ctx context.Context, id fleet.Identity) (both api.BothStates, err error) {
+		both.VolumeState, err = m.look(ctx, api.VolumeRef{UID: id.UID, Volume: id.Volume})
+		_ = m.on(id.Volume, asMember(id, func(v *volume) error { both.Member = new(v.state()); return nil })) // it may not run
+		return both, err
+	})
 	api.Testify.Handle(mux, func(_ context.Context, r api.TestifyRequest) (t fleet.Testimony, err error) {
 		_, err = m.change(r.Volume, readTime, func(v *volume) error {
 			if v.identity.Generation() > r.Seal && r.Seal != 0 {

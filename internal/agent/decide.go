@@ -40,7 +40,7 @@ func MayRewrite(m volume.Manifest, c Contents, req api.RewriteRequest) (done boo
 	switch {
 	case to.UID == "" || to.Generation() == 0:
 		return false, fleet.Refuse(fleet.Invalid, "a rewrite needs a cluster and a member of generation 1 or later")
-	case req.Kind != api.AsSource && req.Kind != api.AsWarm && req.Kind != api.AsEmpty:
+	case req.Kind != fleet.AsSource && req.Kind != fleet.AsWarm && req.Kind != fleet.AsEmpty:
 		return false, fleet.Refuse(fleet.Invalid, "there is no rewrite of kind %q", req.Kind)
 	case m.Identity == to:
 		return true, nil
@@ -64,7 +64,7 @@ func MayRewrite(m volume.Manifest, c Contents, req api.RewriteRequest) (done boo
 
 // fromNothing reports whether the rewrite uses none of the volume's data.
 func fromNothing(req api.RewriteRequest) bool {
-	return req.Kind == api.AsEmpty || req.Kind == api.AsSource && (req.Origin.Backup != nil || req.Origin.Log.Last == fleet.Position{})
+	return req.Kind == fleet.AsEmpty || req.Kind == fleet.AsSource && (req.Origin.Backup != nil || req.Origin.Log.Last == fleet.Position{})
 }
 
 // Intend returns the manifest to write before the data is rewritten.

@@ -26,7 +26,7 @@ func reason(r *fleet.Refusal) fleet.Reason {
 
 func TestMayRewrite(t *testing.T) {
 	old, to, data := volume.Manifest{Identity: memberOf(2, 1)}, memberOf(3, 5), Contents{HasData: true}
-	warm, empty := api.RewriteRequest{Kind: api.AsWarm, From: old.Identity.Member, To: to}, api.RewriteRequest{Kind: api.AsEmpty, To: to}
+	warm, empty := api.RewriteRequest{Kind: fleet.AsWarm, From: old.Identity.Member, To: to}, api.RewriteRequest{Kind: fleet.AsEmpty, To: to}
 	for name, test := range map[string]struct {
 		m    volume.Manifest
 		c    Contents

@@ -110,7 +110,7 @@ func (a *agent) rewriteData(s *slot, lock *volume.Lock, req api.RewriteRequest) 
 		Kind: req.Kind, IDs: etcddir.IDsOf(req.To), Generation: req.To.Generation(),
 		Name: string(s.id), PeerURL: req.PeerURL, Origin: req.Origin, KeepFrom: req.KeepFrom, Exact: req.Exact,
 	}
-	if req.Kind == api.AsSource && req.Origin.Backup != nil {
+	if req.Kind == fleet.AsSource && req.Origin.Backup != nil {
 		target.Snapshot = filepath.Join(s.dir, restoreName)
 		defer os.Remove(target.Snapshot)
 		if err := a.fetchBackup(*req.Origin.Backup, target.Snapshot); err != nil {

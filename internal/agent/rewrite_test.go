@@ -76,8 +76,8 @@ func TestDataIsNeverInitialisedOver(t *testing.T) {
 	c := newWorld(t).newMachine().create("shop")
 	pids := c.pids()
 	for _, req := range []api.RewriteRequest{
-		{Kind: api.AsEmpty}, {Kind: api.AsEmpty, From: c.id.Member}, {Kind: api.AsSource}, {Kind: api.AsSource, From: c.id.Member},
-		{Kind: api.AsSource, From: c.id.Member, Origin: fleet.Origin{Backup: &fleet.Backup{Key: "any"}}},
+		{Kind: fleet.AsEmpty}, {Kind: fleet.AsEmpty, From: c.id.Member}, {Kind: fleet.AsSource}, {Kind: fleet.AsSource, From: c.id.Member},
+		{Kind: fleet.AsSource, From: c.id.Member, Origin: fleet.Origin{Backup: &fleet.Backup{Key: "any"}}},
 	} {
 		req.To, req.PeerURL = identity("shop", 1, 2), c.at.PeerURL()
 		_, err := call(c.machine, api.Rewrite, req)
@@ -90,7 +90,7 @@ func TestDataIsNeverInitialisedOver(t *testing.T) {
 	c.powerOff()
 	require.NoError(t, os.Remove(volume.ManifestPath(c.path())))
 	c.restartAgent("")
-	_, err := call(c.machine, api.Rewrite, api.RewriteRequest{Kind: api.AsEmpty, To: identity("shop", 1, 2)})
+	_, err := call(c.machine, api.Rewrite, api.RewriteRequest{Kind: fleet.AsEmpty, To: identity("shop", 1, 2)})
 	refused(t, fleet.Mismatch, err)
 }
 
@@ -112,7 +112,7 @@ func TestARefusedWarmRewriteLeavesTheOldMemberSealed(t *testing.T) {
 	c.awaitFloor()
 	elsewhere := fleet.Position{Term: 7, Index: 1}
 	_, err := call(c.machine, api.Rewrite, api.RewriteRequest{
-		Kind: api.AsWarm, From: c.id.Member, To: identity("shop", 1, 2), Origin: fleet.Origin{Log: fleet.Log{Base: elsewhere, Last: elsewhere}},
+		Kind: fleet.AsWarm, From: c.id.Member, To: identity("shop", 1, 2), Origin: fleet.Origin{Log: fleet.Log{Base: elsewhere, Last: elsewhere}},
 	})
 	refused(t, fleet.Diverged, err)
 	state := c.look()

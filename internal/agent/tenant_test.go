@@ -71,7 +71,7 @@ func (c *tenant) sealRequest() api.TestifyRequest {
 func (c *tenant) seal() fleet.Testimony { return must(c.machine, api.Testify, c.sealRequest()) }
 
 func (c *tenant) firstRewrite() api.RewriteRequest {
-	return api.RewriteRequest{Kind: api.AsSource, To: c.id, PeerURL: c.at.PeerURL(), Origin: fleet.Origin{Source: c.id.Volume}}
+	return api.RewriteRequest{Kind: fleet.AsSource, To: c.id, PeerURL: c.at.PeerURL(), Origin: fleet.Origin{Source: c.id.Volume}}
 }
 
 // nextRewrite makes the volume the source of the next generation.
@@ -79,7 +79,7 @@ func (c *tenant) nextRewrite(t fleet.Testimony) api.RewriteRequest {
 	require.Nil(c.t, t.Fault)
 	to := c.id
 	to.Member = fleet.NewMemberID(c.id.Generation()+1, 1)
-	return api.RewriteRequest{Kind: api.AsSource, From: c.id.Member, To: to, PeerURL: c.at.PeerURL(), Origin: fleet.Origin{Source: to.Volume, Log: t.Disk.Log}}
+	return api.RewriteRequest{Kind: fleet.AsSource, From: c.id.Member, To: to, PeerURL: c.at.PeerURL(), Origin: fleet.Origin{Source: to.Volume, Log: t.Disk.Log}}
 }
 
 // resume finishes a recovery, and checks that nothing was lost.

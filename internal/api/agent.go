@@ -84,25 +84,11 @@ type TestifyRequest struct {
 	Thorough bool `json:"thorough,omitempty"`
 }
 
-// RewriteKind is what a rewrite makes of a volume.
-type RewriteKind string
-
-// The kinds of rewrite.
-const (
-	// AsSource keeps and commits the whole log, and leaves the volume as the only voter.
-	AsSource RewriteKind = "source"
-	// AsWarm keeps the data, as a learner that is not yet added. It is refused with fleet.Diverged
-	// unless Origin.Log holds the volume's commit.
-	AsWarm RewriteKind = "warm"
-	// AsEmpty initialises a volume that has no data, as a learner that is not yet added.
-	AsEmpty RewriteKind = "empty"
-)
-
 // RewriteRequest makes a volume into the member To. It first seals the volume through the
 // generation before To's. It does nothing if the volume is To already, and is refused if the volume
 // is in, or sealed through, To's generation or a later one.
 type RewriteRequest struct {
-	Kind RewriteKind `json:"kind"`
+	Kind fleet.RewriteKind `json:"kind"`
 	// From is the member that the volume must now be; zero if it must have no data.
 	From fleet.MemberID `json:"from,omitempty"`
 	To   fleet.Identity `json:"to"`

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/api"
 	"requorum/internal/backup"
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
@@ -17,7 +16,7 @@ import (
 func stoppedMember(t *testing.T) string {
 	dir := filepath.Join(t.TempDir(), "it's old")
 	require.NoError(t, etcddir.Rewrite(dir, etcddir.Target{
-		Kind: api.AsSource, IDs: etcddir.IDs{Cluster: 1, Member: 1}, Generation: 1, PeerURL: "http://127.0.0.1:1",
+		Kind: fleet.AsSource, IDs: etcddir.IDs{Cluster: 1, Member: 1}, Generation: 1, PeerURL: "http://127.0.0.1:1",
 	}))
 	return dir
 }

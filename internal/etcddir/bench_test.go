@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
-	"requorum/internal/api"
 	"requorum/internal/durable"
 	"requorum/internal/fleet"
 )
@@ -50,7 +49,7 @@ func BenchmarkLog(b *testing.B) {
 					require.NoError(b, durable.Sync(append(segmentPaths(b, copied), locate(copied).db())...))
 					b.StartTimer()
 					require.NoError(b, Rewrite(copied, Target{
-						Kind: api.AsSource, IDs: IDs{2, 2}, Generation: 1, PeerURL: "https://a:1", Origin: fleet.Origin{Log: d.Log}, KeepFrom: keepFrom,
+						Kind: fleet.AsSource, IDs: IDs{2, 2}, Generation: 1, PeerURL: "https://a:1", Origin: fleet.Origin{Log: d.Log}, KeepFrom: keepFrom,
 					}))
 					b.StopTimer()
 					require.NoError(b, os.RemoveAll(copied))

@@ -23,7 +23,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 
-	"requorum/internal/api"
 	"requorum/internal/fleet"
 )
 
@@ -62,7 +61,7 @@ func newNode(t *testing.T, name string) *node {
 	return n
 }
 
-func (n *node) target(kind api.RewriteKind, g fleet.Generation, serial uint32, origin fleet.Log) Target {
+func (n *node) target(kind fleet.RewriteKind, g fleet.Generation, serial uint32, origin fleet.Log) Target {
 	return Target{
 		Kind: kind, IDs: IDs{fleet.ClusterUID("test").EtcdClusterID(g), fleet.NewMemberID(g, serial)}, Generation: g,
 		Name: n.name, PeerURL: n.peer, Origin: fleet.Origin{Log: origin},
@@ -179,9 +178,9 @@ func firstGeneration(t *testing.T, tune func(*embed.Config)) (a, b, c *node) {
 	if tune != nil {
 		a.tune, b.tune, c.tune = tune, tune, tune
 	}
-	a.become(a.target(api.AsSource, 1, 1, fleet.Log{})).start()
-	b.become(b.target(api.AsEmpty, 1, 2, fleet.Log{})).start()
-	c.become(c.target(api.AsEmpty, 1, 3, fleet.Log{})).start()
+	a.become(a.target(fleet.AsSource, 1, 1, fleet.Log{})).start()
+	b.become(b.target(fleet.AsEmpty, 1, 2, fleet.Log{})).start()
+	c.become(c.target(fleet.AsEmpty, 1, 3, fleet.Log{})).start()
 	a.ready().admit(b)
 	a.admit(c)
 	return a, b, c
@@ -190,7 +189,7 @@ func firstGeneration(t *testing.T, tune func(*embed.Config)) (a, b, c *node) {
 // alone returns a running cluster of one.
 func alone(t *testing.T, name string) *node {
 	n := newNode(t, name)
-	return n.become(n.target(api.AsSource, 1, 1, fleet.Log{})).start().ready()
+	return n.become(n.target(fleet.AsSource, 1, 1, fleet.Log{})).start().ready()
 }
 
 // requireSame checks that the nodes are the only members, and hold the same keys and history.

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"requorum/internal/api"
 	"requorum/internal/durable"
 	"requorum/internal/fleet"
 )
@@ -67,7 +66,7 @@ func Rewrite(dataDir string, t Target) error {
 func (t Target) material(dataDir string) (from contents, whole bool, err error) {
 	c, err := read(dataDir)
 	if t.usesData() {
-		if err != nil && (c.disk == nil || t.Kind != api.AsSource || t.Origin.MinRevision == 0) {
+		if err != nil && (c.disk == nil || t.Kind != fleet.AsSource || t.Origin.MinRevision == 0) {
 			return c, false, err
 		}
 		return c, err == nil, t.accepts(c.disk)
@@ -76,7 +75,7 @@ func (t Target) material(dataDir string) (from contents, whole bool, err error) 
 	switch {
 	case err != nil && fleet.ReasonOf(err) == "":
 		return c, false, err
-	case t.Kind == api.AsSource && t.Snapshot == "" && !empty && (err != nil || c.disk.Revision > 1):
+	case t.Kind == fleet.AsSource && t.Snapshot == "" && !empty && (err != nil || c.disk.Revision > 1):
 		return c, false, fleet.Refuse(fleet.Mismatch, "it holds data, and the origin is empty")
 	}
 	return contents{disk: &fleet.Disk{}}, empty, nil
@@ -118,13 +117,13 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 	job := settlement{Database: m.db(), MinRevision: t.Origin.MinRevision, Self: newMember(t.IDs.Member, t.Name, t.PeerURL)}
 	var last fleet.Index
 	switch {
-	case t.Kind == api.AsSource && t.Snapshot != "":
+	case t.Kind == fleet.AsSource && t.Snapshot != "":
 		db, err := copySnapshot(t.Snapshot, m.db())
 		if err != nil {
 			return newLog{}, err
 		}
 		last = db.applied.Index
-	case t.Kind == api.AsSource && t.Origin.MinRevision != 0:
+	case t.Kind == fleet.AsSource && t.Origin.MinRevision != 0:
 		var err error
 		if from.db == nil {
 			err = createDatabase(m.db())

@@ -22,7 +22,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
-	"requorum/internal/api"
 	"requorum/internal/fleet"
 )
 
@@ -82,13 +81,13 @@ func TestSourceKeepsItsTailAndOthersJoinWarmOrEmpty(t *testing.T) {
 	require.Equal(t, fleet.Generation(1), source.Log.Last.Term.Generation())
 
 	// The source keeps its old address, and b takes the one that c had.
-	target := a.target(api.AsSource, 2, 4, source.Log)
+	target := a.target(fleet.AsSource, 2, 4, source.Log)
 	target.KeepFrom, b.peer = stale.Commit.Index, c.peer
 	require.Equal(t, stale.Commit, a.become(target).read().Log.Base)
 	b.forgetTail(stale)
-	warm := b.become(b.target(api.AsWarm, 2, 5, source.Log)).read()
+	warm := b.become(b.target(fleet.AsWarm, 2, 5, source.Log)).read()
 	d := newNode(t, "d")
-	empty := d.become(d.target(api.AsEmpty, 2, 6, source.Log)).read()
+	empty := d.become(d.target(fleet.AsEmpty, 2, 6, source.Log)).read()
 	b.start()
 	d.start()
 	a.start().ready().admit(b)
@@ -135,12 +134,12 @@ func TestAbandonedGenerationsAreRewrittenAgain(t *testing.T) {
 		n.stop()
 	}
 	first := a.appendTail(putEntry("tail")).Log
-	a.become(a.target(api.AsSource, 2, 4, first))
-	b.become(b.target(api.AsWarm, 2, 5, first))
+	a.become(a.target(fleet.AsSource, 2, 4, first))
+	b.become(b.target(fleet.AsWarm, 2, 5, first))
 	second := a.read().Log
-	a.become(a.target(api.AsSource, 3, 6, second))
-	b.become(b.target(api.AsWarm, 3, 7, second)).start()
-	c.become(c.target(api.AsEmpty, 3, 8, second)).start()
+	a.become(a.target(fleet.AsSource, 3, 6, second))
+	b.become(b.target(fleet.AsWarm, 3, 7, second)).start()
+	c.become(c.target(fleet.AsEmpty, 3, 8, second)).start()
 	require.DirExists(t, filepath.Join(c.dir, "member.before-300000008", "wal"), "data that a rewrite does not use is kept")
 	require.NoError(t, RemoveSuperseded(c.dir, time.Now().Add(-time.Hour)))
 	require.DirExists(t, filepath.Join(c.dir, "member.before-300000008"), "until it is old")
@@ -156,23 +155,23 @@ func TestRefusedRewritesChangeNothing(t *testing.T) {
 	t.Parallel()
 	n := alone(t, "a")
 	n.put("k", 5, 10)
-	require.Equal(t, fleet.Busy, fleet.ReasonOf(Rewrite(n.dir, n.target(api.AsSource, 2, 2, n.read().Log))))
+	require.Equal(t, fleet.Busy, fleet.ReasonOf(Rewrite(n.dir, n.target(fleet.AsSource, 2, 2, n.read().Log))))
 	n.stop()
 	d, before := n.read(), fingerprint(t, n.dir)
 	shorter, other := d.Log, d.Log
 	shorter.Last.Index--
 	other.Runs = []fleet.Position{{Term: 7, Index: 1}}
-	badURL := n.target(api.AsSource, 2, 2, d.Log)
+	badURL := n.target(fleet.AsSource, 2, 2, d.Log)
 	badURL.PeerURL = "host:1"
 	for name, c := range map[string]struct {
 		target Target
 		want   fleet.Reason
 	}{
-		"another end":     {n.target(api.AsSource, 2, 2, shorter), fleet.Mismatch},
-		"same generation": {n.target(api.AsSource, 1, 2, d.Log), fleet.Mismatch},
-		"empty origin":    {n.target(api.AsSource, 2, 2, fleet.Log{}), fleet.Mismatch},
-		"ahead":           {n.target(api.AsWarm, 2, 2, shorter), fleet.Diverged},
-		"another history": {n.target(api.AsWarm, 2, 2, other), fleet.Diverged},
+		"another end":     {n.target(fleet.AsSource, 2, 2, shorter), fleet.Mismatch},
+		"same generation": {n.target(fleet.AsSource, 1, 2, d.Log), fleet.Mismatch},
+		"empty origin":    {n.target(fleet.AsSource, 2, 2, fleet.Log{}), fleet.Mismatch},
+		"ahead":           {n.target(fleet.AsWarm, 2, 2, shorter), fleet.Diverged},
+		"another history": {n.target(fleet.AsWarm, 2, 2, other), fleet.Diverged},
 		"bad URL":         {badURL, fleet.Invalid},
 		"zero":            {Target{}, fleet.Invalid},
 	} {
@@ -180,7 +179,7 @@ func TestRefusedRewritesChangeNothing(t *testing.T) {
 		require.Equal(t, before, fingerprint(t, n.dir), name)
 	}
 	gone := filepath.Join(t.TempDir(), "detached")
-	require.Error(t, Rewrite(filepath.Join(gone, "etcd"), n.target(api.AsEmpty, 2, 2, d.Log)))
+	require.Error(t, Rewrite(filepath.Join(gone, "etcd"), n.target(fleet.AsEmpty, 2, 2, d.Log)))
 	require.NoDirExists(t, gone)
 }
 
@@ -231,7 +230,7 @@ func TestEveryKindOfSourceKeepsLeasesAuthAndAlarms(t *testing.T) {
 			a, revision := tenant(t)
 			b, log := newNode(t, "b"), a.read().Log
 			b.dir = clone(t, a.dir)
-			target := a.target(api.AsSource, 2, 2, log)
+			target := a.target(fleet.AsSource, 2, 2, log)
 			if target.Origin.MinRevision = c.bump; c.snapshot {
 				target.Snapshot = filepath.Join(t.TempDir(), "snapshot")
 				require.NoError(t, WriteSnapshot(a.dir, log.Last, target.Snapshot))
@@ -241,7 +240,7 @@ func TestEveryKindOfSourceKeepsLeasesAuthAndAlarms(t *testing.T) {
 				a.dir = filepath.Join(t.TempDir(), "fresh")
 			}
 			a.become(target).start()
-			warm := b.become(b.target(api.AsWarm, 2, 3, log)).read()
+			warm := b.become(b.target(fleet.AsWarm, 2, 3, log)).read()
 			a.ready().admit(b.start())
 			require.Equal(t, c.snapshot || c.bump != 0, b.tookSnapshot(warm))
 
@@ -284,7 +283,7 @@ func TestOnlyAnOverrideUsesADamagedLog(t *testing.T) {
 	flip(t, n.dir, "tail3")
 	d, err := Read(n.dir)
 	require.Equal(t, fleet.Damaged, fleet.ReasonOf(err))
-	target := n.target(api.AsSource, 2, 2, d.Log)
+	target := n.target(fleet.AsSource, 2, 2, d.Log)
 	require.Equal(t, fleet.Damaged, fleet.ReasonOf(Rewrite(n.dir, target)))
 	target.Origin.MinRevision = 500
 	keys := n.become(target).start().ready().get("tail")
@@ -305,7 +304,7 @@ func TestABadDatabasePageFailsAnOverrideAndNotItsCaller(t *testing.T) {
 		return b
 	})
 	before := fingerprint(t, n.dir)
-	target := n.target(api.AsSource, 2, 2, d.Log)
+	target := n.target(fleet.AsSource, 2, 2, d.Log)
 	target.Origin.MinRevision = 500
 	require.ErrorContains(t, Rewrite(n.dir, target), "etcd could not open")
 	require.Equal(t, before, fingerprint(t, n.dir))
@@ -323,7 +322,7 @@ func TestABadSnapshotIsRefused(t *testing.T) {
 		"empty":               func([]byte) []byte { return nil },
 	} {
 		fresh := newNode(t, "b")
-		target := fresh.target(api.AsSource, 1, 1, fleet.Log{})
+		target := fresh.target(fleet.AsSource, 1, 1, fleet.Log{})
 		target.Snapshot = filepath.Join(t.TempDir(), name)
 		require.NoError(t, WriteSnapshot(n.dir, n.read().Log.Last, target.Snapshot))
 		edit(t, target.Snapshot, spoil)
@@ -381,9 +380,9 @@ func TestAKilledRewriteLeavesTheOldOrTheNewAndCanBeRunAgain(t *testing.T) {
 	n.stop()
 	old := n.appendTail(putEntry("tail"))
 	random := rand.New(rand.NewPCG(1, 1))
-	override := n.target(api.AsSource, 2, 2, old.Log)
+	override := n.target(fleet.AsSource, 2, 2, old.Log)
 	override.Origin.MinRevision = 500
-	for _, target := range []Target{n.target(api.AsSource, 2, 2, old.Log), n.target(api.AsWarm, 2, 2, old.Log), override} {
+	for _, target := range []Target{n.target(fleet.AsSource, 2, 2, old.Log), n.target(fleet.AsWarm, 2, 2, old.Log), override} {
 		job := rewriteJob{clone(t, n.dir), target}
 		took := rewriteInChild(t, job, -1)
 		want, err := Read(job.Dir)
@@ -406,7 +405,7 @@ func TestAKilledRewriteLeavesTheOldOrTheNewAndCanBeRunAgain(t *testing.T) {
 			require.NoDirExists(t, filepath.Join(job.Dir, stagedName))
 		}
 		t.Logf("%s: took %v, killed as %v", target.Kind, took, sides)
-		if target.Kind == api.AsSource {
+		if target.Kind == fleet.AsSource {
 			again := newNode(t, "a")
 			again.dir = job.Dir
 			require.Len(t, again.start().ready().get("").Kvs, 101)

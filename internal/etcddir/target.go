@@ -6,13 +6,12 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"requorum/internal/api"
 	"requorum/internal/fleet"
 )
 
 // Target is what a rewrite makes of a directory.
 type Target struct {
-	Kind api.RewriteKind
+	Kind fleet.RewriteKind
 	// IDs are the new ones. Terms start at the FirstTerm of Generation.
 	IDs        IDs
 	Generation fleet.Generation
@@ -47,9 +46,9 @@ func (t Target) Check() error {
 		return fleet.Refuse(fleet.Invalid, "a rewrite needs a member ID, a cluster ID and a generation")
 	}
 	switch t.Kind {
-	case api.AsWarm, api.AsEmpty:
+	case fleet.AsWarm, fleet.AsEmpty:
 		return nil
-	case api.AsSource:
+	case fleet.AsSource:
 		if urls, err := types.NewURLs([]string{t.PeerURL}); err != nil {
 			return fleet.Refuse(fleet.Invalid, "peer URL %q: %v", t.PeerURL, err)
 		} else if urls[0].Fragment != "" || urls[0].String() != t.PeerURL {
@@ -65,17 +64,17 @@ func (t Target) Check() error {
 
 // usesData reports whether the target is built from what the directory holds.
 func (t Target) usesData() bool {
-	return t.Kind == api.AsWarm || t.Kind == api.AsSource && t.Snapshot == "" && t.Origin.Log.Last.Index != 0
+	return t.Kind == fleet.AsWarm || t.Kind == fleet.AsSource && t.Snapshot == "" && t.Origin.Log.Last.Index != 0
 }
 
 // accepts refuses data that the target can't be made from.
 func (t Target) accepts(d *fleet.Disk) error {
 	switch last := d.Log.Last; {
-	case t.Kind == api.AsWarm && !t.Origin.Log.Shows(d.Commit, t.Exact):
+	case t.Kind == fleet.AsWarm && !t.Origin.Log.Shows(d.Commit, t.Exact):
 		return fleet.Refuse(fleet.Diverged, "it committed %s, which the source's log, ending at %s, does not hold", d.Commit, t.Origin.Log.Last)
-	case t.Kind == api.AsSource && last != t.Origin.Log.Last:
+	case t.Kind == fleet.AsSource && last != t.Origin.Log.Last:
 		return fleet.Refuse(fleet.Mismatch, "the log ends at %s, not at %s", last, t.Origin.Log.Last)
-	case last.Term.Generation() > t.Generation, t.Kind == api.AsSource && last.Term.Generation() == t.Generation:
+	case last.Term.Generation() > t.Generation, t.Kind == fleet.AsSource && last.Term.Generation() == t.Generation:
 		return fleet.Refuse(fleet.Mismatch, "the log has entry %s, so it can't begin generation %d", last, t.Generation)
 	case slices.Contains(d.Removed, t.IDs.Member), slices.Contains(everyMember(d), t.IDs.Member):
 		return fleet.Refuse(fleet.Mismatch, "member ID %s has been used before", t.IDs.Member)
@@ -99,7 +98,7 @@ func everyMember(d *fleet.Disk) (ids []fleet.MemberID) {
 // plan returns the log that makes the data into the target. No data is the zero Disk.
 func (t Target) plan(d *fleet.Disk) newLog {
 	l := newLog{metadata: t.metadata(), members: d.Membership, term: max(t.Generation.FirstTerm(), d.Log.Last.Term)}
-	if t.Kind != api.AsSource {
+	if t.Kind != fleet.AsSource {
 		// It is in no membership, so it can't campaign. The leader's log or snapshot will add it.
 		l.kept, l.commit = after(d.Log, d.Applied), d.Commit.Index
 		return l

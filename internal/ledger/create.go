@@ -3,7 +3,6 @@ package ledger
 import (
 	"os"
 
-	"requorum/internal/api"
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
 )
@@ -27,7 +26,7 @@ func Create(dir string, self fleet.OperatorID, operators map[fleet.OperatorID]st
 		}
 	}
 	useSmallSegments()
-	if err := etcddir.Found(directory(dir).data(), target(api.AsSource, m.Member).IDs, voters); err != nil {
+	if err := etcddir.Found(directory(dir).data(), target(fleet.AsSource, m.Member).IDs, voters); err != nil {
 		return err
 	}
 	return directory(dir).write(m)

@@ -15,7 +15,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
 
-	"requorum/internal/api"
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
 	"requorum/internal/pki"
@@ -40,7 +39,7 @@ const uid fleet.ClusterUID = "ledger"
 
 var useSmallSegments = sync.OnceFunc(etcddir.UseSmallSegments)
 
-func target(kind api.RewriteKind, member fleet.MemberID) etcddir.Target {
+func target(kind fleet.RewriteKind, member fleet.MemberID) etcddir.Target {
 	return etcddir.Target{Kind: kind, IDs: etcddir.IDsOf(fleet.Identity{UID: uid, Member: member}), Generation: member.Generation()}
 }
 

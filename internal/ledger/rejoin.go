@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
-	"requorum/internal/api"
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
 	"requorum/internal/pki"
@@ -55,7 +54,7 @@ func (r *replica) rejoin(ctx context.Context) error {
 	if err := os.RemoveAll(r.dir.staging()); err != nil {
 		return err
 	}
-	t := target(api.AsEmpty, member)
+	t := target(fleet.AsEmpty, member)
 	t.Name = string(r.self)
 	if err := etcddir.Rewrite(r.dir.staging(), t); err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"requorum/internal/api"
 	"requorum/internal/etcddir"
 	"requorum/internal/evidence"
 	"requorum/internal/fleet"
@@ -178,7 +177,7 @@ func (d directory) stageSource(from directory, origin fleet.Origin, home manifes
 			return err
 		}
 	}
-	t := target(api.AsSource, member)
+	t := target(fleet.AsSource, member)
 	t.Name, t.PeerURL, t.Origin = string(home.Operator), "https://"+home.Address, origin
 	return etcddir.Rewrite(d.staging(), t)
 }

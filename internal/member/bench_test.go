@@ -169,7 +169,7 @@ func BenchmarkGate(b *testing.B) {
 // BenchmarkJoin times a booted learner from the first proposal until, as a voter, it has answered
 // the burst of 200 writes that waited for it.
 func BenchmarkJoin(b *testing.B) {
-	for _, kind := range []api.RewriteKind{api.AsEmpty, api.AsWarm} {
+	for _, kind := range []fleet.RewriteKind{fleet.AsEmpty, fleet.AsWarm} {
 		b.Run("learner="+string(kind), func(b *testing.B) {
 			var boot, slowest time.Duration
 			for b.Loop() {
@@ -180,7 +180,7 @@ func BenchmarkJoin(b *testing.B) {
 					p.kill()
 				}
 				next := c.recover(old[0], old[1])
-				if kind == api.AsEmpty {
+				if kind == fleet.AsEmpty {
 					require.NoError(b, os.RemoveAll(next[1].dataDir()))
 					next[1].rewrite(kind, fleet.Origin{})
 				}

@@ -185,7 +185,7 @@ func (p *process) backup() error {
 func TestOnlyALeasedVoterAnswers(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	voters, joiner := c.form(2), c.create(api.AsEmpty).run()
+	voters, joiner := c.form(2), c.create(fleet.AsEmpty).run()
 	conn := voters[1].dial(c.tenant)
 	c.refuses(voters[1].reads(conn, 1), voters[1].writes(conn, 1))
 	require.False(t, voters[1].ready(0))
@@ -422,7 +422,7 @@ func TestAuthAndAFullDatabaseStopNothingOfOurs(t *testing.T) {
 		return nil
 	})
 
-	joiner := members[0].join(c.create(api.AsEmpty).run())
+	joiner := members[0].join(c.create(fleet.AsEmpty).run())
 	serve(time.Hour, joiner)
 	for range 3 { // only the first needs a barrier; the rest need a ReadIndex
 		require.Equal(t, "v", c.get(joiner.client(), "k"))

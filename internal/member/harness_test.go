@@ -87,9 +87,9 @@ func whole(t testing.TB) (*cluster, []*process) {
 }
 
 func (c *cluster) form(voters int) []*process {
-	members := []*process{c.create(api.AsSource).run()}
+	members := []*process{c.create(fleet.AsSource).run()}
 	for range voters - 1 {
-		members = append(members, members[0].join(c.create(api.AsEmpty).run()))
+		members = append(members, members[0].join(c.create(fleet.AsEmpty).run()))
 	}
 	return members
 }
@@ -125,7 +125,7 @@ func (c *cluster) place(g fleet.Generation) *process {
 }
 
 // create makes a volume of the first generation.
-func (c *cluster) create(kind api.RewriteKind) *process {
+func (c *cluster) create(kind fleet.RewriteKind) *process {
 	p := c.place(1)
 	require.NoError(c.t, os.Mkdir(p.Volume, 0o700))
 	return p.rewrite(kind, fleet.Origin{})
@@ -136,19 +136,19 @@ func (c *cluster) recover(old ...*process) []*process {
 	var next []*process
 	var origin fleet.Origin
 	for i, o := range old {
-		p, kind := c.place(2), api.AsWarm
+		p, kind := c.place(2), fleet.AsWarm
 		require.NoError(c.t, os.CopyFS(p.Volume, os.DirFS(o.Volume)))
 		if i == 0 {
 			disk, err := etcddir.Read(p.dataDir())
 			require.NoError(c.t, err)
-			origin.Log, kind = disk.Log, api.AsSource
+			origin.Log, kind = disk.Log, fleet.AsSource
 		}
 		next = append(next, p.rewrite(kind, origin))
 	}
 	return next
 }
 
-func (p *process) rewrite(kind api.RewriteKind, origin fleet.Origin) *process {
+func (p *process) rewrite(kind fleet.RewriteKind, origin fleet.Origin) *process {
 	g := p.Identity.Generation()
 	require.NoError(p.c.t, etcddir.Rewrite(p.dataDir(), etcddir.Target{
 		Kind: kind, IDs: etcddir.IDs{Cluster: p.Identity.UID.EtcdClusterID(g), Member: p.Identity.Member}, Generation: g,

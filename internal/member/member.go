@@ -118,7 +118,7 @@ func open(c Config) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	if want := (etcddir.IDs{Cluster: c.Identity.UID.EtcdClusterID(c.Identity.Generation()), Member: c.Identity.Member}); owner != want {
+	if want := etcddir.IDsOf(c.Identity); owner != want {
 		return nil, fleet.Refuse(fleet.Foreign, "the log is of member %s in cluster %x, not %s in %x", owner.Member, owner.Cluster, want.Member, want.Cluster)
 	}
 	logDir, err := os.Stat(datadir.ToWALDir(c.dataDir()))

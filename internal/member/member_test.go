@@ -38,7 +38,7 @@ func TestAMemberStartsOnlyOnTheVolumeThatItWasTold(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := newCluster(t).create(api.AsSource)
+			p := newCluster(t).create(fleet.AsSource)
 			test.spoil(p)
 			out, err := p.command().CombinedOutput()
 			require.Error(t, err)
@@ -52,7 +52,7 @@ func TestAMemberStopsWhenItsDataIsTakenAway(t *testing.T) {
 		"moved":   func(p *process) error { return os.Rename(p.Volume, p.Volume+".gone") },
 		"deleted": func(p *process) error { return os.RemoveAll(datadir.ToWALDir(p.dataDir())) },
 		"swapped": func(p *process) error {
-			return unix.Renameat2(unix.AT_FDCWD, p.dataDir(), unix.AT_FDCWD, p.c.create(api.AsEmpty).dataDir(), unix.RENAME_EXCHANGE)
+			return unix.Renameat2(unix.AT_FDCWD, p.dataDir(), unix.AT_FDCWD, p.c.create(fleet.AsEmpty).dataDir(), unix.RENAME_EXCHANGE)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -138,7 +138,7 @@ func TestAFloorIsNeverAboveTheLog(t *testing.T) {
 func TestAProposalIsRefusedUnlessAllIsAsItSays(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	members, learner := c.form(2), c.create(api.AsEmpty).run()
+	members, learner := c.form(2), c.create(fleet.AsEmpty).run()
 	leader, earlier := members[0], members[0].state().Membership
 	leader.change(fleet.AddLearner, learner)
 	now := leader.state().Membership
@@ -204,7 +204,7 @@ func TestAJoinerIsSentASnapshotAndHashesTheSame(t *testing.T) {
 		load.Go(func() error { return errOf(client.Put(ctx, fmt.Sprint(i), "v")) })
 	}
 	require.NoError(t, load.Wait())
-	joiner := leader.join(c.create(api.AsEmpty).run())
+	joiner := leader.join(c.create(fleet.AsEmpty).run())
 	serve(time.Hour, joiner)
 	require.Equal(t, "v", c.get(joiner.client(), "0"))
 	want, err := api.Hash.Call(ctx, c.operator, leader.Address.Control, api.HashRequest{Identity: leader.Identity})
@@ -247,7 +247,7 @@ func TestAReusedAddressHarmsNobody(t *testing.T) {
 	t.Parallel()
 	c, members := whole(t)
 	members[2].kill()
-	joiner := c.create(api.AsEmpty)
+	joiner := c.create(fleet.AsEmpty)
 	joiner.Address = members[2].Address
 	joiner.run()
 	_, err := members[2].look(0)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/api"
+	"requorum/internal/fleet"
 	"requorum/internal/member/gate"
 )
 
@@ -14,7 +14,7 @@ import (
 func TestANewProcessAnswersNobodyUntilEveryOlderProofHasRunOut(t *testing.T) {
 	c := newCluster(t)
 	for range 3 { // a boot that is slower than the window shows nothing
-		p := c.create(api.AsSource)
+		p := c.create(fleet.AsSource)
 		began := time.Now()
 		serve(time.Hour, p.run())
 		require.GreaterOrEqual(t, time.Since(began), gate.Window)

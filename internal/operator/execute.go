@@ -57,7 +57,7 @@ func resourceOf(s plan.Step, c fleet.Cluster) resource {
 		return resource{name: string(s.Schedule)}
 	case s.Run != nil:
 		return resource{name: "boot", machine: s.Machine, limit: bootsPerMachine}
-	case s.Rewrite != nil && s.Rewrite.Kind == api.AsSource && s.Rewrite.Origin.Backup != nil:
+	case s.Rewrite != nil && s.Rewrite.Kind == fleet.AsSource && s.Rewrite.Origin.Backup != nil:
 		return resource{name: restoring, limit: restoresAtOnce}
 	case s.Compare != nil:
 		return resource{name: "compare", limit: comparesAtOnce}

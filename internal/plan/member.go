@@ -33,17 +33,17 @@ func (p *planner) advance(m fleet.Member, class admission.Class) {
 // rewrite makes a volume that has not been in this generation's membership into its new member.
 func (p *planner) rewrite(m fleet.Member, class admission.Class) {
 	s, c := p.Volumes[m.Volume], p.Cluster
-	r := api.RewriteRequest{Kind: api.AsWarm, From: s.Agent.Identity.Member, To: c.Identity(m), Origin: c.Origin}
+	r := api.RewriteRequest{Kind: fleet.AsWarm, From: s.Agent.Identity.Member, To: c.Identity(m), Origin: c.Origin}
 	switch {
 	case p.unbornSource(m):
 		if !s.placed() {
 			return // its log must name its address
 		}
-		r.Kind, r.PeerURL, r.KeepFrom = api.AsSource, s.Agent.Address.PeerURL(), p.keepFrom()
+		r.Kind, r.PeerURL, r.KeepFrom = fleet.AsSource, s.Agent.Address.PeerURL(), p.keepFrom()
 	case m.Role != fleet.Joining:
 		return
 	case r.From == 0:
-		r.Kind = api.AsEmpty
+		r.Kind = fleet.AsEmpty
 	default:
 		r.Exact = r.From != m.Former
 	}

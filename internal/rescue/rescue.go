@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"requorum/internal/api"
 	"requorum/internal/durable"
 	"requorum/internal/etcddir"
 	"requorum/internal/evidence"
@@ -37,7 +36,7 @@ type Request struct {
 // The report is set whenever the directories were read.
 func Rescue(r Request) (Report, error) {
 	target := etcddir.Target{
-		Kind: api.AsSource, Name: r.Name, PeerURL: r.PeerURL, Generation: 1,
+		Kind: fleet.AsSource, Name: r.Name, PeerURL: r.PeerURL, Generation: 1,
 		IDs: etcddir.IDs{Cluster: fleet.EtcdClusterID(randomID()), Member: fleet.MemberID(randomID())},
 	}
 	out, err := r.check(target)

@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"requorum/internal/api"
 	"requorum/internal/etcddir"
 	"requorum/internal/evidence"
 	"requorum/internal/fleet"
@@ -270,7 +269,7 @@ func TestASnapshotOfAnyVersionSeedsTheCurrentOne(t *testing.T) {
 		snapshot := filepath.Join(t.TempDir(), "snapshot")
 		require.NoError(t, held.WriteSnapshot(snapshot))
 		require.NoError(t, etcddir.Rewrite(next.dir, etcddir.Target{
-			Kind: api.AsSource, IDs: etcddir.IDs{Cluster: 1, Member: fleet.NewMemberID(1, 1)}, Generation: 1, Name: next.name, PeerURL: next.peer, Snapshot: snapshot,
+			Kind: fleet.AsSource, IDs: etcddir.IDs{Cluster: 1, Member: fleet.NewMemberID(1, 1)}, Generation: 1, Name: next.name, PeerURL: next.peer, Snapshot: snapshot,
 		}))
 		got := next.start().get("")
 		require.Equal(t, []int64{want.Count, want.Header.Revision}, []int64{got.Count, got.Header.Revision})

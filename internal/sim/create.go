@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/access"
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 	"requorum/internal/fleetfile"
 	"requorum/internal/ledger"
@@ -72,7 +73,7 @@ func create(dir layout.Dir, l *layout.Layout) error {
 			return err
 		}
 	}
-	return layout.Sync(string(dir))
+	return durable.Sync(string(dir))
 }
 
 // Spread lays a new fleet out for many hosts, as one directory for each in out, named for the host.

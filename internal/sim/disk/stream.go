@@ -12,10 +12,10 @@ import (
 	"path/filepath"
 	"strings"
 
+	"requorum/internal/durable"
+
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"requorum/internal/sim/layout"
 )
 
 const (
@@ -143,7 +143,9 @@ func fingerprint(dir string) string {
 }
 
 // Sync makes a directory and all that is in it durable.
-func Sync(dir string) error { return eachFile(dir, layout.Sync) }
+func Sync(dir string) error {
+	return eachFile(dir, func(path string) error { return durable.Sync(path) })
+}
 
 // Chill drops a directory's files from the page cache.
 func Chill(dir string) error {

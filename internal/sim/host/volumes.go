@@ -13,10 +13,10 @@ import (
 	"strings"
 	"sync"
 
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 	"requorum/internal/rpc"
 	"requorum/internal/sim/disk"
-	"requorum/internal/sim/layout"
 	"requorum/internal/sim/proc"
 	"requorum/internal/sim/wire"
 	"requorum/internal/sim/world"
@@ -250,7 +250,7 @@ func (h *host) sync(path string) error {
 	if !h.Durable() {
 		return nil
 	}
-	return layout.Sync(path)
+	return durable.Sync(path)
 }
 
 // discard takes a directory away at once, if there is one, and deletes it in the background.

@@ -7,8 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 	"requorum/internal/orchestrator"
 	"requorum/internal/pki"
@@ -99,10 +98,7 @@ func Write(path string, v any) error {
 	if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755)); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
-		return err
-	}
-	return Sync(filepath.Dir(path))
+	return durable.WriteFile(path, text, 0o600)
 }
 
 // Read reads what Write wrote.
@@ -130,13 +126,4 @@ func CheckFormat(format int) error {
 		return fmt.Errorf("it has format %d, and this requorum reads format %d", format, Format)
 	}
 	return nil
-}
-
-// Sync makes a file or a directory's entries durable.
-func Sync(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

@@ -183,7 +183,7 @@ func (v *volume) rewrite(r api.RewriteRequest) error {
 	}
 	v.stop()
 	v.identity, v.sealed = r.To, generation-1
-	if r.Kind == api.AsSource {
+	if r.Kind == fleet.AsSource {
 		v.last = fleet.Position{Term: generation.FirstTerm(), Index: v.last.Index + 1}
 		v.membership = fleet.Membership{{ID: r.To.Member, URLs: []string{r.PeerURL}}}
 		v.cluster.groups[generation] = &group{membership: v.membership, last: v.last}

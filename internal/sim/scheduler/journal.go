@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"requorum/internal/durable"
 	"requorum/internal/fleet"
 	"requorum/internal/orchestrator"
 	"requorum/internal/sim/layout"
@@ -137,7 +138,7 @@ func (j *journal) rewrite() error {
 	}
 	j.close()
 	j.file, err = os.OpenFile(j.path, os.O_WRONLY|os.O_APPEND, 0)
-	err = errors.Join(err, layout.Sync(filepath.Dir(j.path)))
+	err = errors.Join(err, durable.Sync(filepath.Dir(j.path)))
 	j.torn, j.lastFresh = err != nil, j.written
 	return err
 }

@@ -141,9 +141,9 @@ func (c *contents) read() (*fleet.Disk, *fleet.Refusal) {
 
 // rewritten stands in for etcddir.Rewrite.
 func (w *world) rewritten(c *contents, req api.RewriteRequest) (data, *fleet.Refusal) {
-	root, source, term := w.history.root, req.Kind == api.AsSource, req.To.Generation().FirstTerm()
+	root, source, term := w.history.root, req.Kind == fleet.AsSource, req.To.Generation().FirstTerm()
 	d := data{cluster: uid.EtcdClusterID(req.To.Generation()), member: req.To.Member, base: root, last: root, db: root}
-	if req.Kind == api.AsWarm || source && req.Origin.Backup == nil && req.Origin.Log.Last.Index != 0 {
+	if req.Kind == fleet.AsWarm || source && req.Origin.Backup == nil && req.Origin.Log.Last.Index != 0 {
 		found, fault := c.read()
 		switch {
 		case fault != nil && (found == nil || !source || req.Origin.MinRevision == 0):

@@ -21,6 +21,8 @@ gRPC 1.84.0 and gocloud.dev 0.51.0. Repeat this at each upgrade.
 | The newer valid meta page is the state, and the file reaches its last page | `DB.meta` chooses the same way; `grow` extends and syncs the file before a commit uses it | `TestDamageIsFoundAndATearIsNot` |
 | A snapshot is whole pages and then 32 bytes | `Tx.WriteTo` writes exactly `Tx.Size`, and etcd commits its batch first | the backup tests |
 | A running etcd holds `flock` on its database | bbolt takes it in `Open`. A defragmentation lets go of it for a moment, so the log's lock is checked too | `rescue`'s tests of directories in use |
+| A reattached volume in the simulation is cold | `FADV_DONTNEED` skips dirty pages, so each file is written out first | `TestAReattachedVolumeIsCold` |
+| Request and lease IDs are unique among members | etcd prefixes them with the low 16 bits of the member ID, which here are a serial number | none |
 | The gate runs before etcd's own interceptors | gRPC puts `UnaryInterceptor` ahead of `ChainUnaryInterceptor`, which is all that etcd uses | the gate's tests |
 | gRPC leaves a connection alone after `ErrConnDispatched` | It doesn't close it. It does clear its deadline, so a tenant's first HTTP request may have no time limit | the gate's tests over HTTP |
 | A read-only transaction holds only ranges | `IsTxnReadonly` is false for a nested one, which the gate then treats as a write | none |

@@ -52,18 +52,10 @@ func (hs *VolumeHints) UnmarshalText(text []byte) error {
 	if err != nil {
 		return err
 	}
-	p := unpacker(data)
-	*hs = nil
-	return hs.unpack(&p)
-}
-
-var errCutShort = errors.New("a report is cut short")
-
-// unpack replaces the hints with all that p has left.
-func (hs *VolumeHints) unpack(p *packer) error {
-	for *hs = (*hs)[:0]; len(p.data) > 0 && !p.short; {
+	p := packer{data: data, reading: true}
+	for *hs = nil; len(p.data) > 0 && !p.short; {
 		*hs = append(*hs, VolumeHint{})
-		(*hs)[len(*hs)-1].pack(p)
+		(*hs)[len(*hs)-1].pack(&p)
 	}
 	if p.short {
 		return errCutShort
@@ -71,15 +63,13 @@ func (hs *VolumeHints) unpack(p *packer) error {
 	return nil
 }
 
+var errCutShort = errors.New("a report is cut short")
+
 // packer appends to data or, if reading, consumes it.
 type packer struct {
-	data []byte
-	// text is a copy of all that there was to read. Strings are cut from it, to spare an allocation each.
-	text           string
+	data           []byte
 	reading, short bool
 }
-
-func unpacker(data []byte) packer { return packer{data: data, text: string(data), reading: true} }
 
 func packNumber[T ~uint64 | ~int64](p *packer, v *T) {
 	if !p.reading {
@@ -97,7 +87,7 @@ func packText[T ~string](p *packer, v *T) {
 	case !p.reading:
 		p.data = append(p.data, *v...)
 	case size <= uint64(len(p.data)):
-		*v, p.data = T(p.text[len(p.text)-len(p.data):][:size]), p.data[size:]
+		*v, p.data = T(p.data[:size]), p.data[size:]
 	default:
 		p.short = true
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,6 +11,9 @@ import (
 	"requorum/internal/orchestrator"
 	"requorum/internal/pki"
 )
+
+// operatorGCPercent trades memory for a shorter storm, in which collecting was a seventh of the work.
+const operatorGCPercent = 200
 
 func init() { register(operatorCommand) }
 
@@ -42,6 +46,7 @@ func operatorCommand(*globals) *cobra.Command {
 				return err
 			}
 			cfg.NoAdmission, cfg.NoShares, cfg.Cold = !admit, !shares, !warm
+			debug.SetGCPercent(operatorGCPercent)
 			return operator.Run(cmd.Context(), cfg)
 		},
 	}

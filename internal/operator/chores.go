@@ -73,7 +73,11 @@ func (t *troubles) weigh(now time.Time, records []ledger.Record, machines map[fl
 
 // review goes through every cluster, and picks the few that get optional work next.
 func (c *crew) review() {
-	records, machines := c.o.store.All(), c.o.hints.machines()
+	records, machines := c.records[:0], c.o.hints.machines()
+	for r := range c.o.store.Each {
+		records = append(records, *r)
+	}
+	c.records = records
 	calm, steady := c.troubles.weigh(time.Now(), records, machines, c.o.hints.survey)
 	c.calm.Store(calm)
 	c.steady.Store(steady)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"requorum/internal/fleet"
+	"requorum/internal/ledger"
 	"requorum/internal/plan"
 )
 
@@ -24,8 +25,9 @@ type crew struct {
 	// calm is set while no cluster in the fleet seems to be down, and steady once none has been
 	// short of voters either for a while.
 	calm, steady atomic.Bool
-	// troubles is the review's own.
+	// troubles and records are the review's own.
 	troubles troubles
+	records  []ledger.Record
 	// chores are the clusters chosen for optional work.
 	chores atomic.Pointer[map[fleet.ClusterName]plan.Chores]
 	signal chan struct{}

@@ -172,6 +172,18 @@ func (w *worker) idle() bool {
 	return len(w.jobs) == 0
 }
 
+// commanding reports whether an agent or a member is carrying out one of the cluster's steps.
+func (w *worker) commanding() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for l, j := range w.jobs {
+		if l.kind != schedulerLane && j.state == running {
+			return true
+		}
+	}
+	return false
+}
+
 // onlyQueued reports whether the cluster has steps, and all of them wait their turn.
 func (w *worker) onlyQueued() bool {
 	w.mu.Lock()

@@ -18,7 +18,7 @@ const (
 	urgentLooks = 64
 	// vigils bounds the urgent looks that wait out a time-out. They cost sockets, and no CPU.
 	vigils = 512
-	// While more clusters are down than can be looked at at once, the others get this many looks a second.
+	// While it is stormy, clusters that take writes get this many looks a second.
 	routineInStorm = 50
 	// pollApart spaces the looks that no news asked for, at clusters that wait for the scheduler.
 	pollApart, longestPoll = 10 * time.Millisecond, time.Minute
@@ -50,6 +50,9 @@ func (t *turns) counter(c fleet.Cluster, urgent bool) *atomic.Int64 {
 	return &t.degraded
 }
 
+// stormy reports whether more clusters are down than can be looked at at once.
+func (t *turns) stormy() bool { return t.down.Load() > urgentLooks }
+
 // turn is one look's. Both functions may be called more than once.
 type turn struct {
 	// yield says that the look now only waits for machines that seem to be dead.
@@ -66,7 +69,7 @@ func (t *turns) take(ctx context.Context, urgent, first bool) turn {
 	switch {
 	case !urgent:
 		release := hold(t.routine)
-		if t.down.Load() > urgentLooks {
+		if t.stormy() {
 			_ = t.trickle.Wait(ctx) // if ctx has ended, so will the look
 		}
 		return turn{yield: func() {}, end: release}

@@ -19,6 +19,8 @@ const (
 	urgentEvery, routineEvery, queuedEvery = 500 * time.Millisecond, time.Second, 10 * time.Second
 	// catchUpEvery is the pace while a learner catches up, which no report announces.
 	catchUpEvery = 100 * time.Millisecond
+	// lingerFor spans a rewrite or a boot of a small member.
+	lingerFor = 400 * time.Millisecond
 	// routineDelay holds back the first look at a cluster that still seems to take writes, since the
 	// same fault has probably taken others down.
 	routineDelay = time.Second
@@ -93,6 +95,7 @@ func (w *worker) run(ctx context.Context) {
 			return
 		}
 		w.rest(ctx, record, pause)
+		w.linger(ctx)
 	}
 }
 
@@ -109,6 +112,19 @@ func (w *worker) rest(ctx context.Context, record ledger.Record, pause time.Dura
 		case <-ctx.Done():
 		}
 		return
+	}
+}
+
+// linger lets one look serve all the commands that are under way, while many clusters are down.
+func (w *worker) linger(ctx context.Context) {
+	for over := time.After(lingerFor); w.o.crew.turns.stormy() && w.commanding(); {
+		select {
+		case <-w.signal:
+		case <-over:
+			return
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

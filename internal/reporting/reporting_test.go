@@ -156,15 +156,20 @@ func TestAStreamThatIsNotReadIsGivenUp(t *testing.T) {
 }
 
 func TestFramesSurviveAndAShortOneIsRefused(t *testing.T) {
-	require.NoError(t, quick.Check(func(echo int64, hint api.VolumeHint, gone fleet.VolumeID) bool {
-		sent := api.Report{Echo: echo, Volumes: api.VolumeHints{hint, {}}, Gone: []fleet.VolumeID{gone}}
-		one := sent.AppendFrame(nil)
-		frames := api.NewReportReader(bytes.NewReader(sent.AppendFrame(one)))
-		for range 2 {
+	require.NoError(t, quick.Check(func(echo int64, hint, other api.VolumeHint, gone fleet.VolumeID) bool {
+		later := hint
+		later.Floor, later.Bytes, later.Latency, other.Volume = other.Floor, other.Bytes, other.Latency, hint.Volume
+		var stream bytes.Buffer
+		var out api.ReportWriter
+		frames := api.NewReportReader(&stream)
+		for _, h := range []api.VolumeHint{hint, later, hint, other, later} {
+			sent := api.Report{Echo: echo, Volumes: api.VolumeHints{h, {Volume: "quiet.1"}}, Gone: []fleet.VolumeID{gone}}
+			stream.Write(out.Frame(sent))
 			got, err := frames.Next()
 			require.NoError(t, err)
 			require.Equal(t, sent, got)
 		}
+		one := new(api.ReportWriter).Frame(api.Report{Volumes: api.VolumeHints{hint}})
 		_, err := frames.Next()
 		require.ErrorIs(t, err, io.EOF)
 		for n := 1; n < len(one); n++ {
@@ -176,7 +181,9 @@ func TestFramesSurviveAndAShortOneIsRefused(t *testing.T) {
 	}, nil))
 }
 
-func TestAFrameThatIsTooLargeIsRefused(t *testing.T) {
-	_, err := api.NewReportReader(bytes.NewReader([]byte{255, 255, 255, 255})).Next()
-	require.Equal(t, fleet.Invalid, fleet.ReasonOf(err))
+func TestAFrameThatMakesNoSenseIsRefused(t *testing.T) {
+	for name, frame := range map[string][]byte{"too large": {255, 255, 255, 255}, "names a hint that never came": {0, 0, 0, 3, 0, 0, 7}} {
+		_, err := api.NewReportReader(bytes.NewReader(frame)).Next()
+		require.Equal(t, fleet.Invalid, fleet.ReasonOf(err), name)
+	}
 }

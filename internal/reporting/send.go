@@ -19,10 +19,11 @@ import (
 const (
 	// ackTimeout is how long an operator has to acknowledge a call or a stream that has ended.
 	ackTimeout = 2 * time.Second
-	// streamFor bounds what an operator that has stalled finds waiting: about twenty reports.
-	streamFor = 5 * time.Second
+	// streamFor is how long a sender goes without word from the operator. One that has stalled finds no
+	// backlog all the same: it ends a stream at the first report that is old.
+	streamFor = 15 * time.Second
 	// The sender's clock may run faster than the operator's, by up to one part in drift.
-	drift = 100
+	drift = 500
 )
 
 // Hints describes every volume on a machine.
@@ -108,7 +109,7 @@ func (s *Sender) stream(ctx context.Context) {
 	go func() {
 		defer close(written)
 		defer out.Close()
-		var frame []byte
+		var frames api.ReportWriter
 		// It ends just after a report, so that the next stream is open before another is due.
 		for began := time.Now(); s.sent.Sub(began) < streamFor; {
 			select {
@@ -120,8 +121,7 @@ func (s *Sender) stream(ctx context.Context) {
 			if s.canWait(now) {
 				continue
 			}
-			frame = s.next(now).AppendFrame(frame[:0])
-			if _, err := out.Write(frame); err != nil {
+			if _, err := out.Write(frames.Frame(s.next(now))); err != nil {
 				return
 			}
 		}

@@ -179,6 +179,7 @@ type tappedReports struct {
 	io.ReadCloser
 	frames *api.ReportReader
 	pass   func(report []byte) error
+	again  api.ReportWriter
 	passed bytes.Buffer
 }
 
@@ -192,7 +193,7 @@ func (t *tappedReports) Read(p []byte) (int, error) {
 		if err := errors.Join(err, t.pass(text)); err != nil {
 			return 0, err
 		}
-		t.passed.Write(report.AppendFrame(nil))
+		t.passed.Write(t.again.Frame(report))
 	}
 	return t.passed.Read(p)
 }

@@ -132,7 +132,7 @@ const ReportEvery = 250 * time.Millisecond
 // Report is an agent's news. It is only ever a hint.
 type Report struct {
 	// Echo is the Stamp of the last acknowledgement plus the time since, which bounds this report's age
-	// with no shared clock. It is zero in the first report and after a failed one; such a report is Full.
+	// with no shared clock. It is zero before the first acknowledgement.
 	Echo int64 `json:"echo,omitempty"`
 	// Full says that Volumes has every volume, not only those changed since the last report.
 	Full    bool             `json:"full,omitempty"`

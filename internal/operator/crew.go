@@ -14,7 +14,8 @@ import (
 
 const (
 	// reviewEvery is how often every cluster's hints are gone through, whatever has been reported.
-	reviewEvery = 5 * time.Second
+	// In a large fleet, reviews are reviewApart for each cluster.
+	reviewEvery, reviewApart = 5 * time.Second, 500 * time.Microsecond
 )
 
 // crew runs a worker for each owned cluster that needs one. A healthy cluster has none.
@@ -75,7 +76,15 @@ func (c *crew) nudgeAll() {
 }
 
 func (c *crew) run(ctx context.Context) {
-	go every(ctx, reviewEvery, c.review)
+	go func() {
+		var next time.Time
+		every(ctx, reviewEvery, func() {
+			if now := time.Now(); now.After(next) {
+				c.review()
+				next = now.Add(time.Duration(len(c.records))*reviewApart - reviewEvery/2)
+			}
+		})
+	}()
 	for {
 		select {
 		case <-ctx.Done():

@@ -9,11 +9,12 @@ import (
 
 // floors has the highest floor that this replica has heard of for each member.
 type floors struct {
-	mu        sync.Mutex
+	mu        sync.Mutex // taken before a floor's
 	byCluster map[fleet.ClusterUID]map[fleet.MemberID]*floor
 }
 
 type floor struct {
+	mu sync.Mutex
 	fleet.Floor
 	// dropped is set once it is no longer in byCluster.
 	dropped bool
@@ -25,16 +26,22 @@ func (f *floors) raise(at *floor, uid fleet.ClusterUID, id fleet.MemberID, to fl
 	if id == 0 {
 		return nil
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if at == nil || at.dropped {
+	for at == nil || !at.raise(to) {
 		at = f.find(uid, id)
 	}
-	at.Floor = at.Merge(to)
 	return at
 }
 
+func (at *floor) raise(to fleet.Floor) (kept bool) {
+	at.mu.Lock()
+	defer at.mu.Unlock()
+	at.Floor = at.Merge(to)
+	return !at.dropped
+}
+
 func (f *floors) find(uid fleet.ClusterUID, id fleet.MemberID) *floor {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	if f.byCluster == nil {
 		f.byCluster = map[fleet.ClusterUID]map[fleet.MemberID]*floor{}
 	}
@@ -51,6 +58,8 @@ func (f *floors) drop(uid fleet.ClusterUID, unwanted func(fleet.MemberID) bool) 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	maps.DeleteFunc(f.byCluster[uid], func(id fleet.MemberID, at *floor) bool {
+		at.mu.Lock()
+		defer at.mu.Unlock()
 		at.dropped = unwanted(id)
 		return at.dropped
 	})
@@ -70,7 +79,9 @@ func (h *hints) floorsOf(uid fleet.ClusterUID) fleet.Floors {
 	defer h.floors.mu.Unlock()
 	floors := fleet.Floors{}
 	for id, at := range h.floors.byCluster[uid] {
+		at.mu.Lock()
 		floors[id] = at.Floor
+		at.mu.Unlock()
 	}
 	return floors
 }

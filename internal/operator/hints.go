@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,20 +26,26 @@ type hints struct {
 	large  atomic.Bool
 	floors floors
 
-	mu      sync.RWMutex
-	reports map[fleet.MachineID]*report
 	// late has the machines that were, at the last sweep. It is replaced, never changed.
-	late []fleet.MachineID
-	// swept is the time of that sweep, and newcomer when a machine was last heard for the first time.
-	swept, newcomer time.Time
+	late atomic.Pointer[[]fleet.MachineID]
+	// newcomer is the stamp of when a machine was last heard for the first time.
+	newcomer atomic.Int64
 	// probes counts those under way.
-	probes int
+	probes atomic.Int64
 	// alarms is how late the reports of live machines have lately been.
 	alarms falseAlarms
+	// swept is the sweep's own.
+	swept time.Time
+
+	// mu guards only the map. With one lock for all of its machines, a busy operator's goroutines
+	// queue behind whichever of them is waiting for a processor.
+	mu      sync.RWMutex
+	reports map[fleet.MachineID]*report
 }
 
 // report is the sum of one machine's reports.
 type report struct {
+	mu      sync.Mutex
 	volumes map[fleet.VolumeID]*held // nil until a full report has come
 	// heard is a time at which volumes was true, or later.
 	heard time.Time
@@ -58,6 +66,7 @@ type held struct {
 func newHints(o *Operator, observe func(fleet.Identity)) *hints {
 	h := &hints{o: o, observe: observe, began: time.Now(), reports: map[fleet.MachineID]*report{}}
 	h.picture.Store(new(picture))
+	h.late.Store(new([]fleet.MachineID))
 	return h
 }
 
@@ -73,13 +82,18 @@ func (h *hints) receive(from fleet.MachineID, r api.Report) api.ReportAck {
 // take records a report, and says whether the machine's picture is now current. A floor is true
 // however late it comes.
 func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
+	return h.takeAfter(id, r, recent, maxAllowance)
+}
+
+// takeAfter is take for a report that counts as no later than longestGap.
+func (h *hints) takeAfter(id fleet.MachineID, r api.Report, recent bool, longestGap time.Duration) bool {
 	var changed []fleet.VolumeID
-	h.mu.Lock()
 	m := h.reportOf(id)
+	m.mu.Lock()
 	current := recent && (r.Full || m.volumes != nil)
 	if current {
-		if gap := h.age(m); m.heard.IsZero() {
-			h.newcomer = time.Now()
+		if gap := min(h.age(m), longestGap); m.heard.IsZero() {
+			h.newcomer.Store(h.stamp())
 		} else if !m.silent && gap > h.overdue() {
 			h.alarms.note(gap)
 		}
@@ -90,16 +104,24 @@ func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
 			}
 		}
 	} else {
-		for _, v := range r.Volumes {
-			h.floors.raise(nil, v.UID, v.Member, v.Floor)
-			h.show(v)
-		}
+		h.takeFloors(m, r)
 	}
-	h.mu.Unlock()
+	m.mu.Unlock()
 	for _, v := range changed {
 		h.o.crew.wake(v.Cluster())
 	}
 	return current
+}
+
+func (h *hints) takeFloors(m *report, r api.Report) {
+	for _, v := range r.Volumes {
+		if was := m.volumes[v.Volume]; was != nil && was.UID == v.UID && was.Member == v.Member {
+			was.floor = h.floors.raise(was.floor, v.UID, v.Member, v.Floor)
+		} else {
+			h.floors.raise(nil, v.UID, v.Member, v.Floor)
+			h.show(v)
+		}
+	}
 }
 
 func (h *hints) show(v api.VolumeHint) {
@@ -111,15 +133,30 @@ func (h *hints) show(v api.VolumeHint) {
 // showAll is for a ledger that may have gone back in time since it was last shown them.
 func (h *hints) showAll() {
 	h.mu.RLock()
-	defer h.mu.RUnlock()
-	for _, m := range h.reports {
+	all := slices.Collect(maps.Values(h.reports))
+	h.mu.RUnlock()
+	for _, m := range all {
+		m.mu.Lock()
 		for _, v := range m.volumes {
 			h.show(v.VolumeHint)
 		}
+		m.mu.Unlock()
 	}
 }
 
+// find returns nil for a machine that was never listed or heard.
+func (h *hints) find(id fleet.MachineID) *report {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.reports[id]
+}
+
 func (h *hints) reportOf(id fleet.MachineID) *report {
+	if m := h.find(id); m != nil {
+		return m
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	if h.reports[id] == nil {
 		h.reports[id] = &report{}
 		h.large.Store(len(h.reports) > largeFleet)
@@ -164,98 +201,4 @@ func gist(v api.VolumeHint) api.VolumeHint {
 	g := v.Gist()
 	g.Latency = min(v.Latency, plan.SlowLeader).Truncate(plan.SlowLeader)
 	return g
-}
-
-// sighting is the last word of one volume.
-type sighting struct {
-	api.VolumeHint
-	// Known is false if the machine has not reported, or is overdue.
-	Known, Silent bool
-	// Suspect is set if it is overdue, and reports have been arriving in good time until now.
-	Suspect bool
-	Age     time.Duration
-}
-
-func (h *hints) sighting(id fleet.MachineID, v fleet.VolumeID) sighting {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	return h.sightingAt(time.Now(), id, v)
-}
-
-// sightingAt needs h.mu.
-func (h *hints) sightingAt(now time.Time, id fleet.MachineID, v fleet.VolumeID) (s sighting) {
-	m := h.reports[id]
-	if m == nil {
-		return s
-	}
-	if last := m.volumes[v]; last != nil {
-		s.VolumeHint = last.VolumeHint
-	}
-	s.Known, s.Silent, s.Age = m.volumes != nil && !m.late, m.silent, h.ageAt(now, m)
-	s.Suspect = m.late && m.volumes != nil && s.Age > h.alarms.allowance()
-	return s
-}
-
-func (h *hints) age(m *report) time.Duration { return h.ageAt(time.Now(), m) }
-
-func (h *hints) ageAt(now time.Time, m *report) time.Duration {
-	if m.heard.IsZero() {
-		return now.Sub(h.began)
-	}
-	return now.Sub(m.heard)
-}
-
-// survey is what the hints say of a cluster.
-type survey struct {
-	voters, serving, unknown int
-	// absent counts the voters that are known not to run, or whose machines seem to have just died.
-	absent int
-	// silent counts those of them whose machines are silent.
-	silent int
-	// ailing is set if the leader is slow, or a voter lags or has restarted unseen.
-	ailing bool
-	// mistuned is set if a voter runs with another tuning than the spec's.
-	mistuned bool
-	age      time.Duration
-	noSpace  bool
-}
-
-// down reports whether the hints fail to show a quorum.
-func (s survey) down() bool { return s.serving < fleet.Majority(s.voters) }
-
-// stricken reports whether too few voters are left to elect a leader. Most clusters that are down
-// after a fault are only holding an election, and a look at each of them would crowd out these.
-func (s survey) stricken() bool { return s.voters-s.absent < fleet.Majority(s.voters) }
-
-func (h *hints) survey(c fleet.Cluster) (s survey) {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	now := time.Now()
-	for _, m := range c.Members {
-		if m.Role != fleet.Voter {
-			continue
-		}
-		seen := h.sightingAt(now, m.Machine, m.Volume)
-		s.voters++
-		if !seen.Silent {
-			s.age = max(s.age, seen.Age)
-		}
-		if seen.Known && seen.Serving && seen.Member == m.ID {
-			s.serving++
-		} else if !seen.Known && !seen.Silent {
-			s.unknown++
-		}
-		if seen.Silent || seen.Suspect || seen.Known && (!seen.Running || seen.Member != m.ID) {
-			s.absent++
-		}
-		s.noSpace = s.noSpace || seen.Known && seen.Serving && seen.NoSpace
-		if seen.Silent {
-			s.silent++
-		}
-		if seen.Known && seen.Member == m.ID {
-			s.ailing = s.ailing || seen.Leads && seen.Latency >= plan.SlowLeader || seen.Lagging || seen.Floor.Starts > m.Starts
-			s.mistuned = s.mistuned || seen.Serving && seen.Tuning != c.Spec.Tuning
-		}
-	}
-	return s
 }

@@ -3,13 +3,14 @@ package operator
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"requorum/internal/api"
 	"requorum/internal/fleet"
 	"requorum/internal/orchestrator"
-	"requorum/internal/plan"
 	"requorum/internal/rpc"
 )
 
@@ -17,6 +18,8 @@ const (
 	// sweepEvery is how often the machines are checked for overdue reports, and publishEvery how
 	// often the planner's picture of them is renewed if none has changed.
 	sweepEvery, publishEvery = 25 * time.Millisecond, 250 * time.Millisecond
+	// publishRest is how many times as long as that took the next one waits, in a large fleet.
+	publishRest = 100
 	// overdue is how long after a report the next is missed.
 	overdue = 2 * api.ReportEvery
 	// In a fleet of over largeFleet machines, agents that have no news leave out every other report.
@@ -56,11 +59,11 @@ func (h *hints) lastChance() time.Duration { return max(h.o.patience()-h.skipped
 // While reports come as they have lately, a slow answer is more likely this replica's own doing, and
 // a handshake with each member would slow it further.
 func (h *hints) timeFor(id fleet.MachineID) (limit, forAgent time.Duration) {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	m := h.reports[id]
+	m := h.reportOf(id)
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	switch {
-	case m == nil || m.silent:
+	case m.silent:
 		return h.o.patience(), agentFirst
 	case m.late:
 		return h.lastChance(), agentFirst
@@ -72,29 +75,34 @@ func (h *hints) timeFor(id fleet.MachineID) (limit, forAgent time.Duration) {
 // falseAlarms remembers the longest recent gap between the reports of a machine that was alive. An
 // operator that is short of CPU hears every machine late. If it took that for silence, it would look
 // at every cluster, fall further behind, and in the end force clusters that have a quorum.
-type falseAlarms struct {
+type falseAlarms struct{ longest atomic.Pointer[alarm] }
+
+type alarm struct {
 	gap time.Duration
 	at  time.Time
 }
 
 func (f *falseAlarms) note(gap time.Duration) {
-	if gap > f.gap || time.Since(f.at) > gapRemembered {
-		f.gap, f.at = gap, time.Now()
+	for {
+		old := f.longest.Load()
+		if old != nil && gap <= old.gap && time.Since(old.at) <= gapRemembered || f.longest.CompareAndSwap(old, &alarm{gap, time.Now()}) {
+			return
+		}
 	}
 }
 
 // allowance is how long a machine must be quiet for that to mean anything; zero in calm times.
 func (f *falseAlarms) allowance() time.Duration {
-	if time.Since(f.at) > gapRemembered {
-		return 0
+	if a := f.longest.Load(); a != nil && time.Since(a.at) <= gapRemembered {
+		return min(2*a.gap, maxAllowance)
 	}
-	return min(2*f.gap, maxAllowance)
+	return 0
 }
 
 // run watches for machines that fall silent. It takes both a missed report and an unanswered
 // direct request, so late reports alone never move anything.
 func (h *hints) run(ctx context.Context) {
-	var published time.Time
+	var due time.Time
 	var shownTo int64
 	every(ctx, sweepEvery, func() {
 		if loads := h.o.store.Loads(); loads != shownTo {
@@ -102,9 +110,9 @@ func (h *hints) run(ctx context.Context) {
 			h.showAll()
 		}
 		moved, news := h.sweep(ctx)
-		if news || time.Since(published) > publishEvery {
+		if began := time.Now(); news || began.After(due) {
 			h.publish()
-			published = time.Now()
+			due = time.Now().Add(min(max(publishEvery, publishRest*time.Since(began)), time.Second))
 		}
 		for _, v := range moved {
 			h.o.crew.wake(v.Cluster())
@@ -114,48 +122,59 @@ func (h *hints) run(ctx context.Context) {
 
 // sweep probes overdue machines, and returns the volumes of those whose state has changed.
 func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
-	p := h.picture.Load()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	now := time.Now()
+	p, now := h.picture.Load(), time.Now()
 	if stall := now.Sub(h.swept); !h.swept.IsZero() && stall > api.ReportEvery {
 		h.alarms.note(stall + h.overdue() - api.ReportEvery) // the reports that it held up have yet to be read
 	}
 	h.swept = now
-	arriving := now.Sub(h.newcomer) < h.overdue() && now.Sub(h.began) < gathering
-	allowance, reprobe := h.alarms.allowance(), max(reprobeEvery, time.Duration(p.silent)*reprobeApart)
+	r := round{now: now, allowance: h.alarms.allowance(), missed: h.overdue(), reprobe: max(reprobeEvery, time.Duration(p.silent)*reprobeApart)}
 	// A probe that ends within the allowance could show nothing, and would add to the load that caused it.
-	missed := h.overdue()
-	worthAsking := max(missed, allowance-h.lastChance())
-	h.late = nil
+	r.worthAsking = max(r.missed, r.allowance-h.lastChance())
+	r.arriving = time.Duration(h.stamp()-h.newcomer.Load()) < r.missed && now.Sub(h.began) < gathering
+	var late []fleet.MachineID
 	for _, m := range p.watched {
-		if arriving && m.heard.IsZero() && m.probed.IsZero() {
-			continue
-		}
-		age := h.ageAt(now, m.report)
-		quiet := age > worthAsking || m.silent && age > missed
-		if m.silent && (!quiet || m.vouchedFor()) {
-			m.silent, m.unanswered = false, time.Time{}
-		}
-		m.cutOff = m.outOfReach(allowance)
-		if (quiet || !m.unanswered.IsZero()) && !m.probing && h.probes < maxProbes && (!m.silent && !m.cutOff || now.Sub(m.probed) > reprobe) {
-			m.probing, h.probes = true, h.probes+1
+		m.mu.Lock()
+		wasLate := m.late
+		if h.judge(m.report, r) && h.probes.Load() < maxProbes {
+			m.probing = true
+			h.probes.Add(1)
 			go h.probe(ctx, p.machines[m.id].Machine)
 		}
-		// A machine that answered its last probe has reports that are merely late, and is not
-		// called late again until a probe too is slow.
-		late := quiet && (m.silent || m.heard.Sub(m.probed).Abs() > sweepEvery || age > missed+api.ReportEvery)
-		if late {
-			h.late = append(h.late, m.id)
+		if m.late {
+			late = append(late, m.id)
 		}
-		if m.late != late || m.silent != m.wasSilent {
-			m.late, news = late, true
-			for v := range m.volumes {
-				moved = append(moved, v)
-			}
+		if m.late != wasLate || m.silent != m.wasSilent {
+			moved, news = slices.AppendSeq(moved, maps.Keys(m.volumes)), true
 		}
+		m.mu.Unlock()
 	}
+	h.late.Store(&late)
 	return moved, news
+}
+
+// round is what one sweep holds every machine to.
+type round struct {
+	now                                     time.Time
+	allowance, missed, worthAsking, reprobe time.Duration
+	// arriving is set while agents are still making their first contact.
+	arriving bool
+}
+
+// judge brings a machine's state up to date, and reports whether to probe it. It needs m.mu.
+func (h *hints) judge(m *report, r round) (probe bool) {
+	if r.arriving && m.heard.IsZero() && m.probed.IsZero() {
+		return false
+	}
+	age := h.ageAt(r.now, m)
+	quiet := age > r.worthAsking || m.silent && age > r.missed
+	if m.silent && (!quiet || m.vouchedFor()) {
+		m.silent, m.unanswered = false, time.Time{}
+	}
+	m.cutOff = m.outOfReach(r.allowance)
+	// A machine that answered its last probe has reports that are merely late, and is not
+	// called late again until a probe too is slow.
+	m.late = quiet && (m.silent || m.heard.Sub(m.probed).Abs() > sweepEvery || age > r.worthAsking+api.ReportEvery)
+	return (quiet || !m.unanswered.IsZero()) && !m.probing && (!m.silent && !m.cutOff || r.now.Sub(m.probed) > r.reprobe)
 }
 
 func (h *hints) probe(ctx context.Context, machine orchestrator.Machine) {
@@ -163,12 +182,15 @@ func (h *hints) probe(ctx context.Context, machine orchestrator.Machine) {
 	began, limit := time.Now(), h.lastChance()-3*sweepEvery
 	r, err := within(ctx, limit, func(ctx context.Context) (api.Report, error) { return h.insist(ctx, machine.Agent) })
 	if err == nil {
-		h.take(machine.ID, r, time.Since(began) < maxReportAge)
+		// The wait before a probe grows with the allowance, so it must not count toward that.
+		took := time.Since(began)
+		h.takeAfter(machine.ID, r, took < maxReportAge, h.overdue()+took)
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.probes.Add(-1)
 	m := h.reportOf(machine.ID)
-	m.probing, m.probed, h.probes = false, time.Now(), h.probes-1
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.probing, m.probed = false, time.Now()
 	selfPaused := time.Since(began) > 2*limit
 	if m.refused = rpc.BadCertificate(err); err == nil {
 		m.unanswered = time.Time{}
@@ -200,52 +222,4 @@ func (h *hints) insist(ctx context.Context, agent string) (r api.Report, err err
 		case <-time.After(insistEvery):
 		}
 	}
-}
-
-// picture is the fleet's machines at one moment. It is replaced, never changed.
-type picture struct {
-	machines       map[fleet.MachineID]plan.Machine
-	zones          plan.Zones
-	silent, cutOff int
-	// watched has them in a form that is quick to go through, forty times a second.
-	watched []watched
-}
-
-type watched struct {
-	*report
-	id        fleet.MachineID
-	wasSilent bool
-}
-
-func (h *hints) publish() {
-	listed, drained := h.o.inventory.loads(), h.o.store.CachedSettings().Drained
-	p := &picture{machines: make(map[fleet.MachineID]plan.Machine, len(listed)), zones: plan.Zones{}, watched: make([]watched, len(listed))}
-	h.mu.Lock()
-	for i, m := range listed {
-		r := h.reportOf(m.ID)
-		p.watched[i], listed[i].Silent, listed[i].CutOff = watched{r, m.ID, r.silent}, r.silent, r.cutOff
-	}
-	h.mu.Unlock()
-	for _, m := range listed {
-		m.Drained = slices.Contains(drained, m.ID)
-		p.machines[m.ID] = m
-		p.zones.Add(m)
-		if m.Silent {
-			p.silent++
-		}
-		if m.CutOff {
-			p.cutOff++
-		}
-	}
-	h.picture.Store(p)
-}
-
-func (h *hints) machines() map[fleet.MachineID]plan.Machine { return h.picture.Load().machines }
-
-func (h *hints) machine(id fleet.MachineID) plan.Machine { return h.machines()[id] }
-
-// hearsAny reports whether any machine is in reach. An operator that hears none is itself cut off.
-func (h *hints) hearsAny() bool {
-	p := h.picture.Load()
-	return p.silent < len(p.machines)
 }

@@ -78,7 +78,7 @@ func (p *peers) run(ctx context.Context) {
 		// to let go of that share.
 		if alive, changed := p.recount(time.Since(unable) > takeOverAfter, p.o.hints.cutOffFrom()); changed {
 			slog.Info("the clusters are shared anew", "operators", alive)
-			p.o.crew.nudgeAll()
+			go p.o.crew.nudgeAll()
 		}
 	})
 }

@@ -42,28 +42,27 @@ func (m *report) outOfReach(allowance time.Duration) bool {
 
 // noteUnanswered has a machine probed until it answers, even if its reports arrive.
 func (h *hints) noteUnanswered(id fleet.MachineID) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if m := h.reportOf(id); m.unanswered.IsZero() {
+	m := h.reportOf(id)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.unanswered.IsZero() {
 		m.unanswered = time.Now()
 	}
 }
 
 // missed lists the machines to ask the other replicas about.
-func (h *hints) missed() []fleet.MachineID {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	return h.late
-}
+func (h *hints) missed() []fleet.MachineID { return *h.late.Load() }
 
 // vouch says how long ago this replica heard each of the machines, leaving out those long quiet.
 func (h *hints) vouch(ids []fleet.MachineID) map[fleet.MachineID]time.Duration {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	ages := map[fleet.MachineID]time.Duration{}
+	ages, now := map[fleet.MachineID]time.Duration{}, time.Now()
 	for _, id := range ids {
-		if m := h.reports[id]; m != nil && time.Since(m.heard) < vouchTrusted {
-			ages[id] = time.Since(m.heard)
+		if m := h.find(id); m != nil {
+			m.mu.Lock()
+			if age := max(0, now.Sub(m.heard)); age < vouchTrusted {
+				ages[id] = age
+			}
+			m.mu.Unlock()
 		}
 	}
 	return ages
@@ -72,12 +71,13 @@ func (h *hints) vouch(ids []fleet.MachineID) map[fleet.MachineID]time.Duration {
 // takeWord records another replica's answer to a question that was sent at the time asked.
 // Where reports are further apart, its word must be that much later to count.
 func (h *hints) takeWord(asked time.Time, ages map[fleet.MachineID]time.Duration) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	for id, age := range ages {
-		if m, at := h.reportOf(id), asked.Add(-age-h.skipped()); at.After(m.vouched) {
+		m, at := h.reportOf(id), asked.Add(-age-h.skipped())
+		m.mu.Lock()
+		if at.After(m.vouched) {
 			m.vouched = at
 		}
+		m.mu.Unlock()
 	}
 }
 

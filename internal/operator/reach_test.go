@@ -1,8 +1,11 @@
 package operator
 
 import (
+	"io"
 	"net"
 	"net/http"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,6 +17,7 @@ import (
 	"requorum/internal/fleet"
 	"requorum/internal/orchestrator"
 	"requorum/internal/pki"
+	"requorum/internal/plan"
 	"requorum/internal/rpc"
 )
 
@@ -77,5 +81,59 @@ func TestAnAgentThatRefusesThisOperatorIsNeverSilent(t *testing.T) {
 	probes.Wait()
 	for _, m := range h.reports {
 		require.True(t, m.refused && !m.silent)
+	}
+}
+
+// answering is an agent whose reports never arrive, and that answers each probe.
+type answering struct{}
+
+func (answering) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"full":true}`))}, nil
+}
+
+// watch sweeps one machine for a while.
+func watch(t *testing.T, h *hints, lasting time.Duration) {
+	h.picture.Store(&picture{watched: []watched{{report: h.reportOf("m"), id: "m"}}, machines: map[fleet.MachineID]plan.Machine{
+		"m": {Machine: orchestrator.Machine{ID: "m", Agent: "m:1"}},
+	}})
+	for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(sweepEvery) {
+		h.sweep(t.Context())
+	}
+	synctest.Wait()
+}
+
+func TestAMachineThatOnlyAnswersProbesDoesNotKeepSuspicionSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := testHints(t)
+		h.o.SuspectAfter, h.o.Agents = DefaultSuspectAfter, &http.Client{Transport: answering{}}
+		h.alarms.note(2 * time.Second)
+		watch(t, h, 3*gapRemembered)
+		require.LessOrEqual(t, h.alarms.allowance(), DefaultSuspectAfter)
+	})
+}
+
+// dead is an agent that never answers.
+type dead struct{}
+
+func (dead) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestAMachineIsSilentAsSoonInALargeFleet(t *testing.T) {
+	for _, machines := range []int{1, largeFleet + 1} {
+		synctest.Test(t, func(t *testing.T) {
+			h := testHints(t)
+			h.o.SuspectAfter, h.o.Agents = DefaultSuspectAfter, &http.Client{Transport: dead{}}
+			for i := range machines - 1 {
+				h.reportOf(fleet.MachineID(strconv.Itoa(i)))
+			}
+			time.Sleep(startGrace)
+			require.Equal(t, machines > 1, h.receive("m", api.Report{Full: true, Echo: h.stamp()}).Rest)
+			watch(t, h, DefaultSuspectAfter-4*sweepEvery)
+			require.False(t, h.sighting("m", "").Silent)
+			watch(t, h, 4*sweepEvery)
+			require.True(t, h.sighting("m", "").Silent)
+		})
 	}
 }

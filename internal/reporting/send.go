@@ -87,7 +87,10 @@ func (s *Sender) next(now Hints) api.Report {
 }
 
 func (s *Sender) acknowledged(ack api.ReportAck, err error) {
-	if s.stamp, s.stamped, s.resting = ack.Stamp, time.Now(), ack.Rest; err != nil || ack.WantFull {
+	if err == nil {
+		s.stamp, s.stamped, s.resting = ack.Stamp, time.Now(), ack.Rest
+	}
+	if err != nil || ack.WantFull {
 		s.known = nil
 	}
 }

@@ -1,0 +1,55 @@
+package operator
+
+import (
+	"slices"
+
+	"requorum/internal/fleet"
+	"requorum/internal/plan"
+)
+
+// picture is the fleet's machines at one moment. It is replaced, never changed.
+type picture struct {
+	machines       map[fleet.MachineID]plan.Machine
+	zones          plan.Zones
+	silent, cutOff int
+	// watched has them in a form that is quick to go through, forty times a second.
+	watched []watched
+}
+
+type watched struct {
+	*report
+	id        fleet.MachineID
+	wasSilent bool
+}
+
+func (h *hints) publish() {
+	listed, drained := h.o.inventory.loads(), h.o.store.CachedSettings().Drained
+	p := &picture{machines: make(map[fleet.MachineID]plan.Machine, len(listed)), zones: plan.Zones{}, watched: make([]watched, len(listed))}
+	for i, m := range listed {
+		r := h.reportOf(m.ID)
+		r.mu.Lock()
+		m.Silent, m.CutOff = r.silent, r.cutOff
+		r.mu.Unlock()
+		p.watched[i] = watched{r, m.ID, m.Silent}
+		m.Drained = slices.Contains(drained, m.ID)
+		p.machines[m.ID] = m
+		p.zones.Add(m)
+		if m.Silent {
+			p.silent++
+		}
+		if m.CutOff {
+			p.cutOff++
+		}
+	}
+	h.picture.Store(p)
+}
+
+func (h *hints) machines() map[fleet.MachineID]plan.Machine { return h.picture.Load().machines }
+
+func (h *hints) machine(id fleet.MachineID) plan.Machine { return h.machines()[id] }
+
+// hearsAny reports whether any machine is in reach. An operator that hears none is itself cut off.
+func (h *hints) hearsAny() bool {
+	p := h.picture.Load()
+	return p.silent < len(p.machines)
+}

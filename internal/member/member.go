@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
@@ -57,7 +56,7 @@ func Run(ctx context.Context, c Config) error {
 	m.gate = gate.New(m.node, settled)
 	control, err1 := net.Listen("tcp", c.Address.Control)
 	clients, err2 := net.Listen("tcp", c.Address.Client)
-	peers, err3 := transport.NewListenerWithOpts(c.Address.Peer, "http", transport.WithTimeout(peerTimeout, peerTimeout))
+	peers, err3 := listenForPeers(ctx, c.Address.Peer)
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return err
 	}

@@ -25,10 +25,9 @@ const headerTimeout, strangerWait = 10 * time.Second, time.Second
 
 const (
 	probeHold = 2 * time.Minute
-	// A stream between peers carries a sign of life three times in streamSilence, beside Raft's own heartbeats.
+	// A stream between peers carries a sign of life three times in streamSilence, beside Raft's own
+	// heartbeats. etcd means it as the reader's time-out too, but its dialler ignores that.
 	streamSilence = 30 * time.Second
-	// peerTimeout is stock etcd's limit on each read and write at the peer port.
-	peerTimeout = rafthttp.DefaultConnReadTimeout
 )
 
 // peerRef names the member that a call between members is for.

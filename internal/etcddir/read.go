@@ -131,7 +131,7 @@ func describe(db *database, h *history) (*fleet.Disk, error) {
 	if log.Base.Term == 0 && log.Base.Index != 0 {
 		if first, ok := log.At(log.Base.Index + 1); ok && applied.Index != log.Base.Index {
 			log = after(log, first)
-		} else {
+		} else if applied.Index >= log.Base.Index { // otherwise its base, which it lacks, would pass for an entry
 			log = after(log, applied)
 		}
 	}

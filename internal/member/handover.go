@@ -16,6 +16,9 @@ import (
 // lastEntriesWait lets the old leader's last entries reach its heir, which can't win without them.
 const lastEntriesWait = 30 * time.Millisecond
 
+// lullWait bounds the wait for a moment at which the leader has sent every entry.
+const lullWait = 400 * time.Millisecond
+
 // succeed has a voter campaign at once, to follow a leader that has stepped down.
 var succeed = rpc.New[succession, rpc.None]("peer/succeed", pki.Member)
 
@@ -45,6 +48,7 @@ func (m *member) handOver(ctx context.Context, req api.HandOverRequest) (none rp
 	if poll(ctx, func() (bool, error) { return raftStatus().Progress[uint64(req.To)].Match >= led.GetCommit(), nil }) != nil {
 		return none, fleet.Refuse(fleet.Behind, "member %s has not reached entry %d", req.To, led.GetCommit())
 	}
+	awaitLull(ctx, req.To)
 	// Any message from a later term deposes a leader.
 	if err := m.node.tell(ctx, req.To, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), Term: new(led.GetTerm() + 1)}); err != nil {
 		return none, err
@@ -63,6 +67,18 @@ func (m *member) handOver(ctx context.Context, req api.HandOverRequest) (none rp
 		return none, fleet.Refuse(fleet.Behind, "member %s was elected, not %s", leader, req.To)
 	}
 	return none, nil
+}
+
+// awaitLull waits until the leader has synced, and so has sent, all that it owes its heir. What is left
+// when it steps down goes out only after another sync, and if the other voters get that first, the heir
+// loses. A busy leader has no lull, and goes on without one.
+func awaitLull(ctx context.Context, heir fleet.MemberID) {
+	ctx, cancel := context.WithTimeout(ctx, lullWait)
+	defer cancel()
+	_ = poll(ctx, func() (bool, error) {
+		status := raftStatus()
+		return status.Progress[status.ID].Match+1 >= status.Progress[uint64(heir)].Next, nil
+	})
 }
 
 // campaign names the old leader's term, so that Raft drops the request if it comes late.

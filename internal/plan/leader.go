@@ -102,7 +102,7 @@ func (p *planner) lagsBehind(m, leader fleet.Member) bool {
 
 // cutOff reports whether a voter that is well in itself lags: it can't hear the leader, or can't be
 // heard. The record holds that against one term of office only. If the voter is cut off from the next
-// leader too, or its vote can't elect one, the fault is its own, and another hand-over would only flap.
+// leader too, or its vote can't elect one, the fault is likely its own, and another hand-over would only flap.
 func (p *planner) cutOff(leader fleet.Member) (cutOff bool) {
 	for _, m := range p.members(func(m fleet.Member) bool { return p.lagsBehind(m, leader) }) {
 		s := p.Volumes[m.Volume]

@@ -102,6 +102,11 @@ func (w *world) reached(step string, d *disk, o *operator) {
 
 // direct lets the cluster form, usually, and then runs the episodes of faults.
 func (w *world) direct() {
+	if w.now == 0 && w.chance(0.5) { // seats chosen long before, and perhaps badly
+		for range w.mix.members {
+			w.ledger.record.Seats = append(w.ledger.record.Seats, pick(w, w.machines).ID)
+		}
+	}
 	if w.ledger.record.Opened == 0 && !w.chance(0.02) {
 		w.after(nil, time.Second, w.direct)
 		return

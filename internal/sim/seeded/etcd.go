@@ -266,6 +266,8 @@ func (p *process) transmit(messages []*pb.Message) {
 		delay := w.latency()
 		if w.net.lossy > 0 && w.chance(0.3) {
 			delay = w.between(0, 700*ms)
+		} else if arrives {
+			delay = w.inOrder(p.host, to.host, m.GetType() == pb.MsgApp, delay)
 		}
 		if m.GetType() == pb.MsgSnap {
 			if delay = w.between(10*ms, time.Second); w.upkeep.copyTime != 0 && arrives && !to.votes() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/api"
@@ -15,6 +16,8 @@ const (
 	changeTimeout   = 5 * time.Second
 	catchUpWait     = 2 * time.Second
 	lastEntriesWait = 30 * ms
+	lullWait        = 400 * ms
+	pollEvery       = 20 * ms
 	catchUpPoll     = 100 * ms
 )
 
@@ -161,27 +164,34 @@ func (p *process) awaitLearner(id fleet.MemberID, commit fleet.Position, until t
 	}
 }
 
-// handOver steps down, and only then has the heir campaign.
+// handOver waits for the heir to reach the commit index, and a little for a moment at which every entry
+// has been sent. It steps down, and only then has the heir campaign.
 func (p *process) handOver(to fleet.MemberID) {
 	p.w.count("hand-over")
-	if slices.Contains(p.state.members.Voters(), to) && !p.stubborn {
-		p.stepDown(to, p.hard.commit, p.w.now+changeTimeout)
+	if p.node == nil || !slices.Contains(p.state.members.Voters(), to) || p.stubborn {
+		return
+	}
+	led, began := p.node.BasicStatus(), p.w.now
+	var poll func()
+	poll = func() {
+		progress := p.node.Status().Progress
+		lull := progress[led.ID].Match+1 >= progress[uint64(to)].Next
+		if progress[uint64(to)].Match >= led.GetCommit() && (lull || p.w.now > began+lullWait) {
+			p.stepDown(to, led.GetTerm())
+		} else if p.w.now < began+changeTimeout {
+			p.w.after(p.actor, pollEvery, poll)
+		}
+	}
+	if led.RaftState == raft.StateLeader {
+		poll()
 	}
 }
 
-// stepDown first waits for the heir to reach the commit index.
-func (p *process) stepDown(to fleet.MemberID, commit fleet.Index, until time.Duration) {
-	heir := p.peer(to)
-	if p.node == nil || !p.leads() || heir == nil || p.w.now >= until {
-		return
-	}
-	if p.node.Status().Progress[uint64(to)].Match < uint64(commit) {
-		p.w.after(p.actor, lastEntriesWait, func() { p.stepDown(to, commit, until) })
-		return
-	}
-	term := uint64(p.term())
+func (p *process) stepDown(to fleet.MemberID, term uint64) {
 	p.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(to)), Term: new(term + 1)})
 	p.w.after(p.actor, lastEntriesWait, func() {
-		p.w.send(p.host, heir.actor, func() { heir.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(to)), Term: new(term)}) })
+		if heir := p.peer(to); heir != nil {
+			p.w.send(p.host, heir.actor, func() { heir.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(to)), Term: new(term)}) })
+		}
 	})
 }

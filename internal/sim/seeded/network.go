@@ -20,6 +20,8 @@ type network struct {
 	// While lossy, Raft's messages are lost and reordered. While chaotic, commands, replies and
 	// reports come late, twice or never.
 	lossy, chaotic int
+	// due is when the last message on each of Raft's streams arrives.
+	due [firstOperator][firstOperator][2]time.Duration
 }
 
 func (n *network) carries(from, to host) bool { return n.cuts[from][to] == 0 }
@@ -40,6 +42,16 @@ func (n *network) cut(from, to []host) (mend func()) {
 }
 
 func (w *world) latency() time.Duration { return w.between(ms/2, 4*ms) }
+
+// inOrder holds a Raft message behind the last on its stream. etcd has one for entries and one for the rest.
+func (w *world) inOrder(from, to host, entries bool, delay time.Duration) time.Duration {
+	due := &w.net.due[from][to][0]
+	if entries {
+		due = &w.net.due[from][to][1]
+	}
+	*due = max(*due, w.now+delay)
+	return *due - w.now
+}
 
 // send delivers a command, a reply or a report.
 func (w *world) send(from host, to *actor, do func()) {

@@ -104,11 +104,6 @@ func (w *world) build() {
 			w.addMachine(zone, rack)
 		}
 	}
-	if w.chance(0.5) { // seats chosen long before, and perhaps badly
-		for range w.mix.members {
-			w.ledger.record.Seats = append(w.ledger.record.Seats, pick(w, w.machines).ID)
-		}
-	}
 	for range w.mix.operators {
 		w.addOperator()
 	}

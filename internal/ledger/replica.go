@@ -11,10 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
@@ -103,7 +101,7 @@ func (r *replica) start(ctx context.Context, mux *http.ServeMux, beside ...func(
 	if err := r.readManifest(); err != nil {
 		return errors.Join(err, lock.Unlock())
 	}
-	l, err := transport.NewTimeoutListener(r.peers[r.self], "http", nil, 0, rafthttp.DefaultConnWriteTimeout)
+	l, err := rpc.ListenForRaft(ctx, r.peers[r.self], 0)
 	if err != nil {
 		return errors.Join(err, lock.Unlock())
 	}

@@ -56,7 +56,7 @@ func Run(ctx context.Context, c Config) error {
 	m.gate = gate.New(m.node, settled)
 	control, err1 := net.Listen("tcp", c.Address.Control)
 	clients, err2 := net.Listen("tcp", c.Address.Client)
-	peers, err3 := listenForPeers(ctx, c.Address.Peer)
+	peers, err3 := rpc.ListenForRaft(ctx, c.Address.Peer, rpc.RaftTimeout)
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return err
 	}

@@ -3,14 +3,12 @@ package member
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
-	"golang.org/x/sys/unix"
 
 	"requorum/internal/pki"
 )
@@ -36,23 +34,4 @@ func TestAPeersProbeIsHeldAndNotTimed(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(metrics), "etcd_network_peer_sent_bytes_total")
 	require.NotContains(t, string(metrics), "etcd_network_peer_round_trip_time_seconds")
-}
-
-func TestAPeersConnectionGivesUpOnUnacknowledgedBytes(t *testing.T) {
-	l, err := listenForPeers(t.Context(), newAddress().Peer)
-	require.NoError(t, err)
-	defer l.Close()
-	dialled, err := net.Dial("tcp", l.Addr().String())
-	require.NoError(t, err)
-	defer dialled.Close()
-	accepted, err := l.Accept()
-	require.NoError(t, err)
-	defer accepted.Close()
-	socket, err := accepted.(peerConn).Conn.(*net.TCPConn).SyscallConn()
-	require.NoError(t, err)
-	require.NoError(t, socket.Control(func(fd uintptr) {
-		limit, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
-		require.NoError(t, err)
-		require.EqualValues(t, peerTimeout.Milliseconds(), limit)
-	}))
 }

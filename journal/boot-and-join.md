@@ -29,6 +29,29 @@ The first runs took 13 to 22 s and up to 2.8 GB. The data had been loaded in lar
 boot reads every entry since etcd's last snapshot mark, which comes every 10,000 entries of any size.
 The member now asks for a mark every 32 MB too.
 
+### Page faults
+
+A second profile, of bbolt's opening and the index alone, on 1.95 million keys in order (2.7 GB), had 17% in the kernel
+clearing new pages, all of it in the two threads that build the index. That explains why a lazier collector never helped: it saves
+marking, and pays more in faults. Seconds, medians of three to five on a busy host; compare only within a row.
+
+| variant | before | with it |
+| --- | --- | --- |
+| `GOGC=400`; collector off; 8 processors; 2 | 4.5 | 5.5; 8.0; 4.7; 6.2 |
+| Two other threads touch 675 MB of heap while bbolt opens | 4.8 | 4.6 |
+| That, and no collection below 675 MB | 4.8 | 4.0 |
+| That, and a ballast of 100 MB in place of the limit | 4.8 | 4.0 |
+| **The same as it is written**, on a quieter host | 3.5 (5.9 of CPU) | 3.2 (4.8) |
+
+A memory limit would thrash on a database of small keys, and a ballast can't. The heap peaks at 780 MB, not 560. A database of large
+values has its 675 MB touched for nothing, and gave them back after about two minutes.
+
+The member also read ahead what its agent had just read, at as much CPU as bbolt's scan. Now only the agent does.
+
+With keys in random order (`BenchmarkBoot`, old and new at the same time) all this saved 7% of the CPU and **no time**: 8.3 and 8.2 s warm, 9.7 s
+cold. That boot is one thread waiting for memory in etcd's B-tree. Storing bbolt's freelist would save 0.5 s, but takes the same scan
+after the seal, and the scan is also a check of the file. We did not measure 8 GB.
+
 ## Join
 
 A sole voter is told to campaign as soon as it has applied its log. An almost empty source leads 40 to

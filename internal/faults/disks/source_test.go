@@ -151,16 +151,18 @@ func TestAnOverrideAvoidsABadPage(t *testing.T) {
 	pass(t, sc)
 }
 
-// It can be sealed and read, and has no room for its new log.
-func TestTheFreshestVolumeIsFull(t *testing.T) {
-	var s stranded
-	limitFiles := func(ctx context.Context, d *drill.Drill, bytes uint64) error {
-		agents, err := processes(ctx, d, agentsOf(s.leader))
-		if err != nil {
-			return err
-		}
-		return unix.Prlimit(agents[0], unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil)
+// limitFiles bounds the size of the files that a member's agent can write.
+func limitFiles(ctx context.Context, d *drill.Drill, m drill.Member, bytes uint64) error {
+	agents, err := processes(ctx, d, agentsOf(m))
+	if err != nil {
+		return err
 	}
+	return unix.Prlimit(agents[0], unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil)
+}
+
+// No other copy will do, so the cluster is blocked until there is room. The tries cost no generation.
+func TestTheOnlyPossibleSourceIsFull(t *testing.T) {
+	var s stranded
 	pass(t, alone(t, drill.Group{},
 		drill.Step{Func: func(ctx context.Context, d *drill.Drill) (err error) {
 			s, err = strand(ctx, t, d, 200)
@@ -168,9 +170,33 @@ func TestTheFreshestVolumeIsFull(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			return errors.Join(limitFiles(ctx, d, 4096), killMachines(ctx, d, sim.Keep, s.followers...))
+			return errors.Join(limitFiles(ctx, d, s.leader, 4096),
+				killMachines(ctx, d, sim.Keep, s.followers[0]), killMachines(ctx, d, sim.Lose, s.followers[1]))
 		}},
-		drill.Step{When: drill.WhenOpen, Func: func(ctx context.Context, d *drill.Drill) error { return limitFiles(ctx, d, unix.RLIM_INFINITY) }},
+		drill.Step{When: drill.WhenDecided, Func: func(ctx context.Context, d *drill.Drill) error {
+			err := awaitReason(ctx, d, only, fleet.Unchecked, s.leader)
+			time.Sleep(15 * time.Second)
+			return errors.Join(err, limitFiles(ctx, d, s.leader, unix.RLIM_INFINITY))
+		}},
+		drill.Step{Do: drill.AwaitWhole},
+		expectSources(func(sources []fleet.VolumeID) bool { return len(sources) == 1 && sources[0] == s.leader.Volume })))
+}
+
+// It can be sealed and read, and has no room for its new log.
+func TestTheFreshestVolumeIsFull(t *testing.T) {
+	var s stranded
+	pass(t, alone(t, drill.Group{},
+		drill.Step{Func: func(ctx context.Context, d *drill.Drill) (err error) {
+			s, err = strand(ctx, t, d, 200)
+			defer s.wake()
+			if err != nil {
+				return err
+			}
+			return errors.Join(limitFiles(ctx, d, s.leader, 4096), killMachines(ctx, d, sim.Keep, s.followers...))
+		}},
+		drill.Step{When: drill.WhenOpen, Func: func(ctx context.Context, d *drill.Drill) error {
+			return limitFiles(ctx, d, s.leader, unix.RLIM_INFINITY)
+		}},
 		expectSources(func(sources []fleet.VolumeID) bool {
 			return len(sources) == 2 && sources[0] == s.leader.Volume && sources[1] != s.leader.Volume
 		})))

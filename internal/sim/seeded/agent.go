@@ -153,6 +153,9 @@ func (m *machine) rewrite(d *disk, req api.RewriteRequest, reply func(*fleet.Ref
 	d.manifest = agent.Intend(d.settled(), req.To)
 	m.then(d, "intended", reply, func() {
 		rewritten, refusal := m.w.rewritten(&d.contents, req)
+		if d.full > 0 {
+			refusal = fleet.Refuse(fleet.Unchecked, "no space left on device")
+		}
 		if refusal != nil {
 			d.manifest = d.settled()
 			reply(refusal)

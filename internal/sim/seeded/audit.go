@@ -21,7 +21,7 @@ func (w *world) recorded(before, after fleet.Cluster) {
 		w.breach("a closed generation stays closed", "generation %d is %s again", after.Generation, after.Phase)
 	}
 	if before.Blocked == nil && after.Blocked != nil {
-		w.count("blocked")
+		w.count("blocked while " + string(after.Phase))
 	}
 	if before.Phase != after.Phase {
 		w.reached(map[fleet.Phase]string{fleet.Closing: "closed", fleet.Opening: "certified", fleet.Open: "opened"}[after.Phase], nil, nil)

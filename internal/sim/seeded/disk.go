@@ -75,7 +75,7 @@ type disk struct {
 	// records are the scheduler's, oldest first.
 	records []record
 	// The faults in force.
-	unreadable, unmounted, unreachable, crashing int
+	unreadable, unmounted, unreachable, crashing, full int
 	// stopped is the generation through which a person has promised that no member will run on it.
 	stopped fleet.Generation
 }

@@ -55,6 +55,19 @@ var blows = slices.Concat([]fault{
 		}
 		return true
 	}},
+	{"majority dies and the source fails", func(w *world, at aim) bool {
+		for n := range 1 + w.rand.IntN(3) { // and perhaps those that take its place
+			w.traps = append(w.traps, &trap{"certified", n + 1, func(string, aim) {
+				if source := w.volume(w.ledger.record.Origin.Source); source != nil {
+					w.inject(pick(w, failings), aim{disk: source})
+				}
+			}})
+		}
+		if w.chance(0.5) {
+			w.inject(spoilers[0], at)
+		}
+		return onMajority((*world).death)(w, at)
+	}},
 	{"majority dies and a volume is spoiled", func(w *world, at aim) bool {
 		return onMajority((*world).death)(w, at) && w.inject(pick(w, spoilers), at)
 	}},
@@ -94,15 +107,20 @@ var skews = []fault{
 	{"messages late, twice or never", raise("the chaos", func(w *world, _ aim) *int { return &w.net.chaotic })},
 }
 
-// reshapes begin a membership change.
-var reshapes = []fault{{"eviction", evict}, {"eviction", evict}, {"resize", resize}}
-
-var faults = slices.Concat(spoilers, skews, requests, reshapes[1:], blows[1:3], []fault{
-	{"kill", onProcess(func(_ *world, p *process) { p.exit("killed") })},
+// failings keep a member from starting, with nothing wrong in its evidence.
+var failings = []fault{
 	{"member crashes at each boot", func(w *world, at aim) bool {
 		w.stop(at.disk)
 		return raise("the crashes", func(_ *world, at aim) *int { return &at.disk.crashing })(w, at)
 	}},
+	{"volume too full to rewrite", raise("the full volume", func(_ *world, at aim) *int { return &at.disk.full })},
+}
+
+// reshapes begin a membership change.
+var reshapes = []fault{{"eviction", evict}, {"eviction", evict}, {"resize", resize}}
+
+var faults = slices.Concat(spoilers, skews, failings, requests, reshapes[1:], blows[1:3], []fault{
+	{"kill", onProcess(func(_ *world, p *process) { p.exit("killed") })},
 	{"power loss", onMachine((*world).powerLoss)},
 	{"machine dies", onMachine((*world).death)},
 	{"machine paused", onMachine((*world).pauseMachines)},

@@ -99,7 +99,7 @@ func TestSeeds(t *testing.T) {
 	}
 	require.Greater(t, sum.counts["recovery without loss"], sum.runs/4)
 	require.Greater(t, sum.counts["ended whole"], sum.runs*9/10)
-	for _, what := range []string{"closed while Opening", "override with the old generation alive", "override from a backup", "lease from the voters", "snapshot installed", "swap lost"} {
+	for _, what := range []string{"closed while Opening", "blocked while Opening", "override with the old generation alive", "override from a backup", "lease from the voters", "snapshot installed", "swap lost"} {
 		require.Positive(t, sum.counts[what], what)
 	}
 }

@@ -23,9 +23,7 @@ func (p *planner) closing() {
 		return
 	}
 	p.downSince()
-	p.resting = p.members(p.rests)
-	evidenceNow := p.evidence()
-	verdict := evidence.Judge(evidenceNow)
+	evidenceNow, verdict := p.judge()
 	if verdict.Origin != nil {
 		p.decide(evidenceNow, *verdict.Origin, verdict.Why, nil)
 		return

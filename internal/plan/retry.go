@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"requorum/internal/admission"
 	"requorum/internal/evidence"
@@ -25,11 +27,31 @@ func (p *planner) unwritable(m fleet.Member) bool {
 	return p.lasted("unwritable", m.Volume, failure != nil && !definite(failure.Reason), replaceGrace/2)
 }
 
-// rests reports whether a member that failed in an abandoned generation is left out for now, so that
-// the others have time to testify.
-func (p *planner) rests(m fleet.Member) bool {
+// judge weighs a closed generation without the members that failed since it last opened. If the others
+// have had time to testify and won't do, those are let back in, the one that was tried longest ago first.
+func (p *planner) judge() (fleet.Case, evidence.Verdict) {
 	c := p.Cluster
-	return c.Generation != c.Opened && p.failing(m) && (c.Override != nil || !p.lasted("resting", m.Volume, true, firstRest))
+	failing := p.members(func(m fleet.Member) bool { return c.Generation != c.Opened && p.failing(m) })
+	lastTry := func(m fleet.Member) fleet.Generation {
+		if m.Volume == c.Origin.Source {
+			return c.Generation + 1
+		}
+		return p.Volumes[m.Volume].Agent.Identity.Generation()
+	}
+	slices.SortStableFunc(failing, func(a, b fleet.Member) int { return cmp.Compare(lastTry(a), lastTry(b)) })
+	weigh := func(resting []fleet.Member) (fleet.Case, evidence.Verdict) {
+		p.resting = resting
+		all := p.evidence()
+		return all, evidence.Judge(all)
+	}
+	if p.lasted("resting", "", len(failing) > 0 && c.Override == nil, firstRest) {
+		for i := range len(failing) + 1 {
+			if all, verdict := weigh(failing[i:]); verdict.Origin != nil {
+				return all, verdict
+			}
+		}
+	}
+	return weigh(failing)
 }
 
 // retried reports whether the volume is a source that fails, and is still being tried. One that is made
@@ -50,8 +72,11 @@ func (p *planner) retried(v fleet.VolumeID) bool {
 func (p *planner) retrySource() {
 	source := p.Cluster.Origin.Source
 	p.resting = p.members(func(m fleet.Member) bool {
-		up := p.lasted("up", m.Volume, m.Volume != source && p.Volumes[m.Volume].booted(), hungGrace)
-		return p.failing(m) && !up
+		s, other := p.Volumes[m.Volume], m.Volume != source && p.failing(m)
+		// A volume that can't rejoin warm, say, can be tried only as the source.
+		tried := other && (s.Agent.Running || p.unwritable(m) && s.RewriteFailed.Reason == fleet.Unchecked)
+		up, untried := p.lasted("up", m.Volume, other && s.booted(), hungGrace), p.lasted("untried", m.Volume, other && !tried, restartGrace)
+		return p.failing(m) && !up && !untried
 	})
 	// Those that failed before are tried too, even if they are evicted and so will never be added.
 	for _, m := range p.members(func(m fleet.Member) bool { return m.Volume == source || m.Former != 0 }) {

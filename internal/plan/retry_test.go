@@ -61,6 +61,24 @@ func TestTheOnlyPossibleSourceIsTriedInOneGenerationUntilItRuns(t *testing.T) {
 	require.Nil(t, s.Cluster.Blocked)
 }
 
+func TestACopyThatFailedBeforeAndCannotRejoinIsTriedAsTheSource(t *testing.T) {
+	s := crashingSource(12)
+	s.see(2, func(v *Seen) {
+		v.Member, v.Agent.Running, v.Agent.Crashes, v.Agent.Identity = nil, false, crashLoop, v.Testimony.Identity
+		v.RewriteFailed = fleet.Refuse(fleet.Diverged, "it committed in an abandoned generation")
+	})
+	s.after(restartGrace)
+	s.after(restartGrace)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+
+	for n := 1; n <= 2; n++ {
+		s.see(n, func(v *Seen) { v.Testimony.SealedThrough = 2 })
+	}
+	s.Volumes[vol(1)].Testimony.Disk.Log.Last = entry(13)
+	s.after(firstRest)
+	require.Equal(t, vol(2), s.last.Certificate.Origin.Source, "though c.1 is fresher")
+}
+
 func TestACrashingSourceThatItsAgentGaveUpOnIsAbandoned(t *testing.T) {
 	s := crashingSource(11)
 	s.see(1, func(v *Seen) { v.Agent.Running = false })

@@ -30,8 +30,9 @@ const (
 	// BatchInterval is how often the database is committed. A write is durable in the log, so this
 	// only bounds what a restart replays; at etcd's 100 ms, the database makes most of the syncs.
 	BatchInterval = 3 * time.Second
-	// batchLimit commits a busy database sooner, since reads copy whatever is not committed.
-	batchLimit = 2500
+	// batchLimit commits a busy database sooner, since writes wait for a commit and reads copy whatever
+	// is not committed. It is about what etcd's 100 ms gather at full speed.
+	batchLimit = 1000
 )
 
 // etcdConfig is embed's defaults with Requorum's changes. The member builds the server itself, as

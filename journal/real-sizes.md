@@ -73,7 +73,7 @@ begin sooner, and `reattach` pays for the same one, and then for an election.
 
 A run at 8 GB with both volumes moved lost 9.4 s between the placement and the start. Every sync on the host stalled, the ledger's
 too, and the operators dropped their shares for 4 s. Two read-aheads of 11 GB were under way on the one disk, which is the likely cause, but other
-work used that disk too. Real volumes don't share a disk with the ledger. We have not tried fewer read-ahead threads.
+work used that disk too. Real volumes don't share a disk with the ledger. [A smaller read-ahead](second-outages.md) has since cut such stalls.
 
 We tried the index alone, on 1.95 million keys in order and a warm cache, three times each:
 

@@ -50,8 +50,9 @@ volume to hedge with has to wait such a call out, which makes about 50 s.
 
 ## Long boots first
 
-In `storm-mixed-sizes` a 2 GB cluster that was late in the queue took 27.5 s. A cluster now gets a head start of 2.5 ms for each MiB,
-about its boot. On seed 1 the slower of the two then took 18.4 and 20.7 s in two runs, on another and busier host. `reattach` orders its moves by size too. It also
+A 2 GB cluster needs about 17 s from its first call, so it takes 18 s if it goes first and 28 s if it goes last. The order was chance: at seed 1 of
+`storm-mixed-sizes` the slower of the two took 27.5 s in one run, and 20.0 s in another, where both asked within 3 s. A cluster now gets a head start of 2.5 ms for
+each MiB, about its boot. In two runs both went within 2 s, and the slower took 18.4 and 20.7 s. `reattach` orders its moves by size too. It also
 used to hedge the oldest cluster first, which by [the earlier model](admission.md#hedges) cost it half a second; it now hedges as we do.
 
 ## Why full size is sometimes 75 to 81 s

@@ -21,6 +21,10 @@ type mix struct {
 	swift bool
 	// scrubs is off where reading a whole database does not show why etcd crashes on it.
 	scrubs bool
+	// A stormy operator has many other clusters to see to, and looks at this one less often.
+	stormy bool
+	// bytes is the size that members report, from which the planner reckons its waits.
+	bytes int64
 	// reporting is off in runs whose floors never arrive, which leaves the other rules on their own.
 	reporting bool
 	// writes is their share of requests. Leases are shorter than in production, so that many run out.
@@ -102,10 +106,8 @@ func (w *world) reached(step string, d *disk, o *operator) {
 
 // direct lets the cluster form, usually, and then runs the episodes of faults.
 func (w *world) direct() {
-	if w.now == 0 && w.chance(0.5) { // seats chosen long before, and perhaps badly
-		for range w.mix.members {
-			w.ledger.record.Seats = append(w.ledger.record.Seats, pick(w, w.machines).ID)
-		}
+	if w.now == 0 {
+		w.crowd()
 	}
 	if w.ledger.record.Opened == 0 && !w.chance(0.02) {
 		w.after(nil, time.Second, w.direct)
@@ -117,6 +119,17 @@ func (w *world) direct() {
 		at += w.between(200*ms, pick(w, []time.Duration{2 * time.Second, 12 * time.Second, 30 * time.Second}))
 	}
 	w.after(nil, at+w.between(0, 10*time.Second), w.becalm)
+}
+
+// crowd draws what comes of being one cluster in a large fleet.
+func (w *world) crowd() {
+	w.mix.stormy, w.mix.bytes = !w.mix.swift && w.chance(0.2), pick(w, []int64{0, 0, 0, 500 << 20})
+	if w.chance(0.5) { // seats chosen long before, and perhaps badly
+		for range w.mix.members {
+			w.ledger.record.Seats = append(w.ledger.record.Seats, pick(w, w.machines).ID)
+		}
+	}
+	w.log("stormy %v, %d bytes, seats %v", w.mix.stormy, w.mix.bytes, w.ledger.record.Seats)
 }
 
 // episode is one blow under load, and more that wait for later steps.

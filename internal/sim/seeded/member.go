@@ -113,7 +113,7 @@ func (p *process) look() *api.MemberState {
 	return &api.MemberState{
 		Booted: true, Leader: p.leader, Term: p.hard.term, Commit: max(p.hard.commit, p.applied), Applied: p.applied,
 		Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.delay(),
-		Barred: p.barred, Bytes: p.received(), Laggards: p.laggards(),
+		Barred: p.barred, Bytes: p.w.mix.bytes + p.received(), Laggards: p.laggards(),
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	checkpointEvery         = 2 * time.Second
 	// The pauses between passes: after progress, while there is work, and while there is none.
 	soon, busyEvery, idleEvery = 30 * ms, 700 * ms, 2500 * ms
+	// In a storm, one look serves all that ends within lingerFor, and the longest pause is queuedEvery.
+	lingerFor, queuedEvery = 400 * ms, 10 * time.Second
 )
 
 // operator is one life of a replica. A crash loses all of it.
@@ -116,7 +118,27 @@ func (n *notes) learn(v orchestrator.Volume) {
 	}
 }
 
-func (o *operator) wakeSoon() { o.wake(o.w.pace(soon)) }
+func (o *operator) wakeSoon() {
+	if o.w.mix.stormy {
+		o.wake(o.w.between(soon, lingerFor))
+	} else {
+		o.wake(o.w.pace(soon))
+	}
+}
+
+// rest is the pause after a pass that left work. In a storm, a cluster that waits only for the
+// scheduler is looked at when a call or a grace ends, and hardly otherwise.
+func (o *operator) rest(p *pass, d plan.Decision) time.Duration {
+	moving := len(d.Steps) > 0 || slices.ContainsFunc(p.Cluster.Members, func(m fleet.Member) bool { return p.Volumes[m.Volume].Moving != nil })
+	onlyMoves := !slices.ContainsFunc(d.Steps, func(s plan.Step) bool { return s.Schedule == "" })
+	switch {
+	case !o.w.mix.stormy || !moving || !onlyMoves:
+		return busyEvery
+	case d.Due.IsZero():
+		return queuedEvery
+	}
+	return min(queuedEvery, max(d.Due.Sub(o.time()), busyEvery))
+}
 
 // wake asks for a pass within d.
 func (o *operator) wake(d time.Duration) {
@@ -325,6 +347,6 @@ func (o *operator) act(p *pass, d plan.Decision) {
 		o.w.consider(p, *d.Block)
 		o.wake(idleEvery)
 	default:
-		o.wake(busyEvery)
+		o.wake(o.rest(p, d))
 	}
 }

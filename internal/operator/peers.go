@@ -33,6 +33,7 @@ type peers struct {
 	o      *Operator
 	client *http.Client
 	able   atomic.Bool
+	slack  atomic.Int64
 
 	mu     sync.RWMutex
 	pulses map[fleet.OperatorID]pulse
@@ -71,21 +72,32 @@ func (p *peers) run(ctx context.Context) {
 	})
 	unable := time.Now()
 	every(ctx, sweepEvery, func() {
-		if p.able.Store(time.Since(*synced.Load()) < ledgerTrusted && p.o.inventory.fresh() && p.o.hints.hearsAny()); !p.able.Load() {
+		if p.able.Store(time.Since(*synced.Load()) < ledgerTrusted+p.refreshSlack() && p.o.inventory.fresh() && p.o.hints.hearsAny()); !p.able.Load() {
 			unable = time.Now()
 		}
 		// It takes its share only when the others have had time to say that they can work too, and
 		// to let go of that share.
 		if alive, changed := p.recount(time.Since(unable) > takeOverAfter, p.o.hints.cutOffFrom()); changed {
-			slog.Info("the clusters are shared anew", "operators", alive)
+			slog.Info("the clusters are shared anew", "operators", alive, "able", p.able.Load(), "cutOff", p.o.hints.cutOffFrom())
 			go p.o.crew.nudgeAll()
 		}
 	})
 }
 
+// refreshSlack takes up how late this replica has lately heard live machines. It hears its peers and
+// the ledger as late, and replicas that passed their shares back and forth would finish nothing. It
+// still takes a share over no later than it could call a machine silent.
+func (p *peers) refreshSlack() time.Duration {
+	slack := max(0, p.o.hints.alarms.allowance()-takeOverAfter)
+	p.slack.Store(int64(slack))
+	return slack
+}
+
+func (p *peers) patience() time.Duration { return takeOverAfter + time.Duration(p.slack.Load()) }
+
 func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string) {
 	asked := time.Now()
-	reply, err := ask(ctx, takeOverAfter, api.Heartbeat, p.client, addr, p.o.hints.missed())
+	reply, err := ask(ctx, p.patience(), api.Heartbeat, p.client, addr, p.o.hints.missed())
 	if err != nil {
 		return
 	}
@@ -102,7 +114,7 @@ func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string) {
 func (p *peers) recount(working bool, cutOff int) (alive []fleet.OperatorID, changed bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.pulses, func(_ fleet.OperatorID, last pulse) bool { return !last.Able || time.Since(last.at) > takeOverAfter })
+	maps.DeleteFunc(p.pulses, func(_ fleet.OperatorID, last pulse) bool { return !last.Able || time.Since(last.at) > p.patience() })
 	byCutOff := map[int][]fleet.OperatorID{}
 	for id, last := range p.pulses {
 		byCutOff[last.CutOff] = append(byCutOff[last.CutOff], id)

@@ -14,7 +14,8 @@ import (
 const (
 	// routineLooks bounds the looks at clusters that take writes, so that they leave room for the rest.
 	routineLooks = 16
-	// urgentLooks bounds the others. Each makes about ten calls, and more at once only time out.
+	// urgentLooks bounds those at clusters that gather volumes, and again those at clusters that have
+	// enough, which must not queue behind them. More at once only time out.
 	urgentLooks = 64
 	// vigils bounds the urgent looks that wait out a time-out. They cost sockets, and no CPU.
 	vigils = 512
@@ -26,8 +27,8 @@ const (
 
 // turns shares an operator's time among the clusters that want a look.
 type turns struct {
-	routine, urgent, vigil chan struct{}
-	trickle                *rate.Limiter
+	routine, urgent, finishing, vigil chan struct{}
+	trickle                           *rate.Limiter
 	// down and degraded count the workers of clusters that are, leaving out the blocked.
 	down, degraded atomic.Int64
 }
@@ -35,7 +36,7 @@ type turns struct {
 func newTurns() *turns {
 	return &turns{
 		routine: make(chan struct{}, routineLooks), urgent: make(chan struct{}, urgentLooks), vigil: make(chan struct{}, vigils),
-		trickle: rate.NewLimiter(routineInStorm, 1),
+		finishing: make(chan struct{}, urgentLooks), trickle: rate.NewLimiter(routineInStorm, 1),
 	}
 }
 
@@ -65,14 +66,17 @@ func hold(slots chan struct{}) (release func()) {
 }
 
 // take waits for a turn. first is set for a look that may have to wait for the dead.
-func (t *turns) take(ctx context.Context, urgent, first bool) turn {
+func (t *turns) take(ctx context.Context, c fleet.Cluster, urgent, first bool) turn {
 	switch {
-	case !urgent:
+	case !urgent || c.Opened == 0:
 		release := hold(t.routine)
 		if t.stormy() {
 			_ = t.trickle.Wait(ctx) // if ctx has ended, so will the look
 		}
 		return turn{yield: func() {}, end: release}
+	case c.Phase != fleet.Open:
+		release := hold(t.finishing)
+		return turn{yield: release, end: release}
 	case !first:
 		release := hold(t.urgent)
 		return turn{yield: release, end: release}

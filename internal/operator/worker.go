@@ -145,7 +145,7 @@ func (w *worker) thorough(c fleet.Cluster) bool { return w.urgent(c) || w.o.hint
 
 // pass looks, decides and acts once. It returns the newest record and how long to wait for news.
 func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (ledger.Record, time.Duration, error) {
-	turn := w.o.crew.turns.take(ctx, urgent && record.Opened != 0, !w.looked)
+	turn := w.o.crew.turns.take(ctx, record.Cluster, urgent, !w.looked)
 	defer turn.end()
 	w.yield = turn.yield
 	select {

@@ -193,8 +193,13 @@ func (m *machine) report(ctx context.Context) {
 		sender := reporting.Sender{Client: m.client, Operator: m.operators[operatorIn(z)], Due: due, Hints: func() reporting.Hints { return *m.newest.Load() }}
 		go sender.Run(ctx)
 	}
-	for tick := time.Tick(api.ReportEvery); ctx.Err() == nil; <-tick {
-		m.announce()
+	// A real agent hears from its members on every other beat.
+	for tick, n := time.Tick(api.ReportEvery), 0; ctx.Err() == nil; <-tick {
+		if n++; n%int(api.FollowEvery/api.ReportEvery) == 1 {
+			m.announce()
+		} else {
+			m.beat()
+		}
 	}
 }
 
@@ -203,6 +208,10 @@ func (m *machine) announce() {
 	m.announcing.Lock()
 	defer m.announcing.Unlock()
 	m.newest.Store(new(m.hints()))
+	m.beat()
+}
+
+func (m *machine) beat() {
 	for _, due := range m.news {
 		select {
 		case due <- struct{}{}:

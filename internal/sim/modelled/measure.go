@@ -29,14 +29,15 @@ func (s *site) measureHealthy(ctx context.Context, o Options, r *Result) error {
 		return err
 	}
 	client := rpc.NewClient(viewer, pki.Operator)
-	var healthy int
+	var healthy, working int
 	for name, address := range s.peers {
 		if !await(ctx, o.Patience, func() bool {
+			time.Sleep(time.Duration(o.Clusters) * askApart)
 			view := overview(ctx, client, address)
-			healthy = len(slices.DeleteFunc(view.Clusters, func(c api.Summary) bool { return c.State != api.Healthy }))
-			return healthy == o.Clusters && len(view.Operators) == zones
+			healthy, working = api.Count(view.Clusters).Healthy, len(view.Operators)
+			return healthy == o.Clusters && working == zones
 		}) {
-			return cmp.Or(ctx.Err(), fmt.Errorf("with no fault, %s still sees only %d of %d clusters healthy after %s", name, healthy, o.Clusters, o.Patience))
+			return cmp.Or(ctx.Err(), fmt.Errorf("with no fault, %s still sees %d of %d clusters healthy and %d operators at work after %s", name, healthy, o.Clusters, working, o.Patience))
 		}
 	}
 
@@ -55,6 +56,7 @@ func (s *site) measureHealthy(ctx context.Context, o Options, r *Result) error {
 	for _, address := range s.peers {
 		var ages []time.Duration
 		for i := range viewSamples {
+			time.Sleep(time.Duration(o.Clusters) * askApart)
 			if err := errors.Join(
 				timeCall(ctx, &r.Status, api.GetStatus, client, address, api.StatusRequest{}),
 				timeCall(ctx, &r.Explain, api.Assess, client, address, fleet.ClusterName(fmt.Sprint("c-", i))),

@@ -28,8 +28,10 @@ const (
 	// maxMachines keeps two ports for each below topPort.
 	maxMachines = 12_000
 	// bootApart spreads the agents' starts: the one model makes the handshakes of them all.
-	bootApart   = time.Millisecond
-	viewSamples = 5
+	bootApart = time.Millisecond
+	// askApart, for each cluster, spaces the requests for the whole fleet, so that they don't become the load.
+	askApart    = 25 * time.Microsecond
+	viewSamples = 2
 	lookEvery   = 250 * time.Millisecond
 )
 

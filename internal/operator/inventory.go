@@ -35,6 +35,8 @@ type inventory struct {
 	arriving  map[fleet.VolumeID]fleet.MachineID
 	endpoints map[fleet.ClusterName]string
 	listed    time.Time
+	// renewing is set while a listing that began in good time is under way. A large fleet's takes long.
+	renewing bool
 }
 
 func newInventory(s orchestrator.Scheduler, changed func(fleet.ClusterName)) *inventory {
@@ -65,6 +67,8 @@ func (in *inventory) list(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	in.setRenewing(true)
+	defer in.setRenewing(false)
 	volumes, err := within(ctx, listTimeout, in.scheduler.Volumes)
 	if err != nil {
 		return err
@@ -82,6 +86,12 @@ func (in *inventory) list(ctx context.Context) error {
 	}
 	in.machines, in.listed = machines, time.Now()
 	return nil
+}
+
+func (in *inventory) setRenewing(on bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.renewing = on && time.Since(in.listed) < listTrusted
 }
 
 // learn keeps the newer of two records of a volume, whichever arrives first.
@@ -136,7 +146,7 @@ func (in *inventory) call(ctx context.Context, call orchestrator.Call, begun fun
 func (in *inventory) fresh() bool {
 	in.mu.RLock()
 	defer in.mu.RUnlock()
-	return time.Since(in.listed) < listTrusted
+	return in.renewing || time.Since(in.listed) < listTrusted
 }
 
 func (in *inventory) volume(id fleet.VolumeID) orchestrator.Volume {

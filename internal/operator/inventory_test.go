@@ -39,3 +39,33 @@ func TestAVolumeThatLeavesTheListingStopsTakingRoom(t *testing.T) {
 		require.Equal(t, on("c.1"), in.volume("c.1"))
 	})
 }
+
+// slowListing takes longer over its volumes than a listing is trusted, and then fails if told to.
+type slowListing struct {
+	listing
+	err error
+}
+
+func (l *slowListing) Volumes(context.Context) ([]orchestrator.Volume, error) {
+	time.Sleep(listTrusted * 3 / 2)
+	return nil, l.err
+}
+
+func TestASlowListingKeepsTheSchedulerInReachAndAFailedOneDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := new(slowListing)
+		in := newInventory(scheduler, func(fleet.ClusterName) {})
+		freshLateInAListing := func() bool {
+			fresh := make(chan bool, 1)
+			time.AfterFunc(listTrusted+time.Second, func() { fresh <- in.fresh() })
+			require.Equal(t, scheduler.err, in.list(t.Context()))
+			return <-fresh
+		}
+		require.False(t, freshLateInAListing(), "it knows no volume yet")
+		require.True(t, freshLateInAListing())
+		scheduler.err = context.DeadlineExceeded
+		require.True(t, freshLateInAListing())
+		require.False(t, in.fresh())
+		require.False(t, freshLateInAListing())
+	})
+}

@@ -250,7 +250,8 @@ func (l look) member(ctx context.Context, m fleet.Member, addr string, limit tim
 		}
 		return nil, context.DeadlineExceeded
 	}
-	state, err := api.MemberState{}, error(nil)
+	var state api.MemberState
+	var err error
 	if relayed != nil {
 		state = *relayed
 	} else if state, err = plain(); err != nil {

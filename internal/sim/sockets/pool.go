@@ -132,7 +132,7 @@ func (s *socket) arrive(name id) {
 	select {
 	case s.arrivals <- conn:
 	default:
-		go conn.Close() //nolint:errcheck // it never fails
+		go conn.Close()
 	}
 }
 

@@ -23,7 +23,7 @@ func (p *planner) closing() {
 		return
 	}
 	p.downSince()
-	evidenceNow, verdict := p.judge()
+	evidenceNow, verdict, premature := p.judge()
 	if verdict.Origin != nil {
 		p.decide(evidenceNow, *verdict.Origin, verdict.Why, nil)
 		return
@@ -36,6 +36,8 @@ func (p *planner) closing() {
 		p.conclude("Generation %d is closed, and its volumes are being sealed and read.", c.Generation)
 	case len(coming) >= verdict.Need:
 		p.gather(coming, verdict.Need)
+	case premature:
+		p.conclude("Generation %d is closed, and a volume that failed is about to be tried again.", c.Generation)
 	case c.Override != nil:
 		p.override(evidenceNow, testified, coming)
 	default:

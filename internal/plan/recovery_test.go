@@ -208,8 +208,8 @@ func TestASourceThatKeepsCrashingGivesWay(t *testing.T) {
 	require.Equal(t, vol(2), abandoned(12).last.Certificate.Origin.Source)
 
 	s := abandoned(11)
-	require.Equal(t, Blocked, s.last.Verdict, "the other lacks an entry")
-	require.Equal(t, vol(2), s.Cluster.Blocked.Source, "an override must not choose it again")
+	require.Nil(t, s.last.Certificate, "the other lacks an entry")
+	require.Nil(t, s.Cluster.Blocked, "nobody is asked to accept a loss just before the next try")
 	s.after(firstRest)
 	require.Equal(t, vol(1), s.last.Certificate.Origin.Source, "the cause may have passed")
 }

@@ -23,13 +23,15 @@ func (p *planner) failing(m fleet.Member) bool {
 
 // unwritable reports whether the member's rewrite has gone on failing, with no finding about its data.
 func (p *planner) unwritable(m fleet.Member) bool {
-	failure := p.Volumes[m.Volume].RewriteFailed
-	return p.lasted("unwritable", m.Volume, failure != nil && !definite(failure.Reason), replaceGrace/2)
+	s := p.Volumes[m.Volume]
+	rewritten := s.Agent != nil && s.Agent.Identity.Member == m.ID // by another replica, say
+	return p.lasted("unwritable", m.Volume, s.RewriteFailed != nil && !definite(s.RewriteFailed.Reason) && !rewritten, replaceGrace/2)
 }
 
 // judge weighs a closed generation without the members that failed since it last opened. If the others
 // have had time to testify and won't do, those are let back in, the one that was tried longest ago first.
-func (p *planner) judge() (fleet.Case, evidence.Verdict) {
+// Until then the verdict is premature: it has no origin, and yet is no reason to ask a person.
+func (p *planner) judge() (_ fleet.Case, _ evidence.Verdict, premature bool) {
 	c := p.Cluster
 	failing := p.members(func(m fleet.Member) bool { return c.Generation != c.Opened && p.failing(m) })
 	lastTry := func(m fleet.Member) fleet.Generation {
@@ -44,14 +46,17 @@ func (p *planner) judge() (fleet.Case, evidence.Verdict) {
 		all := p.evidence()
 		return all, evidence.Judge(all)
 	}
-	if p.lasted("resting", "", len(failing) > 0 && c.Override == nil, firstRest) {
-		for i := range len(failing) + 1 {
-			if all, verdict := weigh(failing[i:]); verdict.Origin != nil {
-				return all, verdict
-			}
+	rested := p.lasted("resting", "", len(failing) > 0, firstRest)
+	all, verdict := weigh(failing)
+	for i := 1; i <= len(failing) && verdict.Origin == nil && c.Override == nil && !premature; i++ {
+		wider, again := weigh(failing[i:])
+		if again.Origin != nil && rested {
+			return wider, again, false
 		}
+		premature = again.Origin != nil
 	}
-	return weigh(failing)
+	p.resting = failing
+	return all, verdict, premature
 }
 
 // retried reports whether the volume is a source that fails, and is still being tried. One that is made
@@ -93,7 +98,7 @@ func (p *planner) retrySource() {
 	// One that is still booting may be about to crash in the same way.
 	other := verdict.Origin.Source
 	if s := p.Volumes[other]; p.lasted("replaceable", other, true, restartGrace) || s.booted() && s.Agent.Crashes == 0 {
-		p.evict(*p.Cluster.Member(source), verdict.Problems[source].Error())
+		p.evict(*p.Cluster.Member(source), "it kept crashing, or could not be rewritten")
 		p.close(fmt.Sprintf("%s keeps failing, and %s can take its place", source, other))
 		return
 	}

@@ -79,6 +79,16 @@ func TestACopyThatFailedBeforeAndCannotRejoinIsTriedAsTheSource(t *testing.T) {
 	require.Equal(t, vol(2), s.last.Certificate.Origin.Source, "though c.1 is fresher")
 }
 
+func TestARefusalIsForgottenOnceAnotherReplicaHasDoneTheRewrite(t *testing.T) {
+	s := crashingSource(12)
+	s.see(2, func(v *Seen) { v.RewriteFailed = fleet.Refuse(fleet.Busy, "the volume is locked") })
+	s.see(1, func(v *Seen) { v.Agent.Crashes, v.Member = 0, &api.MemberState{} })
+	s.after(replaceGrace)
+	s.see(1, func(v *Seen) { v.Agent.Crashes = crashLoop })
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}
+
 func TestACrashingSourceThatItsAgentGaveUpOnIsAbandoned(t *testing.T) {
 	s := crashingSource(11)
 	s.see(1, func(v *Seen) { v.Agent.Running = false })

@@ -132,18 +132,24 @@ func (p *process) changeMembership(proposal fleet.Proposal, reply func(*fleet.Re
 		reply(refusal)
 	}
 	p.barrier(func() {
-		commit, term := p.state.Position, p.hard.term
+		commit, term := p.state.Position, p.state.Term
 		if p.w.now >= deadline || !p.leads() || !p.state.members.Equal(proposal.From) {
 			finish(fleet.Refuse(fleet.Mismatch, "the membership is %v", p.state.members))
 			return
 		}
 		p.awaitLearner(proposal.CaughtUp, commit, p.w.now+catchUpWait, func(caughtUp bool) {
-			if !caughtUp || p.w.now >= deadline || !p.leads() || p.hard.term != term {
+			if !caughtUp || p.w.now >= deadline {
 				finish(fleet.Refuse(fleet.Behind, "%v has not applied %v", proposal.CaughtUp, commit))
 				return
 			}
-			p.w.proposed(p, proposal, commit)
-			p.propose(payload{change: &proposal.Change, done: func(*entry) { finish(nil) }})
+			// The process may not know yet that it was deposed. Raft drops a proposal from an earlier term.
+			if p.node.BasicStatus().RaftState == raft.StateLeader && p.term() == term {
+				p.w.proposed(p, proposal, commit)
+			}
+			p.step(&pb.Message{
+				Type: pb.MsgProp.Enum(), From: new(uint64(p.id.Member)), Term: new(uint64(term)),
+				Entries: []*pb.Entry{p.w.history.encode(&payload{change: &proposal.Change, proposer: p, done: func(*entry) { finish(nil) }})},
+			})
 			p.w.reached("proposed", p.disk, nil)
 		})
 	})

@@ -18,6 +18,12 @@ reports its laggards.
 worker's memory. With two operators racing, the simulation moved the leader there and back every 5 s, each operator
 blaming another one. It is now in the record.
 
+**A hand-over can fail.** The heir loses if it lacks an entry that the other voters have. When the simulation began to count
+re-elections, it showed a leader that won its place back every 8 s, since the follower that nobody hears could not vote. The blame
+now holds for one term. It also showed why heirs lose: entries that a leader has not sent when it steps down go out after its
+next sync. It now waits up to 400 ms for a moment with none. In 15,000 runs of five ailments, 4 failed without that wait and 1 with it.
+The first comparison was 5 against 11 in 7,500, the other way round. The model then reordered Raft's messages, which etcd's streams don't.
+
 **Graces.** With 2 s before a hand-over and 5 s before a restart, some seeds had no new leader after 10 s. The worker
 already waits 1 s before its first look, so they became 1 s and 3.5 s; the simulation was given the hints that wake a
 worker at the same time. On real processes a leader that gets 100 ms of CPU in

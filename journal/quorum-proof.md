@@ -49,7 +49,13 @@ every seal and after the attach, needs no word from the agent, and overlaps the 
 Within one generation, the danger is an old leader that gets heartbeats from the earlier process of a
 voter that has moved, while the rest elect another. A follower that wrote the proof's entry refuses to
 vote for a whole election time-out, so ticks are never fast-forwarded, and a restarted member waits out
-the window before it votes. 
+the window before it votes.
+
+That last wait is redundant. A later leader must hold the proof's entry, so it heard from a leader after the entry was
+proposed. That, or a restart, resets its election timer, and it can't campaign for another 900 ms, whoever would vote for it.
+Only a hand-over campaigns sooner, and its leader has stepped down by then. Nor would the wait help if a timer did fire
+early: a moved voter that has waited, and has never heard the leader, votes at once. It stays because it overlaps the boot.
+The gate's own wait is needed, and the simulation catches its removal.
 
 Raft's own hand-over skips that refusal, while the old leader still leads. If it heard nothing of the
 election, and a moved voter's earlier process answered its heartbeats, it could serve a stale read for the

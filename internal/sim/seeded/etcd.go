@@ -302,11 +302,13 @@ func (p *process) knows(other *process) bool {
 	return url == other.url
 }
 
-// peer finds a process for a member ID. A detached one and its successor may both be there.
+// peer finds a process for a member ID. A detached one and its successor may both be there. Each
+// takes the stream from the other whenever it dials, which one that is paused or cut off can't do.
 func (p *process) peer(id fleet.MemberID) (found *process) {
+	dials := func(other *process) bool { return other.awake() && p.w.net.joins(p.host, other.host) }
 	for _, other := range p.w.processes {
 		if other.id.Member == id && other.node != nil && (p.knows(other) || other.knows(p)) {
-			if found == nil || !found.awake() || other.awake() && p.w.chance(0.5) {
+			if found == nil || !dials(found) || dials(other) && p.w.chance(0.5) {
 				found = other
 			}
 		}

@@ -12,7 +12,7 @@ import (
 const (
 	sampleEvery = time.Second
 	// sampleRest is how many times as long as a sample took the next one waits, in a large fleet.
-	sampleRest, maxSampleRest = 30, 10 * time.Second
+	sampleRest, maxSampleRest = 100, 10 * time.Second
 	// maxSamples bounds the timeline. Only changes are kept, so it can reach far back.
 	maxSamples = 1800
 	// rateWindow is how much recent progress an estimate rests on, and leastSpan is the least.

@@ -16,7 +16,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/gofrs/flock"
 
@@ -25,6 +24,7 @@ import (
 	"requorum/internal/fleet"
 	"requorum/internal/orchestrator"
 	"requorum/internal/pki"
+	"requorum/internal/reporting"
 	"requorum/internal/rpc"
 )
 
@@ -194,7 +194,7 @@ func (a *agent) keepTime() {
 			}
 		}
 	})
-	ticker := time.NewTicker(beat)
+	ticker := reporting.NewBeat()
 	defer ticker.Stop()
 	for n := 1; ; n++ {
 		select {

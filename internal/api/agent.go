@@ -145,7 +145,7 @@ type ReportAck struct {
 	Stamp int64 `json:"stamp"`
 	// WantFull asks for a full report next.
 	WantFull bool `json:"wantFull,omitempty"`
-	// Rest, if set, asks for a report without news only on every other beat.
+	// Rest, if set, asks for a report with no change in it only on every other beat.
 	Rest bool `json:"rest,omitempty"`
 }
 

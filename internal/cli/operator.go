@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,9 +10,6 @@ import (
 	"requorum/internal/orchestrator"
 	"requorum/internal/pki"
 )
-
-// operatorGCPercent trades memory for a shorter storm, in which collecting was a seventh of the work.
-const operatorGCPercent = 200
 
 func init() { register(operatorCommand) }
 
@@ -46,7 +42,6 @@ func operatorCommand(*globals) *cobra.Command {
 				return err
 			}
 			cfg.NoAdmission, cfg.NoShares, cfg.Cold = !admit, !shares, !warm
-			debug.SetGCPercent(operatorGCPercent)
 			return operator.Run(cmd.Context(), cfg)
 		},
 	}

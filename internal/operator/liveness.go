@@ -22,9 +22,9 @@ const (
 	publishRest = 100
 	// overdue is how long after a report the next is missed.
 	overdue = 2 * api.ReportEvery
-	// In a fleet of over largeFleet machines, agents that have no news leave out every other report.
+	// In a fleet of over largeFleet machines, agents leave out every other report if it would be empty.
 	// A direct request then gets that much less time, so a machine is called silent as soon.
-	largeFleet = 2048
+	largeFleet = 512
 	// maxProbes bounds the direct requests under way, each of which may need a socket.
 	maxProbes = 1024
 	// insistEvery spaces the attempts of one probe, if they fail at once.

@@ -34,6 +34,10 @@ const DefaultSuspectAfter = 1200 * time.Millisecond
 // metricsPort is the offset from the operator's own port. The ledger has the one between.
 const metricsPort = 2
 
+// How long an unused connection is kept. There are many more members than agents, and most are asked
+// only for a comparison: kept as long, their connections would be half of an operator's memory.
+const agentIdle, memberIdle = time.Minute, 4 * time.Second
+
 // Config is one replica's settings.
 type Config struct {
 	// State is the replica's own directory.
@@ -63,7 +67,7 @@ func Clients(creds *pki.Credentials) (agents, members *http.Client, _ error) {
 		return nil, nil, err
 	}
 	limit := int(min(files.Cur, math.MaxInt32))
-	return rpc.NewBoundedClient(creds, pki.Agent, limit/3), rpc.NewBoundedClient(creds, pki.Member, limit/8), nil
+	return rpc.NewBoundedClient(creds, pki.Agent, limit/3, agentIdle), rpc.NewBoundedClient(creds, pki.Member, limit/8, memberIdle), nil
 }
 
 // Operator is one running replica.

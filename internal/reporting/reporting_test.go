@@ -26,13 +26,17 @@ const patience, glance = time.Minute, 5 * time.Millisecond
 type pair struct {
 	t *testing.T
 
-	mu        sync.Mutex
-	sent, got reporting.Hints
-	calls     map[string]int
-	reports   int
+	mu             sync.Mutex
+	sent, got      reporting.Hints
+	calls          map[string]int
+	reports, asked int
+	// counting changes one figure and nothing else.
+	counting bool
 	// frozen stops the changes, and stalled holds the operator until it is closed.
 	frozen  bool
 	stalled chan struct{}
+	// rest is what the operator asks for.
+	rest bool
 	// misdated counts the reports that claimed to be newer than they can be.
 	misdated int
 }
@@ -87,7 +91,10 @@ func (p *pair) locked(f func()) {
 func (p *pair) hints() reporting.Hints {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if n := p.sent["busy.1"].Bytes + 1; !p.frozen {
+	p.asked++
+	if n := p.sent["busy.1"].Bytes + 1; p.counting {
+		p.sent = reporting.Hints{"busy.1": {Volume: "busy.1", Bytes: n}}
+	} else if !p.frozen {
 		p.sent = reporting.Hints{"quiet.1": {Volume: "quiet.1"}, "busy.1": {Volume: "busy.1", Bytes: n}}
 		brief := fleet.NewVolumeID("brief", uint32(n))
 		p.sent[brief] = api.VolumeHint{Volume: brief}
@@ -113,7 +120,7 @@ func (p *pair) take(r api.Report, stamp int64) api.ReportAck {
 	for _, v := range r.Gone {
 		delete(p.got, v)
 	}
-	return api.ReportAck{Stamp: stamp}
+	return api.ReportAck{Stamp: stamp, Rest: p.rest}
 }
 
 func (p *pair) await(done func() bool) {
@@ -143,6 +150,24 @@ func TestAnOperatorThatForgetsIsToldEverythingAgain(t *testing.T) {
 	p.await(func() bool { return p.reports > 10 })
 	p.locked(func() { p.got = nil })
 	p.agree()
+}
+
+func TestASenderAtRestLeavesOutOnlyEmptyReports(t *testing.T) {
+	t.Parallel()
+	p, reports, asked := start(t), 0, 0
+	p.await(func() bool { return p.reports > 0 })
+	p.locked(func() { p.rest, p.got = true, nil })
+	p.agree()
+	p.locked(func() { reports, asked = p.reports, p.asked })
+	p.await(func() bool { return p.reports > reports+3 && p.asked-asked > 3*(p.reports-reports) })
+
+	// Every report now differs from the last in one figure alone.
+	p.locked(func() { p.counting = true })
+	p.await(func() bool { return p.got["busy.1"].Bytes > 0 && len(p.got) == 1 })
+	var first int64
+	p.locked(func() { reports, first = p.reports, p.got["busy.1"].Bytes })
+	p.await(func() bool { return p.reports > reports+10 })
+	p.locked(func() { require.EqualValues(t, p.reports-reports, p.got["busy.1"].Bytes-first) })
 }
 
 func TestAStreamThatIsNotReadIsGivenUp(t *testing.T) {

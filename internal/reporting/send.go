@@ -33,7 +33,7 @@ type Hints = map[fleet.VolumeID]api.VolumeHint
 type Sender struct {
 	Client   *http.Client
 	Operator string
-	// Due asks for a report, and Hints returns a map that nobody changes afterwards.
+	// Due asks for a report, and Hints returns a map, never nil, that nobody changes afterwards.
 	Due   <-chan struct{}
 	Hints func() Hints
 
@@ -69,10 +69,10 @@ func (s *Sender) Run(ctx context.Context) {
 	}
 }
 
-// canWait reports whether this beat may be left out. The next one comes in time.
+// canWait reports whether this beat may be left out: nothing has changed, not even a floor, and the
+// next one comes in time. A machine's members speak together on every other beat, so half can.
 func (s *Sender) canWait(now Hints) bool {
-	return s.resting && time.Since(s.sent) < api.ReportEvery*5/4 &&
-		maps.EqualFunc(s.known, now, func(a, b api.VolumeHint) bool { return a.Gist() == b.Gist() })
+	return s.resting && time.Since(s.sent) < api.ReportEvery*5/4 && maps.Equal(s.known, now)
 }
 
 // next returns the difference between the newest state and the last one sent.

@@ -5,16 +5,21 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"requorum/internal/pki"
 )
 
 // NewBoundedClient is NewClient for a caller of more servers than it may have open files. Beyond the
-// limit it closes the connections that have been idle the longest. A call never waits for that.
-func NewBoundedClient(creds *pki.Credentials, server pki.Role, limit int) *http.Client {
+// limit it closes the connections that have been idle the longest, and a call never waits for that.
+func NewBoundedClient(creds *pki.Credentials, server pki.Role, limit int, idle time.Duration) *http.Client {
 	return &http.Client{Transport: &bounded{
 		limit: limit, byHost: map[string]*peer{},
-		fresh: func() *http.Transport { return NewClient(creds, server).Transport.(*http.Transport) },
+		fresh: func() *http.Transport {
+			t := NewClient(creds, server).Transport.(*http.Transport)
+			t.IdleConnTimeout = idle
+			return t
+		},
 	}}
 }
 

@@ -61,7 +61,7 @@ func TestABoundedClientClosesOnlyIdleConnections(t *testing.T) {
 		return l.Addr().String()
 	}
 	const limit = 4
-	client, first := rpc.NewBoundedClient(creds, pki.Agent, limit), serve()
+	client, first := rpc.NewBoundedClient(creds, pki.Agent, limit, time.Hour), serve()
 	go func() {
 		_, err := wait.Call(t.Context(), client, first, true)
 		outcome <- err
@@ -71,7 +71,6 @@ func TestABoundedClientClosesOnlyIdleConnections(t *testing.T) {
 		_, err := wait.Call(t.Context(), client, serve(), false)
 		require.NoError(t, err)
 	}
-	// Left alone, an idle connection lasts a minute.
 	require.Eventually(t, func() bool { return open.Load() <= limit }, 45*time.Second, time.Millisecond)
 	close(finish)
 	require.NoError(t, <-outcome)

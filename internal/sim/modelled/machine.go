@@ -194,7 +194,7 @@ func (m *machine) report(ctx context.Context) {
 		go sender.Run(ctx)
 	}
 	// A real agent hears from its members on every other beat.
-	for tick, n := time.Tick(api.ReportEvery), 0; ctx.Err() == nil; <-tick {
+	for tick, n := reporting.NewBeat().C, 0; ctx.Err() == nil; <-tick {
 		if n++; n%int(api.FollowEvery/api.ReportEvery) == 1 {
 			m.announce()
 		} else {

@@ -6,10 +6,10 @@ its whole machine would look dead.
 
 ## Reports
 
-A report is the difference between the agent's newest state and the last one that this operator
-acknowledged, with one call in flight. There is no queue, so a slow operator gets fewer reports and
-never old ones. A failed call makes the next one full. A change other than a floor, size or latency is
-sent at once; the rest waits for the 250 ms beat.
+A report is the difference between the agent's newest state and the last one sent to this operator.
+A failure makes the next one full. A change other than a floor, size or latency is sent at once; the
+rest waits for the 250 ms beat. Each was at first a call of its own, and now goes in
+[a stream](report-streams.md).
 
 Reports are built from memory alone. Each volume has one goroutine that looks at its disk, and the age
 of that goroutine's unfinished look is what gets reported as `unchecked`. A system call can't be

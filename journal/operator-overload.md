@@ -33,11 +33,8 @@ cost of 4,000 HTTP/2 calls a second. Runs differ more with the VM's other load t
 ## Why the model uses real sockets
 
 Calling the operator's handlers in one process would have reached 40,000 clusters, and hidden TLS,
-HTTP/2 and the collapse itself. The price is that it can't run that size here: 10,000 machines need
+HTTP/2 and the collapse itself. The price was that it couldn't run that size: 10,000 machines need
 111,000 open files against a limit of 20,000, and on 1,008 larger machines neither 20,000 nor 40,000
 clusters became healthy in 70 s.
 
-The limit is the design's own. Every agent reports to every operator four times a second, so 10,000
-agents are 40,000 calls a second for each. Scaling the measured figure gives about ten cores for each
-operator. Going further needs reports that slow down as the fleet grows, or that go only to a
-cluster's owner.
+[Streams](report-streams.md), [fewer looks](fewer-looks.md) and [a model in several processes](tenfold.md) came later.

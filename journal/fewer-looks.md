@@ -1,7 +1,7 @@
 # Why 10,000 clusters took twice as long as 4,000
 
 **Problem.** The modelled zone loss took 19 s at 4,000 clusters and 32 to 43 s at 10,000, with a scheduler that grows in step. The guess was CPU
-spent on reports. Most of it was a bound. The first look at a cluster waits 0.7 s for its dead members, and held one of 64 turns meanwhile. That
+spent on reports. A bound was in the way as well. The first look at a cluster waits 0.7 s for its dead members, and held one of 64 turns meanwhile. That
 is 90 clusters a second for each operator, on any number of cores.
 
 | change | why |
@@ -16,5 +16,5 @@ is 90 clusters a second for each operator, on any number of cores.
 Together: p99 19.4 s at 10,000 clusters on 2,544 machines, at a load of 42 to 55. They were not timed one by one, since the VM's other load moved a
 run more than any of them. A recovery took about 20 looks there, and 13 on starved operators, where news gathers while a cluster waits its turn.
 
-Ledger writes were expected to need batching. A recovery makes six or seven, etcd already commits concurrent ones together, and the ledger was under a
+Ledger writes were expected to need batching. A recovery makes about seven, etcd already commits concurrent ones together, and the ledger was under a
 tenth of the profile. They were left alone.

@@ -19,7 +19,7 @@ The first report is still a call, so a path that only delays reports behaves as 
 
 **Wrong guesses.**
 
-- Half the reports should have been nearly half the cost. It was a tenth. At this size the work is waking up: the Go scheduler is a fifth to a
+- Half the reports should have been nearly half the cost. It was about a tenth. At this size the work is waking up: the Go scheduler is a fifth to a
   quarter of the profile, and fewer reports share fewer wake-ups. The grid is aimed at that. Two processors in place of eight gave 0.36, and
   were left out because a storm needs them all.
 - The first way to halve them sent floors on every other beat, which widened rule 7's window by 250 ms. But a machine's members speak

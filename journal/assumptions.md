@@ -42,7 +42,7 @@ allows it, and a look counts a membership as proved only after a later entry com
 | Any Linux file system will do | The manifest needs `RENAME_EXCHANGE` and the lock needs `flock` on a directory. NFS has no `RENAME_EXCHANGE` | The write fails with an error, so nothing counts as sealed. [The agent](../docs/agent.md) states the need |
 | `ForceSnapshot` may be called from any goroutine | It sets a plain `bool` that the applier reads and clears | Left. A lost request delays one snapshot mark by 32 MB of log |
 | What a member reads from its log at boot is on the disk | A process killed between a write and its sync leaves entries in the page cache. etcd syncs nothing at boot, and a follower acknowledges an entry that it has already without writing. So that entry could count toward a commit, and a power cut before the member's next write would drop it, below any floor. bbolt has the same gap with its newest meta page | Fixed for members and the ledger: `etcddir.Flush` before each start. `TestWhatAKilledMemberOnlyWroteIsSyncedBeforeItRunsAgain` finds the dirty pages without it. The loss itself was reasoned, not staged |
-| After an override, a client with an old login token is told to log in again | A token ends in the index of its entry, and etcd waits until it has applied that far. With one from the lost entries, every call timed out until the new log caught up | Fixed: the member voids a token that is ahead of a linearizable read. `TestATokenFromEntriesThatWereLostIsRefusedAndNotWaitedFor` |
+| After an override, a client with an old login token is told to log in again | A token ends in the index before its entry's, and etcd waits until it has applied that far. With one from the lost entries, every call timed out until the new log caught up | Fixed: the member voids a token that is ahead of a linearizable read. That read also ends a race in stock etcd, where a member one entry behind refuses a new token (33 of 160 runs on two cores, then none). `TestATokenFromEntriesThatWereLostIsRefusedAndNotWaitedFor` |
 | A Raft stream that is silent for 5 s is dialled again | etcd sets that time-out on a dialler that `net/http` does not use, so an outage outlasted its partition | [Fixed](after-a-partition.md) at the writing end, for members and the ledger. `BenchmarkPartition` |
 | Every row of the key bucket is a key | `etcdutl snapshot restore --bump-revision` writes an empty row. A scrub called every copy of such an imported database damaged, and a salvage stopped at it | Fixed. `TestARestoreWithABumpedRevisionIsSound` |
 | A listing that fails is an error | gocloud's file driver skips what it can't read, so a broken mount had "no backups" | Fixed: directories are listed directly. `TestADirectoryThatCannotBeReadIsNotEmpty`. An empty mount point still looks like an empty store |

@@ -14,8 +14,8 @@ import (
 const voidToken = "lost.0"
 
 // voidLostToken replaces a login token that was issued in entries which an override gave up. A token
-// ends in the index of its entry, and etcd waits until it has applied that far. The client would time
-// out on every call, and so never learn that it must log in again.
+// ends in the index before its entry's, and etcd waits until it has applied that far. The client would
+// time out on every call, and so never learn that it must log in again.
 func (m *member) voidLostToken(ctx context.Context) context.Context {
 	for _, key := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
 		tokens := metadata.ValueFromIncomingContext(ctx, key)
@@ -25,7 +25,7 @@ func (m *member) voidLostToken(ctx context.Context) context.Context {
 		_, suffix, _ := strings.Cut(tokens[0], ".")
 		index, err := strconv.ParseUint(suffix, 10, 64)
 		// It may be another member's, and new. Past the gate, this one has applied every such entry.
-		if err != nil || index <= m.node.AppliedIndex() || m.gate.Enter(ctx) != nil || index <= m.node.AppliedIndex() {
+		if err != nil || index < m.node.AppliedIndex() || m.gate.Enter(ctx) != nil || index <= m.node.AppliedIndex() {
 			return ctx
 		}
 		fields, _ := metadata.FromIncomingContext(ctx)

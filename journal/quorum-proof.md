@@ -34,7 +34,7 @@ window added at most 9% to the entries of the four clusters sampled, counting fa
 
 That table predates the check of the term described below. With it, 64 writers got 97%, 84% and 97% of
 split etcd's throughput in three runs, with a p99 of 89%, 132% and 113% of its own. The host was too
-busy to settle whether that meets the target.
+busy to settle whether that meets the target. [A quiet one](gate-tail.md) showed that it did not, and why.
 
 400 ms is longer than a client that writes every 250 ms needs, so such a client causes no barrier.
 

@@ -102,11 +102,16 @@ func (c *crew) run(ctx context.Context) {
 }
 
 func (c *crew) consider(name fleet.ClusterName, news bool) {
-	if w := c.worker(name); w != nil && news {
-		notify(w.signal)
-		return
-	} else if w != nil {
-		notify(w.nudged)
+	if w := c.worker(name); w != nil {
+		if news {
+			notify(w.signal)
+		} else {
+			notify(w.nudged)
+		}
+		if w.leaveLine.Load() != nil {
+			r, _ := c.o.store.Cached(name)
+			w.hurry(r.Cluster)
+		}
 		return
 	}
 	if c.o.peers.owner(name) != c.o.id {

@@ -54,7 +54,7 @@ func (t *turns) counter(c fleet.Cluster, urgent bool) *atomic.Int64 {
 // stormy reports whether more clusters are down than can be looked at at once.
 func (t *turns) stormy() bool { return t.down.Load() > urgentLooks }
 
-// turn is one look's. Both functions may be called more than once.
+// turn is one look's.
 type turn struct {
 	// yield says that the look now only waits for machines that seem to be dead.
 	yield, end func()
@@ -65,15 +65,23 @@ func hold(slots chan struct{}) (release func()) {
 	return sync.OnceFunc(func() { <-slots })
 }
 
-// take waits for a turn. first is set for a look that may have to wait for the dead.
-func (t *turns) take(ctx context.Context, c fleet.Cluster, urgent, first bool) turn {
+// takeRoutine waits for the turn of a cluster that takes writes, and returns false if ctx ends first.
+func (t *turns) takeRoutine(ctx context.Context) (turn, bool) {
+	select {
+	case t.routine <- struct{}{}:
+	case <-ctx.Done():
+		return turn{}, false
+	}
+	if t.stormy() && t.trickle.Wait(ctx) != nil {
+		<-t.routine
+		return turn{}, false
+	}
+	return turn{yield: func() {}, end: func() { <-t.routine }}, true
+}
+
+// take waits for the turn of one that is down. first is set for a look that may have to wait for the dead.
+func (t *turns) take(c fleet.Cluster, first bool) turn {
 	switch {
-	case !urgent || c.Opened == 0:
-		release := hold(t.routine)
-		if t.stormy() {
-			_ = t.trickle.Wait(ctx) // if ctx has ended, so will the look
-		}
-		return turn{yield: func() {}, end: release}
 	case c.Phase != fleet.Open:
 		release := hold(t.finishing)
 		return turn{yield: release, end: release}

@@ -7,30 +7,31 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/api"
 	"requorum/internal/fleet"
 )
 
 func TestALookThatWaitsForTheDeadHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turns, open := newTurns(), fleet.Cluster{Phase: fleet.Open, Opened: 1}
-		first := turns.take(t.Context(), open, true, true)
+		first := turns.take(open, true)
 		first.yield()
 		for range vigils - 1 {
-			turns.take(t.Context(), open, true, true).yield()
+			turns.take(open, true).yield()
 		}
 		began := false
-		go func() { turns.take(t.Context(), open, true, true).end(); began = true }()
+		go func() { turns.take(open, true).end(); began = true }()
 		synctest.Wait()
 		require.False(t, began, "those that wait are bounded too")
-		turns.take(t.Context(), open, true, false).end()
+		turns.take(open, false).end()
 		first.end()
 		synctest.Wait()
 		require.True(t, began)
 
 		for range urgentLooks {
-			turns.take(t.Context(), open, true, false)
+			turns.take(open, false)
 		}
-		turns.take(t.Context(), fleet.Cluster{Phase: fleet.Opening, Opened: 1}, true, false).end() // or the test would deadlock
+		turns.take(fleet.Cluster{Phase: fleet.Opening, Opened: 1}, false).end() // or the test would deadlock
 	})
 }
 
@@ -41,11 +42,36 @@ func TestClustersThatTakeWritesGiveWayOnlyInALargeStorm(t *testing.T) {
 			turns.down.Store(down)
 			began := time.Now()
 			for range 2*routineInStorm + 1 {
-				turns.take(t.Context(), fleet.Cluster{Phase: fleet.Open, Opened: 1}, false, false).end()
+				turn, _ := turns.takeRoutine(t.Context())
+				turn.end()
 			}
 			return time.Since(began)
 		}
 		require.Zero(t, looks(urgentLooks))
 		require.InDelta(t, 2, looks(urgentLooks+1).Seconds(), 0.1)
+	})
+}
+
+func TestAClusterThatGoesDownLeavesTheRoutineLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := testHints(t)
+		h.o.hints = h
+		for range routineLooks {
+			h.o.crew.turns.takeRoutine(t.Context())
+		}
+		c := fleet.Cluster{Phase: fleet.Open, Opened: 1, Members: []fleet.Member{{Volume: "a.1", ID: 1, Machine: "m", Role: fleet.Voter}}}
+		w, left := newWorker(h.o, "a"), false
+		go func() {
+			_, ok := w.awaitTurn(t.Context(), c, false)
+			left = !ok
+		}()
+		synctest.Wait()
+		w.hurry(c)
+		synctest.Wait()
+		require.False(t, left)
+		h.take("m", api.Report{Full: true}, true)
+		w.hurry(c)
+		synctest.Wait()
+		require.True(t, left)
 	})
 }

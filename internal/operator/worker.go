@@ -46,6 +46,8 @@ type worker struct {
 	unproved bool
 	// counted is where the worker is counted, among the down or the degraded; nil for neither.
 	counted *atomic.Int64
+	// leaveLine is set while it waits for a routine turn.
+	leaveLine atomic.Pointer[context.CancelFunc]
 	// looked is set once a look has ended. yield is the turn's, during one.
 	looked bool
 	yield  func()
@@ -143,9 +145,33 @@ func (w *worker) urgent(c fleet.Cluster) bool {
 
 func (w *worker) thorough(c fleet.Cluster) bool { return w.urgent(c) || w.o.hints.survey(c).down() }
 
+// awaitTurn returns false if the cluster went down while it waited among those that take writes. In a
+// storm that line is minutes long.
+func (w *worker) awaitTurn(ctx context.Context, c fleet.Cluster, urgent bool) (turn, bool) {
+	if urgent && c.Opened != 0 {
+		return w.o.crew.turns.take(c, !w.looked), true
+	}
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	w.leaveLine.Store(&leave)
+	defer w.leaveLine.Store(nil)
+	w.hurry(c) // the news may have come just now
+	return w.o.crew.turns.takeRoutine(ctx)
+}
+
+// hurry takes the worker out of that line, if it is there and the cluster is down.
+func (w *worker) hurry(c fleet.Cluster) {
+	if leave := w.leaveLine.Load(); leave != nil && c.Opened != 0 && w.urgent(c) {
+		(*leave)()
+	}
+}
+
 // pass looks, decides and acts once. It returns the newest record and how long to wait for news.
 func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (ledger.Record, time.Duration, error) {
-	turn := w.o.crew.turns.take(ctx, record.Cluster, urgent, !w.looked)
+	turn, ok := w.awaitTurn(ctx, record.Cluster, urgent)
+	if !ok {
+		return record, 0, nil
+	}
 	defer turn.end()
 	w.yield = turn.yield
 	select {

@@ -16,7 +16,9 @@ func Sound(t fleet.Testimony, want fleet.Identity, floor fleet.Floor) *fleet.Ref
 	if t.Starts < floor.Starts {
 		return fleet.Refuse(fleet.RolledBack, "it shows %d starts, and %d are on record", t.Starts, floor.Starts)
 	}
-	if t.Disk.Written.Index < floor.Commit.Index || !t.Disk.Log.Holds(floor.Commit) {
+	// A database that is ahead makes up for neither a short log, nor a stale tail that has come back.
+	short := t.Disk.Written.Index < floor.Commit.Index || t.Disk.Written.Term < floor.Commit.Term
+	if short || !t.Disk.Log.Holds(floor.Commit) {
 		return fleet.Refuse(fleet.RolledBack, "its log ends at %v, and once held %v", t.Disk.Written, floor.Commit)
 	}
 	return nil

@@ -106,7 +106,7 @@ func (w *world) overriddenSince(g fleet.Generation) bool {
 // that survived. If storage took it back in time to no earlier than that floor, nobody could tell.
 func (w *world) trusted(c *contents, floor fleet.Floor) {
 	id := c.manifest.Identity
-	if c.manifest.Starts < floor.Starts || c.last.Index < floor.Commit.Index {
+	if c.manifest.Starts < floor.Starts || c.last.Index < floor.Commit.Index || c.last.Term < floor.Commit.Term {
 		w.breach("no volume below its floor is trusted", "%s has %d starts and ends at %v, and its floor is %+v", id.Volume, c.manifest.Starts, c.last.Position, floor)
 	}
 	for u := c.undone; u != nil && !slices.Contains(w.truth.unseen, u); u = u.earlier {

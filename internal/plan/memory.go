@@ -48,6 +48,8 @@ const (
 	blockGrace = 20 * time.Second
 	// firstRest: a member that kept crashing is the only possible source.
 	firstRest = 5 * time.Second
+	// Copies that all fail take turns as the source: without pause for briskTurns, then ever more slowly.
+	briskTurns, longestTurn = 3 * time.Minute, 15 * time.Minute
 	// rereadAfter: testimony of a cluster that waits is taken again.
 	rereadAfter = 5 * time.Second
 )

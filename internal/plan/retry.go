@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"requorum/internal/admission"
 	"requorum/internal/evidence"
@@ -80,7 +81,8 @@ func (p *planner) retrySource() {
 		s, other := p.Volumes[m.Volume], m.Volume != source && p.failing(m)
 		// A volume that can't rejoin warm, say, can be tried only as the source.
 		tried := other && (s.Agent.Running || p.unwritable(m) && s.RewriteFailed.Reason == fleet.Unchecked)
-		up, untried := p.lasted("up", m.Volume, other && s.booted(), hungGrace), p.lasted("untried", m.Volume, other && !tried, restartGrace)
+		up := p.lasted("up", m.Volume, other && s.booted(), hungGrace+p.leisure())
+		untried := p.lasted("untried", m.Volume, other && !tried, restartGrace+p.leisure())
 		return p.failing(m) && !up && !untried
 	})
 	// Those that failed before are tried too, even if they are evicted and so will never be added.
@@ -103,4 +105,13 @@ func (p *planner) retrySource() {
 		return
 	}
 	p.conclude("The source, %s, keeps failing, and %s is being tried.", source, other)
+}
+
+// leisure slows the turns that failed copies take as the source, once the outage is no longer young.
+// Each turn is a new generation, and so a new plan, and a person needs time to accept one.
+func (p *planner) leisure() time.Duration {
+	if down := p.Now.Sub(p.Cluster.DownSince); down > briskTurns {
+		return min(down/2, longestTurn)
+	}
+	return 0
 }

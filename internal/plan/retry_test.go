@@ -62,11 +62,20 @@ func TestTheOnlyPossibleSourceIsTriedInOneGenerationUntilItRuns(t *testing.T) {
 }
 
 func TestACopyThatFailedBeforeAndCannotRejoinIsTriedAsTheSource(t *testing.T) {
-	s := crashingSource(12)
-	s.see(2, func(v *Seen) {
-		v.Member, v.Agent.Running, v.Agent.Crashes, v.Agent.Identity = nil, false, crashLoop, v.Testimony.Identity
-		v.RewriteFailed = fleet.Refuse(fleet.Diverged, "it committed in an abandoned generation")
-	})
+	downFor := func(d time.Duration) *scene {
+		s := crashingSource(12)
+		s.Cluster.DownSince = s.Now.Add(-d)
+		s.see(2, func(v *Seen) {
+			v.Member, v.Agent.Running, v.Agent.Crashes, v.Agent.Identity = nil, false, crashLoop, v.Testimony.Identity
+			v.RewriteFailed = fleet.Refuse(fleet.Diverged, "it committed in an abandoned generation")
+		})
+		return s
+	}
+	s := downFor(time.Hour)
+	s.after(longestTurn)
+	require.Equal(t, Blocked, s.last.Verdict, "by now a person needs a plan that stays")
+
+	s = downFor(0)
 	s.after(restartGrace)
 	s.after(restartGrace)
 	require.Equal(t, fleet.Closing, s.Cluster.Phase)

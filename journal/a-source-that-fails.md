@@ -28,5 +28,9 @@ ordinary seeds found the first again, and the third.
   back in one at a time, the one that was tried longest ago first.
 - **`Blocked` was shown in the 5 s before a try.** An override given then stopped the try, went void, and was given again.
 
-**What is left.** Two copies that both crash for ever, and can't join each other warm, take turns as the source, at a
-generation about every 30 s.
+- **Two copies that crashed for ever took turns for ever,** a generation every 30 s, and no plan lasted long enough to be
+  accepted. Two seeds in 400,000 did that. After three minutes of outage, each turn now waits half the outage's age, up to 15 minutes.
+
+**What is left.** A copy that has been the source of an abandoned generation can't rejoin warm, so the only way to learn whether
+it runs again is to give it a generation. That voids the plan. Quick tries and a plan that stays can't both be had, so such a
+copy may wait up to 15 minutes for its turn. That takes two failing copies; the checker does not excuse it, but its faults end sooner.

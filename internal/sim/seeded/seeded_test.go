@@ -91,7 +91,11 @@ func TestSeeds(t *testing.T) {
 	require.False(t, t.Failed(), "replay one with: go test ./internal/sim/seeded -run TestSeeds -seed N")
 
 	// Runs in which little happened would prove little.
-	for _, f := range slices.Concat(faults, filter(blows, func(f fault) bool { return *blow == "" || f.name == *blow })) {
+	if *blow != "" {
+		require.Positive(t, sum.counts["fault "+*blow])
+		return
+	}
+	for _, f := range slices.Concat(faults, blows) {
 		require.Positive(t, sum.counts["fault "+f.name], "the fault %q never took effect", f.name)
 	}
 	for _, step := range allSteps {

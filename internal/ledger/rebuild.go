@@ -142,14 +142,25 @@ func (s *Store) mayRebuild(ctx context.Context, req RebuildRequest) error {
 	if _, _, led := r.leader(); err == nil || led {
 		return fleet.Refuse(fleet.Mismatch, "the ledger has a quorum, and replaces a lost replica by itself")
 	}
-	answers := r.answers.all()
-	silent := slices.DeleteFunc(r.peers.names(), func(name fleet.OperatorID) bool {
-		_, answered := answers[name]
-		return answered || name == r.self
-	})
-	if len(silent) > 0 && !req.ConfirmedStopped {
+	// The caller chose this replica a while ago, perhaps before a fresher one had started.
+	own, _ := r.status(ctx, rpc.None{})
+	var absent []fleet.OperatorID
+	for _, name := range r.peers.names() {
+		if name == r.self {
+			continue
+		}
+		call, cancel := context.WithTimeout(ctx, exchangeTimeout)
+		other, err := status.Call(call, r.client, r.peers[name], rpc.None{})
+		if cancel(); err == nil && other.Last.Compare(own.Last) > 0 {
+			return fleet.Refuse(fleet.Mismatch, "%s has come back with a fresher disk than %s: run the command again", name, r.self)
+		}
+		if _, exchanges := r.answers.all()[name]; err != nil || !exchanges {
+			absent = append(absent, name)
+		}
+	}
+	if len(absent) > 0 && !req.ConfirmedStopped {
 		return fleet.Refuse(fleet.OutOfReach, "%v don't answer, and may be running the ledger elsewhere or have disks for `requorum ledger rescue`: "+
-			"start them, or add --confirm-stopped if they can't run", silent)
+			"start them, or add --confirm-stopped if they can't run", absent)
 	}
 	return ctx.Err()
 }

@@ -168,3 +168,21 @@ func TestRebuildNeedsNoDiskAtAll(t *testing.T) {
 	b.whole()
 	b.holds("a")
 }
+
+func TestRebuildIsRefusedByAReplicaWithAnOlderDisk(t *testing.T) {
+	t.Parallel()
+	b, rebuildFreshest := rebuildable(t)
+	b.put(2, "a")
+	b.stop(0, 1)
+	b.wipe(0, 1)
+	b.start(0, 1)
+	req := RebuildRequest{Reason: "chosen while op2 was starting", ConfirmedStopped: true}
+	client := rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator)
+	_, err := rebuild.Call(t.Context(), client, b.stores[0].replica.peers["op0"], req)
+	require.ErrorContains(t, err, "op2 has come back with a fresher disk than op0")
+
+	_, err = rebuildFreshest(pki.Admin, req)
+	require.NoError(t, err)
+	b.whole()
+	b.holds("a")
+}

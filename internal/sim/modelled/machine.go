@@ -22,7 +22,7 @@ import (
 const (
 	askTimeout    = 3 * time.Second
 	renewEvery    = lease / 6
-	unleasedEvery = 500 * time.Millisecond
+	askAgainAfter = 500 * time.Millisecond
 )
 
 // machine is a modelled agent. It speaks the real calls over its own TLS connections.
@@ -224,17 +224,24 @@ func (m *machine) beat() {
 func (m *machine) keepLeases(ctx context.Context) {
 	operators := slices.Collect(maps.Values(m.operators))
 	due := time.Now().Add(rand.N(renewEvery))
-	for ; ctx.Err() == nil; time.Sleep(unleasedEvery) {
-		waits := slices.ContainsFunc(m.all(), func(v *volume) (unleased bool) {
+	var refused []fleet.Identity
+	for ; ctx.Err() == nil; time.Sleep(askAgainAfter) {
+		var unleased []fleet.Identity
+		for _, v := range m.all() {
 			v.cluster.mu.Lock()
-			defer v.cluster.mu.Unlock()
-			return v.running && !v.leased
-		})
-		if !waits && time.Now().Before(due) {
+			if v.running && !v.leased {
+				unleased = append(unleased, v.identity)
+			}
+			v.cluster.mu.Unlock()
+		}
+		started := slices.ContainsFunc(unleased, func(id fleet.Identity) bool { return !slices.Contains(refused, id) })
+		if !started && time.Now().Before(due) {
 			continue
 		}
 		if m.renew(ctx, operators[0]) == nil {
-			due = time.Now().Add(renewEvery)
+			if due, refused = time.Now().Add(renewEvery), unleased; len(refused) > 0 {
+				due = time.Now().Add(api.RefusedLeaseEvery)
+			}
 		} else {
 			operators = append(operators[1:], operators[0])
 		}

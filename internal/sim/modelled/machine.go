@@ -225,7 +225,7 @@ func (m *machine) keepLeases(ctx context.Context) {
 	operators := slices.Collect(maps.Values(m.operators))
 	due := time.Now().Add(rand.N(renewEvery))
 	var refused []fleet.Identity
-	for ; ctx.Err() == nil; time.Sleep(askAgainAfter) {
+	for pause := askAgainAfter; ctx.Err() == nil; time.Sleep(pause) {
 		var unleased []fleet.Identity
 		for _, v := range m.all() {
 			v.cluster.mu.Lock()
@@ -239,11 +239,12 @@ func (m *machine) keepLeases(ctx context.Context) {
 			continue
 		}
 		if m.renew(ctx, operators[0]) == nil {
+			pause = askAgainAfter
 			if due, refused = time.Now().Add(renewEvery), unleased; len(refused) > 0 {
 				due = time.Now().Add(api.RefusedLeaseEvery)
 			}
 		} else {
-			operators = append(operators[1:], operators[0])
+			operators, pause = append(operators[1:], operators[0]), min(2*pause, api.RefusedLeaseEvery)
 		}
 	}
 }

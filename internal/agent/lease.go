@@ -13,8 +13,8 @@ import (
 
 const (
 	renewalsPerLease = 6
-	// askAgainAfter is the wait when no operator answers, or no member runs.
-	askAgainAfter = 500 * time.Millisecond
+	// unleasedEvery is how often to ask while a running member has no lease, or no operator answers.
+	unleasedEvery = 500 * time.Millisecond
 	pushTimeout   = time.Second
 )
 
@@ -52,12 +52,12 @@ func (a *agent) renew(ctx context.Context, operator string) (next time.Duration,
 		}
 	})
 	if len(req.Members) == 0 {
-		return askAgainAfter, nil
+		return unleasedEvery, nil
 	}
 	asked := api.Now()
 	grant, err := ask(ctx, a.operators, operator, api.RenewLease, req)
 	if err != nil {
-		return askAgainAfter, err
+		return unleasedEvery, err
 	}
 	next = max(grant.Duration/renewalsPerLease-api.Now().Sub(asked), beat)
 	var opening sync.WaitGroup
@@ -67,7 +67,7 @@ func (a *agent) renew(ctx context.Context, operator string) (next time.Duration,
 	for _, id := range req.Members {
 		s := a.slots[id.Volume]
 		if s == nil || !slices.Contains(grant.Covers, id) {
-			next = min(next, api.RefusedLeaseEvery)
+			next = min(next, unleasedEvery)
 			continue
 		}
 		a.floors.opened(id, grant.Agents[id.UID])

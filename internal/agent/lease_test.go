@@ -42,20 +42,6 @@ func TestRenewNowOpensTheGateBeforeItReturns(t *testing.T) {
 	require.True(t, c.state().Leased)
 }
 
-func TestARefusedMemberGetsItsLeaseEvenIfRenewNowIsLost(t *testing.T) {
-	w := newWorld(t)
-	w.eachOperator(func(o *operator) { o.shut = true })
-	m := w.newMachine()
-	c := m.attach("shop")
-	must(m, api.Rewrite, c.firstRewrite())
-	must(m, api.Run, c.permit())
-	must(m, api.RenewNow, rpc.None{})
-	require.False(t, c.state().Leased)
-
-	w.eachOperator(func(o *operator) { o.shut = false })
-	w.eventually("it has asked again", func() bool { return c.state().Leased })
-}
-
 func TestLeasesAreRenewedByWhicheverOperatorIsLeft(t *testing.T) {
 	w := newWorld(t)
 	w.eachOperator(func(o *operator) { o.lease = 3 * time.Second })

@@ -181,10 +181,6 @@ type LeaseRequest struct {
 	Members []fleet.Identity `json:"members"`
 }
 
-// RefusedLeaseEvery is how often an agent asks again for a member that a grant left out. The operator
-// calls RenewNow when its generation opens, and asking often would slow the openings of a large storm.
-const RefusedLeaseEvery = 5 * time.Second
-
 // LeaseGrant lets members serve for Duration, counted from when the agent asked.
 type LeaseGrant struct {
 	Duration time.Duration `json:"duration"`

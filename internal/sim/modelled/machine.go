@@ -22,7 +22,7 @@ import (
 const (
 	askTimeout    = 3 * time.Second
 	renewEvery    = lease / 6
-	askAgainAfter = 500 * time.Millisecond
+	unleasedEvery = 500 * time.Millisecond
 )
 
 // machine is a modelled agent. It speaks the real calls over its own TLS connections.
@@ -224,27 +224,19 @@ func (m *machine) beat() {
 func (m *machine) keepLeases(ctx context.Context) {
 	operators := slices.Collect(maps.Values(m.operators))
 	due := time.Now().Add(rand.N(renewEvery))
-	var refused []fleet.Identity
-	for pause := askAgainAfter; ctx.Err() == nil; time.Sleep(pause) {
-		var unleased []fleet.Identity
-		for _, v := range m.all() {
+	for ; ctx.Err() == nil; time.Sleep(unleasedEvery) {
+		waits := slices.ContainsFunc(m.all(), func(v *volume) (unleased bool) {
 			v.cluster.mu.Lock()
-			if v.running && !v.leased {
-				unleased = append(unleased, v.identity)
-			}
-			v.cluster.mu.Unlock()
-		}
-		started := slices.ContainsFunc(unleased, func(id fleet.Identity) bool { return !slices.Contains(refused, id) })
-		if !started && time.Now().Before(due) {
+			defer v.cluster.mu.Unlock()
+			return v.running && !v.leased
+		})
+		if !waits && time.Now().Before(due) {
 			continue
 		}
 		if m.renew(ctx, operators[0]) == nil {
-			pause = askAgainAfter
-			if due, refused = time.Now().Add(renewEvery), unleased; len(refused) > 0 {
-				due = time.Now().Add(api.RefusedLeaseEvery)
-			}
+			due = time.Now().Add(renewEvery)
 		} else {
-			operators, pause = append(operators[1:], operators[0]), min(2*pause, api.RefusedLeaseEvery)
+			operators = append(operators[1:], operators[0])
 		}
 	}
 }

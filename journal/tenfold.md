@@ -33,8 +33,16 @@ because a member's machine seemed silent.
 item on the busier operator is granting leases, at 20% before its share of HTTP/2 and garbage. An agent asks twice a second, for all its members, while
 any has none. Once thousands of generations wait to open, most agents do that, and so they wait longer. Handshakes are next, at 10 to 16%.
 
-In one trial the modelled agents asked every 5 s instead, and seed 2 took **47.4 s**. The real agent has not been changed: that request is also what
-opens a gate when the operator's own call is lost, so it should back off, or name only the members that wait.
+In one trial the modelled agents asked every 5 s instead, and seed 2 took **47.4 s**. Two forms that a real agent could use did not repeat that, with
+the same seed, though the VM's load was 65 to 68 and the operators got only 5.9 of their cores:
 
-That would not be enough. The trial used about 340 core-seconds, where 8 cores have 190 in the 24 s allowed. Half the fleet took 160 at best. Meeting
+| agents | commit | p99, s |
+| --- | --- | --- |
+| Ask when a member starts, and every 5 s while it is refused | d4d072a | 98.4 |
+| And back off to 5 s when a request fails (the model only) | 37b0c55 | 91.3 |
+
+Both were taken out again, since the gain is within the spread between runs. They need a quiet machine. The model also flatters the real agent,
+which asks a second operator after 250 ms, and so would add to an overload.
+
+The trial's gain would not be enough. The trial used about 340 core-seconds, where 8 cores have 190 in the 24 s allowed. Half the fleet took 160 at best. Meeting
 the target needs that fix and then half the cost again, or about twice the cores.

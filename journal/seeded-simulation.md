@@ -10,7 +10,8 @@ cluster's whole life in about 9 ms of CPU, and a seed replays it exactly.
 go test ./internal/sim/seeded                                  # 20,000 seeds
 go test ./internal/sim/seeded -run TestSeeds -v -seeds 1000000 -timeout 2h
 go test ./internal/sim/seeded -run TestSeeds -seed 4711        # one seed, with its trace
-go test ./internal/sim/seeded -tags mutants -v -timeout 2h -run Weakened
+go test ./internal/sim/seeded -run TestSeeds -blow 'majority dies'   # one kind of blow
+go test ./internal/sim/seeded -tags mutants -v -parallel 8 -run Weakened
 ```
 
 A seed names a run only at one commit, since any change to the planner changes what follows.
@@ -25,19 +26,20 @@ A seed names a run only at one commit, since any change to the planner changes w
 As in etcd, a leader sends before it saves; entries are applied, and the backend committed, before the
 log is saved; a hard state that only moves the commit index is not synced; membership changes are
 validated when applied, and only a follower waits for that; a restart takes its membership from the
-backend. Two members are connected if either knows the other's URL, as with etcd's streams.
+backend. Two members are connected if either knows the other's URL, and their messages arrive in order, as
+with etcd's streams. A leader keeps its log while it sends a snapshot.
 
 Each seed draws a world (3 or 5 members, 2 or 3 operators that may all race, zonal or regional volumes,
-log lengths, disk and scheduler speeds, whether floors ever arrive) and a subset of the faults. It runs
+log lengths, disk and scheduler speeds, an operator that is idle or in a storm, whether floors ever arrive) and a subset of the faults. It runs
 one to four episodes: something that skews the logs, a blow to the quorum, and up to three more faults
 that wait for a later step. Then the faults stop. The cluster has six minutes to be whole, with a write
 acknowledged by every member, and a person overrides it if it stays blocked.
 
 Left out: bytes on disk (`etcddir` has its own tests and fuzzers), certificates, watches, tenants' leases,
-the ledger's own Raft and its rescue, admission and other clusters, pausing or deleting a cluster, and
+the ledger's own Raft and its rescue, admission and other clusters, the streams of reports and the operator's turns, pausing or deleting a cluster, and
 disks that hang for good. Heartbeats are 400 ms apart and leases last 5 to 20 s, to keep runs short. The
 operator, agent and gate are copies of the real ones' logic, so they show that the design holds, and
-not that those packages follow it.
+not that those packages follow it. 3,000 seeds and the scripted ailments run 92% of the statements in `plan` and `evidence`.
 
 ## Choices
 
@@ -47,7 +49,7 @@ not that those packages follow it.
 - **The simulation keeps its own election timers.** Raft draws them from `crypto/rand`. Followers get
   `TickQuiesced`, and the simulation calls `Campaign`.
 - **Weakened rules are `go test -overlay` patches,** in `testdata/mutants.txt`. The product has no switches.
-  They match the source text, so they are kept out of the ordinary test run.
+  They match the source text, so CI runs them as a step of their own.
 
 ## Rule 7's window
 
@@ -58,9 +60,8 @@ then ends, since Raft promises nothing more. A volume that is trusted below its 
 The window is wider than lost writes. A rollback can also undo a **vote**, and two leaders then share a
 term. The checker excuses that only for the terms that the rollback covered.
 
-Two other limits are in the checker. A process that was cut off from its disk may still deliver a reply
-that it had committed before, even after an override (rule 11 does not wait for it). And a cluster whose
-only possible source crashed in four generations running may stay blocked until its next try.
+The checker excuses nothing else. It once excused [a late reply](late-replies.md) and
+[a source that kept crashing](a-source-that-fails.md); both were fixed in the product instead.
 
 ## Bugs that it found
 
@@ -82,6 +83,10 @@ only possible source crashed in four generations running may stay blocked until 
 | 14 | Never whole: a surplus voter held the only free machine, or a zonal volume's zone was full | The voter leaves; the volume is replaced |
 | 15 | A cluster with a leader in sight was forced, because Raft dropped one barrier during a hand-over | A member that says it leads gets 3 s |
 | 16 | Down for ever: joiners held every live machine, and a voter's volume had nowhere to go | A cluster that is down may share a machine |
+| 17 | A new cluster's only member was wiped before any operator saw it lead, and was made again under its ID. No client or peer had seen it | The ledger notes its data before it runs |
+| 18 | A cluster with a quorum was forced: the record lagged a promotion, so the look was hasty, and a sync took over its 30 ms | A leader always gets the full time |
+| 19 | Leadership flapped for a follower that nobody heard | [One hand-over, in a lull](bad-leaders.md) |
+| 20 | A log cut back to a stale, longer tail passed its floor, under a database that was ahead. The member rejected entries for ever | The floor's term counts too |
 
 Rules 3 and 4 themselves never lost a write.
 
@@ -97,86 +102,100 @@ The check that no cluster with a quorum is forced could never fire: it looked fo
 after the record had closed it. That showed only because its mutant was caught by a different promise.
 Bug 5 came to light the same way. A caught mutant proves little until one reads what caught it.
 
-One mutant is not caught, in 30,000 seeds: a new process that does not wait out the 400 ms of an old
-proof. No modelled recovery or election is that quick.
+The gate's 400 ms wait at a start went uncaught at first, because no modelled recovery was that quick. Now some worlds
+run twenty times as fast, and one blow keeps a reader on the old leader. The other wait, before a restarted member votes,
+[is redundant](quorum-proof.md): 100,000 seeds pass without it.
 
-## A million seeds
+Four mutants were once "caught" by the same seed, which failed with no rule weakened. The test now replays that seed unweakened.
 
-At commit af27d94, seeds 1 to 1,000,000 took 148 minutes of CPU, for 438 simulated days.
+Bug 18 was invisible while the model left the hasty look out. Two other failures were the model's own. It let a deposed leader
+forward a membership change, which the member's term prevents. And it gave a moved voter's old process, though cut off, half of
+the leader's messages, so that a cluster which seemed steady was forced. That was also the one failure of the first million that had
+not been traced.
+
+One failure was the checker's. It left out a learner whose rollback no floor showed, though rule 3 must count the memberships in its log.
+
+## Every long run
+
+| code | seeds | failed | causes |
+| --- | --- | --- | --- |
+| af27d94 | 1,000,000 | 11 | Bugs 15, 16 and 17, a leader that was a learner on record, and the cut-off process |
+| 370854b | 1,000,000 | 2 | Bug 17 |
+| With the strict checker and the closer model | 250,000 | 0 | |
+| With blows aimed at the gate | 1,000,000 | 3 | A failing source, twice, and the forwarded change |
+| dd66829 | 600,000 | 5 | A failing source, four times, and the cut-off process |
+| dcf9d9e | 400,000 | 3 | Two failing sources, twice, and bug 20 |
+| d7812dc | 1,000,000 | 0 | |
+
+None of the failures lost a write or gave a stale read. The last run, of seeds 10,000,001 to 11,000,000:
 
 | | |
 | --- | --- |
-| Recoveries without loss | 758,973 |
-| Recoveries by override | 108,554, of which 25,538 overrides had the old generation alive |
-| Generations abandoned before they opened | 506,974 |
-| Volumes detached under a live process | 921,623 |
-| Writes acknowledged, reads answered | 23.1 and 16.4 million |
-| Runs that ended whole | 991,078 |
-| Runs that ended with no volume or backup left | 5,618 |
-| Runs that ended in rule 7's window | 3,293 of 85,747 unseen rollbacks; 1,865 of them in worlds with no floors, and 3 by an undone vote |
-| **Runs that failed** | **11** |
-
-None of the 11 lost a write or gave a stale read.
-
-- Nine forced a cluster that had a leader in sight. Seven were bug 15, during a hand-over. In one the leader
-  had been promoted but was still a learner on record, and the operator asked only voters for proof; it
-  now asks any member that leads. In one the barrier failed for a reason that was not traced.
-- One was bug 16.
-- In one, a new cluster's only member lost its data before anyone had joined, and was made again under the
-  same ID. No client or peer had seen the first, so this is harmless, but the checker reports it.
-
-The million have not been run again since those fixes. At f7aaa34, which has them, seeds 1 to 80,000 pass.
+| CPU, and simulated time | 161 minutes, for 443 days |
+| Recoveries without loss | 793,851 |
+| Recoveries by override | 161,715. In 69,333 overrides the old generation was alive |
+| Generations abandoned before they opened | 457,159 |
+| Blocks on a failing source | 18,993 |
+| Volumes detached under a live process | 1,177,363 |
+| Writes acknowledged, reads answered | 24.7 and 20.5 million |
+| Runs that ended whole | 989,603 |
+| Runs that ended with no volume or backup left | 6,407 |
+| Runs that ended in rule 7's window | 3,990, of 78,858 unseen rollbacks; 2,057 in worlds with no floors, and 2 by an undone vote |
 
 ## Weakened rules
 
-At commit 1efe73a, each of these 47 was caught. The seed is the first that broke a promise.
+At d7812dc, each of these 50 was caught. The seed is the first that broke a promise; five use a named blow.
+All of them together take 13 minutes of CPU.
 
 | rule, and how it is weakened | seed | promise broken |
 | --- | --- | --- |
-| 1: a silent machine is taken to mean no quorum | 17 | a cluster with a quorum is not forced |
+| 1: a silent machine is taken to mean no quorum | 5 | a cluster with a quorum is not forced |
 | 1: a retired volume is deleted before the cluster is whole | 4 | no volume is deleted early |
-| 1: a volume that an override gave up on is deleted | 24 | no volume is deleted early |
-| 1: a rewrite does not check which generation the volume is in | 1308 | a late command changes nothing |
-| 2: testimony counts without a seal | 23 | only sealed, intact volumes count |
-| 2: a seal does not stop the process | 2 | only sealed, intact volumes count |
-| 2: a seal does not stop a later start | 13436 | a sealed volume never runs again |
+| 1: a volume that an override gave up on is deleted | 39 | no volume is deleted early |
+| 1: a rewrite does not check which generation the volume is in | 2338 | a late command changes nothing |
+| 2: testimony counts without a seal | 24 | only sealed, intact volumes count |
+| 2: a seal does not stop the process | 1 | only sealed, intact volumes count |
+| 2: a seal does not stop a later start | 7747 | a sealed volume never runs again |
 | 3: half of the voters is a majority | 6 | a majority of every membership testifies |
-| 3: learners count toward the majority | 31 | a majority of every membership testifies |
-| 3: only the committed membership counts | 43 | a majority of every membership testifies |
-| 3: only the last membership counts | 414 | a majority of every membership testifies |
-| 3: only the source's applied membership counts | 43 | a majority of every membership testifies |
-| 3: a volume with a damaged log counts | 9 | only sealed, intact volumes count |
-| 3: a copy of another member counts | 16 | only sealed, intact volumes count |
-| 4: the source is the highest commit index | 191 | no acknowledged write is lost |
-| 4: the source is the longest log | 2 | never blocked with a sound majority |
-| 4: the tail is cut at the commit index | 1 | no acknowledged write is lost |
-| 4: the source need not hold the highest commit reported | 7145 | the source holds every commit reported |
-| 4: membership entries in the tail are left to take effect | 85 | no phantom member |
-| 5: the ledger is written without compare-and-swap | 397 | a closed generation stays closed |
+| 3: learners count toward the majority | 4 | a majority of every membership testifies |
+| 3: only the committed membership counts | 198 | a majority of every membership testifies |
+| 3: only the last membership counts | 1283 | a majority of every membership testifies |
+| 3: only the source's applied membership counts | 198 | a majority of every membership testifies |
+| 3: a volume with a damaged log counts | 40 | only sealed, intact volumes count |
+| 3: a copy of another member counts | 14 | only sealed, intact volumes count |
+| 4: the source is the highest commit index | 199 | no acknowledged write is lost |
+| 4: the source is the longest log | 247 | never blocked with a sound majority |
+| 4: the tail is cut at the commit index | 20 | no acknowledged write is lost |
+| 4: the source need not hold the highest commit reported | 11460 | the source holds every commit reported |
+| 4: membership entries in the tail are left to take effect | 40 | no phantom member |
+| 5: the ledger is written without compare-and-swap | 303 | no panic |
 | 6: a generation opens with one copy | 1 | shut until two copies |
 | 6: gates open before the ledger says so | 1 | shut until open |
 | 6: a learner is promoted on the operator's word | 1 | only a learner that has caught up is promoted |
-| 6: any volume may be the source after an abandoned generation | 26 | no acknowledged write is lost |
-| 6: a warm learner keeps commits that the source lacks | 13 | progress |
-| 7: no floor on the log | 20 | no volume below its floor is trusted |
-| 7: a database that is ahead excuses a log below its floor | 185 | no volume below its floor is trusted |
-| 7: no start counter | 659 | no volume below its floor is trusted |
-| 7: a permit carries no floor | 2012 | no volume below its floor is trusted |
-| 7: testimony is not held to a floor | 20 | no volume below its floor is trusted |
-| 8: a recent commit is proof enough for a read | 1 | no stale read |
-| 8: ReadIndex is proof enough for a read | 318 | one generation at a time |
-| 8: a proof is aged from when it was applied | 14585 | no stale read |
-| 8: an entry of an earlier term is proof | 384 | only what is committed is answered |
-| 9: the leader proposes on any membership | 11 | one membership change at a time |
+| 6: any volume may be the source after an abandoned generation | 38 | no acknowledged write is lost |
+| 6: a warm learner keeps commits that the source lacks | 36 | progress |
+| 7: no floor on the log | 7 | no volume below its floor is trusted |
+| 7: a database that is ahead excuses a log below its floor | 73 | no volume below its floor is trusted |
+| 7: no start counter | 1123 | no volume below its floor is trusted |
+| 7: a permit carries no floor | 3713 | no volume below its floor is trusted |
+| 7: testimony is not held to a floor | 7 | no volume below its floor is trusted |
+| 8: a recent commit is proof enough for a read | 5 | no stale read |
+| 8: ReadIndex is proof enough for a read | 3946 | one generation at a time |
+| 8: a proof is aged from when it was applied | 44 | one generation at a time |
+| 8: an entry of an earlier term is proof | 655 | only what is committed is answered |
+| 8: a new process does not wait out an older proof | 1250 | one generation at a time |
+| 9: the leader proposes on any membership | 6 | one membership change at a time |
 | 9: a change is proposed without being recorded | 1 | a membership change is recorded first |
-| 10: the whole tail is said to be guaranteed | 84 | an override keeps its guarantee |
-| 10: the guarantee counts commits that the source lacks | 748 | every recoverable cluster recovers |
-| 10: an override does not move the revision past the old ones | 24 | revisions never go back |
-| 10: an override goes on when its source has since lost entries | 681 | an override keeps its guarantee |
-| 11: an override does not wait out the lease | 208 | one generation at a time |
-| 11: an override needs no sealed voter | 53 | one generation at a time |
-| 11: the sealed voter may be one that is leaving | 53 | one generation at a time |
-| 11: a closed generation gets leases | 681 | one generation at a time |
-| 11: a lease runs from when it arrives | 20193 | one generation at a time |
-| 11: a majority of voters can renew a lease | 157 | one generation at a time |
-| 11: the lease is not checked again before the reply | 233 | one generation at a time |
+| 10: the whole tail is said to be guaranteed | 161 | an override keeps its guarantee |
+| 10: the guarantee counts commits that the source lacks | 310 | every recoverable cluster recovers |
+| 10: an override does not move the revision past the old ones | 46 | revisions never go back |
+| 10: an override goes on when its source has since lost entries | 189 | an override keeps its guarantee |
+| 11: an override does not wait out the lease | 111 | one generation at a time |
+| 11: an override needs no sealed voter | 769 | one generation at a time |
+| 11: the sealed voter may be one that is leaving | 1194 | one generation at a time |
+| 11: a closed generation gets leases | 2542 | one generation at a time |
+| 11: a lease runs from when it arrives | 21170 | one generation at a time |
+| 11: a majority of voters can renew a lease | 273 | one generation at a time |
+| 11: the lease is not checked again before the reply | 218 | one generation at a time |
+| 11: a reply may rest on a proof of any age | 11 | one generation at a time |
+| 11: an override does not wait for members that are cut off from their disks | 166 | one generation at a time |

@@ -14,7 +14,7 @@ move to any machine. So one process keeps the state and does the TLS, and others
 | Shares went back and forth, and one cluster recovered in 50 s | A takeover waits as long as suspicion does |
 | At 20,000, a cluster that went down while it waited for a routine look stayed in that line: p99 68 s | It leaves the line: 32 s |
 
-**Results**, at 69b1d66, seeds 1 to 3, on a 32-core VM that other work shared. No cluster that kept quorum was forced, and no call refused.
+**Results**, at dca7572 (before a rebase), seeds 1 to 3, on a 32-core VM that other work shared. No cluster that kept quorum was forced, and no call refused.
 
     taskset -c 0-23 requorum sim model --clusters 40000 --operator-cpus 24-31 --steady 10s --patience 190s --seed 2
 

@@ -50,6 +50,8 @@ Seed 1, on the same VM.
 | `zonal` | 6e40efa | 60 | 81.8 | **83.3** | 83.3 | Blocked while the zone is away for 80 s, and writable within 3.3 s of its return |
 | `slow-scheduler` | 9ac4fa3 | 60 | 54.1 | **88.4** | 264.8 | The scheduler is five times slower |
 
+On a busy host, `flapping-rack` took 40.4 s at 370854b.
+
 ## Real sizes on a busy host
 
 **Hardware:** a virtual machine with 32 AMD EPYC cores, 125 GB of memory and one ext4 disk, which all simulated machines share. Other
@@ -120,5 +122,4 @@ The runs of `force` and `restore` that finished in that batch are in the manual,
 ## The gate
 
 `BenchmarkGate` at 370854b, six runs on the quiet VM. With 64 clients, a write's p99 was 15.9 to 19.2 ms through the gate and 13.4 to 15.6 ms
-in stock etcd: 110 to 135% run for run. Throughput was 101 to 119%. The cause was a database commit every 2,500 changes, which held up more than
-one write in a hundred. In four runs at each setting, the p99 was 19.0 to 22.0 ms at 2,500, 14.5 to 15.6 at 1,000, and 13.5 to 14.7 at 400.
+in stock etcd: 110 to 135% run for run. Throughput was 101 to 119%. [The cause](gate-tail.md) was the size of a database commit.

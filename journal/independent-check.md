@@ -68,12 +68,69 @@ One wrong guess: two runs seemed to show a learner that had served. It was a vot
 rebalance, whose `Status` said that it had not joined yet. The message was corrected, and the checker now
 ignores a status that has no term.
 
-## Results
+## Results of the first check
 
-[Promises](../docs/promises.md#how-much-was-checked) has the counts. After 124 runs on earlier commits, the check
+| | earlier commits | cdd8a59 | f7aaa34 |
+| --- | --- | --- | --- |
+| Runs | 124 | 14 | 6 |
+| Faults | 2,453 | 303 | 115 |
+| New generations | 359 | 49 | 7 |
+| Overrides carried out | 102 | 9 | 0 |
+| Acknowledged writes | 938,809 | 125,327 | 42,366 |
+| Reads, half of them `serializable` | 773,682 | 102,363 | 34,682 |
+| Watch events | 4,098,121 | 535,079 | 182,963 |
+| Lease renewals | 47,005 | 5,962 | 2,005 |
+| Tries with another tenant's certificate | 20,641 | 2,602 | 880 |
+| Writes that an override gave up, all past its guarantee | 3,913 | 259 | 0 |
+| Runs with a finding | 5 | 1 | 0 |
+
+At 9ac4fa3, 9 more runs with 185 faults, 12 overrides and 57,119 acknowledged writes had no finding. One plan there
+counted an earlier override's leap in revisions as loss, which is fixed. A second black-box checker's five small cases passed at
+cdd8a59 (132,136 acknowledged writes), f7aaa34 (126,674) and 9ac4fa3.
+
+After 124 runs on earlier commits, the check
 was repeated with new seeds at cdd8a59 (from 7100, 7200 and 7300; 14 runs) and at f7aaa34 (from 8100, 8200 and
 8300; 6 runs). The last six happened to carry out no override. A seed fixes the fleet and the order of the faults,
 but not their timing against the product, so it does not replay a run.
 
 Seed 7103 was flagged, and is no fault: every volume of a cluster was wiped before its first backup, so the override
 was refused. Its plan did say that one returning volume would be enough, where three are needed. That was fixed afterwards.
+
+## The second check
+
+Reports, failing sources, overrides, placement and the peer port then changed, and a random subset of faults rarely
+stays on one of those for long. So each seed now takes one of seven mixes, with 13 new kinds of fault.
+
+| mix | what is new in it |
+| --- | --- |
+| Control plane only | All reports late, all operators dead for two leases. No member is touched, so a new generation or 5 s with no write is a finding |
+| Reports | A majority dies or hangs under stopped agents; a zone flaps |
+| Sources | Each process that a recovery starts is killed, stopped or denied writes; database pages are zeroed |
+| Overrides | A majority is cut off from its disks, overridden with `--confirm-stopped`, and woken as the new generation answers; or it is wiped and lives on |
+| Seats | Resizes and new quotas; a stopped peer's sockets are filled for longer than the peer port allows |
+| Ledger | A rebuild under load; a voter stopped with no operator; a quorum lost under `pause` |
+| All | A selection of these and of the older faults |
+
+It also checks promises that the first left out. Fenced members must refuse lease lists, member lists, hashes and snapshots.
+Users and roles must survive, a limited user stay limited, and every old login token be answered or refused. A cluster
+short of a voter must shut after one lease (12 such windows), the known loss be a lower bound, and no two members share
+a machine. Three records were doctored in 22 ways: 19 were found in all three, and the other three in two.
+
+[Promises](../docs/promises.md#from-outside) has the counts. The seeds ran from 21003, 21102 and 21205, and at d7812dc
+from 31003, 32000, 33002 and 39001. Six runs were flagged, and none was run again.
+
+| seed | what was seen | verdict |
+| --- | --- | --- |
+| 21215 | `ledger rebuild` used an empty disk, and dropped every spec and certificate | A fault. The command chose the freshest replica once, and the sound one started a second later, in time to count as answering. The rebuilder now compares disks itself. Three runs aimed at that race were each refused, and then rebuilt from the sound disk |
+| 21005, 21208 | `audit` failed after every operator's disk was lost | Right: the certificates were gone. The checker now accepts that one message after a rebuild |
+| 39002 | A cluster never came back | A stated limit: every volume was wiped before its first backup |
+| 32010 | `verify` found that copies differ | A stated limit: zeroed pages survived a boot, both other members were replaced, and two against one needs a person. No client saw a wrong value |
+| 33003 | Two logins failed after a long outage | The checker's own connection was still backing off: both errors name one old socket |
+
+One wrong guess: in 21215 a cluster of three came out of the rebuild with five members, which looked like a miscount. It
+really had four voters at that moment, and rounding up is deliberate.
+
+Every changed test was read again, and no assertion had been weakened. One change narrowed a workload: the seeded
+model now delivers Raft's messages in order. That is true of etcd, but two fixed healing seeds fail without it, so 600
+fresh seeds were run on each healing case. One failed (50075): a hand-over from a busy leader can lose its election.
+It costs no write, and is [not fixed](bad-leaders.md).

@@ -99,7 +99,7 @@ was refused. Its plan did say that one returning volume would be enough, where t
 ## The second check
 
 Reports, failing sources, overrides, placement and the peer port then changed, and a random subset of faults rarely
-stays on one of those for long. So each seed now takes one of seven mixes, with 13 new kinds of fault.
+stays on one of those for long. So each seed now takes one of seven mixes, with 14 new kinds of fault.
 
 | mix | what is new in it |
 | --- | --- |
@@ -124,13 +124,13 @@ from 31003, 32000, 33002 and 39001. Six runs were flagged, and none was run agai
 | 21215 | `ledger rebuild` used an empty disk, and dropped every spec and certificate | A fault. The command chose the freshest replica once, and the sound one started a second later, in time to count as answering. The rebuilder now compares disks itself. Three runs aimed at that race were each refused, and then rebuilt from the sound disk |
 | 21005, 21208 | `audit` failed after every operator's disk was lost | Right: the certificates were gone. The checker now accepts that one message after a rebuild |
 | 39002 | A cluster never came back | A stated limit: every volume was wiped before its first backup |
-| 32010 | `verify` found that copies differ | A stated limit: zeroed pages survived a boot, both other members were replaced, and two against one needs a person. No client saw a wrong value |
+| 32010 | `verify` found that copies differ | A stated limit: zeroed pages survived a boot, both other members were replaced, and two against one needs a person. No recorded reply was wrong, but the clients read back only the hot keys' values |
 | 33003 | Two logins failed after a long outage | The checker's own connection was still backing off: both errors name one old socket |
 
 One wrong guess: in 21215 a cluster of three came out of the rebuild with five members, which looked like a miscount. It
 really had four voters at that moment, and rounding up is deliberate.
 
-Every changed test was read again, and no assertion had been weakened. One change narrowed a workload: the seeded
+Every changed test was read again, and each is as strict as before. One change narrowed a workload: the seeded
 model now delivers Raft's messages in order. That is true of etcd, but two fixed healing seeds fail without it, so 600
 fresh seeds were run on each healing case. One failed (50075): a hand-over from a busy leader can lose its election.
 It costs no write, and is [not fixed](bad-leaders.md).

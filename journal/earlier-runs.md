@@ -123,3 +123,18 @@ The runs of `force` and `restore` that finished in that batch are in the manual,
 
 `BenchmarkGate` at 370854b, six runs on the quiet VM. With 64 clients, a write's p99 was 15.9 to 19.2 ms through the gate and 13.4 to 15.6 ms
 in stock etcd: 110 to 135% run for run. Throughput was 101 to 119%. [The cause](gate-tail.md) was the size of a database commit.
+
+## Other storms, seed 1, before d7812dc
+
+Those marked * ran on a busy VM.
+
+| NAME | commit | **p99, s** | all at full size, s | |
+| --- | --- | --- | --- | --- |
+| `rack` | 5021dc6 | **18.0** | 39.1 | 50 clusters lost quorum. Today's layout gives 53 |
+| `late-reports` | 6e40efa | **19.6** | 54.8 | |
+| `half-room` | 6e40efa | **19.5** | never | 94 places for the 188 members of z0. Of the 91 clusters hit, 28 reach full size |
+| `paused-zone`* | 371027d | **20.0** | | |
+| `mixed-sizes`* | b696570 | **18.6** | | 20.7 s with the read-ahead of 371027d. Neither run had [a second outage](second-outages.md) |
+| `flapping-rack`* | b696570 | **24.7** | | The rack dies five times in 52 s |
+| `zonal` | 6e40efa | **83.3** | 83.3 | Blocked while the zone is away for 80 s, and writable within 3.3 s of its return |
+| `slow-scheduler` | 9ac4fa3 | **88.4** | 264.8 | The scheduler is five times slower |

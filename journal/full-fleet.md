@@ -33,7 +33,7 @@ and adding and promoting a learner 31 ms. Some calls for clusters that were down
 - The scheduler's single host, with a sync for each move, was expected to fall behind. It added 7 ms to a call.
 - Carrying 44 GB of volumes between hosts was expected to show. It outlasted the attaches by 13 s in all, over 5,375 moves.
 - The model put an operator at 300 MB. The real one took 1.1 GB, and the rehearsal's 290 MB should have warned of it.
-  It held about 2,500 idle connections to members, and collected garbage late. With both changed, a second run at d7812dc took 0.7 GB.
+  The likely causes, from a small fleet and the count of open files, were some 2,500 idle connections to members and late garbage collection. With both changed, a second run at d7812dc took 0.7 GB.
 
 **Fixed beforehand.** The drill read a cluster's log back in six attempts of 20 s, and etcd sends an old watch only
 1,000 revisions at a time. The busiest clusters have 90,000, so it now goes on while it makes progress.

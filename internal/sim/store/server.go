@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"gocloud.dev/blob"
@@ -69,6 +70,8 @@ type server struct {
 	limits    func(context.Context) world.Limits
 	total     *world.Link
 	bytesRead atomic.Int64
+	// names is held to rename or remove a file. The bucket's listing fails if one vanishes under it.
+	names sync.RWMutex
 }
 
 // Run serves the site's backup store until ctx ends.
@@ -109,9 +112,7 @@ func newHandler(dir string, limits func(context.Context) world.Limits) (http.Han
 	list.Handle(mux, s.list)
 	read.HandleStream(mux, s.read)
 	mux.HandleFunc("PUT "+writePath, s.write)
-	remove.Handle(mux, func(ctx context.Context, key string) (rpc.None, error) {
-		return rpc.None{}, refusal(bucket.Delete(ctx, key))
-	})
+	remove.Handle(mux, s.remove)
 	BytesRead.Handle(mux, func(context.Context, rpc.None) (int64, error) { return s.bytesRead.Load(), nil })
 	return mux, nil
 }
@@ -137,6 +138,12 @@ func (s *server) stat(ctx context.Context, key string) (driver.ReaderAttributes,
 	return driver.ReaderAttributes{ContentType: a.ContentType, ModTime: a.ModTime, Size: a.Size}, nil
 }
 
+func (s *server) remove(ctx context.Context, key string) (rpc.None, error) {
+	s.names.Lock()
+	defer s.names.Unlock()
+	return rpc.None{}, refusal(s.bucket.Delete(ctx, key))
+}
+
 func (s *server) list(ctx context.Context, req listRequest) (reply listReply, err error) {
 	if req.Size <= 0 || req.Size > maxPage {
 		req.Size = maxPage
@@ -144,6 +151,8 @@ func (s *server) list(ctx context.Context, req listRequest) (reply listReply, er
 	if len(req.Token) == 0 {
 		req.Token = blob.FirstPageToken
 	}
+	s.names.RLock()
+	defer s.names.RUnlock()
 	var found []*blob.ListObject
 	found, reply.Token, err = s.bucket.ListPage(ctx, req.Token, req.Size, &blob.ListOptions{Prefix: req.Prefix, Delimiter: req.Delimiter})
 	for _, o := range found {
@@ -177,7 +186,9 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) {
 		if _, err = io.Copy(to, s.throttle(ctx, r.Body)); err != nil {
 			abandon() // so that Close stores nothing
 		}
+		s.names.Lock()
 		err = errors.Join(err, to.Close())
+		s.names.Unlock()
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)

@@ -22,6 +22,9 @@ const (
 	cutOffGrace = 3 * time.Second
 	// blameLife is how long a follower that was cut off from one leader is not held against another.
 	blameLife = 10 * time.Minute
+	// A hand-over for a follower's sake that is lost is tried again within retryWithin. Each lost one
+	// takes two terms or more, so retryTerms allows a split vote and no third try.
+	retryWithin, retryTerms = 10 * time.Second, 3
 )
 
 // replaceBadLeader moves leadership off a member that is slow, wrong, or cut off from a follower. It
@@ -41,7 +44,7 @@ func (p *planner) replaceBadLeader() {
 		return
 	}
 	slow := slowFor[leader.Volume]
-	if p.cutOff(leader) || slow >= handOverGrace || leader.Unsound() {
+	if p.cutOff(leader) || p.wonBack(leader) || slow >= handOverGrace || leader.Unsound() {
 		p.handOver(leader, heir, admission.NoSpare)
 	}
 	others := p.members(func(m fleet.Member) bool { return p.serving(m) && m.ID != leader.ID })
@@ -80,7 +83,7 @@ func (p *planner) leader() (fleet.Member, bool) {
 func (p *planner) heir(leader fleet.Member) (fleet.Member, bool) {
 	heirs := p.members(func(m fleet.Member) bool {
 		wanted := m.Evict == nil || leader.Unsound() && !m.Unsound()
-		return m.ID != leader.ID && wanted && p.keepsUp(m) && (p.latency(m) < SlowLeader || leader.Unsound())
+		return m.ID != leader.ID && wanted && p.keepsUp(m) && !p.justCutOff(m, leader) && (p.latency(m) < SlowLeader || leader.Unsound())
 	})
 	if len(heirs) == 0 {
 		return fleet.Member{}, false
@@ -102,7 +105,7 @@ func (p *planner) lagsBehind(m, leader fleet.Member) bool {
 
 // cutOff reports whether a voter that is well in itself lags: it can't hear the leader, or can't be
 // heard. The record holds that against one term of office only. If the voter is cut off from the next
-// leader too, or its vote can't elect one, the fault is likely its own, and another hand-over would only flap.
+// leader too, the fault is likely its own, and another hand-over would only flap.
 func (p *planner) cutOff(leader fleet.Member) (cutOff bool) {
 	for _, m := range p.members(func(m fleet.Member) bool { return p.lagsBehind(m, leader) }) {
 		s := p.Volumes[m.Volume]
@@ -124,6 +127,20 @@ func (p *planner) cutOff(leader fleet.Member) (cutOff bool) {
 		cutOff = cutOff || kept.CutOff.From == leader.ID && kept.CutOff.Term == term
 	}
 	return cutOff
+}
+
+// wonBack reports whether the leader was elected again just after it was told to hand over for a
+// follower's sake. Its heir lost, which says nothing against that follower. It has no laggards yet,
+// and to wait for them would take as long as the first time.
+func (p *planner) wonBack(leader fleet.Member) bool {
+	s := p.Volumes[leader.Volume].Member
+	return s != nil && s.Leader == leader.ID && slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+		return p.justCutOff(m, leader) && m.Evict == nil && s.Term > m.CutOff.Term && s.Term <= m.CutOff.Term+retryTerms
+	})
+}
+
+func (p *planner) justCutOff(m, leader fleet.Member) bool {
+	return m.CutOff.From == leader.ID && p.Now.Sub(m.CutOff.At).Abs() <= retryWithin
 }
 
 func (p *planner) latency(m fleet.Member) time.Duration {

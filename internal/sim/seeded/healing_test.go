@@ -1,23 +1,24 @@
 package seeded
 
 import (
+	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 
 	"requorum/internal/fleet"
 )
 
-const (
-	healSeeds = 100
-	// healWithin is the promise for a bad leader. aftermath is long enough to show any flapping.
-	healWithin, aftermath = 10 * time.Second, 45 * time.Second
-)
+var healSeeds = flag.Uint64("heal-seeds", 100, "how many seeds to run on each ailment")
+
+// healWithin is the promise for a bad leader. aftermath is long enough to show any flapping.
+const healWithin, aftermath = 10 * time.Second, 45 * time.Second
 
 // ward is a whole cluster under load, to which one thing happens. Every promise that a run checks
 // holds here too.
@@ -275,25 +276,41 @@ func (w *ward) admit(ail func(*ward)) {
 	})
 }
 
+func treat(seed uint64, trace io.Writer, ail func(*ward)) Result {
+	return play(seed, trace, func(w *world) {
+		// Short logs make a joiner need a snapshot.
+		w.mix.zonal, w.mix.guarded, w.mix.logLength = false, true, 6
+		(&ward{world: w}).admit(ail)
+	})
+}
+
+func assertHealed(t *testing.T, seed uint64, result Result) {
+	t.Helper()
+	if assert.Nil(t, result.Breach, "seed %d: %v", seed, result.Breach) {
+		assert.Equal(t, 1, result.Counts["ended healed"], "seed %d", seed)
+	}
+	assert.Zero(t, result.Counts["closed while Open"], "seed %d: a cluster with a quorum was forced", seed)
+}
+
 func TestHealing(t *testing.T) {
 	for name, ail := range ailments {
-		script := func(w *world) {
-			// Short logs make a joiner need a snapshot.
-			w.mix.zonal, w.mix.guarded, w.mix.logLength = false, true, 6
-			(&ward{world: w}).admit(ail)
-		}
 		t.Run(name, func(t *testing.T) {
 			if *seed != 0 {
-				require.Nil(t, play(*seed, os.Stdout, script).Breach)
+				assertHealed(t, *seed, treat(*seed, os.Stdout, ail))
 				return
 			}
 			t.Parallel()
-			for s := uint64(1); s <= healSeeds; s++ {
-				result := play(s, nil, script)
-				require.Nil(t, result.Breach, "seed %d: %v", s, result.Breach)
-				require.Equal(t, 1, result.Counts["ended healed"], "seed %d", s)
-				require.Zero(t, result.Counts["closed while Open"], "seed %d: a cluster with a quorum was forced", s)
+			for s := *first; s < *first+*healSeeds; s++ {
+				assertHealed(t, s, treat(s, nil, ail))
 			}
 		})
 	}
+}
+
+// In this run the heir lacks entries that the busy leader sent late, and the leader wins its place back.
+func TestALostHandOverCostsNoFollower(t *testing.T) {
+	const seed = 50075
+	result := treat(seed, nil, ailments["it can't hear a follower"])
+	assertHealed(t, seed, result)
+	assert.Positive(t, result.Counts["hand-over lost"], "the seed no longer shows it: find another with -heal-seeds")
 }

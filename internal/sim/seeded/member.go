@@ -172,24 +172,41 @@ func (p *process) awaitLearner(id fleet.MemberID, commit fleet.Position, until t
 
 // handOver waits for the heir to reach the commit index, and a little for a moment at which every entry
 // has been sent. It steps down, and only then has the heir campaign.
-func (p *process) handOver(to fleet.MemberID) {
+func (p *process) handOver(to fleet.MemberID, reply func(*fleet.Refusal)) {
 	p.w.count("hand-over")
 	if p.node == nil || !slices.Contains(p.state.members.Voters(), to) || p.stubborn {
 		return
 	}
 	led, began := p.node.BasicStatus(), p.w.now
-	var poll func()
-	poll = func() {
+	if led.RaftState != raft.StateLeader {
+		reply(fleet.Refuse(fleet.NotLeader, "it does not lead"))
+		return
+	}
+	ready := func() bool {
 		progress := p.node.Status().Progress
 		lull := progress[led.ID].Match+1 >= progress[uint64(to)].Next
-		if progress[uint64(to)].Match >= led.GetCommit() && (lull || p.w.now > began+lullWait) {
-			p.stepDown(to, led.GetTerm())
-		} else if p.w.now < began+changeTimeout {
-			p.w.after(p.actor, pollEvery, poll)
-		}
+		return progress[uint64(to)].Match >= led.GetCommit() && (lull || p.w.now > began+lullWait)
 	}
-	if led.RaftState == raft.StateLeader {
-		poll()
+	elected := func() bool { return p.leader != 0 && uint64(p.hard.term) > led.GetTerm() }
+	p.poll(began+changeTimeout, ready, func() {
+		p.stepDown(to, led.GetTerm())
+		p.poll(began+changeTimeout, elected, func() {
+			if p.leader == to {
+				reply(nil)
+			} else {
+				p.w.count("hand-over lost")
+				reply(fleet.Refuse(fleet.Behind, "%v was elected", p.leader))
+			}
+		})
+	})
+}
+
+// poll calls then once a condition holds, unless it has not by the deadline.
+func (p *process) poll(deadline time.Duration, holds func() bool, then func()) {
+	if holds() {
+		then()
+	} else if p.w.now < deadline {
+		p.w.after(p.actor, pollEvery, func() { p.poll(deadline, holds, then) })
 	}
 }
 

@@ -84,7 +84,7 @@ func (o *operator) take(p *pass, step plan.Step) {
 	case step.Compare != nil:
 		o.compare(p, *step.Compare)
 	case step.HandOver != nil:
-		toMember(step.HandOver.Identity, func(leader *process) { leader.handOver(step.HandOver.To) })
+		toMember(step.HandOver.Identity, func(leader *process) { leader.handOver(step.HandOver.To, reply) })
 	}
 }
 

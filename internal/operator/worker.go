@@ -249,6 +249,8 @@ func (w *worker) pace(d plan.Decision, seen plan.Observation, urgent bool) time.
 	switch {
 	case d.Verdict == plan.Blocked:
 		return pause
+	case d.Verdict == plan.None && !d.Due.IsZero():
+		return min(pause, time.Until(d.Due)) // such as a bad leader's grace
 	case c.HasLearner() && c.Proposal == nil:
 		return catchUpEvery
 	case urgent && c.Opened != 0:

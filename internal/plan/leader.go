@@ -44,7 +44,7 @@ func (p *planner) replaceBadLeader() {
 		return
 	}
 	slow := slowFor[leader.Volume]
-	if p.cutOff(leader) || p.wonBack(leader) || slow >= handOverGrace || leader.Unsound() {
+	if p.cutOff(leader) || p.wonBack(leader, len(voters)) || slow >= handOverGrace || leader.Unsound() {
 		p.handOver(leader, heir, admission.NoSpare)
 	}
 	others := p.members(func(m fleet.Member) bool { return p.serving(m) && m.ID != leader.ID })
@@ -105,7 +105,7 @@ func (p *planner) lagsBehind(m, leader fleet.Member) bool {
 
 // cutOff reports whether a voter that is well in itself lags: it can't hear the leader, or can't be
 // heard. The record holds that against one term of office only. If the voter is cut off from the next
-// leader too, the fault is likely its own, and another hand-over would only flap.
+// leader too, or its vote can't elect one, the fault is likely its own, and another hand-over would only flap.
 func (p *planner) cutOff(leader fleet.Member) (cutOff bool) {
 	for _, m := range p.members(func(m fleet.Member) bool { return p.lagsBehind(m, leader) }) {
 		s := p.Volumes[m.Volume]
@@ -117,7 +117,7 @@ func (p *planner) cutOff(leader fleet.Member) (cutOff bool) {
 		if s.Member.Applied+catchUpSlack >= p.highestCommit() {
 			receiving = 0
 		}
-		if p.Now.Sub(p.since(Condition{Name: "cut off", Volume: m.Volume, Progress: [2]uint64{uint64(leader.ID), receiving}})) < cutOffGrace {
+		if !p.outlasts(Condition{Name: "cut off", Volume: m.Volume, Progress: [2]uint64{uint64(leader.ID), receiving}}, cutOffGrace) {
 			continue
 		}
 		kept, term := p.next.Member(m.Volume), p.Volumes[leader.Volume].Member.Term
@@ -130,11 +130,11 @@ func (p *planner) cutOff(leader fleet.Member) (cutOff bool) {
 }
 
 // wonBack reports whether the leader was elected again just after it was told to hand over for a
-// follower's sake. Its heir lost, which says nothing against that follower. It has no laggards yet,
-// and to wait for them would take as long as the first time.
-func (p *planner) wonBack(leader fleet.Member) bool {
-	s := p.Volumes[leader.Volume].Member
-	return s != nil && s.Leader == leader.ID && slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+// follower's sake. If the other voters are a majority, the heir's loss says nothing against that
+// follower. The leader has no laggards yet, and to wait for them would take as long as the first time.
+func (p *planner) wonBack(leader fleet.Member, voters int) bool {
+	s, others := p.Volumes[leader.Volume].Member, voters-2
+	return s != nil && s.Leader == leader.ID && others >= fleet.Majority(voters) && slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
 		return p.justCutOff(m, leader) && m.Evict == nil && s.Term > m.CutOff.Term && s.Term <= m.CutOff.Term+retryTerms
 	})
 }

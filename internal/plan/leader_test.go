@@ -28,16 +28,18 @@ func (s *scene) heirs() (ids []fleet.MemberID) {
 }
 
 // handingOver is a cluster whose leader, in term 1, has just been told to hand over for member 2's sake.
-func handingOver(t *testing.T) *scene {
-	s := healthy(5)
+func handingOver(t *testing.T, size int) *scene {
+	s := healthy(size)
 	s.elect(1, 1)
 	s.see(1, func(v *Seen) { v.Member.Laggards = []fleet.MemberID{s.member(2).ID} })
+	require.Empty(t, s.next())
+	require.Equal(t, s.Now.Add(cutOffGrace), s.last.Due)
 	require.Equal(t, []string{"hand-over c.1 on m1"}, s.after(cutOffGrace))
 	return s
 }
 
 func TestALostHandOverIsTriedOnceMore(t *testing.T) {
-	s := handingOver(t)
+	s := handingOver(t, 5)
 	s.memory = nil // any operator can do it
 	s.elect(1, 3)
 	require.Equal(t, []fleet.MemberID{s.member(3).ID}, s.heirs(), "the follower that is cut off is no heir")
@@ -47,6 +49,12 @@ func TestALostHandOverIsTriedOnceMore(t *testing.T) {
 	require.Empty(t, s.after(cutOffGrace), "a third try would be flapping")
 }
 
+func TestAHandOverThatNeededTheFollowersVoteIsNotTriedAgain(t *testing.T) {
+	s := handingOver(t, 3)
+	s.elect(1, 3)
+	require.Empty(t, s.heirs())
+}
+
 func TestOnlyALostHandOverIsTriedAgain(t *testing.T) {
 	for name, then := range map[string]func(*scene){
 		"the link was mended before it began": func(s *scene) { s.elect(1, 1) },
@@ -54,7 +62,7 @@ func TestOnlyALostHandOverIsTriedAgain(t *testing.T) {
 		"the leader came back much later":     func(s *scene) { s.elect(1, 3); s.Now = s.Now.Add(retryWithin + time.Second) },
 		"the follower is leaving anyway":      func(s *scene) { s.elect(1, 3); s.member(2).Evict = &fleet.Eviction{} },
 	} {
-		s := handingOver(t)
+		s := handingOver(t, 5)
 		then(s)
 		require.Empty(t, s.heirs(), name)
 	}

@@ -81,10 +81,12 @@ func (p *planner) since(c Condition) time.Time {
 
 // lasted reports whether a condition of this generation holds, and has for at least the grace.
 func (p *planner) lasted(name string, v fleet.VolumeID, holds bool, grace time.Duration) bool {
-	if !holds {
-		return false
-	}
-	ends := p.since(Condition{Name: name, Volume: v, Generation: p.Cluster.Generation}).Add(grace)
+	return holds && p.outlasts(Condition{Name: name, Volume: v, Generation: p.Cluster.Generation}, grace)
+}
+
+// outlasts reports whether a condition that holds has for at least the grace, or else notes when it will have.
+func (p *planner) outlasts(c Condition, grace time.Duration) bool {
+	ends := p.since(c).Add(grace)
 	if ends.After(p.Now) && (p.out.Due.IsZero() || ends.Before(p.out.Due)) {
 		p.out.Due = ends
 	}

@@ -28,6 +28,8 @@ type health struct {
 	barred bool
 	// A stubborn leader ignores requests to hand over.
 	stubborn bool
+	// A favoured leader wins the election that follows its next hand-over.
+	favoured bool
 	// A snapshot has been on its way since receiving, and takes copyTime.
 	receiving, copyTime time.Duration
 	// commits has a leader's commit index at each of its last ticks.

@@ -120,6 +120,7 @@ var ailments = map[string]func(*ward){
 	"a follower can't hear it":      func(w *ward) { w.cut(w.leader, w.follower); w.deposes(func() { w.heals(0) }) },
 	"it can't hear a follower":      func(w *ward) { w.cut(w.follower, w.leader); w.deposes(func() { w.heals(0) }) },
 	"a slow leader won't hand over": stubbornLeader,
+	"a hand-over is lost":           lostHandOver,
 	"all are slow": func(w *ward) {
 		for _, p := range w.processes {
 			p.slow++
@@ -242,12 +243,27 @@ func stubbornLeader(w *ward) {
 	w.within(healWithin, "it is restarted", func() bool { return w.leader.dead }, func() { w.heals(0) })
 }
 
+func lostHandOver(w *ward) {
+	if w.mix.members != 5 {
+		w.readmit(5, lostHandOver)
+		return
+	}
+	w.leader.favoured = true
+	w.cut(w.follower, w.leader)
+	w.within(healWithin, "it steps down", func() bool { return !w.leader.favoured }, func() { w.deposes(func() { w.heals(0) }) })
+}
+
+// readmit changes the cluster's size before it is made ill.
+func (w *ward) readmit(members int, ail func(*ward)) {
+	w.edit(func(c *fleet.Cluster) { c.Spec.Members = members })
+	w.mix.members = members
+	w.admit(ail)
+}
+
 // oneAgainstOne leaves a wrong leader and one right copy, so all the new members are wrong too.
 func oneAgainstOne(w *ward) {
 	if w.mix.members != 3 {
-		w.edit(func(c *fleet.Cluster) { c.Spec.Members = 3 })
-		w.mix.members = 3
-		w.admit(oneAgainstOne)
+		w.readmit(3, oneAgainstOne)
 		return
 	}
 	w.stop(w.third.disk) // or it could still be compared, from its deleted files
@@ -307,10 +323,13 @@ func TestHealing(t *testing.T) {
 	}
 }
 
-// In this run the heir lacks entries that the busy leader sent late, and the leader wins its place back.
-func TestALostHandOverCostsNoFollower(t *testing.T) {
-	const seed = 50075
-	result := treat(seed, nil, ailments["it can't hear a follower"])
-	assertHealed(t, seed, result)
-	assert.Positive(t, result.Counts["hand-over lost"], "the seed no longer shows it: find another with -heal-seeds")
+// Each of these runs once broke a promise. A change to the planner changes what a seed does, so the
+// ailment "a hand-over is lost" makes the first one's trouble on purpose.
+func TestSeedsThatOnceDidNotHeal(t *testing.T) {
+	for _, s := range []uint64{
+		50075,  // the heir of a busy leader lost its election, and nobody tried again
+		119678, // the cluster was next looked at two seconds after the grace had ended
+	} {
+		assertHealed(t, s, treat(s, nil, ailments["it can't hear a follower"]))
+	}
 }

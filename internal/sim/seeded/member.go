@@ -213,7 +213,10 @@ func (p *process) poll(deadline time.Duration, holds func() bool, then func()) {
 func (p *process) stepDown(to fleet.MemberID, term uint64) {
 	p.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(to)), Term: new(term + 1)})
 	p.w.after(p.actor, lastEntriesWait, func() {
-		if heir := p.peer(to); heir != nil {
+		if p.favoured {
+			p.favoured = false
+			p.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(p.id.Member))})
+		} else if heir := p.peer(to); heir != nil {
 			p.w.send(p.host, heir.actor, func() { heir.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(to)), Term: new(term)}) })
 		}
 	})

@@ -343,6 +343,9 @@ func (o *operator) act(p *pass, d plan.Decision) {
 	switch d.Verdict {
 	case plan.None:
 		o.wake(idleEvery)
+		if !d.Due.IsZero() {
+			o.wake(min(time.Second, max(0, d.Due.Sub(o.time()))))
+		}
 	case plan.Blocked:
 		o.w.consider(p, *d.Block)
 		o.wake(idleEvery)

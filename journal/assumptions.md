@@ -50,7 +50,7 @@ allows it, and a look counts a membership as proved only after a later entry com
 | The agent may read all of a volume | ext4's `lost+found` is root's. Ending an interrupted rewrite synced every directory, so an agent without root could never have done it | Fixed: only the two that the swap changes. `TestAnInterruptedRewriteIsEndedBesideADirectoryThatCannotBeRead` |
 | `renameio.WriteFile` is durable | It syncs the file and not its name. Four callers knew; keys, certificates and the authority could be undone by a power cut | Fixed, in one place: `durable.WriteFile`. No test cuts the power |
 | A ledger manifest that is unchanged in memory is on the disk | After a failed write, the second try at the same seal reported success | Fixed. `TestASealThatCouldNotBeWrittenIsNotDoneAtTheSecondTry` |
-| A disk that a ledger rescue can read, it can seal | One that is full or mounted read-only left the earlier ones sealed with no successor, and then only a rebuild could go on | Fixed: every manifest is first written back unchanged. `TestARescueThatCannotSealOneDiskCanBeRunAgain`. A kill between the first seal and the last write, a few syncs later, still needs a rebuild |
+| A disk that a ledger rescue can read, it can seal | One that is full or mounted read-only left the earlier ones sealed with no successor, and then only a rebuild could go on | Fixed: every manifest is first written back with no seal. `TestARescueThatCannotSealOneDiskCanBeRunAgain`. After a kill it [can be run again](ledger-old-disks.md#a-rescue-that-is-killed) |
 | A sync that failed will fail again | Linux reports the error once, and keeps the pages in its cache as if written. etcd exits, and is restarted on a log that only seems whole | Left. Once the cache is gone it shows as a hole or as a log below its floor, and the volume doesn't count |
 
 Several of these tests fail a file operation with a path that is too long or a link to itself, since the

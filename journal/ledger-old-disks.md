@@ -43,6 +43,21 @@ Nothing on a disk says whether a generation opened. Taking an opened one for uno
 volume be the next source, and loses writes. The other mistake can only block a cluster, so it is the
 one that a rebuild makes, even against an old record that says `Opening`.
 
+## A rescue that is killed
+
+A sealed disk is still exact testimony. What bars it from a second rescue is that the generation which replaced it may have
+run. Only a rescue's last write lets that happen, so a kill before it left sound disks that nothing would accept.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep the staged data, and do the remaining steps | The disks that were not yet sealed may have run again, and decided more |
+| Name the rescue in the seal | Replicas pass seals on and keep the highest, which would erase the trace of another rescue |
+| A note on each disk, written before any seal and never passed on | Chosen |
+
+The note names the first directory's member and each try's generation. A seal is discounted only if the notes on its own disk and on
+the first both list it, and the disk has not run since. Two rescues share a disk, where the later replaces the note. Each try takes a new
+generation, so a copy of the first disk from between two tries does not account for the second's seals.
+
 ## What went wrong
 
 - The first rule counted voters from the database. A new or rescued replica has them only in its log,

@@ -79,6 +79,8 @@ type manifest struct {
 	// Unchecked has, for each replica that was absent at a start, the disk as it was at the first
 	// such start. That replica's floor is checked against it when it is back.
 	Unchecked map[fleet.OperatorID]claim `json:"unchecked,omitempty"`
+	// Rescue is left by a rescue that used this disk. Unlike a seal, it is not passed on.
+	Rescue *rescueNote `json:"rescue,omitempty"`
 }
 
 func (m manifest) sealed() bool { return m.Seal.Through >= m.Member.Generation() }
@@ -93,7 +95,7 @@ func (m manifest) clone() manifest {
 
 // succeed returns the manifest of a new member in the same place.
 func (m manifest) succeed(member fleet.MemberID) manifest {
-	m.Member, m.Starts, m.Out, m.Unchecked = member, 0, nil, nil
+	m.Member, m.Starts, m.Out, m.Unchecked, m.Rescue = member, 0, nil, nil, nil
 	m.Seal = m.Seal.merge(seal{Through: member.Generation() - 1})
 	return m
 }

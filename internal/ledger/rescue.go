@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"requorum/internal/etcddir"
 	"requorum/internal/evidence"
 	"requorum/internal/fleet"
@@ -32,84 +34,151 @@ type RescuedDisk struct {
 
 	manifest manifest
 	disk     *fleet.Disk
+	// seal is the manifest's, less what an unfinished try of this rescue added.
+	seal seal
 }
 
 // Rescue brings back a ledger that has lost its quorum, from the directories of a majority of its
 // stopped replicas, with no decision lost. It seals them all, and makes the first the only voter of a
 // new generation, which the other operators join by themselves. address, if set, is a new rpc
-// host:port for the first one's operator. A refusal changes nothing.
+// host:port for the first one's operator. A refusal changes nothing, and after a kill it can be run again.
 func Rescue(dirs []string, address string) (Rescued, error) {
+	var r rescue
+	defer r.release()
+	steps, err := r.prepare(dirs, address)
+	for ; err == nil && len(steps) > 0; steps = steps[1:] {
+		err = steps[0]()
+	}
+	return r.Rescued, err
+}
+
+// rescue is one try. Each weighs the disks afresh, and builds on nothing that an earlier one staged.
+type rescue struct {
+	Rescued
+	locks []*flock.Flock
+	// setAside is set if an earlier try has already moved the first directory's data.
+	setAside bool
+}
+
+func (r *rescue) release() {
+	for _, lock := range r.locks {
+		_ = lock.Close() // nothing was written to it
+	}
+}
+
+// prepare reads the directories, and returns the changes to make, in order.
+func (r *rescue) prepare(dirs []string, address string) ([]func() error, error) {
 	useSmallSegments()
-	var out Rescued
 	for _, path := range dirs {
-		if info, err := os.Stat(path); err != nil || !info.IsDir() {
-			return out, fleet.Refuse(fleet.Invalid, "%s is not a directory", path)
+		if err := r.add(path); err != nil {
+			return nil, err
 		}
-		if i := slices.IndexFunc(out.Disks, func(d RescuedDisk) bool { return sameFile(d.Path, path) }); i >= 0 {
-			return out, fleet.Refuse(fleet.Invalid, "%s and %s are the same directory", out.Disks[i].Path, path)
-		}
-		lock, err := directory(path).lock()
-		if err != nil {
-			return Rescued{}, err
-		}
-		defer lock.Close()
-		d := RescuedDisk{Path: path}
-		if d.manifest, err = directory(path).read(); err == nil {
-			d.disk, err = examine(directory(path), d.manifest)
-		}
-		if err != nil && (!errors.As(err, &d.Problem) || d.Problem.Reason == fleet.Invalid) {
-			return Rescued{}, err
-		}
-		if d.Operator = d.manifest.Operator; d.disk != nil {
-			d.Last = d.disk.Log.Last
-		}
-		out.Disks = append(out.Disks, d)
 	}
-	if len(dirs) == 0 || out.Disks[0].Operator == "" {
-		return Rescued{}, fleet.Refuse(fleet.Invalid, "the first directory must be the ledger directory of the operator that is to run it")
+	if len(dirs) == 0 || r.Disks[0].Operator == "" {
+		return nil, fleet.Refuse(fleet.Invalid, "the first directory must be the ledger directory of the operator that is to run it")
 	}
-	home := out.Disks[0].manifest
+	home := r.Disks[0].manifest
 	if address != "" {
 		moved, err := peersOf(home.Operator, map[fleet.OperatorID]string{home.Operator: address})
 		if err != nil {
-			return Rescued{}, err
+			return nil, err
 		}
 		home.Address = moved[home.Operator]
 	}
 
-	weight := weigh(out.Disks)
-	if out.Why = weight.Why; weight.Need > 0 {
-		return out, fleet.Refuse(fleet.OutOfReach, "%s; without more disks, the way on is `requorum ledger rebuild`", weight.Why)
+	weight := weigh(r.Disks)
+	if r.Why = weight.Why; weight.Need > 0 {
+		return nil, fleet.Refuse(fleet.OutOfReach, "%s; without more disks, the way on is `requorum ledger rebuild`", weight.Why)
 	}
-	out.Operator, out.Source = home.Operator, string(weight.Source.Volume)
-	out.Generation = generationAfter(weight.Source.Member.Generation(), time.Now(), uint32(home.Member))
-	member, dir := fleet.NewMemberID(out.Generation, 1), directory(dirs[0])
-	if err := dir.stageSource(directory(out.Source), fleet.Origin{Log: weight.Source.Disk.Log}, home, member); err != nil {
-		return out, err
-	}
-	// The first round changes nothing. It finds a disk that is full or read-only before any is sealed,
-	// since no rescue can use the sealed ones again.
-	for _, through := range []fleet.Generation{0, out.Generation - 1} {
-		if err := sealAll(out.Disks, through); err != nil {
-			return out, err
-		}
-	}
-	if err := dir.install(); err != nil {
-		return out, err
-	}
-	return out, dir.write(home.succeed(member))
+	r.Operator, r.Source = home.Operator, string(weight.Source.Volume)
+	seen := slices.Max(append(home.triesFor(home), weight.Source.Member.Generation()))
+	r.Generation = generationAfter(seen, time.Now(), uint32(home.Member))
+	return r.steps(home, fleet.Origin{Log: weight.Source.Disk.Log}), nil
 }
 
-func sealAll(disks []RescuedDisk, through fleet.Generation) error {
-	for _, d := range disks {
-		if m := d.manifest; m.Member != 0 {
-			m.Seal = m.Seal.merge(seal{Through: through})
-			if err := directory(d.Path).write(m); err != nil {
-				return err
+// add locks and reads a directory.
+func (r *rescue) add(path string) error {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return fleet.Refuse(fleet.Invalid, "%s is not a directory", path)
+	}
+	if i := slices.IndexFunc(r.Disks, func(d RescuedDisk) bool { return sameFile(d.Path, path) }); i >= 0 {
+		return fleet.Refuse(fleet.Invalid, "%s and %s are the same directory", r.Disks[i].Path, path)
+	}
+	dir := directory(path)
+	lock, err := dir.lock()
+	if err != nil {
+		return err
+	}
+	r.locks, r.Disks = append(r.locks, lock), append(r.Disks, RescuedDisk{Path: path})
+	d := &r.Disks[len(r.Disks)-1]
+	if d.manifest, err = dir.read(); err == nil {
+		d.disk, err = examine(dir, d.manifest)
+	}
+	d.Operator, d.seal = d.manifest.Operator, d.manifest.Seal
+	if d.manifest.sealedInVain(r.Disks[0].manifest) {
+		d.seal = d.manifest.Rescue.Before
+		if len(r.Disks) == 1 && err != nil {
+			if old, oldErr := etcddir.Read(dir.replaced()); oldErr == nil && old.Member == d.manifest.Member {
+				d.disk, err, r.setAside = old, nil, true
 			}
 		}
 	}
+	if err != nil && (!errors.As(err, &d.Problem) || d.Problem.Reason == fleet.Invalid) {
+		return err
+	}
+	if d.disk != nil {
+		d.Last = d.disk.Log.Last
+	}
 	return nil
+}
+
+// steps ends with the one write that lets the new generation run.
+func (r *rescue) steps(home manifest, origin fleet.Origin) (steps []func() error) {
+	member, dir := fleet.NewMemberID(r.Generation, 1), directory(r.Disks[0].Path)
+	if r.setAside {
+		steps = append(steps, func() error { return os.RemoveAll(dir.data()) }, func() error { return os.Rename(dir.replaced(), dir.data()) })
+	}
+	steps = append(steps, func() error { return dir.stageSource(directory(r.Source), origin, home, member) })
+	// The first round only leaves the notes. It finds a disk that is full or read-only before any is
+	// sealed, and a seal that an operator passes on afterwards finds its note there.
+	tries := append(home.triesFor(home), r.Generation)
+	for _, through := range []fleet.Generation{0, r.Generation - 1} {
+		for _, d := range r.Disks {
+			if m := d.manifest; m.Member != 0 {
+				m.Rescue = &rescueNote{Home: home.Member, Tries: tries, Starts: m.Starts, Before: d.seal}
+				m.Seal = m.Seal.merge(seal{Through: through})
+				steps = append(steps, func() error { return directory(d.Path).write(m) })
+			}
+		}
+	}
+	return append(steps, dir.install, func() error { return dir.write(home.succeed(member)) })
+}
+
+// rescueNote lets a rescue that was killed tell its own seals from any other. Two rescues share a disk,
+// since each needs a majority, and the later one replaces the note there.
+type rescueNote struct {
+	// Home is the member in the first directory. While that has it still, no try has finished.
+	Home fleet.MemberID `json:"home"`
+	// Tries has each try's generation. They differ, so that a copy of the first directory from between
+	// two tries can't account for the later one's seals.
+	Tries []fleet.Generation `json:"tries"`
+	// Starts and Before are this disk's start counter and seal, as the rescue found them.
+	Starts fleet.Starts `json:"starts"`
+	Before seal         `json:"before,omitzero"`
+}
+
+// triesFor returns the tries to make home the new ledger that used this disk, unless it has run since.
+func (m manifest) triesFor(home manifest) []fleet.Generation {
+	if m.Rescue == nil || m.Rescue.Home != home.Member || m.Rescue.Starts != m.Starts {
+		return nil
+	}
+	return slices.Clone(m.Rescue.Tries)
+}
+
+// sealedInVain reports whether the seal was made for a generation in home that never ran.
+func (m manifest) sealedInVain(home manifest) bool {
+	next := m.Seal.Through + 1
+	return m.Seal.Distrust == "" && slices.Contains(m.triesFor(home), next) && slices.Contains(home.triesFor(home), next)
 }
 
 func sameFile(a, b string) bool {
@@ -123,7 +192,7 @@ func weigh(disks []RescuedDisk) evidence.Weight {
 	var newest fleet.Generation
 	var sealed seal
 	for _, d := range disks {
-		newest, sealed = max(newest, d.manifest.Member.Generation()), sealed.merge(d.manifest.Seal)
+		newest, sealed = max(newest, d.manifest.Member.Generation()), sealed.merge(d.seal)
 	}
 	var copies []evidence.Copy
 	var committed fleet.Position

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -63,6 +64,147 @@ func TestARescueThatCannotSealOneDiskCanBeRunAgain(t *testing.T) {
 	require.NoError(t, err)
 	b.start(0, 1, 2)
 	b.holds("a")
+}
+
+// killRescue begins a rescue, and lets it make all but its last few changes. It reports whether there
+// were that many. Nothing is tidied, as after a kill.
+func killRescue(t *testing.T, dirs []string, short int) bool {
+	t.Helper()
+	var r rescue
+	defer r.release()
+	steps, err := r.prepare(dirs, "")
+	require.NoError(t, err)
+	for _, step := range steps[:max(0, len(steps)-short)] {
+		require.NoError(t, step())
+	}
+	return short <= len(steps)
+}
+
+// How far short of its end a rescue of two disks has installed the new data, and has sealed only the first.
+const installed, firstSealed = 1, 3
+
+// stoppedAhead is a stopped ledger whose last write is on the disks of op1 and op2 only.
+func stoppedAhead(t *testing.T) *bed {
+	b := running(t, 3)
+	b.put(0, "a")
+	b.stop(0)
+	b.put(1, "missed-by-op0")
+	b.stop(1, 2)
+	return b
+}
+
+func TestARescueThatIsKilledAtAnyStepCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	for name, earlier := range map[string]func(t *testing.T, dirs []string){
+		"the first try":            func(*testing.T, []string) {},
+		"after one that installed": func(t *testing.T, dirs []string) { killRescue(t, dirs, installed) },
+		"after one that was killed between its renames": func(t *testing.T, dirs []string) {
+			killRescue(t, dirs, installed)
+			require.NoError(t, os.Rename(directory(dirs[0]).data(), directory(dirs[0]).staging()))
+		},
+	} {
+		for _, order := range [][]int{{0, 1}, {1, 0}} {
+			t.Run(fmt.Sprint(name, order), func(t *testing.T) {
+				t.Parallel()
+				b := stoppedAhead(t)
+				dirs, restores := b.dirs(order...), []func(){b.copyOf(0), b.copyOf(1)}
+				for short := 0; ; short++ {
+					earlier(t, dirs)
+					if !killRescue(t, dirs, short) {
+						require.Greater(t, short, firstSealed)
+						return
+					}
+					_, err := Rescue(dirs, "")
+					require.NoError(t, err, "killed %d steps before the end", short)
+					b.start(order[0])
+					_, err = b.stores[order[0]].Get(t.Context(), "missed-by-op0")
+					require.NoError(t, err, "killed %d steps before the end", short)
+					b.put(order[0], "after")
+					b.stop(order[0])
+					for _, restore := range restores {
+						restore()
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAKilledRescueGoesOnAfterItsOperatorsWereStarted(t *testing.T) {
+	t.Parallel()
+	b := stoppedAhead(t)
+	killRescue(t, b.dirs(0, 1), firstSealed)
+	b.start(0, 1)
+	b.says(1, "has ended")
+	b.stop(0, 1)
+	_, err := Rescue(b.dirs(0, 1), "")
+	require.NoError(t, err)
+	b.start(0, 1, 2)
+	b.whole()
+	b.holds("a", "missed-by-op0")
+}
+
+func TestAKilledRescueKeepsWhatTheOldLedgerDecidedSince(t *testing.T) {
+	t.Parallel()
+	b := stoppedAhead(t)
+	killRescue(t, b.dirs(0, 1), firstSealed)
+	b.start(1, 2)
+	b.put(1, "since")
+	b.stop(1, 2)
+	_, err := Rescue(b.dirs(0, 1), "")
+	require.NoError(t, err)
+	b.start(0, 1, 2)
+	b.whole()
+	b.holds("a", "missed-by-op0", "since")
+}
+
+// In each case a later generation may have run, so to go on from the old disks could lose its decisions.
+func TestAKilledRescueDoesNotReviveWhatWasReplaced(t *testing.T) {
+	t.Parallel()
+	rescue := func(b *bed, replicas ...int) {
+		_, err := Rescue(b.dirs(replicas...), "")
+		require.NoError(b.t, err)
+	}
+	for name, history := range map[string]func(*testing.T, *bed) (again []string){
+		"it finished, and another disk is named first": func(_ *testing.T, b *bed) []string {
+			rescue(b, 0, 1, 2)
+			return b.dirs(1, 2)
+		},
+		"it finished, and the first disk went back to between two tries": func(t *testing.T, b *bed) []string {
+			killRescue(t, b.dirs(0, 1), installed)
+			restore := b.copyOf(0)
+			rescue(b, 0, 1)
+			restore()
+			return b.dirs(0, 1)
+		},
+		"another rescue finished, and its seal was overwritten": func(t *testing.T, b *bed) []string {
+			killRescue(t, b.dirs(0, 1), firstSealed)
+			killRescue(t, b.dirs(0, 1), firstSealed) // its generation is now above the other rescue's
+			rescue(b, 2, 1)
+			b.start(0, 1)
+			b.says(1, "has ended")
+			require.Eventually(t, func() bool {
+				return b.stores[0].replica.notes.get().Seal == b.stores[1].replica.notes.get().Seal
+			}, patience, time.Millisecond)
+			b.stop(0, 1)
+			return b.dirs(0, 1)
+		},
+		"a rebuild was begun": func(t *testing.T, b *bed) []string {
+			killRescue(t, b.dirs(0, 1), installed)
+			b.start(1)
+			r := b.stores[1].replica
+			require.NoError(t, r.seal(seal{r.newestGeneration(), "a rebuild was begun"}))
+			b.stop(1)
+			return b.dirs(0, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rescued, err := Rescue(history(t, stoppedAhead(t)), "")
+			require.Equal(t, fleet.OutOfReach, fleet.ReasonOf(err), err)
+			require.Equal(t, fleet.Sealed, rescued.Disks[1].Problem.Reason)
+		})
+	}
 }
 
 func TestRescueRefusesAndChangesNothing(t *testing.T) {

@@ -31,6 +31,10 @@ const (
 
 	// abandonedAfter is when an object that belongs to no backup is taken for a failed upload.
 	abandonedAfter = 24 * time.Hour
+
+	// maxListings bounds how often a listing is begun again because an object has left it. Whatever
+	// took that object's place may be too new to be in it.
+	maxListings = 8
 )
 
 var recordName = regexp.MustCompile(`\.v(\d+)\.json$`)
@@ -126,25 +130,39 @@ func (s *Store) listBucket(ctx context.Context, prefix string) (listing, error) 
 
 // listDir does not use the driver, which lists a directory that it can't read as empty.
 func (s *Store) listDir(_ context.Context, prefix string) (listing, error) {
+	return untilCurrent(func() (listing, bool, error) { return s.readDir(prefix) })
+}
+
+// untilCurrent repeats a reading that went out of date while it was made.
+func untilCurrent[T any](read func() (found T, outdated bool, _ error)) (T, error) {
+	for try := 1; ; try++ {
+		if found, outdated, err := read(); err != nil || !outdated || try == maxListings {
+			return found, err
+		}
+	}
+}
+
+func (s *Store) readDir(prefix string) (_ listing, outdated bool, _ error) {
 	entries, err := os.ReadDir(filepath.Join(s.dir, prefix))
 	if errors.Is(err, fs.ErrNotExist) { // the cluster has none, if the store itself is there
 		_, err = os.Stat(s.dir)
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	objects := listing{}
 	for _, entry := range entries {
 		info, err := entry.Info()
-		if errors.Is(err, fs.ErrNotExist) || entry.IsDir() {
-			continue // just pruned, or not ours
-		} else if err != nil {
-			return nil, err
+		switch key := prefix + entry.Name(); {
+		case errors.Is(err, fs.ErrNotExist): // just pruned, or an upload that has got its name
+			outdated = true
+		case err != nil:
+			return nil, false, err
+		case !entry.IsDir():
+			objects[key] = &blob.ListObject{Key: key, Size: info.Size(), ModTime: info.ModTime()}
 		}
-		key := prefix + entry.Name()
-		objects[key] = &blob.ListObject{Key: key, Size: info.Size(), ModTime: info.ModTime()}
 	}
-	return objects, nil
+	return objects, outdated, nil
 }
 
 // snapshots returns the keys of those that have their size, a record and no mark of damage, the freshest first.
@@ -156,19 +174,24 @@ func (l listing) snapshots() []string {
 	return keys
 }
 
-// backups reads records, the freshest first, until it has found limit whole backups.
-func (s *Store) backups(ctx context.Context, c Cluster, limit int) (found []fleet.Backup, _ error) {
+func (s *Store) backups(ctx context.Context, c Cluster, limit int) ([]fleet.Backup, error) {
+	return untilCurrent(func() ([]fleet.Backup, bool, error) { return s.readRecords(ctx, c, limit) })
+}
+
+// readRecords reads the freshest first, until it has found limit whole backups.
+func (s *Store) readRecords(ctx context.Context, c Cluster, limit int) (found []fleet.Backup, outdated bool, _ error) {
 	objects, err := s.list(ctx, c)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for _, key := range objects.snapshots() {
 		var text []byte
 		if objects[key+recordSuffix].Size <= maxRecordBytes {
 			if text, err = s.bucket.ReadAll(ctx, key+recordSuffix); gcerrors.Code(err) == gcerrors.NotFound {
-				continue // just pruned
+				outdated = true // just pruned
+				continue
 			} else if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 		}
 		var b fleet.Backup
@@ -178,5 +201,5 @@ func (s *Store) backups(ctx context.Context, c Cluster, limit int) (found []flee
 			break
 		}
 	}
-	return found, nil
+	return found, outdated, nil
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -14,15 +15,16 @@ import (
 // IsDataDir reports whether a directory is, or could only be, etcd's: it has a member directory or
 // a seal, or nothing at all.
 func IsDataDir(dir string) bool {
+	_, err := os.Lstat(filepath.Join(dir, memberName))
+	return err == nil || IsEmpty(dir)
+}
+
+// IsEmpty reports whether a directory holds nothing but a lost+found, or the note of a Seal that was killed.
+func IsEmpty(dir string) bool {
 	files, err := os.ReadDir(dir)
-	others := false
-	for _, f := range files {
-		if f.Name() == memberName {
-			return true
-		}
-		others = others || f.Name() != "lost+found"
-	}
-	return err == nil && !others
+	return err == nil && !slices.ContainsFunc(files, func(f fs.DirEntry) bool {
+		return f.Name() != "lost+found" && (f.Name() != sealedName || !f.Type().IsRegular())
+	})
 }
 
 // Seal makes stock etcd refuse a data directory, by exchanging its member directory for a file that

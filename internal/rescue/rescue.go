@@ -89,8 +89,7 @@ func (r Request) check(target etcddir.Target) (string, error) {
 	if note, _ := readNote(out); note != nil && note.Successor == out {
 		return out, nil // an earlier try was killed
 	}
-	files, err := os.ReadDir(out)
-	if err != nil || slices.ContainsFunc(files, func(f fs.DirEntry) bool { return f.Name() != "lost+found" }) {
+	if !etcddir.IsEmpty(out) {
 		return "", fleet.Refuse(fleet.Invalid, "%s exists, and is not an empty directory", r.Out)
 	}
 	return out, nil

@@ -211,6 +211,21 @@ func TestWhatCountsTowardAMajority(t *testing.T) {
 	require.EqualValues(t, 11, next.start().get("").Count)
 }
 
+// The note is written under another name first, and is then all that an empty directory holds.
+func TestARescueThatWasKilledWhileItSealedAnEmptyDirectoryCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "3.7", 3)
+	dirs, wiped, next := c.kill(), t.TempDir(), newServer(t, "3.7", "next")
+	for _, dir := range []string{wiped, next.dir} {
+		require.NoError(t, os.MkdirAll(dir, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "member.sealed"), []byte("{"), 0o600))
+	}
+	_, err := Rescue(next.request(append(dirs, wiped)...))
+	require.NoError(t, err)
+	require.True(t, etcddir.IsSealed(wiped), "etcd would start a new cluster there, under the old ID")
+	require.Zero(t, next.start().get("").Count)
+}
+
 func TestWipedMembersThatStartedAgainAreAnotherHistory(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "3.7", 3)

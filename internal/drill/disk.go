@@ -15,6 +15,7 @@ import (
 
 	"requorum/internal/fleet"
 	"requorum/internal/sim"
+	"requorum/internal/sim/disk"
 	"requorum/internal/volume"
 )
 
@@ -50,7 +51,7 @@ func (k Damage) Apply(dir string) error {
 	}
 	switch k {
 	case NoLog:
-		return os.RemoveAll(log)
+		return disk.Remove(log)
 	case NoDatabase:
 		return os.Remove(database)
 	case NoManifest:
@@ -111,24 +112,6 @@ func edit(path string, change func([]byte)) error {
 	}
 	_, err = f.Write(content)
 	return errors.Join(err, f.Close())
-}
-
-func empty(dir string) error {
-	entries, err := os.ReadDir(dir)
-	for _, e := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, e.Name())))
-	}
-	return err
-}
-
-func overwrite(dir, from string) error {
-	if _, err := os.Stat(from); err != nil {
-		return err
-	}
-	if err := empty(dir); err != nil {
-		return err
-	}
-	return os.CopyFS(dir, os.DirFS(from))
 }
 
 // halt sends a signal that stops or ends a process, and waits until it has.
@@ -200,19 +183,19 @@ func (d *Drill) spoil(s Step, m Member, chosen []Member, running []sim.Process) 
 	saved := filepath.Join(d.options.Dir, "drill", "saved", string(m.Volume))
 	switch s.Do {
 	case Wipe:
-		return empty(m.Dir)
+		return disk.Empty(m.Dir)
 	case Delete:
-		return os.RemoveAll(m.Dir)
+		return disk.Remove(m.Dir)
 	case Corrupt:
 		return s.Damage.Apply(m.Dir)
 	case Save:
-		return frozen(m, running, func() error { return errors.Join(os.MkdirAll(saved, 0o700), overwrite(saved, m.Dir)) })
+		return frozen(m, running, func() error { return errors.Join(os.MkdirAll(saved, 0o700), disk.Overwrite(saved, m.Dir)) })
 	case Rollback:
-		return overwrite(m.Dir, saved)
+		return disk.Overwrite(m.Dir, saved)
 	}
 	for _, v := range d.attached(m.Volume.Cluster()) {
 		if other := d.member(v, running); !slices.Contains(volumesOf(chosen), v) {
-			return frozen(other, running, func() error { return overwrite(m.Dir, other.Dir) })
+			return frozen(other, running, func() error { return disk.Overwrite(m.Dir, other.Dir) })
 		}
 	}
 	return fmt.Errorf("%s has no other member to copy", m.Volume.Cluster())

@@ -17,6 +17,7 @@ import (
 	"requorum/internal/drill"
 	"requorum/internal/fleet"
 	"requorum/internal/sim"
+	"requorum/internal/sim/disk"
 )
 
 // victim returns the source, or a learner, if the effect concerns one.
@@ -119,7 +120,7 @@ func (s *stage) strike(v fleet.VolumeID, wipe bool) error {
 		return fmt.Errorf("%s has nothing to wipe", v)
 	}
 	for _, file := range files {
-		err = errors.Join(err, os.RemoveAll(file))
+		err = errors.Join(err, disk.Remove(file))
 	}
 	return err
 }

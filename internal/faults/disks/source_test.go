@@ -17,6 +17,7 @@ import (
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
 	"requorum/internal/sim"
+	"requorum/internal/sim/disk"
 	"requorum/internal/volume"
 )
 
@@ -33,11 +34,11 @@ func alone(t *testing.T, group drill.Group, faults ...drill.Step) drill.Scenario
 }
 
 func logOf(m drill.Member) (fleet.Position, error) {
-	disk, err := etcddir.Read(volume.DataDir(m.Dir))
+	found, err := etcddir.Read(volume.DataDir(m.Dir))
 	if err != nil {
 		return fleet.Position{}, err
 	}
-	return disk.Log.Last, nil
+	return found.Log.Last, nil
 }
 
 // stranded is a leader with a tail that no follower has. The followers are dead, and every agent and
@@ -65,6 +66,37 @@ func strand(ctx context.Context, t *testing.T, d *drill.Drill, writes int) (s st
 		return s, err
 	}
 	return s, sendInVain(ctx, client, writes)
+}
+
+// fault is something that is done to a running fleet.
+type fault = func(context.Context, *drill.Drill) error
+
+// then strands the leader, and does more harm before the agents and operators wake.
+func (s *stranded) then(t *testing.T, writes int, harm fault) fault {
+	return func(ctx context.Context, d *drill.Drill) (err error) {
+		*s, err = strand(ctx, t, d, writes)
+		defer s.wake()
+		if err != nil {
+			return err
+		}
+		return harm(ctx, d)
+	}
+}
+
+// withBadPage strands a leader, spoils a page of its database, and harms its followers.
+func (s *stranded) withBadPage(t *testing.T, harm fault) drill.Step {
+	return drill.Step{At: floorsSettle, Func: s.then(t, 10, func(ctx context.Context, d *drill.Drill) error {
+		wakeLeader, err := stop(ctx, d, func(p sim.Process) bool { return p.PID == s.leader.PID })
+		defer wakeLeader()
+		return errors.Join(err, spoilOldPage(s.leader.Dir), harm(ctx, d))
+	})}
+}
+
+// withFullDisk strands a leader, leaves it no room for a new log, and harms its followers.
+func (s *stranded) withFullDisk(t *testing.T, harm fault) drill.Step {
+	return drill.Step{Func: s.then(t, 200, func(ctx context.Context, d *drill.Drill) error {
+		return errors.Join(limitFiles(ctx, d, s.leader, 4096), harm(ctx, d))
+	})}
 }
 
 // sendInVain sends writes under tail/, none of which may be acknowledged.
@@ -107,17 +139,9 @@ func TestTheFreshestVolumeHasABadPage(t *testing.T) {
 	for name, third := range map[string]sim.Volumes{"two others are sound": sim.Keep, "one other is sound": sim.Lose} {
 		t.Run(name, func(t *testing.T) {
 			var s stranded
-			sc := alone(t, drill.Group{Data: 256 << 10}, drill.Step{At: floorsSettle, Func: func(ctx context.Context, d *drill.Drill) (err error) {
-				s, err = strand(ctx, t, d, 10)
-				defer s.wake()
-				if err != nil {
-					return err
-				}
-				wakeLeader, err := stop(ctx, d, func(p sim.Process) bool { return p.PID == s.leader.PID })
-				defer wakeLeader()
-				return errors.Join(err, spoilOldPage(s.leader.Dir),
-					killMachines(ctx, d, sim.Keep, s.followers[0]), killMachines(ctx, d, third, s.followers[1]))
-			}})
+			sc := alone(t, drill.Group{Data: 256 << 10}, s.withBadPage(t, func(ctx context.Context, d *drill.Drill) error {
+				return errors.Join(killMachines(ctx, d, sim.Keep, s.followers[0]), killMachines(ctx, d, third, s.followers[1]))
+			}))
 			if third == sim.Lose {
 				sc.Groups[0].Outcome = drill.Overridden
 				sc.Faults = append(sc.Faults, drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
@@ -136,16 +160,9 @@ func TestTheFreshestVolumeHasABadPage(t *testing.T) {
 func TestAnOverrideAvoidsABadPage(t *testing.T) {
 	var s stranded
 	sc := alone(t, drill.Group{Data: 256 << 10, Outcome: drill.Overridden},
-		drill.Step{At: floorsSettle, Func: func(ctx context.Context, d *drill.Drill) (err error) {
-			s, err = strand(ctx, t, d, 10)
-			defer s.wake()
-			if err != nil {
-				return err
-			}
-			wakeLeader, err := stop(ctx, d, func(p sim.Process) bool { return p.PID == s.leader.PID })
-			defer wakeLeader()
-			return errors.Join(err, spoilOldPage(s.leader.Dir), drill.FlipLog.Apply(s.followers[0].Dir), wipe(s.followers[1].Dir))
-		}},
+		s.withBadPage(t, func(ctx context.Context, d *drill.Drill) error {
+			return errors.Join(drill.FlipLog.Apply(s.followers[0].Dir), disk.Empty(s.followers[1].Dir))
+		}),
 		drill.Step{Do: drill.Override}, drill.Step{Do: drill.AwaitWhole},
 		expectSources(func(sources []fleet.VolumeID) bool { return len(sources) == 1 && sources[0] == s.followers[0].Volume }))
 	pass(t, sc)
@@ -164,15 +181,9 @@ func limitFiles(ctx context.Context, d *drill.Drill, m drill.Member, bytes uint6
 func TestTheOnlyPossibleSourceIsFull(t *testing.T) {
 	var s stranded
 	pass(t, alone(t, drill.Group{},
-		drill.Step{Func: func(ctx context.Context, d *drill.Drill) (err error) {
-			s, err = strand(ctx, t, d, 200)
-			defer s.wake()
-			if err != nil {
-				return err
-			}
-			return errors.Join(limitFiles(ctx, d, s.leader, 4096),
-				killMachines(ctx, d, sim.Keep, s.followers[0]), killMachines(ctx, d, sim.Lose, s.followers[1]))
-		}},
+		s.withFullDisk(t, func(ctx context.Context, d *drill.Drill) error {
+			return errors.Join(killMachines(ctx, d, sim.Keep, s.followers[0]), killMachines(ctx, d, sim.Lose, s.followers[1]))
+		}),
 		drill.Step{When: drill.WhenDecided, Func: func(ctx context.Context, d *drill.Drill) error {
 			err := awaitReason(ctx, d, only, fleet.Unchecked, s.leader)
 			time.Sleep(15 * time.Second)
@@ -186,14 +197,9 @@ func TestTheOnlyPossibleSourceIsFull(t *testing.T) {
 func TestTheFreshestVolumeIsFull(t *testing.T) {
 	var s stranded
 	pass(t, alone(t, drill.Group{},
-		drill.Step{Func: func(ctx context.Context, d *drill.Drill) (err error) {
-			s, err = strand(ctx, t, d, 200)
-			defer s.wake()
-			if err != nil {
-				return err
-			}
-			return errors.Join(limitFiles(ctx, d, s.leader, 4096), killMachines(ctx, d, sim.Keep, s.followers...))
-		}},
+		s.withFullDisk(t, func(ctx context.Context, d *drill.Drill) error {
+			return killMachines(ctx, d, sim.Keep, s.followers...)
+		}),
 		drill.Step{When: drill.WhenOpen, Func: func(ctx context.Context, d *drill.Drill) error {
 			return limitFiles(ctx, d, s.leader, unix.RLIM_INFINITY)
 		}},
@@ -205,12 +211,7 @@ func TestTheFreshestVolumeIsFull(t *testing.T) {
 func TestADeposedLeaderWithTheLongestLogIsNotTheSource(t *testing.T) {
 	var s stranded
 	r := pass(t, alone(t, drill.Group{Generation: drill.NewGeneration},
-		drill.Step{Func: func(ctx context.Context, d *drill.Drill) (err error) {
-			s, err = strand(ctx, t, d, 2000)
-			defer s.wake()
-			if err != nil {
-				return err
-			}
+		drill.Step{Func: s.then(t, 2000, func(ctx context.Context, d *drill.Drill) error {
 			agents, err := processes(ctx, d, agentsOf(s.followers...))
 			if err = errors.Join(err, kill(ctx, d, s.leader)); err != nil {
 				return err
@@ -225,7 +226,7 @@ func TestADeposedLeaderWithTheLongestLogIsNotTheSource(t *testing.T) {
 				return fmt.Errorf("the deposed leader's log ends at %v, and its successor's at %v", longest, newest)
 			}
 			return errors.Join(err, newestErr)
-		}},
+		})},
 		drill.Step{Do: drill.AwaitWhole},
 		expectSources(func(sources []fleet.VolumeID) bool { return sources[0] == s.followers[0].Volume }),
 		expectKeys(only, "after", 1), expectKeys(only, "tail/", 0)))

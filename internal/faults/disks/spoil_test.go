@@ -17,6 +17,7 @@ import (
 	"requorum/internal/drill"
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
+	"requorum/internal/sim/disk"
 	"requorum/internal/volume"
 )
 
@@ -43,13 +44,13 @@ func damage(name drill.Damage, reason fleet.Reason) kind {
 }
 
 var kinds = []kind{
-	{name: "empty", reason: fleet.Empty, spoil: func(v victim) error { return wipe(v.dir) }},
+	{name: "empty", reason: fleet.Empty, spoil: func(v victim) error { return disk.Empty(v.dir) }},
 	{name: "not-mounted", reason: fleet.Empty,
 		spoil: func(v victim) error { return os.Rename(v.dir, v.earlier+".away") },
 		mend:  func(v victim) error { return os.Rename(v.earlier+".away", v.dir) }},
-	{name: "rolled-back", reason: fleet.RolledBack, spoil: func(v victim) error { return overwrite(v.dir, v.earlier) }},
-	{name: "copied-twice", reason: fleet.Foreign, spoil: func(v victim) error { return overwrite(v.dir, v.sibling) }},
-	{name: "swapped", reason: fleet.Foreign, spoil: func(v victim) error { return overwrite(v.dir, v.stranger) }},
+	{name: "rolled-back", reason: fleet.RolledBack, spoil: func(v victim) error { return disk.Overwrite(v.dir, v.earlier) }},
+	{name: "copied-twice", reason: fleet.Foreign, spoil: func(v victim) error { return disk.Overwrite(v.dir, v.sibling) }},
+	{name: "swapped", reason: fleet.Foreign, spoil: func(v victim) error { return disk.Overwrite(v.dir, v.stranger) }},
 	// Not even a seal can be written.
 	standIn("full", func(dir string) string { return filepath.Join(dir, ".manifest.spare") }, func(path string) error { return os.Symlink("/dev/full", path) }),
 	// Opening a pipe blocks until it has a writer.
@@ -88,16 +89,6 @@ func standIn(name string, file func(dir string) string, create func(path string)
 		},
 	}
 }
-
-func wipe(dir string) error {
-	entries, err := os.ReadDir(dir)
-	for _, e := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, e.Name())))
-	}
-	return err
-}
-
-func overwrite(dir, from string) error { return errors.Join(wipe(dir), os.CopyFS(dir, os.DirFS(from))) }
 
 func logDir(dir string) string { return filepath.Join(volume.DataDir(dir), "member", "wal") }
 

@@ -17,6 +17,7 @@ import (
 	"requorum/internal/drill/drilltest"
 	"requorum/internal/fleet"
 	"requorum/internal/sim"
+	"requorum/internal/sim/disk"
 )
 
 // bystander shares its machines with bad volumes of every kind, and has none of its own.
@@ -56,8 +57,9 @@ func newPlague(t *testing.T, layout, zone string, selectors ...string) *plague {
 func (p *plague) save(ctx context.Context, d *drill.Drill, name fleet.ClusterName) error {
 	members, err := d.Members(ctx, name, drill.All)
 	for _, m := range members {
+		saved := filepath.Join(p.copies, string(m.Volume))
 		wake, stopErr := stop(ctx, d, func(p sim.Process) bool { return p.PID == m.PID })
-		err = errors.Join(err, stopErr, os.CopyFS(filepath.Join(p.copies, string(m.Volume)), os.DirFS(m.Dir)))
+		err = errors.Join(err, stopErr, os.Mkdir(saved, 0o700), disk.Overwrite(saved, m.Dir))
 		wake()
 	}
 	return err

@@ -20,8 +20,6 @@ import (
 
 const (
 	blockSize = 256 << 10
-	// maxCopies bounds the attempts to copy a directory that keeps changing.
-	maxCopies = 100
 	maxVisits = 16
 )
 
@@ -117,29 +115,6 @@ func Receive(r io.Reader, dir string) error {
 		}
 	}
 	return fmt.Errorf("receive %s: %w", dir, err)
-}
-
-// Copy copies a directory as it was at one moment, by trying until it did not change meanwhile.
-func Copy(from, to string) error {
-	for range maxCopies {
-		before := fingerprint(from)
-		r, w := io.Pipe()
-		go func() { w.CloseWithError(Send(w, from)) }()
-		err := Receive(r, to)
-		if _ = r.Close(); fingerprint(from) == before {
-			return err
-		}
-	}
-	return fmt.Errorf("%s keeps changing", from)
-}
-
-func fingerprint(dir string) string {
-	var all strings.Builder
-	err := walk(dir, func(path string, info fs.FileInfo) error {
-		_, err := fmt.Fprintln(&all, path, info.Size(), info.ModTime().UnixNano())
-		return err
-	})
-	return fmt.Sprint(all.String(), err)
 }
 
 // Sync makes a directory and all that is in it durable.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,9 +18,11 @@ import (
 	"requorum/internal/api"
 	"requorum/internal/drill"
 	"requorum/internal/drill/drilltest"
+	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
 	"requorum/internal/sim"
 	"requorum/internal/sim/proc"
+	"requorum/internal/volume"
 )
 
 func (s *sleepers) overridden() {
@@ -68,7 +71,13 @@ func TestAnOverriddenMajorityIsAliveAndIsSalvaged(t *testing.T) {
 	s.overridden()
 	const lost = "written-behind-the-override"
 	s.Faults = append(s.Faults,
-		drill.Step{Each: func(ctx context.Context, _ *drill.Drill, name fleet.ClusterName) error {
+		drill.Step{Each: func(ctx context.Context, d *drill.Drill, name fleet.ClusterName) error {
+			// A survivor that is not sealed yet would get the write, and the override would rightly keep it.
+			if err := awaitNone(ctx, d, func(p sim.Process) bool {
+				return p.Role == drill.MemberProcess && p.Cluster == string(name) && !p.Paused
+			}); err != nil {
+				return err
+			}
 			for _, z := range s.zombies[name] {
 				signal(syscall.SIGCONT, z.PID)
 			}
@@ -144,7 +153,7 @@ groups:
   - {name: cut, outcome: overridden}
   - {name: last, outcome: overridden}
 faults:
-  - {at: 2s, do: save, group: old}
+  - {do: save, group: old}
   - {after: 5s, do: rollback, group: old}
   - {do: corrupt, damage: flip-log, group: flipped}
   - {do: corrupt, damage: cut-log, group: cut}
@@ -152,7 +161,24 @@ faults:
   - {do: corrupt, damage: flip-log, group: last, members: z1}
   - {do: override}
 `)
+	// The revision that can be guaranteed of an old copy is its database's, which is committed every few seconds.
+	sc.Faults = slices.Insert(sc.Faults, 0, drill.Step{At: calm, Func: func(ctx context.Context, d *drill.Drill) error {
+		return awaitCommittedWrite(ctx, d, "old")
+	}})
 	for _, c := range pass(t, sc).Clusters {
 		require.Greater(t, c.Blocked.Revision, fleet.Revision(1), c.Name)
 	}
+}
+
+// awaitCommittedWrite waits until each member's database file holds a write.
+func awaitCommittedWrite(ctx context.Context, d *drill.Drill, name fleet.ClusterName) error {
+	return await(ctx, 100*time.Millisecond, func() error {
+		members, err := d.Members(ctx, name, drill.All)
+		for _, m := range members {
+			if found, readErr := etcddir.Read(volume.DataDir(m.Dir)); readErr != nil || found.Revision <= 1 {
+				return errors.Join(readErr, fmt.Errorf("the database of %s holds no write", m.Volume))
+			}
+		}
+		return err
+	})
 }

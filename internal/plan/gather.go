@@ -39,7 +39,7 @@ func (p *planner) withoutQuorum() {
 	if len(promising) < majority {
 		coming := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.movable(m.Volume) })
 		if need := majority - len(promising); len(coming) >= need {
-			p.gather(coming, len(coming))
+			p.gather(coming, need)
 			return
 		}
 		if verdict := evidence.Foresee(p.evidence()); verdict.Origin == nil {

@@ -49,7 +49,6 @@ func (p *planner) opening(quorum *api.MemberState) {
 		p.advance(m, class)
 	}
 	p.staff()
-	want = 1
 	if quorum == nil {
 		p.conclude("Generation %d waits for its source, %s, to start.", p.Cluster.Generation, p.Cluster.Origin.Source)
 		return

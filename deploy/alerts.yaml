@@ -10,7 +10,7 @@ groups:
       # The only page for an incident, however many clusters it has. A recovery that ends within two
       # minutes wakes nobody.
       - alert: RequorumClustersDown
-        expr: sum(state:requorum_clusters:median{state=~"Recovering|Blocked|Unknown"}) >= 1
+        expr: sum(state:requorum_clusters:median{state=~"Recovering|Blocked|Disputed|Unknown"}) >= 1
         for: 2m
         labels: { severity: page }
         annotations:

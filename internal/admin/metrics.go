@@ -64,7 +64,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	n := api.Count(view.Clusters)
 	for state, count := range map[api.State]int{
 		api.Healthy: n.Healthy, api.Degraded: n.Degraded, api.Recovering: n.Recovering,
-		api.Blocked: n.Blocked, api.Creating: n.Creating, api.Unknown: n.Unknown,
+		api.Blocked: n.Blocked, api.Disputed: n.Disputed, api.Creating: n.Creating, api.Unknown: n.Unknown,
 	} {
 		gauge(clustersMetric, count, string(state))
 	}

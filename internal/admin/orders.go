@@ -61,23 +61,30 @@ func (s *Server) replace(ctx context.Context, req api.ReplaceRequest) (rpc.None,
 }
 
 // evict marks a member for replacement. A copy that is called wrong stops being evidence, so that is
-// allowed only to settle a dispute, and never for the last copy that is not.
+// allowed only to settle a dispute, and never for the last copy that is not, unless that is lost.
 func evict(c *fleet.Cluster, req api.ReplaceRequest, by string) (changed bool, err error) {
-	m := c.Member(req.Volume)
+	m, side := c.Member(req.Volume), c.SideOf(req.Volume)
 	trusted := func(other fleet.Member) bool {
-		return other.Volume != req.Volume && other.Role == fleet.Voter && !other.Unsound() && (m.Side == 0 || other.Side != m.Side)
+		placed := other.Side != 0 || len(c.Sides()) == 0
+		return other.Role == fleet.Voter && !other.Unsound() && placed && !slices.Contains(side, other.Volume)
 	}
+	disputant := slices.Contains(slices.Concat(c.Sides()...), req.Volume)
 	switch {
-	case m == nil:
+	case m == nil && !disputant:
 		return false, fleet.Refuse(fleet.NotFound, "%s has no member named %.80q; `requorum explain %[1]s` lists them", c.Spec.Name, req.Volume)
-	case m.Evict != nil && (m.Evict.Unsound || !req.WrongData):
+	case m != nil && m.Evict != nil && (m.Evict.Unsound || !req.WrongData):
 		return false, nil
 	case c.Phase != fleet.Open:
 		return false, fleet.Refuse(fleet.Busy, "%s is being recovered, and its members can be replaced once it is open", c.Spec.Name)
-	case req.WrongData && c.Dispute == "":
+	case !req.WrongData && (c.Dispute != "" || m == nil):
+		return false, fleet.Refuse(fleet.Mismatch, "the copies of %s differ, and %s may be the right one: first name a wrong one with --wrong-data", c.Spec.Name, req.Volume)
+	case !req.WrongData, slices.Contains(c.Stranded(), req.Volume):
+	case c.Dispute == "":
 		return false, fleet.Refuse(fleet.Mismatch, "the copies of %s are not in dispute: a copy that differs from a majority is replaced by itself", c.Spec.Name)
-	case req.WrongData && !slices.ContainsFunc(c.Members, trusted):
-		return false, fleet.Refuse(fleet.Mismatch, "%s is the last copy of %s that has not been called wrong", req.Volume, c.Spec.Name)
+	case !slices.ContainsFunc(c.Members, trusted):
+		return false, fleet.Refuse(fleet.Mismatch, "%s is the last copy of %s that votes and has not been called wrong", req.Volume, c.Spec.Name)
+	case !slices.ContainsFunc(c.Members, func(other fleet.Member) bool { return trusted(other) && !other.Doubted }):
+		return false, fleet.Refuse(fleet.Busy, "the copies that would be left have been away, and may have been overwritten: try again once they run and have been compared")
 	}
 	if why := by + " asked: " + req.Reason; req.WrongData {
 		c.Condemn(req.Volume, why)

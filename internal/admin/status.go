@@ -74,7 +74,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 		if c.Override != nil {
 			held.overridden++
 		}
-		if c.Dispute != "" {
+		if c.Dispute != "" || state == api.Disputed {
 			s.Disputed = append(s.Disputed, c.Spec.Name)
 		}
 	}
@@ -117,10 +117,12 @@ func silentPlaces(machines []api.MachineView) (places []string, silent int) {
 
 // cause says only what is seen: a silent machine may be dead, paused or cut off.
 func cause(s api.Status) string {
-	switch s.SilentMachines {
-	case 0:
+	switch {
+	case s.SilentMachines == 0 && s.Counts.Disputed > 0 && s.Counts.Disputed == s.Counts.Down():
+		return "copies of the same data differ"
+	case s.SilentMachines == 0:
 		return "members or their volumes failed, and every machine answers now"
-	case s.Machines:
+	case s.SilentMachines == s.Machines:
 		return fmt.Sprintf("all %d machines are silent, or %s is cut off from them", s.Machines, s.Operator)
 	}
 	places, verb := strings.Join(s.Silent[:min(len(s.Silent), maxNamed)], ", "), "is"
@@ -167,6 +169,8 @@ func limit(s api.Status, machines []api.MachineView, held holds) string {
 		return "the steps under way; nothing is queued"
 	case s.Counts.Blocked > 0:
 		return "missing evidence: the blocked clusters wait for their volumes, or for an override"
+	case s.Counts.Disputed > 0:
+		return "copies that differ: the disputed clusters wait for a person to name the wrong one"
 	}
 	return "late reports: the state of some clusters is unknown"
 }

@@ -52,7 +52,7 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 	}
 	if p := s.proc; p != nil {
 		h.Bytes, h.Latency = p.state.Bytes, max(p.state.Latency, p.lateness())
-		h.Lagging, h.Tuning = p.state.Lagging, p.Tuning
+		h.Lagging, h.Barred, h.Tuning = p.state.Lagging, p.state.Ruling.Bars(), p.Tuning
 		if time.Since(p.heard) < silentAfter {
 			h.Serving, h.Leads, h.NoSpace = p.state.Serving(id.Member), p.state.Leader == id.Member, p.state.NoSpace
 		}

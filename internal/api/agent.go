@@ -156,8 +156,10 @@ type VolumeHint struct {
 	UID     fleet.ClusterUID `json:"uid,omitempty"`
 	Member  fleet.MemberID   `json:"member,omitempty"`
 	Running bool             `json:"running,omitempty"`
-	// Serving is set if the member answers its agent, is a voter, has a leader and its gate is open.
+	// Serving is set if the member answers its agent, is a voter, and has a leader and a lease. Its
+	// gate is then open, unless it is Barred.
 	Serving bool         `json:"serving,omitempty"`
+	Barred  bool         `json:"barred,omitempty"`
 	Leads   bool         `json:"leads,omitempty"`
 	Sealed  bool         `json:"sealed,omitempty"`
 	NoSpace bool         `json:"noSpace,omitempty"`
@@ -186,6 +188,8 @@ type LeaseGrant struct {
 	Duration time.Duration `json:"duration"`
 	// Covers has the members whose generation is open, and that are still on record.
 	Covers []fleet.Identity `json:"covers"`
+	// Rulings has those of theirs that are not zero.
+	Rulings map[fleet.VolumeID]fleet.Ruling `json:"rulings,omitempty"`
 	// Agents has, for each of their clusters, the addresses of the agents to share floors with.
 	Agents map[fleet.ClusterUID][]string `json:"agents,omitempty"`
 }

@@ -24,7 +24,7 @@ func (h *VolumeHint) pack(p *packer) {
 	packNumber(p, &h.Latency)
 	packNumber(p, &h.Tuning.QuotaBytes)
 	packNumber(p, &h.Tuning.Compaction)
-	flags := []*bool{&h.Running, &h.Serving, &h.Leads, &h.Sealed, &h.NoSpace, &h.Lagging}
+	flags := []*bool{&h.Running, &h.Serving, &h.Leads, &h.Sealed, &h.NoSpace, &h.Lagging, &h.Barred}
 	var bits uint64
 	for i, flag := range flags {
 		if *flag {

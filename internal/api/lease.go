@@ -53,6 +53,8 @@ type Lease struct {
 	// Until is when the agent asked the operator, plus Duration.
 	Until    Uptime        `json:"until"`
 	Duration time.Duration `json:"duration"`
+	// Ruling comes with every lease, so that none opens a gate that should be barred.
+	Ruling fleet.Ruling `json:"ruling,omitempty"`
 }
 
 // Serving reports whether the member with this ID is a voter with a leader and a lease.

@@ -16,8 +16,13 @@ var (
 	Propose = rpc.New[ProposeRequest, rpc.None]("member/propose", pki.Operator)
 	// HandOver asks the leader to pass leadership on.
 	HandOver = rpc.New[HandOverRequest, rpc.None]("member/hand-over", pki.Operator)
-	// Bar shuts the member's gate for as long as its process lives. It goes on voting.
-	Bar = rpc.New[fleet.Identity, rpc.None]("member/bar", pki.Operator)
+	// Rule bars the member's gate, or lifts the bar. A barred member goes on voting, and is still
+	// barred after a restart.
+	Rule = rpc.New[RuleRequest, rpc.None]("member/rule", pki.Operator)
+	// ListKeys streams a barred member's current keys in order, for Open and a json.Decoder.
+	ListKeys = rpc.New[fleet.Identity, KeySum]("member/keys", pki.Admin)
+	// ShowKey reads one key of a barred member. The reply is nil if it has none such.
+	ShowKey = rpc.New[KeyRequest, *KeyValue]("member/key", pki.Admin)
 	// Hash hashes the keys at a revision; at the current one if that is zero.
 	Hash = rpc.New[HashRequest, HashReply]("member/hash", pki.Operator, pki.Admin)
 	// Ready is the load balancer's probe.
@@ -58,8 +63,35 @@ type MemberState struct {
 	Laggards []fleet.MemberID `json:"laggards,omitempty"`
 	// Lagging is set if there are any, or if the member has for as long applied nothing that it could.
 	Lagging bool `json:"lagging,omitempty"`
-	// Barred is set once its gate is shut for good.
-	Barred bool `json:"barred,omitempty"`
+	// Ruling is the latest that it has heard. It is known before etcd boots.
+	Ruling fleet.Ruling `json:"ruling,omitempty"`
+}
+
+// RuleRequest gives a member a ruling.
+type RuleRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	Ruling   fleet.Ruling   `json:"ruling"`
+}
+
+// KeySum is a key, and a checksum of all that is stored with it.
+type KeySum struct {
+	Key []byte `json:"key"`
+	Sum uint32 `json:"sum"`
+}
+
+// KeyRequest names a member and a key.
+type KeyRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	Key      []byte         `json:"key"`
+}
+
+// KeyValue is what a member holds under a key.
+type KeyValue struct {
+	Value    []byte         `json:"value"`
+	Created  fleet.Revision `json:"created"`
+	Modified fleet.Revision `json:"modified"`
+	Version  int64          `json:"version"`
+	Lease    int64          `json:"lease,omitempty"`
 }
 
 // ProposeRequest is refused with NotLeader, Mismatch (the membership is not Proposal.From), Busy

@@ -30,7 +30,7 @@ type Status struct {
 	Blocked []BlockedGroup `json:"blocked,omitempty"`
 	// Unblockers are the places whose volumes would unblock the most clusters, the best first.
 	Unblockers []Unblocker `json:"unblockers,omitempty"`
-	// Disputed are the clusters whose copies differ with no majority. They need a person.
+	// Disputed are the clusters whose copies differ, so that none may answer.
 	Disputed []fleet.ClusterName `json:"disputed,omitempty"`
 	// NoSpace are those that refuse puts because they are over their quota. They count as writable.
 	NoSpace []fleet.ClusterName `json:"noSpace,omitempty"`
@@ -53,6 +53,7 @@ type Counts struct {
 	Degraded   int `json:"degraded"`
 	Recovering int `json:"recovering"`
 	Blocked    int `json:"blocked"`
+	Disputed   int `json:"disputed"`
 	Creating   int `json:"creating"`
 	Unknown    int `json:"unknown"`
 }
@@ -65,14 +66,14 @@ func Count(clusters []Summary) Counts {
 	}
 	n := Counts{
 		Clusters: len(clusters), Writable: by[Healthy] + by[Degraded], Healthy: by[Healthy], Degraded: by[Degraded],
-		Recovering: by[Recovering], Blocked: by[Blocked], Creating: by[Creating],
+		Recovering: by[Recovering], Blocked: by[Blocked], Disputed: by[Disputed], Creating: by[Creating],
 	}
 	n.Unknown = n.Clusters - n.Writable - n.Down() - n.Creating
 	return n
 }
 
-// Down counts the clusters that are known to have lost quorum.
-func (n Counts) Down() int { return n.Recovering + n.Blocked }
+// Down counts the clusters that are known to answer no client.
+func (n Counts) Down() int { return n.Recovering + n.Blocked + n.Disputed }
 
 // Sample is the counts at one time.
 type Sample struct {

@@ -16,7 +16,8 @@ const (
 	Degraded   State = "Degraded" // writable, and short of voters
 	Recovering State = "Recovering"
 	Blocked    State = "Blocked"
-	Unknown    State = "Unknown" // no recent word of it
+	Disputed   State = "Disputed" // its copies differ, and none may answer
+	Unknown    State = "Unknown"  // no recent word of it
 )
 
 // Summary is one row of `requorum list`.

@@ -103,8 +103,14 @@ func (g *globals) showConclusion(w io.Writer, a api.Assessment) {
 	if p := a.Record.Pause; p.Active(time.Now()) {
 		fmt.Fprintf(w, "The pause ends at %s, or with: %s\n", timestamp(p.Until), g.command("resume %s", a.Summary.Name))
 	}
+	if a.Record.Dispute != "" && a.Block != nil {
+		fmt.Fprintf(w, "Besides, %s. An override may keep a wrong one.\n", oneLine(a.Record.Dispute))
+	}
 	if a.Record.Dispute != "" {
-		fmt.Fprintf(w, "Find the wrong copy by reading each member's own address, and then: %s\n", g.command("replace VOLUME --wrong-data --reason 'WHY'"))
+		fmt.Fprintf(w, "To see how the copies differ: %s\nThen name a wrong one, and the others answer again: %s\n",
+			g.command("diff %s", a.Summary.Name), g.command("replace VOLUME --wrong-data --reason 'WHY'"))
+	} else if lost := a.Record.Stranded(); len(lost) > 0 && a.Summary.State == api.Disputed {
+		fmt.Fprintf(w, "To give it up, and go on with the keys that were called wrong: %s\n", g.command("replace %s --wrong-data --reason 'WHY'", lost[0]))
 	}
 	if o := a.Record.Override; o != nil {
 		fmt.Fprintf(w, "%s gave an override at %s, which is being carried out: %s\n", oneLine(o.By), timestamp(o.At), oneLine(o.Reason))

@@ -16,7 +16,7 @@ import (
 func init() { register(listCommand) }
 
 var stateNames = []string{
-	string(api.Creating), string(api.Healthy), string(api.Degraded), string(api.Recovering), string(api.Blocked), string(api.Unknown),
+	string(api.Creating), string(api.Healthy), string(api.Degraded), string(api.Recovering), string(api.Blocked), string(api.Disputed), string(api.Unknown),
 }
 
 func listCommand(g *globals) *cobra.Command {

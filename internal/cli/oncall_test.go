@@ -258,6 +258,23 @@ func TestUsageMistakesExitTwo(t *testing.T) {
 	require.Contains(t, o.run(0, "--version"), "etcd 3.7")
 }
 
+func TestADisputeIsSettledOnlyForACopyThatWasSeen(t *testing.T) {
+	o, look := newOnCall(t), admintest.Healthy("split", "z1r0m0", "z2r0m0")
+	r := &look.Record
+	look.Summary.State, r.Dispute, r.Retired = api.Disputed, "its copies differ", []fleet.Retired{{Volume: "split.3", Side: 3}}
+	r.Members[0].Side, r.Members[1].Side, r.Members[1].Doubted = 1, 2, true
+	o.Add(look)
+	require.Regexp(t, `Disputed +1`, o.run(0, "status"))
+	require.Contains(t, o.run(0, "list", "--state", "disputed"), "split")
+	require.Contains(t, o.run(3, "diff", "billing"), "not in dispute")
+	require.Contains(t, o.run(3, "replace", "split.2", "--reason", "its disk is slow"), "may be the right one")
+	require.Contains(t, o.run(3, "replace", "split.1", "--wrong-data", "--reason", "a hunch"), "may have been overwritten")
+	o.run(0, "replace", "split.2", "--wrong-data", "--reason", "it lacks a key")
+	require.NotEmpty(t, o.Record("split").Dispute)
+	o.run(0, "replace", "split.3", "--wrong-data", "--reason", "it is destroyed")
+	require.Empty(t, o.Record("split").Dispute)
+}
+
 func TestADisputeIsSettledAgainstOneCopyAndNeverAll(t *testing.T) {
 	o, look := newOnCall(t), admintest.Healthy("split", "z1r0m0", "z2r0m0")
 	look.Record.Dispute = "its copies differ"

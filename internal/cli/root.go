@@ -48,7 +48,7 @@ var sections = []struct {
 }{
 	{"Start here:", []string{"demo", "up", "down", "env"}},
 	{"See what is happening:", []string{"status", "list", "explain", "plan", "console", "whatif"}},
-	{"Act in an incident:", []string{"override", "prioritize", "pause", "resume", "ledger"}},
+	{"Act in an incident:", []string{"override", "diff", "prioritize", "pause", "resume", "ledger"}},
 	{"Check afterwards:", []string{"verify", "report", "audit", "overrides", "salvage"}},
 	{"Change the fleet:", []string{"apply", "import", "delete", "replace", "drain", "undrain", "credentials"}},
 	{"Any stopped etcd, with no fleet:", []string{"inspect", "rescue", "unseal"}},

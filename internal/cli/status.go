@@ -85,7 +85,7 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 		fmt.Fprintf(w, "PAUSED %s\nNothing is recovered until then, or: %s\n", oneLine(describePause(*s.Pause)), g.command("resume --fleet"))
 	}
 	if len(s.Disputed) > 0 {
-		fmt.Fprintf(w, "COPIES DIFFER, with no majority, in %s. Next: %s\n", firstFew(s.Disputed, namesShown), g.command("explain %s", s.Disputed[0]))
+		fmt.Fprintf(w, "COPIES DIFFER, with no majority, in %s. No client is answered there. Next: %s\n", firstFew(s.Disputed, namesShown), g.command("explain %s", s.Disputed[0]))
 	}
 	if len(s.NoSpace) > 0 {
 		fmt.Fprintf(w, "OVER QUOTA, and refusing puts: %s. Next: %s\n", firstFew(s.NoSpace, namesShown), g.command("explain %s", s.NoSpace[0]))
@@ -144,6 +144,9 @@ func showCounts(w io.Writer, n api.Counts) {
 	row("  short of voters", n.Degraded, "")
 	row("Recovering", n.Recovering, "")
 	row("Blocked", n.Blocked, "")
+	if n.Disputed > 0 {
+		row("Disputed", n.Disputed, "")
+	}
 	if n.Creating > 0 {
 		row("Creating", n.Creating, "")
 	}

@@ -65,8 +65,11 @@ type Cluster struct {
 	DownSince time.Time `json:"downSince,omitzero"`
 	// Verified are the members whose hashes were last found equal.
 	Verified []MemberID `json:"verified,omitempty"`
-	// Dispute is set while the copies differ and no majority agrees. It needs a person.
+	// Dispute is set while the copies differ and no majority agrees. No member answers clients, and
+	// it needs a person.
 	Dispute string `json:"dispute,omitempty"`
+	// Rulings grows with each change in who may answer, so that members can put those in order.
+	Rulings uint64 `json:"rulings,omitempty"`
 	// Unproved is set by a rebuild of the ledger while the cluster's volumes don't prove its state.
 	// The rest of the record may then be old, and no step is taken on it.
 	Unproved *Block `json:"unproved,omitempty"`
@@ -113,6 +116,8 @@ type Member struct {
 	Copied bool `json:"copied,omitempty"`
 	// Side is, during a dispute, the same number for all whose keys are the same. Zero is unknown.
 	Side int `json:"side,omitempty"`
+	// Doubted is set while its keys may have come from a wrong copy. It is barred until a comparison.
+	Doubted bool `json:"doubted,omitempty"`
 	// CutOff is the last time that a leader was moved for its sake.
 	CutOff CutOff `json:"cutOff,omitzero"`
 	// Evict asks for the member to be replaced.
@@ -142,6 +147,8 @@ type Retired struct {
 	Why    string   `json:"why"`
 	// Keep is set for a volume that an override gave up on. It may hold the lost writes.
 	Keep bool `json:"keep,omitempty"`
+	// Side is the member's, until the dispute ends.
+	Side int `json:"side,omitempty"`
 }
 
 // Pause is a person's order to leave a cluster, or the fleet, alone.

@@ -24,7 +24,9 @@ func (m *member) controlCalls() http.Handler {
 	api.PushLease.Handle(mux, m.takeLease)
 	api.Propose.Handle(mux, m.propose)
 	api.HandOver.Handle(mux, m.handOver)
-	api.Bar.Handle(mux, m.bar)
+	api.Rule.Handle(mux, m.rule)
+	api.ListKeys.HandleStream(mux, m.listKeys)
+	api.ShowKey.Handle(mux, m.showKey)
 	api.Hash.Handle(mux, m.hash)
 	api.Ready.Handle(mux, m.ready)
 	api.SnapshotMember.HandleStream(mux, m.snapshot)
@@ -34,7 +36,7 @@ func (m *member) controlCalls() http.Handler {
 // state never waits for the database, nor for more than a moment for the disk.
 func (m *member) state() api.MemberState {
 	if !m.isBooted() {
-		return api.MemberState{}
+		return api.MemberState{Ruling: m.gate.Ruling()}
 	}
 	now := m.standing()
 	s := api.MemberState{
@@ -42,7 +44,7 @@ func (m *member) state() api.MemberState {
 		Commit: fleet.Index(m.node.CommittedIndex()), Applied: fleet.Index(m.node.AppliedIndex()),
 	}
 	s.NoSpace = slices.ContainsFunc(m.node.Alarms(), func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_NOSPACE })
-	s.Barred = m.gate.Barred()
+	s.Ruling = m.gate.Ruling()
 	m.disk.describe(m.node, &s)
 	m.pulse.describe(&s)
 	return s
@@ -96,11 +98,12 @@ func (m *member) ready(ctx context.Context, req api.ReadyRequest) (bool, error) 
 	return m.gate.Await(ctx, req.Wait) == nil, nil
 }
 
-func (m *member) bar(_ context.Context, id fleet.Identity) (none rpc.None, err error) {
-	if err = m.expect(id); err == nil {
-		m.gate.Bar()
+func (m *member) rule(_ context.Context, req api.RuleRequest) (none rpc.None, _ error) {
+	if err := m.expect(req.Identity); err != nil {
+		return none, err
 	}
-	return none, err
+	m.gate.Rule(req.Ruling)
+	return none, m.notes.markRuling(req.Ruling)
 }
 
 func (m *member) hash(ctx context.Context, req api.HashRequest) (api.HashReply, error) {

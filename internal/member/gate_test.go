@@ -442,7 +442,7 @@ func TestABarredMemberVotesAndAnswersNoClient(t *testing.T) {
 	barred, ctx := members[1], c.context()
 	client := barred.client()
 	c.put(client, "before", "yes")
-	require.NoError(t, errOf(api.Bar.Call(ctx, c.operator, barred.Address.Control, barred.Identity)))
+	require.NoError(t, errOf(api.Rule.Call(ctx, c.operator, barred.Address.Control, api.RuleRequest{Identity: barred.Identity, Ruling: 1})))
 	c.put(members[0].client(), "after", "yes")
 	require.ErrorContains(t, errOf(pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("before")})), "keys differ")
 }

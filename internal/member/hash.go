@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -26,7 +27,10 @@ func (n *node) hash(ctx context.Context, at fleet.Revision) (api.HashReply, erro
 	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	var err error
 	if compacted > 0 {
-		err = n.writeKeys(ctx, sum, compacted)
+		err = n.eachKey(ctx, compacted, func(_ *mvccpb.KeyValue, encoded []byte) error {
+			_, err := sum.Write(encoded)
+			return err
+		})
 	}
 	for from := max(compacted, 0) + 1; from <= revision && err == nil; from += hashPage {
 		n.writeChanges(sum, from, min(from+hashPage, revision+1))
@@ -39,8 +43,8 @@ func (n *node) hash(ctx context.Context, at fleet.Revision) (api.HashReply, erro
 	return api.HashReply{Hash: sum.Sum32(), Revision: fleet.Revision(revision), Compacted: fleet.Revision(compacted)}, err
 }
 
-// writeKeys goes by the index, since members are not equally far in deleting what was compacted.
-func (n *node) writeKeys(ctx context.Context, sum io.Writer, revision int64) error {
+// eachKey goes by the index, since members are not equally far in deleting what was compacted.
+func (n *node) eachKey(ctx context.Context, revision int64, visit func(kv *mvccpb.KeyValue, encoded []byte) error) error {
 	var encoded []byte
 	for from := []byte{}; ; {
 		page, err := n.KV().Range(ctx, from, []byte{}, mvcc.RangeOptions{Rev: revision, Limit: hashPage})
@@ -51,8 +55,10 @@ func (n *node) writeKeys(ctx context.Context, sum io.Writer, revision int64) err
 			if encoded, err = (proto.MarshalOptions{Deterministic: true}).MarshalAppend(encoded[:0], kv); err != nil {
 				return err
 			}
-			_, _ = sum.Write(encoded) // never fails
-			from = append(kv.Key, 0)  //nolint:gocritic // the key is this page's own copy
+			if err := visit(kv, encoded); err != nil {
+				return err
+			}
+			from = append(kv.Key, 0) //nolint:gocritic // the key is this page's own copy
 		}
 	}
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -25,7 +26,13 @@ const (
 
 // challenge is answered after a fresh synced write to an unsealed volume. The reply is how long a
 // lease lasts, or zero if the voter does not know that its generation has opened.
-var challenge = rpc.New[peerRef, time.Duration]("peer/challenge", pki.Member)
+var challenge = rpc.New[challengeRequest, time.Duration]("peer/challenge", pki.Member)
+
+// challengeRequest has the challenger's ruling. One that has missed a later one may be meant to be barred.
+type challengeRequest struct {
+	peerRef
+	Ruling fleet.Ruling `json:"ruling,omitempty"`
+}
 
 func (m *member) takeLease(_ context.Context, l api.Lease) (none rpc.None, err error) {
 	if err := m.expect(l.Identity); err != nil {
@@ -34,8 +41,9 @@ func (m *member) takeLease(_ context.Context, l api.Lease) (none rpc.None, err e
 	if l.Duration <= 0 || l.Until > api.Now().Add(l.Duration) {
 		return none, fleet.Refuse(fleet.Invalid, "a lease of %s can't end %s from now", l.Duration, l.Until.Sub(api.Now()))
 	}
+	m.gate.Rule(l.Ruling) // first, or the lease would open the gate
 	m.gate.Extend(l.Until)
-	return none, m.notes.markOpened(l.Duration)
+	return none, errors.Join(m.notes.markRuling(l.Ruling), m.notes.markOpened(l.Duration))
 }
 
 // renewLease keeps a whole cluster serving with no operator (rule 11).
@@ -69,7 +77,7 @@ func (m *member) challengeVoters(ctx context.Context) error {
 	var all errgroup.Group
 	for i, voter := range voters {
 		all.Go(func() (err error) {
-			ref := peerRef{m.Identity.UID, voter.ID}
+			ref := challengeRequest{peerRef{m.Identity.UID, voter.ID}, m.gate.Ruling()}
 			if voter.ID == m.Identity.Member {
 				leases[i], err = m.answerChallenge(ctx, ref)
 			} else {
@@ -90,9 +98,12 @@ func (m *member) challengeVoters(ctx context.Context) error {
 	return m.notes.markOpened(lease)
 }
 
-func (m *member) answerChallenge(_ context.Context, ref peerRef) (time.Duration, error) {
-	if err := m.expectPeer(ref); err != nil {
+func (m *member) answerChallenge(_ context.Context, req challengeRequest) (time.Duration, error) {
+	if err := m.expectPeer(req.peerRef); err != nil {
 		return 0, err
+	}
+	if req.Ruling.Round() < m.gate.Ruling().Round() {
+		return 0, fleet.Refuse(fleet.Behind, "the challenger has yet to hear whether it is barred")
 	}
 	if err := m.lock.Prove(m.Identity); err != nil {
 		return 0, err

@@ -54,6 +54,7 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	m.gate = gate.New(m.node, settled)
+	m.gate.Rule(m.notes.ruling)
 	control, err1 := net.Listen("tcp", c.Address.Control)
 	clients, err2 := net.Listen("tcp", c.Address.Client)
 	peers, err3 := rpc.ListenForRaft(ctx, c.Address.Peer, rpc.RaftTimeout)

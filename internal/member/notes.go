@@ -24,12 +24,15 @@ type notes struct {
 	// opened is how long a lease lasts, and zero until the generation is known to have opened.
 	opened  atomic.Int64
 	writing sync.Mutex
+	// ruling is the latest that it has heard. Once calls are served, it is guarded by writing.
+	ruling fleet.Ruling
 }
 
 type storedNotes struct {
 	Version  int            `json:"version"`
 	Identity fleet.Identity `json:"identity"`
 	Lease    time.Duration  `json:"lease,omitempty"`
+	Ruling   fleet.Ruling   `json:"ruling,omitempty"`
 }
 
 func readNotes(dir string, id fleet.Identity) (*notes, error) {
@@ -47,7 +50,7 @@ func readNotes(dir string, id fleet.Identity) (*notes, error) {
 	case err != nil:
 		n.ranBefore = true // with no lease: the careful reading of both
 	case stored.Identity == id:
-		n.ranBefore = true
+		n.ranBefore, n.ruling = true, stored.Ruling
 		n.opened.Store(int64(stored.Lease))
 	}
 	return n, nil
@@ -70,10 +73,20 @@ func (n *notes) markOpened(lease time.Duration) error {
 	return n.write(lease)
 }
 
+func (n *notes) markRuling(ruling fleet.Ruling) error {
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	if ruling <= n.ruling {
+		return nil
+	}
+	n.ruling = ruling
+	return n.write(n.lease())
+}
+
 func (n *notes) write(lease time.Duration) error {
 	// What the member knows is true whether or not the disk has room for it.
 	n.opened.Store(int64(lease))
-	text, err := json.Marshal(storedNotes{notesVersion, n.identity, lease})
+	text, err := json.Marshal(storedNotes{notesVersion, n.identity, lease, n.ruling})
 	if err != nil {
 		return err
 	}

@@ -119,8 +119,8 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 		w.mu.Unlock()
 	case s.Restart != nil:
 		_, err = ask(ctx, commandTimeout, api.Restart, o.Agents, agent, *s.Restart)
-	case s.Bar != nil:
-		_, err = ask(ctx, commandTimeout, api.Bar, o.Members, member, *s.Bar)
+	case s.Rule != nil:
+		_, err = ask(ctx, commandTimeout, api.Rule, o.Members, member, *s.Rule)
 	case s.Renew:
 		_, err = ask(ctx, commandTimeout, api.RenewNow, o.Agents, agent, rpc.None{})
 	case s.Propose != nil:

@@ -28,7 +28,7 @@ func Assess(o Observation, memory Memory) api.Assessment {
 		line := api.VolumeLine{
 			Volume: m.Volume, Member: m.ID, Role: m.Role, Machine: s.Where.Machine,
 			Sealed:  s.Agent != nil && s.Agent.SealedThrough >= o.Cluster.Generation,
-			Problem: cmp.Or(d.Problems[m.Volume], weighed.Problems[m.Volume], absence(s)),
+			Problem: cmp.Or(d.Problems[m.Volume], weighed.Problems[m.Volume], absence(s), doubt(o.Cluster, m)),
 		}
 		if t := s.testimony(); t != nil && t.Disk != nil && weighed.Problems != nil {
 			line.Last, line.Commit = t.Disk.Log.Last, t.Disk.Commit.Index
@@ -46,6 +46,17 @@ func Assess(o Observation, memory Memory) api.Assessment {
 		a.GuaranteedIndex, a.GuaranteedRevision = a.Block.Guaranteed.Index, a.Block.GuaranteedRevision
 	}
 	return a
+}
+
+// doubt says why a member whose keys may be right is barred.
+func doubt(c fleet.Cluster, m fleet.Member) *fleet.Refusal {
+	switch {
+	case m.Unsound() || !c.Ruling(m).Bars():
+		return nil
+	case m.Side != 0 && !m.Doubted:
+		return fleet.Refuse(fleet.Unchecked, "barred, as side %d of the dispute", m.Side)
+	}
+	return fleet.Refuse(fleet.Unchecked, "barred until its keys are compared")
 }
 
 // absence says why a member that has no other problem does not answer.

@@ -37,17 +37,19 @@ func (p *planner) compare() {
 // side is the voters whose keys are the same.
 type side []fleet.Member
 
-// originals counts those that did not just get their keys from another.
-func (s side) originals() int {
-	return len(slices.DeleteFunc(slices.Clone(s), func(m fleet.Member) bool { return m.Copied }))
+func (s side) volumes() (all []fleet.VolumeID) {
+	for _, m := range s {
+		all = append(all, m.Volume)
+	}
+	return all
 }
 
-func (s side) String() string {
-	var names []string
-	for _, m := range s {
-		names = append(names, string(m.Volume))
+func names(volumes []fleet.VolumeID) string {
+	var all []string
+	for _, v := range volumes {
+		all = append(all, string(v))
 	}
-	return strings.Join(names, " and ")
+	return strings.Join(all, " and ")
 }
 
 // sides sorts the voters by their hashes. There are none if those can't be compared.
@@ -69,74 +71,114 @@ func (p *planner) sides(found Comparison) (sides []side, at api.HashReply) {
 	return sides, at
 }
 
-// judgeCopies takes out of service the members whose keys differ from a majority's. A wrong leader
-// and its fresh copy are a majority of three, so the majority must also have the most originals.
+// judgeCopies takes out of service the members whose keys differ from a majority's. With no such
+// majority it takes out all of them, since any could be the wrong one.
 func (p *planner) judgeCopies(found Comparison) {
 	sides, at := p.sides(found)
 	if compared := slices.Concat(sides...); len(compared) < fewestCopies {
 		return
-	} else if len(sides) == 1 {
+	} else if len(sides) == 1 && p.next.Dispute == "" {
 		p.verify(compared)
 		return
 	}
-	var names []string
-	for i := range p.next.Members {
-		p.next.Members[i].Side = 0
+	if p.next.Verified = nil; p.next.Dispute == "" {
+		p.next.Rulings++
 	}
-	for i, s := range sides {
-		names = append(names, s.String())
-		for _, m := range s {
-			p.next.Member(m.Volume).Side = i + 1
+	placed := p.number(sides)
+	var all []string
+	for _, s := range p.next.Sides() {
+		all = append(all, names(s))
+	}
+	p.next.Dispute = fmt.Sprintf("its copies differ (%s), and no majority of independent ones agrees", strings.Join(all, " against "))
+	if i := slices.IndexFunc(sides, p.merged); i >= 0 {
+		p.next.Dispute += fmt.Sprintf("; but %s now have the same keys, so one side may have been overwritten by the other", names(sides[i].volumes()))
+	}
+	if i := slices.IndexFunc(sides, p.prevails); placed && i >= 0 {
+		for _, other := range p.next.Sides() {
+			if !slices.Contains(other, sides[i][0].Volume) {
+				p.next.Condemn(other[0], fmt.Sprintf("its keys differ from a majority's at revision %d", at.Revision))
+			}
+		}
+		if p.next.Dispute != "" { // the other sides were condemned already
+			p.next.EndDispute()
 		}
 	}
-	p.next.Verified = nil
-	p.next.Dispute = fmt.Sprintf("its copies differ at revision %d (%s), and no majority of independent ones agrees", at.Revision, strings.Join(names, " against "))
-	voters := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && !m.Unsound() })
-	i := slices.IndexFunc(sides, func(s side) bool { return len(s) >= fleet.Majority(len(voters)) })
-	if i < 0 {
-		return
-	}
-	if others := slices.Concat(slices.Delete(slices.Clone(sides), i, i+1)...); sides[i].originals() > others.originals() {
-		for _, m := range others {
-			p.next.Condemn(m.Volume, fmt.Sprintf("its keys differ from a majority's at revision %d", at.Revision))
-		}
-		p.next.Dispute = ""
-	}
+	p.reprieve()
 }
 
-// verify records that some voters agree. That ends a dispute only if every side has been heard.
+// number records each member's side, and reports whether all have one. A side outlasts its members'
+// absence. Two that come to agree stay apart, because Raft may have overwritten the right one with
+// a snapshot of the wrong one. So none is added while it could be the same as one that is away.
+func (p *planner) number(sides []side) (placed bool) {
+	last, heard, away := 0, slices.Concat(sides...), false
+	for _, m := range p.next.Members {
+		last = max(last, m.Side)
+		away = away || m.Side != 0 && !m.Unsound() && !slices.ContainsFunc(heard, func(other fleet.Member) bool { return other.Side == m.Side })
+	}
+	for _, r := range p.next.Retired {
+		last = max(last, r.Side)
+	}
+	placed, taken := true, map[int]bool{0: true}
+	for _, s := range sides {
+		number := 0
+		if i := slices.IndexFunc(s, func(m fleet.Member) bool { return !taken[m.Side] }); i >= 0 {
+			number = s[i].Side
+		} else if !away {
+			last++
+			number = last
+		}
+		for _, m := range s {
+			kept := p.next.Member(m.Volume)
+			if kept.Doubted = false; taken[m.Side] {
+				kept.Side = number
+			}
+		}
+		for _, m := range s {
+			taken[m.Side] = true
+		}
+		placed = placed && number != 0
+	}
+	return placed
+}
+
+// prevails reports whether voters that agree outvote all the other sides, heard or not. A wrong
+// leader and its fresh copy are a majority of three, so they must also have the most originals.
+func (p *planner) prevails(agreeing side) bool {
+	voters := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && !m.Unsound() })
+	own, lead := p.next.SideOf(agreeing[0].Volume), 0
+	for _, v := range slices.Concat(p.next.Sides()...) {
+		switch m := p.next.Member(v); {
+		case m != nil && m.Copied:
+		case !slices.Contains(own, v):
+			lead--
+		case m != nil:
+			lead++
+		}
+	}
+	return len(agreeing) >= fleet.Majority(len(voters)) && lead > 0 && !p.merged(agreeing)
+}
+
+// merged reports whether voters that agree were once found to differ.
+func (p *planner) merged(agreeing side) bool {
+	first := p.next.Member(agreeing[0].Volume).Side
+	return slices.ContainsFunc(agreeing, func(m fleet.Member) bool { return p.next.Member(m.Volume).Side != first })
+}
+
+// verify records that some voters agree. The doubted are cleared by one that is not, or by all.
 func (p *planner) verify(agreeing side) {
 	unheard := p.members(func(m fleet.Member) bool {
 		return m.Role == fleet.Voter && !m.Unsound() && !slices.Contains(agreeing, m)
 	})
-	if len(unheard) > 0 && p.next.Dispute != "" {
-		return
-	}
-	p.next.Verified, p.next.Dispute = nil, ""
+	cleared := len(unheard) == 0 || slices.ContainsFunc(agreeing, func(m fleet.Member) bool { return !m.Doubted })
+	p.next.Verified = nil
 	for _, m := range agreeing {
-		p.next.Verified = append(p.next.Verified, m.ID)
 		kept := p.next.Member(m.Volume)
-		kept.Copied, kept.Side = m.Copied && len(unheard) > 0, 0
+		if kept.Copied, kept.Side = m.Copied && len(unheard) > 0, 0; m.Doubted && cleared {
+			kept.Doubted = false
+			p.next.Rulings++
+		}
+		if !kept.Doubted {
+			p.next.Verified = append(p.next.Verified, m.ID)
+		}
 	}
-}
-
-// withdraw keeps a member whose keys are wrong from answering anyone. It is stopped if the sound
-// voters are a quorum, and otherwise goes on voting behind a barred gate.
-func (p *planner) withdraw(m fleet.Member, quorum api.MemberState) {
-	s := p.Volumes[m.Volume]
-	if s.Member != nil && !s.Member.Barred {
-		p.do(m.Volume, admission.NoSpare, Step{Bar: new(p.Cluster.Identity(m))})
-	}
-	sound := p.members(func(other fleet.Member) bool { return p.serving(other) && !other.Unsound() })
-	// A leader gets a moment to hand over, which spares the tenant an election.
-	leaving := m.ID == quorum.Leader && !p.lasted("leads", m.Volume, true, deposeGrace)
-	if s.atHand() && s.Agent.Running && !leaving && len(sound) >= fleet.Majority(len(quorum.Membership.Voters())) {
-		p.testify(m.Volume, p.Cluster.Generation, admission.NoSpare)
-	}
-}
-
-// spreadsWrongKeys reports whether the leader's keys are wrong, and a sound voter could lead instead.
-func (p *planner) spreadsWrongKeys(quorum api.MemberState) bool {
-	return slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool { return m.ID == quorum.Leader && m.Unsound() }) &&
-		slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool { return p.serving(m) && !m.Unsound() })
 }

@@ -183,6 +183,9 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 			kept.Evict = nil // it is sound and at hand, and the cluster needs it now; it can move later
 		}
 	}
+	if origin.Backup != nil && next.Dispute != "" {
+		next.EndDispute() // none of the copies that differed is used
+	}
 	if old.Opened == 0 {
 		p.recruitFirst()
 	} else if origin.Source == "" {

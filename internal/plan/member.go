@@ -148,7 +148,7 @@ func (p *planner) diskDefect(m fleet.Member, s Seen) *fleet.Refusal {
 		return nil
 	case !rewritable || held.Generation() >= p.Cluster.Generation:
 		return fleet.Refuse(fleet.RolledBack, "it holds member %v, not %v", held.Member, m.ID)
-	case p.Policy.Cold && m.Role == fleet.Joining:
+	case p.Policy.Cold && m.Role == fleet.Joining && p.Cluster.Dispute == "":
 		return fleet.Refuse(fleet.Foreign, "warm rejoin is turned off")
 	}
 	return nil

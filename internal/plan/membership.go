@@ -107,6 +107,10 @@ func (p *planner) wantedChange(quorum api.MemberState) *fleet.Proposal {
 	if s := p.Volumes[learner.Volume]; !s.booted() || s.Member.Applied+catchUpSlack < quorum.Commit {
 		return nil
 	}
+	// Under a wrong leader, a doubted learner may be its copy, and must not take a sound voter's place.
+	if p.awaitsBar(*learner) || learner.Doubted && p.Cluster.Phase == fleet.Open && p.spreadsWrongKeys(quorum) {
+		return nil
+	}
 	change := fleet.Change{Kind: fleet.Promote, Member: learner.ID}
 	// A voter that is down goes first, or it would raise the quorum without helping to reach it.
 	voters := len(quorum.Membership.Voters())
@@ -136,14 +140,14 @@ func (p *planner) freeURL(quorum api.MemberState, s Seen) bool {
 	return !slices.ContainsFunc(quorum.Membership, func(peer fleet.Peer) bool { return slices.Contains(peer.URLs, s.Agent.Address.PeerURL()) })
 }
 
-// leaver picks an evicted voter that the cluster can lose now: one that is down, if there is any.
+// leaver picks an evicted voter that the cluster can lose now: one that is down, or else one that is wrong.
 func (p *planner) leaver(quorum api.MemberState) *fleet.Member {
 	leavers := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && m.Evict != nil })
 	if i := slices.IndexFunc(leavers, func(m fleet.Member) bool { return !p.serving(m) }); i >= 0 {
 		return &leavers[i]
 	}
 	if len(leavers) > 0 && len(p.members(p.serving)) == len(quorum.Membership.Voters()) {
-		return &leavers[0]
+		return &leavers[max(0, slices.IndexFunc(leavers, fleet.Member.Unsound))]
 	}
 	return nil
 }
@@ -168,7 +172,7 @@ func (p *planner) nextLearner(quorum api.MemberState) *fleet.Proposal {
 	}
 	m := p.next.Member(ready[max(i, 0)].Volume)
 	p.note(m)
-	m.Copied = m.Copied || m.Former == 0
+	m.Copied, m.Doubted = m.Copied || m.Former == 0, m.Doubted || m.Former == 0 && p.mayCopyWrongKeys()
 	return &fleet.Proposal{Change: fleet.Change{Kind: fleet.AddLearner, Member: m.ID, URLs: []string{m.Address.PeerURL()}}}
 }
 

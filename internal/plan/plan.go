@@ -32,6 +32,8 @@ func Next(o Observation, memory Memory) Decision {
 		out: Decision{Memory: Memory{}, Verdict: Recover, Problems: map[fleet.VolumeID]*fleet.Refusal{}},
 	}
 	quorum := p.quorum()
+	p.recallRulings()
+	p.doubtAbsentees(quorum != nil)
 	switch {
 	case o.Cluster.Deleting:
 		p.deleteCluster()
@@ -49,6 +51,7 @@ func Next(o Observation, memory Memory) Decision {
 		p.withQuorum(*quorum)
 	}
 	p.sealRetired()
+	p.rule()
 	p.next.Blocked = p.out.Block
 	// The time rides on a write that is made anyway, so that it outlives this operator.
 	if since, down := p.out.Memory[Condition{Name: "down"}]; down && p.next.DownSince.IsZero() && (p.next.Blocked != nil || p.next.Phase != fleet.Open) {
@@ -110,7 +113,7 @@ func (p *planner) recruit(want string) *fleet.Member {
 func (p *planner) retire(m fleet.Member, why string, keep bool) {
 	p.next.Members = slices.DeleteFunc(p.next.Members, func(other fleet.Member) bool { return other.Volume == m.Volume })
 	p.next.Verified = nil // its volume is deleted only after a comparison from now on
-	p.next.Retired = append(p.next.Retired, fleet.Retired{Volume: m.Volume, Member: m.ID, Why: why, Keep: keep})
+	p.next.Retired = append(p.next.Retired, fleet.Retired{Volume: m.Volume, Member: m.ID, Side: m.Side, Why: why, Keep: keep})
 }
 
 // sealRetired stops whatever could still run on a retired volume, once it is in reach.

@@ -14,6 +14,7 @@ import (
 func (p *planner) withQuorum(quorum api.MemberState) {
 	p.next.DownSince = time.Time{}
 	p.adopt(quorum.Membership)
+	p.reprieve()
 	p.replaceBadLeader()
 	voters := len(quorum.Membership.Voters())
 	serving := len(p.members(p.serving))
@@ -36,9 +37,15 @@ func (p *planner) withQuorum(quorum api.MemberState) {
 	p.out.Verdict = Repair
 	whole := p.next.Settled() && serving == p.Cluster.Spec.Members
 	p.doChores(quorum, whole)
-	switch {
+	switch answering, lost := len(p.answering()), p.next.Stranded(); {
 	case p.next.Dispute != "":
-		p.conclude("The cluster takes writes and needs a person: %s.", p.next.Dispute)
+		p.conclude("The cluster answers no client, and needs a person: %s.", p.next.Dispute)
+	case answering == 0 && len(lost) > 0:
+		p.conclude("The cluster answers no client: the keys of its running voters are wrong, and it waits for %s to return.", names(lost))
+	case answering == 0:
+		p.conclude("The cluster answers no client until a voter whose keys are trusted runs, or a comparison clears those that do.")
+	case answering < serving:
+		p.conclude("The cluster takes writes through %d of its %d running voters. The keys of the others are wrong, or have yet to be compared.", answering, serving)
 	case !whole:
 		p.conclude("The cluster takes writes, with %d voters running of the %d wanted.", serving, p.Cluster.Spec.Members)
 	default:
@@ -48,7 +55,7 @@ func (p *planner) withQuorum(quorum api.MemberState) {
 		p.out.Verdict = None
 		p.conclude("The cluster takes writes, with all %d voters running.", serving)
 	}
-	if quorum.NoSpace {
+	if quorum.NoSpace && p.next.Dispute == "" {
 		p.conclude("The cluster has a quorum, and refuses puts because it is over its quota: raise the quota, or compact and defragment it, and then run `etcdctl alarm disarm`.")
 	}
 }
@@ -127,7 +134,7 @@ func (p *planner) evictIfDefective(m fleet.Member) bool {
 }
 
 func (p *planner) evict(m fleet.Member, why string) {
-	if m := p.next.Member(m.Volume); m.Evict == nil {
+	if m := p.next.Member(m.Volume); m.Evict == nil && !p.irreplaceable(*m) {
 		m.Evict = &fleet.Eviction{Why: why}
 	}
 }

@@ -56,7 +56,7 @@ type Step struct {
 	Rewrite  *api.RewriteRequest
 	Run      *api.Permit
 	Restart  *api.Permit
-	Bar      *fleet.Identity
+	Rule     *api.RuleRequest
 	Renew    bool
 	Compare  *CompareRequest
 	// Propose and HandOver go to the member on Volume, which leads.
@@ -84,8 +84,10 @@ func (s Step) Kind() string {
 		return "run"
 	case s.Restart != nil:
 		return "restart"
-	case s.Bar != nil:
+	case s.Rule != nil && s.Rule.Ruling.Bars():
 		return "bar"
+	case s.Rule != nil:
+		return "clear"
 	case s.Compare != nil:
 		return "compare"
 	case s.Renew:

@@ -2,7 +2,7 @@
 
 import { byId, clock, number, svg } from './page.js';
 
-const layers = ['Blocked', 'Recovering', 'Unknown', 'Creating', 'Degraded'];
+const layers = ['Blocked', 'Disputed', 'Recovering', 'Unknown', 'Creating', 'Degraded'];
 const plot = { left: 44, right: 596, top: 8, bottom: 148 };
 const margin = 5000, calmWindow = 5 * 60 * 1000;
 

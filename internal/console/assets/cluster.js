@@ -17,6 +17,8 @@ export function showCluster({ summary, record, conclusion, steps, place, volumes
     place > 0 && el('p', {}, `It is number ${number(place)} in its queue.`),
     paused && el('p', {}, `Paused by ${record.pause.by} until ${clock(record.pause.until)}: ${record.pause.reason}`),
     record.override && el('p', {}, `${record.override.by} gave an override, which is being carried out: ${record.override.reason}`),
+    record.dispute && el('p', { id: 'dispute' }, 'To see how the copies differ: ', el('code', {}, `requorum diff ${summary.name}`),
+      '. Then name a wrong one: ', el('code', {}, "requorum replace VOLUME --wrong-data --reason 'WHY'")),
     block && el('p', {},
       block.source || block.backup ? `An override would keep every write up to revision ${number(block.guaranteedRevision)}. ` : 'An override has nothing to rebuild from. ',
       'Next: ', el('code', {}, `requorum plan ${summary.name}`)),

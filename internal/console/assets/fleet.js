@@ -18,7 +18,7 @@ function showBanner({ at, counts, incident, oldest, pause, disputed, machines, s
   document.title = counts.writable < counts.clusters ? `(${counts.clusters - counts.writable}) Requorum` : 'Requorum';
   const facts = [
     ['Paused', pause && `by ${pause.by} until ${clock(pause.until)}: ${pause.reason}`],
-    ['Copies differ, and need a person', disputed && el('span', { class: 'problem' }, firstFew(disputed, 5, link))],
+    ['Copies differ, so no client is answered', disputed && el('span', { class: 'problem' }, firstFew(disputed, 5, link))],
     ['Limited by', incident?.limit],
     ['Writable in', incident?.writableIn && `about ${fromNanoseconds(incident.writableIn)}`],
     ['Full size in', incident?.fullSizeIn && `about ${fromNanoseconds(incident.fullSizeIn)}`],
@@ -37,7 +37,7 @@ function showCounts(n) {
   show(byId('counts'),
     tile('writable', n.writable, `writable, of ${number(n.clusters)}`),
     state('Healthy', 'at full size'), state('Degraded', 'short of voters'), state('Recovering', 'recovering'),
-    state('Blocked', 'blocked'), n.creating > 0 && state('Creating', 'creating'), state('Unknown', 'unknown'));
+    state('Blocked', 'blocked'), n.disputed > 0 && state('Disputed', 'disputed'), n.creating > 0 && state('Creating', 'creating'), state('Unknown', 'unknown'));
 }
 
 function showBlocked({ blocked = [], unblockers = [] }) {

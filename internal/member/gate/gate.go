@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/pkg/v3/notify"
 
 	"requorum/internal/api"
+	"requorum/internal/fleet"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // Why a gate does not answer.
 var (
 	errNotVoter = errors.New("this member is not a voter")
-	errBarred   = errors.New("this member's keys differ from the others'")
+	errBarred   = errors.New("this member's keys differ from another's, or may")
 	errNoLease  = errors.New("this member holds no lease")
 	errNoLeader = errors.New("this member has no leader")
 	errStarting = errors.New("this member has only just started")
@@ -47,8 +48,8 @@ type Raft interface {
 type Gate struct {
 	raft      Raft
 	notBefore api.Uptime
-	lease     latest
-	barred    atomic.Bool
+	lease     latest[api.Uptime]
+	ruling    latest[fleet.Ruling]
 	proof     proof
 	changed   *notify.Notifier
 }
@@ -67,14 +68,16 @@ func (g *Gate) Extend(until api.Uptime) {
 	g.Wake()
 }
 
-// Bar shuts the gate for good.
-func (g *Gate) Bar() {
-	g.barred.Store(true)
-	g.Wake()
+// Rule bars the gate or lifts the bar, unless it has had a later ruling.
+func (g *Gate) Rule(ruling fleet.Ruling) {
+	if ruling > g.Ruling() {
+		g.ruling.raise(ruling)
+		g.Wake()
+	}
 }
 
-// Barred reports whether Bar was called.
-func (g *Gate) Barred() bool { return g.barred.Load() }
+// Ruling is the latest that the gate has had.
+func (g *Gate) Ruling() fleet.Ruling { return g.ruling.load() }
 
 // LeaseLeft is how long the lease still runs. It is negative if there is none.
 func (g *Gate) LeaseLeft() time.Duration { return g.lease.load().Sub(api.Now()) }
@@ -88,7 +91,7 @@ func (g *Gate) Changed() <-chan struct{} { return g.changed.Receive() }
 // Shut returns why the gate is shut, or nil. An open gate still needs a proof for each answer.
 func (g *Gate) Shut() error {
 	switch {
-	case g.Barred():
+	case g.Ruling().Bars():
 		return errBarred
 	case !g.raft.Voter():
 		return errNotVoter
@@ -159,6 +162,9 @@ func (g *Gate) push(ctx context.Context) error {
 func (g *Gate) leave(ctx context.Context) error {
 	for {
 		now := api.Now()
+		if g.Ruling().Bars() {
+			return errBarred
+		}
 		if g.lease.load() <= now {
 			return errNoLease
 		}
@@ -171,12 +177,12 @@ func (g *Gate) leave(ctx context.Context) error {
 	}
 }
 
-// latest is a time that only moves forward.
-type latest struct{ at atomic.Int64 }
+// latest is a time, or a count, that only moves forward.
+type latest[T ~int64 | ~uint64] struct{ at atomic.Int64 }
 
-func (l *latest) load() api.Uptime { return api.Uptime(l.at.Load()) }
+func (l *latest[T]) load() T { return T(l.at.Load()) }
 
-func (l *latest) raise(to api.Uptime) {
+func (l *latest[T]) raise(to T) {
 	for old := l.at.Load(); old < int64(to) && !l.at.CompareAndSwap(old, int64(to)); {
 		old = l.at.Load()
 	}

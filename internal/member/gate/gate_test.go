@@ -200,3 +200,14 @@ func TestASilentStreamEndsWithoutAQuorum(t *testing.T) {
 	})
 	require.ErrorContains(t, err, errNoQuorum.Error())
 }
+
+func TestABarStopsAReplyThatIsUnderWay(t *testing.T) {
+	t.Parallel()
+	g := leased(&cluster{barrier: commits})
+	reply, err := g.Unary(t.Context(), &pb.PutRequest{}, nil, func(context.Context, any) (any, error) {
+		g.Rule(1)
+		return "the previous value", nil
+	})
+	require.Nil(t, reply)
+	require.ErrorContains(t, err, "outcome is unknown")
+}

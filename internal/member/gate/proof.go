@@ -27,7 +27,7 @@ const retryEvery = 150 * time.Millisecond
 // away go on exchanging them.
 type proof struct {
 	barrier  func(context.Context) error
-	proposed latest
+	proposed latest[api.Uptime]
 	advanced *notify.Notifier
 
 	mu sync.Mutex

@@ -234,7 +234,9 @@ func (m *machine) run(d *disk, permit api.Permit, known fleet.Floors, reply func
 			actor: &actor{host: m.host}, w: w, id: id, starts: starts, address: address, url: address.PeerURL(),
 			machine: m, disk: d, files: d.files, born: w.now, syncTime: pick(w, w.mix.syncTimes),
 		}
-		p.tuning = permit.Tuning
+		if p.tuning = permit.Tuning; d.ruled == id.Member {
+			p.ruling = d.ruling
+		}
 		p.state, w.processes = d.db, append(w.processes, p)
 		s.supervise(p)
 		w.log("%v starts", p)

@@ -46,6 +46,9 @@ type contents struct {
 	damage damage
 	// ran is the member that last booted on it.
 	ran fleet.MemberID
+	// ruling is the latest that the member ruled has heard.
+	ruled  fleet.MemberID
+	ruling fleet.Ruling
 	// undone is set if storage silently took this copy back in time.
 	undone *undone
 }

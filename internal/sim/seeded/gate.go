@@ -61,7 +61,7 @@ func (p *process) votes() bool {
 }
 
 func (p *process) gateOpen() bool {
-	return p.node != nil && p.leased() && p.votes() && !p.barred && p.w.now >= p.born+gate.Window
+	return p.node != nil && p.leased() && p.votes() && !p.ruling.Bars() && p.w.now >= p.born+gate.Window
 }
 
 // serve answers a client. A write is its own proof, and a read needs ReadIndex and a recent commit.
@@ -88,6 +88,7 @@ func (p *process) serve(write bool, reply func(*entry)) {
 // leave is the last check before a reply. The process may have been paused since any earlier one.
 func (p *process) leave(reply func()) {
 	switch {
+	case p.ruling.Bars():
 	case !p.leased():
 	case p.w.now-p.provenAt <= api.ProofLife:
 		reply()
@@ -103,11 +104,11 @@ func (p *process) keepLease() {
 	}
 	asked := p.w.now
 	p.barrier(func() {
-		voters, open := p.state.members.Voters(), false
+		voters, open, round := p.state.members.Voters(), false, p.ruling.Round()
 		unanswered := slices.Clone(voters)
 		for _, voter := range filter(p.w.processes, p.knows) {
 			p.w.send(p.host, voter.actor, func() {
-				if !voter.writable() || !voter.attached() || voter.files.manifest.Admits(voter.id) != nil {
+				if !voter.writable() || !voter.attached() || voter.files.manifest.Admits(voter.id) != nil || round < voter.ruling.Round() {
 					return
 				}
 				knows := voter.knowsOpen

@@ -25,7 +25,7 @@ type upkeep struct {
 // health is what can be amiss with a running member, short of a crash.
 type health struct {
 	tuning fleet.Tuning
-	barred bool
+	ruling fleet.Ruling
 	// A stubborn leader ignores requests to hand over.
 	stubborn bool
 	// A favoured leader wins the election that follows its next hand-over.
@@ -96,18 +96,32 @@ func (p *process) laggards() (ids []fleet.MemberID) {
 	return ids
 }
 
-// settleDispute is a person who reads each copy, and names one that is wrong.
+// obey keeps a ruling, in the process and on its volume.
+func (p *process) obey(ruling fleet.Ruling) {
+	if p.ruling = max(p.ruling, ruling); p.writable() {
+		p.files.ruled, p.files.ruling = p.id.Member, p.ruling
+	}
+}
+
+// settleDispute is a person who reads each copy, and names one that is wrong, or is lost for good.
 func (w *world) settleDispute() {
 	c := w.ledger.record
-	wrong := func(m fleet.Member) bool { d := w.volume(m.Volume); return d != nil && d.diverged }
-	sided := filter(c.Members, func(m fleet.Member) bool { return m.Role == fleet.Voter && m.Side != 0 && !m.Unsound() })
-	if c.Dispute == "" || c.Phase != fleet.Open || len(sided) == 0 {
-		return
+	lost := func(v fleet.VolumeID) bool {
+		m := c.Member(v)
+		return m == nil || !slices.ContainsFunc(w.processes, func(p *process) bool { return p.id.Member == m.ID && p.leader != 0 })
 	}
-	m := sided[max(0, slices.IndexFunc(sided, wrong))]
-	if slices.ContainsFunc(sided, func(other fleet.Member) bool { return other.Side != m.Side }) {
+	sides := c.Sides()
+	i := slices.IndexFunc(sides, func(side []fleet.VolumeID) bool { return len(filter(side, lost)) == len(side) })
+	if i < 0 {
+		i = slices.IndexFunc(sides, func(side []fleet.VolumeID) bool { d := w.volume(side[0]); return d != nil && d.diverged })
+	}
+	named := filter(c.Stranded(), lost)
+	if len(sides) > 1 {
+		named = sides[max(0, i)]
+	}
+	if c.Phase == fleet.Open && len(named) > 0 {
 		w.count("dispute settled")
-		w.edit(func(c *fleet.Cluster) { c.Condemn(m.Volume, "a person asked") })
+		w.edit(func(c *fleet.Cluster) { c.Condemn(named[0], "a person asked") })
 	}
 }
 

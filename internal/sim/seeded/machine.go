@@ -211,10 +211,14 @@ func (m *machine) renew(o *operator, done func()) {
 			return
 		}
 		covered := filter(members, func(p *process) bool { return w.ledger.covers(p.id) })
+		record := w.ledger.record
 		w.send(o.host, agent, func() {
 			m.renewAt = asked + w.mix.lease/6
 			for _, p := range covered {
-				w.after(p.actor, 0, func() { p.extendLease(asked) })
+				w.after(p.actor, 0, func() {
+					p.obey(record.Ruling(*record.Member(p.id.Volume)))
+					p.extendLease(asked)
+				})
 			}
 			done()
 		})

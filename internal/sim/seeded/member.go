@@ -107,13 +107,13 @@ func (p *process) raiseFloor() {
 
 func (p *process) look() *api.MemberState {
 	if p.node == nil {
-		return &api.MemberState{}
+		return &api.MemberState{Ruling: p.ruling}
 	}
 	p.raiseFloor()
 	return &api.MemberState{
 		Booted: true, Leader: p.leader, Term: p.hard.term, Commit: max(p.hard.commit, p.applied), Applied: p.applied,
 		Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.delay(),
-		Barred: p.barred, Bytes: p.w.mix.bytes + p.received(), Laggards: p.laggards(),
+		Ruling: p.ruling, Bytes: p.w.mix.bytes + p.received(), Laggards: p.laggards(),
 	}
 }
 

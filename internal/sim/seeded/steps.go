@@ -75,8 +75,8 @@ func (o *operator) take(p *pass, step plan.Step) {
 		toAgent(func() { m.run(d, *step.Run, p.knownFloors(), reply) })
 	case step.Restart != nil:
 		toAgent(func() { m.restart(d, *step.Restart) })
-	case step.Bar != nil:
-		toMember(*step.Bar, func(member *process) { member.barred = true })
+	case step.Rule != nil:
+		toMember(step.Rule.Identity, func(member *process) { member.obey(step.Rule.Ruling) })
 	case step.Renew:
 		toAgent(func() { m.renew(o, func() { delete(o.calls, key) }) })
 	case step.Propose != nil:

@@ -1,0 +1,184 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/api"
+	"requorum/internal/fleet"
+	"requorum/internal/orchestrator"
+)
+
+var right, wrong = api.HashReply{Hash: 1}, api.HashReply{Hash: 2}
+
+// disputed has a leader and its copy, c.3, against c.2.
+func disputed() *scene {
+	s := healthy(3)
+	s.member(3).Copied = true
+	s.hash(wrong, right, wrong)
+	return s
+}
+
+// obey has every running member hear its ruling.
+func (s *scene) obey() {
+	for _, m := range s.Cluster.Members {
+		if state := s.Volumes[m.Volume].Member; state != nil {
+			state.Ruling = s.Cluster.Ruling(m)
+		}
+	}
+}
+
+func (s *scene) barred() (volumes []fleet.VolumeID) {
+	for _, m := range s.Cluster.Members {
+		if m.Role == fleet.Voter && s.Cluster.Ruling(m).Bars() {
+			volumes = append(volumes, m.Volume)
+		}
+	}
+	return volumes
+}
+
+func TestADisputeBarsEveryCopyUntilAPersonChooses(t *testing.T) {
+	s := disputed()
+	require.Len(t, s.last.Steps, 3, "the bars go out with the record")
+	require.ElementsMatch(t, []string{"bar c.1 on m1", "bar c.2 on m2", "bar c.3 on m3"}, s.next())
+	require.Contains(t, s.last.Conclusion, "answers no client")
+	s.obey()
+	require.Empty(t, s.after(time.Hour))
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+	for _, line := range Assess(s.Observation, s.memory).Volumes {
+		require.ErrorContains(t, line.Problem, "barred")
+	}
+
+	s.Cluster.Condemn(vol(3), "a person asked")
+	require.Contains(t, s.next(), "clear c.2 on m2")
+	require.Equal(t, []fleet.VolumeID{vol(1), vol(3)}, s.barred())
+}
+
+func TestADisputeOnRecordFromBeforeRulingsBars(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Dispute = "its copies differ"
+	require.Contains(t, s.next(), "bar c.1 on m1")
+}
+
+func TestAnOriginalThatReturnsBreaksTheTie(t *testing.T) {
+	s := healthy(3)
+	s.hash(wrong, right)
+	require.Len(t, s.barred(), 3)
+	s.obey()
+	s.Comparison = &Comparison{s.member(1).ID: wrong, s.member(3).ID: right}
+	s.next()
+	require.Len(t, s.barred(), 3, "it has yet to be compared with the other side")
+	s.hash(wrong, right, right)
+	require.Equal(t, []fleet.VolumeID{vol(1)}, s.barred())
+	require.Subset(t, s.next(), []string{"clear c.2 on m2", "clear c.3 on m3"})
+}
+
+func TestAVoterOnNoSideStaysBarredUntilItIsCompared(t *testing.T) {
+	s := healthy(3)
+	s.hash(right, wrong)
+	s.Cluster.Condemn(vol(2), "a person asked")
+	require.Equal(t, []fleet.VolumeID{vol(2), vol(3)}, s.barred())
+	s.obey()
+	s.hash(right, wrong, right)
+	require.Contains(t, s.next(), "clear c.3 on m3")
+}
+
+func TestASideIsNotOutvotedByItsAbsence(t *testing.T) {
+	s := disputed()
+	s.kill(2)
+	s.see(2, func(v *Seen) { v.Where.Status = orchestrator.Unreachable })
+	s.after(time.Hour)
+	s.next()
+	require.True(t, s.Cluster.Settled(), "a copy of the leader would take its place")
+
+	s.Comparison = &Comparison{s.member(1).ID: wrong, s.member(3).ID: wrong}
+	s.next()
+	require.Contains(t, s.Cluster.Dispute, "c.1 and c.3 against c.2")
+}
+
+func TestASideThatIsDestroyedOrOverwrittenStillNeedsAPerson(t *testing.T) {
+	s := disputed()
+	s.see(2, func(v *Seen) { v.Member.Booted = false })
+	s.next()
+	require.True(t, s.member(2).Doubted && s.Cluster.AwaitsComparison())
+	s.see(2, func(v *Seen) { v.Member.Booted = true })
+	s.hash(wrong, wrong, wrong)
+	require.Len(t, s.barred(), 3)
+	require.Contains(t, s.Cluster.Dispute, "overwritten")
+
+	s.see(2, func(v *Seen) { v.Member, v.Agent, v.Where.Status = nil, nil, orchestrator.Gone })
+	s.next()
+	require.NotNil(t, s.member(2).Evict)
+	for _, n := range []int{1, 3} {
+		s.see(n, func(v *Seen) { v.Member.Membership = slices.Delete(s.membership(), 1, 2) })
+	}
+	s.next()
+	require.True(t, s.Cluster.HasRetired(vol(2)))
+	s.Comparison = &Comparison{s.member(1).ID: wrong, s.member(3).ID: wrong}
+	s.next()
+	require.Len(t, s.barred(), 2)
+
+	s.Cluster.Condemn(vol(2), "a person asked")
+	require.Empty(t, s.barred())
+}
+
+func TestADisputeTakesBackAnEviction(t *testing.T) {
+	s := healthy(3)
+	s.member(2).Evict = &fleet.Eviction{Why: "its machine is drained"}
+	s.hash(wrong, right)
+	require.Nil(t, s.member(2).Evict)
+}
+
+func TestALearnerIsBarredBeforeItIsPromoted(t *testing.T) {
+	s := disputed()
+	s.Cluster.Spec.Members = 4
+	s.obey()
+	s.add(fleet.Learner).Copied = true
+	require.Equal(t, []string{"bar c.4 on m4"}, s.next())
+	s.obey()
+	s.next()
+	require.Equal(t, fleet.Promote, s.Cluster.Proposal.Kind)
+}
+
+func TestNothingIsCopiedFromAWrongLeaderWhileTheRightCopyIsAway(t *testing.T) {
+	s := disputed()
+	s.Cluster.Condemn(vol(1), "a person asked")
+	s.add(fleet.Joining)
+	s.kill(2)
+	s.see(2, func(v *Seen) { v.Where.Status = orchestrator.Unreachable })
+	s.after(time.Hour)
+	require.Nil(t, s.Cluster.Proposal)
+	require.Contains(t, s.last.Conclusion, "waits for c.2 to return")
+
+	s.Cluster.Condemn(vol(2), "it will never return")
+	s.next()
+	require.Equal(t, fleet.AddLearner, s.Cluster.Proposal.Kind)
+	require.True(t, s.member(4).Doubted)
+}
+
+func TestALearnerOfAWrongLeaderDoesNotReplaceTheRightCopy(t *testing.T) {
+	s := disputed()
+	s.Cluster.Condemn(vol(1), "a person asked")
+	s.add(fleet.Learner).Doubted = true
+	s.obey()
+	s.kill(2)
+	s.see(2, func(v *Seen) { v.Where.Status = orchestrator.Unreachable })
+	s.after(replaceGrace)
+	require.NotNil(t, s.member(2).Evict)
+	require.Nil(t, s.Cluster.Proposal)
+}
+
+func TestABarOutlastsTheLedger(t *testing.T) {
+	s := disputed()
+	s.obey()
+	s.Cluster = healthy(3).Cluster
+	s.next()
+	require.Len(t, s.barred(), 3)
+	s.hash(wrong, right, wrong)
+	require.NotEmpty(t, s.Cluster.Dispute, "which of them is a copy was lost")
+	s.Cluster.Condemn(vol(1), "a person asked")
+	require.Contains(t, s.next(), "clear c.2 on m2")
+}

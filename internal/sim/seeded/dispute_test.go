@@ -1,0 +1,115 @@
+package seeded
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/fleet"
+)
+
+// trials befall a cluster while a person is awaited. Its leader is wrong, and its follower is right.
+var trials = map[string]func(w *ward){
+	"nothing": func(*ward) {},
+	"every member restarts with no operator": func(w *ward) {
+		w.ledger.down++
+		for _, p := range slices.Clone(w.processes) {
+			p.exit("killed")
+		}
+		w.after(nil, aftermath, func() { w.ledger.down-- })
+	},
+	"every machine restarts": func(w *ward) {
+		machines := w.machinesOf(w.memberDisks())
+		for _, m := range machines {
+			m.powerOff()
+			w.after(nil, 500*ms, m.powerOn)
+		}
+	},
+	"the right copy is long out of reach": func(w *ward) {
+		w.follower.machine.powerOff()
+		w.after(nil, aftermath, all(w.strand(w.follower.disk), w.follower.machine.powerOn))
+	},
+	"the quorum is lost": func(w *ward) {
+		for _, m := range w.machinesOf(w.memberDisks())[:2] {
+			m.powerOff()
+			w.after(nil, aftermath, m.powerOn)
+		}
+	},
+}
+
+// dispute waits for a wrong leader and its copy to differ from the follower, and for all to be barred.
+func (w *ward) dispute(then func()) {
+	if w.mix.members != 3 {
+		w.edit(func(c *fleet.Cluster) { c.Spec.Members = 3 })
+		w.mix.members = 3
+		w.admit(func(w *ward) { w.dispute(then) })
+		return
+	}
+	w.stop(w.third.disk)
+	w.destroy(w.third.disk)
+	w.diverge(w.leader)
+	w.within(calmLimit, "a person is asked", func() bool { return w.ledger.record.Dispute != "" }, func() {
+		w.within(3*time.Second, "no copy answers", func() bool { return !slices.ContainsFunc(w.processes, (*process).gateOpen) }, func() {
+			w.within(calmLimit, "it is at full size", func() bool { return w.ledger.record.Settled() && !w.has(w.third) }, then)
+		})
+	})
+}
+
+func (w *ward) undergo(trial func(*ward)) {
+	chosen := false
+	w.every(nil, 20*ms, func() {
+		for _, p := range filter(w.processes, (*process).gateOpen) {
+			w.expect(chosen && !p.files.diverged, p.String()+" answers")
+		}
+	})
+	trial(w)
+	w.after(nil, 2*aftermath, func() {
+		w.expect(w.ledger.record.Dispute != "" && w.has(w.follower), "it was decided without a person")
+		w.expect(w.ledger.record.Phase == fleet.Open && w.since("closed while Open") <= 1, "it is forced again and again")
+		// The freshest log must be the source, and a new copy's may be too short to catch the right one up.
+		if w.follower.disk.diverged {
+			w.expect(w.since("closed while Open") > 0 && strings.Contains(w.ledger.record.Dispute, "overwritten"), "the right copy was overwritten unseen")
+			w.done()
+			return
+		}
+		w.expect(!w.ledger.record.Member(w.follower.id.Volume).Doubted, "a person can't choose the right copy")
+		chosen = true
+		w.edit(func(c *fleet.Cluster) { c.Condemn(w.leader.id.Volume, "a person asked") })
+		w.within(3*time.Second, "the right copy answers", func() bool { return slices.ContainsFunc(w.processes, (*process).gateOpen) }, func() {
+			w.within(calmLimit, "it is whole", w.settled, w.done)
+		})
+	})
+}
+
+func TestNoCopyAnswersWhileAPersonIsAwaited(t *testing.T) {
+	// With a long log, the new member replays it and is right. During the trial, a short one would have
+	// Raft overwrite a copy that was away.
+	const longLog = 10_000
+	for joins, logLength := range map[string]fleet.Index{"a snapshot": 6, "the log": longLog} {
+		for name, trial := range trials {
+			script := func(w *world) {
+				w.mix.zonal, w.mix.guarded, w.mix.logLength = false, true, logLength
+				ill := &ward{world: w}
+				ill.admit(func(*ward) {
+					ill.dispute(func() { w.mix.logLength = longLog; ill.undergo(trial) })
+				})
+			}
+			t.Run(name+" after a join by "+joins, func(t *testing.T) {
+				if *seed != 0 {
+					require.Nil(t, play(*seed, os.Stdout, script).Breach)
+					return
+				}
+				t.Parallel()
+				for s := *first; s < *first+*healSeeds; s++ {
+					result := play(s, nil, script)
+					require.Nil(t, result.Breach, "seed %d: %v", s, result.Breach)
+					require.Equal(t, 1, result.Counts["ended healed"], "seed %d", s)
+				}
+			})
+		}
+	}
+}

@@ -72,7 +72,7 @@ func (a *agent) renew(ctx context.Context, operator string) (next time.Duration,
 		}
 		a.floors.opened(id, grant.Agents[id.UID])
 		if until := asked.Add(grant.Duration); s.lease.Identity != id || s.lease.Until < until {
-			s.lease = api.Lease{Identity: id, Until: until, Duration: grant.Duration}
+			s.lease = api.Lease{Identity: id, Until: until, Duration: grant.Duration, Ruling: grant.Rulings[id.Volume]}
 		}
 		if p := s.proc; p != nil && (p.state.Leased || time.Since(p.heard) > silentAfter && !p.heard.IsZero()) {
 			go a.pushLease(a.life, s, p)

@@ -29,7 +29,7 @@ func (o *Operator) syncLedger(ctx context.Context) error {
 
 // grantLease covers the members that are on record in an open generation (rule 11).
 func (o *Operator) grantLease(ctx context.Context, request api.LeaseRequest) (api.LeaseGrant, error) {
-	grant := api.LeaseGrant{Duration: o.Lease, Agents: map[fleet.ClusterUID][]string{}}
+	grant := api.LeaseGrant{Duration: o.Lease, Rulings: map[fleet.VolumeID]fleet.Ruling{}, Agents: map[fleet.ClusterUID][]string{}}
 	if err := o.syncLedger(ctx); err != nil {
 		return grant, err
 	}
@@ -39,6 +39,9 @@ func (o *Operator) grantLease(ctx context.Context, request api.LeaseRequest) (ap
 			continue
 		}
 		grant.Covers = append(grant.Covers, id)
+		if ruling := r.Ruling(*r.Member(id.Volume)); ruling != 0 {
+			grant.Rulings[id.Volume] = ruling
+		}
 		for _, m := range r.Members {
 			if agent := o.hints.machine(o.inventory.volume(m.Volume).Machine).Agent; agent != "" && m.Volume != id.Volume && !slices.Contains(grant.Agents[id.UID], agent) {
 				grant.Agents[id.UID] = append(grant.Agents[id.UID], agent)

@@ -107,7 +107,7 @@ func (o *Operator) dueBackups(before map[fleet.ClusterUID]time.Time) (due map[fl
 func (o *Operator) backUp(ctx context.Context, c fleet.Cluster) bool {
 	for _, leader := range []bool{false, true} {
 		for _, m := range c.Members {
-			if seen := o.hints.sighting(m.Machine, m.Volume); !seen.Known || !seen.Serving || seen.Leads != leader || m.Evict != nil {
+			if seen := o.hints.sighting(m.Machine, m.Volume); !seen.Known || !seen.Serving || seen.Barred || seen.Leads != leader || m.Evict != nil {
 				continue
 			}
 			request := api.BackupRequest{Identity: c.Identity(m), Keep: o.Backups.Keep}

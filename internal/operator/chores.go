@@ -126,7 +126,8 @@ func (c *crew) comparisonDue(r fleet.Cluster) bool {
 		c.compared[r.UID] = last
 	}
 	// A change that is under way would soon void the result. One that waits for room may last.
-	if r.AwaitsComparison() && s.serving == s.voters && !r.HasLearner() {
+	// Barred members are not kept waiting for either.
+	if r.AwaitsComparison() && (s.serving == s.voters && !r.HasLearner() || s.barred > 0) {
 		return time.Since(last.at) >= compareRest+compareShare*last.took
 	}
 	return time.Since(last.at) > compareEvery

@@ -38,7 +38,7 @@ func (o *Operator) Overview() api.Overview {
 
 func (o *Operator) summarize(c fleet.Cluster) api.Summary {
 	s := o.hints.survey(c)
-	row := api.Summary{Name: c.Spec.Name, Generation: c.Generation, Members: c.Spec.Members, Voters: s.serving, Age: s.age, NoSpace: s.noSpace}
+	row := api.Summary{Name: c.Spec.Name, Generation: c.Generation, Members: c.Spec.Members, Voters: s.serving - s.barred, Age: s.age, NoSpace: s.noSpace}
 	row.OnTwoVoters = c.Phase == fleet.Open && s.voters == 2
 	switch whole := s.serving >= c.Spec.Members; {
 	case c.Blocked != nil:
@@ -47,7 +47,9 @@ func (o *Operator) summarize(c fleet.Cluster) api.Summary {
 		row.State = api.Creating
 	case c.Phase != fleet.Open:
 		row.State, row.Voters = api.Recovering, 0
-	case whole && s.serving == s.voters:
+	case c.Dispute != "" || !s.down() && s.barred == s.serving:
+		row.State = api.Disputed
+	case whole && s.serving == s.voters && s.barred == 0:
 		row.State = api.Healthy
 	case !s.down():
 		row.State = api.Degraded

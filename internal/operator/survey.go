@@ -53,7 +53,9 @@ type survey struct {
 	absent int
 	// silent counts those of them whose machines are silent.
 	silent int
-	// ailing is set if the leader is slow, or a voter lags or has restarted unseen.
+	// barred counts the serving voters that answer no client, or should not.
+	barred int
+	// ailing is set if the leader is slow, or a voter lags, has restarted unseen or has missed a ruling.
 	ailing bool
 	// mistuned is set if a voter runs with another tuning than the spec's.
 	mistuned bool
@@ -81,6 +83,10 @@ func (h *hints) survey(c fleet.Cluster) (s survey) {
 		}
 		if seen.Known && seen.Serving && seen.Member == m.ID {
 			s.serving++
+			bars := c.Ruling(m).Bars()
+			if s.ailing = s.ailing || seen.Barred != bars; seen.Barred || bars {
+				s.barred++
+			}
 		} else if !seen.Known && !seen.Silent {
 			s.unknown++
 		}

@@ -20,6 +20,8 @@ would end the quorum, so a wrong member's gate is barred and it goes on voting: 
 not. The seeded simulation then showed a hand-over among such members being taken for a loss of quorum, which would have
 blocked the cluster. A running member now counts toward an election whatever its keys.
 
+While a person is awaited, [no copy answers](disputed-copies.md).
+
 **A false alarm.** In the first run that restarted members under load, a healthy member was condemned. A change made at the
 same time, to hash each row once just after a commit, is the likely cure, and the alarm has not come back. Since a
 difference costs a member its place, the hashes are now taken twice and must repeat.

@@ -1,0 +1,38 @@
+# Copies in dispute answer nobody
+
+**Problem.** When hashes differed with no majority, the operator asked for a person, and meanwhile every copy answered
+clients and the cluster was shown as `Healthy`. One copy was known to be wrong, so a read or a compare-and-swap could be
+too. The [check from outside](independent-check.md) reached that state in seed 32010, and it was written down as a limit.
+
+| option | why not |
+| --- | --- |
+| Serve from the larger side, or the leader | A guess. The larger side is often a wrong leader and [its copy](copies-are-not-witnesses.md) |
+| Refuse only the keys that differ | A range, a watch or a transaction can touch them, and finding them takes a whole read |
+| Stop or seal the members | It looks like a lost quorum, and leaves nothing to compare or to choose from |
+| Withhold leases | Slow by up to 60 s, and voters renew their own. Reports would show the cluster as down, which holds back the fleet's backups |
+| The existing bar | It ended with the process, and could not be lifted |
+| **A numbered ruling, kept on the volume and carried by every lease** | Chosen. The lease covers members that are new, moved or out of the operator's reach |
+
+With every gate shut a person could no longer read the copies, so `requorum diff` reads them through the control port.
+
+**Three more ways to serve the wrong keys** showed in the planner's code, and are closed:
+
+- The right copy was out of reach for 10 s, and was replaced by a copy of the wrong leader. All then agreed, which ended the
+  dispute. A side is now replaced only if its volume is destroyed, and it outlasts that.
+- After a person's choice, a wrong leader was copied if the right member happened to be down. The cluster now waits.
+- A voter that was on no side answered as soon as the dispute ended. It is now barred until it is compared.
+
+**Wrong guesses,** each found by the seeded simulation:
+
+- Replacing nothing at all during a dispute left a cluster on two voters, for the sake of a volume that no longer existed.
+- A voter that was compared while the right copy was away became a third side, and so could never break the tie.
+- With warm rejoin turned off, a recovery threw the right copy away. It now rejoins warm regardless.
+- A recovery does not always keep the right copy. In one run that lost the quorum, the freshest log was a new member's,
+  too short to catch the right copy up, and Raft overwrote it. The person then chose it, and got the wrong keys. A side that
+  has been away is now compared again before it can be chosen, and the overwriting is reported. It is not prevented: a
+  member that refused the snapshot could hold the learner's place for ever.
+
+**Not closed: the seconds after a restart.** A member whose old pages were damaged while it was stopped answers until the next
+comparison. To bar it first, someone must lift the bar. If the operator does, a member that restarts with no operator never
+serves, and neither does one in a storm, when comparisons wait; it would be no spare just when one is needed. If the member
+checks itself against a peer, each restart reads two whole databases with no admission. Neither was built or measured.

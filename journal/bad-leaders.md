@@ -24,6 +24,20 @@ now holds for one term. It also showed why heirs lose: entries that a leader has
 next sync. It now waits up to 400 ms for a moment with none. In 15,000 runs of five ailments, 4 failed without that wait and 1 with it.
 The first comparison was 5 against 11 in 7,500, the other way round. The model then reordered Raft's messages, which etcd's streams don't.
 
+**A lost hand-over.** A busy leader has no lull. When it won its place back, the follower took the blame, and was replaced a minute later.
+With five voters the heir does not need that follower's vote, so the loss says nothing against it, and the leader is now asked once more. The
+record's term and time bound that, so any operator can do it. To wait for the laggard to show again would miss the 10 s limit. With three
+voters a second try flapped for a follower that nobody hears, so there is none.
+
+| on the three one-way cuts | seeds each | runs that failed |
+| --- | --- | --- |
+| The planner of 3b6a64f | 20,000 | 4 kept their leader after a lost hand-over, and 1 was looked at 2 s after its grace had ended. A whole cluster is now looked at when a grace ends |
+| With the second try (867e8fd) | 30,000 others | 1, of three voters, kept its leader. 6 had two elections for a follower that nobody hears |
+| Also waiting for the leader's last sync before the heir campaigns | The same 30,000 | 0 |
+
+So a second try saves the follower, and fails as often: the reports can't tell a follower that the leader can't hear from one that nobody can.
+The cure is not to lose. The last row is not in the member yet.
+
 **Graces.** With 2 s before a hand-over and 5 s before a restart, some seeds had no new leader after 10 s. The worker
 already waits 1 s before its first look, so they became 1 s and 3.5 s; the simulation was given the hints that wake a
 worker at the same time. On real processes a leader that gets 100 ms of CPU in

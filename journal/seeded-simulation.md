@@ -11,6 +11,7 @@ go test ./internal/sim/seeded                                  # 20,000 seeds
 go test ./internal/sim/seeded -run TestSeeds -v -seeds 1000000 -timeout 2h
 go test ./internal/sim/seeded -run TestSeeds -seed 4711        # one seed, with its trace
 go test ./internal/sim/seeded -run TestSeeds -blow 'majority dies'   # one kind of blow
+go test ./internal/sim/seeded -run TestHealing -first 1000 -heal-seeds 5000   # the scripted ailments
 go test ./internal/sim/seeded -tags mutants -v -parallel 8 -run Weakened
 ```
 

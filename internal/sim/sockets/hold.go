@@ -8,7 +8,10 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"requorum/internal/sim/tcp"
 )
@@ -72,11 +75,20 @@ func (h *holder) listen(ctx context.Context, socket id, address string) {
 }
 
 func (h *holder) dial(ctx context.Context, socket id, address string) {
-	if conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address); err != nil {
+	// From one address, thousands of machines that dial one dead operator again and again would use up
+	// its ports, and the kernel's search for a free one would take every processor.
+	dialer := net.Dialer{Timeout: dialTimeout, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 250, byte(socket>>9), byte(socket>>1))}, Control: portOnConnect}
+	if conn, err := dialer.DialContext(ctx, "tcp", address); err != nil {
 		h.out.send(ready, socket, []byte(err.Error()))
 	} else {
 		h.carry(ctx, socket, conn, ready, nil)
 	}
+}
+
+// portOnConnect keeps a bound address from taking a port away from every other socket.
+func portOnConnect(_, _ string, raw syscall.RawConn) (err error) {
+	closed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+	return errors.Join(closed, err)
 }
 
 // carry announces a connection, and passes on what it reads until it ends.

@@ -22,6 +22,7 @@ import (
 	"requorum/internal/api"
 	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
+	"requorum/internal/leasing"
 	"requorum/internal/orchestrator"
 	"requorum/internal/pki"
 	"requorum/internal/reporting"
@@ -58,12 +59,13 @@ type agent struct {
 
 	members   *http.Client
 	snapshots *http.Client
-	operators *operators
+	reports   *http.Client
+	operators *leasing.Operators
+	leases    *leasing.Keeper
 	floors    *floors
 	seals     *seals
 	sharer    *sharer
 	reporters []signal
-	renewSoon signal
 	spooling  sync.Mutex
 
 	// mu guards slots, signing and the fields of each slot and process that say so. It is never
@@ -114,10 +116,12 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	c.Machine = orchestrator.MachineDir(dir)
 	a := &agent{
 		Config: c, life: ctx, machine: fleet.MachineID(creds.Identity.Name),
-		members: rpc.NewClient(creds, pki.Member), operators: newOperators(creds, c.Operators),
-		sharer: newSharer(creds), renewSoon: newSignal(), snapshots: rpc.NewClient(creds, pki.Member),
+		members: rpc.NewClient(creds, pki.Member), reports: rpc.NewClient(creds, pki.Operator),
+		sharer: newSharer(creds), snapshots: rpc.NewClient(creds, pki.Member),
 		slots: map[fleet.VolumeID]*slot{}, signing: map[fleet.ClusterName]chan struct{}{},
 	}
+	a.operators = leasing.NewOperators(a.machine, a.reports, c.Operators)
+	a.leases = leasing.NewKeeper(a.operators, a.watched, a.takeGrant)
 	for range c.ReportTo {
 		a.reporters = append(a.reporters, newSignal())
 	}
@@ -134,9 +138,9 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	for i, addr := range c.ReportTo {
 		a.tasks.Go(func() { a.report(addr, a.reporters[i]) })
 	}
-	a.tasks.Go(a.keepLeases)
+	a.tasks.Go(func() { a.leases.Run(ctx) })
 	a.tasks.Go(a.keepTime)
-	a.tasks.Go(func() { c.Credentials.KeepFresh(ctx, a.operators.signer("")) })
+	a.tasks.Go(func() { c.Credentials.KeepFresh(ctx, a.operators.Signer("")) })
 	slog.Info("agent started", "machine", a.machine, "listen", l.Addr())
 	err = rpc.Serve(ctx, l, creds, a.routes())
 	stop()

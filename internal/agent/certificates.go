@@ -44,7 +44,7 @@ func (a *agent) memberCredentials(ctx context.Context, id fleet.VolumeID, early 
 	if good() {
 		return dir, nil
 	}
-	return dir, dir.Renew(ctx, a.operators.signer(id))
+	return dir, dir.Renew(ctx, a.operators.Signer(id))
 }
 
 // keepCertified gets a volume's certificate ahead of need, and renews it while the volume is here.

@@ -71,7 +71,7 @@ func (a *agent) hear(s *slot, p *process, state api.MemberState) {
 		a.announce()
 	}
 	if old.Leased && !state.Leased || old.Leased && !old.Membership.Equal(state.Membership) {
-		a.renewSoon.raise() // a grant also says which agents to share floors with
+		a.leases.Soon(p.Identity) // a grant also says which agents to share floors with
 	}
 	select {
 	case <-p.booted:

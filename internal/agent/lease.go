@@ -2,72 +2,44 @@ package agent
 
 import (
 	"context"
-	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
 	"requorum/internal/api"
+	"requorum/internal/fleet"
 	"requorum/internal/rpc"
 )
 
-const (
-	renewalsPerLease = 6
-	// unleasedEvery is how often to ask while a running member has no lease, or no operator answers.
-	unleasedEvery = 500 * time.Millisecond
-	pushTimeout   = time.Second
-)
+const pushTimeout = time.Second
 
-// keepLeases renews the machine's lease until the agent stops.
-func (a *agent) keepLeases() {
-	for failing := false; ; {
-		next, err := a.renew(a.life, "")
-		if err != nil && !failing && a.life.Err() == nil {
-			slog.Warn("can't renew the lease", "err", err)
-		}
-		failing = err != nil
-		select {
-		case <-time.After(next):
-		case <-a.renewSoon:
-		case <-a.life.Done():
-			return
+// watched returns the members that run, or are about to be restarted.
+func (a *agent) watched() []fleet.Identity { return a.watchedIf(func(*slot) bool { return true }) }
+
+func (a *agent) watchedIf(keep func(*slot) bool) (members []fleet.Identity) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, s := range a.slots {
+		if s.watch != nil && keep(s) {
+			members = append(members, s.watch.Identity)
 		}
 	}
+	return members
 }
 
 func (a *agent) renewNow(ctx context.Context, _ rpc.None) (rpc.None, error) {
-	_, err := a.renew(ctx, rpc.Caller(ctx).Name)
-	return rpc.None{}, err
+	unleased := a.watchedIf(func(s *slot) bool { return s.proc == nil || !s.proc.state.Leased })
+	return rpc.None{}, a.leases.Now(ctx, rpc.Caller(ctx).Name, unleased)
 }
 
-// renew asks for one lease for all running members (rule 11), and says when to ask again. It
-// returns when the members that had none have it; a paused one can't hold up the others.
-func (a *agent) renew(ctx context.Context, operator string) (next time.Duration, _ error) {
-	var req api.LeaseRequest
-	a.locked(func() {
-		for _, s := range a.slots {
-			if s.watch != nil {
-				req.Members = append(req.Members, s.watch.Identity)
-			}
-		}
-	})
-	if len(req.Members) == 0 {
-		return unleasedEvery, nil
-	}
-	asked := api.Now()
-	grant, err := ask(ctx, a.operators, operator, api.RenewLease, req)
-	if err != nil {
-		return unleasedEvery, err
-	}
-	next = max(grant.Duration/renewalsPerLease-api.Now().Sub(asked), beat)
+// takeGrant returns when the members that had no lease have it; a paused one can't hold up the others.
+func (a *agent) takeGrant(asked api.Uptime, grant api.LeaseGrant) {
 	var opening sync.WaitGroup
 	defer opening.Wait()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, id := range req.Members {
+	for _, id := range grant.Covers {
 		s := a.slots[id.Volume]
-		if s == nil || !slices.Contains(grant.Covers, id) {
-			next = min(next, unleasedEvery)
+		if s == nil || s.watch == nil || s.watch.Identity != id {
 			continue
 		}
 		a.floors.opened(id, grant.Agents[id.UID])
@@ -80,7 +52,6 @@ func (a *agent) renew(ctx context.Context, operator string) (next time.Duration,
 			opening.Go(func() { a.pushLease(a.life, s, p) })
 		}
 	}
-	return next, nil
 }
 
 // pushLease hands a member its newest lease, unless it has it. A push that fails is made again

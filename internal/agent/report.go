@@ -17,7 +17,7 @@ const (
 
 // report keeps one operator up to date.
 func (a *agent) report(addr string, due signal) {
-	(&reporting.Sender{Client: a.operators.client, Operator: addr, Due: due, Hints: a.hints}).Run(a.life)
+	(&reporting.Sender{Client: a.reports, Operator: addr, Due: due, Hints: a.hints}).Run(a.life)
 }
 
 // hints describes every volume from memory alone.

@@ -90,6 +90,9 @@ func (a *agent) start(s *slot, permit api.Permit) (*process, error) {
 	a.reached("start: spawned")
 	p.dir = v.dir
 	a.supervise(s, p)
+	if !permit.Unopened {
+		a.leases.Soon(permit.Identity)
+	}
 	slog.Info("started", "volume", s.id, "member", config.Identity.Member, "starts", config.Starts, "pid", p.pid, "took", time.Since(began))
 	return p, nil
 }
@@ -148,7 +151,6 @@ func (a *agent) supervise(s *slot, p *process) {
 		a.fence(s, refOf(p.Identity), sealed) // the seal came while it was being started
 	}
 	a.announce()
-	a.renewSoon.raise()
 	ctx, cancel := context.WithCancel(a.life)
 	go a.follow(ctx, s, p)
 	go func() {

@@ -23,8 +23,8 @@ var (
 	Rewrite = rpc.New[RewriteRequest, rpc.None]("agent/rewrite", pki.Operator)
 	// Run starts the member, and returns when its etcd has booted or its process has ended.
 	Run = rpc.New[Permit, rpc.None]("agent/run", pki.Operator)
-	// RenewNow makes the agent renew its lease with the calling operator, and returns when its
-	// members have it. This is how gates open.
+	// RenewNow makes the agent ask the calling operator for the members that have no lease, and
+	// returns when they have it. This is how gates open.
 	RenewNow = rpc.New[rpc.None, rpc.None]("agent/renew", pki.Operator)
 	// AskReport returns a full report, from memory.
 	AskReport = rpc.New[rpc.None, Report]("agent/report", pki.Operator)
@@ -111,6 +111,8 @@ type Permit struct {
 	// Floor is merged with the agent's own.
 	Floor  fleet.Floor  `json:"floor"`
 	Tuning fleet.Tuning `json:"tuning,omitzero"`
+	// Unopened spares a request for a lease that would be refused.
+	Unopened bool `json:"unopened,omitempty"`
 }
 
 // What an operator answers for agents.
@@ -128,6 +130,9 @@ var (
 
 // ReportEvery is how often an agent reports, changes or not.
 const ReportEvery = 250 * time.Millisecond
+
+// SparseEvery is how often it does in a fleet so large that hearing it is most of an operator's work.
+const SparseEvery = 4 * ReportEvery
 
 // Report is an agent's news. It is only ever a hint.
 type Report struct {
@@ -147,6 +152,8 @@ type ReportAck struct {
 	WantFull bool `json:"wantFull,omitempty"`
 	// Rest, if set, asks for a report with no change in it only on every other beat.
 	Rest bool `json:"rest,omitempty"`
+	// Sparse, if set, asks for a report with no news in it only every SparseEvery, even if its figures have changed.
+	Sparse bool `json:"sparse,omitempty"`
 }
 
 // VolumeHint is the news of one volume. A change in Floor, Bytes or Latency alone is sent about
@@ -178,7 +185,7 @@ func (h VolumeHint) Gist() VolumeHint {
 	return h
 }
 
-// LeaseRequest names the members on the calling machine.
+// LeaseRequest names members on the calling machine.
 type LeaseRequest struct {
 	Members []fleet.Identity `json:"members"`
 }

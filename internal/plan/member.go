@@ -83,7 +83,9 @@ func (p *planner) run(m fleet.Member, class admission.Class) {
 			// It commits alone, so the ledger must know first. Wiped, it would be made again under this ID.
 			p.next.Member(m.Volume).Fresh = false
 		}
-		p.do(m.Volume, class, Step{Run: &api.Permit{Identity: id, Starts: s.Agent.Starts, Floor: p.floor(m), Tuning: p.Cluster.Spec.Tuning}})
+		p.do(m.Volume, class, Step{Run: &api.Permit{
+			Identity: id, Starts: s.Agent.Starts, Floor: p.floor(m), Tuning: p.Cluster.Spec.Tuning, Unopened: p.Cluster.Phase != fleet.Open,
+		}})
 	}
 }
 

@@ -207,5 +207,10 @@ func (v *volume) propose(p fleet.Proposal) error {
 	}
 	g.membership = next
 	g.last.Index++
+	for _, other := range v.cluster.volumes {
+		if other.leased && other.led() == g {
+			other.machine.leases.Soon(other.identity) // as a real agent does, to learn whom to share floors with
+		}
+	}
 	return nil
 }

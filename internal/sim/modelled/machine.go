@@ -3,7 +3,6 @@ package modelled
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -12,17 +11,11 @@ import (
 
 	"requorum/internal/api"
 	"requorum/internal/fleet"
+	"requorum/internal/leasing"
 	"requorum/internal/orchestrator"
 	"requorum/internal/reporting"
 	"requorum/internal/rpc"
 	"requorum/internal/sim/sockets"
-)
-
-// These are the real agent's.
-const (
-	askTimeout    = 3 * time.Second
-	renewEvery    = lease / 6
-	unleasedEvery = 500 * time.Millisecond
 )
 
 // machine is a modelled agent. It speaks the real calls over its own TLS connections.
@@ -32,6 +25,7 @@ type machine struct {
 	control   string
 	client    *http.Client
 	operators map[fleet.OperatorID]string
+	leases    *leasing.Keeper
 	net       sockets.Host
 	// stop ends its reports and renewals.
 	stop context.CancelFunc
@@ -120,8 +114,7 @@ func (m *machine) handler() http.Handler {
 	})
 	api.Run.Handle(mux, m.run)
 	api.RenewNow.Handle(mux, func(ctx context.Context, _ rpc.None) (rpc.None, error) {
-		err := m.renew(ctx, m.operators[fleet.OperatorID(rpc.Caller(ctx).Name)])
-		return rpc.None{}, err
+		return rpc.None{}, m.leases.Now(ctx, rpc.Caller(ctx).Name, m.membersIf(func(v *volume) bool { return !v.leased }))
 	})
 	api.LookMember.Handle(mux, func(_ context.Context, r api.LookRequest) (s api.MemberState, err error) {
 		if r.Prove > 0 {
@@ -170,6 +163,9 @@ func (m *machine) run(_ context.Context, p api.Permit) (rpc.None, error) {
 	})
 	if err != nil {
 		return rpc.None{}, err
+	}
+	if !p.Unopened {
+		m.leases.Soon(id)
 	}
 	return m.change(id.Volume, bootTime, asMember(id, func(v *volume) error { v.booted = true; return nil }))
 }
@@ -220,39 +216,19 @@ func (m *machine) beat() {
 	}
 }
 
-// keepLeases renews with any operator. Leases never run out in the model: a run is too short.
-func (m *machine) keepLeases(ctx context.Context) {
-	operators := slices.Collect(maps.Values(m.operators))
-	due := time.Now().Add(rand.N(renewEvery))
-	for ; ctx.Err() == nil; time.Sleep(unleasedEvery) {
-		waits := slices.ContainsFunc(m.all(), func(v *volume) (unleased bool) {
-			v.cluster.mu.Lock()
-			defer v.cluster.mu.Unlock()
-			return v.running && !v.leased
-		})
-		if !waits && time.Now().Before(due) {
-			continue
-		}
-		if m.renew(ctx, operators[0]) == nil {
-			due = time.Now().Add(renewEvery)
-		} else {
-			operators = append(operators[1:], operators[0])
-		}
-	}
-}
-
-func (m *machine) renew(ctx context.Context, operator string) error {
-	var request api.LeaseRequest
+func (m *machine) membersIf(keep func(*volume) bool) (members []fleet.Identity) {
 	for _, v := range m.all() {
 		v.locked(func() {
-			if v.running {
-				request.Members = append(request.Members, v.identity)
+			if v.running && keep(v) {
+				members = append(members, v.identity)
 			}
 		})
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	grant, err := api.RenewLease.Call(ctx, m.client, operator, request)
+	return members
+}
+
+// takeGrant opens gates. Leases never run out in the model: a run is too short.
+func (m *machine) takeGrant(_ api.Uptime, grant api.LeaseGrant) {
 	for _, id := range grant.Covers {
 		_ = m.on(id.Volume, asMember(id, func(v *volume) error { // it may have stopped since
 			v.leased = true
@@ -260,5 +236,4 @@ func (m *machine) renew(ctx context.Context, operator string) error {
 			return nil
 		}))
 	}
-	return err
 }

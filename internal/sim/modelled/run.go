@@ -171,7 +171,7 @@ func (s *site) start(ctx context.Context, m *model, o Options) (*scheduler, erro
 		machine.stop = stop
 		time.AfterFunc(rand.N(time.Second+time.Duration(len(m.machines))*bootApart), func() {
 			go machine.report(life)
-			machine.keepLeases(life)
+			machine.leases.Run(life)
 		})
 	}
 	return scheduler, nil

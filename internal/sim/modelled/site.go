@@ -6,18 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/fleet"
+	"requorum/internal/leasing"
 	"requorum/internal/ledger"
 	"requorum/internal/pki"
 	"requorum/internal/rpc"
@@ -150,6 +153,8 @@ func (s *site) listen(ctx context.Context, binary string, machines []*machine) e
 		transport := m.client.Transport.(*http.Transport)
 		transport.DialContext = m.net.Dial
 		transport.TLSClientConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
+		operators := leasing.NewOperators(m.ID, m.client, slices.Sorted(maps.Values(s.peers)))
+		m.leases = leasing.NewKeeper(operators, func() []fleet.Identity { return m.membersIf(func(*volume) bool { return true }) }, m.takeGrant)
 		for range s.peers {
 			m.news = append(m.news, make(chan struct{}, 1))
 		}

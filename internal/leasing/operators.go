@@ -1,4 +1,4 @@
-package agent
+package leasing
 
 import (
 	"context"
@@ -17,13 +17,13 @@ import (
 )
 
 const (
-	// hedgeAfter is what a silent operator costs: the next one is asked too, after this long.
+	// hedgeAfter is what a silent operator costs a call that someone waits for.
 	hedgeAfter = 250 * time.Millisecond
 	askTimeout = 3 * time.Second
 )
 
-// operators asks whichever operator answers.
-type operators struct {
+// Operators asks whichever operator answers.
+type Operators struct {
 	client *http.Client
 	addrs  []string
 	// first is the index of the one that answered last.
@@ -32,18 +32,19 @@ type operators struct {
 	indexes sync.Map
 }
 
-func newOperators(creds *pki.Credentials, addrs []string) *operators {
-	o := &operators{client: rpc.NewClient(creds, pki.Operator), addrs: addrs}
-	for _, c := range creds.Identity.Name { // machines start with different operators
+// NewOperators returns a machine's way to the operators at addrs.
+func NewOperators(machine fleet.MachineID, client *http.Client, addrs []string) *Operators {
+	o := &Operators{client: client, addrs: addrs}
+	for _, c := range machine { // machines start with different operators
 		o.first.Add(int64(c))
 	}
 	return o
 }
 
-// ask calls the operators in turn, without waiting out a silent one, and returns the first answer.
+// ask calls the operators in turn, one more after each hedge, and returns the first answer.
 // It begins with the named one, if any, and asks all at once if it has not met that one yet.
-func ask[Req, Reply any](ctx context.Context, o *operators, name string, m rpc.Method[Req, Reply], req Req) (none Reply, _ error) {
-	first, hedge := int(o.first.Load()), hedgeAfter
+func ask[Req, Reply any](ctx context.Context, o *Operators, name string, hedge time.Duration, m rpc.Method[Req, Reply], req Req) (none Reply, _ error) {
+	first := int(o.first.Load())
 	if i, ok := o.indexes.Load(name); ok {
 		first = i.(int)
 	} else if name != "" {
@@ -83,7 +84,7 @@ func ask[Req, Reply any](ctx context.Context, o *operators, name string, m rpc.M
 }
 
 // meeting notes the name of the operator that a call reaches.
-func (o *operators) meeting(ctx context.Context, i int) context.Context {
+func (o *Operators) meeting(ctx context.Context, i int) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		if conn, ok := got.Conn.(*tls.Conn); ok {
 			if id, err := pki.IdentityOf(conn.ConnectionState().PeerCertificates[0]); err == nil {
@@ -93,9 +94,9 @@ func (o *operators) meeting(ctx context.Context, i int) context.Context {
 	}})
 }
 
-// signer gets certificates for the member on a volume, or for the agent itself if that is empty.
-func (o *operators) signer(volume fleet.VolumeID) pki.Signer {
+// Signer gets certificates for the member on a volume, or for the agent itself if that is empty.
+func (o *Operators) Signer(volume fleet.VolumeID) pki.Signer {
 	return func(ctx context.Context, publicKey []byte) (pki.Signed, error) {
-		return ask(ctx, o, "", api.SignCertificate, api.SignRequest{PublicKey: publicKey, Volume: volume})
+		return ask(ctx, o, "", hedgeAfter, api.SignCertificate, api.SignRequest{PublicKey: publicKey, Volume: volume})
 	}
 }

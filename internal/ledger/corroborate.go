@@ -52,6 +52,19 @@ func (c *cache) lacks(id fleet.Identity) bool {
 // corroborate checks the sightings against a read of the ledger that begins after them.
 func (s *Store) corroborate(ctx context.Context) error {
 	s.sightings.mu.Lock()
+	none := len(s.sightings.newest) == 0
+	s.sightings.mu.Unlock()
+	if none {
+		return nil
+	}
+	// At the start they are the whole fleet, and thousands of calls wait here. One copies them.
+	select {
+	case s.corroborating <- struct{}{}:
+		defer func() { <-s.corroborating }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	s.sightings.mu.Lock()
 	seen := maps.Clone(s.sightings.newest)
 	s.sightings.mu.Unlock()
 	if len(seen) == 0 {

@@ -50,6 +50,8 @@ type Store struct {
 	replica   *replica
 	cache     *cache
 	sightings sightings
+	// corroborating holds one call at a time.
+	corroborating chan struct{}
 
 	surveyor   restate.Surveyor
 	lease      time.Duration
@@ -62,7 +64,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{replica: r, cache: r.cache}
+	s := &Store{replica: r, cache: r.cache, corroborating: make(chan struct{}, 1)}
 	s.surveyor, s.lease = restate.Surveyor{Scheduler: cfg.Scheduler, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}, cfg.Lease
 	mux := http.NewServeMux()
 	rebuild.Handle(mux, s.rebuild)

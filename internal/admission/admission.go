@@ -79,11 +79,17 @@ type Resource struct {
 	InUse, Limit int
 	// Rivals are the best ranks that wait for it at the other operators.
 	Rivals []Rank
+	// Behind is set while the operator can't keep up with the clusters that are down. The end of
+	// any step costs it a look, so it then starts only those that they need.
+	Behind bool
 }
 
 // Admits reports whether the first request in line may go now.
 func (r Resource) Admits(first Request, now time.Time) bool {
 	rank := first.Rank(now)
+	if r.Behind && rank.Class > Overtake {
+		return false
+	}
 	return r.InUse < r.Limit && !slices.ContainsFunc(r.Rivals, func(rival Rank) bool { return rival.Compare(rank) < 0 })
 }
 

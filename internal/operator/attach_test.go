@@ -15,7 +15,7 @@ func TestAnAttachThatCannotBeWithdrawnKeepsItsMachine(t *testing.T) {
 		return plan.Step{Schedule: orchestrator.Attach, Volume: v, Machine: m}
 	}
 	for _, state := range []jobState{queued, running, finished} {
-		w, left := newWorker(&Operator{queues: newQueues(nil, true)}, "a"), attach("a.1", "m0")
+		w, left := newWorker(&Operator{queues: newQueues(nil, nil, true)}, "a"), attach("a.1", "m0")
 		w.jobs[laneOf(left)] = &job{step: left, state: state, ticket: &ticket{}} // in no queue any more
 		w.want(t.Context(), fleet.Cluster{}, []plan.Step{attach("a.1", "m1"), attach("a.2", "m0")})
 		require.Len(t, w.jobs, 1)

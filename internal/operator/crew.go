@@ -32,6 +32,8 @@ type crew struct {
 	// chores are the clusters chosen for optional work.
 	chores atomic.Pointer[map[fleet.ClusterName]plan.Chores]
 	signal chan struct{}
+	// postponed has the clusters that can wait until the operator is no longer behind. It is run's own.
+	postponed map[fleet.ClusterName]bool
 
 	mu sync.Mutex
 	// woken has the clusters to consider; true for those with news.
@@ -42,7 +44,7 @@ type crew struct {
 
 func newCrew(ctx context.Context, o *Operator) *crew {
 	c := &crew{
-		ctx: ctx, o: o, turns: newTurns(), signal: make(chan struct{}, 1),
+		ctx: ctx, o: o, turns: newTurns(), signal: make(chan struct{}, 1), postponed: map[fleet.ClusterName]bool{},
 		woken: map[fleet.ClusterName]bool{}, workers: map[fleet.ClusterName]*worker{}, compared: map[fleet.ClusterUID]comparison{},
 	}
 	c.chores.Store(new(map[fleet.ClusterName]plan.Chores))
@@ -85,11 +87,18 @@ func (c *crew) run(ctx context.Context) {
 			}
 		})
 	}()
-	for {
+	for tick := time.Tick(time.Second); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.signal:
+		case <-tick:
+		}
+		if len(c.postponed) > 0 && !c.turns.behind() {
+			for name := range c.postponed {
+				c.nudge(name)
+			}
+			c.postponed = map[fleet.ClusterName]bool{}
 		}
 		c.mu.Lock()
 		woken := c.woken
@@ -117,7 +126,10 @@ func (c *crew) consider(name fleet.ClusterName, news bool) {
 	if c.o.peers.owner(name) != c.o.id {
 		return
 	}
-	if r, ok := c.o.store.Cached(name); ok && c.mayWork(r.Cluster) && c.needsLook(r.Cluster) {
+	r, ok := c.o.store.Cached(name)
+	if ok && c.turns.behind() && !c.urgent(r.Cluster) {
+		c.postponed[name] = true
+	} else if ok && c.mayWork(r.Cluster) && c.needsLook(r.Cluster) {
 		if r.Phase == fleet.Open && r.Blocked == nil && c.o.hints.survey(r.Cluster).stricken() {
 			c.steady.Store(false) // sooner than the next review would
 		}
@@ -144,6 +156,11 @@ func (c *crew) worker(name fleet.ClusterName) *worker {
 func (c *crew) mayWork(r fleet.Cluster) bool {
 	now := time.Now()
 	return c.o.peers.owner(r.Spec.Name) == c.o.id && !r.Pause.Active(now) && !c.o.store.CachedSettings().Pause.Active(now)
+}
+
+// urgent reports whether the cluster can't take writes without the operator.
+func (c *crew) urgent(r fleet.Cluster) bool {
+	return r.Phase != fleet.Open || c.o.hints.survey(r).stricken()
 }
 
 // needsLook reports whether the record or the hints leave any doubt that there is nothing to do.

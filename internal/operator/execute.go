@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"requorum/internal/admission"
 	"requorum/internal/api"
 	"requorum/internal/fleet"
 	"requorum/internal/orchestrator"
@@ -114,15 +115,16 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 		}
 	case s.Run != nil:
 		_, err = ask(ctx, longTimeout, api.Run, o.Agents, agent, *s.Run)
-		w.mu.Lock()
-		delete(w.mute, member)
-		w.mu.Unlock()
+		w.mutes.forget(member)
 	case s.Restart != nil:
 		_, err = ask(ctx, commandTimeout, api.Restart, o.Agents, agent, *s.Restart)
 	case s.Rule != nil:
 		_, err = ask(ctx, commandTimeout, api.Rule, o.Members, member, *s.Rule)
 	case s.Renew:
 		_, err = ask(ctx, commandTimeout, api.RenewNow, o.Agents, agent, rpc.None{})
+		if err != nil && s.Class == admission.Down {
+			w.shut.Store(true)
+		}
 	case s.Propose != nil:
 		_, err = ask(ctx, commandTimeout, api.Propose, o.Members, member, *s.Propose)
 		if m := copyTarget(s, c); err == nil && m != nil {
@@ -174,6 +176,9 @@ func (w *worker) schedule(ctx context.Context, s plan.Step, begun func()) error 
 		return fleet.Refuse(fleet.Mismatch, "%s answers again", s.Machine)
 	case (s.Schedule == orchestrator.Attach || s.Schedule == orchestrator.Start) && silent:
 		return fleet.Refuse(fleet.Mismatch, "%s has fallen silent", s.Machine)
+	}
+	if s.Class == admission.Down { // in a large storm, nothing else may bring the look that hedges it
+		defer time.AfterFunc(plan.SlowMove, func() { notify(w.signal) }).Stop()
 	}
 	_, err := within(ctx, scheduleTimeout, func(ctx context.Context) (orchestrator.Volume, error) {
 		return w.o.inventory.call(ctx, s.Call(), begun)

@@ -22,20 +22,22 @@ type hints struct {
 	// observe is told of every member on any disk, whenever there is news of it.
 	observe func(fleet.Identity)
 	picture atomic.Pointer[picture]
-	// large is set for good once the agents are asked for half as many reports.
-	large  atomic.Bool
-	floors floors
+	// machineCount is the most machines that were ever known, which sets how often they report.
+	machineCount atomic.Int64
+	floors       floors
 
 	// late has the machines that were, at the last sweep. It is replaced, never changed.
-	late atomic.Pointer[[]fleet.MachineID]
+	late atomic.Pointer[missed]
 	// newcomer is the stamp of when a machine was last heard for the first time.
 	newcomer atomic.Int64
 	// probes counts those under way.
 	probes atomic.Int64
 	// alarms is how late the reports of live machines have lately been.
 	alarms falseAlarms
-	// swept is the sweep's own.
-	swept time.Time
+	// These are the sweep's own. safeUntil is when each machine of that picture can next be overdue.
+	swept     time.Time
+	sweptIn   *picture
+	safeUntil []time.Time
 
 	// mu guards only the map. With one lock for all of its machines, a busy operator's goroutines
 	// queue behind whichever of them is waiting for a processor.
@@ -66,7 +68,7 @@ type held struct {
 func newHints(o *Operator, observe func(fleet.Identity)) *hints {
 	h := &hints{o: o, observe: observe, began: time.Now(), reports: map[fleet.MachineID]*report{}}
 	h.picture.Store(new(picture))
-	h.late.Store(new([]fleet.MachineID))
+	h.late.Store(new(missed))
 	return h
 }
 
@@ -76,7 +78,7 @@ func (h *hints) stamp() int64 { return h.began.UnixNano() + int64(time.Since(h.b
 func (h *hints) receive(from fleet.MachineID, r api.Report) api.ReportAck {
 	age := time.Duration(h.stamp() - r.Echo)
 	current := h.take(from, r, age >= 0 && age < maxReportAge)
-	return api.ReportAck{Stamp: h.stamp(), WantFull: !current, Rest: h.large.Load()}
+	return api.ReportAck{Stamp: h.stamp(), WantFull: !current, Rest: h.skipped() > 0, Sparse: h.machineCount.Load() > hugeFleet}
 }
 
 // take records a report, and says whether the machine's picture is now current. A floor is true
@@ -95,7 +97,7 @@ func (h *hints) takeAfter(id fleet.MachineID, r api.Report, recent bool, longest
 		if gap := min(h.age(m), longestGap); m.heard.IsZero() {
 			h.newcomer.Store(h.stamp())
 		} else if !m.silent && gap > h.overdue() {
-			h.alarms.note(gap)
+			h.alarms.note(gap - h.unhurried()/2)
 		}
 		changed = m.update(r, &h.floors)
 		for _, id := range changed {
@@ -159,7 +161,7 @@ func (h *hints) reportOf(id fleet.MachineID) *report {
 	defer h.mu.Unlock()
 	if h.reports[id] == nil {
 		h.reports[id] = &report{}
-		h.large.Store(len(h.reports) > largeFleet)
+		h.machineCount.Store(int64(len(h.reports)))
 	}
 	return h.reports[id]
 }

@@ -104,11 +104,8 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (api.
 func (w *worker) lend(to *worker) (place int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	to.memory, to.backups = w.memory, w.backups
+	to.memory, to.backups, to.mutes = w.memory, w.backups, w.mutes.borrow()
 	maps.Copy(to.results, w.results)
-	for key := range w.mute {
-		to.mute[key] = true
-	}
 	for l, j := range w.jobs {
 		to.jobs[l] = &job{step: j.step, state: j.state}
 		if at := w.o.queues.place(j.ticket); at > 0 && (place == 0 || at < place) {

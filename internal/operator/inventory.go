@@ -46,11 +46,12 @@ func newInventory(s orchestrator.Scheduler, changed func(fleet.ClusterName)) *in
 	}
 }
 
-func (in *inventory) run(ctx context.Context) {
+// run lists again and again. While the operator is behind, the replies to its own calls must do for longer.
+func (in *inventory) run(ctx context.Context, behind func() bool) {
 	var next time.Time
 	every(ctx, listEvery, func() {
 		began := time.Now()
-		if began.Before(next) {
+		if began.Before(next) || behind() && began.Before(next.Add(listTrusted/3)) {
 			return
 		}
 		if err := in.list(ctx); err != nil {

@@ -18,22 +18,26 @@ const (
 	// sweepEvery is how often the machines are checked for overdue reports, and publishEvery how
 	// often the planner's picture of them is renewed if none has changed.
 	sweepEvery, publishEvery = 25 * time.Millisecond, 250 * time.Millisecond
-	// publishRest is how many times as long as that took the next one waits, in a large fleet.
-	publishRest = 100
+	// publishRest is how many times as long as that took the next one waits, in a large fleet; newsRest if it has news.
+	publishRest, newsRest = 100, 4
 	// overdue is how long after a report the next is missed.
 	overdue = 2 * api.ReportEvery
 	// In a fleet of over largeFleet machines, agents leave out every other report if it would be empty.
 	// A direct request then gets that much less time, so a machine is called silent as soon.
 	largeFleet = 512
+	// In one of over hugeFleet they report once a second, and it is called silent half a second later.
+	hugeFleet = 4096
 	// maxProbes bounds the direct requests under way, each of which may need a socket.
 	maxProbes = 1024
 	// insistEvery spaces the attempts of one probe, if they fail at once.
 	insistEvery = 75 * time.Millisecond
 	// reprobeEvery spaces the direct requests to a machine that stays silent, and reprobeApart those
 	// to all of them. One that comes back says so itself.
-	reprobeEvery, reprobeApart = 2 * time.Second, 4 * time.Millisecond
+	reprobeEvery, reprobeApart = 2 * time.Second, 20 * time.Millisecond
 	// The longest gap between a live machine's reports counts for gapRemembered, up to maxAllowance.
 	gapRemembered, maxAllowance = 5 * time.Second, 8 * time.Second
+	// longestAnswer is the most that an operator which hears every machine late waits for one.
+	longestAnswer = 2 * time.Second
 	// startGrace is how long after its own start an operator calls no machine silent.
 	startGrace = 3 * time.Second
 	// gathering is how long after its start it may wait for agents that are still making contact.
@@ -43,9 +47,18 @@ const (
 // patience is how long a direct request waits for its answer.
 func (o *Operator) patience() time.Duration { return max(o.SuspectAfter-overdue, api.ReportEvery) }
 
+// skipped is how much further apart than ReportEvery a machine's reports may be.
 func (h *hints) skipped() time.Duration {
-	if h.large.Load() {
-		return api.ReportEvery
+	if h.machineCount.Load() > largeFleet {
+		return api.ReportEvery + h.unhurried()
+	}
+	return 0
+}
+
+// unhurried is the part of that which delays suspicion.
+func (h *hints) unhurried() time.Duration {
+	if h.machineCount.Load() > hugeFleet {
+		return api.SparseEvery - 2*api.ReportEvery
 	}
 	return 0
 }
@@ -53,7 +66,9 @@ func (h *hints) skipped() time.Duration {
 func (h *hints) overdue() time.Duration { return overdue + h.skipped() }
 
 // lastChance is what is left of SuspectAfter when a report is overdue.
-func (h *hints) lastChance() time.Duration { return max(h.o.patience()-h.skipped(), api.ReportEvery) }
+func (h *hints) lastChance() time.Duration {
+	return max(h.o.patience()-h.skipped()+h.unhurried(), api.ReportEvery)
+}
 
 // timeFor returns how long a look waits for a machine, and how much of that is for its agent alone.
 // While reports come as they have lately, a slow answer is more likely this replica's own doing, and
@@ -68,8 +83,10 @@ func (h *hints) timeFor(id fleet.MachineID) (limit, forAgent time.Duration) {
 	case m.late:
 		return h.lastChance(), agentFirst
 	}
-	unmissed := max(h.overdue()-api.ReportEvery, h.alarms.allowance()) - h.age(m)
-	return h.o.patience(), max(agentFirst, min(unmissed, h.o.patience()/2))
+	allowance := h.alarms.allowance()
+	limit = max(h.o.patience(), min(allowance/2, longestAnswer))
+	unmissed := max(h.overdue()-api.ReportEvery, allowance) - h.age(m)
+	return limit, max(agentFirst, min(unmissed, limit/2))
 }
 
 // falseAlarms remembers the longest recent gap between the reports of a machine that was alive. An
@@ -110,12 +127,17 @@ func (h *hints) run(ctx context.Context) {
 			h.showAll()
 		}
 		moved, news := h.sweep(ctx)
+		var took time.Duration
 		if began := time.Now(); news || began.After(due) {
 			h.publish()
-			due = time.Now().Add(min(max(publishEvery, publishRest*time.Since(began)), time.Second))
+			took = time.Since(began)
+			due = time.Now().Add(min(max(publishEvery, publishRest*took), time.Second))
 		}
 		for _, v := range moved {
 			h.o.crew.wake(v.Cluster())
+		}
+		if news { // a zone's machines fall silent a few at a time, and each picture has them all
+			time.Sleep(min(newsRest*took, api.ReportEvery/2))
 		}
 	})
 }
@@ -124,15 +146,21 @@ func (h *hints) run(ctx context.Context) {
 func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 	p, now := h.picture.Load(), time.Now()
 	if stall := now.Sub(h.swept); !h.swept.IsZero() && stall > api.ReportEvery {
-		h.alarms.note(stall + h.overdue() - api.ReportEvery) // the reports that it held up have yet to be read
+		h.alarms.note(stall + h.overdue() - api.ReportEvery - h.unhurried()/2) // the reports that it held up have yet to be read
 	}
 	h.swept = now
 	r := round{now: now, allowance: h.alarms.allowance(), missed: h.overdue(), reprobe: max(reprobeEvery, time.Duration(p.silent)*reprobeApart)}
 	// A probe that ends within the allowance could show nothing, and would add to the load that caused it.
 	r.worthAsking = max(r.missed, r.allowance-h.lastChance())
 	r.arriving = time.Duration(h.stamp()-h.newcomer.Load()) < r.missed && now.Sub(h.began) < gathering
-	var late []fleet.MachineID
-	for _, m := range p.watched {
+	if h.sweptIn != p {
+		h.sweptIn, h.safeUntil = p, make([]time.Time, len(p.watched))
+	}
+	var missed missed
+	for i, m := range p.watched {
+		if now.Before(h.safeUntil[i]) {
+			continue
+		}
 		m.mu.Lock()
 		wasLate := m.late
 		if h.judge(m.report, r) && h.probes.Load() < maxProbes {
@@ -140,15 +168,20 @@ func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 			h.probes.Add(1)
 			go h.probe(ctx, p.machines[m.id].Machine)
 		}
-		if m.late {
-			late = append(late, m.id)
+		switch {
+		case m.late && m.silent:
+			missed.silent = append(missed.silent, m.id)
+		case m.late:
+			missed.late = append(missed.late, m.id)
+		case !m.silent && !m.probing && m.unanswered.IsZero():
+			h.safeUntil[i] = m.heard.Add(r.missed)
 		}
-		if m.late != wasLate || m.silent != m.wasSilent {
-			moved, news = slices.AppendSeq(moved, maps.Keys(m.volumes)), true
+		if news = news || m.silent != m.wasSilent; m.late != wasLate || m.silent != m.wasSilent {
+			moved = slices.AppendSeq(moved, maps.Keys(m.volumes))
 		}
 		m.mu.Unlock()
 	}
-	h.late.Store(&late)
+	h.late.Store(&missed)
 	return moved, news
 }
 

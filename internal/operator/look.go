@@ -19,8 +19,6 @@ const (
 	agentFirst = 50 * time.Millisecond
 	// leaderFirst is how long the leader has to prove a quorum, before each follower tries too.
 	leaderFirst = 100 * time.Millisecond
-	// spokeLately is how long a member that answered without its agent is expected to do so again.
-	spokeLately = 2 * routineEvery
 	// yieldAfter is how long a look keeps its turn once it waits only for machines that seem dead.
 	yieldAfter = 10 * time.Millisecond
 	hastyProof = 30 * time.Millisecond
@@ -99,7 +97,7 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 	seen.Comparison, w.comparison = w.comparison, nil
 	w.mu.Unlock()
 	// The backup store is asked only about a cluster that is blocked.
-	if thorough && (c.Blocked != nil || plan.Next(seen, w.recall()).Verdict == plan.Blocked) {
+	if thorough && c.Blocked != nil {
 		seen.Backup = w.newestBackup(ctx, c)
 	}
 	return seen, current, nil
@@ -167,11 +165,11 @@ func (w *worker) known(c fleet.Cluster) map[fleet.VolumeID]plan.Seen {
 // volume asks a volume's agent, and then its member. Either may be alive without the other.
 func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen) {
 	o, machine := l.w.o, l.w.o.hints.machine(s.Where.Machine)
-	if machine.ID == "" {
+	m, id := l.cluster.Member(v), fleet.Identity{UID: l.cluster.UID, Volume: v}
+	if machine.ID == "" || machine.Silent && (m == nil || m.Role == fleet.Joining) { // it can't join without its agent
 		return
 	}
 	// A closed generation's members are not asked, and a retired volume has none.
-	m, id := l.cluster.Member(v), fleet.Identity{UID: l.cluster.UID, Volume: v}
 	if m != nil && l.cluster.Phase != fleet.Closing {
 		id = l.cluster.Identity(*m)
 	}
@@ -205,7 +203,7 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen) {
 	}
 	var err error
 	if id.Member != 0 && addr.Control != "" {
-		s.Member, err = l.member(ctx, *m, addr.Control, left, relayed, machine.Silent && !l.thorough)
+		s.Member, err = l.member(ctx, *m, addr.Control, left, relayed, machine.Silent)
 	}
 	<-answered
 	for _, err := range []error{agentErr, err} {
@@ -216,32 +214,22 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen) {
 	}
 }
 
-// member asks a member for its state and, if it votes, for proof of a quorum. A member that left
-// its last request unanswered is asked in the background, so that the dead slow only one look.
-// What its agent has relayed saves a handshake, but proof is taken only from the member itself.
-func (l look) member(ctx context.Context, m fleet.Member, addr string, limit time.Duration, relayed *api.MemberState, presumeMute bool) (*api.MemberState, error) {
+// member asks a member for its state and, if it votes, for proof of a quorum. What its agent has
+// relayed saves a handshake, but proof is taken only from the member itself.
+func (l look) member(ctx context.Context, m fleet.Member, addr string, limit time.Duration, relayed *api.MemberState, silent bool) (*api.MemberState, error) {
 	w, began := l.w, time.Now()
 	request := api.LookRequest{Identity: l.cluster.Identity(m)}
 	plain := func() (api.MemberState, error) {
 		state, err := ask(ctx, limit, api.LookMember, w.o.Members, addr, api.LookRequest{Identity: l.cluster.Identity(m)})
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		if w.mute[addr] = false; !errors.Is(err, context.DeadlineExceeded) {
-			delete(w.mute, addr)
-		}
-		if err == nil {
-			w.spoke[addr] = time.Now()
-		}
+		w.mutes.note(addr, err)
 		return state, err
 	}
-	w.mu.Lock()
-	asking, mute := w.mute[addr]
-	if mute = mute || presumeMute && w.spoke[addr].Before(time.Now().Add(-spokeLately)); mute {
-		w.mute[addr] = true
+	var apart time.Duration
+	if silent {
+		apart = w.o.crew.turns.poll(true)
 	}
-	w.mu.Unlock()
-	if mute {
-		if !asking {
+	if mute, again := w.mutes.judge(addr, silent && !l.thorough, apart); mute {
+		if again {
 			go func() {
 				if _, err := plain(); err == nil {
 					notify(w.signal)

@@ -110,7 +110,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.inventory = newInventory(cfg.Scheduler, o.crew.wake)
 	o.hints = newHints(o, o.store.Observe)
 	o.peers = newPeers(o)
-	o.queues = newQueues(o.peers.rivals, cfg.NoAdmission)
+	o.queues = newQueues(o.peers.rivals, o.crew.turns.behind, cfg.NoAdmission)
 	o.store.OnChange(o.crew.nudge)
 
 	mux := http.NewServeMux()
@@ -131,7 +131,7 @@ func Run(ctx context.Context, cfg Config) error {
 	group.Go(func() error { return rpc.Serve(ctx, calls, cfg.Credentials, handler) })
 	group.Go(func() error { return rpc.Serve(ctx, metrics, cfg.Credentials, admin.Metrics(deps)) })
 	for _, loop := range []func(context.Context){
-		people.Sample, o.inventory.run, o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.checkpointFloors, o.keepBackups,
+		people.Sample, func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.behind) }, o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.finishing.run, o.checkpointFloors, o.keepBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

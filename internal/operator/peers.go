@@ -58,7 +58,8 @@ func (p *peers) run(ctx context.Context) {
 	defer group.Wait()
 	for id, addr := range p.o.Peers {
 		if id != p.o.id {
-			group.Go(func() { every(ctx, heartbeatEvery, func() { p.listen(ctx, id, addr) }) })
+			beat := 0
+			group.Go(func() { every(ctx, heartbeatEvery, func() { p.listen(ctx, id, addr, beat); beat++ }) })
 		}
 	}
 	var synced atomic.Pointer[time.Time]
@@ -95,9 +96,9 @@ func (p *peers) refreshSlack() time.Duration {
 
 func (p *peers) patience() time.Duration { return takeOverAfter + time.Duration(p.slack.Load()) }
 
-func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string) {
+func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string, beat int) {
 	asked := time.Now()
-	reply, err := ask(ctx, p.patience(), api.Heartbeat, p.client, addr, p.o.hints.missed())
+	reply, err := ask(ctx, p.patience(), api.Heartbeat, p.client, addr, p.o.hints.missed(beat))
 	if err != nil {
 		return
 	}

@@ -42,6 +42,7 @@ type queue struct {
 // queues holds steps back until admission lets them go.
 type queues struct {
 	rivals    func(resource string) []admission.Rank
+	behind    func() bool
 	unlimited bool
 
 	mu     sync.Mutex
@@ -50,8 +51,8 @@ type queues struct {
 	sorted time.Time
 }
 
-func newQueues(rivals func(string) []admission.Rank, unlimited bool) *queues {
-	return &queues{rivals: rivals, unlimited: unlimited, byName: map[resource]*queue{}, sorted: time.Now()}
+func newQueues(rivals func(string) []admission.Rank, behind func() bool, unlimited bool) *queues {
+	return &queues{rivals: rivals, behind: behind, unlimited: unlimited, byName: map[resource]*queue{}, sorted: time.Now()}
 }
 
 func (qs *queues) order(a, b *ticket) int { return a.Compare(b.Request, qs.sorted) }
@@ -140,6 +141,7 @@ func (qs *queues) dispatch(r resource, q *queue) {
 		state.Limit = math.MaxInt
 	case r.limit == 0:
 		state.Limit, state.Rivals = admission.Window(max(q.released, q.releasedBefore)), qs.rivals(r.name)
+		state.Behind = qs.behind()
 	}
 	for state.InUse = q.inUse; len(q.waiting) > 0 && state.Admits(q.waiting[0].Request, qs.sorted); state.InUse++ {
 		first := q.waiting[0]

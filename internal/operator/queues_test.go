@@ -13,13 +13,14 @@ import (
 type line struct {
 	*queues
 	rivals   []admission.Rank
+	behind   bool
 	started  []string
 	releases []func()
 }
 
 func newLine(unlimited bool) *line {
 	l := &line{}
-	l.queues = newQueues(func(string) []admission.Rank { return l.rivals }, unlimited)
+	l.queues = newQueues(func(string) []admission.Rank { return l.rivals }, func() bool { return l.behind }, unlimited)
 	return l
 }
 
@@ -98,4 +99,19 @@ func TestWithoutAdmissionEverythingGoesAtOnce(t *testing.T) {
 	l.join("a", detach, admission.Background, 0)
 	l.join("b", detach, admission.Background, 0)
 	require.Equal(t, []string{"a", "b"}, l.started)
+}
+
+func TestAnOperatorThatIsBehindMovesOnlyWhatDownClustersNeed(t *testing.T) {
+	l := newLine(false)
+	l.behind = true
+	l.join("hedge", detach, admission.Hedge, 9)
+	l.join("repair", detach, admission.Repair, 0)
+	l.join("down", detach, admission.Down, 0)
+	l.join("overtake", detach, admission.Overtake, 0)
+	l.drain()
+	require.Equal(t, []string{"down", "overtake"}, l.started)
+	l.behind = false
+	l.dispatchShared()
+	l.drain()
+	require.Equal(t, []string{"down", "overtake", "hedge", "repair"}, l.started)
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"slices"
 	"time"
 
 	"requorum/internal/fleet"
@@ -12,6 +13,8 @@ const (
 	// cutOffAfter is how long a live machine must leave every direct request unanswered before this
 	// replica takes the fault for its own.
 	cutOffAfter = 3 * time.Second
+	// silentTurns is how many heartbeats it takes to ask about every silent machine.
+	silentTurns = 10
 )
 
 // reach is what tells a dead machine from one that only this replica is cut off from.
@@ -50,8 +53,15 @@ func (h *hints) noteUnanswered(id fleet.MachineID) {
 	}
 }
 
-// missed lists the machines to ask the other replicas about.
-func (h *hints) missed() []fleet.MachineID { return *h.late.Load() }
+// missed has the machines whose reports are overdue.
+type missed struct{ late, silent []fleet.MachineID }
+
+// missed lists the machines to ask the other replicas about, at a heartbeat. Word of a late one may
+// keep it from being called silent, and is urgent. The silent may be a whole zone, and take turns.
+func (h *hints) missed(beat int) []fleet.MachineID {
+	m, share := h.late.Load(), beat%silentTurns
+	return slices.Concat(m.late, m.silent[len(m.silent)*share/silentTurns:len(m.silent)*(share+1)/silentTurns])
+}
 
 // vouch says how long ago this replica heard each of the machines, leaving out those long quiet.
 func (h *hints) vouch(ids []fleet.MachineID) map[fleet.MachineID]time.Duration {

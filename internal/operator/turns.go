@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"requorum/internal/admission"
 	"requorum/internal/fleet"
 )
 
@@ -21,22 +22,29 @@ const (
 	vigils = 512
 	// While it is stormy, clusters that take writes get this many looks a second.
 	routineInStorm = 50
+	// An operator is behind for behindFor after an urgent look has waited lateAfter for its turn.
+	lateAfter, behindFor = 100 * time.Millisecond, 500 * time.Millisecond
 	// pollApart spaces the looks that no news asked for, at clusters that wait for the scheduler.
 	pollApart, longestPoll = 10 * time.Millisecond, time.Minute
 )
 
 // turns shares an operator's time among the clusters that want a look.
 type turns struct {
-	routine, urgent, finishing, vigil chan struct{}
-	trickle                           *rate.Limiter
+	routine, urgent, vigil chan struct{}
+	trickle                *rate.Limiter
+	// finishing is in order of need, and not of arrival: a recovery takes ten looks, and thousands that
+	// took turns at them would all end last, with new connections at each.
+	finishing *queues
 	// down and degraded count the workers of clusters that are, leaving out the blocked.
 	down, degraded atomic.Int64
+	// lastLate is when an urgent look last had to wait for lateAfter.
+	lastLate atomic.Pointer[time.Time]
 }
 
 func newTurns() *turns {
 	return &turns{
 		routine: make(chan struct{}, routineLooks), urgent: make(chan struct{}, urgentLooks), vigil: make(chan struct{}, vigils),
-		finishing: make(chan struct{}, urgentLooks), trickle: rate.NewLimiter(routineInStorm, 1),
+		finishing: newQueues(nil, nil, false), trickle: rate.NewLimiter(routineInStorm, 1),
 	}
 }
 
@@ -54,15 +62,39 @@ func (t *turns) counter(c fleet.Cluster, urgent bool) *atomic.Int64 {
 // stormy reports whether more clusters are down than can be looked at at once.
 func (t *turns) stormy() bool { return t.down.Load() > urgentLooks }
 
+// behind reports whether it is stormy, and the operator's own time is what the clusters wait for.
+func (t *turns) behind() bool {
+	last := t.lastLate.Load()
+	return t.stormy() && last != nil && time.Since(*last) < behindFor
+}
+
 // turn is one look's.
 type turn struct {
 	// yield says that the look now only waits for machines that seem to be dead.
 	yield, end func()
 }
 
-func hold(slots chan struct{}) (release func()) {
+func (t *turns) hold(slots chan struct{}) (release func()) {
+	defer t.waited(time.Now())
 	slots <- struct{}{}
 	return sync.OnceFunc(func() { <-slots })
+}
+
+func (t *turns) holdToFinish(c fleet.Cluster, since time.Time) (release func()) {
+	defer t.waited(time.Now())
+	request := admission.Request{Class: admission.Down, Priority: c.Spec.Priority, Since: since, Queued: time.Now()}
+	if c.Blocked != nil || c.Opened == 0 || c.Deleting {
+		request.Class = admission.Hedge
+	}
+	granted := make(chan func(), 1)
+	t.finishing.add(&ticket{Request: request, resource: resource{name: "look", limit: urgentLooks}, start: func(release func()) { granted <- release }})
+	return <-granted
+}
+
+func (t *turns) waited(since time.Time) {
+	if time.Since(since) > lateAfter {
+		t.lastLate.Store(new(time.Now()))
+	}
 }
 
 // takeRoutine waits for the turn of a cluster that takes writes, and returns false if ctx ends first.
@@ -80,17 +112,17 @@ func (t *turns) takeRoutine(ctx context.Context) (turn, bool) {
 }
 
 // take waits for the turn of one that is down. first is set for a look that may have to wait for the dead.
-func (t *turns) take(c fleet.Cluster, first bool) turn {
+func (t *turns) take(c fleet.Cluster, since time.Time, first bool) turn {
 	switch {
 	case c.Phase != fleet.Open:
-		release := hold(t.finishing)
+		release := t.holdToFinish(c, since)
 		return turn{yield: release, end: release}
 	case !first:
-		release := hold(t.urgent)
+		release := t.hold(t.urgent)
 		return turn{yield: release, end: release}
 	}
-	vigil := hold(t.vigil)
-	release := hold(t.urgent)
+	vigil := t.hold(t.vigil)
+	release := t.hold(t.urgent)
 	return turn{yield: release, end: func() { release(); vigil() }}
 }
 

@@ -14,24 +14,24 @@ import (
 func TestALookThatWaitsForTheDeadHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turns, open := newTurns(), fleet.Cluster{Phase: fleet.Open, Opened: 1}
-		first := turns.take(open, true)
+		first := turns.take(open, time.Time{}, true)
 		first.yield()
 		for range vigils - 1 {
-			turns.take(open, true).yield()
+			turns.take(open, time.Time{}, true).yield()
 		}
 		began := false
-		go func() { turns.take(open, true).end(); began = true }()
+		go func() { turns.take(open, time.Time{}, true).end(); began = true }()
 		synctest.Wait()
 		require.False(t, began, "those that wait are bounded too")
-		turns.take(open, false).end()
+		turns.take(open, time.Time{}, false).end()
 		first.end()
 		synctest.Wait()
 		require.True(t, began)
 
 		for range urgentLooks {
-			turns.take(open, false)
+			turns.take(open, time.Time{}, false)
 		}
-		turns.take(fleet.Cluster{Phase: fleet.Opening, Opened: 1}, false).end() // or the test would deadlock
+		turns.take(fleet.Cluster{Phase: fleet.Opening, Opened: 1}, time.Time{}, false).end() // or the test would deadlock
 	})
 }
 
@@ -73,5 +73,40 @@ func TestAClusterThatGoesDownLeavesTheRoutineLine(t *testing.T) {
 		w.hurry(c)
 		synctest.Wait()
 		require.True(t, left)
+	})
+}
+
+func TestAnOperatorThatIsBehindFinishesRecoveriesInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, now := newTurns(), time.Now()
+		turns.down.Store(10 * urgentLooks)
+		opening := func(priority int, blocked *fleet.Block) fleet.Cluster {
+			return fleet.Cluster{Phase: fleet.Opening, Opened: 1, Blocked: blocked, Spec: fleet.Spec{Priority: priority}}
+		}
+		var last turn
+		for range urgentLooks {
+			last = turns.take(opening(0, nil), now, false)
+		}
+		require.False(t, turns.behind())
+
+		var order []string
+		wait := func(name string, c fleet.Cluster, age time.Duration) {
+			go func() {
+				defer turns.take(c, now.Add(-age), false).end()
+				order = append(order, name)
+			}()
+			synctest.Wait()
+		}
+		wait("blocked", opening(9, &fleet.Block{}), time.Hour)
+		wait("new", opening(0, nil), 0)
+		wait("old", opening(0, nil), time.Second)
+		wait("important", opening(1, nil), 0)
+		time.Sleep(2 * lateAfter)
+		last.end()
+		synctest.Wait()
+		require.Equal(t, []string{"important", "old", "new", "blocked"}, order)
+		require.True(t, turns.behind())
+		time.Sleep(behindFor)
+		require.False(t, turns.behind())
 	})
 }

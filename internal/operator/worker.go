@@ -48,9 +48,12 @@ type worker struct {
 	counted *atomic.Int64
 	// leaveLine is set while it waits for a routine turn.
 	leaveLine atomic.Pointer[context.CancelFunc]
+	// shut is set from when a call that opens the cluster's gates fails, until the next look.
+	shut atomic.Bool
 	// looked is set once a look has ended. yield is the turn's, during one.
 	looked bool
 	yield  func()
+	mutes  *mutes
 
 	mu         sync.Mutex // guards the rest
 	memory     plan.Memory
@@ -59,16 +62,12 @@ type worker struct {
 	results    map[fleet.VolumeID]result
 	comparison *plan.Comparison
 	backups    listed
-	// mute has the members that left their last request unanswered; true while one is in flight.
-	mute map[string]bool
-	// spoke is when each last answered.
-	spoke map[string]time.Time
 }
 
 func newWorker(o *Operator, name fleet.ClusterName) *worker {
 	return &worker{
 		o: o, name: name, log: slog.With("cluster", name), signal: make(chan struct{}, 1), nudged: make(chan struct{}, 1), since: time.Now(), yield: func() {},
-		jobs: map[lane]*job{}, results: map[fleet.VolumeID]result{}, mute: map[string]bool{}, spoke: map[string]time.Time{},
+		jobs: map[lane]*job{}, results: map[fleet.VolumeID]result{}, mutes: newMutes(),
 	}
 }
 
@@ -140,7 +139,7 @@ func (w *worker) count(in *atomic.Int64) {
 }
 
 func (w *worker) urgent(c fleet.Cluster) bool {
-	return c.Phase != fleet.Open || w.o.hints.survey(c).stricken()
+	return w.shut.Load() || w.o.crew.urgent(c)
 }
 
 func (w *worker) thorough(c fleet.Cluster) bool { return w.urgent(c) || w.o.hints.survey(c).down() }
@@ -149,7 +148,7 @@ func (w *worker) thorough(c fleet.Cluster) bool { return w.urgent(c) || w.o.hint
 // storm that line is minutes long.
 func (w *worker) awaitTurn(ctx context.Context, c fleet.Cluster, urgent bool) (turn, bool) {
 	if urgent && c.Opened != 0 {
-		return w.o.crew.turns.take(c, !w.looked), true
+		return w.o.crew.turns.take(c, w.since, !w.looked), true
 	}
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
@@ -180,7 +179,9 @@ func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (l
 	}
 	w.reap()
 	began := time.Now()
-	seen, current, err := w.observe(ctx, record, w.thorough(record.Cluster))
+	w.shut.Store(false)
+	thorough := urgent || w.thorough(record.Cluster)
+	seen, current, err := w.observe(ctx, record, thorough)
 	if err != nil {
 		return record, 0, err
 	}
@@ -188,7 +189,7 @@ func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (l
 		return current, 0, nil
 	}
 	w.looked = true
-	decision := w.decide(seen)
+	decision := w.decide(ctx, seen, thorough)
 	pause := w.pace(decision, seen, urgent)
 	if decision.Forget {
 		if _, unfinished := w.o.backingUp.Load(record.UID); unfinished {
@@ -207,6 +208,9 @@ func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (l
 			return record, 0, err
 		}
 		w.recorded(record.Cluster, current.Cluster)
+		if decision.Certificate != nil {
+			w.floorsRead = current.Generation // it has none yet
+		}
 	}
 	// A new record may allow more. But a command's end brings a look anyway.
 	if commanded := w.want(ctx, current.Cluster, decision.Steps); decision.Record != nil && !commanded {
@@ -215,10 +219,14 @@ func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (l
 	return current, pause, nil
 }
 
-func (w *worker) decide(seen plan.Observation) plan.Decision {
+func (w *worker) decide(ctx context.Context, seen plan.Observation, thorough bool) plan.Decision {
+	decision := plan.Next(seen, w.recall())
+	if thorough && decision.Verdict == plan.Blocked && seen.Cluster.Blocked == nil {
+		seen.Backup = w.newestBackup(ctx, seen.Cluster)
+		decision = plan.Next(seen, w.recall())
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	decision := plan.Next(seen, w.memory)
 	if decision.Conclusion != w.conclusion {
 		w.log.Info(decision.Conclusion, "generation", seen.Cluster.Generation, "verdict", decision.Verdict)
 	}
@@ -260,7 +268,8 @@ func (w *worker) pace(d plan.Decision, seen plan.Observation, urgent bool) time.
 	}
 	// The end of a scheduler call brings a look, and so does a report. Only a grace ends unannounced.
 	if poll := w.o.crew.turns.poll(urgent); w.awaitsScheduler(d, seen) && poll > pause {
-		if !d.Due.IsZero() {
+		// An operator that is behind starts a second move only beside one that is slow.
+		if !d.Due.IsZero() && (anyMoving(seen) || !w.o.crew.turns.behind()) {
 			poll = min(poll, max(time.Until(d.Due), pause))
 		}
 		return poll
@@ -268,11 +277,20 @@ func (w *worker) pace(d plan.Decision, seen plan.Observation, urgent bool) time.
 	return pause
 }
 
+func anyMoving(seen plan.Observation) bool {
+	for _, s := range seen.Volumes {
+		if s.Moving != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // awaitsScheduler reports whether nothing but the scheduler's calls can take the cluster further.
 func (w *worker) awaitsScheduler(d plan.Decision, seen plan.Observation) bool {
-	moving, proved := len(d.Steps) > 0, false
+	moving, proved := len(d.Steps) > 0 || anyMoving(seen), false
 	for _, s := range seen.Volumes {
-		moving, proved = moving || s.Moving != nil, proved || s.Member != nil && s.Member.Proved
+		proved = proved || s.Member != nil && s.Member.Proved
 	}
 	onlyMoves := !slices.ContainsFunc(d.Steps, func(s plan.Step) bool { return s.Schedule == "" })
 	return moving && onlyMoves && (proved || seen.Cluster.Phase == fleet.Open && w.fewInReach(seen))

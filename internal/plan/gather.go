@@ -110,7 +110,7 @@ func (p *planner) gather(coming []fleet.Member, need int) {
 		case hedge:
 			p.bring(m, admission.Hedge)
 		}
-		if call := p.Volumes[m.Volume].Moving; call != nil && p.lasted(string(call.Verb), m.Volume, true, slowMove) {
+		if call := p.Volumes[m.Volume].Moving; call != nil && p.lasted(string(call.Verb), m.Volume, true, SlowMove) {
 			slow++
 		}
 	}

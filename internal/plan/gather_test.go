@@ -26,7 +26,7 @@ func TestASlowMovesHedgeWaitsForEveryFirstMove(t *testing.T) {
 	}
 	require.Equal(t, []string{"detach c.4 on m4", "detach c.5 on m5"}, s.after(hedgeDelay))
 	require.Equal(t, []admission.Class{admission.Hedge, admission.Hedge}, classes())
-	s.after(slowMove)
+	s.after(SlowMove)
 	require.Equal(t, []admission.Class{admission.Overtake, admission.Hedge}, classes())
 }
 

@@ -42,8 +42,8 @@ const (
 	hedgeDelay = 900 * time.Millisecond
 	// oneFault: the clusters that one fault takes down are all noticed within this time.
 	oneFault = time.Second
-	// slowMove: a scheduler call has taken so long that its hedge goes before the others.
-	slowMove = 5 * time.Second
+	// SlowMove: a scheduler call has taken so long that its hedge goes before the others.
+	SlowMove = 5 * time.Second
 	// blockGrace: volumes that can't make a majority are still on their way.
 	blockGrace = 20 * time.Second
 	// firstRest: a member that kept crashing is the only possible source.

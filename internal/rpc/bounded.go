@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"container/list"
+	"crypto/tls"
 	"io"
 	"net/http"
 	"sync"
@@ -18,6 +19,8 @@ func NewBoundedClient(creds *pki.Credentials, server pki.Role, limit int, idle t
 		fresh: func() *http.Transport {
 			t := NewClient(creds, server).Transport.(*http.Transport)
 			t.IdleConnTimeout = idle
+			// These calls carry no tenant's data, and a post-quantum key share is a third of a handshake.
+			t.TLSClientConfig.CurvePreferences = []tls.CurveID{tls.CurveP256}
 			return t
 		},
 	}}

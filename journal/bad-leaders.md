@@ -36,7 +36,7 @@ voters a second try flapped for a follower that nobody hears, so there is none.
 | Also waiting for the leader's last sync before the heir campaigns | The same 30,000 | 0 |
 
 So a second try saves the follower, and fails as often: the reports can't tell a follower that the leader can't hear from one that nobody can.
-The cure is not to lose. The last row is not in the member yet.
+The cure is not to lose. The leader waits until its loop has taken its last batch, and then for two of its mean syncs, 400 ms in all at most.
 
 **Graces.** With 2 s before a hand-over and 5 s before a restart, some seeds had no new leader after 10 s. The worker
 already waits 1 s before its first look, so they became 1 s and 3.5 s; the simulation was given the hints that wake a

@@ -133,4 +133,4 @@ really had four voters at that moment, and rounding up is deliberate.
 Every changed test was read again, and each is as strict as before. One change narrowed a workload: the seeded
 model now delivers Raft's messages in order. That is true of etcd, but two fixed healing seeds fail without it, so 600
 fresh seeds were run on each healing case. One failed (50075): a hand-over from a busy leader can lose its election.
-It costs no write, and is [now tried again](bad-leaders.md).
+It costs no write, and is [now fixed](bad-leaders.md).

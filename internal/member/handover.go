@@ -16,7 +16,7 @@ import (
 // lastEntriesWait lets the old leader's last entries reach its heir, which can't win without them.
 const lastEntriesWait = 30 * time.Millisecond
 
-// lullWait bounds the wait for a moment at which the leader has sent every entry.
+// lullWait bounds each wait for the leader to have sent every entry: before it steps down, and after.
 const lullWait = 400 * time.Millisecond
 
 // succeed has a voter campaign at once, to follow a leader that has stepped down.
@@ -56,6 +56,7 @@ func (m *member) handOver(ctx context.Context, req api.HandOverRequest) (none rp
 	if err := poll(ctx, func() (bool, error) { return raftStatus().GetTerm() > led.GetTerm(), nil }); err != nil {
 		return none, err
 	}
+	m.awaitLastEntries(ctx)
 	sleep(ctx, lastEntriesWait)
 	if _, err := succeed.Call(ctx, m.peers, peerAddress(heir), succession{peerRef{m.Identity.UID, req.To}, fleet.Term(led.GetTerm())}); err != nil {
 		return none, err
@@ -79,6 +80,18 @@ func awaitLull(ctx context.Context, heir fleet.MemberID) {
 		status := raftStatus()
 		return status.Progress[status.ID].Match+1 >= status.Progress[uint64(heir)].Next, nil
 	})
+}
+
+// awaitLastEntries waits until a leader that has stepped down has sent what it still had. etcd names no
+// leader once its loop has taken that batch, and sends it after one more sync.
+func (m *member) awaitLastEntries(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lullWait)
+	defer cancel()
+	_ = poll(ctx, func() (bool, error) { return fleet.MemberID(m.node.Lead()) != m.Identity.Member, nil })
+	m.disk.mu.Lock()
+	sync := m.disk.syncs.mean
+	m.disk.mu.Unlock()
+	sleep(ctx, 2*sync)
 }
 
 // campaign names the old leader's term, so that Raft drops the request if it comes late.

@@ -326,10 +326,12 @@ func TestHealing(t *testing.T) {
 // Each of these runs once broke a promise. A change to the planner changes what a seed does, so the
 // ailment "a hand-over is lost" makes the first one's trouble on purpose.
 func TestSeedsThatOnceDidNotHeal(t *testing.T) {
-	for _, s := range []uint64{
-		50075,  // the heir of a busy leader lost its election, and nobody tried again
-		119678, // the cluster was next looked at two seconds after the grace had ended
+	for s, name := range map[uint64]string{
+		50075:  "it can't hear a follower",   // the heir of a busy leader lost its election, and nobody tried again
+		119678: "it can't hear a follower",   // the cluster was next looked at two seconds after the grace had ended
+		213009: "it can't hear a follower",   // the heir campaigned before the leader had sent its last entries
+		200424: "nobody can hear a follower", // the same, which cost a second election
 	} {
-		assertHealed(t, s, treat(s, nil, ailments["it can't hear a follower"]))
+		assertHealed(t, s, treat(s, nil, ailments[name]))
 	}
 }

@@ -212,12 +212,19 @@ func (p *process) poll(deadline time.Duration, holds func() bool, then func()) {
 
 func (p *process) stepDown(to fleet.MemberID, term uint64) {
 	p.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(to)), Term: new(term + 1)})
-	p.w.after(p.actor, lastEntriesWait, func() {
-		if p.favoured {
-			p.favoured = false
-			p.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(p.id.Member))})
-		} else if heir := p.peer(to); heir != nil {
-			p.w.send(p.host, heir.actor, func() { heir.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(to)), Term: new(term)}) })
-		}
+	// Its last entries go out one sync after its loop has seen that it no longer leads. It allows twice the mean.
+	until := p.w.now + lullWait
+	p.poll(until, func() bool { return !p.leads() || p.w.now >= until }, func() {
+		sent := max(0, min(p.syncTime+2*p.slowness(), until-p.w.now))
+		p.w.after(p.actor, sent+lastEntriesWait, func() { p.askHeir(to, term) })
 	})
+}
+
+func (p *process) askHeir(to fleet.MemberID, term uint64) {
+	if p.favoured {
+		p.favoured = false
+		p.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(p.id.Member))})
+	} else if heir := p.peer(to); heir != nil {
+		p.w.send(p.host, heir.actor, func() { heir.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(to)), Term: new(term)}) })
+	}
 }

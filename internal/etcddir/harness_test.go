@@ -115,6 +115,8 @@ func (n *node) stop() {
 		n.etcd.Server.HardStop()
 		n.etcd.Close()
 		n.etcd = nil
+		// A child that another test is forking shares the log's lock until it executes its program.
+		require.Eventually(n.t, func() bool { locked, _ := locate(n.dir).logLocked(); return !locked }, patience, time.Millisecond)
 	}
 }
 

@@ -238,7 +238,9 @@ func (m *machine) run(d *disk, permit api.Permit, known fleet.Floors, reply func
 			p.ruling = d.ruling
 		}
 		p.state, w.processes = d.db, append(w.processes, p)
-		s.supervise(p)
+		if s.supervise(p); !permit.Unopened {
+			m.renewAt = 0
+		}
 		w.log("%v starts", p)
 		bootTime := w.pace(w.between(20*ms, 700*ms))
 		if d.ran == id.Member {

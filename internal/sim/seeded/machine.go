@@ -34,7 +34,7 @@ type machine struct {
 	// The agent's own seals are durable at once, and its floors a moment later.
 	seals               map[fleet.VolumeID]fleet.Generation
 	floors, savedFloors fleet.Floors
-	renewAt             time.Duration
+	renewAt, renewRetry time.Duration
 }
 
 // slot is what an agent keeps for one volume.
@@ -137,7 +137,7 @@ func (m *machine) ended(p *process) {
 
 // tend is the agent's periodic work: it guards its members, reports, and renews their lease.
 func (m *machine) tend() {
-	running, unleased := false, false
+	running := false
 	for _, s := range m.slots {
 		if s.fault != nil && !s.locked && m.w.chance(0.2) {
 			m.noteFault(s, s.refused, m.vet(s.disk, s.refused))
@@ -160,11 +160,25 @@ func (m *machine) tend() {
 		if p.node != nil && m.w.now-p.born > steadyAfter {
 			s.crashes = 0
 		}
-		running, unleased = true, unleased || !p.leased()
+		running = true
 	}
 	m.report(running)
-	if running && (unleased || m.w.now >= m.renewAt) {
-		m.renew(pick(m.w, m.w.operators), func() {})
+	if running && m.w.now >= m.renewAt {
+		m.renewAll()
+	}
+}
+
+// renewAll asks one operator, and after a failure all of them, ever more slowly. A member that is
+// refused waits for the next renewal, or for the operator's call.
+func (m *machine) renewAll() {
+	w, asked, operators := m.w, m.w.now, m.w.operators
+	if m.renewRetry == 0 {
+		operators = []*operator{pick(w, operators)}
+	}
+	m.renewRetry = min(max(2*m.renewRetry, 500*ms), w.mix.lease/6)
+	m.renewAt = asked + m.renewRetry
+	for _, o := range operators {
+		m.renew(o, m.processes(), func() { m.renewAt, m.renewRetry = asked+w.mix.lease/6, 0 })
 	}
 }
 
@@ -204,8 +218,8 @@ func (m *machine) report(running bool) {
 }
 
 // renew asks an operator for a lease, which runs from now (rule 11).
-func (m *machine) renew(o *operator, done func()) {
-	w, asked, agent, members := m.w, m.w.now, m.agent, m.processes()
+func (m *machine) renew(o *operator, members []*process, done func()) {
+	w, asked, agent := m.w, m.w.now, m.agent
 	w.send(m.host, o.actor, func() {
 		if !o.hasLedger() {
 			return
@@ -213,7 +227,6 @@ func (m *machine) renew(o *operator, done func()) {
 		covered := filter(members, func(p *process) bool { return w.ledger.covers(p.id) })
 		record := w.ledger.record
 		w.send(o.host, agent, func() {
-			m.renewAt = asked + w.mix.lease/6
 			for _, p := range covered {
 				w.after(p.actor, 0, func() {
 					p.obey(record.Ruling(*record.Member(p.id.Volume)))

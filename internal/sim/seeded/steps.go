@@ -78,7 +78,9 @@ func (o *operator) take(p *pass, step plan.Step) {
 	case step.Rule != nil:
 		toMember(step.Rule.Identity, func(member *process) { member.obey(step.Rule.Ruling) })
 	case step.Renew:
-		toAgent(func() { m.renew(o, func() { delete(o.calls, key) }) })
+		toAgent(func() {
+			m.renew(o, filter(m.processes(), func(p *process) bool { return !p.leased() }), func() { delete(o.calls, key) })
+		})
 	case step.Propose != nil:
 		toMember(step.Propose.Identity, func(leader *process) { leader.changeMembership(step.Propose.Proposal, reply) })
 	case step.Compare != nil:

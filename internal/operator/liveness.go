@@ -26,7 +26,7 @@ const (
 	// A direct request then gets that much less time, so a machine is called silent as soon.
 	largeFleet = 512
 	// In one of over hugeFleet they report once a second, and it is called silent half a second later.
-	hugeFleet = 1 << 20
+	hugeFleet = 4096
 	// maxProbes bounds the direct requests under way, each of which may need a socket.
 	maxProbes = 1024
 	// insistEvery spaces the attempts of one probe, if they fail at once.

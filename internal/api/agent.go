@@ -131,9 +131,6 @@ var (
 // ReportEvery is how often an agent reports, changes or not.
 const ReportEvery = 250 * time.Millisecond
 
-// SparseEvery is how often it does in a fleet so large that hearing it is most of an operator's work.
-const SparseEvery = 4 * ReportEvery
-
 // Report is an agent's news. It is only ever a hint.
 type Report struct {
 	// Echo is the Stamp of the last acknowledgement plus the time since, which bounds this report's age
@@ -152,8 +149,6 @@ type ReportAck struct {
 	WantFull bool `json:"wantFull,omitempty"`
 	// Rest, if set, asks for a report with no change in it only on every other beat.
 	Rest bool `json:"rest,omitempty"`
-	// Sparse, if set, asks for a report with no news in it only every SparseEvery, even if its figures have changed.
-	Sparse bool `json:"sparse,omitempty"`
 }
 
 // VolumeHint is the news of one volume. A change in Floor, Bytes or Latency alone is sent about

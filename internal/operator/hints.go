@@ -22,9 +22,9 @@ type hints struct {
 	// observe is told of every member on any disk, whenever there is news of it.
 	observe func(fleet.Identity)
 	picture atomic.Pointer[picture]
-	// machineCount is the most machines that were ever known, which sets how often they report.
-	machineCount atomic.Int64
-	floors       floors
+	// large is set for good once the agents are asked for half as many reports.
+	large  atomic.Bool
+	floors floors
 
 	// late has the machines that were, at the last sweep. It is replaced, never changed.
 	late atomic.Pointer[missed]
@@ -78,7 +78,7 @@ func (h *hints) stamp() int64 { return h.began.UnixNano() + int64(time.Since(h.b
 func (h *hints) receive(from fleet.MachineID, r api.Report) api.ReportAck {
 	age := time.Duration(h.stamp() - r.Echo)
 	current := h.take(from, r, age >= 0 && age < maxReportAge)
-	return api.ReportAck{Stamp: h.stamp(), WantFull: !current, Rest: h.skipped() > 0, Sparse: h.machineCount.Load() > hugeFleet}
+	return api.ReportAck{Stamp: h.stamp(), WantFull: !current, Rest: h.large.Load()}
 }
 
 // take records a report, and says whether the machine's picture is now current. A floor is true
@@ -97,7 +97,7 @@ func (h *hints) takeAfter(id fleet.MachineID, r api.Report, recent bool, longest
 		if gap := min(h.age(m), longestGap); m.heard.IsZero() {
 			h.newcomer.Store(h.stamp())
 		} else if !m.silent && gap > h.overdue() {
-			h.alarms.note(gap - h.unhurried()/2)
+			h.alarms.note(gap)
 		}
 		changed = m.update(r, &h.floors)
 		for _, id := range changed {
@@ -161,7 +161,7 @@ func (h *hints) reportOf(id fleet.MachineID) *report {
 	defer h.mu.Unlock()
 	if h.reports[id] == nil {
 		h.reports[id] = &report{}
-		h.machineCount.Store(int64(len(h.reports)))
+		h.large.Store(len(h.reports) > largeFleet)
 	}
 	return h.reports[id]
 }

@@ -25,8 +25,6 @@ const (
 	// In a fleet of over largeFleet machines, agents leave out every other report if it would be empty.
 	// A direct request then gets that much less time, so a machine is called silent as soon.
 	largeFleet = 512
-	// In one of over hugeFleet they report once a second, and it is called silent half a second later.
-	hugeFleet = 4096
 	// maxProbes bounds the direct requests under way, each of which may need a socket.
 	maxProbes = 1024
 	// insistEvery spaces the attempts of one probe, if they fail at once.
@@ -47,18 +45,9 @@ const (
 // patience is how long a direct request waits for its answer.
 func (o *Operator) patience() time.Duration { return max(o.SuspectAfter-overdue, api.ReportEvery) }
 
-// skipped is how much further apart than ReportEvery a machine's reports may be.
 func (h *hints) skipped() time.Duration {
-	if h.machineCount.Load() > largeFleet {
-		return api.ReportEvery + h.unhurried()
-	}
-	return 0
-}
-
-// unhurried is the part of that which delays suspicion.
-func (h *hints) unhurried() time.Duration {
-	if h.machineCount.Load() > hugeFleet {
-		return api.SparseEvery - 2*api.ReportEvery
+	if h.large.Load() {
+		return api.ReportEvery
 	}
 	return 0
 }
@@ -67,7 +56,7 @@ func (h *hints) overdue() time.Duration { return overdue + h.skipped() }
 
 // lastChance is what is left of SuspectAfter when a report is overdue.
 func (h *hints) lastChance() time.Duration {
-	return max(h.o.patience()-h.skipped()+h.unhurried(), api.ReportEvery)
+	return max(h.o.patience()-h.skipped(), api.ReportEvery)
 }
 
 // timeFor returns how long a look waits for a machine, and how much of that is for its agent alone.
@@ -146,7 +135,7 @@ func (h *hints) run(ctx context.Context) {
 func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 	p, now := h.picture.Load(), time.Now()
 	if stall := now.Sub(h.swept); !h.swept.IsZero() && stall > api.ReportEvery {
-		h.alarms.note(stall + h.overdue() - api.ReportEvery - h.unhurried()/2) // the reports that it held up have yet to be read
+		h.alarms.note(stall + h.overdue() - api.ReportEvery) // the reports that it held up have yet to be read
 	}
 	h.swept = now
 	r := round{now: now, allowance: h.alarms.allowance(), missed: h.overdue(), reprobe: max(reprobeEvery, time.Duration(p.silent)*reprobeApart)}

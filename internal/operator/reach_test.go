@@ -138,27 +138,6 @@ func TestAMachineIsSilentAsSoonInALargeFleet(t *testing.T) {
 	}
 }
 
-func TestAHugeFleetReportsSparselyAndIsSuspectedHalfASecondLater(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h := testHints(t)
-		h.o.SuspectAfter, h.o.Agents = DefaultSuspectAfter, &http.Client{Transport: dead{}}
-		for i := range hugeFleet - 1 {
-			h.reportOf(fleet.MachineID(strconv.Itoa(i)))
-		}
-		time.Sleep(startGrace)
-		report := func() api.ReportAck { return h.receive("m", api.Report{Full: true, Echo: h.stamp()}) }
-		require.False(t, report().Sparse)
-		h.reportOf("one more")
-		require.True(t, report().Sparse)
-		watch(t, h, api.SparseEvery)
-		require.True(t, h.sighting("m", "").Known)
-		watch(t, h, DefaultSuspectAfter-api.SparseEvery/2-4*sweepEvery)
-		require.False(t, h.sighting("m", "").Silent)
-		watch(t, h, 4*sweepEvery)
-		require.True(t, h.sighting("m", "").Silent)
-	})
-}
-
 func TestPeersAreAskedAboutLateMachinesAtOnceAndSilentOnesInTurn(t *testing.T) {
 	h, silent := testHints(t), []fleet.MachineID{"a", "b", "c"}
 	h.late.Store(&missed{late: []fleet.MachineID{"late"}, silent: silent})

@@ -35,8 +35,8 @@ type pair struct {
 	// frozen stops the changes, and stalled holds the operator until it is closed.
 	frozen  bool
 	stalled chan struct{}
-	// rest and sparse are what the operator asks for.
-	rest, sparse bool
+	// rest is what the operator asks for.
+	rest bool
 	// misdated counts the reports that claimed to be newer than they can be.
 	misdated int
 }
@@ -120,7 +120,7 @@ func (p *pair) take(r api.Report, stamp int64) api.ReportAck {
 	for _, v := range r.Gone {
 		delete(p.got, v)
 	}
-	return api.ReportAck{Stamp: stamp, Rest: p.rest, Sparse: p.sparse}
+	return api.ReportAck{Stamp: stamp, Rest: p.rest}
 }
 
 func (p *pair) await(done func() bool) {
@@ -168,27 +168,6 @@ func TestASenderAtRestLeavesOutOnlyEmptyReports(t *testing.T) {
 	p.locked(func() { reports, first = p.reports, p.got["busy.1"].Bytes })
 	p.await(func() bool { return p.reports > reports+10 })
 	p.locked(func() { require.EqualValues(t, p.reports-reports, p.got["busy.1"].Bytes-first) })
-}
-
-func TestASparseSenderHoldsBackFiguresAndNeverNews(t *testing.T) {
-	t.Parallel()
-	p, reports, asked := start(t), 0, 0
-	p.await(func() bool { return p.reports > 0 })
-	p.locked(func() { p.rest, p.sparse, p.got = true, true, nil })
-	p.agree()
-
-	// Each report now has news, and one figure that counts them.
-	var first int64
-	p.locked(func() { p.frozen, first = false, p.got["busy.1"].Bytes })
-	p.await(func() bool { return p.got["busy.1"].Bytes > first })
-	p.locked(func() { reports, first = p.reports, p.got["busy.1"].Bytes })
-	p.await(func() bool { return p.reports > reports+10 })
-	p.locked(func() { require.EqualValues(t, p.reports-reports, p.got["busy.1"].Bytes-first) })
-
-	p.locked(func() { reports, asked, first, p.counting = p.reports, p.asked, p.got["busy.1"].Bytes, true })
-	p.await(func() bool {
-		return p.reports > reports+3 && p.asked-asked > 3*(p.reports-reports) && p.got["busy.1"].Bytes > first+10
-	})
 }
 
 func TestAStreamThatIsNotReadIsGivenUp(t *testing.T) {

@@ -21,7 +21,7 @@ const (
 	ackTimeout = 2 * time.Second
 	// streamFor is how long a sender goes without word from the operator. One that has stalled finds no
 	// backlog all the same: it ends a stream at the first report that is old.
-	streamFor, sparseStreamFor = 15 * time.Second, time.Minute
+	streamFor = 15 * time.Second
 	// The sender's clock may run faster than the operator's, by up to one part in drift.
 	drift = 500
 )
@@ -42,9 +42,9 @@ type Sender struct {
 	// stamp is from its last acknowledgement, which came at stamped.
 	stamp   int64
 	stamped time.Time
-	// resting and sparse are as that acknowledgement asked, and sent is the time of the last report.
-	resting, sparse bool
-	sent            time.Time
+	// resting is as that acknowledgement asked, and sent is the time of the last report.
+	resting bool
+	sent    time.Time
 }
 
 // Run sends reports until ctx ends.
@@ -72,9 +72,6 @@ func (s *Sender) Run(ctx context.Context) {
 // canWait reports whether this beat may be left out: nothing has changed, not even a floor, and the
 // next one comes in time. A machine's members speak together on every other beat, so half can.
 func (s *Sender) canWait(now Hints) bool {
-	if s.sparse {
-		return time.Since(s.sent) < api.SparseEvery-api.ReportEvery*3/4 && maps.EqualFunc(s.known, now, func(a, b api.VolumeHint) bool { return a.Gist() == b.Gist() })
-	}
 	return s.resting && time.Since(s.sent) < api.ReportEvery*5/4 && maps.Equal(s.known, now)
 }
 
@@ -91,7 +88,7 @@ func (s *Sender) next(now Hints) api.Report {
 
 func (s *Sender) acknowledged(ack api.ReportAck, err error) {
 	if err == nil {
-		s.stamp, s.stamped, s.resting, s.sparse = ack.Stamp, time.Now(), ack.Rest, ack.Sparse
+		s.stamp, s.stamped, s.resting = ack.Stamp, time.Now(), ack.Rest
 	}
 	if err != nil || ack.WantFull {
 		s.known = nil
@@ -106,13 +103,9 @@ func (s *Sender) call(ctx context.Context) error {
 	return err
 }
 
-// stream sends each report that falls due, for a while or until the operator ends the call.
+// stream sends each report that falls due, for streamFor or until the operator ends the call.
 func (s *Sender) stream(ctx context.Context) {
-	lasting, gap := streamFor, 2*api.ReportEvery
-	if s.sparse {
-		lasting, gap = sparseStreamFor, api.SparseEvery
-	}
-	ctx, cancel := context.WithTimeout(ctx, lasting+gap+ackTimeout)
+	ctx, cancel := context.WithTimeout(ctx, streamFor+2*api.ReportEvery+ackTimeout)
 	defer cancel()
 	in, out := io.Pipe()
 	written := make(chan struct{})
@@ -121,7 +114,7 @@ func (s *Sender) stream(ctx context.Context) {
 		defer out.Close()
 		var frames api.ReportWriter
 		// It ends just after a report, so that the next stream is open before another is due.
-		for began := time.Now(); s.sent.Sub(began) < lasting; {
+		for began := time.Now(); s.sent.Sub(began) < streamFor; {
 			select {
 			case <-s.Due:
 			case <-ctx.Done():

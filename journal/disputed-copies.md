@@ -29,8 +29,19 @@ With every gate shut a person could no longer read the copies, so `requorum diff
 - With warm rejoin turned off, a recovery threw the right copy away. It now rejoins warm regardless.
 - A recovery does not always keep the right copy. In one run that lost the quorum, the freshest log was a new member's,
   too short to catch the right copy up, and Raft overwrote it. The person then chose it, and got the wrong keys. A side that
-  has been away is now compared again before it can be chosen, and the overwriting is reported. It is not prevented: a
-  member that refused the snapshot could hold the learner's place for ever.
+  has been away is now compared again before it can be chosen, and the overwriting is reported. To report it was not enough.
+
+**Keeping the right copy.** It was overwritten in 3 of 400 runs that lost the quorum after a join by snapshot (d512ba0), and with that the only right keys were gone.
+
+| option | why not |
+| --- | --- |
+| Make the source keep the log | The entries may be in no log: a new member's begins at its snapshot, and etcd trims the others' |
+| Refuse the snapshot | The member holds the learner's place, or withholds a vote that the quorum needs. One that was away has not heard that it should refuse |
+| Retire the volume, and keep it | The planner sees too late that a returning voter is behind |
+| **Link the database under a second name before any snapshot** | Chosen. It copies nothing and delays no join. The next lease that does not bar the member removes it |
+
+The kept database becomes a new cluster by `diff --save` and `import`. It can't be chosen in place, because it may lack acknowledged writes.
+In one more of the 400, a generation was abandoned and the right copy was refused a warm rejoin. It stays whole on its volume, and no command reads it there.
 
 **Not closed: the seconds after a restart.** A member whose old pages were damaged while it was stopped answers until the next
 comparison. To bar it first, someone must lift the bar. If the operator does, a member that restarts with no operator never

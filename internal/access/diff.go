@@ -22,6 +22,9 @@ type Difference struct {
 	// Count is how many keys differ, and Keys has the first of them.
 	Count int            `json:"count"`
 	Keys  []DifferingKey `json:"keys"`
+	// Formers are the databases that Raft has replaced. Those of the Unasked are not known.
+	Formers []Former         `json:"formers,omitempty"`
+	Unasked []fleet.VolumeID `json:"unasked,omitempty"`
 }
 
 // Side is volumes whose keys are the same. Read is the one that was read, or Problem says why none was.
@@ -38,7 +41,8 @@ type DifferingKey struct {
 }
 
 // Diff reads every key of one member on each side of a dispute, and shows up to limit that differ.
-func (c *Client) Diff(ctx context.Context, name fleet.ClusterName, limit int) (d Difference, _ error) {
+// If saveIn is set, it first saves the former databases there.
+func (c *Client) Diff(ctx context.Context, name fleet.ClusterName, limit int, saveIn string) (d Difference, _ error) {
 	history, err := Read(ctx, c, api.GetHistory, name)
 	if err != nil {
 		return d, err
@@ -47,10 +51,13 @@ func (c *Client) Diff(ctx context.Context, name fleet.ClusterName, limit int) (d
 	if record.Dispute == "" {
 		return d, fleet.Refuse(fleet.Mismatch, "the copies of %s are not in dispute", name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, hashTimeout)
-	defer cancel()
 	members := rpc.NewClient(c.creds, pki.Member)
 	defer members.CloseIdleConnections()
+	if d.Formers, d.Unasked, err = formers(ctx, members, record, saveIn); err != nil {
+		return d, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, hashTimeout)
+	defer cancel()
 	var lists []*keyList
 	for _, volumes := range record.Sides() {
 		side := Side{Volumes: volumes}

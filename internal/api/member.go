@@ -23,6 +23,10 @@ var (
 	ListKeys = rpc.New[fleet.Identity, KeySum]("member/keys", pki.Admin)
 	// ShowKey reads one key of a barred member. The reply is nil if it has none such.
 	ShowKey = rpc.New[KeyRequest, *KeyValue]("member/key", pki.Admin)
+	// ListFormers gives the revisions of the databases that a barred member kept when snapshots replaced them.
+	ListFormers = rpc.New[fleet.Identity, []fleet.Revision]("member/formers", pki.Admin)
+	// SendFormer streams one of them as a snapshot file.
+	SendFormer = rpc.New[FormerRequest, rpc.None]("member/former", pki.Admin)
 	// Hash hashes the keys at a revision; at the current one if that is zero.
 	Hash = rpc.New[HashRequest, HashReply]("member/hash", pki.Operator, pki.Admin)
 	// Ready is the load balancer's probe.
@@ -83,6 +87,12 @@ type KeySum struct {
 type KeyRequest struct {
 	Identity fleet.Identity `json:"identity"`
 	Key      []byte         `json:"key"`
+}
+
+// FormerRequest names a member and a database that it kept.
+type FormerRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	Revision fleet.Revision `json:"revision"`
 }
 
 // KeyValue is what a member holds under a key.

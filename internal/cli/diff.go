@@ -18,6 +18,7 @@ func init() { register(diffCommand) }
 
 func diffCommand(g *globals) *cobra.Command {
 	var limit uint
+	var saveIn string
 	cmd := &cobra.Command{
 		Use: "diff CLUSTER", Short: "Show the keys on which the copies of a disputed cluster differ",
 		Long: "Read every key of one member on each side of a dispute, and show those that differ. A disputed\n" +
@@ -25,18 +26,19 @@ func diffCommand(g *globals) *cobra.Command {
 		Example: "  requorum diff billing\n  requorum diff billing --limit 1000 -o json   # whole values, in base64",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
-			d, err := client.Diff(cmd.Context(), fleet.ClusterName(args[0]), int(limit))
+			d, err := client.Diff(cmd.Context(), fleet.ClusterName(args[0]), int(limit), saveIn)
 			if err != nil {
 				return g.try(err, "explain %s", args[0])
 			}
-			return g.print(cmd, d, func(w io.Writer) { g.showDifference(w, d) })
+			return g.print(cmd, d, func(w io.Writer) { g.showDifference(w, args[0], d) })
 		}),
 	}
 	cmd.Flags().UintVar(&limit, "limit", 20, "show at most `N` keys")
+	cmd.Flags().StringVar(&saveIn, "save", "", "save each database that Raft has replaced as a snapshot file in `DIR`")
 	return cmd
 }
 
-func (g *globals) showDifference(w io.Writer, d access.Difference) {
+func (g *globals) showDifference(w io.Writer, cluster string, d access.Difference) {
 	var read []fleet.VolumeID
 	for _, side := range d.Sides {
 		if side.Read == "" {
@@ -67,8 +69,23 @@ func (g *globals) showDifference(w io.Writer, d access.Difference) {
 	default:
 		fmt.Fprintf(w, "The copies differ in %s.\n", counted(d.Count, "key"))
 	}
+	g.showFormers(w, cluster, d)
 	for _, side := range d.Sides {
 		fmt.Fprintf(w, "To give up %s: %s\n", firstFew(side.Volumes, namesShown), g.command("replace %s --wrong-data --reason 'WHY'", cmp.Or(side.Read, side.Volumes[0])))
+	}
+}
+
+func (g *globals) showFormers(w io.Writer, cluster string, d access.Difference) {
+	for _, f := range d.Formers {
+		fmt.Fprintf(w, "Raft replaced the database of %s at revision %d. ", f.Volume, f.Revision)
+		if f.File == "" {
+			fmt.Fprintf(w, "It is kept until the dispute ends, so save it first: %s\n", g.command("diff %s --save DIR", cluster))
+		} else {
+			fmt.Fprintf(w, "It is saved. To make a cluster of it: %s\n", g.command("import NAME %s", f.File))
+		}
+	}
+	if len(d.Unasked) > 0 {
+		fmt.Fprintf(w, "%s could not be asked for a database that Raft replaced.\n", firstFew(d.Unasked, namesShown))
 	}
 }
 

@@ -27,6 +27,8 @@ func (m *member) controlCalls() http.Handler {
 	api.Rule.Handle(mux, m.rule)
 	api.ListKeys.HandleStream(mux, m.listKeys)
 	api.ShowKey.Handle(mux, m.showKey)
+	api.ListFormers.Handle(mux, m.listFormers)
+	api.SendFormer.HandleStream(mux, m.sendFormer)
 	api.Hash.Handle(mux, m.hash)
 	api.Ready.Handle(mux, m.ready)
 	api.SnapshotMember.HandleStream(mux, m.snapshot)

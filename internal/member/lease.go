@@ -43,6 +43,7 @@ func (m *member) takeLease(_ context.Context, l api.Lease) (none rpc.None, err e
 	}
 	m.gate.Rule(l.Ruling) // first, or the lease would open the gate
 	m.gate.Extend(l.Until)
+	m.dropFormers(l)
 	return none, errors.Join(m.notes.markRuling(l.Ruling), m.notes.markOpened(l.Duration))
 }
 

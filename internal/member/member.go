@@ -27,16 +27,17 @@ const lockWait = 5 * time.Second
 
 type member struct {
 	Config
-	creds  *pki.Credentials
-	lock   *volume.Lock
-	logDir os.FileInfo
-	notes  *notes
-	peers  *http.Client
-	node   *node
-	lessor *tenantLessor
-	gate   *gate.Gate
-	disk   disk
-	pulse  pulse
+	creds   *pki.Credentials
+	lock    *volume.Lock
+	logDir  os.FileInfo
+	notes   *notes
+	peers   *http.Client
+	node    *node
+	lessor  *tenantLessor
+	gate    *gate.Gate
+	disk    disk
+	pulse   pulse
+	formers formers
 	// booted is closed when node may be used.
 	booted    chan struct{}
 	proposing atomic.Bool
@@ -130,7 +131,7 @@ func open(c Config) (*member, error) {
 		return nil, err
 	}
 	return &member{
-		Config: c, creds: creds, lock: lock, logDir: logDir, notes: notes,
+		Config: c, creds: creds, lock: lock, logDir: logDir, notes: notes, formers: formers{kept: api.Now()},
 		peers: rpc.NewClient(creds, pki.Member), node: &node{self: c.Identity.Member}, booted: make(chan struct{}),
 	}, nil
 }

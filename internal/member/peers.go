@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -96,7 +97,7 @@ func (m *member) probeGet(w http.ResponseWriter, r *http.Request) {
 // snapshotPost counts a snapshot as it arrives, so that a slow copy can be told from a stuck one.
 func (m *member) snapshotPost(w http.ResponseWriter, r *http.Request) {
 	m.disk.receiving.Store(0)
-	r.Body = countedBody{r.Body, &m.disk.receiving}
+	r.Body = countedBody{r.Body, &m.disk.receiving, func() error { return m.keepFormer(r.Context()) }}
 	m.node.RaftHandler().ServeHTTP(w, r)
 	if m.node.AppliedIndex() == 0 {
 		hurry(m.disk.receiving.Load()) // an empty learner's real boot begins now
@@ -106,10 +107,15 @@ func (m *member) snapshotPost(w http.ResponseWriter, r *http.Request) {
 type countedBody struct {
 	io.ReadCloser
 	count *atomic.Int64
+	// ended is called when all has come. If it fails, so does the snapshot.
+	ended func() error
 }
 
 func (b countedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
+	if errors.Is(err, io.EOF) {
+		err = cmp.Or(b.ended(), err)
+	}
 	if b.count.Add(int64(n)); err != nil && !errors.Is(err, io.EOF) {
 		b.count.Store(0)
 	}

@@ -91,7 +91,7 @@ func (p *planner) judgeCopies(found Comparison) {
 	}
 	p.next.Dispute = fmt.Sprintf("its copies differ (%s), and no majority of independent ones agrees", strings.Join(all, " against "))
 	if i := slices.IndexFunc(sides, p.merged); i >= 0 {
-		p.next.Dispute += fmt.Sprintf("; but %s now have the same keys, so one side may have been overwritten by the other", names(sides[i].volumes()))
+		p.next.Dispute += fmt.Sprintf("; but %s now have the same keys, so one side may have been overwritten by the other, and has then kept its former database", names(sides[i].volumes()))
 	}
 	if i := slices.IndexFunc(sides, p.prevails); placed && i >= 0 {
 		for _, other := range p.next.Sides() {

@@ -1,7 +1,9 @@
 package healing
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -17,10 +19,13 @@ import (
 	"requorum/internal/drill"
 	"requorum/internal/drill/drilltest"
 	"requorum/internal/drill/traffic"
+	"requorum/internal/etcddir"
 	"requorum/internal/fleet"
+	"requorum/internal/sim/disk"
+	"requorum/internal/volume"
 )
 
-// Under load, a wrong leader and its copy differ from the one right copy. Nobody may be answered while
+// Under load, two originals differ, and the third voter is a copy of one. Nobody may be answered while
 // every process is restarted and the cluster is forced, and the drill then reads every value back.
 func TestNoCopyAnswersWhileAPersonIsAwaited(t *testing.T) {
 	run(t, `
@@ -41,6 +46,7 @@ func awaitsAPerson(p patient) {
 	answered := p.pester()
 	p.shownAsDisputed()
 	require.Regexp(p, `(?s)"[^"]*preload/.*The copies differ in 1 key.*replace `+string(right.Volume), p.command("diff", "split"))
+	p.savesAFormerDatabase(right)
 
 	p.restart(drill.MemberProcess)
 	p.shownAsDisputed()
@@ -64,7 +70,12 @@ func awaitsAPerson(p patient) {
 	require.Zero(p, answered(), "calls that were answered in %s of dispute", time.Since(began))
 
 	began = time.Now()
-	p.command("replace", string(wrong.Volume), "--wrong-data", "--reason", "its value is wrong")
+	p.until("the choice is taken", func() bool {
+		// After an election, a side is compared again first.
+		out, err := p.try("replace", string(wrong.Volume), "--wrong-data", "--reason", "its value is wrong")
+		require.True(p, err == nil || strings.Contains(out, "try again once they run"), out)
+		return err == nil
+	})
 	stable := p.dial("")
 	p.until("it answers again", func() bool { return p.answers(stable) })
 	p.measure("answers again", began)
@@ -72,7 +83,8 @@ func awaitsAPerson(p patient) {
 	p.until("it is healthy", func() bool { return strings.Contains(p.command("list"), string(api.Healthy)) })
 }
 
-// dispute loses the third copy while the altered one leads.
+// dispute loses the third copy while the altered one leads. An election changes only which side its
+// replacement is on, since a copy outvotes nobody.
 func (p patient) dispute() (wrong, right drill.Member) {
 	wrong = p.altered()
 	p.crown(wrong.Volume)
@@ -81,10 +93,24 @@ func (p patient) dispute() (wrong, right drill.Member) {
 	p.resume()
 	p.until("a person is asked", func() bool {
 		r := p.record()
-		require.False(p, slices.ContainsFunc(r.Members, fleet.Member.Unsound), "an election had the right copy copied")
+		require.False(p, slices.ContainsFunc(r.Members, fleet.Member.Unsound), "one original was condemned on the word of the other and a copy")
 		return r.Dispute != ""
 	})
 	return wrong, others[0]
+}
+
+// savesAFormerDatabase gives a member what a snapshot would have left, since a barred cluster takes no
+// writes that could put it so far behind.
+func (p patient) savesAFormerDatabase(m drill.Member) {
+	dataDir, saved := volume.DataDir(m.Dir), p.TempDir()
+	require.NoError(p, disk.Copy(filepath.Join(dataDir, "member", "snap"), filepath.Join(saved, "snap")))
+	database, err := os.ReadFile(filepath.Join(saved, "snap", "db"))
+	require.NoError(p, err)
+	require.NoError(p, os.WriteFile(filepath.Join(dataDir, "former.7.db"), database, 0o600))
+	file := filepath.Join(saved, string(m.Volume)+"-7.db")
+	require.Contains(p, p.command("diff", "split", "--save", saved), "import NAME "+file)
+	_, _, err = etcddir.ReadSnapshot(file)
+	require.NoError(p, err)
 }
 
 // onRecord leaves out the retired volumes, which a dispute keeps.
@@ -177,8 +203,13 @@ func (p patient) shownAsDisputed() {
 
 func (p patient) command(args ...string) string {
 	p.Helper()
+	out, err := p.try(args...)
+	require.NoError(p, err, out)
+	return out
+}
+
+func (p patient) try(args ...string) (string, error) {
 	out, err := exec.CommandContext(p.ctx, drilltest.Binary(p), append(args, "--dir", p.d.Fleet.Dir)...).CombinedOutput()
-	require.NoError(p, err, "%s", out)
 	p.Logf("requorum %s\n%s", strings.Join(args, " "), out)
-	return string(out)
+	return string(out), err
 }

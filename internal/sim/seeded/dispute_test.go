@@ -1,6 +1,7 @@
 package seeded
 
 import (
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -65,14 +66,20 @@ func (w *ward) undergo(trial func(*ward)) {
 		for _, p := range filter(w.processes, (*process).gateOpen) {
 			w.expect(chosen && !p.files.diverged, p.String()+" answers")
 		}
+		right := w.volume(w.follower.id.Volume)
+		w.expect(right != nil && (!right.diverged || right.keptRight), "the only right copy is lost")
 	})
 	trial(w)
 	w.after(nil, 2*aftermath, func() {
 		w.expect(w.ledger.record.Dispute != "" && w.has(w.follower), "it was decided without a person")
 		w.expect(w.ledger.record.Phase == fleet.Open && w.since("closed while Open") <= 1, "it is forced again and again")
-		// The freshest log must be the source, and a new copy's may be too short to catch the right one up.
+		// No log may be left that could catch the right copy up. A person then saves the database that it kept.
 		if w.follower.disk.diverged {
-			w.expect(w.since("closed while Open") > 0 && strings.Contains(w.ledger.record.Dispute, "overwritten"), "the right copy was overwritten unseen")
+			w.count("right copy kept")
+			w.expect(w.since("closed while Open") > 0 || w.mix.logLength == shortLog, "the right copy was overwritten, though a log could catch it up")
+			w.expect(strings.Contains(w.ledger.record.Dispute, "overwritten"), "the right copy was overwritten unseen")
+			sends := func(p *process) bool { return p.disk == w.follower.disk && p.node != nil && p.ruling.Bars() }
+			w.expect(slices.ContainsFunc(w.processes, sends), "a person can't save the right copy")
 			w.done()
 			return
 		}
@@ -85,31 +92,58 @@ func (w *ward) undergo(trial func(*ward)) {
 	})
 }
 
+// With a long log, the new member replays it and is right. With a short one, it gets a snapshot.
+const shortLog, longLog = 6, 10_000
+
+func tryDispute(seed uint64, trace io.Writer, logLength fleet.Index, trial func(*ward)) Result {
+	return play(seed, trace, func(w *world) {
+		w.mix.zonal, w.mix.guarded, w.mix.logLength = false, true, logLength
+		ill := &ward{world: w}
+		ill.admit(func(*ward) {
+			ill.dispute(func() { w.mix.logLength = longLog; ill.undergo(trial) })
+		})
+	})
+}
+
+func requireEnded(t *testing.T, seed uint64, result Result) {
+	t.Helper()
+	require.Nil(t, result.Breach, "seed %d: %v", seed, result.Breach)
+	require.Equal(t, 1, result.Counts["ended healed"], "seed %d", seed)
+}
+
 func TestNoCopyAnswersWhileAPersonIsAwaited(t *testing.T) {
-	// With a long log, the new member replays it and is right. During the trial, a short one would have
-	// Raft overwrite a copy that was away.
-	const longLog = 10_000
-	for joins, logLength := range map[string]fleet.Index{"a snapshot": 6, "the log": longLog} {
+	for joins, logLength := range map[string]fleet.Index{"a snapshot": shortLog, "the log": longLog} {
 		for name, trial := range trials {
-			script := func(w *world) {
-				w.mix.zonal, w.mix.guarded, w.mix.logLength = false, true, logLength
-				ill := &ward{world: w}
-				ill.admit(func(*ward) {
-					ill.dispute(func() { w.mix.logLength = longLog; ill.undergo(trial) })
-				})
-			}
 			t.Run(name+" after a join by "+joins, func(t *testing.T) {
 				if *seed != 0 {
-					require.Nil(t, play(*seed, os.Stdout, script).Breach)
+					requireEnded(t, *seed, tryDispute(*seed, os.Stdout, logLength, trial))
 					return
 				}
 				t.Parallel()
 				for s := *first; s < *first+*healSeeds; s++ {
-					result := play(s, nil, script)
-					require.Nil(t, result.Breach, "seed %d: %v", s, result.Breach)
-					require.Equal(t, 1, result.Counts["ended healed"], "seed %d", s)
+					requireEnded(t, s, tryDispute(s, nil, logLength, trial))
 				}
 			})
 		}
 	}
+}
+
+// A recovery does this to the right copy in few runs, so here the others' logs leave it behind on purpose.
+func TestTheRightCopyOutlastsASnapshot(t *testing.T) {
+	leftBehind := func(w *ward) {
+		w.mix.logLength = shortLog
+		trials["the right copy is long out of reach"](w)
+	}
+	if *seed != 0 {
+		requireEnded(t, *seed, tryDispute(*seed, os.Stdout, shortLog, leftBehind))
+		return
+	}
+	t.Parallel()
+	overwritten := 0
+	for s := *first; s < *first+*healSeeds; s++ {
+		result := tryDispute(s, nil, shortLog, leftBehind)
+		requireEnded(t, s, result)
+		overwritten += result.Counts["right copy kept"]
+	}
+	require.Positive(t, overwritten)
 }

@@ -147,6 +147,7 @@ func (p *process) save(rd raft.Ready) {
 	snapshot := !raft.IsEmptySnap(rd.Snapshot)
 	if snapshot {
 		e := p.w.history.entries[binary.BigEndian.Uint64(rd.Snapshot.GetData())]
+		p.keepFormer()
 		p.entries, p.state, p.applied, p.committed = []*entry{e}, e, e.Index, slices.Clone(rd.CommittedEntries)
 		p.files.diverged = rd.Snapshot.GetData()[8] == 1
 		p.w.count("snapshot installed")

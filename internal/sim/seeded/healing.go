@@ -26,6 +26,8 @@ type upkeep struct {
 type health struct {
 	tuning fleet.Tuning
 	ruling fleet.Ruling
+	// keptAt is when a snapshot last replaced its database.
+	keptAt time.Duration
 	// A stubborn leader ignores requests to hand over.
 	stubborn bool
 	// A favoured leader wins the election that follows its next hand-over.
@@ -100,6 +102,20 @@ func (p *process) laggards() (ids []fleet.MemberID) {
 func (p *process) obey(ruling fleet.Ruling) {
 	if p.ruling = max(p.ruling, ruling); p.writable() {
 		p.files.ruled, p.files.ruling = p.id.Member, p.ruling
+	}
+}
+
+// keepFormer comes before a snapshot replaces the database.
+func (p *process) keepFormer() {
+	if p.state.Index > 0 {
+		p.files.keptRight, p.keptAt = p.files.keptRight || !p.files.diverged, p.w.now
+	}
+}
+
+// dropFormers follows a lease from an operator.
+func (p *process) dropFormers(asked time.Duration) {
+	if asked > max(p.born, p.keptAt) && !p.ruling.Bars() && p.writable() {
+		p.files.keptRight = false
 	}
 }
 

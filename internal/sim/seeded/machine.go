@@ -231,6 +231,7 @@ func (m *machine) renew(o *operator, members []*process, done func()) {
 				w.after(p.actor, 0, func() {
 					p.obey(record.Ruling(*record.Member(p.id.Volume)))
 					p.extendLease(asked)
+					p.dropFormers(asked)
 				})
 			}
 			done()

@@ -24,8 +24,9 @@ type notes struct {
 	// opened is how long a lease lasts, and zero until the generation is known to have opened.
 	opened  atomic.Int64
 	writing sync.Mutex
-	// ruling is the latest that it has heard. Once calls are served, it is guarded by writing.
-	ruling fleet.Ruling
+	// ruling is the latest that it has heard, and saved the latest on its volume. Once calls are
+	// served, they are guarded by writing.
+	ruling, saved fleet.Ruling
 }
 
 type storedNotes struct {
@@ -50,7 +51,7 @@ func readNotes(dir string, id fleet.Identity) (*notes, error) {
 	case err != nil:
 		n.ranBefore = true // with no lease: the careful reading of both
 	case stored.Identity == id:
-		n.ranBefore, n.ruling = true, stored.Ruling
+		n.ranBefore, n.ruling, n.saved = true, stored.Ruling, stored.Ruling
 		n.opened.Store(int64(stored.Lease))
 	}
 	return n, nil
@@ -76,11 +77,14 @@ func (n *notes) markOpened(lease time.Duration) error {
 func (n *notes) markRuling(ruling fleet.Ruling) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
-	if ruling <= n.ruling {
+	if n.ruling = max(n.ruling, ruling); n.ruling == n.saved {
 		return nil
 	}
-	n.ruling = ruling
-	return n.write(n.lease())
+	err := n.write(n.lease())
+	if err == nil {
+		n.saved = n.ruling
+	}
+	return err
 }
 
 func (n *notes) write(lease time.Duration) error {

@@ -23,12 +23,20 @@ func formerPath(dataDir string, at fleet.Revision) string {
 }
 
 // KeepFormer durably gives the database a second name, so that it outlasts a snapshot. That copies
-// nothing, since etcd renames the snapshot over it. The first one of a revision stays.
+// nothing, since etcd renames the snapshot over it. At most two are kept: the first, which was the
+// member's own, and the first of the highest revision.
 func KeepFormer(dataDir string, at fleet.Revision) error {
+	replaced, err := Formers(dataDir)
+	if err != nil || len(replaced) > 0 && at <= slices.Max(replaced) {
+		return err
+	}
 	if err := ignore(os.Link(locate(dataDir).db(), formerPath(dataDir, at)), fs.ErrExist); err != nil {
 		return err
 	}
-	return durable.Sync(dataDir)
+	if err := durable.Sync(dataDir); err != nil {
+		return err
+	}
+	return removeFormersBut(dataDir, slices.Min(append(replaced, at)), at)
 }
 
 // Formers returns the revisions of the kept databases that have been replaced, the oldest first.
@@ -45,7 +53,7 @@ func keptFormers(dataDir string) (kept []fleet.Revision, _ error) {
 	entries, err := os.ReadDir(dataDir)
 	for _, entry := range entries {
 		var at fleet.Revision
-		if _, err := fmt.Sscanf(entry.Name(), formerName, &at); err == nil {
+		if _, err := fmt.Sscanf(entry.Name(), formerName, &at); err == nil && fmt.Sprintf(formerName, at) == entry.Name() {
 			kept = append(kept, at)
 		}
 	}
@@ -68,10 +76,14 @@ func WriteFormer(dataDir string, at fleet.Revision, w io.Writer) error {
 }
 
 // RemoveFormers deletes every kept database.
-func RemoveFormers(dataDir string) error {
+func RemoveFormers(dataDir string) error { return removeFormersBut(dataDir) }
+
+func removeFormersBut(dataDir string, spared ...fleet.Revision) error {
 	kept, err := keptFormers(dataDir)
 	for _, at := range kept {
-		err = errors.Join(err, os.Remove(formerPath(dataDir, at)))
+		if !slices.Contains(spared, at) {
+			err = errors.Join(err, os.Remove(formerPath(dataDir, at)))
+		}
 	}
 	return err
 }

@@ -49,8 +49,8 @@ type contents struct {
 	// ruling is the latest that the member ruled has heard.
 	ruled  fleet.MemberID
 	ruling fleet.Ruling
-	// keptRight is set while a database with no wrong value, which a snapshot replaced, is kept.
-	keptRight bool
+	// kept is set while a database that a snapshot replaced is, and keptRight if that has no wrong value.
+	kept, keptRight bool
 	// undone is set if storage silently took this copy back in time.
 	undone *undone
 }

@@ -105,17 +105,20 @@ func (p *process) obey(ruling fleet.Ruling) {
 	}
 }
 
-// keepFormer comes before a snapshot replaces the database.
+// keepFormer comes before a snapshot replaces the database. Only the first is sure to stay.
 func (p *process) keepFormer() {
-	if p.state.Index > 0 {
-		p.files.keptRight, p.keptAt = p.files.keptRight || !p.files.diverged, p.w.now
+	if p.state.Index == 0 {
+		return
+	}
+	if p.keptAt = p.w.now; !p.files.kept {
+		p.files.kept, p.files.keptRight = true, !p.files.diverged
 	}
 }
 
 // dropFormers follows a lease from an operator.
 func (p *process) dropFormers(asked time.Duration) {
 	if asked > max(p.born, p.keptAt) && !p.ruling.Bars() && p.writable() {
-		p.files.keptRight = false
+		p.files.kept, p.files.keptRight = false, false
 	}
 }
 

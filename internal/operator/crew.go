@@ -32,8 +32,8 @@ type crew struct {
 	// chores are the clusters chosen for optional work.
 	chores atomic.Pointer[map[fleet.ClusterName]plan.Chores]
 	signal chan struct{}
-	// postponed has the clusters that can wait until the operator is no longer behind. It is run's own.
-	postponed map[fleet.ClusterName]bool
+	// backlog is run's own.
+	backlog backlog
 
 	mu sync.Mutex
 	// woken has the clusters to consider; true for those with news.
@@ -44,7 +44,7 @@ type crew struct {
 
 func newCrew(ctx context.Context, o *Operator) *crew {
 	c := &crew{
-		ctx: ctx, o: o, turns: newTurns(), signal: make(chan struct{}, 1), postponed: map[fleet.ClusterName]bool{},
+		ctx: ctx, o: o, turns: newTurns(), signal: make(chan struct{}, 1),
 		woken: map[fleet.ClusterName]bool{}, workers: map[fleet.ClusterName]*worker{}, compared: map[fleet.ClusterUID]comparison{},
 	}
 	c.chores.Store(new(map[fleet.ClusterName]plan.Chores))
@@ -94,23 +94,20 @@ func (c *crew) run(ctx context.Context) {
 		case <-c.signal:
 		case <-tick:
 		}
-		if len(c.postponed) > 0 && !c.turns.behind() {
-			for name := range c.postponed {
-				c.nudge(name)
-			}
-			c.postponed = map[fleet.ClusterName]bool{}
+		for name := range c.backlog.due(c.turns.behind()) {
+			c.consider(name, false, false)
 		}
 		c.mu.Lock()
 		woken := c.woken
 		c.woken = map[fleet.ClusterName]bool{}
 		c.mu.Unlock()
 		for name, news := range woken {
-			c.consider(name, news)
+			c.consider(name, news, c.turns.behind())
 		}
 	}
 }
 
-func (c *crew) consider(name fleet.ClusterName, news bool) {
+func (c *crew) consider(name fleet.ClusterName, news, postpone bool) {
 	if w := c.worker(name); w != nil {
 		if news {
 			notify(w.signal)
@@ -127,8 +124,8 @@ func (c *crew) consider(name fleet.ClusterName, news bool) {
 		return
 	}
 	r, ok := c.o.store.Cached(name)
-	if ok && c.turns.behind() && !c.urgent(r.Cluster) {
-		c.postponed[name] = true
+	if ok && postpone && !c.urgent(r.Cluster) {
+		c.backlog.add(name)
 	} else if ok && c.mayWork(r.Cluster) && c.needsLook(r.Cluster) {
 		if r.Phase == fleet.Open && r.Blocked == nil && c.o.hints.survey(r.Cluster).stricken() {
 			c.steady.Store(false) // sooner than the next review would

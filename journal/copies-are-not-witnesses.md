@@ -26,4 +26,10 @@ While a person is awaited, [no copy answers](disputed-copies.md).
 same time, to hash each row once just after a commit, is the likely cure, and the alarm has not come back. Since a
 difference costs a member its place, the hashes are now taken twice and must repeat.
 
-**Not covered.** A survivor that rejoins warm, and is so far behind that it gets a full copy, still counts as an original.
+**Copies that the operator did not order.** At first only a join made a copy. But Raft also sends a snapshot to any voter, or warm
+survivor, that is far behind. The [check from outside](independent-check.md) had a wrong leader do that, and the two outvoted the
+right copy, which was deleted. A volume now counts the snapshots that replace its database, and gives the count with each hash.
+A report would have been cheaper, but could miss a snapshot that came just before the hash.
+
+That makes more copies, and showed a second fault: a side made only of copies counted for nothing, so one wrong original and its
+copy could outvote it. Every other side now counts as at least one original.

@@ -128,6 +128,14 @@ type HashReply struct {
 	Hash      uint32         `json:"hash"`
 	Revision  fleet.Revision `json:"revision"`
 	Compacted fleet.Revision `json:"compacted"`
+	// Overwrites is how often a snapshot had replaced the database, by the end of the hash.
+	Overwrites fleet.Overwrites `json:"overwrites,omitempty"`
+}
+
+// Agrees reports whether two members have the same keys.
+func (r HashReply) Agrees(other HashReply) bool {
+	r.Overwrites = other.Overwrites
+	return r == other
 }
 
 // ReadyRequest asks whether the member can answer the cluster's clients: it is a voter with a

@@ -114,6 +114,8 @@ type Member struct {
 	// Copied is set from when it is given the leader's database until that is found equal to all the
 	// others. Meanwhile, that it agrees with the leader shows nothing.
 	Copied bool `json:"copied,omitempty"`
+	// Overwrites is its volume's count at the last comparison. A change means that it was copied since.
+	Overwrites Overwrites `json:"overwrites,omitempty"`
 	// Side is, during a dispute, the same number for all whose keys are the same. Zero is unknown.
 	Side int `json:"side,omitempty"`
 	// Doubted is set while its keys may have come from a wrong copy. It is barred until a comparison.

@@ -5,6 +5,10 @@ import (
 	"slices"
 )
 
+// Overwrites counts the snapshots that have replaced a volume's database, under any of its members.
+// Raft sends them unasked, so only the volume can tell that its keys are now another member's.
+type Overwrites uint64
+
 // Ruling says whether a member's keys may be shown to clients. A later one is greater, so a member
 // keeps the greatest that it has heard, and those that come late or twice change nothing.
 type Ruling uint64

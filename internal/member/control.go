@@ -117,5 +117,7 @@ func (m *member) hash(ctx context.Context, req api.HashRequest) (api.HashReply, 
 	if poll(waiting, func() (bool, error) { return m.node.KV().Rev() >= int64(req.Revision), nil }) != nil {
 		return api.HashReply{}, fleet.Refuse(fleet.Behind, "the member has not reached revision %d", req.Revision)
 	}
-	return m.node.hash(ctx, req.Revision)
+	reply, err := m.node.hash(ctx, req.Revision)
+	reply.Overwrites = m.notes.overwritten()
+	return reply, err
 }

@@ -31,6 +31,9 @@ func (m *member) keepFormer(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if err := m.notes.markOverwritten(); err != nil {
+		return err
+	}
 	m.node.KV().Commit()
 	m.formers.mu.Lock()
 	defer m.formers.mu.Unlock()

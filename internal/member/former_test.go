@@ -39,6 +39,11 @@ func TestADatabaseThatASnapshotReplacesIsKeptWhileTheMemberIsBarred(t *testing.T
 	p.kill()
 	p.run().grant(time.Hour)
 	admin := rpc.NewClient(c.issue(pki.Admin, "admin"), pki.Member)
+	for m, copied := range map[*process]bool{members[1]: false, p: true} {
+		hash, err := api.Hash.Call(ctx, admin, m.Address.Control, api.HashRequest{Identity: m.Identity})
+		require.NoError(t, err)
+		require.Equal(t, copied, hash.Overwrites > 0, "a hash says whether the keys are a copy, even after a restart")
+	}
 	kept, err := api.ListFormers.Call(ctx, admin, p.Address.Control, p.Identity)
 	require.NoError(t, err)
 	require.Equal(t, []fleet.Revision{had}, kept)
@@ -58,4 +63,19 @@ func TestADatabaseThatASnapshotReplacesIsKeptWhileTheMemberIsBarred(t *testing.T
 	kept, err = etcddir.Formers(p.dataDir())
 	require.NoError(t, err)
 	require.Empty(t, kept)
+}
+
+func TestAVolumeStaysACopyUnderItsNextMemberAndWithDamagedNotes(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	read := func(member fleet.MemberID) *notes {
+		n, err := readNotes(dir, fleet.Identity{Member: member})
+		require.NoError(t, err)
+		return n
+	}
+	require.NoError(t, read(1).markOverwritten())
+	require.NoError(t, read(2).markStarted())
+	require.EqualValues(t, 1, read(2).overwritten())
+	require.NoError(t, os.WriteFile(filepath.Join(dir, notesFile), []byte("{"), 0o600))
+	require.Greater(t, read(2).overwritten(), fleet.Overwrites(1))
 }

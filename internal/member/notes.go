@@ -15,7 +15,7 @@ import (
 
 const notesFile, notesVersion = "member.json", 1
 
-// notes are what a member remembers on its volume. They mean nothing to the volume's next member.
+// notes are what a member remembers on its volume. Only overwrites passes to the volume's next member.
 type notes struct {
 	path     string
 	identity fleet.Identity
@@ -27,13 +27,16 @@ type notes struct {
 	// ruling is the latest that it has heard, and saved the latest on its volume. Once calls are
 	// served, they are guarded by writing.
 	ruling, saved fleet.Ruling
+	// overwrites is guarded by writing too.
+	overwrites fleet.Overwrites
 }
 
 type storedNotes struct {
-	Version  int            `json:"version"`
-	Identity fleet.Identity `json:"identity"`
-	Lease    time.Duration  `json:"lease,omitempty"`
-	Ruling   fleet.Ruling   `json:"ruling,omitempty"`
+	Version    int              `json:"version"`
+	Identity   fleet.Identity   `json:"identity"`
+	Lease      time.Duration    `json:"lease,omitempty"`
+	Ruling     fleet.Ruling     `json:"ruling,omitempty"`
+	Overwrites fleet.Overwrites `json:"overwrites,omitempty"`
 }
 
 func readNotes(dir string, id fleet.Identity) (*notes, error) {
@@ -49,11 +52,13 @@ func readNotes(dir string, id fleet.Identity) (*notes, error) {
 	case stored.Version > notesVersion:
 		return nil, fleet.Refuse(fleet.Unchecked, "%s has version %d, and this Requorum reads up to %d", n.path, stored.Version, notesVersion)
 	case err != nil:
-		n.ranBefore = true // with no lease: the careful reading of both
+		// With no lease, and a count that no comparison has seen: the careful reading of each.
+		n.ranBefore, stored.Overwrites = true, fleet.Overwrites(time.Now().UnixNano())
 	case stored.Identity == id:
 		n.ranBefore, n.ruling, n.saved = true, stored.Ruling, stored.Ruling
 		n.opened.Store(int64(stored.Lease))
 	}
+	n.overwrites = stored.Overwrites
 	return n, nil
 }
 
@@ -87,10 +92,23 @@ func (n *notes) markRuling(ruling fleet.Ruling) error {
 	return err
 }
 
+func (n *notes) markOverwritten() error {
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	n.overwrites++
+	return n.write(n.lease())
+}
+
+func (n *notes) overwritten() fleet.Overwrites {
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	return n.overwrites
+}
+
 func (n *notes) write(lease time.Duration) error {
 	// What the member knows is true whether or not the disk has room for it.
 	n.opened.Store(int64(lease))
-	text, err := json.Marshal(storedNotes{notesVersion, n.identity, lease, n.ruling})
+	text, err := json.Marshal(storedNotes{notesVersion, n.identity, lease, n.ruling, n.overwrites})
 	if err != nil {
 		return err
 	}

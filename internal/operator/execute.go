@@ -210,7 +210,7 @@ func (w *worker) compare(ctx context.Context, c fleet.Cluster, request plan.Comp
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(replies, func(r api.HashReply) bool { return r != replies[0] }) {
+	if slices.ContainsFunc(replies, func(r api.HashReply) bool { return !r.Agrees(replies[0]) }) {
 		if again, err := w.hashes(ctx, c, request); err != nil {
 			return err
 		} else if !slices.Equal(again, replies) {

@@ -62,7 +62,7 @@ func (p *planner) sides(found Comparison) (sides []side, at api.HashReply) {
 		if len(sides) > 0 && (reply.Revision != at.Revision || reply.Compacted != at.Compacted) {
 			return nil, at
 		}
-		if i := slices.IndexFunc(sides, func(s side) bool { return found[s[0].ID] == reply }); i >= 0 {
+		if i := slices.IndexFunc(sides, func(s side) bool { return found[s[0].ID].Agrees(reply) }); i >= 0 {
 			sides[i] = append(sides[i], m)
 		} else {
 			sides, at = append(sides, side{m}), reply
@@ -74,6 +74,7 @@ func (p *planner) sides(found Comparison) (sides []side, at api.HashReply) {
 // judgeCopies takes out of service the members whose keys differ from a majority's. With no such
 // majority it takes out all of them, since any could be the wrong one.
 func (p *planner) judgeCopies(found Comparison) {
+	p.noteOverwrites(found)
 	sides, at := p.sides(found)
 	if compared := slices.Concat(sides...); len(compared) < fewestCopies {
 		return
@@ -104,6 +105,15 @@ func (p *planner) judgeCopies(found Comparison) {
 		}
 	}
 	p.reprieve()
+}
+
+// noteOverwrites takes a member that Raft has caught up with a snapshot for a copy.
+func (p *planner) noteOverwrites(found Comparison) {
+	for i, m := range p.next.Members {
+		if reply, asked := found[m.ID]; asked && reply.Overwrites != m.Overwrites {
+			p.next.Members[i].Copied, p.next.Members[i].Overwrites = true, reply.Overwrites
+		}
+	}
 }
 
 // number records each member's side, and reports whether all have one. A side outlasts its members'
@@ -145,14 +155,19 @@ func (p *planner) number(sides []side) (placed bool) {
 // leader and its fresh copy are a majority of three, so they must also have the most originals.
 func (p *planner) prevails(agreeing side) bool {
 	voters := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && !m.Unsound() })
-	own, lead := p.next.SideOf(agreeing[0].Volume), 0
-	for _, v := range slices.Concat(p.next.Sides()...) {
-		switch m := p.next.Member(v); {
-		case m != nil && m.Copied:
-		case !slices.Contains(own, v):
-			lead--
-		case m != nil:
-			lead++
+	lead := 0
+	for _, s := range p.next.Sides() {
+		originals := 0
+		own := slices.Contains(s, agreeing[0].Volume)
+		for _, v := range s {
+			if m := p.next.Member(v); m == nil && !own || m != nil && !m.Copied {
+				originals++
+			}
+		}
+		if own {
+			lead += originals
+		} else {
+			lead -= max(originals, 1) // a side of copies speaks for an original that is gone
 		}
 	}
 	return len(agreeing) >= fleet.Majority(len(voters)) && lead > 0 && !p.merged(agreeing)

@@ -76,6 +76,28 @@ func TestAnOriginalThatReturnsBreaksTheTie(t *testing.T) {
 	require.Subset(t, s.next(), []string{"clear c.2 on m2", "clear c.3 on m3"})
 }
 
+func TestAVoterThatWasCaughtUpByASnapshotOutvotesNobody(t *testing.T) {
+	overwritten := func(r api.HashReply) api.HashReply { r.Overwrites = 1; return r }
+	s := healthy(3)
+	s.hash(wrong, right, overwritten(wrong))
+	require.False(t, s.member(2).Unsound())
+	require.Len(t, s.barred(), 3)
+
+	s = healthy(3)
+	s.hash(right, right, overwritten(right))
+	require.True(t, s.Cluster.IsVerified())
+	s.hash(right, wrong, overwritten(right))
+	require.Equal(t, []fleet.VolumeID{vol(2)}, s.barred(), "it is an original again once all have agreed")
+}
+
+func TestACopyWhoseOriginalIsGoneIsNotOutvotedByOneOriginal(t *testing.T) {
+	s := healthy(3)
+	s.member(2).Copied, s.member(3).Copied = true, true
+	s.hash(wrong, right, wrong)
+	require.False(t, s.member(2).Unsound())
+	require.Len(t, s.barred(), 3)
+}
+
 func TestAVoterOnNoSideStaysBarredUntilItIsCompared(t *testing.T) {
 	s := healthy(3)
 	s.hash(right, wrong)

@@ -51,6 +51,7 @@ type contents struct {
 	ruling fleet.Ruling
 	// kept is set while a database that a snapshot replaced is, and keptRight if that has no wrong value.
 	kept, keptRight bool
+	overwrites      fleet.Overwrites
 	// undone is set if storage silently took this copy back in time.
 	undone *undone
 }

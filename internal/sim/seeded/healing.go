@@ -110,6 +110,7 @@ func (p *process) keepFormer() {
 	if p.state.Index == 0 {
 		return
 	}
+	p.files.overwrites++
 	if p.keptAt = p.w.now; !p.files.kept {
 		p.files.kept, p.files.keptRight = true, !p.files.diverged
 	}

@@ -131,7 +131,7 @@ func (o *operator) compare(p *pass, request plan.CompareRequest) {
 		for e.parent != nil && e.parent.revision >= request.Revision {
 			e = e.parent
 		}
-		found[m.ID] = api.HashReply{Hash: uint32(e.number) | map[bool]uint32{true: 1 << 31}[member.files.diverged], Revision: request.Revision}
+		found[m.ID] = api.HashReply{Hash: uint32(e.number) | map[bool]uint32{true: 1 << 31}[member.files.diverged], Revision: request.Revision, Overwrites: member.files.overwrites}
 	}
 	o.comparison = &found
 	o.wakeSoon()

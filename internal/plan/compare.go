@@ -44,6 +44,11 @@ func (s side) volumes() (all []fleet.VolumeID) {
 	return all
 }
 
+// newCopies reports whether all got their keys from another, and are on no side yet.
+func (s side) newCopies() bool {
+	return !slices.ContainsFunc(s, func(m fleet.Member) bool { return !m.Copied || m.Side != 0 })
+}
+
 func names(volumes []fleet.VolumeID) string {
 	var all []string
 	for _, v := range volumes {
@@ -119,14 +124,22 @@ func (p *planner) noteOverwrites(found Comparison) {
 // number records each member's side, and reports whether all have one. A side outlasts its members'
 // absence. Two that come to agree stay apart, because Raft may have overwritten the right one with
 // a snapshot of the wrong one. So none is added while it could be the same as one that is away.
+// New copies that are like no side that was heard came from the other, if there is only one.
 func (p *planner) number(sides []side) (placed bool) {
 	last, heard, away := 0, slices.Concat(sides...), false
+	unheard := func(number int) bool {
+		return number != 0 && !slices.ContainsFunc(heard, func(m fleet.Member) bool { return m.Side == number })
+	}
+	var missing []int
 	for _, m := range p.next.Members {
-		last = max(last, m.Side)
-		away = away || m.Side != 0 && !m.Unsound() && !slices.ContainsFunc(heard, func(other fleet.Member) bool { return other.Side == m.Side })
+		if last = max(last, m.Side); unheard(m.Side) && !m.Unsound() {
+			away, missing = true, append(missing, m.Side)
+		}
 	}
 	for _, r := range p.next.Retired {
-		last = max(last, r.Side)
+		if last = max(last, r.Side); unheard(r.Side) {
+			missing = append(missing, r.Side)
+		}
 	}
 	placed, taken := true, map[int]bool{0: true}
 	for _, s := range sides {
@@ -136,6 +149,8 @@ func (p *planner) number(sides []side) (placed bool) {
 		} else if !away {
 			last++
 			number = last
+		} else if only := slices.Min(missing); only == slices.Max(missing) && !taken[only] && s.newCopies() {
+			number, taken[only] = only, true
 		}
 		for _, m := range s {
 			kept := p.next.Member(m.Volume)
@@ -152,7 +167,7 @@ func (p *planner) number(sides []side) (placed bool) {
 }
 
 // prevails reports whether voters that agree outvote all the other sides, heard or not. A wrong
-// leader and its fresh copy are a majority of three, so they must also have the most originals.
+// leader and its fresh copy are a majority of three, so they must also have the most originals, and one at hand.
 func (p *planner) prevails(agreeing side) bool {
 	voters := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && !m.Unsound() })
 	lead := 0
@@ -170,7 +185,8 @@ func (p *planner) prevails(agreeing side) bool {
 			lead -= max(originals, 1) // a side of copies speaks for an original that is gone
 		}
 	}
-	return len(agreeing) >= fleet.Majority(len(voters)) && lead > 0 && !p.merged(agreeing)
+	witnessed := slices.ContainsFunc(agreeing, func(m fleet.Member) bool { return !m.Copied })
+	return len(agreeing) >= fleet.Majority(len(voters)) && lead > 0 && witnessed && !p.merged(agreeing)
 }
 
 // merged reports whether voters that agree were once found to differ.

@@ -204,3 +204,27 @@ func TestABarOutlastsTheLedger(t *testing.T) {
 	s.Cluster.Condemn(vol(1), "a person asked")
 	require.Contains(t, s.next(), "clear c.2 on m2")
 }
+
+func TestACopyOfASideThatIsAwayIsCondemnedWithIt(t *testing.T) {
+	s := healthy(3)
+	s.member(3).Copied = true
+	s.hash(wrong, right)
+	s.Comparison = &Comparison{s.member(2).ID: right, s.member(3).ID: wrong}
+	s.next()
+	require.Contains(t, s.Cluster.Dispute, "c.1 and c.3 against c.2")
+	s.Cluster.Condemn(vol(1), "a person asked")
+	require.True(t, s.member(3).Unsound(), "or it would open the dispute again")
+}
+
+func TestCopiesDoNotOutvoteForOriginalsThatAreAway(t *testing.T) {
+	s := healthy(5)
+	s.member(4).Copied, s.member(5).Copied = true, true
+	s.hash(right, right, wrong)
+	for range 2 {
+		s.member(1).Role, s.member(2).Role = fleet.Joining, fleet.Joining
+		p := planner{Observation: s.Observation, next: s.Cluster}
+		p.judgeCopies(Comparison{s.member(3).ID: wrong, s.member(4).ID: {Hash: 3}, s.member(5).ID: {Hash: 3}})
+		s.Cluster = p.next
+		require.NotEmpty(t, s.Cluster.Dispute)
+	}
+}

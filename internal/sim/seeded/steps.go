@@ -48,7 +48,11 @@ func (o *operator) take(p *pass, step plan.Step) {
 	reply := func(refusal *fleet.Refusal) { answer(refusal, nil) }
 	toAgent := func(do func()) { w.send(o.host, m.agent, do) }
 	toMember := func(id fleet.Identity, do func(*process)) {
-		if member := w.listening(p.Volumes[step.Volume].Where.Address, id); member != nil {
+		at := p.Volumes[step.Volume].Where.Address
+		if known := p.Cluster.Member(step.Volume); known != nil && known.Machine == step.Machine {
+			at = known.Address
+		}
+		if member := w.listening(at, id); member != nil {
 			w.send(o.host, member.actor, func() { do(member) })
 		}
 	}

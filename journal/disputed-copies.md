@@ -41,7 +41,17 @@ With every gate shut a person could no longer read the copies, so `requorum diff
 | **Link the database under a second name before any snapshot** | Chosen. It copies nothing and delays no join. The next lease that does not bar the member removes it |
 
 The kept database becomes a new cluster by `diff --save` and `import`. It can't be chosen in place, because it may lack acknowledged writes.
-In one more of the 400, a generation was abandoned and the right copy was refused a warm rejoin. It stays whole on its volume, and no command reads it there.
+At first every replaced database was kept, so with no operator each snapshot would have left one more. Now the first and the newest are.
+
+**After an abandoned generation** a side can be refused a warm rejoin, and so stays away for good.
+
+- If it is the right one, it can't be chosen. It stays whole on its volume, and `rescue` and `import` make a cluster of a copy of it.
+  That befell 3 of 2,998 runs that lost the quorum (seeds 1 to 1,499: 429 and 783 after a join by snapshot, and 1021 by the log). The seeded test still fails on those.
+- If it is the wrong one, its new copies were on no side, and opened the dispute again just after the person had chosen (seed 253).
+  Copies that are like no side that was heard now join the one that is away. They can't outvote anybody without an original beside them.
+
+Seeds 209, 347 and 429 showed a new voter that answered before its bar came. That was the model's fault: it sent the bar to the
+scheduler's last address for the member, where a real operator uses the record's.
 
 **Not closed: the seconds after a restart.** A member whose old pages were damaged while it was stopped answers until the next
 comparison. To bar it first, someone must lift the bar. If the operator does, a member that restarts with no operator never

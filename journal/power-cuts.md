@@ -58,3 +58,29 @@ seals, 18 were caught before the rename and 8 after it. The first watcher looked
 
 **A wrong guess.** Seed 105 was meant to take quorums, and took none. With rebalancing off, members drift to the zone
 that died least recently, so a long-lived fleet no longer has the scenario's layout.
+
+### Again, after the changes to leases
+
+By 2202bb7 the way that agents ask for leases had changed, and so had hand-overs. So one fleet on 13 VMs of 1 to 4 cores
+ran six more drills, three of them aimed at the path between agents and operators. Zones died in each, 2 to 10 times.
+
+| seed | on top of the zones | recoveries | acknowledged writes | lost |
+| --- | --- | --- | --- | --- |
+| 401 | At random: 7 power losses, 11 partitions of one host, one way or both, and 8 pauses | 205 | 30,640 | 0 |
+| 402 | All nine disk hosts lose power at once, six times, and all three operators three times, once together with them | 205 | 35,012 | 0 |
+| 403 | The operators are cut off from everything for 85 s, and a machine dies meanwhile | 12 | 46,641 | 0 |
+| 404 | The agents are cut off from two operators for 80 s; then the third's packets to them are lost for 55 s | 80 | 43,051 | 0 |
+| 405 | 241 clock steps, to as much as an hour out either way. Zones cut off three times, once one way. The agents' packets to all operators are lost for 70 s, in mid-recovery | 113 | 21,153 | 0 |
+| 406 | A disk host destroyed as a zone dies. An operator's host destroyed while another operator is dead, and replaced with an empty one | 62 | 41,361 | 0 |
+
+Every check passed. `verify` passed for all 32 clusters, and `audit` accepted all 709 certificates. No log calls a volume
+damaged or rolled back, or a cluster disputed. It found nothing in the product.
+
+- **A lease is 60 s.** In seed 403 the 25 whole clusters served throughout the cut. The 7 with a member on the dead machine shut
+  56 s into it, and took writes within 0.5 s of its end.
+- **One reachable operator is enough.** In seed 404 zones died during both cuts, and no outage lasted 11 s.
+- **With none, a recovery waits.** In seed 405, 31 clusters were writable within 6 s of the end of the 70 s. The last took 12 s, of which the scheduler
+  spent 11 s on one start.
+- 25 volumes could not be shown to be in their source's history, and were replaced by full copies.
+
+These cuts were not aimed at seals or rewrites. The run took 10 core-hours.

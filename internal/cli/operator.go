@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"log/slog"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"requorum/internal/fleet"
@@ -42,6 +44,10 @@ func operatorCommand(*globals) *cobra.Command {
 				return err
 			}
 			cfg.NoAdmission, cfg.NoShares, cfg.Cold = !admit, !shares, !warm
+			// In a large storm it lets its heap grow, which must not get it killed.
+			if _, err := memlimit.Set(); err != nil {
+				slog.Warn("can't read the memory limit; set GOMEMLIMIT if there is one", "err", err)
+			}
 			return operator.Run(cmd.Context(), cfg)
 		},
 	}

@@ -32,8 +32,9 @@ type crew struct {
 	// chores are the clusters chosen for optional work.
 	chores atomic.Pointer[map[fleet.ClusterName]plan.Chores]
 	signal chan struct{}
-	// backlog is run's own.
-	backlog backlog
+	// backlog and headroom are run's own.
+	backlog  backlog
+	headroom headroom
 
 	mu sync.Mutex
 	// woken has the clusters to consider; true for those with news.
@@ -94,6 +95,7 @@ func (c *crew) run(ctx context.Context) {
 		case <-c.signal:
 		case <-tick:
 		}
+		c.headroom.adjust(c.turns.behind(), c.turns.stormy())
 		for name := range c.backlog.due(c.turns.behind()) {
 			c.consider(name, false, false)
 		}

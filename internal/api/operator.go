@@ -29,8 +29,6 @@ type Pulse struct {
 	Heard map[fleet.MachineID]time.Duration `json:"heard,omitempty"`
 	// CutOff counts the live machines that it can't reach.
 	CutOff int `json:"cutOff,omitempty"`
-	// Behind is set while clusters that are down wait for its own time.
-	Behind bool `json:"behind,omitempty"`
 }
 
 // Queue is what waits for one resource at one replica.

@@ -96,7 +96,7 @@ func (c *crew) run(ctx context.Context) {
 		case <-tick:
 		}
 		c.headroom.adjust(c.turns.behind(), c.turns.stormy())
-		for name := range c.backlog.due(c.o.peers.anyBehind()) {
+		for name := range c.backlog.due(c.turns.behind()) {
 			c.consider(name, false, false)
 		}
 		c.mu.Lock()
@@ -104,7 +104,7 @@ func (c *crew) run(ctx context.Context) {
 		c.woken = map[fleet.ClusterName]bool{}
 		c.mu.Unlock()
 		for name, news := range woken {
-			c.consider(name, news, c.o.peers.anyBehind())
+			c.consider(name, news, c.turns.behind())
 		}
 	}
 }

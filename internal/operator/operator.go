@@ -131,7 +131,7 @@ func Run(ctx context.Context, cfg Config) error {
 	group.Go(func() error { return rpc.Serve(ctx, calls, cfg.Credentials, handler) })
 	group.Go(func() error { return rpc.Serve(ctx, metrics, cfg.Credentials, admin.Metrics(deps)) })
 	for _, loop := range []func(context.Context){
-		people.Sample, func(ctx context.Context) { o.inventory.run(ctx, o.peers.anyBehind) }, o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.finishing.run, o.checkpointFloors, o.keepBackups,
+		people.Sample, func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.behind) }, o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.finishing.run, o.checkpointFloors, o.keepBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

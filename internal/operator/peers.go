@@ -50,9 +50,7 @@ func newPeers(o *Operator) *peers {
 }
 
 func (p *peers) pulse(_ context.Context, missed []fleet.MachineID) (api.Pulse, error) {
-	return api.Pulse{
-		Able: p.able.Load(), Queues: p.o.queues.summary(), Heard: p.o.hints.vouch(missed), CutOff: p.o.hints.cutOffFrom(), Behind: p.o.crew.turns.behind(),
-	}, nil
+	return api.Pulse{Able: p.able.Load(), Queues: p.o.queues.summary(), Heard: p.o.hints.vouch(missed), CutOff: p.o.hints.cutOffFrom()}, nil
 }
 
 func (p *peers) run(ctx context.Context) {
@@ -162,19 +160,6 @@ func (p *peers) queues() (all []map[string]api.Queue) {
 		all = append(all, last.Queues)
 	}
 	return all
-}
-
-// anyBehind reports whether this replica or another that works is behind. They share the ledger and
-// the scheduler, so one that has finished must not start its repairs under the feet of the rest.
-func (p *peers) anyBehind() bool {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	for _, last := range p.pulses {
-		if last.Behind {
-			return true
-		}
-	}
-	return p.o.crew.turns.behind()
 }
 
 func (p *peers) rivals(resource string) (ranks []admission.Rank) {

@@ -39,3 +39,9 @@ and adding and promoting a learner 31 ms. Some calls for clusters that were down
 1,000 revisions at a time. The busiest clusters have 90,000, so it now goes on while it makes progress.
 
 **Cost.** The two full runs took about 210 and 260 core-hours, most of it outside the three minutes of traffic.
+
+## After the changes to leases
+
+A second rehearsal at a seventh, at eace827 with seed 311, passed every check: 12.5, 19.9 and 19.9 s to writable, all at full size
+after 126 s, and none of 705,942 acknowledged writes lost. An operator took 0.10 to 0.16 cores and 180 MB before the fault,
+and at most 0.48 cores during the repair. It cost 20 core-hours.

@@ -134,3 +134,35 @@ Every changed test was read again, and each is as strict as before. One change n
 model now delivers Raft's messages in order. That is true of etcd, but two fixed healing seeds fail without it, so 600
 fresh seeds were run on each healing case. One failed (50075): a hand-over from a busy leader can lose its election.
 It costs no write, and is [now fixed](bad-leaders.md).
+
+## The third check
+
+Disputes, lease asking, the overloaded operator, hand-overs and the ledger's rescue then changed. A new recorder was written from the
+documents, on the same plan. Faults last 45 s, every reply carries twelve values that never change, and in the end every value is read
+from every member. A stand-in for a person runs `diff` and `replace --wrong-data` up to a lease and 6 s after a cluster is `Disputed`.
+It does not check users, roles or `ledger rebuild`, as the second did.
+
+| mix | what is in it |
+| --- | --- |
+| Dispute | A value is altered in stopped members, and the tie-breaker is wiped, away or wrong too. Then members, machines or operators fail |
+| Choice | The same with resizes and drains, and the chosen copy or the whole fleet fails within 0.3 s of the choice |
+| Snapshot | A voter misses 22,000 writes, and is caught up by a leader with an altered value. Half the time a recovery follows |
+| Lease | Leases of 2 to 6 s; operators dead, stopped or slow; an overridden majority wakes while the operator waits |
+| Shut | A voter and every operator are stopped. Any answer after one lease is a finding |
+| Starved | A zone dies under 17 clusters, while every operator runs for 10 to 60 ms between stops of 50 to 600 ms |
+| Hand-over | Leaders are replaced, drained, retuned or slowed, some while their followers are slow |
+| Rescue | `ledger rescue` is killed up to four times, each a drawn number of file changes in, and sometimes the operators start in between |
+| Control plane only | As in the second check |
+| Older, all | The kills, pauses, bad volumes and overrides of the first check; and those with most of the above |
+
+Five records were doctored in 24 ways. Each way applied to at least two of them, and was found every time.
+
+The seeds ran from 41000. No flagged run was run again.
+
+| seed | what was seen | verdict |
+| --- | --- | --- |
+| 41002 | Two clusters ended `Healthy` with the altered value in every copy | A fault, [now fixed](copies-are-not-witnesses.md): a voter that a snapshot had overwritten counted as an original |
+| 41016 | A cluster of five ended with the altered value | The checker's: it counted a moved member twice, and so altered three alike. That a majority wins is now stated |
+| 41400 | A cluster ended with the altered value | A limit, now stated: the other two volumes were wiped and damaged before any comparison |
+| 41301, 41302 | Not flagged: a cluster needed an override, though every log was sound | A limit, now stated: two of three had been called wrong, and everything was killed before they were replaced. No write was lost |
+| 41300, 41302 | Not flagged: a person was asked again after choosing | Right: a member had joined as a copy of the wrong side. The runbook now says so |

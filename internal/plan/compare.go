@@ -124,7 +124,8 @@ func (p *planner) noteOverwrites(found Comparison) {
 // number records each member's side, and reports whether all have one. A side outlasts its members'
 // absence. Two that come to agree stay apart, because Raft may have overwritten the right one with
 // a snapshot of the wrong one. So none is added while it could be the same as one that is away.
-// New copies that are like no side that was heard came from the other, if there is only one.
+// New copies that are like no side that was heard came from the other, if there is only one. If no
+// side was heard at all, those that were must be one, or a person would have nothing to choose.
 func (p *planner) number(sides []side) (placed bool) {
 	last, heard, away := 0, slices.Concat(sides...), false
 	unheard := func(number int) bool {
@@ -141,6 +142,7 @@ func (p *planner) number(sides []side) (placed bool) {
 			missing = append(missing, r.Side)
 		}
 	}
+	away = away && slices.ContainsFunc(heard, func(m fleet.Member) bool { return m.Side != 0 })
 	placed, taken := true, map[int]bool{0: true}
 	for _, s := range sides {
 		number := 0
@@ -198,7 +200,8 @@ func (p *planner) merged(agreeing side) bool {
 // verify records that some voters agree. The doubted are cleared by one that is not, or by all.
 func (p *planner) verify(agreeing side) {
 	unheard := p.members(func(m fleet.Member) bool {
-		return m.Role == fleet.Voter && !m.Unsound() && !slices.Contains(agreeing, m)
+		survivor := m.Former != 0 && !m.Fresh && !m.Copied // it will rejoin with keys of its own
+		return (m.Role == fleet.Voter || survivor) && !m.Unsound() && !slices.Contains(agreeing, m)
 	})
 	cleared := len(unheard) == 0 || slices.ContainsFunc(agreeing, func(m fleet.Member) bool { return !m.Doubted })
 	p.next.Verified = nil

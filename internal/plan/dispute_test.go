@@ -228,3 +228,47 @@ func TestCopiesDoNotOutvoteForOriginalsThatAreAway(t *testing.T) {
 		require.NotEmpty(t, s.Cluster.Dispute)
 	}
 }
+
+func TestAnEmptyMemberThatLivedThroughARecoveryJoinsAsACopy(t *testing.T) {
+	for applied, copied := range map[fleet.Index]bool{0: true, 10: false} {
+		s := healthy(3)
+		s.Cluster.Spec.Members = 4
+		s.add(fleet.Joining).Former = fleet.NewMemberID(0, 4)
+		s.see(4, func(v *Seen) { v.Member.Commit, v.Member.Applied = applied, applied })
+		s.next()
+		require.Equal(t, fleet.AddLearner, s.Cluster.Proposal.Kind)
+		require.Equal(t, copied, s.member(4).Copied)
+	}
+}
+
+func TestACopyStaysOneWhileASurvivorHasYetToRejoin(t *testing.T) {
+	s := healthy(2)
+	s.Cluster.Spec.Members = 3
+	s.member(2).Copied = true
+	s.add(fleet.Learner).Former = fleet.NewMemberID(0, 3)
+	s.hash(wrong, wrong)
+	s.member(3).Role, s.Cluster.Proposal = fleet.Voter, nil
+	for n := 1; n <= 3; n++ {
+		s.see(n, func(v *Seen) { v.Member.Membership = s.membership() })
+	}
+	s.hash(wrong, wrong, right)
+	require.False(t, s.member(3).Unsound())
+	require.Len(t, s.barred(), 3)
+}
+
+func TestAPersonCanGoOnWithTheVotersThatAreLeftWhenNoSideRuns(t *testing.T) {
+	s := healthy(5)
+	s.hash(wrong, right)
+	s.kill(1, 2)
+	for n := 3; n <= 5; n++ {
+		s.member(n).Copied = true
+	}
+	s.Comparison = &Comparison{s.member(3).ID: right, s.member(4).ID: right, s.member(5).ID: right}
+	s.next()
+	s.Comparison = nil
+	require.Len(t, s.barred(), 5, "copies decide nothing by themselves")
+	require.Contains(t, s.Cluster.Sides(), []fleet.VolumeID{vol(3), vol(4), vol(5)})
+	s.Cluster.Condemn(vol(1), "it is lost")
+	s.Cluster.Condemn(vol(2), "it is lost")
+	require.Equal(t, []fleet.VolumeID{vol(1), vol(2)}, s.barred())
+}

@@ -100,7 +100,7 @@ type RewriteRequest struct {
 	// KeepFrom asks a source to keep the entries after this index, so that others can join warm.
 	KeepFrom fleet.Index `json:"keepFrom,omitempty"`
 	// Exact is set for a warm rewrite of data that an abandoned generation may have committed. It is
-	// refused with fleet.Diverged unless Origin.Log still has that very entry.
+	// refused with fleet.Diverged unless Origin shows that very entry.
 	Exact bool `json:"exact,omitempty"`
 }
 

@@ -55,12 +55,6 @@ func (l Log) Holds(p Position) bool {
 	return ok && at == p
 }
 
-// Shows is Holds for an entry that may be of another history, if exact is set. Such an entry can't
-// be told from the log's own below Base, unless it is the empty log's.
-func (l Log) Shows(p Position, exact bool) bool {
-	return l.Holds(p) && (!exact || p.Index == 0 || p.Index >= l.Base.Index)
-}
-
 // Floor is the least that a member's volume must hold: what it was once seen to hold durably.
 type Floor struct {
 	Starts Starts `json:"starts"`

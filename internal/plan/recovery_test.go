@@ -289,10 +289,11 @@ func TestRule6WhatAnAbandonedGenerationCommittedIsCheckedExactly(t *testing.T) {
 	require.False(t, s.last.Steps[1].Rewrite.Exact)
 	require.True(t, s.last.Steps[2].Rewrite.Exact)
 
-	log := fleet.Log{Base: entry(20), Last: entry(30)}
-	require.True(t, log.Shows(entry(19), false))
-	require.False(t, log.Shows(entry(19), true))
-	require.True(t, log.Shows(entry(20), true))
+	origin := fleet.Origin{Log: fleet.Log{Base: entry(20), Last: entry(30)}, Committed: entry(18)}
+	require.True(t, origin.Shows(entry(19), false))
+	require.False(t, origin.Shows(entry(19), true))
+	require.True(t, origin.Shows(entry(20), true))
+	require.True(t, origin.Shows(entry(18), true), "it was committed before any generation was abandoned")
 }
 
 func TestRule11ADamagedVoterFencesToo(t *testing.T) {

@@ -98,6 +98,8 @@ func (p *planner) judgeCopies(found Comparison) {
 	p.next.Dispute = fmt.Sprintf("its copies differ (%s), and no majority of independent ones agrees", strings.Join(all, " against "))
 	if i := slices.IndexFunc(sides, p.merged); i >= 0 {
 		p.next.Dispute += fmt.Sprintf("; but %s now have the same keys, so one side may have been overwritten by the other, and has then kept its former database", names(sides[i].volumes()))
+	} else if overwritten := side(slices.DeleteFunc(slices.Clone(p.next.Members), ownKeys)); len(overwritten) > 0 {
+		p.next.Dispute += fmt.Sprintf("; Raft has overwritten %s with another's keys, so look for a former database", names(overwritten.volumes()))
 	}
 	if i := slices.IndexFunc(sides, p.prevails); placed && i >= 0 {
 		for _, other := range p.next.Sides() {
@@ -111,6 +113,9 @@ func (p *planner) judgeCopies(found Comparison) {
 	}
 	p.reprieve()
 }
+
+// ownKeys reports whether the member has had no snapshot since it joined, or since all last agreed.
+func ownKeys(m fleet.Member) bool { return !m.Copied || m.Overwrites == 0 }
 
 // noteOverwrites takes a member that Raft has caught up with a snapshot for a copy.
 func (p *planner) noteOverwrites(found Comparison) {

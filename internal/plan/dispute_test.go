@@ -90,6 +90,18 @@ func TestAVoterThatWasCaughtUpByASnapshotOutvotesNobody(t *testing.T) {
 	require.Equal(t, []fleet.VolumeID{vol(2)}, s.barred(), "it is an original again once all have agreed")
 }
 
+func TestASideThatIsOverwrittenWhileTheOtherIsAwayIsNamed(t *testing.T) {
+	s := healthy(3)
+	s.member(3).Copied = true
+	s.hash(wrong, right)
+	require.NotContains(t, s.Cluster.Dispute, "overwritten")
+	overwritten := wrong
+	overwritten.Overwrites = 1
+	s.Comparison = &Comparison{s.member(2).ID: overwritten, s.member(3).ID: wrong}
+	s.next()
+	require.Contains(t, s.Cluster.Dispute, "Raft has overwritten c.2")
+}
+
 func TestACopyWhoseOriginalIsGoneIsNotOutvotedByOneOriginal(t *testing.T) {
 	s := healthy(3)
 	s.member(2).Copied, s.member(3).Copied = true, true

@@ -54,7 +54,8 @@ func (w *ward) dispute(then func()) {
 	w.destroy(w.third.disk)
 	w.diverge(w.leader)
 	w.within(calmLimit, "a person is asked", func() bool { return w.ledger.record.Dispute != "" }, func() {
-		w.within(3*time.Second, "no copy answers", func() bool { return !slices.ContainsFunc(w.processes, (*process).gateOpen) }, func() {
+		unbarred := func(p *process) bool { return p.node != nil && p.votes() && !p.ruling.Bars() } // even if its first lease has yet to come
+		w.within(3*time.Second, "every voter is barred", func() bool { return !slices.ContainsFunc(w.processes, unbarred) }, func() {
 			w.within(calmLimit, "it is at full size", func() bool { return w.ledger.record.Settled() && !w.has(w.third) }, then)
 		})
 	})
@@ -85,7 +86,15 @@ func (w *ward) undergo(trial func(*ward)) {
 		}
 		w.expect(!w.ledger.record.Member(w.follower.id.Volume).Doubted, "a person can't choose the right copy")
 		chosen = true
-		w.edit(func(c *fleet.Cluster) { c.Condemn(w.leader.id.Volume, "a person asked") })
+		w.edit(func(c *fleet.Cluster) {
+			c.Condemn(w.leader.id.Volume, "a person asked")
+			// If Raft has overwritten the leader, the copy that was made of it is a side of its own.
+			for _, side := range c.Sides() {
+				if copied := w.volume(side[0]); !w.leader.disk.diverged && copied != nil && copied.diverged {
+					c.Condemn(side[0], "a person asked")
+				}
+			}
+		})
 		w.within(3*time.Second, "the right copy answers", func() bool { return slices.ContainsFunc(w.processes, (*process).gateOpen) }, func() {
 			w.within(calmLimit, "it is whole", w.settled, w.done)
 		})

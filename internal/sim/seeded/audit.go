@@ -259,9 +259,11 @@ func (w *world) stillBlocked(block fleet.Block) {
 	var commit fleet.Index
 	for _, d := range w.volumes {
 		id := d.settled().Identity
-		// A rollback that no floor shows passes rule 7, so rule 3 counts both its vote and its memberships.
-		shown := d.undone != nil && (c.Member(d.id) == nil || slices.Contains(block.Missing, d.id))
-		if d.last == nil || d.damage != intact || shown || d.unmounted > 0 || id.UID != uid || id.Volume != d.id {
+		// A rollback that no floor shows passes rule 7, and so does a bad page that nothing has read. Rule 3
+		// then counts both the volume's vote and its memberships.
+		unread := d.damage == damagedPage && c.Generation == c.Opened
+		shown := (d.undone != nil || unread) && (c.Member(d.id) == nil || slices.Contains(block.Missing, d.id))
+		if d.last == nil || d.damage != intact && !unread || shown || d.unmounted > 0 || id.UID != uid || id.Volume != d.id {
 			continue
 		}
 		if m := c.Member(d.id); m != nil && m.Evict != nil && m.Evict.Unsound && w.mix.diverged {

@@ -94,10 +94,7 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 		return w.schedule(ctx, s, release)
 	}
 	o := w.o
-	agent, member := o.hints.machine(s.Machine).Agent, o.inventory.volume(s.Volume).Address.Control
-	if m := c.Member(s.Volume); m != nil && m.Machine == s.Machine {
-		member = m.Address.Control
-	}
+	agent, member := o.hints.machine(s.Machine).Agent, s.Member.Control
 	ctx, stop := o.untilSilent(ctx, s.Machine)
 	defer stop()
 	switch {

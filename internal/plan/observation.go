@@ -103,6 +103,14 @@ func (s Seen) atHand() bool { return s.Agent != nil && s.Agent.Mounted }
 // placed reports whether its member may run where the volume is.
 func (s Seen) placed() bool { return s.atHand() && s.Agent.Address != fleet.Address{} }
 
+// address is the agent's word, or else the scheduler's. The record's is older than either.
+func (s Seen) address() fleet.Address {
+	if s.Agent != nil && s.Agent.Address != (fleet.Address{}) {
+		return s.Agent.Address
+	}
+	return s.Where.Address
+}
+
 func (s Seen) booted() bool { return s.Member != nil && s.Member.Booted }
 
 // testimony returns what the volume said on the machine where it is now.

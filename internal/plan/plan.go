@@ -83,6 +83,9 @@ func (p *planner) do(v fleet.VolumeID, class admission.Class, s Step) {
 	if s.Machine == "" {
 		s.Machine = p.Volumes[v].Where.Machine
 	}
+	if s.Schedule == "" {
+		s.Member = p.Volumes[v].address()
+	}
 	if p.Cluster.Opened == 0 {
 		class = max(class, admission.Repair) // nobody is waiting on a cluster that never existed
 	}

@@ -87,6 +87,13 @@ func TestRule9ASoundVoterMovesAsItself(t *testing.T) {
 	require.Nil(t, s.member(3).Evict)
 }
 
+func TestALeaderThatCameBackToItsMachineIsCalledAtItsNewPort(t *testing.T) {
+	s := healthy(3)
+	s.see(1, func(v *Seen) { v.Agent.Address = address(9) })
+	require.Equal(t, []string{"propose update-url 100000001 through c.1"}, s.next())
+	require.Equal(t, address(9), s.last.Steps[0].Member)
+}
+
 func TestALeaderHandsOverBeforeItIsRemoved(t *testing.T) {
 	s := healthy(3)
 	s.add(fleet.Voter)

@@ -47,7 +47,9 @@ type Step struct {
 	Volume fleet.VolumeID
 	// Machine is the agent to call, or the one that the scheduler call names.
 	Machine fleet.MachineID
-	Class   admission.Class
+	// Member is where a call to the volume's member goes: where the look asked it.
+	Member fleet.Address
+	Class  admission.Class
 	// HeadStart is for admission, as the class is.
 	HeadStart time.Duration
 

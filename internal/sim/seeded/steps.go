@@ -48,11 +48,7 @@ func (o *operator) take(p *pass, step plan.Step) {
 	reply := func(refusal *fleet.Refusal) { answer(refusal, nil) }
 	toAgent := func(do func()) { w.send(o.host, m.agent, do) }
 	toMember := func(id fleet.Identity, do func(*process)) {
-		at := p.Volumes[step.Volume].Where.Address
-		if known := p.Cluster.Member(step.Volume); known != nil && known.Machine == step.Machine {
-			at = known.Address
-		}
-		if member := w.listening(at, id); member != nil {
+		if member := w.listening(step.Member, id); member != nil {
 			w.send(o.host, member.actor, func() { do(member) })
 		}
 	}

@@ -108,7 +108,7 @@ func (a *agent) mayRewrite(s *slot, m volume.Manifest, req api.RewriteRequest) (
 func (a *agent) rewriteData(s *slot, lock *volume.Lock, req api.RewriteRequest) error {
 	target := etcddir.Target{
 		Kind: req.Kind, IDs: etcddir.IDsOf(req.To), Generation: req.To.Generation(),
-		Name: string(s.id), PeerURL: req.PeerURL, Origin: req.Origin, KeepFrom: req.KeepFrom, Exact: req.Exact,
+		Name: string(s.id), PeerURL: req.PeerURL, Origin: req.Origin, KeepFrom: req.KeepFrom, Shared: req.Shared,
 	}
 	if req.Kind == fleet.AsSource && req.Origin.Backup != nil {
 		target.Snapshot = filepath.Join(s.dir, restoreName)

@@ -99,9 +99,9 @@ type RewriteRequest struct {
 	PeerURL string `json:"peerURL,omitempty"`
 	// KeepFrom asks a source to keep the entries after this index, so that others can join warm.
 	KeepFrom fleet.Index `json:"keepFrom,omitempty"`
-	// Exact is set for a warm rewrite of data that an abandoned generation may have committed. It is
-	// refused with fleet.Diverged unless Origin shows that very entry.
-	Exact bool `json:"exact,omitempty"`
+	// Shared is the index up to which the data of a warm rewrite is known to have Origin's history. A
+	// later commit is refused with fleet.Diverged unless Origin.Log still has that very entry.
+	Shared fleet.Index `json:"shared,omitempty"`
 }
 
 // Permit allows one start. It is spent when the volume's start counter moves past Starts.

@@ -27,8 +27,8 @@ type Target struct {
 	Snapshot string
 	// KeepFrom asks a source to keep the entries after this index, where they are on disk.
 	KeepFrom fleet.Index
-	// Exact is as in api.RewriteRequest.
-	Exact bool
+	// Shared is as in api.RewriteRequest.
+	Shared fleet.Index
 	// stock is set for a directory that stock etcd will start, under any name.
 	stock bool
 }
@@ -70,7 +70,7 @@ func (t Target) usesData() bool {
 // accepts refuses data that the target can't be made from.
 func (t Target) accepts(d *fleet.Disk) error {
 	switch last := d.Log.Last; {
-	case t.Kind == fleet.AsWarm && !t.Origin.Shows(d.Commit, t.Exact):
+	case t.Kind == fleet.AsWarm && !t.Origin.Log.Shows(d.Commit, t.Shared):
 		return fleet.Refuse(fleet.Diverged, "it committed %s, which the source's log, ending at %s, does not hold", d.Commit, t.Origin.Log.Last)
 	case t.Kind == fleet.AsSource && last != t.Origin.Log.Last:
 		return fleet.Refuse(fleet.Mismatch, "the log ends at %s, not at %s", last, t.Origin.Log.Last)

@@ -22,13 +22,6 @@ type Origin struct {
 	MinRevision Revision `json:"minRevision,omitempty"`
 }
 
-// Shows reports whether a volume's commit is in this history. With exact, an abandoned generation may
-// have committed it. Below the log's base such an entry can't be told from the log's own, except up
-// to Committed, which every source had to hold.
-func (o Origin) Shows(commit Position, exact bool) bool {
-	return o.Log.Holds(commit) && (!exact || commit.Index <= o.Committed.Index || commit.Index >= o.Log.Base.Index)
-}
-
 // Certificate is the immutable record of why a generation was created.
 type Certificate struct {
 	Cluster    ClusterName `json:"cluster"`

@@ -55,6 +55,12 @@ func (l Log) Holds(p Position) bool {
 	return ok && at == p
 }
 
+// Shows is Holds for an entry whose history is known to be the log's only up to shared. Beyond that,
+// one below Base can't be told from the log's own.
+func (l Log) Shows(p Position, shared Index) bool {
+	return l.Holds(p) && (p.Index <= shared || p.Index >= l.Base.Index)
+}
+
 // Floor is the least that a member's volume must hold: what it was once seen to hold durably.
 type Floor struct {
 	Starts Starts `json:"starts"`

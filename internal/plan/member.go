@@ -45,7 +45,7 @@ func (p *planner) rewrite(m fleet.Member, class admission.Class) {
 	case r.From == 0:
 		r.Kind = fleet.AsEmpty
 	default:
-		r.Exact = r.From != m.Former
+		r.Shared = p.shared(r.From, m.Former)
 	}
 	if r.From != 0 || m.Fresh {
 		p.do(m.Volume, class, Step{Rewrite: &r})
@@ -55,6 +55,18 @@ func (p *planner) rewrite(m fleet.Member, class admission.Class) {
 // unbornSource reports whether m is the source, and has not been seen to lead yet.
 func (p *planner) unbornSource(m fleet.Member) bool {
 	return p.Cluster.Phase == fleet.Opening && m.Volume == p.Cluster.Origin.Source && m.Starts == 0
+}
+
+// shared is how far the commits of the member on a volume must be the origin's. former is its member
+// in the generation that the origin came from.
+func (p *planner) shared(held, former fleet.MemberID) fleet.Index {
+	switch {
+	case held == former:
+		return p.Cluster.Origin.Log.Last.Index
+	case former != 0 && held.Generation() > former.Generation():
+		return p.Cluster.Origin.Committed.Index // it was abandoned since, and its source had to hold that too
+	}
+	return 0 // it may have been abandoned before, and its entries replaced by others that were committed
 }
 
 // awaitsRewrite reports whether m is the source, and still holds its former member. The certificate

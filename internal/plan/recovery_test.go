@@ -284,16 +284,19 @@ func TestRule6WhatAnAbandonedGenerationCommittedIsCheckedExactly(t *testing.T) {
 	}
 	s.next()
 	s.see(3, func(v *Seen) { v.Agent.Identity.Member = fleet.NewMemberID(2, 6) })
-	s.Cluster.Generation = 3
+	s.Cluster.Generation, s.Cluster.Origin.Committed = 3, entry(8)
 	require.Equal(t, []string{"rewrite c.1 as source on m1", "rewrite c.2 as warm on m2", "rewrite c.3 as warm on m3"}, s.next())
-	require.False(t, s.last.Steps[1].Rewrite.Exact)
-	require.True(t, s.last.Steps[2].Rewrite.Exact)
+	require.EqualValues(t, 10, s.last.Steps[1].Rewrite.Shared)
+	require.EqualValues(t, 8, s.last.Steps[2].Rewrite.Shared)
 
-	origin := fleet.Origin{Log: fleet.Log{Base: entry(20), Last: entry(30)}, Committed: entry(18)}
-	require.True(t, origin.Shows(entry(19), false))
-	require.False(t, origin.Shows(entry(19), true))
-	require.True(t, origin.Shows(entry(20), true))
-	require.True(t, origin.Shows(entry(18), true), "it was committed before any generation was abandoned")
+	s.Cluster.Generation, s.member(3).Former = 4, fleet.NewMemberID(3, 9) // it missed a generation that opened
+	s.next()
+	require.Zero(t, s.last.Steps[2].Rewrite.Shared)
+
+	log := fleet.Log{Base: entry(20), Last: entry(30)}
+	require.True(t, log.Shows(entry(19), 19))
+	require.False(t, log.Shows(entry(19), 18))
+	require.True(t, log.Shows(entry(20), 0))
 }
 
 func TestRule11ADamagedVoterFencesToo(t *testing.T) {

@@ -154,7 +154,7 @@ func (w *world) rewritten(c *contents, req api.RewriteRequest) (data, *fleet.Ref
 		switch {
 		case fault != nil && (found == nil || !source || req.Origin.MinRevision == 0):
 			return d, fault
-		case !source && !req.Origin.Shows(found.Commit, req.Exact):
+		case !source && !req.Origin.Log.Shows(found.Commit, req.Shared):
 			return d, fleet.Refuse(fleet.Diverged, "it committed %v", found.Commit)
 		case source && found.Log.Last != req.Origin.Log.Last:
 			return d, fleet.Refuse(fleet.Mismatch, "the log ends at %v", found.Log.Last)

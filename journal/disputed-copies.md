@@ -46,12 +46,19 @@ At first every replaced database was kept, so with no operator each snapshot wou
 **After an abandoned generation** a side can be refused a warm rejoin, and so stays away for good.
 
 - If it is the right one, it can't be chosen. It stays whole on its volume, and `rescue` and `import` make a cluster of a copy of it.
-  That befell 3 of 2,998 runs that lost the quorum (seeds 1 to 1,499: 429 and 783 after a join by snapshot, and 1021 by the log). The seeded test still fails on those.
+  That befell 3 of 2,998 runs that lost the quorum (seeds 429, 783 and 1021). In each its commit lay below the source's log, where it could
+  not be checked. But every source must hold the certificate's commit, so up to there the volume is now trusted, and rejoins warm.
+  The first form of that trusted it even if another generation had opened in between, and 1 of 200,000 random seeds (42812) broke an override's guarantee.
+  A side that committed more of the abandoned generation than the next source holds still stays away.
 - If it is the wrong one, its new copies were on no side, and opened the dispute again just after the person had chosen (seed 253).
   Copies that are like no side that was heard now join the one that is away. They can't outvote anybody without an original beside them.
 
 Seeds 209, 347 and 429 showed a new voter that answered before its bar came. That was the model's fault: it sent the bar to the
-scheduler's last address for the member, where a real operator uses the record's.
+scheduler's last address for the member, where a real operator used the record's. Once the model did the same, it showed that the
+record's was [wrong too](seeded-simulation.md#bugs-that-it-found).
+
+With the wrong side away, Raft overwrote the right one unseen, since no two sides were heard to agree (seeds 5056 and 7318). The volume's own count of snapshots now says so.
+Two failures were the test's. It took a voter whose first lease had yet to come for a barred one (5355), and its person named one wrong side of two (4399).
 
 **Not closed: the seconds after a restart.** A member whose old pages were damaged while it was stopped answers until the next
 comparison. To bar it first, someone must lift the bar. If the operator does, a member that restarts with no operator never

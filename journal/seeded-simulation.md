@@ -88,6 +88,7 @@ The checker excuses nothing else. It once excused [a late reply](late-replies.md
 | 18 | A cluster with a quorum was forced: the record lagged a promotion, so the look was hasty, and a sync took over its 30 ms | A leader always gets the full time |
 | 19 | Leadership flapped for a follower that nobody heard | [One hand-over, in a lull](bad-leaders.md) |
 | 20 | A log cut back to a stale, longer tail passed its floor, under a database that was ahead. The member rejected entries for ever | The floor's term counts too |
+| 21 | Down for ever: a source left its machine and came back at another port, and was called at the record's. Hidden while the model and the operator each chose the address | The step carries the address that the look used |
 
 Rules 3 and 4 themselves never lost a write.
 
@@ -114,7 +115,8 @@ forward a membership change, which the member's term prevents. And it gave a mov
 the leader's messages, so that a cluster which seemed steady was forced. That was also the one failure of the first million that had
 not been traced.
 
-One failure was the checker's. It left out a learner whose rollback no floor showed, though rule 3 must count the memberships in its log.
+Two failures were the checker's. It left out a learner whose rollback no floor showed, and one with a bad page that nothing had read,
+though rule 3 must count the memberships in their logs.
 
 ## Every long run
 
@@ -127,6 +129,7 @@ One failure was the checker's. It left out a learner whose rollback no floor sho
 | dd66829 | 600,000 | 5 | A failing source, four times, and the cut-off process |
 | dcf9d9e | 400,000 | 3 | Two failing sources, twice, and bug 20 |
 | d7812dc | 1,000,000 | 0 | |
+| d6b81f0, before a rebase | 200,000 | 6 | Bug 21, four times; bug 5 [brought back](disputed-copies.md); the unread page |
 
 None of the failures lost a write or gave a stale read. The last run, of seeds 10,000,001 to 11,000,000:
 

@@ -24,10 +24,11 @@ A 4 s pause gave all four clusters a needless new generation at 0.8 s and at 1.2
 ## The choice
 
 1.2 s. Going down to 0.8 s gains nothing that we can measure on a death, and turns a 1 s pause into 5 s of outage every time. Going up
-to 5 s rides out all these pauses, and doubles a real recovery. That is 10 s more, where the setting explains only 3.8 s. We guessed
-that a look longer than 4 s was thrown away, and made that limit grow with the setting. It was not that: a full `storm` at 1b5c127 still had
-a p99 of 33.4 s, 13 s over the default. By the code, the setting is also how long each look waits for a proof of quorum, and a cluster that is
-down takes several looks. That was not confirmed by a run.
+to 5 s rides out all these pauses, and adds its 3.8 s to every real recovery: a full `storm` took 24.9 s against 21.0 s.
 
-The price is that a pause of 1 to 4 s can cost about 5 s more than doing nothing. Where such pauses are far more common than
+At first it added 10 s here, and 13 s to a `storm`. We guessed that a look longer than 4 s was thrown away, and then that each look
+waited that long for a proof of quorum. It was neither. A member that lets a look time out is not waited for again, but a handshake
+gives up after 3 s, and that error was taken for a sign of life. With any setting over 3 s, every look waited for the dead (fixed in d512ba0).
+
+The price of 1.2 s is that a pause of 1 to 4 s can cost about 5 s more than doing nothing. Where such pauses are far more common than
 deaths, raise `--suspect-after`.

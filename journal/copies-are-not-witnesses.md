@@ -35,5 +35,6 @@ That makes more copies, and showed a second fault: a side made only of copies co
 copy could outvote it. Every other side now counts as at least one original.
 
 The same check then found a third. An empty member that was waiting to join when its generation closed got a former ID like any
-survivor, and was taken for an original. A joiner is now a copy if it has applied nothing. In that run the first comparison also came
+survivor, and was taken for an original. It is now marked as a copy when the next generation begins. The first fix asked whether a joiner had
+applied anything, and so marked every survivor, because etcd shows none until it joins. In that run the first comparison also came
 before the real survivor had rejoined, which would have cleared the mark, so such a survivor now counts as unheard.

@@ -175,6 +175,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 		}
 		next.Serial++
 		kept := next.Member(m.Volume)
+		kept.Copied = m.Copied || m.Role == fleet.Joining && m.Former == 0 // it has no keys yet
 		kept.ID, kept.Role, kept.Starts = fleet.NewMemberID(next.Generation, next.Serial), fleet.Joining, 0
 		if old.Generation == old.Opened {
 			kept.Former = m.ID

@@ -241,16 +241,27 @@ func TestCopiesDoNotOutvoteForOriginalsThatAreAway(t *testing.T) {
 	}
 }
 
-func TestAnEmptyMemberThatLivedThroughARecoveryJoinsAsACopy(t *testing.T) {
-	for applied, copied := range map[fleet.Index]bool{0: true, 10: false} {
-		s := healthy(3)
-		s.Cluster.Spec.Members = 4
-		s.add(fleet.Joining).Former = fleet.NewMemberID(0, 4)
-		s.see(4, func(v *Seen) { v.Member.Commit, v.Member.Applied = applied, applied })
-		s.next()
-		require.Equal(t, fleet.AddLearner, s.Cluster.Proposal.Kind)
-		require.Equal(t, copied, s.member(4).Copied)
+func TestOnlyAMemberThatNeverJoinedComesOutOfARecoveryAsACopy(t *testing.T) {
+	s := healthy(3)
+	s.add(fleet.Joining)
+	s.Cluster.Phase = fleet.Closing
+	for n := 1; n <= 3; n++ {
+		s.testify(n, 12, 1)
 	}
+	s.next()
+	require.EqualValues(t, 2, s.Cluster.Generation)
+	require.True(t, s.member(4).Copied, "it has a former ID like any survivor, and no keys")
+	require.False(t, s.member(1).Copied || s.member(2).Copied || s.member(3).Copied)
+}
+
+func TestASurvivorRejoinsAsAnOriginal(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Spec.Members = 4
+	s.add(fleet.Joining).Former = fleet.NewMemberID(0, 4)
+	s.see(4, func(v *Seen) { v.Member.Commit, v.Member.Applied = 0, 0 }) // as etcd shows it until it joins
+	s.next()
+	require.Equal(t, fleet.AddLearner, s.Cluster.Proposal.Kind)
+	require.False(t, s.member(4).Copied)
 }
 
 func TestACopyStaysOneWhileASurvivorHasYetToRejoin(t *testing.T) {

@@ -172,9 +172,8 @@ func (p *planner) nextLearner(quorum api.MemberState) *fleet.Proposal {
 	}
 	m := p.next.Member(ready[max(i, 0)].Volume)
 	p.note(m)
-	// One that was waiting to join when the last generation closed has a former ID, and no keys.
-	empty := m.Former == 0 || p.Volumes[m.Volume].Member.Applied == 0
-	m.Copied, m.Doubted = m.Copied || empty, m.Doubted || empty && p.mayCopyWrongKeys()
+	m.Copied = m.Copied || m.Former == 0
+	m.Doubted = m.Doubted || m.Copied && p.mayCopyWrongKeys()
 	return &fleet.Proposal{Change: fleet.Change{Kind: fleet.AddLearner, Member: m.ID, URLs: []string{m.Address.PeerURL()}}}
 }
 

@@ -130,7 +130,7 @@ func (p *planner) noteOverwrites(found Comparison) {
 // absence. Two that come to agree stay apart, because Raft may have overwritten the right one with
 // a snapshot of the wrong one. So none is added while it could be the same as one that is away.
 // New copies that are like no side that was heard came from the other, if there is only one. If no
-// side was heard at all, those that were must be one, or a person would have nothing to choose.
+// side was heard or is rejoining, those that were must be one, or a person would have nothing to choose.
 func (p *planner) number(sides []side) (placed bool) {
 	last, heard, away := 0, slices.Concat(sides...), false
 	unheard := func(number int) bool {
@@ -147,7 +147,10 @@ func (p *planner) number(sides []side) (placed bool) {
 			missing = append(missing, r.Side)
 		}
 	}
-	away = away && slices.ContainsFunc(heard, func(m fleet.Member) bool { return m.Side != 0 })
+	away = away && slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+		rejoining := m.Role != fleet.Voter && p.defect(m) == nil
+		return m.Side != 0 && (!unheard(m.Side) || rejoining)
+	})
 	placed, taken := true, map[int]bool{0: true}
 	for _, s := range sides {
 		number := 0

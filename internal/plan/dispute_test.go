@@ -279,6 +279,16 @@ func TestACopyStaysOneWhileASurvivorHasYetToRejoin(t *testing.T) {
 	require.Len(t, s.barred(), 3)
 }
 
+func TestCopiesGetNoSideOfTheirOwnWhileASideIsRejoining(t *testing.T) {
+	s := healthy(4)
+	s.hash(wrong, right)
+	s.kill(1)
+	s.member(2).Role, s.member(3).Copied, s.member(4).Copied = fleet.Joining, true, true
+	p := planner{Observation: s.Observation, next: s.Cluster}
+	p.judgeCopies(Comparison{s.member(3).ID: right, s.member(4).ID: right})
+	require.Len(t, p.next.Sides(), 2, "they may be like it, and a person would have to choose twice")
+}
+
 func TestAPersonCanGoOnWithTheVotersThatAreLeftWhenNoSideRuns(t *testing.T) {
 	s := healthy(5)
 	s.hash(wrong, right)

@@ -54,11 +54,20 @@ func (w *ward) dispute(then func()) {
 	w.destroy(w.third.disk)
 	w.diverge(w.leader)
 	w.within(calmLimit, "a person is asked", func() bool { return w.ledger.record.Dispute != "" }, func() {
-		unbarred := func(p *process) bool { return p.node != nil && p.votes() && !p.ruling.Bars() } // even if its first lease has yet to come
+		unbarred := func(p *process) bool { return p.node != nil && p.votes() && !p.ruling.Bars() } // even if its gate has yet to open
 		w.within(3*time.Second, "every voter is barred", func() bool { return !slices.ContainsFunc(w.processes, unbarred) }, func() {
-			w.within(calmLimit, "it is at full size", func() bool { return w.ledger.record.Settled() && !w.has(w.third) }, then)
+			w.within(calmLimit, "it is at full size", func() bool {
+				w.expect(!slices.ContainsFunc(w.processes, (*process).gateOpen), "a copy answers while the cluster grows")
+				return w.ledger.record.Settled() && !w.has(w.third)
+			}, then)
 		})
 	})
+}
+
+// saidOverwritten reports whether the dispute names this very volume as one that may be overwritten.
+func (w *ward) saidOverwritten(p *process) bool {
+	_, warning, _ := strings.Cut(w.ledger.record.Dispute, ";")
+	return strings.Contains(warning, "overwritten") && slices.Contains(strings.Fields(warning), string(p.id.Volume))
 }
 
 func (w *ward) undergo(trial func(*ward)) {
@@ -78,7 +87,7 @@ func (w *ward) undergo(trial func(*ward)) {
 		if w.follower.disk.diverged {
 			w.count("right copy kept")
 			w.expect(w.since("closed while Open") > 0 || w.mix.logLength == shortLog, "the right copy was overwritten, though a log could catch it up")
-			w.expect(strings.Contains(w.ledger.record.Dispute, "overwritten"), "the right copy was overwritten unseen")
+			w.expect(w.saidOverwritten(w.follower), "the right copy was overwritten unseen: "+w.ledger.record.Dispute)
 			sends := func(p *process) bool { return p.disk == w.follower.disk && p.node != nil && p.ruling.Bars() }
 			w.expect(slices.ContainsFunc(w.processes, sends), "a person can't save the right copy")
 			w.done()
@@ -91,6 +100,7 @@ func (w *ward) undergo(trial func(*ward)) {
 			// If Raft has overwritten the leader, the copy that was made of it is a side of its own.
 			for _, side := range c.Sides() {
 				if copied := w.volume(side[0]); !w.leader.disk.diverged && copied != nil && copied.diverged {
+					w.expect(w.saidOverwritten(w.leader), "the leader was overwritten unseen: "+w.ledger.record.Dispute)
 					c.Condemn(side[0], "a person asked")
 				}
 			}

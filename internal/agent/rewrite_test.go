@@ -122,6 +122,23 @@ func TestARefusedWarmRewriteLeavesTheOldMemberSealed(t *testing.T) {
 	c.resume(c.nextRewrite(c.seal()))
 }
 
+func TestACommitBelowTheSourcesLogIsTakenOnlyIfItIsKnownToBeShared(t *testing.T) {
+	c := newWorld(t).newMachine().create("shop")
+	c.awaitFloor()
+	disk := c.seal().Disk
+	later := fleet.Position{Term: disk.Log.Last.Term, Index: disk.Log.Last.Index + 10}
+	warm := api.RewriteRequest{
+		Kind: fleet.AsWarm, From: c.id.Member, To: identity("shop", 1, 2), Origin: fleet.Origin{Log: fleet.Log{Base: later, Last: later}},
+		Shared: disk.Commit.Index - 1,
+	}
+	_, err := call(c.machine, api.Rewrite, warm)
+	refused(t, fleet.Diverged, err)
+	warm.Shared++
+	_, err = call(c.machine, api.Rewrite, warm)
+	require.NoError(t, err)
+	require.Equal(t, warm.To, c.look().Identity)
+}
+
 func TestANewMemberIsNeverShownWithTheOldOnesFault(t *testing.T) {
 	c := newWorld(t).newMachine().create("shop")
 	c.powerOff()

@@ -38,3 +38,6 @@ The same check then found a third. An empty member that was waiting to join when
 survivor, and was taken for an original. It is now marked as a copy when the next generation begins. The first fix asked whether a joiner had
 applied anything, and so marked every survivor, because etcd shows none until it joins. In that run the first comparison also came
 before the real survivor had rejoined, which would have cleared the mark, so such a survivor now counts as unheard.
+
+Last, two of five that were altered alike outvoted the source of a recovery, while the other two right copies had yet to rejoin. An original
+that has not been heard now counts against the side that would win. The price is that the cluster may be `Disputed` until it is.

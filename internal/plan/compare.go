@@ -180,7 +180,8 @@ func (p *planner) number(sides []side) (placed bool) {
 // leader and its fresh copy are a majority of three, so they must also have the most originals, and one at hand.
 func (p *planner) prevails(agreeing side) bool {
 	voters := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && !m.Unsound() })
-	lead := 0
+	// An original that is on no side yet may turn out to be on another.
+	lead := -len(p.members(func(m fleet.Member) bool { return hasKeys(m) && m.Side == 0 && !m.Copied }))
 	for _, s := range p.next.Sides() {
 		originals := 0
 		own := slices.Contains(s, agreeing[0].Volume)
@@ -199,6 +200,12 @@ func (p *planner) prevails(agreeing side) bool {
 	return len(agreeing) >= fleet.Majority(len(voters)) && lead > 0 && witnessed && !p.merged(agreeing)
 }
 
+// hasKeys reports whether a member votes, or will rejoin with keys of its own, and is not known to be wrong.
+func hasKeys(m fleet.Member) bool {
+	survivor := m.Former != 0 && !m.Fresh && !m.Copied
+	return (m.Role == fleet.Voter || survivor) && !m.Unsound()
+}
+
 // merged reports whether voters that agree were once found to differ.
 func (p *planner) merged(agreeing side) bool {
 	first := p.next.Member(agreeing[0].Volume).Side
@@ -207,10 +214,7 @@ func (p *planner) merged(agreeing side) bool {
 
 // verify records that some voters agree. The doubted are cleared by one that is not, or by all.
 func (p *planner) verify(agreeing side) {
-	unheard := p.members(func(m fleet.Member) bool {
-		survivor := m.Former != 0 && !m.Fresh && !m.Copied // it will rejoin with keys of its own
-		return (m.Role == fleet.Voter || survivor) && !m.Unsound() && !slices.Contains(agreeing, m)
-	})
+	unheard := p.members(func(m fleet.Member) bool { return hasKeys(m) && !slices.Contains(agreeing, m) })
 	cleared := len(unheard) == 0 || slices.ContainsFunc(agreeing, func(m fleet.Member) bool { return !m.Doubted })
 	p.next.Verified = nil
 	for _, m := range agreeing {

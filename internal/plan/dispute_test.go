@@ -305,3 +305,33 @@ func TestAPersonCanGoOnWithTheVotersThatAreLeftWhenNoSideRuns(t *testing.T) {
 	s.Cluster.Condemn(vol(2), "it is lost")
 	require.Equal(t, []fleet.VolumeID{vol(1), vol(2)}, s.barred())
 }
+
+func TestOriginalsThatWereNotHeardAreNotOutvoted(t *testing.T) {
+	t.Run("survivors that have yet to rejoin", func(t *testing.T) {
+		s := healthy(3)
+		s.Cluster.Spec.Members = 5
+		s.add(fleet.Joining).Former = fleet.NewMemberID(0, 4)
+		s.add(fleet.Joining).Former = fleet.NewMemberID(0, 5)
+		s.hash(wrong, wrong, right)
+		require.False(t, s.member(3).Unsound())
+		require.Len(t, s.barred(), 3)
+
+		s.member(4).Role, s.member(5).Role, s.Cluster.Proposal = fleet.Voter, fleet.Voter, nil
+		for n := 1; n <= 5; n++ {
+			s.see(n, func(v *Seen) { v.Member.Membership = s.membership() })
+		}
+		s.hash(wrong, wrong, right, right, right)
+		require.Equal(t, []fleet.VolumeID{vol(1), vol(2)}, s.barred())
+	})
+	t.Run("a voter that is down", func(t *testing.T) {
+		s := healthy(5)
+		s.member(3).Copied = true
+		s.hash(wrong, wrong, wrong, right)
+		require.False(t, s.member(4).Unsound())
+	})
+	t.Run("unless it could not change the result", func(t *testing.T) {
+		s := healthy(5)
+		s.hash(right, right, right, wrong)
+		require.True(t, s.member(4).Unsound())
+	})
+}

@@ -38,10 +38,27 @@ and adding and promoting a learner 31 ms. Some calls for clusters that were down
 **Fixed beforehand.** The drill read a cluster's log back in six attempts of 20 s, and etcd sends an old watch only
 1,000 revisions at a time. The busiest clusters have 90,000, so it now goes on while it makes progress.
 
-**Cost.** The two full runs took about 210 and 260 core-hours, most of it outside the three minutes of traffic.
+**Cost.** The first two full runs took about 210 and 260 core-hours, most of it outside the three minutes of traffic.
 
 ## After the changes to leases
 
 A second rehearsal at a seventh, at eace827 with seed 311, passed every check: 12.5, 19.9 and 19.9 s to writable, all at full size
 after 126 s, and none of 705,942 acknowledged writes lost. An operator took 0.10 to 0.16 cores and 180 MB before the fault,
 and at most 0.48 cores during the repair. It cost 20 core-hours.
+
+The third full run, at f025ede with seed 303, passed every check, and `audit` accepted all 4,600 certificates. Its p99 of 19.3 s is the slowest
+of the three by 0.1 s. The queue still sets it: 15 s after the fault, `status` showed 887 calls waiting for a detach.
+
+| an operator | d7812dc | f025ede |
+| --- | --- | --- |
+| At rest with no clients | 0.68 to 0.90 cores, 630 to 700 MB | 0.51 to 0.73 cores, 610 to 700 MB |
+| At rest under traffic | 0.83 to 1.13 cores, 660 to 720 MB | 0.61 to 0.84 cores, 590 to 710 MB |
+| During the repair | 1.6 to 3.4 cores, 950 MB at most | 1.1 to 2.8 cores, 1,280 MB at most |
+
+The VMs' processors vary, so one run each does not show that the code saved the CPU. Memory was over 1 GB only in the first 30 s
+after the fault. The likely cause is ad776db, which collects garbage less often while an operator is behind; this run also sampled more often.
+
+- Creating the fleet took 34 s, with an operator at up to 3.3 cores. Loading its data took 11 s.
+- Its first comparisons took 92 to 107 s, since an operator begins 64 every 5 s. The traffic waited for them.
+- The median disk host was 37% busy before the fault and 51% at most during the repair. The busiest reached 82%.
+- It cost 270 core-hours, of which 90 went on starting the VMs.

@@ -84,3 +84,20 @@ damaged or rolled back, or a cluster disputed. It found nothing in the product.
 - 25 volumes could not be shown to be in their source's history, and were replaced by full copies.
 
 These cuts were not aimed at seals or rewrites. The run took 10 core-hours.
+
+### Once more, after the last fixes
+
+Warm rejoins and disputes changed after that, so a new fleet on the same kind of VMs ran three of the drills again at 85e3300.
+
+| seed | as in | recoveries | acknowledged writes | lost |
+| --- | --- | --- | --- | --- |
+| 411 | 401, with 7 power losses, 12 partitions and 7 pauses | 239 | 32,207 | 0 |
+| 412 | 402 | 221 | 32,754 | 0 |
+| 413 | 405, with 242 clock steps | 100 | 21,185 | 0 |
+
+Every check passed, as did `verify`, and `audit` for all 592 certificates. Again no volume was called damaged or rolled back, and no cluster disputed.
+24 volumes were replaced by full copies.
+
+One cluster took no write for 44 s in seed 412, where the worst in seed 402 was 16 s. Its source's zone died before the new generation
+opened, so that volume had committed entries of an abandoned generation and could not rejoin warm. A power loss and the next zone's death then held up its replacement
+and the third volume.

@@ -9,7 +9,10 @@ On a 32-core AMD EPYC VM that ran nothing else.
 
 | | commit | seed | p50, s | **p99, s** | all at full size, s | writes lost |
 | --- | --- | --- | --- | --- | --- | --- |
-| Requorum | 9ac4fa3 | 21 | 12.0 | **18.9** | 74.0 | 0 |
+| Requorum | a45e7c7 | 1 | 12.2 | **19.9** | 55.3 | 0 |
+| | | 2 | 12.3 | **18.6** | 55.7 | 0 |
+| | | 3 | 12.7 | **21.0** | 67.4 | 0 |
+| | 9ac4fa3 | 21 | 12.0 | **18.9** | 74.0 | 0 |
 | | 8d78c34 | 11 | 11.5 | **19.3** | 75.2 | 0 |
 | | | 12 | 12.5 | **18.0** | 81.4 | 0 |
 | | | 13 | 12.4 | **19.5** | 54.5 | 0 |
@@ -23,6 +26,9 @@ On a 32-core AMD EPYC VM that ran nothing else.
 | | | 11 | | stopped after 240 s | | not decided |
 | | | 12 | 12.8 | 21.2 | 100.5 | 0 |
 | | | 13 | 12.7 | 21.8 | 58.7 | 0 |
+| | beside a45e7c7 | 1 | 12.8 | 20.2 | 60.0 | 0 |
+| | | 2 | 11.8 | 20.7 | 67.1 | 0 |
+| | | 3 | 13.1 | 20.8 | 97.8 | 0 |
 | `reattach` | 5021dc6 | 1 | 13.1 | 19.7 | 54.5 | 0 |
 | | | 2 | 12.6 | 20.4 | 53.5 | 0 |
 | | | 3 | 13.0 | 23.2 | 55.4 | 0 |
@@ -31,6 +37,11 @@ On a 32-core AMD EPYC VM that ran nothing else.
 
 `first-version` alternated with 18b48f0 on seeds 1 to 3, and with 8d78c34 on seeds 11 to 13. On seed 1 it saturated the VM: too little traffic
 got through, and a history check timed out. In that run and the one that was stopped, the VM's CPUs also waited 1,130 and 530 s for their host's.
+
+Beside f025ede it failed seed 1 again, and was not run a second time. It kept 25 cores busy and waited 221 s for its host's. Eight clusters dropped out again
+84 to 88 s after the fault, and one history was not decided in a minute, by the search that 8b93995 replaced. No other check failed.
+
+With `--suspect-after=5s`, seed 1 at 1b5c127 had a p50 of 25.0 and a p99 of 33.4, and was at full size after 67.6. [The cause](suspect-early.md) is fixed.
 
 At 371027d, seed 1 had a p50 of 13.1 and a p99 of 20.6, and was at full size after 55.1. The host took 329 s of CPU from the VM in that run.
 `reattach` has ordered its moves as Requorum does only since 2430aca.
@@ -51,6 +62,22 @@ Seed 1, on the same VM.
 | `slow-scheduler` | 9ac4fa3 | 60 | 54.1 | **88.4** | 264.8 | The scheduler is five times slower |
 
 On a busy host, `flapping-rack` took 40.4 s at 370854b.
+
+## Real sizes on the quiet VM
+
+None lost a write. Those marked * shared the VM with one or two more runs, [which can cost much](real-sizes.md#sharing-the-vm).
+
+| size | run | commit | seeds | writable | full size |
+| --- | --- | --- | --- | --- | --- |
+| 8 GB | `reattach`* | 02596b4 | 1, 2 | 33.7, 49.0 | 33.9, 68.5 |
+| | `reattach`* | 2202bb7 | 3 | 57.1 | 58.7 |
+| 2 GB | Requorum | a45e7c7 | 1, 2, 3 | 13.7, 13.3, 12.1 | 14.9, 15.1, 13.1 |
+| | `first-version` | 867abec | 1, 2, 3 | none: its own checker timed out | 15.4, 16.4, 15.1 |
+| 2 GB, one volume lost | Requorum | a45e7c7 | 1 | 12.9 | 40.3 |
+| | Requorum* | 1b5c127 | 1 | 20.0 | 48.0 |
+| 2 GB, override | Requorum* | 4b1614c | 1 | 43.3 | not kept |
+
+On the busy host, at a load of 210, the override took 62.9 s at ea6356f, and 98.9 s to full size. Its boot was 17.6 s of that.
 
 ## Real sizes on a busy host
 

@@ -87,6 +87,22 @@ We tried the index alone, on 1.95 million keys in order and a warm cache, three 
 Only the last helps. It needs `go:linkname` into a private variable, which is a fork by another name, and it shrinks a cache
 that keys with many revisions use. We did not take it. Huge pages help with [keys in random order](boot-and-join.md), and not here.
 
+## Sharing the VM
+
+To save time we ran two drills at once, one on the disk and one in memory, and expected them not to meet. Two runs of `heavy-2gb-lost` that shared the VM
+missed the target of 1.15 times `reattach`.
+
+| seed | Requorum | `reattach` | beside Requorum's run | Requorum alone |
+| --- | --- | --- | --- | --- |
+| 1 | 20.0 s | 14.3 s | Another drill began to load 2 GB onto the same disk | 12.9 s |
+| 2 | 20.4 s | 17.6 s | Another drill was loading 8 GB into memory | 16.4 s, and `reattach` 18.3 s |
+
+Seed 2 draws a slow scheduler. Alone, its 16.4 s were 1.1 s of suspicion, 10.3 s to detach, attach and start, and a boot of 4.9 s, with no wait between them.
+We kept no log of the shared run, so a slower boot is the likely cause of its other 4 s, and not a proven one.
+
+Sharing hurt `reattach` too: at 8 GB, seed 3 took 57.1 s beside a `force`, and 33.5 s alone. So we ran all its 8 GB seeds again alone. That is not the whole
+spread, since seed 1 took 33.7 s shared and 49.2 s alone.
+
 ## The scenario was wrong too
 
 It killed two machines in two steps, and the first returns only when its processes have ended: 0.4 s at 2 GB and 0.9 s at 8 GB, near

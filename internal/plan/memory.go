@@ -27,7 +27,7 @@ const (
 	hungGrace = 3 * time.Second
 	// restartGrace: the same, in a cluster with a quorum.
 	restartGrace = 10 * time.Second
-	// electionGrace: enough members have booted, and none knows of a leader.
+	// electionGrace: enough members have booted, and none knows of a leader; or a new generation's commits nothing.
 	electionGrace = 10 * time.Second
 	// proofGrace: a member says that it leads, and can't commit a barrier.
 	proofGrace = 3 * time.Second

@@ -82,7 +82,17 @@ func (p *planner) spoiled(quorum *api.MemberState) string {
 	if quorum == nil && p.Volumes[p.Cluster.Origin.Source].booted() && p.leaderless(joined) {
 		return "No leader was elected"
 	}
+	if p.lasted("barren", "", quorum == nil && len(p.members(p.leadsOthers)) > 0, electionGrace) {
+		return "Its leader commits nothing"
+	}
 	return ""
+}
+
+// leadsOthers reports whether a member leads, and needs another to commit. A voter whose disk has
+// dropped entries that it acknowledged keeps such a leader in office, and refuses every new one.
+func (p *planner) leadsOthers(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	return s.booted() && s.Member.Leader == m.ID && len(s.Member.Membership.Voters()) > 1
 }
 
 // renewLeases opens the gates of the voters that hold no lease.

@@ -113,6 +113,20 @@ func TestAnUnwittingVoterDoesNotKeepADeadLeaderAlive(t *testing.T) {
 	require.Equal(t, fleet.Closing, s.Cluster.Phase)
 }
 
+func TestRule6AGenerationWhoseLeaderCommitsNothingIsAbandoned(t *testing.T) {
+	for voters, want := range map[int]fleet.Phase{1: fleet.Opening, 2: fleet.Closing} { // one alone is only slow
+		s := healthy(voters)
+		s.Cluster.Phase, s.Cluster.Origin.Source = fleet.Opening, vol(1)
+		for n := 1; n <= voters; n++ {
+			s.see(n, func(v *Seen) { v.Member.Proved = false })
+		}
+		s.next()
+		require.Equal(t, fleet.Opening, s.Cluster.Phase)
+		s.after(electionGrace)
+		require.Equal(t, want, s.Cluster.Phase)
+	}
+}
+
 func TestRule2AClosedGenerationGetsNoPermit(t *testing.T) {
 	s := healthy(3)
 	s.Cluster.Phase = fleet.Closing

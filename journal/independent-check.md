@@ -140,12 +140,13 @@ It costs no write, and is [now fixed](bad-leaders.md).
 Disputes, lease asking, the overloaded operator, hand-overs and the ledger's rescue then changed. A new recorder was written from the
 documents, on the same plan. Faults last 45 s, every reply carries twelve values that never change, and in the end every value is read
 from every member. A stand-in for a person runs `diff` and `replace --wrong-data` up to a lease and 6 s after a cluster is `Disputed`.
-It does not check users, roles or `ledger rebuild`, as the second did.
+It does not check users, roles, `--confirm-stopped` or `ledger rebuild`, which the second did.
 
 | mix | what is in it |
 | --- | --- |
 | Dispute | A value is altered in stopped members, and the tie-breaker is wiped, away or wrong too. Then members, machines or operators fail |
 | Choice | The same with resizes and drains, and the chosen copy or the whole fleet fails within 0.3 s of the choice |
+| Early | The same as Dispute, and one or two of the cluster's machines die within 4 s, before most comparisons |
 | Snapshot | A voter misses 22,000 writes, and is caught up by a leader with an altered value. Half the time a recovery follows |
 | Lease | Leases of 2 to 6 s; operators dead, stopped or slow; an overridden majority wakes while the operator waits |
 | Shut | A voter and every operator are stopped. Any answer after one lease is a finding |
@@ -157,12 +158,27 @@ It does not check users, roles or `ledger rebuild`, as the second did.
 
 Five records were doctored in 24 ways. Each way applied to at least two of them, and was found every time.
 
-The seeds ran from 41000. No flagged run was run again.
+The seeds ran from 41000, and at 05802d3 from 42000 and 42100. [Promises](../docs/promises.md#from-outside) has the counts. Of 209 runs, 17 were
+flagged, all over an altered value, and none was run again. The lease, starved, hand-over and rescue mixes found nothing.
 
 | seed | what was seen | verdict |
 | --- | --- | --- |
-| 41002 | Two clusters ended `Healthy` with the altered value in every copy | A fault, [now fixed](copies-are-not-witnesses.md): a voter that a snapshot had overwritten counted as an original |
-| 41016 | A cluster of five ended with the altered value | The checker's: it counted a moved member twice, and so altered three alike. That a majority wins is now stated |
-| 41400 | A cluster ended with the altered value | A limit, now stated: the other two volumes were wiped and damaged before any comparison |
+| 41002 | Two clusters ended `Healthy` with the altered value in every copy | A fault, [fixed](copies-are-not-witnesses.md) in 074da16: a voter that a snapshot had overwritten counted as an original |
+| 41623 | The same, after a recovery | A fault, fixed in abbc8d0 and 1430143: an empty joiner counted as a survivor |
+| 41703, 41720 | Two altered members outvoted two right ones | A fault in abbc8d0, which took every survivor for a copy. Fixed in 1430143 |
+| 41814 | Two altered members of five outvoted one right one, and then the rest | A fault, fixed in 05802d3: originals that had yet to rejoin counted for nothing |
+| 41608 | A cluster with a quorum stayed `Disputed`, and every `replace --wrong-data` was refused | A fault, fixed in abbc8d0: each volume that had a side was wiped, and the voters that were left had none |
+| 41016, 41708 | The altered value won | A limit, now stated: it was in three of five, or in two against two copies that had never been compared |
+| 41400, 41618, 41801 | The same | A limit, now stated: every right copy was destroyed before a comparison |
+| 41704, 41711, 42033 | The same | A limit, now stated: the right copy was out of reach, or the source of an abandoned generation, and was replaced before a comparison |
+| 41717 | The same | A stated limit: the right side could not rejoin after several recoveries, and so could not be chosen |
+| 41700, 41701 | A cluster stayed `Disputed` | A stated limit: a snapshot overwrote one side, and the stand-in did not know that step. From 41700's fleet, `diff --save` and `import` later gave back all twelve right values |
 | 41301, 41302 | Not flagged: a cluster needed an override, though every log was sound | A limit, now stated: two of three had been called wrong, and everything was killed before they were replaced. No write was lost |
 | 41300, 41302 | Not flagged: a person was asked again after choosing | Right: a member had joined as a copy of the wrong side. The runbook now says so |
+
+The recorder changed on the way. After 41016 it stopped counting a moved member twice, which had made it alter three of five. After the first
+runs of Early it altered two members alike only if it took no third away, since that is a stated limit and hid other causes. The stand-in learned
+to give up a side that can't be read, and to import a kept database, though no later run needed that. The judge's rules were not loosened.
+
+**Left open.** In 41704, 41711 and 42033 the right copy still existed when it was replaced, and was deleted only later. Hashing a retired volume
+before deleting it would have shown the difference. That needs a hash of a stopped database at a past revision, and was not built.

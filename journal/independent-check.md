@@ -140,7 +140,7 @@ It costs no write, and is [now fixed](bad-leaders.md).
 Disputes, lease asking, the overloaded operator, hand-overs and the ledger's rescue then changed. A new recorder was written from the
 documents, on the same plan. Faults last 45 s, every reply carries twelve values that never change, and in the end every value is read
 from every member. A stand-in for a person runs `diff` and `replace --wrong-data` up to a lease and 6 s after a cluster is `Disputed`.
-It does not check users, roles, `--confirm-stopped` or `ledger rebuild`, which the second did.
+It does not check users, roles or `ledger rebuild`, as the second did, and gives `--confirm-stopped` only when all else has failed.
 
 | mix | what is in it |
 | --- | --- |
@@ -158,8 +158,8 @@ It does not check users, roles, `--confirm-stopped` or `ledger rebuild`, which t
 
 Five records were doctored in 24 ways. Each way applied to at least two of them, and was found every time.
 
-The seeds ran from 41000, and at 05802d3 from 42000 and 42100. [Promises](../docs/promises.md#from-outside) has the counts. Of 209 runs, 17 were
-flagged, all over an altered value, and none was run again. The lease, starved, hand-over and rescue mixes found nothing.
+The seeds ran from 41000, at 05802d3 from 42000 and 42100, and at e8ac0ee from 42200. [Promises](../docs/promises.md#from-outside) has the counts. Of 221 runs, 18 were
+flagged, all over an altered value, and none was run again. Nothing was found in lease asking, the starved operator, hand-overs or the rescue.
 
 | seed | what was seen | verdict |
 | --- | --- | --- |
@@ -169,7 +169,7 @@ flagged, all over an altered value, and none was run again. The lease, starved, 
 | 41814 | Two altered members of five outvoted one right one, and then the rest | A fault, fixed in 05802d3: originals that had yet to rejoin counted for nothing |
 | 41608 | A cluster with a quorum stayed `Disputed`, and every `replace --wrong-data` was refused | A fault, fixed in abbc8d0: each volume that had a side was wiped, and the voters that were left had none |
 | 41016, 41708 | The altered value won | A limit, now stated: it was in three of five, or in two against two copies that had never been compared |
-| 41400, 41618, 41801 | The same | A limit, now stated: every right copy was destroyed before a comparison |
+| 41400, 41618, 41801, 42210 | The same | A limit, now stated: every right copy was destroyed before a comparison |
 | 41704, 41711, 42033 | The same | A limit, now stated: the right copy was out of reach, or the source of an abandoned generation, and was replaced before a comparison |
 | 41717 | The same | A stated limit: the right side could not rejoin after several recoveries, and so could not be chosen |
 | 41700, 41701 | A cluster stayed `Disputed` | A stated limit: a snapshot overwrote one side, and the stand-in did not know that step. From 41700's fleet, `diff --save` and `import` later gave back all twelve right values |
@@ -179,6 +179,9 @@ flagged, all over an altered value, and none was run again. The lease, starved, 
 The recorder changed on the way. After 41016 it stopped counting a moved member twice, which had made it alter three of five. After the first
 runs of Early it altered two members alike only if it took no third away, since that is a stated limit and hid other causes. The stand-in learned
 to give up a side that can't be read, and to import a kept database, though no later run needed that. The judge's rules were not loosened.
+
+The second black-box checker's six cases passed at 05802d3 (seeds 6201 to 6206; 289,536 acknowledged writes; the storm's longest outage 18.0 s)
+and at e8ac0ee (6301 to 6306).
 
 **Left open.** In 41704, 41711 and 42033 the right copy still existed when it was replaced, and was deleted only later. Hashing a retired volume
 before deleting it would have shown the difference. That needs a hash of a stopped database at a past revision, and was not built.

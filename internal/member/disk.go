@@ -89,17 +89,25 @@ func (d *disk) read(n *node) {
 	d.reading, d.waiting = nil, 0
 }
 
-// followDisk returns when the volume or its log is gone. etcd would go on acknowledging writes to
-// deleted files.
+// followDisk returns when the volume or its log is gone.
 func (m *member) followDisk(ctx context.Context) error {
 	for nextChore(ctx) {
-		now, err := os.Stat(datadir.ToWALDir(m.dataDir()))
-		if err != nil {
-			return fmt.Errorf("lost the volume: %w", err)
+		if err := m.expectLog(); err != nil {
+			return err
 		}
-		if !os.SameFile(now, m.logDir) {
-			return fmt.Errorf("the data in %s was replaced while it was in use", m.Volume)
-		}
+	}
+	return nil
+}
+
+// expectLog fails if the log is no longer on the volume. etcd would go on acknowledging writes to
+// deleted files, and pass for a copy.
+func (m *member) expectLog() error {
+	now, err := os.Stat(datadir.ToWALDir(m.dataDir()))
+	if err != nil {
+		return fmt.Errorf("lost the volume: %w", err)
+	}
+	if !os.SameFile(now, m.logDir) {
+		return fmt.Errorf("the data in %s was replaced while it was in use", m.Volume)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -271,4 +272,20 @@ func TestALeaderStepsDownBeforeItsHeirIsAsked(t *testing.T) {
 	// Raft's own transfer would have left it leading in its old term.
 	leader.await(func(s api.MemberState) bool { return s.Term > before && s.Leader != 0 })
 	c.put(leader.client(), "k", "v")
+}
+
+func TestNobodyIsPromotedOnDeletedFiles(t *testing.T) {
+	for name, wiped := range map[string]int{"the leader's": 0, "the learner's": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			pair := append(c.form(1), c.create(fleet.AsEmpty).run())
+			leader, learner := pair[0], pair[1]
+			leader.change(fleet.AddLearner, learner)
+			from := learner.await(func(s api.MemberState) bool { return len(s.Membership) == 2 }).Membership
+			require.NoError(t, os.Rename(pair[wiped].dataDir(), filepath.Join(t.TempDir(), "gone")))
+			require.Error(t, leader.propose(fleet.Proposal{Change: fleet.Change{Kind: fleet.Promote, Member: learner.Identity.Member}, From: from}))
+			require.Len(t, pair[1-wiped].state().Membership.Voters(), 1)
+		})
+	}
 }

@@ -83,6 +83,9 @@ func (m *member) propose(ctx context.Context, req api.ProposeRequest) (none rpc.
 			return none, err
 		}
 	}
+	if err := m.expectLog(); err != nil {
+		return none, err
+	}
 	return none, m.commitChange(ctx, p, entry, term)
 }
 
@@ -197,6 +200,8 @@ func (m *member) holdEntry(ctx context.Context, req entryRequest) (none rpc.None
 		return none, ctx.Err()
 	}
 	// etcd may apply an entry before it has written it.
-	_, err = awaitSaved(ctx, uint64(req.Index))
-	return none, err
+	if _, err := awaitSaved(ctx, uint64(req.Index)); err != nil {
+		return none, err
+	}
+	return none, m.expectLog()
 }

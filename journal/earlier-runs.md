@@ -65,11 +65,12 @@ On a busy host, `flapping-rack` took 40.4 s at 370854b.
 
 ## Real sizes on the quiet VM
 
-None lost a write. Those marked * shared the VM with one or two more runs, [which can cost much](real-sizes.md#sharing-the-vm).
+None lost a write. Those marked * shared the VM with one or two more runs, [which may slow them](real-sizes.md#sharing-the-vm).
 
 | size | run | commit | seeds | writable | full size |
 | --- | --- | --- | --- | --- | --- |
-| 8 GB | `reattach`* | 02596b4 | 1, 2 | 33.7, 49.0 | 33.9, 68.5 |
+| 8 GB | Requorum* | 17d7577 | 1, 2 | 28.8, 29.5 | 31.5, 33.8 |
+| | `reattach`* | 02596b4 | 1, 2 | 33.7, 49.0 | 33.9, 68.5 |
 | | `reattach`* | 2202bb7 | 3 | 57.1 | 58.7 |
 | 2 GB | Requorum | a45e7c7 | 1, 2, 3 | 13.7, 13.3, 12.1 | 14.9, 15.1, 13.1 |
 | | `first-version` | 867abec | 1, 2, 3 | none: its own checker timed out | 15.4, 16.4, 15.1 |

@@ -100,8 +100,23 @@ missed the target of 1.15 times `reattach`.
 Seed 2 draws a slow scheduler. Alone, its 16.4 s were 1.1 s of suspicion, 10.3 s to detach, attach and start, and a boot of 4.9 s, with no wait between them.
 We kept no log of the shared run, so a slower boot is the likely cause of its other 4 s, and not a proven one.
 
-Sharing hurt `reattach` too: at 8 GB, seed 3 took 57.1 s beside a `force`, and 33.5 s alone. So we ran all its 8 GB seeds again alone. That is not the whole
-spread, since seed 1 took 33.7 s shared and 49.2 s alone.
+So that sharing would not flatter Requorum, we ran all of `reattach`'s 8 GB seeds again alone.
+
+## A slow boot at 8 GB
+
+At f025ede, seed 1 was writable after 53.1 s, and seeds 2 and 3 after 31. It passed every check, and we did not run it again. The operator's log puts the
+whole difference in etcd's boot on the two moved volumes, which are read cold from one disk:
+
+| run | placed after, s | the survivor's boot, s | the moved members' boots, s |
+| --- | --- | --- | --- |
+| Seed 1 | 11.3 | 22.7 | 41.8, 52.7 |
+| Seed 2 | 11.3 | 17.9 | 19.9, 19.8 |
+| Seed 3 | 10.3 | 19.3 | 20.8, 21.8 |
+| Seed 1, one volume lost | 11.0 | 18.8 | 18.5 |
+
+It was the first run on a new VM. So were two slow runs of `reattach`: 49.2 s with seed 1, and 57.1 s with seed 3, which also shared the VM. The same seeds have
+also taken 33.7 and 33.5 s. We suspect the VM's disk, but did not measure it. Seed 1's ratio of 1.08 is therefore of two slow runs; against the faster
+`reattach` it would be 1.58.
 
 ## The scenario was wrong too
 

@@ -65,6 +65,15 @@ writable in 1.9 s, and the chore that spreads it again had finished within 14 s.
 A lost seal waits 30 s. It can't be sent again sooner, as a start is, because its result is the reply,
 and a large log takes long to read. On a real connection, pings end the wait in 10 s.
 
+## A source that ran on deleted files
+
+At e8ac0ee, `TestTheSourceOrFirstLearnerFailsAtEveryStep` left one cluster blocked. Its source had started just before its volume was wiped, so the test
+did not kill it, and etcd ran on in deleted files. The member looked for its log only on its beat. Before the next one it had promoted a learner, and
+the generation had opened on one real copy. Nothing was lost, but two sound volumes were no majority of that generation.
+
+Making the test kill the late process would have hidden this. The leader and the learner now look for their logs at the promotion itself. A new test of
+that failed 5 times of 6 without the change, and the old one is as it was.
+
 ## The soak
 
 `scenarios/faults/soak.yaml`, on a 32-core machine at a load average of 60 to 100: 36 zone kills in

@@ -89,6 +89,7 @@ The checker excuses nothing else. It once excused [a late reply](late-replies.md
 | 19 | Leadership flapped for a follower that nobody heard | [One hand-over, in a lull](bad-leaders.md) |
 | 20 | A log cut back to a stale, longer tail passed its floor, under a database that was ahead. The member rejected entries for ever | The floor's term counts too |
 | 21 | Down for ever: a source left its machine and came back at another port, and was called at the record's. Hidden while the model and the operator each chose the address | The step carries the address that the look used |
+| 22 | Down for ever: a new voter's log was cut before any floor showed it. It answered heartbeats and refused every entry, so its leader stayed, and the generation never opened | Abandoned after 10 s with no commit |
 
 Rules 3 and 4 themselves never lost a write.
 
@@ -130,6 +131,9 @@ though rule 3 must count the memberships in their logs.
 | dcf9d9e | 400,000 | 3 | Two failing sources, twice, and bug 20 |
 | d7812dc | 1,000,000 | 0 | |
 | d6b81f0, before a rebase | 200,000 | 6 | Bug 21, four times; bug 5 [brought back](disputed-copies.md); the unread page |
+| 1572c90 | 400,000 | 0 | |
+| f025ede, from seed 1,000,001 | 1,000,000 | 1 | Bug 22 |
+| e8ac0ee, from seed 1,400,001 | 200,000 | 0 | |
 
 None of the failures lost a write or gave a stale read. The last run, of seeds 10,000,001 to 11,000,000:
 

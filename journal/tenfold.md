@@ -60,6 +60,9 @@ for that. On 20,000 clusters there, the lease change alone gained nothing (32.2 
 One of the two operators ends about 4 s after the other, and stalled as the first began its repairs. That was the reason for the last change, and a
 wrong guess: it was still 3 to 5 s late. We did not find why it is slower; it may be the ledger's leader.
 
+Ninety minutes later, with nothing else running on the second VM, the same binary as in the fourth row took 49.6 s. An operator at rest needed
+2.1 cores for the work that had taken 1.5, and the host took 73 s of CPU during the run. So an idle VM is not a quiet one, and the rows above were lucky.
+
 ## The limit is CPU
 
 The scheduler's calls keep to their schedule: the last detach ends at about 15 s and the last attach at 18 s, as its rates dictate. What is late is

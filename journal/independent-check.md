@@ -181,7 +181,8 @@ runs of Early it altered two members alike only if it took no third away, since 
 to give up a side that can't be read, and to import a kept database, though no later run needed that. The judge's rules were not loosened.
 
 The second black-box checker's six cases passed at 05802d3 (seeds 6201 to 6206; 289,536 acknowledged writes; the storm's longest outage 18.0 s)
-and at e8ac0ee (6301 to 6306).
+at e8ac0ee (6301 to 6306; 19.0 s) and at 1c7586e (6401 to 6406). The recorder, unchanged, also ran seeds 42300 to 42311 at 1c7586e. It flagged
+42307, a stated limit: an altered leader was copied, and 4 s later that copy was the only one left for an override.
 
 **Left open.** In 41704, 41711 and 42033 the right copy still existed when it was replaced, and was deleted only later. Hashing a retired volume
 before deleting it would have shown the difference. That needs a hash of a stopped database at a past revision, and was not built.

@@ -131,7 +131,7 @@ though rule 3 must count the memberships in their logs.
 | dcf9d9e | 400,000 | 3 | Two failing sources, twice, and bug 20 |
 | d7812dc | 1,000,000 | 0 | |
 | d6b81f0, before a rebase | 200,000 | 6 | Bug 21, four times; bug 5 [brought back](disputed-copies.md); the unread page |
-| 1572c90 | 400,000 | 0 | |
+| 1572c90, half before a rebase | 400,000 | 0 | |
 | f025ede, from seed 1,000,001 | 1,000,000 | 1 | Bug 22 |
 | e8ac0ee, from seed 1,400,001 | 200,000 | 0 | |
 

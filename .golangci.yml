@@ -14,6 +14,7 @@ linters:
     - depguard
     - durationcheck
     - errorlint
+    - forbidigo
     - gocheckcompilerdirectives
     - gocritic
     - intrange
@@ -28,16 +29,25 @@ linters:
   settings:
     depguard:
       rules:
+        core: # decisions do no I/O
+          files: ["!$test", "**/internal/core/**"]
+          list-mode: strict
+          allow: [requorum/internal/core, bytes, cmp, crypto/sha256, encoding, errors, fmt, hash, iter, maps, math, reflect, slices, sort, strconv, strings, time, unicode]
         product:
-          files: ["!$test", "!**/internal/cli/**", "!**/internal/sim/**", "!**/internal/drill/**"]
+          files: ["!$test", "!**/internal/cli/**", "!**/internal/lab/**"]
           deny:
-            - { pkg: requorum/internal/sim, desc: the product must not ask the simulation what really happened }
-            - { pkg: requorum/internal/drill, desc: the product must not depend on its own checker }
+            - { pkg: requorum/internal/lab, desc: the product must not depend on its own simulation or checker }
+    forbidigo:
+      forbid:
+        - { pattern: '^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTicker|NewTimer)|fmt\.Print.*)$', msg: core is told the time and prints nothing }
     nolintlint:
       require-explanation: true
       require-specific: true
   exclusions:
     presets: [std-error-handling]
+    rules:
+      - { linters: [forbidigo], path-except: ^internal/core/ }
+      - { linters: [forbidigo], path: _test\.go$ }
 
 formatters:
   enable: [gofmt]

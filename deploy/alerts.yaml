@@ -1,16 +1,17 @@
-# Prometheus rules for a fleet whose operators are scraped by a job named requorum.
-# Every operator reports the whole fleet, so each rule aggregates them into one alert.
+# Prometheus rules for fleets whose operators are scraped by jobs with names that begin with requorum.
+# Every operator reports its whole fleet, so each rule aggregates them into one alert for each fleet.
+# Fleets are told apart by their job, or by a label named fleet on their targets.
 groups:
   - name: requorum
     rules:
       # The median, so that one operator that is cut off neither raises nor hides an alert.
       - record: state:requorum_clusters:median
-        expr: quantile by (state) (0.5, requorum_clusters)
+        expr: quantile by (job, fleet, state) (0.5, requorum_clusters)
 
       # The only page for an incident, however many clusters it has. A recovery that ends within two
       # minutes wakes nobody.
       - alert: RequorumClustersDown
-        expr: sum(state:requorum_clusters:median{state=~"Recovering|Blocked|Disputed|Unknown"}) >= 1
+        expr: sum by (job, fleet) (state:requorum_clusters:median{state=~"Recovering|Blocked|Disputed|Unknown"}) >= 1
         for: 2m
         labels: { severity: page }
         annotations:
@@ -18,15 +19,28 @@ groups:
           next: requorum status
 
       - alert: RequorumControlPlaneDown
-        expr: (max(requorum_operators) or vector(0)) == 0
+        expr: |
+          (count by (job, fleet) (up{job=~"requorum.*"})
+            unless max by (job, fleet) (requorum_operators) > 0
+            unless min by (job, fleet) (requorum_scheduler_silent) == 1)
+          or absent(up{job=~"requorum.*"})
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: No operator is able to work, so nothing recovers and degraded clusters shut after one lease
+          summary: No operator is able to work, so nothing recovers, and degraded clusters rest on the wardens
           next: requorum ledger status
 
+      # Operators without a scheduler do no work. This is then the page, since it names the cause.
+      - alert: RequorumSchedulerDown
+        expr: min by (job, fleet) (requorum_scheduler_silent) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No operator can list the scheduler's volumes, so nothing is recovered or repaired
+          next: requorum status
+
       - alert: RequorumOperatorDown
-        expr: count(up{job="requorum"} == 0) > 0
+        expr: count by (job, fleet) (up{job=~"requorum.*"} == 0) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
@@ -34,15 +48,57 @@ groups:
           next: requorum status
 
       - alert: RequorumClustersShort
-        expr: sum(state:requorum_clusters:median{state=~"Degraded|Creating"}) >= 1
+        expr: sum by (job, fleet) (state:requorum_clusters:median{state=~"Degraded|Creating"}) >= 1
         for: 30m
         labels: { severity: ticket }
         annotations:
           summary: '{{ $value | printf "%.0f" }} clusters are short of voters, and some have been for 30 minutes'
           next: requorum list --state degraded,creating
 
+      - alert: RequorumClustersExposed
+        expr: quantile by (job, fleet) (0.5, requorum_clusters_exposed) >= 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} clusters would be blocked by the loss of one machine, rack or zone with its disks'
+          next: requorum list --exposed
+
+      - alert: RequorumClustersNearQuota
+        expr: quantile by (job, fleet) (0.5, requorum_clusters_near_quota) >= 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} clusters have used over 80% of their quota'
+          next: requorum list --near-quota
+
+      - alert: RequorumClustersFull
+        expr: sum by (job, fleet) (state:requorum_clusters:median{state="Full"}) >= 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} clusters are over their quota, and refuse puts'
+          next: requorum list --state full
+
+      - alert: RequorumFleetFull
+        expr: |
+          sum by (job, fleet) (quantile by (job, fleet, zone) (0.5, requorum_volume_room))
+            < 0.05 * max by (job, fleet) (requorum_members_wanted)
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: 'The live machines have room for {{ $value | printf "%.0f" }} more volumes, so members that are lost may not be replaced'
+          next: requorum status
+
+      - alert: RequorumBackupsBehind
+        expr: quantile by (job, fleet) (0.5, requorum_clusters_unarchived) >= 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: 'The logs of {{ $value | printf "%.0f" }} clusters are not reaching the backup store'
+          next: requorum status
+
       - alert: RequorumViewStale
-        expr: min(requorum_oldest_observation_seconds) > 30
+        expr: min by (job, fleet) (requorum_oldest_observation_seconds) > 30
         for: 10m
         labels: { severity: ticket }
         annotations:
@@ -50,7 +106,7 @@ groups:
           next: requorum status
 
       - alert: RequorumFleetPaused
-        expr: max(requorum_fleet_paused) == 1
+        expr: max by (job, fleet) (requorum_fleet_paused) == 1
         for: 2h
         labels: { severity: ticket }
         annotations:

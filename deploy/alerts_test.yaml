@@ -4,12 +4,12 @@ tests:
   - name: a zone loss that leaves 40 of 600 clusters blocked is one page
     interval: 1m
     input_series:
-      - { series: 'requorum_clusters{instance="op1",state="Recovering"}', values: 0 560 0x9 }
-      - { series: 'requorum_clusters{instance="op2",state="Recovering"}', values: 0 560 0x9 }
-      - { series: 'requorum_clusters{instance="op1",state="Blocked"}', values: 0 40x10 }
-      - { series: 'requorum_clusters{instance="op2",state="Blocked"}', values: 0 40x10 }
-      - { series: 'requorum_operators{instance="op1"}', values: 2x11 }
-      - { series: 'requorum_operators{instance="op2"}', values: 2x11 }
+      - { series: 'requorum_clusters{job="requorum",instance="op1",state="Recovering"}', values: 0 560 0x9 }
+      - { series: 'requorum_clusters{job="requorum",instance="op2",state="Recovering"}', values: 0 560 0x9 }
+      - { series: 'requorum_clusters{job="requorum",instance="op1",state="Blocked"}', values: 0 40x10 }
+      - { series: 'requorum_clusters{job="requorum",instance="op2",state="Blocked"}', values: 0 40x10 }
+      - { series: 'requorum_operators{job="requorum",instance="op1"}', values: 2x11 }
+      - { series: 'requorum_operators{job="requorum",instance="op2"}', values: 2x11 }
       - { series: 'up{job="requorum",instance="op0"}', values: 1 0x10 }
       - { series: 'up{job="requorum",instance="op1"}', values: 1x11 }
       - { series: 'up{job="requorum",instance="op2"}', values: 1x11 }
@@ -21,26 +21,26 @@ tests:
       - alertname: RequorumClustersDown
         eval_time: 5m
         exp_alerts:
-          - exp_labels: { severity: page }
+          - exp_labels: { severity: page, job: requorum }
             exp_annotations: { summary: 40 clusters are not known to take writes, next: requorum status }
       - alertname: RequorumOperatorDown
         eval_time: 11m
         exp_alerts:
-          - exp_labels: { severity: ticket }
+          - exp_labels: { severity: ticket, job: requorum }
             exp_annotations: { summary: 1 of the operators did not answer for 10 minutes, next: requorum status }
 
   - name: a quick recovery, and an operator that alone is cut off, wake nobody
     interval: 1m
     input_series:
-      - { series: 'requorum_clusters{instance="op0",state="Recovering"}', values: 0 600 0x9 }
-      - { series: 'requorum_clusters{instance="op1",state="Recovering"}', values: 0 600 0x9 }
-      - { series: 'requorum_clusters{instance="op2",state="Recovering"}', values: 0x11 }
-      - { series: 'requorum_clusters{instance="op0",state="Unknown"}', values: 0x11 }
-      - { series: 'requorum_clusters{instance="op1",state="Unknown"}', values: 0x11 }
-      - { series: 'requorum_clusters{instance="op2",state="Unknown"}', values: 4000x11 }
-      - { series: 'requorum_operators{instance="op0"}', values: 2x11 }
-      - { series: 'requorum_operators{instance="op1"}', values: 2x11 }
-      - { series: 'requorum_operators{instance="op2"}', values: 0x11 }
+      - { series: 'requorum_clusters{job="requorum",instance="op0",state="Recovering"}', values: 0 600 0x9 }
+      - { series: 'requorum_clusters{job="requorum",instance="op1",state="Recovering"}', values: 0 600 0x9 }
+      - { series: 'requorum_clusters{job="requorum",instance="op2",state="Recovering"}', values: 0x11 }
+      - { series: 'requorum_clusters{job="requorum",instance="op0",state="Unknown"}', values: 0x11 }
+      - { series: 'requorum_clusters{job="requorum",instance="op1",state="Unknown"}', values: 0x11 }
+      - { series: 'requorum_clusters{job="requorum",instance="op2",state="Unknown"}', values: 4000x11 }
+      - { series: 'requorum_operators{job="requorum",instance="op0"}', values: 2x11 }
+      - { series: 'requorum_operators{job="requorum",instance="op1"}', values: 2x11 }
+      - { series: 'requorum_operators{job="requorum",instance="op2"}', values: 0x11 }
       - { series: 'up{job="requorum",instance="op0"}', values: 1x11 }
       - { series: 'up{job="requorum",instance="op1"}', values: 1x11 }
       - { series: 'up{job="requorum",instance="op2"}', values: 1x11 }
@@ -50,35 +50,96 @@ tests:
   - name: two operators of three down is a page
     interval: 1m
     input_series:
-      - { series: 'requorum_operators{instance="op0"}', values: 0x5 }
+      - { series: 'requorum_operators{job="requorum",instance="op0"}', values: 0x5 }
       - { series: 'up{job="requorum",instance="op0"}', values: 1x5 }
       - { series: 'up{job="requorum",instance="op1"}', values: 0x5 }
       - { series: 'up{job="requorum",instance="op2"}', values: 0x5 }
     alert_rule_test:
-      - &controlPlaneDown
-        alertname: RequorumControlPlaneDown
+      - alertname: RequorumControlPlaneDown
         eval_time: 3m
         exp_alerts:
-          - exp_labels: { severity: page }
-            exp_annotations:
-              summary: No operator is able to work, so nothing recovers and degraded clusters shut after one lease
+          - exp_labels: { severity: page, job: requorum }
+            exp_annotations: &controlPlaneDown
+              summary: No operator is able to work, so nothing recovers, and degraded clusters rest on the wardens
               next: requorum ledger status
 
   - name: so is no metric at all
-    alert_rule_test: [*controlPlaneDown]
+    alert_rule_test:
+      - alertname: RequorumControlPlaneDown
+        eval_time: 3m
+        exp_alerts: [{ exp_labels: { severity: page }, exp_annotations: *controlPlaneDown }]
+
+  - name: a stopped scheduler is one page, which names it
+    interval: 1m
+    input_series:
+      - { series: 'requorum_operators{job="requorum",instance="op0"}', values: 1 0x5 }
+      - { series: 'requorum_scheduler_silent{job="requorum",instance="op0"}', values: 0 1x5 }
+      - { series: 'up{job="requorum",instance="op0"}', values: 1x6 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="RequorumSchedulerDown"}', value: 1 }]
 
   - name: slow troubles are tickets
     interval: 1m
     input_series:
-      - { series: 'requorum_clusters{instance="op0",state="Degraded"}', values: 7x130 }
-      - { series: 'requorum_oldest_observation_seconds{instance="op0"}', values: 45x130 }
-      - { series: 'requorum_fleet_paused{instance="op0"}', values: 1x130 }
-      - { series: 'requorum_operators{instance="op0"}', values: 2x130 }
+      - { series: 'requorum_clusters{job="requorum",instance="op0",state="Degraded"}', values: 7x130 }
+      - { series: 'requorum_clusters{job="requorum",instance="op0",state="Full"}', values: 1x130 }
+      - { series: 'requorum_clusters_near_quota{job="requorum",instance="op0"}', values: 2x130 }
+      - { series: 'requorum_clusters_exposed{job="requorum",instance="op0"}', values: 3x130 }
+      - { series: 'requorum_clusters_unarchived{job="requorum",instance="op0"}', values: 3x130 }
+      - { series: 'requorum_oldest_observation_seconds{job="requorum",instance="op0"}', values: 45x130 }
+      - { series: 'requorum_volume_room{job="requorum",instance="op0",zone="z0"}', values: 1x130 }
+      - { series: 'requorum_members_wanted{job="requorum",instance="op0"}', values: 60x130 }
+      - { series: 'requorum_fleet_paused{job="requorum",instance="op0"}', values: 1x130 }
+      - { series: 'requorum_operators{job="requorum",instance="op0"}', values: 2x130 }
       - { series: 'up{job="requorum",instance="op0"}', values: 1x130 }
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 125m
         exp_samples:
           - { labels: '{alertname="RequorumClustersShort",severity="ticket"}', value: 1 }
+          - { labels: '{alertname="RequorumClustersExposed",severity="ticket"}', value: 1 }
+          - { labels: '{alertname="RequorumClustersNearQuota",severity="ticket"}', value: 1 }
+          - { labels: '{alertname="RequorumClustersFull",severity="ticket"}', value: 1 }
+          - { labels: '{alertname="RequorumBackupsBehind",severity="ticket"}', value: 1 }
           - { labels: '{alertname="RequorumViewStale",severity="ticket"}', value: 1 }
           - { labels: '{alertname="RequorumFleetPaused",severity="ticket"}', value: 1 }
+          - { labels: '{alertname="RequorumFleetFull",severity="ticket"}', value: 1 }
+
+  - name: a well fleet hides no trouble of another, whether its job or its label tells them apart
+    interval: 1m
+    input_series:
+      - { series: 'requorum_clusters_near_quota{job="requorum",fleet="well",instance="a"}', values: 0x130 }
+      - { series: 'requorum_clusters_exposed{job="requorum",fleet="well",instance="a"}', values: 0x130 }
+      - { series: 'requorum_clusters_unarchived{job="requorum",fleet="well",instance="a"}', values: 0x130 }
+      - { series: 'requorum_oldest_observation_seconds{job="requorum",fleet="well",instance="a"}', values: 1x130 }
+      - { series: 'requorum_fleet_paused{job="requorum",fleet="well",instance="a"}', values: 0x130 }
+      - { series: 'requorum_volume_room{job="requorum",fleet="well",instance="a"}', values: 500x130 }
+      - { series: 'requorum_members_wanted{job="requorum",fleet="well",instance="a"}', values: 60x130 }
+      - { series: 'requorum_scheduler_silent{job="requorum",fleet="well",instance="a"}', values: 0x130 }
+      - { series: 'requorum_clusters{job="requorum",fleet="well",instance="a",state="Blocked"}', values: 0x130 }
+      - { series: 'requorum_clusters{job="requorum",fleet="well",instance="a",state="Degraded"}', values: 0x130 }
+      - { series: 'requorum_clusters{job="requorum",fleet="well",instance="a",state="Full"}', values: 0x130 }
+      - { series: 'requorum_operators{job="requorum",fleet="well",instance="a"}', values: 1x130 }
+      - { series: 'up{job="requorum",fleet="well",instance="a"}', values: 1x130 }
+      - { series: 'requorum_clusters_near_quota{job="requorum",fleet="ill",instance="b"}', values: 2x130 }
+      - { series: 'requorum_clusters_exposed{job="requorum",fleet="ill",instance="b"}', values: 3x130 }
+      - { series: 'requorum_clusters_unarchived{job="requorum",fleet="ill",instance="b"}', values: 3x130 }
+      - { series: 'requorum_oldest_observation_seconds{job="requorum",fleet="ill",instance="b"}', values: 45x130 }
+      - { series: 'requorum_fleet_paused{job="requorum",fleet="ill",instance="b"}', values: 1x130 }
+      - { series: 'requorum_volume_room{job="requorum",fleet="ill",instance="b"}', values: 0x130 }
+      - { series: 'requorum_members_wanted{job="requorum",fleet="ill",instance="b"}', values: 60x130 }
+      - { series: 'requorum_scheduler_silent{job="requorum",fleet="ill",instance="b"}', values: 1x130 }
+      - { series: 'requorum_clusters{job="requorum",fleet="ill",instance="b",state="Blocked"}', values: 1x130 }
+      - { series: 'requorum_clusters{job="requorum",fleet="ill",instance="b",state="Degraded"}', values: 1x130 }
+      - { series: 'requorum_clusters{job="requorum",fleet="ill",instance="b",state="Full"}', values: 1x130 }
+      - { series: 'requorum_operators{job="requorum",fleet="ill",instance="b"}', values: 0x130 }
+      - { series: 'up{job="requorum",fleet="ill",instance="b"}', values: 1x130 }
+      - { series: 'up{job="requorum-dead",instance="c"}', values: 0x130 }
+    promql_expr_test:
+      - expr: count by (job, fleet) (ALERTS{alertstate="firing"})
+        eval_time: 125m
+        exp_samples:
+          - { labels: '{job="requorum",fleet="ill"}', value: 10 } # all but the next two
+          - { labels: '{job="requorum-dead"}', value: 2 } # no control plane, and an operator down

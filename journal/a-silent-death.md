@@ -36,3 +36,13 @@ it: a 3 s handshake time-out and a 10 s ping mean that a 120 s delay delivers on
 the others, which tests silence and not staleness. The relay now passes TCP through while idle, and
 during a delay it accepts each report itself and delivers it late. The first run also showed that
 agents refused the relay, because the operators' certificates did not name its address.
+
+## Word from an operator that gets no reports
+
+Two operators were cut off from a zone just after the third had been, and they moved the volumes of six sound clusters. That happened in one run of the
+fault test in four, at a load of 120. The third's lines were probably not back yet, so it heard those machines only by asking, once a report was
+overdue: every 525 ms plus the call. Its word counts only if it is 500 ms newer than the asker's own, and the asker gives up at 1,150 ms. That leaves
+125 ms for the call and the heartbeat. The logs fit this, and don't prove it; a test of the pure detector shows it.
+
+A machine that was last heard by a probe is now asked again after one beat, which leaves 375 ms. A longer wait for all was the other way, and would
+slow every recovery with no survivor.

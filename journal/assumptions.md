@@ -13,7 +13,7 @@ gRPC 1.84.0 and gocloud.dev 0.51.0. Repeat this at each upgrade.
 | A restart gets the membership back | `buildConfStateFromV3store` starts from the database, and committed changes after it are replayed. A removal is a delete, so it is committed at once | `TestAVoterMovesAsItselfAndTakesTheLead` covers a restart, but no kill inside the 3 s |
 | A leader can be made to step down before its heir campaigns | A reply from a later term makes it a follower that has not voted. `MsgTimeoutNow` starts an election at once on a follower, and a candidate ignores it | `TestALeaderStepsDownBeforeItsHeirIsAsked` |
 | A forged heartbeat reply confirms no read | With no context, `stepLeader` returns before it counts the reply | none |
-| Every expiry passes through our lessor | `run` takes `ExpiredLeasesC` from the field after `Start`, and `Promote` and `Demote` go through the field too. The store and the applier keep the inner lessor, and need none of the three | `TestEtcdStillHasTheLessorFieldThatWeSet`, and the tests of tenant leases |
+| Every expiry passes through our lessor | `run` takes `ExpiredLeasesC` from the field after `Start`, and `Promote` and `Demote` go through the field too. The store and the applier keep the inner lessor, and need none of the three | `TestTheServerUsesWhatIsPutInItsSlots`, and the tests of tenant leases |
 | A backup's long read doesn't stall writes by holding up a remap | etcd maps 1.1 times the quota from the start | none |
 | etcd's Go client sends a write again only after two exact messages | `client/v3/retry.go` compares the text | the gate's tests |
 | A failed upload is never offered | `Bucket.Upload` closes its writer even after a read error, so a short object may remain. It has no record, and not the size in its key | `TestWhatAFailedUploadLeftIsPrunedOnceItIsOld` |

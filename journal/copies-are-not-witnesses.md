@@ -1,5 +1,7 @@
 # A copy is not a witness
 
+Since replaced: see [detect, and never choose](detect-and-never-choose.md).
+
 **Problem.** The first rule for diverged copies was a plain vote: hash every voter, and replace whoever differs from a
 majority. Writing a test for one against one showed that the rule could hardly ever reach that case. Comparisons follow
 a join, and the joiner has just been given the leader's database. So a wrong leader, a right follower and a lost third

@@ -1,7 +1,7 @@
 # Bad volumes, pauses and overrides on real processes
 
 The seeded simulation treats a volume as sound, damaged or absent. Real ones also fail in ways that
-show only when they are written to, or only when etcd boots. `internal/faults/disks` puts 17 kinds of
+show only when they are written to, or only when etcd boots. `test/faults/disks` puts 17 kinds of
 bad volume into one fleet, a cluster each, and runs that fleet in three situations: with a quorum left,
 with a zone lost too (the bad volume is the survivor, or one that moves), and with a zone lost and two
 of three bad. Smaller fleets stage the cases that need a particular log. No run lost a write. Every bug

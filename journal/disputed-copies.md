@@ -1,5 +1,7 @@
 # Copies in dispute answer nobody
 
+Since replaced: see [detect, and never choose](detect-and-never-choose.md).
+
 **Problem.** When hashes differed with no majority, the operator asked for a person, and meanwhile every copy answered
 clients and the cluster was shown as `Healthy`. One copy was known to be wrong, so a read or a compare-and-swap could be
 too. The [check from outside](independent-check.md) reached that state in seed 32010, and it was written down as a limit.

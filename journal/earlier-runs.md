@@ -3,6 +3,40 @@
 [Performance](../docs/performance.md) has the current figures. These are the runs that they replaced, and the runs that failed.
 Times are seconds from the fault.
 
+## Hot recovery
+
+These were replaced by runs at 1da6150. None lost a write. The baseline, e822b9e, is the design that moves a volume, in the newer simulation.
+
+| scenario | volumes | where | seeds | p50 | **p99** | election | all at full size |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `storm` | regional | one host | 71 to 73 | 1.7, 1.3, 1.3 | **2.0, 1.5, 1.6** | 1.6, 1.3, 1.3 | 81, 56, 74 |
+| the baseline, in turn with those | regional | one host | 71 to 73 | 18.8, 17.0, 12.3 | **39.5, 23.8, 19.8** | | 71, 57, 69 |
+| `storm` | regional | 17 VMs | 453 | 1.5 | **1.9** | 1.5 | 57 |
+| `storm-zonal` | zonal | 17 VMs | 441 to 443 | 1.3, 1.2, 1.2 | **1.4, 1.5, 1.4** | 1.3, 1.3, 1.3 | 59, 60, 65 |
+| `two-zones` | regional | 17 VMs | 450 to 452 | 1.3, 1.6, 1.4 | **1.7, 1.9, 1.7** | 1.7, 1.9, 1.7 | 64, 61, 62 |
+
+The one host's processors were contended by other tenants, most in the baseline's first two runs and in Requorum's first. So the baseline's fair
+figure is its last, 19.8 s. `heavy-2gb`, two at a time with seeds 81 and 82, was writable after 1.1 s and at full size after 46 s in both.
+
+We expected the wait for a zone that is away to add up to 30 s to the storm's full size. It did not show: 55 to 56 s at 1da6150, and 53 to 55 s for the last release.
+
+`first-version` ran `storm` on the same VM as 1da6150's `heavy`, `storm-zonal` and `two-zones`, in turn with them. The scenarios differ, so those pairs are no comparison.
+
+| `first-version`, seed | p50 | **p99** | all at full size | writes lost |
+| --- | --- | --- | --- | --- |
+| 611, in which 59 lost quorum | 13.0 | **19.9** | 65.7 | 0 |
+| 612 | 11.7 | **20.3** | 64.1 | 0 |
+| 613 | | failed: one history was not decided in a minute | 99.6 | none found |
+
+In the modelled fleets, ee5b8ee ran in turn with the manual's runs, and lost more CPU to other tenants. On another day it took 10.4 s at 40,000.
+
+| clusters, at ee5b8ee | p50 | p99 | an operator at rest: cores | MB |
+| --- | --- | --- | --- | --- |
+| 4,000 | 1.58, 1.34, 1.39 | 1.69, 1.42, 1.50 | 0.43, 0.39, 0.36 | 331, 331, 332 |
+| 40,000 | 7.5, 8.2, 8.6 | 16.4, 13.9, 15.4 | 2.00, 1.96, 1.91 | 2,701, 2,831, 2,537 |
+
+The rest of this page is from before hot recovery.
+
 ## The storm
 
 On a 32-core AMD EPYC VM that ran nothing else.

@@ -1,5 +1,7 @@
 # Why 10,000 clusters took twice as long as 4,000
 
+This is from before hot recovery. [One look for a whole recovery](no-look-between-steps.md) says which of these mechanisms are gone.
+
 **Problem.** The modelled zone loss took 19 s at 4,000 clusters and 32 to 43 s at 10,000, with a scheduler that grows in step. The guess was CPU
 spent on reports. A bound was in the way as well. The first look at a cluster waits 0.7 s for its dead members, and held one of 64 turns meanwhile. That
 is 90 clusters a second for each operator, on any number of cores.

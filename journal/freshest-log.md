@@ -12,7 +12,7 @@ above their commit indexes on disk.
 
 Three stock 3.7.4 members with default storage flags and 16 writers, all killed at once after 1,000 writes, and the
 leader's directory deleted. Both methods start from the same survivor.
-`go test ./internal/rescue -run '^$' -bench Loss -benchtime 30x`, on a shared 32-core VM:
+`go test ./internal/cli/rescue -run '^$' -bench Loss -benchtime 30x`, on a shared 32-core VM:
 
 | method | trials that lost acknowledged writes | writes lost |
 | --- | --- | --- |

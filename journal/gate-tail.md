@@ -29,3 +29,10 @@ than one core takes the slack off its working threads. A quiet member keeps it.
 
 With both changes, three runs gave 91 to 106% of split etcd's throughput and 89 to 112% of its p99, with medians of 104% and 95%. No check
 of the gate's was changed. The segments, marks, cores and collector were all wrong guesses.
+
+## An idle watch ended after 3.5 s
+
+A stream was meant to outlast 10 s of outage. One on a survivor ended in a slow recovery, with "can't prove that its cluster has a quorum", and 24 more runs did
+not repeat it. The stream's check gave its round only 3.5 s, on the reasoning that two earlier checks had seen none succeed. In an idle cluster none had been
+tried. If the check began in the second before the member missed its leader, the gate was still open, and 3.5 s was all that it got. A test in virtual time that
+starts the outage at each quarter second finds it at once. A round that fails while the gate is shut now goes back to waiting for the gate.

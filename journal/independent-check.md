@@ -116,7 +116,7 @@ Users and roles must survive, a limited user stay limited, and every old login t
 short of a voter must shut after one lease (12 such windows), the known loss be a lower bound, and no two members share
 a machine. Three records were doctored in 22 ways: 19 were found in all three, and the other three in two.
 
-[Promises](../docs/promises.md#from-outside) has the counts. The seeds ran from 21003, 21102 and 21205, and at d7812dc
+[A table below](#counts-before-mirrors) has the counts. The seeds ran from 21003, 21102 and 21205, and at d7812dc
 from 31003, 32000, 33002 and 39001. Six runs were flagged, and none was run again.
 
 | seed | what was seen | verdict |
@@ -158,7 +158,7 @@ It does not check users, roles or `ledger rebuild`, as the second did, and gives
 
 Five records were doctored in 24 ways. Each way applied to at least two of them, and was found every time.
 
-The seeds ran from 41000, at 05802d3 from 42000 and 42100, and at e8ac0ee from 42200. [Promises](../docs/promises.md#from-outside) has the counts. Of 221 runs, 18 were
+The seeds ran from 41000, at 05802d3 from 42000 and 42100, and at e8ac0ee from 42200. [A table below](#counts-before-mirrors) has the counts. Of 221 runs, 18 were
 flagged, all over an altered value, and none was run again. Nothing was found in lease asking, the starved operator, hand-overs or the rescue.
 
 | seed | what was seen | verdict |
@@ -186,3 +186,173 @@ at e8ac0ee (6301 to 6306; 19.0 s) and at 1c7586e (6401 to 6406). The recorder, u
 
 **Left open.** In 41704, 41711 and 42033 the right copy still existed when it was replaced, and was deleted only later. Hashing a retired volume
 before deleting it would have shown the difference. That needs a hash of a stopped database at a past revision, and was not built.
+
+## Counts before mirrors
+
+These are of the product as it was when copies were outvoted and every recovery moved a volume.
+
+| | earlier checkers, six commits up to d7812dc | seven commits from 2202bb7 to 1430143 | 05802d3 | e8ac0ee | 1c7586e |
+| --- | --- | --- | --- | --- | --- |
+| Runs | 135 | 155 | 54 | 12 | 12 |
+| Faults | 2,844 | 2,968 | 1,015 | 220 | 223 |
+| New generations | 593 | 566 | 173 | 44 | 65 |
+| Overrides carried out | 133 | 118 | 23 | 10 | 9 |
+| Acknowledged writes | 1,252,857 | 2,873,846 | 1,016,945 | 181,589 | 197,689 |
+| Reads, half of them `serializable` | 1,047,377 | 2,661,986 | 939,241 | 168,603 | 182,699 |
+| Watch events | 5,547,473 | 12,459,007 | 4,421,873 | 777,070 | 846,513 |
+| Lease renewals | 57,422 | 188,468 | 64,746 | 13,818 | 13,068 |
+| Old login tokens tried | 19,444 | - | - | - | - |
+| Tries with another tenant's certificate | 24,947 | 25,577 | 8,541 | 1,885 | 1,825 |
+| Databases given a wrong value | - | 549 | 175 | 27 | 30 |
+| Times that a cluster became `Disputed` | - | 402 | 125 | 16 | 34 |
+| Ledger rescues killed | - | 143 | 59 | 9 | 15 |
+| Writes that an override gave up, all past its guarantee | 3,445 | 4,413 | 444 | 193 | 1,726 |
+| Runs that found a fault in Requorum | 1 | 6 | 0 | 0 | 0 |
+| Runs that ended with a wrong value, at a stated limit | - | 8 | 1 | 1 | 1 |
+| Runs that left a cluster waiting for a person, at a stated limit | 2 | 2 | 0 | 0 | 0 |
+
+No run lost a write without an override, gave a stale read, or had two generations answer. No cluster answered once it had been
+`Disputed` for half a second. The faults are all fixed. One was a `ledger rebuild` from an empty disk. The rest were in judging copies
+that differ: wrong copies outvoted a right one, or no command could end a dispute.
+
+A second black-box checker ran six fixed cases with new seeds: a first recovery, writes in the log's tail, old and
+empty disks, paused members that wake, an overridden majority that returns, and a zone loss under 120 clusters. At
+1c7586e all six passed, time limits included, with 280,941 acknowledged writes. In the last, the longest outage was 22.1 s.
+
+| check | recoveries | acknowledged writes | result |
+| --- | --- | --- | --- |
+| `faults/disks` and its scenarios: bad disks, pauses, overrides | 559 | 339,450 | Passing runs only, over several commits |
+| `faults/control` and its scenarios: crashes at each step, races, soaks | 1,600 | 351,345 | 162 passing runs. 5 more failed, from three faults since fixed and one of a test's own |
+| [Power cuts and partitions](power-cuts.md): 96 and 24 | 610 | 94,302 | None lost |
+| [13 separate VMs](power-cuts.md#on-separate-machines), at 370854b: 120 power losses (26 inside a seal, 27 inside a rewrite), 17 partitions, 288 clock steps, 6 destroyed hosts | 909 | 216,544 | None lost |
+| [The same](power-cuts.md#again-after-the-changes-to-leases) at 2202bb7: 70 power losses, 18 partitions (3 cut agents off from operators for over a lease), 8 pauses, 241 clock steps, 2 destroyed hosts | 677 | 217,858 | None lost |
+| [The same](power-cuts.md#once-more-after-the-last-fixes) at 85e3300: 70 power losses, 16 partitions, 7 pauses, 242 clock steps | 560 | 86,146 | None lost |
+| [The full fleet](before-hot-recovery.md#the-full-fleet), three times, on 221 VMs, last at f025ede | 1,800 | 14.3 million | None lost |
+| [Seeded simulation](seeded-simulation.md), 1,000,000 seeds at f025ede | 793,238, and 161,048 by override | 24.4 million | One cluster stayed down. With the fix (e8ac0ee), its batch of 200,000 passed |
+
+The simulation runs the real decisions and Raft, and models the rest. It checks promises 1 to 4 and 7, and the reads of
+promise 5. CI runs 20,000 seeds, and checks that it catches each of 50 weakened rules. Of the million runs:
+
+- 989,454 ended with the cluster whole, and 6,579 with no usable volume or backup left.
+- 3,966 lost a committed entry or a vote in rule 7's window, out of 79,354 rollbacks that went unseen. 2,026 of those had no floors at all.
+
+Runs at earlier commits failed 30 times in 5.85 million seeds. Every cause was traced, and the journal lists them.
+
+Go's fuzzer gave the log reader 346,000 inputs, the database reader 309,000 and the manifest parser 2.9 million. It found one
+fault, in the usable part of a damaged log, which is fixed.
+
+## The fourth check: mirrors, sums and the archive
+
+A new recorder was written from the documents. A run is 12 machines, 3 operators, four clusters of 3 and one of 5, with a lease of 8 s. It has one or two
+episodes, and the fleet must be whole after each. The first strikes the zone that holds four of the majorities, and the second a drawn majority.
+
+A carried member proposes a write again, so a write applied twice was the new thing to fear. Every write makes a key of its own, whose version counts its applications,
+and half are increments of one counter. Ten more clients load each survivor when the fault comes. The others are puts, compare-and-swaps, reads of three kinds, watches,
+lease renewals and `concurrency` locks. One record was doctored in 11 ways, and each was found.
+
+| episode | what happens |
+| --- | --- |
+| Zone, lag, far | The majority dies. The survivor may have been stopped for 2 s, or for up to 23,000 writes |
+| Second | Within 2.5 s of that, survivors, agents, keepers or an operator are killed or stopped |
+| Wake | The majority is paused, and its members wake with their clients, mostly before their agents. Sometimes every keeper restarts then |
+| Lone | The survivor's volume is destroyed, wiped, rolled back or cut within 0.7 s of the new generation's first answer |
+| Mirrors, disk | Mirror files or one volume are wiped, rolled back 3 s, cut or overwritten, just before or after the majority dies |
+| Operators, ledger | All operators are away when the majority dies; or their disks are lost in the recovery, and the ledger is rebuilt |
+| Change | The majority dies during a `replace` or a `drain` |
+| Altered | A value that is read all the time, or never, is altered in a majority alike, while the rest are wiped, killed or replaced |
+| Sound and wrong | The same with the digest removed, so that the copies pass their sums. A stand-in then runs `keep` |
+| Override, chaos | A paused majority is overridden and wakes; or 20 s of overlapping kills and pauses |
+
+[Promises](../docs/promises.md#from-outside) has the counts. Of the runs, 30 had `mirror: exposed`, 28 `all` and 13 `none`; 48 had zonal volumes. `report` gave 230 hot recoveries,
+15 cold ones and 26 overrides. The builds ran from e1ee4d4 to 42ef6a4. No flagged run was run again.
+
+| run | what was seen | verdict |
+| --- | --- | --- |
+| 1, and most until the fix | `verify` failed on every cluster that had been recovered hot | A fault, fixed in 8034e9c: it expected a new etcd cluster ID with each generation |
+| 302 | A cluster ended `Healthy` with the wrong value, and the right volume was gone | [Since mended](the-last-right-copy.md). Two copies were sound and wrong, and the third was cut off and replaced within 0.3 s. In 301 it stayed in reach, the cluster was `Disputed` in 1.2 s, and `keep` restored it. Keeping a retired volume that was never compared would save the value |
+| 204, 1014 and others | Not flagged: every database was damaged or lost, and an override went back to a snapshot, giving up as many as 2,301 writes | As promised, but costly: mirrors still held the newest entries. A rebuild from a snapshot, the archive and the mirrors has [since been built](the-archive.md#a-rebuild-that-loses-nothing) |
+| 214, 1111 | `restore` refused a revision, with the archive 15 s or more behind | Probably the stated gap: each fleet had just had a cold recovery. [Reading the code shows that gap, since mended](the-archive.md#the-gap-after-a-cold-recovery) |
+| 218, 417 | A member of a `Healthy` cluster stopped answering | No fault: a detach that was asked for during the outage took effect after it, and the member moved |
+| 205, 1011, 1012 | Mirrors seemed due for ever | The checker's fault: it decoded into a used value, and the field is left out when false |
+| 222 | A cluster stayed `Disputed` | The stand-in's fault: it named a copy that had been replaced |
+
+### Tests that had been changed
+
+Each test that was changed after a failure, or replaced, was compared with the one before. Most are as strict, or follow a rule that changed. These were weaker:
+
+| test | how | outcome |
+| --- | --- | --- |
+| A silent stream ends | Its limit went from 10 s to 14 s, and was computed from the constants under test | 10 s again, and the product was changed to meet it |
+| Commands lost, repeated and late; the whole fleet restarts | They got `mirror: none`, so the default had no such test | Each has a twin with mirrors. One showed that a lost command cost 22 to 40 s, and those are now sent again. The test of reported downtime has no twin |
+| Seeded disputes | Any loss was excused if the log was short | Only if the right copy can't catch up |
+| Seeded coverage | A tail from a frozen member is no longer required | Open: nothing tests it |
+| Seeds that once did not heal | New draws changed what they replay | Open: only the first has an ailment of its own |
+| The gateway learns only by probing | Its lower bound went from 1 s to 0.5 s, where the design gives 0.75 s | Open |
+| Seeded checks of deletions, late replies, blocks and forced generations | Each gained exemptions: blank volumes, a reply already under way, a short volume, a leader that a mirror stalls | Looser, and each follows a stated rule |
+
+## The fifth check: old ledgers, wardens and real partitions
+
+The fourth recorder was kept, with the same judge, and given what it had left out. For partitions the fleet is laid out on ten network namespaces.
+The clients' host reaches both sides, so a majority that is cut off keeps its clients, its agents and its disks.
+
+| episode | what happens |
+| --- | --- |
+| Old ledger | Every replica is put back from before a recovery, or from inside it. The old majority returns, the keepers may be wiped, and the new generation may be out of reach |
+| No quorum | A zone and one or two more operators die, or no machine reaches an operator. What serves then must still serve three leases later |
+| Cut | A zone, a rack, the operators or a drawn set of hosts is cut off, one way or both, while agents are killed |
+| Cut and overridden | A majority that is cut off is overridden with no `--confirm-stopped`. Then agents or operators restart, or it meets the wardens and no operator |
+| Blackout | A replaced or overridden majority wakes with its agents while no operator runs, or around a rebuild of the ledger |
+| Burn | Every volume of a cluster is lost, at once or just after a hot recovery |
+| Long | A majority is paused for 45 s |
+
+[Promises](../docs/promises.md#from-outside) has the counts. A flagged case was run again only on a build with its fix.
+
+| run | what was seen | verdict |
+| --- | --- | --- |
+| 2003 | An old ledger let a replaced majority commit again, 2 s after it started. 402 acknowledged writes were lost | A fault, known until then only from seeds. Fixed in 8f9c130, on which the same seed passes |
+| 2004 | A cluster with a quorum shut one lease after the ledger lost its own | Fixed by the [wardens](wardens.md) |
+| 2021 | Two copies were wrong alike with sums to match, and the third was replaced | The fourth check's open fault. Fixed in 9153f31: the cluster is disputed when the old volume returns, and `keep` brought the value back |
+| 2030, 2036 | Not flagged: with zonal volumes, a partition had a live majority's volume detached with nowhere to go. The cluster stayed `Recovering`, and so took no override | A fault, fixed in 00846ef |
+| 2034, 2035 | A cluster stayed `Disputed` | The stand-in's fault: it had stopped looking before the old volume returned |
+| 2102 | After an override, an acknowledged write was gone and an unanswered one had its revision | The judge's fault. The survivor was a deposed leader, and its tail was kept, as rule 4 says. All that was lost was past the guarantee. A loss must now follow the last *acknowledged* write that survives; the record was judged again, and 12 doctored ones were still found |
+
+### Found by reading
+
+| where | what was assumed | outcome |
+| --- | --- | --- |
+| A carry | That a write whose proposer still waits was never applied. etcd applies the write that crosses the quota, and answers it only once the alarm has committed | It could be applied twice. Fixed in 39183e6 |
+| The wardens, as first written | That a list with a higher number has every fence, and that a cluster with no record needs none | After an old ledger, a machine could borrow past a fence for ever. Lists are now joined, and a member with no record gets no lease |
+| The ledger's floor, as first written | That any two machines confirm a ledger | The zone that had been away could do so alone, if the others took a second to answer. It now takes most zones, or 30 s |
+| Old copies, as first written | That a retired volume which can't be read for a minute may be deleted | It is now kept |
+| A follower that runs ahead of its mirror | That only an acknowledgement and a floor rest on a follower's entries | It holds, by etcd 3.7.4's loop |
+
+### Other projects' tests
+
+Each test got a new managed cluster, at 304cdd4. Of Kubernetes 1.37's storage tests, all 70 pass, some of which need no server. Of 223 tests of etcd 3.7.4's client, 145 pass,
+and 5 skip themselves. 59 need the server's own process or peer port, 10 change members, and 4 need a setting that differs here: the default quota,
+a snapshot after each entry, or progress notices set for the whole process.
+
+One more had failed, and was a fault: a put past the quota was taken, because the database was committed when a large entry was saved and not when it was applied (fixed in cab10b8).
+
+### The upgrade
+
+2d3517c made a fleet with a recovered, an overridden, a blocked, a paused and a deleted cluster. All keys, leases, users, certificates and overrides came through, and a zone was then lost.
+The paused cluster stayed down until it was resumed, and `sim gateway` had gone without a word. The changelog now has both.
+
+### The tests that were still weaker
+
+| test | outcome |
+| --- | --- |
+| A tail from a frozen member | Now on real processes, in `TestAnOldCopyIsToppedUp`. The seeds still don't require one |
+| Seeds that once did not heal | Replaced by ailments with a busy leader. The first try, a leader that is only cut off, passed even when proposals were not held. With a slow disk, 22 seeds of 100 catch that. The late look has a test in the planner |
+| The gateway's 0.5 s | Kept: the design gives 0.7 s, less whatever a beat is late by, and a unit test pins the second. A killed member with no better one must now keep its connection, which no timing can satisfy by luck |
+| Downtime in `report`; six tests and four scenarios that got `mirror: none` | With no mirror they run the fault that they always ran. A twin of the first, and one test of an override that lapses and one that runs, now lose the keeper too |
+| A minute for a sick member | It was a change to the product, and nothing pinned it. A disk that stalls for 40 s now does: at 30 s, all 100 seeds fail |
+| The agent's wait for its own checks | It counted every machine's reports, and now only its own |
+| An acknowledgement in an earlier term | It was always excused, and now only if the mirror has the later term |
+| `storm-half-room` | Stricter: room for 50% of 233 members, where the first had 60% and did not fit its zone |
+| One cluster ID across generations | As strict: generations are told apart by their terms, and an ID may still not outlast an override |
+| `history.Pinpoint` | Sound: an outage still runs from the fault's start, and is never shorter than the wait of any probe that was sent during it |
+| Aimed blows | They only add runs, and each also runs with no rule weakened |
+| Seeds with an old ledger and no floors | Looser: a run is not judged if every volume is destroyed, or a release was lost and its member is out of reach. Both are in rule 17's window, and both can lose writes |
+| A short volume, and a copy that the hashes went against | Still excused from "never blocked" on the record's own word |

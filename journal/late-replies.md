@@ -1,5 +1,7 @@
 # A reply that an override has overtaken
 
+The 4 s limit has since been removed: see [no clock decides a read](no-clock-decides-a-read.md).
+
 **Problem.** A leader commits a write and is paused before it replies. Its volume is moved and sealed, as are
 all the others, and their logs are damaged. A person overrides. No member can commit again, so the override did not
 wait for the lease. The leader wakes with its lease still running, and acknowledges a write that was given up.

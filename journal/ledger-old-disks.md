@@ -21,27 +21,13 @@ tell. So there are two later checks, which can't prevent the fork but stop it fr
 
 - op0 notes what its disk held when it started without op1, and gives op1 no newer floor until that
   has been compared. Sending floors at once would overwrite the evidence.
-- Every member ID is in the ledger before it is on a volume, so an agent's report can prove the ledger
-  old. This also covers a restore of all three disks, which no replica can see. A ledger position
-  stored on every agent would catch lost specs and pauses too. It was not built: it needs a synced
-  write on each machine, and the decisions that can lose data all leave a member ID behind.
+- The fleet can [show the ledger to be old](what-a-rebuild-may-assume.md). This also covers a restore of all three disks, which no replica can see.
 
 The start counter is raised only after the check. Raised before it, as a tenant's is, an old disk would
 reach the recorded count by being started often enough.
 
 The peer port is the replica's own listener, with etcd's handler behind it. `embed` opens that port
 only with a running etcd, and a replica must answer there exactly when it can't run.
-
-## Rebuilding from the volumes
-
-The simple way is to close every cluster and give it a new generation. That restarts 4,000 healthy
-clusters for a fault that touched none, so a cluster is taken as it runs where that can be proved. The
-proof is a count: a generation opens on two volumes, so with at most one unread, no later one can
-have opened.
-
-Nothing on a disk says whether a generation opened. Taking an opened one for unopened lets any single
-volume be the next source, and loses writes. The other mistake can only block a cluster, so it is the
-one that a rebuild makes, even against an old record that says `Opening`.
 
 ## A rescue that is killed
 

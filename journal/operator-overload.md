@@ -1,5 +1,7 @@
 # An operator that is short of CPU must not blame the fleet
 
+This is from before hot recovery. [One look for a whole recovery](no-look-between-steps.md) says which of these mechanisms are gone.
+
 All figures are modelled: `requorum sim model`, with three real operators and the model on the same 8
 cores of a shared 32-core VM. The model takes 2 to 3 of them, so the operators are tighter than they
 would be on machines of their own. That is how the fault was found.

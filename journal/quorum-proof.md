@@ -1,5 +1,7 @@
 # What proves a quorum
 
+The window has since been removed: see [no clock decides a read](no-clock-decides-a-read.md).
+
 **Problem.** A majority that is paused, detached and woken still exchanges heartbeats, so etcd's
 ReadIndex succeeds and returns old values. Only a commit shows that a majority can still write. With the
 commit check removed, `TestADetachedMajorityThatWakesRefusesEverything` gets an answer to a
@@ -10,11 +12,11 @@ Both proofs were built:
 - **A barrier** for each batch of reads and each watch event, proposed after they arrive. It needs no
   clock. It is in history as "Run etcd behind a gate that proves quorum with a barrier".
 - **A window:** ReadIndex, plus an entry proposed in the last 400 ms that has committed. Any write
-  through the member is such an entry. This is what runs.
+  through the member is such an entry. It ran until [a paused clock broke it](no-clock-decides-a-read.md).
 
 ## Measurements
 
-`go test ./internal/member -run '^$' -bench 'Gate|Quiet'`: three members, mutual TLS, 1 KB values. Stock
+`go test ./internal/node/member -run '^$' -bench 'Gate|Quiet'`: three members, mutual TLS, 1 KB values. Stock
 etcd 3.7.4 ran as it comes, and *split*, with gRPC on a port of its own, which is its best case. The 32-core
 host had a load of 40 to 70 from other work, and consecutive runs differed twofold. So the four ran at
 the same time, for 10 s. Medians of three, as calls a second and p99 in ms:

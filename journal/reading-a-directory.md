@@ -8,7 +8,7 @@ recovery. etcd's readers were not made for that:
 
 ## The log
 
-`go test ./internal/etcddir -run '^$' -bench Log`, 4 KB entries in the page cache, on a shared 32-core VM:
+`go test ./internal/node/etcddir -run '^$' -bench Log`, 4 KB entries in the page cache, on a shared 32-core VM:
 
 | | 1 MB | 300 MB | allocated at 300 MB |
 | --- | --- | --- | --- |
@@ -39,7 +39,7 @@ entries. Only the table's last row was built.
 A recovery needs four small buckets and the newest key. A child process around bbolt would contain its faults, but
 not get past the lock. A reader of bbolt's pages by `pread` is 200 lines and does both. On a running member it checks
 that the meta page has not moved: only the second commit after a state can reuse its pages. A budget of pages and a
-bound on depth end any cycle. It does not see damage in the pages of older keys; comparing hashes does.
+bound on depth end any cycle. It does not see damage in the pages of older keys; a scrub does.
 
 A database holds no cluster ID, and generations make it worse: every tenant has the same member IDs and terms. So a
 rewrite adds the member's name to the log's metadata, in a field that etcd copies unread, and `Read` compares it with

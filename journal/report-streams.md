@@ -34,3 +34,20 @@ for its leases. Reports to a cluster's owner alone save nothing, since a machine
 **A fault on the way.** To spare an overloaded operator, a probe was put off until it could end after the allowance for lateness. That wait then
 counted as lateness itself, so one machine that only answered probes would have held suspicion at 8 s for good. It was found by reading, and
 `TestAMachineThatOnlyAnswersProbesDoesNotKeepSuspicionSlow` holds it.
+
+## One line for reports and calls
+
+Once no recovery waited for a scheduler, its handshakes showed: a cold dial for each survivor and keeper, and another from each agent that asked the owner for a lease.
+So the stream became a line, plain TLS with calls both ways, which removes the objection above. To its users it is an `http.RoundTripper`, so no call changed, and each still
+has its caller's certificate. With 1,500 modelled clusters, one run of each side by side at a load of 100:
+
+| | cores at rest | MB | p99 to writable |
+| --- | --- | --- | --- |
+| HTTP/2, dialled at need | 0.45 | 211 | 1.53 s |
+| A line | 0.37 | 214 | 1.44 s |
+
+Memory was expected to fall, and did not at this size. At 4,000 clusters and a load of 250, neither version finished starting, so there is no figure for it.
+
+- That failure was a storm of handshakes, each given up after 3 s and begun again. A line's now gets 10 s, and then a random wait.
+- A probe does not use the line. It exists to tell a dead machine from a stuck stream.
+- A line that was quiet while its agent answered a probe was at first closed. On a starved machine, the run that had this called machines silent 1,096 times, and its twin with no lines hardly ever. A quiet line is now only passed by.

@@ -16,7 +16,7 @@ The IDs in the log then say which side of a crash a directory is on. A test kill
 moments; each leaves the old or the new log, and finishes when run again. Every file and directory is synced before the
 exchange, and its parent after. The package's tests don't cut the power.
 
-We write the segment ourselves, copying entries undecoded with one sync. From `go test ./internal/etcddir -run '^$'
+We write the segment ourselves, copying entries undecoded with one sync. From `go test ./internal/node/etcddir -run '^$'
 -bench Log`, on a shared 32-core VM, including the read that checks the log:
 
 | log | keeping all | keeping 200 entries |

@@ -3,16 +3,17 @@
 ## The problem
 
 Tests on real processes manage a few recoveries a minute, and can't put a fault between two chosen
-steps. The planner's bugs need three or four rare things at once. `internal/sim/seeded` runs one
+steps. The planner's bugs need three or four rare things at once. `internal/lab/seeded` runs one
 cluster's whole life in about 9 ms of CPU, and a seed replays it exactly.
 
 ```
-go test ./internal/sim/seeded                                  # 20,000 seeds
-go test ./internal/sim/seeded -run TestSeeds -v -seeds 1000000 -timeout 2h
-go test ./internal/sim/seeded -run TestSeeds -seed 4711        # one seed, with its trace
-go test ./internal/sim/seeded -run TestSeeds -blow 'majority dies'   # one kind of blow
-go test ./internal/sim/seeded -run TestHealing -first 1000 -heal-seeds 5000   # the scripted ailments
-go test ./internal/sim/seeded -tags mutants -v -parallel 8 -run Weakened
+go test ./internal/lab/seeded                                  # 20,000 seeds
+go test ./internal/lab/seeded -run TestSeeds -v -seeds 1000000 -timeout 2h
+go test ./internal/lab/seeded -run TestSeeds -seed 4711        # one seed, with its trace
+go test ./internal/lab/seeded -run TestSeeds -blow 'majority dies'   # one kind of blow
+go test ./internal/lab/seeded -run TestSeeds -blow disaster          # a lost or old ledger, or a deletion
+go test ./internal/lab/seeded -run TestHealing -first 1000 -heal-seeds 5000   # the scripted ailments
+go test ./internal/lab/seeded -tags mutants -v -parallel 8 -run Weakened
 ```
 
 A seed names a run only at one commit, since any change to the planner changes what follows.
@@ -22,6 +23,7 @@ A seed names a run only at one commit, since any change to the planner changes w
 | real code | modelled |
 | --- | --- |
 | `plan.Next`, `evidence`, the agent's `MayRun`, `MaySeal`, `MayRewrite` and `Intend`, the manifest's rules | The operator's passes, the agent's steps, the ledger's compare-and-swap, the scheduler |
+| `core/mirror`, `core/gate`, the agent's `MayFreeze`, `MayCarry` and `Became`, `ledger/restate` | A member's links, the keeper, the steps of a freeze and a carry, the relay of a tail |
 | `go.etcd.io/raft/v3`, with pre-vote, check-quorum, ReadIndex and snapshots | etcd's order of writes, the data directory and its rewrite, the gate and its leases |
 
 As in etcd, a leader sends before it saves; entries are applied, and the backend committed, before the
@@ -31,13 +33,13 @@ backend. Two members are connected if either knows the other's URL, and their me
 with etcd's streams. A leader keeps its log while it sends a snapshot.
 
 Each seed draws a world (3 or 5 members, 2 or 3 operators that may all race, zonal or regional volumes,
-log lengths, disk and scheduler speeds, an operator that is idle or in a storm, whether floors ever arrive) and a subset of the faults. It runs
+log lengths, disk and scheduler speeds, an operator that is idle or in a storm, whether floors ever arrive, who is mirrored) and a subset of the faults. It runs
 one to four episodes: something that skews the logs, a blow to the quorum, and up to three more faults
 that wait for a later step. Then the faults stop. The cluster has six minutes to be whole, with a write
 acknowledged by every member, and a person overrides it if it stays blocked.
 
 Left out: bytes on disk (`etcddir` has its own tests and fuzzers), certificates, watches, tenants' leases,
-the ledger's own Raft and its rescue, admission and other clusters, the streams of reports and the operator's turns, pausing or deleting a cluster, and
+the ledger's own Raft and its rescue, admission and other clusters, the streams of reports and the operator's turns, pausing a cluster, the quick election, the ledger's own looks at other clusters, and
 disks that hang for good. Heartbeats are 400 ms apart and leases last 5 to 20 s, to keep runs short. The
 operator, agent and gate are copies of the real ones' logic, so they show that the design holds, and
 not that those packages follow it. 3,000 seeds and the scripted ailments run 92% of the statements in `plan` and `evidence`.
@@ -92,6 +94,20 @@ The checker excuses nothing else. It once excused [a late reply](late-replies.md
 | 22 | Down for ever: a new voter's log was cut before any floor showed it. It answered heartbeats and refused every entry, so its leader stayed, and the generation never opened | Abandoned after 10 s with no commit |
 
 Rules 3 and 4 themselves never lost a write.
+
+Mirrors and hot recovery lost no write either, until the ledger was [lost or old](what-a-rebuild-may-assume.md) as well. They did make one old weakness
+common: an operator whose list of volumes lagged closed a healthy generation, since mirrors made a majority without its asking the voter that had moved.
+
+They also broke an override's guarantee, once in 20,000 seeds. A deposed leader's mirror was trimmed into its stale tail, and a log's base passes for
+committed. A keeper now trims no further than the mirror's own commit.
+
+## Checking mirrors
+
+A breach of rule 12 loses a write only if a majority dies within the next moment. Nine of 37 weakened rules survived 2,500 seeds while only the outcome was checked. So each
+acknowledgement, each save and each change to the list is now checked against the mirrors as it happens.
+
+Three of the nine are still not caught, and were dropped: no check of a peer's generation, a restart of a member that died while it was carried, and a rebuild that trusts an old
+record's mirrors. Other checks seem to stand behind the first two. Only unit tests cover them.
 
 ## What failed
 
@@ -151,6 +167,12 @@ None of the failures lost a write or gave a stale read. The last run, of seeds 1
 | Runs that ended in rule 7's window | 3,990, of 78,858 unseen rollbacks; 2,057 in worlds with no floors, and 2 by an undone vote |
 
 ## Weakened rules
+
+There are now 105, and `testdata/mutants.txt` records a seed for each. That one is tried first, and a search follows only if a change has moved the draws. The
+whole step then takes under 3 minutes on 32 shared cores. One change to the planner moved 1 of about 100 seeds.
+
+Six were caught seldom or never by chance. Five of them have an aimed blow, which is picked only by name and so changes no other seed: each is now caught within 13 seeds.
+The sixth, a mirror that drops what another member lacks, survived 12,000 seeds because the check of blocks excuses a mirror that can't reach its base. It has a check of its own now.
 
 At d7812dc, each of these 50 was caught. The seed is the first that broke a promise; five use a named blow.
 All of them together take 13 minutes of CPU.

@@ -1,7 +1,9 @@
 # Ten times the fleet
 
+This is from before hot recovery. [One look for a whole recovery](no-look-between-steps.md) says which of these mechanisms are gone.
+
 **Problem.** 40,000 modelled clusters on 10,032 machines should recover within 1.25 times the 19 s of 4,000, with the operators on 8 cores. They
-did not even start. [Performance](../docs/performance.md#modelled-fleets) has where they are now.
+did not even start. [These figures](before-hot-recovery.md#modelled-fleets) are where they got to.
 
 **The model.** Its machines need 110,000 open files, and a process may have 20,000. Dividing the fleet among processes fails because a volume can
 move to any machine. So one process keeps the state and does the TLS, and others hold the sockets and pass it their bytes.

@@ -1,5 +1,7 @@
 # Time on two voters
 
+This is from before mirrors. A recovered cluster now [opens on one voter and its mirror](mirror-design.md).
+
 ## The problem
 
 A cluster of three reopens on two voters, and one more lost volume would block it. Rule 6 says to keep that short. We had never measured

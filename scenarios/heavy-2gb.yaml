@@ -1,5 +1,4 @@
 # One cluster of three with 2 GB of values. Two members' machines die, and their volumes survive.
-# The fault waits for etcd to purge the log of the bulk load, which it does every 30 s.
 # It names the rack, because a large member takes so long to end that two kills would be seconds apart.
 fleet:
   world: {preset: reference}
@@ -12,5 +11,5 @@ traffic: {writesPerSecond: 200}
 groups:
   - {name: heavy, data: 2GB}
 faults:
-  - {at: 40s, do: kill, target: z0r0}
+  - {at: 20s, do: kill, target: z0r0}
 grace: 10m

@@ -1,5 +1,4 @@
 # One cluster of three with 8 GB of values. Two members' machines die, and one of their volumes is lost.
-# The fault waits for etcd to purge the log of the bulk load, which it does every 30 s.
 # It names the rack, because a large member takes so long to end that two kills would be seconds apart.
 fleet:
   world: {preset: reference}
@@ -12,6 +11,6 @@ traffic: {writesPerSecond: 200}
 groups:
   - {name: heavy, data: 8GB}
 faults:
-  - {at: 40s, do: kill, target: z0r0}
-  - {at: 40s, do: kill, target: z0r0m1, volumes: lose}
+  - {at: 20s, do: kill, target: z0r0}
+  - {at: 20s, do: kill, target: z0r0m1, volumes: lose}
 grace: 10m

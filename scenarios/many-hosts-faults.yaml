@@ -5,13 +5,13 @@ fleet:
   topology: {zones: 3, racksPerZone: 3, machinesPerRack: 3, operators: 3}
   rebalance: false
   clusters:
-    - {name: three, count: 24, members: 3, layout: [z0, z0, z1]}
-    - {name: five,  count: 8, members: 5, layout: [z0, z0, z0, z1, z2]}
-traffic: {writesPerSecond: 250}
+    - {name: three, count: 45, members: 3, layout: [z0, z0, z1]}
+    - {name: five,  count: 25, members: 5, layout: [z0, z0, z0, z1, z2]}
+traffic: {writesPerSecond: 600}
 groups:
   - {name: three, data: 1MB, generation: any}
   - {name: five,  data: 1MB, generation: any}
 faults:
   - {at: 10s, do: kill, target: z0}
-  - {at: 185s, do: revive, target: all}
+  - {at: 330s, do: revive, target: all}
 grace: 3m

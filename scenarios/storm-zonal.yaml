@@ -1,5 +1,4 @@
-# The storm, with volumes that are out of reach while their zone is down. The 60 clusters are blocked
-# and silent, and their time to writable includes the zone's absence. The report also times them from its return.
+# The storm, with volumes that are out of reach while their zone is down. The zone does not return.
 fleet:
   world: {preset: reference, opsPerSecond: 5, burst: 10, volumes: zonal}
   topology: {zones: 3, racksPerZone: 4, machinesPerRack: 4, operators: 3}
@@ -25,9 +24,4 @@ groups:
   - {name: kept5c, data: 4MB}
 faults:
   - {at: 20s, do: kill, target: z0}
-  - {do: blocked, group: lost3a}
-  - {do: blocked, group: lost3b}
-  - {do: blocked, group: lost5a}
-  - {do: blocked, group: lost5b}
-  - {at: 100s, do: revive, target: z0}
 grace: 5m

@@ -3,11 +3,12 @@ package cli
 import (
 	"net"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/agent"
-	"requorum/internal/fleet"
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/agent"
 )
 
 func init() { register(agentCommand) }
@@ -39,6 +40,7 @@ running when the agent stops, and the next agent takes them over.`,
 			if c.Binary, err = os.Executable(); err != nil {
 				return err
 			}
+			agent.CoarsenTimers(c.Binary)
 			l, err := net.Listen("tcp", listen)
 			if err != nil {
 				return err
@@ -52,7 +54,9 @@ running when the agent stops, and the next agent takes them over.`,
 	f.StringVar(&listen, "listen", "", "host:port for operators and other agents")
 	f.StringSliceVar(&c.Operators, "operators", nil, "each operator's host:port")
 	f.StringSliceVar(&c.ReportTo, "report-to", nil, "where reports go (default: --operators)")
+	f.DurationVar(&c.ArchiveEvery, "archive-every", 7*time.Second, "how often each cluster's new entries go to the backup store; 0 for never")
 	f.StringVar(&c.BackupURL, "backup-url", "", "the backup store: a directory, or a file:// or s3:// URL")
+	f.BoolVar(&c.FixedVolumes, "fixed-volumes", false, "no volume can be taken from a live machine anywhere in the fleet, as with local disks: reads then need no sync")
 	for _, name := range []string{"machine-dir", "credentials", "listen", "operators"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}

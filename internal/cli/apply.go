@@ -1,37 +1,45 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
-	"requorum/internal/fleetfile"
+	"requorum/internal/cli/access"
+	"requorum/internal/cli/fleetfile"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 )
 
-func init() { register(applyCommand, deleteCommand, drainCommand, undrainCommand) }
+func init() { register(applyCommand, drainCommand, undrainCommand) }
 
 func applyCommand(g *globals) *cobra.Command {
 	var path string
 	var dryRun bool
 	cmd := &cobra.Command{
 		Use: "apply -f FLEET", Short: "Create and resize clusters from a fleet file",
-		Long: "Record a fleet file's clusters and its rebalance setting, and return; the operator does the rest.\n" +
-			"A cluster that the file leaves out is left alone. The file's world, topology, lease and backups\n" +
-			"are those that the fleet's processes were started with, and apply does not change them.",
+		Long: "Record a fleet file's clusters and its rebalance and mirror settings, and return; the operator does the rest.\n" +
+			"A cluster that the file leaves out is left alone. The other fields are those that the fleet's\n" +
+			"processes were started with: apply refuses a file that gives one of them another value.",
 		Example: "  requorum apply -f fleet.yaml --dry-run\n  requorum apply -f fleet.yaml && requorum status --watch",
 		Args:    cobra.NoArgs,
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, _ []string) error {
-			file, err := fleetfile.Load(path)
+			file, stated, err := fleetfile.LoadChange(path)
 			if err != nil {
 				return err
 			}
-			applied, err := client.Apply(cmd.Context(), api.ApplyRequest{Specs: file.Clusters, Rebalance: &file.Rebalance, DryRun: dryRun})
+			unchecked, err := g.checkFixed(cmd.Context(), client, stated)
+			if err != nil {
+				return err
+			}
+			applied, err := client.Apply(cmd.Context(), api.ApplyRequest{Specs: file.Clusters, Rebalance: &file.Rebalance, Mirror: &file.Mirror, DryRun: dryRun})
 			if err != nil {
 				return g.try(err, "list")
+			}
+			if len(unchecked) > 0 {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Ignored, since apply neither changes nor can check them from this directory: %s.\n", firstFew(unchecked, len(unchecked)))
 			}
 			return g.print(cmd, applied, func(w io.Writer) {
 				table := newColumns(w)
@@ -44,7 +52,9 @@ func applyCommand(g *globals) *cobra.Command {
 				line("changed", applied.Changed)
 				line("unchanged", applied.Unchanged)
 				line("not in the file, left alone", applied.Unlisted)
+				line("layout ignored: it places only a new cluster", applied.LayoutIgnored)
 				table.flush()
+				showFieldChanges(w, applied.Fields)
 				if dryRun {
 					fmt.Fprintln(w, "This was a dry run: nothing was changed.")
 				} else if len(applied.Created)+len(applied.Changed) > 0 {
@@ -59,39 +69,31 @@ func applyCommand(g *globals) *cobra.Command {
 	return cmd
 }
 
-func deleteCommand(g *globals) *cobra.Command {
-	var destroy bool
-	cmd := &cobra.Command{
-		Use: "delete CLUSTER --destroy-data", Short: "Delete a cluster and its volumes",
-		Long:    "Stop a cluster's members, and destroy its volumes and certificates. This can't be undone.",
-		Example: "  requorum delete shop-12 --destroy-data",
-		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
-		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
-			name := fleet.ClusterName(args[0])
-			history, err := access.Read(cmd.Context(), client, api.GetHistory, name)
-			if err != nil {
-				return err
-			}
-			if !destroy {
-				refusal := fleet.Refuse(fleet.Mismatch, "deleting %s destroys its %s for good, so it needs --destroy-data", name, counted(len(history.Record.Members), "volume"))
-				return g.try(refusal, "delete %s --destroy-data", name)
-			}
-			req := api.DeleteRequest{Cluster: name, UID: history.Record.UID}
-			if _, err := access.Change(cmd.Context(), client, api.Delete, req); err != nil {
-				return g.try(err, "explain %s", name)
-			}
-			return g.print(cmd, req, func(w io.Writer) {
-				fmt.Fprintf(w, "Deleting %s. It is done when it has left: %s\n", name, g.command("list"))
-			})
-		}),
+// showFieldChanges has one row for all the clusters that change alike.
+func showFieldChanges(w io.Writer, fields []api.FieldChange) {
+	if len(fields) == 0 {
+		return
 	}
-	cmd.Flags().BoolVar(&destroy, "destroy-data", false, "confirm that the cluster's data is to be destroyed")
-	return cmd
+	var kinds []api.FieldChange
+	subjects := map[api.FieldChange][]fleet.ClusterName{}
+	for _, f := range fields {
+		kind := api.FieldChange{Field: f.Field, From: f.From, To: f.To}
+		if subjects[kind] == nil {
+			kinds = append(kinds, kind)
+		}
+		subjects[kind] = append(subjects[kind], cmp.Or(f.Cluster, "the fleet"))
+	}
+	fmt.Fprintln(w)
+	table := newColumns(w, "FIELD", "FROM", "TO", "OF")
+	for _, kind := range kinds {
+		table.row(kind.Field, kind.From, kind.To, firstFew(subjects[kind], 2*namesShown))
+	}
+	table.flush()
 }
 
 func drainCommand(g *globals) *cobra.Command {
 	return g.drainOrUndrain(false, &cobra.Command{
-		Use: "drain MACHINE...", Short: "Move every member off a machine, and keep it empty",
+		Use: "drain PLACE...", Short: "Move every member off a machine, rack or zone, and keep it empty",
 		Long: "Replace each of a machine's members with one elsewhere, which catches up before the old one leaves.\n" +
 			"It returns at once; status counts the volumes that are left.",
 		Example: "  requorum drain z0r1m2",
@@ -100,7 +102,7 @@ func drainCommand(g *globals) *cobra.Command {
 
 func undrainCommand(g *globals) *cobra.Command {
 	return g.drainOrUndrain(true, &cobra.Command{
-		Use: "undrain MACHINE...", Short: "Let a drained machine take members again", Example: "  requorum undrain z0r1m2",
+		Use: "undrain PLACE...", Short: "Let a drained machine take members again", Example: "  requorum undrain z0r1m2",
 	})
 }
 
@@ -114,8 +116,20 @@ func (g *globals) drainOrUndrain(undo bool, cmd *cobra.Command) *cobra.Command {
 	})
 	cmd.RunE = g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
 		req := api.DrainRequest{Undo: undo}
-		for _, name := range args {
-			req.Machines = append(req.Machines, fleet.MachineID(name))
+		view, err := client.Overview(cmd.Context())
+		if err != nil {
+			return err
+		}
+		for _, place := range args {
+			before := len(req.Machines)
+			for _, m := range view.Machines {
+				if string(m.Zone) == place || string(m.Rack) == place {
+					req.Machines = append(req.Machines, m.ID)
+				}
+			}
+			if len(req.Machines) == before {
+				req.Machines = append(req.Machines, fleet.MachineID(place))
+			}
 		}
 		if _, err := access.Change(cmd.Context(), client, api.Drain, req); err != nil {
 			return g.try(err, "status")

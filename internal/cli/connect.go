@@ -12,9 +12,10 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/sync/errgroup"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
 )
 
 // clusterFanOut bounds the clusters that one command asks about at once.
@@ -71,7 +72,7 @@ func (g *globals) completeClusters() cobra.CompletionFunc {
 }
 
 // choose returns the named clusters or, with none named, those that the filter accepts.
-func choose(ctx context.Context, client *access.Client, named []string, filter func(api.Summary) bool) ([]fleet.ClusterName, error) {
+func choose(ctx context.Context, client *access.Client, named []string, filter func(message.Summary) bool) ([]fleet.ClusterName, error) {
 	var names []fleet.ClusterName
 	for _, name := range named {
 		if !slices.Contains(names, fleet.ClusterName(name)) {
@@ -90,7 +91,7 @@ func choose(ctx context.Context, client *access.Client, named []string, filter f
 	return names, err
 }
 
-func everyCluster(api.Summary) bool { return true }
+func everyCluster(message.Summary) bool { return true }
 
 // forEach calls f for every item, a few at a time, with a progress bar on a terminal. It stops at
 // the first error.

@@ -8,12 +8,15 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/console"
+	"requorum/internal/cli/access"
+	"requorum/internal/cli/console"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 )
 
 func init() { register(consoleCommand) }
@@ -31,9 +34,10 @@ func consoleCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			client.Steady()
 			token := rand.Text()
 			url := fmt.Sprintf("http://%s/#token=%s", listener.Addr(), token)
-			server := &http.Server{Handler: console.Handler(client, token), ReadHeaderTimeout: 10 * time.Second}
+			server := &http.Server{Handler: console.Handler(consoleView{g, client}, token), ReadHeaderTimeout: 10 * time.Second}
 			defer context.AfterFunc(cmd.Context(), func() { _ = server.Close() })()
 			err = g.print(cmd, map[string]string{"url": url, "token": token}, func(w io.Writer) { fmt.Fprintf(w, "Open %s\nPress Ctrl-C to stop.\n", url) })
 			if err == nil {
@@ -47,4 +51,48 @@ func consoleCommand(g *globals) *cobra.Command {
 	}
 	cmd.Flags().Uint16Var(&port, "port", 0, "the `PORT` to listen on (default: a free one)")
 	return cmd
+}
+
+// consoleView gives the page the words of `status`, `explain` and `plan`, so that it can't disagree with them.
+type consoleView struct {
+	g      *globals
+	client *access.Client
+}
+
+func (v consoleView) Status(ctx context.Context) (any, error) {
+	status, err := v.client.Status(ctx, api.StatusRequest{Detail: true})
+	var banner strings.Builder
+	v.g.showBanner(&banner, status)
+	return struct {
+		api.Status
+		Banner string `json:"banner"`
+	}{status, banner.String()}, err
+}
+
+func (v consoleView) Cluster(ctx context.Context, name fleet.ClusterName) (any, error) {
+	e, err := v.client.Explain(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	var words strings.Builder
+	v.g.showConclusion(&words, e.Assessment)
+	v.g.showSalvage(&words, e.Record)
+	view := struct {
+		access.Explanation
+		Words          string       `json:"words"`
+		Options        []planOption `json:"options,omitempty"`
+		Next           string       `json:"next,omitempty"`
+		VolumeVerdicts []string     `json:"volumeVerdicts"`
+		MirrorVerdicts []string     `json:"mirrorVerdicts"`
+	}{Explanation: e, Words: words.String(), Options: planOf(e.Assessment, time.Now()).Options}
+	if e.Block != nil && e.Record.Override == nil {
+		view.Next = v.g.command("plan %s", name)
+	}
+	for _, volume := range e.Volumes {
+		view.VolumeVerdicts = append(view.VolumeVerdicts, volumeVerdict(e.Assessment, volume))
+	}
+	for _, mirror := range e.Mirrors {
+		view.MirrorVerdicts = append(view.MirrorVerdicts, mirrorVerdict(e.Assessment, mirror))
+	}
+	return view, nil
 }

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/fleet"
-	"requorum/internal/pki"
-	"requorum/internal/sim/layout"
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/sim/layout"
+	"requorum/internal/wire/pki"
 )
 
 func init() { register(credentialsCommand) }
@@ -48,7 +48,7 @@ func credentialsCommand(g *globals) *cobra.Command {
 			}
 			reply := map[string]string{"identity": id.String(), "dir": out, "cacert": files.CA(), "cert": files.Cert(), "key": files.Key()}
 			return g.print(cmd, reply, func(w io.Writer) {
-				fmt.Fprintf(w, "Wrote credentials for %s, which renew themselves while they are used.\nUse them with: requorum status --dir %s\n", id, shellWord(out))
+				fmt.Fprintf(w, "Wrote credentials for %s, which renew themselves while they are used, an admin's for a year.\nUse them with: requorum status --dir %s\n", id, shellWord(out))
 			})
 		},
 	}

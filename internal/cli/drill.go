@@ -15,10 +15,10 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"requorum/internal/drill"
-	"requorum/internal/drill/contender"
-	"requorum/internal/drill/report"
-	"requorum/internal/fleet"
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/contender"
+	"requorum/internal/lab/drill"
+	"requorum/internal/lab/drill/report"
 )
 
 func init() { register(drillCommand, demoCommand) }
@@ -67,6 +67,7 @@ func drillCommand(g *globals) *cobra.Command {
 		files         reportFiles
 		shard, start  string
 		operatorFlags []string
+		passive       bool
 	)
 	cmd := &cobra.Command{
 		Use: "drill SCENARIO", Short: "Run a scenario's traffic and faults, and judge what clients saw", Args: cobra.ExactArgs(1),
@@ -82,6 +83,9 @@ func drillCommand(g *globals) *cobra.Command {
 				return err
 			}
 			sc.OperatorFlags = append(sc.OperatorFlags, operatorFlags...)
+			if sc.Fleet.World.PassiveGateway = sc.Fleet.World.PassiveGateway || passive; passive && cmd.Flags().Changed("dir") {
+				return fleet.Refuse(fleet.Invalid, "a running fleet has its gateways already: give it world.passiveGateway when it is made")
+			}
 			if err := errors.Join(files.check(), parseShard(shard, &o), parseStart(start, &o)); err != nil {
 				return err
 			}
@@ -106,6 +110,8 @@ func drillCommand(g *globals) *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var(&o.Seed, "seed", 0, "the seed of the traffic and the world's delays (default: a new one)")
 	flags.StringVar(&o.Contender, "contender", report.Requorum, "what recovers the clusters: requorum, restore, force or reattach")
+	flags.BoolVar(&o.StockClient, "stock-client", false, "give the clients etcd's default settings: no keep-alive, and gRPC's own back-off")
+	flags.BoolVar(&passive, "passive-gateway", false, "put the clusters behind a balancer that resets no connection")
 	flags.BoolVar(&o.Keep, "keep", false, "keep the fleet's directory, with its logs and every history")
 	flags.StringArrayVar(&operatorFlags, "operator-flag", nil, "a flag for the operators, such as --warm=false; may be repeated")
 	flags.StringVar(&shard, "shard", "", "with --dir: send the traffic of shard I/N, counted from 0; shard 0 injects the faults")

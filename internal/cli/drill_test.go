@@ -8,11 +8,11 @@ import (
 )
 
 func TestDrillRefusesWrongInputBeforeItStartsAnything(t *testing.T) {
-	const storm, zonal = "../../scenarios/storm.yaml", "../../scenarios/storm-zonal.yaml"
+	const storm, wiped = "../../scenarios/storm.yaml", "../../scenarios/heal-members.yaml"
 	for args, want := range map[string]string{
 		"missing.yaml":                        "no such file",
 		storm + " --contender magic":          `not "magic"`,
-		zonal + " --contender force":          "handles only targets that are killed",
+		wiped + " --contender force":          "handles only targets that are killed",
 		storm + " --shard two":                "must look like 0/4",
 		storm + " --shard 0/2":                "common --seed",
 		storm + " --shard 2/2 --seed 1":       "no shard 2/2",

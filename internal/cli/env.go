@@ -7,21 +7,23 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/fleet"
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
 )
 
 func init() { register(envCommand) }
 
 func envCommand(g *globals) *cobra.Command {
-	return &cobra.Command{
-		Use: "env CLUSTER", Short: "Print the shell exports that point etcdctl at a cluster",
+	var user string
+	cmd := &cobra.Command{
+		Use: "env CLUSTER [--user NAME]", Short: "Print the shell exports that point etcdctl at a cluster",
 		Long: "Print the shell exports that point etcdctl at a cluster, and write or renew its credentials.\n" +
-			"The endpoints stay valid across recoveries. The credentials open this cluster and no other.",
-		Example: "  eval \"$(requorum env billing)\" && etcdctl put greeting hello\n  requorum env billing -o json",
+			"The endpoints stay valid across recoveries. The credentials open this cluster and no other.\n" +
+			"With etcd's auth on they grant nothing, so a client also needs a password, unless they were issued with --user.",
+		Example: "  eval \"$(requorum env billing)\" && etcdctl put greeting hello\n  requorum env billing --user app -o json",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
-			tenant, err := client.Tenant(cmd.Context(), fleet.ClusterName(args[0]))
+			tenant, err := client.TenantAs(cmd.Context(), fleet.ClusterName(args[0]), user)
 			if err != nil {
 				return err
 			}
@@ -31,4 +33,6 @@ func envCommand(g *globals) *cobra.Command {
 			})
 		}),
 	}
+	cmd.Flags().StringVar(&user, "user", "", "issue a certificate that logs in as the etcd user `NAME`, with no password")
+	return cmd
 }

@@ -9,9 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
+	"requorum/internal/cli/access"
+	"requorum/internal/cli/review"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 )
 
 // generationsShown keeps the text of a cluster with a long history to one screen.
@@ -42,16 +43,9 @@ func (g *globals) showExplanation(w io.Writer, e access.Explanation) {
 		s.Name, s.State, s.Generation, e.Record.Phase, s.Voters, s.Members, e.Record.Spec.Priority)
 	showVolumes(w, e.Assessment)
 	fmt.Fprintln(w)
+	showMirrors(w, e.Assessment)
 	g.showConclusion(w, e.Assessment)
-	var kept []fleet.VolumeID
-	for _, r := range e.Record.Retired {
-		if r.Keep {
-			kept = append(kept, r.Volume)
-		}
-	}
-	if len(kept) > 0 {
-		fmt.Fprintf(w, "The writes that an override gave up may be on %s. To export them: %s\n", firstFew(kept, namesShown), g.command("salvage %s", s.Name))
-	}
+	g.showSalvage(w, e.Record)
 	if len(e.Certificates) > 0 {
 		fmt.Fprintln(w)
 		showCertificates(w, e.Certificates)
@@ -61,7 +55,19 @@ func (g *globals) showExplanation(w io.Writer, e access.Explanation) {
 	}
 }
 
-func showVolumes(w io.Writer, a api.Assessment) {
+func (g *globals) showSalvage(w io.Writer, c fleet.Cluster) {
+	var kept []fleet.VolumeID
+	for _, r := range c.Retired {
+		if r.Keep {
+			kept = append(kept, r.Volume)
+		}
+	}
+	if len(kept) > 0 {
+		fmt.Fprintf(w, "The writes that an override gave up may be on %s. To export them: %s\n", firstFew(kept, namesShown), g.command("salvage %s", c.Spec.Name))
+	}
+}
+
+func showVolumes(w io.Writer, a message.Assessment) {
 	table := newColumns(w, "VOLUME", "MEMBER", "ROLE", "MACHINE", "SEALED", "LAST ENTRY", "COMMIT", "VERDICT")
 	for _, v := range a.Volumes {
 		role, sealed := string(v.Role), "no"
@@ -76,7 +82,39 @@ func showVolumes(w io.Writer, a api.Assessment) {
 	table.flush()
 }
 
-func volumeVerdict(a api.Assessment, v api.VolumeLine) string {
+func showMirrors(w io.Writer, a message.Assessment) {
+	if len(a.Mirrors) == 0 {
+		return
+	}
+	table := newColumns(w, "MIRROR OF", "GENERATION", "STATE", "KEEPER", "SEALED", "LAST ENTRY", "COMMIT", "VERDICT")
+	for _, m := range a.Mirrors {
+		sealed := "no"
+		if m.Sealed {
+			sealed = "yes"
+		}
+		table.row(m.Of.Volume, m.Of.Generation(), m.State, m.Keeper, sealed, orDash(m.Last), orDash(m.Commit), mirrorVerdict(a, m))
+	}
+	table.flush()
+	fmt.Fprintln(w)
+}
+
+func mirrorVerdict(a message.Assessment, m message.MirrorLine) string {
+	switch {
+	case m.Keep:
+		return "kept for salvage"
+	case m.Problem != nil:
+		return strings.TrimSuffix(m.Problem.Error(), ": ")
+	case m.Of.Generation() < a.Record.Opened:
+		return "kept until the cluster is whole"
+	case m.State != fleet.InForce:
+		return "no evidence"
+	case a.Verdict == "blocked" || a.Verdict == "recover":
+		return "counts for its member"
+	}
+	return "sound"
+}
+
+func volumeVerdict(a message.Assessment, v message.VolumeLine) string {
 	switch {
 	case v.Problem != nil:
 		return strings.TrimSuffix(v.Problem.Error(), ": ")
@@ -89,7 +127,7 @@ func volumeVerdict(a api.Assessment, v api.VolumeLine) string {
 }
 
 // showConclusion prints the verdict, and what the cluster does or waits for next.
-func (g *globals) showConclusion(w io.Writer, a api.Assessment) {
+func (g *globals) showConclusion(w io.Writer, a message.Assessment) {
 	fmt.Fprintln(w, oneLine(a.Conclusion))
 	if len(a.Steps) > 0 {
 		fmt.Fprintf(w, "Next steps: %s\n", oneLine(strings.Join(a.Steps, "; ")))
@@ -103,32 +141,30 @@ func (g *globals) showConclusion(w io.Writer, a api.Assessment) {
 	if p := a.Record.Pause; p.Active(time.Now()) {
 		fmt.Fprintf(w, "The pause ends at %s, or with: %s\n", timestamp(p.Until), g.command("resume %s", a.Summary.Name))
 	}
-	if a.Record.Dispute != "" && a.Block != nil {
+	if a.Record.Dispute != "" && a.Block != nil && a.Block.Cause != fleet.Diverged {
 		fmt.Fprintf(w, "Besides, %s. An override may keep a wrong one.\n", oneLine(a.Record.Dispute))
 	}
-	if a.Record.Dispute != "" {
-		fmt.Fprintf(w, "To see how the copies differ: %s\nThen name a wrong one, and the others answer again: %s\n",
-			g.command("diff %s", a.Summary.Name), g.command("replace VOLUME --wrong-data --reason 'WHY'"))
-	} else if lost := a.Record.Stranded(); len(lost) > 0 && a.Summary.State == api.Disputed {
-		fmt.Fprintf(w, "To give it up, and go on with the keys that were called wrong: %s\n", g.command("replace %s --wrong-data --reason 'WHY'", lost[0]))
+	if a.Record.Dispute != "" && a.Record.Phase == fleet.Open && a.Block == nil {
+		fmt.Fprintf(w, "To see how the copies differ: %s\nThen name the one to go on from: %s\n",
+			g.command("diff %s", a.Summary.Name), g.command("keep VOLUME --reason 'WHY'"))
 	}
 	if o := a.Record.Override; o != nil {
 		fmt.Fprintf(w, "%s gave an override at %s, which is being carried out: %s\n", oneLine(o.By), timestamp(o.At), oneLine(o.Reason))
 		if !o.ConfirmedStopped {
-			fmt.Fprintf(w, "Only if you know that the missing members can't run or write, this ends its wait:\n  %s\n",
+			fmt.Fprintf(w, "Only if you know that the missing members are off, and not just paused, say so with:\n  %s\n",
 				g.command("override %s --plan %s --accept-data-loss --confirm-stopped --reason 'HOW YOU KNOW'", o.Cluster, shellWord(o.Plan)))
 		}
 	}
 }
 
 func showCertificates(w io.Writer, certificates []fleet.Certificate) {
-	table := newColumns(w, "GENERATION", "DECIDED", "BY", "SOURCE", "LAST ENTRY", "WHY")
+	table := newColumns(w, "GENERATION", "DECIDED", "BY", "PATH", "SOURCE", "LAST ENTRY", "TESTIFIED", "WHY")
 	for _, c := range slices.Backward(certificates[max(0, len(certificates)-generationsShown):]) {
 		why := c.Why
 		if o := c.Override; o != nil {
 			why += fmt.Sprintf(" (%s)", o.Reason)
 		}
-		table.row(c.Generation, timestamp(c.At), c.By, sourceOf(c.Origin), orDash(c.Origin.Log.Last), why)
+		table.row(c.Generation, timestamp(c.At), c.By, c.Path(), sourceOf(c.Origin), orDash(c.Origin.Log.Last), orDash(strings.Join(review.Testified(c), ", ")), why)
 	}
 	table.flush()
 	if hidden := len(certificates) - generationsShown; hidden > 0 {
@@ -137,7 +173,9 @@ func showCertificates(w io.Writer, certificates []fleet.Certificate) {
 }
 
 func sourceOf(o fleet.Origin) string {
-	if o.Backup != nil {
+	if o.Backup != nil && o.Backup.Key == "" {
+		return "the archive"
+	} else if o.Backup != nil {
 		return "backup " + o.Backup.Key
 	}
 	return string(o.Source)

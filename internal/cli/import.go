@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,22 +10,21 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
-	"requorum/internal/backup"
-	"requorum/internal/fleet"
-	"requorum/internal/rescue"
-	"requorum/internal/rpc"
+	"requorum/internal/cli/access"
+	"requorum/internal/cli/rescue"
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 func init() { register(importCommand) }
 
 const (
-	// importedUID stands in the backup store for the UID of a cluster that does not exist yet.
-	importedUID = "imported"
-	importPoll  = 200 * time.Millisecond
+	importPoll = 200 * time.Millisecond
 )
 
 // importer brings data into a fleet as the seed of a new cluster.
@@ -32,42 +32,79 @@ type importer struct {
 	client    *access.Client
 	spec      fleet.Spec
 	backupURL string
+	// scratch is a directory for the snapshot on its way to the store.
+	scratch    string
+	unverified bool
+	// report has the alarms that were dropped, and what was sealed.
+	report rescue.Report
+}
+
+// imported is the new cluster's spec, and what became of the old cluster.
+type imported struct {
+	fleet.Spec
+	Alarms    []rescue.Alarm `json:"alarms,omitempty"`
+	Sealed    []string       `json:"sealed,omitempty"`
+	NotSealed []string       `json:"notSealed,omitempty"`
 }
 
 func importCommand(g *globals) *cobra.Command {
 	var im importer
 	var wait time.Duration
+	var wals walFlag
+	var quota string
 	cmd := &cobra.Command{
 		Use: "import NAME (DIR... | SNAPSHOT)", Short: "Create a cluster from stopped etcd data directories or a snapshot file",
 		Long: "Create a cluster with the keys, revisions, leases, users and roles of an etcd 3.5 to 3.7 cluster.\n" +
 			"Directories must pass inspect, and are sealed as by rescue, so that the old cluster can't take writes\n" +
-			"beside the new one. The data goes through a file in TMPDIR and then the fleet's backup store.",
+			"beside the new one. A snapshot may be compressed. The data goes through a file in TMPDIR and then the fleet's backup store.",
 		Example: "  requorum import billing /mnt/etcd-0 /mnt/etcd-1 /mnt/etcd-2\n  requorum import shop snapshot.db --members 5",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) (err error) {
 			ctx, name, paths := cmd.Context(), fleet.ClusterName(args[0]), args[1:]
 			im.client, im.spec.Name, im.spec.Seed = client, name, &fleet.Backup{}
+			if quota != "" {
+				size, err := humanize.ParseBytes(quota)
+				if im.spec.Tuning.QuotaBytes = int64(size); err != nil || size == 0 || size > 128<<30 {
+					return fleet.Refuse(fleet.Invalid, "--quota must be a size such as 32GiB, up to 128GiB, not %q", quota)
+				}
+			}
+			in, err := wals.input(paths)
+			if err != nil {
+				return err
+			}
 			// A wrong name or size is refused before anything is read or copied.
 			if _, err := client.Apply(ctx, api.ApplyRequest{Specs: []fleet.Spec{im.spec}, DryRun: true}); err != nil {
 				return err
 			}
-			if info, statErr := os.Stat(paths[0]); len(paths) == 1 && statErr == nil && info.Mode().IsRegular() {
+			if im.scratch, err = os.MkdirTemp("", "requorum-import"); err != nil {
+				return err
+			}
+			if len(paths) == 1 && len(wals) == 0 && rescue.IsSnapshot(paths[0]) {
 				err = im.fromSnapshot(ctx, paths[0])
 			} else {
-				err = im.fromDirs(ctx, paths, g.dir)
+				err = im.fromDirs(ctx, in, g.dir)
 			}
+			_ = os.RemoveAll(im.scratch)
 			if err != nil {
 				return err
 			}
 			if err := im.await(ctx, wait); err != nil {
 				return advisedError{err, g.command("explain %s", name)}
 			}
-			return g.print(cmd, im.spec, func(w io.Writer) {
+			return g.print(cmd, imported{im.spec, im.report.Alarms, im.report.Sealed, im.report.NotSealed}, func(w io.Writer) {
 				fmt.Fprintf(w, "Imported %s at revision %d. Reach it with: %s\n", name, im.spec.Seed.Revision, g.command("env %s", name))
+				printAlarms(w, im.report.Alarms)
+				printSeals(w, im.report)
+				if im.report.Verdict == "" {
+					fmt.Fprintln(w, "Writes that the old cluster took after this snapshot are not here. Stop it, if it still runs.")
+				}
 			})
 		}),
 	}
+	wals.bind(cmd)
 	f := cmd.Flags()
+	f.StringVar(&quota, "quota", "", "the `SIZE` that the database may grow to (default 16GiB)")
+	f.BoolVar(&im.unverified, "unverified", false, "take a bare db file, or a snapshot with a CORRUPT alarm")
 	f.IntVar(&im.spec.Members, "members", 3, "3 or 5")
 	f.IntVar(&im.spec.Priority, "priority", 0, "higher recovers first")
 	f.StringVar(&im.backupURL, "backup-url", "", "the fleet's backup store, if this host reaches it by another `URL` than the operators do")
@@ -76,34 +113,30 @@ func importCommand(g *globals) *cobra.Command {
 }
 
 func (im *importer) fromSnapshot(ctx context.Context, path string) error {
-	err := im.upload(ctx, path)
-	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok && refusal.Reason == fleet.Damaged {
-		return fleet.Refuse(fleet.Invalid, "not a sound etcd snapshot: %s", refusal.Detail)
-	} else if err != nil {
+	snapshot, alarms, err := rescue.PrepareSnapshot(path, im.scratch, im.unverified)
+	if im.report.Alarms = alarms; err != nil {
+		return err
+	}
+	if err := im.upload(ctx, snapshot); err != nil {
 		return err
 	}
 	return im.create(ctx)
 }
 
-func (im *importer) fromDirs(ctx context.Context, dirs []string, fleetDir string) error {
+func (im *importer) fromDirs(ctx context.Context, in rescue.Input, fleetDir string) error {
 	fleetDir, err := filepath.Abs(fleetDir)
 	if err != nil {
 		return err
 	}
 	successor := fmt.Sprintf("cluster %s of the fleet in %s", im.spec.Name, fleetDir)
-	held, err := rescue.Hold(dirs, successor)
+	held, err := rescue.Hold(in, successor)
 	if err != nil {
 		return err
 	}
 	defer held.Release()
-	scratch, err := os.MkdirTemp("", "requorum-import")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.RemoveAll(scratch) }()
-	snapshot := filepath.Join(scratch, "snapshot.db")
+	snapshot := filepath.Join(im.scratch, "snapshot.db")
 	if err := held.WriteSnapshot(snapshot); err != nil {
-		return adviseBlocked(err, held.Report, dirs)
+		return adviseBlocked(err, held.Report, rescue.Request{Input: in})
 	}
 	if err := im.upload(ctx, snapshot); err != nil {
 		return err
@@ -111,6 +144,7 @@ func (im *importer) fromDirs(ctx context.Context, dirs []string, fleetDir string
 	if err := held.Seal(successor, ""); err != nil {
 		return err
 	}
+	im.report = held.Report
 	// After any error but a refusal the cluster may exist, so the seals stay.
 	if err = im.create(ctx); fleet.ReasonOf(err) != "" {
 		return errors.Join(err, held.UndoSeal())
@@ -119,6 +153,14 @@ func (im *importer) fromDirs(ctx context.Context, dirs []string, fleetDir string
 }
 
 func (im *importer) upload(ctx context.Context, snapshot string) (err error) {
+	info, err := os.Stat(snapshot)
+	if err != nil {
+		return err
+	}
+	// Over its quota, the cluster would open and refuse every write.
+	if quota := cmp.Or(im.spec.Tuning.QuotaBytes, fleet.DefaultQuotaBytes); info.Size() >= quota {
+		return fleet.Refuse(fleet.Invalid, "the database has %s, and the quota is %s: give a larger --quota", humanize.IBytes(uint64(info.Size())), humanize.IBytes(uint64(quota)))
+	}
 	if im.backupURL == "" {
 		if im.backupURL, err = access.Read(ctx, im.client, api.GetBackupURL, rpc.None{}); err != nil {
 			return err
@@ -128,7 +170,7 @@ func (im *importer) upload(ctx context.Context, snapshot string) (err error) {
 	if err != nil {
 		return err
 	}
-	*im.spec.Seed, err = store.Put(ctx, backup.Cluster{Name: im.spec.Name, UID: importedUID}, snapshot, 0)
+	*im.spec.Seed, err = store.Put(ctx, backup.Cluster{Name: im.spec.Name, UID: backup.Imported}, snapshot, 0)
 	return errors.Join(err, store.Close())
 }
 

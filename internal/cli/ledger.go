@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
-	"requorum/internal/ledger"
+	"requorum/internal/cli/access"
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 )
 
 func init() { register(ledgerCommand) }
@@ -34,16 +35,21 @@ func replicasOf(client *access.Client) (r ledger.Remote) {
 func ledgerStatusCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
 		Use: "status", Short: "Show each replica of the ledger, with or without a quorum",
+		Long:    "Show each replica of the ledger. It exits 1 if none of them has a leader.",
 		Example: "  requorum ledger status", Args: cobra.NoArgs,
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
 			all := replicasOf(client).Status(cmd.Context())
-			return g.print(cmd, all, func(w io.Writer) {
+			err := g.print(cmd, all, func(w io.Writer) {
 				table := newColumns(w, "OPERATOR", "ADDRESS", "ROLE", "MEMBER", "LAST ENTRY", "WHY")
 				for _, s := range all {
 					table.row(orDash(s.Operator), s.Address, s.Role, orDash(s.Member), orDash(s.Last), orDash(s.Why))
 				}
 				table.flush()
 			})
+			if !slices.ContainsFunc(all, func(s ledger.Status) bool { return s.Role == "leader" || s.Role == "follower" }) {
+				return advisedError{errors.New("the ledger has no quorum"), g.command("ledger --help")}
+			}
+			return err
 		}),
 	}
 }
@@ -85,8 +91,8 @@ func ledgerRebuildCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "rebuild --accept-data-loss --reason TEXT", Short: "Rebuild the ledger from what is left of it and from the volumes",
 		Long: "For a ledger that has lost most of its disks, or is an old copy. The operators must be running,\n" +
-			"on empty disks if need be. They wait out one lease, read every volume, and record the override\n" +
-			"in the name on your certificate.\n\n" +
+			"on empty disks if need be. They wait out one lease, read the backup store and every volume, and\n" +
+			"record the override in the name on your certificate.\n\n" +
 			"The ledger's newest specs, certificates and overrides may be lost. Tenants' data is not touched,\n" +
 			"and a cluster whose volumes don't prove its state stays blocked.",
 		Example: "  requorum ledger rebuild --accept-data-loss --reason 'the disks of op1 and op2 were destroyed'",
@@ -95,7 +101,7 @@ func ledgerRebuildCommand(g *globals) *cobra.Command {
 			if !accepted {
 				return fleet.Refuse(fleet.Invalid, "a rebuild can lose the ledger's newest records, so it needs --accept-data-loss")
 			}
-			if err := api.CheckReason(req.Reason); err != nil {
+			if err := message.CheckReason(req.Reason); err != nil {
 				return err
 			}
 			fmt.Fprintln(cmd.ErrOrStderr(), "A rebuild first waits out the leases that the old ledger granted (a minute by default).")
@@ -106,10 +112,13 @@ func ledgerRebuildCommand(g *globals) *cobra.Command {
 			return g.print(cmd, rebuilt, func(w io.Writer) {
 				fmt.Fprintf(w, "Rebuilt the ledger on %s, with %s. The other operators join it by themselves.\n", rebuilt.Operator, counted(rebuilt.Clusters, "cluster"))
 				if len(rebuilt.WithoutSpec) > 0 {
-					fmt.Fprintf(w, "Known only from their volumes: %s.\n", firstFew(rebuilt.WithoutSpec, namesShown))
+					fmt.Fprintf(w, "Known only from their volumes or backups: %s.\n", firstFew(rebuilt.WithoutSpec, namesShown))
 				}
 				if len(rebuilt.Unproved) > 0 {
-					fmt.Fprintf(w, "Blocked until more of their volumes can be read: %s.\n", firstFew(rebuilt.Unproved, namesShown))
+					fmt.Fprintf(w, "Blocked until more of their volumes can be read, or an override: %s.\n", firstFew(rebuilt.Unproved, namesShown))
+				}
+				if rebuilt.StoreUnread {
+					fmt.Fprintln(w, "The backup store could not be read. A cluster that lacks a volume stays blocked until it can.")
 				}
 				fmt.Fprintf(w, "Put back any specs that were lost with: %s\n", g.command("apply -f FLEET"))
 			})

@@ -8,24 +8,27 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
 )
 
 func init() { register(listCommand) }
 
 var stateNames = []string{
-	string(api.Creating), string(api.Healthy), string(api.Degraded), string(api.Recovering), string(api.Blocked), string(api.Disputed), string(api.Unknown),
+	string(message.Creating), string(message.Healthy), string(message.Degraded), string(message.Recovering), string(message.Blocked), string(message.Disputed),
+	string(message.Full), string(message.Unknown),
 }
 
 func listCommand(g *globals) *cobra.Command {
 	var states []string
+	var exposed, nearQuota bool
 	among := func(names []string, state string) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, state) })
 	}
 	cmd := &cobra.Command{
-		Use: "list", Short: "List the clusters, with their state, generation and voters",
+		Use: "list", Short: "List the clusters, with their state, generation, voters and mirrors",
 		Example: "  requorum list\n  requorum list --state blocked,recovering -o json",
 		Args:    cobra.NoArgs,
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
@@ -34,30 +37,28 @@ func listCommand(g *globals) *cobra.Command {
 					return fleet.Refuse(fleet.Invalid, "%q is not one of %s", state, strings.Join(stateNames, ", "))
 				}
 			}
-			view, err := client.Overview(cmd.Context())
+			view, err := client.Status(cmd.Context(), api.StatusRequest{Detail: true})
 			if err != nil {
 				return err
 			}
-			rows := []api.Summary{}
+			rows := []message.Summary{}
 			for _, c := range sortedByName(view.Clusters) {
-				if len(states) == 0 || among(states, string(c.State)) {
+				if (len(states) == 0 || among(states, string(c.State))) && (!exposed || len(c.Exposed) > 0) && (!nearQuota || c.NearQuota) {
 					rows = append(rows, c)
 				}
 			}
 			return g.print(cmd, rows, func(w io.Writer) {
-				table := newColumns(w, "NAME", "STATE", "GENERATION", "VOTERS", "SEEN")
+				table := newColumns(w, "NAME", "STATE", "GENERATION", "VOTERS", "SEEN", "MIRRORS", "EXPOSED TO")
 				for _, c := range rows {
-					state := string(c.State)
-					if c.NoSpace {
-						state += " (over quota)"
-					}
-					table.row(c.Name, state, c.Generation, fmt.Sprintf("%d/%d", c.Voters, c.Members), rounded(c.Age)+" ago")
+					table.row(c.Name, c.State, c.Generation, fmt.Sprintf("%d/%d", c.Voters, c.Members), rounded(c.Age)+" ago", c.Mirrors, orDash(firstFew(c.Exposed, 2)))
 				}
 				table.flush()
 			})
 		}),
 	}
 	cmd.Flags().StringSliceVar(&states, "state", nil, "only clusters in these `STATES`")
+	cmd.Flags().BoolVar(&exposed, "exposed", false, "only clusters that the loss of one machine, rack or zone with its disks would block")
+	cmd.Flags().BoolVar(&nearQuota, "near-quota", false, "only clusters that have used over 80% of their quota")
 	_ = cmd.RegisterFlagCompletionFunc("state", cobra.FixedCompletions(stateNames, cobra.ShellCompDirectiveNoFileComp))
 	return cmd
 }

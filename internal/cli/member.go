@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"requorum/internal/member"
+	"requorum/internal/node/member"
 )
 
 func init() { register(memberCommand) }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/fleet"
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
 )
 
 // command returns a command line for this fleet that a person can paste.

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"requorum/internal/admin/admintest"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
+	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 )
 
 // BenchmarkCommands times whole commands, TLS handshake included, against a real ledger of 4,000

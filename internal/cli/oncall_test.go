@@ -14,10 +14,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/access"
-	"requorum/internal/admin/admintest"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
+	"requorum/internal/cli/access"
+	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
 )
 
 // onCall is a person at a fleet with one healthy cluster and three that a zone's loss has blocked.
@@ -75,7 +76,7 @@ func TestStatusLeadsToTheNextCommand(t *testing.T) {
 func TestStatusSaysWhenNoOperatorCanWork(t *testing.T) {
 	o := newOnCall(t)
 	o.See(func(view *api.Overview) { view.Operators = nil })
-	require.Regexp(t, `(?s)NO OPERATOR IS WORKING.*requorum ledger status.*Limited by +no operator is able to work`, o.run(0, "status"))
+	require.Regexp(t, `(?s)NO OPERATOR IS WORKING.*requorum ledger status.*Limited by +no operator is able to work`, o.run(1, "status"))
 }
 
 func TestWatchGoesOnWhileNoOperatorAnswers(t *testing.T) {
@@ -195,7 +196,10 @@ func TestApplyDeleteAndDrain(t *testing.T) {
 	require.Equal(t, 3, o.Record("billing").Spec.Members)
 	o.json(&applied, "apply", "-f", file)
 	type names = []fleet.ClusterName
-	require.Equal(t, api.Applied{Created: names{"new"}, Changed: names{"billing"}, Unchanged: names{}, Unlisted: names{"shop-10", "shop-2", "wiki"}}, applied)
+	require.Equal(t, api.Applied{
+		Created: names{"new"}, Changed: names{"billing"}, Unchanged: names{}, Unlisted: names{"shop-10", "shop-2", "wiki"},
+		Fields: []api.FieldChange{{Cluster: "billing", Field: "members", From: "3", To: "5"}, {Field: "rebalance", From: "false", To: "true"}},
+	}, applied)
 	require.Equal(t, 5, o.Record("billing").Spec.Members)
 	uid := o.Record("new").UID
 	o.json(&applied, "apply", "-f", file)
@@ -258,35 +262,17 @@ func TestUsageMistakesExitTwo(t *testing.T) {
 	require.Contains(t, o.run(0, "--version"), "etcd 3.7")
 }
 
-func TestADisputeIsSettledOnlyForACopyThatWasSeen(t *testing.T) {
-	o, look := newOnCall(t), admintest.Healthy("split", "z1r0m0", "z2r0m0")
-	r := &look.Record
-	look.Summary.State, r.Dispute, r.Retired = api.Disputed, "its copies differ", []fleet.Retired{{Volume: "split.3", Side: 3}}
-	r.Members[0].Side, r.Members[1].Side, r.Members[1].Doubted = 1, 2, true
-	o.Add(look)
-	require.Regexp(t, `Disputed +1`, o.run(0, "status"))
-	require.Contains(t, o.run(0, "list", "--state", "disputed"), "split")
-	require.Contains(t, o.run(3, "diff", "billing"), "not in dispute")
-	require.Contains(t, o.run(3, "replace", "split.2", "--reason", "its disk is slow"), "may be the right one")
-	require.Contains(t, o.run(3, "replace", "split.1", "--wrong-data", "--reason", "a hunch"), "may have been overwritten")
-	o.run(0, "replace", "split.2", "--wrong-data", "--reason", "it lacks a key")
-	require.NotEmpty(t, o.Record("split").Dispute)
-	o.run(0, "replace", "split.3", "--wrong-data", "--reason", "it is destroyed")
-	require.Empty(t, o.Record("split").Dispute)
+func TestAnErrorIsJSONWhenTheOutputIs(t *testing.T) {
+	var problem struct{ Error, Reason, Try string }
+	require.NoError(t, json.Unmarshal([]byte(newOnCall(t).run(exitUsage, "explain", "nobody", "-o", "json")), &problem))
+	require.Contains(t, problem.Error, "nobody")
+	require.EqualValues(t, fleet.NotFound, problem.Reason)
 }
 
-func TestADisputeIsSettledAgainstOneCopyAndNeverAll(t *testing.T) {
-	o, look := newOnCall(t), admintest.Healthy("split", "z1r0m0", "z2r0m0")
-	look.Record.Dispute = "its copies differ"
+func TestStatusIsNotCalmAboutAClusterThatRefusesPuts(t *testing.T) {
+	o := onCall{admintest.Start(t), t}
+	look := admintest.Healthy("billing")
+	look.Summary.State, look.Summary.NoSpace = message.Full, true
 	o.Add(look)
-	require.Contains(t, o.run(0, "status"), "COPIES DIFFER, with no majority, in split")
-	require.Contains(t, o.run(0, "explain", "split"), "requorum replace VOLUME --wrong-data")
-	o.run(3, "replace", "billing.1", "--wrong-data", "--reason", "a hunch")
-	o.run(2, "replace", "split.9", "--reason", "a typo")
-	o.run(0, "replace", "split.1", "--wrong-data", "--reason", "it lacks a key")
-	o.run(0, "replace", "split.1", "--reason", "this must not clear the mark")
-	o.run(3, "replace", "split.2", "--wrong-data", "--reason", "this one too")
-	members := o.Record("split").Members
-	require.True(t, members[0].Evict.Unsound)
-	require.Nil(t, members[1].Evict)
+	require.Regexp(t, "^OVER QUOTA", o.run(0, "status"))
 }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 )
 
 func init() { register(pauseCommand, resumeCommand, prioritizeCommand, replaceCommand) }
@@ -88,9 +88,8 @@ func replaceCommand(g *globals) *cobra.Command {
 	var req api.ReplaceRequest
 	cmd := &cobra.Command{
 		Use: "replace VOLUME --reason TEXT", Short: "Replace one member with a new copy",
-		Long: "Replace a member with a new one, which catches up before the old one leaves. Where copies differ and\n" +
-			"no majority agrees, --wrong-data says which to give up: it is never again a source or evidence.",
-		Example: "  requorum replace billing.2 --reason 'its disk reports errors'\n  requorum replace billing.3 --wrong-data --reason 'it lacks /invoices/7'",
+		Long:    "Replace a member with a new one, which catches up before the old one leaves.",
+		Example: "  requorum replace billing.2 --reason 'its disk reports errors'",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
 			req.Volume = fleet.VolumeID(args[0])
@@ -103,7 +102,6 @@ func replaceCommand(g *globals) *cobra.Command {
 		}),
 	}
 	cmd.Flags().StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the old volume")
-	cmd.Flags().BoolVar(&req.WrongData, "wrong-data", false, "settle a dispute against this copy")
 	_ = cmd.MarkFlagRequired("reason")
 	return cmd
 }

@@ -5,30 +5,37 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
-	"requorum/internal/rpc"
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 func init() { register(overrideCommand, overridesCommand) }
 
 func overrideCommand(g *globals) *cobra.Command {
 	var (
-		req      api.OverrideRequest
+		req      message.OverrideRequest
 		file     string
 		accepted bool
+		revoke   time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "override {CLUSTER --plan ID | -f PLANS} --accept-data-loss --reason TEXT",
 		Short: "Rebuild a blocked cluster without a majority, and accept the loss",
 		Long: "Record that you accept the loss in a plan, in the name on your certificate. The operator then\n" +
 			"carries it out. It is refused if the evidence is no longer what the plan showed.\n\n" +
-			"The members that are given up may be alive, so the operator first waits out their lease.\n" +
-			"--confirm-stopped cuts that wait to 5 s. If it is not true, two copies can take writes.",
+			"The members that are given up may be alive. Unless a majority can be sealed, the operator first\n" +
+			"waits out their lease. Where a lease would not stop them, the plan says so, and the override needs\n" +
+			"--confirm-stopped: your word that they are off, and not just paused. If that is not true, two\n" +
+			"copies can take writes. Where clocks run through a pause, it also ends the wait.\n\n" +
+			"The tenant's short leases are revoked with their keys, so that no released lock comes back, and the\n" +
+			"cluster stays shut for as long as the longest of those. The override lapses if the cluster serves first.",
 		Example: "  requorum override billing --plan 4f9a1c07 --accept-data-loss --reason 'z0 burned down'\n" +
 			"  requorum plan --blocked > plans.yaml   # then review it\n" +
 			"  requorum override -f plans.yaml --accept-data-loss --reason 'z0 burned down'",
@@ -37,8 +44,14 @@ func overrideCommand(g *globals) *cobra.Command {
 			if !accepted {
 				return fleet.Refuse(fleet.Invalid, "an override can lose acknowledged writes, so it needs --accept-data-loss")
 			}
+			if cmd.Flags().Changed(revokeFlag) {
+				req.RevokeLeases = &revoke
+			}
+			if err := req.Check(); err != nil {
+				return err
+			}
 			if file != "" {
-				return g.overrideMany(cmd, client, file, req.Reason)
+				return g.overrideMany(cmd, client, file, req)
 			}
 			req.Cluster = fleet.ClusterName(args[0])
 			given, err := access.Change(cmd.Context(), client, api.GiveOverride, req)
@@ -46,9 +59,9 @@ func overrideCommand(g *globals) *cobra.Command {
 				return g.try(err, "plan %s", req.Cluster)
 			}
 			return g.print(cmd, given, func(w io.Writer) {
-				fmt.Fprintf(w, "Recorded the override of %s by %s.\nIt keeps %s, and loses %s.\nFollow it with: %s\n",
+				fmt.Fprintf(w, "Recorded the override of %s by %s.\nIt keeps %s, and loses %s.\nIt revokes the tenant's leases of up to %s.\nFollow it with: %s\n",
 					given.Cluster, oneLine(given.By), keeps(given.Block.Guaranteed.Index, given.Block.GuaranteedRevision),
-					describeLoss(given.Block), g.command("explain %s", given.Cluster))
+					describeLoss(given.Block), inSeconds(int64(given.RevokeLeases/time.Second)), g.command("explain %s", given.Cluster))
 			})
 		}),
 	}
@@ -57,12 +70,21 @@ func overrideCommand(g *globals) *cobra.Command {
 	flags.StringVarP(&file, "file", "f", "", "a reviewed file of `PLANS` from requorum plan --blocked")
 	flags.BoolVar(&accepted, "accept-data-loss", false, "accept that acknowledged writes may be lost")
 	flags.StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the override for good")
-	flags.BoolVar(&req.ConfirmedStopped, "confirm-stopped", false, "you know that the missing members are stopped, or cut off from their disks")
+	flags.BoolVar(&req.ConfirmedStopped, "confirm-stopped", false, "you know that the missing members are off, and not just paused")
+	flags.BoolVar(&req.AcceptDamage, "accept-damage", false, "the only copy left fails its checksums: serve it as it is")
+	addRevokeFlag(cmd, &revoke)
 	cmd.MarkFlagsOneRequired("plan", "file")
 	cmd.MarkFlagsMutuallyExclusive("plan", "file")
 	cmd.MarkFlagsMutuallyExclusive("confirm-stopped", "file") // the file says it for each cluster
+	cmd.MarkFlagsMutuallyExclusive("accept-damage", "file")
 	_ = cmd.MarkFlagRequired("reason")
 	return cmd
+}
+
+const revokeFlag = "revoke-leases"
+
+func addRevokeFlag(cmd *cobra.Command, limit *time.Duration) {
+	cmd.Flags().DurationVar(limit, revokeFlag, fleet.DefaultRevokeLeases, "an override revokes the tenant's leases of up to this `TTL`; 0s revokes none")
 }
 
 // overrideResult is what became of one plan in a file.
@@ -76,16 +98,13 @@ type overrideResult struct {
 }
 
 // overrideMany judges each plan by itself: one cluster's new evidence does not hold up the others.
-func (g *globals) overrideMany(cmd *cobra.Command, client *access.Client, file, reason string) error {
-	if err := api.CheckReason(reason); err != nil {
-		return err
-	}
+func (g *globals) overrideMany(cmd *cobra.Command, client *access.Client, file string, common message.OverrideRequest) error {
 	requests, err := readPlanFile(file)
 	if err != nil {
 		return err
 	}
-	results, err := forEach(cmd, requests, func(ctx context.Context, req api.OverrideRequest) (overrideResult, error) {
-		req.Reason = reason
+	results, err := forEach(cmd, requests, func(ctx context.Context, req message.OverrideRequest) (overrideResult, error) {
+		req.Reason, req.RevokeLeases = common.Reason, common.RevokeLeases
 		_, err := access.Change(ctx, client, api.GiveOverride, req)
 		result := overrideResult{Cluster: req.Cluster, Plan: req.Plan, Recorded: err == nil, refused: fleet.ReasonOf(err) != ""}
 		if fleet.ReasonOf(err) == fleet.Denied || errors.Is(err, access.ErrNoOperator) {
@@ -129,7 +148,7 @@ func (g *globals) overrideMany(cmd *cobra.Command, client *access.Client, file, 
 
 func overridesCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
-		Use: "overrides", Short: "List every override ever given",
+		Use: "overrides", Short: "List every override ever given, and what became of it",
 		Example: "  requorum overrides -o json",
 		Args:    cobra.NoArgs,
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
@@ -142,9 +161,17 @@ func overridesCommand(g *globals) *cobra.Command {
 					fmt.Fprintln(w, "No override has been given.")
 					return
 				}
-				table := newColumns(w, "AT", "CLUSTER", "PLAN", "BY", "LOSES", "REASON")
+				table := newColumns(w, "AT", "CLUSTER", "PLAN", "BY", "OUTCOME", "LOSES", "REASON")
 				for _, o := range all {
-					table.row(timestamp(o.At), o.Cluster, o.Plan, o.By, describeLoss(o.Block), o.Reason)
+					loses := describeLoss(o.Block)
+					switch o.Outcome {
+					case fleet.Lapsed:
+						loses = "nothing"
+					case fleet.Pending, fleet.Untraced:
+						loses = "if carried out, " + loses
+					case fleet.CarriedOut:
+					}
+					table.row(timestamp(o.At), o.Cluster, o.Plan, o.By, o.Outcome, loses, o.Reason)
 				}
 				table.flush()
 			})

@@ -9,9 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 )
 
 func init() { register(planCommand) }
@@ -27,8 +28,14 @@ type shownPlan struct {
 	Steps              []string          `json:"steps,omitempty"`
 	Block              *fleet.Block      `json:"block,omitempty"`
 	Options            []planOption      `json:"options,omitempty"`
+	// These are set if an override has something to rebuild from. Fence says what stops the missing members.
+	NeedsConfirmStopped bool        `json:"needsConfirmStopped,omitempty"`
+	Fence               string      `json:"fence,omitempty"`
+	Leases              *planLeases `json:"leases,omitempty"`
+	// ArchivedRevision is set if restore would keep more than an override.
+	ArchivedRevision fleet.Revision `json:"archivedRevision,omitempty"`
 
-	look api.Assessment
+	look message.Assessment
 }
 
 // planOption is one way out of a block.
@@ -43,21 +50,33 @@ type planOption struct {
 
 func planCommand(g *globals) *cobra.Command {
 	var blocked bool
+	var revoke time.Duration
 	cmd := &cobra.Command{
 		Use: "plan {CLUSTER | --blocked}", Short: "Show what would happen next, and what an override would lose",
 		Long: "Show what would happen next. Nothing changes. For a blocked cluster, compare waiting, the freshest\n" +
-			"survivor and the backup. --blocked writes every such plan as a file to review for `requorum override -f`.",
+			"survivor and the backup. --blocked writes every such plan as a file to review for `requorum override -f`.\n" +
+			"An admin is also shown the tenant's leases that an override would keep, with their keys.",
 		Example:           "  requorum plan billing\n  requorum plan --blocked > plans.yaml",
 		ValidArgsFunction: g.completeClusters(),
 		Args:              oneClusterUnless("blocked"),
-		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
-			names, err := choose(cmd.Context(), client, args, func(c api.Summary) bool { return c.State == api.Blocked })
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error { // or as a viewer, if that is all there is
+			if err := message.CheckRevokeLeases(revoke); err != nil {
+				return err
+			}
+			names, err := choose(cmd.Context(), client, args, func(c message.Summary) bool { return c.State == message.Blocked })
 			if err != nil {
 				return err
 			}
 			plans, err := forEach(cmd, names, func(ctx context.Context, name fleet.ClusterName) (shownPlan, error) {
 				look, err := client.Assess(ctx, name)
-				return planOf(look, time.Now()), err
+				p := planOf(look, time.Now())
+				if p.overridable() && look.Record.Override == nil {
+					p.Leases = leasesOf(ctx, client, p, revoke, blocked)
+				}
+				if p.Block != nil && !blocked && look.Record.Override == nil && !look.BackupsUnchecked {
+					p.ArchivedRevision = archivedBeyond(ctx, client, refOf(look.Record), p.Block.GuaranteedRevision)
+				}
+				return p, err
 			})
 			if err != nil {
 				return err
@@ -66,10 +85,11 @@ func planCommand(g *globals) *cobra.Command {
 				return g.print(cmd, plans[0], func(w io.Writer) { g.showPlan(w, plans[0]) })
 			}
 			plans = slices.DeleteFunc(plans, func(p shownPlan) bool { return p.Block == nil })
-			return g.print(cmd, plans, func(w io.Writer) { g.writePlanFile(w, plans) })
+			return g.print(cmd, plans, func(w io.Writer) { g.writePlanFile(w, plans, revoke) })
 		}),
 	}
 	cmd.Flags().BoolVar(&blocked, "blocked", false, "write the plan of every blocked cluster, as a file to review")
+	addRevokeFlag(cmd, &revoke)
 	return cmd
 }
 
@@ -84,7 +104,7 @@ func oneClusterUnless(flag string) cobra.PositionalArgs {
 	}
 }
 
-func planOf(a api.Assessment, now time.Time) shownPlan {
+func planOf(a message.Assessment, now time.Time) shownPlan {
 	p := shownPlan{
 		ID: fmt.Sprintf("%s-%d", a.Verdict, a.Summary.Generation), Cluster: a.Summary.Name, Verdict: a.Verdict,
 		GuaranteedIndex: a.GuaranteedIndex, GuaranteedRevision: a.GuaranteedRevision,
@@ -93,10 +113,13 @@ func planOf(a api.Assessment, now time.Time) shownPlan {
 	if a.Block != nil {
 		p.ID, p.Options = a.Block.Plan, optionsOf(a, now)
 	}
+	if p.overridable() {
+		p.NeedsConfirmStopped, p.Fence = a.Fence.Kind == fence.NeedsWord, a.Fence.Why
+	}
 	return p
 }
 
-func optionsOf(a api.Assessment, now time.Time) []planOption {
+func optionsOf(a message.Assessment, now time.Time) []planOption {
 	b := a.Block
 	wait := planOption{Name: "wait", From: "no missing volume would be enough", Keeps: "-", Loses: "-"}
 	if b.Need > 0 && b.Need <= len(b.Missing) {
@@ -123,7 +146,7 @@ func optionsOf(a api.Assessment, now time.Time) []planOption {
 	switch {
 	case b.Backup != nil:
 		chosen = &backup
-		if v := slices.MaxFunc(append([]api.VolumeLine{{}}, a.Volumes...), func(a, b api.VolumeLine) int { return a.Last.Compare(b.Last) }); v.Last.Index > 0 {
+		if v := slices.MaxFunc(append([]message.VolumeLine{{}}, a.Volumes...), func(a, b message.VolumeLine) int { return a.Last.Compare(b.Last) }); v.Last.Index > 0 {
 			survivor.From, survivor.Keeps, survivor.Loses = string(v.Volume), fmt.Sprintf("up to index %d at best", v.Last.Index), "no less than the backup"
 		}
 	case b.Source != "":
@@ -141,6 +164,10 @@ func keeps(index fleet.Index, revision fleet.Revision) string {
 
 // describeLoss never says "nothing": the volumes that are missing may hold writes that nobody reported.
 func describeLoss(b fleet.Block) string {
+	if b.Altered {
+		b.Altered = false
+		return "the rows that are damaged, and " + describeLoss(b)
+	}
 	if b.LostEntries == 0 && b.LostRevisions == 0 {
 		return "any later writes; none is known"
 	}
@@ -166,11 +193,28 @@ func (g *globals) showPlan(w io.Writer, p shownPlan) {
 		table.row(o.Name, o.From, o.Keeps, o.Loses)
 	}
 	table.flush()
+	if p.ArchivedRevision != 0 {
+		fmt.Fprintf(w, "\nThe archived log goes further than an override would, to revision %d. To rebuild from it:\n  %s\n",
+			p.ArchivedRevision, g.command("restore %s --to-revision %d --accept-data-loss --reason 'WHY'", p.Cluster, p.ArchivedRevision))
+	}
 	switch {
 	case !p.overridable():
 		fmt.Fprintf(w, "\nAn override has nothing to rebuild from. To see each volume: %s\n", g.command("explain %s", p.Cluster))
+		if slices.ContainsFunc(p.look.Mirrors, func(m message.MirrorLine) bool { return m.Last.Index > 0 }) {
+			fmt.Fprintf(w, "A mirror has the latest writes, and no database to put them on. To export them: %s\n", g.command("salvage %s", p.Cluster))
+		}
 	case p.look.Record.Override == nil:
-		fmt.Fprintf(w, "\nWaiting needs no command: the cluster recovers by itself when enough volumes return.\nTo accept the loss marked *:\n  %s\n",
-			g.command("override %s --plan %s --accept-data-loss --reason 'WHY'", p.Cluster, shellWord(p.ID)))
+		fmt.Fprintln(w)
+		p.Leases.show(w, "")
+		fmt.Fprintln(w, "\nWaiting needs no command: the cluster recovers by itself when enough volumes return.")
+		if p.NeedsConfirmStopped {
+			// The flag is left out of the command, so that it is not pasted unread.
+			fmt.Fprintf(w, "An override is refused without --confirm-stopped: %s.\nAdd that only once you know that the missing members are off, and not just paused.\n", oneLine(p.Fence))
+		}
+		if p.Block.Altered {
+			fmt.Fprintf(w, "An override is refused without --accept-damage: some row in the database of %s is wrong, and would be served.\n", p.Block.Source)
+		}
+		fmt.Fprintf(w, "To accept the loss marked *:\n  %s\n",
+			g.command("override %s --plan %s --accept-data-loss%s --reason 'WHY'", p.Cluster, shellWord(p.ID), revokeArgument(time.Duration(p.Leases.RevokeUpTo)*time.Second)))
 	}
 }

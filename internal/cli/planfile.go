@@ -3,17 +3,20 @@ package cli
 import (
 	"fmt"
 	"io"
+	"time"
 
-	"requorum/internal/api"
-	"requorum/internal/fleet"
-	"requorum/internal/fleetfile"
+	"requorum/internal/cli/fleetfile"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
 )
 
 // writePlanFile writes the plans with none approved, so that the file does nothing until it is read.
-func (g *globals) writePlanFile(w io.Writer, plans []shownPlan) {
+func (g *globals) writePlanFile(w io.Writer, plans []shownPlan, revoke time.Duration) {
+	flag := revokeArgument(revoke)
 	fmt.Fprintf(w, "# The plans of %s. Set approve to true for each loss that you accept, and then run:\n#   %s\n",
-		counted(len(plans), "blocked cluster"), oneLine(g.command("override -f THIS_FILE --accept-data-loss --reason 'WHY'")))
-	fmt.Fprintln(w, "# Set confirmStopped only if you know that the missing members can't run or write.\nplans:")
+		counted(len(plans), "blocked cluster"), oneLine(g.command("override -f THIS_FILE --accept-data-loss%s --reason 'WHY'", flag)))
+	fmt.Fprintln(w, "# Set confirmStopped only if you know that the missing members are off, and not just paused.\nplans:")
 	for _, p := range plans {
 		fmt.Fprintf(w, "\n  # %s: %s\n", p.Cluster, oneLine(p.Conclusion))
 		if !p.overridable() {
@@ -25,20 +28,26 @@ func (g *globals) writePlanFile(w io.Writer, plans []shownPlan) {
 				fmt.Fprintf(w, "  # An override uses the %s (%s). It keeps %s, and loses %s.\n", o.Name, o.From, o.Keeps, o.Loses)
 			}
 		}
+		if p.Leases != nil {
+			p.Leases.show(w, "  # ")
+		}
+		if p.NeedsConfirmStopped {
+			fmt.Fprintf(w, "  # It is refused without confirmStopped: %s.\n", oneLine(p.Fence))
+		}
 		fmt.Fprintf(w, "  - cluster: %q\n    plan: %q\n    approve: false\n    confirmStopped: false\n", p.Cluster, p.ID)
 	}
 }
 
 // readPlanFile returns the approved plans. One mistake refuses the whole file.
-func readPlanFile(path string) ([]api.OverrideRequest, error) {
+func readPlanFile(path string) ([]message.OverrideRequest, error) {
 	text, err := fleetfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	var approved []api.OverrideRequest
+	var approved []message.OverrideRequest
 	seen := map[fleet.ClusterName]bool{}
 	entry := func(v fleetfile.Value) {
-		var req api.OverrideRequest
+		var req message.OverrideRequest
 		var approve bool
 		v.Mapping(fleetfile.Fields{
 			"cluster":        func(v fleetfile.Value) { req.Cluster = fleet.ClusterName(v.Word()) },

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
-	"requorum/internal/review"
+	"requorum/internal/cli/access"
+	"requorum/internal/cli/review"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 )
 
 func init() { register(reportCommand, auditCommand) }
@@ -37,8 +37,8 @@ func reportCommand(g *globals) *cobra.Command {
 	var since time.Duration
 	cmd := &cobra.Command{
 		Use: "report [CLUSTER...]", Short: "Show each tenant's downtime, source and loss, and who approved it",
-		Long: "List each loss of quorum that needed a new generation. Downtime runs from when the operator saw\n" +
-			"no quorum until the gates opened, so clients were down for a little longer.",
+		Long: "List each time that a cluster needed a new generation, or served no client for 5 s or more. Downtime\n" +
+			"runs from when its last member stopped serving, which can be 2 s after its clients saw the fault.",
 		Example: "  requorum report --since 24h\n  requorum report billing -o json", ValidArgsFunction: g.completeClusters(),
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
 			if since < 0 {
@@ -65,7 +65,7 @@ func showOutages(w io.Writer, outages []review.Outage) {
 	}
 	var ongoing, overridden int
 	var longest time.Duration
-	table := newColumns(w, "CLUSTER", "DOWN AT", "DOWNTIME", "GENERATION", "SOURCE", "LOSS", "APPROVED BY")
+	table := newColumns(w, "CLUSTER", "DOWN AT", "DOWNTIME", "GENERATION", "PATH", "SOURCE", "LOSS", "APPROVED BY")
 	for _, o := range outages {
 		at, downtime, loss, approver := "-", "not on record", "none", "-"
 		if !o.DownAt.IsZero() {
@@ -81,7 +81,11 @@ func showOutages(w io.Writer, outages []review.Outage) {
 			loss = fmt.Sprintf("after revision %d: %s", given.Block.GuaranteedRevision, describeLoss(given.Block))
 			approver = given.By + ": " + given.Reason
 		}
-		table.row(o.Cluster, at, downtime, fmt.Sprintf("%d to %s", o.From, orDash(o.To)), orDash(sourceOf(fleet.Origin{Source: o.Source, Backup: o.Backup})), loss, approver)
+		generation := fmt.Sprintf("%d to %s", o.From, orDash(o.To))
+		if o.From == o.To {
+			generation = fmt.Sprint("still ", o.From)
+		}
+		table.row(o.Cluster, at, downtime, generation, orDash(o.Path), orDash(sourceOf(fleet.Origin{Source: o.Source, Backup: o.Backup})), loss, approver)
 	}
 	table.flush()
 	fmt.Fprintf(w, "\n%s: %d over, %d still down, %d with an override.", counted(len(outages), "outage"), len(outages)-ongoing, ongoing, overridden)

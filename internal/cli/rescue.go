@@ -4,55 +4,94 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/fleet"
-	"requorum/internal/rescue"
+	"requorum/internal/cli/rescue"
+	"requorum/internal/core/fleet"
 )
 
 func init() { register(inspectCommand, rescueCommand, unsealCommand) }
 
-const rescueFlags = "--out NEW --name NAME --peer-url URL"
+// walFlag is --wal-dir.
+type walFlag []string
+
+func (w *walFlag) bind(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar((*[]string)(w), "wal-dir", nil, "`DIR=WAL` for each member that ran with --wal-dir WAL; just WAL if there is one DIR")
+}
+
+func (w walFlag) input(dirs []string) (rescue.Input, error) {
+	in := rescue.Input{Dirs: dirs, WALDirs: map[string]string{}}
+	for _, value := range w {
+		// A path may have an = of its own, so the directories say where to split.
+		i := slices.IndexFunc(dirs, func(dir string) bool {
+			return strings.HasPrefix(value, dir+"=") || strings.HasPrefix(value, filepath.Clean(dir)+"=")
+		})
+		switch {
+		case i >= 0 && strings.HasPrefix(value, dirs[i]+"="):
+			in.WALDirs[dirs[i]] = value[len(dirs[i])+1:]
+		case i >= 0:
+			in.WALDirs[dirs[i]] = value[len(filepath.Clean(dirs[i]))+1:]
+		case len(dirs) == 1 && len(w) == 1:
+			in.WALDirs[dirs[0]] = value
+		default:
+			return in, fleet.Refuse(fleet.Invalid, "--wal-dir %s must be DIR=WAL, where DIR is one of the directories as you typed it", value)
+		}
+	}
+	return in, nil
+}
 
 func inspectCommand(g *globals) *cobra.Command {
-	return &cobra.Command{
+	var wals walFlag
+	cmd := &cobra.Command{
 		Use: "inspect DIR...", Short: "Say whether stopped etcd data directories can be recovered without loss",
 		Long: "Read the data directories of one etcd 3.5 to 3.7 cluster, and change no byte.\n" +
 			"Exits 0 if they prove that a rescue keeps every acknowledged write, and 3 if not.",
 		Example: "  requorum inspect /mnt/etcd-0 /mnt/etcd-1 /mnt/etcd-2",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
-			report, err := rescue.Inspect(dirs)
+			in, err := wals.input(dirs)
+			if err != nil {
+				return err
+			}
+			report, err := rescue.Inspect(in)
 			if err != nil {
 				return err
 			}
 			err = g.print(cmd, report, func(w io.Writer) {
 				if printRescueReport(w, report); report.Verdict == rescue.Safe {
-					fmt.Fprintf(w, "\nRecover with: requorum rescue %s %s\n", shellWords(dirs), rescueFlags)
+					fmt.Fprintf(w, "\nRecover with: %s\n", rescueLine(rescue.Request{Input: in}, report))
 				}
 			})
-			return cmp.Or(err, adviseBlocked(report.Refusal(), report, dirs))
+			return cmp.Or(err, adviseBlocked(report.Refusal(), report, rescue.Request{Input: in}))
 		},
 	}
+	wals.bind(cmd)
+	return cmd
 }
 
 func rescueCommand(g *globals) *cobra.Command {
 	var req rescue.Request
+	var wals walFlag
 	var accept bool
 	cmd := &cobra.Command{
-		Use: "rescue DIR... " + rescueFlags, Short: "Rebuild a one-member etcd from stopped data directories",
+		Use: "rescue DIR... --out NEW --name NAME --peer-url URL", Short: "Rebuild a one-member etcd from stopped data directories",
 		Long: "Seal the data directories of one etcd 3.5 to 3.7 cluster, so that etcd refuses to start on them, and\n" +
 			"write a new one with every acknowledged write, for the same version of etcd to start as the only member.\n" +
 			"Exits 3 and changes nothing if a directory is in use, or if inspect says blocked.",
 		Example: "  requorum rescue /mnt/etcd-0 /mnt/etcd-1 --out /var/lib/etcd --name etcd-0 --peer-url https://10.0.0.1:2380",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, dirs []string) error {
+		RunE: func(cmd *cobra.Command, dirs []string) (err error) {
 			if accept && strings.TrimSpace(req.LossAccepted) == "" {
 				return fleet.Refuse(fleet.Invalid, "--accept-data-loss needs a --reason, which is recorded")
 			}
-			if req.Dirs = dirs; !accept {
+			if req.Input, err = wals.input(dirs); err != nil {
+				return err
+			}
+			if !accept {
 				req.LossAccepted = ""
 			}
 			report, err := rescue.Rescue(req)
@@ -61,15 +100,15 @@ func rescueCommand(g *globals) *cobra.Command {
 			}
 			printing := g.print(cmd, report, func(w io.Writer) {
 				if printRescueReport(w, report); err == nil {
-					peer := shellWord(req.PeerURL)
-					fmt.Fprintf(w, "\nThe old directories are sealed. Start the new one, with your usual client and TLS flags:\n"+
-						"  etcd --data-dir %s --name %s --initial-advertise-peer-urls %s --listen-peer-urls %s\n"+
-						"Then add the others on empty directories with `etcdctl member add --learner`.\n", shellWord(req.Out), shellWord(req.Name), peer, peer)
+					printSeals(w, report)
+					fmt.Fprintf(w, "\nStart the new one, with your usual client flags:\n  %s\n"+
+						"Then add the others on empty directories with `etcdctl member add --learner`.\n", etcdLine(req, report))
 				}
 			})
-			return cmp.Or(adviseBlocked(err, report, dirs), printing)
+			return cmp.Or(adviseBlocked(err, report, req), printing)
 		},
 	}
+	wals.bind(cmd)
 	f := cmd.Flags()
 	f.StringVar(&req.Out, "out", "", "the `NEW` data directory, which must not exist or be empty")
 	f.StringVar(&req.Name, "name", "", "the new member's `NAME`")
@@ -107,42 +146,4 @@ func unsealCommand(g *globals) *cobra.Command {
 			})
 		},
 	}
-}
-
-func printRescueReport(w io.Writer, r rescue.Report) {
-	table := newColumns(w, "DIRECTORY", "MEMBER", "LAST", "COMMIT", "COUNTS", "REASON")
-	for _, v := range r.Volumes {
-		table.row(v.Path, orDash(v.Member), orDash(v.Last), orDash(v.Commit), map[bool]string{true: "yes", false: "no"}[v.Counts], v.Reason)
-	}
-	table.flush()
-	if r.Verdict == rescue.Safe {
-		fmt.Fprintf(w, "\nSafe: %s.\n", oneLine(r.Why))
-	} else {
-		fmt.Fprintf(w, "\nBlocked: %s.\n", oneLine(r.Why))
-	}
-	if r.Verdict != rescue.Safe && r.Source != "" {
-		fmt.Fprintf(w, "Accepting loss uses %s. It keeps every write up to entry %d and revision %d, and loses %s or more.\n",
-			oneLine(r.Source), r.GuaranteedIndex, r.GuaranteedRevision, counted(r.LostEntries, "committed entry"))
-	}
-	fmt.Fprintf(w, "\nNot checked:\n  - %s\n", strings.Join(r.NotChecked, "\n  - "))
-}
-
-// adviseBlocked adds the next command to a refusal for want of evidence.
-func adviseBlocked(err error, r rescue.Report, dirs []string) error {
-	if fleet.ReasonOf(err) != fleet.OutOfReach {
-		return err
-	}
-	next := "requorum inspect with every stopped member's directory"
-	if r.Source != "" {
-		next += fmt.Sprintf(", or requorum rescue %s %s --accept-data-loss --reason TEXT", shellWords(dirs), rescueFlags)
-	}
-	return advisedError{err, next}
-}
-
-func shellWords(words []string) string {
-	quoted := make([]string, len(words))
-	for i, word := range words {
-		quoted[i] = shellWord(word)
-	}
-	return strings.Join(quoted, " ")
 }

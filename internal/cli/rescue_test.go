@@ -2,14 +2,16 @@ package cli
 
 import (
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/backup"
-	"requorum/internal/etcddir"
-	"requorum/internal/fleet"
+	"requorum/internal/cli/rescue"
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/platform/backup"
 )
 
 // stoppedMember returns the data directory of a cluster of one.
@@ -53,9 +55,16 @@ func TestImportSeedsANewClusterAndSealsTheOldOne(t *testing.T) {
 	require.Contains(t, run(2, "billing", old), "exists")
 	run(2, "legacy", old, "--members", "4")
 	run(3, "legacy", t.TempDir())
-	require.Contains(t, run(2, "legacy", filepath.Join(old, "member/snap/db")), "snapshot save")
+	bare := filepath.Join(t.TempDir(), "db")
+	require.NoError(t, os.Link(etcddir.DatabasePath(old), bare))
+	require.Contains(t, run(2, "legacy", bare), "snapshot save")
+	require.Contains(t, run(2, "legacy", old, "--quota", "1KiB"), "larger --quota")
 	require.False(t, etcddir.IsSealed(old))
 
+	require.Contains(t, run(1, "legacy", old), "may not be mounted")
+	store, err := backup.Open(t.Context(), location)
+	require.NoError(t, err)
+	require.NoError(t, store.Mark(t.Context()))
 	run(0, "legacy", old, "--members", "5")
 	require.True(t, etcddir.IsSealed(old))
 	require.Contains(t, run(3, "rival", old), "cluster legacy")
@@ -63,10 +72,19 @@ func TestImportSeedsANewClusterAndSealsTheOldOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{5, fleet.Index(1)}, []any{record.Spec.Members, record.Spec.Seed.Applied.Index})
 
-	store, err := backup.Open(t.Context(), location)
-	require.NoError(t, err)
 	snapshot := filepath.Join(t.TempDir(), "snapshot.db")
 	require.NoError(t, store.Fetch(t.Context(), *record.Spec.Seed, snapshot))
 	require.NoError(t, store.Close())
 	run(0, "copy", snapshot)
+}
+
+func TestPrintedCommandsHaveNothingLeftToFillIn(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.Mkdir("rescued", 0o700))
+	in, err := walFlag{"-a=b=log"}.input([]string{"-a=b", "c"})
+	require.NoError(t, err)
+	require.Equal(t, "requorum rescue ./-a=b --wal-dir ./-a=b=log c --out rescued-2 --name '$(x)' --peer-url http://etcd-0.etcd:2380",
+		rescueLine(rescue.Request{Input: in}, rescue.Report{Name: "$(x)", PeerURL: "http://etcd-0.etcd:2380"}))
+	require.Equal(t, "etcd --data-dir new --name n --initial-advertise-peer-urls http://etcd-0.etcd:2380 --listen-peer-urls http://0.0.0.0:2380 --quota-backend-bytes 6000000000",
+		etcdLine(rescue.Request{Out: "new", Name: "n", PeerURL: "http://etcd-0.etcd:2380"}, rescue.Report{Bytes: 3e9}))
 }

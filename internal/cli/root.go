@@ -19,7 +19,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/version"
 
-	"requorum/internal/fleet"
+	"requorum/internal/core/fleet"
 )
 
 // The exit codes that scripts rely on.
@@ -47,13 +47,14 @@ var sections = []struct {
 	names []string
 }{
 	{"Start here:", []string{"demo", "up", "down", "env"}},
+	{"Run a fleet on your own hosts:", []string{"init", "token", "join", "serve", "machines", "exercise"}},
 	{"See what is happening:", []string{"status", "list", "explain", "plan", "console", "whatif"}},
-	{"Act in an incident:", []string{"override", "diff", "prioritize", "pause", "resume", "ledger"}},
+	{"Act in an incident:", []string{"override", "diff", "keep", "prioritize", "pause", "resume", "ledger"}},
 	{"Check afterwards:", []string{"verify", "report", "audit", "overrides", "salvage"}},
-	{"Change the fleet:", []string{"apply", "import", "delete", "replace", "drain", "undrain", "credentials"}},
+	{"Change the fleet:", []string{"apply", "import", "backup", "backups", "restore", "delete", "erase", "replace", "drain", "undrain", "credentials", "revoke"}},
 	{"Any stopped etcd, with no fleet:", []string{"inspect", "rescue", "unseal"}},
 	{"Break a local fleet:", []string{"sim", "drill"}},
-	{"Run one part:", []string{"operator", "agent", "member"}},
+	{"Run one part:", []string{"operator", "agent", "member", "gateway"}},
 }
 
 // print writes v as JSON if that was asked for, and calls text otherwise.
@@ -97,10 +98,7 @@ func execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, "requorum:", err)
-	if next := g.nextAfter(cmd, err, began); next != "" {
-		fmt.Fprintln(stderr, "Try:", next)
-	}
+	g.complain(stderr, err, g.nextAfter(cmd, err, began))
 	switch reason := fleet.ReasonOf(err); {
 	case !began, reason == fleet.Invalid, reason == fleet.NotFound:
 		return exitUsage
@@ -108,6 +106,21 @@ func execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		return exitRefused
 	}
 	return exitFailed
+}
+
+// complain writes an error, and the command to try next if there is one.
+func (g *globals) complain(w io.Writer, err error, next string) {
+	if g.output == "json" {
+		_ = json.NewEncoder(w).Encode(struct { // there is nowhere left to report a failure
+			Error  string       `json:"error"`
+			Reason fleet.Reason `json:"reason,omitempty"`
+			Try    string       `json:"try,omitempty"`
+		}{err.Error(), fleet.ReasonOf(err), next})
+		return
+	}
+	if fmt.Fprintln(w, "requorum:", err); next != "" {
+		fmt.Fprintln(w, "Try:", next)
+	}
 }
 
 func newRoot(g *globals) *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"requorum/internal/orchestrator"
-	"requorum/internal/sim"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/sim"
 )
 
 func init() { register(simCommand) }
@@ -119,7 +119,7 @@ func countersCommand(g *globals) *cobra.Command {
 			}
 			return g.print(cmd, c, func(w io.Writer) {
 				table := newColumns(w, "VERB", "CALLS", "REFUSED")
-				for _, verb := range []orchestrator.Verb{orchestrator.Create, orchestrator.Detach, orchestrator.Attach, orchestrator.Start, orchestrator.Delete} {
+				for _, verb := range []scheduling.Verb{scheduling.Create, scheduling.Detach, scheduling.Attach, scheduling.Start, scheduling.Delete} {
 					table.row(verb, c.Calls[verb], c.Refusals[verb])
 				}
 				table.flush()

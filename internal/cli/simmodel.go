@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/sim/modelled"
-	"requorum/internal/sim/sockets"
+	"requorum/internal/lab/modelled"
+	"requorum/internal/lab/sim/sockets"
 )
 
 func modelCommand(g *globals) *cobra.Command {
@@ -60,6 +60,8 @@ func modelCommand(g *globals) *cobra.Command {
 	f.DurationVar(&o.Patience, "patience", 3*time.Minute, "how long to wait for the start, and for the recovery")
 	f.StringArrayVar(&o.OperatorFlags, "operator-flag", nil, "a `FLAG` to pass to each operator")
 	f.StringVar(&o.OperatorCPUs, "operator-cpus", "", "the processors that the operators share, as a `LIST` for taskset")
+	f.StringVar(&o.Profiles, "profiles", "", "a `DIR` for Go's profiles of the operators, at rest and in the recovery")
+	f.DurationVar(&o.ProfileFor, "profile-for", 5*time.Second, "how long after the fault those go on")
 	f.BoolVar(&keep, "keep", false, "keep the operators' logs and state")
 	return cmd
 }
@@ -78,14 +80,14 @@ func printModelled(w io.Writer, r modelled.Result) {
 		if seconds == nil {
 			return "never"
 		}
-		return fmt.Sprintf("%.1f s", *seconds)
+		return fmt.Sprintf("%.2f s", *seconds)
 	}
 	fmt.Fprintf(w, "Modelled: %d clusters on %d machines, seed %d. The operators and their ledger are real.\n\n", r.Clusters, r.Machines, r.Seed)
 	table := newColumns(w)
-	table.row("cores", fmt.Sprintf("%d for the operators, who used %.1f in the recovery; the model itself used %.1f while healthy", r.Cores, r.RecoveryCores, r.ModelCores))
+	table.row("cores", fmt.Sprintf("%d for the operators, who used %.1f in the recovery (%.1f core-seconds); the model itself used %.1f while healthy", r.Cores, r.RecoveryCores, r.RecoveryCoreSeconds, r.ModelCores))
 	table.row("busiest operator, healthy", fmt.Sprintf("%.2f cores, %d MB, view age p99 %.2f s", r.OperatorCores, r.OperatorBytes/1e6, r.ViewAgeP99))
 	table.row("slowest call, healthy", fmt.Sprintf("status %.2f s, explain %.2f s", r.Status, r.Explain))
-	table.row("clusters", fmt.Sprintf("%d lost quorum, %d recovered, %d forced that had kept it", r.LostQuorum, r.Recovered, r.Forced))
+	table.row("clusters", fmt.Sprintf("%d lost quorum, %d recovered (%d hot), %d forced that had kept it", r.LostQuorum, r.Recovered, r.Hot, r.Forced))
 	table.row("scheduler", fmt.Sprintf("%d calls, %d refused", r.SchedulerCalls, r.SchedulerRefusals))
 	table.row("time to writable, modelled", fmt.Sprintf("p50 %s, p99 %s, max %s", at(r.P50), at(r.P99), at(r.Max)))
 	table.flush()

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,15 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/fleet"
-	"requorum/internal/fleetfile"
-	"requorum/internal/sim"
-	"requorum/internal/sim/gateway"
-	"requorum/internal/sim/host"
-	"requorum/internal/sim/layout"
-	"requorum/internal/sim/proc"
-	"requorum/internal/sim/scheduler"
-	"requorum/internal/sim/store"
+	"requorum/internal/cli/fleetfile"
+	"requorum/internal/lab/sim"
+	"requorum/internal/lab/sim/host"
+	"requorum/internal/lab/sim/layout"
+	"requorum/internal/lab/sim/proc"
+	"requorum/internal/lab/sim/scheduler"
+	"requorum/internal/lab/sim/store"
 )
 
 func layoutCommand(g *globals) *cobra.Command {
@@ -101,7 +98,6 @@ func hostCommand(g *globals) *cobra.Command {
 
 // partCommands are those that a host starts.
 func partCommands(g *globals) []*cobra.Command {
-	var name string
 	part := func(role, short string, run func(context.Context, layout.Site) error) *cobra.Command {
 		cmd := &cobra.Command{
 			Use: role, Short: short, Args: cobra.NoArgs, Example: "  requorum sim " + role + " --dir hosts/node0",
@@ -113,7 +109,7 @@ func partCommands(g *globals) []*cobra.Command {
 				return run(cmd.Context(), site)
 			},
 		}
-		cmd.Flags().StringVar(&name, "name", proc.Gateway+"0", "its name in the list of processes, which for a gateway says which one it is")
+		cmd.Flags().String("name", role, "its name in the list of processes")
 		return cmd
 	}
 	keeper := part(proc.Keeper, "Restart the host when it crashes", host.Keep)
@@ -126,18 +122,6 @@ func partCommands(g *globals) []*cobra.Command {
 	return []*cobra.Command{
 		part(proc.Scheduler, "Run the simulated scheduler", scheduler.Run),
 		part(proc.Store, "Run the simulated backup store", store.Run),
-		part(proc.Gateway, "Run one gateway, which serves clusters' stable addresses", func(ctx context.Context, site layout.Site) error {
-			creds, err := site.Dir.Platform()
-			if err != nil {
-				return err
-			}
-			for i := range site.Gateways {
-				if name == fmt.Sprint(proc.Gateway, i) {
-					return gateway.Run(ctx, creds, site.Scheduler.Addr(), i)
-				}
-			}
-			return fleet.Refuse(fleet.Invalid, "--name must be from gateway0 to gateway%d", len(site.Gateways)-1)
-		}),
 		keeper, holder,
 	}
 }

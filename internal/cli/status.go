@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -12,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
+	"requorum/internal/cli/access"
+	"requorum/internal/wire/api"
 )
 
 const (
@@ -30,9 +31,11 @@ func statusCommand(g *globals) *cobra.Command {
 	var watch bool
 	cmd := &cobra.Command{
 		Use: "status", Short: "Show the fleet on one screen",
+		Long:    "Show the fleet on one screen. It exits 1 if no operator is working, as when the ledger has no quorum.",
 		Example: "  requorum status --watch\n  requorum status -o json",
 		Args:    cobra.NoArgs,
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
+			client.Steady()
 			redraw := ""
 			if watch && g.output == "text" && onTerminal(cmd.OutOrStdout()) {
 				redraw = clearScreen
@@ -52,6 +55,9 @@ func statusCommand(g *globals) *cobra.Command {
 					fmt.Fprintf(cmd.ErrOrStderr(), "%s%s  %v\nStill trying.\n", redraw, timestamp(time.Now()), err)
 				}
 				if !watch {
+					if err == nil && len(status.Operators) == 0 {
+						return errors.New("no operator is working, so this status may be out of date")
+					}
 					return err
 				}
 				select {
@@ -66,14 +72,17 @@ func statusCommand(g *globals) *cobra.Command {
 	return cmd
 }
 
-func (g *globals) showStatus(w io.Writer, s api.Status) {
+// showBanner prints what a person must not miss.
+func (g *globals) showBanner(w io.Writer, s api.Status) {
 	n := s.Counts
 	switch {
 	case s.Incident != nil:
 		fmt.Fprintf(w, "INCIDENT for %s: %s\n", rounded(s.At.Sub(s.Incident.Since)), s.Incident.Cause)
+	case len(s.Operators) == 0: // the records may be old, so it is no time to say that all is well
+	case n.Full+n.Disputed > 0: // the lines below say what is wrong
 	case n.Clusters == 0:
 		fmt.Fprintf(w, "The fleet has no clusters. Create some with: %s\n", g.command("apply -f FLEET"))
-	case n.Healthy == n.Clusters && len(s.NoSpace) == 0:
+	case n.Healthy == n.Clusters:
 		fmt.Fprintln(w, "Every cluster is writable and at full size.")
 	default:
 		fmt.Fprintf(w, "No incident. At full size: %d of %s.\n", n.Healthy, counted(n.Clusters, "cluster"))
@@ -81,15 +90,29 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 	if len(s.Operators) == 0 {
 		fmt.Fprintf(w, "NO OPERATOR IS WORKING that %s knows of: it lacks a quorum of the ledger, the scheduler or the agents.\nNext: %s\n", s.Operator, g.command("ledger status"))
 	}
+	warnOfConcentration(w, s.Concentration)
+	warnOfWardens(w, s)
 	if s.Pause != nil {
 		fmt.Fprintf(w, "PAUSED %s\nNothing is recovered until then, or: %s\n", oneLine(describePause(*s.Pause)), g.command("resume --fleet"))
 	}
 	if len(s.Disputed) > 0 {
-		fmt.Fprintf(w, "COPIES DIFFER, with no majority, in %s. No client is answered there. Next: %s\n", firstFew(s.Disputed, namesShown), g.command("explain %s", s.Disputed[0]))
+		fmt.Fprintf(w, "COPIES DIFFER in %s. No client is answered there. Next: %s\n", firstFew(s.Disputed, namesShown), g.command("explain %s", s.Disputed[0]))
 	}
 	if len(s.NoSpace) > 0 {
 		fmt.Fprintf(w, "OVER QUOTA, and refusing puts: %s. Next: %s\n", firstFew(s.NoSpace, namesShown), g.command("explain %s", s.NoSpace[0]))
 	}
+	if len(s.Unarchived) > 0 {
+		fmt.Fprintf(w, "BACKUPS ARE BEHIND for %s, by up to %s: the store takes no log, or lacks a snapshot for it to follow. Next: %s\n",
+			firstFew(s.Unarchived, namesShown), rounded(s.BackupAge), g.command("backup %s", s.Unarchived[0]))
+	}
+	if exposed := s.Mirrors.Exposed; len(exposed) > 0 {
+		fmt.Fprintf(w, "EXPOSED: losing one place with its disks would block %s. Next: %s\n", firstFew(exposed, namesShown), g.command("list --exposed"))
+	}
+}
+
+func (g *globals) showStatus(w io.Writer, s api.Status) {
+	n := s.Counts
+	g.showBanner(w, s)
 	fmt.Fprintln(w)
 	showCounts(w, n)
 	fmt.Fprintln(w)
@@ -112,7 +135,19 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 		machines += "; silent: " + firstFew(s.Silent, namesShown)
 	}
 	facts.row("Machines", machines)
+	if m := s.Mirrors; m.InForce+m.Due > 0 {
+		mirrors := fmt.Sprintf("%d in force, for %s", m.InForce, counted(m.Clusters, "cluster"))
+		if m.Due > 0 {
+			mirrors += fmt.Sprintf("; being changed for %d", m.Due)
+		}
+		facts.row("Mirrors", mirrors)
+	}
 	facts.row("Operators", fmt.Sprintf("%s working; this is %s's view at %s", cmp.Or(firstFew(s.Operators, len(s.Operators)), "none"), s.Operator, timestamp(s.At)))
+	if s.Outdated > 0 {
+		facts.row("Release", fmt.Sprintf("%s; waiting for a restart on it: %s", s.Release, counted(s.Outdated, "member")))
+	} else if s.Release != "" {
+		facts.row("Release", s.Release)
+	}
 	if len(s.Paused) > 0 {
 		facts.row("Paused", firstFew(slices.Sorted(maps.Keys(s.Paused)), namesShown))
 	}
@@ -144,6 +179,9 @@ func showCounts(w io.Writer, n api.Counts) {
 	row("  short of voters", n.Degraded, "")
 	row("Recovering", n.Recovering, "")
 	row("Blocked", n.Blocked, "")
+	if n.Full > 0 {
+		row("Full", n.Full, "")
+	}
 	if n.Disputed > 0 {
 		row("Disputed", n.Disputed, "")
 	}

@@ -13,8 +13,8 @@ import (
 
 	"github.com/mattn/go-isatty"
 
-	"requorum/internal/api"
-	"requorum/internal/fleet"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 )
 
 func onTerminal(w io.Writer) bool {
@@ -67,7 +67,7 @@ func counted[N ~int | ~int64 | ~uint64](n N, noun string) string {
 	if n == 1 {
 		return "1 " + noun
 	}
-	if stem, ok := strings.CutSuffix(noun, "y"); ok {
+	if stem, ok := strings.CutSuffix(noun, "y"); ok && !strings.HasSuffix(stem, "e") {
 		noun = stem + "ie"
 	}
 	return fmt.Sprintf("%d %ss", n, noun)
@@ -99,9 +99,9 @@ func describePause(p fleet.Pause) string {
 }
 
 // sortedByName puts shop-2 before shop-10.
-func sortedByName(clusters []api.Summary) []api.Summary {
-	stem := func(c api.Summary) string { return strings.TrimRight(string(c.Name), "0123456789") }
-	slices.SortFunc(clusters, func(a, b api.Summary) int {
+func sortedByName(clusters []message.Summary) []message.Summary {
+	stem := func(c message.Summary) string { return strings.TrimRight(string(c.Name), "0123456789") }
+	slices.SortFunc(clusters, func(a, b message.Summary) int {
 		return cmp.Or(cmp.Compare(stem(a), stem(b)), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	return clusters

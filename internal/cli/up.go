@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/fleet"
-	"requorum/internal/fleetfile"
-	"requorum/internal/sim"
+	"requorum/internal/cli/fleetfile"
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/sim"
 )
 
 func init() { register(upCommand, downCommand) }
@@ -36,10 +36,15 @@ func upCommand(g *globals) *cobra.Command {
 			if line.clear(); f == nil || err != nil && detach {
 				return err
 			}
+			warnOfConcentration(cmd.ErrOrStderr(), f.OperatorZones().Concentration())
 			if err != nil {
 				fmt.Fprintln(cmd.ErrOrStderr(), "requorum:", err)
 			} else {
 				err = g.print(cmd, map[string]any{"dir": f.Dir, "clusters": line.total}, func(w io.Writer) {
+					if line.total == 0 {
+						fmt.Fprintf(w, "The fleet is up, and HAS NO CLUSTERS. Create some with: %s\n", g.command("apply -f FLEET"))
+						return
+					}
 					fmt.Fprintf(w, "%s healthy after %s. Try: %s\n", counted(line.total, "cluster"), rounded(time.Since(began)), g.command("status"))
 				})
 				if detach {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
+	"requorum/internal/cli/access"
 )
 
 func init() { register(verifyCommand) }

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/access"
-	"requorum/internal/api"
-	"requorum/internal/fleet"
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 )
 
 func init() { register(whatIfCommand) }
@@ -18,7 +18,7 @@ func whatIfCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "whatif --lose PLACE", Short: "Show what losing a zone, rack or machine would do",
 		Long: "Show which clusters would lose quorum, which would be blocked, and the room that the other machines\n" +
-			"would need. Machines that are silent now count as lost too. Nothing changes.",
+			"would need. Machines and operators that are silent now count as lost too. Nothing changes.",
 		Example: "  requorum whatif --lose z0\n  requorum whatif --lose z0r1,z2r0 --with-volumes -o json",
 		Args:    cobra.NoArgs,
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
@@ -28,12 +28,29 @@ func whatIfCommand(g *globals) *cobra.Command {
 			}
 			return g.print(cmd, f, func(w io.Writer) {
 				fmt.Fprintf(w, "Losing %s (%s):\n\n", firstFew(req.Lose, len(req.Lose)), counted(f.Machines, "machine"))
+				if f.LedgerLost {
+					fmt.Fprintf(w, "THE LEDGER LOSES ITS QUORUM with %s. Nothing is recovered until it is back, rescued or rebuilt.\n\n", firstFew(f.OperatorsLost, len(f.OperatorsLost)))
+					if f.WardensLost {
+						fmt.Fprint(w, "TOO FEW WARDENS ARE LEFT to mint leases, so only whole clusters serve on.\n\n")
+					} else {
+						fmt.Fprint(w, "Enough wardens are left to mint leases, so clusters with a quorum serve on.\n\n")
+					}
+				}
 				table := newColumns(w)
 				outcome := func(label string, names []fleet.ClusterName) {
 					table.row(label, len(names), firstFew(names, 2*namesShown))
 				}
 				outcome("lose quorum, and are blocked", f.Blocked)
 				outcome("lose quorum, and recover by themselves", f.Recover)
+				if len(f.Hot) > 0 {
+					outcome("  of which at once, with no volume moved", f.Hot)
+				}
+				if f.LedgerLost {
+					outcome("lose members or keepers, and shut within one lease", f.Shut)
+				}
+				if len(f.Stall) > 0 {
+					outcome("lose a keeper, and stall for a few seconds", f.Stall)
+				}
 				outcome("lose members, and stay writable", f.Degraded)
 				table.row("lose nothing", f.Unaffected)
 				table.flush()
@@ -42,11 +59,22 @@ func whatIfCommand(g *globals) *cobra.Command {
 					fmt.Fprintf(w, ": %d too few", f.RoomNeeded-f.Room)
 				}
 				fmt.Fprintln(w, ".")
+				if len(f.OperatorsUnplaced) > 0 {
+					fmt.Fprintf(w, "This takes it that %s survive: start the operators with --peer-zones.\n", firstFew(f.OperatorsUnplaced, namesShown))
+				}
+				warnOfConcentration(w, f.Concentration)
 			})
 		}),
 	}
-	cmd.Flags().StringSliceVar(&req.Lose, "lose", nil, "the zones, racks or machines that die, as `PLACE`,PLACE,...")
+	cmd.Flags().StringSliceVar(&req.Lose, "lose", nil, "the zones, racks, machines or operators that die, as `PLACE`,PLACE,...")
 	cmd.Flags().BoolVar(&req.WithVolumes, "with-volumes", false, "their volumes are destroyed too")
 	_ = cmd.MarkFlagRequired("lose")
 	return cmd
+}
+
+func warnOfConcentration(w io.Writer, c *fleet.Concentration) {
+	if c != nil {
+		fmt.Fprintf(w, "Zone %s holds %d of %s. If it dies the ledger loses its quorum: nothing is recovered, and clusters that are short of a voter shut unless most of the fleet is left.\n"+
+			"Spread three operators over three zones: in a new fleet's file, topology: {operators: 3, operatorZones: 3}.\n", c.Zone, c.Operators, counted(c.Of, "operator"))
+	}
 }

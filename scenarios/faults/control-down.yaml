@@ -1,4 +1,5 @@
 # Every operator is down for two and a half of the default leases, and a zone dies meanwhile.
+# The wardens keep the degraded clusters serving.
 fleet:
   rebalance: false
   clusters:

@@ -2,6 +2,7 @@
 # dies half way through, so that its clusters wait again.
 fleet:
   rebalance: false
+  mirror: none
   world: {preset: reference}
   topology: {zones: 4, racksPerZone: 1, machinesPerRack: 4, operators: 3}
   clusters:

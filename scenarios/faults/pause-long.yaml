@@ -2,6 +2,7 @@
 # z3 has no operator, and its volumes can't be taken.
 fleet:
   rebalance: false
+  mirror: none
   world: {preset: reference}
   topology: {zones: 4, racksPerZone: 1, machinesPerRack: 4, operators: 3}
   clusters:

@@ -1,0 +1,77 @@
+// Command requorum-kubernetes is the controller, and what prepares an operator's pod. It is a program of
+// its own, so that no member pays for Kubernetes' libraries.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/rest"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/hosts"
+	"requorum/internal/platform/kubernetes"
+)
+
+// A zone's death changes the status of thousands of clusters.
+const requestsPerSecond = 100
+
+func connect() (dynamic.Interface, error) {
+	config, err := rest.InClusterConfig()
+	if err != nil {
+		return nil, err
+	}
+	config.QPS, config.Burst = requestsPerSecond, 2*requestsPerSecond
+	return dynamic.NewForConfig(config)
+}
+
+func controllerCommand() *cobra.Command {
+	var c kubernetes.Controller
+	cmd := &cobra.Command{
+		Use: "controller DIR", Short: "Keep a namespace's objects and its fleet in step", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := connect()
+			if c.Dir = args[0]; err != nil {
+				return err
+			}
+			return c.Run(cmd.Context(), client)
+		},
+	}
+	cmd.Flags().StringVar(&c.Namespace, "namespace", "", "the fleet's")
+	cmd.Flags().StringSliceVar(&c.OperatorZones, "operator-zones", nil, "the zones that have an operator")
+	return cmd
+}
+
+func prepareCommand() *cobra.Command {
+	var s kubernetes.Settings
+	cmd := &cobra.Command{
+		Use: "prepare-operator DIR NAME", Short: "Make an operator's disk ready for `requorum serve`", Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := connect()
+			if err != nil {
+				return err
+			}
+			return kubernetes.PrepareOperator(cmd.Context(), client, s, hosts.Site(args[0]), fleet.OperatorID(args[1]))
+		},
+	}
+	cmd.Flags().StringVar(&s.Namespace, "namespace", "", "the fleet's")
+	cmd.Flags().StringVar(&s.BackupURL, "backup-url", "", "the backup store")
+	cmd.Flags().StringVar((*string)(&s.Clocks), "clocks", string(fleet.ClocksMayStop), "run or may-stop")
+	return cmd
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	root := &cobra.Command{Use: "requorum-kubernetes", SilenceUsage: true, SilenceErrors: true}
+	root.AddCommand(controllerCommand(), prepareCommand())
+	err := root.ExecuteContext(ctx)
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "requorum-kubernetes:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,71 @@
+{{- define "requorum.operatorZones" -}}
+{{- $zones := .Values.operatorZones | default .Values.zones -}}
+{{- if not (has (len $zones) (list 1 3 5)) -}}
+{{- fail "set zones, or operatorZones, to 3 or 5 values of topology.kubernetes.io/zone" -}}
+{{- end -}}
+{{- join "," $zones -}}
+{{- end -}}
+
+{{- define "requorum.backupURL" -}}
+{{- if .Values.backups.claim }}/backups{{ else }}{{ required "set backups.url, or backups.claim" .Values.backups.url }}{{ end -}}
+{{- end -}}
+
+{{- define "requorum.pod" -}}
+enableServiceLinks: false
+{{- with .Values.imagePullSecrets }}
+imagePullSecrets: {{ toJson . }}
+{{- end }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 65532
+  runAsGroup: 65532
+  fsGroup: 65532
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+{{- end -}}
+
+{{- define "requorum.container" -}}
+image: {{ .Values.image | quote }}
+imagePullPolicy: {{ .Values.imagePullPolicy }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+{{- end -}}
+
+{{/* A pod with a disk is never given up on by a timer: its node may only be cut off, and still write. */}}
+{{- define "requorum.stateful" -}}
+tolerations:
+  - {key: node.kubernetes.io/unreachable, operator: Exists, effect: NoExecute}
+  - {key: node.kubernetes.io/not-ready, operator: Exists, effect: NoExecute}
+readinessGates: [{conditionType: requorum.dev/rejoined}]
+{{- end -}}
+
+{{- define "requorum.storeMounts" -}}
+{{- with .Values.backups.secret }}
+envFrom: [{secretRef: {name: {{ . | quote }}}}]
+{{- end }}
+volumeMounts:
+  - {name: data, mountPath: /data}
+  - {name: tmp, mountPath: /tmp}
+  {{- if .Values.backups.claim }}
+  - {name: backups, mountPath: /backups}
+  {{- end }}
+{{- end -}}
+
+{{- define "requorum.storeVolumes" -}}
+- {name: tmp, emptyDir: {}}
+{{- with .Values.backups.claim }}
+- {name: backups, persistentVolumeClaim: {claimName: {{ . | quote }}}}
+{{- end }}
+{{- end -}}
+
+{{- define "requorum.claim" -}}
+- metadata: {name: data}
+  spec:
+    accessModes: [ReadWriteOncePod]
+    {{- with .storageClass }}
+    storageClassName: {{ . | quote }}
+    {{- end }}
+    resources: {requests: {storage: {{ .storage }}}}
+{{- end -}}

@@ -1,0 +1,30 @@
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: requorum
+spec:
+  replicas: 1
+  strategy: {type: Recreate}
+  selector: {matchLabels: {requorum.dev/part: controller}}
+  template:
+    metadata:
+      labels: {requorum.dev/part: controller}
+    spec:
+      {{- include "requorum.pod" . | nindent 6 }}
+      serviceAccountName: requorum-controller
+      nodeSelector: {{ toJson .Values.controller.nodeSelector }}
+      tolerations:
+        - {key: node.kubernetes.io/unreachable, operator: Exists, effect: NoExecute, tolerationSeconds: 10}
+        - {key: node.kubernetes.io/not-ready, operator: Exists, effect: NoExecute, tolerationSeconds: 10}
+      containers:
+        - name: controller
+          {{- include "requorum.container" . | nindent 10 }}
+          command: [requorum-kubernetes, controller, /tmp/fleet]
+          args:
+            - --namespace={{ .Release.Namespace }}
+            - {{ print "--operator-zones=" (include "requorum.operatorZones" .) | quote }}
+          env: [{name: REQUORUM_DIR, value: /tmp/fleet}]
+          resources: {{ toJson .Values.controller.resources }}
+          volumeMounts: [{name: tmp, mountPath: /tmp}]
+      volumes:
+        - {name: tmp, emptyDir: {medium: Memory}}

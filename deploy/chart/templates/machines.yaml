@@ -1,0 +1,60 @@
+{{- range $zone := required "set zones" (.Values.zones | default nil) }}
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: requorum-machine-{{ $zone }}
+  labels: {requorum.dev/part: machine}
+spec:
+  replicas: {{ $.Values.machines.perZone }}
+  podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete}
+  selector:
+    matchLabels: {requorum.dev/part: machine, requorum.dev/zone: {{ $zone | quote }}}
+  template:
+    metadata:
+      labels: {requorum.dev/part: machine, requorum.dev/zone: {{ $zone | quote }}}
+    spec:
+      {{- include "requorum.pod" $ | nindent 6 }}
+      {{- include "requorum.stateful" $ | nindent 6 }}
+      automountServiceAccountToken: false
+      nodeSelector: {topology.kubernetes.io/zone: {{ $zone | quote }}}
+      affinity:
+        podAntiAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector: {matchLabels: {requorum.dev/part: machine}}
+      initContainers:
+        # Each pod joins again, since its address is new. Its node is its rack.
+        - name: join
+          {{- include "requorum.container" $ | nindent 10 }}
+          command: [requorum, join, /data, --token-file=/join/token, --tag]
+          args: [--zone={{ $zone }}, "--rack=$(NODE)", "--host=$(POD_IP)", --capacity={{ $.Values.machines.capacity }}]
+          env:
+            - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+          resources: {{ toJson $.Values.machines.resources }}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: tmp, mountPath: /tmp}
+            - {name: join, mountPath: /join, readOnly: true}
+      containers:
+        - name: machine
+          {{- include "requorum.container" $ | nindent 10 }}
+          command: [requorum, serve, /data]
+          resources: {{ toJson $.Values.machines.resources }}
+          {{- include "requorum.storeMounts" $ | nindent 10 }}
+      volumes:
+        - {name: join, secret: {secretName: requorum-join}}
+        {{- include "requorum.storeVolumes" $ | nindent 8 }}
+  volumeClaimTemplates:
+    {{- include "requorum.claim" $.Values.machines | nindent 4 }}
+---
+{{- end }}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: requorum-machines}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {requorum.dev/part: machine}}

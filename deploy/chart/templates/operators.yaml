@@ -1,0 +1,70 @@
+{{- range $zone := splitList "," (include "requorum.operatorZones" .) }}
+apiVersion: v1
+kind: Service
+metadata:
+  name: requorum-operator-{{ $zone }}
+  labels: {requorum.dev/part: operator}
+  # The ledger and every machine know the operator by this Service's address.
+  annotations: {helm.sh/resource-policy: keep}
+spec:
+  selector: {requorum.dev/part: operator, requorum.dev/zone: {{ $zone | quote }}}
+  publishNotReadyAddresses: true
+  ports:
+    - {name: calls, port: 7300}
+    - {name: ledger, port: 7301}
+    - {name: metrics, port: 7302}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: requorum-operator-{{ $zone }}
+  labels: {requorum.dev/part: operator}
+spec:
+  replicas: 1
+  podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete}
+  selector:
+    matchLabels: {requorum.dev/part: operator, requorum.dev/zone: {{ $zone | quote }}}
+  template:
+    metadata:
+      labels: {requorum.dev/part: operator, requorum.dev/zone: {{ $zone | quote }}}
+    spec:
+      {{- include "requorum.pod" $ | nindent 6 }}
+      {{- include "requorum.stateful" $ | nindent 6 }}
+      serviceAccountName: requorum-operator
+      nodeSelector: {topology.kubernetes.io/zone: {{ $zone | quote }}}
+      initContainers:
+        - name: prepare
+          {{- include "requorum.container" $ | nindent 10 }}
+          command: [requorum-kubernetes, prepare-operator, /data, operator-{{ $zone }}]
+          args:
+            - --namespace={{ $.Release.Namespace }}
+            - --clocks={{ $.Values.clocks }}
+            - {{ print "--backup-url=" (include "requorum.backupURL" $) | quote }}
+          resources: {{ toJson $.Values.operators.resources }}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: tmp, mountPath: /tmp}
+            # It is here only so that the pod waits until the controller has founded the fleet.
+            - {name: join, mountPath: /join, readOnly: true}
+      containers:
+        - name: operator
+          {{- include "requorum.container" $ | nindent 10 }}
+          command: [requorum, serve, /data, --]
+          args: {{ toJson $.Values.operators.flags }}
+          ports: [{name: metrics, containerPort: 7302}]
+          resources: {{ toJson $.Values.operators.resources }}
+          {{- include "requorum.storeMounts" $ | nindent 10 }}
+      volumes:
+        - {name: join, secret: {secretName: requorum-join}}
+        {{- include "requorum.storeVolumes" $ | nindent 8 }}
+  volumeClaimTemplates:
+    {{- include "requorum.claim" $.Values.operators | nindent 4 }}
+---
+{{- end }}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: requorum-operators}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {requorum.dev/part: operator}}

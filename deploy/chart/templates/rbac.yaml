@@ -1,0 +1,62 @@
+{{- range list "controller" "operator" }}
+apiVersion: v1
+kind: ServiceAccount
+metadata: {name: requorum-{{ . }}}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: {name: requorum-{{ . }}}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: requorum-{{ . }}}
+subjects: [{kind: ServiceAccount, name: requorum-{{ . }}, namespace: {{ $.Release.Namespace | quote }}}]
+---
+{{- end }}
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: requorum-controller}
+rules:
+  - {apiGroups: [requorum.dev], resources: [etcdclusters], verbs: [list, watch, update]}
+  - {apiGroups: [requorum.dev], resources: [datalossoverrides], verbs: [list, watch]}
+  - {apiGroups: [requorum.dev], resources: [etcdclusters/status, datalossoverrides/status], verbs: [update]}
+  - {apiGroups: [""], resources: [services, secrets], verbs: [get, list, watch, create, update]}
+  - {apiGroups: [""], resources: [pods], verbs: [list, watch]}
+  - {apiGroups: [""], resources: [pods/status], verbs: [update]}
+  - {apiGroups: [""], resources: [pods/eviction, events], verbs: [create]}
+  - {apiGroups: [apps], resources: [statefulsets], verbs: [list, watch]}
+  # To replace an operator that is stuck on a lost node. No machine's pod or disk is among these.
+  {{- range splitList "," (include "requorum.operatorZones" .) }}
+  - {apiGroups: [""], resources: [pods, persistentvolumeclaims], resourceNames: [requorum-operator-{{ . }}-0, data-requorum-operator-{{ . }}-0], verbs: [delete]}
+  {{- end }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: requorum-operator}
+rules:
+  - {apiGroups: [""], resources: [secrets], resourceNames: [requorum-fleet], verbs: [get, update]}
+---
+# Bind this to the people who may give up acknowledged writes.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: requorum-override}
+rules:
+  - {apiGroups: [requorum.dev], resources: [datalossoverrides], verbs: [create, get, list, watch]}
+  - {apiGroups: [requorum.dev], resources: [etcdclusters], verbs: [get, list, watch]}
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: requorum-author-{{ .Release.Namespace }}}
+spec:
+  failurePolicy: Fail
+  matchConstraints:
+    namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: {{ .Release.Namespace | quote }}}}
+    resourceRules:
+      - {apiGroups: [requorum.dev], apiVersions: ["*"], resources: [datalossoverrides], operations: [CREATE]}
+  validations:
+    - expression: object.spec.author == request.userInfo.username
+      messageExpression: "'spec.author must be you: ' + request.userInfo.username"
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: requorum-author-{{ .Release.Namespace }}}
+spec:
+  policyName: requorum-author-{{ .Release.Namespace }}
+  validationActions: [Deny]

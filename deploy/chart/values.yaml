@@ -1,0 +1,51 @@
+# As scripts/image builds it.
+image: localhost/requorum:dev
+imagePullPolicy: IfNotPresent
+imagePullSecrets: []
+
+# Values of topology.kubernetes.io/zone. Each gets machines.
+zones: []
+# Each of these gets an operator: 3 or 5, and by default the zones. They can't change later.
+operatorZones: []
+
+# run, if the nodes' clocks go on through a pause. A paused VM's may-stop.
+clocks: may-stop
+
+backups:
+  # s3://BUCKET?region=..., or a claim that every node can mount.
+  url: ""
+  claim: ""
+  # A Secret with the store's AWS_ variables.
+  secret: ""
+
+# A machine is a pod with one disk, which runs many members.
+machines:
+  perZone: 2
+  capacity: 39
+  storage: 400Gi
+  storageClass: ""
+  resources:
+    requests: {cpu: "4", memory: 16Gi}
+    limits: {memory: 16Gi}
+
+operators:
+  storage: 20Gi
+  storageClass: ""
+  # For `requorum operator`.
+  flags: []
+  resources:
+    requests: {cpu: "1", memory: 2Gi}
+    limits: {memory: 2Gi}
+
+# One runs on every node, for the clients there.
+gateway:
+  nodeSelector: {}
+  resources:
+    requests: {cpu: 100m, memory: 128Mi}
+    limits: {memory: 1Gi}
+
+controller:
+  nodeSelector: {}
+  resources:
+    requests: {cpu: 100m, memory: 128Mi}
+    limits: {memory: 1Gi}

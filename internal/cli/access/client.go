@@ -1,0 +1,185 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	pingTimeout = 8 * time.Second
+	// A call that one operator has not answered in this long goes to the next as well: the first
+	// may have just died, or be cut off from the ledger. Writes wait longer, since a second copy
+	// only competes with the first.
+	hedgeReadAfter, hedgeWriteAfter = 1500 * time.Millisecond, 8 * time.Second
+	// headStart is what a steady client gives the operator that answered last. It is less than an idle operator delays its answer.
+	headStart = 200 * time.Millisecond
+)
+
+// The error of a call wraps ErrNoOperator if it reached none, and ErrAllFailed if each that it reached failed.
+var (
+	ErrNoOperator = errors.New("no operator answers")
+	ErrAllFailed  = errors.New("no operator could do it")
+)
+
+// Client calls a fleet's operators. It is safe for concurrent use.
+type Client struct {
+	dir       directory
+	operators []string
+	creds     *pki.Credentials
+	http      *http.Client
+
+	steady bool
+	last   atomic.Pointer[string] // the operator that answered last, if steady
+}
+
+// Open returns a client with dir's admin credentials, or its viewer's if it has no others.
+func Open(dir string) (*Client, error) { return open(dir, pki.Admin, pki.Viewer) }
+
+// OpenViewer returns a client with the least privilege that dir offers.
+func OpenViewer(dir string) (*Client, error) { return open(dir, pki.Viewer, pki.Admin) }
+
+func open(dir string, preferred, otherwise pki.Role) (*Client, error) {
+	d, err := within(dir)
+	if err != nil {
+		return nil, err
+	}
+	operators, err := d.readOperators()
+	if err != nil {
+		return nil, err
+	}
+	person := d.person(preferred)
+	if _, err := os.Stat(string(person)); errors.Is(err, os.ErrNotExist) {
+		person = d.person(otherwise)
+	}
+	creds, err := pki.Load(person)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{dir: d, operators: operators, creds: creds, http: rpc.NewClient(creds, pki.Operator)}, nil
+}
+
+// Steady makes the client stay with one operator while it answers, since each has its own timeline
+// and its own idea of when an incident began. It must come before any call.
+func (c *Client) Steady() { c.steady = true }
+
+// Identity is who the operators take the caller for.
+func (c *Client) Identity() pki.Identity { return c.creds.Identity }
+
+// Close drops the client's connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Overview returns a live operator's view of the fleet.
+func (c *Client) Overview(ctx context.Context) (api.Overview, error) {
+	return Read(ctx, c, api.GetOverview, rpc.None{})
+}
+
+// Status returns the fleet on one screen.
+func (c *Client) Status(ctx context.Context, req api.StatusRequest) (api.Status, error) {
+	return Read(ctx, c, api.GetStatus, req)
+}
+
+// Assess takes a fresh look at one cluster.
+func (c *Client) Assess(ctx context.Context, name fleet.ClusterName) (message.Assessment, error) {
+	return Read(ctx, c, api.Assess, name)
+}
+
+// Apply creates and changes clusters.
+func (c *Client) Apply(ctx context.Context, req api.ApplyRequest) (api.Applied, error) {
+	return Change(ctx, c, api.Apply, req)
+}
+
+// Read makes a call that changes nothing.
+func Read[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Reply], req Req) (Reply, error) {
+	return hedge(ctx, c, m, req, hedgeReadAfter)
+}
+
+// Change makes a call that is safe to repeat. After an error other than a refusal it may have
+// taken effect.
+func Change[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Reply], req Req) (Reply, error) {
+	return hedge(ctx, c, m, req, hedgeWriteAfter)
+}
+
+// hedge pings every operator at once, and makes the call in the order that they answer. A silent
+// operator therefore costs no time, and holds no request that it could act on when it wakes.
+func hedge[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Reply], req Req, patience time.Duration) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, api.AdminTimeout)
+	defer cancel()
+	type result struct {
+		operator string
+		reply    Reply
+		err      error
+	}
+	var (
+		none             Reply
+		silent, failures []error
+		pongs            = c.ping(ctx)
+		results          = make(chan result, len(c.operators))
+		next             = pongs // nil while the newest attempt has time left
+		overdue          <-chan time.Time
+	)
+	for len(silent)+len(failures) < len(c.operators) {
+		select {
+		case p := <-next:
+			if p.err != nil {
+				silent = append(silent, p.err)
+				continue
+			}
+			next, overdue = nil, time.After(patience)
+			go func() {
+				reply, err := m.Call(ctx, c.http, p.operator, req)
+				results <- result{p.operator, reply, err}
+			}()
+		case <-overdue:
+			next = pongs
+		case r := <-results:
+			if r.err == nil || fleet.ReasonOf(r.err) != "" {
+				if c.steady {
+					c.last.Store(&r.operator)
+				}
+				return r.reply, r.err
+			}
+			failures, next = append(failures, r.err), pongs
+		}
+	}
+	if len(failures) > 0 {
+		return none, fmt.Errorf("%w:\n%w", ErrAllFailed, errors.Join(failures...))
+	}
+	for _, err := range silent {
+		if rpc.BadCertificate(err) {
+			return none, fmt.Errorf("the operators and the credentials in %s don't accept each other: %w", c.creds.Dir, err)
+		}
+	}
+	return none, fmt.Errorf("%w:\n%w", ErrNoOperator, errors.Join(silent...))
+}
+
+type pong struct {
+	operator string
+	err      error
+}
+
+func (c *Client) ping(ctx context.Context) <-chan pong {
+	pongs := make(chan pong, len(c.operators))
+	for _, operator := range c.operators {
+		go func() {
+			if last := c.last.Load(); last != nil && *last != operator {
+				time.Sleep(headStart)
+			}
+			ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+			defer cancel()
+			_, err := api.Ping.Call(ctx, c.http, operator, rpc.None{})
+			pongs <- pong{operator, err}
+		}()
+	}
+	return pongs
+}

@@ -1,0 +1,15 @@
+package access
+
+import (
+	"context"
+
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+)
+
+// Renew replaces the client's certificate if it is in the last third of its life.
+func (c *Client) Renew(ctx context.Context) error {
+	return c.creds.Dir.RenewIfDue(ctx, func(ctx context.Context, publicKey []byte) (pki.Signed, error) {
+		return Read(ctx, c, api.SignCertificate, api.SignRequest{PublicKey: publicKey})
+	})
+}

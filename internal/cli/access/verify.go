@@ -1,0 +1,165 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	probeTimeout = 5 * time.Second
+	// Hashing reads a whole database, and the largest take this long on a slow disk.
+	hashTimeout = 5 * time.Minute
+	// A voter may be a moment behind the revision, or the tenant may compact between two hashes.
+	hashAttempts, hashRetryAfter = 5, 300 * time.Millisecond
+)
+
+// Verification is what a client found when it used a cluster. A check that could not run has failed.
+type Verification struct {
+	Cluster    fleet.ClusterName `json:"cluster"`
+	OK         bool              `json:"ok"`
+	Generation fleet.Generation  `json:"generation"`
+	Wrote      bool              `json:"wrote"`
+	Read       bool              `json:"read"`
+	// Agreeing voters, out of the Members wanted, have the same hash of their keys at Revision.
+	Agreeing int            `json:"agreeing"`
+	Members  int            `json:"members"`
+	Revision fleet.Revision `json:"revision"`
+	Problem  string         `json:"problem,omitempty"`
+}
+
+// Verify uses a cluster as its tenant would, and changes nothing that the tenant can see. What it
+// finds is in the result; an error means that it could not get as far as trying.
+func (c *Client) Verify(ctx context.Context, name fleet.ClusterName) (Verification, error) {
+	history, err := Read(ctx, c, api.GetHistory, name)
+	if err != nil {
+		return Verification{}, err
+	}
+	// Checking a fleet must not leave every tenant's key on this machine.
+	dir, err := os.MkdirTemp("", "requorum-verify-")
+	if err != nil {
+		return Verification{}, err
+	}
+	defer os.RemoveAll(dir)
+	// etcd turns its auth on only if root exists, and ignores the name while it is off.
+	tenant, err := c.tenantIn(ctx, pki.Dir(dir), name, "root")
+	if err != nil {
+		return Verification{}, err
+	}
+	config, err := tenant.TLS()
+	if err != nil {
+		return Verification{}, err
+	}
+	v := Verification{Cluster: name, Generation: history.Record.Generation, Members: history.Record.Spec.Members}
+	members := rpc.NewClient(c.creds, pki.Member)
+	defer members.CloseIdleConnections()
+	hash := func(ctx context.Context, m fleet.Member, at fleet.Revision) (message.HashReply, error) {
+		return api.Hash.Call(ctx, members, m.Address.Control, api.HashRequest{Identity: history.Record.Identity(m), Revision: at})
+	}
+	if err := v.check(ctx, history.Record, tenant.Endpoints, config, hash); err != nil {
+		v.Problem = err.Error()
+	}
+	v.OK = v.Problem == ""
+	return v, ctx.Err()
+}
+
+func (v *Verification) check(ctx context.Context, record fleet.Cluster, endpoints []string, config *tls.Config, hash hasher) error {
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: config, Logger: zap.NewNop()})
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	probe, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	// A put whose condition is false goes through the log and the quota like any write, and is synced
+	// by a majority, but makes no key, revision or watch event.
+	absent := "\x00requorum-verify/" + rand.Text()
+	wrote, err := etcd.Txn(probe).If(clientv3.Compare(clientv3.Version(absent), "<", 0)).Then(clientv3.OpPut(absent, "")).Commit()
+	if err != nil {
+		return fmt.Errorf("the write failed: %w", err)
+	}
+	// A hot recovery keeps the etcd cluster's ID, so only the term tells its generations apart.
+	id, term := fleet.EtcdClusterID(wrote.Header.ClusterId), fleet.Term(wrote.Header.RaftTerm)
+	if id != record.UID.EtcdClusterID(cmp.Or(record.Lineage, record.Generation)) || term.Generation() != record.Generation {
+		return fmt.Errorf("etcd cluster %x answered, which is not generation %d", id, record.Generation)
+	}
+	v.Wrote = true
+	read, err := etcd.Get(probe, absent)
+	if err != nil {
+		return fmt.Errorf("the read failed: %w", err)
+	}
+	if read.Header.Revision < wrote.Header.Revision {
+		return fmt.Errorf("the read saw revision %d after a write at %d", read.Header.Revision, wrote.Header.Revision)
+	}
+	v.Read, v.Revision = true, fleet.Revision(read.Header.Revision)
+	for attempt := 1; ; attempt++ {
+		again, err := v.compareVoters(ctx, etcd, hash, record)
+		if !again || attempt == hashAttempts {
+			return err
+		}
+		time.Sleep(hashRetryAfter)
+	}
+}
+
+// hasher asks a member for its own hash. etcd's HashKV would stop its writes until it had read the database.
+type hasher func(context.Context, fleet.Member, fleet.Revision) (message.HashReply, error)
+
+// compareVoters hashes each voter's keys at one revision. again says that the tenant got in the way.
+func (v *Verification) compareVoters(ctx context.Context, etcd clientv3.Maintenance, hashOf hasher, record fleet.Cluster) (again bool, err error) {
+	var first *message.HashReply
+	var failures []error
+	var answering []fleet.Member
+	v.Agreeing = 0
+	for _, m := range record.Members {
+		if m.Role != fleet.Voter {
+			continue
+		}
+		// A short call first, so that a dead member is not given a large database's time.
+		probe, cancel := context.WithTimeout(ctx, probeTimeout)
+		status, err := etcd.Status(probe, m.Address.ClientURL())
+		cancel()
+		if err == nil && fleet.MemberID(status.Header.MemberId) != m.ID {
+			err = fmt.Errorf("member %x has its address", status.Header.MemberId)
+		}
+		if err != nil {
+			failures = append(failures, fmt.Errorf("%s does not answer: %w", m.Volume, err))
+			continue
+		}
+		v.Revision, answering = max(v.Revision, fleet.Revision(status.Header.Revision)), append(answering, m)
+	}
+	for _, m := range answering {
+		hashing, cancel := context.WithTimeout(ctx, hashTimeout)
+		hash, err := hashOf(hashing, m, v.Revision)
+		inTime := hashing.Err() == nil
+		cancel()
+		switch {
+		case err != nil:
+			return inTime, fmt.Errorf("%s gave no hash: %w", m.Volume, err)
+		case first == nil:
+			first = &hash
+		case hash.Compacted != first.Compacted:
+			return true, fmt.Errorf("%s is compacted to another revision, so its hash can't be compared", m.Volume)
+		case hash.Hash != first.Hash:
+			return false, fmt.Errorf("the keys of %s and %s differ at revision %d", answering[0].Volume, m.Volume, v.Revision)
+		}
+		v.Agreeing++
+	}
+	if len(failures) == 0 && v.Agreeing < v.Members {
+		return false, fmt.Errorf("it has %d of its %d voters", v.Agreeing, v.Members)
+	}
+	return false, errors.Join(failures...)
+}

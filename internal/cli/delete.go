@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
+)
+
+func init() { register(backupCommand, deleteCommand, eraseCommand) }
+
+func backupCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use: "backup CLUSTER", Short: "Back a cluster up now",
+		Long:    "Return when the backup store holds every write that was acknowledged before this command began.",
+		Example: "  requorum backup billing",
+		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			history, err := access.Read(cmd.Context(), client, api.GetHistory, fleet.ClusterName(args[0]))
+			if err != nil {
+				return err
+			}
+			taken, err := access.Await(cmd.Context(), client, api.BackUp, api.BackUpRequest{ClusterRef: refOf(history.Record)})
+			if err != nil {
+				return g.try(err, "explain %s", args[0])
+			}
+			return g.print(cmd, taken, func(w io.Writer) {
+				fmt.Fprintf(w, "Backed %s up at revision %d, as %s\n", args[0], taken.Revision, taken.Key)
+			})
+		}),
+	}
+}
+
+func refOf(c fleet.Cluster) message.ClusterRef {
+	return message.ClusterRef{Cluster: c.Spec.Name, UID: c.UID}
+}
+
+// deletion is what delete did, and what it leaves in the backup store.
+type deletion struct {
+	message.ClusterRef
+	// LastBackup is nil if none was taken, and NoLastBackup then says why.
+	LastBackup   *fleet.Backup  `json:"lastBackup,omitempty"`
+	NoLastBackup string         `json:"noLastBackup,omitempty"`
+	Backups      []fleet.Backup `json:"backups"`
+	// Unlisted is why Backups is not known.
+	Unlisted string `json:"unlisted,omitempty"`
+	// Erase has the commands that remove what is left.
+	Erase []string `json:"erase"`
+}
+
+func deleteCommand(g *globals) *cobra.Command {
+	var destroy, noBackup, stopped bool
+	cmd := &cobra.Command{
+		Use: "delete CLUSTER --destroy-data", Short: "Delete a cluster and its volumes",
+		Long: "Take a last backup, then stop the cluster's members and destroy its volumes and certificates. A cluster\n" +
+			"that is blocked has no last backup. All its backups stay in the store, unencrypted, until `requorum erase`.",
+		Example: "  requorum delete shop-12 --destroy-data",
+		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			ctx, name := cmd.Context(), fleet.ClusterName(args[0])
+			history, err := access.Read(ctx, client, api.GetHistory, name)
+			if err != nil {
+				return err
+			}
+			record := history.Record
+			if !destroy {
+				refusal := fleet.Refuse(fleet.Mismatch, "deleting %s destroys its %s for good, so it needs --destroy-data", name, counted(len(record.Members), "volume"))
+				return g.try(refusal, "delete %s --destroy-data", name)
+			}
+			d := deletion{ClusterRef: refOf(record), NoLastBackup: whyNoLastBackup(record, noBackup)}
+			if d.NoLastBackup == "" {
+				taken, err := access.Await(ctx, client, api.BackUp, api.BackUpRequest{ClusterRef: d.ClusterRef, KeepAll: true})
+				if err != nil {
+					return advisedError{fmt.Errorf("%s was not deleted, since its last backup failed: %w", name, err), g.command("delete %s --destroy-data --no-backup", name)}
+				}
+				d.LastBackup = &taken
+			}
+			if _, err := access.Change(ctx, client, api.Delete, api.DeleteRequest{Cluster: name, UID: record.UID, ConfirmedStopped: stopped}); err != nil {
+				return g.try(err, "explain %s", name)
+			}
+			g.findLeftovers(ctx, client, record, &d)
+			return g.print(cmd, d, func(w io.Writer) { g.showDeletion(w, d) })
+		}),
+	}
+	cmd.Flags().BoolVar(&destroy, "destroy-data", false, "confirm that the cluster's data is to be destroyed")
+	cmd.Flags().BoolVar(&noBackup, "no-backup", false, "take no last backup, as when the store is down")
+	cmd.Flags().BoolVar(&stopped, "confirm-stopped", false, "you know that the members which can't be reached are off, and not just paused")
+	return cmd
+}
+
+// whyNoLastBackup is empty for a cluster that must have one.
+func whyNoLastBackup(c fleet.Cluster, declined bool) string {
+	switch {
+	case declined:
+		return "--no-backup was given"
+	case c.Deleting:
+		return "its deletion had begun already"
+	case c.Blocked != nil || c.Unproved != nil:
+		return "it is blocked"
+	case c.Opened == 0:
+		return "it never opened"
+	}
+	return ""
+}
+
+// findLeftovers can't fail: the deletion is on record by now.
+func (g *globals) findLeftovers(ctx context.Context, client *access.Client, c fleet.Cluster, d *deletion) {
+	d.Backups, d.Erase = []fleet.Backup{}, []string{}
+	uids := []fleet.ClusterUID{c.UID}
+	if c.Spec.Seed != nil {
+		uids = append(uids, backup.Imported)
+	}
+	for _, uid := range uids {
+		found, err := access.Read(ctx, client, api.ListBackups, message.ClusterRef{Cluster: c.Spec.Name, UID: uid})
+		if err != nil {
+			d.Unlisted = err.Error()
+		}
+		if d.Backups = append(d.Backups, found...); len(found) > 0 || err != nil {
+			d.Erase = append(d.Erase, g.command("erase %s --uid %s --destroy-data", c.Spec.Name, uid))
+		}
+	}
+}
+
+func (g *globals) showDeletion(w io.Writer, d deletion) {
+	fmt.Fprintf(w, "Deleting %s. It is done when it has left: %s\n", d.Cluster, g.command("list"))
+	if d.LastBackup != nil {
+		fmt.Fprintf(w, "Took a last backup, at revision %d.\n", d.LastBackup.Revision)
+	} else {
+		fmt.Fprintf(w, "NO LAST BACKUP was taken: %s.\n", d.NoLastBackup)
+	}
+	switch {
+	case d.Unlisted != "":
+		fmt.Fprintf(w, "Its backups stay in the store, which could not be listed: %s\n", oneLine(d.Unlisted))
+	case len(d.Backups) == 0:
+		fmt.Fprintln(w, "It leaves no backup.")
+	default:
+		fmt.Fprintf(w, "It leaves %s in the store, with its values unencrypted. The freshest is of revision %d, at %s:\n  %s\n",
+			counted(len(d.Backups), "backup"), d.Backups[0].Revision, timestamp(d.Backups[0].At), oneLine(d.Backups[0].Key))
+		fmt.Fprintf(w, "To undo the deletion, fetch that file and: %s\n", g.command("import %s FILE", d.Cluster))
+	}
+	for _, command := range d.Erase {
+		fmt.Fprintf(w, "To erase what is left: %s\n", command)
+	}
+}
+
+func eraseCommand(g *globals) *cobra.Command {
+	var destroy bool
+	var uid string
+	cmd := &cobra.Command{
+		Use: "erase CLUSTER --uid UID --destroy-data", Short: "Remove a deleted cluster's backups",
+		Long: "Remove everything under CLUSTER/UID/ in the backup store. `requorum delete` prints the UID.\n" +
+			"It refuses the backups of a cluster that is on record. This can't be undone.",
+		Example: "  requorum erase shop-12 --uid 5vkq3n6d2xw7 --destroy-data",
+		Args:    cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			ref := message.ClusterRef{Cluster: fleet.ClusterName(args[0]), UID: fleet.ClusterUID(uid)}
+			if !destroy {
+				return fleet.Refuse(fleet.Mismatch, "erasing destroys the last copies of the cluster's data, so it needs --destroy-data")
+			}
+			objects, err := access.Await(cmd.Context(), client, api.Erase, ref)
+			if err != nil {
+				return err
+			}
+			return g.print(cmd, map[string]any{"cluster": ref.Cluster, "uid": ref.UID, "objects": objects}, func(w io.Writer) {
+				fmt.Fprintf(w, "Erased %s under %s/%s/.\n", counted(objects, "object"), ref.Cluster, ref.UID)
+			})
+		}),
+	}
+	cmd.Flags().StringVar(&uid, "uid", "", "the deleted cluster's `UID`, which is its folder in the store")
+	cmd.Flags().BoolVar(&destroy, "destroy-data", false, "confirm that the backups are to be destroyed")
+	_ = cmd.MarkFlagRequired("uid")
+	return cmd
+}

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/rpc"
+)
+
+func init() { register(tokenCommand, joinCommand, machinesCommand) }
+
+const (
+	defaultCapacity = 39
+	maxTokenBytes   = 64 << 10
+)
+
+func tokenCommand(g *globals) *cobra.Command {
+	var req hosts.TokenRequest
+	cmd := &cobra.Command{
+		Use: "token", Short: "Print a token with which machines and gateways can join",
+		Long:    "Print a token for `requorum join`. Any number can join with it until it runs out, so keep it secret.",
+		Example: "  requorum token | ssh host7 sudo -u requorum requorum join /var/lib/requorum/machine --zone b --host 10.0.2.7",
+		Args:    cobra.NoArgs,
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, _ []string) error {
+			token, err := access.Read(cmd.Context(), client, hosts.IssueToken, req)
+			if err != nil {
+				return err
+			}
+			return g.print(cmd, map[string]hosts.Token{"token": token}, func(w io.Writer) { fmt.Fprintln(w, token) })
+		}),
+	}
+	cmd.Flags().DurationVar(&req.Life, "life", hosts.DefaultTokenLife, "how long it lasts")
+	return cmd
+}
+
+func joinCommand(g *globals) *cobra.Command {
+	var m hosts.Machine
+	var gateway, tag bool
+	var name, bind, tokenFile string
+	cmd := &cobra.Command{
+		Use: "join DIR (--zone ZONE --host HOST | --gateway)", Short: "Enrol this host as a machine that runs members, or as a gateway",
+		Long: "Read a token from standard input, and make DIR ready for `requorum serve`. A machine's volumes are\n" +
+			"directories in DIR. Run a gateway on each host that has clients. Joining again keeps the volumes.",
+		Example: "  requorum join /var/lib/requorum/machine --zone b --host 10.0.2.7 <token\n  requorum join /var/lib/requorum/gateway --gateway <token",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if !gateway && (m.Zone == "" || m.Host == "") {
+				return fleet.Refuse(fleet.Invalid, "a machine needs --zone and --host, and a gateway --gateway")
+			}
+			token, err := readToken(cmd, tokenFile)
+			if err != nil {
+				return err
+			}
+			host, _ := os.Hostname() // an empty name is refused below
+			name = cmp.Or(name, strings.ToLower(host))
+			if tag {
+				key, err := hosts.Site(args[0]).Credentials().PublicKey()
+				if err != nil {
+					return err
+				}
+				name += fmt.Sprintf("-%.3x", sha256.Sum256(key))
+			}
+			m.ID, m.Rack = fleet.MachineID(name), cmp.Or(m.Rack, fleet.Rack(m.Zone)+"-rack")
+			part := hosts.Part{Machine: &m}
+			if gateway {
+				part = hosts.Part{Gateway: &hosts.Gateway{Name: name, Bind: bind}}
+			}
+			if err := hosts.Site(args[0]).Join(cmd.Context(), token, part); err != nil {
+				return err
+			}
+			return g.print(cmd, map[string]string{"name": name, "dir": args[0]}, func(w io.Writer) {
+				fmt.Fprintf(w, "%s has joined. Run it with: requorum serve %s\n", name, shellWord(args[0]))
+			})
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&name, "name", "", "its `NAME` in the fleet (default: the host's)")
+	f.StringVar((*string)(&m.Zone), "zone", "", "the machine's `ZONE`")
+	f.StringVar((*string)(&m.Rack), "rack", "", "its `RACK` (default: one for the whole zone)")
+	f.StringVar(&m.Host, "host", "", "the IP address or name by which others reach it")
+	f.IntVar(&m.Port, "port", hosts.DefaultPort, "the first of its ports. It uses 10, and 6 more for each volume of its capacity")
+	f.IntVar(&m.Capacity, "capacity", defaultCapacity, "the most volumes that it may have")
+	f.BoolVar(&tag, "tag", false, "add a tag of DIR's own to the name, so that a host with a new disk joins as a new machine")
+	f.BoolVar(&gateway, "gateway", false, "join as a gateway")
+	f.StringVar(&bind, "bind", "127.0.0.1", "the `ADDRESS` on which a gateway listens for clients")
+	f.StringVar(&tokenFile, "token-file", "", "read the token from a `FILE`")
+	return cmd
+}
+
+// readToken takes none from the command line, which other users can see.
+func readToken(cmd *cobra.Command, path string) (hosts.Token, error) {
+	in := cmd.InOrStdin()
+	if path != "" {
+		f, err := os.Open(path)
+		if err != nil {
+			return "", fleet.Refuse(fleet.Invalid, "%v", err)
+		}
+		defer f.Close()
+		in = f
+	} else if onTerminal(os.Stdin) {
+		return "", fleet.Refuse(fleet.Invalid, "pipe the output of `requorum token` to this command, or give --token-file")
+	}
+	text, err := io.ReadAll(io.LimitReader(in, maxTokenBytes))
+	return hosts.Token(strings.TrimSpace(string(text))), err
+}
+
+func machinesCommand(g *globals) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "machines", Short: "List the machines that have joined, and their releases", Args: cobra.NoArgs,
+		Example: "  requorum machines",
+		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
+			all, err := access.Read(cmd.Context(), client, hosts.ListMachines, rpc.None{})
+			if err != nil {
+				return err
+			}
+			return g.print(cmd, all, func(w io.Writer) {
+				table := newColumns(w, "NAME", "ZONE", "RACK", "HOST", "VOLUMES", "STATE", "RELEASE")
+				for _, m := range all {
+					table.row(m.ID, m.Zone, m.Rack, m.Host, fmt.Sprintf("%d of %d", m.Volumes, m.Capacity), map[bool]string{true: "silent", false: "answers"}[m.Silent], orDash(m.Release))
+				}
+				table.flush()
+			})
+		}),
+	}
+	var req hosts.Removal
+	remove := &cobra.Command{
+		Use: "remove MACHINE", Short: "Remove a machine for good, and revoke its certificate",
+		Long:    "Remove a machine that `requorum drain` has emptied. One that is dead and still has volumes needs --destroyed.",
+		Example: "  requorum drain host7 && requorum machines remove host7",
+		Args:    cobra.ExactArgs(1),
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			req.Machine = fleet.MachineID(args[0])
+			if _, err := access.Change(cmd.Context(), client, hosts.RemoveMachine, req); err != nil {
+				return err
+			}
+			return g.print(cmd, req, func(w io.Writer) { fmt.Fprintf(w, "Removed %s. Its name can't be used again.\n", req.Machine) })
+		}),
+	}
+	remove.Flags().BoolVar(&req.Destroyed, "destroyed", false, "confirm that its disk will never run again")
+	cmd.AddCommand(remove)
+	return cmd
+}

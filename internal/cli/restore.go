@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+)
+
+func init() { register(backupsCommand, restoreCommand) }
+
+// refTo names the cluster that has the name now, or with a UID one that was deleted.
+func refTo(ctx context.Context, client *access.Client, name, uid string) (message.ClusterRef, fleet.Cluster, error) {
+	if uid != "" {
+		return message.ClusterRef{Cluster: fleet.ClusterName(name), UID: fleet.ClusterUID(uid)}, fleet.Cluster{}, nil
+	}
+	history, err := access.Read(ctx, client, api.GetHistory, fleet.ClusterName(name))
+	return refOf(history.Record), history.Record, err
+}
+
+// archivedBeyond returns the newest revision that can be restored, if it is later than another. A store
+// that is slow to say must not hold up a plan.
+func archivedBeyond(ctx context.Context, client *access.Client, ref message.ClusterRef, revision fleet.Revision) fleet.Revision {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	eras, err := access.Await(ctx, client, api.ListEras, ref)
+	if n := len(eras); err == nil && n > 0 && eras[n-1].To.Revision > max(revision, 1) {
+		return eras[n-1].To.Revision
+	}
+	return 0
+}
+
+const uidHelp = "the `UID` of a deleted cluster, as delete printed it"
+
+type restorable struct {
+	OldestRevision fleet.Revision `json:"oldestRevision"`
+	NewestRevision fleet.Revision `json:"newestRevision"`
+	OldestTime     time.Time      `json:"oldestTime,omitzero"`
+	NewestTime     time.Time      `json:"newestTime,omitzero"`
+	Eras           []fleet.Era    `json:"eras"`
+}
+
+func backupsCommand(g *globals) *cobra.Command {
+	var uid string
+	cmd := &cobra.Command{
+		Use: "backups CLUSTER", Short: "Show what can be restored of a cluster",
+		Long:    "Show each unbroken era of a cluster's history that the store has. An override begins a new one.",
+		Example: "  requorum backups billing",
+		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
+		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			ref, _, err := refTo(cmd.Context(), client, args[0], uid)
+			if err != nil {
+				return err
+			}
+			eras, err := access.Await(cmd.Context(), client, api.ListEras, ref)
+			if err != nil {
+				return err
+			}
+			r := restorable{Eras: eras}
+			if n := len(eras); n > 0 {
+				r = restorable{eras[0].From.Revision, eras[n-1].To.Revision, eras[0].From.Time, eras[n-1].To.Time, eras}
+			}
+			return g.print(cmd, r, func(w io.Writer) {
+				if len(eras) == 0 {
+					fmt.Fprintf(w, "The store has nothing of %s yet. Next: %s\n", args[0], g.command("backup %s", args[0]))
+					return
+				}
+				table := newColumns(w, "FROM REVISION", "TO REVISION", "FROM", "TO")
+				for _, s := range eras {
+					table.row(s.From.Revision, s.To.Revision, s.From.Time.Format(time.RFC3339), s.To.Time.Format(time.RFC3339))
+				}
+				table.flush()
+			})
+		}),
+	}
+	cmd.Flags().StringVar(&uid, "uid", "", uidHelp)
+	return cmd
+}
+
+func restoreCommand(g *globals) *cobra.Command {
+	var req message.RestoreRequest
+	var uid, at string
+	var accept bool
+	var wait time.Duration
+	cmd := &cobra.Command{
+		Use: "restore CLUSTER (--to-revision N | --to-time T) (--as NEW | --accept-data-loss --reason TEXT)", Short: "Bring back a cluster's keys as they were",
+		Long: "Make a new cluster with the keys as they were at a revision or a time, or take the cluster itself back. That is an\n" +
+			"override: it is on record, the revision leaps forward, and short leases are revoked. A gap or a bad checksum is refused.",
+		Example: "  requorum restore billing --to-time 2027-01-06T09:30:00Z --as billing-before\n  requorum restore billing --to-revision 5120 --accept-data-loss --reason 'a mistaken delete'",
+		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) (err error) {
+			if at != "" {
+				if req.To.Time, err = time.Parse(time.RFC3339, at); err != nil {
+					return fleet.Refuse(fleet.Invalid, "--to-time must be like 2027-01-06T09:30:00Z, with its zone, not %.60q", at)
+				}
+			}
+			switch {
+			case (at == "") == (req.To.Revision == 0):
+				return fleet.Refuse(fleet.Invalid, "give one of --to-revision, from 1, and --to-time")
+			case req.As != "" && accept:
+				return fleet.Refuse(fleet.Invalid, "--as loses nothing: give it or --accept-data-loss, and not both")
+			case req.As == "" && !accept:
+				return fleet.Refuse(fleet.Mismatch, "restoring %s in place gives up its later writes, so it needs --accept-data-loss and --reason. --as NEW leaves it as it is", args[0])
+			}
+			ctx := cmd.Context()
+			var before fleet.Cluster
+			if req.ClusterRef, before, err = refTo(ctx, client, args[0], uid); err != nil {
+				return err
+			}
+			made, err := access.Await(ctx, client, api.Restore, req)
+			if err != nil {
+				return g.try(err, "backups %s", args[0])
+			}
+			name := req.As
+			if name == "" {
+				name = req.Cluster
+			}
+			if err := awaitRestored(ctx, client, name, req.As != "", before.Opened, wait); err != nil {
+				return advisedError{err, g.command("explain %s", name)}
+			}
+			return g.print(cmd, map[string]any{"cluster": name, "revision": made.Revision}, func(w io.Writer) {
+				fmt.Fprintf(w, "%s has the keys of %s as of revision %d. Reach it with: %s\n", name, req.Cluster, made.Revision, g.command("env %s", name))
+			})
+		}),
+	}
+	f := cmd.Flags()
+	f.Int64Var((*int64)(&req.To.Revision), "to-revision", 0, "the revision to go back to")
+	f.StringVar(&at, "to-time", "", "the `TIME` to go back to, in RFC 3339")
+	f.StringVar((*string)(&req.As), "as", "", "the `NEW` cluster's name")
+	f.BoolVar(&accept, "accept-data-loss", false, "restore in place, and give up every later write")
+	f.StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the override")
+	f.BoolVar(&req.ConfirmedStopped, "confirm-stopped", false, "confirm that the members which can't be sealed are off")
+	f.StringVar(&uid, "uid", "", uidHelp)
+	f.DurationVar(&wait, "wait", 30*time.Minute, "how long to wait for the cluster to take writes; 0 does not wait")
+	return cmd
+}
+
+// awaitRestored returns once a generation has opened that began at the snapshot.
+func awaitRestored(ctx context.Context, client *access.Client, name fleet.ClusterName, isNew bool, opened fleet.Generation, limit time.Duration) error {
+	for end := time.Now().Add(limit); limit > 0; time.Sleep(importPoll) {
+		history, err := access.Read(ctx, client, api.GetHistory, name)
+		switch r := history.Record; {
+		case err != nil:
+			return err
+		case isNew && r.Opened != 0, !isNew && r.Override == nil && r.Opened > opened && r.Opened == r.Generation:
+			return nil
+		case !isNew && r.Override == nil && r.Phase == fleet.Open:
+			return fmt.Errorf("the restore of %s lapsed before it was carried out", name)
+		case time.Now().After(end):
+			return fmt.Errorf("the restore is recorded, but %s did not take writes within %v; the operator goes on with it", name, limit)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+// Package review answers what people ask after an incident, from a cluster's certificates: was each
+// decision right, and what did the tenant suffer. It is pure.
+package review
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+)
+
+// Finding is the result of checking one certificate.
+type Finding struct {
+	Cluster    fleet.ClusterName `json:"cluster"`
+	Generation fleet.Generation  `json:"generation"`
+	// Kind is creation, recovery or override.
+	Kind string `json:"kind"`
+	// Problem is empty if the certificate's own testimony leads to its decision.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Audit reaches each certificate's verdict again, and checks that the certificates join up.
+func Audit(h api.History) []Finding {
+	var findings []Finding
+	var previous fleet.Certificate
+	for _, c := range h.Certificates {
+		f := Finding{Cluster: h.Record.Spec.Name, Generation: c.Generation, Kind: "recovery", Problem: checkLineage(h.Record, previous, c)}
+		if c.Case.Opened == 0 {
+			f.Kind = "creation"
+		} else if c.Override != nil {
+			f.Kind = "override"
+		}
+		if f.Problem == "" {
+			f.Problem = checkDecision(c)
+		}
+		findings, previous = append(findings, f), c
+	}
+	// The certificates are read after the record, so they may be ahead of it and never behind.
+	if previous.Generation < h.Record.Generation {
+		findings = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: h.Record.Generation, Kind: "recovery", Problem: "it has no certificate"})
+	}
+	return findings
+}
+
+// checkLineage checks that the case is about the history that clients last saw.
+func checkLineage(record fleet.Cluster, previous, c fleet.Certificate) string {
+	opened := previous.Case.Opened
+	for _, o := range record.Openings {
+		if o.Generation < c.Generation {
+			opened = max(opened, o.Generation)
+		}
+	}
+	follows := c.Generation - 1
+	if c.Generation >= c.Case.Closing+fleet.RebuildLeap { // the first after a rebuild of the ledger
+		follows = c.Case.Closing
+	}
+	switch {
+	case c.Case.UID != record.UID:
+		return fmt.Sprintf("its evidence is about cluster %s, not %s", c.Case.UID, record.UID)
+	case c.Case.Opened < opened:
+		return fmt.Sprintf("it keeps the writes of generation %d, but generation %d had opened", c.Case.Opened, opened)
+	case previous.Generation != 0 && previous.Generation != follows && follows != 0:
+		return fmt.Sprintf("the certificate before it is of generation %d", previous.Generation)
+	case c.Case.Opened != 0 && c.Case.Closing != follows:
+		return fmt.Sprintf("its volumes were sealed for generation %d, not for the one before it", c.Case.Closing)
+	case c.Case.Earlier != nil && previous.Generation != 0 && !same(*c.Case.Earlier, previous.Origin):
+		return fmt.Sprintf("it misquotes the certificate of generation %d", previous.Generation)
+	}
+	return ""
+}
+
+func checkDecision(c fleet.Certificate) string {
+	var proved fleet.Origin
+	switch earlier := c.Case.Earlier; {
+	case c.Rules > evidence.Rules:
+		return fmt.Sprintf("it was judged by version %d of the rules, and this program has version %d: upgrade it", c.Rules, evidence.Rules)
+	case c.Case.Opened == 0:
+		return "" // no client has written to it
+	case c.Override != nil:
+		origin, refusal := evidence.Overridden(c.Case, *c.Override)
+		if refusal != nil {
+			return "its override does not hold: " + refusal.Detail
+		}
+		proved = origin
+	case earlier != nil && earlier.Backup != nil && !earlier.FromArchive():
+		proved = *earlier
+	default:
+		verdict := evidence.Judge(c.Case)
+		if verdict.Origin == nil {
+			return "its testimony proves no source, and it has no override: " + verdict.Why
+		}
+		proved = *verdict.Origin
+	}
+	switch took := c.Origin; {
+	case !same(took.Backup, proved.Backup):
+		return "it restores a backup other than the one that was approved"
+	case proved.Backup == nil && (took.Source != proved.Source || !same(took.Log, proved.Log)):
+		return fmt.Sprintf("it starts from %s at %v, and its testimony leads to %s at %v", took.Source, took.Log.Last, proved.Source, proved.Log.Last)
+	case took.Archived != proved.Archived || proved.FromArchive() && !same(took.Log, proved.Log):
+		return "it takes other entries from the archive than its testimony leads to"
+	case !same(took.Tail, proved.Tail):
+		return "its tail is not the one that its testimony leads to"
+	case took.Hot != proved.Hot || !same(took.Opening, proved.Opening):
+		return "its source can't keep running, or not with those opening entries"
+	case took.Committed != proved.Committed || !same(took.Memberships, proved.Memberships):
+		return "its committed entry or its memberships are not those in its testimony"
+	case took.Revoke != proved.Revoke:
+		return fmt.Sprintf("it revokes leases of up to %s, and its override says %s", took.Revoke.UpTo, proved.Revoke.UpTo)
+	case took.MinRevision != proved.MinRevision:
+		return fmt.Sprintf("it moves the revision to %d, and its testimony calls for %d", took.MinRevision, proved.MinRevision)
+	}
+	return ""
+}
+
+// same compares values as the ledger stores them, so that nil and empty slices are alike.
+func same[T any](a, b T) bool {
+	type field struct {
+		Value T `json:",omitempty"`
+	}
+	first, errA := json.Marshal(field{a})
+	second, errB := json.Marshal(field{b})
+	return errA == nil && errB == nil && string(first) == string(second)
+}

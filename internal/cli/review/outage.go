@@ -1,0 +1,105 @@
+package review
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+)
+
+// Outage is one time that a cluster served no client, as the tenant would want it told.
+type Outage struct {
+	Cluster fleet.ClusterName `json:"cluster"`
+	// From is the generation that was lost. To is the one decided last, or zero if none has been.
+	// They are equal if the cluster came back without a new generation.
+	From fleet.Generation `json:"from"`
+	To   fleet.Generation `json:"to"`
+	// DownAt is when its last member stopped serving, and UpAt is when the gates opened again. Each is
+	// zero if the ledger does not have it; Seconds is the time between them if it has both.
+	DownAt  time.Time `json:"downAt,omitzero"`
+	UpAt    time.Time `json:"upAt,omitzero"`
+	Seconds float64   `json:"seconds,omitempty"`
+	Ongoing bool      `json:"ongoing"`
+	// Path is how the last generation came about, and Testified are the logs that it rests on.
+	Path      fleet.Path `json:"path,omitempty"`
+	Testified []string   `json:"testified,omitempty"`
+	// Source or Backup is what it was rebuilt from.
+	Source fleet.VolumeID `json:"source,omitempty"`
+	Backup *fleet.Backup  `json:"backup,omitempty"`
+	// Override is nil if no acknowledged write was lost. It has the loss, and who approved it.
+	Override *fleet.Override `json:"override,omitempty"`
+}
+
+// Outages lists a cluster's outages from the oldest. Generations that never opened belong to the
+// outage that they tried to end.
+func Outages(h api.History) []Outage {
+	var outages []Outage
+	record := h.Record
+	since := func(opened fleet.Generation) *Outage {
+		if len(outages) == 0 || outages[len(outages)-1].From != opened {
+			ongoing := opened >= record.Opened
+			outages = append(outages, Outage{Cluster: record.Spec.Name, From: opened, Ongoing: ongoing})
+		}
+		return &outages[len(outages)-1]
+	}
+	for _, c := range h.Certificates {
+		if c.Case.Opened == 0 {
+			continue
+		}
+		o := since(c.Case.Opened)
+		o.DownAt = cmp.Or(o.DownAt, c.DownSince, c.At)
+		o.To, o.Source, o.Backup, o.Override = c.Generation, c.Origin.Source, c.Origin.Backup, cmp.Or(c.Override, o.Override)
+		o.Path, o.Testified = c.Path(), Testified(c)
+		for _, opened := range record.Openings {
+			if opened.Generation == c.Generation {
+				o.UpAt, o.Seconds = opened.At, opened.At.Sub(o.DownAt).Seconds()
+			}
+		}
+	}
+	if record.Opened != 0 && (record.Phase != fleet.Open || record.Blocked != nil) && (len(outages) == 0 || outages[len(outages)-1].From <= record.Opened) {
+		o := since(record.Opened)
+		o.DownAt = cmp.Or(o.DownAt, record.DownSince)
+	}
+	for _, timed := range record.Outages {
+		outages = merge(outages, record.Spec.Name, timed)
+	}
+	return outages
+}
+
+// Testified names the volumes and mirrors that were read whole for a certificate.
+func Testified(c fleet.Certificate) (names []string) {
+	for _, w := range c.Case.Witnesses {
+		if w.Testimony != nil && w.Testimony.Fault == nil {
+			names = append(names, string(w.Volume))
+		}
+	}
+	for _, m := range c.Case.Mirrors {
+		if m.Testimony != nil && m.Testimony.Fault == nil {
+			names = append(names, "mirror of "+string(m.Of.Volume))
+		}
+	}
+	return names
+}
+
+// merge adds what the agents timed. It widens the outage that it overlaps, since an operator sees
+// nothing while it has no ledger.
+func merge(outages []Outage, name fleet.ClusterName, timed fleet.Outage) []Outage {
+	i := slices.IndexFunc(outages, func(o Outage) bool { return o.Ongoing || o.UpAt.After(timed.From) })
+	if i < 0 {
+		i = len(outages)
+	}
+	if i == len(outages) || outages[i].Ongoing || outages[i].DownAt.After(timed.To) {
+		outages = slices.Insert(outages, i, Outage{Cluster: name, From: timed.Generation, To: timed.Generation, DownAt: timed.From})
+	}
+	o := &outages[i]
+	if timed.From.Before(o.DownAt) {
+		o.DownAt = timed.From
+	}
+	if timed.To.After(o.UpAt) {
+		o.UpAt = timed.To
+	}
+	o.Seconds = o.UpAt.Sub(o.DownAt).Seconds()
+	return outages
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+)
+
+func init() { register(revokeCommand) }
+
+func revokeCommand(g *globals) *cobra.Command {
+	var certificate string
+	cmd := &cobra.Command{
+		Use: "revoke (ROLE/NAME | --certificate FILE)", Short: "Shut a person, a gateway or a cluster's client out, for good",
+		Long: "Refuse every certificate of admin/NAME, viewer/NAME or platform/NAME, and the tokens that such an admin made.\n" +
+			"The name can't be used again. Or refuse a client's certificate, and every other for the same key: `requorum env`\n" +
+			"then makes a new key. The operators refuse at once, and agents and members from their next lease.",
+		Example: "  requorum revoke admin/dana\n  requorum revoke --certificate tls.crt",
+		Args:    cobra.MaximumNArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) (err error) {
+			var id pki.Identity
+			next := "Any client's certificate that they fetched still works, until it is revoked with --certificate."
+			switch {
+			case (len(args) == 0) == (certificate == ""):
+				return fleet.Refuse(fleet.Invalid, "give either ROLE/NAME or --certificate")
+			case len(args) == 0:
+				if id, err = tenantKeyIn(certificate); err != nil {
+					return err
+				}
+				next = "Members cut its clients off with their next lease. Others that have that key need a new one from `requorum env`."
+			default:
+				role, name, _ := strings.Cut(args[0], "/")
+				id = pki.Identity{Role: pki.Role(role), Name: name}
+			}
+			all, err := access.Change(cmd.Context(), client, api.Revoke, id)
+			if err != nil {
+				return err
+			}
+			return g.print(cmd, all, func(w io.Writer) { fmt.Fprintf(w, "Revoked %s. %s\n", oneLine(id.String()), next) })
+		}),
+	}
+	cmd.Flags().StringVar(&certificate, "certificate", "", "a client's certificate, as a PEM `FILE`")
+	return cmd
+}
+
+func tenantKeyIn(path string) (none pki.Identity, _ error) {
+	const maxBytes = 1 << 20
+	f, err := os.Open(path)
+	if err != nil {
+		return none, fleet.Refuse(fleet.Invalid, "%v", err)
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(f, maxBytes))
+	if err != nil {
+		return none, fleet.Refuse(fleet.Invalid, "%v", err)
+	}
+	// The file may have the key or the authority too, in any order.
+	for block, rest := pem.Decode([]byte(strings.TrimPrefix(string(text), "\ufeff"))); block != nil; block, rest = pem.Decode(rest) {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			if id, _ := pki.IdentityOf(cert); id.Role == pki.Tenant {
+				return pki.KeyOf(cert.RawSubjectPublicKeyInfo), nil
+			}
+		}
+	}
+	return none, fleet.Refuse(fleet.Invalid, "%s holds no certificate of a cluster's client, as `requorum env` writes one", path)
+}

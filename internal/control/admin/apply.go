@@ -1,0 +1,190 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// applyFanOut bounds the ledger writes in flight for one request.
+const applyFanOut = 64
+
+// apply checks the whole request before it writes, so that a wrong one changes nothing.
+func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, error) {
+	if err := s.Store.Sync(ctx); err != nil {
+		return api.Applied{}, err
+	}
+	applied, err := compare(s.Store.All(), req.Specs)
+	if err != nil {
+		return api.Applied{}, err
+	}
+	if err := s.Store.CheckVacant(ctx, applied.Created); err != nil {
+		return api.Applied{}, err
+	}
+	settings := s.Store.CachedSettings()
+	fleetWide, err := adoptSettings(&settings, req)
+	if err != nil {
+		return api.Applied{}, err
+	}
+	applied.Fields = append(applied.Fields, fleetWide...)
+	specs := map[fleet.ClusterName]fleet.Spec{}
+	for _, spec := range req.Specs {
+		specs[spec.Name] = spec
+	}
+	if err := s.checkRoom(ctx, specs, settings.Drained); err != nil {
+		return api.Applied{}, err
+	}
+	seats, err := s.layOut(ctx, applied.Created, specs)
+	if err != nil || req.DryRun {
+		return applied, err
+	}
+	if len(fleetWide) > 0 {
+		if err := s.Store.UpdateSettings(ctx, func(s *fleet.Settings) { _, _ = adoptSettings(s, req) }); err != nil {
+			return api.Applied{}, err
+		}
+	}
+	writes, writing := errgroup.WithContext(ctx)
+	writes.SetLimit(applyFanOut)
+	for _, name := range applied.Created {
+		writes.Go(func() error { return s.create(writing, specs[name], seats[name]) })
+	}
+	for _, name := range applied.Changed {
+		writes.Go(func() error { return s.respecify(writing, specs[name]) })
+	}
+	if err := writes.Wait(); err != nil {
+		return api.Applied{}, err
+	}
+	slog.Info("applied", "by", rpc.Caller(ctx), "created", len(applied.Created), "changed", len(applied.Changed))
+	return applied, nil
+}
+
+func (s *Server) create(ctx context.Context, spec fleet.Spec, seats []fleet.MachineID) error {
+	c := fleet.NewCluster(fleet.ClusterUID(strings.ToLower(rand.Text())), spec)
+	first, err := s.firstRevision(ctx, spec)
+	if err != nil {
+		return err
+	}
+	c.Seats, c.MinRevision = seats, first
+	_, err = s.Store.Put(ctx, ledger.Record{Cluster: c}, nil)
+	if fleet.ReasonOf(err) == fleet.Mismatch { // another caller, or another copy of this call, was first
+		return s.respecify(ctx, spec)
+	}
+	return err
+}
+
+func (s *Server) respecify(ctx context.Context, spec fleet.Spec) error {
+	return s.update(ctx, spec.Name, func(c *fleet.Cluster) (bool, error) { return adopt(c, spec) })
+}
+
+// adopt gives an existing cluster the parts of a spec that can change. The layout and the seed
+// speak only of its creation.
+func adopt(c *fleet.Cluster, spec fleet.Spec) (changed bool, err error) {
+	switch {
+	case c.Deleting:
+		return false, fleet.Refuse(fleet.Busy, "%s is being deleted, and its name is free once that is done", spec.Name)
+	case spec.Seed != nil && (c.Spec.Seed == nil || c.Spec.Seed.SHA256 != spec.Seed.SHA256):
+		return false, fleet.Refuse(fleet.Invalid, "%s exists, and data can be imported only into a new cluster", spec.Name)
+	}
+	changed = len(changes(c.Spec, spec)) > 0
+	c.Spec.Members, c.Spec.Priority, c.Spec.Tuning, c.Spec.Mirror = spec.Members, spec.Priority, spec.Tuning, spec.Mirror
+	c.Spec.Retention = spec.Retention
+	return changed, nil
+}
+
+// compare sorts the specs by what applying them would do.
+func compare(records []ledger.Record, specs []fleet.Spec) (api.Applied, error) {
+	existing := map[fleet.ClusterName]fleet.Cluster{}
+	for _, r := range records {
+		existing[r.Spec.Name] = r.Cluster
+	}
+	none := []fleet.ClusterName{}
+	applied, listed := api.Applied{Created: none, Changed: none, Unchanged: none, Unlisted: none}, map[fleet.ClusterName]bool{}
+	for _, spec := range specs {
+		if err := checkSpec(spec); err != nil {
+			return api.Applied{}, err
+		}
+		if listed[spec.Name] {
+			return api.Applied{}, fleet.Refuse(fleet.Invalid, "%s is listed twice", spec.Name)
+		}
+		listed[spec.Name] = true
+		c, exists := existing[spec.Name]
+		if !exists {
+			applied.Created = append(applied.Created, spec.Name)
+			continue
+		}
+		if applied.Fields = append(applied.Fields, changes(c.Spec, spec)...); relaidOut(c.Spec, spec) {
+			applied.LayoutIgnored = append(applied.LayoutIgnored, spec.Name)
+		}
+		switch changed, err := adopt(&c, spec); {
+		case err != nil:
+			return api.Applied{}, err
+		case changed:
+			applied.Changed = append(applied.Changed, spec.Name)
+		default:
+			applied.Unchanged = append(applied.Unchanged, spec.Name)
+		}
+	}
+	for _, r := range records {
+		if !listed[r.Spec.Name] {
+			applied.Unlisted = append(applied.Unlisted, r.Spec.Name)
+		}
+	}
+	return applied, nil
+}
+
+func checkSpec(spec fleet.Spec) error {
+	switch {
+	case spec.Members != 3 && spec.Members != 5:
+		return fleet.Refuse(fleet.Invalid, "%q asks for %d members, and a cluster has 3 or 5", spec.Name, spec.Members)
+	case spec.Tuning.QuotaBytes < 0 || spec.Tuning.Compaction < 0 || spec.Retention < 0:
+		return fleet.Refuse(fleet.Invalid, "%q has a negative quota, compaction or retention", spec.Name)
+	case uint64(spec.Tuning.RequestBytes) > fleet.MaxRequestBytes || uint64(spec.Tuning.TxnOps) > fleet.MaxTxnOps || spec.Tuning.WatchProgress < 0:
+		return fleet.Refuse(fleet.Invalid, "%q has a request size, transaction size or watch progress that is out of range", spec.Name)
+	case spec.Tuning.LogLevel != "" && !slices.Contains(fleet.LogLevels, spec.Tuning.LogLevel):
+		return fleet.Refuse(fleet.Invalid, "%q has the log level %.20q, which is not one of %v", spec.Name, spec.Tuning.LogLevel, fleet.LogLevels)
+	}
+	return cmp.Or(checkMirror(spec.Mirror), api.CheckName(spec.Name))
+}
+
+// layOut seats the new clusters, if any has a layout. It refuses a place that the fleet does not have,
+// for which the cluster would wait forever.
+func (s *Server) layOut(ctx context.Context, created []fleet.ClusterName, specs map[fleet.ClusterName]fleet.Spec) (map[fleet.ClusterName][]fleet.MachineID, error) {
+	wantedBy := map[string]fleet.ClusterName{}
+	var fresh []fleet.Spec
+	for _, name := range created {
+		fresh = append(fresh, specs[name])
+		for _, place := range specs[name].Layout {
+			wantedBy[place] = name
+		}
+	}
+	if len(wantedBy) == 0 {
+		return nil, nil
+	}
+	machines, err := s.Scheduler.Machines(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("asking the scheduler for its machines: %w", err)
+	}
+	for place, name := range wantedBy {
+		if !slices.ContainsFunc(machines, func(m scheduling.Machine) bool { return m.Site().In(place) }) {
+			return nil, fleet.Refuse(fleet.Invalid, "the layout of %s names %q, and this fleet has no such zone, rack or machine", name, place)
+		}
+	}
+	var existing []fleet.Cluster
+	for _, r := range s.Store.All() {
+		existing = append(existing, r.Cluster)
+	}
+	return plan.Seat(fresh, existing, machines), nil
+}

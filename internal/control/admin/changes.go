@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+)
+
+// changes lists the fields of a cluster's spec that differ, by their names in a fleet file.
+func changes(was, is fleet.Spec) (all []api.FieldChange) {
+	field := func(name string, from, to any) {
+		if from != to {
+			all = append(all, api.FieldChange{Cluster: was.Name, Field: name, From: fmt.Sprint(from), To: fmt.Sprint(to)})
+		}
+	}
+	field("members", was.Members, is.Members)
+	field("priority", was.Priority, is.Priority)
+	field("quota", quota(was.Tuning.QuotaBytes), quota(is.Tuning.QuotaBytes))
+	field("compaction", was.Tuning.Compaction, is.Tuning.Compaction)
+	field("retention", was.Retention, is.Retention)
+	field("maxRequest", quota(was.Tuning.RequestBytes), quota(is.Tuning.RequestBytes))
+	field("maxTxnOps", was.Tuning.TxnOps, is.Tuning.TxnOps)
+	field("watchProgress", was.Tuning.WatchProgress, is.Tuning.WatchProgress)
+	field("logLevel", cmp.Or(was.Tuning.LogLevel, "error"), cmp.Or(is.Tuning.LogLevel, "error"))
+	field("mirror", cmp.Or(was.Mirror, "the fleet's"), cmp.Or(is.Mirror, "the fleet's"))
+	return all
+}
+
+// adoptSettings gives the fleet the settings of a request, and lists those that changed.
+func adoptSettings(s *fleet.Settings, req api.ApplyRequest) (all []api.FieldChange, _ error) {
+	if req.Rebalance != nil && *req.Rebalance != s.Rebalance {
+		all = append(all, api.FieldChange{Field: "rebalance", From: fmt.Sprint(s.Rebalance), To: fmt.Sprint(*req.Rebalance)})
+		s.Rebalance = *req.Rebalance
+	}
+	if req.Mirror != nil {
+		if was, is := cmp.Or(s.Mirror, fleet.MirrorExposed), cmp.Or(*req.Mirror, fleet.MirrorExposed); was != is {
+			all, s.Mirror = append(all, api.FieldChange{Field: "mirror", From: string(was), To: string(is)}), is
+		}
+	}
+	return all, checkMirror(s.Mirror)
+}
+
+func checkMirror(policy fleet.MirrorPolicy) error {
+	if !slices.Contains([]fleet.MirrorPolicy{"", fleet.MirrorExposed, fleet.MirrorAll, fleet.MirrorNone}, policy) {
+		return fleet.Refuse(fleet.Invalid, "mirror must be exposed, all or none, not %.60q", policy)
+	}
+	return nil
+}
+
+type quota int64
+
+func (q quota) String() string {
+	if q == 0 {
+		return "the default"
+	}
+	return humanize.IBytes(uint64(q))
+}
+
+// relaidOut reports whether a spec asks an existing cluster for another layout, which moves no member.
+func relaidOut(was, is fleet.Spec) bool {
+	return len(is.Layout) > 0 && !slices.Equal(was.Layout, is.Layout)
+}

@@ -1,0 +1,33 @@
+package admin
+
+import (
+	"context"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+)
+
+func (s *Server) showDissent(ctx context.Context, v fleet.VolumeID) ([]api.OldWrite, error) {
+	record, err := s.get(ctx, v.Cluster())
+	if err != nil {
+		return nil, err
+	}
+	retired := record.Dissenter(v)
+	if retired == nil {
+		return nil, fleet.Refuse(fleet.NotFound, "%.80q is not a retired volume that differs from its cluster", v)
+	}
+	var world storage
+	if world.volumes, err = s.Scheduler.Volumes(ctx); err != nil {
+		return nil, err
+	}
+	if world.machines, err = s.Scheduler.Machines(ctx); err != nil {
+		return nil, err
+	}
+	ref := message.VolumeRef{UID: record.UID, Volume: v}
+	machine, err := s.reach(ctx, ref, world)
+	if err != nil {
+		return nil, err
+	}
+	return api.ShowOldWrites.Call(ctx, s.Agents, machine.Agent, api.OldWritesRequest{VolumeRef: ref, Revision: retired.Differs.At})
+}

@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
+	"requorum/internal/wire/rpc"
+)
+
+// keep records a person's choice among copies that differ. It rests on a look begun after the request arrived.
+func (s *Server) keep(ctx context.Context, req message.KeepRequest) (given fleet.Override, _ error) {
+	if err := message.CheckReason(req.Reason); err != nil {
+		return given, err
+	}
+	look, err := s.assess(ctx, req.Volume.Cluster())
+	if err != nil {
+		return given, err
+	}
+	req.Volume = look.Record.Resolve(req.Volume)
+	err = s.update(ctx, req.Volume.Cluster(), func(c *fleet.Cluster) (bool, error) {
+		if c.Override != nil && c.Override.Keep == req.Volume {
+			given = *c.Override // an earlier copy of this call got there
+			return false, nil
+		}
+		if c.UID != look.Record.UID || c.Generation != look.Record.Generation {
+			return false, fleet.Refuse(fleet.Mismatch, "%s has been rebuilt meanwhile", c.Spec.Name)
+		}
+		look.Record = *c
+		choice, refusal := plan.Keep(look, req)
+		if refusal != nil {
+			return false, refusal
+		}
+		choice.By, choice.At = rpc.Caller(ctx).Name, time.Now().UTC()
+		c.Phase, c.Override, given = fleet.Closing, &choice, choice
+		return true, nil
+	})
+	if err == nil {
+		slog.Warn("a copy was chosen", "cluster", given.Cluster, "volume", given.Keep, "by", given.By, "reason", given.Reason)
+	}
+	return given, err
+}

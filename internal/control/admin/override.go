@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
+	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// override records a person's decision to lose data (rule 10). It rests on a look begun after the
+// request arrived, never on the block that the record notes.
+func (s *Server) override(ctx context.Context, req message.OverrideRequest) (fleet.Override, error) {
+	if err := req.Check(); err != nil {
+		return fleet.Override{}, err
+	}
+	look, err := s.assess(ctx, req.Cluster)
+	if err != nil {
+		return fleet.Override{}, err
+	}
+	if err := s.preferArchive(ctx, look); err != nil {
+		return fleet.Override{}, err
+	}
+	var given fleet.Override
+	err = s.update(ctx, req.Cluster, func(c *fleet.Cluster) (bool, error) {
+		changed, err := plan.Accept(c, look, req, rpc.Caller(ctx).Name, time.Now().UTC())
+		if err == nil {
+			given = *c.Override
+		}
+		return changed, err
+	})
+	if err == nil {
+		slog.Warn("data-loss override", "cluster", given.Cluster, "plan", given.Plan, "by", given.By, "reason", given.Reason)
+	}
+	return given, err
+}
+
+// staleBackup is older than the snapshot of a cluster that is backed up by the hour. A large one's may be a day old.
+const staleBackup = 2 * time.Hour
+
+// preferArchive refuses an override that would go back to an old snapshot, when the archive has hours more.
+func (s *Server) preferArchive(ctx context.Context, look message.Assessment) error {
+	if look.Block == nil || look.Block.Backup == nil || look.Record.Override != nil || time.Since(look.Block.Backup.At) < staleBackup {
+		return nil
+	}
+	base, name := *look.Block.Backup, look.Record.Spec.Name
+	chain, err := s.Backups.ChainFrom(ctx, backup.Cluster{Name: name, UID: look.Record.UID}, base)
+	if end := chain.Reaches(); err == nil && end.Revision > base.Revision && end.Time.Sub(base.At) >= staleBackup {
+		return fleet.Refuse(fleet.Behind, "that plan goes back to revision %d, and the archive has up to %d: run `requorum restore %s --to-revision %d --accept-data-loss --reason TEXT`",
+			base.Revision, end.Revision, name, end.Revision)
+	}
+	return err
+}
+
+// listOverrides says of each override what became of it.
+func (s *Server) listOverrides(ctx context.Context, _ rpc.None) ([]fleet.Override, error) {
+	all, err := s.Store.Overrides(ctx)
+	if err != nil {
+		return nil, err
+	}
+	listed := slices.Clone(all)
+	for i, o := range all {
+		if o.Outcome == fleet.CarriedOut || o.Cluster == ledger.OverrideOfLedger {
+			listed[i].Outcome = fleet.CarriedOut
+			continue
+		}
+		// The certificates are read after the record, so one that has just left it is not missed.
+		history, err := s.history(ctx, o.Cluster)
+		if err != nil && fleet.ReasonOf(err) != fleet.NotFound {
+			return nil, err
+		}
+		listed[i] = withOutcome(o, all[i+1:], history)
+	}
+	return listed, nil
+}
+
+// withOutcome completes an override that the ledger has not marked as carried out. later are those
+// given since. One that an earlier release recorded has no outcome at all.
+func withOutcome(o fleet.Override, later []fleet.Override, h api.History) fleet.Override {
+	next := slices.IndexFunc(h.Certificates, func(c fleet.Certificate) bool { return c.Case.Closing == o.Generation })
+	for _, c := range h.Certificates {
+		if o.Same(c.Override) {
+			later = append(slices.Clip(later), evidence.CarriedOut(c))
+		}
+	}
+	done := slices.IndexFunc(later, func(other fleet.Override) bool { return o.Same(&other) && other.Outcome == fleet.CarriedOut })
+	rebuilt := slices.ContainsFunc(later, func(other fleet.Override) bool { return other.Cluster == ledger.OverrideOfLedger })
+	switch {
+	case done >= 0:
+		o.Outcome, o.Block = fleet.CarriedOut, later[done].Block
+	case o.Same(h.Record.Override):
+		o.Outcome = fleet.Pending
+	case o.Outcome == fleet.Pending && !rebuilt, next >= 0 && h.Certificates[0].At.Before(o.At):
+		o.Outcome, o.Block.LostEntries, o.Block.LostRevisions = fleet.Lapsed, 0, 0
+	default:
+		o.Outcome = fleet.Untraced
+	}
+	return o
+}

@@ -1,0 +1,146 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+const flushTimeout = 20 * time.Second
+
+func (s *Server) listEras(ctx context.Context, ref message.ClusterRef) ([]fleet.Era, error) {
+	cluster, err := inStore(ref)
+	if err != nil {
+		return nil, err
+	}
+	history, err := s.Backups.History(ctx, cluster)
+	return history.Eras(), err
+}
+
+// flush has the cluster's leader archive all that it has committed, if there is one. What can be
+// restored is read from the store either way.
+func (s *Server) flush(ctx context.Context, ref message.ClusterRef) {
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	look, err := s.assess(ctx, ref.Cluster)
+	if err != nil || look.Record.UID != ref.UID {
+		return
+	}
+	machines, _ := s.Scheduler.Machines(ctx) // with none, nothing is asked
+	for _, line := range look.Volumes {
+		i := slices.IndexFunc(machines, func(m scheduling.Machine) bool { return m.ID == line.Machine })
+		if m := look.Record.Member(line.Volume); line.Leads && m != nil && i >= 0 {
+			if _, err := api.FlushArchive.Call(ctx, s.Agents, machines[i].Agent, look.Record.Identity(*m)); err != nil {
+				slog.Warn("the archive was not brought up to date", "cluster", ref.Cluster, "error", err)
+			}
+		}
+	}
+}
+
+func (s *Server) restore(ctx context.Context, req message.RestoreRequest) (none fleet.Backup, _ error) {
+	if _, err := inStore(req.ClusterRef); err != nil {
+		return none, err
+	}
+	if req.To.Revision < 0 || (req.To.Revision == 0) == req.To.Time.IsZero() {
+		return none, fleet.Refuse(fleet.Invalid, "give either a revision, from 1, or a time")
+	}
+	slog.Warn("asked to restore", "by", rpc.Caller(ctx), "cluster", req.Cluster, "to", req.To, "as", req.As)
+	if req.As == "" {
+		return s.restoreInPlace(ctx, req)
+	}
+	spec := fleet.Spec{Name: req.As, Members: 3}
+	if old, found := s.Store.Cached(req.Cluster); found {
+		spec.Members, spec.Priority, spec.Tuning, spec.Mirror = old.Spec.Members, old.Spec.Priority, old.Spec.Tuning, old.Spec.Mirror
+		spec.Retention = old.Spec.Retention
+	}
+	switch _, err := s.get(ctx, req.As); {
+	case err == nil:
+		return none, fleet.Refuse(fleet.Invalid, "%s exists, and --as needs a new name", req.As)
+	case fleet.ReasonOf(err) != fleet.NotFound:
+		return none, err
+	}
+	made, err := s.reconstruct(ctx, req.ReconstructRequest)
+	if err != nil {
+		return none, err
+	}
+	spec.Seed = &made
+	_, err = s.apply(ctx, api.ApplyRequest{Specs: []fleet.Spec{spec}})
+	return made, err
+}
+
+func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest) (made fleet.Backup, _ error) {
+	if err := message.CheckReason(req.Reason); err != nil {
+		return made, err
+	}
+	check := func(c fleet.Cluster, look message.Assessment) error {
+		if c.UID != req.UID {
+			return fleet.Refuse(fleet.Mismatch, "those are the backups of an earlier %s, which can be restored only with --as", req.Cluster)
+		} else if refusal := plan.MayRestore(c, look, req.ConfirmedStopped); refusal != nil {
+			return refusal
+		}
+		return nil
+	}
+	look, err := s.assess(ctx, req.Cluster)
+	if err == nil {
+		err = check(look.Record, look)
+	}
+	if req.As = req.Cluster; err == nil {
+		made, err = s.reconstruct(ctx, req.ReconstructRequest)
+	}
+	if err != nil {
+		return made, err
+	}
+	s.flush(ctx, req.ClusterRef) // so that this restore can be undone
+	eras, err := s.listEras(ctx, req.ClusterRef)
+	if err == nil {
+		look, err = s.assess(ctx, req.Cluster)
+	}
+	if err != nil {
+		return made, err
+	}
+	reached := made.Revision
+	for _, era := range eras {
+		reached = max(reached, era.To.Revision)
+	}
+	return made, s.update(ctx, req.Cluster, func(c *fleet.Cluster) (bool, error) {
+		if err := check(*c, look); err != nil {
+			return false, err
+		}
+		c.Phase, c.Override = fleet.Closing, new(plan.Restore(*c, made, reached, req, rpc.Caller(ctx).Name, time.Now().UTC()))
+		return true, nil
+	})
+}
+
+// reconstruct gives the work to a machine that answers, and is not copying another database.
+func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest) (none fleet.Backup, _ error) {
+	const tries = 10
+	s.flush(ctx, req.ClusterRef)
+	machines, err := s.Scheduler.Machines(ctx)
+	if err != nil {
+		return none, err
+	}
+	machines = slices.Clone(machines)
+	for range tries {
+		rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
+		machine, found := s.firstToAnswer(ctx, machines, message.VolumeRef{UID: req.UID, Volume: fleet.NewVolumeID(req.Cluster, 0)})
+		if !found {
+			break
+		}
+		var made fleet.Backup
+		if made, err = api.Reconstruct.Call(ctx, s.Agents, machine.Agent, req); fleet.ReasonOf(err) != fleet.Busy {
+			return made, err
+		}
+		time.Sleep(time.Second)
+	}
+	return none, cmp.Or[error](err, fleet.Refuse(fleet.OutOfReach, "no agent answers"))
+}

@@ -1,0 +1,201 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	// agentPatience is how long an agent may take over a look before its machine counts as silent.
+	agentPatience = 3 * time.Second
+	// maxCandidates bounds the machines that are tried as a new place for one volume.
+	maxCandidates = 16
+	// keptTimeout leaves time to answer within api.AdminTimeout.
+	keptTimeout = 35 * time.Second
+)
+
+// keptVolume is a volume that an override gave up on, and what it takes to salvage it.
+type keptVolume struct {
+	api.KeptVolume
+	agent   string
+	request api.SalvageRequest
+}
+
+func (s *Server) listKept(ctx context.Context, name fleet.ClusterName) ([]api.KeptVolume, error) {
+	kept, err := s.examineKept(ctx, name, func(fleet.VolumeID) bool { return true })
+	listed := make([]api.KeptVolume, 0, len(kept))
+	for _, k := range kept {
+		listed = append(listed, k.KeptVolume)
+	}
+	mirrors, mirrorsErr := s.examineMirrors(ctx, name, func(fleet.MirrorID) bool { return true })
+	for _, k := range mirrors {
+		listed = append(listed, k.KeptVolume)
+	}
+	return listed, cmp.Or(err, mirrorsErr)
+}
+
+func (s *Server) salvage(ctx context.Context, id fleet.VolumeID, w http.ResponseWriter) error {
+	kept, err := s.examineKept(ctx, id.Cluster(), func(v fleet.VolumeID) bool { return v == id })
+	switch {
+	case err != nil:
+		return err
+	case len(kept) == 0:
+		return fleet.Refuse(fleet.NotFound, "%.80q is not a volume that an override gave up on", id)
+	case kept[0].Last == fleet.Position{} && kept[0].Problem != nil:
+		return kept[0].Problem
+	}
+	lines, err := api.SalvageVolume.Open(ctx, s.Agents, kept[0].agent, kept[0].request)
+	if err != nil {
+		return err
+	}
+	defer lines.Close()
+	return rpc.Relay(w, lines)
+}
+
+// examineKept seals and reads the chosen ones among a cluster's kept volumes.
+func (s *Server) examineKept(ctx context.Context, name fleet.ClusterName, chosen func(fleet.VolumeID) bool) ([]keptVolume, error) {
+	ctx, cancel := context.WithTimeout(ctx, keptTimeout)
+	defer cancel()
+	history, err := s.history(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	retired := slices.DeleteFunc(history.Record.Retired, func(r fleet.Retired) bool { return !r.Keep || !chosen(r.Volume) })
+	if len(retired) == 0 {
+		return nil, nil
+	}
+	var world storage
+	if world.volumes, err = s.Scheduler.Volumes(ctx); err != nil {
+		return nil, err
+	}
+	if world.machines, err = s.Scheduler.Machines(ctx); err != nil {
+		return nil, err
+	}
+	kept := make([]keptVolume, len(retired))
+	var group sync.WaitGroup
+	for i, r := range retired {
+		group.Go(func() { kept[i] = s.examine(ctx, history, r, world) })
+	}
+	group.Wait()
+	return kept, nil
+}
+
+func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retired, world storage) keptVolume {
+	k, ref := keptVolume{KeptVolume: api.KeptVolume{Volume: r.Volume}}, message.VolumeRef{UID: history.Record.UID, Volume: r.Volume}
+	loss, known := lossOf(history, r.Volume)
+	if !known {
+		k.Problem = fleet.Refuse(fleet.Unchecked, "%s, and nothing says which of its writes the cluster lacks: `requorum rescue` can start a copy of it", r.Why)
+		return k
+	}
+	k.Override, k.request = loss.Override, api.SalvageRequest{Kept: loss.Kept, KeptRevision: loss.KeptRevision}
+	machine, err := s.reach(ctx, ref, world)
+	var t fleet.Testimony
+	if err == nil {
+		t, err = api.Testify.Call(ctx, s.Agents, machine.Agent, message.TestifyRequest{VolumeRef: ref, Seal: max(r.Member.Generation(), loss.Override-1)})
+	}
+	if err != nil {
+		k.Problem = fleet.Refuse(fleet.OutOfReach, "%v", err)
+		return k
+	}
+	k.Machine, k.agent, k.Problem, k.request.Identity = machine.ID, machine.Agent, t.Fault, t.Identity
+	if t.Disk != nil {
+		k.Last = t.Disk.Log.Last
+	}
+	return k
+}
+
+// lossOf finds what the override that gave up on a volume kept. Records of the first release have that
+// only in their certificates.
+func lossOf(history api.History, v fleet.VolumeID) (fleet.Loss, bool) {
+	if loss, found := history.Record.Losses.Of(v); found {
+		return loss, true
+	}
+	var replayed fleet.Losses
+	for _, c := range history.Certificates {
+		replayed = replayed.After(c)
+	}
+	return replayed.Of(v)
+}
+
+// storage is the scheduler's view of volumes and machines.
+type storage struct {
+	volumes  []scheduling.Volume
+	machines []scheduling.Machine
+}
+
+// reach returns a machine whose agent answers and has the volume, after moving it there if need be.
+// No member runs on a retired volume again, so it can be detached from anywhere.
+func (s *Server) reach(ctx context.Context, ref message.VolumeRef, world storage) (none scheduling.Machine, _ error) {
+	v, err := s.Scheduler.Volume(ctx, ref.Volume)
+	if err != nil {
+		return none, err
+	} else if v.Status == scheduling.Gone {
+		return none, fleet.Refuse(fleet.Empty, "the volume no longer exists")
+	}
+	load := map[fleet.MachineID]int{}
+	for _, other := range world.volumes {
+		load[other.Machine]++
+	}
+	var machines []plan.Machine
+	for _, m := range world.machines {
+		if m.ID == v.Machine && s.answers(ctx, m, ref) {
+			return m, nil
+		}
+		machines = append(machines, plan.Machine{Machine: m, Volumes: load[m.ID], Drained: slices.Contains(s.Store.CachedSettings().Drained, m.ID)})
+	}
+	if v.Status != scheduling.Available {
+		return none, fleet.Refuse(fleet.OutOfReach, "the volume can't be attached for now")
+	}
+	to, ok := s.firstToAnswer(ctx, plan.Hosts(v, nil, machines), ref)
+	if !ok {
+		return none, fleet.Refuse(fleet.OutOfReach, "no live machine has room for the volume")
+	}
+	if v, err = orchestrator.Move(ctx, s.Scheduler, v, to.ID); err != nil {
+		return none, err
+	}
+	// Another may have moved it meanwhile.
+	if i := slices.IndexFunc(world.machines, func(m scheduling.Machine) bool { return m.ID == v.Machine }); i >= 0 {
+		return world.machines[i], nil
+	}
+	return none, fleet.Refuse(fleet.OutOfReach, "the scheduler did not attach the volume to %s", to.ID)
+}
+
+func (s *Server) answers(ctx context.Context, m scheduling.Machine, ref message.VolumeRef) bool {
+	ctx, cancel := context.WithTimeout(ctx, agentPatience)
+	defer cancel()
+	_, err := api.LookVolume.Call(ctx, s.Agents, m.Agent, ref)
+	return err == nil
+}
+
+// firstToAnswer asks machines from all over the list, since a dead zone's look ready for a while.
+func (s *Server) firstToAnswer(ctx context.Context, machines []scheduling.Machine, ref message.VolumeRef) (scheduling.Machine, bool) {
+	n := min(len(machines), maxCandidates)
+	answered := make(chan *scheduling.Machine, n)
+	for i := range n {
+		go func() {
+			m := &machines[i*len(machines)/n]
+			if !s.answers(ctx, *m, ref) {
+				m = nil
+			}
+			answered <- m
+		}()
+	}
+	for range n {
+		if m := <-answered; m != nil {
+			return *m, true
+		}
+	}
+	return scheduling.Machine{}, false
+}

@@ -1,0 +1,109 @@
+package admin
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// keptMirror is a mirror with writes that the cluster lacks, and what it takes to salvage it.
+type keptMirror struct {
+	api.KeptVolume
+	agent string
+	disk  fleet.Disk
+	kept  fleet.Log
+}
+
+// salvageable returns the mirrors that an override gave up on or, if no base is left, those that testified in vain.
+func salvageable(c fleet.Cluster) []fleet.Mirror {
+	baseless := c.Blocked != nil && c.Blocked.Source == ""
+	return slices.DeleteFunc(slices.Clone(c.Mirrors), func(m fleet.Mirror) bool {
+		return !m.Keep && (!baseless || m.State != fleet.InForce || m.Of.Generation() != c.Opened)
+	})
+}
+
+func (s *Server) examineMirrors(ctx context.Context, name fleet.ClusterName, chosen func(fleet.MirrorID) bool) (kept []keptMirror, _ error) {
+	history, err := s.history(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	mirrors := slices.DeleteFunc(salvageable(history.Record), func(m fleet.Mirror) bool { return !chosen(m.ID) })
+	if len(mirrors) == 0 {
+		return nil, nil
+	}
+	machines, err := s.Scheduler.Machines(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range mirrors {
+		k := keptMirror{KeptVolume: api.KeptVolume{Volume: m.Of.Volume, Mirror: m.ID, Machine: m.Keeper}}
+		if i := slices.IndexFunc(history.Record.Losses, func(l fleet.Loss) bool { return l.Opened == m.Of.Generation() }); i >= 0 {
+			k.Override, k.kept = history.Record.Losses[i].Override, history.Record.Losses[i].Kept
+		}
+		if i := slices.IndexFunc(machines, func(machine scheduling.Machine) bool { return machine.ID == m.Keeper }); i >= 0 {
+			k.agent = machines[i].Agent
+		}
+		k.Problem = s.readMirror(ctx, &k)
+		kept = append(kept, k)
+	}
+	return kept, nil
+}
+
+func (s *Server) readMirror(ctx context.Context, k *keptMirror) *fleet.Refusal {
+	ctx, cancel := context.WithTimeout(ctx, agentPatience)
+	defer cancel()
+	t, err := api.TestifyMirror.Call(ctx, s.Agents, k.agent, message.TestifyMirrorRequest{ID: k.Mirror})
+	if err != nil {
+		return fleet.Refuse(fleet.OutOfReach, "%v", err)
+	} else if t.Disk == nil {
+		return t.Fault
+	}
+	if k.disk, k.Last = *t.Disk, t.Disk.Log.Last; k.Override != 0 && !k.kept.Holds(t.Disk.Log.Base) {
+		return fleet.Refuse(fleet.Behind, "it has only the writes after entry %s", t.Disk.Log.Base)
+	}
+	return nil
+}
+
+func (s *Server) salvageMirror(ctx context.Context, req api.SalvageMirrorRequest, w http.ResponseWriter) error {
+	kept, err := s.examineMirrors(ctx, req.Cluster, func(id fleet.MirrorID) bool { return id == req.Mirror })
+	switch {
+	case err != nil:
+		return err
+	case len(kept) == 0:
+		return fleet.Refuse(fleet.NotFound, "%.80q is not a mirror with writes that %s lacks", req.Mirror, req.Cluster)
+	case kept[0].Last == fleet.Position{} && kept[0].Problem != nil:
+		return kept[0].Problem
+	}
+	k := kept[0]
+	log := k.disk.Log
+	if log.Has(req.After) {
+		log = log.After(req.After.Index)
+	}
+	record, err := s.Store.Get(ctx, req.Cluster)
+	if err != nil {
+		return err
+	}
+	stretch := fleet.Stretch{Mirror: k.Mirror, Machine: k.Machine, After: log.Base, Last: log.Last}
+	tail, err := api.ReadTail.Open(ctx, s.Agents, k.agent, api.TailRequest{UID: record.UID, Stretch: stretch, Salvage: true})
+	if err != nil {
+		return err
+	}
+	defer tail.Close()
+	lines, pipe := io.Pipe()
+	defer lines.Close()
+	go func() {
+		out := bufio.NewWriter(pipe)
+		pipe.CloseWithError(cmp.Or(etcddir.SalvageTail(tail, log.Base, log.Last, k.disk.Commit.Index, k.kept, out), out.Flush()))
+	}()
+	return rpc.Relay(w, lines)
+}

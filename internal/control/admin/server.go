@@ -1,0 +1,199 @@
+// Package admin is the side of an operator that people call. It shows the fleet and records their
+// decisions in the ledger; the reconciler carries them out.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/platform/backup"
+	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// maxSwaps bounds how often a change starts again after losing a race with the reconciler.
+const maxSwaps = 50
+
+// Inspector is the operator's view of the world.
+type Inspector interface {
+	// Overview answers from memory.
+	Overview() api.Overview
+	// Floors answers from memory too.
+	Floors(fleet.ClusterUID) fleet.Floors
+	// Assess takes a fresh look, and changes nothing.
+	Assess(ctx context.Context, name fleet.ClusterName) (message.Assessment, error)
+}
+
+// Deps are the parts of an operator that the handlers use.
+type Deps struct {
+	Store     *ledger.Store
+	Authority *pki.Authority
+	Scheduler orchestrator.Scheduler
+	Inspector Inspector
+	// Agents is a client for the agents, with the operator's certificate.
+	Agents  *http.Client
+	Setup   api.Setup
+	Backups *backup.Store
+	// BackUp has a member of the cluster backed up now.
+	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
+}
+
+// Server answers people's calls.
+type Server struct {
+	Deps
+	timeline timeline
+	// idle is set while this operator can't work, as when it is cut off from the ledger or the agents.
+	idle atomic.Bool
+}
+
+// Mount serves every admin call on mux. Run the result's Sample for progress over time.
+func Mount(mux *http.ServeMux, deps Deps) *Server {
+	s := &Server{Deps: deps}
+	api.Ping.Handle(mux, s.ping)
+	api.GetOverview.Handle(mux, func(context.Context, rpc.None) (api.Overview, error) { return deps.overview() })
+	api.GetStatus.Handle(mux, s.status)
+	api.Assess.Handle(mux, s.assess)
+	api.GetRecord.Handle(mux, s.record)
+	api.GetHistory.Handle(mux, s.history)
+	api.ListOverrides.Handle(mux, s.listOverrides)
+	api.ListLeases.Handle(mux, s.listLeases)
+	api.WhatIf.Handle(mux, s.whatIf)
+	api.Apply.Handle(mux, s.apply)
+	api.GetBackupURL.Handle(mux, func(context.Context, rpc.None) (string, error) { return deps.Setup.BackupURL, nil })
+	api.GetSetup.Handle(mux, func(context.Context, rpc.None) (api.Setup, error) { return deps.Setup, nil })
+	api.AdmitTenant.Handle(mux, s.admitTenant)
+	api.GiveOverride.Handle(mux, s.override)
+	api.SetPause.Handle(mux, s.setPause)
+	api.Prioritize.Handle(mux, s.prioritize)
+	api.Replace.Handle(mux, s.replace)
+	api.Keep.Handle(mux, s.keep)
+	api.ShowDissent.Handle(mux, s.showDissent)
+	api.Delete.Handle(mux, s.delete)
+	api.BackUp.Handle(mux, s.backUp)
+	api.ListBackups.Handle(mux, s.listBackups)
+	api.Erase.Handle(mux, s.erase)
+	api.ListEras.Handle(mux, s.listEras)
+	api.Restore.Handle(mux, s.restore)
+	api.Drain.Handle(mux, s.drain)
+	api.Revoke.Handle(mux, s.revoke)
+	api.ListKept.Handle(mux, s.listKept)
+	api.Salvage.HandleStream(mux, s.salvage)
+	api.SalvageMirror.HandleStream(mux, s.salvageMirror)
+	return s
+}
+
+// idleHandicap lets the operators that are working answer a ping first. One that is not has a poor
+// view, and is still better than none.
+const idleHandicap = 250 * time.Millisecond
+
+func (s *Server) ping(context.Context, rpc.None) (rpc.None, error) {
+	if s.idle.Load() {
+		time.Sleep(idleHandicap)
+	}
+	return rpc.None{}, nil
+}
+
+// overview fails until the ledger has been read, since the fleet would look empty. That is not a
+// refusal, so that the caller asks another operator.
+func (d Deps) overview() (api.Overview, error) {
+	select {
+	case <-d.Store.Ready():
+		return d.Inspector.Overview(), nil
+	default:
+		return api.Overview{}, errors.New("this operator has not yet reached a quorum of the ledger")
+	}
+}
+
+// records returns every cluster as this replica last applied it. They must not be changed.
+func (d Deps) records() []fleet.Cluster {
+	all := slices.Collect(d.Store.Each)
+	records := make([]fleet.Cluster, len(all))
+	for i, r := range all {
+		records[i] = r.Cluster
+	}
+	return records
+}
+
+func (s *Server) get(ctx context.Context, name fleet.ClusterName) (ledger.Record, error) {
+	if err := api.CheckName(name); err != nil {
+		return ledger.Record{}, err
+	}
+	return s.Store.Get(ctx, name)
+}
+
+func (s *Server) assess(ctx context.Context, name fleet.ClusterName) (message.Assessment, error) {
+	if err := api.CheckName(name); err != nil {
+		return message.Assessment{}, err
+	}
+	return s.Inspector.Assess(ctx, name)
+}
+
+func (s *Server) record(ctx context.Context, name fleet.ClusterName) (fleet.Cluster, error) {
+	if record, ok := s.Store.Cached(name); ok {
+		return record.Cluster, nil
+	}
+	record, err := s.get(ctx, name) // only the ledger can say that there is none
+	return record.Cluster, err
+}
+
+func (s *Server) history(ctx context.Context, name fleet.ClusterName) (api.History, error) {
+	record, err := s.get(ctx, name)
+	if err != nil {
+		return api.History{}, err
+	}
+	certificates, err := s.Store.Certificates(ctx, name)
+	return api.History{Record: record.Cluster, Certificates: certificates}, err
+}
+
+func (s *Server) admitTenant(ctx context.Context, req api.TenantRequest) (api.TenantReply, error) {
+	if err := api.CheckUser(req.User); err != nil {
+		return api.TenantReply{}, err
+	}
+	record, err := s.get(ctx, req.Cluster)
+	if err != nil {
+		return api.TenantReply{}, err
+	}
+	if err := s.checkKey(ctx, req.PublicKey); err != nil {
+		return api.TenantReply{}, err
+	}
+	endpoint, err := s.Scheduler.Endpoint(ctx, req.Cluster)
+	if err != nil {
+		return api.TenantReply{}, fmt.Errorf("asking the scheduler for the address of %s: %w", req.Cluster, err)
+	}
+	signed, err := s.Authority.AskedBy(rpc.Caller(ctx)).Sign(req.PublicKey, pki.TenantOf(req.Cluster, record.UID).As(req.User))
+	members := []string{}
+	for _, m := range record.Members {
+		if m.Role == fleet.Voter && m.Address.Client != "" {
+			members = append(members, m.Address.ClientURL())
+		}
+	}
+	return api.TenantReply{Endpoint: endpoint, Members: members, Signed: signed}, err
+}
+
+// update changes a record by compare-and-swap. It calls change again after each lost race, and
+// writes nothing if change says that there is nothing to do.
+func (s *Server) update(ctx context.Context, name fleet.ClusterName, change func(*fleet.Cluster) (bool, error)) error {
+	for range maxSwaps {
+		record, err := s.get(ctx, name)
+		if err != nil {
+			return err
+		}
+		if changed, err := change(&record.Cluster); err != nil || !changed {
+			return err
+		}
+		if _, err := s.Store.Put(ctx, record, nil); fleet.ReasonOf(err) != fleet.Mismatch {
+			return err
+		}
+	}
+	return fmt.Errorf("the record of %s changed under %d attempts to update it", name, maxSwaps)
+}

@@ -1,0 +1,184 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+)
+
+// maxNamed bounds the places that a sentence lists.
+const maxNamed = 6
+
+func (s *Server) status(_ context.Context, req api.StatusRequest) (api.Status, error) {
+	view, err := s.overview()
+	if err != nil {
+		return api.Status{}, err
+	}
+	now := time.Now()
+	past := s.timeline.add(view, now)
+	records := s.records()
+	terrainOf(view, s.Inspector.Floors).expose(view.Clusters, records)
+	status := summarize(view, records, s.Store.CachedSettings(), past, now)
+	status.Concentration, status.Release = s.Setup.Operators.Concentration(), api.Release()
+	if req.Detail {
+		status.Clusters, status.Timeline = view.Clusters, past.samples
+	}
+	return status, nil
+}
+
+// summarize makes the status. The view must be the last one in past.
+func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settings, past progress, now time.Time) api.Status {
+	s := api.Status{
+		At: now, Operator: view.Operator, Operators: view.Operators, Counts: api.Count(view.Clusters),
+		Machines: len(view.Machines), Wardens: view.Wardens, Waiting: view.Waiting, Mirrors: countMirrors(view.Clusters),
+		Paused: map[fleet.ClusterName]fleet.Pause{}, Draining: map[fleet.MachineID]int{},
+	}
+	if len(view.Clusters) > 0 {
+		s.Oldest = new(slices.MaxFunc(view.Clusters, func(a, b message.Summary) int { return cmp.Compare(a.Age, b.Age) }))
+	}
+	s.Silent, s.SilentMachines = silentPlaces(view.Machines)
+	if settings.Pause.Active(now) {
+		s.Pause = settings.Pause
+	}
+	for _, m := range view.Machines {
+		if slices.Contains(settings.Drained, m.ID) {
+			s.Draining[m.ID] = m.Volumes
+		}
+	}
+
+	states := map[fleet.ClusterName]message.State{}
+	for _, c := range view.Clusters {
+		states[c.Name] = c.State
+		if c.Unarchived {
+			s.Unarchived, s.BackupAge = append(s.Unarchived, c.Name), max(s.BackupAge, c.BackupAge)
+		}
+		if s.Outdated += c.Outdated; c.NoSpace {
+			s.NoSpace = append(s.NoSpace, c.Name)
+		}
+	}
+	slices.Sort(s.NoSpace)
+	slices.Sort(s.Unarchived)
+	var blocked []fleet.Cluster
+	var held holds
+	for _, c := range records {
+		state := states[c.Spec.Name]
+		if state == message.Blocked {
+			blocked = append(blocked, c)
+		}
+		if c.Pause.Active(now) {
+			s.Paused[c.Spec.Name] = *c.Pause
+			if state == message.Recovering || state == message.Degraded {
+				held.paused++
+			}
+		}
+		if c.Override != nil {
+			held.overridden++
+		}
+		if c.Dispute != "" || state == message.Disputed {
+			s.Disputed = append(s.Disputed, c.Spec.Name)
+		}
+	}
+	s.Blocked, s.Unblockers = groupByCause(blocked), unblockers(blocked, view.Machines)
+
+	if !past.since.IsZero() {
+		s.Incident = &api.Incident{Since: past.since, Peak: past.peak, Cause: cause(s), Limit: limit(s, view.Machines, held)}
+		if s.Pause == nil {
+			s.Incident.WritableIn = past.timeLeft(now, func(n api.Counts) int { return n.Recovering })
+			s.Incident.FullSizeIn = past.timeLeft(now, func(n api.Counts) int { return n.Recovering + n.Degraded })
+		}
+	}
+	return s
+}
+
+// silentPlaces names each silent machine by the widest place around it in which all are silent.
+func silentPlaces(machines []api.MachineView) (places []string, silent int) {
+	heard := map[fleet.Place]bool{}
+	for _, m := range machines {
+		if !m.Silent {
+			heard[m.Zone.Place()], heard[m.Site().RackPlace()] = true, true
+		}
+	}
+	for _, m := range machines {
+		switch {
+		case !m.Silent:
+			continue
+		case !heard[m.Zone.Place()]:
+			places = append(places, "zone "+string(m.Zone))
+		case !heard[m.Site().RackPlace()]:
+			places = append(places, "rack "+string(m.Rack))
+		default:
+			places = append(places, "machine "+string(m.ID))
+		}
+		silent++
+	}
+	slices.SortFunc(places, func(a, b string) int { return cmp.Or(cmp.Compare(b[0], a[0]), cmp.Compare(a, b)) }) // zone, rack, machine
+	return slices.Compact(places), silent
+}
+
+// cause says only what is seen: a silent machine may be dead, paused or cut off.
+func cause(s api.Status) string {
+	switch {
+	case s.SilentMachines == 0 && s.Counts.Disputed > 0 && s.Counts.Disputed == s.Counts.Down():
+		return "copies of the same data differ"
+	case s.SilentMachines == 0:
+		return "members or their volumes failed, and every machine answers now"
+	case s.SilentMachines == s.Machines:
+		return fmt.Sprintf("all %d machines are silent, or %s is cut off from them", s.Machines, s.Operator)
+	}
+	places, verb := strings.Join(s.Silent[:min(len(s.Silent), maxNamed)], ", "), "is"
+	if len(s.Silent) > maxNamed {
+		places += fmt.Sprintf(" and %d more", len(s.Silent)-maxNamed)
+	}
+	if len(s.Silent) > 1 {
+		verb = "are"
+	}
+	return fmt.Sprintf("%s %s silent (%d of %d machines)", places, verb, s.SilentMachines, s.Machines)
+}
+
+// holds counts the clusters that need work and are paused, and those with an override under way.
+type holds struct{ paused, overridden int }
+
+// limit names the one thing that holds progress back most.
+func limit(s api.Status, machines []api.MachineView, held holds) string {
+	room := 0
+	for _, m := range machines {
+		if _, drained := s.Draining[m.ID]; !m.Silent && !drained {
+			room += m.Capacity - m.Volumes
+		}
+	}
+	longest := ""
+	for _, resource := range slices.Sorted(maps.Keys(s.Waiting)) {
+		if s.Waiting[resource] > s.Waiting[longest] {
+			longest = resource
+		}
+	}
+	switch working := s.Counts.Recovering + s.Counts.Degraded; {
+	case len(s.Operators) == 0:
+		return "no operator is able to work"
+	case s.Pause != nil:
+		return "the fleet is paused"
+	case working > 0 && held.paused == working:
+		return "every cluster that needs work is paused"
+	case working > 0 && room <= 0:
+		return "no live machine has room for another volume"
+	case longest != "":
+		return fmt.Sprintf("the queue for %s (%d waiting)", longest, s.Waiting[longest])
+	case held.overridden > 0 && held.overridden >= s.Counts.Recovering:
+		return "the overrides, which wait until the missing members can no longer answer"
+	case working > 0:
+		return "the steps under way; nothing is queued"
+	case s.Counts.Blocked > 0:
+		return "missing evidence: the blocked clusters wait for their volumes, or for an override"
+	case s.Counts.Disputed > 0:
+		return "copies that differ: the disputed clusters wait for a person to choose one"
+	}
+	return "late reports: the state of some clusters is unknown"
+}

@@ -1,0 +1,324 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/warden"
+)
+
+// Cached returns a record as the replica last applied it. It may be old.
+func (s *Store) Cached(name fleet.ClusterName) (Record, bool) {
+	s.cache.mu.RLock()
+	defer s.cache.mu.RUnlock()
+	if r := s.cache.records[name]; r != nil {
+		return Record{r.Clone(), r.Version}, true
+	}
+	return Record{}, false
+}
+
+// CachedVersion is the version of what Cached would return.
+func (s *Store) CachedVersion(name fleet.ClusterName) Version {
+	s.cache.mu.RLock()
+	defer s.cache.mu.RUnlock()
+	if r := s.cache.records[name]; r != nil {
+		return r.Version
+	}
+	return 0
+}
+
+// All returns the cached records, by name.
+func (s *Store) All() []Record {
+	all := make([]Record, 0, len(s.cache.sortedNames()))
+	for r := range s.Each {
+		all = append(all, Record{r.Clone(), r.Version})
+	}
+	return all
+}
+
+// Each visits the cached records by name, without copying them. They must not be changed.
+func (s *Store) Each(yield func(*Record) bool) {
+	for _, name := range s.cache.sortedNames() {
+		s.cache.mu.RLock()
+		r := s.cache.records[name]
+		s.cache.mu.RUnlock()
+		if r != nil && !yield(r) {
+			return
+		}
+	}
+}
+
+func (c *cache) sortedNames() []fleet.ClusterName {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.names == nil {
+		c.names = slices.Sorted(maps.Keys(c.records))
+	}
+	return c.names
+}
+
+// Fresh is Get for a caller that treats the record as it does a cached one. It decodes nothing.
+func (s *Store) Fresh(ctx context.Context, name fleet.ClusterName) (Record, error) {
+	if err := s.Sync(ctx); err != nil {
+		return Record{}, err
+	}
+	r, ok := s.Cached(name)
+	if !ok {
+		return s.Get(ctx, name) // deleted, or the cache has been emptied since
+	}
+	return r, nil
+}
+
+// Loads counts the times that the cache was loaded anew. In between, its records only go forward.
+func (s *Store) Loads() int64 { return s.cache.loads.Load() }
+
+// CachedSettings returns the settings as the replica last applied them.
+func (s *Store) CachedSettings() fleet.Settings {
+	s.cache.mu.RLock()
+	defer s.cache.mu.RUnlock()
+	settings := s.cache.settings
+	settings.Drained = slices.Clone(settings.Drained)
+	return settings
+}
+
+// OnChange calls f for every cached cluster, and from then on for each one that is written or
+// deleted. f may read the cache. It must not block or call Sync, since the cache waits for it.
+func (s *Store) OnChange(f func(fleet.ClusterName)) {
+	s.cache.mu.Lock()
+	s.cache.listeners = append(s.cache.listeners, f)
+	names := slices.Collect(maps.Keys(s.cache.records))
+	s.cache.mu.Unlock()
+	for _, name := range names {
+		f(name)
+	}
+}
+
+// Ready is closed once the cache has been loaded from a quorum. If the replica is later found to be
+// old, the cache is emptied, and Ready returns an open channel again until it has rejoined.
+func (s *Store) Ready() <-chan struct{} {
+	s.cache.mu.RLock()
+	defer s.cache.mu.RUnlock()
+	return s.cache.ready
+}
+
+// Sync returns when the cache reflects a linearizable read that began after the call. It fails
+// once the ledger has a value that is too new for this operator, which then leaves the work to the others.
+func (s *Store) Sync(ctx context.Context) error {
+	if why := s.outdated.Load(); why != nil {
+		return *why
+	}
+	if err := s.corroborate(ctx); err != nil {
+		return err
+	}
+	return s.sync(ctx)
+}
+
+func (s *Store) sync(ctx context.Context) error {
+	return s.call(ctx, func(ctx context.Context, server *etcdserver.EtcdServer) error {
+		if err := server.LinearizableReadNotify(ctx); err != nil {
+			return err
+		}
+		return s.cache.await(ctx, server, server.KV().Rev())
+	})
+}
+
+// cache holds the decoded records and settings.
+type cache struct {
+	mu sync.RWMutex
+	// ready is closed while source is set.
+	ready   chan struct{}
+	records map[fleet.ClusterName]*Record
+	// names has their keys in order, or is nil. It is replaced, never changed.
+	names    []fleet.ClusterName
+	loads    atomic.Int64
+	opened   map[fleet.ClusterUID]fleet.Generation
+	settings fleet.Settings
+	list     listing
+	// The cache is as source had it at revision. advanced is closed and replaced when that changes.
+	source    *etcdserver.EtcdServer
+	revision  int64
+	advanced  chan struct{}
+	listeners []func(fleet.ClusterName)
+}
+
+func newCache() *cache {
+	return &cache{
+		ready: make(chan struct{}), advanced: make(chan struct{}),
+		records: map[fleet.ClusterName]*Record{}, opened: map[fleet.ClusterUID]fleet.Generation{},
+		list: listing{fences: map[fleet.ClusterUID]warden.Fence{}},
+	}
+}
+
+func (c *cache) openedOf(uid fleet.ClusterUID) fleet.Generation {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.opened[uid]
+}
+
+func (c *cache) await(ctx context.Context, source *etcdserver.EtcdServer, revision int64) error {
+	for {
+		c.mu.RLock()
+		reached, advanced := c.source == source && c.revision >= revision, c.advanced
+		c.mu.RUnlock()
+		if reached {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// keep follows the server until ctx ends.
+func (c *cache) keep(ctx context.Context, server *etcdserver.EtcdServer) {
+	for ok := true; ok; ok = pause(ctx, retryPause) {
+		if err := c.follow(ctx, server); errors.Is(err, errUnreadable) {
+			slog.Error("the ledger's cache has stopped", "error", err)
+			c.forget()
+			pause(ctx, callTimeout)
+		}
+	}
+}
+
+// follow loads the cache from a quorum and keeps it current, until that fails or ctx ends. A value
+// that it can't decode stops it, so that Sync fails and nothing is granted on half a ledger.
+func (c *cache) follow(ctx context.Context, server *etcdserver.EtcdServer) error {
+	revision, err := c.load(ctx, server)
+	if err != nil {
+		return err
+	}
+	stream := server.Watchable().NewWatchStream()
+	defer stream.Close()
+	// Watching every key, not only those cached, makes every revision arrive: Sync needs no more.
+	if _, err := stream.Watch(ctx, 0, []byte{0}, []byte{}, revision+1); err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case news, ok := <-stream.Chan():
+			if !ok || news.CompactRevision != 0 {
+				return mvcc.ErrCompacted
+			}
+			if len(news.Events) == 0 {
+				continue
+			}
+			if err := c.apply(server, news.Events, news.Events[len(news.Events)-1].Kv.ModRevision); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (c *cache) load(ctx context.Context, server *etcdserver.EtcdServer) (int64, error) {
+	clusters, err := server.Range(ctx, under(clusterPrefix))
+	if err != nil {
+		return 0, err
+	}
+	at := oneKey(settingsKey)
+	at.Revision, at.Serializable = clusters.Header.Revision, true
+	settings, err := server.Range(ctx, at)
+	if err != nil {
+		return 0, err
+	}
+	// Everything is deleted and put back in one step, so that readers see no gap.
+	events := c.deleteAll()
+	for _, kv := range append(clusters.Kvs, settings.Kvs...) {
+		events = append(events, &mvccpb.Event{Kv: kv})
+	}
+	defer c.loads.Add(1)
+	return at.Revision, c.apply(server, events, at.Revision)
+}
+
+// forget empties the cache, so that nobody is shown records of a ledger that has ended.
+func (c *cache) forget() {
+	_ = c.apply(nil, c.deleteAll(), 0) // a deletion decodes nothing
+}
+
+func (c *cache) deleteAll() []*mvccpb.Event {
+	events := []*mvccpb.Event{{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(settingsKey)}}}
+	c.mu.RLock()
+	for name := range c.records {
+		events = append(events, &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(clusterKey(name))}})
+	}
+	c.mu.RUnlock()
+	return events
+}
+
+func (c *cache) apply(source *etcdserver.EtcdServer, events []*mvccpb.Event, revision int64) error {
+	changed := map[fleet.ClusterName]*Record{}
+	var settings *fleet.Settings
+	for _, event := range events {
+		var err error
+		deleted := event.Type == mvccpb.Event_DELETE
+		if name, ok := strings.CutPrefix(string(event.Kv.Key), clusterPrefix); ok {
+			var r *Record
+			if !deleted {
+				r = new(Record)
+				*r, err = recordOf(event.Kv)
+				r.Cluster = r.Clone() // without the room that decoding leaves in its slices
+			}
+			changed[fleet.ClusterName(name)] = r
+		} else if name == settingsKey {
+			if settings = new(fleet.Settings); !deleted {
+				*settings, err = valueOf[fleet.Settings](event.Kv)
+			}
+		}
+		if err != nil {
+			return errors.Join(errUnreadable, err)
+		}
+	}
+
+	c.mu.Lock()
+	for name, r := range changed {
+		old := c.records[name]
+		c.list.replace(old, r)
+		if old != nil {
+			delete(c.opened, old.UID)
+		}
+		if r != nil {
+			c.records[name], c.opened[r.UID] = r, r.Opened
+		} else {
+			delete(c.records, name)
+		}
+		if old == nil || r == nil {
+			c.names = nil
+		}
+	}
+	if settings != nil {
+		c.settings, c.list.stale = *settings, true
+	}
+	c.list.finish(revision, c.settings)
+	if c.source == nil && source != nil {
+		close(c.ready)
+	} else if c.source != nil && source == nil {
+		c.ready = make(chan struct{})
+	}
+	close(c.advanced)
+	c.source, c.revision, c.advanced = source, revision, make(chan struct{})
+	listeners := c.listeners
+	c.mu.Unlock()
+
+	for name := range changed {
+		for _, f := range listeners {
+			f(name)
+		}
+	}
+	return nil
+}
+
+var errUnreadable = errors.New("the ledger holds a value that this operator can't read")

@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"requorum/internal/core/fleet"
+)
+
+const (
+	// callTimeout bounds a call whose own context is more patient.
+	callTimeout = 15 * time.Second
+	// attemptTimeout covers a message that was lost while the leader stayed the same.
+	attemptTimeout = 2 * time.Second
+	retryPause     = 10 * time.Millisecond
+)
+
+var errUnopened = errors.New("its replica has yet to hear from a quorum, and from the machines that hold its floor")
+
+func isFull(err error) bool { return errors.Is(err, etcderrors.ErrNoSpace) }
+
+// call runs an idempotent request on the replica until it is answered.
+func (s *Store) call(ctx context.Context, request func(context.Context, *etcdserver.EtcdServer) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for {
+		server, err := s.replica.serving()
+		if err == nil && s.replica.open.Load() != server {
+			err = errUnopened
+		} else if err == nil {
+			err = attempt(ctx, server, request)
+		}
+		switch {
+		case err == nil, fleet.ReasonOf(err) != "", errors.Is(err, errClosed), errors.Is(err, mvcc.ErrCompacted), isFull(err):
+			return err
+		case errors.Is(err, etcderrors.ErrRequestTooLarge):
+			return fleet.Refuse(fleet.Invalid, "a write to the ledger is limited to %d bytes", maxRequestBytes)
+		case !pause(ctx, retryPause):
+			return fmt.Errorf("%w (%v)", unanswered(ctx), err) //nolint:errorlint // only the caller's context is for callers to test
+		}
+	}
+}
+
+func unanswered(ctx context.Context) error {
+	return fmt.Errorf("the ledger did not answer, and may have no quorum: %w", ctx.Err())
+}
+
+// attempt gives up as soon as there is a new leader. etcd would wait out its own time-out, over
+// five seconds, for a proposal that it forwarded to the dead one.
+func attempt(ctx context.Context, server *etcdserver.EtcdServer, request func(context.Context, *etcdserver.EtcdServer) error) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	elected := server.LeaderChangedNotify()
+	go func() {
+		select {
+		case <-elected:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return request(ctx, server)
+}
+
+func (s *Store) read(ctx context.Context, keys *pb.RangeRequest) (kvs []*mvccpb.KeyValue, err error) {
+	err = s.call(ctx, func(ctx context.Context, server *etcdserver.EtcdServer) error {
+		reply, err := server.Range(ctx, keys)
+		kvs = reply.GetKvs()
+		return err
+	})
+	return kvs, err
+}
+
+// write commits a transaction. After more than one attempt, an earlier one may have committed too.
+func (s *Store) write(ctx context.Context, txn *pb.TxnRequest) (reply *pb.TxnResponse, attempts int, err error) {
+	err = s.call(ctx, func(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
+		attempts++
+		reply, err = server.Txn(ctx, txn)
+		return err
+	})
+	return reply, attempts, err
+}
+
+// pause waits, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

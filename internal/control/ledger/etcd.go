@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"context"
+	"net/url"
+	"sync"
+	"time"
+
+	"go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/logutil"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.uber.org/zap"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/sums"
+	"requorum/internal/wire/pki"
+)
+
+const (
+	// The ledger's leader often dies with the zone, and every recovery waits for the election.
+	heartbeat     = 50 * time.Millisecond
+	electionTicks = 8
+
+	maxRequestBytes = 4 << 20
+	quotaBytes      = 8 << 30
+	// history is how long replaced values are kept. Floors replace themselves all the time.
+	history = time.Minute
+	// A follower more than catchUpEntries behind gets a snapshot. The leader holds them in memory.
+	catchUpEntries = 1000
+	snapshotEvery  = 2000
+)
+
+// uid gives each generation of the ledger its own etcd cluster ID.
+const uid fleet.ClusterUID = "ledger"
+
+var useSmallSegments = sync.OnceFunc(etcddir.UseSmallSegments)
+
+func target(kind fleet.RewriteKind, member fleet.MemberID) etcddir.Target {
+	return etcddir.Target{Kind: kind, IDs: etcddir.IDsOf(fleet.Identity{UID: uid, Member: member}), Generation: member.Generation()}
+}
+
+func leads(server *etcdserver.EtcdServer) bool { return server.Leader() == server.MemberID() }
+
+// barrier commits and applies an entry that changes nothing.
+func barrier(ctx context.Context, server *etcdserver.EtcdServer) error {
+	_, err := server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
+	return err
+}
+
+// startEtcd runs the etcd server without listeners: the replica owns the peer port, because it must
+// answer there while etcd can't run, and calls come from inside the process.
+func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdServer, error) {
+	if err := etcddir.Flush(dataDir); err != nil {
+		return nil, err
+	}
+	logs := logutil.DefaultZapLoggerConfig
+	logs.Level, logs.DisableStacktrace = zap.NewAtomicLevelAt(zap.ErrorLevel), true
+	logger, err := logs.Build()
+	if err != nil {
+		return nil, err
+	}
+	creds := r.credentials.Dir
+	tls := transport.TLSInfo{CertFile: creds.Cert(), KeyFile: creds.Key(), TrustedCAFile: creds.CA()}
+	for name := range r.peers {
+		tls.AllowedCNs = append(tls.AllowedCNs, pki.Identity{Role: pki.Operator, Name: string(name)}.CommonName())
+	}
+	defaults := embed.NewConfig()
+	server, err := db.NewServer(config.ServerConfig{
+		Name: string(r.self), DataDir: dataDir, Logger: logger.Named("ledger"),
+		PeerURLs: []url.URL{{Scheme: "https", Host: r.peers[r.self]}}, PeerTLSInfo: tls,
+		TickMs: uint(heartbeat.Milliseconds()), ElectionTicks: electionTicks, PreVote: true,
+		SnapshotCount: snapshotEvery, SnapshotCatchUpEntries: catchUpEntries,
+		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: history,
+		QuotaBackendBytes: r.quota, MaxRequestBytes: maxRequestBytes, MaxLearners: etcddir.MaxLearners,
+		BackendFreelistType: bbolt.FreelistMapType,
+
+		MaxSnapFiles: defaults.MaxSnapFiles, MaxWALFiles: defaults.MaxWalFiles, MaxTxnOps: defaults.MaxTxnOps,
+		AuthToken: defaults.AuthToken, BcryptCost: defaults.BcryptCost, TokenTTL: defaults.AuthTokenTTL,
+		DowngradeCheckTime: defaults.DowngradeCheckTime, WarningApplyDuration: defaults.WarningApplyDuration,
+		V2Deprecation: defaults.V2DeprecationEffective(), ServerFeatureGate: defaults.ServerFeatureGate,
+	})
+	if err != nil {
+		return nil, err
+	}
+	server.Start()
+	return server, nil
+}

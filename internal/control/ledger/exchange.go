@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	// exchangeEvery is about how much a disk can lose without the other replicas knowing.
+	exchangeEvery   = 250 * time.Millisecond
+	exchangeTimeout = 5 * time.Second
+)
+
+// exchange is how each replica gives the others its floor, and learns what they know of it.
+var exchange = rpc.New[news, answer]("ledger/exchange", pki.Operator)
+
+type news struct {
+	// Floor is zero until the receiver's old one has been checked, which it would overwrite.
+	Floor floor `json:"floor,omitzero"`
+	Seal  seal  `json:"seal,omitzero"`
+}
+
+type answer struct {
+	Member fleet.MemberID `json:"member"`
+	Seal   seal           `json:"seal,omitzero"`
+	// Floor is the caller's. It can always refute; its silence vouches only if Witness is set.
+	Floor   floor `json:"floor,omitzero"`
+	Witness bool  `json:"witness,omitempty"`
+	// Unchecked says that the answering replica runs, and has yet to check the caller's floor of it.
+	Unchecked bool `json:"unchecked,omitempty"`
+	// Confirmed says that the machines have shown the answering replica to be no old copy.
+	Confirmed bool `json:"confirmed,omitempty"`
+	// Leads is set by the leader, with the caller's entry in the membership, if it has one.
+	Leads bool       `json:"leads,omitempty"`
+	Seat  fleet.Peer `json:"seat,omitzero"`
+}
+
+func (r *replica) answer(ctx context.Context, n news) (answer, error) {
+	caller := fleet.OperatorID(rpc.Caller(ctx).Name)
+	if _, ok := r.peers[caller]; !ok {
+		return answer{}, fleet.Refuse(fleet.Denied, "%s is not a replica of this ledger", caller)
+	}
+	err := r.notes.update(func(m *manifest) {
+		m.Seal = m.Seal.merge(n.Seal)
+		if n.Floor.Member != 0 {
+			m.Heard[caller] = m.Heard[caller].merge(n.Floor)
+		}
+	})
+	m, state := r.notes.get(), r.state.Load()
+	a := answer{Member: m.Member, Seal: m.Seal, Floor: m.Heard[caller], Witness: state.witness && !m.sealed()}
+	if state.server != nil {
+		_, a.Unchecked = m.Unchecked[caller]
+		a.Confirmed = r.confirmed.Load()
+		if a.Leads = leads(state.server); a.Leads {
+			a.Seat = r.seatOf(state.server, caller)
+		}
+	}
+	return a, err
+}
+
+// converse exchanges news with one other replica until ctx ends.
+func (r *replica) converse(ctx context.Context, peer fleet.OperatorID) {
+	for ok := true; ok; ok = pause(ctx, exchangeEvery) {
+		m := r.notes.get()
+		n := news{Seal: m.Seal}
+		if _, unchecked := m.Unchecked[peer]; !unchecked && r.state.Load().floor.Member == m.Member {
+			n.Floor = r.state.Load().floor
+		}
+		call, cancel := context.WithTimeout(ctx, exchangeTimeout)
+		a, err := exchange.Call(call, r.client, r.peers[peer], n)
+		cancel()
+		if err != nil {
+			r.answers.forget(peer)
+			continue
+		}
+		r.logFailure("could not write the ledger's manifest", r.notes.update(func(m *manifest) {
+			m.Seal = m.Seal.merge(a.Seal)
+			earlier, unchecked := m.Unchecked[peer]
+			if !unchecked || n.Floor.Member != 0 {
+				return
+			}
+			if why := a.Floor.refute(peer, earlier); why == nil {
+				delete(m.Unchecked, peer)
+			} else if r.state.Load().server != nil {
+				m.Seal = m.Seal.merge(r.forked(*m, why))
+			}
+		}))
+		r.answers.set(peer, a)
+	}
+}
+
+// answers has the newest answer of each replica that still answers.
+type answers struct {
+	mu   sync.Mutex
+	last map[fleet.OperatorID]answer
+}
+
+func (a *answers) set(peer fleet.OperatorID, latest answer) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.last[peer] = latest
+}
+
+func (a *answers) forget(peer fleet.OperatorID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.last, peer)
+}
+
+func (a *answers) all() map[fleet.OperatorID]answer {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return maps.Clone(a.last)
+}

@@ -1,0 +1,54 @@
+package fleettest
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/sim"
+)
+
+// floors reads the floor of the ledger from the disk of each machine that holds it.
+func (p person) floors() (all []fleet.LedgerFloor) {
+	paths, err := filepath.Glob(filepath.Join(p.Fleet.Dir, "machines", "*", "agent", "ledger.json"))
+	require.NoError(p.t, err)
+	for _, path := range paths {
+		var file struct{ Value fleet.LedgerFloor }
+		text, err := os.ReadFile(path)
+		require.NoError(p.t, err)
+		require.NoError(p.t, json.Unmarshal(text, &file))
+		all = append(all, file.Value)
+	}
+	return all
+}
+
+// Nothing that the copy lacks has left a mark on a volume.
+func TestAnOldCopyThatOnlyTheMachinesFloorsShowIsStopped(t *testing.T) {
+	pass(t, by(t, func(p person) {
+		require.Eventually(t, func() bool { return len(p.floors()) == 12 }, time.Minute, 50*time.Millisecond)
+		p.kill(sim.Keep, everyOperator...)
+		restore := p.save(everyOperator...)
+		// A replica writes its start before it raises a floor, so the next that any floor names is not in the copy.
+		before := p.floors()
+		p.revive(everyOperator...)
+		require.Eventually(t, func() bool {
+			return !slices.ContainsFunc(p.floors(), func(now fleet.LedgerFloor) bool {
+				return slices.ContainsFunc(before, func(was fleet.LedgerFloor) bool { return was.Start == now.Start })
+			})
+		}, time.Minute, 50*time.Millisecond)
+		p.kill(sim.Keep, everyOperator...)
+		restore()
+		p.revive(everyOperator...)
+		p.await(3, func(s ledger.Status) bool { return strings.Contains(s.Why, "old copy: two machines say") })
+		require.Empty(t, p.rebuild().Unproved)
+		p.await(3, votes)
+	}), loseQuorum)
+}

@@ -1,0 +1,193 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"requorum/internal/control/ledger/restate"
+	"requorum/internal/core/fleet"
+)
+
+const (
+	proveEvery = 3 * time.Second
+	// A name that was looked into rests, since a stray volume may stay for good. It is looked into again
+	// sooner if one could not be read.
+	restIfUnread, restIfRead = time.Minute, time.Hour
+)
+
+// suspects are the names under which there may be more than the ledger knows.
+type suspects struct {
+	mu      sync.Mutex
+	waiting map[fleet.ClusterName]bool
+	resting map[fleet.ClusterName]time.Time
+}
+
+// Suspect has the volumes of a name read soon, and compared with the ledger. It never blocks.
+func (s *Store) Suspect(name fleet.ClusterName) {
+	s.suspects.mu.Lock()
+	defer s.suspects.mu.Unlock()
+	if time.Now().After(s.suspects.resting[name]) {
+		s.suspects.waiting[name] = true
+	}
+}
+
+func (s *suspects) names() []fleet.ClusterName {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.waiting))
+}
+
+func (s *suspects) clear(survey restate.Survey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.resting, func(_ fleet.ClusterName, until time.Time) bool { return time.Now().After(until) })
+	for name, found := range survey.Clusters {
+		if !s.waiting[name] {
+			continue
+		}
+		delete(s.waiting, name)
+		if s.resting[name] = time.Now().Add(restIfUnread); found.Complete() {
+			s.resting[name] = time.Now().Add(restIfRead)
+		}
+	}
+}
+
+// keepProving looks into the suspects. The leader also looks again at the clusters that are unproved,
+// so that they go on by themselves when their volumes can be read.
+func (s *Store) keepProving(ctx context.Context) {
+	var last restate.Survey
+	for s.surveyor.Scheduler != nil && pause(ctx, proveEvery) {
+		server, err := s.replica.serving()
+		if err != nil {
+			continue
+		}
+		names := s.suspects.names()
+		if leads(server) {
+			names = append(names, s.cache.unproved()...)
+		}
+		var unproved []fleet.ClusterName
+		if last, unproved, err = s.prove(ctx, names, last); err == nil {
+			s.suspects.clear(last)
+			err = s.surveyor.Fetch(ctx, last, unproved)
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("could not compare the ledger with the volumes", "error", err)
+		}
+	}
+}
+
+// CheckVacant refuses if there is data under one of the names, which have no record. It puts that
+// cluster on record, so that it is neither lost nor given an empty namesake.
+func (s *Store) CheckVacant(ctx context.Context, names []fleet.ClusterName) error {
+	if len(names) == 0 || s.surveyor.Scheduler == nil {
+		return nil
+	}
+	volumes, err := s.surveyor.Scheduler.Volumes(ctx)
+	if err != nil {
+		return fmt.Errorf("asking the scheduler whether the new names have volumes: %w", err)
+	}
+	strays := map[fleet.ClusterName]bool{}
+	for _, v := range volumes {
+		if name := v.ID.Cluster(); s.cache.record(name) == nil && isStray(v, nil) {
+			strays[name] = true
+		}
+	}
+	names = slices.DeleteFunc(slices.Clone(names), func(name fleet.ClusterName) bool { return !strays[name] })
+	if _, _, err := s.prove(ctx, names, restate.Survey{}); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if _, err := s.Get(ctx, name); err == nil {
+			return fleet.Refuse(fleet.Mismatch, "%s has volumes that the ledger had no record of, and now has: see `requorum explain %[1]s`, and then try again", name)
+		} else if fleet.ReasonOf(err) != fleet.NotFound {
+			return err
+		}
+	}
+	return nil
+}
+
+// prove reads the volumes of the names, and restates each record that is unproved or missing. It returns
+// those that stay unproved. earlier is the survey before, if any.
+func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier restate.Survey) (survey restate.Survey, unproved []fleet.ClusterName, err error) {
+	if len(names) == 0 {
+		return survey, nil, nil
+	}
+	generation := s.replica.notes.get().Member.Generation()
+	if err := s.Sync(ctx); err != nil {
+		return survey, nil, err
+	}
+	before := map[fleet.ClusterName]*Record{}
+	for _, name := range names {
+		before[name] = s.cache.record(name)
+	}
+	if survey, err = s.surveyor.Survey(ctx, names, earlier); err != nil {
+		return survey, nil, err
+	}
+	if err := s.Sync(ctx); err != nil {
+		return survey, nil, err
+	}
+	for name, was := range before {
+		now, exists := s.Cached(name)
+		if exists != (was != nil) || exists && was.UID != now.UID {
+			continue // it was made or deleted meanwhile
+		}
+		found := survey.Clusters[name]
+		deleted, err := s.read(ctx, under(deletedOf(name)))
+		if err != nil {
+			return survey, nil, err
+		}
+		found.Deleted = deletedUIDs(deleted)[name]
+		if why := restate.ShowsOld(s.CopyOf(now), found); why != "" {
+			return survey, nil, s.distrust(generation, why)
+		}
+		// The volumes speak for a record only if nothing was decided while they were read.
+		if exists && (was.Unproved == nil || now.Unproved == nil || was.Generation != now.Generation) {
+			continue
+		}
+		next, known := restate.Record(s.CopyOf(now), found)
+		if known && !reflect.DeepEqual(next, now.Cluster) {
+			if _, err := s.Put(ctx, Record{next, now.Version}, nil); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
+				return survey, nil, err
+			}
+		}
+		if next.Unproved != nil && !next.Deleting {
+			unproved = append(unproved, name)
+		}
+	}
+	return survey, unproved, nil
+}
+
+// CopyOf returns a record as volumes and the backup store keep it.
+func (s *Store) CopyOf(r Record) fleet.RecordCopy {
+	return fleet.RecordCopy{Fleet: s.replica.credentials.Fleet, Version: int64(r.Version), Record: r.Cluster}
+}
+
+// deletedUIDs reads the keys that deleted clusters leave.
+func deletedUIDs(kvs []*mvccpb.KeyValue) map[fleet.ClusterName][]fleet.ClusterUID {
+	all := map[fleet.ClusterName][]fleet.ClusterUID{}
+	for _, kv := range kvs {
+		name, uid, _ := strings.Cut(strings.TrimPrefix(string(kv.Key), deletedPrefix), "/")
+		all[fleet.ClusterName(name)] = append(all[fleet.ClusterName(name)], fleet.ClusterUID(uid))
+	}
+	return all
+}
+
+func (c *cache) unproved() (names []fleet.ClusterName) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for name, r := range c.records {
+		if r.Unproved != nil && !r.Pause.Active(time.Now()) && !c.settings.Pause.Active(time.Now()) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,227 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"requorum/internal/control/ledger/restate"
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/sums"
+	"requorum/internal/platform/backup"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	// OverrideOfLedger stands in place of a cluster's name in the override that a rebuild records.
+	OverrideOfLedger fleet.ClusterName = "(ledger)"
+
+	// versionsPerGeneration puts a rebuilt record above any version that the lost ledger gave out.
+	versionsPerGeneration = 1_000_000_000
+	recordsPerBatch       = 64
+)
+
+var rebuild = rpc.New[RebuildRequest, Rebuilt]("ledger/rebuild", pki.Admin)
+
+// RebuildRequest is a person's decision to give up whatever the ledger has lost.
+type RebuildRequest struct {
+	Reason string `json:"reason"`
+	// ConfirmedStopped is the person's word that the replicas which don't answer can't run.
+	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
+}
+
+// Rebuilt is the outcome of a rebuild.
+type Rebuilt struct {
+	Operator   fleet.OperatorID `json:"operator"`
+	Generation fleet.Generation `json:"generation"`
+	// From is the last entry that was left of the old ledger, or zero.
+	From     fleet.Position `json:"from"`
+	Clusters int            `json:"clusters"`
+	// WithoutSpec are the clusters that only their volumes or backups knew of, and Unproved those that stay blocked.
+	WithoutSpec []fleet.ClusterName `json:"withoutSpec"`
+	Unproved    []fleet.ClusterName `json:"unproved"`
+	// StoreUnread is set if the backup store could not be read.
+	StoreUnread bool `json:"storeUnread,omitempty"`
+}
+
+// rebuild ends the ledger on every replica in reach, waits for a lease, and
+// begins a new one on this replica from what is left here and from the volumes.
+func (s *Store) rebuild(ctx context.Context, req RebuildRequest) (Rebuilt, error) {
+	r := s.replica
+	if strings.TrimSpace(req.Reason) == "" {
+		return Rebuilt{}, fleet.Refuse(fleet.Invalid, "a rebuild needs a reason")
+	}
+	if !s.rebuilding.TryLock() {
+		return Rebuilt{}, fleet.Refuse(fleet.Busy, "%s is already rebuilding the ledger", r.self)
+	}
+	defer s.rebuilding.Unlock()
+	if err := s.mayRebuild(ctx, req); err != nil {
+		return Rebuilt{}, err
+	}
+	override := fleet.Override{
+		Cluster: OverrideOfLedger, Plan: "rebuild", By: rpc.Caller(ctx).Name, At: time.Now(), Reason: req.Reason,
+		Generation: r.newestGeneration(), ConfirmedStopped: req.ConfirmedStopped,
+	}
+	slog.Warn("rebuilding the ledger", "by", override.By, "reason", req.Reason)
+	ended := seal{max(1, override.Generation), "a rebuild was begun by " + override.By}
+	if err := r.seal(ended); err != nil {
+		return Rebuilt{}, err
+	}
+	r.data.Lock()
+	defer r.data.Unlock()
+	r.cache.forget()
+	r.idle(false, "is rebuilding the ledger for "+override.By)
+
+	seen := max(ended.Through, fleet.Generation(s.reached.Load()/versionsPerGeneration))
+	out := Rebuilt{Operator: r.self, Generation: generationAfter(seen, time.Now(), uint32(slices.Index(r.peers.names(), r.self)))}
+	origin := fleet.Origin{MinRevision: fleet.Revision(out.Generation) * versionsPerGeneration}
+	if disk, err := r.remains(true); err != nil {
+		return Rebuilt{}, err
+	} else if disk != nil {
+		origin.Log, out.From = disk.Log, disk.Log.Last
+	}
+	member := fleet.NewMemberID(out.Generation, 1)
+	if err := r.dir.stageSource(r.dir, origin, r.notes.get(), member); err != nil {
+		return Rebuilt{}, err
+	}
+	server, err := r.startEtcd(r.dir.staging(), &sums.Guard{Fail: giveUp})
+	if err != nil {
+		return Rebuilt{}, err
+	}
+	left := newCache()
+	survey, err := s.surveyAfterLease(ctx, server, left)
+	if err == nil {
+		err = s.restateAll(ctx, server, left, survey, override, &out)
+	}
+	if server.HardStop(); err != nil {
+		return Rebuilt{}, err
+	}
+	if r.newestGeneration() > ended.Through {
+		return Rebuilt{}, fleet.Refuse(fleet.Mismatch, "a later generation of the ledger has appeared")
+	}
+	return out, r.become(member)
+}
+
+// surveyAfterLease loads what is left of the ledger. It then reads the backup store and every volume,
+// once the old ledger's last leases and calls have had time to end. Members may be serving all along.
+func (s *Store) surveyAfterLease(ctx context.Context, staged *etcdserver.EtcdServer, left *cache) (restate.Survey, error) {
+	select {
+	case <-staged.ReadyNotify():
+	case <-ctx.Done():
+		return restate.Survey{}, ctx.Err()
+	}
+	if _, err := left.load(ctx, staged); err != nil {
+		return restate.Survey{}, err
+	}
+	// The seal takes an exchange to spread, and a tenth more allows for the clocks' rates.
+	if lease := max(s.lease, left.settings.LongestLease); !pause(ctx, 2*exchangeEvery+lease+lease/10) {
+		return restate.Survey{}, ctx.Err()
+	}
+	survey, err := s.surveyor.SurveyAll(ctx, slices.Clone(left.sortedNames()))
+	if err != nil {
+		return survey, fmt.Errorf("listing the fleet's volumes: %w", err)
+	}
+	return survey, nil
+}
+
+func (s *Store) mayRebuild(ctx context.Context, req RebuildRequest) error {
+	r := s.replica
+	if s.surveyor.Scheduler == nil || s.lease <= 0 {
+		return fleet.Refuse(fleet.Invalid, "%s has no scheduler and lease to rebuild the ledger with", r.self)
+	}
+	// A ledger that has only just started, or lost its leader, gets time to show that it is alive.
+	alive, cancel := context.WithTimeout(ctx, 2*waitForAll)
+	defer cancel()
+	err := s.Sync(alive)
+	if _, _, led := r.leader(); err == nil || led {
+		return fleet.Refuse(fleet.Mismatch, "the ledger has a quorum, and replaces a lost replica by itself")
+	}
+	// The caller chose this replica a while ago, perhaps before a fresher one had started.
+	own, _ := r.status(ctx, rpc.None{})
+	var absent []fleet.OperatorID
+	for _, name := range r.peers.names() {
+		if name == r.self {
+			continue
+		}
+		call, cancel := context.WithTimeout(ctx, exchangeTimeout)
+		other, err := status.Call(call, r.client, r.peers[name], rpc.None{})
+		if cancel(); err == nil && other.Last.Compare(own.Last) > 0 {
+			return fleet.Refuse(fleet.Mismatch, "%s has come back with a fresher disk than %s: run the command again", name, r.self)
+		}
+		if _, exchanges := r.answers.all()[name]; err != nil || !exchanges {
+			absent = append(absent, name)
+		}
+	}
+	if len(absent) > 0 && !req.ConfirmedStopped {
+		return fleet.Refuse(fleet.OutOfReach, "%v don't answer, and may be running the ledger elsewhere or have disks for `requorum ledger rescue`: "+
+			"start them, or add --confirm-stopped if they can't run", absent)
+	}
+	return ctx.Err()
+}
+
+// newestGeneration is the highest that this replica, or any that answers, knows of.
+func (r *replica) newestGeneration() fleet.Generation {
+	m := r.notes.get()
+	newest := max(m.Member.Generation(), m.Seal.Through)
+	for _, a := range r.answers.all() {
+		newest = max(newest, a.Member.Generation())
+	}
+	return newest
+}
+
+// restateAll corrects every record of a ledger that nobody else can see yet, and records the override.
+func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, left *cache, survey restate.Survey, override fleet.Override, out *Rebuilt) error {
+	tombstones, err := staged.Range(ctx, under(deletedPrefix))
+	if err != nil {
+		return err
+	}
+	deleted, writes := deletedUIDs(tombstones.Kvs), []*pb.RequestOp{deleteOp(oneKey(startsKey))} // which voids the machines' floors
+	put := func(key string, data any) {
+		value, failed := encode(data, "")
+		writes, err = append(writes, putOp(key, value)), errors.Join(err, failed)
+	}
+	put(overrideKey(override), override)
+	// Marking the store again would make one of whatever lies under a mount that is missing.
+	settings := left.settings
+	if id := backup.ID(s.backupURL); !slices.Contains(settings.MarkedStores, id) {
+		settings.MarkedStores = append(settings.MarkedStores, id)
+	}
+	settings.Wardens.Lost = true
+	put(settingsKey, settings)
+	for _, name := range slices.Sorted(maps.Keys(survey.Clusters)) {
+		old, found := *cmp.Or(left.records[name], new(Record)), survey.Clusters[name]
+		found.Deleted, out.StoreUnread = deleted[name], out.StoreUnread || found.StoreUnread
+		next, exists := restate.Record(s.CopyOf(old), found)
+		if !exists {
+			continue
+		}
+		if next.UID != old.UID {
+			out.WithoutSpec = append(out.WithoutSpec, name)
+			writes = append(writes, deleteOp(under(certificatesOf(name)))) // a namesake's, if any
+		}
+		if next.Unproved != nil {
+			out.Unproved = append(out.Unproved, name)
+		}
+		out.Clusters++
+		put(clusterKey(name), next)
+	}
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(writes, recordsPerBatch) {
+		if _, err := staged.Txn(ctx, &pb.TxnRequest{Success: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

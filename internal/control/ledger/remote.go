@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// status is answered with or without a quorum.
+var status = rpc.New[rpc.None, Status]("ledger/status", pki.Admin, pki.Viewer, pki.Operator)
+
+// Status is one replica's word on itself.
+type Status struct {
+	// Address is its operator's rpc host:port.
+	Address  string           `json:"address"`
+	Operator fleet.OperatorID `json:"operator,omitempty"`
+	// Role is leader, follower, learner, leaderless, stopped or silent. Why explains the last two, and any other trouble.
+	Role   string         `json:"role"`
+	Why    string         `json:"why,omitempty"`
+	Member fleet.MemberID `json:"member,omitempty"`
+	// Last is the last entry on its disk.
+	Last fleet.Position `json:"last,omitzero"`
+}
+
+const silent = "silent"
+
+func (r *replica) status(context.Context, rpc.None) (Status, error) {
+	now := r.state.Load()
+	s := Status{Operator: r.self, Why: now.why, Member: r.notes.get().Member}
+	switch server := now.server; {
+	case server == nil:
+		s.Role = "stopped"
+	case server.Leader() == 0:
+		s.Role = "leaderless"
+	case leads(server):
+		s.Role = "leader"
+	case r.seatOf(server, r.self).ID == s.Member && !r.seatOf(server, r.self).Learner:
+		s.Role = "follower"
+	default:
+		s.Role = "learner"
+	}
+	if now.server != nil {
+		s.Why = r.trouble(now.server)
+	}
+	// A rebuild goes to the freshest disk, which must not be one that it can't use. Why has any fault.
+	if disk, _ := r.remains(r.notes.get().Out != nil); disk != nil {
+		s.Last = disk.Log.Last
+	}
+	return s, nil
+}
+
+// Remote reaches the replicas from outside, by their operators' rpc host:port.
+type Remote struct {
+	Client    *http.Client
+	Operators []string
+}
+
+// Status asks every replica how it is.
+func (r Remote) Status(ctx context.Context) []Status {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	all := make([]Status, len(r.Operators))
+	var wg sync.WaitGroup
+	for i, operator := range r.Operators {
+		wg.Go(func() {
+			address, err := ledgerAddress(operator)
+			if err == nil {
+				all[i], err = status.Call(ctx, r.Client, address, rpc.None{})
+			}
+			if err != nil {
+				all[i] = Status{Role: silent, Why: err.Error()}
+			}
+			all[i].Address = operator
+		})
+	}
+	wg.Wait()
+	return all
+}
+
+// Rebuild has the replica with the freshest disk rebuild the ledger. That takes a little more than a lease.
+func (r Remote) Rebuild(ctx context.Context, req RebuildRequest) (Rebuilt, error) {
+	all := r.Status(ctx)
+	live := slices.DeleteFunc(slices.Clone(all), func(s Status) bool { return s.Role == silent })
+	if len(live) == 0 {
+		return Rebuilt{}, fmt.Errorf("no operator answers: start at least one, even on an empty disk (%s)", all[0].Why)
+	}
+	freshest := slices.MaxFunc(live, func(a, b Status) int { return cmp.Or(a.Last.Compare(b.Last), cmp.Compare(b.Operator, a.Operator)) })
+	address, err := ledgerAddress(freshest.Address)
+	if err != nil {
+		return Rebuilt{}, err
+	}
+	return rebuild.Call(ctx, r.Client, address, req)
+}

@@ -1,0 +1,109 @@
+package restate
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"requorum/internal/core/fleet"
+)
+
+// copiesToOpen is the fewest volumes that an override opens on (rule 15). Any other generation seals a majority.
+const copiesToOpen = 2
+
+// doubt returns why the findings don't prove which generation is the truth, or nil if they do.
+func (r reading) doubt() *fleet.Block {
+	missing := r.countMissing()
+	b := &fleet.Block{Cause: fleet.OutOfReach, Missing: r.unread, Need: max(1, missing-copiesToOpen+1)}
+	switch {
+	case r.backup != nil && r.backup.Applied.Term.Generation() > r.opened:
+		b.Why = fmt.Sprintf("the store has a backup of generation %d, and no volume in reach has that", r.backup.Applied.Term.Generation())
+	case r.laterMirror() != nil:
+		b.Why = fmt.Sprintf("%s has a mirror of generation %d, and no volume in reach has that", r.laterMirror().Machine, r.laterMirror().Of.Generation())
+	case missing >= copiesToOpen:
+		b.Why = fmt.Sprintf("%d of its volumes are lost or can't be read, and a later generation may have opened on them", missing)
+	case r.opened == 0:
+		b.Why = "no volume holds its data, and nothing proves that it never took a write"
+	case r.history.Source == nil:
+		b.Why = fmt.Sprintf("no sound volume holds generation %d", r.opened)
+	case !r.holdsFloor(&r.history.Source.Disk):
+		holder := map[bool]string{true: "backup", false: "mirror"}[r.backup != nil && r.backup.Applied == r.floor()]
+		b.Why = fmt.Sprintf("a %s has entry %v, and no volume in reach does", holder, r.floor())
+	case missing > 0 && r.storeUnread:
+		b.Why = "one of its volumes is missing, and the backup store can't be read"
+	case missing > 0 && !r.seenRunning():
+		b.Why = fmt.Sprintf("one of its volumes is missing, and the others don't show that generation %d opened and was never closed", r.newest)
+	// Silent machines count as one volume and never as two, or a dead zone would block every cluster. An
+	// override that opened on two of them has said so in the store.
+	case r.unlisted && r.storeUnread:
+		b.Why = "a silent machine may have one of its volumes, and the backup store can't be read"
+	case r.unlisted && !r.seenRunning():
+		b.Why = fmt.Sprintf("a silent machine may have one of its volumes, and the others don't show that generation %d opened and was never closed", r.newest)
+	default:
+		return nil
+	}
+	if len(r.unread) == 0 && !r.unlisted {
+		b.Cause = fleet.Empty
+	}
+	b.Why = "the ledger's record was rebuilt, and the cluster's state is not proved: " + b.Why
+	sum := sha256.Sum256(fmt.Append(nil, r.old.Spec.Name, " ", r.opened, r.newest, r.unread, r.lost))
+	b.Plan = fmt.Sprintf("u%x", sum[:6])
+	return b
+}
+
+// countMissing counts the volumes that are unread or lost, and the voters that none of those could be.
+func (r reading) countMissing() int {
+	placed, named, nameless := map[fleet.MemberID]bool{}, 0, 0
+	for _, f := range r.found {
+		_, own := r.own[f.Where.ID]
+		id, missing := r.memberOn(f.Where), r.isMissing(f.Where.ID)
+		placed[id] = placed[id] || own || missing || r.old.HasRetired(f.Where.ID)
+		if missing && id != 0 {
+			named++
+		} else if missing {
+			nameless++
+		}
+	}
+	unplaced := slices.DeleteFunc(r.voters(), func(id fleet.MemberID) bool { return placed[id] })
+	return named + max(nameless, len(unplaced))
+}
+
+// seenRunning reports whether the newest generation is known to have opened, and a majority of it is unsealed.
+func (r reading) seenRunning() bool {
+	unsealed := r.countVoters(func(t fleet.Testimony) bool { return t.SealedThrough < r.newest && r.mirrorsUnsealed(t) })
+	return r.knownOpened == r.newest && unsealed >= fleet.Majority(len(r.voters()))
+}
+
+// ShowsOld says how the volumes show that the whole ledger has gone back in time, or is empty. It takes
+// the word of two machines, since any one can be wrong. now must have been read after the volumes, and
+// is zero if the ledger has no such cluster.
+func ShowsOld(now fleet.RecordCopy, found Findings) string {
+	found = found.living(now.Record.UID)
+	var first fleet.MachineID
+	for _, f := range found.Volumes {
+		why, uid, c := "", found.holder(f), now.Record
+		switch {
+		case uid == "" || c.Unproved != nil && !c.Held():
+		case uid == c.UID && f.Copy != nil && f.Copy.Record.UID == uid && f.Copy.Version > now.Version:
+			why = fmt.Sprintf("volume %s has a later record of its cluster", f.Where.ID)
+		case uid == c.UID:
+			why = c.Contradiction(fleet.Marks{Identity: f.Testimony.Identity, Opened: openedOn(f)}) // a seal may be a lost ledger's late call
+		case openedOn(f) != 0:
+			why = fmt.Sprintf("it has never heard of the cluster on volume %s", f.Where.ID)
+		}
+		if why != "" && first != "" && first != f.Where.Machine {
+			return why
+		} else if why != "" {
+			first = f.Where.Machine
+		}
+	}
+	return ""
+}
+
+// openedOn returns the last generation that a volume knows its cluster to have opened.
+func openedOn(f Finding) fleet.Generation {
+	if f.Copy == nil || f.Copy.Record.UID != f.Testimony.Identity.UID {
+		return 0
+	}
+	return f.Copy.Record.Opened
+}

@@ -1,0 +1,81 @@
+package restate
+
+import (
+	"slices"
+
+	"requorum/internal/core/fleet"
+)
+
+// A rebuild can't know which mirrors were in force, so none is evidence. They can only show that the
+// volumes are not the whole story.
+
+// mirrorsOf returns those that were read of a generation.
+func (r reading) mirrorsOf(g fleet.Generation) []fleet.MirrorTestimony {
+	return slices.DeleteFunc(slices.Clone(r.mirrors), func(m fleet.MirrorTestimony) bool { return m.Of.Generation() != g })
+}
+
+// laterMirror returns a mirror of a generation that may have opened on it, though no volume shows that.
+// A generation is on its source's volume before its mirror is made, and before it has a leader.
+func (r reading) laterMirror() *fleet.MirrorTestimony {
+	for _, m := range r.mirrors {
+		g, held := m.Of.Generation(), false
+		for _, t := range r.own {
+			held = held || t.Identity.Generation() >= g
+		}
+		led := m.Disk != nil && m.Disk.Log.Last.Term > g.FirstTerm()
+		if g > r.opened && !r.ruledOut(g) && !r.old.WasSkipped(g) && (led || !held) {
+			return &m
+		}
+	}
+	return nil
+}
+
+// mirrorsUnsealed reports whether all the mirrors that a volume notes were read, and none is sealed.
+// A member whose mirror is sealed has testified, whatever its volume says.
+func (r reading) mirrorsUnsealed(t fleet.Testimony) bool {
+	for _, link := range r.noted[t.Identity.Volume].Waits {
+		if !slices.ContainsFunc(r.mirrors, func(m fleet.MirrorTestimony) bool { return m.ID == link.ID && m.Fault == nil }) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(r.mirrors, func(m fleet.MirrorTestimony) bool { return m.Of == t.Identity && m.Sealed })
+}
+
+// recordMirrors lists those that the members wait for, so that they can be confirmed or released. In
+// doubt it keeps all that were found, since an override may give up writes that only they have.
+func (r reading) recordMirrors(c *fleet.Cluster) {
+	c.Mirrors = nil
+	add := func(m fleet.Mirror) {
+		if c.Mirror(m.ID) == nil {
+			c.Mirrors = append(c.Mirrors, m)
+		}
+	}
+	for _, m := range r.old.Mirrors {
+		if m.Keep && m.Of.Generation() < r.opened && (m.State == fleet.InForce || r.old.Unproved == nil) {
+			add(m)
+		}
+	}
+	for _, m := range r.mirrors {
+		if c.Unproved != nil {
+			add(fleet.Mirror{ID: m.ID, Of: m.Of, Keeper: m.Machine, State: fleet.Attaching, Keep: true})
+		}
+	}
+	for _, m := range c.Members {
+		for _, link := range r.noted[m.Volume].Waits {
+			add(fleet.Mirror{ID: link.ID, Of: r.own[m.Volume].Identity, Keeper: link.Keeper, State: fleet.Attaching})
+		}
+	}
+}
+
+// lineage is that of the newest generation, if it began hot.
+func (r reading) lineage() fleet.Generation {
+	for _, f := range r.found {
+		if id := r.own[f.Where.ID].Identity; id.Generation() == r.newest && id.LineageOf() != r.newest {
+			return id.LineageOf()
+		}
+	}
+	if r.newest == r.old.Generation {
+		return r.old.Lineage
+	}
+	return 0
+}

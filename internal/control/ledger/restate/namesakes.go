@@ -1,0 +1,123 @@
+package restate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
+)
+
+// A name may have been several clusters', one after another, and a backup store may serve several fleets.
+
+// nameless stands for the UID of a cluster until a volume or a backup gives it.
+func nameless(name fleet.ClusterName) fleet.ClusterUID { return "unknown-" + fleet.ClusterUID(name) }
+
+// living leaves out all that belongs to another fleet, or to a deleted cluster other than the one on record.
+func (f Findings) living(recorded fleet.ClusterUID) Findings {
+	dead := slices.Clone(f.Deleted)
+	for _, s := range f.Stored {
+		if s.Copy != nil && (s.Copy.Fleet != f.Fleet || s.Copy.Record.Deleting) {
+			dead = append(dead, s.UID)
+		}
+	}
+	dead = slices.DeleteFunc(dead, func(uid fleet.ClusterUID) bool { return uid == recorded })
+	f.Stored = slices.DeleteFunc(slices.Clone(f.Stored), func(s Stored) bool { return slices.Contains(dead, s.UID) })
+	onlyDestroyed := recorded == "" && len(f.Stored) == 0 && !slices.ContainsFunc(f.Volumes, func(v Finding) bool { return v.Where.Status != scheduling.Gone })
+	f.Volumes = slices.DeleteFunc(slices.Clone(f.Volumes), func(v Finding) bool {
+		// A destroyed volume stays listed. If only such are left, they are those of a deleted cluster that
+		// can't be matched: for want of a tag, or of its UID.
+		unmatched := !v.Where.ID.Tagged() && len(dead) > 0 || slices.Contains(dead, nameless(f.Name))
+		return onlyDestroyed && unmatched || slices.ContainsFunc(dead, v.Where.ID.MadeFor)
+	})
+	return f
+}
+
+// holder returns the cluster whose data a volume holds, if that is the volume's own and this fleet's.
+func (f Findings) holder(v Finding) fleet.ClusterUID {
+	t := v.Testimony
+	if t == nil || t.Identity.Volume != v.Where.ID || v.Where.ID.Tagged() && !v.Where.ID.MadeFor(t.Identity.UID) {
+		return ""
+	}
+	if v.Copy != nil && v.Copy.Record.UID == t.Identity.UID && v.Copy.Fleet != f.Fleet {
+		return ""
+	}
+	return t.Identity.UID
+}
+
+// meant returns the cluster that has the name now: the one on record if a volume holds it, or else the
+// one that most volumes hold, or else the newest that is known of. It is empty if nothing says.
+func (f Findings) meant(left fleet.RecordCopy) fleet.ClusterUID {
+	count, best := map[fleet.ClusterUID]int{}, fleet.ClusterUID("")
+	for _, v := range f.Volumes {
+		if uid := f.holder(v); uid != "" {
+			if count[uid]++; count[uid] > count[best] {
+				best = uid
+			}
+		}
+	}
+	recorded := left.Record.UID
+	switch {
+	case count[recorded] > 0:
+		return recorded
+	case best != "":
+		return best
+	case len(f.Stored) == 0 && (recorded == "" || recorded == nameless(f.Name)) && len(f.Volumes) > 0:
+		for _, m := range f.Mirrors {
+			if slices.ContainsFunc(f.Volumes, func(v Finding) bool { return v.Where.ID.MadeFor(m.Of.UID) }) {
+				return m.Of.UID
+			}
+		}
+		return recorded
+	case len(f.Stored) == 0:
+		return recorded
+	}
+	newest := slices.MaxFunc(f.Stored, func(a, b Stored) int { return cmp.Or(cmp.Compare(a.version(), b.version()), a.at().Compare(b.at())) })
+	if recorded == "" || recorded == nameless(f.Name) || newest.version() > left.Version {
+		return newest.UID
+	}
+	return recorded
+}
+
+func (s Stored) version() int64 {
+	if s.Copy == nil {
+		return 0
+	}
+	return s.Copy.Version
+}
+
+func (s Stored) at() (none time.Time) {
+	if s.Newest == nil {
+		return none
+	}
+	return s.Newest.At
+}
+
+// newestRecord returns the latest record of a cluster that is left, or one with only its name and UID.
+func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) fleet.Cluster {
+	newest := fleet.RecordCopy{Record: fleet.Cluster{UID: uid, Spec: fleet.Spec{Name: f.Name}}}
+	var copies []*fleet.RecordCopy
+	for _, s := range f.Stored {
+		copies = append(copies, s.Copy)
+	}
+	for _, v := range f.Volumes {
+		if f.holder(v) == uid {
+			copies = append(copies, v.Copy)
+		}
+	}
+	if uid != "" && left.Record.UID == uid {
+		newest = left
+	}
+	for _, c := range copies {
+		// A ledger that went back in time, or was rebuilt without this volume, has written later versions that know less.
+		if c != nil && c.Record.UID == uid && cmp.Or(cmp.Compare(c.Record.Opened, newest.Record.Opened), cmp.Compare(c.Version, newest.Version)) > 0 {
+			newest = *c
+		}
+	}
+	c := newest.Record.Clone()
+	if was := left.Record; was.UID == uid || was.UID == nameless(f.Name) {
+		c.Deleting = c.Deleting || was.Deleting
+	}
+	return c
+}

@@ -1,0 +1,255 @@
+package restate
+
+import (
+	"slices"
+
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
+)
+
+// reading is what one cluster's volumes and backups show.
+type reading struct {
+	// old is the newest record that is left anywhere. It is a hint: later decisions may be lost.
+	old   fleet.Cluster
+	found []Finding
+	// backup is the newest one, unless the store is unread.
+	backup      *fleet.Backup
+	storeUnread bool
+	// unlisted is set if a silent machine may have a volume that nothing lists.
+	unlisted bool
+	// own has the testimony of each volume that holds its own manifest. Of the others that may have
+	// been in use, the unread may hold anything, and the lost are destroyed or empty.
+	own          map[fleet.VolumeID]fleet.Testimony
+	unread, lost []fleet.VolumeID
+	// mirrors are the cluster's that were read, and noted those that each own volume names.
+	mirrors []fleet.MirrorTestimony
+	noted   map[fleet.VolumeID]fleet.MirrorNotes
+	// opened is the newest generation that may have taken writes, and newest is the newest of all.
+	opened, newest fleet.Generation
+	// knownOpened is the newest that a volume or a record says did. An unproved record only guesses.
+	knownOpened fleet.Generation
+	// history is what the copies of opened say together, and sealed is set if one was sealed.
+	history evidence.Weight
+	sealed  bool
+}
+
+// read passes over a retired volume that is unread only while the newest generation is seen to run.
+// Otherwise a lost decision may have taken it back as a source, and opened a generation on it alone.
+func read(left fleet.RecordCopy, all Findings) reading {
+	if r := readWith(left, all, false); r.seenRunning() {
+		return r
+	}
+	return readWith(left, all, true)
+}
+
+func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
+	all = all.living(left.Record.UID)
+	uid := all.meant(left)
+	r := reading{old: all.newestRecord(left, uid), storeUnread: all.StoreUnread, unlisted: all.Unlisted, own: map[fleet.VolumeID]fleet.Testimony{}}
+	if i := slices.IndexFunc(all.Stored, func(s Stored) bool { return s.UID == uid }); i >= 0 {
+		r.backup = all.Stored[i].Newest
+	}
+	// A retired volume can be taken back as the source of a later generation.
+	r.old.Retired = slices.DeleteFunc(slices.Clone(r.old.Retired), func(retired fleet.Retired) bool {
+		return slices.ContainsFunc(all.Volumes, func(f Finding) bool {
+			if f.Where.ID == retired.Volume && f.Testimony == nil && f.Where.Status != scheduling.Gone {
+				return doubtRetired && !retired.Keep && !retired.Deleting && !retired.Fresh && !r.old.Deleting
+			}
+			if f.Where.ID != retired.Volume || all.holder(f) != uid || uid == "" {
+				return false
+			}
+			g := f.Testimony.Identity.Generation()
+			return g > r.old.Generation && !r.old.WasSkipped(g)
+		})
+	})
+	r.noted = map[fleet.VolumeID]fleet.MirrorNotes{}
+	r.mirrors = slices.DeleteFunc(slices.Clone(all.Mirrors), func(m fleet.MirrorTestimony) bool { return m.Of.UID != uid })
+	if (r.old.Unproved == nil || r.old.Held()) && !r.old.Guessed {
+		r.knownOpened = r.old.Opened
+	} else if n := len(r.old.Openings); n > 0 {
+		r.knownOpened = r.old.Openings[n-1].Generation
+	}
+	for _, f := range all.Volumes {
+		r.classify(f, all.holder(f))
+	}
+	r.findGenerations()
+	r.sealed = slices.ContainsFunc(r.mirrorsOf(r.opened), func(m fleet.MirrorTestimony) bool { return m.Sealed })
+	var copies []evidence.Copy
+	for _, f := range r.found {
+		t, ok := r.own[f.Where.ID]
+		if !ok || r.old.HasRetired(f.Where.ID) {
+			continue
+		}
+		left := t.Identity.Generation() == r.opened && r.removed(t.Identity.Member) // and was sealed for that alone
+		r.sealed = r.sealed || t.SealedThrough >= r.opened && !left
+		if t.Fault == nil && t.Identity.Generation() >= r.opened && !r.old.WasSkipped(t.Identity.Generation()) && t.Disk.Log.Last.Term.Generation() == r.opened {
+			copies = append(copies, evidence.Copy{Volume: f.Where.ID, Member: t.Identity.Member, Disk: *t.Disk})
+		}
+	}
+	r.history = evidence.Weigh(copies, r.floor())
+	return r
+}
+
+func (r *reading) classify(f Finding, holder fleet.ClusterUID) {
+	v, t := f.Where.ID, f.Testimony
+	empty := f.Where.Status == scheduling.Gone || t != nil && t.Identity == fleet.Identity{} && t.Fault != nil && t.Fault.Reason == fleet.Empty
+	switch {
+	case holder != "" && holder == r.old.UID:
+		r.own[v], r.noted[v], r.knownOpened = *t, f.Mirrors, max(r.knownOpened, openedOn(f))
+	case r.old.HasRetired(v):
+	case !empty:
+		r.unread = append(r.unread, v)
+	case r.old.Member(v) != nil:
+		r.lost = append(r.lost, v)
+	case v.Serial() <= r.old.Serial: // the record had issued this number, and was done with the volume
+	case v.Tagged() && r.old.Generation > 0 && !v.MadeFor(r.old.UID): // a namesake's
+	default:
+		r.lost = append(r.lost, v)
+	}
+	r.found = append(r.found, f)
+}
+
+func (r *reading) findGenerations() {
+	r.opened, r.newest = r.old.Opened, r.old.Generation
+	for v, t := range r.own {
+		g := t.Identity.Generation()
+		if r.old.HasRetired(v) && g <= r.old.Generation || r.old.WasSkipped(g) {
+			continue
+		}
+		if r.newest = max(r.newest, g); !r.old.WasSkipped(t.SealedThrough) {
+			r.newest = max(r.newest, t.SealedThrough)
+		}
+		// A volume may have opened and failed to note it. Taking a generation for opened is the safe
+		// mistake, since it began with every write.
+		if !r.ruledOut(g) && (t.Disk == nil || votesIn(*t.Disk, g)) {
+			r.opened = max(r.opened, g)
+		}
+	}
+	if r.opened != 0 {
+		return
+	}
+	// Only joiners are in reach, or only backups.
+	for _, t := range r.own {
+		if t.Disk != nil {
+			r.opened = max(r.opened, t.Disk.Log.Last.Term.Generation())
+		}
+	}
+	if r.opened == 0 && r.backup != nil {
+		r.opened = r.backup.Applied.Term.Generation()
+	}
+	r.newest = max(r.newest, r.opened)
+}
+
+// ruledOut reports whether a later record says that a generation above its Opened never did.
+func (r reading) ruledOut(g fleet.Generation) bool {
+	return g < r.old.Generation && r.old.Unproved == nil
+}
+
+// votesIn reports whether the disk's history has reached a membership of the generation. A source that
+// was carried keeps its ID, so only its terms show that.
+func votesIn(d fleet.Disk, g fleet.Generation) bool {
+	if d.Commit.Term.Generation() == g {
+		return true
+	}
+	memberships := evidence.Memberships(d, d.Log.Last.Index)
+	return slices.ContainsFunc(memberships[len(memberships)-1].Voters(), func(id fleet.MemberID) bool { return id.Generation() == g })
+}
+
+// floor is the last entry of the generation that opened that a backup or a mirror shows to be committed, or zero.
+func (r reading) floor() (floor fleet.Position) {
+	if r.backup != nil && r.backup.Applied.Term.Generation() == r.opened {
+		floor = r.backup.Applied
+	}
+	for _, m := range r.mirrorsOf(r.opened) {
+		if m.Disk != nil && m.Disk.Commit.Index > floor.Index && m.Disk.Commit.Term.Generation() == r.opened {
+			floor = m.Disk.Commit
+		}
+	}
+	return floor
+}
+
+func (r reading) holdsFloor(d *fleet.Disk) bool { return d != nil && d.Log.Holds(r.floor()) }
+
+func (r reading) isMissing(v fleet.VolumeID) bool {
+	return slices.Contains(r.unread, v) || slices.Contains(r.lost, v)
+}
+
+// removed reports whether any volume has seen the member leave for good.
+func (r reading) removed(id fleet.MemberID) bool {
+	for _, t := range r.own {
+		if t.Disk != nil && slices.Contains(t.Disk.Removed, id) && !r.old.WasSkipped(t.Identity.Generation()) {
+			return true
+		}
+	}
+	return false
+}
+
+// peer returns a member's entry in the last membership that has it.
+func (r reading) peer(id fleet.MemberID) (fleet.Peer, bool) {
+	for _, m := range slices.Backward(r.history.Memberships) {
+		if p, ok := m.Find(id); ok {
+			return p, true
+		}
+	}
+	return fleet.Peer{}, false
+}
+
+func (r reading) voters() []fleet.MemberID {
+	if n := len(r.history.Memberships); n > 0 {
+		return r.history.Memberships[n-1].Voters()
+	}
+	return nil
+}
+
+// countVoters counts those whose own volumes were read, and pass the test.
+func (r reading) countVoters(test func(fleet.Testimony) bool) (n int) {
+	for _, t := range r.own {
+		if slices.Contains(r.voters(), t.Identity.Member) && t.Identity.Generation() >= r.opened && test(t) {
+			n++
+		}
+	}
+	return n
+}
+
+// memberOn returns who a volume is in the generation that opened, or zero.
+func (r reading) memberOn(v scheduling.Volume) fleet.MemberID {
+	candidates := []fleet.MemberID{r.own[v.ID].Identity.Member}
+	if m := r.old.Member(v.ID); m != nil {
+		candidates = append(candidates, m.ID, m.Former)
+	}
+	// An address may have been reused, so it names only a member that nothing else does.
+	for _, membership := range r.history.Memberships {
+		for _, p := range membership {
+			if slices.Contains(p.URLs, v.Address.PeerURL()) && !r.seen(p.ID) {
+				candidates = append(candidates, p.ID)
+			}
+		}
+	}
+	if i := slices.IndexFunc(candidates, r.ofOpened); i >= 0 {
+		return candidates[i]
+	}
+	return 0
+}
+
+// ofOpened reports whether an ID was made for the generation that opened, or carried into it.
+func (r reading) ofOpened(id fleet.MemberID) bool {
+	carried := slices.Contains(r.voters(), id)
+	for _, t := range r.own {
+		carried = carried || t.Identity.Member == id && t.Identity.Carried == r.opened
+	}
+	for _, m := range r.old.Members {
+		carried = carried || m.ID == id && r.old.Identity(m).Carried == r.opened
+	}
+	return id != 0 && r.opened != 0 && (id.Generation() == r.opened || carried)
+}
+
+// seen reports whether a manifest or the record says which volume the member is on.
+func (r reading) seen(id fleet.MemberID) bool {
+	for _, t := range r.own {
+		if t.Identity.Member == id {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.old.Members, func(m fleet.Member) bool { return m.ID == id || m.Former == id })
+}

@@ -1,0 +1,62 @@
+package restate
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/fleet"
+)
+
+const listingsAtOnce = 32
+
+// storedNames returns every name that has backups. It is false if the store can't be read.
+func (s Surveyor) storedNames(ctx context.Context) (names []fleet.ClusterName, read bool) {
+	if s.Backups == nil {
+		return nil, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	clusters, err := s.Backups.Clusters(ctx)
+	if err != nil {
+		slog.Warn("the backup store could not be read", "error", err)
+	}
+	for _, c := range clusters {
+		names = append(names, c.Name)
+	}
+	return names, err == nil
+}
+
+// readStore adds what the store has to the findings that have StoreUnread. It stops at the first failure:
+// a store that is down would take a time-out for each.
+func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findings) {
+	var unread []Findings
+	for _, found := range all {
+		if found.StoreUnread && s.Backups != nil {
+			unread = append(unread, found)
+		}
+	}
+	var mu sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(listingsAtOnce)
+	for _, found := range unread {
+		reads.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+			defer cancel()
+			holdings, err := s.Backups.Holdings(ctx, found.Name)
+			for _, h := range holdings {
+				found.Stored = append(found.Stored, Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest})
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			found.StoreUnread = err != nil
+			all[found.Name] = found
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		slog.Warn("the backup store could not be read", "error", err)
+	}
+}

@@ -1,0 +1,201 @@
+package restate
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/platform/backup"
+	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	machinesAtOnce = 128
+	movesAtOnce    = 32
+	lookTimeout    = 5 * time.Second
+	readTimeout    = 30 * time.Second
+	// storeTimeout bounds a listing of the whole backup store.
+	storeTimeout = 2 * time.Minute
+)
+
+// Surveyor finds the fleet's volumes through the scheduler, and reads them through their agents.
+type Surveyor struct {
+	Fleet     fleet.ID
+	Scheduler orchestrator.Scheduler
+	Agents    *http.Client
+	Backups   *backup.Store
+}
+
+// Survey is what was found under some names. Each one's volumes are in the order of their IDs.
+type Survey struct {
+	Clusters map[fleet.ClusterName]Findings
+	machines []scheduling.Machine
+	// attached counts all volumes on each machine.
+	attached map[fleet.MachineID]int
+}
+
+// SurveyAll is Survey for the given names, and every other that has a volume or a backup.
+func (s Surveyor) SurveyAll(ctx context.Context, names []fleet.ClusterName) (Survey, error) {
+	stored, listed := s.storedNames(ctx)
+	census, err := orchestrator.TakeCensus(ctx, s.Scheduler)
+	if err != nil {
+		return Survey{}, err
+	}
+	for _, v := range census.Volumes {
+		names = append(names, v.ID.Cluster())
+	}
+	if !listed {
+		s.Backups = nil
+	}
+	// The store may hold anything beside backups.
+	stored = slices.DeleteFunc(stored, func(name fleet.ClusterName) bool { return api.CheckName(name) != nil })
+	return s.Survey(ctx, append(names, stored...), Survey{})
+}
+
+// Survey reads the backup store, the keepers and then the volumes of the names, and changes nothing. In that
+// order, the volumes must hold all that the others show committed. What an earlier survey read of the store stands.
+func (s Surveyor) Survey(ctx context.Context, names []fleet.ClusterName, earlier Survey) (Survey, error) {
+	out := Survey{Clusters: map[fleet.ClusterName]Findings{}, attached: map[fleet.MachineID]int{}}
+	for _, name := range names {
+		was, known := earlier.Clusters[name]
+		out.Clusters[name] = Findings{Name: name, Fleet: s.Fleet, Stored: was.Stored, StoreUnread: !known || was.StoreUnread}
+	}
+	s.readStore(ctx, out.Clusters)
+	census, err := orchestrator.TakeCensus(ctx, s.Scheduler)
+	if err != nil {
+		return Survey{}, err
+	}
+	for name, found := range out.Clusters {
+		found.Unlisted = census.Unlisted > 0
+		out.Clusters[name] = found
+	}
+	volumes := census.Volumes
+	out.machines = census.Machines
+	slices.SortFunc(volumes, func(a, b scheduling.Volume) int { return cmp.Compare(a.ID, b.ID) })
+	findings, on := make([]Finding, 0, len(volumes)), map[fleet.MachineID][]int{}
+	for _, v := range volumes {
+		out.attached[v.Machine]++
+		if _, wanted := out.Clusters[v.ID.Cluster()]; wanted {
+			on[v.Machine], findings = append(on[v.Machine], len(findings)), append(findings, Finding{Where: v})
+		}
+	}
+	s.readKeepers(ctx, out)
+	var reads errgroup.Group
+	reads.SetLimit(machinesAtOnce)
+	for _, machine := range out.machines {
+		reads.Go(func() error {
+			for _, i := range on[machine.ID] {
+				if silent := s.read(ctx, machine.Agent, &findings[i]); silent {
+					break
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	err = reads.Wait()
+	for _, f := range findings {
+		found := out.Clusters[f.Where.ID.Cluster()]
+		found.Volumes = append(found.Volumes, f)
+		out.Clusters[found.Name] = found
+	}
+	return out, err
+}
+
+// readKeepers adds the mirrors on each machine that answers. An unread one matters only if a volume notes it.
+func (s Surveyor) readKeepers(ctx context.Context, survey Survey) {
+	lists := make([][]fleet.MirrorTestimony, len(survey.machines))
+	var reads errgroup.Group
+	reads.SetLimit(machinesAtOnce)
+	for i, machine := range survey.machines {
+		reads.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+			defer cancel()
+			lists[i], err = api.ListMirrors.Call(ctx, s.Agents, machine.Agent, rpc.None{})
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		slog.Debug("a keeper was not read", "err", err)
+	}
+	for _, m := range slices.Concat(lists...) {
+		if found, wanted := survey.Clusters[m.Of.Volume.Cluster()]; wanted {
+			found.Mirrors = append(found.Mirrors, m)
+			survey.Clusters[found.Name] = found
+		}
+	}
+}
+
+// read fills in a finding if the volume can be checked, and says whether its agent was silent.
+func (s Surveyor) read(ctx context.Context, agent string, f *Finding) (silent bool) {
+	look, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	v := f.Where.ID
+	state, err := api.LookVolume.Call(look, s.Agents, agent, message.VolumeRef{Volume: v})
+	if err != nil || !state.Mounted {
+		return err != nil && fleet.ReasonOf(err) == ""
+	}
+	ctx, cancel = context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var record *fleet.RecordCopy
+	if state.Opened != 0 {
+		if record, err = api.ReadRecordCopy.Call(ctx, s.Agents, agent, v); err != nil {
+			return false
+		}
+	}
+	t, err := api.Testify.Call(ctx, s.Agents, agent, message.TestifyRequest{VolumeRef: message.VolumeRef{UID: state.Identity.UID, Volume: v}})
+	if err == nil && (t.Fault == nil || t.Fault.Reason != fleet.Unchecked) {
+		f.Testimony, f.Copy, f.Mirrors = &t, record, state.Mirrors
+	}
+	return false
+}
+
+// Fetch attaches the named clusters' unread volumes to live machines, so that the next survey can
+// read them. It takes a volume only from a machine that the scheduler has given up on.
+func (s Surveyor) Fetch(ctx context.Context, survey Survey, clusters []fleet.ClusterName) error {
+	var moves errgroup.Group
+	moves.SetLimit(movesAtOnce)
+	for _, name := range clusters {
+		for v, to := range survey.moves(name) {
+			moves.Go(func() error {
+				_, err := orchestrator.Move(ctx, s.Scheduler, v, to)
+				return err
+			})
+		}
+	}
+	return moves.Wait()
+}
+
+// moves picks a machine for each of a cluster's stranded volumes.
+func (s Survey) moves(name fleet.ClusterName) map[scheduling.Volume]fleet.MachineID {
+	moves, siblings := map[scheduling.Volume]fleet.MachineID{}, []fleet.MachineID(nil)
+	for _, f := range s.Clusters[name].Volumes {
+		siblings = append(siblings, f.Where.Machine)
+	}
+	for _, f := range s.Clusters[name].Volumes {
+		v := f.Where
+		live := slices.ContainsFunc(s.machines, func(m scheduling.Machine) bool { return m.ID == v.Machine && m.Ready })
+		if f.Testimony != nil || live || v.Status != scheduling.Available {
+			continue
+		}
+		var machines []plan.Machine
+		for _, m := range s.machines {
+			machines = append(machines, plan.Machine{Machine: m, Volumes: s.attached[m.ID]})
+		}
+		if hosts := plan.Hosts(v, siblings, machines); len(hosts) > 0 {
+			moves[v], siblings = hosts[0].ID, append(siblings, hosts[0].ID)
+			s.attached[hosts[0].ID]++
+		}
+	}
+	return moves
+}

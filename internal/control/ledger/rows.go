@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"requorum/internal/platform/orchestrator"
+)
+
+// A platform with no store of its own keeps its rows here. Each write also touches the head, so that
+// asking whether anything has changed reads one key.
+const rowPrefix, rowsHead = "platform/", "platform-head"
+
+// Rows implements orchestrator.Table.
+func (s *Store) Rows(ctx context.Context, after int64) (rows []orchestrator.Row, through int64, err error) {
+	if err := s.corroborate(ctx); err != nil {
+		return nil, 0, err
+	}
+	head, err := s.read(ctx, oneKey(rowsHead))
+	if err != nil || len(head) == 0 {
+		return nil, 0, err
+	}
+	if through = head[0].ModRevision; through <= after {
+		return nil, through, nil
+	}
+	changed := under(rowPrefix)
+	changed.MinModRevision = after + 1
+	kvs, err := s.read(ctx, changed)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, kv := range kvs {
+		value, err := valueOf[json.RawMessage](kv)
+		if err != nil {
+			return nil, 0, err
+		}
+		rows = append(rows, orchestrator.Row{Key: strings.TrimPrefix(string(kv.Key), rowPrefix), Value: value, Version: kv.ModRevision})
+	}
+	return rows, through, nil
+}
+
+// PutRow implements orchestrator.Table.
+func (s *Store) PutRow(ctx context.Context, row orchestrator.Row) (int64, error) {
+	if err := s.corroborate(ctx); err != nil {
+		return 0, err
+	}
+	head, err := encode(row.Key, "")
+	if err != nil {
+		return 0, err
+	}
+	version, err := s.swap(ctx, rowPrefix+row.Key, Version(row.Version), row.Value, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(rowsHead, head)}})
+	return int64(version), err
+}

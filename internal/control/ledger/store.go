@@ -1,0 +1,274 @@
+// Package ledger keeps the operators' decisions in a small etcd cluster, of which each operator
+// embeds one replica.
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"requorum/internal/control/ledger/restate"
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/backup"
+	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// maxSwaps bounds how often a read-modify-write starts again after losing a race.
+const maxSwaps = 100
+
+// Config says which replica to run.
+type Config struct {
+	// Dir is the replica's own directory, as given to Create.
+	Dir string
+	// Credentials are the operator's, and name the replica.
+	Credentials *pki.Credentials
+	// Peers has every operator's rpc host:port, this one's too. The ledger uses the next port.
+	Peers map[fleet.OperatorID]string
+	// Bind, if set, is the host to listen on in place of the one in Peers.
+	Bind string
+	// A rebuild needs the Scheduler to find the volumes, and waits out the Lease.
+	Scheduler orchestrator.Scheduler
+	Lease     time.Duration
+	// It reads Backups too, whose location is BackupURL.
+	Backups   *backup.Store
+	BackupURL string
+	// quota, if set, replaces quotaBytes. Only tests can fill a ledger.
+	quota int64
+}
+
+// Version changes with every write of a record. Zero is a record that does not exist.
+type Version int64
+
+// Record is a cluster as the ledger had it at one version.
+type Record struct {
+	fleet.Cluster
+	Version Version
+}
+
+// Store is one operator's access to the ledger. Without a quorum a call fails when its context
+// ends, or after callTimeout. A write that fails with anything but a refusal may still take effect.
+type Store struct {
+	replica   *replica
+	cache     *cache
+	sightings sightings
+	batcher   batcher
+	// corroborating holds one call at a time.
+	corroborating chan struct{}
+	// outdated is set once it has read a value that is too new for it, and that the cache does not follow.
+	outdated atomic.Pointer[error]
+
+	// reached is a revision that machines have shown the ledger to have lost. A rebuild must pass it, whatever the clock says.
+	reached atomic.Int64
+
+	suspects   suspects
+	surveyor   restate.Surveyor
+	backupURL  string
+	lease      time.Duration
+	rebuilding sync.Mutex
+}
+
+// Start runs this operator's replica until ctx ends or Close is called. It does not wait for a quorum.
+func Start(ctx context.Context, cfg Config) (*Store, error) {
+	r, err := newReplica(cfg)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{replica: r, cache: r.cache, corroborating: make(chan struct{}, 1)}
+	s.suspects = suspects{waiting: map[fleet.ClusterName]bool{}, resting: map[fleet.ClusterName]time.Time{}}
+	s.surveyor = restate.Surveyor{Fleet: cfg.Credentials.Fleet, Scheduler: cfg.Scheduler, Agents: rpc.NewClient(cfg.Credentials, pki.Agent), Backups: cfg.Backups}
+	s.lease, s.backupURL = cfg.Lease, cfg.BackupURL
+	r.confirm = s.keepConfirmed
+	mux := http.NewServeMux()
+	rebuild.Handle(mux, s.rebuild)
+	if err := r.start(ctx, mux, s.keepProving); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close stops the replica and waits for it.
+func (s *Store) Close() { s.replica.close() }
+
+// Get reads a record linearizably. It refuses with fleet.NotFound if there is none.
+func (s *Store) Get(ctx context.Context, name fleet.ClusterName) (Record, error) {
+	if err := s.corroborate(ctx); err != nil {
+		return Record{}, err
+	}
+	kvs, err := s.read(ctx, oneKey(clusterKey(name)))
+	if err != nil {
+		return Record{}, err
+	}
+	if len(kvs) == 0 {
+		return Record{}, fleet.Refuse(fleet.NotFound, "there is no cluster named %q", name)
+	}
+	return recordOf(kvs[0])
+}
+
+// Put replaces the record if it is still at r.Version, and refuses with fleet.Mismatch otherwise.
+// The certificate, if any, and an override that is new in r are recorded in the same transaction.
+func (s *Store) Put(ctx context.Context, r Record, cert *fleet.Certificate) (Record, error) {
+	name := r.Spec.Name
+	if name == "" {
+		return Record{}, fleet.Refuse(fleet.Invalid, "the record has no cluster name")
+	}
+	if err := s.corroborate(ctx); err != nil {
+		return Record{}, err
+	}
+	if err := s.awaitConfirmed(ctx, r); err != nil {
+		return Record{}, err
+	}
+	also := new(pb.TxnRequest)
+	if cert != nil {
+		value, err := encode(cert, "")
+		if err != nil {
+			return Record{}, err
+		}
+		key := certificateKey(name, cert.Generation)
+		also.Compare, also.Success = []*pb.Compare{isAt(key, 0)}, []*pb.RequestOp{putOp(key, value)}
+	}
+	if r.Override != nil {
+		given := *r.Override
+		given.Outcome = fleet.Pending
+		value, err := encode(given, "")
+		if err != nil {
+			return Record{}, err
+		}
+		also.Success = append(also.Success, putIfAt(overrideKey(given), 0, value))
+	}
+	if cert != nil && cert.Override != nil { // the list outlives the cluster, and so its certificates
+		value, err := encode(evidence.CarriedOut(*cert), "")
+		if err != nil {
+			return Record{}, err
+		}
+		also.Success = append(also.Success, putOp(overrideKey(*cert.Override), value))
+	}
+	version, err := s.swap(ctx, clusterKey(name), r.Version, r.Cluster, also)
+	if err != nil {
+		return Record{}, err
+	}
+	r.Version = version
+	return r, nil
+}
+
+// swap writes data to a key that is at the given version, together with the rest of txn.
+func (s *Store) swap(ctx context.Context, key string, from Version, data any, txn *pb.TxnRequest) (Version, error) {
+	write := rand.Text()
+	value, err := encode(data, write)
+	if err != nil {
+		return 0, err
+	}
+	txn.Compare, txn.Success = append(txn.Compare, isAt(key, from)), append(txn.Success, putOp(key, value))
+	switch outcome := s.commit(ctx, key, txn); {
+	case outcome.err != nil:
+		return 0, outcome.err
+	case outcome.succeeded:
+		return Version(outcome.revision), nil
+	case outcome.attempts > 1:
+		if v, err := s.findWrite(ctx, key, from, write, outcome.revision); v != 0 || err != nil {
+			return v, err
+		}
+	}
+	return 0, fleet.Refuse(fleet.Mismatch, "%s is no longer at version %d, or that generation has a certificate", key, from)
+}
+
+// findWrite looks back through a key's history for an attempt whose reply was lost with a leader.
+func (s *Store) findWrite(ctx context.Context, key string, after Version, write string, revision int64) (Version, error) {
+	for revision > int64(after) {
+		kvs, err := s.read(ctx, &pb.RangeRequest{Key: []byte(key), Revision: revision})
+		if err != nil || len(kvs) == 0 {
+			return 0, err
+		}
+		if v, err := decode[json.RawMessage](key, kvs[0].Value); err != nil || v.Write == write {
+			return Version(kvs[0].ModRevision), err
+		}
+		revision = kvs[0].ModRevision - 1
+	}
+	return 0, nil
+}
+
+// Delete removes a record that is still at r.Version, with its certificates and floors. Its
+// overrides and its highest revision stay. Deleting a record that is already gone does nothing.
+func (s *Store) Delete(ctx context.Context, r Record) error {
+	name := r.Spec.Name
+	note, err := s.noteDeleted(ctx, r.Cluster)
+	if err != nil {
+		return err
+	}
+	reply, _, err := s.write(ctx, &pb.TxnRequest{
+		Compare: []*pb.Compare{isAt(clusterKey(name), r.Version)},
+		Success: []*pb.RequestOp{deleteOp(oneKey(clusterKey(name))), deleteOp(under(certificatesOf(name))), deleteOp(oneKey(floorsKey(r.UID))), note},
+		Failure: []*pb.RequestOp{rangeOp(oneKey(clusterKey(name)))},
+	})
+	if err == nil && !reply.Succeeded && reply.Responses[0].GetResponseRange().Count > 0 {
+		return fleet.Refuse(fleet.Mismatch, "cluster %s is no longer at version %d", name, r.Version)
+	}
+	return err
+}
+
+// Certificates returns a cluster's certificates, oldest first.
+func (s *Store) Certificates(ctx context.Context, name fleet.ClusterName) ([]fleet.Certificate, error) {
+	return list[fleet.Certificate](ctx, s, certificatesOf(name))
+}
+
+// Overrides returns every override ever given, oldest first.
+func (s *Store) Overrides(ctx context.Context) ([]fleet.Override, error) {
+	return list[fleet.Override](ctx, s, overridePrefix)
+}
+
+// Settings reads the fleet's settings linearizably.
+func (s *Store) Settings(ctx context.Context) (fleet.Settings, error) {
+	settings, _, err := get[fleet.Settings](ctx, s, settingsKey)
+	return settings, err
+}
+
+// UpdateSettings changes the settings atomically. It may call change more than once.
+func (s *Store) UpdateSettings(ctx context.Context, change func(*fleet.Settings)) error {
+	for range maxSwaps {
+		settings, version, err := get[fleet.Settings](ctx, s, settingsKey)
+		if err != nil {
+			return err
+		}
+		change(&settings)
+		if _, err := s.swap(ctx, settingsKey, version, settings, new(pb.TxnRequest)); fleet.ReasonOf(err) != fleet.Mismatch {
+			return err
+		}
+	}
+	return fmt.Errorf("the settings changed under %d attempts to update them", maxSwaps)
+}
+
+// get returns the zero value for a key that is absent.
+func get[T any](ctx context.Context, s *Store, key string) (value T, v Version, err error) {
+	kvs, err := s.read(ctx, oneKey(key))
+	if err != nil || len(kvs) == 0 {
+		return value, 0, err
+	}
+	if value, err = valueOf[T](kvs[0]); errors.Is(err, errNewer) {
+		s.outdated.Store(new(err))
+	}
+	return value, Version(kvs[0].ModRevision), err
+}
+
+func list[T any](ctx context.Context, s *Store, prefix string) ([]T, error) {
+	kvs, err := s.read(ctx, under(prefix))
+	if err != nil {
+		return nil, err
+	}
+	values := make([]T, len(kvs))
+	for i, kv := range kvs {
+		if values[i], err = valueOf[T](kv); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}

@@ -1,0 +1,133 @@
+package operator
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// checkpointEvery is how often floors go to the ledger.
+const checkpointEvery = 10 * time.Second
+
+// syncLedger brings the cache up to a linearizable read. It also puts this replica's lease on
+// record before any is granted, since an override must wait out the longest.
+func (o *Operator) syncLedger(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	if err := o.store.Sync(ctx); err != nil || o.store.CachedSettings().LongestLease >= o.Lease {
+		return err
+	}
+	return o.store.UpdateSettings(ctx, func(s *fleet.Settings) { s.LongestLease = max(s.LongestLease, o.Lease) })
+}
+
+// grantLease reads the ledger for a machine (rule 11). It also says which of its members are on record in an open generation.
+func (o *Operator) grantLease(ctx context.Context, request api.LeaseRequest) (api.LeaseGrant, error) {
+	grant := api.LeaseGrant{Duration: o.Lease, Agents: map[fleet.ClusterUID][]string{}, Copies: map[fleet.VolumeID]fleet.RecordCopy{}}
+	o.inventory.awaitFirst(ctx) // which may show that the ledger is an old copy, and lacks a fence
+	if err := o.syncLedger(ctx); err != nil {
+		return grant, err
+	}
+	if grant.Revoked = o.store.CachedSettings().Revoked; o.Removed != nil {
+		grant.Revoked = append(o.Removed(), grant.Revoked...)
+	}
+	list, _ := o.store.List()
+	if list == nil {
+		return grant, fleet.Refuse(fleet.Busy, "this replica of the ledger has just stopped")
+	}
+	grant.List = list.Unless(request.Has)
+	machine := fleet.MachineID(rpc.Caller(ctx).Name)
+	for _, id := range request.Members {
+		r, _ := o.store.Peek(id.Volume.Cluster())
+		if r.UID != id.UID {
+			grant.Unknown = append(grant.Unknown, id)
+		}
+		if !r.Leases(id) || !o.has(machine, id.Volume) {
+			continue
+		}
+		grant.Covers = append(grant.Covers, id)
+		if kept, keeps := request.Copies[id.Volume]; keeps && kept < int64(r.Version) {
+			grant.Copies[id.Volume] = o.store.CopyOf(*r)
+		} else if kept > int64(r.Version) {
+			o.store.Suspect(r.Spec.Name)
+		}
+		grant.Agents[id.UID] = o.fellows(grant.Agents[id.UID], r.Cluster, id.Volume)
+	}
+	return grant, nil
+}
+
+// fellows adds the agents of a cluster's other members.
+func (o *Operator) fellows(agents []string, c fleet.Cluster, of fleet.VolumeID) []string {
+	for _, m := range c.Members {
+		if agent := o.hints.machine(o.inventory.volume(m.Volume).Machine).Agent; agent != "" && m.Volume != of && !slices.Contains(agents, agent) {
+			agents = append(agents, agent)
+		}
+	}
+	return agents
+}
+
+// openGate tells a member's agent that the generation has opened, from the record that the worker last acted on.
+func (w *worker) openGate(ctx context.Context, s plan.Step, agent string) error {
+	r := *w.acted.Load()
+	m := r.Member(s.Volume)
+	if m == nil || !r.Leases(r.Identity(*m)) {
+		return fleet.Refuse(fleet.Mismatch, "%s is no longer a member of an open generation", s.Volume)
+	}
+	opening := api.Opening{Identity: r.Identity(*m), Copy: w.o.store.CopyOf(r), Agents: w.o.fellows(nil, r.Cluster, s.Volume)}
+	_, err := insist(ctx, s, commandTimeout, api.OpenGate, w.o.Agents, agent, opening)
+	return err
+}
+
+// sign renews the caller's certificate as it is, or issues one for a member on the caller's machine.
+func (o *Operator) sign(ctx context.Context, request api.SignRequest) (pki.Signed, error) {
+	caller := rpc.Caller(ctx)
+	if request.Volume == "" {
+		return o.Authority.Renew(request.PublicKey, rpc.CallerCertificate(ctx))
+	}
+	if caller.Role != pki.Agent || !o.inventory.holds(fleet.MachineID(caller.Name), request.Volume) {
+		return pki.Signed{}, fleet.Refuse(fleet.Mismatch, "%s does not have the volume %s", caller, request.Volume)
+	}
+	uid := o.clusterOf(request.Volume, request.UID)
+	if uid == "" {
+		return pki.Signed{}, fleet.Refuse(fleet.Mismatch, "the volume %s is on no cluster's record", request.Volume)
+	}
+	endpoint, err := o.inventory.endpoint(ctx, request.Volume.Cluster())
+	if err != nil {
+		return pki.Signed{}, err
+	}
+	gateway, _, err := net.SplitHostPort(endpoint)
+	if err != nil {
+		return pki.Signed{}, err
+	}
+	return o.Authority.AskedBy(caller).Sign(request.PublicKey, pki.MemberOf(request.Volume.Cluster(), uid), append(rpc.CallerHosts(ctx), gateway)...)
+}
+
+// checkpointFloors makes the floors of this replica's share outlive every operator (rule 7).
+func (o *Operator) checkpointFloors(ctx context.Context) {
+	var before map[fleet.ClusterUID]fleet.ClusterName
+	every(ctx, checkpointEvery, func() {
+		batch, now := map[fleet.ClusterUID]fleet.Floors{}, map[fleet.ClusterUID]fleet.ClusterName{}
+		for r := range o.store.Each {
+			now[r.UID] = r.Spec.Name
+			delete(before, r.UID)
+			if o.hints.pruneFloors(r.Cluster); o.peers.owner(r.Spec.Name) == o.id {
+				batch[r.UID] = o.hints.floorsOf(r.UID)
+			}
+		}
+		for uid := range before { // deleted since the last round
+			o.hints.forgetFloors(uid)
+			o.crew.forget(uid)
+		}
+		before = now
+		if err := o.store.CheckpointFloors(ctx, batch); err != nil && ctx.Err() == nil {
+			slog.Warn("floors were not checkpointed", "error", err)
+		}
+	})
+}

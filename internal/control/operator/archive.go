@@ -1,0 +1,55 @@
+package operator
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
+)
+
+// archiveTimeout is for a listing of a day's segments.
+const archiveTimeout = 15 * time.Second
+
+// listedArchive is how far the store last said that it can take a cluster.
+type listedArchive struct {
+	found *fleet.Archive
+	at    time.Time
+}
+
+// archive returns what a cluster with no database could be rebuilt on, or nil.
+func (w *worker) archive(ctx context.Context, c fleet.Cluster) *fleet.Archive {
+	if time.Since(w.archived.at) < relistAfter {
+		return w.archived.found
+	}
+	w.turn.yield()
+	found, err := within(ctx, archiveTimeout, func(ctx context.Context) (*fleet.Archive, error) {
+		return w.o.backups.Furthest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
+	})
+	if err != nil {
+		w.log.Warn("the archive could not be listed", "error", err)
+	}
+	w.archived = listedArchive{found, time.Now()}
+	return found
+}
+
+// archiveUpToMirrors has the leader archive its log once a mirror has come into force. A cluster that takes no
+// writes is archived seldom, and the archive would end before the mirror begins.
+func (o *Operator) archiveUpToMirrors(before, after fleet.Cluster) {
+	isNew := func(m fleet.Mirror) bool { was := before.Mirror(m.ID); return was == nil || was.State != fleet.InForce }
+	if before.Phase != fleet.Open || !slices.ContainsFunc(after.InForce(after.Generation), isNew) {
+		return
+	}
+	for _, m := range after.Members {
+		if seen := o.hints.sighting(m.Machine, m.Volume); seen.Known && seen.Leads {
+			go func() {
+				if _, err := ask(context.Background(), archiveTimeout, api.FlushArchive, o.Agents, o.hints.machine(m.Machine).Agent, after.Identity(m)); err != nil {
+					slog.Debug("the archive was not brought up to a new mirror", "volume", m.Volume, "error", err)
+				}
+			}()
+		}
+	}
+}

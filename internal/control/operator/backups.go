@@ -1,0 +1,250 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
+)
+
+const (
+	backupsAtOnce = 8
+	// backupCheckEvery is how often due backups are looked for. One that failed also waits
+	// backupRetryShare times as long as it took, so that a store that is down costs the members little.
+	backupCheckEvery, backupRetryShare = time.Second, 10
+	// backupPatience is how long a person's backup waits for a member that can give it.
+	backupPatience = 30 * time.Second
+	// gapEvery is how often a cluster whose archive has a gap is backed up.
+	gapEvery = time.Minute
+	// tidyTimeout bounds the deletions that follow a backup.
+	tidyTimeout = 20 * time.Second
+	// The newest backup of a blocked cluster is looked up again after relistAfter.
+	relistAfter, relistTimeout = 15 * time.Second, 2 * time.Second
+)
+
+// Backups says where and how often clusters are backed up.
+type Backups struct {
+	URL string
+	// Every is zero for never.
+	Every time.Duration
+	Keep  int
+}
+
+// request has the retention of a cluster: its own time, or else the fleet's count and the time that those span.
+func (b Backups) request(c fleet.Cluster) api.BackupRequest {
+	if c.Spec.Retention != 0 {
+		return api.BackupRequest{Keep: 1, Retain: c.Spec.Retention}
+	}
+	return api.BackupRequest{Keep: b.Keep, Retain: time.Duration(b.Keep-1) * b.Every}
+}
+
+// stagger spreads the clusters evenly over a period.
+func stagger(name fleet.ClusterName, period time.Duration) time.Duration {
+	sum := sha256.Sum256([]byte(name))
+	return time.Duration(binary.BigEndian.Uint64(sum[:]) % uint64(period))
+}
+
+// nextSlot is the cluster's own time in the period that follows a moment.
+func (b Backups) nextSlot(name fleet.ClusterName, after time.Time) time.Time {
+	offset := stagger(name, b.Every)
+	return after.Add(-offset).Truncate(b.Every).Add(b.Every + offset)
+}
+
+// keepBackups backs each owned cluster up once in every period, at a time of its own. Backups wait
+// while any cluster is down, and then those that have waited longest go first.
+func (o *Operator) keepBackups(ctx context.Context) {
+	if o.Backups.Every == 0 {
+		return
+	}
+	type outcome struct {
+		uid  fleet.ClusterUID
+		next time.Time
+	}
+	due, running, ended := map[fleet.ClusterUID]time.Time{}, map[fleet.ClusterUID]bool{}, make(chan outcome, backupsAtOnce)
+	for tick := time.Tick(backupCheckEvery); ; {
+		var waiting []fleet.Cluster
+		select {
+		case <-ctx.Done():
+			return
+		case done := <-ended:
+			due[done.uid] = done.next
+			delete(running, done.uid)
+		case <-tick:
+		}
+		due, waiting = o.dueBackups(due)
+		for _, c := range waiting {
+			if running[c.UID] || len(running) == backupsAtOnce || !o.crew.calm.Load() {
+				continue
+			}
+			running[c.UID] = true
+			go func() {
+				began := time.Now()
+				request := o.Backups.request(c)
+				request.Routine = true
+				if _, err := o.backUp(ctx, c, request); err == nil {
+					ended <- outcome{c.UID, o.Backups.nextSlot(c.Spec.Name, began)}
+				} else {
+					ended <- outcome{c.UID, time.Now().Add(backupCheckEvery + backupRetryShare*time.Since(began))}
+				}
+			}()
+		}
+	}
+}
+
+// dueBackups returns when each owned cluster's next backup is due, and those that are due now.
+func (o *Operator) dueBackups(before map[fleet.ClusterUID]time.Time) (due map[fleet.ClusterUID]time.Time, waiting []fleet.Cluster) {
+	due, now := map[fleet.ClusterUID]time.Time{}, time.Now()
+	for r := range o.store.Each {
+		if o.peers.owner(r.Spec.Name) != o.id {
+			continue
+		}
+		at, known := before[r.UID]
+		if !known {
+			at = o.Backups.nextSlot(r.Spec.Name, now)
+		}
+		if soon, needed := o.baseDue(r.Cluster, now); needed && soon.After(now) && soon.Before(at) {
+			at = soon
+		}
+		if due[r.UID] = at; r.Phase == fleet.Open && now.After(at) {
+			waiting = append(waiting, r.Cluster)
+		}
+	}
+	slices.SortFunc(waiting, func(a, b fleet.Cluster) int { return due[a.UID].Compare(due[b.UID]) })
+	return due, waiting
+}
+
+// baseDue returns when a cluster needs a snapshot for its archive to go on from: soon after a generation
+// that began at a database of its own, or once its leader has reported a gap.
+func (o *Operator) baseDue(c fleet.Cluster, now time.Time) (_ time.Time, needed bool) {
+	const settled = 15 * time.Second
+	if o.hints.survey(c).archiveGap {
+		return Backups{Every: gapEvery}.nextSlot(c.Spec.Name, now), true
+	}
+	if len(c.Openings) == 0 || c.Origin.Backup == nil && c.Origin.MinRevision == 0 {
+		return time.Time{}, false
+	}
+	return c.Openings[len(c.Openings)-1].At.Add(settled), true
+}
+
+// backUp asks the serving members in turn, the leader last.
+func (o *Operator) backUp(ctx context.Context, c fleet.Cluster, request api.BackupRequest) (fleet.Backup, error) {
+	var failure error
+	for _, leader := range []bool{false, true} {
+		for _, m := range c.Members {
+			if seen := o.hints.sighting(m.Machine, m.Volume); !seen.Known || !seen.Serving || seen.Barred || seen.Leads != leader || m.Evict != nil {
+				continue
+			}
+			request.Identity = c.Identity(m)
+			call, stop := o.untilSilent(ctx, m.Machine)
+			taken, err := ask(call, longTimeout, api.TakeBackup, o.Agents, o.hints.machine(m.Machine).Agent, request)
+			if stop(); err == nil {
+				o.copyRecord(ctx, c)
+				o.dropSeed(ctx, c)
+				return taken, nil
+			}
+			if fleet.ReasonOf(err) != fleet.Busy {
+				slog.Warn("a backup failed", "volume", m.Volume, "error", err)
+				failure = err
+			}
+		}
+	}
+	return fleet.Backup{}, cmp.Or[error](failure, fleet.Refuse(fleet.Busy, "no member of %s both serves and is free to be backed up", c.Spec.Name))
+}
+
+// backUpNow is for a person, so it does not wait for the cluster's turn or for calm.
+func (o *Operator) backUpNow(ctx context.Context, req api.BackUpRequest) (fleet.Backup, error) {
+	for giveUp := time.Now().Add(backupPatience); ; time.Sleep(backupCheckEvery) {
+		record, err := o.store.Get(ctx, req.Cluster)
+		if err != nil {
+			return fleet.Backup{}, err
+		}
+		if record.UID != req.UID {
+			return fleet.Backup{}, fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", req.Cluster)
+		}
+		request := o.Backups.request(record.Cluster)
+		if req.KeepAll {
+			request.Keep = math.MaxInt32
+		}
+		// A refusal may pass with an election or a recovery. Any other error is the store's, or a disk's.
+		if taken, err := o.backUp(ctx, record.Cluster, request); fleet.ReasonOf(err) == "" || time.Now().After(giveUp) {
+			return taken, err
+		}
+	}
+}
+
+// copyRecord leaves the cluster's record beside its backups, as it is now. A store that is down holds nothing up.
+func (o *Operator) copyRecord(ctx context.Context, c fleet.Cluster) {
+	r, exists := o.store.Cached(c.Spec.Name)
+	if !exists || r.UID != c.UID {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	if err := o.backups.PutRecordCopy(ctx, o.store.CopyOf(r)); err != nil {
+		slog.Warn("the cluster's record could not be copied to the backup store", "cluster", c.Spec.Name, "error", err)
+	}
+}
+
+// dropSeed deletes the snapshot that a cluster was imported or restored from. It must have a backup of its own.
+func (o *Operator) dropSeed(ctx context.Context, c fleet.Cluster) {
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	seeds := []*fleet.Backup{c.Spec.Seed}
+	if from := c.Origin.Backup; from != nil && (backup.Cluster{Name: c.Spec.Name, UID: backup.Imported}).Holds(*from) {
+		seeds = append(seeds, from)
+	}
+	for _, seed := range seeds {
+		if seed == nil {
+			continue
+		}
+		if err := o.backups.Delete(ctx, *seed); err != nil {
+			slog.Warn("the imported snapshot could not be deleted", "cluster", c.Spec.Name, "error", err)
+		}
+	}
+}
+
+// listed is what the store last said of a cluster's backups. If it could not be asked, the answer
+// before that stands.
+type listed struct {
+	newest *fleet.Backup
+	at     time.Time
+	err    error
+}
+
+// qualify tells a person who may override that "no fresher backup" is not known to be true.
+func (l listed) qualify(a *message.Assessment) {
+	if l.err != nil && a.Block != nil {
+		a.BackupsUnchecked = true
+		a.Conclusion += " The backup store could not be listed, and may have a fresher backup: " + l.err.Error()
+	}
+}
+
+// newestBackup returns what an override could fall back on.
+func (w *worker) newestBackup(ctx context.Context, c fleet.Cluster) *fleet.Backup {
+	w.mu.Lock()
+	last := w.backups
+	w.mu.Unlock()
+	if time.Since(last.at) < relistAfter {
+		return last.newest
+	}
+	found, err := within(ctx, relistTimeout, func(ctx context.Context) (*fleet.Backup, error) {
+		return w.o.backups.Newest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
+	})
+	if err != nil {
+		w.log.Warn("the backup store could not be listed", "error", err)
+		found = last.newest
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.backups = listed{found, time.Now(), err}
+	return found
+}

@@ -1,0 +1,154 @@
+package operator
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
+)
+
+const (
+	// Each operator moves or restarts members of at most this many clusters at once, or one in disturbShare.
+	disturbAtOnce, disturbShare = 4, 50
+	// compareEvery is how often a cluster's copies are compared when nothing has changed.
+	compareEvery = 6 * time.Hour
+	// compareAtOnce bounds the clusters that wait to be compared.
+	compareAtOnce = 64
+	// After a comparison comes a rest of compareRest, plus compareShare times as long as it took.
+	compareRest, compareShare = 2 * time.Second, 10
+	// incidentLimit is how long one cluster's trouble holds optional work back. One that can't be
+	// mended must not keep the rest from being backed up and made safer.
+	incidentLimit = 10 * time.Minute
+	// steadyAfter is how long after an incident, or a machine's return, members stay where they are.
+	steadyAfter = 10 * time.Second
+)
+
+// comparison is when a cluster's last one ended, and how long it took.
+type comparison struct {
+	at   time.Time
+	took time.Duration
+}
+
+// troubles follows incidents from one review to the next.
+type troubles struct {
+	since  map[fleet.ClusterUID]time.Time
+	silent int
+	// last is when a cluster was last short of voters, or the silent machines changed in number.
+	last time.Time
+}
+
+// weigh says whether no cluster is down, and whether none has been short of voters for a while.
+func (t *troubles) weigh(now time.Time, records []*ledger.Record, machines map[fleet.MachineID]plan.Machine, survey func(fleet.Cluster) survey) (calm, steady bool) {
+	calm, since, silent := true, map[fleet.ClusterUID]time.Time{}, 0
+	for _, r := range records {
+		s := survey(r.Cluster)
+		down := r.Phase != fleet.Open || s.down()
+		if r.Blocked != nil || r.Deleting || r.Opened == 0 || r.Pause.Active(now) || !down && s.absent == 0 {
+			continue
+		}
+		first, known := t.since[r.UID]
+		if !known {
+			first = now
+		}
+		if since[r.UID] = first; now.Sub(first) < incidentLimit {
+			calm = calm && !down
+			if down || s.silent > 0 || known { // a member that restarts in place is soon back
+				t.last = now
+			}
+		}
+	}
+	for _, m := range machines {
+		if m.Silent {
+			silent++
+		}
+	}
+	if silent != t.silent {
+		t.last = now
+	}
+	t.since, t.silent = since, silent
+	return calm, now.Sub(t.last) >= steadyAfter
+}
+
+// review goes through every cluster, and picks the few that get optional work next.
+func (c *crew) review() {
+	records, machines := slices.Collect(c.o.store.Each), c.o.hints.machines()
+	c.reviewed = len(records)
+	calm, steady := c.troubles.weigh(time.Now(), records, machines, c.o.hints.survey)
+	c.calm.Store(calm)
+	c.steady.Store(steady)
+	turns, comparisons := max(disturbAtOnce, len(records)/disturbShare), compareAtOnce
+	for _, r := range records {
+		changing := slices.ContainsFunc(r.Members, func(m fleet.Member) bool { return m.Evict != nil || m.Role != fleet.Voter })
+		if changing && r.Blocked == nil && c.mayWork(r.Cluster) {
+			turns--
+		}
+	}
+	chores, rebalance, topology := map[fleet.ClusterName]plan.Chores{}, c.o.store.CachedSettings().Rebalance, plan.NewTopology(machines)
+	for _, r := range records {
+		if !calm || r.Phase != fleet.Open || r.Dispute != "" || !c.mayWork(r.Cluster) {
+			continue
+		}
+		var todo plan.Chores
+		if todo.Compare = comparisons > 0 && c.comparisonDue(r.Cluster); todo.Compare {
+			comparisons--
+		}
+		if s := c.o.hints.survey(r.Cluster); steady && turns > 0 && r.Settled() && s.serving == r.Spec.Members {
+			if todo.Retune = s.mistuned; r.IsVerified() || todo.Compare {
+				// A cluster that can't be placed is left where it is.
+				todo.Relocate, _ = contain(slog.With("cluster", r.Spec.Name), func() *plan.Relocation { return topology.Relocation(r.Cluster, rebalance, time.Now()) })
+			}
+			if todo.Retune || todo.Relocate != nil {
+				turns--
+			}
+		}
+		if todo != (plan.Chores{}) {
+			chores[r.Spec.Name] = todo
+		}
+	}
+	c.chores.Store(&chores)
+	for name := range chores {
+		c.wake(name)
+	}
+	c.nudgeAll()
+}
+
+func (c *crew) comparisonDue(r fleet.Cluster) bool {
+	s := c.o.hints.survey(r)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last, ever := c.compared[r.UID]
+	if !ever {
+		last.at = time.Now().Add(-stagger(r.Spec.Name, compareEvery) - compareRest)
+		c.compared[r.UID] = last
+	}
+	// A change that is under way would soon void the result. One that waits for room may last.
+	if r.AwaitsComparison() && s.serving == s.voters && !r.HasLearner() {
+		return time.Since(last.at) >= compareRest+compareShare*last.took
+	}
+	return time.Since(last.at) > compareEvery
+}
+
+// choresOf returns the chores of the last review that are still to do.
+func (c *crew) choresOf(r fleet.Cluster) plan.Chores {
+	todo := (*c.chores.Load())[r.Spec.Name]
+	todo.Compare = todo.Compare && c.comparisonDue(r)
+	if !c.steady.Load() {
+		todo.Relocate, todo.Retune = nil, false
+	}
+	return todo
+}
+
+func (c *crew) noteCompared(uid fleet.ClusterUID, began time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.compared[uid] = comparison{time.Now(), time.Since(began)}
+}
+
+func (c *crew) forget(uid fleet.ClusterUID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.compared, uid)
+}

@@ -1,0 +1,47 @@
+package operator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+)
+
+func TestAnIncidentHoldsChoresBackForAWhile(t *testing.T) {
+	var tracked troubles
+	began, record := time.Now(), fleet.Cluster{UID: "uid", Phase: fleet.Open, Opened: 1}
+	weigh := func(after time.Duration, serving int) [2]bool {
+		s := survey{voters: 3, serving: serving, absent: 3 - serving, silent: 3 - serving}
+		calm, steady := tracked.weigh(began.Add(after), []*ledger.Record{{Cluster: record}}, nil, func(fleet.Cluster) survey { return s })
+		return [2]bool{calm, steady}
+	}
+	require.Equal(t, [2]bool{true, true}, weigh(0, 3))
+	require.Equal(t, [2]bool{true, false}, weigh(0, 2), "short of a voter")
+	require.Equal(t, [2]bool{false, false}, weigh(time.Second, 1), "down")
+	require.Equal(t, [2]bool{true, false}, weigh(2*time.Second, 3), "only just over")
+	require.Equal(t, [2]bool{true, true}, weigh(time.Minute, 3))
+	require.Equal(t, [2]bool{false, false}, weigh(time.Hour, 0))
+	require.Equal(t, [2]bool{true, true}, weigh(time.Hour+incidentLimit, 0), "it can't be mended")
+
+	tracked, record.Phase, record.Deleting = troubles{}, fleet.Closing, true
+	require.Equal(t, [2]bool{true, true}, weigh(0, 0), "a deletion is no incident")
+}
+
+func TestBackupsAreSpreadOverTheirPeriod(t *testing.T) {
+	const clusters, minutes = 6000, 60
+	backups, now := Backups{Every: time.Hour}, time.Now()
+	var perMinute [minutes]int
+	for i := range clusters {
+		name := fleet.ClusterName(fmt.Sprint("shop-", i))
+		first := backups.nextSlot(name, now)
+		perMinute[first.Sub(now)/time.Minute]++
+		require.Equal(t, time.Hour, backups.nextSlot(name, first.Add(time.Minute)).Sub(first))
+	}
+	for _, n := range perMinute {
+		require.InDelta(t, clusters/minutes, n, clusters/minutes/2)
+	}
+}

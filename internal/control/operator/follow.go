@@ -1,0 +1,120 @@
+package operator
+
+import (
+	"maps"
+	"time"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
+)
+
+// Between the close of a generation and the opening of a hot one, each reply is the next step's input.
+// Nothing is lost by not looking again: every decision is a compare-and-swap, and every command names
+// the state that it expects. Any surprise brings a look.
+
+// followFor is how long one look is built on.
+const followFor = 2 * time.Second
+
+// trail is the last observation, and what has happened since.
+type trail struct {
+	seen plan.Observation
+	// version is the record's after the decision that was made from it, and lookedAt is when the look ended.
+	version  ledger.Version
+	lookedAt time.Time
+	replies  []reply
+	// surprised is set once a step has failed, or has ended with no word of its effect.
+	surprised bool
+}
+
+// reply changes an observation as a step has changed the world.
+type reply func(*plan.Observation)
+
+// ofVolume makes a reply that changes what one volume's agent and member said.
+func ofVolume(v fleet.VolumeID, change func(c fleet.Cluster, agent *message.VolumeState, s *plan.Seen)) reply {
+	return func(o *plan.Observation) {
+		if s := o.Volumes[v]; s.Agent != nil {
+			s.Agent = new(*s.Agent)
+			change(o.Cluster, s.Agent, &s)
+			o.Volumes[v] = s
+		}
+	}
+}
+
+func testified(t fleet.Testimony) reply {
+	return ofVolume(t.Volume, func(_ fleet.Cluster, agent *message.VolumeState, _ *plan.Seen) {
+		if agent.SealedThrough = max(agent.SealedThrough, t.SealedThrough); t.SealedThrough >= agent.Identity.Generation() {
+			agent.Running, agent.Starts = t.Running, t.Starts
+		}
+	})
+}
+
+// runsAs is the reply of a member that has noted its mirrors, under that identity.
+func runsAs(id fleet.Identity, notes fleet.MirrorNotes, state message.MemberState) reply {
+	return ofVolume(id.Volume, func(c fleet.Cluster, agent *message.VolumeState, s *plan.Seen) {
+		if m := c.Member(id.Volume); m == nil || c.Identity(*m) != id {
+			return // of a generation that has been abandoned since
+		}
+		if agent.Identity != id {
+			agent.Identity, agent.Mirrors = id, fleet.MirrorNotes{}
+		}
+		// A commit that the process has proved in this generation stays proved.
+		state.Proved = state.Proved || s.Member != nil && s.Member.Proved
+		agent.Mirrors, s.Member = agent.Mirrors.Merge(notes), &state
+	})
+}
+
+func onCourse(c fleet.Cluster) bool {
+	return c.Phase == fleet.Closing || c.Phase == fleet.Opening && c.Origin.Hot
+}
+
+// follow returns the last observation with the replies since, if that can stand in for a look.
+func (w *worker) follow(record ledger.Record) (plan.Observation, bool) {
+	c, commanding := record.Cluster, w.commanding()
+	w.mu.Lock()
+	t := w.trail
+	w.trail.replies = nil
+	w.mu.Unlock()
+	if !onCourse(c) || t.surprised || t.version != record.Version || time.Since(t.lookedAt) > followFor || time.Since(w.floorsAt) > 2*followFor || len(t.replies) == 0 && !commanding {
+		return plan.Observation{}, false
+	}
+	seen := t.seen
+	seen.Cluster, seen.Volumes = c, maps.Clone(seen.Volumes)
+	for _, reply := range t.replies {
+		reply(&seen)
+	}
+	volumes := w.known(c)
+	for v, s := range volumes {
+		was, looked := seen.Volumes[v]
+		if !looked || was.Where.Machine != s.Where.Machine {
+			return plan.Observation{}, false
+		}
+		if !w.o.hints.machine(s.Where.Machine).Silent {
+			s.Agent, s.BadCertificate, s.CertificateError = was.Agent, was.BadCertificate, was.CertificateError
+		}
+		if c.Phase != fleet.Closing { // a closed generation's members are not asked
+			s.Member = was.Member
+		}
+		volumes[v] = s
+	}
+	seen.Volumes = volumes
+	w.complete(&seen)
+	return seen, true
+}
+
+// beginTrail is for the start of a look, which will see the effects of all that has ended.
+func (w *worker) beginTrail() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.trail = trail{}
+}
+
+// extendTrail keeps an observation that was acted on. looked is set unless it came from follow.
+func (w *worker) extendTrail(seen plan.Observation, version ledger.Version, looked bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.trail.seen, w.trail.version = seen, version; looked {
+		w.trail.lookedAt = seen.Now
+	}
+}

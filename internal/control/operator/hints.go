@@ -1,0 +1,197 @@
+package operator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/liveness"
+	"requorum/internal/core/plan"
+	"requorum/internal/wire/api"
+)
+
+// maxReportAge is the oldest that a report can be and still say what is happening now.
+const maxReportAge = 2 * time.Second
+
+// hints is what the agents have reported. It says where to look, and never permits a step.
+type hints struct {
+	o     *Operator
+	began time.Time
+	// observe is told of every member on any disk, whenever there is news of it.
+	observe func(fleet.Identity)
+	custody custody
+	picture atomic.Pointer[picture]
+	// large is set for good once the agents are asked for half as many reports.
+	large  atomic.Bool
+	floors floors
+
+	// late has the machines that were, at the last sweep. It is replaced, never changed.
+	late atomic.Pointer[missed]
+	// newcomer is the stamp of when a machine was last heard for the first time.
+	newcomer atomic.Int64
+	// probes counts those under way.
+	probes atomic.Int64
+	// lateness is replaced, never changed.
+	lateness atomic.Pointer[liveness.Lateness]
+	// These are the sweep's own. safeUntil is when each machine of that picture can next be overdue.
+	swept     time.Time
+	sweptIn   *picture
+	safeUntil []time.Time
+
+	// mu guards only the map. With one lock for all of its machines, a busy operator's goroutines
+	// queue behind whichever of them is waiting for a processor.
+	mu      sync.RWMutex
+	reports map[fleet.MachineID]*report
+}
+
+// report is the sum of one machine's reports.
+type report struct {
+	id fleet.MachineID
+	// uncredited is set if any of its hints waits for word that the machine has that volume.
+	uncredited atomic.Bool
+
+	mu      sync.Mutex
+	volumes map[fleet.VolumeID]*held // nil until a full report has come
+	liveness.Machine
+	// heard, if set, ends when the machine is next published as silent.
+	heard    context.Context
+	endHeard context.CancelFunc
+}
+
+// held is the last hint of a volume, and a short way to its member's floor.
+type held struct {
+	api.VolumeHint
+	floor *floor
+	// credited is set once the machine was known to have the volume.
+	credited bool
+	// followed is set if the hint before it was of the same member.
+	followed bool
+}
+
+func newHints(o *Operator, observe func(fleet.Identity)) *hints {
+	h := &hints{o: o, custody: o, observe: observe, began: time.Now(), reports: map[fleet.MachineID]*report{}}
+	h.picture.Store(new(picture))
+	h.late.Store(new(missed))
+	h.lateness.Store(new(liveness.Lateness))
+	return h
+}
+
+// stamp is a steady clock's reading that no other run of the operator is likely to give.
+func (h *hints) stamp() int64 { return h.began.UnixNano() + int64(time.Since(h.began)) }
+
+func (h *hints) receive(from fleet.MachineID, r api.Report) api.ReportAck {
+	age := time.Duration(h.stamp() - r.Echo)
+	current := h.take(from, r, age >= 0 && age < maxReportAge)
+	return api.ReportAck{Stamp: h.stamp(), WantFull: !current, Rest: h.large.Load()}
+}
+
+// take records a report, and says whether the machine's picture is now current. A floor is true
+// however late it comes.
+func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
+	return h.takeAfter(id, r, recent, liveness.MaxAllowance)
+}
+
+// takeAfter is take for a report that counts as no later than longestGap.
+func (h *hints) takeAfter(id fleet.MachineID, r api.Report, recent bool, longestGap time.Duration) bool {
+	var changed []fleet.VolumeID
+	var causes []cause
+	m := h.reportOf(id)
+	m.mu.Lock()
+	current := recent && (r.Full || m.volumes != nil)
+	if current {
+		if gap := min(m.Age(time.Now(), h.began), longestGap); m.Heard.IsZero() {
+			h.newcomer.Store(h.stamp())
+		} else if !m.Silent && gap > h.timing().Overdue() {
+			h.noteGap(gap)
+		}
+		changed = h.update(m, r)
+		for _, id := range changed {
+			v, why := m.volumes[id], reported|grave
+			if v != nil {
+				h.show(m, v)
+				if v.Running && !v.Alarm && !v.Stalled && !r.Full && v.followed {
+					why = reported // such as an election, which most of the fleet holds when a zone dies
+				}
+			}
+			causes = append(causes, why)
+		}
+	} else {
+		h.takeFloors(m, r)
+	}
+	m.mu.Unlock()
+	for i, v := range changed {
+		h.o.crew.note(v.Cluster(), causes[i])
+	}
+	return current
+}
+
+func (h *hints) takeFloors(m *report, r api.Report) {
+	for _, v := range r.Volumes {
+		late := succeed(m.volumes[v.Volume], v)
+		known := late.credited
+		if h.credit(m, late); !known {
+			h.show(m, late)
+		}
+	}
+}
+
+// find returns nil for a machine that was never listed or heard.
+func (h *hints) find(id fleet.MachineID) *report {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.reports[id]
+}
+
+func (h *hints) reportOf(id fleet.MachineID) *report {
+	if m := h.find(id); m != nil {
+		return m
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.reports[id] == nil {
+		h.reports[id] = &report{id: id}
+		h.large.Store(len(h.reports) > largeFleet)
+	}
+	return h.reports[id]
+}
+
+// update applies a report, and returns the volumes whose news is worth a look.
+func (h *hints) update(m *report, r api.Report) (changed []fleet.VolumeID) {
+	old := m.volumes
+	if r.Full {
+		m.volumes = make(map[fleet.VolumeID]*held, len(r.Volumes))
+	}
+	for _, v := range r.Volumes {
+		was := old[v.Volume]
+		news := was == nil || gist(was.VolumeHint) != gist(v)
+		if news {
+			was, changed = succeed(was, v), append(changed, v.Volume)
+		}
+		if news || r.Full {
+			m.volumes[v.Volume] = was
+		}
+		was.Floor, was.Bytes, was.Latency = v.Floor, v.Bytes, v.Latency
+		h.credit(m, was)
+	}
+	for _, v := range r.Gone {
+		delete(m.volumes, v)
+	}
+	if r.Full {
+		for v := range old {
+			if _, still := m.volumes[v]; !still {
+				changed = append(changed, v)
+			}
+		}
+	}
+	m.Heard = time.Now()
+	return append(changed, r.Gone...)
+}
+
+// gist also keeps whether the member is slow.
+func gist(v api.VolumeHint) api.VolumeHint {
+	g := v.Gist()
+	g.Latency = min(v.Latency, plan.SlowLeader).Truncate(plan.SlowLeader)
+	return g
+}

@@ -1,0 +1,187 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
+	"requorum/internal/wire/api"
+)
+
+// assessTimeout bounds an assessment by the cluster's owner, and each reading of a volume for one.
+const assessTimeout = 5 * time.Second
+
+// Overview is the whole fleet as the hints and the ledger's cache show it.
+func (o *Operator) Overview() api.Overview { return o.overview(o.summarize) }
+
+// glance is Overview without the mirrors that are due, which take a plan for each cluster once a machine has died.
+func (o *Operator) glance() api.Overview { return o.overview(o.stateOf) }
+
+func (o *Operator) overview(summarize func(fleet.Cluster) message.Summary) api.Overview {
+	view := api.Overview{Operator: o.id, Operators: o.peers.living(), Clusters: []message.Summary{}, Waiting: map[string]int{}}
+	view.SchedulerSilent = !o.inventory.fresh()
+	view.Wardens = o.wardens.seen()
+	records := slices.Collect(o.store.Each)
+	view.Clusters = slices.Grow(view.Clusters, len(records))
+	for _, r := range records {
+		view.Clusters = append(view.Clusters, summarize(r.Cluster))
+	}
+	for id, m := range o.hints.machines() {
+		view.Machines = append(view.Machines, api.MachineView{
+			ID: id, Zone: m.Zone, Rack: m.Rack, Volumes: m.Volumes, Capacity: m.Capacity, Age: o.hints.sighting(id, "").Age, Silent: m.Silent,
+		})
+	}
+	slices.SortFunc(view.Machines, func(a, b api.MachineView) int { return cmp.Compare(a.ID, b.ID) })
+	for _, queues := range append(o.peers.queues(), o.queues.summary()) {
+		for name, q := range queues {
+			view.Waiting[name] += q.Length
+		}
+	}
+	return view
+}
+
+func (o *Operator) summarize(c fleet.Cluster) message.Summary {
+	row := o.stateOf(c)
+	row.Mirrors, row.MirrorsDue = len(c.InForce(c.Generation)), o.mirrorsDue(c)
+	return row
+}
+
+func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
+	s := o.hints.survey(c)
+	row := message.Summary{Name: c.Spec.Name, Generation: c.Generation, Members: c.Spec.Members, Voters: s.serving - s.sick, Age: s.age, NoSpace: s.noSpace, NearQuota: s.tight, Outdated: s.outdated}
+	row.OnTwoVoters, row.Unarchived = c.Phase == fleet.Open && s.voters == 2, s.unarchived
+	if s.archivedAt != 0 {
+		row.BackupAge = time.Since(s.archivedAt.Time())
+	}
+	switch whole := s.serving >= c.Spec.Members; {
+	case c.Blocked != nil:
+		row.State = message.Blocked
+	case c.Opened == 0:
+		row.State = message.Creating
+	case c.Phase != fleet.Open:
+		row.State, row.Voters = message.Recovering, 0
+	case c.Dispute != "" || s.barred:
+		row.State, row.Voters = message.Disputed, 0
+	case !s.down() && s.serving-s.hung < fleet.Majority(s.voters):
+		row.State = message.Recovering
+	case s.noSpace && !s.down():
+		row.State = message.Full
+	case whole && s.serving == s.voters && s.sick == 0:
+		row.State = message.Healthy
+	case !s.down():
+		row.State = message.Degraded
+	case s.serving+s.unknown >= fleet.Majority(s.voters) && s.unknown > 0:
+		row.State = message.Unknown
+	default:
+		row.State = message.Recovering
+	}
+	return row
+}
+
+// Assess takes a fresh look at a cluster and changes nothing. The owner is asked if it answers.
+func (o *Operator) Assess(ctx context.Context, name fleet.ClusterName) (message.Assessment, error) {
+	if owner := o.peers.owner(name); owner != "" && owner != o.id {
+		if a, err := ask(ctx, assessTimeout, api.AskOwner, o.peers.client, o.Peers[owner], name); err == nil {
+			return a, nil
+		}
+	}
+	return o.assessHere(ctx, name)
+}
+
+func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (message.Assessment, error) {
+	record, err := o.store.Get(ctx, name)
+	if err != nil {
+		return message.Assessment{}, err
+	}
+	// A worker of its own, which takes no step, borrows what the real one has learned.
+	w, place := newWorker(o, name), 0
+	if working := o.crew.worker(name); working != nil {
+		place = working.lend(w)
+	}
+	seen, _, err := w.observe(ctx, record, w.thorough(record.Cluster))
+	if err != nil {
+		return message.Assessment{}, err
+	}
+	if d := w.next(seen, w.memory); d.Verdict == plan.Recover || d.Verdict == plan.Blocked {
+		o.readVolumes(ctx, seen)
+		o.readMirrors(ctx, seen)
+		if w.next(seen, w.memory).Verdict == plan.Blocked {
+			seen.Backup = w.newestBackup(ctx, record.Cluster)
+		}
+	}
+	a, err := contain(w.log, func() message.Assessment { return plan.Assess(seen, w.memory) })
+	if err != nil {
+		a = message.Assessment{Record: record.Cluster, Verdict: string(plan.Blocked), Conclusion: plan.Halt(seen, err).Conclusion}
+	}
+	w.backups.qualify(&a)
+	a.Summary, a.Place = o.summarize(record.Cluster), place
+	if pause := cmp.Or(record.Pause, o.store.CachedSettings().Pause); pause.Active(time.Now()) {
+		a.Conclusion = "Paused by " + pause.By + " (" + pause.Reason + "). Otherwise: " + a.Conclusion
+	}
+	return a, nil
+}
+
+// lend copies what a worker knows to another, and returns its best place in any queue.
+func (w *worker) lend(to *worker) (place int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	to.memory, to.backups, to.mutes = w.memory, w.backups, w.mutes.borrow()
+	maps.Copy(to.results, w.results)
+	to.mirrors, to.mirrorsIn = maps.Clone(w.mirrors), w.mirrorsIn
+	for l, j := range w.jobs {
+		to.jobs[l] = &job{step: j.step, state: j.state}
+		if at := w.o.queues.place(j.ticket); at > 0 && (place == 0 || at < place) {
+			place = at
+		}
+	}
+	return place
+}
+
+// readMirrors takes the testimony of the mirrors in force, without sealing any.
+func (o *Operator) readMirrors(ctx context.Context, seen plan.Observation) {
+	var group sync.WaitGroup
+	var mu sync.Mutex
+	for _, m := range seen.Cluster.Mirrors {
+		if keeper := seen.Machines[m.Keeper]; m.State == fleet.InForce && !keeper.Silent {
+			group.Go(func() {
+				if t, err := ask(ctx, assessTimeout, api.TestifyMirror, o.Agents, keeper.Agent, message.TestifyMirrorRequest{ID: m.ID}); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					seen.Mirrors[m.ID] = t
+				}
+			})
+		}
+	}
+	group.Wait()
+}
+
+// readVolumes takes testimony without sealing anything.
+func (o *Operator) readVolumes(ctx context.Context, seen plan.Observation) {
+	var group sync.WaitGroup
+	var mu sync.Mutex
+	for v, s := range maps.Clone(seen.Volumes) {
+		if s.Agent == nil || seen.Cluster.Member(v) == nil {
+			continue
+		}
+		// Another read of a disk that hangs would hang, and of one that can't be sealed would hide that.
+		if t := s.Testimony; t != nil && t.Machine == s.Where.Machine && t.Fault != nil && t.Fault.Reason == fleet.Unchecked {
+			continue
+		}
+		group.Go(func() {
+			request := message.TestifyRequest{VolumeRef: message.VolumeRef{UID: seen.Cluster.UID, Volume: v}}
+			if t, err := ask(ctx, assessTimeout, api.Testify, o.Agents, seen.Machines[s.Where.Machine].Agent, request); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				s.Testimony, s.TestifiedAt = &t, seen.Now
+				seen.Volumes[v] = s
+			}
+		})
+	}
+	group.Wait()
+}

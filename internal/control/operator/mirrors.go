@@ -1,0 +1,118 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/mirror"
+	"requorum/internal/core/plan"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// judgeMirrors answers a keeper from a read of the ledger that began after it asked (rule 12).
+func (o *Operator) judgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirror.Standing, error) {
+	o.inventory.awaitFirst(ctx) // which may show that the ledger is an old copy
+	if err := o.syncLedger(ctx); err != nil {
+		return nil, err
+	}
+	keeper, standings := fleet.MachineID(rpc.Caller(ctx).Name), make([]mirror.Standing, len(refs))
+	for i, ref := range refs {
+		r, _ := o.store.Peek(ref.Of.Volume.Cluster())
+		standings[i] = mirror.Judge(r.Cluster, o.hints.floorsOf(r.UID), keeper, ref)
+	}
+	return standings, nil
+}
+
+// nonce has 80 random bits.
+func nonce() string { return strings.ToLower(rand.Text()[:16]) }
+
+// surroundings is the part of an observation that takes no look.
+func (o *Operator) surroundings(seen *plan.Observation) {
+	picture, settings := o.hints.picture.Load(), o.store.CachedSettings()
+	seen.Operator, seen.Machines, seen.Zones, seen.Nonce = o.id, picture.machines, picture.zones, nonce()
+	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold}
+	seen.Wardens = o.wardens.of(seen.Cluster.UID)
+	if most := o.Zones.Concentration(); most != nil {
+		seen.Policy.LedgerZone = fleet.Zone(most.Zone)
+	}
+}
+
+// mirrorVerdict is plan.MirrorsDue of one version of a record, under one policy.
+type mirrorVerdict struct {
+	version ledger.Version
+	policy  fleet.MirrorPolicy
+	due     bool
+}
+
+// mirrorsDue reports whether a cluster's mirrors are not those that it should have. Every listing asks
+// that of every cluster, so the answer is kept until its record or a machine changes.
+func (o *Operator) mirrorsDue(c fleet.Cluster) bool {
+	verdicts, name := o.hints.picture.Load().verdicts, c.Spec.Name
+	if verdicts == nil {
+		return false // no machine is known yet
+	}
+	if kept, ok := verdicts.Load(name); ok {
+		if v := kept.(mirrorVerdict); v.version == o.store.CachedVersion(name) && v.policy == o.store.CachedSettings().Mirror {
+			return v.due
+		}
+	}
+	r, _ := o.store.Peek(name)
+	seen := plan.Observation{Cluster: r.Cluster}
+	o.surroundings(&seen)
+	due, err := contain(slog.With("cluster", name), func() bool { return plan.MirrorsDue(seen) })
+	verdicts.Store(name, mirrorVerdict{r.Version, seen.Policy.Mirror, due || err != nil})
+	return due || err != nil
+}
+
+// hearMirror keeps what a keeper said, for as long as the generation lasts.
+func (w *worker) hearMirror(g fleet.Generation, t fleet.MirrorTestimony) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.mirrorsIn < g || w.mirrors == nil {
+		w.mirrors, w.mirrorsIn = map[fleet.MirrorID]fleet.MirrorTestimony{}, g
+	}
+	// A read that was overtaken by the seal says nothing new.
+	if w.mirrorsIn == g && (t.Sealed || t.Fault != nil || !w.mirrors[t.ID].Sealed) {
+		w.mirrors[t.ID] = t
+	}
+}
+
+// relayTail copies the entries that a source lacks from the logs that have them to its agent (rule 14).
+// A failure is never a refusal, which would be taken for a finding about the source.
+func (o *Operator) relayTail(ctx context.Context, agent string, to fleet.Identity, tail []fleet.Stretch) error {
+	if len(tail) == 0 {
+		return nil
+	}
+	p := new(progress)
+	_, err := resend(ctx, relayTimeout, p, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.relayOnce(ctx, p, agent, to, tail) })
+	return err
+}
+
+func (o *Operator) relayOnce(ctx context.Context, p *progress, agent string, to fleet.Identity, tail []fleet.Stretch) error {
+	head, err := json.Marshal(api.PutTailRequest{To: to, After: tail[0].After, Last: tail[len(tail)-1].Last})
+	if err != nil {
+		return err
+	}
+	parts := []io.Reader{bytes.NewReader(append(head, '\n'))}
+	for _, stretch := range tail {
+		entries, err := api.ReadTail.Open(ctx, o.Agents, o.hints.machine(stretch.Machine).Agent, api.TailRequest{UID: to.UID, Stretch: stretch})
+		if err != nil {
+			return fmt.Errorf("reading the entries after %v on %s: %s", stretch.After, stretch.Machine, err.Error())
+		}
+		defer entries.Close()
+		parts = append(parts, p.watch(entries))
+	}
+	if _, err := api.PutTail.Upload(ctx, o.Agents, agent, io.MultiReader(parts...)); err != nil {
+		return fmt.Errorf("storing the tail for %s: %s", to.Volume, err.Error())
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
+	"requorum/internal/core/rows"
+	"requorum/internal/wire/api"
+)
+
+// compareOld compares the copy on a retired volume with a member's, and keeps the finding for the planner.
+func (w *worker) compareOld(ctx context.Context, c fleet.Cluster, agent string, req plan.CompareOldRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, longTimeout)
+	defer cancel()
+	found, err := w.o.likeness(ctx, c, agent, req)
+	if err == nil {
+		w.keep(req.Old.Volume, func(r *result) { r.likeness, r.comparedIn = &found, c.Generation })
+	}
+	return err
+}
+
+func (o *Operator) likeness(ctx context.Context, c fleet.Cluster, agent string, req plan.CompareOldRequest) (found plan.Likeness, _ error) {
+	stored, err := api.ListOldRows.Open(ctx, o.Agents, agent, req.Old)
+	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok {
+		return plan.Likeness{Fault: refusal}, nil
+	} else if err != nil {
+		return found, err
+	}
+	defer stored.Close()
+	old, oldFailed, err := api.ReadRows(stored)
+	if err != nil {
+		return found, err
+	}
+	live, err := api.ListRows.Open(ctx, o.Members, req.With.Address.Control, api.RowsRequest{Identity: c.Identity(req.With), Old: old.Heading})
+	if err != nil {
+		return found, fmt.Errorf("listing the rows of %s: %w", req.With.Volume, err)
+	}
+	defer live.Close()
+	newer, newerFailed, err := api.ReadRows(live)
+	if err != nil {
+		return found, err
+	}
+	found.Differs = rows.Compare(old, newer)
+	return found, cmp.Or(oldFailed(), newerFailed())
+}

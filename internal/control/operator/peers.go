@@ -1,0 +1,192 @@
+package operator
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/liveness"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	// A replica that misses heartbeats for takeOverAfter loses its share. Two owners of one cluster
+	// only waste calls, so this can be short.
+	heartbeatEvery, takeOverAfter = 50 * time.Millisecond, 500 * time.Millisecond
+	// ledgerTrusted is how long a replica keeps its share without reaching the ledger. It spans an
+	// election.
+	ledgerCheckEvery, ledgerTrusted = 500 * time.Millisecond, 3 * time.Second
+)
+
+// peers shares the clusters among the replicas that are able to work.
+type peers struct {
+	o      *Operator
+	client *http.Client
+	able   atomic.Bool
+	slack  atomic.Int64
+
+	mu     sync.RWMutex
+	pulses map[fleet.OperatorID]pulse
+	// answered is when each other replica last did, able or not.
+	answered map[fleet.OperatorID]time.Time
+	alive    []fleet.OperatorID
+
+	askers sync.Map // a *floorsAsker for each other replica
+}
+
+type pulse struct {
+	api.Pulse
+	at time.Time
+}
+
+func newPeers(o *Operator) *peers {
+	return &peers{o: o, client: rpc.NewClient(o.Credentials, pki.Operator), pulses: map[fleet.OperatorID]pulse{}, answered: map[fleet.OperatorID]time.Time{}}
+}
+
+func (p *peers) pulse(_ context.Context, missed []fleet.MachineID) (api.Pulse, error) {
+	return api.Pulse{Able: p.able.Load(), Queues: p.o.queues.summary(), Heard: p.o.hints.vouch(missed), CutOff: p.o.hints.cutOffFrom()}, nil
+}
+
+func (p *peers) run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for id, addr := range p.o.Peers {
+		if id != p.o.id {
+			beat := 0
+			group.Go(func() { every(ctx, heartbeatEvery, func() { p.listen(ctx, id, addr, beat); beat++ }) })
+		}
+	}
+	var synced atomic.Pointer[time.Time]
+	synced.Store(new(time.Time))
+	group.Go(func() {
+		every(ctx, ledgerCheckEvery, func() {
+			if p.o.syncLedger(ctx) == nil {
+				synced.Store(new(time.Now()))
+			}
+		})
+	})
+	unable := time.Now()
+	every(ctx, liveness.Sweep, func() {
+		if p.able.Store(time.Since(*synced.Load()) < ledgerTrusted+p.refreshSlack() && p.o.inventory.fresh() && p.o.hints.hearsAny() && p.amongMost()); !p.able.Load() {
+			unable = time.Now()
+		}
+		// It takes its share only when the others have had time to say that they can work too, and
+		// to let go of that share.
+		if alive, changed := p.recount(time.Since(unable) > takeOverAfter, p.o.hints.cutOffFrom()); changed {
+			slog.Info("the clusters are shared anew", "operators", alive, "able", p.able.Load(), "cutOff", p.o.hints.cutOffFrom())
+			go p.o.crew.nudgeAll()
+		}
+	})
+}
+
+// amongMost reports whether this replica hears enough others for a majority. One that is cut off with its zone takes
+// the other zones for dead. When the link returns it must hear the others' word on those before it acts,
+// and it does in the time that it waits for its share.
+func (p *peers) amongMost() bool {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	heard := 1
+	for _, at := range p.answered {
+		if time.Since(at) <= p.patience() {
+			heard++
+		}
+	}
+	return heard >= fleet.Majority(p.o.store.Voters())
+}
+
+// refreshSlack takes up how late this replica has lately heard live machines. It hears its peers and
+// the ledger as late, and replicas that passed their shares back and forth would finish nothing. It
+// still takes a share over no later than it could call a machine silent.
+func (p *peers) refreshSlack() time.Duration {
+	slack := max(0, p.o.hints.allowance()-takeOverAfter)
+	p.slack.Store(int64(slack))
+	return slack
+}
+
+func (p *peers) patience() time.Duration { return takeOverAfter + time.Duration(p.slack.Load()) }
+
+func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string, beat int) {
+	asked := time.Now()
+	reply, err := ask(ctx, p.patience(), api.Heartbeat, p.client, addr, p.o.hints.missed(beat))
+	if err != nil {
+		return
+	}
+	if reply.Able { // one that can't act for a machine must not keep the others from acting
+		p.o.hints.takeWord(asked, reply.Heard)
+	}
+	p.mu.Lock()
+	p.pulses[id], p.answered[id] = pulse{reply, time.Now()}, time.Now()
+	p.mu.Unlock()
+	p.o.queues.dispatchShared()
+}
+
+// recount shares the clusters among the able replicas that are cut off from the fewest machines.
+func (p *peers) recount(working bool, cutOff int) (alive []fleet.OperatorID, changed bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.pulses, func(_ fleet.OperatorID, last pulse) bool { return !last.Able || time.Since(last.at) > p.patience() })
+	byCutOff := map[int][]fleet.OperatorID{}
+	for id, last := range p.pulses {
+		byCutOff[last.CutOff] = append(byCutOff[last.CutOff], id)
+	}
+	if working {
+		byCutOff[cutOff] = append(byCutOff[cutOff], p.o.id)
+	}
+	if len(byCutOff) > 0 {
+		alive = byCutOff[slices.Min(slices.Collect(maps.Keys(byCutOff)))]
+	}
+	slices.Sort(alive)
+	changed, p.alive = !slices.Equal(alive, p.alive), alive
+	return alive, changed
+}
+
+func (p *peers) living() []fleet.OperatorID {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.alive
+}
+
+// owner picks by rendezvous hashing, so that a replica's death moves only its own share.
+func (p *peers) owner(name fleet.ClusterName) (owner fleet.OperatorID) {
+	if p.o.NoShares {
+		name = ""
+	}
+	var highest uint64
+	for _, id := range p.living() {
+		sum := sha256.Sum256([]byte(string(id) + "/" + string(name)))
+		if weight := binary.BigEndian.Uint64(sum[:]); weight >= highest {
+			owner, highest = id, weight
+		}
+	}
+	return owner
+}
+
+// queues returns what waits at each of the other replicas.
+func (p *peers) queues() (all []map[string]api.Queue) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, last := range p.pulses {
+		all = append(all, last.Queues)
+	}
+	return all
+}
+
+func (p *peers) rivals(resource string) (ranks []admission.Rank) {
+	for _, queues := range p.queues() {
+		if q, waiting := queues[resource]; waiting {
+			ranks = append(ranks, q.First)
+		}
+	}
+	return ranks
+}

@@ -1,0 +1,69 @@
+package operator
+
+import (
+	"slices"
+	"sync"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
+)
+
+// picture is the fleet's machines at one moment. It is replaced, never changed.
+type picture struct {
+	machines       map[fleet.MachineID]plan.Machine
+	zones          plan.Zones
+	silent, cutOff int
+	// watched has them in a form that is quick to go through, forty times a second.
+	watched []watched
+	// verdicts has mirrorsDue's, and is handed on to the next picture if no machine's state has changed.
+	verdicts *sync.Map
+}
+
+type watched struct {
+	*report
+	id                    fleet.MachineID
+	wasSilent, wasSuspect bool
+}
+
+func (h *hints) publish() {
+	listed, drained := h.o.inventory.loads(), h.o.store.CachedSettings().Drained
+	p := &picture{machines: make(map[fleet.MachineID]plan.Machine, len(listed)), zones: plan.Zones{}, watched: make([]watched, len(listed))}
+	last := h.picture.Load()
+	same := last.verdicts != nil && len(last.machines) == len(listed)
+	for i, m := range listed {
+		r := h.reportOf(m.ID)
+		r.mu.Lock()
+		m.Silent, m.Suspect, m.CutOff = r.Silent, r.Suspect, r.CutOff
+		if r.Silent && r.heard != nil {
+			r.endHeard()
+			r.heard = nil
+		}
+		r.mu.Unlock()
+		p.watched[i] = watched{r, m.ID, m.Silent, m.Suspect}
+		m.Drained = slices.Contains(drained, m.ID)
+		was := last.machines[m.ID]
+		same = same && was.ID != "" && was.Silent == m.Silent && was.Suspect == m.Suspect && was.CutOff == m.CutOff && was.Drained == m.Drained && was.Leaving == m.Leaving
+		p.machines[m.ID] = m
+		p.zones.Add(m)
+		if m.Silent {
+			p.silent++
+		}
+		if m.CutOff {
+			p.cutOff++
+		}
+	}
+	if p.verdicts = last.verdicts; !same {
+		p.verdicts = new(sync.Map)
+	}
+	h.picture.Store(p)
+}
+
+func (h *hints) machines() map[fleet.MachineID]plan.Machine { return h.picture.Load().machines }
+
+func (h *hints) machine(id fleet.MachineID) plan.Machine { return h.machines()[id] }
+
+// hearsAny reports whether any machine is in reach. An operator that hears none is itself cut off.
+func (h *hints) hearsAny() bool {
+	p := h.picture.Load()
+	return p.silent < len(p.machines)
+}

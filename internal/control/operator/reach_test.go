@@ -1,0 +1,134 @@
+package operator
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/liveness"
+	"requorum/internal/core/plan"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+func TestTheReplicasThatReachTheMostMachinesDoTheWork(t *testing.T) {
+	p := &peers{o: &Operator{id: "op0"}, pulses: map[fleet.OperatorID]pulse{
+		"op1": {api.Pulse{Able: true, CutOff: 1}, time.Now().Add(time.Hour)},
+		"op2": {api.Pulse{Able: true, CutOff: 4}, time.Now().Add(time.Hour)},
+	}}
+	for cutOff, want := range map[int][]fleet.OperatorID{0: {"op0"}, 1: {"op0", "op1"}, 2: {"op1"}} {
+		alive, _ := p.recount(true, cutOff)
+		require.Equal(t, want, alive)
+	}
+}
+
+func TestAnAgentThatRefusesThisOperatorIsNeverSilent(t *testing.T) {
+	authority, err := pki.CreateAuthority(t.TempDir())
+	require.NoError(t, err)
+	issue := func(role pki.Role, life time.Duration) *pki.Credentials {
+		dir := pki.Dir(t.TempDir())
+		authority.Life = life
+		require.NoError(t, authority.Issue(dir, pki.Identity{Role: role, Name: "x"}, "127.0.0.1"))
+		creds, err := pki.Load(dir)
+		require.NoError(t, err)
+		return creds
+	}
+	agent, expired := issue(pki.Agent, time.Hour), issue(pki.Operator, -time.Minute)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = rpc.Serve(t.Context(), listener, agent, http.NotFoundHandler()) }()
+
+	h := testHints(t)
+	h.began, h.o.SuspectAfter, h.o.Agents = h.began.Add(-time.Hour), time.Minute, rpc.NewClient(expired, pki.Agent)
+	var probes sync.WaitGroup
+	for id := range 200 {
+		probes.Go(func() {
+			h.probe(t.Context(), scheduling.Machine{ID: fleet.MachineID(rune(id)), Agent: listener.Addr().String()})
+		})
+		if id%4 == 0 {
+			probes.Wait()
+		}
+	}
+	probes.Wait()
+	for _, m := range h.reports {
+		m.Judge(h.moment())
+		require.True(t, m.CutOff && !m.Silent)
+	}
+}
+
+// answering is an agent whose reports never arrive, and that answers each probe.
+type answering struct{}
+
+func (answering) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"full":true}`))}, nil
+}
+
+// watch sweeps one machine for a while.
+func watch(t *testing.T, h *hints, lasting time.Duration) {
+	h.picture.Store(&picture{watched: []watched{{report: h.reportOf("m"), id: "m"}}, machines: map[fleet.MachineID]plan.Machine{
+		"m": {Machine: scheduling.Machine{ID: "m", Agent: "m:1"}},
+	}})
+	for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(liveness.Sweep) {
+		h.sweep(t.Context())
+	}
+	synctest.Wait()
+}
+
+func TestAMachineThatOnlyAnswersProbesDoesNotKeepSuspicionSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := testHints(t)
+		h.o.SuspectAfter, h.o.Agents = DefaultSuspectAfter, &http.Client{Transport: answering{}}
+		h.noteGap(2 * time.Second)
+		watch(t, h, 3*liveness.Remembered)
+		require.LessOrEqual(t, h.allowance(), DefaultSuspectAfter)
+	})
+}
+
+// dead is an agent that never answers.
+type dead struct{}
+
+func (dead) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestAMachineIsSilentAsSoonInALargeFleet(t *testing.T) {
+	for _, machines := range []int{1, largeFleet + 1} {
+		synctest.Test(t, func(t *testing.T) {
+			h := testHints(t)
+			h.o.SuspectAfter, h.o.Agents = DefaultSuspectAfter, &http.Client{Transport: dead{}}
+			for i := range machines - 1 {
+				h.reportOf(fleet.MachineID(strconv.Itoa(i)))
+			}
+			time.Sleep(liveness.StartGrace)
+			require.Equal(t, machines > 1, h.receive("m", api.Report{Full: true, Echo: h.stamp()}).Rest)
+			watch(t, h, DefaultSuspectAfter-4*liveness.Sweep)
+			require.False(t, h.sighting("m", "").Silent)
+			watch(t, h, 4*liveness.Sweep)
+			require.True(t, h.sighting("m", "").Silent)
+		})
+	}
+}
+
+func TestPeersAreAskedAboutLateMachinesAtOnceAndSilentOnesInTurn(t *testing.T) {
+	h, silent := testHints(t), []fleet.MachineID{"a", "b", "c"}
+	h.late.Store(&missed{late: []fleet.MachineID{"late"}, silent: silent})
+	var asked []fleet.MachineID
+	for beat := range silentTurns {
+		ids := h.missed(beat + 7)
+		require.EqualValues(t, "late", ids[0])
+		asked = append(asked, ids[1:]...)
+	}
+	require.ElementsMatch(t, silent, asked)
+}

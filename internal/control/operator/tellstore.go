@@ -1,0 +1,26 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/orchestrator"
+)
+
+// tellStore copies a record to the backup store before it opens an override's generation, where the
+// platform's own records are in the ledger (rule 16). A rebuild could not otherwise know that there are
+// volumes which it has not heard of. No other recovery waits for the store.
+func (o *Operator) tellStore(ctx context.Context, was fleet.Cluster, next ledger.Record) error {
+	_, unrecorded := o.Scheduler.(orchestrator.Unrecorded)
+	if !unrecorded || next.Origin.MinRevision == 0 || was.Opened == 0 || next.Opened == was.Opened {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	if err := o.backups.PutRecordCopy(ctx, o.store.CopyOf(next)); err != nil {
+		return fmt.Errorf("generation %d stays shut until the backup store has its record: %w", next.Opened, err)
+	}
+	return nil
+}

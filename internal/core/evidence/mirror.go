@@ -1,0 +1,55 @@
+package evidence
+
+import "requorum/internal/core/fleet"
+
+// vetMirror returns why a mirror of the generation that last opened does not speak for its member, or nil (rule 12).
+func vetMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
+	if problem := identifyMirror(c, w); problem != nil {
+		return problem
+	}
+	d := w.Testimony.Disk
+	if problem := holdsFloor(d, floorOf(c, w.Of.Member)); problem != nil {
+		return problem
+	}
+	if d.Log.Last.Term.Generation() < c.Opened {
+		return fleet.Refuse(fleet.RolledBack, "its log ends at %v, before generation %d began", d.Log.Last, c.Opened)
+	}
+	if !w.Testimony.Sealed {
+		return fleet.Refuse(fleet.Unsealed, "it could still take its member's saves")
+	}
+	return nil
+}
+
+// identifyMirror checks that a keeper showed the very mirror that is in force, intact.
+func identifyMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
+	switch t := w.Testimony; {
+	case w.State != fleet.InForce:
+		return fleet.Refuse(fleet.Unchecked, "it is %s, so its member may have promised more", w.State)
+	case t == nil:
+		return fleet.Refuse(fleet.OutOfReach, "its keeper has not testified")
+	case t.Fault != nil:
+		return t.Fault
+	case t.Disk == nil:
+		return fleet.Refuse(fleet.Empty, "it holds no log")
+	case t.ID != w.ID || t.Of != w.Of || t.Machine != w.Keeper || w.Of.UID != c.UID:
+		return fleet.Refuse(fleet.Foreign, "it is not the mirror of %s that %s keeps", w.Of.Volume, w.Keeper)
+	}
+	return nil
+}
+
+// speaks reports whether a mirror is of the generation whose writes must be kept.
+func speaks(c fleet.Case, w fleet.MirrorWitness) bool { return w.Of.Generation() == c.Opened }
+
+// genuineMirrors are those of the generation that last opened that show their own log, however old or unsealed.
+func genuineMirrors(c fleet.Case) (copies []Copy) {
+	for _, w := range c.Mirrors {
+		if speaks(c, w) && identifyMirror(c, w) == nil {
+			copies = append(copies, copyOfMirror(w))
+		}
+	}
+	return copies
+}
+
+func copyOfMirror(w fleet.MirrorWitness) Copy {
+	return Copy{Mirror: w.ID, Machine: w.Keeper, Member: w.Of.Member, Disk: *w.Testimony.Disk}
+}

@@ -1,0 +1,14 @@
+package fleet
+
+// Archive is the furthest that the backup store can take a cluster: a snapshot, and the committed
+// entries that follow it with no gap.
+type Archive struct {
+	// Base has no Key if the entries begin at the cluster's first.
+	Base Backup   `json:"base"`
+	Last Position `json:"last"`
+	// Bytes is the size of them all.
+	Bytes int64 `json:"bytes"`
+}
+
+// FromArchive reports whether the source is made from the backup store with nothing lost.
+func (o Origin) FromArchive() bool { return o.Archived.Index != 0 }

@@ -1,0 +1,135 @@
+package fleet
+
+import "time"
+
+// Origin is the history that a generation begins with.
+type Origin struct {
+	// Source is the volume that restarts as the only voter.
+	Source VolumeID `json:"source"`
+	// Log is the source's log once it has the tail. It is zero for an empty source or a backup.
+	Log Log `json:"log,omitzero"`
+	// Tail takes the source from an entry that it has to Log.Last. It is empty if the source is the freshest.
+	Tail []Stretch `json:"tail,omitempty"`
+	// Hot is set if the source keeps running. Its log then goes on with an empty entry and Opening, all
+	// in the generation's first term.
+	Hot     bool     `json:"hot,omitempty"`
+	Opening []Change `json:"opening,omitempty"`
+	// After is the generation whose writes it keeps. It is zero in records of release 2d3517c.
+	After Generation `json:"after,omitempty"`
+	// Backup, if set, is restored onto the source.
+	Backup *Backup `json:"backup,omitempty"`
+	// Archived, if set, is where the archived entries that follow Backup end, and Log begins. The source applies
+	// those and the tail, and so loses nothing. Backup has no Key if they begin at the cluster's first.
+	Archived Position `json:"archived,omitzero"`
+	// Memberships are those that may have been the last committed one.
+	Memberships []Membership `json:"memberships,omitempty"`
+	// Committed is the highest entry known to be committed, which the source had to hold.
+	Committed Position `json:"committed,omitzero"`
+	// Revision is set by an override, which guaranteed every write up to it, and up to Committed.
+	Revision Revision `json:"revision,omitempty"`
+	// Bytes is the size of the source's database, which its boot is timed by.
+	Bytes int64 `json:"bytes,omitempty"`
+	// MinRevision is set by an override: the revision moves to it, and older history is compacted.
+	MinRevision Revision `json:"minRevision,omitempty"`
+	// Resum is set by an override whose source is Altered: its rows are taken as they are.
+	Resum bool `json:"resum,omitempty"`
+	// Revoke is set by an override, and by no other recovery.
+	Revoke Revocation `json:"revoke,omitzero"`
+}
+
+// Certificate is the immutable record of why a generation was created.
+type Certificate struct {
+	Cluster    ClusterName `json:"cluster"`
+	Generation Generation  `json:"generation"`
+	At         time.Time   `json:"at"`
+	By         OperatorID  `json:"by"`
+	// DownSince is when the operator first saw no quorum.
+	DownSince time.Time `json:"downSince,omitzero"`
+	// Rules is the version of the rules that it was judged by. The first, which 2d3517c had, is stored as zero.
+	Rules int `json:"rules,omitempty"`
+	// Case is everything that the verdict was reached from, so that it can be reached again.
+	Case     Case      `json:"case"`
+	Origin   Origin    `json:"origin"`
+	Why      string    `json:"why"`
+	Override *Override `json:"override,omitempty"`
+}
+
+// Case is the whole input of a verdict.
+type Case struct {
+	UID ClusterUID `json:"uid"`
+	// Opened is the generation whose writes must be kept; Closing is the one being closed.
+	Opened  Generation `json:"opened"`
+	Closing Generation `json:"closing"`
+	// Earlier is the origin of Closing, if that generation never opened.
+	Earlier   *Origin   `json:"earlier,omitempty"`
+	Witnesses []Witness `json:"witnesses"`
+	// Older are volumes that are no evidence, and can only be a base or hold part of a tail: retired
+	// ones, and those that have yet to rejoin. Some are among the witnesses too.
+	Older []Witness `json:"older,omitempty"`
+	// Mirrors are those in force when their generations closed. Only Opened's are evidence.
+	Mirrors []MirrorWitness `json:"mirrors,omitempty"`
+	// Archive is the base of last resort. It is set only if it was needed.
+	Archive *Archive `json:"archive,omitempty"`
+	// MinRevision is the last that an override moved the revision to.
+	MinRevision Revision `json:"minRevision,omitempty"`
+	// Floors are those of Opened's members, past and present.
+	Floors Floors `json:"floors,omitempty"`
+}
+
+// Witness is a volume on record and what it said.
+type Witness struct {
+	Volume VolumeID `json:"volume"`
+	// Member is its ID in the generation that last opened; zero if it had none.
+	Member MemberID `json:"member"`
+	// Unsound is set if its data was found to differ from the other members'.
+	Unsound bool `json:"unsound,omitempty"`
+	// Short is set if its own mirror was seen to hold more than it.
+	Short bool `json:"short,omitempty"`
+	// Shares is set for an older volume if all that it committed is known to be in the cluster's history.
+	Shares bool `json:"shares,omitempty"`
+	// Crashing is set while its member is taken to fail at each start, so that it is no source.
+	// Failure is why, if it is its rewrite that fails.
+	Crashing bool     `json:"crashing,omitempty"`
+	Failure  *Refusal `json:"failure,omitempty"`
+	// Failed is as in Member. Its log counts, and it is the base only if none that failed earlier, or never, can be.
+	Failed Generation `json:"failed,omitempty"`
+	// Gone is set if the storage system says that the volume is destroyed.
+	Gone bool `json:"gone,omitempty"`
+	// Testimony is nil if the volume is gone or out of reach.
+	Testimony *Testimony `json:"testimony,omitempty"`
+}
+
+// Backup names a snapshot in the backup store.
+type Backup struct {
+	Key      string    `json:"key"`
+	SHA256   string    `json:"sha256"`
+	Bytes    int64     `json:"bytes"`
+	Applied  Position  `json:"applied"`
+	Revision Revision  `json:"revision"`
+	At       time.Time `json:"at"`
+}
+
+// Block says why a cluster can't be recovered without loss, and what an override would keep.
+type Block struct {
+	// Plan identifies this evidence. An override must name it.
+	Plan string `json:"plan"`
+	// Cause is the commonest reason among the volumes that don't count; Why is one sentence.
+	Cause Reason `json:"cause"`
+	Why   string `json:"why"`
+	// Missing are the volumes that would help, and Need is how many of them it takes.
+	Missing []VolumeID `json:"missing,omitempty"`
+	Need    int        `json:"need"`
+	// Source or Backup is what an override would rebuild from. Both are unset if nothing is left.
+	Source VolumeID `json:"source,omitempty"`
+	Backup *Backup  `json:"backup,omitempty"`
+	// Altered says that nothing is left but a Source with some wrong row, which nobody can name.
+	Altered bool `json:"altered,omitempty"`
+	// Every write up to Guaranteed, and GuaranteedRevision, survives an override.
+	Guaranteed         Position `json:"guaranteed"`
+	GuaranteedRevision Revision `json:"guaranteedRevision"`
+	// Reach is the latest entry that was known of. A commit beyond it makes the override lapse.
+	Reach Position `json:"reach,omitzero"`
+	// LostEntries and LostRevisions are known to be lost by an override. They are lower bounds.
+	LostEntries   uint64 `json:"lostEntries"`
+	LostRevisions int64  `json:"lostRevisions"`
+}

@@ -1,0 +1,285 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+)
+
+// Spec is what a tenant asked for.
+type Spec struct {
+	Name     ClusterName `json:"name"`
+	Members  int         `json:"members"`
+	Priority int         `json:"priority,omitempty"`
+	// Layout has a zone, rack or machine for each first member.
+	Layout []string `json:"layout,omitempty"`
+	Tuning Tuning   `json:"tuning,omitzero"`
+	// Mirror, if set, replaces the fleet's policy.
+	Mirror MirrorPolicy `json:"mirror,omitempty"`
+	// Retention, if set, is how far back it can be restored, in place of the fleet's count of backups.
+	Retention time.Duration `json:"retention,omitempty"`
+	// Seed is a backup to build the first generation from, in place of an empty source.
+	Seed *Backup `json:"seed,omitempty"`
+}
+
+// Tuning is the part of a spec that etcd takes when a member starts. Zero values are the defaults.
+type Tuning struct {
+	QuotaBytes int64 `json:"quotaBytes,omitempty"`
+	// Compaction is how long history is kept. Zero leaves compaction to the tenant.
+	Compaction time.Duration `json:"compaction,omitempty"`
+	// RequestBytes and TxnOps bound a request. WatchProgress is how often an idle watch that asks is told the revision.
+	RequestBytes  int64         `json:"requestBytes,omitempty"`
+	TxnOps        int64         `json:"txnOps,omitempty"`
+	WatchProgress time.Duration `json:"watchProgress,omitempty"`
+	// LogLevel is one of LogLevels.
+	LogLevel string `json:"logLevel,omitempty"`
+	// Outdated is set only in what an agent says of a member: it runs another program than a restart would.
+	Outdated bool `json:"outdated,omitempty"`
+}
+
+// LogLevels are those of a member's etcd.
+var LogLevels = []string{"debug", "info", "warn", "error"}
+
+// The most that a tuning may allow a request. etcd advises against more than 10 MiB.
+const MaxRequestBytes, MaxTxnOps = 10 << 20, 100_000
+
+// Fresh returns the tuning of a member that has just started.
+func (t Tuning) Fresh() Tuning {
+	t.Outdated = false
+	return t
+}
+
+// Phase is where a generation is in its life.
+type Phase string
+
+// A cluster begins in generation 0, Closing: its first generation is a recovery from nothing.
+const (
+	Opening Phase = "Opening" // decided, with its gates shut
+	Open    Phase = "Open"
+	Closing Phase = "Closing" // gets no permit or membership change
+)
+
+// Cluster is a cluster's record in the ledger. Every write to it is a compare-and-swap.
+type Cluster struct {
+	UID        ClusterUID `json:"uid"`
+	Spec       Spec       `json:"spec"`
+	Generation Generation `json:"generation"`
+	Phase      Phase      `json:"phase"`
+	// Opened is the last generation that clients could see. Only its volumes are evidence.
+	Opened Generation `json:"opened"`
+	// Openings says when the last few generations opened.
+	Openings []OpenedAt `json:"openings,omitempty"`
+	// Outages are the last few times that no member served, for people too.
+	Outages []Outage `json:"outages,omitempty"`
+	// Origin is what the newest certificate decided.
+	Origin  Origin    `json:"origin,omitzero"`
+	Members []Member  `json:"members"`
+	Retired []Retired `json:"retired,omitempty"`
+	// Setbacks are the machines that have lately failed a try.
+	Setbacks Setbacks `json:"setbacks,omitempty"`
+	// Lineage is the generation that named the etcd cluster, if the current one's source kept running.
+	Lineage Generation `json:"lineage,omitempty"`
+	// Mirrors has those of this generation, and those of closed ones that may still be needed.
+	Mirrors []Mirror `json:"mirrors,omitempty"`
+	// VotersChanged is an entry by which the last change of the voters had been applied.
+	VotersChanged Index `json:"votersChanged,omitempty"`
+	// Seats are the machines picked for the first members, until those are on record.
+	Seats []MachineID `json:"seats,omitempty"`
+	// MinRevision is the last that an override, or a deleted namesake, moved the revision to.
+	MinRevision Revision `json:"minRevision,omitempty"`
+	// FenceThrough is the last generation that an override or a rebuild gave up. No lease covers it (rule 11).
+	FenceThrough Generation `json:"fenceThrough,omitempty"`
+	// Losses are what its overrides gave up.
+	Losses Losses `json:"losses,omitempty"`
+	// Guessed is set from a rebuild that may have missed an override, until a generation has opened.
+	Guessed bool `json:"guessed,omitempty"`
+	// SkipTo is the least that the next generation may be. A rebuild sets it above any that it may have missed.
+	SkipTo Generation `json:"skipTo,omitempty"`
+	// Skipped are the generations that rebuilds showed never to have opened, and may have missed.
+	Skipped []Gap `json:"skipped,omitempty"`
+	// Serial is the last number used for a volume or member ID.
+	Serial uint32 `json:"serial"`
+	// Proposal is the one membership change that may be in flight.
+	Proposal *Proposal `json:"proposal,omitempty"`
+	// Override is a data-loss override that has not been carried out yet.
+	Override *Override `json:"override,omitempty"`
+	// Blocked is why the cluster waits, for people. No step depends on it.
+	Blocked *Block `json:"blocked,omitempty"`
+	// DownSince is when the quorum was first missed, if the cluster has since been blocked or closed.
+	// It too is only for people.
+	DownSince time.Time `json:"downSince,omitzero"`
+	// Verified are the members whose hashes were last found equal.
+	Verified []MemberID `json:"verified,omitempty"`
+	// Dispute says how copies that are each sound were found to differ. No member answers clients, and
+	// none is replaced, until a person names the one to keep.
+	Dispute string `json:"dispute,omitempty"`
+	// Unproved is set while the record may be an old one, or was rebuilt from volumes that don't prove the
+	// cluster's state (rule 16). Only an override or a deletion goes on meanwhile.
+	Unproved *Block `json:"unproved,omitempty"`
+	// Pause stops all work on the cluster.
+	Pause    *Pause `json:"pause,omitempty"`
+	Deleting bool   `json:"deleting,omitempty"`
+	// Fenced is set once enough members of a cluster that is being deleted are sealed.
+	Fenced bool `json:"fenced,omitempty"`
+	// ConfirmedStopped is the word of the person who deletes it that the others are off.
+	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
+}
+
+// NewCluster returns the record of a cluster that has yet to be created.
+func NewCluster(uid ClusterUID, spec Spec) Cluster {
+	return Cluster{UID: uid, Spec: spec, Phase: Closing}
+}
+
+// Role is a member's part in the current generation, as last confirmed by a leader.
+type Role string
+
+// The roles, in the order that a member takes them.
+const (
+	Joining Role = "joining" // not in the membership yet
+	Learner Role = "learner"
+	Voter   Role = "voter"
+)
+
+// Member is a volume and the etcd member that runs, or will run, on it.
+type Member struct {
+	Volume VolumeID `json:"volume"`
+	ID     MemberID `json:"id"`
+	Role   Role     `json:"role"`
+	// Former is its ID in the generation that last opened, while a later one has not. Origin.After is that generation.
+	Former MemberID `json:"former,omitempty"`
+	// Fresh is set until a volume that was created for this member has run. Only then may it be
+	// initialised from nothing.
+	Fresh bool `json:"fresh,omitempty"`
+	// Want is the zone, rack or machine where a fresh volume should go.
+	Want string `json:"want,omitempty"`
+	// Seat is the machine that was picked for a first member, until it has run.
+	Seat MachineID `json:"seat,omitempty"`
+	// Machine, Address and Starts are as of when it last entered the membership or moved.
+	Machine MachineID `json:"machine,omitempty"`
+	Address Address   `json:"address,omitzero"`
+	Starts  Starts    `json:"starts,omitempty"`
+	// Short is set, until another generation opens, if its own mirror was seen to hold more than its volume.
+	Short bool `json:"short,omitempty"`
+	// Failed is the last generation that it failed to begin as the source, until one opens.
+	Failed Generation `json:"failed,omitempty"`
+	// CutOff is the last time that a leader was moved for its sake.
+	CutOff CutOff `json:"cutOff,omitzero"`
+	// Evict asks for the member to be replaced.
+	Evict *Eviction `json:"evict,omitempty"`
+	// Unwanted is why a person asked for that. A recovery that needs the member drops Evict, and this remains.
+	Unwanted string `json:"unwanted,omitempty"`
+}
+
+// CutOff says that a follower and a leader could not exchange entries.
+type CutOff struct {
+	From MemberID  `json:"from"`
+	Term Term      `json:"term,omitempty"`
+	At   time.Time `json:"at"`
+}
+
+// Eviction asks the planner to replace a member: add a learner, catch it up, remove, promote.
+type Eviction struct {
+	Why string `json:"why"`
+	// To is the zone, rack or machine for its replacement; empty for the best place.
+	To string `json:"to,omitempty"`
+	// Unwell is set if it ran and was of no use, which may be the fault of its place.
+	Unwell bool `json:"unwell,omitempty"`
+	// Unsound is found only in records of release 2d3517c. Its data is wrong, and is never a source.
+	Unsound bool `json:"unsound,omitempty"`
+}
+
+// Retired is a volume that no member uses any more.
+type Retired struct {
+	Volume VolumeID `json:"volume"`
+	Member MemberID `json:"member"`
+	Why    string   `json:"why"`
+	// Unwell is as in Eviction, and Fresh as in Member.
+	Unwell bool `json:"unwell,omitempty"`
+	Fresh  bool `json:"fresh,omitempty"`
+	// Unjoined is set if it was not a voter when it was given up.
+	Unjoined bool `json:"unjoined,omitempty"`
+	// Deleting is set before any operator asks for its deletion. A call can't be withdrawn, so it is then never a base.
+	Deleting bool `json:"deleting,omitempty"`
+	// Keep is set for a volume that an override gave up on, and may hold the lost writes, or that could not be compared.
+	Keep bool `json:"keep,omitempty"`
+	// Differs is set if its copy is sound, and is not what the members have.
+	Differs *Difference `json:"differs,omitempty"`
+}
+
+// Pause is a person's order to leave a cluster, or the fleet, alone.
+type Pause struct {
+	By     string    `json:"by"`
+	Reason string    `json:"reason"`
+	Until  time.Time `json:"until"`
+}
+
+// Active reports whether the pause is in force. A nil pause is not.
+func (p *Pause) Active(now time.Time) bool { return p != nil && now.Before(p.Until) }
+
+// Settings are the fleet-wide choices, kept in the ledger.
+type Settings struct {
+	Rebalance bool        `json:"rebalance"`
+	Pause     *Pause      `json:"pause,omitempty"`
+	Drained   []MachineID `json:"drained,omitempty"`
+	// Mirror is the policy of each cluster that has none of its own.
+	Mirror MirrorPolicy `json:"mirror,omitempty"`
+	// LongestLease is the longest that any operator has granted.
+	LongestLease time.Duration `json:"longestLease,omitempty"`
+	// Wardens mint leases while there is no ledger.
+	Wardens WardenSets `json:"wardens,omitzero"`
+	// Unsealed are the clusters that were deleted with no majority sealed. No lease ever covers them.
+	Unsealed []ClusterUID `json:"unsealed,omitempty"`
+	// Revoked are the identities, as ROLE/NAME, that no operator answers.
+	Revoked []string `json:"revoked,omitempty"`
+	// MarkedStores are the IDs of the backup stores that have been marked, and must not be again.
+	MarkedStores []string `json:"markedStores,omitempty"`
+}
+
+// Identity returns what the member's volume must say of itself.
+func (c Cluster) Identity(m Member) Identity {
+	id := Identity{UID: c.UID, Volume: m.Volume, Member: m.ID}
+	if c.Lineage != 0 {
+		return id.In(c.Generation, c.Lineage)
+	}
+	return id
+}
+
+// Member returns the member on a volume, to read or change, or nil.
+func (c *Cluster) Member(v VolumeID) *Member {
+	if i := slices.IndexFunc(c.Members, func(m Member) bool { return m.Volume == v }); i >= 0 {
+		return &c.Members[i]
+	}
+	return nil
+}
+
+// Clone returns a copy whose fields, members, mirrors and retired volumes can be assigned freely.
+func (c Cluster) Clone() Cluster {
+	c.Members, c.Retired, c.Mirrors = slices.Clone(c.Members), slices.Clone(c.Retired), slices.Clone(c.Mirrors)
+	return c
+}
+
+// Settled reports whether the record shows an open generation at full size, with nothing under way.
+func (c Cluster) Settled() bool {
+	unsettled := slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role != Voter || m.Evict != nil })
+	return c.Phase == Open && len(c.Members) == c.Spec.Members && !unsettled && c.Blocked == nil && c.DownSince.IsZero() && !c.Deleting
+}
+
+// IsVerified reports whether every voter's keys were found equal to the others'.
+func (c Cluster) IsVerified() bool {
+	return !slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role == Voter && !slices.Contains(c.Verified, m.ID) })
+}
+
+// AwaitsComparison reports whether some voter's keys have yet to be compared with the others'.
+func (c Cluster) AwaitsComparison() bool { return c.Dispute == "" && !c.IsVerified() }
+
+// Unsound reports whether the member's data is on record as wrong.
+func (m Member) Unsound() bool { return m.Evict != nil && m.Evict.Unsound }
+
+// HasLearner reports whether a member is catching up.
+func (c Cluster) HasLearner() bool {
+	return slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role == Learner })
+}
+
+// HasRetired reports whether the volume is on record as retired.
+func (c Cluster) HasRetired(v VolumeID) bool {
+	return slices.ContainsFunc(c.Retired, func(r Retired) bool { return r.Volume == v })
+}

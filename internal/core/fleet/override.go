@@ -1,0 +1,43 @@
+package fleet
+
+import "time"
+
+// Override is a person's recorded decision to go on without a majority.
+type Override struct {
+	Cluster ClusterName `json:"cluster"`
+	Plan    string      `json:"plan"`
+	By      string      `json:"by"`
+	At      time.Time   `json:"at"`
+	Reason  string      `json:"reason"`
+	// Generation is the one that was blocked, and Block is what the person saw.
+	Generation Generation `json:"generation"`
+	Block      Block      `json:"block"`
+	// Keep is set if the person chose among copies that differ. No other volume may be the source.
+	Keep VolumeID `json:"keep,omitempty"`
+	// Restore is set if the person chose the block's backup, however fresh the volumes are.
+	Restore bool `json:"restore,omitempty"`
+	// ConfirmedStopped is the person's word that the missing members are off, and not just paused.
+	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
+	// RevokeLeases is the longest TTL among the tenants' leases that it revokes.
+	RevokeLeases time.Duration `json:"revokeLeases,omitempty"`
+	// Outcome is set only in the list of every override.
+	Outcome Outcome `json:"outcome,omitempty"`
+}
+
+// Outcome is what became of an override.
+type Outcome string
+
+// The outcomes.
+const (
+	Pending    Outcome = "pending"
+	CarriedOut Outcome = "carried-out"
+	// Lapsed: it left the record with no certificate, and lost nothing.
+	Lapsed Outcome = "lapsed"
+	// Untraced: the certificates that would tell went with its cluster, or with the ledger.
+	Untraced Outcome = "unknown"
+)
+
+// Same reports whether two records are of one decision, as an override and its later confirmation are.
+func (o Override) Same(other *Override) bool {
+	return other != nil && o.Cluster == other.Cluster && o.Generation == other.Generation && o.Plan == other.Plan
+}

@@ -1,0 +1,91 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+)
+
+// RebuildLeap is how far a rebuild of the ledger moves a cluster's next generation and serial number, to put
+// them above any that the lost decisions used.
+const RebuildLeap = 1000
+
+// NextGeneration is the number that the cluster's next certificate takes.
+func (c Cluster) NextGeneration() Generation { return max(c.Generation+1, c.SkipTo) }
+
+// Gap is the generations between two others.
+type Gap struct {
+	After  Generation `json:"after"`
+	Before Generation `json:"before"`
+}
+
+// WasSkipped reports whether a generation is void. The one before it may have taken writes since it was
+// decided, so unlike one that was abandoned, it is no evidence, source or base.
+func (c Cluster) WasSkipped(g Generation) bool {
+	return slices.ContainsFunc(c.Skipped, func(gap Gap) bool { return gap.After < g && g < gap.Before })
+}
+
+// Tries counts the generations that were begun since the last one opened. Those that a rebuild skipped were not.
+func (c Cluster) Tries() (n int) {
+	for g := c.Opened + 1; g <= c.Generation; g++ {
+		if !c.WasSkipped(g) {
+			n++
+		}
+	}
+	return n
+}
+
+// Marks are what a cluster's decisions leave on a volume. Each is on record before it is there.
+type Marks struct {
+	Identity
+	SealedThrough Generation
+	// Opened is the last generation that the volume knows to have opened.
+	Opened Generation
+}
+
+// Contradiction says how a volume shows that the record is out of date, or is empty. It holds only against
+// a record that was read after the volume, or that a compare-and-swap then finds unchanged.
+func (c Cluster) Contradiction(m Marks) string {
+	closed := c.Generation
+	if c.Phase != Closing {
+		closed--
+	}
+	switch {
+	case m.UID != c.UID || c.HasRetired(m.Volume): // a rebuild retires what it can't account for
+	case c.WasSkipped(m.Generation()) && m.Opened < m.Generation():
+	case m.Generation() > c.Generation || uint32(m.Member) > c.Serial:
+		return fmt.Sprintf("it never issued member %s, which is on volume %s", m.Member, m.Volume)
+	case m.Opened > c.Opened:
+		return fmt.Sprintf("it does not know that generation %d opened, as volume %s does", m.Opened, m.Volume)
+	case m.SealedThrough > closed && c.Member(m.Volume) != nil:
+		return fmt.Sprintf("it never closed generation %d, for which volume %s is sealed", m.SealedThrough, m.Volume)
+	}
+	return ""
+}
+
+// Hold stops all work on a cluster whose record is contradicted, until that is made again from its
+// volumes. A hold has no plan, so it can't be overridden.
+func (c *Cluster) Hold(contradiction string) {
+	c.Unproved = &Block{Cause: RolledBack, Why: "the ledger's record may be an old one: " + contradiction}
+	c.Blocked, c.Override = c.Unproved, nil
+}
+
+// Held reports whether the record is as Hold left it.
+func (c Cluster) Held() bool { return c.Unproved != nil && c.Unproved.Plan == "" }
+
+// Leases reports whether an operator may tell the member that its generation has opened (rule 13).
+func (c Cluster) Leases(id Identity) bool {
+	m := c.Member(id.Volume)
+	return m != nil && c.Identity(*m) == id && c.Phase == Open && c.Unproved == nil && !c.Deleting
+}
+
+// Tagged reports whether the volume's name says which cluster of that name it was made for.
+func (v VolumeID) Tagged() bool { return v != v.Short() }
+
+// MadeFor reports whether the volume's name says that it was made for this very cluster.
+func (v VolumeID) MadeFor(uid ClusterUID) bool { return v.Tagged() && v == v.Of(uid) }
+
+// NeverIssued reports whether the volume was made for the cluster by a decision that the record lacks.
+// Unlike a Contradiction, it takes only the scheduler's word.
+func (c Cluster) NeverIssued(v VolumeID) bool {
+	return v.Serial() > c.Serial && c.Unproved == nil && v.MadeFor(c.UID)
+}

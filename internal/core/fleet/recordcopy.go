@@ -1,0 +1,46 @@
+package fleet
+
+import (
+	"encoding/json"
+	"hash/crc32"
+)
+
+// RecordCopy is a cluster's record as the ledger once had it. Each member's volume keeps one, and so
+// does the backup store. They outlive the ledger, and show when it has gone back in time (rule 16).
+type RecordCopy struct {
+	Fleet ID `json:"fleet"`
+	// Version rises with every write of the record, across rescues and rebuilds of the ledger.
+	Version int64   `json:"version"`
+	Record  Cluster `json:"record"`
+}
+
+const recordCopyFormat = 1
+
+// storedCopy is a RecordCopy in a file. The checksum covers Data as it is stored.
+type storedCopy struct {
+	Format   int             `json:"format"`
+	Checksum uint32          `json:"checksum"`
+	Data     json.RawMessage `json:"data"`
+}
+
+// Encode returns the copy's file.
+func (c RecordCopy) Encode() ([]byte, error) {
+	data, err := json.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(storedCopy{recordCopyFormat, crc32.ChecksumIEEE(data), data})
+}
+
+// ParseRecordCopy reads a copy's file. A newer format is Unchecked, since it may well be sound.
+func ParseRecordCopy(text []byte) (c RecordCopy, _ error) {
+	var s storedCopy
+	err := json.Unmarshal(text, &s)
+	switch {
+	case s.Format > recordCopyFormat:
+		return c, Refuse(Unchecked, "the copy of the record has format %d, and this program reads up to %d: upgrade it", s.Format, recordCopyFormat)
+	case err != nil || s.Format < 1 || s.Checksum != crc32.ChecksumIEEE(s.Data) || json.Unmarshal(s.Data, &c) != nil:
+		return RecordCopy{}, Refuse(Damaged, "the copy of the record does not match its checksum")
+	}
+	return c, nil
+}

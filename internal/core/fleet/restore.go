@@ -1,0 +1,15 @@
+package fleet
+
+import "time"
+
+// Moment is a point in a cluster's history. A request sets one of the two.
+type Moment struct {
+	Revision Revision  `json:"revision,omitempty"`
+	Time     time.Time `json:"time,omitzero"`
+}
+
+// Era is an unbroken part of a cluster's history, any moment of which can be restored.
+type Era struct {
+	From Moment `json:"from"`
+	To   Moment `json:"to"`
+}

@@ -1,0 +1,41 @@
+package fleet
+
+import "time"
+
+// The limit on the tenants' leases that an override revokes. The gates stay shut for as long as the
+// longest of those, so the most is what a person could mean to wait.
+const (
+	DefaultRevokeLeases = time.Minute
+	MaxRevokeLeases     = 24 * time.Hour
+)
+
+// Revocation asks a rewrite to revoke tenants' leases. An override goes back in time, so a lock that
+// was released, or has passed to another holder, would otherwise come back with its lease alive.
+type Revocation struct {
+	// UpTo is the longest TTL that is revoked.
+	UpTo time.Duration `json:"upTo"`
+	// After is the generation that was given up. It tells a repeat of this revocation from a later one.
+	After Generation `json:"after"`
+}
+
+// TenantLease is one of etcd's own leases, which a tenant's client holds.
+type TenantLease struct {
+	ID int64 `json:"id,string"`
+	// TTL is in seconds, as it was granted.
+	TTL int64 `json:"ttl"`
+	// Keys are the newest of its KeyCount keys. Bytes that are not UTF-8 are escaped, as \xff.
+	Keys     []string `json:"keys"`
+	KeyCount int      `json:"keyCount"`
+}
+
+// TenantLeases is what an override would do to the leases in the data that it rebuilds from.
+type TenantLeases struct {
+	// Revoked counts those within the limit, and LongestRevoked is the longest TTL among them, in seconds.
+	Revoked        int   `json:"revoked"`
+	LongestRevoked int64 `json:"longestRevoked"`
+	// Kept are the others, shortest first. KeptCount is how many there are, listed or not.
+	Kept      []TenantLease `json:"kept"`
+	KeptCount int           `json:"keptCount"`
+	// Partial is set if the database was too large to read in time, so that older keys may be missing.
+	Partial bool `json:"partial,omitempty"`
+}

@@ -1,0 +1,88 @@
+package message
+
+import (
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// MemberState is a running member's view.
+type MemberState struct {
+	// Booted is false until etcd runs; the rest is then zero.
+	Booted bool `json:"booted"`
+	// Proved is set if the barrier committed. The rest was read after that.
+	Proved     bool             `json:"proved,omitempty"`
+	Leader     fleet.MemberID   `json:"leader,omitempty"`
+	Term       fleet.Term       `json:"term,omitempty"`
+	Commit     fleet.Index      `json:"commit,omitempty"`
+	Applied    fleet.Index      `json:"applied,omitempty"`
+	Revision   fleet.Revision   `json:"revision,omitempty"`
+	Membership fleet.Membership `json:"membership,omitempty"`
+	// LongestRevoked comes with Proved. It is the longest TTL among the tenants' leases that the last
+	// override revoked.
+	LongestRevoked time.Duration `json:"longestRevoked,omitempty"`
+	// Leased is set while the member holds a lease, which it needs for its gate to open.
+	Leased bool `json:"leased,omitempty"`
+	// Tight is set while its database nears its quota, and Bloated while a defragmentation pays.
+	Tight   bool `json:"tight,omitempty"`
+	Bloated bool `json:"bloated,omitempty"`
+	// Defragmenting is set from when it sees its clients off for one until it takes them again.
+	Defragmenting bool `json:"defragmenting,omitempty"`
+	// NoSpace is set while etcd's NOSPACE alarm is raised.
+	NoSpace bool `json:"noSpace,omitempty"`
+	// Alarm is set while it is a voter that has heard no majority for AlarmAfter.
+	Alarm bool `json:"alarm,omitempty"`
+	// Quiet is how long it has heard no leader or, as one, no majority. It names a leader for a second more.
+	Quiet time.Duration `json:"quiet,omitempty"`
+	// Frozen is set from a freeze until it is carried into another generation.
+	Frozen bool `json:"frozen,omitempty"`
+	// Mirrors is known before etcd runs.
+	Mirrors []MirrorStatus `json:"mirrors,omitempty"`
+	// Floor has no Starts; the agent adds them.
+	Floor fleet.Floor `json:"floor,omitzero"`
+	// Bytes is the size of its database plus any snapshot that it is receiving.
+	Bytes int64 `json:"bytes,omitempty"`
+	// Latency is the longest that it has lately had to wait: for a sync, for the CPU, or to apply an entry.
+	Latency time.Duration `json:"latency,omitempty"`
+	// Laggards are the voters that have for a second acknowledged none of this leader's entries.
+	Laggards []fleet.MemberID `json:"laggards,omitempty"`
+	// Lagging is set if there are any, or if the member has for as long applied nothing that it could.
+	Lagging bool `json:"lagging,omitempty"`
+	// Corrupt is set while etcd's CORRUPT alarm is raised.
+	Corrupt bool `json:"corrupt,omitempty"`
+	// Barred is set if release 2d3517c barred this member, which it did with no alarm.
+	Barred bool `json:"barred,omitempty"`
+}
+
+// ProposeRequest is refused with NotLeader, Mismatch (the membership is not Proposal.From), Busy
+// (an earlier change is not applied) or Behind (Proposal.CaughtUp did not catch up in a second or two).
+type ProposeRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	Proposal fleet.Proposal `json:"proposal"`
+}
+
+// HandOverRequest names the leader and its successor.
+type HandOverRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	To       fleet.MemberID `json:"to"`
+}
+
+// HashReply is comparable with another only if both revisions are equal.
+type HashReply struct {
+	Hash      uint32         `json:"hash"`
+	Revision  fleet.Revision `json:"revision"`
+	Compacted fleet.Revision `json:"compacted"`
+}
+
+// Serving reports whether the member with this ID is a voter with a leader and a lease.
+func (s MemberState) Serving(self fleet.MemberID) bool {
+	peer, found := s.Membership.Find(self)
+	return found && !peer.Learner && s.Leader != 0 && s.Leased
+}
+
+// SickAfter is the Latency from which a member is sick: its clients should leave it unless all are as
+// sick, it does not count as caught up, and in time it is replaced. It is etcd's election time-out.
+const SickAfter = time.Second
+
+// HungAfter is the Latency from which it no longer counts toward a quorum that takes writes.
+const HungAfter = 5 * time.Second

@@ -1,0 +1,40 @@
+package message
+
+import (
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// MirrorsRequest adds to a member's notes. Repeated, late or out of order, it does no harm.
+type MirrorsRequest struct {
+	Identity fleet.Identity    `json:"identity"`
+	Notes    fleet.MirrorNotes `json:"notes"`
+}
+
+// TestifyMirrorRequest names a mirror.
+type TestifyMirrorRequest struct {
+	ID   fleet.MirrorID `json:"id"`
+	Seal bool           `json:"seal,omitempty"`
+}
+
+// MirrorStatus is what a member knows of a mirror that it has noted durably, and that is not released.
+type MirrorStatus struct {
+	ID fleet.MirrorID `json:"id"`
+	// Aligned is set once it has held the member's whole state. Every save since has waited for it.
+	Aligned bool `json:"aligned,omitempty"`
+	// Ahead is set if it has more than the volume of a lone voter, which must then be recovered.
+	Ahead bool `json:"ahead,omitempty"`
+	// Sealed is set once its keeper has refused a connection for that reason.
+	Sealed bool `json:"sealed,omitempty"`
+	// Lost is set while its keeper lacks what it once had. It can only be replaced.
+	Lost bool `json:"lost,omitempty"`
+	// Base is the entry that its log begins after. Full is set at its size limit.
+	Base fleet.Index `json:"base,omitempty"`
+	Full bool        `json:"full,omitempty"`
+	// Waited is how long it has lacked the newest save, or its alignment. Stalls is set if the member waits meanwhile.
+	Waited time.Duration `json:"waited,omitempty"`
+	Stalls bool          `json:"stalls,omitempty"`
+	// Problem is why its link last failed, until it works again.
+	Problem string `json:"problem,omitempty"`
+}

@@ -1,0 +1,110 @@
+package message
+
+import (
+	"time"
+
+	"requorum/internal/core/fence"
+	"requorum/internal/core/fleet"
+)
+
+// State is a cluster's condition in one word.
+type State string
+
+// The states.
+const (
+	Creating   State = "Creating"
+	Healthy    State = "Healthy"
+	Degraded   State = "Degraded" // writable, and short of voters
+	Recovering State = "Recovering"
+	Blocked    State = "Blocked"
+	Disputed   State = "Disputed" // its copies differ, and none may answer
+	Full       State = "Full"     // it has a quorum, and etcd's NOSPACE alarm refuses puts
+	Unknown    State = "Unknown"  // no recent word of it
+)
+
+// Summary is one row of `requorum list`.
+type Summary struct {
+	Name       fleet.ClusterName `json:"name"`
+	State      State             `json:"state"`
+	Generation fleet.Generation  `json:"generation"`
+	Members    int               `json:"members"`
+	Voters     int               `json:"voters"`
+	// Mirrors counts those in force. MirrorsDue is set while they are not those that the policy wants.
+	Mirrors    int  `json:"mirrors"`
+	MirrorsDue bool `json:"mirrorsDue,omitempty"`
+	// OnTwoVoters is set while an open generation has only two, and so can't spare either's volume.
+	OnTwoVoters bool `json:"onTwoVoters,omitempty"`
+	// Exposed are the places whose loss, with their disks, would block it. Only a Status has them.
+	Exposed []string `json:"exposed,omitempty"`
+	// Outdated counts the voters that have yet to be restarted after an upgrade.
+	Outdated int `json:"outdated,omitempty"`
+	// NearQuota is set while a voter's database is over 80% of the quota.
+	NearQuota bool `json:"nearQuota,omitempty"`
+	// NoSpace is set while the cluster refuses puts because it is over its quota.
+	NoSpace bool `json:"noSpace,omitempty"`
+	// Unarchived is set while its log is not reaching the backup store.
+	Unarchived bool `json:"unarchived,omitempty"`
+	// BackupAge is then how long that has lasted, at least.
+	BackupAge time.Duration `json:"backupAge,omitempty"`
+	// Age is that of the oldest observation behind this row.
+	Age time.Duration `json:"age"`
+}
+
+// Assessment is the result of a fresh look at one cluster that changed nothing.
+type Assessment struct {
+	Summary Summary       `json:"summary"`
+	Record  fleet.Cluster `json:"record"`
+	// Verdict is none, repair, recover or blocked.
+	Verdict string `json:"verdict"`
+	// Conclusion is one sentence; for a cluster that waits, it says what for.
+	Conclusion string `json:"conclusion"`
+	// Steps are what would happen next, and Place is the first one's place in its queue, from 1.
+	Steps   []string     `json:"steps,omitempty"`
+	Place   int          `json:"place,omitempty"`
+	Volumes []VolumeLine `json:"volumes"`
+	// Mirrors has every mirror on record, of closed generations too.
+	Mirrors []MirrorLine `json:"mirrors,omitempty"`
+	// Block is set if the verdict is blocked. Backup is the newest, whether or not Block chose it.
+	Block              *fleet.Block   `json:"block,omitempty"`
+	Backup             *fleet.Backup  `json:"backup,omitempty"`
+	GuaranteedIndex    fleet.Index    `json:"guaranteedIndex"`
+	GuaranteedRevision fleet.Revision `json:"guaranteedRevision"`
+	// Fence goes with Block: it is what would keep the missing members from answering after an override.
+	Fence fence.Fence `json:"fence,omitzero"`
+	// BackupsUnchecked is set if the store could not be listed, so that it may have a fresher one.
+	BackupsUnchecked bool `json:"backupsUnchecked,omitempty"`
+}
+
+// VolumeLine is one volume's row in an assessment.
+type VolumeLine struct {
+	Volume  fleet.VolumeID  `json:"volume"`
+	Member  fleet.MemberID  `json:"member"`
+	Role    fleet.Role      `json:"role"`
+	Machine fleet.MachineID `json:"machine,omitempty"`
+	Leads   bool            `json:"leads,omitempty"`
+	Sealed  bool            `json:"sealed"`
+	Last    fleet.Position  `json:"last,omitzero"`
+	Commit  fleet.Index     `json:"commit"`
+	// Disputed is set for a running member of a disputed cluster.
+	Disputed *DisputedCopy `json:"disputed,omitempty"`
+	// Problem is nil for a volume that serves, or counts as evidence.
+	Problem *fleet.Refusal `json:"problem,omitempty"`
+}
+
+// MirrorLine is one mirror's row in an assessment. Last and Commit are known only if its keeper testified.
+type MirrorLine struct {
+	fleet.Mirror
+	Sealed bool           `json:"sealed"`
+	Last   fleet.Position `json:"last,omitzero"`
+	Commit fleet.Index    `json:"commit"`
+	// Problem is nil for a mirror that keeps up with its member, or counts as evidence.
+	Problem *fleet.Refusal `json:"problem,omitempty"`
+}
+
+// DisputedCopy is what a cluster would go on from, if a person kept this copy.
+type DisputedCopy struct {
+	// Whole is set if it has applied the alarm, and so every write that was acknowledged.
+	Whole bool `json:"whole"`
+	// Floor is what it holds on its disk, at least.
+	Floor fleet.Floor `json:"floor"`
+}

@@ -1,0 +1,42 @@
+package mirror
+
+import (
+	"slices"
+
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+)
+
+// Hello is a keeper's answer to a new connection: what it holds, and where it should begin if that is no use.
+type Hello struct {
+	Hard Hard        `json:"hard"`
+	Log  fleet.Log   `json:"log"`
+	From fleet.Index `json:"from"`
+}
+
+// Align returns the save that makes a mirror equal to the member's state, less the entries: the caller
+// adds those after save.After. The volume wins, so whatever else the mirror has from there on goes.
+func (s State) Align(theirs Hello) Save {
+	after, ok := s.Log.Shared(theirs.Log)
+	if !ok || theirs.Log.Last.Index == 0 {
+		// A log's base must be committed.
+		after = s.Log.After(min(theirs.From, s.Hard.Commit)).Base
+	}
+	return Save{Hard: s.Hard, After: after, Changes: s.Changes, Config: s.Config}
+}
+
+// Forgot reports whether a mirror has neither the last save that it answered, which ended at held, nor the one
+// in flight. It may have forgotten a seal too, so the member does not align it again.
+func (s State) Forgot(theirs Hello, held fleet.Position) bool {
+	return theirs.Log.Last != held && theirs.Log.Last != s.Log.Last
+}
+
+// Outrun reports whether a member that is starting must be recovered, and not aligned: it may be the
+// only voter, and its mirror has more. No peer could tell that its volume had gone back.
+func (s State) Outrun(self fleet.Identity, theirs Hello) bool {
+	disk := s.Disk(self)
+	lone := slices.ContainsFunc(evidence.Memberships(*disk, disk.Commit.Index), func(m fleet.Membership) bool {
+		return slices.Equal(m.Voters(), []fleet.MemberID{self.Member})
+	})
+	return lone && (theirs.Hard.Term > s.Hard.Term || theirs.Log.Last.Compare(s.Log.Last) > 0)
+}

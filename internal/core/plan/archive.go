@@ -1,0 +1,51 @@
+package plan
+
+import (
+	"slices"
+
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+)
+
+// A cluster whose sealed logs prove its history may have no database left. The backup store's snapshot and
+// archive are then its base, and nothing is lost (rule 15). That reads the store and makes every volume anew,
+// so it comes last, when no volume can be had.
+
+// orFromArchive judges a case again with the store as a base, if it proves no origin without.
+func (p *planner) orFromArchive(c fleet.Case, v evidence.Verdict, judge func(fleet.Case) evidence.Verdict) (fleet.Case, evidence.Verdict) {
+	if p.abandonedUnseen() {
+		return c, v
+	}
+	abandoned := c.Earlier != nil && len(c.Mirrors) > 0 // one mirror may have all that it began with
+	if v.Origin != nil || !v.NoBase && !abandoned || p.Cluster.Override != nil || len(p.coming(v)) > 0 {
+		return c, v
+	}
+	with := c
+	if p.out.WantsArchive, with.Archive = true, p.Archive; p.Archive != nil {
+		if again := judge(with); again.Origin != nil {
+			return with, again
+		}
+	}
+	return c, v
+}
+
+// makeWay clears the record for a source that is rebuilt from the store. The old members stay as joiners, since
+// the generation may be abandoned and want their evidence. Their successors are made meanwhile.
+func (p *planner) makeWay(problems map[fleet.VolumeID]*fleet.Refusal) {
+	for _, m := range p.members(func(fleet.Member) bool { return true }) {
+		if m.Fresh {
+			p.retire(m, "the cluster is rebuilt from the backup store", false)
+		} else if problem := problems[m.Volume]; problem != nil {
+			p.evict(m, problem.Error())
+		}
+	}
+}
+
+// abandonedUnseen reports whether only the record says that the closed generation never opened, and a volume
+// that could say otherwise may yet be read. An old ledger would lose that generation's writes (rule 16).
+func (p *planner) abandonedUnseen() bool {
+	volumes := slices.Concat(p.Cluster.Members, p.olderVolumes())
+	return p.Cluster.Generation != p.Cluster.Opened &&
+		!slices.ContainsFunc(volumes, func(m fleet.Member) bool { return p.Volumes[m.Volume].Agent != nil }) &&
+		slices.ContainsFunc(volumes, func(m fleet.Member) bool { return p.Volumes[m.Volume].Where.Version != 0 && !p.gone(m.Volume) })
+}

@@ -1,0 +1,114 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// A hot recovery freezes the running survivor, tops it up, and carries it into the next generation in
+// the same process (rules 13 and 14). Any trouble abandons that generation, and the next begins cold.
+
+const (
+	// witnessGrace: the evidence would do for a cold start, and a member that could keep running has yet to testify.
+	witnessGrace = time.Second
+	// carryGrace: the source has not committed. It outlasts the replay of a tail of 100,000 entries.
+	carryGrace = 20 * time.Second
+	// carryRetryGrace: each try at carrying it fails, with no finding.
+	carryRetryGrace = 2 * time.Second
+)
+
+// mayFreeze reports whether a volume's member is worth keeping alive through its seal.
+func (p *planner) mayFreeze(v fleet.VolumeID) bool {
+	c, m := p.Cluster, p.Cluster.Member(v)
+	return m != nil && m.Role != fleet.Joining && !m.Short &&
+		c.Generation == c.Opened && c.Override == nil && !c.Deleting && c.Dispute == ""
+}
+
+// awaitsWitness reports whether a verdict that would do is worth holding for testimony that is on its way.
+func (p *planner) awaitsWitness(origin fleet.Origin) bool {
+	unheard := func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		return s.atHand() && s.Agent.Running && p.mayFreeze(m.Volume) && (s.testimony() == nil || s.testimony().SealedThrough < p.Cluster.Generation) &&
+			!p.lasted(untestified, m.Volume, true, witnessGrace)
+	}
+	if !origin.Hot && slices.ContainsFunc(p.Cluster.Members, unheard) {
+		return true
+	}
+	// A lone voter's volume is a majority, and its mirror the only other disk that would show it to have gone back.
+	lone := slices.ContainsFunc(origin.Memberships, func(m fleet.Membership) bool { return len(m.Voters()) == 1 })
+	unread := func(mirror fleet.Mirror) bool {
+		return p.heard(mirror) && p.mirrorTestimony(mirror) == nil && !p.Machines[mirror.Keeper].Suspect && !p.unheardFor(mirror, hungGrace)
+	}
+	return lone && slices.ContainsFunc(p.Cluster.InForce(p.Cluster.Opened), unread)
+}
+
+// carrying takes a frozen source into its generation.
+func (p *planner) carrying() {
+	c := p.Cluster
+	m := p.source()
+	if why := p.uncarried(m); why != "" {
+		if p.tooSlow(m) {
+			p.next.Member(m.Volume).Failed = c.Generation
+		}
+		p.close(why)
+		return
+	}
+	p.do(m.Volume, admission.Down, p.carry(m))
+	p.conclude("Generation %d waits for its source, %s, to be topped up and lead.", c.Generation, m.Volume)
+}
+
+func (p *planner) carry(source fleet.Member) Step {
+	c := p.next
+	to := c.Identity(source)
+	return Step{Carry: &message.CarryRequest{From: to.In(c.Opened, c.Lineage), To: to, Origin: c.Origin, Mirrors: p.mirrorNotes(source)}}
+}
+
+// uncarried returns why the source can't be expected to lead in the same process, or "".
+func (p *planner) uncarried(m fleet.Member) string {
+	s := p.Volumes[m.Volume]
+	failed := s.RewriteFailed
+	switch {
+	case p.silent(m.Volume) && s.Member == nil, s.Where.Machine != m.Machine:
+		return fmt.Sprintf("%s fell silent before the gates opened", m.Volume)
+	case s.Agent != nil && (!s.Agent.Running || s.Agent.Starts != m.Starts):
+		return fmt.Sprintf("The process of %s ended before the gates opened", m.Volume)
+	case failed != nil && (definite(failed.Reason) || failed.Reason == fleet.Mismatch), p.lasted(failing, m.Volume, failed != nil, carryRetryGrace):
+		return fmt.Sprintf("%s could not be carried on (%v)", m.Volume, failed)
+	case p.lasted(stalled, m.Volume, true, carryGrace):
+		return fmt.Sprintf("%s did not come to lead", m.Volume)
+	}
+	return p.tailLost()
+}
+
+// lacksTail reports whether the source may still need the logs that its tail comes from.
+func (p *planner) lacksTail() bool {
+	c := p.Cluster
+	if c.Phase != fleet.Opening || len(c.Origin.Tail) == 0 {
+		return false
+	}
+	source := p.source()
+	return source.Volume != "" && !p.holds(source) && (c.Origin.Hot || p.unbornSource(source))
+}
+
+// donates reports whether a volume must stay as and where it is, until its part of the tail has been read.
+func (p *planner) donates(m fleet.Member) bool {
+	return p.lacksTail() && slices.ContainsFunc(p.Cluster.Origin.Tail, func(s fleet.Stretch) bool { return s.Volume == m.Volume })
+}
+
+// tailLost returns why the source can't get its tail, or "".
+func (p *planner) tailLost() string {
+	if !p.lacksTail() {
+		return ""
+	}
+	for _, s := range p.Cluster.Origin.Tail {
+		if p.Machines[s.Machine].Silent || s.Volume != "" && p.Volumes[s.Volume].Where.Machine != s.Machine {
+			return fmt.Sprintf("The entries after %v were lost with %s before the source had them", s.After, s.Machine)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,65 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
+)
+
+// retuneGrace is how long every member must have been well before one is restarted by choice.
+const retuneGrace = 2 * time.Second
+
+// Chores is the optional work that a cluster has been given a turn at.
+type Chores struct {
+	Relocate *Relocation
+	Compare  bool
+	// Retune restarts the members that run with another quota or compaction than the spec's, and defragments those that would gain.
+	Retune bool
+}
+
+// doChores starts optional work in a cluster that has a quorum.
+func (p *planner) doChores(quorum message.MemberState, whole bool) {
+	if p.Comparison == nil && p.Chores.Compare {
+		p.compare()
+	}
+	if !whole || !p.next.Settled() {
+		return
+	}
+	// Each move copies the leader, so moves that were not checked could leave no other copy.
+	if r := p.Chores.Relocate; r != nil && p.next.IsVerified() && p.next.Member(r.Volume) != nil {
+		p.next.Member(r.Volume).Evict = &fleet.Eviction{Why: r.Why, To: r.To}
+	} else if p.Chores.Retune {
+		p.retune(quorum)
+	}
+}
+
+// retune restarts one member that has the wrong tuning, or defragments one, while all are well. The leader goes last,
+// and hands over first.
+func (p *planner) retune(quorum message.MemberState) {
+	unwell := p.members(func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		return !p.serving(m) || !p.able(m) || !s.Member.Leased || s.Member.Defragmenting || s.Agent == nil || p.sinceStart(well, m) < retuneGrace
+	})
+	mistuned := func(m fleet.Member) bool { return p.Volumes[m.Volume].Agent.Tuning != p.Cluster.Spec.Tuning }
+	stale := p.members(func(m fleet.Member) bool {
+		return len(unwell) == 0 && (mistuned(m) || p.Volumes[m.Volume].Member.Bloated)
+	})
+	if i := slices.IndexFunc(stale, func(m fleet.Member) bool { return m.ID != quorum.Leader }); i >= 0 && mistuned(stale[i]) {
+		p.restart(stale[i], admission.Background)
+	} else if i >= 0 {
+		p.do(stale[i].Volume, admission.Background, Step{Defragment: new(p.Cluster.Identity(stale[i]))})
+	} else if len(stale) > 0 {
+		if heir, found := p.heir(stale[0]); found {
+			p.handOver(stale[0], heir, admission.Background)
+		}
+	}
+}
+
+// Deletable reports whether a retired volume is ready to be destroyed, or struck from the record.
+func Deletable(c fleet.Cluster, r fleet.Retired, where scheduling.Volume) bool {
+	return (c.Deleting || !r.Keep && c.IsVerified()) && (where.Status == scheduling.Available || where.Status == scheduling.Gone)
+}

@@ -1,0 +1,171 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+)
+
+// closing seals and hears the volumes of a closed generation until they prove a source.
+func (p *planner) closing() {
+	c := p.Cluster
+	if c.Opened == 0 {
+		p.begin()
+		return
+	}
+	if c.Generation != c.Opened && c.Origin.Backup != nil && !c.Origin.FromArchive() && c.Override == nil {
+		p.decide(p.evidence(), c.Origin, "the backup that the override chose is restored again", nil)
+		return
+	}
+	p.downSince()
+	testified := p.takeTestimony(c.Generation)
+	evidenceNow, verdict, premature := p.judge(testified)
+	if testified {
+		evidenceNow, verdict = p.orFromArchive(evidenceNow, verdict, evidence.Judge)
+	}
+	if c.Override != nil && (c.Override.Keep != "" || c.Override.Restore) {
+		verdict, premature = evidence.Verdict{Need: len(c.Members) + 1}, false // no majority speaks for copies that differ
+	}
+	if verdict.Origin != nil && !p.awaitsWitness(*verdict.Origin) {
+		p.decide(evidenceNow, *verdict.Origin, verdict.Why, nil)
+		return
+	}
+	coming := p.coming(verdict)
+	switch {
+	case verdict.Origin != nil:
+		p.conclude("Generation %d is closed, and waits a moment for one more testimony.", c.Generation)
+	case !testified && c.Blocked == nil:
+		p.gather(coming, 0) // as hedges: one of those at hand may hang, or be too full to seal
+		p.conclude("Generation %d is closed, and its volumes are being sealed and read.", c.Generation)
+	case len(coming) >= verdict.Need:
+		p.gather(coming, verdict.Need)
+	case premature:
+		p.conclude("Generation %d is closed, and a volume that failed is tried again once the others have testified.", c.Generation)
+	case c.Override != nil:
+		p.override(evidenceNow, testified, coming)
+	default:
+		p.block(verdict, testified)
+	}
+}
+
+// coming are the volumes that could be brought to testify. Retired ones are fetched only for want of a base.
+func (p *planner) coming(verdict evidence.Verdict) []fleet.Member {
+	all := slices.Clone(p.next.Members)
+	if verdict.NoBase {
+		all = append(all, p.olderVolumes()...)
+	}
+	return slices.DeleteFunc(all, func(m fleet.Member) bool { return m.Fresh || !p.movable(m.Volume) })
+}
+
+func (p *planner) floor(m fleet.Member) fleet.Floor {
+	return p.Floors[p.Cluster.Identity(m).FloorKey()].Merge(fleet.Floor{Starts: m.Starts})
+}
+
+func (p *planner) downSince() time.Time { return p.since(Condition{timer: down}) }
+
+func (p *planner) bytesOf(origin fleet.Origin) int64 {
+	if origin.FromArchive() {
+		return p.Archive.Bytes
+	}
+	if origin.Backup != nil {
+		return origin.Backup.Bytes
+	}
+	if t := p.Volumes[origin.Source].testimony(); t != nil && t.Disk != nil {
+		return t.Disk.Bytes
+	}
+	return 0
+}
+
+// renumber makes a member a joiner of the generation that is being decided.
+func (p *planner) renumber(m *fleet.Member) {
+	p.next.Serial++
+	m.ID, m.Role, m.Starts = fleet.NewMemberID(p.next.Generation, p.next.Serial), fleet.Joining, 0
+}
+
+// recall makes a member again of a source that had been retired.
+func (p *planner) recall(source fleet.VolumeID) {
+	i := slices.IndexFunc(p.next.Retired, func(r fleet.Retired) bool { return r.Volume == source })
+	if i < 0 {
+		return
+	}
+	m := fleet.Member{Volume: source, Short: true} // it is a base, and no evidence
+	p.renumber(&m)
+	p.next.Members, p.next.Retired = append(p.next.Members, m), slices.Delete(p.next.Retired, i, i+1)
+}
+
+// keepMirrors holds on to those that may have writes which an override gives up.
+func (p *planner) keepMirrors(origin fleet.Origin) {
+	for _, mirror := range p.closedMirrors() {
+		t := p.mirrorTestimony(mirror)
+		p.next.Mirror(mirror.ID).Keep = mirror.Keep || t == nil || t.Disk == nil || !origin.Log.Has(t.Disk.Log.Last)
+	}
+}
+
+// decide begins the next generation (rule 5).
+func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override *fleet.Override) {
+	old, next := p.Cluster, &p.next
+	next.Generation, next.Phase, next.Proposal, next.Override = old.NextGeneration(), fleet.Opening, nil, nil
+	next.Unproved, next.SkipTo = nil, 0
+	// Other volumes can rejoin only if the source's history carries on unchanged.
+	carriesOn := origin.MinRevision == 0 && origin.Log.Last.Index > 0
+	problems := evidence.Judge(c).Problems
+	if origin.Backup != nil {
+		origin.Source = ""
+	}
+	origin.Bytes = p.bytesOf(origin)
+	origin.After, next.Lineage, next.VotersChanged = old.Opened, 0, 0
+	for _, m := range old.Members {
+		if !carriesOn && m.Volume != origin.Source {
+			p.retire(m, why, old.Unproved != nil || old.Opened != 0 && !m.Fresh && (override != nil || m.Former != 0))
+			continue
+		}
+		kept := next.Member(m.Volume)
+		if t := p.Volumes[m.Volume].testimony(); origin.Hot && m.Volume == origin.Source {
+			next.Lineage, kept.Machine, kept.Starts = t.Identity.LineageOf(), t.Machine, t.Starts
+		} else {
+			p.renumber(kept)
+		}
+		if old.Generation == old.Opened {
+			kept.Former = m.ID
+		}
+		if problems[m.Volume] == nil && (m.Evict == nil || !m.Evict.Unwell) {
+			kept.Evict = nil // it is sound and at hand, and the cluster needs it now; it can move later
+		}
+	}
+	p.recall(origin.Source)
+	if override != nil {
+		p.keepMirrors(origin)
+	}
+	if override != nil && (old.Dispute != "" || old.Unproved != nil) {
+		for i := range next.Retired {
+			next.Retired[i].Keep = true // it may be the right copy, or have writes that a forgotten override gave up
+		}
+	}
+	if origin.FromArchive() {
+		p.makeWay(problems)
+	}
+	if old.Opened == 0 {
+		p.recruitFirst()
+	} else if origin.Source == "" {
+		origin.Source = p.recruit("").Volume
+	}
+	origin.Source = cmp.Or(origin.Source, next.Members[0].Volume)
+	source := next.Member(origin.Source)
+	source.Role, source.Evict = fleet.Voter, nil
+	next.Origin, next.MinRevision, p.out.Steps = origin, max(old.MinRevision, origin.MinRevision), nil
+	p.mirrorSource(*source)
+	p.out.Certificate = &fleet.Certificate{
+		Rules:   evidence.Rules,
+		Cluster: old.Spec.Name, Generation: next.Generation, At: p.Now, By: p.Operator,
+		DownSince: cmp.Or(old.DownSince, p.before[Condition{timer: down}]), Case: c, Origin: origin, Why: why, Override: override,
+	}
+	next.Losses = old.Losses.After(*p.out.Certificate)
+	if origin.Hot { // it needs no look first
+		p.do(source.Volume, admission.Down, p.carry(*source))
+	}
+	p.conclude("Generation %d begins from %s: %s.", next.Generation, origin.Source, why)
+}

@@ -1,0 +1,79 @@
+package plan
+
+import (
+	"time"
+
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fence"
+	"requorum/internal/core/fleet"
+)
+
+// fence judges the closed generation by the seals that it has (rule 11). confirmed is a person's word
+// that the other members are stopped.
+func (p *planner) fence(confirmed bool) fence.Fence {
+	c := p.evidence()
+	return p.fenceOf(evidence.Judge(c), confirmed, false, func(t fleet.Testimony) bool { return t.SealedThrough >= c.Closing })
+}
+
+// foreseeFence is the fence that the generation would have if the volumes at hand were sealed.
+func (p *planner) foreseeFence(confirmed bool) fence.Fence {
+	return p.fenceOf(evidence.Foresee(p.evidence()), confirmed, true, func(t fleet.Testimony) bool {
+		return t.SealedThrough >= p.Cluster.Generation || t.Fault == nil || t.Fault.Reason != fleet.Unchecked
+	})
+}
+
+func (p *planner) fenceOf(v evidence.Verdict, confirmed, foreseen bool, sealed func(fleet.Testimony) bool) fence.Fence {
+	c := fence.Case{Cluster: p.Cluster, Clocks: p.Policy.Clocks, Rebuilt: p.Cluster.Unproved != nil, Confirmed: confirmed, Wardens: p.wardensServe()}
+	for _, m := range p.Cluster.Members {
+		if t := p.Volumes[m.Volume].testimony(); t != nil && sealed(*t) && p.current(m, *t, v.Problems[m.Volume]) {
+			c.Sealed = append(c.Sealed, m.Volume)
+		}
+	}
+	for _, mirror := range p.Cluster.InForce(p.Cluster.Generation) {
+		if t := p.mirrorTestimony(mirror); t != nil && t.Of == mirror.Of && (t.Sealed || foreseen && t.Fault == nil) {
+			c.Mirrored = append(c.Mirrored, mirror.Of.Volume)
+		}
+	}
+	return fence.Judge(c)
+}
+
+// current reports whether sealing the volume stopped its member, and not just some copy of it. Bad
+// data doesn't matter on the member's own machine, or under the manifest of its last start.
+func (p *planner) current(m fleet.Member, t fleet.Testimony, problem *fleet.Refusal) bool {
+	return problem == nil || t.Machine == m.Machine ||
+		problem.Reason == fleet.Damaged && t.Identity == p.Cluster.Identity(m) && t.Starts >= p.floor(m).Starts
+}
+
+// Wardens is what an operator knows of them, for one cluster.
+type Wardens struct {
+	// Hold is the generation through which they hold its fence.
+	Hold fleet.Generation
+	// InReach is set if enough could be handed one.
+	InReach bool
+}
+
+func (p *planner) wardensHold() bool { return p.Wardens.Hold >= max(1, p.Cluster.Generation) }
+
+func (p *planner) wardensServe() bool { return p.Wardens.InReach || p.wardensHold() }
+
+// fenced reports whether the fence has taken hold. A wait for leases runs for as long as each pass asks.
+func (p *planner) fenced(f fence.Fence) bool {
+	if f.Kind != fence.AfterLease {
+		return f.Kind == fence.Holds
+	}
+	if f.Wardens && !p.wardensHold() {
+		p.conclude("The cluster waits for the wardens to hold its fence.")
+		return false
+	}
+	waiting, wait := Condition{timer: fenced, Generation: p.Cluster.Generation}, withDrift(p.Policy.Lease)
+	p.conclude("The cluster waits %s more for the missing members' leases to run out.", p.left(waiting, wait))
+	return p.outlasts(waiting, wait)
+}
+
+// left is how much of a wait remains, for people.
+func (p *planner) left(c Condition, wait time.Duration) time.Duration {
+	return (wait - p.Now.Sub(p.since(c))).Round(time.Second)
+}
+
+// withDrift adds a tenth to a wait, for clocks that run at different rates.
+func withDrift(d time.Duration) time.Duration { return d + d/10 }

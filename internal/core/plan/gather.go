@@ -1,0 +1,238 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
+)
+
+// withoutQuorum handles an open generation in which no member could commit. It waits if the members
+// can come back as they are, and otherwise gathers a majority of volumes and closes the generation.
+func (p *planner) withoutQuorum() {
+	voters := p.voters()
+	majority := fleet.Majority(len(voters))
+	resumable := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.resumable(m) })
+	for _, m := range resumable {
+		p.run(m, admission.Down)
+	}
+	crawls := p.crawls(resumable)
+	if len(resumable) >= majority && !p.barren(resumable) && !crawls {
+		p.out.Verdict = Repair
+		p.replaceBadLeader()
+		for _, m := range p.next.Members {
+			p.keepStalled(m)
+		}
+		p.conclude("%d of %d voters can run where they are, so the cluster waits for them to %s.", len(resumable), len(voters), p.awaitedOf(resumable))
+		return
+	}
+	// Another operator may have recovered the cluster since this one saw it go down.
+	p.downSince()
+	unprovedLong := p.Now.Sub(p.since(Condition{timer: down, Generation: p.Cluster.Generation})) >= proofGrace || crawls
+	for _, m := range p.members(p.short) {
+		p.next.Member(m.Volume).Short = true
+	}
+	promising := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && (p.testifies(m) || p.mirrorTestifies(m)) })
+	if need := majority - len(promising); need > 0 || !p.baseAtHand() {
+		coming := p.members(func(m fleet.Member) bool {
+			return m.Role == fleet.Voter && p.movable(m.Volume) && !p.mirrorTestifies(m)
+		})
+		if need <= 0 {
+			coming, need = p.coming(evidence.Verdict{NoBase: true}), 1
+		}
+		if len(coming) >= need {
+			p.gather(coming, need)
+			return
+		}
+		if _, verdict := p.orFromArchive(p.evidence(), evidence.Foresee(p.evidence()), evidence.Foresee); verdict.Origin == nil {
+			p.block(verdict, p.takeTestimony(0))
+			return
+		}
+	}
+	// Raft drops a barrier without a word, and a leader that has lost its quorum soon steps down.
+	if !unprovedLong && !p.alarmed() && slices.ContainsFunc(p.Cluster.Members, func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		return s.booted() && s.Member.Leader == m.ID
+	}) {
+		p.placeAtHand()
+		p.conclude("A member still leads, so it is asked again to prove a quorum.")
+		return
+	}
+	// The scheduler's list lags, so a voter that has just moved may not have been asked at all. If only
+	// mirrors speak, its machine's silence may be this operator's own partition, which has just ended.
+	unheard := !slices.ContainsFunc(voters, p.testifies)
+	if !unprovedLong && !p.alarmed() && slices.ContainsFunc(voters, func(m fleet.Member) bool {
+		s, machine := p.Volumes[m.Volume], p.Machines[m.Machine]
+		moved := s.Where.Machine != m.Machine || s.Where.Address != m.Address
+		if len(voters) == 1 { // no other voter can say that it is gone, and its mirror alone would close the generation
+			return !p.learnerMisses(m) && !p.short(m) && !p.gone(m.Volume) && (s.Agent == nil || s.Agent.Fault == nil)
+		}
+		return moved && machine.ID != "" && (unheard || !machine.Silent) && !s.atHand() && !p.gone(m.Volume)
+	}) {
+		p.conclude("A voter may have just moved, so it is looked for again.")
+		return
+	}
+	if len(resumable) >= majority {
+		p.leaveSlowBehind()
+	}
+	p.close("There is no quorum, and the evidence of a majority is at hand")
+}
+
+// alarmed reports whether a voter says that it has heard no majority for as long as an election takes.
+// Overload can make a machine seem silent, but it can't fake that.
+func (p *planner) alarmed() bool {
+	return slices.ContainsFunc(p.Cluster.Members, func(m fleet.Member) bool { return m.Role == fleet.Voter && p.Volumes[m.Volume].Alarm })
+}
+
+// learnerMisses reports whether a learner that followed a voter has not heard it for as long as an alarm takes.
+func (p *planner) learnerMisses(voter fleet.Member) bool {
+	return slices.ContainsFunc(p.Cluster.Members, func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume].Member
+		return m.Role != fleet.Voter && s != nil && s.Leader == voter.ID && s.Quiet >= message.AlarmAfter
+	})
+}
+
+// testifies reports whether a member's own volume is at hand, with nothing known against it.
+func (p *planner) testifies(m fleet.Member) bool {
+	return p.holds(m) && p.Volumes[m.Volume].atHand() && p.Volumes[m.Volume].Agent.Fault == nil
+}
+
+// mirrorTestifies reports whether a mirror can be expected to speak for a member.
+func (p *planner) mirrorTestifies(m fleet.Member) bool {
+	return slices.ContainsFunc(p.Cluster.InForce(p.Cluster.Generation), func(mirror fleet.Mirror) bool {
+		t := p.mirrorTestimony(mirror)
+		return mirror.Of.Volume == m.Volume && p.heard(mirror) && !p.Machines[mirror.Keeper].Suspect && (t == nil || t.Fault == nil)
+	})
+}
+
+// baseAtHand reports whether some volume has a database to go on from.
+func (p *planner) baseAtHand() bool {
+	return slices.ContainsFunc(slices.Concat(p.Cluster.Members, p.olderVolumes()), func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		return !m.Fresh && s.atHand() && s.Agent.Fault == nil && s.Agent.Identity.UID == p.Cluster.UID && s.Agent.Identity.Volume == m.Volume
+	})
+}
+
+// short reports whether a lone voter's mirror holds more than its volume, which then may not resume (rule 12).
+func (p *planner) short(m fleet.Member) bool {
+	s := p.Volumes[m.Volume].word()
+	return m.Short || s != nil && slices.ContainsFunc(s.Mirrors, func(mirror message.MirrorStatus) bool { return mirror.Ahead })
+}
+
+func (p *planner) members(keep func(fleet.Member) bool) []fleet.Member {
+	return slices.DeleteFunc(slices.Clone(p.next.Members), func(m fleet.Member) bool { return !keep(m) })
+}
+
+// resumable reports whether a member runs, or could, at the address that its peers know.
+func (p *planner) resumable(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	switch {
+	case s.BadCertificate: // alive, whatever else is wrong
+		return true
+	case p.short(m), s.Agent == nil && s.Member == nil && p.Machines[m.Machine].Suspect && p.alarmed():
+		return false
+	case s.Where.Machine != m.Machine || s.Moving != nil && (s.Member == nil || s.Moving.Verb == scheduling.Detach):
+		return false
+	case s.Agent == nil:
+		return s.Member != nil || s.Vouched || p.Machines[m.Machine].ID != "" && !p.Machines[m.Machine].Silent && !p.lasted(unanswered, m.Volume, true, hungGrace)
+	}
+	return s.Agent.Address == m.Address && s.Agent.Fault == nil && p.defect(m) == nil && !p.hung(m, hungGrace)
+}
+
+// gather moves the need volumes that are furthest along, and the rest as hedges: they must move
+// sooner or later, and one may overtake a slow call.
+func (p *planner) gather(coming []fleet.Member, need int) {
+	p.conclude("The cluster has no quorum, and waits for %d more of its volumes to be attached to live machines.", need)
+	hedge := p.outlasts(Condition{timer: down}, hedgeDelay)
+	slices.SortStableFunc(coming, func(a, b fleet.Member) int { return cmp.Compare(p.progress(a.Volume), p.progress(b.Volume)) })
+	late := 0
+	for i, m := range coming {
+		switch {
+		case i < need:
+			p.bring(m, admission.Down)
+		case i < need+late:
+			// Not Down: if the whole scheduler is slow, it would take another cluster's first move.
+			p.bring(m, admission.Overtake)
+		case hedge:
+			p.bring(m, admission.Hedge)
+		}
+		if call := p.Volumes[m.Volume].Moving; call != nil && p.outlasts(Condition{timer: moving, Volume: m.Volume, Progress: [3]uint64{uint64(hash(string(call.Verb)))}}, SlowMove) {
+			late++
+		}
+	}
+	p.placeAtHand()
+}
+
+// headStart orders the clusters that one fault took down. Those with the longest boot go first, so
+// that it passes while the others wait. Clusters of three go last: they open on two voters, and no
+// third volume moves until every cluster has had its first move.
+func (p *planner) headStart() time.Duration {
+	var bytes int64
+	for _, m := range p.Cluster.Members {
+		if s := p.Volumes[m.Volume]; s.Member != nil {
+			bytes = max(bytes, s.Bytes, s.Member.Bytes)
+		} else {
+			bytes = max(bytes, s.Bytes)
+		}
+	}
+	boot := time.Duration(bytes>>20) * bootPerMiB
+	if fleet.Majority(p.Cluster.Spec.Members) < enoughCopies {
+		return boot
+	}
+	return boot + oneFault
+}
+
+// placeAtHand asks for the start of each volume that has arrived, so that the scheduler's delay
+// passes while the evidence is weighed.
+func (p *planner) placeAtHand() {
+	for _, m := range p.Cluster.Members {
+		if s := p.Volumes[m.Volume]; s.atHand() && s.Agent.Fault == nil {
+			p.bring(m, admission.Down)
+		}
+	}
+}
+
+// close ends the generation (rule 2). The seals follow once the ledger has taken that.
+func (p *planner) close(why string) {
+	p.next.Phase, p.out.Steps = fleet.Closing, nil
+	p.takeTestimony(p.Cluster.Generation)
+	p.placeAtHand()
+	p.conclude("%s, so generation %d closes.", why, p.Cluster.Generation)
+}
+
+// block reports a cluster that can't reach a majority (rule 10). It still fetches what it can, since
+// an override should have the freshest survivor, but holds no place among the urgent.
+func (p *planner) block(verdict evidence.Verdict, testified bool) {
+	coming := p.coming(verdict)
+	for _, m := range coming {
+		p.bring(m, admission.Repair)
+	}
+	block := evidence.Blocked(p.evidence(), verdict, p.Backup)
+	if c := p.Cluster; c.Generation == c.Opened && len(verdict.Problems) == len(c.Members) && len(verdict.Mirrors) == len(c.InForce(c.Opened)) {
+		// With no sound volume to name the membership, the record's is the best guess.
+		block.Need = fleet.Majority(len(p.voters()))
+	}
+	p.out.Problems = verdict.Problems
+	switch {
+	case testified && (len(coming) == 0 || p.lasted(awaited, "", true, blockGrace)):
+		p.out.Block = &block
+	case p.Cluster.Blocked != nil && p.Cluster.Blocked.Cause != fleet.Halted:
+		p.out.Block = p.Cluster.Blocked
+	default:
+		p.conclude("The cluster has no quorum, and its remaining volumes are being read.")
+		return
+	}
+	p.out.Verdict = Blocked
+	if b := p.out.Block; b.Cause == fleet.NoBase {
+		p.conclude("The cluster is blocked: %s. It recovers by itself when one of its volumes, even an old one, is in reach, or the backup store shows an archive that reaches its mirrors.", b.Why)
+	} else if b.Need > len(b.Missing) {
+		p.conclude("The cluster is blocked: %s. Too few of its volumes still exist for waiting to help.", b.Why)
+	} else {
+		p.conclude("The cluster is blocked: %s. It recovers by itself when %d of %v can testify.", b.Why, b.Need, b.Missing)
+	}
+}

@@ -1,0 +1,231 @@
+package plan
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// Health is measured progress: a member is well if it syncs and applies in time, and its gap closes.
+// Slowness is always judged against the others, so that nothing moves when all are as slow.
+
+// serving reports whether a voter runs and has a leader, however slowly.
+func (p *planner) serving(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	return m.Role == fleet.Voter && s.booted() && s.Member.Leader != 0
+}
+
+// able reports whether a member could be part of a quorum at no cost to the clients.
+func (p *planner) able(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	leader, _ := p.leader()
+	return s.booted() && s.Member.Leader != 0 && s.Member.Applied+catchUpSlack >= p.highestCommit() &&
+		!p.lagsBehind(m, leader) && !p.slowerThanOthers(m, SlowLeader)
+}
+
+// slowerThanOthers reports whether a member waits for at least so long, and far longer than the quickest voter.
+func (p *planner) slowerThanOthers(m fleet.Member, atLeast time.Duration) bool {
+	return p.latency(m) >= atLeast && slices.ContainsFunc(p.next.Members, func(other fleet.Member) bool {
+		return p.serving(other) && heirFactor*p.latency(other) <= p.latency(m)
+	})
+}
+
+// ailment returns why a member that runs is of no use to its cluster, and has long been, or "".
+func (p *planner) ailment(m fleet.Member, quorum message.MemberState) string {
+	// A learner is slow while it takes in a copy, and is judged by its gap until then.
+	s := p.Volumes[m.Volume]
+	joined := m.Role == fleet.Voter || m.Role == fleet.Learner && s.booted() && s.Member.Applied+catchUpSlack >= quorum.Commit
+	others := p.members(func(other fleet.Member) bool { return other.ID != m.ID && other.Role == fleet.Voter && p.able(other) })
+	spared := len(others) >= fleet.Majority(len(quorum.Membership.Voters()))
+	sick := p.lasted(slow, m.Volume, joined && spared && s.booted() && p.slowerThanOthers(m, message.SickAfter), sickGrace)
+	readable := slices.DeleteFunc(others, p.unreadable)
+	unread := p.lasted(failing, m.Volume, p.unreadable(m) && len(readable) >= fleet.Majority(len(quorum.Membership.Voters())), stuckGrace)
+	switch stuck, mute := p.stuck(m, quorum), p.hung(m, stuckGrace); {
+	case unread:
+		return "its agent has long been unable to read its volume"
+	case sick:
+		return "it has long been far slower than the others"
+	case stuck:
+		return "it is behind, and neither closes the gap nor receives a copy"
+	case mute:
+		return "it does not answer, even when restarted"
+	}
+	return ""
+}
+
+// unreadable reports whether a member runs on a volume that its agent can't read, and so could not testify.
+func (p *planner) unreadable(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	return s.Member != nil && s.Agent != nil && s.Agent.Fault != nil && s.Agent.Fault.Reason == fleet.Unchecked
+}
+
+// stuck reports whether a member has long been behind, and come no closer. Each look commits an entry,
+// so one that keeps up always applies some.
+func (p *planner) stuck(m fleet.Member, quorum message.MemberState) bool {
+	s := p.Volumes[m.Volume]
+	if !s.booted() {
+		p.keepStalled(m)
+		return false
+	}
+	gap := quorum.Commit - min(s.Member.Applied, quorum.Commit)
+	// One that is all but a voter may hear the leader and never be heard, so keeping up is then not enough.
+	due := p.next.Proposal != nil && p.next.Proposal.CaughtUp == m.ID
+	if m.Role == fleet.Joining || gap == 0 && !due {
+		return false
+	}
+	now := Condition{timer: stalled, Volume: m.Volume, Progress: [3]uint64{uint64(s.Member.Applied), uint64(s.Member.Bytes), uint64(gap)}}
+	for was := range p.before {
+		if was.timer != stalled || was.Volume != m.Volume || was.Generation != 0 {
+			continue
+		}
+		applied, closer := now.Progress[0] != was.Progress[0], gap <= catchUpSlack && !due || now.Progress[2] < was.Progress[2]*9/10
+		if copying := !applied && now.Progress[1] != was.Progress[1]; !copying && (!applied || !closer) {
+			now = was
+		}
+	}
+	// A member shows no progress while it indexes a snapshot, and its replacement would take as long.
+	return p.Now.Sub(p.since(now)) > stuckGrace+timeFor(s.Member.Bytes, indexBytesPerSecond)
+}
+
+// keepStalled carries the wait for a stuck member over looks that can't judge it. On a busy machine, it
+// could otherwise begin again for ever. It ends with the member's process, and with the cluster's quorum.
+func (p *planner) keepStalled(m fleet.Member) {
+	s := p.Volumes[m.Volume]
+	if s.Agent == nil || !s.Agent.Running || s.Member != nil && !s.Member.Booted {
+		return
+	}
+	for c := range p.before {
+		if c.timer == stalled && c.Volume == m.Volume && c.Generation == 0 {
+			p.since(c)
+		}
+	}
+}
+
+// neverBoots reports whether a member has been booting for far longer than its data could take, as on a
+// sector that can't be read. With no idea of the size it is not judged.
+func (p *planner) neverBoots(m fleet.Member) bool {
+	s, known, bytes := p.Volumes[m.Volume], p.Cluster.Phase == fleet.Opening, p.Cluster.Origin.Bytes
+	if s.Member == nil || s.Member.Booted || s.Agent == nil {
+		return false
+	}
+	for _, other := range p.Volumes {
+		if bytes, known = max(bytes, other.Bytes), known || other.Bytes > 0; other.booted() {
+			bytes, known = max(bytes, other.Member.Bytes), true
+		}
+	}
+	booting := Condition{timer: stalled, Volume: m.Volume, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(s.Agent.Starts)}}
+	return p.outlasts(booting, bootGrace+timeFor(bytes, bootBytesPerSecond)) && known
+}
+
+// hung reports whether the member's process has existed, without answering, for the grace.
+func (p *planner) hung(m fleet.Member, grace time.Duration) bool {
+	s := p.Volumes[m.Volume]
+	exists := p.holds(m) && s.Agent.Running
+	return p.lasted(unanswered, m.Volume, exists && s.Member == nil && !s.BadCertificate && !s.Vouched, grace)
+}
+
+// barren reports whether members that should be able to commit have long failed to. Whom they name as
+// their leader shows nothing: one with a hung disk goes on naming the last that it heard of.
+func (p *planner) barren(members []fleet.Member) bool {
+	if slices.ContainsFunc(members, func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		return s.BadCertificate || s.Member == nil && s.Vouched || s.Member != nil && !s.Member.Booted
+	}) {
+		return false
+	}
+	var highest fleet.Index
+	for _, m := range members {
+		if s := p.Volumes[m.Volume].Member; s != nil {
+			highest = max(highest, s.Commit)
+		}
+	}
+	return p.outlasts(Condition{timer: leaderless, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(highest)}}, electionGrace)
+}
+
+// crawls reports whether a cluster that commits too slowly to show it has long done so, though it has a quick copy.
+// No member can be replaced without a proof, so its way up is a new generation from that copy. If no majority
+// is even free of sickness, its clients' writes time out, and it waits far less.
+func (p *planner) crawls(resumable []fleet.Member) bool {
+	grace := sickGrace
+	if well := slices.DeleteFunc(slices.Clone(resumable), func(m fleet.Member) bool { return p.latency(m) >= message.SickAfter }); len(well) < fleet.Majority(len(p.voters())) {
+		grace = message.HungAfter
+	}
+	return p.lasted(slow, "", len(p.holdingUp()) > 0, grace)
+}
+
+// holdingUp are the voters that are far slower than a copy which could be the source.
+func (p *planner) holdingUp() []fleet.Member {
+	quickest := time.Duration(math.MaxInt64 / heirFactor)
+	for _, m := range p.next.Members {
+		s := p.Volumes[m.Volume]
+		inTouch := m.Role == fleet.Voter && s.booted() && !s.Alarm && s.Member.Applied+catchUpSlack >= p.highestCommit()
+		rejoins := m.Role == fleet.Joining && m.Former != 0 && m.Evict == nil
+		if s.atHand() && s.Agent.Fault == nil && s.Agent.Identity.UID == p.Cluster.UID && (inTouch || rejoins && (s.booted() || !s.Agent.Running)) {
+			quickest = min(quickest, p.latency(m))
+		}
+	}
+	return p.members(func(m fleet.Member) bool {
+		return m.Role == fleet.Voter && p.Volumes[m.Volume].booted() && p.latency(m) >= max(SlowLeader, heirFactor*quickest)
+	})
+}
+
+// leaveSlowBehind keeps the voters that held a generation up from beginning the next. One may rejoin it,
+// since its trouble may pass, unless its machine has failed before.
+func (p *planner) leaveSlowBehind() {
+	for _, m := range p.holdingUp() {
+		if at := p.machineOf(m); slices.ContainsFunc(p.next.Setbacks, func(s fleet.Setback) bool { return s.Machine == at && !s.Keeper && s.Holds(p.Now) }) {
+			p.giveUpOn(m, "it was far slower than the others, and held up the quorum again")
+		} else {
+			p.noteSetback(at, false)
+		}
+		p.next.Member(m.Volume).Failed = p.Cluster.Generation
+	}
+}
+
+// Patience is how much longer than usual a look waits for a member with that latency to prove a quorum. A
+// cluster that is opening, or has one voter, has no quicker member to turn to until it has had a proof.
+func Patience(c fleet.Cluster, latency time.Duration) time.Duration {
+	const most = 3 * time.Second
+	if latency < SlowLeader || c.Phase != fleet.Opening && len(votersOf(c)) != 1 {
+		return 0
+	}
+	return min(2*latency, most)
+}
+
+// tooSlow reports whether a member runs, and is slow enough to be why it proves no quorum.
+func (p *planner) tooSlow(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	return s.booted() && !s.Member.Proved && p.latency(m) >= SlowLeader
+}
+
+// awaitedOf says what voters that run have yet to do.
+func (p *planner) awaitedOf(voters []fleet.Member) string {
+	if i := slices.IndexFunc(voters, p.tooSlow); i >= 0 {
+		return fmt.Sprintf("commit in time, and %s is slow", voters[i].Volume)
+	}
+	return "elect a leader"
+}
+
+func (p *planner) slowness(m fleet.Member) *fleet.Refusal {
+	return fleet.Refuse(fleet.Slow, "it has waited %s for its disk, the CPU or an entry", p.latency(m).Round(100*time.Millisecond))
+}
+
+// trouble says what a person should know of a member that runs, or nil.
+func (p *planner) trouble(m fleet.Member) *fleet.Refusal {
+	s := p.Volumes[m.Volume]
+	switch {
+	case s.Member == nil:
+		return nil
+	case !s.Member.Booted:
+		return fleet.Refuse(fleet.Busy, "it is booting")
+	case p.latency(m) >= message.SickAfter:
+		return p.slowness(m)
+	case m.Role != fleet.Joining && s.Member.Applied+catchUpSlack < p.highestCommit():
+		return fleet.Refuse(fleet.Behind, "it has %d entries to go, and holds %d MB", p.highestCommit()-s.Member.Applied, s.Member.Bytes/1e6)
+	}
+	return nil
+}

@@ -1,0 +1,214 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
+)
+
+// crashLoop is how many crashes in a row make a member worth replacing.
+const crashLoop = 5
+
+// advance takes a member one step toward running as its ID in this generation.
+func (p *planner) advance(m fleet.Member, class admission.Class) {
+	s := p.Volumes[m.Volume]
+	if s.Member != nil || p.donates(m) {
+		return
+	}
+	p.bring(m, class)
+	// Waiting for room can't help a volume that is tied to a full zone, or that a surplus voter keeps out.
+	stuck := s.Where.Zone != "" || len(p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter })) > p.Cluster.Spec.Members
+	if to, chosen := p.bound[m.Volume]; p.lasted(stranded, m.Volume, chosen && to == "" && stuck && s.Where.Version != 0, replaceGrace) {
+		p.evict(m, "no machine that can attach it has room")
+	}
+	if p.awaitsRestore(m) {
+		return
+	}
+	if s.atHand() && s.Agent.Identity.Generation() < p.Cluster.Generation {
+		p.rewrite(m, class)
+	}
+	p.run(m, class)
+}
+
+// awaitsRestore reports whether a joiner is left blank until the backup has proved to be of use, so that
+// its volume can be freed if not.
+func (p *planner) awaitsRestore(m fleet.Member) bool {
+	c := p.Cluster
+	if c.Phase != fleet.Opening || c.Origin.Backup == nil || m.Volume == c.Origin.Source {
+		return false
+	}
+	source := p.source()
+	return source.Fresh && !p.holds(source)
+}
+
+// rewrite makes a volume that has not been in this generation's membership into its new member.
+func (p *planner) rewrite(m fleet.Member, class admission.Class) {
+	s, c := p.Volumes[m.Volume], p.Cluster
+	r := message.RewriteRequest{Kind: fleet.AsWarm, From: s.Agent.Identity.Member, To: c.Identity(m), Origin: c.Origin}
+	switch {
+	case p.unbornSource(m):
+		if !s.placed() {
+			return // its log must name its address
+		}
+		r.Kind, r.PeerURL, r.KeepFrom = fleet.AsSource, s.Agent.Address.PeerURL(), p.keepFrom()
+	case m.Role != fleet.Joining:
+		return
+	case s.RewriteFailed != nil && s.RewriteFailed.Reason == fleet.Diverged:
+		return // asking again changes nothing, and it is replaced once its scheduler call has ended
+	case r.From == 0:
+		r.Kind = fleet.AsEmpty
+	default:
+		r.Shared = p.shared(s.Agent.Identity, m.Former)
+	}
+	if r.From != 0 || m.Fresh {
+		p.do(m.Volume, class, Step{Rewrite: &r})
+	}
+}
+
+// holds reports whether a member's volume says that it is that member, in this generation.
+func (p *planner) holds(m fleet.Member) bool {
+	agent := p.Volumes[m.Volume].Agent
+	return agent != nil && agent.Identity == p.Cluster.Identity(m)
+}
+
+// source is the member that the generation began from. It is the zero member once that has been replaced.
+func (p *planner) source() fleet.Member {
+	if m := p.Cluster.Member(p.Cluster.Origin.Source); m != nil {
+		return *m
+	}
+	return fleet.Member{}
+}
+
+// unbornSource reports whether m is the source, and has not been seen to lead yet.
+func (p *planner) unbornSource(m fleet.Member) bool {
+	return p.Cluster.Phase == fleet.Opening && m.Volume == p.Cluster.Origin.Source && m.Starts == 0
+}
+
+// shared is how far the commits of the member on a volume must be the origin's. former is its member
+// in the generation that the origin came from.
+func (p *planner) shared(held fleet.Identity, former fleet.MemberID) fleet.Index {
+	after := cmp.Or(p.Cluster.Origin.After, former.Generation())
+	switch {
+	case held.Member == former && held.Generation() == after:
+		return p.Cluster.Origin.Log.Last.Index
+	case former != 0 && held.Generation() > after:
+		return p.Cluster.Origin.Committed.Index // it was abandoned since, and its source had to hold that too
+	}
+	return 0 // it may have been abandoned before, and its entries replaced by others that were committed
+}
+
+// awaitsRewrite reports whether m is the source, and still holds its former member. The certificate
+// has weighed that member's faults, which an override may accept, so only the rewrite can fail it.
+func (p *planner) awaitsRewrite(m fleet.Member) bool {
+	held := p.Volumes[m.Volume].Agent.Identity
+	return p.unbornSource(m) && held.Volume == m.Volume && held.Member != m.ID
+}
+
+// keepFrom is the lowest commit among the volumes that may rejoin warm.
+func (p *planner) keepFrom() fleet.Index {
+	lowest := p.Cluster.Origin.Log.Last.Index
+	for _, m := range p.Cluster.Members {
+		if floor := p.Floors[m.Former.FloorKey(p.Cluster.Opened)].Commit.Index; floor > 0 {
+			lowest = min(lowest, floor)
+		}
+	}
+	return lowest
+}
+
+// run gives a permit to a member that is ready for one.
+func (p *planner) run(m fleet.Member, class admission.Class) {
+	s, id := p.Volumes[m.Volume], p.Cluster.Identity(m)
+	if s.placed() && !s.Agent.Running && s.Agent.Identity == id && s.Agent.Fault == nil && s.Agent.SealedThrough < id.Generation() {
+		if p.unbornSource(m) {
+			// It commits alone, so the ledger must know first. Wiped, it would be made again under this ID.
+			p.next.Member(m.Volume).Fresh = false
+		}
+		p.do(m.Volume, class, Step{Run: &message.Permit{
+			Identity: id, Starts: s.Agent.Starts, Floor: p.floor(m), Tuning: p.Cluster.Spec.Tuning, Unopened: p.Cluster.Phase != fleet.Open,
+			Mirrors: p.mirrorNotes(m),
+		}})
+	}
+}
+
+// defect returns why the member will never run as its ID on this volume, or nil if it might.
+func (p *planner) defect(m fleet.Member) *fleet.Refusal {
+	s := p.Volumes[m.Volume]
+	switch {
+	case m.Unsound():
+		return fleet.Refuse(fleet.Diverged, "%s", m.Evict.Why)
+	case s.Agent != nil && s.Agent.Crashes >= crashLoop && !p.awaitsRewrite(m):
+		return fleet.Refuse(fleet.Unchecked, "its member crashed %d times in a row", s.Agent.Crashes)
+	case p.neverBoots(m):
+		return fleet.Refuse(fleet.Unchecked, "its boot does not end")
+	case s.Member != nil || s.BadCertificate || s.Moving != nil || m.Fresh && s.Where.Version == 0:
+		return nil
+	case p.gone(m.Volume):
+		return fleet.Refuse(fleet.Empty, "the volume no longer exists")
+	case p.lasted(stranded, m.Volume, s.Where.Status == scheduling.Unreachable && s.Agent == nil, p.reachGrace(m)):
+		return fleet.Refuse(fleet.OutOfReach, "it can't be attached to a live machine")
+	case s.Agent == nil:
+		return nil
+	case !s.Agent.Mounted:
+		if p.lasted(unmounted, m.Volume, true, absentGrace) {
+			return fleet.Refuse(fleet.Empty, "it is not mounted on %s", s.Where.Machine)
+		}
+		return nil
+	}
+	return p.diskDefect(m, s)
+}
+
+// reachGrace is how long a volume that is out of reach is waited for. A lone voter's database is the
+// only one, so if no joiner can be had, one is given up at once.
+func (p *planner) reachGrace(m fleet.Member) time.Duration {
+	joiners := slices.DeleteFunc(slices.Clone(p.Cluster.Members), func(other fleet.Member) bool { return other.Role == fleet.Voter || other.Evict != nil })
+	noneToBeHad := !slices.ContainsFunc(joiners, func(other fleet.Member) bool { return p.Volumes[other.Volume].Where.Status != scheduling.Unreachable })
+	if p.Cluster.Phase == fleet.Open && len(p.voters()) == 1 && noneToBeHad && len(joiners) > 0 && joiners[0].Volume == m.Volume {
+		return oneFault
+	}
+	return replaceGrace
+}
+
+func (p *planner) diskDefect(m fleet.Member, s Seen) *fleet.Refusal {
+	held, blank := s.Agent.Identity, s.Agent.Identity == fleet.Identity{}
+	fault := s.fault()
+	switch {
+	case s.RewriteFailed != nil && !p.holds(m):
+		fault = s.RewriteFailed
+	case blank && m.Fresh:
+		return nil
+	case p.awaitsRewrite(m):
+		fault = nil
+	}
+	if fault != nil {
+		if definite(fault.Reason) || p.lasted(failing, m.Volume, true, replaceGrace) {
+			return fault
+		}
+		return nil
+	}
+	rewritable := m.Role == fleet.Joining || p.unbornSource(m)
+	switch {
+	case blank:
+		return fleet.Refuse(fleet.Empty, "it has no manifest")
+	case held.UID != p.Cluster.UID || held.Volume != m.Volume:
+		return fleet.Refuse(fleet.Foreign, "it holds the data of %s", held.Volume)
+	case s.Agent.SealedThrough >= p.Cluster.Generation:
+		return fleet.Refuse(fleet.Sealed, "it is sealed through generation %d", s.Agent.SealedThrough)
+	case p.holds(m):
+		return nil
+	case !rewritable || held.Generation() >= p.Cluster.Generation:
+		return fleet.Refuse(fleet.RolledBack, "it holds member %v of generation %d, not %v", held.Member, held.Generation(), m.ID)
+	case p.Policy.Cold && m.Role == fleet.Joining && p.Cluster.Dispute == "":
+		return fleet.Refuse(fleet.Foreign, "warm rejoin is turned off")
+	}
+	return nil
+}
+
+// definite reports whether a reason is a finding about the data, and not a failure to look.
+func definite(r fleet.Reason) bool {
+	return r == fleet.Empty || r == fleet.Damaged || r == fleet.Foreign || r == fleet.Duplicate || r == fleet.RolledBack || r == fleet.Diverged
+}

@@ -1,0 +1,248 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/cover"
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// This file takes each mirror from attaching to in force to released (rule 12). keepers.go says which are wanted.
+
+const (
+	// stallGrace: a member waits for a keeper whose machine still answers. A mirror is given up as soon
+	// as Raft would give up a leader.
+	stallGrace = message.AlarmAfter
+	// attachGrace: a new mirror has not aligned, or a change of membership waits for one that rule 15 does not need.
+	attachGrace = 5 * time.Second
+	// reachBack is how many entries a new mirror copies at most, for the sake of a base that lags.
+	reachBack = 5000
+)
+
+// mirrorsOf returns a member's mirrors in the generation on record, in any of the states.
+func (p *planner) mirrorsOf(m fleet.Member, states ...fleet.MirrorState) []fleet.Mirror {
+	return slices.DeleteFunc(slices.Clone(p.next.Mirrors), func(mirror fleet.Mirror) bool {
+		return mirror.Of != p.next.Identity(m) || !slices.Contains(states, mirror.State)
+	})
+}
+
+// mirrored reports whether a member has a mirror in force on another machine that answers.
+func (p *planner) mirrored(m fleet.Member) bool {
+	return slices.ContainsFunc(p.mirrorsOf(m, fleet.InForce), func(mirror fleet.Mirror) bool {
+		return mirror.Keeper != p.machineOf(m) && !p.broken(mirror)
+	})
+}
+
+// mirrorNotes is all that the record has to tell a member.
+func (p *planner) mirrorNotes(m fleet.Member) (notes fleet.MirrorNotes) {
+	for _, mirror := range p.mirrorsOf(m, fleet.Attaching, fleet.InForce) {
+		notes.Waits = append(notes.Waits, fleet.MirrorLink{ID: mirror.ID, Keeper: mirror.Keeper, Address: p.Machines[mirror.Keeper].Agent})
+	}
+	for _, mirror := range p.mirrorsOf(m, fleet.Released) {
+		notes.Released = append(notes.Released, mirror.ID)
+	}
+	return notes
+}
+
+// status is what a mirror's member says of it. Its ID is empty if the member says nothing.
+func (p *planner) status(mirror fleet.Mirror) message.MirrorStatus {
+	if state := p.Volumes[mirror.Of.Volume].word(); state != nil {
+		if i := slices.IndexFunc(state.Mirrors, func(s message.MirrorStatus) bool { return s.ID == mirror.ID }); i >= 0 {
+			return state.Mirrors[i]
+		}
+	}
+	return message.MirrorStatus{}
+}
+
+// broken reports whether a mirror holds its member up, or never will be of use.
+func (p *planner) broken(mirror fleet.Mirror) bool {
+	keeper, s := p.Machines[mirror.Keeper], p.status(mirror)
+	return keeper.ID == "" || keeper.Silent || s.Lost || s.Stalls && (keeper.Suspect || s.Waited >= stallGrace) || s.Waited >= attachGrace
+}
+
+// confirmMirrors records what the members say of their mirrors. It comes before the rest of a pass.
+func (p *planner) confirmMirrors() {
+	if p.Cluster.Phase == fleet.Closing || p.Cluster.Unproved != nil {
+		return
+	}
+	for _, m := range p.Cluster.Members {
+		for _, mirror := range p.mirrorsOf(m, fleet.Attaching) {
+			if s := p.status(mirror); s.Aligned {
+				p.next.Mirror(mirror.ID).State, p.next.Mirror(mirror.ID).From = fleet.InForce, s.Base
+			}
+		}
+	}
+}
+
+// tendMirrors attaches and releases the mirrors of a generation that is not closed. It comes after the
+// rest of a pass, and needs no quorum: a dead keeper may be why there is none.
+func (p *planner) tendMirrors(quorum *message.MemberState) {
+	if p.next.Phase == fleet.Closing || p.next.Unproved != nil || p.next.Generation != p.Cluster.Generation {
+		return
+	}
+	if quorum != nil && !slices.Equal(votersOf(p.Cluster), votersOf(p.next)) {
+		p.next.VotersChanged = quorum.Applied
+	}
+	// A member that has left promises nothing more.
+	p.dropMirrors(func(mirror fleet.Mirror) bool {
+		return mirror.Of.Generation() == p.next.Generation && p.next.Member(mirror.Of.Volume) == nil
+	})
+	wanted := p.wantedMirrors()
+	for _, offer := range wanted {
+		if m := p.memberByID(offer.Member); p.held(m, offer) == nil && (quorum != nil || p.alone(m)) {
+			p.attach(m, offer.Keeper.Machine, p.Cluster.Generation, p.Floors[p.next.Identity(m).FloorKey()].Commit.Index)
+		}
+	}
+	spare := quorum != nil && p.allInForce(wanted) && p.membershipAtRest()
+	for _, m := range p.next.Members {
+		if s := p.Volumes[m.Volume]; s.atHand() && s.Agent.Identity == p.next.Identity(m) && s.Agent.Fault == nil {
+			// None is wanted for a member whose machine seems silent, even if it has just answered.
+			p.release(m, wanted, spare && p.inReach(m))
+			p.tell(m, quorum)
+		}
+	}
+}
+
+// attach puts a new mirror on record. It begins where the others' floors of a generation were, so that
+// each of them is a base for it.
+func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.Generation, end fleet.Index) {
+	from := end
+	for key, floor := range p.Floors {
+		if i := floor.Commit.Index; key.Generation() == floorsOf && i > 0 && i+reachBack >= end {
+			from = min(from, i)
+		}
+	}
+	if p.alone(m) && p.next.Origin.Committed.Index > 0 { // the old volumes are its only bases
+		for _, earlier := range p.mirrorsOf(m, fleet.Attaching, fleet.InForce, fleet.Released) {
+			from = min(from, earlier.From)
+		}
+	}
+	p.next.Mirrors = append(p.next.Mirrors, fleet.Mirror{ID: p.newMirrorID(), Of: p.next.Identity(m), Keeper: keeper, State: fleet.Attaching, From: from})
+}
+
+// release gives up the mirrors of a member whose volume is in reach and sound: those that are broken
+// or full, and with spare those that are not wanted. A lone voter keeps all until one is in force.
+func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare bool) {
+	lastResort := p.alone(m) && !p.mirrored(m)
+	for _, mirror := range p.mirrorsOf(m, fleet.Attaching, fleet.InForce) {
+		chosen := slices.ContainsFunc(wanted, func(o cover.Offer) bool { return o.Member == m.ID && o.Keeper.Machine == mirror.Keeper })
+		full := p.status(mirror).Full && !p.alone(m)
+		if (p.broken(mirror) || full || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching) {
+			if p.next.Mirror(mirror.ID).State = fleet.Released; p.broken(mirror) {
+				p.noteSetback(mirror.Keeper, true)
+			}
+		}
+	}
+	// A volume can go back to before a release that has since left the record. A mirror is on record
+	// before its member hears of it, so if this write succeeds, that is what happened.
+	for _, link := range p.Volumes[m.Volume].Agent.Mirrors.Waits {
+		if p.Cluster.Mirror(link.ID) == nil && !lastResort {
+			p.next.Mirrors = append(p.next.Mirrors, fleet.Mirror{ID: link.ID, Of: p.next.Identity(m), Keeper: link.Keeper, State: fleet.Released})
+		}
+	}
+}
+
+// tell brings a member's notes up to the record, and strikes off the releases that it has taken.
+func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
+	s := p.Volumes[m.Volume]
+	p.dropMirrors(func(mirror fleet.Mirror) bool {
+		was := p.Cluster.Mirror(mirror.ID)
+		taken := slices.Contains(s.Agent.Mirrors.Released, mirror.ID) && p.status(mirror).ID == "" && (s.word() != nil || !s.Agent.Running)
+		return mirror.Of == p.next.Identity(m) && was != nil && was.State == fleet.Released && taken
+	})
+	notes := p.mirrorNotes(m)
+	unheard := slices.ContainsFunc(notes.Waits, func(l fleet.MirrorLink) bool { return l.Address != "" && !slices.Contains(s.Agent.Mirrors.Waits, l) })
+	if !unheard && len(notes.Released) == 0 && (len(p.mirrorsOf(m, fleet.Attaching)) == 0 || !s.Agent.Running) {
+		return
+	}
+	class := admission.NoSpare
+	if len(notes.Released) > 0 || quorum == nil || p.Cluster.Phase == fleet.Opening {
+		class = admission.Down // the member may be stalled
+	}
+	p.do(m.Volume, class, Step{NoteMirrors: &message.MirrorsRequest{Identity: p.next.Identity(m), Notes: notes}})
+}
+
+// mirrorSource gives the source of a generation that is being decided its mirror, if it may open on one,
+// and strikes off the closed generation's that never came into force.
+func (p *planner) mirrorSource(source fleet.Member) {
+	p.dropMirrors(func(mirror fleet.Mirror) bool { return mirror.State != fleet.InForce && !mirror.Keep })
+	if !opensAlone(p.next) {
+		return
+	}
+	members := []cover.Member{{ID: source.ID, At: p.placeOf(p.machineOf(source)), InReach: true}}
+	if keeper, found := p.pickKeeper(source, members, true); found {
+		p.attach(source, keeper.Machine, p.Cluster.Opened, p.next.Origin.Log.Last.Index)
+	}
+}
+
+// opensAlone reports whether an opening generation may open on its source and a mirror (rule 15). A new
+// cluster has no older base, and nor has one that an override began.
+func opensAlone(c fleet.Cluster) bool {
+	return c.Opened != 0 && !c.Guessed && c.Origin.MinRevision == 0 && c.Origin.Backup == nil
+}
+
+// covered reports whether the mirrors that a change of membership needs are in force, and has them
+// attached if not. Only those of rule 15 are waited for without end.
+func (p *planner) covered(from fleet.Membership, change fleet.Change) bool {
+	after, ok := evidence.Apply(from, change)
+	if p.Cluster.Phase != fleet.Open || !ok || slices.Equal(from.Voters(), after.Voters()) {
+		return true
+	}
+	needed := after.Voters()
+	if p.intended = []cover.Voters{needed}; len(from.Voters()) == 1 {
+		// With its promotion in the tail, the first voter's mirror would be no majority.
+		p.intended = append(p.intended, cover.Voters{change.Member})
+	} else if len(needed) > 1 {
+		needed = nil
+	}
+	if slices.ContainsFunc(needed, func(id fleet.MemberID) bool { return !p.mirrored(p.memberByID(id)) }) {
+		return false
+	}
+	return p.allInForce(p.wantedMirrors()) || p.lasted(unmirrored, "", true, attachGrace)
+}
+
+func (p *planner) allInForce(offers []cover.Offer) bool {
+	return !slices.ContainsFunc(offers, func(o cover.Offer) bool {
+		mirror := p.held(p.memberByID(o.Member), o)
+		return mirror == nil || mirror.State != fleet.InForce
+	})
+}
+
+// membershipAtRest reports whether no change is coming, and every voter in reach has the last in its floor.
+// Until then a recovery may need a majority of the other membership too (rule 3).
+func (p *planner) membershipAtRest() bool {
+	return p.next.Proposal == nil && p.intended == nil && !p.next.HasLearner() && !slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+		return m.Role == fleet.Voter && p.inReach(m) && p.Floors[p.next.Identity(m).FloorKey()].Commit.Index < p.next.VotersChanged
+	})
+}
+
+// alone reports whether a member is the only voter, or is about to be.
+func (p *planner) alone(m fleet.Member) bool {
+	return slices.ContainsFunc(p.memberships(), func(v cover.Voters) bool { return slices.Equal(v, cover.Voters{m.ID}) }) && m.Role == fleet.Voter
+}
+
+func (p *planner) dropMirrors(unwanted func(fleet.Mirror) bool) {
+	if p.next.Mirrors = slices.DeleteFunc(p.next.Mirrors, unwanted); len(p.next.Mirrors) == 0 {
+		p.next.Mirrors = nil
+	}
+}
+
+// dropOldMirrors strikes off the mirrors of closed generations, once no old volume is needed as a base.
+// Their keepers then delete them. Those of a deleted cluster are deleted first, since its record will go.
+func (p *planner) dropOldMirrors() {
+	p.dropMirrors(func(mirror fleet.Mirror) bool {
+		if !p.Cluster.Deleting {
+			return mirror.Of.Generation() < p.Cluster.Generation && !mirror.Keep
+		}
+		keeper, said := p.Machines[mirror.Keeper], p.Mirrors[mirror.ID]
+		gone := keeper.ID == "" || keeper.Silent || said.Fault != nil && said.Fault.Reason == fleet.Empty
+		if !gone {
+			p.do("", admission.Background, Step{Machine: mirror.Keeper, DeleteMirror: mirror.ID})
+		}
+		return gone
+	})
+}

@@ -1,0 +1,161 @@
+package plan
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// laidOut is a healthy cluster whose machines, the two spare ones too, are in the numbered zones.
+func laidOut(size int, zones ...int) *scene {
+	s := healthy(size)
+	s.Policy.Mirror = fleet.MirrorExposed
+	for i, zone := range zones {
+		s.machine(i+1, func(m *Machine) { m.Zone, m.Agent = fleet.Zone(fmt.Sprint("z", zone)), fmt.Sprint("agent", i+1) })
+	}
+	return s
+}
+
+// obey plans once, and has every agent and member take the notes and align at once.
+func (s *scene) obey() []string {
+	steps := s.next()
+	for _, step := range s.last.Steps {
+		if step.NoteMirrors != nil {
+			seen := s.Volumes[step.Volume]
+			seen.Agent.Mirrors, seen.Member.Mirrors = seen.Agent.Mirrors.Merge(step.NoteMirrors.Notes), nil
+			for _, link := range seen.Agent.Mirrors.Waits {
+				seen.Member.Mirrors = append(seen.Member.Mirrors, message.MirrorStatus{ID: link.ID, Aligned: true})
+			}
+		}
+	}
+	return steps
+}
+
+// settleMirrors returns each mirror on record once nothing more changes.
+func (s *scene) settleMirrors() (all []string) {
+	for range 6 {
+		s.obey()
+	}
+	for _, m := range s.Cluster.Mirrors {
+		all = append(all, fmt.Sprintf("%s %s on %s", m.Of.Volume.Short(), m.State, m.Keeper))
+	}
+	return all
+}
+
+func TestOnlyAnExposedClusterIsMirroredAndNotAtItsLeader(t *testing.T) {
+	spread := laidOut(3, 0, 1, 2, 0, 1)
+	require.Empty(t, spread.settleMirrors())
+	require.False(t, MirrorsDue(spread.Observation))
+
+	s := laidOut(3, 0, 0, 1, 1, 2)
+	s.obey()
+	require.Equal(t, fleet.Attaching, s.Cluster.Mirrors[0].State, "it is on record before its member hears of it")
+	require.True(t, MirrorsDue(s.Observation))
+	require.Equal(t, []string{"c.2 in-force on m5"}, s.settleMirrors())
+	require.False(t, MirrorsDue(s.Observation))
+
+	s.Cluster.Spec.Mirror = fleet.MirrorNone
+	require.True(t, MirrorsDue(s.Observation))
+	require.Empty(t, s.settleMirrors())
+}
+
+func TestADeadKeepersMirrorIsReleasedWithNoQuorum(t *testing.T) {
+	s := laidOut(3, 0, 0, 1, 1, 1)
+	s.settleMirrors()
+	s.kill(3)
+	for n := 4; n <= 5; n++ {
+		s.machine(n, func(m *Machine) { m.Silent = true })
+	}
+	s.loseQuorum()
+	require.Contains(t, s.obey(), "note the mirrors of c.2 on m2")
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+	require.Empty(t, s.Volumes[vol(2)].Member.Mirrors)
+}
+
+func TestTheMirrorOfAMemberOutOfReachIsNeverReleased(t *testing.T) {
+	s := laidOut(3, 0, 0, 1, 1, 2)
+	s.settleMirrors()
+	s.strand(1, 2)
+	s.machine(5, func(m *Machine) { m.Silent = true })
+	s.Cluster.Spec.Mirror = fleet.MirrorNone
+	s.after(time.Hour)
+	require.Equal(t, []string{"c.2 in-force on m5"}, s.settleMirrors())
+}
+
+func TestALoneVotersMirrorIsReplacedBeforeItIsReleased(t *testing.T) {
+	s := laidOut(1, 0, 1, 1)
+	s.Cluster.Spec.Mirror = fleet.MirrorNone
+	require.Len(t, s.settleMirrors(), 1)
+	old := s.Cluster.Mirrors[0]
+	for n := 2; n <= 3; n++ {
+		s.machine(n, func(m *Machine) { m.Silent = true })
+	}
+	s.loseQuorum()
+	s.settleMirrors()
+	require.Equal(t, []fleet.Mirror{old}, s.Cluster.Mirrors, "no other keeper answers")
+
+	other := map[fleet.MachineID]int{"m2": 3, "m3": 2}[old.Keeper]
+	s.machine(other, func(m *Machine) { m.Silent = false })
+	s.obey()
+	require.Equal(t, fleet.InForce, s.Cluster.Mirror(old.ID).State)
+	require.Equal(t, []string{fmt.Sprint("c.1 in-force on m", other)}, s.settleMirrors())
+}
+
+func TestALoneVoterThatAnswersFromASilentMachineKeepsItsMirror(t *testing.T) {
+	s := laidOut(1, 0, 1, 1)
+	before := s.settleMirrors()
+	require.Len(t, before, 1)
+	s.machine(1, func(m *Machine) { m.Silent = true })
+	require.Equal(t, before, s.settleMirrors())
+}
+
+func TestNoMirrorIsPutWhereAMemberIsAboutToJoin(t *testing.T) {
+	for nonce := range 20 {
+		s := laidOut(1, 0, 1, 1)
+		s.Nonce, s.Cluster.Spec.Members = fmt.Sprint("n", nonce), 2
+		s.add(fleet.Joining)
+		s.next()
+		require.Equal(t, machineID(3), s.Cluster.Mirrors[0].Keeper)
+	}
+}
+
+func TestALearnerIsMirroredBeforeItBecomesTheSecondVoter(t *testing.T) {
+	s := laidOut(1, 0, 1, 2)
+	s.Cluster.Spec.Mirror, s.Cluster.Spec.Members = fleet.MirrorNone, 2
+	s.add(fleet.Learner)
+	s.after(2 * attachGrace)
+	require.Nil(t, s.Cluster.Proposal)
+	require.Len(t, s.settleMirrors(), 2)
+	require.Equal(t, fleet.Promote, s.Cluster.Proposal.Kind)
+}
+
+func TestAMirrorStaysUntilEveryFloorHasTheLastChange(t *testing.T) {
+	s := laidOut(3, 0, 0, 1, 1, 2)
+	s.settleMirrors()
+	s.Cluster.Spec.Mirror, s.Cluster.VotersChanged = fleet.MirrorNone, 10
+	for n := 1; n <= 3; n++ {
+		require.Len(t, s.settleMirrors(), 1)
+		s.Floors[s.Cluster.Identity(*s.member(n)).FloorKey()] = fleet.Floor{Commit: entry(10)}
+	}
+	require.Empty(t, s.settleMirrors())
+}
+
+func TestNoKeeperSharesTheLedgersFateForAClusterThatIsElsewhere(t *testing.T) {
+	s := laidOut(3, 1, 1, 0, 0, 0)
+	s.Policy.LedgerZone = "z0"
+	require.Empty(t, s.settleMirrors())
+}
+
+func TestANoteThatTheRecordLacksIsReleasedThroughTheLedger(t *testing.T) {
+	s := laidOut(3, 0, 1, 2, 0, 1)
+	s.Volumes[vol(2)].Agent.Mirrors.Waits = []fleet.MirrorLink{{ID: "stray", Keeper: "m4"}}
+	s.obey()
+	require.Equal(t, fleet.Released, s.last.Record.Mirror("stray").State)
+	require.Empty(t, s.settleMirrors())
+	require.Empty(t, s.Volumes[vol(2)].Agent.Mirrors.Waits)
+}

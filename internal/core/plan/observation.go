@@ -1,0 +1,166 @@
+// Package plan turns one cluster's observed state into its next steps. It is pure: time comes in
+// with the observation, and effects go out as steps.
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
+)
+
+// Observation is one fresh look at a cluster. The record is read first, and the members after it.
+type Observation struct {
+	// Now must come from a clock that never steps.
+	Now      time.Time
+	Operator fleet.OperatorID
+	Policy   Policy
+	Wardens  Wardens
+	Cluster  fleet.Cluster
+	// Volumes has the members' volumes and the retired ones.
+	Volumes map[fleet.VolumeID]Seen
+	// Floors are from the ledger, the reports and the agents that answered.
+	Floors fleet.Floors
+	// Mirrors has the latest that each mirror's keeper said to this operator, in this generation.
+	Mirrors map[fleet.MirrorID]fleet.MirrorTestimony
+	// Nonce is random, and new for each observation: lower-case letters and digits.
+	Nonce string
+	// Machines is the whole fleet's. It is shared, and never changed.
+	Machines map[fleet.MachineID]Machine
+	// Zones indexes Machines, and is shared too. If nil, it is made when needed.
+	Zones Zones
+	// Backup is the newest one, if the cluster was blocked and the store has any.
+	Backup *fleet.Backup
+	// Archive is how far the store can take the cluster, if a decision has asked.
+	Archive *fleet.Archive
+	// Outage is the latest time in which no voter served, as their agents timed it.
+	Outage fleet.Span
+	Chores Chores
+	// Comparison is the result of a Compare step, given once.
+	Comparison *Comparison
+}
+
+// Policy is what an operator was configured with.
+type Policy struct {
+	// Lease is the longest lease that any operator grants.
+	Lease time.Duration
+	// Clocks says whether a lease runs out on a paused machine.
+	Clocks fleet.Clocks
+	// Mirror is the fleet's policy.
+	Mirror fleet.MirrorPolicy
+	// LedgerZone is the zone that holds most of the operators, if one does.
+	LedgerZone fleet.Zone
+	// Cold replaces surviving volumes with empty ones, where they could rejoin warm.
+	Cold bool
+}
+
+// Machine is a machine and how it seems to be doing.
+type Machine struct {
+	scheduling.Machine
+	// Volumes counts those attached or on their way.
+	Volumes int
+	// Silent is set if its agent neither reports nor answers.
+	Silent bool
+	// Suspect is set while its report is overdue, at this operator and at the others.
+	Suspect bool
+	// CutOff is set if it is alive, and this operator's requests don't get through to its agent.
+	CutOff  bool
+	Drained bool
+}
+
+// hasRoom reports whether another volume may go to the machine.
+func (m Machine) hasRoom() bool {
+	return !m.Silent && !m.CutOff && !m.shunned() && m.Volumes < m.Capacity
+}
+
+// shunned machines get nothing new, and their mirrors are moved.
+func (m Machine) shunned() bool { return m.Drained || m.Leaving }
+
+// Seen is all that is known of one volume.
+type Seen struct {
+	// Where is the scheduler's latest word. It is zero if the scheduler has said nothing of the volume.
+	Where scheduling.Volume
+	// Agent is the answer of Where.Machine's agent, and Member that of the member; nil if none came.
+	Agent  *message.VolumeState
+	Member *message.MemberState
+	// Relayed is the member's answer to its agent. It stands in for Member only in what it says of mirrors: an
+	// operator that reaches the agent alone can ask for no proof, but must still free a member from a dead keeper.
+	Relayed *message.MemberState
+	// BadCertificate is set if either of them, or this operator, refused a certificate.
+	BadCertificate bool
+	// CertificateError says whose, and why.
+	CertificateError string
+	// Vouched is set if the agent's report, which is not overdue, says that the member serves.
+	Vouched bool
+	// Alarm is set if that report, or the member itself, says that it hears no majority.
+	Alarm bool
+	// Testimony is the latest that this operator took, and TestifiedAt is when.
+	Testimony   *fleet.Testimony
+	TestifiedAt time.Time
+	// Likeness is the latest result of a CompareOld step in this generation.
+	Likeness *Likeness
+	// Latency and Bytes are the member's, as last reported.
+	Latency time.Duration
+	Bytes   int64
+	// Moving is the scheduler call in flight.
+	Moving *scheduling.Call
+	// RewriteFailed is why the last rewrite, or Carry, to the member's current identity failed.
+	RewriteFailed *fleet.Refusal
+	// StartFailed is the same for its last permit.
+	StartFailed *fleet.Refusal
+}
+
+// withoutLeaving leaves out what an agent says of a volume that is being detached. Its machine has
+// come back, but the call can't be withdrawn, and would take down whatever was built on the volume.
+func withoutLeaving(volumes map[fleet.VolumeID]Seen) map[fleet.VolumeID]Seen {
+	volumes = maps.Clone(volumes)
+	for v, s := range volumes {
+		if s.Moving != nil && s.Moving.Verb == scheduling.Detach {
+			s.Agent = nil
+			volumes[v] = s
+		}
+	}
+	return volumes
+}
+
+// atHand reports whether an agent can read the volume now.
+func (s Seen) atHand() bool { return s.Agent != nil && s.Agent.Mounted }
+
+// placed reports whether its member may run where the volume is.
+func (s Seen) placed() bool { return s.atHand() && s.Agent.Address != fleet.Address{} }
+
+// address is the agent's word, or else the scheduler's. The record's is older than either.
+func (s Seen) address() fleet.Address {
+	if s.Agent != nil && s.Agent.Address != (fleet.Address{}) {
+		return s.Agent.Address
+	}
+	return s.Where.Address
+}
+
+// fault is why the member does not start: its volume's fault, or else its machine's, as when that has no
+// disk to put a log or a certificate on.
+func (s Seen) fault() *fleet.Refusal {
+	if s.Agent.Fault == nil && !s.Agent.Running && s.StartFailed != nil && s.StartFailed.Reason == fleet.Unchecked {
+		return s.StartFailed
+	}
+	return s.Agent.Fault
+}
+
+// word is what the member says of its mirrors, or nil.
+func (s Seen) word() *message.MemberState { return cmp.Or(s.Member, s.Relayed) }
+
+func (s Seen) booted() bool { return s.Member != nil && s.Member.Booted }
+
+// testimony returns what the volume said on the machine where it is now.
+func (s Seen) testimony() *fleet.Testimony {
+	if s.Testimony == nil || s.Agent == nil || s.Testimony.Machine != s.Where.Machine {
+		return nil
+	}
+	if s.Testimony.Running && !s.Agent.Running { // it was a frozen member's word, and its volume must now be read
+		return nil
+	}
+	return s.Testimony
+}

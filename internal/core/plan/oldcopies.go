@@ -1,0 +1,88 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
+)
+
+// Members that agree prove nothing, since each new one is a copy of the leader. A retired volume may be
+// the last right copy, so it is deleted only once it has been compared with them, or found to hold none.
+
+// unreadGrace is how long a retired volume that is at hand may fail to be read before nobody waits for it.
+const unreadGrace = 30 * time.Second
+
+// CompareOldRequest asks for the copy on a retired volume to be compared with a voter's.
+type CompareOldRequest struct {
+	Old  fleet.Identity
+	With fleet.Member
+}
+
+// Likeness is the result. The zero value says that the copies agree.
+type Likeness struct {
+	// Fault is why the retired volume was not read.
+	Fault   *fleet.Refusal
+	Differs *fleet.Difference
+}
+
+// dispensable reports whether a retired volume holds nothing that the members lack, and otherwise
+// takes the next step toward knowing. unread is set while it is at hand and can't be read.
+func (p *planner) dispensable(r fleet.Retired) (yes, unread bool) {
+	s := p.Volumes[r.Volume]
+	switch {
+	case r.Deleting || p.Cluster.Deleting || r.Fresh:
+		return true, false
+	case s.Agent == nil:
+		p.bring(fleet.Member{Volume: r.Volume}, admission.Background)
+		return false, false
+	}
+	held, fault, found := s.Agent.Identity, s.Agent.Fault, s.Likeness
+	switch own := held.UID == p.Cluster.UID && held.Volume == r.Volume; {
+	case !s.Agent.Mounted, s.Agent.Running, !own && fault != nil && !definite(fault.Reason):
+		return false, true
+	case !own, found != nil && found.Fault != nil && definite(found.Fault.Reason):
+		return true, false
+	case found != nil && found.Fault == nil:
+		return !p.dissents(r, s), false
+	}
+	if voters := p.members(p.serving); len(voters) > 0 {
+		p.do(r.Volume, admission.Background, Step{CompareOld: &CompareOldRequest{Old: held, With: voters[0]}})
+	}
+	return false, found != nil && found.Fault.Reason == fleet.Unchecked
+}
+
+// dispose deletes a retired volume if it is dispensable. One that can't be read is kept, for a person.
+func (p *planner) dispose(r *fleet.Retired) {
+	switch yes, unread := p.dispensable(*r); {
+	case yes:
+		r.Deleting = true
+		p.do(r.Volume, admission.Background, Step{Schedule: scheduling.Delete})
+	case p.lasted(failing, r.Volume, unread, unreadGrace):
+		r.Keep, r.Why = true, r.Why+"; it could not be read to be compared"
+	}
+}
+
+// dissents reports whether a retired volume was found to differ from the members, in entries that are
+// known to be the cluster's. One that took part in an abandoned generation may have applied others.
+func (p *planner) dissents(r fleet.Retired, s Seen) bool {
+	if s.Likeness == nil || s.Likeness.Differs == nil || s.Agent == nil || r.Keep || r.Deleting {
+		return false
+	}
+	c, g := p.Cluster, s.Agent.Identity.Generation()
+	return g == c.Opened || c.Origin.Log.Has(s.Likeness.Differs.Applied) ||
+		slices.ContainsFunc(c.Openings, func(o fleet.OpenedAt) bool { return o.Generation == g })
+}
+
+// judgeOldCopies puts a retired volume that differs on record, and with it the dispute.
+func (p *planner) judgeOldCopies() {
+	for i, r := range p.next.Retired {
+		if s := p.Volumes[r.Volume]; p.dissents(r, s) {
+			p.next.Retired[i].Differs, p.next.Verified = s.Likeness.Differs, nil
+			p.next.Dispute = fmt.Sprintf("%s, which was replaced, is sound and differs from its members: %s", r.Volume, s.Likeness.Differs.Why)
+		}
+	}
+}

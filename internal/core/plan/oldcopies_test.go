@@ -1,0 +1,71 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
+)
+
+// retired makes volume n the only retired one, sealed on m4.
+func (s *scene) retired(n int, found *Likeness) {
+	s.Cluster.Retired = []fleet.Retired{{Volume: vol(n)}}
+	id := fleet.Identity{UID: s.Cluster.UID, Volume: vol(n), Member: fleet.NewMemberID(1, uint32(n))}
+	s.Volumes[vol(n)] = Seen{
+		Where: scheduling.Volume{ID: vol(n), Version: 1, Status: scheduling.Available, Machine: machineID(4)},
+		Agent: &message.VolumeState{Mounted: true, Identity: id, SealedThrough: 1}, Likeness: found,
+	}
+}
+
+func TestARetiredVolumeIsDeletedOnlyOnceItWasComparedOrHoldsNoCopy(t *testing.T) {
+	const compare, remove = "compare the retired c.9 on m4", "delete c.9 on m4"
+	for name, c := range map[string]struct {
+		found       *Likeness
+		now, atLast string
+	}{
+		"not compared": {nil, compare, compare},
+		"alike":        {&Likeness{}, remove, remove},
+		"damaged":      {&Likeness{Fault: fleet.Refuse(fleet.Damaged, "")}, remove, remove},
+		"unreadable":   {&Likeness{Fault: fleet.Refuse(fleet.Unchecked, "")}, compare, compare},
+		"it changed":   {&Likeness{Fault: fleet.Refuse(fleet.Mismatch, "")}, compare, compare},
+	} {
+		s := healthy(3)
+		s.retired(9, c.found)
+		require.Equal(t, []string{c.now}, s.next(), name)
+		require.Equal(t, []string{c.atLast}, s.after(time.Hour), name)
+		require.Equal(t, name == "unreadable", s.Cluster.Retired[0].Keep, name)
+	}
+}
+
+func TestARetiredVolumeIsFetchedToBeComparedThoughEveryMachineHasAMember(t *testing.T) {
+	s := healthy(3)
+	s.retired(9, nil)
+	s.see(9, func(v *Seen) { v.Agent = nil })
+	s.kill(4, 5)
+	require.Equal(t, []string{"detach c.9 on m4"}, s.next())
+}
+
+func TestARetiredVolumeThatDiffersShutsTheCluster(t *testing.T) {
+	s := healthy(3)
+	s.retired(9, &Likeness{Differs: &fleet.Difference{At: 2, Applied: entry(7), Revision: 5}})
+	require.Contains(t, s.after(time.Hour), "raise-alarm c.1 on m1")
+	require.False(t, s.Cluster.Retired[0].Deleting)
+
+	look := Assess(s.Observation, nil)
+	_, refusal := Keep(look, message.KeepRequest{Volume: vol(9)})
+	require.Equal(t, fleet.Behind, refusal.Reason)
+	choice, refusal := Keep(look, message.KeepRequest{Volume: vol(9), AcceptDataLoss: true})
+	require.Nil(t, refusal)
+	require.Equal(t, entry(7), choice.Block.Guaranteed)
+}
+
+func TestWhatAnAbandonedGenerationAppliedIsNoDispute(t *testing.T) {
+	s := healthy(3)
+	s.retired(9, &Likeness{Differs: &fleet.Difference{At: 2, Applied: entry(7)}})
+	s.see(9, func(v *Seen) { v.Agent.Identity.Member, v.Agent.SealedThrough = fleet.NewMemberID(2, 9), 2 })
+	require.Equal(t, []string{"delete c.9 on m4"}, s.next())
+}

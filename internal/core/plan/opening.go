@@ -1,0 +1,185 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// A generation opens on two disks (rule 15), and has a disk to spare with three voters.
+const fewestCopies, enoughCopies = 2, 3
+
+// opening starts the source, and opens the gates once its mirror or a second voter has its log.
+// No client has seen the generation, so any trouble abandons it.
+func (p *planner) opening(quorum *message.MemberState) {
+	if p.Cluster.Origin.Hot && quorum == nil && p.Cluster.Proposal == nil && len(votersOf(p.Cluster)) == 1 {
+		p.carrying()
+		return
+	}
+	source := p.source()
+	if why := p.failure(source); why != nil && quorum == nil && p.tailLost() == "" {
+		p.retrySource(source, why)
+		return
+	}
+	if why := p.spoiled(quorum); why != "" {
+		p.close(why)
+		return
+	}
+	if quorum != nil {
+		p.adopt(quorum.Membership)
+		// A learner that is cut off, or refuses a snapshot in a dispute, would hold its place for good.
+		for _, m := range p.members(func(m fleet.Member) bool { return m.Role == fleet.Learner }) {
+			p.evictIfAiling(m, *quorum)
+		}
+	}
+	alone := p.mayOpenAlone(quorum)
+	if !alone && quorum != nil && p.cutOffAsSource() {
+		why := fleet.Refuse(fleet.OutOfReach, "it reaches no keeper and no other member")
+		closed, testified := p.givesWay(source, why)
+		if closed {
+			return
+		}
+		defer p.blockOnSource(source, why, testified) // after the tries at a second voter, which go on
+	}
+	if alone && p.Cluster.Origin.Hot {
+		p.openAlone(*quorum) // the others stay as they are, and nothing calls the scheduler
+		return
+	}
+	// An evicted joiner is never added, so it is neither started nor waited for.
+	usable := p.members(func(m fleet.Member) bool {
+		return !p.evictIfDefective(m) && (m.Evict == nil || m.Role != fleet.Joining)
+	})
+	survivors := 0
+	for _, m := range usable {
+		if p.Volumes[m.Volume].atHand() && !m.Fresh {
+			survivors++
+		}
+	}
+	for _, m := range usable {
+		class := admission.Down
+		if alone && m.Role == fleet.Joining || survivors >= fewestCopies && (m.Fresh || !p.Volumes[m.Volume].atHand()) {
+			class = admission.Fragile // the generation opens without it
+		}
+		p.advance(m, class)
+	}
+	p.staff()
+	if quorum == nil {
+		p.conclude("Generation %d waits for its source, %s, to start.", p.Cluster.Generation, p.Cluster.Origin.Source)
+		return
+	}
+	if alone {
+		p.openAlone(*quorum)
+		return
+	}
+	// A mirror that came late is a quicker way up than the next learner, once no change is in flight.
+	if opensAlone(p.Cluster) && len(quorum.Membership) == 1 && p.next.Proposal == nil && p.mirrored(source) {
+		p.conclude("Generation %d is about to open on the mirror of %s.", p.Cluster.Generation, source.Volume)
+		return
+	}
+	p.changeMembership(*quorum, admission.Down)
+	if have := len(quorum.Membership.Voters()); have < fewestCopies {
+		p.conclude("Generation %d has %d of the %d voters that it needs to open.", p.Cluster.Generation, have, fewestCopies)
+		return
+	}
+	p.open(*quorum)
+}
+
+// mayOpenAlone reports whether the generation waits for its source's mirror, and not for a second voter
+// (rule 15). Once it has given up on that, a change may be in flight, and it never goes back.
+func (p *planner) mayOpenAlone(quorum *message.MemberState) bool {
+	c := p.Cluster
+	if !opensAlone(c) || c.Proposal != nil || len(p.members(func(m fleet.Member) bool { return m.Role != fleet.Joining })) != 1 {
+		return false
+	}
+	return !p.lasted(unmirrored, "", quorum != nil && !p.mirrored(p.source()), 2*attachGrace)
+}
+
+// cutOffAsSource reports whether a source that has given up on a mirror has no learner that hears it either,
+// or has had none.
+func (p *planner) cutOffAsSource() bool {
+	heard := slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		return m.Role == fleet.Learner && s.booted() && s.Member.Leader != 0
+	})
+	return opensAlone(p.Cluster) && len(p.voters()) == 1 && !p.mirrored(p.source()) &&
+		p.lasted(unmirrored, "", true, 3*attachGrace) && (!heard || p.source().Failed == p.Cluster.Generation)
+}
+
+func (p *planner) openAlone(quorum message.MemberState) {
+	if c := p.Cluster; !p.mirrored(p.source()) {
+		p.conclude("Generation %d opens once the mirror of %s is in force.", c.Generation, c.Origin.Source)
+		return
+	}
+	p.open(quorum)
+}
+
+// open lets clients in, once the generation rests on two disks.
+func (p *planner) open(quorum message.MemberState) {
+	if !p.alarmIsRight(quorum) {
+		p.conclude("Generation %d waits for its CORRUPT alarm to change before it opens.", p.Cluster.Generation)
+		return
+	}
+	if p.awaitsHolders(quorum) {
+		return
+	}
+	if p.endsDispute() {
+		p.next.Dispute = ""
+	}
+	p.next.Phase, p.next.Opened, p.next.DownSince = fleet.Open, p.Cluster.Generation, time.Time{}
+	p.next.Guessed = false
+	p.next.NoteOpening(p.Now)
+	for i, m := range p.next.Members {
+		// Even one that has time left on a lease must hear that this generation has opened.
+		if p.next.Members[i].Short, p.next.Members[i].Failed = false, 0; m.Role == fleet.Voter && p.Volumes[m.Volume].booted() {
+			p.do(m.Volume, admission.Down, Step{Renew: true})
+		}
+	}
+	p.conclude("Generation %d opens.", p.Cluster.Generation)
+}
+
+// spoiled returns why the generation can't be expected to open, or "".
+func (p *planner) spoiled(quorum *message.MemberState) string {
+	if why := p.tailLost(); why != "" {
+		return why
+	}
+	joined := p.members(func(m fleet.Member) bool { return m.Role != fleet.Joining })
+	for _, m := range joined {
+		s := p.Volumes[m.Volume]
+		defect := p.defect(m)
+		switch {
+		case m.Volume == p.Cluster.Origin.Source && p.failure(m) != nil: // it has just come up after all
+		case defect != nil:
+			if p.evict(m, defect.Error()); m.Volume == p.Cluster.Origin.Source && !definite(defect.Reason) && defect.Reason != fleet.OutOfReach {
+				p.next.Member(m.Volume).Failed = p.Cluster.Generation
+			}
+			return fmt.Sprintf("%s failed before the gates opened (%v)", m.Volume, defect)
+		case quorum == nil && m.Volume != p.Cluster.Origin.Source && p.lasted(slow, m.Volume, p.tooSlow(m), sickGrace):
+			p.giveUpOn(m, p.slowness(m).Error())
+			return fmt.Sprintf("%s is too slow for the gates to open", m.Volume)
+		// Its agent starts no carried source whose volume has gone back to before it entered the generation.
+		case p.Cluster.Origin.Hot && s.placed() && !s.Agent.Running && p.outlasts(Condition{timer: down, Volume: m.Volume, Generation: p.Cluster.Generation}, replaceGrace):
+			return fmt.Sprintf("%s does not start", m.Volume)
+		case p.silent(m.Volume) && s.Member == nil && !m.Fresh, p.hung(m, restartGrace):
+			return fmt.Sprintf("%s fell silent before the gates opened", m.Volume)
+		}
+	}
+	// A lone source that leads, or is slow, would be no better in another generation.
+	source := p.Volumes[p.Cluster.Origin.Source]
+	if quorum == nil && source.booted() && (len(source.Member.Membership.Voters()) != 1 || source.Member.Leader == 0 && !p.tooSlow(p.source())) && p.barren(joined) {
+		return "Its voters commit nothing"
+	}
+	return ""
+}
+
+// renewLeases opens the gates of the voters that hold no lease.
+func (p *planner) renewLeases(class admission.Class) {
+	for _, m := range p.next.Members {
+		if s := p.Volumes[m.Volume]; m.Role == fleet.Voter && s.booted() && !s.Member.Leased {
+			p.do(m.Volume, class, Step{Renew: true})
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package plan
+
+import (
+	"requorum/internal/core/admission"
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// override carries out a recorded override, once the members that it gives up on can no longer
+// answer anyone (rule 11).
+func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) {
+	o := *p.Cluster.Override
+	if evidence.Overtaken(c, o.Block) {
+		p.next.Override = nil
+		p.conclude("The override has lapsed: the cluster has committed more since plan %s was accepted.", o.Plan)
+		return
+	}
+	for _, m := range coming {
+		p.bring(m, admission.Down)
+	}
+	p.next.FenceThrough = p.Cluster.NextGeneration() - 1 // for good, even if the override lapses
+	f := p.fence(o.ConfirmedStopped)
+	holds := p.fenced(f)
+	if !testified || len(coming) > 0 && !p.lasted(awaited, "", true, blockGrace) {
+		p.conclude("The override waits for the remaining volumes to be sealed and read.")
+		return
+	}
+	origin, refusal := evidence.Overridden(c, o)
+	switch {
+	case refusal != nil && p.lasted(failing, "", true, replaceGrace):
+		if p.next.Override = nil; p.next.Dissenter(o.Keep) != nil {
+			p.next.Dissenter(o.Keep).Differs = nil // so that it is not offered again
+		}
+		p.conclude("The override is void: %s.", refusal.Detail)
+	case refusal != nil:
+		p.conclude("The override waits: %s.", refusal.Detail)
+	case f.Kind == fence.NeedsWord:
+		// Only a person or a missing volume ends this wait, so it must not pass for a recovery under way.
+		p.out.Verdict, p.out.Block = Blocked, &o.Block
+		p.conclude("The override waits: %s. Once those are off, override again with --confirm-stopped.", f.Why)
+	case holds:
+		p.decide(c, origin, "overridden by "+o.By+": "+o.Block.Why, &o)
+	}
+}
+
+// sinceFence holds from the certificate of an override until a generation opens. The fence took hold
+// before it was first seen.
+func sinceFence(r fleet.Revocation) Condition { return Condition{timer: revoked, Generation: r.After} }
+
+// mayHaveRevoked reports whether an override has come since a generation was last known to open. A rebuild
+// can't tell, and the database then says how long the last one's wait was.
+func mayHaveRevoked(c fleet.Cluster) bool {
+	return c.Origin.Revoke != (fleet.Revocation{}) || c.Guessed
+}
+
+// noteFence keeps the clock of awaitsHolders running through passes that don't ask it.
+func (p *planner) noteFence() {
+	if c := p.next; c.Generation != c.Opened && mayHaveRevoked(c) {
+		p.since(sinceFence(c.Origin.Revoke))
+	}
+}
+
+// awaitsHolders reports whether a client may still believe that it holds a lease which the override
+// revoked. It could have renewed that until the fence took hold, and nobody else may get its lock meanwhile.
+func (p *planner) awaitsHolders(quorum message.MemberState) bool {
+	revoke := p.Cluster.Origin.Revoke
+	if !mayHaveRevoked(p.Cluster) {
+		return false
+	}
+	waiting, wait := sinceFence(revoke), withDrift(quorum.LongestRevoked)
+	p.conclude("Generation %d stays shut for %s more, until the leases that the override revoked would have run out.", p.Cluster.Generation, p.left(waiting, wait))
+	return !p.outlasts(waiting, wait)
+}

@@ -1,0 +1,161 @@
+package plan
+
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
+)
+
+// scatter blurs the machines' loads by up to this many volumes. Hundreds of clusters choose from one
+// stale view of the loads, and would otherwise all pick the emptiest machine.
+const scatter = 8
+
+// candidates is how many of a zone's machines, all as well spread as can be, are compared by load.
+const candidates = 32
+
+// bring takes a member's volume one step toward being placed on a live machine. It is attached where
+// the member will next run, so that one move serves both the testimony and the start.
+func (p *planner) bring(m fleet.Member, class admission.Class) {
+	s := p.Volumes[m.Volume]
+	verb, to := scheduling.Verb(""), s.Where.Machine
+	switch {
+	case s.Moving != nil || s.placed():
+	case m.Fresh && s.Where.Version == 0:
+		verb, to = scheduling.Create, p.destination(m)
+	case s.Where.Status != scheduling.Available:
+	case s.Where.Machine == "":
+		verb, to = scheduling.Attach, p.destination(m)
+	case s.atHand():
+		verb = scheduling.Start
+	case p.silent(m.Volume) && p.choose(m) != "":
+		verb = scheduling.Detach
+	}
+	if verb != "" && to != "" {
+		p.do(m.Volume, class, Step{Schedule: verb, Machine: to})
+	}
+}
+
+// silent reports whether nothing is heard from the machine that has the volume.
+func (p *planner) silent(v fleet.VolumeID) bool {
+	s := p.Volumes[v]
+	return s.Agent == nil && !s.BadCertificate && p.Machines[s.Where.Machine].Silent
+}
+
+// gone reports whether the scheduler has said that the volume no longer exists.
+func (p *planner) gone(v fleet.VolumeID) bool {
+	s := p.Volumes[v]
+	return s.Where.Status == scheduling.Gone && !s.atHand()
+}
+
+// movable reports whether a volume that no agent answers for could be brought to one.
+func (p *planner) movable(v fleet.VolumeID) bool {
+	s := p.Volumes[v]
+	missing := p.lasted(unmounted, v, s.Agent != nil && !s.Agent.Mounted && s.Moving == nil, absentGrace)
+	// One that is tied to a zone where no machine could take it is as good as out of reach.
+	home, tied := p.zones()[s.Where.Zone]
+	if tied && s.Where.Zone != "" && !home.room && s.Moving == nil && (s.Where.Machine == "" || p.silent(v)) {
+		return false
+	}
+	return !s.atHand() && !missing && s.Where.Status != scheduling.Unreachable && !p.gone(v)
+}
+
+// progress ranks a volume by how soon it could run: lower is sooner.
+func (p *planner) progress(v fleet.VolumeID) int {
+	s := p.Volumes[v]
+	ranks := []bool{s.placed(), s.atHand(), s.Moving != nil && s.Moving.Verb == scheduling.Attach, s.Where.Machine == "", s.Moving != nil, true}
+	return slices.Index(ranks, true)
+}
+
+// choose picks a live machine for a member: where it is wanted, else the zone and then the rack with
+// the fewest of its cluster's members, and never a machine that has another. It may find none.
+func (p *planner) choose(m fleet.Member) fleet.MachineID {
+	taken := p.neighbours(m)
+	only := p.Volumes[m.Volume].Where.Zone
+	var best fleet.MachineID
+	var bestCost cost
+	// Two members on one machine are better than a cluster that stays down. One moves on later.
+	mayShare := !m.Fresh && p.Cluster.Phase != fleet.Opening && p.quorum() == nil || p.next.HasRetired(m.Volume) // which is only read
+	wantsZone := m.Want != "" && p.zones().has(m.Want)
+	for name, zone := range p.zones() {
+		if !zone.room || only != "" && only != name {
+			continue
+		}
+		ideal := 0
+		for id := range zone.walk(m.Volume, true) {
+			machine := p.Machines[id]
+			// A zone's machines fall silent one by one, and a volume that is tied to it must not be detached for the last.
+			if !machine.hasRoom() || only != "" && machine.Suspect {
+				continue
+			}
+			site := machine.Site()
+			c := taken.cost(site, machine.Volumes+jitter(m.Volume, id))
+			if c.sharing > 0 && !mayShare {
+				continue
+			}
+			// A worse spread is better than a member that can't keep up, and rebalancing mends it later.
+			setbacks, unwanted := p.setbacksAt(site, false), m.Want != "" && !site.In(m.Want)
+			if c.against = 2 * setbacks; unwanted {
+				c.against++
+			}
+			if m.Fresh && p.gaveUpOn(id) {
+				c.doubt++
+			}
+			if best == "" || cmp.Or(c.compare(bestCost), cmp.Compare(id, best)) < 0 {
+				best, bestCost = id, c
+			}
+			// No other machine in the zone can beat such a one, except by its load.
+			if (!unwanted || wantsZone) && c.sharing+setbacks+c.inRack+c.doubt == 0 {
+				if ideal++; ideal == candidates {
+					break
+				}
+			}
+		}
+	}
+	if best == "" {
+		p.out.Problems[m.Volume] = fleet.Refuse(fleet.NotPlaced, "no live machine has room for it")
+	}
+	p.bound[m.Volume] = best
+	return best
+}
+
+// gaveUpOn reports whether a machine has one of the cluster's retired volumes. What ailed that member
+// may be the machine, so its successor goes elsewhere if that is as well spread.
+func (p *planner) gaveUpOn(id fleet.MachineID) bool {
+	return slices.ContainsFunc(p.next.Retired, func(r fleet.Retired) bool { return p.Volumes[r.Volume].Where.Machine == id })
+}
+
+// neighbours are the cluster's other members.
+func (p *planner) neighbours(m fleet.Member) (taken spread) {
+	for _, other := range p.next.Members {
+		s := p.Volumes[other.Volume]
+		at := cmp.Or(p.bound[other.Volume], s.Where.Machine)
+		if s.Moving != nil && s.Moving.Verb != scheduling.Detach {
+			at = s.Moving.Machine
+		}
+		machine, known := p.Machines[at]
+		switch {
+		case other.Volume == m.Volume:
+		case !known:
+			taken.wanted = append(taken.wanted, other.Want)
+		case other.Evict == nil:
+			taken.add(machine.Site())
+		case p.Volumes[other.Volume].Member != nil:
+			taken.places = append(taken.places, at.Place())
+		}
+	}
+	return taken
+}
+
+func jitter(v fleet.VolumeID, m fleet.MachineID) int {
+	return hash(string(m)+string(v.Short())) % scatter
+}
+
+func hash(text string) int {
+	h := fnv.New64a()
+	_, _ = h.Write([]byte(text)) // never fails
+	return int(h.Sum64() * 0x9e3779b97f4a7c15 >> 32)
+}

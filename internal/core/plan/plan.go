@@ -1,0 +1,141 @@
+package plan
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/cover"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// planner is the working state of one call of Next.
+type planner struct {
+	Observation
+	before Memory
+	// next is the record as it should be. Cluster stays as it was read.
+	next fleet.Cluster
+	out  Decision
+	// bound has the machines chosen for volumes in this call.
+	bound map[fleet.VolumeID]fleet.MachineID
+	// resting is set while the members that have failed as the source are left out of the evidence.
+	resting bool
+	// heldBack says why a change of membership waits, for people.
+	heldBack string
+	// intended are the voters after a change that waits for its mirrors.
+	intended    []cover.Voters
+	mirrorsMade int
+}
+
+// Next decides what to do about a cluster.
+func Next(o Observation, memory Memory) Decision {
+	heard := o.Volumes
+	o.Volumes = withoutLeaving(heard)
+	p := &planner{
+		Observation: o, before: memory, next: o.Cluster.Clone(), bound: map[fleet.VolumeID]fleet.MachineID{},
+		out: Decision{Memory: Memory{}, Verdict: Recover, Problems: map[fleet.VolumeID]*fleet.Refusal{}},
+	}
+	quorum := p.quorum()
+	p.noticeDispute(quorum)
+	p.confirmMirrors()
+	switch {
+	case o.Cluster.Deleting:
+		p.deleteCluster()
+	case o.Cluster.Unproved != nil:
+		p.unproved()
+	case p.holdIfContradicted(heard):
+		p.out.Record = &p.next
+		return p.out
+	case p.retiresStrangers(), p.recallsJoined():
+	case o.Cluster.Phase == fleet.Closing:
+		p.closing()
+	case o.Cluster.Phase == fleet.Opening:
+		p.opening(quorum)
+	case p.awaitsChoice():
+		p.disputed(quorum)
+	case quorum == nil:
+		p.withoutQuorum()
+	default:
+		p.withQuorum(*quorum)
+	}
+	p.tendMirrors(quorum)
+	p.sealRetired()
+	p.freeUnused()
+	p.noteFence()
+	p.next.Blocked = p.out.Block
+	// The time rides on a write that is made anyway, so that it outlives this operator.
+	if since, isDown := p.out.Memory[Condition{timer: down}]; isDown && p.next.DownSince.IsZero() && (p.next.Blocked != nil || p.next.Phase != fleet.Open) {
+		if p.next.DownSince = since; o.Outage.To.IsZero() && !o.Outage.From.IsZero() && o.Outage.From.Before(since) {
+			p.next.DownSince = o.Outage.From
+		}
+	}
+	p.next.NoteOutage(o.Outage)
+	if !reflect.DeepEqual(p.next, o.Cluster) {
+		p.out.Record = &p.next
+	}
+	return p.out
+}
+
+// quorum returns the view of a member that has just committed an entry, or nil if none has.
+func (p *planner) quorum() *message.MemberState {
+	var best *message.MemberState
+	for _, m := range p.Cluster.Members {
+		if s := p.Volumes[m.Volume].Member; s != nil && s.Proved && len(s.Membership) > 0 && (best == nil || s.Applied > best.Applied) {
+			best = s
+		}
+	}
+	return best
+}
+
+func (p *planner) conclude(format string, args ...any) {
+	p.out.Conclusion = fmt.Sprintf(format, args...)
+}
+
+// do adds a step for a volume. Its machine is the volume's unless the step names one.
+func (p *planner) do(v fleet.VolumeID, class admission.Class, s Step) {
+	if s.Machine == "" {
+		s.Machine = p.Volumes[v].Where.Machine
+	}
+	if s.Schedule == "" {
+		s.Member = p.Volumes[v].address()
+	} else {
+		s.Version = p.Volumes[v].Where.Version
+	}
+	if p.Cluster.Opened == 0 {
+		class = max(class, admission.Repair) // nobody is waiting on a cluster that never existed
+	}
+	if p.Cluster.Phase == fleet.Opening && p.Cluster.Origin.Backup != nil {
+		class = max(class, admission.Hedge) // a restore needs a new volume for every member, and must not hold up a recovery
+	}
+	if s.Volume, s.Class = v, class; s.Schedule != "" && class <= admission.Hedge {
+		s.HeadStart = p.headStart()
+	}
+	p.out.Steps = append(p.out.Steps, s)
+}
+
+func (p *planner) testify(v fleet.VolumeID, seal fleet.Generation, class admission.Class) {
+	thorough := seal == 0 || p.Cluster.Override != nil // only a cluster that is blocked reads without sealing
+	p.do(v, class, Step{Testify: &message.TestifyRequest{
+		VolumeRef: message.VolumeRef{UID: p.Cluster.UID, Volume: v}, Seal: seal, Freeze: seal != 0 && p.mayFreeze(v), Thorough: thorough,
+	}})
+}
+
+// recruit adds a member on a volume that has yet to be created.
+func (p *planner) recruit(want string) *fleet.Member {
+	p.next.Serial++
+	p.next.Members = append(p.next.Members, fleet.Member{
+		Volume: fleet.NewVolumeID(p.next.Spec.Name, p.next.Serial).Of(p.next.UID), ID: fleet.NewMemberID(p.next.Generation, p.next.Serial),
+		Role: fleet.Joining, Fresh: true, Want: want,
+	})
+	return &p.next.Members[len(p.next.Members)-1]
+}
+
+func (p *planner) retire(m fleet.Member, why string, keep bool) {
+	p.next.Members = slices.DeleteFunc(p.next.Members, func(other fleet.Member) bool { return other.Volume == m.Volume })
+	p.next.Verified = nil // its volume is deleted only after a comparison from now on
+	p.next.Retired = append(p.next.Retired, fleet.Retired{
+		Volume: m.Volume, Member: m.ID, Why: why, Keep: keep, Fresh: m.Fresh, Unwell: m.Evict != nil && m.Evict.Unwell, Unjoined: m.Role != fleet.Voter,
+	})
+}

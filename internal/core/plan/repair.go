@@ -1,0 +1,170 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
+)
+
+// withQuorum brings an open generation that takes writes to its full size.
+func (p *planner) withQuorum(quorum message.MemberState) {
+	p.next.DownSince = time.Time{}
+	p.adopt(quorum.Membership)
+	p.replaceBadLeader()
+	voters := len(quorum.Membership.Voters())
+	serving := len(p.members(p.serving))
+	class := admission.Background
+	sound := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.defect(m) == nil })
+	switch {
+	case len(sound) <= fleet.Majority(voters):
+		class = admission.Fragile
+	case serving <= fleet.Majority(voters):
+		class = admission.NoSpare
+	case serving < p.Cluster.Spec.Members:
+		class = admission.Repair
+	}
+	second := p.secondCopy()
+	for _, m := range p.members(func(fleet.Member) bool { return true }) {
+		if m.Volume == second {
+			p.tend(m, quorum, admission.OneCopy)
+		} else {
+			p.tend(m, quorum, class)
+		}
+	}
+	p.staff()
+	p.changeMembership(quorum, class)
+	p.renewLeases(class)
+	p.out.Verdict = Repair
+	if p.next.Settled() {
+		for _, m := range p.members(func(m fleet.Member) bool { return m.Unwanted != "" }) {
+			p.evict(m, m.Unwanted)
+		}
+	}
+	whole := p.next.Settled() && serving == p.Cluster.Spec.Members
+	p.doChores(quorum, whole)
+	switch {
+	case p.heldBack != "":
+		p.conclude("The cluster takes writes, with %d voters running of the %d wanted. %s.", serving, p.Cluster.Spec.Members, p.heldBack)
+	case !whole:
+		p.conclude("The cluster takes writes, with %d voters running of the %d wanted.", serving, p.Cluster.Spec.Members)
+	default:
+		if p.next.IsVerified() {
+			p.deleteRetired()
+		}
+		p.out.Verdict = None
+		p.conclude("The cluster takes writes, with all %d voters running.", serving)
+	}
+	if quorum.NoSpace {
+		p.conclude("The cluster has a quorum, and refuses puts because it is over its quota: raise the quota, or have the tenant delete or compact. It then takes puts again by itself.")
+	}
+}
+
+// secondCopy is the joiner that is nearest to running, if the cluster has only one member. Mirrors have no
+// database, so until then the loss of that member's machine means a wait for a volume and a boot.
+func (p *planner) secondCopy() fleet.VolumeID {
+	joiners := p.members(func(m fleet.Member) bool { return m.Role == fleet.Joining })
+	if len(p.next.Members)-len(joiners) != 1 {
+		return ""
+	}
+	joiners = slices.DeleteFunc(joiners, func(m fleet.Member) bool {
+		return m.Evict != nil || p.Volumes[m.Volume].Where.Status == scheduling.Unreachable
+	})
+	if len(joiners) == 0 {
+		return ""
+	}
+	return slices.MinFunc(joiners, func(a, b fleet.Member) int { return cmp.Compare(p.progress(a.Volume), p.progress(b.Volume)) }).Volume
+}
+
+// tend keeps one member running as itself if it can, and marks it for replacement if it can't.
+func (p *planner) tend(m fleet.Member, quorum message.MemberState, class admission.Class) {
+	if p.awaitsZone(m, quorum.Bytes) || p.evictIfDefective(m) {
+		return
+	}
+	p.evictIfAiling(m, quorum)
+	p.keepRunning(m, class)
+}
+
+// keepRunning restarts a member that hangs, and moves one whose machine is lost.
+func (p *planner) keepRunning(m fleet.Member, class admission.Class) {
+	if p.hung(m, 0) && !p.hung(m, stuckGrace) && p.sinceStart(unanswered, m) >= restartGrace {
+		p.restart(m, class)
+	}
+	// A member that the cluster can do without is given a moment to come back where it is.
+	// After a hot recovery that moment also lets the other clusters of the same fault come back first.
+	grace := silentGrace
+	if m.Role == fleet.Joining {
+		grace = oneFault
+	}
+	spared := m.Role != fleet.Joining || p.Cluster.Origin.Hot && !m.Fresh
+	if quiet := spared && p.silent(m.Volume) && p.Volumes[m.Volume].Member == nil; !quiet || p.lasted(silent, m.Volume, true, grace) {
+		p.advance(m, class)
+	}
+}
+
+func (p *planner) restart(m fleet.Member, class admission.Class) {
+	p.do(m.Volume, class, Step{Restart: &message.Permit{Identity: p.Cluster.Identity(m), Starts: p.Volumes[m.Volume].Agent.Starts, Tuning: p.Cluster.Spec.Tuning}})
+}
+
+// evictIfDefective marks a member that can't run for replacement, and reports whether it can't.
+func (p *planner) evictIfDefective(m fleet.Member) bool {
+	defect := p.defect(m)
+	if defect != nil {
+		p.out.Problems[m.Volume] = defect
+		if p.evict(m, defect.Error()); defect.Reason == fleet.Unchecked {
+			p.giveUpOn(m, defect.Error())
+		}
+	}
+	return defect != nil
+}
+
+func (p *planner) evictIfAiling(m fleet.Member, quorum message.MemberState) {
+	if why := p.ailment(m, quorum); why != "" {
+		p.giveUpOn(m, why)
+	}
+}
+
+func (p *planner) evict(m fleet.Member, why string) {
+	if m := p.next.Member(m.Volume); m.Evict == nil {
+		m.Evict = &fleet.Eviction{Why: why}
+	}
+}
+
+// staff keeps as many members on record as the spec wants, not counting those on their way out.
+func (p *planner) staff() {
+	staying := p.members(func(m fleet.Member) bool { return m.Evict == nil })
+	size := p.Cluster.Spec.Members
+	var to string
+	for _, m := range p.members(func(m fleet.Member) bool { return m.Evict != nil }) {
+		to = cmp.Or(m.Evict.To, to)
+		// Until the generation opens, its joiners may be needed again as evidence.
+		witness := p.Cluster.Phase == fleet.Opening && m.Former != 0
+		proposed := p.next.Proposal != nil && p.next.Proposal.Member == m.ID
+		if m.Role == fleet.Joining && !witness && !proposed {
+			p.retire(m, m.Evict.Why, false)
+		}
+	}
+	for range size - len(staying) {
+		if p.mayRecruit() {
+			p.recruit(to)
+		}
+	}
+	if len(staying) > size && p.Cluster.Phase == fleet.Open {
+		p.evict(slices.MaxFunc(staying, func(a, b fleet.Member) int { return cmp.Compare(p.surplus(a), p.surplus(b)) }), "the cluster shrinks")
+	}
+}
+
+// surplus ranks the members to drop: those that are not well, and then those in the fullest zone.
+func (p *planner) surplus(m fleet.Member) int {
+	if !p.serving(m) {
+		return len(p.next.Members) + 1
+	}
+	if !p.able(m) {
+		return len(p.next.Members)
+	}
+	return p.neighbours(m).in(p.Machines[p.Volumes[m.Volume].Where.Machine].Zone.Place())
+}

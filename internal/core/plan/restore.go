@@ -1,0 +1,33 @@
+package plan
+
+import (
+	"fmt"
+	"time"
+
+	"requorum/internal/core/fence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// MayRestore refuses to take a cluster back in place while something else is being decided about it.
+func MayRestore(c fleet.Cluster, look message.Assessment, confirmedStopped bool) *fleet.Refusal {
+	switch {
+	case c.Deleting || c.Opened == 0 || c.Override != nil || c.Unproved != nil || c.Phase == fleet.Opening || c.UID != look.Record.UID:
+		return fleet.Refuse(fleet.Busy, "%s can't be restored in place now, though it can as a new cluster: %s", c.Spec.Name, look.Conclusion)
+	case look.Block != nil && look.Fence.Kind == fence.NeedsWord && !confirmedStopped:
+		return fleet.Refuse(fleet.Unsealed, "the missing members of %s may still answer clients: %s. Once you know that they are off, add --confirm-stopped", c.Spec.Name, look.Fence.Why)
+	}
+	return nil
+}
+
+// Restore returns the override that takes a cluster back to a snapshot. reached is the highest revision that it is known to have.
+func Restore(c fleet.Cluster, to fleet.Backup, reached fleet.Revision, req message.RestoreRequest, by string, now time.Time) fleet.Override {
+	block := fleet.Block{
+		Plan: fmt.Sprint("restore-", to.Revision), Cause: fleet.RolledBack, Why: fmt.Sprintf("it is restored to revision %d", to.Revision),
+		Backup: &to, GuaranteedRevision: to.Revision, LostRevisions: int64(max(reached-to.Revision, 0)),
+	}
+	return fleet.Override{
+		Cluster: c.Spec.Name, Plan: block.Plan, By: by, At: now, Reason: req.Reason, Generation: c.Generation, Block: block,
+		Restore: true, ConfirmedStopped: req.ConfirmedStopped, RevokeLeases: fleet.DefaultRevokeLeases,
+	}
+}

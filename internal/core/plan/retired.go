@@ -1,0 +1,136 @@
+package plan
+
+import (
+	"slices"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
+)
+
+// sealRetired stops whatever could still run on a retired volume, once it is in reach.
+func (p *planner) sealRetired() {
+	for _, r := range p.Cluster.Retired {
+		s := p.Volumes[r.Volume]
+		sealing := slices.ContainsFunc(p.out.Steps, func(s Step) bool { return s.Volume == r.Volume && s.Testify != nil && s.Testify.Seal != 0 })
+		if !s.atHand() || sealing || p.next.Member(r.Volume) != nil { // a recovery may want it as a base
+			continue
+		}
+		// A volume with no manifest of its own can't be marked, and nothing will start on it.
+		own := s.Agent.Identity.UID == p.Cluster.UID && s.Agent.Identity.Volume == r.Volume
+		through := r.Member.Generation()
+		if own { // a rebuild of the ledger may not have known its member
+			through = max(through, s.Agent.Identity.Generation())
+		}
+		if through != 0 && (s.Agent.Running || own && s.Agent.SealedThrough < through) {
+			p.testify(r.Volume, through, admission.Background)
+		}
+	}
+}
+
+// deleteRetired destroys retired volumes. Those that may hold lost writes go only with the cluster.
+func (p *planner) deleteRetired() {
+	p.dropOldMirrors()
+	var due []fleet.VolumeID
+	p.next.Retired = slices.DeleteFunc(p.next.Retired, func(r fleet.Retired) bool {
+		s := p.Volumes[r.Volume]
+		switch {
+		case r.Keep && !p.Cluster.Deleting, !slices.Contains(p.Cluster.Retired, r), s.Moving != nil:
+		case p.holdsNamesake(r.Volume):
+			return true
+		case s.Where.Status == scheduling.Available:
+			due = append(due, r.Volume)
+		default:
+			return p.gone(r.Volume)
+		}
+		return false
+	})
+	for i, r := range p.next.Retired {
+		if slices.Contains(due, r.Volume) {
+			p.dispose(&p.next.Retired[i])
+		}
+	}
+}
+
+// freeUnused destroys the retired volumes that never held a member, at once. Tries that fail must not
+// use up the room that other clusters need. The record may be old, so the volume must be seen to be blank.
+func (p *planner) freeUnused() {
+	if p.Cluster.Deleting {
+		return
+	}
+	p.next.Retired = slices.DeleteFunc(p.next.Retired, func(r fleet.Retired) bool {
+		s := p.Volumes[r.Volume]
+		if !r.Fresh || r.Keep || s.Moving != nil || !slices.Contains(p.Cluster.Retired, r) {
+			return false
+		}
+		deleting := slices.ContainsFunc(p.out.Steps, func(step Step) bool { return step.Volume == r.Volume })
+		blank := s.atHand() && s.Agent.Identity == (fleet.Identity{}) && !s.Agent.Running && (s.Agent.Fault == nil || s.Agent.Fault.Reason == fleet.Empty)
+		if blank && !deleting && s.Where.Status == scheduling.Available {
+			p.do(r.Volume, admission.Repair, Step{Schedule: scheduling.Delete})
+		}
+		return p.gone(r.Volume)
+	})
+}
+
+// holdsNamesake reports whether the volume of a deleted cluster has since been made again, for another of
+// that name. Only names with no tag were ever used twice, and only an old ledger has both on record.
+func (p *planner) holdsNamesake(v fleet.VolumeID) bool {
+	c, agent := p.Cluster, p.Volumes[v].Agent
+	return c.Deleting && c.Unproved == nil && !v.Tagged() && agent != nil && agent.Identity.Volume == v && agent.Identity.UID != c.UID
+}
+
+// deleteCluster seals the members that it can, and destroys every volume. The record stays until no
+// member can answer a client (rule 11): it is all that keeps the name from being used again.
+func (p *planner) deleteCluster() {
+	c := p.Cluster
+	p.out.Verdict, p.next.Phase, p.next.Override = Repair, fleet.Closing, nil
+	if len(c.Members) > 0 {
+		if c.Generation > 0 && !p.takeTestimony(c.Generation) {
+			p.conclude("The cluster is being deleted, and its members are being sealed.")
+			return
+		}
+		p.next.Fenced = p.fence(false).Kind == fence.Holds
+		for _, m := range c.Members {
+			p.retire(m, "the cluster was deleted", false)
+		}
+	}
+	p.deleteRetired()
+	p.conclude("The cluster is being deleted, with %d volumes to go.", len(p.next.Retired))
+	away := slices.DeleteFunc(slices.Clone(c.Retired), func(r fleet.Retired) bool {
+		return !p.lasted(stranded, r.Volume, p.Volumes[r.Volume].Where.Status == scheduling.Unreachable, replaceGrace)
+	})
+	switch {
+	case len(c.Members)+len(c.Mirrors) == 0 && len(away) > 0 && len(away) == len(c.Retired):
+		p.giveUp(away)
+	case len(c.Members)+len(c.Retired)+len(c.Mirrors) > 0:
+	case c.Fenced || c.Opened == 0 && c.Unproved == nil:
+		p.out.Forget = true
+	case c.ConfirmedStopped:
+		p.out.Forget = p.fenced(fence.Fence{Kind: fence.AfterLease})
+	case p.Policy.Clocks == fleet.ClocksRun:
+		// With no volume left, no member renews another's lease. One may have gone on with its files open.
+		f := fence.ByWardens(p.wardensServe())
+		if p.out.Forget = p.fenced(f); f.Kind == fence.NeedsWord {
+			p.conclude("The cluster's volumes are gone, but %s. Once they are off, delete it again with --confirm-stopped.", f.Why)
+		}
+	default:
+		p.conclude("The cluster's volumes are gone, but no majority of its members was sealed, and a paused one would wake with its lease still good. Once they are off, delete it again with --confirm-stopped.")
+	}
+}
+
+// giveUp ends a deletion that waits only for volumes out of reach. Their members could come back with
+// them, and their data stays, so it takes a person's word.
+func (p *planner) giveUp(away []fleet.Retired) {
+	if p.Cluster.ConfirmedStopped {
+		p.out.Forget = p.Cluster.Fenced || p.fenced(fence.Fence{Kind: fence.AfterLease})
+		return
+	}
+	block := fleet.Block{Cause: fleet.OutOfReach, Need: len(away), Why: "it is being deleted, and some volumes can't be reached to be destroyed"}
+	for _, r := range away {
+		block.Missing = append(block.Missing, r.Volume)
+	}
+	p.out.Verdict, p.out.Block = Blocked, &block
+	p.conclude("The deletion waits for %v, which are out of reach. If their members are off for good, `requorum delete %s --destroy-data --confirm-stopped` "+
+		"frees the name, and leaves those volumes for you to destroy.", block.Missing, p.Cluster.Spec.Name)
+}

@@ -1,0 +1,164 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+)
+
+// A source can fail with nothing wrong in its evidence: etcd crashes at each start or never boots, the
+// volume is too full to rewrite, or the backup can't be had. That goes on record, and it gives way at once
+// to any database that has not failed. If there is none, the cluster is blocked with that cause, and the
+// source is tried where it is, since the cause may pass. Those that have all failed take ever longer turns.
+
+// failure returns why the source keeps failing where it is, or nil.
+func (p *planner) failure(source fleet.Member) *fleet.Refusal {
+	s := p.Volumes[source.Volume]
+	switch {
+	case !s.atHand():
+	case p.holds(source) && s.Agent.Running && s.Agent.Crashes >= crashLoop:
+		return fleet.Refuse(fleet.Unchecked, "its member crashed %d times in a row", s.Agent.Crashes)
+	case p.neverBoots(source):
+		return fleet.Refuse(fleet.Unchecked, "its boot does not end")
+	case p.lasted(slow, source.Volume, p.tooSlow(source), sickGrace):
+		return p.slowness(source)
+	case p.holds(source):
+		if fault := s.fault(); fault != nil && !definite(fault.Reason) && p.lasted(failing, source.Volume, true, firstTurn) {
+			return fault
+		}
+	case s.RewriteFailed == nil || !p.unbornSource(source):
+	case p.Cluster.Origin.Backup != nil && definite(s.RewriteFailed.Reason):
+		return s.RewriteFailed // it is a finding about the backup, and another volume would not help
+	case s.RewriteFailed.Reason == fleet.Unchecked || p.Cluster.Origin.Backup != nil:
+		if p.lasted(failing, source.Volume, true, firstTurn) {
+			return s.RewriteFailed
+		}
+	}
+	return nil
+}
+
+// turnIsOver reports whether a failing source has had its turn. Each turn is a new generation, and so a
+// new plan, and a person needs time to accept one.
+func (p *planner) turnIsOver() bool {
+	tries := min(p.Cluster.Tries(), 10)
+	return p.lasted(failing, "", true, min(firstTurn<<tries, longestTurn))
+}
+
+// judge weighs a closed generation, without the members that have failed if the others will do: an
+// entry that only they have may be what they crash on. Otherwise their logs count, and one of them may
+// be the source again. That waits for the others' testimony, and the verdict is premature until then.
+func (p *planner) judge(testified bool) (_ fleet.Case, _ evidence.Verdict, premature bool) {
+	without := p.evidenceWithoutFailed()
+	verdict := evidence.Judge(without)
+	if verdict.Origin != nil || len(p.members(hasFailed)) == 0 {
+		return without, verdict, false
+	}
+	p.resting = false
+	with := p.evidence()
+	again := evidence.Judge(with)
+	p.resting = true
+	switch {
+	case again.Origin == nil, p.Cluster.Override != nil && p.failedIn(*again.Origin) != 0:
+		return without, verdict, false
+	case !testified:
+		return without, verdict, true
+	}
+	return with, again, false
+}
+
+func (p *planner) evidenceWithoutFailed() fleet.Case {
+	p.resting = true
+	return p.evidence()
+}
+
+func hasFailed(m fleet.Member) bool { return m.Failed != 0 }
+
+// failedIn is the last generation in which an origin's source failed, or zero.
+func (p *planner) failedIn(origin fleet.Origin) fleet.Generation {
+	if m := p.next.Member(origin.Source); m != nil {
+		return m.Failed
+	}
+	return 0
+}
+
+// tryOthers starts the other survivors as joiners, even evicted ones, and notes those that fail in the
+// same way. That costs no generation, where a turn as the source would.
+func (p *planner) tryOthers(source fleet.Member) {
+	now := p.Cluster.Generation
+	for _, m := range p.members(func(m fleet.Member) bool { return m.Volume != source.Volume && m.Former != 0 }) {
+		s, kept := p.Volumes[m.Volume], p.next.Member(m.Volume)
+		crashing := p.holds(m) && s.Agent.Running && s.Agent.Crashes > 0 && !s.booted()
+		unwritable := !p.holds(m) && s.RewriteFailed != nil && s.RewriteFailed.Reason == fleet.Unchecked
+		if crashing || unwritable {
+			kept.Failed = now
+		} else {
+			kept.Failed = min(kept.Failed, now-1)
+		}
+		if hasFailed(*kept) || p.defect(m) == nil {
+			p.advance(m, admission.Repair)
+		}
+	}
+}
+
+// givesWay notes that the source has failed, and closes the generation if another should take its place.
+func (p *planner) givesWay(source fleet.Member, why *fleet.Refusal) (closed, testified bool) {
+	c := p.Cluster
+	p.next.Member(source.Volume).Failed = c.Generation
+	next := fleet.Origin{} // a new volume, if there is no data
+	if testified = true; c.Opened != 0 && c.Origin.Backup == nil {
+		p.tryOthers(source)
+		testified = p.takeTestimony(0)
+		verdict := evidence.Foresee(p.evidenceWithoutFailed())
+		if p.resting = false; verdict.Origin == nil {
+			verdict = evidence.Foresee(p.evidence())
+		}
+		if verdict.Origin == nil || p.failedIn(*verdict.Origin) == c.Generation {
+			// The fault may lie with a log that the tail comes from, and only new testimony would show that.
+			if closed = p.lacksTail() && p.turnIsOver(); closed {
+				p.close(fmt.Sprintf("%s can't be given its tail (%s)", source.Volume, why.Detail))
+			}
+			return closed, testified
+		}
+		next = *verdict.Origin
+	}
+	if untried := next.Source != "" && p.failedIn(next) == 0; !untried && !p.turnIsOver() {
+		return false, testified
+	}
+	if p.evict(source, why.Error()); why.Reason == fleet.OutOfReach || why.Reason == fleet.Slow {
+		p.giveUpOn(source, why.Error())
+	}
+	p.close(fmt.Sprintf("%s keeps failing (%s), and %s can take its place", source.Volume, why.Detail, cmp.Or(next.Source, "a new volume")))
+	return true, testified
+}
+
+// retrySource deals with a source that keeps failing.
+func (p *planner) retrySource(source fleet.Member, why *fleet.Refusal) {
+	p.downSince()
+	closed, testified := p.givesWay(source, why)
+	if closed {
+		return
+	}
+	p.advance(source, admission.Repair)
+	p.blockOnSource(source, why, testified)
+}
+
+// blockOnSource shows why a source that has no other to give way to keeps the cluster down.
+func (p *planner) blockOnSource(source fleet.Member, why *fleet.Refusal, testified bool) {
+	cause := fmt.Sprintf("its source, %s, keeps failing: %s", source.Volume, why.Detail)
+	if p.Cluster.Origin.FromArchive() {
+		cause = "it can't be rebuilt from the backup store: " + why.Detail
+	} else if backup := p.Cluster.Origin.Backup; backup != nil {
+		cause = fmt.Sprintf("the backup %s can't be restored: %s", backup.Key, why.Detail)
+		if p.Backup != nil && p.Backup.Key == backup.Key {
+			p.Backup = nil // until it is marked as damaged, and the one before it is the newest
+		}
+	}
+	verdict := evidence.Foresee(p.evidenceWithoutFailed())
+	verdict.Origin, verdict.Need, verdict.Why, verdict.Problems[source.Volume] = nil, max(verdict.Need, 1), cause, why
+	if p.block(verdict, testified); p.out.Block != nil {
+		p.conclude("The cluster is blocked: %s. It is tried again, and goes on by itself if that passes.", cause)
+	}
+}

@@ -1,0 +1,120 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// crashingSource is generation 2 of a cluster that has lost c.3. Its source is c.1, whose log ends at
+// entry 12, and which crashes at each start. c.2 has booted.
+func crashingSource(otherLast int) *scene {
+	s := healthy(3)
+	s.strand(3)
+	s.Cluster.Phase = fleet.Closing
+	s.testify(1, 12, 1)
+	s.testify(2, otherLast, 1)
+	s.next()
+	for n := 1; n <= 2; n++ {
+		s.see(n, func(v *Seen) { v.Agent.Identity, v.Agent.Running = s.Cluster.Identity(*s.member(n)), true })
+	}
+	s.see(1, func(v *Seen) { v.Agent.Crashes = crashLoop })
+	s.see(2, func(v *Seen) { v.Member = &message.MemberState{Booted: true} })
+	return s
+}
+
+func TestACrashingSourceIsAbandonedAtOnceForACopyThatBoots(t *testing.T) {
+	s := crashingSource(12)
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+
+	s = crashingSource(12)
+	s.see(2, func(v *Seen) { v.Member, v.Agent.Crashes = nil, crashLoop-1 })
+	s.next()
+	require.Equal(t, fleet.Opening, s.Cluster.Phase, "the other is about to fail too")
+	s.see(2, func(v *Seen) { v.Agent.Crashes = crashLoop })
+	s.after(time.Hour)
+	require.Equal(t, fleet.Opening, s.Cluster.Phase)
+	require.Equal(t, Blocked, s.last.Verdict)
+}
+
+func TestTheOnlyPossibleSourceIsTriedInOneGenerationUntilItRuns(t *testing.T) {
+	s := crashingSource(11)
+	s.Volumes[vol(1)].Testimony.Disk.Log = logTo(12).After(12) // so that it can't top the other up
+	s.next()
+	require.Equal(t, Blocked, s.last.Verdict)
+	require.Equal(t, vol(2), s.Cluster.Blocked.Source, "an override must not choose it again")
+	plan := s.Cluster.Blocked.Plan
+
+	s.after(time.Hour)
+	require.Equal(t, fleet.Opening, s.Cluster.Phase)
+	require.Equal(t, plan, s.Cluster.Blocked.Plan, "a person has time to read the plan")
+
+	id := s.member(1).ID
+	s.see(1, func(v *Seen) {
+		v.Member = &message.MemberState{Booted: true, Proved: true, Leader: id, Membership: fleet.Membership{{ID: id, URLs: []string{address(1).PeerURL()}}}}
+	})
+	s.next()
+	require.Contains(t, s.last.Conclusion, "opens once the mirror")
+	require.Nil(t, s.Cluster.Blocked)
+}
+
+func TestCopiesThatHaveAllFailedTakeEverLongerTurns(t *testing.T) {
+	failedBefore := func(tries fleet.Generation) *scene {
+		s := crashingSource(12)
+		s.Cluster.Generation, s.member(2).Failed = 1+tries, 1
+		s.Cluster.Lineage = 2 // so that the members' identities follow the generation
+		s.see(1, func(v *Seen) { v.Agent.Identity = s.Cluster.Identity(*s.member(1)) })
+		s.see(2, func(v *Seen) {
+			v.Member, v.Agent.Running, v.Agent.Crashes, v.Agent.Identity = nil, false, crashLoop, v.Testimony.Identity
+			v.RewriteFailed = fleet.Refuse(fleet.Diverged, "it committed in an abandoned generation")
+		})
+		return s
+	}
+	s := failedBefore(9)
+	s.after(longestTurn - time.Second)
+	require.Equal(t, Blocked, s.last.Verdict, "by now a person needs a plan that stays")
+
+	s = failedBefore(1)
+	s.after(2 * firstTurn)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+	for n := 1; n <= 2; n++ {
+		s.see(n, func(v *Seen) { v.Testimony.SealedThrough = 2 })
+	}
+	s.Volumes[vol(1)].Testimony.Disk.Log.Last = entry(13)
+	s.next()
+	require.Equal(t, vol(2), s.last.Certificate.Origin.Source, "though c.1 is fresher")
+}
+
+func TestARefusalIsForgottenOnceAnotherReplicaHasDoneTheRewrite(t *testing.T) {
+	s := crashingSource(12)
+	s.see(2, func(v *Seen) { v.RewriteFailed = fleet.Refuse(fleet.Busy, "the volume is locked") })
+	s.see(1, func(v *Seen) { v.Agent.Crashes, v.Member = 0, &message.MemberState{} })
+	s.after(replaceGrace)
+	s.see(1, func(v *Seen) { v.Agent.Crashes = crashLoop })
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}
+
+func TestACrashingSourceThatItsAgentGaveUpOnIsAbandoned(t *testing.T) {
+	s := crashingSource(11)
+	s.see(1, func(v *Seen) { v.Agent.Running = false })
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}
+
+func TestANewClustersSourceIsNeverMadeTwice(t *testing.T) {
+	s := healthy(1)
+	s.Cluster.Opened, s.Cluster.Phase, s.Cluster.Origin.Source = 0, fleet.Opening, vol(1)
+	s.member(1).Fresh, s.member(1).Starts = true, 0
+	s.see(1, func(v *Seen) { v.Member, v.Agent.Running, v.Agent.Starts = nil, false, 0 })
+	require.Contains(t, s.next(), "run c.1 on m1")
+
+	s.see(1, func(v *Seen) { v.Agent.Identity = fleet.Identity{} })
+	require.NotContains(t, s.next(), "rewrite c.1 as source on m1")
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}

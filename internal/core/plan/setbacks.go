@@ -1,0 +1,74 @@
+package plan
+
+import (
+	"fmt"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// A machine or link that fails a try is avoided for the next, and tries that keep failing come ever more slowly.
+
+const (
+	// A cluster gets freeTries at once. Then it waits firstRetry, and twice as long each time: it can free
+	// none of their volumes until it is whole.
+	freeTries               = 4
+	firstRetry, latestRetry = 30 * time.Second, time.Hour
+)
+
+// giveUpOn evicts a member whose trouble may be the fault of its place.
+func (p *planner) giveUpOn(m fleet.Member, why string) {
+	kept := p.next.Member(m.Volume)
+	if kept.Evict == nil {
+		kept.Evict = &fleet.Eviction{Why: why}
+	}
+	if !kept.Evict.Unwell {
+		eviction := *kept.Evict // the record as it was read shares it
+		eviction.Unwell, kept.Evict = true, &eviction
+		p.noteSetback(p.machineOf(m), false)
+	}
+}
+
+// noteSetback leaves out a machine that may just be dead, since that is avoided anyway, and welcome back.
+func (p *planner) noteSetback(id fleet.MachineID, keeper bool) {
+	if machine := p.Machines[id]; machine.ID != "" && !machine.Silent && !machine.Suspect {
+		p.next.Setbacks = p.next.Setbacks.With(id, keeper, p.Now)
+	}
+}
+
+// setbacksAt is how much speaks against a machine: its own setbacks, and each pair in its zone, which
+// may be cut off as a whole.
+func setbacksAt(site fleet.Site, all fleet.Setbacks, asKeeper bool, machines map[fleet.MachineID]Machine, now time.Time) int {
+	own, inZone := 0, 0
+	for _, s := range all {
+		if s.Holds(now) && (asKeeper || !s.Keeper) && machines[s.Machine].Zone == site.Zone {
+			if inZone++; s.Machine == site.Machine {
+				own++
+			}
+		}
+	}
+	return own + inZone/2
+}
+
+func (p *planner) setbacksAt(site fleet.Site, asKeeper bool) int {
+	return setbacksAt(site, p.next.Setbacks, asKeeper, p.Machines, p.Now)
+}
+
+// mayRecruit reports whether it is time for another try at a new member.
+func (p *planner) mayRecruit() bool {
+	failed := 0
+	for _, r := range p.next.Retired {
+		if r.Unwell && r.Unjoined {
+			failed++
+		}
+	}
+	if failed < freeTries {
+		return true
+	}
+	wait := min(firstRetry<<min(failed-freeTries, 10), latestRetry)
+	if p.outlasts(Condition{timer: failing, Progress: [3]uint64{uint64(failed)}}, wait) {
+		return true
+	}
+	p.heldBack = fmt.Sprintf("%d new members have failed, so the next try waits for %s", failed, wait)
+	return false
+}

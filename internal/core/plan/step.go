@@ -1,0 +1,152 @@
+package plan
+
+import (
+	"fmt"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
+)
+
+// Verdict is a decision in one word.
+type Verdict string
+
+// The verdicts.
+const (
+	None    Verdict = "none"
+	Repair  Verdict = "repair"
+	Recover Verdict = "recover"
+	Blocked Verdict = "blocked"
+)
+
+// Decision is what to do about an observation.
+type Decision struct {
+	// Record, if set, replaces the observed record by compare-and-swap, together with Certificate.
+	// Forget deletes it instead. The steps may be taken only if that succeeds.
+	Record      *fleet.Cluster
+	Certificate *fleet.Certificate
+	Forget      bool
+	// Steps are all that is wanted now. They may run at once, in any order, late or twice.
+	Steps []Step
+	// Memory goes into the next call.
+	Memory Memory
+	// WantsArchive asks for the observation to be decided on again with Archive set, if it was not.
+	WantsArchive bool
+	// Due, unless zero, is when the first grace that is running ends.
+	Due time.Time
+
+	// The rest is for people.
+	Verdict    Verdict
+	Conclusion string
+	Block      *fleet.Block
+	Problems   map[fleet.VolumeID]*fleet.Refusal
+}
+
+// Step is one call. Exactly one of the fields after HeadStart is set.
+type Step struct {
+	Volume fleet.VolumeID
+	// Machine is the agent to call, or the one that the scheduler call names.
+	Machine fleet.MachineID
+	// Member is where a call to the volume's member goes: where the look asked it.
+	Member fleet.Address
+	Class  admission.Class
+	// Version is the one that a scheduler call expects of the volume.
+	Version uint64
+	// HeadStart is for admission, as the class is.
+	HeadStart time.Duration
+
+	Schedule scheduling.Verb
+	Testify  *message.TestifyRequest
+	Rewrite  *message.RewriteRequest
+	Run      *message.Permit
+	Restart  *message.Permit
+	Renew    bool
+	// Carry, and a Rewrite whose origin has a tail, are made after that is relayed to Machine.
+	Carry       *message.CarryRequest
+	NoteMirrors *message.MirrorsRequest
+	// TestifyMirror and DeleteMirror go to the keeper on Machine, and have no Volume.
+	TestifyMirror *message.TestifyMirrorRequest
+	DeleteMirror  fleet.MirrorID
+	Compare       *CompareRequest
+	CompareOld    *CompareOldRequest
+	// RaiseAlarm and ClearAlarm are about etcd's CORRUPT alarm, and go to the member on Volume.
+	RaiseAlarm, ClearAlarm *fleet.Identity
+	// Defragment goes there too.
+	Defragment *fleet.Identity
+	// Propose and HandOver go to the member on Volume, which leads.
+	Propose  *message.ProposeRequest
+	HandOver *message.HandOverRequest
+}
+
+// Call is the scheduler call of a step with Schedule set.
+func (s Step) Call() scheduling.Call {
+	return scheduling.Call{Verb: s.Schedule, Volume: s.Volume, Machine: s.Machine, Version: s.Version}
+}
+
+// Mirror is the one that a call to a keeper names, or "".
+func (s Step) Mirror() fleet.MirrorID {
+	if s.TestifyMirror != nil {
+		return s.TestifyMirror.ID
+	}
+	return s.DeleteMirror
+}
+
+// Kind names the step in one word.
+func (s Step) Kind() string {
+	switch {
+	case s.Schedule != "":
+		return string(s.Schedule)
+	case s.Testify != nil && s.Testify.Seal != 0:
+		return "seal"
+	case s.Testify != nil:
+		return "read"
+	case s.Rewrite != nil:
+		return "rewrite"
+	case s.Run != nil:
+		return "run"
+	case s.Restart != nil:
+		return "restart"
+	case s.RaiseAlarm != nil:
+		return "raise-alarm"
+	case s.ClearAlarm != nil:
+		return "clear-alarm"
+	case s.Defragment != nil:
+		return "defragment"
+	case s.Compare != nil:
+		return "compare"
+	case s.CompareOld != nil:
+		return "compare the retired"
+	case s.Carry != nil:
+		return "carry"
+	case s.NoteMirrors != nil:
+		return "note the mirrors of"
+	case s.TestifyMirror != nil && s.TestifyMirror.Seal:
+		return "seal mirror"
+	case s.TestifyMirror != nil:
+		return "read mirror"
+	case s.DeleteMirror != "":
+		return "delete mirror"
+	case s.Renew:
+		return "renew"
+	case s.Propose != nil:
+		return "propose"
+	}
+	return "hand-over"
+}
+
+func (s Step) String() string {
+	s.Volume = s.Volume.Short()
+	switch {
+	case s.Propose != nil:
+		return fmt.Sprintf("propose %s %v through %s", s.Propose.Proposal.Kind, s.Propose.Proposal.Member, s.Volume)
+	case s.Rewrite != nil:
+		return fmt.Sprintf("rewrite %s as %s on %s", s.Volume, s.Rewrite.Kind, s.Machine)
+	case s.Mirror() != "":
+		return fmt.Sprintf("%s %s on %s", s.Kind(), s.Mirror(), s.Machine)
+	case s.Machine == "":
+		return fmt.Sprintf("%s %s", s.Kind(), s.Volume)
+	}
+	return fmt.Sprintf("%s %s on %s", s.Kind(), s.Volume, s.Machine)
+}

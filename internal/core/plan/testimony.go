@@ -1,0 +1,155 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// takeTestimony asks each volume and mirror that an agent answers for, and reports whether all have spoken.
+// With seal zero it only reads.
+func (p *planner) takeTestimony(seal fleet.Generation) bool {
+	complete, reread := true, false
+	for _, m := range slices.Concat(p.Cluster.Members, p.olderVolumes()) {
+		s := p.Volumes[m.Volume]
+		if s.Agent == nil {
+			continue
+		}
+		t := s.testimony()
+		lacking := t == nil || t.SealedThrough < seal
+		if lacking || p.Now.Sub(s.TestifiedAt) > rereadAfter {
+			reread = reread || !lacking
+			p.testify(m.Volume, seal, admission.Down)
+		}
+		if overdue := p.lasted(untestified, m.Volume, lacking, replaceGrace); lacking && !overdue {
+			complete = false
+		}
+	}
+	for _, mirror := range p.closedMirrors() {
+		if !p.hearMirror(mirror, seal != 0, reread) {
+			complete = false
+		}
+	}
+	return complete
+}
+
+// hearMirror asks a keeper, and reports whether there is nothing more to wait for.
+func (p *planner) hearMirror(mirror fleet.Mirror, seal, again bool) bool {
+	if !p.heard(mirror) {
+		return true
+	}
+	t := p.mirrorTestimony(mirror)
+	lacking := t == nil || seal && !t.Sealed && t.Fault == nil
+	// What a sealed and intact mirror says can't change.
+	if lacking || again && (!t.Sealed || t.Fault != nil) {
+		p.do("", admission.Down, Step{Machine: mirror.Keeper, TestifyMirror: &message.TestifyMirrorRequest{ID: mirror.ID, Seal: seal}})
+	}
+	return !lacking || p.unheardFor(mirror, replaceGrace)
+}
+
+func (p *planner) unheardFor(mirror fleet.Mirror, grace time.Duration) bool {
+	return p.outlasts(Condition{timer: untestified, Mirror: mirror.ID, Generation: p.Cluster.Generation}, grace)
+}
+
+// closedMirrors are those that are evidence of the generation that last opened, or may hold part of a tail.
+func (p *planner) closedMirrors() []fleet.Mirror {
+	return slices.DeleteFunc(slices.Clone(p.Cluster.Mirrors), func(mirror fleet.Mirror) bool {
+		g := mirror.Of.Generation()
+		return mirror.State != fleet.InForce || g > p.Cluster.Opened || mirror.Keep && g != p.Cluster.Opened
+	})
+}
+
+// heard reports whether a mirror's keeper is worth asking.
+func (p *planner) heard(mirror fleet.Mirror) bool {
+	keeper := p.Machines[mirror.Keeper]
+	return keeper.ID != "" && !keeper.Silent
+}
+
+// mirrorTestimony is nil while the keeper is silent, since no tail could then be read from it.
+func (p *planner) mirrorTestimony(mirror fleet.Mirror) *fleet.MirrorTestimony {
+	if t, said := p.Mirrors[mirror.ID]; said && p.heard(mirror) {
+		return &t
+	}
+	return nil
+}
+
+// olderVolumes are the retired volumes that could be a base, each as the member that it was. One that an
+// override gave up is from another history.
+func (p *planner) olderVolumes() (older []fleet.Member) {
+	for _, r := range p.Cluster.Retired {
+		if s := p.Volumes[r.Volume]; !r.Keep && !r.Deleting && !p.Cluster.Deleting && !p.gone(r.Volume) && (s.Agent == nil || s.Agent.Identity.Member != 0) {
+			older = append(older, fleet.Member{Volume: r.Volume, ID: r.Member, Role: fleet.Joining})
+		}
+	}
+	return older
+}
+
+// evidence assembles the case. Among equally fresh logs the first wins, so the volumes that could
+// start soonest come first.
+func (p *planner) evidence() fleet.Case {
+	c := p.Cluster
+	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, MinRevision: c.MinRevision, Floors: fleet.Floors{}}
+	if c.Generation != c.Opened {
+		all.Earlier = &c.Origin
+	}
+	for id, floor := range p.Floors {
+		if id.Generation() == c.Opened {
+			all.Floors[id] = floor
+		}
+	}
+	rank := func(m fleet.Member) int {
+		if m.Evict != nil {
+			return 2
+		}
+		return min(p.progress(m.Volume), 1)
+	}
+	for _, m := range slices.SortedStableFunc(slices.Values(p.asWitnesses()), func(a, b fleet.Member) int { return cmp.Compare(rank(a), rank(b)) }) {
+		if m.Fresh && m.Role == fleet.Joining {
+			continue // it was never proposed as a member, so waiting for it could not help
+		}
+		w := fleet.Witness{Volume: m.Volume, Member: m.Former, Unsound: m.Unsound(), Short: m.Short, Testimony: p.Volumes[m.Volume].testimony()}
+		if w.Gone, w.Failed = p.gone(m.Volume), m.Failed; p.resting && m.Failed != 0 {
+			w.Crashing, w.Failure = true, p.Volumes[m.Volume].RewriteFailed
+		}
+		if c.Generation == c.Opened {
+			w.Member, all.Floors[c.Identity(m).FloorKey()] = m.ID, p.floor(m)
+		}
+		all.Witnesses = append(all.Witnesses, w)
+		rejoining := m.Role == fleet.Joining || c.Generation != c.Opened
+		if t := w.Testimony; t != nil && (m.Short || rejoining && t.Identity.Generation() < c.Opened) {
+			all.Older = append(all.Older, p.older(w, m.Former))
+		}
+	}
+	for _, m := range p.olderVolumes() {
+		if s := p.Volumes[m.Volume]; s.testimony() != nil {
+			all.Older = append(all.Older, p.older(fleet.Witness{Volume: m.Volume, Testimony: s.testimony()}, 0))
+		}
+	}
+	for _, mirror := range p.closedMirrors() {
+		all.Mirrors = append(all.Mirrors, fleet.MirrorWitness{Mirror: mirror, Testimony: p.mirrorTestimony(mirror)})
+	}
+	return all
+}
+
+// asWitnesses are the members on record, with any failure that this pass has found.
+func (p *planner) asWitnesses() []fleet.Member {
+	members := slices.Clone(p.Cluster.Members)
+	for i, m := range members {
+		if now := p.next.Member(m.Volume); now != nil {
+			members[i].Failed = now.Failed
+		}
+	}
+	return members
+}
+
+// older adds what the record knows of an older volume's history. former is as in shared.
+func (p *planner) older(w fleet.Witness, former fleet.MemberID) fleet.Witness {
+	if t := w.Testimony; t.Disk != nil {
+		w.Shares = p.Cluster.Dissenter(w.Volume) != nil || p.Cluster.Origin.Log.Shows(t.Disk.Commit, p.shared(t.Identity, former))
+	}
+	return w
+}

@@ -1,0 +1,102 @@
+// Package rows compares an old copy of a database with a newer one, by their rows' checksums. The two
+// need not be at one entry of the log, nor compacted alike, so a copy can be compared however long it was away.
+package rows
+
+import (
+	"cmp"
+	"fmt"
+
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+)
+
+// Place is where a row is among the keys: a revision, and which of its writes.
+type Place struct {
+	Revision fleet.Revision `json:"revision"`
+	Part     uint32         `json:"part"`
+}
+
+// Compare orders places as a database does.
+func (p Place) Compare(q Place) int {
+	return cmp.Or(cmp.Compare(p.Revision, q.Revision), cmp.Compare(p.Part, q.Part))
+}
+
+// Row is one write of a key.
+type Row struct {
+	Place
+	Sum uint32
+}
+
+// Heading is what a comparison needs of a copy besides its rows.
+type Heading struct {
+	Applied  fleet.Position `json:"applied"`
+	Revision fleet.Revision `json:"revision"`
+	// End is the place after its last row.
+	End Place `json:"end"`
+	// Compacted is the last compaction that it began, and Swept the last whose rows are all gone.
+	Compacted fleet.Revision `json:"compacted"`
+	Swept     fleet.Revision `json:"swept"`
+	// Accounts sums the users and roles. Every change of those changes AccountsVersion.
+	Accounts        uint64 `json:"accounts"`
+	AccountsVersion uint64 `json:"accountsVersion"`
+}
+
+// Copy is a database's rows, in order. Next reports false after the last.
+type Copy struct {
+	Heading
+	Next func() (Row, bool)
+}
+
+// Of returns the copy that has those rows.
+func Of(h Heading, all []Row) Copy {
+	return Copy{h, func() (r Row, ok bool) {
+		if ok = len(all) > 0; ok {
+			r, all = all[0], all[1:]
+		}
+		return r, ok
+	}}
+}
+
+// Compare returns the first way in which two copies can't both have come from one log, or nil. The newer
+// must have applied all that the old one has. Copies on either side of an override are not compared.
+func Compare(old, newer Copy) *fleet.Difference {
+	if newer.Revision-old.Revision >= evidence.RevisionLeap/2+fleet.Revision(newer.Applied.Index) {
+		return nil
+	}
+	differs := func(at fleet.Revision, format string, args ...any) *fleet.Difference {
+		return &fleet.Difference{At: at, Why: fmt.Sprintf(format, args...), Applied: old.Applied, Revision: old.Revision}
+	}
+	a, inOld := old.Next()
+	b, inNewer := newer.Next()
+	for {
+		inNewer = inNewer && b.Compare(old.End) < 0
+		switch order := a.Compare(b.Place); {
+		case !inOld && !inNewer:
+			if old.AccountsVersion == newer.AccountsVersion && old.Accounts != newer.Accounts {
+				return differs(0, "their users or roles differ")
+			}
+			return nil
+		case inOld && (!inNewer || order < 0):
+			if mustHave(newer.Heading, a, old.Heading) {
+				return differs(a.Revision, "only it has a write of revision %d", a.Revision)
+			}
+			a, inOld = old.Next()
+		case !inOld || order > 0:
+			if mustHave(old.Heading, b, newer.Heading) {
+				return differs(b.Revision, "it lacks a write of revision %d", b.Revision)
+			}
+			b, inNewer = newer.Next()
+		case a.Sum != b.Sum:
+			return differs(a.Revision, "their writes of revision %d differ", a.Revision)
+		default:
+			a, inOld = old.Next()
+			b, inNewer = newer.Next()
+		}
+	}
+}
+
+// mustHave reports whether no compaction explains why a copy lacks another's row: it has not compacted
+// that far, or the row has outlived as late a compaction in the other.
+func mustHave(h Heading, r Row, other Heading) bool {
+	return r.Revision > h.Compacted || other.Swept >= h.Compacted
+}

@@ -1,0 +1,70 @@
+package drill
+
+import (
+	"context"
+	"crypto/tls"
+	"time"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/lab/drill/report"
+	"requorum/internal/lab/sim"
+)
+
+// subject is whatever keeps the clusters alive: Requorum, or a contender.
+type subject interface {
+	Connect(context.Context, fleet.ClusterName) (endpoints []string, config *tls.Config, err error)
+	// Arm is called once the data is loaded.
+	Arm(context.Context) error
+	Clusters(context.Context) ([]message.Summary, error)
+	Close()
+}
+
+// product is Requorum, reached as its users reach it.
+type product struct{ *access.Client }
+
+func (p product) Connect(ctx context.Context, name fleet.ClusterName) ([]string, *tls.Config, error) {
+	tenant, err := p.TenantAs(ctx, name, "root") // in case its auth is on
+	if err != nil {
+		return nil, nil, err
+	}
+	config, err := tenant.TLS()
+	return tenant.Endpoints, config, err
+}
+
+func (product) Arm(context.Context) error { return nil }
+
+func (p product) Clusters(ctx context.Context) ([]message.Summary, error) {
+	view, err := p.Overview(ctx)
+	return view.Clusters, err
+}
+
+// start brings up the fleet and its subject, or finds the running ones.
+func (d *Drill) start(ctx context.Context) (err error) {
+	o, file, began := d.options, &d.scenario.Fleet, time.Now()
+	if o.Attach {
+		d.Fleet, err = sim.Open(o.Dir)
+	} else {
+		members := 0
+		for _, spec := range file.Clusters {
+			members += spec.Members
+		}
+		d.logf("starting %d clusters with %d members, on %d machines in %d zones", len(file.Clusters), members, len(file.Topology.Machines()), file.Topology.Zones)
+		d.Fleet, err = sim.Up(ctx, o.Dir, sim.Options{
+			File: file, Binary: o.Binary, OperatorFlags: d.scenario.OperatorFlags, AgentFlags: d.scenario.AgentFlags, Bare: o.Contender != report.Requorum,
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if o.Contender != report.Requorum {
+		err = d.startContender(ctx)
+	} else if d.Admin, err = access.Open(o.Dir); err == nil {
+		d.subject = product{d.Admin}
+	}
+	if err == nil && !o.Attach {
+		d.logf("started in %s", report.Seconds(time.Since(began)))
+	}
+	return err
+}

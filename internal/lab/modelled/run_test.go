@@ -1,0 +1,33 @@
+package modelled_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/lab/drill/drilltest"
+	"requorum/internal/lab/modelled"
+)
+
+func TestMain(m *testing.M) { drilltest.Main(m) }
+
+func TestRealOperatorsRecoverTheModel(t *testing.T) {
+	r, err := modelled.Run(t.Context(), modelled.Options{
+		Clusters: 160, Seed: 1, Dir: t.TempDir(), Binary: drilltest.Binary(t),
+		Steady: time.Second, Patience: 5 * time.Minute, Progress: func(line string) { t.Log(line) },
+	})
+	require.NoError(t, err)
+	require.Equal(t, []int{24, 24}, []int{r.LostQuorum, r.Recovered})
+	require.GreaterOrEqual(t, *r.P50, message.AlarmAfter.Seconds(), "no cluster is closed before its survivor's alarm")
+	require.Equal(t, 24, r.Hot, "no survivor was restarted")
+}
+
+func TestASizeOutOfRangeIsRefused(t *testing.T) {
+	for _, o := range []modelled.Options{{Clusters: -1}, {Clusters: 1e9}, {Clusters: 4000, Machines: 1e6}, {Clusters: 4000}} {
+		_, err := modelled.Run(t.Context(), o)
+		require.Equal(t, fleet.Invalid, fleet.ReasonOf(err), "%+v", o)
+	}
+}

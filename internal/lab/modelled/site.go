@@ -1,0 +1,211 @@
+package modelled
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/sim/sockets"
+	"requorum/internal/node/leasing"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	// Ports count down from topPort, away from those that the kernel gives to connections. Only the
+	// largest fleets reach the low ones that the machine's own services use.
+	topPort, portsPerOperator = 32000, 3
+	// A machine has two listeners, a connection to each operator, and two from each: 11 open files.
+	machinesPerHolder = 1024
+	recordsAtOnce     = 256
+)
+
+// site is a run's directory, addresses, certificates and processes.
+type site struct {
+	dir, host string
+	port      int
+	authority *pki.Authority
+	peers     map[fleet.OperatorID]string
+	// holders have the machines' sockets.
+	operators, holders []*exec.Cmd
+}
+
+func newSite(dir string) (s *site, err error) {
+	// A loopback address of its own lets runs share a machine.
+	s = &site{dir: dir, host: fmt.Sprintf("127.%d.%d.%d", 200+rand.N(50), rand.N(256), 1+rand.N(254)), port: topPort, peers: map[fleet.OperatorID]string{}}
+	for z := range zones {
+		s.port -= portsPerOperator - 1
+		s.peers[operatorIn(z)] = s.address()
+	}
+	s.authority, err = pki.CreateAuthority(filepath.Join(dir, "authority"))
+	return s, err
+}
+
+func operatorIn(zone int) fleet.OperatorID { return fleet.OperatorID(fmt.Sprint("op", zone)) }
+
+func (s *site) address() string {
+	s.port--
+	return fmt.Sprint(s.host, ":", s.port)
+}
+
+func (s *site) credentials(role pki.Role, name string) (*pki.Credentials, error) {
+	dir := pki.Dir(filepath.Join(s.dir, "credentials", name))
+	if err := s.authority.Issue(dir, pki.Identity{Role: role, Name: name}, s.host); err != nil {
+		return nil, err
+	}
+	return pki.Load(dir)
+}
+
+// seed creates the ledger with the fleet already in it.
+func (s *site) seed(ctx context.Context, records []fleet.Cluster) error {
+	var store *ledger.Store
+	for name := range s.peers {
+		creds, err := s.credentials(pki.Operator, string(name))
+		if err != nil {
+			return err
+		}
+		dir := filepath.Join(s.dir, string(name), "ledger")
+		if err := ledger.Create(dir, name, s.peers); err != nil {
+			return err
+		}
+		if store, err = ledger.Start(ctx, ledger.Config{Dir: dir, Credentials: creds, Peers: s.peers}); err != nil {
+			return err
+		}
+		defer store.Close()
+	}
+	var puts errgroup.Group
+	puts.SetLimit(recordsAtOnce)
+	for _, c := range records {
+		puts.Go(func() error {
+			_, err := store.Put(ctx, ledger.Record{Cluster: c}, nil)
+			return err
+		})
+	}
+	return puts.Wait()
+}
+
+func serve(ctx context.Context, l net.Listener, creds *pki.Credentials, handler http.Handler) {
+	if err := rpc.Serve(ctx, l, creds, handler); err != nil && ctx.Err() == nil {
+		slog.Error("a modelled part stopped listening", "part", creds.Identity, "error", err)
+	}
+}
+
+// startHolder runs a process that holds sockets.
+func (s *site) startHolder(binary string) (*sockets.Pool, error) {
+	cmd := exec.Command(binary, "sim", "sockets")
+	// One goroutine does all its writing, and more processors would only spin.
+	cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=2")
+	out, errOut := cmd.StdinPipe()
+	in, errIn := cmd.StdoutPipe()
+	if err := errors.Join(errOut, errIn, cmd.Start()); err != nil {
+		return nil, err
+	}
+	s.holders = append(s.holders, cmd)
+	return sockets.NewPool(in, out), nil
+}
+
+// listen has the machines answer, and gives each a client with a certificate in its own name.
+func (s *site) listen(ctx context.Context, binary string, machines []*machine) error {
+	agent, errAgent := s.credentials(pki.Agent, "agents")
+	member, errMember := s.credentials(pki.Member, "members")
+	if err := errors.Join(errAgent, errMember); err != nil {
+		return err
+	}
+	public, errPublic := agent.Dir.PublicKey()
+	key, errKey := os.ReadFile(agent.Dir.Key())
+	if err := errors.Join(errPublic, errKey); err != nil {
+		return err
+	}
+	var pool *sockets.Pool
+	for i, m := range machines {
+		if i%machinesPerHolder == 0 {
+			var err error
+			if pool, err = s.startHolder(binary); err != nil {
+				return err
+			}
+		}
+		m.net.Pool = pool
+		signed, err := s.authority.Sign(public, pki.Identity{Role: pki.Agent, Name: string(m.ID)})
+		if err != nil {
+			return err
+		}
+		pair, err := tls.X509KeyPair(signed.Cert, key)
+		if err != nil {
+			return err
+		}
+		m.client, m.links, m.operators = rpc.NewClient(agent, pki.Operator), rpc.NewLinkClient(agent, pki.Operator), s.peers
+		for _, client := range []*http.Client{m.client, m.links} {
+			transport := client.Transport.(*http.Transport)
+			transport.DialContext = m.net.Dial
+			transport.TLSClientConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
+		}
+		m.client = m.lines.Before(m.client)
+		operators := leasing.NewOperators(m.ID, m.client, slices.Sorted(maps.Values(s.peers)))
+		m.lease = leasing.NewLease(m.ID, fleet.WardenSet{})
+		m.leases = leasing.NewKeeper(operators, m.lease, func() []fleet.Identity { return m.membersIf(func(*volume) bool { return true }) }, m.takeGrant)
+		for range s.peers {
+			m.news = append(m.news, make(chan struct{}, 1))
+		}
+		m.calls = m.handler()
+		for address, creds := range map[string]*pki.Credentials{m.Agent: agent, m.control: member} {
+			l, err := m.net.Listen(ctx, address)
+			if err != nil {
+				return err
+			}
+			go serve(ctx, l, creds, m.calls)
+		}
+	}
+	return nil
+}
+
+// startOperators runs the real operators, each as its own process.
+func (s *site) startOperators(o Options, scheduler string) error {
+	var peers []string
+	for name, address := range s.peers {
+		peers = append(peers, string(name)+"="+address)
+	}
+	for z := range zones {
+		name := string(operatorIn(z))
+		log, err := os.Create(filepath.Join(s.dir, name+".log"))
+		if err != nil {
+			return err
+		}
+		args := append([]string{
+			o.Binary, "operator", "--state", filepath.Join(s.dir, name), "--credentials", filepath.Join(s.dir, "credentials", name),
+			"--authority", filepath.Join(s.dir, "authority"), "--peers", strings.Join(peers, ","), "--scheduler", scheduler,
+			"--lease", lease.String(), "--backup-url", "file://" + s.dir, "--backup-every", "0",
+		}, o.OperatorFlags...)
+		if o.OperatorCPUs != "" {
+			args = append([]string{"taskset", "--cpu-list", o.OperatorCPUs}, args...)
+		}
+		cmd := exec.Command(args[0], args[1:]...)
+		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
+			return err
+		}
+		s.operators = append(s.operators, cmd)
+	}
+	return nil
+}
+
+func (s *site) stop() {
+	for _, cmd := range append(s.operators, s.holders...) {
+		_, _ = cmd.Process.Kill(), cmd.Wait() // it may have ended already, and its status is the signal
+	}
+}

@@ -1,0 +1,66 @@
+package seeded
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+const archiveEvery = 3 * time.Second
+
+// keepArchiving has each member that leads and serves store what it has applied.
+func (w *world) keepArchiving() {
+	w.after(nil, archiveEvery, w.keepArchiving)
+	for _, p := range w.processes {
+		serves := p.node != nil && p.awake() && p.attached() && p.leads() && p.gateOpen() && p.id.UID == uid
+		if w.mix.backups && w.storeDown == 0 && serves && (w.archived == nil || p.state.Compare(w.archived.Position) > 0) {
+			w.archived = p.state
+		}
+	}
+}
+
+// furthest is what a listing of the store gives. The archive goes on from the backup unless the database
+// was changed outside the log since.
+func (w *world) furthest() *fleet.Archive {
+	var found fleet.Archive
+	end := w.history.root
+	if w.backup != nil {
+		found.Base, end = w.backup.Backup, w.backupOf(w.backup.Backup)
+	}
+	if e := w.archived; e != nil && e.holds(end) && !slices.ContainsFunc(e.since(end.Index), func(e *entry) bool { return e.raw == nil }) {
+		end = e
+	}
+	if found.Last, found.Base.SHA256 = end.Position, strconv.FormatUint(end.number, 10); end.Index == 0 || w.storeDown > 0 {
+		return nil
+	}
+	return &found
+}
+
+// archivedBy returns the history that the store has for an origin. furthest has noted it in place of a checksum.
+func (w *world) archivedBy(origin fleet.Origin) *entry {
+	number, _ := strconv.Atoi(origin.Backup.SHA256)
+	return w.history.entries[number]
+}
+
+// spareOf is a keeper's own judgement of what to drop. Half of the keepers have too little room to wait for the archive.
+func (m *machine) spareOf(spare fleet.Index) fleet.Index {
+	if m.w.mix.backups && m.w.archived != nil && m.host%2 == 0 {
+		return min(spare, m.w.archived.Index)
+	}
+	return spare
+}
+
+// loseEveryVolume destroys all of the cluster's databases at once, and no keeper's disk.
+func loseEveryVolume(w *world, _ aim) bool {
+	if len(w.ledger.record.InForce(w.ledger.record.Generation)) == 0 || w.archived == nil {
+		w.mix.backups, w.mix.mirror = true, fleet.MirrorAll // for the next time
+		return false
+	}
+	for _, d := range filter(w.volumes, (*disk).exists) {
+		w.stop(d)
+		w.destroy(d)
+	}
+	return true
+}

@@ -1,0 +1,143 @@
+package seeded
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+)
+
+// The checks of rules 12 and 15 against the truth. Most breaches of these lose a write only if a
+// majority dies within the next moment, which chance seldom brings about.
+
+// mirrored is the last save that a mirror synced, whatever became of it since.
+type mirrored struct {
+	last *entry
+	// born and count name the process, and the save among its own.
+	born  time.Duration
+	count uint64
+}
+
+// synced checks a save as a keeper takes it. before is the log that it replaces.
+func (w *world) synced(c *connection, count uint64, before, after *entry) {
+	t, p := &w.truth, c.p
+	was, tip := t.mirrored[c.l.ID], t.tips[c.l.Of.Generation()]
+	alone := func(e *entry) bool { return slices.Equal(e.members.Voters(), []fleet.MemberID{c.l.Of.Member}) }
+	switch {
+	case p.born < was.born || p.born == was.born && count < was.count:
+		w.breach("a mirror never goes back", "%s takes an old save from %v", c.l.ID, p)
+	case before != nil && tip != nil && alone(tip) && alone(after) && before.holds(tip) && !after.holds(tip):
+		w.breach("a lone voter's mirror keeps its commits", "%s drops %v", c.l.ID, tip.Position)
+	}
+	t.mirrored[c.l.ID] = mirrored{after, p.born, count}
+}
+
+// acknowledged checks a message as it leaves a member.
+func (w *world) acknowledged(p *process, m *pb.Message) {
+	if m.GetType() != pb.MsgAppResp || m.GetReject() || p.detached || w.truth.forgetful {
+		return
+	}
+	for _, on := range w.ledger.record.Mirrors {
+		held := w.truth.mirrored[on.ID]
+		// Raft also acknowledges entries that a later term has replaced in the same save.
+		kept := held.last != nil && (uint64(held.last.Index) >= m.GetIndex() || uint64(held.last.Term) > m.GetTerm())
+		if on.State == fleet.InForce && on.Of == p.id && held.born <= p.born && !kept {
+			w.breach("a mirror holds all that its member has promised", "%v acknowledges %d without %s", p, m.GetIndex(), on.ID)
+		}
+	}
+}
+
+// spared checks the word that a member's mirror may drop its entries up to an index. Any other member's
+// volume may be the base that it must top up (rule 15).
+func (w *world) spared(of fleet.Identity, upTo fleet.Index) {
+	c := w.ledger.record
+	for _, m := range c.Members {
+		d := w.volume(m.Volume)
+		if m.Volume == of.Volume || d == nil || !d.own() || d.undone != nil || d.settled().Identity != c.Identity(m) {
+			continue
+		}
+		if _, last, _ := d.span(); last.Index < upTo {
+			w.breach("a mirror keeps what another member lacks", "that of %s may drop entry %d, and %s ends at %v", of.Volume, upTo, d.id, last.Position)
+		}
+	}
+}
+
+// mirrorsRecorded checks a change to the ledger's list.
+func (w *world) mirrorsRecorded(before, after fleet.Cluster) {
+	for _, m := range after.Mirrors {
+		closed := before.Phase == fleet.Closing || m.Of.Generation() < before.Generation
+		if was := before.Mirror(m.ID); was != nil && was.State != m.State && (closed || was.State == fleet.Released) {
+			w.breach("a mirror that is closed or released stays as it is", "%s goes from %s to %s", m.ID, was.State, m.State)
+		}
+	}
+}
+
+// onSecondDisk reports whether a mirror in force, on another machine than its member, has synced the entry.
+func (w *world) onSecondDisk(g fleet.Generation, e *entry) bool {
+	w.count("opened on a mirror")
+	return slices.ContainsFunc(w.ledger.record.InForce(g), func(m fleet.Mirror) bool {
+		held := w.truth.mirrored[m.ID].last
+		return held != nil && held.holds(e) && m.Keeper != w.volume(m.Of.Volume).where().Machine
+	})
+}
+
+// mirrorsCounted checks the mirrors that a verdict rests on, and returns their members.
+func (w *world) mirrorsCounted(p *pass, c fleet.Case, verdict evidence.Verdict) (members []fleet.MemberID) {
+	for _, m := range c.Mirrors {
+		if m.Of.Generation() != c.Opened || verdict.Mirrors[m.ID] != nil {
+			continue
+		}
+		held := p.mirrors[m.ID].held
+		if on := p.Cluster.Mirror(m.ID); on == nil || on.State != fleet.InForce || !held.sealed || held.damaged || held.ref.Of != m.Of {
+			w.breach("only sealed, intact mirrors in force count", "%s does, which is %+v", m.ID, on)
+			return nil
+		}
+		commit, tip := held.holding(m.Testimony.Disk.Commit), w.truth.tips[c.Opened]
+		if commit != nil && !tip.holds(commit) && !commit.holds(tip) && len(w.truth.unseen) == 0 && !w.truth.forgetful {
+			w.breach("a mirror shows only true commits", "%s shows %v", m.ID, commit.Position)
+		}
+		if w.truth.override == nil {
+			floor := p.knownFloors()[m.Of.FloorKey()]
+			floor.Starts = 0
+			w.trusted(new(held.asVolume()), floor)
+		}
+		w.count("mirror testified")
+		members = append(members, m.Of.Member)
+	}
+	return members
+}
+
+// soundMirrors returns the members whose mirrors can testify, and the freshest of those logs and a volume's.
+// That is nil unless the volume can be topped up from one mirror.
+func (w *world) soundMirrors(base *entry) (members []fleet.MemberID, freshest *entry) {
+	c := w.ledger.record
+	freshest, reaches := base, true
+	// One that an old ledger does not know to be released is no evidence either.
+	for _, on := range filter(c.InForce(c.Opened), func(on fleet.Mirror) bool { return !w.truth.released[on.ID] }) {
+		m := w.machine(on.Keeper)
+		if k := m.keeps(on.ID); base != nil && base.Index > 0 && !m.off && k != nil && k.last != nil && !k.damaged && k.undone == nil {
+			if k.last.Term.Generation() < c.Opened {
+				continue // a volume that had silently gone back was aligned over it, and that shows
+			}
+			if members = append(members, on.Of.Member); k.last.Compare(freshest.Position) > 0 {
+				freshest, reaches = k.last, k.state.Log.Has(base.Position)
+			}
+		}
+	}
+	if !reaches {
+		return nil, nil
+	}
+	return members, freshest
+}
+
+func (w *world) wasMirrored(e *entry) bool {
+	for _, held := range w.truth.mirrored {
+		if held.last.holds(e) {
+			return true
+		}
+	}
+	return false
+}

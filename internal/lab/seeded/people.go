@@ -1,0 +1,64 @@
+package seeded
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+const (
+	clientEvery = 900 * ms
+	backupEvery = 25 * time.Second
+)
+
+// request sends a read or a write to any process at all, of any generation: clients keep old
+// connections, and reach members that the operator can't.
+func (w *world) request() {
+	p := pick(w, filter(w.processes, (*process).gateOpen))
+	if p != nil {
+		w.ask(p, w.chance(w.mix.writes), func() {})
+	}
+}
+
+// ask sends a request, and often another soon after its answer.
+func (w *world) ask(p *process, write bool, answered func()) {
+	w.askOnce(p, write, func() {
+		answered()
+		if w.chance(0.3) {
+			w.after(nil, w.between(0, 600*ms), func() { w.ask(p, w.chance(w.mix.writes), func() {}) })
+		}
+	})
+}
+
+func (w *world) askOnce(p *process, write bool, answered func()) {
+	before := w.truth.seen
+	before.at = w.now
+	w.after(p.actor, w.latency(), func() {
+		p.serve(write, func(e *entry) {
+			w.answered(p, write, before, e)
+			answered()
+		})
+	})
+}
+
+type backup struct {
+	fleet.Backup
+	generation fleet.Generation
+	// copy is the record that the store has beside it.
+	copy *fleet.RecordCopy
+}
+
+func (w *world) takeBackup() {
+	if p := pick(w, w.processes); p != nil && w.mix.backups {
+		p.serve(false, func(e *entry) {
+			w.backup = &backup{fleet.Backup{Key: fmt.Sprint(e.number), Applied: e.Position, Revision: e.revision}, p.id.Generation(), new(w.ledger.copy())}
+		})
+	}
+}
+
+func (w *world) backupOf(b fleet.Backup) *entry {
+	number, _ := strconv.Atoi(b.Key) // takeBackup wrote it
+	return w.history.entries[number]
+}

@@ -1,0 +1,318 @@
+// Package agent runs on each machine. It starts and watches members, seals, reads and rewrites the
+// volumes attached there, and reports and renews leases for all of them at once.
+//
+// Nothing that touches a volume runs under a lock that another volume needs, so a disk that hangs
+// stalls only its own work.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"requorum/internal/control/reporting"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/keeper"
+	"requorum/internal/node/leasing"
+	"requorum/internal/platform/backup"
+	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// The agent does all its periodic work on one beat, so that an idle one seldom wakes.
+const (
+	beat          = api.ReportEvery
+	beatsPerCheck = 2
+	beatsPerShare = 4
+	beatsPerSweep = 240
+)
+
+// Config is what an agent starts with.
+type Config struct {
+	Machine     orchestrator.MachineDir
+	Credentials pki.Dir
+	// Operators grant leases and certificates. ReportTo gets the reports.
+	Operators, ReportTo []string
+	BackupURL           string
+	// ArchiveEvery is how often a leader's new entries go to the backup store. Zero is never.
+	ArchiveEvery time.Duration
+	// Binary is the program that members run.
+	Binary string
+	// FixedVolumes is as in member.Config.
+	FixedVolumes bool
+	// afterStep, if set, is called between the steps of a seal, rewrite or start. Tests die there.
+	afterStep func(step string)
+}
+
+type agent struct {
+	Config
+	// life ends when the agent stops. Work that has begun runs under it, not under its caller's context.
+	life    context.Context
+	tasks   sync.WaitGroup
+	machine fleet.MachineID
+
+	members   *http.Client
+	snapshots *http.Client
+	reports   *http.Client
+	lines     rpc.Lines
+	operators *leasing.Operators
+	lease     *leasing.Lease
+	leases    *leasing.Keeper
+	wardens   stateFile[fleet.WardenSet]
+	floors    *floors
+	seals     *seals
+	notes     *notes
+	ledger    ledgerFloor
+	keeper    *keeper.Keeper
+	sharer    *sharer
+	reporters []signal
+	// links counts the keeper's.
+	links    atomic.Int64
+	spooling sync.Mutex
+	// opening guards store.
+	opening sync.Mutex
+	store   *backup.Store
+
+	// mu guards slots, signing and the fields of each slot and process that say so. It is never
+	// held during I/O.
+	mu      sync.Mutex
+	slots   map[fleet.VolumeID]*slot
+	signing map[fleet.ClusterName]chan struct{}
+}
+
+// signal wakes a loop, and never queues more than one wake-up.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait reports false if ctx ended first.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Serve runs an agent on the listener until ctx ends. Its members go on running. It must be the
+// whole work of its process.
+func Serve(ctx context.Context, l net.Listener, c Config) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	creds, err := pki.Load(c.Credentials)
+	if err != nil {
+		return err
+	}
+	if creds.Identity.Role != pki.Agent {
+		return fleet.Refuse(fleet.Invalid, "the certificate in %s is for %s, not for an agent", c.Credentials, creds.Identity)
+	}
+	dir, err := filepath.Abs(string(c.Machine))
+	if err != nil {
+		return err
+	}
+	c.Machine = orchestrator.MachineDir(dir)
+	a := &agent{
+		Config: c, life: ctx, machine: fleet.MachineID(creds.Identity.Name),
+		members: rpc.NewClient(creds, pki.Member), reports: rpc.NewClient(creds, pki.Operator),
+		sharer: newSharer(creds), snapshots: rpc.NewClient(creds, pki.Member),
+		slots: map[fleet.VolumeID]*slot{}, signing: map[fleet.ClusterName]chan struct{}{},
+	}
+	a.operators = leasing.NewOperators(a.machine, a.lines.Before(a.reports), c.Operators)
+	a.beginLease()
+	for range c.ReportTo {
+		a.reporters = append(a.reporters, newSignal())
+	}
+	lock, err := a.openState()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	etcddir.UseSmallSegments()
+	addCores(0)
+	if err := errors.Join(a.adopt(), a.scan(false)); err != nil {
+		return err
+	}
+	calls, links := a.routes(), rpc.NewLinkClient(creds, pki.Operator)
+	for i := range c.ReportTo {
+		a.tasks.Go(func() { a.report(i, links, calls) })
+	}
+	a.tasks.Go(func() { a.leases.Run(ctx) })
+	a.tasks.Go(func() { a.lease.Run(ctx, rpc.NewClient(creds, pki.Agent), func() { a.spreadLease() }) })
+	a.tasks.Go(a.keepTime)
+	a.tasks.Go(a.keepArchiving)
+	a.tasks.Go(a.reviewMirrors)
+	a.tasks.Go(func() { c.Credentials.KeepFresh(ctx, a.operators.Signer(message.VolumeRef{})) })
+	slog.Info("agent started", "machine", a.machine, "listen", l.Addr())
+	err = rpc.Serve(ctx, l, creds, calls)
+	stop()
+	a.tasks.Wait()
+	return err
+}
+
+// openState locks and loads the agent's own directory.
+func (a *agent) openState() (*flock.Flock, error) {
+	if err := os.MkdirAll(a.logDir(), 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(a.Machine.State(), "lock"))
+	locked, err := lock.TryLock()
+	if err != nil {
+		return nil, err
+	} else if !locked {
+		return nil, fmt.Errorf("another agent is running in %s", a.Machine)
+	}
+	_ = os.RemoveAll(a.spoolPath()) // there is one only if the last agent died while using it
+	if a.floors, err = loadFloors(filepath.Join(a.Machine.State(), "floors.json")); err == nil {
+		a.seals, err = loadSeals(filepath.Join(a.Machine.State(), "seals.json"))
+	}
+	if err == nil {
+		a.notes, err = loadNotes(filepath.Join(a.Machine.State(), "mirrors.json"))
+	}
+	if err == nil {
+		err = a.ledger.load(filepath.Join(a.Machine.State(), "ledger.json"))
+	}
+	if err == nil {
+		a.keeper, err = a.openKeeper()
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func (a *agent) routes() http.Handler {
+	mux := http.NewServeMux()
+	api.LookVolume.Handle(mux, a.look)
+	api.LookBoth.Handle(mux, a.lookBoth)
+	api.Testify.Handle(mux, a.testify)
+	api.ReadRecordCopy.Handle(mux, a.readRecordCopy)
+	api.Rewrite.Handle(mux, a.rewrite)
+	api.Run.Handle(mux, a.run)
+	api.OpenGate.Handle(mux, a.openGate)
+	a.lease.Mount(mux)
+	api.FollowFloors.HandleStream(mux, a.tellFloors)
+	api.ReadLeases.Handle(mux, a.readLeases)
+	api.SalvageVolume.HandleStream(mux, a.salvage)
+	api.AskReport.Handle(mux, func(context.Context, rpc.None) (api.Report, error) { return api.Changes(nil, a.hints()), nil })
+	api.Restart.Handle(mux, a.restartNow)
+	api.GetInventory.Handle(mux, a.inventory)
+	api.TakeBackup.Handle(mux, a.takeBackup)
+	api.FlushArchive.Handle(mux, a.flushArchive)
+	api.Reconstruct.Handle(mux, a.reconstruct)
+	api.NoteMirrors.Handle(mux, a.noteMirrors)
+	api.ReadTail.HandleStream(mux, a.readTail)
+	api.ListOldRows.HandleStream(mux, a.listOldRows)
+	api.ShowOldWrites.Handle(mux, a.showOldWrites)
+	api.PutTail.HandleUpload(mux, a.putTail)
+	api.Carry.Handle(mux, a.carry)
+	api.RaiseLedgerFloor.Handle(mux, a.ledger.raise)
+	a.keeperRoutes(mux)
+	return mux
+}
+
+// keepTime beats until the agent stops.
+func (a *agent) keepTime() {
+	save := newSignal()
+	a.tasks.Go(func() {
+		for more := true; more; {
+			more = save.wait(a.life)
+			if err := errors.Join(a.floors.save(a.clustersHere()), a.seals.save(), a.notes.save(), a.saveWardens()); err != nil {
+				slog.Error("can't save the agent's state", "err", err)
+			}
+		}
+	})
+	ticker := reporting.NewBeat()
+	defer ticker.Stop()
+	for n := 1; ; n++ {
+		select {
+		case <-a.life.Done():
+			return
+		case <-ticker.C:
+		}
+		if err := a.scan(n%beatsPerCheck == 0); err != nil {
+			slog.Error("can't list the machine's volumes", "err", err)
+		}
+		a.announce()
+		if n%beatsPerShare == 0 {
+			a.shareFloors()
+			save.raise()
+		}
+		if n%beatsPerSweep == 0 {
+			a.tasks.Go(a.sweep)
+		}
+	}
+}
+
+// scan notices volumes that have come or gone, and has those looked at, or all if asked. It reads
+// only their names, so no volume can make it hang.
+func (a *agent) scan(all bool) error {
+	entries, err := os.ReadDir(a.Machine.Volumes())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	listed := make(map[fleet.VolumeID]bool, len(entries))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, entry := range entries {
+		if id := fleet.VolumeID(entry.Name()); validID(id) {
+			listed[id] = true
+			a.slotLocked(id)
+		}
+	}
+	for id, s := range a.slots {
+		if !listed[id] && s.users == 0 && s.proc == nil && s.watch == nil {
+			s.end()
+			delete(a.slots, id)
+		} else if all || listed[id] != s.view.mounted() {
+			s.check.raise()
+		}
+	}
+	return nil
+}
+
+// announce has every operator sent a report now.
+func (a *agent) announce() {
+	for _, reporter := range a.reporters {
+		reporter.raise()
+	}
+}
+
+// clustersHere returns the clusters that have a volume on this machine.
+func (a *agent) clustersHere() map[fleet.ClusterUID]bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	here := map[fleet.ClusterUID]bool{}
+	for _, s := range a.slots {
+		here[s.identity().UID] = true
+	}
+	return here
+}
+
+func (a *agent) reached(step string) {
+	if a.afterStep != nil {
+		a.afterStep(step)
+	}
+}

@@ -1,0 +1,249 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/volume"
+	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	// A new leader's log is first archived after archiveSoon, which keeps that out of a recovery.
+	archiveTick, archiveSoon = time.Second, 2 * time.Second
+	archiveTimeout           = time.Minute
+	// An archive is reported once it is archiveGrace late.
+	archiveGrace = 15 * time.Second
+	segmentBytes = 8 << 20
+	// A cluster that takes no writes is archived only after this many of the gate's own entries.
+	maxIdleEntries = 5000
+	// unarchivedEntries is how many more a source keeps when it is rewritten, so that the archive can go on from its log.
+	unarchivedEntries = maxIdleEntries + 1000
+	// A follower keeps enough marks to cover what its leader has yet to archive.
+	followerMarks, leaderMarks = 64, 4096
+)
+
+// archive is how far one member's log is in the store. Only a leader's is archived.
+type archive struct {
+	// working is held by a round, and guards the next four. end counts only if resumed is set.
+	working  sync.Mutex
+	resumed  bool
+	end      fleet.Position
+	revision fleet.Revision
+	// base is the key of the newest snapshot when it was resumed.
+	base string
+
+	// gap is set if no snapshot leads to where the archive goes on.
+	gap atomic.Bool
+
+	// Guarded by agent.mu. due is zero unless the member leads. whole is when the store last had all
+	// of its log, or else when it began to lead.
+	due, whole time.Time
+	running    bool
+	marks      []backup.Mark
+}
+
+// describe reports a leader whose log has for some time not been restorable. It needs agent.mu.
+func (r *archive) describe(h *api.VolumeHint, every time.Duration) {
+	if h.Unarchived = !r.due.IsZero() && time.Since(r.whole) > every+archiveGrace; h.Unarchived {
+		h.ArchivedAt, h.ArchiveGap = api.StampOf(r.whole), r.gap.Load()
+	}
+}
+
+// mark notes the time, since a log has none. It needs agent.mu.
+func (r *archive) mark(applied fleet.Index, at time.Time) {
+	if n := len(r.marks); n > 0 && r.marks[n-1].Index >= applied {
+		return
+	}
+	switch r.marks = append(r.marks, backup.NewMark(applied, at)); {
+	case r.due.IsZero() && len(r.marks) > followerMarks:
+		r.marks = slices.Delete(r.marks, 0, 1)
+	case len(r.marks) > leaderMarks: // the store is down, and the times grow coarser
+		i := 0
+		r.marks = slices.DeleteFunc(r.marks, func(backup.Mark) bool { i++; return i%2 == 0 })
+	}
+}
+
+// leads needs agent.mu.
+func (p *process) leads() bool {
+	id := p.Identity().Member
+	return p.state.Serving(id) && p.state.Leader == id && !p.state.Corrupt && !p.state.Frozen && p.state.Floor.Commit.Index != 0
+}
+
+// keepArchiving sends the committed log of each member that leads to the store.
+func (a *agent) keepArchiving() {
+	for a.ArchiveEvery > 0 && a.BackupURL != "" && sleep(a.life, archiveTick) {
+		a.mu.Lock()
+		for _, s := range a.slots {
+			switch p := s.proc; {
+			case p == nil:
+			case !p.leads():
+				p.archive.due = time.Time{}
+			case p.archive.due.IsZero():
+				p.archive.due, p.archive.whole = time.Now().Add(archiveSoon), time.Now()
+				a.tasks.Go(p.archive.forget) // another member may have archived since
+			case !p.archive.running && time.Now().After(p.archive.due):
+				p.archive.running, p.archive.due = true, time.Now().Add(a.ArchiveEvery-archiveTick)
+				go func() { // not a task, since a disk that hangs must not keep the agent from stopping
+					err := a.archiveRound(a.life, p, false)
+					if err != nil && a.life.Err() == nil {
+						slog.Warn("the log could not be archived", "volume", p.Identity().Volume, "err", err)
+					}
+					a.locked(func() {
+						if p.archive.running = false; err == nil && !p.archive.gap.Load() {
+							p.archive.whole = time.Now()
+						}
+					})
+				}()
+			}
+		}
+		a.mu.Unlock()
+	}
+}
+
+func (r *archive) forget() {
+	if r.working.TryLock() { // a round that is under way only repeats some entries
+		r.resumed = false
+		r.working.Unlock()
+	}
+}
+
+// archiveStore is opened once, so that its connections last.
+func (a *agent) archiveStore() (*backup.Store, error) {
+	a.opening.Lock()
+	defer a.opening.Unlock()
+	if a.store != nil {
+		return a.store, nil
+	}
+	var err error
+	a.store, err = backup.Open(a.life, a.BackupURL)
+	return a.store, err
+}
+
+// archiveRound archives up to the member's floor. With all, it leaves no idle entries for later.
+func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
+	r, id := &p.archive, p.Identity()
+	r.working.Lock()
+	defer r.working.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	var floor fleet.Floor
+	var marks []backup.Mark
+	var leads bool
+	if a.locked(func() { floor, marks, leads = p.state.Floor, slices.Clone(r.marks), p.leads() }); !leads {
+		return nil
+	}
+	store, err := a.archiveStore()
+	if err != nil {
+		return err
+	}
+	cluster, dir := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}, volume.DataDir(p.Volume)
+	if r.resumed && r.gap.Load() {
+		newest, err := store.Newest(ctx, cluster)
+		if err != nil {
+			return err
+		}
+		r.resumed = newest == nil || newest.Key == r.base // a new one may end the gap
+	}
+	if all = all || !r.resumed; !r.resumed { // a new leader's mirror may begin after the last one's archive ends
+		if err := r.resume(ctx, store, cluster, dir, floor.Commit); err != nil {
+			return err
+		}
+	}
+	for r.end.Index < floor.Commit.Index {
+		x, err := etcddir.ReadExcerpt(dir, r.end, floor.Commit, segmentBytes)
+		if r.resumed = fleet.ReasonOf(err) != fleet.Behind; err != nil {
+			return err
+		}
+		if x.Last == floor.Commit && x.Idle && !all && len(x.Entries) < maxIdleEntries && floor.Revision == r.revision {
+			return nil
+		}
+		g, within := backup.Segment{After: x.After, Last: x.Last, Revision: r.revision}, marksWithin(marks, x)
+		if g.At = within[len(within)-1].At; x.Last == floor.Commit {
+			g.Revision = floor.Revision
+		}
+		if err := store.PutSegment(ctx, cluster, g, backup.Contents{Entries: x.Entries, Marks: within}); err != nil {
+			return err
+		}
+		r.end, r.revision = g.Last, g.Revision
+		a.locked(func() {
+			r.marks = slices.DeleteFunc(r.marks, func(m backup.Mark) bool { return m.Index < g.Last.Index })
+		})
+	}
+	return nil
+}
+
+// marksWithin returns an excerpt's marks, the last of which is for its last entry.
+func marksWithin(marks []backup.Mark, x etcddir.Excerpt) (within []backup.Mark) {
+	for _, m := range marks {
+		if m.Index >= x.Last.Index {
+			return append(within, backup.Mark{Index: x.Last.Index, At: m.At})
+		} else if m.Index > x.After.Index {
+			within = append(within, m)
+		}
+	}
+	return append(within, backup.NewMark(x.Last.Index, time.Now()))
+}
+
+// resume finds where to go on from: the end of the archive, else the newest snapshot, else the log's
+// first entry. If the log has none of them there is a gap, which the next snapshot ends.
+func (r *archive) resume(ctx context.Context, store *backup.Store, c backup.Cluster, dir string, committed fleet.Position) error {
+	segments, err := store.Segments(ctx, c)
+	if err != nil {
+		return err
+	}
+	starts := []backup.Segment{{}}
+	if n := len(segments); n > 0 {
+		starts[0] = segments[n-1]
+	}
+	var base fleet.Backup
+	if newest, err := store.Newest(ctx, c); err != nil {
+		return err
+	} else if newest != nil {
+		base, starts = *newest, append(starts, backup.Segment{Last: newest.Applied, Revision: newest.Revision})
+	}
+	r.base = base.Key
+	// A snapshot that is later than the start is joined once the archive gets that far.
+	defer func() { r.gap.Store(r.resumed && backup.NewChain(base, segments).End().Compare(r.end) < 0) }()
+	for _, start := range starts {
+		if start.Last.Compare(committed) > 0 && start.Last.Index > committed.Index {
+			return fleet.Refuse(fleet.Behind, "the store is ahead of this member")
+		}
+		if _, err := etcddir.ReadExcerpt(dir, start.Last, committed, 0); fleet.ReasonOf(err) != fleet.Behind {
+			r.resumed, r.end, r.revision = err == nil, start.Last, start.Revision
+			return err
+		}
+	}
+	slog.Warn("the archive has a gap until the next snapshot", "cluster", c.Name, "from", starts[0].Last, "to", committed)
+	r.resumed, r.end, r.revision = true, committed, 0
+	return nil
+}
+
+func (a *agent) flushArchive(ctx context.Context, id fleet.Identity) (none rpc.None, _ error) {
+	const patience, poll = 5 * time.Second, 20 * time.Millisecond
+	p, err := a.processOf(id)
+	if err != nil || a.ArchiveEvery <= 0 {
+		return none, err
+	}
+	proved, err := api.LookMember.Call(ctx, a.members, p.Address.Control, api.LookRequest{Identity: id, Prove: patience})
+	if err != nil {
+		return none, err
+	}
+	for end := time.Now().Add(patience); proved.Proved && time.Now().Before(end) && sleep(ctx, poll); {
+		var caughtUp bool
+		if a.locked(func() {
+			caughtUp = p.leads() && p.state.Floor.Commit.Index >= proved.Applied && p.state.Floor.Revision >= proved.Revision
+		}); caughtUp {
+			return none, a.archiveRound(ctx, p, true)
+		}
+	}
+	return none, fleet.Refuse(fleet.Behind, "member %s does not lead", id.Volume)
+}

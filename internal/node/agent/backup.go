@@ -1,0 +1,109 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/platform/backup"
+	"requorum/internal/platform/durable"
+	"requorum/internal/wire/api"
+)
+
+const (
+	defaultBackupRate  = 40e6
+	defaultBackupsKept = 3
+	// A download gets fetchGrace plus its time at slowestFetch, in bytes a second. Without a bound,
+	// a store that hangs would hold the volume for good.
+	fetchGrace   = 2 * time.Minute
+	slowestFetch = 2e6
+)
+
+func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fleet.Backup, _ error) {
+	p, err := a.processOf(req.Identity)
+	if err != nil {
+		return none, err
+	}
+	var state message.MemberState
+	if a.locked(func() { state = p.state }); !state.Serving(p.Identity().Member) {
+		// Its generation may never open, or may have been given up.
+		return none, fleet.Refuse(fleet.Behind, "member %s is not serving, so it is not backed up", req.Identity.Volume)
+	}
+	spool, release, err := a.takeSpool()
+	if err != nil {
+		return none, err
+	}
+	defer release()
+	store, err := backup.Open(ctx, a.BackupURL)
+	if err != nil {
+		return none, err
+	}
+	defer store.Close()
+	cluster := backup.Cluster{Name: req.Identity.Volume.Cluster(), UID: req.Identity.UID}
+	if req.Routine && a.ArchiveEvery > 0 {
+		if newest, err := standsIn(ctx, store, cluster, state, req.Retain); err != nil {
+			return none, err
+		} else if newest != nil {
+			return *newest, nil
+		}
+	}
+	// Only the upload is throttled. While etcd is being read, it can't reuse the pages that it frees.
+	if err := a.snapshot(ctx, p, spool); err != nil {
+		return none, err
+	}
+	taken, err := store.Put(ctx, cluster, spool, cmp.Or(req.BytesPerSecond, defaultBackupRate))
+	if err != nil {
+		return none, err
+	}
+	if err := store.Retain(ctx, cluster, cmp.Or(req.Keep, defaultBackupsKept), taken.At.Add(-req.Retain)); err != nil {
+		slog.Warn("can't delete old backups", "cluster", cluster.Name, "err", err)
+	}
+	return taken, nil
+}
+
+func (a *agent) spoolPath() string { return filepath.Join(a.Machine.State(), "spool") }
+
+// takeSpool returns the path of the agent's one scratch file, so that it holds one copy of a
+// database at most.
+func (a *agent) takeSpool() (path string, release func(), _ error) {
+	if !a.spooling.TryLock() {
+		return "", nil, fleet.Refuse(fleet.Busy, "%s is copying another database", a.machine)
+	}
+	return a.spoolPath(), func() {
+		_ = os.RemoveAll(a.spoolPath()) // it may not have been made
+		a.spooling.Unlock()
+	}, nil
+}
+
+func (a *agent) snapshot(ctx context.Context, p *process, path string) error {
+	// A connection of its own keeps a large copy from delaying the member's lease and state.
+	stream, err := api.SnapshotMember.Open(ctx, a.snapshots, p.Address.Control, p.Identity())
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(durable.NewTrickle(f), stream)
+	return errors.Join(err, f.Close())
+}
+
+func (a *agent) fetchBackup(ctx context.Context, b fleet.Backup, path string) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchGrace+time.Duration(b.Bytes/slowestFetch)*time.Second)
+	defer cancel()
+	store, err := backup.Open(ctx, a.BackupURL)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return store.Fetch(ctx, b, path)
+}

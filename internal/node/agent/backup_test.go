@@ -1,0 +1,59 @@
+package agent_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+func TestABackupTakenUnderLoadRestores(t *testing.T) {
+	w := newWorld(t)
+	c := w.newMachine().create("shop")
+	w.eventually("it is serving", func() bool { return w.operators[0].hint(c.id.Volume).Serving })
+	store, err := backup.Open(t.Context(), c.BackupURL)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Mark(t.Context()))
+	before, stop := len(c.written), c.load()
+	var taken fleet.Backup
+	for range 3 {
+		taken = must(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id, Keep: 2})
+	}
+	stop()
+	require.Greater(t, int(taken.Revision), before)
+	kept, err := store.List(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID})
+	require.NoError(t, err)
+	require.Len(t, kept, 2)
+	require.Equal(t, taken, kept[0])
+
+	restored := w.newMachine().attach("shop")
+	restored.id, restored.written = identity("shop", 1, 2), c.written[:before]
+	req := restored.firstRewrite()
+	req.Origin.Backup, req.Origin.MinRevision = &kept[1], 1e9
+	require.NoError(t, os.Truncate(filepath.Join(c.BackupURL, kept[1].Key), kept[1].Bytes-1))
+	_, err = call(restored.machine, api.Rewrite, req)
+	refused(t, fleet.Damaged, err)
+
+	req.Origin.Backup = &taken
+	restored.resume(req)
+	require.GreaterOrEqual(t, restored.state().Revision, req.Origin.MinRevision)
+	require.Equal(t, taken.Bytes+kept[1].Bytes-1, must(restored.machine, api.GetInventory, rpc.None{}).BackupBytesRead)
+	require.Zero(t, must(c.machine, api.GetInventory, rpc.None{}).BackupBytesRead)
+}
+
+func TestAGenerationThatHasNotOpenedIsNotBackedUp(t *testing.T) {
+	w := newWorld(t)
+	w.eachOperator(func(o *operator) { o.shut = true })
+	c := w.newMachine().attach("shop")
+	must(c.machine, api.Rewrite, c.firstRewrite())
+	must(c.machine, api.Run, c.permit())
+	_, err := call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+	refused(t, fleet.Behind, err)
+}

@@ -1,0 +1,71 @@
+package agent
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/mirror"
+	"requorum/internal/node/keeper"
+	"requorum/internal/node/leasing"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// reviewEvery is how often the keeper asks the ledger what it may trim or delete.
+const reviewEvery = 10 * time.Second
+
+func (a *agent) openKeeper() (*keeper.Keeper, error) {
+	return keeper.Open(keeper.Config{Dir: filepath.Join(a.Machine.State(), "mirrors"), Machine: a.machine, Ask: a.operators.JudgeMirrors})
+}
+
+// keeperRoutes are the calls for the mirrors of other machines' members.
+func (a *agent) keeperRoutes(mux *http.ServeMux) {
+	api.KeeperLink.HandleLink(mux, a.admitLink)
+	api.TestifyMirror.Handle(mux, func(_ context.Context, req message.TestifyMirrorRequest) (fleet.MirrorTestimony, error) {
+		return a.keeper.Testify(req.ID, req.Seal), nil
+	})
+	api.ListMirrors.Handle(mux, func(context.Context, rpc.None) ([]fleet.MirrorTestimony, error) { return a.keeper.List(), nil })
+	api.DeleteMirror.Handle(mux, func(_ context.Context, id fleet.MirrorID) (fleet.MirrorTestimony, error) {
+		if err := a.keeper.Delete(id); err != nil {
+			return fleet.MirrorTestimony{}, err
+		}
+		return a.keeper.Testify(id, false), nil
+	})
+}
+
+// admitLink lets a member write only to its own cluster's mirrors.
+func (a *agent) admitLink(ctx context.Context, ref mirror.Ref) (func(io.ReadWriteCloser), error) {
+	if caller := rpc.Caller(ctx); caller != pki.MemberOf(ref.Of.Volume.Cluster(), ref.Of.UID) {
+		return nil, fleet.Refuse(fleet.Denied, "the certificate of %s is not for a mirror of %.80q", caller, ref.Of.Volume)
+	}
+	return func(link io.ReadWriteCloser) {
+		if a.links.Add(1) == 1 { // so that a mirror which syncs holds up no other
+			addCores(1)
+		}
+		defer func() {
+			if a.links.Add(-1) == 0 {
+				addCores(-1)
+			}
+		}()
+		// A generation's first write waits for this link, and an operator has often just died.
+		err := a.keeper.Serve(leasing.Urgently(a.life), ref, link)
+		slog.Debug("a mirror's link ended", "mirror", ref.ID, "volume", ref.Of.Volume, "why", err)
+	}, nil
+}
+
+func (a *agent) reviewMirrors() {
+	for failing := false; sleep(a.life, reviewEvery); {
+		err := a.keeper.Review(a.life)
+		if err != nil && !failing && a.life.Err() == nil {
+			slog.Warn("can't review the mirrors", "err", err)
+		}
+		failing = err != nil
+	}
+}

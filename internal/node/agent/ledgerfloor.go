@@ -1,0 +1,23 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+
+	"requorum/internal/core/fleet"
+)
+
+// ledgerFloor is how far this machine has seen the ledger come (rule 17).
+type ledgerFloor struct{ stateFile[fleet.LedgerFloor] }
+
+// raise answers even if the disk is full: the floor still counts for as long as this agent lives.
+func (f *ledgerFloor) raise(_ context.Context, h fleet.LedgerHistory) (fleet.LedgerFloor, error) {
+	f.mu.Lock()
+	floor := f.value.Raise(h)
+	f.value, f.dirty = floor, f.dirty || floor != f.value
+	f.mu.Unlock()
+	if err := f.save(); err != nil {
+		slog.Warn("can't save the ledger's floor", "err", err)
+	}
+	return floor, nil
+}

@@ -1,0 +1,138 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/platform/backup"
+)
+
+const segmentsAtOnce = 16
+
+// reconstruct checks all that a restore rests on before any cluster is touched. Its result is an
+// ordinary snapshot, so the rest is an import or an override.
+func (a *agent) reconstruct(ctx context.Context, req message.ReconstructRequest) (none fleet.Backup, _ error) {
+	store, err := a.archiveStore()
+	if err != nil {
+		return none, err
+	}
+	cluster := backup.Cluster{Name: req.Cluster, UID: req.UID}
+	history, err := store.History(ctx, cluster)
+	if err != nil {
+		return none, err
+	}
+	chain, err := history.To(req.To)
+	if err != nil {
+		return none, err
+	}
+	scratch, release, err := a.takeSpool()
+	if err != nil {
+		return none, err
+	}
+	defer release()
+	if err := os.Mkdir(scratch, 0o700); err != nil {
+		return none, err
+	}
+	base, result := "", filepath.Join(scratch, "result.db")
+	if chain.Base.Key != "" {
+		base = filepath.Join(scratch, "base.db")
+		if err := a.fetchBackup(ctx, chain.Base, base); err != nil {
+			return none, err
+		}
+	}
+	replay, err := etcddir.NewReplay(base, scratch)
+	if err != nil {
+		return none, err
+	}
+	defer replay.Close()
+	if err := addSegments(ctx, store, cluster, chain, req.To, chain.End().Index, replay); err != nil {
+		return none, err
+	}
+	if err := replay.Finish(result, req.To.Revision); err != nil {
+		return none, err
+	}
+	made, err := store.Put(ctx, backup.Cluster{Name: req.As, UID: backup.Imported}, result, 0)
+	if err == nil && req.To.Revision != 0 && made.Revision != req.To.Revision {
+		return none, fmt.Errorf("the archive led to revision %d, and not to %d", made.Revision, req.To.Revision)
+	}
+	return made, err
+}
+
+// fetchOrigin downloads all that a source takes from the store into a scratch directory, for its target.
+func (a *agent) fetchOrigin(ctx context.Context, id fleet.Identity, scratch string, t *etcddir.Target) error {
+	if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
+		return err
+	}
+	base := *t.Origin.Backup
+	if base.Key != "" {
+		t.Snapshot, t.Spend = filepath.Join(scratch, "base.db"), true
+		if err := a.fetchBackup(ctx, base, t.Snapshot); err != nil {
+			return err
+		}
+	}
+	if !t.Origin.FromArchive() {
+		return nil
+	}
+	store, err := a.archiveStore()
+	if err != nil {
+		return err
+	}
+	listing, cancel := context.WithTimeout(ctx, fetchGrace)
+	defer cancel()
+	cluster := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}
+	chain, err := store.ChainFrom(listing, cluster, base)
+	if err != nil {
+		return err
+	}
+	if t.Replay, err = etcddir.NewReplay(t.Snapshot, scratch); err != nil {
+		return err
+	}
+	return addSegments(ctx, store, cluster, chain, fleet.Moment{}, t.Origin.Archived.Index, t.Replay)
+}
+
+// addSegments gives a replay the chain's entries up to a moment, if that is set, and no further than last.
+func addSegments(ctx context.Context, store *backup.Store, c backup.Cluster, chain backup.Chain, to fleet.Moment, last fleet.Index, replay *etcddir.Replay) error {
+	begun := chain.Base.Key != "" || to.Time.IsZero()
+	for batch := range slices.Chunk(chain.Segments, segmentsAtOnce) {
+		contents := make([]backup.Contents, len(batch))
+		reads, ctx := errgroup.WithContext(ctx)
+		for i, g := range batch {
+			reads.Go(func() (err error) {
+				ctx, cancel := context.WithTimeout(ctx, fetchGrace)
+				defer cancel()
+				contents[i], err = store.ReadSegment(ctx, c, g)
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return err
+		}
+		for i, g := range batch {
+			through := g.After.Index
+			for _, mark := range contents[i].Marks {
+				if to.Time.IsZero() || !mark.At.After(to.Time) {
+					through, begun = mark.Index, true
+				}
+			}
+			if g.Last.Index <= min(through, last) {
+				replay.Reaches = max(replay.Reaches, g.Revision)
+			}
+			if err := replay.Add(etcddir.Excerpt{After: g.After, Entries: contents[i].Entries}, min(through, last)); err != nil {
+				return err
+			}
+		}
+	}
+	if !begun {
+		return fleet.Refuse(fleet.Empty, "the store has nothing of %s from that early", c.Name)
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package agent
+
+import (
+	"net/http"
+	"time"
+
+	"requorum/internal/control/reporting"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	// silentAfter is how long a member may say nothing and still be reported as serving.
+	silentAfter = 3 * api.FollowEvery
+	// stuckAfter is how long a glance may take before the volume is reported as Unchecked.
+	stuckAfter = 3 * time.Second
+)
+
+// report keeps one operator up to date, over a line that also carries their calls to each other.
+func (a *agent) report(i int, links *http.Client, calls http.Handler) {
+	sender := reporting.Sender{Links: links, Client: a.reports, Operator: a.ReportTo[i], Calls: calls, Due: a.reporters[i], Hints: a.hints}
+	// ReportTo may be other ways to the same operators.
+	known := a.ReportTo
+	if len(a.Operators) == len(known) {
+		known = a.Operators
+	}
+	sender.Opened = func(line *rpc.Line) func() { return a.lines.Keep(known[i], line) }
+	sender.Run(a.life)
+}
+
+// hints describes every volume from memory alone.
+func (a *agent) hints() reporting.Hints {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	all := make(reporting.Hints, len(a.slots))
+	for id, s := range a.slots {
+		if s.view.mounted() || s.proc != nil || s.stuck() {
+			all[id] = a.hint(s)
+		}
+	}
+	return all
+}
+
+func (s *slot) stuck() bool { return !s.glancing.IsZero() && time.Since(s.glancing) > stuckAfter }
+
+// hint needs agent.mu.
+func (a *agent) hint(s *slot) api.VolumeHint {
+	id := s.identity()
+	h := api.VolumeHint{
+		Volume: s.id, UID: id.UID, Member: id.Member, Carried: id.Carried, Lineage: id.Lineage, Running: s.running(),
+		Sealed: s.view.manifest.Sealed(), Floor: a.floors.member(id),
+	}
+	switch {
+	case s.stuck():
+		h.Fault = fleet.Unchecked
+	case s.view.unreadable != nil:
+		h.Fault = s.view.unreadable.Reason
+	case s.fault != nil:
+		h.Fault = s.fault.refusal.Reason
+	}
+	if p := s.proc; p != nil {
+		h.Bytes, h.Latency = p.state.Bytes, max(p.state.Latency, p.lateness())
+		h.Lagging, h.Barred, h.Tuning = p.state.Lagging, p.state.Corrupt || p.state.Barred, p.Tuning
+		if h.Frozen = p.frozen || p.state.Frozen; time.Since(p.heard) < silentAfter {
+			h.Serving, h.Leads, h.NoSpace = p.state.Serving(id.Member) && !h.Frozen, p.state.Leader == id.Member, p.state.NoSpace
+			h.Tight, h.Bloated = p.state.Tight, p.state.Bloated
+			h.Alarm, h.Stalled = p.state.Alarm, stalled(p.state.Mirrors)
+			p.archive.describe(&h, a.ArchiveEvery)
+		}
+	}
+	h.OutFrom, h.OutTo = s.service.latestBreak(h.Serving && !h.Alarm)
+	return h
+}

@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/volume"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+func (a *agent) salvage(ctx context.Context, req api.SalvageRequest, w http.ResponseWriter) error {
+	s, release, err := a.use(req.Identity.Volume)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return relay(w, func(out io.Writer) error {
+		_, err := inTurn(ctx, a, s, false, func() (rpc.None, error) { return rpc.None{}, a.salvageInTurn(s, req, out) })
+		return err
+	})
+}
+
+func (a *agent) salvageInTurn(s *slot, req api.SalvageRequest, w io.Writer) error {
+	lock, m, err := a.lockSettled(s)
+	if err != nil {
+		return err
+	}
+	defer lock.Release()
+	if m.Identity != req.Identity || !m.Sealed() {
+		return fleet.Refuse(fleet.Mismatch, "volume %s does not hold member %s, sealed", s.id, req.Identity.Member)
+	}
+	t := a.read(s, m, etcddir.Read)
+	if t.Disk == nil {
+		return t.Fault
+	}
+	out := bufio.NewWriter(w)
+	err = etcddir.Salvage(volume.DataDir(s.dir), req.Kept, req.KeptRevision, out)
+	if fault := finding(err); fault != nil && t.Fault != nil && *fault == *t.Fault {
+		err = nil // its testimony says that the log is damaged past here
+	}
+	return cmp.Or(err, out.Flush(), lock.Attached())
+}

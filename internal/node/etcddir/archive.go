@@ -1,0 +1,146 @@
+package etcddir
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"requorum/internal/core/fleet"
+)
+
+// Excerpt is the committed entries after one position, up to another, as the log stores them.
+type Excerpt struct {
+	After, Last fleet.Position
+	Entries     [][]byte
+	// Idle is set if none of them changes what a client can see.
+	Idle bool
+}
+
+// ReadExcerpt reads a running member's entries up to one that is known to be committed, or about
+// maxBytes of them. It holds no file open afterwards. It refuses with Behind if the log does not have after.
+func ReadExcerpt(dataDir string, from, committed fleet.Position, maxBytes int) (Excerpt, error) {
+	m, x := locate(dataDir), Excerpt{After: from, Last: from, Idle: true}
+	names, err := m.segments()
+	if err != nil {
+		return x, err
+	}
+	for i, name := range slices.Backward(names) {
+		if name.first <= from.Index {
+			names = names[i:]
+			break
+		}
+	}
+	// A write in progress can look like damage, but not before a committed entry.
+	h, err := m.scan(names, 0)
+	if at, ok := logOf(h).At(committed.Index); !ok || at != committed {
+		return x, errors.Join(errors.New("the log does not show the committed entry yet"), ignoreDamage(err))
+	}
+	if at, ok := h.log.At(from.Index); !ok || at != from {
+		return x, fleet.Refuse(fleet.Behind, "the log no longer has entry %s", from)
+	}
+	part, bytes := after(h.log, from), 0
+	part.Last = committed
+	err = m.entries(part, func(e entry, raw []byte) error {
+		// The gate proves its quorum by asking for the alarms.
+		if x.Idle {
+			r := request(e)
+			x.Idle = r == nil || r.Alarm != nil && r.Alarm.Action == pb.AlarmRequest_GET
+		}
+		x.Last, x.Entries = e.Position, append(x.Entries, slices.Clone(raw))
+		if bytes += len(raw); bytes >= maxBytes {
+			return errEnough
+		}
+		return nil
+	})
+	return x, err
+}
+
+func logOf(h *history) fleet.Log {
+	if h == nil {
+		return fleet.Log{}
+	}
+	return h.log
+}
+
+// Replay makes a snapshot from an earlier one, or from nothing, and the excerpts that follow it.
+type Replay struct {
+	// Reaches is a revision that the cluster had reached by the last entry. A rewrite that gets less has the wrong base.
+	Reaches fleet.Revision
+
+	copy    *Copy
+	file    *os.File
+	out     *logWriter
+	history history
+}
+
+// NewReplay begins at a snapshot file, or at an empty cluster if the path is empty. It works in scratch.
+func NewReplay(snapshot, scratch string) (*Replay, error) {
+	r := &Replay{copy: &Copy{view: scratch, replays: true, Disk: &fleet.Disk{}}}
+	if snapshot != "" {
+		db, err := readDatabase(snapshot)
+		if err != nil {
+			return nil, err
+		}
+		r.copy.db, r.copy.Disk.Applied = db, db.applied
+	}
+	r.history.restart(r.copy.Disk.Applied)
+	r.history.anchored = true
+	m := locate(scratch)
+	err := os.MkdirAll(m.wal(), 0o700)
+	if err == nil {
+		r.file, err = os.Create(filepath.Join(m.wal(), segmentName{}.String()))
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.out = newLogWriter(r.file)
+	r.out.write(wal.CrcType, nil)
+	return r, nil
+}
+
+// Add takes an excerpt's entries up to an index. It may overlap what is there. One that leaves a gap,
+// or is of another history, is refused.
+func (r *Replay) Add(x Excerpt, through fleet.Index) error {
+	previous := x.After
+	for _, raw := range x.Entries {
+		e, err := parseEntry(raw)
+		switch last := r.history.log.Last; {
+		case err != nil:
+			return err
+		case e.Index > through:
+			return nil
+		case e.Index <= last.Index:
+		case previous != last:
+			return damaged("the archive goes on from entry %s, and not from %s", previous, last)
+		default:
+			if err := r.history.addEntry(e); err != nil {
+				return err
+			}
+			r.out.write(wal.EntryType, raw)
+		}
+		previous = e.Position
+	}
+	return nil
+}
+
+// Finish applies the entries with etcd's own code, and makes the first snapshot into the new one. It stops at a revision, unless that is zero.
+func (r *Replay) Finish(path string, until fleet.Revision) error {
+	if err := r.out.out.Flush(); err != nil {
+		return err
+	}
+	r.copy.Disk.Log = r.history.log
+	return r.copy.writeSnapshot(path, settlement{Disarm: true, Until: until}, os.Rename)
+}
+
+// contents returns the entries that were added, all of which are committed.
+func (r *Replay) contents() (contents, error) {
+	log := r.history.log
+	return contents{dir: locate(r.copy.view), disk: &fleet.Disk{Log: log, Commit: log.Last, Applied: log.Base}}, r.out.out.Flush()
+}
+
+// Close releases the replay's file.
+func (r *Replay) Close() { release(r.file) }

@@ -1,0 +1,69 @@
+package etcddir
+
+import (
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// A prefetch has this many chunks of this size in flight. Every sync on the disk, or through the
+// machine's link to its disks, waits behind them.
+const prefetchers, prefetchChunk = 4, 1 << 20
+
+// Prefetch reads a directory into the page cache, to hide a cold boot. Run it beside the boot: etcd
+// faults its database in from one thread, which leaves most of a disk's queue empty.
+func Prefetch(dataDir string) error {
+	m := locate(dataDir)
+	names, err := m.segments()
+	if err != nil {
+		return err
+	}
+	return prefetch(append(m.paths(names), m.db())) // the log first, since the checks before a start wait for it
+}
+
+// PrefetchRecent fetches only what ReadRecent is sure to read. Use it on a volume that has just
+// arrived, and may only be asked for its tail: fetching its database would make that wait.
+func PrefetchRecent(dataDir string) error {
+	m := locate(dataDir)
+	names, err := m.segments()
+	if err != nil {
+		return err
+	}
+	return prefetch(m.paths(names[max(0, len(names)-recentSegments):]))
+}
+
+func (m memberDir) paths(names []segmentName) (paths []string) {
+	for _, name := range names {
+		paths = append(paths, filepath.Join(m.wal(), name.String()))
+	}
+	return paths
+}
+
+func prefetch(paths []string) error {
+	var group errgroup.Group
+	group.SetLimit(prefetchers)
+	for _, path := range paths {
+		f, size, err := openRegular(path)
+		if err != nil {
+			group.Go(func() error { return err })
+			continue
+		}
+		defer release(f)
+		for at := int64(0); at < size; at += prefetchChunk {
+			group.Go(func() error {
+				// A fault would make the kernel read far beyond the chunk, and advice does not.
+				if err := unix.Fadvise(int(f.Fd()), at, prefetchChunk, unix.FADV_WILLNEED); err != nil {
+					return err
+				}
+				// This waits for the chunk, and unlike a read copies nothing.
+				chunk, err := unix.Mmap(int(f.Fd()), at, int(min(prefetchChunk, size-at)), unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE)
+				if err != nil {
+					return err
+				}
+				return unix.Munmap(chunk)
+			})
+		}
+	}
+	return group.Wait()
+}

@@ -1,0 +1,49 @@
+package etcddir
+
+import (
+	"bytes"
+
+	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/boltfile"
+)
+
+// Reached returns a revision that the committed log of a directory, as Read found it, is sure to reach.
+// The database is committed only every few seconds, so its own revision leaves out writes that are safe.
+// Only plain puts are counted, and only while nothing could have refused them.
+func Reached(dataDir string, d fleet.Disk) (fleet.Revision, error) {
+	dir, reached, mayRefuse := locate(dataDir), d.Revision, false
+	db := database{revision: 1}
+	err := boltfile.View(dir.db(), func(b *boltfile.File) error {
+		buckets, err := b.Buckets()
+		if err != nil {
+			return err
+		}
+		if err := b.Descend(buckets[schema.Meta.String()], db.readMetaKey); err != nil {
+			return err
+		}
+		if err := b.Descend(buckets[schema.Alarm.String()], func(_, _ []byte) error { mayRefuse = true; return nil }); err != nil {
+			return err
+		}
+		return b.Descend(buckets[schema.Auth.String()], func(key, value []byte) error {
+			mayRefuse = mayRefuse || bytes.Equal(key, schema.AuthEnabledKeyName) && !bytes.Equal(value, []byte{0})
+			return nil
+		})
+	})
+	if err != nil || mayRefuse || db.applied.Index != d.Applied.Index {
+		return reached, err
+	}
+	committed := after(d.Log, d.Applied)
+	committed.Last = d.Commit
+	err = dir.entries(committed, func(e entry, _ []byte) error {
+		switch r := request(e); {
+		case r.GetAlarm() != nil, r.GetAuthEnable() != nil:
+			return errEnough
+		case r.GetPut() != nil && r.Put.Lease == 0 && !r.Put.IgnoreLease && !r.Put.IgnoreValue:
+			reached++
+		}
+		return nil
+	})
+	return reached, err
+}

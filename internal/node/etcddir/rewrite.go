@@ -1,0 +1,242 @@
+package etcddir
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/sums"
+	"requorum/internal/platform/durable"
+)
+
+// stagedName is where a new member directory is built, and where the old one lies until it is removed.
+const stagedName = "member.staged"
+
+// Rewrite atomically and durably makes a stopped member's directory into the target. It does nothing
+// if the directory has the target's IDs already.
+//
+// It builds a whole member directory beside the old one, with a hard link to the database where
+// that stays as it is, and exchanges the two. If the new one is not made from all of the old, the
+// old stays in the data directory as member.before-ID.
+func Rewrite(dataDir string, t Target) error {
+	if err := t.Check(); err != nil {
+		return err
+	}
+	live, staged := filepath.Join(dataDir, memberName), memberDir(filepath.Join(dataDir, stagedName))
+	if IsSealed(dataDir) {
+		return fleet.Refuse(fleet.Sealed, "%s was sealed by a rescue", dataDir)
+	}
+	if err := os.RemoveAll(string(staged)); err != nil {
+		return err
+	}
+	if owner, err := Owner(dataDir); owner == t.IDs {
+		return syncDataDir(dataDir) // the last try may have ended before this
+	} else if err != nil && fleet.ReasonOf(err) == "" {
+		return err
+	}
+	unlock, err := Lock(dataDir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	from, whole, err := t.material(dataDir)
+	if err != nil {
+		return err
+	}
+	if !whole {
+		staged = memberDir(filepath.Join(dataDir, supersededPrefix) + t.IDs.Member.String())
+	}
+	if err := staged.build(t, from, os.Link); err != nil {
+		return errors.Join(err, os.RemoveAll(string(staged)))
+	}
+	if err := replace(live, string(staged)); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(dataDir, stagedName))
+}
+
+// material reads what the target is made from, and says whether that is all the directory holds.
+func (t Target) material(dataDir string) (from contents, whole bool, err error) {
+	c, err := read(dataDir)
+	if t.usesData() {
+		if err != nil && (c.disk == nil || t.Kind != fleet.AsSource || t.Origin.MinRevision == 0) {
+			return c, false, err
+		}
+		whole = err == nil
+		if tail := t.Origin.Tail; t.Kind == fleet.AsSource && len(tail) > 0 {
+			if c, err = c.withTail(tailFile{t.Tail, tail[0].After, t.Origin.Log.Last}); err != nil {
+				return c, false, err
+			}
+		}
+		return c, whole, t.accepts(c.disk)
+	}
+	empty := fleet.ReasonOf(err) == fleet.Empty
+	switch {
+	case err != nil && fleet.ReasonOf(err) == "":
+		return c, false, err
+	case t.Kind == fleet.AsSource && t.Snapshot == "" && !empty && (err != nil || c.disk.Revision > 1):
+		return c, false, fleet.Refuse(fleet.Mismatch, "it holds data, and the origin is empty")
+	}
+	return contents{disk: &fleet.Disk{}}, empty, nil
+}
+
+// build makes a durable member directory. place puts an unchanged database into it.
+func (m memberDir) build(t Target, from contents, place func(from, to string) error) error {
+	if err := os.RemoveAll(string(m)); err != nil {
+		return err
+	}
+	// The data directory's parent is never created: it may be a volume that was just detached.
+	for _, dir := range []string{filepath.Dir(string(m)), string(m), m.wal(), m.snap()} {
+		if err := os.Mkdir(dir, fileutil.PrivateDirMode); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	log, err := m.buildDatabase(t, from, place)
+	if err != nil {
+		return err
+	}
+	if t.stock {
+		err = m.writeSnap(log)
+	} else {
+		err = sums.Require(m.db())
+	}
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.Go(func() error { return errors.Join(m.flushDatabase(), durable.Sync(m.snap(), string(m))) })
+	group.Go(func() error {
+		if err := m.writeLog(log, from.log()); err != nil {
+			return err
+		}
+		return durable.Sync(m.wal())
+	})
+	return group.Wait()
+}
+
+// buildDatabase returns the log that goes with the database that it made.
+func (m memberDir) buildDatabase(t Target, from contents, place func(from, to string) error) (newLog, error) {
+	job := settlement{Database: m.db(), MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock, Self: newMember(t.IDs.Member, t.Name, t.PeerURL)}
+	var last fleet.Index
+	switch {
+	case t.Kind == fleet.AsSource && (t.Snapshot != "" || t.Replay != nil):
+		var err error
+		if job.From, job.Tail, err = t.restore(m.db()); err != nil {
+			return newLog{}, err
+		}
+		if last = job.Tail.Last.Index; t.Replay != nil {
+			job.Reaches = t.Replay.Reaches
+		}
+	case t.Kind == fleet.AsSource && (t.Origin.MinRevision != 0 || t.settled):
+		var err error
+		if from.db == nil {
+			err = createDatabase(m.db())
+		} else {
+			err = copyFile(from.db.path, m.db())
+		}
+		if err != nil {
+			return newLog{}, err
+		}
+		job.From, job.Tail, last = from.log(), after(from.disk.Log, from.disk.Applied), from.disk.Log.Last.Index
+	case from.db == nil:
+		return t.plan(from.disk), createDatabase(m.db())
+	default:
+		return t.plan(from.disk), place(from.db.path, m.db())
+	}
+	log := t.planSettled(last)
+	job.Applied = log.kept.Base
+	return log, job.run()
+}
+
+// restore puts the target's snapshot in a database's place, and returns the entries to apply to it.
+func (t Target) restore(path string) (_ logSource, _ fleet.Log, err error) {
+	db := &database{}
+	switch {
+	case t.Snapshot == "":
+		err = createDatabase(path)
+	case t.Spend:
+		db, err = moveSnapshot(t.Snapshot, path)
+	default:
+		db, err = copySnapshot(t.Snapshot, path)
+	}
+	if err != nil {
+		return logSource{}, fleet.Log{}, err
+	} else if t.Replay == nil {
+		return logSource{}, fleet.LogAt(db.applied), nil
+	}
+	from, err := t.Replay.contents()
+	if err == nil && len(t.Origin.Tail) > 0 {
+		from, err = from.withTail(tailFile{t.Tail, t.Origin.Archived, t.Origin.Log.Last})
+	}
+	if err != nil {
+		return logSource{}, fleet.Log{}, err
+	}
+	return from.log(), from.disk.Log, nil
+}
+
+// createDatabase makes an empty one, so that a log without a database is always damage.
+func createDatabase(path string) error {
+	db, err := bbolt.Open(path, fileutil.PrivateFileMode, nil)
+	if err != nil {
+		return err
+	}
+	return db.Close()
+}
+
+func copyFile(from, to string) error {
+	in, _, err := openRegular(from)
+	if err != nil {
+		return err
+	}
+	defer release(in)
+	return createFile(to, func(out *os.File) error { _, err := io.Copy(out, in); return err })
+}
+
+func createFile(path string, write func(*os.File) error) error {
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileutil.PrivateFileMode)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(out), out.Close())
+}
+
+// replace durably puts a sibling in the place of a path, and what was there, if anything, in its place.
+func replace(path, sibling string) error {
+	_, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.Rename(sibling, path)
+	} else {
+		err = exchange(sibling, path)
+	}
+	if err != nil {
+		return err
+	}
+	return syncDataDir(filepath.Dir(path))
+}
+
+// syncDataDir includes the directory's own name, which may be new.
+func syncDataDir(dataDir string) error { return durable.Sync(dataDir, dataDir+"/..") }
+
+// EndRewrite tidies up after a rewrite that was interrupted. It makes the swap durable, if there was
+// one, and removes half of a new log or all of the old.
+func EndRewrite(dataDir string) error {
+	if err := syncDataDir(dataDir); err != nil {
+		return ignore(err, fs.ErrNotExist) // it had yet to make the directory
+	}
+	return Discard(dataDir)
+}
+
+func exchange(a, b string) error {
+	if err := unix.Renameat2(unix.AT_FDCWD, a, unix.AT_FDCWD, b, unix.RENAME_EXCHANGE); err != nil {
+		return &os.LinkError{Op: "exchange", Old: a, New: b, Err: err}
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package etcddir
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"requorum/internal/core/fleet"
+)
+
+// scan reads the whole log. Where it is damaged, scan returns the first damage together with the
+// part that can be used: it goes past damage to entries that the database has applied already.
+func (m memberDir) scan(names []segmentName, applied fleet.Index) (*history, error) {
+	h, buffer := &history{}, make([]byte, 0, scanBuffer)
+	var previous *segment
+	var damage error
+	// goOn notes damage, and reports whether what follows could still be of use.
+	goOn := func(err error) bool {
+		if damage = cmp.Or(damage, err); h.log.Last.Index > applied {
+			return false
+		}
+		h, previous = &history{metadata: h.metadata}, nil
+		return true
+	}
+	for i := 0; i < len(names); i++ {
+		s, err := m.openSegment(names[i], buffer)
+		if err != nil {
+			return nil, err
+		}
+		err = s.follows(previous)
+		again := err != nil && previous != nil // the fault may lie in the segment before
+		if err == nil {
+			err = s.each(h.add)
+		}
+		last := i == len(names)-1
+		if err == nil && last {
+			err = s.checkEnd()
+		}
+		release(s.file)
+		switch {
+		case err == nil:
+			previous = s
+		case !isDamage(err):
+			return nil, err
+		case last && !again, !goOn(err):
+			return h, cmp.Or(damage, err)
+		case again:
+			i--
+		}
+	}
+	if h.Member == 0 {
+		damage = cmp.Or(damage, damaged("the log has no metadata"))
+	}
+	return h, damage
+}
+
+// errEnough ends a visit early.
+var errEnough = errors.New("enough")
+
+// entries visits the entries of a log that Read found, from after its base, leaving out those that
+// were overwritten. raw is the entry as stored.
+func (m memberDir) entries(l fleet.Log, visit func(e entry, raw []byte) error) error {
+	next := l.Base.Index + 1
+	if next > l.Last.Index {
+		return nil
+	}
+	names, err := m.segments()
+	if err != nil {
+		return err
+	}
+	for i, name := range slices.Backward(names) {
+		if name.first <= next {
+			names = names[i:]
+			break
+		}
+	}
+	buffer := make([]byte, 0, scanBuffer)
+	for _, name := range names {
+		s, err := m.openSegment(name, buffer)
+		if err != nil {
+			return err
+		}
+		err = s.each(func(r record) error {
+			if r.kind != wal.EntryType {
+				return nil
+			}
+			// Two entries with one term and index are the same entry.
+			e, err := parseEntry(r.data)
+			if err != nil || e.Index != next || !l.Holds(e.Position) {
+				return nil //nolint:nilerr // Read has judged the damage, and l does not include it.
+			}
+			if err := visit(e, r.data); err != nil {
+				return err
+			}
+			if next++; next > l.Last.Index {
+				return errEnough
+			}
+			return nil
+		})
+		release(s.file)
+		if errors.Is(err, errEnough) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("entry %d left the log in %s while it was being read", next, m)
+}
+
+// checksum covers the entries of a directory's log l from after one index up to another.
+func checksum(dataDir string, l fleet.Log, above, through fleet.Index) (sum uint32, err error) {
+	base, _ := l.At(above)
+	part := after(l, base)
+	part.Last, _ = l.At(through)
+	err = locate(dataDir).entries(part, func(e entry, _ []byte) error {
+		sum = crc32.Update(sum, castagnoli, e.payload)
+		return nil
+	})
+	return sum, err
+}
+
+// Owner returns the IDs in the log's metadata, which a rewrite changes atomically with all the rest.
+// It refuses with Empty if there is no log, and with Damaged if no segment's metadata can be read.
+func Owner(dataDir string) (IDs, error) {
+	m := locate(dataDir)
+	names, err := m.segments()
+	if err != nil {
+		return IDs{}, err
+	}
+	if len(names) == 0 {
+		return IDs{}, fleet.Refuse(fleet.Empty, "there is no log")
+	}
+	// The newest segment is the one that a running member won't purge.
+	for _, name := range slices.Backward(names) {
+		s, err := m.openSegment(name, make([]byte, 0, sectorBytes))
+		if err != nil {
+			return IDs{}, err
+		}
+		var h history
+		err = s.each(func(r record) error {
+			if r.kind == wal.CrcType {
+				return nil
+			}
+			return cmp.Or(h.add(r), errEnough)
+		})
+		release(s.file)
+		if h.Member != 0 {
+			return h.IDs, nil
+		}
+		if err != nil && !errors.Is(err, errEnough) && !isDamage(err) {
+			return IDs{}, err
+		}
+	}
+	return IDs{}, damaged("the log has no metadata")
+}

@@ -1,0 +1,270 @@
+package etcddir
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/pkg/v3/wait"
+	"go.etcd.io/etcd/server/v3/auth"
+	"go.etcd.io/etcd/server/v3/etcdserver/api"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3alarm"
+	"go.etcd.io/etcd/server/v3/etcdserver/apply"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/sums"
+)
+
+// settlement changes a private copy of a database outside any log, with etcd's own code.
+type settlement struct {
+	Database string
+	// Resum takes its rows as they are, though they fail their checksums.
+	Resum bool
+	// Tail is applied first, from the log in From: its comparisons depend on the old revisions.
+	From logSource
+	Tail fleet.Log
+	// Until, if set, ends the tail at that revision.
+	Until fleet.Revision
+	// Reaches is a revision that the tail is known to lead to, at least.
+	Reaches fleet.Revision
+	// Revoke, if set, comes next, so that its deletions are in the history that is compacted.
+	Revoke fleet.Revocation
+	// Disarm ends every alarm, once the tail has been applied under them.
+	Disarm bool
+	// Stock is set for a database that stock etcd will run on, which gets no sums.
+	Stock bool
+	// MinRevision, if set, becomes the revision, and all history before it is compacted.
+	MinRevision fleet.Revision
+	// Self, if set, becomes the only member that the database has ever known.
+	Self *membership.Member
+	// Applied becomes the consistent index.
+	Applied fleet.Position
+}
+
+// settlerName is the name that this program is started under to carry out a settlement. On a bad
+// page etcd's code panics in goroutines of its own, and it indexes every key in memory, so it gets
+// a process to itself.
+const settlerName = "requorum-settle"
+
+// This is an init, not a command, so that it works in every program that can call Rewrite.
+func init() {
+	if os.Args[0] != settlerName {
+		return
+	}
+	var s settlement
+	err := json.NewDecoder(os.Stdin).Decode(&s)
+	if err == nil {
+		err = s.settle()
+	}
+	if err != nil {
+		giveUp(err)
+	}
+	os.Exit(0)
+}
+
+// exitDamaged is the settler's status when the database fails its sums.
+const exitDamaged = 3
+
+func giveUp(err error) {
+	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok && refusal.Reason == fleet.Damaged {
+		fmt.Fprintln(os.Stderr, refusal.Detail)
+		os.Exit(exitDamaged)
+	}
+	fmt.Fprintln(os.Stderr, err)
+	os.Exit(1)
+}
+
+func (s settlement) run() error {
+	job, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	// The child dies with the thread that started it, so that it can't outlive a killed agent.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var complaint strings.Builder
+	cmd := &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{settlerName}, Stdin: bytes.NewReader(job), Stderr: &complaint,
+		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
+	}
+	if err := cmd.Run(); err != nil {
+		first, _, _ := strings.Cut(complaint.String(), "\n")
+		if cmd.ProcessState.ExitCode() == exitDamaged {
+			return damaged("%s", first)
+		}
+		return fmt.Errorf("etcd could not open and update a copy of the database: %s: %w", first, err)
+	}
+	return nil
+}
+
+func (s settlement) open(lg *zap.Logger) (backend.Backend, error) {
+	config := backend.DefaultBackendConfig(lg)
+	config.Path, config.UnsafeNoFsync = s.Database, true // the caller syncs it once
+	if s.Stock {
+		return backend.New(config), nil
+	}
+	if s.Resum {
+		if err := sums.Resum(s.Database); err != nil {
+			return nil, err
+		}
+	}
+	table, err := sums.Open(s.Database)
+	if err != nil {
+		return nil, err
+	}
+	return sums.Wrap(backend.New(config), table, giveUp), nil
+}
+
+func (s settlement) settle() error {
+	lg := zap.NewNop()
+	be, err := s.open(lg)
+	if err != nil {
+		return err
+	}
+	tx := be.BatchTx()
+	tx.LockOutsideApply()
+	for _, bucket := range schema.AllBuckets {
+		tx.UnsafeCreateBucket(bucket)
+	}
+	schema.UnsafeUpdateConsistentIndexForce(tx, uint64(s.Applied.Index), uint64(s.Applied.Term))
+	tx.Unlock()
+	if err := s.changeKeys(lg, be); err != nil {
+		return err
+	}
+	if s.Disarm {
+		if err := disarm(schema.NewAlarmBackend(lg, be)); err != nil {
+			return err
+		}
+	}
+	be.ForceCommit()
+	db, err := readDatabase(s.Database)
+	if err != nil {
+		return err
+	}
+	if db.revision < s.Reaches {
+		return damaged("the log leads to revision %d, and the cluster had reached %d", db.revision, s.Reaches)
+	}
+	if s.Self != nil {
+		// Removed IDs go too: a snapshot may come from a cluster that used the IDs that this one will.
+		members := schema.NewMembershipBackend(lg, be)
+		if err := members.TrimMembershipFromBackend(); err != nil {
+			return err
+		}
+		members.MustSaveMemberToBackend(s.Self)
+	}
+	tx.LockOutsideApply()
+	if s.Self != nil {
+		schema.MustUnsafeSaveConfStateToBackend(lg, tx, &raftpb.ConfState{Voters: []uint64{uint64(s.Self.ID)}})
+	}
+	if s.MinRevision != 0 {
+		// etcd boots at no less than its last compaction. Calling that finished leaves the old
+		// revisions on disk until the next one, and keeps a pass over them out of the recovery.
+		revision := int64(max(s.MinRevision, db.revision+1))
+		mvcc.UnsafeSetScheduledCompact(tx, revision)
+		mvcc.UnsafeSetFinishedCompact(tx, revision)
+	}
+	tx.Unlock()
+	return be.Close()
+}
+
+func disarm(stored schema.AlarmBackend) error {
+	stored.ForceCommit()
+	alarms, err := stored.GetAllAlarms()
+	for _, alarm := range alarms {
+		stored.MustDeleteAlarm(alarm)
+	}
+	return err
+}
+
+// changeKeys applies the tail and the revocation. It spares the indexing of every key if neither touches one.
+func (s settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
+	if s.Tail.Last == s.Tail.Base && len(dueLeases(be, s.Revoke)) == 0 {
+		return revoke(be, nil, s.Revoke)
+	}
+	cluster := membership.NewCluster(lg)
+	cluster.SetBackend(schema.NewMembershipBackend(lg, be))
+	cluster.Recover(api.UpdateCapability)
+	lessor := lease.NewLessor(lg, be, cluster, lease.LessorConfig{})
+	defer lessor.Stop()
+	kv := mvcc.New(lg, be, lessor, mvcc.StoreConfig{})
+	if s.Tail.Last != s.Tail.Base {
+		if err := s.applyTail(lg, be, cluster, lessor, kv); err != nil {
+			return err
+		}
+	}
+	if err := revoke(be, lessor, s.Revoke); err != nil {
+		return err
+	}
+	return kv.Close()
+}
+
+// applyTail runs entries through the same chain of appliers as a server, so that permissions,
+// alarms and leases decide each one as they did, or would have, on the lost leader.
+func (s settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membership.RaftCluster, lessor lease.Lessor, kv mvcc.KV) error {
+	tokens, err := auth.NewTokenProvider(lg, "", nil, 0)
+	if err != nil {
+		return err
+	}
+	alarms, err := v3alarm.NewAlarmStore(lg, schema.NewAlarmBackend(lg, be))
+	if err != nil {
+		return err
+	}
+	const bcryptCost = 10 // etcd's default. Entries carry passwords hashed already.
+	applier := apply.NewUberApplier(apply.ApplierOptions{
+		Logger: lg, KV: kv, AlarmStore: alarms, Lessor: lessor, Cluster: cluster, Backend: be,
+		AuthStore:  auth.NewAuthStore(lg, schema.NewAuthBackend(lg, be), tokens, bcryptCost),
+		RaftStatus: noRaft{}, ConsistentIndex: cindex.NewFakeConsistentIndex(0), WarningApplyDuration: time.Hour,
+		// A write over the quota is applied all the same. Only the alarm's own entry stops later ones.
+		QuotaBackendBytesCfg: -1,
+	})
+	nobody := wait.New()
+	return s.From.entries(s.Tail, func(e entry, _ []byte) error {
+		if s.Until != 0 && kv.Rev() >= int64(s.Until) {
+			return errEnough
+		}
+		if request(e) != nil {
+			apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth)
+		}
+		return nil
+	})
+}
+
+// request returns what a client asked for in an entry, or nil if it concerns only the members.
+func request(e entry) *pb.InternalRaftRequest {
+	r := &pb.InternalRaftRequest{}
+	if e.kind != raftpb.EntryNormal || len(e.payload) == 0 || proto.Unmarshal(e.payload, r) != nil ||
+		r.ClusterMemberAttrSet != nil || r.ClusterVersionSet != nil || r.DowngradeInfoSet != nil {
+		return nil
+	}
+	if proto.Size(r) == proto.Size(&pb.InternalRaftRequest{ID: r.ID})+len(r.ProtoReflect().GetUnknown()) {
+		return nil // a request of the v2 API, which shares only the ID field
+	}
+	return r
+}
+
+// noRaft fills the headers of replies that nobody reads.
+type noRaft struct{}
+
+func (noRaft) MemberID() types.ID     { return 0 }
+func (noRaft) Leader() types.ID       { return 0 }
+func (noRaft) CommittedIndex() uint64 { return 0 }
+func (noRaft) AppliedIndex() uint64   { return 0 }
+func (noRaft) Term() uint64           { return 0 }

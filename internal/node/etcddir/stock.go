@@ -1,0 +1,104 @@
+package etcddir
+
+import (
+	"cmp"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/coreos/go-semver/semver"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	serverversion "go.etcd.io/etcd/server/v3/etcdserver/version"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+
+	"requorum/internal/core/fleet"
+)
+
+// Stage builds in the data directory out what Rewrite would make of the copy, with no alarm. The
+// result suits the version of stock etcd that wrote the copy, from 3.5 on. It takes effect with
+// Publish; until then out should be sealed, or etcd would start an empty cluster there.
+func (c *Copy) Stage(out string, t Target) error {
+	from, err := c.contents()
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(t.Check(), t.accepts(c.Disk)); err != nil {
+		return err
+	}
+	// Before 3.7, the log must begin at a .snap file, whose membership we know only as of the database.
+	t.stock, t.KeepFrom = true, math.MaxUint64
+	// Entries can only remove members that both Raft and the database know, and as the same thing.
+	t.settled = c.db == nil || len(c.Alarms) > 0 || !slices.EqualFunc(c.db.membership(), c.Disk.Membership, func(a, b fleet.Peer) bool {
+		return a.ID == b.ID && a.Learner == b.Learner
+	})
+	return memberDir(filepath.Join(out, stagedName)).build(t, from, copyFile)
+}
+
+// Publish puts what Stage built in the place of the directory's seal.
+func Publish(out string) error {
+	live, staged := filepath.Join(out, memberName), filepath.Join(out, stagedName)
+	err := replace(live, staged)
+	if lacksExchange(err) { // for a moment, out is as empty to etcd as it was to begin with
+		if err = os.Remove(live); err == nil {
+			err = replace(live, staged)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(staged)
+}
+
+// IsUnpublished reports whether Publish was killed after it had removed the seal.
+func IsUnpublished(out string) bool {
+	_, err := os.Stat(filepath.Join(out, stagedName))
+	return err == nil && !hasMember(out)
+}
+
+// Discard removes what Stage built.
+func Discard(out string) error { return os.RemoveAll(filepath.Join(out, stagedName)) }
+
+// writeSnap writes the .snap file that etcd 3.5 and 3.6 take the membership from.
+func (m memberDir) writeSnap(l newLog) error {
+	base := l.kept.Base
+	if base.Index == 0 {
+		return nil
+	}
+	db, err := readDatabase(m.db())
+	if err != nil {
+		return err
+	}
+	cluster := membership.NewCluster(nil)
+	cluster.SetBackend(storedCluster{db: db})
+	cluster.UnsafeLoad()
+	return snap.New(zap.NewNop(), m.snap()).SaveSnap(&raftpb.Snapshot{
+		Data:     etcdserver.GetMembershipInfoInV2Format(zap.NewNop(), cluster),
+		Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(base.Index)), Term: new(uint64(base.Term)), ConfState: confState(l.members)},
+	})
+}
+
+// storedCluster lets etcd's membership code load what was read from a database. It can't be written to.
+type storedCluster struct {
+	membership.MembershipBackend
+	db *database
+}
+
+func (storedCluster) MustCreateBackendBuckets()                              {}
+func (storedCluster) DowngradeInfoFromBackend() *serverversion.DowngradeInfo { return nil }
+func (s storedCluster) ClusterVersionFromBackend() *semver.Version           { return s.db.version }
+
+func (s storedCluster) MustReadMembersFromBackend() (map[types.ID]*membership.Member, map[types.ID]bool) {
+	members, removed := map[types.ID]*membership.Member{}, map[types.ID]bool{}
+	for _, m := range s.db.members {
+		members[m.ID] = m
+	}
+	for _, id := range s.db.removed {
+		removed[types.ID(id)] = true
+	}
+	return members, removed
+}

@@ -1,0 +1,112 @@
+package etcdhooks
+
+import (
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/auth"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3alarm"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+)
+
+// CommitHooks returns the slot for what a backend calls before each commit. Use it with the batch locked.
+func CommitHooks(b backend.Backend) *backend.Hooks { return field[backend.Hooks](b, "hooks") }
+
+// SnapshotFile returns the transaction of a backend's snapshot, and the open file that it is of.
+// The path may by now lead to another.
+func SnapshotFile(s backend.Snapshot) (*os.File, *bbolt.Tx) {
+	tx := *field[*bbolt.Tx](s, "Tx")
+	return *field[*os.File](tx.DB(), "file"), tx
+}
+
+// ConsistentIndex knows the entry whose changes are being made. It may be used at any time.
+func ConsistentIndex(s *etcdserver.EtcdServer) cindex.ConsistentIndexer {
+	return *field[cindex.ConsistentIndexer](s, "consistIndex")
+}
+
+// UseBackend makes every part of the server read and write through b, which wraps the server's own.
+// When the server installs a snapshot, wrap is given the new backend before anything is written to
+// it, and its result is used in the same way. Call this before the lessor is wrapped for another purpose.
+func UseBackend(s *etcdserver.EtcdServer, b backend.Backend, wrap func(backend.Backend) backend.Backend) {
+	kv, lessor, transport := field[mvcc.WatchableKV](s, "kv"), Lessor(s), Transport(s)
+	*field[backend.Backend](*kv, "store", "b") = b
+	*field[backend.Backend](*lessor, "b") = b
+	pointOthers(s, b, s.Backend())
+	// An install calls these three in this order, on the goroutine that applies entries.
+	i := &install{server: s, wrap: wrap}
+	*lessor, *kv, *transport = installLessor{*lessor, i}, installKV{*kv, i}, installTransport{*transport, i}
+}
+
+// pointOthers covers the parts that an install gives no chance to intercept. Until then they only
+// load their rows, and create buckets.
+func pointOthers(s *etcdserver.EtcdServer, b, raw backend.Backend) {
+	mu := field[sync.RWMutex](s, "bemu")
+	mu.Lock()
+	*field[backend.Backend](s, "be") = b
+	mu.Unlock()
+	*field[auth.AuthBackend](s.AuthStore(), "be") = schema.NewAuthBackend(s.Logger(), b)
+	*field[schema.AlarmBackend](field[atomic.Pointer[v3alarm.AlarmStore]](s, "alarmStore").Load(), "be") = schema.NewAlarmBackend(s.Logger(), b)
+	*field[membership.MembershipBackend](s, "cluster", "be") = &lateRemovals{MembershipBackend: schema.NewMembershipBackend(s.Logger(), b), backend: b, raw: raw}
+}
+
+type install struct {
+	server *etcdserver.EtcdServer
+	wrap   func(backend.Backend) backend.Backend
+	// backend wraps raw. It is set while an install is under way.
+	backend, raw backend.Backend
+}
+
+type installLessor struct {
+	lease.Lessor
+	i *install
+}
+
+func (l installLessor) Recover(raw backend.Backend, deleter lease.RangeDeleter) {
+	l.i.backend, l.i.raw = l.i.wrap(raw), raw
+	l.Lessor.Recover(l.i.backend, deleter)
+}
+
+type installKV struct {
+	mvcc.WatchableKV
+	i *install
+}
+
+func (kv installKV) Restore(backend.Backend) error { return kv.WatchableKV.Restore(kv.i.backend) }
+
+type installTransport struct {
+	rafthttp.Transporter
+	i *install
+}
+
+func (t installTransport) RemoveAllPeers() {
+	if b := t.i.backend; b != nil {
+		t.i.backend = nil
+		pointOthers(t.i.server, b, t.i.raw)
+	}
+	t.Transporter.RemoveAllPeers()
+}
+
+// ResumeCompaction has a server go on with a compaction that it takes to be finished, when only
+// the one before it is. Call it after UseBackend.
+func ResumeCompaction(s *etcdserver.EtcdServer, before, revision int64) error {
+	store := s.KV().(installKV).WatchableKV
+	mu := field[sync.RWMutex](store, "store", "revMu")
+	mu.Lock()
+	if before == 0 {
+		before = -1 // etcd's "never"
+	}
+	*field[int64](store, "store", "compactMainRev") = before
+	mu.Unlock()
+	_, err := store.Compact(traceutil.TODO(), revision)
+	return err
+}

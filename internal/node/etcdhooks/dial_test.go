@@ -1,0 +1,45 @@
+package etcdhooks
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestStreamsAndThePipelineUseTheDialler(t *testing.T) {
+	var dialled, asked sync.Map
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, ours := dialled.Load(r.RemoteAddr); ours {
+			asked.Store(r.Method, true)
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	t.Cleanup(peer.Close)
+	var transport rafthttp.Transporter
+	serve(t, func(s *etcdserver.EtcdServer) {
+		DialPeersWith(s, func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			if err == nil {
+				dialled.Store(conn.LocalAddr().String(), true)
+			}
+			return conn, err
+		})
+		transport = *Transport(s)
+	})
+	transport.AddPeer(2, []string{peer.URL})
+	transport.Send([]*raftpb.Message{{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(2))}})
+	require.Eventually(t, func() bool {
+		_, stream := asked.Load(http.MethodGet)
+		_, pipeline := asked.Load(http.MethodPost)
+		return stream && pipeline
+	}, time.Minute, 10*time.Millisecond)
+}

@@ -1,0 +1,32 @@
+package etcdhooks
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.uber.org/zap"
+)
+
+// serve runs a cluster of one until the test ends. hook is called before it starts.
+func serve(t *testing.T, hook func(*etcdserver.EtcdServer)) *etcdserver.EtcdServer {
+	t.Helper()
+	d, urls := embed.NewConfig(), types.MustNewURLs([]string{"http://127.0.0.1:1"}) // never dialled
+	s, err := etcdserver.NewServer(config.ServerConfig{
+		Name: "one", DataDir: t.TempDir(), PeerURLs: urls, ClientURLs: urls, NewCluster: true,
+		InitialPeerURLsMap: types.URLsMap{"one": urls}, Logger: zap.NewNop(), UnsafeNoFsync: true,
+		TickMs: d.TickMs, ElectionTicks: d.ElectionTicks(), MaxTxnOps: d.MaxTxnOps, MaxRequestBytes: d.MaxRequestBytes,
+		AuthToken: d.AuthToken, BcryptCost: 4, WarningApplyDuration: time.Hour, WarningUnaryRequestDuration: time.Hour,
+		ServerFeatureGate: d.ServerFeatureGate, MaxLearners: 1,
+	})
+	require.NoError(t, err)
+	hook(s)
+	s.Start()
+	t.Cleanup(s.HardStop)
+	<-s.ReadyNotify()
+	return s
+}

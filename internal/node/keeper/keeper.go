@@ -1,0 +1,244 @@
+// Package keeper holds mirrors of other machines' members on this machine's own disk (rules 12 and 13).
+// Each mirror has its own files and its own lock, so a busy one holds up no other.
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/mirror"
+	"requorum/internal/platform/durable"
+	"requorum/internal/wire/saves"
+)
+
+const (
+	defaultSegmentBytes = 4 << 20
+	// defaultFullBytes holds ten minutes of the busiest tenant, which is longer than an 8 GB learner takes.
+	defaultFullBytes = 1 << 30
+	// A mirror must reach back to where the archive ends, some seconds ago. So it keeps its last reserveEntries
+	// though every member has them, in one reservePart of its limit at most: 40 s of the busiest tenant.
+	reserveEntries, reservePart = 20_000, 16
+)
+
+var (
+	validID  = regexp.MustCompile(`^[0-9a-z-]{1,64}$`)
+	fileName = regexp.MustCompile(`^([0-9a-z-]{1,64})\.(?:(\d{1,9})\.log|sealed)$`)
+)
+
+// Config is what a keeper is opened with.
+type Config struct {
+	Dir     string
+	Machine fleet.MachineID
+	// Ask returns each mirror's standing, from a ledger read that begins after the call.
+	Ask func(context.Context, []mirror.Ref) ([]mirror.Standing, error)
+	// SegmentBytes and FullBytes are the size of one file and a mirror's limit. Zero is the default.
+	SegmentBytes, FullBytes int64
+}
+
+// Keeper is safe for concurrent use.
+type Keeper struct {
+	config Config
+
+	mu      sync.Mutex
+	mirrors map[fleet.MirrorID]*kept
+}
+
+// kept is one mirror. The ledger's answer dies with it.
+type kept struct {
+	mu sync.Mutex
+	files
+	// live is the ledger's word, as read since this value was made.
+	live mirror.Standing
+	// ended is set once a seal is asked for, even if the mark can't be made, and on deletion.
+	ended bool
+	// link is the newest connection, and the only one that is heard.
+	link io.Closer
+}
+
+// Open returns a keeper for the mirrors in a directory. Each is read in the background, under its lock.
+func Open(c Config) (*Keeper, error) {
+	c.SegmentBytes, c.FullBytes = cmp.Or(c.SegmentBytes, defaultSegmentBytes), cmp.Or(c.FullBytes, defaultFullBytes)
+	if err := errors.Join(os.MkdirAll(c.Dir, 0o700), durable.Sync(filepath.Dir(c.Dir))); err != nil {
+		return nil, err
+	}
+	names, err := os.ReadDir(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	k, segments := &Keeper{config: c, mirrors: map[fleet.MirrorID]*kept{}}, map[*kept][]int{}
+	for _, name := range names {
+		if found := fileName.FindStringSubmatch(name.Name()); found != nil {
+			m := k.make(mirror.Ref{ID: fleet.MirrorID(found[1])})
+			if n, err := strconv.Atoi(found[2]); err == nil {
+				segments[m] = append(segments[m], n)
+			} else {
+				m.ended = true // its mark is synced again before anyone is told of it
+			}
+		}
+	}
+	for m, numbers := range segments {
+		m.mu.Lock()
+		go func() {
+			defer m.mu.Unlock()
+			if m.load(numbers); m.fault != nil {
+				slog.Warn("a mirror counts for nothing", "mirror", m.ref.ID, "why", m.fault)
+			}
+		}()
+	}
+	return k, nil
+}
+
+// make returns the mirror with that ID. A new one has no files until its first save.
+func (k *Keeper) make(ref mirror.Ref) *kept {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.mirrors[ref.ID] == nil {
+		k.mirrors[ref.ID] = &kept{files: files{dir: k.config.Dir, ref: ref, salt: saves.SaltOf(ref.ID), segmentBytes: k.config.SegmentBytes}}
+	}
+	return k.mirrors[ref.ID]
+}
+
+func (k *Keeper) find(id fleet.MirrorID) *kept {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.mirrors[id]
+}
+
+func (k *Keeper) all() []*kept {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.Collect(maps.Values(k.mirrors))
+}
+
+// Testify says what a mirror holds, after sealing it if asked. Only a closed generation's may be sealed.
+func (k *Keeper) Testify(id fleet.MirrorID, seal bool) fleet.MirrorTestimony {
+	t := fleet.MirrorTestimony{ID: id, Machine: k.config.Machine, Fault: fleet.Refuse(fleet.Empty, "%s holds no mirror %s", k.config.Machine, id)}
+	m := k.find(id)
+	if m == nil {
+		return t
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if seal {
+		m.end()
+	}
+	if len(m.segments) == 0 && m.fault == nil {
+		return t
+	}
+	if t.Of, t.Fault = m.ref.Of, m.fault; m.ended {
+		if err := m.seal(); err != nil && t.Fault == nil {
+			t.Fault = fleet.Refuse(fleet.Unchecked, "it can't be sealed: %v", err)
+		}
+	}
+	if t.Sealed = m.sealed; t.Fault == nil {
+		t.Disk, t.Earlier = m.state.Disk(m.ref.Of), m.state.Earlier
+	}
+	if t.Disk == nil && t.Fault == nil {
+		t.Fault = fleet.Refuse(fleet.Empty, "mirror %s was never aligned", id)
+	}
+	return t
+}
+
+// List testifies for every mirror, and seals none.
+func (k *Keeper) List() (all []fleet.MirrorTestimony) {
+	k.mu.Lock()
+	ids := slices.Sorted(maps.Keys(k.mirrors))
+	k.mu.Unlock()
+	for _, id := range ids {
+		all = append(all, k.Testify(id, false))
+	}
+	return all
+}
+
+// end refuses the member from now on.
+func (m *kept) end() {
+	m.ended = true
+	m.hear(nil)
+}
+
+// hear makes a link the only one. The one before may be blocked on a silent peer, so it is closed aside.
+func (m *kept) hear(link io.Closer) {
+	if m.link != nil {
+		go m.link.Close()
+	}
+	m.link = link
+}
+
+// Delete destroys a mirror. Its member, if it asks again, has a new one made and judged.
+func (k *Keeper) Delete(id fleet.MirrorID) error {
+	if m := k.find(id); m != nil {
+		return k.delete(m)
+	}
+	return nil
+}
+
+func (k *Keeper) delete(m *kept) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if k.find(m.ref.ID) != m {
+		return nil
+	}
+	m.end()
+	if err := m.remove(); err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.mirrors, m.ref.ID)
+	return nil
+}
+
+// Review asks the ledger about every mirror, and drops what is no longer needed. Call it every few seconds.
+func (k *Keeper) Review(ctx context.Context) error {
+	var mirrors []*kept
+	var refs []mirror.Ref
+	for _, m := range k.all() {
+		m.mu.Lock()
+		mirrors, refs = append(mirrors, m), append(refs, m.ref)
+		m.mu.Unlock()
+	}
+	standings, err := k.ask(ctx, refs)
+	for i, standing := range standings {
+		if m := mirrors[i]; standing.Unwanted {
+			err = errors.Join(err, k.delete(m))
+		} else if standing.Live {
+			err = errors.Join(err, m.spare(standing, k.config.FullBytes/reservePart))
+		}
+	}
+	return err
+}
+
+func (k *Keeper) ask(ctx context.Context, refs []mirror.Ref) ([]mirror.Standing, error) {
+	if len(refs) == 0 {
+		return nil, nil
+	}
+	standings, err := k.config.Ask(ctx, refs)
+	if err != nil {
+		return nil, err
+	} else if len(standings) != len(refs) {
+		return nil, fleet.Refuse(fleet.Invalid, "the ledger answered for %d mirrors of %d", len(standings), len(refs))
+	}
+	return standings, nil
+}
+
+// spare trims a mirror, unless it has testified: a certificate may name any entry that it showed.
+func (m *kept) spare(standing mirror.Standing, reserve int64) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ended || m.fault != nil {
+		return nil
+	}
+	m.live = standing
+	return m.trim(m.state.Spares(standing.Spare), reserve)
+}

@@ -1,0 +1,125 @@
+package leasing
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/mirror"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	// hedgeAfter is what a silent operator costs a call that someone waits for.
+	hedgeAfter = 250 * time.Millisecond
+	askTimeout = 3 * time.Second
+)
+
+// Operators asks whichever operator answers.
+type Operators struct {
+	client *http.Client
+	addrs  []string
+	// first is the index of the one that answered last.
+	first atomic.Int64
+	// indexes maps the names in their certificates to indexes, as far as they have been seen.
+	indexes sync.Map
+}
+
+// NewOperators returns a machine's way to the operators at addrs.
+func NewOperators(machine fleet.MachineID, client *http.Client, addrs []string) *Operators {
+	o := &Operators{client: client, addrs: addrs}
+	for _, c := range machine { // machines start with different operators
+		o.first.Add(int64(c))
+	}
+	return o
+}
+
+// ask calls the operators in turn, one more after each hedge, and returns the first answer.
+// It begins with the named one, if any, and asks all at once if it has not met that one yet.
+func ask[Req, Reply any](ctx context.Context, o *Operators, name string, hedge time.Duration, m rpc.Method[Req, Reply], req Req) (none Reply, _ error) {
+	first := int(o.first.Load())
+	if i, ok := o.indexes.Load(name); ok {
+		first = i.(int)
+	} else if name != "" {
+		hedge = 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	type answer struct {
+		from  int
+		reply Reply
+		err   error
+	}
+	answers := make(chan answer, len(o.addrs))
+	var failures []error
+	for asked := 0; len(failures) < len(o.addrs); {
+		var next <-chan time.Time
+		if asked < len(o.addrs) {
+			i := (first + asked) % len(o.addrs)
+			go func() {
+				reply, err := m.Call(o.meeting(ctx, i), o.client, o.addrs[i], req)
+				answers <- answer{i, reply, err}
+			}()
+			asked, next = asked+1, time.After(hedge)
+		}
+		select {
+		case <-next:
+		case got := <-answers:
+			if got.err == nil {
+				o.first.Store(int64(got.from))
+				return got.reply, nil
+			}
+			failures = append(failures, got.err)
+		}
+	}
+	// An operator's refusal is not the agent's, so it must not pass for one further up.
+	return none, errors.New("no operator answered: " + errors.Join(failures...).Error())
+}
+
+// meeting notes the name of the operator that a call reaches.
+func (o *Operators) meeting(ctx context.Context, i int) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if conn, ok := got.Conn.(*tls.Conn); ok {
+			if id, err := pki.IdentityOf(conn.ConnectionState().PeerCertificates[0]); err == nil {
+				o.indexes.Store(id.Name, i)
+			}
+		}
+	}})
+}
+
+type urgentKey struct{}
+
+// Urgently has JudgeMirrors ask every operator at once, so that a dead one costs it nothing.
+func Urgently(ctx context.Context) context.Context { return context.WithValue(ctx, urgentKey{}, true) }
+
+// JudgeMirrors asks what the ledger says of this machine's mirrors.
+func (o *Operators) JudgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirror.Standing, error) {
+	hedge := askTimeout / 3
+	if ctx.Value(urgentKey{}) != nil {
+		hedge = 0
+	}
+	return ask(ctx, o, "", hedge, api.JudgeMirrors, refs)
+}
+
+// Signer gets certificates for the member on a volume, or for the agent itself if that is zero.
+func (o *Operators) Signer(of message.VolumeRef) pki.Signer {
+	return func(ctx context.Context, publicKey []byte) (signed pki.Signed, err error) {
+		for range max(len(o.addrs), 1) {
+			signed, err = ask(ctx, o, "", hedgeAfter, api.SignCertificate, api.SignRequest{PublicKey: publicKey, Volume: of.Volume, UID: of.UID})
+			if err != nil || signed.Current() == nil {
+				break
+			}
+			o.first.Add(1) // that operator's clock may be wrong
+		}
+		return signed, err
+	}
+}

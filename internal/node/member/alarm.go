@@ -1,0 +1,56 @@
+package member
+
+import (
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/rpc"
+)
+
+// etcd's CORRUPT alarm is how a cluster whose copies differ is shut. It goes through the log and is kept
+// in the database, so it reaches every member before any later read does, and outlasts restarts,
+// recoveries and the ledger. etcd applies no write under it, and the gate refuses the rest.
+
+func (n *node) alarmed(kind pb.AlarmType) bool {
+	return slices.ContainsFunc(n.Alarms(), func(a *pb.AlarmMember) bool { return a.Alarm == kind })
+}
+
+// Barred reports whether the member must answer no client, because its cluster's copies differ.
+func (n *node) Barred() bool { return n.barredByNotes || n.alarmed(pb.AlarmType_CORRUPT) }
+
+// raiseCorrupt shuts the cluster until a person chooses a copy.
+func (n *node) raiseCorrupt(ctx context.Context) error {
+	_, err := n.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: uint64(n.id()), Alarm: pb.AlarmType_CORRUPT})
+	return err
+}
+
+func (m *member) raiseAlarm(ctx context.Context, id fleet.Identity) (none rpc.None, _ error) {
+	if err := m.expectBooted(id); err != nil {
+		return none, err
+	}
+	defer m.gate.Wake()
+	return none, m.node.raiseCorrupt(ctx)
+}
+
+func (m *member) clearAlarm(ctx context.Context, id fleet.Identity) (none rpc.None, _ error) {
+	if err := m.expectBooted(id); err != nil {
+		return none, err
+	}
+	// Listed first, so that a request that is held up here can't clear an alarm of the open generation.
+	alarms := m.node.Alarms()
+	if m.notes.lease() != 0 {
+		return none, fleet.Refuse(fleet.Mismatch, "generation %d has opened, and its alarm is cleared only by a choice of one copy", id.Generation())
+	}
+	for _, a := range alarms {
+		if a.Alarm != pb.AlarmType_CORRUPT {
+			continue
+		}
+		if _, err := m.node.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: a.MemberID, Alarm: a.Alarm}); err != nil {
+			return none, err
+		}
+	}
+	return none, nil
+}

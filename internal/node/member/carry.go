@@ -1,0 +1,258 @@
+package member
+
+import (
+	"bufio"
+	"context"
+	"os"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/mirror"
+	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/volume"
+	"requorum/internal/wire/saves"
+)
+
+// carrying is one attempt to take the member into a generation. It goes on if its caller gives up.
+type carrying struct {
+	cancel context.CancelFunc
+	// err is set before done is closed.
+	done chan struct{}
+	err  error
+}
+
+// carry makes a frozen member the only voter of a new generation (rule 14).
+func (m *member) carry(ctx context.Context, req message.CarryRequest) (message.MemberState, error) {
+	attempt, err := m.enterGeneration(req)
+	if err != nil {
+		return message.MemberState{}, err
+	}
+	select {
+	case <-attempt.done:
+	case <-ctx.Done():
+		return message.MemberState{}, ctx.Err()
+	}
+	if attempt.err != nil {
+		return message.MemberState{}, attempt.err
+	}
+	m.awaitMirrors(ctx, req.Mirrors)
+	s, err := m.stateOf(req.To)
+	if err == nil && s.Frozen {
+		return message.MemberState{}, fleet.Refuse(fleet.Sealed, "generation %d has been sealed", req.To.Generation())
+	}
+	s.Proved = true
+	return s, err
+}
+
+// enterGeneration puts the generation on the volume, before any mirror of it is made, and begins the rest.
+func (m *member) enterGeneration(req message.CarryRequest) (*carrying, error) {
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	g, log := req.To.Generation(), m.log.Load()
+	repeated := m.node.identity() == req.To
+	switch {
+	case !m.isBooted() || repeated && m.carrying == nil || !repeated && !m.node.port.frozen():
+		return nil, fleet.Refuse(fleet.Mismatch, "this is not the process of member %s that was frozen", req.From.Member)
+	case !repeated:
+		if err := checkBase(log.set.State(), req.Origin); err != nil {
+			return nil, err
+		}
+	}
+	next, err := m.updateManifest(func(was volume.Manifest) (volume.Manifest, *fleet.Refusal) {
+		return was.Carry(req.From, req.To, req.Mirrors)
+	})
+	if err != nil {
+		return nil, err
+	}
+	m.notes.enter(req.To)
+	m.node.self.Store(&req.To)
+	log.set.Enter(req.To)
+	log.set.Note(req.To, next.Mirrors)
+	m.seeStanding()
+	if !repeated || m.carrying.failed() {
+		ctx, cancel := context.WithCancel(context.Background())
+		attempt := &carrying{cancel: cancel, done: make(chan struct{})}
+		m.carrying = attempt
+		go func() {
+			defer close(attempt.done)
+			if attempt.err = m.lead(ctx, g, req.Origin); attempt.err != nil && ctx.Err() != nil {
+				attempt.err = fleet.Refuse(fleet.Sealed, "generation %d has been sealed", g)
+			}
+		}()
+	}
+	return m.carrying, nil
+}
+
+func (c *carrying) failed() bool {
+	select {
+	case <-c.done:
+		return c.err != nil
+	default:
+		return false
+	}
+}
+
+// tailStart is the entry that the source must have for the tail to follow.
+func tailStart(origin fleet.Origin) fleet.Position {
+	if len(origin.Tail) > 0 {
+		return origin.Tail[0].After
+	}
+	return origin.Log.Last
+}
+
+// checkBase repeats the planner's judgement. Raft would ignore an append below its commit, with no error.
+func checkBase(s mirror.State, origin fleet.Origin) error {
+	commit, _ := s.Log.At(max(s.Hard.Commit, s.Log.Base.Index))
+	if !origin.Log.Holds(commit) || !s.Log.Holds(tailStart(origin)) {
+		return fleet.Refuse(fleet.Mismatch, "the log has committed %v and ends at %v, and the history goes from %v to %v", commit, s.Log.Last, tailStart(origin), origin.Log.Last)
+	}
+	return nil
+}
+
+// lead plays a leader of the generation's first term, whose one follower is this member. That forges no
+// vote and no acknowledgement. Each message names that term, so a later freeze shuts them all out.
+func (m *member) lead(ctx context.Context, g fleet.Generation, origin fleet.Origin) error {
+	term := g.FirstTerm()
+	if err := m.topUp(g, origin); err != nil {
+		return err
+	}
+	opening := mirror.Save{After: origin.Log.Last, Entries: []mirror.Entry{{Term: term}}}
+	for _, change := range origin.Opening {
+		entry, err := encodeChange(change)
+		if err != nil {
+			return err
+		}
+		opening.Entries = append(opening.Entries, mirror.Entry{Term: term, Kind: uint8(entry.GetType()), Data: entry.GetData()})
+	}
+	last := opening.Last()
+	if err := m.node.append(g, opening, 0); err != nil {
+		return err
+	}
+	// etcd applies entries before it saves them, so they are committed only once they are saved. A heartbeat
+	// would commit whatever the log has at that index, and an empty append checks the term.
+	if err := m.log.Load().await(ctx, func(_ fleet.Term, saved fleet.Position) bool { return saved.Compare(last) >= 0 }); err != nil {
+		return err
+	}
+	if err := m.node.append(g, mirror.Save{After: last}, last.Index); err != nil {
+		return err
+	}
+	if err := m.node.awaitApplied(ctx, last.Index); err != nil {
+		return err
+	}
+	if members := m.node.membership(); len(members.Voters()) != 1 || members.Voters()[0] != m.Identity.Member {
+		return fleet.Refuse(fleet.Invalid, "the generation's opening entries leave the membership %v", members)
+	}
+	// Raft drops the request until it has itself noted that the removals were applied.
+	if err := poll(ctx, func() (bool, error) {
+		if fleet.Term(raftStatus().GetTerm()) > term {
+			return true, nil
+		}
+		err := m.node.inject(g, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), Term: new(uint64(term))})
+		return fleet.Term(raftStatus().GetTerm()) > term, err
+	}); err != nil {
+		return err
+	}
+	// The leader's own first entry is the proof that it can commit.
+	if err := m.node.awaitApplied(ctx, last.Index+1); err != nil {
+		return err
+	}
+	if raftStatus().RaftState != raft.StateLeader || !m.node.port.thaw(g, m.node.isAwaited) {
+		return fleet.Refuse(fleet.Sealed, "generation %d has been sealed", g)
+	}
+	m.seeStanding()
+	m.resumeWrites()
+	return nil
+}
+
+// topUp appends the tail that the agent has stored. Raft overwrites whatever conflicts with it.
+func (m *member) topUp(g fleet.Generation, origin fleet.Origin) error {
+	if len(origin.Tail) == 0 {
+		return nil
+	}
+	file, err := os.Open(volume.TailPath(m.Volume))
+	if err != nil {
+		return fleet.Refuse(fleet.NotFound, "the tail was not stored: %v", err)
+	}
+	defer file.Close()
+	commit := fleet.Index(raftStatus().GetCommit())
+	for save, err := range saves.ReadTail(bufio.NewReader(file), tailStart(origin), origin.Log.Last) {
+		if err != nil {
+			return err
+		}
+		if save.After.Index < commit {
+			known := min(int(commit-save.After.Index), len(save.Entries))
+			save.After, save.Entries = mirror.Save{After: save.After, Entries: save.Entries[:known]}.Last(), save.Entries[known:]
+		}
+		if err := m.node.append(g, save, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resumeWrites proposes the writes that the last generation lost, once this one has opened.
+func (m *member) resumeWrites() {
+	go func() {
+		if m.gate.Await(context.Background(), time.Minute) == nil {
+			m.node.port.proposeLost()
+		}
+	}()
+}
+
+func (n *node) append(g fleet.Generation, save mirror.Save, commit fleet.Index) error {
+	entries := make([]*raftpb.Entry, len(save.Entries))
+	for i, e := range save.Entries {
+		entries[i] = &raftpb.Entry{Term: new(uint64(e.Term)), Index: new(uint64(save.After.Index) + uint64(i) + 1), Type: raftpb.EntryType(e.Kind).Enum(), Data: e.Data}
+	}
+	return n.inject(g, &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), Term: new(uint64(g.FirstTerm())), Entries: entries, Commit: new(uint64(commit)),
+		LogTerm: new(uint64(save.After.Term)), Index: new(uint64(save.After.Index)),
+	})
+}
+
+// inject hands a frozen member's Raft a message from an ID of the generation that no member ever has.
+func (n *node) inject(g fleet.Generation, m *raftpb.Message) error {
+	m.From, m.To = new(uint64(fleet.NewMemberID(g, 0))), new(uint64(n.id()))
+	return n.port.Node.Step(context.Background(), m) // Raft's own goroutine waits for nothing
+}
+
+func (n *node) awaitApplied(ctx context.Context, i fleet.Index) error {
+	select {
+	case <-n.ApplyWait(uint64(i)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// isAwaited reports whether a proposal of this member's is known not to have been applied.
+func (n *node) isAwaited(proposal []byte) bool {
+	return awaited(proposal, etcdhooks.Proposers(n.EtcdServer).IsRegistered, n.Backend().Size(), n.Cfg.QuotaBackendBytes)
+}
+
+// awaited goes by whether the proposer still waits. But etcd applies a write that crosses the quota, and
+// tells its proposer only once the alarm is committed, so nothing is known of one that may have crossed it.
+func awaited(proposal []byte, waits func(id uint64) bool, databaseBytes, quota int64) bool {
+	var request pb.InternalRaftRequest
+	if proto.Unmarshal(proposal, &request) != nil {
+		return false
+	}
+	var charged any
+	switch {
+	case request.Put != nil:
+		charged = request.Put
+	case request.Txn != nil:
+		charged = request.Txn
+	case request.LeaseGrant != nil:
+		charged = request.LeaseGrant
+	}
+	crosses := charged != nil && databaseBytes+int64(new(storage.BackendQuota).Cost(charged)) >= quota
+	return !crosses && waits(request.GetHeader().GetID())
+}

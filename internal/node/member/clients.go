@@ -1,0 +1,183 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"requorum/internal/wire/pki"
+)
+
+// reservedFiles are kept from clients, as in stock etcd. A member that can't open its next log file dies.
+const reservedFiles = 150
+
+// clientServers answer on the client port, from when it is opened until the member sees its clients off.
+type clientServers struct {
+	listener *clientListener
+	// direct has the connections that can only be gRPC's. inner has the calls that come through web.
+	direct, inner *grpc.Server
+	web           *http.Server
+	// leaving ends when streams must, and closed when the calls in flight have had their time.
+	leaving, closed   context.Context
+	leave, markClosed context.CancelFunc
+}
+
+// serveClients answers the cluster's tenant, and nobody else.
+func (m *member) serveClients(ctx context.Context, l net.Listener) error {
+	for {
+		s, failed := m.openClientPort(ctx, l)
+		m.clients.Store(s)
+		m.gate.Wake()
+		if err := <-failed; s.leaving.Err() == nil {
+			return err
+		}
+		// The stop or removal that it made way for may not come.
+		<-s.closed.Done()
+		if !sleep(ctx, stayAway) {
+			return ctx.Err()
+		}
+		m.upkeep.defragmenting.Lock()
+		m.upkeep.defragmenting.Unlock() //nolint:staticcheck // only to wait
+		var err error
+		if l, err = net.Listen("tcp", m.Address.Client); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *member) openClientPort(ctx context.Context, l net.Listener) (*clientServers, <-chan error) {
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for an unknown resource
+	s := &clientServers{}
+	s.leaving, s.leave = context.WithCancel(ctx)
+	s.listener = &clientListener{Listener: transport.LimitListener(l, max(1, int(min(files.Cur, math.MaxInt32))-reservedFiles)), leaving: s.leaving}
+	s.closed, s.markClosed = context.WithCancel(ctx)
+	web, inside := newHandoff(l.Addr()), newHandoff(l.Addr())
+	config := m.admit(pki.Tenant)
+	config.NextProtos = []string{"h2", "http/1.1"}
+	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(config), config, web})
+	s.inner = m.newGRPCServer(s.listener, insidePort{insecure.NewCredentials()})
+	s.web = &http.Server{ReadHeaderTimeout: headerTimeout, ConnState: noteIdle}
+	failed := make(chan error, 3)
+	go func() { failed <- s.direct.Serve(s.listener) }()
+	go func() { failed <- s.inner.Serve(inside) }()
+	go func() { failed <- m.serveWeb(s, web, inside) }()
+	return s, failed
+}
+
+func (m *member) newGRPCServer(clients *clientListener, creds credentials.TransportCredentials) *grpc.Server {
+	stream := func(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		ctx, end := context.WithCancel(m.logIn(s.Context()))
+		defer end()
+		from, _ := peer.FromContext(ctx)
+		leaving := clients.leavingOf(from.Addr.String())
+		if info.IsClientStream { // watches and renewals never end by themselves
+			defer context.AfterFunc(leaving, end)()
+		}
+		err := m.gate.Stream(srv, streamIn{s, ctx}, info, handler)
+		if ctx.Err() != nil && leaving.Err() != nil {
+			return status.Error(codes.Unavailable, "requorum: this member or its gateway is stopping")
+		}
+		return err
+	}
+	// An interceptor given this way runs before etcd's own.
+	server := v3rpc.Server(m.node.EtcdServer, nil, nil, grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout),
+		grpc.UnaryInterceptor(m.unary), grpc.StreamInterceptor(stream),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
+	local := v3client.New(m.node.EtcdServer)
+	v3lockpb.RegisterLockServer(server, v3lock.NewLockServer(local))
+	v3electionpb.RegisterElectionServer(server, v3election.NewElectionServer(local))
+	return server
+}
+
+// streamIn is a stream with another context.
+type streamIn struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s streamIn) Context() context.Context { return s.ctx }
+
+func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if _, ok := req.(*pb.StatusRequest); ok && !m.node.IsMemberExist(m.node.MemberID()) {
+		// etcd panics if it is asked before it has learned of itself.
+		header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.Identity.Member)}
+		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{"requorum: this member has not joined yet, or has been removed"}}, nil
+	}
+	switch r := req.(type) {
+	case *pb.StatusRequest, *pb.MemberListRequest:
+		// They show no keys, and clients find a member to log in at by them. Stock etcd answers them for any certificate.
+		ctx = as(ctx, "")
+	case *pb.AuthenticateRequest:
+		ctx, handler = as(ctx, ""), m.signLogin(r.Name, handler)
+	default:
+		ctx = m.logIn(ctx)
+	}
+	return m.gate.Unary(ctx, req, info, handler)
+}
+
+// clientPort shares one port between gRPC and HTTP. etcd does that by running gRPC inside net/http, which is
+// slower than gRPC's own transport. That is needed only for a client that offers HTTP/1.1 too.
+type clientPort struct {
+	credentials.TransportCredentials
+	config *tls.Config
+	web    *handoff
+}
+
+func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	onlyGRPC := false
+	conn := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		onlyGRPC = slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1")
+		return p.config, nil
+	}})
+	if err := conn.Handshake(); err != nil {
+		if len(conn.ConnectionState().PeerCertificates) > 0 {
+			slog.Warn("refused a client", "address", raw.RemoteAddr(), "error", err)
+		}
+		return nil, nil, err
+	}
+	raw.(*clientConn).certificate.Store(conn.ConnectionState().PeerCertificates[0])
+	if onlyGRPC {
+		frames := &framedConn{Conn: conn}
+		raw.(*clientConn).frames.Store(frames)
+		return frames, loginOf(conn.ConnectionState()), nil
+	}
+	if err := errors.Join(conn.SetDeadline(time.Time{}), p.web.give(conn)); err != nil {
+		return nil, nil, err
+	}
+	return nil, nil, credentials.ErrConnDispatched
+}
+
+// insidePort gives etcd the only kind of credentials that it can read.
+type insidePort struct {
+	credentials.TransportCredentials
+}
+
+func (insidePort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return raw, credentials.TLSInfo{}, nil
+}

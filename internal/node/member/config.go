@@ -1,0 +1,96 @@
+// Package member runs one etcd member behind the gate, and answers for it on a control port.
+package member
+
+import (
+	"os/exec"
+	"runtime"
+	"strconv"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/pki"
+)
+
+// Config is what an agent starts a member with.
+type Config struct {
+	// Volume is the volume's directory, as an absolute path. The member takes its lock, so the agent
+	// lets go of it first; the member waits a few seconds for that.
+	Volume string
+	// Identity and Starts must equal the manifest's. The agent bumps the start counter first.
+	Identity fleet.Identity
+	Starts   fleet.Starts
+	Address  fleet.Address
+	// Stable is the host:port that leads to whichever member can answer, if the platform has one.
+	Stable string
+	// Machine is the only one whose agent it answers.
+	Machine fleet.MachineID
+	// Credentials has a certificate for pki.Member, named for the cluster and its UID, and valid for the hosts
+	// in Address.
+	Credentials pki.Dir
+	Tuning      fleet.Tuning
+	// FixedVolumes makes a read's round a ReadIndex, which needs no sync. It is off by default, since a member
+	// whose volume was taken would then give stale reads. Turn it on where no volume can leave a live machine,
+	// as on local disks. See journal/no-clock-decides-a-read.md.
+	FixedVolumes bool
+}
+
+// Args returns the arguments of the member's process, after the name of the binary.
+func (c Config) Args() []string {
+	return []string{
+		"member", "--volume", c.Volume,
+		"--uid", string(c.Identity.UID), "--name", string(c.Identity.Volume),
+		"--id", strconv.FormatUint(uint64(c.Identity.Member), 10), "--starts", strconv.FormatUint(uint64(c.Starts), 10),
+		"--carried", strconv.Itoa(int(c.Identity.Carried)), "--lineage", strconv.Itoa(int(c.Identity.Lineage)),
+		"--client", c.Address.Client, "--peer", c.Address.Peer, "--control", c.Address.Control, "--stable", c.Stable,
+		"--machine", string(c.Machine), "--credentials", string(c.Credentials),
+		"--quota-bytes", strconv.FormatInt(c.Tuning.QuotaBytes, 10), "--compaction", c.Tuning.Compaction.String(),
+		"--request-bytes", strconv.FormatInt(c.Tuning.RequestBytes, 10), "--txn-ops", strconv.FormatInt(c.Tuning.TxnOps, 10),
+		"--watch-progress", c.Tuning.WatchProgress.String(), "--log-level", c.Tuning.LogLevel,
+		"--fixed-volumes=" + strconv.FormatBool(c.FixedVolumes),
+	}
+}
+
+// Env returns what to add to the environment of the member's process.
+func (Config) Env() []string {
+	// The Go runtime sizes itself before main runs. The member takes more cores when it needs them.
+	return []string{"GOMAXPROCS=" + strconv.Itoa(idleProcs)}
+}
+
+// Start starts a member's process with a coarse timer. Go's monitor thread otherwise wakes every
+// 20 µs after each event, which is a quarter of a quiet member's CPU. Only a parent can set this for
+// that thread without privilege.
+func Start(cmd *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0); err != nil {
+		return err
+	}
+	defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) //nolint:errcheck // zero restores the default, and can't fail where the first call didn't
+	return cmd.Start()
+}
+
+// Bind declares the flags that Args writes.
+func (c *Config) Bind(f *pflag.FlagSet) {
+	f.StringVar(&c.Volume, "volume", "", "the volume's directory")
+	f.StringVar((*string)(&c.Identity.UID), "uid", "", "the cluster's UID")
+	f.StringVar((*string)(&c.Identity.Volume), "name", "", "the volume's ID")
+	f.Uint64Var((*uint64)(&c.Identity.Member), "id", 0, "the member's ID")
+	f.Uint32Var((*uint32)(&c.Identity.Carried), "carried", 0, "its generation, if that is not the one of its ID")
+	f.Uint32Var((*uint32)(&c.Identity.Lineage), "lineage", 0, "the generation that named its etcd cluster, if that is not the one of its ID")
+	f.Uint64Var((*uint64)(&c.Starts), "starts", 0, "the volume's start counter")
+	f.StringVar(&c.Address.Client, "client", "", "host:port for etcd clients")
+	f.StringVar(&c.Address.Peer, "peer", "", "host:port for the cluster's other members")
+	f.StringVar(&c.Address.Control, "control", "", "host:port for the agent and the operators")
+	f.StringVar(&c.Stable, "stable", "", "host:port of the cluster's stable address, for the member list")
+	f.StringVar((*string)(&c.Machine), "machine", "", "the machine whose agent started it")
+	f.StringVar((*string)(&c.Credentials), "credentials", "", "the directory of the member's certificate")
+	f.BoolVar(&c.FixedVolumes, "fixed-volumes", false, "no volume can be taken from a live machine")
+	f.Int64Var(&c.Tuning.QuotaBytes, "quota-bytes", 0, "the most that the database may grow to (default 16 GiB)")
+	f.Int64Var(&c.Tuning.RequestBytes, "request-bytes", 0, "the largest request (default 1.5 MiB)")
+	f.Int64Var(&c.Tuning.TxnOps, "txn-ops", 0, "the most operations in a transaction (default 128)")
+	f.DurationVar(&c.Tuning.WatchProgress, "watch-progress", 0, "how often an idle watch that asks is told the revision (default 10m)")
+	f.StringVar(&c.Tuning.LogLevel, "log-level", "", "etcd's: debug, info, warn or error (default error)")
+	f.DurationVar(&c.Tuning.Compaction, "compaction", 0, "how long history is kept (default: until the tenant compacts it)")
+}

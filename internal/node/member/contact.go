@@ -1,0 +1,190 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"requorum/internal/core/contact"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	// After longQuiet, a voter that hears nobody asks only on the beat.
+	longQuiet = 5 * time.Second
+	// One turn of asking counts as longestTurn at most, since the process may have been paused in it.
+	longestTurn = 25 * time.Millisecond
+	// wordLife is how long an answer stands for its voter, and how long one is waited for.
+	wordLife = 600 * time.Millisecond
+	// stallNews is when a wait for a mirror is worth telling the agent of.
+	stallNews = 500 * time.Millisecond
+)
+
+// ping asks a voter of the same generation how it fares.
+var ping = rpc.New[peerRef, contact.Word]("peer/ping", pki.Member)
+
+// hearing is when a member last heard from whom.
+type hearing struct {
+	mu     sync.Mutex
+	leader api.Uptime
+	peers  map[fleet.MemberID]*heard
+}
+
+type heard struct {
+	// raft is its last message of Raft's, and answer its last word. It is not asked before again.
+	raft, answer, again api.Uptime
+	word                contact.Word
+	asking              bool
+}
+
+// of is called with the lock held.
+func (h *hearing) of(id fleet.MemberID) *heard {
+	if h.peers == nil {
+		h.peers = map[fleet.MemberID]*heard{}
+	}
+	if h.peers[id] == nil {
+		h.peers[id] = new(heard)
+	}
+	return h.peers[id]
+}
+
+func (h *hearing) hear(m *raftpb.Message) {
+	now := api.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	peer := h.of(fleet.MemberID(m.GetFrom()))
+	peer.raft = now
+	if t := m.GetType(); t == raftpb.MsgApp || t == raftpb.MsgHeartbeat || t == raftpb.MsgSnap {
+		h.leader = now
+	}
+}
+
+// word describes this member, and gives how long it has heard no majority by any means.
+func (m *member) word(others []fleet.MemberID) (w contact.Word, alone time.Duration) {
+	_, last, _ := m.log.Load().progress()
+	w = contact.Word{ID: m.Identity.Member, Leads: m.node.leads(), Stalled: m.stalled() >= contact.AskAfter, Mirrored: len(m.mirrors()) > 0, Last: last}
+	h, now := &m.node.port.hearing, api.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var byRaft, byAny []time.Duration
+	for _, id := range others {
+		peer := h.of(id)
+		byRaft, byAny = append(byRaft, now.Sub(peer.raft)), append(byAny, now.Sub(max(peer.raft, peer.answer)))
+	}
+	if w.Leads {
+		h.leader = max(h.leader, now.Add(-contact.Silence(byRaft)))
+	}
+	w.Quiet = now.Sub(h.leader)
+	return w, min(w.Quiet, contact.Silence(byAny))
+}
+
+func (m *member) otherVoters() []fleet.MemberID {
+	return slices.DeleteFunc(m.node.membership().Voters(), func(id fleet.MemberID) bool { return id == m.Identity.Member })
+}
+
+func (m *member) answerPing(_ context.Context, ref peerRef) (contact.Word, error) {
+	if err := m.expectPeer(ref); err != nil {
+		return contact.Word{}, err
+	}
+	w, _ := m.word(m.otherVoters())
+	return w, nil
+}
+
+// keepContact raises the alarm when the member has lost its majority, and has a leader elected at once
+// when it has lost only that.
+func (m *member) keepContact(ctx context.Context) {
+	h := &m.node.port.hearing
+	h.mu.Lock()
+	h.leader = max(h.leader, api.Now())
+	h.mu.Unlock()
+	// asked is how long it has been asking while it ran. A process that was paused has heard nothing either.
+	var asked, pause time.Duration
+	var stalled bool
+	for ; sleep(ctx, pause); pause = max(pause, time.Millisecond) {
+		began, others := api.Now(), m.otherVoters()
+		self, alone := m.word(others)
+		var advice contact.Advice
+		if self.Quiet < contact.AskAfter || !m.node.Voter() || m.node.port.frozen() {
+			asked, pause = 0, contact.AskAfter-min(self.Quiet, contact.AskAfter)
+			if pause == 0 {
+				pause = contact.AskAfter
+			}
+		} else {
+			leader := fleet.MemberID(m.node.Lead())
+			if pause = contact.Rest(self.Quiet, alone, leader == 0); self.Quiet > longQuiet && alone > longQuiet {
+				pause = untilChore()
+			}
+			words := m.ask(ctx, contact.Whom(self.Quiet, leader, others))
+			advice = contact.Advise(contact.Situation{Self: self, Voters: len(others) + 1, Leader: leader, Others: words})
+			m.heed(ctx, advice)
+		}
+		m.node.port.yielding.Store(advice.Yield)
+		alarm, waited := alone >= message.AlarmAfter && asked >= message.AlarmAfter-2*contact.AskAfter, m.stalled()
+		if m.alarm.Swap(alarm) != alarm || stalled != (waited >= stallNews) {
+			stalled = waited >= stallNews
+			m.gate.Wake()
+		}
+		if waited > 0 && !stalled {
+			pause = min(pause, stallNews-waited)
+		}
+		if self.Quiet >= contact.AskAfter && m.node.Voter() && !m.node.port.frozen() {
+			asked += pause + min(api.Now().Sub(began), longestTurn)
+		}
+	}
+}
+
+// ask pings each voter that has not just been asked, and returns the recent answers.
+func (m *member) ask(ctx context.Context, voters []fleet.MemberID) (words []contact.Word) {
+	h, members := &m.node.port.hearing, m.node.membership()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, id := range voters {
+		peer := h.of(id)
+		// One from before the leader was last heard is of an earlier trouble.
+		if age := api.Now().Sub(peer.answer); age < wordLife && peer.answer > h.leader {
+			words = append(words, peer.word)
+		}
+		if voter, found := members.Find(id); found && !peer.asking && api.Now() >= peer.again {
+			peer.asking, peer.again = true, api.Now().Add(contact.AskEvery)
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, wordLife)
+				defer cancel()
+				word, err := ping.Call(ctx, m.peers, peerAddress(voter), peerOf(m.node.identity(), id))
+				if err != nil {
+					<-ctx.Done() // one that refuses at once is not asked more often
+				}
+				h.mu.Lock()
+				defer h.mu.Unlock()
+				if peer.asking = false; err == nil {
+					peer.answer, peer.word = api.Now(), word
+				}
+			}()
+		}
+	}
+	return words
+}
+
+// heed's messages are only short cuts, so their errors don't matter.
+func (m *member) heed(ctx context.Context, a contact.Advice) {
+	if !a.Forget && !a.Campaign {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, wordLife)
+	defer cancel()
+	status := raftStatus()
+	if a.Forget {
+		_ = m.node.tell(ctx, m.Identity.Member, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(status.GetTerm())})
+	}
+	// Neither a vote that it has just given nor an election of its own is cut short.
+	if a.Campaign && status.RaftState != raft.StateCandidate && (status.Lead == raft.None || a.Forget) {
+		_ = m.node.port.Campaign(ctx)
+	}
+}

@@ -1,0 +1,137 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// hashWait is how long a member may take to reach the revision that it is asked to hash.
+const hashWait = 2 * time.Second
+
+func (m *member) controlCalls() http.Handler {
+	mux := http.NewServeMux()
+	api.LookMember.Handle(mux, m.look)
+	api.FollowMember.HandleStream(mux, m.follow)
+	api.PushLease.Handle(mux, m.takeLease)
+	api.Propose.Handle(mux, m.propose)
+	api.HandOver.Handle(mux, m.handOver)
+	api.RaiseAlarm.Handle(mux, m.raiseAlarm)
+	api.ClearAlarm.Handle(mux, m.clearAlarm)
+	api.ListKeys.HandleStream(mux, m.listKeys)
+	api.ListRows.HandleStream(mux, m.listRows)
+	api.ShowKey.Handle(mux, m.showKey)
+	api.TellMirrors.Handle(mux, m.tellMirrors)
+	api.Freeze.Handle(mux, m.freeze)
+	api.ReadMemberTail.HandleStream(mux, m.readTail)
+	api.CarryMember.Handle(mux, m.carry)
+	api.Defragment.Handle(mux, m.defragment)
+	mux.Handle("GET /metrics", metricsHandler())
+	api.Hash.Handle(mux, m.hash)
+	api.HandleReadiness(mux, m.readiness)
+	api.AskToRedial.Handle(mux, m.askToRedial)
+	api.SnapshotMember.HandleStream(mux, m.snapshot)
+	// An agent can give a lease and read the whole database.
+	return rpc.Only(pki.Identity{Role: pki.Agent, Name: string(m.Machine)}, mux)
+}
+
+// stateOf never waits for the database, nor for more than a moment for the disk. It is refused if the
+// member has another identity by the end, since the floor of one generation must not pass for another's.
+func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
+	if !m.isBooted() {
+		return message.MemberState{Mirrors: m.mirrors()}, m.expect(id)
+	}
+	now := m.standing()
+	s := message.MemberState{
+		Booted: true, Leader: now.leader, Leased: now.leased, Membership: now.membership, Term: fleet.Term(m.node.Term()),
+		Commit: fleet.Index(m.node.CommittedIndex()), Applied: fleet.Index(m.node.AppliedIndex()),
+	}
+	s.NoSpace, s.Corrupt, s.Barred = m.node.alarmed(pb.AlarmType_NOSPACE), m.node.alarmed(pb.AlarmType_CORRUPT), m.notes.barred()
+	s.Tight, s.Bloated, s.Defragmenting = m.upkeep.tight.Load(), m.upkeep.bloated.Load(), m.upkeep.busy.Load()
+	m.disk.describe(m.node, &s)
+	m.pulse.describe(&s)
+	m.latency.Store(int64(s.Latency))
+	if s.Floor.Commit.Term.Generation() != id.Generation() {
+		s.Floor = fleet.Floor{}
+	}
+	s.Alarm, s.Frozen, s.Mirrors = m.alarm.Load(), m.manifest.Load().Sealed(), m.mirrors()
+	word, _ := m.word(m.otherVoters())
+	s.Quiet, s.Alarm = word.Quiet, s.Alarm && word.Quiet >= message.AlarmAfter // it may have heard since it last looked
+	return s, m.expect(id)
+}
+
+func (m *member) look(ctx context.Context, req api.LookRequest) (message.MemberState, error) {
+	if err := m.expect(req.Identity); err != nil {
+		return message.MemberState{}, err
+	}
+	if req.Prove <= 0 || !m.isBooted() || !m.node.HasLeader() {
+		return m.stateOf(req.Identity)
+	}
+	ctx, cancel := context.WithTimeout(ctx, req.Prove)
+	defer cancel()
+	// Only a barrier proposed after a membership was applied shows that a majority has synced its commit.
+	for before := m.node.membership(); m.node.Barrier(ctx) == nil; {
+		s, err := m.stateOf(req.Identity)
+		if err != nil || s.Frozen {
+			return s, err
+		}
+		if s.Membership.Equal(before) {
+			s.Proved, s.Revision = true, fleet.Revision(m.node.KV().Rev())
+			s.LongestRevoked, err = etcddir.LongestRevoked(m.node.Backend())
+			return s, err
+		}
+		before = s.Membership
+	}
+	return m.stateOf(req.Identity)
+}
+
+func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseWriter) error {
+	if err := m.expect(id); err != nil {
+		return err
+	}
+	out := json.NewEncoder(w)
+	for ctx.Err() == nil {
+		changed, due := m.gate.Changed(), time.Now().Add(untilChore())
+		s, err := m.stateOf(m.node.identity())
+		if err != nil {
+			continue // it has just been carried
+		}
+		if out.Encode(s) != nil || http.NewResponseController(w).Flush() != nil {
+			panic(http.ErrAbortHandler)
+		}
+		select {
+		case <-changed:
+		case <-time.After(time.Until(due)):
+			m.pulse.beat(due)
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (m *member) hash(ctx context.Context, req api.HashRequest) (message.HashReply, error) {
+	if err := m.expectBooted(req.Identity); err != nil {
+		return message.HashReply{}, err
+	}
+	waiting, cancel := context.WithTimeout(ctx, hashWait)
+	defer cancel()
+	if poll(waiting, func() (bool, error) { return m.node.KV().Rev() >= int64(req.Revision), nil }) != nil {
+		return message.HashReply{}, fleet.Refuse(fleet.Behind, "the member has not reached revision %d", req.Revision)
+	}
+	reply, err := m.node.hash(ctx, req.Revision)
+	if err != nil {
+		return reply, err
+	}
+	// Old volumes are deleted on the strength of this, so the copy proves all of its rows.
+	return reply, m.node.sums.Backend().Scrub(ctx)
+}

@@ -1,0 +1,124 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"requorum/internal/core/gate"
+)
+
+// errNotSent has the only words after which etcd's Go client sends a write again. It must never be
+// the answer to a write that reached etcd.
+var errNotSent = status.Error(codes.Unavailable, "there is no connection available")
+
+var errManaged = status.Error(codes.PermissionDenied, "requorum: the operator manages this cluster's members, leader and version")
+
+// Unary is the gate for single calls. A kind of call that it does not know is treated as a read.
+func (g *liveGate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	switch r := req.(type) {
+	case *pb.StatusRequest:
+		return handler(ctx, req)
+	case *pb.MemberAddRequest, *pb.MemberRemoveRequest, *pb.MemberUpdateRequest, *pb.MemberPromoteRequest,
+		*pb.MoveLeaderRequest, *pb.DowngradeRequest:
+		return nil, errManaged
+	case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.LeaseGrantRequest, *pb.LeaseRevokeRequest:
+		return g.write(ctx, req, handler)
+	case *pb.TxnRequest:
+		if !txn.IsTxnReadonly(r) {
+			return g.write(ctx, req, handler)
+		}
+	}
+	if err := g.Enter(ctx); err != nil {
+		return nil, refuse(ctx, err)
+	}
+	readLocally(req)
+	reply, err := handler(withoutLeader(ctx), req)
+	if shut := g.Leave(ctx); shut != nil {
+		return nil, refuse(ctx, shut)
+	}
+	return reply, err
+}
+
+// write runs a call that succeeds only by being committed, and so is a round itself.
+func (g *liveGate) write(ctx context.Context, req any, handler grpc.UnaryHandler) (any, error) {
+	if err := g.hold(ctx, patience); wantsNoLeader(ctx, err) {
+		return nil, rpctypes.ErrGRPCNoLeader
+	} else if err != nil {
+		return nil, errNotSent
+	}
+	round, err := g.beginWrite()
+	if err != nil {
+		return nil, status.Errorf(codes.ResourceExhausted, "requorum: %v", err)
+	}
+	reply, err := handler(context.WithValue(withoutLeader(ctx), tenantWrite{}, true), req)
+	if err == nil && g.try(&round, g.applied(round)) == nil {
+		return reply, nil
+	}
+	if err != nil && (status.Code(err) == codes.Unavailable || ctx.Err() != nil) && g.LeaseLeft() > 0 {
+		return nil, err // it shows nothing, and so needs no round
+	}
+	// The term may have changed meanwhile, or etcd refused the write from its own state, which is a read.
+	if shut := g.pass(ctx, round); shut != nil {
+		return nil, status.Errorf(codes.Unavailable, "requorum: the write's outcome is unknown: %v", shut)
+	}
+	return reply, err
+}
+
+// HTTP is the gate for plain HTTP requests that show no keys, such as /health and /metrics.
+func (g *liveGate) HTTP(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := g.Enter(r.Context()); err != nil {
+			http.Error(w, "requorum: "+err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// readLocally spares etcd a second round with the leader. The gate has made the read linearizable,
+// whatever the client asked for.
+func readLocally(req any) {
+	switch r := req.(type) {
+	case *pb.RangeRequest:
+		r.Serializable = true
+	case *pb.TxnRequest:
+		for _, op := range slices.Concat(r.Success, r.Failure) {
+			op.GetRequestRange().Serializable = true
+		}
+	}
+}
+
+// refuse turns a reason into an error after which etcd's clients try again, elsewhere if they can.
+func refuse(ctx context.Context, why error) error {
+	if wantsNoLeader(ctx, why) {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return status.Errorf(codes.Unavailable, "requorum: %v", why)
+}
+
+// wantsNoLeader reports whether the client asked to be told, in etcd's words, of a missing leader.
+func wantsNoLeader(ctx context.Context, why error) bool {
+	return errors.Is(why, gate.ErrNoLeader) &&
+		slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
+}
+
+// withoutLeader keeps that request from etcd, which would fail a call at once, and end a watch after 3 s
+// with no leader. Kubernetes then lists everything again. The gate says it, if a recovery does not come.
+func withoutLeader(ctx context.Context) context.Context {
+	if len(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)) == 0 {
+		return ctx
+	}
+	fields, _ := metadata.FromIncomingContext(ctx)
+	fields.Delete(rpctypes.MetadataRequireLeaderKey)
+	return metadata.NewIncomingContext(ctx, fields)
+}

@@ -1,0 +1,158 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"requorum/internal/core/gate"
+)
+
+const (
+	// A silent stream ends when its gate has been shut for longer than a recovery should take, or when no round
+	// has succeeded since two checks ago, so that its client goes elsewhere.
+	streamCheckEvery, streamPatience = 2 * time.Second, 10 * time.Second
+	// streamRoundWait is for a gate that stays open, and yet can commit nothing.
+	streamRoundWait = 3500 * time.Millisecond
+	// A lease must not run out while its renewal waits behind a backlog. After slowRound it is renewed
+	// with no answer, and again when the round has succeeded.
+	slowRound = 500 * time.Millisecond
+	// A stream reads up to aheadBytes of requests ahead of etcd, and each counts as requestBytes more than its size.
+	aheadBytes, requestBytes = 1 << 20, 256
+)
+
+// Stream is the gate for streams: it checks every message, in both directions.
+func (g *liveGate) Stream(srv any, inner grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if err := g.hold(inner.Context(), patience); err != nil {
+		return refuse(inner.Context(), err)
+	}
+	s := &gatedStream{ServerStream: inner, gate: g, room: semaphore.NewWeighted(aheadBytes)}
+	s.ctx, s.cancel = context.WithCancelCause(withoutLeader(inner.Context()))
+	defer s.cancel(nil)
+	go s.endWhenShut()
+	err := handler(srv, s)
+	if shut, ok := errors.AsType[shutError](context.Cause(s.ctx)); ok {
+		return refuse(inner.Context(), shut.error)
+	}
+	return err
+}
+
+// shutError marks a stream that the gate ended.
+type shutError struct{ error }
+
+type gatedStream struct {
+	grpc.ServerStream
+	gate   *liveGate
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// next delivers the request that etcd has yet to ask for.
+	next chan arrival
+	room *semaphore.Weighted
+}
+
+// arrival is a link in a stream's queue of requests. An idle stream so holds no buffer.
+type arrival struct {
+	request proto.Message
+	err     error
+	need    gate.Round
+	bytes   int64
+	early   *time.Timer
+	next    chan arrival
+}
+
+func (s *gatedStream) Context() context.Context { return s.ctx }
+
+func (s *gatedStream) RecvMsg(m any) error {
+	into := m.(proto.Message)
+	if s.next == nil {
+		s.next = make(chan arrival, 1)
+		go s.readAhead(into.ProtoReflect().Type(), s.next)
+	}
+	var a arrival
+	select {
+	case a = <-s.next:
+	case <-s.ctx.Done():
+		return s.ctx.Err()
+	}
+	if a.err != nil {
+		s.next <- a // for whoever asks again
+		return a.err
+	}
+	s.next = a.next
+	s.room.Release(a.bytes)
+	if err := s.check(s.gate.enter(s.ctx, a.need)); err != nil {
+		return err
+	}
+	if a.early != nil {
+		a.early.Stop()
+	}
+	proto.Merge(into, a.request)
+	readLocally(m)
+	return nil
+}
+
+// readAhead notes when each request arrives, so that one round answers all that wait. etcd takes the
+// lease renewals of a stream one at a time, and each would otherwise need a round of its own.
+func (s *gatedStream) readAhead(kind protoreflect.MessageType, to chan<- arrival) {
+	for {
+		a := arrival{request: kind.New().Interface(), next: make(chan arrival, 1)}
+		if a.err = s.ServerStream.RecvMsg(a.request); a.err == nil {
+			a.need, a.bytes = s.gate.arrive(), min(int64(proto.Size(a.request))+requestBytes, aheadBytes)
+			if renewal, ok := a.request.(*pb.LeaseKeepAliveRequest); ok && s.gate.renewEarly != nil {
+				a.early = time.AfterFunc(slowRound, func() { s.gate.renewEarly(s.ctx, renewal.ID) })
+			}
+			a.err = s.room.Acquire(s.ctx, a.bytes)
+		}
+		if to <- a; a.err != nil {
+			return
+		}
+		to = a.next
+	}
+}
+
+func (s *gatedStream) SendMsg(m any) error {
+	if err := s.check(s.gate.Leave(s.ctx)); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(m)
+}
+
+// check ends the stream at its first refusal. A watch that went on would have a gap.
+func (s *gatedStream) check(shut error) error {
+	if shut != nil {
+		s.cancel(shutError{shut})
+	}
+	return s.ctx.Err()
+}
+
+func (s *gatedStream) endWhenShut() {
+	older := s.gate.arrive()
+	for old := older; sleep(s.ctx, streamCheckEvery); {
+		now := s.gate.arrive()
+		if s.check(s.awaitSince(older)) != nil {
+			return
+		}
+		older, old = old, now
+	}
+}
+
+// awaitSince waits for an open gate and that round. An idle cluster has no rounds but these, so one may
+// begin just as the quorum is lost. The gate then shuts, and the stream has the rest of its patience.
+func (s *gatedStream) awaitSince(round gate.Round) error {
+	for end := time.Now().Add(streamPatience); ; {
+		if err := s.gate.hold(s.ctx, time.Until(end)); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, streamRoundWait)
+		err := s.gate.awaitRound(ctx, round)
+		if cancel(); err == nil || s.gate.Shut() == nil {
+			return err
+		}
+	}
+}

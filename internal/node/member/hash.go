@@ -1,0 +1,82 @@
+package member
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"hash/crc32"
+	"io"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// hashPage is how many keys, or revisions, one read transaction covers.
+const hashPage = 128
+
+// hash sums the keys as of the last compaction, and every change from then up to a revision (zero for
+// the latest). etcd's own hash covers the same, but stops all writes until it has read the database.
+func (n *node) hash(ctx context.Context, at fleet.Revision) (message.HashReply, error) {
+	compacted := n.KV().FirstRev()
+	revision := cmp.Or(int64(at), n.KV().Rev())
+	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	var err error
+	if compacted > 0 {
+		err = n.eachKey(ctx, compacted, func(_ *mvccpb.KeyValue, encoded []byte) error {
+			_, err := sum.Write(encoded)
+			return err
+		})
+	}
+	for from := max(compacted, 0) + 1; from <= revision && err == nil; from += hashPage {
+		n.writeChanges(sum, from, min(from+hashPage, revision+1))
+		err = ctx.Err()
+	}
+	// etcd announces a compaction before it deletes anything.
+	if revision < compacted || n.KV().FirstRev() != compacted {
+		return message.HashReply{}, fleet.Refuse(fleet.Mismatch, "the history up to revision %d has been compacted", revision)
+	}
+	return message.HashReply{Hash: sum.Sum32(), Revision: fleet.Revision(revision), Compacted: fleet.Revision(compacted)}, err
+}
+
+// eachKey goes by the index, since members are not equally far in deleting what was compacted.
+func (n *node) eachKey(ctx context.Context, revision int64, visit func(kv *mvccpb.KeyValue, encoded []byte) error) error {
+	var encoded []byte
+	for from := []byte{}; ; {
+		page, err := n.KV().Range(ctx, from, []byte{}, mvcc.RangeOptions{Rev: revision, Limit: hashPage})
+		if err != nil || len(page.KVs) == 0 {
+			return err
+		}
+		for _, kv := range page.KVs {
+			if encoded, err = (proto.MarshalOptions{Deterministic: true}).MarshalAppend(encoded[:0], kv); err != nil {
+				return err
+			}
+			if err := visit(kv, encoded); err != nil {
+				return err
+			}
+			from = append(kv.Key, 0) //nolint:gocritic // the key is this page's own copy
+		}
+	}
+}
+
+// writeChanges covers the revisions from first up to, but without, end.
+func (n *node) writeChanges(sum io.Writer, first, end int64) {
+	key := func(revision int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()) }
+	tx := n.Backend().ConcurrentReadTx()
+	defer tx.RUnlock()
+	// With a limit, etcd would favour the rows that it has yet to commit, and skip others.
+	keys, values := tx.UnsafeRange(schema.Key, key(first), key(end), 0)
+	var last []byte
+	for i, row := range keys {
+		// From a commit until the next write, the rows of that commit come twice.
+		if bytes.Compare(row, last) > 0 {
+			_, _ = sum.Write(row) // never fails
+			_, _ = sum.Write(values[i])
+			last = row
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package member
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"requorum/internal/core/contact"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	// StopWait is the longest that a member takes to end after SIGTERM.
+	StopWait = transferWait + noticeWait + finishWait
+	// noticeWait lets the gateway hear that the member is not ready. finishWait is for the calls in flight.
+	noticeWait, finishWait = 2 * api.ReadinessEvery, 1500 * time.Millisecond
+	// stayAway is how long a member that has seen its clients off waits to be stopped or removed.
+	stayAway = changeTimeout
+)
+
+// seeOff tells a voter that it is about to be removed, and returns when its clients have left.
+var seeOff = rpc.New[peerRef, rpc.None]("peer/see-off", pki.Member)
+
+// stop gives the lead and the clients to the other members.
+func (m *member) stop(ctx context.Context) {
+	if !m.isBooted() || m.gate.Shut() != nil {
+		return
+	}
+	if status := raftStatus(); m.node.leads() {
+		var heir fleet.MemberID
+		for _, id := range m.otherVoters() {
+			if m.node.port.hearing.lately(id) && (heir == 0 || status.Progress[uint64(id)].Match > status.Progress[uint64(heir)].Match) {
+				heir = id
+			}
+		}
+		handing, cancel := context.WithTimeout(ctx, transferWait)
+		defer cancel()
+		_, _ = m.handOver(handing, message.HandOverRequest{Identity: m.node.identity(), To: heir}) // with no heir, an election follows
+	}
+	m.closeClientPort(ctx)
+}
+
+// warnOfRemoval lets a voter that is alive see its clients off. etcd stops it as soon as it applies its removal.
+func (m *member) warnOfRemoval(ctx context.Context, voter fleet.Peer) {
+	ctx, cancel := context.WithTimeout(ctx, noticeWait+finishWait)
+	defer cancel()
+	if voter.ID == m.Identity.Member {
+		m.closeClientPort(ctx)
+	} else if m.node.port.hearing.lately(voter.ID) {
+		_, _ = seeOff.Call(ctx, m.peers, peerAddress(voter), peerOf(m.node.identity(), voter.ID)) // it is removed either way
+	}
+}
+
+func (m *member) seeClientsOff(ctx context.Context, ref peerRef) (none rpc.None, _ error) {
+	if err := m.expectPeer(ref); err != nil {
+		return none, err
+	}
+	m.closeClientPort(context.WithoutCancel(ctx))
+	return none, nil
+}
+
+// closeClientPort takes no new call, and returns when those in flight have been answered.
+func (m *member) closeClientPort(ctx context.Context) {
+	s := m.clients.Swap(nil)
+	if s == nil {
+		return
+	}
+	defer s.markClosed()
+	sleep(ctx, noticeWait)
+	ctx, cancel := context.WithTimeout(ctx, finishWait)
+	defer cancel()
+	s.leave()
+	defer context.AfterFunc(ctx, s.direct.Stop)()
+	var both sync.WaitGroup
+	both.Go(s.direct.GracefulStop)
+	both.Go(func() { _ = s.web.Shutdown(ctx) }) // what is left is closed below
+	both.Wait()
+	_ = s.web.Close()
+	s.inner.Stop()
+}
+
+func (h *hearing) lately(id fleet.MemberID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return api.Now().Sub(h.of(id).raft) < contact.AskAfter
+}

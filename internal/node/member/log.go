@@ -1,0 +1,230 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"go.etcd.io/etcd/pkg/v3/notify"
+	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/mirror"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/mirrored"
+	"requorum/internal/wire/api"
+)
+
+// mirroredLog stands in for etcd's log on disk, so that each save waits for the mirrors too (rule 12).
+type mirroredLog struct {
+	storage.Storage
+	memory  memoryLog
+	dataDir string
+	port    *raftPort
+	set     *mirrored.Set
+	saved   *notify.Notifier
+	// hard is the last that Raft gave. installing is a snapshot from the leader, which counts only with
+	// the next save. Raft's loop alone uses them.
+	hard       mirror.Hard
+	installing *mirror.Config
+	// bulky is signalled each time that bulk bytes of entries have been saved. since counts them.
+	bulky       chan struct{}
+	bulk, since int64
+
+	mu sync.Mutex
+	// term and last are those of the last save that returned. began is when the one in flight did, if there is one.
+	term  fleet.Term
+	last  fleet.Position
+	began api.Uptime
+}
+
+// interposeLog must be called before the server starts. It returns the state that the volume holds.
+func interposeLog(n *node, dataDir string) (*mirroredLog, mirror.State, error) {
+	slot, memory := etcdhooks.Storage(n.EtcdServer), memoryLog{etcdhooks.MemoryLog(n.EtcdServer)}
+	hard, _, err := memory.InitialState()
+	if err != nil {
+		return nil, mirror.State{}, err
+	}
+	index, term := schema.ReadConsistentIndex(n.Backend().ReadTx())
+	config := &mirror.Config{At: position(term, index), Membership: n.membership()}
+	_, removed := schema.NewMembershipBackend(n.Logger(), n.Backend()).MustReadMembersFromBackend()
+	for id := range removed {
+		config.Removed = append(config.Removed, fleet.MemberID(id))
+	}
+	slices.Sort(config.Removed)
+
+	base := uint64(memory.Base())
+	baseTerm, err1 := memory.Term(base)
+	last, err2 := memory.LastIndex()
+	entries, err3 := memory.between(base, last)
+	whole, err := saveOf(entries)
+	if err := cmp.Or(err1, err2, err3, err); err != nil {
+		return nil, mirror.State{}, err
+	}
+	whole.Hard, whole.After, whole.Config = hardOf(hard), position(baseTerm, base), config
+	state := mirror.State{}.Apply(whole)
+	l := &mirroredLog{Storage: *slot, memory: memory, dataDir: dataDir, port: &n.port, saved: notify.NewNotifier(), hard: whole.Hard, term: whole.Hard.Term, last: state.Log.Last}
+	l.bulky, l.bulk = make(chan struct{}, 1), n.Cfg.QuotaBackendBytes/quotaPart
+	*slot = l
+	return l, state, nil
+}
+
+// SaveSnap is called both for a mark of the member's own, which the memory has already, and for a
+// snapshot from the leader.
+func (l *mirroredLog) SaveSnap(snapshot *raftpb.Snapshot) error {
+	at := position(snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex())
+	own, err := l.memory.Snapshot()
+	if err != nil {
+		return err
+	}
+	if uint64(at.Index) > own.GetMetadata().GetIndex() {
+		members, removed, err := etcddir.Received(l.dataDir, at.Index)
+		if err != nil {
+			return err
+		}
+		l.port.forgetWrites()
+		l.installing = &mirror.Config{At: at, Membership: members, Removed: removed}
+	}
+	return l.Storage.SaveSnap(snapshot)
+}
+
+func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) error {
+	if !raft.IsEmptyHardState(hard) {
+		l.hard = hardOf(hard)
+	} else if len(entries) == 0 && l.installing == nil {
+		return nil // etcd asks after each heartbeat
+	}
+	save, err := saveOf(entries)
+	if err != nil {
+		return err
+	}
+	if save.Hard, save.Config, l.installing = l.hard, l.installing, nil; save.Config != nil {
+		save.After = save.Config.At
+	}
+	l.mu.Lock()
+	l.began = api.Now()
+	l.mu.Unlock()
+	// A follower goes on with its own clients meanwhile, and acks holds its acknowledgements. A carry
+	// has none to hold: it commits what has been saved.
+	saveEverywhere := l.set.SaveAhead
+	if l.port.frozen() {
+		saveEverywhere = l.set.Save
+	}
+	err = saveEverywhere(save, func() error {
+		if err := l.Storage.Save(hard, entries); err != nil || save.Config == nil {
+			return err
+		}
+		return l.Sync() // a boot ignores the snapshot until the commit index is on disk too
+	})
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	if l.began, l.term = 0, save.Hard.Term; len(entries) > 0 || save.Config != nil {
+		l.last = save.Last()
+	}
+	l.mu.Unlock()
+	l.saved.Notify()
+	for _, e := range entries {
+		l.since += int64(len(e.GetData()))
+	}
+	if l.since > l.bulk {
+		select {
+		case l.bulky <- struct{}{}:
+			l.since = 0
+		default:
+		}
+	}
+	return nil
+}
+
+// progress returns the term and the last entry that are synced, and when the save in flight began, if any.
+// The mirrors may lack a follower's last few entries, but not the term, nor anything that a frozen member has saved.
+func (l *mirroredLog) progress() (fleet.Term, fleet.Position, api.Uptime) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.term, l.last, l.began
+}
+
+// await returns once its progress satisfies the condition.
+func (l *mirroredLog) await(ctx context.Context, enough func(fleet.Term, fleet.Position) bool) error {
+	for {
+		saved := l.saved.Receive()
+		if term, last, _ := l.progress(); enough(term, last) {
+			return nil
+		}
+		select {
+		case <-saved:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// awaitMirrored is awaitSaved for an entry that the mirrors must hold too. A freeze ends the wait
+// for those, and has stepped Raft's term by then, so the state has the term that is read afterwards.
+func (l *mirroredLog) awaitMirrored(ctx context.Context, index uint64) (raft.Status, error) {
+	status, err := awaitSaved(ctx, index)
+	if err != nil || status.HardState == nil { // Raft has stopped
+		return status, err
+	}
+	mark, _ := l.set.Newest()
+	err = l.set.Await(ctx, mark)
+	status.Term = new(raftStatus().GetTerm())
+	return status, err
+}
+
+func position(term, index uint64) fleet.Position {
+	return fleet.Position{Term: fleet.Term(term), Index: fleet.Index(index)}
+}
+
+func hardOf(h *raftpb.HardState) mirror.Hard {
+	return mirror.Hard{Term: fleet.Term(h.GetTerm()), Vote: fleet.MemberID(h.GetVote()), Commit: fleet.Index(h.GetCommit())}
+}
+
+// saveOf returns a save of the entries, with only the index of After.
+func saveOf(entries []*raftpb.Entry) (save mirror.Save, _ error) {
+	save.Entries = make([]mirror.Entry, len(entries))
+	for i, e := range entries {
+		save.After.Index = fleet.Index(entries[0].GetIndex() - 1)
+		save.Entries[i] = mirror.Entry{Term: fleet.Term(e.GetTerm()), Kind: uint8(e.GetType()), Data: e.GetData()}
+		if e.GetType() == raftpb.EntryConfChange {
+			change, err := etcddir.ChangeIn(e)
+			if err != nil {
+				return save, err
+			}
+			save.Changes = append(save.Changes, change)
+		}
+	}
+	return save, nil
+}
+
+// memoryLog is Raft's log, as the mirrors read it.
+type memoryLog struct{ *raft.MemoryStorage }
+
+func (l memoryLog) Base() fleet.Index {
+	first, _ := l.FirstIndex() // never fails
+	return fleet.Index(first - 1)
+}
+
+func (l memoryLog) Entries(after, last fleet.Index) ([]mirror.Entry, error) {
+	entries, err := l.between(uint64(after), uint64(last))
+	if err != nil {
+		return nil, err
+	}
+	save, err := saveOf(entries)
+	return save.Entries, err
+}
+
+func (l memoryLog) between(after, last uint64) ([]*raftpb.Entry, error) {
+	if after == last {
+		return nil, nil
+	}
+	return l.MemoryStorage.Entries(after+1, last+1, math.MaxUint64)
+}

@@ -1,0 +1,227 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/sums"
+	"requorum/internal/node/volume"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// lockWait is how long the agent, or a killed process, may take to let go of the volume.
+const lockWait = 5 * time.Second
+
+type member struct {
+	// Config.Identity is the one that it started with. The node has the current one.
+	Config
+	creds  *pki.Credentials
+	lock   *volume.Lock
+	logDir os.FileInfo
+	notes  *notes
+	peers  *http.Client
+	node   *node
+	lessor *tenantLessor
+	gate   *liveGate
+	disk   disk
+	pulse  pulse
+	// changing is held to change the manifest, and what follows from it. Nothing waits under it but for the volume.
+	changing sync.Mutex
+	manifest atomic.Pointer[volume.Manifest]
+	carrying *carrying
+	// log is set once etcd has read it, before Raft runs.
+	log       atomic.Pointer[mirroredLog]
+	keepers   *http.Client
+	peerConns connections
+	clients   atomic.Pointer[clientServers]
+	logins    logins
+	// latency is the last that it reported.
+	latency atomic.Int64
+	alarm   atomic.Bool
+	seeing  sync.Mutex
+	// booted is closed when node may be used.
+	booted    chan struct{}
+	proposing atomic.Bool
+	upkeep    upkeep
+	// refused is the api.Uptime at which it last refused a snapshot.
+	refused atomic.Int64
+}
+
+// Run serves as the member until it can't go on, or ctx ends and it has moved its clients off. It must be the whole work of
+// its process, which must exit when it returns: etcd is built to crash, and is not stopped.
+func Run(ctx context.Context, c Config) error {
+	beatWithNeighbours(c.Volume)
+	m, err := open(c)
+	if err != nil {
+		return err
+	}
+	m.gate = newGate(m.node)
+	m.gate.renewEarly = m.renewEarly
+	control, err1 := net.Listen("tcp", c.Address.Control)
+	clients, err2 := net.Listen("tcp", c.Address.Client)
+	peers, err3 := rpc.ListenForRaft(ctx, c.Address.Peer, rpc.RaftTimeout)
+	if err := errors.Join(err1, err2, err3); err != nil {
+		return err
+	}
+	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer end(nil)
+	go func() { end(rpc.Serve(life, control, m.creds, m.controlCalls())) }()
+	go func() {
+		if err := m.boot(life); err != nil {
+			end(err)
+			return
+		}
+		go func() { end(m.serveClients(life, clients)) }()
+		go func() { end(m.servePeers(peers)) }()
+		go func() { end(m.followDisk(life)) }()
+		go m.followRaft(life)
+		go m.keepContact(life)
+		go m.shareLogins(life)
+		go m.commitOften(life)
+		go m.renewLease(life)
+		go m.holdTenantLeases(life)
+		go m.boundReplay(life)
+		go m.compareCopies(life)
+		go m.watchRoom(life)
+		go scaleProcs(life)
+		close(m.booted)
+		m.seeStanding()
+		<-m.node.StoppingNotify()
+		end(errors.New("etcd stopped: the member was removed from its cluster"))
+	}()
+	select {
+	case <-life.Done():
+		return context.Cause(life)
+	case <-ctx.Done():
+		m.stop(life)
+		return nil
+	}
+}
+
+// open takes the volume, if it is exactly the one that the agent checked.
+func open(c Config) (*member, error) {
+	creds, err := pki.Load(c.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	if want := c.holder(pki.Member); creds.Identity != want {
+		return nil, fleet.Refuse(fleet.Denied, "the certificate in %s is for %s, not %s", c.Credentials, creds.Identity, want)
+	}
+	lock, err := volume.Hold(c.Volume, c.Identity)
+	for deadline := time.Now().Add(lockWait); fleet.ReasonOf(err) == fleet.Busy && time.Now().Before(deadline); {
+		time.Sleep(firstPoll)
+		lock, err = volume.Hold(c.Volume, c.Identity)
+	}
+	if err != nil {
+		return nil, err
+	}
+	manifest, refusal := volume.Read(c.Volume)
+	if refusal != nil {
+		return nil, refusal
+	}
+	if manifest.Starts != c.Starts {
+		return nil, fleet.Refuse(fleet.Mismatch, "the volume's start counter is %d, not %d", manifest.Starts, c.Starts)
+	}
+	// Without a log, etcd would make a new and empty cluster.
+	owner, err := etcddir.Owner(c.dataDir())
+	if err != nil {
+		return nil, err
+	}
+	if want := etcddir.IDsOf(c.Identity); owner != want {
+		return nil, fleet.Refuse(fleet.Foreign, "the log is of member %s in cluster %x, not %s in %x", owner.Member, owner.Cluster, want.Member, want.Cluster)
+	}
+	logDir, err := os.Stat(datadir.ToWALDir(c.dataDir()))
+	if err != nil {
+		return nil, err
+	}
+	notes, err := readNotes(c.Volume, c.Identity)
+	if err != nil {
+		return nil, err
+	}
+	m := &member{
+		Config: c, creds: creds, lock: lock, logDir: logDir, notes: notes,
+		peers: rpc.NewClient(creds, pki.Member), node: &node{fixedVolumes: c.FixedVolumes, barredByNotes: notes.barred()}, booted: make(chan struct{}),
+		keepers: rpc.NewLinkClient(creds, pki.Agent),
+	}
+	m.manifest.Store(&manifest)
+	m.logins.began = time.Now()
+	m.node.self.Store(&c.Identity)
+	return m, nil
+}
+
+// boot starts etcd, and returns when it has its log's membership and, as a sole voter, leads.
+func (m *member) boot(ctx context.Context) error {
+	var databaseBytes int64
+	if db, err := os.Stat(datadir.ToBackendFileName(m.dataDir())); err == nil {
+		databaseBytes = db.Size()
+	}
+	config, err := m.etcdConfig(databaseBytes)
+	if err != nil {
+		return err
+	}
+	hurry(databaseBytes)
+	if err := m.dropLeftovers(); err != nil {
+		return err
+	}
+	m.node.sums = &sums.Guard{Fail: m.giveUp, Admit: m.admitSnapshot}
+	if m.node.EtcdServer, err = m.node.sums.NewServer(config); err != nil {
+		return fmt.Errorf("booting etcd: %w", err)
+	}
+	m.lessor = interposeLessor(m.node.EtcdServer)
+	if err := m.alignMirrors(ctx); err != nil {
+		return err
+	}
+	m.disk.log = m.log.Load()
+	m.node.start(m.disk.log.set)
+	return m.node.settle(ctx)
+}
+
+func (m *member) isBooted() bool {
+	select {
+	case <-m.booted:
+		return true
+	default:
+		return false
+	}
+}
+
+// expect refuses a call meant for another member, since addresses are reused.
+func (m *member) expect(id fleet.Identity) error {
+	if own := m.node.identity(); id != own {
+		return fleet.Refuse(fleet.Mismatch, "this is member %s on volume %s in generation %d, not %s on %s in %d", own.Member, own.Volume, own.Generation(), id.Member, id.Volume, id.Generation())
+	}
+	return nil
+}
+
+// expectBooted is expect for a call that needs etcd.
+func (m *member) expectBooted(id fleet.Identity) error {
+	if err := m.expect(id); err != nil {
+		return err
+	}
+	if !m.isBooted() {
+		return fleet.Refuse(fleet.Busy, "member %s is still booting", id.Member)
+	}
+	return nil
+}
+
+func (c Config) dataDir() string { return volume.DataDir(c.Volume) }
+
+// holder is the identity of this cluster's members or of its tenant.
+func (c Config) holder(role pki.Role) pki.Identity {
+	if role == pki.Tenant {
+		return pki.TenantOf(c.Identity.Volume.Cluster(), c.Identity.UID)
+	}
+	return pki.MemberOf(c.Identity.Volume.Cluster(), c.Identity.UID)
+}

@@ -1,0 +1,102 @@
+package member
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/mirror"
+	"requorum/internal/node/mirrored"
+	"requorum/internal/node/volume"
+	"requorum/internal/wire/api"
+)
+
+// alignMirrors puts the log behind the mirrors that the volume notes, and returns when each holds what
+// the volume does. Raft could otherwise acknowledge, with no save, an entry that a mirror lacks (rule 12).
+func (m *member) alignMirrors(ctx context.Context) error {
+	log, state, err := interposeLog(m.node, m.dataDir())
+	if err != nil {
+		return err
+	}
+	m.changing.Lock()
+	manifest := m.manifest.Load()
+	log.set = mirrored.New(mirrored.Config{
+		Log: log.memory, Dial: m.dialKeeper, Changed: m.seeStanding,
+		Prove: func() error { return m.lock.Prove(m.node.identity()) },
+	}, manifest.Identity, state, manifest.Mirrors)
+	m.log.Store(log)
+	m.changing.Unlock()
+
+	if err = log.set.Aligned(ctx); fleet.ReasonOf(err) == fleet.Behind {
+		// It stays up to say so. A restart would only find the same.
+		slog.Error("this member must be recovered from its mirror", "error", err)
+		m.gate.Wake()
+		<-ctx.Done()
+	}
+	return err
+}
+
+func (m *member) dialKeeper(ctx context.Context, address string, ref mirror.Ref) (io.ReadWriteCloser, error) {
+	return api.KeeperLink.Link(ctx, m.keepers, address, ref)
+}
+
+// mirrors describes those that the volume notes.
+func (m *member) mirrors() (all []message.MirrorStatus) {
+	if log := m.log.Load(); log != nil {
+		return log.set.Status()
+	}
+	for _, noted := range m.manifest.Load().Mirrors.Waits {
+		all = append(all, message.MirrorStatus{ID: noted.ID})
+	}
+	return all
+}
+
+// stalled is how long the member has been held up by a mirror.
+func (m *member) stalled() (longest time.Duration) {
+	for _, s := range m.mirrors() {
+		if s.Stalls {
+			longest = max(longest, s.Waited)
+		}
+	}
+	return longest
+}
+
+func (m *member) tellMirrors(ctx context.Context, req message.MirrorsRequest) (message.MemberState, error) {
+	if err := m.noteMirrors(req.Identity, req.Notes); err != nil {
+		return message.MemberState{}, err
+	}
+	m.awaitMirrors(ctx, req.Notes)
+	return m.stateOf(req.Identity)
+}
+
+// noteMirrors waits for nothing but the volume, so a member that is stalled or starting can be released.
+func (m *member) noteMirrors(id fleet.Identity, notes fleet.MirrorNotes) error {
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	next, err := m.updateManifest(func(was volume.Manifest) (volume.Manifest, *fleet.Refusal) { return was.Note(id, notes) })
+	if log := m.log.Load(); log != nil && err == nil {
+		log.set.Note(id, next.Mirrors)
+		m.seeStanding()
+	}
+	return err
+}
+
+// awaitMirrors gives the mirrors that the notes name a moment to be aligned.
+func (m *member) awaitMirrors(ctx context.Context, notes fleet.MirrorNotes) {
+	ctx, cancel := context.WithTimeout(ctx, api.AlignWait)
+	defer cancel()
+	for ctx.Err() == nil {
+		changed := m.gate.Changed()
+		if !slices.ContainsFunc(m.mirrors(), func(s message.MirrorStatus) bool { return !s.Aligned && notes.Names(s.ID) }) {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}

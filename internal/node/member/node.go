@@ -1,0 +1,147 @@
+package member
+
+import (
+	"context"
+	"expvar"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/gate"
+	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/sums"
+	"requorum/internal/wire/api"
+)
+
+// node is the etcd server, in Requorum's terms.
+type node struct {
+	*etcdserver.EtcdServer
+	// self changes its generation when the member is carried.
+	self atomic.Pointer[fleet.Identity]
+	sums *sums.Guard
+	// voter stays false until the server is set, so the gate asks nothing else before then.
+	voter  atomic.Bool
+	voters atomic.Int64
+	// full is set while it is the only voter and a mirror is full.
+	full atomic.Bool
+	// fixedVolumes is as in Config.
+	fixedVolumes bool
+	raftTerm     termReader
+	port         raftPort
+	// barredByNotes is set if release 2d3517c barred this member.
+	barredByNotes bool
+}
+
+func (n *node) identity() fleet.Identity { return *n.self.Load() }
+func (n *node) id() fleet.MemberID       { return n.self.Load().Member }
+
+func (n *node) Voter() bool     { return n.voter.Load() }
+func (n *node) HasLeader() bool { return n.Lead() != raft.None && !n.port.frozen() }
+func (n *node) leads() bool     { return n.Lead() == uint64(n.id()) }
+
+func (n *node) view() gate.View {
+	v := gate.View{Voter: n.Voter(), Full: n.full.Load()}
+	if v.Voter {
+		v.Leader, v.Barred, v.Frozen = n.HasLeader(), n.Barred(), n.port.frozen()
+	}
+	v.Generation = n.identity().Generation() // after Frozen: a thaw comes after the change
+	v.Now = api.Now()                        // last, so that no wait comes between it and its use
+	return v
+}
+
+func (n *node) terms() gate.Terms {
+	applied := fleet.Term(n.Term())
+	return gate.Terms{Applied: applied, Current: fleet.Term(n.raftTerm.read())}
+}
+
+// commitNothing commits a request for the alarms. It changes nothing, needs no user, and no alarm stops it.
+func (n *node) commitNothing(ctx context.Context) error {
+	_, err := n.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
+	return err
+}
+
+// Barrier returns when an entry that is proposed now is applied, and known to be committed.
+func (n *node) Barrier(ctx context.Context) error {
+	for {
+		if err := n.commitNothing(ctx); err != nil || n.terms().Committed() {
+			return err
+		}
+	}
+}
+
+// termReader lets the writes of one batch share a question to Raft.
+type termReader struct {
+	begun atomic.Uint64
+	mu    sync.Mutex
+	term  uint64
+}
+
+// read returns Raft's term as of some time after the call.
+func (r *termReader) read() uint64 {
+	before := r.begun.Load()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.begun.CompareAndSwap(before, before+1) {
+		r.term = raftStatus().GetTerm()
+	}
+	return r.term
+}
+
+// confirm is the quickest round that shows a majority not to be sealed. A lone voter would count itself
+// toward a ReadIndex with no message, and so with no question to its mirror.
+func (n *node) confirm(ctx context.Context) error {
+	if n.fixedVolumes && n.voters.Load() > 1 {
+		if err := etcdhooks.ReadIndex(ctx, n.EtcdServer); err != nil || len(n.membership().Voters()) > 1 {
+			return err
+		}
+	}
+	return n.commitNothing(ctx)
+}
+
+// membership is the one that this member has applied.
+func (n *node) membership() fleet.Membership {
+	var members fleet.Membership
+	for _, m := range n.Cluster().Members() {
+		members = append(members, fleet.Peer{ID: fleet.MemberID(m.ID), Learner: m.IsLearner, URLs: m.PeerURLs})
+	}
+	return members.Sorted()
+}
+
+// tell hands Raft a message as if it had come from a peer.
+func (n *node) tell(ctx context.Context, from fleet.MemberID, m *raftpb.Message) error {
+	m.From, m.To = new(uint64(from)), new(uint64(n.id()))
+	return n.port.step(ctx, m)
+}
+
+// raftStatus is Raft's own state, which etcd publishes only as a variable of the process.
+func raftStatus() raft.Status { return expvar.Get("raft.status").(expvar.Func)().(raft.Status) }
+
+// awaitSaved returns Raft's state once the entry at index is committed and in the synced log. Raft
+// calls an entry applied when etcd's loop asks for the next batch, which it does after the sync.
+func awaitSaved(ctx context.Context, index uint64) (status raft.Status, err error) {
+	err = poll(ctx, func() (bool, error) {
+		status = raftStatus()
+		return status.Applied >= index, nil
+	})
+	return status, err
+}
+
+// settle waits until the membership in the log is applied, as etcd's loop does for a member that
+// doesn't lead. A sole voter then campaigns, which it would otherwise put off for 1 to 2 s.
+func (n *node) settle(ctx context.Context) error {
+	if _, err := awaitSaved(ctx, raftStatus().GetCommit()); err != nil {
+		return err
+	}
+	return poll(ctx, func() (bool, error) {
+		if n.HasLeader() || !slices.Equal(n.membership().Voters(), []fleet.MemberID{n.id()}) {
+			return true, nil
+		}
+		return false, n.tell(ctx, n.id(), &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+	})
+}

@@ -1,0 +1,96 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/durable"
+)
+
+const notesFile, notesVersion = "member.json", 1
+
+// notes are what a member remembers on its volume.
+type notes struct {
+	path     string
+	identity fleet.Identity
+	// opened is how long a lease lasts, and zero until the generation is known to have opened.
+	opened atomic.Int64
+	// mu guards the identity, and writing the file.
+	mu, writing sync.Mutex
+	// ruling is odd if release 2d3517c barred the member. It then stays barred for as long as it has this ID.
+	ruling uint64
+}
+
+type storedNotes struct {
+	Version  int            `json:"version"`
+	Identity fleet.Identity `json:"identity"`
+	Lease    time.Duration  `json:"lease,omitempty"`
+	Ruling   uint64         `json:"ruling,omitempty"`
+}
+
+func readNotes(dir string, id fleet.Identity) (*notes, error) {
+	n := &notes{path: filepath.Join(dir, notesFile), identity: id}
+	text, err := os.ReadFile(n.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return n, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var stored storedNotes
+	switch err := json.Unmarshal(text, &stored); {
+	case stored.Version > notesVersion:
+		return nil, fleet.Refuse(fleet.Unchecked, "%s has version %d, and this Requorum reads up to %d", n.path, stored.Version, notesVersion)
+	case err != nil:
+		// With no lease: the careful reading.
+	case stored.Identity.In(id.Generation(), id.LineageOf()) == id:
+		if n.ruling = stored.Ruling; stored.Identity == id {
+			n.opened.Store(int64(stored.Lease))
+		}
+	}
+	return n, nil
+}
+
+func (n *notes) lease() time.Duration { return time.Duration(n.opened.Load()) }
+
+func (n *notes) barred() bool { return n.ruling%2 == 1 }
+
+// enter forgets the mark of having opened. The one on the volume names its generation, so it can stay.
+func (n *notes) enter(id fleet.Identity) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.identity != id {
+		n.identity = id
+		n.opened.Store(0)
+	}
+}
+
+// markOpened does not wait for the volume. A mark that is lost only leaves the member to get it again.
+func (n *notes) markOpened(id fleet.Identity, lease time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.identity == id && n.lease() != lease {
+		n.opened.Store(int64(lease))
+		go n.write()
+	}
+}
+
+func (n *notes) write() {
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	n.mu.Lock()
+	text, err := json.Marshal(storedNotes{notesVersion, n.identity, n.lease(), n.ruling})
+	n.mu.Unlock()
+	if err == nil {
+		err = durable.WriteFile(n.path, text, 0o600)
+	}
+	if err != nil {
+		slog.Warn("can't note that the generation has opened", "error", err)
+	}
+}

@@ -1,0 +1,165 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/pki"
+)
+
+const headerTimeout, strangerWait = 10 * time.Second, time.Second
+
+const (
+	probeHold = 2 * time.Minute
+	// A stream between peers carries a sign of life three times in streamSilence, beside Raft's own
+	// heartbeats. etcd means it as the reader's time-out too, but its dialler ignores that.
+	streamSilence = 30 * time.Second
+)
+
+// peerRef names the member that a call between members is for.
+type peerRef struct {
+	UID    fleet.ClusterUID `json:"uid"`
+	Member fleet.MemberID   `json:"member"`
+	// Carried is the caller's generation, if that is not the one of the member's ID.
+	Carried fleet.Generation `json:"carried,omitempty"`
+}
+
+// peerOf names a member in the caller's own generation.
+func peerOf(caller fleet.Identity, member fleet.MemberID) peerRef {
+	return peerRef{caller.UID, member, fleet.Identity{Member: member}.In(caller.Generation(), 0).Carried}
+}
+
+func (m *member) expectPeer(ref peerRef) error {
+	if self := m.node.identity(); ref != peerOf(self, self.Member) {
+		return fleet.Refuse(fleet.Mismatch, "this is member %s in generation %d, not %+v", self.Member, self.Generation(), ref)
+	}
+	return nil
+}
+
+func peerAddress(p fleet.Peer) string { return strings.TrimPrefix(p.URLs[0], "https://") }
+
+// admit returns a TLS configuration that completes a handshake only with this cluster's members, or
+// only with its tenant.
+func (m *member) admit(role pki.Role) *tls.Config {
+	config := m.creds.Server()
+	unrevoked := config.VerifyConnection
+	config.VerifyConnection = func(s tls.ConnectionState) error {
+		id, err := pki.IdentityOf(s.PeerCertificates[0])
+		if err == nil && id.As("") != m.holder(role) {
+			err = fmt.Errorf("the certificate of %s does not open this port of %s", id, m.Identity.Volume)
+		}
+		return cmp.Or(err, unrevoked(s))
+	}
+	return config
+}
+
+// servePeers answers the cluster's own members, and nobody else.
+func (m *member) servePeers(l net.Listener) error {
+	mux := http.NewServeMux()
+	mux.Handle("/", etcdhttp.NewPeerHandler(m.node.Logger(), m.node.EtcdServer))
+	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.streamGet)
+	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.snapshotPost)
+	mux.HandleFunc(rafthttp.ProbingPrefix, m.probeGet)
+	awaitEntry.Handle(mux, m.holdEntry)
+	seeOff.Handle(mux, m.seeClientsOff)
+	noteLogins.Handle(mux, m.noteLogins)
+	ping.Handle(mux, m.answerPing)
+	challenge.Handle(mux, m.answerChallenge)
+	askMark.Handle(mux, m.giveMark)
+	server := &http.Server{
+		Handler: m.unlessFrozen(mux), ConnState: m.peerConns.track, TLSConfig: m.admit(pki.Member), ReadHeaderTimeout: headerTimeout,
+		// Members of other clusters dial an address that was once their peer's ten times a second.
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	return server.ServeTLS(l, "", "")
+}
+
+// unlessFrozen makes a frozen member as silent as a dead one (rule 13).
+func (m *member) unlessFrozen(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if m.node.port.frozen() {
+			turnAway(w, r)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// turnAway is slow, since etcd would otherwise ask again ten times a second.
+func turnAway(w http.ResponseWriter, r *http.Request) {
+	sleep(r.Context(), strangerWait)
+	http.Error(w, "this member has left your generation", http.StatusServiceUnavailable)
+}
+
+// connections are those that peers have open to this member. Raft's streams leave by them.
+type connections struct{ open sync.Map }
+
+func (c *connections) track(conn net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		c.open.Store(conn, nil)
+	case http.StateClosed, http.StateHijacked:
+		c.open.Delete(conn)
+	}
+}
+
+func (c *connections) closeAll() {
+	for conn := range c.open.Range {
+		_ = conn.(*tls.Conn).NetConn().Close() // beneath TLS, which would first write to a peer that may be dead
+	}
+}
+
+// streamGet keeps a peer that this member has yet to learn of waiting. Turned away, it would try
+// again in 100 ms, and until then messages would take a path that drops all but 64 of a burst.
+func (m *member) streamGet(w http.ResponseWriter, r *http.Request) {
+	if from, err := types.IDFromString(r.Header.Get("X-Server-From")); err == nil {
+		// etcd would end a member that this one's carry removed, and that may yet be the next source.
+		if self := m.node.identity(); self.Carried != 0 && fleet.MemberID(from).Generation() < self.Carried && m.node.IsIDRemoved(uint64(from)) {
+			turnAway(w, r)
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), strangerWait)
+		defer cancel()
+		// If it stays unknown, etcd says so.
+		_ = poll(ctx, func() (bool, error) { return m.node.IsMemberExist(from) || m.node.IsIDRemoved(uint64(from)), nil })
+	}
+	m.node.RaftHandler().ServeHTTP(w, r)
+}
+
+// probeGet answers late, so that the next probe comes late too. etcd would make a new TLS connection
+// to each peer every 4 s, only to time the round trip for a metric.
+func (m *member) probeGet(w http.ResponseWriter, r *http.Request) {
+	time.Sleep(probeHold)
+	m.node.RaftHandler().ServeHTTP(w, r)
+}
+
+// snapshotPost counts a snapshot as it arrives, so that a slow copy can be told from a stuck one.
+func (m *member) snapshotPost(w http.ResponseWriter, r *http.Request) {
+	if m.holdSnapshots() {
+		sleep(r.Context(), strangerWait)
+		http.Error(w, "this copy is kept for a person to choose from", http.StatusConflict)
+		return
+	}
+	m.disk.receiving.Store(0)
+	body := newArrivingSnapshot(r.Body, datadir.ToSnapDir(m.dataDir()), &m.disk.receiving)
+	defer body.end()
+	r.Body = body
+	m.node.RaftHandler().ServeHTTP(w, r)
+	if m.node.AppliedIndex() == 0 {
+		hurry(m.disk.receiving.Load()) // an empty learner's real boot begins now
+	}
+}

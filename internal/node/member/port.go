@@ -1,0 +1,255 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/mirrored"
+	"requorum/internal/wire/rpc"
+)
+
+// raftPort stands between etcd and its Raft node. It is how a member that keeps running can be frozen,
+// and then hears nothing of the generation that it left (rules 13 and 14).
+type raftPort struct {
+	raft.Node
+	// knows reports whether a message with no term is from a member of that generation.
+	knows   func(from fleet.MemberID, g fleet.Generation) bool
+	hearing hearing
+	// yielding stops Raft's timer.
+	yielding atomic.Bool
+	// open is the generation that it takes part in, or zero while it is frozen.
+	open atomic.Uint32
+
+	mu sync.Mutex
+	// through is the last generation that it was frozen through.
+	through fleet.Generation
+	// proposals are those that may not have been applied yet. It is pruned when it has grown to pruneAt.
+	proposals []*proposal
+	pruneAt   int
+	// entering counts those that are being handed to Raft.
+	entering sync.WaitGroup
+	// released is closed when the last of the holds on proposals ends.
+	holds    int
+	released chan struct{}
+}
+
+// proposal is an entry on its way into the log.
+type proposal struct {
+	ctx context.Context
+	// recall is set while it is being handed to Raft, which waits for as long as there is no leader.
+	recall context.CancelFunc
+	// write is set for a tenant's write. It is lost once that is known never to be applied.
+	write []byte
+	lost  bool
+}
+
+// tenantWrite marks the context of a write that has passed the gate.
+type tenantWrite struct{}
+
+// start starts etcd, with the port in its place.
+func (n *node) start(mirrors *mirrored.Set) {
+	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft)
+	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)
+	n.port.knows = func(from fleet.MemberID, g fleet.Generation) bool {
+		_, present := n.membership().Find(from)
+		return present && fleet.Term(n.Term()).Generation() == g
+	}
+	n.port.open.Store(uint32(n.identity().Generation()))
+	n.port.Node = *slot
+	held := &acks{Transporter: *transport, mirrors: mirrors, generation: n.port.generation}
+	*slot, *transport = &n.port, portSender{held, &n.port, mirrors.Ask, new(repeats)}
+	n.Start()
+}
+
+func (p *raftPort) generation() fleet.Generation { return fleet.Generation(p.open.Load()) }
+
+func (p *raftPort) frozen() bool { return p.generation() == 0 }
+
+// freeze makes the member deaf and mute. When it returns, no proposal can still reach Raft. Any other
+// message that is under way has a term, and is shut out by the next step of the freeze.
+func (p *raftPort) freeze(through fleet.Generation) {
+	p.mu.Lock()
+	p.through = max(p.through, through)
+	p.open.Store(0)
+	for _, waiting := range p.proposals {
+		if waiting.recall != nil {
+			waiting.recall()
+		}
+	}
+	p.mu.Unlock()
+	p.entering.Wait()
+}
+
+// thaw lets the member take part in a generation, unless it has been frozen through that one too. The
+// whole history before it has been applied, so a write that still waits was never part of it.
+func (p *raftPort) thaw(g fleet.Generation, waits func(write []byte) bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.through >= g {
+		return false
+	}
+	if p.frozen() {
+		for _, old := range p.proposals {
+			old.lost = old.write != nil && old.ctx.Err() == nil && waits(old.write)
+		}
+		p.open.Store(uint32(g))
+	}
+	return true
+}
+
+// forgetWrites is for an installed snapshot. It may hold a write whose proposer will never hear of that,
+// and which must not be taken for lost.
+func (p *raftPort) forgetWrites() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, old := range p.proposals {
+		old.write, old.lost = nil, false
+	}
+}
+
+// proposeLost proposes the lost writes again. Their clients would otherwise wait for a time-out, and
+// not know the outcome then.
+func (p *raftPort) proposeLost() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, old := range p.proposals {
+		if write := old.write; old.lost && !p.frozen() {
+			old.write, old.lost = nil, false
+			go p.Propose(old.ctx, write) //nolint:errcheck // its proposer then times out, as it would have
+		}
+	}
+}
+
+func (p *raftPort) Propose(ctx context.Context, data []byte) error {
+	entry := &proposal{ctx: ctx}
+	if ctx.Value(tenantWrite{}) != nil {
+		entry.write = data
+	}
+	return p.enter(entry, func(ctx context.Context) error { return p.Node.Propose(ctx, data) })
+}
+
+// enter hands a proposal to Raft, unless a freeze comes first. A tenant's write then waits for the
+// next generation, and any other is dropped.
+func (p *raftPort) enter(entry *proposal, hand func(context.Context) error) error {
+	ctx, recall := context.WithCancel(entry.ctx)
+	defer recall()
+	p.mu.Lock()
+	if len(p.proposals) >= p.pruneAt {
+		p.proposals = slices.DeleteFunc(p.proposals, func(old *proposal) bool {
+			return old.recall == nil && (old.write == nil || old.ctx.Err() != nil)
+		})
+		p.pruneAt = 2*len(p.proposals) + 8
+	}
+	p.proposals = append(p.proposals, entry)
+	frozen, released := p.frozen(), p.released
+	if !frozen {
+		entry.recall = recall
+		p.entering.Add(1)
+	}
+	p.mu.Unlock()
+
+	if !frozen {
+		if released != nil {
+			select {
+			case <-released:
+			case <-ctx.Done():
+			}
+		}
+		err := ctx.Err()
+		if err == nil {
+			err = hand(ctx)
+		}
+		p.mu.Lock()
+		entry.recall, frozen = nil, p.frozen()
+		if err != nil && !frozen {
+			entry.write = nil
+		}
+		p.mu.Unlock()
+		if p.entering.Done(); err == nil || !frozen {
+			return err
+		}
+	}
+	if entry.ctx.Value(tenantWrite{}) != nil {
+		return nil
+	}
+	return raft.ErrProposalDropped
+}
+
+// holdProposals makes proposals wait, this member's and those that others forward, until release is called.
+func (p *raftPort) holdProposals() (release func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.holds++; p.holds == 1 {
+		p.released = make(chan struct{})
+	}
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.holds--; p.holds == 0 {
+			close(p.released)
+			p.released = nil
+		}
+	}
+}
+
+// Step takes a peer's message, if that is of this member's generation. Streams outlive a freeze, and
+// the etcd cluster's ID does not change with it.
+func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
+	g, from, term := p.generation(), fleet.MemberID(m.GetFrom()), fleet.Term(m.GetTerm())
+	if g == 0 || term != 0 && term.Generation() != g || term == 0 && from.Generation() != g && !p.knows(from, g) {
+		return nil
+	}
+	p.hearing.hear(m)
+	return p.step(ctx, m)
+}
+
+// step takes a message unless the member is frozen.
+func (p *raftPort) step(ctx context.Context, m *raftpb.Message) error {
+	if m.GetType() == raftpb.MsgProp {
+		return p.enter(&proposal{ctx: ctx}, func(ctx context.Context) error { return p.Node.Step(ctx, m) })
+	} else if p.frozen() {
+		return nil
+	}
+	return p.Node.Step(ctx, m)
+}
+
+func (p *raftPort) Tick() {
+	if !p.frozen() && !p.yielding.Load() {
+		p.Node.Tick()
+	}
+}
+
+// Campaign asks for pre-votes. It has no term, so it must not come between a freeze and its step of the term.
+func (p *raftPort) Campaign(ctx context.Context) error {
+	return p.enter(&proposal{ctx: ctx}, p.Node.Campaign)
+}
+
+// portSender drops what a frozen member would send, even if Raft queued it earlier.
+type portSender struct {
+	rafthttp.Transporter
+	port       *raftPort
+	askMirrors func()
+	repeats    *repeats
+}
+
+// Send is called by Raft's loop, between saves. A heartbeat with a context counts the leader toward a
+// ReadIndex, and its answer counts a follower, so neither may leave a member whose mirror is sealed (rule 8).
+func (s portSender) Send(messages []*raftpb.Message) {
+	if slices.ContainsFunc(messages, func(m *raftpb.Message) bool {
+		return len(m.GetContext()) > 0 && (m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgHeartbeatResp)
+	}) {
+		s.askMirrors()
+	}
+	if !s.port.frozen() {
+		s.Transporter.Send(s.repeats.without(messages, time.Now()))
+	}
+}

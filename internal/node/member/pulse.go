@@ -1,0 +1,88 @@
+package member
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+const (
+	// beatsKept is how many beats, 4 s of them, show whether the process gets the CPU.
+	beatsKept = 8
+	// laggingAfter is a few beats, and longer than any round of Raft's.
+	laggingAfter = time.Second
+)
+
+// pulse shows the troubles that leave a leader in office: Raft asks only for heartbeats.
+type pulse struct {
+	mu sync.Mutex
+	// late is how long after its time each of the last beats came.
+	late    [beatsKept]time.Duration
+	beats   int
+	applied standstill
+}
+
+func (p *pulse) beat(due time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.late[p.beats%beatsKept] = time.Since(due)
+	p.beats++
+}
+
+// describe uses the second worst beat. One hiccup is then nothing, and a process that is starved
+// only in bursts does not seem well between them.
+func (p *pulse) describe(s *message.MemberState) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	late := p.late
+	slices.Sort(late[:])
+	p.applied.see(uint64(s.Applied), uint64(s.Commit))
+	s.Latency = max(s.Latency, late[beatsKept-2], p.applied.lasted)
+	s.Lagging = len(s.Laggards) > 0 || p.applied.lasted > laggingAfter
+}
+
+// standstill times an index that stays where it is while there is further to go.
+type standstill struct {
+	at     uint64
+	since  time.Time
+	lasted time.Duration
+}
+
+func (s *standstill) see(at, goal uint64) {
+	switch {
+	case at >= goal:
+		*s = standstill{}
+	case at != s.at || s.since.IsZero():
+		*s = standstill{at: at, since: time.Now()}
+	default:
+		s.lasted = time.Since(s.since)
+	}
+}
+
+// followers has how far each voter has acknowledged a leader's log. Only a leader has any.
+type followers map[fleet.MemberID]standstill
+
+func (f followers) after(status raft.Status) followers {
+	next := make(followers, len(status.Progress))
+	for id, progress := range status.Progress {
+		if match := f[fleet.MemberID(id)]; !progress.IsLearner && id != status.ID {
+			match.see(progress.Match, status.GetCommit())
+			next[fleet.MemberID(id)] = match
+		}
+	}
+	return next
+}
+
+func (f followers) laggards() (ids []fleet.MemberID) {
+	for id, match := range f {
+		if match.lasted > laggingAfter {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

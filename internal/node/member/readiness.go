@@ -1,0 +1,43 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"requorum/internal/core/contact"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/gate"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+)
+
+// waitingAfter is how long a member has been without its leader when it takes no new client. The gateway
+// knows that by the time that it cuts off the clients of the dead, and holds them for whoever answers next.
+const waitingAfter = contact.Timeout / 2
+
+// readiness tells the gateway whether to send clients here, and whether those that are here should stay.
+func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readiness, error) {
+	if own := m.Identity.Volume.Cluster(); req.Cluster != own {
+		return 0, fleet.Refuse(fleet.Mismatch, "this is a member of %s, not of %s", own, req.Cluster)
+	}
+	shut := m.gate.Await(ctx, req.Wait)
+	switch {
+	case errors.Is(shut, gate.ErrFrozen):
+		if m.manifest.Load().Sealed() {
+			return api.IsFrozen, nil
+		}
+		return api.IsWaiting, nil // it is being carried
+	case errors.Is(shut, gate.ErrNotVoter), errors.Is(shut, gate.ErrBarred), errors.Is(shut, gate.ErrNoLease):
+		return api.IsSick, nil
+	case shut != nil, m.clients.Load() == nil:
+		return api.IsWaiting, nil
+	}
+	if self, _ := m.word(m.otherVoters()); self.Quiet >= waitingAfter {
+		return api.IsWaiting, nil
+	}
+	if _, _, began := m.log.Load().progress(); began != 0 && api.Now().Sub(began) >= message.SickAfter || time.Duration(m.latency.Load()) >= message.SickAfter {
+		return api.IsSlow, nil
+	}
+	return api.IsReady, nil
+}

@@ -1,0 +1,66 @@
+package member
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"requorum/internal/node/etcddir"
+	"requorum/internal/platform/durable"
+)
+
+// findAfter is how much of a snapshot is read before its file is looked for. etcd has made that by then.
+const findAfter = 1 << 20
+
+// arrivingSnapshot counts a snapshot as etcd reads it, and sends etcd's file to the disk meanwhile.
+type arrivingSnapshot struct {
+	io.ReadCloser
+	count *atomic.Int64
+	// pattern matches etcd's file, and earlier are those that matched before this one was made.
+	pattern string
+	earlier []string
+	read    int64
+	// file is a descriptor of its own, so etcd's sync still sees any error.
+	file    *os.File
+	trickle *durable.Trickle
+}
+
+func newArrivingSnapshot(body io.ReadCloser, snapDir string, count *atomic.Int64) *arrivingSnapshot {
+	s := &arrivingSnapshot{ReadCloser: body, count: count, pattern: filepath.Join(snapDir, etcddir.Arriving)}
+	s.earlier, _ = filepath.Glob(s.pattern) // with a bad pattern, the copy is only not paced
+	return s
+}
+
+func (s *arrivingSnapshot) Read(p []byte) (int, error) {
+	if s.file != nil {
+		if info, err := s.file.Stat(); err == nil {
+			_ = s.trickle.Reached(info.Size()) // etcd's sync reports it
+		}
+	}
+	n, err := s.ReadCloser.Read(p)
+	if s.count.Add(int64(n)); err != nil && !errors.Is(err, io.EOF) {
+		s.count.Store(0)
+	}
+	if s.read += int64(n); s.read >= findAfter && s.read-int64(n) < findAfter {
+		s.find()
+	}
+	return n, err
+}
+
+func (s *arrivingSnapshot) find() {
+	now, _ := filepath.Glob(s.pattern)
+	if i := slices.IndexFunc(now, func(path string) bool { return !slices.Contains(s.earlier, path) }); i >= 0 {
+		if f, err := os.Open(now[i]); err == nil {
+			s.file, s.trickle = f, durable.NewTrickle(f)
+		}
+	}
+}
+
+func (s *arrivingSnapshot) end() {
+	if s.file != nil {
+		s.file.Close()
+	}
+}

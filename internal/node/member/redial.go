@@ -1,0 +1,158 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// A gateway that stops can't tell its clients, since it sees only TLS. The member tells them for it,
+// one connection at a time, and they finish their calls and dial again.
+
+// idleFor is how long an HTTP connection has had no request when its last reply has surely left.
+const idleFor = 50 * time.Millisecond
+
+func (m *member) askToRedial(_ context.Context, req api.RedialRequest) (none rpc.None, _ error) {
+	if s := m.clients.Load(); s != nil {
+		for _, from := range req.From {
+			if c := s.listener.from(from); c != nil {
+				go c.askToRedial() // a client that does not read must not hold up the rest
+			}
+		}
+	}
+	return none, nil
+}
+
+// clientListener knows its connections by where they come from.
+type clientListener struct {
+	net.Listener
+	leaving context.Context
+	conns   sync.Map
+}
+
+func (l *clientListener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &clientConn{Conn: raw, of: l}
+	c.leaving, c.leave = context.WithCancel(l.leaving)
+	l.conns.Store(raw.RemoteAddr().String(), c)
+	return c, nil
+}
+
+func (l *clientListener) from(address string) *clientConn {
+	found, _ := l.conns.Load(address)
+	c, _ := found.(*clientConn)
+	return c
+}
+
+// leavingOf ends when the streams of a client must. Those from inside the process go only with the whole port.
+func (l *clientListener) leavingOf(address string) context.Context {
+	if c := l.from(address); c != nil {
+		return c.leaving
+	}
+	return l.leaving
+}
+
+// clientConn is a connection below its TLS. After the handshake it has frames or, if net/http serves it, idleSince.
+type clientConn struct {
+	net.Conn
+	of          *clientListener
+	leaving     context.Context
+	leave       context.CancelFunc
+	certificate atomic.Pointer[x509.Certificate]
+	frames      atomic.Pointer[framedConn]
+	idleSince   atomic.Pointer[time.Time]
+}
+
+func (c *clientConn) Close() error {
+	c.of.conns.CompareAndDelete(c.RemoteAddr().String(), c)
+	defer c.leave()
+	return c.Conn.Close()
+}
+
+// askToRedial does nothing to a connection that is not ready for it. The gateway asks until each has gone.
+func (c *clientConn) askToRedial() {
+	switch frames, idle := c.frames.Load(), c.idleSince.Load(); {
+	case frames != nil:
+		frames.goAway(c.leave) // in this order, so that a watch resumes on the next connection
+	case idle != nil && !idle.IsZero() && time.Since(*idle) > idleFor:
+		_ = c.Close()
+	case idle != nil:
+		c.leave()
+	}
+}
+
+// noteIdle is an http.Server's ConnState.
+func noteIdle(conn net.Conn, state http.ConnState) {
+	var since time.Time
+	if state == http.StateIdle {
+		since = time.Now()
+	}
+	conn.(*tls.Conn).NetConn().(*clientConn).idleSince.Store(&since)
+}
+
+// framedConn follows the HTTP/2 frames that gRPC writes, so as to put a GOAWAY between two of them.
+// gRPC itself sends one only to all of a server's clients, and every gateway's restart would end every watch.
+type framedConn struct {
+	net.Conn
+	mu sync.Mutex
+	// header is that of the last frame, of which have bytes are written. left are the bytes after it that are not.
+	header     [9]byte
+	have, left int
+	// then is set while a GOAWAY is due, and gone once one has been written.
+	then func()
+	gone bool
+}
+
+func (f *framedConn) Write(p []byte) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n, err := f.Conn.Write(p)
+	for rest := p[:n]; len(rest) > 0; {
+		if f.have == len(f.header) && f.left == 0 {
+			f.have = 0
+		}
+		took := copy(f.header[f.have:], rest)
+		if f.have += took; took == 0 {
+			took = min(f.left, len(rest))
+			f.left -= took
+		} else if f.have == len(f.header) {
+			f.left = int(f.header[0])<<16 | int(f.header[1])<<8 | int(f.header[2])
+			f.gone = f.gone || http2.FrameType(f.header[3]) == http2.FrameGoAway
+		}
+		rest = rest[took:]
+	}
+	f.goAwayIfDue()
+	return n, err
+}
+
+func (f *framedConn) goAway(then func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.then = then
+	f.goAwayIfDue()
+}
+
+func (f *framedConn) goAwayIfDue() {
+	kind, flags := http2.FrameType(f.header[3]), http2.Flags(f.header[4])
+	midHeaders := (kind == http2.FrameHeaders || kind == http2.FrameContinuation) && !flags.Has(http2.FlagHeadersEndHeaders)
+	if f.then == nil || f.gone || f.have < len(f.header) || f.left > 0 || midHeaders {
+		return
+	}
+	// With the highest stream ID it refuses no call, not even one that is on its way.
+	_ = http2.NewFramer(f.Conn, nil).WriteGoAway(1<<31-1, http2.ErrCodeNo, nil) // gRPC's next write fails too
+	f.gone = true
+	f.then()
+}

@@ -1,0 +1,68 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// standing is the part of a member's state whose changes others want at once.
+type standing struct {
+	leader     fleet.MemberID
+	leased     bool
+	membership fleet.Membership
+}
+
+func (m *member) standing() standing {
+	now := standing{fleet.MemberID(m.node.Lead()), m.gate.Leased(), m.node.membership()}
+	if m.node.port.frozen() {
+		now.leader = 0 // Raft may name the ID that a carry's messages come from
+	}
+	return now
+}
+
+func (s standing) equal(t standing) bool {
+	return s.leader == t.leader && s.leased == t.leased && s.membership.Equal(t.membership)
+}
+
+// seeStanding tells the gate what follows from the membership and the mirrors.
+func (m *member) seeStanding() {
+	m.seeing.Lock()
+	defer m.seeing.Unlock()
+	if voters := m.node.membership().Voters(); m.isBooted() {
+		m.node.voter.Store(slices.Contains(voters, m.Identity.Member))
+		m.node.voters.Store(int64(len(voters)))
+		m.node.full.Store(len(voters) == 1 && slices.ContainsFunc(m.mirrors(), func(s message.MirrorStatus) bool { return s.Full }))
+	}
+	m.gate.Wake()
+}
+
+// followRaft tells the gate, and all who wait on it, of the member's standing. It sees a new leader
+// or its own promotion at once, and anything else at the next beat.
+func (m *member) followRaft(ctx context.Context) {
+	var last standing
+	var applied <-chan struct{}
+	for {
+		elected := m.node.LeaderChangedNotify()
+		// Until it votes, any entry may be the one that promotes it. Asking before the look leaves no gap.
+		if applied == nil && !m.node.Voter() {
+			applied = m.node.ApplyWait(m.node.AppliedIndex() + 1)
+		}
+		if now := m.standing(); !now.equal(last) {
+			m.seeStanding()
+			last = now
+		}
+		select {
+		case <-elected:
+		case <-applied:
+			applied = nil
+			sleep(ctx, firstPoll) // after a snapshot the applied index lags, and the wait ends at once
+		case <-time.After(untilChore()):
+		case <-ctx.Done():
+			return
+		}
+	}
+}

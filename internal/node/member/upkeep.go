@@ -1,0 +1,119 @@
+package member
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	upkeepEvery = 2 * time.Second
+	// orphanWait is how long the leader leaves an alarm whose member has gone, or that a person raised.
+	orphanWait  = time.Minute
+	failureRest = time.Hour
+)
+
+// upkeep is what the member last found of its database's size.
+type upkeep struct {
+	tight, bloated atomic.Bool
+	// busy lasts until it takes clients again, so that no other member begins.
+	busy atomic.Bool
+	// restUntil is the api.Uptime before which it is not tried again after a failure, such as a full disk.
+	restUntil atomic.Int64
+	// defragmenting keeps the client port closed. turn admits one request at a time.
+	defragmenting, turn sync.Mutex
+}
+
+func (m *member) room() fleet.Room {
+	db := m.node.sums.Backend() // which, unlike the server's own, never waits for an install
+	return fleet.Room{File: db.Size(), Used: db.SizeInUse(), Quota: m.Tuning.Quota()}
+}
+
+// watchRoom says when a defragmentation pays, and lets puts go on once there is room for them.
+func (m *member) watchRoom(ctx context.Context) {
+	halfFreeSince, fullSince := time.Now(), time.Now()
+	for last := time.Now(); nextChore(ctx); {
+		if time.Since(last) < upkeepEvery {
+			continue
+		}
+		last = time.Now()
+		full := m.node.alarmed(pb.AlarmType_NOSPACE)
+		if full {
+			m.node.sums.Backend().ForceCommit() // bbolt counts pages as free only some commits later, and no put makes any
+		} else {
+			fullSince = last
+		}
+		room := m.room()
+		if !room.HalfFree() {
+			halfFreeSince = last
+		}
+		m.upkeep.tight.Store(room.Tight())
+		m.upkeep.bloated.Store(room.Bloated(last.Sub(halfFreeSince)) && api.Now() > api.Uptime(m.upkeep.restUntil.Load()))
+		if full && room.Ample() {
+			m.disarm(ctx, m.node.leads() && last.Sub(fullSince) > orphanWait)
+		}
+	}
+}
+
+// disarm ends this member's own NOSPACE alarm. One that still lacks room raises its own at the next put.
+func (m *member) disarm(ctx context.Context, orphansToo bool) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	members := m.node.membership()
+	for _, a := range m.node.Alarms() {
+		id := fleet.MemberID(a.MemberID)
+		orphan := !slices.ContainsFunc(members, func(p fleet.Peer) bool { return p.ID == id })
+		if a.Alarm != pb.AlarmType_NOSPACE || id != m.Identity.Member && (!orphan || !orphansToo) {
+			continue
+		}
+		if _, err := m.node.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: a.MemberID, Alarm: a.Alarm}); err == nil {
+			slog.Info("there is room again, so puts may go on", "alarmOf", id)
+		}
+	}
+}
+
+// defragment gives its clients to the other members first, since etcd answers none while it rewrites its
+// file. It goes on voting and logging meanwhile. It returns when it takes clients again.
+func (m *member) defragment(ctx context.Context, id fleet.Identity) (none rpc.None, _ error) {
+	if err := m.expectBooted(id); err != nil {
+		return none, err
+	}
+	m.upkeep.turn.Lock()
+	defer m.upkeep.turn.Unlock()
+	if before := m.room(); !before.HalfFree() && !before.Bloated(0) { // a repeat
+		return none, nil
+	}
+	m.upkeep.busy.Store(true)
+	defer m.upkeep.busy.Store(false)
+	defer m.upkeep.bloated.Store(false)
+	m.upkeep.defragmenting.Lock()
+	m.stop(context.WithoutCancel(ctx))
+	err := m.node.Defragment()
+	m.upkeep.defragmenting.Unlock()
+	if err != nil {
+		m.upkeep.restUntil.Store(int64(api.Now().Add(failureRest)))
+		return none, err
+	}
+	// The operator withdraws its call once it sees that this has begun.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*stayAway)
+	defer cancel()
+	return none, poll(ctx, func() (bool, error) { return m.clients.Load() != nil, nil })
+}
+
+// metricsHandler serves etcd's own to a viewer. They hold no key, so they need no gate and no quorum.
+func metricsHandler() http.Handler {
+	mux := http.NewServeMux()
+	etcdhttp.HandleMetrics(mux)
+	return rpc.ForViewers(mux)
+}

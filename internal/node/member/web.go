@@ -1,0 +1,115 @@
+package member
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strings"
+
+	gateway "github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/tmc/grpc-websocket-proxy/wsproxy"
+	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	electiongw "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb/gw"
+	lockgw "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb/gw"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/encoding/protojson"
+)
+
+// maxReplyBytes is etcd's own limit on a reply.
+const maxReplyBytes = 1<<31 - 1
+
+// serveWeb answers the tenant's HTTP requests. Those under /v3/ become gRPC calls inside the
+// process, and pass the gate as such.
+func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) error {
+	conn, err := grpc.NewClient("passthrough:///member", grpc.WithContextDialer(inside.dial),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)))
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(s.closed, func() { _ = conn.Close() })
+	v3 := gateway.NewServeMux(gateway.WithMarshalerOption(gateway.MIMEWildcard, &gateway.JSONPb{
+		MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}, UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
+	}))
+	for _, register := range []func(context.Context, *gateway.ServeMux, *grpc.ClientConn) error{
+		gw.RegisterKVHandler, gw.RegisterWatchHandler, gw.RegisterLeaseHandler, gw.RegisterClusterHandler,
+		gw.RegisterMaintenanceHandler, gw.RegisterAuthHandler, lockgw.RegisterLockHandler, electiongw.RegisterElectionHandler,
+	} {
+		if err := register(s.closed, v3, conn); err != nil {
+			return err
+		}
+	}
+	plain := http.NewServeMux()
+	etcdhttp.HandleVersion(plain, m.node.EtcdServer)
+	etcdhttp.HandleMetrics(plain)
+	etcdhttp.HandleHealth(m.node.Logger(), plain, m.node.EtcdServer)
+	mux := http.NewServeMux()
+	mux.Handle("/", m.gate.HTTP(plain))
+	// A supervisor must not restart a survivor for want of a quorum. These show nothing of the keys.
+	mux.Handle("/livez", plain)
+	mux.Handle("/livez/", plain)
+	mux.Handle("/v3/", wsproxy.WebsocketProxy(v3, wsproxy.WithMaxRespBodyBufferSize(maxReplyBytes),
+		wsproxy.WithRequestMutator(func(_, r *http.Request) *http.Request {
+			r.Method = http.MethodPost
+			return r
+		})))
+	s.web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.listener.leavingOf(r.RemoteAddr).Err() != nil {
+			w.Header().Set("Connection", "close")
+		}
+		if r.ProtoMajor != 2 || !strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {
+			mux.ServeHTTP(w, r)
+			return
+		}
+		call := *r
+		call.TLS = new(loginOf(*r.TLS).State)
+		s.inner.ServeHTTP(w, &call)
+	})
+	return s.web.Serve(l)
+}
+
+// handoff is a listener for connections that the process already has.
+type handoff struct {
+	addr   net.Addr
+	conns  chan net.Conn
+	closed context.Context
+	close  context.CancelFunc
+}
+
+func newHandoff(addr net.Addr) *handoff {
+	h := &handoff{addr: addr, conns: make(chan net.Conn)}
+	h.closed, h.close = context.WithCancel(context.Background())
+	return h
+}
+
+func (h *handoff) Addr() net.Addr { return h.addr }
+
+func (h *handoff) Close() error {
+	h.close()
+	return nil
+}
+
+func (h *handoff) Accept() (net.Conn, error) {
+	select {
+	case conn := <-h.conns:
+		return conn, nil
+	case <-h.closed.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *handoff) give(conn net.Conn) error {
+	select {
+	case h.conns <- conn:
+		return nil
+	case <-h.closed.Done():
+		return net.ErrClosed
+	}
+}
+
+// dial's connection never leaves the process, so it needs no TLS. It names no user, as in stock etcd.
+func (h *handoff) dial(context.Context, string) (net.Conn, error) {
+	client, server := net.Pipe()
+	return client, h.give(server)
+}

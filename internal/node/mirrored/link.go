@@ -1,0 +1,198 @@
+package mirrored
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/mirror"
+	"requorum/internal/wire/saves"
+)
+
+const (
+	// A link that fails is dialled again at once, and then after twice as long each time.
+	firstPause, longestPause = 10 * time.Millisecond, 500 * time.Millisecond
+	// A link is given up when an answer takes answerWait, and a second more for each slowBytes that were
+	// sent. A keeper that lost power resets nothing. The member goes on waiting either way.
+	answerWait, slowBytes = 5 * time.Second, 4 << 20
+)
+
+// link is one noted mirror. The set's lock guards it.
+type link struct {
+	mirror.Ref
+	address string
+	stop    context.CancelFunc
+	// binds is set once saves wait for it. One that was noted before this start may be in force, and
+	// binds at once. A new one binds from its alignment on, so a slow keeper costs nothing until then.
+	binds bool
+	// synced numbers the last save that the keeper has; zero until it is aligned in this process.
+	synced Mark
+	// since is when the wait for its next answer began.
+	since               time.Time
+	ahead, full, sealed bool
+	base                fleet.Index
+	problem             string
+	// held is where its last answered save ended. lost is set while its keeper lacks that.
+	held fleet.Position
+	lost bool
+}
+
+// sending is a save that awaits its answer: its number, and where it ends.
+type sending struct {
+	count Mark
+	last  fleet.Position
+}
+
+func (s *Set) connect(noted fleet.MirrorLink, starting bool) *link {
+	ctx, stop := context.WithCancel(context.Background())
+	l := &link{Ref: mirror.Ref{ID: noted.ID, Of: s.of}, address: noted.Address, stop: stop, binds: starting, since: time.Now()}
+	go func() {
+		for pause := time.Duration(0); ; pause = min(max(2*pause, firstPause), longestPause) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(pause):
+			}
+			began := time.Now()
+			if err := s.run(ctx, l, starting); ctx.Err() == nil {
+				s.fail(l, err)
+			}
+			if time.Since(began) > longestPause {
+				pause = 0
+			}
+		}
+	}()
+	return l
+}
+
+func (s *Set) fail(l *link, err error) {
+	s.mu.Lock()
+	lost := fleet.ReasonOf(err) == fleet.Empty
+	first := l.problem == "" || lost && !l.lost
+	l.problem, l.lost = err.Error(), l.lost || lost
+	s.mu.Unlock()
+	if first {
+		slog.Warn("a mirror does not answer", "mirror", l.ID, "error", err)
+		s.config.Changed()
+	}
+}
+
+// run aligns the mirror over one connection, and then sends it each save.
+func (s *Set) run(ctx context.Context, l *link, starting bool) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	overdue := time.AfterFunc(answerWait, func() { end(errors.New("the keeper is silent")) })
+	defer overdue.Stop()
+	s.mu.Lock()
+	address := l.address
+	s.mu.Unlock()
+	conn, err := s.config.Dial(ctx, address, l.Ref)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { s.wake(); conn.Close() })
+	salt, in := saves.SaltOf(l.ID), bufio.NewReader(conn)
+	first, err := salt.ReadAnswer(in)
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		l.sealed = l.sealed || fleet.ReasonOf(err) == fleet.Sealed
+		return err
+	} else if first.Hello == nil {
+		return saves.ErrBadFrame
+	}
+	if err := s.config.Prove(); err != nil {
+		return err
+	}
+	save, count, err := s.align(l, *first.Hello, starting)
+	if err != nil {
+		return err
+	}
+	// Reading at all times, so that a keeper's restart is mended before the next save needs it.
+	sent := make(chan sending, window)
+	go func() { end(s.listen(l, salt, in, sent, overdue)) }()
+	for ok := true; ok; save, count, ok = s.next(ctx, count) {
+		frame := salt.Encode(save)
+		overdue.Reset(answerWait + time.Duration(len(frame)/slowBytes)*time.Second)
+		select {
+		case sent <- sending{count, save.Last()}:
+		case <-ctx.Done():
+		}
+		if _, err := conn.Write(frame); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// align returns the save that makes the mirror equal to the member, a save in flight included.
+func (s *Set) align(l *link, theirs mirror.Hello, starting bool) (save mirror.Save, count Mark, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if starting && l.synced == 0 && s.state.Outrun(l.Of, theirs) {
+		l.ahead = true
+		s.moved.Broadcast()
+	}
+	if l.ahead {
+		return save, 0, fleet.Refuse(fleet.Behind, "the mirror ends at %v, and the volume at %v", theirs.Log.Last, s.state.Log.Last)
+	}
+	if l.synced > 0 && s.state.Forgot(theirs, l.held) && !s.unansweredEndsAt(l, theirs.Log.Last) {
+		return save, 0, fleet.Refuse(fleet.Empty, "the mirror ends at %v, and once held %v", theirs.Log.Last, l.held)
+	}
+	save = s.trimmed().Align(theirs)
+	if save.Entries, err = s.entries(save.After.Index); err == nil && !l.binds {
+		l.binds, l.since = true, time.Now()
+	}
+	return save, s.count, err
+}
+
+// unansweredEndsAt reports whether a save whose answer may have been lost ends at an entry.
+func (s *Set) unansweredEndsAt(l *link, last fleet.Position) bool {
+	for mark := l.synced + 1; mark <= s.count; mark++ {
+		if s.recent[mark%window].Last() == last {
+			return true
+		}
+	}
+	return false
+}
+
+// next waits for the save after the numbered one. The member stays within the window, so none is skipped.
+func (s *Set) next(ctx context.Context, sent Mark) (mirror.Save, Mark, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.count == sent && ctx.Err() == nil {
+		s.moved.Wait()
+	}
+	return s.recent[(sent+1)%window], sent + 1, ctx.Err() == nil
+}
+
+func (s *Set) listen(l *link, salt saves.Salt, in io.Reader, sent <-chan sending, overdue *time.Timer) error {
+	for {
+		answer, err := salt.ReadAnswer(in)
+		if err != nil {
+			return err
+		}
+		var save sending
+		select {
+		case save = <-sent:
+		default:
+			return errors.New("the keeper answered a save that was never sent")
+		}
+		s.mu.Lock()
+		if save.count == s.count {
+			overdue.Stop()
+		}
+		news := l.synced == 0 || l.full != answer.Full || l.problem != ""
+		l.synced, l.base, l.full, l.problem = max(l.synced, save.count), answer.Base, answer.Full, ""
+		l.held, l.lost, l.since = save.last, false, time.Now()
+		s.moved.Broadcast()
+		s.mu.Unlock()
+		if news {
+			s.config.Changed()
+		}
+	}
+}

@@ -1,0 +1,278 @@
+// Package mirrored is a member's side of its mirrors: nothing that it saves counts until each has
+// synced it (rule 12).
+package mirrored
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/mirror"
+	"requorum/internal/wire/saves"
+)
+
+// window is how many saves may be on their way to a keeper. It covers a round trip of several syncs'
+// length. A member whose keeper hangs soon has that many, and then stands still as if its disk hung.
+const window = 8
+
+// Log is the entries that Raft has in memory. It may lack those of the last save, and no others.
+type Log interface {
+	// Base is the index that they follow.
+	Base() fleet.Index
+	// Entries returns those that follow after, up to last.
+	Entries(after, last fleet.Index) ([]mirror.Entry, error)
+}
+
+// Config is how a set reaches its member and its keepers.
+type Config struct {
+	Log Log
+	// Dial opens a link to the keeper at an address.
+	Dial func(ctx context.Context, address string, ref mirror.Ref) (io.ReadWriteCloser, error)
+	// Prove syncs a write to the member's volume. A process whose volume was taken must not align a mirror.
+	Prove func() error
+	// Changed is called, with no lock held, when Status has news.
+	Changed func()
+}
+
+// Mark numbers the saves of one process.
+type Mark uint64
+
+// Set follows every save of one member's process, with mirrors or without.
+type Set struct {
+	config Config
+
+	mu sync.Mutex
+	// moved wakes whoever waits for a save, an answer or a release.
+	moved *sync.Cond
+	state mirror.State
+	// count numbers the newest save. Each of the last few is in recent, at its number modulo the window.
+	count  Mark
+	recent [window]mirror.Save
+	of     fleet.Identity
+	notes  fleet.MirrorNotes
+	links  []*link
+}
+
+// New returns the set of a member that is about to start, with the state and the notes on its volume.
+// The member must take no part in Raft until Aligned returns nil.
+func New(c Config, of fleet.Identity, state mirror.State, notes fleet.MirrorNotes) *Set {
+	s := &Set{config: c, state: state, of: of}
+	s.moved = sync.NewCond(&s.mu)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.send(mirror.Save{After: state.Log.Last})
+	s.note(notes, true)
+	return s
+}
+
+// Note attaches and releases mirrors. The notes must be on the volume first. It never waits.
+func (s *Set) Note(of fleet.Identity, notes fleet.MirrorNotes) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if of == s.of {
+		s.note(notes, false)
+	}
+}
+
+func (s *Set) note(notes fleet.MirrorNotes, starting bool) {
+	s.notes = s.notes.Merge(notes)
+	s.links = slices.DeleteFunc(s.links, func(l *link) bool {
+		released := !s.notes.Names(l.ID)
+		if released {
+			l.stop()
+		}
+		return released
+	})
+	for _, noted := range s.notes.Waits {
+		if i := slices.IndexFunc(s.links, func(l *link) bool { return l.ID == noted.ID }); i >= 0 {
+			s.links[i].address = noted.Address
+		} else {
+			s.links = append(s.links, s.connect(noted, starting))
+		}
+	}
+	s.moved.Broadcast()
+}
+
+// Enter ends the generation's mirrors, and lets go of any save that waits for them. The member must be
+// frozen, with Raft stepped past its term (rule 13). From now on only notes for next count; none do if it is zero.
+func (s *Set) Enter(next fleet.Identity) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if next != s.of {
+		s.of, s.notes = next, fleet.MirrorNotes{}
+		s.note(fleet.MirrorNotes{}, false)
+	}
+}
+
+// Save has local sync the save to the volume while the mirrors sync it too, and returns when all have.
+// A mirror that can't be reached is a hung disk. One save runs at a time. Raft knows only the index
+// that its entries follow, so save.After needs a term only with a snapshot, and is not read if there is neither.
+func (s *Set) Save(save mirror.Save, local func() error) error { return s.save(save, local, false) }
+
+// SaveAhead is like Save, but does not wait for the mirrors if the save only adds a leader's entries
+// to a follower's log. The caller must let nothing that rests on it count until Await returns.
+func (s *Set) SaveAhead(save mirror.Save, local func() error) error { return s.save(save, local, true) }
+
+func (s *Set) save(save mirror.Save, local func() error, mayRunAhead bool) error {
+	s.mu.Lock()
+	if save.Config == nil {
+		after, follows := s.state.Log.Last, true
+		if len(save.Entries) > 0 {
+			after, follows = s.state.Log.At(save.After.Index)
+		}
+		if !follows {
+			defer s.mu.Unlock()
+			return fleet.Refuse(fleet.Mismatch, "a save follows entry %d, and the log ends at %v", save.After.Index, s.state.Log.Last)
+		}
+		save.After = after
+	}
+	// As in Raft, a commit index alone is not worth a sync. The next save carries it.
+	onlyEntries := save.Config == nil && save.Hard.Term == s.state.Hard.Term && save.Hard.Vote == s.state.Hard.Vote
+	promises, unanswered := !onlyEntries || len(save.Entries) > 0, Mark(0)
+	// A leader counts itself with no message, and only one that voted for itself can lead.
+	if mayRunAhead && onlyEntries && len(save.Changes) == 0 && save.Hard.Vote != s.of.Member {
+		unanswered = window - 1
+	}
+	s.state = s.state.Apply(save)
+	s.state.Earlier = nil
+	if promises {
+		s.send(save)
+	}
+	s.mu.Unlock()
+
+	if err := local(); err != nil || !promises {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.owed(s.count - min(unanswered, s.count)) {
+		s.moved.Wait()
+	}
+	return nil
+}
+
+// Newest returns the mark of the newest save, and whether a mirror has yet to sync it.
+func (s *Set) Newest() (_ Mark, owed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.count, s.owed(s.count)
+}
+
+// Await returns when each mirror has synced the saves up to a mark, or is no longer waited for. A
+// freeze ends the wait too, so the caller must then check that its term or generation still stands.
+func (s *Set) Await(ctx context.Context, mark Mark) error {
+	defer context.AfterFunc(ctx, s.wake)()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.owed(mark) && ctx.Err() == nil {
+		s.moved.Wait()
+	}
+	return ctx.Err()
+}
+
+// Ask returns when each mirror has shown that it is not sealed, by taking a save that changes nothing.
+// It counts as a save: one runs at a time.
+func (s *Set) Ask() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.links) == 0 {
+		return
+	}
+	s.send(mirror.Save{Hard: s.state.Hard, After: s.state.Log.Last})
+	for s.owed(s.count) {
+		s.moved.Wait()
+	}
+}
+
+func (s *Set) send(save mirror.Save) {
+	for _, l := range s.links {
+		if l.synced == s.count {
+			l.since = time.Now()
+		}
+	}
+	s.count++
+	s.recent[s.count%window] = save
+	s.moved.Broadcast()
+}
+
+// owed reports whether some mirror that binds lacks the save with that mark.
+func (s *Set) owed(mark Mark) bool {
+	return slices.ContainsFunc(s.links, func(l *link) bool { return l.binds && l.synced < mark })
+}
+
+// Aligned returns when every noted mirror has been aligned. It is refused with fleet.Behind if the
+// member is a lone voter that must be recovered instead.
+func (s *Set) Aligned(ctx context.Context) error {
+	defer context.AfterFunc(ctx, s.wake)()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; ctx.Err() == nil; s.moved.Wait() {
+		if i := slices.IndexFunc(s.links, func(l *link) bool { return l.ahead }); i >= 0 {
+			return fleet.Refuse(fleet.Behind, "mirror %s has more than the volume of the only voter", s.links[i].ID)
+		} else if !slices.ContainsFunc(s.links, func(l *link) bool { return l.synced == 0 }) {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Set) wake() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.moved.Broadcast()
+}
+
+// Status describes each noted mirror.
+func (s *Set) Status() (all []message.MirrorStatus) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.links {
+		status := message.MirrorStatus{ID: l.ID, Aligned: l.synced > 0, Ahead: l.ahead, Sealed: l.sealed, Lost: l.lost, Base: l.base, Full: l.full, Problem: l.problem}
+		if l.synced < s.count {
+			status.Waited, status.Stalls = time.Since(l.since), l.binds
+		}
+		all = append(all, status)
+	}
+	return all
+}
+
+// State is the member's, from the first entry that it has in memory. It includes a save in flight.
+func (s *Set) State() mirror.State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.trimmed()
+}
+
+func (s *Set) trimmed() mirror.State {
+	s.state = s.state.Trim(s.config.Log.Base())
+	return s.state
+}
+
+// entries returns those that follow an index, up to the end.
+func (s *Set) entries(after fleet.Index) ([]mirror.Entry, error) {
+	last := s.recent[s.count%window]
+	if settled := last.After.Index; after < settled {
+		older, err := s.config.Log.Entries(after, settled)
+		return slices.Concat(older, last.Entries), err
+	}
+	return last.Entries[after-last.After.Index:], nil
+}
+
+// ReadTail writes the entries that follow after, up to last, as saves.WriteTail does.
+func (s *Set) ReadTail(after, last fleet.Position, w io.Writer) error {
+	s.mu.Lock()
+	if !s.trimmed().Has(after, last) {
+		s.mu.Unlock()
+		return fleet.Refuse(fleet.Mismatch, "the member lacks the entries from %v to %v", after, last)
+	}
+	entries, err := s.entries(after.Index)
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return saves.WriteTail(w, after, entries[:last.Index-after.Index])
+}

@@ -1,0 +1,214 @@
+package sums
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcdhooks"
+)
+
+// Backend is an etcd backend that sums each write and checks each read.
+type Backend struct {
+	backend.Backend
+	*Table
+	fail  func(error)
+	batch batchTx
+	// shared is etcd's reader that a commit waits for.
+	shared readTx
+	// visible is the place before which every key row has been handed to readers.
+	visible atomic.Pointer[keyRow]
+	// applying returns the entry that is being applied.
+	applying func() uint64
+}
+
+// Wrap takes over a backend that holds what the table says. Nothing may write to raw afterwards.
+// fail is called with the damage before anything is answered or committed, and must not return:
+// etcd's interfaces have no room for an error.
+func Wrap(raw backend.Backend, t *Table, fail func(error)) *Backend {
+	b := &Backend{Backend: raw, Table: t, fail: fail, applying: func() uint64 { return 0 }}
+	tx := raw.BatchTx()
+	b.batch = batchTx{tx, writeTx{checked{b, tx, reader{}}, tx}, t.end}
+	b.shared = readTx{b, raw.ReadTx()}
+	b.visible.Store(new(t.end))
+	t.mark(t.digest.Applied)
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	hooks := etcdhooks.CommitHooks(raw)
+	etcds := *hooks
+	*hooks = backend.NewHooks(func(tx backend.UnsafeReadWriter) { b.beforeCommit(etcds, tx) })
+	return b
+}
+
+// beforeCommit is called with the writer and the shared reader locked.
+func (b *Backend) beforeCommit(etcds backend.Hooks, tx backend.UnsafeReadWriter) {
+	if etcds != nil {
+		etcds.OnPreCommitUnsafe(b.batch.writer)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	tx.UnsafePut(ownBucket{}, digestKey, b.digest.encode())
+	clear(b.earlier)
+}
+
+func (b *Backend) must(err error) {
+	if err != nil {
+		b.fail(err)
+	}
+}
+
+func (b *Backend) BatchTx() backend.BatchTx { return &b.batch }
+func (b *Backend) ReadTx() backend.ReadTx   { return &b.shared }
+
+func (b *Backend) ConcurrentReadTx() backend.ReadTx {
+	r := reader{behind: true, visible: *b.visible.Load(), repeats: true} // first, or it could promise too much
+	tx := b.Backend.ConcurrentReadTx()
+	return &concurrentTx{checked{b, tx, r}, tx}
+}
+
+// Hash is etcd's hash of every bucket. The digest is left out, since each member's differs.
+func (b *Backend) Hash(ignores func(bucket, key []byte) bool) (uint32, error) {
+	if err := b.Scrub(context.Background()); err != nil {
+		return 0, err
+	}
+	return b.Backend.Hash(func(bucket, key []byte) bool {
+		return string(bucket) == ownName || ignores != nil && ignores(bucket, key)
+	})
+}
+
+// readTx is shared by readers that begin at different times.
+type readTx struct {
+	b  *Backend
+	tx backend.ReadTx
+}
+
+func (r *readTx) RLock()   { r.tx.RLock() }
+func (r *readTx) RUnlock() { r.tx.RUnlock() }
+
+func (r *readTx) now() checked {
+	return checked{r.b, r.tx, reader{behind: true, visible: *r.b.visible.Load()}}
+}
+
+func (r *readTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+	return r.now().UnsafeRange(bucket, key, end, limit)
+}
+
+func (r *readTx) UnsafeForEach(bucket backend.Bucket, visit func(key, value []byte) error) error {
+	return r.now().UnsafeForEach(bucket, visit)
+}
+
+// concurrentTx may outlive commits. etcd reads only the key bucket with one.
+type concurrentTx struct {
+	checked
+	tx backend.ReadTx
+}
+
+func (c *concurrentTx) RLock()   { c.tx.RLock() }
+func (c *concurrentTx) RUnlock() { c.tx.RUnlock() }
+
+type batchTx struct {
+	backend.BatchTx
+	writer writeTx
+	// published is the end of the key rows as of the last Unlock.
+	published keyRow
+}
+
+func (t *batchTx) Unlock() {
+	b := t.writer.b
+	b.mu.Lock()
+	b.mark(fleet.Index(b.applying()))
+	end := b.end
+	b.mu.Unlock()
+	grew := end != t.published
+	t.published = end
+	t.BatchTx.Unlock()
+	if grew { // only the one goroutine that applies entries adds key rows
+		b.visible.Store(new(end))
+	}
+}
+
+func (t *batchTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+	return t.writer.UnsafeRange(bucket, key, end, limit)
+}
+
+func (t *batchTx) UnsafeForEach(bucket backend.Bucket, visit func(key, value []byte) error) error {
+	return t.writer.UnsafeForEach(bucket, visit)
+}
+
+func (t *batchTx) UnsafePut(b backend.Bucket, key, value []byte) { t.writer.UnsafePut(b, key, value) }
+func (t *batchTx) UnsafeSeqPut(b backend.Bucket, key, value []byte) {
+	t.writer.UnsafeSeqPut(b, key, value)
+}
+func (t *batchTx) UnsafeDelete(b backend.Bucket, key []byte) { t.writer.UnsafeDelete(b, key) }
+func (t *batchTx) UnsafeDeleteBucket(b backend.Bucket)       { t.writer.UnsafeDeleteBucket(b) }
+
+// writeTx is the batch, for whoever holds its lock.
+type writeTx struct {
+	checked
+	raw backend.UnsafeWriter
+}
+
+func (w writeTx) UnsafePut(b backend.Bucket, key, value []byte) {
+	w.put(b, key, value, w.raw.UnsafePut)
+}
+func (w writeTx) UnsafeSeqPut(b backend.Bucket, key, value []byte) {
+	w.put(b, key, value, w.raw.UnsafeSeqPut)
+}
+func (w writeTx) UnsafeCreateBucket(b backend.Bucket) { w.raw.UnsafeCreateBucket(b) }
+
+// put also keeps etcd from ever finding an unfinished compaction on disk. It would resume one while
+// it boots, and delete rows before it can be watched. So a compaction is stored as finished when it
+// begins, and the truth goes in the digest, from where UnsafeRange gives it.
+func (w writeTx) put(bucket backend.Bucket, key, value []byte, put func(backend.Bucket, []byte, []byte)) {
+	b := w.b
+	if isKeys(bucket) {
+		row := keyRowOf(key, value)
+		b.mu.Lock()
+		b.putKey(row)
+		b.mu.Unlock()
+		put(bucket, key, value)
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if isMeta(bucket, key, schema.FinishedCompactKeyName) {
+		b.digest.Swept = place(value).revision
+		value = revisionBytes(max(b.digest.Swept, b.compacted))
+	} else if isMeta(bucket, key, schema.ScheduledCompactKeyName) {
+		b.put(metaName, schema.FinishedCompactKeyName, value)
+		put(bucket, schema.FinishedCompactKeyName, value)
+	}
+	b.put(bucket.String(), key, value)
+	put(bucket, key, value)
+}
+
+func (w writeTx) UnsafeDelete(bucket backend.Bucket, key []byte) {
+	w.b.mu.Lock()
+	if isKeys(bucket) {
+		w.b.must(w.b.deleteKey(key))
+	} else {
+		w.b.delete(bucket.String(), key)
+	}
+	w.b.mu.Unlock()
+	w.raw.UnsafeDelete(bucket, key)
+}
+
+// UnsafeDeleteBucket is never used on the keys.
+func (w writeTx) UnsafeDeleteBucket(bucket backend.Bucket) {
+	w.b.mu.Lock()
+	for key := range w.b.rows[bucket.String()] {
+		w.b.delete(bucket.String(), []byte(key))
+	}
+	w.b.mu.Unlock()
+	w.raw.UnsafeDeleteBucket(bucket)
+}
+
+func isKeys(bucket backend.Bucket) bool { return bucket.ID() == schema.Key.ID() }
+
+func isMeta(bucket backend.Bucket, key, want []byte) bool {
+	return bucket.ID() == schema.Meta.ID() && bytes.Equal(key, want)
+}

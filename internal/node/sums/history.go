@@ -1,0 +1,107 @@
+package sums
+
+import (
+	"slices"
+	"sort"
+
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"requorum/internal/core/fleet"
+)
+
+// History sums every key row that was written after an entry of the log. A compaction takes nothing
+// from it, so two copies that once applied an entry differently go on differing.
+type History struct {
+	// Since is zero, unless the database was adopted.
+	Since fleet.Index `json:"since"`
+	Sum   uint64      `json:"sum"`
+}
+
+// Mark is what every copy should have in common once it has applied an entry.
+type Mark struct {
+	Index fleet.Index `json:"index"`
+	// State covers the revision, the compaction, which leases exist, the users and the roles.
+	State   uint64  `json:"state"`
+	History History `json:"history"`
+}
+
+// keptMarks is how many changes back a copy can compare. A mark from the leader is one round trip old.
+const keptMarks = 4096
+
+// marks has one for each recent entry that changed anything, oldest first.
+type marks []Mark
+
+var replicated = []backend.Bucket{schema.Auth, schema.AuthUsers, schema.AuthRoles}
+
+// mark notes the table's state as that of an entry.
+func (t *Table) mark(at fleet.Index) {
+	t.noteAccounts()
+	m := Mark{Index: at, History: t.digest.History, State: mix(mix(uint64(t.digest.Revision)) + uint64(t.compacted) + t.leases)}
+	for _, bucket := range replicated {
+		m.State = mix(m.State + t.digest.Buckets[string(bucket.Name())].Sum)
+	}
+	if n := len(t.marks); n > 0 && t.marks[n-1].State == m.State && t.marks[n-1].History == m.History {
+		return
+	} else if n == keptMarks+keptMarks/4 {
+		t.marks = slices.Delete(t.marks, 0, n-keptMarks)
+	}
+	t.marks = append(t.marks, m)
+}
+
+// MarkAt returns the mark of an entry that has been applied, unless that was too long ago.
+func (t *Table) MarkAt(index fleet.Index) (Mark, bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.markAt(index)
+}
+
+func (t *Table) markAt(index fleet.Index) (Mark, bool) {
+	later := sort.Search(len(t.marks), func(i int) bool { return t.marks[i].Index > index })
+	if later == 0 {
+		return Mark{}, false
+	}
+	m := t.marks[later-1]
+	m.Index = index
+	return m, true
+}
+
+// Verdict is the result of a comparison.
+type Verdict int
+
+const (
+	// Unknown says that there were not two marks of one entry.
+	Unknown Verdict = iota
+	Same
+	Different
+)
+
+// Compare judges the leader's mark of an entry that this copy has applied too. Copies that were adopted
+// at different entries have no history in common, so this one then goes on from the leader's.
+func (b *Backend) Compare(theirs Mark) Verdict {
+	verdict, rebased := b.compare(theirs)
+	if rebased {
+		b.ForceCommit() // or a restart would forgive whatever differs until then
+	}
+	return verdict
+}
+
+func (t *Table) compare(theirs Mark) (_ Verdict, rebased bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	ours, ok := t.markAt(theirs.Index)
+	switch {
+	case !ok:
+		return Unknown, false
+	case ours == theirs:
+		return Same, false
+	case ours.State != theirs.State || ours.History.Since == theirs.History.Since:
+		return Different, false
+	}
+	rebase := func(h *History) { *h = History{theirs.History.Since, h.Sum - ours.History.Sum + theirs.History.Sum} }
+	rebase(&t.digest.History)
+	for i := range t.marks {
+		rebase(&t.marks[i].History)
+	}
+	return Same, true
+}

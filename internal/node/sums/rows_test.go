@@ -1,0 +1,97 @@
+package sums
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+)
+
+// relive plays the first steps of a history that the seed draws: puts, deletions, compactions that may be cut
+// short, and restarts, which each copy has at times of its own. It returns the table of the stopped copy.
+func relive(t *testing.T, seed uint64, steps int, first string) *Table {
+	path, history := newPath(t), rand.New(rand.NewPCG(seed, 0))
+	s := summed(t, path)
+	s.Put([]byte("first"), []byte(first), lease.NoLease)
+	var compacted int64
+	for i := range steps {
+		key := fmt.Append(nil, "key", history.IntN(40))
+		switch draw := history.IntN(100); {
+		case draw < 70:
+			s.Put(key, fmt.Append(nil, i), lease.NoLease)
+		case draw < 98:
+			s.DeleteRange(key, append(key, '5'))
+		default:
+			if at := s.Rev() - history.Int64N(3); at > compacted {
+				compacted = at
+				if done := s.compact(at); rand.IntN(2) == 0 {
+					<-done
+				}
+			}
+		}
+		if rand.IntN(200) == 0 {
+			s.close()
+			s = summed(t, path)
+		}
+	}
+	s.close()
+	table, err := Read(path)
+	require.NoError(t, err)
+	return table
+}
+
+func TestAnOldCopyIsComparedWhateverHasHappenedSince(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		early := 1 + rand.IntN(300)
+		late := early + rand.IntN(2)*rand.IntN(300)
+		old := relive(t, seed, early, "right")
+		require.Nil(t, old.DiffersFrom(relive(t, seed, late, "right")), "seed %d, after %d and %d steps", seed, early, late)
+		found := old.DiffersFrom(relive(t, seed, late, "wrong"))
+		require.NotNil(t, found, "seed %d, after %d and %d steps", seed, early, late)
+		require.EqualValues(t, 2, found.At)
+	}
+}
+
+func TestOldCopiesThatDiffer(t *testing.T) {
+	put := func(keys ...string) func(*store) {
+		return func(s *store) {
+			for _, key := range keys {
+				s.Put([]byte(key), nil, lease.NoLease)
+			}
+		}
+	}
+	grant := func(version, role string) func(*store) {
+		return func(s *store) {
+			s.write(func(tx backend.BatchTx) {
+				tx.UnsafePut(schema.Auth, schema.AuthRevisionKeyName, []byte(version))
+				tx.UnsafePut(schema.AuthRoles, []byte("reader"), []byte(role))
+			})
+		}
+	}
+	for _, c := range []struct {
+		old, newer func(*store)
+		want       string
+	}{
+		{put("a", "b"), put("a"), "only it has a write of revision 3"},
+		{put("a", "b"), put("a", "c", "d"), "their writes of revision 3 differ"},
+		{func(s *store) { put("a", "a", "b")(s); <-s.compact(4) }, func(s *store) { put("c", "a", "b")(s); <-s.compact(4) }, "it lacks a write of revision 2"},
+		{grant("1", "/public"), grant("1", "/secret"), "their users or roles differ"},
+		{grant("1", "/public"), grant("2", "/secret"), ""},
+	} {
+		old, newer := summed(t, newPath(t)), summed(t, newPath(t))
+		c.old(old)
+		c.newer(newer)
+		var why string
+		if found := old.backend.(*Backend).DiffersFrom(newer.backend.(*Backend).Table); found != nil {
+			why = found.Why
+		}
+		require.Equal(t, c.want, why)
+		old.close()
+		newer.close()
+	}
+}

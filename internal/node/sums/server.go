@@ -1,0 +1,135 @@
+package sums
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcdhooks"
+)
+
+// Guard keeps an etcd server on a checked Backend, through every snapshot that it installs.
+type Guard struct {
+	// Fail is as for Wrap.
+	Fail func(error)
+	// Admit, if set, may refuse a sound snapshot from the leader.
+	Admit func(*Table) error
+
+	path    string
+	server  *etcdserver.EtcdServer
+	current atomic.Pointer[Backend]
+
+	// receiving is held while a snapshot's file is checked. Raft may be sent the same one twice.
+	receiving sync.Mutex
+	received  atomic.Pointer[proof]
+}
+
+// Backend returns the one in use.
+func (g *Guard) Backend() *Backend { return g.current.Load() }
+
+// NewServer is etcdserver.NewServer for a database that must prove itself. The proof runs beside
+// etcd's own pass over the keys, and has ended before the server can be started.
+func (g *Guard) NewServer(c config.ServerConfig) (_ *etcdserver.EtcdServer, err error) {
+	g.path = c.BackendPath()
+	want := demandOf(g.path)
+	if want != required {
+		adoptReceived(c.SnapDir())
+	}
+	file, finish, err := open(g.path, want)
+	g.must(err)
+	proved := make(chan *proof)
+	go func() {
+		t, err := finish()
+		g.must(err) // at once, since etcd may never get through a damaged file
+		proved <- &proof{file, t}
+	}()
+	g.server, err = etcdserver.NewServer(c)
+	p := <-proved
+	if err != nil {
+		return nil, err
+	}
+	b := g.wrap(g.server.Backend(), p)
+	etcdhooks.UseBackend(g.server, b, func(raw backend.Backend) backend.Backend { return g.wrap(raw, g.received.Swap(nil)) })
+	node := etcdhooks.RaftNode(g.server)
+	*node = receiver{*node, g}
+	if b.digest.Swept < b.compacted {
+		err = etcdhooks.ResumeCompaction(g.server, int64(b.digest.Swept), int64(b.compacted))
+	}
+	return g.server, errors.Join(err, writeRequired(g.path))
+}
+
+func (g *Guard) must(err error) {
+	if err != nil {
+		g.Fail(err)
+	}
+}
+
+// adoptReceived is for a snapshot that another etcd received, and died before it installed. One that
+// can't be adopted fails its check later, if it turns out to be needed.
+func adoptReceived(dir string) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.snap.db"))
+	for _, path := range paths {
+		_, _ = Open(path)
+	}
+}
+
+// wrap takes over the database that etcd has just opened. That may not be the file that was proved:
+// a boot finishes an interrupted install, and a later snapshot can arrive before an earlier is installed.
+func (g *Guard) wrap(raw backend.Backend, p *proof) *Backend {
+	if now, err := os.Stat(g.path); err != nil || p == nil || !os.SameFile(now, p.file) {
+		again, err := prove(g.path, required)
+		g.must(err)
+		p = &again
+	}
+	b := Wrap(raw, p.table, g.Fail)
+	b.applying = etcdhooks.ConsistentIndex(g.server).ConsistentIndex
+	g.current.Store(b)
+	return b
+}
+
+// receiver checks a snapshot before Raft hears of it. Once Raft has, the old database is lost.
+type receiver struct {
+	raft.Node
+	g *Guard
+}
+
+func (r receiver) Step(ctx context.Context, m *raftpb.Message) error {
+	if m.GetType() == raftpb.MsgSnap {
+		if err := r.g.receive(fleet.Index(m.GetSnapshot().GetMetadata().GetIndex())); err != nil {
+			return fmt.Errorf("refused a snapshot from member %x: %w", m.GetFrom(), err)
+		}
+	}
+	return r.Node.Step(ctx, m)
+}
+
+// receive adopts a snapshot with no digest, which comes from a member that has yet to be upgraded.
+func (g *Guard) receive(at fleet.Index) error {
+	g.receiving.Lock()
+	defer g.receiving.Unlock()
+	path := filepath.Join(filepath.Dir(g.path), fmt.Sprintf("%016x.snap.db", uint64(at)))
+	p, err := prove(path, ifCurrent)
+	switch t := p.table; {
+	case err != nil:
+	case t.digest.Applied < at:
+		err = damaged("its database stops at entry %d, not %d", t.digest.Applied, at)
+	case g.Admit != nil:
+		err = g.Admit(t)
+	}
+	if fleet.ReasonOf(err) != "" {
+		return errors.Join(err, os.Remove(path)) // or etcd would keep it in place of the next one sent
+	} else if err == nil {
+		g.received.Store(&p)
+	}
+	return err
+}

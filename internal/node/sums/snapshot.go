@@ -1,0 +1,108 @@
+package sums
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"io"
+
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/boltfile"
+	"requorum/internal/node/etcdhooks"
+)
+
+// snapshot is one commit, kept from being overwritten until it is closed.
+type snapshot struct {
+	backend.Snapshot
+	b *Backend
+	// applied is an entry that it must reach. An old root page gives a whole, earlier commit.
+	applied fleet.Index
+}
+
+// Snapshot returns one that can't be written out in full unless it is sound. etcd uses it for a
+// peer and for a tenant, and the member for a backup.
+func (b *Backend) Snapshot() backend.Snapshot { return b.snapshot() }
+
+func (b *Backend) snapshot() snapshot {
+	b.ForceCommit()
+	b.mu.RLock()
+	applied := b.digest.Applied
+	b.mu.RUnlock()
+	return snapshot{b.Backend.Snapshot(), b, applied}
+}
+
+// Scrub checks every row, while reads and writes go on. It fails only if ctx ends.
+func (b *Backend) Scrub(ctx context.Context) error {
+	s := b.snapshot()
+	return errors.Join(s.prove(ctx, s.file()), s.Close())
+}
+
+func (s snapshot) file() *boltfile.File {
+	file, tx := etcdhooks.SnapshotFile(s.Snapshot)
+	size := int64(tx.DB().Info().PageSize)
+	return boltfile.At(file, boltfile.State{PageSize: size, Root: uint64(tx.Cursor().Bucket().Root()), Pages: uint64(tx.Size() / size)})
+}
+
+func (s snapshot) prove(ctx context.Context, f *boltfile.File) error {
+	found, err := beginScan(f, required)
+	if err == nil && found.stored.Applied < s.applied {
+		err = damaged("the database went back from entry %d to %d", s.applied, found.stored.Applied)
+	}
+	if err == nil {
+		err = found.keys(ctx, nil)
+	}
+	if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
+		s.b.must(err) // a page that can't be read is no better
+	}
+	return err
+}
+
+// WriteTo proves the file while it sends it, so that the proof delays nothing. It holds back the last
+// page until the proof is done, and the pages that were sent are known to be those that were proved.
+func (s snapshot) WriteTo(w io.Writer) (int64, error) {
+	f := s.file()
+	proved := make([]uint32, f.Pages) // zero for a free page
+	f.OnPage = func(id uint64, page []byte) { proved[id] = crc32.Checksum(page, castagnoli) }
+	out := &holder{w: w, pageSize: f.PageSize, free: s.Size() - f.PageSize, sums: make([]uint32, f.Pages)}
+	group, ctx := errgroup.WithContext(context.Background())
+	group.Go(func() error { return s.prove(ctx, f) })
+	group.Go(func() error { _, err := s.Snapshot.WriteTo(out); return err })
+	if err := group.Wait(); err != nil {
+		return min(out.taken, out.free), err
+	}
+	for id, sum := range proved {
+		if sum != 0 && sum != out.sums[id] {
+			err := damaged("page %d of the database read differently from one moment to the next", id)
+			s.b.fail(err)
+			return out.free, err
+		}
+	}
+	n, err := w.Write(out.held)
+	return out.free + int64(n), err
+}
+
+// holder sums each page of a stream, passes on its first free bytes, and keeps the rest.
+type holder struct {
+	w                     io.Writer
+	pageSize, free, taken int64
+	sums                  []uint32
+	held                  []byte
+}
+
+func (h *holder) Write(p []byte) (int, error) {
+	pass := min(max(h.free-h.taken, 0), int64(len(p)))
+	for rest := p; len(rest) > 0; {
+		id, n := h.taken/h.pageSize, min(h.pageSize-h.taken%h.pageSize, int64(len(rest)))
+		h.sums[id] = crc32.Update(h.sums[id], castagnoli, rest[:n])
+		rest, h.taken = rest[n:], h.taken+n
+	}
+	if h.held = append(h.held, p[pass:]...); pass > 0 {
+		if n, err := h.w.Write(p[:pass]); err != nil {
+			return n, err
+		}
+	}
+	return len(p), nil
+}

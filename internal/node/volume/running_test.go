@@ -1,0 +1,44 @@
+package volume_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/volume"
+)
+
+func waitsFor(mirror fleet.MirrorID) fleet.MirrorNotes {
+	return fleet.MirrorNotes{Waits: []fleet.MirrorLink{{ID: mirror, Keeper: "m", Address: "m:1"}}}
+}
+
+func TestAMemberIsCarriedOnlyOnceFrozenAndLeavesItsMirrorsBehind(t *testing.T) {
+	dir, lock := written(t, sample)
+	next := id.In(4, id.LineageOf())
+	note := func(m volume.Manifest) (volume.Manifest, *fleet.Refusal) { return m.Note(id, waitsFor("old")) }
+	freeze := func(m volume.Manifest) (volume.Manifest, *fleet.Refusal) { return m.Freeze(id, 2) }
+	carry := func(m volume.Manifest) (volume.Manifest, *fleet.Refusal) { return m.Carry(id, next, waitsFor("new")) }
+	for i, step := range []struct {
+		change func(volume.Manifest) (volume.Manifest, *fleet.Refusal)
+		want   fleet.Reason
+	}{{note, ""}, {carry, fleet.Unsealed}, {freeze, ""}, {freeze, ""}, {note, fleet.Sealed}, {carry, ""}, {carry, ""}, {freeze, fleet.Mismatch}, {note, fleet.Foreign}} {
+		_, err := lock.Update(step.change)
+		require.Equal(t, step.want, fleet.ReasonOf(err), "step %d: %v", i, err)
+	}
+	m, fault := volume.Read(dir)
+	require.Nil(t, fault)
+	require.Equal(t, volume.Manifest{Identity: next, Starts: 7, SealedThrough: 3, Mirrors: waitsFor("new")}, m)
+
+	_, refusal := sample.Seal(4).Carry(id, next, fleet.MirrorNotes{})
+	require.Equal(t, fleet.Sealed, refusal.Reason, "its generation has been closed in turn")
+	_, refusal = sample.Seal(2).Carry(id, id.In(4, 4), fleet.MirrorNotes{})
+	require.Equal(t, fleet.Invalid, refusal.Reason, "a running etcd can't change its cluster ID")
+}
+
+func TestOnlyARewriteThatTookEffectDropsTheNotes(t *testing.T) {
+	to := fleet.Identity{UID: id.UID, Volume: id.Volume, Member: fleet.NewMemberID(3, 9)}
+	m := volume.Manifest{Identity: id, Becoming: to, Mirrors: waitsFor("old")}
+	require.Equal(t, waitsFor("old"), m.Settle(id.Member).Mirrors)
+	require.Zero(t, m.Settle(to.Member).Mirrors)
+}

@@ -1,0 +1,170 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"crypto/sha256"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// archiveTop holds every archive. It sorts after any cluster's name, so a listing of the snapshots can
+// stop short of it: it has thousands of objects for each of those.
+const archiveTop = "~log/"
+
+func (c Cluster) archivePrefix() string { return archiveTop + c.prefix() }
+
+// Segment is one object of a cluster's archived log. Its key says all of this, so a listing shows what can be restored.
+type Segment struct {
+	After, Last fleet.Position
+	// Revision had been reached by Last, and Last had been committed by At.
+	Revision fleet.Revision
+	At       time.Time
+	// Bytes is its size in the store. Only a listing gives it.
+	Bytes int64
+	sum   []byte
+}
+
+// Contents are a segment's entries, and when some of them were seen to be committed. They are
+// stored in Go's gob encoding, so their fields' names are part of the format.
+type Contents struct {
+	Entries [][]byte
+	Marks   []Mark
+}
+
+// Mark says that an entry had been committed by a time.
+type Mark struct {
+	Index fleet.Index
+	At    time.Time
+}
+
+// NewMark is as exact as a segment's key, so that the time which a listing gives includes the segment's last entry.
+func NewMark(index fleet.Index, at time.Time) Mark {
+	return Mark{index, at.UTC().Truncate(time.Microsecond)}
+}
+
+const segmentName, segmentSumBytes = "%016x-%016x-%016x-%016x-%016x-%016x-%x.v1.gz", 16
+
+func (g Segment) key(c Cluster) string {
+	return c.archivePrefix() + fmt.Sprintf(segmentName, uint64(g.Last.Term), uint64(g.Last.Index), uint64(g.After.Term), uint64(g.After.Index), int64(g.Revision), g.At.UnixMicro(), g.sum)
+}
+
+// continues reports whether the segment has the entry that follows p. An override reuses indexes, but
+// begins at a later term than any before it, so the terms tell its history from the one that it gave up.
+func (g Segment) continues(p fleet.Position) bool {
+	return g.After.Index <= p.Index && p.Index < g.Last.Index && g.After.Term <= p.Term && p.Term <= g.Last.Term &&
+		(g.After.Index < p.Index || g.After == p)
+}
+
+// Segments returns a cluster's archive, in the order of its history.
+func (s *Store) Segments(ctx context.Context, c Cluster) ([]Segment, error) {
+	objects, err := s.objects(ctx, c.archivePrefix())
+	if err == nil && len(objects) == 0 {
+		err = s.marked(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("list the archive of %s: %w", c.Name, err)
+	}
+	var all []Segment
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
+		var g Segment
+		var at int64
+		_, err := fmt.Sscanf(strings.TrimPrefix(key, c.archivePrefix()), segmentName, &g.Last.Term, &g.Last.Index, &g.After.Term, &g.After.Index, &g.Revision, &at, &g.sum)
+		if g.At, g.Bytes = time.UnixMicro(at).UTC(), objects[key].Size; err == nil && g.key(c) == key {
+			all = append(all, g)
+		}
+	}
+	return all, nil
+}
+
+// packer is kept, since it has a megabyte of tables, which is far more than most segments. An agent
+// collects its garbage too often for a pool to keep one.
+var packer struct {
+	sync.Mutex
+	*gzip.Writer
+}
+
+func pack(to io.Writer, contents Contents) error {
+	packer.Lock()
+	defer packer.Unlock()
+	if packer.Writer == nil {
+		packer.Writer, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
+	}
+	packer.Reset(to)
+	return errors.Join(gob.NewEncoder(packer.Writer).Encode(contents), packer.Close())
+}
+
+// PutSegment stores one durably.
+func (s *Store) PutSegment(ctx context.Context, c Cluster, g Segment, contents Contents) error {
+	if s.dir != "" { // a bucket can't come unmounted, and Segments has seen its mark
+		if err := s.marked(ctx); err != nil {
+			return err
+		}
+	}
+	var packed bytes.Buffer
+	if err := pack(&packed, contents); err != nil {
+		return err
+	}
+	encrypted, _, err := s.encrypt(&packed, int64(packed.Len()))
+	if err != nil {
+		return err
+	}
+	stored, err := io.ReadAll(encrypted)
+	if err != nil {
+		return err
+	}
+	sum := sha256.Sum256(stored)
+	g.sum = sum[:segmentSumBytes]
+	return s.write(ctx, g.key(c), stored)
+}
+
+// ReadSegment refuses with Damaged if the segment keeps failing its checksum.
+func (s *Store) ReadSegment(ctx context.Context, c Cluster, g Segment) (contents Contents, _ error) {
+	for range maxDownloads {
+		packed, err := s.bucket.ReadAll(ctx, g.key(c))
+		if bytesRead.Add(int64(len(packed))); err != nil {
+			return contents, err
+		}
+		if sum := sha256.Sum256(packed); !bytes.Equal(sum[:segmentSumBytes], g.sum) {
+			continue
+		}
+		var r io.Reader = bytes.NewReader(packed)
+		if bytes.HasPrefix(packed, []byte(ageIntro)) {
+			r, err = s.decrypt(g.key(c), r)
+		}
+		if err == nil {
+			r, err = gzip.NewReader(r)
+		}
+		if err == nil {
+			err = gob.NewDecoder(r).Decode(&contents)
+		}
+		return contents, err
+	}
+	return contents, fleet.Refuse(fleet.Damaged, "%s does not match its checksum, so nothing from entry %d to the next snapshot can be restored", g.key(c), g.After.Index+1)
+}
+
+// PruneArchive deletes the segments that come before the oldest snapshot, once there are keep of those.
+func (s *Store) PruneArchive(ctx context.Context, c Cluster, keep int) error {
+	snapshots, err := s.List(ctx, c)
+	if err != nil || len(snapshots) < max(keep, 1) {
+		return err
+	}
+	segments, err := s.Segments(ctx, c)
+	for _, g := range segments {
+		if g.Last.Compare(snapshots[len(snapshots)-1].Applied) <= 0 {
+			err = cmp.Or(err, s.remove(ctx, g.key(c)))
+		}
+	}
+	return err
+}

@@ -1,0 +1,145 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"filippo.io/age"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/durable"
+)
+
+const (
+	// keyParameter of a store's URL names a file of age identities. The first encrypts, and any decrypts.
+	keyParameter = "key"
+	// The age format begins with ageIntro, and adds a tag to each chunk.
+	ageIntro               = "age-encryption.org/v1\n"
+	ageChunkBytes, ageTags = 64 << 10, 16
+)
+
+// splitKey takes the key file out of a store's URL, and leaves the rest as it was written.
+func splitKey(location string) (rest, keyFile string, keyed bool) {
+	base, query, has := strings.Cut(location, "?")
+	if !has || !strings.Contains(base, "://") {
+		return location, "", false
+	}
+	others := slices.DeleteFunc(strings.Split(query, "&"), func(parameter string) bool {
+		name, value, _ := strings.Cut(parameter, "=")
+		if name == keyParameter {
+			keyed = true
+			keyFile, _ = url.QueryUnescape(value) // Open refuses an empty one
+		}
+		return name == keyParameter
+	})
+	if len(others) == 0 {
+		return base, keyFile, keyed
+	}
+	return base + "?" + strings.Join(others, "&"), keyFile, keyed
+}
+
+// identities are read at each use: a process that only lists needs no key, and a new key needs no restart.
+func (s *Store) identities() ([]age.Identity, error) {
+	f, err := os.Open(s.keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("the backup store's key: %w", err)
+	}
+	defer f.Close()
+	all, err := age.ParseIdentities(f)
+	if err != nil { // which may quote the file
+		return nil, fmt.Errorf("the backup store's key, %s, is not as age-keygen writes one", s.keyFile)
+	}
+	return all, nil
+}
+
+// encrypt returns what is stored for some content, and its size. With no key that is the content.
+func (s *Store) encrypt(content io.Reader, size int64) (io.Reader, int64, error) {
+	if s.keyFile == "" {
+		return content, size, nil
+	}
+	all, err := s.identities()
+	if err != nil {
+		return nil, 0, err
+	}
+	var to age.Recipient
+	switch first := all[0].(type) {
+	case *age.X25519Identity:
+		to = first.Recipient()
+	case *age.HybridIdentity:
+		to = first.Recipient()
+	default:
+		return nil, 0, fmt.Errorf("the first key in %s is of a kind that can't encrypt", s.keyFile)
+	}
+	// A snapshot's name has its size. An empty file shows that of the header and one tag.
+	var empty bytes.Buffer
+	w, err := age.Encrypt(&empty, to)
+	if err == nil {
+		err = w.Close()
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	encrypted, err := age.EncryptReader(content, to)
+	return encrypted, int64(empty.Len()) + size + max(size-1, 0)/ageChunkBytes*ageTags, err
+}
+
+// decrypt is for an object that begins with ageIntro.
+func (s *Store) decrypt(key string, in io.Reader) (io.Reader, error) {
+	if s.keyFile == "" {
+		return nil, fmt.Errorf("%s is encrypted, and the store's URL has no %s=FILE", key, keyParameter)
+	}
+	all, err := s.identities()
+	if err != nil {
+		return nil, err
+	}
+	content, err := age.Decrypt(in, all...)
+	if err != nil {
+		return nil, fmt.Errorf("no key in %s opens %s: %w", s.keyFile, key, err)
+	}
+	return content, nil
+}
+
+// decryptFile replaces a download whose checksum is right, so a wrong key is never taken for damage.
+// If it fails, it removes the file.
+func (s *Store) decryptFile(key, path string) (err error) {
+	in, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	intro := make([]byte, len(ageIntro))
+	if _, err := in.ReadAt(intro, 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	} else if string(intro) != ageIntro {
+		return nil
+	}
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	content, err := s.decrypt(key, in)
+	if err != nil {
+		return err
+	}
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(durable.NewTrickle(out), content)
+	if err = errors.Join(err, out.Close()); err != nil {
+		_ = os.Remove(path) // the first error says more
+	}
+	return err
+}
+
+func checkKeyFile(path string) error {
+	if !strings.HasPrefix(path, "/") {
+		return fleet.Refuse(fleet.Invalid, "the backup store's %s= must be the absolute path of a key file", keyParameter)
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// Chain is a base and the segments that follow it with no gap. A base with no Key is the empty cluster.
+type Chain struct {
+	Base     fleet.Backup
+	Segments []Segment
+}
+
+// History is all of a cluster's chains, in the order of their bases.
+type History []Chain
+
+// History reads what can be restored of a cluster.
+func (s *Store) History(ctx context.Context, c Cluster) (History, error) {
+	snapshots, err := s.List(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	segments, err := s.Segments(ctx, c)
+	slices.Reverse(snapshots)
+	return chains(snapshots, segments), err
+}
+
+func chains(snapshots []fleet.Backup, segments []Segment) (h History) {
+	for _, base := range append([]fleet.Backup{{Revision: 1}}, snapshots...) {
+		chain := NewChain(base, segments)
+		if base.Key == "" && len(chain.Segments) == 0 {
+			continue
+		} else if base.Key == "" {
+			chain.Base.At = chain.Segments[0].At
+		}
+		h = append(h, chain)
+	}
+	return h
+}
+
+// NewChain picks the segments that follow a base.
+func NewChain(base fleet.Backup, segments []Segment) Chain {
+	chain := Chain{Base: base}
+	for _, g := range segments {
+		if g.continues(chain.End()) {
+			chain.Segments = append(chain.Segments, g)
+		}
+	}
+	return chain
+}
+
+// ChainFrom reads all that follows a snapshot, or the empty cluster.
+func (s *Store) ChainFrom(ctx context.Context, c Cluster, base fleet.Backup) (Chain, error) {
+	segments, err := s.Segments(ctx, c)
+	return NewChain(base, segments), err
+}
+
+// Furthest returns the newest snapshot and all that follows it, or nil if the store has nothing of the cluster.
+func (s *Store) Furthest(ctx context.Context, c Cluster) (*fleet.Archive, error) {
+	newest, err := s.Newest(ctx, c)
+	if err != nil {
+		return nil, err
+	} else if newest == nil {
+		newest = new(fleet.Backup)
+	}
+	chain, err := s.ChainFrom(ctx, c, *newest)
+	if err != nil || chain.End().Index == 0 {
+		return nil, err
+	}
+	found := &fleet.Archive{Base: chain.Base, Last: chain.End(), Bytes: chain.Base.Bytes}
+	for _, g := range chain.Segments {
+		found.Bytes += g.Bytes
+	}
+	return found, nil
+}
+
+// End is the last entry that the chain reaches.
+func (c Chain) End() fleet.Position {
+	if len(c.Segments) == 0 {
+		return c.Base.Applied
+	}
+	return c.Segments[len(c.Segments)-1].Last
+}
+
+// Reaches is the last moment that the chain can restore.
+func (c Chain) Reaches() fleet.Moment { return c.era().To }
+
+func (c Chain) era() fleet.Era {
+	from := fleet.Moment{Revision: c.Base.Revision, Time: c.Base.At}
+	s := fleet.Era{From: from, To: from}
+	for _, g := range c.Segments {
+		s.To = furthest(s.To, fleet.Moment{Revision: g.Revision, Time: g.At})
+	}
+	return s
+}
+
+func furthest(a, b fleet.Moment) fleet.Moment {
+	if a.Revision = max(a.Revision, b.Revision); b.Time.After(a.Time) {
+		a.Time = b.Time
+	}
+	return a
+}
+
+// Eras joins the chains that reach each other's bases.
+func (h History) Eras() []fleet.Era {
+	eras := []fleet.Era{}
+	for i, chain := range h {
+		if base := chain.Base.Applied; i > 0 && (h[i-1].End() == base || slices.ContainsFunc(h[i-1].Segments, func(g Segment) bool { return g.continues(base) })) {
+			eras[len(eras)-1].To = furthest(eras[len(eras)-1].To, chain.era().To)
+		} else {
+			eras = append(eras, chain.era())
+		}
+	}
+	return eras
+}
+
+// To returns the shortest chain that reaches a moment. It refuses one that falls in a gap.
+func (h History) To(m fleet.Moment) (Chain, error) {
+	reaches := func(at fleet.Moment) bool { return at.Revision >= m.Revision && !at.Time.Before(m.Time) }
+	for _, chain := range slices.Backward(h) {
+		s := chain.era()
+		// The empty cluster has no time of its own, so the marks of its first segment decide.
+		begun := m.Revision >= s.From.Revision || m.Revision == 0 && (!m.Time.Before(s.From.Time) || chain.Base.Key == "")
+		if !begun || !reaches(s.To) {
+			continue
+		}
+		needed := 0
+		if m.Revision == 0 || m.Revision > s.From.Revision {
+			needed = 1 + slices.IndexFunc(chain.Segments, func(g Segment) bool { return reaches(fleet.Moment{Revision: g.Revision, Time: g.At}) })
+		}
+		return Chain{chain.Base, chain.Segments[:needed]}, nil
+	}
+	var held []string
+	for _, s := range h.Eras() {
+		held = append(held, fmt.Sprintf("revisions %d to %d, from %s to %s", s.From.Revision, s.To.Revision, s.From.Time.Format(time.RFC3339), s.To.Time.Format(time.RFC3339)))
+	}
+	if len(held) == 0 {
+		held = []string{"nothing yet"}
+	}
+	return Chain{}, fleet.Refuse(fleet.Empty, "the store can't restore that moment. It has %s", strings.Join(held, "; and "))
+}

@@ -1,0 +1,262 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"gocloud.dev/blob"
+	"gocloud.dev/gcerrors"
+
+	"requorum/internal/core/fleet"
+)
+
+const (
+	damagedSuffix = ".damaged"
+	// A record's format is in its name, so that retention reads no object.
+	recordSuffix   = ".v1.json"
+	maxRecordBytes = 4 << 10
+
+	// abandonedAfter is when an object that belongs to no backup is taken for a failed upload.
+	abandonedAfter = 24 * time.Hour
+
+	// maxListings bounds how often a listing is begun again because an object has left it. Whatever
+	// took that object's place may be too new to be in it.
+	maxListings = 8
+)
+
+var recordName = regexp.MustCompile(`\.v(\d+)\.json$`)
+
+// snapshotSuffix ends a snapshot's key with its size, so that a listing shows one that was cut short.
+func snapshotSuffix(size int64) string { return fmt.Sprintf("-%d.db", size) }
+
+// listing is a cluster's objects, by key.
+type listing map[string]*blob.ListObject
+
+// List returns a cluster's backups, the freshest first. It leaves out those known to be damaged.
+func (s *Store) List(ctx context.Context, c Cluster) ([]fleet.Backup, error) {
+	return s.backups(ctx, c, math.MaxInt)
+}
+
+// Newest returns a cluster's freshest backup, or nil if it has none.
+func (s *Store) Newest(ctx context.Context, c Cluster) (*fleet.Backup, error) {
+	newest, err := s.backups(ctx, c, 1)
+	if len(newest) == 0 {
+		return nil, err
+	}
+	return &newest[0], err
+}
+
+// Prune deletes all but the freshest keep backups, and what failed uploads left. It always keeps one.
+// It judges by names and sizes alone, so call it after a Put, when the freshest is known to be sound.
+func (s *Store) Prune(ctx context.Context, c Cluster, keep int) error {
+	objects, err := s.list(ctx, c)
+	if err != nil {
+		return err
+	}
+	keep, keys := max(keep, 1), objects.snapshots()
+	var doomed []string
+	for i, key := range keys {
+		if i >= keep {
+			doomed = append(doomed, key+recordSuffix, key)
+		}
+		delete(objects, key)
+		delete(objects, key+recordSuffix)
+	}
+	// A damaged backup may be all that a cluster has, so those wait until there are enough others.
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
+		if len(keys) >= keep && time.Since(objects[key].ModTime) > abandonedAfter {
+			doomed = append(doomed, key)
+		}
+	}
+	return s.remove(ctx, doomed...)
+}
+
+// Delete removes one backup, if it is there.
+func (s *Store) Delete(ctx context.Context, b fleet.Backup) error {
+	return s.remove(ctx, b.Key+recordSuffix, b.Key)
+}
+
+func (s *Store) remove(ctx context.Context, keys ...string) error {
+	for _, key := range keys {
+		if err := s.bucket.Delete(ctx, key); err != nil && gcerrors.Code(err) != gcerrors.NotFound {
+			return err
+		}
+	}
+	return nil
+}
+
+// Clusters returns every cluster that has a backup in the store, deleted ones too.
+func (s *Store) Clusters(ctx context.Context) ([]Cluster, error) {
+	objects, err := s.objects(ctx, "")
+	if err != nil {
+		return nil, fmt.Errorf("list the backup store: %w", err)
+	}
+	var clusters []Cluster
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
+		if parts := strings.Split(key, "/"); len(parts) > 2 && recordName.MatchString(key) {
+			clusters = append(clusters, Cluster{fleet.ClusterName(parts[0]), fleet.ClusterUID(parts[1])})
+		}
+	}
+	if len(clusters) == 0 {
+		return nil, s.marked(ctx)
+	}
+	return slices.Compact(clusters), nil
+}
+
+// list returns a cluster's objects. It believes that there are none only of a marked store.
+func (s *Store) list(ctx context.Context, c Cluster) (listing, error) {
+	objects, err := s.objects(ctx, c.prefix())
+	if err == nil && len(objects) == 0 {
+		// It is listed again, since it may have been mounted just now.
+		if err = s.marked(ctx); err == nil {
+			objects, err = s.objects(ctx, c.prefix())
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("list the backups of %s: %w", c.Name, err)
+	}
+	for key := range objects {
+		if name := recordName.FindStringSubmatch(key); name != nil && name[0] != recordSuffix {
+			return nil, fmt.Errorf("backup %s has format %s, which this program does not read: upgrade it", key, name[1])
+		}
+	}
+	return objects, nil
+}
+
+// objects returns those whose keys begin with a prefix. The empty prefix leaves out the archives.
+func (s *Store) objects(ctx context.Context, prefix string) (listing, error) {
+	if s.dir != "" { // the driver lists a directory that it can't read as empty
+		return untilCurrent(func() (listing, bool, error) {
+			objects := listing{}
+			outdated, err := s.readDir(prefix, objects)
+			return objects, outdated, err
+		})
+	}
+	objects := listing{}
+	for list := s.bucket.List(&blob.ListOptions{Prefix: prefix, BeforeList: checkPages}); ; {
+		object, err := list.Next(ctx)
+		if err == io.EOF { //nolint:errorlint // An error that wraps it is a page that was cut short.
+			return objects, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if prefix == "" && object.Key >= archiveTop { // a bucket lists in order
+			return objects, nil
+		}
+		objects[object.Key] = object
+	}
+}
+
+// untilCurrent repeats a reading that went out of date while it was made.
+func untilCurrent[T any](read func() (found T, outdated bool, _ error)) (none T, _ error) {
+	for range maxListings {
+		if found, outdated, err := read(); err != nil || !outdated {
+			return found, err
+		}
+	}
+	return none, errors.New("the store keeps listing objects that it can't give")
+}
+
+func (s *Store) readDir(prefix string, into listing) (outdated bool, _ error) {
+	dir, begins := path.Split(prefix)
+	entries, err := os.ReadDir(filepath.Join(s.dir, dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), begins) || entry.Name() == "lost+found" || prefix == "" && entry.Name()+"/" == archiveTop {
+			continue
+		}
+		key := dir + entry.Name()
+		switch info, err := os.Stat(filepath.Join(s.dir, key)); {
+		case errors.Is(err, fs.ErrNotExist): // just pruned, or an upload that has got its name
+			outdated = outdated || dir != ""
+		case err != nil:
+			return false, err
+		case !info.IsDir():
+			into[key] = &blob.ListObject{Key: key, Size: info.Size(), ModTime: info.ModTime()}
+		default:
+			if _, err := s.readDir(key+"/", into); err != nil {
+				return false, err
+			}
+		}
+	}
+	return outdated, nil
+}
+
+// snapshots returns the keys of those that have their size, a record and no mark of damage, the freshest first.
+func (l listing) snapshots() []string {
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(l)), func(key string) bool {
+		return !strings.HasSuffix(key, snapshotSuffix(l[key].Size)) || l[key+recordSuffix] == nil || l[key+damagedSuffix] != nil
+	})
+	slices.Reverse(keys)
+	return keys
+}
+
+func (s *Store) backups(ctx context.Context, c Cluster, limit int) ([]fleet.Backup, error) {
+	return untilCurrent(func() ([]fleet.Backup, bool, error) { return s.readRecords(ctx, c, limit) })
+}
+
+// readRecords reads the freshest first, until it has found limit whole backups.
+func (s *Store) readRecords(ctx context.Context, c Cluster, limit int) (found []fleet.Backup, outdated bool, _ error) {
+	objects, err := s.list(ctx, c)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, key := range objects.snapshots() {
+		switch b, err := s.readRecord(ctx, objects[key], objects[key+recordSuffix]); {
+		case gcerrors.Code(err) == gcerrors.NotFound:
+			outdated = true // just pruned
+		case err != nil:
+			return nil, false, err
+		case b == nil:
+			slog.Warn("a backup does not match its record, and is left out", "key", key)
+		default:
+			if found = append(found, *b); len(found) == limit {
+				return found, outdated, nil
+			}
+		}
+	}
+	return found, outdated, nil
+}
+
+// readRecord returns nil for a record that is bad in the store, and an error if it may only have
+// been bad on the way here.
+func (s *Store) readRecord(ctx context.Context, snapshot, record *blob.ListObject) (*fleet.Backup, error) {
+	if record.Size > maxRecordBytes {
+		return nil, nil
+	}
+	var before []byte
+	for try := range maxDownloads {
+		text, err := s.bucket.ReadAll(ctx, record.Key)
+		if err != nil {
+			return nil, err
+		}
+		var b fleet.Backup
+		if json.Unmarshal(text, &b) == nil && b.Key == snapshot.Key && b.Bytes == snapshot.Size {
+			return &b, nil
+		}
+		if try > 0 && int64(len(text)) == record.Size && bytes.Equal(text, before) {
+			return nil, nil
+		}
+		before = text
+	}
+	return nil, fmt.Errorf("the store's answer for %s is not the object that it lists", record.Key)
+}

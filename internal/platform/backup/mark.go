@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"requorum/internal/core/fleet"
+)
+
+// markKey names an object at the top of every store. It tells an empty store from a directory that
+// is not mounted, or the wrong bucket. Only its name counts, so a person can make it with touch.
+const markKey = "requorum-store.txt"
+
+// maxProbes is how many clusters Mark looks for above the URL's path.
+const maxProbes = 32
+
+// ID stands for a store's location, without showing it.
+func ID(location string) string {
+	location, _, _ = splitKey(location)
+	sum := sha256.Sum256([]byte(location))
+	return hex.EncodeToString(sum[:8])
+}
+
+// Mark makes this place a store. A fleet does so once: marking it again would make a store of
+// whatever lies under a missing mount. known are the clusters that the fleet has already.
+func (s *Store) Mark(ctx context.Context, known ...Cluster) error {
+	if s.marked(ctx) == nil {
+		return nil
+	}
+	if err := s.checkAbovePath(ctx, known[:min(len(known), maxProbes)]); err != nil {
+		return err
+	}
+	return s.write(ctx, markKey, []byte("This is a Requorum backup store. Without this file, it is taken to be out of reach.\n"))
+}
+
+// checkAbovePath keeps backups from being overlooked that were written when a URL's path was ignored.
+func (s *Store) checkAbovePath(ctx context.Context, known []Cluster) error {
+	if s.abovePath == "" || len(known) == 0 {
+		return nil
+	}
+	above, err := Open(ctx, s.abovePath)
+	if err != nil {
+		return err
+	}
+	defer above.Close()
+	for _, c := range known {
+		if objects, err := above.objects(ctx, c.prefix()); err != nil {
+			return err
+		} else if len(objects) > 0 {
+			return fleet.Refuse(fleet.Invalid, "the backups of %s are at the top of the bucket, and not under the URL's path: move them there, or take the path out of the URL", c.Name)
+		}
+	}
+	return nil
+}
+
+// marked fails unless the store shows its mark.
+func (s *Store) marked(ctx context.Context) error {
+	objects, err := s.objects(ctx, markKey)
+	if err == nil && objects[markKey] == nil {
+		return fmt.Errorf("%s has no %s, so it may not be mounted, or may be the wrong place. If it was emptied on purpose, make an empty file of that name there", s.name, markKey)
+	}
+	return err
+}

@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"context"
+	"io"
+)
+
+// One stream of an object store is slower than a volume, so a large object is read as rangesAtOnce ranges of
+// partBytes. A small one is not worth the requests.
+const rangesAtOnce, rangedBytes = 4, 64 << 20
+
+// read returns an object that should have size bytes. It gives one more if the object is longer.
+func (s *Store) read(ctx context.Context, key string, size int64) (io.ReadCloser, error) {
+	if size < rangedBytes || s.dir != "" {
+		return s.bucket.NewReader(ctx, key, nil)
+	}
+	return s.readRanges(ctx, key, size, partBytes), nil
+}
+
+func (s *Store) readRanges(ctx context.Context, key string, size, each int64) io.ReadCloser {
+	type part struct {
+		data []byte
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	parts := make(chan chan part, rangesAtOnce-1)
+	go func() {
+		defer close(parts)
+		for at := int64(0); at < size && ctx.Err() == nil; at += each {
+			done, length := make(chan part, 1), each
+			if at+each >= size {
+				length++
+			}
+			parts <- done
+			go func() {
+				in, err := s.bucket.NewRangeReader(ctx, key, at, length, nil)
+				if err != nil {
+					done <- part{nil, err}
+					return
+				}
+				defer in.Close()
+				data := make([]byte, length)
+				n, err := io.ReadFull(in, data)
+				if int64(n) >= min(each, size-at) {
+					err = nil
+				}
+				done <- part{data[:n], err}
+			}()
+		}
+	}()
+	out, pipe := io.Pipe()
+	go func() {
+		var err error
+		for done := range parts { // all of them, so that nothing is left waiting
+			if p := <-done; err == nil {
+				if err = p.err; err == nil {
+					_, err = pipe.Write(p.data)
+				}
+			}
+			if err != nil {
+				cancel()
+			}
+		}
+		if err == nil {
+			err = ctx.Err()
+		}
+		cancel()
+		pipe.CloseWithError(err)
+	}()
+	return out
+}

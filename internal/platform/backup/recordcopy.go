@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"requorum/internal/core/fleet"
+)
+
+// recordCopySuffix follows CLUSTER/UID. The copy lies beside the cluster's backups and not among them,
+// so that it outlasts them, and says for good whether the cluster was deleted.
+const recordCopySuffix = ".record"
+
+func (c Cluster) recordCopyKey() string {
+	return strings.TrimSuffix(c.prefix(), "/") + recordCopySuffix
+}
+
+// PutRecordCopy keeps a copy of a cluster's record, for a ledger that has to be rebuilt.
+func (s *Store) PutRecordCopy(ctx context.Context, c fleet.RecordCopy) error {
+	text, err := c.Encode()
+	if err == nil {
+		err = s.marked(ctx) // or it would be written under a mount that is missing
+	}
+	if err != nil {
+		return err
+	}
+	return s.write(ctx, Cluster{c.Record.Spec.Name, c.Record.UID}.recordCopyKey(), text)
+}
+
+// Holding is what the store has of one cluster. Either of Copy and Newest may be nil.
+type Holding struct {
+	Cluster
+	Copy   *fleet.RecordCopy
+	Newest *fleet.Backup
+}
+
+// Holdings returns what the store has of each cluster that has had the name, deleted ones too.
+func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding, error) {
+	prefix := string(name) + "/"
+	objects, err := s.objects(ctx, prefix)
+	if err == nil && len(objects) == 0 {
+		err = s.marked(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("list the backups of %s: %w", name, err)
+	}
+	uids := map[fleet.ClusterUID]bool{}
+	for key := range objects {
+		first, _, nested := strings.Cut(strings.TrimPrefix(key, prefix), "/")
+		if uid, isCopy := strings.CutSuffix(first, recordCopySuffix); (nested || isCopy) && fleet.ClusterUID(uid) != Imported {
+			uids[fleet.ClusterUID(uid)] = true
+		}
+	}
+	var all []Holding
+	for _, uid := range slices.Sorted(maps.Keys(uids)) {
+		h := Holding{Cluster: Cluster{name, uid}}
+		if h.Newest, err = s.Newest(ctx, h.Cluster); err == nil && objects[h.recordCopyKey()] != nil {
+			h.Copy, err = s.recordCopy(ctx, h.Cluster)
+		}
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, h)
+	}
+	return all, nil
+}
+
+// recordCopy returns nil for a copy that is damaged each time that it is read.
+func (s *Store) recordCopy(ctx context.Context, c Cluster) (*fleet.RecordCopy, error) {
+	for range maxDownloads {
+		text, err := s.bucket.ReadAll(ctx, c.recordCopyKey())
+		if err != nil {
+			return nil, err
+		}
+		if found, err := fleet.ParseRecordCopy(text); err == nil {
+			return &found, nil
+		} else if fleet.ReasonOf(err) != fleet.Damaged {
+			return nil, err
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,43 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/middleware"
+)
+
+var errNoListing = errors.New("the store's answer is not a listing")
+
+// checkPages is a blob.ListOptions.BeforeList. The AWS SDK reads any page under a 200 as a listing
+// with nothing in it, and so as the last page.
+func checkPages(as func(any) bool) error {
+	var options *[]func(*s3.Options)
+	if as(&options) {
+		*options = append(*options, s3.WithAPIOptions(func(stack *middleware.Stack) error {
+			return stack.Initialize.Add(middleware.InitializeMiddlewareFunc("checkPage", checkPage), middleware.After)
+		}))
+	}
+	return nil
+}
+
+func checkPage(ctx context.Context, in middleware.InitializeInput, next middleware.InitializeHandler) (middleware.InitializeOutput, middleware.Metadata, error) {
+	out, metadata, err := next.HandleInitialize(ctx, in)
+	if page, ok := out.Result.(*s3.ListObjectsV2Output); err == nil && ok && !isWhole(page) {
+		err = errNoListing
+	}
+	return out, metadata, err
+}
+
+func isWhole(page *s3.ListObjectsV2Output) bool {
+	if page.IsTruncated == nil || *page.IsTruncated && (page.NextContinuationToken == nil || *page.NextContinuationToken == "") {
+		return false
+	}
+	if page.KeyCount != nil && int(*page.KeyCount) > len(page.Contents)+len(page.CommonPrefixes) {
+		return false
+	}
+	return !slices.ContainsFunc(page.Contents, func(o types.Object) bool { return o.Key == nil || o.Size == nil || o.LastModified == nil })
+}

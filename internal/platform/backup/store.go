@@ -1,0 +1,133 @@
+// Package backup keeps etcd snapshots and archived logs in a directory or an object store, for a restore
+// or an override. Automatic recovery reads them only when no database is left.
+//
+// A backup is two objects under CLUSTER/UID/: the snapshot, which stock etcdutl restores, and a
+// record with its checksum. The record is written last, so a backup without one does not exist.
+//
+// A store's answers are checked. An error from any call that lists means that the store is unread,
+// and says nothing of what it holds.
+package backup
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"gocloud.dev/blob"
+	"gocloud.dev/blob/fileblob"
+	_ "gocloud.dev/blob/s3blob" // registers s3://
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/durable"
+)
+
+// Store is a backup store. It is safe for concurrent use.
+type Store struct {
+	bucket *blob.Bucket
+	// dir is set for a directory, whose driver syncs nothing.
+	dir string
+	// name is the location as errors give it.
+	name string
+	// abovePath is the URL without its path, if it has one.
+	abovePath string
+	// keyFile is set if snapshots and segments are encrypted.
+	keyFile string
+}
+
+// Cluster names whose backups are meant. A new cluster with an old name has none.
+type Cluster struct {
+	Name fleet.ClusterName
+	UID  fleet.ClusterUID
+}
+
+func (c Cluster) prefix() string {
+	return url.PathEscape(string(c.Name)) + "/" + url.PathEscape(string(c.UID)) + "/"
+}
+
+var bytesRead atomic.Int64
+
+// BytesRead is how many bytes of snapshots this process has read from any store.
+func BytesRead() int64 { return bytesRead.Load() }
+
+// Open opens the store at a gocloud.dev/blob URL, or in a directory, which it makes if need be.
+func Open(ctx context.Context, location string) (*Store, error) {
+	location, keyFile, keyed := splitKey(location)
+	if err := checkKeyFile(keyFile); keyed && err != nil {
+		return nil, err
+	}
+	s, err := openPlace(ctx, location)
+	if err == nil {
+		s.keyFile = keyFile
+	}
+	return s, err
+}
+
+func openPlace(ctx context.Context, location string) (*Store, error) {
+	if location == "" {
+		return nil, fleet.Refuse(fleet.Invalid, "there is no backup store: give --backup-url")
+	}
+	if !strings.Contains(location, "://") {
+		return openDir(location)
+	}
+	u, err := url.Parse(location)
+	switch {
+	case err != nil:
+		return nil, fleet.Refuse(fleet.Invalid, "the backup store's URL: %v", err)
+	case u.Scheme == fileblob.Scheme && strings.Contains(strings.ToLower(u.RawQuery), keyParameter):
+		// The S3 driver refuses what it does not know. Here a misspelt key would leave backups in the clear.
+		return nil, fleet.Refuse(fleet.Invalid, "%s has an unknown parameter: write ?%s=FILE", u.Redacted(), keyParameter)
+	case u.Scheme == fileblob.Scheme && u.Host == ".":
+		return openDir("." + u.Path)
+	case u.Scheme == fileblob.Scheme && (u.Host != "" && u.Host != "localhost" || u.Path == ""):
+		return nil, fleet.Refuse(fleet.Invalid, "%s names no absolute path: write file:///DIR", u.Redacted())
+	case u.Scheme == fileblob.Scheme:
+		return openDir(u.Path)
+	}
+	return openBucket(ctx, *u)
+}
+
+// openBucket takes a URL's path for a prefix. The drivers ignore it.
+func openBucket(ctx context.Context, u url.URL) (*Store, error) {
+	s, path := &Store{name: u.Scheme + "://" + u.Host + u.Path}, strings.Trim(u.Path, "/")
+	if u.Path, u.RawPath = "", ""; path != "" {
+		s.abovePath = u.String()
+		query := u.Query()
+		query.Set("prefix", path+"/"+query.Get("prefix"))
+		u.RawQuery = query.Encode()
+	}
+	var err error
+	if s.bucket, err = blob.OpenBucket(ctx, u.String()); err != nil {
+		return nil, fleet.Refuse(fleet.Invalid, "the backup store: %v", err)
+	}
+	return s, nil
+}
+
+func openDir(dir string) (*Store, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	bucket, err := fileblob.OpenBucket(dir, &fileblob.Options{CreateDir: true, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
+	if err != nil {
+		return nil, fmt.Errorf("the backup store: %w", err)
+	}
+	return &Store{bucket: bucket, dir: dir, name: dir}, nil
+}
+
+// Close releases the store.
+func (s *Store) Close() error { return s.bucket.Close() }
+
+// sync makes an object durable. An object store has done so by the time that a write returns.
+func (s *Store) sync(key string) error {
+	if s.dir == "" {
+		return nil
+	}
+	for path := filepath.Join(s.dir, key); ; path = filepath.Dir(path) {
+		if err := durable.Sync(path); err != nil || path == s.dir {
+			return err
+		}
+	}
+}

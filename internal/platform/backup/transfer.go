@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"time"
+
+	"gocloud.dev/blob"
+	"gocloud.dev/gcerrors"
+	"golang.org/x/time/rate"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/platform/durable"
+)
+
+const (
+	// paceBytes is the most that a throttled upload sends at once.
+	paceBytes = 256 << 10
+	// Two parts are in memory at once. They are larger where S3's limit of 10,000 needs it.
+	partBytes, maxParts = 8 << 20, 9000
+	// abortGrace is how long a cancelled upload has to tell the store to drop its parts.
+	abortGrace = 5 * time.Second
+	// maxDownloads bounds the tries at an object that comes back wrong.
+	maxDownloads = 3
+)
+
+// Put checks a snapshot file and stores it durably. It sends at most bytesPerSecond, unless that is zero.
+func (s *Store) Put(ctx context.Context, c Cluster, path string, bytesPerSecond int64) (fleet.Backup, error) {
+	applied, revision, err := etcddir.ReadSnapshot(path)
+	if err != nil {
+		return fleet.Backup{}, err
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return fleet.Backup{}, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return fleet.Backup{}, err
+	}
+	return s.put(ctx, c, fleet.Backup{Applied: applied, Revision: revision, Bytes: info.Size(), At: time.Now().UTC()}, pace(ctx, f, bytesPerSecond))
+}
+
+func (s *Store) put(ctx context.Context, c Cluster, b fleet.Backup, snapshot io.Reader) (_ fleet.Backup, err error) {
+	if snapshot, b.Bytes, err = s.encrypt(snapshot, b.Bytes); err != nil {
+		return fleet.Backup{}, err
+	}
+	// Keys sort by position in the log, so the newest backup is the freshest whatever the clocks say.
+	b.Key = fmt.Sprintf("%s%016x-%016x-%s%s", c.prefix(), b.Applied.Term, b.Applied.Index, b.At.Format("20060102T150405.000000000Z"), snapshotSuffix(b.Bytes))
+	// An upload under a missing mount would fill the local disk, and be no backup.
+	if err := s.marked(ctx); err != nil {
+		return fleet.Backup{}, err
+	}
+	sum := sha256.New()
+	if err := s.upload(ctx, b.Key, io.TeeReader(snapshot, sum), b.Bytes); err != nil {
+		return fleet.Backup{}, err
+	}
+	b.SHA256 = hex.EncodeToString(sum.Sum(nil))
+	text, err := json.Marshal(b)
+	if err != nil {
+		return fleet.Backup{}, err
+	}
+	return b, s.write(ctx, b.Key+recordSuffix, text)
+}
+
+func (s *Store) write(ctx context.Context, key string, content []byte) error {
+	return s.upload(ctx, key, bytes.NewReader(content), int64(len(content)))
+}
+
+// upload returns once the store shows the object, durable and of its size. A blank reply passes
+// for success with the AWS SDK.
+func (s *Store) upload(ctx context.Context, key string, content io.Reader, size int64) error {
+	// The SDK aborts an upload under the upload's own context. So the content stops it, and the context ends later.
+	lingering, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(abortGrace, end) })()
+	content = paced{content, func(int) error { return ctx.Err() }}
+	options := &blob.WriterOptions{ContentType: "application/octet-stream", BufferSize: int(max(partBytes, size/maxParts)), MaxConcurrency: 1}
+	if err := s.bucket.Upload(lingering, key, content, options); err != nil {
+		return err
+	}
+	if err := s.sync(key); err != nil {
+		return err
+	}
+	stored, err := s.bucket.Attributes(ctx, key)
+	if err != nil {
+		return fmt.Errorf("the store took %s, and does not show it: %w", key, err)
+	}
+	if stored.Size != size {
+		return fmt.Errorf("the store took %d bytes of %s, and shows %d", size, key, stored.Size)
+	}
+	return nil
+}
+
+// Fetch copies a backup to a file. It refuses with Empty if the store does not have it. One that is
+// wrong in the store, and not just on the way here, is refused as Damaged and marked so that it is
+// not offered again. Any other error may pass.
+func (s *Store) Fetch(ctx context.Context, b fleet.Backup, path string) error {
+	var before download
+	for range maxDownloads {
+		got, err := s.download(ctx, b, path)
+		if err == nil && got.sha256 == b.SHA256 {
+			return s.decryptFile(b.Key, path)
+		}
+		_ = os.Remove(path) // it may not have been made
+		if err != nil && gcerrors.Code(err) != gcerrors.NotFound {
+			return err
+		}
+		objects, err := s.objects(ctx, b.Key)
+		switch listed := objects[b.Key]; {
+		case err != nil:
+			return err
+		case listed == nil:
+			return cmp.Or(s.marked(ctx), error(fleet.Refuse(fleet.Empty, "backup %s is not in the store", b.Key)))
+		case got.bytes == min(listed.Size, b.Bytes+1) && (listed.Size != b.Bytes || got == before):
+			return s.condemn(ctx, b)
+		}
+		before = got
+	}
+	return fmt.Errorf("%d downloads of backup %s came back wrong, though the store may have it whole", maxDownloads, b.Key)
+}
+
+type download struct {
+	bytes  int64
+	sha256 string
+}
+
+func (s *Store) download(ctx context.Context, b fleet.Backup, path string) (download, error) {
+	in, err := s.read(ctx, b.Key, b.Bytes)
+	if err != nil {
+		return download{}, err
+	}
+	defer in.Close()
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return download{}, err
+	}
+	sum := sha256.New()
+	n, err := io.Copy(io.MultiWriter(durable.NewTrickle(out), sum), io.LimitReader(in, b.Bytes+1))
+	bytesRead.Add(n)
+	return download{n, hex.EncodeToString(sum.Sum(nil))}, errors.Join(err, out.Close())
+}
+
+func (s *Store) condemn(ctx context.Context, b fleet.Backup) error {
+	refusal := fleet.Refuse(fleet.Damaged, "backup %s does not match its checksum", b.Key)
+	if err := s.write(ctx, b.Key+damagedSuffix, []byte(refusal.Detail+"\n")); err != nil {
+		slog.Warn("can't mark a damaged backup", "key", b.Key, "err", err)
+	}
+	return refusal
+}
+
+type paced struct {
+	io.Reader
+	wait func(n int) error
+}
+
+func pace(ctx context.Context, r io.Reader, bytesPerSecond int64) io.Reader {
+	if bytesPerSecond <= 0 {
+		return r
+	}
+	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), paceBytes)
+	return paced{r, func(n int) error { return limiter.WaitN(ctx, n) }}
+}
+
+func (p paced) Read(buf []byte) (int, error) {
+	n, err := p.Reader.Read(buf[:min(len(buf), paceBytes)])
+	if stopped := p.wait(n); stopped != nil {
+		return 0, stopped
+	}
+	return n, err
+}

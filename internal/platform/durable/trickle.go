@@ -1,0 +1,74 @@
+package durable
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A trickle has two pieces on their way to the disk at most: 4 ms of a 125 MB/s volume. Two keep it busy.
+	trickleBytes = 256 << 10
+	// A piece that takes slowPiece shows that the disk is at its limit, and that others wait too. A cloud volume
+	// is instant below its cap, and makes everyone wait above it.
+	slowPiece = 10 * time.Millisecond
+	// The gap between pieces then grows, within these bounds: 105 and 33 MB/s. It shrinks by one part
+	// in gapParts with each quick piece, so the limit is met again only after some seconds.
+	firstGap, longestGap = 2500 * time.Microsecond, 8 * time.Millisecond
+	gapParts             = 4000
+)
+
+// nextGap is the time from one piece to the next, given how long the last one took.
+func nextGap(gap, took time.Duration) time.Duration {
+	if took < slowPiece {
+		return gap - gap/gapParts
+	}
+	return min(max(gap*3/2, firstGap), longestGap)
+}
+
+// Trickle sends a large file to its disk while it is being written, and holds its writer just below the disk's
+// speed. Left to the kernel, gigabytes would be queued at once, and every sync on that disk would wait
+// behind them (journal/pacing-repairs.md). It makes nothing durable: the writer still syncs.
+type Trickle struct {
+	file *os.File
+	// The bytes before begun are on their way, and those before done have arrived.
+	written, begun, done int64
+	// The next piece is due one gap after the last was.
+	gap time.Duration
+	due time.Time
+}
+
+// NewTrickle is for a file that is written from its start to its end.
+func NewTrickle(f *os.File) *Trickle { return &Trickle{file: f} }
+
+// Write writes to the file.
+func (t *Trickle) Write(p []byte) (int, error) {
+	n, err := t.file.Write(p)
+	if err != nil {
+		return n, err
+	}
+	return n, t.Reached(t.written + int64(n))
+}
+
+// Reached says that the file has been written up to an offset in some other way. An error must not be
+// ignored by one who writes through the same descriptor, since its sync would not report it again.
+func (t *Trickle) Reached(offset int64) error {
+	const wait = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
+	for t.written = offset; t.written-t.begun >= trickleBytes; t.done, t.begun = t.begun, t.begun+trickleBytes {
+		time.Sleep(time.Until(t.due))
+		began := time.Now()
+		err := unix.SyncFileRange(int(t.file.Fd()), t.begun, trickleBytes, unix.SYNC_FILE_RANGE_WRITE)
+		if err == nil && t.begun > t.done {
+			err = unix.SyncFileRange(int(t.file.Fd()), t.done, trickleBytes, wait)
+		}
+		if err != nil {
+			return &os.PathError{Op: "write", Path: t.file.Name(), Err: err}
+		}
+		t.gap = nextGap(t.gap, time.Since(began))
+		if t.due = t.due.Add(t.gap); time.Since(t.due) > longestGap { // a late timer is made up for, and a pause is not
+			t.due = time.Now()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package durable
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestATrickleWritesEveryByteAndLeavesLittleWaiting(t *testing.T) {
+	want := make([]byte, 9*trickleBytes+17)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(want) // it never fails
+	f, err := os.Create(filepath.Join(t.TempDir(), "copy"))
+	require.NoError(t, err)
+	trickle := NewTrickle(f)
+	for rest, size := want, 1; len(rest) > 0; size *= 3 {
+		n, err := trickle.Write(rest[:min(size, len(rest))])
+		require.NoError(t, err)
+		require.Less(t, trickle.written-trickle.done, int64(2*trickleBytes))
+		rest = rest[n:]
+	}
+	require.NoError(t, f.Close())
+	got, err := os.ReadFile(f.Name())
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+
+	_, err = io.Copy(trickle, bytes.NewReader(want))
+	require.Error(t, err)
+	require.ErrorContains(t, trickle.Reached(2*int64(len(want))), f.Name())
+}
+
+func TestATrickleSettlesJustBelowADisksLimitAndNeverStops(t *testing.T) {
+	const limit, pieces = 2 * time.Millisecond, 20_000
+	var gap, total time.Duration
+	slow := 0
+	for range pieces {
+		var took time.Duration
+		if gap < limit {
+			took = slowPiece
+			slow++
+		}
+		gap = nextGap(gap, took)
+		total += gap
+	}
+	require.Less(t, slow, pieces/500)
+	require.Less(t, total, pieces*limit*5/4)
+	for range 100 {
+		gap = nextGap(gap, time.Second)
+	}
+	require.Equal(t, longestGap, gap)
+}

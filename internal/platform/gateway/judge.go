@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"time"
+
+	"requorum/internal/wire/api"
+)
+
+const (
+	tick = 50 * time.Millisecond
+	// A member that has said nothing for lateAfter gets no new connection. After silentAfter it loses those
+	// that it has, which is as soon as its peers would elect another leader.
+	lateAfter, silentAfter = 2 * api.ReadinessEvery, time.Second
+	// electionLag is how much later than its leader a follower may be ready.
+	electionLag = 200 * time.Millisecond
+	// When a quorum is lost, one survivor can go on saying that it is ready for longer than another:
+	// for an election time-out, or until its own freeze arrives.
+	staleInElection, staleInFreeze = 2500 * time.Millisecond, 500 * time.Millisecond
+	// Members that wake together may be of a generation that has been replaced. They say that they are
+	// ready until a write stalls, or an operator reaches them, which takes less than doubtFor.
+	doubtFor = 5 * time.Second
+)
+
+// word is the last that a member said. Its times are the gateway's own, counted in ticks.
+type word struct {
+	readiness api.Readiness
+	// heard is when it said that, and since is when it began to, with no silence between.
+	heard, since time.Duration
+	// wasReady is when it last said that it was ready.
+	wasReady time.Duration
+	// doubted is when doubtFor has passed since its last silence.
+	doubted time.Duration
+}
+
+func (w word) then(readiness api.Readiness, now time.Duration) word {
+	if w.readiness != 0 && now-w.heard >= silentAfter {
+		w.doubted = now + doubtFor
+	}
+	if w.readiness != readiness || !w.alive(now) {
+		w.since = now
+	}
+	if w.readiness, w.heard = readiness, now; readiness == api.IsReady {
+		w.wasReady = now
+	}
+	return w
+}
+
+func (w word) alive(now time.Duration) bool { return w.readiness != 0 && now-w.heard <= lateAfter }
+func (w word) ready(now time.Duration) bool { return w.readiness == api.IsReady && w.alive(now) }
+func (w word) slow(now time.Duration) bool  { return w.readiness == api.IsSlow && w.alive(now) }
+
+func (w word) trusted(now time.Duration) bool { return w.ready(now) && now >= w.doubted }
+
+// yields reports whether a member's clients would be better off with another member. Where they would
+// not, they keep their connections: a survivor's watches then outlive a recovery.
+func (w word) yields(to word, now time.Duration) bool {
+	if now-w.heard >= silentAfter {
+		return to.alive(now)
+	}
+	if w.readiness == api.IsReady || !to.ready(now) {
+		return false
+	}
+	// One that became ready later has a quorum that this one is not part of.
+	overtaken := to.since > w.since
+	switch w.readiness {
+	case api.IsSick:
+		return true
+	case api.IsSlow:
+		return to.trusted(now)
+	case api.IsFrozen:
+		// The news of its own freeze can come after the source's of being ready.
+		return to.since > w.wasReady || to.heard-w.since >= staleInFreeze
+	}
+	return now-to.since >= electionLag && (overtaken || to.heard-w.since >= staleInElection)
+}

@@ -1,0 +1,219 @@
+package hosts
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/durable"
+	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// listEvery is how often an announcement has the machine's volumes.
+const listEvery = 5 * time.Second
+
+var volumeName = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]*$`)
+
+func validVolume(id fleet.VolumeID) bool {
+	const maxBytes = 200
+	return volumeName.MatchString(string(id)) && len(id) <= maxBytes && id.Cluster() != ""
+}
+
+// Disks makes and deletes the volumes of one machine, as directories where its agent looks for them.
+type Disks struct {
+	machine Machine
+	dir     orchestrator.MachineDir
+
+	// working orders the changes on the disk. mu guards ports, and is never held during I/O.
+	working, mu sync.Mutex
+	ports       map[fleet.VolumeID]int
+	// next is the slot to try first.
+	next    int
+	leaving atomic.Bool
+}
+
+// OpenDisks reads the placements, and points them at the machine's present address.
+func OpenDisks(m Machine, dir orchestrator.MachineDir) (*Disks, error) {
+	d := &Disks{machine: m, dir: dir, ports: map[fleet.VolumeID]int{}}
+	if err := errors.Join(os.RemoveAll(d.trash()), os.MkdirAll(d.trash(), 0o700), os.MkdirAll(dir.Volumes(), 0o700), os.MkdirAll(d.placements(), 0o700)); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(d.placements())
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		name, isPlacement := strings.CutSuffix(entry.Name(), ".json")
+		id := fleet.VolumeID(name)
+		if !isPlacement || !validVolume(id) {
+			continue
+		}
+		var address fleet.Address
+		text, err := os.ReadFile(dir.Placement(id))
+		if err != nil {
+			return nil, err
+		}
+		_ = json.Unmarshal(text, &address) // one that is damaged has no port
+		_, number, _ := net.SplitHostPort(address.Client)
+		port, err := strconv.Atoi(number)
+		if err != nil {
+			continue // its agent reports it, and the member is replaced
+		}
+		if d.ports[id] = port; address != m.address(port) {
+			if err := d.place(id, port); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return d, durable.Sync(string(dir))
+}
+
+func (d *Disks) placements() string { return filepath.Dir(d.dir.Placement("any")) }
+func (d *Disks) trash() string      { return filepath.Join(string(d.dir), "trash") }
+
+func (d *Disks) place(id fleet.VolumeID, port int) error {
+	text, err := json.Marshal(d.machine.address(port))
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(d.dir.Placement(id), text, 0o600)
+}
+
+// Serve answers the operators, and tells each that the machine is alive, until ctx ends.
+func (d *Disks) Serve(ctx context.Context, l net.Listener, creds *pki.Credentials, operators []string) error {
+	ctx, stop := context.WithCancel(ctx)
+	var announcers sync.WaitGroup
+	defer announcers.Wait()
+	defer stop()
+	public, err := creds.Dir.PublicKey()
+	if err != nil {
+		return err
+	}
+	record := recordOf(d.machine, public)
+	client := rpc.NewClient(creds, pki.Operator)
+	defer client.CloseIdleConnections()
+	for _, operator := range operators {
+		// The list has its own turn, since the operator may need the ledger to answer that.
+		for period, list := range map[time.Duration]bool{announceEvery: false, listEvery: true} {
+			announcers.Go(func() {
+				repeat(ctx, period, "an operator does not hear this machine", func(ctx context.Context) error {
+					ctx, cancel := context.WithTimeout(ctx, max(period, silentAfter))
+					defer cancel()
+					_, err := announce.Call(ctx, client, operator, d.announcement(record, list))
+					return err
+				})
+			})
+		}
+	}
+	mux := http.NewServeMux()
+	makeVolume.Handle(mux, d.make)
+	dropVolume.Handle(mux, d.drop)
+	return rpc.Serve(ctx, l, creds, mux)
+}
+
+// Leave tells the operators that the machine is about to stop, and should be back soon.
+func (d *Disks) Leave(creds *pki.Credentials, operators []string) {
+	d.leaving.Store(true)
+	ctx, cancel := context.WithTimeout(context.Background(), announceEvery)
+	defer cancel()
+	var calls sync.WaitGroup
+	client := rpc.NewClient(creds, pki.Operator)
+	for _, operator := range operators {
+		// An operator that misses it only replaces the members sooner.
+		calls.Go(func() { _, _ = announce.Call(ctx, client, operator, d.announcement(machineRecord{}, false)) })
+	}
+	calls.Wait()
+}
+
+func (d *Disks) announcement(record machineRecord, list bool) announcement {
+	a := announcement{Release: api.Release(), Leaving: d.leaving.Load()}
+	if list {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		a.Record, a.Volumes = &record, maps.Clone(d.ports)
+	}
+	return a
+}
+
+func (d *Disks) make(_ context.Context, id fleet.VolumeID) (int, error) {
+	if !validVolume(id) {
+		return 0, fleet.Refuse(fleet.Invalid, "%.80q is not a volume's ID", id)
+	}
+	d.working.Lock()
+	defer d.working.Unlock()
+	if port := d.ports[id]; port != 0 {
+		return port, nil
+	}
+	port, err := d.freePort()
+	if err != nil {
+		return 0, err
+	}
+	if err := os.Mkdir(d.dir.Volume(id), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return 0, err
+	}
+	if err := errors.Join(durable.Sync(d.dir.Volumes()), d.place(id, port)); err != nil {
+		return 0, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ports[id] = port
+	return port, nil
+}
+
+func (d *Disks) freePort() (int, error) {
+	used := slices.Collect(maps.Values(d.ports))
+	for slots, try := slotsPerVolume*d.machine.Capacity, 0; try < slots && len(used) < d.machine.Capacity; try++ {
+		port := d.machine.Port + firstMemberPort + portsPerMember*(d.next%slots)
+		if d.next++; !slices.Contains(used, port) {
+			return port, nil
+		}
+	}
+	return 0, fmt.Errorf("%s has its %d volumes already", d.machine.ID, d.machine.Capacity)
+}
+
+// drop takes the directory away in one step. The agent then kills any member that still runs on it.
+func (d *Disks) drop(_ context.Context, req drop) (none rpc.None, err error) {
+	if !validVolume(req.Volume) {
+		return none, fleet.Refuse(fleet.Invalid, "%.80q is not a volume's ID", req.Volume)
+	}
+	d.working.Lock()
+	defer d.working.Unlock()
+	path, aside := d.dir.Volume(req.Volume), filepath.Join(d.trash(), fmt.Sprint(req.Volume, "-", time.Now().UnixNano()))
+	if req.IfBlank {
+		if err = os.Remove(path); errors.Is(err, syscall.ENOTEMPTY) {
+			return none, nil
+		}
+	} else {
+		err = os.Rename(path, aside)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return none, err
+	}
+	if err := errors.Join(os.RemoveAll(d.dir.Placement(req.Volume)), durable.Sync(d.dir.Volumes(), d.placements())); err != nil {
+		return none, err
+	}
+	d.mu.Lock()
+	delete(d.ports, req.Volume)
+	d.mu.Unlock()
+	go func() { _ = os.RemoveAll(aside) }() // whatever is left goes at the next start
+	return none, nil
+}

@@ -1,0 +1,144 @@
+package hosts
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+func (d *Driver) issueToken(ctx context.Context, req TokenRequest) (Token, error) {
+	slog.Info("a token was issued", "by", rpc.Caller(ctx), "life", req.Life)
+	return NewToken(d.Authority, d.Operators, rpc.Caller(ctx).Name, req.Life)
+}
+
+func (d *Driver) enrol(ctx context.Context, e Enrolment) (out Enrolled, err error) {
+	slog.Info("asked to enrol", "token", rpc.Caller(ctx), "machine", e.Machine, "gateway", e.Gateway)
+	if e.Machine == nil {
+		if err := CheckName("the name", e.Gateway); err != nil {
+			return out, err
+		}
+		out.Signed, err = d.Authority.Sign(e.PublicKey, pki.Identity{Role: pki.Platform, Name: e.Gateway})
+		return out, err
+	}
+	if err := e.Machine.Check(); err != nil {
+		return out, err
+	}
+	if err := d.sync(ctx); err != nil {
+		return out, err
+	}
+	next, was := recordOf(*e.Machine, e.PublicKey), d.machine(e.Machine.ID)
+	if err := d.mayEnrol(next, was); err != nil {
+		return out, err
+	}
+	if out.Signed, err = d.Authority.Sign(e.PublicKey, pki.Identity{Role: pki.Agent, Name: string(next.ID)}, next.Host); err != nil {
+		return out, err
+	}
+	if next.Machine != was.value.Machine {
+		err = d.put(ctx, machineRow+string(next.ID), was.version, next)
+	}
+	out.BackupURL = d.BackupURL
+	return out, err
+}
+
+// mayEnrol keeps a machine's name tied to one disk, which is where its key is. An empty disk under an
+// old name would have forgotten that machine's seals and mirrors.
+func (d *Driver) mayEnrol(next machineRecord, was versioned[machineRecord]) error {
+	switch old := was.value; {
+	case was.version == 0:
+	case old.Removed:
+		return fleet.Refuse(fleet.Denied, "%s was removed from the fleet, and a name is not used twice: empty its directory, and give another --name", next.ID)
+	case !bytes.Equal(old.Key, next.Key):
+		return fleet.Refuse(fleet.Duplicate, "the fleet has a machine named %s, with another disk: give another --name", next.ID)
+	case old.Zone != next.Zone || old.Port != next.Port || old.Capacity > next.Capacity:
+		return fleet.Refuse(fleet.Invalid, "%s is in zone %s, with port %d and a capacity of %d. The first two can't change, and the last can only rise", next.ID, old.Zone, old.Port, old.Capacity)
+	}
+	d.seen.Lock()
+	defer d.seen.Unlock()
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for id, other := range d.machines {
+		switch m := other.value; {
+		case id == next.ID || m.Removed:
+		case m.Rack == next.Rack && m.Zone != next.Zone:
+			return fleet.Refuse(fleet.Invalid, "rack %s is in zone %s: give each zone's racks names of their own", m.Rack, m.Zone)
+		case m.Host == next.Host && m.Port <= next.lastPort() && next.Port <= m.lastPort() && d.quiet(id) < silentAfter:
+			return fleet.Refuse(fleet.Duplicate, "%s uses the ports from %d to %d of %s", id, m.Port, m.lastPort(), m.Host)
+		}
+	}
+	return nil
+}
+
+func (d *Driver) listMachines(ctx context.Context, _ rpc.None) ([]MachineState, error) {
+	if err := d.sync(ctx); err != nil {
+		return nil, err
+	}
+	machines, _ := d.Machines(ctx) // neither can fail
+	volumes, _ := d.Volumes(ctx)
+	count, all := map[fleet.MachineID]int{}, []MachineState{}
+	for _, v := range volumes {
+		count[v.Machine]++
+	}
+	d.seen.Lock()
+	defer d.seen.Unlock()
+	for _, m := range machines {
+		heard := d.heard[m.ID]
+		all = append(all, MachineState{d.machine(m.ID).value.Machine, count[m.ID], time.Since(heard.at) > silentAfter, heard.release})
+	}
+	return all, nil
+}
+
+func (d *Driver) removeMachine(ctx context.Context, req Removal) (none rpc.None, _ error) {
+	if err := d.sync(ctx); err != nil {
+		return none, err
+	}
+	m := d.machine(req.Machine)
+	if m.version == 0 {
+		return none, fleet.Refuse(fleet.NotFound, "this fleet has no machine named %.80q", req.Machine)
+	}
+	volumes, _ := d.Volumes(ctx) // it can't fail
+	for _, v := range volumes {
+		switch {
+		case v.Machine != req.Machine:
+		case v.Status == scheduling.Available:
+			return none, fleet.Refuse(fleet.Busy, "%s answers, and has volumes: run `requorum drain %s`, and wait until it has none", req.Machine, req.Machine)
+		case !req.Destroyed:
+			return none, fleet.Refuse(fleet.OutOfReach, "%s is silent, and its volumes may hold writes that no others do. If its disk will never run again, add --destroyed", req.Machine)
+		}
+	}
+	if m.value.Removed {
+		return none, nil
+	}
+	slog.Warn("a machine is removed", "machine", req.Machine, "by", rpc.Caller(ctx), "destroyed", req.Destroyed)
+	m.value.Removed = true
+	return none, d.put(ctx, machineRow+string(req.Machine), m.version, m.value)
+}
+
+// Removed lists the agents of the machines that were removed.
+func (d *Driver) Removed() (all pki.Revoked) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for id, m := range d.machines {
+		if m.value.Removed {
+			all = append(all, pki.Identity{Role: pki.Agent, Name: string(id)}.String())
+		}
+	}
+	return all
+}
+
+// Guard turns a removed machine away from all of an operator's calls. It gets no lease or certificate again.
+func (d *Driver) Guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if caller, _ := pki.IdentityOf(r.TLS.PeerCertificates[0]); caller.Role == pki.Agent && d.machine(fleet.MachineID(caller.Name)).value.Removed {
+			http.Error(w, caller.Name+" was removed from the fleet", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,96 @@
+package hosts
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/rpc"
+)
+
+// hearing is what a machine has said of itself.
+type hearing struct {
+	at      time.Time
+	release string
+	leaving bool
+	// listed is its last announcement that had a record and volumes, and listedAt is when that came.
+	listed   announcement
+	listedAt time.Time
+}
+
+// hear notes that a machine is alive, and squares what it has with the record.
+func (d *Driver) hear(ctx context.Context, a announcement) (none rpc.None, _ error) {
+	id := fleet.MachineID(rpc.Caller(ctx).Name)
+	if r := a.Record; r != nil && (r.ID != id || r.Removed || r.Check() != nil || !slices.Contains(rpc.CallerHosts(ctx), r.certifiedHost())) {
+		return none, fleet.Refuse(fleet.Denied, "the certificate of %s is not for the machine that it describes", id)
+	}
+	d.seen.Lock()
+	heard := d.heard[id]
+	if heard.at, heard.release, heard.leaving = time.Now(), a.Release, a.Leaving; a.Record != nil {
+		heard.listed, heard.listedAt = a, heard.at
+	}
+	d.heard[id] = heard
+	d.seen.Unlock()
+	if a.Record == nil {
+		return none, nil
+	}
+	if d.machine(id).version == 0 { // the ledger has lost it, or this copy is behind
+		if err := d.put(ctx, machineRow+string(id), 0, a.Record); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
+			return none, err
+		}
+	}
+	for volume, port := range a.Volumes {
+		var err error
+		switch v := d.volume(volume); {
+		case !validVolume(volume):
+			err = fleet.Refuse(fleet.Invalid, "%.80q is not a volume's ID", volume)
+		case v.version == 0: // its maker died, or the ledger has lost it
+			err = d.put(ctx, volumeRow+string(volume), 0, volumeRecord{Machine: id, Port: port, Stage: inUse})
+		case v.value.Machine != id, v.value.Stage == deleted: // a late or second Create
+			_, err = dropVolume.Call(ctx, d.disks, a.Record.Disks(), drop{Volume: volume, IfBlank: true})
+		}
+		if err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
+			return none, err
+		}
+	}
+	return none, nil
+}
+
+// Census implements orchestrator.Unrecorded. It adds what the machines say to this operator's copy
+// of the record, which may be old or empty.
+func (d *Driver) Census(ctx context.Context) (c orchestrator.Census, _ error) {
+	// Every machine that runs lists its volumes within this time.
+	const round = listEvery + silentAfter
+	select {
+	case <-time.After(time.Until(d.started.Add(round))):
+	case <-ctx.Done():
+		return c, ctx.Err()
+	}
+	c.Machines, _ = d.Machines(ctx) // neither can fail
+	c.Volumes, _ = d.Volumes(ctx)
+	d.seen.Lock()
+	defer d.seen.Unlock()
+	for _, m := range c.Machines {
+		if time.Since(d.heard[m.ID].listedAt) > round {
+			c.Unlisted++
+		}
+	}
+	for id, heard := range d.heard {
+		m := heard.listed.Record
+		if m == nil || d.machine(id).value.Removed {
+			continue
+		}
+		if d.machine(id).version == 0 {
+			c.Machines = append(c.Machines, m.listing(true))
+		}
+		for volume, port := range heard.listed.Volumes {
+			if d.volume(volume).version == 0 {
+				c.Volumes = append(c.Volumes, scheduling.Volume{ID: volume, Status: scheduling.Available, Zone: m.Zone, Machine: id, Address: m.address(port)})
+			}
+		}
+	}
+	return c, nil
+}

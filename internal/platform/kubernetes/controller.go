@@ -1,0 +1,202 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/tools/cache"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	passEvery, passTimeout = time.Second, time.Minute
+	clustersAtOnce         = 16
+	// Machines and gateways join with the token in joinSecret whenever their pods start. It outlasts
+	// the controller by a day.
+	joinSecret, tokenLife = "requorum-join", 25 * time.Hour
+	renewEvery            = time.Hour
+	// person is who the fleet's records say that the controller is.
+	person = "kubernetes"
+)
+
+// Controller keeps one namespace's objects and its fleet in step. Nothing that is running depends on it.
+type Controller struct {
+	Namespace     string
+	OperatorZones []string
+	// Dir gets an admin's credentials, for the controller and for commands that people run in its pod.
+	Dir string
+
+	clusters  *kind[EtcdCluster]
+	overrides *kind[DataLossOverride]
+	services  *kind[corev1.Service]
+	secrets   *kind[corev1.Secret]
+	pods      *kind[corev1.Pod]
+	sets      *kind[appsv1.StatefulSet]
+	events    *kind[corev1.Event]
+	claims    *kind[corev1.PersistentVolumeClaim]
+
+	authority *pki.Authority
+	operators []string
+	fleet     *access.Client
+	renewed   time.Time
+	stuck     stuck
+	// deleting has the names of the clusters whose last backups are being taken.
+	deleting sync.Map
+}
+
+// world is what the fleet said at the start of a pass.
+type world struct {
+	api.Overview
+	clusters map[fleet.ClusterName]message.Summary
+	routes   map[fleet.ClusterName]hosts.Route
+	machines []hosts.MachineState
+}
+
+// Run founds the fleet if need be, and then works until ctx ends.
+func (c *Controller) Run(ctx context.Context, client dynamic.Interface) error {
+	c.clusters = kindOf[EtcdCluster](client, c.Namespace, group, "v1alpha1", "etcdclusters")
+	c.overrides = kindOf[DataLossOverride](client, c.Namespace, group, "v1alpha1", "datalossoverrides")
+	c.services, c.secrets = kindOf[corev1.Service](client, c.Namespace, "", "v1", "services"), secretsIn(client, c.Namespace)
+	c.pods, c.events = kindOf[corev1.Pod](client, c.Namespace, "", "v1", "pods"), kindOf[corev1.Event](client, c.Namespace, "", "v1", "events")
+	c.sets = kindOf[appsv1.StatefulSet](client, c.Namespace, "apps", "v1", "statefulsets")
+	c.claims = kindOf[corev1.PersistentVolumeClaim](client, c.Namespace, "", "v1", "persistentvolumeclaims")
+	if err := c.connect(ctx); err != nil {
+		return err
+	}
+	defer c.fleet.Close()
+	cache.WaitForCacheSync(ctx.Done(), c.clusters.watch(ctx, ""), c.overrides.watch(ctx, ""), c.services.watch(ctx, clusterLabel),
+		c.secrets.watch(ctx, clusterLabel), c.pods.watch(ctx, partLabel), c.sets.watch(ctx, partLabel))
+	for tick := time.Tick(passEvery); ctx.Err() == nil; {
+		if err := c.pass(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("a pass did not finish", "error", err)
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (c *Controller) connect(ctx context.Context) error {
+	secret, err := c.found(ctx)
+	if err != nil {
+		return fmt.Errorf("found the fleet: %w", err)
+	}
+	keys := filepath.Join(c.Dir, "authority")
+	operators, err := unpack(secret, pki.Dir(keys))
+	if err != nil {
+		return err
+	}
+	if c.authority, err = pki.LoadAuthority(keys); err != nil {
+		return err
+	}
+	c.operators = operators.Addresses()
+	if err := c.renew(ctx); err != nil {
+		return err
+	}
+	c.fleet, err = access.Open(c.Dir)
+	return err
+}
+
+// renew replaces the controller's own certificates, and the token.
+func (c *Controller) renew(ctx context.Context) error {
+	if time.Since(c.renewed) < renewEvery {
+		return nil
+	}
+	token, err := hosts.NewToken(c.authority, c.operators, person, tokenLife)
+	if err := errors.Join(err, access.Write(c.Dir, c.operators, c.authority, person)); err != nil {
+		return err
+	}
+	secret := &corev1.Secret{TypeMeta: core("Secret"), ObjectMeta: metav1.ObjectMeta{Name: joinSecret}, Data: map[string][]byte{"token": []byte(token)}}
+	if err = c.secrets.update(ctx, secret); apierrors.IsNotFound(err) {
+		err = c.secrets.create(ctx, secret)
+	}
+	if err == nil {
+		c.renewed = time.Now()
+	}
+	return err
+}
+
+func (c *Controller) pass(life context.Context) error {
+	ctx, cancel := context.WithTimeout(life, passTimeout)
+	defer cancel()
+	if err := c.renew(ctx); err != nil {
+		return err
+	}
+	w, err := c.look(ctx)
+	var work errgroup.Group
+	work.SetLimit(clustersAtOnce)
+	for _, cluster := range c.clusters.all() {
+		work.Go(func() error {
+			if err != nil { // what the status says may no longer be so
+				return about(cluster.Name, c.report(ctx, cluster, unknown(cluster)))
+			}
+			return about(cluster.Name, c.tend(ctx, life, cluster, w))
+		})
+	}
+	if err != nil {
+		c.stuck = stuck{}
+		return errors.Join(err, work.Wait())
+	}
+	for _, override := range c.overrides.all() {
+		work.Go(func() error { return about(override.Name, c.give(ctx, override)) })
+	}
+	return errors.Join(c.pace(ctx, w), c.reseat(ctx, c.pods.all(), w, time.Now()), work.Wait())
+}
+
+// about passes over a write that was made from an old copy. The next pass has a newer one.
+func about(name string, err error) error {
+	if err == nil || apierrors.IsConflict(err) {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", name, err)
+}
+
+func (c *Controller) look(ctx context.Context) (w world, err error) {
+	if w.machines, err = access.Read(ctx, c.fleet, hosts.ListMachines, rpc.None{}); err != nil {
+		return w, err
+	}
+	routes, err := access.Read(ctx, c.fleet, hosts.GetRoutes, 0)
+	if err != nil {
+		return w, err
+	}
+	w.Overview, err = c.fleet.Overview(ctx)
+	w.clusters, w.routes = map[fleet.ClusterName]message.Summary{}, map[fleet.ClusterName]hosts.Route{}
+	for _, row := range w.Clusters {
+		w.clusters[row.Name] = row
+	}
+	for _, route := range routes.Clusters {
+		w.routes[route.Cluster] = route
+	}
+	return w, err
+}
+
+// tell records an event. One that is lost does no harm.
+func (c *Controller) tell(ctx context.Context, t metav1.TypeMeta, of metav1.ObjectMeta, trouble bool, reason, message string) {
+	now := metav1.Now()
+	_ = c.events.create(ctx, &corev1.Event{
+		TypeMeta: core("Event"), ObjectMeta: metav1.ObjectMeta{GenerateName: of.Name + "."},
+		InvolvedObject: corev1.ObjectReference{APIVersion: t.APIVersion, Kind: t.Kind, Namespace: of.Namespace, Name: of.Name, UID: of.UID},
+		Type:           map[bool]string{true: corev1.EventTypeWarning, false: corev1.EventTypeNormal}[trouble],
+		Reason:         reason, Message: message, Source: corev1.EventSource{Component: "requorum"}, FirstTimestamp: now, LastTimestamp: now, Count: 1,
+	})
+}

@@ -1,0 +1,102 @@
+package kubernetes
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/intstr"
+
+	"requorum/internal/core/fleet"
+)
+
+const (
+	clientPort = 2379
+	// A tenant's certificate is replaced when it has this long left.
+	renewWithin = 30 * 24 * time.Hour
+)
+
+// expose gives a cluster a Service and a Secret of its name. port is the cluster's on every gateway.
+func (c *Controller) expose(ctx context.Context, cluster *EtcdCluster, port int, status *ClusterStatus) error {
+	if port == 0 {
+		return nil // it has no member yet
+	}
+	owned := metav1.ObjectMeta{
+		Name: cluster.Name, Labels: map[string]string{clusterLabel: cluster.Name},
+		OwnerReferences: []metav1.OwnerReference{{APIVersion: cluster.APIVersion, Kind: cluster.Kind, Name: cluster.Name, UID: cluster.UID, Controller: new(true)}},
+	}
+	if err := errors.Join(c.keepService(ctx, owned, port), c.keepSecret(ctx, owned)); err != nil {
+		return err
+	}
+	status.Endpoint = fmt.Sprintf("https://%s.%s.svc:%d", cluster.Name, c.Namespace, clientPort)
+	return nil
+}
+
+// keepService leads clients to the gateway on their own node, which shares their fate.
+func (c *Controller) keepService(ctx context.Context, owned metav1.ObjectMeta, port int) error {
+	ports := []corev1.ServicePort{{Name: "client", Port: clientPort, TargetPort: intstr.FromInt(port), Protocol: corev1.ProtocolTCP}}
+	switch was := c.services.cached(c.Namespace, owned.Name); {
+	case was == nil:
+		return createOwn(ctx, c.services, owned.Name, &corev1.Service{TypeMeta: core("Service"), ObjectMeta: owned, Spec: corev1.ServiceSpec{
+			Selector: map[string]string{partLabel: "gateway"}, Ports: ports, InternalTrafficPolicy: new(corev1.ServiceInternalTrafficPolicyLocal),
+		}})
+	case len(was.Spec.Ports) != 1 || was.Spec.Ports[0].TargetPort != ports[0].TargetPort:
+		next := was.DeepCopy()
+		next.Spec.Ports = ports
+		return c.services.update(ctx, next)
+	}
+	return nil
+}
+
+func (c *Controller) keepSecret(ctx context.Context, owned metav1.ObjectMeta) error {
+	was := c.secrets.cached(c.Namespace, owned.Name)
+	if was != nil && time.Until(expiry(was.Data[corev1.TLSCertKey])) > renewWithin {
+		return nil
+	}
+	tenant, err := c.fleet.Tenant(ctx, fleet.ClusterName(owned.Name))
+	if err != nil {
+		return err
+	}
+	data := map[string][]byte{"endpoint": []byte(tenant.Endpoints[0])}
+	for key, path := range map[string]string{"ca.crt": tenant.CACert, corev1.TLSCertKey: tenant.Cert, corev1.TLSPrivateKeyKey: tenant.Key} {
+		if data[key], err = os.ReadFile(path); err != nil {
+			return err
+		}
+	}
+	if was == nil {
+		return createOwn(ctx, c.secrets, owned.Name, &corev1.Secret{TypeMeta: core("Secret"), ObjectMeta: owned, Type: corev1.SecretTypeTLS, Data: data})
+	}
+	next := was.DeepCopy()
+	next.Data = data
+	return c.secrets.update(ctx, next)
+}
+
+// createOwn never takes over an object that someone else made under the cluster's name.
+func createOwn[T any](ctx context.Context, k *kind[T], name string, object *T) error {
+	err := k.create(ctx, object)
+	if !apierrors.IsAlreadyExists(err) {
+		return err
+	}
+	other, err := k.client.Get(ctx, name, metav1.GetOptions{})
+	if err == nil && other.GetLabels()[clusterLabel] != name {
+		return fleet.Refuse(fleet.Duplicate, "the namespace has another %s named %s: remove it, or give the cluster another name", other.GetKind(), name)
+	}
+	return err
+}
+
+// expiry is zero for what is not a certificate.
+func expiry(text []byte) time.Time {
+	if block, _ := pem.Decode(text); block != nil {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			return cert.NotAfter
+		}
+	}
+	return time.Time{}
+}

@@ -1,0 +1,133 @@
+package kubernetes
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/util/retry"
+
+	"requorum/internal/control/founding"
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/pki"
+)
+
+const (
+	// fleetSecret has the authority, the operators' addresses, and a ticket for each operator that has
+	// yet to make its replica of the ledger. No release owns it, so it outlives an uninstall.
+	fleetSecret, ticketPrefix = "requorum-fleet", "ticket."
+	operatorPort              = "7300"
+)
+
+// Settings are the chart's values that the operators need. They may change.
+type Settings struct {
+	Namespace, BackupURL string
+	Clocks               fleet.Clocks
+}
+
+// found returns the fleet's Secret, and makes it if there is none.
+func (c *Controller) found(ctx context.Context) (*corev1.Secret, error) {
+	if secret, err := c.secrets.get(ctx, fleetSecret); !apierrors.IsNotFound(err) {
+		return secret, err
+	}
+	// Services' addresses stay as pods come and go, and need no DNS server, which may die with a zone.
+	operators, data := hosts.Operator{Peers: map[fleet.OperatorID]string{}, Zones: fleet.OperatorZones{}}, map[string][]byte{}
+	for _, zone := range c.OperatorZones {
+		service, err := c.services.get(ctx, "requorum-operator-"+zone)
+		if err != nil {
+			return nil, err
+		}
+		id := fleet.OperatorID("operator-" + zone)
+		operators.Peers[id], operators.Zones[id], data[ticketPrefix+string(id)] = net.JoinHostPort(service.Spec.ClusterIP, operatorPort), zone, []byte("unused")
+	}
+	scratch, err := os.MkdirTemp("", "requorum-authority")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(scratch)
+	if _, err := pki.CreateAuthority(scratch); err != nil {
+		return nil, err
+	}
+	var errs [3]error
+	data["key.pem"], errs[0] = os.ReadFile(pki.Dir(scratch).Key())
+	data["cert.pem"], errs[1] = os.ReadFile(pki.Dir(scratch).Cert())
+	data["operators.json"], errs[2] = json.Marshal(operators)
+	if err := errors.Join(errs[:]...); err != nil {
+		return nil, err
+	}
+	secret := &corev1.Secret{TypeMeta: core("Secret"), ObjectMeta: metav1.ObjectMeta{Name: fleetSecret}, Data: data}
+	slog.Info("founding a fleet", "operators", operators.Peers)
+	return secret, c.secrets.create(ctx, secret)
+}
+
+// unpack writes the Secret's authority into dir, and returns the operators.
+func unpack(secret *corev1.Secret, dir pki.Dir) (operators hosts.Operator, err error) {
+	err = errors.Join(
+		json.Unmarshal(secret.Data["operators.json"], &operators), os.MkdirAll(string(dir), 0o700),
+		os.WriteFile(dir.Key(), secret.Data["key.pem"], 0o600), os.WriteFile(dir.Cert(), secret.Data["cert.pem"], 0o600),
+	)
+	return operators, err
+}
+
+// PrepareOperator makes an operator's disk ready to serve. Only a disk's first start needs the API server.
+func PrepareOperator(ctx context.Context, client dynamic.Interface, s Settings, site hosts.Site, id fleet.OperatorID) error {
+	part, err := site.Read()
+	if fleet.ReasonOf(err) == fleet.NotFound {
+		return firstStart(ctx, secretsIn(client, s.Namespace), s, site, id)
+	} else if err != nil {
+		return err
+	}
+	return site.Write(s.part(*part.Operator))
+}
+
+func (s Settings) part(o hosts.Operator) hosts.Part {
+	o.Clocks, o.Bind, o.Endpoint = s.Clocks, "0.0.0.0", fmt.Sprintf("{cluster}.%s.svc:%d", s.Namespace, clientPort)
+	return hosts.Part{Operator: &o, BackupURL: s.BackupURL}
+}
+
+// firstStart spends the operator's ticket before it makes a ledger. So a disk that is lost later
+// can't begin a second one, and gets a copy from the others.
+func firstStart(ctx context.Context, secrets *kind[corev1.Secret], s Settings, site hosts.Site, id fleet.OperatorID) error {
+	var secret *corev1.Secret
+	var founder bool
+	patient := retry.DefaultRetry
+	patient.Steps = 20
+	err := retry.RetryOnConflict(patient, func() (err error) {
+		if secret, err = secrets.get(ctx, fleetSecret); err != nil {
+			return err
+		}
+		if founder = secret.Data[ticketPrefix+string(id)] != nil; !founder {
+			return nil
+		}
+		delete(secret.Data, ticketPrefix+string(id))
+		return secrets.update(ctx, secret)
+	})
+	if err != nil {
+		return fmt.Errorf("the Secret %s, which the controller makes: %w", fleetSecret, err)
+	}
+	scratch, err := os.MkdirTemp("", "requorum-authority")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	operators, err := unpack(secret, pki.Dir(scratch))
+	if err != nil {
+		return err
+	}
+	part := s.part(operators)
+	if founder {
+		if err := founding.Ledger(site, id, part); err != nil {
+			return err
+		}
+	}
+	return founding.Operator(site, id, pki.Dir(scratch), part)
+}

@@ -1,0 +1,50 @@
+package orchestrator
+
+import (
+	"context"
+	"encoding/json"
+
+	"requorum/internal/core/scheduling"
+)
+
+// Table is room in the ledger for a platform that has no store of its own. No row is ever deleted.
+type Table interface {
+	// Rows reads linearizably those that were written after a version. It has all that were written
+	// up to through, and perhaps later ones.
+	Rows(ctx context.Context, after int64) (rows []Row, through int64, err error)
+	// PutRow writes a row if it is still at row.Version, which is zero for a new one, and returns its
+	// new version. It refuses with fleet.Mismatch otherwise.
+	PutRow(ctx context.Context, row Row) (int64, error)
+}
+
+// Row is a key of a Table, with its value.
+type Row struct {
+	Key     string          `json:"key"`
+	Value   json.RawMessage `json:"value"`
+	Version int64           `json:"version"`
+}
+
+// Unrecorded is a Scheduler whose records are in a Table. While the ledger is lost its listings may
+// lack anything, so a rebuild must ask for a census.
+type Unrecorded interface {
+	Census(ctx context.Context) (Census, error)
+}
+
+// Census is all that can be found without the ledger.
+type Census struct {
+	Machines []scheduling.Machine
+	Volumes  []scheduling.Volume
+	// Unlisted counts the machines that did not say what they have. Each may have a volume of any cluster.
+	Unlisted int
+}
+
+// TakeCensus lists all that any platform has, with or without a ledger.
+func TakeCensus(ctx context.Context, s Scheduler) (c Census, err error) {
+	if unrecorded, ok := s.(Unrecorded); ok {
+		return unrecorded.Census(ctx)
+	}
+	if c.Volumes, err = s.Volumes(ctx); err == nil {
+		c.Machines, err = s.Machines(ctx)
+	}
+	return c, err
+}

@@ -1,0 +1,20 @@
+package api
+
+import (
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+var (
+	// FlushArchive returns when the store has every entry that was committed before the call. The member must lead.
+	FlushArchive = rpc.New[fleet.Identity, rpc.None]("agent/flush-archive", pki.Operator)
+	// Reconstruct has any agent replay a cluster's archive, and store the result as a snapshot to import.
+	Reconstruct = rpc.New[message.ReconstructRequest, fleet.Backup]("agent/reconstruct", pki.Operator)
+
+	// ListEras says what can be restored of a cluster, the oldest first.
+	ListEras = rpc.New[message.ClusterRef, []fleet.Era]("admin/eras", pki.Admin, pki.Viewer)
+	// Restore returns once the snapshot is made and the new cluster, or the override, is on record.
+	Restore = rpc.New[message.RestoreRequest, fleet.Backup]("admin/restore", pki.Admin)
+)

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+var (
+	// ListKept seals and reads the volumes that a cluster's overrides gave up on. It first moves any
+	// whose machine is silent to a live one.
+	ListKept = rpc.New[fleet.ClusterName, []KeptVolume]("admin/kept", pki.Admin)
+	// Salvage is a stream, read with Open: the writes on a kept volume that its override lost, as
+	// JSON lines of etcddir.Write.
+	Salvage = rpc.New[fleet.VolumeID, rpc.None]("admin/salvage", pki.Admin)
+	// SalvageMirror is Salvage for a kept mirror.
+	SalvageMirror = rpc.New[SalvageMirrorRequest, rpc.None]("admin/salvage-mirror", pki.Admin)
+	// SalvageVolume is the agent's side of Salvage. The volume must be sealed. One with a damaged
+	// log gives its usable part.
+	SalvageVolume = rpc.New[SalvageRequest, rpc.None]("agent/salvage", pki.Operator)
+)
+
+// KeptVolume is a volume that an override gave up on, or a mirror of one.
+type KeptVolume struct {
+	Volume  fleet.VolumeID  `json:"volume"`
+	Mirror  fleet.MirrorID  `json:"mirror,omitempty"`
+	Machine fleet.MachineID `json:"machine,omitempty"`
+	// Override is the generation that the override began; zero if the record of it is lost, or for a
+	// mirror of a cluster that is blocked with no base.
+	Override fleet.Generation `json:"override"`
+	// Last is the last entry that can be read from it; zero if none can.
+	Last fleet.Position `json:"last,omitzero"`
+	// Problem is why it can't be read, or can only in part.
+	Problem *fleet.Refusal `json:"problem,omitempty"`
+}
+
+// SalvageMirrorRequest names a kept mirror. If it has the entry After, only what follows that is wanted.
+type SalvageMirrorRequest struct {
+	Cluster fleet.ClusterName `json:"cluster"`
+	Mirror  fleet.MirrorID    `json:"mirror"`
+	After   fleet.Position    `json:"after,omitzero"`
+}
+
+// SalvageRequest names a sealed member's volume, and the history that was kept in place of its own.
+type SalvageRequest struct {
+	Identity     fleet.Identity `json:"identity"`
+	Kept         fleet.Log      `json:"kept"`
+	KeptRevision fleet.Revision `json:"keptRevision"`
+}

@@ -1,0 +1,36 @@
+package api
+
+import (
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// Overview is one operator's view of the whole fleet.
+type Overview struct {
+	Operator  fleet.OperatorID   `json:"operator"`
+	Operators []fleet.OperatorID `json:"operators"` // those alive
+	Clusters  []message.Summary  `json:"clusters"`
+	Machines  []MachineView      `json:"machines"`
+	// SchedulerSilent is set while this operator can get no listing.
+	SchedulerSilent bool        `json:"schedulerSilent,omitempty"`
+	Wardens         WardensView `json:"wardens"`
+	// Waiting counts the steps that admission holds back, by resource, over all operators.
+	Waiting map[string]int `json:"waiting,omitempty"`
+}
+
+// MachineView is what an operator knows of a machine.
+type MachineView struct {
+	ID       fleet.MachineID `json:"id"`
+	Zone     fleet.Zone      `json:"zone"`
+	Rack     fleet.Rack      `json:"rack"`
+	Volumes  int             `json:"volumes"`
+	Capacity int             `json:"capacity"`
+	// Age is that of its last report. Silent is set if it answers no direct request either.
+	Age    time.Duration `json:"age"`
+	Silent bool          `json:"silent,omitempty"`
+}
+
+// Site is where the machine is.
+func (m MachineView) Site() fleet.Site { return fleet.Site{Zone: m.Zone, Rack: m.Rack, Machine: m.ID} }

@@ -1,0 +1,47 @@
+package api
+
+import (
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// WhatIf foresees the loss of some machines. It changes nothing.
+var WhatIf = rpc.New[WhatIfRequest, Forecast]("admin/whatif", pki.Admin, pki.Viewer)
+
+// WhatIfRequest names zones, racks, machines or operators that die together, on top of those silent now.
+type WhatIfRequest struct {
+	Lose []string `json:"lose"`
+	// WithVolumes has their volumes die with them.
+	WithVolumes bool `json:"withVolumes,omitempty"`
+}
+
+// Forecast puts every cluster that has opened in one of five outcomes.
+type Forecast struct {
+	Machines   int `json:"machines"`
+	Unaffected int `json:"unaffected"`
+	// Degraded keep their quorum. Recover lose it and come back by themselves. Blocked lose it and wait.
+	Degraded []fleet.ClusterName `json:"degraded"`
+	Recover  []fleet.ClusterName `json:"recover"`
+	Blocked  []fleet.ClusterName `json:"blocked"`
+	// Hot are those of Recover that need no volume moved and no boot.
+	Hot []fleet.ClusterName `json:"hot,omitempty"`
+	// Stall keep a majority of their voters, and wait for a lost keeper until the ledger releases its mirrors.
+	// They are in no other list.
+	Stall []fleet.ClusterName `json:"stall,omitempty"`
+	// Shut keep their quorum, and stop answering because the ledger is lost: at once for a lost keeper, or after one lease with WardensLost.
+	Shut []fleet.ClusterName `json:"shut"`
+	// OperatorsLost are those in the places, and those that don't work now. With LedgerLost the rest
+	// are no majority, and nothing is recovered.
+	OperatorsLost []fleet.OperatorID `json:"operatorsLost,omitempty"`
+	LedgerLost    bool               `json:"ledgerLost"`
+	// WardensLost is set if too few of the wardens are left to mint leases.
+	WardensLost bool `json:"wardensLost"`
+	// OperatorsUnplaced were not told their zones, and are taken to survive.
+	OperatorsUnplaced []fleet.OperatorID `json:"operatorsUnplaced,omitempty"`
+	// Concentration is set if one zone holds most of the operators, whether or not it is lost.
+	Concentration *fleet.Concentration `json:"concentration,omitempty"`
+	// RoomNeeded counts the members that would need another machine, and Room the places for them.
+	RoomNeeded int `json:"roomNeeded"`
+	Room       int `json:"room"`
+}

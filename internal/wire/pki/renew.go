@@ -1,0 +1,131 @@
+package pki
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+)
+
+const (
+	// Renewal is looked at again within these bounds, so that a failure is retried.
+	minRenewalWait, maxRenewalWait = 250 * time.Millisecond, time.Hour
+	// The wall clock is read this often during such a wait, which a step of as much ends.
+	clockCheck = 10 * time.Second
+	// renewalTries is about how many attempts fit in the time that a certificate has left.
+	renewalTries = 16
+	// expiredRetry is the wait once a certificate has run out, when only a person can replace it.
+	expiredRetry = 10 * time.Second
+)
+
+// Signer gets a PKIX public key certified.
+type Signer func(ctx context.Context, publicKey []byte) (Signed, error)
+
+// Deadlines returns when the directory's certificate is two thirds through its life, and when it
+// expires. Both are zero if there is no usable certificate. One that is not yet valid is not usable:
+// a wrong clock signed it, and nobody would accept it until its time came.
+func (d Dir) Deadlines() (renew, expiry time.Time) {
+	pair, err := tls.LoadX509KeyPair(d.Cert(), d.Key())
+	if err != nil || time.Now().Before(pair.Leaf.NotBefore) {
+		return renew, expiry
+	}
+	expiry = pair.Leaf.NotAfter
+	life := max(expiry.Sub(pair.Leaf.NotBefore)-backdate, 0)
+	return expiry.Add(-life / 3), expiry
+}
+
+// UntilRenewal is how long to wait before trying, or looking, again.
+func (d Dir) UntilRenewal() time.Duration {
+	renew, expiry := d.Deadlines()
+	wait := time.Until(renew)
+	if left := time.Until(expiry); left <= 0 {
+		wait = expiredRetry
+	} else if wait <= 0 {
+		wait = left / renewalTries
+	}
+	return min(max(wait, minRenewalWait), maxRenewalWait)
+}
+
+// AwaitRenewal waits for UntilRenewal, or until the wall clock is stepped. It reports false if ctx ended.
+func (d Dir) AwaitRenewal(ctx context.Context) bool {
+	for began, wait := time.Now(), d.UntilRenewal(); ; {
+		now := time.Now()
+		passed := now.Sub(began)
+		if byWall := now.Round(0).Sub(began); passed >= wait || (byWall-passed).Abs() >= clockCheck {
+			return true
+		}
+		select {
+		case <-time.After(min(wait-passed, clockCheck)):
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// Current fails unless the certificate is valid now, by this machine's clock.
+func (s Signed) Current() error {
+	block, _ := pem.Decode(s.Cert)
+	if block == nil {
+		return errors.New("it is not a PEM certificate")
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	if now := time.Now(); err == nil && (now.Before(cert.NotBefore) || now.After(cert.NotAfter)) {
+		return fmt.Errorf("it is valid from %s to %s, and it is %s here: this clock or its signer's is wrong",
+			cert.NotBefore.Format(time.RFC3339), cert.NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+	}
+	return err
+}
+
+// Renew gets a new certificate for the directory's key. Connections made afterwards use it.
+func (d Dir) Renew(ctx context.Context, sign Signer) error {
+	public, err := d.PublicKey()
+	if err != nil {
+		return err
+	}
+	signed, err := sign(ctx, public)
+	if err != nil {
+		return fmt.Errorf("renew the certificate in %s: %w", d, err)
+	}
+	key, err := os.ReadFile(d.Key())
+	if err != nil {
+		return err
+	}
+	if _, err = tls.X509KeyPair(signed.Cert, key); err == nil {
+		err = signed.Current()
+	}
+	if err != nil {
+		return fmt.Errorf("the new certificate for %s is unusable, so the old one stays: %w", d, err)
+	}
+	return d.Install(signed)
+}
+
+// RenewIfDue renews the certificate if it is two thirds through its life.
+func (d Dir) RenewIfDue(ctx context.Context, sign Signer) error {
+	if renew, _ := d.Deadlines(); time.Now().Before(renew) {
+		return nil
+	}
+	return d.Renew(ctx, sign)
+}
+
+// KeepFresh renews the certificate whenever it is due, until ctx ends.
+func (d Dir) KeepFresh(ctx context.Context, sign Signer) {
+	for {
+		if err := d.RenewIfDue(ctx, sign); err != nil && ctx.Err() == nil {
+			_, expiry := d.Deadlines()
+			slog.Warn("can't renew a certificate", "expires", expiry, "err", err)
+		}
+		if !d.AwaitRenewal(ctx) {
+			return
+		}
+	}
+}
+
+// Signer certifies keys directly, for a part that holds the authority.
+func (a *Authority) Signer(id Identity, hosts ...string) Signer {
+	return func(_ context.Context, publicKey []byte) (Signed, error) { return a.Sign(publicKey, id, hosts...) }
+}

@@ -1,0 +1,84 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// RaftTimeout is stock etcd's limit on each read and write at a peer port.
+const RaftTimeout = 5 * time.Second
+
+const (
+	// raftDial is etcd's own limit. It allows one repeat of the first packet.
+	raftDial = 2 * time.Second
+	// raftIdle leaves room for three keep-alives within RaftTimeout.
+	raftIdle = 2 * time.Second
+)
+
+// ListenForRaft is etcd's peer listener, but it also gives up on bytes that stay unacknowledged.
+// Raft's streams leave by this port, and their readers have no time-out. Without that limit, a
+// partition lasts until TCP's back-off next sends, which can be as long again. A readTimeout
+// of zero lets connections stay silent.
+func ListenForRaft(ctx context.Context, address string, readTimeout time.Duration) (net.Listener, error) {
+	config := net.ListenConfig{Control: giveUpOnSilence}
+	config.SetMultipathTCP(false) // older kernels refuse the option on such a socket
+	l, err := config.Listen(ctx, "tcp", address)
+	return raftListener{l, readTimeout}, err
+}
+
+// DialForRaft is the other end's part. A stream's reader sends nothing, so only its keep-alives show
+// it that the writer has given up, and it must dial again.
+func DialForRaft(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{
+		Timeout: raftDial, Control: giveUpOnSilence,
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: raftIdle, Interval: time.Second, Count: -1},
+	}
+	dialer.SetMultipathTCP(false)
+	return dialer.DialContext(ctx, network, address)
+}
+
+func giveUpOnSilence(_, _ string, socket syscall.RawConn) (failed error) {
+	err := socket.Control(func(fd uintptr) {
+		failed = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(RaftTimeout.Milliseconds()))
+	})
+	return errors.Join(err, failed)
+}
+
+type raftListener struct {
+	net.Listener
+	readTimeout time.Duration
+}
+
+func (l raftListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return raftConn{conn, l.readTimeout}, nil
+}
+
+type raftConn struct {
+	net.Conn
+	readTimeout time.Duration
+}
+
+func (c raftConn) Read(p []byte) (int, error) {
+	if c.readTimeout > 0 {
+		if err := c.SetReadDeadline(time.Now().Add(c.readTimeout)); err != nil {
+			return 0, err
+		}
+	}
+	return c.Conn.Read(p)
+}
+
+func (c raftConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(RaftTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
+}

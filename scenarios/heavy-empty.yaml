@@ -1,0 +1,12 @@
+# As heavy-2gb with no data, to show what the size costs.
+fleet:
+  world: {preset: reference}
+  topology: {zones: 3, racksPerZone: 1, machinesPerRack: 2, operators: 3}
+  rebalance: false
+  backups: {every: 24h}
+  clusters:
+    - {name: heavy, members: 3, layout: [z0r0m0, z0r0m1, z1], quota: 4GiB}
+traffic: {writesPerSecond: 200}
+faults:
+  - {at: 20s, do: kill, target: z0r0}
+grace: 10m

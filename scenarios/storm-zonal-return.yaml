@@ -1,0 +1,34 @@
+# The storm, with no mirrors and volumes that are out of reach while their zone is down. The 60 clusters are blocked
+# and silent, and their time to writable includes the zone's absence. The report also times them from its return.
+fleet:
+  world: {preset: reference, opsPerSecond: 5, burst: 10, volumes: zonal}
+  topology: {zones: 3, racksPerZone: 4, machinesPerRack: 4, operators: 3}
+  rebalance: false
+  mirror: none
+  clusters:
+    - {name: lost3a, count: 15, members: 3, layout: [z0, z0, z1]}
+    - {name: lost3b, count: 8,  members: 3, layout: [z0, z0, z2]}
+    - {name: lost5a, count: 30, members: 5, layout: [z0, z0, z0, z1, z2]}
+    - {name: lost5b, count: 7,  members: 5, layout: [z0, z0, z0, z1, z2]}
+    - {name: kept3,  count: 22, members: 3, layout: [z0, z1, z2]}
+    - {name: kept5a, count: 22, members: 5, layout: [z0, z1, z1, z2, z2]}
+    - {name: kept5b, count: 8,  members: 5, layout: [z0, z0, z1, z1, z2]}
+    - {name: kept5c, count: 8,  members: 5, layout: [z0, z0, z1, z2, z2]}
+traffic: {writesPerSecond: 900}
+groups:
+  - {name: lost3a, data: 1MB}
+  - {name: lost3b, data: 16MB}
+  - {name: lost5a, data: 2MB}
+  - {name: lost5b, data: 8MB}
+  - {name: kept3,  data: 1MB}
+  - {name: kept5a, data: 1MB}
+  - {name: kept5b, data: 4MB}
+  - {name: kept5c, data: 4MB}
+faults:
+  - {at: 20s, do: kill, target: z0}
+  - {do: blocked, group: lost3a}
+  - {do: blocked, group: lost3b}
+  - {do: blocked, group: lost5a}
+  - {do: blocked, group: lost5b}
+  - {at: 100s, do: revive, target: z0}
+grace: 5m

@@ -1,0 +1,97 @@
+package disks
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/lab/drill"
+	"requorum/internal/lab/drill/drilltest"
+	"requorum/internal/lab/sim/disk"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/volume"
+	"requorum/internal/wire/api"
+)
+
+// The drill reads every preloaded value back, so none of the altered ones may survive. Two that are
+// damaged alike would outvote the third, if copies voted.
+func TestAlteredValuesUnderLoad(t *testing.T) {
+	pass(t, drilltest.Scenario(t, `
+fleet: {rebalance: false, lease: 5s, clusters: [{name: leader}, {name: two-of-five, members: 5}, {name: two-of-three}, {name: third-gone, layout: [z0, z0, z1]}]}
+traffic: {writesPerSecond: 200}
+groups:
+  - {name: leader, data: 1MB}
+  - {name: two-of-five, data: 1MB}
+  - {name: two-of-three, data: 1MB, outcome: overridden}
+  - {name: third-gone, data: 1MB, outcome: blocked}
+faults:
+  - {at: 5s, do: corrupt, damage: wrong-value, group: leader, members: leader}
+  - {do: corrupt, damage: wrong-value, group: two-of-five, members: followers, count: 2}
+  - {do: wipe, group: third-gone, members: z1}
+  - {do: corrupt, damage: wrong-value, group: third-gone, members: z0}
+  - {do: corrupt, damage: wrong-value, group: two-of-three, members: majority}
+  - {do: blocked, group: third-gone}
+  - {do: override, group: two-of-three}
+`))
+}
+
+// With no backup and no sound volume, one flipped bit must not cost all the rest.
+func TestAPersonCanAcceptTheOnlyCopyWithItsDamage(t *testing.T) {
+	const key, altered = "canary-1", "canary-2"
+	pass(t, alone(t, drill.Group{Data: 256 << 10, Outcome: drill.Overridden},
+		drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
+			leader, others, err := roles(ctx, d, only)
+			if err = errors.Join(err, put(ctx, d.Client(only), key)); err != nil {
+				return err
+			}
+			path := etcddir.DatabasePath(volume.DataDir(leader.Dir))
+			err = await(ctx, 100*time.Millisecond, func() error {
+				if content, err := os.ReadFile(path); !bytes.Contains(content, []byte(key)) {
+					return fmt.Errorf("the key is not in the database yet: %w", err)
+				}
+				return nil
+			})
+			time.Sleep(time.Second) // for that commit to end
+			wake, stopErr := stop(ctx, d, controls)
+			defer wake()
+			if err = errors.Join(err, stopErr, kill(ctx, d, append(others, leader)...)); err != nil {
+				return err
+			}
+			content, err := os.ReadFile(path)
+			return errors.Join(err, os.WriteFile(path, bytes.ReplaceAll(content, []byte(key), []byte(altered)), 0o600),
+				disk.Empty(others[0].Dir), disk.Empty(others[1].Dir))
+		}},
+		drill.Step{Do: drill.AwaitBlocked},
+		drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
+			return await(ctx, 250*time.Millisecond, func() error {
+				look, err := d.Admin.Assess(ctx, only)
+				if err != nil || look.Block == nil || !look.Block.Altered {
+					return fmt.Errorf("the plan does not say that the copy is altered: %+v: %w", look.Block, err)
+				}
+				_, err = access.Change(ctx, d.Admin, api.GiveOverride, message.OverrideRequest{Cluster: only, Plan: look.Block.Plan, Reason: "a test", ConfirmedStopped: true})
+				if fleet.ReasonOf(err) == fleet.Mismatch {
+					return err
+				}
+				require.ErrorContains(t, err, "--accept-damage")
+				return nil
+			})
+		}},
+		drill.Step{Do: drill.Override, ConfirmedStopped: true}, drill.Step{Do: drill.AwaitWhole},
+		expectKeys(only, altered, 1),
+		drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
+			all, err := certificates(ctx, d, only)
+			if err == nil && !all[len(all)-1].Origin.Resum {
+				err = errors.New("the certificate does not record it")
+			}
+			return err
+		}}))
+}

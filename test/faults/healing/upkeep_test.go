@@ -1,0 +1,136 @@
+package healing
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/drill"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+func TestUpkeep(t *testing.T) {
+	run(t, `
+fleet:
+  rebalance: false
+  clusters:
+    - {name: bloated, quota: 32MB, compaction: 1h}
+    - {name: tuned, maxRequest: 3MiB, maxTxnOps: 300, watchProgress: 200ms, logLevel: warn}
+    - {name: scraped}
+traffic: {writesPerSecond: 60}
+groups: [{name: scraped, generation: any}]
+`, cases{"bloated": outgrowAndShrink, "tuned": useTuning, "scraped": scrapeWithNoQuorum}.step(t))
+}
+
+// Nobody defragments or disarms, and no member is restarted.
+func outgrowAndShrink(p patient) {
+	client, before := p.d.Client(p.name), p.members(drill.All)
+	put := func() error {
+		_, err := p.do(client, clientv3.OpPut("big", strings.Repeat("x", 1<<20)))
+		return err
+	}
+	p.until("the quota is reached", func() bool { return errors.Is(put(), rpctypes.ErrNoSpace) })
+	p.until("it is listed", func() bool { return strings.Contains(p.command("list", "--near-quota"), string(p.name)) })
+	now, err := client.Get(p.ctx, "any")
+	require.NoError(p, err)
+	_, err = client.Compact(p.ctx, now.Header.Revision)
+	require.NoError(p, err)
+	p.until("it takes puts again", func() bool { return put() == nil })
+	p.until("every member has shrunk", func() bool { return !strings.Contains(p.command("list", "--near-quota"), string(p.name)) })
+	require.Equal(p, before, p.members(drill.All))
+}
+
+func useTuning(p patient) {
+	tenant, err := p.d.Admin.Tenant(p.ctx, p.name)
+	require.NoError(p, err)
+	config, err := tenant.TLS()
+	require.NoError(p, err)
+	client, err := clientv3.New(clientv3.Config{Endpoints: tenant.Endpoints, TLS: config, MaxCallSendMsgSize: 10 << 20})
+	require.NoError(p, err)
+	defer client.Close()
+	_, err = client.Put(p.ctx, "large", strings.Repeat("x", 5<<19))
+	require.NoError(p, err)
+	_, err = client.Put(p.ctx, "large", strings.Repeat("x", 3<<20+1))
+	require.ErrorIs(p, err, rpctypes.ErrRequestTooLarge)
+	_, err = client.Txn(p.ctx).Then(slices.Repeat([]clientv3.Op{clientv3.OpGet("k")}, 300)...).Commit()
+	require.NoError(p, err)
+	_, err = client.Txn(p.ctx).Then(slices.Repeat([]clientv3.Op{clientv3.OpGet("k")}, 301)...).Commit()
+	require.ErrorIs(p, err, rpctypes.ErrTooManyOps)
+	select {
+	case news := <-client.Watch(p.ctx, "idle", clientv3.WithProgressNotify()):
+		require.True(p, news.IsProgressNotify())
+	case <-time.After(deadline): // the default is 10 minutes
+		p.Fatal("an idle watch was told nothing")
+	}
+}
+
+// It follows the operator's list to a member, and finds every series that the dashboard draws.
+func scrapeWithNoQuorum(p patient) {
+	authority, err := p.d.Fleet.Authority()
+	require.NoError(p, err)
+	get := func(as pki.Identity, server pki.Role, url string) (int, string) {
+		dir := pki.Dir(p.TempDir())
+		require.NoError(p, authority.Issue(dir, as))
+		creds, err := pki.Load(dir)
+		require.NoError(p, err)
+		client := rpc.NewClient(creds, server)
+		defer client.CloseIdleConnections()
+		reply, err := client.Get(url)
+		require.NoError(p, err)
+		defer reply.Body.Close()
+		body, err := io.ReadAll(reply.Body)
+		require.NoError(p, err)
+		return reply.StatusCode, string(body)
+	}
+	viewer := pki.Identity{Role: pki.Viewer, Name: "prometheus"}
+	operator := "https://" + p.d.Fleet.Layout().Operators[0].At(2)
+	_, listed := get(viewer, pki.Operator, operator+"/members")
+	var targets []struct {
+		Targets []string
+		Labels  struct{ Instance fleet.VolumeID }
+	}
+	require.NoError(p, json.Unmarshal([]byte(listed), &targets))
+	survivor, others := p.leader(), p.members(drill.Followers)
+	member := ""
+	for _, target := range targets {
+		if target.Labels.Instance == survivor.Volume {
+			member = "https://" + target.Targets[0] + "/metrics"
+		}
+	}
+
+	p.pause()
+	defer p.resume()
+	require.NoError(p, p.d.Harm(p.ctx, others, func() error { signal(syscall.SIGSTOP, others...); return nil }))
+	defer signal(syscall.SIGCONT, others...)
+	var series string
+	p.until("it says that it has no leader", func() bool {
+		_, series = get(viewer, pki.Member, member)
+		return strings.Contains(series, "\netcd_server_has_leader 0\n")
+	})
+	code, _ := get(pki.TenantOf(p.name, p.record().UID), pki.Member, member)
+	require.Equal(p, http.StatusForbidden, code)
+
+	_, own := get(viewer, pki.Operator, operator+"/metrics")
+	dashboard, err := os.ReadFile("../../../deploy/dashboard.json")
+	require.NoError(p, err)
+	require.True(p, json.Valid(dashboard))
+	for _, name := range regexp.MustCompile(`\b(etcd|requorum)_\w+`).FindAllString(string(dashboard), -1) {
+		if name != "requorum_waiting_steps" { // it has a series only for a queue with steps in it
+			require.Contains(p, series+own, "\n"+name, name)
+		}
+	}
+}

@@ -109,6 +109,10 @@ func (s *Store) rebuild(ctx context.Context, req RebuildRequest) (Rebuilt, error
 	if r.newestGeneration() > ended.Through {
 		return Rebuilt{}, fleet.Refuse(fleet.Mismatch, "a later generation of the ledger has appeared")
 	}
+	// The seal has stopped any that returned during the wait, and the new ledger would replace their records.
+	if _, err := r.compareDisks(ctx, out.From); err != nil {
+		return Rebuilt{}, err
+	}
 	return out, r.become(member)
 }
 
@@ -148,25 +152,33 @@ func (s *Store) mayRebuild(ctx context.Context, req RebuildRequest) error {
 	}
 	// The caller chose this replica a while ago, perhaps before a fresher one had started.
 	own, _ := r.status(ctx, rpc.None{})
-	var absent []fleet.OperatorID
-	for _, name := range r.peers.names() {
-		if name == r.self {
-			continue
-		}
-		call, cancel := context.WithTimeout(ctx, exchangeTimeout)
-		other, err := status.Call(call, r.client, r.peers[name], rpc.None{})
-		if cancel(); err == nil && other.Last.Compare(own.Last) > 0 {
-			return fleet.Refuse(fleet.Mismatch, "%s has come back with a fresher disk than %s: run the command again", name, r.self)
-		}
-		if _, exchanges := r.answers.all()[name]; err != nil || !exchanges {
-			absent = append(absent, name)
-		}
+	absent, err := r.compareDisks(ctx, own.Last)
+	if err != nil {
+		return err
 	}
 	if len(absent) > 0 && !req.ConfirmedStopped {
 		return fleet.Refuse(fleet.OutOfReach, "%v don't answer, and may be running the ledger elsewhere or have disks for `requorum ledger rescue`: "+
 			"start them, or add --confirm-stopped if they can't run", absent)
 	}
 	return ctx.Err()
+}
+
+// compareDisks refuses if another replica's disk ends after this one's, and returns those that don't answer.
+func (r *replica) compareDisks(ctx context.Context, own fleet.Position) (absent []fleet.OperatorID, _ error) {
+	for _, name := range r.peers.names() {
+		if name == r.self {
+			continue
+		}
+		call, cancel := context.WithTimeout(ctx, exchangeTimeout)
+		other, err := status.Call(call, r.client, r.peers[name], rpc.None{})
+		if cancel(); err == nil && other.Last.Compare(own) > 0 {
+			return nil, fleet.Refuse(fleet.Mismatch, "%s has come back with a fresher disk than %s: run the command again", name, r.self)
+		}
+		if _, exchanges := r.answers.all()[name]; err != nil || !exchanges {
+			absent = append(absent, name)
+		}
+	}
+	return absent, ctx.Err()
 }
 
 // newestGeneration is the highest that this replica, or any that answers, knows of.

@@ -49,8 +49,9 @@ func (r *replica) status(context.Context, rpc.None) (Status, error) {
 	if now.server != nil {
 		s.Why = r.trouble(now.server)
 	}
-	// A rebuild goes to the freshest disk, which must not be one that it can't use. Why has any fault.
-	if disk, _ := r.remains(r.notes.get().Out != nil); disk != nil {
+	// A rebuild goes to the freshest disk, which must not be one that it can't use. A replica that is
+	// barred may never have examined its own. Why has any fault.
+	if disk, _ := r.remains(now.server == nil && r.barred(r.notes.get()) != ""); disk != nil {
 		s.Last = disk.Log.Last
 	}
 	return s, nil

@@ -124,7 +124,7 @@ func (r *rescue) add(path string) error {
 	if d.manifest.sealedInVain(r.Disks[0].manifest) {
 		d.seal = d.manifest.Rescue.Before
 		if len(r.Disks) == 1 && err != nil {
-			if old, oldErr := etcddir.Read(dir.replaced()); oldErr == nil && old.Member == d.manifest.Member {
+			if old, oldErr := etcddir.Read(dir.replaced()); oldErr == nil && old.Member == d.manifest.Member && etcddir.Scrub(dir.replaced()) == nil {
 				d.disk, err, r.setAside = old, nil, true
 			}
 		}

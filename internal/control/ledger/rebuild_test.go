@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/scheduling"
+	"requorum/internal/wire/pki"
+)
+
+func TestARebuildGivesWayToFresherDisksThatReturnDuringItsWait(t *testing.T) {
+	t.Parallel()
+	b, rebuild := rebuildable(t)
+	b.stop(0)
+	b.put(1, "missed-by-op0")
+	b.stop(1, 2)
+	surveying := &heldScheduler{asked: make(chan struct{}, 1), released: make(chan struct{})}
+	b.configs[0].Scheduler = surveying
+	b.start(0)
+	req, first := RebuildRequest{Reason: "two disks seem lost", ConfirmedStopped: true}, make(chan error)
+	go func() {
+		_, err := rebuild(pki.Admin, req)
+		first <- err
+	}()
+	<-surveying.asked
+	b.start(1, 2)
+	b.says(1, "a rebuild was begun")
+	b.says(2, "a rebuild was begun")
+	close(surveying.released)
+	require.ErrorContains(t, <-first, "has come back with a fresher disk than op0")
+
+	_, err := rebuild(pki.Admin, req)
+	require.NoError(t, err)
+	b.whole()
+	b.holds("missed-by-op0")
+}
+
+// Replicas that are sealed never examine their disks, so nothing has marked the damaged one.
+func TestARebuildPassesOverADamagedDiskThatWasNeverExamined(t *testing.T) {
+	t.Parallel()
+	b, rebuild := rebuildable(t)
+	b.putMarked()
+	b.stop(2, 1, 0)
+	for _, path := range b.dirs(0, 1, 2) {
+		m, err := directory(path).read()
+		require.NoError(t, err)
+		m.Seal = seal{1, "the ledger is an old copy"}
+		require.NoError(t, directory(path).write(m))
+	}
+	b.alterRecord(0)
+	b.alterRecord(1)
+	b.start(0, 1, 2)
+	require.Eventually(t, func() bool { return len(b.stores[2].replica.answers.all()) == 2 }, patience, 10*time.Millisecond)
+	rebuilt, err := rebuild(pki.Admin, RebuildRequest{Reason: "an old copy", ConfirmedStopped: true})
+	require.NoError(t, err)
+	require.EqualValues(t, "op2", rebuilt.Operator)
+	b.whole()
+	b.holdsMarked()
+}
+
+// heldScheduler holds up a rebuild's survey until it is released.
+type heldScheduler struct {
+	noVolumes
+	asked, released chan struct{}
+}
+
+func (h *heldScheduler) Volumes(ctx context.Context) ([]scheduling.Volume, error) {
+	select {
+	case h.asked <- struct{}{}:
+	default:
+	}
+	select {
+	case <-h.released:
+	case <-ctx.Done():
+	}
+	return nil, ctx.Err()
+}

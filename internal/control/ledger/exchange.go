@@ -69,8 +69,9 @@ func (r *replica) converse(ctx context.Context, peer fleet.OperatorID) {
 	for ok := true; ok; ok = pause(ctx, exchangeEvery) {
 		m := r.notes.get()
 		n := news{Seal: m.Seal}
-		if _, unchecked := m.Unchecked[peer]; !unchecked && r.state.Load().floor.Member == m.Member {
-			n.Floor = r.state.Load().floor
+		// The floor is read first, since a start notes whom it has not checked before it has a new floor.
+		if own := r.state.Load().floor; own.Member == m.Member && r.notes.checked(peer) {
+			n.Floor = own
 		}
 		call, cancel := context.WithTimeout(ctx, exchangeTimeout)
 		a, err := exchange.Call(call, r.client, r.peers[peer], n)

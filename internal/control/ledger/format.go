@@ -68,16 +68,18 @@ func encodeFile(data any) ([]byte, error) {
 	return json.Marshal(stored[json.RawMessage]{Format: format, Sum: new(crc32.ChecksumIEEE(text)), Data: text})
 }
 
-// decodeFile takes a file with no sum as it is. The first release wrote none.
+// decodeFile checks the sum first, so that a damaged name is not taken for a later version's field.
+// Format 1 had no sum.
 func decodeFile[T any](name string, text []byte) (data T, _ error) {
-	raw, err := decode[json.RawMessage](name, text)
-	if err != nil {
-		return data, err
-	}
-	if raw.Sum != nil && *raw.Sum != crc32.ChecksumIEEE(raw.Data) {
+	var raw stored[json.RawMessage]
+	if json.Unmarshal(text, &raw) == nil && raw.Format <= format && (raw.Format > 1 || raw.Sum != nil) &&
+		(raw.Sum == nil || *raw.Sum != crc32.ChecksumIEEE(raw.Data)) {
 		return data, fleet.Refuse(fleet.Damaged, "the ledger's %s does not match its checksum", name)
 	}
 	s, err := decode[T](name, text)
+	if raw.Format > format {
+		err = fmt.Errorf("%w. If no later version has run here, the file is damaged: remove it, and the replica rejoins", err)
+	}
 	return s.Data, err
 }
 

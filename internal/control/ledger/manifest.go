@@ -126,6 +126,8 @@ type notebook struct {
 	closed bool
 	// unsaved is set while m has a change that could not be written.
 	unsaved bool
+	// savedUnchecked is m.Unchecked as this run last wrote it. It does so before it has any floor to give.
+	savedUnchecked map[fleet.OperatorID]claim
 }
 
 // close keeps a call that outlives the replica from writing to a directory that is no longer locked.
@@ -139,6 +141,16 @@ func (n *notebook) get() manifest {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.m.clone()
+}
+
+// checked reports whether the disk, too, has nothing left to check against a replica's floor. Until then
+// that floor must not rise: the next start would check the old claim against it, and see a fork.
+func (n *notebook) checked(peer fleet.OperatorID) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	_, inMemory := n.m.Unchecked[peer]
+	_, onDisk := n.savedUnchecked[peer]
+	return !inMemory && !onDisk
 }
 
 // update changes the manifest, and returns when that is durable. If the write fails the change still
@@ -156,6 +168,8 @@ func (n *notebook) update(change func(*manifest)) error {
 		return nil
 	}
 	err := n.dir.write(next)
-	n.unsaved = err != nil
+	if n.unsaved = err != nil; err == nil {
+		n.savedUnchecked = next.Unchecked
+	}
 	return err
 }

@@ -128,7 +128,7 @@ func (im *importer) fromDirs(ctx context.Context, in rescue.Input, fleetDir stri
 	if err != nil {
 		return err
 	}
-	successor := fmt.Sprintf("cluster %s of the fleet in %s", im.spec.Name, fleetDir)
+	successor := rescue.Successor{Name: fmt.Sprintf("cluster %s of the fleet in %s", im.spec.Name, fleetDir), Attempt: string(im.client.Fleet())}
 	held, err := rescue.Hold(in, successor)
 	if err != nil {
 		return err
@@ -141,15 +141,20 @@ func (im *importer) fromDirs(ctx context.Context, in rescue.Input, fleetDir stri
 	if err := im.upload(ctx, snapshot); err != nil {
 		return err
 	}
-	if err := held.Seal(successor, ""); err != nil {
+	if err := held.Seal(""); err != nil {
 		return err
 	}
 	im.report = held.Report
 	// After any error but a refusal the cluster may exist, so the seals stay.
 	if err = im.create(ctx); fleet.ReasonOf(err) != "" {
 		return errors.Join(err, held.UndoSeal())
+	} else if err != nil {
+		return err
 	}
-	return err
+	if err := held.Finish(); err != nil {
+		return fmt.Errorf("%s is created, but the seals could not be made to say so: %w", im.spec.Name, err)
+	}
+	return nil
 }
 
 func (im *importer) upload(ctx context.Context, snapshot string) (err error) {

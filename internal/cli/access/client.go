@@ -76,6 +76,9 @@ func (c *Client) Steady() { c.steady = true }
 // Identity is who the operators take the caller for.
 func (c *Client) Identity() pki.Identity { return c.creds.Identity }
 
+// Fleet is the fleet that the credentials are for.
+func (c *Client) Fleet() fleet.ID { return c.creds.Fleet }
+
 // Close drops the client's connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

@@ -27,7 +27,7 @@ func (f *finding) crossExamine(others []*finding) {
 		// A candidate stores its term before it asks for votes.
 		case other.Vote == f.Disk.Member && other.Term > f.Term && other.Disk.Member != f.Disk.Member && f.problem == nil:
 			f.forgot, why = true, fmt.Sprintf("%s voted for it in term %d, and it knows only of term %d: it was wiped, or is an old copy", other.path, other.Term, f.Term)
-		case slices.ContainsFunc(other.Alarms, func(a etcddir.Alarm) bool { return a.Corrupt() && a.Member == f.Disk.Member }) &&
+		case slices.ContainsFunc(other.Alarms, func(a etcddir.Alarm) bool { return a.Corrupt() && a.Member == f.Disk.Member && a.Member != 0 }) &&
 			other.Disk.Log.Last.Compare(f.Disk.Log.Last) >= 0:
 			f.accused, why = true, "etcd raised a CORRUPT alarm, since its data differed from the others'"
 		default:
@@ -67,7 +67,7 @@ func (e *Evidence) checkSource() error {
 			e.Verdict, e.Why = Blocked, "etcd raised a CORRUPT alarm that names no member, and no second database shows the source's to be right"
 		}
 	}
-	keys, err := e.material.V2Keys(time.Now())
+	keys, err := e.v2Keys()
 	if len(keys) > 0 {
 		lost := fmt.Sprintf("the cluster may have keys in etcd's v2 store, such as %q, and a rescue keeps only v3 keys", keys[0])
 		if e.Verdict != Safe {
@@ -76,6 +76,17 @@ func (e *Evidence) checkSource() error {
 		e.Verdict, e.Why = Blocked, lost
 	}
 	return err
+}
+
+// v2Keys asks every directory if the source's own log does not tell the whole history.
+func (e *Evidence) v2Keys() ([]string, error) {
+	keys, err := e.material.V2Keys(time.Now())
+	for _, f := range e.readable() {
+		if len(keys) == 0 && err == nil && e.material.AheadOfLog() && f != e.source && !f.inUse {
+			keys, err = f.V2Keys(time.Now())
+		}
+	}
+	return keys, err
 }
 
 // withdraw blocks the verdict, and offers no way on by accepting loss.
@@ -165,7 +176,7 @@ func (e *Evidence) compareDatabases() (differences []string, confirmed bool) {
 		switch difference, compared := a.Compare(b.Copy); {
 		case difference != "" && differences == nil:
 			differences = []string{fmt.Sprintf("the databases of %s and %s differ: %s", a.path, b.path, difference)}
-		case difference == "" && compared && a.Disk.Member != b.Disk.Member:
+		case difference == "" && compared && a.Disk.Member != b.Disk.Member && a.Disk.Member != 0 && b.Disk.Member != 0:
 			agreement = []string{fmt.Sprintf("%s and %s agree", a.path, b.path)}
 			confirmed = confirmed || a == e.source || b == e.source
 		}

@@ -60,6 +60,8 @@ type Evidence struct {
 	highest fleet.Revision
 	// members are those that the source knows of.
 	members fleet.Membership
+	// successor is what Hold was given.
+	successor Successor
 	// sealed are the places that Seal sealed.
 	sealed []etcddir.Place
 }

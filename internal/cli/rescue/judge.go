@@ -100,7 +100,9 @@ var notChecked = []string{
 }
 
 // ours reports whether the directory belongs, or may belong, to the cluster being rescued.
-func (r *Report) ours(f *finding) bool { return f.Cluster == 0 || f.Cluster == r.cluster }
+func (r *Report) ours(f *finding) bool {
+	return f.Cluster == r.cluster || f.Cluster == 0 && !f.is(fleet.Foreign)
+}
 
 // judge does no I/O.
 func (e *Evidence) judge() {
@@ -109,6 +111,8 @@ func (e *Evidence) judge() {
 	e.cluster = cluster
 	for _, f := range e.findings {
 		switch e.LogMissing = e.LogMissing || f.NoLog; {
+		case f.Cluster == 0 && cluster != 0 && f.HasDatabase():
+			e.identify(f)
 		case !e.ours(f) && clear:
 			f.problem = fleet.Refuse(fleet.Foreign, "it belongs to cluster %x, not %x", uint64(f.Cluster), uint64(cluster))
 		case !e.ours(f):
@@ -126,6 +130,23 @@ func (e *Evidence) judge() {
 		e.Volumes = append(e.Volumes, f.volume(memberships))
 	}
 	e.LossRefused = e.overlooked() != nil
+}
+
+// identify tells by its members whether a database with no log, and so no cluster ID, is the cluster's.
+func (e *Evidence) identify(f *finding) {
+	var known []fleet.MemberID
+	for _, other := range e.findings {
+		if other.Cluster == e.cluster {
+			known = append(known, other.Members()...)
+		}
+	}
+	switch own := f.Members(); {
+	case len(own) == 0: // it has applied nothing
+	case len(known) == 0 || slices.ContainsFunc(own, func(id fleet.MemberID) bool { return slices.Contains(known, id) }):
+		f.Cluster = e.cluster
+	default:
+		f.problem = fleet.Refuse(fleet.Foreign, "it has no log, and its database has no member in common with cluster %x", uint64(e.cluster))
+	}
 }
 
 // weigh gives the verdict and the source. It returns the memberships that may be the last committed.
@@ -168,8 +189,7 @@ func (e *Evidence) weigh() []fleet.Membership {
 	return weight.Memberships
 }
 
-// readable returns the cluster's directories that have something to show, the freshest first. With no
-// log there is no cluster ID, so such a database is trusted only if nothing has one.
+// readable returns the cluster's directories that have something to show, the freshest first.
 func (e *Evidence) readable() []*finding {
 	all := slices.DeleteFunc(slices.Clone(e.findings), func(f *finding) bool { return f.Disk == nil || f.Cluster != e.cluster })
 	slices.SortStableFunc(all, func(a, b *finding) int {

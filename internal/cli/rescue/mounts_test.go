@@ -65,7 +65,7 @@ func TestAReadOnlyCopyIsUsedAndSaidNotToBeSealed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "3.7", 1)
 	dir := c.kill()[0]
-	held, err := Hold(given(dir), "elsewhere")
+	held, err := Hold(given(dir), Successor{Name: "elsewhere"})
 	require.NoError(t, err)
 	defer held.Release()
 	require.NoError(t, os.Chmod(dir, 0o555))
@@ -78,7 +78,7 @@ func TestAReadOnlyCopyIsUsedAndSaidNotToBeSealed(t *testing.T) {
 		}
 		return nil
 	}
-	require.NoError(t, onThread(asUser, func() error { return held.Seal("elsewhere", "") }))
+	require.NoError(t, onThread(asUser, func() error { return held.Seal("") }))
 	require.Equal(t, []string{dir + ": it is read-only"}, held.NotSealed)
 	require.Empty(t, held.Sealed)
 }

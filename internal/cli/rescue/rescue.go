@@ -13,11 +13,7 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/platform/durable"
 )
-
-// recordName is the copy of the note in a rescued directory.
-const recordName = "rescue.json"
 
 // Request asks for a single-member data directory made from stopped ones.
 type Request struct {
@@ -31,7 +27,7 @@ type Request struct {
 
 // Rescue seals the directories and writes the new one, which the version of stock etcd that wrote
 // them can start. After a refusal nothing has changed. After a kill it can be run again: Out is
-// sealed until everything else is done.
+// sealed until everything else is done. Once it has finished, it can't.
 //
 // The report is set whenever the directories were read.
 func Rescue(r Request) (Report, error) {
@@ -43,7 +39,11 @@ func Rescue(r Request) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	e, err := Hold(r.Input, out)
+	successor := Successor{out, rand.Text()}
+	if earlier := unfinished(out); earlier != nil {
+		successor.Attempt = earlier.Attempt
+	}
+	e, err := Hold(r.Input, successor)
 	if err != nil {
 		return Report{}, err
 	}
@@ -56,7 +56,7 @@ func Rescue(r Request) (Report, error) {
 	}
 	target.Origin.Log = e.material.Disk.Log
 	target.Generation = target.Origin.Log.Last.Term.Generation() + 1
-	err = e.build(out, target, r.LossAccepted)
+	err = e.build(target, r.LossAccepted)
 	return e.Report, err
 }
 
@@ -91,13 +91,10 @@ func (r Request) check(target etcddir.Target) (string, error) {
 	}) {
 		return "", fleet.Refuse(fleet.Invalid, "%s is one of the directories to rescue: the new one goes elsewhere", r.Out)
 	}
-	if note, _ := readNote(etcddir.Place{Dir: out}); note != nil && note.Successor == out || etcddir.IsUnpublished(out) {
-		return out, nil // an earlier try was killed
+	if unfinished(out) != nil {
+		return out, nil
 	}
-	if !etcddir.IsEmpty(out) {
-		return "", fleet.Refuse(fleet.Invalid, "%s exists, and is not an empty directory", r.Out)
-	}
-	return out, nil
+	return out, checkEmpty(out)
 }
 
 // mayLose refuses to go on while blocked, unless a person has accepted it knowing all there is to know.
@@ -106,27 +103,4 @@ func (e *Evidence) mayLose(accepted string) error {
 		return e.Refusal()
 	}
 	return e.overlooked()
-}
-
-// build does the part that may run out of space before it touches the old directories.
-func (e *Evidence) build(out string, target etcddir.Target, lossAccepted string) error {
-	_, err := os.Stat(out)
-	made, note, record := err != nil, e.note(out, lossAccepted, ""), filepath.Join(out, recordName)
-	for _, step := range []func() error{
-		func() error { return os.MkdirAll(out, 0o700) },
-		func() error { return etcddir.Seal(out, note) },
-		func() error { return e.material.Stage(out, target) },
-		func() error { return durable.WriteFile(record, note, 0o600) },
-		func() error { return e.Seal(out, lossAccepted) },
-	} {
-		if err := step(); err != nil {
-			// As far as it can be tidied; what is left is sealed, and the next try reuses it.
-			_, _, _ = etcddir.Discard(out), os.Remove(record), etcddir.Unseal(out)
-			if made {
-				_ = os.Remove(out)
-			}
-			return err
-		}
-	}
-	return etcddir.Publish(out)
 }

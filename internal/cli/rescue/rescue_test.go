@@ -190,18 +190,18 @@ func TestWhatCountsTowardAMajority(t *testing.T) {
 	require.NoDirExists(t, next.dir)
 
 	// A seal that fails undoes the others.
-	require.NoError(t, os.Mkdir(filepath.Join(damaged, "member.sealed"), 0o700))
+	require.NoError(t, os.Symlink("nowhere", filepath.Join(damaged, "member/wal/ffffffffffffffff-ffffffffffffffff.wal")))
 	_, err = Rescue(next.request(dirs[0], dirs[1], damaged))
 	require.ErrorContains(t, err, "seal "+damaged)
 	require.NoDirExists(t, next.dir)
 	require.Equal(t, before, fingerprint(t, dirs[0], dirs[1], foreign))
 
 	// An earlier try was killed after it had sealed one directory.
-	held, err := Hold(given(dirs[0]), next.dir)
+	held, err := Hold(given(dirs[0]), Successor{next.dir, "killed"})
 	require.NoError(t, err)
 	require.NoError(t, os.MkdirAll(filepath.Join(next.dir, "member.staged/wal"), 0o700))
-	require.NoError(t, etcddir.Seal(next.dir, held.note(next.dir, "", "")))
-	require.NoError(t, held.Seal(next.dir, ""))
+	require.NoError(t, etcddir.Seal(next.dir, held.note("", "")))
+	require.NoError(t, held.Seal(""))
 	held.Release()
 	unrelated := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(unrelated, "notes"), nil, 0o600))
@@ -277,7 +277,7 @@ func TestASnapshotOfAnyVersionSeedsTheCurrentOne(t *testing.T) {
 		c := startCluster(t, version, 3, "--backend-batch-interval", "1h")
 		c[0].put("k", 20)
 		want, next := c[0].get(""), newServer(t, "3.7", "next")
-		held, err := Hold(given(c.kill()[1:]...), "a fleet")
+		held, err := Hold(given(c.kill()[1:]...), Successor{Name: "a fleet"})
 		require.NoError(t, err)
 		defer held.Release()
 		snapshot := filepath.Join(t.TempDir(), "snapshot")

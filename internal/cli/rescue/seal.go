@@ -16,15 +16,25 @@ import (
 
 const noteVersion = 1
 
+// Successor is where the data of sealed directories goes.
+type Successor struct {
+	// Name is an absolute path, or a cluster of a fleet.
+	Name string
+	// Attempt tells a rerun of an unfinished rescue or import from a second one to the same name.
+	Attempt string
+}
+
 // Note records a rescue or an import. It is the seal of each old directory, and a rescue leaves a
 // copy in the new one.
 type Note struct {
 	Version int    `json:"version"`
 	Help    string `json:"help"`
 	// Successor is where the data went: an absolute path, or a cluster of a fleet.
-	Successor string    `json:"successor"`
-	By        string    `json:"by"`
-	At        time.Time `json:"at"`
+	Successor string `json:"successor"`
+	// Attempt is the only one that may carry on with this seal.
+	Attempt string    `json:"attempt,omitempty"`
+	By      string    `json:"by"`
+	At      time.Time `json:"at"`
 	// LossAccepted is the reason that was given for going on while blocked.
 	LossAccepted string `json:"lossAccepted,omitempty"`
 	// WALDir is where this directory's log is, if it is kept apart.
@@ -32,9 +42,10 @@ type Note struct {
 	Report Report `json:"report"`
 }
 
-func (e *Evidence) note(successor, lossAccepted, walDir string) []byte {
+func (e *Evidence) note(lossAccepted, walDir string) []byte {
 	n := Note{
-		Version: noteVersion, Successor: successor, By: fmt.Sprint("uid ", os.Getuid()), At: time.Now().UTC(), WALDir: walDir, Report: e.Report,
+		Version: noteVersion, Successor: e.successor.Name, Attempt: e.successor.Attempt,
+		By: fmt.Sprint("uid ", os.Getuid()), At: time.Now().UTC(), WALDir: walDir, Report: e.Report,
 		Help: "Written by requorum. This keeps etcd from starting here; `requorum unseal DIR` undoes that.",
 	}
 	if u, err := user.Current(); err == nil {
@@ -53,7 +64,10 @@ func readNote(p etcddir.Place) (*Note, error) {
 	if text == nil || err != nil {
 		return nil, err
 	}
-	dir := p.Root()
+	return parseNote(text, p.Root())
+}
+
+func parseNote(text []byte, dir string) (*Note, error) {
 	var n Note
 	if json.Unmarshal(text, &n) != nil || n.Version == 0 {
 		return nil, fleet.Refuse(fleet.Invalid, "%s has a file named member that requorum did not write", dir)
@@ -66,11 +80,12 @@ func readNote(p etcddir.Place) (*Note, error) {
 
 // Hold reads the directories and keeps etcd and other rescues out of them until Release. It refuses
 // if one is in use, or has a successor other than this one: a second would take writes beside the first.
-func Hold(in Input, successor string) (*Evidence, error) {
+func Hold(in Input, successor Successor) (*Evidence, error) {
 	e, err := gather(in, true)
 	if err != nil {
 		return nil, err
 	}
+	e.successor = successor
 	for _, f := range e.findings {
 		if f.info == nil {
 			continue
@@ -79,7 +94,7 @@ func Hold(in Input, successor string) (*Evidence, error) {
 		switch {
 		case f.inUse:
 			err = fleet.Refuse(fleet.Busy, "%s is in use: stop its etcd first", f.path)
-		case note != nil && note.Successor != successor:
+		case note != nil && (Successor{note.Successor, note.Attempt}) != successor:
 			err = fleet.Refuse(fleet.Sealed, "%s was sealed at %s, and its data went to %s. To give that up, with any writes since, run `requorum unseal` on the directories",
 				f.path, note.At.Format(time.RFC3339), note.Successor)
 		case err == nil && e.ours(f) && e.source != nil:
@@ -111,7 +126,7 @@ func (r Report) Refusal() error {
 
 // Seal seals every directory of the cluster that can be written to, or none. That includes empty
 // ones, where etcd would start a new cluster under the old ID. The report then says what it left.
-func (e *Evidence) Seal(successor, lossAccepted string) error {
+func (e *Evidence) Seal(lossAccepted string) error {
 	var sealed, left []string
 	for _, f := range e.findings {
 		switch {
@@ -124,7 +139,7 @@ func (e *Evidence) Seal(successor, lossAccepted string) error {
 			if before, _ := f.place.Note(); before == nil { // Hold has read it
 				e.sealed = append(e.sealed, f.place)
 			}
-			if err := f.place.Seal(e.note(successor, lossAccepted, f.place.WAL)); err != nil {
+			if err := f.seal(e.note(lossAccepted, f.place.WAL)); err != nil {
 				return errors.Join(fmt.Errorf("seal %s: %w", f.path, err), e.UndoSeal())
 			}
 			if sealed = append(sealed, f.path); f.NoLog {
@@ -140,6 +155,30 @@ func (e *Evidence) Seal(successor, lossAccepted string) error {
 	}
 	e.Sealed, e.NotSealed = sealed, left
 	return nil
+}
+
+// seal refuses if an etcd has begun in a directory that was empty, and so had no database to lock.
+func (f *finding) seal(note []byte) error {
+	if err := f.place.Seal(note); err != nil || !f.is(fleet.Empty) {
+		return err
+	}
+	again, err := f.place.Open(false)
+	if again.Close(); fleet.ReasonOf(err) != fleet.Empty {
+		return fleet.Refuse(fleet.Busy, "it is no longer empty: stop its etcd first")
+	}
+	return nil
+}
+
+// Finish ends the attempt, so that nothing can carry on with its seals. It is for a successor that does
+// not keep the attempt itself.
+func (e *Evidence) Finish() (err error) {
+	e.successor.Attempt = ""
+	for _, f := range e.findings {
+		if slices.Contains(e.Sealed, f.path) && f.info != nil {
+			err = errors.Join(err, f.place.ReplaceNote(e.note("", f.place.WAL)))
+		}
+	}
+	return err
 }
 
 // UndoSeal unseals what Seal sealed. It is for when the successor certainly does not exist.
@@ -188,10 +227,8 @@ func Unseal(paths []string) ([]Unsealed, error) {
 		if done[len(done)-1].Successor = note.Successor; !place.OnlyLog() {
 			places[len(places)-1].WAL = note.WALDir
 		}
-		if unlock, err := etcddir.LockToRead(note.Successor); err == nil {
-			unlock()
-		} else if fleet.ReasonOf(err) == fleet.Busy {
-			return nil, fleet.Refuse(fleet.Busy, "the data of %s went to %s, which is running: stop it first, or both would take writes", path, note.Successor)
+		if running := runningSuccessor(note); running != "" {
+			return nil, fleet.Refuse(fleet.Busy, "the data of %s went to %s, which is running: stop it first, or both would take writes", path, running)
 		}
 	}
 	for _, place := range places {
@@ -200,4 +237,19 @@ func Unseal(paths []string) ([]Unsealed, error) {
 		}
 	}
 	return done, nil
+}
+
+// runningSuccessor follows the data from rescue to rescue, and returns a directory that is in use.
+func runningSuccessor(note *Note) string {
+	for seen := map[string]bool{}; note != nil && !seen[note.Successor]; {
+		dir := note.Successor
+		if unlock, err := etcddir.LockToRead(dir); err == nil {
+			unlock()
+		} else if fleet.ReasonOf(err) == fleet.Busy {
+			return dir
+		}
+		seen[dir] = true
+		note, _ = readNote(etcddir.Place{Dir: dir}) // a successor elsewhere can't be followed
+	}
+	return ""
 }

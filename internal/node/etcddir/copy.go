@@ -88,6 +88,7 @@ func (c *Copy) read() error {
 		c.history = found.history
 		switch err := c.take(found.db, found.disk); {
 		case err == nil:
+			locate(c.view).completeSnapshot(&c.history.snapshot)
 			c.Disk.Membership = raftMembership(c.db, c.history)
 			c.NoLog = c.Cluster == 0 && c.history.log.Last.Index == 0
 		case isDamage(err):
@@ -166,6 +167,29 @@ func (c *Copy) readAlarms() error {
 
 // HasDatabase reports whether the copy has a database with no bad page.
 func (c *Copy) HasDatabase() bool { return c.db != nil }
+
+// AheadOfLog reports whether the database has applied an entry that the log lacks.
+func (c *Copy) AheadOfLog() bool { return c.Disk.Written != c.Disk.Log.Last }
+
+// Members returns every member that the database or the log has heard of, removed ones too.
+func (c *Copy) Members() (ids []fleet.MemberID) {
+	if c.db != nil {
+		ids = slices.Clone(c.db.removed)
+		for _, m := range c.db.members {
+			ids = append(ids, fleet.MemberID(m.ID))
+		}
+	}
+	if c.history != nil && c.history.Member != 0 {
+		ids = append(ids, c.history.Member)
+		for _, id := range c.history.snapshot.members {
+			ids = append(ids, fleet.MemberID(id))
+		}
+		for _, change := range c.history.changes {
+			ids = append(ids, change.Member)
+		}
+	}
+	return ids
+}
 
 // On returns this copy's log on top of another's database, or on an empty one if base is nil. It
 // returns nil if the log does not reach back that far.

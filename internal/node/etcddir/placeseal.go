@@ -96,6 +96,25 @@ func (p Place) Note() ([]byte, error) {
 	return nil, nil
 }
 
+// ReplaceNote changes what a sealed place says.
+func (p Place) ReplaceNote(note []byte) error {
+	var files []string
+	for _, seal := range p.logSeals() {
+		files = append(files, filepath.Join(seal, logNoteName))
+	}
+	if p.Dir != "" {
+		files = append(files, filepath.Join(p.Dir, memberName))
+	}
+	for _, file := range files {
+		if info, err := os.Stat(file); err == nil && info.Mode().IsRegular() {
+			if err := durable.WriteFile(file, note, 0o600); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // Unseal undoes Seal. The data directory goes last, since its note says where the log is.
 func (p Place) Unseal() error {
 	for _, seal := range p.logSeals() {

@@ -146,6 +146,7 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 			return newLog{}, err
 		}
 		job.From, job.Tail, last = from.log(), after(from.disk.Log, from.disk.Applied), from.disk.Log.Last.Index
+		job.OlderThrough = t.olderThrough
 	case from.db == nil:
 		return t.plan(from.disk), createDatabase(m.db())
 	default:

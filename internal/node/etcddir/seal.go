@@ -6,9 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/platform/durable"
 )
 
@@ -27,11 +29,44 @@ func Seal(dataDir string, note []byte) error {
 	if IsSealed(dataDir) {
 		return durable.Sync(dataDir)
 	}
-	live, aside := filepath.Join(dataDir, memberName), filepath.Join(dataDir, sealedName)
-	if err := createFile(aside, func(f *os.File) error { _, err := f.Write(note); return errors.Join(err, f.Sync()) }); err != nil {
+	aside, err := writeAside(dataDir, note)
+	if err != nil {
 		return err
 	}
-	return replace(live, aside)
+	return replace(filepath.Join(dataDir, memberName), aside)
+}
+
+// Reserve seals a directory that has no etcd data. It refuses with Busy if an etcd has begun there.
+func Reserve(dataDir string, note []byte) error {
+	aside, err := writeAside(dataDir, note)
+	if err != nil {
+		return err
+	}
+	// The kernel puts no file in the place of a directory, so nothing can come between a check and this.
+	if err = unix.Rename(aside, filepath.Join(dataDir, memberName)); errors.Is(err, unix.EISDIR) {
+		return errors.Join(fleet.Refuse(fleet.Busy, "an etcd has started in %s: stop it, and empty that directory or choose another", dataDir), os.Remove(aside))
+	} else if err != nil {
+		return &os.PathError{Op: "seal", Path: dataDir, Err: err}
+	}
+	return syncDataDir(dataDir)
+}
+
+// writeAside writes the note beside the member directory. If someone removed an earlier seal by hand to
+// use the directory again, the data that it covered is still there, and is kept under another name.
+func writeAside(dataDir string, note []byte) (string, error) {
+	aside := filepath.Join(dataDir, sealedName)
+	if info, err := os.Lstat(aside); err == nil && !info.Mode().IsRegular() {
+		if err := os.Rename(aside, aside+time.Now().UTC().Format("-before-20060102T150405.000")); err != nil {
+			return "", err
+		}
+	}
+	return aside, createFile(aside, func(f *os.File) error { _, err := f.Write(note); return errors.Join(err, f.Sync()) })
+}
+
+// IsReserved reports whether a directory has a seal that covers no data.
+func IsReserved(dataDir string) bool {
+	info, err := os.Stat(filepath.Join(dataDir, sealedName))
+	return IsSealed(dataDir) && (err != nil || !info.IsDir())
 }
 
 // SealNote returns the note of a sealed directory.
@@ -49,9 +84,11 @@ func Unseal(dataDir string) error {
 			return err
 		}
 	}
-	// Unlike os.Remove, this can't take a directory.
-	if err := unix.Unlink(aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return &os.PathError{Op: "remove", Path: aside, Err: err}
+	// Anything but a file is the data of an earlier seal.
+	if info, err := os.Lstat(aside); err == nil && info.Mode().IsRegular() {
+		if err := os.Remove(aside); err != nil {
+			return err
+		}
 	}
 	return durable.Sync(dataDir)
 }

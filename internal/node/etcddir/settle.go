@@ -43,6 +43,8 @@ type settlement struct {
 	Tail fleet.Log
 	// Until, if set, ends the tail at that revision.
 	Until fleet.Revision
+	// OlderThrough is the last entry that an older etcd, with rules of its own, may have acknowledged.
+	OlderThrough fleet.Index
 	// Reaches is a revision that the tail is known to lead to, at least.
 	Reaches fleet.Revision
 	// Revoke, if set, comes next, so that its deletions are in the history that is compacted.
@@ -80,13 +82,13 @@ func init() {
 	os.Exit(0)
 }
 
-// exitDamaged is the settler's status when the database fails its sums.
-const exitDamaged = 3
+// refusalExits are the settler's statuses when the database fails its sums, and when the tail can't be decided.
+var refusalExits = map[fleet.Reason]int{fleet.Damaged: 3, fleet.Mismatch: 4}
 
 func giveUp(err error) {
-	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok && refusal.Reason == fleet.Damaged {
+	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok && refusalExits[refusal.Reason] != 0 {
 		fmt.Fprintln(os.Stderr, refusal.Detail)
-		os.Exit(exitDamaged)
+		os.Exit(refusalExits[refusal.Reason])
 	}
 	fmt.Fprintln(os.Stderr, err)
 	os.Exit(1)
@@ -107,8 +109,10 @@ func (s settlement) run() error {
 	}
 	if err := cmd.Run(); err != nil {
 		first, _, _ := strings.Cut(complaint.String(), "\n")
-		if cmd.ProcessState.ExitCode() == exitDamaged {
-			return damaged("%s", first)
+		for reason, code := range refusalExits {
+			if cmd.ProcessState.ExitCode() == code {
+				return fleet.Refuse(reason, "%s", first)
+			}
 		}
 		return fmt.Errorf("etcd could not open and update a copy of the database: %s: %w", first, err)
 	}
@@ -228,10 +232,10 @@ func (s settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membe
 		return err
 	}
 	const bcryptCost = 10 // etcd's default. Entries carry passwords hashed already.
+	users := auth.NewAuthStore(lg, schema.NewAuthBackend(lg, be), tokens, bcryptCost)
 	applier := apply.NewUberApplier(apply.ApplierOptions{
 		Logger: lg, KV: kv, AlarmStore: alarms, Lessor: lessor, Cluster: cluster, Backend: be,
-		AuthStore:  auth.NewAuthStore(lg, schema.NewAuthBackend(lg, be), tokens, bcryptCost),
-		RaftStatus: noRaft{}, ConsistentIndex: cindex.NewFakeConsistentIndex(0), WarningApplyDuration: time.Hour,
+		AuthStore: users, RaftStatus: noRaft{}, ConsistentIndex: cindex.NewFakeConsistentIndex(0), WarningApplyDuration: time.Hour,
 		// A write over the quota is applied all the same. Only the alarm's own entry stops later ones.
 		QuotaBackendBytesCfg: -1,
 	})
@@ -240,9 +244,16 @@ func (s settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membe
 		if s.Until != 0 && kv.Rev() >= int64(s.Until) {
 			return errEnough
 		}
-		if request(e) != nil {
-			apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth)
+		r := request(e)
+		if r == nil {
+			return nil
 		}
+		if e.Index <= s.OlderThrough {
+			if err := checkOlderRules(e.Index, r, users, lessor); err != nil {
+				return err
+			}
+		}
+		apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth)
 		return nil
 	})
 }

@@ -81,7 +81,7 @@ func ReadSnapshot(path string) (fleet.Position, fleet.Revision, error) {
 // WriteSnapshot writes a snapshot file of the copy's database with its whole log applied, committed
 // or not, and with no alarm.
 func (c *Copy) WriteSnapshot(path string) error {
-	return c.writeSnapshot(path, settlement{Disarm: len(c.Alarms) > 0}, copyFile)
+	return c.writeSnapshot(path, settlement{Disarm: len(c.Alarms) > 0, OlderThrough: c.olderThrough(c.Disk.Log.Last.Index)}, copyFile)
 }
 
 func (c *Copy) writeSnapshot(path string, job settlement, place func(from, to string) error) error {

@@ -22,7 +22,8 @@ import (
 // Stage builds in the data directory out what Rewrite would make of the copy, with no alarm. The
 // result suits the version of stock etcd that wrote the copy, from 3.5 on. It takes effect with
 // Publish; until then out should be sealed, or etcd would start an empty cluster there.
-func (c *Copy) Stage(out string, t Target) error {
+// It refuses if it can't keep every write up to guaranteed.
+func (c *Copy) Stage(out string, t Target, guaranteed fleet.Index) error {
 	from, err := c.contents()
 	if err != nil {
 		return err
@@ -31,7 +32,7 @@ func (c *Copy) Stage(out string, t Target) error {
 		return err
 	}
 	// Before 3.7, the log must begin at a .snap file, whose membership we know only as of the database.
-	t.stock, t.KeepFrom = true, math.MaxUint64
+	t.stock, t.KeepFrom, t.olderThrough = true, math.MaxUint64, c.olderThrough(guaranteed)
 	// Entries can only remove members that both Raft and the database know, and as the same thing.
 	t.settled = c.db == nil || len(c.Alarms) > 0 || !slices.EqualFunc(c.db.membership(), c.Disk.Membership, func(a, b fleet.Peer) bool {
 		return a.ID == b.ID && a.Learner == b.Learner

@@ -38,6 +38,8 @@ type Target struct {
 	stock bool
 	// settled asks for the log to be applied to the database, and not kept.
 	settled bool
+	// olderThrough is as in settlement.
+	olderThrough fleet.Index
 }
 
 func (t Target) metadata() metadata {

@@ -42,9 +42,15 @@ func (c *Copy) V2Keys(now time.Time) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = m.entries(c.Disk.Log, func(e entry, _ []byte) error {
+	log, certain := c.Disk.Log, c.Disk.Log.Last.Index
+	if c.AheadOfLog() { // what was written is then no part of Disk.Log, and its end may have been overwritten elsewhere
+		log, certain = c.history.log, c.history.commit
+	}
+	err = m.entries(log, func(e entry, _ []byte) error {
 		if e.kind == raftpb.EntryNormal && e.Index > saved {
-			keys.apply(parseV2(e.payload))
+			r := parseV2(e.payload)
+			r.conditional = r.conditional || e.Index > certain && e.Term != c.Disk.Applied.Term
+			keys.apply(r)
 		}
 		return nil
 	})

@@ -1,9 +1,13 @@
 package etcddir
 
 import (
+	"fmt"
+	"path/filepath"
 	"slices"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
 )
@@ -32,11 +36,22 @@ func raftMembership(db *database, h *history) fleet.Membership {
 	return m.Sorted()
 }
 
+// completeSnapshot takes the members from the .snap file, where etcd 3.4 recorded none in the log.
+func (m memberDir) completeSnapshot(r *snapshotRecord) {
+	if r.Index == 0 || len(r.members) > 0 {
+		return
+	}
+	if s, err := snap.Read(zap.NewNop(), filepath.Join(m.snap(), fmt.Sprintf("%016x-%016x.snap", uint64(r.Term), uint64(r.Index)))); err == nil {
+		conf := s.GetMetadata().GetConfState()
+		r.members, r.learners = idsOf(conf), conf.GetLearners()
+	}
+}
+
 // replayChanges fails if the log does not lead from a known configuration to the applied entry.
 func replayChanges(h *history, applied fleet.Position, accepted func(fleet.MemberID) bool) (*raftpb.ConfState, bool) {
 	from := h.snapshot
 	if at, ok := h.log.At(applied.Index); !ok || at != applied || from.Index > applied.Index || from.Index < h.log.Base.Index ||
-		from.Index != 0 && len(from.members) == 0 { // etcd 3.4 recorded none
+		from.Index != 0 && len(from.members) == 0 {
 		return nil, false
 	}
 	members, learners := slices.Clone(from.members), slices.Clone(from.learners)

@@ -49,6 +49,7 @@ type clientServers struct {
 
 // serveClients answers the cluster's tenant, and nobody else.
 func (m *member) serveClients(ctx context.Context, l net.Listener) error {
+	go m.creds.Expel(ctx, m.certified)
 	for {
 		s, failed := m.openClientPort(ctx, l)
 		m.clients.Store(s)

@@ -32,7 +32,6 @@ func (m *member) takeLease(_ context.Context, l api.Lease) (none rpc.None, err e
 		return none, err
 	}
 	m.notes.markOpened(l.Identity, l.Duration)
-	go m.cutRevoked()
 	return none, nil
 }
 

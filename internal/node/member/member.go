@@ -84,7 +84,7 @@ func Run(ctx context.Context, c Config) error {
 			return
 		}
 		go func() { end(m.serveClients(life, clients)) }()
-		go func() { end(m.servePeers(peers)) }()
+		go func() { end(m.servePeers(life, peers)) }()
 		go func() { end(m.followDisk(life)) }()
 		go m.followRaft(life)
 		go m.keepContact(life)

@@ -68,7 +68,7 @@ func (m *member) admit(role pki.Role) *tls.Config {
 }
 
 // servePeers answers the cluster's own members, and nobody else.
-func (m *member) servePeers(l net.Listener) error {
+func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", etcdhttp.NewPeerHandler(m.node.Logger(), m.node.EtcdServer))
 	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.streamGet)
@@ -81,11 +81,11 @@ func (m *member) servePeers(l net.Listener) error {
 	challenge.Handle(mux, m.answerChallenge)
 	askMark.Handle(mux, m.giveMark)
 	server := &http.Server{
-		Handler: m.unlessFrozen(mux), ConnState: m.peerConns.track, TLSConfig: m.admit(pki.Member), ReadHeaderTimeout: headerTimeout,
+		Handler: m.unlessFrozen(mux), ConnState: m.peerConns.track, ReadHeaderTimeout: headerTimeout,
 		// Members of other clusters dial an address that was once their peer's ten times a second.
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
-	return server.ServeTLS(l, "", "")
+	return server.Serve(m.creds.Listen(ctx, l, m.admit(pki.Member)))
 }
 
 // unlessFrozen makes a frozen member as silent as a dead one (rule 13).

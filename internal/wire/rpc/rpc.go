@@ -242,13 +242,13 @@ func CallerHosts(ctx context.Context) []string {
 // Serve answers calls on the listener until ctx ends.
 func Serve(ctx context.Context, l net.Listener, creds *pki.Credentials, handler http.Handler) error {
 	server := &http.Server{
-		Handler: handler, TLSConfig: creds.Server(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * idleTimeout,
+		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * idleTimeout,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameBytes},
 		ErrorLog:    slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ServeTLS(l, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(creds.Listen(ctx, l, creds.Server())); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

@@ -76,7 +76,7 @@ func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 		row.State = message.Healthy
 	case !s.down():
 		row.State = message.Degraded
-	case s.serving+s.unknown >= fleet.Majority(s.voters) && s.unknown > 0:
+	case s.mayServe():
 		row.State = message.Unknown
 	default:
 		row.State = message.Recovering

@@ -76,6 +76,16 @@ type survey struct {
 // down reports whether the hints fail to show a quorum.
 func (s survey) down() bool { return s.serving < fleet.Majority(s.voters) }
 
+// mayServe reports whether voters of which there is no word could make up a quorum. Those on silent
+// machines count while another still hears a majority, since only their agents may have hung.
+func (s survey) mayServe() bool {
+	unheard := s.unknown
+	if s.serving > 0 && !s.alarm {
+		unheard += s.silent
+	}
+	return s.serving+unheard >= fleet.Majority(s.voters)
+}
+
 // stricken reports whether too few voters are left to elect a leader. Most clusters that are down
 // after a fault are only holding an election, and a look at each of them would crowd out these.
 func (s survey) stricken() bool {

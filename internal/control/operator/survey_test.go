@@ -1,0 +1,34 @@
+package operator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+)
+
+func TestAClusterWhoseAgentsHangIsNotCalledRecovering(t *testing.T) {
+	c := fleet.Cluster{UID: "u", Generation: 1, Opened: 1, Phase: fleet.Open, Spec: fleet.Spec{Name: "a", Members: 3}, Members: []fleet.Member{
+		{ID: hinted, Volume: "a.1", Machine: "m", Role: fleet.Voter},
+		{ID: fleet.NewMemberID(1, 2), Volume: "a.2", Machine: "m2", Role: fleet.Voter},
+		{ID: fleet.NewMemberID(1, 3), Volume: "a.3", Machine: "m3", Role: fleet.Voter},
+	}}
+	o := &Operator{hints: testHints(t)}
+	for _, silent := range []fleet.MachineID{"m2", "m3"} {
+		o.hints.take(silent, api.Report{Full: true}, true)
+		m := o.hints.find(silent)
+		m.Late, m.Silent = true, true
+	}
+	stateWith := func(serving, alarm bool) message.State {
+		h := hint(serving, 5)
+		h.Running, h.Alarm = true, alarm
+		o.hints.take("m", api.Report{Full: true, Volumes: []api.VolumeHint{h}}, true)
+		return o.stateOf(c).State
+	}
+	require.Equal(t, message.Unknown, stateWith(true, false), "the third voter hears a majority")
+	require.Equal(t, message.Recovering, stateWith(true, true))
+	require.Equal(t, message.Recovering, stateWith(false, false))
+}

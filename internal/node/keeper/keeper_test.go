@@ -77,10 +77,10 @@ func segmentsIn(t testing.TB, dir string) (paths []string) {
 
 func fileExists(path string) bool { _, err := os.Stat(path); return err == nil }
 
-func TestNoAlteredByteLosesMoreThanTheLastSaveUnnoticed(t *testing.T) {
+func TestNoAlteredByteLosesASaveUnnoticed(t *testing.T) {
 	dir := t.TempDir()
 	filled(t, dir, &mirror.Standing{Live: true}, 20)
-	paths, torn := segmentsIn(t, dir), 0
+	paths := segmentsIn(t, dir)
 	require.Greater(t, len(paths), 1)
 	for _, path := range paths {
 		sound, err := os.ReadFile(path)
@@ -89,14 +89,26 @@ func TestNoAlteredByteLosesMoreThanTheLastSaveUnnoticed(t *testing.T) {
 			bad := slices.Clone(sound)
 			bad[i] ^= 0x10
 			require.NoError(t, os.WriteFile(path, bad, 0o600))
-			if said := open(t, dir, nil).Testify("m", false); said.Fault == nil {
-				require.Equal(t, at(19), said.Disk.Log.Last, "byte %d of %s", i, path)
-				torn++
-			}
+			require.NotNil(t, open(t, dir, nil).Testify("m", false).Fault, "byte %d of %s", i, path)
 		}
 		require.NoError(t, os.WriteFile(path, sound, 0o600))
 	}
-	require.Less(t, torn, 40, "only one record's bytes may pass for a torn save")
+}
+
+func TestATornSaveIsCutOff(t *testing.T) {
+	dir := t.TempDir()
+	filled(t, dir, &mirror.Standing{Live: true}, 3)
+	path := segmentsIn(t, dir)[0]
+	sound, err := os.ReadFile(path)
+	require.NoError(t, err)
+	whole := slices.Concat(sound, salt.Wrap(bytes.Repeat([]byte{7}, 2000)))
+	holed := func(from, to int) []byte { return slices.Concat(whole[:from], make([]byte, to-from), whole[to:]) }
+	for _, torn := range [][]byte{whole[:len(sound)+3], whole[:1024], holed(1024, 1536), holed(len(sound), 1024)} {
+		require.NoError(t, os.WriteFile(path, torn, 0o600))
+		said := open(t, dir, nil).Testify("m", false)
+		require.Nil(t, said.Fault)
+		require.Equal(t, at(3), said.Disk.Log.Last)
+	}
 }
 
 func TestAMissingSegmentIsDamageAndTheMemberMendsIt(t *testing.T) {

@@ -67,6 +67,15 @@ func (s Salt) Cut(data []byte) (Frame, bool) {
 	return data[:size], true
 }
 
+// Unfinished reports whether data ends inside the frame that it begins with.
+func (s Salt) Unfinished(data []byte) bool {
+	if len(data) < headerBytes {
+		return true
+	}
+	size, ok := s.size(data)
+	return ok && size > len(data)
+}
+
 // Read returns the next frame of a stream, or io.EOF if the stream ends before it.
 func (s Salt) Read(r io.Reader) (Frame, error) {
 	var header [headerBytes]byte

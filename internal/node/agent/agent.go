@@ -185,14 +185,14 @@ func (a *agent) openState() (*flock.Flock, error) {
 		return nil, fmt.Errorf("another agent is running in %s", a.Machine)
 	}
 	_ = os.RemoveAll(a.spoolPath()) // there is one only if the last agent died while using it
-	if a.floors, err = loadFloors(filepath.Join(a.Machine.State(), "floors.json")); err == nil {
-		a.seals, err = loadSeals(filepath.Join(a.Machine.State(), "seals.json"))
+	if a.floors, err = loadFloors(filepath.Join(a.Machine.State(), "floors.json"), a.machine); err == nil {
+		a.seals, err = loadSeals(filepath.Join(a.Machine.State(), "seals.json"), a.machine)
 	}
 	if err == nil {
-		a.notes, err = loadNotes(filepath.Join(a.Machine.State(), "mirrors.json"))
+		a.notes, err = loadNotes(filepath.Join(a.Machine.State(), "mirrors.json"), a.machine)
 	}
 	if err == nil {
-		err = a.ledger.load(filepath.Join(a.Machine.State(), "ledger.json"))
+		err = a.ledger.load(filepath.Join(a.Machine.State(), "ledger.json"), a.machine)
 	}
 	if err == nil {
 		a.keeper, err = a.openKeeper()

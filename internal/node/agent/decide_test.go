@@ -2,7 +2,6 @@ package agent
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -77,7 +76,7 @@ func TestMayRun(t *testing.T) {
 
 func TestFloorsAreBoundedAndKeepWhatMatters(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "floors.json")
-	f, err := loadFloors(path)
+	f, err := loadFloors(path, "m")
 	require.NoError(t, err)
 	at := func(i int) fleet.Floor { return fleet.Floor{Commit: fleet.Position{Term: 1, Index: fleet.Index(i)}} }
 	f.raise(memberOf(1, 1), at(9))
@@ -95,19 +94,10 @@ func TestFloorsAreBoundedAndKeepWhatMatters(t *testing.T) {
 		f.raise(fleet.Identity{UID: fleet.ClusterUID(fmt.Sprint(i))}, at(1))
 	}
 	require.NoError(t, f.save(map[fleet.ClusterUID]bool{"u": true}))
-	f, err = loadFloors(path)
+	f, err = loadFloors(path, "m")
 	require.NoError(t, err)
 	require.Len(t, f.of("u"), maxFloors)
 	require.Equal(t, at(1000), f.member(memberOf(2, 1)))
 	require.Len(t, f.file.value.Clusters, 1+maxDeparted)
 	require.NotEmpty(t, f.of("199"))
-}
-
-func TestStateThatCannotBeReadStopsTheAgent(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "seals.json")
-	for text, want := range map[string]string{`{"version": 2, "value": 5}`: "format 2", `{"version": 1, "val`: "damaged"} {
-		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-		_, err := loadSeals(path)
-		require.ErrorContains(t, err, want)
-	}
 }

@@ -35,9 +35,9 @@ type floorBook struct {
 // floors are all the floors that this agent has heard of (rule 7).
 type floors struct{ file stateFile[floorBook] }
 
-func loadFloors(path string) (*floors, error) {
+func loadFloors(path string, owner fleet.MachineID) (*floors, error) {
 	f := new(floors)
-	err := f.file.load(path)
+	err := f.file.load(path, owner)
 	if f.file.value.Clusters == nil {
 		f.file.value.Clusters = map[fleet.ClusterUID]clusterFloors{}
 	}

@@ -33,7 +33,7 @@ func (a *agent) watched() (members []fleet.Identity) {
 
 // beginLease starts with no time on it. The wardens on the agent's disk are only whom to borrow from.
 func (a *agent) beginLease() {
-	if err := a.wardens.load(filepath.Join(a.Machine.State(), "wardens.json")); err != nil {
+	if err := a.wardens.load(filepath.Join(a.Machine.State(), "wardens.json"), a.machine); err != nil {
 		slog.Warn("the agent does not know the wardens until an operator names them", "err", err)
 	}
 	a.lease = leasing.NewLease(a.machine, a.wardens.value)

@@ -74,9 +74,9 @@ type noted struct {
 // rolled back, so that a restart still waits for a mirror in force.
 type notes struct{ stateFile[[]noted] }
 
-func loadNotes(path string) (*notes, error) {
+func loadNotes(path string, owner fleet.MachineID) (*notes, error) {
 	n := new(notes)
-	return n, n.load(path)
+	return n, n.load(path, owner)
 }
 
 // keep adds to a member's notes, and returns all that it may now be told. That is only the releases if

@@ -27,6 +27,8 @@ import (
 // one inherited from an earlier agent, and never names a later process with the same ID.
 type process struct {
 	member.Config
+	// needsPermit is set if the agent has lost what a restart is checked against. A permit brings the ledger's word.
+	needsPermit bool
 	// identity is Config's, until the member is carried into another generation.
 	identity atomic.Pointer[fleet.Identity]
 	pid      int
@@ -184,6 +186,7 @@ func (a *agent) adoptOne(p *process) {
 	}
 	p.Tuning.Outdated = !sameProgram(filepath.Join("/proc", strconv.Itoa(p.pid), "exe"), a.Binary)
 	slog.Info("adopted", "volume", s.id, "member", p.Identity().Member, "pid", p.pid)
+	p.needsPermit = a.seals.lost || a.notes.lost || a.floors.file.lost
 	a.supervise(s, p, spared)
 }
 

@@ -196,6 +196,9 @@ func (a *agent) supervise(s *slot, p *process, spared bool) {
 			if s.proc, watch = nil, p.watch; s.watch == watch {
 				s.crashes++
 				crashes, s.doubted = s.crashes, s.doubted || gaveUp(exit)
+				if p.needsPermit {
+					s.watch = nil
+				}
 			}
 		})
 		close(p.ended)

@@ -20,9 +20,9 @@ type seal struct {
 // a volume that had no manifest to take one, and outlasts a marked manifest that is rolled back.
 type seals struct{ stateFile[[]seal] }
 
-func loadSeals(path string) (*seals, error) {
+func loadSeals(path string, owner fleet.MachineID) (*seals, error) {
 	s := new(seals)
-	return s, s.load(path)
+	return s, s.load(path, owner)
 }
 
 // add takes effect at once, and is durable after the next save.

@@ -5,42 +5,53 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
+	"requorum/internal/core/fleet"
 	"requorum/internal/platform/durable"
 )
 
 // stateVersion is the newest format of the agent's own files that this program knows.
-const stateVersion = 1
+const stateVersion = 2
 
 // stateFile is a value that the agent keeps across its restarts.
 type stateFile[T any] struct {
-	path string
+	path     string
+	envelope durable.Envelope
+	// lost is set if the file was damaged when the agent started. What it had recorded is unknown.
+	lost bool
 	// saving orders the writes of the file. mu guards the rest, and is never held during I/O.
 	saving, mu sync.Mutex
 	value      T
 	dirty      bool
 }
 
-type versioned[T any] struct {
-	Version int `json:"version"`
-	Value   T   `json:"value"`
-}
-
-func (f *stateFile[T]) load(path string) error {
-	f.path = path
+// load fails only for a file that may well be sound. A damaged one must not keep the whole machine out of the fleet.
+func (f *stateFile[T]) load(path string, owner fleet.MachineID) error {
+	f.path, f.envelope = path, durable.Envelope{Version: stateVersion, Owner: string(owner) + "/" + filepath.Base(path)}
+	var stored struct{ Value T }
 	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+	if err == nil {
+		err = f.envelope.Open(text, &stored.Value)
 	}
-	stored := versioned[*T]{Value: &f.value}
-	if err = json.Unmarshal(text, &stored); stored.Version > stateVersion {
-		return fmt.Errorf("%s has format %d, and this program reads up to %d: upgrade it", path, stored.Version, stateVersion)
-	} else if err != nil {
-		return fmt.Errorf("%s is damaged (move it away to start without what it recorded): %w", path, err)
+	if errors.Is(err, durable.ErrUnwrapped) {
+		if f.dirty, err = true, nil; json.Unmarshal(text, &stored) != nil {
+			err = durable.ErrDamaged
+		}
+	}
+	switch {
+	case err == nil:
+		f.value = stored.Value
+	case errors.Is(err, durable.ErrDamaged), errors.Is(err, unix.EIO):
+		f.lost, f.dirty = true, true
+		slog.Error("a file is damaged, and the agent goes on without what it recorded", "file", path, "err", errors.Join(err, os.Rename(path, path+".damaged")))
+	case !errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
@@ -54,7 +65,7 @@ func (f *stateFile[T]) save() error {
 		f.mu.Unlock()
 		return nil
 	}
-	text, err := json.Marshal(versioned[T]{stateVersion, f.value})
+	text, err := f.envelope.Wrap(f.value)
 	f.dirty = false
 	f.mu.Unlock()
 	if err == nil {

@@ -14,7 +14,10 @@ import (
 	"requorum/internal/platform/durable"
 )
 
-const notesFile, notesVersion = "member.json", 1
+const notesFile, notesVersion = "member.json", 2
+
+// The value names the member whose notes they are.
+var notesEnvelope = durable.Envelope{Version: notesVersion, Owner: notesFile}
 
 // notes are what a member remembers on its volume.
 type notes struct {
@@ -29,7 +32,6 @@ type notes struct {
 }
 
 type storedNotes struct {
-	Version  int            `json:"version"`
 	Identity fleet.Identity `json:"identity"`
 	Lease    time.Duration  `json:"lease,omitempty"`
 	Ruling   uint64         `json:"ruling,omitempty"`
@@ -44,11 +46,16 @@ func readNotes(dir string, id fleet.Identity) (*notes, error) {
 		return nil, err
 	}
 	var stored storedNotes
-	switch err := json.Unmarshal(text, &stored); {
-	case stored.Version > notesVersion:
-		return nil, fleet.Refuse(fleet.Unchecked, "%s has version %d, and this Requorum reads up to %d", n.path, stored.Version, notesVersion)
-	case err != nil:
+	if err = notesEnvelope.Open(text, &stored); errors.Is(err, durable.ErrUnwrapped) {
+		if err = nil; json.Unmarshal(text, &stored) != nil {
+			err = durable.ErrDamaged
+		}
+	}
+	switch {
+	case errors.Is(err, durable.ErrDamaged):
 		// With no lease: the careful reading.
+	case err != nil:
+		return nil, fleet.Refuse(fleet.Unchecked, "%s: %v", n.path, err)
 	case stored.Identity.In(id.Generation(), id.LineageOf()) == id:
 		if n.ruling = stored.Ruling; stored.Identity == id {
 			n.opened.Store(int64(stored.Lease))
@@ -85,7 +92,7 @@ func (n *notes) write() {
 	n.writing.Lock()
 	defer n.writing.Unlock()
 	n.mu.Lock()
-	text, err := json.Marshal(storedNotes{notesVersion, n.identity, n.lease(), n.ruling})
+	text, err := notesEnvelope.Wrap(storedNotes{n.identity, n.lease(), n.ruling})
 	n.mu.Unlock()
 	if err == nil {
 		err = durable.WriteFile(n.path, text, 0o600)

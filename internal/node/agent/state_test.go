@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+)
+
+// flipEachBit requires that a file with one wrong bit reads as it was written, or as lost.
+func flipEachBit[T any](t *testing.T, value T) {
+	path := filepath.Join(t.TempDir(), "state.json")
+	var written stateFile[T]
+	require.NoError(t, written.load(path, "m"))
+	written.value, written.dirty = value, true
+	require.NoError(t, written.save())
+	sound, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for bit := range 8 * len(sound) {
+		bad := slices.Clone(sound)
+		bad[bit/8] ^= 1 << (bit % 8)
+		require.NoError(t, os.WriteFile(path, bad, 0o600))
+		var read stateFile[T]
+		require.NoError(t, read.load(path, "m"), "%s", bad)
+		if read.lost {
+			require.Zero(t, read.value, "%s", bad)
+		} else {
+			require.Equal(t, value, read.value, "%s", bad)
+		}
+	}
+}
+
+func TestNoFlippedBitInTheAgentsFilesIsBelieved(t *testing.T) {
+	id := memberOf(1, 1)
+	floors := fleet.Floors{id.FloorKey(): {Starts: 1, Commit: fleet.Position{Term: 2, Index: 125}, Revision: 9}}
+	flipEachBit(t, floorBook{Clusters: map[fleet.ClusterUID]clusterFloors{id.UID: {Floors: floors, Opened: 1}}})
+	flipEachBit(t, []seal{{refOf(id), 1}})
+	flipEachBit(t, []noted{{id, fleet.MirrorNotes{Released: []fleet.MirrorID{"m1"}}}})
+	flipEachBit(t, fleet.LedgerFloor{Fleet: "f", Start: "s", Revision: 7})
+}
+
+func TestStateIsMigratedAndKnowsItsOwner(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "ledger.json")
+	load := func(owner fleet.MachineID) *ledgerFloor {
+		f := new(ledgerFloor)
+		require.NoError(t, f.load(path, owner))
+		return f
+	}
+	require.NoError(t, os.WriteFile(path, []byte(`{"version":1,"value":{"revision":7}}`), 0o600))
+	require.NoError(t, load("m").save())
+	require.EqualValues(t, 7, load("m").value.Revision)
+
+	other := load("another")
+	require.FileExists(t, path+".damaged")
+	_, err := other.raise(t.Context(), fleet.LedgerHistory{})
+	require.Equal(t, fleet.Unchecked, fleet.ReasonOf(err), "a lost floor must not vouch for a ledger")
+	other.firstAsked = time.Now().Add(-fleet.ZonesPatience)
+	_, err = other.raise(t.Context(), fleet.LedgerHistory{})
+	require.NoError(t, err)
+
+	require.NoError(t, os.WriteFile(path, []byte(`{"version": 3, "value": 5}`), 0o600))
+	require.ErrorContains(t, new(ledgerFloor).load(path, "m"), "format 3")
+}

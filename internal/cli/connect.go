@@ -15,6 +15,7 @@ import (
 	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/sim"
 	"requorum/internal/wire/api"
 )
 
@@ -32,6 +33,9 @@ func (g *globals) asAdmin(run fleetFunc) runFunc  { return g.connected(access.Op
 
 func (g *globals) connected(open func(string) (*access.Client, error), run fleetFunc) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
+		if err := sim.CheckNoTwin(g.dir); err != nil {
+			return err
+		}
 		client, err := open(g.dir)
 		if err != nil {
 			return err

@@ -92,11 +92,15 @@ func execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		return err
 	}
 	root.SetArgs(args)
-	root.SetOut(stdout)
+	out := &checkedWriter{to: stdout}
+	root.SetOut(out)
 	root.SetErr(stderr)
 	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
+	if err == nil && out.failure == nil {
 		return 0
+	} else if err == nil {
+		g.complain(stderr, fmt.Errorf("the command was carried out, and its output is incomplete: %w", out.failure), "")
+		return exitFailed
 	}
 	g.complain(stderr, err, g.nextAfter(cmd, err, began))
 	switch reason := fleet.ReasonOf(err); {

@@ -53,6 +53,9 @@ func (g *globals) simulated(run func(*cobra.Command, *sim.Fleet, []string) error
 		if err != nil {
 			return err
 		}
+		if err := sim.CheckNoTwin(g.dir); err != nil {
+			return err
+		}
 		return run(cmd, f, args)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/proc"
 	"requorum/internal/lab/sim/wire"
 	"requorum/internal/wire/api"
@@ -23,8 +24,6 @@ const (
 	patience, maxExits = 3 * time.Minute, 3
 	// Up stops waiting for clusters that have been Blocked for blockedFor.
 	blockedFor = 15 * time.Second
-	// applyBatch bounds the clusters in one request.
-	applyBatch = 500
 	maxNamed   = 5
 )
 
@@ -39,6 +38,9 @@ func (f *Fleet) until(ctx context.Context, step func() error) error {
 	var before map[string]int
 	for deadline := time.Now().Add(patience); ; time.Sleep(awaitEvery) {
 		state, err := ask(ctx, f, wire.Poll, f.site.HostAddr(f.site.Self), nil)
+		if err == nil && state.Dir != "" && layout.Resolve(state.Dir) != f.site.Dir {
+			return fleet.Refuse(fleet.Duplicate, "the fleet in %s has the addresses of this one, as a copy does: stop it first", state.Dir)
+		}
 		if err == nil {
 			if before == nil {
 				before = map[string]int{}
@@ -84,19 +86,15 @@ func (f *Fleet) await(ctx context.Context, o Options) error {
 		return err
 	}
 	defer operators.Close()
-	file := o.File
-	if file == nil && !scheduler.Enforced {
-		file = &f.site.File
+	if o.File != nil {
+		err = f.applyFile(ctx, operators, o.File)
+	} else if !scheduler.Enforced {
+		err = f.finishFirstFile(ctx, operators)
+	}
+	if err != nil {
+		return err
 	}
 	c := census{progress: o.Progress, fresh: !scheduler.Enforced}
-	if file != nil {
-		for first := 0; first == 0 || first < len(file.Clusters); first += applyBatch {
-			request := api.ApplyRequest{Specs: file.Clusters[first:min(first+applyBatch, len(file.Clusters))], Rebalance: &file.Rebalance, Mirror: &file.Mirror}
-			if err := f.until(ctx, func() error { _, err := operators.Apply(ctx, request); return err }); err != nil {
-				return err
-			}
-		}
-	}
 	err = f.until(ctx, func() error {
 		// An overview may be old. A dry run of nothing reads the ledger linearizably, and names every cluster.
 		recorded, err := operators.Apply(ctx, api.ApplyRequest{DryRun: true})

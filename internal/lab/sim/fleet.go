@@ -72,6 +72,15 @@ func Open(dir string) (*Fleet, error) {
 	return &Fleet{Dir: string(site.Dir), site: site, creds: creds, client: rpc.NewClient(creds, pki.Platform)}, nil
 }
 
+// CheckNoTwin refuses if calls for the fleet in dir would go to a copy of it. A directory with only
+// credentials passes.
+func CheckNoTwin(dir string) error {
+	if site, err := layout.Open(dir); err == nil {
+		return site.CheckNoTwin()
+	}
+	return nil
+}
+
 // Layout says where each part runs, and has the fleet file. It must not be changed.
 func (f *Fleet) Layout() *layout.Layout { return f.site.Layout }
 
@@ -221,7 +230,25 @@ func (f *Fleet) Down(ctx context.Context) error {
 		return nil
 	})
 	f.client.CloseIdleConnections()
-	return errors.Join(err, host.Shutdown(f.site.Dir))
+	if former, renamed := f.site.Dir.FormerName(); renamed {
+		err = errors.Join(err, host.Shutdown(former))
+	}
+	if err = errors.Join(err, host.Shutdown(f.site.Dir)); err == nil && f.hostLingers() {
+		err = fmt.Errorf("the fleet in %s still runs, under a name that it had before it was moved: run `requorum down` with that one as --dir", f.Dir)
+	}
+	return err
+}
+
+// hostLingers reports whether a host that no command line shows keeps the directory. The lock of one
+// that was killed may outlast it for a moment, in a child that it had just forked.
+func (f *Fleet) hostLingers() bool {
+	for end := time.Now().Add(askTimeout); f.site.Dir.HostRuns(); time.Sleep(awaitEvery) {
+		if time.Now().After(end) {
+			started, _ := proc.Scan(f.site.Dir) // someone may have run `up` since
+			return len(started) == 0
+		}
+	}
+	return false
 }
 
 // Down stops the fleet in dir. It stops this host's processes even if the directory is damaged or gone.

@@ -62,7 +62,13 @@ func Up(ctx context.Context, dir string, o Options) (*Fleet, error) {
 		return nil, cmp.Or[error](err, fleet.Refuse(fleet.Busy, "another `requorum up` is starting the fleet in %s", dir))
 	}
 	defer lock.Close()
-	if fresh != nil {
+	running, err := proc.Scan(path)
+	if err != nil {
+		return nil, err
+	}
+	if fresh != nil && len(running) > 0 {
+		return nil, fleet.Refuse(fleet.Busy, "a fleet that was moved or removed still runs under the name %s: `requorum down` stops it", path)
+	} else if fresh != nil {
 		if err := create(path, fresh); err != nil {
 			return nil, err
 		}
@@ -71,11 +77,10 @@ func Up(ctx context.Context, dir string, o Options) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	running, err := proc.Scan(path)
-	if err != nil {
-		return nil, err
+	if len(running) == 0 {
+		err = f.settle()
 	}
-	if len(running) == 0 && fresh == nil && len(f.site.Hosts) == 1 {
+	if err == nil && len(running) == 0 && fresh == nil && len(f.site.Hosts) == 1 {
 		err = f.renew()
 	}
 	if err == nil {
@@ -102,6 +107,19 @@ func unchanged(l *layout.Layout, o Options) error {
 		return fleet.Refuse(fleet.Invalid, "in this directory's fleet %s, which can't change: use another --dir for a new fleet", strings.Join(differences, "; "))
 	}
 	return nil
+}
+
+// settle refuses to start beside what still runs under another name, or from a copy that would harm its original.
+func (f *Fleet) settle() error {
+	if former, renamed := f.site.Dir.FormerName(); renamed {
+		if left, _ := proc.Scan(former); len(left) > 0 {
+			return fleet.Refuse(fleet.Busy, "the fleet still runs under its former name, %s: `requorum down` stops it", former)
+		}
+	}
+	if err := f.site.CheckNoTwin(); err != nil {
+		return err
+	}
+	return f.site.Settle()
 }
 
 // renew replaces certificates that may have run out while the fleet was down.

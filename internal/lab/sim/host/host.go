@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/fleet"
@@ -29,6 +28,9 @@ import (
 
 // replyTime is how long a host outlives its processes, to say that it has ended them.
 const replyTime = 200 * time.Millisecond
+
+// lockPatience outlasts a command that takes the lock only to see whether a host runs.
+const lockPatience = 2 * time.Second
 
 type host struct {
 	layout.Site
@@ -65,13 +67,18 @@ type node struct {
 // Run runs the site's share until ctx ends or it is told to stop, and then ends all its processes.
 // After a crash it adopts those that it finds, and keeps the faults that were in force.
 func Run(ctx context.Context, site layout.Site) error {
-	lock := flock.New(site.Dir.Path("sim", "host.lock"))
-	if mine, err := lock.TryLock(); err != nil {
-		return err
-	} else if !mine {
+	lock := site.Dir.HostLock()
+	locking, cancel := context.WithTimeout(ctx, lockPatience)
+	defer cancel()
+	if _, err := lock.TryLockContext(locking, lockPatience/100); errors.Is(err, context.DeadlineExceeded) {
 		return fleet.Refuse(fleet.Busy, "the host in %s is already running", site.Dir)
+	} else if err != nil {
+		return err
 	}
 	defer lock.Close()
+	if err := site.Settle(); err != nil {
+		return err
+	}
 	creds, err := site.Dir.Platform()
 	if err != nil {
 		return err
@@ -187,7 +194,10 @@ func (h *host) routes() *http.ServeMux {
 		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		return wire.HostState{Conditions: maps.Clone(h.conditions), Exits: maps.Clone(h.exits), BytesCopied: h.copies.bytes.Load(), Started: started, Unlimited: h.unlimited.Load()}, nil
+		return wire.HostState{
+			Dir: string(h.Dir), Conditions: maps.Clone(h.conditions), Exits: maps.Clone(h.exits),
+			BytesCopied: h.copies.bytes.Load(), Started: started, Unlimited: h.unlimited.Load(),
+		}, nil
 	})
 	wire.Ps.Handle(mux, func(context.Context, rpc.None) ([]proc.Process, error) {
 		all, err := proc.List(h.Site)

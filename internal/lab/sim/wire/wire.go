@@ -59,6 +59,8 @@ var (
 
 // HostState is the truth about a host's machines.
 type HostState struct {
+	// Dir is the host's directory. A copy of it has the same address and credentials.
+	Dir string `json:"dir,omitempty"`
 	// Conditions has the machines and operators that a fault has hit.
 	Conditions map[string]Condition `json:"conditions,omitempty"`
 	// Exits counts, by the name of its log, each process's exits that no fault caused.

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/cli/fleetfile"
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/sim/layout"
+	"requorum/internal/wire/api"
+)
+
+// applyBatch bounds the clusters in one request.
+const applyBatch = 500
+
+// appliedFile exists once a fleet file has been applied in full.
+func (f *Fleet) appliedFile() string { return f.site.Dir.Path("sim", "applied.json") }
+
+func batches(file *fleetfile.File) (all []api.ApplyRequest) {
+	for first := 0; first == 0 || first < len(file.Clusters); first += applyBatch {
+		all = append(all, api.ApplyRequest{Specs: file.Clusters[first:min(first+applyBatch, len(file.Clusters))]})
+	}
+	all[0].Rebalance, all[0].Mirror = &file.Rebalance, &file.Mirror
+	return all
+}
+
+func (f *Fleet) applyFile(ctx context.Context, operators *access.Client, file *fleetfile.File) error {
+	return f.apply(ctx, operators, batches(file))
+}
+
+func (f *Fleet) apply(ctx context.Context, operators *access.Client, requests []api.ApplyRequest) error {
+	for _, request := range requests {
+		if err := f.until(ctx, func() error { _, err := operators.Apply(ctx, request); return err }); err != nil {
+			return err
+		}
+	}
+	return layout.Write(f.appliedFile(), true)
+}
+
+// finishFirstFile applies what an interrupted first `up` never sent. The fleet may have been used
+// since, so nothing is sent twice: that would undo later changes, and bring deleted clusters back.
+func (f *Fleet) finishFirstFile(ctx context.Context, operators *access.Client) error {
+	if _, err := os.Stat(f.appliedFile()); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	var recorded api.Applied
+	if err := f.until(ctx, func() (err error) {
+		recorded, err = operators.Apply(ctx, api.ApplyRequest{DryRun: true})
+		return err
+	}); err != nil {
+		return err
+	}
+	exists := map[fleet.ClusterName]bool{}
+	for _, name := range recorded.Unlisted {
+		exists[name] = true
+	}
+	unsent := batches(&f.site.File)
+	if len(exists) > 0 {
+		unsent[0].Rebalance, unsent[0].Mirror = nil, nil
+	}
+	for i, request := range slices.Backward(unsent) {
+		if !slices.ContainsFunc(request.Specs, func(s fleet.Spec) bool { return exists[s.Name] }) {
+			continue
+		}
+		if missing := slices.IndexFunc(request.Specs, func(s fleet.Spec) bool { return !exists[s.Name] }); missing >= 0 {
+			slog.Warn("a cluster of the first fleet file was deleted, or never created; `requorum apply` creates it", "cluster", request.Specs[missing].Name)
+		}
+		unsent = unsent[i+1:]
+		break
+	}
+	return f.apply(ctx, operators, unsent)
+}

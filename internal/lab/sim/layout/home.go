@@ -1,0 +1,110 @@
+package layout
+
+import (
+	"errors"
+	"net"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/backup"
+)
+
+// home is where a directory was when its fleet last started. A copy has all the credentials and
+// addresses of its original, so only this tells the two apart.
+type home struct {
+	Dir      Dir    `json:"dir"`
+	Inode    uint64 `json:"inode"`
+	Hostname string `json:"hostname"`
+}
+
+func (d Dir) homeFile() string { return d.Path("sim", "home.json") }
+
+// HostLock is held by the directory's host for as long as it runs.
+func (d Dir) HostLock() *flock.Flock { return flock.New(d.Path("sim", "host.lock")) }
+
+// HostRuns reports whether a host holds the directory, under whatever name it was started.
+func (d Dir) HostRuns() bool {
+	lock := flock.New(d.HostLock().Path(), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	free, err := lock.TryRLock()
+	return err == nil && !free
+}
+
+// homes returns the recorded home, which is the present one if there is no record, and the present one.
+func (d Dir) homes() (was, is home, err error) {
+	var stat syscall.Stat_t
+	if err := syscall.Stat(string(d), &stat); err != nil {
+		return was, is, &os.PathError{Op: "stat", Path: string(d), Err: err}
+	}
+	is = home{Dir: d, Inode: stat.Ino}
+	is.Hostname, _ = os.Hostname() // with none, the rest decides
+	if err = Read(d.homeFile(), &was); errors.Is(err, os.ErrNotExist) {
+		return is, is, nil
+	}
+	return was, is, err
+}
+
+// FormerName returns the name that the fleet last started under, if the directory has been renamed
+// since and no other fleet has taken that name.
+func (d Dir) FormerName() (_ Dir, renamed bool) {
+	was, is, err := d.homes()
+	return was.Dir, err == nil && was.Inode == is.Inode && was.Dir != d && !was.Dir.holdsFleet()
+}
+
+func (d Dir) holdsFleet() bool {
+	_, err := os.Stat(d.layout())
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// Settle records where the directory is. It refuses a copy that shares a backup store with its
+// original: each would take the other's backups and archive for its own.
+func (s Site) Settle() error {
+	was, is, err := s.Dir.homes()
+	if err != nil {
+		return err
+	}
+	moved := was.Hostname == is.Hostname && !was.Dir.holdsFleet()
+	if was.Inode != is.Inode && !moved && s.sharesStore() {
+		return fleet.Refuse(fleet.Duplicate, "%s is a copy of the fleet that ran in %s on %s, and both would write to one backup store. "+
+			"To rehearse, import a backup into a new fleet. If this is a faithful copy, and the original will never run again, remove %s",
+			s.Dir, was.Dir, was.Hostname, s.Dir.homeFile())
+	}
+	return Write(s.Dir.homeFile(), is)
+}
+
+// sharesStore reports whether the backups go anywhere but into the directory.
+func (s Site) sharesStore() bool {
+	if s.File.Backups.URL == "" {
+		return false
+	}
+	path, isDir := backup.Directory(s.File.Backups.URL, string(s.Dir))
+	return !isDir || !strings.HasPrefix(string(Resolve(path))+"/", string(s.Dir)+"/")
+}
+
+// CheckNoTwin refuses a local fleet whose addresses another directory's host has taken. Every
+// call would go to that one, and be accepted.
+func (s Site) CheckNoTwin() error {
+	if len(s.Hosts) != 1 || !net.ParseIP(s.Self).IsLoopback() {
+		return nil
+	}
+	// Its own host may be starting or ending, and have the address for a moment without the lock.
+	const looks, gap = 10, 100 * time.Millisecond
+	for range looks {
+		if s.Dir.HostRuns() || !listens(s.HostAddr(s.Self)) {
+			return nil
+		}
+		time.Sleep(gap)
+	}
+	return fleet.Refuse(fleet.Duplicate, "the fleet in %s is not running, and another has its addresses, such as the one that it was copied from or to. "+
+		"Name that one with --dir, or stop it first", s.Dir)
+}
+
+func listens(addr string) bool {
+	conn, err := net.DialTimeout("tcp", addr, time.Second)
+	return err == nil && conn.Close() == nil
+}

@@ -20,6 +20,9 @@ import (
 // maxAppended bounds the lines that are added before the journal is written afresh.
 const maxAppended = 500_000
 
+// sector is the least that a disk writes at once.
+const sector = 512
+
 // A record is all that the scheduler knows of a volume.
 type record struct {
 	scheduling.Volume
@@ -80,24 +83,45 @@ type journal struct {
 	savedEndpoints sync.Map
 }
 
-func openJournal(path string, guard sync.Locker, durable bool) (*journal, error) {
+func openJournal(path string, guard sync.Locker, synced bool) (*journal, error) {
 	j := &journal{
 		guard: guard, meta: meta{Format: layout.Format}, volumes: map[fleet.VolumeID]*record{}, endpoints: map[fleet.ClusterName]int{},
-		path: path, durable: durable,
+		path: path, durable: synced,
 	}
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	// A power loss can leave part of a line, or zeros, after the last sync.
-	text, _, _ = bytes.Cut(text, []byte{0})
-	for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
+	number, end := 0, 0
+	for line := range bytes.Lines(text) {
+		number, end = number+1, end+len(line)
+		if torn(line, end, len(text)) {
+			continue
+		}
 		if err := j.replay(line); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, fmt.Errorf("%s, line %d: %w", path, number, err)
 		}
 	}
+	// An empty journal says that every volume is gone, so only the first start may have one.
+	begun := path + ".begun"
+	if _, err := os.Stat(begun); j.meta.Starts == 0 && !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s is missing or has lost its first line, and only it says where the volumes are: put it back", path)
+	}
 	j.meta.Starts++
-	return j, j.rewrite()
+	if err := j.rewrite(); err != nil {
+		return nil, err
+	}
+	return j, durable.WriteFile(begun, nil, 0o600)
+}
+
+// torn reports whether a loss of power explains a broken line, which ends at an offset in the file. After
+// the last sync, the file may stop anywhere, and sectors that were not written read as zeros.
+func torn(line []byte, end, size int) bool {
+	if end == size && (line[0] == 0 || !bytes.HasSuffix(line, []byte{'\n'})) {
+		return true
+	}
+	lastZero := bytes.LastIndexByte(line, 0)
+	return lastZero >= 0 && (end-len(line)+lastZero+1)%sector == 0
 }
 
 func (j *journal) replay(line []byte) error {

@@ -1,7 +1,11 @@
 package scheduler
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -336,6 +340,42 @@ func TestATornJournalKeepsItsWholeLines(t *testing.T) {
 			require.Equal(t, was.Address, r.listed()[0].Address)
 		})
 	}
+}
+
+func TestADamagedOrMissingJournalIsRefusedAndKept(t *testing.T) {
+	for name, spoil := range map[string]func([]byte) []byte{
+		"a zero byte": func(text []byte) []byte { text[bytes.IndexByte(text, '\n')+20] = 0; return text },
+		"emptied":     func([]byte) []byte { return []byte{} },
+		"missing":     func([]byte) []byte { return nil },
+	} {
+		withRig(t, reference, func(t *testing.T, r *rig) {
+			r.placed("a.1", "z0r0m0")
+			r.stop()
+			text, err := os.ReadFile(r.journal.path)
+			require.NoError(t, errors.Join(err, os.Remove(r.journal.path)))
+			if text = spoil(text); text != nil {
+				require.NoError(t, os.WriteFile(r.journal.path, text, 0o600))
+			}
+			_, err = open(r.site, nil)
+			require.ErrorContains(t, err, "scheduler.jsonl", name)
+			kept, _ := os.ReadFile(r.journal.path) // it may be missing
+			require.Equal(t, text, kept, name)
+		})
+	}
+}
+
+func TestLinesAfterAnUnwrittenSectorAreKept(t *testing.T) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
+		r.placed("a.1", "z0r0m0")
+		size, err := r.journal.file.Seek(0, io.SeekEnd)
+		require.NoError(t, err)
+		_, err = r.journal.file.Write(append(make([]byte, sector-size%sector), "}\n"...))
+		require.NoError(t, err)
+		r.placed("a.2", "z0r0m1")
+		r.stop()
+		r.boot()
+		require.Len(t, r.listed(), 2)
+	})
 }
 
 func TestAFailedWriteIsReportedAndTheNextMendsTheJournal(t *testing.T) {

@@ -125,6 +125,10 @@ func optionsOf(a message.Assessment, now time.Time) []planOption {
 	if b.Need > 0 && b.Need <= len(b.Missing) {
 		wait.From = fmt.Sprintf("%d of %s, once back", b.Need, firstFew(b.Missing, len(b.Missing)))
 		wait.Keeps, wait.Loses = "every acknowledged write", "nothing; it stays down until then"
+		if c := a.Record; c.Generation != c.Opened && c.Opened != 0 && c.Origin.MinRevision != 0 {
+			// Waiting only finishes the override that began this generation.
+			wait.Keeps, wait.Loses = keeps(c.Origin.Committed.Index, c.Origin.Revision), "what the last override gave up"
+		}
 	}
 	survivor := planOption{Name: "survivor", From: "none in reach", Keeps: "-", Loses: "-"}
 	backup := planOption{Name: "backup", From: "none", Keeps: "-", Loses: "-"}
@@ -142,19 +146,29 @@ func optionsOf(a message.Assessment, now time.Time) []planOption {
 			backup.Loses = counted(more, "revision") + " more than the survivor"
 		}
 	}
+	if v := b.Passed; v != nil {
+		survivor.From, survivor.Keeps, survivor.Loses = string(v.Volume), fmt.Sprintf("up to index %d at best", v.Last.Index), "no less than the backup"
+		if v.Unusable != "" {
+			survivor.Loses = "it can't be used now: " + oneLine(v.Unusable)
+		} else if b.Backup == nil || v.Last.Compare(b.Backup.Applied) > 0 {
+			survivor.Loses = "it is not known to hold this history"
+		}
+	}
 	chosen := &survivor
 	switch {
 	case b.Backup != nil:
 		chosen = &backup
-		if v := slices.MaxFunc(append([]message.VolumeLine{{}}, a.Volumes...), func(a, b message.VolumeLine) int { return a.Last.Compare(b.Last) }); v.Last.Index > 0 {
-			survivor.From, survivor.Keeps, survivor.Loses = string(v.Volume), fmt.Sprintf("up to index %d at best", v.Last.Index), "no less than the backup"
-		}
 	case b.Source != "":
 		survivor.From = string(b.Source)
 	default:
 		return []planOption{wait, survivor, backup}
 	}
 	chosen.Override, chosen.Keeps, chosen.Loses = true, keeps(b.Guaranteed.Index, b.GuaranteedRevision), describeLoss(*b)
+	if b.Superseded {
+		chosen.Keeps = "nothing for certain: it is from before an earlier override, or of another history"
+	} else if b.Disputed {
+		chosen.Keeps += ", with values that may be the wrong side's of the dispute"
+	}
 	return []planOption{wait, survivor, backup}
 }
 

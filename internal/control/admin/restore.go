@@ -116,7 +116,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		if err := check(*c, look); err != nil {
 			return false, err
 		}
-		c.Phase, c.Override = fleet.Closing, new(plan.Restore(*c, made, reached, req, rpc.Caller(ctx).Name, time.Now().UTC()))
+		c.Phase, c.Override = fleet.Closing, new(plan.Restore(*c, look.Block, made, reached, req, rpc.Caller(ctx).Name, time.Now().UTC()))
 		return true, nil
 	})
 }

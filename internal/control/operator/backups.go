@@ -237,7 +237,7 @@ func (w *worker) newestBackup(ctx context.Context, c fleet.Cluster) *fleet.Backu
 		return last.newest
 	}
 	found, err := within(ctx, relistTimeout, func(ctx context.Context) (*fleet.Backup, error) {
-		return w.o.backups.Newest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
+		return fallback(ctx, w.o.backups, c)
 	})
 	if err != nil {
 		w.log.Warn("the backup store could not be listed", "error", err)

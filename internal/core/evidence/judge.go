@@ -94,8 +94,8 @@ func copyOf(w fleet.Witness) Copy {
 func Foresee(c fleet.Case) Verdict { return Judge(asIfSealed(c)) }
 
 func asIfSealed(c fleet.Case) fleet.Case {
-	c.Witnesses, c.Older, c.Mirrors = slices.Clone(c.Witnesses), slices.Clone(c.Older), slices.Clone(c.Mirrors)
-	for _, witnesses := range [][]fleet.Witness{c.Witnesses, c.Older} {
+	c.Witnesses, c.Older, c.Kept, c.Mirrors = slices.Clone(c.Witnesses), slices.Clone(c.Older), slices.Clone(c.Kept), slices.Clone(c.Mirrors)
+	for _, witnesses := range [][]fleet.Witness{c.Witnesses, c.Older, c.Kept} {
 		for i, w := range witnesses {
 			if w.Testimony != nil {
 				witnesses[i].Testimony = new(*w.Testimony)

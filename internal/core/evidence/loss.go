@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -16,7 +15,7 @@ const RevisionLeap = 1_000_000_000
 
 // Blocked describes a case whose verdict has no origin (rule 10). backup is the newest, or nil.
 func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
-	b := fleet.Block{Why: v.Why, Need: v.Need, Cause: fleet.RolledBack, Reach: reach(c)}
+	b := fleet.Block{Why: v.Why, Need: v.Need, Cause: fleet.RolledBack, Reach: reach(c), Disputed: c.Disputed}
 	count, marks := map[fleet.Reason]int{}, commits(c)
 	for _, w := range c.Witnesses {
 		if problem := v.Problems[w.Volume]; problem != nil {
@@ -38,24 +37,29 @@ func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
 	// it that is not applied yet moves the revision.
 	var keptIndex fleet.Index
 	var keptRevision fleet.Revision
-	switch source := lastResort(asIfSealed(c), backup == nil); {
-	case backup != nil && (source == nil || backup.Applied.Compare(source.log.Last) > 0):
-		b.Backup, b.Guaranteed, b.GuaranteedRevision = backup, backup.Applied, backup.Revision
-		keptIndex, keptRevision = backup.Applied.Index, backup.Revision
-		if backup.Revision < c.MinRevision && backup.Applied.Term.Generation() < c.Opened {
-			// An override has since reused some of its indexes for other writes, and nobody knows which.
-			b.Guaranteed, b.GuaranteedRevision = fleet.Position{}, 0
-			keptRevision = c.MinRevision // the revisions that it leapt over were never used
-		}
+	all := survivorsOf(asIfSealed(c))
+	switch source := all.offer(c, backup); {
 	case source != nil:
 		d := source.base.Disk
-		b.Source, b.Altered, d.Log = source.base.Volume, d.Altered, source.log
+		b.Source, b.Altered, b.Superseded, d.Log = source.base.Volume, source == all.altered, source == all.superseded, source.log
 		b.Guaranteed, b.GuaranteedRevision = Guarantee(d, marks)
 		if e := c.Earlier; e != nil && e.MinRevision != 0 && d.Commit.Term.Generation() > c.Opened {
 			// It has been rebuilt on an earlier override, and its indexes and revisions run past that loss.
 			b.Guaranteed, b.GuaranteedRevision = e.Committed, e.Revision
 		}
 		keptIndex, keptRevision = d.Log.Last.Index, d.Revision+fleet.Revision(d.Log.Last.Index-d.Applied.Index)
+	case backup != nil:
+		b.Backup, b.Guaranteed, b.GuaranteedRevision = backup, backup.Applied, backup.Revision
+		b.Superseded = Superseded(*backup, c.Opened, c.MinRevision)
+		keptIndex, keptRevision = backup.Applied.Index, backup.Revision
+	}
+	if b.Source == "" {
+		b.Passed = passedOver(c, v)
+	}
+	if b.Superseded {
+		// An override has since reused some of its indexes for other writes, and nobody knows which.
+		b.Guaranteed, b.GuaranteedRevision = fleet.Position{}, 0
+		keptRevision = max(keptRevision, c.MinRevision) // the revisions that it leapt over were never used
 	}
 	for _, mark := range marks {
 		b.LostEntries = max(b.LostEntries, uint64(mark.Commit.Index-min(mark.Commit.Index, keptIndex)))
@@ -78,50 +82,6 @@ func Guarantee(d fleet.Disk, marks []fleet.Floor) (fleet.Position, fleet.Revisio
 		}
 	}
 	return at, revision
-}
-
-// lastResort is the freshest data that is the cluster's own, even if it is rolled back or its log is
-// damaged, with all that a mirror can add to it. A diverged copy is used only if there is no other, and then an
-// altered one if that is allowed.
-func lastResort(c fleet.Case, allowAltered bool) *source {
-	var sound, unsound, altered []Copy
-	var have material
-	for _, w := range c.Witnesses {
-		if !genuine(c, w) || w.Crashing || w.Testimony.Disk.Log.Last.Index == 0 {
-			continue
-		}
-		switch found := copyOf(w); {
-		case found.Disk.Altered && allowAltered:
-			altered = append(altered, found)
-		case found.Disk.Altered:
-		case w.Unsound:
-			unsound = append(unsound, found)
-		default:
-			if sound = append(sound, found); w.Testimony.Fault == nil {
-				have.add(found)
-			}
-		}
-	}
-	for _, w := range c.Older {
-		if w.Shares && usable(c, w) {
-			sound = append(sound, copyOf(w))
-		}
-	}
-	have.addOlder(c)
-	byName := func(a, b Copy) int { return cmp.Compare(a.Volume, b.Volume) }
-	for _, copies := range [][]Copy{sound, unsound, altered, have.bases} {
-		slices.SortFunc(copies, byName)
-	}
-	var best *source
-	if found := cmp.Or(freshest(sound), freshest(unsound), freshest(altered)); found != nil {
-		best = &source{base: *found, log: found.Disk.Log}
-	}
-	for _, mirror := range genuineMirrors(c) {
-		if s := have.sourceFor(mirror, false); s != nil && (best == nil || s.log.Last.Compare(best.log.Last) > 0) {
-			best = s
-		}
-	}
-	return best
 }
 
 // planID covers what a person decides on: what is missing, what is kept and what is lost.
@@ -150,18 +110,12 @@ func Overridden(c fleet.Case, o fleet.Override) (fleet.Origin, *fleet.Refusal) {
 	} else if c.Earlier != nil {
 		origin.Revoke = c.Earlier.Revoke // an abandoned override may have revoked some, which must still be waited for
 	}
-	unfit := func(w fleet.Witness) bool {
-		return w.Testimony == nil || w.Testimony.SealedThrough < c.Closing || o.Keep != "" && w.Volume != o.Keep
-	}
-	c.Witnesses, c.Older = slices.DeleteFunc(slices.Clone(c.Witnesses), unfit), slices.DeleteFunc(slices.Clone(c.Older), unfit)
-	for i, w := range c.Older {
-		if t := *w.Testimony; w.Volume == o.Keep && t.Disk != nil && !t.Disk.Altered {
-			t.Fault, c.Older[i].Testimony = nil, &t // it was chosen for its database, and its log may be damaged
-		}
-	}
-	c.Mirrors = slices.DeleteFunc(slices.Clone(c.Mirrors), func(w fleet.MirrorWitness) bool { return w.Testimony == nil || !w.Testimony.Sealed })
-	switch source := lastResort(c, o.Block.Altered); {
-	case !o.Restore && source != nil && source.log.Holds(o.Block.Guaranteed):
+	switch source := approved(c, o); {
+	case o.Restore:
+		origin.Backup = o.Block.Backup
+	case o.Block.Superseded && source != nil && source.base.Volume != o.Block.Source:
+		return fleet.Origin{}, fleet.Refuse(fleet.Mismatch, "%s has come back with later writes than plan %s knew of", source.base.Volume, o.Plan)
+	case source != nil:
 		origin.Source, origin.Log, origin.Tail = source.base.Volume, source.log, source.tail
 		origin.Resum = source.base.Disk.Altered
 	case o.Block.Backup != nil:

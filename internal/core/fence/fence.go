@@ -115,7 +115,7 @@ func (c Case) memberships() [][]fleet.VolumeID {
 		case proposal == nil:
 		case m.Role == fleet.Learner:
 			all = append(all, append(slices.Clone(voters), m.Volume))
-		case m.Role == fleet.Voter && m.Evict != nil && len(voters) > 1: // the last voter is never removed
+		case m.Role == fleet.Voter && c.leaving(m) && len(voters) > 1: // the last voter is never removed
 			all = append(all, slices.DeleteFunc(slices.Clone(voters), func(v fleet.VolumeID) bool { return v == m.Volume }))
 		}
 	}
@@ -123,10 +123,16 @@ func (c Case) memberships() [][]fleet.VolumeID {
 }
 
 // anchorSealed reports whether a voter is sealed without which no member renews its lease by challenge.
-// A voter is marked for eviction before its removal is proposed, so one without the mark is in every
-// membership that may be in force.
+// One that is not leaving is in every membership that may be in force.
 func (c Case) anchorSealed() bool {
 	return slices.ContainsFunc(c.Cluster.Members, func(m fleet.Member) bool {
-		return m.Role == fleet.Voter && m.Evict == nil && slices.Contains(c.Sealed, m.Volume)
+		return m.Role == fleet.Voter && !c.leaving(m) && slices.Contains(c.Sealed, m.Volume)
 	})
+}
+
+// leaving reports whether a member's removal may have committed. It is marked for eviction before that is
+// proposed. Release 2d3517c could take the mark back while the proposal stood.
+func (c Case) leaving(m fleet.Member) bool {
+	proposal := c.Cluster.Proposal
+	return m.Evict != nil || proposal != nil && proposal.Kind == fleet.Remove && proposal.Member == m.ID
 }

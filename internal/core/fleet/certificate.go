@@ -66,6 +66,10 @@ type Case struct {
 	// Older are volumes that are no evidence, and can only be a base or hold part of a tail: retired
 	// ones, and those that have yet to rejoin. Some are among the witnesses too.
 	Older []Witness `json:"older,omitempty"`
+	// Kept are the volumes that were set aside, as by an earlier override. Only an override can use one.
+	Kept []Witness `json:"kept,omitempty"`
+	// Disputed is set if sound copies were found to differ, and nobody has chosen among them.
+	Disputed bool `json:"disputed,omitempty"`
 	// Mirrors are those in force when their generations closed. Only Opened's are evidence.
 	Mirrors []MirrorWitness `json:"mirrors,omitempty"`
 	// Archive is the base of last resort. It is set only if it was needed.
@@ -109,6 +113,14 @@ type Backup struct {
 	At       time.Time `json:"at"`
 }
 
+// Survivor is a volume that an override would not use.
+type Survivor struct {
+	Volume VolumeID `json:"volume"`
+	Last   Position `json:"last"`
+	// Unusable says what is wrong with it, if it is not just older than the backup.
+	Unusable string `json:"unusable,omitempty"`
+}
+
 // Block says why a cluster can't be recovered without loss, and what an override would keep.
 type Block struct {
 	// Plan identifies this evidence. An override must name it.
@@ -124,6 +136,12 @@ type Block struct {
 	Backup *Backup  `json:"backup,omitempty"`
 	// Altered says that nothing is left but a Source with some wrong row, which nobody can name.
 	Altered bool `json:"altered,omitempty"`
+	// Superseded says that what is left is from before an earlier override, or of some other history, and so guarantees nothing.
+	Superseded bool `json:"superseded,omitempty"`
+	// Disputed says that the copies were found to differ, and that what is left may be of the wrong side.
+	Disputed bool `json:"disputed,omitempty"`
+	// Passed is the freshest volume in reach, if there is one and no Source.
+	Passed *Survivor `json:"passed,omitempty"`
 	// Every write up to Guaranteed, and GuaranteedRevision, survives an override.
 	Guaranteed         Position `json:"guaranteed"`
 	GuaranteedRevision Revision `json:"guaranteedRevision"`

@@ -192,9 +192,10 @@ type Retired struct {
 	Volume VolumeID `json:"volume"`
 	Member MemberID `json:"member"`
 	Why    string   `json:"why"`
-	// Unwell is as in Eviction, and Fresh as in Member.
-	Unwell bool `json:"unwell,omitempty"`
-	Fresh  bool `json:"fresh,omitempty"`
+	// Unwell and Unsound are as in Eviction, and Fresh as in Member.
+	Unwell  bool `json:"unwell,omitempty"`
+	Unsound bool `json:"unsound,omitempty"`
+	Fresh   bool `json:"fresh,omitempty"`
 	// Unjoined is set if it was not a voter when it was given up.
 	Unjoined bool `json:"unjoined,omitempty"`
 	// Deleting is set before any operator asks for its deletion. A call can't be withdrawn, so it is then never a base.

@@ -17,8 +17,9 @@ type Loss struct {
 type Losses []Loss
 
 // After returns the losses once a certificate is taken. If an override's generation never opened, a
-// later certificate may give up more volumes, and go on from less.
-func (all Losses) After(c Certificate) Losses {
+// later certificate may give up more volumes, and go on from less or from more. retired are the volumes
+// that were no witnesses, and are given up too.
+func (all Losses) After(c Certificate, retired ...VolumeID) Losses {
 	i := slices.IndexFunc(all, func(l Loss) bool { return l.Opened == c.Case.Opened })
 	if i < 0 && c.Override == nil {
 		return all
@@ -28,8 +29,11 @@ func (all Losses) After(c Certificate) Losses {
 	}
 	l := &all[i]
 	for _, w := range c.Case.Witnesses {
-		if w.Volume != c.Origin.Source && !slices.Contains(l.Volumes, w.Volume) {
-			l.Volumes = append(slices.Clip(l.Volumes), w.Volume)
+		retired = append(slices.Clip(retired), w.Volume)
+	}
+	for _, v := range retired {
+		if v != c.Origin.Source && !slices.Contains(l.Volumes, v) {
+			l.Volumes = append(slices.Clip(l.Volumes), v)
 		}
 	}
 	if c.Override == nil {
@@ -44,10 +48,12 @@ func (all Losses) After(c Certificate) Losses {
 	return all
 }
 
-// Of returns the loss in which a volume was given up.
+// Of returns the loss in which a volume was last given up.
 func (all Losses) Of(v VolumeID) (Loss, bool) {
-	if i := slices.IndexFunc(all, func(l Loss) bool { return slices.Contains(l.Volumes, v) }); i >= 0 {
-		return all[i], true
+	for _, l := range slices.Backward(all) {
+		if slices.Contains(l.Volumes, v) {
+			return l, true
+		}
 	}
 	return Loss{}, false
 }

@@ -105,6 +105,21 @@ func (p *planner) keepMirrors(origin fleet.Origin) {
 	}
 }
 
+// keepRetired sets every retired volume aside, since an override deletes none: one that was replaced before
+// the outage may be the only copy of some writes. It returns those of which the loss can be told.
+func (p *planner) keepRetired() (setAside []fleet.VolumeID) {
+	unproved := p.Cluster.Unproved != nil // any may then have writes that a forgotten override gave up
+	for i, r := range p.next.Retired {
+		if r.Keep || !unproved && (r.Fresh || r.Deleting || p.gone(r.Volume)) {
+			continue
+		}
+		if p.next.Retired[i].Keep = true; !unproved {
+			setAside = append(setAside, r.Volume)
+		}
+	}
+	return setAside
+}
+
 // decide begins the next generation (rule 5).
 func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override *fleet.Override) {
 	old, next := p.Cluster, &p.next
@@ -137,13 +152,10 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 		}
 	}
 	p.recall(origin.Source)
+	var setAside []fleet.VolumeID
 	if override != nil {
 		p.keepMirrors(origin)
-	}
-	if override != nil && (old.Dispute != "" || old.Unproved != nil) {
-		for i := range next.Retired {
-			next.Retired[i].Keep = true // it may be the right copy, or have writes that a forgotten override gave up
-		}
+		setAside = p.keepRetired()
 	}
 	if origin.FromArchive() {
 		p.makeWay(problems)
@@ -163,7 +175,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 		Cluster: old.Spec.Name, Generation: next.Generation, At: p.Now, By: p.Operator,
 		DownSince: cmp.Or(old.DownSince, p.before[Condition{timer: down}]), Case: c, Origin: origin, Why: why, Override: override,
 	}
-	next.Losses = old.Losses.After(*p.out.Certificate)
+	next.Losses = old.Losses.After(*p.out.Certificate, setAside...)
 	if origin.Hot { // it needs no look first
 		p.do(source.Volume, admission.Down, p.carry(*source))
 	}

@@ -205,14 +205,25 @@ func (p *planner) close(why string) {
 	p.conclude("%s, so generation %d closes.", why, p.Cluster.Generation)
 }
 
+// survivorsComing are the volumes that could be brought, and that an override might use. Those that were set
+// aside before the generation opened are wanted only if nothing of its history is left.
+func (p *planner) survivorsComing(block fleet.Block) []fleet.Member {
+	noneLeft := block.Superseded || block.Source == "" && block.Backup == nil
+	kept := slices.DeleteFunc(p.keptVolumes(), func(m fleet.Member) bool {
+		loss, known := p.Cluster.Losses.Of(m.Volume)
+		return !p.movable(m.Volume) || !noneLeft && (!known || loss.Opened != p.Cluster.Opened)
+	})
+	return append(p.coming(evidence.Verdict{NoBase: true}), kept...)
+}
+
 // block reports a cluster that can't reach a majority (rule 10). It still fetches what it can, since
 // an override should have the freshest survivor, but holds no place among the urgent.
 func (p *planner) block(verdict evidence.Verdict, testified bool) {
-	coming := p.coming(verdict)
+	block := evidence.Blocked(p.evidence(), verdict, p.Backup)
+	coming := p.survivorsComing(block)
 	for _, m := range coming {
 		p.bring(m, admission.Repair)
 	}
-	block := evidence.Blocked(p.evidence(), verdict, p.Backup)
 	if c := p.Cluster; c.Generation == c.Opened && len(verdict.Problems) == len(c.Members) && len(verdict.Mirrors) == len(c.InForce(c.Opened)) {
 		// With no sound volume to name the membership, the record's is the best guess.
 		block.Need = fleet.Majority(len(p.voters()))

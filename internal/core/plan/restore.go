@@ -21,13 +21,17 @@ func MayRestore(c fleet.Cluster, look message.Assessment, confirmedStopped bool)
 }
 
 // Restore returns the override that takes a cluster back to a snapshot. reached is the highest revision that it is known to have.
-func Restore(c fleet.Cluster, to fleet.Backup, reached fleet.Revision, req message.RestoreRequest, by string, now time.Time) fleet.Override {
+// outage is its block, if it has one. The restore then lapses with that, as any override does.
+func Restore(c fleet.Cluster, outage *fleet.Block, to fleet.Backup, reached fleet.Revision, req message.RestoreRequest, by string, now time.Time) fleet.Override {
 	block := fleet.Block{
 		Plan: fmt.Sprint("restore-", to.Revision), Cause: fleet.RolledBack, Why: fmt.Sprintf("it is restored to revision %d", to.Revision),
 		Backup: &to, GuaranteedRevision: to.Revision, LostRevisions: int64(max(reached-to.Revision, 0)),
 	}
+	if outage != nil {
+		block.Missing, block.Need, block.Reach = outage.Missing, max(outage.Need, 1), outage.Reach
+	}
 	return fleet.Override{
 		Cluster: c.Spec.Name, Plan: block.Plan, By: by, At: now, Reason: req.Reason, Generation: c.Generation, Block: block,
-		Restore: true, ConfirmedStopped: req.ConfirmedStopped, RevokeLeases: fleet.DefaultRevokeLeases,
+		Restore: true, ConfirmedStopped: req.ConfirmedStopped && outage != nil, RevokeLeases: fleet.DefaultRevokeLeases,
 	}
 }

@@ -14,7 +14,11 @@ import (
 // With seal zero it only reads.
 func (p *planner) takeTestimony(seal fleet.Generation) bool {
 	complete, reread := true, false
-	for _, m := range slices.Concat(p.Cluster.Members, p.olderVolumes()) {
+	volumes := slices.Concat(p.Cluster.Members, p.olderVolumes())
+	if seal == 0 || p.Cluster.Override != nil {
+		volumes = append(volumes, p.keptVolumes()...)
+	}
+	for _, m := range volumes {
 		s := p.Volumes[m.Volume]
 		if s.Agent == nil {
 			continue
@@ -77,22 +81,31 @@ func (p *planner) mirrorTestimony(mirror fleet.Mirror) *fleet.MirrorTestimony {
 	return nil
 }
 
-// olderVolumes are the retired volumes that could be a base, each as the member that it was. One that an
-// override gave up is from another history.
-func (p *planner) olderVolumes() (older []fleet.Member) {
+// olderVolumes are the retired volumes that could be a base, each as the member that it was.
+func (p *planner) olderVolumes() []fleet.Member { return p.retiredWithData(false) }
+
+// keptVolumes are those that were set aside. They may hold another history, so only an override can use one.
+func (p *planner) keptVolumes() []fleet.Member { return p.retiredWithData(true) }
+
+func (p *planner) retiredWithData(kept bool) (found []fleet.Member) {
 	for _, r := range p.Cluster.Retired {
-		if s := p.Volumes[r.Volume]; !r.Keep && !r.Deleting && !p.Cluster.Deleting && !p.gone(r.Volume) && (s.Agent == nil || s.Agent.Identity.Member != 0) {
-			older = append(older, fleet.Member{Volume: r.Volume, ID: r.Member, Role: fleet.Joining})
+		if r.Keep == kept && p.mayHaveData(r) {
+			found = append(found, fleet.Member{Volume: r.Volume, ID: r.Member, Role: fleet.Joining})
 		}
 	}
-	return older
+	return found
+}
+
+func (p *planner) mayHaveData(r fleet.Retired) bool {
+	s := p.Volumes[r.Volume]
+	return !r.Deleting && !p.Cluster.Deleting && !p.gone(r.Volume) && (s.Agent == nil || s.Agent.Identity.Member != 0)
 }
 
 // evidence assembles the case. Among equally fresh logs the first wins, so the volumes that could
 // start soonest come first.
 func (p *planner) evidence() fleet.Case {
 	c := p.Cluster
-	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, MinRevision: c.MinRevision, Floors: fleet.Floors{}}
+	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, MinRevision: c.MinRevision, Disputed: c.Dispute != "", Floors: fleet.Floors{}}
 	if c.Generation != c.Opened {
 		all.Earlier = &c.Origin
 	}
@@ -124,9 +137,15 @@ func (p *planner) evidence() fleet.Case {
 			all.Older = append(all.Older, p.older(w, m.Former))
 		}
 	}
-	for _, m := range p.olderVolumes() {
-		if s := p.Volumes[m.Volume]; s.testimony() != nil {
-			all.Older = append(all.Older, p.older(fleet.Witness{Volume: m.Volume, Testimony: s.testimony()}, 0))
+	for _, r := range c.Retired {
+		w := fleet.Witness{Volume: r.Volume, Unsound: r.Unsound, Testimony: p.Volumes[r.Volume].testimony()}
+		switch {
+		case w.Testimony == nil || !p.mayHaveData(r):
+		case r.Keep:
+			w.Shares = p.served(*w.Testimony)
+			all.Kept = append(all.Kept, w)
+		default:
+			all.Older = append(all.Older, p.older(w, 0))
 		}
 	}
 	for _, mirror := range p.closedMirrors() {
@@ -149,7 +168,15 @@ func (p *planner) asWitnesses() []fleet.Member {
 // older adds what the record knows of an older volume's history. former is as in shared.
 func (p *planner) older(w fleet.Witness, former fleet.MemberID) fleet.Witness {
 	if t := w.Testimony; t.Disk != nil {
-		w.Shares = p.Cluster.Dissenter(w.Volume) != nil || p.Cluster.Origin.Log.Shows(t.Disk.Commit, p.shared(t.Identity, former))
+		w.Shares = p.Cluster.Dissenter(w.Volume) != nil || p.served(*t) || p.Cluster.Origin.Log.Shows(t.Disk.Commit, p.shared(t.Identity, former))
 	}
 	return w
+}
+
+// served reports whether a volume is of a generation that opened, with no override since. All that it committed is then
+// the cluster's, however many recoveries it has missed.
+func (p *planner) served(t fleet.Testimony) bool {
+	c, g := p.Cluster, t.Identity.Generation()
+	opened := slices.ContainsFunc(c.Openings, func(o fleet.OpenedAt) bool { return o.Generation == g })
+	return t.Disk != nil && (g == c.Opened || opened && t.Disk.Revision >= c.MinRevision)
 }

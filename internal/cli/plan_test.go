@@ -1,0 +1,23 @@
+package cli
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/fleet"
+)
+
+func TestAPlanAfterAnOverridePromisesNoMoreThanThatKept(t *testing.T) {
+	now, look := time.Now(), admintest.Blocked("a", fleet.Empty, "m0", "m1", "m2")
+	look.Record.Generation, look.Record.Opened = 2, 1
+	look.Record.Origin = fleet.Origin{MinRevision: 1e9, Committed: fleet.Position{Index: 904}, Revision: 750}
+	look.Block.Source, look.Block.Backup = "", &fleet.Backup{Applied: fleet.Position{Index: 700}, Revision: 600, At: now}
+	look.Block.Passed = &fleet.Survivor{Volume: "a.3", Last: fleet.Position{Index: 910}, Unusable: "no space left"}
+	require.Equal(t, []planOption{
+		{"wait", "1 of a.1, a.2, once back", "up to index 904, revision 750", "what the last override gave up", false},
+		{"survivor", "a.3", "up to index 910 at best", "it can't be used now: no space left", false},
+	}, optionsOf(look, now)[:2])
+}

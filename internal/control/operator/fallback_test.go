@@ -1,0 +1,46 @@
+package operator
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/backup"
+)
+
+func TestAnImportedSnapshotIsOfferedUntilTheClusterHasABackup(t *testing.T) {
+	dir := t.TempDir()
+	store, err := backup.Open(t.Context(), dir)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Mark(t.Context()))
+	put := func(folder string, term fleet.Term) *fleet.Backup {
+		b := fleet.Backup{Key: "a/" + folder + "/0000000100000001-000000000000001b-20260101T000000.000000000Z-1.db", Bytes: 1, Applied: fleet.Position{Term: term, Index: 27}, Revision: 20}
+		record, err := json.Marshal(b)
+		require.NoError(t, err)
+		require.NoError(t, os.MkdirAll(filepath.Join(dir, "a", folder), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, b.Key), []byte("x"), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, b.Key+".v1.json"), record, 0o600))
+		return &b
+	}
+	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a", Seed: put("imported", fleet.Generation(7).FirstTerm())}, Generation: 1, Opened: 1}
+	offered := func() *fleet.Backup {
+		b, err := fallback(t.Context(), store, c)
+		require.NoError(t, err)
+		return b
+	}
+	require.NotNil(t, offered())
+	require.Equal(t, c.Spec.Seed.Key, offered().Key)
+	require.Negative(t, offered().Applied.Compare(fleet.Position{Term: fleet.Generation(1).FirstTerm()}), "any survivor is fresher")
+
+	own := put("uid", fleet.Generation(1).FirstTerm())
+	require.Equal(t, own, offered())
+
+	require.NoError(t, store.Delete(t.Context(), *own))
+	require.NoError(t, store.Delete(t.Context(), *c.Spec.Seed))
+	require.Nil(t, offered())
+}

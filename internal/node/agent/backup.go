@@ -27,14 +27,9 @@ const (
 )
 
 func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fleet.Backup, _ error) {
-	p, err := a.processOf(req.Identity)
+	p, state, err := a.servingProcess(req.Identity)
 	if err != nil {
 		return none, err
-	}
-	var state message.MemberState
-	if a.locked(func() { state = p.state }); !state.Serving(p.Identity().Member) {
-		// Its generation may never open, or may have been given up.
-		return none, fleet.Refuse(fleet.Behind, "member %s is not serving, so it is not backed up", req.Identity.Volume)
 	}
 	spool, release, err := a.takeSpool()
 	if err != nil {
@@ -62,10 +57,24 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 	if err != nil {
 		return none, err
 	}
-	if err := store.Retain(ctx, cluster, cmp.Or(req.Keep, defaultBackupsKept), taken.At.Add(-req.Retain)); err != nil {
+	// If the cluster went down during the upload, a plan or a recovery may have named an older backup.
+	if _, _, down := a.servingProcess(req.Identity); down != nil {
+		slog.Info("old backups are kept until the next one", "cluster", cluster.Name, "why", down)
+	} else if err := store.Retain(ctx, cluster, cmp.Or(req.Keep, defaultBackupsKept), taken.At.Add(-req.Retain)); err != nil {
 		slog.Warn("can't delete old backups", "cluster", cluster.Name, "err", err)
 	}
 	return taken, nil
+}
+
+// servingProcess refuses a member whose generation may never open, or may have been given up.
+func (a *agent) servingProcess(id fleet.Identity) (p *process, state message.MemberState, err error) {
+	if p, err = a.processOf(id); err != nil {
+		return nil, state, err
+	}
+	if a.locked(func() { state = p.state }); !state.Serving(p.Identity().Member) {
+		return nil, state, fleet.Refuse(fleet.Behind, "member %s is not serving, so it is not backed up", id.Volume)
+	}
+	return p, state, nil
 }
 
 func (a *agent) spoolPath() string { return filepath.Join(a.Machine.State(), "spool") }

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,4 +57,39 @@ func TestAGenerationThatHasNotOpenedIsNotBackedUp(t *testing.T) {
 	must(c.machine, api.Run, c.permit())
 	_, err := call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
 	refused(t, fleet.Behind, err)
+}
+
+func TestAnUploadThatOutlastsItsClusterPrunesNothing(t *testing.T) {
+	w := newWorld(t)
+	c := w.newMachine().create("shop")
+	w.eventually("it is serving", func() bool { return w.operators[0].hint(c.id.Volume).Serving })
+	store, err := backup.Open(t.Context(), c.BackupURL)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Mark(t.Context()))
+	named := must(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id, Keep: 1})
+
+	client := c.client()
+	defer client.Close()
+	for range 4 {
+		w.eventually("it takes a write", func() bool {
+			_, err := client.Put(t.Context(), "large", strings.Repeat("x", 1<<20))
+			return err == nil
+		})
+	}
+	uploaded := make(chan error, 1)
+	go func() {
+		_, err := call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id, Keep: 1, BytesPerSecond: 512 << 10})
+		uploaded <- err
+	}()
+	uploading := func() bool {
+		unnamed, _ := filepath.Glob(filepath.Join(c.BackupURL, filepath.Dir(named.Key), ".*"))
+		return len(unnamed) > 0
+	}
+	w.eventually("the upload has begun", func() bool { return uploading() || len(uploaded) > 0 })
+	if c.seal(); !uploading() {
+		t.Skip("the machine is so slow that the upload ended first")
+	}
+	require.NoError(t, <-uploaded)
+	require.FileExists(t, filepath.Join(c.BackupURL, named.Key))
 }

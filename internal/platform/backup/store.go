@@ -10,9 +10,7 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"net/url"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 
@@ -21,13 +19,12 @@ import (
 	_ "gocloud.dev/blob/s3blob" // registers s3://
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
 )
 
 // Store is a backup store. It is safe for concurrent use.
 type Store struct {
 	bucket *blob.Bucket
-	// dir is set for a directory, whose driver syncs nothing.
+	// dir is set for a directory.
 	dir string
 	// name is the location as errors give it.
 	name string
@@ -52,7 +49,8 @@ var bytesRead atomic.Int64
 // BytesRead is how many bytes of snapshots this process has read from any store.
 func BytesRead() int64 { return bytesRead.Load() }
 
-// Open opens the store at a gocloud.dev/blob URL, or in a directory, which it makes if need be.
+// Open opens the store at a gocloud.dev/blob URL, or in a directory. It touches neither, so a store that is
+// out of reach fails only the calls that need it.
 func Open(ctx context.Context, location string) (*Store, error) {
 	location, keyFile, keyed := splitKey(location)
 	if err := checkKeyFile(keyFile); keyed && err != nil {
@@ -105,29 +103,5 @@ func openBucket(ctx context.Context, u url.URL) (*Store, error) {
 	return s, nil
 }
 
-func openDir(dir string) (*Store, error) {
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return nil, err
-	}
-	bucket, err := fileblob.OpenBucket(dir, &fileblob.Options{CreateDir: true, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
-	if err != nil {
-		return nil, fmt.Errorf("the backup store: %w", err)
-	}
-	return &Store{bucket: bucket, dir: dir, name: dir}, nil
-}
-
 // Close releases the store.
 func (s *Store) Close() error { return s.bucket.Close() }
-
-// sync makes an object durable. An object store has done so by the time that a write returns.
-func (s *Store) sync(key string) error {
-	if s.dir == "" {
-		return nil
-	}
-	for path := filepath.Join(s.dir, key); ; path = filepath.Dir(path) {
-		if err := durable.Sync(path); err != nil || path == s.dir {
-			return err
-		}
-	}
-}

@@ -105,7 +105,9 @@ func contract(t *testing.T, s *Store) {
 		c, broken := Cluster{"failed", "u"}, errors.New("the member died")
 		_, err := s.put(t.Context(), c, fleet.Backup{}, io.MultiReader(bytes.NewReader(make([]byte, partBytes+1)), iotest.ErrReader(broken)))
 		require.ErrorContains(t, err, broken.Error())
-		require.Empty(t, listed(t, s, c))
+		left, err := s.list(t.Context(), c)
+		require.NoError(t, err)
+		require.Empty(t, left)
 	})
 	t.Run("a newer format is refused, and not pruned", func(t *testing.T) {
 		c := Cluster{"newer", "u"}

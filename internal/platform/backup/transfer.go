@@ -62,6 +62,11 @@ func (s *Store) put(ctx context.Context, c Cluster, b fleet.Backup, snapshot io.
 	if err := s.marked(ctx); err != nil {
 		return fleet.Backup{}, err
 	}
+	defer func() {
+		if err != nil {
+			s.dropLeftovers(ctx, c, b)
+		}
+	}()
 	sum := sha256.New()
 	if err := s.upload(ctx, b.Key, io.TeeReader(snapshot, sum), b.Bytes); err != nil {
 		return fleet.Backup{}, err
@@ -86,11 +91,15 @@ func (s *Store) upload(ctx context.Context, key string, content io.Reader, size 
 	defer end()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(abortGrace, end) })()
 	content = paced{content, func(int) error { return ctx.Err() }}
-	options := &blob.WriterOptions{ContentType: "application/octet-stream", BufferSize: int(max(partBytes, size/maxParts)), MaxConcurrency: 1}
-	if err := s.bucket.Upload(lingering, key, content, options); err != nil {
-		return err
+	var err error
+	if s.dir != "" {
+		err = s.writeFile(key, content)
+	} else {
+		err = s.bucket.Upload(lingering, key, content, &blob.WriterOptions{
+			ContentType: "application/octet-stream", BufferSize: int(max(partBytes, size/maxParts)), MaxConcurrency: 1,
+		})
 	}
-	if err := s.sync(key); err != nil {
+	if err != nil {
 		return err
 	}
 	stored, err := s.bucket.Attributes(ctx, key)

@@ -1,0 +1,12 @@
+# A slow upload pruned the backup that a plan had named
+
+**Found by** a model tester, by reading.
+
+**How it showed.** With `keep: 1`, an upload that began before an outage and ended in it deleted the only backup that the plan
+could have seen.
+
+**Cause.** Pruning followed every upload, whatever had become of the cluster.
+
+**Fix.** The agent prunes only if the member still serves.
+
+**Test.** `TestAnUploadThatOutlastsItsClusterPrunesNothing`.

@@ -102,7 +102,7 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 		fmt.Fprintf(w, "OVER QUOTA, and refusing puts: %s. Next: %s\n", firstFew(s.NoSpace, namesShown), g.command("explain %s", s.NoSpace[0]))
 	}
 	if len(s.Unarchived) > 0 {
-		fmt.Fprintf(w, "BACKUPS ARE BEHIND for %s, by up to %s: the store takes no log, or lacks a snapshot for it to follow. Next: %s\n",
+		fmt.Fprintf(w, "BACKUPS ARE BEHIND for %s, by up to %s: its log or its snapshots are not reaching the store. Next: %s\n",
 			firstFew(s.Unarchived, namesShown), rounded(s.BackupAge), g.command("backup %s", s.Unarchived[0]))
 	}
 	if exposed := s.Mirrors.Exposed; len(exposed) > 0 {

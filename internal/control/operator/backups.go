@@ -17,10 +17,6 @@ import (
 )
 
 const (
-	backupsAtOnce = 8
-	// backupCheckEvery is how often due backups are looked for. One that failed also waits
-	// backupRetryShare times as long as it took, so that a store that is down costs the members little.
-	backupCheckEvery, backupRetryShare = time.Second, 10
 	// backupPatience is how long a person's backup waits for a member that can give it.
 	backupPatience = 30 * time.Second
 	// gapEvery is how often a cluster whose archive has a gap is backed up.
@@ -59,69 +55,6 @@ func (b Backups) nextSlot(name fleet.ClusterName, after time.Time) time.Time {
 	return after.Add(-offset).Truncate(b.Every).Add(b.Every + offset)
 }
 
-// keepBackups backs each owned cluster up once in every period, at a time of its own. Backups wait
-// while any cluster is down, and then those that have waited longest go first.
-func (o *Operator) keepBackups(ctx context.Context) {
-	if o.Backups.Every == 0 {
-		return
-	}
-	type outcome struct {
-		uid  fleet.ClusterUID
-		next time.Time
-	}
-	due, running, ended := map[fleet.ClusterUID]time.Time{}, map[fleet.ClusterUID]bool{}, make(chan outcome, backupsAtOnce)
-	for tick := time.Tick(backupCheckEvery); ; {
-		var waiting []fleet.Cluster
-		select {
-		case <-ctx.Done():
-			return
-		case done := <-ended:
-			due[done.uid] = done.next
-			delete(running, done.uid)
-		case <-tick:
-		}
-		due, waiting = o.dueBackups(due)
-		for _, c := range waiting {
-			if running[c.UID] || len(running) == backupsAtOnce || !o.crew.calm.Load() {
-				continue
-			}
-			running[c.UID] = true
-			go func() {
-				began := time.Now()
-				request := o.Backups.request(c)
-				request.Routine = true
-				if _, err := o.backUp(ctx, c, request); err == nil {
-					ended <- outcome{c.UID, o.Backups.nextSlot(c.Spec.Name, began)}
-				} else {
-					ended <- outcome{c.UID, time.Now().Add(backupCheckEvery + backupRetryShare*time.Since(began))}
-				}
-			}()
-		}
-	}
-}
-
-// dueBackups returns when each owned cluster's next backup is due, and those that are due now.
-func (o *Operator) dueBackups(before map[fleet.ClusterUID]time.Time) (due map[fleet.ClusterUID]time.Time, waiting []fleet.Cluster) {
-	due, now := map[fleet.ClusterUID]time.Time{}, time.Now()
-	for r := range o.store.Each {
-		if o.peers.owner(r.Spec.Name) != o.id {
-			continue
-		}
-		at, known := before[r.UID]
-		if !known {
-			at = o.Backups.nextSlot(r.Spec.Name, now)
-		}
-		if soon, needed := o.baseDue(r.Cluster, now); needed && soon.After(now) && soon.Before(at) {
-			at = soon
-		}
-		if due[r.UID] = at; r.Phase == fleet.Open && now.After(at) {
-			waiting = append(waiting, r.Cluster)
-		}
-	}
-	slices.SortFunc(waiting, func(a, b fleet.Cluster) int { return due[a.UID].Compare(due[b.UID]) })
-	return due, waiting
-}
-
 // baseDue returns when a cluster needs a snapshot for its archive to go on from: soon after a generation
 // that began at a database of its own, or once its leader has reported a gap.
 func (o *Operator) baseDue(c fleet.Cluster, now time.Time) (_ time.Time, needed bool) {
@@ -135,26 +68,41 @@ func (o *Operator) baseDue(c fleet.Cluster, now time.Time) (_ time.Time, needed 
 	return c.Openings[len(c.Openings)-1].At.Add(settled), true
 }
 
-// backUp asks the serving members in turn, the leader last.
+// backupOrder returns the members that can give a backup: followers, the leader, and then those that wait to be replaced.
+func backupOrder(c fleet.Cluster, seen func(fleet.Member) (serves, leads bool)) []fleet.Member {
+	var followers, leaders, leaving []fleet.Member
+	for _, m := range c.Members {
+		switch serves, leads := seen(m); {
+		case !serves, m.Evict != nil && m.Evict.Unsound:
+		case m.Evict != nil:
+			leaving = append(leaving, m)
+		case leads:
+			leaders = append(leaders, m)
+		default:
+			followers = append(followers, m)
+		}
+	}
+	return slices.Concat(followers, leaders, leaving)
+}
+
+// backUp asks the serving members in turn.
 func (o *Operator) backUp(ctx context.Context, c fleet.Cluster, request api.BackupRequest) (fleet.Backup, error) {
 	var failure error
-	for _, leader := range []bool{false, true} {
-		for _, m := range c.Members {
-			if seen := o.hints.sighting(m.Machine, m.Volume); !seen.Known || !seen.Serving || seen.Barred || seen.Leads != leader || m.Evict != nil {
-				continue
-			}
-			request.Identity = c.Identity(m)
-			call, stop := o.untilSilent(ctx, m.Machine)
-			taken, err := ask(call, longTimeout, api.TakeBackup, o.Agents, o.hints.machine(m.Machine).Agent, request)
-			if stop(); err == nil {
-				o.copyRecord(ctx, c)
-				o.dropSeed(ctx, c)
-				return taken, nil
-			}
-			if fleet.ReasonOf(err) != fleet.Busy {
-				slog.Warn("a backup failed", "volume", m.Volume, "error", err)
-				failure = err
-			}
+	for _, m := range backupOrder(c, func(m fleet.Member) (serves, leads bool) {
+		seen := o.hints.sighting(m.Machine, m.Volume)
+		return seen.Known && seen.Serving && !seen.Barred, seen.Leads
+	}) {
+		request.Identity = c.Identity(m)
+		call, stop := o.untilSilent(ctx, m.Machine)
+		taken, err := ask(call, longTimeout, api.TakeBackup, o.Agents, o.hints.machine(m.Machine).Agent, request)
+		if stop(); err == nil {
+			o.copyRecord(ctx, c)
+			o.dropSeed(ctx, c)
+			return taken, nil
+		}
+		if fleet.ReasonOf(err) != fleet.Busy {
+			slog.Warn("a backup failed", "volume", m.Volume, "error", err)
+			failure = err
 		}
 	}
 	return fleet.Backup{}, cmp.Or[error](failure, fleet.Refuse(fleet.Busy, "no member of %s both serves and is free to be backed up", c.Spec.Name))

@@ -59,6 +59,9 @@ func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 	if s.archivedAt != 0 {
 		row.BackupAge = time.Since(s.archivedAt.Time())
 	}
+	if late := o.backupLateBy(c.UID); late > 0 {
+		row.Unarchived, row.BackupAge = true, max(row.BackupAge, late)
+	}
 	switch whole := s.serving >= c.Spec.Members; {
 	case c.Blocked != nil:
 		row.State = message.Blocked

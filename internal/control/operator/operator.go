@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -98,6 +99,10 @@ type Operator struct {
 	queues    *queues
 	crew      *crew
 	wardens   wardens
+
+	backupTurns backupTurns
+	// lateBackups are those of the whole fleet.
+	lateBackups atomic.Pointer[map[fleet.ClusterUID]time.Duration]
 }
 
 // Run runs a replica until ctx ends.
@@ -108,6 +113,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer o.backups.Close()
+	o.backupTurns.Backups, o.backupTurns.running = cfg.Backups, map[fleet.ClusterUID]bool{}
 	calls, metrics, err := o.listen()
 	if err != nil {
 		return err
@@ -139,6 +145,7 @@ func Run(ctx context.Context, cfg Config) error {
 	api.SignCertificate.Handle(mux, o.sign)
 	api.Heartbeat.Handle(mux, o.peers.pulse)
 	api.AskFloors.Handle(mux, o.hints.tellFloors)
+	api.AskLateBackups.Handle(mux, o.tellLateBackups)
 	api.AskOwner.Handle(mux, o.assessHere)
 	setup := api.Setup{Operators: cfg.Zones, Lease: cfg.Lease, BackupURL: cfg.Backups.URL, BackupEvery: cfg.Backups.Every, BackupKeep: cfg.Backups.Keep}
 	deps := admin.Deps{Setup: setup, Backups: o.backups, BackUp: o.backUpNow, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
@@ -160,7 +167,7 @@ func Run(ctx context.Context, cfg Config) error {
 	for _, loop := range []func(context.Context){
 		func(ctx context.Context) { people.Sample(ctx, o.glance, o.crew.turns.backlog) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
-		o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.markStore, o.keepBackups,
+		o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.markStore, o.keepBackups, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

@@ -17,6 +17,8 @@ var (
 	Heartbeat = rpc.New[[]fleet.MachineID, Pulse]("peer/heartbeat", pki.Operator)
 	// AskFloors returns the floors that a replica has heard of, for each cluster in turn.
 	AskFloors = rpc.New[[]fleet.ClusterUID, []fleet.Floors]("peer/floors", pki.Operator).Version(2)
+	// AskLateBackups returns by how much the backups of a replica's own clusters are late, for those that are.
+	AskLateBackups = rpc.New[rpc.None, map[fleet.ClusterUID]time.Duration]("peer/late-backups", pki.Operator)
 	// AskOwner has the replica that owns a cluster assess it, since only it knows what is queued.
 	AskOwner = rpc.New[fleet.ClusterName, message.Assessment]("peer/assess", pki.Operator)
 )

@@ -1,0 +1,86 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+)
+
+func noBase(fleet.Cluster, time.Time) (time.Time, bool) { return time.Time{}, false }
+
+// hourly returns an hourly schedule, a cluster that opened long ago, and one of its slots.
+func hourly() (*backupTurns, fleet.Cluster, time.Time) {
+	b := &backupTurns{Backups: Backups{Every: time.Hour}, running: map[fleet.ClusterUID]bool{}}
+	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, Phase: fleet.Open, Opened: 1, Openings: []fleet.OpenedAt{{}}}
+	return b, c, b.nextSlot("a", time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+}
+
+func TestANewOwnerTakesUpTheBackupThatWasDue(t *testing.T) {
+	b, c, slot := hourly()
+	now, young := slot.Add(time.Second), c
+	young.UID, young.Openings = "young", []fleet.OpenedAt{{At: now}}
+	b.own([]fleet.Cluster{c, young}, now, noBase)
+	require.Equal(t, []backupTurn{{cluster: c, due: slot, inherited: true}}, b.begin(now, true))
+	require.Empty(t, b.begin(now, true), "it is running")
+	b.end(c.UID, now, now, nil)
+	require.Empty(t, b.begin(slot.Add(time.Hour), true))
+	require.Len(t, b.begin(now.Add(time.Hour), true), 2)
+}
+
+func TestOutagesWithoutEndOnlySlowBackupsDown(t *testing.T) {
+	b, c, slot := hourly()
+	var clusters []fleet.Cluster
+	for i := range 3 {
+		c.UID = fleet.ClusterUID(fmt.Sprint(i))
+		clusters = append(clusters, c)
+	}
+	b.own(clusters, slot, noBase)
+	require.Empty(t, b.begin(slot.Add(incidentLimit), false))
+	now := slot.Add(incidentLimit + time.Second)
+	for range clusters {
+		begun := b.begin(now, false)
+		require.Len(t, begun, 1)
+		require.Empty(t, b.begin(now, false))
+		b.end(begun[0].cluster.UID, now, now, nil)
+	}
+	require.Empty(t, b.begin(now, true))
+}
+
+func TestBackupsThatHaveStoppedAreLate(t *testing.T) {
+	for err, after := range map[error]time.Duration{
+		errors.New("no space left on device"): lateAfter, fleet.Refuse(fleet.Busy, "no member serves"): time.Hour + lateAfter,
+	} {
+		b, c, slot := hourly()
+		b.own([]fleet.Cluster{c}, slot, noBase)
+		b.end(c.UID, slot, slot.Add(time.Second), err)
+		require.Empty(t, b.late(slot.Add(after)))
+		now := slot.Add(after + time.Second)
+		require.Equal(t, map[fleet.ClusterUID]time.Duration{c.UID: after + time.Second}, b.late(now))
+		b.end(c.UID, now, now, nil)
+		require.Empty(t, b.late(now))
+	}
+}
+
+func TestASlowFailureDoesNotPutBackupsOffForHours(t *testing.T) {
+	b, c, slot := hourly()
+	b.own([]fleet.Cluster{c}, slot, noBase)
+	failed := slot.Add(30 * time.Minute)
+	b.end(c.UID, slot, failed, errors.New("timed out"))
+	require.Len(t, b.begin(failed.Add(time.Hour+backupCheckEvery), true), 1)
+}
+
+func TestAMemberThatWaitsToBeReplacedIsBackedUpLast(t *testing.T) {
+	c := fleet.Cluster{Members: []fleet.Member{
+		{Volume: "unsound", Evict: &fleet.Eviction{Unsound: true}}, {Volume: "leaving", Evict: &fleet.Eviction{}}, {Volume: "leader"}, {Volume: "follower"}, {Volume: "down"},
+	}}
+	var order []fleet.VolumeID
+	for _, m := range backupOrder(c, func(m fleet.Member) (bool, bool) { return m.Volume != "down", m.Volume == "leader" }) {
+		order = append(order, m.Volume)
+	}
+	require.Equal(t, []fleet.VolumeID{"follower", "leader", "leaving"}, order)
+}

@@ -44,7 +44,7 @@ func tokenCommand(g *globals) *cobra.Command {
 
 func joinCommand(g *globals) *cobra.Command {
 	var m hosts.Machine
-	var gateway, tag bool
+	var gateway, tag, confirmedStopped bool
 	var name, bind, tokenFile string
 	cmd := &cobra.Command{
 		Use: "join DIR (--zone ZONE --host HOST | --gateway)", Short: "Enrol this host as a machine that runs members, or as a gateway",
@@ -74,7 +74,7 @@ func joinCommand(g *globals) *cobra.Command {
 			if gateway {
 				part = hosts.Part{Gateway: &hosts.Gateway{Name: name, Bind: bind}}
 			}
-			if err := hosts.Site(args[0]).Join(cmd.Context(), token, part); err != nil {
+			if err := hosts.Site(args[0]).Join(cmd.Context(), token, part, confirmedStopped); err != nil {
 				return err
 			}
 			return g.print(cmd, map[string]string{"name": name, "dir": args[0]}, func(w io.Writer) {
@@ -90,6 +90,7 @@ func joinCommand(g *globals) *cobra.Command {
 	f.IntVar(&m.Port, "port", hosts.DefaultPort, "the first of its ports. It uses 10, and 6 more for each volume of its capacity")
 	f.IntVar(&m.Capacity, "capacity", defaultCapacity, "the most volumes that it may have")
 	f.BoolVar(&tag, "tag", false, "add a tag of DIR's own to the name, so that a host with a new disk joins as a new machine")
+	f.BoolVar(&confirmedStopped, "confirm-stopped", false, "for a new --host: confirm that neither the machine nor its members run at the old one")
 	f.BoolVar(&gateway, "gateway", false, "join as a gateway")
 	f.StringVar(&bind, "bind", "127.0.0.1", "the `ADDRESS` on which a gateway listens for clients")
 	f.StringVar(&tokenFile, "token-file", "", "read the token from a `FILE`")
@@ -123,9 +124,9 @@ func machinesCommand(g *globals) *cobra.Command {
 				return err
 			}
 			return g.print(cmd, all, func(w io.Writer) {
-				table := newColumns(w, "NAME", "ZONE", "RACK", "HOST", "VOLUMES", "STATE", "RELEASE")
+				table := newColumns(w, "NAME", "ZONE", "RACK", "HOST", "VOLUMES", "STATE", "MIRRORS", "RELEASE")
 				for _, m := range all {
-					table.row(m.ID, m.Zone, m.Rack, m.Host, fmt.Sprintf("%d of %d", m.Volumes, m.Capacity), map[bool]string{true: "silent", false: "answers"}[m.Silent], orDash(m.Release))
+					table.row(m.ID, m.Zone, m.Rack, m.Host, fmt.Sprintf("%d of %d", m.Volumes, m.Capacity), map[bool]string{true: "silent", false: "answers"}[m.Silent], m.Mirrors, orDash(m.Release))
 				}
 				table.flush()
 			})
@@ -134,7 +135,7 @@ func machinesCommand(g *globals) *cobra.Command {
 	var req hosts.Removal
 	remove := &cobra.Command{
 		Use: "remove MACHINE", Short: "Remove a machine for good, and revoke its certificate",
-		Long:    "Remove a machine that `requorum drain` has emptied. One that is dead and still has volumes needs --destroyed.",
+		Long:    "Remove a machine that `requorum drain` has emptied. One that is dead and still has volumes or mirrors needs --destroyed.",
 		Example: "  requorum drain host7 && requorum machines remove host7",
 		Args:    cobra.ExactArgs(1),
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {

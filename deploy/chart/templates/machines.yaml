@@ -26,10 +26,11 @@ spec:
                 topologyKey: kubernetes.io/hostname
                 labelSelector: {matchLabels: {requorum.dev/part: machine}}
       initContainers:
-        # Each pod joins again, since its address is new. Its node is its rack.
+        # Each pod joins again, since its address is new. Its node is its rack. Only one pod can have
+        # the disk, so the last has stopped.
         - name: join
           {{- include "requorum.container" $ | nindent 10 }}
-          command: [requorum, join, /data, --token-file=/join/token, --tag]
+          command: [requorum, join, /data, --token-file=/join/token, --tag, --confirm-stopped]
           args: [--zone={{ $zone }}, "--rack=$(NODE)", "--host=$(POD_IP)", --capacity={{ $.Values.machines.capacity }}]
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/platform/orchestrator"
 )
 
@@ -53,4 +54,20 @@ func (s *Store) PutRow(ctx context.Context, row orchestrator.Row) (int64, error)
 	}
 	version, err := s.swap(ctx, rowPrefix+row.Key, Version(row.Version), row.Value, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(rowsHead, head)}})
 	return int64(version), err
+}
+
+// Mirrored implements orchestrator.Table.
+func (s *Store) Mirrored(ctx context.Context) (map[fleet.MachineID][]fleet.ClusterName, error) {
+	if err := s.Sync(ctx); err != nil {
+		return nil, err
+	}
+	kept := map[fleet.MachineID][]fleet.ClusterName{}
+	for r := range s.Each {
+		for _, m := range r.Mirrors {
+			if m.State != fleet.Released {
+				kept[m.Keeper] = append(kept[m.Keeper], r.Spec.Name)
+			}
+		}
+	}
+	return kept, nil
 }

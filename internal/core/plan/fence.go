@@ -38,8 +38,12 @@ func (p *planner) fenceOf(v evidence.Verdict, confirmed, foreseen bool, sealed f
 }
 
 // current reports whether sealing the volume stopped its member, and not just some copy of it. Bad
-// data doesn't matter on the member's own machine, or under the manifest of its last start.
+// data doesn't matter on the member's own machine, or under the manifest of its last start. But where
+// machines are VMs, one whose volume has gone back may itself be a restored copy.
 func (p *planner) current(m fleet.Member, t fleet.Testimony, problem *fleet.Refusal) bool {
+	if problem != nil && problem.Reason == fleet.RolledBack && p.Policy.Clocks == fleet.ClocksMayStop {
+		return false
+	}
 	return problem == nil || t.Machine == m.Machine ||
 		problem.Reason == fleet.Damaged && t.Identity == p.Cluster.Identity(m) && t.Starts >= p.floor(m).Starts
 }

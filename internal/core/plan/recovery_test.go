@@ -362,6 +362,11 @@ func TestRule11OnlySealsThatStopAMajoritySpareTheWait(t *testing.T) {
 	s.next()
 	require.NotNil(t, s.last.Certificate, "each member's own agent has stopped it")
 
+	s = oldCopiesOn(2, 3)
+	s.Policy.Clocks = fleet.ClocksMayStop
+	s.after(time.Hour)
+	require.EqualValues(t, 1, s.Cluster.Generation, "m2 and m3 may be restored copies of VMs that still serve")
+
 	s = oldCopiesOn(2, 5)
 	s.next()
 	require.NotNil(t, s.last.Certificate, "c.3 is no majority by itself")

@@ -19,7 +19,7 @@ func (d *Driver) issueToken(ctx context.Context, req TokenRequest) (Token, error
 }
 
 func (d *Driver) enrol(ctx context.Context, e Enrolment) (out Enrolled, err error) {
-	slog.Info("asked to enrol", "token", rpc.Caller(ctx), "machine", e.Machine, "gateway", e.Gateway)
+	slog.Info("asked to enrol", "token", rpc.Caller(ctx), "machine", e.Machine, "gateway", e.Gateway, "confirmedStopped", e.ConfirmedStopped)
 	if e.Machine == nil {
 		if err := CheckName("the name", e.Gateway); err != nil {
 			return out, err
@@ -34,7 +34,7 @@ func (d *Driver) enrol(ctx context.Context, e Enrolment) (out Enrolled, err erro
 		return out, err
 	}
 	next, was := recordOf(*e.Machine, e.PublicKey), d.machine(e.Machine.ID)
-	if err := d.mayEnrol(next, was); err != nil {
+	if err := d.mayEnrol(next, was, e.ConfirmedStopped); err != nil {
 		return out, err
 	}
 	if out.Signed, err = d.Authority.Sign(e.PublicKey, pki.Identity{Role: pki.Agent, Name: string(next.ID)}, next.Host); err != nil {
@@ -48,8 +48,9 @@ func (d *Driver) enrol(ctx context.Context, e Enrolment) (out Enrolled, err erro
 }
 
 // mayEnrol keeps a machine's name tied to one disk, which is where its key is. An empty disk under an
-// old name would have forgotten that machine's seals and mirrors.
-func (d *Driver) mayEnrol(next machineRecord, was versioned[machineRecord]) error {
+// old name would have forgotten that machine's seals and mirrors. A copy of the disk has the key too, and
+// its seals would not stop the original's members, so a new address takes a person's word.
+func (d *Driver) mayEnrol(next machineRecord, was versioned[machineRecord], confirmedStopped bool) error {
 	switch old := was.value; {
 	case was.version == 0:
 	case old.Removed:
@@ -58,6 +59,8 @@ func (d *Driver) mayEnrol(next machineRecord, was versioned[machineRecord]) erro
 		return fleet.Refuse(fleet.Duplicate, "the fleet has a machine named %s, with another disk: give another --name", next.ID)
 	case old.Zone != next.Zone || old.Port != next.Port || old.Capacity > next.Capacity:
 		return fleet.Refuse(fleet.Invalid, "%s is in zone %s, with port %d and a capacity of %d. The first two can't change, and the last can only rise", next.ID, old.Zone, old.Port, old.Capacity)
+	case old.Host != next.Host && !confirmedStopped:
+		return fleet.Refuse(fleet.Unsealed, "%s was at %s, and its members may still run there: if this disk is a copy, two copies of a cluster could take writes. Once that host is off, and not just cut off or paused, or has stopped them, add --confirm-stopped", next.ID, old.Host)
 	}
 	d.seen.Lock()
 	defer d.seen.Unlock()
@@ -79,6 +82,10 @@ func (d *Driver) listMachines(ctx context.Context, _ rpc.None) ([]MachineState, 
 	if err := d.sync(ctx); err != nil {
 		return nil, err
 	}
+	mirrored, err := d.mirrored(ctx)
+	if err != nil {
+		return nil, err
+	}
 	machines, _ := d.Machines(ctx) // neither can fail
 	volumes, _ := d.Volumes(ctx)
 	count, all := map[fleet.MachineID]int{}, []MachineState{}
@@ -89,9 +96,34 @@ func (d *Driver) listMachines(ctx context.Context, _ rpc.None) ([]MachineState, 
 	defer d.seen.Unlock()
 	for _, m := range machines {
 		heard := d.heard[m.ID]
-		all = append(all, MachineState{d.machine(m.ID).value.Machine, count[m.ID], time.Since(heard.at) > silentAfter, heard.release})
+		all = append(all, MachineState{d.machine(m.ID).value.Machine, count[m.ID], len(mirrored[m.ID]), time.Since(heard.at) > silentAfter, heard.release})
 	}
 	return all, nil
+}
+
+func (d *Driver) mirrored(ctx context.Context) (map[fleet.MachineID][]fleet.ClusterName, error) {
+	table, err := d.ledger()
+	if err != nil {
+		return nil, err
+	}
+	return table.Mirrored(ctx)
+}
+
+// keepsNoMirror refuses the removal of a keeper. A mirror may be the only copy of its cluster's last writes.
+func (d *Driver) keepsNoMirror(ctx context.Context, req Removal) error {
+	mirrored, err := d.mirrored(ctx)
+	clusters := mirrored[req.Machine]
+	d.seen.Lock()
+	defer d.seen.Unlock()
+	switch {
+	case err != nil || len(clusters) == 0:
+		return err
+	case !d.outOfReach(req.Machine):
+		return fleet.Refuse(fleet.Busy, "%s answers, and keeps mirrors, such as one of %s: run `requorum drain %s`, and wait until it has none", req.Machine, clusters[0], req.Machine)
+	case !req.Destroyed:
+		return fleet.Refuse(fleet.OutOfReach, "%s is silent, and its mirrors, such as one of %s, may hold writes that no others do. If its disk will never run again, add --destroyed", req.Machine, clusters[0])
+	}
+	return nil
 }
 
 func (d *Driver) removeMachine(ctx context.Context, req Removal) (none rpc.None, _ error) {
@@ -114,6 +146,9 @@ func (d *Driver) removeMachine(ctx context.Context, req Removal) (none rpc.None,
 	}
 	if m.value.Removed {
 		return none, nil
+	}
+	if err := d.keepsNoMirror(ctx, req); err != nil {
+		return none, err
 	}
 	slog.Warn("a machine is removed", "machine", req.Machine, "by", rpc.Caller(ctx), "destroyed", req.Destroyed)
 	m.value.Removed = true

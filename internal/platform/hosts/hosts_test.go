@@ -46,6 +46,7 @@ type bed struct {
 	sites     map[fleet.MachineID]hosts.Site
 	halt      map[fleet.MachineID]func()
 	admin     *http.Client
+	store     *ledger.Store
 }
 
 func newBed(t *testing.T) *bed {
@@ -57,10 +58,11 @@ func newBed(t *testing.T) *bed {
 		sites: map[fleet.MachineID]hosts.Site{}, halt: map[fleet.MachineID]func(){},
 	}
 	b.admin = rpc.NewClient(b.credentials(pki.Admin, "dana"), pki.Operator)
-	b.start(b.newLedger())
+	b.store = b.newLedger()
+	b.start(b.store)
 	for _, name := range []fleet.MachineID{"m1", "m2"} {
 		b.sites[name] = hosts.Site(t.TempDir())
-		require.NoError(t, b.sites[name].Join(t.Context(), b.token(time.Hour), machine(name, newPort())))
+		require.NoError(t, b.sites[name].Join(t.Context(), b.token(time.Hour), machine(name, newPort()), false))
 		b.serve(name)
 	}
 	return b
@@ -179,11 +181,11 @@ func TestATokenEnrolsAndDoesNothingElse(t *testing.T) {
 		"rack a1 is in zone a": {token, elsewhere}, "the name must be": {token, machine("../m3", newPort())},
 	} {
 		require.EventuallyWithT(t, func(c *assert.CollectT) {
-			require.ErrorContains(c, hosts.Site(t.TempDir()).Join(t.Context(), trial.token, trial.part), want)
+			require.ErrorContains(c, hosts.Site(t.TempDir()).Join(t.Context(), trial.token, trial.part, false), want)
 		}, patience, poll)
 	}
-	require.ErrorContains(t, b.sites["m1"].Join(t.Context(), other, first), "another fleet")
-	require.NoError(t, b.sites["m1"].Join(t.Context(), token[:70]+"\r\n"+token[70:], first), "again, with a token that was pasted")
+	require.ErrorContains(t, b.sites["m1"].Join(t.Context(), other, first, false), "another fleet")
+	require.NoError(t, b.sites["m1"].Join(t.Context(), token[:70]+"\r\n"+token[70:], first, false), "again, with a token that was pasted")
 
 	joining := rpc.NewClient(b.credentials(pki.Joining, "dana"), pki.Operator)
 	_, err = hosts.IssueToken.Call(t.Context(), joining, b.operators[0], hosts.TokenRequest{Life: time.Hour})
@@ -219,7 +221,32 @@ func TestOnlyAPersonEndsASilentMachinesVolumes(t *testing.T) {
 	require.ErrorContains(t, err, "was removed")
 	part, err := b.sites["m1"].Read()
 	require.NoError(t, err)
-	require.ErrorContains(t, b.sites["m1"].Join(t.Context(), b.token(time.Hour), part), "was removed")
+	require.ErrorContains(t, b.sites["m1"].Join(t.Context(), b.token(time.Hour), part, false), "was removed")
+}
+
+func TestAKeeperIsRemovedOnlyOnAPersonsWordThatItIsDestroyed(t *testing.T) {
+	b := newBed(t)
+	remove := func(destroyed bool) error {
+		_, err := hosts.RemoveMachine.Call(t.Context(), b.admin, b.operators[0], hosts.Removal{Machine: "m1", Destroyed: destroyed})
+		return err
+	}
+	silent := func(want bool) {
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			all, err := hosts.ListMachines.Call(t.Context(), b.admin, b.operators[0], rpc.None{})
+			require.NoError(c, err)
+			require.Equal(c, []any{0, 1, want}, []any{all[0].Volumes, all[0].Mirrors, all[0].Silent})
+		}, patience, poll)
+	}
+	shop := fleet.NewCluster("uid", fleet.Spec{Name: "shop", Members: 3})
+	shop.Mirrors = []fleet.Mirror{{ID: "old", Keeper: "m1", State: fleet.Released}, {ID: "last", Keeper: "m1", State: fleet.InForce}}
+	_, err := b.store.Put(t.Context(), ledger.Record{Cluster: shop}, nil)
+	require.NoError(t, err)
+	silent(false)
+	require.ErrorContains(t, remove(false), "mirrors, such as one of shop")
+	b.halt["m1"]()
+	silent(true)
+	require.ErrorContains(t, remove(false), "--destroyed")
+	require.NoError(t, remove(true))
 }
 
 func TestMachinesVolumesAndPortsOutliveTheLedger(t *testing.T) {
@@ -273,7 +300,7 @@ func TestAGatewayFollowsAMachineToItsNewAddressAndStartsAlone(t *testing.T) {
 	endpoint, err := b.drivers[0].Endpoint(t.Context(), "shop")
 	require.NoError(t, err)
 	site := hosts.Site(t.TempDir())
-	require.NoError(t, site.Join(t.Context(), b.token(time.Hour), hosts.Part{Gateway: &hosts.Gateway{Name: "g", Bind: "127.0.0.1"}}))
+	require.NoError(t, site.Join(t.Context(), b.token(time.Hour), hosts.Part{Gateway: &hosts.Gateway{Name: "g", Bind: "127.0.0.1"}}, false))
 	part, err := site.Read()
 	require.NoError(t, err)
 	creds, err := pki.Load(site.Credentials())
@@ -287,7 +314,8 @@ func TestAGatewayFollowsAMachineToItsNewAddressAndStartsAlone(t *testing.T) {
 	moved, err := b.sites["m1"].Read()
 	require.NoError(t, err)
 	moved.Machine.Host = "moved.invalid"
-	require.NoError(t, b.sites["m1"].Join(t.Context(), b.token(time.Hour), moved))
+	require.ErrorContains(t, b.sites["m1"].Join(t.Context(), b.token(time.Hour), moved, false), "--confirm-stopped", "it may be a copy")
+	require.NoError(t, b.sites["m1"].Join(t.Context(), b.token(time.Hour), moved, true))
 	_, err = hosts.OpenDisks(*moved.Machine, orchestrator.MachineDir(b.sites["m1"]))
 	require.NoError(t, err)
 	after, err := follower.Routes(t.Context(), before.Version)

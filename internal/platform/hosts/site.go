@@ -101,8 +101,8 @@ func (s Site) Write(p Part) error {
 }
 
 // Join enrols the site as the part's machine or gateway. It can be repeated, as for a new address or
-// a certificate that has run out, and keeps the site's key and volumes.
-func (s Site) Join(ctx context.Context, token Token, p Part) error {
+// a certificate that has run out, and keeps the site's key and volumes. confirmedStopped is as in Enrolment.
+func (s Site) Join(ctx context.Context, token Token, p Part, confirmedStopped bool) error {
 	was, err := s.Read()
 	switch {
 	case fleet.ReasonOf(err) == fleet.NotFound:
@@ -111,7 +111,7 @@ func (s Site) Join(ctx context.Context, token Token, p Part) error {
 	case was.Operator != nil || (was.Machine == nil) != (p.Machine == nil) || was.Machine != nil && was.Machine.ID != p.Machine.ID:
 		return fleet.Refuse(fleet.Invalid, "%s belongs to another part of a fleet: give an empty directory", s)
 	}
-	request := Enrolment{Machine: p.Machine}
+	request := Enrolment{Machine: p.Machine, ConfirmedStopped: confirmedStopped}
 	if p.Machine == nil {
 		request.Gateway = p.Gateway.Name
 	} else if err := p.Machine.Check(); err != nil {

@@ -1,5 +1,5 @@
 // Package hosts is the platform for machines that have nothing but a disk. A volume is a directory on
-// one machine, and never moves, so nothing needs a fence. Who has what is recorded in the ledger.
+// one machine, and never moves. Who has what is recorded in the ledger.
 //
 // Driver runs in each operator and Disks beside each agent. Neither holds any recovery logic.
 package hosts
@@ -130,6 +130,7 @@ func (m Machine) address(port int) fleet.Address {
 type MachineState struct {
 	Machine
 	Volumes int  `json:"volumes"`
+	Mirrors int  `json:"mirrors"`
 	Silent  bool `json:"silent"`
 	// Release is the version of Requorum that it last ran.
 	Release string `json:"release"`
@@ -140,6 +141,8 @@ type Enrolment struct {
 	Machine   *Machine `json:"machine,omitempty"`
 	Gateway   string   `json:"gateway,omitempty"`
 	PublicKey []byte   `json:"publicKey"`
+	// ConfirmedStopped is a person's word that nothing of the machine runs at its earlier address.
+	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
 }
 
 // Enrolled is what a newcomer needs in order to run.

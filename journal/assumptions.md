@@ -24,7 +24,7 @@ gRPC 1.84.0 and gocloud.dev 0.51.0. Repeat this at each upgrade.
 | A reattached volume in the simulation is cold | `FADV_DONTNEED` skips dirty pages, so each file is written out first | `TestAReattachedVolumeIsCold` |
 | Request and lease IDs are unique among members | etcd prefixes them with the low 16 bits of the member ID, which here are a serial number | none |
 | The gate runs before etcd's own interceptors | gRPC puts `UnaryInterceptor` ahead of `ChainUnaryInterceptor`, which is all that etcd uses | the gate's tests |
-| gRPC leaves a connection alone after `ErrConnDispatched` | It doesn't close it. It does clear its deadline, so a tenant's first HTTP request may have no time limit | the gate's tests over HTTP |
+| gRPC leaves a connection alone after `ErrConnDispatched` | It doesn't close it. It does clear its deadline, but net/http sets its own | `TestAnHTTPRequestIsBoundedInTimeAndSize` |
 | A read-only transaction holds only ranges | `IsTxnReadonly` is false for a nested one, which the gate then treats as a write | none |
 | A leader keeps its log during a long copy | It skips compaction while a snapshot is in flight, and for 30 s after | none on real processes |
 

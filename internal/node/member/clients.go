@@ -15,11 +15,6 @@ import (
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
@@ -93,26 +88,24 @@ func (m *member) openClientPort(ctx context.Context, l net.Listener) (*clientSer
 
 func (m *member) newGRPCServer(clients *clientListener, creds credentials.TransportCredentials) *grpc.Server {
 	stream := func(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		ctx, end := context.WithCancel(m.logIn(s.Context()))
+		ctx, end := context.WithCancel(s.Context())
 		defer end()
 		from, _ := peer.FromContext(ctx)
 		leaving := clients.leavingOf(from.Addr.String())
 		if info.IsClientStream { // watches and renewals never end by themselves
 			defer context.AfterFunc(leaving, end)()
 		}
-		err := m.gate.Stream(srv, streamIn{s, ctx}, info, handler)
+		err := m.gate.Stream(srv, streamIn{s, ctx}, info, m.streamWithLogin(handler))
 		if ctx.Err() != nil && leaving.Err() != nil {
 			return status.Error(codes.Unavailable, "requorum: this member or its gateway is stopping")
 		}
 		return err
 	}
 	// An interceptor given this way runs before etcd's own.
-	server := v3rpc.Server(m.node.EtcdServer, nil, nil, grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout),
+	server := v3rpc.Server(m.node.EtcdServer, nil, m.passwordCalls, grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout),
 		grpc.UnaryInterceptor(m.unary), grpc.StreamInterceptor(stream),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
-	local := v3client.New(m.node.EtcdServer)
-	v3lockpb.RegisterLockServer(server, v3lock.NewLockServer(local))
-	v3electionpb.RegisterElectionServer(server, v3election.NewElectionServer(local))
+	m.serveQueues(server)
 	return server
 }
 
@@ -130,14 +123,12 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 		header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.Identity.Member)}
 		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{"requorum: this member has not joined yet, or has been removed"}}, nil
 	}
-	switch r := req.(type) {
-	case *pb.StatusRequest, *pb.MemberListRequest:
-		// They show no keys, and clients find a member to log in at by them. Stock etcd answers them for any certificate.
+	switch req.(type) {
+	case *pb.StatusRequest, *pb.MemberListRequest, *pb.AuthenticateRequest:
+		// They show no keys, and clients find a member and log in by them. Stock etcd answers them for any certificate.
 		ctx = as(ctx, "")
-	case *pb.AuthenticateRequest:
-		ctx, handler = as(ctx, ""), m.signLogin(r.Name, handler)
 	default:
-		ctx = m.logIn(ctx)
+		handler = m.withLogin(handler)
 	}
 	return m.gate.Unary(ctx, req, info, handler)
 }

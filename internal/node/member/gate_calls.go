@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -25,18 +27,18 @@ var errManaged = status.Error(codes.PermissionDenied, "requorum: the operator ma
 
 // Unary is the gate for single calls. A kind of call that it does not know is treated as a read.
 func (g *liveGate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	switch r := req.(type) {
+	switch req.(type) {
 	case *pb.StatusRequest:
 		return handler(ctx, req)
 	case *pb.MemberAddRequest, *pb.MemberRemoveRequest, *pb.MemberUpdateRequest, *pb.MemberPromoteRequest,
 		*pb.MoveLeaderRequest, *pb.DowngradeRequest:
 		return nil, errManaged
-	case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.LeaseGrantRequest, *pb.LeaseRevokeRequest:
+	}
+	if err := fatalRequest(req); err != nil {
+		return nil, err
+	}
+	if changes(req) {
 		return g.write(ctx, req, handler)
-	case *pb.TxnRequest:
-		if !txn.IsTxnReadonly(r) {
-			return g.write(ctx, req, handler)
-		}
 	}
 	if err := g.Enter(ctx); err != nil {
 		return nil, refuse(ctx, err)
@@ -47,6 +49,24 @@ func (g *liveGate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, 
 		return nil, refuse(ctx, shut)
 	}
 	return reply, err
+}
+
+// changes reports whether a call goes through the log to change something.
+func changes(req any) bool {
+	switch r := req.(type) {
+	case *pb.TxnRequest:
+		return !txn.IsTxnReadonly(r)
+	case *pb.AlarmRequest:
+		return r.Action != pb.AlarmRequest_GET
+	case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.CompactionRequest, *pb.LeaseGrantRequest, *pb.LeaseRevokeRequest,
+		*v3lockpb.LockRequest, *v3lockpb.UnlockRequest,
+		*v3electionpb.CampaignRequest, *v3electionpb.ProclaimRequest, *v3electionpb.ResignRequest,
+		*pb.AuthEnableRequest, *pb.AuthDisableRequest,
+		*pb.AuthUserAddRequest, *pb.AuthUserDeleteRequest, *pb.AuthUserChangePasswordRequest, *pb.AuthUserGrantRoleRequest, *pb.AuthUserRevokeRoleRequest,
+		*pb.AuthRoleAddRequest, *pb.AuthRoleDeleteRequest, *pb.AuthRoleGrantPermissionRequest, *pb.AuthRoleRevokePermissionRequest:
+		return true
+	}
+	return false
 }
 
 // write runs a call that succeeds only by being committed, and so is a round itself.
@@ -60,7 +80,17 @@ func (g *liveGate) write(ctx context.Context, req any, handler grpc.UnaryHandler
 	if err != nil {
 		return nil, status.Errorf(codes.ResourceExhausted, "requorum: %v", err)
 	}
-	reply, err := handler(context.WithValue(withoutLeader(ctx), tenantWrite{}, true), req)
+	running := context.WithValue(withoutLeader(ctx), tenantWrite{}, true)
+	switch req.(type) {
+	case *v3lockpb.LockRequest, *v3electionpb.CampaignRequest: // they wait for as long as a stream may
+		var end context.CancelCauseFunc
+		running, end = g.whileOpen(running)
+		defer end(nil)
+	}
+	reply, err := handler(running, req)
+	if shut, ended := errors.AsType[shutError](context.Cause(running)); ended {
+		return nil, unknownOutcome(shut)
+	}
 	if err == nil && g.try(&round, g.applied(round)) == nil {
 		return reply, nil
 	}
@@ -69,9 +99,13 @@ func (g *liveGate) write(ctx context.Context, req any, handler grpc.UnaryHandler
 	}
 	// The term may have changed meanwhile, or etcd refused the write from its own state, which is a read.
 	if shut := g.pass(ctx, round); shut != nil {
-		return nil, status.Errorf(codes.Unavailable, "requorum: the write's outcome is unknown: %v", shut)
+		return nil, unknownOutcome(shut)
 	}
 	return reply, err
+}
+
+func unknownOutcome(why error) error {
+	return status.Errorf(codes.Unavailable, "requorum: the write's outcome is unknown: %v", why)
 }
 
 // HTTP is the gate for plain HTTP requests that show no keys, such as /health and /metrics.

@@ -33,9 +33,8 @@ func (g *liveGate) Stream(srv any, inner grpc.ServerStream, _ *grpc.StreamServer
 		return refuse(inner.Context(), err)
 	}
 	s := &gatedStream{ServerStream: inner, gate: g, room: semaphore.NewWeighted(aheadBytes)}
-	s.ctx, s.cancel = context.WithCancelCause(withoutLeader(inner.Context()))
+	s.ctx, s.cancel = g.whileOpen(withoutLeader(inner.Context()))
 	defer s.cancel(nil)
-	go s.endWhenShut()
 	err := handler(srv, s)
 	if shut, ok := errors.AsType[shutError](context.Cause(s.ctx)); ok {
 		return refuse(inner.Context(), shut.error)
@@ -131,27 +130,32 @@ func (s *gatedStream) check(shut error) error {
 	return s.ctx.Err()
 }
 
-func (s *gatedStream) endWhenShut() {
-	older := s.gate.arrive()
-	for old := older; sleep(s.ctx, streamCheckEvery); {
-		now := s.gate.arrive()
-		if s.check(s.awaitSince(older)) != nil {
-			return
+// whileOpen returns a context that ends, with a shutError, when a silent stream must.
+func (g *liveGate) whileOpen(parent context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		older := g.arrive()
+		for old := older; sleep(ctx, streamCheckEvery); {
+			now := g.arrive()
+			if shut := g.awaitSince(ctx, older); shut != nil {
+				cancel(shutError{shut})
+			}
+			older, old = old, now
 		}
-		older, old = old, now
-	}
+	}()
+	return ctx, cancel
 }
 
 // awaitSince waits for an open gate and that round. An idle cluster has no rounds but these, so one may
 // begin just as the quorum is lost. The gate then shuts, and the stream has the rest of its patience.
-func (s *gatedStream) awaitSince(round gate.Round) error {
+func (g *liveGate) awaitSince(stream context.Context, round gate.Round) error {
 	for end := time.Now().Add(streamPatience); ; {
-		if err := s.gate.hold(s.ctx, time.Until(end)); err != nil {
+		if err := g.hold(stream, time.Until(end)); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(s.ctx, streamRoundWait)
-		err := s.gate.awaitRound(ctx, round)
-		if cancel(); err == nil || s.gate.Shut() == nil {
+		ctx, cancel := context.WithTimeout(stream, streamRoundWait)
+		err := g.awaitRound(ctx, round)
+		if cancel(); err == nil || g.Shut() == nil {
 			return err
 		}
 	}

@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 		etcddir.UseSmallSegments()
 		os.Exit(m.Run())
 	}
-	checkpointEvery = 2 * time.Second
+	checkpointEvery, bodyTimeout = 2*time.Second, 10*time.Second
 	var config Config
 	flags := pflag.NewFlagSet("member", pflag.ExitOnError)
 	config.Bind(flags)

@@ -179,7 +179,7 @@ func (m *member) boot(ctx context.Context) error {
 	if m.node.EtcdServer, err = m.node.sums.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)
 	}
-	m.lessor = interposeLessor(m.node.EtcdServer)
+	m.lessor = interposeLessor(m.node)
 	if err := m.alignMirrors(ctx); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/lease/leasehttp"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/fleet"
@@ -52,6 +53,17 @@ func (m *member) expectPeer(ref peerRef) error {
 
 func peerAddress(p fleet.Peer) string { return strings.TrimPrefix(p.URLs[0], "https://") }
 
+// toPeers makes a call to every other member at once, and waits for them all.
+func (m *member) toPeers(call func(address string, ref peerRef)) {
+	var all sync.WaitGroup
+	for _, peer := range m.node.membership() {
+		if peer.ID != m.Identity.Member {
+			all.Go(func() { call(peerAddress(peer), peerOf(m.node.identity(), peer.ID)) })
+		}
+	}
+	all.Wait()
+}
+
 // admit returns a TLS configuration that completes a handshake only with this cluster's members, or
 // only with its tenant.
 func (m *member) admit(role pki.Role) *tls.Config {
@@ -74,9 +86,12 @@ func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.streamGet)
 	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.snapshotPost)
 	mux.HandleFunc(rafthttp.ProbingPrefix, m.probeGet)
+	mux.HandleFunc(leasehttp.LeasePrefix, m.forwardedRenewal)
 	awaitEntry.Handle(mux, m.holdEntry)
 	seeOff.Handle(mux, m.seeClientsOff)
 	noteLogins.Handle(mux, m.noteLogins)
+	askLogin.Handle(mux, m.answerLogin)
+	askOpen.Handle(mux, m.answerOpen)
 	ping.Handle(mux, m.answerPing)
 	challenge.Handle(mux, m.answerChallenge)
 	askMark.Handle(mux, m.giveMark)

@@ -7,9 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
@@ -24,6 +26,8 @@ type raftPort struct {
 	// knows reports whether a message with no term is from a member of that generation.
 	knows   func(from fleet.MemberID, g fleet.Generation) bool
 	hearing hearing
+	// leaderOnly says of one of etcd's own requests whether it may be logged in one term only, and in which.
+	leaderOnly func(*pb.InternalRaftRequest) (fleet.Term, bool)
 	// yielding stops Raft's timer.
 	yielding atomic.Bool
 	// open is the generation that it takes part in, or zero while it is frozen.
@@ -55,8 +59,12 @@ type proposal struct {
 // tenantWrite marks the context of a write that has passed the gate.
 type tenantWrite struct{}
 
+// lastCheck is the key of a func() error that can stop a write, once etcd has made its entry.
+type lastCheck struct{}
+
 // start starts etcd, with the port in its place.
 func (n *node) start(mirrors *mirrored.Set) {
+	etcdhooks.VetEntries(n.EtcdServer, n.fatalEntry)
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft)
 	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)
 	n.port.knows = func(from fleet.MemberID, g fleet.Generation) bool {
@@ -131,8 +139,20 @@ func (p *raftPort) proposeLost() {
 
 func (p *raftPort) Propose(ctx context.Context, data []byte) error {
 	entry := &proposal{ctx: ctx}
-	if ctx.Value(tenantWrite{}) != nil {
+	if check, found := ctx.Value(lastCheck{}).(func() error); found {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	if own := new(pb.InternalRaftRequest); ctx.Value(tenantWrite{}) != nil {
 		entry.write = data
+	} else if proto.Unmarshal(data, own) == nil {
+		if term, bound := p.leaderOnly(own); bound && term == 0 {
+			return raft.ErrProposalDropped
+		} else if bound { // Raft would pass one with no term on to the next leader
+			m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), Term: new(uint64(term)), Entries: []*raftpb.Entry{{Data: data}}}
+			return p.step(ctx, m)
+		}
 	}
 	return p.enter(entry, func(ctx context.Context) error { return p.Node.Propose(ctx, data) })
 }

@@ -1,88 +1,95 @@
 package member
 
 import (
+	"bytes"
 	"context"
+	"io"
+	"net/http"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/lease/leasehttp"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/contact"
-	"requorum/internal/node/etcdhooks"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/gate"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 const (
-	// quorumWait is how long a leader listens for a quorum before it starts the leases afresh.
-	quorumWait = 700 * time.Millisecond
-	// stalledAfter is longer than any turn of holdTenantLeases in a process that is running.
-	stalledAfter = choreEvery + quorumWait + 300*time.Millisecond
+	// lastCall lets the renewals that waited for the same round, or through the same pause, go before a revocation.
+	lastCall = 100 * time.Millisecond
+	// forwardedBytes is more than any lease call that a follower passes on.
+	forwardedBytes = 1 << 10
 )
 
-// tenantLessor stands between etcd's lessor and its server, which revokes only what is sent on due.
-type tenantLessor struct {
-	lease.Lessor
-	due chan []*lease.Lease
-
-	mu      sync.Mutex
-	primary bool
-}
-
-// interposeLessor must be called before the server starts. etcd has no hook here, and nothing from
-// outside can get ahead of a leader that wakes from a pause, so this sets a private field.
-func interposeLessor(server *etcdserver.EtcdServer) *tenantLessor {
-	slot := etcdhooks.Lessor(server)
-	l := &tenantLessor{Lessor: *slot, due: make(chan []*lease.Lease)}
-	*slot = l
-	return l
-}
-
-func (l *tenantLessor) ExpiredLeasesC() <-chan []*lease.Lease { return l.due }
-
-func (l *tenantLessor) Promote(extend time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.primary = true
-	l.Lessor.Promote(extend)
-}
-
-func (l *tenantLessor) Demote() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.primary = false
-	l.Lessor.Demote()
-}
-
-// restart gives every lease its whole life again, even one that has run out, as an election does.
-func (l *tenantLessor) restart() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.primary {
-		l.Lessor.Demote() // which releases the renewals that wait for a revocation
-		l.Lessor.Promote(0)
-	}
-}
+// askOpen asks a voter whether its gate is open.
+var askOpen = rpc.New[peerRef, bool]("peer/open", pki.Member)
 
 // holdTenantLeases lets a lease run out only while the tenant could have renewed it (rule 6). A
 // leader with no quorum would otherwise log a revocation, and a recovery commits the whole log.
 func (m *member) holdTenantLeases(ctx context.Context) {
-	for last := time.Now(); ; {
+	// settled is the last beat, if no outage was then left to repay.
+	var settled atomic.Int64
+	go m.endLeases(ctx, func() bool { return api.Now().Sub(api.Uptime(settled.Load())) < choreEvery+lastCall })
+	var outage gate.Outage
+	var applied, logged fleet.Index
+	for last, term := api.Now(), fleet.Term(0); ; {
+		due := api.Now().Add(untilChore())
+		if !sleep(ctx, due.Sub(api.Now())) {
+			return
+		}
+		if leads := m.lessor.leadsIn(); leads == 0 || leads != term { // an election starts every lease afresh
+			last, term, outage, applied, logged = api.Now(), leads, gate.Outage{}, 0, 0
+			continue
+		}
+		now := api.Now()
+		beat := gate.Beat{Since: now.Sub(last), Late: now.Sub(due), Open: m.anyGateOpen(ctx), Waiting: logged > applied || !m.hearsQuorum()}
+		_, end, _ := m.log.Load().progress()
+		before := applied
+		last, applied, logged = now, fleet.Index(m.node.AppliedIndex()), end.Index
+		beat.Applied = applied > before
+		var serving bool
+		if outage, serving = outage.After(beat); !serving {
+			settled.Store(0)
+			continue
+		}
+		if outage != (gate.Outage{}) {
+			m.lessor.repay(outage)
+			last, outage = api.Now(), gate.Outage{}
+		}
+		settled.Store(int64(last))
+	}
+}
+
+// endLeases passes on the leases that etcd finds to have run out, once an entry that was proposed after
+// that has been applied. etcd finds any other again in 3 s.
+func (m *member) endLeases(ctx context.Context, settled func() bool) {
+	for found := m.lessor.Lessor.ExpiredLeasesC(); ; {
 		var expired []*lease.Lease
 		select {
 		case <-ctx.Done():
 			return
-		case expired = <-m.lessor.Lessor.ExpiredLeasesC():
-		case <-time.After(untilChore()):
+		case expired = <-found:
 		}
-		// Some may have been restarted since etcd found them.
-		expired = slices.DeleteFunc(expired, func(l *lease.Lease) bool { return l.Remaining() > 0 })
-		serving := m.node.leads() && m.gate.Shut() == nil && m.hearsQuorum(ctx, len(expired) > 0)
-		before := last
-		if last = time.Now(); !serving || last.Sub(before) > stalledAfter {
-			m.lessor.restart()
-		} else if len(expired) > 0 {
+		for range len(found) { // they share the round
+			expired = append(expired, <-found...)
+		}
+		term, began := m.lessor.leadsIn(), time.Now()
+		if term == 0 || m.node.Barrier(ctx) != nil || !sleep(ctx, lastCall) {
+			continue
+		}
+		if poll(ctx, func() (bool, error) { return settled() || m.lessor.leadsIn() != term, nil }) != nil {
+			return
+		}
+		m.lessor.noteServed(term, began)
+		if expired = slices.DeleteFunc(expired, func(l *lease.Lease) bool { return l.Remaining() > 0 }); len(expired) > 0 {
 			select {
 			case m.lessor.due <- expired:
 			case <-ctx.Done():
@@ -91,26 +98,58 @@ func (m *member) holdTenantLeases(ctx context.Context) {
 	}
 }
 
-// hearsQuorum reports whether the leader has lately heard a majority or, if anew is set, hears one from now
-// on. It does not wait for the database, which may be far behind under load.
-func (m *member) hearsQuorum(ctx context.Context, anew bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, quorumWait)
+// hearsQuorum reports whether the leader has lately heard a majority, and is not held up in a save.
+func (m *member) hearsQuorum() bool {
+	self, _ := m.word(m.otherVoters())
+	_, _, saving := m.log.Load().progress()
+	return self.Quiet <= contact.AskAfter && (saving == 0 || api.Now().Sub(saving) < contact.AskAfter)
+}
+
+// anyGateOpen asks the followers if the leader alone may be shut, since they pass their renewals on to it.
+func (m *member) anyGateOpen(ctx context.Context) bool {
+	if shut := m.gate.Shut(); shut != gate.ErrNoLease { //nolint:errorlint // it is never wrapped
+		return shut == nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, tellWait)
 	defer cancel()
-	asked := api.Now()
-	return poll(ctx, func() (bool, error) {
-		within := contact.AskAfter
-		if anew {
-			within = api.Now().Sub(asked)
+	var open atomic.Bool
+	m.toPeers(func(address string, ref peerRef) {
+		if answer, _ := askOpen.Call(ctx, m.peers, address, ref); answer { // one that is silent is not open
+			open.Store(true)
+			cancel()
 		}
-		self, _ := m.word(m.otherVoters())
-		_, _, saving := m.log.Load().progress()
-		return self.Quiet <= within && (saving == 0 || saving > asked.Add(-contact.AskAfter)), nil
-	}) == nil
+	})
+	return open.Load()
+}
+
+func (m *member) answerOpen(_ context.Context, ref peerRef) (bool, error) {
+	if err := m.expectPeer(ref); err != nil {
+		return false, err
+	}
+	return m.gate.Shut() == nil, nil
 }
 
 // renewEarly's error is of no use: the renewal that is answered comes later.
 func (m *member) renewEarly(ctx context.Context, id int64) {
 	if m.gate.Shut() == nil {
-		_, _ = m.node.LeaseRenew(ctx, lease.LeaseID(id))
+		user, _ := m.logIn(ctx)
+		_, _ = m.node.LeaseRenew(user, lease.LeaseID(id))
+	}
+}
+
+// forwardedRenewal takes effect at once. Its answer waits for the leader's backlog, however long that is:
+// etcd would give up after 1 s, each time, and never renew the lease.
+func (m *member) forwardedRenewal(w http.ResponseWriter, r *http.Request) {
+	var renewal pb.LeaseKeepAliveRequest
+	body, err := io.ReadAll(io.LimitReader(r.Body, forwardedBytes))
+	if err == nil && proto.Unmarshal(body, &renewal) == nil {
+		m.lessor.extend(lease.LeaseID(renewal.ID))
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	applied := m.node.ApplyWaitCommit()
+	select {
+	case <-applied:
+		leasehttp.NewHandler(m.lessor, func() <-chan struct{} { return applied }).ServeHTTP(w, r)
+	case <-r.Context().Done():
 	}
 }

@@ -1,10 +1,14 @@
 package member
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"strings"
+	"time"
 
 	gateway "github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/tmc/grpc-websocket-proxy/wsproxy"
@@ -54,12 +58,16 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 			r.Method = http.MethodPost
 			return r
 		})))
+	// JSON takes more bytes than the request that it becomes, above all for many small operations.
+	maxBody := 16 * int64(m.node.Cfg.MaxRequestBytesWithOverhead())
 	s.web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.listener.leavingOf(r.RemoteAddr).Err() != nil {
 			w.Header().Set("Connection", "close")
 		}
 		if r.ProtoMajor != 2 || !strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {
-			mux.ServeHTTP(w, r)
+			if streamed(r) || readWhole(w, r, maxBody) {
+				mux.ServeHTTP(w, r)
+			}
 			return
 		}
 		call := *r
@@ -67,6 +75,30 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 		s.inner.ServeHTTP(w, &call)
 	})
 	return s.web.Serve(l)
+}
+
+// bodyTimeout is how long the body of a single call may take to arrive. Tests shorten it.
+var bodyTimeout = time.Minute
+
+// streamed reports whether a request's body is a stream of calls, which lasts as long as its client likes.
+func streamed(r *http.Request) bool {
+	return r.URL.Path == "/v3/watch" || r.URL.Path == "/v3/lease/keepalive"
+}
+
+// readWhole bounds a request's time and memory. It has answered one for which it reports false.
+func readWhole(w http.ResponseWriter, r *http.Request, limit int64) bool {
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout)) // both protocols support it
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+	if _, large := errors.AsType[*http.MaxBytesError](err); large {
+		http.Error(w, "requorum: the request is too large", http.StatusRequestEntityTooLarge)
+	} else if err != nil {
+		http.Error(w, "requorum: the request's body did not arrive: "+err.Error(), http.StatusRequestTimeout)
+	} else {
+		_ = control.SetReadDeadline(time.Time{}) // or it would end a call that waits
+		r.Body = io.NopCloser(bytes.NewReader(body))
+	}
+	return err == nil
 }
 
 // handoff is a listener for connections that the process already has.
@@ -110,6 +142,6 @@ func (h *handoff) give(conn net.Conn) error {
 
 // dial's connection never leaves the process, so it needs no TLS. It names no user, as in stock etcd.
 func (h *handoff) dial(context.Context, string) (net.Conn, error) {
-	client, server := net.Pipe()
+	client, server := eagerPipe()
 	return client, h.give(server)
 }

@@ -1,0 +1,111 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Some requests pass etcd's own checks, and then end every member that applies them, at every start.
+// The gate refuses those, and one that is in the log already fails there and changes nothing.
+
+// maxNesting keeps an entry well within the depth to which protobuf decodes.
+const maxNesting = 1000
+
+var (
+	errLongName = status.Errorf(codes.InvalidArgument, "requorum: the name of a user or a role can have %d bytes at most", bbolt.MaxKeySize)
+	errAlarm    = status.Error(codes.InvalidArgument, "requorum: an alarm's action is GET, ACTIVATE or DEACTIVATE, and its type NONE, NOSPACE or CORRUPT")
+	errNesting  = status.Errorf(codes.InvalidArgument, "requorum: transactions can be nested %d deep at most", maxNesting)
+)
+
+// fatalRequest returns why etcd might not survive a call, or nil.
+func fatalRequest(req any) error {
+	switch r := req.(type) {
+	case *pb.AuthUserAddRequest, *pb.AuthRoleAddRequest:
+		if len(r.(interface{ GetName() string }).GetName()) > bbolt.MaxKeySize {
+			return errLongName
+		}
+	case *pb.AlarmRequest:
+		_, action := pb.AlarmRequest_AlarmAction_name[int32(r.GetAction())]
+		if _, kind := pb.AlarmType_name[int32(r.GetAlarm())]; !action || !kind && r.GetAction() == pb.AlarmRequest_ACTIVATE {
+			return errAlarm
+		}
+	case *pb.TxnRequest:
+		if nesting(r) > maxNesting {
+			return errNesting
+		}
+		return keepsDeleted(r, new([]*pb.DeleteRangeRequest), func(r *pb.TxnRequest) [][]*pb.RequestOp { return [][]*pb.RequestOp{r.Success, r.Failure} })
+	}
+	return nil
+}
+
+// fatalEntry is for a committed request. It refuses only what no etcd can have applied, so copies stay alike.
+func (n *node) fatalEntry(r *pb.InternalRaftRequest) error {
+	switch {
+	case r.AuthUserAdd != nil:
+		return fatalRequest(r.AuthUserAdd)
+	case r.AuthRoleAdd != nil:
+		return fatalRequest(r.AuthRoleAdd)
+	case r.Txn != nil && fatalRequest(r.Txn) != nil:
+		return keepsDeleted(r.Txn, new([]*pb.DeleteRangeRequest), n.branchOf)
+	}
+	return nil
+}
+
+// branchOf is the one that a transaction would take now. etcd makes all its comparisons before any change.
+func (n *node) branchOf(r *pb.TxnRequest) [][]*pb.RequestOp {
+	if reply, _, _ := txn.Txn(context.Background(), n.Logger(), &pb.TxnRequest{Compare: r.Compare}, false, n.KV(), nil, false); reply.GetSucceeded() { // only operations fail
+		return [][]*pb.RequestOp{r.Success}
+	}
+	return [][]*pb.RequestOp{r.Failure}
+}
+
+// keepsDeleted looks for a put that needs its key's old value or lease, after a deletion of that key. etcd's
+// own check misses a range with no end. It adds the deletions to earlier.
+func keepsDeleted(r *pb.TxnRequest, earlier *[]*pb.DeleteRangeRequest, branches func(*pb.TxnRequest) [][]*pb.RequestOp) error {
+	before := slices.Clip(*earlier)
+	for _, ops := range branches(r) {
+		deleted := before
+		for _, op := range ops {
+			switch put, del := op.GetRequestPut(), op.GetRequestDeleteRange(); {
+			case del != nil:
+				deleted = append(deleted, del)
+			case put.GetIgnoreValue() || put.GetIgnoreLease():
+				if slices.ContainsFunc(deleted, func(d *pb.DeleteRangeRequest) bool { return covers(d, put.Key) }) {
+					return rpctypes.ErrGRPCDuplicateKey
+				}
+			case op.GetRequestTxn() != nil:
+				if err := keepsDeleted(op.GetRequestTxn(), &deleted, branches); err != nil {
+					return err
+				}
+			}
+		}
+		*earlier = append(*earlier, deleted[len(before):]...)
+	}
+	return nil
+}
+
+func covers(d *pb.DeleteRangeRequest, key []byte) bool {
+	if len(d.RangeEnd) == 0 {
+		return bytes.Equal(d.Key, key)
+	}
+	return bytes.Compare(d.Key, key) <= 0 && (string(d.RangeEnd) == "\x00" || bytes.Compare(key, d.RangeEnd) < 0)
+}
+
+func nesting(r *pb.TxnRequest) (depth int) {
+	for _, ops := range [][]*pb.RequestOp{r.Success, r.Failure} {
+		for _, op := range ops {
+			if inner := op.GetRequestTxn(); inner != nil {
+				depth = max(depth, 1+nesting(inner))
+			}
+		}
+	}
+	return depth
+}

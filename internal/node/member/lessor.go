@@ -1,0 +1,179 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/lease"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/gate"
+	"requorum/internal/node/etcdhooks"
+)
+
+// tenantLessor stands between etcd's lessor and its server. It puts a lease's renewals, its checkpoints
+// and its revocation in one order, so that a renewal which is answered holds for its whole TTL.
+type tenantLessor struct {
+	lease.Lessor
+	node  *node
+	clock etcdhooks.LeaseClock
+	// due has the only leases that the server tries to revoke.
+	due chan []*lease.Lease
+
+	mu sync.Mutex
+	// term is the one in which it leads, or zero.
+	term fleet.Term
+	// served is when the last round that succeeded in that term began. Only what ran out earlier is revoked.
+	served time.Time
+	// doomed may have a revocation in the log, and noting a checkpoint that is not yet applied.
+	doomed map[*lease.Lease]bool
+	noting map[lease.LeaseID]bool
+}
+
+// interposeLessor must be called before the server starts. etcd has no hook here, and nothing from
+// outside can get ahead of a leader that wakes from a pause, so this sets a private field.
+func interposeLessor(n *node) *tenantLessor {
+	slot := etcdhooks.Lessor(n.EtcdServer)
+	l := &tenantLessor{Lessor: *slot, node: n, clock: etcdhooks.Leases(n.EtcdServer), due: make(chan []*lease.Lease), doomed: map[*lease.Lease]bool{}}
+	*slot, *l.clock.Checkpointer, n.port.leaderOnly = l, l.checkpointBy(*l.clock.Checkpointer), l.termFor
+	return l
+}
+
+func (l *tenantLessor) ExpiredLeasesC() <-chan []*lease.Lease { return l.due }
+
+// Promote is called as a term's first entry is applied. Before its own, a revocation may yet be in the log.
+func (l *tenantLessor) Promote(extend time.Duration) {
+	_, term := etcdhooks.ConsistentIndex(l.node.EtcdServer).ConsistentApplyingIndex()
+	if term != l.node.raftTerm.read() {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.term != 0 {
+		l.Lessor.Demote() // which releases the renewals that wait for a revocation
+	}
+	l.term, l.served = fleet.Term(term), time.Time{}
+	clear(l.doomed)
+	l.Lessor.Promote(extend)
+}
+
+func (l *tenantLessor) Demote() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.term = 0
+	clear(l.doomed)
+	l.Lessor.Demote()
+}
+
+func (l *tenantLessor) leadsIn() fleet.Term {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.term
+}
+
+func ttlOf(l *lease.Lease) time.Duration { return time.Duration(l.TTL()) * time.Second }
+
+// extend gives a lease its whole TTL here, even if it has run out, unless it is doomed. It reports
+// whether that is so, and whether a new leader would give it as much.
+func (l *tenantLessor) extend(id lease.LeaseID) (extended, lasting bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	found := l.Lookup(id)
+	switch {
+	case found == nil || l.term == 0:
+		return false, false
+	case l.doomed[found]:
+		if found.Remaining() > 0 {
+			l.clock.Set(found, l.served)
+		}
+		return false, false
+	}
+	l.clock.Set(found, time.Now().Add(ttlOf(found)))
+	return true, !l.noting[id] && l.clock.Logged(found) == 0
+}
+
+// Renew looks again after etcd's own, which may have waited for the log, and ignores a failure there.
+// The server repeats a renewal that gets ErrNotPrimary.
+func (l *tenantLessor) Renew(id lease.LeaseID) (int64, error) {
+	l.extend(id)
+	ttl, err := l.Lessor.Renew(id)
+	if err != nil {
+		return ttl, err
+	}
+	if _, lasting := l.extend(id); !lasting {
+		return -1, lease.ErrNotPrimary
+	}
+	return ttl, nil
+}
+
+// checkpointBy keeps a checkpoint from undoing a renewal that comes between its reckoning and its entry.
+func (l *tenantLessor) checkpointBy(propose lease.Checkpointer) lease.Checkpointer {
+	return func(ctx context.Context, req *pb.LeaseCheckpointRequest) error {
+		if req.Checkpoints[0].Remaining_TTL == 0 { // a renewal's own
+			return propose(ctx, req)
+		}
+		l.mu.Lock()
+		term := l.term
+		l.noting = map[lease.LeaseID]bool{} // etcd makes one batch at a time
+		for _, c := range req.Checkpoints {
+			if found := l.Lookup(lease.LeaseID(c.ID)); found == nil || found.Remaining() > time.Duration(c.Remaining_TTL)*time.Second {
+				c.Remaining_TTL = 0
+			} else {
+				l.noting[found.ID] = true
+			}
+		}
+		l.mu.Unlock()
+		err := propose(ctx, req)
+		// etcd hides a time-out. Once a later entry is applied, this one has been or never will be.
+		_ = poll(ctx, func() (bool, error) { return term == 0 || l.leadsIn() != term || l.node.Barrier(ctx) == nil, nil }) // ctx never ends
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.noting = nil
+		return err
+	}
+}
+
+// termFor is asked just before one of etcd's own requests goes to Raft. A revocation or a checkpoint
+// is true only for the leader that made it, and gets its term, or zero if it is no longer true.
+func (l *tenantLessor) termFor(r *pb.InternalRaftRequest) (_ fleet.Term, bound bool) {
+	if r.LeaseRevoke == nil && r.LeaseCheckpoint == nil {
+		return 0, false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r.LeaseRevoke != nil {
+		found := l.Lookup(lease.LeaseID(r.LeaseRevoke.ID))
+		if found == nil || l.term == 0 || !l.doomed[found] && time.Now().Add(min(found.Remaining(), time.Hour)).After(l.served) {
+			return 0, true
+		}
+		l.doomed[found] = true
+	}
+	return l.term, true
+}
+
+// noteServed lets what had run out when a round began be revoked.
+func (l *tenantLessor) noteServed(term fleet.Term, began time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.term == term {
+		l.served = began
+	}
+	maps.DeleteFunc(l.doomed, func(doomed *lease.Lease, _ bool) bool { return l.Lookup(doomed.ID) != doomed })
+}
+
+// repay gives the leases what an outage took from them.
+func (l *tenantLessor) repay(o gate.Outage) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	l.clock.Move(func(one *lease.Lease, expiry time.Time, logged time.Duration) time.Time {
+		if l.doomed[one] {
+			return expiry
+		}
+		return now.Add(o.Left(expiry.Sub(now), ttlOf(one), cmp.Or(logged, ttlOf(one))))
+	})
+}

@@ -1,0 +1,152 @@
+package member
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/message"
+)
+
+// renewals checks that no lease ends before the TTL that its renewal was answered with. A slow machine
+// only makes it see the ends later.
+type renewals struct {
+	c      *cluster
+	client *clientv3.Client
+	leases []clientv3.LeaseID
+	// promised and ended have a time for each lease.
+	promised, ended sync.Map
+	first           chan struct{}
+}
+
+func (c *cluster) grantMany(client *clientv3.Client, count int, seconds int64) *renewals {
+	r := &renewals{c: c, client: client, leases: make([]clientv3.LeaseID, count), first: make(chan struct{})}
+	ends := client.Watch(c.context(), "lease/", clientv3.WithPrefix(), clientv3.WithFilterPut(), clientv3.WithRev(1))
+	var grants errgroup.Group
+	for i := range r.leases {
+		grants.Go(func() error {
+			if granted, err := client.Grant(c.context(), seconds); err == nil { // one that fails is left out
+				_, _ = client.Put(c.context(), "lease/"+strconv.Itoa(i), "", clientv3.WithLease(granted.ID))
+				r.leases[i] = granted.ID
+			}
+			return nil
+		})
+	}
+	go func() {
+		first := sync.OnceFunc(func() { close(r.first) })
+		defer first()
+		for reply := range ends {
+			for _, e := range reply.Events {
+				r.ended.Store(string(e.Kv.Key), time.Now())
+				first()
+			}
+		}
+	}()
+	require.NoError(c.t, grants.Wait())
+	return r
+}
+
+func (r *renewals) renew(i int) {
+	sent := time.Now()
+	ctx, cancel := context.WithTimeout(r.c.context(), soon/4)
+	defer cancel()
+	if reply, err := r.client.KeepAliveOnce(ctx, r.leases[i]); err == nil {
+		r.promised.Store("lease/"+strconv.Itoa(i), sent.Add(time.Duration(reply.TTL)*time.Second))
+	}
+}
+
+func (r *renewals) check() {
+	for name, promised := range r.promised.Range {
+		time.Sleep(time.Until(promised.(time.Time)))
+		if ended, found := r.ended.Load(name); found {
+			early := promised.(time.Time).Sub(ended.(time.Time))
+			require.Negative(r.c.t, early, "%s ended %s before its renewal ran out", name, early)
+		}
+	}
+}
+
+// The renewals fall on both sides of each checkpoint, and of the leases' end, while commits are slow.
+func TestARenewalHoldsForItsWholeTTL(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	r := c.grantMany(members[0].client(), 200, 5)
+	var renewing sync.WaitGroup
+	for i := range r.leases {
+		renewing.Go(func() {
+			time.Sleep(time.Second + time.Duration(i)*25*time.Millisecond)
+			r.renew(i)
+		})
+	}
+	for range 30 {
+		members[1].signal(syscall.SIGSTOP)
+		members[2].signal(syscall.SIGSTOP)
+		time.Sleep(180 * time.Millisecond)
+		members[1].signal(syscall.SIGCONT)
+		members[2].signal(syscall.SIGCONT)
+		time.Sleep(20 * time.Millisecond)
+	}
+	renewing.Wait()
+	r.check()
+}
+
+// etcd revokes 16 leases at a time, so the leader is deposed with most of them still to do.
+func TestADeposedLeaderRevokesNoLeaseThatItsHeirRenewed(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	r := c.grantMany(members[1].client(), 400, 4)
+	<-r.first
+	members[0].signal(syscall.SIGSTOP)
+	members[1].await(func(s message.MemberState) bool { return s.Leader != 0 && s.Leader != members[0].Identity.Member })
+	var renewing sync.WaitGroup
+	for i := range r.leases {
+		renewing.Go(func() { r.renew(i) })
+	}
+	renewing.Wait()
+	members[0].signal(syscall.SIGCONT)
+	r.check()
+}
+
+func TestALeaderThatAloneIsShutStillEndsLeases(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members := c.form(3)
+	serve(shortLease, members[0])
+	serve(time.Hour, members[1])
+	members[2].kill()
+	members[0].await(unleased)
+	client := members[1].client()
+	c.grantMany(client, 1, 2)
+	require.Eventually(t, func() bool {
+		left, err := client.Leases(c.context())
+		return err == nil && len(left.Leases) == 0
+	}, 2*soon, 100*time.Millisecond)
+}
+
+// Followers go on answering heartbeats while they wait for their mirrors.
+func TestNoTenantLeaseRunsOutWhileOnlyHeartbeatsPass(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	k, client := c.newKeeper(), members[0].client()
+	k.attach(members[1])
+	k.attach(members[2])
+	const seconds = 3
+	granted := time.Now()
+	r := c.grantMany(client, 1, seconds)
+	wake := k.hang()
+	// What it had left, less the beats at both ends of the outage, which count as served.
+	left := time.Until(granted.Add(seconds*time.Second)) - 3*choreEvery
+	go client.KeepAliveOnce(c.context(), r.leases[0]) //nolint:errcheck // it only shows that a client is trying
+	time.Sleep((seconds + 3) * time.Second)
+	woke := time.Now()
+	wake()
+	alive, err := client.Leases(c.context())
+	require.NoError(t, err)
+	require.True(t, len(alive.Leases) == 1 || time.Since(woke) > left, "it was revoked in the outage")
+}

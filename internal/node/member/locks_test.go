@@ -1,0 +1,97 @@
+package member
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc"
+
+	"requorum/internal/core/gate"
+)
+
+func TestACancelledCallTakesOnlyItsOwnPlaceInTheQueue(t *testing.T) {
+	for name, take := range map[string]func(context.Context, *grpc.ClientConn, clientv3.LeaseID) error{
+		"lock": func(ctx context.Context, conn *grpc.ClientConn, lease clientv3.LeaseID) error {
+			return errOf(v3lockpb.NewLockClient(conn).Lock(ctx, &v3lockpb.LockRequest{Name: key, Lease: int64(lease)}))
+		},
+		"campaign": func(ctx context.Context, conn *grpc.ClientConn, lease clientv3.LeaseID) error {
+			return errOf(v3electionpb.NewElectionClient(conn).Campaign(ctx, &v3electionpb.CampaignRequest{Name: key, Lease: int64(lease)}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, members := whole(t)
+			client, sound, slow := members[0].client(), members[0].dial(c.tenant), members[1].dial(c.tenant)
+			holder, waiter := c.tenantLease(client, 3600), c.tenantLease(client, 3600)
+			queued := func() int64 {
+				reply, err := client.Get(c.context(), "k/", clientv3.WithPrefix())
+				require.NoError(t, err)
+				return reply.Count
+			}
+			wait := func() context.CancelFunc {
+				ctx, cancel := context.WithCancel(c.context())
+				go func() {
+					for ctx.Err() == nil && take(ctx, slow, waiter) != nil {
+					}
+				}()
+				require.Eventually(t, func() bool { return queued() == 2 }, soon, 10*time.Millisecond)
+				return cancel
+			}
+			eventually(t, func() error { return take(c.context(), sound, holder) })
+			wait()()
+			require.Eventually(t, func() bool { return queued() == 1 }, soon, 10*time.Millisecond, "a call that is given up leaves the queue")
+
+			cancel := wait()
+			members[1].signal(syscall.SIGSTOP)
+			cancel()
+			eventually(t, func() error {
+				if err := errOf(client.Revoke(c.context(), holder)); err != rpctypes.ErrLeaseNotFound { //nolint:errorlint // the client's own value
+					return err
+				}
+				return nil
+			})
+			eventually(t, func() error { return take(c.context(), sound, waiter) })
+			members[1].signal(syscall.SIGCONT)
+			for range 20 {
+				c.put(members[1].client(), "other", "v")
+				require.EqualValues(t, 1, queued(), "the waiter holds the lock")
+			}
+		})
+	}
+}
+
+func TestAChangeThatReachedEtcdIsNeverCalledRefused(t *testing.T) {
+	for _, req := range []any{
+		&v3lockpb.LockRequest{}, &v3lockpb.UnlockRequest{}, &v3electionpb.CampaignRequest{}, &v3electionpb.ProclaimRequest{}, &v3electionpb.ResignRequest{},
+		&pb.CompactionRequest{}, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE}, &pb.AuthEnableRequest{}, &pb.AuthDisableRequest{},
+		&pb.AuthUserAddRequest{}, &pb.AuthUserDeleteRequest{}, &pb.AuthUserChangePasswordRequest{}, &pb.AuthUserGrantRoleRequest{}, &pb.AuthUserRevokeRoleRequest{},
+		&pb.AuthRoleAddRequest{}, &pb.AuthRoleDeleteRequest{}, &pb.AuthRoleGrantPermissionRequest{}, &pb.AuthRoleRevokePermissionRequest{},
+	} {
+		withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+			require.ErrorContains(t, errOf(g.Unary(t.Context(), req, nil, during(&e.lapsed))), "outcome is unknown", "%T", req)
+			require.ErrorIs(t, errOf(g.Unary(t.Context(), req, nil, during())), errNotSent, "%T", req)
+		})
+	}
+}
+
+func TestAWaitingLockEndsWhenItsGateStaysShut(t *testing.T) {
+	for _, req := range []any{&v3lockpb.LockRequest{}, &v3electionpb.CampaignRequest{}} {
+		withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+			err := errOf(g.Unary(t.Context(), req, nil, func(ctx context.Context, _ any) (any, error) {
+				require.True(t, sleep(ctx, time.Minute), "it waits while the gate is open")
+				e.lapsed.Store(true)
+				require.False(t, sleep(ctx, 2*streamPatience))
+				return nil, ctx.Err()
+			}))
+			require.ErrorContains(t, err, "outcome is unknown: "+gate.ErrNoLease.Error())
+		})
+	}
+}

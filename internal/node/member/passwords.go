@@ -1,0 +1,110 @@
+package member
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/auth"
+	"google.golang.org/grpc"
+)
+
+// hashing admits as many password hashes at once as leave Raft most of the cores. Each takes some 60 ms,
+// and etcd's Go client logs in for every stream that it opens, so after an outage all come together.
+var hashing = make(chan struct{}, max(1, min(runtime.NumCPU(), maxProcs)/4))
+
+// passwords has, for each user, a keyed digest of the last password that matched and the hash that it
+// matched. That makes a repeated login cheap. It never leaves the process.
+type passwords struct{ matched sync.Map }
+
+var passwordKey = []byte(rand.Text())
+
+// check calls compare unless this password is known to match that hash.
+func (p *passwords) check(ctx context.Context, user, password string, hash []byte, compare func() error) error {
+	mac, ofHash := hmac.New(sha256.New, passwordKey), sha256.Sum256(hash)
+	mac.Write(append(ofHash[:], password...))
+	digest := mac.Sum(nil)
+	known := func() bool {
+		last, found := p.matched.Load(user)
+		return found && hmac.Equal(last.([]byte), digest)
+	}
+	if known() {
+		return nil
+	}
+	return inTurn(ctx, func() error {
+		if known() {
+			return nil
+		}
+		err := compare()
+		if err == nil {
+			p.matched.Store(user, digest)
+		}
+		return err
+	})
+}
+
+func inTurn(ctx context.Context, hash func() error) error {
+	select {
+	case hashing <- struct{}{}:
+		defer func() { <-hashing }()
+		return hash()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// passwordCalls runs after the gate and etcd's own checks of a call.
+func (m *member) passwordCalls(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (reply any, err error) {
+	switch r := req.(type) {
+	case *pb.AuthenticateRequest:
+		return m.authenticate(ctx, r)
+	case *pb.AuthUserAddRequest, *pb.AuthUserChangePasswordRequest:
+		err = inTurn(ctx, func() (err error) {
+			reply, err = handler(ctx, req)
+			return err
+		})
+		return reply, err
+	}
+	return handler(ctx, req)
+}
+
+var errPasswordChanged = errors.New("the password changed while it was checked")
+
+// authenticate is a read, since a signed token needs no entry. etcd's own fails at a change of leader
+// with errors that end a Go client's watch for good.
+func (m *member) authenticate(ctx context.Context, req *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	store := m.node.AuthStore()
+	if !store.IsAuthEnabled() {
+		return nil, rpctypes.ErrGRPCAuthNotEnabled
+	}
+	hash, _ := m.passwordHash(req.Name)
+	err := m.logins.passwords.check(ctx, req.Name, req.Password, hash, func() error {
+		_, err := store.CheckPassword(req.Name, req.Password)
+		if now, _ := m.passwordHash(req.Name); !hmac.Equal(now, hash) {
+			return errPasswordChanged
+		}
+		return err
+	})
+	switch {
+	case errors.Is(err, errPasswordChanged):
+		return m.authenticate(ctx, req)
+	case errors.Is(err, auth.ErrAuthFailed):
+		return nil, rpctypes.ErrGRPCAuthFailed
+	case errors.Is(err, auth.ErrAuthNotEnabled):
+		return nil, rpctypes.ErrGRPCAuthNotEnabled
+	case err != nil:
+		return nil, err
+	}
+	serial := rand.Text()
+	m.logins.note(serial, true, time.Now())
+	m.tellOfLogins(ctx, []string{serial}, tellWait) // the client's next call may go to another
+	header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.node.MemberID()), Revision: m.node.KV().Rev(), RaftTerm: m.node.Term()}
+	return &pb.AuthenticateResponse{Header: header, Token: m.sign(req.Name, serial, hash)}, nil
+}

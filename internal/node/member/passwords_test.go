@@ -1,0 +1,103 @@
+package member
+
+import (
+	"errors"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+)
+
+func TestFewPasswordsAreHashedAtOnceAndNoneTwice(t *testing.T) {
+	var p passwords
+	var running, hashed atomic.Int64
+	var all sync.WaitGroup
+	for i := range 600 {
+		all.Go(func() {
+			assert.NoError(t, p.check(t.Context(), strconv.Itoa(i%20), "right", []byte("hash"), func() error {
+				assert.LessOrEqual(t, running.Add(1), int64(cap(hashing)))
+				defer running.Add(-1)
+				hashed.Add(1)
+				time.Sleep(time.Millisecond)
+				return nil
+			}))
+		})
+	}
+	all.Wait()
+	require.LessOrEqual(t, hashed.Load(), int64(20*cap(hashing)))
+	wrong := errors.New("wrong")
+	for range 2 {
+		require.ErrorIs(t, p.check(t.Context(), "0", "other", []byte("hash"), func() error { return wrong }), wrong)
+		require.ErrorIs(t, p.check(t.Context(), "0", "right", []byte("changed"), func() error { return wrong }), wrong)
+	}
+}
+
+// A login that needs no entry of its own can't meet etcd's errors for a change of leader.
+func TestLoginsShareTheirRounds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.fixedVolumes = true
+	members := c.form(2)
+	serve(time.Hour, members...)
+	client := members[0].client()
+	c.enableAuth(client)
+	before := members[0].state().Commit
+	var all sync.WaitGroup
+	for range 200 {
+		all.Go(func() { assert.NoError(t, errOf(client.Authenticate(c.context(), "root", "secret"))) })
+	}
+	all.Wait()
+	require.Less(t, members[0].state().Commit, before+150)
+	require.ErrorIs(t, errOf(client.Authenticate(c.context(), "root", "wrong")), rpctypes.ErrAuthFailed)
+	require.ErrorIs(t, errOf(client.Authenticate(c.context(), "nobody", "")), rpctypes.ErrAuthFailed)
+}
+
+func TestATokenEndsWithItsPasswordOnAMemberThatIsBehindAndOnItsStreams(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	client := members[0].client()
+	c.enableAuth(client)
+	root, behind := pb.NewAuthClient(members[0].dial(c.user("root"))), members[1].dial(c.tenant)
+	for range 3 {
+		var login string
+		eventually(t, func() error {
+			reply, err := client.Authenticate(c.context(), "root", "secret")
+			if err == nil {
+				login = reply.Token
+			}
+			return err
+		})
+		ctx := metadata.AppendToOutgoingContext(c.context(), rpctypes.TokenFieldNameGRPC, login)
+		var watch pb.Watch_WatchClient
+		eventually(t, func() (err error) {
+			if watch, err = pb.NewWatchClient(behind).Watch(ctx); err != nil {
+				return err
+			}
+			return ask(watch, watchKey)
+		})
+		members[1].signal(syscall.SIGSTOP)
+		eventually(t, func() error { // the same password gets a new hash
+			return errOf(root.UserChangePassword(c.context(), &pb.AuthUserChangePasswordRequest{Name: "root", Password: "secret"}))
+		})
+		var calls sync.WaitGroup
+		for range 10 {
+			calls.Go(func() { assert.Error(t, errOf(pb.NewKVClient(behind).Range(ctx, &pb.RangeRequest{Key: key}))) })
+			calls.Go(func() { assert.Error(t, errOf(pb.NewKVClient(behind).Put(ctx, &pb.PutRequest{Key: key}))) })
+			calls.Go(func() {
+				assert.Error(t, errOf(pb.NewLeaseClient(behind).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 60})))
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		members[1].signal(syscall.SIGCONT)
+		calls.Wait()
+		require.Error(t, ask(watch, watchKey))
+	}
+}

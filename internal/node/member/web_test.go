@@ -1,0 +1,72 @@
+package member
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/wire/pki"
+)
+
+func TestBothEndsOfTheJSONGatewaysConnectionCanWriteBeforeEitherReads(t *testing.T) {
+	inside := newHandoff(nil)
+	accepted := make(chan net.Conn)
+	go func() {
+		server, _ := inside.Accept()
+		accepted <- server
+	}()
+	client, err := inside.dial(t.Context(), "")
+	require.NoError(t, err)
+	ends := []net.Conn{client, <-accepted}
+	var want strings.Builder
+	for _, end := range ends {
+		defer end.Close()
+		require.NoError(t, end.SetDeadline(time.Now().Add(soon)))
+		want.Reset()
+		for i := range 10_000 {
+			require.NoError(t, errOf(fmt.Fprintln(io.MultiWriter(end, &want), i)))
+		}
+	}
+	for _, end := range ends {
+		got := make([]byte, want.Len())
+		require.NoError(t, errOf(io.ReadFull(end, got)))
+		require.Equal(t, want.String(), string(got))
+	}
+}
+
+func TestAnHTTPRequestIsBoundedInTimeAndSize(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	send := func(text string) *bufio.Reader {
+		config := c.tenant.Client(pki.Member)
+		config.NextProtos = []string{"http/1.1"}
+		conn, err := tls.Dial("tcp", p.Address.Client, config)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		require.NoError(t, conn.SetDeadline(time.Now().Add(soon)))
+		require.NoError(t, errOf(io.WriteString(conn, text)))
+		return bufio.NewReader(conn)
+	}
+	silent, slow := send(""), send("POST /v3/kv/put HTTP/1.1\r\nHost: etcd\r\nContent-Length: 100\r\n\r\n{")
+	reply, err := http.ReadResponse(slow, nil)
+	require.NoError(t, err)
+	require.NoError(t, reply.Body.Close())
+	require.Equal(t, http.StatusRequestTimeout, reply.StatusCode)
+	require.NotErrorIs(t, errOf(silent.ReadByte()), os.ErrDeadlineExceeded)
+
+	large := httptest.NewRecorder()
+	require.False(t, readWhole(large, httptest.NewRequest(http.MethodPost, "/v3/kv/put", strings.NewReader("{ }")), 2))
+	require.Equal(t, http.StatusRequestEntityTooLarge, large.Code)
+}

@@ -33,7 +33,7 @@ The new rules hid two older weakened ones, which nothing caught any more. They h
 
 **What is left.** The floor rises after a write, not with it. If the only writes that a copy lacks are from the last quarter of a second before every replica stopped, no machine knows.
 The simulation puts a copy back in no time, so 598 of 25,500 runs ended there unjudged. Seed 2011322 at b520020 shows a real loss of that kind: a release was lost 55 ms after it was written, its members
-were cut off, and the stale mirrors counted. The checker now ends such runs too. To close the window, an opening and a release would have to wait for the holders, one more synced round trip in each recovery. That is not built.
+were cut off, and the stale mirrors counted. The checker now ends such runs too. To close the window, an opening and a release would have to wait for the holders, one more synced round trip in each recovery. That came [later](the-window-in-the-ledgers-floor.md).
 
 **Found by reading the limits.** A rebuild took an override's generation for opened, and so skipped the wait for revoked leases. The seeds missed it because their tenants' leases are shorter than a rebuild.
 Such a generation is now closed, and the next waits again.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -150,6 +151,8 @@ type cache struct {
 	revision  int64
 	advanced  chan struct{}
 	listeners []func(fleet.ClusterName)
+	// held is nil in the cache of a ledger that nobody else can see.
+	held *held
 }
 
 func newCache() *cache {
@@ -217,7 +220,7 @@ func (c *cache) follow(ctx context.Context, server *etcdserver.EtcdServer) error
 			if len(news.Events) == 0 {
 				continue
 			}
-			if err := c.apply(server, news.Events, news.Events[len(news.Events)-1].Kv.ModRevision); err != nil {
+			if err := c.apply(ctx, server, news.Events, news.Events[len(news.Events)-1].Kv.ModRevision); err != nil {
 				return err
 			}
 		}
@@ -241,12 +244,12 @@ func (c *cache) load(ctx context.Context, server *etcdserver.EtcdServer) (int64,
 		events = append(events, &mvccpb.Event{Kv: kv})
 	}
 	defer c.loads.Add(1)
-	return at.Revision, c.apply(server, events, at.Revision)
+	return at.Revision, c.apply(ctx, server, events, at.Revision)
 }
 
 // forget empties the cache, so that nobody is shown records of a ledger that has ended.
 func (c *cache) forget() {
-	_ = c.apply(nil, c.deleteAll(), 0) // a deletion decodes nothing
+	_ = c.apply(context.Background(), nil, c.deleteAll(), 0) // a deletion decodes nothing, and waits for nothing
 }
 
 func (c *cache) deleteAll() []*mvccpb.Event {
@@ -259,7 +262,7 @@ func (c *cache) deleteAll() []*mvccpb.Event {
 	return events
 }
 
-func (c *cache) apply(source *etcdserver.EtcdServer, events []*mvccpb.Event, revision int64) error {
+func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events []*mvccpb.Event, revision int64) error {
 	changed := map[fleet.ClusterName]*Record{}
 	var settings *fleet.Settings
 	for _, event := range events {
@@ -280,6 +283,13 @@ func (c *cache) apply(source *etcdserver.EtcdServer, events []*mvccpb.Event, rev
 		}
 		if err != nil {
 			return errors.Join(errUnreadable, err)
+		}
+	}
+	for name, r := range changed {
+		if c.held != nil && r != nil && r.NeedsHeldFloor(cmp.Or(c.record(name), new(Record)).Cluster) {
+			if err := c.held.await(ctx, int64(r.Version)); err != nil {
+				return err
+			}
 		}
 	}
 

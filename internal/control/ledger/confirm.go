@@ -72,11 +72,15 @@ type confirmation struct {
 	mu     sync.Mutex
 	heard  map[fleet.MachineID]fleet.LedgerFloor
 	asking map[fleet.MachineID]bool
+	told   map[fleet.MachineID]fleet.Told
 }
 
 // keepConfirmed runs beside etcd. It calls open once the replica may answer.
 func (s *Store) keepConfirmed(ctx context.Context, server *etcdserver.EtcdServer, open func()) {
-	c := &confirmation{store: s, server: server, start: rand.Text(), heard: map[fleet.MachineID]fleet.LedgerFloor{}, asking: map[fleet.MachineID]bool{}}
+	c := &confirmation{
+		store: s, server: server, start: rand.Text(),
+		heard: map[fleet.MachineID]fleet.LedgerFloor{}, asking: map[fleet.MachineID]bool{}, told: map[fleet.MachineID]fleet.Told{},
+	}
 	defer c.calls.Wait()
 	defer s.replica.confirmed.Store(false)
 	for opened := false; ctx.Err() == nil; {
@@ -88,8 +92,15 @@ func (s *Store) keepConfirmed(ctx context.Context, server *etcdserver.EtcdServer
 		}
 		if err != nil && !opened {
 			pause(ctx, retryPause)
-		} else {
-			pause(ctx, exchangeEvery)
+			continue
+		}
+		if err != nil && pause(ctx, retryPause) {
+			s.held.advance(0, 0) // which asks again if a decision is waiting
+		}
+		select {
+		case <-s.held.hurry:
+		case <-time.After(exchangeEvery):
+		case <-ctx.Done():
 		}
 	}
 }
@@ -197,20 +208,36 @@ func (c *confirmation) raise(ctx context.Context, calls *sync.WaitGroup, h fleet
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.heard, func(id fleet.MachineID, _ fleet.LedgerFloor) bool { return all[id].Agent == "" })
+	maps.DeleteFunc(c.told, func(id fleet.MachineID, _ fleet.Told) bool { return all[id].Agent == "" })
+	advance := func() {
+		var told []fleet.Told
+		for id := range all {
+			told = append(told, c.told[id])
+		}
+		c.store.held.advance(fleet.HeldThrough(told, h.Revision), h.Revision)
+	}
+	defer advance()
 	for id, m := range all {
-		if c.asking[id] || c.heard[id] == h.Floor() {
+		if c.heard[id] == h.Floor() {
+			c.told[id] = fleet.Told{Sent: h.Revision, Holds: h.Revision}
+			continue
+		} else if c.asking[id] {
 			continue
 		}
 		c.asking[id] = true
 		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, holderTimeout)
+			call, cancel := context.WithTimeout(ctx, c.store.holderTimeout)
 			defer cancel()
-			floor, err := api.RaiseLedgerFloor.Call(ctx, c.store.surveyor.Agents, m.Agent, h)
+			floor, err := api.RaiseLedgerFloor.Call(call, c.store.surveyor.Agents, m.Agent, h)
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			// An agent that has yet to be upgraded holds no floor.
 			if delete(c.asking, id); err == nil || errors.Is(err, rpc.ErrNoSuchCall) {
 				c.heard[id] = floor
+			}
+			if ctx.Err() == nil { // or else the call was not given its time
+				c.told[id] = fleet.Told{Sent: h.Revision, Holds: c.heard[id].Revision}
+				advance()
 			}
 		})
 	}

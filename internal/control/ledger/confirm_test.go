@@ -22,6 +22,7 @@ import (
 // machine stands for an agent.
 type machine struct {
 	away  atomic.Bool
+	slow  atomic.Bool
 	mu    sync.Mutex
 	floor fleet.LedgerFloor
 }
@@ -29,6 +30,9 @@ type machine struct {
 func (h *machine) raise(_ context.Context, history fleet.LedgerHistory) (fleet.LedgerFloor, error) {
 	if h.away.Load() {
 		return fleet.LedgerFloor{}, fleet.Refuse(fleet.Busy, "it is away")
+	}
+	if h.slow.Load() {
+		time.Sleep(100 * time.Millisecond)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -3,6 +3,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -45,6 +46,8 @@ type Config struct {
 	BackupURL string
 	// quota, if set, replaces quotaBytes. Only tests can fill a ledger.
 	quota int64
+	// holderTimeout, if set, replaces the constant, for tests that must not depend on the machine's speed.
+	holderTimeout time.Duration
 }
 
 // Version changes with every write of a record. Zero is a record that does not exist.
@@ -70,6 +73,9 @@ type Store struct {
 
 	// reached is a revision that machines have shown the ledger to have lost. A rebuild must pass it, whatever the clock says.
 	reached atomic.Int64
+	held    *held
+	// holderTimeout bounds a call to a machine that holds the ledger's floor.
+	holderTimeout time.Duration
 
 	suspects   suspects
 	surveyor   restate.Surveyor
@@ -88,7 +94,8 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	s.suspects = suspects{waiting: map[fleet.ClusterName]bool{}, resting: map[fleet.ClusterName]time.Time{}}
 	s.surveyor = restate.Surveyor{Fleet: cfg.Credentials.Fleet, Scheduler: cfg.Scheduler, Agents: rpc.NewClient(cfg.Credentials, pki.Agent), Backups: cfg.Backups}
 	s.lease, s.backupURL = cfg.Lease, cfg.BackupURL
-	r.confirm = s.keepConfirmed
+	s.held, s.holderTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout)
+	r.confirm, r.cache.held = s.keepConfirmed, s.held
 	mux := http.NewServeMux()
 	rebuild.Handle(mux, s.rebuild)
 	if err := r.start(ctx, mux, s.keepProving); err != nil {
@@ -112,7 +119,14 @@ func (s *Store) Get(ctx context.Context, name fleet.ClusterName) (Record, error)
 	if len(kvs) == 0 {
 		return Record{}, fleet.Refuse(fleet.NotFound, "there is no cluster named %q", name)
 	}
-	return recordOf(kvs[0])
+	r, err := recordOf(kvs[0])
+	if err == nil {
+		err = s.awaitHeld(ctx, r)
+	}
+	if err != nil {
+		return Record{}, err
+	}
+	return r, nil
 }
 
 // Put replaces the record if it is still at r.Version, and refuses with fleet.Mismatch otherwise.
@@ -158,6 +172,9 @@ func (s *Store) Put(ctx context.Context, r Record, cert *fleet.Certificate) (Rec
 		return Record{}, err
 	}
 	r.Version = version
+	if err := s.awaitHeld(ctx, r); err != nil {
+		return Record{}, err
+	}
 	return r, nil
 }
 

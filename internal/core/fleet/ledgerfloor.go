@@ -117,6 +117,28 @@ func (h LedgerHistory) Judge(holders []Holder, waited time.Duration) LedgerStand
 	return LedgerStanding{Confirmed: most && agreeing >= min(len(holders), machinesToBelieve)}
 }
 
+// Told is what became of the last call to a holder: the revision that it was sent, and the floor that it then had.
+type Told struct{ Sent, Holds int64 }
+
+// HeldThrough returns the last revision that two of the holders remember, or that all have at least been
+// sent: machines that don't answer must not stop every recovery.
+func HeldThrough(holders []Told, revision int64) int64 {
+	sent, holds := revision, make([]int64, len(holders))
+	for i, h := range holders {
+		sent, holds[i] = min(sent, h.Sent), min(h.Holds, h.Sent)
+	}
+	if len(holds) < machinesToBelieve {
+		return sent
+	}
+	slices.Sort(holds)
+	return max(sent, holds[len(holds)-machinesToBelieve])
+}
+
+// NeedsHeldFloor reports whether a change of the record could lose a write if the ledger forgot it.
+func (c Cluster) NeedsHeldFloor(before Cluster) bool {
+	return c.Opened != before.Opened || c.NeedsConfirmedLedger(before)
+}
+
 // NeedsConfirmedLedger reports whether a change of the record could lose a write if the ledger were an old copy.
 func (c Cluster) NeedsConfirmedLedger(before Cluster) bool {
 	return c.Generation != before.Generation || slices.ContainsFunc(c.Mirrors, func(m Mirror) bool {

@@ -39,7 +39,10 @@ func ConsistentIndex(s *etcdserver.EtcdServer) cindex.ConsistentIndexer {
 // it, and its result is used in the same way. Call this before the lessor is wrapped for another purpose.
 func UseBackend(s *etcdserver.EtcdServer, b backend.Backend, wrap func(backend.Backend) backend.Backend) {
 	kv, lessor, transport := field[mvcc.WatchableKV](s, "kv"), Lessor(s), Transport(s)
+	mu := field[sync.RWMutex](*kv, "store", "mu") // the compactor is already reading the revision
+	mu.Lock()
 	*field[backend.Backend](*kv, "store", "b") = b
+	mu.Unlock()
 	*field[backend.Backend](*lessor, "b") = b
 	pointOthers(s, b, s.Backend())
 	// An install calls these three in this order, on the goroutine that applies entries.

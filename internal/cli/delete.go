@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -53,6 +54,8 @@ type deletion struct {
 	Unlisted string `json:"unlisted,omitempty"`
 	// Erase has the commands that remove what is left.
 	Erase []string `json:"erase"`
+	// Resume has the commands that end the pauses for which the deletion waits.
+	Resume []string `json:"resume,omitempty"`
 }
 
 func deleteCommand(g *globals) *cobra.Command {
@@ -86,6 +89,12 @@ func deleteCommand(g *globals) *cobra.Command {
 				return g.try(err, "explain %s", name)
 			}
 			g.findLeftovers(ctx, client, record, &d)
+			if status, err := client.Status(ctx, api.StatusRequest{}); err == nil && status.Pause != nil {
+				d.Resume = append(d.Resume, g.command("resume --fleet"))
+			}
+			if record.Pause.Active(time.Now()) {
+				d.Resume = append(d.Resume, g.command("resume %s", name))
+			}
 			return g.print(cmd, d, func(w io.Writer) { g.showDeletion(w, d) })
 		}),
 	}
@@ -130,6 +139,9 @@ func (g *globals) findLeftovers(ctx context.Context, client *access.Client, c fl
 
 func (g *globals) showDeletion(w io.Writer, d deletion) {
 	fmt.Fprintf(w, "Deleting %s. It is done when it has left: %s\n", d.Cluster, g.command("list"))
+	for _, command := range d.Resume {
+		fmt.Fprintf(w, "It is paused, so it goes on serving and is destroyed only when that ends: %s\n", command)
+	}
 	if d.LastBackup != nil {
 		fmt.Fprintf(w, "Took a last backup, at revision %d.\n", d.LastBackup.Revision)
 	} else {

@@ -90,6 +90,7 @@ func (c *crew) nudgeAll() {
 }
 
 func (c *crew) run(ctx context.Context) {
+	go c.o.notePausedBlocks(ctx)
 	go func() {
 		var next time.Time
 		every(ctx, reviewEvery, func() {
@@ -168,8 +169,7 @@ func (c *crew) worker(name fleet.ClusterName) *worker {
 }
 
 func (c *crew) mayWork(r fleet.Cluster) bool {
-	now := time.Now()
-	return c.o.peers.owner(r.Spec.Name) == c.o.id && !r.Pause.Active(now) && !c.o.store.CachedSettings().Pause.Active(now)
+	return c.o.peers.owner(r.Spec.Name) == c.o.id && c.o.pauseOf(r) == nil
 }
 
 // urgent reports whether the cluster can't take writes without the operator.
@@ -194,6 +194,6 @@ func (c *crew) needsLook(r fleet.Cluster) bool {
 		where := c.o.inventory.volume(retired.Volume)
 		seen := c.o.hints.sighting(where.Machine, retired.Volume)
 		unsealed := seen.Known && seen.Volume != "" && (seen.Running || seen.UID == r.UID && !seen.Sealed)
-		return unsealed || plan.Deletable(r, retired, where)
+		return unsealed || plan.Deletable(r, retired, where) || plan.Detachable(retired, where, c.o.hints.machine(where.Machine))
 	})
 }

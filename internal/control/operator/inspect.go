@@ -124,7 +124,7 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (mess
 	}
 	w.backups.qualify(&a)
 	a.Summary, a.Place = o.summarize(record.Cluster), place
-	if pause := cmp.Or(record.Pause, o.store.CachedSettings().Pause); pause.Active(time.Now()) {
+	if pause := o.pauseOf(record.Cluster); pause != nil {
 		a.Conclusion = "Paused by " + pause.By + " (" + pause.Reason + "). Otherwise: " + a.Conclusion
 	}
 	return a, nil

@@ -37,7 +37,8 @@ func nonce() string { return strings.ToLower(rand.Text()[:16]) }
 
 // surroundings is the part of an observation that takes no look.
 func (o *Operator) surroundings(seen *plan.Observation) {
-	picture, settings := o.hints.picture.Load(), o.store.CachedSettings()
+	settings := o.store.CachedSettings()
+	picture := o.hints.pictureWith(settings.Drained)
 	seen.Operator, seen.Machines, seen.Zones, seen.Nonce = o.id, picture.machines, picture.zones, nonce()
 	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold}
 	seen.Wardens = o.wardens.of(seen.Cluster.UID)

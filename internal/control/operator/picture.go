@@ -17,6 +17,7 @@ type picture struct {
 	watched []watched
 	// verdicts has mirrorsDue's, and is handed on to the next picture if no machine's state has changed.
 	verdicts *sync.Map
+	drained  []fleet.MachineID
 }
 
 type watched struct {
@@ -27,7 +28,7 @@ type watched struct {
 
 func (h *hints) publish() {
 	listed, drained := h.o.inventory.loads(), h.o.store.CachedSettings().Drained
-	p := &picture{machines: make(map[fleet.MachineID]plan.Machine, len(listed)), zones: plan.Zones{}, watched: make([]watched, len(listed))}
+	p := &picture{machines: make(map[fleet.MachineID]plan.Machine, len(listed)), zones: plan.Zones{}, watched: make([]watched, len(listed)), drained: drained}
 	last := h.picture.Load()
 	same := last.verdicts != nil && len(last.machines) == len(listed)
 	for i, m := range listed {
@@ -56,6 +57,25 @@ func (h *hints) publish() {
 		p.verdicts = new(sync.Map)
 	}
 	h.picture.Store(p)
+}
+
+// pictureWith returns the picture with those machines drained. A drain that was accepted before a
+// cluster was made must bind its first members, and the next picture may be a second away.
+func (h *hints) pictureWith(drained []fleet.MachineID) *picture {
+	last := h.picture.Load()
+	if slices.Equal(last.drained, drained) || last.verdicts == nil {
+		return last
+	}
+	p := *last
+	p.machines, p.zones, p.verdicts, p.drained = make(map[fleet.MachineID]plan.Machine, len(last.machines)), plan.Zones{}, new(sync.Map), drained
+	for _, w := range last.watched {
+		m := last.machines[w.id]
+		m.Drained = slices.Contains(drained, m.ID)
+		p.machines[m.ID] = m
+		p.zones.Add(m)
+	}
+	h.picture.CompareAndSwap(last, &p)
+	return &p
 }
 
 func (h *hints) machines() map[fleet.MachineID]plan.Machine { return h.picture.Load().machines }

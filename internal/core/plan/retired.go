@@ -9,7 +9,7 @@ import (
 	"requorum/internal/core/scheduling"
 )
 
-// sealRetired stops whatever could still run on a retired volume, once it is in reach.
+// sealRetired stops whatever could still run on a retired volume, once it is in reach, and then lets it leave a drained machine.
 func (p *planner) sealRetired() {
 	for _, r := range p.Cluster.Retired {
 		s := p.Volumes[r.Volume]
@@ -27,6 +27,7 @@ func (p *planner) sealRetired() {
 			p.testify(r.Volume, through, admission.Background)
 		}
 	}
+	p.detachKept()
 }
 
 // deleteRetired destroys retired volumes. Those that may hold lost writes go only with the cluster.

@@ -47,6 +47,8 @@ type Volume struct {
 	Status  Status `json:"status"`
 	// Zone is the only zone where it can be attached; empty for a regional volume.
 	Zone fleet.Zone `json:"zone,omitempty"`
+	// Local is set if it is on its machine's own disk, and can't be detached.
+	Local bool `json:"local,omitempty"`
 	// Machine is where it is attached, if anywhere. Address is set once its member is placed there.
 	Machine fleet.MachineID `json:"machine,omitempty"`
 	Address fleet.Address   `json:"address,omitzero"`

@@ -145,7 +145,7 @@ func (d *Driver) show(id fleet.VolumeID) shown {
 	now := shown{scheduling.Volume{ID: id, Status: scheduling.Gone}, d.volume(id)}
 	record := now.record.value
 	if m := d.machine(record.Machine).value; record.Stage != 0 && record.Stage != deleted && !m.Removed {
-		now.Status, now.Zone, now.Machine = scheduling.Available, m.Zone, record.Machine
+		now.Status, now.Zone, now.Machine, now.Local = scheduling.Available, m.Zone, record.Machine, true
 		if record.Stage == inUse && m.Host != "" {
 			now.Address = m.address(record.Port)
 		}

@@ -1,0 +1,70 @@
+package operator
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+)
+
+const (
+	// A paused cluster is assessed once it has been down for pausedGrace, and pausedAtOnce are at a time.
+	pausedGrace  = 5 * time.Second
+	pausedAtOnce = 16
+)
+
+// pauseOf returns the pause that holds a cluster longest, its own or the fleet's, or nil.
+func (o *Operator) pauseOf(c fleet.Cluster) (longest *fleet.Pause) {
+	until := time.Now()
+	for _, p := range []*fleet.Pause{c.Pause, o.store.CachedSettings().Pause} {
+		if p.Active(until) {
+			longest, until = p, p.Until
+		}
+	}
+	return longest
+}
+
+// notePausedBlocks keeps on record which paused clusters are blocked. No worker looks at them, and people
+// must still see which will not come back when the pause ends. It takes no step.
+func (o *Operator) notePausedBlocks(ctx context.Context) {
+	downSince := map[fleet.ClusterUID]time.Time{}
+	every(ctx, routineEvery, func() {
+		var looks errgroup.Group
+		looks.SetLimit(pausedAtOnce)
+		stillDown := map[fleet.ClusterUID]time.Time{}
+		for r := range o.store.Each {
+			if o.pauseOf(r.Cluster) == nil || o.peers.owner(r.Spec.Name) != o.id || r.Unproved != nil || r.Deleting || r.Override != nil {
+				continue
+			}
+			if r.Blocked == nil && r.Phase == fleet.Open && !o.hints.survey(r.Cluster).down() {
+				continue
+			}
+			since, known := downSince[r.UID]
+			if !known {
+				since = time.Now()
+			}
+			if stillDown[r.UID] = since; r.Blocked != nil || time.Since(since) > pausedGrace {
+				looks.Go(func() error { return o.noteBlock(ctx, *r) })
+			}
+		}
+		if err := looks.Wait(); err != nil {
+			slog.Debug("a paused cluster was not assessed", "error", err)
+		}
+		downSince = stillDown
+	})
+}
+
+// noteBlock writes nothing if the record has changed since it was r.
+func (o *Operator) noteBlock(ctx context.Context, r ledger.Record) error {
+	look, err := o.assessHere(ctx, r.Spec.Name)
+	if err != nil || (look.Block == nil) == (r.Blocked == nil) && (r.Blocked == nil || look.Block.Plan == r.Blocked.Plan) {
+		return err
+	}
+	r.Blocked = look.Block
+	_, err = within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) { return o.store.Put(ctx, r, nil) })
+	return err
+}

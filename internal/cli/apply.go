@@ -131,8 +131,13 @@ func (g *globals) drainOrUndrain(undo bool, cmd *cobra.Command) *cobra.Command {
 				req.Machines = append(req.Machines, fleet.MachineID(place))
 			}
 		}
-		if _, err := access.Change(cmd.Context(), client, api.Drain, req); err != nil {
+		drained, err := access.Change(cmd.Context(), client, api.Drain, req)
+		if err != nil {
 			return g.try(err, "status")
+		}
+		if staying := drained.Staying; len(staying) > 0 {
+			return advisedError{fmt.Errorf("the members are being moved, but the drain will not finish: what an override kept is on a local disk, and stays until its cluster is deleted or the machine removed: %s",
+				firstFew(staying, namesShown)), g.command("salvage %s", staying[0].Cluster())}
 		}
 		return g.print(cmd, req, func(w io.Writer) {
 			if names := firstFew(args, len(args)); undo {

@@ -20,7 +20,8 @@ func pauseCommand(g *globals) *cobra.Command {
 	cmd := g.pauseOrResume(req, &cobra.Command{
 		Use: "pause {CLUSTER | --fleet} --reason TEXT [--for DURATION]", Short: "Have the operators leave a cluster, or the fleet, alone",
 		Long: "Stop every recovery and repair of a cluster, or of the fleet, until the pause expires or is resumed.\n" +
-			"Clusters that have a quorum go on serving. The pause is in the ledger, so it outlives restarts.",
+			"Clusters that have a quorum go on serving. The pause is in the ledger, so it outlives restarts.\n" +
+			"A second pause can lengthen the first. To shorten one, resume and pause again.",
 		Example: "  requorum pause billing --for 30m --reason 'copying its volumes'\n  requorum pause --fleet --reason 'storage firmware upgrade'",
 	})
 	cmd.Flags().StringVar(&req.Reason, "reason", "", "the `TEXT` that status and explain show")
@@ -55,6 +56,8 @@ func (g *globals) pauseOrResume(req *api.PauseRequest, cmd *cobra.Command) *cobr
 				fmt.Fprintf(w, "Resumed %s.\n", subject)
 			case req.Resume:
 				fmt.Fprintf(w, "%s has no pause of its own now, but the fleet is paused %s\nTo end that: %s\n", subject, describePause(*pause), g.command("resume --fleet"))
+			case pause.Reason != req.Reason || pause.By != client.Identity().Name || time.Until(pause.Until) > req.For+time.Minute:
+				fmt.Fprintf(w, "A longer pause stands, since a pause is never shortened: %s is paused %s\nTo end it: %s\n", subject, oneLine(describePause(*pause)), g.command("resume %s", operand))
 			default:
 				fmt.Fprintf(w, "Paused %s until %s.\nTo end it sooner: %s\n", subject, timestamp(pause.Until), g.command("resume %s", operand))
 			}

@@ -99,6 +99,9 @@ func (c *Client) Assess(ctx context.Context, name fleet.ClusterName) (message.As
 
 // Apply creates and changes clusters.
 func (c *Client) Apply(ctx context.Context, req api.ApplyRequest) (api.Applied, error) {
+	if req.DryRun {
+		return hedge(ctx, c, api.Apply, req, hedgeWriteAfter)
+	}
 	return Change(ctx, c, api.Apply, req)
 }
 
@@ -109,8 +112,23 @@ func Read[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Repl
 
 // Change makes a call that is safe to repeat. After an error other than a refusal it may have
 // taken effect.
-func Change[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Reply], req Req) (Reply, error) {
+func Change[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Reply], req Req) (none Reply, err error) {
+	if m.NeedsTicket {
+		if ctx, err = c.withTicket(ctx); err != nil {
+			return none, err
+		}
+	}
 	return hedge(ctx, c, m, req, hedgeWriteAfter)
+}
+
+// withTicket draws one for an order. The order goes without to operators of an earlier release, and
+// from a caller who is denied, so that the refusal names the order itself.
+func (c *Client) withTicket(ctx context.Context) (context.Context, error) {
+	ticket, err := Read(ctx, c, api.DrawTicket, rpc.None{}) // those that go unused do no harm
+	if errors.Is(err, rpc.ErrNoSuchCall) || fleet.ReasonOf(err) == fleet.Denied {
+		return ctx, nil
+	}
+	return rpc.WithTicket(ctx, ticket), err
 }
 
 // hedge pings every operator at once, and makes the call in the order that they answer. A silent

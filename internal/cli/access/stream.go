@@ -19,7 +19,12 @@ func Stream[Req any](ctx context.Context, c *Client, m rpc.Method[Req, rpc.None]
 }
 
 // Await makes a call that may take long, with no time limit and at one operator only.
-func Await[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Reply], req Req) (none Reply, _ error) {
+func Await[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Reply], req Req) (none Reply, err error) {
+	if m.NeedsTicket {
+		if ctx, err = c.withTicket(ctx); err != nil {
+			return none, err
+		}
+	}
 	operator, err := c.firstToAnswer(ctx)
 	if err != nil {
 		return none, err

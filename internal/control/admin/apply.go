@@ -51,18 +51,29 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	if err != nil || req.DryRun {
 		return applied, err
 	}
-	if len(fleetWide) > 0 {
-		if err := s.Store.UpdateSettings(ctx, func(s *fleet.Settings) { _, _ = adoptSettings(s, req) }); err != nil {
+	order, err := s.order(ctx, aboutSpec)
+	if err != nil {
+		return api.Applied{}, err
+	}
+	if req.Rebalance != nil || req.Mirror != nil {
+		if _, err := s.Store.CarryOnSettings(ctx, order, func(s *fleet.Settings) (bool, error) {
+			changes, err := adoptSettings(s, req)
+			return len(changes) > 0, err
+		}); err != nil {
 			return api.Applied{}, err
 		}
 	}
 	writes, writing := errgroup.WithContext(ctx)
 	writes.SetLimit(applyFanOut)
 	for _, name := range applied.Created {
-		writes.Go(func() error { return s.create(writing, specs[name], seats[name]) })
+		writes.Go(func() error { return s.create(writing, order, specs[name], seats[name]) })
 	}
-	for _, name := range applied.Changed {
-		writes.Go(func() error { return s.respecify(writing, specs[name]) })
+	// Those that are unchanged note the order too, or an earlier one that is late would change them.
+	ordered := rpc.WithTicket(writing, order.Ticket)
+	for _, name := range slices.Concat(applied.Changed, applied.Unchanged) {
+		writes.Go(func() error {
+			return s.update(ordered, name, func(c *fleet.Cluster) (bool, error) { return adopt(c, specs[name]) }, aboutSpec)
+		})
 	}
 	if err := writes.Wait(); err != nil {
 		return api.Applied{}, err
@@ -71,22 +82,21 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	return applied, nil
 }
 
-func (s *Server) create(ctx context.Context, spec fleet.Spec, seats []fleet.MachineID) error {
+func (s *Server) create(ctx context.Context, order fleet.Order, spec fleet.Spec, seats []fleet.MachineID) error {
 	c := fleet.NewCluster(fleet.ClusterUID(strings.ToLower(rand.Text())), spec)
 	first, err := s.firstRevision(ctx, spec)
 	if err != nil {
 		return err
 	}
 	c.Seats, c.MinRevision = seats, first
-	_, err = s.Store.Put(ctx, ledger.Record{Cluster: c}, nil)
-	if fleet.ReasonOf(err) == fleet.Mismatch { // another caller, or another copy of this call, was first
-		return s.respecify(ctx, spec)
-	}
+	_, err = s.Store.Carry(ctx, order, spec.Name, func(found *fleet.Cluster) (bool, error) {
+		if found.UID != "" { // another caller, or another copy of this call, was first
+			return adopt(found, spec)
+		}
+		*found = c
+		return true, nil
+	})
 	return err
-}
-
-func (s *Server) respecify(ctx context.Context, spec fleet.Spec) error {
-	return s.update(ctx, spec.Name, func(c *fleet.Cluster) (bool, error) { return adopt(c, spec) })
 }
 
 // adopt gives an existing cluster the parts of a spec that can change. The layout and the seed

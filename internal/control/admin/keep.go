@@ -37,7 +37,7 @@ func (s *Server) keep(ctx context.Context, req message.KeepRequest) (given fleet
 		choice.By, choice.At = rpc.Caller(ctx).Name, time.Now().UTC()
 		c.Phase, c.Override, given = fleet.Closing, &choice, choice
 		return true, nil
-	})
+	}, aboutSource)
 	if err == nil {
 		slog.Warn("a copy was chosen", "cluster", given.Cluster, "volume", given.Keep, "by", given.By, "reason", given.Reason)
 	}

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -27,16 +26,20 @@ func (s *Server) setPause(ctx context.Context, req api.PauseRequest) (*fleet.Pau
 		pause = &fleet.Pause{By: rpc.Caller(ctx).Name, Reason: req.Reason, Until: time.Now().Add(req.For).UTC()}
 	}
 	slog.Info("asked to pause or resume", "by", rpc.Caller(ctx), "cluster", req.Cluster, "resume", req.Resume, "for", req.For, "reason", req.Reason)
-	if req.Fleet {
-		return pause, s.Store.UpdateSettings(ctx, func(s *fleet.Settings) { s.Pause = pause })
-	}
-	err := s.update(ctx, req.Cluster, func(c *fleet.Cluster) (bool, error) {
-		changed := c.Pause != pause
-		c.Pause = pause
+	// Whoever gave a longer pause relies on it, and it covers this one too.
+	set := func(in **fleet.Pause) (changed bool, _ error) {
+		if changed = *in != pause && (pause == nil || !(*in).Active(pause.Until)); changed {
+			*in = pause
+		}
 		return changed, nil
-	})
+	}
+	if req.Fleet {
+		settings, err := s.updateSettings(ctx, func(s *fleet.Settings) (bool, error) { return set(&s.Pause) }, aboutPause)
+		return settings.Pause, err
+	}
+	c, err := s.updated(ctx, req.Cluster, func(c *fleet.Cluster) (bool, error) { return set(&c.Pause) }, aboutPause)
 	if err != nil || pause != nil {
-		return pause, err
+		return c.Pause, err
 	}
 	if settings, err := s.Store.Settings(ctx); err != nil || settings.Pause.Active(time.Now()) {
 		return settings.Pause, err
@@ -50,7 +53,7 @@ func (s *Server) prioritize(ctx context.Context, req api.PriorityRequest) (rpc.N
 		changed := c.Spec.Priority != req.Priority
 		c.Spec.Priority = req.Priority
 		return changed, nil
-	})
+	}, aboutSpec)
 }
 
 func (s *Server) replace(ctx context.Context, req api.ReplaceRequest) (rpc.None, error) {
@@ -93,47 +96,4 @@ func (s *Server) delete(ctx context.Context, req api.DeleteRequest) (rpc.None, e
 		err = nil // an earlier copy of this call got there
 	}
 	return rpc.None{}, err
-}
-
-func (s *Server) drain(ctx context.Context, req api.DrainRequest) (rpc.None, error) {
-	view, err := s.overview()
-	if err != nil {
-		return rpc.None{}, err
-	}
-	settings, err := s.Store.Settings(ctx)
-	if err != nil {
-		return rpc.None{}, err
-	}
-	if err := checkDrain(view.Machines, settings.Drained, req); err != nil {
-		return rpc.None{}, err
-	}
-	slog.Info("asked to drain", "by", rpc.Caller(ctx), "machines", req.Machines, "undo", req.Undo)
-	return rpc.None{}, s.Store.UpdateSettings(ctx, func(s *fleet.Settings) {
-		s.Drained = slices.DeleteFunc(s.Drained, func(m fleet.MachineID) bool { return slices.Contains(req.Machines, m) })
-		if !req.Undo {
-			s.Drained = slices.Compact(slices.Sorted(slices.Values(append(s.Drained, req.Machines...))))
-		}
-	})
-}
-
-// checkDrain refuses unknown machines, and a drain that the others have no room for: it could
-// never finish, and would use up the room that a recovery needs.
-func checkDrain(machines []api.MachineView, drained []fleet.MachineID, req api.DrainRequest) error {
-	for _, id := range req.Machines {
-		if !slices.Contains(drained, id) && !slices.ContainsFunc(machines, func(m api.MachineView) bool { return m.ID == id }) {
-			return fleet.Refuse(fleet.NotFound, "this fleet has no machine named %.80q", id)
-		}
-	}
-	toMove, room, left := 0, 0, 0
-	for _, m := range machines {
-		if slices.Contains(drained, m.ID) || slices.Contains(req.Machines, m.ID) {
-			toMove += m.Volumes
-		} else if !m.Silent {
-			room, left = room+m.Capacity-m.Volumes, left+1
-		}
-	}
-	if !req.Undo && (toMove > room || left == 0) {
-		return fleet.Refuse(fleet.Busy, "the drained machines would have %d volumes to move, and the other %d live machines have room for %d", toMove, left, room)
-	}
-	return nil
 }

@@ -36,7 +36,7 @@ func (s *Server) override(ctx context.Context, req message.OverrideRequest) (fle
 			given = *c.Override
 		}
 		return changed, err
-	})
+	}, aboutSource)
 	if err == nil {
 		slog.Warn("data-loss override", "cluster", given.Cluster, "plan", given.Plan, "by", given.By, "reason", given.Reason)
 	}

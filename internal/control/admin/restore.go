@@ -118,7 +118,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		}
 		c.Phase, c.Override = fleet.Closing, new(plan.Restore(*c, look.Block, made, reached, req, rpc.Caller(ctx).Name, time.Now().UTC()))
 		return true, nil
-	})
+	}, aboutSource)
 }
 
 // reconstruct gives the work to a machine that answers, and is not copying another database.

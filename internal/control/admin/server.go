@@ -21,9 +21,6 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// maxSwaps bounds how often a change starts again after losing a race with the reconciler.
-const maxSwaps = 50
-
 // Inspector is the operator's view of the world.
 type Inspector interface {
 	// Overview answers from memory.
@@ -68,6 +65,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.ListOverrides.Handle(mux, s.listOverrides)
 	api.ListLeases.Handle(mux, s.listLeases)
 	api.WhatIf.Handle(mux, s.whatIf)
+	api.DrawTicket.Handle(mux, func(ctx context.Context, _ rpc.None) (fleet.Ticket, error) { return deps.Store.Ticket(ctx) })
 	api.Apply.Handle(mux, s.apply)
 	api.GetBackupURL.Handle(mux, func(context.Context, rpc.None) (string, error) { return deps.Setup.BackupURL, nil })
 	api.GetSetup.Handle(mux, func(context.Context, rpc.None) (api.Setup, error) { return deps.Setup, nil })
@@ -178,22 +176,4 @@ func (s *Server) admitTenant(ctx context.Context, req api.TenantRequest) (api.Te
 		}
 	}
 	return api.TenantReply{Endpoint: endpoint, Members: members, Signed: signed}, err
-}
-
-// update changes a record by compare-and-swap. It calls change again after each lost race, and
-// writes nothing if change says that there is nothing to do.
-func (s *Server) update(ctx context.Context, name fleet.ClusterName, change func(*fleet.Cluster) (bool, error)) error {
-	for range maxSwaps {
-		record, err := s.get(ctx, name)
-		if err != nil {
-			return err
-		}
-		if changed, err := change(&record.Cluster); err != nil || !changed {
-			return err
-		}
-		if _, err := s.Store.Put(ctx, record, nil); fleet.ReasonOf(err) != fleet.Mismatch {
-			return err
-		}
-	}
-	return fmt.Errorf("the record of %s changed under %d attempts to update it", name, maxSwaps)
 }

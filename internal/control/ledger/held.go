@@ -23,6 +23,8 @@ type held struct {
 func newHeld() *held { return &held{advanced: make(chan struct{}), hurry: make(chan struct{}, 1)} }
 
 func (h *held) await(ctx context.Context, revision int64) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	for {
 		h.mu.Lock()
 		reached, advanced, news := h.through >= revision, h.advanced, revision > h.wanted
@@ -66,7 +68,5 @@ func (s *Store) awaitHeld(ctx context.Context, r Record) error {
 	if was, _ := s.Peek(r.Spec.Name); was.Version >= r.Version || !r.NeedsHeldFloor(was.Cluster) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	return s.held.await(ctx, int64(r.Version))
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/evidence"
@@ -132,6 +132,11 @@ func (s *Store) Get(ctx context.Context, name fleet.ClusterName) (Record, error)
 // Put replaces the record if it is still at r.Version, and refuses with fleet.Mismatch otherwise.
 // The certificate, if any, and an override that is new in r are recorded in the same transaction.
 func (s *Store) Put(ctx context.Context, r Record, cert *fleet.Certificate) (Record, error) {
+	return s.put(ctx, r, cert, new(pb.TxnRequest))
+}
+
+// put is Put, with more in the same transaction.
+func (s *Store) put(ctx context.Context, r Record, cert *fleet.Certificate, also *pb.TxnRequest) (Record, error) {
 	name := r.Spec.Name
 	if name == "" {
 		return Record{}, fleet.Refuse(fleet.Invalid, "the record has no cluster name")
@@ -142,14 +147,13 @@ func (s *Store) Put(ctx context.Context, r Record, cert *fleet.Certificate) (Rec
 	if err := s.awaitConfirmed(ctx, r); err != nil {
 		return Record{}, err
 	}
-	also := new(pb.TxnRequest)
 	if cert != nil {
 		value, err := encode(cert, "")
 		if err != nil {
 			return Record{}, err
 		}
 		key := certificateKey(name, cert.Generation)
-		also.Compare, also.Success = []*pb.Compare{isAt(key, 0)}, []*pb.RequestOp{putOp(key, value)}
+		also.Compare, also.Success = append(also.Compare, isAt(key, 0)), append(also.Success, putOp(key, value))
 	}
 	if r.Override != nil {
 		given := *r.Override
@@ -267,13 +271,18 @@ func (s *Store) UpdateSettings(ctx context.Context, change func(*fleet.Settings)
 // get returns the zero value for a key that is absent.
 func get[T any](ctx context.Context, s *Store, key string) (value T, v Version, err error) {
 	kvs, err := s.read(ctx, oneKey(key))
-	if err != nil || len(kvs) == 0 {
+	if err != nil {
 		return value, 0, err
 	}
-	if value, err = valueOf[T](kvs[0]); errors.Is(err, errNewer) {
-		s.outdated.Store(new(err))
+	return firstOf[T](s, kvs)
+}
+
+func firstOf[T any](s *Store, kvs []*mvccpb.KeyValue) (value T, v Version, err error) {
+	if len(kvs) == 0 {
+		return value, 0, nil
 	}
-	return value, Version(kvs[0].ModRevision), err
+	value, err = valueOf[T](kvs[0])
+	return value, Version(kvs[0].ModRevision), s.noteNewer(err)
 }
 
 func list[T any](ctx context.Context, s *Store, prefix string) ([]T, error) {

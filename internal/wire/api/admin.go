@@ -28,26 +28,28 @@ var (
 
 // What any operator answers for people who may change things. Each call is safe to repeat.
 var (
+	// DrawTicket gives an order its place, so that a late copy of it undoes nothing that came after.
+	DrawTicket = rpc.New[rpc.None, fleet.Ticket]("admin/ticket", pki.Admin)
 	// Apply creates and changes clusters. It deletes none.
-	Apply = rpc.New[ApplyRequest, Applied]("admin/apply", pki.Admin)
+	Apply = rpc.New[ApplyRequest, Applied]("admin/apply", pki.Admin).Ordered()
 	// GetBackupURL says where the backup store is, which is where an import leaves its data.
 	GetBackupURL = rpc.New[rpc.None, string]("admin/backup-url", pki.Admin)
 	// AdmitTenant gives a cluster's stable address and a certificate that opens it.
 	AdmitTenant = rpc.New[TenantRequest, TenantReply]("admin/tenant", pki.Admin)
 	// GiveOverride records a data-loss override, unless the evidence is no longer the plan's.
-	GiveOverride = rpc.New[message.OverrideRequest, fleet.Override]("admin/override", pki.Admin)
-	// SetPause pauses or resumes. It returns the pause that is then in force, or nil.
-	SetPause = rpc.New[PauseRequest, *fleet.Pause]("admin/pause", pki.Admin)
+	GiveOverride = rpc.New[message.OverrideRequest, fleet.Override]("admin/override", pki.Admin).Ordered()
+	// SetPause pauses or resumes, and never shortens a pause. It returns the pause that is then in force, or nil.
+	SetPause = rpc.New[PauseRequest, *fleet.Pause]("admin/pause", pki.Admin).Ordered()
 	// Prioritize changes a cluster's priority.
-	Prioritize = rpc.New[PriorityRequest, rpc.None]("admin/prioritize", pki.Admin)
+	Prioritize = rpc.New[PriorityRequest, rpc.None]("admin/prioritize", pki.Admin).Ordered()
 	// Replace marks a member for replacement.
-	Replace = rpc.New[ReplaceRequest, rpc.None]("admin/replace", pki.Admin)
+	Replace = rpc.New[ReplaceRequest, rpc.None]("admin/replace", pki.Admin).Ordered()
 	// Keep ends a dispute: the cluster is rebuilt from one copy, by an override.
-	Keep = rpc.New[message.KeepRequest, fleet.Override]("admin/keep", pki.Admin)
+	Keep = rpc.New[message.KeepRequest, fleet.Override]("admin/keep", pki.Admin).Ordered()
 	// Delete marks a cluster for deletion, with all its data.
-	Delete = rpc.New[DeleteRequest, rpc.None]("admin/delete", pki.Admin)
+	Delete = rpc.New[DeleteRequest, rpc.None]("admin/delete", pki.Admin).Ordered()
 	// Drain empties machines and keeps them empty, or ends that.
-	Drain = rpc.New[DrainRequest, rpc.None]("admin/drain", pki.Admin)
+	Drain = rpc.New[DrainRequest, Drained]("admin/drain", pki.Admin).Ordered()
 )
 
 // ApplyRequest is the clusters and settings of a fleet file.
@@ -136,6 +138,12 @@ type DeleteRequest struct {
 type DrainRequest struct {
 	Machines []fleet.MachineID `json:"machines"`
 	Undo     bool              `json:"undo,omitempty"`
+}
+
+// Drained is the reply to a drain that was accepted.
+type Drained struct {
+	// Staying are volumes that are kept for salvage on those machines' own disks, and can't be moved.
+	Staying []fleet.VolumeID `json:"staying,omitempty"`
 }
 
 // AdminTimeout bounds one attempt at any of these calls.

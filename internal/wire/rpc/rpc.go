@@ -47,6 +47,8 @@ type None struct{}
 type Method[Req, Reply any] struct {
 	Path    string
 	Callers []pki.Role
+	// NeedsTicket is set for a person's order.
+	NeedsTicket bool
 	// short streams may go by a line, and direct calls never do.
 	short, direct bool
 }
@@ -121,6 +123,7 @@ func (m Method[Req, Reply]) post(ctx context.Context, c *http.Client, addr strin
 	if request.Header = header; m.short && !m.direct {
 		header.Set(shortHeader, "1")
 	}
+	m.sendTicket(ctx, header)
 	response, err := c.Do(request)
 	if err != nil {
 		return nil, err
@@ -185,7 +188,7 @@ func (m Method[Req, Reply]) route(mux *http.ServeMux, handler func(context.Conte
 		if err != nil || !slices.Contains(m.Callers, caller.Role) {
 			return fleet.Refuse(fleet.Denied, "the certificate of %s may not call %s", caller, m.Path)
 		}
-		return handler(context.WithValue(r.Context(), callerKey{}, r.TLS.PeerCertificates[0]), r.Body, w)
+		return handler(context.WithValue(m.receiveTicket(r), callerKey{}, r.TLS.PeerCertificates[0]), r.Body, w)
 	}
 	mux.HandleFunc("POST "+m.Path, func(w http.ResponseWriter, r *http.Request) {
 		fail(w, serve(w, r))

@@ -1,0 +1,94 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+func (s *Server) drain(ctx context.Context, req api.DrainRequest) (reply api.Drained, _ error) {
+	view, err := s.overview()
+	if err == nil {
+		err = s.Store.Sync(ctx)
+	}
+	if err == nil && !req.Undo {
+		reply.Staying, err = s.keptForGood(ctx, req.Machines)
+	}
+	if err != nil {
+		return reply, err
+	}
+	var about []fleet.Subject
+	for _, m := range req.Machines {
+		about = append(about, aboutDrainOf(m))
+	}
+	slog.Info("asked to drain", "by", rpc.Caller(ctx), "machines", req.Machines, "undo", req.Undo)
+	// The check is part of the update, so that of two drains the second sees the first.
+	_, err = s.updateSettings(ctx, func(settings *fleet.Settings) (bool, error) {
+		was := settings.Drained
+		if err := checkDrain(view.Machines, s.records(), was, req); err != nil {
+			return false, err
+		}
+		settings.Drained = slices.DeleteFunc(slices.Clone(was), func(m fleet.MachineID) bool { return slices.Contains(req.Machines, m) })
+		if !req.Undo {
+			settings.Drained = slices.Compact(slices.Sorted(slices.Values(append(settings.Drained, req.Machines...))))
+		}
+		return !slices.Equal(was, settings.Drained), nil
+	}, about...)
+	return reply, err
+}
+
+// keptForGood returns the kept volumes that can never leave the machines.
+func (s *Server) keptForGood(ctx context.Context, machines []fleet.MachineID) (staying []fleet.VolumeID, _ error) {
+	for record := range s.Store.Each {
+		for _, r := range record.Retired {
+			if !r.Keep || record.Deleting {
+				continue
+			}
+			v, err := s.Scheduler.Volume(ctx, r.Volume)
+			if err != nil {
+				return nil, fmt.Errorf("asking the scheduler where %s is: %w", r.Volume, err)
+			} else if v.Local && slices.Contains(machines, v.Machine) {
+				staying = append(staying, r.Volume)
+			}
+		}
+	}
+	return staying, nil
+}
+
+// checkDrain refuses unknown machines, and a drain that the others have no room for: it could
+// never finish, and would use up the room that a recovery needs.
+func checkDrain(machines []api.MachineView, clusters []fleet.Cluster, drained []fleet.MachineID, req api.DrainRequest) error {
+	for _, id := range req.Machines {
+		if !slices.Contains(drained, id) && !slices.ContainsFunc(machines, func(m api.MachineView) bool { return m.ID == id }) {
+			return fleet.Refuse(fleet.NotFound, "this fleet has no machine named %.80q", id)
+		}
+	}
+	if req.Undo {
+		return nil
+	}
+	toMove, room, left := 0, 0, 0
+	var after []plan.Machine
+	for _, m := range machines {
+		emptied := slices.Contains(drained, m.ID) || slices.Contains(req.Machines, m.ID)
+		if emptied {
+			toMove += m.Volumes
+		} else if !m.Silent {
+			room, left = room+m.Capacity-m.Volumes, left+1
+		}
+		after = append(after, plan.Machine{Machine: scheduling.Machine{ID: m.ID, Capacity: m.Capacity}, Volumes: m.Volumes, Silent: m.Silent, Drained: emptied})
+	}
+	if toMove > room || left == 0 {
+		return fleet.Refuse(fleet.Busy, "the drained machines would have %d volumes to move, and the other %d live machines have room for %d", toMove, left, room)
+	}
+	if name := plan.Undrainable(clusters, after); name != "" {
+		return fleet.Refuse(fleet.Busy, "a member of %s would have nowhere to go: each needs a machine of its own, and the other %d live machines are full or have one", name, left)
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package admin_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// order draws a ticket, and returns a function that sends a copy of the order.
+func order[Req, Reply any](t *testing.T, bed *admintest.Bed, m rpc.Method[Req, Reply], req Req) (send func() error) {
+	ticket, err := call(t, bed, pki.Admin, api.DrawTicket, rpc.None{})
+	require.NoError(t, err)
+	return func() error {
+		_, err := m.Call(rpc.WithTicket(t.Context(), ticket), rpc.NewClient(bed.Credentials(pki.Admin, "sam"), pki.Operator), bed.Address, req)
+		return err
+	}
+}
+
+func give[Req, Reply any](t *testing.T, bed *admintest.Bed, m rpc.Method[Req, Reply], req Req) Reply {
+	client, err := access.Open(bed.Dir)
+	require.NoError(t, err)
+	defer client.Close()
+	reply, err := access.Change(t.Context(), client, m, req)
+	require.NoError(t, err)
+	return reply
+}
+
+func TestALateOrderChangesNothingThatCameAfterIt(t *testing.T) {
+	type step = func(*testing.T, *admintest.Bed) func() error
+	pause := func(req api.PauseRequest) step {
+		req.For, req.Reason = time.Hour, "work"
+		return func(t *testing.T, bed *admintest.Bed) func() error { return order(t, bed, api.SetPause, req) }
+	}
+	prioritize := func(priority int) step {
+		return func(t *testing.T, bed *admintest.Bed) func() error {
+			return order(t, bed, api.Prioritize, api.PriorityRequest{Cluster: "billing", Priority: priority})
+		}
+	}
+	drain := func(undo bool) step {
+		return func(t *testing.T, bed *admintest.Bed) func() error {
+			return order(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m0"}, Undo: undo})
+		}
+	}
+	apply := func(members int, rebalance bool) step {
+		return func(t *testing.T, bed *admintest.Bed) func() error {
+			return order(t, bed, api.Apply, api.ApplyRequest{Specs: []fleet.Spec{{Name: "billing", Members: members}}, Rebalance: &rebalance})
+		}
+	}
+	remove := func(t *testing.T, bed *admintest.Bed) func() error {
+		return func() error {
+			give(t, bed, api.Delete, api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID})
+			record, err := bed.Store.Get(t.Context(), "billing")
+			require.NoError(t, err)
+			return bed.Store.Delete(t.Context(), record)
+		}
+	}
+	billing := api.PauseRequest{Cluster: "billing"}
+	for name, steps := range map[string][]step{
+		"a pause":              {pause(billing), pause(api.PauseRequest{Cluster: "billing", Resume: true})},
+		"a resume":             {pause(api.PauseRequest{Cluster: "billing", Resume: true}), pause(billing)},
+		"a pause of the fleet": {pause(api.PauseRequest{Fleet: true}), pause(api.PauseRequest{Fleet: true, Resume: true})},
+		"a priority":           {prioritize(5), prioritize(0)},
+		"a priority, an apply": {prioritize(5), apply(3, false)},
+		"a drain":              {drain(false), drain(true)},
+		"an undrain":           {drain(true), drain(false)},
+		"a size":               {apply(5, false), apply(3, false)},
+		"a setting":            {apply(3, true), apply(3, false)},
+		"an apply, a delete":   {apply(3, false), remove},
+		"a pause, a namesake":  {pause(billing), remove, apply(3, false)},
+	} {
+		for _, arrived := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", whose first copy arrived: ", arrived), func(t *testing.T) {
+				t.Parallel()
+				bed := admintest.Start(t)
+				bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
+				late := steps[0](t, bed)
+				if arrived {
+					require.NoError(t, late())
+				}
+				for _, later := range steps[1:] {
+					require.NoError(t, later(t, bed)())
+				}
+				state := func() []any {
+					require.NoError(t, bed.Store.Sync(t.Context()))
+					return []any{bed.Store.All(), bed.Store.CachedSettings()}
+				}
+				want := state()
+				require.ErrorContains(t, late(), "a later order")
+				require.Equal(t, want, state())
+			})
+		}
+	}
+}
+
+func TestOrdersOnOtherSubjectsDoNotOvertakeAndARepeatSucceeds(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
+	pause := order(t, bed, api.SetPause, api.PauseRequest{Cluster: "billing", For: time.Hour, Reason: "work"})
+	drain := order(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m0"}})
+	give(t, bed, api.Prioritize, api.PriorityRequest{Cluster: "billing", Priority: 2})
+	give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m1"}})
+	require.NoError(t, drain())
+	require.NoError(t, pause())
+	once := bed.Record("billing")
+	require.NotNil(t, once.Pause)
+	require.NoError(t, pause())
+	require.Equal(t, once, bed.Record("billing"), "the pause is no longer for it")
+}
+
+func TestAShorterPauseLeavesALongerOneInForce(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
+	for _, req := range []api.PauseRequest{{Cluster: "billing"}, {Fleet: true}} {
+		inForce := func(length time.Duration, reason string) string {
+			req.For, req.Reason = length, reason
+			return give(t, bed, api.SetPause, req).Reason
+		}
+		require.Equal(t, "first", inForce(2*time.Hour, "first"))
+		require.Equal(t, "first", inForce(time.Second, "shorter"))
+		require.Equal(t, "longer", inForce(3*time.Hour, "longer"))
+	}
+}
+
+func TestOfTwoDrainsAtOnceTheSecondSeesTheFirst(t *testing.T) {
+	bed := admintest.Start(t)
+	var all []fleet.MachineID
+	for _, m := range admintest.Machines(2, 2) {
+		all = append(all, m.ID)
+	}
+	for range 20 {
+		results := make(chan error)
+		for _, half := range [][]fleet.MachineID{all[:6], all[6:]} {
+			send := order(t, bed, api.Drain, api.DrainRequest{Machines: half})
+			go func() { results <- send() }()
+		}
+		require.ElementsMatch(t, []fleet.Reason{"", fleet.Busy}, []fleet.Reason{fleet.ReasonOf(<-results), fleet.ReasonOf(<-results)})
+		give(t, bed, api.Drain, api.DrainRequest{Machines: all, Undo: true})
+	}
+}
+
+func TestADrainThatLeavesTooFewMachinesForAClusterIsRefused(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.See(func(view *api.Overview) { view.Machines = admintest.Machines(1, 2) })
+	bed.Add(admintest.Healthy("billing", "z0r0m0", "z0r0m1", "z1r0m0", "z1r0m1", "z2r0m0"))
+	give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m0"}})
+	require.ErrorContains(t, order(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z1r0m0"}})(), "a member of billing would have nowhere to go")
+}

@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"requorum/internal/core/fleet"
+)
+
+// A person's order may reach several operators, and one of them may wake long after the person has ordered
+// something else. So each order has a ticket, and beside each record is the last ticket for each subject.
+// That outlives the record, so a late order can't touch a namesake or make a deleted cluster again.
+const ticketKey, ticketsPrefix = "ticket", "tickets/"
+
+// Ticket returns one that is above all before it, in this generation of the ledger and the earlier ones.
+func (s *Store) Ticket(ctx context.Context) (fleet.Ticket, error) {
+	value, err := encode(true, "")
+	if err != nil {
+		return 0, err
+	}
+	reply, _, err := s.write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(ticketKey, value)}})
+	return fleet.Ticket(reply.GetHeader().GetRevision()), err
+}
+
+// Carry carries out an order on a record, which is zero if there is none, and returns what is then on record.
+// It may call change more than once.
+func (s *Store) Carry(ctx context.Context, o fleet.Order, name fleet.ClusterName, change func(*fleet.Cluster) (bool, error)) (fleet.Cluster, error) {
+	if err := s.corroborate(ctx); err != nil {
+		return fleet.Cluster{}, err
+	}
+	return carry(ctx, s, o, clusterKey(name), func(c *fleet.Cluster, o *fleet.Order) (bool, error) {
+		uid, deleting := c.UID, c.Deleting
+		changed, err := change(c)
+		if c.UID != uid || c.Deleting != deleting {
+			o.About = []fleet.Subject{fleet.Everything}
+		}
+		return changed, err
+	}, func(c fleet.Cluster, from Version, also *pb.TxnRequest) (Version, error) {
+		r, err := s.put(ctx, Record{c, from}, nil, also)
+		return r.Version, err
+	})
+}
+
+// CarryOnSettings is Carry for the fleet's settings.
+func (s *Store) CarryOnSettings(ctx context.Context, o fleet.Order, change func(*fleet.Settings) (bool, error)) (fleet.Settings, error) {
+	return carry(ctx, s, o, settingsKey, func(settings *fleet.Settings, _ *fleet.Order) (bool, error) { return change(settings) },
+		func(settings fleet.Settings, from Version, also *pb.TxnRequest) (Version, error) {
+			return s.swap(ctx, settingsKey, from, settings, also)
+		})
+}
+
+func carry[T any](ctx context.Context, s *Store, given fleet.Order, key string,
+	change func(*T, *fleet.Order) (bool, error), write func(T, Version, *pb.TxnRequest) (Version, error),
+) (none T, _ error) {
+	for range maxSwaps {
+		found, _, err := s.write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{rangeOp(oneKey(key)), rangeOp(oneKey(ticketsPrefix + key))}})
+		if err != nil {
+			return none, err
+		}
+		if int64(given.Ticket) > found.Header.Revision {
+			return none, fleet.Refuse(fleet.Mismatch, "this ledger never gave out the order's ticket: give the order again")
+		}
+		value, version, err := firstOf[T](s, found.Responses[0].GetResponseRange().Kvs)
+		if err != nil {
+			return none, err
+		}
+		last, lastVersion, err := firstOf[fleet.Tickets](s, found.Responses[1].GetResponseRange().Kvs)
+		if err != nil {
+			return none, err
+		}
+		o := given
+		changed, err := change(&value, &o)
+		if err != nil {
+			return none, err
+		}
+		switch latest := last.Latest(o); {
+		case latest > o.Ticket && changed:
+			return none, fleet.Refuse(fleet.Mismatch, "a later order got to the ledger's %s first, and stands: give this one again if it is still wanted", key)
+		case latest >= o.Ticket, !changed && len(o.About) == 0:
+			value, _, err = firstOf[T](s, found.Responses[0].GetResponseRange().Kvs)
+			return value, err
+		}
+
+		// An order that changes nothing is noted too, since one before it may yet arrive.
+		tickets, err := encode(last.With(o), "")
+		if err != nil {
+			return none, err
+		}
+		note := &pb.TxnRequest{Compare: []*pb.Compare{isAt(ticketsPrefix+key, lastVersion)}, Success: []*pb.RequestOp{putOp(ticketsPrefix+key, tickets)}}
+		if !changed {
+			if outcome := s.commit(ctx, key, note); outcome.err != nil || outcome.succeeded {
+				return value, outcome.err
+			}
+		} else if version, err = write(value, version, note); err == nil {
+			return value, s.held.await(ctx, int64(version))
+		} else if fleet.ReasonOf(err) != fleet.Mismatch {
+			return none, err
+		}
+	}
+	return none, fmt.Errorf("the ledger's %s changed under %d attempts to update it", key, maxSwaps)
+}

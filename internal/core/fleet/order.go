@@ -1,0 +1,40 @@
+package fleet
+
+import "maps"
+
+// Ticket is an order's place among all orders. Its giver draws it once, and every copy of the order carries it.
+type Ticket int64
+
+// Subject is what an order decides, such as a cluster's pause. Orders on different subjects don't overtake each other.
+type Subject string
+
+// Everything is the subject of a cluster's creation and of its deletion.
+const Everything Subject = "*"
+
+// Order is the identity of something that a person asked for.
+type Order struct {
+	Ticket Ticket
+	About  []Subject
+}
+
+// Tickets has the last order that was carried out on each subject of one record.
+type Tickets map[Subject]Ticket
+
+// Latest returns the last ticket on any of an order's subjects. Only a later order may change them.
+func (t Tickets) Latest(o Order) Ticket {
+	latest := t[Everything]
+	for _, subject := range o.About {
+		latest = max(latest, t[subject])
+	}
+	return latest
+}
+
+// With returns the tickets once the order is carried out.
+func (t Tickets) With(o Order) Tickets {
+	next := Tickets{}
+	maps.Copy(next, t)
+	for _, subject := range o.About {
+		next[subject] = o.Ticket
+	}
+	return next
+}

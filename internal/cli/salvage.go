@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +14,7 @@ import (
 
 	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 )
 
@@ -60,61 +64,109 @@ func salvageCommand(g *globals) *cobra.Command {
 // salvage exports the freshest log that each override gave up on, which holds every committed entry that
 // the others do. A mirror may lack the older ones, so the freshest volume comes before it.
 func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, kept []api.KeptVolume) (incomplete error) {
-	volumes, mirrors := map[fleet.Generation]api.KeptVolume{}, map[fleet.Generation]api.KeptVolume{}
 	var overrides []fleet.Generation
 	for _, k := range kept {
-		freshest := volumes
-		if k.Mirror != "" {
-			freshest = mirrors
-		}
-		best, ok := freshest[k.Override]
-		if order := k.Last.Compare(best.Last); !ok || order > 0 || order == 0 && k.Problem == nil {
-			freshest[k.Override] = k
-		}
 		if overrides = append(overrides, k.Override); k.Problem != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s may hold writes that can't be read now (%s).\n", keptName(k), oneLine(k.Problem.Error()))
 		}
 	}
 	slices.Sort(overrides)
 	for _, override := range slices.Compact(overrides) {
-		v, m := volumes[override], mirrors[override]
+		given := slices.DeleteFunc(slices.Clone(kept), func(k api.KeptVolume) bool { return k.Override != override })
+		v, m := freshestKept(given, false), freshestKept(given, true)
 		if v.Last != (fleet.Position{}) {
 			lines, err := access.Stream(cmd.Context(), client, api.Salvage, v.Volume)
-			if err = export(cmd, v, lines, err); err != nil {
+			gap, err := export(cmd, v, lines, err)
+			if err != nil {
+				return err
+			} else if gap != "" {
+				incomplete = errors.Join(incomplete, fleet.Refuse(fleet.Behind, "the export of %s is not exact: %s", v.Volume, gap))
+			}
+		}
+		if m.Last.Compare(v.Holds) > 0 {
+			lines, err := access.Stream(cmd.Context(), client, api.SalvageMirror, api.SalvageMirrorRequest{Cluster: name, Mirror: m.Mirror, After: v.Holds})
+			if _, err = export(cmd, m, lines, err); err != nil {
 				return err
 			}
 		}
-		if m.Last.Compare(v.Last) > 0 {
-			lines, err := access.Stream(cmd.Context(), client, api.SalvageMirror, api.SalvageMirrorRequest{Cluster: name, Mirror: m.Mirror, After: v.Last})
-			if err = export(cmd, m, lines, err); err != nil {
-				return err
-			}
-		}
-		whole := v.Volume != "" && v.Problem == nil || m.Mirror != "" && m.Problem == nil && m.Last.Compare(v.Last) >= 0
-		if problem := cmp.Or(v.Problem, m.Problem); !whole && override == 0 {
-			incomplete = problem
-		} else if !whole {
-			incomplete = fleet.Refuse(problem.Reason, "no volume that generation %d gave up on can be read in full", override)
-		}
+		incomplete = errors.Join(incomplete, shortfall(given, v, m))
 	}
 	return incomplete
 }
 
-func export(cmd *cobra.Command, k api.KeptVolume, lines io.ReadCloser, err error) error {
-	if err != nil {
-		return err
+// freshestKept picks a volume, or a mirror, by how much it has of the history that was given up.
+func freshestKept(given []api.KeptVolume, mirror bool) (best api.KeptVolume) {
+	rank := func(k api.KeptVolume) (n int) {
+		for i, good := range []bool{k.Last == k.Holds, k.Problem == nil, k.Last != fleet.Position{}} {
+			if good {
+				n += 1 << i
+			}
+		}
+		return n
 	}
-	defer lines.Close()
-	written := lineCounter{Writer: cmd.OutOrStdout()}
-	if _, err := io.Copy(&written, lines); err != nil {
-		return fmt.Errorf("the export of %s is incomplete: %w", keptName(k), err)
+	for _, k := range given {
+		if k.Mirror != "" {
+			k.Holds = k.Last
+		}
+		if (k.Mirror != "") == mirror && (best.Volume == "" || cmp.Or(k.Holds.Compare(best.Holds), cmp.Compare(rank(k), rank(best))) > 0) {
+			best = k
+		}
 	}
-	if k.Override == 0 {
-		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds %s.\n", keptName(k), counted(written.lines, "write"))
-	} else {
-		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds %s that generation %d lacks.\n", keptName(k), counted(written.lines, "write"), k.Override)
+	return best
+}
+
+// shortfall says why a volume and a mirror may lack some of what one override lost, or is nil.
+func shortfall(given []api.KeptVolume, v, m api.KeptVolume) error {
+	whole := v.Volume != "" && v.Problem == nil || m.Mirror != "" && m.Problem == nil && m.Last.Compare(v.Holds) >= 0
+	joined := m.Problem == nil || m.Last.Compare(v.Holds) <= 0 || m.From.Index <= v.Holds.Index
+	var needed []fleet.VolumeID
+	for _, k := range given {
+		if k.Needed {
+			needed = append(needed, k.Volume)
+		}
+	}
+	switch problem, override := cmp.Or(v.Problem, m.Problem), given[0].Override; {
+	case !whole && override == 0:
+		return problem
+	case !whole:
+		return fleet.Refuse(problem.Reason, "no volume that generation %d gave up on can be read in full", override)
+	case !joined:
+		return fleet.Refuse(fleet.Behind, "the writes between entries %s and %s are in no volume or mirror that can be read", v.Holds, m.From)
+	case len(needed) > 0:
+		return fleet.Refuse(fleet.OutOfReach, "writes after entry %s may be only on %s, which can't be read", v.Holds, firstFew(needed, len(needed)))
 	}
 	return nil
+}
+
+// export prints the writes, and returns the gap that follows them, if any.
+func export(cmd *cobra.Command, k api.KeptVolume, lines io.ReadCloser, err error) (gap string, _ error) {
+	if err != nil {
+		return "", err
+	}
+	defer lines.Close()
+	var last etcddir.Gap
+	written, in, out := 0, bufio.NewReader(lines), bufio.NewWriter(cmd.OutOrStdout())
+	for err == nil {
+		var line []byte
+		if line, err = in.ReadBytes('\n'); err == nil && bytes.HasPrefix(line, []byte(`{"gap":`)) {
+			err = json.Unmarshal(line, &last)
+		} else if err == nil {
+			written++
+			_, err = out.Write(line)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	if err := cmp.Or(err, out.Flush()); err != nil {
+		return "", fmt.Errorf("the export of %s is incomplete: %w", keptName(k), err)
+	}
+	if k.Override == 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds %s.\n", keptName(k), counted(written, "write"))
+	} else {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds %s that generation %d lacks.\n", keptName(k), counted(written, "write"), k.Override)
+	}
+	return last.Gap, nil
 }
 
 func keptName(k api.KeptVolume) string {
@@ -122,16 +174,6 @@ func keptName(k api.KeptVolume) string {
 		return "the mirror of " + string(k.Volume)
 	}
 	return string(k.Volume)
-}
-
-type lineCounter struct {
-	io.Writer
-	lines int
-}
-
-func (c *lineCounter) Write(p []byte) (int, error) {
-	c.lines += bytes.Count(p, []byte("\n"))
-	return c.Writer.Write(p)
 }
 
 func printKept(w io.Writer, name fleet.ClusterName, kept []api.KeptVolume) {

@@ -53,6 +53,7 @@ func Rescue(r Request) (Report, error) {
 			return e.Report, err
 		}
 		target.Origin.MinRevision = e.highest + evidence.RevisionLeap
+		target.Origin.Committed, _ = e.material.Disk.Log.At(e.GuaranteedIndex)
 	}
 	target.Origin.Log = e.material.Disk.Log
 	target.Generation = target.Origin.Log.Last.Term.Generation() + 1

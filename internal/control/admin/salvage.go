@@ -35,11 +35,12 @@ type keptVolume struct {
 
 func (s *Server) listKept(ctx context.Context, name fleet.ClusterName) ([]api.KeptVolume, error) {
 	kept, err := s.examineKept(ctx, name, func(fleet.VolumeID) bool { return true })
+	mirrors, mirrorsErr := s.examineMirrors(ctx, name, func(fleet.MirrorID) bool { return true })
+	markNeeded(kept, mirrors)
 	listed := make([]api.KeptVolume, 0, len(kept))
 	for _, k := range kept {
 		listed = append(listed, k.KeptVolume)
 	}
-	mirrors, mirrorsErr := s.examineMirrors(ctx, name, func(fleet.MirrorID) bool { return true })
 	for _, k := range mirrors {
 		listed = append(listed, k.KeptVolume)
 	}
@@ -99,7 +100,7 @@ func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retir
 		k.Problem = fleet.Refuse(fleet.Unchecked, "%s, and nothing says which of its writes the cluster lacks: `requorum rescue` can start a copy of it", r.Why)
 		return k
 	}
-	k.Override, k.request = loss.Override, api.SalvageRequest{Kept: loss.Kept, KeptRevision: loss.KeptRevision}
+	k.Override, k.request = loss.Override, api.SalvageRequest{Loss: loss}
 	machine, err := s.reach(ctx, ref, world)
 	var t fleet.Testimony
 	if err == nil {
@@ -111,9 +112,44 @@ func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retir
 	}
 	k.Machine, k.agent, k.Problem, k.request.Identity = machine.ID, machine.Agent, t.Fault, t.Identity
 	if t.Disk != nil {
-		k.Last = t.Disk.Log.Last
+		k.Last, k.Holds = t.Disk.Log.Last, heldOf(loss.Opened, t.Disk.Log.Last, history.Certificates)
 	}
 	return k
+}
+
+// heldOf is how far a log that ends at last has a generation's history. One that ends in a later generation
+// has the highest term, and only what that began with.
+func heldOf(opened fleet.Generation, last fleet.Position, certificates []fleet.Certificate) fleet.Position {
+	for _, c := range slices.Backward(certificates) {
+		if c.Generation == last.Term.Generation() && c.Generation > opened {
+			if last = c.Origin.Log.Last; last.Index == 0 && c.Origin.Backup != nil {
+				last = c.Origin.Backup.Applied
+			}
+		}
+	}
+	if last.Term.Generation() > opened {
+		return fleet.Position{}
+	}
+	return last
+}
+
+// markNeeded finds the voters that may have been the only ones to hold a write. A mirror speaks for its member.
+func markNeeded(kept []keptVolume, mirrors []keptMirror) {
+	unread := func(k keptVolume) bool {
+		mirrored := slices.ContainsFunc(mirrors, func(m keptMirror) bool {
+			return m.Volume == k.Volume && m.Override == k.Override && m.Last.Index != 0
+		})
+		return k.Problem != nil && !mirrored && slices.Contains(k.request.Loss.Voters, k.Volume)
+	}
+	count := map[fleet.Generation]int{}
+	for _, k := range kept {
+		if unread(k) {
+			count[k.Override]++
+		}
+	}
+	for i, k := range kept {
+		kept[i].Needed = unread(k) && count[k.Override] > k.request.Loss.Spare
+	}
 }
 
 // lossOf finds what the override that gave up on a volume kept. Records of the first release have that

@@ -68,7 +68,7 @@ func (s *Server) readMirror(ctx context.Context, k *keptMirror) *fleet.Refusal {
 	} else if t.Disk == nil {
 		return t.Fault
 	}
-	if k.disk, k.Last = *t.Disk, t.Disk.Log.Last; k.Override != 0 && !k.kept.Holds(t.Disk.Log.Base) {
+	if k.disk, k.From, k.Last = *t.Disk, t.Disk.Log.Base, t.Disk.Log.Last; k.Override != 0 && !k.kept.Holds(t.Disk.Log.Base) {
 		return fleet.Refuse(fleet.Behind, "it has only the writes after entry %s", t.Disk.Log.Base)
 	}
 	return nil

@@ -8,9 +8,24 @@ type Loss struct {
 	Opened   Generation `json:"opened"`
 	Override Generation `json:"override"`
 	// Kept is the history that went on. For a backup, its Base and Last are the backup's Applied.
-	Kept         Log        `json:"kept"`
-	KeptRevision Revision   `json:"keptRevision"`
-	Volumes      []VolumeID `json:"volumes"`
+	Kept Log `json:"kept"`
+	// KeptRevision had been reached by then. Unless Kept is one entry, only Revisions says how far it went.
+	KeptRevision Revision      `json:"keptRevision"`
+	Revisions    KeptRevisions `json:"revisions,omitzero"`
+	Volumes      []VolumeID    `json:"volumes"`
+	// Voters may have been Opened's. With no more than Spare of them unread, the rest hold every acknowledged write.
+	Voters []VolumeID `json:"voters,omitempty"`
+	Spare  int        `json:"spare,omitempty"`
+}
+
+// KeptRevisions is what an override's source found as it applied its log, by the revisions of the generation Of.
+// Those through Certain are that generation's. Those from there through Doubtful may have been replaced by
+// other writes, and Sum covers their rows.
+type KeptRevisions struct {
+	Of       Generation `json:"of"`
+	Certain  Revision   `json:"certain"`
+	Doubtful Revision   `json:"doubtful"`
+	Sum      uint64     `json:"sum"`
 }
 
 // Losses are a cluster's, oldest first.
@@ -26,6 +41,9 @@ func (all Losses) After(c Certificate, retired ...VolumeID) Losses {
 	}
 	if all = slices.Clone(all); i < 0 {
 		i, all = len(all), append(all, Loss{Opened: c.Case.Opened})
+		for _, w := range c.Case.Witnesses {
+			all[i].Voters = append(all[i].Voters, w.Volume)
+		}
 	}
 	l := &all[i]
 	for _, w := range c.Case.Witnesses {
@@ -42,8 +60,17 @@ func (all Losses) After(c Certificate, retired ...VolumeID) Losses {
 	l.Override = c.Generation
 	if b := c.Origin.Backup; b != nil {
 		l.Kept, l.KeptRevision = Log{Base: b.Applied, Last: b.Applied}, b.Revision
-	} else if c.Origin.Log.Base.Term.Generation() <= l.Opened { // else it was rewritten from the last one's
+	} else if c.Origin.Log.Base.Term.Generation() <= l.Opened || l.Kept.Last.Index == 0 { // else it was rewritten from the last one's
 		l.Kept, l.KeptRevision = c.Origin.Log, c.Override.Block.GuaranteedRevision
+	}
+	return all
+}
+
+// With returns the losses once the source of an override of that generation has said what it kept.
+func (all Losses) With(opened Generation, kept KeptRevisions) Losses {
+	if i := slices.IndexFunc(all, func(l Loss) bool { return l.Opened == opened }); i >= 0 && kept.Of == opened {
+		all = slices.Clone(all)
+		all[i].Revisions = kept
 	}
 	return all
 }

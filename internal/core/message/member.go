@@ -21,6 +21,8 @@ type MemberState struct {
 	// LongestRevoked comes with Proved. It is the longest TTL among the tenants' leases that the last
 	// override revoked.
 	LongestRevoked time.Duration `json:"longestRevoked,omitempty"`
+	// Kept comes with Proved too, and is what that override kept.
+	Kept fleet.KeptRevisions `json:"kept,omitzero"`
 	// Leased is set while the member holds a lease, which it needs for its gate to open.
 	Leased bool `json:"leased,omitempty"`
 	// Tight is set while its database nears its quota, and Bloated while a defragmentation pays.

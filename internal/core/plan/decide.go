@@ -176,6 +176,11 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 		DownSince: cmp.Or(old.DownSince, p.before[Condition{timer: down}]), Case: c, Origin: origin, Why: why, Override: override,
 	}
 	next.Losses = old.Losses.After(*p.out.Certificate, setAside...)
+	if override != nil && old.Generation == old.Opened && old.Unproved == nil && old.Proposal == nil {
+		loss := &next.Losses[slices.IndexFunc(next.Losses, func(l fleet.Loss) bool { return l.Opened == old.Opened })]
+		loss.Voters = slices.DeleteFunc(slices.Clone(loss.Voters), func(v fleet.VolumeID) bool { return old.Member(v) == nil || old.Member(v).Role != fleet.Voter })
+		loss.Spare = fleet.Majority(len(loss.Voters)) - 1
+	}
 	if origin.Hot { // it needs no look first
 		p.do(source.Volume, admission.Down, p.carry(*source))
 	}

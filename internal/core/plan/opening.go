@@ -130,7 +130,7 @@ func (p *planner) open(quorum message.MemberState) {
 		p.next.Dispute = ""
 	}
 	p.next.Phase, p.next.Opened, p.next.DownSince = fleet.Open, p.Cluster.Generation, time.Time{}
-	p.next.Guessed = false
+	p.next.Guessed, p.next.Losses = false, p.next.Losses.With(p.Cluster.Opened, quorum.Kept)
 	p.next.NoteOpening(p.Now)
 	for i, m := range p.next.Members {
 		// Even one that has time left on a lease must hear that this generation has opened.

@@ -216,6 +216,7 @@ func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, kept
 		w.count("override from a backup")
 	}
 	t.chosen = kept
+	delete(t.givenUp, cert.Origin.Source) // the cluster goes on from all that it holds
 	old := cmp.Or(t.tips[t.opened()], w.history.root)
 	lost := 0
 	if missing := old.firstMissing(kept); missing != nil {

@@ -40,7 +40,7 @@ func (a *agent) salvageInTurn(s *slot, req api.SalvageRequest, w io.Writer) erro
 		return t.Fault
 	}
 	out := bufio.NewWriter(w)
-	err = etcddir.Salvage(volume.DataDir(s.dir), req.Kept, req.KeptRevision, out)
+	err = etcddir.Salvage(volume.DataDir(s.dir), req.Loss, out)
 	if fault := finding(err); fault != nil && t.Fault != nil && *fault == *t.Fault {
 		err = nil // its testimony says that the log is damaged past here
 	}

@@ -64,6 +64,7 @@ func TestAnOverrideRevokesTheShortLeasesThatAPlanCounted(t *testing.T) {
 
 			rewrite := func(target Target, upTo time.Duration, after fleet.Generation) (keys []string, longest time.Duration) {
 				target.Origin.MinRevision, target.Origin.Revoke = fleet.Revision(target.Generation)*1000, fleet.Revocation{UpTo: upTo, After: after}
+				target.Origin.Committed = target.Origin.Log.Last
 				defer n.become(target).start().ready().stop()
 				found := n.get("")
 				require.EqualValues(t, target.Origin.MinRevision, found.Header.Revision, "the deletions are in the compacted history")

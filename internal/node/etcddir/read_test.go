@@ -328,7 +328,7 @@ func TestSalvageGivesWhatAnotherHistoryLacks(t *testing.T) {
 	}}), asEntry(&pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 7}}))
 	salvage := func() (lines []string) {
 		var out bytes.Buffer
-		require.NoError(t, Salvage(n.dir, kept.Log, kept.Revision, &out))
+		require.NoError(t, Salvage(n.dir, fleet.Loss{Kept: fleet.LogAt(kept.Log.Last), KeptRevision: kept.Revision}, &out))
 		for line := range bytes.Lines(out.Bytes()) {
 			var w Write
 			require.NoError(t, json.Unmarshal(line, &w))

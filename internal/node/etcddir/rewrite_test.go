@@ -232,7 +232,7 @@ func TestEveryKindOfSourceKeepsLeasesAuthAndAlarms(t *testing.T) {
 			b, log := newNode(t, "b"), a.read().Log
 			b.dir = clone(t, a.dir)
 			target := a.target(fleet.AsSource, 2, 2, log)
-			if target.Origin.MinRevision = c.bump; c.snapshot {
+			if target.Origin.MinRevision, target.Origin.Committed = c.bump, log.Last; c.snapshot {
 				target.Snapshot = filepath.Join(t.TempDir(), "snapshot")
 				require.NoError(t, WriteSnapshot(a.dir, log.Last, target.Snapshot))
 				at, reached, err := ReadSnapshot(target.Snapshot)
@@ -286,7 +286,7 @@ func TestOnlyAnOverrideUsesADamagedLog(t *testing.T) {
 	require.Equal(t, fleet.Damaged, fleet.ReasonOf(err))
 	target := n.target(fleet.AsSource, 2, 2, d.Log)
 	require.Equal(t, fleet.Damaged, fleet.ReasonOf(Rewrite(n.dir, target)))
-	target.Origin.MinRevision = 500
+	target.Origin.MinRevision, target.Origin.Committed = 500, d.Log.Last
 	keys := n.become(target).start().ready().get("tail")
 	require.Equal(t, []int64{3, 500}, []int64{keys.Count, keys.Header.Revision})
 }

@@ -2,13 +2,13 @@ package etcddir
 
 import (
 	"cmp"
-	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"io"
+	"strings"
 	"unicode/utf8"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -51,24 +51,43 @@ type Operation struct {
 	Request json.RawMessage `json:"request,omitempty"`
 }
 
-// Salvage writes, as JSON lines in their order, the writes that a directory holds and that another
-// history lacks. kept is that history's log: for a backup, one whose Base and Last are its Applied.
-// Where this directory's log no longer reaches back to kept, the database gives the keys written
-// after keptRevision, less those that compaction has removed. A damaged log or database gives its
-// usable part, and then the refusal.
-func Salvage(dataDir string, kept fleet.Log, keptRevision fleet.Revision, w io.Writer) error {
+// Gap is the last line of a salvage that may lack a lost write, or have a kept one.
+type Gap struct {
+	Gap string `json:"gap"`
+}
+
+// Salvage writes, as JSON lines in their order, the writes that a directory holds and that an override lost.
+// Where this directory's log no longer reaches back to what was kept, the database gives the keys that
+// were written since. A damaged log or database gives its usable part, and then the refusal.
+func Salvage(dataDir string, loss fleet.Loss, w io.Writer) error {
 	c, fault := read(dataDir)
 	if c.disk == nil {
 		return fault
 	}
 	out, log := newLines(w), c.disk.Log
-	if !kept.Holds(log.Base) {
-		log, fault = after(log, c.disk.Applied), cmp.Or(fault, sums.Scrub(c.db.path))
-		if err := boltfile.View(c.db.path, func(b *boltfile.File) error { return salvageKeys(b, keptRevision, out) }); err != nil {
+	var db coverage
+	if !loss.Kept.Holds(log.Base) {
+		fault = cmp.Or(fault, sums.Scrub(c.db.path))
+		var err error
+		if db, err = coverageOf(c.db.path, loss, *c.disk); err != nil {
+			return err
+		}
+		if err := boltfile.View(c.db.path, func(b *boltfile.File) error { return salvageKeys(b, db.above, out) }); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(c.dir.entries(log, func(e entry, _ []byte) error { return salvageEntry(e, kept, c.disk.Commit.Index, out) }), fault)
+	err := c.dir.entries(log, func(e entry, _ []byte) error {
+		if e.Index <= db.through {
+			if op, _ := describeRequest(request(e)); op.Op != "other" {
+				return nil
+			}
+		}
+		return salvageEntry(e, loss.Kept, c.disk.Commit.Index, out)
+	})
+	if err == nil && len(db.gaps) > 0 {
+		err = out.Encode(Gap{fmt.Sprintf("its log has only the writes after entry %s, and %s", log.Base, strings.Join(db.gaps, "; "))})
+	}
+	return cmp.Or(err, fault)
 }
 
 // SalvageTail is Salvage for a tail that leads from after to last, such as a mirror's. Its entries are
@@ -96,16 +115,7 @@ func salvageEntry(e entry, kept fleet.Log, commit fleet.Index, out *json.Encoder
 }
 
 func salvageKeys(b *boltfile.File, above fleet.Revision, out *json.Encoder) error {
-	buckets, err := b.Buckets()
-	if err != nil {
-		return err
-	}
-	from := binary.BigEndian.AppendUint64(nil, uint64(above))
-	return b.Ascend(buckets[schema.Key.String()], from, func(key, value []byte) error {
-		revision, _, err := sums.ParseRevision(key)
-		if err != nil || revision <= above {
-			return err
-		}
+	return eachRow(b, above, func(revision fleet.Revision, key, value []byte) error {
 		kv, deleted, err := sums.ParseRow(key, value)
 		if kv == nil {
 			return err

@@ -55,6 +55,6 @@ func TestARestoreWithABumpedRevisionIsSound(t *testing.T) {
 	require.NoError(t, Scrub(n.dir))
 
 	var lines bytes.Buffer
-	require.NoError(t, Salvage(n.dir, fleet.Log{}, 1, &lines))
-	require.Equal(t, 4, bytes.Count(lines.Bytes(), []byte(`"op":"put"`)), lines.String())
+	require.NoError(t, Salvage(n.dir, fleet.Loss{KeptRevision: 1}, &lines))
+	require.Equal(t, 4, bytes.Count(lines.Bytes(), []byte(`{"from":"database"`)), lines.String())
 }

@@ -47,6 +47,10 @@ type settlement struct {
 	OlderThrough fleet.Index
 	// Reaches is a revision that the tail is known to lead to, at least.
 	Reaches fleet.Revision
+	// Committed, if set, is the last entry that is known to be. The writes after it get revisions above MinRevision.
+	Committed fleet.Index
+	// Kept is noted if it names a generation. Its revisions begin as the database's, and follow the tail.
+	Kept fleet.KeptRevisions
 	// Revoke, if set, comes next, so that its deletions are in the history that is compacted.
 	Revoke fleet.Revocation
 	// Disarm ends every alarm, once the tail has been applied under them.
@@ -94,7 +98,7 @@ func giveUp(err error) {
 	os.Exit(1)
 }
 
-func (s settlement) run() error {
+func (s *settlement) run() error {
 	job, err := json.Marshal(s)
 	if err != nil {
 		return err
@@ -119,7 +123,7 @@ func (s settlement) run() error {
 	return nil
 }
 
-func (s settlement) open(lg *zap.Logger) (backend.Backend, error) {
+func (s *settlement) open(lg *zap.Logger) (backend.Backend, error) {
 	config := backend.DefaultBackendConfig(lg)
 	config.Path, config.UnsafeNoFsync = s.Database, true // the caller syncs it once
 	if s.Stock {
@@ -137,7 +141,7 @@ func (s settlement) open(lg *zap.Logger) (backend.Backend, error) {
 	return sums.Wrap(backend.New(config), table, giveUp), nil
 }
 
-func (s settlement) settle() error {
+func (s *settlement) settle() error {
 	lg := zap.NewNop()
 	be, err := s.open(lg)
 	if err != nil {
@@ -152,6 +156,16 @@ func (s settlement) settle() error {
 	tx.Unlock()
 	if err := s.changeKeys(lg, be); err != nil {
 		return err
+	}
+	if s.Kept.Of != 0 {
+		if err := noteKept(be, s.Database, s.Kept); err != nil {
+			return err
+		}
+	}
+	if k := s.Kept; k.Doubtful > k.Certain {
+		if err := renumber(be, k.Certain, max(s.MinRevision, k.Doubtful)); err != nil {
+			return err
+		}
 	}
 	if s.Disarm {
 		if err := disarm(schema.NewAlarmBackend(lg, be)); err != nil {
@@ -199,7 +213,7 @@ func disarm(stored schema.AlarmBackend) error {
 }
 
 // changeKeys applies the tail and the revocation. It spares the indexing of every key if neither touches one.
-func (s settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
+func (s *settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
 	if s.Tail.Last == s.Tail.Base && len(dueLeases(be, s.Revoke)) == 0 {
 		return revoke(be, nil, s.Revoke)
 	}
@@ -222,7 +236,7 @@ func (s settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
 
 // applyTail runs entries through the same chain of appliers as a server, so that permissions,
 // alarms and leases decide each one as they did, or would have, on the lost leader.
-func (s settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membership.RaftCluster, lessor lease.Lessor, kv mvcc.KV) error {
+func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membership.RaftCluster, lessor lease.Lessor, kv mvcc.KV) error {
 	tokens, err := auth.NewTokenProvider(lg, "", nil, 0)
 	if err != nil {
 		return err
@@ -254,6 +268,9 @@ func (s settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membe
 			}
 		}
 		apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth)
+		if s.Kept.Doubtful = fleet.Revision(kv.Rev()); s.Committed == 0 || e.Index <= s.Committed {
+			s.Kept.Certain = s.Kept.Doubtful
+		}
 		return nil
 	})
 }

@@ -87,6 +87,9 @@ func (m *member) look(ctx context.Context, req api.LookRequest) (message.MemberS
 		}
 		if s.Membership.Equal(before) {
 			s.Proved, s.Revision = true, fleet.Revision(m.node.KV().Rev())
+			if s.Kept, err = etcddir.KeptRevisions(m.node.Backend()); err != nil {
+				return s, err
+			}
 			s.LongestRevoked, err = etcddir.LongestRevoked(m.node.Backend())
 			return s, err
 		}

@@ -30,6 +30,12 @@ type KeptVolume struct {
 	Override fleet.Generation `json:"override"`
 	// Last is the last entry that can be read from it; zero if none can.
 	Last fleet.Position `json:"last,omitzero"`
+	// Holds is how far it has the history that was given up. A volume that has been in a later generation ends past that.
+	Holds fleet.Position `json:"holds,omitzero"`
+	// From is the entry after which a mirror's log begins.
+	From fleet.Position `json:"from,omitzero"`
+	// Needed is set if it can't be read in full, and too few others can to show every acknowledged write.
+	Needed bool `json:"needed,omitempty"`
 	// Problem is why it can't be read, or can only in part.
 	Problem *fleet.Refusal `json:"problem,omitempty"`
 }
@@ -43,7 +49,6 @@ type SalvageMirrorRequest struct {
 
 // SalvageRequest names a sealed member's volume, and the history that was kept in place of its own.
 type SalvageRequest struct {
-	Identity     fleet.Identity `json:"identity"`
-	Kept         fleet.Log      `json:"kept"`
-	KeptRevision fleet.Revision `json:"keptRevision"`
+	Identity fleet.Identity `json:"identity"`
+	Loss     fleet.Loss     `json:"loss"`
 }

@@ -123,6 +123,11 @@ func TestSoundHistoriesPass(t *testing.T) {
 			s.do(Get, "a")
 			s.do(Swap, "a")
 		}},
+		"an override that moves a write past its guarantee": {discarded: 1, act: func(s *store) {
+			s.forget(6)
+			s.Final.Keys["p2"] = Cell{s.Final.Keys["p2"].Token, 900}
+			s.override(4)
+		}},
 		"an override that brings back an older value": {discarded: 4, act: func(s *store) {
 			s.forget(3, 4, 5, 6)
 			s.override(2)
@@ -158,6 +163,10 @@ func TestEachBreachIsFound(t *testing.T) {
 		}},
 		"an override drops a guaranteed write": {LostWrite, func(s *store) { s.forget(5, 6); s.override(5) }},
 		"an override leaves a hole":            {LostWrite, func(s *store) { s.forget(5); s.override(3) }},
+		"an override moves a guaranteed write": {LostWrite, func(s *store) {
+			s.Final.Keys["p2"] = Cell{s.Final.Keys["p2"].Token, 900}
+			s.override(5)
+		}},
 		"a write after an override is gone": {LostWrite, func(s *store) {
 			s.override(6)
 			s.forget(s.do(Put, "b").Revision)

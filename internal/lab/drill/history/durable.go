@@ -15,6 +15,13 @@ func checkKept(h *History, answered []Op, v *Verdict) {
 		log = byRevision(h.Final.Log)
 	}
 	var gone []Op
+	// An override may give the writes past its guarantee new revisions. They are judged by those that they had.
+	movable := map[Token]fleet.Revision{}
+	for _, o := range answered {
+		if t := h.timeline(o.Era); o.Wrote && t < len(h.Overrides) && o.Revision > h.guaranteed(t) {
+			movable[o.Token] = o.Revision
+		}
+	}
 	lastKept := map[int]fleet.Revision{}
 	for _, o := range answered {
 		if !o.Wrote {
@@ -27,11 +34,13 @@ func checkKept(h *History, answered []Op, v *Verdict) {
 		found := h.Final.Base[o.Key]
 		if o.Revision > h.Final.BaseRevision {
 			found = log[o.Revision].Cell
+		} else if had, moved := movable[found.Token]; moved {
+			found.Revision = had
 		}
 		// A later revision in the base means that the key was overwritten, which proves nothing.
 		if t := h.timeline(o.Era); found == (Cell{o.Token, o.Revision}) {
 			lastKept[t] = max(lastKept[t], o.Revision)
-		} else if found.Revision <= o.Revision {
+		} else if found.Revision <= o.Revision || found.Token == o.Token {
 			gone = append(gone, o)
 		}
 	}

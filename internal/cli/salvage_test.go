@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+)
+
+func TestSalvageReadsWhatHoldsMostOfTheLostHistoryAndSaysWhatMayBeMissing(t *testing.T) {
+	at := func(g fleet.Generation, i fleet.Index) fleet.Position {
+		return fleet.Position{Term: g.FirstTerm(), Index: i}
+	}
+	given := []api.KeptVolume{
+		{Volume: "a.1", Override: 3, Last: at(2, 30), Holds: at(1, 20)},
+		{Volume: "a.2", Override: 3, Last: at(1, 25), Holds: at(1, 25)},
+	}
+	v := freshestKept(given, false)
+	require.EqualValues(t, "a.2", v.Volume)
+	require.NoError(t, shortfall(given, v, api.KeptVolume{}))
+
+	late := api.KeptVolume{Volume: "a.3", Mirror: "m", From: at(1, 40), Last: at(1, 50), Problem: fleet.Refuse(fleet.Behind, "it begins late")}
+	require.ErrorContains(t, shortfall(given, v, late), "between entries")
+
+	given = append(given, api.KeptVolume{Volume: "a.3", Override: 3, Needed: true, Problem: fleet.Refuse(fleet.OutOfReach, "away")})
+	require.ErrorContains(t, shortfall(given, v, api.KeptVolume{}), "may be only on a.3")
+}

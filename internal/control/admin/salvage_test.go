@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+)
+
+func TestTheSourceOfAnUnopenedOverrideHoldsOnlyWhatThatBeganWith(t *testing.T) {
+	in := func(g fleet.Generation, i fleet.Index) fleet.Position {
+		return fleet.Position{Term: g.FirstTerm(), Index: i}
+	}
+	certificates := []fleet.Certificate{
+		{Generation: 1}, {Generation: 2, Origin: fleet.Origin{Log: fleet.LogAt(in(1, 20))}}, {Generation: 3, Origin: fleet.Origin{Log: fleet.LogAt(in(2, 30))}},
+	}
+	require.Equal(t, in(1, 25), heldOf(1, in(1, 25), certificates))
+	require.Equal(t, in(1, 20), heldOf(1, in(2, 30), certificates))
+	require.Equal(t, in(1, 20), heldOf(1, in(3, 40), certificates))
+	require.Zero(t, heldOf(1, in(3, 40), nil), "nothing is known of it")
+}
+
+func TestUnreadVotersAreNeededOnceTheyCouldHaveCommittedAlone(t *testing.T) {
+	request := api.SalvageRequest{Loss: fleet.Loss{Voters: []fleet.VolumeID{"a.1", "a.2", "a.3"}, Spare: 1}}
+	needed := func(mirrors []keptMirror, unread ...fleet.VolumeID) bool {
+		var kept []keptVolume
+		for _, v := range unread {
+			kept = append(kept, keptVolume{KeptVolume: api.KeptVolume{Volume: v, Override: 2, Problem: fleet.Refuse(fleet.OutOfReach, "away")}, request: request})
+		}
+		markNeeded(kept, mirrors)
+		return kept[0].Needed
+	}
+	require.False(t, needed(nil, "a.1", "a.9"), "one was no voter")
+	require.True(t, needed(nil, "a.1", "a.2"))
+	require.False(t, needed([]keptMirror{{KeptVolume: api.KeptVolume{Volume: "a.2", Override: 2, Last: fleet.Position{Index: 5}}}}, "a.1", "a.2"))
+}

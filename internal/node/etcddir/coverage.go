@@ -1,0 +1,78 @@
+package etcddir
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/boltfile"
+	"requorum/internal/node/sums"
+)
+
+// coverage is how far a database can stand in for the log that it has applied, in a salvage.
+type coverage struct {
+	// above is the revision after which its rows were lost.
+	above fleet.Revision
+	// through is the entry up to which they show every write of a key.
+	through fleet.Index
+	// gaps say what it can't show.
+	gaps []string
+}
+
+func coverageOf(path string, loss fleet.Loss, d fleet.Disk) (coverage, error) {
+	c := coverage{above: loss.KeptRevision, through: d.Applied.Index}
+	if kept := loss.Revisions; kept.Of != 0 {
+		sum, err := sumRows(path, kept.Certain, kept.Doubtful)
+		if c.above = kept.Doubtful; err != nil {
+			return c, err
+		} else if sum != kept.Sum {
+			c.above = kept.Certain
+			c.gaps = append(c.gaps, fmt.Sprintf("some of those at revisions %d to %d may have been kept", kept.Certain+1, kept.Doubtful))
+		}
+	} else if loss.Kept.Base != loss.Kept.Last && d.Revision > c.above {
+		c.gaps = append(c.gaps, fmt.Sprintf("the first of those after revision %d may have been kept", c.above))
+	}
+	var compacted fleet.Revision
+	var others bool
+	err := boltfile.View(path, func(b *boltfile.File) (err error) {
+		compacted, others, err = readTraces(b)
+		return err
+	})
+	if compacted > c.above {
+		c.through = 0
+		c.gaps = append(c.gaps, fmt.Sprintf("compaction has removed deletions and overwritten values from revisions %d to %d, so the log's lines may repeat the database's", c.above+1, compacted))
+	}
+	if others {
+		c.gaps = append(c.gaps, "earlier changes of leases, users and roles can't be shown")
+	}
+	return c, err
+}
+
+// readTraces returns the revision of the last compaction, and whether the database has a lease or has ever had a user or role.
+func readTraces(b *boltfile.File) (compacted fleet.Revision, others bool, _ error) {
+	buckets, err := b.Buckets()
+	if err != nil {
+		return 0, false, err
+	}
+	for bucket, visit := range map[string]boltfile.Visitor{
+		schema.Meta.String(): func(key, value []byte) (err error) {
+			if bytes.Equal(key, schema.ScheduledCompactKeyName) {
+				compacted, _, err = sums.ParseRevision(value)
+			}
+			return err
+		},
+		schema.Lease.String(): func(_, _ []byte) error { others = true; return boltfile.ErrEnough },
+		schema.Auth.String(): func(key, value []byte) error {
+			others = others || bytes.Equal(key, schema.AuthRevisionKeyName) && len(value) == 8 && binary.BigEndian.Uint64(value) > 1
+			return nil
+		},
+	} {
+		if err := b.Descend(buckets[bucket], visit); err != nil {
+			return 0, false, err
+		}
+	}
+	return compacted, others, nil
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,12 +18,12 @@ import (
 func init() { register(backupsCommand, restoreCommand) }
 
 // refTo names the cluster that has the name now, or with a UID one that was deleted.
-func refTo(ctx context.Context, client *access.Client, name, uid string) (message.ClusterRef, fleet.Cluster, error) {
+func refTo(ctx context.Context, client *access.Client, name, uid string) (message.ClusterRef, error) {
 	if uid != "" {
-		return message.ClusterRef{Cluster: fleet.ClusterName(name), UID: fleet.ClusterUID(uid)}, fleet.Cluster{}, nil
+		return message.ClusterRef{Cluster: fleet.ClusterName(name), UID: fleet.ClusterUID(uid)}, nil
 	}
 	history, err := access.Read(ctx, client, api.GetHistory, fleet.ClusterName(name))
-	return refOf(history.Record), history.Record, err
+	return refOf(history.Record), err
 }
 
 // archivedBeyond returns the newest revision that can be restored, if it is later than another. A store
@@ -55,7 +56,7 @@ func backupsCommand(g *globals) *cobra.Command {
 		Example: "  requorum backups billing",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
-			ref, _, err := refTo(cmd.Context(), client, args[0], uid)
+			ref, err := refTo(cmd.Context(), client, args[0], uid)
 			if err != nil {
 				return err
 			}
@@ -110,8 +111,7 @@ func restoreCommand(g *globals) *cobra.Command {
 				return fleet.Refuse(fleet.Mismatch, "restoring %s in place gives up its later writes, so it needs --accept-data-loss and --reason. --as NEW leaves it as it is", args[0])
 			}
 			ctx := cmd.Context()
-			var before fleet.Cluster
-			if req.ClusterRef, before, err = refTo(ctx, client, args[0], uid); err != nil {
+			if req.ClusterRef, err = refTo(ctx, client, args[0], uid); err != nil {
 				return err
 			}
 			made, err := access.Await(ctx, client, api.Restore, req)
@@ -122,7 +122,7 @@ func restoreCommand(g *globals) *cobra.Command {
 			if name == "" {
 				name = req.Cluster
 			}
-			if err := awaitRestored(ctx, client, name, req.As != "", before.Opened, wait); err != nil {
+			if err := awaitRestored(ctx, client, name, req.As != "", made, wait); err != nil {
 				return advisedError{err, g.command("explain %s", name)}
 			}
 			return g.print(cmd, map[string]any{"cluster": name, "revision": made.Revision}, func(w io.Writer) {
@@ -143,15 +143,16 @@ func restoreCommand(g *globals) *cobra.Command {
 }
 
 // awaitRestored returns once a generation has opened that began at the snapshot.
-func awaitRestored(ctx context.Context, client *access.Client, name fleet.ClusterName, isNew bool, opened fleet.Generation, limit time.Duration) error {
+func awaitRestored(ctx context.Context, client *access.Client, name fleet.ClusterName, isNew bool, snapshot fleet.Backup, limit time.Duration) error {
 	for end := time.Now().Add(limit); limit > 0; time.Sleep(importPoll) {
 		history, err := access.Read(ctx, client, api.GetHistory, name)
+		decided := slices.ContainsFunc(history.Certificates, func(c fleet.Certificate) bool { return c.Origin.Backup != nil && c.Origin.Backup.Key == snapshot.Key })
 		switch r := history.Record; {
 		case err != nil:
 			return err
-		case isNew && r.Opened != 0, !isNew && r.Override == nil && r.Opened > opened && r.Opened == r.Generation:
+		case isNew && r.Opened != 0, !isNew && r.Override == nil && decided && r.Opened == r.Generation:
 			return nil
-		case !isNew && r.Override == nil && r.Phase == fleet.Open:
+		case !isNew && r.Override == nil && !decided:
 			return fmt.Errorf("the restore of %s lapsed before it was carried out", name)
 		case time.Now().After(end):
 			return fmt.Errorf("the restore is recorded, but %s did not take writes within %v; the operator goes on with it", name, limit)

@@ -31,8 +31,8 @@ func (o *Operator) lapseOverrides(ctx context.Context) {
 			if r.Override != nil {
 				overridden.Store(key, true)
 			}
-			// A cluster whose copies differ has a quorum all along, and so may one that is restored.
-			if r.Override != nil && r.Dispute == "" && (!r.Override.Restore || r.Override.Block.Need > 0) && o.peers.owner(r.Spec.Name) == o.id && !o.crew.mayWork(r.Cluster) && !o.hints.survey(r.Cluster).down() {
+			// A cluster whose copies differ has a quorum all along.
+			if r.Override != nil && r.Dispute == "" && o.peers.owner(r.Spec.Name) == o.id && !o.crew.mayWork(r.Cluster) && !o.hints.survey(r.Cluster).down() {
 				serving = append(serving, *r)
 			}
 		}

@@ -42,7 +42,9 @@ func Overtaken(c fleet.Case, accepted fleet.Block) bool {
 // after the plan may have saved some of what the plan called lost.
 func CarriedOut(cert fleet.Certificate) fleet.Override {
 	o, actual := *cert.Override, Blocked(cert.Case, Verdict{}, cert.Origin.Backup)
-	o.Outcome = fleet.CarriedOut
+	if o.Outcome = fleet.CarriedOut; o.Restore { // it goes back on purpose, whatever the volumes hold
+		return o
+	}
 	o.Block.LostEntries, o.Block.LostRevisions = min(o.Block.LostEntries, actual.LostEntries), min(o.Block.LostRevisions, actual.LostRevisions)
 	return o
 }

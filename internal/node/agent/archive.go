@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,8 +26,6 @@ const (
 	maxIdleEntries = 5000
 	// unarchivedEntries is how many more a source keeps when it is rewritten, so that the archive can go on from its log.
 	unarchivedEntries = maxIdleEntries + 1000
-	// A follower keeps enough marks to cover what its leader has yet to archive.
-	followerMarks, leaderMarks = 64, 4096
 )
 
 // archive is how far one member's log is in the store. Only a leader's is archived.
@@ -48,27 +45,13 @@ type archive struct {
 	// of its log, or else when it began to lead.
 	due, whole time.Time
 	running    bool
-	marks      []backup.Mark
+	times      entryTimes
 }
 
 // describe reports a leader whose log has for some time not been restorable. It needs agent.mu.
 func (r *archive) describe(h *api.VolumeHint, every time.Duration) {
 	if h.Unarchived = !r.due.IsZero() && time.Since(r.whole) > every+archiveGrace; h.Unarchived {
 		h.ArchivedAt, h.ArchiveGap = api.StampOf(r.whole), r.gap.Load()
-	}
-}
-
-// mark notes the time, since a log has none. It needs agent.mu.
-func (r *archive) mark(applied fleet.Index, at time.Time) {
-	if n := len(r.marks); n > 0 && r.marks[n-1].Index >= applied {
-		return
-	}
-	switch r.marks = append(r.marks, backup.NewMark(applied, at)); {
-	case r.due.IsZero() && len(r.marks) > followerMarks:
-		r.marks = slices.Delete(r.marks, 0, 1)
-	case len(r.marks) > leaderMarks: // the store is down, and the times grow coarser
-		i := 0
-		r.marks = slices.DeleteFunc(r.marks, func(backup.Mark) bool { i++; return i%2 == 0 })
 	}
 }
 
@@ -136,9 +119,9 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	var floor fleet.Floor
-	var marks []backup.Mark
+	var times entryTimes
 	var leads bool
-	if a.locked(func() { floor, marks, leads = p.state.Floor, slices.Clone(r.marks), p.leads() }); !leads {
+	if a.locked(func() { floor, times, leads = p.state.Floor, r.times.clone(), p.leads() }); !leads {
 		return nil
 	}
 	store, err := a.archiveStore()
@@ -166,7 +149,7 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		if x.Last == floor.Commit && x.Idle && !all && len(x.Entries) < maxIdleEntries && floor.Revision == r.revision {
 			return nil
 		}
-		g, within := backup.Segment{After: x.After, Last: x.Last, Revision: r.revision}, marksWithin(marks, x)
+		g, within := backup.Segment{After: x.After, Last: x.Last, Revision: r.revision}, times.within(x, time.Now())
 		if g.At = within[len(within)-1].At; x.Last == floor.Commit {
 			g.Revision = floor.Revision
 		}
@@ -174,23 +157,9 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 			return err
 		}
 		r.end, r.revision = g.Last, g.Revision
-		a.locked(func() {
-			r.marks = slices.DeleteFunc(r.marks, func(m backup.Mark) bool { return m.Index < g.Last.Index })
-		})
+		a.locked(func() { r.times.archived(g.Last.Index) })
 	}
 	return nil
-}
-
-// marksWithin returns an excerpt's marks, the last of which is for its last entry.
-func marksWithin(marks []backup.Mark, x etcddir.Excerpt) (within []backup.Mark) {
-	for _, m := range marks {
-		if m.Index >= x.Last.Index {
-			return append(within, backup.Mark{Index: x.Last.Index, At: m.At})
-		} else if m.Index > x.After.Index {
-			within = append(within, m)
-		}
-	}
-	return append(within, backup.NewMark(x.Last.Index, time.Now()))
 }
 
 // resume finds where to go on from: the end of the archive, else the newest snapshot, else the log's

@@ -71,7 +71,7 @@ func (a *agent) hear(s *slot, p *process, state message.MemberState) {
 	before, old := a.hint(s), p.state
 	p.late = p.overdue()
 	p.state, p.heard = state, time.Now()
-	p.archive.mark(state.Applied, p.heard)
+	p.archive.times.note(state.Applied, p.heard, keepsUp(state, p.Identity().Member), !p.archive.due.IsZero())
 	a.retell(p)
 	if state.Serving(p.Identity().Member) && !state.Alarm && !state.Frozen {
 		s.service.served(p.heard.Add(-state.Quiet))

@@ -101,7 +101,10 @@ func (a *agent) fetchOrigin(ctx context.Context, id fleet.Identity, scratch stri
 
 // addSegments gives a replay the chain's entries up to a moment, if that is set, and no further than last.
 func addSegments(ctx context.Context, store *backup.Store, c backup.Cluster, chain backup.Chain, to fleet.Moment, last fleet.Index, replay *etcddir.Replay) error {
-	begun := chain.Base.Key != "" || to.Time.IsZero()
+	var known backup.Mark
+	if chain.Base.Key != "" {
+		known = backup.Mark{Index: chain.Base.Applied.Index, At: chain.Base.At}
+	}
 	for batch := range slices.Chunk(chain.Segments, segmentsAtOnce) {
 		contents := make([]backup.Contents, len(batch))
 		reads, ctx := errgroup.WithContext(ctx)
@@ -117,11 +120,13 @@ func addSegments(ctx context.Context, store *backup.Store, c backup.Cluster, cha
 			return err
 		}
 		for i, g := range batch {
-			through := g.After.Index
-			for _, mark := range contents[i].Marks {
-				if to.Time.IsZero() || !mark.At.After(to.Time) {
-					through, begun = mark.Index, true
+			through := g.Last.Index
+			if !to.Time.IsZero() {
+				var err error
+				if known, err = cutAt(to.Time, g, contents[i], known); err != nil {
+					return err
 				}
+				through = known.Index
 			}
 			if g.Last.Index <= min(through, last) {
 				replay.Reaches = max(replay.Reaches, g.Revision)
@@ -131,7 +136,7 @@ func addSegments(ctx context.Context, store *backup.Store, c backup.Cluster, cha
 			}
 		}
 	}
-	if !begun {
+	if !to.Time.IsZero() && known.At.IsZero() {
 		return fleet.Refuse(fleet.Empty, "the store has nothing of %s from that early", c.Name)
 	}
 	return nil

@@ -45,11 +45,7 @@ func ReadExcerpt(dataDir string, from, committed fleet.Position, maxBytes int) (
 	part, bytes := after(h.log, from), 0
 	part.Last = committed
 	err = m.entries(part, func(e entry, raw []byte) error {
-		// The gate proves its quorum by asking for the alarms.
-		if x.Idle {
-			r := request(e)
-			x.Idle = r == nil || r.Alarm != nil && r.Alarm.Action == pb.AlarmRequest_GET
-		}
+		x.Idle = x.Idle && idle(e)
 		x.Last, x.Entries = e.Position, append(x.Entries, slices.Clone(raw))
 		if bytes += len(raw); bytes >= maxBytes {
 			return errEnough
@@ -57,6 +53,20 @@ func ReadExcerpt(dataDir string, from, committed fleet.Position, maxBytes int) (
 		return nil
 	})
 	return x, err
+}
+
+// idle reports whether an entry changes nothing that a client can see. The gate proves its quorum by asking for the alarms.
+func idle(e entry) bool {
+	r := request(e)
+	return r == nil || r.Alarm != nil && r.Alarm.Action == pb.AlarmRequest_GET
+}
+
+// IdleBetween is Idle for the entries after one index, up to another.
+func (x Excerpt) IdleBetween(above, through fleet.Index) bool {
+	return !slices.ContainsFunc(x.Entries, func(raw []byte) bool {
+		e, err := parseEntry(raw)
+		return err != nil || e.Index > above && e.Index <= through && !idle(e)
+	})
 }
 
 func logOf(h *history) fleet.Log {

@@ -47,11 +47,13 @@ type Contents struct {
 type Mark struct {
 	Index fleet.Index
 	At    time.Time
+	// Since is when none of the entries after the mark before had been. It is zero if that is not known.
+	Since time.Time
 }
 
 // NewMark is as exact as a segment's key, so that the time which a listing gives includes the segment's last entry.
 func NewMark(index fleet.Index, at time.Time) Mark {
-	return Mark{index, at.UTC().Truncate(time.Microsecond)}
+	return Mark{Index: index, At: at.UTC().Truncate(time.Microsecond)}
 }
 
 const segmentName, segmentSumBytes = "%016x-%016x-%016x-%016x-%016x-%016x-%x.v1.gz", 16

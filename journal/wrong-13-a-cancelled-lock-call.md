@@ -10,4 +10,4 @@ was not enough: a late first call can put after its retry has. So a call that ge
 
 **Cost.** A repeated Lock or Campaign makes a revision, which observers see.
 
-**Test.** `TestACancelledCallTakesOnlyItsOwnPlaceInTheQueue`.
+**Tests.** `TestACancelledCallTakesOnlyItsOwnPlaceInTheQueue`, `TestEachObserverWatchesAsItself`.

@@ -95,6 +95,9 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		if info.IsClientStream { // watches and renewals never end by themselves
 			defer context.AfterFunc(leaving, end)()
 		}
+		if info.FullMethod == pb.Maintenance_Snapshot_FullMethodName {
+			handler = m.download(handler)
+		}
 		err := m.gate.Stream(srv, streamIn{s, ctx}, info, m.streamWithLogin(handler))
 		if ctx.Err() != nil && leaving.Err() != nil {
 			return status.Error(codes.Unavailable, "requorum: this member or its gateway is stopping")
@@ -127,6 +130,8 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 	case *pb.StatusRequest, *pb.MemberListRequest, *pb.AuthenticateRequest:
 		// They show no keys, and clients find a member and log in by them. Stock etcd answers them for any certificate.
 		ctx = as(ctx, "")
+	case *pb.DefragmentRequest:
+		handler = m.withLogin(m.defragmentFor(handler))
 	default:
 		handler = m.withLogin(handler)
 	}

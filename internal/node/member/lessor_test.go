@@ -136,17 +136,15 @@ func TestNoTenantLeaseRunsOutWhileOnlyHeartbeatsPass(t *testing.T) {
 	k, client := c.newKeeper(), members[0].client()
 	k.attach(members[1])
 	k.attach(members[2])
-	const seconds = 3
-	granted := time.Now()
-	r := c.grantMany(client, 1, seconds)
+	const seconds = 2 // a longer one has a checkpoint, and etcd ends no lease while that waits
+	due := time.Now().Add(seconds * time.Second)
+	c.tenantLease(client, seconds)
 	wake := k.hang()
-	// What it had left, less the beats at both ends of the outage, which count as served.
-	left := time.Until(granted.Add(seconds*time.Second)) - 3*choreEvery
-	go client.KeepAliveOnce(c.context(), r.leases[0]) //nolint:errcheck // it only shows that a client is trying
-	time.Sleep((seconds + 3) * time.Second)
+	inTime := time.Now().Before(due)
+	time.Sleep(4 * seconds * time.Second)
 	woke := time.Now()
 	wake()
 	alive, err := client.Leases(c.context())
 	require.NoError(t, err)
-	require.True(t, len(alive.Leases) == 1 || time.Since(woke) > left, "it was revoked in the outage")
+	require.True(t, len(alive.Leases) == 1 || !inTime || time.Since(woke) > choreEvery, "it was revoked in the outage")
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"syscall"
 	"testing"
 	"time"
@@ -93,5 +94,31 @@ func TestAWaitingLockEndsWhenItsGateStaysShut(t *testing.T) {
 			}))
 			require.ErrorContains(t, err, "outcome is unknown: "+gate.ErrNoLease.Error())
 		})
+	}
+}
+
+func TestEachObserverWatchesAsItself(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	client, ctx := p.client(), c.context()
+	lease, users := int64(c.tenantLease(client, 3600)), []string{"a", "b"}
+	for _, user := range users {
+		require.NoError(t, errors.Join(errOf(client.RoleAdd(ctx, user)), errOf(client.UserAdd(ctx, user, "secret")), errOf(client.UserGrantRole(ctx, user, user)),
+			errOf(client.RoleGrantPermission(ctx, user, user+"/", user+"0", clientv3.PermissionType(clientv3.PermReadWrite)))))
+	}
+	c.enableAuth(client)
+	for _, user := range users {
+		elections := v3electionpb.NewElectionClient(p.dial(c.user(user)))
+		won, err := elections.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte(user), Lease: lease})
+		require.NoError(t, err)
+		seen, err := elections.Observe(ctx, &v3electionpb.LeaderRequest{Name: []byte(user)})
+		require.NoError(t, firstOf(seen, err))
+		require.NoError(t, errOf(elections.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: won.Leader, Value: []byte("news")})))
+		next, err := seen.Recv()
+		require.NoError(t, err)
+		require.Equal(t, "news", string(next.Kv.Value))
+		require.NoError(t, errOf(elections.Resign(ctx, &v3electionpb.ResignRequest{Leader: won.Leader})))
 	}
 }

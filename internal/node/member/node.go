@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
@@ -18,6 +19,9 @@ import (
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/api"
 )
+
+// snapshotGap is more entries than are applied between two reads of an index, and fewer than make etcd refuse a proposal.
+const snapshotGap = 4000
 
 // node is the etcd server, in Requorum's terms.
 type node struct {
@@ -64,6 +68,18 @@ func (n *node) terms() gate.Terms {
 func (n *node) commitNothing(ctx context.Context) error {
 	_, err := n.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
 	return err
+}
+
+// followSnapshot proposes an entry if the last thing applied was a snapshot. etcd counts that only with
+// the next entry. Until then it takes itself to be far behind and refuses to propose one, for good if the cluster is idle.
+func (n *node) followSnapshot(ctx context.Context) {
+	if !n.HasLeader() || etcdhooks.ConsistentIndex(n.EtcdServer).ConsistentIndex() <= n.AppliedIndex()+snapshotGap {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, tellWait)
+	defer cancel()
+	nothing, _ := proto.Marshal(&pb.InternalRaftRequest{Header: &pb.RequestHeader{}, Alarm: &pb.AlarmRequest{}}) // it has no field that can fail
+	_ = n.port.Propose(ctx, nothing)                                                                             // or at the next beat
 }
 
 // Barrier returns when an entry that is proposed now is applied, and known to be committed.

@@ -5,6 +5,11 @@ import (
 	"crypto/sha256"
 	"io"
 	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
 )
@@ -17,6 +22,8 @@ func (m *member) snapshot(ctx context.Context, id fleet.Identity, w http.Respons
 	if err := m.gate.Enter(ctx); err != nil {
 		return fleet.Refuse(fleet.Busy, "%v", err)
 	}
+	m.upkeep.downloads.RLock()
+	defer m.upkeep.downloads.RUnlock()
 	snapshot, sum := m.node.Backend().Snapshot(), sha256.New()
 	defer snapshot.Close()
 	if err := m.gate.Leave(ctx); err != nil {
@@ -30,4 +37,50 @@ func (m *member) snapshot(ctx context.Context, id fleet.Identity, w http.Respons
 		panic(http.ErrAbortHandler)
 	}
 	return nil
+}
+
+// A download holds a read transaction. A defragmentation would wait for that with the database locked.
+
+var errStalledDownload = status.Error(codes.DeadlineExceeded, "requorum: the client has stopped reading its snapshot")
+
+// download runs a tenant's, and ends it if it stalls.
+func (m *member) download(handler grpc.StreamHandler) grpc.StreamHandler {
+	return func(srv any, s grpc.ServerStream) error {
+		m.upkeep.downloads.RLock()
+		defer m.upkeep.downloads.RUnlock()
+		return handler(srv, impatientStream{s})
+	}
+}
+
+type impatientStream struct{ grpc.ServerStream }
+
+// SendMsg leaves a send that is stuck behind. Only the handler's return ends that.
+func (s impatientStream) SendMsg(m any) error {
+	sent := make(chan error, 1)
+	go func() { sent <- s.ServerStream.SendMsg(m) }()
+	select {
+	case err := <-sent:
+		return err
+	case <-time.After(bodyTimeout):
+		return errStalledDownload
+	}
+}
+
+// betweenDownloads waits until there is none, and holds up no call meanwhile.
+func (m *member) betweenDownloads(ctx context.Context, defragment func() error) error {
+	if err := poll(ctx, func() (bool, error) { return m.upkeep.downloads.TryLock(), nil }); err != nil {
+		return err
+	}
+	defer m.upkeep.downloads.Unlock()
+	return defragment()
+}
+
+func (m *member) defragmentFor(handler grpc.UnaryHandler) grpc.UnaryHandler {
+	return func(ctx context.Context, req any) (reply any, err error) {
+		err = m.betweenDownloads(ctx, func() (err error) {
+			reply, err = handler(ctx, req)
+			return err
+		})
+		return reply, err
+	}
 }

@@ -61,6 +61,7 @@ func (m *member) followRaft(ctx context.Context) {
 			applied = nil
 			sleep(ctx, firstPoll) // after a snapshot the applied index lags, and the wait ends at once
 		case <-time.After(untilChore()):
+			m.node.followSnapshot(ctx)
 		case <-ctx.Done():
 			return
 		}

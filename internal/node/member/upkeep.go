@@ -33,6 +33,8 @@ type upkeep struct {
 	restUntil atomic.Int64
 	// defragmenting keeps the client port closed. turn admits one request at a time.
 	defragmenting, turn sync.Mutex
+	// downloads is held for reading while a snapshot is sent to a tenant or for a backup.
+	downloads sync.RWMutex
 }
 
 func (m *member) room() fleet.Room {
@@ -99,7 +101,7 @@ func (m *member) defragment(ctx context.Context, id fleet.Identity) (none rpc.No
 	defer m.upkeep.bloated.Store(false)
 	m.upkeep.defragmenting.Lock()
 	m.stop(context.WithoutCancel(ctx))
-	err := m.node.Defragment()
+	err := m.betweenDownloads(context.WithoutCancel(ctx), m.node.Defragment)
 	m.upkeep.defragmenting.Unlock()
 	if err != nil {
 		m.upkeep.restUntil.Store(int64(api.Now().Add(failureRest)))

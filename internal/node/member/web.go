@@ -77,7 +77,7 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 	return s.web.Serve(l)
 }
 
-// bodyTimeout is how long the body of a single call may take to arrive. Tests shorten it.
+// bodyTimeout is how long the body of a single call may take to arrive, or a part of a snapshot to leave. Tests shorten it.
 var bodyTimeout = time.Minute
 
 // streamed reports whether a request's body is a stream of calls, which lasts as long as its client likes.

@@ -60,3 +60,9 @@ func (c Cluster) Resolve(v VolumeID) VolumeID {
 	}
 	return v
 }
+
+// OfNamesake reports whether two names show volumes of different clusters of one name.
+func (v VolumeID) OfNamesake(other VolumeID) bool {
+	tag, otherTag := v[len(v.Short()):], other[len(other.Short()):]
+	return v.Cluster() == other.Cluster() && len(tag) == 1+2*tagBytes && len(otherTag) == len(tag) && tag != otherTag
+}

@@ -1,6 +1,7 @@
 package etcddir
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -23,8 +24,10 @@ type history struct {
 	vote   fleet.MemberID
 	commit fleet.Index
 	// snapshot is the one that etcd would boot from. It writes a leader's snapshot first and then
-	// the hard state that commits it, so until then that one is only offered.
-	snapshot, offered snapshotRecord
+	// the hard state that commits it, so until then that one is only offered. Its own marks can come
+	// in between, so offered has them all, lowest first.
+	snapshot snapshotRecord
+	offered  []snapshotRecord
 	// anchored is set once the next entry's index is known, and served by the first ordinary entry.
 	anchored, served bool
 }
@@ -55,10 +58,10 @@ func (h *history) add(r record) error {
 			return damaged("the log has a malformed snapshot record")
 		}
 		h.anchored = h.anchored || s.GetIndex() == 0
-		h.offered = snapshotRecord{
+		h.offer(snapshotRecord{
 			fleet.Position{Term: fleet.Term(s.GetTerm()), Index: fleet.Index(s.GetIndex())},
 			idsOf(s.GetConfState()), s.GetConfState().GetLearners(),
-		}
+		})
 	case wal.MetadataType:
 		m, err := parseMetadata(r.data)
 		if err != nil {
@@ -71,14 +74,22 @@ func (h *history) add(r record) error {
 	default:
 		return damaged("the log has a record of unknown type %d", r.kind)
 	}
-	if h.offered.Index != 0 && h.offered.Index <= h.commit {
-		h.acceptSnapshot()
+	for len(h.offered) > 0 && h.offered[0].Index <= h.commit {
+		h.acceptSnapshot(0)
 	}
 	return nil
 }
 
-func (h *history) acceptSnapshot() {
-	h.snapshot, h.offered = h.offered, snapshotRecord{}
+func (h *history) offer(s snapshotRecord) {
+	if s.Index != 0 && s.Index >= h.snapshot.Index {
+		h.offered = append(h.offered, s)
+		slices.SortStableFunc(h.offered, func(a, b snapshotRecord) int { return cmp.Compare(a.Index, b.Index) })
+	}
+}
+
+// acceptSnapshot takes one of those on offer, and drops the earlier ones.
+func (h *history) acceptSnapshot(i int) {
+	h.snapshot, h.offered = h.offered[i], h.offered[i+1:]
 	at := h.snapshot.Position
 	switch {
 	case at.Index < h.log.Base.Index:
@@ -97,8 +108,10 @@ func (h *history) restart(base fleet.Position) {
 }
 
 func (h *history) addEntry(e entry) error {
-	if o := h.offered; o.Index != 0 && e.Index == o.Index+1 && e.Term >= o.Term && !h.log.Holds(o.Position) {
-		h.acceptSnapshot()
+	if i := slices.IndexFunc(h.offered, func(o snapshotRecord) bool {
+		return e.Index == o.Index+1 && e.Term >= o.Term && !h.log.Holds(o.Position)
+	}); i >= 0 {
+		h.acceptSnapshot(i)
 	}
 	switch gap := e.Index > h.log.Last.Index+1; {
 	case gap && h.anchored:

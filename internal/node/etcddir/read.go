@@ -142,6 +142,10 @@ func belongs(db *database, h *history) error {
 		if fleet.MemberID(m.ID) == h.Member && m.Name != "" && h.name != "" && m.Name != h.name {
 			return damaged(foreign+"it calls member %s %q, not %q", h.Member, m.Name, h.name)
 		}
+		// A namesake's database has the same IDs, and may be too old to have this member.
+		if theirs, own := fleet.VolumeID(m.Name), fleet.VolumeID(h.name); theirs.OfNamesake(own) {
+			return damaged(foreign+"its member %s is of another cluster than %s", theirs, own)
+		}
 	}
 	return nil
 }

@@ -59,6 +59,8 @@ type inventory struct {
 	arriving  map[fleet.VolumeID]fleet.MachineID
 	endpoints map[fleet.ClusterName]string
 	listed    time.Time
+	// asked is when the last listing that succeeded began. The operator may have been paused before it read the reply.
+	asked time.Time
 	// renewing is set while a listing that began in good time is under way. A large fleet's takes long.
 	renewing bool
 }
@@ -100,6 +102,7 @@ func (in *inventory) follow(ctx context.Context, yield func()) error {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	defer in.setRenewing(false)
+	asked := time.Now()
 	changed, err := in.listings.Update(ctx, in.scheduler, func() {
 		in.noteAgents(in.listings.Machines)
 		in.setRenewing(true)
@@ -119,7 +122,7 @@ func (in *inventory) follow(ctx context.Context, yield func()) error {
 	in.endFirst()
 	in.mu.Lock()
 	same := slices.Equal(in.machines, in.listings.Machines)
-	in.machines, in.listed = in.listings.Machines, time.Now()
+	in.machines, in.listed, in.asked = in.listings.Machines, time.Now(), asked
 	if in.mu.Unlock(); !same {
 		in.noteAgents(in.listings.Machines)
 	}
@@ -277,6 +280,13 @@ func (in *inventory) fresh() bool {
 	in.mu.RLock()
 	defer in.mu.RUnlock()
 	return in.renewing || time.Since(in.listed) < listTrusted
+}
+
+// age is how old the listings may be.
+func (in *inventory) age() time.Duration {
+	in.mu.RLock()
+	defer in.mu.RUnlock()
+	return min(time.Since(in.asked), time.Hour) // before the first, it is too large to add to
 }
 
 // volume returns the zero value for one that the scheduler has said nothing of.

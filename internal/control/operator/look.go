@@ -195,7 +195,7 @@ func (w *worker) known(c fleet.Cluster) map[fleet.VolumeID]plan.Seen {
 	add := func(id fleet.Identity) {
 		v := id.Volume
 		r := w.results[v]
-		s := plan.Seen{Where: w.o.inventory.volume(v), Testimony: r.testimony, TestifiedAt: r.testifiedAt}
+		s := plan.Seen{Where: w.o.inventory.volume(v), WhereAge: w.o.inventory.age(), Testimony: r.testimony, TestifiedAt: r.testifiedAt}
 		if r.testifiedIn != c.Generation || c.Override != nil && !r.thorough {
 			s.Testimony = nil // so that it is taken again, in full
 		}
@@ -268,6 +268,10 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen, heard 
 	var err error
 	if id.Member != 0 && addr.Control != "" {
 		s.Member, err = l.member(ctx, *m, addr.Control, left, relayed, machine.Silent)
+	}
+	// Its agent may hang while it serves on. A member that has been carried may answer with another generation's floor.
+	if s.Member != nil && s.Member.Floor.Commit.Term.Generation() == id.Generation() {
+		o.hints.mergeFloors(id.UID, fleet.Floors{id.FloorKey(): s.Member.Floor})
 	}
 	if <-answered; s.Member == nil && s.Agent != nil && s.Agent.Running {
 		s.Relayed = both.Member

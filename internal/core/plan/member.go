@@ -154,8 +154,8 @@ func (p *planner) defect(m fleet.Member) *fleet.Refusal {
 	case s.Agent == nil:
 		return nil
 	case !s.Agent.Mounted:
-		if p.lasted(unmounted, m.Volume, true, absentGrace) {
-			return fleet.Refuse(fleet.Empty, "it is not mounted on %s", s.Where.Machine)
+		if p.notWhereListed(m.Volume, true) {
+			return fleet.Refuse(fleet.OutOfReach, "it is not mounted on %s", s.Where.Machine)
 		}
 		return nil
 	}

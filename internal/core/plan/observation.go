@@ -83,6 +83,8 @@ func (m Machine) shunned() bool { return m.Drained || m.Leaving }
 type Seen struct {
 	// Where is the scheduler's latest word. It is zero if the scheduler has said nothing of the volume.
 	Where scheduling.Volume
+	// WhereAge is how long ago the last listing that bears it out was asked for.
+	WhereAge time.Duration
 	// Agent is the answer of Where.Machine's agent, and Member that of the member; nil if none came.
 	Agent  *message.VolumeState
 	Member *message.MemberState

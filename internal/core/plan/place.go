@@ -51,10 +51,18 @@ func (p *planner) gone(v fleet.VolumeID) bool {
 	return s.Where.Status == scheduling.Gone && !s.atHand()
 }
 
+// notWhereListed reports whether the scheduler still puts a volume on a machine that has long been without it.
+// An older word proves nothing: the volume may have moved in a call whose reply was lost. Nor does the first
+// word of a scheduler that is back, which may have that call still to finish.
+func (p *planner) notWhereListed(v fleet.VolumeID, absent bool) bool {
+	age := p.Volumes[v].WhereAge
+	return p.lasted(unmounted, v, absent && age < absentGrace, absentGrace+age)
+}
+
 // movable reports whether a volume that no agent answers for could be brought to one.
 func (p *planner) movable(v fleet.VolumeID) bool {
 	s := p.Volumes[v]
-	missing := p.lasted(unmounted, v, s.Agent != nil && !s.Agent.Mounted && s.Moving == nil, absentGrace)
+	missing := p.notWhereListed(v, s.Agent != nil && !s.Agent.Mounted && s.Moving == nil)
 	// One that is tied to a zone where no machine could take it is as good as out of reach.
 	home, tied := p.zones()[s.Where.Zone]
 	if tied && s.Where.Zone != "" && !home.room && s.Moving == nil && (s.Where.Machine == "" || p.silent(v)) {

@@ -39,7 +39,7 @@ func (a *agent) rewriteInTurn(s *slot, req message.RewriteRequest) error {
 	if v.unreadable != nil {
 		return v.unreadable
 	} else if v.dir == nil {
-		return fleet.Refuse(fleet.Empty, "volume %s is not mounted on %s", s.id, a.machine)
+		return fleet.Refuse(fleet.OutOfReach, "volume %s is not mounted on %s", s.id, a.machine)
 	}
 	if v.manifest.Becoming == (fleet.Identity{}) {
 		if done, err := a.mayRewrite(s, v.manifest, req); done || err != nil {

@@ -100,7 +100,7 @@ func TestAWipedVolumeIsNotMadeIntoItsOldMemberAgain(t *testing.T) {
 	require.NoError(t, os.Rename(c.path(), filepath.Join(c.dir, "lost")))
 	c.eventually("the member is dead", func() bool { return !c.look().Running })
 	_, err := call(c.machine, api.Rewrite, c.firstRewrite())
-	refused(t, fleet.Empty, err)
+	refused(t, fleet.OutOfReach, err)
 	require.NoDirExists(t, c.path())
 
 	require.NoError(t, os.Mkdir(c.path(), 0o700))

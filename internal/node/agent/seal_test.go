@@ -70,7 +70,7 @@ func TestContentsPutBackAfterASealCannotRun(t *testing.T) {
 		spoil func(*tenant)
 		want  fleet.Reason
 	}{
-		"missing": {func(c *tenant) {}, fleet.Empty},
+		"missing": {func(c *tenant) {}, fleet.OutOfReach},
 		"empty":   {func(c *tenant) { require.NoError(c.t, os.Mkdir(c.path(), 0o700)) }, fleet.Empty},
 		"foreign": {func(c *tenant) { c.create("bank").copyTo(c.path()) }, fleet.Foreign},
 		"garbled": {func(c *tenant) {

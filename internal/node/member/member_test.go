@@ -36,7 +36,7 @@ func TestAMemberStartsOnlyOnTheVolumeThatItWasTold(t *testing.T) {
 		}, fleet.Foreign},
 		"another's log": {func(p *process) { p.Identity.Member++; p.writeManifest(volume.Manifest{Identity: p.Identity}) }, fleet.Foreign},
 		"no log":        {func(p *process) { require.NoError(p.c.t, os.RemoveAll(p.dataDir())) }, fleet.Empty},
-		"no volume":     {func(p *process) { require.NoError(p.c.t, os.RemoveAll(p.Volume)) }, fleet.Empty},
+		"no volume":     {func(p *process) { require.NoError(p.c.t, os.RemoveAll(p.Volume)) }, fleet.OutOfReach},
 		"in use":        {func(p *process) { p.run() }, fleet.Busy},
 		"certificate":   {func(p *process) { p.Credentials = p.c.issue(pki.Member, "bank").Dir }, fleet.Denied},
 	} {

@@ -28,7 +28,7 @@ type Lock struct {
 func TryLock(dir string) (*Lock, error) {
 	f, err := os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fleet.Refuse(fleet.Empty, "volume %s is not mounted", filepath.Base(dir))
+		return nil, fleet.Refuse(fleet.OutOfReach, "volume %s is not mounted", filepath.Base(dir))
 	} else if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func damage(name drill.Damage, reason fleet.Reason) kind {
 
 var kinds = []kind{
 	{name: "empty", reason: fleet.Empty, spoil: func(v victim) error { return disk.Empty(v.dir) }},
-	{name: "not-mounted", reason: fleet.Empty,
+	{name: "not-mounted", reason: fleet.OutOfReach,
 		spoil: func(v victim) error { return os.Rename(v.dir, v.earlier+".away") },
 		mend:  func(v victim) error { return os.Rename(v.earlier+".away", v.dir) }},
 	{name: "rolled-back", reason: fleet.RolledBack, spoil: func(v victim) error { return disk.Overwrite(v.dir, v.earlier) }},

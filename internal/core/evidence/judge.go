@@ -58,6 +58,9 @@ func Judge(c fleet.Case) Verdict {
 	if v.Need, v.Why = weight.Need, weight.Why; weight.Need > 0 {
 		return v
 	}
+	if lying := unbacked(c, copies); c.Earlier == nil && len(lying) > 0 {
+		return Judge(condemn(c, lying))
+	}
 	// A source that was abandoned may have failed for staying alive, so only the first keeps running.
 	history := *weight.Source
 	s := have.sourceFor(history, c.Earlier == nil)
@@ -169,6 +172,10 @@ func vet(c fleet.Case, w fleet.Witness) *fleet.Refusal {
 	case w.Short && w.Testimony.Identity.Generation() == c.Opened:
 		return fleet.Refuse(fleet.RolledBack, "its own mirror holds more than it")
 	}
+	if overridden(c) {
+		w.Testimony = new(*w.Testimony)
+		w.Testimony.Undone = ""
+	}
 	if problem := Sound(*w.Testimony, expected(c, w), floorOf(c, w.Member)); problem != nil {
 		return problem
 	}
@@ -182,9 +189,12 @@ func vet(c fleet.Case, w fleet.Witness) *fleet.Refusal {
 	return nil
 }
 
+// overridden reports whether the generation that was abandoned began from an override.
+func overridden(c fleet.Case) bool { return c.Earlier != nil && c.Earlier.MinRevision != 0 }
+
 // floorOf is a member's floor in the generation that last opened.
 func floorOf(c fleet.Case, member fleet.MemberID) fleet.Floor {
-	if member == 0 || c.Earlier != nil && c.Earlier.MinRevision != 0 {
+	if member == 0 || overridden(c) {
 		return fleet.Floor{} // an override has accepted the loss, and a source need hold only what it chose
 	}
 	return c.Floors[member.FloorKey(c.Opened)]

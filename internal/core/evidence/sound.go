@@ -16,7 +16,10 @@ func Sound(t fleet.Testimony, want fleet.Identity, floor fleet.Floor) *fleet.Ref
 	if t.Starts < floor.Starts {
 		return fleet.Refuse(fleet.RolledBack, "it shows %d starts, and %d are on record", t.Starts, floor.Starts)
 	}
-	return holdsFloor(t.Disk, floor)
+	if problem := holdsFloor(t.Disk, floor); problem != nil || t.Undone == "" {
+		return problem
+	}
+	return fleet.Refuse(fleet.RolledBack, "%s", t.Undone)
 }
 
 func holdsFloor(d *fleet.Disk, floor fleet.Floor) *fleet.Refusal {

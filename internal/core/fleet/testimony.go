@@ -40,8 +40,10 @@ type Testimony struct {
 	SealedThrough Generation `json:"sealedThrough"`
 	// Running is set if the seal is a freeze: the member's process lives on, and Disk is its own word.
 	Running bool `json:"running,omitempty"`
-	// Fault is why the data is not intact: Empty, Damaged, Foreign or Unchecked.
+	// Fault is why the data is not intact: Empty, Damaged, Foreign or Unchecked. It is OutOfReach if the volume is not mounted.
 	Fault *Refusal `json:"fault,omitempty"`
+	// Undone is set if the data is intact, and lacks something that its member had promised.
+	Undone string `json:"undone,omitempty"`
 	// Disk is set if Fault is nil. With a Damaged log or an Altered database it is set too, and
 	// describes the part that an override could still use.
 	Disk *Disk `json:"disk,omitempty"`

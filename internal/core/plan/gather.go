@@ -18,6 +18,14 @@ func (p *planner) withoutQuorum() {
 	voters := p.voters()
 	majority := fleet.Majority(len(voters))
 	resumable := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.resumable(m) })
+	if len(resumable) >= majority {
+		if yes, unsure := p.mayResume(resumable); unsure {
+			p.conclude("The cluster has no quorum, and the logs of the voters that can run are being read.")
+			return
+		} else if !yes {
+			resumable = nil
+		}
+	}
 	for _, m := range resumable {
 		p.run(m, admission.Down)
 	}

@@ -133,7 +133,7 @@ func (p *planner) evidence() fleet.Case {
 		}
 		all.Witnesses = append(all.Witnesses, w)
 		rejoining := m.Role == fleet.Joining || c.Generation != c.Opened
-		if t := w.Testimony; t != nil && (m.Short || rejoining && t.Identity.Generation() < c.Opened) {
+		if t := w.Testimony; t != nil && (m.Short || t.Undone != "" || rejoining && t.Identity.Generation() < c.Opened) {
 			all.Older = append(all.Older, p.older(w, m.Former))
 		}
 	}

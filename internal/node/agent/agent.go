@@ -174,7 +174,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 
 // openState locks and loads the agent's own directory.
 func (a *agent) openState() (*flock.Flock, error) {
-	if err := os.MkdirAll(a.logDir(), 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(a.logDir(), 0o700), os.MkdirAll(a.promisesDir(), 0o700)); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(a.Machine.State(), "lock"))

@@ -50,6 +50,9 @@ func (o *openFiles) lost(p *process) string {
 	held, stray := writtenBy(p.pid), ""
 	for path := range held {
 		name, deleted := strings.CutSuffix(path, " (deleted)")
+		if strings.HasSuffix(name, filepath.Join("/", promisesName, filepath.Base(p.Volume))) {
+			continue // the one file that belongs off the volume
+		}
 		_, replaced := held[name]
 		inData := strings.HasPrefix(path, volume.DataDir(dir)+"/")
 		if inData && deleted && !replaced || !inData && filepath.Dir(path) != dir {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,7 +25,8 @@ func flipEachBit[T any](t *testing.T, value T) {
 	for bit := range 8 * len(sound) {
 		bad := slices.Clone(sound)
 		bad[bit/8] ^= 1 << (bit % 8)
-		require.NoError(t, os.WriteFile(path, bad, 0o600))
+		// ext4 writes out a file that replaces another, which is slow on a busy disk.
+		require.NoError(t, errors.Join(os.RemoveAll(path), os.RemoveAll(path+".damaged"), os.WriteFile(path, bad, 0o600)))
 		var read stateFile[T]
 		require.NoError(t, read.load(path, "m"), "%s", bad)
 		if read.lost {

@@ -19,7 +19,7 @@ const (
 	// A member's log is cut back to its last keptLogBytes when it passes maxLogBytes.
 	maxLogBytes, keptLogBytes = 16 << 20, 1 << 20
 	maxLineBytes              = 1 << 10
-	// leftoverLife is how long the log and certificate of a departed member are kept.
+	// leftoverLife is how long the log, certificate and last promise of a departed member are kept.
 	leftoverLife = 24 * time.Hour
 	// supersededLife is how long people have to examine the damaged data that an override replaced.
 	supersededLife, supersededEvery = 7 * 24 * time.Hour, time.Hour
@@ -36,10 +36,10 @@ func (a *agent) sweep() {
 	used := map[string]bool{}
 	a.locked(func() {
 		for id := range a.slots {
-			used[a.logPath(id)], used[string(a.credentialsOf(id))] = true, true
+			used[a.logPath(id)], used[string(a.credentialsOf(id))], used[a.promisePath(id)] = true, true, true
 		}
 	})
-	for _, dir := range []string{a.logDir(), a.credentialsDir()} {
+	for _, dir := range []string{a.logDir(), a.credentialsDir(), a.promisesDir()} {
 		entries, _ := os.ReadDir(dir) // one that does not exist yet needs no sweeping
 		for _, entry := range entries {
 			path := filepath.Join(dir, entry.Name())

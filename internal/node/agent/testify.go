@@ -164,7 +164,7 @@ func (a *agent) unowned(s *slot, ref message.VolumeRef, v view, sealed fleet.Gen
 	case v.unreadable != nil:
 		t.Fault = v.unreadable
 	case v.dir == nil:
-		t.Fault = fleet.Refuse(fleet.Empty, "volume %s is not mounted on %s", s.id, a.machine)
+		t.Fault = fleet.Refuse(fleet.OutOfReach, "volume %s is not mounted on %s", s.id, a.machine)
 	case t.Identity != fleet.Identity{}:
 		t.Fault = foreign(v.manifest, ref)
 	default:
@@ -192,12 +192,15 @@ func (a *agent) readLocked(s *slot, lock *volume.Lock, m volume.Manifest, read r
 	if err := lock.Attached(); err != nil {
 		return fleet.Testimony{}, err
 	}
+	if t.Undone != "" {
+		a.markOwed(s, m.Identity)
+	}
 	return t, nil
 }
 
 // read reads the data, and checks that it is the data that the manifest speaks of.
 func (a *agent) read(s *slot, m volume.Manifest, read reader) fleet.Testimony {
-	began := time.Now()
+	began, promise := time.Now(), a.lastPromise(s, m.Identity)
 	disk, err := read(volume.DataDir(s.dir))
 	a.locked(func() { s.readTook = time.Since(began) })
 	t := fleet.Testimony{
@@ -216,6 +219,11 @@ func (a *agent) read(s *slot, m volume.Manifest, read reader) fleet.Testimony {
 	if disk != nil && (err == nil || disk.Member != 0) {
 		if refusal := sameOwner(m.Identity, etcddir.IDs{Cluster: disk.EtcdCluster, Member: disk.Member}); refusal != nil {
 			t.Disk, t.Fault = nil, refusal
+		}
+	}
+	if t.Fault == nil {
+		if t.Undone, err = undone(s, disk, promise); err != nil {
+			t.Disk, t.Fault = nil, unchecked(err)
 		}
 	}
 	return t

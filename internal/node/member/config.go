@@ -29,7 +29,9 @@ type Config struct {
 	// Credentials has a certificate for pki.Member, named for the cluster and its UID, and valid for the hosts
 	// in Address.
 	Credentials pki.Dir
-	Tuning      fleet.Tuning
+	// Promises is the file, off the volume, in which it notes its last promise.
+	Promises string
+	Tuning   fleet.Tuning
 	// FixedVolumes makes a read's round a ReadIndex, which needs no sync. It is off by default, since a member
 	// whose volume was taken would then give stale reads. Turn it on where no volume can leave a live machine,
 	// as on local disks. See journal/no-clock-decides-a-read.md.
@@ -44,7 +46,7 @@ func (c Config) Args() []string {
 		"--id", strconv.FormatUint(uint64(c.Identity.Member), 10), "--starts", strconv.FormatUint(uint64(c.Starts), 10),
 		"--carried", strconv.Itoa(int(c.Identity.Carried)), "--lineage", strconv.Itoa(int(c.Identity.Lineage)),
 		"--client", c.Address.Client, "--peer", c.Address.Peer, "--control", c.Address.Control, "--stable", c.Stable,
-		"--machine", string(c.Machine), "--credentials", string(c.Credentials),
+		"--machine", string(c.Machine), "--credentials", string(c.Credentials), "--promises", c.Promises,
 		"--quota-bytes", strconv.FormatInt(c.Tuning.QuotaBytes, 10), "--compaction", c.Tuning.Compaction.String(),
 		"--request-bytes", strconv.FormatInt(c.Tuning.RequestBytes, 10), "--txn-ops", strconv.FormatInt(c.Tuning.TxnOps, 10),
 		"--watch-progress", c.Tuning.WatchProgress.String(), "--log-level", c.Tuning.LogLevel,
@@ -86,6 +88,7 @@ func (c *Config) Bind(f *pflag.FlagSet) {
 	f.StringVar(&c.Stable, "stable", "", "host:port of the cluster's stable address, for the member list")
 	f.StringVar((*string)(&c.Machine), "machine", "", "the machine whose agent started it")
 	f.StringVar((*string)(&c.Credentials), "credentials", "", "the directory of the member's certificate")
+	f.StringVar(&c.Promises, "promises", "", "the file, off the volume, in which to note what it has synced")
 	f.BoolVar(&c.FixedVolumes, "fixed-volumes", false, "no volume can be taken from a live machine")
 	f.Int64Var(&c.Tuning.QuotaBytes, "quota-bytes", 0, "the most that the database may grow to (default 16 GiB)")
 	f.Int64Var(&c.Tuning.RequestBytes, "request-bytes", 0, "the largest request (default 1.5 MiB)")

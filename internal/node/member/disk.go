@@ -39,9 +39,9 @@ type disk struct {
 	receiving atomic.Int64
 
 	mu sync.Mutex
-	// reading is closed when the reading in progress ends.
-	reading chan struct{}
-	// waiting is when that reading began to wait for a sync, if it does.
+	// reading is of the log, and measuring of the database.
+	reading, measuring *attempt
+	// waiting is when the reading began to wait for a sync, if it does.
 	waiting   api.Uptime
 	backend   backend.Backend
 	bytes     int64
@@ -52,19 +52,10 @@ type disk struct {
 }
 
 // describe fills in what the disk says. It waits only a moment, since the disk may hang, and the
-// database is locked for as long as a snapshot takes to apply.
+// database is locked for as long as a snapshot takes to apply, or a defragmentation to end.
 func (d *disk) describe(n *node, s *message.MemberState) {
-	d.mu.Lock()
-	if d.reading == nil {
-		d.reading = make(chan struct{})
-		go d.read(n)
-	}
-	reading := d.reading
-	d.mu.Unlock()
-	select {
-	case <-reading:
-	case <-time.After(reportWait):
-	}
+	d.await(&d.measuring, func() { d.measure(n) })
+	d.await(&d.reading, d.read)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s.Floor, s.Revision, s.Bytes, s.Latency = d.floor, d.revision, d.bytes+d.receiving.Load(), d.syncs.mean
@@ -74,31 +65,66 @@ func (d *disk) describe(n *node, s *message.MemberState) {
 	}
 }
 
-// read raises the floor (rule 7) to what is committed now, as soon as that is in the synced log and its mirrors.
-func (d *disk) read(n *node) {
-	// In this order: the revision and the term come from entries up to the commit index.
-	db, revision, term := n.Backend(), fleet.Revision(n.KV().Rev()), n.Term()
+// attempt is a look at the disk that is in progress. done is closed when it ends.
+type attempt struct {
+	done  chan struct{}
+	began time.Time
+}
+
+// await begins the work unless it is in progress, and waits until it has ended or lasted reportWait.
+func (d *disk) await(slot **attempt, work func()) {
 	d.mu.Lock()
+	a := *slot
+	if a == nil {
+		a = &attempt{make(chan struct{}), time.Now()}
+		*slot = a
+		go func() {
+			work()
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			*slot = nil
+			close(a.done)
+		}()
+	}
+	d.mu.Unlock()
+	select {
+	case <-a.done:
+	case <-time.After(reportWait - time.Since(a.began)):
+	}
+}
+
+func (d *disk) measure(n *node) {
+	db, revision := n.Backend(), fleet.Revision(n.KV().Rev())
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if d.backend != nil && d.backend != db {
 		d.receiving.Store(0)
 	}
-	d.backend, d.bytes, d.revision, d.waiting = db, db.Size(), revision, api.Now()
+	d.backend, d.bytes, d.revision = db, db.Size(), revision
+}
+
+// read raises the floor (rule 7) to what is committed now, as soon as that is in the synced log and its mirrors.
+// It asks the database nothing, since Raft goes on acknowledging while that is locked.
+func (d *disk) read() {
+	// In this order: the revision comes from entries up to the commit index.
+	d.mu.Lock()
+	revision := d.revision
+	d.waiting = api.Now()
 	d.mu.Unlock()
 
 	status, _ := d.log.awaitMirrored(context.Background(), raftStatus().GetCommit()) // the context never ends
+	term, err := d.log.memory.Term(status.Applied)
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.syncs.update()
 	d.followers = d.followers.after(status)
-	// An earlier entry has Raft's current term, so this one has too. Until etcd's first sync, the
-	// log may end in what a killed process wrote and never synced.
-	if status.GetTerm() == term && d.syncs.count > 0 {
-		saved := fleet.Position{Term: fleet.Term(term), Index: fleet.Index(status.Applied)}
-		d.floor = d.floor.Merge(fleet.Floor{Commit: saved, Revision: revision})
+	// A freeze steps Raft's term past every entry's. Until etcd's first sync, the log may end in what a
+	// killed process wrote and never synced.
+	if err == nil && status.GetTerm() == term && d.syncs.count > 0 {
+		d.floor = d.floor.Merge(fleet.Floor{Commit: position(term, status.Applied), Revision: revision})
 	}
-	close(d.reading)
-	d.reading, d.waiting = nil, 0
+	d.waiting = 0
 }
 
 // followDisk returns when the volume or its log is gone.

@@ -18,6 +18,7 @@ import (
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/mirrored"
+	"requorum/internal/node/promised"
 	"requorum/internal/wire/api"
 )
 
@@ -33,6 +34,7 @@ type mirroredLog struct {
 	// the next save. Raft's loop alone uses them.
 	hard       mirror.Hard
 	installing *mirror.Config
+	note       promised.Note
 	// bulky is signalled each time that bulk bytes of entries have been saved. since counts them.
 	bulky       chan struct{}
 	bulk, since int64
@@ -129,7 +131,9 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 	if l.began, l.term = 0, save.Hard.Term; len(entries) > 0 || save.Config != nil {
 		l.last = save.Last()
 	}
+	promise := fleet.PromiseOf(save.Hard.Term, save.Hard.Vote, l.last)
 	l.mu.Unlock()
+	l.note.Raise(promise)
 	l.saved.Notify()
 	for _, e := range entries {
 		l.since += int64(len(e.GetData()))

@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
 	"requorum/internal/node/mirrored"
+	"requorum/internal/node/promised"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 )
@@ -22,6 +23,8 @@ func (m *member) alignMirrors(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	log.note = promised.Note{Path: m.Promises, Of: m.Identity}
+	log.note.Raise(fleet.PromiseOf(log.hard.Term, log.hard.Vote, log.last)) // it can acknowledge those with no save
 	m.changing.Lock()
 	manifest := m.manifest.Load()
 	log.set = mirrored.New(mirrored.Config{

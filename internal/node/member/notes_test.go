@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -23,7 +24,7 @@ func TestNoFlippedBitInTheNotesLengthensALeaseOrBarsTheMember(t *testing.T) {
 	for bit := range 8 * len(sound) {
 		bad := slices.Clone(sound)
 		bad[bit/8] ^= 1 << (bit % 8)
-		require.NoError(t, os.WriteFile(n.path, bad, 0o600))
+		require.NoError(t, errors.Join(os.Remove(n.path), os.WriteFile(n.path, bad, 0o600)))
 		read, err := readNotes(dir, id)
 		require.NoError(t, err, "%s", bad)
 		require.Contains(t, []time.Duration{0, time.Minute}, read.lease(), "%s", bad)

@@ -1,0 +1,40 @@
+package member
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"requorum/internal/core/message"
+)
+
+func TestAFloorRisesWhileADefragmentationHoldsTheDatabase(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	client, follower := members[0].client(), members[2]
+	for range 24 {
+		c.put(client, "large", strings.Repeat("x", 1<<20))
+	}
+	// A defragmentation can't end while a snapshot is being read, and this one is never read to its end.
+	maintenance := pb.NewMaintenanceClient(follower.dial(c.tenant))
+	eventually(t, func() error {
+		snapshot, err := maintenance.Snapshot(t.Context(), &pb.SnapshotRequest{})
+		if err != nil {
+			return err
+		}
+		return errOf(snapshot.Recv())
+	})
+	go poll(t.Context(), func() (bool, error) { //nolint:errcheck // it ends with the test
+		return errOf(maintenance.Defragment(t.Context(), &pb.DefragmentRequest{})) == nil, nil
+	})
+	follower.await(func(message.MemberState) bool {
+		copies, _ := filepath.Glob(filepath.Join(follower.dataDir(), "member", "snap", "db.tmp.*"))
+		return len(copies) > 0
+	})
+
+	c.put(client, "k", "v")
+	commit := members[0].state().Commit
+	follower.await(func(s message.MemberState) bool { return s.Floor.Commit.Index >= commit })
+}

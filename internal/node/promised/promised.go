@@ -1,0 +1,72 @@
+// Package promised keeps a member's last promise in a file off its volume, so that a volume which silently undoes
+// its last writes is found out at once, and not only when a floor covers them (rule 7).
+package promised
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/durable"
+)
+
+// A note fills one sector, so that each write replaces all of it.
+const version, noteBytes = 2, 512
+
+// envelope leaves out the generation: a member that is carried keeps its log, and its terms only rise.
+func envelope(id fleet.Identity) durable.Envelope {
+	return durable.Envelope{Version: version, Owner: fmt.Sprintf("%s/%s/%d", id.UID, id.Volume, uint64(id.Member))}
+}
+
+func encode(id fleet.Identity, p fleet.Promise) []byte {
+	text, _ := envelope(id).Wrap(p) // numbers always encode
+	return append(text, bytes.Repeat([]byte{' '}, max(noteBytes-len(text), 0))...)
+}
+
+// Note is a running member's file. One with no path notes nothing.
+type Note struct {
+	Path string
+	Of   fleet.Identity
+
+	file    *os.File
+	last    fleet.Promise
+	failing bool
+}
+
+// Raise must be called after the volume has synced the promise, and before anyone hears of it. It does not sync:
+// that would double the time of a save, and a machine that loses power has its volumes read elsewhere.
+// A failure leaves an earlier promise, which is still true, so the member goes on with its floor alone.
+func (n *Note) Raise(p fleet.Promise) {
+	if n.Path == "" || n.last.Keeps(p) {
+		return
+	}
+	var err error
+	if n.file == nil {
+		n.file, err = os.OpenFile(n.Path, os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if err == nil {
+		_, err = n.file.WriteAt(encode(n.Of, p), 0)
+	}
+	if err != nil && !n.failing {
+		slog.Warn("can't note the member's last promise on its machine", "error", err)
+	}
+	n.last, n.failing = p, err != nil
+}
+
+// Read returns the member's highest promise in any of the files. One that is missing, damaged or another member's shows none.
+func Read(id fleet.Identity, paths ...string) (highest fleet.Promise) {
+	for _, path := range paths {
+		var p fleet.Promise
+		if text, err := os.ReadFile(path); err == nil && envelope(id).Open(text, &p) == nil && p.Keeps(highest) {
+			highest = p
+		}
+	}
+	return highest
+}
+
+// Write durably replaces a file that no member has open.
+func Write(path string, id fleet.Identity, p fleet.Promise) error {
+	return durable.WriteFile(path, encode(id, p), 0o600)
+}

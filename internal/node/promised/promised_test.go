@@ -15,7 +15,9 @@ import (
 var member = fleet.Identity{UID: "u", Volume: "a.1", Member: fleet.NewMemberID(1, 1)}
 
 func TestAPromiseOnlyRises(t *testing.T) {
-	at := func(term fleet.Term, index fleet.Index) fleet.Position { return fleet.Position{Term: term, Index: index} }
+	at := func(term fleet.Term, index fleet.Index) fleet.Position {
+		return fleet.Position{Term: term, Index: index}
+	}
 	life := []fleet.Promise{
 		fleet.PromiseOf(3, 1, at(3, 9)), fleet.PromiseOf(3, 1, at(3, 1000)),
 		fleet.PromiseOf(5, 0, at(3, 1000)), fleet.PromiseOf(5, 2, at(2, 8)), // a new leader has replaced its tail

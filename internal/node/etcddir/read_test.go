@@ -120,7 +120,7 @@ func TestDamageIsFoundAndATearIsNot(t *testing.T) {
 		"segment zeroed":              {newest(func(b []byte) { clear(b) }), fleet.Damaged, third - 1},
 		"segment missing":             {remove(1), fleet.Damaged, second - 1},
 		"purged past the database":    {remove(0), fleet.Damaged, 5},
-		"damage that was applied":     {func(dir string) { flip(t, dir, "key2.") }, fleet.Damaged, 5},
+		"damage that was applied":     {func(dir string) { flip(t, dir, "key2.") }, fleet.Damaged, 43},
 		"log missing":                 {func(dir string) { require.NoError(t, os.RemoveAll(locate(dir).wal())) }, fleet.Damaged, 5},
 		"database missing":            {func(dir string) { require.NoError(t, os.Remove(locate(dir).db())) }, fleet.Damaged, nothing},
 		"database empty":              {database(func([]byte) []byte { return nil }), fleet.Damaged, nothing},
@@ -153,9 +153,7 @@ func TestDamageBeforeTheDatabaseLeavesTheLaterSegmentsUsable(t *testing.T) {
 	flip(t, dir, "key2.")
 	d, err := Read(dir)
 	require.Equal(t, fleet.Damaged, fleet.ReasonOf(err))
-	names, err := locate(dir).segments()
-	require.NoError(t, err)
-	require.Equal(t, []fleet.Index{names[1].first, 43}, []fleet.Index{d.Log.Base.Index, d.Log.Last.Index})
+	require.Equal(t, []fleet.Index{3, 43}, []fleet.Index{d.Log.Base.Index, d.Log.Last.Index})
 }
 
 func TestNoFlippedBitChangesTheLogUnnoticed(t *testing.T) {

@@ -33,10 +33,22 @@ func (m memberDir) scan(names []segmentName, applied fleet.Index) (*history, err
 		}
 		err = s.follows(previous)
 		again := err != nil && previous != nil // the fault may lie in the segment before
-		if err == nil {
-			err = s.each(h.add)
-		}
 		last := i == len(names)-1
+		for more := err == nil; more; {
+			if err = s.each(h.add); err != nil || last && !s.stoppedAtDamage() {
+				break
+			}
+			at, crc := s.offset, s.crc
+			var state bool
+			if more, state, err = s.skipBad(); !more {
+				break
+			}
+			if bad := damaged("log segment %s has a bad record at offset %d", s.name, at); state {
+				damage = cmp.Or(damage, bad)
+			} else if more = goOn(bad); !more {
+				s.offset, s.crc = at, crc
+			}
+		}
 		if err == nil && last {
 			err = s.checkEnd()
 		}
@@ -84,7 +96,7 @@ func (m memberDir) entries(l fleet.Log, visit func(e entry, raw []byte) error) e
 		if err != nil {
 			return err
 		}
-		err = s.each(func(r record) error {
+		each := func(r record) error {
 			if r.kind != wal.EntryType {
 				return nil
 			}
@@ -100,7 +112,13 @@ func (m memberDir) entries(l fleet.Log, visit func(e entry, raw []byte) error) e
 				return errEnough
 			}
 			return nil
-		})
+		}
+		for more := true; more; {
+			if err = s.each(each); err != nil {
+				break
+			}
+			more, _, err = s.skipBad()
+		}
 		release(s.file)
 		if errors.Is(err, errEnough) {
 			return nil

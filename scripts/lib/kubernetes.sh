@@ -89,6 +89,8 @@ boot() (
   (
     for controller in $CONTROLLERS; do
       group=$(cgroup "$controller")
+      # No cgroup outlives a real boot, and the kubelet spends 3 s on each dead container's.
+      [ ! -d "$group/$1" ] || find "$group/$1" -depth -type d -delete
       for dir in "$group" "$group/$1"; do
         mkdir -p "$dir"
         [ "$controller" != cpuset ] || for file in cpuset.cpus cpuset.mems; do cat "$dir/../$file" >"$dir/$file"; done
@@ -104,7 +106,17 @@ boot() (
   echo $! >"$BED/nodes/$1.pid"
 )
 
-power_off() { for node; do kill -KILL "$(<"$BED/nodes/$node.pid")"; done; }
+# power_off also takes the pods' links away, as a real loss of power does. One that lingered would keep the
+# route to its address, and the pod that gets that address after the boot would never hear a reply.
+power_off() {
+  local node link
+  for node; do kill -KILL "$(<"$BED/nodes/$node.pid")"; done
+  for node; do
+    for link in $(ip -n "$node" -brief link show | grep -Eo '^veth\w+'); do
+      ip -n "$node" link delete "$link" 2>/dev/null || true # it may have gone with its pod
+    done
+  done
+}
 freezer() { for node in "${@:2}"; do echo "$1" >"$(cgroup freezer)/$node/freezer.state"; done; }
 
 export -f cgroup boot power_off freezer

@@ -1,0 +1,15 @@
+# With no ledger, a keeper's restart stalls its members until the ledger is back
+
+**Found by** a model tester of the core. **Open.**
+
+**How it showed.** With `mirror: all` and two of three operators down, two keepers' agents were restarted with whole disks. The cluster took no write until an operator
+returned. The promises said that it stalls only until the keeper is back.
+
+**Cause.** A keeper answers nothing until it has read the ledger since its start (rule 12).
+
+**Why it is not fixed.** We looked at letting a keeper trust its own files. But a keeper whose disk went back to before a seal has the same files as one that was never
+sealed, and its member, which may only have been cut off, can't know of the seal either. Together they would revive a closed generation's majority, and two generations would
+take writes. The wardens' list can't stand in: it names only generations that an override gave up, and not those that a recovery closed. Adding those would put a round of
+the wardens into every recovery. The promise now says what happens.
+
+**Test.** `keeper` `TestAKeeperThatRestartsWithNoLedgerTakesItsMemberBack`, an expected failure.

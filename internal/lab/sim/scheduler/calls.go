@@ -117,7 +117,8 @@ func (s *scheduler) begin(call scheduling.Call) (due time.Time, applies bool) {
 	case scheduling.Attach:
 		applies = available && r.Machine == "" && (r.Zone == "" || string(r.Zone) == s.machines[call.Machine].Zone) && s.hasRoom(call.Machine)
 	case scheduling.Start:
-		applies = available && here && r.Address == fleet.Address{}
+		// One that has an address is placed again, since its machine may have lost that in a power cut.
+		applies = available && here
 	case scheduling.Delete:
 		// One that is out of reach may still have a writer, so it can't be called Gone.
 		applies = !r.Deleted && r.Status != scheduling.Unreachable

@@ -40,6 +40,7 @@ type rig struct {
 	cut        map[string]bool
 	// copied and started are what each host says of its copies.
 	copied, started int64
+	placements      int
 	// loseReply has a call take effect once without its reply arriving.
 	loseReply string
 }
@@ -115,6 +116,7 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 	})
 	wire.Fetch.Handle(mux, func(_ context.Context, m wire.Move) (int64, error) { return 1000, step(m, silent(m), m.From, "") })
 	wire.Place.Handle(mux, func(_ context.Context, m wire.Move) (fleet.Address, error) {
+		r.placements++
 		return fleet.Address{Client: string(m.Machine) + ":1"}, step(m, silent(m), host, string(m.Machine))
 	})
 	wire.Drop.Handle(mux, func(_ context.Context, m wire.Move) (rpc.None, error) {

@@ -329,6 +329,14 @@ func TestStateAndLimitsSurviveARestartAndVersionsRise(t *testing.T) {
 	})
 }
 
+func TestAStartGivesAMachineThePlacementThatItLost(t *testing.T) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
+		was := r.placed("a.1", "z0r0m0")
+		require.Equal(t, was, r.call(start, "a.1", "z0r0m0"))
+		require.Equal(t, 2, r.placements)
+	})
+}
+
 func TestATornJournalKeepsItsWholeLines(t *testing.T) {
 	for _, tail := range []string{`{"volume":"a.1","rec`, "\x00\x00\x00}\n"} {
 		withRig(t, reference, func(t *testing.T, r *rig) {

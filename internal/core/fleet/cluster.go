@@ -183,6 +183,8 @@ type Eviction struct {
 	To string `json:"to,omitempty"`
 	// Unwell is set if it ran and was of no use, which may be the fault of its place.
 	Unwell bool `json:"unwell,omitempty"`
+	// Away is set if it was only out of reach.
+	Away bool `json:"away,omitempty"`
 	// Unsound is found only in records of release 2d3517c. Its data is wrong, and is never a source.
 	Unsound bool `json:"unsound,omitempty"`
 }

@@ -36,6 +36,7 @@ func (p *planner) withQuorum(quorum message.MemberState) {
 			p.tend(m, quorum, class)
 		}
 	}
+	p.welcomeBack()
 	p.staff()
 	p.changeMembership(quorum, class)
 	p.renewLeases(class)
@@ -115,7 +116,10 @@ func (p *planner) evictIfDefective(m fleet.Member) bool {
 	defect := p.defect(m)
 	if defect != nil {
 		p.out.Problems[m.Volume] = defect
-		if p.evict(m, defect.Error()); defect.Reason == fleet.Unchecked {
+		if kept := p.next.Member(m.Volume); kept.Evict == nil {
+			kept.Evict = &fleet.Eviction{Why: defect.Error(), Away: defect.Reason == fleet.OutOfReach}
+		}
+		if defect.Reason == fleet.Unchecked {
 			p.giveUpOn(m, defect.Error())
 		}
 	}
@@ -131,6 +135,22 @@ func (p *planner) evictIfAiling(m fleet.Member, quorum message.MemberState) {
 func (p *planner) evict(m fleet.Member, why string) {
 	if m := p.next.Member(m.Volume); m.Evict == nil {
 		m.Evict = &fleet.Eviction{Why: why}
+	}
+}
+
+// welcomeBack keeps a voter that has returned, if no machine has room for a successor. The cluster would
+// otherwise never be settled again.
+func (p *planner) welcomeBack() {
+	roomless := p.members(func(m fleet.Member) bool {
+		to, chosen := p.bound[m.Volume]
+		return m.Fresh && m.Evict == nil && p.Volumes[m.Volume].Where.Version == 0 && chosen && to == ""
+	})
+	returned := p.members(func(m fleet.Member) bool {
+		return m.Evict != nil && m.Evict.Away && !m.Evict.Unwell && p.serving(m) && p.able(m)
+	})
+	if len(roomless) > 0 && len(returned) > 0 {
+		p.next.Member(returned[0].Volume).Evict = nil
+		p.evict(roomless[0], "the member that it was to replace is back")
 	}
 }
 

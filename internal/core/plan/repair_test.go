@@ -48,6 +48,26 @@ func TestRule1OnlyRetiredVolumesOfAWholeVerifiedClusterAreDeleted(t *testing.T) 
 	}
 }
 
+func TestAVoterThatReturnsStaysIfItsSuccessorHasNoMachine(t *testing.T) {
+	for spare, stays := range map[bool]bool{false: true, true: false} {
+		s := healthy(3)
+		if delete(s.Machines, machineID(5)); !spare {
+			delete(s.Machines, machineID(4))
+		}
+		well := s.Volumes[vol(3)]
+		s.kill(3)
+		s.see(3, func(v *Seen) { v.Where.Status = scheduling.Unreachable })
+		s.after(replaceGrace)
+		require.NotNil(t, s.member(3).Evict)
+
+		s.Volumes[vol(3)] = well
+		s.machine(3, func(m *Machine) { m.Silent = false })
+		s.after(time.Second)
+		require.Equal(t, stays, s.member(3).Evict == nil)
+		require.Equal(t, stays, s.Cluster.Settled())
+	}
+}
+
 func TestAReplacementThatARecoveryDroppedGoesOnOnceTheClusterIsWhole(t *testing.T) {
 	s := healthy(3)
 	s.member(2).Unwanted = "dana asked"

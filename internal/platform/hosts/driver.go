@@ -249,9 +249,19 @@ func (d *Driver) Machines(context.Context) (all []scheduling.Machine, _ error) {
 	defer d.seen.Unlock()
 	d.mu.RLock()
 	defer d.mu.RUnlock()
+	// An address passes to another machine when a host gets a new disk, or a pod's is used again.
+	lastHeard := map[string]time.Time{}
+	for id, record := range d.machines {
+		if at := record.value.Agent(); d.heard[id].at.After(lastHeard[at]) {
+			lastHeard[at] = d.heard[id].at
+		}
+	}
 	for id, record := range d.machines {
 		if m := record.value; !m.Removed {
 			listed := m.listing(d.quiet(id) < unreadyAfter)
+			if lastHeard[listed.Agent].After(d.heard[id].at) {
+				listed.Agent = "" // whoever answers there can't speak for it
+			}
 			listed.Leaving = d.heard[id].leaving
 			all = append(all, listed)
 		}

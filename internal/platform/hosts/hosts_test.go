@@ -249,6 +249,24 @@ func TestAKeeperIsRemovedOnlyOnAPersonsWordThatItIsDestroyed(t *testing.T) {
 	require.NoError(t, remove(true))
 }
 
+func TestAMachineWhoseAddressPassedToAnotherIsNotCalledThere(t *testing.T) {
+	b := newBed(t)
+	old, err := b.sites["m1"].Read()
+	require.NoError(t, err)
+	b.halt["m1"]()
+	b.sites["m3"] = hosts.Site(t.TempDir())
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.NoError(c, b.sites["m3"].Join(t.Context(), b.token(time.Hour), machine("m3", old.Machine.Port), false))
+	}, patience, poll)
+	b.serve("m3")
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		all, err := b.drivers[0].Machines(t.Context())
+		require.NoError(c, err)
+		require.Len(c, all, 3)
+		require.Equal(c, []string{"", old.Machine.Agent()}, []string{all[0].Agent, all[2].Agent})
+	}, patience, poll)
+}
+
 func TestMachinesVolumesAndPortsOutliveTheLedger(t *testing.T) {
 	b := newBed(t)
 	v := b.create("shop.1", "m1")

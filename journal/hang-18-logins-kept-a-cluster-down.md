@@ -4,7 +4,7 @@
 
 **Cause.** etcd's Go client logs in for each stream that it opens. Each login cost a bcrypt, with no bound on how many ran, and an entry, whose errors the client takes as final.
 
-**Fix.** A quarter of the cores hash at once. A queue alone would take longer than the clients' leases, so a member remembers, as a keyed digest in memory, the last password that matched each user's hash.
+**Fix.** Half of the cores hash at once. A queue alone would take longer than the clients' leases, so a member remembers, as a keyed digest in memory, the last password that matched each user's hash.
 A signed token needs no entry, so a login is now a read, and fails only in the gate's words, after which clients go on (`member/passwords.go`).
 
 **Tests.** `TestFewPasswordsAreHashedAtOnceAndNoneTwice`, `TestLoginsShareTheirRounds`.

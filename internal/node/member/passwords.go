@@ -16,9 +16,9 @@ import (
 	"google.golang.org/grpc"
 )
 
-// hashing admits as many password hashes at once as leave Raft most of the cores. Each takes some 60 ms,
+// hashing admits as many password hashes at once as leave Raft half of the cores. Each takes some 60 ms,
 // and etcd's Go client logs in for every stream that it opens, so after an outage all come together.
-var hashing = make(chan struct{}, max(1, min(runtime.NumCPU(), maxProcs)/4))
+var hashing = make(chan struct{}, max(1, min(runtime.NumCPU(), maxProcs)/2))
 
 // passwords has, for each user, a keyed digest of the last password that matched and the hash that it
 // matched. That makes a repeated login cheap. It never leaves the process.

@@ -31,9 +31,11 @@ func (s *Server) listLeases(ctx context.Context, req api.LeasesRequest) (none fl
 	if block.Backup != nil {
 		read.Volume = look.Volumes[0].Volume // only for an agent to be asked about
 	} else {
-		machines = slices.DeleteFunc(machines, func(m scheduling.Machine) bool {
-			return !slices.ContainsFunc(look.Volumes, func(v message.VolumeLine) bool { return v.Volume == block.Source && v.Machine == m.ID })
-		})
+		source, err := s.Scheduler.Volume(ctx, block.Source) // it may be no member's
+		if err != nil {
+			return none, err
+		}
+		machines = slices.DeleteFunc(slices.Clone(machines), func(m scheduling.Machine) bool { return m.ID != source.Machine })
 	}
 	machine, found := s.firstToAnswer(ctx, machines, read.VolumeRef)
 	if !found {

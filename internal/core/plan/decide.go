@@ -120,6 +120,20 @@ func (p *planner) keepRetired() (setAside []fleet.VolumeID) {
 	return setAside
 }
 
+// noteVoters tells a salvage how many volumes it can do without, if the record shows who voted. A source that
+// is not sound may lack writes that it once had, and so counts as unread.
+func (p *planner) noteVoters(soundSource bool) {
+	old := p.Cluster
+	if old.Generation != old.Opened || old.Unproved != nil || old.Proposal != nil {
+		return
+	}
+	loss := &p.next.Losses[slices.IndexFunc(p.next.Losses, func(l fleet.Loss) bool { return l.Opened == old.Opened })]
+	loss.Voters = slices.DeleteFunc(slices.Clone(loss.Voters), func(v fleet.VolumeID) bool { return old.Member(v) == nil || old.Member(v).Role != fleet.Voter })
+	if loss.Spare = fleet.Majority(len(loss.Voters)) - 1; !soundSource {
+		loss.Spare = max(loss.Spare-1, 0)
+	}
+}
+
 // decide begins the next generation (rule 5).
 func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override *fleet.Override) {
 	old, next := p.Cluster, &p.next
@@ -176,10 +190,8 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 		DownSince: cmp.Or(old.DownSince, p.before[Condition{timer: down}]), Case: c, Origin: origin, Why: why, Override: override,
 	}
 	next.Losses = old.Losses.After(*p.out.Certificate, setAside...)
-	if override != nil && old.Generation == old.Opened && old.Unproved == nil && old.Proposal == nil {
-		loss := &next.Losses[slices.IndexFunc(next.Losses, func(l fleet.Loss) bool { return l.Opened == old.Opened })]
-		loss.Voters = slices.DeleteFunc(slices.Clone(loss.Voters), func(v fleet.VolumeID) bool { return old.Member(v) == nil || old.Member(v).Role != fleet.Voter })
-		loss.Spare = fleet.Majority(len(loss.Voters)) - 1
+	if override != nil {
+		p.noteVoters(problems[origin.Source] == nil)
 	}
 	if origin.Hot { // it needs no look first
 		p.do(source.Volume, admission.Down, p.carry(*source))

@@ -221,7 +221,9 @@ func (p *planner) survivorsComing(block fleet.Block) []fleet.Member {
 		loss, known := p.Cluster.Losses.Of(m.Volume)
 		return !p.movable(m.Volume) || !noneLeft && (!known || loss.Opened != p.Cluster.Opened)
 	})
-	return append(p.coming(evidence.Verdict{NoBase: true}), kept...)
+	return slices.DeleteFunc(append(p.coming(evidence.Verdict{NoBase: true}), kept...), func(m fleet.Member) bool {
+		return p.Cluster.HasRetired(m.Volume) && p.Volumes[m.Volume].Where.Version == 0 // it was never made
+	})
 }
 
 // block reports a cluster that can't reach a majority (rule 10). It still fetches what it can, since

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/known"
 )
 
 // replaced is a cluster whose three members are out of reach. A fourth, which was replaced earlier, has entry 12.
@@ -165,4 +167,28 @@ func TestRule11AVoterWhoseRemovalWasProposedIsNoFence(t *testing.T) {
 	s := blocked(fleet.ClocksRun)
 	s.Cluster.Proposal = &fleet.Proposal{Change: fleet.Change{Kind: fleet.Remove, Member: s.member(1).ID}, From: s.membership()}
 	require.ErrorContains(t, s.give(message.OverrideRequest{}), "--confirm-stopped")
+}
+
+func TestRule10ALossSaysHowManyVotersASalvageCanDoWithout(t *testing.T) {
+	for spare, fault := range []*fleet.Refusal{fleet.Refuse(fleet.Damaged, "its log"), nil} {
+		s := blocked(fleet.ClocksRun)
+		require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
+		s.testify(1, 12, 1)
+		s.Volumes[vol(1)].Testimony.Fault = fault
+		s.next()
+		require.ElementsMatch(t, []fleet.VolumeID{vol(1), vol(2), vol(3)}, s.Cluster.Losses[0].Voters)
+		require.Equal(t, spare, s.Cluster.Losses[0].Spare)
+	}
+}
+
+// Members that are cut off look the same as members that are off, so only the wait could cover a false word.
+func TestRule11AFalseWordStillLeavesOneWriter(t *testing.T) {
+	s := blocked(fleet.ClocksRun)
+	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
+	s.testify(1, 12, 1)
+	var result error
+	if s.next(); s.last.Certificate != nil {
+		result = errors.New("a generation begins while the missing members' leases are good")
+	}
+	known.Bug{Name: "loss-21", Symptom: "leases are good"}.Always(t, result)
 }

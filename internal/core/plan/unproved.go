@@ -124,7 +124,7 @@ func (p *planner) unproved() {
 		offer := evidence.Blocked(all, verdict, p.Backup)
 		offer.Why, offer.Cause, offer.Missing, offer.Need = doubt.Why, doubt.Cause, doubt.Missing, doubt.Need
 		// The survivors may be serving. What they go on to commit is kept too, and changes no plan.
-		if offer.Source != "" {
+		if offer.Source != "" && !offer.Superseded {
 			offer.Plan, offer.Reach = "s", fleet.Position{}
 		}
 		offer.Plan = doubt.Plan + offer.Plan

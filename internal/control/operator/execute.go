@@ -221,7 +221,7 @@ func (o *Operator) untilSilent(ctx context.Context, machine fleet.MachineID) (co
 func (w *worker) schedule(ctx context.Context, s plan.Step, begun func()) error {
 	silent := w.o.hints.machine(s.Machine).Silent
 	switch {
-	case s.Schedule == scheduling.Detach && !silent:
+	case s.Schedule == scheduling.Detach && !silent && !s.Unused:
 		return fleet.Refuse(fleet.Mismatch, "%s answers again", s.Machine)
 	case (s.Schedule == scheduling.Attach || s.Schedule == scheduling.Start) && silent:
 		return fleet.Refuse(fleet.Mismatch, "%s has fallen silent", s.Machine)

@@ -22,7 +22,7 @@ func (p *planner) detachKept() {
 		s := p.Volumes[r.Volume]
 		busy := s.Moving != nil || slices.ContainsFunc(p.out.Steps, func(step Step) bool { return step.Volume == r.Volume }) // as with its seal
 		if Detachable(r, s.Where, p.Machines[s.Where.Machine]) && !busy && (s.Agent != nil || p.silent(r.Volume)) {
-			p.do(r.Volume, admission.Background, Step{Schedule: scheduling.Detach, Machine: s.Where.Machine})
+			p.do(r.Volume, admission.Background, Step{Schedule: scheduling.Detach, Machine: s.Where.Machine, Unused: true})
 		}
 	}
 }

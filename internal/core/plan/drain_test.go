@@ -20,6 +20,7 @@ func TestAKeptVolumeLeavesADrainedMachineOnceItIsSealed(t *testing.T) {
 	require.NotContains(t, s.next(), "detach c.9 on m4")
 	s.see(9, func(v *Seen) { v.Agent.SealedThrough = 1 })
 	require.Equal(t, []string{"detach c.9 on m4"}, s.next())
+	require.True(t, s.last.Steps[0].Unused, "or the operator would wait for the machine to fall silent")
 
 	s.see(9, func(v *Seen) { v.Where.Local = true })
 	require.Empty(t, s.next())

@@ -58,11 +58,13 @@ type Step struct {
 	HeadStart time.Duration
 
 	Schedule scheduling.Verb
-	Testify  *message.TestifyRequest
-	Rewrite  *message.RewriteRequest
-	Run      *message.Permit
-	Restart  *message.Permit
-	Renew    bool
+	// Unused lets a volume be detached from a machine that answers, since no member will run on it.
+	Unused  bool
+	Testify *message.TestifyRequest
+	Rewrite *message.RewriteRequest
+	Run     *message.Permit
+	Restart *message.Permit
+	Renew   bool
 	// Carry, and a Rewrite whose origin has a tail, are made after that is relayed to Machine.
 	Carry       *message.CarryRequest
 	NoteMirrors *message.MirrorsRequest

@@ -180,7 +180,7 @@ func (o *operator) hearMirror(said heardMirror) reply {
 func (o *operator) schedule(p *pass, step plan.Step, n *notes) {
 	w, call := o.w, step.Call()
 	silent := call.Machine != "" && o.silent(w.machine(call.Machine))
-	if n.moving != nil || call.Verb == scheduling.Detach && !silent || (call.Verb == scheduling.Attach || call.Verb == scheduling.Start) && silent {
+	if n.moving != nil || call.Verb == scheduling.Detach && !silent && !step.Unused || (call.Verb == scheduling.Attach || call.Verb == scheduling.Start) && silent {
 		return
 	}
 	if call.Verb == scheduling.Delete {

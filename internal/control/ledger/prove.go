@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"requorum/internal/control/ledger/restate"
@@ -155,7 +156,11 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 		}
 		next, known := restate.Record(s.CopyOf(now), found)
 		if known && !reflect.DeepEqual(next, now.Cluster) {
-			if _, err := s.Put(ctx, Record{next, now.Version}, nil); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
+			also := new(pb.TxnRequest)
+			if next.UID != now.UID { // a namesake's would stand in the way of its own
+				also.Success = append(also.Success, deleteOp(under(certificatesOf(name))))
+			}
+			if _, err := s.put(ctx, Record{next, now.Version}, nil, also); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
 				return survey, nil, err
 			}
 		}

@@ -8,4 +8,7 @@
 
 **Fix.** It does so too, in the transaction that changes the record's UID.
 
-**Test.** `TestARecordThatTurnsOutToBeANamesakesLeavesNoCertificates`.
+Rerunning the case showed a second fault. The store said that the old cluster was being deleted, so the rebuild finished that and passed over the namesake's unread volumes. When they returned, the new ledger took itself for
+an old copy and stopped. Volumes that are named for another cluster now show that the deletion has ended, and that cluster is put on record as blocked.
+
+**Tests.** `TestARecordThatTurnsOutToBeANamesakesLeavesNoCertificates` and `TestADeletedClusterDoesNotHideANamesakeWhoseVolumesAreUnread`.

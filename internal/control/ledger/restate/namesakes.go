@@ -80,6 +80,21 @@ func (f Findings) meant(left fleet.RecordCopy) fleet.ClusterUID {
 	return recorded
 }
 
+// succeeded reports whether a cluster that was being deleted is gone, and another has its name. The
+// other's volumes show that by their names, even if none can be read.
+func (r reading) succeeded() (stranger bool) {
+	for _, f := range r.found {
+		switch v := f.Where.ID; {
+		case f.Where.Status == scheduling.Gone:
+		case v.MadeFor(r.old.UID), r.old.Member(v) != nil, r.old.HasRetired(v), !v.Tagged():
+			return false
+		default:
+			stranger = true
+		}
+	}
+	return stranger && r.old.Deleting
+}
+
 func (s Stored) version() int64 {
 	if s.Copy == nil {
 		return 0

@@ -37,7 +37,13 @@ type reading struct {
 // read passes over a retired volume that is unread only while the newest generation is seen to run.
 // Otherwise a lost decision may have taken it back as a source, and opened a generation on it alone.
 func read(left fleet.RecordCopy, all Findings) reading {
-	if r := readWith(left, all, false); r.seenRunning() {
+	r := readWith(left, all, false)
+	if r.succeeded() {
+		all.Deleted = append(slices.Clip(all.Deleted), r.old.UID)
+		left = fleet.RecordCopy{Fleet: left.Fleet}
+		r = readWith(left, all, false)
+	}
+	if r.seenRunning() {
 		return r
 	}
 	return readWith(left, all, true)

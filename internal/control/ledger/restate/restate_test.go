@@ -153,6 +153,22 @@ func TestANamesakesRecordIsNotUsed(t *testing.T) {
 	require.False(t, c.Deleting)
 }
 
+func TestADeletedClusterDoesNotHideANamesakeWhoseVolumesAreUnread(t *testing.T) {
+	old := restated(nameOnly, whole(2, 3))
+	old.UID, old.Deleting, old.Members = "earlier", true, nil
+	found := []Finding{unread(1), unread(2), unread(3)}
+	for i := range found {
+		found[i].Where.ID = found[i].Where.ID.Of(uid)
+	}
+	c := restated(old, found)
+	require.False(t, c.Deleting)
+	require.NotNil(t, c.Unproved)
+	require.Len(t, c.Members, 3)
+
+	c.Deleting = true
+	require.True(t, restated(c, found).Deleting, "a person may still delete it")
+}
+
 func TestOnlyStrandedVolumesAreMoved(t *testing.T) {
 	zonal := unread(3)
 	zonal.Where.Zone = "z0"

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/platform/backup"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 func init() { register(backupCommand, deleteCommand, eraseCommand) }
@@ -50,6 +51,10 @@ type deletion struct {
 	LastBackup   *fleet.Backup  `json:"lastBackup,omitempty"`
 	NoLastBackup string         `json:"noLastBackup,omitempty"`
 	Backups      []fleet.Backup `json:"backups"`
+	// Eras are what can be restored from those and from its archived log.
+	Eras []fleet.Era `json:"eras"`
+	// Encrypted is set if the store has a key.
+	Encrypted bool `json:"encrypted,omitempty"`
 	// Unlisted is why Backups is not known.
 	Unlisted string `json:"unlisted,omitempty"`
 	// Erase has the commands that remove what is left.
@@ -63,7 +68,7 @@ func deleteCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "delete CLUSTER --destroy-data", Short: "Delete a cluster and its volumes",
 		Long: "Take a last backup, then stop the cluster's members and destroy its volumes and certificates. A cluster\n" +
-			"that is blocked has no last backup. All its backups stay in the store, unencrypted, until `requorum erase`.",
+			"that is blocked has no last backup. Its backups and its archived log stay in the store until `requorum erase`.",
 		Example: "  requorum delete shop-12 --destroy-data",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
@@ -121,20 +126,24 @@ func whyNoLastBackup(c fleet.Cluster, declined bool) string {
 
 // findLeftovers can't fail: the deletion is on record by now.
 func (g *globals) findLeftovers(ctx context.Context, client *access.Client, c fleet.Cluster, d *deletion) {
-	d.Backups, d.Erase = []fleet.Backup{}, []string{}
-	uids := []fleet.ClusterUID{c.UID}
-	if c.Spec.Seed != nil {
-		uids = append(uids, backup.Imported)
-	}
-	for _, uid := range uids {
+	d.Backups, d.Eras, d.Erase = []fleet.Backup{}, []fleet.Era{}, []string{}
+	for _, uid := range []fleet.ClusterUID{c.UID, backup.Imported} {
 		found, err := access.Read(ctx, client, api.ListBackups, message.ClusterRef{Cluster: c.Spec.Name, UID: uid})
 		if err != nil {
 			d.Unlisted = err.Error()
 		}
-		if d.Backups = append(d.Backups, found...); len(found) > 0 || err != nil {
+		// A cluster that has opened may archive its log until its members stop.
+		if d.Backups = append(d.Backups, found...); len(found) > 0 || uid == c.UID && c.Opened != 0 || err != nil && (uid == c.UID || c.Spec.Seed != nil) {
 			d.Erase = append(d.Erase, g.command("erase %s --uid %s --destroy-data", c.Spec.Name, uid))
 		}
 	}
+	if eras, err := access.Read(ctx, client, api.ListEras, d.ClusterRef); err != nil {
+		d.Unlisted = err.Error()
+	} else {
+		d.Eras = append(d.Eras, eras...)
+	}
+	location, _ := access.Read(ctx, client, api.GetBackupURL, rpc.None{}) // if it is not known, the values are said to be in the clear
+	d.Encrypted = backup.Encrypts(location)
 }
 
 func (g *globals) showDeletion(w io.Writer, d deletion) {
@@ -147,15 +156,21 @@ func (g *globals) showDeletion(w io.Writer, d deletion) {
 	} else {
 		fmt.Fprintf(w, "NO LAST BACKUP was taken: %s.\n", d.NoLastBackup)
 	}
+	values := map[bool]string{true: "encrypted", false: "unencrypted"}[d.Encrypted]
 	switch {
 	case d.Unlisted != "":
 		fmt.Fprintf(w, "Its backups stay in the store, which could not be listed: %s\n", oneLine(d.Unlisted))
-	case len(d.Backups) == 0:
+	case len(d.Erase) == 0:
 		fmt.Fprintln(w, "It leaves no backup.")
+	case len(d.Backups) == 0:
+		fmt.Fprintf(w, "It leaves no snapshot, but what was archived of its log stays in the store, with its values %s.\n", values)
 	default:
-		fmt.Fprintf(w, "It leaves %s in the store, with its values unencrypted. The freshest is of revision %d, at %s:\n  %s\n",
-			counted(len(d.Backups), "backup"), d.Backups[0].Revision, timestamp(d.Backups[0].At), oneLine(d.Backups[0].Key))
+		fmt.Fprintf(w, "It leaves %s in the store, with its values %s. The freshest is of revision %d, at %s:\n  %s\n",
+			counted(len(d.Backups), "backup"), values, d.Backups[0].Revision, timestamp(d.Backups[0].At), oneLine(d.Backups[0].Key))
 		fmt.Fprintf(w, "To undo the deletion, fetch that file and: %s\n", g.command("import %s FILE", d.Cluster))
+	}
+	if n := len(d.Eras); n > 0 && (len(d.Backups) == 0 || d.Eras[n-1].To.Revision > d.Backups[0].Revision) {
+		fmt.Fprintf(w, "To get back all that is archived: %s\n", g.command("restore %s --uid %s --to-revision %d --as NEW", d.Cluster, d.UID, d.Eras[n-1].To.Revision))
 	}
 	for _, command := range d.Erase {
 		fmt.Fprintf(w, "To erase what is left: %s\n", command)

@@ -261,3 +261,38 @@ func TestAGapInTheArchiveEndsByItselfAndRetentionIsByTime(t *testing.T) {
 	u.run("backup", "shop")
 	require.Greater(t, restorable(), oldest)
 }
+
+func TestADeletedClusterComesBackWithItsSpecAndItsLastLeases(t *testing.T) {
+	t.Parallel()
+	u := up(t, "topology: {machinesPerRack: 2}\nbackups: {url: 'file://./store', every: 720h}\nclusters: [{name: shop, quota: 64GiB, priority: 4}]\n")
+	shop := u.client("shop")
+	revision := u.put(shop, "key")
+	snapshot := report[fleet.Backup](t, u, "backup", "shop")
+	var lease *clientv3.LeaseGrantResponse
+	asked := time.Now()
+	u.eventually(func(c *assert.CollectT) {
+		var err error
+		lease, err = shop.Grant(t.Context(), 3600)
+		require.NoError(c, err)
+	})
+	u.eventually(func(c *assert.CollectT) {
+		require.True(c, report[struct{ NewestTime time.Time }](c, u, "backups", "shop").NewestTime.After(asked))
+	})
+	u.run("restore", "shop", "--to-revision", fmt.Sprint(revision), "--as", "copy")
+	restored := u.client("copy")
+	u.eventually(func(c *assert.CollectT) {
+		left, err := restored.TimeToLive(t.Context(), lease.ID)
+		require.NoError(c, err)
+		require.Positive(c, left.TTL, "it was granted after the last revision")
+	})
+
+	old := report[access.Explanation](t, u, "explain", "shop").Record
+	u.run("delete", "shop", "--destroy-data")
+	u.eventually(func(c *assert.CollectT) { require.Len(c, report[[]message.Summary](c, u, "list"), 1) })
+	u.run("restore", "shop", "--uid", string(old.UID), "--to-revision", fmt.Sprint(revision), "--as", "back", "--wait", "0")
+	spec := report[access.Explanation](t, u, "explain", "back").Record.Spec
+	require.Equal(t, []any{old.Spec.Tuning, 4}, []any{spec.Tuning, spec.Priority})
+
+	// The store is relative to the fleet's directory, and this command runs in another.
+	u.run("import", "imported", filepath.Join(u.dir, "store", snapshot.Key))
+}

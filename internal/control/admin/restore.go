@@ -58,11 +58,11 @@ func (s *Server) restore(ctx context.Context, req message.RestoreRequest) (none 
 	if req.As == "" {
 		return s.restoreInPlace(ctx, req)
 	}
-	spec := fleet.Spec{Name: req.As, Members: 3}
-	if old, found := s.Store.Cached(req.Cluster); found {
-		spec.Members, spec.Priority, spec.Tuning, spec.Mirror = old.Spec.Members, old.Spec.Priority, old.Spec.Tuning, old.Spec.Mirror
-		spec.Retention = old.Spec.Retention
+	old, err := s.specOf(ctx, req.ClusterRef)
+	if err != nil {
+		return none, err
 	}
+	spec := fleet.Spec{Name: req.As, Members: old.Members, Priority: old.Priority, Tuning: old.Tuning, Mirror: old.Mirror, Retention: old.Retention}
 	switch _, err := s.get(ctx, req.As); {
 	case err == nil:
 		return none, fleet.Refuse(fleet.Invalid, "%s exists, and --as needs a new name", req.As)
@@ -78,6 +78,20 @@ func (s *Server) restore(ctx context.Context, req message.RestoreRequest) (none 
 	return made, err
 }
 
+// specOf looks in the store for that of a deleted cluster. One that left no record there gets the defaults.
+func (s *Server) specOf(ctx context.Context, ref message.ClusterRef) (fleet.Spec, error) {
+	if live, found := s.Store.Cached(ref.Cluster); found && live.UID == ref.UID {
+		return live.Spec, nil
+	}
+	holdings, err := s.Backups.Holdings(ctx, ref.Cluster)
+	for _, h := range holdings {
+		if h.UID == ref.UID && h.Copy != nil {
+			return h.Copy.Record.Spec, nil
+		}
+	}
+	return fleet.Spec{Members: 3}, err
+}
+
 func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest) (made fleet.Backup, _ error) {
 	if err := message.CheckReason(req.Reason); err != nil {
 		return made, err
@@ -85,6 +99,8 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	check := func(c fleet.Cluster, look message.Assessment) error {
 		if c.UID != req.UID {
 			return fleet.Refuse(fleet.Mismatch, "those are the backups of an earlier %s, which can be restored only with --as", req.Cluster)
+		} else if now := time.Now(); c.Pause.Active(now) || s.Store.CachedSettings().Pause.Active(now) {
+			return fleet.Refuse(fleet.Busy, "%s is paused, and a restore would wait and then give up all that it took meanwhile: resume it first, or use --as", req.Cluster)
 		} else if refusal := plan.MayRestore(c, look, req.ConfirmedStopped); refusal != nil {
 			return refusal
 		}

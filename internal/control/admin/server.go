@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -67,7 +68,10 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.WhatIf.Handle(mux, s.whatIf)
 	api.DrawTicket.Handle(mux, func(ctx context.Context, _ rpc.None) (fleet.Ticket, error) { return deps.Store.Ticket(ctx) })
 	api.Apply.Handle(mux, s.apply)
-	api.GetBackupURL.Handle(mux, func(context.Context, rpc.None) (string, error) { return deps.Setup.BackupURL, nil })
+	api.GetBackupURL.Handle(mux, func(context.Context, rpc.None) (string, error) {
+		here, err := os.Getwd()
+		return backup.Absolute(deps.Setup.BackupURL, here), err
+	})
 	api.GetSetup.Handle(mux, func(context.Context, rpc.None) (api.Setup, error) { return deps.Setup, nil })
 	api.AdmitTenant.Handle(mux, s.admitTenant)
 	api.GiveOverride.Handle(mux, s.override)

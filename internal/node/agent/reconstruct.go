@@ -57,7 +57,7 @@ func (a *agent) reconstruct(ctx context.Context, req message.ReconstructRequest)
 	if err := addSegments(ctx, store, cluster, chain, req.To, chain.End().Index, replay); err != nil {
 		return none, err
 	}
-	if err := replay.Finish(result, req.To.Revision); err != nil {
+	if err := replay.Finish(result, req.To.Revision, chain.Newest); err != nil {
 		return none, err
 	}
 	made, err := store.Put(ctx, backup.Cluster{Name: req.As, UID: backup.Imported}, result, 0)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"requorum/internal/core/fleet"
@@ -138,12 +139,22 @@ func (r *Replay) Add(x Excerpt, through fleet.Index) error {
 }
 
 // Finish applies the entries with etcd's own code, and makes the first snapshot into the new one. It stops at a revision, unless that is zero.
-func (r *Replay) Finish(path string, until fleet.Revision) error {
+// With andRest it goes on from there with whatever changes no key.
+func (r *Replay) Finish(path string, until fleet.Revision, andRest bool) error {
 	if err := r.out.out.Flush(); err != nil {
 		return err
 	}
 	r.copy.Disk.Log = r.history.log
-	return r.copy.writeSnapshot(path, settlement{Disarm: true, Until: until}, os.Rename)
+	return r.copy.writeSnapshot(path, settlement{Disarm: true, Until: until, AndRest: andRest}, os.Rename)
+}
+
+// touchesKeys reports whether a request may make a revision, or remove history.
+func touchesKeys(r *pb.InternalRaftRequest, lessor lease.Lessor) bool {
+	if r.LeaseRevoke != nil {
+		revoked := lessor.Lookup(lease.LeaseID(r.LeaseRevoke.ID))
+		return revoked != nil && len(revoked.Keys()) > 0
+	}
+	return r.Put != nil || r.DeleteRange != nil || r.Txn != nil || r.Compaction != nil
 }
 
 // contents returns the entries that were added, all of which are committed.

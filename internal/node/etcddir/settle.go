@@ -43,6 +43,8 @@ type settlement struct {
 	Tail fleet.Log
 	// Until, if set, ends the tail at that revision.
 	Until fleet.Revision
+	// AndRest still applies the later entries that can make no revision, such as those of users and leases.
+	AndRest bool
 	// OlderThrough is the last entry that an older etcd, with rules of its own, may have acknowledged.
 	OlderThrough fleet.Index
 	// Reaches is a revision that the tail is known to lead to, at least.
@@ -255,11 +257,12 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 	})
 	nobody := wait.New()
 	return s.From.entries(s.Tail, func(e entry, _ []byte) error {
-		if s.Until != 0 && kv.Rev() >= int64(s.Until) {
+		reached := s.Until != 0 && kv.Rev() >= int64(s.Until)
+		if reached && !s.AndRest {
 			return errEnough
 		}
 		r := request(e)
-		if r == nil {
+		if r == nil || reached && touchesKeys(r, lessor) {
 			return nil
 		}
 		if e.Index <= s.OlderThrough {

@@ -130,3 +130,12 @@ func TestEveryMomentOfTheRetentionStaysRestorable(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestTheNewestRevisionTakesEverySegment(t *testing.T) {
+	segments := []Segment{{Last: at(2, 10), Revision: 5}, {After: at(2, 10), Last: at(2, 20), Revision: 5}}
+	for revision, want := range map[fleet.Revision]int{4: 1, 5: 2} {
+		chain, err := chains(nil, segments).To(fleet.Moment{Revision: revision})
+		require.NoError(t, err)
+		require.Equal(t, []any{segments[:want], want == 2}, []any{chain.Segments, chain.Newest})
+	}
+}

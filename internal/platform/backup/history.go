@@ -14,6 +14,9 @@ import (
 type Chain struct {
 	Base     fleet.Backup
 	Segments []Segment
+	// Newest is set by To for the last revision of a chain. That stands for all that the store has, and
+	// so for the later changes to users, roles and leases too, which make no revision.
+	Newest bool
 }
 
 // History is all of a cluster's chains, in the order of their bases.
@@ -129,11 +132,14 @@ func (h History) To(m fleet.Moment) (Chain, error) {
 		if !begun || !reaches(s.To) {
 			continue
 		}
+		if chain.Newest = m.Revision == s.To.Revision; chain.Newest {
+			return chain, nil
+		}
 		needed := 0
 		if m.Revision == 0 || m.Revision > s.From.Revision {
 			needed = 1 + slices.IndexFunc(chain.Segments, func(g Segment) bool { return reaches(fleet.Moment{Revision: g.Revision, Time: g.At}) })
 		}
-		return Chain{chain.Base, chain.Segments[:needed]}, nil
+		return Chain{Base: chain.Base, Segments: chain.Segments[:needed]}, nil
 	}
 	var held []string
 	for _, s := range h.Eras() {

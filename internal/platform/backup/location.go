@@ -37,3 +37,9 @@ func Absolute(location, base string) string {
 	}
 	return location
 }
+
+// Encrypts reports whether a location has a key.
+func Encrypts(location string) bool {
+	_, _, keyed := splitKey(location)
+	return keyed
+}

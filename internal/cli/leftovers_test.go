@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
+)
+
+func TestADeletionNamesTheArchiveThatItLeaves(t *testing.T) {
+	o := newOnCall(t)
+	uid := o.Record("billing").UID
+	segment := backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}
+	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "billing", UID: uid}, segment, backup.Contents{}))
+	said := o.run(0, "delete", "billing", "--destroy-data", "--no-backup")
+	require.NotContains(t, said, "leaves no backup")
+	require.Contains(t, said, fmt.Sprintf("restore billing --uid %s --to-revision 5", uid))
+	require.Contains(t, said, fmt.Sprintf("erase billing --uid %s", uid))
+}
+
+func TestAPausedClusterIsNotRestoredInPlace(t *testing.T) {
+	o := newOnCall(t)
+	for _, what := range []string{"billing", "--fleet"} {
+		o.run(0, "pause", what, "--for", "1h", "--reason", "work")
+		o.Find(message.Assessment{Record: o.Record("billing")})
+		require.Contains(t, o.run(3, "restore", "billing", "--to-revision", "2", "--accept-data-loss", "--reason", "a slip"), "is paused")
+		o.run(0, "resume", what)
+	}
+}
+
+func TestAReplacementWithNowhereToGoIsRefused(t *testing.T) {
+	o := newOnCall(t)
+	fill := func(volumes int) {
+		o.See(func(view *api.Overview) {
+			view.Clusters = []message.Summary{{Name: "billing", State: message.Healthy, Members: 3, Voters: 3}}
+			for i := range view.Machines {
+				view.Machines[i].Volumes = volumes
+			}
+		})
+	}
+	fill(39)
+	require.Contains(t, o.run(3, "replace", "billing.1", "--reason", "a new disk"), "nowhere to go")
+	require.Nil(t, o.Record("billing").Members[0].Evict)
+	fill(38)
+	o.run(0, "replace", "billing.1", "--reason", "a new disk")
+	require.NotNil(t, o.Record("billing").Members[0].Evict)
+}

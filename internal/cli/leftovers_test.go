@@ -28,7 +28,7 @@ func TestAPausedClusterIsNotRestoredInPlace(t *testing.T) {
 	o := newOnCall(t)
 	for _, what := range []string{"billing", "--fleet"} {
 		o.run(0, "pause", what, "--for", "1h", "--reason", "work")
-		o.Find(message.Assessment{Record: o.Record("billing")})
+		o.Find(message.Assessment{Summary: message.Summary{Name: "billing"}, Record: o.Record("billing")})
 		require.Contains(t, o.run(3, "restore", "billing", "--to-revision", "2", "--accept-data-loss", "--reason", "a slip"), "is paused")
 		o.run(0, "resume", what)
 	}

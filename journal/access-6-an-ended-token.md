@@ -11,4 +11,4 @@ A member that does not know a token to be in use asks the others, so a new membe
 
 **Cost.** With a token, a new stream and each change but those three takes one more round.
 
-**Test.** `TestATokenEndsWithItsPasswordOnAMemberThatIsBehindAndOnItsStreams`.
+**Tests.** `TestATokenEndsWithItsPasswordOnAMemberThatIsBehindAndOnItsStreams`, `TestANewMemberRevivesNoTokenThatAnotherKnowsToHaveEnded`.

@@ -42,6 +42,9 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	checkpointEvery, bodyTimeout = 2*time.Second, 10*time.Second
+	if os.Getenv(forgetful) != "" {
+		tokenIdle = time.Second
+	}
 	var config Config
 	flags := pflag.NewFlagSet("member", pflag.ExitOnError)
 	config.Bind(flags)

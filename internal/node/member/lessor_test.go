@@ -146,5 +146,5 @@ func TestNoTenantLeaseRunsOutWhileOnlyHeartbeatsPass(t *testing.T) {
 	wake()
 	alive, err := client.Leases(c.context())
 	require.NoError(t, err)
-	require.True(t, len(alive.Leases) == 1 || !inTime || time.Since(woke) > choreEvery, "it was revoked in the outage")
+	require.True(t, len(alive.Leases) == 1 || !inTime || time.Since(woke) > lastCall, "it was revoked in the outage")
 }

@@ -18,6 +18,8 @@ import (
 // sessionSeconds is the TTL that etcd gives a Lock or a Campaign which names no lease.
 const sessionSeconds = 60
 
+const leaveTries = 5
+
 // queues are etcd's locks and elections: keys under one name, of which the oldest holds it. Calls with one
 // lease share a key, and etcd deletes that when any of them is cancelled, even after another was given the
 // lock. Here every call puts the key, and deletes it only if its own put is still the last.
@@ -95,10 +97,19 @@ func (q queues) take(ctx context.Context, name []byte, lease int64, value []byte
 		err = ctx.Err()
 	}
 	if err != nil {
-		undo := q.local.Txn(lasting).If(clientv3.Compare(clientv3.ModRevision(p.key), "=", p.put)).Then(clientv3.OpDelete(p.key))
-		go undo.Commit() //nolint:errcheck // the call's outcome is unknown either way, and the lease ends the key
+		go q.leave(lasting, p)
 	}
 	return p, err
+}
+
+// leave tries a few times, since a call is often given up in an outage. After that the lease ends the key.
+func (q queues) leave(ctx context.Context, p *place) {
+	for range leaveTries {
+		if _, err := q.local.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(p.key), "=", p.put)).Then(clientv3.OpDelete(p.key)).Commit(); err == nil {
+			return
+		}
+		sleep(ctx, briefWait)
+	}
 }
 
 func (p *place) claim() clientv3.Op {

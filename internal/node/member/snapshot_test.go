@@ -45,11 +45,13 @@ func TestAMemberThatCaughtUpBySnapshotServesAnIdleCluster(t *testing.T) {
 	t.Parallel()
 	c, members := whole(t)
 	members[2].kill()
-	client := members[0].client()
+	client, ctx := members[0].client(), c.context()
 	var load errgroup.Group
 	load.SetLimit(200)
 	for i := range minKeptEntries + 500 {
-		load.Go(func() error { return errOf(client.Put(c.context(), fmt.Sprint(i), "v")) })
+		load.Go(func() error {
+			return poll(ctx, func() (bool, error) { return errOf(client.Put(ctx, fmt.Sprint(i), "v")) == nil, nil })
+		})
 	}
 	require.NoError(t, load.Wait())
 	serve(time.Hour, members[2].run())

@@ -21,12 +21,11 @@ import (
 
 // etcd's own tokens live in memory, so a restart that the tenant never asked for would void them. These are
 // signed with the hash of the user's password, which every member has and no client can read. Like etcd's, one
-// ends with that password, or when it has not been used for tokenIdle.
-const (
-	tokenIdle = 5 * time.Minute
-	// voidToken is one that etcd refuses at once.
-	voidToken = "lost.0"
-)
+// ends with that password, or when it has not been used for tokenIdle, which a test shortens.
+var tokenIdle = 5 * time.Minute
+
+// voidToken is one that etcd refuses at once.
+const voidToken = "lost.0"
 
 // passwordHash returns a user's, if it has one, and whether that was read with every change that etcd has begun to apply.
 func (m *member) passwordHash(user string) (_ []byte, current bool) {

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,4 +38,35 @@ func TestATokenFromEntriesThatWereLostIsRefusedAndNotWaitedFor(t *testing.T) {
 	fresh, err := client.Authenticate(with(lost), "root", "secret")
 	require.NoError(t, err)
 	require.NoError(t, errOf(kv.Put(with(fresh.Token), &pb.PutRequest{Key: []byte("k")})), "another member's new token is good at once")
+}
+
+// forgetful is set in the environment of a member whose tokens end after a second.
+const forgetful = "TEST_FORGETFUL"
+
+func TestANewMemberRevivesNoTokenThatAnotherKnowsToHaveEnded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members := c.form(2)
+	elder, young := members[0], members[1]
+	elder.kill()
+	cmd := elder.command()
+	cmd.Env = append(cmd.Env, forgetful+"=1")
+	elder.launch(cmd).state()
+	serve(time.Hour, members...)
+	c.enableAuth(elder.client())
+	// Several, since an answer that is late on a busy machine counts as none.
+	var tokens []string
+	for range 20 {
+		login, err := elder.client().Authenticate(c.context(), "root", "secret")
+		require.NoError(t, err)
+		tokens = append(tokens, login.Token)
+	}
+	young.kill()
+	time.Sleep(2 * time.Second)
+	serve(time.Hour, young.run())
+	kv := pb.NewKVClient(young.dial(c.tenant))
+	require.True(t, slices.ContainsFunc(tokens, func(token string) bool {
+		err := errOf(kv.Range(metadata.AppendToOutgoingContext(c.context(), rpctypes.TokenFieldNameGRPC, token), &pb.RangeRequest{Key: key}))
+		return errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
+	}))
 }

@@ -207,6 +207,7 @@ func (in *inventory) noteAgents(machines []scheduling.Machine) {
 	for _, m := range machines {
 		agents[m.Agent] = m.ID
 	}
+	delete(agents, "") // those whose address has passed to another
 	in.agents.Store(&agents)
 }
 

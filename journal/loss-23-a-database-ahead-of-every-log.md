@@ -9,6 +9,8 @@
 **Fix.** The database's digest now covers the index, so both flips are damage. A database from the first release has no digest until its first boot, so the verdict
 no longer rests on that alone. A database applies only what a majority has synced. Once a majority has testified, one that is beyond all their logs and every floor is damaged.
 
+The same flip in a snapshot that had just arrived made its digest look like one that another etcd had left behind, and it was adopted. That is damage now too.
+
 **What remains.** An index that was lowered before a database had its first digest is found only by the comparison of copies.
 
-**Test.** `TestADatabaseThatIsAheadIsBelievedOnlyAsFarAsSomeLogReaches`.
+**Tests.** `TestADatabaseThatIsAheadIsBelievedOnlyAsFarAsSomeLogReaches` and `TestASnapshotIsCheckedBeforeRaftHearsOfIt`.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -26,8 +27,12 @@ const requiredName, databaseName = "tmp.summed", "db"
 func requiredPath(path string) string { return filepath.Join(filepath.Dir(path), requiredName) }
 
 func demandOf(path string) demand {
-	if filepath.Base(path) == databaseName && fileutil.Exist(requiredPath(path)) {
+	switch name := filepath.Base(path); {
+	case !fileutil.Exist(requiredPath(path)):
+	case name == databaseName:
 		return required
+	case strings.HasSuffix(name, ".snap.db"):
+		return ifPresent // its sender may have no sums, but one that has keeps them current
 	}
 	return ifCurrent
 }

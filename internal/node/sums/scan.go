@@ -26,6 +26,8 @@ type demand int
 const (
 	// ifCurrent passes over a digest that is missing, or that another etcd has left behind.
 	ifCurrent demand = iota
+	// ifPresent passes over one that is missing.
+	ifPresent
 	required
 	ignored
 )
@@ -88,7 +90,7 @@ func readDigest(f *boltfile.File, buckets map[string]boltfile.Bucket, applied fl
 		return nil, err
 	case d != nil && d.Applied == applied:
 		return d, nil
-	case want == ifCurrent:
+	case want == ifCurrent, want == ifPresent && d == nil:
 		return nil, nil
 	case d == nil:
 		return nil, damaged("the database has lost its digest")

@@ -118,7 +118,7 @@ func (g *Guard) receive(at fleet.Index) error {
 	g.receiving.Lock()
 	defer g.receiving.Unlock()
 	path := filepath.Join(filepath.Dir(g.path), fmt.Sprintf("%016x.snap.db", uint64(at)))
-	p, err := prove(path, ifCurrent)
+	p, err := prove(path, demandOf(path))
 	switch t := p.table; {
 	case err != nil:
 	case t.digest.Applied < at:

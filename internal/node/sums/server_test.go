@@ -26,6 +26,11 @@ func TestASnapshotIsCheckedBeforeRaftHearsOfIt(t *testing.T) {
 			summed(t, path).fill(16, 20).close()
 			edit(t, path, func(b []byte) { copy(b, bytes.ReplaceAll(b, []byte("value0000003"), []byte("value0000004"))) })
 		}, fleet.Damaged},
+		"with a flipped index": {func(path string) {
+			summed(t, path).fill(16, 20).close()
+			const index = "consistent_index\x00\x00\x00\x00\x00\x00"
+			edit(t, path, func(b []byte) { copy(b, bytes.ReplaceAll(b, []byte(index+"\x00\x10"), []byte(index+"\x01\x10"))) })
+		}, fleet.Damaged},
 		"not admitted": {func(path string) {
 			s := summed(t, path).fill(16, 20)
 			schema.NewAlarmBackend(zap.NewNop(), s.backend).MustPutAlarm(&pb.AlarmMember{Alarm: pb.AlarmType_CORRUPT})

@@ -10,6 +10,7 @@
 no longer rests on that alone. A database applies only what a majority has synced. Once a majority has testified, one that is beyond all their logs and every floor is damaged.
 
 The same flip in a snapshot that had just arrived made its digest look like one that another etcd had left behind, and it was adopted. That is damage now too.
+And the record of a cluster that was blocked by such a volume still called its copies verified. A block clears that.
 
 **What remains.** An index that was lowered before a database had its first digest is found only by the comparison of copies.
 

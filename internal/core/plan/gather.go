@@ -248,7 +248,7 @@ func (p *planner) block(verdict evidence.Verdict, testified bool) {
 		p.conclude("The cluster has no quorum, and its remaining volumes are being read.")
 		return
 	}
-	p.out.Verdict = Blocked
+	p.out.Verdict, p.next.Verified = Blocked, nil // the copies that were found equal are out of reach, or have changed
 	if b := p.out.Block; b.Cause == fleet.NoBase {
 		p.conclude("The cluster is blocked: %s. It recovers by itself when one of its volumes, even an old one, is in reach, or the backup store shows an archive that reaches its mirrors.", b.Why)
 	} else if b.Need > len(b.Missing) {

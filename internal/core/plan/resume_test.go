@@ -29,3 +29,12 @@ func TestAMajorityResumesOnlyIfItHoldsEveryFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockedClusterIsNoLongerVerified(t *testing.T) {
+	s := healthy(3)
+	s.strand(2, 3)
+	s.testify(1, 12, 0)
+	s.next()
+	require.NotNil(t, s.Cluster.Blocked)
+	require.Empty(t, s.Cluster.Verified)
+}

@@ -125,6 +125,11 @@ func restoreCommand(g *globals) *cobra.Command {
 			if err := awaitRestored(ctx, client, name, req.As != "", made, wait); err != nil {
 				return advisedError{err, g.command("explain %s", name)}
 			}
+			if req.As == "" && wait > 0 {
+				if _, err := access.Await(ctx, client, api.StoreGivenUp, req.ClusterRef); err != nil {
+					fmt.Fprintf(cmd.ErrOrStderr(), "The last writes that were given up may not be in the store (%s). To export them: %s\n", oneLine(err.Error()), g.command("salvage %s", name))
+				}
+			}
 			return g.print(cmd, map[string]any{"cluster": name, "revision": made.Revision}, func(w io.Writer) {
 				fmt.Fprintf(w, "%s has the keys of %s as of revision %d. Reach it with: %s\n", name, req.Cluster, made.Revision, g.command("env %s", name))
 			})

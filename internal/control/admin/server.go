@@ -89,6 +89,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.Drain.Handle(mux, s.drain)
 	api.Revoke.Handle(mux, s.revoke)
 	api.ListKept.Handle(mux, s.listKept)
+	api.StoreGivenUp.Handle(mux, s.storeGivenUp)
 	api.Salvage.HandleStream(mux, s.salvage)
 	api.SalvageMirror.HandleStream(mux, s.salvageMirror)
 	return s

@@ -26,15 +26,22 @@ func (a *agent) salvage(ctx context.Context, req api.SalvageRequest, w http.Resp
 	})
 }
 
-func (a *agent) salvageInTurn(s *slot, req api.SalvageRequest, w io.Writer) error {
+// lockSealed locks a volume that holds the member, sealed.
+func (a *agent) lockSealed(s *slot, id fleet.Identity) (*volume.Lock, volume.Manifest, error) {
 	lock, m, err := a.lockSettled(s)
+	if err == nil && (m.Identity != id || !m.Sealed()) {
+		lock.Release()
+		return nil, m, fleet.Refuse(fleet.Mismatch, "volume %s does not hold member %s, sealed", s.id, id.Member)
+	}
+	return lock, m, err
+}
+
+func (a *agent) salvageInTurn(s *slot, req api.SalvageRequest, w io.Writer) error {
+	lock, m, err := a.lockSealed(s, req.Identity)
 	if err != nil {
 		return err
 	}
 	defer lock.Release()
-	if m.Identity != req.Identity || !m.Sealed() {
-		return fleet.Refuse(fleet.Mismatch, "volume %s does not hold member %s, sealed", s.id, req.Identity.Member)
-	}
 	t := a.read(s, m, etcddir.Read)
 	if t.Disk == nil {
 		return t.Fault

@@ -2,6 +2,7 @@ package api
 
 import (
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -18,7 +19,17 @@ var (
 	// SalvageVolume is the agent's side of Salvage. The volume must be sealed. One with a damaged
 	// log gives its usable part.
 	SalvageVolume = rpc.New[SalvageRequest, rpc.None]("agent/salvage", pki.Operator)
+	// StoreGivenUp makes the last revision that a cluster's last override gave up restorable.
+	StoreGivenUp = rpc.New[message.ClusterRef, rpc.None]("admin/store-given-up", pki.Admin)
+	// StoreSealed is the agent's side of that: a backup of a sealed volume, with its whole log applied.
+	StoreSealed = rpc.New[StoreSealedRequest, rpc.None]("agent/store-sealed", pki.Operator)
 )
+
+// StoreSealedRequest names a sealed member's volume. Nothing is stored unless it goes past the revision Stored.
+type StoreSealedRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	Stored   fleet.Revision `json:"stored"`
+}
 
 // KeptVolume is a volume that an override gave up on, or a mirror of one.
 type KeptVolume struct {

@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// storeGivenUp puts the end of the history that the last override gave up in the store. Members acknowledge
+// writes until they are sealed, and only a leader that serves is archived.
+func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none rpc.None, _ error) {
+	record, err := s.get(ctx, ref.Cluster)
+	if err != nil {
+		return none, err
+	} else if record.UID != ref.UID || len(record.Losses) == 0 {
+		return none, fleet.Refuse(fleet.NotFound, "no override has given up on a volume of %s", ref.Cluster)
+	}
+	loss := record.Losses[len(record.Losses)-1]
+	kept, err := s.examineKept(ctx, ref.Cluster, func(v fleet.VolumeID) bool { return slices.Contains(loss.Voters, v) })
+	if err != nil {
+		return none, err
+	}
+	// Short of a majority, the freshest log may end in writes that others replaced.
+	markNeeded(kept, nil)
+	whole := slices.DeleteFunc(slices.Clone(kept), func(k keptVolume) bool { return k.Problem != nil || k.Holds != k.Last })
+	if len(whole) == 0 || slices.ContainsFunc(kept, func(k keptVolume) bool { return k.Needed }) {
+		return none, fleet.Refuse(fleet.OutOfReach, "too few of its volumes can be read")
+	}
+	freshest := slices.MaxFunc(whole, func(a, b keptVolume) int { return a.Last.Compare(b.Last) })
+	eras, err := s.listEras(ctx, ref)
+	if err != nil {
+		return none, err
+	}
+	req := api.StoreSealedRequest{Identity: freshest.request.Identity}
+	for _, era := range eras {
+		if era.To.Revision < record.MinRevision {
+			req.Stored = max(req.Stored, era.To.Revision)
+		}
+	}
+	for tries := 10; ; time.Sleep(time.Second) {
+		_, err := api.StoreSealed.Call(ctx, s.Agents, freshest.agent, req)
+		if tries--; tries == 0 || fleet.ReasonOf(err) != fleet.Busy {
+			return none, err
+		}
+	}
+}

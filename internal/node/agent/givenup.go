@@ -1,0 +1,54 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/volume"
+	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+func (a *agent) storeSealed(ctx context.Context, req api.StoreSealedRequest) (none rpc.None, _ error) {
+	s, release, err := a.use(req.Identity.Volume)
+	if err != nil {
+		return none, err
+	}
+	defer release()
+	// The spool is held within the turn, which goes on if its caller gives up.
+	return inTurn(ctx, a, s, false, func() (rpc.None, error) {
+		spool, release, err := a.takeSpool()
+		if err != nil {
+			return none, err
+		}
+		defer release()
+		if err := a.snapshotSealed(s, req.Identity, spool); err != nil {
+			return none, err
+		}
+		if _, revision, err := etcddir.ReadSnapshot(spool); err != nil || revision <= req.Stored {
+			return none, err
+		}
+		store, err := a.archiveStore()
+		if err == nil {
+			_, err = store.Put(ctx, backup.Cluster{Name: s.id.Cluster(), UID: req.Identity.UID}, spool, 0)
+		}
+		return none, err
+	})
+}
+
+func (a *agent) snapshotSealed(s *slot, id fleet.Identity, path string) error {
+	lock, _, err := a.lockSealed(s, id)
+	if err != nil {
+		return err
+	}
+	defer lock.Release()
+	data, err := etcddir.Place{Dir: volume.DataDir(s.dir)}.Open(false)
+	defer data.Close()
+	if err != nil {
+		return err
+	}
+	return cmp.Or(data.WriteSnapshot(path), lock.Attached())
+}

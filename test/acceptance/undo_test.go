@@ -1,0 +1,63 @@
+package acceptance
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+)
+
+func TestARestoreInPlaceUnderLoadCanBeUndoneWhole(t *testing.T) {
+	t.Parallel()
+	u := up(t, "backups: {url: 'file://"+t.TempDir()+"', every: 720h}\nrebalance: false\nclusters: [{name: shop}]\n")
+	shop := u.client("shop")
+	var first int64
+	u.eventually(func(c *assert.CollectT) {
+		reply, err := shop.Put(t.Context(), "first", "v")
+		require.NoError(c, err)
+		first = reply.Header.Revision
+	})
+	u.run("backup", "shop")
+
+	writing, stop := context.WithCancel(t.Context())
+	defer stop()
+	done := make(chan []string, 1)
+	go func() {
+		var acknowledged []string
+		for i := 0; writing.Err() == nil; i++ {
+			ctx, cancel := context.WithTimeout(writing, 2*time.Second)
+			if reply, err := shop.Put(ctx, fmt.Sprint("k", i), "v"); err == nil && reply.Header.Revision < evidence.RevisionLeap {
+				acknowledged = append(acknowledged, fmt.Sprint("k", i))
+			}
+			cancel()
+			time.Sleep(5 * time.Millisecond)
+		}
+		done <- acknowledged
+	}()
+	u.run("restore", "shop", "--to-revision", fmt.Sprint(first), "--accept-data-loss", "--reason", "a mistake")
+	stop()
+
+	var last fleet.Revision
+	for _, era := range report[struct{ Eras []fleet.Era }](t, u, "backups", "shop").Eras {
+		if era.To.Revision < evidence.RevisionLeap {
+			last = max(last, era.To.Revision)
+		}
+	}
+	u.run("restore", "shop", "--to-revision", fmt.Sprint(last), "--as", "undone")
+	acknowledged := <-done
+	u.eventually(func(c *assert.CollectT) {
+		reply, err := u.client("undone").Get(t.Context(), "first")
+		require.NoError(c, err)
+		require.Len(c, reply.Kvs, 1)
+	})
+	keys, _ := u.contents("undone")
+	for _, key := range acknowledged {
+		require.Equal(t, "v", keys[key], key)
+	}
+}

@@ -46,7 +46,7 @@ func (a *agent) snapshotSealed(s *slot, id fleet.Identity, path string) error {
 	}
 	defer lock.Release()
 	data, err := etcddir.Place{Dir: volume.DataDir(s.dir)}.Open(false)
-	defer data.Close()
+	defer data.Close() //nolint:staticcheck // It is never nil.
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package etcdhooks
 
 import (
+	"net/http"
+
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/lease"
@@ -19,4 +21,9 @@ func RaftNode(s *etcdserver.EtcdServer) *raft.Node { return field[raft.Node](s, 
 // Transport is given every message for a peer.
 func Transport(s *etcdserver.EtcdServer) *rafthttp.Transporter {
 	return field[rafthttp.Transporter](s, "r", "transport")
+}
+
+// PeerCalls carries the server's own calls to its peers, such as the lease calls that a follower passes on.
+func PeerCalls(s *etcdserver.EtcdServer) *http.RoundTripper {
+	return field[http.RoundTripper](s, "peerRt")
 }

@@ -46,6 +46,7 @@ func (c *countingTransport) Send(m []*raftpb.Message) {
 func TestTheServerUsesWhatIsPutInItsSlots(t *testing.T) {
 	lessor, node, transport := new(countingLessor), new(countingNode), new(countingTransport)
 	s := serve(t, func(s *etcdserver.EtcdServer) {
+		require.NotNil(t, *PeerCalls(s))
 		lessor.Lessor, *Lessor(s) = *Lessor(s), lessor
 		node.Node, *RaftNode(s) = *RaftNode(s), node
 		transport.Transporter, *Transport(s) = *Transport(s), transport

@@ -65,6 +65,7 @@ type lastCheck struct{}
 // start starts etcd, with the port in its place.
 func (n *node) start(mirrors *mirrored.Set) {
 	etcdhooks.VetEntries(n.EtcdServer, n.fatalEntry)
+	n.followLeader()
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft)
 	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)
 	n.port.knows = func(from fleet.MemberID, g fleet.Generation) bool {

@@ -1,18 +1,12 @@
 package member
 
 import (
-	"bytes"
 	"context"
-	"io"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/lease"
-	"go.etcd.io/etcd/server/v3/lease/leasehttp"
-	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/contact"
 	"requorum/internal/core/fleet"
@@ -22,12 +16,8 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-const (
-	// lastCall lets the renewals that waited for the same round, or through the same pause, go before a revocation.
-	lastCall = 100 * time.Millisecond
-	// forwardedBytes is more than any lease call that a follower passes on.
-	forwardedBytes = 1 << 10
-)
+// lastCall lets the renewals that waited for the same round, or through the same pause, go before a revocation.
+const lastCall = 100 * time.Millisecond
 
 // askOpen asks a voter whether its gate is open.
 var askOpen = rpc.New[peerRef, bool]("peer/open", pki.Member)
@@ -134,22 +124,5 @@ func (m *member) renewEarly(ctx context.Context, id int64) {
 	if m.gate.Shut() == nil {
 		user, _ := m.logIn(ctx)
 		_, _ = m.node.LeaseRenew(user, lease.LeaseID(id))
-	}
-}
-
-// forwardedRenewal takes effect at once. Its answer waits for the leader's backlog, however long that is:
-// etcd would give up after 1 s, each time, and never renew the lease.
-func (m *member) forwardedRenewal(w http.ResponseWriter, r *http.Request) {
-	var renewal pb.LeaseKeepAliveRequest
-	body, err := io.ReadAll(io.LimitReader(r.Body, forwardedBytes))
-	if err == nil && proto.Unmarshal(body, &renewal) == nil {
-		m.lessor.extend(lease.LeaseID(renewal.ID))
-	}
-	r.Body = io.NopCloser(bytes.NewReader(body))
-	applied := m.node.ApplyWaitCommit()
-	select {
-	case <-applied:
-		leasehttp.NewHandler(m.lessor, func() <-chan struct{} { return applied }).ServeHTTP(w, r)
-	case <-r.Context().Done():
 	}
 }

@@ -1,0 +1,73 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/lease/leasehttp"
+	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/node/etcdhooks"
+)
+
+// Only the leader times leases, so a follower passes its clients' calls about them on.
+
+// forwardedBytes is more than any such call has.
+const forwardedBytes = 1 << 10
+
+// followLeader must be called before the server starts.
+func (n *node) followLeader() {
+	slot := etcdhooks.PeerCalls(n.EtcdServer)
+	*slot = toLeader{*slot, n.LeaderChangedNotify, func(host string) bool {
+		leader := n.Cluster().Member(n.Leader())
+		return leader != nil && !slices.Contains(leader.PeerURLs, "https://"+host)
+	}}
+}
+
+// toLeader gives up a lease call when another member has come to lead, and etcd then sends it there.
+// It would wait 7 s for a leader that is silent, while the next one lets the lease run out.
+type toLeader struct {
+	http.RoundTripper
+	elected func() <-chan struct{}
+	deposed func(host string) bool
+}
+
+func (t toLeader) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !strings.HasPrefix(r.URL.Path, leasehttp.LeasePrefix) {
+		return t.RoundTripper.RoundTrip(r)
+	}
+	ctx, cancel := context.WithCancel(r.Context()) // which etcd ends once it has read the reply
+	go func() {
+		defer cancel()
+		for elected := t.elected(); ctx.Err() == nil && !t.deposed(r.URL.Host); elected = t.elected() {
+			select {
+			case <-elected:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return t.RoundTripper.RoundTrip(r.WithContext(ctx))
+}
+
+// forwardedRenewal takes effect at once. Its answer waits for the leader's backlog, however long that is:
+// etcd would give up after 1 s, each time, and never renew the lease.
+func (m *member) forwardedRenewal(w http.ResponseWriter, r *http.Request) {
+	var renewal pb.LeaseKeepAliveRequest
+	body, err := io.ReadAll(io.LimitReader(r.Body, forwardedBytes))
+	if err == nil && proto.Unmarshal(body, &renewal) == nil {
+		m.lessor.extend(lease.LeaseID(renewal.ID))
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	applied := m.node.ApplyWaitCommit()
+	select {
+	case <-applied:
+		leasehttp.NewHandler(m.lessor, func() <-chan struct{} { return applied }).ServeHTTP(w, r)
+	case <-r.Context().Done():
+	}
+}

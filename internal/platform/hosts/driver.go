@@ -27,6 +27,8 @@ const (
 	syncEvery, saveEvery = 250 * time.Millisecond, 2 * time.Second
 	restoreEvery         = 15 * time.Second
 	callTimeout          = 10 * time.Second
+	// portsEvery is how long gateways have to put back the ports that a ledger has lost.
+	portsEvery = 20 * time.Second
 )
 
 // Config is what a Driver needs of its operator.
@@ -48,6 +50,8 @@ type Driver struct {
 	*registry
 	disks   *http.Client
 	started time.Time
+	// portless belongs to givePorts.
+	portless map[fleet.ClusterName]bool
 
 	seen sync.Mutex
 	// heard is each machine's last announcement.
@@ -90,6 +94,7 @@ func (d *Driver) Mount(mux *http.ServeMux) {
 	ListMachines.Handle(mux, d.listMachines)
 	RemoveMachine.Handle(mux, d.removeMachine)
 	GetRoutes.Handle(mux, d.awaitRoutes)
+	putBackPorts.Handle(mux, d.putBackPorts)
 	announce.Handle(mux, d.hear)
 }
 
@@ -100,7 +105,7 @@ func (d *Driver) Run(ctx context.Context, table orchestrator.Table) {
 	d.mu.Unlock()
 	var loops sync.WaitGroup
 	for period, step := range map[time.Duration]func(context.Context) error{
-		syncEvery: d.sync, restoreEvery: d.restore, saveEvery: func(context.Context) error { return d.save() },
+		syncEvery: d.sync, restoreEvery: d.restore, portsEvery: d.givePorts, saveEvery: func(context.Context) error { return d.save() },
 	} {
 		loops.Go(func() { repeat(ctx, period, "the record of machines and volumes is not up to date", step) })
 	}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/platform/durable"
 	"requorum/internal/platform/orchestrator"
 )
@@ -24,6 +25,8 @@ type Follower struct {
 	path      string
 	asking    int
 	started   bool
+	// known are the last routes.
+	known []Route
 }
 
 // NewFollower returns the follower of a site's gateway.
@@ -37,23 +40,44 @@ func (f *Follower) Routes(ctx context.Context, after uint64) (orchestrator.Route
 	if !f.started {
 		f.started = true
 		if text, err := os.ReadFile(f.path); err == nil && json.Unmarshal(text, &routes) == nil {
+			f.known = routes.Clusters
 			return f.reply(routes), nil
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, routesPoll+silentAfter)
 	defer cancel()
 	routes, err := GetRoutes.Call(ctx, f.client, f.operators[f.asking], after)
+	if lost := f.lostFrom(routes); err == nil && routes.Tag != after && len(lost) > 0 {
+		if _, err = putBackPorts.Call(ctx, f.client, f.operators[f.asking], lost); err == nil {
+			return orchestrator.RoutesReply{Version: after}, nil // the next routes have them
+		}
+	}
 	if err != nil {
 		f.asking = (f.asking + 1) % len(f.operators)
 		return orchestrator.RoutesReply{}, err
 	}
 	if routes.Tag != after {
+		f.known = routes.Clusters
 		text, _ := json.Marshal(routes) // it has only strings and numbers
 		if err := durable.WriteFile(f.path, text, 0o600); err != nil {
 			slog.Warn("the routes were not saved", "error", err)
 		}
 	}
 	return f.reply(routes), nil
+}
+
+// lostFrom returns the ports that new routes lack. A name keeps its port for good, so the ledger has lost those.
+func (f *Follower) lostFrom(routes Routes) (lost []Route) {
+	kept := map[fleet.ClusterName]bool{}
+	for _, r := range routes.Clusters {
+		kept[r.Cluster] = true
+	}
+	for _, r := range f.known {
+		if !kept[r.Cluster] {
+			lost = append(lost, Route{Cluster: r.Cluster, Port: r.Port})
+		}
+	}
+	return lost
 }
 
 func (f *Follower) reply(routes Routes) orchestrator.RoutesReply {

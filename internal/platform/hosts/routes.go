@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 // DefaultEndpoint is the gateway on the client's own machine.
@@ -46,6 +48,51 @@ func (d *Driver) Endpoint(ctx context.Context, cluster fleet.ClusterName) (strin
 		}
 	}
 	return "", fleet.Refuse(fleet.NotPlaced, "all %d of the gateways' ports have been given out", gatewayPorts)
+}
+
+// putBackPorts takes the ports that a gateway still serves, and that a rebuilt ledger has lost.
+func (d *Driver) putBackPorts(ctx context.Context, routes []Route) (none rpc.None, _ error) {
+	for _, r := range routes {
+		if api.CheckName(r.Cluster) != nil || r.Port < firstGatewayPort || r.Port >= firstGatewayPort+gatewayPorts {
+			return none, fleet.Refuse(fleet.Invalid, "%.80q and %d are not a cluster and a gateway's port", r.Cluster, r.Port)
+		}
+		if d.hasPort(r.Cluster) {
+			continue
+		}
+		if err := d.put(ctx, fmt.Sprint(portRow, r.Port), 0, r.Cluster); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
+			return none, err
+		}
+	}
+	for _, r := range routes { // one whose port has passed to another gets a new one
+		if _, err := d.Endpoint(ctx, r.Cluster); err != nil {
+			return none, err
+		}
+	}
+	return none, nil
+}
+
+// givePorts gives one to each cluster that has volumes and, as at the last call, no port. No gateway remembers those.
+func (d *Driver) givePorts(ctx context.Context) error {
+	volumes, _ := d.Volumes(ctx) // it can't fail
+	waited := d.portless
+	d.portless = map[fleet.ClusterName]bool{}
+	for _, v := range volumes {
+		if cluster := v.ID.Cluster(); !d.hasPort(cluster) {
+			if d.portless[cluster] = true; !waited[cluster] {
+				continue
+			}
+			if _, err := d.Endpoint(ctx, cluster); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *Driver) hasPort(cluster fleet.ClusterName) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.ports[cluster] != 0
 }
 
 // routeCache spares a thousand gateways each having the routes worked out.

@@ -24,8 +24,9 @@ var (
 	ListMachines  = rpc.New[rpc.None, []MachineState]("hosts/machines", pki.Admin, pki.Viewer)
 	RemoveMachine = rpc.New[Removal, rpc.None]("hosts/remove", pki.Admin)
 	// GetRoutes answers once the routes differ from those with the given tag, or after a while.
-	GetRoutes = rpc.New[uint64, Routes]("hosts/routes", pki.Platform, pki.Admin, pki.Viewer)
-	announce  = rpc.New[announcement, rpc.None]("hosts/announce", pki.Agent)
+	GetRoutes    = rpc.New[uint64, Routes]("hosts/routes", pki.Platform, pki.Admin, pki.Viewer)
+	putBackPorts = rpc.New[[]Route, rpc.None]("hosts/ports", pki.Platform)
+	announce     = rpc.New[announcement, rpc.None]("hosts/announce", pki.Agent)
 )
 
 // What an operator asks of a machine's Disks.

@@ -1,0 +1,16 @@
+# On plain hosts, a rebuild of the ledger lost every stable address
+
+**Found by** a model tester of the plain-hosts platform.
+
+**How it showed.** Every operator's disk was lost and the ledger rebuilt. All clusters were `Healthy`, and a gateway that restarted listened for none. `env` then gave
+ports out in the order of asking, so two clusters whose names hash alike swapped addresses.
+
+**Cause.** Machines put their own rows and their volumes' back, and nobody put the ports back. The gateways had them, and saved the empty list over them.
+
+**Fix.** A gateway that is sent routes without a port that it knows gives that port back to the ledger, and keeps its routes until they are whole. A cluster with volumes
+that still has no port after 20 s is given one.
+
+**What remains.** If no gateway that knew them runs in those 20 s, or `env` comes before the first does, clusters whose names hash alike can swap ports. A client then meets
+another cluster's certificate check, and is refused.
+
+**Test.** `hosts` `TestStableAddressesOutliveEveryOperatorsDisk`.

@@ -209,6 +209,7 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 		settings.MarkedStores = append(settings.MarkedStores, id)
 	}
 	settings.Wardens.Lost = true
+	settings.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.Revoked, survey.Revoked))))
 	put(settingsKey, settings)
 	for _, name := range slices.Sorted(maps.Keys(survey.Clusters)) {
 		old, found := *cmp.Or(left.records[name], new(Record)), survey.Clusters[name]

@@ -17,6 +17,7 @@ import (
 	"requorum/internal/platform/backup"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
@@ -40,6 +41,8 @@ type Surveyor struct {
 // Survey is what was found under some names. Each one's volumes are in the order of their IDs.
 type Survey struct {
 	Clusters map[fleet.ClusterName]Findings
+	// Revoked is found only by SurveyAll.
+	Revoked  pki.Revoked
 	machines []scheduling.Machine
 	// attached counts all volumes on each machine.
 	attached map[fleet.MachineID]int
@@ -60,7 +63,9 @@ func (s Surveyor) SurveyAll(ctx context.Context, names []fleet.ClusterName) (Sur
 	}
 	// The store may hold anything beside backups.
 	stored = slices.DeleteFunc(stored, func(name fleet.ClusterName) bool { return api.CheckName(name) != nil })
-	return s.Survey(ctx, append(names, stored...), Survey{})
+	survey, err := s.Survey(ctx, append(names, stored...), Survey{})
+	survey.Revoked = corroborated(askAll(ctx, s.Agents, survey.machines, api.ListRevoked))
+	return survey, err
 }
 
 // Survey reads the backup store, the keepers and then the volumes of the names, and changes nothing. In that
@@ -114,26 +119,52 @@ func (s Surveyor) Survey(ctx context.Context, names []fleet.ClusterName, earlier
 
 // readKeepers adds the mirrors on each machine that answers. An unread one matters only if a volume notes it.
 func (s Surveyor) readKeepers(ctx context.Context, survey Survey) {
-	lists := make([][]fleet.MirrorTestimony, len(survey.machines))
-	var reads errgroup.Group
-	reads.SetLimit(machinesAtOnce)
-	for i, machine := range survey.machines {
-		reads.Go(func() (err error) {
-			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-			defer cancel()
-			lists[i], err = api.ListMirrors.Call(ctx, s.Agents, machine.Agent, rpc.None{})
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		slog.Debug("a keeper was not read", "err", err)
-	}
-	for _, m := range slices.Concat(lists...) {
+	for _, m := range slices.Concat(askAll(ctx, s.Agents, survey.machines, api.ListMirrors)...) {
 		if found, wanted := survey.Clusters[m.Of.Volume.Cluster()]; wanted {
 			found.Mirrors = append(found.Mirrors, m)
 			survey.Clusters[found.Name] = found
 		}
 	}
+}
+
+// askAll returns the replies of the machines that answer.
+func askAll[Reply any](ctx context.Context, agents *http.Client, machines []scheduling.Machine, m rpc.Method[rpc.None, Reply]) (replies []Reply) {
+	got := make([]*Reply, len(machines))
+	var reads errgroup.Group
+	reads.SetLimit(machinesAtOnce)
+	for i, machine := range machines {
+		reads.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+			defer cancel()
+			reply, err := m.Call(ctx, agents, machine.Agent, rpc.None{})
+			if err == nil {
+				got[i] = &reply
+			}
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		slog.Debug("a machine was not read", "call", m.Path, "err", err)
+	}
+	for _, reply := range got {
+		if reply != nil {
+			replies = append(replies, *reply)
+		}
+	}
+	return replies
+}
+
+// corroborated returns whom two machines turn away, or the only one that answered. No agent can shut a person out alone.
+func corroborated(lists []pki.Revoked) (revoked pki.Revoked) {
+	witnesses := map[string]int{}
+	for _, list := range lists {
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(list))) {
+			if witnesses[name]++; witnesses[name] == min(2, len(lists)) {
+				revoked = append(revoked, name)
+			}
+		}
+	}
+	return revoked
 }
 
 // read fills in a finding if the volume can be checked, and says whether its agent was silent.

@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// onlyMachines is a scheduler of machines with no volume.
+type onlyMachines struct {
+	noVolumes
+	all []scheduling.Machine
+}
+
+func (s onlyMachines) Machines(context.Context) ([]scheduling.Machine, error) { return s.all, nil }
+
+func TestARebuildWithNoDiskKeepsTheRevocationsThatMachinesHold(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	var scheduler onlyMachines
+	for i, revoked := range []pki.Revoked{{"admin/eve"}, {"admin/eve", "admin/ada", "admin/ada"}, nil} {
+		name, mux := fmt.Sprint("m", i), http.NewServeMux()
+		api.ListRevoked.Handle(mux, func(context.Context, rpc.None) (pki.Revoked, error) { return revoked, nil })
+		l, err := net.Listen("tcp", b.host+":0")
+		require.NoError(t, err)
+		creds := b.credentials(pki.Agent, name)
+		go func() { _ = rpc.Serve(t.Context(), l, creds, mux) }() // a failure fails the check
+		scheduler.all = append(scheduler.all, scheduling.Machine{ID: fleet.MachineID(name), Agent: l.Addr().String()})
+	}
+	b.configs[0].Scheduler, b.configs[0].Lease = scheduler, time.Second
+	b.wipe(0)
+	b.start(0)
+	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{b.configs[0].Peers["op0"]}}
+	_, err := remote.Rebuild(t.Context(), RebuildRequest{Reason: "its disk burned"})
+	require.NoError(t, err)
+	b.ready(0)
+	settings, err := b.stores[0].Settings(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{"admin/eve"}, settings.Revoked, "one machine alone revokes nobody")
+}

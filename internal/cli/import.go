@@ -113,6 +113,17 @@ func importCommand(g *globals) *cobra.Command {
 }
 
 func (im *importer) fromSnapshot(ctx context.Context, path string) error {
+	if backup.IsEncrypted(path) {
+		store, err := im.openStore(ctx)
+		if err != nil {
+			return err
+		}
+		plain := filepath.Join(im.scratch, "decrypted.db")
+		if err := errors.Join(store.Decrypt(path, plain), store.Close()); err != nil {
+			return err
+		}
+		path = plain
+	}
 	snapshot, alarms, err := rescue.PrepareSnapshot(path, im.scratch, im.unverified)
 	if im.report.Alarms = alarms; err != nil {
 		return err
@@ -166,17 +177,21 @@ func (im *importer) upload(ctx context.Context, snapshot string) (err error) {
 	if quota := cmp.Or(im.spec.Tuning.QuotaBytes, fleet.DefaultQuotaBytes); info.Size() >= quota {
 		return fleet.Refuse(fleet.Invalid, "the database has %s, and the quota is %s: give a larger --quota", humanize.IBytes(uint64(info.Size())), humanize.IBytes(uint64(quota)))
 	}
-	if im.backupURL == "" {
-		if im.backupURL, err = access.Read(ctx, im.client, api.GetBackupURL, rpc.None{}); err != nil {
-			return err
-		}
-	}
-	store, err := backup.Open(ctx, im.backupURL)
+	store, err := im.openStore(ctx)
 	if err != nil {
 		return err
 	}
 	*im.spec.Seed, err = store.Put(ctx, backup.Cluster{Name: im.spec.Name, UID: backup.Imported}, snapshot, 0)
 	return errors.Join(err, store.Close())
+}
+
+func (im *importer) openStore(ctx context.Context) (_ *backup.Store, err error) {
+	if im.backupURL == "" {
+		if im.backupURL, err = access.Read(ctx, im.client, api.GetBackupURL, rpc.None{}); err != nil {
+			return nil, err
+		}
+	}
+	return backup.Open(ctx, im.backupURL)
 }
 
 func (im *importer) create(ctx context.Context) error {

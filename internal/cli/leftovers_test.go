@@ -2,9 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
@@ -50,4 +53,28 @@ func TestAReplacementWithNowhereToGoIsRefused(t *testing.T) {
 	fill(38)
 	o.run(0, "replace", "billing.1", "--reason", "a new disk")
 	require.NotNil(t, o.Record("billing").Members[0].Evict)
+}
+
+func TestARestoreInPlaceWithNoRoomIsRefused(t *testing.T) {
+	o := newOnCall(t)
+	o.See(func(view *api.Overview) {
+		for i := range len(view.Machines) - 2 {
+			view.Machines[i].Volumes = view.Machines[i].Capacity
+		}
+	})
+	require.Contains(t, o.run(3, "restore", "billing", "--to-revision", "2", "--accept-data-loss", "--reason", "a slip"), "2 live machines have room")
+}
+
+func TestAnEncryptedBackupIsImportedWithTheStoresKey(t *testing.T) {
+	o, dir, keyFile := newOnCall(t), t.TempDir(), filepath.Join(t.TempDir(), "key")
+	key, err := age.GenerateX25519Identity()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(keyFile, []byte(key.String()), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "requorum-store.txt"), nil, 0o600))
+	keyed := "file://" + dir + "?key=" + keyFile
+	o.run(0, "import", "first", stoppedMember(t), "--wait", "0", "--backup-url", keyed)
+	stored := filepath.Join(dir, o.Record("first").Spec.Seed.Key)
+	require.Contains(t, o.run(1, "import", "second", stored, "--wait", "0", "--backup-url", dir), "is encrypted")
+	o.run(0, "import", "second", stored, "--wait", "0", "--backup-url", keyed)
+	require.FileExists(t, stored)
 }

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -71,18 +70,6 @@ func (s *Server) replace(ctx context.Context, req api.ReplaceRequest) (rpc.None,
 		}
 		return changed, err
 	})
-}
-
-// checkRoomToReplace refuses to mark a member of a whole cluster that has nowhere to put another. The
-// mark would stay for good, and hold up its retuning.
-func checkRoomToReplace(c fleet.Cluster, view api.Overview, drained []fleet.MachineID) error {
-	whole := slices.ContainsFunc(view.Clusters, func(row message.Summary) bool { return row.Name == c.Spec.Name && row.Voters >= c.Spec.Members })
-	if !whole || len(view.Machines) == 0 || slices.ContainsFunc(view.Machines, func(m api.MachineView) bool {
-		return m.Volumes < m.Capacity && !slices.Contains(drained, m.ID) && !slices.ContainsFunc(c.Members, func(member fleet.Member) bool { return member.Machine == m.ID })
-	}) {
-		return nil
-	}
-	return fleet.Refuse(fleet.Busy, "a new member of %s would have nowhere to go: it joins before the old one leaves, and every machine is full, is drained or has a member already", c.Spec.Name)
 }
 
 // evict marks a member for replacement.

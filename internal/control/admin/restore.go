@@ -103,8 +103,10 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 			return fleet.Refuse(fleet.Busy, "%s is paused, and a restore would wait and then give up all that it took meanwhile: resume it first, or use --as", req.Cluster)
 		} else if refusal := plan.MayRestore(c, look, req.ConfirmedStopped); refusal != nil {
 			return refusal
+		} else if look.Block != nil { // it is down already, and can open with fewer
+			return nil
 		}
-		return nil
+		return checkRoomToRestore(c, s.Inspector.Overview(), s.Store.CachedSettings().Drained)
 	}
 	look, err := s.assess(ctx, req.Cluster)
 	if err == nil {

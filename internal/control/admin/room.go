@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
 )
 
 // checkRoom refuses more members than the fleet can hold. They would wait for ever, and take every place
@@ -37,4 +39,31 @@ func (s *Server) checkRoom(ctx context.Context, specs map[fleet.ClusterName]flee
 		return fleet.Refuse(fleet.Busy, "that needs %d more volumes, and the fleet has room for %d: add machines, or undrain some", more, max(room, 0))
 	}
 	return nil
+}
+
+// placesLeft returns the machines that could take one more volume.
+func placesLeft(view api.Overview, drained []fleet.MachineID) []api.MachineView {
+	return slices.DeleteFunc(slices.Clone(view.Machines), func(m api.MachineView) bool { return m.Volumes >= m.Capacity || slices.Contains(drained, m.ID) })
+}
+
+// checkRoomToReplace refuses to mark a member of a whole cluster that has nowhere to put another. The
+// mark would stay for good, and hold up its retuning.
+func checkRoomToReplace(c fleet.Cluster, view api.Overview, drained []fleet.MachineID) error {
+	whole := slices.ContainsFunc(view.Clusters, func(row message.Summary) bool { return row.Name == c.Spec.Name && row.Voters >= c.Spec.Members })
+	if !whole || len(view.Machines) == 0 || slices.ContainsFunc(placesLeft(view, drained), func(m api.MachineView) bool {
+		return !slices.ContainsFunc(c.Members, func(member fleet.Member) bool { return member.Machine == m.ID })
+	}) {
+		return nil
+	}
+	return fleet.Refuse(fleet.Busy, "a new member of %s would have nowhere to go: it joins before the old one leaves, and every machine is full, is drained or has a member already", c.Spec.Name)
+}
+
+// checkRoomToRestore refuses to close a cluster that could not open whole again: its present volumes are kept, and hold their places.
+func checkRoomToRestore(c fleet.Cluster, view api.Overview, drained []fleet.MachineID) error {
+	live := slices.DeleteFunc(placesLeft(view, drained), func(m api.MachineView) bool { return m.Silent })
+	if len(live) >= c.Spec.Members {
+		return nil
+	}
+	return fleet.Refuse(fleet.Busy, "a restore in place keeps the volumes of %s and needs %d new ones, each on a machine of its own, and %d live machines have room: add machines, or undrain some",
+		c.Spec.Name, c.Spec.Members, len(live))
 }

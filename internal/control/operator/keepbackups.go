@@ -61,7 +61,7 @@ func (o *Operator) takeTurn(ctx context.Context, t backupTurn) (time.Time, error
 		}
 	}
 	request := o.Backups.request(c)
-	request.Routine = true
+	request.Routine = !o.hints.survey(c).archiveGap // only a new snapshot ends a gap
 	_, err := o.backUp(ctx, c, request)
 	return began, err
 }

@@ -32,5 +32,10 @@ func standsIn(ctx context.Context, store *backup.Store, c backup.Cluster, member
 func suffices(chain backup.Chain, member message.MemberState, retain time.Duration) bool {
 	end := chain.Reaches()
 	keepsUp := end.Revision >= member.Floor.Revision || time.Since(end.Time) < archiveGrace
+	// With no writes the revisions agree even across a gap. Every leader archives an entry of its own, and leaves only so many for later.
+	last, committed := chain.End(), member.Floor.Commit
+	if last.Term.Generation() < committed.Term.Generation() || time.Since(end.Time) >= archiveGrace && last.Index+unarchivedEntries < committed.Index {
+		return false
+	}
 	return keepsUp && time.Since(chain.Base.At) < min(retain, longestReplay) && !chain.Outweighs(member.Bytes)
 }

@@ -107,20 +107,43 @@ func (s *Store) decrypt(key string, in io.Reader) (io.Reader, error) {
 
 // decryptFile replaces a download whose checksum is right, so a wrong key is never taken for damage.
 // If it fails, it removes the file.
-func (s *Store) decryptFile(key, path string) (err error) {
+func (s *Store) decryptFile(key, path string) error { return s.decryptTo(key, path, path) }
+
+// IsEncrypted reports whether a file is as a store with a key writes it.
+func IsEncrypted(path string) bool {
 	in, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer in.Close()
+	encrypted, _ := hasIntro(in) // whoever reads it next reports the error
+	return encrypted
+}
+
+func hasIntro(in *os.File) (bool, error) {
+	intro := make([]byte, len(ageIntro))
+	if _, err := in.ReadAt(intro, 0); err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	}
+	return string(intro) == ageIntro, nil
+}
+
+// Decrypt writes what an encrypted file holds to a new one.
+func (s *Store) Decrypt(from, to string) error { return s.decryptTo(from, from, to) }
+
+func (s *Store) decryptTo(key, from, path string) error {
+	in, err := os.Open(from)
 	if err != nil {
 		return err
 	}
 	defer in.Close()
-	intro := make([]byte, len(ageIntro))
-	if _, err := in.ReadAt(intro, 0); err != nil && !errors.Is(err, io.EOF) {
+	if encrypted, err := hasIntro(in); !encrypted {
 		return err
-	} else if string(intro) != ageIntro {
-		return nil
 	}
-	if err := os.Remove(path); err != nil {
-		return err
+	if from == path {
+		if err := os.Remove(path); err != nil {
+			return err
+		}
 	}
 	content, err := s.decrypt(key, in)
 	if err != nil {

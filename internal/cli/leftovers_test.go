@@ -10,6 +10,7 @@ import (
 	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/platform/backup"
@@ -77,4 +78,20 @@ func TestAnEncryptedBackupIsImportedWithTheStoresKey(t *testing.T) {
 	require.Contains(t, o.run(1, "import", "second", stored, "--wait", "0", "--backup-url", dir), "is encrypted")
 	o.run(0, "import", "second", stored, "--wait", "0", "--backup-url", keyed)
 	require.FileExists(t, stored)
+}
+
+func TestTheSnapshotOfARestoreUnderWayIsNotErased(t *testing.T) {
+	o, snapshot := newOnCall(t), &fleet.Backup{}
+	for name, change := range map[fleet.ClusterName]func(*fleet.Cluster){
+		"accepted": func(c *fleet.Cluster) {
+			c.Override = &fleet.Override{Restore: true, Block: fleet.Block{Backup: snapshot}}
+		},
+		"decided": func(c *fleet.Cluster) { c.Opened, c.Origin.Backup = 0, snapshot },
+	} {
+		snapshot.Key = string(name) + "/imported/k.db"
+		look := admintest.Healthy(name, "z1r0m0", "z1r1m0", "z2r0m0")
+		change(&look.Record)
+		o.Add(look)
+		require.Contains(t, o.run(3, "erase", string(name), "--uid", "imported", "--destroy-data"), "rests on those backups")
+	}
 }

@@ -208,8 +208,12 @@ func (g *globals) showPlan(w io.Writer, p shownPlan) {
 	}
 	table.flush()
 	if p.ArchivedRevision != 0 {
+		how := "--accept-data-loss --reason 'WHY'"
+		if p.look.Record.Unproved != nil { // it can't be restored in place
+			how = "--as NEW"
+		}
 		fmt.Fprintf(w, "\nThe archived log goes further than an override would, to revision %d. To rebuild from it:\n  %s\n",
-			p.ArchivedRevision, g.command("restore %s --to-revision %d --accept-data-loss --reason 'WHY'", p.Cluster, p.ArchivedRevision))
+			p.ArchivedRevision, g.command("restore %s --to-revision %d %s", p.Cluster, p.ArchivedRevision, how))
 	}
 	switch {
 	case !p.overridable():

@@ -131,6 +131,10 @@ func restoreCommand(g *globals) *cobra.Command {
 				}
 			}
 			return g.print(cmd, map[string]any{"cluster": name, "revision": made.Revision}, func(w io.Writer) {
+				if wait <= 0 {
+					fmt.Fprintf(w, "The restore to revision %d is on record, and not yet done. Follow it with: %s\n", made.Revision, g.command("explain %s", name))
+					return
+				}
 				fmt.Fprintf(w, "%s has the keys of %s as of revision %d. Reach it with: %s\n", name, req.Cluster, made.Revision, g.command("env %s", name))
 			})
 		}),

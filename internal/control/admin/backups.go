@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"regexp"
+	"slices"
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
@@ -53,11 +54,23 @@ func (s *Server) erase(ctx context.Context, ref message.ClusterRef) (int, error)
 		return 0, err
 	case record.UID == ref.UID && record.Deleting:
 		return 0, fleet.Refuse(fleet.Busy, "%s is still being deleted, and its backups can be erased once that is done", ref.Cluster)
-	case record.UID == ref.UID, record.Spec.Seed != nil && cluster.Holds(*record.Spec.Seed):
+	case record.UID == ref.UID, restsOn(record.Cluster, cluster):
 		return 0, fleet.Refuse(fleet.Mismatch, "%s exists and rests on those backups: only a deleted cluster's can be erased", ref.Cluster)
 	}
 	slog.Warn("asked to erase backups", "by", rpc.Caller(ctx), "cluster", ref.Cluster, "uid", ref.UID)
 	return s.Backups.Erase(ctx, cluster)
+}
+
+// restsOn reports whether a cluster was, or is about to be, imported or restored from one of those backups.
+func restsOn(c fleet.Cluster, stored backup.Cluster) bool {
+	needed := []*fleet.Backup{c.Spec.Seed}
+	if c.Opened != c.Generation {
+		needed = append(needed, c.Origin.Backup)
+	}
+	if c.Override != nil {
+		needed = append(needed, c.Override.Block.Backup)
+	}
+	return slices.ContainsFunc(needed, func(b *fleet.Backup) bool { return b != nil && stored.Holds(*b) })
 }
 
 // firstRevision is where a new cluster must begin, so that a client of a deleted namesake finds its

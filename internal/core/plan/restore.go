@@ -11,8 +11,10 @@ import (
 
 // MayRestore refuses to take a cluster back in place while something else is being decided about it.
 func MayRestore(c fleet.Cluster, look message.Assessment, confirmedStopped bool) *fleet.Refusal {
+	// A generation that is blocked before it opens is given up as by any override.
+	opening := c.Phase == fleet.Opening && (look.Block == nil || c.Generation != look.Record.Generation)
 	switch {
-	case c.Deleting || c.Opened == 0 || c.Override != nil || c.Unproved != nil || c.Phase == fleet.Opening || c.UID != look.Record.UID:
+	case c.Deleting || c.Opened == 0 || c.Override != nil || c.Unproved != nil || opening || c.UID != look.Record.UID:
 		return fleet.Refuse(fleet.Busy, "%s can't be restored in place now, though it can as a new cluster: %s", c.Spec.Name, look.Conclusion)
 	case look.Block != nil && look.Fence.Kind == fence.NeedsWord && !confirmedStopped:
 		return fleet.Refuse(fleet.Unsealed, "the missing members of %s may still answer clients: %s. Once you know that they are off, add --confirm-stopped", c.Spec.Name, look.Fence.Why)

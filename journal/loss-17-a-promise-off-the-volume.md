@@ -25,5 +25,7 @@ so it adds a whole sync to each save (0.3 ms there). And a machine that loses po
 No note can close that case. If the write's two volumes forget it and their machines can't be asked, nothing in reach differs from a run in which it was never
 made. Only a third machine that hears of each write before it is acknowledged can, and that is a mirror.
 
-**Tests.** `TestAVolumeThatUndoesItsLastWriteNeitherRunsNorTestifies`, `TestAVolumeThatBrokeAPromiseIsNoEvidence` and `TestAPromiseOnlyRises`.
+If the write's other volume was only out of reach, it is kept when it returns and its log shows the commit. Before, only its database was compared, and that can be seconds behind.
+
+**Tests.** `TestARetiredVolumeWhoseLogCommittedMoreThanTheClusterHasIsKept`, `TestAVolumeThatUndoesItsLastWriteNeitherRunsNorTestifies`, `TestAVolumeThatBrokeAPromiseIsNoEvidence` and `TestAPromiseOnlyRises`.
 `TestAVolumeThatUndoesItsLastWriteAsItsMachineIsLost` is the expected failure.

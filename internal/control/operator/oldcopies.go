@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/rows"
 	"requorum/internal/wire/api"
@@ -17,6 +18,15 @@ func (w *worker) compareOld(ctx context.Context, c fleet.Cluster, agent string, 
 	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
 	found, err := w.o.likeness(ctx, c, agent, req)
+	if err == nil && found.Fault == nil && req.Old.Generation() == c.Origin.After {
+		var t fleet.Testimony
+		t, err = api.Testify.Call(ctx, w.o.Agents, agent, message.TestifyRequest{VolumeRef: message.VolumeRef{UID: c.UID, Volume: req.Old.Volume}})
+		if t.Disk != nil {
+			found.Commit = t.Disk.Commit
+		} else if t.Fault != nil && t.Fault.Reason == fleet.Unchecked && found.Differs == nil {
+			found.Fault = t.Fault
+		}
+	}
 	if err == nil {
 		w.keep(req.Old.Volume, func(r *result) { r.likeness, r.comparedIn = &found, c.Generation })
 	}

@@ -192,6 +192,23 @@ func TestALoneVoterWhoseMirrorIsAheadIsNoEvidence(t *testing.T) {
 	require.Equal(t, entry(14), s.Cluster.Origin.Log.Last)
 }
 
+func TestALoneVoterThatBrokeAPromiseIsToppedUpFromItsMirror(t *testing.T) {
+	s := laidOut(1, 0, 1, 1)
+	s.settleMirrors()
+	s.see(1, func(v *Seen) {
+		v.Member, v.Agent.Running, v.Agent.Fault = nil, false, fleet.Refuse(fleet.RolledBack, "")
+	})
+	for _, seal := range []fleet.Generation{0, 1} {
+		s.next()
+		s.testify(1, 11, seal)
+		s.Volumes[vol(1)].Testimony.Undone = "it had entry 14"
+		s.sealMirror(s.Cluster.Mirrors[0], logTo(14), s.membership())
+		s.next()
+	}
+	require.Equal(t, vol(1), s.Cluster.Origin.Source)
+	require.Equal(t, entry(14), s.Cluster.Origin.Log.Last)
+}
+
 func TestADonorStaysAsItIsUntilTheSourceHasItsTail(t *testing.T) {
 	s := healthy(3)
 	s.Cluster.Phase = fleet.Closing

@@ -27,6 +27,8 @@ type Likeness struct {
 	// Fault is why the retired volume was not read.
 	Fault   *fleet.Refusal
 	Differs *fleet.Difference
+	// Commit is the last entry that its log shows committed. Its database may be seconds behind that.
+	Commit fleet.Position
 }
 
 // dispensable reports whether a retired volume holds nothing that the members lack, and otherwise
@@ -58,12 +60,22 @@ func (p *planner) dispensable(r fleet.Retired) (yes, unread bool) {
 // dispose deletes a retired volume if it is dispensable. One that can't be read is kept, for a person.
 func (p *planner) dispose(r *fleet.Retired) {
 	switch yes, unread := p.dispensable(*r); {
+	case yes && p.holdsMore(*r):
+		r.Keep, r.Why = true, fmt.Sprintf("%s; it has the committed entry %v, which the cluster lacks", r.Why, p.Volumes[r.Volume].Likeness.Commit)
 	case yes:
 		r.Deleting = true
 		p.do(r.Volume, admission.Background, Step{Schedule: scheduling.Delete})
 	case p.lasted(failing, r.Volume, unread, unreadGrace):
 		r.Keep, r.Why = true, r.Why+"; it could not be read to be compared"
 	}
+}
+
+// holdsMore reports whether a retired volume committed an entry that the last recovery went on without. That takes
+// another volume which undid its writes unseen (rule 7), and this one is then their only copy.
+func (p *planner) holdsMore(r fleet.Retired) bool {
+	s, origin := p.Volumes[r.Volume], p.Cluster.Origin
+	return !r.Deleting && !p.Cluster.Deleting && s.Likeness != nil && s.Agent != nil && origin.MinRevision == 0 &&
+		s.Agent.Identity.Generation() == origin.After && !origin.Log.Holds(s.Likeness.Commit)
 }
 
 // dissents reports whether a retired volume was found to differ from the members, in entries that are

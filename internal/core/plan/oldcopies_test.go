@@ -69,3 +69,14 @@ func TestWhatAnAbandonedGenerationAppliedIsNoDispute(t *testing.T) {
 	s.see(9, func(v *Seen) { v.Agent.Identity.Member, v.Agent.SealedThrough = fleet.NewMemberID(2, 9), 2 })
 	require.Equal(t, []string{"delete c.9 on m4"}, s.next())
 }
+
+func TestARetiredVolumeWhoseLogCommittedMoreThanTheClusterHasIsKept(t *testing.T) {
+	for commit, kept := range map[int]bool{12: false, 13: true} {
+		s := healthy(3)
+		s.Cluster.Origin = fleet.Origin{After: 1, Log: logTo(12)}
+		s.retired(9, &Likeness{Commit: entry(commit)})
+		s.next()
+		require.Equal(t, kept, s.Cluster.Retired[0].Keep)
+		require.Equal(t, !kept, s.Cluster.Retired[0].Deleting)
+	}
+}

@@ -211,6 +211,7 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 	settings.Wardens.Lost = true
 	settings.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.Revoked, survey.Revoked))))
 	put(settingsKey, settings)
+	rows := false
 	for _, name := range slices.Sorted(maps.Keys(survey.Clusters)) {
 		old, found := *cmp.Or(left.records[name], new(Record)), survey.Clusters[name]
 		found.Deleted, out.StoreUnread = deleted[name], out.StoreUnread || found.StoreUnread
@@ -227,6 +228,13 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 		}
 		out.Clusters++
 		put(clusterKey(name), next)
+		for _, row := range survey.Rows(next) {
+			value, failed := encode(row.Value, "")
+			writes, err, rows = append(writes, putIfAt(rowPrefix+row.Key, 0, value)), errors.Join(err, failed), true
+		}
+	}
+	if rows {
+		put(rowsHead, "")
 	}
 	if err != nil {
 		return err

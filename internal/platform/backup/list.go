@@ -100,17 +100,32 @@ func (s *Store) remove(ctx context.Context, keys ...string) error {
 	return nil
 }
 
-// Clusters returns every cluster that has a backup in the store, deleted ones too.
+// Clusters returns every cluster that has a backup or a record in the store, deleted ones too, and those of
+// other names that have only an archive.
 func (s *Store) Clusters(ctx context.Context) ([]Cluster, error) {
 	objects, err := s.objects(ctx, "")
 	if err != nil {
 		return nil, fmt.Errorf("list the backup store: %w", err)
 	}
-	var clusters []Cluster
+	var clusters, archived []Cluster
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		if parts := strings.Split(key, "/"); len(parts) > 2 && recordName.MatchString(key) {
 			clusters = append(clusters, Cluster{fleet.ClusterName(parts[0]), fleet.ClusterUID(parts[1])})
+		} else if uid, isCopy := strings.CutSuffix(parts[len(parts)-1], recordCopySuffix); len(parts) == 2 && isCopy {
+			clusters = append(clusters, Cluster{fleet.ClusterName(parts[0]), fleet.ClusterUID(uid)})
 		}
+	}
+	names, err := s.folders(ctx, archiveTop)
+	for _, name := range names {
+		// Holdings finds the namesakes of those that are listed already.
+		if _, listed := slices.BinarySearchFunc(clusters, name+"/", func(c Cluster, folder string) int { return strings.Compare(string(c.Name)+"/", folder) }); !listed && err == nil {
+			var more []Cluster
+			more, err = s.onlyArchived(ctx, fleet.ClusterName(name), nil)
+			archived = append(archived, more...)
+		}
+	}
+	if clusters = append(clusters, archived...); err != nil {
+		return nil, fmt.Errorf("list the backup store: %w", err)
 	}
 	if len(clusters) == 0 {
 		return nil, s.marked(ctx)

@@ -30,7 +30,7 @@ func (s *Store) PutRecordCopy(ctx context.Context, c fleet.RecordCopy) error {
 	return s.write(ctx, Cluster{c.Record.Spec.Name, c.Record.UID}.recordCopyKey(), text)
 }
 
-// Holding is what the store has of one cluster. Either of Copy and Newest may be nil.
+// Holding is what the store has of one cluster. Copy and Newest may be nil.
 type Holding struct {
 	Cluster
 	Copy   *fleet.RecordCopy
@@ -54,7 +54,14 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 			uids[fleet.ClusterUID(uid)] = true
 		}
 	}
+	archived, err := s.onlyArchived(ctx, name, uids)
+	if err != nil {
+		return nil, fmt.Errorf("list the archives of %s: %w", name, err)
+	}
 	var all []Holding
+	for _, c := range archived {
+		all = append(all, Holding{Cluster: c})
+	}
 	for _, uid := range slices.Sorted(maps.Keys(uids)) {
 		h := Holding{Cluster: Cluster{name, uid}}
 		if h.Newest, err = s.Newest(ctx, h.Cluster); err == nil && objects[h.recordCopyKey()] != nil {

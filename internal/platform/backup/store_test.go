@@ -55,6 +55,23 @@ func listed(t *testing.T, s *Store, c Cluster) []fleet.Backup {
 func contract(t *testing.T, s *Store) {
 	small := []byte("a snapshot")
 	t.Run("the log is archived", func(t *testing.T) { archiveContract(t, s) })
+	t.Run("a cluster with no snapshot is found", func(t *testing.T) {
+		archived, recorded := Cluster{"young", "u"}, Cluster{"noted", "u"}
+		require.NoError(t, s.write(t.Context(), archived.archivePrefix()+"segment", small))
+		require.NoError(t, s.PutRecordCopy(t.Context(), fleet.RecordCopy{Record: fleet.NewCluster(recorded.UID, fleet.Spec{Name: recorded.Name})}))
+		all, err := s.Clusters(t.Context())
+		require.NoError(t, err)
+		require.Subset(t, all, []Cluster{archived, recorded})
+		held, err := s.Holdings(t.Context(), archived.Name)
+		require.NoError(t, err)
+		require.Equal(t, []Holding{{Cluster: archived}}, held)
+
+		_, err = s.Erase(t.Context(), archived)
+		require.NoError(t, err)
+		held, err = s.Holdings(t.Context(), archived.Name)
+		require.NoError(t, err)
+		require.Empty(t, held)
+	})
 	t.Run("an object is read in ranges", func(t *testing.T) { rangesContract(t, s) })
 	t.Run("what is put is fetched", func(t *testing.T) {
 		content := make([]byte, 2*partBytes+12345)

@@ -2,7 +2,10 @@ package hosts
 
 import (
 	"context"
+	"encoding/json"
+	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -71,6 +74,12 @@ func (d *Driver) Census(ctx context.Context) (c orchestrator.Census, _ error) {
 	}
 	c.Machines, _ = d.Machines(ctx) // neither can fail
 	c.Volumes, _ = d.Volumes(ctx)
+	c.Known, c.RowOf = map[fleet.MachineID]bool{}, rowOf
+	d.mu.RLock()
+	for id := range d.machines {
+		c.Known[id] = true
+	}
+	d.mu.RUnlock()
 	d.seen.Lock()
 	defer d.seen.Unlock()
 	for _, m := range c.Machines {
@@ -83,7 +92,7 @@ func (d *Driver) Census(ctx context.Context) (c orchestrator.Census, _ error) {
 		if m == nil || d.machine(id).value.Removed {
 			continue
 		}
-		if d.machine(id).version == 0 {
+		if c.Known[id] = true; d.machine(id).version == 0 {
 			c.Machines = append(c.Machines, m.listing(true))
 		}
 		for volume, port := range heard.listed.Volumes {
@@ -93,4 +102,11 @@ func (d *Driver) Census(ctx context.Context) (c orchestrator.Census, _ error) {
 		}
 	}
 	return c, nil
+}
+
+func rowOf(v scheduling.Volume) orchestrator.Row {
+	_, number, _ := net.SplitHostPort(v.Address.Client) // Machine.address made it
+	port, _ := strconv.Atoi(number)
+	value, _ := json.Marshal(volumeRecord{Machine: v.Machine, Port: port, Stage: inUse}) // it has only strings and numbers
+	return orchestrator.Row{Key: volumeRow + string(v.ID), Value: value}
 }

@@ -39,6 +39,10 @@ type Census struct {
 	Volumes  []scheduling.Volume
 	// Unlisted counts the machines that did not say what they have. Each may have a volume of any cluster.
 	Unlisted int
+	// Known has every machine that is on record or was heard from, removed ones too. RowOf returns the row
+	// that puts a volume on record. Both are nil on a platform that has records of its own.
+	Known map[fleet.MachineID]bool
+	RowOf func(scheduling.Volume) Row
 }
 
 // TakeCensus lists all that any platform has, with or without a ledger.

@@ -13,9 +13,9 @@ type reading struct {
 	// old is the newest record that is left anywhere. It is a hint: later decisions may be lost.
 	old   fleet.Cluster
 	found []Finding
-	// backup is the newest one, unless the store is unread.
-	backup      *fleet.Backup
-	storeUnread bool
+	// backup is the newest one, unless the store is unread. stored is set if it has any of the cluster's data.
+	backup              *fleet.Backup
+	stored, storeUnread bool
 	// unlisted is set if a silent machine may have a volume that nothing lists.
 	unlisted bool
 	// own has the testimony of each volume that holds its own manifest. Of the others that may have
@@ -54,8 +54,9 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 	uid := all.meant(left)
 	r := reading{old: all.newestRecord(left, uid), storeUnread: all.StoreUnread, unlisted: all.Unlisted, own: map[fleet.VolumeID]fleet.Testimony{}}
 	if i := slices.IndexFunc(all.Stored, func(s Stored) bool { return s.UID == uid }); i >= 0 {
-		r.backup = all.Stored[i].Newest
+		r.backup, r.stored = all.Stored[i].Newest, all.Stored[i].Newest != nil || all.Stored[i].Copy == nil
 	}
+	all.Volumes = slices.Concat(all.Volumes, all.forgotten(r.old))
 	// A retired volume can be taken back as the source of a later generation.
 	r.old.Retired = slices.DeleteFunc(slices.Clone(r.old.Retired), func(retired fleet.Retired) bool {
 		return slices.ContainsFunc(all.Volumes, func(f Finding) bool {
@@ -95,6 +96,18 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 	}
 	r.history = evidence.Weigh(copies, r.floor())
 	return r
+}
+
+// forgotten returns the members' volumes that nothing lists, since their machines were lost with the ledger
+// and have not been heard from. Those may only be switched off.
+func (f Findings) forgotten(c fleet.Cluster) (unread []Finding) {
+	for _, m := range c.Members {
+		listed := slices.ContainsFunc(f.Volumes, func(v Finding) bool { return v.Where.ID == m.Volume })
+		if f.Known != nil && m.Machine != "" && !f.Known[m.Machine] && !listed {
+			unread = append(unread, Finding{Where: scheduling.Volume{ID: m.Volume, Status: scheduling.Unreachable, Machine: m.Machine, Address: m.Address}})
+		}
+	}
+	return unread
 }
 
 func (r *reading) classify(f Finding, holder fleet.ClusterUID) {

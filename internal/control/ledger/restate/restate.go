@@ -24,6 +24,8 @@ type Findings struct {
 	StoreUnread bool
 	// Unlisted is set if a machine did not say what it has, on a platform with no record but the ledger.
 	Unlisted bool
+	// Known has the machines that such a platform still knows of. It is nil on any other.
+	Known map[fleet.MachineID]bool
 	// Deleted are the clusters of this name that the ledger knows to have been deleted.
 	Deleted []fleet.ClusterUID
 }
@@ -41,7 +43,7 @@ type Finding struct {
 	Mirrors   fleet.MirrorNotes
 }
 
-// Stored is what the backup store has of one cluster. Either of Copy and Newest may be nil.
+// Stored is what the backup store has of one cluster. With only an archive, both Copy and Newest are nil.
 type Stored struct {
 	UID    fleet.ClusterUID
 	Copy   *fleet.RecordCopy
@@ -53,7 +55,7 @@ type Stored struct {
 // don't prove the cluster's state, the result has Unproved set.
 func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 	r := read(left, found)
-	untouched := len(r.found) == 0 && r.backup == nil && len(r.mirrors) == 0 && r.old.Opened == 0 && r.old.Unproved == nil
+	untouched := len(r.found) == 0 && !r.stored && len(r.mirrors) == 0 && r.old.Opened == 0 && r.old.Unproved == nil
 	switch {
 	case r.old.Deleting:
 		return r.deletion(), true

@@ -46,6 +46,22 @@ type Survey struct {
 	machines []scheduling.Machine
 	// attached counts all volumes on each machine.
 	attached map[fleet.MachineID]int
+	census   orchestrator.Census
+}
+
+// Rows returns what a platform that keeps its records in the ledger must find there, so that it takes none of
+// a cluster's volumes for destroyed: neither those that were found, nor those on machines that it has forgotten.
+func (s Survey) Rows(c fleet.Cluster) (rows []orchestrator.Row) {
+	if s.census.RowOf == nil {
+		return nil
+	}
+	found := s.Clusters[c.Spec.Name]
+	for _, f := range slices.Concat(found.Volumes, found.forgotten(c)) {
+		if f.Where.Status != scheduling.Gone && f.Where.Address.Client != "" {
+			rows = append(rows, s.census.RowOf(f.Where))
+		}
+	}
+	return rows
 }
 
 // SurveyAll is Survey for the given names, and every other that has a volume or a backup.
@@ -81,8 +97,9 @@ func (s Surveyor) Survey(ctx context.Context, names []fleet.ClusterName, earlier
 	if err != nil {
 		return Survey{}, err
 	}
+	out.census = census
 	for name, found := range out.Clusters {
-		found.Unlisted = census.Unlisted > 0
+		found.Unlisted, found.Known = census.Unlisted > 0, census.Known
 		out.Clusters[name] = found
 	}
 	volumes := census.Volumes

@@ -137,7 +137,7 @@ func heldOf(opened fleet.Generation, last fleet.Position, certificates []fleet.C
 func markNeeded(kept []keptVolume, mirrors []keptMirror) {
 	unread := func(k keptVolume) bool {
 		mirrored := slices.ContainsFunc(mirrors, func(m keptMirror) bool {
-			return m.Volume == k.Volume && m.Override == k.Override && m.Last.Index != 0
+			return m.Volume == k.Volume && m.Override == k.Override && m.speaks && m.Last.Index != 0
 		})
 		return k.Problem != nil && !mirrored && slices.Contains(k.request.Loss.Voters, k.Volume)
 	}

@@ -34,5 +34,5 @@ func TestUnreadVotersAreNeededOnceTheyCouldHaveCommittedAlone(t *testing.T) {
 	}
 	require.False(t, needed(nil, "a.1", "a.9"), "one was no voter")
 	require.True(t, needed(nil, "a.1", "a.2"))
-	require.False(t, needed([]keptMirror{{KeptVolume: api.KeptVolume{Volume: "a.2", Override: 2, Last: fleet.Position{Index: 5}}}}, "a.1", "a.2"))
+	require.False(t, needed([]keptMirror{{KeptVolume: api.KeptVolume{Volume: "a.2", Override: 2, Last: fleet.Position{Index: 5}}, speaks: true}}, "a.1", "a.2"))
 }

@@ -22,6 +22,8 @@ type keptMirror struct {
 	agent string
 	disk  fleet.Disk
 	kept  fleet.Log
+	// speaks is set if it is of the generation that was given up, and not of an earlier one.
+	speaks bool
 }
 
 // salvageable returns the mirrors that an override gave up on or, if no base is left, those that testified in vain.
@@ -47,8 +49,8 @@ func (s *Server) examineMirrors(ctx context.Context, name fleet.ClusterName, cho
 	}
 	for _, m := range mirrors {
 		k := keptMirror{KeptVolume: api.KeptVolume{Volume: m.Of.Volume, Mirror: m.ID, Machine: m.Keeper}}
-		if i := slices.IndexFunc(history.Record.Losses, func(l fleet.Loss) bool { return l.Opened == m.Of.Generation() }); i >= 0 {
-			k.Override, k.kept = history.Record.Losses[i].Override, history.Record.Losses[i].Kept
+		if loss, found := history.Record.Losses.Ending(m.Of.Generation()); found {
+			k.Override, k.kept, k.speaks = loss.Override, loss.Kept, loss.Opened == m.Of.Generation()
 		}
 		if i := slices.IndexFunc(machines, func(machine scheduling.Machine) bool { return machine.ID == m.Keeper }); i >= 0 {
 			k.agent = machines[i].Agent

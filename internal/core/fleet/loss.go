@@ -84,3 +84,11 @@ func (all Losses) Of(v VolumeID) (Loss, bool) {
 	}
 	return Loss{}, false
 }
+
+// Ending returns the loss that ended the history which a generation was part of. Recoveries may have come between.
+func (all Losses) Ending(g Generation) (Loss, bool) {
+	if i := slices.IndexFunc(all, func(l Loss) bool { return l.Opened >= g }); i >= 0 {
+		return all[i], true
+	}
+	return Loss{}, false
+}

@@ -35,7 +35,7 @@ func (m memberDir) scan(names []segmentName, applied fleet.Index) (*history, err
 		again := err != nil && previous != nil // the fault may lie in the segment before
 		last := i == len(names)-1
 		for more := err == nil; more; {
-			if err = s.each(h.add); err != nil || last && !s.stoppedAtDamage() {
+			if err = s.each(h.add); err != nil {
 				break
 			}
 			at, crc := s.offset, s.crc
@@ -43,9 +43,15 @@ func (m memberDir) scan(names []segmentName, applied fleet.Index) (*history, err
 			if more, state, err = s.skipBad(); !more {
 				break
 			}
-			if bad := damaged("log segment %s has a bad record at offset %d", s.name, at); state {
+			switch bad := damaged("log segment %s has a bad record at offset %d", s.name, at); {
+			case last && !s.damagedAt(at, crc):
+				more = false
+			case state:
 				damage = cmp.Or(damage, bad)
-			} else if more = goOn(bad); !more {
+			default:
+				more = goOn(bad)
+			}
+			if !more {
 				s.offset, s.crc = at, crc
 			}
 		}

@@ -63,7 +63,7 @@ type settlement struct {
 	MinRevision fleet.Revision
 	// Self, if set, becomes the only member that the database has ever known.
 	Self *membership.Member
-	// Applied becomes the consistent index.
+	// Applied becomes the consistent index, or else the entry before the first that Until leaves out.
 	Applied fleet.Position
 }
 
@@ -154,11 +154,13 @@ func (s *settlement) settle() error {
 	for _, bucket := range schema.AllBuckets {
 		tx.UnsafeCreateBucket(bucket)
 	}
-	schema.UnsafeUpdateConsistentIndexForce(tx, uint64(s.Applied.Index), uint64(s.Applied.Term))
 	tx.Unlock()
 	if err := s.changeKeys(lg, be); err != nil {
 		return err
 	}
+	tx.LockOutsideApply()
+	schema.UnsafeUpdateConsistentIndexForce(tx, uint64(s.Applied.Index), uint64(s.Applied.Term))
+	tx.Unlock()
 	if s.Kept.Of != 0 {
 		if err := noteKept(be, s.Database, s.Kept); err != nil {
 			return err
@@ -258,12 +260,15 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 	nobody := wait.New()
 	return s.From.entries(s.Tail, func(e entry, _ []byte) error {
 		reached := s.Until != 0 && kv.Rev() >= int64(s.Until)
-		if reached && !s.AndRest {
-			return errEnough
-		}
 		r := request(e)
-		if r == nil || reached && touchesKeys(r, lessor) {
+		if r == nil {
 			return nil
+		}
+		if reached && (!s.AndRest || touchesKeys(r, lessor)) {
+			if s.Applied, _ = s.Tail.At(min(s.Applied.Index, e.Index-1)); s.AndRest {
+				return nil
+			}
+			return errEnough
 		}
 		if e.Index <= s.OlderThrough {
 			if err := checkOlderRules(e.Index, r, users, lessor); err != nil {

@@ -30,8 +30,9 @@ func (s *segment) skipBad() (skipped, state bool, _ error) {
 	return false, false, nil
 }
 
-// stoppedAtDamage reports whether the newest segment's records stop at damage, and not at its end or a tear.
-func (s *segment) stoppedAtDamage() bool {
+// damagedAt reports whether the newest segment's records stopped at damage there, and not at a tear.
+func (s *segment) damagedAt(offset int64, crc uint32) bool {
 	defer func(offset int64, crc uint32) { s.offset, s.crc = offset, crc }(s.offset, s.crc)
+	s.offset, s.crc = offset, crc
 	return isDamage(s.checkEnd())
 }

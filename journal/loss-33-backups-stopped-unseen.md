@@ -10,4 +10,5 @@
 **Fix.** A marked member that serves is asked last. Each operator tells the others which of its clusters' backups fail or have
 missed a period, and they count as behind in `status`, the metric and the alert.
 
-**Test.** `TestAMemberThatWaitsToBeReplacedIsBackedUpLast`, `TestBackupsThatHaveStoppedAreLate`.
+**Test.** `TestAMemberThatWaitsToBeReplacedIsBackedUpLast`, `TestBackupsThatHaveStoppedAreLate`,
+`TestSnapshotsThatFailShowInTheStatusWhileTheArchiveGoesOn`.

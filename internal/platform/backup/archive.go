@@ -128,7 +128,11 @@ func (s *Store) PutSegment(ctx context.Context, c Cluster, g Segment, contents C
 	}
 	sum := sha256.Sum256(stored)
 	g.sum = sum[:segmentSumBytes]
-	return s.write(ctx, g.key(c), stored)
+	// A chain would take a bad one before the retry's. After any other error it may be whole, and another leader may go on from it.
+	if err = s.write(ctx, g.key(c), stored); errors.Is(err, errWrongSize) {
+		err = errors.Join(err, s.remove(ctx, g.key(c)))
+	}
+	return err
 }
 
 // ReadSegment refuses with Damaged if the segment keeps failing its checksum.

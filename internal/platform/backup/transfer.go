@@ -34,6 +34,8 @@ const (
 	maxDownloads = 3
 )
 
+var errWrongSize = errors.New("it was not kept whole")
+
 // Put checks a snapshot file and stores it durably. It sends at most bytesPerSecond, unless that is zero.
 func (s *Store) Put(ctx context.Context, c Cluster, path string, bytesPerSecond int64) (fleet.Backup, error) {
 	applied, revision, err := etcddir.ReadSnapshot(path)
@@ -107,7 +109,7 @@ func (s *Store) upload(ctx context.Context, key string, content io.Reader, size 
 		return fmt.Errorf("the store took %s, and does not show it: %w", key, err)
 	}
 	if stored.Size != size {
-		return fmt.Errorf("the store took %d bytes of %s, and shows %d", size, key, stored.Size)
+		return fmt.Errorf("the store took %d bytes of %s, and shows %d: %w", size, key, stored.Size, errWrongSize)
 	}
 	return nil
 }

@@ -10,6 +10,8 @@ import (
 	"requorum/internal/cli/access"
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -114,6 +116,34 @@ func TestOrdersOnOtherSubjectsDoNotOvertakeAndARepeatSucceeds(t *testing.T) {
 	require.NotNil(t, once.Pause)
 	require.NoError(t, pause())
 	require.Equal(t, once, bed.Record("billing"), "the pause is no longer for it")
+}
+
+func TestALateCopyOfAnOverrideThatHasLapsedDoesNotArmItAgain(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Add(blockedBilling())
+	override := order(t, bed, api.GiveOverride, message.OverrideRequest{Cluster: "billing", Plan: "p-billing", Reason: "fire"})
+	require.NoError(t, override())
+	record, err := bed.Store.Get(t.Context(), "billing")
+	require.NoError(t, err)
+	require.NotNil(t, record.Override)
+	record.Override = nil
+	_, err = bed.Store.Put(t.Context(), record, nil)
+	require.NoError(t, err)
+
+	require.NoError(t, override())
+	require.Nil(t, bed.Record("billing").Override)
+}
+
+func TestADrainNamesAKeptVolumeThatCannotLeaveItsDisk(t *testing.T) {
+	bed := admintest.Start(t)
+	look := admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0")
+	look.Record.Retired = []fleet.Retired{{Volume: "billing.7", Keep: true}, {Volume: "billing.8", Keep: true}, {Volume: "billing.9"}}
+	bed.Add(look)
+	for id, local := range map[fleet.VolumeID]bool{"billing.7": true, "billing.8": false, "billing.9": true} {
+		bed.Place(scheduling.Volume{ID: id, Status: scheduling.Available, Machine: "z0r0m1", Local: local})
+	}
+	require.Empty(t, give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m0"}}).Staying)
+	require.Equal(t, []fleet.VolumeID{"billing.7"}, give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m1"}}).Staying)
 }
 
 func TestAShorterPauseLeavesALongerOneInForce(t *testing.T) {

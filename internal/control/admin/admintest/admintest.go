@@ -136,6 +136,9 @@ func (b *Bed) Find(look message.Assessment) {
 	})
 }
 
+// Place makes v the scheduler's word on a volume.
+func (b *Bed) Place(v scheduling.Volume) { b.world.volumes.Store(v.ID, v) }
+
 // Record reads a cluster's record from the ledger.
 func (b *Bed) Record(name fleet.ClusterName) fleet.Cluster {
 	record, err := b.Store.Get(b.t.Context(), name)
@@ -184,6 +187,7 @@ func Blocked(name fleet.ClusterName, cause fleet.Reason, machines ...fleet.Machi
 
 // world is both the inspector and the scheduler.
 type world struct {
+	volumes                sync.Map
 	orchestrator.Scheduler // admin must make no call that changes anything
 
 	mu    sync.Mutex
@@ -227,4 +231,11 @@ func (w *world) Machines(context.Context) (all []scheduling.Machine, _ error) {
 
 func (w *world) Endpoint(context.Context, fleet.ClusterName) (string, error) {
 	return "127.0.0.1:2379", nil
+}
+
+func (w *world) Volume(_ context.Context, id fleet.VolumeID) (scheduling.Volume, error) {
+	if v, placed := w.volumes.Load(id); placed {
+		return v.(scheduling.Volume), nil
+	}
+	return scheduling.Volume{ID: id, Status: scheduling.Gone}, nil
 }

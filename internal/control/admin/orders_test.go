@@ -166,13 +166,19 @@ func TestOfTwoDrainsAtOnceTheSecondSeesTheFirst(t *testing.T) {
 	for _, m := range admintest.Machines(2, 2) {
 		all = append(all, m.ID)
 	}
-	for range 20 {
-		results := make(chan error)
-		for _, half := range [][]fleet.MachineID{all[:6], all[6:]} {
-			send := order(t, bed, api.Drain, api.DrainRequest{Machines: half})
-			go func() { results <- send() }()
+	client := rpc.NewClient(bed.Credentials(pki.Admin, "sam"), pki.Operator) // one connection, so that they arrive together
+	for range 5 {
+		results, reasons := make(chan error), map[fleet.Reason]int{}
+		for _, m := range all {
+			go func() {
+				_, err := api.Drain.Call(t.Context(), client, bed.Address, api.DrainRequest{Machines: []fleet.MachineID{m}})
+				results <- err
+			}()
 		}
-		require.ElementsMatch(t, []fleet.Reason{"", fleet.Busy}, []fleet.Reason{fleet.ReasonOf(<-results), fleet.ReasonOf(<-results)})
+		for range all {
+			reasons[fleet.ReasonOf(<-results)]++
+		}
+		require.Equal(t, map[fleet.Reason]int{"": len(all) - 1, fleet.Busy: 1}, reasons, "the last machine must stay")
 		give(t, bed, api.Drain, api.DrainRequest{Machines: all, Undo: true})
 	}
 }

@@ -1,0 +1,18 @@
+# hang-4: the operator's own moves stopped writes
+
+**Found by** model testers of grey failures, of public reports of etcd failures, and on separate machines.
+
+**How it showed.** A drain beside a slow follower stopped writes. Growth that stuck at four voters made a zone's loss block the cluster. An operator in a
+flapping zone forced sound clusters into new generations. Planned restarts cut calls off, and a zone's short absence gave another zone a majority.
+
+**Cause.** A change of voters asked only whether the others had booted, and not what would be left if it stopped halfway. An operator believed its own silence
+as soon as its link returned. A member was stopped with its calls in flight.
+
+**Fix.** [No change by choice rests the quorum on a slow member](every-wait-ends.md#progress-not-signs-of-life), a fourth voter waits for the fifth, and
+[a zone has 30 s to return](every-wait-ends.md#a-zone-that-is-away). An operator [takes back its share](../docs/healing.md#an-operator-that-is-cut-off) only
+once it has the others' word. A member [finishes its calls](tenants-and-restarts.md) first.
+
+**Still open.** A zone that no working operator can reach looks dead, so a majority that serves there is replaced, with nothing lost.
+
+**Tests.** `TestAGoodVoterStaysUntilItsSuccessorVotesIfAnotherIsSlow`, `TestAFourthVoterWaitsForTheFifth`, `TestAnOperatorThatIsCutOffForcesNothing`,
+`TestAPlannedStopOrRemovalFailsNoWrite` and `TestAZoneThatIsAwayForFifteenSecondsKeepsItsMembers`.

@@ -30,6 +30,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/fatal"
 	"requorum/internal/node/sums"
 )
 
@@ -275,7 +276,9 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 				return err
 			}
 		}
-		apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth)
+		if fatal.Entry(r, kv) == nil {
+			apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth)
+		}
 		if s.Kept.Doubtful = fleet.Revision(kv.Rev()); s.Committed == 0 || e.Index <= s.Committed {
 			s.Kept.Certain = s.Kept.Doubtful
 		}

@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/fatal"
 )
 
 // Stage builds in the data directory out what Rewrite would make of the copy, with no alarm. The
@@ -37,6 +38,14 @@ func (c *Copy) Stage(out string, t Target, guaranteed fleet.Index) error {
 	t.settled = c.db == nil || len(c.Alarms) > 0 || !slices.EqualFunc(c.db.membership(), c.Disk.Membership, func(a, b fleet.Peer) bool {
 		return a.ID == b.ID && a.Learner == b.Learner
 	})
+	// Stock etcd must not meet an entry that would end it.
+	err = from.log().entries(after(c.Disk.Log, c.Disk.Applied), func(e entry, _ []byte) error {
+		t.settled = t.settled || fatal.Suspect(request(e))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	return memberDir(filepath.Join(out, stagedName)).build(t, from, copyFile)
 }
 

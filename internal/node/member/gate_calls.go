@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/gate"
+	"requorum/internal/node/fatal"
 )
 
 // errNotSent has the only words after which etcd's Go client sends a write again. It must never be
@@ -34,7 +35,7 @@ func (g *liveGate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, 
 		*pb.MoveLeaderRequest, *pb.DowngradeRequest:
 		return nil, errManaged
 	}
-	if err := fatalRequest(req); err != nil {
+	if err := fatal.Request(req); err != nil {
 		return nil, err
 	}
 	if changes(req) {

@@ -15,6 +15,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/fatal"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/wire/rpc"
 )
@@ -64,7 +65,7 @@ type lastCheck struct{}
 
 // start starts etcd, with the port in its place.
 func (n *node) start(mirrors *mirrored.Set) {
-	etcdhooks.VetEntries(n.EtcdServer, n.fatalEntry)
+	etcdhooks.VetEntries(n.EtcdServer, func(r *pb.InternalRaftRequest) error { return fatal.Entry(r, n.KV()) })
 	n.followLeader()
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft)
 	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)

@@ -1,4 +1,6 @@
-package member
+// Package fatal knows the requests that pass etcd's own checks, and then end every member that applies them, at every start.
+// The gate refuses those, and one that is in the log already fails there and changes nothing.
+package fatal
 
 import (
 	"bytes"
@@ -9,12 +11,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.uber.org/zap"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
-
-// Some requests pass etcd's own checks, and then end every member that applies them, at every start.
-// The gate refuses those, and one that is in the log already fails there and changes nothing.
 
 // maxNesting keeps an entry well within the depth to which protobuf decodes.
 const maxNesting = 1000
@@ -25,8 +26,8 @@ var (
 	errNesting  = status.Errorf(codes.InvalidArgument, "requorum: transactions can be nested %d deep at most", maxNesting)
 )
 
-// fatalRequest returns why etcd might not survive a call, or nil.
-func fatalRequest(req any) error {
+// Request returns why etcd might not survive a call, or nil.
+func Request(req any) error {
 	switch r := req.(type) {
 	case *pb.AuthUserAddRequest, *pb.AuthRoleAddRequest:
 		if len(r.(interface{ GetName() string }).GetName()) > bbolt.MaxKeySize {
@@ -46,25 +47,28 @@ func fatalRequest(req any) error {
 	return nil
 }
 
-// fatalEntry is for a committed request. It refuses only what no etcd can have applied, so copies stay alike.
-func (n *node) fatalEntry(r *pb.InternalRaftRequest) error {
-	switch {
-	case r.AuthUserAdd != nil:
-		return fatalRequest(r.AuthUserAdd)
-	case r.AuthRoleAdd != nil:
-		return fatalRequest(r.AuthRoleAdd)
-	case r.Txn != nil && fatalRequest(r.Txn) != nil:
-		return keepsDeleted(r.Txn, new([]*pb.DeleteRangeRequest), n.branchOf)
-	}
-	return nil
+// Suspect reports whether Entry may refuse a committed request, whatever the keys are by then.
+func Suspect(r *pb.InternalRaftRequest) bool {
+	return r.GetAuthUserAdd() != nil && Request(r.AuthUserAdd) != nil || r.GetAuthRoleAdd() != nil && Request(r.AuthRoleAdd) != nil ||
+		r.GetTxn() != nil && Request(r.Txn) != nil
 }
 
-// branchOf is the one that a transaction would take now. etcd makes all its comparisons before any change.
-func (n *node) branchOf(r *pb.TxnRequest) [][]*pb.RequestOp {
-	if reply, _, _ := txn.Txn(context.Background(), n.Logger(), &pb.TxnRequest{Compare: r.Compare}, false, n.KV(), nil, false); reply.GetSucceeded() { // only operations fail
-		return [][]*pb.RequestOp{r.Success}
+// Entry is for a committed request that is next to be applied to kv. It refuses only what no etcd can have
+// applied, so copies stay alike. Whatever applies a log must ask it.
+func Entry(r *pb.InternalRaftRequest, kv mvcc.KV) error {
+	switch {
+	case !Suspect(r):
+		return nil
+	case r.Txn == nil:
+		return errLongName
 	}
-	return [][]*pb.RequestOp{r.Failure}
+	// Only the branch that it takes counts. etcd makes all its comparisons before any change.
+	return keepsDeleted(r.Txn, new([]*pb.DeleteRangeRequest), func(r *pb.TxnRequest) [][]*pb.RequestOp {
+		if reply, _, _ := txn.Txn(context.Background(), zap.NewNop(), &pb.TxnRequest{Compare: r.Compare}, false, kv, nil, false); reply.GetSucceeded() { // only operations fail
+			return [][]*pb.RequestOp{r.Success}
+		}
+		return [][]*pb.RequestOp{r.Failure}
+	})
 }
 
 // keepsDeleted looks for a put that needs its key's old value or lease, after a deletion of that key. etcd's

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	gateway "github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"github.com/tmc/grpc-websocket-proxy/wsproxy"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	electiongw "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb/gw"
@@ -33,9 +32,9 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 		return err
 	}
 	context.AfterFunc(s.closed, func() { _ = conn.Close() })
-	v3 := gateway.NewServeMux(gateway.WithMarshalerOption(gateway.MIMEWildcard, &gateway.JSONPb{
+	v3 := gateway.NewServeMux(gateway.WithMarshalerOption(gateway.MIMEWildcard, boundedJSON{&gateway.JSONPb{
 		MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}, UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
-	}))
+	}}))
 	for _, register := range []func(context.Context, *gateway.ServeMux, *grpc.ClientConn) error{
 		gw.RegisterKVHandler, gw.RegisterWatchHandler, gw.RegisterLeaseHandler, gw.RegisterClusterHandler,
 		gw.RegisterMaintenanceHandler, gw.RegisterAuthHandler, lockgw.RegisterLockHandler, electiongw.RegisterElectionHandler,
@@ -53,13 +52,9 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 	// A supervisor must not restart a survivor for want of a quorum. These show nothing of the keys.
 	mux.Handle("/livez", plain)
 	mux.Handle("/livez/", plain)
-	mux.Handle("/v3/", wsproxy.WebsocketProxy(v3, wsproxy.WithMaxRespBodyBufferSize(maxReplyBytes),
-		wsproxy.WithRequestMutator(func(_, r *http.Request) *http.Request {
-			r.Method = http.MethodPost
-			return r
-		})))
 	// JSON takes more bytes than the request that it becomes, above all for many small operations.
 	maxBody := 16 * int64(m.node.Cfg.MaxRequestBytesWithOverhead())
+	mux.Handle("/v3/", boundedStreams(v3, maxBody))
 	s.web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.listener.leavingOf(r.RemoteAddr).Err() != nil {
 			w.Header().Set("Connection", "close")
@@ -91,7 +86,7 @@ func readWhole(w http.ResponseWriter, r *http.Request, limit int64) bool {
 	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout)) // both protocols support it
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
-		http.Error(w, "requorum: the request is too large", http.StatusRequestEntityTooLarge)
+		http.Error(w, errLargeMessage.Error(), http.StatusRequestEntityTooLarge)
 	} else if err != nil {
 		http.Error(w, "requorum: the request's body did not arrive: "+err.Error(), http.StatusRequestTimeout)
 	} else {

@@ -311,7 +311,7 @@ func (p *process) transmit(messages []*pb.Message) {
 		delay := w.latency()
 		if w.net.lossy > 0 && w.chance(0.3) {
 			delay = w.between(0, 700*ms)
-		} else if arrives {
+		} else if arrives && !w.net.loose {
 			delay = w.inOrder(p.host, to.host, m.GetType() == pb.MsgApp, delay)
 		}
 		if m.GetType() == pb.MsgSnap {
@@ -351,7 +351,9 @@ func (p *process) knows(other *process) bool {
 // peer finds a process for a member ID. A detached one and its successor may both be there. Each
 // takes the stream from the other whenever it dials, which one that is paused or cut off can't do.
 func (p *process) peer(id fleet.MemberID) (found *process) {
-	dials := func(other *process) bool { return other.awake() && p.w.net.joins(p.host, other.host) }
+	dials := func(other *process) bool {
+		return other.awake() && (p.w.net.loose || p.w.net.joins(p.host, other.host))
+	}
 	for _, other := range p.w.processes {
 		if other.id.Member == id && other.node != nil && (p.knows(other) || other.knows(p)) {
 			if found == nil || !dials(found) || dials(other) && p.w.chance(0.5) {

@@ -22,6 +22,9 @@ type network struct {
 	// While lossy, Raft's messages are lost and reordered. While chaotic, commands, replies and
 	// reports come late, twice or never.
 	lossy, chaotic int
+	// A loose network is worse than etcd's for the whole run: Raft's messages overtake each other, and a
+	// twin that is cut off takes half of those for its successor.
+	loose bool
 	// due is when the last message on each of Raft's streams arrives.
 	due [firstOperator][firstOperator][2]time.Duration
 }

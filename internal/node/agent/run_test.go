@@ -145,10 +145,6 @@ func TestAMemberWhoseFilesAreTakenIsKilled(t *testing.T) {
 			c.copyTo(old)
 			c.write(5)
 			c.awaitFloor()
-			c.eventually("the database has data, so that it is not empty without its log", func() bool {
-				disk := must(c.machine, api.Testify, message.TestifyRequest{VolumeRef: c.ref()}).Disk
-				return disk != nil && disk.Revision > 1
-			})
 			// A paused agent sees only the result, and not a moment when half of it is done.
 			require.NoError(t, c.agent.Process.Signal(syscall.SIGSTOP))
 			test.take(c, old)

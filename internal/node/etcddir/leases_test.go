@@ -46,7 +46,8 @@ func TestAnOverrideRevokesTheShortLeasesThatAPlanCounted(t *testing.T) {
 	want := fleet.TenantLeases{Revoked: 2, LongestRevoked: 60, KeptCount: 2, Kept: []fleet.TenantLease{
 		{ID: 61, TTL: 61, Keys: []string{`long\xff`}, KeyCount: 1}, {ID: 3600, TTL: 3600, Keys: []string{"won", "moved"}, KeyCount: 2},
 	}}
-	for _, from := range []string{"volume", "backup"} {
+	const inDoubt = "volume with a tail in doubt"
+	for _, from := range []string{"volume", "backup", inDoubt} {
 		t.Run(from, func(t *testing.T) {
 			t.Parallel()
 			n, query := locksmith(t), LeaseQuery{UpTo: time.Minute, Until: time.Now().Add(time.Hour)}
@@ -64,10 +65,17 @@ func TestAnOverrideRevokesTheShortLeasesThatAPlanCounted(t *testing.T) {
 
 			rewrite := func(target Target, upTo time.Duration, after fleet.Generation) (keys []string, longest time.Duration) {
 				target.Origin.MinRevision, target.Origin.Revoke = fleet.Revision(target.Generation)*1000, fleet.Revocation{UpTo: upTo, After: after}
-				target.Origin.Committed = target.Origin.Log.Last
+				doubtful := from == inDoubt && target.Generation == 2
+				if target.Origin.Committed = target.Origin.Log.Last; doubtful {
+					target.Origin.Committed = n.read().Commit
+				}
 				defer n.become(target).start().ready().stop()
 				found := n.get("")
-				require.EqualValues(t, target.Origin.MinRevision, found.Header.Revision, "the deletions are in the compacted history")
+				if doubtful {
+					require.Greater(t, found.Header.Revision, int64(target.Origin.MinRevision), "the tail is applied after the revision moves")
+				} else {
+					require.EqualValues(t, target.Origin.MinRevision, found.Header.Revision, "the deletions are in the compacted history")
+				}
 				for _, kv := range found.Kvs {
 					keys = append(keys, string(kv.Key))
 				}

@@ -225,14 +225,22 @@ func TestEveryKindOfSourceKeepsLeasesAuthAndAlarms(t *testing.T) {
 		name     string
 		snapshot bool
 		bump     fleet.Revision
-	}{{"log", false, 0}, {"override", false, 1000}, {"snapshot", true, 0}, {"override from a snapshot", true, 1000}} {
+		doubtful bool
+	}{
+		{"log", false, 0, false}, {"override", false, 1000, false}, {"override with a tail in doubt", false, 1000, true},
+		{"snapshot", true, 0, false}, {"override from a snapshot", true, 1000, false},
+	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			a, revision := tenant(t)
 			b, log := newNode(t, "b"), a.read().Log
 			b.dir = clone(t, a.dir)
 			target := a.target(fleet.AsSource, 2, 2, log)
-			if target.Origin.MinRevision, target.Origin.Committed = c.bump, log.Last; c.snapshot {
+			target.Origin.MinRevision, target.Origin.Committed = c.bump, log.Last
+			if c.doubtful {
+				target.Origin.Committed = a.read().Commit
+			}
+			if c.snapshot {
 				target.Snapshot = filepath.Join(t.TempDir(), "snapshot")
 				require.NoError(t, WriteSnapshot(a.dir, log.Last, target.Snapshot))
 				at, reached, err := ReadSnapshot(target.Snapshot)
@@ -246,9 +254,13 @@ func TestEveryKindOfSourceKeepsLeasesAuthAndAlarms(t *testing.T) {
 			require.Equal(t, c.snapshot || c.bump != 0, b.tookSnapshot(warm))
 
 			server, keys := b.etcd.Server, b.get("")
-			require.Equal(t, max(revision, int64(c.bump)), keys.Header.Revision)
 			require.Len(t, keys.Kvs, 3)
-			require.Equal(t, revision, keys.Kvs[2].ModRevision, "the tail is applied before the revision moves")
+			if c.doubtful {
+				require.Greater(t, keys.Kvs[2].ModRevision, int64(c.bump), "the tail is applied after the revision moves")
+			} else {
+				require.Equal(t, max(revision, int64(c.bump)), keys.Header.Revision)
+				require.Equal(t, revision, keys.Kvs[2].ModRevision, "the tail is applied before the revision moves")
+			}
 			require.True(t, server.AuthStore().IsAuthEnabled())
 			root := server.AuthStore().WithRoot(t.Context())
 			_, err := server.Range(root, &pb.RangeRequest{Key: []byte("leased"), Revision: revision})

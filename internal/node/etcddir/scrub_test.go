@@ -3,6 +3,7 @@ package etcddir
 import (
 	"bytes"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,4 +58,5 @@ func TestARestoreWithABumpedRevisionIsSound(t *testing.T) {
 	var lines bytes.Buffer
 	require.NoError(t, Salvage(n.dir, fleet.Loss{KeptRevision: 1}, &lines))
 	require.Equal(t, 4, bytes.Count(lines.Bytes(), []byte(`{"from":"database"`)), lines.String())
+	require.Len(t, regexp.MustCompile(`"from":"database".*"op":"put"`).FindAll(lines.Bytes(), -1), 4, lines.String())
 }

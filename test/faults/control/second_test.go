@@ -63,8 +63,8 @@ func TestTheSourceOrFirstLearnerFailsAtEveryStep(t *testing.T) {
 			e := c.effect()
 			name := e.volume.Cluster()
 			// The operator sees a step's effect without its reply, and would race on to open the
-			// generation while the fault that is named for that step was still being made.
-			if c.Moment == before && e.kind == "promote" && !strings.HasSuffix(string(name), "-promote") {
+			// generation while a wipe that is named for that step was still being made. A death may race.
+			if c.Moment == before && e.kind == "promote" && strings.Contains(string(name), "wiped") && !strings.HasSuffix(string(name), "-promote") {
 				await(s, struck[name])
 			}
 			if e.kind == "" || !strings.HasSuffix(string(name), fmt.Sprint(c.Moment, "-", e.kind)) {
@@ -153,9 +153,9 @@ func TestAThirdMachineDiesDuringARecovery(t *testing.T) {
 			{"after promote", true, sim.Keep},
 		} {
 			trap := arm(fault.at)
-			var striking sync.RWMutex // as above, no promotion overtakes the fault
+			var striking sync.RWMutex // as above, no promotion overtakes the loss of a volume
 			s.lose(func(c call) bool {
-				if e := c.effect(); fmt.Sprint(c.Moment, " ", e.kind) != fault.at && e.kind == "promote" {
+				if e := c.effect(); fmt.Sprint(c.Moment, " ", e.kind) != fault.at && e.kind == "promote" && fault.volumes == sim.Lose {
 					striking.RLock()
 					defer striking.RUnlock()
 				} else if fmt.Sprint(c.Moment, " ", e.kind) == fault.at {

@@ -44,12 +44,11 @@ func salvageCommand(g *globals) *cobra.Command {
 			if len(kept) == 0 {
 				return g.try(fleet.Refuse(fleet.NotFound, "no override has given up on a volume of %s", name), "overrides")
 			}
-			if only != "" {
-				if kept = slices.DeleteFunc(kept, func(k api.KeptVolume) bool { return string(k.Volume) != only }); len(kept) == 0 {
-					return g.try(fleet.Refuse(fleet.NotFound, "%q is not a kept volume of %s", only, name), "salvage %s --list", name)
-				}
+			chosen := slices.DeleteFunc(slices.Clone(kept), func(k api.KeptVolume) bool { return only != "" && string(k.Volume) != only })
+			if len(chosen) == 0 {
+				return g.try(fleet.Refuse(fleet.NotFound, "%q is not a kept volume of %s", only, name), "salvage %s --list", name)
 			}
-			if err := salvage(cmd, client, name, kept); err != nil {
+			if err := salvage(cmd, client, name, chosen, kept); err != nil {
 				return g.try(err, "salvage %s --list", name)
 			}
 			return nil
@@ -63,16 +62,17 @@ func salvageCommand(g *globals) *cobra.Command {
 
 // salvage exports the freshest log that each override gave up on, which holds every committed entry that
 // the others do. A mirror may lack the older ones, so the freshest volume comes before it.
-func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, kept []api.KeptVolume) (incomplete error) {
+// It reads only the chosen ones, and judges the result by all that were kept.
+func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, chosen, kept []api.KeptVolume) (incomplete error) {
 	var overrides []fleet.Generation
-	for _, k := range kept {
+	for _, k := range chosen {
 		if overrides = append(overrides, k.Override); k.Problem != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s may hold writes that can't be read now (%s).\n", keptName(k), oneLine(k.Problem.Error()))
 		}
 	}
 	slices.Sort(overrides)
 	for _, override := range slices.Compact(overrides) {
-		given := slices.DeleteFunc(slices.Clone(kept), func(k api.KeptVolume) bool { return k.Override != override })
+		given := givenUpBy(override, chosen)
 		v, m := freshestKept(given, false), freshestKept(given, true)
 		if v.Last != (fleet.Position{}) {
 			lines, err := access.Stream(cmd.Context(), client, api.Salvage, v.Volume)
@@ -89,9 +89,13 @@ func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, 
 				return err
 			}
 		}
-		incomplete = errors.Join(incomplete, shortfall(given, v, m))
+		incomplete = errors.Join(incomplete, shortfall(givenUpBy(override, kept), v, m))
 	}
 	return incomplete
+}
+
+func givenUpBy(override fleet.Generation, kept []api.KeptVolume) []api.KeptVolume {
+	return slices.DeleteFunc(slices.Clone(kept), func(k api.KeptVolume) bool { return k.Override != override })
 }
 
 // freshestKept picks a volume, or a mirror, by how much it has of the history that was given up.
@@ -134,6 +138,11 @@ func shortfall(given []api.KeptVolume, v, m api.KeptVolume) error {
 		return fleet.Refuse(fleet.Behind, "the writes between entries %s and %s are in no volume or mirror that can be read", v.Holds, m.From)
 	case len(needed) > 0:
 		return fleet.Refuse(fleet.OutOfReach, "writes after entry %s may be only on %s, which can't be read", v.Holds, firstFew(needed, len(needed)))
+	}
+	for _, other := range []api.KeptVolume{freshestKept(given, false), freshestKept(given, true)} {
+		if other.Holds.Compare(v.Holds) > 0 && other.Holds.Compare(m.Last) > 0 {
+			return fleet.Refuse(fleet.Behind, "%s was not read, and goes on to entry %s", keptName(other), other.Holds)
+		}
 	}
 	return nil
 }

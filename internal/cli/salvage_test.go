@@ -21,6 +21,11 @@ func TestSalvageReadsWhatHoldsMostOfTheLostHistoryAndSaysWhatMayBeMissing(t *tes
 	require.EqualValues(t, "a.2", v.Volume)
 	require.NoError(t, shortfall(given, v, api.KeptVolume{}))
 
+	require.ErrorContains(t, shortfall(given, given[0], api.KeptVolume{}), "a.2 was not read", "a person named the staler volume")
+	mirror := api.KeptVolume{Volume: "a.3", Mirror: "m", Override: 3, Last: at(1, 28)}
+	require.ErrorContains(t, shortfall(append(given, mirror), v, api.KeptVolume{}), "the mirror of a.3 was not read")
+	require.NoError(t, shortfall(append(given, mirror), given[0], mirror))
+
 	late := api.KeptVolume{Volume: "a.3", Mirror: "m", From: at(1, 40), Last: at(1, 50), Problem: fleet.Refuse(fleet.Behind, "it begins late")}
 	require.ErrorContains(t, shortfall(given, v, late), "between entries")
 

@@ -8,4 +8,4 @@ A rescue kept the log as it was. The first fix said that `import` was the way ou
 
 **Fix.** The rule moved to `node/fatal`, and both ask it. A rescue whose log has such an entry still to apply applies the log itself, as it does under an alarm.
 
-**Test.** `TestAnEntryThatEndsEtcdChangesNothingInADirectoryForStockEtcd`. Overrides and restores share that code, and were not run with such an entry.
+**Test.** `TestAnEntryThatEndsEtcdChangesNothingInADirectoryForStockEtcd`. On a fleet that an earlier build had let log such a name, `restore` failed before the fix and worked after it. Overrides share that code, and were not run with one.

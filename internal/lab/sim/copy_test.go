@@ -55,8 +55,14 @@ func TestACopyOfAFleetDoesNotShareItsBackupStore(t *testing.T) {
 	require.ErrorContains(t, err, "one backup store")
 	require.NoError(t, must(layout.Open(original.Dir)).Settle())
 
-	require.NoError(t, os.RemoveAll(original.Dir))
-	require.NoError(t, must(layout.Open(twin)).Settle(), "that is a move to another disk")
+	renamed := original.Dir + ".renamed"
+	require.NoError(t, os.Rename(original.Dir, renamed))
+	require.ErrorContains(t, must(layout.Open(twin)).Settle(), "one backup store", "the original lives on under another name")
+	require.NoError(t, must(layout.Open(renamed)).Settle())
+
+	require.NoError(t, os.RemoveAll(renamed))
+	require.NoError(t, os.Remove(filepath.Join(twin, "sim", "home.json")))
+	require.NoError(t, must(layout.Open(twin)).Settle(), "a person has said that it replaces the original")
 }
 
 func TestDownEndsAFleetThatWasRenamedWhileItRan(t *testing.T) {

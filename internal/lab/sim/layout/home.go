@@ -62,16 +62,16 @@ func (d Dir) holdsFleet() bool {
 }
 
 // Settle records where the directory is. It refuses a copy that shares a backup store with its
-// original: each would take the other's backups and archive for its own.
+// original: each would take the other's backups and archive for its own. A move to another file
+// system looks the same, since an original that has left its path may only have been renamed.
 func (s Site) Settle() error {
 	was, is, err := s.Dir.homes()
 	if err != nil {
 		return err
 	}
-	moved := was.Hostname == is.Hostname && !was.Dir.holdsFleet()
-	if was.Inode != is.Inode && !moved && s.sharesStore() {
+	if was.Inode != is.Inode && s.sharesStore() {
 		return fleet.Refuse(fleet.Duplicate, "%s is a copy of the fleet that ran in %s on %s, and both would write to one backup store. "+
-			"To rehearse, import a backup into a new fleet. If this is a faithful copy, and the original will never run again, remove %s",
+			"To rehearse, import a backup into a new fleet. If this is a faithful copy or was moved here, and the original will never run again, remove %s",
 			s.Dir, was.Dir, was.Hostname, s.Dir.homeFile())
 	}
 	return Write(s.Dir.homeFile(), is)

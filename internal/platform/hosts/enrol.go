@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -34,6 +35,14 @@ func (d *Driver) enrol(ctx context.Context, e Enrolment) (out Enrolled, err erro
 		return out, err
 	}
 	next, was := recordOf(*e.Machine, e.PublicKey), d.machine(e.Machine.ID)
+	switch forgotten, err := d.forgotten(ctx, next.ID); {
+	case err != nil:
+		return out, err
+	case forgotten && !e.Again:
+		return out, anotherDisk(next.ID)
+	case forgotten && !e.ConfirmedStopped:
+		return out, fleet.Refuse(fleet.Unsealed, "the ledger has lost the address of %s, and this disk may be a copy. Once you know that its members run on no other host, add --confirm-stopped", next.ID)
+	}
 	if err := d.mayEnrol(next, was, e.ConfirmedStopped); err != nil {
 		return out, err
 	}
@@ -47,6 +56,21 @@ func (d *Driver) enrol(ctx context.Context, e Enrolment) (out Enrolled, err erro
 	return out, err
 }
 
+// forgotten reports whether a machine has no row, and yet has volumes or mirrors on record. A rebuild with no
+// operator's disk leaves those that were silent so.
+func (d *Driver) forgotten(ctx context.Context, id fleet.MachineID) (bool, error) {
+	if d.machine(id).version != 0 {
+		return false, nil
+	}
+	volumes, _ := d.Volumes(ctx) // it can't fail
+	mirrored, err := d.mirrored(ctx)
+	return len(mirrored[id]) > 0 || slices.ContainsFunc(volumes, func(v scheduling.Volume) bool { return v.Machine == id }), err
+}
+
+func anotherDisk(id fleet.MachineID) error {
+	return fleet.Refuse(fleet.Duplicate, "the fleet has a machine named %s, with another disk: give another --name", id)
+}
+
 // mayEnrol keeps a machine's name tied to one disk, which is where its key is. An empty disk under an
 // old name would have forgotten that machine's seals and mirrors. A copy of the disk has the key too, and
 // its seals would not stop the original's members, so a new address takes a person's word.
@@ -56,7 +80,7 @@ func (d *Driver) mayEnrol(next machineRecord, was versioned[machineRecord], conf
 	case old.Removed:
 		return fleet.Refuse(fleet.Denied, "%s was removed from the fleet, and a name is not used twice: empty its directory, and give another --name", next.ID)
 	case !bytes.Equal(old.Key, next.Key):
-		return fleet.Refuse(fleet.Duplicate, "the fleet has a machine named %s, with another disk: give another --name", next.ID)
+		return anotherDisk(next.ID)
 	case old.Zone != next.Zone || old.Port != next.Port || old.Capacity > next.Capacity:
 		return fleet.Refuse(fleet.Invalid, "%s is in zone %s, with port %d and a capacity of %d. The first two can't change, and the last can only rise", next.ID, old.Zone, old.Port, old.Capacity)
 	case old.Host != next.Host && !confirmedStopped:
@@ -131,7 +155,9 @@ func (d *Driver) removeMachine(ctx context.Context, req Removal) (none rpc.None,
 		return none, err
 	}
 	m := d.machine(req.Machine)
-	if m.version == 0 {
+	if forgotten, err := d.forgotten(ctx, req.Machine); err != nil {
+		return none, err
+	} else if m.version == 0 && !forgotten {
 		return none, fleet.Refuse(fleet.NotFound, "this fleet has no machine named %.80q", req.Machine)
 	}
 	volumes, _ := d.Volumes(ctx) // it can't fail
@@ -151,7 +177,7 @@ func (d *Driver) removeMachine(ctx context.Context, req Removal) (none rpc.None,
 		return none, err
 	}
 	slog.Warn("a machine is removed", "machine", req.Machine, "by", rpc.Caller(ctx), "destroyed", req.Destroyed)
-	m.value.Removed = true
+	m.value.ID, m.value.Removed = req.Machine, true
 	return none, d.put(ctx, machineRow+string(req.Machine), m.version, m.value)
 }
 

@@ -111,7 +111,7 @@ func (s Site) Join(ctx context.Context, token Token, p Part, confirmedStopped bo
 	case was.Operator != nil || (was.Machine == nil) != (p.Machine == nil) || was.Machine != nil && was.Machine.ID != p.Machine.ID:
 		return fleet.Refuse(fleet.Invalid, "%s belongs to another part of a fleet: give an empty directory", s)
 	}
-	request := Enrolment{Machine: p.Machine, ConfirmedStopped: confirmedStopped}
+	request := Enrolment{Machine: p.Machine, ConfirmedStopped: confirmedStopped, Again: was.Machine != nil}
 	if p.Machine == nil {
 		request.Gateway = p.Gateway.Name
 	} else if err := p.Machine.Check(); err != nil {

@@ -144,6 +144,8 @@ type Enrolment struct {
 	PublicKey []byte   `json:"publicKey"`
 	// ConfirmedStopped is a person's word that nothing of the machine runs at its earlier address.
 	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
+	// Again is set if the disk has joined as this machine before. It counts only where the ledger has lost the key.
+	Again bool `json:"again,omitempty"`
 }
 
 // Enrolled is what a newcomer needs in order to run.

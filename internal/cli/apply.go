@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -135,9 +136,13 @@ func (g *globals) drainOrUndrain(undo bool, cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return g.try(err, "status")
 		}
-		if staying := drained.Staying; len(staying) > 0 {
+		if staying := slices.Concat(drained.Staying, drained.Mirrored); len(staying) > 0 {
+			names := slices.Clone(drained.Staying)
+			for _, of := range drained.Mirrored {
+				names = append(names, "the mirror of "+of)
+			}
 			return advisedError{fmt.Errorf("the members are being moved, but the drain will not finish: what an override kept is on a local disk, and stays until its cluster is deleted or the machine removed: %s",
-				firstFew(staying, namesShown)), g.command("salvage %s", staying[0].Cluster())}
+				firstFew(names, namesShown)), g.command("salvage %s", staying[0].Cluster())}
 		}
 		return g.print(cmd, req, func(w io.Writer) {
 			if names := firstFew(args, len(args)); undo {

@@ -19,7 +19,7 @@ func (s *Server) drain(ctx context.Context, req api.DrainRequest) (reply api.Dra
 		err = s.Store.Sync(ctx)
 	}
 	if err == nil && !req.Undo {
-		reply.Staying, err = s.keptForGood(ctx, req.Machines)
+		reply, err = s.keptForGood(ctx, req.Machines)
 	}
 	if err != nil {
 		return reply, err
@@ -44,22 +44,27 @@ func (s *Server) drain(ctx context.Context, req api.DrainRequest) (reply api.Dra
 	return reply, err
 }
 
-// keptForGood returns the kept volumes that can never leave the machines.
-func (s *Server) keptForGood(ctx context.Context, machines []fleet.MachineID) (staying []fleet.VolumeID, _ error) {
+// keptForGood returns the kept volumes and mirrors that can never leave the machines.
+func (s *Server) keptForGood(ctx context.Context, machines []fleet.MachineID) (kept api.Drained, _ error) {
 	for record := range s.Store.Each {
+		for _, m := range record.Mirrors {
+			if m.Keep && !record.Deleting && slices.Contains(machines, m.Keeper) {
+				kept.Mirrored = append(kept.Mirrored, m.Of.Volume)
+			}
+		}
 		for _, r := range record.Retired {
 			if !r.Keep || record.Deleting {
 				continue
 			}
 			v, err := s.Scheduler.Volume(ctx, r.Volume)
 			if err != nil {
-				return nil, fmt.Errorf("asking the scheduler where %s is: %w", r.Volume, err)
+				return kept, fmt.Errorf("asking the scheduler where %s is: %w", r.Volume, err)
 			} else if v.Local && slices.Contains(machines, v.Machine) {
-				staying = append(staying, r.Volume)
+				kept.Staying = append(kept.Staying, r.Volume)
 			}
 		}
 	}
-	return staying, nil
+	return kept, nil
 }
 
 // checkDrain refuses unknown machines, and a drain that the others have no room for: it could

@@ -146,6 +146,18 @@ func TestADrainNamesAKeptVolumeThatCannotLeaveItsDisk(t *testing.T) {
 	require.Equal(t, []fleet.VolumeID{"billing.7"}, give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m1"}}).Staying)
 }
 
+func TestADrainNamesAKeptMirror(t *testing.T) {
+	bed := admintest.Start(t)
+	look := admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0")
+	look.Record.Mirrors = []fleet.Mirror{
+		{ID: "kept", Of: fleet.Identity{Volume: "billing.7"}, Keeper: "z0r0m1", State: fleet.InForce, Keep: true},
+		{ID: "live", Of: fleet.Identity{Volume: "billing.1"}, Keeper: "z1r0m1", State: fleet.InForce},
+	}
+	bed.Add(look)
+	require.Empty(t, give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z1r0m1"}}).Mirrored)
+	require.Equal(t, []fleet.VolumeID{"billing.7"}, give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m1"}}).Mirrored)
+}
+
 func TestAShorterPauseLeavesALongerOneInForce(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))

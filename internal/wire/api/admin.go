@@ -144,6 +144,8 @@ type DrainRequest struct {
 type Drained struct {
 	// Staying are volumes that are kept for salvage on those machines' own disks, and can't be moved.
 	Staying []fleet.VolumeID `json:"staying,omitempty"`
+	// Mirrored are the volumes whose mirrors on those machines are kept for salvage. No mirror can be moved.
+	Mirrored []fleet.VolumeID `json:"mirrored,omitempty"`
 }
 
 // AdminTimeout bounds one attempt at any of these calls.

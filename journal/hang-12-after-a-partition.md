@@ -10,6 +10,7 @@ waited for TCP's back-off.
 
 **Fix.** [A repeated append is dropped](after-a-partition.md#the-flood), and [the dialling end](after-a-partition.md#the-dialling-end) has a time-out too.
 
-**Not settled.** The script for the second cut still showed its fault after these changes, in one run on an overloaded machine: 25 s to the first write.
+**The script for the second cut** still fails now and then. In five runs that also listed the members, four took a write within 0.5 s. In the fifth the operator
+had replaced the member that was cut off, and the script went on asking its old address.
 
 **Tests.** `TestABacklogIsSentOnceForABurstOfHeartbeatsAndAgainIfItIsLost` and `TestADialledRaftConnectionFindsASilentPeerByItself`.

@@ -11,4 +11,4 @@
 **Still open,** from the same row: racing operators can put two members on one machine until one is moved off, and `ForceSnapshot` is
 [a data race](assumptions.md#those-that-didnt).
 
-**Test.** `TestOnlyThisClustersBackupsCount` checks which backups the record gets. A fault script on real processes showed the restore.
+**Test.** No Go test was found that restores such a cluster. A fault script on real processes showed it.

@@ -12,6 +12,8 @@ as soon as its link returned. A member was stopped with its calls in flight.
 [a zone has 30 s to return](every-wait-ends.md#a-zone-that-is-away). An operator [takes back its share](../docs/healing.md#an-operator-that-is-cut-off) only
 once it has the others' word. A member [finishes its calls](tenants-and-restarts.md) first.
 
+The test of the operator cuts it off, and does not make its link flap; a fault script did that.
+
 **Still open.** A zone that no working operator can reach looks dead, so a majority that serves there is replaced, with nothing lost.
 
 **Tests.** `TestAGoodVoterStaysUntilItsSuccessorVotesIfAnotherIsSlow`, `TestAFourthVoterWaitsForTheFifth`, `TestAnOperatorThatIsCutOffForcesNothing`,

@@ -25,6 +25,8 @@ const (
 	squareEvery, squareRest = time.Second, 20
 	// listTrusted is how long a listing shows that the scheduler is in reach.
 	listTrusted = 30 * time.Second
+	// listSettled is well over the time of a listing, and what a scheduler that is back needs to finish its moves.
+	listSettled = 4 * time.Second
 	// firstListing is how long a new operator's leases wait for the scheduler, which may be down.
 	firstListing = 5 * time.Second
 	// listLag is well over the age of the scheduler's reads, which may lack a volume just made.
@@ -61,6 +63,8 @@ type inventory struct {
 	listed    time.Time
 	// asked is when the last listing that succeeded began. The operator may have been paused before it read the reply.
 	asked time.Time
+	// broken is when a listing last failed, or came late.
+	broken time.Time
 	// renewing is set while a listing that began in good time is under way. A large fleet's takes long.
 	renewing bool
 }
@@ -107,6 +111,11 @@ func (in *inventory) follow(ctx context.Context, yield func()) error {
 		in.noteAgents(in.listings.Machines)
 		in.setRenewing(true)
 	})
+	if err != nil || time.Since(asked) > listSettled {
+		in.mu.Lock()
+		in.broken = time.Now()
+		in.mu.Unlock()
+	}
 	if in.first.Err() != nil {
 		yield()
 	}
@@ -283,11 +292,12 @@ func (in *inventory) fresh() bool {
 	return in.renewing || time.Since(in.listed) < listTrusted
 }
 
-// age is how old the listings may be.
-func (in *inventory) age() time.Duration {
+// age is how old the listings may be, and whether they are in doubt because the scheduler is away, or was just before.
+func (in *inventory) age() (_ time.Duration, doubted bool) {
 	in.mu.RLock()
 	defer in.mu.RUnlock()
-	return min(time.Since(in.asked), time.Hour) // before the first, it is too large to add to
+	// Before the first, the age is too large to add to.
+	return min(time.Since(in.asked), time.Hour), in.asked.Before(in.broken.Add(listSettled))
 }
 
 // volume returns the zero value for one that the scheduler has said nothing of.

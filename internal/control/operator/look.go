@@ -195,7 +195,8 @@ func (w *worker) known(c fleet.Cluster) map[fleet.VolumeID]plan.Seen {
 	add := func(id fleet.Identity) {
 		v := id.Volume
 		r := w.results[v]
-		s := plan.Seen{Where: w.o.inventory.volume(v), WhereAge: w.o.inventory.age(), Testimony: r.testimony, TestifiedAt: r.testifiedAt}
+		s := plan.Seen{Where: w.o.inventory.volume(v), Testimony: r.testimony, TestifiedAt: r.testifiedAt}
+		s.WhereAge, s.WhereDoubted = w.o.inventory.age()
 		if r.testifiedIn != c.Generation || c.Override != nil && !r.thorough {
 			s.Testimony = nil // so that it is taken again, in full
 		}

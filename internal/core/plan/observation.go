@@ -85,6 +85,8 @@ type Seen struct {
 	Where scheduling.Volume
 	// WhereAge is how long ago the last listing that bears it out was asked for.
 	WhereAge time.Duration
+	// WhereDoubted is set while the scheduler is away, or has only just come back.
+	WhereDoubted bool
 	// Agent is the answer of Where.Machine's agent, and Member that of the member; nil if none came.
 	Agent  *message.VolumeState
 	Member *message.MemberState

@@ -55,8 +55,8 @@ func (p *planner) gone(v fleet.VolumeID) bool {
 // An older word proves nothing: the volume may have moved in a call whose reply was lost. Nor does the first
 // word of a scheduler that is back, which may have that call still to finish.
 func (p *planner) notWhereListed(v fleet.VolumeID, absent bool) bool {
-	age := p.Volumes[v].WhereAge
-	return p.lasted(unmounted, v, absent && age < absentGrace, absentGrace+age)
+	s := p.Volumes[v]
+	return p.lasted(unmounted, v, absent && !s.WhereDoubted, absentGrace+s.WhereAge)
 }
 
 // movable reports whether a volume that no agent answers for could be brought to one.

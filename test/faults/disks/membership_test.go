@@ -111,7 +111,7 @@ func holdLearner(ctx context.Context, d *drill.Drill) (learner fleet.VolumeID, w
 func TestALearnerIsTheOnlyHolderOfAWrite(t *testing.T) {
 	const writes = 5
 	var learner fleet.VolumeID
-	pass(t, alone(t, drill.Group{Data: 16 << 20, Outcome: drill.Overridden},
+	sc := alone(t, drill.Group{Data: 16 << 20, Outcome: drill.Overridden},
 		drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
 			// Only an operator gives out a tenant's credentials, so they are fetched first.
 			config, err := credentials(ctx, d, only)
@@ -139,7 +139,10 @@ func TestALearnerIsTheOnlyHolderOfAWrite(t *testing.T) {
 		}},
 		drill.Step{Do: drill.Override, ConfirmedStopped: true}, drill.Step{Do: drill.AwaitWhole},
 		expectSources(func(sources []fleet.VolumeID) bool { return sources[0] == learner }),
-		expectKeys(only, "tail/", writes)))
+		expectKeys(only, "tail/", writes))
+	// The keepers stop with the agents, and a leader that had a mirror would then log none of the writes.
+	sc.Fleet.Mirror = fleet.MirrorNone
+	pass(t, sc)
 }
 
 // A follower is left so far behind that it needs a snapshot. It is killed while that arrives, and

@@ -81,8 +81,7 @@ func (c *crew) review() {
 	c.steady.Store(steady)
 	turns, comparisons := max(disturbAtOnce, len(records)/disturbShare), compareAtOnce
 	for _, r := range records {
-		changing := slices.ContainsFunc(r.Members, func(m fleet.Member) bool { return m.Evict != nil || m.Role != fleet.Voter })
-		if changing && r.Blocked == nil && c.mayWork(r.Cluster) {
+		if c.mayWork(r.Cluster) && takesATurn(r.Cluster, machines) {
 			turns--
 		}
 	}
@@ -95,8 +94,8 @@ func (c *crew) review() {
 		if todo.Compare = comparisons > 0 && c.comparisonDue(r.Cluster); todo.Compare {
 			comparisons--
 		}
-		if s := c.o.hints.survey(r.Cluster); steady && turns > 0 && r.Settled() && s.serving == r.Spec.Members {
-			if todo.Retune = s.mistuned; r.IsVerified() || todo.Compare {
+		if s := c.o.hints.survey(r.Cluster); steady && turns > 0 && s.serving == r.Spec.Members && (r.Settled() || plan.AwaitsRoom(r.Cluster, machines)) {
+			if todo.Retune = s.mistuned; r.Settled() && (r.IsVerified() || todo.Compare) {
 				// A cluster that can't be placed is left where it is.
 				todo.Relocate, _ = contain(slog.With("cluster", r.Spec.Name), func() *plan.Relocation { return topology.Relocation(r.Cluster, rebalance, time.Now()) })
 			}
@@ -113,6 +112,12 @@ func (c *crew) review() {
 		c.wake(name)
 	}
 	c.nudgeAll()
+}
+
+// takesATurn reports whether a cluster's members are changing. One that waits for room may do so for good.
+func takesATurn(c fleet.Cluster, machines map[fleet.MachineID]plan.Machine) bool {
+	changing := slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Evict != nil || m.Role != fleet.Voter })
+	return changing && c.Blocked == nil && !plan.AwaitsRoom(c, machines)
 }
 
 func (c *crew) comparisonDue(r fleet.Cluster) bool {

@@ -9,6 +9,8 @@ import (
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
+	"requorum/internal/core/scheduling"
 )
 
 func TestAnIncidentHoldsChoresBackForAWhile(t *testing.T) {
@@ -44,4 +46,18 @@ func TestBackupsAreSpreadOverTheirPeriod(t *testing.T) {
 	for _, n := range perMinute {
 		require.InDelta(t, clusters/minutes, n, clusters/minutes/2)
 	}
+}
+
+func TestAReplacementThatWaitsForRoomTakesNoTurn(t *testing.T) {
+	c := fleet.Cluster{Spec: fleet.Spec{Members: 1}, Phase: fleet.Open, Members: []fleet.Member{
+		{Role: fleet.Voter, Machine: "a", Evict: &fleet.Eviction{}}, {Role: fleet.Joining, Fresh: true},
+	}}
+	host := plan.Machine{Machine: scheduling.Machine{Capacity: 2}}
+	machines := map[fleet.MachineID]plan.Machine{"a": host, "b": host}
+	require.True(t, takesATurn(c, machines))
+	host.Volumes = host.Capacity
+	machines["b"] = host
+	require.False(t, takesATurn(c, machines))
+	c.Members[1] = fleet.Member{Role: fleet.Learner, Machine: "b"}
+	require.True(t, takesATurn(c, machines), "it has the last place")
 }

@@ -27,6 +27,10 @@ func (p *planner) doChores(quorum message.MemberState, whole bool) {
 		p.compare()
 	}
 	if !whole || !p.next.Settled() {
+		// A wait for room may have no end, and disturbs nobody.
+		if p.Chores.Retune && p.next.Proposal == nil && AwaitsRoom(p.next, p.Machines) && len(p.members(p.uncreated)) == len(p.next.Members)-p.next.Spec.Members {
+			p.retune(quorum)
+		}
 		return
 	}
 	// Each move copies the leader, so moves that were not checked could leave no other copy.
@@ -37,16 +41,36 @@ func (p *planner) doChores(quorum message.MemberState, whole bool) {
 	}
 }
 
+// AwaitsRoom reports whether a cluster has all its voters, and a new member that no machine could take.
+func AwaitsRoom(c fleet.Cluster, machines map[fleet.MachineID]Machine) bool {
+	voters := votersOf(c)
+	begun := slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Role != fleet.Voter && !m.Fresh })
+	if c.Phase != fleet.Open || c.Deleting || begun || len(voters) != c.Spec.Members || len(voters) == len(c.Members) {
+		return false
+	}
+	for id, machine := range machines {
+		if machine.hasRoom() && !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Role == fleet.Voter && m.Machine == id }) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *planner) uncreated(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	return m.Role == fleet.Joining && m.Fresh && s.Where.Version == 0 && s.Moving == nil
+}
+
 // retune restarts one member that has the wrong tuning, or defragments one, while all are well. The leader goes last,
 // and hands over first.
 func (p *planner) retune(quorum message.MemberState) {
 	unwell := p.members(func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
-		return !p.serving(m) || !p.able(m) || !s.Member.Leased || s.Member.Defragmenting || s.Agent == nil || p.sinceStart(well, m) < retuneGrace
+		return !p.uncreated(m) && (!p.serving(m) || !p.able(m) || !s.Member.Leased || s.Member.Defragmenting || s.Agent == nil || p.sinceStart(well, m) < retuneGrace)
 	})
 	mistuned := func(m fleet.Member) bool { return p.Volumes[m.Volume].Agent.Tuning != p.Cluster.Spec.Tuning }
 	stale := p.members(func(m fleet.Member) bool {
-		return len(unwell) == 0 && (mistuned(m) || p.Volumes[m.Volume].Member.Bloated)
+		return len(unwell) == 0 && !p.uncreated(m) && (mistuned(m) || p.Volumes[m.Volume].Member.Bloated)
 	})
 	if i := slices.IndexFunc(stale, func(m fleet.Member) bool { return m.ID != quorum.Leader }); i >= 0 && mistuned(stale[i]) {
 		p.restart(stale[i], admission.Background)

@@ -6,9 +6,11 @@
 
 **Fix.** It now skips one bad record, by its length word or by its head, if that was a hard state or came before the end of what the database has applied. The volume is still `damaged`, and no evidence.
 
-A large database is still not read before the plan. The rewrite now proves all its rows first, so a damaged one fails there and serves nothing. The next plan then offers the
-volumes that this override gave up (see [loss-27](loss-27-what-an-override-is-built-on.md)), so the price is a second override.
+A large database was not read because testimony must come within 10 s. It is now read in the background, and thorough testimony is refused as busy until then. The agent says that it is
+reading, and the planner waits for as long as it does. Only dropping the limit would have been worse: the slow volume would have been `unchecked`, and passed over for a backup.
+
+**Cost.** A cluster with a large database shows as blocked, and has a plan, only when that has been read. A seal for an ordinary recovery does not wait for the reading.
 
 **What can't be fixed.** Entries after a bad one that the database has yet to apply are lost. Applying them would leave a hole, and an override loses only a suffix.
 
-**Test.** `etcddir` `TestABadRecordThatIsNotNeededCostsNoLaterEntry`. Two older tests expected the shorter log, and now expect the whole.
+**Test.** `etcddir` `TestABadRecordThatIsNotNeededCostsNoLaterEntry`. Two older tests expected the shorter log, and now expect the whole. `agent` `TestThoroughTestimonyCoversALargeDatabase` (a sparse file of 2 GiB), and `plan` `TestRule10NoPlanPassesOverADatabaseThatIsStillBeingRead`.

@@ -28,6 +28,8 @@ type VolumeState struct {
 	Running bool `json:"running,omitempty"`
 	// Tuning is what the running member was started with.
 	Tuning fleet.Tuning `json:"tuning,omitzero"`
+	// Scrubbing is set while a large database is read in full for thorough testimony, and may yet finish.
+	Scrubbing bool `json:"scrubbing,omitempty"`
 	// Crashes counts the member's exits since it last ran for a while.
 	Crashes int `json:"crashes,omitempty"`
 	// Fault is why the last start or restart was refused: Empty, Damaged, Foreign, RolledBack or
@@ -48,8 +50,8 @@ type TestifyRequest struct {
 	Seal fleet.Generation `json:"seal,omitempty"`
 	// Freeze lets a member that runs and answers be sealed without being killed (rule 13).
 	Freeze bool `json:"freeze,omitempty"`
-	// Thorough reads the whole database too, unless it is very large. An override gives up every
-	// volume but one, so that one had better boot.
+	// Thorough reads the whole database too. An override gives up every volume but one, so that one
+	// had better boot. It is refused as Busy while a large one is being read.
 	Thorough bool `json:"thorough,omitempty"`
 }
 

@@ -93,3 +93,30 @@ func TestALookThatFailsDoesNotReprieveAStuckMember(t *testing.T) {
 	s.after(stuckGrace/2 + time.Second)
 	require.NotNil(t, s.member(3).Evict)
 }
+
+func TestAReplacementThatWaitsForRoomHoldsUpNoRetuning(t *testing.T) {
+	for _, room := range []bool{false, true} {
+		s := healthy(3)
+		s.machine(4, func(m *Machine) { m.Volumes = m.Capacity })
+		s.machine(5, func(m *Machine) { m.Drained = !room })
+		s.member(3).Evict = &fleet.Eviction{Why: "a person asked"}
+		s.Cluster.Spec.Tuning.QuotaBytes, s.Chores.Retune = 1, true
+		steps := s.after(retuneGrace)
+		require.Equal(t, !room, slices.Contains(steps, "restart c.2 on m2"), steps)
+		require.NotNil(t, s.member(3).Evict)
+	}
+}
+
+func TestRule10NoPlanPassesOverADatabaseThatIsStillBeingRead(t *testing.T) {
+	s := healthy(3)
+	s.strand(2, 3)
+	s.see(1, func(v *Seen) { v.Agent.Scrubbing = true })
+	s.after(10 * replaceGrace)
+	require.Nil(t, s.Cluster.Blocked)
+	s.see(1, func(v *Seen) { v.Agent.Scrubbing = false })
+	s.next()
+	require.Nil(t, s.Cluster.Blocked, "it has yet to be asked for the result")
+	s.testify(1, 12, 0)
+	s.next()
+	require.Equal(t, vol(1), s.Cluster.Blocked.Source)
+}

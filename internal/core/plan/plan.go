@@ -116,11 +116,13 @@ func (p *planner) do(v fleet.VolumeID, class admission.Class, s Step) {
 }
 
 func (p *planner) testify(v fleet.VolumeID, seal fleet.Generation, class admission.Class) {
-	thorough := seal == 0 || p.Cluster.Override != nil // only a cluster that is blocked reads without sealing
 	p.do(v, class, Step{Testify: &message.TestifyRequest{
-		VolumeRef: message.VolumeRef{UID: p.Cluster.UID, Volume: v}, Seal: seal, Freeze: seal != 0 && p.mayFreeze(v), Thorough: thorough,
+		VolumeRef: message.VolumeRef{UID: p.Cluster.UID, Volume: v}, Seal: seal, Freeze: seal != 0 && p.mayFreeze(v), Thorough: p.thorough(seal),
 	}})
 }
+
+// thorough reports whether an override may rest on the testimony. Only a cluster that is blocked reads without sealing.
+func (p *planner) thorough(seal fleet.Generation) bool { return seal == 0 || p.Cluster.Override != nil }
 
 // recruit adds a member on a volume that has yet to be created.
 func (p *planner) recruit(want string) *fleet.Member {

@@ -29,7 +29,9 @@ func (p *planner) takeTestimony(seal fleet.Generation) bool {
 			reread = reread || !lacking
 			p.testify(m.Volume, seal, admission.Down)
 		}
-		if overdue := p.lasted(untestified, m.Volume, lacking, replaceGrace); lacking && !overdue {
+		// Passing over a large database while it is read could cost an override its best source.
+		scrubbing := s.Agent.Scrubbing && p.thorough(seal)
+		if overdue := p.lasted(untestified, m.Volume, lacking && !scrubbing, replaceGrace); scrubbing || lacking && !overdue {
 			complete = false
 		}
 	}

@@ -160,7 +160,7 @@ func (a *agent) look(ctx context.Context, ref message.VolumeRef) (message.Volume
 		Opened: v.copy.of(v.manifest.Identity.UID).opened, Mirrors: v.manifest.Mirrors.Merge(a.notes.of(v.manifest.Identity)),
 	}
 	a.locked(func() {
-		state.Running, state.Crashes = s.running(), s.crashes
+		state.Running, state.Crashes, state.Scrubbing = s.running(), s.crashes, s.longScrub.awaited()
 		if s.proc != nil {
 			state.Tuning = s.proc.Tuning
 		}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
@@ -12,9 +13,12 @@ import (
 	"requorum/internal/node/volume"
 )
 
-// maxRoutineScrub is the largest database that is read in full with no failure to explain. A larger
-// one might take longer than a witness is waited for.
-const maxRoutineScrub = 1 << 30
+const (
+	// A database beyond maxBriefScrub may take longer to read than a caller waits, so it is read in the background.
+	maxBriefScrub = 1 << 30
+	// That is waited for as long as it would take at slowestScrub bytes a second, since its disk may hang.
+	slowestScrub = 5 << 20
+)
 
 // scrubbed is the result of reading all of a database, and the file as it was then.
 type scrubbed struct {
@@ -37,6 +41,62 @@ func gaveUp(exit error) bool {
 // doubt has the next read of the volume cover its whole database.
 func (a *agent) doubt(s *slot) { a.locked(func() { s.doubted = true }) }
 
+// longScrub is the last reading of a large database. It does not hold the volume's turn, so a recovery
+// that becomes possible meanwhile does not wait for it.
+type longScrub struct {
+	file fs.FileInfo
+	// due is when it is given up on, and zero once it has ended.
+	due time.Time
+}
+
+func (l longScrub) awaited() bool { return time.Now().Before(l.due) }
+
+// scrubFirst has the next read of the volume answer for its whole database, and reports whether that has
+// yet to be read. One that may be in use is read only once, since it may never stand still.
+func (a *agent) scrubFirst(s *slot, stopped bool) (pending bool) {
+	dataDir := volume.DataDir(s.dir)
+	file, err := os.Stat(etcddir.DatabasePath(dataDir))
+	if err != nil {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	last := s.longScrub
+	switch same := last.file != nil && os.SameFile(last.file, file); {
+	case file.Size() <= maxBriefScrub || s.doubted:
+		s.doubted = true
+		return false
+	case !last.due.IsZero():
+		return last.awaited()
+	case same && (last.file.ModTime().Equal(file.ModTime()) || !stopped && s.running()):
+		return false
+	}
+	s.users++
+	s.longScrub = longScrub{file, time.Now().Add(time.Duration(file.Size()/slowestScrub) * time.Second)}
+	go func() {
+		addCores(1)
+		defer addCores(-1)
+		found := scrubFile(dataDir, file)
+		now, err := os.Stat(etcddir.DatabasePath(dataDir))
+		a.locked(func() {
+			if err == nil && found.describes(now) && found.damage != nil { // one that changed meanwhile only seems damaged
+				s.doubted, s.scrubbed = true, found
+			}
+			s.users, s.longScrub.due = s.users-1, time.Time{}
+		})
+	}()
+	return true
+}
+
+// scrubFile describes no file if it could not finish, which takes nothing from what an ordinary read found.
+func scrubFile(dataDir string, file fs.FileInfo) scrubbed {
+	damage := finding(etcddir.Scrub(dataDir))
+	if damage != nil && damage.Reason != fleet.Damaged {
+		return scrubbed{}
+	}
+	return scrubbed{file: file, damage: damage, altered: damage != nil && sums.CanResum(etcddir.DatabasePath(dataDir))}
+}
+
 // scrub returns the damage in a doubted database. A recovery can't afford to read it all, so damage
 // first shows when a member gives up; without this, the freshest volume would be the source again and again.
 func (a *agent) scrub(s *slot) scrubbed {
@@ -52,11 +112,9 @@ func (a *agent) scrub(s *slot) scrubbed {
 		return scrubbed{damage: unchecked(err)}
 	}
 	if !last.describes(file) || accused && last.damage == nil { // rot does not change a file's time
-		last = scrubbed{file: file, damage: finding(etcddir.Scrub(dataDir))}
-		if last.damage != nil && last.damage.Reason != fleet.Damaged {
-			return scrubbed{} // it could not be finished, which takes nothing from what the ordinary read found
+		if last = scrubFile(dataDir, file); last.file == nil {
+			return last
 		}
-		last.altered = last.damage != nil && sums.CanResum(etcddir.DatabasePath(dataDir))
 	}
 	if accused && last.damage == nil {
 		volume.ClearDoubt(s.dir) // the fault was in memory, or has passed

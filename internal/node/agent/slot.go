@@ -46,8 +46,9 @@ type slot struct {
 	crashes int
 	fault   *fault
 	// doubted is set from a failure that a bad page could explain, until a scrub finds none.
-	doubted  bool
-	scrubbed scrubbed
+	doubted   bool
+	scrubbed  scrubbed
+	longScrub longScrub
 	// opened is the member whose generation an operator last said to be open.
 	opened fleet.Identity
 	// unknown is the cluster that an operator has since said it has no record of.

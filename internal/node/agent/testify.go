@@ -24,12 +24,9 @@ func (a *agent) testify(ctx context.Context, req message.TestifyRequest) (fleet.
 		// This needs nothing from the volume, so the member stops even if its disk hangs.
 		a.fence(s, req.VolumeRef, req.Seal)
 	}
+	var pending bool
 	t, err := inTurn(ctx, a, s, true, func() (fleet.Testimony, error) {
-		if req.Thorough {
-			if file, err := os.Stat(etcddir.DatabasePath(volume.DataDir(s.dir))); err == nil && file.Size() <= maxRoutineScrub {
-				a.doubt(s)
-			}
-		}
+		pending = req.Thorough && a.scrubFirst(s, req.Seal != 0)
 		if req.Seal == 0 {
 			t, err := a.readUnsealed(s, req.VolumeRef)
 			if t.Disk != nil {
@@ -44,6 +41,8 @@ func (a *agent) testify(ctx context.Context, req message.TestifyRequest) (fleet.
 		if t.Fault = finding(err); t.Fault.Reason == fleet.Mismatch {
 			return fleet.Testimony{}, err
 		}
+	} else if pending && t.Disk != nil {
+		return fleet.Testimony{}, fleet.Refuse(fleet.Busy, "the database on volume %s is being read in full", s.id)
 	}
 	t.Volume, t.Machine = req.Volume, a.machine
 	return t, nil

@@ -67,6 +67,14 @@ func (h *hearing) hear(m *raftpb.Message) {
 	}
 }
 
+// quiet is how long no leader has been heard, or else since this was first asked. It is called with the lock held.
+func (h *hearing) quiet(now api.Uptime) time.Duration {
+	if h.leader == 0 { // which is the machine's boot
+		h.leader = now
+	}
+	return now.Sub(h.leader)
+}
+
 // word describes this member, and gives how long it has heard no majority by any means.
 func (m *member) word(others []fleet.MemberID) (w contact.Word, alone time.Duration) {
 	_, last, _ := m.log.Load().progress()
@@ -79,10 +87,10 @@ func (m *member) word(others []fleet.MemberID) (w contact.Word, alone time.Durat
 		peer := h.of(id)
 		byRaft, byAny = append(byRaft, now.Sub(peer.raft)), append(byAny, now.Sub(max(peer.raft, peer.answer)))
 	}
-	if w.Leads {
+	if w.Quiet = h.quiet(now); w.Leads {
 		h.leader = max(h.leader, now.Add(-contact.Silence(byRaft)))
+		w.Quiet = h.quiet(now)
 	}
-	w.Quiet = now.Sub(h.leader)
 	return w, min(w.Quiet, contact.Silence(byAny))
 }
 

@@ -156,9 +156,13 @@ func (m *member) boundReplay(ctx context.Context) {
 	var marked float64
 	for nextChore(ctx) {
 		if written := logBytes().GetGauge().GetValue(); written-marked > maxReplayBytes {
-			m.node.ForceSnapshot()
+			m.node.markDue.Store(true)
 			m.boundKeptEntries()
 			marked = written
+		} else if m.node.markDue.Load() && m.node.HasLeader() { // the writes have ended, and a mark needs an entry
+			call, cancel := context.WithTimeout(ctx, tellWait)
+			_ = m.node.commitNothing(call) // or at the next chore
+			cancel()
 		}
 	}
 }

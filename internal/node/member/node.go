@@ -34,6 +34,8 @@ type node struct {
 	voters atomic.Int64
 	// full is set while it is the only voter and a mirror is full.
 	full atomic.Bool
+	// markDue asks the applier for a snapshot mark in the log.
+	markDue atomic.Bool
 	// fixedVolumes is as in Config.
 	fixedVolumes bool
 	raftTerm     termReader

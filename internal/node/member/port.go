@@ -65,7 +65,12 @@ type lastCheck struct{}
 
 // start starts etcd, with the port in its place.
 func (n *node) start(mirrors *mirrored.Set) {
-	etcdhooks.VetEntries(n.EtcdServer, func(r *pb.InternalRaftRequest) error { return fatal.Entry(r, n.KV()) })
+	etcdhooks.VetEntries(n.EtcdServer, func(r *pb.InternalRaftRequest) error {
+		if n.markDue.Swap(false) {
+			n.ForceSnapshot() // which only the applier may call
+		}
+		return fatal.Entry(r, n.KV())
+	})
 	n.followLeader()
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft)
 	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)

@@ -1,0 +1,9 @@
+# Forcing a snapshot was a data race (hang-15)
+
+**Found by** the project's own review of its assumptions about etcd.
+
+**Cause.** `ForceSnapshot` sets a plain `bool` that etcd's applier reads and clears, and a chore called it. A lost request delayed a snapshot mark by 32 MB of log.
+
+**Fix.** The chore sets an atomic flag, and the applier calls `ForceSnapshot` before its next entry. If none comes, the member commits an empty one.
+
+**Test.** `member` `TestEntriesInMemoryAreBoundedInBytes` needs the marks. It passed before too, so no test shows the race itself.

@@ -312,6 +312,38 @@ func TestMachinesVolumesAndPortsOutliveTheLedger(t *testing.T) {
 	require.Equal(t, endpoint, again)
 }
 
+func TestAStaleCopyUndoesNoRemovalAfterARebuild(t *testing.T) {
+	b := newBed(t)
+	b.halt["m1"]()
+	_, err := hosts.ListMachines.Call(t.Context(), b.admin, b.operators[0], rpc.None{}) // which brings its copy up to date
+	require.NoError(t, err)
+	b.stop()
+	stale, current := t.TempDir(), b.states[0]
+	require.NoError(t, os.CopyFS(stale, os.DirFS(current)))
+	b.start(b.store)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		_, err := hosts.RemoveMachine.Call(t.Context(), b.admin, b.operators[0], hosts.Removal{Machine: "m1", Destroyed: true})
+		require.NoError(c, err)
+	}, patience, poll)
+	b.stop()
+
+	rebuilt := b.newLedger()
+	for range 20 { // a rebuild's versions are above all of the old ledger's
+		require.NoError(t, rebuilt.UpdateSettings(t.Context(), func(*fleet.Settings) {}))
+	}
+	b.states = []string{stale, t.TempDir()}
+	b.start(rebuilt)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		all, err := b.drivers[1].Machines(t.Context())
+		require.NoError(c, err)
+		require.Len(c, all, 2, "the stale copy is first")
+	}, patience, poll)
+	b.stop()
+	b.states[1] = current
+	b.start(rebuilt)
+	require.Eventually(t, func() bool { return len(b.drivers[0].Removed()) == 1 && len(b.drivers[1].Removed()) == 1 }, patience, poll)
+}
+
 func TestAGatewayFollowsAMachineToItsNewAddressAndStartsAlone(t *testing.T) {
 	b := newBed(t)
 	b.create("shop.1", "m1")

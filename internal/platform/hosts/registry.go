@@ -110,6 +110,9 @@ func (r *registry) learn(rows ...orchestrator.Row) error {
 		if row.Version <= r.rows[row.Key].Version {
 			continue
 		}
+		if own := r.rows[row.Key]; undoes(row, own) {
+			row.Value = own.Value // which restore gives back to the ledger
+		}
 		if err := r.index(row); err != nil {
 			return fmt.Errorf("the ledger's row %s is damaged, or from a later release: %w", row.Key, err)
 		}
@@ -118,6 +121,19 @@ func (r *registry) learn(rows ...orchestrator.Row) error {
 		r.changed, r.changes = make(chan struct{}), r.changes+1
 	}
 	return nil
+}
+
+// undoes reports whether a row lacks a removal or a deletion that another has. Those are final, so only a
+// stale copy can have put it there, after a rebuild of the ledger.
+func undoes(row, other orchestrator.Row) bool {
+	if bytes.Equal(row.Value, other.Value) {
+		return false
+	}
+	var a, b struct {
+		Removed bool  `json:"removed"`
+		Stage   stage `json:"stage"`
+	}
+	return json.Unmarshal(row.Value, &a) == nil && json.Unmarshal(other.Value, &b) == nil && (b.Removed && !a.Removed || b.Stage > a.Stage)
 }
 
 func (r *registry) index(row orchestrator.Row) error {
@@ -217,13 +233,13 @@ func (r *registry) restore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stored := make(map[string]int64, len(rows))
+	stored := make(map[string]orchestrator.Row, len(rows))
 	for _, row := range rows {
-		stored[row.Key] = row.Version
+		stored[row.Key] = row
 	}
 	for key, row := range own {
-		if stored[key] < row.Version {
-			if err := r.put(ctx, key, stored[key], row.Value); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
+		if there := stored[key]; there.Version < row.Version || undoes(there, row) {
+			if err := r.put(ctx, key, there.Version, row.Value); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
 				return err
 			}
 		}

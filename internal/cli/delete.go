@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -94,12 +93,7 @@ func deleteCommand(g *globals) *cobra.Command {
 				return g.try(err, "explain %s", name)
 			}
 			g.findLeftovers(ctx, client, record, &d)
-			if status, err := client.Status(ctx, api.StatusRequest{}); err == nil && status.Pause != nil {
-				d.Resume = append(d.Resume, g.command("resume --fleet"))
-			}
-			if record.Pause.Active(time.Now()) {
-				d.Resume = append(d.Resume, g.command("resume %s", name))
-			}
+			d.Resume = g.resumeCommands(ctx, client, name, record.Pause)
 			return g.print(cmd, d, func(w io.Writer) { g.showDeletion(w, d) })
 		}),
 	}

@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 )
 
 // command returns a command line for this fleet that a person can paste.
@@ -19,6 +22,17 @@ func (g *globals) command(format string, args ...any) string {
 		line += " --dir " + shellWord(g.dir)
 	}
 	return line
+}
+
+// resumeCommands end the pauses that hold a cluster: the fleet's, if that can be learned, and its own.
+func (g *globals) resumeCommands(ctx context.Context, client *access.Client, name fleet.ClusterName, own *fleet.Pause) (commands []string) {
+	if status, err := client.Status(ctx, api.StatusRequest{}); err == nil && status.Pause != nil {
+		commands = append(commands, g.command("resume --fleet"))
+	}
+	if own.Active(time.Now()) {
+		commands = append(commands, g.command("resume %s", name))
+	}
+	return commands
 }
 
 var plainWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)

@@ -123,6 +123,26 @@ func TestFromAPlanToAnOverride(t *testing.T) {
 	require.Contains(t, given[0], "at")
 }
 
+func TestAnOverrideNamesThePauseThatHoldsIt(t *testing.T) {
+	o := newOnCall(t)
+	override := []string{"override", "shop-2", "--plan", "p-shop-2", "--accept-data-loss", "--reason", "fire"}
+	require.NotContains(t, o.run(0, override...), "paused")
+	o.run(0, "pause", "shop-2", "--for", "1h", "--reason", "test")
+	o.run(0, "pause", "--fleet", "--for", "1h", "--reason", "test")
+	said := o.run(0, override...)
+	require.Contains(t, said, "requorum resume shop-2")
+	require.Contains(t, said, "requorum resume --fleet")
+}
+
+func TestAPlanPromisesNoRecoveryThatWaitingCannotBring(t *testing.T) {
+	o := newOnCall(t)
+	require.Contains(t, o.run(0, "plan", "shop-2"), "recovers by itself when enough")
+	hopeless := admintest.Blocked("shop-2", fleet.Empty, "z0r0m0", "z0r1m1", "z1r0m0")
+	hopeless.Block.Missing = nil
+	o.Find(hopeless)
+	require.NotContains(t, o.run(0, "plan", "shop-2"), "recovers by itself when enough")
+}
+
 func TestAPlanComparesTheSurvivorWithTheBackup(t *testing.T) {
 	now, look := time.Now(), admintest.Blocked("a", fleet.Empty, "m0", "m1", "m2")
 	look.Backup = &fleet.Backup{Applied: fleet.Position{Index: 700}, Revision: 600, At: now.Add(-3 * time.Minute)}

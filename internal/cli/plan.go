@@ -224,7 +224,9 @@ func (g *globals) showPlan(w io.Writer, p shownPlan) {
 	case p.look.Record.Override == nil:
 		fmt.Fprintln(w)
 		p.Leases.show(w, "")
-		fmt.Fprintln(w, "\nWaiting needs no command: the cluster recovers by itself when enough volumes return.")
+		if fmt.Fprintln(w); p.Block.Need > 0 && p.Block.Need <= len(p.Block.Missing) {
+			fmt.Fprintln(w, "Waiting needs no command: unless it is paused, the cluster recovers by itself when enough volumes return.")
+		}
 		if p.NeedsConfirmStopped {
 			// The flag is left out of the command, so that it is not pasted unread.
 			fmt.Fprintf(w, "An override is refused without --confirm-stopped: %s.\nAdd that only once you know that the missing members are off, and not just paused.\n", oneLine(p.Fence))

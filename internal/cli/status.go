@@ -84,6 +84,8 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 		fmt.Fprintf(w, "The fleet has no clusters. Create some with: %s\n", g.command("apply -f FLEET"))
 	case n.Healthy == n.Clusters:
 		fmt.Fprintln(w, "Every cluster is writable and at full size.")
+	case n.Unknown > 0:
+		fmt.Fprintf(w, "Reports are late, so the state of %s is unknown. At full size: %d of %d.\n", counted(n.Unknown, "cluster"), n.Healthy, n.Clusters)
 	default:
 		fmt.Fprintf(w, "No incident. At full size: %d of %s.\n", n.Healthy, counted(n.Clusters, "cluster"))
 	}

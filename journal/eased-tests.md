@@ -19,9 +19,12 @@
 
 ## Changed by the later fixes
 
-Each existing test, scenario and drill that a fix changed was read against its form in 391ada4. Three had narrowed.
+Each existing test, scenario and drill that a fix changed was read against its form in 391ada4. Four had narrowed.
 
 | test | how | now |
 | --- | --- | --- |
 | `TestEveryKindOfSourceKeepsLeasesAuthAndAlarms`, `TestAnOverrideRevokesTheShortLeasesThatAPlanCounted` | They called the whole tail committed, and so missed the new code that renumbers one | Each has a case with a tail in doubt |
 | `TestARestoreWithABumpedRevisionIsSound` | It counted salvaged lines, and no longer that they are puts | It counts both |
+| `TestAVolumeIsNotGivenUpOnAListingFromBeforeItLeft` | It is now told that the scheduler has just come back, and nothing tested the code that finds that out | `TestASchedulerThatHasJustComeBackIsDoubted` does |
+
+`TestALearnerIsTheOnlyHolderOfAWrite` got [`mirror: none`](test-a-learners-tail.md). That stays: a leader whose keeper is stopped can't log the writes that it is about. Its checks are the same.

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"requorum/internal/core/fleet"
@@ -146,15 +145,6 @@ func (r *Replay) Finish(path string, until fleet.Revision, andRest bool) error {
 	}
 	r.copy.Disk.Log = r.history.log
 	return r.copy.writeSnapshot(path, settlement{Disarm: true, Until: until, AndRest: andRest}, os.Rename)
-}
-
-// touchesKeys reports whether a request may make a revision, or remove history.
-func touchesKeys(r *pb.InternalRaftRequest, lessor lease.Lessor) bool {
-	if r.LeaseRevoke != nil {
-		revoked := lessor.Lookup(lease.LeaseID(r.LeaseRevoke.ID))
-		return revoked != nil && len(revoked.Keys()) > 0
-	}
-	return r.Put != nil || r.DeleteRange != nil || r.Txn != nil || r.Compaction != nil
 }
 
 // contents returns the entries that were added, all of which are committed.

@@ -252,8 +252,9 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 	}
 	const bcryptCost = 10 // etcd's default. Entries carry passwords hashed already.
 	users := auth.NewAuthStore(lg, schema.NewAuthBackend(lg, be), tokens, bcryptCost)
+	keys := &heldKeys{KV: kv}
 	applier := apply.NewUberApplier(apply.ApplierOptions{
-		Logger: lg, KV: kv, AlarmStore: alarms, Lessor: lessor, Cluster: cluster, Backend: be,
+		Logger: lg, KV: keys, AlarmStore: alarms, Lessor: lessor, Cluster: cluster, Backend: be,
 		AuthStore: users, RaftStatus: noRaft{}, ConsistentIndex: cindex.NewFakeConsistentIndex(0), WarningApplyDuration: time.Hour,
 		// A write over the quota is applied all the same. Only the alarm's own entry stops later ones.
 		QuotaBackendBytesCfg: -1,
@@ -265,11 +266,16 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		if r == nil {
 			return nil
 		}
-		if reached && (!s.AndRest || touchesKeys(r, lessor)) {
-			if s.Applied, _ = s.Tail.At(min(s.Applied.Index, e.Index-1)); s.AndRest {
-				return nil
-			}
+		leaveOut := func() { s.Applied, _ = s.Tail.At(min(s.Applied.Index, e.Index-1)) }
+		switch keys.held = reached; {
+		case reached && !s.AndRest:
+			leaveOut()
 			return errEnough
+		case reached && r.Compaction != nil:
+			return nil
+		case reached && revokesKeys(r, lessor):
+			leaveOut()
+			return nil
 		}
 		if e.Index <= s.OlderThrough {
 			if err := checkOlderRules(e.Index, r, users, lessor); err != nil {
@@ -277,7 +283,9 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 			}
 		}
 		if fatal.Entry(r, kv) == nil {
-			apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth)
+			if apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth); keys.dropped {
+				leaveOut()
+			}
 		}
 		if s.Kept.Doubtful = fleet.Revision(kv.Rev()); s.Committed == 0 || e.Index <= s.Committed {
 			s.Kept.Certain = s.Kept.Doubtful

@@ -27,6 +27,12 @@ gRPC 1.84.0 and gocloud.dev 0.51.0. Repeat this at each upgrade.
 | gRPC leaves a connection alone after `ErrConnDispatched` | It doesn't close it. It does clear its deadline, but net/http sets its own | `TestAnHTTPRequestIsBoundedInTimeAndSize` |
 | A read-only transaction holds only ranges | `IsTxnReadonly` is false for a nested one, which the gate then treats as a write | none |
 | A leader keeps its log during a long copy | It skips compaction while a snapshot is in flight, and for 30 s after | none on real processes |
+| A renewal whose clearing entry is dropped is not answered | etcd's checkpointer hides the error (`etcdserver/server.go`), but our `Renew` looks again, and `LeaseRenew` (`v3_server.go`) repeats one that gets `ErrNotPrimary` | none drops the entry |
+| A lease call from before a new term is settled by `Promote` | `applyEntryNormal` calls it for every empty entry on a leader. One that Raft makes of a refused membership change would count too, but `propose` waits until none is refused | none |
+| An entry that the applier's guard refuses still counts as applied | `applyEntryNormal` moves the consistent index in a `defer`. `applySnapshot` ends by replacing the applier, so the guard is put back at each entry | `TestALoggedEntryThatWouldEndEtcdChangesNothing` |
+| An install calls the lessor, the store and the transport in that order | `applySnapshot`: `Recover`, `Restore`, `RemoveAllPeers` | the tests of `etcdhooks` |
+| A follower's acknowledgement follows its save, and a leader's appends don't | `raftNode.start` (`etcdserver/raft.go`). `Advance` follows `Save` for both | the tests of mirrors |
+| A write that crosses the quota is applied before its proposer is told | `applyEntryNormal` triggers it only after the alarm's entry | none |
 
 Raft's `Applied` is right for floors but says nothing of the commit index on disk: `Save` doesn't sync a
 change to that alone. So a member that is killed just after it applies an addition or a promotion may
@@ -52,6 +58,9 @@ allows it, and a look counts a membership as proved only after a later entry com
 | A ledger manifest that is unchanged in memory is on the disk | After a failed write, the second try at the same seal reported success | Fixed. `TestASealThatCouldNotBeWrittenIsNotDoneAtTheSecondTry` |
 | A disk that a ledger rescue can read, it can seal | One that is full or mounted read-only left the earlier ones sealed with no successor, and then only a rebuild could go on | Fixed: every manifest is first written back with no seal. `TestARescueThatCannotSealOneDiskCanBeRunAgain`. After a kill it [can be run again](ledger-old-disks.md#a-rescue-that-is-killed) |
 | A sync that failed will fail again | Linux reports the error once, and keeps the pages in its cache as if written. etcd exits, and is restarted on a log that only seems whole | Left. Once the cache is gone it shows as a hole or as a log below its floor, and the volume doesn't count |
+| A lease has one checkpoint a minute | `Checkpoint` (`lease/lessor.go`) schedules the next, also for a renewal's clearing entry | [Fixed](renewals-multiplied-checkpoints.md) |
+| A stored checkpoint is true after an override | Its clearing entry may be lost, and `Promote` starts from it | [Fixed](an-override-kept-a-stale-checkpoint.md) |
+| Any etcd can run on a database with checkpoints | With `LeaseCheckpoint` off, `Renew` clears none, renews only to it, and answers with the whole TTL | Not fixed, and only read. It concerns stock etcd on a snapshot, for which [tenants](../docs/tenants.md) gives the flag, and a leader of the first release during an upgrade |
 
 Several of these tests fail a file operation with a path that is too long or a link to itself, since the
 tests may run as root, whom no permission stops.

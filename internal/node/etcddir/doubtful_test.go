@@ -58,6 +58,19 @@ func TestWritesThatMayNeverHaveCommittedGetRevisionsThatNobodySaw(t *testing.T) 
 	}
 }
 
+// The entry that cleared the checkpoint, for a renewal that was answered, may be among the lost ones.
+func TestALeaseThatAnOverrideKeepsHasItsWholeTTL(t *testing.T) {
+	t.Parallel()
+	n := alone(t, "a")
+	n.put("old", 1, 1)
+	n.stop()
+	n.override(n.appendTail(asEntry(&pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: 7, TTL: 7200}}),
+		asEntry(&pb.InternalRaftRequest{LeaseCheckpoint: &pb.LeaseCheckpointRequest{Checkpoints: []*pb.LeaseCheckpoint{{ID: 7, Remaining_TTL: 600}}}})).Log.Last)
+	left, err := n.client.TimeToLive(t.Context(), 7)
+	require.NoError(t, err)
+	require.Greater(t, left.TTL, int64(3600))
+}
+
 // salvaged returns what Salvage prints once the log has only the entries after an index.
 func (n *node) salvaged(loss fleet.Loss, after fleet.Index) (writes []string, gap string) {
 	target := n.target(fleet.AsSource, 2, 9, n.read().Log)

@@ -51,7 +51,22 @@ func dueLeases(be backend.Backend, r fleet.Revocation) []*leasepb.Lease {
 	return slices.DeleteFunc(schema.MustUnsafeGetAllLeases(tx), func(l *leasepb.Lease) bool { return !within(l.TTL, r.UpTo) })
 }
 
-// revoke deletes the leases with their keys, and notes the longest. lessor is unused if none is due.
+// dropCheckpoints gives every lease its whole TTL at the next start. The entry that cleared a
+// checkpoint, for a renewal that was answered, may be among the lost ones.
+func dropCheckpoints(be backend.Backend) {
+	be.ForceCommit()
+	tx := be.BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	for _, l := range schema.MustUnsafeGetAllLeases(tx) {
+		if l.RemainingTTL != 0 {
+			l.RemainingTTL = 0
+			schema.MustUnsafePutLease(tx, l)
+		}
+	}
+}
+
+// revoke deletes the leases with their keys, notes the longest, and starts the others afresh. lessor is unused if none is due.
 func revoke(be backend.Backend, lessor lease.Lessor, r fleet.Revocation) error {
 	if r == (fleet.Revocation{}) {
 		return nil
@@ -63,6 +78,7 @@ func revoke(be backend.Backend, lessor lease.Lessor, r fleet.Revocation) error {
 		}
 		note.Longest = max(note.Longest, time.Duration(l.TTL)*time.Second)
 	}
+	dropCheckpoints(be)
 	tx := be.BatchTx()
 	tx.LockOutsideApply()
 	defer tx.Unlock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ type tenantLessor struct {
 	// doomed may have a revocation in the log, and noting a checkpoint that is not yet applied.
 	doomed map[*lease.Lease]bool
 	noting map[lease.LeaseID]bool
+	// noted is when each lease's last checkpoint of this term was made, if that was lately.
+	noted map[lease.LeaseID]time.Time
 }
 
 // interposeLessor must be called before the server starts. etcd has no hook here, and nothing from
@@ -39,7 +42,7 @@ type tenantLessor struct {
 func interposeLessor(n *node) *tenantLessor {
 	slot := etcdhooks.Lessor(n.EtcdServer)
 	l := &tenantLessor{Lessor: *slot, node: n, clock: etcdhooks.Leases(n.EtcdServer), due: make(chan []*lease.Lease), doomed: map[*lease.Lease]bool{}}
-	*slot, *l.clock.Checkpointer, n.port.leaderOnly = l, l.checkpointBy(*l.clock.Checkpointer), l.termFor
+	*slot, *l.clock.Checkpointer, n.port.leaderOnly = l, l.checkpointBy(checkpointEvery, *l.clock.Checkpointer), l.termFor
 	return l
 }
 
@@ -56,7 +59,7 @@ func (l *tenantLessor) Promote(extend time.Duration) {
 	if l.term != 0 {
 		l.Lessor.Demote() // which releases the renewals that wait for a revocation
 	}
-	l.term, l.served = fleet.Term(term), time.Time{}
+	l.term, l.served, l.noted = fleet.Term(term), time.Time{}, nil
 	clear(l.doomed)
 	l.Lessor.Promote(extend)
 }
@@ -111,13 +114,17 @@ func (l *tenantLessor) Renew(id lease.LeaseID) (int64, error) {
 }
 
 // checkpointBy keeps a checkpoint from undoing a renewal that comes between its reckoning and its entry.
-func (l *tenantLessor) checkpointBy(propose lease.Checkpointer) lease.Checkpointer {
+func (l *tenantLessor) checkpointBy(every time.Duration, propose lease.Checkpointer) lease.Checkpointer {
 	return func(ctx context.Context, req *pb.LeaseCheckpointRequest) error {
 		if req.Checkpoints[0].Remaining_TTL == 0 { // a renewal's own
 			return propose(ctx, req)
 		}
 		l.mu.Lock()
 		term := l.term
+		if req.Checkpoints = l.withoutRepeats(req.Checkpoints, every); len(req.Checkpoints) == 0 {
+			l.mu.Unlock()
+			return nil
+		}
 		l.noting = map[lease.LeaseID]bool{} // etcd makes one batch at a time
 		for _, c := range req.Checkpoints {
 			if found := l.Lookup(lease.LeaseID(c.ID)); found == nil || found.Remaining() > time.Duration(c.Remaining_TTL)*time.Second {
@@ -135,6 +142,23 @@ func (l *tenantLessor) checkpointBy(propose lease.Checkpointer) lease.Checkpoint
 		l.noting = nil
 		return err
 	}
+}
+
+// withoutRepeats leaves a lease one series of checkpoints. etcd schedules the next as it applies one, and so
+// begins another series at each renewal. The caller holds the lock.
+func (l *tenantLessor) withoutRepeats(due []*pb.LeaseCheckpoint, every time.Duration) []*pb.LeaseCheckpoint {
+	now := time.Now()
+	if l.noted == nil {
+		l.noted = map[lease.LeaseID]time.Time{}
+	}
+	maps.DeleteFunc(l.noted, func(_ lease.LeaseID, at time.Time) bool { return now.Sub(at) >= every })
+	return slices.DeleteFunc(due, func(c *pb.LeaseCheckpoint) bool {
+		_, repeat := l.noted[lease.LeaseID(c.ID)]
+		if !repeat {
+			l.noted[lease.LeaseID(c.ID)] = now
+		}
+		return repeat
+	})
 }
 
 // termFor is asked just before one of etcd's own requests goes to Raft. A revocation or a checkpoint

@@ -2,14 +2,22 @@ package member
 
 import (
 	"context"
+	"errors"
+	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/message"
@@ -94,6 +102,33 @@ func TestARenewalHoldsForItsWholeTTL(t *testing.T) {
 	}
 	renewing.Wait()
 	r.check()
+}
+
+// etcd schedules another checkpoint for each one that it applies, and a renewal's own entry is one of those.
+func TestRenewalsDoNotMultiplyALeasesCheckpoints(t *testing.T) {
+	t.Parallel()
+	const every, id, renewed = 2 * time.Second, 7, 5
+	be := backend.NewDefaultBackend(zap.NewNop(), filepath.Join(t.TempDir(), "db"))
+	defer be.Close()
+	etcds := lease.NewLessor(zap.NewNop(), be, membership.NewCluster(nil), lease.LessorConfig{CheckpointInterval: every})
+	defer etcds.Stop()
+	var logged atomic.Int64
+	etcds.SetCheckpointer((&tenantLessor{Lessor: etcds}).checkpointBy(every, func(_ context.Context, req *pb.LeaseCheckpointRequest) (err error) {
+		logged.Add(int64(len(req.Checkpoints)))
+		for _, c := range req.Checkpoints {
+			err = errors.Join(err, etcds.Checkpoint(lease.LeaseID(c.ID), c.Remaining_TTL))
+		}
+		return err
+	}))
+	etcds.Promote(0)
+	began := time.Now()
+	_, err := etcds.Grant(id, 3600)
+	require.NoError(t, err)
+	for range renewed {
+		require.NoError(t, etcds.Checkpoint(id, 0))
+	}
+	require.Eventually(t, func() bool { return logged.Load() >= 2 }, 2*soon, 50*time.Millisecond, "the checkpoints stopped")
+	require.LessOrEqual(t, logged.Load(), int64(time.Since(began)/every))
 }
 
 // etcd revokes 16 leases at a time, so the leader is deposed with most of them still to do.

@@ -31,15 +31,18 @@ func (m *member) holdTenantLeases(ctx context.Context) {
 	var outage gate.Outage
 	var applied, logged fleet.Index
 	for last, term := api.Now(), fleet.Term(0); ; {
-		due := api.Now().Add(untilChore())
+		due := min(api.Now().Add(untilChore()), last.Add(choreEvery)) // a pause may have come in the last beat
 		if !sleep(ctx, due.Sub(api.Now())) {
 			return
 		}
-		if leads := m.lessor.leadsIn(); leads == 0 || leads != term { // an election starts every lease afresh
-			last, term, outage, applied, logged = api.Now(), leads, gate.Outage{}, 0, 0
+		now := api.Now()
+		if leads := m.lessor.leadsIn(); leads != term { // an election starts every lease afresh, but a pause may have followed it
+			term, outage, applied, logged = leads, gate.Outage{}, 0, 0
+		}
+		if term == 0 {
+			last = now
 			continue
 		}
-		now := api.Now()
 		beat := gate.Beat{Since: now.Sub(last), Late: now.Sub(due), Open: m.anyGateOpen(ctx), Waiting: logged > applied || !m.hearsQuorum()}
 		_, end, _ := m.log.Load().progress()
 		before := applied

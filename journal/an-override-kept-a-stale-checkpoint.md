@@ -5,7 +5,7 @@
 **Cause.** The time left on a long lease is logged, and a renewal clears that with another entry. An override that loses the second
 keeps the first, so the lease could end, and free its lock, while its holder trusted the renewal.
 
-**Fix.** An override drops the checkpoints of the leases that it keeps (`etcddir/revoke.go`).
+**Fix.** An override, or any other rewrite that applies the log itself, drops the checkpoints of the leases that it keeps (`etcddir/revoke.go`).
 
 **Cost.** Such a lease may outlast its holder by one TTL.
 

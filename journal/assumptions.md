@@ -28,7 +28,7 @@ gRPC 1.84.0 and gocloud.dev 0.51.0. Repeat this at each upgrade.
 | A read-only transaction holds only ranges | `IsTxnReadonly` is false for a nested one, which the gate then treats as a write | none |
 | A leader keeps its log during a long copy | It skips compaction while a snapshot is in flight, and for 30 s after | none on real processes |
 | A renewal whose clearing entry is dropped is not answered | etcd's checkpointer hides the error (`etcdserver/server.go`), but our `Renew` looks again, and `LeaseRenew` (`v3_server.go`) repeats one that gets `ErrNotPrimary` | none drops the entry |
-| A lease call from before a new term is settled by `Promote` | `applyEntryNormal` calls it for every empty entry on a leader. One that Raft makes of a refused membership change would count too, but `propose` waits until none is refused | none |
+| `Promote` is called once in a term | `applyEntryNormal` calls it for every empty entry on a leader. One that Raft makes of a refused membership change would count too, but `propose` waits until none is refused | none |
 | An entry that the applier's guard refuses still counts as applied | `applyEntryNormal` moves the consistent index in a `defer`. `applySnapshot` ends by replacing the applier, so the guard is put back at each entry | `TestALoggedEntryThatWouldEndEtcdChangesNothing` |
 | An install calls the lessor, the store and the transport in that order | `applySnapshot`: `Recover`, `Restore`, `RemoveAllPeers` | the tests of `etcdhooks` |
 | A follower's acknowledgement follows its save, and a leader's appends don't | `raftNode.start` (`etcdserver/raft.go`). `Advance` follows `Save` for both | the tests of mirrors |

@@ -68,6 +68,7 @@ func dropCheckpoints(be backend.Backend) {
 
 // revoke deletes the leases with their keys, notes the longest, and starts the others afresh. lessor is unused if none is due.
 func revoke(be backend.Backend, lessor lease.Lessor, r fleet.Revocation) error {
+	dropCheckpoints(be)
 	if r == (fleet.Revocation{}) {
 		return nil
 	}
@@ -78,7 +79,6 @@ func revoke(be backend.Backend, lessor lease.Lessor, r fleet.Revocation) error {
 		}
 		note.Longest = max(note.Longest, time.Duration(l.TTL)*time.Second)
 	}
-	dropCheckpoints(be)
 	tx := be.BatchTx()
 	tx.LockOutsideApply()
 	defer tx.Unlock()

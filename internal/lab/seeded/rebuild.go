@@ -41,6 +41,27 @@ var disasters = []fault{
 	{"cluster deleted", deleteCluster},
 }
 
+// overrideErased leaves only the majority that an override gave up on, alive and unsealed. It has no place
+// among the disasters, which strike at random and meet that once in tens of thousands of seeds.
+var overrideErased = fault{"override erased", func(w *world, at aim) bool {
+	if w.ledger.record.FenceThrough == 0 {
+		return false
+	}
+	for _, d := range w.memberDisks() {
+		w.stop(d)
+		w.destroy(d)
+	}
+	return loseLedger(w, at)
+}}
+
+// courtErasure cuts a majority off, and strikes when the next generation opens.
+func (w *world) courtErasure() {
+	w.keepRaising()
+	w.every(nil, proveEvery, w.prove)
+	w.blows = filter(blows, func(f fault) bool { return f.name == "majority alive out of reach" })
+	w.traps = append(w.traps, &trap{"opened", 2, func(string, aim) { w.after(nil, 0, func() { w.inject(overrideErased, aim{}) }) }})
+}
+
 // courtDisaster has one of them strike at a step of whatever else goes wrong, or some time after.
 func (w *world) courtDisaster(among []fault) {
 	w.keepRaising()

@@ -53,6 +53,8 @@ func runWith(blow string, seed uint64, trace io.Writer) Result {
 		if blow == anyChronic {
 			w.afflict()
 			return
+		} else if blow == overrideErased.name {
+			w.courtErasure()
 		} else if blow == anyDisaster {
 			w.courtDisaster(disasters)
 		} else if disaster := named(disasters, blow); disaster != nil {
@@ -133,7 +135,7 @@ func TestAimedBlows(t *testing.T) {
 }
 
 func TestSeeds(t *testing.T) {
-	require.True(t, *blow == "" || *blow == anyDisaster || *blow == anyChronic || *blow == wardensAlone || named(slices.Concat(blows, aimed, disasters), *blow) != nil, "there is no blow %q", *blow)
+	require.True(t, *blow == "" || *blow == anyDisaster || *blow == anyChronic || *blow == wardensAlone || named(slices.Concat(blows, aimed, disasters, []fault{overrideErased}), *blow) != nil, "there is no blow %q", *blow)
 	if *seed != 0 {
 		require.Nil(t, runWith(*blow, *seed, os.Stdout).Breach)
 		return

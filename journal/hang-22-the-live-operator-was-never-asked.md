@@ -7,8 +7,11 @@ shut, though it and the ledger had their quorums.
 
 **Cause.** An agent asks one more operator after each sixtieth of the lease, gives up after 3 s, and begins with the same one again.
 
-**Fix.** Only in part. An agent that reaches no operator now gets its lease from [the wardens](wardens.md), and both fault scripts pass.
+**Fix.** The wait between two operators is cut so that all are asked within the 3 s, and a call that none answered moves the start on by one. Requests for
+certificates and for the standing of mirrors go the same way.
 
-**Still open.** The order of asking is unchanged, so such an agent still misses the live operator.
+Both fault scripts had passed before this, once [the wardens](wardens.md) granted leases too. That hid the cause, which a reader of the code found still there.
 
-**Test.** `TestClustersWithAQuorumServeWhileMostWardensLive`. None has a long lease or five operators.
+**Cost.** With a lease over a minute, or more than three operators, a busy operator's renewals go to a second one sooner.
+
+**Tests.** `TestOneRenewalReachesTheLastOperatorWhateverTheLease` and `TestASlowLastOperatorGetsItsTurnToBeAskedFirst`.

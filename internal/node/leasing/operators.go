@@ -28,7 +28,7 @@ const (
 type Operators struct {
 	client *http.Client
 	addrs  []string
-	// first is the index of the one that answered last.
+	// first is the index of the one to ask first: the one that answered last, or the next after a call that none answered.
 	first atomic.Int64
 	// indexes maps the names in their certificates to indexes, as far as they have been seen.
 	indexes sync.Map
@@ -46,12 +46,15 @@ func NewOperators(machine fleet.MachineID, client *http.Client, addrs []string) 
 // ask calls the operators in turn, one more after each hedge, and returns the first answer.
 // It begins with the named one, if any, and asks all at once if it has not met that one yet.
 func ask[Req, Reply any](ctx context.Context, o *Operators, name string, hedge time.Duration, m rpc.Method[Req, Reply], req Req) (none Reply, _ error) {
-	first := int(o.first.Load())
+	began := o.first.Load()
+	first := int(began)
 	if i, ok := o.indexes.Load(name); ok {
 		first = i.(int)
 	} else if name != "" {
 		hedge = 0
 	}
+	// The last is asked in time to answer, however many are silent before it.
+	hedge = min(hedge, askTimeout/time.Duration(max(len(o.addrs), 1)))
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	type answer struct {
@@ -81,6 +84,8 @@ func ask[Req, Reply any](ctx context.Context, o *Operators, name string, hedge t
 			failures = append(failures, got.err)
 		}
 	}
+	// The last had the least time, so the next call begins elsewhere.
+	o.first.CompareAndSwap(began, began+1)
 	// An operator's refusal is not the agent's, so it must not pass for one further up.
 	return none, errors.New("no operator answered: " + errors.Join(failures...).Error())
 }

@@ -7,8 +7,11 @@ the cluster stayed down, with a sound majority in reach.
 
 **Cause.** The planner takes a refused certificate as proof that the member's machine is alive, and had no limit on that.
 
-**Fix.** Only in part. With [limits on the planner's waits](every-wait-ends.md), the cluster comes back after the second death. Which limit ends this wait was not traced.
+**Fix.** A member that only a refusal speaks for is replaced after 60 s, if the others are a well majority: their answers show that the operator's own
+certificate is good. With no quorum, such members excuse a lack of commits only if they are a majority by themselves, since any other quorum has a voter that
+the operator can ask. Their volumes are still never taken from a machine that answers.
 
-**Still open.** Until then the member is not replaced, so the cluster runs a voter short.
+The fault script had passed before this, with [limits on the planner's waits](every-wait-ends.md), though its own output said that the member was not replaced.
 
-**Test.** No Go test covers a refused certificate in the planner. A fault script on real processes showed the recovery.
+**Tests.** `TestAMemberBehindARefusedCertificateIsReplaced` and `TestARefusedCertificateDoesNotHoldUpARecovery`. `TestAMajorityBehindRefusedCertificatesIsLeftAlone`
+and `TestAMemberThatShowsItRunsOutlastsARefusedCertificate` hold the other side.

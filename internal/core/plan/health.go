@@ -44,7 +44,11 @@ func (p *planner) ailment(m fleet.Member, quorum message.MemberState) string {
 	sick := p.lasted(slow, m.Volume, joined && spared && s.booted() && p.slowerThanOthers(m, message.SickAfter), sickGrace)
 	readable := slices.DeleteFunc(others, p.unreadable)
 	unread := p.lasted(failing, m.Volume, p.unreadable(m) && len(readable) >= fleet.Majority(len(quorum.Membership.Voters())), stuckGrace)
+	// That the others answer shows that the certificate at fault is not this operator's.
+	barred := p.lasted(refused, m.Volume, spared && p.barred(m), stuckGrace)
 	switch stuck, mute := p.stuck(m, quorum), p.hung(m, stuckGrace); {
+	case barred:
+		return "its certificate, or its machine's, has long been refused"
 	case unread:
 		return "its agent has long been unable to read its volume"
 	case sick:
@@ -55,6 +59,14 @@ func (p *planner) ailment(m fleet.Member, quorum message.MemberState) string {
 		return "it does not answer, even when restarted"
 	}
 	return ""
+}
+
+// barred reports whether a refused certificate hides if a member runs. Some refusals show only as a broken
+// connection, so it goes on holding until the member or its agent answers.
+func (p *planner) barred(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	_, was := p.before[Condition{timer: refused, Volume: m.Volume, Generation: p.Cluster.Generation}]
+	return s.Member == nil && !s.Vouched && (s.BadCertificate || was && s.Agent == nil && !p.silent(m.Volume))
 }
 
 // unreadable reports whether a member runs on a volume that its agent can't read, and so could not testify.
@@ -133,8 +145,12 @@ func (p *planner) hung(m fleet.Member, grace time.Duration) bool {
 func (p *planner) barren(members []fleet.Member) bool {
 	if slices.ContainsFunc(members, func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
-		return s.BadCertificate || s.Member == nil && s.Vouched || s.Member != nil && !s.Member.Booted
+		return s.Member == nil && s.Vouched || s.Member != nil && !s.Member.Booted
 	}) {
+		return false
+	}
+	// Voters behind refused certificates can commit unseen only if they are a majority by themselves.
+	if len(p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.barred(m) })) >= fleet.Majority(len(p.voters())) {
 		return false
 	}
 	var highest fleet.Index

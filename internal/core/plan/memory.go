@@ -34,6 +34,7 @@ const (
 	failing                  // what it is asked to do fails, with no finding about its data
 	stalled                  // it has a boot, a top-up or a catch-up to do, and gets no further
 	slow                     // it takes far longer than the others over a sync or an entry
+	refused                  // a certificate is refused, and nothing shows that it runs
 	well                     // none of those
 )
 

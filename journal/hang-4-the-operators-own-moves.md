@@ -15,6 +15,12 @@ once it has the others' word. A member [finishes its calls](tenants-and-restarts
 The test of the operator cuts it off, and does not make its link flap; a fault script did that.
 
 **Still open.** A zone that no working operator can reach looks dead, so a majority that serves there is replaced, with nothing lost.
+`TestAMajorityThatServesBehindAPartitionIsLeftAlone` is the expected failure.
+
+The operators see the same in both cases: no report, no answer, and a minority that hears no majority. So any rule that spares the living zone also holds up
+the recovery of a dead one, and a wait only picks the length of partition that is survived. The
+word of a gateway that reaches both sides would tell them apart in some partitions, but not for clients inside the zone, and it would let a gateway that is
+wrong hold up every recovery. Safety does not rest on the guess: the seals stop the old majority from committing before the new generation begins.
 
 **Tests.** `TestAGoodVoterStaysUntilItsSuccessorVotesIfAnotherIsSlow`, `TestAFourthVoterWaitsForTheFifth`, `TestAnOperatorThatIsCutOffForcesNothing`,
 `TestAPlannedStopOrRemovalFailsNoWrite` and `TestAZoneThatIsAwayForFifteenSecondsKeepsItsMembers`.

@@ -8,4 +8,4 @@
 
 **Fix.** The log is archived, and a large database gets a snapshot [only when that pays](the-archive.md#what-the-store-must-bear). Parts grow with the upload.
 
-**Test.** `TestALargeDatabaseGetsASnapshotOnlyWhenThatPays`. None uploads over 78 GiB.
+**Tests.** `TestALargeDatabaseGetsASnapshotOnlyWhenThatPays`, and `TestAnObjectOfAnySizeFitsInTheNumberOfPartsThatS3Takes` for the arithmetic. None uploads over 78 GiB.

@@ -11,4 +11,4 @@
 **Still open,** from the same row: racing operators can put two members on one machine until one is moved off, and `ForceSnapshot` is
 [a data race](assumptions.md#those-that-didnt).
 
-**Test.** No Go test was found that restores such a cluster. A fault script on real processes showed it.
+**Test.** `TestARebuiltClusterWithNoVolumeInReachIsRestoredFromItsBackup` has the planner's part. A fault script on real processes showed the whole.

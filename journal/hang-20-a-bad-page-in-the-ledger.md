@@ -8,4 +8,5 @@
 
 **Fix.** A start [reads the whole file](the-ledgers-floor.md#the-ledgers-own-database). A damaged replica stays out, and rejoins as a learner.
 
-**Test.** `TestAReplicaWithOneAlteredByteIsReplaced` alters a row. No Go test zeroes a ledger's page; a fault script did.
+**Tests.** `TestAReplicaWithAZeroedPageIsReplaced` and `TestAReplicaWithOneAlteredByteIsReplaced`. With a single record the first passed without the fix, so it
+zeroes a page among many.

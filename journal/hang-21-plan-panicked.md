@@ -8,4 +8,4 @@
 
 **Fix.** `Assess` gives it an empty map.
 
-**Test.** No Go test was found for this case. A fault script on real processes showed it.
+**Test.** `TestVolumesThatAreNotListedCanBeAssessed`. That timer has since gone too, so the test fails only with both it and the nil map put back.

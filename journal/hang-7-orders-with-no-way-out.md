@@ -9,4 +9,4 @@ and its override then found no voter to seal.
 
 **Fix.** `delete --confirm-stopped` gives those volumes up, and the waiting deletion says so. `replace` exits 3 for a blocked cluster.
 
-**Test.** `TestADeletionThatWaitsForVolumesSaysHowToEndIt`. No Go test was found for the refusal of `replace`; a fault script on real processes showed it.
+**Tests.** `TestADeletionThatWaitsForVolumesSaysHowToEndIt` and `TestASurvivorOfABlockedClusterCannotBeReplaced`.

@@ -12,4 +12,4 @@ only what the database had committed, every 3 s. etcd 3.7 does not remove those 
 start removes the copies.
 
 **Tests.** `TestAMemberInheritsNoFileThatItsAgentWasStartedWith`, `TestEntriesInMemoryAreBoundedInBytes` and `TestTheQuotaIsKept`.
-`TestASurvivorIsLiveAndAdvertisesTheStableAddress` plants a copy. No Go test leaks connections; a fault script showed that.
+`TestASurvivorIsLiveAndAdvertisesTheStableAddress` plants a copy. `TestLeakedConnectionsLeaveAMemberFilesToOpen` has the cap.

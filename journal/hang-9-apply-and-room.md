@@ -9,4 +9,4 @@ file with many fields grew with their square.
 
 **Fix.** `apply` asks the scheduler for its machines, and exits 3 if the members would not fit. A file's shape is checked before it is parsed.
 
-**Test.** `TestAWrongFileGetsItsLineAndCause` has the wide files. No Go test was found for the refusal by `apply`; a fault script on real processes showed it.
+**Tests.** `TestApplyTakesNoMoreMembersThanTheFleetHolds`. `TestAWrongFileGetsItsLineAndCause` has the wide files.

@@ -9,4 +9,4 @@ alerts from firing.
 
 **Fix.** `ledger status` names the full disk, and how much it needs. The rules group by `job` and `fleet`.
 
-**Test.** `TestAlertRulesWithPromtool` runs a case with two fleets. No Go test checks the words for a full disk; a fault script on real processes showed them.
+**Tests.** `TestAlertRulesWithPromtool` runs a case with two fleets, and `TestAFullDiskIsNamedWithWhatItNeeds` has the replica's words.

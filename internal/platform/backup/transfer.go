@@ -85,6 +85,8 @@ func (s *Store) write(ctx context.Context, key string, content []byte) error {
 	return s.upload(ctx, key, bytes.NewReader(content), int64(len(content)))
 }
 
+func partSize(objectBytes int64) int { return int(max(partBytes, objectBytes/maxParts)) }
+
 // upload returns once the store shows the object, durable and of its size. A blank reply passes
 // for success with the AWS SDK.
 func (s *Store) upload(ctx context.Context, key string, content io.Reader, size int64) error {
@@ -98,7 +100,7 @@ func (s *Store) upload(ctx context.Context, key string, content io.Reader, size 
 		err = s.writeFile(key, content)
 	} else {
 		err = s.bucket.Upload(lingering, key, content, &blob.WriterOptions{
-			ContentType: "application/octet-stream", BufferSize: int(max(partBytes, size/maxParts)), MaxConcurrency: 1,
+			ContentType: "application/octet-stream", BufferSize: partSize(size), MaxConcurrency: 1,
 		})
 	}
 	if err != nil {

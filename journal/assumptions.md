@@ -11,7 +11,7 @@ gRPC 1.84.0 and gocloud.dev 0.51.0. Repeat this at each upgrade.
 | A committed entry at or below Raft's `Applied` is synced, so it can be a floor | `Applied` moves only in `RawNode.Advance`. etcd's loop (`etcdserver/raft.go`) calls that after `WAL.Save`, which syncs whenever it has entries. etcd's own applied index would not do: the batch goes to the applier before `Save` | `TestAFloorIsNeverAboveTheLog` |
 | Committing the database every 3 s loses nothing | etcd commits it before it marks a snapshot on disk, sends one to a peer or opens one for a backup, and at once after a delete. The log always reaches back to the database | `TestAJoinerIsSentASnapshotAndHashesTheSame` |
 | A restart gets the membership back | `buildConfStateFromV3store` starts from the database, and committed changes after it are replayed. A removal is a delete, so it is committed at once | `TestAVoterMovesAsItselfAndTakesTheLead` covers a restart, but no kill inside the 3 s |
-| A leader can be made to step down before its heir campaigns | A reply from a later term makes it a follower that has not voted. `MsgTimeoutNow` starts an election at once on a follower, and a candidate ignores it | `TestALeaderStepsDownBeforeItsHeirIsAsked` |
+| A leader can be made to step down before its heir campaigns | A reply from a later term makes it a follower that has not voted. `MsgTimeoutNow` starts an election at once on a follower, and a candidate ignores it | none: the hand-over [no longer steps down first](no-clock-decides-a-read.md) |
 | A forged heartbeat reply confirms no read | With no context, `stepLeader` returns before it counts the reply | none |
 | Every expiry passes through our lessor | `run` takes `ExpiredLeasesC` from the field after `Start`, and `Promote` and `Demote` go through the field too. The store and the applier keep the inner lessor, and need none of the three | `TestTheServerUsesWhatIsPutInItsSlots`, and the tests of tenant leases |
 | A backup's long read doesn't stall writes by holding up a remap | etcd maps 1.1 times the quota from the start | none |
@@ -43,10 +43,10 @@ allows it, and a look counts a membership as proved only after a later entry com
 
 | we assumed | in fact | outcome |
 | --- | --- | --- |
-| If every volume is sealed, every member has stopped, so an override needn't wait | A seal on an old copy on another machine stops nobody, and the real disks may still be a serving majority. The planner knew this for the one voter that ends renewals, and not for the short cut. It was found by comparing rule 11's text with the code | Fixed. `TestRule11OnlySealsThatStopEveryMemberSpareTheWait` fails without the fix. The seeded simulation had not found it |
+| If every volume is sealed, every member has stopped, so an override needn't wait | A seal on an old copy on another machine stops nobody, and the real disks may still be a serving majority. The planner knew this for the one voter that ends renewals, and not for the short cut. It was found by comparing rule 11's text with the code | Fixed. `TestRule11OnlySealsThatStopAMajoritySpareTheWait` covers it. The seeded simulation had not found it |
 | Pruning removes all that a failed upload left | The SDK aborts a multipart upload that fails, but a killed agent can't, and S3 lists no parts as objects | Not fixed. It costs storage and no data; [backups](../docs/backups.md) asks for a lifecycle rule |
 | Any Linux file system will do | The manifest needs `RENAME_EXCHANGE` and the lock needs `flock` on a directory. NFS has no `RENAME_EXCHANGE` | The write fails with an error, so nothing counts as sealed. [The agent](../docs/agent.md) states the need |
-| `ForceSnapshot` may be called from any goroutine | It sets a plain `bool` that the applier reads and clears | Left. A lost request delays one snapshot mark by 32 MB of log |
+| `ForceSnapshot` may be called from any goroutine | It sets a plain `bool` that the applier reads and clears | [Fixed](hang-15-a-race-in-forcing-a-snapshot.md) |
 | What a member reads from its log at boot is on the disk | A process killed between a write and its sync leaves entries in the page cache. etcd syncs nothing at boot, and a follower acknowledges an entry that it has already without writing. So that entry could count toward a commit, and a power cut before the member's next write would drop it, below any floor. bbolt has the same gap with its newest meta page | Fixed for members and the ledger: `etcddir.Flush` before each start. `TestWhatAKilledMemberOnlyWroteIsSyncedBeforeItRunsAgain` finds the dirty pages without it. The loss itself was reasoned, not staged |
 | After an override, a client with an old login token is told to log in again | A token ends in the index before its entry's, and etcd waits until it has applied that far. With one from the lost entries, every call timed out until the new log caught up | Fixed: the member voids a token that is ahead of a linearizable read. That read also ends a race in stock etcd, where a member one entry behind refuses a new token (33 of 160 runs on two cores, then none). `TestATokenFromEntriesThatWereLostIsRefusedAndNotWaitedFor` |
 | A Raft stream that is silent for 5 s is dialled again | etcd sets that time-out on a dialler that `net/http` does not use, so an outage outlasted its partition | [Fixed](after-a-partition.md) at the writing end, for members and the ledger. `BenchmarkPartition` |

@@ -8,7 +8,6 @@
 
 **Fix.** [A rebuild reads the store](what-a-rebuild-may-assume.md), and an override of such a cluster can restore from it.
 
-**Still open,** from the same row: racing operators can put two members on one machine until one is moved off, and `ForceSnapshot` is
-[a data race](assumptions.md#those-that-didnt).
+**Still open,** from the same row: racing operators can put two members on one machine until one is moved off. Its data race has [its own entry](hang-15-a-race-in-forcing-a-snapshot.md).
 
 **Test.** `TestARebuiltClusterWithNoVolumeInReachIsRestoredFromItsBackup` has the planner's part. A fault script on real processes showed the whole.

@@ -158,9 +158,11 @@ func TestRefusedRewritesChangeNothing(t *testing.T) {
 	n.put("k", 5, 10)
 	require.Equal(t, fleet.Busy, fleet.ReasonOf(Rewrite(n.dir, n.target(fleet.AsSource, 2, 2, n.read().Log))))
 	n.stop()
+	n.appendTail(asEntry(&pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte("tail")}})) // as a stop sometimes leaves
 	d, before := n.read(), fingerprint(t, n.dir)
-	shorter, other := d.Log, d.Log
+	shorter, behind, other := d.Log, d.Log, d.Log
 	shorter.Last.Index--
+	behind.Last.Index = d.Commit.Index - 1
 	other.Runs = []fleet.Position{{Term: 7, Index: 1}}
 	badURL := n.target(fleet.AsSource, 2, 2, d.Log)
 	badURL.PeerURL = "host:1"
@@ -171,7 +173,7 @@ func TestRefusedRewritesChangeNothing(t *testing.T) {
 		"another end":     {n.target(fleet.AsSource, 2, 2, shorter), fleet.Mismatch},
 		"same generation": {n.target(fleet.AsSource, 1, 2, d.Log), fleet.Mismatch},
 		"empty origin":    {n.target(fleet.AsSource, 2, 2, fleet.Log{}), fleet.Mismatch},
-		"ahead":           {n.target(fleet.AsWarm, 2, 2, shorter), fleet.Diverged},
+		"ahead":           {n.target(fleet.AsWarm, 2, 2, behind), fleet.Diverged},
 		"another history": {n.target(fleet.AsWarm, 2, 2, other), fleet.Diverged},
 		"bad URL":         {badURL, fleet.Invalid},
 		"zero":            {Target{}, fleet.Invalid},

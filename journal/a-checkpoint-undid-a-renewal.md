@@ -1,6 +1,6 @@
 # A checkpoint undid a renewal
 
-**Found by** two model testers of this round: leases of 75 s were gone 21 to 27 s after a renewal, once the leader had changed.
+**Found by** two model testers: leases of 75 s were gone 21 to 27 s after a renewal, once the leader had changed.
 
 **Cause.** etcd reckons the time left on a lease, and logs it with no lock. A renewal in between sees nothing to clear. etcd also answers a renewal whose clearing entry failed.
 

@@ -1,6 +1,6 @@
 # A token outlived its password (access-6)
 
-**Found by** a model tester of auth, on a member that caught up by snapshot. Signed tokens ended that case. Two model testers of this round then found that an ended token still read on a member
+**Found by** a model tester of auth, on a member that caught up by snapshot. Signed tokens ended that case. Two model testers then found that an ended token still read on a member
 that was a moment behind, and opened new watches on a stream that it already had.
 
 **Cause.** The signature was checked once, before the gate's round, against whatever password the member had applied.

@@ -7,7 +7,7 @@ answered, so with the member's volume lost an acknowledged write could go.
 
 **Cause.** Any bad frame at the end was taken for torn.
 
-**Fix.** A torn write ends early, or has a sector of zeros. Any other bad frame is damage, and the mirror counts for nothing. A flipped bit in a last
-frame that itself has a sector of zeros still passes for torn, and only the member's floor can show that.
+**Fix.** A torn write ends early, or has a sector of zeros. Any other bad frame is damage, and the mirror counts for nothing. A frame's own zeros
+are [masked](zeros-in-a-mirrors-last-save.md).
 
 **Tests.** `TestNoAlteredByteLosesASaveUnnoticed` and `TestATornSaveIsCutOff`.

@@ -95,6 +95,28 @@ func TestNoAlteredByteLosesASaveUnnoticed(t *testing.T) {
 	}
 }
 
+func TestZerosInASaveDoNotMakeDamagePassForATornWrite(t *testing.T) {
+	dir := t.TempDir()
+	_, l := filled(t, dir, &mirror.Standing{Live: true}, 3)
+	path := segmentsIn(t, dir)[0]
+	before, err := os.ReadFile(path)
+	require.NoError(t, err)
+	_, err = l.Write(salt.Encode(mirror.Save{Hard: mirror.Hard{Term: 1, Commit: 3}, After: at(3), Entries: []mirror.Entry{{Term: 1, Data: make([]byte, 1100)}}}))
+	require.NoError(t, err)
+	_, err = salt.ReadAnswer(l)
+	require.NoError(t, err)
+	require.Equal(t, at(4), open(t, dir, nil).Testify("m", false).Disk.Log.Last)
+	sound, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Greater(t, len(sound), len(before))
+	for i := len(before); i < len(sound); i += 11 {
+		bad := slices.Clone(sound)
+		bad[i] ^= 0x11
+		require.NoError(t, os.WriteFile(path, bad, 0o600))
+		require.NotNil(t, open(t, dir, nil).Testify("m", false).Fault, "byte %d", i)
+	}
+}
+
 func TestATornSaveIsCutOff(t *testing.T) {
 	dir := t.TempDir()
 	filled(t, dir, &mirror.Standing{Live: true}, 3)
@@ -191,11 +213,12 @@ func FuzzSegment(f *testing.F) {
 	require.NoError(f, err)
 	head, _ := salt.Cut(sound)
 	save, _ := salt.Cut(sound[len(head):])
+	save = masked(save)
 	f.Add(sound, save.Payload(), save.Payload())
 	f.Add([]byte(head), save.Payload(), []byte{1, 0, 9, 1, 9, 0, 2, 0, 1, 'x'})
 	f.Fuzz(func(t *testing.T, raw, one, two []byte) {
-		dir := t.TempDir()
-		require.NoError(t, os.WriteFile(filepath.Join(dir, "m.1.log"), slices.Concat(raw, salt.Wrap(one), salt.Wrap(two)), 0o600))
+		dir, stored := t.TempDir(), files{salt: salt}
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "m.1.log"), slices.Concat(raw, stored.toDisk(salt.Wrap(one)), stored.toDisk(salt.Wrap(two))), 0o600))
 		k := open(t, dir, nil)
 		said := k.Testify("m", true)
 		if said.Fault != nil {

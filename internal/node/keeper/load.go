@@ -66,7 +66,7 @@ func (f *files) replay(number int, data []byte) (sound int, _ error) {
 		if frame, ok = f.salt.Cut(data[sound:]); !ok {
 			return sound, nil
 		}
-		save, err := frame.Save()
+		save, err := fromDisk(frame)
 		if err != nil {
 			return 0, fleet.Refuse(fleet.Damaged, "%s has no save at byte %d", f.segmentPath(number), sound)
 		}
@@ -81,7 +81,7 @@ func (f *files) enter(number int, frame saves.Frame) error {
 	switch {
 	case h.Version > formatVersion:
 		return fleet.Refuse(fleet.Unchecked, "%s has format %d, and this program reads up to %d: upgrade it", f.segmentPath(number), h.Version, formatVersion)
-	case err != nil || h.ID != f.ref.ID:
+	case err != nil || h.Version != formatVersion || h.ID != f.ref.ID:
 		return fleet.Refuse(fleet.Damaged, "%s does not begin as a mirror's segment does", f.segmentPath(number))
 	case first:
 		f.ref, f.state = h.Ref, h.State

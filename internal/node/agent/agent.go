@@ -243,6 +243,8 @@ func (a *agent) keepTime() {
 			more = save.wait(a.life)
 			if err := errors.Join(a.floors.save(a.clustersHere()), a.seals.save(), a.notes.save(), a.saveWardens()); err != nil {
 				slog.Error("can't save the agent's state", "err", err)
+			} else {
+				a.getOverLosses()
 			}
 		}
 	})

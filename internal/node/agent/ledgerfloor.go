@@ -31,6 +31,8 @@ func (f *ledgerFloor) raise(_ context.Context, h fleet.LedgerHistory) (fleet.Led
 	f.mu.Unlock()
 	if err := f.save(); err != nil {
 		slog.Warn("can't save the ledger's floor", "err", err)
+	} else {
+		f.getOver()
 	}
 	return floor, nil
 }

@@ -190,6 +190,22 @@ func (a *agent) adoptOne(p *process) {
 	a.supervise(s, p, spared)
 }
 
+// getOverLosses forgets that files were damaged, once every member has been started with a permit since.
+func (a *agent) getOverLosses() {
+	unchecked := false
+	a.locked(func() {
+		for _, s := range a.slots {
+			unchecked = unchecked || s.proc != nil && s.proc.needsPermit
+		}
+	})
+	if !unchecked {
+		a.seals.getOver()
+		a.notes.getOver()
+		a.floors.file.getOver()
+		a.wardens.getOver()
+	}
+}
+
 // memberOf returns a process's configuration, if it is this user's member on one of this machine's volumes.
 func (a *agent) memberOf(pid int) (member.Config, bool) {
 	var c member.Config

@@ -23,7 +23,8 @@ const stateVersion = 2
 type stateFile[T any] struct {
 	path     string
 	envelope durable.Envelope
-	// lost is set if the file was damaged when the agent started. What it had recorded is unknown.
+	// lost is set if the file was found damaged, by this agent or an earlier one that did not get over it.
+	// What it had recorded is unknown.
 	lost bool
 	// saving orders the writes of the file. mu guards the rest, and is never held during I/O.
 	saving, mu sync.Mutex
@@ -34,6 +35,8 @@ type stateFile[T any] struct {
 // load fails only for a file that may well be sound. A damaged one must not keep the whole machine out of the fleet.
 func (f *stateFile[T]) load(path string, owner fleet.MachineID) error {
 	f.path, f.envelope = path, durable.Envelope{Version: stateVersion, Owner: string(owner) + "/" + filepath.Base(path)}
+	_, err := os.Lstat(f.lossPath())
+	f.lost = !errors.Is(err, fs.ErrNotExist)
 	var stored struct{ Value T }
 	text, err := os.ReadFile(path)
 	if err == nil {
@@ -49,11 +52,24 @@ func (f *stateFile[T]) load(path string, owner fleet.MachineID) error {
 		f.value = stored.Value
 	case errors.Is(err, durable.ErrDamaged), errors.Is(err, unix.EIO):
 		f.lost, f.dirty = true, true
-		slog.Error("a file is damaged, and the agent goes on without what it recorded", "file", path, "err", errors.Join(err, os.Rename(path, path+".damaged")))
+		setAside := os.WriteFile(f.lossPath(), nil, 0o600) // it needs no block
+		if setAside == nil {
+			setAside = os.Rename(path, path+".damaged")
+		}
+		slog.Error("a file is damaged, and the agent goes on without what it recorded", "file", path, "err", errors.Join(err, setAside))
 	case !errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+func (f *stateFile[T]) lossPath() string { return f.path + ".lost" }
+
+// getOver says that nothing depends any longer on what was lost, so the next agent need not know.
+func (f *stateFile[T]) getOver() {
+	if f.lost {
+		_ = os.Remove(f.lossPath()) // it may be gone, and one that stays only makes the next agent careful
+	}
 }
 
 // save returns when every change made before the call is durable.

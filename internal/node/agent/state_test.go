@@ -26,7 +26,7 @@ func flipEachBit[T any](t *testing.T, value T) {
 		bad := slices.Clone(sound)
 		bad[bit/8] ^= 1 << (bit % 8)
 		// ext4 writes out a file that replaces another, which is slow on a busy disk.
-		require.NoError(t, errors.Join(os.RemoveAll(path), os.RemoveAll(path+".damaged"), os.WriteFile(path, bad, 0o600)))
+		require.NoError(t, errors.Join(os.RemoveAll(path), os.RemoveAll(path+".damaged"), os.RemoveAll(path+".lost"), os.WriteFile(path, bad, 0o600)))
 		var read stateFile[T]
 		require.NoError(t, read.load(path, "m"), "%s", bad)
 		if read.lost {
@@ -57,13 +57,15 @@ func TestStateIsMigratedAndKnowsItsOwner(t *testing.T) {
 	require.NoError(t, load("m").save())
 	require.EqualValues(t, 7, load("m").value.Revision)
 
-	other := load("another")
+	load("another")
+	other := load("another") // a second restart forgets nothing
 	require.FileExists(t, path+".damaged")
 	_, err := other.raise(t.Context(), fleet.LedgerHistory{})
 	require.Equal(t, fleet.Unchecked, fleet.ReasonOf(err), "a lost floor must not vouch for a ledger")
 	other.firstAsked = time.Now().Add(-fleet.ZonesPatience)
 	_, err = other.raise(t.Context(), fleet.LedgerHistory{})
 	require.NoError(t, err)
+	require.False(t, load("another").lost)
 
 	require.NoError(t, os.WriteFile(path, []byte(`{"version": 3, "value": 5}`), 0o600))
 	require.ErrorContains(t, new(ledgerFloor).load(path, "m"), "format 3")

@@ -72,10 +72,14 @@ func TestACallThatWouldEndEtcdIsRefused(t *testing.T) {
 
 // forward proposes a request as a follower with an older gate would.
 func (p *process) forward(r *pb.InternalRaftRequest) {
-	t, id := p.c.t, uint64(p.Identity.Member)
 	r.Header = &pb.RequestHeader{ID: 1}
 	data, err := proto.Marshal(r)
-	require.NoError(t, err)
+	require.NoError(p.c.t, err)
+	p.forwardEntry(data)
+}
+
+func (p *process) forwardEntry(data []byte) {
+	t, id := p.c.t, uint64(p.Identity.Member)
 	body, err := proto.Marshal(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(id), To: new(id), Entries: []*raftpb.Entry{{Data: data}}})
 	require.NoError(t, err)
 	post, err := http.NewRequest(http.MethodPost, p.Address.PeerURL()+rafthttp.RaftPrefix, bytes.NewReader(body))

@@ -56,6 +56,9 @@ func (l *tenantLessor) Promote(extend time.Duration) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.term == fleet.Term(term) { // an empty entry in mid-term, which Raft logs for a change that it drops
+		return
+	}
 	if l.term != 0 {
 		l.Lessor.Demote() // which releases the renewals that wait for a revocation
 	}

@@ -183,3 +183,21 @@ func TestNoTenantLeaseRunsOutWhileOnlyHeartbeatsPass(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, len(alive.Leases) == 1 || !inTime || time.Since(woke) > lastCall, "it was revoked in the outage")
 }
+
+// Raft logs an empty entry in place of a membership change that it drops, and etcd takes that for an election.
+func TestAnEmptyEntryInMidTermRestartsNoLease(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	client := p.client()
+	c.tenantLease(client, 2)
+	eventually(t, func() error {
+		p.forwardEntry(nil)
+		left, err := client.Leases(c.context())
+		if err == nil && len(left.Leases) > 0 {
+			err = errors.New("the lease has not run out")
+		}
+		return err
+	})
+}

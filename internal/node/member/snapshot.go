@@ -29,9 +29,10 @@ func (m *member) snapshot(ctx context.Context, id fleet.Identity, w http.Respons
 	if err := m.gate.Leave(ctx); err != nil {
 		return fleet.Refuse(fleet.Busy, "%v", err)
 	}
-	_, err := snapshot.WriteTo(io.MultiWriter(w, sum))
+	out := impatientWriter{w}
+	_, err := snapshot.WriteTo(io.MultiWriter(out, sum))
 	if err == nil {
-		_, err = w.Write(sum.Sum(nil))
+		_, err = out.Write(sum.Sum(nil))
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler)
@@ -40,6 +41,14 @@ func (m *member) snapshot(ctx context.Context, id fleet.Identity, w http.Respons
 }
 
 // A download holds a read transaction. A defragmentation would wait for that with the database locked.
+
+// impatientWriter ends the agent's download if it stalls.
+type impatientWriter struct{ http.ResponseWriter }
+
+func (w impatientWriter) Write(p []byte) (int, error) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(bodyTimeout)) // both protocols support it
+	return w.ResponseWriter.Write(p)
+}
 
 var errStalledDownload = status.Error(codes.DeadlineExceeded, "requorum: the client has stopped reading its snapshot")
 

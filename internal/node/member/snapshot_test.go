@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,11 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
 
@@ -57,4 +61,42 @@ func TestAMemberThatCaughtUpBySnapshotServesAnIdleCluster(t *testing.T) {
 	serve(time.Hour, members[2].run())
 	members[2].await(func(s message.MemberState) bool { return s.Revision > minKeptEntries })
 	c.put(members[2].client(), "k", "v")
+}
+
+func TestNoDownloadHoldsOffTheOperatorsDefragmentation(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	client := p.client()
+	for range 70 {
+		c.put(client, "large", strings.Repeat("v", 1<<20))
+	}
+	require.NoError(t, errOf(client.Compact(c.context(), c.put(client, "large", ""), clientv3.WithCompactPhysical())))
+	eventually(t, func() error {
+		c.put(client, "k", "v")
+		if s := p.status(); !(fleet.Room{File: s.DbSize, Used: s.DbSizeInUse}).HalfFree() {
+			return errors.New("the pages are not free yet")
+		}
+		return nil
+	})
+
+	narrow, err := grpc.NewClient(p.Address.Client, grpc.WithTransportCredentials(credentials.NewTLS(c.tenant.Client(pki.Member))), grpc.WithInitialWindowSize(1<<16))
+	require.NoError(t, err)
+	defer narrow.Close()
+	slow, err := pb.NewMaintenanceClient(narrow).Snapshot(t.Context(), &pb.SnapshotRequest{})
+	require.NoError(t, firstOf(slow, err))
+	go func() {
+		for errOf(slow.Recv()) == nil {
+			time.Sleep(time.Second)
+		}
+	}()
+	stalled, err := api.SnapshotMember.Open(t.Context(), c.agent, p.Address.Control, p.Identity)
+	require.NoError(t, err)
+	defer stalled.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*soon)
+	defer cancel()
+	require.NoError(t, errOf(api.Defragment.Call(ctx, c.operator, p.Address.Control, p.Identity)))
+	require.Less(t, p.status().DbSize, int64(1<<20))
 }

@@ -101,6 +101,7 @@ func (m *member) defragment(ctx context.Context, id fleet.Identity) (none rpc.No
 	defer m.upkeep.bloated.Store(false)
 	m.upkeep.defragmenting.Lock()
 	m.stop(context.WithoutCancel(ctx))
+	m.closeClientPort(context.WithoutCancel(ctx)) // also if the gate is shut just now, since it ends tenants' downloads
 	err := m.betweenDownloads(context.WithoutCancel(ctx), m.node.Defragment)
 	m.upkeep.defragmenting.Unlock()
 	if err != nil {

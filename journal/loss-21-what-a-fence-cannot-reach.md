@@ -8,4 +8,4 @@ Requorum can take back bytes that are already in the network. The write is past 
 **A false word.** To the operator, members that are cut off look like members that are off. An override lapses if any of them is seen to commit. The only other cure is to wait out the
 lease in spite of the word, as `clocks: may-stop` does. That would leave the flag no use where a voter is sealed, and still fence nobody where none is.
 
-**Test.** `plan` `TestRule11AFalseWordStillLeavesOneWriter`, which is expected to fail.
+**Tests.** `member` `TestAReplyThatIsHeldUpAcrossAnOverrideAcknowledgesNoLostWrite` and `plan` `TestRule11AFalseWordStillLeavesOneWriter`, which are expected to fail.

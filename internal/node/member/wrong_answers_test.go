@@ -1,7 +1,11 @@
 package member
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
+	"net/http"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +19,7 @@ import (
 	"requorum/internal/lab/known"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
+	"requorum/internal/wire/pki"
 )
 
 // answersWith reports whether one read gives the value. A refusal is no wrong answer.
@@ -76,4 +81,39 @@ func TestADetachedMajorityWithFixedVolumesGivesNoStaleRead(t *testing.T) {
 	}
 	// An election on waking needs a write, which ends them first.
 	known.Bug{Name: "a-false-fixed-volumes", Symptom: "stale read"}.Sometimes(t, result)
+}
+
+// The test is the network, which takes the reply before the override and delivers it afterwards.
+func TestAReplyThatIsHeldUpAcrossAnOverrideAcknowledgesNoLostWrite(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	survivor := members[2]
+	c.put(survivor.client(), "k", "old")
+	survivor.kill()
+	var held bytes.Buffer
+	eventually(t, func() error {
+		put := strings.NewReader(`{"key": "aw==", "value": "bmV3"}`) // k is new
+		reply, err := webClient(c.tenant.Client(pki.Member)).Post(members[0].Address.ClientURL()+"/v3/kv/put", "application/json", put)
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		if held.Reset(); reply.StatusCode != http.StatusOK {
+			return errors.New(reply.Status)
+		}
+		return reply.Write(&held)
+	})
+	members[0].kill()
+	members[1].kill()
+	next := c.recover(survivor)[0].run()
+	serve(time.Hour, next)
+
+	delivered, err := http.ReadResponse(bufio.NewReader(&held), nil)
+	require.NoError(t, err)
+	defer delivered.Body.Close()
+	var result error
+	if delivered.StatusCode == http.StatusOK && c.get(next.client(), "k") != "new" {
+		result = errors.New("the reply acknowledges a write that was given up")
+	}
+	known.Bug{Name: "loss-21", Symptom: "was given up"}.Always(t, result)
 }

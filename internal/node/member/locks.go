@@ -133,6 +133,9 @@ func (q queues) await(ctx context.Context, p *place) error {
 	if err := q.member.gate.Enter(ctx); err != nil {
 		return unknownOutcome(err)
 	}
+	if err := q.member.stillIn(ctx); err != nil {
+		return err
+	}
 	own, err := q.local.Get(ctx, p.key, clientv3.WithSerializable())
 	if err != nil {
 		return err

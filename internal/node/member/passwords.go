@@ -81,6 +81,7 @@ var errPasswordChanged = errors.New("the password changed while it was checked")
 // with errors that end a Go client's watch for good.
 func (m *member) authenticate(ctx context.Context, req *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	store := m.node.AuthStore()
+	serial := newSerial(store.Revision()) // first, so that it is outdated if auth is disabled meanwhile
 	if !store.IsAuthEnabled() {
 		return nil, rpctypes.ErrGRPCAuthNotEnabled
 	}
@@ -102,7 +103,6 @@ func (m *member) authenticate(ctx context.Context, req *pb.AuthenticateRequest) 
 	case err != nil:
 		return nil, err
 	}
-	serial := rand.Text()
 	m.logins.note(serial, true, time.Now())
 	m.tellOfLogins(ctx, []string{serial}, tellWait) // the client's next call may go to another
 	header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.node.MemberID()), Revision: m.node.KV().Rev(), RaftTerm: m.node.Term()}

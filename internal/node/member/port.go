@@ -69,6 +69,9 @@ func (n *node) start(mirrors *mirrored.Set) {
 		if n.markDue.Swap(false) {
 			n.ForceSnapshot() // which only the applier may call
 		}
+		if store := n.AuthStore(); r.AuthEnable != nil && !store.IsAuthEnabled() {
+			n.authSince.Store(store.Revision())
+		}
 		return fatal.Entry(r, n.KV())
 	})
 	n.followLeader()

@@ -3,9 +3,12 @@ package member
 import (
 	"context"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,7 +24,7 @@ import (
 
 // etcd's own tokens live in memory, so a restart that the tenant never asked for would void them. These are
 // signed with the hash of the user's password, which every member has and no client can read. Like etcd's, one
-// ends with that password, or when it has not been used for tokenIdle, which a test shortens.
+// ends with that password, when auth is disabled, or when it has not been used for tokenIdle, which a test shortens.
 var tokenIdle = 5 * time.Minute
 
 // voidToken is one that etcd refuses at once.
@@ -41,6 +44,16 @@ func (m *member) sign(user, serial string, hash []byte) string {
 	claim, mac := base64.RawURLEncoding.EncodeToString([]byte(user))+"."+serial, hmac.New(sha256.New, hash)
 	mac.Write([]byte(string(m.Identity.UID) + "." + claim))
 	return claim + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
+}
+
+// newSerial begins with the users' revision, which dates the token.
+func newSerial(revision uint64) string { return fmt.Sprintf("%d-%s", revision, rand.Text()) }
+
+// outdated reports whether auth has been disabled since a serial was made, as far as this member saw.
+func (m *member) outdated(serial string) bool {
+	number, _, _ := strings.Cut(serial, "-")
+	revision, _ := strconv.ParseUint(number, 10, 64) // a wrong one fails the signature
+	return revision < m.node.authSince.Load()
 }
 
 // token is what a call came with. It proves nothing until its signature is checked.
@@ -63,7 +76,7 @@ func tokenOf(ctx context.Context) (t token, found bool) {
 // signed judges a token by the password that this member has applied. current is as for passwordHash.
 func (m *member) signed(t token) (signed, current bool) {
 	hash, current := m.passwordHash(t.user)
-	return len(hash) > 0 && hmac.Equal([]byte(t.text), []byte(m.sign(t.user, t.serial, hash))), current
+	return len(hash) > 0 && !m.outdated(t.serial) && hmac.Equal([]byte(t.text), []byte(m.sign(t.user, t.serial, hash))), current
 }
 
 // logIn makes a call that of its token's user, or gives it one that etcd refuses. Its verdict stands only
@@ -74,11 +87,22 @@ func (m *member) logIn(ctx context.Context) (_ context.Context, in bool) {
 		return ctx, false
 	}
 	if signed, _ := m.signed(t); signed && m.isLive(ctx, t.serial) {
-		return as(ctx, t.user), true
+		return context.WithValue(as(ctx, t.user), loggedIn{}, t), true
 	}
 	fields, _ := metadata.FromIncomingContext(ctx)
 	fields.Set(t.field, voidToken)
 	return metadata.NewIncomingContext(ctx, fields), false
+}
+
+// loggedIn is the key of the token that a call was logged in with.
+type loggedIn struct{}
+
+// stillIn fails if the login of a call has ended while it waited. It is asked after a round.
+func (m *member) stillIn(ctx context.Context) error {
+	if t, in := ctx.Value(loggedIn{}).(token); in && errors.Is(m.stillSigned(t), auth.ErrInvalidAuthToken) {
+		return rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return nil
 }
 
 // withLogin runs behind the gate, so a read has had its round, and a write has not.

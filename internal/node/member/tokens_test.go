@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/metadata"
 )
 
@@ -69,4 +70,58 @@ func TestANewMemberRevivesNoTokenThatAnotherKnowsToHaveEnded(t *testing.T) {
 		err := errOf(kv.Range(metadata.AppendToOutgoingContext(c.context(), rpctypes.TokenFieldNameGRPC, token), &pb.RangeRequest{Key: key}))
 		return errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
 	}))
+}
+
+// login returns a context with a new token of root's.
+func (p *process) login() context.Context {
+	reply, err := p.client().Authenticate(p.c.context(), "root", "secret")
+	require.NoError(p.c.t, err)
+	return metadata.AppendToOutgoingContext(p.c.t.Context(), rpctypes.TokenFieldNameGRPC, reply.Token)
+}
+
+func TestATokenEndsWhenAuthIsDisabled(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members := c.form(2)
+	serve(time.Hour, members...)
+	c.enableAuth(members[0].client())
+	old, admin := members[0].login(), pb.NewAuthClient(members[0].dial(c.user("root")))
+	require.Error(t, errOf(pb.NewAuthClient(members[0].dial(c.user("other"))).AuthDisable(c.context(), &pb.AuthDisableRequest{})))
+	require.NoError(t, errOf(admin.AuthEnable(c.context(), &pb.AuthEnableRequest{})))
+	require.NoError(t, errOf(admin.AuthStatus(old, &pb.AuthStatusRequest{})), "calls that change nothing end no token")
+
+	require.NoError(t, errOf(admin.AuthDisable(c.context(), &pb.AuthDisableRequest{})))
+	require.NoError(t, errOf(admin.AuthEnable(c.context(), &pb.AuthEnableRequest{})))
+	fresh := members[0].login()
+	for _, p := range members {
+		kv := pb.NewKVClient(p.dial(c.tenant))
+		require.ErrorIs(t, errOf(kv.Range(old, &pb.RangeRequest{Key: key})), rpctypes.ErrGRPCInvalidAuthToken)
+		require.ErrorIs(t, errOf(kv.Put(old, &pb.PutRequest{Key: key})), rpctypes.ErrGRPCInvalidAuthToken)
+		require.NoError(t, errOf(kv.Put(fresh, &pb.PutRequest{Key: key})))
+	}
+}
+
+func TestALockIsNotGivenToALoginThatEndedWhileItWaited(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	holder, waiter := c.tenantLease(p.client(), 3600), c.tenantLease(p.client(), 3600)
+	c.enableAuth(p.client())
+	login, root := p.login(), p.dial(c.user("root"))
+	held, err := v3lockpb.NewLockClient(root).Lock(c.context(), &v3lockpb.LockRequest{Name: key, Lease: int64(holder)})
+	require.NoError(t, err)
+	awaitQueue := func(length int64) {
+		require.Eventually(t, func() bool {
+			reply, err := pb.NewKVClient(root).Range(c.context(), &pb.RangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0")})
+			return err == nil && reply.Count == length
+		}, soon, 10*time.Millisecond)
+	}
+	locks, locked := v3lockpb.NewLockClient(p.dial(c.tenant)), make(chan error, 1)
+	go func() { locked <- errOf(locks.Lock(login, &v3lockpb.LockRequest{Name: key, Lease: int64(waiter)})) }()
+	awaitQueue(2)
+	require.NoError(t, errOf(pb.NewAuthClient(root).UserChangePassword(c.context(), &pb.AuthUserChangePasswordRequest{Name: "root", Password: "new"})))
+	require.NoError(t, errOf(v3lockpb.NewLockClient(root).Unlock(c.context(), &v3lockpb.UnlockRequest{Key: held.Key})))
+	require.ErrorIs(t, <-locked, rpctypes.ErrGRPCInvalidAuthToken)
+	awaitQueue(0)
 }

@@ -21,7 +21,7 @@ func TestADeletionNamesTheArchiveThatItLeaves(t *testing.T) {
 	o := newOnCall(t)
 	uid := o.Record("billing").UID
 	segment := backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}
-	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "billing", UID: uid}, segment, backup.Contents{}))
+	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "billing", UID: uid}, &segment, backup.Contents{}))
 	said := o.run(0, "delete", "billing", "--destroy-data", "--no-backup")
 	require.NotContains(t, said, "leaves no backup")
 	require.Contains(t, said, fmt.Sprintf("restore billing --uid %s --to-revision 5", uid))

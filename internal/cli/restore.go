@@ -75,9 +75,14 @@ func backupsCommand(g *globals) *cobra.Command {
 				}
 				table := newColumns(w, "FROM REVISION", "TO REVISION", "FROM", "TO")
 				for _, s := range eras {
-					table.row(s.From.Revision, s.To.Revision, s.From.Time.Format(time.RFC3339), s.To.Time.Format(time.RFC3339))
+					table.row(s.From.Revision, s.To.Revision, s.From.Time.Format(time.RFC3339Nano), s.To.Time.Format(time.RFC3339Nano))
 				}
 				table.flush()
+				for _, s := range eras {
+					for _, span := range s.Untimed {
+						fmt.Fprintf(w, "Writes between %s and %s were not timed: restore to those by revision.\n", span.From.Format(time.RFC3339Nano), span.To.Format(time.RFC3339Nano))
+					}
+				}
 			})
 		}),
 	}

@@ -64,7 +64,7 @@ func TestAnOverrideDoesNotGoBackToAnOldSnapshotWhoseArchiveHasMore(t *testing.T)
 	look.Block.Source, look.Block.Backup = "", &base
 	bed.Add(look)
 	segment := backup.Segment{After: base.Applied, Last: fleet.Position{Term: 1, Index: 90}, Revision: 77, At: time.Now()}
-	require.NoError(t, bed.Backups.PutSegment(t.Context(), backup.Cluster{Name: "billing", UID: bed.Record("billing").UID}, segment, backup.Contents{}))
+	require.NoError(t, bed.Backups.PutSegment(t.Context(), backup.Cluster{Name: "billing", UID: bed.Record("billing").UID}, &segment, backup.Contents{}))
 	_, err := call(t, bed, pki.Admin, api.GiveOverride, message.OverrideRequest{Cluster: "billing", Plan: "p-billing", Reason: "fire"})
 	require.ErrorContains(t, err, "restore billing --to-revision 77")
 	require.Nil(t, bed.Record("billing").Override)

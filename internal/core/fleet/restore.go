@@ -8,8 +8,16 @@ type Moment struct {
 	Time     time.Time `json:"time,omitzero"`
 }
 
-// Era is an unbroken part of a cluster's history, any moment of which can be restored.
+// Era is an unbroken part of a cluster's history, any revision of which can be restored.
 type Era struct {
 	From Moment `json:"from"`
 	To   Moment `json:"to"`
+	// Untimed had writes whose times were not noted. Any other time can be restored.
+	Untimed []Interval `json:"untimed,omitempty"`
+}
+
+// Interval is the time between two others.
+type Interval struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
 }

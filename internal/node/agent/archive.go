@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// An archive is reported once it is archiveGrace late.
 	archiveGrace = 15 * time.Second
 	segmentBytes = 8 << 20
+	// A leader makes sure that the store has not been emptied once in so many rounds.
+	recheckRounds = 4
 	// A cluster that takes no writes is archived only after this many of the gate's own entries.
 	maxIdleEntries = 5000
 	// unarchivedEntries is how many more a source keeps when it is rewritten, so that the archive can go on from its log.
@@ -30,13 +33,15 @@ const (
 
 // archive is how far one member's log is in the store. Only a leader's is archived.
 type archive struct {
-	// working is held by a round, and guards the next four. end counts only if resumed is set.
+	// working is held by a round, and guards the next five. end counts only if resumed is set.
 	working  sync.Mutex
 	resumed  bool
 	end      fleet.Position
 	revision fleet.Revision
-	// base is the key of the newest snapshot when it was resumed.
-	base string
+	// root is the newest snapshot when it was resumed, and at most one segment that follows it. The store
+	// last showed them at checked.
+	root    backup.Chain
+	checked time.Time
 
 	// gap is set if no snapshot leads to where the archive goes on.
 	gap atomic.Bool
@@ -134,7 +139,13 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		if err != nil {
 			return err
 		}
-		r.resumed = newest == nil || newest.Key == r.base // a new one may end the gap
+		r.resumed = newest == nil || newest.Key == r.root.Base.Key // a new one may end the gap
+	} else if r.resumed && time.Since(r.checked) > recheckRounds*a.ArchiveEvery {
+		has, err := store.StillHas(ctx, cluster, r.root)
+		if err != nil {
+			return err
+		}
+		r.resumed, r.checked = has, time.Now()
 	}
 	if all = all || !r.resumed; !r.resumed { // a new leader's mirror may begin after the last one's archive ends
 		if err := r.resume(ctx, store, cluster, dir, floor.Commit); err != nil {
@@ -150,13 +161,15 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 			return nil
 		}
 		g, within := backup.Segment{After: x.After, Last: x.Last, Revision: r.revision}, times.within(x, time.Now())
-		if g.At = within[len(within)-1].At; x.Last == floor.Commit {
+		if g.At, g.Untimed = within[len(within)-1].At, untimed(x, within); x.Last == floor.Commit {
 			g.Revision = floor.Revision
 		}
-		if err := store.PutSegment(ctx, cluster, g, backup.Contents{Entries: x.Entries, Marks: within}); err != nil {
+		if err := store.PutSegment(ctx, cluster, &g, backup.Contents{Entries: x.Entries, Marks: within}); err != nil {
 			return err
 		}
-		r.end, r.revision = g.Last, g.Revision
+		if r.end, r.revision = g.Last, g.Revision; len(r.root.Segments) == 0 {
+			r.root = backup.NewChain(r.root.Base, []backup.Segment{g})
+		}
 		a.locked(func() { r.times.archived(g.Last.Index) })
 	}
 	return nil
@@ -179,9 +192,10 @@ func (r *archive) resume(ctx context.Context, store *backup.Store, c backup.Clus
 	} else if newest != nil {
 		base, starts = *newest, append(starts, backup.Segment{Last: newest.Applied, Revision: newest.Revision})
 	}
-	r.base = base.Key
+	chain := backup.NewChain(base, segments)
+	r.root, r.checked = backup.Chain{Base: base, Segments: slices.Clone(chain.Segments[:min(1, len(chain.Segments))])}, time.Now()
 	// A snapshot that is later than the start is joined once the archive gets that far.
-	defer func() { r.gap.Store(r.resumed && backup.NewChain(base, segments).End().Compare(r.end) < 0) }()
+	defer func() { r.gap.Store(r.resumed && chain.End().Compare(r.end) < 0) }()
 	for _, start := range starts {
 		if start.Last.Compare(committed) > 0 && start.Last.Index > committed.Index {
 			return fleet.Refuse(fleet.Behind, "the store is ahead of this member")

@@ -21,6 +21,8 @@ const (
 // entryTimes notes when a member's entries were applied, since a log has no times.
 type entryTimes struct {
 	marks []backup.Mark
+	// forgotten is the entry up to which the marks went to the store.
+	forgotten fleet.Index
 	// heard is when the last state came, and current when one last showed all that was committed.
 	// None does before trusted.
 	heard, current, trusted time.Time
@@ -67,11 +69,15 @@ func (t *entryTimes) clone() entryTimes {
 
 // archived forgets the marks that the store has.
 func (t *entryTimes) archived(through fleet.Index) {
+	t.forgotten = max(t.forgotten, through)
 	t.marks = slices.DeleteFunc(t.marks, func(m backup.Mark) bool { return m.Index < through })
 }
 
 // within returns an excerpt's marks, the last of which is for its last entry.
 func (t *entryTimes) within(x etcddir.Excerpt, now time.Time) (within []backup.Mark) {
+	if x.After.Index < t.forgotten { // the store has lost these, and their times with them
+		defer func() { within[0].Since = time.Time{} }()
+	}
 	for _, m := range t.marks {
 		if m.Index >= x.Last.Index {
 			m.Index = x.Last.Index
@@ -85,17 +91,48 @@ func (t *entryTimes) within(x etcddir.Excerpt, now time.Time) (within []backup.M
 	return append(within, last)
 }
 
+// untimed covers every time that cutAt refuses for an excerpt's marks.
+func untimed(x etcddir.Excerpt, marks []backup.Mark) (span fleet.Interval) {
+	known := backup.Mark{Index: x.After.Index}
+	for _, mark := range marks {
+		if since := silentSince(known, mark); mark.At.Sub(since) > timeSlack && !x.IdleBetween(known.Index, mark.Index) {
+			if span.To.IsZero() {
+				span.From = since
+			}
+			span.To = mark.At
+		}
+		known = mark
+	}
+	return span
+}
+
+// silentSince is the last time at which none of the entries between two marks had been committed.
+func silentSince(known, next backup.Mark) time.Time {
+	if seenTogether(known, next) {
+		return next.Since
+	}
+	return slices.MaxFunc([]time.Time{known.At, next.Since}, time.Time.Compare)
+}
+
+// seenTogether reports whether no state between two marks was known to be current, as when both had waited in the connection.
+func seenTogether(a, b backup.Mark) bool { return !a.Since.IsZero() && a.Since.Equal(b.Since) }
+
 // cutAt returns the last entry of a segment that was committed by a time. The entries up to known were
 // by its time. It refuses if later ones have writes that may be well before the time too, as when no agent watched.
 func cutAt(at time.Time, g backup.Segment, contents backup.Contents, known backup.Mark) (backup.Mark, error) {
-	for _, mark := range contents.Marks {
+	for i, mark := range contents.Marks {
 		if mark.Index <= known.Index {
 			continue
 		} else if !mark.At.After(at) {
 			known = mark
 			continue
 		}
-		since := slices.MaxFunc([]time.Time{known.At, mark.Since}, time.Time.Compare)
+		since := silentSince(known, mark)
+		for _, later := range contents.Marks[i+1:] {
+			if seenTogether(mark, later) {
+				mark = later
+			}
+		}
 		if at.Sub(since) <= timeSlack || (etcddir.Excerpt{After: g.After, Entries: contents.Entries}).IdleBetween(known.Index, mark.Index) {
 			break
 		}

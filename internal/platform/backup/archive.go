@@ -31,6 +31,8 @@ type Segment struct {
 	// Revision had been reached by Last, and Last had been committed by At.
 	Revision fleet.Revision
 	At       time.Time
+	// Untimed covers the times that its marks can't tell apart. It may reach back past the segment before.
+	Untimed fleet.Interval
 	// Bytes is its size in the store. Only a listing gives it.
 	Bytes int64
 	sum   []byte
@@ -56,10 +58,27 @@ func NewMark(index fleet.Index, at time.Time) Mark {
 	return Mark{Index: index, At: at.UTC().Truncate(time.Microsecond)}
 }
 
-const segmentName, segmentSumBytes = "%016x-%016x-%016x-%016x-%016x-%016x-%x.v1.gz", 16
+const (
+	segmentName, untimedName, segmentSuffix = "%016x-%016x-%016x-%016x-%016x-%016x-%x", "-%x-%x", ".v1.gz"
+	segmentSumBytes                         = 16
+)
 
 func (g Segment) key(c Cluster) string {
-	return c.archivePrefix() + fmt.Sprintf(segmentName, uint64(g.Last.Term), uint64(g.Last.Index), uint64(g.After.Term), uint64(g.After.Index), int64(g.Revision), g.At.UnixMicro(), g.sum)
+	name := fmt.Sprintf(segmentName, uint64(g.Last.Term), uint64(g.Last.Index), uint64(g.After.Term), uint64(g.After.Index), int64(g.Revision), g.At.UnixMicro(), g.sum)
+	if !g.Untimed.To.IsZero() {
+		name += fmt.Sprintf(untimedName, max(g.Untimed.From.UnixMicro(), 0), g.Untimed.To.UnixMicro())
+	}
+	return c.archivePrefix() + name + segmentSuffix
+}
+
+// parseSegment reports whether a key is a segment's.
+func parseSegment(c Cluster, key string) (g Segment, _ bool) {
+	var at, from, to int64
+	_, err := fmt.Sscanf(strings.TrimPrefix(key, c.archivePrefix()), segmentName+untimedName, &g.Last.Term, &g.Last.Index, &g.After.Term, &g.After.Index, &g.Revision, &at, &g.sum, &from, &to)
+	if g.At = time.UnixMicro(at).UTC(); err == nil { // most have no untimed part
+		g.Untimed = fleet.Interval{From: time.UnixMicro(from).UTC(), To: time.UnixMicro(to).UTC()}
+	}
+	return g, g.key(c) == key
 }
 
 // continues reports whether the segment has the entry that follows p. An override reuses indexes, but
@@ -69,8 +88,23 @@ func (g Segment) continues(p fleet.Position) bool {
 		(g.After.Index < p.Index || g.After == p)
 }
 
-// Segments returns a cluster's archive, in the order of its history.
+// Segments returns a cluster's archive, in the order of its history. It leaves out those known to be damaged,
+// so that a chain takes another with the same entries, or ends where mirrors may take over.
 func (s *Store) Segments(ctx context.Context, c Cluster) ([]Segment, error) {
+	objects, err := s.listArchive(ctx, c)
+	var all []Segment
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
+		// One that was written again since its mark has been repaired.
+		mark := objects[key+damagedSuffix]
+		if g, ok := parseSegment(c, key); ok && (mark == nil || objects[key].ModTime.After(mark.ModTime)) {
+			g.Bytes = objects[key].Size
+			all = append(all, g)
+		}
+	}
+	return all, err
+}
+
+func (s *Store) listArchive(ctx context.Context, c Cluster) (listing, error) {
 	objects, err := s.objects(ctx, c.archivePrefix())
 	if err == nil && len(objects) == 0 {
 		err = s.marked(ctx)
@@ -78,16 +112,7 @@ func (s *Store) Segments(ctx context.Context, c Cluster) ([]Segment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the archive of %s: %w", c.Name, err)
 	}
-	var all []Segment
-	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		var g Segment
-		var at int64
-		_, err := fmt.Sscanf(strings.TrimPrefix(key, c.archivePrefix()), segmentName, &g.Last.Term, &g.Last.Index, &g.After.Term, &g.After.Index, &g.Revision, &at, &g.sum)
-		if g.At, g.Bytes = time.UnixMicro(at).UTC(), objects[key].Size; err == nil && g.key(c) == key {
-			all = append(all, g)
-		}
-	}
-	return all, nil
+	return objects, nil
 }
 
 // packer is kept, since it has a megabyte of tables, which is far more than most segments. An agent
@@ -107,8 +132,8 @@ func pack(to io.Writer, contents Contents) error {
 	return errors.Join(gob.NewEncoder(packer.Writer).Encode(contents), packer.Close())
 }
 
-// PutSegment stores one durably.
-func (s *Store) PutSegment(ctx context.Context, c Cluster, g Segment, contents Contents) error {
+// PutSegment stores one durably, and gives it its checksum.
+func (s *Store) PutSegment(ctx context.Context, c Cluster, g *Segment, contents Contents) error {
 	if s.dir != "" { // a bucket can't come unmounted, and Segments has seen its mark
 		if err := s.marked(ctx); err != nil {
 			return err
@@ -135,14 +160,18 @@ func (s *Store) PutSegment(ctx context.Context, c Cluster, g Segment, contents C
 	return err
 }
 
-// ReadSegment refuses with Damaged if the segment keeps failing its checksum.
+// ReadSegment refuses with Damaged if the segment keeps failing its checksum. One that is wrong in the store,
+// and not just on the way here, is marked so that it is not offered again.
 func (s *Store) ReadSegment(ctx context.Context, c Cluster, g Segment) (contents Contents, _ error) {
+	var before []byte
+	inStore := true
 	for range maxDownloads {
 		packed, err := s.bucket.ReadAll(ctx, g.key(c))
 		if bytesRead.Add(int64(len(packed))); err != nil {
 			return contents, err
 		}
 		if sum := sha256.Sum256(packed); !bytes.Equal(sum[:segmentSumBytes], g.sum) {
+			inStore, before = inStore && int64(len(packed)) == g.Bytes && (before == nil || bytes.Equal(before, sum[:])), sum[:]
 			continue
 		}
 		var r io.Reader = bytes.NewReader(packed)
@@ -157,7 +186,11 @@ func (s *Store) ReadSegment(ctx context.Context, c Cluster, g Segment) (contents
 		}
 		return contents, err
 	}
-	return contents, fleet.Refuse(fleet.Damaged, "%s does not match its checksum, so nothing from entry %d to the next snapshot can be restored", g.key(c), g.After.Index+1)
+	refusal := fleet.Refuse(fleet.Damaged, "%s does not match its checksum, so nothing from entry %d to the next snapshot can be restored", g.key(c), g.After.Index+1)
+	if inStore {
+		s.markDamaged(ctx, g.key(c), refusal)
+	}
+	return contents, refusal
 }
 
 // PruneArchive deletes the segments that come before the oldest snapshot, once there are keep of those.
@@ -166,10 +199,10 @@ func (s *Store) PruneArchive(ctx context.Context, c Cluster, keep int) error {
 	if err != nil || len(snapshots) < max(keep, 1) {
 		return err
 	}
-	segments, err := s.Segments(ctx, c)
-	for _, g := range segments {
-		if g.Last.Compare(snapshots[len(snapshots)-1].Applied) <= 0 {
-			err = cmp.Or(err, s.remove(ctx, g.key(c)))
+	objects, err := s.listArchive(ctx, c)
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
+		if g, ok := parseSegment(c, strings.TrimSuffix(key, damagedSuffix)); ok && g.Last.Compare(snapshots[len(snapshots)-1].Applied) <= 0 {
+			err = cmp.Or(err, s.remove(ctx, key))
 		}
 	}
 	return err

@@ -22,7 +22,7 @@ func archiveContract(t *testing.T, s *Store) {
 	c, ctx := Cluster{"archived", "u"}, t.Context()
 	contents := Contents{Entries: [][]byte{[]byte("an entry")}}
 	for i := range fleet.Index(3) {
-		require.NoError(t, s.PutSegment(ctx, c, Segment{After: at(1, 10*i), Last: at(1, 10*i+10), At: time.Now()}, contents))
+		require.NoError(t, s.PutSegment(ctx, c, &Segment{After: at(1, 10*i), Last: at(1, 10*i+10), At: time.Now()}, contents))
 	}
 	putAt(t, s, c, 1, 15, []byte("a snapshot"))
 	require.NoError(t, s.PruneArchive(ctx, c, 1))
@@ -77,7 +77,7 @@ func TestAKeyEncryptsAndAWrongOneCondemnsNothing(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(want, got))
 	}
-	require.ErrorIs(t, s.PutSegment(t.Context(), c, Segment{}, Contents{}), os.ErrNotExist, "nothing is written in the clear")
+	require.ErrorIs(t, s.PutSegment(t.Context(), c, &Segment{}, Contents{}), os.ErrNotExist, "nothing is written in the clear")
 
 	first := newKey()
 	use(first)
@@ -111,7 +111,7 @@ func TestEveryMomentOfTheRetentionStaysRestorable(t *testing.T) {
 	s, c, ctx := open(t, t.TempDir()), Cluster{"shop", "u"}, t.Context()
 	hour := func(n fleet.Index) time.Time { return time.Unix(1e9, 0).UTC().Add(time.Duration(n) * time.Hour) }
 	for i := range fleet.Index(6) {
-		require.NoError(t, s.PutSegment(ctx, c, Segment{After: at(min(fleet.Term(i), 1), 10*i), Last: at(1, 10*i+10), At: hour(i + 1)}, Contents{}))
+		require.NoError(t, s.PutSegment(ctx, c, &Segment{After: at(min(fleet.Term(i), 1), 10*i), Last: at(1, 10*i+10), At: hour(i + 1)}, Contents{}))
 		_, err := s.put(ctx, c, fleet.Backup{Applied: at(1, 10*i+10), Bytes: 1, At: hour(i + 1)}, bytes.NewReader([]byte{0}))
 		require.NoError(t, err)
 	}

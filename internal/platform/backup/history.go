@@ -97,9 +97,23 @@ func (c Chain) era() fleet.Era {
 	from := fleet.Moment{Revision: c.Base.Revision, Time: c.Base.At}
 	s := fleet.Era{From: from, To: from}
 	for _, g := range c.Segments {
+		s.Untimed = appendAfter(s.Untimed, s.To.Time, g.Untimed)
 		s.To = furthest(s.To, fleet.Moment{Revision: g.Revision, Time: g.At})
 	}
 	return s
+}
+
+// appendAfter adds the parts of some spans that come after a time.
+func appendAfter(to []fleet.Interval, at time.Time, spans ...fleet.Interval) []fleet.Interval {
+	for _, span := range spans {
+		if span.From.Before(at) {
+			span.From = at
+		}
+		if span.To.After(span.From) {
+			to = append(to, span)
+		}
+	}
+	return to
 }
 
 func furthest(a, b fleet.Moment) fleet.Moment {
@@ -114,7 +128,8 @@ func (h History) Eras() []fleet.Era {
 	eras := []fleet.Era{}
 	for i, chain := range h {
 		if base := chain.Base.Applied; i > 0 && (h[i-1].End() == base || slices.ContainsFunc(h[i-1].Segments, func(g Segment) bool { return g.continues(base) })) {
-			eras[len(eras)-1].To = furthest(eras[len(eras)-1].To, chain.era().To)
+			last, next := &eras[len(eras)-1], chain.era()
+			last.To, last.Untimed = furthest(last.To, next.To), appendAfter(last.Untimed, last.To.Time, next.Untimed...)
 		} else {
 			eras = append(eras, chain.era())
 		}
@@ -149,4 +164,19 @@ func (h History) To(m fleet.Moment) (Chain, error) {
 		held = []string{"nothing yet"}
 	}
 	return Chain{}, fleet.Refuse(fleet.Empty, "the store can't restore that moment. It has %s", strings.Join(held, "; and "))
+}
+
+// StillHas reports whether the store has a chain's base and first segment, which are the first to go when it is
+// emptied or pruned. It lists nothing, so it is cheap enough to ask often.
+func (s *Store) StillHas(ctx context.Context, c Cluster, chain Chain) (bool, error) {
+	keys := []string{chain.Base.Key}
+	if len(chain.Segments) > 0 {
+		keys = append(keys, chain.Segments[0].key(c))
+	}
+	for _, key := range slices.DeleteFunc(keys, func(key string) bool { return key == "" }) {
+		if exists, err := s.bucket.Exists(ctx, key); !exists {
+			return false, err
+		}
+	}
+	return true, nil
 }

@@ -22,9 +22,9 @@ func TestASegmentThatWasStoredShortDoesNotHideItsRetry(t *testing.T) {
 		}
 		return true
 	})
-	require.ErrorIs(t, s.PutSegment(t.Context(), c, Segment{Last: at(1, 5)}, Contents{}), errWrongSize)
+	require.ErrorIs(t, s.PutSegment(t.Context(), c, &Segment{Last: at(1, 5)}, Contents{}), errWrongSize)
 	f.set(nil)
-	require.NoError(t, s.PutSegment(t.Context(), c, Segment{Last: at(1, 9)}, Contents{}))
+	require.NoError(t, s.PutSegment(t.Context(), c, &Segment{Last: at(1, 9)}, Contents{}))
 	history, err := s.History(t.Context(), c)
 	require.NoError(t, err)
 	require.NotEmpty(t, history[0].Segments)

@@ -167,10 +167,14 @@ func (s *Store) download(ctx context.Context, b fleet.Backup, path string) (down
 
 func (s *Store) condemn(ctx context.Context, b fleet.Backup) error {
 	refusal := fleet.Refuse(fleet.Damaged, "backup %s does not match its checksum", b.Key)
-	if err := s.write(ctx, b.Key+damagedSuffix, []byte(refusal.Detail+"\n")); err != nil {
-		slog.Warn("can't mark a damaged backup", "key", b.Key, "err", err)
-	}
+	s.markDamaged(ctx, b.Key, refusal)
 	return refusal
+}
+
+func (s *Store) markDamaged(ctx context.Context, key string, why *fleet.Refusal) {
+	if err := s.write(ctx, key+damagedSuffix, []byte(why.Detail+"\n")); err != nil {
+		slog.Warn("can't mark a damaged backup", "key", key, "err", err)
+	}
 }
 
 type paced struct {

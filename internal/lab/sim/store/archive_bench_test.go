@@ -73,7 +73,7 @@ func BenchmarkArchiveOfTheFleet(b *testing.B) {
 				due := began.Add(every*time.Duration(round) + every*time.Duration(rank*1597%clusters)/clusters)
 				time.Sleep(time.Until(due))
 				g := backup.Segment{After: fleet.Position{Term: 1, Index: round}, Last: fleet.Position{Term: 1, Index: round + 1}, At: due}
-				if err := agents[rank%len(agents)].PutSegment(ctx, backup.Cluster{Name: fleet.ClusterName(fmt.Sprint("c", rank)), UID: "u"}, g, contents); err != nil {
+				if err := agents[rank%len(agents)].PutSegment(ctx, backup.Cluster{Name: fleet.ClusterName(fmt.Sprint("c", rank)), UID: "u"}, &g, contents); err != nil {
 					b.Error(err)
 				}
 				bytes.Add(int64(size))

@@ -113,8 +113,19 @@ func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retir
 	k.Machine, k.agent, k.Problem, k.request.Identity = machine.ID, machine.Agent, t.Fault, t.Identity
 	if t.Disk != nil {
 		k.Last, k.Holds = t.Disk.Log.Last, heldOf(loss.Opened, t.Disk.Log.Last, history.Certificates)
+		k.request.Loss.Kept = keptOf(loss, t.Disk.Log.Base, history.Certificates)
 	}
 	return k
+}
+
+// keptOf is the kept history, as a log that begins at base would know it. The source of an override that never
+// opened begins at an entry of its own. If all that it was made from was kept, its database has no lost write.
+func keptOf(loss fleet.Loss, base fleet.Position, certificates []fleet.Certificate) fleet.Log {
+	began, g := heldOf(loss.Opened, base, certificates), base.Term.Generation()
+	if g > loss.Opened && base.Term == g.FirstTerm() && began.Index != 0 && loss.Kept.Holds(began) {
+		return fleet.LogAt(base)
+	}
+	return loss.Kept
 }
 
 // heldOf is how far a log that ends at last has a generation's history. One that ends in a later generation

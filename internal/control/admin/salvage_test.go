@@ -36,3 +36,15 @@ func TestUnreadVotersAreNeededOnceTheyCouldHaveCommittedAlone(t *testing.T) {
 	require.True(t, needed(nil, "a.1", "a.2"))
 	require.False(t, needed([]keptMirror{{KeptVolume: api.KeptVolume{Volume: "a.2", Override: 2, Last: fleet.Position{Index: 5}}, speaks: true}}, "a.1", "a.2"))
 }
+
+func TestAnAbandonedSourceHasLostWritesOnlyIfLessWasKeptThanItBeganWith(t *testing.T) {
+	in := func(g fleet.Generation, i fleet.Index) fleet.Position {
+		return fleet.Position{Term: g.FirstTerm(), Index: i}
+	}
+	certificates := []fleet.Certificate{{Generation: 2, Origin: fleet.Origin{Log: fleet.LogAt(in(1, 20))}}}
+	all, less := fleet.Loss{Opened: 1, Kept: fleet.LogAt(in(1, 20))}, fleet.Loss{Opened: 1, Kept: fleet.LogAt(in(1, 15))}
+	require.Equal(t, fleet.LogAt(in(2, 21)), keptOf(all, in(2, 21), certificates))
+	require.Equal(t, less.Kept, keptOf(less, in(2, 21), certificates))
+	require.Equal(t, all.Kept, keptOf(all, in(2, 21), nil), "nothing is known of it")
+	require.Equal(t, all.Kept, keptOf(all, in(1, 10), certificates))
+}

@@ -183,6 +183,9 @@ func describeLoss(b fleet.Block) string {
 		return "the rows that are damaged, and " + describeLoss(b)
 	}
 	if b.LostEntries == 0 && b.LostRevisions == 0 {
+		if len(b.RolledBack) > 0 {
+			return "any later writes, such as those that were rolled back on " + firstFew(b.RolledBack, len(b.RolledBack))
+		}
 		return "any later writes; none is known"
 	}
 	return fmt.Sprintf("at least %s (%s)", counted(b.LostRevisions, "revision"), counted(b.LostEntries, "entry"))

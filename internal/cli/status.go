@@ -156,7 +156,13 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 	if len(s.Draining) > 0 {
 		var drains []string
 		for _, machine := range slices.Sorted(maps.Keys(s.Draining)) {
-			drains = append(drains, fmt.Sprintf("%s (%s left)", machine, counted(s.Draining[machine], "volume")))
+			left := counted(s.Draining[machine], "volume")
+			if mirrors := s.DrainingMirrors[machine]; mirrors > 0 && s.Draining[machine] == 0 {
+				left = counted(mirrors, "mirror")
+			} else if mirrors > 0 {
+				left += " and " + counted(mirrors, "mirror")
+			}
+			drains = append(drains, fmt.Sprintf("%s (%s left)", machine, left))
 		}
 		facts.row("Drained", firstFew(drains, namesShown))
 	}

@@ -96,9 +96,16 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	if err := message.CheckReason(req.Reason); err != nil {
 		return made, err
 	}
+	look, err := s.assess(ctx, req.Cluster)
+	if err != nil {
+		return made, err
+	}
+	asked := look.Record
 	check := func(c fleet.Cluster, look message.Assessment) error {
 		if c.UID != req.UID {
 			return fleet.Refuse(fleet.Mismatch, "those are the backups of an earlier %s, which can be restored only with --as", req.Cluster)
+		} else if c.MinRevision != asked.MinRevision {
+			return fleet.Refuse(fleet.Mismatch, "another restore or override of %s was carried out meanwhile: look at it again, and repeat this one if it is still wanted", req.Cluster)
 		} else if now := time.Now(); c.Pause.Active(now) || s.Store.CachedSettings().Pause.Active(now) {
 			return fleet.Refuse(fleet.Busy, "%s is paused, and a restore would wait and then give up all that it took meanwhile: resume it first, or use --as", req.Cluster)
 		} else if refusal := plan.MayRestore(c, look, req.ConfirmedStopped); refusal != nil {
@@ -108,10 +115,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		}
 		return checkRoomToRestore(c, s.Inspector.Overview(), s.Store.CachedSettings().Drained)
 	}
-	look, err := s.assess(ctx, req.Cluster)
-	if err == nil {
-		err = check(look.Record, look)
-	}
+	err = check(asked, look)
 	if req.As = req.Cluster; err == nil {
 		made, err = s.reconstruct(ctx, req.ReconstructRequest)
 	}

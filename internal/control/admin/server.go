@@ -138,7 +138,16 @@ func (s *Server) assess(ctx context.Context, name fleet.ClusterName) (message.As
 	if err := api.CheckName(name); err != nil {
 		return message.Assessment{}, err
 	}
-	return s.Inspector.Assess(ctx, name)
+	look, err := s.Inspector.Assess(ctx, name)
+	if look.Block != nil {
+		look.Block = new(*look.Block)
+		for _, line := range look.Volumes {
+			if line.Problem != nil && line.Problem.Reason == fleet.RolledBack {
+				look.Block.RolledBack = append(look.Block.RolledBack, line.Volume)
+			}
+		}
+	}
+	return look, err
 }
 
 func (s *Server) record(ctx context.Context, name fleet.ClusterName) (fleet.Cluster, error) {

@@ -39,7 +39,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 	s := api.Status{
 		At: now, Operator: view.Operator, Operators: view.Operators, Counts: api.Count(view.Clusters),
 		Machines: len(view.Machines), Wardens: view.Wardens, Waiting: view.Waiting, Mirrors: countMirrors(view.Clusters),
-		Paused: map[fleet.ClusterName]fleet.Pause{}, Draining: map[fleet.MachineID]int{},
+		Paused: map[fleet.ClusterName]fleet.Pause{}, Draining: map[fleet.MachineID]int{}, DrainingMirrors: map[fleet.MachineID]int{},
 	}
 	if len(view.Clusters) > 0 {
 		s.Oldest = new(slices.MaxFunc(view.Clusters, func(a, b message.Summary) int { return cmp.Compare(a.Age, b.Age) }))
@@ -77,6 +77,11 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 			s.Paused[c.Spec.Name] = *c.Pause
 			if state == message.Recovering || state == message.Degraded {
 				held.paused++
+			}
+		}
+		for _, m := range c.Mirrors {
+			if slices.Contains(settings.Drained, m.Keeper) && (m.Keep || m.State != fleet.Released) {
+				s.DrainingMirrors[m.Keeper]++
 			}
 		}
 		if c.Override != nil {

@@ -52,6 +52,8 @@ type Status struct {
 	Paused map[fleet.ClusterName]fleet.Pause `json:"paused,omitempty"`
 	// Draining counts the volumes that each drained machine still has.
 	Draining map[fleet.MachineID]int `json:"draining,omitempty"`
+	// DrainingMirrors counts the mirrors that each still keeps, if it has any.
+	DrainingMirrors map[fleet.MachineID]int `json:"drainingMirrors,omitempty"`
 
 	Clusters []message.Summary `json:"clusters,omitempty"`
 	Timeline []Sample          `json:"timeline,omitempty"`

@@ -3,6 +3,7 @@
 package admintest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -136,6 +137,13 @@ func (b *Bed) Find(look message.Assessment) {
 	})
 }
 
+// ServeAgents has mux answer for every machine's agent.
+func (b *Bed) ServeAgents(mux *http.ServeMux) {
+	listener, creds := b.listen(), b.Credentials(pki.Agent, "any")
+	go func() { _ = rpc.Serve(b.t.Context(), listener, creds, mux) }() // a failure fails every call
+	b.See(func(*api.Overview) { b.world.agent = listener.Addr().String() })
+}
+
 // Place makes v the scheduler's word on a volume.
 func (b *Bed) Place(v scheduling.Volume) { b.world.volumes.Store(v.ID, v) }
 
@@ -193,6 +201,7 @@ type world struct {
 	mu    sync.Mutex
 	view  api.Overview
 	looks map[fleet.ClusterName]message.Assessment
+	agent string
 }
 
 func (w *world) Overview() api.Overview {
@@ -223,8 +232,11 @@ func (w *world) Assess(_ context.Context, name fleet.ClusterName) (message.Asses
 }
 
 func (w *world) Machines(context.Context) (all []scheduling.Machine, _ error) {
+	w.mu.Lock()
+	agent := cmp.Or(w.agent, "127.0.0.1:0")
+	w.mu.Unlock()
 	for _, m := range w.Overview().Machines {
-		all = append(all, scheduling.Machine{ID: m.ID, Zone: m.Zone, Rack: m.Rack, Capacity: m.Capacity, Agent: "127.0.0.1:0"})
+		all = append(all, scheduling.Machine{ID: m.ID, Zone: m.Zone, Rack: m.Rack, Capacity: m.Capacity, Agent: agent})
 	}
 	return all, nil
 }

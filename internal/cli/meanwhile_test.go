@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+)
+
+func TestARestoreThatAnotherOvertookIsRefused(t *testing.T) {
+	o, agents := newOnCall(t), http.NewServeMux()
+	api.LookVolume.Handle(agents, func(context.Context, message.VolumeRef) (none message.VolumeState, _ error) { return none, nil })
+	api.Reconstruct.Handle(agents, func(ctx context.Context, req message.ReconstructRequest) (fleet.Backup, error) {
+		record, err := o.Store.Get(ctx, req.Cluster)
+		if err == nil && req.To.Revision == 2 { // the other one is carried out meanwhile
+			record.Generation, record.Opened, record.MinRevision = 2, 2, evidence.RevisionLeap
+			_, err = o.Store.Put(ctx, record, nil)
+		}
+		return fleet.Backup{Key: "made", Revision: req.To.Revision}, err
+	})
+	o.ServeAgents(agents)
+	restore := []string{"restore", "billing", "--accept-data-loss", "--reason", "a slip", "--wait", "0", "--to-revision"}
+	require.Contains(t, o.run(3, append(restore, "2")...), "carried out meanwhile")
+	require.Nil(t, o.Record("billing").Override)
+
+	o.Find(message.Assessment{Summary: message.Summary{Name: "billing"}, Record: o.Record("billing")})
+	o.run(0, append(restore, "3")...)
+	require.NotNil(t, o.Record("billing").Override)
+}
+
+func TestADrainedMachineThatKeepsAMirrorIsNotShownAsEmpty(t *testing.T) {
+	o := onCall{admintest.Start(t), t}
+	look := admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0")
+	look.Record.Mirrors = []fleet.Mirror{{ID: "kept", Of: fleet.Identity{Volume: "billing.7"}, Keeper: "z0r0m1", State: fleet.InForce, Keep: true}}
+	o.Add(look)
+	o.run(1, "drain", "z0r0m1", "z1r0m1")
+	require.NoError(t, o.Store.Sync(t.Context()))
+	require.Regexp(t, `z0r0m1 \(1 mirror left\).*z1r0m1 \(0 volumes left\)`, o.run(0, "status"))
+}
+
+func TestAnOverrideNamesAVolumeThatWasRolledBack(t *testing.T) {
+	o := onCall{admintest.Start(t), t}
+	look := admintest.Blocked("shop", fleet.OutOfReach, "z0r0m0", "z0r1m0", "z1r0m0")
+	look.Block.LostEntries, look.Block.LostRevisions = 0, 0
+	look.Volumes[2].Problem = fleet.Refuse(fleet.RolledBack, "its log ends at 904, and its member had synced 905")
+	o.Add(look)
+	for _, args := range [][]string{{"plan", "shop"}, {"override", "shop", "--plan", "p-shop", "--accept-data-loss", "--reason", "fire"}, {"overrides"}} {
+		require.Contains(t, o.run(0, args...), "rolled back on "+string(look.Volumes[2].Volume))
+	}
+}

@@ -191,6 +191,9 @@ func (r *archive) resume(ctx context.Context, store *backup.Store, c backup.Clus
 		return err
 	} else if newest != nil {
 		base, starts = *newest, append(starts, backup.Segment{Last: newest.Applied, Revision: newest.Revision})
+		if len(segments) == 0 && r.end.Index != 0 { // what retention has removed stays removed
+			starts = starts[1:]
+		}
 	}
 	chain := backup.NewChain(base, segments)
 	r.root, r.checked = backup.Chain{Base: base, Segments: slices.Clone(chain.Segments[:min(1, len(chain.Segments))])}, time.Now()

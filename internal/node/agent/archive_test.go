@@ -9,18 +9,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
 )
 
-func TestAStoreThatWasEmptiedIsFilledAgain(t *testing.T) {
-	w := newWorld(t)
+// archiving returns a cluster whose log is archived every second.
+func archiving(t *testing.T, w *world) (*tenant, *backup.Store) {
 	m := w.newMachine()
 	m.ArchiveEvery = time.Second
 	m.restartAgent("")
 	c := m.create("shop")
 	store, err := backup.Open(t.Context(), c.BackupURL)
 	require.NoError(t, err)
-	defer store.Close()
+	t.Cleanup(func() { _ = store.Close() })
 	require.NoError(t, store.Mark(t.Context()))
+	return c, store
+}
+
+func TestAStoreThatWasEmptiedIsFilledAgain(t *testing.T) {
+	w := newWorld(t)
+	c, store := archiving(t, w)
 	revision := c.state().Revision
 	restorable := func() bool {
 		history, err := store.History(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID})
@@ -29,4 +36,24 @@ func TestAStoreThatWasEmptiedIsFilledAgain(t *testing.T) {
 	w.eventually("it is archived", restorable)
 	require.NoError(t, os.Rename(filepath.Join(c.BackupURL, "~log"), filepath.Join(w.dir, "removed")))
 	w.eventually("it is archived again", restorable)
+}
+
+func TestWhatRetentionRemovedIsNotArchivedAgain(t *testing.T) {
+	w := newWorld(t)
+	c, store := archiving(t, w)
+	cluster := backup.Cluster{Name: "shop", UID: c.id.UID}
+	var segments []backup.Segment
+	archived := func() bool {
+		segments, _ = store.Segments(t.Context(), cluster)
+		return len(segments) > 0
+	}
+	w.eventually("it is archived", archived)
+	w.eventually("a snapshot takes the archive's place", func() bool {
+		_, err := call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id, Keep: 1})
+		return err == nil && !archived()
+	})
+	time.Sleep(7 * c.ArchiveEvery) // for the agent to see that its first segment has gone
+	c.write(1)
+	w.eventually("it is archived again", archived)
+	require.NotZero(t, segments[0].After)
 }

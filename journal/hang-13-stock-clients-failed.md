@@ -13,4 +13,4 @@ work, and `/livez` is always answered. See [the gate](../docs/gate.md).
 
 **Tests.** `TestAClientThatOffersBothProtocolsGetsEither`, `TestASurvivorIsLiveAndAdvertisesTheStableAddress`,
 `TestACertificateLogsInOnlyAsTheUserThatItWasIssuedFor`, `TestAnIdleStreamOutlivesAnOutageWheneverThatBegins` and
-`TestNoPatroniPrimaryStopsInAHotRecoveryOrARoll`. No Go test runs `grpc-proxy`; a fault script did.
+`TestNoPatroniPrimaryStopsInAHotRecoveryOrARoll`. `TestStockGRPCProxyTakesATenantsCredentials` writes through the stock proxy.

@@ -6,4 +6,5 @@
 
 **Fix.** The chore sets an atomic flag, and the applier calls `ForceSnapshot` before its next entry. If none comes, the member commits an empty one.
 
-**Test.** `member` `TestEntriesInMemoryAreBoundedInBytes` needs the marks. It passed before too, so no test shows the race itself.
+**Tests.** `member` `TestAChoreLeavesForcingASnapshotToTheApplier` runs the chore on a server that has no applier, and fails if etcd's flag is then set.
+`TestEntriesInMemoryAreBoundedInBytes` needs the marks. Neither loses a request to the race itself.

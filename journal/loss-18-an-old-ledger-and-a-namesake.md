@@ -12,4 +12,5 @@ out revisions that clients had already seen.
 replica syncs the renames that install its data, and a new field no longer fails a volume manifest's checksum.
 
 **Tests.** `TestNamesakesShareNoVolume`, `TestAVolumesCopyRestoresWhatOnlyTheLedgerKnew`, `TestTheNextGenerationAndRevisionAreAboveABackups` and
-`TestAManifestFromBeforeAFieldWasAddedIsSound`. None cuts the power between those renames.
+`TestAManifestFromBeforeAFieldWasAddedIsSound`. `TestTheRenamesOfAnInstallAreSyncedBeforeItsManifestIsWritten` checks the order of
+the system calls with `strace`; it cuts no power.

@@ -8,4 +8,4 @@
 
 **Fix.** `apply` and its dry run list each field that changes, the fleet's too. The default still applies to a field that is left out.
 
-**Test.** `TestApplyIgnoresNothingSilently` checks the list with the fleet's `mirror`. A fault script showed it for `rebalance`.
+**Tests.** `TestApplySaysThatAFileWithNoRebalanceTurnsItOn`, and `TestApplyIgnoresNothingSilently` for the other fields.

@@ -11,4 +11,5 @@ time, with a round of Raft for each.
 **Fix.** A backlog [no longer starts leases afresh](tenants-and-restarts.md), and a stream's renewals [share their rounds](no-clock-decides-a-read.md). The rule
 for revoking was [tightened again later](wrong-14-leases-and-stalls.md).
 
-**Test.** `TestRenewalsOnOneStreamShareTheirRounds`. No Go test ends a lease behind a backlog on real processes; a fault script showed that.
+**Tests.** `TestRenewalsOnOneStreamShareTheirRounds`, and `TestALeaseRunsOutBehindABacklog`, which keeps 2 s of work queued in a real member. It fails if the
+round before a revocation is given 1 s and its failure starts the leases afresh.

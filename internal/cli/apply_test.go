@@ -24,3 +24,12 @@ func TestApplyIgnoresNothingSilently(t *testing.T) {
 	require.NoError(t, o.Store.Sync(t.Context()))
 	require.EqualValues(t, "none, all", o.Store.CachedSettings().Mirror+", "+o.Record("billing").Spec.Mirror)
 }
+
+func TestApplySaysThatAFileWithNoRebalanceTurnsItOn(t *testing.T) {
+	o := newOnCall(t)
+	const clusters, change = "clusters: [{name: billing}]", `rebalance +false +true +the fleet`
+	o.run(0, "apply", "-f", o.file("rebalance: false\n"+clusters))
+	require.Regexp(t, change, o.run(0, "apply", "-f", o.file(clusters), "--dry-run"))
+	require.Regexp(t, change, o.run(0, "apply", "-f", o.file(clusters)))
+	require.NotContains(t, o.run(0, "apply", "-f", o.file(clusters)), "rebalance")
+}

@@ -52,11 +52,15 @@ func (t *Table) holds(at keyRow, c checksum) bool {
 func (c checked) rangeOthers(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
 	if isMeta(bucket, key, schema.FinishedCompactKeyName) { // see writeTx.put
 		c.b.mu.RLock()
-		defer c.b.mu.RUnlock()
-		if c.b.digest.Swept == 0 {
+		swept, compacted := c.b.digest.Swept, c.b.compacted
+		c.b.mu.RUnlock()
+		switch {
+		case swept != 0:
+			return [][]byte{key}, [][]byte{revisionBytes(swept)}
+		case compacted != 0:
 			return nil, nil
 		}
-		return [][]byte{key}, [][]byte{revisionBytes(c.b.digest.Swept)}
+		// Only the row tells a compaction at revision 0 from none, and etcd applies some requests by that.
 	}
 	keys, values = c.src.UnsafeRange(bucket, key, end, limit)
 	got := map[string]bool{}

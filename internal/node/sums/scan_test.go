@@ -172,3 +172,25 @@ func TestANewerDigestIsNotCalledDamage(t *testing.T) {
 	_, err := parseDigest(digestKey, append([]byte{byte(sum >> 24), byte(sum >> 16), byte(sum >> 8), byte(sum)}, text...))
 	require.EqualError(t, err, "the database's digest has format 2, and this program reads up to 1: upgrade it")
 }
+
+// A transaction that reads at revision -1 fails or not by the first revision, so all members must agree on it.
+func TestACompactionAtZeroIsNotTakenForNone(t *testing.T) {
+	for name, first := range map[string]func(testing.TB, string) *store{"summed": summed, "adopted": stock} {
+		t.Run(name, func(t *testing.T) {
+			path := newPath(t)
+			first(t, path).fill(3, 20).close()
+			s := summed(t, path)
+			require.EqualValues(t, -1, s.FirstRev())
+			s.close()
+
+			path = newPath(t)
+			s = first(t, path).fill(3, 20)
+			<-s.compact(0)
+			require.EqualValues(t, 0, s.FirstRev())
+			s.close()
+			s = summed(t, path)
+			defer s.close()
+			require.EqualValues(t, 0, s.FirstRev())
+		})
+	}
+}

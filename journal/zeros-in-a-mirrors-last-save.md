@@ -9,7 +9,6 @@
 **Fix.** A save's payload is masked on disk with a fixed pad. Segments have format 2. One of format 1, which no release wrote, counts as damaged.
 It costs two copies and a checksum for each save, which was not measured. Searching the checksum for one flipped bit would have needed no new format, but finds no other damage.
 
-**What remains.** A whole sector of the last frame that turns to zeros still passes for torn. So does damage in a frame whose first or last sector holds only a byte or two
-of it, if those are zero by chance: by reckoning, about one frame in 60,000. Only the member's floor can show these.
+A whole sector of zeros still passed for torn. [The fix for that](a-zeroed-sector-passed-for-torn.md) made the mask needless.
 
 **Test.** `keeper` `TestZerosInASaveDoNotMakeDamagePassForATornWrite`.

@@ -20,7 +20,7 @@ import (
 // A mirror is a row of segments, ID.N.log, and once it is sealed an empty file, ID.sealed. A segment
 // is a heading and then saves, each in a frame, and each synced before the next is written.
 
-const formatVersion = 2
+const formatVersion = 3
 
 // heading begins a segment with the state before it, so that earlier segments can be deleted.
 type heading struct {
@@ -72,7 +72,6 @@ func (f *files) bytes() (sum int64) {
 
 // append returns when the save is synced. After an error the mirror is as it was, or has a fault.
 func (f *files) append(frame saves.Frame, save mirror.Save) error {
-	frame = f.toDisk(frame)
 	if len(f.segments) == 0 || f.segments[len(f.segments)-1].bytes >= f.segmentBytes {
 		return f.beginSegment(frame, save)
 	}

@@ -117,6 +117,28 @@ func TestZerosInASaveDoNotMakeDamagePassForATornWrite(t *testing.T) {
 	}
 }
 
+func TestAnAnsweredSaveThatTurnsToZerosIsDamage(t *testing.T) {
+	dir := t.TempDir()
+	_, l := filled(t, dir, &mirror.Standing{Live: true}, 3)
+	path := segmentsIn(t, dir)[0]
+	before, err := os.ReadFile(path)
+	require.NoError(t, err)
+	_, err = l.Write(salt.Encode(mirror.Save{Hard: mirror.Hard{Term: 1, Commit: 3}, After: at(3), Entries: []mirror.Entry{{Term: 1, Data: bytes.Repeat([]byte{7}, 2000)}}}))
+	require.NoError(t, err)
+	_, err = salt.ReadAnswer(l)
+	require.NoError(t, err)
+	sound, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, zeros := range [][2]int{{1024, 1536}, {len(before), 1024}, {len(before), len(sound)}, {0, len(sound)}} {
+		bad := slices.Clone(sound)
+		clear(bad[zeros[0]:zeros[1]])
+		require.NoError(t, os.WriteFile(path, bad, 0o600))
+		require.NotNil(t, open(t, dir, nil).Testify("m", false).Fault, "bytes %v", zeros)
+	}
+	filled(t, dir, &mirror.Standing{Live: true}, 3)
+	require.Nil(t, open(t, dir, nil).Testify("m", false).Fault, "its member mends it")
+}
+
 func TestATornSaveIsCutOff(t *testing.T) {
 	dir := t.TempDir()
 	filled(t, dir, &mirror.Standing{Live: true}, 3)
@@ -124,8 +146,7 @@ func TestATornSaveIsCutOff(t *testing.T) {
 	sound, err := os.ReadFile(path)
 	require.NoError(t, err)
 	whole := slices.Concat(sound, salt.Wrap(bytes.Repeat([]byte{7}, 2000)))
-	holed := func(from, to int) []byte { return slices.Concat(whole[:from], make([]byte, to-from), whole[to:]) }
-	for _, torn := range [][]byte{whole[:len(sound)+3], whole[:1024], holed(1024, 1536), holed(len(sound), 1024)} {
+	for _, torn := range [][]byte{whole[:len(sound)+3], whole[:1024], whole[:len(whole)-1]} {
 		require.NoError(t, os.WriteFile(path, torn, 0o600))
 		said := open(t, dir, nil).Testify("m", false)
 		require.Nil(t, said.Fault)
@@ -213,12 +234,11 @@ func FuzzSegment(f *testing.F) {
 	require.NoError(f, err)
 	head, _ := salt.Cut(sound)
 	save, _ := salt.Cut(sound[len(head):])
-	save = masked(save)
 	f.Add(sound, save.Payload(), save.Payload())
 	f.Add([]byte(head), save.Payload(), []byte{1, 0, 9, 1, 9, 0, 2, 0, 1, 'x'})
 	f.Fuzz(func(t *testing.T, raw, one, two []byte) {
-		dir, stored := t.TempDir(), files{salt: salt}
-		require.NoError(t, os.WriteFile(filepath.Join(dir, "m.1.log"), slices.Concat(raw, stored.toDisk(salt.Wrap(one)), stored.toDisk(salt.Wrap(two))), 0o600))
+		dir := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "m.1.log"), slices.Concat(raw, salt.Wrap(one), salt.Wrap(two)), 0o600))
 		k := open(t, dir, nil)
 		said := k.Testify("m", true)
 		if said.Fault != nil {

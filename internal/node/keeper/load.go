@@ -43,8 +43,9 @@ func (f *files) loadSegment(number int, last bool) error {
 	case !last && (sound < len(data) || sound == 0), f.framed(data[sound:]):
 		// Each save is synced before the next is written, so only the very last can be torn.
 		return fleet.Refuse(fleet.Damaged, "%s has a bad record at byte %d, and more after it", path, sound)
-	case !f.torn(data, sound):
-		return fleet.Refuse(fleet.Damaged, "%s has a bad record at byte %d, which was written in full", path, sound)
+	case !f.salt.Unfinished(data[sound:]):
+		// A sector of zeros may never have been written, or may have been answered and lost. Nothing tells which.
+		return fleet.Refuse(fleet.Damaged, "%s has a bad record at byte %d, which may have been answered", path, sound)
 	case !last:
 		return nil
 	case sound == 0:
@@ -66,7 +67,7 @@ func (f *files) replay(number int, data []byte) (sound int, _ error) {
 		if frame, ok = f.salt.Cut(data[sound:]); !ok {
 			return sound, nil
 		}
-		save, err := fromDisk(frame)
+		save, err := frame.Save()
 		if err != nil {
 			return 0, fleet.Refuse(fleet.Damaged, "%s has no save at byte %d", f.segmentPath(number), sound)
 		}
@@ -91,23 +92,6 @@ func (f *files) enter(number int, frame saves.Frame) error {
 	}
 	f.segments = append(f.segments, segment{number, int64(len(frame))})
 	return nil
-}
-
-// torn reports whether the data from an offset on could be a write that never ended: it stops short, or has a sector
-// that was not written. Any other record may have been answered, and a mirror without it would testify to too little.
-func (f *files) torn(data []byte, at int) bool {
-	const sectorBytes = 512
-	if f.salt.Unfinished(data[at:]) {
-		return true
-	}
-	for at < len(data) {
-		end := min(at+sectorBytes-at%sectorBytes, len(data))
-		if !slices.ContainsFunc(data[at:end], func(b byte) bool { return b != 0 }) {
-			return true
-		}
-		at = end
-	}
-	return false
 }
 
 // framed reports whether a whole frame begins anywhere in data.

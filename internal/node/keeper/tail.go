@@ -75,7 +75,7 @@ func (m *kept) entriesOf(s span) ([]mirror.Entry, error) {
 		_, err = file.ReadAt(data, s.offset)
 	}
 	if frame, ok := m.salt.Cut(data); ok && err == nil {
-		if save, err := fromDisk(frame); err == nil && save.After.Index == s.after && save.Last().Index >= s.last {
+		if save, err := frame.Save(); err == nil && save.After.Index == s.after && save.Last().Index >= s.last {
 			return save.Entries, nil
 		}
 	}

@@ -10,7 +10,6 @@ user's password was given the lock.
 **Fix.** A token carries the users' revision, which disabling raises. A member that applies the enabling refuses older tokens, and says so to a member that asks.
 A `Lock` or `Campaign` checks its token again at its turn, and leaves the queue if that has ended.
 
-**What remains.** The revision of the enabling is kept in memory, since a row for it would make the database differ from stock etcd's. So an old token is taken again if every member
-has restarted in the 5 minutes before it is used, or at a member that knew it and passed the enabling by a snapshot. A change of password always ends it.
+The revision of the enabling was first kept in memory, which [was not enough](an-ended-token-came-back.md).
 
 **Tests.** `member` `TestATokenEndsWhenAuthIsDisabled` and `TestALockIsNotGivenToALoginThatEndedWhileItWaited`.

@@ -137,8 +137,5 @@ func (m *member) answerLogin(_ context.Context, req loginsRequest) (loginState, 
 	if err := m.expectPeer(req.peerRef); err != nil || len(req.Serials) != 1 {
 		return loginState{}, err
 	}
-	if m.outdated(req.Serials[0]) {
-		return loginState{Ended: true}, nil
-	}
 	return m.logins.state(req.Serials[0], time.Now()), nil
 }

@@ -36,8 +36,6 @@ type node struct {
 	full atomic.Bool
 	// markDue asks the applier for a snapshot mark in the log.
 	markDue atomic.Bool
-	// authSince is the users' revision when this process last saw auth enabled. Disabling it raises the revision.
-	authSince atomic.Uint64
 	// fixedVolumes is as in Config.
 	fixedVolumes bool
 	raftTerm     termReader

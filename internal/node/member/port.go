@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/fatal"
 	"requorum/internal/node/mirrored"
@@ -69,9 +70,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 		if n.markDue.Swap(false) {
 			n.ForceSnapshot() // which only the applier may call
 		}
-		if store := n.AuthStore(); r.AuthEnable != nil && !store.IsAuthEnabled() {
-			n.authSince.Store(store.Revision())
-		}
+		etcddir.NoteAuthSince(n.sums.Backend(), n.AuthStore(), r)
 		return fatal.Entry(r, n.KV())
 	})
 	n.followLeader()

@@ -20,6 +20,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"requorum/internal/node/etcddir"
 )
 
 // etcd's own tokens live in memory, so a restart that the tenant never asked for would void them. These are
@@ -49,11 +51,11 @@ func (m *member) sign(user, serial string, hash []byte) string {
 // newSerial begins with the users' revision, which dates the token.
 func newSerial(revision uint64) string { return fmt.Sprintf("%d-%s", revision, rand.Text()) }
 
-// outdated reports whether auth has been disabled since a serial was made, as far as this member saw.
+// outdated reports whether auth has been disabled since a serial was made, as far as this member has applied.
 func (m *member) outdated(serial string) bool {
 	number, _, _ := strings.Cut(serial, "-")
 	revision, _ := strconv.ParseUint(number, 10, 64) // a wrong one fails the signature
-	return revision < m.node.authSince.Load()
+	return revision < etcddir.AuthSince(m.node.Backend())
 }
 
 // token is what a call came with. It proves nothing until its signature is checked.

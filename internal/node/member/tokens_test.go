@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,7 +12,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 )
 
 func TestATokenFromEntriesThatWereLostIsRefusedAndNotWaitedFor(t *testing.T) {
@@ -99,6 +103,64 @@ func TestATokenEndsWhenAuthIsDisabled(t *testing.T) {
 		require.ErrorIs(t, errOf(kv.Put(old, &pb.PutRequest{Key: key})), rpctypes.ErrGRPCInvalidAuthToken)
 		require.NoError(t, errOf(kv.Put(fresh, &pb.PutRequest{Key: key})))
 	}
+}
+
+// endLogins disables auth, and enables it again.
+func (p *process) endLogins() {
+	admin := pb.NewAuthClient(p.dial(p.c.user("root")))
+	require.NoError(p.c.t, errOf(admin.AuthDisable(p.c.context(), &pb.AuthDisableRequest{})))
+	require.NoError(p.c.t, errOf(admin.AuthEnable(p.c.context(), &pb.AuthEnableRequest{})))
+}
+
+func (p *process) requireTakesOnly(fresh, old context.Context) {
+	kv := pb.NewKVClient(p.dial(p.c.tenant))
+	eventually(p.c.t, func() error { return errOf(kv.Range(fresh, &pb.RangeRequest{Key: key})) })
+	var err error
+	eventually(p.c.t, func() error {
+		if err = errOf(kv.Range(old, &pb.RangeRequest{Key: key})); status.Code(err) == codes.Unavailable {
+			return err
+		}
+		return nil
+	})
+	require.ErrorIs(p.c.t, err, rpctypes.ErrGRPCInvalidAuthToken)
+}
+
+func TestATokenThatEndedWithAuthStaysEndedWhenEveryMemberRestarts(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	c.enableAuth(p.client())
+	old := p.login()
+	p.endLogins()
+	fresh := p.login()
+	p.kill()
+	serve(time.Hour, p.run())
+	p.requireTakesOnly(fresh, old)
+}
+
+func TestATokenThatEndedWithAuthStaysEndedAtAMemberThatCaughtUpBySnapshot(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	c.enableAuth(members[0].client())
+	old, behind := members[0].login(), members[2]
+	eventually(t, func() error {
+		return errOf(pb.NewKVClient(behind.dial(c.tenant)).Range(old, &pb.RangeRequest{Key: key}))
+	})
+	behind.signal(syscall.SIGSTOP)
+	root, ctx := pb.NewKVClient(members[0].dial(c.user("root"))), c.context()
+	var load errgroup.Group
+	load.SetLimit(200)
+	for range minKeptEntries + 1500 {
+		load.Go(func() error {
+			return poll(ctx, func() (bool, error) { return errOf(root.Put(ctx, &pb.PutRequest{Key: key})) == nil, nil })
+		})
+	}
+	require.NoError(t, load.Wait())
+	members[0].endLogins()
+	fresh := members[0].login()
+	behind.signal(syscall.SIGCONT)
+	behind.requireTakesOnly(fresh, old)
 }
 
 func TestALockIsNotGivenToALoginThatEndedWhileItWaited(t *testing.T) {

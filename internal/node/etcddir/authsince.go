@@ -1,0 +1,36 @@
+package etcddir
+
+import (
+	"encoding/binary"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/auth"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+)
+
+// authSinceKey is a row of the meta bucket, so it goes wherever the database does, and no comparison of copies covers it.
+var authSinceKey = []byte("requorumAuthSince")
+
+// AuthSince returns the users' revision when auth was last enabled. Disabling it raises that revision,
+// so a login from an earlier one has ended.
+func AuthSince(be backend.Backend) uint64 {
+	tx := be.ReadTx()
+	tx.RLock()
+	defer tx.RUnlock()
+	if _, values := tx.UnsafeRange(schema.Meta, authSinceKey, nil, 0); len(values) > 0 && len(values[0]) == 8 {
+		return binary.BigEndian.Uint64(values[0])
+	}
+	return 0
+}
+
+// NoteAuthSince must be called before each request is applied.
+func NoteAuthSince(be backend.Backend, users auth.AuthStore, r *pb.InternalRaftRequest) {
+	if r.AuthEnable == nil || users.IsAuthEnabled() {
+		return
+	}
+	tx := be.BatchTx()
+	tx.LockOutsideApply() // a commit of this row alone must not count the request as applied
+	defer tx.Unlock()
+	tx.UnsafePut(schema.Meta, authSinceKey, binary.BigEndian.AppendUint64(nil, users.Revision()))
+}

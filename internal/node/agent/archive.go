@@ -23,8 +23,9 @@ const (
 	// An archive is reported once it is archiveGrace late.
 	archiveGrace = 15 * time.Second
 	segmentBytes = 8 << 20
-	// A leader makes sure that the store has not been emptied once in so many rounds.
-	recheckRounds = 4
+	// A leader makes sure that the store has not been emptied once in recheckRounds. Once in relistRounds it
+	// looks for every segment, which takes a listing.
+	recheckRounds, relistRounds = 4, 40
 	// A cluster that takes no writes is archived only after this many of the gate's own entries.
 	maxIdleEntries = 5000
 	// unarchivedEntries is how many more a source keeps when it is rewritten, so that the archive can go on from its log.
@@ -33,15 +34,15 @@ const (
 
 // archive is how far one member's log is in the store. Only a leader's is archived.
 type archive struct {
-	// working is held by a round, and guards the next five. end counts only if resumed is set.
+	// working is held by a round, and guards the next six. end counts only if resumed is set.
 	working  sync.Mutex
 	resumed  bool
 	end      fleet.Position
 	revision fleet.Revision
 	// root is the newest snapshot when it was resumed, and at most one segment that follows it. The store
-	// last showed them at checked.
-	root    backup.Chain
-	checked time.Time
+	// last showed them at checked, and all that follows at listed.
+	root            backup.Chain
+	checked, listed time.Time
 
 	// gap is set if no snapshot leads to where the archive goes on.
 	gap atomic.Bool
@@ -140,6 +141,12 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 			return err
 		}
 		r.resumed = newest == nil || newest.Key == r.root.Base.Key // a new one may end the gap
+	} else if r.resumed && time.Since(r.listed) > relistRounds*a.ArchiveEvery {
+		chain, err := store.ChainFrom(ctx, cluster, r.root.Base)
+		if err != nil {
+			return err
+		}
+		r.resumed, r.listed = chain.End().Compare(r.end) >= 0, time.Now()
 	} else if r.resumed && time.Since(r.checked) > recheckRounds*a.ArchiveEvery {
 		has, err := store.StillHas(ctx, cluster, r.root)
 		if err != nil {
@@ -197,6 +204,7 @@ func (r *archive) resume(ctx context.Context, store *backup.Store, c backup.Clus
 	}
 	chain := backup.NewChain(base, segments)
 	r.root, r.checked = backup.Chain{Base: base, Segments: slices.Clone(chain.Segments[:min(1, len(chain.Segments))])}, time.Now()
+	r.listed = r.checked
 	// A snapshot that is later than the start is joined once the archive gets that far.
 	defer func() { r.gap.Store(r.resumed && chain.End().Compare(r.end) < 0) }()
 	for _, start := range starts {

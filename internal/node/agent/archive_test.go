@@ -38,6 +38,28 @@ func TestAStoreThatWasEmptiedIsFilledAgain(t *testing.T) {
 	w.eventually("it is archived again", restorable)
 }
 
+func TestTheLossOfOneLaterSegmentIsReported(t *testing.T) {
+	w := newWorld(t)
+	c, store := archiving(t, w)
+	c.ArchiveEvery = 50 * time.Millisecond
+	c.restartAgent("")
+	cluster := backup.Cluster{Name: "shop", UID: c.id.UID}
+	var files []string
+	w.eventually("three segments are archived", func() bool {
+		c.write(1)
+		segments, _ := store.Segments(t.Context(), cluster)
+		return len(segments) >= 3
+	})
+	require.NoError(t, filepath.WalkDir(filepath.Join(c.BackupURL, "~log"), func(path string, d os.DirEntry, err error) error {
+		if err == nil && !d.IsDir() {
+			files = append(files, path)
+		}
+		return err
+	}))
+	require.NoError(t, os.Remove(files[1]))
+	w.eventually("the gap is reported", func() bool { return w.operators[0].hint(c.id.Volume).ArchiveGap })
+}
+
 func TestWhatRetentionRemovedIsNotArchivedAgain(t *testing.T) {
 	w := newWorld(t)
 	c, store := archiving(t, w)

@@ -2,15 +2,18 @@ package acceptance
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/cli/review"
 	"requorum/internal/core/message"
 )
 
 func TestAPauseOfTheFleetHidesNeitherItselfNorABlockedCluster(t *testing.T) {
 	t.Parallel()
+	began := time.Now()
 	u := up(t, unmirroredShop)
 	u.run("pause", "shop", "--for", "1ms", "--reason", "an earlier job")
 	u.run("pause", "--fleet", "--reason", "firmware")
@@ -21,7 +24,11 @@ func TestAPauseOfTheFleetHidesNeitherItselfNorABlockedCluster(t *testing.T) {
 	u.run("sim", "kill", "z0", "--volumes", "unreachable")
 	u.await(message.Blocked, 1)
 	u.eventually(func(t *assert.CollectT) { require.Len(t, report[[]shownPlan](t, u, "plan", "--blocked"), 1) })
+	outages := report[[]review.Outage](t, u, "report")
+	require.Len(t, outages, 1)
+	require.WithinRange(t, outages[0].DownAt, began, time.Now())
 	u.run("sim", "revive", "z0")
 	u.await(message.Recovering, 1)
+	require.Equal(t, outages, report[[]review.Outage](t, u, "report"), "it is still down, though no longer blocked")
 	require.Contains(t, u.run("delete", "shop", "--destroy-data", "--no-backup"), "resume --fleet")
 }

@@ -28,7 +28,7 @@ func (o *Operator) pauseOf(c fleet.Cluster) (longest *fleet.Pause) {
 	return longest
 }
 
-// notePausedBlocks keeps on record which paused clusters are blocked. No worker looks at them, and people
+// notePausedBlocks keeps on record which paused clusters are down or blocked. No worker looks at them, and people
 // must still see which will not come back when the pause ends. It takes no step.
 func (o *Operator) notePausedBlocks(ctx context.Context) {
 	downSince := map[fleet.ClusterUID]time.Time{}
@@ -40,15 +40,15 @@ func (o *Operator) notePausedBlocks(ctx context.Context) {
 			if o.pauseOf(r.Cluster) == nil || o.peers.owner(r.Spec.Name) != o.id || r.Unproved != nil || r.Deleting || r.Override != nil {
 				continue
 			}
-			if r.Blocked == nil && r.Phase == fleet.Open && !o.hints.survey(r.Cluster).down() {
+			if r.Blocked == nil && r.DownSince.IsZero() && r.Phase == fleet.Open && !o.hints.survey(r.Cluster).down() {
 				continue
 			}
 			since, known := downSince[r.UID]
 			if !known {
 				since = time.Now()
 			}
-			if stillDown[r.UID] = since; r.Blocked != nil || time.Since(since) > pausedGrace {
-				looks.Go(func() error { return o.noteBlock(ctx, *r) })
+			if stillDown[r.UID] = since; r.Blocked != nil || !r.DownSince.IsZero() || time.Since(since) > pausedGrace {
+				looks.Go(func() error { return o.noteBlock(ctx, *r, since) })
 			}
 		}
 		if err := looks.Wait(); err != nil {
@@ -59,10 +59,21 @@ func (o *Operator) notePausedBlocks(ctx context.Context) {
 }
 
 // noteBlock writes nothing if the record has changed since it was r.
-func (o *Operator) noteBlock(ctx context.Context, r ledger.Record) error {
+func (o *Operator) noteBlock(ctx context.Context, r ledger.Record, noticed time.Time) error {
 	look, err := o.assessHere(ctx, r.Spec.Name)
-	if err != nil || (look.Block == nil) == (r.Blocked == nil) && (r.Blocked == nil || look.Block.Plan == r.Blocked.Plan) {
+	if err != nil {
 		return err
+	}
+	was, outage := r.DownSince, o.hints.outage(r.Cluster)
+	switch s := o.hints.survey(r.Cluster); {
+	case look.Block == nil && r.Phase == fleet.Open && !s.down():
+		r.DownSince = time.Time{}
+		r.NoteOutage(outage)
+	case was.IsZero() && (look.Block != nil || !s.mayServe()):
+		r.DownSince = outage.Began(noticed)
+	}
+	if r.DownSince.Equal(was) && (look.Block == nil) == (r.Blocked == nil) && (r.Blocked == nil || look.Block.Plan == r.Blocked.Plan) {
+		return nil
 	}
 	r.Blocked = look.Block
 	_, err = within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) { return o.store.Put(ctx, r, nil) })

@@ -104,7 +104,7 @@ type Cluster struct {
 	Override *Override `json:"override,omitempty"`
 	// Blocked is why the cluster waits, for people. No step depends on it.
 	Blocked *Block `json:"blocked,omitempty"`
-	// DownSince is when the quorum was first missed, if the cluster has since been blocked or closed.
+	// DownSince is when the quorum was first missed, if the cluster has since been blocked or closed, or is paused.
 	// It too is only for people.
 	DownSince time.Time `json:"downSince,omitzero"`
 	// Verified are the members whose hashes were last found equal.

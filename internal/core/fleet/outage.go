@@ -20,6 +20,14 @@ type Span struct {
 	To   time.Time `json:"to,omitzero"`
 }
 
+// Began dates an outage that was noticed at some time. The span may show that it began earlier.
+func (s Span) Began(noticed time.Time) time.Time {
+	if s.To.IsZero() && !s.From.IsZero() && s.From.Before(noticed) {
+		return s.From
+	}
+	return noticed
+}
+
 // Outage is a span that is over, and the generation that served after it.
 type Outage struct {
 	Span

@@ -67,9 +67,7 @@ func Next(o Observation, memory Memory) Decision {
 	p.next.Blocked = p.out.Block
 	// The time rides on a write that is made anyway, so that it outlives this operator.
 	if since, isDown := p.out.Memory[Condition{timer: down}]; isDown && p.next.DownSince.IsZero() && (p.next.Blocked != nil || p.next.Phase != fleet.Open) {
-		if p.next.DownSince = since; o.Outage.To.IsZero() && !o.Outage.From.IsZero() && o.Outage.From.Before(since) {
-			p.next.DownSince = o.Outage.From
-		}
+		p.next.DownSince = o.Outage.Began(since)
 	}
 	p.next.NoteOutage(o.Outage)
 	if !reflect.DeepEqual(p.next, o.Cluster) {

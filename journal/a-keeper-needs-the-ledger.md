@@ -13,3 +13,6 @@ take writes. The wardens' list can't stand in: it names only generations that an
 the wardens into every recovery. The promise now says what happens.
 
 **Test.** `keeper` `TestAKeeperThatRestartsWithNoLedgerTakesItsMemberBack`, an expected failure.
+
+**A second attempt.** We looked at letting the keeper answer once every voter has shown that it is not sealed, as for a lease. But under `mirror: all` the sealed mirrors alone are
+a majority, and the archive is a base. So a generation can be closed and replaced while all its voters run behind a partition. Keepers whose disks went back would then revive it.

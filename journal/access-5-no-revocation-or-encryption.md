@@ -11,7 +11,10 @@ gave each an admin's credentials.
 token that can do nothing else.
 
 **Still open.** Encryption is off unless a key is named, and every agent has that key and the whole store. Each host of a simulated layout still has an admin's
-credentials.
+credentials. `TestAnAgentReadsNoBackupOfAClusterThatIsElsewhere` and `TestAMachinesHostInALayoutHasNoAdminsCredentials` are the expected failures.
+
+We looked at both again. Any agent may be given any cluster to restore, so narrowing it needs credentials and keys that an operator hands out for one cluster, which is a new feature.
+Leaving the admin out of a machine's simulated host would break `up`, `env` and `drill` from any host, which the manual promises. It would protect nothing, since that host's relay needs an operator's certificate.
 
 **Tests.** `TestAMembersCertificateIsRevokedWithItsMachineAndATenantsNotWithItsAdmin`, `TestAKeyEncryptsAndAWrongOneCondemnsNothing` and
 `TestATokenEnrolsAndDoesNothingElse`.

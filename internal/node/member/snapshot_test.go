@@ -17,6 +17,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
@@ -81,16 +82,7 @@ func TestNoDownloadHoldsOffTheOperatorsDefragmentation(t *testing.T) {
 		return nil
 	})
 
-	narrow, err := grpc.NewClient(p.Address.Client, grpc.WithTransportCredentials(credentials.NewTLS(c.tenant.Client(pki.Member))), grpc.WithInitialWindowSize(1<<16))
-	require.NoError(t, err)
-	defer narrow.Close()
-	slow, err := pb.NewMaintenanceClient(narrow).Snapshot(t.Context(), &pb.SnapshotRequest{})
-	require.NoError(t, firstOf(slow, err))
-	go func() {
-		for errOf(slow.Recv()) == nil {
-			time.Sleep(time.Second)
-		}
-	}()
+	p.downloadSlowly()
 	stalled, err := api.SnapshotMember.Open(t.Context(), c.agent, p.Address.Control, p.Identity)
 	require.NoError(t, err)
 	defer stalled.Close()
@@ -99,4 +91,39 @@ func TestNoDownloadHoldsOffTheOperatorsDefragmentation(t *testing.T) {
 	defer cancel()
 	require.NoError(t, errOf(api.Defragment.Call(ctx, c.operator, p.Address.Control, p.Identity)))
 	require.Less(t, p.status().DbSize, int64(1<<20))
+}
+
+// downloadSlowly reads a part of a snapshot each second, until the test ends.
+func (p *process) downloadSlowly() {
+	t := p.c.t
+	narrow, err := grpc.NewClient(p.Address.Client, grpc.WithTransportCredentials(credentials.NewTLS(p.c.tenant.Client(pki.Member))), grpc.WithInitialWindowSize(1<<16))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = narrow.Close() })
+	slow, err := pb.NewMaintenanceClient(narrow).Snapshot(t.Context(), &pb.SnapshotRequest{})
+	require.NoError(t, firstOf(slow, err))
+	go func() {
+		for errOf(slow.Recv()) == nil {
+			time.Sleep(time.Second)
+		}
+	}()
+}
+
+func TestNoDownloadHoldsOffATenantsDefragmentation(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	for range 4 {
+		c.put(p.client(), "large", strings.Repeat("v", 1<<20))
+	}
+	maintenance := pb.NewMaintenanceClient(p.dial(c.tenant))
+	require.NoError(t, errOf(maintenance.Defragment(c.context(), &pb.DefragmentRequest{})))
+	p.downloadSlowly()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	err := errOf(maintenance.Defragment(ctx, &pb.DefragmentRequest{}))
+	if deadline, _ := ctx.Deadline(); err != nil && time.Until(deadline) < time.Second { // either side may give up first
+		err = fmt.Errorf("it waited for the download: %w", err)
+	}
+	known.Bug{Name: "a-tenants-defragmentation-waits", Symptom: "waited for the download"}.Sometimes(t, err)
 }

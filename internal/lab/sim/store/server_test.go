@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/cli/fleetfile"
+	"requorum/internal/lab/known"
 	"requorum/internal/lab/world"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -44,22 +46,42 @@ func TestAStreamGets85MBASecondAndAllOfThem1250(t *testing.T) {
 	}
 }
 
-func TestAListingOutlastsUploadsAndDeletions(t *testing.T) {
+// serve starts a store, and returns the way to open it as somebody.
+func serve(t *testing.T) func(pki.Identity) *blob.Bucket {
 	authority, err := pki.CreateAuthority(t.TempDir())
 	require.NoError(t, err)
-	dir := pki.Dir(t.TempDir())
-	require.NoError(t, authority.Issue(dir, pki.Identity{Role: pki.Platform, Name: "store"}, "127.0.0.1"))
-	creds, err := pki.Load(dir)
+	issue := func(id pki.Identity) pki.Dir {
+		dir := pki.Dir(t.TempDir())
+		require.NoError(t, authority.Issue(dir, id, "127.0.0.1"))
+		return dir
+	}
+	creds, err := pki.Load(issue(pki.Identity{Role: pki.Platform, Name: "store"}))
 	require.NoError(t, err)
 	handler, err := newHandler(t.TempDir(), func(context.Context) world.Limits { return world.Limits{} })
 	require.NoError(t, err)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	ctx := t.Context()
-	go func() { _ = rpc.Serve(ctx, l, creds, handler) }()
-	bucket, err := blob.OpenBucket(ctx, URL(l.Addr().String(), dir))
-	require.NoError(t, err)
-	defer bucket.Close()
+	go func() { _ = rpc.Serve(t.Context(), l, creds, handler) }()
+	return func(id pki.Identity) *blob.Bucket {
+		bucket, err := blob.OpenBucket(t.Context(), URL(l.Addr().String(), issue(id)))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = bucket.Close() })
+		return bucket
+	}
+}
+
+func TestAnAgentReadsNoBackupOfAClusterThatIsElsewhere(t *testing.T) {
+	openAs := serve(t)
+	require.NoError(t, openAs(pki.Identity{Role: pki.Agent, Name: "m1"}).WriteAll(t.Context(), "shop/backup", []byte("x"), nil))
+	var result error
+	if _, err := openAs(pki.Identity{Role: pki.Agent, Name: "m2"}).ReadAll(t.Context(), "shop/backup"); err == nil {
+		result = errors.New("an agent with no member of the cluster has read its backup")
+	}
+	known.Bug{Name: "access-5", Symptom: "has read its backup"}.Always(t, result)
+}
+
+func TestAListingOutlastsUploadsAndDeletions(t *testing.T) {
+	ctx, bucket := t.Context(), serve(t)(pki.Identity{Role: pki.Platform, Name: "user"})
 	require.NoError(t, bucket.WriteAll(ctx, "c/kept", []byte("x"), nil))
 
 	var clients errgroup.Group

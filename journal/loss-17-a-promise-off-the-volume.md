@@ -18,7 +18,7 @@ a base or an override's survivor. The promise is then copied onto the volume, so
 
 **Cost.** One write of 512 bytes to the page cache for each save: 9 µs on a busy 32-core VM. `go test ./internal/node/promised -bench Raise`.
 
-**What remains.** The note is of no use if the volume is next read on another machine, or if the machine lost power before the note reached its disk.
+**What remains.** The note is of no use if the volume is next read on another machine [while its own is silent](a-promise-stayed-behind.md), or if the machine lost power before the note reached its disk.
 Floors then hold, with their second. Syncing the note was measured and left out. It must follow the log's sync, or a crash between the two would condemn a sound volume,
 so it adds a whole sync to each save (0.3 ms there). And a machine that loses power has its volumes read elsewhere before it is back.
 

@@ -56,6 +56,9 @@ type result struct {
 	startedAs     fleet.Identity
 	likeness      *plan.Likeness
 	comparedIn    fleet.Generation
+	// promised is the highest promise that its member was heard to have made, and left is the last machine that it moved from.
+	promised message.Promised
+	left     fleet.MachineID
 }
 
 func resourceOf(s plan.Step, c fleet.Cluster) resource {
@@ -111,7 +114,9 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 	switch {
 	case s.Testify != nil:
 		var t fleet.Testimony
-		if t, err = insist(ctx, s, testifyTimeout, api.Testify, o.Agents, agent, *s.Testify); err == nil {
+		request := *s.Testify
+		request.Promised = w.promised(ctx, c, s.Volume, s.Machine)
+		if t, err = insist(ctx, s, testifyTimeout, api.Testify, o.Agents, agent, request); err == nil {
 			w.keep(s.Volume, func(r *result) {
 				r.testimony, r.testifiedAt, r.testifiedIn, r.thorough = &t, time.Now(), c.Generation, s.Testify.Thorough
 			})
@@ -148,7 +153,9 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 		}
 		w.keepFailure(s.Rewrite.To, err)
 	case s.Run != nil:
-		_, err = ask(ctx, longTimeout, api.Run, o.Agents, agent, *s.Run)
+		permit := *s.Run
+		permit.Promised = w.promised(ctx, c, s.Volume, s.Machine)
+		_, err = ask(ctx, longTimeout, api.Run, o.Agents, agent, permit)
 		if !errors.Is(err, context.Canceled) {
 			w.keep(s.Volume, func(r *result) { r.startFailed, r.startedAs = asRefusal(err), s.Run.Identity })
 		}

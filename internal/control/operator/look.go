@@ -68,6 +68,9 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 	l.hasty = w.unproved && w.fewInReach(seen)
 	l.markProof = sync.OnceFunc(func() { close(l.proved) })
 	answers, calls := map[fleet.VolumeID]*plan.Seen{}, map[fleet.VolumeID]context.Context{}
+	for _, m := range c.Members {
+		w.noteMove(m, seen.Volumes[m.Volume].Where.Machine)
+	}
 	for v, s := range seen.Volumes {
 		answers[v], calls[v] = &s, l.waits.on(ctx, s.Where.Machine)
 	}
@@ -273,6 +276,9 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen, heard 
 	// Its agent may hang while it serves on. A member that has been carried may answer with another generation's floor.
 	if s.Member != nil && s.Member.Floor.Commit.Term.Generation() == id.Generation() {
 		o.hints.mergeFloors(id.UID, fleet.Floors{id.FloorKey(): s.Member.Floor})
+	}
+	if s.Member != nil {
+		l.w.keepPromise(id, s.Member.Promise)
 	}
 	if <-answered; s.Member == nil && s.Agent != nil && s.Agent.Running {
 		s.Relayed = both.Member

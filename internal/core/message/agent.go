@@ -52,7 +52,26 @@ type TestifyRequest struct {
 	Freeze bool `json:"freeze,omitempty"`
 	// Thorough reads the whole database too. An override gives up every volume but one, so that one
 	// had better boot. It is refused as Busy while a large one is being read.
-	Thorough bool `json:"thorough,omitempty"`
+	Thorough bool     `json:"thorough,omitempty"`
+	Promised Promised `json:"promised,omitzero"`
+}
+
+// Promised is a promise that a member was heard to have made, perhaps on another machine. Its volume must hold it (rule 7).
+type Promised struct {
+	UID     fleet.ClusterUID `json:"uid"`
+	Member  fleet.MemberID   `json:"member"`
+	Promise fleet.Promise    `json:"promise"`
+}
+
+// PromisedBy leaves out the generation: a member that is carried keeps its log.
+func PromisedBy(id fleet.Identity, p fleet.Promise) Promised { return Promised{id.UID, id.Member, p} }
+
+// Merge returns the higher of one member's promises. If they are two members', it returns the news, unless that is empty.
+func (p Promised) Merge(news Promised) Promised {
+	if news == (Promised{}) || p.UID == news.UID && p.Member == news.Member && p.Promise.Keeps(news.Promise) {
+		return p
+	}
+	return news
 }
 
 // RewriteRequest makes a volume into the member To. It first seals the volume through the
@@ -80,8 +99,9 @@ type Permit struct {
 	Identity fleet.Identity `json:"identity"`
 	Starts   fleet.Starts   `json:"starts"`
 	// Floor is merged with the agent's own.
-	Floor  fleet.Floor  `json:"floor"`
-	Tuning fleet.Tuning `json:"tuning,omitzero"`
+	Floor    fleet.Floor  `json:"floor"`
+	Promised Promised     `json:"promised,omitzero"`
+	Tuning   fleet.Tuning `json:"tuning,omitzero"`
 	// Mirrors are merged with the agent's own and the manifest's.
 	Mirrors fleet.MirrorNotes `json:"mirrors,omitzero"`
 	// Unopened spares a request for a lease that would be refused.

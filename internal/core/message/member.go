@@ -42,6 +42,8 @@ type MemberState struct {
 	Mirrors []MirrorStatus `json:"mirrors,omitempty"`
 	// Floor has no Starts; the agent adds them.
 	Floor fleet.Floor `json:"floor,omitzero"`
+	// Promise is the last that its volume has synced.
+	Promise fleet.Promise `json:"promise,omitzero"`
 	// Bytes is the size of its database plus any snapshot that it is receiving.
 	Bytes int64 `json:"bytes,omitempty"`
 	// Latency is the longest that it has lately had to wait: for a sync, for the CPU, or to apply an entry.

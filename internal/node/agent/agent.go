@@ -207,6 +207,7 @@ func (a *agent) routes() http.Handler {
 	mux := http.NewServeMux()
 	api.LookVolume.Handle(mux, a.look)
 	api.LookBoth.Handle(mux, a.lookBoth)
+	api.LastPromise.Handle(mux, a.tellPromise)
 	api.Testify.Handle(mux, a.testify)
 	api.ReadRecordCopy.Handle(mux, a.readRecordCopy)
 	api.Rewrite.Handle(mux, a.rewrite)

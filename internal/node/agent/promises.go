@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/promised"
 	"requorum/internal/node/volume"
@@ -24,7 +26,25 @@ func owedPath(s *slot) string { return filepath.Join(s.dir, "owed.json") }
 
 // lastPromise must be read before the volume, whose member may be running.
 func (a *agent) lastPromise(s *slot, id fleet.Identity) fleet.Promise {
-	return promised.Read(id, a.promisePath(s.id), owedPath(s))
+	noted := promised.Read(id, a.promisePath(s.id), owedPath(s))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return s.promised.Merge(message.PromisedBy(id, noted)).Promise
+}
+
+func (a *agent) hearPromise(s *slot, p message.Promised) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s.promised = s.promised.Merge(p)
+}
+
+func (a *agent) tellPromise(_ context.Context, id fleet.Identity) (fleet.Promise, error) {
+	s, release, err := a.use(id.Volume)
+	if err != nil {
+		return fleet.Promise{}, err
+	}
+	defer release()
+	return promised.Read(id, a.promisePath(s.id)), nil
 }
 
 // undone says how a log falls short of its member's promise, or is empty.

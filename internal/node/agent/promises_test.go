@@ -10,6 +10,7 @@ import (
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 )
@@ -42,6 +43,31 @@ func TestAVolumeThatUndoesItsLastWriteNeitherRunsNorTestifies(t *testing.T) {
 	testimony := c.seal()
 	require.NotNil(t, testimony.Disk, "an override may still want it")
 	require.Equal(t, fleet.RolledBack, evidence.Sound(testimony, c.id, fleet.Floor{}).Reason, "the finding must move with the volume")
+}
+
+func TestAPromiseThatIsBroughtFromAnotherMachineMustBeKept(t *testing.T) {
+	w := newWorld(t)
+	c := w.newMachine().create("shop")
+	old := filepath.Join(c.dir, "old")
+	c.killAgent()
+	c.copyTo(old)
+	c.write(1)
+	said := c.state().Promise
+	c.powerOff()
+	c.replaceWith(old)
+	left := c.machine
+	c.moveTo(w.newMachine())
+	left.restartAgent("")
+	require.True(t, must(left, api.LastPromise, c.id).Keeps(said), "its machine knows all that the member said")
+
+	request, other := c.sealRequest(), c.id
+	request.Seal, other.Member = 0, other.Member+1
+	request.Promised = message.PromisedBy(other, said)
+	require.Empty(t, must(c.machine, api.Testify, request).Undone, "another member's promise does not bind it")
+	permit := c.permit()
+	permit.Promised = message.PromisedBy(c.id, said)
+	_, err := call(c.machine, api.Run, permit)
+	refused(t, fleet.RolledBack, err)
 }
 
 func TestAVolumeThatUndoesItsLastWriteAsItsMachineIsLost(t *testing.T) {

@@ -31,6 +31,7 @@ func (a *agent) run(ctx context.Context, permit message.Permit) (none rpc.None, 
 		return none, err
 	}
 	defer release()
+	a.hearPromise(s, permit.Promised)
 	p, err := inTurn(ctx, a, s, true, func() (*process, error) {
 		var p *process
 		a.locked(func() { p = s.proc })

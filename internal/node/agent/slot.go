@@ -45,6 +45,8 @@ type slot struct {
 	watch   *message.Permit
 	crashes int
 	fault   *fault
+	// promised is the highest promise that an operator has brought.
+	promised message.Promised
 	// doubted is set from a failure that a bad page could explain, until a scrub finds none.
 	doubted   bool
 	scrubbed  scrubbed

@@ -18,6 +18,7 @@ func (a *agent) testify(ctx context.Context, req message.TestifyRequest) (fleet.
 		return fleet.Testimony{}, err
 	}
 	defer release()
+	a.hearPromise(s, req.Promised)
 	if t, frozen := a.freeze(s, req); frozen {
 		return t, nil
 	} else if req.Seal != 0 {

@@ -59,6 +59,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	s.NoSpace, s.Corrupt, s.Barred = m.node.alarmed(pb.AlarmType_NOSPACE), m.node.alarmed(pb.AlarmType_CORRUPT), m.notes.barred()
 	s.Tight, s.Bloated, s.Defragmenting = m.upkeep.tight.Load(), m.upkeep.bloated.Load(), m.upkeep.busy.Load()
 	m.disk.describe(m.node, &s)
+	s.Promise = m.log.Load().promised()
 	m.pulse.describe(&s)
 	m.latency.Store(int64(s.Latency))
 	if s.Floor.Commit.Term.Generation() != id.Generation() {

@@ -41,9 +41,10 @@ type mirroredLog struct {
 
 	mu sync.Mutex
 	// term and last are those of the last save that returned. began is when the one in flight did, if there is one.
-	term  fleet.Term
-	last  fleet.Position
-	began api.Uptime
+	term    fleet.Term
+	last    fleet.Position
+	began   api.Uptime
+	promise fleet.Promise
 }
 
 // interposeLog must be called before the server starts. It returns the state that the volume holds.
@@ -132,6 +133,7 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 		l.last = save.Last()
 	}
 	promise := fleet.PromiseOf(save.Hard.Term, save.Hard.Vote, l.last)
+	l.promise = promise
 	l.mu.Unlock()
 	l.note.Raise(promise)
 	l.saved.Notify()
@@ -154,6 +156,13 @@ func (l *mirroredLog) progress() (fleet.Term, fleet.Position, api.Uptime) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.term, l.last, l.began
+}
+
+// promised is zero until the first save.
+func (l *mirroredLog) promised() fleet.Promise {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.promise
 }
 
 // await returns once its progress satisfies the condition.

@@ -19,6 +19,8 @@ var (
 	LookVolume = rpc.New[message.VolumeRef, message.VolumeState]("agent/look", pki.Operator)
 	// LookBoth is LookVolume, and then LookMember by the agent, which has a connection to it already.
 	LookBoth = rpc.New[fleet.Identity, BothStates]("agent/look-both", pki.Operator)
+	// LastPromise is what a member noted on this machine, even if its volume has left. It is zero if there is none.
+	LastPromise = rpc.New[fleet.Identity, fleet.Promise]("agent/last-promise", pki.Operator)
 	// Testify reads a volume, after sealing it if asked. Faults are in the testimony, not errors.
 	Testify = rpc.New[message.TestifyRequest, fleet.Testimony]("agent/testify", pki.Operator)
 	// Rewrite atomically makes a volume a member of a generation.

@@ -135,19 +135,21 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		return err
 	}
 	cluster, dir := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}, volume.DataDir(p.Volume)
-	if r.resumed && r.gap.Load() {
+	switch {
+	case !r.resumed:
+	case r.gap.Load():
 		newest, err := store.Newest(ctx, cluster)
 		if err != nil {
 			return err
 		}
 		r.resumed = newest == nil || newest.Key == r.root.Base.Key // a new one may end the gap
-	} else if r.resumed && time.Since(r.listed) > relistRounds*a.ArchiveEvery {
+	case time.Since(r.listed) > relistRounds*a.ArchiveEvery:
 		chain, err := store.ChainFrom(ctx, cluster, r.root.Base)
 		if err != nil {
 			return err
 		}
 		r.resumed, r.listed = chain.End().Compare(r.end) >= 0, time.Now()
-	} else if r.resumed && time.Since(r.checked) > recheckRounds*a.ArchiveEvery {
+	case time.Since(r.checked) > recheckRounds*a.ArchiveEvery:
 		has, err := store.StillHas(ctx, cluster, r.root)
 		if err != nil {
 			return err

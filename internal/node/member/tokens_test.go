@@ -16,6 +16,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"requorum/internal/core/fleet"
 )
 
 func TestATokenFromEntriesThatWereLostIsRefusedAndNotWaitedFor(t *testing.T) {
@@ -74,6 +76,39 @@ func TestANewMemberRevivesNoTokenThatAnotherKnowsToHaveEnded(t *testing.T) {
 		err := errOf(kv.Range(metadata.AppendToOutgoingContext(c.context(), rpctypes.TokenFieldNameGRPC, token), &pb.RangeRequest{Key: key}))
 		return errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
 	}))
+}
+
+func TestAnEventOnAQuietWatchRevivesNoToken(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.create(fleet.AsSource)
+	cmd := p.command()
+	cmd.Env = append(cmd.Env, forgetful+"=1")
+	p.launch(cmd).state()
+	serve(time.Hour, p)
+	c.enableAuth(p.client())
+	var login context.Context
+	var watch pb.Watch_WatchClient
+	eventually(t, func() (err error) { // on a busy machine, a token can end before it is used
+		login = p.login()
+		if watch, err = pb.NewWatchClient(p.dial(c.tenant)).Watch(login); err != nil {
+			return err
+		}
+		_ = watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: key}}}) // Recv has its error
+		created, err := watch.Recv()
+		if err == nil && created.Canceled {
+			return errors.New(created.CancelReason)
+		}
+		return err
+	})
+	kv := pb.NewKVClient(p.dial(c.tenant))
+	time.Sleep(2 * time.Second)
+	require.ErrorIs(t, errOf(kv.Range(login, &pb.RangeRequest{Key: key})), rpctypes.ErrGRPCInvalidAuthToken)
+	require.NoError(t, errOf(pb.NewKVClient(p.dial(c.user("root"))).Put(c.context(), &pb.PutRequest{Key: key})))
+	event, err := watch.Recv()
+	require.NoError(t, err)
+	require.Len(t, event.Events, 1, "the watch goes on, as in stock etcd")
+	require.ErrorIs(t, errOf(kv.Range(login, &pb.RangeRequest{Key: key})), rpctypes.ErrGRPCInvalidAuthToken)
 }
 
 // login returns a context with a new token of root's.

@@ -17,7 +17,7 @@ import (
 func (w *worker) compareOld(ctx context.Context, c fleet.Cluster, agent string, req plan.CompareOldRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
-	found, err := w.o.likeness(ctx, c, agent, req)
+	found, err := w.o.likeness(ctx, c, agent, req, false)
 	if err == nil && found.Fault == nil && req.Old.Generation() == c.Origin.After {
 		var t fleet.Testimony
 		t, err = api.Testify.Call(ctx, w.o.Agents, agent, message.TestifyRequest{VolumeRef: message.VolumeRef{UID: c.UID, Volume: req.Old.Volume}})
@@ -33,8 +33,9 @@ func (w *worker) compareOld(ctx context.Context, c fleet.Cluster, agent string, 
 	return err
 }
 
-func (o *Operator) likeness(ctx context.Context, c fleet.Cluster, agent string, req plan.CompareOldRequest) (found plan.Likeness, _ error) {
-	stored, err := api.ListOldRows.Open(ctx, o.Agents, agent, req.Old)
+// likeness compares every row, or else the current ones. The first leads to the second if a compaction excused any.
+func (o *Operator) likeness(ctx context.Context, c fleet.Cluster, agent string, req plan.CompareOldRequest, current bool) (found plan.Likeness, _ error) {
+	stored, err := api.ListOldRows.Open(ctx, o.Agents, agent, api.OldRowsRequest{Identity: req.Old, Current: current})
 	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok {
 		return plan.Likeness{Fault: refusal}, nil
 	} else if err != nil {
@@ -54,6 +55,13 @@ func (o *Operator) likeness(ctx context.Context, c fleet.Cluster, agent string, 
 	if err != nil {
 		return found, err
 	}
-	found.Differs = rows.Compare(old, newer)
-	return found, cmp.Or(oldFailed(), newerFailed())
+	compare := rows.Compare
+	if current {
+		compare = rows.CompareCurrent
+	}
+	found.Differs = compare(old, newer)
+	if err := cmp.Or(oldFailed(), newerFailed()); err != nil || current || found.Differs != nil || !rows.LeavesCurrent(old.Heading, newer.Heading) {
+		return found, err
+	}
+	return o.likeness(ctx, c, agent, req, true)
 }

@@ -63,9 +63,7 @@ func Compare(old, newer Copy) *fleet.Difference {
 	if newer.Revision-old.Revision >= evidence.RevisionLeap/2+fleet.Revision(newer.Applied.Index) {
 		return nil
 	}
-	differs := func(at fleet.Revision, format string, args ...any) *fleet.Difference {
-		return &fleet.Difference{At: at, Why: fmt.Sprintf(format, args...), Applied: old.Applied, Revision: old.Revision}
-	}
+	differs := old.differs
 	a, inOld := old.Next()
 	b, inNewer := newer.Next()
 	for {
@@ -99,4 +97,32 @@ func Compare(old, newer Copy) *fleet.Difference {
 // that far, or the row has outlived as late a compaction in the other.
 func mustHave(h Heading, r Row, other Heading) bool {
 	return r.Revision > h.Compacted || other.Swept >= h.Compacted
+}
+
+// LeavesCurrent reports whether Compare excuses rows that CompareCurrent can judge: the newer copy has
+// compacted further, but not past the old one's end.
+func LeavesCurrent(old, newer Heading) bool {
+	return old.Swept < newer.Compacted && newer.Compacted <= old.Revision
+}
+
+// CompareCurrent finds a row that the newer copy lacks, among those that hold the old one's current
+// values. No compaction up to the old one's end removes those.
+func CompareCurrent(current, newer Copy) *fleet.Difference {
+	if !LeavesCurrent(current.Heading, newer.Heading) {
+		return nil
+	}
+	b, inNewer := newer.Next()
+	for a, more := current.Next(); more; a, more = current.Next() {
+		for inNewer && b.Compare(a.Place) < 0 {
+			b, inNewer = newer.Next()
+		}
+		if !inNewer || b.Place != a.Place {
+			return current.differs(a.Revision, "only it has a write of revision %d", a.Revision)
+		}
+	}
+	return nil
+}
+
+func (h Heading) differs(at fleet.Revision, format string, args ...any) *fleet.Difference {
+	return &fleet.Difference{At: at, Why: fmt.Sprintf(format, args...), Applied: h.Applied, Revision: h.Revision}
 }

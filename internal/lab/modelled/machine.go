@@ -148,7 +148,7 @@ func (m *machine) handler() http.Handler {
 	api.Propose.Handle(mux, func(_ context.Context, r message.ProposeRequest) (rpc.None, error) {
 		return m.change(r.Identity.Volume, commitTime, asMember(r.Identity, func(v *volume) error { return v.propose(r.Proposal) }))
 	})
-	api.ListOldRows.HandleStream(mux, func(context.Context, fleet.Identity, http.ResponseWriter) error {
+	api.ListOldRows.HandleStream(mux, func(context.Context, api.OldRowsRequest, http.ResponseWriter) error {
 		return fleet.Refuse(fleet.Empty, "the model has no data")
 	})
 	api.Hash.Handle(mux, func(_ context.Context, r api.HashRequest) (message.HashReply, error) {

@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/rows"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/volume"
@@ -21,19 +22,25 @@ import (
 // slowestRead is in bytes a second.
 const slowestRead = 2 << 20
 
-func (a *agent) listOldRows(_ context.Context, id fleet.Identity, w http.ResponseWriter) error {
-	var table *sums.Table
-	err := a.readOldCopy(refOf(id), func(held fleet.Identity, path string) (err error) {
-		if held != id {
-			return fleet.Refuse(fleet.Mismatch, "volume %s now holds member %v", id.Volume, held.Member)
+func (a *agent) listOldRows(_ context.Context, req api.OldRowsRequest, w http.ResponseWriter) error {
+	var heading rows.Heading
+	var all []rows.Row
+	err := a.readOldCopy(refOf(req.Identity), func(held fleet.Identity, path string) error {
+		if held != req.Identity {
+			return fleet.Refuse(fleet.Mismatch, "volume %s now holds member %v", req.Volume, held.Member)
 		}
-		table, err = sums.Read(path)
+		table, err := sums.Read(path)
+		if err != nil {
+			return err
+		}
+		if heading, all = table.Rows(table.Heading().End); req.Current {
+			all, err = sums.Current(path, all)
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	heading, all := table.Rows(table.Heading().End)
 	if api.WriteRows(w, heading, all) != nil {
 		panic(http.ErrAbortHandler)
 	}

@@ -3,6 +3,8 @@ package sums
 import (
 	"encoding/binary"
 	"errors"
+	"hash/maphash"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -73,6 +75,31 @@ func Read(path string) (t *Table, err error) {
 		return err
 	})
 	return t, err
+}
+
+// Current keeps, of the rows of a database that is not in use, those that hold a key's current value.
+func Current(path string, all []rows.Row) ([]rows.Row, error) {
+	// Two keys with one hash only leave a row out.
+	met, seed, current := map[uint64]struct{}{}, maphash.MakeSeed(), map[rows.Place]struct{}{}
+	err := boltfile.View(path, func(f *boltfile.File) error {
+		buckets, err := f.Buckets()
+		if err != nil {
+			return err
+		}
+		return f.Descend(buckets[keyName], func(key, value []byte) error {
+			kv, deleted, err := ParseRow(key, value)
+			if kv == nil {
+				return err
+			}
+			hash := maphash.Bytes(seed, kv.Key)
+			if _, later := met[hash]; !later && !deleted {
+				current[place(key).place()] = struct{}{}
+			}
+			met[hash] = struct{}{}
+			return nil
+		})
+	})
+	return slices.DeleteFunc(all, func(r rows.Row) bool { _, is := current[r.Place]; return !is }), err
 }
 
 var errPassed = errors.New("the revision has been passed")

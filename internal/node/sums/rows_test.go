@@ -9,11 +9,14 @@ import (
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/rows"
 )
 
 // relive plays the first steps of a history that the seed draws: puts, deletions, compactions that may be cut
 // short, and restarts, which each copy has at times of its own. It returns the table of the stopped copy.
-func relive(t *testing.T, seed uint64, steps int, first string) *Table {
+func relive(t *testing.T, seed uint64, steps int, first string) (*Table, string) {
 	path, history := newPath(t), rand.New(rand.NewPCG(seed, 0))
 	s := summed(t, path)
 	s.Put([]byte("first"), []byte(first), lease.NoLease)
@@ -41,7 +44,54 @@ func relive(t *testing.T, seed uint64, steps int, first string) *Table {
 	s.close()
 	table, err := Read(path)
 	require.NoError(t, err)
-	return table
+	return table, path
+}
+
+// currentDiffers is the second comparison, of an old copy's current rows.
+func currentDiffers(t *testing.T, path string, newer *Table) *fleet.Difference {
+	old, err := Read(path)
+	require.NoError(t, err)
+	h, all := old.Rows(old.Heading().End)
+	all, err = Current(path, all)
+	require.NoError(t, err)
+	return rows.CompareCurrent(rows.Of(h, all), rows.Of(newer.Rows(h.End)))
+}
+
+func TestACompactionBeforeAnOldCopysEndExcusesNoCurrentKey(t *testing.T) {
+	for first, differs := range map[string]bool{"lost": false, "deleted": true} {
+		path := newPath(t)
+		old, members := summed(t, path), summed(t, newPath(t))
+		old.Put([]byte("lost"), nil, lease.NoLease)
+		members.Put([]byte(first), nil, lease.NoLease)
+		for _, s := range []*store{old, members} {
+			s.Put([]byte("deleted"), nil, lease.NoLease)
+			s.DeleteRange([]byte("deleted"), nil)
+			s.Put([]byte("twice"), nil, lease.NoLease)
+			s.Put([]byte("twice"), nil, lease.NoLease)
+		}
+		members.Put([]byte("lost"), nil, lease.NoLease)
+		<-members.compact(old.Rev())
+		newer := members.backend.(*Backend).Table
+		require.Nil(t, old.backend.(*Backend).DiffersFrom(newer), "the first comparison excuses it")
+		old.close()
+		require.Equal(t, differs, currentDiffers(t, path, newer) != nil)
+		members.close()
+	}
+}
+
+func TestEveryCompactionUpToAnOldCopysEndKeepsItsCurrentRows(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		old, path := relive(t, seed, 150, "right")
+		_, later := relive(t, seed, 150, "right")
+		s, h := summed(t, later), old.Heading()
+		if at := h.Revision - fleet.Revision(seed%4); at > h.Compacted {
+			s.DeleteRange([]byte("a"), []byte("z"))
+			<-s.compact(int64(at))
+			require.Nil(t, currentDiffers(t, path, s.backend.(*Backend).Table), "seed %d", seed)
+		}
+		s.close()
+	}
 }
 
 func TestAnOldCopyIsComparedWhateverHasHappenedSince(t *testing.T) {
@@ -49,9 +99,12 @@ func TestAnOldCopyIsComparedWhateverHasHappenedSince(t *testing.T) {
 	for seed := range uint64(40) {
 		early := 1 + rand.IntN(300)
 		late := early + rand.IntN(2)*rand.IntN(300)
-		old := relive(t, seed, early, "right")
-		require.Nil(t, old.DiffersFrom(relive(t, seed, late, "right")), "seed %d, after %d and %d steps", seed, early, late)
-		found := old.DiffersFrom(relive(t, seed, late, "wrong"))
+		old, path := relive(t, seed, early, "right")
+		right, _ := relive(t, seed, late, "right")
+		wrong, _ := relive(t, seed, late, "wrong")
+		require.Nil(t, old.DiffersFrom(right), "seed %d, after %d and %d steps", seed, early, late)
+		require.Nil(t, currentDiffers(t, path, right), "seed %d, after %d and %d steps", seed, early, late)
+		found := old.DiffersFrom(wrong)
 		require.NotNil(t, found, "seed %d, after %d and %d steps", seed, early, late)
 		require.EqualValues(t, 2, found.At)
 	}

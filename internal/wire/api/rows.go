@@ -17,7 +17,7 @@ import (
 var (
 	// ListOldRows proves the database of a volume where no member runs, and streams its rows for ReadRows. A
 	// refusal as Empty, Damaged or Foreign is a finding: the volume has no sound copy.
-	ListOldRows = rpc.New[fleet.Identity, rpc.None]("agent/rows", pki.Operator)
+	ListOldRows = rpc.New[OldRowsRequest, rpc.None]("agent/rows", pki.Operator)
 	// ListRows streams those of a member's rows that an old copy should have too.
 	ListRows = rpc.New[RowsRequest, rpc.None]("member/rows", pki.Operator)
 	// ShowOldWrites reads the writes of one revision from such a volume.
@@ -25,6 +25,13 @@ var (
 	// ShowDissent reads the first writes by which a retired volume differs from its cluster.
 	ShowDissent = rpc.New[fleet.VolumeID, []OldWrite]("admin/dissent", pki.Admin)
 )
+
+// OldRowsRequest names the member that a volume holds.
+type OldRowsRequest struct {
+	fleet.Identity
+	// Current asks only for the rows that hold a key's current value.
+	Current bool `json:"current,omitzero"`
+}
 
 // RowsRequest is refused with Behind until the member has applied all that the old copy has.
 type RowsRequest struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math"
 	"slices"
@@ -142,22 +143,41 @@ func (o *Operator) copyRecord(ctx context.Context, c fleet.Cluster) {
 	}
 }
 
-// dropSeed deletes the snapshot that a cluster was imported or restored from. It must have a backup of its own.
+// dropSeed deletes the snapshots that a cluster was imported or restored from. It must have a backup of its own.
 func (o *Operator) dropSeed(ctx context.Context, c fleet.Cluster) {
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
 	defer cancel()
-	seeds := []*fleet.Backup{c.Spec.Seed}
-	if from := c.Origin.Backup; from != nil && (backup.Cluster{Name: c.Spec.Name, UID: backup.Imported}).Holds(*from) {
-		seeds = append(seeds, from)
+	var certificates []fleet.Certificate
+	var err error
+	if len(c.Losses) > 0 {
+		certificates, err = o.store.Certificates(ctx, c.Spec.Name)
 	}
-	for _, seed := range seeds {
-		if seed == nil {
-			continue
-		}
-		if err := o.backups.Delete(ctx, *seed); err != nil {
-			slog.Warn("the imported snapshot could not be deleted", "cluster", c.Spec.Name, "error", err)
+	for _, seed := range seedsOf(c, certificates) {
+		err = errors.Join(err, o.backups.Delete(ctx, seed))
+	}
+	if err != nil {
+		slog.Warn("the imported snapshot could not be deleted", "cluster", c.Spec.Name, "error", err)
+	}
+}
+
+// seedsOf returns the imported snapshots that the cluster has opened on. Once a recovery has followed a
+// restore, only the certificates name its snapshot.
+func seedsOf(c fleet.Cluster, certificates []fleet.Certificate) (seeds []fleet.Backup) {
+	if c.Spec.Seed != nil {
+		seeds = append(seeds, *c.Spec.Seed)
+	}
+	origins := []fleet.Origin{c.Origin}
+	for _, certificate := range certificates {
+		if certificate.Case.UID == c.UID && certificate.Generation <= c.Opened {
+			origins = append(origins, certificate.Origin)
 		}
 	}
+	for _, origin := range origins {
+		if from := origin.Backup; from != nil && (backup.Cluster{Name: c.Spec.Name, UID: backup.Imported}).Holds(*from) {
+			seeds = append(seeds, *from)
+		}
+	}
+	return seeds
 }
 
 // listed is what the store last said of a cluster's backups. If it could not be asked, the answer

@@ -44,3 +44,12 @@ func TestAnImportedSnapshotIsOfferedUntilTheClusterHasABackup(t *testing.T) {
 	require.NoError(t, store.Delete(t.Context(), *c.Spec.Seed))
 	require.Nil(t, offered())
 }
+
+func TestARestoresSnapshotIsDroppedThoughARecoveryHasFollowedIt(t *testing.T) {
+	certified := func(g fleet.Generation, key string) fleet.Certificate {
+		return fleet.Certificate{Generation: g, Case: fleet.Case{UID: "uid"}, Origin: fleet.Origin{Backup: &fleet.Backup{Key: key}}}
+	}
+	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, Generation: 4, Opened: 4}
+	seeds := seedsOf(c, []fleet.Certificate{certified(2, "a/uid/own"), certified(3, "a/imported/restored"), {Generation: 4}, certified(5, "a/imported/unopened")})
+	require.Equal(t, []fleet.Backup{{Key: "a/imported/restored"}}, seeds)
+}

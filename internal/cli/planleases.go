@@ -71,7 +71,7 @@ func (l *planLeases) show(w io.Writer, prefix string) {
 	limit := inSeconds(l.RevokeUpTo)
 	if l.TenantLeases == nil {
 		line("An override revokes the tenant's leases of up to %s, with their keys, and stays shut for as long as the longest.", limit)
-		line("Longer leases come back alive, even if they were released since. They are not listed: %s.", l.Unlisted)
+		line("Longer leases come back alive, unless the archive shows that they were released since. They are not listed: %s.", l.Unlisted)
 		return
 	}
 	if l.Revoked == 0 {
@@ -80,7 +80,7 @@ func (l *planLeases) show(w io.Writer, prefix string) {
 		line("An override revokes %s of up to %s, with their keys, and stays shut for %s more.", counted(l.Revoked, "lease"), limit, inSeconds(l.LongestRevoked))
 	}
 	if l.KeptCount > 0 {
-		line("These come back alive, even if they were released since. A higher --revoke-leases revokes them too:")
+		line("These come back alive, unless the archive shows that they were released since. A higher --revoke-leases revokes them too:")
 	}
 	for _, lease := range l.Kept[:min(len(l.Kept), leasesShown)] {
 		keys := ""

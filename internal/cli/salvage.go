@@ -79,9 +79,8 @@ func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, 
 			gap, err := export(cmd, v, lines, err)
 			if err != nil {
 				return err
-			} else if gap != "" {
-				incomplete = errors.Join(incomplete, fleet.Refuse(fleet.Behind, "the export of %s is not exact: %s", v.Volume, gap))
 			}
+			incomplete = errors.Join(incomplete, inexact(v, gap))
 		}
 		if m.Last.Compare(v.Holds) > 0 {
 			lines, err := access.Stream(cmd.Context(), client, api.SalvageMirror, api.SalvageMirrorRequest{Cluster: name, Mirror: m.Mirror, After: v.Holds})
@@ -89,9 +88,35 @@ func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, 
 				return err
 			}
 		}
-		incomplete = errors.Join(incomplete, shortfall(givenUpBy(override, kept), v, m))
+		if short := shortfall(givenUpBy(override, kept), v, m); short != nil {
+			printed := slices.MaxFunc([]fleet.Position{v.Holds, m.Last}, fleet.Position.Compare)
+			incomplete = errors.Join(incomplete, short, salvageRemnants(cmd, client, given, printed))
+		}
 	}
 	return incomplete
+}
+
+// salvageRemnants goes on after an entry with what damaged logs have past their damage, and returns their gaps.
+func salvageRemnants(cmd *cobra.Command, client *access.Client, given []api.KeptVolume, after fleet.Position) (gaps error) {
+	for _, k := range given {
+		if k.Mirror != "" || k.Problem == nil || k.Problem.Reason != fleet.Damaged {
+			continue
+		}
+		lines, err := access.Stream(cmd.Context(), client, api.SalvageRemnants, api.RemnantsRequest{Volume: k.Volume, Override: k.Override, Source: k.Source, After: after})
+		gap, err := export(cmd, k, lines, err)
+		if err != nil {
+			gap = etcddir.Gap{Gap: "its log could not be read past its damage: " + err.Error(), Last: after}
+		}
+		gaps, after = errors.Join(gaps, inexact(k, gap)), gap.Last
+	}
+	return gaps
+}
+
+func inexact(k api.KeptVolume, gap etcddir.Gap) error {
+	if gap.Gap == "" {
+		return nil
+	}
+	return fleet.Refuse(fleet.Behind, "the export of %s is not exact: %s", k.Volume, gap.Gap)
 }
 
 func givenUpBy(override fleet.Generation, kept []api.KeptVolume) []api.KeptVolume {
@@ -148,12 +173,11 @@ func shortfall(given []api.KeptVolume, v, m api.KeptVolume) error {
 }
 
 // export prints the writes, and returns the gap that follows them, if any.
-func export(cmd *cobra.Command, k api.KeptVolume, lines io.ReadCloser, err error) (gap string, _ error) {
+func export(cmd *cobra.Command, k api.KeptVolume, lines io.ReadCloser, err error) (last etcddir.Gap, _ error) {
 	if err != nil {
-		return "", err
+		return last, err
 	}
 	defer lines.Close()
-	var last etcddir.Gap
 	written, in, out := 0, bufio.NewReader(lines), bufio.NewWriter(cmd.OutOrStdout())
 	for err == nil {
 		var line []byte
@@ -168,14 +192,14 @@ func export(cmd *cobra.Command, k api.KeptVolume, lines io.ReadCloser, err error
 		err = nil
 	}
 	if err := cmp.Or(err, out.Flush()); err != nil {
-		return "", fmt.Errorf("the export of %s is incomplete: %w", keptName(k), err)
+		return last, fmt.Errorf("the export of %s is incomplete: %w", keptName(k), err)
 	}
 	if k.Override == 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds %s.\n", keptName(k), counted(written, "write"))
 	} else {
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds %s that generation %d lacks.\n", keptName(k), counted(written, "write"), k.Override)
 	}
-	return last.Gap, nil
+	return last, nil
 }
 
 func keptName(k api.KeptVolume) string {

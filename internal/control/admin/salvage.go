@@ -44,25 +44,31 @@ func (s *Server) listKept(ctx context.Context, name fleet.ClusterName) ([]api.Ke
 	for _, k := range mirrors {
 		listed = append(listed, k.KeptVolume)
 	}
-	return listed, cmp.Or(err, mirrorsErr)
+	record, recordErr := s.get(ctx, name)
+	return append(listed, neededSources(record.Losses, kept, mirrors)...), cmp.Or(err, mirrorsErr, recordErr)
 }
 
 func (s *Server) salvage(ctx context.Context, id fleet.VolumeID, w http.ResponseWriter) error {
-	kept, err := s.examineKept(ctx, id.Cluster(), func(v fleet.VolumeID) bool { return v == id })
-	switch {
-	case err != nil:
+	k, err := s.examineOne(ctx, id)
+	if err != nil {
 		return err
-	case len(kept) == 0:
-		return fleet.Refuse(fleet.NotFound, "%.80q is not a volume that an override gave up on", id)
-	case kept[0].Last == fleet.Position{} && kept[0].Problem != nil:
-		return kept[0].Problem
+	} else if k.Last == (fleet.Position{}) && k.Problem != nil {
+		return k.Problem
 	}
-	lines, err := api.SalvageVolume.Open(ctx, s.Agents, kept[0].agent, kept[0].request)
+	lines, err := api.SalvageVolume.Open(ctx, s.Agents, k.agent, k.request)
 	if err != nil {
 		return err
 	}
 	defer lines.Close()
 	return rpc.Relay(w, lines)
+}
+
+func (s *Server) examineOne(ctx context.Context, id fleet.VolumeID) (keptVolume, error) {
+	kept, err := s.examineKept(ctx, id.Cluster(), func(v fleet.VolumeID) bool { return v == id })
+	if len(kept) == 0 {
+		return keptVolume{}, cmp.Or[error](err, fleet.Refuse(fleet.NotFound, "%.80q is not a volume that an override gave up on", id))
+	}
+	return kept[0], nil
 }
 
 // examineKept seals and reads the chosen ones among a cluster's kept volumes.
@@ -144,23 +150,34 @@ func heldOf(opened fleet.Generation, last fleet.Position, certificates []fleet.C
 	return last
 }
 
-// markNeeded finds the voters that may have been the only ones to hold a write. A mirror speaks for its member.
+// markNeeded finds the voters that may have been the only ones to hold a write.
 func markNeeded(kept []keptVolume, mirrors []keptMirror) {
-	unread := func(k keptVolume) bool {
-		mirrored := slices.ContainsFunc(mirrors, func(m keptMirror) bool {
-			return m.Volume == k.Volume && m.Override == k.Override && m.speaks && m.Last.Index != 0
-		})
-		return k.Problem != nil && !mirrored && slices.Contains(k.request.Loss.Voters, k.Volume)
+	count := countUnread(kept, mirrors)
+	for i, k := range kept {
+		kept[i].Needed = k.unread(mirrors) && count[k.Override] > k.request.Loss.Spare
 	}
+}
+
+// countUnread counts each override's unread voters.
+func countUnread(kept []keptVolume, mirrors []keptMirror) map[fleet.Generation]int {
 	count := map[fleet.Generation]int{}
 	for _, k := range kept {
-		if unread(k) {
+		if k.unread(mirrors) {
 			count[k.Override]++
 		}
 	}
-	for i, k := range kept {
-		kept[i].Needed = unread(k) && count[k.Override] > k.request.Loss.Spare
-	}
+	return count
+}
+
+func (k keptVolume) unread(mirrors []keptMirror) bool {
+	return k.Problem != nil && !mirrored(k.KeptVolume, mirrors) && slices.Contains(k.request.Loss.Voters, k.Volume)
+}
+
+// mirrored reports whether a mirror speaks for the volume's member.
+func mirrored(k api.KeptVolume, mirrors []keptMirror) bool {
+	return slices.ContainsFunc(mirrors, func(m keptMirror) bool {
+		return m.Volume == k.Volume && m.Override == k.Override && m.speaks && m.Last.Index != 0
+	})
 }
 
 // lossOf finds what the override that gave up on a volume kept. Records of the first release have that

@@ -48,3 +48,16 @@ func TestAnAbandonedSourceHasLostWritesOnlyIfLessWasKeptThanItBeganWith(t *testi
 	require.Equal(t, all.Kept, keptOf(all, in(2, 21), nil), "nothing is known of it")
 	require.Equal(t, all.Kept, keptOf(all, in(1, 10), certificates))
 }
+
+func TestAnUnsoundSourceIsNeededUnlessTheOthersShowEveryWrite(t *testing.T) {
+	loss := fleet.Loss{Override: 2, Voters: []fleet.VolumeID{"a.1", "a.2", "a.3"}, Unsound: []fleet.VolumeID{"a.1"}}
+	other := keptVolume{KeptVolume: api.KeptVolume{Volume: "a.2", Override: 2}, request: api.SalvageRequest{Loss: loss}}
+	require.Empty(t, neededSources(fleet.Losses{loss}, []keptVolume{other}, nil))
+
+	lone := loss
+	lone.Voters, lone.Spare = lone.Unsound, -1
+	require.Len(t, neededSources(fleet.Losses{lone}, []keptVolume{other}, nil), 1, "it committed alone")
+
+	other.Problem = fleet.Refuse(fleet.OutOfReach, "away")
+	require.Len(t, neededSources(fleet.Losses{loss}, []keptVolume{other}, nil), 1)
+}

@@ -91,6 +91,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.ListKept.Handle(mux, s.listKept)
 	api.StoreGivenUp.Handle(mux, s.storeGivenUp)
 	api.Salvage.HandleStream(mux, s.salvage)
+	api.SalvageRemnants.HandleStream(mux, s.salvageRemnants)
 	api.SalvageMirror.HandleStream(mux, s.salvageMirror)
 	return s
 }

@@ -35,6 +35,8 @@ type Origin struct {
 	Resum bool `json:"resum,omitempty"`
 	// Revoke is set by an override, and by no other recovery.
 	Revoke Revocation `json:"revoke,omitzero"`
+	// Unwaited is set if the ledger may have been lost while an earlier override waited for the leases that it revoked.
+	Unwaited bool `json:"unwaited,omitzero"`
 }
 
 // Certificate is the immutable record of why a generation was created.

@@ -16,6 +16,8 @@ type Loss struct {
 	// Voters may have been Opened's. With no more than Spare of them unread, the rest hold every acknowledged write.
 	Voters []VolumeID `json:"voters,omitempty"`
 	Spare  int        `json:"spare,omitempty"`
+	// Unsound are the sources that may have held more than they passed on. Each takes one from Spare, even below zero.
+	Unsound []VolumeID `json:"unsound,omitzero"`
 }
 
 // KeptRevisions is what an override's source found as it applied its log, by the revisions of the generation Of.

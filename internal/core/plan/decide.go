@@ -122,15 +122,15 @@ func (p *planner) keepRetired() (setAside []fleet.VolumeID) {
 
 // noteVoters tells a salvage how many volumes it can do without, if the record shows who voted. A source that
 // is not sound may lack writes that it once had, and so counts as unread.
-func (p *planner) noteVoters(soundSource bool) {
+func (p *planner) noteVoters(source fleet.VolumeID, sound bool) {
 	old := p.Cluster
-	if old.Generation != old.Opened || old.Unproved != nil || old.Proposal != nil {
-		return
-	}
 	loss := &p.next.Losses[slices.IndexFunc(p.next.Losses, func(l fleet.Loss) bool { return l.Opened == old.Opened })]
-	loss.Voters = slices.DeleteFunc(slices.Clone(loss.Voters), func(v fleet.VolumeID) bool { return old.Member(v) == nil || old.Member(v).Role != fleet.Voter })
-	if loss.Spare = fleet.Majority(len(loss.Voters)) - 1; !soundSource {
-		loss.Spare = max(loss.Spare-1, 0)
+	if old.Generation == old.Opened && old.Unproved == nil && old.Proposal == nil {
+		loss.Voters = slices.DeleteFunc(slices.Clone(loss.Voters), func(v fleet.VolumeID) bool { return old.Member(v) == nil || old.Member(v).Role != fleet.Voter })
+		loss.Spare = fleet.Majority(len(loss.Voters)) - 1
+	}
+	if !sound && !slices.Contains(loss.Unsound, source) {
+		loss.Unsound, loss.Spare = append(slices.Clip(loss.Unsound), source), loss.Spare-1
 	}
 }
 
@@ -145,7 +145,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	if origin.Backup != nil {
 		origin.Source = ""
 	}
-	origin.Bytes = p.bytesOf(origin)
+	origin.Bytes, origin.Unwaited = p.bytesOf(origin), old.Guessed && origin.Revoke != fleet.Revocation{}
 	origin.After, next.Lineage, next.VotersChanged = old.Opened, 0, 0
 	for _, m := range old.Members {
 		if !carriesOn && m.Volume != origin.Source {
@@ -191,7 +191,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	}
 	next.Losses = old.Losses.After(*p.out.Certificate, setAside...)
 	if override != nil {
-		p.noteVoters(problems[origin.Source] == nil)
+		p.noteVoters(origin.Source, problems[origin.Source] == nil)
 	}
 	if origin.Hot { // it needs no look first
 		p.do(source.Volume, admission.Down, p.carry(*source))

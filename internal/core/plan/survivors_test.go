@@ -178,6 +178,19 @@ func TestRule10ALossSaysHowManyVotersASalvageCanDoWithout(t *testing.T) {
 		s.next()
 		require.ElementsMatch(t, []fleet.VolumeID{vol(1), vol(2), vol(3)}, s.Cluster.Losses[0].Voters)
 		require.Equal(t, spare, s.Cluster.Losses[0].Spare)
+		require.Len(t, s.Cluster.Losses[0].Unsound, 1-spare)
+	}
+}
+
+func TestRule10AnOverrideAfterARebuildKeepsTheWaitOfAnEarlierOne(t *testing.T) {
+	for _, guessed := range []bool{true, false} {
+		s := blocked(fleet.ClocksRun)
+		s.Cluster.Guessed = guessed
+		require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
+		s.testify(1, 12, 1)
+		s.next()
+		require.NotZero(t, s.Cluster.Origin.Revoke)
+		require.Equal(t, guessed, s.Cluster.Origin.Unwaited)
 	}
 }
 

@@ -105,7 +105,31 @@ func addSegments(ctx context.Context, store *backup.Store, c backup.Cluster, cha
 	if chain.Base.Key != "" {
 		known = backup.Mark{Index: chain.Base.Applied.Index, At: chain.Base.At}
 	}
-	for batch := range slices.Chunk(chain.Segments, segmentsAtOnce) {
+	err := eachSegment(ctx, store, c, chain.Segments, func(g backup.Segment, contents backup.Contents) (err error) {
+		through := g.Last.Index
+		if !to.Time.IsZero() {
+			if known, err = cutAt(to.Time, g, contents, known); err != nil {
+				return err
+			}
+			through = known.Index
+		}
+		if g.Last.Index <= min(through, last) {
+			replay.Reaches = max(replay.Reaches, g.Revision)
+		}
+		return replay.Add(etcddir.Excerpt{After: g.After, Entries: contents.Entries}, min(through, last))
+	})
+	if err != nil {
+		return err
+	}
+	if !to.Time.IsZero() && known.At.IsZero() {
+		return fleet.Refuse(fleet.Empty, "the store has nothing of %s from that early", c.Name)
+	}
+	return nil
+}
+
+// eachSegment reads several at once, and visits them in their order.
+func eachSegment(ctx context.Context, store *backup.Store, c backup.Cluster, segments []backup.Segment, visit func(backup.Segment, backup.Contents) error) error {
+	for batch := range slices.Chunk(segments, segmentsAtOnce) {
 		contents := make([]backup.Contents, len(batch))
 		reads, ctx := errgroup.WithContext(ctx)
 		for i, g := range batch {
@@ -120,24 +144,10 @@ func addSegments(ctx context.Context, store *backup.Store, c backup.Cluster, cha
 			return err
 		}
 		for i, g := range batch {
-			through := g.Last.Index
-			if !to.Time.IsZero() {
-				var err error
-				if known, err = cutAt(to.Time, g, contents[i], known); err != nil {
-					return err
-				}
-				through = known.Index
-			}
-			if g.Last.Index <= min(through, last) {
-				replay.Reaches = max(replay.Reaches, g.Revision)
-			}
-			if err := replay.Add(etcddir.Excerpt{After: g.After, Entries: contents[i].Entries}, min(through, last)); err != nil {
+			if err := visit(g, contents[i]); err != nil {
 				return err
 			}
 		}
-	}
-	if !to.Time.IsZero() && known.At.IsZero() {
-		return fleet.Refuse(fleet.Empty, "the store has nothing of %s from that early", c.Name)
 	}
 	return nil
 }

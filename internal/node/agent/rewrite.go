@@ -131,5 +131,6 @@ func (a *agent) rewriteData(s *slot, lock *volume.Lock, req message.RewriteReque
 			return err
 		}
 	}
+	target.Released = a.findReleases(req.To, volume.DataDir(s.dir), target)
 	return etcddir.Rewrite(volume.DataDir(s.dir), target)
 }

@@ -21,6 +21,9 @@ func (a *agent) salvage(ctx context.Context, req api.SalvageRequest, w http.Resp
 	}
 	defer release()
 	return relay(w, func(out io.Writer) error {
+		if req.Remnants != nil {
+			return a.salvageRemnants(s, req, out)
+		}
 		_, err := inTurn(ctx, a, s, false, func() (rpc.None, error) { return rpc.None{}, a.salvageInTurn(s, req, out) })
 		return err
 	})
@@ -52,4 +55,13 @@ func (a *agent) salvageInTurn(s *slot, req api.SalvageRequest, w io.Writer) erro
 		err = nil // its testimony says that the log is damaged past here
 	}
 	return cmp.Or(err, out.Flush(), lock.Attached())
+}
+
+// salvageRemnants does not take the volume's turn, since a source's member runs on it.
+func (a *agent) salvageRemnants(s *slot, req api.SalvageRequest, w io.Writer) error {
+	if !Owns(a.glance(s).manifest, refOf(req.Identity)) {
+		return fleet.Refuse(fleet.Mismatch, "%s does not have the data of %s", a.machine, s.id)
+	}
+	out := bufio.NewWriter(w)
+	return cmp.Or(etcddir.SalvageRemnants(volume.DataDir(s.dir), req.Remnants.Source, req.Loss, req.Remnants.After, out), out.Flush())
 }

@@ -50,6 +50,13 @@ func noteKept(be backend.Backend, path string, kept fleet.KeptRevisions) error {
 	return err
 }
 
+func forgetKept(be backend.Backend) {
+	tx := be.BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	tx.UnsafeDelete(schema.Meta, keptKey)
+}
+
 func revisionKey(r fleet.Revision) []byte { return binary.BigEndian.AppendUint64(nil, uint64(r)) }
 
 // eachRow visits the key rows above a revision.

@@ -14,6 +14,7 @@ import (
 )
 
 // The lock was released after the backup, so another client may hold it in the writes that were lost.
+// No copy that can be read shows the release.
 func TestAnOverrideRevivesNoLongLeaseThatWasReleased(t *testing.T) {
 	t.Parallel()
 	n := alone(t, "a")

@@ -9,8 +9,10 @@ import (
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/boltfile"
 )
 
 // revokedKey is a row of the meta bucket, which etcd passes over. It is in the database because that
@@ -66,8 +68,24 @@ func dropCheckpoints(be backend.Backend) {
 	}
 }
 
+// hasCheckpoints reports whether a database has a lease with a checkpoint.
+func hasCheckpoints(path string) (found bool, _ error) {
+	err := boltfile.View(path, func(b *boltfile.File) error {
+		buckets, err := b.Buckets()
+		if err != nil {
+			return err
+		}
+		return b.Descend(buckets[schema.Lease.String()], func(_, value []byte) error {
+			var l leasepb.Lease
+			found = found || proto.Unmarshal(value, &l) == nil && l.RemainingTTL != 0
+			return nil
+		})
+	})
+	return found, err
+}
+
 // revoke deletes the leases with their keys, notes the longest, and starts the others afresh. lessor is unused if none is due.
-func revoke(be backend.Backend, lessor lease.Lessor, r fleet.Revocation) error {
+func revoke(be backend.Backend, lessor lease.Lessor, r fleet.Revocation, unwaited bool) error {
 	dropCheckpoints(be)
 	if r == (fleet.Revocation{}) {
 		return nil
@@ -86,7 +104,7 @@ func revoke(be backend.Backend, lessor lease.Lessor, r fleet.Revocation) error {
 	if err != nil {
 		return err
 	}
-	if before.After == r.After { // its generation was abandoned, and nobody has waited for those yet
+	if before.After == r.After || unwaited { // its generation was abandoned, or may have been, and nobody has waited for those yet
 		note.Longest = max(note.Longest, before.Longest)
 	}
 	value, err := json.Marshal(note)

@@ -54,6 +54,8 @@ type Operation struct {
 // Gap is the last line of a salvage that may lack a lost write, or have a kept one.
 type Gap struct {
 	Gap string `json:"gap"`
+	// Last is the entry that a salvage of remnants reached.
+	Last fleet.Position `json:"last,omitzero"`
 }
 
 // Salvage writes, as JSON lines in their order, the writes that a directory holds and that an override lost.
@@ -85,7 +87,7 @@ func Salvage(dataDir string, loss fleet.Loss, w io.Writer) error {
 		return salvageEntry(e, loss.Kept, c.disk.Commit.Index, out)
 	})
 	if err == nil && len(db.gaps) > 0 {
-		err = out.Encode(Gap{fmt.Sprintf("its log has only the writes after entry %s, and %s", log.Base, strings.Join(db.gaps, "; "))})
+		err = out.Encode(Gap{Gap: fmt.Sprintf("its log has only the writes after entry %s, and %s", log.Base, strings.Join(db.gaps, "; "))})
 	}
 	return cmp.Or(err, fault)
 }

@@ -54,8 +54,14 @@ type settlement struct {
 	Committed fleet.Index
 	// Kept is noted if it names a generation. Its revisions begin as the database's, and follow the tail.
 	Kept fleet.KeptRevisions
+	// ForgetKept drops an earlier note of that. A snapshot's may be of another cluster, whose generations have the same numbers.
+	ForgetKept bool
+	// Released are requests that revoke leases, which follow the tail.
+	Released [][]byte
 	// Revoke, if set, comes next, so that its deletions are in the history that is compacted.
 	Revoke fleet.Revocation
+	// Unwaited is as in fleet.Origin.
+	Unwaited bool
 	// Disarm ends every alarm, once the tail has been applied under them.
 	Disarm bool
 	// Stock is set for a database that stock etcd will run on, which gets no sums.
@@ -162,6 +168,9 @@ func (s *settlement) settle() error {
 	tx.LockOutsideApply()
 	schema.UnsafeUpdateConsistentIndexForce(tx, uint64(s.Applied.Index), uint64(s.Applied.Term))
 	tx.Unlock()
+	if s.ForgetKept {
+		forgetKept(be)
+	}
 	if s.Kept.Of != 0 {
 		if err := noteKept(be, s.Database, s.Kept); err != nil {
 			return err
@@ -219,8 +228,9 @@ func disarm(stored schema.AlarmBackend) error {
 
 // changeKeys applies the tail and the revocation. It spares the indexing of every key if neither touches one.
 func (s *settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
-	if s.Tail.Last == s.Tail.Base && len(dueLeases(be, s.Revoke)) == 0 {
-		return revoke(be, nil, s.Revoke)
+	applies := s.Tail.Last != s.Tail.Base || len(s.Released) > 0
+	if !applies && len(dueLeases(be, s.Revoke)) == 0 {
+		return revoke(be, nil, s.Revoke, s.Unwaited)
 	}
 	cluster := membership.NewCluster(lg)
 	cluster.SetBackend(schema.NewMembershipBackend(lg, be))
@@ -228,12 +238,12 @@ func (s *settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
 	lessor := lease.NewLessor(lg, be, cluster, lease.LessorConfig{})
 	defer lessor.Stop()
 	kv := mvcc.New(lg, be, lessor, mvcc.StoreConfig{})
-	if s.Tail.Last != s.Tail.Base {
+	if applies {
 		if err := s.applyTail(lg, be, cluster, lessor, kv); err != nil {
 			return err
 		}
 	}
-	if err := revoke(be, lessor, s.Revoke); err != nil {
+	if err := revoke(be, lessor, s.Revoke, s.Unwaited); err != nil {
 		return err
 	}
 	return kv.Close()
@@ -260,7 +270,7 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		QuotaBackendBytesCfg: -1,
 	})
 	nobody := wait.New()
-	return s.From.entries(s.Tail, func(e entry, _ []byte) error {
+	err = s.From.entries(s.Tail, func(e entry, _ []byte) error {
 		reached := s.Until != 0 && kv.Rev() >= int64(s.Until)
 		r := request(e)
 		if r == nil {
@@ -292,6 +302,10 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		}
 		return nil
 	})
+	for _, payload := range s.Released {
+		apply.Apply(lg, &raftpb.Entry{Data: payload}, applier, nobody, membership.ApplyBoth)
+	}
+	return err
 }
 
 // request returns what a client asked for in an entry, or nil if it concerns only the members.

@@ -38,9 +38,16 @@ func (c *Copy) Stage(out string, t Target, guaranteed fleet.Index) error {
 	t.settled = c.db == nil || len(c.Alarms) > 0 || !slices.EqualFunc(c.db.membership(), c.Disk.Membership, func(a, b fleet.Peer) bool {
 		return a.ID == b.ID && a.Learner == b.Learner
 	})
+	// Stock etcd renews no lease past its checkpoint, unless it is told to make them. An older one that did was told so.
+	uncheckpoint := t.olderThrough == 0
+	if !t.settled && uncheckpoint {
+		if t.settled, err = hasCheckpoints(c.db.path); err != nil {
+			return err
+		}
+	}
 	// Stock etcd must not meet an entry that would end it.
 	err = from.log().entries(after(c.Disk.Log, c.Disk.Applied), func(e entry, _ []byte) error {
-		t.settled = t.settled || fatal.Suspect(request(e))
+		t.settled = t.settled || fatal.Suspect(request(e)) || uncheckpoint && request(e).GetLeaseCheckpoint() != nil
 		return nil
 	})
 	if err != nil {

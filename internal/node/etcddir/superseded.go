@@ -8,21 +8,50 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"requorum/internal/core/fleet"
 )
 
 // supersededPrefix begins the name of a member directory that a rewrite could not use in full.
 const supersededPrefix = memberName + ".before-"
 
-// RemoveSuperseded deletes the member directories that rewrites set aside before a time.
-func RemoveSuperseded(dataDir string, before time.Time) error {
+// superseded lists the member directories that rewrites set aside.
+func superseded(dataDir string) (dirs []memberDir, _ error) {
 	entries, err := os.ReadDir(dataDir)
 	for _, entry := range entries {
-		// Setting it aside was a rename, which moves only the change time.
-		var stat unix.Stat_t
-		path := filepath.Join(dataDir, entry.Name())
-		if strings.HasPrefix(entry.Name(), supersededPrefix) && unix.Lstat(path, &stat) == nil && time.Unix(stat.Ctim.Unix()).Before(before) {
-			err = errors.Join(err, os.RemoveAll(path))
+		if strings.HasPrefix(entry.Name(), supersededPrefix) {
+			dirs = append(dirs, memberDir(filepath.Join(dataDir, entry.Name())))
 		}
 	}
+	return dirs, err
+}
+
+// RemoveSuperseded deletes those that were set aside before a time, unless they have remnants.
+func RemoveSuperseded(dataDir string, before time.Time) error {
+	dirs, err := superseded(dataDir)
+	for _, dir := range dirs {
+		// Setting it aside was a rename, which moves only the change time.
+		var stat unix.Stat_t
+		if unix.Lstat(string(dir), &stat) != nil || !time.Unix(stat.Ctim.Unix()).Before(before) {
+			continue
+		}
+		needed, failure := dir.hasRemnants()
+		if !needed && failure == nil {
+			failure = os.RemoveAll(string(dir))
+		}
+		err = errors.Join(err, failure)
+	}
 	return err
+}
+
+// hasRemnants reports whether a directory that could be a source has entries past those that it gives one.
+func (m memberDir) hasRemnants() (bool, error) {
+	c, err := m.read(0)
+	if c.disk == nil && fleet.ReasonOf(err) == "" {
+		return false, err
+	} else if c.disk == nil {
+		return false, nil
+	}
+	r, err := m.remnants(c.disk.Log.Last)
+	return len(r.entries) > 0, err
 }

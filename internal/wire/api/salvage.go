@@ -19,6 +19,8 @@ var (
 	// SalvageVolume is the agent's side of Salvage. The volume must be sealed. One with a damaged
 	// log gives its usable part.
 	SalvageVolume = rpc.New[SalvageRequest, rpc.None]("agent/salvage", pki.Operator)
+	// SalvageRemnants is Salvage for the entries past the damage in a log.
+	SalvageRemnants = rpc.New[RemnantsRequest, rpc.None]("admin/salvage-remnants", pki.Admin)
 	// StoreGivenUp makes the last revision that a cluster's last override gave up restorable.
 	StoreGivenUp = rpc.New[message.ClusterRef, rpc.None]("admin/store-given-up", pki.Admin)
 	// StoreSealed is the agent's side of that: a backup of a sealed volume, with its whole log applied.
@@ -47,6 +49,8 @@ type KeptVolume struct {
 	From fleet.Position `json:"from,omitzero"`
 	// Needed is set if it can't be read in full, and too few others can to show every acknowledged write.
 	Needed bool `json:"needed,omitempty"`
+	// Source is set for the data that the override was built on, which is listed only if it is needed.
+	Source bool `json:"source,omitempty"`
 	// Problem is why it can't be read, or can only in part.
 	Problem *fleet.Refusal `json:"problem,omitempty"`
 }
@@ -62,4 +66,14 @@ type SalvageMirrorRequest struct {
 type SalvageRequest struct {
 	Identity fleet.Identity `json:"identity"`
 	Loss     fleet.Loss     `json:"loss"`
+	// Remnants asks for the entries past the damage in its log instead. The volume need not be sealed then.
+	Remnants *RemnantsRequest `json:"remnants,omitzero"`
+}
+
+// RemnantsRequest names a KeptVolume. Only what follows the entry After is wanted.
+type RemnantsRequest struct {
+	Volume   fleet.VolumeID   `json:"volume"`
+	Override fleet.Generation `json:"override"`
+	Source   bool             `json:"source,omitempty"`
+	After    fleet.Position   `json:"after,omitzero"`
 }

@@ -1,0 +1,134 @@
+package etcddir
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/core/fleet"
+)
+
+func grantEntry(id, ttl int64) *raftpb.Entry {
+	return asEntry(&pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: id, TTL: ttl}})
+}
+
+func revokeEntry(id int64) *raftpb.Entry {
+	return asEntry(&pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: id}})
+}
+
+func lockEntry(key string, id int64) *raftpb.Entry {
+	return asEntry(&pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte(key), Lease: id}})
+}
+
+// overrideOf is a target that gives up a generation, and revokes the leases of up to a minute.
+func (n *node) overrideOf(g fleet.Generation) Target {
+	target := n.target(fleet.AsSource, g+1, uint32(g)+1, n.read().Log)
+	target.Origin.MinRevision, target.Origin.Committed, target.Origin.After = 1000*fleet.Revision(g), target.Origin.Log.Last, g
+	target.Origin.Revoke = fleet.Revocation{UpTo: time.Minute, After: g}
+	return target
+}
+
+func TestAnOverrideEndsTheLongLeasesThatLostEntriesReleased(t *testing.T) {
+	t.Parallel()
+	n := alone(t, "a")
+	n.put("plain", 1, 1)
+	n.stop()
+	kept := n.appendTail(grantEntry(1, 3600), lockEntry("released", 1), grantEntry(2, 3600), lockEntry("held", 2),
+		grantEntry(3, 3600), lockEntry("granted again", 3)).Log.Last
+	target := n.overrideOf(1)
+	target.Released = NewReleases(kept)
+	for i, e := range []*raftpb.Entry{revokeEntry(2), revokeEntry(1), revokeEntry(3), grantEntry(3, 3600)} { // the first is not a lost one
+		e.Term, e.Index = new(uint64(kept.Term)), new(uint64(kept.Index)+uint64(i))
+		raw, err := proto.Marshal(e)
+		require.NoError(t, err)
+		require.NoError(t, target.Released.Add([][]byte{raw}))
+	}
+	var keys []string
+	for _, kv := range n.become(target).start().ready().get("").Kvs {
+		keys = append(keys, string(kv.Key))
+	}
+	require.Equal(t, []string{"granted again", "held", "plain0"}, keys)
+	wait, err := LongestRevoked(n.etcd.Server.Backend())
+	require.NoError(t, err)
+	require.Zero(t, wait, "nobody holds a lease that was released")
+}
+
+func TestOnlyACommittedRemnantReleasesALease(t *testing.T) {
+	t.Parallel()
+	dir := synthetic(t, 1, func(w *script) {
+		w.save(1, 1, w.entries(1, 1, 2, 3)...)
+		for index := uint64(3); index <= 4; index++ {
+			e := revokeEntry(int64(index))
+			e.Term, e.Index = new(uint64(1)), &index
+			w.save(1, index-1, e)
+		}
+	})
+	flip(t, dir, "key2.")
+	found := NewReleases(fleet.Position{Term: 1, Index: 1})
+	require.NoError(t, found.AddRemnants(dir))
+	require.Equal(t, [][]byte{revokeEntry(3).GetData()}, found.payloads())
+}
+
+// After a rebuild of the ledger, the first override's generation passes for one that opened.
+func TestASecondOverrideWaitsForWhatTheFirstMayNotHave(t *testing.T) {
+	t.Parallel()
+	for unwaited, want := range map[bool]time.Duration{true: 50 * time.Second, false: 0} {
+		n := alone(t, "a")
+		n.put("plain", 1, 1)
+		n.stop()
+		n.appendTail(grantEntry(1, 50))
+		n.become(n.overrideOf(1)).start().ready().stop()
+		second := n.overrideOf(2)
+		second.Origin.Unwaited = unwaited
+		wait, err := LongestRevoked(n.become(second).start().ready().etcd.Server.Backend())
+		require.NoError(t, err)
+		require.Equal(t, want, wait)
+	}
+}
+
+// The other cluster's generation 1 would pass for this one's, and a salvage would go by its revisions.
+func TestASourceFromASnapshotForgetsWhatAnotherOverrideKept(t *testing.T) {
+	t.Parallel()
+	n := alone(t, "a")
+	n.put("plain", 1, 1)
+	n.stop()
+	require.EqualValues(t, 1, n.override(n.read().Commit).Revisions.Of)
+	n.stop()
+	target := n.target(fleet.AsSource, 1, 7, fleet.Log{})
+	target.Snapshot = filepath.Join(t.TempDir(), "snapshot")
+	require.NoError(t, WriteSnapshot(n.dir, n.read().Log.Last, target.Snapshot))
+	n.dir = filepath.Join(t.TempDir(), "fresh")
+	kept, err := KeptRevisions(n.become(target).start().ready().etcd.Server.Backend())
+	require.NoError(t, err)
+	require.Zero(t, kept)
+}
+
+// Without its feature gate, stock etcd renews a lease only as far as the checkpoint.
+func TestARescuedDirectoryHasNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	for _, applied := range []bool{true, false} {
+		n := alone(t, "a")
+		n.put("plain", 1, 1)
+		n.stop()
+		n.appendTail(grantEntry(7, 7200),
+			asEntry(&pb.InternalRaftRequest{LeaseCheckpoint: &pb.LeaseCheckpointRequest{Checkpoints: []*pb.LeaseCheckpoint{{ID: 7, Remaining_TTL: 600}}}}))
+		if applied {
+			n.start().ready().stop()
+		}
+		log := n.read().Log
+		c, err := Place{Dir: n.dir}.Open(true)
+		require.NoError(t, err)
+		rescued := newNode(t, "b")
+		require.NoError(t, c.Stage(rescued.dir, rescued.target(fleet.AsSource, 2, 1, log), log.Last.Index))
+		c.Close()
+		require.NoError(t, Publish(rescued.dir))
+		left, err := rescued.start().ready().client.TimeToLive(t.Context(), 7)
+		require.NoError(t, err)
+		require.Greater(t, left.TTL, int64(3600), "applied: %v", applied)
+	}
+}

@@ -1,0 +1,100 @@
+package acceptance
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"requorum/internal/core/message"
+	"requorum/internal/lab/sim"
+	"requorum/internal/node/etcddir"
+)
+
+func (u user) overrideShop() {
+	u.eventually(func(t *assert.CollectT) {
+		u.mustRun(t, "override", "shop", "--plan", u.blockedPlan().ID, "--accept-data-loss", "--confirm-stopped", "--reason", "z0 burned down")
+	})
+}
+
+func TestSalvagePrintsWhatTheSourceHadPastItsDamage(t *testing.T) {
+	t.Parallel()
+	u := up(t, "lease: 2s\nmirror: none\nrebalance: false\nclusters: [{name: shop, layout: [z0, z0, z1]}]")
+	processes := report[[]sim.Process](t, u, "sim", "ps")
+	survivor := processes[slices.IndexFunc(processes, func(p sim.Process) bool { return p.Role == "member" && strings.HasPrefix(p.Machine, "z1") })]
+	etcd, database := u.etcd(), etcddir.DatabasePath(survivor.DataDir)
+	u.run("pause", "shop", "--reason", "so that the survivor stays where it is")
+	u.run("sim", "pause", survivor.Machine)
+	early, err := os.ReadFile(database)
+	require.NoError(t, err)
+	u.run("sim", "resume", survivor.Machine)
+	var last int64
+	for _, key := range []string{"write-kept", "write-hit", "write-after-1", "write-after-2"} {
+		last = u.put(etcd, key)
+	}
+	u.eventually(func(t *assert.CollectT) {
+		disk, err := etcddir.Read(survivor.DataDir)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, int64(disk.Revision), last)
+	})
+	u.run("sim", "kill", survivor.Machine)
+	u.run("sim", "kill", "z0", "--volumes", "lose")
+
+	require.NoError(t, os.WriteFile(database, early, 0o600)) // as if it had yet to apply them
+	segments, err := filepath.Glob(filepath.Join(survivor.DataDir, "member", "wal", "*.wal"))
+	require.NoError(t, err)
+	log, err := os.ReadFile(slices.Max(segments))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(slices.Max(segments), bytes.ReplaceAll(log, []byte("write-hit"), []byte("write-hot")), 0o600))
+	u.run("sim", "revive", survivor.Machine)
+	u.run("resume", "shop")
+	u.overrideShop()
+	u.await(message.Healthy, 2)
+	left, _ := u.contents("shop")
+	require.Equal(t, map[string]string{"write-kept": "value"}, left)
+
+	out, err := u.try("salvage", "shop")
+	require.ErrorContains(t, err, "exit status 3", out)
+	require.Regexp(t, `(?s)"write-after-1".*"write-after-2".*it lacks entr(y|ies) \d+`, out)
+	require.NotRegexp(t, `write-(kept|h.t)`, out)
+}
+
+func TestAnOverrideRevivesNoLongLeaseThatTheArchiveShowsReleased(t *testing.T) {
+	t.Parallel()
+	u := up(t, fmt.Sprintf("lease: 2s\nmirror: none\nrebalance: false\nbackups: {url: %q, every: 720h}\nclusters: [{name: shop, layout: [z0, z0, z1]}]", "file://"+t.TempDir()))
+	etcd, leases := u.etcd(), map[string]clientv3.LeaseID{}
+	for _, key := range []string{"held", "released"} {
+		u.eventually(func(c *assert.CollectT) {
+			lease, err := etcd.Grant(t.Context(), int64(time.Hour/time.Second))
+			require.NoError(c, err)
+			_, err = etcd.Put(t.Context(), key, "mine", clientv3.WithLease(lease.ID))
+			require.NoError(c, err)
+			leases[key] = lease.ID
+		})
+	}
+	u.eventually(func(t *assert.CollectT) { u.mustRun(t, "verify") }) // so the survivor has both
+	u.run("pause", "shop", "--reason", "so that the survivor is not replaced")
+	u.run("sim", "kill", "z1")
+	u.eventually(func(c *assert.CollectT) {
+		_, _ = etcd.Revoke(t.Context(), leases["released"]) // an earlier try may have done it
+		found, err := etcd.Get(t.Context(), "released")
+		require.NoError(c, err)
+		require.Zero(c, found.Count)
+		require.GreaterOrEqual(c, report[struct{ NewestRevision int64 }](c, u, "backups", "shop").NewestRevision, found.Header.Revision)
+	})
+	u.run("sim", "kill", "z0", "--volumes", "lose")
+	u.run("sim", "revive", "z1")
+	u.run("resume", "shop")
+	u.overrideShop()
+	u.await(message.Healthy, 2)
+	left, _ := u.contents("shop")
+	require.Equal(t, map[string]string{"held": "mine"}, left)
+}

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/known"
 )
 
 // retired makes volume n the only retired one, sealed on m4.
@@ -79,4 +82,16 @@ func TestARetiredVolumeWhoseLogCommittedMoreThanTheClusterHasIsKept(t *testing.T
 		require.Equal(t, kept, s.Cluster.Retired[0].Keep)
 		require.Equal(t, !kept, s.Cluster.Retired[0].Deleting)
 	}
+}
+
+// The record may be old, or have missed its start.
+func TestARetiredVolumeThatTheRecordCallsFreshIsReadBeforeItIsDeleted(t *testing.T) {
+	s := healthy(3)
+	s.retired(9, nil)
+	s.Cluster.Retired[0].Fresh = true
+	var result error
+	if slices.Contains(s.next(), "delete c.9 on m4") {
+		result = errors.New("it is deleted unread")
+	}
+	known.Bug{Name: "a-fresh-volume-is-deleted-unread", Symptom: "deleted unread"}.Always(t, result)
 }

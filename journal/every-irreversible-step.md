@@ -1,0 +1,28 @@
+# Every irreversible step
+
+**Asked by** the owner: before beginning empty, or deleting or overwriting a copy, read it afresh, and show that what stays holds all of it that may have been acknowledged. This is a reading of every
+call that removes data.
+
+| step | check | |
+| --- | --- | --- |
+| Delete a retired volume | `plan.dispensable`: the cluster is whole and verified, and the volume is read and compared. One that can't be read is kept | **Open.** One that the record calls fresh is deleted unread. Only an old record can be wrong about its having voted |
+| Delete an unused volume early | `plan.freeUnused`: its agent has just seen it blank | |
+| Delete at an override | None is deleted: `plan.keepRetired`. Fresh ones are the exception, as above | |
+| Delete `member.before-ID` | `etcddir.RemoveSuperseded` | **Fixed.** Age was enough. It is now read, and stays if it has [entries past its damage](salvage-past-a-damaged-entry.md) or can't be read |
+| Begin empty | `plan.begin`: a volume shows that nothing opened, or too few are missing for that. `etcddir.Target.material` refuses a volume with data | |
+| Rewrite a volume | `etcddir.Rewrite` reads it under its lock, and sets aside what it does not use in full | |
+| Rejoin with old data | `etcddir.Target.accepts`: all that it committed is in the source's log | |
+| Install a snapshot | `member.admitSnapshot` compares the two databases first | |
+| Drop an old mirror | `plan.dropOldMirrors`: the cluster is whole and verified, and the mirror is not kept. An override keeps any that it did not read, or that has more | It is not read again. Rule 4 shows that the history holds it |
+| Trim a mirror | Every other member's floor has the entry | |
+| Prune backups and the archive | Only after a newer snapshot was proved and stored, by a member that still serves | By retention, they are history that is meant to go |
+| Delete an imported snapshot | Only after a backup of the cluster's own | |
+| Replace a ledger replica's data | The old is moved aside, and the one before that goes. On Kubernetes a claim goes only while a majority works | The claim is not read, since its node is lost |
+| `delete --destroy-data`, `erase` | A person's word | |
+
+The checks are not in one function. Each kind of copy has one, in the part that can read it, and a tenant's volumes pass `dispensable`.
+
+**The attempt for fresh volumes.** Dropping `r.Fresh` from the first case of `dispensable` passes the planner's tests. Such a volume is then attached to a machine before it is deleted, and is kept
+if it can't be read there. That moves the simulation's draws, and the search for the weakened rules' seeds has not been run to its end with it.
+
+**Tests.** `plan` `TestARetiredVolumeThatTheRecordCallsFreshIsReadBeforeItIsDeleted`, an expected failure, and `etcddir` `TestDataThatWasSetAsideStaysWhileItHasRemnants`.

@@ -292,6 +292,7 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 				return err
 			}
 		}
+		NoteAuthSince(be, users, r)
 		if fatal.Entry(r, kv) == nil {
 			if apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth); keys.dropped {
 				leaveOut()

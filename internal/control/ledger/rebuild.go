@@ -131,6 +131,9 @@ func (s *Store) surveyAfterLease(ctx context.Context, staged *etcdserver.EtcdSer
 	if lease := max(s.lease, left.settings.LongestLease); !pause(ctx, 2*exchangeEvery+lease+lease/10) {
 		return restate.Survey{}, ctx.Err()
 	}
+	if err := s.surveyor.Scheduler.VoidCalls(ctx); err != nil {
+		return restate.Survey{}, fmt.Errorf("voiding the old ledger's calls to the scheduler: %w", err)
+	}
 	survey, err := s.surveyor.SurveyAll(ctx, slices.Clone(left.sortedNames()))
 	if err != nil {
 		return survey, fmt.Errorf("listing the fleet's volumes: %w", err)

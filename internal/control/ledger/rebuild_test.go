@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 func TestARebuildGivesWayToFresherDisksThatReturnDuringItsWait(t *testing.T) {
@@ -59,6 +61,41 @@ func TestARebuildPassesOverADamagedDiskThatWasNeverExamined(t *testing.T) {
 	require.EqualValues(t, "op2", rebuilt.Operator)
 	b.whole()
 	b.holdsMarked()
+}
+
+// lateScheduler has a deletion on its way until calls are voided.
+type lateScheduler struct {
+	noVolumes
+	voided, listedEarly atomic.Bool
+}
+
+func (l *lateScheduler) VoidCalls(context.Context) error {
+	l.voided.Store(true)
+	return nil
+}
+
+func (l *lateScheduler) Volumes(context.Context) ([]scheduling.Volume, error) {
+	l.listedEarly.CompareAndSwap(false, !l.voided.Load())
+	return nil, nil
+}
+
+func TestARebuildVoidsTheOldLedgersCallsBeforeItCountsOnAVolume(t *testing.T) {
+	t.Parallel()
+	b, scheduler := newBed(t, 1), new(lateScheduler)
+	b.configs[0].Scheduler, b.configs[0].Lease = scheduler, time.Second
+	b.wipe(0)
+	b.start(0)
+	b.rebuildAlone()
+	require.True(t, scheduler.voided.Load())
+	require.False(t, scheduler.listedEarly.Load())
+}
+
+func (b *bed) rebuildAlone() Rebuilt {
+	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{b.configs[0].Peers["op0"]}}
+	rebuilt, err := remote.Rebuild(b.t.Context(), RebuildRequest{Reason: "its disk burned"})
+	require.NoError(b.t, err)
+	b.ready(0)
+	return rebuilt
 }
 
 // heldScheduler holds up a rebuild's survey until it is released.

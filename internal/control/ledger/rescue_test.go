@@ -242,6 +242,7 @@ func TestRescueRefusesAndChangesNothing(t *testing.T) {
 // noVolumes is a scheduler of a fleet that has none.
 type noVolumes struct{ orchestrator.Scheduler }
 
+func (noVolumes) VoidCalls(context.Context) error                        { return nil }
 func (noVolumes) Volumes(context.Context) ([]scheduling.Volume, error)   { return nil, nil }
 func (noVolumes) Machines(context.Context) ([]scheduling.Machine, error) { return nil, nil }
 

@@ -160,6 +160,7 @@ func (w *world) endLedger(left fleet.RecordCopy, why string) {
 	l.ended, w.truth.forgetful, w.truth.missed = true, true, missed{}
 	l.down++
 	w.after(nil, w.mix.lease*11/10+w.between(0, 5*time.Second), func() {
+		w.voidCalls()
 		c, exists := restate.Record(left, w.survey(ledgerHost))
 		if !exists {
 			if len(w.truth.openings) > 0 {
@@ -176,6 +177,13 @@ func (w *world) endLedger(left fleet.RecordCopy, why string) {
 		w.restartRebuilt()
 		w.restated(c)
 	})
+}
+
+// voidCalls gives every volume a new version.
+func (w *world) voidCalls() {
+	for _, d := range filter(w.volumes, (*disk).exists) {
+		w.amend(d, func(*scheduling.Volume) {})
+	}
 }
 
 // survey reads the store, the keepers, and then every volume that the scheduler lists.

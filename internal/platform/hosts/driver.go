@@ -224,6 +224,10 @@ func (d *Driver) delete(ctx context.Context, id fleet.VolumeID, v versioned[volu
 	return d.put(ctx, volumeRow+string(id), v.version, v.value)
 }
 
+// VoidCalls implements orchestrator.Scheduler. A call here needs the ledger, and is over within callTimeout, so
+// none outlasts the wait before a rebuild.
+func (d *Driver) VoidCalls(context.Context) error { return nil }
+
 // Volume implements orchestrator.Scheduler.
 func (d *Driver) Volume(ctx context.Context, id fleet.VolumeID) (scheduling.Volume, error) {
 	if err := d.sync(ctx); err != nil {

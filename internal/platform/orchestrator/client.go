@@ -21,6 +21,7 @@ const CallTimeout = 60 * time.Second
 var (
 	// DoCall streams Progress.
 	DoCall       = rpc.New[scheduling.Call, Progress]("scheduler/do", pki.Operator, pki.Platform).Version(2)
+	VoidCall     = rpc.New[rpc.None, rpc.None]("scheduler/void", pki.Operator, pki.Platform)
 	GetVolume    = rpc.New[fleet.VolumeID, scheduling.Volume]("scheduler/volume", readers...)
 	ListVolumes  = rpc.New[Cursor, Page[scheduling.Volume]]("scheduler/volumes", readers...)
 	ListMachines = rpc.New[Cursor, Page[scheduling.Machine]]("scheduler/machines", readers...)
@@ -76,6 +77,13 @@ func (c client) Do(ctx context.Context, call scheduling.Call, begun func()) (sch
 			begun()
 		}
 	}
+}
+
+func (c client) VoidCalls(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	_, err := VoidCall.Call(ctx, c.http, c.addr, rpc.None{})
+	return err
 }
 
 func (c client) Volume(ctx context.Context, id fleet.VolumeID) (scheduling.Volume, error) {

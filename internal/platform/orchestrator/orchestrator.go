@@ -15,6 +15,9 @@ type Scheduler interface {
 	// volume as the call left it, changed or not. A full queue is refused with fleet.Busy, to be
 	// tried again a second later. After any other error the call may still take effect.
 	Do(ctx context.Context, call scheduling.Call, begun func()) (scheduling.Volume, error)
+	// VoidCalls returns once no call that was meant for the volumes as they are now can destroy one that is
+	// in reach. A rebuild needs it: the lost ledger may have ordered a deletion that has yet to arrive.
+	VoidCalls(ctx context.Context) error
 	// Volume reads one volume as it is now. Only this, or a record that says so, shows that one is Gone.
 	Volume(ctx context.Context, id fleet.VolumeID) (scheduling.Volume, error)
 	// Volumes and Machines list everything, a page at a time. Nothing follows from a volume's absence.

@@ -9,10 +9,13 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/world"
+	"requorum/internal/wire/rpc"
 )
 
 // maxPerVolume bounds the calls that have left the queue and wait for one volume.
 const maxPerVolume = 64
+
+const voidPoll = 50 * time.Millisecond
 
 var volumeID = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}\.[0-9]{1,10}(-[0-9a-f]{8})?$`)
 
@@ -35,7 +38,7 @@ func (s *scheduler) do(ctx context.Context, call scheduling.Call, begun func()) 
 	if err = s.settle(ctx, call.Volume); err == nil {
 		if due, applies := s.begin(call); applies {
 			err = s.carryOut(ctx, call, due)
-			s.countOverrun(time.Since(due))
+			s.finish(call, time.Since(due))
 		}
 	}
 	if fleet.ReasonOf(err) == fleet.OutOfReach {
@@ -44,12 +47,41 @@ func (s *scheduler) do(ctx context.Context, call scheduling.Call, begun func()) 
 	return s.look(call.Volume).Volume, err
 }
 
-func (s *scheduler) countOverrun(by time.Duration) {
+func (s *scheduler) finish(call scheduling.Call, overrun time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.limits.Delays && by > 0 {
-		s.counters.Overrun, s.counters.WorstOverrun = s.counters.Overrun+by, max(s.counters.WorstOverrun, by)
+	delete(s.destroying, call.Volume)
+	if s.limits.Delays && overrun > 0 {
+		s.counters.Overrun, s.counters.WorstOverrun = s.counters.Overrun+overrun, max(s.counters.WorstOverrun, overrun)
 	}
+}
+
+// voidCalls gives every volume a new version, as a restart does, and waits for the deletions that have begun.
+func (s *scheduler) voidCalls(ctx context.Context, _ rpc.None) (none rpc.None, _ error) {
+	s.mu.Lock()
+	for _, r := range s.journal.volumes {
+		s.publish(r)
+	}
+	s.mu.Unlock()
+	for s.destroysInReach() {
+		select {
+		case <-time.After(voidPoll):
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+	}
+	return none, nil
+}
+
+func (s *scheduler) destroysInReach() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id := range s.destroying {
+		if s.recordOf(id).Status == scheduling.Available {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *scheduler) admit(call scheduling.Call) (<-chan struct{}, error) {
@@ -129,6 +161,9 @@ func (s *scheduler) begin(call scheduling.Call) (due time.Time, applies bool) {
 	s.journal.volumes[r.ID] = r
 	if call.Verb == scheduling.Attach {
 		s.arriving[r.ID] = call.Machine
+	}
+	if call.Verb == scheduling.Delete {
+		s.destroying[r.ID] = true
 	}
 	if due = time.Now(); s.limits.Delays {
 		if r.Attempts == nil {

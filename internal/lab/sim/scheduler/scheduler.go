@@ -44,9 +44,11 @@ type scheduler struct {
 	busy     map[fleet.VolumeID][]chan struct{}
 	attached map[fleet.MachineID]int
 	arriving map[fleet.VolumeID]fleet.MachineID // attaches in flight, which have their room
-	health   health
-	listing  listing
-	routes   routes
+	// destroying has the volumes whose deletion has begun, and checks no version again.
+	destroying map[fleet.VolumeID]bool
+	health     health
+	listing    listing
+	routes     routes
 }
 
 // Run serves as the site's scheduler until ctx ends.
@@ -72,7 +74,7 @@ func open(site layout.Site, client *http.Client) (*scheduler, error) {
 	s := &scheduler{
 		Layout: site.Layout, client: client, machines: map[fleet.MachineID]layout.Machine{}, hosts: map[string]*hostView{},
 		reads: rate.NewLimiter(rate.Inf, 1), slowness: 1, busy: map[fleet.VolumeID][]chan struct{}{},
-		attached: map[fleet.MachineID]int{}, arriving: map[fleet.VolumeID]fleet.MachineID{},
+		attached: map[fleet.MachineID]int{}, arriving: map[fleet.VolumeID]fleet.MachineID{}, destroying: map[fleet.VolumeID]bool{},
 		counters: wire.Counters{Calls: map[scheduling.Verb]int64{}, Refusals: map[scheduling.Verb]int64{}},
 		health:   health{machines: map[fleet.MachineID]machineView{}},
 		routes:   routes{clusters: map[fleet.ClusterName]*route{}, changed: make(chan struct{})},
@@ -142,6 +144,7 @@ func (s *scheduler) handler() http.Handler {
 		}
 		return err
 	})
+	orchestrator.VoidCall.Handle(mux, s.voidCalls)
 	orchestrator.GetVolume.Handle(mux, s.getVolume)
 	orchestrator.ListVolumes.Handle(mux, s.listVolumes)
 	orchestrator.ListMachines.Handle(mux, s.listMachines)

@@ -102,6 +102,22 @@ func TestALateCallDoesNothingToAVolumeThatHasChangedSince(t *testing.T) {
 	})
 }
 
+func TestNoDeletionTakesEffectAfterCallsAreVoided(t *testing.T) {
+	withRig(t, reference, func(t *testing.T, r *rig) {
+		late, begun := r.placed("a.1", "z0r0m0"), r.placed("a.2", "z0r0m1")
+		r.limit()
+		go func() { _, _ = r.do(t.Context(), begun.Call(remove, ""), func() {}) }()
+		synctest.Wait()
+		_, err := r.voidCalls(t.Context(), rpc.None{})
+		require.NoError(t, err)
+		require.Equal(t, scheduling.Gone, r.look("a.2").Status)
+		now, err := r.do(t.Context(), late.Call(remove, ""), func() {})
+		require.NoError(t, err)
+		require.Equal(t, scheduling.Available, now.Status)
+		require.Equal(t, scheduling.Gone, r.call(remove, "a.1", "").Status)
+	})
+}
+
 func TestSlowDividesRatesAndMultipliesLatenciesForATime(t *testing.T) {
 	withRig(t, reference, func(t *testing.T, r *rig) {
 		r.limit()

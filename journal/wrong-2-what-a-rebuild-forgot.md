@@ -10,8 +10,7 @@ its members served on. Clusters of five came back with three, and `audit` failed
 **Fix.** [A copy of the whole record](what-a-rebuild-may-assume.md) lies on each volume and in the store. Unread volumes stay on record, and so does a deleted
 cluster until it is fenced.
 
-**Still open.** The copy has no certificates. If every ledger disk was lost, `audit` exits 1 for a cluster until its next generation, and says that it has no
-certificate.
+The copy has no certificates, and [`audit` went on failing](wrong-2-audit-after-a-rebuild.md).
 
 **Tests.** `TestAVolumesCopyRestoresWhatOnlyTheLedgerKnew`, `TestADeletionTakesInTheVolumesThatItHadNotHeardOf`,
 `TestADeletedClusterStaysOnRecordUntilItIsFenced` and `TestEveryDiskIsLostInTheMiddleOfARecovery`.

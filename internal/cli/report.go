@@ -110,12 +110,15 @@ func auditCommand(g *globals) *cobra.Command {
 			err = g.print(cmd, findings, func(w io.Writer) {
 				kinds := map[string]int{}
 				for _, f := range findings {
-					kinds[f.Kind]++
+					if kinds[f.Kind]++; f.Kind == review.Lost {
+						fmt.Fprintf(w, "%s, generation %d: not checked, since its certificate was lost with the ledger\n", f.Cluster, f.Generation)
+					}
 				}
 				for _, f := range wrong {
 					fmt.Fprintf(w, "%s, generation %d: %s\n", f.Cluster, f.Generation, oneLine(f.Problem))
 				}
-				fmt.Fprintf(w, "Certificates that follow from their testimony: %d of %d (%s, %s, %s).\n", len(findings)-len(wrong), len(findings),
+				checked := len(findings) - kinds[review.Lost]
+				fmt.Fprintf(w, "Certificates that follow from their testimony: %d of %d (%s, %s, %s).\n", checked-len(wrong), checked,
 					counted(kinds["creation"], "creation"), counted(kinds["recovery"], "recovery"), counted(kinds["override"], "override"))
 			})
 			if len(wrong) > 0 {

@@ -15,17 +15,29 @@ import (
 type Finding struct {
 	Cluster    fleet.ClusterName `json:"cluster"`
 	Generation fleet.Generation  `json:"generation"`
-	// Kind is creation, recovery or override.
+	// Kind is creation, recovery or override, or Lost.
 	Kind string `json:"kind"`
 	// Problem is empty if the certificate's own testimony leads to its decision.
 	Problem string `json:"problem,omitempty"`
 }
 
+// Lost is the kind of a certificate that went with the ledger. A rebuild took its generation from the volumes, so
+// nothing is left to judge.
+const Lost = "lost"
+
 // Audit reaches each certificate's verdict again, and checks that the certificates join up.
 func Audit(h api.History) []Finding {
 	var findings []Finding
 	var previous fleet.Certificate
+	lostAt := func(g fleet.Generation) {
+		if previous.Generation < g {
+			findings, previous = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: g, Kind: Lost}), fleet.Certificate{}
+		}
+	}
 	for _, c := range h.Certificates {
+		if followsRebuild(c) && h.Record.SkipTo >= c.Generation {
+			lostAt(c.Case.Closing)
+		}
 		f := Finding{Cluster: h.Record.Spec.Name, Generation: c.Generation, Kind: "recovery", Problem: checkLineage(h.Record, previous, c)}
 		if c.Case.Opened == 0 {
 			f.Kind = "creation"
@@ -38,10 +50,17 @@ func Audit(h api.History) []Finding {
 		findings, previous = append(findings, f), c
 	}
 	// The certificates are read after the record, so they may be ahead of it and never behind.
-	if previous.Generation < h.Record.Generation {
+	if h.Record.SkipTo > h.Record.Generation {
+		lostAt(h.Record.Generation)
+	} else if previous.Generation < h.Record.Generation {
 		findings = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: h.Record.Generation, Kind: "recovery", Problem: "it has no certificate"})
 	}
 	return findings
+}
+
+// followsRebuild reports whether the certificate is the first after a rebuild of the ledger.
+func followsRebuild(c fleet.Certificate) bool {
+	return c.Generation >= c.Case.Closing+fleet.RebuildLeap
 }
 
 // checkLineage checks that the case is about the history that clients last saw.
@@ -53,7 +72,7 @@ func checkLineage(record fleet.Cluster, previous, c fleet.Certificate) string {
 		}
 	}
 	follows := c.Generation - 1
-	if c.Generation >= c.Case.Closing+fleet.RebuildLeap { // the first after a rebuild of the ledger
+	if followsRebuild(c) {
 		follows = c.Case.Closing
 	}
 	switch {

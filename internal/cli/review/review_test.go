@@ -62,6 +62,23 @@ func TestAuditPassesRightDecisions(t *testing.T) {
 	require.Equal(t, []Finding{{"a", 1, "creation", ""}, {"a", 2, "recovery", ""}, {"a", 3, "override", ""}}, Audit(history(t)))
 }
 
+func TestAuditTellsACertificateThatARebuildLostFromOneThatIsMissing(t *testing.T) {
+	h := history(t)
+	h.Certificates, h.Record.SkipTo = h.Certificates[:1], 1005
+	want := []Finding{{"a", 1, "creation", ""}, {"a", 3, Lost, ""}}
+	require.Equal(t, want, Audit(h))
+
+	next := caseOf(3, 10, 12, 0)
+	h.Certificates = append(h.Certificates, fleet.Certificate{Generation: 1005, Case: next, Origin: *evidence.Judge(next).Origin})
+	h.Record.Generation = 1005
+	require.Equal(t, append(want, Finding{"a", 1005, "recovery", ""}), Audit(h))
+
+	h.Record.Generation++
+	require.Equal(t, "it has no certificate", Audit(h)[3].Problem)
+	h.Record.SkipTo = 0
+	require.Contains(t, Audit(h)[1].Problem, "is of generation 1", "no rebuild explains the gap")
+}
+
 func TestAuditCatchesWrongDecisions(t *testing.T) {
 	type certificates = []fleet.Certificate
 	for problem, forge := range map[string]func(certificates) certificates{

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"os"
@@ -20,6 +21,14 @@ type home struct {
 	Dir      Dir    `json:"dir"`
 	Inode    uint64 `json:"inode"`
 	Hostname string `json:"hostname"`
+	Device   uint64 `json:"device,omitzero"`
+}
+
+// same reports whether two homes are one directory. A snapshot of a file system keeps the inode, and is on
+// another device or host. A device's number may change with a restart, so it counts only under another path.
+func (h home) same(is home) bool {
+	elsewhere := h.Dir != is.Dir && h.Device != 0 && h.Device != is.Device
+	return h.Inode == is.Inode && h.Hostname == is.Hostname && !elsewhere
 }
 
 func (d Dir) homeFile() string { return d.Path("sim", "home.json") }
@@ -41,8 +50,8 @@ func (d Dir) homes() (was, is home, err error) {
 	if err := syscall.Stat(string(d), &stat); err != nil {
 		return was, is, &os.PathError{Op: "stat", Path: string(d), Err: err}
 	}
-	is = home{Dir: d, Inode: stat.Ino}
-	is.Hostname, _ = os.Hostname() // with none, the rest decides
+	is = home{Dir: d, Inode: stat.Ino, Device: uint64(stat.Dev)} //nolint:unconvert // it is narrower on some systems
+	is.Hostname, _ = os.Hostname()                               // with none, the rest decides
 	if err = Read(d.homeFile(), &was); errors.Is(err, os.ErrNotExist) {
 		return is, is, nil
 	}
@@ -53,7 +62,7 @@ func (d Dir) homes() (was, is home, err error) {
 // since and no other fleet has taken that name.
 func (d Dir) FormerName() (_ Dir, renamed bool) {
 	was, is, err := d.homes()
-	return was.Dir, err == nil && was.Inode == is.Inode && was.Dir != d && !was.Dir.holdsFleet()
+	return was.Dir, err == nil && was.same(is) && was.Dir != d && !was.Dir.holdsFleet()
 }
 
 func (d Dir) holdsFleet() bool {
@@ -69,7 +78,7 @@ func (s Site) Settle() error {
 	if err != nil {
 		return err
 	}
-	if was.Inode != is.Inode && s.sharesStore() {
+	if !was.same(is) && s.sharesStore() {
 		return fleet.Refuse(fleet.Duplicate, "%s is a copy of the fleet that ran in %s on %s, and both would write to one backup store. "+
 			"To rehearse, import a backup into a new fleet. If this is a faithful copy or was moved here, and the original will never run again, remove %s",
 			s.Dir, was.Dir, was.Hostname, s.Dir.homeFile())
@@ -79,10 +88,7 @@ func (s Site) Settle() error {
 
 // sharesStore reports whether the backups go anywhere but into the directory.
 func (s Site) sharesStore() bool {
-	if s.File.Backups.URL == "" {
-		return false
-	}
-	path, isDir := backup.Directory(s.File.Backups.URL, string(s.Dir))
+	path, isDir := backup.Directory(cmp.Or(s.File.Backups.URL, s.Dir.Path("backups")), string(s.Dir))
 	return !isDir || !strings.HasPrefix(string(Resolve(path))+"/", string(s.Dir)+"/")
 }
 

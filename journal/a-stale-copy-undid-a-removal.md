@@ -6,6 +6,6 @@
 
 **Cause.** Of two rows the higher version won, and whatever is written to a rebuilt ledger has the higher one.
 
-**Fix.** A removal, and each stage of a volume's deletion, is final. An operator that knows of one keeps it whatever the version, and writes it back. A change of address has no such order, and a stale copy can still undo one.
+**Fix.** A removal, and each stage of a volume's deletion, is final. An operator that knows of one keeps it whatever the version, and writes it back. A change of address [came later](a-stale-copy-undid-a-move.md).
 
 **Test.** `hosts` `TestAStaleCopyUndoesNoRemovalAfterARebuild`.

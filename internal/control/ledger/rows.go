@@ -56,6 +56,18 @@ func (s *Store) PutRow(ctx context.Context, row orchestrator.Row) (int64, error)
 	return int64(version), err
 }
 
+// Clusters implements orchestrator.Table.
+func (s *Store) Clusters(ctx context.Context) (map[fleet.ClusterName]bool, error) {
+	if err := s.Sync(ctx); err != nil {
+		return nil, err
+	}
+	names := map[fleet.ClusterName]bool{}
+	for r := range s.Each {
+		names[r.Spec.Name] = true
+	}
+	return names, nil
+}
+
 // Mirrored implements orchestrator.Table.
 func (s *Store) Mirrored(ctx context.Context) (map[fleet.MachineID][]fleet.ClusterName, error) {
 	if err := s.Sync(ctx); err != nil {

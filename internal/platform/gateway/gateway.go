@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"requorum/internal/core/fleet"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -37,13 +36,14 @@ type gateway struct {
 	Config
 	members *http.Client
 
-	mu    sync.Mutex
-	pools map[fleet.ClusterName]*pool
+	mu sync.Mutex
+	// pools are by the address that is listened on, which can pass to another cluster.
+	pools map[string]*pool
 }
 
 // Run serves the routes until ctx ends, and then sees its clients off. While their source is away it keeps those that it has.
 func Run(ctx context.Context, cfg Config) error {
-	g := &gateway{Config: cfg, members: rpc.NewClient(cfg.Credentials, pki.Member), pools: map[fleet.ClusterName]*pool{}}
+	g := &gateway{Config: cfg, members: rpc.NewClient(cfg.Credentials, pki.Member), pools: map[string]*pool{}}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	defer g.seeClientsOff(life)
@@ -70,18 +70,28 @@ func Run(ctx context.Context, cfg Config) error {
 func (g *gateway) follow(ctx, life context.Context, route orchestrator.Route) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	p := g.pools[route.Cluster]
+	p := g.pools[route.Listen]
 	if p == nil {
 		listener, err := net.Listen("tcp", route.Listen)
 		if err != nil {
 			return err
 		}
+		go tcp.Serve(ctx, listener, func(conn net.Conn) { g.poolAt(route.Listen).serve(ctx, conn) })
+	} else if p.cluster != route.Cluster {
+		p.place(nil)
+	}
+	if p == nil || p.cluster != route.Cluster {
 		p = newPool(life, route.Cluster, g.members, g.Passive)
-		g.pools[route.Cluster] = p
-		go tcp.Serve(ctx, listener, func(conn net.Conn) { p.serve(ctx, conn) })
+		g.pools[route.Listen] = p
 	}
 	p.place(route.Members)
 	return nil
+}
+
+func (g *gateway) poolAt(address string) *pool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.pools[address]
 }
 
 // keepTime counts ticks, and not the clock. A gateway that is stalled misses them, and so does not

@@ -50,7 +50,7 @@ func (d *Driver) enrol(ctx context.Context, e Enrolment) (out Enrolled, err erro
 		return out, err
 	}
 	if next.Machine != was.value.Machine {
-		err = d.put(ctx, machineRow+string(next.ID), was.version, next)
+		err = d.put(ctx, machineRow+string(next.ID), was.version, next.after(was.value))
 	}
 	out.BackupURL = d.BackupURL
 	return out, err

@@ -66,14 +66,14 @@ func (f *Follower) Routes(ctx context.Context, after uint64) (orchestrator.Route
 	return f.reply(routes), nil
 }
 
-// lostFrom returns the ports that new routes lack. A name keeps its port for good, so the ledger has lost those.
+// lostFrom returns the ports that new routes lack, with their clusters. A port is never given up, so the ledger has lost those.
 func (f *Follower) lostFrom(routes Routes) (lost []Route) {
-	kept := map[fleet.ClusterName]bool{}
+	kept, held := map[fleet.ClusterName]bool{}, map[int]bool{}
 	for _, r := range routes.Clusters {
-		kept[r.Cluster] = true
+		kept[r.Cluster], held[r.Port] = true, true
 	}
 	for _, r := range f.known {
-		if !kept[r.Cluster] {
+		if !kept[r.Cluster] && !held[r.Port] {
 			lost = append(lost, Route{Cluster: r.Cluster, Port: r.Port})
 		}
 	}

@@ -41,7 +41,7 @@ func (d *Driver) hear(ctx context.Context, a announcement) (none rpc.None, _ err
 		return none, nil
 	}
 	if d.machine(id).version == 0 { // the ledger has lost it, or this copy is behind
-		if err := d.put(ctx, machineRow+string(id), 0, a.Record); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
+		if err := d.put(ctx, machineRow+string(id), 0, a.Record.after(machineRecord{})); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
 			return none, err
 		}
 	}

@@ -312,8 +312,9 @@ func TestMachinesVolumesAndPortsOutliveTheLedger(t *testing.T) {
 	require.Equal(t, endpoint, again)
 }
 
-func TestAStaleCopyUndoesNoRemovalAfterARebuild(t *testing.T) {
-	b := newBed(t)
+// changeBehindAStaleCopy changes m1 and rebuilds the ledger. An operator that missed the change is first to fill it again.
+func (b *bed) changeBehindAStaleCopy(change func() error) {
+	t := b.T
 	b.halt["m1"]()
 	_, err := hosts.ListMachines.Call(t.Context(), b.admin, b.operators[0], rpc.None{}) // which brings its copy up to date
 	require.NoError(t, err)
@@ -321,10 +322,9 @@ func TestAStaleCopyUndoesNoRemovalAfterARebuild(t *testing.T) {
 	stale, current := t.TempDir(), b.states[0]
 	require.NoError(t, os.CopyFS(stale, os.DirFS(current)))
 	b.start(b.store)
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		_, err := hosts.RemoveMachine.Call(t.Context(), b.admin, b.operators[0], hosts.Removal{Machine: "m1", Destroyed: true})
-		require.NoError(c, err)
-	}, patience, poll)
+	require.EventuallyWithT(t, func(c *assert.CollectT) { require.NoError(c, change()) }, patience, poll)
+	_, err = hosts.ListMachines.Call(t.Context(), b.admin, b.operators[0], rpc.None{})
+	require.NoError(t, err)
 	b.stop()
 
 	rebuilt := b.newLedger()
@@ -341,7 +341,30 @@ func TestAStaleCopyUndoesNoRemovalAfterARebuild(t *testing.T) {
 	b.stop()
 	b.states[1] = current
 	b.start(rebuilt)
+}
+
+func TestAStaleCopyUndoesNoRemovalAfterARebuild(t *testing.T) {
+	b := newBed(t)
+	b.changeBehindAStaleCopy(func() error {
+		_, err := hosts.RemoveMachine.Call(t.Context(), b.admin, b.operators[0], hosts.Removal{Machine: "m1", Destroyed: true})
+		return err
+	})
 	require.Eventually(t, func() bool { return len(b.drivers[0].Removed()) == 1 && len(b.drivers[1].Removed()) == 1 }, patience, poll)
+}
+
+func TestAStaleCopyUndoesNoChangeOfAddressAfterARebuild(t *testing.T) {
+	b := newBed(t)
+	moved, err := b.sites["m1"].Read()
+	require.NoError(t, err)
+	moved.Machine.Host = "127.0.0.9"
+	b.changeBehindAStaleCopy(func() error { return b.sites["m1"].Join(t.Context(), b.token(time.Hour), moved, true) })
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		for _, operator := range b.operators {
+			all, err := hosts.ListMachines.Call(t.Context(), b.admin, operator, rpc.None{})
+			require.NoError(c, err)
+			require.Equal(c, *moved.Machine, all[0].Machine)
+		}
+	}, patience, poll)
 }
 
 func TestAGatewayFollowsAMachineToItsNewAddressAndStartsAlone(t *testing.T) {

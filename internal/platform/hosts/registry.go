@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/durable"
@@ -27,6 +28,14 @@ type machineRecord struct {
 	// Key is the SHA-256 of its public key.
 	Key     []byte `json:"key"`
 	Removed bool   `json:"removed,omitempty"`
+	// Since is when it took these settings, in Unix microseconds. It orders them where a rebuild's versions don't.
+	Since int64 `json:"since,omitzero"`
+}
+
+// after returns the record as it is written in place of another, which may be zero.
+func (m machineRecord) after(was machineRecord) machineRecord {
+	m.Since = max(was.Since+1, time.Now().UnixMicro())
+	return m
 }
 
 func recordOf(m Machine, publicKey []byte) machineRecord {
@@ -123,7 +132,7 @@ func (r *registry) learn(rows ...orchestrator.Row) error {
 	return nil
 }
 
-// undoes reports whether a row lacks a removal or a deletion that another has. Those are final, so only a
+// undoes reports whether a row lacks a removal, a deletion or a machine's later settings that another has. Only a
 // stale copy can have put it there, after a rebuild of the ledger.
 func undoes(row, other orchestrator.Row) bool {
 	if bytes.Equal(row.Value, other.Value) {
@@ -132,8 +141,12 @@ func undoes(row, other orchestrator.Row) bool {
 	var a, b struct {
 		Removed bool  `json:"removed"`
 		Stage   stage `json:"stage"`
+		Since   int64 `json:"since"`
 	}
-	return json.Unmarshal(row.Value, &a) == nil && json.Unmarshal(other.Value, &b) == nil && (b.Removed && !a.Removed || b.Stage > a.Stage)
+	if json.Unmarshal(row.Value, &a) != nil || json.Unmarshal(other.Value, &b) != nil || a.Removed {
+		return false
+	}
+	return b.Removed || b.Stage > a.Stage || b.Since > a.Since
 }
 
 func (r *registry) index(row orchestrator.Row) error {
@@ -159,6 +172,9 @@ func (r *registry) index(row orchestrator.Row) error {
 		var port int
 		if _, err := fmt.Sscan(name, &port); errors.Join(err, strict.Decode(&cluster)) != nil {
 			return errors.New("it is not a port and a cluster")
+		}
+		if former := holderOf(r.rows[row.Key]); r.ports[former] == port {
+			delete(r.ports, former)
 		}
 		if other := r.ports[cluster]; other == 0 || r.rows[fmt.Sprint(portRow, other)].Version > row.Version {
 			r.ports[cluster] = port

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -29,25 +31,63 @@ const (
 	routesPoll, routesGather = 4 * time.Second, 50 * time.Millisecond
 )
 
-// Endpoint implements orchestrator.Scheduler. A name keeps its port for good.
+// Endpoint implements orchestrator.Scheduler. A cluster keeps its port for good, and a deleted one's
+// is given out again only when no other is left.
 func (d *Driver) Endpoint(ctx context.Context, cluster fleet.ClusterName) (string, error) {
-	for try := range gatewayPorts {
+	port, err := d.takePort(ctx, cluster, func(fleet.ClusterName) bool { return false })
+	if err == nil && port == 0 {
+		port, err = d.takeDeletedPort(ctx, cluster)
+	}
+	if err != nil {
+		return "", err
+	} else if port == 0 {
+		return "", fleet.Refuse(fleet.NotPlaced, "all %d of the gateways' ports are in use", gatewayPorts)
+	}
+	return strings.NewReplacer("{cluster}", string(cluster), "{port}", strconv.Itoa(port)).Replace(d.Config.Endpoint), nil
+}
+
+// takePort returns the cluster's port, or else takes the first that is free or whose holder yields it. It is zero if none is.
+func (d *Driver) takePort(ctx context.Context, cluster fleet.ClusterName, yields func(fleet.ClusterName) bool) (int, error) {
+	for try := 0; try < gatewayPorts && d.portOf(cluster) == 0; try++ {
 		// Every operator tries the ports in one order, so two that race agree.
-		port := firstGatewayPort + (int(crc32.ChecksumIEEE([]byte(cluster))%gatewayPorts)+try)%gatewayPorts
-		key := fmt.Sprint(portRow, port)
+		key := fmt.Sprint(portRow, firstGatewayPort+(int(crc32.ChecksumIEEE([]byte(cluster))%gatewayPorts)+try)%gatewayPorts)
 		d.mu.RLock()
-		own, taken := d.ports[cluster], d.rows[key].Version != 0
+		row := d.rows[key]
 		d.mu.RUnlock()
-		if own != 0 {
-			return strings.NewReplacer("{cluster}", string(cluster), "{port}", strconv.Itoa(own)).Replace(d.Config.Endpoint), nil
-		}
-		if !taken {
-			if err := d.put(ctx, key, 0, cluster); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
-				return "", err
+		if row.Version == 0 || yields(holderOf(row)) {
+			if err := d.put(ctx, key, row.Version, cluster); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
+				return 0, err
 			}
 		}
 	}
-	return "", fleet.Refuse(fleet.NotPlaced, "all %d of the gateways' ports have been given out", gatewayPorts)
+	return d.portOf(cluster), nil
+}
+
+// takeDeletedPort takes the port of a name that has neither a record nor a volume.
+func (d *Driver) takeDeletedPort(ctx context.Context, cluster fleet.ClusterName) (int, error) {
+	table, err := d.ledger()
+	if err != nil {
+		return 0, err
+	}
+	// Only those who held a port before the names were read, since a newer one may be missing from them.
+	d.mu.RLock()
+	deleted := maps.Clone(d.ports)
+	d.mu.RUnlock()
+	recorded, err := table.Clusters(ctx)
+	if err != nil {
+		return 0, err
+	}
+	volumes, _ := d.Volumes(ctx) // it can't fail
+	for _, v := range volumes {
+		delete(deleted, v.ID.Cluster())
+	}
+	return d.takePort(ctx, cluster, func(holder fleet.ClusterName) bool { return deleted[holder] != 0 && !recorded[holder] })
+}
+
+// holderOf returns the name in a port's row, or none if there is no row.
+func holderOf(row orchestrator.Row) (name fleet.ClusterName) {
+	_ = json.Unmarshal(row.Value, &name) // index has checked it
+	return name
 }
 
 // putBackPorts takes the ports that a gateway still serves, and that a rebuilt ledger has lost.
@@ -56,7 +96,7 @@ func (d *Driver) putBackPorts(ctx context.Context, routes []Route) (none rpc.Non
 		if api.CheckName(r.Cluster) != nil || r.Port < firstGatewayPort || r.Port >= firstGatewayPort+gatewayPorts {
 			return none, fleet.Refuse(fleet.Invalid, "%.80q and %d are not a cluster and a gateway's port", r.Cluster, r.Port)
 		}
-		if d.hasPort(r.Cluster) {
+		if d.portOf(r.Cluster) != 0 {
 			continue
 		}
 		if err := d.put(ctx, fmt.Sprint(portRow, r.Port), 0, r.Cluster); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
@@ -77,7 +117,7 @@ func (d *Driver) givePorts(ctx context.Context) error {
 	waited := d.portless
 	d.portless = map[fleet.ClusterName]bool{}
 	for _, v := range volumes {
-		if cluster := v.ID.Cluster(); !d.hasPort(cluster) {
+		if cluster := v.ID.Cluster(); d.portOf(cluster) == 0 {
 			if d.portless[cluster] = true; !waited[cluster] {
 				continue
 			}
@@ -89,10 +129,10 @@ func (d *Driver) givePorts(ctx context.Context) error {
 	return nil
 }
 
-func (d *Driver) hasPort(cluster fleet.ClusterName) bool {
+func (d *Driver) portOf(cluster fleet.ClusterName) int {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.ports[cluster] != 0
+	return d.ports[cluster]
 }
 
 // routeCache spares a thousand gateways each having the routes worked out.

@@ -16,6 +16,8 @@ type Table interface {
 	// PutRow writes a row if it is still at row.Version, which is zero for a new one, and returns its
 	// new version. It refuses with fleet.Mismatch otherwise.
 	PutRow(ctx context.Context, row Row) (int64, error)
+	// Clusters reads linearizably which names have a record.
+	Clusters(ctx context.Context) (map[fleet.ClusterName]bool, error)
 	// Mirrored reads linearizably the clusters that have a mirror on each machine, but for released ones.
 	Mirrored(ctx context.Context) (map[fleet.MachineID][]fleet.ClusterName, error)
 }

@@ -10,6 +10,6 @@ was forgotten, and `apply` made it again empty.
 **Fix.** A member that the cluster's newest record places on a machine which nothing knows of is unread. The rebuild writes a row for it, so the driver shows it out of reach until its machine returns.
 It writes rows for the volumes that it found too, which were otherwise gone until their machines next listed them. A record or an archive in the store now counts as a trace of a cluster, which is then blocked.
 
-**What remains.** A cluster with nothing in the store and no volume in reach leaves no trace to find.
+A cluster with nothing in the store left no trace to find. That has [its own entry](a-young-cluster-left-no-trace.md).
 
 **Tests.** `TestAVolumeOnAMachineThatNothingListsIsUnreadAndNotDestroyed`, `TestAClusterThatLeftOnlyItsArchiveIsBlockedUntilItsVolumesReturn`, `TestARebuildPutsAForgottenMachinesVolumeOnRecord`, and the store's contract.

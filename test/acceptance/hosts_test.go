@@ -38,16 +38,69 @@ func (u user) serve(dir string, flags ...string) (stop func()) {
 	return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
 }
 
-func TestAFleetOnPlainHostsOutlivesItsLedger(t *testing.T) {
-	t.Parallel()
+// onHosts returns a user with no fleet yet, the nth address of this process's own, and a directory for the parts.
+func onHosts(t *testing.T, n int) (u user, host, sites string) {
 	u, pid := user{t, drilltest.Binary(t), filepath.Join(t.TempDir(), "fleet")}, os.Getpid()
 	drilltest.AwaitRoom(t)
-	host := net.IPv4(127, byte(128|pid>>16), byte(pid>>8), byte(pid)).String()
+	host = net.IPv4(127, byte(128|n<<6|pid>>16), byte(pid>>8), byte(pid)).String()
 	// Members end when their directories go, and must not be writing while those are removed.
 	sites, err := os.MkdirTemp("", "requorum-hosts")
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.Eventually(t, func() bool { return os.RemoveAll(sites) == nil }, patience, pollEvery) })
+	return u, host, sites
+}
 
+// rebuildFromNothing starts a stopped operator again with only its keys, so that it has no word of what there is.
+func (u user) rebuildFromNothing(operator string, flags ...string) {
+	require.NoError(u.t, os.RemoveAll(filepath.Join(operator, "ledger")))
+	require.NoError(u.t, os.RemoveAll(filepath.Join(operator, "hosts.json")))
+	u.serve(operator, flags...)
+	u.eventually(func(t *assert.CollectT) {
+		out, err := u.try("ledger", "rebuild", "--accept-data-loss", "--reason", "its disk died")
+		require.NoError(t, err, out)
+	})
+}
+
+func TestARebuildFindsAClusterWithNoBackupWhoseMachinesAreSilent(t *testing.T) {
+	t.Parallel()
+	u, host, sites := onHosts(t, 1)
+	u.run("init", "--operator", "a="+host+":5000", "--backup-url", t.TempDir(), "--endpoint", host+":{port}")
+	operator, flags := filepath.Join(u.dir, "operators", "op0"), []string{"--lease", "2s", "--backup-every", "0"}
+	stops := []func(){u.serve(operator, flags...)}
+	u.eventually(func(t *assert.CollectT) { report[[]hosts.MachineState](t, u, "machines") })
+	token, zones := u.file(u.run("token")), []string{"a", "b", "c"}
+	for i, zone := range zones {
+		dir := filepath.Join(sites, zone)
+		u.run("join", dir, "--token-file", token, "--name", "in-"+zone, "--zone", zone, "--host", host, "--port", fmt.Sprint(5100+300*i))
+		stops = append(stops, u.serve(dir))
+	}
+	u.run("join", filepath.Join(sites, "gateway"), "--token-file", token, "--gateway", "--name", "clients", "--bind", host)
+	u.serve(filepath.Join(sites, "gateway"))
+	file := u.file("clusters: [{name: shop}]")
+	u.run("apply", "-f", file)
+	u.await(message.Healthy, 1)
+	must(t, u.etcdctl()("put", "greeting", "hello"))
+	for _, stop := range stops {
+		stop()
+	}
+
+	u.rebuildFromNothing(operator, flags...)
+	u.await(message.Blocked, 1)
+	for _, zone := range zones {
+		u.serve(filepath.Join(sites, zone))
+	}
+	u.run("apply", "-f", file)
+	u.await(message.Healthy, 1)
+	u.eventually(func(t *assert.CollectT) {
+		out, err := output(u.etcdctl()("get", "greeting"))
+		require.NoError(t, err, out)
+		require.Contains(t, out, "hello")
+	})
+}
+
+func TestAFleetOnPlainHostsOutlivesItsLedger(t *testing.T) {
+	t.Parallel()
+	u, host, sites := onHosts(t, 0)
 	initial := []string{"init", "--operator", "a=" + host + ":5000", "--backup-url", t.TempDir(), "--endpoint", host + ":{port}"}
 	u.run(initial...)
 	out, err := u.try(initial...)
@@ -127,20 +180,14 @@ func TestAFleetOnPlainHostsOutlivesItsLedger(t *testing.T) {
 	})
 	must(t, u.etcdctl()("put", "greeting", "hello"))
 
-	// The operator loses all but its keys, so only the machines can say what there is.
 	stopOperator()
-	require.NoError(t, os.RemoveAll(filepath.Join(operator, "ledger")))
-	require.NoError(t, os.Remove(filepath.Join(operator, "hosts.json")))
-	u.serve(operator, "--lease", "2s")
-	u.eventually(func(t *assert.CollectT) {
-		out, err := u.try("ledger", "rebuild", "--accept-data-loss", "--reason", "its disk died")
-		require.NoError(t, err, out)
-	})
+	u.rebuildFromNothing(operator, "--lease", "2s")
 	u.await(message.Healthy, 1)
 	u.eventually(func(t *assert.CollectT) {
 		out, err := output(u.etcdctl()("get", "greeting"))
 		require.NoError(t, err, out)
 		require.Contains(t, out, "hello")
 	})
+	require.Contains(t, u.run("audit"), "its certificate was lost with the ledger")
 	require.True(t, slices.ContainsFunc(report[[]hosts.MachineState](t, u, "machines"), func(m hosts.MachineState) bool { return m.ID == "in-d" && m.Volumes == 1 }))
 }

@@ -16,6 +16,7 @@ import (
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/platform/orchestrator"
 )
 
 const (
@@ -96,24 +97,55 @@ func (s *Store) CheckVacant(ctx context.Context, names []fleet.ClusterName) erro
 	if err != nil {
 		return fmt.Errorf("asking the scheduler whether the new names have volumes: %w", err)
 	}
-	strays := map[fleet.ClusterName]bool{}
+	stored, err := s.perhapsMissed(ctx)
+	if err != nil {
+		return err
+	}
+	strays := maps.Clone(stored)
 	for _, v := range volumes {
 		if name := v.ID.Cluster(); s.cache.record(name) == nil && isStray(v, nil) {
 			strays[name] = true
 		}
 	}
 	names = slices.DeleteFunc(slices.Clone(names), func(name fleet.ClusterName) bool { return !strays[name] })
-	if _, _, err := s.prove(ctx, names, restate.Survey{}); err != nil {
+	survey, _, err := s.prove(ctx, names, restate.Survey{})
+	if err != nil {
 		return err
 	}
 	for _, name := range names {
+		if stored[name] && survey.Clusters[name].StoreUnread {
+			return errStoreUnread
+		}
 		if _, err := s.Get(ctx, name); err == nil {
-			return fleet.Refuse(fleet.Mismatch, "%s has volumes that the ledger had no record of, and now has: see `requorum explain %[1]s`, and then try again", name)
+			return fleet.Refuse(fleet.Mismatch, "%s has volumes or backups that the ledger had no record of, and now has: see `requorum explain %[1]s`, and then try again", name)
 		} else if fleet.ReasonOf(err) != fleet.NotFound {
 			return err
 		}
 	}
 	return nil
+}
+
+var errStoreUnread = fleet.Refuse(fleet.OutOfReach, "the ledger was once rebuilt, so only the backup store can show that a name is free, and it can't be read")
+
+// perhapsMissed returns the names in the backup store, if that may be the only trace of a cluster: a rebuild
+// that could not read it knows nothing of machines that the platform's records were lost with.
+func (s *Store) perhapsMissed(ctx context.Context) (map[fleet.ClusterName]bool, error) {
+	stored := map[fleet.ClusterName]bool{}
+	if _, unrecorded := s.surveyor.Scheduler.(orchestrator.Unrecorded); !unrecorded {
+		return stored, nil
+	}
+	overrides, err := s.Overrides(ctx)
+	if !slices.ContainsFunc(overrides, func(o fleet.Override) bool { return o.Cluster == OverrideOfLedger }) {
+		return stored, err
+	}
+	names, read := s.surveyor.StoredNames(ctx)
+	if !read {
+		return nil, errStoreUnread
+	}
+	for _, name := range names {
+		stored[name] = true
+	}
+	return stored, nil
 }
 
 // prove reads the volumes of the names, and restates each record that is unproved or missing. It returns

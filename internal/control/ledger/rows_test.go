@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"os"
 	"strconv"
 	"testing"
 	"time"
@@ -13,8 +14,6 @@ import (
 	"requorum/internal/core/scheduling"
 	"requorum/internal/platform/backup"
 	"requorum/internal/platform/orchestrator"
-	"requorum/internal/wire/pki"
-	"requorum/internal/wire/rpc"
 )
 
 // amnesiac is a platform that keeps its records in the ledger, and has heard from no machine.
@@ -26,10 +25,10 @@ func (amnesiac) Census(context.Context) (orchestrator.Census, error) {
 	}}, nil
 }
 
-func TestARebuildPutsAForgottenMachinesVolumeOnRecord(t *testing.T) {
-	t.Parallel()
-	b := newBed(t, 1)
-	backups, err := backup.Open(t.Context(), t.TempDir())
+// forgottenBed has lost its ledger. All that is left of the cluster "a" is its record, in the store at the path returned.
+func forgottenBed(t *testing.T) (*bed, string) {
+	b, dir := newBed(t, 1), t.TempDir()
+	backups, err := backup.Open(t.Context(), dir)
 	require.NoError(t, err)
 	require.NoError(t, backups.Mark(t.Context()))
 	b.configs[0].Scheduler, b.configs[0].Backups, b.configs[0].Lease = amnesiac{}, backups, time.Second
@@ -39,14 +38,30 @@ func TestARebuildPutsAForgottenMachinesVolumeOnRecord(t *testing.T) {
 	r.Generation, r.Opened, r.Version = 1, 1, 7
 	r.Members = []fleet.Member{{Volume: "a.1", ID: fleet.NewMemberID(1, 1), Role: fleet.Voter, Machine: "off", Address: fleet.Address{Client: "off:7410"}}}
 	require.NoError(t, backups.PutRecordCopy(t.Context(), b.stores[0].CopyOf(r)))
+	return b, dir
+}
 
-	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{b.configs[0].Peers["op0"]}}
-	rebuilt, err := remote.Rebuild(t.Context(), RebuildRequest{Reason: "its disk burned"})
-	require.NoError(t, err)
-	require.Equal(t, []fleet.ClusterName{"a"}, rebuilt.Unproved)
-	b.ready(0)
+func TestARebuildPutsAForgottenMachinesVolumeOnRecord(t *testing.T) {
+	t.Parallel()
+	b, _ := forgottenBed(t)
+	require.Equal(t, []fleet.ClusterName{"a"}, b.rebuildAlone().Unproved)
 	rows, _, err := b.stores[0].Rows(t.Context(), 0)
 	require.NoError(t, err)
 	require.Len(t, rows, 1)
 	require.Equal(t, []string{"a.1", `"off"`}, []string{rows[0].Key, string(rows[0].Value)})
+}
+
+func TestAClusterThatARebuildMissedWithTheStoreAwayGetsNoNamesake(t *testing.T) {
+	t.Parallel()
+	b, dir := forgottenBed(t)
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	require.Zero(t, b.rebuildAlone().Clusters)
+	vacant := func(name fleet.ClusterName) error {
+		return b.stores[0].CheckVacant(t.Context(), []fleet.ClusterName{name})
+	}
+	require.ErrorContains(t, vacant("a"), "it can't be read")
+
+	require.NoError(t, os.Rename(dir+".away", dir))
+	require.NoError(t, vacant("b"))
+	require.ErrorContains(t, vacant("a"), "had no record of, and now has")
 }

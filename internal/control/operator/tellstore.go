@@ -9,12 +9,12 @@ import (
 	"requorum/internal/platform/orchestrator"
 )
 
-// tellStore copies a record to the backup store before it opens an override's generation, where the
-// platform's own records are in the ledger (rule 16). A rebuild could not otherwise know that there are
-// volumes which it has not heard of. No other recovery waits for the store.
+// tellStore copies a record to the backup store before it opens a cluster's first generation or an override's,
+// where the platform's own records are in the ledger (rule 16). A rebuild could not otherwise know that there
+// are volumes which it has not heard of. No other recovery waits for the store.
 func (o *Operator) tellStore(ctx context.Context, was fleet.Cluster, next ledger.Record) error {
 	_, unrecorded := o.Scheduler.(orchestrator.Unrecorded)
-	if !unrecorded || next.Origin.MinRevision == 0 || was.Opened == 0 || next.Opened == was.Opened {
+	if !unrecorded || next.Opened == was.Opened || was.Opened != 0 && next.Origin.MinRevision == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)

@@ -12,8 +12,8 @@ import (
 
 const listingsAtOnce = 32
 
-// storedNames returns every name that has backups. It is false if the store can't be read.
-func (s Surveyor) storedNames(ctx context.Context) (names []fleet.ClusterName, read bool) {
+// StoredNames returns every name that has backups. It is false if the store can't be read.
+func (s Surveyor) StoredNames(ctx context.Context) (names []fleet.ClusterName, read bool) {
 	if s.Backups == nil {
 		return nil, false
 	}

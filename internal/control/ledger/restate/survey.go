@@ -66,7 +66,7 @@ func (s Survey) Rows(c fleet.Cluster) (rows []orchestrator.Row) {
 
 // SurveyAll is Survey for the given names, and every other that has a volume or a backup.
 func (s Surveyor) SurveyAll(ctx context.Context, names []fleet.ClusterName) (Survey, error) {
-	stored, listed := s.storedNames(ctx)
+	stored, listed := s.StoredNames(ctx)
 	census, err := orchestrator.TakeCensus(ctx, s.Scheduler)
 	if err != nil {
 		return Survey{}, err

@@ -32,7 +32,7 @@ type Backend struct {
 func Wrap(raw backend.Backend, t *Table, fail func(error)) *Backend {
 	b := &Backend{Backend: raw, Table: t, fail: fail, applying: func() uint64 { return 0 }}
 	tx := raw.BatchTx()
-	b.batch = batchTx{tx, writeTx{checked{b, tx, reader{}}, tx}, t.end}
+	b.batch = batchTx{BatchTx: tx, writer: writeTx{checked{b, tx, reader{}}, tx}, published: t.end}
 	b.shared = readTx{b, raw.ReadTx()}
 	b.visible.Store(new(t.end))
 	t.mark(t.digest.Applied)
@@ -115,6 +115,8 @@ type batchTx struct {
 	writer writeTx
 	// published is the end of the key rows as of the last Unlock.
 	published keyRow
+	// sweeping is the revision of the compaction that holds the lock, or 0.
+	sweeping fleet.Revision
 }
 
 func (t *batchTx) Unlock() {
@@ -124,7 +126,7 @@ func (t *batchTx) Unlock() {
 	end := b.end
 	b.mu.Unlock()
 	grew := end != t.published
-	t.published = end
+	t.published, t.sweeping = end, 0
 	t.BatchTx.Unlock()
 	if grew { // only the one goroutine that applies entries adds key rows
 		b.visible.Store(new(end))
@@ -132,7 +134,18 @@ func (t *batchTx) Unlock() {
 }
 
 func (t *batchTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+	if isKeys(bucket) && len(end) == 8 { // only a compaction's bound stops after the revision
+		t.sweeping = place(end).revision - 1
+	}
 	return t.writer.UnsafeRange(bucket, key, end, limit)
+}
+
+// UnsafeDelete leaves a compaction the rows of its own revision. Where one transaction deleted a key and then
+// put it, etcd would keep the deletion and drop the current value. The next compaction judges them rightly.
+func (t *batchTx) UnsafeDelete(bucket backend.Bucket, key []byte) {
+	if !isKeys(bucket) || place(key).revision != t.sweeping {
+		t.writer.UnsafeDelete(bucket, key)
+	}
 }
 
 func (t *batchTx) UnsafeForEach(bucket backend.Bucket, visit func(key, value []byte) error) error {
@@ -143,8 +156,7 @@ func (t *batchTx) UnsafePut(b backend.Bucket, key, value []byte) { t.writer.Unsa
 func (t *batchTx) UnsafeSeqPut(b backend.Bucket, key, value []byte) {
 	t.writer.UnsafeSeqPut(b, key, value)
 }
-func (t *batchTx) UnsafeDelete(b backend.Bucket, key []byte) { t.writer.UnsafeDelete(b, key) }
-func (t *batchTx) UnsafeDeleteBucket(b backend.Bucket)       { t.writer.UnsafeDeleteBucket(b) }
+func (t *batchTx) UnsafeDeleteBucket(b backend.Bucket) { t.writer.UnsafeDeleteBucket(b) }
 
 // writeTx is the batch, for whoever holds its lock.
 type writeTx struct {

@@ -227,3 +227,46 @@ func TestCopiesAreComparedAtOneEntry(t *testing.T) {
 	follower.write(func(tx backend.BatchTx) { tx.UnsafePut(schema.AuthRoles, []byte("root"), nil) })
 	require.Equal(t, Different, follower.Compare(markOf(leader)))
 }
+
+// etcd lets a transaction delete to the end and then put a key that this covered.
+func TestACompactionKeepsAKeyThatItsRevisionDeletedAndPut(t *testing.T) {
+	key := []byte("key0000001")
+	for _, c := range []struct {
+		name, ops string
+		later     bool
+		want      int
+	}{{"put again", "dp", false, 1}, {"and the next compaction waits", "dp", true, 1}, {"deleted again", "dpd", false, 0}} {
+		t.Run(c.name, func(t *testing.T) {
+			path := newPath(t)
+			s := summed(t, path).fill(300, 20)
+			tx := s.Write(traceutil.TODO())
+			for _, op := range c.ops {
+				if op == 'd' {
+					tx.DeleteRange([]byte("key"), []byte{})
+				} else {
+					tx.Put(key, []byte("new"), lease.NoLease)
+				}
+			}
+			tx.End()
+			revision := s.Rev()
+			s.Put([]byte("a"), nil, lease.NoLease)
+			done := s.compact(revision)
+			if c.later {
+				done = s.compact(revision + 1)
+			}
+			<-done
+			s.close()
+
+			s = summed(t, path)
+			got, err := s.Range(t.Context(), key, nil, mvcc.RangeOptions{})
+			require.NoError(t, err)
+			require.Len(t, got.KVs, c.want)
+			s.Put([]byte("a"), nil, lease.NoLease)
+			<-s.compact(s.Rev())
+			s.close()
+			table, err := Open(path)
+			require.NoError(t, err)
+			require.EqualValues(t, c.want+1, table.digest.Buckets[keyName].Rows, "a later compaction leaves only current values")
+		})
+	}
+}

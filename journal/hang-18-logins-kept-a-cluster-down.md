@@ -7,4 +7,7 @@
 **Fix.** Half of the cores hash at once. A queue alone would take longer than the clients' leases, so a member remembers, as a keyed digest in memory, the last password that matched each user's hash.
 A signed token needs no entry, so a login is now a read, and fails only in the gate's words, after which clients go on (`member/passwords.go`).
 
+**Not seen again.** One run after the fix lost 380 of 600 leases. Eight more, on one to four cores of a machine at a load average of 130 to 200, lost none, and every watch
+resumed within 20 s. The cause of that one run is unknown.
+
 **Tests.** `TestFewPasswordsAreHashedAtOnceAndNoneTwice`, `TestLoginsShareTheirRounds`.

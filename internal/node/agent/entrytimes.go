@@ -36,7 +36,9 @@ func keepsUp(s message.MemberState, self fleet.MemberID) bool {
 func (t *entryTimes) note(applied fleet.Index, at time.Time, keepingUp, leads bool) {
 	if n := len(t.marks); n == 0 || t.marks[n-1].Index < applied {
 		mark := backup.NewMark(applied, at)
-		mark.Since = t.current
+		if mark.Since = t.current; mark.Since.IsZero() { // the states so far may have lacked entries that were long committed
+			t.marks = nil
+		}
 		t.marks = append(t.marks, mark)
 	}
 	// After a silence come states that waited in the connection, and after an outage the member catches up.

@@ -66,3 +66,21 @@ func TestEntriesThatAreArchivedAgainHaveNoTimes(t *testing.T) {
 	_, err := cutAt(atSecond(10), backup.Segment{After: x.After}, contents, backup.NewMark(1, atSecond(0)))
 	require.Equal(t, fleet.Empty, fleet.ReasonOf(err), "it would lack entry 2")
 }
+
+// A member boots with what its disk shows to be committed, and applies the last writes after the election.
+func TestAMemberThatHasJustBootedTimesNoWrite(t *testing.T) {
+	var times entryTimes
+	booted, elected := atSecond(20), atSecond(21)
+	times.note(2, booted, false, false)
+	times.watch(3, 21, 25)
+	x := putsAfter(t, 1, 3)
+	g, contents := backup.Segment{After: x.After}, backup.Contents{Entries: x.Entries, Marks: times.within(x, atSecond(25))}
+	for _, at := range []time.Time{atSecond(10), booted} {
+		_, err := cutAt(at, g, contents, backup.NewMark(1, atSecond(0)))
+		require.ErrorContains(t, err, elected.Format(time.RFC3339Nano))
+	}
+	cut, err := cutAt(elected, g, contents, backup.NewMark(1, atSecond(0)))
+	require.NoError(t, err)
+	require.EqualValues(t, 3, cut.Index)
+	require.Equal(t, elected, untimed(x, contents.Marks).To)
+}

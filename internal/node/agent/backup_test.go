@@ -87,9 +87,11 @@ func TestAnUploadThatOutlastsItsClusterPrunesNothing(t *testing.T) {
 		return len(unnamed) > 0
 	}
 	w.eventually("the upload has begun", func() bool { return uploading() || len(uploaded) > 0 })
-	if c.seal(); !uploading() {
+	c.seal()
+	outlasted := uploading()
+	require.NoError(t, <-uploaded)
+	if !outlasted {
 		t.Skip("the machine is so slow that the upload ended first")
 	}
-	require.NoError(t, <-uploaded)
 	require.FileExists(t, filepath.Join(c.BackupURL, named.Key))
 }

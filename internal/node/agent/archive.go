@@ -127,8 +127,8 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 	var floor fleet.Floor
 	var times entryTimes
 	var leads bool
-	if a.locked(func() { floor, times, leads = p.state.Floor, r.times.clone(), p.leads() }); !leads {
-		return nil
+	if err := a.onceDrained(ctx, &r.times, func() { floor, times, leads = p.state.Floor, r.times.clone(), p.leads() }); !leads {
+		return err
 	}
 	store, err := a.archiveStore()
 	if err != nil {
@@ -169,7 +169,7 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		if x.Last == floor.Commit && x.Idle && !all && len(x.Entries) < maxIdleEntries && floor.Revision == r.revision {
 			return nil
 		}
-		g, within := backup.Segment{After: x.After, Last: x.Last, Revision: r.revision}, times.within(x, time.Now())
+		g, within := backup.Segment{After: x.After, Last: x.Last, Revision: r.revision}, times.within(x)
 		if g.At, g.Untimed = within[len(within)-1].At, untimed(x, within); x.Last == floor.Commit {
 			g.Revision = floor.Revision
 		}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -24,8 +25,8 @@ type entryTimes struct {
 	// forgotten is the entry up to which the marks went to the store.
 	forgotten fleet.Index
 	// heard is when the last state came, and current when one last showed all that was committed.
-	// None does before trusted.
-	heard, current, trusted time.Time
+	// None does before trusted. Until drained, those that come may have waited in the connection.
+	heard, current, trusted, drained time.Time
 }
 
 // keepsUp reports whether a member applies entries as they are committed.
@@ -42,6 +43,9 @@ func (t *entryTimes) note(applied fleet.Index, at time.Time, keepingUp, leads bo
 		t.marks = append(t.marks, mark)
 	}
 	// After a silence come states that waited in the connection, and after an outage the member catches up.
+	if at.Sub(t.heard) > timeSlack {
+		t.drained = at.Add(api.FollowEvery)
+	}
 	if !keepingUp || at.Sub(t.heard) > timeSlack {
 		t.trusted = at.Add(api.FollowEvery)
 	}
@@ -69,14 +73,32 @@ func (t *entryTimes) clone() entryTimes {
 	return other
 }
 
+// onceDrained runs f under agent.mu, when the member's last state is not one that waited in the connection.
+// A segment that ended at such a state would claim a time whose writes it lacks.
+func (a *agent) onceDrained(ctx context.Context, t *entryTimes, f func()) error {
+	for {
+		var wait time.Duration
+		a.locked(func() {
+			if wait = time.Until(t.drained); wait <= 0 {
+				f()
+			}
+		})
+		if wait <= 0 {
+			return nil
+		} else if !sleep(ctx, wait) {
+			return ctx.Err()
+		}
+	}
+}
+
 // archived forgets the marks that the store has.
 func (t *entryTimes) archived(through fleet.Index) {
 	t.forgotten = max(t.forgotten, through)
 	t.marks = slices.DeleteFunc(t.marks, func(m backup.Mark) bool { return m.Index < through })
 }
 
-// within returns an excerpt's marks, the last of which is for its last entry.
-func (t *entryTimes) within(x etcddir.Excerpt, now time.Time) (within []backup.Mark) {
+// within returns an excerpt's marks, the last of which is for its last entry. The last state showed that to be committed.
+func (t *entryTimes) within(x etcddir.Excerpt) (within []backup.Mark) {
 	if x.After.Index < t.forgotten { // the store has lost these, and their times with them
 		defer func() { within[0].Since = time.Time{} }()
 	}
@@ -88,7 +110,7 @@ func (t *entryTimes) within(x etcddir.Excerpt, now time.Time) (within []backup.M
 			within = append(within, m)
 		}
 	}
-	last := backup.NewMark(x.Last.Index, now)
+	last := backup.NewMark(x.Last.Index, t.heard)
 	last.Since = t.current
 	return append(within, last)
 }

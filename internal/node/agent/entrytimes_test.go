@@ -56,7 +56,7 @@ func TestARestoreToATimeLacksNoOlderWrite(t *testing.T) {
 		raw, err := proto.Marshal(&raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(2)), Data: c.entry})
 		require.NoError(t, err)
 		x := etcddir.Excerpt{After: fleet.Position{Term: 1, Index: 1}, Last: fleet.Position{Term: 1, Index: 2}}
-		contents, known := backup.Contents{Entries: [][]byte{raw}, Marks: times.within(x, second(21))}, backup.NewMark(1, second(0))
+		contents, known := backup.Contents{Entries: [][]byte{raw}, Marks: times.within(x)}, backup.NewMark(1, second(0))
 		cut, err := cutAt(second(10), backup.Segment{After: x.After}, contents, known)
 		require.Equal(t, []any{c.refused, known}, []any{err != nil, cut}, "%s: %v", name, err)
 		cut, err = cutAt(second(20), backup.Segment{After: x.After}, contents, known)

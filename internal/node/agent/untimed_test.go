@@ -2,6 +2,7 @@ package agent
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,7 +44,7 @@ func TestStatesThatWaitedInTheConnectionTimeNoWrite(t *testing.T) {
 	times.note(2, first, true, true)
 	times.note(3, last, true, true)
 	x := putsAfter(t, 1, 3)
-	g, contents := backup.Segment{After: x.After}, backup.Contents{Entries: x.Entries, Marks: times.within(x, atSecond(21))}
+	g, contents := backup.Segment{After: x.After}, backup.Contents{Entries: x.Entries, Marks: times.within(x)}
 	for _, at := range []time.Time{atSecond(10), first} {
 		_, err := cutAt(at, g, contents, backup.NewMark(1, atSecond(0)))
 		require.ErrorContains(t, err, last.Format(time.RFC3339Nano))
@@ -60,9 +61,9 @@ func TestEntriesThatAreArchivedAgainHaveNoTimes(t *testing.T) {
 	times.watch(2, 5, 20)
 	times.watch(3, 20, 25)
 	x := putsAfter(t, 1, 3)
-	require.Zero(t, untimed(x, times.within(x, atSecond(25))))
+	require.Zero(t, untimed(x, times.within(x)))
 	times.archived(3)
-	contents := backup.Contents{Entries: x.Entries, Marks: times.within(x, atSecond(25))}
+	contents := backup.Contents{Entries: x.Entries, Marks: times.within(x)}
 	_, err := cutAt(atSecond(10), backup.Segment{After: x.After}, contents, backup.NewMark(1, atSecond(0)))
 	require.Equal(t, fleet.Empty, fleet.ReasonOf(err), "it would lack entry 2")
 }
@@ -74,7 +75,7 @@ func TestAMemberThatHasJustBootedTimesNoWrite(t *testing.T) {
 	times.note(2, booted, false, false)
 	times.watch(3, 21, 25)
 	x := putsAfter(t, 1, 3)
-	g, contents := backup.Segment{After: x.After}, backup.Contents{Entries: x.Entries, Marks: times.within(x, atSecond(25))}
+	g, contents := backup.Segment{After: x.After}, backup.Contents{Entries: x.Entries, Marks: times.within(x)}
 	for _, at := range []time.Time{atSecond(10), booted} {
 		_, err := cutAt(at, g, contents, backup.NewMark(1, atSecond(0)))
 		require.ErrorContains(t, err, elected.Format(time.RFC3339Nano))
@@ -83,4 +84,27 @@ func TestAMemberThatHasJustBootedTimesNoWrite(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 3, cut.Index)
 	require.Equal(t, elected, untimed(x, contents.Marks).To)
+}
+
+// The agent was paused from second 5, and its overdue round runs before it reads a state.
+func TestASegmentEndsAtTheTimeOfTheStateThatShowedItsLastEntry(t *testing.T) {
+	var times entryTimes
+	times.watch(1, 0, 5)
+	marks := times.within(putsAfter(t, 0, 2)) // the floor can be ahead of what is applied
+	require.Equal(t, atSecond(5).Add(-api.FollowEvery), marks[len(marks)-1].At)
+}
+
+func TestNoSegmentEndsAtAStateThatWaitedInTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var a agent
+		var times entryTimes
+		hear := func(applied fleet.Index) { a.locked(func() { times.note(applied, time.Now(), true, true) }) }
+		hear(1)
+		time.Sleep(8 * time.Second)
+		hear(2)
+		time.AfterFunc(time.Millisecond, func() { hear(3) })
+		var last fleet.Index
+		require.NoError(t, a.onceDrained(t.Context(), &times, func() { last = times.marks[len(times.marks)-1].Index }))
+		require.EqualValues(t, 3, last)
+	})
 }

@@ -119,6 +119,7 @@ func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retir
 	k.Machine, k.agent, k.Problem, k.request.Identity = machine.ID, machine.Agent, t.Fault, t.Identity
 	if t.Disk != nil {
 		k.Last, k.Holds = t.Disk.Log.Last, heldOf(loss.Opened, t.Disk.Log.Last, history.Certificates)
+		k.request.Loss = loss.For(k.Last, history.Certificates)
 		k.request.Loss.Kept = keptOf(loss, t.Disk.Log.Base, history.Certificates)
 	}
 	return k

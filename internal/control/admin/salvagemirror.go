@@ -21,7 +21,7 @@ type keptMirror struct {
 	api.KeptVolume
 	agent string
 	disk  fleet.Disk
-	kept  fleet.Log
+	loss  fleet.Loss
 	// speaks is set if it is of the generation that was given up, and not of an earlier one.
 	speaks bool
 }
@@ -50,12 +50,13 @@ func (s *Server) examineMirrors(ctx context.Context, name fleet.ClusterName, cho
 	for _, m := range mirrors {
 		k := keptMirror{KeptVolume: api.KeptVolume{Volume: m.Of.Volume, Mirror: m.ID, Machine: m.Keeper}}
 		if loss, found := history.Record.Losses.Ending(m.Of.Generation()); found {
-			k.Override, k.kept, k.speaks = loss.Override, loss.Kept, loss.Opened == m.Of.Generation()
+			k.Override, k.loss, k.speaks = loss.Override, loss, loss.Opened == m.Of.Generation()
 		}
 		if i := slices.IndexFunc(machines, func(machine scheduling.Machine) bool { return machine.ID == m.Keeper }); i >= 0 {
 			k.agent = machines[i].Agent
 		}
 		k.Problem = s.readMirror(ctx, &k)
+		k.loss = k.loss.For(k.Last, history.Certificates)
 		kept = append(kept, k)
 	}
 	return kept, nil
@@ -70,7 +71,7 @@ func (s *Server) readMirror(ctx context.Context, k *keptMirror) *fleet.Refusal {
 	} else if t.Disk == nil {
 		return t.Fault
 	}
-	if k.disk, k.From, k.Last = *t.Disk, t.Disk.Log.Base, t.Disk.Log.Last; k.Override != 0 && !k.kept.Holds(t.Disk.Log.Base) {
+	if k.disk, k.From, k.Last = *t.Disk, t.Disk.Log.Base, t.Disk.Log.Last; k.Override != 0 && !k.loss.Kept.Holds(t.Disk.Log.Base) {
 		return fleet.Refuse(fleet.Behind, "it has only the writes after entry %s", t.Disk.Log.Base)
 	}
 	return nil
@@ -105,7 +106,7 @@ func (s *Server) salvageMirror(ctx context.Context, req api.SalvageMirrorRequest
 	defer lines.Close()
 	go func() {
 		out := bufio.NewWriter(pipe)
-		pipe.CloseWithError(cmp.Or(etcddir.SalvageTail(tail, log.Base, log.Last, k.disk.Commit.Index, k.kept, out), out.Flush()))
+		pipe.CloseWithError(cmp.Or(etcddir.SalvageTail(tail, log.Base, log.Last, k.disk.Commit.Index, k.loss, out), out.Flush()))
 	}()
 	return rpc.Relay(w, lines)
 }

@@ -18,6 +18,27 @@ type Loss struct {
 	Spare  int        `json:"spare,omitempty"`
 	// Unsound are the sources that may have held more than they passed on. Each takes one from Spare, even below zero.
 	Unsound []VolumeID `json:"unsound,omitzero"`
+	// Recovered is set only for the salvage of one log, whose generation ended in a recovery that lost nothing.
+	// It has every entry of that generation that committed.
+	Recovered Log `json:"recovered,omitzero"`
+}
+
+// For returns the loss as it bears on a log that ends at last.
+func (l Loss) For(last Position, certificates []Certificate) Loss {
+	g := last.Term.Generation()
+	for _, c := range certificates {
+		if c.Override == nil && c.Case.Opened == g && c.Origin.Log.Last.Index != 0 && c.Origin.Log.Last.Term.Generation() <= g {
+			l.Recovered = c.Origin.Log
+		}
+	}
+	return l
+}
+
+// Lacks reports whether an entry may have been acknowledged, and was not kept. One that a recovery left behind
+// was not acknowledged, and its request may have been proposed again. The log's own commit outweighs that proof.
+func (l Loss) Lacks(p Position, commit Index) bool {
+	leftBehind := l.Recovered.Last.Index != 0 && p.Index > commit && !l.Recovered.Holds(p)
+	return !l.Kept.Holds(p) && !leftBehind
 }
 
 // KeptRevisions is what an override's source found as it applied its log, by the revisions of the generation Of.

@@ -141,7 +141,7 @@ func SalvageRemnants(dataDir string, setAside bool, loss fleet.Loss, after fleet
 				holes = append(holes, fmt.Sprintf("entries %d to %d", after.Index+1, e.Index-1))
 			}
 			after = e.Position
-			return salvageEntry(e, loss.Kept, r.commits[e.Term], out)
+			return salvageEntry(e, loss, r.commits[e.Term], out)
 		})
 		if err != nil && !errors.Is(err, errEnough) {
 			return err

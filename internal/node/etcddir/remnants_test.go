@@ -88,3 +88,33 @@ func TestDataThatWasSetAsideStaysWhileItHasRemnants(t *testing.T) {
 		require.Equal(t, stays, err == nil, key)
 	}
 }
+
+func TestASalvageLeavesOutWhatAnEarlierRecoveryShowedUncommitted(t *testing.T) {
+	t.Parallel()
+	n := alone(t, "a")
+	n.stop()
+	before := n.read().Log
+	carried := n.appendTail(putEntry("carried")).Log
+	last := n.appendTail(putEntry("left behind")).Log.Last
+	recovery := fleet.Certificate{Case: fleet.Case{Opened: last.Term.Generation()}, Origin: fleet.Origin{Log: carried}}
+	salvage := func(kept fleet.Log, c fleet.Certificate) (keys []string) {
+		var out bytes.Buffer
+		require.NoError(t, Salvage(n.dir, fleet.Loss{Kept: kept}.For(last, []fleet.Certificate{c}), &out))
+		for line := range bytes.Lines(out.Bytes()) {
+			var w Write
+			require.NoError(t, json.Unmarshal(line, &w))
+			keys = append(keys, w.Key)
+		}
+		return keys
+	}
+	require.Empty(t, salvage(carried, recovery))
+	require.Equal(t, []string{"carried"}, salvage(before, recovery))
+
+	override, later := recovery, recovery
+	override.Override = &fleet.Override{}
+	later.Case.Opened++
+	for _, provesNothing := range []fleet.Certificate{override, later} {
+		require.Equal(t, []string{"left behind"}, salvage(carried, provesNothing))
+	}
+	require.True(t, fleet.Loss{Kept: carried, Recovered: carried}.Lacks(last, last.Index), "its own log shows it committed")
+}

@@ -84,7 +84,7 @@ func Salvage(dataDir string, loss fleet.Loss, w io.Writer) error {
 				return nil
 			}
 		}
-		return salvageEntry(e, loss.Kept, c.disk.Commit.Index, out)
+		return salvageEntry(e, loss, c.disk.Commit.Index, out)
 	})
 	if err == nil && len(db.gaps) > 0 {
 		err = out.Encode(Gap{Gap: fmt.Sprintf("its log has only the writes after entry %s, and %s", log.Base, strings.Join(db.gaps, "; "))})
@@ -94,9 +94,9 @@ func Salvage(dataDir string, loss fleet.Loss, w io.Writer) error {
 
 // SalvageTail is Salvage for a tail that leads from after to last, such as a mirror's. Its entries are
 // known to be committed up to commit.
-func SalvageTail(tail io.Reader, after, last fleet.Position, commit fleet.Index, kept fleet.Log, w io.Writer) error {
+func SalvageTail(tail io.Reader, after, last fleet.Position, commit fleet.Index, loss fleet.Loss, w io.Writer) error {
 	out := newLines(w)
-	return eachOfTail(tail, after, last, func(e entry) error { return salvageEntry(e, kept, commit, out) })
+	return eachOfTail(tail, after, last, func(e entry) error { return salvageEntry(e, loss, commit, out) })
 }
 
 func newLines(w io.Writer) *json.Encoder {
@@ -105,8 +105,8 @@ func newLines(w io.Writer) *json.Encoder {
 	return out
 }
 
-func salvageEntry(e entry, kept fleet.Log, commit fleet.Index, out *json.Encoder) error {
-	if kept.Holds(e.Position) {
+func salvageEntry(e entry, loss fleet.Loss, commit fleet.Index, out *json.Encoder) error {
+	if !loss.Lacks(e.Position, commit) {
 		return nil
 	}
 	op, writes := describeRequest(request(e))

@@ -114,7 +114,7 @@ func TestARecentReadSparesOldSegmentsAndSaysTheSame(t *testing.T) {
 	require.Greater(t, len(names), 2*recentSegments)
 	var lines, tail bytes.Buffer
 	require.NoError(t, ReadTail(n.dir, whole.Log.Base, whole.Log.Last, &tail))
-	require.NoError(t, SalvageTail(&tail, whole.Log.Base, whole.Log.Last, whole.Commit.Index, fleet.Log{}, &lines))
+	require.NoError(t, SalvageTail(&tail, whole.Log.Base, whole.Log.Last, whole.Commit.Index, fleet.Loss{}, &lines))
 	require.Equal(t, 200, bytes.Count(lines.Bytes(), []byte(`"committed":true,"op":"put"`)))
 	require.Equal(t, 1, bytes.Count(lines.Bytes(), []byte(`"committed":false,"op":"put"`)))
 

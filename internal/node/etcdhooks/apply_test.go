@@ -2,12 +2,19 @@ package etcdhooks
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
+	"go.etcd.io/etcd/server/v3/lease/leasepb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
 )
 
 func TestAVettedEntryChangesNothingEvenAfterTheApplierIsReplaced(t *testing.T) {
@@ -28,4 +35,41 @@ func TestAVettedEntryChangesNothingEvenAfterTheApplierIsReplaced(t *testing.T) {
 	reply, err := s.Put(t.Context(), &pb.PutRequest{Key: []byte("good")})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, reply.Header.Revision)
+}
+
+func TestNoCommitHasAPartOfACheckpoint(t *testing.T) {
+	const leases, left = 25, 7
+	var mu sync.Mutex
+	commits := map[int]bool{} // by how many leases had the checkpoint
+	s := serve(t, func(s *etcdserver.EtcdServer) {
+		VetEntries(s, func(*pb.InternalRaftRequest) error { return nil })
+		tx, hooks := s.Backend().BatchTx(), CommitHooks(s.Backend())
+		tx.LockOutsideApply()
+		defer tx.Unlock()
+		*field[int](s.Backend(), "batchLimit") = 10
+		etcds := *hooks
+		*hooks = backend.NewHooks(func(tx backend.UnsafeReadWriter) {
+			etcds.OnPreCommitUnsafe(tx)
+			mu.Lock()
+			defer mu.Unlock()
+			commits[len(slices.DeleteFunc(schema.MustUnsafeGetAllLeases(tx), func(l *leasepb.Lease) bool { return l.RemainingTTL != left }))] = true
+		})
+	})
+	require.Eventually(t, func() bool { return s.ClusterVersion() != nil }, time.Minute, time.Millisecond) // etcd saves none before
+	checkpoints := []*pb.LeaseCheckpoint{{ID: leases + 1, Remaining_TTL: left}}                            // one that has ended
+	for id := range int64(leases) {
+		_, err := s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id + 1, TTL: 3600})
+		require.NoError(t, err)
+		checkpoints = append(checkpoints, &pb.LeaseCheckpoint{ID: id + 1, Remaining_TTL: left})
+	}
+	entry, err := proto.Marshal(&pb.InternalRaftRequest{Header: &pb.RequestHeader{ID: 1}, LeaseCheckpoint: &pb.LeaseCheckpointRequest{Checkpoints: checkpoints}})
+	require.NoError(t, err)
+	require.NoError(t, (*RaftNode(s)).Propose(t.Context(), entry))
+	_, err = s.Put(t.Context(), &pb.PutRequest{Key: []byte("after")})
+	require.NoError(t, err)
+	s.Backend().ForceCommit()
+
+	mu.Lock()
+	defer mu.Unlock()
+	require.Equal(t, map[int]bool{0: true, leases: true}, commits)
 }

@@ -30,8 +30,8 @@ type Table struct {
 	// meanwhile. A reader may still see any of that, or no row.
 	earlier map[rowName][]checksum
 	marks   marks
-	// leases sums the leases' IDs. Their rows may rightly differ between copies: one entry can save the time
-	// left on many, and a member that crashes part of the way through does not do the rest.
+	// leases sums the leases' IDs. Their rows may differ between copies that stock etcd wrote: one entry can
+	// save the time left on many, and if it crashes part of the way through it does not do the rest.
 	leases uint64
 	// term is that of the consistent index. The accounts are as in rows.Heading.
 	term                      fleet.Term

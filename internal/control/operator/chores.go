@@ -79,10 +79,10 @@ func (c *crew) review() {
 	calm, steady := c.troubles.weigh(time.Now(), records, machines, c.o.hints.survey)
 	c.calm.Store(calm)
 	c.steady.Store(steady)
-	turns, comparisons := max(disturbAtOnce, len(records)/disturbShare), compareAtOnce
+	free, comparisons := disturbances{left: max(disturbAtOnce, len(records)/disturbShare)}, compareAtOnce
 	for _, r := range records {
-		if c.mayWork(r.Cluster) && takesATurn(r.Cluster, machines) {
-			turns--
+		if c.mayWork(r.Cluster) {
+			free.count(r.Cluster, machines)
 		}
 	}
 	chores, rebalance, topology := map[fleet.ClusterName]plan.Chores{}, c.o.store.CachedSettings().Rebalance, plan.NewTopology(machines)
@@ -94,13 +94,15 @@ func (c *crew) review() {
 		if todo.Compare = comparisons > 0 && c.comparisonDue(r.Cluster); todo.Compare {
 			comparisons--
 		}
-		if s := c.o.hints.survey(r.Cluster); steady && turns > 0 && s.serving == r.Spec.Members && (r.Settled() || plan.AwaitsRoom(r.Cluster, machines)) {
+		if s := c.o.hints.survey(r.Cluster); steady && free.left > 0 && s.serving == r.Spec.Members && (r.Settled() || plan.AwaitsRoom(r.Cluster, machines) || plan.AwaitsRetry(r.Cluster)) {
 			if todo.Retune = s.mistuned; r.Settled() && (r.IsVerified() || todo.Compare) {
 				// A cluster that can't be placed is left where it is.
-				todo.Relocate, _ = contain(slog.With("cluster", r.Spec.Name), func() *plan.Relocation { return topology.Relocation(r.Cluster, rebalance, time.Now()) })
+				todo.Relocate, _ = contain(slog.With("cluster", r.Spec.Name), func() *plan.Relocation {
+					return topology.Relocation(r.Cluster, rebalance && free.forRebalancing(), time.Now())
+				})
 			}
 			if todo.Retune || todo.Relocate != nil {
-				turns--
+				free.left--
 			}
 		}
 		if todo != (plan.Chores{}) {
@@ -113,6 +115,24 @@ func (c *crew) review() {
 	}
 	c.nudgeAll()
 }
+
+// disturbances counts the clusters that an operator may yet disturb.
+type disturbances struct{ left, failing int }
+
+func (d *disturbances) count(c fleet.Cluster, machines map[fleet.MachineID]plan.Machine) {
+	if !takesATurn(c, machines) {
+		return
+	}
+	if plan.AwaitsRetry(c) {
+		d.failing++
+	} else {
+		d.left--
+	}
+}
+
+// forRebalancing leaves out the turns of replacements that keep failing. Each keeps the volumes of its tries, so a
+// fault that they have in common must not spread to moves that nobody asked for.
+func (d *disturbances) forRebalancing() bool { return d.left > d.failing }
 
 // takesATurn reports whether a cluster's members are changing. One that waits for room may do so for good.
 func takesATurn(c fleet.Cluster, machines map[fleet.MachineID]plan.Machine) bool {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,4 +61,19 @@ func TestAReplacementThatWaitsForRoomTakesNoTurn(t *testing.T) {
 	require.False(t, takesATurn(c, machines))
 	c.Members[1] = fleet.Member{Role: fleet.Learner, Machine: "b"}
 	require.True(t, takesATurn(c, machines), "it has the last place")
+}
+
+func TestReplacementsThatKeepFailingHoldUpOnlyRebalancing(t *testing.T) {
+	c := fleet.Cluster{Spec: fleet.Spec{Members: 1}, Phase: fleet.Open, Members: []fleet.Member{{Role: fleet.Voter, Evict: &fleet.Eviction{}}}}
+	after := func(failures int) disturbances {
+		c.Retired = slices.Repeat([]fleet.Retired{{Unwell: true, Unjoined: true}}, failures)
+		free := disturbances{left: 1}
+		free.count(c, nil)
+		require.False(t, free.forRebalancing())
+		return free
+	}
+	require.Zero(t, after(3).left, "its next try comes at once")
+	require.Equal(t, 1, after(4).left)
+	c.Members = append(c.Members, fleet.Member{Role: fleet.Learner})
+	require.Zero(t, after(4).left, "a try is under way")
 }

@@ -27,8 +27,9 @@ func (p *planner) doChores(quorum message.MemberState, whole bool) {
 		p.compare()
 	}
 	if !whole || !p.next.Settled() {
-		// A wait for room may have no end, and disturbs nobody.
-		if p.Chores.Retune && p.next.Proposal == nil && AwaitsRoom(p.next, p.Machines) && len(p.members(p.uncreated)) == len(p.next.Members)-p.next.Spec.Members {
+		// A wait for room, or for a try that works, may have no end, and disturbs nobody.
+		waits := AwaitsRoom(p.next, p.Machines) || AwaitsRetry(p.next)
+		if p.Chores.Retune && p.next.Proposal == nil && waits && len(p.members(p.uncreated)) == len(p.next.Members)-p.next.Spec.Members {
 			p.retune(quorum)
 		}
 		return

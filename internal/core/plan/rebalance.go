@@ -8,6 +8,12 @@ import (
 	"requorum/internal/core/fleet"
 )
 
+// unfitMachine is stored in records, and so must not be reworded.
+const unfitMachine = "its machine is drained, or has another of the cluster's members"
+
+// relocates reports whether an eviction came from a Relocation, which is found again whenever there is room for it.
+func relocates(e fleet.Eviction) bool { return e.To != "" || e.Why == unfitMachine }
+
 // Relocation is a healthy member that would be better somewhere else.
 type Relocation struct {
 	Volume  fleet.VolumeID
@@ -54,7 +60,7 @@ func (t Topology) Relocation(c fleet.Cluster, rebalance bool, now time.Time) *Re
 	for _, m := range c.Members {
 		if at := t.machines[m.Machine]; at.Drained || members.in(at.ID.Place()) > 1 {
 			if _, found := t.zones.emptiest(members, free); found {
-				return &Relocation{Volume: m.Volume, Why: "its machine is drained, or has another of the cluster's members"}
+				return &Relocation{Volume: m.Volume, Why: unfitMachine}
 			}
 		}
 	}

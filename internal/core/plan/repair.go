@@ -138,19 +138,21 @@ func (p *planner) evict(m fleet.Member, why string) {
 	}
 }
 
-// welcomeBack keeps a voter that has returned, if no machine has room for a successor. The cluster would
-// otherwise never be settled again.
+// welcomeBack keeps a voter that has returned, or need not move, if no machine has room for a successor.
+// The cluster would otherwise never be settled again.
 func (p *planner) welcomeBack() {
 	roomless := p.members(func(m fleet.Member) bool {
 		to, chosen := p.bound[m.Volume]
-		return m.Fresh && m.Evict == nil && p.Volumes[m.Volume].Where.Version == 0 && chosen && to == ""
+		return m.Role != fleet.Voter && m.Former == 0 && m.Evict == nil && chosen && to == ""
 	})
 	returned := p.members(func(m fleet.Member) bool {
-		return m.Evict != nil && m.Evict.Away && !m.Evict.Unwell && p.serving(m) && p.able(m)
+		mayStay := m.Evict != nil && (m.Evict.Away || relocates(*m.Evict) && !p.Machines[p.machineOf(m)].Drained)
+		removing := p.next.Proposal != nil && p.next.Proposal.Kind == fleet.Remove && p.next.Proposal.Member == m.ID
+		return mayStay && !removing && !m.Evict.Unwell && p.serving(m) && p.able(m)
 	})
 	if len(roomless) > 0 && len(returned) > 0 {
 		p.next.Member(returned[0].Volume).Evict = nil
-		p.evict(roomless[0], "the member that it was to replace is back")
+		p.evict(roomless[0], "the member that it was to replace can stay")
 	}
 }
 

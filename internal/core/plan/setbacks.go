@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -54,14 +55,25 @@ func (p *planner) setbacksAt(site fleet.Site, asKeeper bool) int {
 	return setbacksAt(site, p.next.Setbacks, asKeeper, p.Machines, p.Now)
 }
 
-// mayRecruit reports whether it is time for another try at a new member.
-func (p *planner) mayRecruit() bool {
-	failed := 0
-	for _, r := range p.next.Retired {
+func failedTries(c fleet.Cluster) (failed int) {
+	for _, r := range c.Retired {
 		if r.Unwell && r.Unjoined {
 			failed++
 		}
 	}
+	return failed
+}
+
+// AwaitsRetry reports whether a cluster needs a new member, and is resting from tries that keep failing.
+func AwaitsRetry(c fleet.Cluster) bool {
+	leaving := slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Evict != nil })
+	return c.Phase == fleet.Open && !c.Deleting && leaving && failedTries(c) >= freeTries &&
+		len(c.Members) <= c.Spec.Members && len(votersOf(c)) == len(c.Members)
+}
+
+// mayRecruit reports whether it is time for another try at a new member.
+func (p *planner) mayRecruit() bool {
+	failed := failedTries(p.next)
 	if failed < freeTries {
 		return true
 	}

@@ -1,26 +1,70 @@
 package etcdhooks
 
 import (
+	"context"
+	"errors"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
 // VetEntries has the server ask before it applies each committed request. One that vet refuses changes
-// nothing, and fails with that error. Every member must get the same answer. No commit of the database then has a part of a request.
+// nothing, and fails with that error. Every member must get the same answer. Any other request is then
+// committed to the database whole, and fails for lack of space only if it changed nothing.
 func VetEntries(s *etcdserver.EtcdServer, vet func(*pb.InternalRaftRequest) error) {
 	index := field[cindex.ConsistentIndexer](s, "consistIndex")
-	*index = beforeEntry{*index, field[apply.UberApplier](s, "uberApply"), func(r *pb.InternalRaftRequest) error {
-		err := vet(r)
-		if err == nil && r.LeaseCheckpoint != nil {
-			saveAtOnce(s.Backend(), r.LeaseCheckpoint)
-		}
-		return err
-	}}
+	*index = beforeEntry{*index, s, field[apply.UberApplier](s, "uberApply"), vet}
+}
+
+// beforeEntry wraps the applier anew when needed, since the last step of a snapshot's install replaces it.
+type beforeEntry struct {
+	cindex.ConsistentIndexer
+	server  *etcdserver.EtcdServer
+	applier *apply.UberApplier
+	vet     func(*pb.InternalRaftRequest) error
+}
+
+func (b beforeEntry) SetConsistentApplyingIndex(index, term uint64) {
+	if _, wrapped := (*b.applier).(vettedApplier); !wrapped {
+		*b.applier = vettedApplier{*b.applier, b.server, b.vet}
+	}
+	b.ConsistentIndexer.SetConsistentApplyingIndex(index, term)
+}
+
+type vettedApplier struct {
+	apply.UberApplier
+	server *etcdserver.EtcdServer
+	vet    func(*pb.InternalRaftRequest) error
+}
+
+func (a vettedApplier) Apply(r *apply.InternalRaftRequestWrapper, fresh membership.ShouldApplyV3) *apply.Result {
+	if !fresh {
+		return a.UberApplier.Apply(r, fresh)
+	}
+	if err := a.vet(r.InternalRaftRequest); err != nil {
+		return &apply.Result{Err: err}
+	}
+	if r.LeaseCheckpoint != nil {
+		saveAtOnce(a.server.Backend(), r.LeaseCheckpoint)
+	}
+	result := a.UberApplier.Apply(r, fresh)
+	// etcd applies the write that crosses the quota, and then fails it to raise the alarm. Later ones get no reply made.
+	if result != nil && errors.Is(result.Err, etcderrors.ErrNoSpace) && result.Resp.ProtoReflect().IsValid() {
+		result.Err = nil
+		a.server.GoAttach(a.raiseNoSpace)
+	}
+	return result
+}
+
+func (a vettedApplier) raiseNoSpace() {
+	alarm := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE, MemberID: uint64(a.server.MemberID())}
+	_, _ = a.server.Alarm(*field[context.Context](a.server, "ctx"), alarm) // or the next write raises it
 }
 
 // saveAtOnce writes the rows that etcd is about to. It takes the lock for each lease, and a commit between
@@ -35,32 +79,4 @@ func saveAtOnce(be backend.Backend, r *pb.LeaseCheckpointRequest) {
 			schema.MustUnsafePutLease(tx, row)
 		}
 	}
-}
-
-// beforeEntry wraps the applier anew when needed, since the last step of a snapshot's install replaces it.
-type beforeEntry struct {
-	cindex.ConsistentIndexer
-	applier *apply.UberApplier
-	vet     func(*pb.InternalRaftRequest) error
-}
-
-func (b beforeEntry) SetConsistentApplyingIndex(index, term uint64) {
-	if _, wrapped := (*b.applier).(vettedApplier); !wrapped {
-		*b.applier = vettedApplier{*b.applier, b.vet}
-	}
-	b.ConsistentIndexer.SetConsistentApplyingIndex(index, term)
-}
-
-type vettedApplier struct {
-	apply.UberApplier
-	vet func(*pb.InternalRaftRequest) error
-}
-
-func (a vettedApplier) Apply(r *apply.InternalRaftRequestWrapper, fresh membership.ShouldApplyV3) *apply.Result {
-	if fresh {
-		if err := a.vet(r.InternalRaftRequest); err != nil {
-			return &apply.Result{Err: err}
-		}
-	}
-	return a.UberApplier.Apply(r, fresh)
 }

@@ -11,6 +11,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -72,4 +74,33 @@ func TestNoCommitHasAPartOfACheckpoint(t *testing.T) {
 	mu.Lock()
 	defer mu.Unlock()
 	require.Equal(t, map[int]bool{0: true, leases: true}, commits)
+}
+
+func TestAWriteThatCrossesTheQuotaIsRefusedOnlyIfItChangedNothing(t *testing.T) {
+	put := &pb.PutRequest{Key: []byte("k")}
+	for name, write := range map[string]func(*etcdserver.EtcdServer) (any, error){
+		"put": func(s *etcdserver.EtcdServer) (any, error) { return s.Put(t.Context(), put) },
+		"txn": func(s *etcdserver.EtcdServer) (any, error) {
+			return s.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}})
+		},
+		"grant": func(s *etcdserver.EtcdServer) (any, error) {
+			return s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 3600})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := serve(t, func(s *etcdserver.EtcdServer) {
+				s.Cfg.QuotaBackendBytes = 1
+				*field[apply.UberApplier](s, "uberApply") = s.NewUberApplier()
+				VetEntries(s, func(*pb.InternalRaftRequest) error { return nil })
+			})
+			changes := func() int64 { return s.KV().Rev() - 1 + int64(len((*field[lease.Lessor](s, "lessor")).Leases())) }
+			_, err := write(s)
+			require.EqualValues(t, 1, changes())
+			require.NoError(t, err)
+			require.Eventually(t, func() bool { return len(s.Alarms()) == 1 }, time.Minute, time.Millisecond)
+			_, err = write(s)
+			require.ErrorIs(t, err, etcderrors.ErrNoSpace)
+			require.EqualValues(t, 1, changes())
+		})
+	}
 }

@@ -144,7 +144,7 @@ func (r *Replay) Finish(path string, until fleet.Revision, andRest bool) error {
 		return err
 	}
 	r.copy.Disk.Log = r.history.log
-	return r.copy.writeSnapshot(path, settlement{Disarm: true, Until: until, AndRest: andRest}, os.Rename)
+	return r.copy.writeSnapshot(path, settlement{Shrink: true, Disarm: true, Until: until, AndRest: andRest}, os.Rename)
 }
 
 // contents returns the entries that were added, all of which are committed.

@@ -135,7 +135,7 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 		}
 		job.ForgetKept = true
 		if last = job.Tail.Last.Index; t.Replay != nil {
-			job.Reaches = t.Replay.Reaches
+			job.Reaches, job.Shrink = t.Replay.Reaches, true
 		}
 	case t.Kind == fleet.AsSource && (t.Origin.MinRevision != 0 || t.settled):
 		var err error

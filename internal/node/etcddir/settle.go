@@ -62,6 +62,8 @@ type settlement struct {
 	Revoke fleet.Revocation
 	// Unwaited is as in fleet.Origin.
 	Unwaited bool
+	// Shrink gives back the space of the history that a long tail has compacted.
+	Shrink bool
 	// Disarm ends every alarm, once the tail has been applied under them.
 	Disarm bool
 	// Stock is set for a database that stock etcd will run on, which gets no sums.
@@ -165,6 +167,11 @@ func (s *settlement) settle() error {
 	if err := s.changeKeys(lg, be); err != nil {
 		return err
 	}
+	if s.Shrink {
+		if err := shrink(lg, be); err != nil {
+			return err
+		}
+	}
 	tx.LockOutsideApply()
 	schema.UnsafeUpdateConsistentIndexForce(tx, uint64(s.Applied.Index), uint64(s.Applied.Term))
 	tx.Unlock()
@@ -207,11 +214,13 @@ func (s *settlement) settle() error {
 		schema.MustUnsafeSaveConfStateToBackend(lg, tx, &raftpb.ConfState{Voters: []uint64{uint64(s.Self.ID)}})
 	}
 	if s.MinRevision != 0 {
-		// etcd boots at no less than its last compaction. Calling that finished leaves the old
-		// revisions on disk until the next one, and keeps a pass over them out of the recovery.
+		// etcd boots at no less than its last compaction. A member sweeps the old revisions while it
+		// serves. Stock etcd is told that the sweep has ended, and keeps them until the next one.
 		revision := int64(max(s.MinRevision, db.revision+1))
 		mvcc.UnsafeSetScheduledCompact(tx, revision)
-		mvcc.UnsafeSetFinishedCompact(tx, revision)
+		if s.Stock {
+			mvcc.UnsafeSetFinishedCompact(tx, revision)
+		}
 	}
 	tx.Unlock()
 	return be.Close()

@@ -35,7 +35,7 @@ func Audit(h api.History) []Finding {
 		}
 	}
 	for _, c := range h.Certificates {
-		if followsRebuild(c) && h.Record.SkipTo >= c.Generation {
+		if followsRebuild(c) {
 			lostAt(c.Case.Closing)
 		}
 		f := Finding{Cluster: h.Record.Spec.Name, Generation: c.Generation, Kind: "recovery", Problem: checkLineage(h.Record, previous, c)}

@@ -70,12 +70,12 @@ func TestAuditTellsACertificateThatARebuildLostFromOneThatIsMissing(t *testing.T
 
 	next := caseOf(3, 10, 12, 0)
 	h.Certificates = append(h.Certificates, fleet.Certificate{Generation: 1005, Case: next, Origin: *evidence.Judge(next).Origin})
-	h.Record.Generation = 1005
+	h.Record.Generation, h.Record.SkipTo = 1005, 0 // as the decision leaves it
 	require.Equal(t, append(want, Finding{"a", 1005, "recovery", ""}), Audit(h))
 
 	h.Record.Generation++
 	require.Equal(t, "it has no certificate", Audit(h)[3].Problem)
-	h.Record.SkipTo = 0
+	h.Certificates[1].Generation, h.Record.Generation = 4, 4
 	require.Contains(t, Audit(h)[1].Problem, "is of generation 1", "no rebuild explains the gap")
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -89,7 +90,15 @@ func (s Site) Settle() error {
 // sharesStore reports whether the backups go anywhere but into the directory.
 func (s Site) sharesStore() bool {
 	path, isDir := backup.Directory(cmp.Or(s.File.Backups.URL, s.Dir.Path("backups")), string(s.Dir))
-	return !isDir || !strings.HasPrefix(string(Resolve(path))+"/", string(s.Dir)+"/")
+	resolved := string(Resolve(path))
+	return !isDir || !strings.HasPrefix(resolved+"/", string(s.Dir)+"/") || dangles(resolved)
+}
+
+// dangles reports whether a resolved path still has a link in it, such as one to a disk that is not mounted.
+func dangles(path string) bool {
+	_, err := os.Readlink(path)
+	parent := filepath.Dir(path)
+	return err == nil || parent != path && dangles(parent)
 }
 
 // CheckNoTwin refuses a local fleet whose addresses another directory's host has taken. Every

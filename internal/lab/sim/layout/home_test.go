@@ -24,6 +24,9 @@ func TestACopyIsRefusedIfItsBackupsAreALinkToTheOriginals(t *testing.T) {
 	require.NoError(t, os.CopyFS(twin.Dir.Path("sim"), os.DirFS(original.Dir.Path("sim"))))
 	require.ErrorContains(t, twin.Settle(), "one backup store")
 
+	require.NoError(t, os.Remove(store))
+	require.ErrorContains(t, twin.Settle(), "one backup store", "it may only be unmounted")
+
 	require.NoError(t, os.Remove(twin.Dir.Path("backups")))
 	require.NoError(t, twin.Settle(), "it now has a store of its own")
 }

@@ -64,7 +64,8 @@ func (u user) rebuildFromNothing(operator string, flags ...string) {
 func TestARebuildFindsAClusterWithNoBackupWhoseMachinesAreSilent(t *testing.T) {
 	t.Parallel()
 	u, host, sites := onHosts(t, 1)
-	u.run("init", "--operator", "a="+host+":5000", "--backup-url", t.TempDir(), "--endpoint", host+":{port}")
+	store := t.TempDir()
+	u.run("init", "--operator", "a="+host+":5000", "--backup-url", store, "--endpoint", host+":{port}")
 	operator, flags := filepath.Join(u.dir, "operators", "op0"), []string{"--lease", "2s", "--backup-every", "0"}
 	stops := []func(){u.serve(operator, flags...)}
 	u.eventually(func(t *assert.CollectT) { report[[]hosts.MachineState](t, u, "machines") })
@@ -77,7 +78,14 @@ func TestARebuildFindsAClusterWithNoBackupWhoseMachinesAreSilent(t *testing.T) {
 	u.run("join", filepath.Join(sites, "gateway"), "--token-file", token, "--gateway", "--name", "clients", "--bind", host)
 	u.serve(filepath.Join(sites, "gateway"))
 	file := u.file("clusters: [{name: shop}]")
+	// A file in the place of its directory keeps its record out of the store.
+	require.NoError(t, os.WriteFile(filepath.Join(store, "shop"), nil, 0o600))
 	u.run("apply", "-f", file)
+	u.eventually(func(t *assert.CollectT) {
+		out, _ := u.try("explain", "shop")
+		require.Contains(t, out, "stays shut until the backup store has its record")
+	})
+	require.NoError(t, os.Remove(filepath.Join(store, "shop")))
 	u.await(message.Healthy, 1)
 	must(t, u.etcdctl()("put", "greeting", "hello"))
 	for _, stop := range stops {

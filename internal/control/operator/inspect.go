@@ -124,6 +124,9 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (mess
 	}
 	w.backups.qualify(&a)
 	a.Summary, a.Place = o.summarize(record.Cluster), place
+	if w.unopened != nil {
+		a.Conclusion = "It is ready, but " + w.unopened.Error()
+	}
 	if pause := o.pauseOf(record.Cluster); pause != nil {
 		a.Conclusion = "Paused by " + pause.By + " (" + pause.Reason + "). Otherwise: " + a.Conclusion
 	}
@@ -134,7 +137,7 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (mess
 func (w *worker) lend(to *worker) (place int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	to.memory, to.backups, to.mutes = w.memory, w.backups, w.mutes.borrow()
+	to.memory, to.backups, to.mutes, to.unopened = w.memory, w.backups, w.mutes.borrow(), w.unopened
 	maps.Copy(to.results, w.results)
 	to.mirrors, to.mirrorsIn = maps.Clone(w.mirrors), w.mirrorsIn
 	for l, j := range w.jobs {

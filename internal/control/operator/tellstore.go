@@ -24,3 +24,17 @@ func (o *Operator) tellStore(ctx context.Context, was fleet.Cluster, next ledger
 	}
 	return nil
 }
+
+// tellStore takes a decision's record, which may be nil, and keeps the outcome for `explain`.
+func (w *worker) tellStore(ctx context.Context, was ledger.Record, next *fleet.Cluster) (err error) {
+	if next != nil {
+		err = w.o.tellStore(ctx, was.Cluster, ledger.Record{Cluster: *next, Version: was.Version})
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err != nil && w.unopened == nil {
+		w.log.Warn("the cluster waits for the backup store", "error", err)
+	}
+	w.unopened = err
+	return err
+}

@@ -72,6 +72,8 @@ type worker struct {
 	mu         sync.Mutex // guards the rest
 	memory     plan.Memory
 	conclusion string
+	// unopened is why the last decision's record was kept from the ledger, if the backup store did that.
+	unopened   error
 	jobs       map[lane]*job
 	results    map[fleet.VolumeID]result
 	comparison *plan.Comparison
@@ -226,10 +228,10 @@ func (w *worker) act(ctx context.Context, record ledger.Record, seen plan.Observ
 		defer cancel()
 		return record, pause, w.o.forget(ctx, record)
 	}
+	if err := w.tellStore(ctx, record, decision.Record); err != nil {
+		return record, 0, err
+	}
 	if decision.Record != nil {
-		if err := w.o.tellStore(ctx, record.Cluster, ledger.Record{Cluster: *decision.Record, Version: record.Version}); err != nil {
-			return record, 0, err
-		}
 		current, err = within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) {
 			return w.o.store.Put(ctx, ledger.Record{Cluster: *decision.Record, Version: record.Version}, decision.Certificate)
 		})

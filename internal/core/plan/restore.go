@@ -25,9 +25,10 @@ func MayRestore(c fleet.Cluster, look message.Assessment, confirmedStopped bool)
 // Restore returns the override that takes a cluster back to a snapshot. reached is the highest revision that it is known to have.
 // outage is its block, if it has one. The restore then lapses with that, as any override does.
 func Restore(c fleet.Cluster, outage *fleet.Block, to fleet.Backup, reached fleet.Revision, req message.RestoreRequest, by string, now time.Time) fleet.Override {
+	usedFrom := max(to.Revision, c.MinRevision) // the revisions that an override leapt over were never used
 	block := fleet.Block{
 		Plan: fmt.Sprint("restore-", to.Revision), Cause: fleet.RolledBack, Why: fmt.Sprintf("it is restored to revision %d", to.Revision),
-		Backup: &to, GuaranteedRevision: to.Revision, LostRevisions: int64(max(reached-to.Revision, 0)),
+		Backup: &to, GuaranteedRevision: to.Revision, LostRevisions: int64(max(reached-usedFrom, 0)),
 	}
 	if outage != nil {
 		block.Missing, block.Need, block.Reach = outage.Missing, max(outage.Need, 1), outage.Reach

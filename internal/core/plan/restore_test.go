@@ -2,9 +2,11 @@ package plan
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 )
@@ -16,4 +18,14 @@ func TestAGenerationThatIsBlockedBeforeItOpensCanBeRestored(t *testing.T) {
 	require.Nil(t, MayRestore(c, look, true))
 	c.Generation++
 	require.NotNil(t, MayRestore(c, look, true), "another has been decided since the look")
+}
+
+func TestARestoreDoesNotCountAnEarlierLeapAsLoss(t *testing.T) {
+	c := fleet.Cluster{MinRevision: 10 + evidence.RevisionLeap}
+	lost := func(to, reached fleet.Revision) int64 {
+		return Restore(c, nil, fleet.Backup{Revision: to}, reached, message.RestoreRequest{}, "dana", time.Time{}).Block.LostRevisions
+	}
+	require.EqualValues(t, 3, lost(10, c.MinRevision+3))
+	require.EqualValues(t, 2, lost(c.MinRevision+1, c.MinRevision+3))
+	require.Zero(t, lost(5, 10), "the last override gave those up")
 }

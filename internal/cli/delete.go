@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"requorum/internal/cli/access"
+	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/platform/backup"
@@ -60,6 +62,9 @@ type deletion struct {
 	Erase []string `json:"erase"`
 	// Resume has the commands that end the pauses for which the deletion waits.
 	Resume []string `json:"resume,omitempty"`
+
+	// reached is the cluster's revision when it had the keys of the first of Backups.
+	reached fleet.Revision
 }
 
 func deleteCommand(g *globals) *cobra.Command {
@@ -92,7 +97,7 @@ func deleteCommand(g *globals) *cobra.Command {
 			if _, err := access.Change(ctx, client, api.Delete, api.DeleteRequest{Cluster: name, UID: record.UID, ConfirmedStopped: stopped}); err != nil {
 				return g.try(err, "explain %s", name)
 			}
-			g.findLeftovers(ctx, client, record, &d)
+			g.findLeftovers(ctx, client, history, &d)
 			d.Resume = g.resumeCommands(ctx, client, name, record.Pause)
 			return g.print(cmd, d, func(w io.Writer) { g.showDeletion(w, d) })
 		}),
@@ -119,7 +124,8 @@ func whyNoLastBackup(c fleet.Cluster, declined bool) string {
 }
 
 // findLeftovers can't fail: the deletion is on record by now.
-func (g *globals) findLeftovers(ctx context.Context, client *access.Client, c fleet.Cluster, d *deletion) {
+func (g *globals) findLeftovers(ctx context.Context, client *access.Client, h api.History, d *deletion) {
+	c := h.Record
 	d.Backups, d.Eras, d.Erase = []fleet.Backup{}, []fleet.Era{}, []string{}
 	for _, uid := range []fleet.ClusterUID{c.UID, backup.Imported} {
 		found, err := access.Read(ctx, client, api.ListBackups, message.ClusterRef{Cluster: c.Spec.Name, UID: uid})
@@ -131,6 +137,7 @@ func (g *globals) findLeftovers(ctx context.Context, client *access.Client, c fl
 			d.Erase = append(d.Erase, g.command("erase %s --uid %s --destroy-data", c.Spec.Name, uid))
 		}
 	}
+	d.putFreshestFirst(h)
 	if eras, err := access.Read(ctx, client, api.ListEras, d.ClusterRef); err != nil {
 		d.Unlisted = err.Error()
 	} else {
@@ -138,6 +145,23 @@ func (g *globals) findLeftovers(ctx context.Context, client *access.Client, c fl
 	}
 	location, _ := access.Read(ctx, client, api.GetBackupURL, rpc.None{}) // if it is not known, the values are said to be in the clear
 	d.Encrypted = backup.Encrypts(location)
+}
+
+// putFreshestFirst is for a cluster that has had no backup since a restore in place. Its own hold what that gave up.
+func (d *deletion) putFreshestFirst(h api.History) {
+	if len(d.Backups) == 0 {
+		return
+	}
+	d.reached = d.Backups[0].Revision
+	var own *fleet.Backup
+	if (backup.Cluster{Name: d.Cluster, UID: d.UID}).Holds(d.Backups[0]) {
+		own = &d.Backups[0]
+	}
+	imports := slices.DeleteFunc(slices.Clone(d.Backups), backup.Cluster{Name: d.Cluster, UID: d.UID}.Holds)
+	if freshest := evidence.Fallback(h.Record, h.Certificates, own, imports); freshest != nil && freshest != own {
+		i := slices.IndexFunc(d.Backups, func(b fleet.Backup) bool { return b.Key == freshest.Key })
+		d.Backups, d.reached = slices.Concat(d.Backups[i:i+1], d.Backups[:i], d.Backups[i+1:]), freshest.Revision
+	}
 }
 
 func (g *globals) showDeletion(w io.Writer, d deletion) {
@@ -163,7 +187,7 @@ func (g *globals) showDeletion(w io.Writer, d deletion) {
 			counted(len(d.Backups), "backup"), values, d.Backups[0].Revision, timestamp(d.Backups[0].At), oneLine(d.Backups[0].Key))
 		fmt.Fprintf(w, "To undo the deletion, fetch that file and: %s\n", g.command("import %s FILE", d.Cluster))
 	}
-	if n := len(d.Eras); n > 0 && (len(d.Backups) == 0 || d.Eras[n-1].To.Revision > d.Backups[0].Revision) {
+	if n := len(d.Eras); n > 0 && d.Eras[n-1].To.Revision > d.reached {
 		fmt.Fprintf(w, "To get back all that is archived: %s\n", g.command("restore %s --uid %s --to-revision %d --as NEW", d.Cluster, d.UID, d.Eras[n-1].To.Revision))
 	}
 	for _, command := range d.Erase {

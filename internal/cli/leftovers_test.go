@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,4 +95,18 @@ func TestTheSnapshotOfARestoreUnderWayIsNotErased(t *testing.T) {
 		o.Add(look)
 		require.Contains(t, o.run(3, "erase", string(name), "--uid", "imported", "--destroy-data"), "rests on those backups")
 	}
+}
+
+func TestADeletionDoesNotAdviseWhatARestoreGaveUp(t *testing.T) {
+	first := fleet.Generation(1).FirstTerm()
+	givenUp := fleet.Backup{Key: "a/uid/own.db", Applied: fleet.Position{Term: first, Index: 40}, Revision: 11}
+	restored := fleet.Backup{Key: "a/imported/restored.db", Applied: fleet.Position{Term: first, Index: 33}, Revision: 10}
+	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, Generation: 2, Opened: 2, MinRevision: 1e9, Origin: fleet.Origin{Backup: &restored, MinRevision: 1e9}}
+	d := deletion{ClusterRef: refOf(c), Backups: []fleet.Backup{givenUp, restored}, Eras: []fleet.Era{{To: fleet.Moment{Revision: 12}}}, Erase: []string{"erase"}}
+	d.putFreshestFirst(api.History{Record: c})
+	require.Equal(t, []fleet.Backup{restored, givenUp}, d.Backups)
+	var said strings.Builder
+	new(globals).showDeletion(&said, d)
+	require.Contains(t, said.String(), restored.Key)
+	require.NotContains(t, said.String(), "--to-revision")
 }

@@ -74,7 +74,7 @@ func planCommand(g *globals) *cobra.Command {
 					p.Leases = leasesOf(ctx, client, p, revoke, blocked)
 				}
 				if p.Block != nil && !blocked && look.Record.Override == nil && !look.BackupsUnchecked {
-					p.ArchivedRevision = archivedBeyond(ctx, client, refOf(look.Record), p.Block.GuaranteedRevision)
+					p.ArchivedRevision = archivedBeyond(ctx, client, refOf(look.Record), reachedByOverride(look))
 				}
 				return p, err
 			})
@@ -91,6 +91,15 @@ func planCommand(g *globals) *cobra.Command {
 	cmd.Flags().BoolVar(&blocked, "blocked", false, "write the plan of every blocked cluster, as a file to review")
 	addRevokeFlag(cmd, &revoke)
 	return cmd
+}
+
+// reachedByOverride is the least revision that an override goes back to. What is from before an earlier
+// override guarantees none, and is still no older than the backup.
+func reachedByOverride(a message.Assessment) fleet.Revision {
+	if a.Block.Superseded && a.Backup != nil {
+		return a.Backup.Revision
+	}
+	return a.Block.GuaranteedRevision
 }
 
 // oneClusterUnless accepts a cluster's name or the flag, and not both.
@@ -142,7 +151,9 @@ func optionsOf(a message.Assessment, now time.Time) []planOption {
 		backup.From = fmt.Sprintf("taken %s ago", rounded(now.Sub(newest.At)))
 		backup.Keeps = keeps(newest.Applied.Index, newest.Revision)
 		backup.Loses = "no less than the survivor"
-		if more := b.GuaranteedRevision - newest.Revision; more > 0 {
+		if more := b.GuaranteedRevision - newest.Revision; newest.Revision < a.Record.MinRevision && a.Record.MinRevision <= b.GuaranteedRevision {
+			backup.Loses += ": it is from before an earlier override" // most revisions between them were never used
+		} else if more > 0 {
 			backup.Loses = counted(more, "revision") + " more than the survivor"
 		}
 	}
@@ -150,7 +161,7 @@ func optionsOf(a message.Assessment, now time.Time) []planOption {
 		survivor.From, survivor.Keeps, survivor.Loses = string(v.Volume), fmt.Sprintf("up to index %d at best", v.Last.Index), "no less than the backup"
 		if v.Unusable != "" {
 			survivor.Loses = "it can't be used now: " + oneLine(v.Unusable)
-		} else if b.Backup == nil || v.Last.Compare(b.Backup.Applied) > 0 {
+		} else if b.Backup == nil || v.Last.Compare(b.Backup.Applied) > 0 || v.Last.Index > b.Backup.Applied.Index {
 			survivor.Loses = "it is not known to hold this history"
 		}
 	}

@@ -21,3 +21,11 @@ func TestAPlanAfterAnOverridePromisesNoMoreThanThatKept(t *testing.T) {
 		{"survivor", "a.3", "up to index 910 at best", "it can't be used now: no space left", false},
 	}, optionsOf(look, now)[:2])
 }
+
+func TestAPlanDoesNotCountALeapAgainstTheBackup(t *testing.T) {
+	now, look := time.Now(), admintest.Blocked("a", fleet.Empty, "m0", "m1", "m2")
+	look.Record.MinRevision, look.Block.GuaranteedRevision, look.Backup = 1e9, 1e9+3, &fleet.Backup{Revision: 600, At: now}
+	require.Equal(t, "no less than the survivor: it is from before an earlier override", optionsOf(look, now)[2].Loses)
+	look.Backup.Revision = 1e9 + 1
+	require.Equal(t, "2 revisions more than the survivor", optionsOf(look, now)[2].Loses)
+}

@@ -53,6 +53,9 @@ func (s *Server) preferArchive(ctx context.Context, look message.Assessment) err
 		return nil
 	}
 	base, name := *look.Block.Backup, look.Record.Spec.Name
+	if (backup.Cluster{Name: name, UID: backup.Imported}).Holds(base) { // a restore goes on only from the cluster's own snapshots
+		return nil
+	}
 	chain, err := s.Backups.ChainFrom(ctx, backup.Cluster{Name: name, UID: look.Record.UID}, base)
 	if end := chain.Reaches(); err == nil && end.Revision > base.Revision && end.Time.Sub(base.At) >= staleBackup {
 		return fleet.Refuse(fleet.Behind, "that plan goes back to revision %d, and the archive has up to %d: run `requorum restore %s --to-revision %d --accept-data-loss --reason TEXT`",

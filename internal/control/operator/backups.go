@@ -184,6 +184,7 @@ func seedsOf(c fleet.Cluster, certificates []fleet.Certificate) (seeds []fleet.B
 // before that stands.
 type listed struct {
 	newest *fleet.Backup
+	opened fleet.Generation // a later one may have begun from another snapshot
 	at     time.Time
 	err    error
 }
@@ -201,11 +202,11 @@ func (w *worker) newestBackup(ctx context.Context, c fleet.Cluster) *fleet.Backu
 	w.mu.Lock()
 	last := w.backups
 	w.mu.Unlock()
-	if time.Since(last.at) < relistAfter {
+	if last.opened == c.Opened && time.Since(last.at) < relistAfter {
 		return last.newest
 	}
 	found, err := within(ctx, relistTimeout, func(ctx context.Context) (*fleet.Backup, error) {
-		return fallback(ctx, w.o.backups, c)
+		return fallback(ctx, w.o.backups, c, w.o.store.Certificates)
 	})
 	if err != nil {
 		w.log.Warn("the backup store could not be listed", "error", err)
@@ -213,6 +214,6 @@ func (w *worker) newestBackup(ctx context.Context, c fleet.Cluster) *fleet.Backu
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.backups = listed{found, time.Now(), err}
+	w.backups = listed{found, c.Opened, time.Now(), err}
 	return found
 }

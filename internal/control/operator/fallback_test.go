@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/backup"
 )
@@ -29,7 +31,7 @@ func TestAnImportedSnapshotIsOfferedUntilTheClusterHasABackup(t *testing.T) {
 	}
 	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a", Seed: put("imported", fleet.Generation(7).FirstTerm())}, Generation: 1, Opened: 1}
 	offered := func() *fleet.Backup {
-		b, err := fallback(t.Context(), store, c)
+		b, err := fallback(t.Context(), store, c, func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error) { return nil, nil })
 		require.NoError(t, err)
 		return b
 	}
@@ -39,6 +41,13 @@ func TestAnImportedSnapshotIsOfferedUntilTheClusterHasABackup(t *testing.T) {
 
 	own := put("uid", fleet.Generation(1).FirstTerm())
 	require.Equal(t, own, offered())
+
+	imported := c
+	c.Generation, c.Opened, c.MinRevision = 2, 2, evidence.RevisionLeap
+	c.Origin = fleet.Origin{Backup: c.Spec.Seed, MinRevision: c.MinRevision}
+	require.Equal(t, c.Spec.Seed.Key, offered().Key)
+	require.False(t, evidence.Superseded(*offered(), c.Opened, c.MinRevision), "a restore in place began from it")
+	c = imported
 
 	require.NoError(t, store.Delete(t.Context(), *own))
 	require.NoError(t, store.Delete(t.Context(), *c.Spec.Seed))

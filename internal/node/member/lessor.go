@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,6 +15,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/wire/api"
 )
 
 // tenantLessor stands between etcd's lessor and its server. It puts a lease's renewals, its checkpoints
@@ -24,6 +26,8 @@ type tenantLessor struct {
 	clock etcdhooks.LeaseClock
 	// due has the only leases that the server tries to revoke.
 	due chan []*lease.Lease
+	// settledAt is the last beat, if no outage was then left to repay.
+	settledAt atomic.Int64
 
 	mu sync.Mutex
 	// term is the one in which it leads, or zero.
@@ -42,7 +46,7 @@ type tenantLessor struct {
 func interposeLessor(n *node) *tenantLessor {
 	slot := etcdhooks.Lessor(n.EtcdServer)
 	l := &tenantLessor{Lessor: *slot, node: n, clock: etcdhooks.Leases(n.EtcdServer), due: make(chan []*lease.Lease), doomed: map[*lease.Lease]bool{}}
-	*slot, *l.clock.Checkpointer, n.port.leaderOnly = l, l.checkpointBy(checkpointEvery, *l.clock.Checkpointer), l.termFor
+	*slot, *l.clock.Checkpointer, n.port.leaderOnly = l, l.checkpointBy(checkpointEvery, l.settled, *l.clock.Checkpointer), l.termFor
 	return l
 }
 
@@ -81,6 +85,11 @@ func (l *tenantLessor) leadsIn() fleet.Term {
 	return l.term
 }
 
+// settled reports whether the leases' times are true: no outage or pause is waiting to be repaid.
+func (l *tenantLessor) settled() bool {
+	return api.Now().Sub(api.Uptime(l.settledAt.Load())) < choreEvery+lastCall
+}
+
 func ttlOf(l *lease.Lease) time.Duration { return time.Duration(l.TTL()) * time.Second }
 
 // extend gives a lease its whole TTL here, even if it has run out, unless it is doomed. It reports
@@ -116,8 +125,9 @@ func (l *tenantLessor) Renew(id lease.LeaseID) (int64, error) {
 	return ttl, nil
 }
 
-// checkpointBy keeps a checkpoint from undoing a renewal that comes between its reckoning and its entry.
-func (l *tenantLessor) checkpointBy(every time.Duration, propose lease.Checkpointer) lease.Checkpointer {
+// checkpointBy keeps a checkpoint from undoing a renewal that comes between its reckoning and its entry,
+// and from charging a lease for an outage.
+func (l *tenantLessor) checkpointBy(every time.Duration, settled func() bool, propose lease.Checkpointer) lease.Checkpointer {
 	return func(ctx context.Context, req *pb.LeaseCheckpointRequest) error {
 		if req.Checkpoints[0].Remaining_TTL == 0 { // a renewal's own
 			return propose(ctx, req)
@@ -129,10 +139,16 @@ func (l *tenantLessor) checkpointBy(every time.Duration, propose lease.Checkpoin
 			return nil
 		}
 		l.noting = map[lease.LeaseID]bool{} // etcd makes one batch at a time
+		owed := !settled()
 		for _, c := range req.Checkpoints {
-			if found := l.Lookup(lease.LeaseID(c.ID)); found == nil || found.Remaining() > time.Duration(c.Remaining_TTL)*time.Second {
+			found := l.Lookup(lease.LeaseID(c.ID))
+			switch {
+			case found == nil || found.Remaining() > time.Duration(c.Remaining_TTL)*time.Second:
 				c.Remaining_TTL = 0
-			} else {
+			case owed: // the last value again, since leaving it out would end the series
+				c.Remaining_TTL = int64(l.clock.Logged(found) / time.Second)
+			}
+			if c.Remaining_TTL != 0 {
 				l.noting[found.ID] = true
 			}
 		}

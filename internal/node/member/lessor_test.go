@@ -113,7 +113,7 @@ func TestRenewalsDoNotMultiplyALeasesCheckpoints(t *testing.T) {
 	etcds := lease.NewLessor(zap.NewNop(), be, membership.NewCluster(nil), lease.LessorConfig{CheckpointInterval: every})
 	defer etcds.Stop()
 	var logged atomic.Int64
-	etcds.SetCheckpointer((&tenantLessor{Lessor: etcds}).checkpointBy(every, func(_ context.Context, req *pb.LeaseCheckpointRequest) (err error) {
+	etcds.SetCheckpointer((&tenantLessor{Lessor: etcds}).checkpointBy(every, func() bool { return true }, func(_ context.Context, req *pb.LeaseCheckpointRequest) (err error) {
 		logged.Add(int64(len(req.Checkpoints)))
 		for _, c := range req.Checkpoints {
 			err = errors.Join(err, etcds.Checkpoint(lease.LeaseID(c.ID), c.Remaining_TTL))
@@ -129,6 +129,32 @@ func TestRenewalsDoNotMultiplyALeasesCheckpoints(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return logged.Load() >= 2 }, 2*soon, 50*time.Millisecond, "the checkpoints stopped")
 	require.LessOrEqual(t, logged.Load(), int64(time.Since(began)/every))
+}
+
+// Raft has a leader throughout, so checkpoints go on. The next leader starts from the last.
+func TestAnElectionAfterAnOutageChargesNoLeaseForIt(t *testing.T) {
+	t.Parallel()
+	const ttl, outage = 600 * time.Second, 12 * time.Second
+	c := newCluster(t)
+	members := c.form(3)
+	serve(shortLease, members...)
+	began := time.Now()
+	granted, err := members[0].client().Grant(c.context(), int64(ttl/time.Second))
+	require.NoError(t, err)
+	members[2].kill()
+	members[0].await(unleased)
+	members[1].await(unleased)
+	time.Sleep(outage)
+	members[0].kill()
+	members[0].start().await(unleased)
+	serve(time.Hour, members[:2]...)
+	client := members[1].client()
+	var left *clientv3.LeaseTimeToLiveResponse
+	eventually(t, func() (err error) {
+		left, err = client.TimeToLive(c.context(), granted.ID)
+		return err
+	})
+	require.GreaterOrEqual(t, time.Duration(left.TTL+1)*time.Second, ttl-(time.Since(began)-outage))
 }
 
 // etcd revokes 16 leases at a time, so the leader is deposed with most of them still to do.

@@ -25,9 +25,7 @@ var askOpen = rpc.New[peerRef, bool]("peer/open", pki.Member)
 // holdTenantLeases lets a lease run out only while the tenant could have renewed it (rule 6). A
 // leader with no quorum would otherwise log a revocation, and a recovery commits the whole log.
 func (m *member) holdTenantLeases(ctx context.Context) {
-	// settled is the last beat, if no outage was then left to repay.
-	var settled atomic.Int64
-	go m.endLeases(ctx, func() bool { return api.Now().Sub(api.Uptime(settled.Load())) < choreEvery+lastCall })
+	go m.endLeases(ctx)
 	var outage gate.Outage
 	var applied, logged fleet.Index
 	for last, term := api.Now(), fleet.Term(0); ; {
@@ -50,20 +48,20 @@ func (m *member) holdTenantLeases(ctx context.Context) {
 		beat.Applied = applied > before
 		var serving bool
 		if outage, serving = outage.After(beat); !serving {
-			settled.Store(0)
+			m.lessor.settledAt.Store(0)
 			continue
 		}
 		if outage != (gate.Outage{}) {
 			m.lessor.repay(outage)
 			last, outage = api.Now(), gate.Outage{}
 		}
-		settled.Store(int64(last))
+		m.lessor.settledAt.Store(int64(last))
 	}
 }
 
 // endLeases passes on the leases that etcd finds to have run out, once an entry that was proposed after
 // that has been applied. etcd finds any other again in 3 s.
-func (m *member) endLeases(ctx context.Context, settled func() bool) {
+func (m *member) endLeases(ctx context.Context) {
 	for found := m.lessor.Lessor.ExpiredLeasesC(); ; {
 		var expired []*lease.Lease
 		select {
@@ -78,7 +76,7 @@ func (m *member) endLeases(ctx context.Context, settled func() bool) {
 		if term == 0 || m.node.Barrier(ctx) != nil || !sleep(ctx, lastCall) {
 			continue
 		}
-		if poll(ctx, func() (bool, error) { return settled() || m.lessor.leadsIn() != term, nil }) != nil {
+		if poll(ctx, func() (bool, error) { return m.lessor.settled() || m.lessor.leadsIn() != term, nil }) != nil {
 			return
 		}
 		m.lessor.noteServed(term, began)

@@ -195,7 +195,10 @@ func firstGeneration(t *testing.T, tune func(*embed.Config)) (a, b, c *node) {
 // alone returns a running cluster of one.
 func alone(t *testing.T, name string) *node {
 	n := newNode(t, name)
-	return n.become(n.target(fleet.AsSource, 1, 1, fleet.Log{})).start().ready()
+	n.become(n.target(fleet.AsSource, 1, 1, fleet.Log{})).start().ready()
+	// etcd records its version after it is ready, and a database with none passes for an older etcd's.
+	require.Eventually(t, func() bool { return n.etcd.Server.ClusterVersion() != nil }, patience, time.Millisecond)
+	return n
 }
 
 // requireSame checks that the nodes are the only members, and hold the same keys and history.

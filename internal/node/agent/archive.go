@@ -161,8 +161,12 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 			return err
 		}
 	}
-	for r.end.Index < floor.Commit.Index {
-		x, err := etcddir.ReadExcerpt(dir, r.end, floor.Commit, segmentBytes)
+	for x := (etcddir.Excerpt{}); r.end.Index < floor.Commit.Index; {
+		if x.Entries == nil {
+			x, err = etcddir.ReadExcerpt(dir, r.end, floor.Commit, segmentBytes)
+		} else {
+			x, err = x.Next(segmentBytes)
+		}
 		if r.resumed = fleet.ReasonOf(err) != fleet.Behind; err != nil {
 			return err
 		}

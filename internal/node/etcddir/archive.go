@@ -18,6 +18,10 @@ type Excerpt struct {
 	Entries     [][]byte
 	// Idle is set if none of them changes what a client can see.
 	Idle bool
+
+	// rest is the part of the log in dir that ReadExcerpt was asked for.
+	dir  memberDir
+	rest fleet.Log
 }
 
 // ReadExcerpt reads a running member's entries up to one that is known to be committed, or about
@@ -42,9 +46,16 @@ func ReadExcerpt(dataDir string, from, committed fleet.Position, maxBytes int) (
 	if at, ok := h.log.At(from.Index); !ok || at != from {
 		return x, fleet.Refuse(fleet.Behind, "the log no longer has entry %s", from)
 	}
-	part, bytes := after(h.log, from), 0
-	part.Last = committed
-	err = m.entries(part, func(e entry, raw []byte) error {
+	x.dir, x.rest = m, after(h.log, from)
+	x.rest.Last = committed
+	return x.Next(maxBytes)
+}
+
+// Next reads on towards the same committed entry. ReadExcerpt would check all of a backlog again for each part.
+func (x Excerpt) Next(maxBytes int) (Excerpt, error) {
+	x.After, x.Entries, x.Idle = x.Last, nil, true
+	bytes := 0
+	err := x.dir.entries(after(x.rest, x.After), func(e entry, raw []byte) error {
 		x.Idle = x.Idle && idle(e)
 		x.Last, x.Entries = e.Position, append(x.Entries, slices.Clone(raw))
 		if bytes += len(raw); bytes >= maxBytes {

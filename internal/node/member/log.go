@@ -30,6 +30,7 @@ type mirroredLog struct {
 	port    *raftPort
 	set     *mirrored.Set
 	saved   *notify.Notifier
+	held    heldMarks
 	// hard is the last that Raft gave. installing is a snapshot from the leader, which counts only with
 	// the next save. Raft's loop alone uses them.
 	hard       mirror.Hard

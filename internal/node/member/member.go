@@ -93,6 +93,7 @@ func Run(ctx context.Context, c Config) error {
 		go m.renewLease(life)
 		go m.holdTenantLeases(life)
 		go m.boundReplay(life)
+		go m.releaseLog(life)
 		go m.compareCopies(life)
 		go m.watchRoom(life)
 		go scaleProcs(life)

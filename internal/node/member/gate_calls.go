@@ -38,6 +38,7 @@ func (g *liveGate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, 
 	if err := fatal.Request(req); err != nil {
 		return nil, err
 	}
+	spellOutReads(req)
 	if changes(req) {
 		return g.write(ctx, req, handler)
 	}
@@ -118,6 +119,26 @@ func (g *liveGate) HTTP(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// spellOutReads replaces two defaults that etcd honours only in part. With a sort and no order it sorts what the
+// limit has left, and with a negative revision it reads each part of a stream at the newest.
+func spellOutReads(req any) {
+	switch r := req.(type) {
+	case *pb.RangeRequest:
+		if r.SortTarget != pb.RangeRequest_KEY && r.SortOrder == pb.RangeRequest_NONE {
+			r.SortOrder = pb.RangeRequest_ASCEND
+		}
+		r.Revision = max(r.Revision, 0)
+	case *pb.TxnRequest:
+		for _, op := range slices.Concat(r.Success, r.Failure) {
+			if read := op.GetRequestRange(); read != nil {
+				spellOutReads(read)
+			} else if nested := op.GetRequestTxn(); nested != nil {
+				spellOutReads(nested)
+			}
+		}
+	}
 }
 
 // readLocally spares etcd a second round with the leader. The gate has made the read linearizable,

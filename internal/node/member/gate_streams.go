@@ -51,8 +51,9 @@ type gatedStream struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// next delivers the request that etcd has yet to ask for.
-	next chan arrival
-	room *semaphore.Weighted
+	next    chan arrival
+	room    *semaphore.Weighted
+	watches watchIDs
 }
 
 // arrival is a link in a stream's queue of requests. An idle stream so holds no buffer.
@@ -92,7 +93,11 @@ func (s *gatedStream) RecvMsg(m any) error {
 		a.early.Stop()
 	}
 	proto.Merge(into, a.request)
+	spellOutReads(m)
 	readLocally(m)
+	if r, ok := m.(*pb.WatchRequest); ok {
+		s.watches.request(r)
+	}
 	return nil
 }
 
@@ -118,6 +123,9 @@ func (s *gatedStream) readAhead(kind protoreflect.MessageType, to chan<- arrival
 func (s *gatedStream) SendMsg(m any) error {
 	if err := s.check(s.gate.Leave(s.ctx)); err != nil {
 		return err
+	}
+	if r, ok := m.(*pb.WatchResponse); ok {
+		m = s.watches.response(r)
 	}
 	return s.ServerStream.SendMsg(m)
 }

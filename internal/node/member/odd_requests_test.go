@@ -1,0 +1,109 @@
+package member
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+var anySize = grpc.MaxCallRecvMsgSize(1 << 30)
+
+func servingAlone(t *testing.T) (*cluster, *clientv3.Client) {
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	return c, p.client()
+}
+
+func TestASortWithNoOrderIsOfEveryKey(t *testing.T) {
+	t.Parallel()
+	c, client := servingAlone(t)
+	for _, key := range []string{"k4", "k3", "k2", "k1"} {
+		c.put(client, key, "v")
+	}
+	kv, oldest := pb.NewKVClient(client.ActiveConnection()), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), SortTarget: pb.RangeRequest_MOD, Limit: 1}
+	plain, err := kv.Range(c.context(), oldest)
+	require.NoError(t, err)
+	require.Equal(t, "k4", string(plain.Kvs[0].Key))
+
+	nested := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: oldest}}}}
+	written, err := kv.Txn(c.context(), &pb.TxnRequest{Success: []*pb.RequestOp{
+		{Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}}, {Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("x")}}},
+	}})
+	require.NoError(t, err)
+	require.Equal(t, "k4", string(written.Responses[0].GetResponseTxn().Responses[0].GetResponseRange().Kvs[0].Key))
+
+	stream, err := kv.RangeStream(c.context(), oldest)
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.Equal(t, codes.Unimplemented, status.Code(err), "as with any other sort")
+}
+
+func TestAStreamedReadOfANegativeRevisionIsOfOneRevision(t *testing.T) {
+	t.Parallel()
+	c, client := servingAlone(t)
+	// The keys outweigh what the connection holds, so the last is read after the put below.
+	const keys = 40
+	var last int64
+	for i := range keys {
+		last = c.put(client, fmt.Sprintf("k%02d", i), string(make([]byte, 1<<20)))
+	}
+	stream, err := pb.NewKVClient(client.ActiveConnection()).RangeStream(c.context(), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), Revision: -1}, anySize)
+	require.NoError(t, err)
+	var got []*mvccpb.KeyValue
+	for len(got) < keys {
+		chunk, err := stream.Recv()
+		require.NoError(t, err)
+		if got == nil {
+			c.put(client, fmt.Sprintf("k%02d", keys-1), "later")
+		}
+		got = append(got, chunk.RangeResponse.Kvs...)
+	}
+	require.Equal(t, last, got[keys-1].ModRevision)
+}
+
+func TestAWatchGetsNoEventOfAnEarlierOneWithItsID(t *testing.T) {
+	t.Parallel()
+	c, client := servingAlone(t)
+	stream, err := pb.NewWatchClient(client.ActiveConnection()).Watch(c.context(), anySize)
+	require.NoError(t, err)
+	next := func() *pb.WatchResponse {
+		r, err := stream.Recv()
+		require.NoError(t, err)
+		return r
+	}
+	create := func(id int64, key, end string) *pb.WatchResponse {
+		r := &pb.WatchCreateRequest{WatchId: id, Key: []byte(key), RangeEnd: []byte(end)}
+		require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: r}}))
+		return next()
+	}
+	require.True(t, create(1, "b", "a").Canceled, "an empty range")
+	require.EqualValues(t, 1, create(1, "old", "").WatchId)
+	require.True(t, create(1, "other", "").Canceled, "an ID that is in use")
+	require.EqualValues(t, 0, create(0, "other", "").WatchId)
+	require.EqualValues(t, 2, create(0, "other", "").WatchId)
+
+	for range 60 { // more than the connection holds, so that some wait inside etcd
+		c.put(client, "old", string(make([]byte, 1<<20)))
+	}
+	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: 1}}}))
+	c.put(client, "meanwhile", "")
+	for r := next(); ; r = next() {
+		if require.EqualValues(t, 1, r.WatchId); r.Canceled {
+			break
+		}
+	}
+	require.EqualValues(t, 1, create(1, "new", "").WatchId)
+	c.put(client, "new", "v")
+	r := next()
+	require.EqualValues(t, 1, r.WatchId)
+	require.Equal(t, "new", string(r.Events[0].Kv.Key))
+}

@@ -203,7 +203,10 @@ func (im *importer) create(ctx context.Context) error {
 func (im *importer) await(ctx context.Context, limit time.Duration) error {
 	for end := time.Now().Add(limit); limit > 0; time.Sleep(importPoll) {
 		history, err := access.Read(ctx, im.client, api.GetHistory, im.spec.Name)
-		if err != nil || history.Record.Opened != 0 {
+		if err != nil {
+			return err
+		}
+		if done, err := openedOnSeed(history.Record, *im.spec.Seed); done || err != nil {
 			return err
 		}
 		if time.Now().After(end) {

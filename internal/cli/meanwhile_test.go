@@ -4,9 +4,11 @@ import (
 	"context"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/cli/access"
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
@@ -54,4 +56,28 @@ func TestAnOverrideNamesAVolumeThatWasRolledBack(t *testing.T) {
 	for _, args := range [][]string{{"plan", "shop"}, {"override", "shop", "--plan", "p-shop", "--accept-data-loss", "--reason", "fire"}, {"overrides"}} {
 		require.Contains(t, o.run(0, args...), "rolled back on "+string(look.Volumes[2].Volume))
 	}
+}
+
+func TestARestoreThatAnotherReplacedFails(t *testing.T) {
+	restore := func(g, opened fleet.Generation, key string) fleet.Certificate {
+		to := &fleet.Backup{Key: key}
+		return fleet.Certificate{
+			Cluster: "shop", Generation: g, Case: fleet.Case{Opened: opened}, Origin: fleet.Origin{Backup: to},
+			Override: &fleet.Override{Cluster: "shop", Generation: g - 1, By: "dana", Plan: "restore-" + key, Restore: true, Block: fleet.Block{Backup: to}},
+		}
+	}
+	await := func(opened fleet.Generation, isNew bool, key string) error {
+		bed := admintest.Start(t)
+		look := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
+		look.Record.Generation, look.Record.Opened = 3, 3
+		bed.Add(look, restore(2, 1, "10"), restore(3, opened, "12"))
+		client, err := access.Open(bed.Dir)
+		require.NoError(t, err)
+		defer client.Close()
+		return awaitRestored(t.Context(), client, "shop", isNew, fleet.Backup{Key: key}, time.Minute)
+	}
+	require.ErrorContains(t, await(1, false, "10"), "dana replaced it with plan restore-12")
+	require.NoError(t, await(1, false, "12"))
+	require.NoError(t, await(2, false, "10"), "it opened before the next")
+	require.ErrorContains(t, await(1, true, "10"), "no longer the cluster")
 }

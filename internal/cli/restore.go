@@ -160,17 +160,50 @@ func restoreCommand(g *globals) *cobra.Command {
 func awaitRestored(ctx context.Context, client *access.Client, name fleet.ClusterName, isNew bool, snapshot fleet.Backup, limit time.Duration) error {
 	for end := time.Now().Add(limit); limit > 0; time.Sleep(importPoll) {
 		history, err := access.Read(ctx, client, api.GetHistory, name)
-		decided := slices.ContainsFunc(history.Certificates, func(c fleet.Certificate) bool { return c.Origin.Backup != nil && c.Origin.Backup.Key == snapshot.Key })
-		switch r := history.Record; {
-		case err != nil:
+		if err != nil {
 			return err
-		case isNew && r.Opened != 0, !isNew && r.Override == nil && decided && r.Opened == r.Generation:
-			return nil
-		case !isNew && r.Override == nil && !decided:
-			return fmt.Errorf("the restore of %s lapsed before it was carried out", name)
-		case time.Now().After(end):
+		}
+		var done bool
+		if isNew {
+			done, err = openedOnSeed(history.Record, snapshot)
+		} else {
+			done, err = openedInPlace(history, snapshot)
+		}
+		if done || err != nil {
+			return err
+		}
+		if time.Now().After(end) {
 			return fmt.Errorf("the restore is recorded, but %s did not take writes within %v; the operator goes on with it", name, limit)
 		}
 	}
 	return nil
+}
+
+// openedOnSeed reports whether a new cluster has opened. It fails if the name has gone to one with other data.
+func openedOnSeed(c fleet.Cluster, seed fleet.Backup) (bool, error) {
+	if c.Spec.Seed == nil || c.Spec.Seed.SHA256 != seed.SHA256 {
+		return false, fmt.Errorf("%s is no longer the cluster that was made from this data", c.Spec.Name)
+	}
+	return c.Opened != 0, nil
+}
+
+// openedInPlace reports whether a restore in place has opened. It fails once that can no longer happen.
+func openedInPlace(h api.History, snapshot fleet.Backup) (bool, error) {
+	r, chose := h.Record, func(o *fleet.Override) bool {
+		return o != nil && o.Block.Backup != nil && o.Block.Backup.Key == snapshot.Key
+	}
+	i := slices.IndexFunc(h.Certificates, func(c fleet.Certificate) bool { return chose(c.Override) })
+	if i < 0 {
+		if !chose(r.Override) {
+			return false, fmt.Errorf("the restore of %s lapsed before it was carried out", r.Spec.Name)
+		}
+		return false, nil
+	}
+	givenUp := h.Certificates[i].Case.Opened
+	for _, c := range h.Certificates[i+1:] {
+		if o := c.Override; o != nil && !chose(o) && c.Case.Opened == givenUp {
+			return false, fmt.Errorf("the restore of %s to revision %d never took writes: %s replaced it with plan %s", r.Spec.Name, snapshot.Revision, o.By, o.Plan)
+		}
+	}
+	return r.Opened > givenUp, nil
 }

@@ -166,7 +166,7 @@ func (s *Store) ReadSegment(ctx context.Context, c Cluster, g Segment) (contents
 	var before []byte
 	inStore := true
 	for range maxDownloads {
-		packed, err := s.bucket.ReadAll(ctx, g.key(c))
+		packed, err := s.readAll(ctx, g.key(c))
 		if bytesRead.Add(int64(len(packed))); err != nil {
 			return contents, err
 		}

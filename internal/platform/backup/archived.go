@@ -38,7 +38,11 @@ func (s *Store) onlyArchived(ctx context.Context, name fleet.ClusterName, known 
 }
 
 // folders returns the names of those just under a prefix that ends in a slash, without listing what they hold.
-func (s *Store) folders(ctx context.Context, prefix string) (names []string, _ error) {
+func (s *Store) folders(ctx context.Context, prefix string) ([]string, error) {
+	return watched(ctx, s, func(ctx context.Context, _ *progress) ([]string, error) { return s.listFolders(ctx, prefix) })
+}
+
+func (s *Store) listFolders(ctx context.Context, prefix string) (names []string, _ error) {
 	if s.dir != "" {
 		entries, err := os.ReadDir(filepath.Join(s.dir, prefix))
 		if errors.Is(err, fs.ErrNotExist) {

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -29,7 +31,7 @@ func openDir(dir string) (*Store, error) {
 
 // writeFile stores all of an object durably, or none of it. The driver syncs nothing, and after an
 // error gives the object's name to whatever it had written.
-func (s *Store) writeFile(key string, content io.Reader) error {
+func (s *Store) writeFile(ctx context.Context, key string, content io.Reader) error {
 	path := filepath.Join(s.dir, key)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
@@ -40,6 +42,10 @@ func (s *Store) writeFile(key string, content io.Reader) error {
 	}
 	defer func() { _ = f.Cleanup() }() // dropLeftovers has another try
 	if _, err := io.Copy(f, content); err != nil {
+		return err
+	}
+	// A write that was given up while the mount hung must not replace a later one.
+	if err := cmp.Or(f.Sync(), ctx.Err()); err != nil {
 		return err
 	}
 	if err := f.CloseAtomicallyReplace(); err != nil {

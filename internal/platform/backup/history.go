@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"gocloud.dev/gcerrors"
+
 	"requorum/internal/core/fleet"
 )
 
@@ -174,7 +176,9 @@ func (s *Store) StillHas(ctx context.Context, c Cluster, chain Chain) (bool, err
 		keys = append(keys, chain.Segments[0].key(c))
 	}
 	for _, key := range slices.DeleteFunc(keys, func(key string) bool { return key == "" }) {
-		if exists, err := s.bucket.Exists(ctx, key); !exists {
+		if _, err := s.attributes(ctx, key); gcerrors.Code(err) == gcerrors.NotFound {
+			return false, nil
+		} else if err != nil {
 			return false, err
 		}
 	}

@@ -93,7 +93,8 @@ func (s *Store) Delete(ctx context.Context, b fleet.Backup) error {
 
 func (s *Store) remove(ctx context.Context, keys ...string) error {
 	for _, key := range keys {
-		if err := s.bucket.Delete(ctx, key); err != nil && gcerrors.Code(err) != gcerrors.NotFound {
+		_, err := watched(ctx, s, func(ctx context.Context, _ *progress) (any, error) { return nil, s.bucket.Delete(ctx, key) })
+		if err != nil && gcerrors.Code(err) != gcerrors.NotFound {
 			return err
 		}
 	}
@@ -155,10 +156,14 @@ func (s *Store) list(ctx context.Context, c Cluster) (listing, error) {
 
 // objects returns those whose keys begin with a prefix. The empty prefix leaves out the archives.
 func (s *Store) objects(ctx context.Context, prefix string) (listing, error) {
+	return watched(ctx, s, func(ctx context.Context, p *progress) (listing, error) { return s.listObjects(ctx, p, prefix) })
+}
+
+func (s *Store) listObjects(ctx context.Context, p *progress, prefix string) (listing, error) {
 	if s.dir != "" { // the driver lists a directory that it can't read as empty
 		return untilCurrent(func() (listing, bool, error) {
 			objects := listing{}
-			outdated, err := s.readDir(prefix, objects)
+			outdated, err := s.readDir(p, prefix, objects)
 			return objects, outdated, err
 		})
 	}
@@ -187,7 +192,7 @@ func untilCurrent[T any](read func() (found T, outdated bool, _ error)) (none T,
 	return none, errors.New("the store keeps listing objects that it can't give")
 }
 
-func (s *Store) readDir(prefix string, into listing) (outdated bool, _ error) {
+func (s *Store) readDir(p *progress, prefix string, into listing) (outdated bool, _ error) {
 	dir, begins := path.Split(prefix)
 	entries, err := os.ReadDir(filepath.Join(s.dir, dir))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -199,6 +204,7 @@ func (s *Store) readDir(prefix string, into listing) (outdated bool, _ error) {
 		if !strings.HasPrefix(entry.Name(), begins) || entry.Name() == "lost+found" || prefix == "" && entry.Name()+"/" == archiveTop {
 			continue
 		}
+		p.moved.Store(true)
 		key := dir + entry.Name()
 		switch info, err := os.Stat(filepath.Join(s.dir, key)); {
 		case errors.Is(err, fs.ErrNotExist): // just pruned, or an upload that has got its name
@@ -208,7 +214,7 @@ func (s *Store) readDir(prefix string, into listing) (outdated bool, _ error) {
 		case !info.IsDir():
 			into[key] = &blob.ListObject{Key: key, Size: info.Size(), ModTime: info.ModTime()}
 		default:
-			if _, err := s.readDir(key+"/", into); err != nil {
+			if _, err := s.readDir(p, key+"/", into); err != nil {
 				return false, err
 			}
 		}
@@ -260,7 +266,7 @@ func (s *Store) readRecord(ctx context.Context, snapshot, record *blob.ListObjec
 	}
 	var before []byte
 	for try := range maxDownloads {
-		text, err := s.bucket.ReadAll(ctx, record.Key)
+		text, err := s.readAll(ctx, record.Key)
 		if err != nil {
 			return nil, err
 		}

@@ -10,11 +10,11 @@ import (
 const rangesAtOnce, rangedBytes = 4, 64 << 20
 
 // read returns an object that should have size bytes. It gives one more if the object is longer.
-func (s *Store) read(ctx context.Context, key string, size int64) (io.ReadCloser, error) {
+func (s *Store) read(ctx context.Context, key string, size int64) io.ReadCloser {
 	if size < rangedBytes || s.dir != "" {
-		return s.bucket.NewReader(ctx, key, nil)
+		return s.readRange(ctx, key, 0, -1)
 	}
-	return s.readRanges(ctx, key, size, partBytes), nil
+	return s.readRanges(ctx, key, size, partBytes)
 }
 
 func (s *Store) readRanges(ctx context.Context, key string, size, each int64) io.ReadCloser {
@@ -33,11 +33,7 @@ func (s *Store) readRanges(ctx context.Context, key string, size, each int64) io
 			}
 			parts <- done
 			go func() {
-				in, err := s.bucket.NewRangeReader(ctx, key, at, length, nil)
-				if err != nil {
-					done <- part{nil, err}
-					return
-				}
+				in := s.readRange(ctx, key, at, length)
 				defer in.Close()
 				data := make([]byte, length)
 				n, err := io.ReadFull(in, data)

@@ -78,7 +78,7 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 // recordCopy returns nil for a copy that is damaged each time that it is read.
 func (s *Store) recordCopy(ctx context.Context, c Cluster) (*fleet.RecordCopy, error) {
 	for range maxDownloads {
-		text, err := s.bucket.ReadAll(ctx, c.recordCopyKey())
+		text, err := s.readAll(ctx, c.recordCopyKey())
 		if err != nil {
 			return nil, err
 		}

@@ -3,11 +3,14 @@ package backup
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/middleware"
+	"gocloud.dev/blob"
 )
 
 var errNoListing = errors.New("the store's answer is not a listing")
@@ -40,4 +43,37 @@ func isWhole(page *s3.ListObjectsV2Output) bool {
 		return false
 	}
 	return !slices.ContainsFunc(page.Contents, func(o types.Object) bool { return o.Key == nil || o.Size == nil || o.LastModified == nil })
+}
+
+// showProgress has the SDK's requests show their progress, since one part of an upload can take long.
+func showProgress(bucket *blob.Bucket) {
+	var client *s3.Client
+	if bucket.As(&client) {
+		*client = *s3.New(client.Options(), func(o *s3.Options) { o.HTTPClient = showingClient{o.HTTPClient} })
+	}
+}
+
+type showingClient struct{ s3.HTTPClient }
+
+func (c showingClient) Do(req *http.Request) (*http.Response, error) {
+	p, isWatched := req.Context().Value(progressKey{}).(*progress)
+	if isWatched && req.Body != nil && req.Body != http.NoBody {
+		req.Body = showingBody{req.Body, p}
+	}
+	reply, err := c.HTTPClient.Do(req)
+	if isWatched && err == nil {
+		p.moved.Store(true)
+		reply.Body = showingBody{reply.Body, p}
+	}
+	return reply, err
+}
+
+type showingBody struct {
+	io.ReadCloser
+	*progress
+}
+
+func (b showingBody) Read(buf []byte) (int, error) {
+	defer b.moved.Store(true)
+	return b.ReadCloser.Read(buf)
 }

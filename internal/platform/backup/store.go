@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
@@ -32,6 +33,8 @@ type Store struct {
 	abovePath string
 	// keyFile is set if snapshots and segments are encrypted.
 	keyFile string
+	// stallLimit replaces the constant, if it is set.
+	stallLimit time.Duration
 }
 
 // Cluster names whose backups are meant. A new cluster with an old name has none.
@@ -100,6 +103,7 @@ func openBucket(ctx context.Context, u url.URL) (*Store, error) {
 	if s.bucket, err = blob.OpenBucket(ctx, u.String()); err != nil {
 		return nil, fleet.Refuse(fleet.Invalid, "the backup store: %v", err)
 	}
+	showProgress(s.bucket)
 	return s, nil
 }
 

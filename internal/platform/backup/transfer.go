@@ -95,18 +95,19 @@ func (s *Store) upload(ctx context.Context, key string, content io.Reader, size 
 	defer end()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(abortGrace, end) })()
 	content = paced{content, func(int) error { return ctx.Err() }}
-	var err error
-	if s.dir != "" {
-		err = s.writeFile(key, content)
-	} else {
-		err = s.bucket.Upload(lingering, key, content, &blob.WriterOptions{
+	_, err := watched(lingering, s, func(ctx context.Context, p *progress) (any, error) {
+		content := source{content, p, size}
+		if s.dir != "" {
+			return nil, s.writeFile(ctx, key, content)
+		}
+		return nil, s.bucket.Upload(ctx, key, content, &blob.WriterOptions{
 			ContentType: "application/octet-stream", BufferSize: partSize(size), MaxConcurrency: 1,
 		})
-	}
+	})
 	if err != nil {
 		return err
 	}
-	stored, err := s.bucket.Attributes(ctx, key)
+	stored, err := s.attributes(ctx, key)
 	if err != nil {
 		return fmt.Errorf("the store took %s, and does not show it: %w", key, err)
 	}
@@ -150,10 +151,7 @@ type download struct {
 }
 
 func (s *Store) download(ctx context.Context, b fleet.Backup, path string) (download, error) {
-	in, err := s.read(ctx, b.Key, b.Bytes)
-	if err != nil {
-		return download{}, err
-	}
+	in := s.read(ctx, b.Key, b.Bytes)
 	defer in.Close()
 	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {

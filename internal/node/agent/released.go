@@ -27,10 +27,11 @@ func (a *agent) findReleases(id fleet.Identity, dataDir string, t etcddir.Target
 	if o.Backup != nil {
 		kept, path, list = o.Backup.Applied, t.Snapshot, etcddir.SnapshotLeases
 	}
-	if leases, err := list(path, etcddir.LeaseQuery{UpTo: o.Revoke.UpTo}); err == nil && leases.KeptCount == 0 && len(o.Tail) == 0 {
+	leases, err := list(path, etcddir.LeaseQuery{UpTo: o.Revoke.UpTo})
+	if err == nil && leases.KeptCount == 0 && len(o.Tail) == 0 {
 		return nil
 	}
-	found := etcddir.NewReleases(kept)
+	found := etcddir.NewReleases(kept, leases.Kept...)
 	if err := errors.Join(a.addArchived(cluster, found), found.AddRemnants(dataDir)); err != nil {
 		slog.Warn("a long lease that was released may come back", "cluster", cluster.Name, "read through", found.After(), "err", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -58,6 +59,64 @@ func TestAnOverrideEndsTheLongLeasesThatLostEntriesReleased(t *testing.T) {
 	require.Zero(t, wait, "nobody holds a lease that was released")
 }
 
+func TestAnOverrideEndsALeaseOnlyIfItsRevocationWasPermitted(t *testing.T) {
+	t.Parallel()
+	type request = pb.InternalRaftRequest
+	as := func(user string, r *request) *raftpb.Entry {
+		r.Header = &pb.RequestHeader{Username: user, AuthRevision: 100}
+		return asEntry(r)
+	}
+	revoke := func(user string) *raftpb.Entry { return as(user, &request{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 1}}) }
+	enable := func() *raftpb.Entry { return as("root", &request{AuthEnable: &pb.AuthEnableRequest{}}) }
+	forbid := func() *raftpb.Entry {
+		return as("root", &request{AuthUserRevokeRole: &pb.AuthUserRevokeRoleRequest{Name: "bob", Role: "bob"}})
+	}
+	for name, c := range map[string]struct {
+		authOff, held bool
+		lost          []*raftpb.Entry // nil is a gap
+	}{
+		"permitted":          {lost: []*raftpb.Entry{lockEntry("lock", 1), revoke("bob")}},
+		"by root":            {lost: []*raftpb.Entry{forbid(), nil, revoke("root")}},
+		"with auth off":      {authOff: true, lost: []*raftpb.Entry{forbid(), lockEntry("secret", 1), revoke("eve")}},
+		"a refused grant":    {lost: []*raftpb.Entry{grantEntry(1, 3600), revoke("bob")}},
+		"denied all along":   {held: true, lost: []*raftpb.Entry{revoke("eve")}},
+		"a role was taken":   {held: true, lost: []*raftpb.Entry{forbid(), revoke("bob")}},
+		"a key was attached": {held: true, lost: []*raftpb.Entry{lockEntry("secret", 1), revoke("bob")}},
+		"auth was enabled":   {held: true, authOff: true, lost: []*raftpb.Entry{enable(), revoke("eve")}},
+		"after a gap":        {held: true, authOff: true, lost: []*raftpb.Entry{nil, revoke("eve")}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := alone(t, "a")
+			n.put("plain", 1, 1)
+			n.stop()
+			tail := []*raftpb.Entry{grantEntry(1, 3600), lockEntry("lock", 1)}
+			for _, user := range []string{"root", "bob"} {
+				tail = append(tail, as("root", &request{AuthUserAdd: &pb.AuthUserAddRequest{Name: user, Options: &authpb.UserAddOptions{NoPassword: true}}}),
+					as("root", &request{AuthRoleAdd: &pb.AuthRoleAddRequest{Name: user}}),
+					as("root", &request{AuthUserGrantRole: &pb.AuthUserGrantRoleRequest{User: user, Role: user}}))
+			}
+			tail = append(tail, as("root", &request{AuthRoleGrantPermission: &pb.AuthRoleGrantPermissionRequest{
+				Name: "bob", Perm: &authpb.Permission{PermType: authpb.Permission_READWRITE, Key: []byte("lock")},
+			}}))
+			if !c.authOff {
+				tail = append(tail, enable())
+			}
+			kept := n.appendTail(tail...).Log.Last
+			target := n.overrideOf(1)
+			target.Released = NewReleases(kept, fleet.TenantLease{ID: 1})
+			for i, e := range c.lost {
+				if e != nil {
+					target.Released.add(entry{Position: fleet.Position{Term: kept.Term, Index: kept.Index + fleet.Index(i+1)}, payload: e.GetData()})
+				}
+			}
+			left, err := Leases(n.become(target).dir, LeaseQuery{UpTo: time.Minute})
+			require.NoError(t, err)
+			require.Equal(t, c.held, left.KeptCount == 1)
+		})
+	}
+}
+
 func TestOnlyACommittedRemnantReleasesALease(t *testing.T) {
 	t.Parallel()
 	dir := synthetic(t, 1, func(w *script) {
@@ -71,7 +130,7 @@ func TestOnlyACommittedRemnantReleasesALease(t *testing.T) {
 	flip(t, dir, "key2.")
 	found := NewReleases(fleet.Position{Term: 1, Index: 1})
 	require.NoError(t, found.AddRemnants(dir))
-	require.Equal(t, [][]byte{revokeEntry(3).GetData()}, found.payloads())
+	require.Equal(t, []loggedRevoke{{Payload: revokeEntry(3).GetData(), Auth: lostAuth{Gap: true}}}, found.all())
 }
 
 // After a rebuild of the ledger, the first override's generation passes for one that opened.

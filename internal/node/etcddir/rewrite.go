@@ -125,7 +125,7 @@ func (m memberDir) build(t Target, from contents, place func(from, to string) er
 // buildDatabase returns the log that goes with the database that it made.
 func (m memberDir) buildDatabase(t Target, from contents, place func(from, to string) error) (newLog, error) {
 	job := settlement{Database: m.db(), MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock, Self: newMember(t.IDs.Member, t.Name, t.PeerURL)}
-	job.Released, job.Unwaited = t.Released.payloads(), t.Origin.Unwaited
+	job.Released, job.Unwaited = t.Released.all(), t.Origin.Unwaited
 	var last fleet.Index
 	switch {
 	case t.Kind == fleet.AsSource && (t.Snapshot != "" || t.Replay != nil):

@@ -57,7 +57,7 @@ type settlement struct {
 	// ForgetKept drops an earlier note of that. A snapshot's may be of another cluster, whose generations have the same numbers.
 	ForgetKept bool
 	// Released are requests that revoke leases, which follow the tail.
-	Released [][]byte
+	Released []loggedRevoke
 	// Revoke, if set, comes next, so that its deletions are in the history that is compacted.
 	Revoke fleet.Revocation
 	// Unwaited is as in fleet.Origin.
@@ -312,8 +312,10 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		}
 		return nil
 	})
-	for _, payload := range s.Released {
-		apply.Apply(lg, &raftpb.Entry{Data: payload}, applier, nobody, membership.ApplyBoth)
+	for _, r := range s.Released {
+		if r.judgeable(users) {
+			apply.Apply(lg, &raftpb.Entry{Data: r.Payload}, applier, nobody, membership.ApplyBoth)
+		}
 	}
 	return err
 }

@@ -93,7 +93,7 @@ type source struct {
 
 func (s source) Read(buf []byte) (int, error) {
 	n, err := s.aside(s.Reader.Read, buf)
-	if err == io.EOF {
+	if err == io.EOF { //nolint:errorlint // A reader never wraps its end.
 		s.syncing.Store(s.size)
 	}
 	return n, err

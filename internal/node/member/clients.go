@@ -130,6 +130,8 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 	case *pb.StatusRequest, *pb.MemberListRequest, *pb.AuthenticateRequest:
 		// They show no keys, and clients find a member and log in by them. Stock etcd answers them for any certificate.
 		ctx = as(ctx, "")
+	case *pb.HashKVRequest:
+		handler = m.withLogin(hashCurrent(handler))
 	case *pb.DefragmentRequest:
 		handler = m.withLogin(m.defragmentFor(handler))
 	default:

@@ -58,11 +58,12 @@ type showingClient struct{ s3.HTTPClient }
 func (c showingClient) Do(req *http.Request) (*http.Response, error) {
 	p, isWatched := req.Context().Value(progressKey{}).(*progress)
 	if isWatched && req.Body != nil && req.Body != http.NoBody {
-		req.Body = showingBody{req.Body, p}
+		req.Body = sentBody{showingBody{req.Body, p}}
 	}
 	reply, err := c.HTTPClient.Do(req)
 	if isWatched && err == nil {
 		p.moved.Store(true)
+		p.unanswered.Store(0)
 		reply.Body = showingBody{reply.Body, p}
 	}
 	return reply, err
@@ -76,4 +77,12 @@ type showingBody struct {
 func (b showingBody) Read(buf []byte) (int, error) {
 	defer b.moved.Store(true)
 	return b.ReadCloser.Read(buf)
+}
+
+type sentBody struct{ showingBody }
+
+func (b sentBody) Read(buf []byte) (int, error) {
+	n, err := b.showingBody.Read(buf)
+	b.unanswered.Add(int64(n))
+	return n, err
 }

@@ -18,6 +18,8 @@ const (
 	looks = 30
 	// slowestSync is how many bytes a store must make durable in a second, once it has a whole object.
 	slowestSync = 10 << 20
+	// Up to maxBuffered bytes of a request leave the sockets' buffers unseen, at slowestLink bytes a second or more.
+	maxBuffered, slowestLink = 8 << 20, 64 << 10
 )
 
 // threads bounds the calls to directories. One to a mount that hangs can't be ended, and keeps its thread.
@@ -30,6 +32,13 @@ type progress struct {
 	elsewhere atomic.Int32
 	// syncing is the size of the object that it has sent in full.
 	syncing atomic.Int64
+	// unanswered is how much it has sent since the last reply.
+	unanswered atomic.Int64
+}
+
+// unseen is how long it may progress without showing it.
+func (p *progress) unseen() time.Duration {
+	return time.Duration(p.syncing.Load()/slowestSync+min(p.unanswered.Load(), maxBuffered)/slowestLink) * time.Second
 }
 
 type progressKey struct{}
@@ -70,7 +79,7 @@ func watched[T any](ctx context.Context, s *Store, call func(context.Context, *p
 		}
 		if quiet += limit / looks; p.moved.Swap(false) || p.elsewhere.Load() > 0 {
 			quiet = 0
-		} else if quiet >= limit+time.Duration(p.syncing.Load()/slowestSync)*time.Second {
+		} else if quiet >= limit+p.unseen() {
 			return none, fmt.Errorf("the backup store %s hangs: a call to it made no progress for %s", s.name, quiet)
 		}
 	}

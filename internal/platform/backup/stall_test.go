@@ -82,6 +82,15 @@ func TestNoSlowTransferIsEnded(t *testing.T) {
 			defer reply.Body.Close()
 			return slowly(reply.Body, stallLimit*2/3)
 		},
+		"a part that waits in buffers": func(ctx context.Context, _ *progress) error {
+			req, _ := http.NewRequestWithContext(ctx, http.MethodPut, "", bytes.NewReader(make([]byte, maxBuffered)))
+			reply, _ := showingClient{clientFunc(func(req *http.Request) (*http.Response, error) {
+				_, err := io.Copy(io.Discard, req.Body)
+				time.Sleep(maxBuffered / slowestLink * time.Second)
+				return &http.Response{Body: http.NoBody}, err
+			})}.Do(req)
+			return reply.Body.Close()
+		},
 		"a throttled upload and its sync": func(_ context.Context, p *progress) error {
 			throttled := paced{bytes.NewReader([]byte("v")), func(int) error { time.Sleep(time.Hour); return nil }}
 			_, err := io.ReadAll(source{throttled, p, size})

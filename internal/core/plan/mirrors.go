@@ -185,6 +185,12 @@ func opensAlone(c fleet.Cluster) bool {
 	return c.Opened != 0 && !c.Guessed && c.Origin.MinRevision == 0 && c.Origin.Backup == nil
 }
 
+// opensOnMirroredPair reports whether an opening generation has data, and needs two voters. One that may open alone
+// gets a second only after it has given up on a mirror.
+func opensOnMirroredPair(c fleet.Cluster) bool {
+	return !opensAlone(c) && (c.Opened != 0 || c.Origin.Backup != nil)
+}
+
 // covered reports whether the mirrors that a change of membership needs are in force, and has them
 // attached if not. Only those of rule 15 are waited for without end.
 func (p *planner) covered(from fleet.Membership, change fleet.Change) bool {

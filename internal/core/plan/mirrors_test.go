@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 )
 
 // laidOut is a healthy cluster whose machines, the two spare ones too, are in the numbered zones.
@@ -158,4 +160,54 @@ func TestANoteThatTheRecordLacksIsReleasedThroughTheLedger(t *testing.T) {
 	require.Equal(t, fleet.Released, s.last.Record.Mirror("stray").State)
 	require.Empty(t, s.settleMirrors())
 	require.Empty(t, s.Volumes[vol(2)].Agent.Mirrors.Waits)
+}
+
+// onTwoVoters is a generation that may not open alone, and has its second voter.
+func onTwoVoters() *scene {
+	s := laidOut(2, 0, 1, 2, 2)
+	s.Cluster.Opened, s.Cluster.Phase, s.Cluster.Origin = 0, fleet.Opening, fleet.Origin{Source: vol(1), Backup: &fleet.Backup{}}
+	return s
+}
+
+func TestTwoVotersOpenOnceBothAreMirrored(t *testing.T) {
+	s := onTwoVoters()
+	for range 6 {
+		if s.obey(); s.Cluster.Phase == fleet.Open {
+			break
+		}
+	}
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+	require.Len(t, s.Cluster.InForce(1), 2)
+}
+
+func TestTwoVotersOpenWhereNoMirrorCanBeHad(t *testing.T) {
+	s := onTwoVoters()
+	s.Cluster.Spec.Mirror = fleet.MirrorNone
+	s.next()
+	require.Equal(t, fleet.Open, s.Cluster.Phase, "none is wanted")
+
+	s = onTwoVoters()
+	for n := 3; n <= 4; n++ {
+		delete(s.Machines, machineID(n))
+	}
+	s.after(attachGrace)
+	require.Equal(t, fleet.Open, s.Cluster.Phase, "no keeper aligns")
+
+	s = onTwoVoters()
+	s.next()
+	s.loseQuorum()
+	s.after(attachGrace)
+	s.Volumes[vol(1)].Member.Proved = true
+	s.next()
+	require.Equal(t, fleet.Open, s.Cluster.Phase, "a keeper that stalls the voters does not restart the wait")
+}
+
+func TestANewEmptyClusterOpensOnceBothVotersAreMirrored(t *testing.T) {
+	s := onTwoVoters()
+	s.Cluster.Origin.Backup = nil
+	var result error
+	if s.next(); s.Cluster.Phase == fleet.Open {
+		result = errors.New("it opens with no mirror in force")
+	}
+	known.Bug{Name: "two-voters-opened-unmirrored", Symptom: "no mirror in force"}.Always(t, result)
 }

@@ -36,7 +36,7 @@ func (p *planner) opening(quorum *message.MemberState) {
 			p.evictIfAiling(m, *quorum)
 		}
 	}
-	alone := p.mayOpenAlone(quorum)
+	alone, patient := p.mayOpenAlone(quorum), p.mayAwaitMirrors()
 	if !alone && quorum != nil && p.cutOffAsSource() {
 		why := fleet.Refuse(fleet.OutOfReach, "it reaches no keeper and no other member")
 		closed, testified := p.givesWay(source, why)
@@ -85,7 +85,17 @@ func (p *planner) opening(quorum *message.MemberState) {
 		p.conclude("Generation %d has %d of the %d voters that it needs to open.", p.Cluster.Generation, have, fewestCopies)
 		return
 	}
+	if patient && !p.allInForce(p.wantedMirrors()) {
+		p.conclude("Generation %d opens once the mirrors of its two voters are in force.", p.Cluster.Generation)
+		return
+	}
 	p.open(*quorum)
+}
+
+// mayAwaitMirrors reports whether two voters still wait for their mirrors, without which the loss of either would
+// block them. The time runs with no quorum too, since a keeper that does not answer may be why there is none.
+func (p *planner) mayAwaitMirrors() bool {
+	return opensOnMirroredPair(p.next) && len(p.voters()) == fewestCopies && !p.lasted(unmirrored, p.Cluster.Origin.Source, true, attachGrace)
 }
 
 // mayOpenAlone reports whether the generation waits for its source's mirror, and not for a second voter

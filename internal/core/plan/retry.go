@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/evidence"
@@ -123,6 +124,9 @@ func (p *planner) givesWay(source fleet.Member, why *fleet.Refusal) (closed, tes
 			return closed, testified
 		}
 		next = *verdict.Origin
+	} else if c.Opened != 0 {
+		// The members have no data yet. An override can go back to the volumes that the backup was to replace.
+		testified = p.hear(slices.Concat(p.olderVolumes(), p.keptVolumes()), 0)
 	}
 	if untried := next.Source != "" && p.failedIn(next) == 0; !untried && !p.turnIsOver() {
 		return false, testified

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -117,4 +118,36 @@ func TestANewClustersSourceIsNeverMadeTwice(t *testing.T) {
 	s.see(1, func(v *Seen) { v.Agent.Identity = fleet.Identity{} })
 	require.NotContains(t, s.next(), "rewrite c.1 as source on m1")
 	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}
+
+func TestARestoreThatFailsCanGoBackToTheVolumesThatItGaveUp(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Phase, s.Cluster.Override = fleet.Closing, new(Restore(s.Cluster, nil, fleet.Backup{Key: "seed"}, 0, message.RestoreRequest{}, "dana", s.Now))
+	read := func(sealed fleet.Generation) {
+		for n := 1; n <= 3; n++ {
+			s.testify(n, 12, sealed)
+		}
+	}
+	read(1)
+	s.after(2 * lease)
+	require.Equal(t, vol(4), s.Cluster.Origin.Source)
+	s.arrive(4, 4)
+	s.see(4, func(v *Seen) {
+		v.Agent, v.RewriteFailed = &message.VolumeState{Mounted: true, Address: address(4)}, fleet.Refuse(fleet.Damaged, "its checksum")
+	})
+	for n := 1; n <= 3; n++ {
+		s.see(n, func(v *Seen) { v.Testimony = nil })
+	}
+	s.next()
+	require.Nil(t, s.Cluster.Blocked, "no plan is made before they are read")
+	require.True(t, slices.ContainsFunc(s.last.Steps, func(step Step) bool { return step.Volume == vol(1) && step.Testify != nil }))
+
+	read(1)
+	s.next()
+	require.Equal(t, vol(1), s.Cluster.Blocked.Source)
+	s.Cluster.Phase, s.Cluster.Override = fleet.Closing, &fleet.Override{Block: *s.Cluster.Blocked}
+	read(2)
+	s.after(2 * lease)
+	require.Equal(t, vol(1), s.Cluster.Origin.Source)
+	require.Equal(t, entry(12), s.Cluster.Origin.Log.Last)
 }

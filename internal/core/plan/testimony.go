@@ -13,11 +13,16 @@ import (
 // takeTestimony asks each volume and mirror that an agent answers for, and reports whether all have spoken.
 // With seal zero it only reads.
 func (p *planner) takeTestimony(seal fleet.Generation) bool {
-	complete, reread := true, false
 	volumes := slices.Concat(p.Cluster.Members, p.olderVolumes())
 	if seal == 0 || p.Cluster.Override != nil {
 		volumes = append(volumes, p.keptVolumes()...)
 	}
+	return p.hear(volumes, seal)
+}
+
+// hear is takeTestimony of some volumes, and of the mirrors.
+func (p *planner) hear(volumes []fleet.Member, seal fleet.Generation) bool {
+	complete, reread := true, false
 	for _, m := range volumes {
 		s := p.Volumes[m.Volume]
 		if s.Agent == nil {

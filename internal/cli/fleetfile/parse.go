@@ -112,7 +112,7 @@ func (v Value) Fleet() *File {
 		},
 		"world":     f.World.read,
 		"topology":  func(v Value) { topology = v; f.Topology.read(v) },
-		"lease":     func(v Value) { f.Lease = v.Duration(time.Second, time.Hour) },
+		"lease":     func(v Value) { f.Lease = v.AnyCaseDuration(time.Second, time.Hour) },
 		"clocks":    func(v Value) { f.Clocks = fleet.Clocks(v.OneOf(string(fleet.ClocksRun), string(fleet.ClocksMayStop))) },
 		"mirror":    func(v Value) { f.Mirror = v.mirror() },
 		"rebalance": func(v Value) { f.Rebalance = v.Boolean() },
@@ -161,7 +161,7 @@ func (b *Backups) read(v Value) {
 				v.Fail("url must look like file:///path or s3://bucket")
 			}
 		},
-		"every": func(v Value) { b.Every = v.Duration(time.Second, 30*24*time.Hour) },
+		"every": func(v Value) { b.Every = v.AnyCaseDuration(time.Second, 30*24*time.Hour) },
 		"keep":  func(v Value) { b.Keep = v.Integer(1, 1000) },
 	})
 }
@@ -197,7 +197,7 @@ func readEntry(v Value) entry {
 		"watchProgress": func(v Value) { e.spec.Tuning.WatchProgress = v.Duration(100*time.Millisecond, time.Hour) },
 		"logLevel":      func(v Value) { e.spec.Tuning.LogLevel = v.OneOf(fleet.LogLevels...) },
 		"retention":     func(v Value) { e.spec.Retention = v.Duration(time.Second, 365*24*time.Hour) },
-		"compaction":    func(v Value) { e.spec.Tuning.Compaction = v.Duration(time.Second, 365*24*time.Hour) },
+		"compaction":    func(v Value) { e.spec.Tuning.Compaction = v.AnyCaseDuration(time.Second, 365*24*time.Hour) },
 	})
 	if e.spec.Name == "" {
 		v.Fail("a cluster needs a name")

@@ -123,3 +123,16 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestMonthsAreNotTakenForMinutes(t *testing.T) {
+	parse := func(field string) error {
+		_, err := Parse("f.yaml", []byte("clusters: [{name: a, " + field + "}]"))
+		return err
+	}
+	for _, field := range []string{"retention: 6M", "retention: 6 M", "watchProgress: 1M"} {
+		require.ErrorContains(t, parse(field), "months or minutes", field)
+	}
+	for _, field := range []string{"retention: 6m", "retention: 48H", "watchProgress: 500MS", "compaction: 5M"} {
+		require.NoError(t, parse(field), field)
+	}
+}

@@ -173,8 +173,17 @@ func (v Value) Number(least, most float64) float64 {
 	return n
 }
 
-// Duration reads a time with its unit.
+// Duration reads a time with its unit. It refuses M, by which many mean months.
 func (v Value) Duration(least, most time.Duration) time.Duration {
+	d := v.AnyCaseDuration(least, most)
+	if strings.Contains(strings.ReplaceAll(v.Text(), "MS", "ms"), "M") {
+		v.Fail("%s is %.60q, and M could be months or minutes: write hours, such as 720h for 30 days, or m for minutes", v.key, v.Text())
+	}
+	return d
+}
+
+// AnyCaseDuration takes M for minutes. It is only for the fields in which a release did so.
+func (v Value) AnyCaseDuration(least, most time.Duration) time.Duration {
 	d, err := time.ParseDuration(strings.ReplaceAll(v.Word(), " ", ""))
 	if err != nil || d < least || d > most {
 		v.Fail("%s must be a time with its unit, such as 90s or 5m, from %s to %s, not %.60q", v.key, least, most, v.Text())

@@ -22,9 +22,11 @@ const (
 	awaitEvery = 200 * time.Millisecond
 	// Up gives up after patience with no progress, or once a part has exited maxExits times.
 	patience, maxExits = 3 * time.Minute, 3
-	// Up stops waiting for clusters that have been Blocked for blockedFor.
+	// Up stops waiting for clusters that have waited for a person for blockedFor.
 	blockedFor = 15 * time.Second
-	maxNamed   = 5
+	// pausesEvery is how often Up asks what is paused.
+	pausesEvery = 3 * time.Second
+	maxNamed    = 5
 )
 
 // errProgress is returned by a step that is not done, and has come closer.
@@ -95,6 +97,7 @@ func (f *Fleet) await(ctx context.Context, o Options) error {
 		return err
 	}
 	c := census{progress: o.Progress, fresh: !scheduler.Enforced}
+	asked := time.Now()
 	err = f.until(ctx, func() error {
 		// An overview may be old. A dry run of nothing reads the ledger linearizably, and names every cluster.
 		recorded, err := operators.Apply(ctx, api.ApplyRequest{DryRun: true})
@@ -104,6 +107,13 @@ func (f *Fleet) await(ctx context.Context, o Options) error {
 		overview, err := operators.Overview(ctx)
 		if err != nil {
 			return err
+		}
+		if !c.fresh && time.Since(asked) > pausesEvery {
+			status, err := operators.Status(ctx, api.StatusRequest{})
+			if err != nil {
+				return err
+			}
+			c.fleetPaused, c.paused, asked = status.Pause != nil, status.Paused, time.Now()
 		}
 		return c.take(recorded.Unlisted, overview.Clusters, time.Now())
 	})
@@ -118,8 +128,21 @@ type census struct {
 	progress func(healthy, total int)
 	fresh    bool
 
+	fleetPaused bool
+	paused      map[fleet.ClusterName]fleet.Pause
+
 	best                int
 	improved, unsettled time.Time
+}
+
+// pauseOf says what keeps the operators from healing a cluster, or is empty.
+func (c *census) pauseOf(name fleet.ClusterName) string {
+	if c.fleetPaused {
+		return " (the fleet is paused, which `requorum resume --fleet` ends)"
+	} else if _, paused := c.paused[name]; paused {
+		return fmt.Sprintf(" (it is paused, which `requorum resume %s` ends)", name)
+	}
+	return ""
 }
 
 func (c *census) take(names []fleet.ClusterName, view []message.Summary, now time.Time) error {
@@ -134,12 +157,15 @@ func (c *census) take(names []fleet.ClusterName, view []message.Summary, now tim
 		if !seen {
 			row = message.Summary{Name: name, State: message.Unknown}
 		}
+		pause := c.pauseOf(name)
 		if score += row.Voters + row.Mirrors; row.State != message.Healthy && row.State != message.Full {
-			ailing = append(ailing, fmt.Sprintf("%s is %s", row.Name, row.State))
+			ailing = append(ailing, fmt.Sprintf("%s is %s%s", row.Name, row.State, pause))
 		} else if row.MirrorsDue {
-			ailing = append(ailing, fmt.Sprintf("%s waits for its mirrors", row.Name))
+			ailing = append(ailing, fmt.Sprintf("%s waits for its mirrors%s", row.Name, pause))
+		} else {
+			continue
 		}
-		if row.State == message.Blocked || row.State == message.Disputed { // either waits for a person
+		if row.State == message.Blocked || row.State == message.Disputed || pause != "" { // each waits for a person
 			blocked++
 		}
 	}

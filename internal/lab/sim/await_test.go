@@ -22,3 +22,14 @@ func TestUpWaitsForEachRecordedClusterByName(t *testing.T) {
 	require.Error(t, take("a", "deleted"))
 	require.NoError(t, take("b", "a"))
 }
+
+func TestUpNamesAPauseAndDoesNotWaitItOut(t *testing.T) {
+	for _, c := range []census{{paused: map[fleet.ClusterName]fleet.Pause{"a": {}, "b": {}}}, {fleetPaused: true}} {
+		names, began := []fleet.ClusterName{"a", "b"}, time.Now()
+		view := []message.Summary{{Name: "a", State: message.Recovering}, {Name: "b", State: message.Healthy}}
+		require.ErrorIs(t, c.take(names, view, began), errProgress)
+		err := c.take(names, view, began.Add(blockedFor+time.Second))
+		require.ErrorIs(t, err, errAiling)
+		require.Regexp(t, `a is Recovering .* is paused, which .requorum resume`, err.Error())
+	}
+}

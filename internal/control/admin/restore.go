@@ -16,7 +16,8 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-const flushTimeout = 20 * time.Second
+// A listing waits less for the archive than a restore does, since a plan waits for the listing.
+const flushTimeout, listingFlushTimeout = 20 * time.Second, 2 * time.Second
 
 func (s *Server) listEras(ctx context.Context, ref message.ClusterRef) ([]fleet.Era, error) {
 	cluster, err := inStore(ref)
@@ -24,6 +25,15 @@ func (s *Server) listEras(ctx context.Context, ref message.ClusterRef) ([]fleet.
 		return nil, err
 	}
 	history, err := s.Backups.History(ctx, cluster)
+	eras := history.Eras()
+	if n := len(eras); err != nil || n < 2 || eras[n-1].From != eras[n-1].To {
+		return eras, err
+	}
+	// A snapshot is ahead of the archive, as an idle cluster's are for hours. A restore would first close that gap.
+	brief, cancel := context.WithTimeout(ctx, listingFlushTimeout)
+	defer cancel()
+	s.flush(brief, ref)
+	history, err = s.Backups.History(ctx, cluster)
 	return history.Eras(), err
 }
 

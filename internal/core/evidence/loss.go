@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"requorum/internal/core/fleet"
 )
@@ -123,5 +124,24 @@ func Overridden(c fleet.Case, o fleet.Override) (fleet.Origin, *fleet.Refusal) {
 	default:
 		return fleet.Origin{}, fleet.Refuse(fleet.Mismatch, "no sealed volume holds entry %v, which plan %s guaranteed", o.Block.Guaranteed, o.Plan)
 	}
+	if o.RevokeLeases > 0 {
+		origin.Revoke.GivenUp = min(longestGivenUp(c, o, origin), o.RevokeLeases)
+	}
 	return origin, nil
+}
+
+// longestGivenUp returns the longest short lease on the volumes that have writes which an override's origin may lack.
+func longestGivenUp(c fleet.Case, o fleet.Override, origin fleet.Origin) (longest time.Duration) {
+	if c.Earlier != nil {
+		longest = c.Earlier.Revoke.GivenUp // its generation never opened, so nobody has waited for those
+	}
+	for _, w := range c.Witnesses {
+		if !genuine(c, w) || w.Testimony.Identity.Generation() != c.Opened {
+			continue
+		}
+		if d := w.Testimony.Disk; origin.Backup != nil || o.Keep != "" || d.Log.Last.Compare(origin.Log.Last) > 0 {
+			longest = max(longest, d.ShortLease)
+		}
+	}
+	return longest
 }

@@ -16,6 +16,9 @@ type Revocation struct {
 	UpTo time.Duration `json:"upTo"`
 	// After is the generation that was given up. It tells a repeat of this revocation from a later one.
 	After Generation `json:"after"`
+	// GivenUp is the longest TTL among the leases of the writes that are given up, as far as a volume shows
+	// them. They vanish with those writes, so their holders are waited for too.
+	GivenUp time.Duration `json:"givenUp,omitempty"`
 }
 
 // TenantLease is one of etcd's own leases, which a tenant's client holds.

@@ -1,5 +1,7 @@
 package fleet
 
+import "time"
+
 // Disk is what an etcd data directory holds.
 type Disk struct {
 	// EtcdCluster and Member come from the log's own metadata.
@@ -19,6 +21,9 @@ type Disk struct {
 	Removed    []MemberID `json:"removed,omitempty"`
 	// Reached is a revision that Commit is sure to reach. It is worked out only for a cluster that may be blocked.
 	Reached Revision `json:"reached,omitempty"`
+	// ShortLease is the longest TTL, up to DefaultRevokeLeases, of a tenant's lease that may be alive. It is
+	// worked out only for an override.
+	ShortLease time.Duration `json:"shortLease,omitempty"`
 	// Changes are the membership entries after Applied, in order.
 	Changes []LoggedChange `json:"changes,omitempty"`
 	// Bytes is the size of the database.

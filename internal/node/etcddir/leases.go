@@ -51,6 +51,32 @@ func Leases(dataDir string, q LeaseQuery) (fleet.TenantLeases, error) {
 	return listLeases(c.db.path, tail, q)
 }
 
+// LongestLease returns the longest TTL, up to a limit, among the leases that may be alive in a directory as Read
+// found it. With an error it returns the longest of those that it could read.
+func LongestLease(dataDir string, d fleet.Disk, upTo time.Duration) (longest time.Duration, _ error) {
+	dir, l := locate(dataDir), leaseListing{leases: map[int64]*fleet.TenantLease{}}
+	dbErr := boltfile.View(dir.db(), func(b *boltfile.File) error {
+		buckets, err := b.Buckets()
+		if err != nil {
+			return err
+		}
+		return b.Descend(buckets[schema.Lease.String()], l.readLease)
+	})
+	logErr := dir.entries(after(d.Log, d.Applied), func(e entry, _ []byte) error {
+		// A release counts only if it is committed.
+		if r := request(e); r != nil && (r.LeaseRevoke == nil || e.Index <= d.Commit.Index) {
+			l.applyToLeases(r)
+		}
+		return nil
+	})
+	for _, lease := range l.leases {
+		if within(lease.TTL, upTo) {
+			longest = max(longest, time.Duration(lease.TTL)*time.Second)
+		}
+	}
+	return longest, cmp.Or(dbErr, logErr)
+}
+
 // SnapshotLeases lists the tenants' leases of a snapshot file.
 func SnapshotLeases(path string, q LeaseQuery) (fleet.TenantLeases, error) {
 	return listLeases(path, nil, q)

@@ -41,6 +41,16 @@ func locksmith(t *testing.T) *node {
 	return n
 }
 
+func TestTheLongestShortLeaseIsFoundInTheDatabaseOrTheLog(t *testing.T) {
+	t.Parallel()
+	n := locksmith(t)
+	for upTo, want := range map[int]int{29: 0, 59: 30, 60: 60, 100: 99} { // the release of 99 is not committed
+		longest, err := LongestLease(n.dir, *n.read(), time.Duration(upTo)*time.Second)
+		require.NoError(t, err)
+		require.Equal(t, time.Duration(want)*time.Second, longest)
+	}
+}
+
 func TestAnOverrideRevokesTheShortLeasesThatAPlanCounted(t *testing.T) {
 	t.Parallel()
 	want := fleet.TenantLeases{Revoked: 2, LongestRevoked: 60, KeptCount: 2, Kept: []fleet.TenantLease{

@@ -90,7 +90,7 @@ func revoke(be backend.Backend, lessor lease.Lessor, r fleet.Revocation, unwaite
 	if r == (fleet.Revocation{}) {
 		return nil
 	}
-	note := revoked{After: r.After}
+	note := revoked{After: r.After, Longest: r.GivenUp}
 	for _, l := range dueLeases(be, r) {
 		if err := lessor.Revoke(lease.LeaseID(l.ID)); err != nil {
 			return err

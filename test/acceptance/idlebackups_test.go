@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -11,19 +12,16 @@ import (
 
 func TestTheSnapshotsOfAnIdleClusterAreOneEra(t *testing.T) {
 	t.Parallel()
-	type restorable struct {
-		NewestRevision int64
-		Eras           []fleet.Era
-	}
-	u := up(t, "clusters: [{name: shop}]")
-	put, err := u.etcd().Put(t.Context(), "only", "write")
+	u := up(t, "backups: {every: 2s}\nclusters: [{name: shop}]")
+	_, err := u.etcd().Put(t.Context(), "only", "write")
 	require.NoError(t, err)
+	idle := time.Now().Add(15 * time.Second) // the write is archived well before that
 	u.eventually(func(t *assert.CollectT) {
-		require.Equal(t, put.Header.Revision, report[restorable](t, u, "backups", "shop").NewestRevision)
+		if !assert.True(t, time.Now().After(idle)) { // an earlier listing would archive the idle entries
+			return
+		}
+		eras := report[struct{ Eras []fleet.Era }](t, u, "backups", "shop").Eras
+		require.Len(t, eras, 1)
+		require.True(t, eras[0].To.Time.After(idle))
 	})
-	for range 2 {
-		u.run("verify") // which commits an entry of its own
-		u.run("backup", "shop")
-	}
-	u.eventually(func(t *assert.CollectT) { require.Len(t, report[restorable](t, u, "backups", "shop").Eras, 1) })
 }

@@ -126,7 +126,7 @@ func FuzzParse(f *testing.F) {
 
 func TestMonthsAreNotTakenForMinutes(t *testing.T) {
 	parse := func(field string) error {
-		_, err := Parse("f.yaml", []byte("clusters: [{name: a, " + field + "}]"))
+		_, err := Parse("f.yaml", []byte("clusters: [{name: a, "+field+"}]"))
 		return err
 	}
 	for _, field := range []string{"retention: 6M", "retention: 6 M", "watchProgress: 1M"} {

@@ -50,10 +50,12 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 		}
 	}
 	// Only the upload is throttled. While etcd is being read, it can't reuse the pages that it frees.
-	if err := a.snapshot(ctx, p, spool); err != nil {
+	at, err := a.snapshot(ctx, p, spool)
+	if err != nil {
 		return none, err
 	}
-	taken, err := store.Put(ctx, cluster, spool, cmp.Or(req.BytesPerSecond, defaultBackupRate))
+	a.reached("backup: copied")
+	taken, err := store.PutAsOf(ctx, cluster, spool, at, cmp.Or(req.BytesPerSecond, defaultBackupRate))
 	if err != nil {
 		return none, err
 	}
@@ -91,19 +93,21 @@ func (a *agent) takeSpool() (path string, release func(), _ error) {
 	}, nil
 }
 
-func (a *agent) snapshot(ctx context.Context, p *process, path string) error {
+// snapshot copies a member's database, and returns the time that the copy shows.
+func (a *agent) snapshot(ctx context.Context, p *process, path string) (at time.Time, _ error) {
 	// A connection of its own keeps a large copy from delaying the member's lease and state.
 	stream, err := api.SnapshotMember.Open(ctx, a.snapshots, p.Address.Control, p.Identity())
 	if err != nil {
-		return err
+		return at, err
 	}
 	defer stream.Close()
+	at = time.Now() // the reply begins as soon as the member has fixed what it will send
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
-		return err
+		return at, err
 	}
 	_, err = io.Copy(durable.NewTrickle(f), stream)
-	return errors.Join(err, f.Close())
+	return at, errors.Join(err, f.Close())
 }
 
 func (a *agent) fetchBackup(ctx context.Context, b fleet.Backup, path string) error {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,6 +48,21 @@ func TestABackupTakenUnderLoadRestores(t *testing.T) {
 	require.GreaterOrEqual(t, restored.state().Revision, req.Origin.MinRevision)
 	require.Equal(t, taken.Bytes+kept[1].Bytes-1, must(restored.machine, api.GetInventory, rpc.None{}).BackupBytesRead)
 	require.Zero(t, must(c.machine, api.GetInventory, rpc.None{}).BackupBytesRead)
+}
+
+func TestASnapshotHasTheTimeThatItShows(t *testing.T) {
+	w := newWorld(t)
+	m := w.newMachine()
+	m.restartAgent("dawdle at backup: copied")
+	c := m.create("shop")
+	w.eventually("it is serving", func() bool { return w.operators[0].hint(c.id.Volume).Serving })
+	store, err := backup.Open(t.Context(), c.BackupURL)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Mark(t.Context()))
+	asked := time.Now()
+	taken := must(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+	require.WithinRange(t, taken.At, asked, time.Now().Add(-time.Second), "it lacks the writes since the copy began")
 }
 
 func TestAGenerationThatHasNotOpenedIsNotBackedUp(t *testing.T) {

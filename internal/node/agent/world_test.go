@@ -75,6 +75,9 @@ func mortalAgent(arg string) error {
 			_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 			select {}
 		}
+		if "dawdle at "+step == c.DieAt {
+			time.Sleep(time.Second)
+		}
 		if "hang at "+step == c.DieAt {
 			select {}
 		}

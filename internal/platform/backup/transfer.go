@@ -38,6 +38,11 @@ var errWrongSize = errors.New("it was not kept whole")
 
 // Put checks a snapshot file and stores it durably. It sends at most bytesPerSecond, unless that is zero.
 func (s *Store) Put(ctx context.Context, c Cluster, path string, bytesPerSecond int64) (fleet.Backup, error) {
+	return s.PutAsOf(ctx, c, path, time.Now(), bytesPerSecond)
+}
+
+// PutAsOf is Put for a snapshot that shows an earlier time. A restore to that time takes it to lack no write.
+func (s *Store) PutAsOf(ctx context.Context, c Cluster, path string, at time.Time, bytesPerSecond int64) (fleet.Backup, error) {
 	applied, revision, err := etcddir.ReadSnapshot(path)
 	if err != nil {
 		return fleet.Backup{}, err
@@ -51,7 +56,7 @@ func (s *Store) Put(ctx context.Context, c Cluster, path string, bytesPerSecond 
 	if err != nil {
 		return fleet.Backup{}, err
 	}
-	return s.put(ctx, c, fleet.Backup{Applied: applied, Revision: revision, Bytes: info.Size(), At: time.Now().UTC()}, pace(ctx, f, bytesPerSecond))
+	return s.put(ctx, c, fleet.Backup{Applied: applied, Revision: revision, Bytes: info.Size(), At: at.UTC()}, pace(ctx, f, bytesPerSecond))
 }
 
 func (s *Store) put(ctx context.Context, c Cluster, b fleet.Backup, snapshot io.Reader) (_ fleet.Backup, err error) {

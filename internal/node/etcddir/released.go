@@ -96,10 +96,7 @@ func (r *Releases) add(e entry) {
 	switch asked := request(e); {
 	case asked == nil:
 	case asked.LeaseGrant != nil:
-		id := asked.LeaseGrant.ID
-		if r.found[id] != nil {
-			delete(r.found, id) // its ID has a holder again
-		} else if !r.kept[id] { // or else the grant was refused
+		if id := asked.LeaseGrant.ID; !r.kept[id] && r.found[id] == nil { // or else it was refused, or follows the release
 			r.granted[id] = true
 		}
 	case asked.LeaseRevoke != nil && r.granted[asked.LeaseRevoke.ID]:

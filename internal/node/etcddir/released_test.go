@@ -53,7 +53,7 @@ func TestAnOverrideEndsTheLongLeasesThatLostEntriesReleased(t *testing.T) {
 	for _, kv := range n.become(target).start().ready().get("").Kvs {
 		keys = append(keys, string(kv.Key))
 	}
-	require.Equal(t, []string{"granted again", "held", "plain0"}, keys)
+	require.Equal(t, []string{"held", "plain0"}, keys)
 	wait, err := LongestRevoked(n.etcd.Server.Backend())
 	require.NoError(t, err)
 	require.Zero(t, wait, "nobody holds a lease that was released")

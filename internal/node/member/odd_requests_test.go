@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"requorum/internal/lab/known"
 )
 
 var anySize = grpc.MaxCallRecvMsgSize(1 << 30)
@@ -106,4 +108,27 @@ func TestAWatchGetsNoEventOfAnEarlierOneWithItsID(t *testing.T) {
 	r := next()
 	require.EqualValues(t, 1, r.WatchId)
 	require.Equal(t, "new", string(r.Events[0].Kv.Key))
+}
+
+// etcd's Go client resumes such a watch at the revision of its creation, and not after it.
+func TestAWatchFromNowThatResumesGetsNothingFromBefore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	client := p.client()
+	c.put(client, "k", "before")
+	watch := client.Watch(c.context(), "k", clientv3.WithCreatedNotify())
+	require.True(t, (<-watch).Created)
+	p.kill()
+	serve(time.Hour, p.run())
+	c.put(p.client(), "k", "after")
+
+	first := <-watch
+	require.NotEmpty(t, first.Events, first.Err())
+	var result error
+	if value := string(first.Events[0].Kv.Value); value != "after" {
+		result = fmt.Errorf("it got the write %s it began", value)
+	}
+	known.Bug{Name: "a-watch-from-now-resumes-early", Symptom: "the write before it began"}.Always(t, result)
 }

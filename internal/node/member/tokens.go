@@ -109,6 +109,7 @@ func (m *member) stillIn(ctx context.Context) error {
 
 // withLogin runs behind the gate, so a read has had its round, and a write has not.
 func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
+	handler = m.replacingPermission(handler)
 	return func(ctx context.Context, req any) (any, error) {
 		t, found := tokenOf(ctx)
 		if !found {
@@ -148,6 +149,7 @@ var errLoginEnded = status.Error(codes.Unavailable, "requorum: this stream's pas
 
 // streamWithLogin runs behind the gate. A stream ends with its token's password.
 func (m *member) streamWithLogin(handler grpc.StreamHandler) grpc.StreamHandler {
+	handler = m.whilePermitted(handler)
 	return func(srv any, s grpc.ServerStream) error {
 		t, found := tokenOf(s.Context())
 		if !found {

@@ -1,0 +1,108 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// errPermissionEnded makes etcd's clients create their watches again, each of which is then judged afresh.
+var errPermissionEnded = status.Error(codes.Unavailable, "requorum: this stream's permissions have changed")
+
+// whilePermitted ends a stream before it sends a key that its user may no longer read. etcd asks only when a watch is created.
+func (m *member) whilePermitted(handler grpc.StreamHandler) grpc.StreamHandler {
+	return func(srv any, s grpc.ServerStream) error {
+		users := m.node.AuthStore()
+		enabled, revision := users.IsAuthEnabled(), users.Revision()
+		ctx, end := context.WithCancelCause(s.Context())
+		defer end(nil)
+		err := handler(srv, vettedStream{streamIn{s, ctx}, func(message any) error {
+			changed := users.IsAuthEnabled() && (!enabled || users.Revision() != revision)
+			if changed && !m.mayRead(ctx, keysOf(message)) {
+				end(errPermissionEnded)
+			}
+			return ctx.Err()
+		}})
+		if errors.Is(context.Cause(ctx), errPermissionEnded) {
+			return errPermissionEnded
+		}
+		return err
+	}
+}
+
+// vettedStream sends only what vet passes.
+type vettedStream struct {
+	grpc.ServerStream
+	vet func(message any) error
+}
+
+func (s vettedStream) SendMsg(m any) error {
+	if err := s.vet(m); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(m)
+}
+
+// keysOf returns those in a message of a stream that has no end of its own.
+func keysOf(message any) (keys []*mvccpb.KeyValue) {
+	switch r := message.(type) {
+	case *pb.WatchResponse:
+		for _, e := range r.Events {
+			keys = append(keys, e.Kv)
+		}
+	case *v3electionpb.LeaderResponse:
+		keys = append(keys, r.Kv)
+	}
+	return keys
+}
+
+func (m *member) mayRead(ctx context.Context, keys []*mvccpb.KeyValue) bool {
+	if len(keys) == 0 {
+		return true
+	}
+	user, err := m.node.AuthInfoFromCtx(ctx)
+	return err == nil && user != nil && !slices.ContainsFunc(keys, func(kv *mvccpb.KeyValue) bool {
+		return m.node.AuthStore().IsRangePermitted(user, kv.GetKey(), nil) != nil
+	})
+}
+
+// replacingPermission makes a grant replace the role's old permission on that range. etcd compares it only with
+// the first that has the same first key, and otherwise keeps both. Its way of applying a grant can't change, since logs hold them.
+func (m *member) replacingPermission(grant grpc.UnaryHandler) grpc.UnaryHandler {
+	return func(ctx context.Context, req any) (any, error) {
+		reply, err := grant(ctx, req)
+		r, grants := req.(*pb.AuthRoleGrantPermissionRequest)
+		if err != nil || !grants {
+			return reply, err
+		}
+		if !slices.ContainsFunc(m.permissionsOf(r.Name), func(p *authpb.Permission) bool {
+			return bytes.Equal(p.Key, r.Perm.GetKey()) && bytes.Equal(p.RangeEnd, r.Perm.GetRangeEnd()) && p.PermType != r.Perm.GetPermType()
+		}) {
+			return reply, nil
+		}
+		if _, err = m.node.RoleRevokePermission(ctx, &pb.AuthRoleRevokePermissionRequest{Role: r.Name, Key: r.Perm.Key, RangeEnd: r.Perm.RangeEnd}); err == nil {
+			reply, err = grant(ctx, req)
+		}
+		if err != nil {
+			return nil, unknownOutcome(err)
+		}
+		return reply, nil
+	}
+}
+
+func (m *member) permissionsOf(role string) []*authpb.Permission {
+	tx := schema.NewAuthBackend(m.node.Logger(), m.node.Backend()).ReadTx()
+	tx.RLock()
+	defer tx.RUnlock()
+	return tx.UnsafeGetRole(role).GetKeyPermission()
+}

@@ -1,0 +1,56 @@
+package member
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// withApp returns root's client, and that of a user whose role has no permission yet.
+func withApp(t *testing.T) (c *cluster, root, app *clientv3.Client) {
+	c, first := servingAlone(t)
+	ctx := c.context()
+	require.NoError(t, errors.Join(errOf(first.UserAdd(ctx, "app", "secret")), errOf(first.RoleAdd(ctx, "r")), errOf(first.UserGrantRole(ctx, "app", "r"))))
+	c.enableAuth(first)
+	c.tenant = c.user("root")
+	root = c.client(first.Endpoints()...)
+	c.tenant = c.user("app")
+	return c, root, c.client(first.Endpoints()...)
+}
+
+func TestAWatchEndsWithItsPermissionAndOthersGoOn(t *testing.T) {
+	t.Parallel()
+	c, root, app := withApp(t)
+	ctx, watches := c.context(), map[string]clientv3.WatchChan{}
+	for _, key := range []string{"secret", "open"} {
+		require.NoError(t, errOf(root.RoleGrantPermission(ctx, "r", key, "", clientv3.PermissionType(clientv3.PermRead))))
+		watches[key] = app.Watch(ctx, key, clientv3.WithCreatedNotify())
+		require.True(t, (<-watches[key]).Created)
+	}
+	require.NoError(t, errOf(root.RoleRevokePermission(ctx, "r", "secret", "")))
+	c.put(root, "secret", "v")
+	c.put(root, "open", "v")
+
+	denied := <-watches["secret"]
+	require.Empty(t, denied.Events)
+	require.ErrorContains(t, denied.Err(), "permission denied")
+	require.Len(t, (<-watches["open"]).Events, 1)
+}
+
+func TestAPermissionThatIsGrantedAgainReplacesTheOldOne(t *testing.T) {
+	t.Parallel()
+	c, root, app := withApp(t)
+	ctx, read, both := c.context(), clientv3.PermissionType(clientv3.PermRead), clientv3.PermissionType(clientv3.PermReadWrite)
+	require.NoError(t, errors.Join(errOf(root.RoleGrantPermission(ctx, "r", "a", "", read)), errOf(root.RoleGrantPermission(ctx, "r", "a", "b", both))))
+	c.put(app, "ax", "v")
+	require.NoError(t, errOf(root.RoleGrantPermission(ctx, "r", "a", "b", read)))
+
+	require.ErrorIs(t, errOf(app.Put(ctx, "ax", "later")), rpctypes.ErrPermissionDenied)
+	require.Equal(t, "v", c.get(app, "ax"))
+	role, err := root.RoleGet(ctx, "r")
+	require.NoError(t, err)
+	require.Len(t, role.Perm, 2)
+}

@@ -36,7 +36,7 @@ type tenantLessor struct {
 	served time.Time
 	// doomed may have a revocation in the log, and noting a checkpoint that is not yet applied.
 	doomed map[*lease.Lease]bool
-	noting map[lease.LeaseID]bool
+	noting map[lease.LeaseID]*lease.Lease
 	// noted is when each lease's last checkpoint of this term was made, if that was lately.
 	noted map[lease.LeaseID]time.Time
 }
@@ -108,7 +108,7 @@ func (l *tenantLessor) extend(id lease.LeaseID) (extended, lasting bool) {
 		return false, false
 	}
 	l.clock.Set(found, time.Now().Add(ttlOf(found)))
-	return true, !l.noting[id] && l.clock.Logged(found) == 0
+	return true, l.noting[id] != found && l.clock.Logged(found) == 0
 }
 
 // Renew looks again after etcd's own, which may have waited for the log, and ignores a failure there.
@@ -138,18 +138,20 @@ func (l *tenantLessor) checkpointBy(every time.Duration, settled func() bool, pr
 			l.mu.Unlock()
 			return nil
 		}
-		l.noting = map[lease.LeaseID]bool{} // etcd makes one batch at a time
+		l.noting = map[lease.LeaseID]*lease.Lease{} // etcd makes one batch at a time
 		owed := !settled()
 		for _, c := range req.Checkpoints {
 			found := l.Lookup(lease.LeaseID(c.ID))
 			switch {
 			case found == nil || found.Remaining() > time.Duration(c.Remaining_TTL)*time.Second:
 				c.Remaining_TTL = 0
+			case c.Remaining_TTL > found.TTL(): // it was reckoned for an earlier lease with this ID
+				c.Remaining_TTL = 0
 			case owed: // the last value again, since leaving it out would end the series
 				c.Remaining_TTL = int64(l.clock.Logged(found) / time.Second)
 			}
 			if c.Remaining_TTL != 0 {
-				l.noting[found.ID] = true
+				l.noting[found.ID] = found
 			}
 		}
 		l.mu.Unlock()
@@ -182,20 +184,23 @@ func (l *tenantLessor) withoutRepeats(due []*pb.LeaseCheckpoint, every time.Dura
 
 // termFor is asked just before one of etcd's own requests goes to Raft. A revocation or a checkpoint
 // is true only for the leader that made it, and gets its term, or zero if it is no longer true.
-func (l *tenantLessor) termFor(r *pb.InternalRaftRequest) (_ fleet.Term, bound bool) {
-	if r.LeaseRevoke == nil && r.LeaseCheckpoint == nil {
-		return 0, false
-	}
+// A checkpoint says nothing of a lease that has ended since, as its ID may have passed to another.
+func (l *tenantLessor) termFor(r *pb.InternalRaftRequest) fleet.Term {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for _, c := range r.LeaseCheckpoint.GetCheckpoints() {
+		if found := l.Lookup(lease.LeaseID(c.ID)); found == nil || found != l.noting[found.ID] {
+			c.Remaining_TTL = 0
+		}
+	}
 	if r.LeaseRevoke != nil {
 		found := l.Lookup(lease.LeaseID(r.LeaseRevoke.ID))
 		if found == nil || l.term == 0 || !l.doomed[found] && time.Now().Add(min(found.Remaining(), time.Hour)).After(l.served) {
-			return 0, true
+			return 0
 		}
 		l.doomed[found] = true
 	}
-	return l.term, true
+	return l.term
 }
 
 // noteServed lets what had run out when a round began be revoked.

@@ -28,8 +28,9 @@ type raftPort struct {
 	// knows reports whether a message with no term is from a member of that generation.
 	knows   func(from fleet.MemberID, g fleet.Generation) bool
 	hearing hearing
-	// leaderOnly says of one of etcd's own requests whether it may be logged in one term only, and in which.
-	leaderOnly func(*pb.InternalRaftRequest) (fleet.Term, bool)
+	// leaderOnly gives the only term in which one of etcd's own revocations or checkpoints may be logged. It may amend it.
+	leaderOnly func(*pb.InternalRaftRequest) fleet.Term
+	leases     leaseOrder
 	// yielding stops Raft's timer.
 	yielding atomic.Bool
 	// open is the generation that it takes part in, or zero while it is frozen.
@@ -81,7 +82,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 		return present && fleet.Term(n.Term()).Generation() == g
 	}
 	n.port.open.Store(uint32(n.identity().Generation()))
-	n.port.Node = *slot
+	n.port.Node, n.port.leases.barrier = *slot, n.Barrier
 	held := &acks{Transporter: *transport, mirrors: mirrors, generation: n.port.generation}
 	*slot, *transport = &n.port, portSender{held, &n.port, mirrors.Ask, new(repeats)}
 	n.Start()
@@ -153,17 +154,26 @@ func (p *raftPort) Propose(ctx context.Context, data []byte) error {
 			return err
 		}
 	}
-	if own := new(pb.InternalRaftRequest); ctx.Value(tenantWrite{}) != nil {
+	hand := func(ctx context.Context) error { return p.Node.Propose(ctx, data) }
+	if ctx.Value(tenantWrite{}) != nil {
 		entry.write = data
-	} else if proto.Unmarshal(data, own) == nil {
-		if term, bound := p.leaderOnly(own); bound && term == 0 {
-			return raft.ErrProposalDropped
-		} else if bound { // Raft would pass one with no term on to the next leader
-			m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), Term: new(uint64(term)), Entries: []*raftpb.Entry{{Data: data}}}
-			return p.step(ctx, m)
-		}
+	} else if own := leaseRequest(data); own != nil && own.LeaseGrant == nil {
+		hand = func(ctx context.Context) error { return p.proposeAsLeader(ctx, own) }
 	}
-	return p.enter(entry, func(ctx context.Context) error { return p.Node.Propose(ctx, data) })
+	return p.enter(entry, func(ctx context.Context) error { return p.leases.inTurn(ctx, data, hand) })
+}
+
+// proposeAsLeader names the term, since Raft would pass a proposal with none on to the next leader.
+func (p *raftPort) proposeAsLeader(ctx context.Context, r *pb.InternalRaftRequest) error {
+	term := p.leaderOnly(r)
+	if term == 0 {
+		return raft.ErrProposalDropped
+	}
+	data, err := proto.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return p.Node.Step(ctx, &raftpb.Message{Type: raftpb.MsgProp.Enum(), Term: new(uint64(term)), Entries: []*raftpb.Entry{{Data: data}}})
 }
 
 // enter hands a proposal to Raft, unless a freeze comes first. A tenant's write then waits for the
@@ -244,7 +254,13 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 // step takes a message unless the member is frozen.
 func (p *raftPort) step(ctx context.Context, m *raftpb.Message) error {
 	if m.GetType() == raftpb.MsgProp {
-		return p.enter(&proposal{ctx: ctx}, func(ctx context.Context) error { return p.Node.Step(ctx, m) })
+		var data []byte
+		if len(m.Entries) > 0 { // etcd proposes one at a time
+			data = m.Entries[0].GetData()
+		}
+		return p.enter(&proposal{ctx: ctx}, func(ctx context.Context) error {
+			return p.leases.inTurn(ctx, data, func(ctx context.Context) error { return p.Node.Step(ctx, m) })
+		})
 	} else if p.frozen() {
 		return nil
 	}

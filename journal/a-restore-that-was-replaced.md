@@ -19,9 +19,11 @@
 
 1. The retired volumes are read before the plan is made, so an override can go back to them.
 2. The command fails if another override follows its own before a generation has opened. A new cluster must still have the command's snapshot as its seed.
+3. The transaction of the later certificate marks the earlier override `replaced`. That is only for one that chose a backup, when the new source owes nothing
+   to it. An override whose source is carried on by the next has lost what it said.
 
-**Tests.** `TestARestoreThatFailsCanGoBackToTheVolumesThatItGaveUp` and `TestARestoreThatAnotherReplacedFails`.
+**Tests.** `TestARestoreThatFailsCanGoBackToTheVolumesThatItGaveUp`, `TestARestoreThatAnotherReplacedFails` and `TestARestoreThatNeverOpenedIsListedAsReplaced`.
 
-**Cost.** Such a cluster shows as `Blocked` only once its old volumes are read.
+**Tried first.** A field in the later override that names the earlier. The ledger refuses unknown fields, so it would have been a new format.
 
-**Still open.** The third answer.
+**Cost.** Such a cluster shows as `Blocked` only once its old volumes are read. `outcome` has a fifth value. An override that an earlier release replaced stays `carried-out`.

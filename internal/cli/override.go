@@ -172,6 +172,8 @@ func overridesCommand(g *globals) *cobra.Command {
 					switch o.Outcome {
 					case fleet.Lapsed:
 						loses = "nothing"
+					case fleet.Replaced:
+						loses = "only what the override that replaced it does"
 					case fleet.Pending, fleet.Untraced:
 						loses = "if carried out, " + loses
 					case fleet.CarriedOut:

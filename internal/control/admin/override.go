@@ -72,6 +72,9 @@ func (s *Server) listOverrides(ctx context.Context, _ rpc.None) ([]fleet.Overrid
 	}
 	listed := slices.Clone(all)
 	for i, o := range all {
+		if o.Outcome == fleet.Replaced {
+			continue
+		}
 		if o.Outcome == fleet.CarriedOut || o.Cluster == ledger.OverrideOfLedger {
 			listed[i].Outcome = fleet.CarriedOut
 			continue

@@ -69,3 +69,35 @@ func TestAnOverrideDoesNotGoBackToAnOldSnapshotWhoseArchiveHasMore(t *testing.T)
 	require.ErrorContains(t, err, "restore billing --to-revision 77")
 	require.Nil(t, bed.Record("billing").Override)
 }
+
+func TestARestoreThatNeverOpenedIsListedAsReplaced(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Add(blockedBilling())
+	record, err := bed.Store.Get(t.Context(), "billing")
+	require.NoError(t, err)
+	var earlier *fleet.Origin
+	for i, key := range []string{"opens", "fails", "replaces"} {
+		g, to := fleet.Generation(i+1), &fleet.Backup{Key: key}
+		cert := &fleet.Certificate{
+			Cluster: "billing", Generation: g + 1, Case: fleet.Case{Opened: min(g, 2), Closing: g, Earlier: earlier}, Origin: fleet.Origin{Backup: to},
+			Override: &fleet.Override{Cluster: "billing", Generation: g, At: time.Unix(int64(g), 0), Plan: key, Restore: true, Block: fleet.Block{Backup: to}},
+		}
+		record, err = bed.Store.Put(t.Context(), record, cert)
+		require.NoError(t, err)
+		if key == "fails" {
+			earlier = &cert.Origin
+		}
+	}
+	outcomes := func() (found []fleet.Outcome) {
+		all, err := call(t, bed, pki.Viewer, api.ListOverrides, rpc.None{})
+		require.NoError(t, err)
+		for _, o := range all {
+			found = append(found, o.Outcome)
+		}
+		return found
+	}
+	want := []fleet.Outcome{fleet.CarriedOut, fleet.Replaced, fleet.CarriedOut}
+	require.Equal(t, want, outcomes())
+	require.NoError(t, bed.Store.Delete(t.Context(), record))
+	require.Equal(t, want, outcomes(), "the outcome outlives the certificates")
+}

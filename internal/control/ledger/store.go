@@ -169,7 +169,11 @@ func (s *Store) put(ctx context.Context, r Record, cert *fleet.Certificate, also
 		if err != nil {
 			return Record{}, err
 		}
-		also.Success = append(also.Success, putOp(overrideKey(*cert.Override), value))
+		replaced, err := s.markReplaced(ctx, *cert)
+		if err != nil {
+			return Record{}, err
+		}
+		also.Success = append(append(also.Success, replaced...), putOp(overrideKey(*cert.Override), value))
 	}
 	version, err := s.swap(ctx, clusterKey(name), r.Version, r.Cluster, also)
 	if err != nil {
@@ -180,6 +184,29 @@ func (s *Store) put(ctx context.Context, r Record, cert *fleet.Certificate, also
 		return Record{}, err
 	}
 	return r, nil
+}
+
+// markReplaced returns the writes that put on record that a certificate undoes an earlier override.
+func (s *Store) markReplaced(ctx context.Context, cert fleet.Certificate) (writes []*pb.RequestOp, _ error) {
+	if cert.Case.Earlier == nil {
+		return nil, nil
+	}
+	given, err := s.Overrides(ctx)
+	if err != nil {
+		return nil, err
+	}
+	replaced := evidence.Replaces(cert, given)
+	for _, o := range given {
+		if o.Same(replaced) {
+			o.Outcome = fleet.Replaced
+			value, err := encode(o, "")
+			if err != nil {
+				return nil, err
+			}
+			writes = append(writes, putOp(overrideKey(o), value))
+		}
+	}
+	return writes, nil
 }
 
 // swap writes data to a key that is at the given version, together with the rest of txn.

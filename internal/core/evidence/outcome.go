@@ -48,3 +48,19 @@ func CarriedOut(cert fleet.Certificate) fleet.Override {
 	o.Block.LostEntries, o.Block.LostRevisions = min(o.Block.LostEntries, actual.LostEntries), min(o.Block.LostRevisions, actual.LostRevisions)
 	return o
 }
+
+// Replaces returns the earlier override that a certificate's undoes, or nil. That one chose a backup, no generation
+// has opened on it, and the new source owes nothing to it. given is every override, oldest first.
+func Replaces(cert fleet.Certificate, given []fleet.Override) *fleet.Override {
+	e, now := cert.Case.Earlier, cert.Origin
+	if cert.Override == nil || e == nil || e.Backup == nil || e.FromArchive() ||
+		now.Backup != nil && now.Backup.Key == e.Backup.Key || now.Log.Last.Term.Generation() > cert.Case.Opened {
+		return nil
+	}
+	for _, o := range slices.Backward(given) {
+		if o.Cluster == cert.Cluster && o.Outcome == fleet.CarriedOut && o.Generation >= cert.Case.Opened && o.Block.Backup != nil && o.Block.Backup.Key == e.Backup.Key {
+			return &o
+		}
+	}
+	return nil
+}

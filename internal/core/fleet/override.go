@@ -31,6 +31,8 @@ type Outcome string
 const (
 	Pending    Outcome = "pending"
 	CarriedOut Outcome = "carried-out"
+	// Replaced: its backup never took writes, and a later override went on from something else.
+	Replaced Outcome = "replaced"
 	// Lapsed: it left the record with no certificate, and lost nothing.
 	Lapsed Outcome = "lapsed"
 	// Untraced: the certificates that would tell went with its cluster, or with the ledger.

@@ -147,12 +147,18 @@ func (p *planner) welcomeBack() {
 	})
 	returned := p.members(func(m fleet.Member) bool {
 		mayStay := m.Evict != nil && (m.Evict.Away || relocates(*m.Evict) && !p.Machines[p.machineOf(m)].Drained)
-		removing := p.next.Proposal != nil && p.next.Proposal.Kind == fleet.Remove && p.next.Proposal.Member == m.ID
-		return mayStay && !removing && !m.Evict.Unwell && p.serving(m) && p.able(m)
+		return mayStay && !m.Evict.Unwell && p.serving(m) && p.able(m)
 	})
-	if len(roomless) > 0 && len(returned) > 0 {
+	if len(roomless) == 0 || len(returned) == 0 {
+		return
+	}
+	const why = "the member that it was to replace can stay"
+	// A removal on record may be the voter's, or have replaced it. Either can be applied until the membership moves, which a learner's leaving makes it do.
+	if removing := p.next.Proposal != nil && p.next.Proposal.Kind == fleet.Remove; !removing {
 		p.next.Member(returned[0].Volume).Evict = nil
-		p.evict(roomless[0], "the member that it was to replace can stay")
+		p.evict(roomless[0], why)
+	} else if i := slices.IndexFunc(roomless, func(m fleet.Member) bool { return m.Role == fleet.Learner }); i >= 0 {
+		p.evict(roomless[i], why)
 	}
 }
 

@@ -71,3 +71,23 @@ func TestASuccessorWithAVolumeAndNoMachineIsDroppedToo(t *testing.T) {
 		require.Equal(t, !removing, s.Cluster.Settled(), "a removal that may be on its way keeps the mark")
 	}
 }
+
+// A removal is recorded while a learner that is few entries behind still copies, and stays until the membership moves.
+func TestALearnerWithNoMachineIsDroppedThoughARemovalIsOnRecord(t *testing.T) {
+	s := healthy(3)
+	s.member(3).Evict = &fleet.Eviction{Why: unfitMachine}
+	s.add(fleet.Learner)
+	leader := s.Volumes[vol(1)].Member
+	leader.Membership = s.membership()
+	require.Contains(t, s.next(), "propose remove 100000003 through c.1")
+
+	s.kill(4)
+	s.see(4, func(v *Seen) { v.Where = scheduling.Volume{ID: vol(4), Version: 1, Status: scheduling.Available} })
+	delete(s.Machines, machineID(5))
+	require.Contains(t, s.after(silentGrace), "propose remove 100000004 through c.1")
+	require.NotNil(t, s.member(3).Evict, "its own removal may yet be applied")
+
+	leader.Membership = leader.Membership[:3]
+	s.after(time.Second)
+	require.True(t, s.Cluster.Settled(), "%+v", s.Cluster.Members)
+}

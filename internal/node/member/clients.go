@@ -132,6 +132,8 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 		ctx = as(ctx, "")
 	case *pb.HashKVRequest:
 		handler = m.withLogin(hashCurrent(handler))
+	case *pb.LeaseTimeToLiveRequest:
+		handler = m.withLogin(m.trueTimeLeft(handler))
 	case *pb.DefragmentRequest:
 		handler = m.withLogin(m.defragmentFor(handler))
 	default:

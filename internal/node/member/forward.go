@@ -71,3 +71,14 @@ func (m *member) forwardedRenewal(w http.ResponseWriter, r *http.Request) {
 	case <-r.Context().Done():
 	}
 }
+
+// forwardedTimeLeft is the leader's part of trueTimeLeft.
+func (m *member) forwardedTimeLeft(etcds http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := m.awaitSettled(r.Context()); err != nil {
+			http.Error(w, err.Error(), http.StatusRequestTimeout)
+			return
+		}
+		etcds.ServeHTTP(w, r)
+	}
+}

@@ -157,6 +157,36 @@ func TestAnElectionAfterAnOutageChargesNoLeaseForIt(t *testing.T) {
 	require.GreaterOrEqual(t, time.Duration(left.TTL+1)*time.Second, ttl-(time.Since(began)-outage))
 }
 
+// The gates open at once, and the leader repays the outage at its next beat.
+func TestTheTimeLeftOnALeaseNeverCountsAnOutage(t *testing.T) {
+	t.Parallel()
+	const ttl, outage = 600 * time.Second, 4 * time.Second
+	c := newCluster(t)
+	members := c.form(3)
+	serve(shortLease, members...)
+	clients := []*clientv3.Client{members[0].client(), members[1].client()}
+	began := time.Now()
+	granted, err := clients[0].Grant(c.context(), int64(ttl/time.Second))
+	require.NoError(t, err)
+	members[2].kill()
+	members[0].await(unleased)
+	members[1].await(unleased)
+	time.Sleep(outage)
+	serve(time.Hour, members[:2]...)
+	var asking errgroup.Group
+	left := make([]*clientv3.LeaseTimeToLiveResponse, len(clients))
+	for i, client := range clients {
+		asking.Go(func() (err error) {
+			left[i], err = client.TimeToLive(c.context(), granted.ID)
+			return err
+		})
+	}
+	require.NoError(t, asking.Wait())
+	for _, one := range left {
+		require.GreaterOrEqual(t, time.Duration(one.TTL+1)*time.Second, ttl-(time.Since(began)-outage))
+	}
+}
+
 // etcd revokes 16 leases at a time, so the leader is deposed with most of them still to do.
 func TestADeposedLeaderRevokesNoLeaseThatItsHeirRenewed(t *testing.T) {
 	t.Parallel()

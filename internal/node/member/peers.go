@@ -82,11 +82,13 @@ func (m *member) admit(role pki.Role) *tls.Config {
 // servePeers answers the cluster's own members, and nobody else.
 func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	mux := http.NewServeMux()
-	mux.Handle("/", etcdhttp.NewPeerHandler(m.node.Logger(), m.node.EtcdServer))
+	etcds := etcdhttp.NewPeerHandler(m.node.Logger(), m.node.EtcdServer)
+	mux.Handle("/", etcds)
 	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.streamGet)
 	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.snapshotPost)
 	mux.HandleFunc(rafthttp.ProbingPrefix, m.probeGet)
 	mux.HandleFunc(leasehttp.LeasePrefix, m.forwardedRenewal)
+	mux.HandleFunc(leasehttp.LeaseInternalPrefix, m.forwardedTimeLeft(etcds))
 	awaitEntry.Handle(mux, m.holdEntry)
 	seeOff.Handle(mux, m.seeClientsOff)
 	noteLogins.Handle(mux, m.noteLogins)

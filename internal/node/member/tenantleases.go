@@ -2,11 +2,14 @@ package member
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/lease"
+	"google.golang.org/grpc"
 
 	"requorum/internal/core/contact"
 	"requorum/internal/core/fleet"
@@ -18,6 +21,8 @@ import (
 
 // lastCall lets the renewals that waited for the same round, or through the same pause, go before a revocation.
 const lastCall = 100 * time.Millisecond
+
+var errUnsettled = errors.New("the leader has yet to give the leases back the time of an outage")
 
 // askOpen asks a voter whether its gate is open.
 var askOpen = rpc.New[peerRef, bool]("peer/open", pki.Member)
@@ -86,6 +91,31 @@ func (m *member) endLeases(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		}
+	}
+}
+
+// awaitSettled returns when the leases' times are true, or this member does not keep them.
+func (m *member) awaitSettled(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if poll(ctx, func() (bool, error) { return m.lessor.settled() || m.lessor.leadsIn() == 0, nil }) != nil {
+		return errUnsettled
+	}
+	return nil
+}
+
+// trueTimeLeft keeps an outage out of the time left on a lease. Clients take a negative one for the
+// lease's end, and one that is only overdue may yet be renewed.
+func (m *member) trueTimeLeft(handler grpc.UnaryHandler) grpc.UnaryHandler {
+	return func(ctx context.Context, req any) (any, error) {
+		if err := m.awaitSettled(ctx); err != nil {
+			return nil, refuse(ctx, err)
+		}
+		reply, err := handler(ctx, req)
+		if left, ok := reply.(*pb.LeaseTimeToLiveResponse); ok && left.GetGrantedTTL() > 0 {
+			left.TTL = max(left.TTL, 0)
+		}
+		return reply, err
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3alarm"
+	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -48,6 +49,7 @@ func UseBackend(s *etcdserver.EtcdServer, b backend.Backend, wrap func(backend.B
 	// An install calls these three in this order, on the goroutine that applies entries.
 	i := &install{server: s, wrap: wrap}
 	*lessor, *kv, *transport = installLessor{*lessor, i}, installKV{*kv, i}, installTransport{*transport, i}
+	*field[apply.UberApplier](s, "uberApply") = s.NewUberApplier() // as after an install, so that it has these too
 }
 
 // pointOthers covers the parts that an install gives no chance to intercept. Until then they only
@@ -79,6 +81,7 @@ func (l installLessor) Recover(raw backend.Backend, deleter lease.RangeDeleter) 
 	l.Lessor.Recover(l.i.backend, deleter)
 }
 
+// installKV also gives a read of keys alone their leases.
 type installKV struct {
 	mvcc.WatchableKV
 	i *install

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
 	"google.golang.org/grpc/codes"
@@ -42,33 +43,67 @@ func Request(req any) error {
 		if nesting(r) > maxNesting {
 			return errNesting
 		}
-		return keepsDeleted(r, new([]*pb.DeleteRangeRequest), func(r *pb.TxnRequest) [][]*pb.RequestOp { return [][]*pb.RequestOp{r.Success, r.Failure} })
+		return keepsDeleted(r, new([]*pb.DeleteRangeRequest), bothBranches)
 	}
 	return nil
 }
 
 // Suspect reports whether Entry may refuse a committed request, whatever the keys are by then.
 func Suspect(r *pb.InternalRaftRequest) bool {
-	return r.GetAuthUserAdd() != nil && Request(r.AuthUserAdd) != nil || r.GetAuthRoleAdd() != nil && Request(r.AuthRoleAdd) != nil ||
-		r.GetTxn() != nil && Request(r.Txn) != nil
+	return hasLongName(r) || r.GetTxn() != nil && Request(r.Txn) != nil || anyPut(r.GetPut(), r.GetTxn(), bothBranches, (*pb.PutRequest).GetIgnoreLease)
 }
 
 // Entry is for a committed request that is next to be applied to kv. It refuses only what no etcd can have
 // applied, so copies stay alike. Whatever applies a log must ask it.
-func Entry(r *pb.InternalRaftRequest, kv mvcc.KV) error {
+func Entry(r *pb.InternalRaftRequest, kv mvcc.KV, leases lease.Lessor) error {
 	switch {
 	case !Suspect(r):
 		return nil
-	case r.Txn == nil:
+	case hasLongName(r):
 		return errLongName
 	}
 	// Only the branch that it takes counts. etcd makes all its comparisons before any change.
-	return keepsDeleted(r.Txn, new([]*pb.DeleteRangeRequest), func(r *pb.TxnRequest) [][]*pb.RequestOp {
+	taken := func(r *pb.TxnRequest) [][]*pb.RequestOp {
 		if reply, _, _ := txn.Txn(context.Background(), zap.NewNop(), &pb.TxnRequest{Compare: r.Compare}, false, kv, nil, false); reply.GetSucceeded() { // only operations fail
 			return [][]*pb.RequestOp{r.Success}
 		}
 		return [][]*pb.RequestOp{r.Failure}
+	}
+	if anyPut(r.Put, r.Txn, taken, func(put *pb.PutRequest) bool { return put.IgnoreLease && lacksLease(put.Key, kv, leases) }) {
+		return lease.ErrLeaseNotFound
+	}
+	if r.Txn == nil {
+		return nil
+	}
+	return keepsDeleted(r.Txn, new([]*pb.DeleteRangeRequest), taken)
+}
+
+func hasLongName(r *pb.InternalRaftRequest) bool {
+	return r.GetAuthUserAdd() != nil && Request(r.AuthUserAdd) != nil || r.GetAuthRoleAdd() != nil && Request(r.AuthRoleAdd) != nil
+}
+
+func bothBranches(r *pb.TxnRequest) [][]*pb.RequestOp {
+	return [][]*pb.RequestOp{r.Success, r.Failure}
+}
+
+// anyPut asks about a put, or those in a transaction's branches. Either may be nil.
+func anyPut(put *pb.PutRequest, r *pb.TxnRequest, branches func(*pb.TxnRequest) [][]*pb.RequestOp, is func(*pb.PutRequest) bool) bool {
+	if r == nil {
+		return put != nil && is(put)
+	}
+	return slices.ContainsFunc(slices.Concat(branches(r)...), func(op *pb.RequestOp) bool {
+		return anyPut(op.GetRequestPut(), op.GetRequestTxn(), branches, is)
 	})
+}
+
+// lacksLease reports whether a key names a lease that is not there, as one in an imported database can.
+func lacksLease(key []byte, kv mvcc.KV, leases lease.Lessor) bool {
+	found, err := kv.Range(context.Background(), key, nil, mvcc.RangeOptions{})
+	if err != nil || len(found.KVs) == 0 { // etcd's own read says so
+		return false
+	}
+	id := lease.LeaseID(found.KVs[0].Lease)
+	return id != lease.NoLease && leases.Lookup(id) == nil
 }
 
 // keepsDeleted looks for a put that needs its key's old value or lease, after a deletion of that key. etcd's
@@ -104,7 +139,7 @@ func covers(d *pb.DeleteRangeRequest, key []byte) bool {
 }
 
 func nesting(r *pb.TxnRequest) (depth int) {
-	for _, ops := range [][]*pb.RequestOp{r.Success, r.Failure} {
+	for _, ops := range bothBranches(r) {
 		for _, op := range ops {
 			if inner := op.GetRequestTxn(); inner != nil {
 				depth = max(depth, 1+nesting(inner))

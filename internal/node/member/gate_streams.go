@@ -125,6 +125,9 @@ func (s *gatedStream) SendMsg(m any) error {
 		return err
 	}
 	if r, ok := m.(*pb.WatchResponse); ok {
+		if s.watches.repeats(r) {
+			return nil
+		}
 		m = s.watches.response(r)
 	}
 	return s.ServerStream.SendMsg(m)

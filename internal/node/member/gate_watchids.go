@@ -18,6 +18,8 @@ type watchIDs struct {
 	inner, outer map[int64]int64
 	// creating await their replies, which come in order.
 	creating []watchID
+	// compacted have been told so, and are yet to be cancelled. They go by etcd's ID.
+	compacted map[int64]bool
 }
 
 type watchID struct{ outer, inner int64 }
@@ -27,7 +29,7 @@ func (w *watchIDs) request(r *pb.WatchRequest) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.inner == nil {
-		w.inner, w.outer = map[int64]int64{}, map[int64]int64{}
+		w.inner, w.outer, w.compacted = map[int64]int64{}, map[int64]int64{}, map[int64]bool{}
 	}
 	if create := r.GetCreateRequest(); create != nil {
 		id := create.WatchId
@@ -49,6 +51,13 @@ func (w *watchIDs) request(r *pb.WatchRequest) {
 	}
 }
 
+// repeats reports whether a watch has had this news of a compaction. While 512 or more are behind, etcd keeps sending it.
+func (w *watchIDs) repeats(r *pb.WatchResponse) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return r.CompactRevision != 0 && w.compacted[r.WatchId]
+}
+
 // response returns one with the client's ID. etcd reads its own again after it is sent.
 func (w *watchIDs) response(r *pb.WatchResponse) *pb.WatchResponse {
 	w.mu.Lock()
@@ -68,6 +77,9 @@ func (w *watchIDs) response(r *pb.WatchResponse) *pb.WatchResponse {
 	}
 	if r.Canceled && r.CompactRevision == 0 { // after a compaction the client has yet to cancel it
 		delete(w.outer, r.WatchId)
+		delete(w.compacted, r.WatchId)
+	} else if r.Canceled {
+		w.compacted[r.WatchId] = true
 	}
 	return &pb.WatchResponse{
 		Header: r.Header, WatchId: id, Created: r.Created, Canceled: r.Canceled,

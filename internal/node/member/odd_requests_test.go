@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -131,4 +132,72 @@ func TestAWatchFromNowThatResumesGetsNothingFromBefore(t *testing.T) {
 		result = fmt.Errorf("it got the write %s it began", value)
 	}
 	known.Bug{Name: "a-watch-from-now-resumes-early", Symptom: "the write before it began"}.Always(t, result)
+}
+
+func TestAReadOfKeysOnlyHasTheirLeases(t *testing.T) {
+	t.Parallel()
+	c, client := servingAlone(t)
+	ctx := c.context()
+	lease, err := client.Grant(ctx, 600)
+	require.NoError(t, err)
+	require.NoError(t, errOf(client.Put(ctx, "k", "v", clientv3.WithLease(lease.ID))))
+	for i := range 70 { // k is then in the second part that is read
+		c.put(client, fmt.Sprint("a", i), "v")
+	}
+	all, err := client.Get(ctx, "a", clientv3.WithFromKey(), clientv3.WithKeysOnly())
+	require.NoError(t, err)
+	require.Zero(t, all.Kvs[69].Lease)
+	keys := clientv3.OpGet("k", clientv3.WithKeysOnly())
+	plain, err := client.Do(ctx, keys)
+	require.NoError(t, err)
+	written, err := client.Txn(ctx).If(clientv3.Compare(clientv3.Version("k"), "=", 0)).
+		Else(clientv3.OpPut("x", ""), clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpGet("k"), keys}, nil)).Commit()
+	require.NoError(t, err)
+	nested := written.Responses[1].GetResponseTxn().Responses
+	require.Equal(t, "v", string(nested[0].GetResponseRange().Kvs[0].Value))
+	stream, err := pb.NewKVClient(client.ActiveConnection()).RangeStream(ctx, &pb.RangeRequest{Key: key, KeysOnly: true})
+	require.NoError(t, err)
+	chunk, err := stream.Recv()
+	require.NoError(t, err)
+	for _, kv := range []*mvccpb.KeyValue{all.Kvs[70], plain.Get().Kvs[0], nested[1].GetResponseRange().Kvs[0], chunk.RangeResponse.Kvs[0]} {
+		require.EqualValues(t, lease.ID, kv.Lease)
+		require.Empty(t, kv.Value)
+	}
+}
+
+func TestEachOfManyCompactedWatchesIsToldOnce(t *testing.T) {
+	t.Parallel()
+	c, client := servingAlone(t)
+	old := c.put(client, "k", "old")
+	require.NoError(t, errOf(client.Compact(c.context(), c.put(client, "k", "new"))))
+	stream, err := pb.NewWatchClient(client.ActiveConnection()).Watch(c.context())
+	require.NoError(t, err)
+	const watches = 1000
+	for range watches {
+		create := &pb.WatchCreateRequest{Key: key, StartRevision: old}
+		require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+	}
+	for told := map[int64]bool{}; len(told) < watches; {
+		r, err := stream.Recv()
+		require.NoError(t, err)
+		if r.Canceled {
+			require.False(t, told[r.WatchId], "a second cancellation")
+			told[r.WatchId] = true
+		}
+	}
+}
+
+func TestRolesDoNotGrowPastTheQuota(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.tuning.QuotaBytes = 1 << 20
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	client, name := p.client(), func(i int) string { return fmt.Sprint(i, longName[10:]) }
+	var err error
+	for i := 0; i < 300 && err == nil; i++ {
+		err = errOf(client.RoleAdd(c.context(), name(i)))
+	}
+	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+	require.NoError(t, errOf(client.RoleDelete(c.context(), name(0))))
 }

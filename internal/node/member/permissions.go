@@ -80,9 +80,13 @@ func (m *member) mayRead(ctx context.Context, keys []*mvccpb.KeyValue) bool {
 // the first that has the same first key, and otherwise keeps both. Its way of applying a grant can't change, since logs hold them.
 func (m *member) replacingPermission(grant grpc.UnaryHandler) grpc.UnaryHandler {
 	return func(ctx context.Context, req any) (any, error) {
-		reply, err := grant(ctx, req)
 		r, grants := req.(*pb.AuthRoleGrantPermissionRequest)
-		if err != nil || !grants {
+		if !grants || r.Perm.GetPermType() == authpb.Permission_READWRITE { // beside which the old one adds nothing
+			return grant(ctx, req)
+		}
+		ctx = context.WithoutCancel(ctx) // so that a caller's timeout leaves no half of it. etcd bounds each step.
+		reply, err := grant(ctx, req)
+		if err != nil {
 			return reply, err
 		}
 		if !slices.ContainsFunc(m.permissionsOf(r.Name), func(p *authpb.Permission) bool {

@@ -1,8 +1,11 @@
 package member
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -53,4 +56,39 @@ func TestAPermissionThatIsGrantedAgainReplacesTheOldOne(t *testing.T) {
 	role, err := root.RoleGet(ctx, "r")
 	require.NoError(t, err)
 	require.Len(t, role.Perm, 2)
+}
+
+func TestAGrantThatItsCallerGivesUpLeavesOnePermission(t *testing.T) {
+	t.Parallel()
+	c, root := servingAlone(t)
+	ctx, read, both := c.context(), clientv3.PermissionType(clientv3.PermRead), clientv3.PermissionType(clientv3.PermReadWrite)
+	const roles = 40
+	for i := range roles {
+		role := fmt.Sprint(i)
+		require.NoError(t, errors.Join(errOf(root.RoleAdd(ctx, role)), errOf(root.RoleGrantPermission(ctx, role, "a", "", read))))
+		began := time.Now()
+		require.NoError(t, errOf(root.RoleGrantPermission(ctx, role, "a", "b", both)))
+		brief, cancel := context.WithTimeout(ctx, time.Since(began)*time.Duration(3*i)/roles)
+		_, _ = root.RoleGrantPermission(brief, role, "a", "b", read) // it may time out at any step
+		cancel()
+	}
+	for i := range roles {
+		require.Eventually(t, func() bool {
+			role, err := root.RoleGet(ctx, fmt.Sprint(i))
+			return err == nil && len(role.Perm) == 2
+		}, 20*time.Second, 10*time.Millisecond)
+	}
+}
+
+func TestAGrantOfMoreRightsTakesNoneAwayMeanwhile(t *testing.T) {
+	t.Parallel()
+	c, root, _ := withApp(t)
+	ctx, read, both := c.context(), clientv3.PermissionType(clientv3.PermRead), clientv3.PermissionType(clientv3.PermReadWrite)
+	require.NoError(t, errors.Join(errOf(root.RoleGrantPermission(ctx, "r", "a", "", read)), errOf(root.RoleGrantPermission(ctx, "r", "a", "b", read))))
+	before, err := root.AuthStatus(ctx)
+	require.NoError(t, err)
+	require.NoError(t, errOf(root.RoleGrantPermission(ctx, "r", "a", "b", both)))
+	after, err := root.AuthStatus(ctx)
+	require.NoError(t, err)
+	require.Equal(t, before.AuthRevision+1, after.AuthRevision, "one change, so no reader can come between two")
 }

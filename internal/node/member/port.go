@@ -67,12 +67,13 @@ type lastCheck struct{}
 
 // start starts etcd, with the port in its place.
 func (n *node) start(mirrors *mirrored.Set) {
+	leases := *etcdhooks.Lessor(n.EtcdServer)
 	etcdhooks.VetEntries(n.EtcdServer, func(r *pb.InternalRaftRequest) error {
 		if n.markDue.Swap(false) {
 			n.ForceSnapshot() // which only the applier may call
 		}
 		etcddir.NoteAuthSince(n.sums.Backend(), n.AuthStore(), r)
-		return fatal.Entry(r, n.KV())
+		return fatal.Entry(r, n.KV(), leases)
 	})
 	n.followLeader()
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft)

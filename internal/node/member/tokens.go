@@ -109,7 +109,7 @@ func (m *member) stillIn(ctx context.Context) error {
 
 // withLogin runs behind the gate, so a read has had its round, and a write has not.
 func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
-	handler = m.replacingPermission(handler)
+	handler = m.withinQuota(m.replacingPermission(handler))
 	return func(ctx context.Context, req any) (any, error) {
 		t, found := tokenOf(ctx)
 		if !found {

@@ -12,3 +12,4 @@
 One entry can't do it, since old logs and stock etcd must apply a grant alike. A second spelling of the range could cover the moment, but may be one of the role's own, and a crash would leave it behind.
 
 **Tests.** `member` `TestAGrantThatItsCallerGivesUpLeavesOnePermission` and `TestAGrantOfMoreRightsTakesNoneAwayMeanwhile`.
+`TestAGrantOfFewerRightsKeepsTheRestMeanwhile` is expected to fail.

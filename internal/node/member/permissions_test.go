@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"requorum/internal/lab/known"
 )
 
 // withApp returns root's client, and that of a user whose role has no permission yet.
@@ -80,15 +83,31 @@ func TestAGrantThatItsCallerGivesUpLeavesOnePermission(t *testing.T) {
 	}
 }
 
+// stepsOfRegrant counts the changes by which one permission replaces another. A reader can come between two.
+func stepsOfRegrant(t *testing.T, from, to authpb.Permission_Type) uint64 {
+	c, root, _ := withApp(t)
+	ctx := c.context()
+	grant := func(end string, kind authpb.Permission_Type) uint64 {
+		require.NoError(t, errOf(root.RoleGrantPermission(ctx, "r", "a", end, clientv3.PermissionType(kind))))
+		status, err := root.AuthStatus(ctx)
+		require.NoError(t, err)
+		return status.AuthRevision
+	}
+	grant("", clientv3.PermRead)
+	before := grant("b", from)
+	return grant("b", to) - before
+}
+
 func TestAGrantOfMoreRightsTakesNoneAwayMeanwhile(t *testing.T) {
 	t.Parallel()
-	c, root, _ := withApp(t)
-	ctx, read, both := c.context(), clientv3.PermissionType(clientv3.PermRead), clientv3.PermissionType(clientv3.PermReadWrite)
-	require.NoError(t, errors.Join(errOf(root.RoleGrantPermission(ctx, "r", "a", "", read)), errOf(root.RoleGrantPermission(ctx, "r", "a", "b", read))))
-	before, err := root.AuthStatus(ctx)
-	require.NoError(t, err)
-	require.NoError(t, errOf(root.RoleGrantPermission(ctx, "r", "a", "b", both)))
-	after, err := root.AuthStatus(ctx)
-	require.NoError(t, err)
-	require.Equal(t, before.AuthRevision+1, after.AuthRevision, "one change, so no reader can come between two")
+	require.EqualValues(t, 1, stepsOfRegrant(t, clientv3.PermRead, clientv3.PermReadWrite))
+}
+
+func TestAGrantOfFewerRightsKeepsTheRestMeanwhile(t *testing.T) {
+	t.Parallel()
+	var result error
+	if steps := stepsOfRegrant(t, clientv3.PermReadWrite, clientv3.PermRead); steps != 1 {
+		result = fmt.Errorf("it took %d steps, with a revocation among them", steps)
+	}
+	known.Bug{Name: "a-grant-that-stopped-halfway", Symptom: "with a revocation among them"}.Always(t, result)
 }

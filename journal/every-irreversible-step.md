@@ -5,9 +5,9 @@ call that removes data.
 
 | step | check | |
 | --- | --- | --- |
-| Delete a retired volume | `plan.dispensable`: the cluster is whole and verified, and the volume is read and compared. One that can't be read is kept | **Open.** One that the record calls fresh is deleted unread. Only an old record can be wrong about its having voted |
+| Delete a retired volume | `plan.dispensable`: the cluster is whole and verified, and the volume is read and compared. One that can't be read is kept | **Fixed.** One that the record called fresh was deleted unread, and an old record can be wrong about its having voted |
 | Delete an unused volume early | `plan.freeUnused`: its agent has just seen it blank | |
-| Delete at an override | None is deleted: `plan.keepRetired`. Fresh ones are the exception, as above | |
+| Delete at an override | None is deleted: `plan.keepRetired`. Fresh ones are not set aside, and are read later, as above | |
 | Delete `member.before-ID` | `etcddir.RemoveSuperseded` | **Fixed.** Age was enough. It is now read, and stays if it has [entries past its damage](salvage-past-a-damaged-entry.md) or can't be read |
 | Begin empty | `plan.begin`: a volume shows that nothing opened, or too few are missing for that. `etcddir.Target.material` refuses a volume with data | |
 | Rewrite a volume | `etcddir.Rewrite` reads it under its lock, and sets aside what it does not use in full | |
@@ -22,7 +22,6 @@ call that removes data.
 
 The checks are not in one function. Each kind of copy has one, in the part that can read it, and a tenant's volumes pass `dispensable`.
 
-**The attempt for fresh volumes.** Dropping `r.Fresh` from the first case of `dispensable` passes the planner's tests. Such a volume is then attached to a machine before it is deleted, and is kept
-if it can't be read there. That moves the simulation's draws, and the search for the weakened rules' seeds has not been run to its end with it.
+**Fresh volumes.** `dispensable` no longer takes the record's word. The cost is that such a volume is attached to a machine before it is deleted, and is kept if it can't be read there.
 
-**Tests.** `plan` `TestARetiredVolumeThatTheRecordCallsFreshIsReadBeforeItIsDeleted`, an expected failure, and `etcddir` `TestDataThatWasSetAsideStaysWhileItHasRemnants`.
+**Tests.** `plan` `TestARetiredVolumeThatTheRecordCallsFreshIsReadBeforeItIsDeleted` and `etcddir` `TestDataThatWasSetAsideStaysWhileItHasRemnants`.

@@ -36,7 +36,7 @@ type Likeness struct {
 func (p *planner) dispensable(r fleet.Retired) (yes, unread bool) {
 	s := p.Volumes[r.Volume]
 	switch {
-	case r.Deleting || p.Cluster.Deleting || r.Fresh:
+	case r.Deleting || p.Cluster.Deleting:
 		return true, false
 	case s.Agent == nil:
 		p.bring(fleet.Member{Volume: r.Volume}, admission.Background)

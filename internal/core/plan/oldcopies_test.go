@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/lab/known"
 )
 
 // retired makes volume n the only retired one, sealed on m4.
@@ -89,9 +86,5 @@ func TestARetiredVolumeThatTheRecordCallsFreshIsReadBeforeItIsDeleted(t *testing
 	s := healthy(3)
 	s.retired(9, nil)
 	s.Cluster.Retired[0].Fresh = true
-	var result error
-	if slices.Contains(s.next(), "delete c.9 on m4") {
-		result = errors.New("it is deleted unread")
-	}
-	known.Bug{Name: "a-fresh-volume-is-deleted-unread", Symptom: "deleted unread"}.Always(t, result)
+	require.NotContains(t, s.next(), "delete c.9 on m4")
 }

@@ -125,7 +125,7 @@ func (s *gatedStream) SendMsg(m any) error {
 		return err
 	}
 	if r, ok := m.(*pb.WatchResponse); ok {
-		if s.watches.repeats(r) {
+		if s.watches.misleads(r) {
 			return nil
 		}
 		m = s.watches.response(r)

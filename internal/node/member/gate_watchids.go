@@ -51,11 +51,12 @@ func (w *watchIDs) request(r *pb.WatchRequest) {
 	}
 }
 
-// repeats reports whether a watch has had this news of a compaction. While 512 or more are behind, etcd keeps sending it.
-func (w *watchIDs) repeats(r *pb.WatchResponse) bool {
+// misleads reports whether a response must be left out. While 512 or more watches are behind, etcd repeats the news of
+// a compaction. And it lets the progress of all pass the events that it holds for a watch that is being created.
+func (w *watchIDs) misleads(r *pb.WatchResponse) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return r.CompactRevision != 0 && w.compacted[r.WatchId]
+	return r.CompactRevision != 0 && w.compacted[r.WatchId] || r.WatchId == clientv3.InvalidWatchID && !r.Created && len(w.creating) > 0
 }
 
 // response returns one with the client's ID. etcd reads its own again after it is sent.

@@ -201,3 +201,13 @@ func TestRolesDoNotGrowPastTheQuota(t *testing.T) {
 	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
 	require.NoError(t, errOf(client.RoleDelete(c.context(), name(0))))
 }
+
+func TestNoProgressPassesTheEventsOfAWatchThatIsBeingCreated(t *testing.T) {
+	var ids watchIDs
+	create, progress := &pb.WatchCreateRequest{}, &pb.WatchResponse{WatchId: clientv3.InvalidWatchID}
+	ids.request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+	require.True(t, ids.misleads(progress))
+	require.False(t, ids.misleads(&pb.WatchResponse{WatchId: clientv3.InvalidWatchID, Created: true, Canceled: true}))
+	ids.response(&pb.WatchResponse{WatchId: create.WatchId, Created: true})
+	require.False(t, ids.misleads(progress))
+}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -46,17 +47,27 @@ func (o *leaseOrder) inTurn(ctx context.Context, entry []byte, hand func(context
 	case r.LeaseRevoke != nil:
 		o.revoked[r.LeaseRevoke.ID] = true
 	case r.LeaseGrant != nil && (o.overflowed || o.revoked[r.LeaseGrant.ID]):
-		own, cancel := context.WithCancel(context.Background()) // the values of ctx would make it a tenant's write
-		defer cancel()
-		defer context.AfterFunc(ctx, cancel)()
-		if err := o.barrier(own); ctx.Err() != nil {
-			return ctx.Err()
-		} else if err != nil {
+		if err := o.awaitBarrier(ctx); err != nil {
 			return err
 		}
 		o.revoked, o.overflowed = map[int64]bool{}, false
 	}
 	return hand(ctx)
+}
+
+// awaitBarrier sends it again, ever more patiently, since one is lost with its leader and others wait for the turn.
+func (o *leaseOrder) awaitBarrier(ctx context.Context) error {
+	for wait := slowRound; ; wait *= 2 {
+		own, cancel := context.WithTimeout(context.Background(), wait) // the values of ctx would make it a tenant's write
+		stop := context.AfterFunc(ctx, cancel)
+		err := o.barrier(own)
+		overdue := own.Err() != nil
+		stop()
+		cancel()
+		if ctx.Err() != nil || err == nil || !overdue || wait > patience {
+			return cmp.Or(ctx.Err(), err)
+		}
+	}
 }
 
 // leaseRequest decodes a grant, a revocation or a checkpoint, and copies nothing of any other entry.

@@ -10,3 +10,4 @@ could have seen.
 **Fix.** The agent prunes only if the member still serves.
 
 **Test.** `TestAnUploadThatOutlastsItsClusterPrunesNothing`.
+It first throttled the upload, and skipped itself if that ended too soon. It now holds the agent at the upload's end, so the order is forced on any machine.

@@ -59,6 +59,7 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 	if err != nil {
 		return none, err
 	}
+	a.reached("backup: stored")
 	// If the cluster went down during the upload, a plan or a recovery may have named an older backup.
 	if _, _, down := a.servingProcess(req.Identity); down != nil {
 		slog.Info("old backups are kept until the next one", "cluster", cluster.Name, "why", down)

@@ -3,7 +3,7 @@ package agent_test
 import (
 	"os"
 	"path/filepath"
-	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -77,7 +77,9 @@ func TestAGenerationThatHasNotOpenedIsNotBackedUp(t *testing.T) {
 
 func TestAnUploadThatOutlastsItsClusterPrunesNothing(t *testing.T) {
 	w := newWorld(t)
-	c := w.newMachine().create("shop")
+	m := w.newMachine()
+	m.restartAgent("wait at backup: stored")
+	c := m.create("shop")
 	w.eventually("it is serving", func() bool { return w.operators[0].hint(c.id.Volume).Serving })
 	store, err := backup.Open(t.Context(), c.BackupURL)
 	require.NoError(t, err)
@@ -87,27 +89,23 @@ func TestAnUploadThatOutlastsItsClusterPrunesNothing(t *testing.T) {
 
 	client := c.client()
 	defer client.Close()
-	for range 4 {
-		w.eventually("it takes a write", func() bool {
-			_, err := client.Put(t.Context(), "large", strings.Repeat("x", 1<<20))
-			return err == nil
-		})
-	}
+	w.eventually("it takes a write", func() bool {
+		_, err := client.Put(t.Context(), "later", "x")
+		return err == nil
+	})
+	require.NoError(t, syscall.Mkfifo(m.turnstile(), 0o600))
 	uploaded := make(chan error, 1)
 	go func() {
-		_, err := call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id, Keep: 1, BytesPerSecond: 512 << 10})
+		_, err := call(m, api.TakeBackup, api.BackupRequest{Identity: c.id, Keep: 1})
 		uploaded <- err
 	}()
-	uploading := func() bool {
-		unnamed, _ := filepath.Glob(filepath.Join(c.BackupURL, filepath.Dir(named.Key), ".*"))
-		return len(unnamed) > 0
-	}
-	w.eventually("the upload has begun", func() bool { return uploading() || len(uploaded) > 0 })
+	var turnstile *os.File
+	w.eventually("the upload is at its end", func() bool {
+		turnstile, err = os.OpenFile(m.turnstile(), os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return err == nil
+	})
 	c.seal()
-	outlasted := uploading()
+	require.NoError(t, turnstile.Close())
 	require.NoError(t, <-uploaded)
-	if !outlasted {
-		t.Skip("the machine is so slow that the upload ended first")
-	}
 	require.FileExists(t, filepath.Join(c.BackupURL, named.Key))
 }

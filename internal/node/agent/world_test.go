@@ -78,11 +78,17 @@ func mortalAgent(arg string) error {
 		if "dawdle at "+step == c.DieAt {
 			time.Sleep(time.Second)
 		}
+		if "wait at "+step == c.DieAt {
+			_, _ = os.ReadFile(c.turnstile()) // there is none until the test makes it
+		}
 		if "hang at "+step == c.DieAt {
 			select {}
 		}
 	}))
 }
+
+// turnstile is a named pipe, at which an agent waits until the test has opened and closed it.
+func (l launch) turnstile() string { return filepath.Join(string(l.Machine), "turnstile") }
 
 // world is one test's authority, operators and machines, on a loopback address of its own.
 type world struct {

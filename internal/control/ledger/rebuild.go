@@ -54,9 +54,21 @@ type Rebuilt struct {
 	StoreUnread bool `json:"storeUnread,omitempty"`
 }
 
-// rebuild ends the ledger on every replica in reach, waits for a lease, and
-// begins a new one on this replica from what is left here and from the volumes.
+// rebuild returns once the new ledger answers, so that the person's next command finds it.
 func (s *Store) rebuild(ctx context.Context, req RebuildRequest) (Rebuilt, error) {
+	out, err := s.replaceLedger(ctx, req)
+	if err != nil {
+		return Rebuilt{}, err
+	}
+	if err := s.sync(ctx); err != nil { // the rebuild stands, and must not be reported as one to repeat
+		slog.Warn("the ledger was rebuilt, and does not answer yet", "error", err)
+	}
+	return out, nil
+}
+
+// replaceLedger ends the ledger on every replica in reach, waits for a lease, and
+// begins a new one on this replica from what is left here and from the volumes.
+func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt, error) {
 	r := s.replica
 	if strings.TrimSpace(req.Reason) == "" {
 		return Rebuilt{}, fleet.Refuse(fleet.Invalid, "a rebuild needs a reason")

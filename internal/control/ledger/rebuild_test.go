@@ -94,7 +94,7 @@ func (b *bed) rebuildAlone() Rebuilt {
 	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{b.configs[0].Peers["op0"]}}
 	rebuilt, err := remote.Rebuild(b.t.Context(), RebuildRequest{Reason: "its disk burned"})
 	require.NoError(b.t, err)
-	b.ready(0)
+	require.True(b.t, b.stores[0].loaded(), "the next command would find no ledger")
 	return rebuilt
 }
 

@@ -59,6 +59,7 @@ func (u user) rebuildFromNothing(operator string, flags ...string) {
 		out, err := u.try("ledger", "rebuild", "--accept-data-loss", "--reason", "its disk died")
 		require.NoError(t, err, out)
 	})
+	u.run("list")
 }
 
 func TestARebuildFindsAClusterWithNoBackupWhoseMachinesAreSilent(t *testing.T) {
@@ -104,6 +105,27 @@ func TestARebuildFindsAClusterWithNoBackupWhoseMachinesAreSilent(t *testing.T) {
 		require.NoError(t, err, out)
 		require.Contains(t, out, "hello")
 	})
+}
+
+func TestAnEmptiedStoreGivesNoNamesakeAfterARebuild(t *testing.T) {
+	t.Parallel()
+	u, host, _ := onHosts(t, 1)
+	store := t.TempDir()
+	u.run("init", "--operator", "a="+host+":6500", "--backup-url", store, "--endpoint", host+":{port}")
+	operator := filepath.Join(u.dir, "operators", "op0")
+	stop := u.serve(operator, "--lease", "2s")
+	var complete []string
+	u.eventually(func(t *assert.CollectT) {
+		complete, _ = filepath.Glob(filepath.Join(store, "~operators", "*", "complete.txt"))
+		require.Len(t, complete, 1)
+	})
+	stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(store, "~operators")))
+
+	u.rebuildFromNothing(operator, "--lease", "2s")
+	out, err := u.try("apply", "-f", u.file("clusters: [{name: shop}]"))
+	require.Error(t, err)
+	require.Contains(t, out, strings.TrimPrefix(complete[0], store+"/"))
 }
 
 func TestAFleetOnPlainHostsOutlivesItsLedger(t *testing.T) {

@@ -33,6 +33,8 @@ const (
 	holderTimeout  = time.Second
 	// chooseEvery is how often the holders are chosen again, and chooseSoon while too few have answered.
 	chooseEvery, chooseSoon = 30 * time.Second, time.Second
+
+	machinesSay, storeSays = "two machines say that ", "the backup store says that "
 )
 
 // holders are the machines that hold the ledger's floor. They are on record, since
@@ -63,10 +65,13 @@ func chooseHolders(machines []scheduling.Machine) holders {
 type confirmation struct {
 	store  *Store
 	server *etcdserver.EtcdServer
+	// generation is the ledger's, in this run.
+	generation fleet.Generation
 	// start is the ID under which this run goes on record.
 	start string
 	// since is when it first asked.
-	since time.Time
+	since  time.Time
+	stored storedFloors
 
 	calls  sync.WaitGroup
 	mu     sync.Mutex
@@ -78,11 +83,16 @@ type confirmation struct {
 // keepConfirmed runs beside etcd. It calls open once the replica may answer.
 func (s *Store) keepConfirmed(ctx context.Context, server *etcdserver.EtcdServer, open func()) {
 	c := &confirmation{
-		store: s, server: server, start: rand.Text(),
+		store: s, server: server, generation: s.replica.notes.get().Member.Generation(), start: rand.Text(),
 		heard: map[fleet.MachineID]fleet.LedgerFloor{}, asking: map[fleet.MachineID]bool{}, told: map[fleet.MachineID]fleet.Told{},
 	}
 	defer c.calls.Wait()
 	defer s.replica.confirmed.Store(false)
+	if c.stored.asked = make(chan struct{}); s.surveyor.Backups == nil {
+		close(c.stored.asked)
+	} else {
+		c.calls.Go(func() { c.keepStored(ctx) })
+	}
 	for opened := false; ctx.Err() == nil; {
 		err := c.round(ctx)
 		if err == nil && !opened {
@@ -108,10 +118,9 @@ func (s *Store) keepConfirmed(ctx context.Context, server *etcdserver.EtcdServer
 // round judges the floors that have been heard, and raises those that are behind.
 func (c *confirmation) round(ctx context.Context) error {
 	r := c.store.replica
-	generation := r.notes.get().Member.Generation()
 	// Another replica that is confirmed has the same log.
 	for _, a := range r.answers.all() {
-		if a.Confirmed && a.Member.Generation() == generation {
+		if a.Confirmed && a.Member.Generation() == c.generation {
 			r.confirmed.Store(true)
 		}
 	}
@@ -124,9 +133,10 @@ func (c *confirmation) round(ctx context.Context) error {
 		var asked sync.WaitGroup
 		c.raise(ctx, &asked, h, all)
 		asked.Wait()
+		<-c.stored.asked
 	}
 	c.mu.Lock()
-	heard := maps.Clone(c.heard)
+	heard, stored := maps.Clone(c.heard), c.stored.floors()
 	c.mu.Unlock()
 	h, all, err := c.read(ctx)
 	if err != nil {
@@ -140,9 +150,11 @@ func (c *confirmation) round(ctx context.Context) error {
 		}
 	}
 	standing := h.Judge(floors, time.Since(c.since))
-	if standing.Old != "" {
-		c.store.reached.Store(standing.Reached)
-		return c.store.distrust(generation, "two machines say that "+standing.Old)
+	if err := c.stopIfOld(standing, machinesSay); err != nil {
+		return err
+	}
+	if err := c.stopIfOld(h.JudgeStored(stored), storeSays); err != nil {
+		return err
 	}
 	if c.start != "" {
 		// A ledger that is full must still be read, and can write nothing else either.
@@ -155,6 +167,14 @@ func (c *confirmation) round(ctx context.Context) error {
 		c.raise(ctx, &c.calls, h, all)
 	}
 	return nil
+}
+
+func (c *confirmation) stopIfOld(standing fleet.LedgerStanding, whoSays string) error {
+	if standing.Old == "" {
+		return nil
+	}
+	c.store.reached.Store(standing.Reached)
+	return c.store.distrust(c.generation, whoSays+standing.Old)
 }
 
 // read is linearizable. The last start is stored without its revision, which is that of the write.
@@ -213,6 +233,9 @@ func (c *confirmation) raise(ctx context.Context, calls *sync.WaitGroup, h fleet
 		var told []fleet.Told
 		for id := range all {
 			told = append(told, c.told[id])
+		}
+		if c.store.surveyor.Backups != nil { // so a decision that two machines miss waits for the store
+			told = append(told, fleet.Told{Sent: c.stored.sent.Load()})
 		}
 		c.store.held.advance(fleet.HeldThrough(told, h.Revision), h.Revision)
 	}

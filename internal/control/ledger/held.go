@@ -43,6 +43,13 @@ func (h *held) await(ctx context.Context, revision int64) error {
 	}
 }
 
+// latest is the revision of the last decision that anyone has asked about.
+func (h *held) latest() int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.wanted
+}
+
 func (h *held) ask() {
 	select {
 	case h.hurry <- struct{}{}:

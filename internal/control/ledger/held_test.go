@@ -2,6 +2,9 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +12,9 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/known"
+	"requorum/internal/platform/backup"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 // remembering counts the machines whose floor shows a copy without that version to be old.
@@ -71,36 +77,109 @@ func TestNobodyLearnsOfADecisionBeforeTwoMachinesDo(t *testing.T) {
 	}
 }
 
-func TestAnOldCopyIsNoticedThoughNoMachineHeardOfWhatItLacks(t *testing.T) {
-	t.Parallel()
-	b := newHeldBed(t)
+// markedStore returns a new backup store and its directory.
+func markedStore(t *testing.T) (*backup.Store, string) {
+	dir := t.TempDir()
+	backups, err := backup.Open(t.Context(), dir)
+	require.NoError(t, err)
+	require.NoError(t, backups.Mark(t.Context()))
+	return backups, dir
+}
+
+// restartWithStore gives the replicas a backup store, and all the time that they need. It returns the store's directory.
+func (b *heldBed) restartWithStore(t *testing.T) string {
+	backups, dir := markedStore(t)
+	t.Cleanup(func() { b.stop(0, 1, 2) }) // before the directory goes
 	b.decide("a")
 	b.stop(0, 1, 2)
-	restores := []func(){b.copyOf(0), b.copyOf(1), b.copyOf(2)}
-	b.sendAway(true)
+	for i := range b.configs {
+		b.configs[i].Backups, b.configs[i].holderTimeout = backups, patience
+	}
 	b.start(0, 1, 2)
-	r, err := b.stores[0].Get(t.Context(), "a")
-	require.NoError(t, err)
+	b.decide("b")
+	return dir
+}
+
+// loseAnOpening leaves every replica stopped, on a copy that lacks an opening of "a".
+func (b *heldBed) loseAnOpening(before, after func()) {
+	b.stop(0, 1, 2)
+	restores := []func(){b.copyOf(0), b.copyOf(1), b.copyOf(2)}
+	before()
+	b.start(0, 1, 2)
+	r, err := b.stores[0].Get(b.t.Context(), "a")
+	require.NoError(b.t, err)
 	r.Opened++
-	_, err = b.stores[0].Put(t.Context(), r, nil)
-	require.NoError(t, err)
+	_, err = b.stores[0].Put(b.t.Context(), r, nil)
+	require.NoError(b.t, err)
+	after()
 	b.stop(0, 1, 2)
 	for _, restore := range restores {
 		restore()
 	}
-	b.start(0, 1, 2)
-	b.ready(0, 1, 2)
-	b.sendAway(false)
+}
 
-	old := b.stores[0]
-	require.Eventually(t, func() bool { return old.replica.confirmed.Load() || old.replica.notes.get().sealed() }, patience, 10*time.Millisecond)
-	var result error
-	if !old.replica.notes.get().sealed() {
-		now, err := old.Get(t.Context(), "a")
-		require.NoError(t, err)
-		if now.Opened != r.Opened {
-			result = errors.New("an old copy is confirmed, and lacks an opening")
-		}
+// passesForCurrent starts the copy while the machines are away, and then brings them back.
+func (b *heldBed) passesForCurrent() error {
+	b.start(0, 1, 2)
+	stopped := b.stores[0].replica.notes.get
+	require.Eventually(b.t, func() bool { return b.stores[0].loaded() || stopped().sealed() }, patience, 10*time.Millisecond)
+	b.sendAway(false)
+	require.Eventually(b.t, func() bool { return b.stores[0].replica.confirmed.Load() || stopped().sealed() }, patience, 10*time.Millisecond)
+	if !stopped().sealed() {
+		return errors.New("an old copy is confirmed")
 	}
-	known.Bug{Name: "the ledger's floor, with its holders away", Symptom: "an old copy is confirmed"}.Always(t, result)
+	return nil
+}
+
+func TestAnOldCopyIsNoticedThoughNoMachineHeardOfWhatItLacks(t *testing.T) {
+	t.Parallel()
+	b := newHeldBed(t)
+	b.restartWithStore(t)
+	b.loseAnOpening(func() { b.sendAway(true) }, func() {})
+	require.NoError(t, b.passesForCurrent())
+	b.says(0, "the backup store says")
+
+	p := b.configs[0].Peers
+	b.says(1, "old copy")
+	b.says(2, "old copy")
+	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{p["op0"], p["op1"], p["op2"]}}
+	_, err := remote.Rebuild(t.Context(), RebuildRequest{Reason: "an old copy"})
+	require.NoError(t, err)
+	b.whole()
+	b.decide("c") // the floors from before are void
+}
+
+// The machines that heard stay away, and the store comes only once the copy runs.
+func TestAStoreThatIsLateStillStopsAnOldCopy(t *testing.T) {
+	t.Parallel()
+	b := newHeldBed(t)
+	dir := b.restartWithStore(t)
+	b.loseAnOpening(func() {}, func() {
+		opened, err := b.stores[0].Get(t.Context(), "a")
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			floors, _ := b.configs[0].Backups.LedgerFloors(t.Context(), b.configs[0].Credentials.Fleet)
+			return slices.ContainsFunc(floors, func(f fleet.LedgerFloor) bool { return f.Revision >= int64(opened.Version) })
+		}, patience, 10*time.Millisecond)
+	})
+	b.sendAway(true)
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	b.start(0, 1, 2)
+	for i := range 20 { // it passes the revisions that it lost
+		b.put(0, fmt.Sprint("new-", i))
+	}
+	require.NoError(t, os.Rename(dir+".away", dir))
+	b.says(0, "the backup store says that it lost revision")
+}
+
+func TestAnOldCopyIsNoticedThoughNeitherMachineNorStoreHeard(t *testing.T) {
+	t.Parallel()
+	b := newHeldBed(t)
+	dir := b.restartWithStore(t)
+	b.loseAnOpening(func() {
+		b.sendAway(true)
+		require.NoError(t, os.Rename(dir, dir+".away"))
+	}, func() {})
+	require.NoError(t, os.Rename(dir+".away", dir))
+	known.Bug{Name: "the ledger's floor, with its holders and the store away", Symptom: "an old copy is confirmed"}.Always(t, b.passesForCurrent())
 }

@@ -16,6 +16,7 @@ import (
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/platform/backup"
 	"requorum/internal/platform/orchestrator"
 )
 
@@ -101,7 +102,8 @@ func (s *Store) CheckVacant(ctx context.Context, names []fleet.ClusterName) erro
 	if err != nil {
 		return err
 	}
-	strays := maps.Clone(stored)
+	strays := map[fleet.ClusterName]bool{}
+	maps.Copy(strays, stored)
 	for _, v := range volumes {
 		if name := v.ID.Cluster(); s.cache.record(name) == nil && isStray(v, nil) {
 			strays[name] = true
@@ -122,26 +124,43 @@ func (s *Store) CheckVacant(ctx context.Context, names []fleet.ClusterName) erro
 			return err
 		}
 	}
+	if stored != nil {
+		return s.checkStoreComplete(ctx)
+	}
+	return nil
+}
+
+// checkStoreComplete refuses if the backup store may lack a cluster's name. Nothing else remembers one that is wholly on
+// machines which the platform's records were lost with.
+func (s *Store) checkStoreComplete(ctx context.Context) error {
+	id := s.replica.credentials.Fleet
+	switch complete, err := s.surveyor.Backups.IsComplete(ctx, id); {
+	case err != nil:
+		return errStoreUnread
+	case !complete:
+		return fleet.Refuse(fleet.OutOfReach, "the ledger was once rebuilt, and the backup store was emptied or is not the fleet's first, so a cluster of that name may be on machines that are off. "+
+			"Once `requorum machines` has heard from every machine whose disk still exists, make an empty file %s in the store", backup.CompleteKey(id))
+	}
 	return nil
 }
 
 var errStoreUnread = fleet.Refuse(fleet.OutOfReach, "the ledger was once rebuilt, so only the backup store can show that a name is free, and it can't be read")
 
 // perhapsMissed returns the names in the backup store, if that may be the only trace of a cluster: a rebuild
-// that could not read it knows nothing of machines that the platform's records were lost with.
+// that could not read it knows nothing of machines that the platform's records were lost with. Otherwise it returns nil.
 func (s *Store) perhapsMissed(ctx context.Context) (map[fleet.ClusterName]bool, error) {
-	stored := map[fleet.ClusterName]bool{}
 	if _, unrecorded := s.surveyor.Scheduler.(orchestrator.Unrecorded); !unrecorded {
-		return stored, nil
+		return nil, nil
 	}
 	overrides, err := s.Overrides(ctx)
 	if !slices.ContainsFunc(overrides, func(o fleet.Override) bool { return o.Cluster == OverrideOfLedger }) {
-		return stored, err
+		return nil, err
 	}
 	names, read := s.surveyor.StoredNames(ctx)
 	if !read {
 		return nil, errStoreUnread
 	}
+	stored := map[fleet.ClusterName]bool{}
 	for _, name := range names {
 		stored[name] = true
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"strconv"
 	"testing"
 	"time"
@@ -27,10 +28,9 @@ func (amnesiac) Census(context.Context) (orchestrator.Census, error) {
 
 // forgottenBed has lost its ledger. All that is left of the cluster "a" is its record, in the store at the path returned.
 func forgottenBed(t *testing.T) (*bed, string) {
-	b, dir := newBed(t, 1), t.TempDir()
-	backups, err := backup.Open(t.Context(), dir)
-	require.NoError(t, err)
-	require.NoError(t, backups.Mark(t.Context()))
+	backups, dir := markedStore(t)
+	b := newBed(t, 1)
+	require.NoError(t, backups.MarkComplete(t.Context(), b.configs[0].Credentials.Fleet))
 	b.configs[0].Scheduler, b.configs[0].Backups, b.configs[0].Lease = amnesiac{}, backups, time.Second
 	b.wipe(0)
 	b.start(0)
@@ -64,4 +64,21 @@ func TestAClusterThatARebuildMissedWithTheStoreAwayGetsNoNamesake(t *testing.T) 
 	require.NoError(t, os.Rename(dir+".away", dir))
 	require.NoError(t, vacant("b"))
 	require.ErrorContains(t, vacant("a"), "had no record of, and now has")
+}
+
+func TestAClusterThatARebuildMissedWithTheStoreEmptiedGetsNoNamesake(t *testing.T) {
+	t.Parallel()
+	b, dir := forgottenBed(t)
+	touch := func(key string) {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, key)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, key), nil, 0o600))
+	}
+	require.NoError(t, os.RemoveAll(dir))
+	touch("requorum-store.txt")
+	require.Zero(t, b.rebuildAlone().Clusters)
+	word := backup.CompleteKey(b.configs[0].Credentials.Fleet)
+	require.ErrorContains(t, b.stores[0].CheckVacant(t.Context(), []fleet.ClusterName{"a"}), word)
+
+	touch(word)
+	require.NoError(t, b.stores[0].CheckVacant(t.Context(), []fleet.ClusterName{"a"}))
 }

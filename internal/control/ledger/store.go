@@ -46,7 +46,7 @@ type Config struct {
 	BackupURL string
 	// quota, if set, replaces quotaBytes. Only tests can fill a ledger.
 	quota int64
-	// holderTimeout, if set, replaces the constant, for tests that must not depend on the machine's speed.
+	// holderTimeout, if set, replaces that constant and storeTimeout, for tests that must not depend on the machine's speed.
 	holderTimeout time.Duration
 }
 
@@ -71,11 +71,11 @@ type Store struct {
 	// outdated is set once it has read a value that is too new for it, and that the cache does not follow.
 	outdated atomic.Pointer[error]
 
-	// reached is a revision that machines have shown the ledger to have lost. A rebuild must pass it, whatever the clock says.
+	// reached is a revision that machines or the store have shown the ledger to have lost. A rebuild must pass it, whatever the clock says.
 	reached atomic.Int64
 	held    *held
-	// holderTimeout bounds a call to a machine that holds the ledger's floor.
-	holderTimeout time.Duration
+	// holderTimeout bounds a call to a machine that holds the ledger's floor, and storeTimeout one to the backup store.
+	holderTimeout, storeTimeout time.Duration
 
 	suspects   suspects
 	surveyor   restate.Surveyor
@@ -94,7 +94,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	s.suspects = suspects{waiting: map[fleet.ClusterName]bool{}, resting: map[fleet.ClusterName]time.Time{}}
 	s.surveyor = restate.Surveyor{Fleet: cfg.Credentials.Fleet, Scheduler: cfg.Scheduler, Agents: rpc.NewClient(cfg.Credentials, pki.Agent), Backups: cfg.Backups}
 	s.lease, s.backupURL = cfg.Lease, cfg.BackupURL
-	s.held, s.holderTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout)
+	s.held, s.holderTimeout, s.storeTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout), cmp.Or(cfg.holderTimeout, storeTimeout)
 	r.confirm, r.cache.held = s.keepConfirmed, s.held
 	mux := http.NewServeMux()
 	rebuild.Handle(mux, s.rebuild)

@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/backup"
+	"requorum/internal/platform/orchestrator"
 )
 
 const markRetry, markTimeout = time.Second, 30 * time.Second
@@ -36,7 +37,8 @@ func (o *Operator) markStore(ctx context.Context) {
 
 func (o *Operator) markStoreOnce(ctx context.Context) error {
 	id := backup.ID(o.Backups.URL)
-	if settings, err := o.store.Settings(ctx); err != nil || slices.Contains(settings.MarkedStores, id) {
+	settings, err := o.store.Settings(ctx)
+	if err != nil || slices.Contains(settings.MarkedStores, id) {
 		return err
 	}
 	var known []backup.Cluster
@@ -45,6 +47,12 @@ func (o *Operator) markStoreOnce(ctx context.Context) error {
 	}
 	if err := o.backups.Mark(ctx, known...); err != nil {
 		return err
+	}
+	// No cluster opens there before its record is in the store (see tellStore), so the first store has them all.
+	if _, unrecorded := o.Scheduler.(orchestrator.Unrecorded); unrecorded && len(settings.MarkedStores) == 0 {
+		if err := o.backups.MarkComplete(ctx, o.Credentials.Fleet); err != nil {
+			return err
+		}
 	}
 	return o.store.UpdateSettings(ctx, func(s *fleet.Settings) {
 		if !slices.Contains(s.MarkedStores, id) {

@@ -17,6 +17,14 @@ type LedgerFloor struct {
 	Revision int64  `json:"revision"`
 }
 
+// Encode returns the floor's object in the backup store.
+func (f LedgerFloor) Encode() ([]byte, error) { return encodeStored(f) }
+
+// ParseLedgerFloor reads that object.
+func ParseLedgerFloor(text []byte) (LedgerFloor, error) {
+	return parseStored[LedgerFloor]("the ledger's floor", text)
+}
+
 // LedgerStart is one start of a replica. Each is on record before that replica writes anything else.
 type LedgerStart struct {
 	// ID is random.
@@ -115,6 +123,17 @@ func (h LedgerHistory) Judge(holders []Holder, waited time.Duration) LedgerStand
 	}
 	most := len(all) == 0 || zones >= Majority(len(all)) || waited >= ZonesPatience
 	return LedgerStanding{Confirmed: most && agreeing >= min(len(holders), machinesToBelieve)}
+}
+
+// JudgeStored weighs the floors in the backup store, which can't confirm. One is enough to stop the
+// ledger: a replica wrote it, with a checksum.
+func (h LedgerHistory) JudgeStored(floors []LedgerFloor) (standing LedgerStanding) {
+	for _, f := range floors {
+		if why := h.Lacks(f); why != "" && f.Revision > standing.Reached {
+			standing = LedgerStanding{Old: why, Reached: f.Revision}
+		}
+	}
+	return standing
 }
 
 // Told is what became of the last call to a holder: the revision that it was sent, and the floor that it then had.

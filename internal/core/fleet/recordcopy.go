@@ -16,7 +16,7 @@ type RecordCopy struct {
 
 const recordCopyFormat = 1
 
-// storedCopy is a RecordCopy in a file. The checksum covers Data as it is stored.
+// storedCopy is a RecordCopy or a LedgerFloor in a file. The checksum covers Data as it is stored.
 type storedCopy struct {
 	Format   int             `json:"format"`
 	Checksum uint32          `json:"checksum"`
@@ -24,23 +24,31 @@ type storedCopy struct {
 }
 
 // Encode returns the copy's file.
-func (c RecordCopy) Encode() ([]byte, error) {
-	data, err := json.Marshal(c)
+func (c RecordCopy) Encode() ([]byte, error) { return encodeStored(c) }
+
+// ParseRecordCopy reads a copy's file.
+func ParseRecordCopy(text []byte) (RecordCopy, error) {
+	return parseStored[RecordCopy]("the copy of the record", text)
+}
+
+func encodeStored(value any) ([]byte, error) {
+	data, err := json.Marshal(value)
 	if err != nil {
 		return nil, err
 	}
 	return json.Marshal(storedCopy{recordCopyFormat, crc32.ChecksumIEEE(data), data})
 }
 
-// ParseRecordCopy reads a copy's file. A newer format is Unchecked, since it may well be sound.
-func ParseRecordCopy(text []byte) (c RecordCopy, _ error) {
+// parseStored refuses a newer format as Unchecked, since it may well be sound.
+func parseStored[T any](what string, text []byte) (none T, _ error) {
 	var s storedCopy
+	var value T
 	err := json.Unmarshal(text, &s)
 	switch {
 	case s.Format > recordCopyFormat:
-		return c, Refuse(Unchecked, "the copy of the record has format %d, and this program reads up to %d: upgrade it", s.Format, recordCopyFormat)
-	case err != nil || s.Format < 1 || s.Checksum != crc32.ChecksumIEEE(s.Data) || json.Unmarshal(s.Data, &c) != nil:
-		return RecordCopy{}, Refuse(Damaged, "the copy of the record does not match its checksum")
+		return none, Refuse(Unchecked, "%s has format %d, and this program reads up to %d: upgrade it", what, s.Format, recordCopyFormat)
+	case err != nil || s.Format < 1 || s.Checksum != crc32.ChecksumIEEE(s.Data) || json.Unmarshal(s.Data, &value) != nil:
+		return none, Refuse(Damaged, "%s does not match its checksum", what)
 	}
-	return c, nil
+	return value, nil
 }

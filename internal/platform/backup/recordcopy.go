@@ -21,13 +21,18 @@ func (c Cluster) recordCopyKey() string {
 // PutRecordCopy keeps a copy of a cluster's record, for a ledger that has to be rebuilt.
 func (s *Store) PutRecordCopy(ctx context.Context, c fleet.RecordCopy) error {
 	text, err := c.Encode()
-	if err == nil {
-		err = s.marked(ctx) // or it would be written under a mount that is missing
-	}
 	if err != nil {
 		return err
 	}
-	return s.write(ctx, Cluster{c.Record.Spec.Name, c.Record.UID}.recordCopyKey(), text)
+	return s.writeIfMarked(ctx, Cluster{c.Record.Spec.Name, c.Record.UID}.recordCopyKey(), text)
+}
+
+// writeIfMarked writes nothing under a mount that is missing.
+func (s *Store) writeIfMarked(ctx context.Context, key string, text []byte) error {
+	if err := s.marked(ctx); err != nil {
+		return err
+	}
+	return s.write(ctx, key, text)
 }
 
 // Holding is what the store has of one cluster. Copy and Newest may be nil.
@@ -75,14 +80,18 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 	return all, nil
 }
 
-// recordCopy returns nil for a copy that is damaged each time that it is read.
 func (s *Store) recordCopy(ctx context.Context, c Cluster) (*fleet.RecordCopy, error) {
+	return readChecked(ctx, s, c.recordCopyKey(), fleet.ParseRecordCopy)
+}
+
+// readChecked returns nil for an object that is damaged each time that it is read.
+func readChecked[T any](ctx context.Context, s *Store, key string, parse func([]byte) (T, error)) (*T, error) {
 	for range maxDownloads {
-		text, err := s.readAll(ctx, c.recordCopyKey())
+		text, err := s.readAll(ctx, key)
 		if err != nil {
 			return nil, err
 		}
-		if found, err := fleet.ParseRecordCopy(text); err == nil {
+		if found, err := parse(text); err == nil {
 			return &found, nil
 		} else if fleet.ReasonOf(err) != fleet.Damaged {
 			return nil, err

@@ -30,7 +30,7 @@ func (p person) floors() (all []fleet.LedgerFloor) {
 	return all
 }
 
-// Nothing that the copy lacks has left a mark on a volume.
+// Nothing that the copy lacks has left a mark on a volume, or is left in the store.
 func TestAnOldCopyThatOnlyTheMachinesFloorsShowIsStopped(t *testing.T) {
 	pass(t, by(t, func(p person) {
 		require.Eventually(t, func() bool { return len(p.floors()) == 12 }, time.Minute, 50*time.Millisecond)
@@ -46,9 +46,34 @@ func TestAnOldCopyThatOnlyTheMachinesFloorsShowIsStopped(t *testing.T) {
 		}, time.Minute, 50*time.Millisecond)
 		p.kill(sim.Keep, everyOperator...)
 		restore()
+		require.NoError(t, os.RemoveAll(filepath.Join(p.Fleet.Dir, "backups", "~operators")))
 		p.revive(everyOperator...)
 		p.await(3, func(s ledger.Status) bool { return strings.Contains(s.Why, "old copy: two machines say") })
 		require.Empty(t, p.rebuild().Unproved)
 		p.await(3, votes)
 	}), loseQuorum)
+}
+
+// Every machine is off when the copy starts.
+func TestAnOldCopyThatOnlyTheStoreShowsIsStopped(t *testing.T) {
+	pass(t, by(t, func(p person) {
+		p.kill(sim.Keep, everyOperator...)
+		restore := p.save(everyOperator...)
+		stored := filepath.Join(p.Fleet.Dir, "backups", "~operators")
+		require.NoError(t, os.RemoveAll(stored))
+		p.revive(everyOperator...)
+		require.Eventually(t, func() bool {
+			floors, _ := filepath.Glob(filepath.Join(stored, "*", "op0.floor"))
+			return len(floors) > 0
+		}, time.Minute, 50*time.Millisecond)
+		p.kill(sim.Keep, everyOperator...)
+		restore()
+		machines := []string{"z0", "z1", "z2"}
+		p.kill(sim.Keep, machines...)
+		p.revive(everyOperator...)
+		p.await(3, func(s ledger.Status) bool { return strings.Contains(s.Why, "old copy: the backup store says") })
+		p.revive(machines...)
+		p.rebuild()
+		p.await(3, votes)
+	}))
 }

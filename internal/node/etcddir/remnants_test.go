@@ -110,10 +110,11 @@ func TestASalvageLeavesOutWhatAnEarlierRecoveryShowedUncommitted(t *testing.T) {
 	require.Empty(t, salvage(carried, recovery))
 	require.Equal(t, []string{"carried"}, salvage(before, recovery))
 
-	override, later := recovery, recovery
+	override, repeated, later := recovery, recovery, recovery
 	override.Override = &fleet.Override{}
+	repeated.Origin.MinRevision = 1000 // it goes on from an override that never opened
 	later.Case.Opened++
-	for _, provesNothing := range []fleet.Certificate{override, later} {
+	for _, provesNothing := range []fleet.Certificate{override, repeated, later} {
 		require.Equal(t, []string{"left behind"}, salvage(carried, provesNothing))
 	}
 	require.True(t, fleet.Loss{Kept: carried, Recovered: carried}.Lacks(last, last.Index), "its own log shows it committed")

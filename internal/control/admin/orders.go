@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -80,13 +81,13 @@ func evict(c *fleet.Cluster, req api.ReplaceRequest, by string) (changed bool, e
 		return false, fleet.Refuse(fleet.NotFound, "%s has no member named %.80q; `requorum explain %[1]s` lists them", c.Spec.Name, req.Volume)
 	case c.Dispute != "":
 		return false, fleet.Refuse(fleet.Mismatch, "the copies of %s differ, and %s may be the right one: first choose one with `requorum keep`", c.Spec.Name, req.Volume)
-	case m.Evict != nil:
+	case m.Unwanted != "":
 		return false, nil
 	case c.Phase != fleet.Open || c.Blocked != nil:
 		return false, fleet.Refuse(fleet.Busy, "%s is being recovered, and its members can be replaced once it is open", c.Spec.Name)
 	}
 	m.Unwanted = by + " asked: " + req.Reason
-	m.Evict = &fleet.Eviction{Why: m.Unwanted}
+	m.Evict = cmp.Or(m.Evict, &fleet.Eviction{Why: m.Unwanted})
 	return true, nil
 }
 

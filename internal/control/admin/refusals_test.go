@@ -21,6 +21,18 @@ func TestASurvivorOfABlockedClusterCannotBeReplaced(t *testing.T) {
 	require.Equal(t, before, bed.Record("billing"))
 }
 
+func TestAnOrderToReplaceIsRecordedThoughTheMemberIsMarkedAlready(t *testing.T) {
+	bed := admintest.Start(t)
+	c := admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0")
+	mark := fleet.Eviction{Why: "its volume is out of reach", Away: true}
+	c.Record.Members[0].Evict = &mark
+	bed.Add(c)
+	require.NoError(t, order(t, bed, api.Replace, api.ReplaceRequest{Volume: c.Record.Members[0].Volume, Reason: "a suspect disk"})())
+	m := bed.Record("billing").Members[0]
+	require.Contains(t, m.Unwanted, "a suspect disk", "a recovery, or its return, drops the operator's mark")
+	require.Equal(t, mark, *m.Evict)
+}
+
 func TestApplyTakesNoMoreMembersThanTheFleetHolds(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.See(func(view *api.Overview) {

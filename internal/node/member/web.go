@@ -60,9 +60,13 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 			w.Header().Set("Connection", "close")
 		}
 		if r.ProtoMajor != 2 || !strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {
-			if streamed(r) || readWhole(w, r, maxBody) {
-				mux.ServeHTTP(w, r)
+			if streamed(r) {
+				// Or HTTP/1 would throw the rest of the body away at the first reply.
+				_ = http.NewResponseController(w).EnableFullDuplex() // both protocols support it
+			} else if !readWhole(w, r, maxBody) {
+				return
 			}
+			mux.ServeHTTP(w, r)
 			return
 		}
 		call := *r

@@ -44,7 +44,7 @@ func boundedStreams(v3 http.Handler, limit int64) http.Handler {
 		ctx, end := context.WithCancel(r.Context())
 		defer end()
 		r = r.WithContext(ctx)
-		r.Body = &messages{r.Body, &allowance{limit: limit}, ctx.Value(socketAllowance{}).(*allowance), end}
+		r.Body = &messages{ReadCloser: r.Body, text: &allowance{limit: limit}, frames: ctx.Value(socketAllowance{}).(*allowance), end: end, single: !streamed(r)}
 		v3.ServeHTTP(w, r)
 	}), wsproxy.WithMaxRespBodyBufferSize(maxReplyBytes), wsproxy.WithRequestMutator(func(_, r *http.Request) *http.Request {
 		r.Method = http.MethodPost
@@ -64,9 +64,14 @@ type messages struct {
 	io.ReadCloser
 	text, frames *allowance
 	end          context.CancelFunc
+	// A single call's body is spent with its first message. The gateway waits for that, and a WebSocket has no end.
+	single, spent bool
 }
 
 func (m *messages) Read(p []byte) (int, error) {
+	if m.spent {
+		return 0, io.EOF
+	}
 	n, err := m.text.read(m.ReadCloser, p)
 	if m.frames.used.Store(0); errors.Is(err, errLargeMessage) {
 		m.end() // the gateway would only stop reading, and tell the client nothing
@@ -82,6 +87,7 @@ func (j boundedJSON) NewDecoder(r io.Reader) gateway.Decoder {
 	return gateway.DecoderFunc(func(v any) error {
 		if body, ok := r.(*messages); ok {
 			body.text.used.Store(0)
+			defer func() { body.spent = body.single }()
 		}
 		return decoder.Decode(v)
 	})

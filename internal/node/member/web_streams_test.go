@@ -33,13 +33,13 @@ func TestOneMessageOfAStreamIsBoundedAndTheStreamIsNot(t *testing.T) {
 	defer server.Close()
 	large := "{" + strings.Repeat(" ", 8*limit) + "}"
 
-	reply, err := http.Post(server.URL, "application/json", strings.NewReader(strings.Repeat(small, count)+large+small))
+	reply, err := http.Post(server.URL+"/v3/lease/keepalive", "application/json", strings.NewReader(strings.Repeat(small, count)+large+small))
 	require.NoError(t, err)
 	require.NoError(t, reply.Body.Close())
 	require.Equal(t, outcome{count, true}, <-outcomes)
 
 	// The JSON decoder would take the first message of this frame, were the frame read whole.
-	conn, err := websocket.Dial("ws"+strings.TrimPrefix(server.URL, "http"), "", server.URL)
+	conn, err := websocket.Dial("ws"+strings.TrimPrefix(server.URL, "http")+"/v3/lease/keepalive", "", server.URL)
 	require.NoError(t, err)
 	defer conn.Close()
 	require.NoError(t, conn.SetDeadline(time.Now().Add(soon)))

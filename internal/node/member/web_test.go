@@ -8,12 +8,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/websocket"
 
 	"requorum/internal/wire/pki"
 )
@@ -50,12 +52,7 @@ func TestAnHTTPRequestIsBoundedInTimeAndSize(t *testing.T) {
 	p := c.form(1)[0]
 	serve(time.Hour, p)
 	send := func(text string) *bufio.Reader {
-		config := c.tenant.Client(pki.Member)
-		config.NextProtos = []string{"http/1.1"}
-		conn, err := tls.Dial("tcp", p.Address.Client, config)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = conn.Close() })
-		require.NoError(t, conn.SetDeadline(time.Now().Add(soon)))
+		conn := p.dialHTTP1()
 		require.NoError(t, errOf(io.WriteString(conn, text)))
 		return bufio.NewReader(conn)
 	}
@@ -69,4 +66,53 @@ func TestAnHTTPRequestIsBoundedInTimeAndSize(t *testing.T) {
 	large := httptest.NewRecorder()
 	require.False(t, readWhole(large, httptest.NewRequest(http.MethodPost, "/v3/kv/put", strings.NewReader("{ }")), 2))
 	require.Equal(t, http.StatusRequestEntityTooLarge, large.Code)
+}
+
+func TestAStreamOverHTTP1AnswersEachRequestAsItComes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	c.put(p.client(), "k", "v")
+	conn := p.dialHTTP1()
+	require.NoError(t, errOf(io.WriteString(conn, "POST /v3/lease/keepalive HTTP/1.1\r\nHost: etcd\r\nTransfer-Encoding: chunked\r\n\r\n")))
+	body := httputil.NewChunkedWriter(conn)
+	renew := func(id int) { require.NoError(t, errOf(fmt.Fprintf(body, `{"ID":%d}`, id))) }
+	renew(1)
+	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	require.NoError(t, err)
+	defer reply.Body.Close()
+	defer conn.Close() // first, or the body would be read to its end
+	for id, lines := 1, bufio.NewReader(reply.Body); id <= 5; id++ {
+		line, err := lines.ReadString('\n')
+		require.NoError(t, err)
+		require.Regexp(t, fmt.Sprintf(`"ID": *"%d"`, id), line)
+		renew(id + 1)
+	}
+}
+
+func TestASingleCallOverAWebSocketIsAnswered(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	c.put(p.client(), "k", "v")
+	config, err := websocket.NewConfig("wss://etcd/v3/kv/range", "https://etcd")
+	require.NoError(t, err)
+	conn, err := websocket.NewClient(config, p.dialHTTP1())
+	require.NoError(t, err)
+	require.NoError(t, websocket.Message.Send(conn, `{"key":"aw=="}`))
+	var reply string
+	require.NoError(t, websocket.Message.Receive(conn, &reply))
+	require.Regexp(t, `"value": *"dg=="`, reply)
+}
+
+func (p *process) dialHTTP1() net.Conn {
+	config := p.c.tenant.Client(pki.Member)
+	config.NextProtos = []string{"http/1.1"}
+	conn, err := tls.Dial("tcp", p.Address.Client, config)
+	require.NoError(p.c.t, err)
+	p.c.t.Cleanup(func() { _ = conn.Close() })
+	require.NoError(p.c.t, conn.SetDeadline(time.Now().Add(soon)))
+	return conn
 }

@@ -9,16 +9,25 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
-// authSinceKey is a row of the meta bucket, so it goes wherever the database does, and no comparison of copies covers it.
-var authSinceKey = []byte("requorumAuthSince")
+// These are rows of the meta bucket, so they go wherever the database does, and no comparison of copies covers them.
+var authSinceKey, historyKey = []byte("requorumAuthSince"), []byte("requorumHistory")
 
 // AuthSince returns the users' revision when auth was last enabled. Disabling it raises that revision,
 // so a login from an earlier one has ended.
-func AuthSince(be backend.Backend) uint64 {
+func AuthSince(be backend.Backend) uint64 { return metaNumber(be, authSinceKey) }
+
+// History is a number that each override changes. One may take the users' revision back, which then dates no earlier login.
+func History(be backend.Backend) uint64 { return metaNumber(be, historyKey) }
+
+func unsafeSetHistory(tx backend.UnsafeWriter, history uint64) {
+	tx.UnsafePut(schema.Meta, historyKey, binary.BigEndian.AppendUint64(nil, history))
+}
+
+func metaNumber(be backend.Backend, key []byte) uint64 {
 	tx := be.ReadTx()
 	tx.RLock()
 	defer tx.RUnlock()
-	if _, values := tx.UnsafeRange(schema.Meta, authSinceKey, nil, 0); len(values) > 0 && len(values[0]) == 8 {
+	if _, values := tx.UnsafeRange(schema.Meta, key, nil, 0); len(values) > 0 && len(values[0]) == 8 {
 		return binary.BigEndian.Uint64(values[0])
 	}
 	return 0

@@ -220,6 +220,8 @@ func (s *settlement) settle() error {
 		mvcc.UnsafeSetScheduledCompact(tx, revision)
 		if s.Stock {
 			mvcc.UnsafeSetFinishedCompact(tx, revision)
+		} else {
+			unsafeSetHistory(tx, uint64(revision))
 		}
 	}
 	tx.Unlock()

@@ -67,7 +67,7 @@ func (m *member) passwordCalls(ctx context.Context, req any, _ *grpc.UnaryServer
 		return m.authenticate(ctx, r)
 	case *pb.AuthUserAddRequest, *pb.AuthUserChangePasswordRequest:
 		err = inTurn(ctx, func() (err error) {
-			reply, err = handler(ctx, req)
+			reply, err = handler(m.inAfterWait(ctx), req)
 			return err
 		})
 		return reply, err

@@ -2,6 +2,7 @@ package member
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -100,4 +101,38 @@ func TestATokenEndsWithItsPasswordOnAMemberThatIsBehindAndOnItsStreams(t *testin
 		calls.Wait()
 		require.Error(t, ask(watch, watchKey))
 	}
+}
+
+func TestACallThatWaitsForItsHashEndsWithItsLogin(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members := c.form(2)
+	serve(time.Hour, members...)
+	c.enableAuth(members[0].client())
+	old, queue := members[0].login(), pb.NewAuthClient(members[0].dial(c.tenant))
+	const calls = 60
+	var sent sync.WaitGroup
+	first := make(chan struct{}, calls)
+	for i := range calls {
+		sent.Go(func() {
+			_, _ = queue.UserAdd(old, &pb.AuthUserAddRequest{Name: fmt.Sprint("user", i), Password: "x"}) // the list shows which were added
+			first <- struct{}{}
+		})
+	}
+	<-first
+	root := pb.NewAuthClient(members[1].dial(c.user("root")))
+	users := func() int {
+		var reply *pb.AuthUserListResponse
+		eventually(t, func() (err error) {
+			reply, err = root.UserList(c.context(), &pb.AuthUserListRequest{})
+			return err
+		})
+		return len(reply.Users)
+	}
+	eventually(t, func() error {
+		return errOf(root.UserChangePassword(c.context(), &pb.AuthUserChangePasswordRequest{Name: "root", Password: "new"}))
+	})
+	before := users()
+	sent.Wait()
+	require.LessOrEqual(t, users(), before+maxProcs/2, "only those on their way to the log may follow")
 }

@@ -15,6 +15,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/auth"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -26,7 +27,7 @@ import (
 
 // etcd's own tokens live in memory, so a restart that the tenant never asked for would void them. These are
 // signed with the hash of the user's password, which every member has and no client can read. Like etcd's, one
-// ends with that password, when auth is disabled, or when it has not been used for tokenIdle, which a test shortens.
+// ends with that password, when auth is disabled, at an override, or when it has not been used for tokenIdle, which a test shortens.
 var tokenIdle = 5 * time.Minute
 
 // voidToken is one that etcd refuses at once.
@@ -45,6 +46,9 @@ func (m *member) passwordHash(user string) (_ []byte, current bool) {
 func (m *member) sign(user, serial string, hash []byte) string {
 	claim, mac := base64.RawURLEncoding.EncodeToString([]byte(user))+"."+serial, hmac.New(sha256.New, hash)
 	mac.Write([]byte(string(m.Identity.UID) + "." + claim))
+	if history := etcddir.History(m.node.Backend()); history != 0 {
+		mac.Write(fmt.Appendf(nil, ".%d", history))
+	}
 	return claim + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
@@ -105,6 +109,22 @@ func (m *member) stillIn(ctx context.Context) error {
 		return rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return nil
+}
+
+// inAfterWait has a change stop, just before it goes to the log, if its login has ended since it was checked.
+func (m *member) inAfterWait(ctx context.Context) context.Context {
+	t, in := ctx.Value(loggedIn{}).(token)
+	if !in {
+		return ctx
+	}
+	return context.WithValue(ctx, lastCheck{}, func() error {
+		if m.gate.Enter(ctx) != nil {
+			return etcderrors.ErrTimeout
+		} else if err := m.stillSigned(t); errors.Is(err, auth.ErrInvalidAuthToken) {
+			return err
+		}
+		return nil
+	})
 }
 
 // withLogin runs behind the gate, so a read has had its round, and a write has not.

@@ -222,3 +222,16 @@ func TestALockIsNotGivenToALoginThatEndedWhileItWaited(t *testing.T) {
 	require.ErrorIs(t, <-locked, rpctypes.ErrGRPCInvalidAuthToken)
 	awaitQueue(0)
 }
+
+func TestNoTokenOutlivesAnOverride(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	c.enableAuth(p.client())
+	old := p.login()
+	p = c.restore(p)
+	serve(time.Hour, p)
+	eventually(t, func() error { return errOf(p.client().Authenticate(c.context(), "root", "secret")) })
+	p.requireTakesOnly(p.login(), old)
+}

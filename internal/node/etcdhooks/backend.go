@@ -69,6 +69,8 @@ type install struct {
 	wrap   func(backend.Backend) backend.Backend
 	// backend wraps raw. It is set while an install is under way.
 	backend, raw backend.Backend
+	// restoring is held while the store takes the new keys.
+	restoring sync.RWMutex
 }
 
 type installLessor struct {
@@ -81,13 +83,17 @@ func (l installLessor) Recover(raw backend.Backend, deleter lease.RangeDeleter) 
 	l.Lessor.Recover(l.i.backend, deleter)
 }
 
-// installKV also gives a read of keys alone their leases.
+// installKV also gives a read of keys alone their leases, and a watch "from now" its true revision.
 type installKV struct {
 	mvcc.WatchableKV
 	i *install
 }
 
-func (kv installKV) Restore(backend.Backend) error { return kv.WatchableKV.Restore(kv.i.backend) }
+func (kv installKV) Restore(backend.Backend) error {
+	kv.i.restoring.Lock()
+	defer kv.i.restoring.Unlock()
+	return kv.WatchableKV.Restore(kv.i.backend)
+}
 
 type installTransport struct {
 	rafthttp.Transporter

@@ -1,7 +1,9 @@
 package member
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -109,6 +112,41 @@ func TestAWatchGetsNoEventOfAnEarlierOneWithItsID(t *testing.T) {
 	r := next()
 	require.EqualValues(t, 1, r.WatchId)
 	require.Equal(t, "new", string(r.Events[0].Kv.Key))
+}
+
+func TestAWatchFromNowBeginsJustAfterTheRevisionOfItsReply(t *testing.T) {
+	t.Parallel()
+	c, client := servingAlone(t)
+	ctx, stop := context.WithCancel(c.context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for range 32 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = client.Put(ctx, "k", "") // every revision is one of these
+			}
+		})
+	}
+	var watchers errgroup.Group
+	end := time.Now().Add(3 * time.Second)
+	for range 32 {
+		watchers.Go(func() error {
+			for time.Now().Before(end) {
+				own, cancel := context.WithCancel(ctx)
+				watcher := clientv3.NewWatcher(client) // with a stream of its own
+				watch := watcher.Watch(own, "k", clientv3.WithCreatedNotify())
+				created, first := <-watch, <-watch
+				cancel()
+				_ = watcher.Close() // it has been cancelled
+				if len(first.Events) == 0 || first.Events[0].Kv.ModRevision != created.Header.Revision+1 {
+					return fmt.Errorf("it was created at %v, and began with %+v", created.Header, first)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, watchers.Wait())
 }
 
 // etcd's Go client resumes such a watch at the revision of its creation, and not after it.

@@ -2,10 +2,15 @@ package member
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 )
@@ -26,25 +31,62 @@ type logMoment struct {
 func logNow() logMoment { return logMoment{time.Now(), int64(logBytes().GetGauge().GetValue())} }
 
 type heldMark struct {
-	snapshot *raftpb.Snapshot
+	release func() error
 	logMoment
 }
 
-// heldMarks are those before which etcd has done with the log, oldest first.
+// heldMarks are the places before which etcd has done with the log, oldest first.
 type heldMarks struct {
 	mu    sync.Mutex
 	marks []heldMark
 }
 
-func (h *heldMarks) add(snapshot *raftpb.Snapshot, now logMoment) {
+func (h *heldMarks) add(release func() error, now logMoment) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.marks = append(h.marks, heldMark{snapshot, now})
+	h.marks = append(h.marks, heldMark{release, now})
 }
 
-// takeDue forgets the marks that are held no longer, and returns the newest of them, or nil.
-// The log gets at most half of the spare bytes.
-func (h *heldMarks) takeDue(now logMoment, spare int64) (due *raftpb.Snapshot) {
+// holdEarlier locks the files that an earlier process may have been holding back. It must be called before
+// the server starts, since that purges at once. Their time begins afresh: a member that is down archives nothing.
+func (h *heldMarks) holdEarlier(logDir string, now logMoment) error {
+	names, err := fileutil.ReadDir(logDir, fileutil.WithExt(".wal"))
+	if err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var after int64 // the bytes held after this file
+	for _, name := range slices.Backward(names) {
+		if after >= maxHeldBytes {
+			break
+		}
+		f, err := fileutil.TryLockFile(filepath.Join(logDir, name), os.O_WRONLY, fileutil.PrivateFileMode)
+		if errors.Is(err, fileutil.ErrLocked) { // etcd needs it, and will Release it
+			continue
+		} else if err != nil {
+			return err
+		}
+		h.marks = slices.Insert(h.marks, 0, heldMark{f.Close, logMoment{now.at, now.written - after}})
+		info, err := f.Stat()
+		if err != nil {
+			return err
+		}
+		after += info.Size()
+	}
+	return nil
+}
+
+// releaseDue lets go of the marks that are held no longer.
+func (h *heldMarks) releaseDue(now logMoment, spare int64) (err error) {
+	for _, mark := range h.takeDue(now, spare) {
+		err = errors.Join(err, mark.release())
+	}
+	return err
+}
+
+// takeDue gives the log at most half of the spare bytes.
+func (h *heldMarks) takeDue(now logMoment, spare int64) (due []heldMark) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for ; len(h.marks) > 0; h.marks = h.marks[1:] {
@@ -52,24 +94,23 @@ func (h *heldMarks) takeDue(now logMoment, spare int64) (due *raftpb.Snapshot) {
 		if now.at.Sub(oldest.at) < holdFor && now.written-oldest.written < min(maxHeldBytes, spare/2) {
 			break
 		}
-		due = oldest.snapshot
+		due = append(due, oldest)
 	}
 	return due
 }
 
 // Release is left to releaseLog. Until then the files stay locked, and etcd's purge stops at them.
 func (l *mirroredLog) Release(snapshot *raftpb.Snapshot) error {
-	l.held.add(&raftpb.Snapshot{Metadata: snapshot.GetMetadata()}, logNow())
+	mark := &raftpb.Snapshot{Metadata: snapshot.GetMetadata()}
+	l.held.add(func() error { return l.Storage.Release(mark) }, logNow())
 	return nil
 }
 
 // releaseLog lets etcd delete the log that has been held for long enough.
 func (m *member) releaseLog(ctx context.Context) {
 	for log := m.log.Load(); nextChore(ctx); {
-		if due := log.held.takeDue(logNow(), m.spareBytes()); due != nil {
-			if err := log.Storage.Release(due); err != nil {
-				slog.Warn("the old log could not be released", "err", err)
-			}
+		if err := log.held.releaseDue(logNow(), m.spareBytes()); err != nil {
+			slog.Warn("the old log could not be released", "err", err)
 		}
 	}
 }

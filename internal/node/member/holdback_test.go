@@ -2,6 +2,7 @@ package member
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/lab/known"
 	"requorum/internal/node/volume"
@@ -39,42 +39,80 @@ func TestABulkLoadsLogIsHeldForTheArchive(t *testing.T) {
 		return nil
 	})
 	c.put(client, "k", "applied after the mark")
-	held := func() error { // this lock is all that etcd's purge asks for
-		f, err := fileutil.TryLockFile(first, os.O_WRONLY, fileutil.PrivateFileMode)
-		if errors.Is(err, fileutil.ErrLocked) {
-			return nil
-		}
-		require.NoError(t, err)
-		require.NoError(t, f.Close())
-		return errors.New("the first file may be purged")
-	}
-	require.NoError(t, held())
+	require.NoError(t, isHeld(t, first))
 
 	p.kill()
 	p.run()
-	known.Bug{Name: "a member that restarts holds back none of its earlier log", Symptom: "may be purged"}.Always(t, held())
+	require.NoError(t, isHeld(t, first))
+}
+
+// isHeld tries the lock that is all that etcd's purge asks for.
+func isHeld(t *testing.T, path string) error {
+	f, err := fileutil.TryLockFile(path, os.O_WRONLY, fileutil.PrivateFileMode)
+	if errors.Is(err, fileutil.ErrLocked) {
+		return nil
+	}
+	require.NoError(t, err)
+	require.NoError(t, f.Close())
+	return errors.New("the file may be purged")
+}
+
+// holdFiles makes a log of sparse files, and holds it as a member does that starts on it.
+func holdFiles(t *testing.T, began time.Time, sizes ...int64) (h *heldMarks, paths []string) {
+	h, dir := new(heldMarks), t.TempDir()
+	for i, size := range sizes {
+		path := filepath.Join(dir, fmt.Sprintf("%016x-%016x.wal", i, i))
+		require.NoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, size)))
+		paths = append(paths, path)
+	}
+	require.NoError(t, h.holdEarlier(dir, logMoment{began, 0}))
+	t.Cleanup(func() { require.NoError(t, h.releaseDue(logMoment{began.Add(holdFor), 0}, ample)) })
+	return h, paths
+}
+
+const ample = 1 << 40
+
+func TestAnEarlierLogIsReleasedOldestFirst(t *testing.T) {
+	began := time.Now()
+	h, paths := holdFiles(t, began, 100, 100, 100)
+	for released, now := range []logMoment{{began.Add(holdFor - 1), 0}, {began, maxHeldBytes - 200}, {began, maxHeldBytes - 100}, {began.Add(holdFor), 0}} {
+		require.NoError(t, h.releaseDue(now, ample))
+		for i, path := range paths {
+			require.Equal(t, i >= released, isHeld(t, path) == nil, "file %d, with %d released", i, released)
+		}
+	}
+}
+
+// Nothing has been archived, and the volume has room.
+func TestALogThatIsFarAheadOfTheStoreIsHeld(t *testing.T) {
+	began := time.Now()
+	h, paths := holdFiles(t, began, 100)
+	require.NoError(t, h.releaseDue(logMoment{began.Add(time.Second), 2 << 30}, ample))
+	known.Bug{Name: "a-load-outruns-the-store", Symptom: "may be purged"}.Always(t, isHeld(t, paths[0]))
 }
 
 func TestTheLogIsHeldBackWithinBounds(t *testing.T) {
-	const ample = 1 << 40
-	began, older, newer := time.Now(), &raftpb.Snapshot{}, &raftpb.Snapshot{}
+	began := time.Now()
 	for name, c := range map[string]struct {
 		after          time.Duration
 		written, spare int64
-		due            *raftpb.Snapshot
+		due            int
 	}{
-		"young and small":      {holdFor - 1, maxHeldBytes - 1, ample, nil},
-		"old":                  {holdFor, 100, ample, older},
-		"both old":             {2 * holdFor, 100, ample, newer},
-		"large":                {time.Second, maxHeldBytes, ample, older},
-		"half of what is free": {time.Second, 100, 200, older},
-		"no room":              {time.Second, 100, -1, newer},
+		"young and small":      {holdFor - 1, maxHeldBytes - 1, ample, 0},
+		"old":                  {holdFor, 100, ample, 1},
+		"both old":             {2 * holdFor, 100, ample, 2},
+		"large":                {time.Second, maxHeldBytes, ample, 1},
+		"half of what is free": {time.Second, 100, 200, 1},
+		"no room":              {time.Second, 100, -1, 2},
 	} {
 		var h heldMarks
-		h.add(older, logMoment{began, 0})
-		h.add(newer, logMoment{began.Add(time.Second), 100})
-		now := logMoment{began.Add(c.after), c.written}
-		require.Same(t, c.due, h.takeDue(now, c.spare), name)
-		require.Nil(t, h.takeDue(now, c.spare), name)
+		released := []int{}
+		for i, at := range []logMoment{{began, 0}, {began.Add(time.Second), 100}} {
+			h.add(func() error { released = append(released, i); return nil }, at)
+		}
+		for range 2 {
+			require.NoError(t, h.releaseDue(logMoment{began.Add(c.after), c.written}, c.spare))
+			require.Equal(t, []int{0, 1}[:c.due], released, name)
+		}
 	}
 }

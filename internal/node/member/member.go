@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -185,6 +186,9 @@ func (m *member) boot(ctx context.Context) error {
 		return err
 	}
 	m.disk.log = m.log.Load()
+	if err := m.disk.log.held.holdEarlier(config.WALDir(), logNow()); err != nil {
+		slog.Warn("the earlier log could not be held for the archive", "err", err)
+	}
 	m.node.start(m.disk.log.set)
 	return m.node.settle(ctx)
 }

@@ -11,9 +11,13 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/node/etcdhooks"
 )
 
 // errPermissionEnded makes etcd's clients create their watches again, each of which is then judged afresh.
@@ -94,14 +98,27 @@ func (m *member) replacingPermission(grant grpc.UnaryHandler) grpc.UnaryHandler 
 		}) {
 			return reply, nil
 		}
-		if _, err = m.node.RoleRevokePermission(ctx, &pb.AuthRoleRevokePermissionRequest{Role: r.Name, Key: r.Perm.Key, RangeEnd: r.Perm.RangeEnd}); err == nil {
-			reply, err = grant(ctx, req)
-		}
-		if err != nil {
+		if reply, err = grant(context.WithValue(ctx, revokingFirst{}, true), req); err != nil {
 			return nil, unknownOutcome(err)
 		}
 		return reply, nil
 	}
+}
+
+// revokingFirst marks the context of a grant that must first take the range from its role.
+type revokingFirst struct{}
+
+// proposeRegrant puts both entries in one message, so that no write and no round comes between them in the log.
+func (p *raftPort) proposeRegrant(ctx context.Context, grant []byte) error {
+	var r pb.InternalRaftRequest
+	if err := proto.Unmarshal(grant, &r); err != nil {
+		return err
+	}
+	revocation, err := proto.Marshal(etcdhooks.RevocationBefore(&r))
+	if err != nil {
+		return err
+	}
+	return p.Node.Step(ctx, &raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{{Data: revocation}, {Data: grant}}})
 }
 
 func (m *member) permissionsOf(role string) []*authpb.Permission {

@@ -11,8 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"requorum/internal/lab/known"
+	"golang.org/x/sync/errgroup"
 )
 
 // withApp returns root's client, and that of a user whose role has no permission yet.
@@ -103,11 +102,55 @@ func TestAGrantOfMoreRightsTakesNoneAwayMeanwhile(t *testing.T) {
 	require.EqualValues(t, 1, stepsOfRegrant(t, clientv3.PermRead, clientv3.PermReadWrite))
 }
 
+// The grants go through a follower, and the role's user is served by every member.
 func TestAGrantOfFewerRightsKeepsTheRestMeanwhile(t *testing.T) {
 	t.Parallel()
-	var result error
-	if steps := stepsOfRegrant(t, clientv3.PermReadWrite, clientv3.PermRead); steps != 1 {
-		result = fmt.Errorf("it took %d steps, with a revocation among them", steps)
+	c, members := whole(t)
+	ctx, first := c.context(), members[0].client()
+	require.NoError(t, errors.Join(errOf(first.UserAdd(ctx, "app", "secret")), errOf(first.RoleAdd(ctx, "r")), errOf(first.UserGrantRole(ctx, "app", "r"))))
+	c.enableAuth(first)
+	c.tenant = c.user("root")
+	root := members[1].client()
+	c.tenant = c.user("app")
+	grant := func(key, end string, kind authpb.Permission_Type) {
+		eventually(t, func() error {
+			return errOf(root.RoleGrantPermission(ctx, "r", key, end, clientv3.PermissionType(kind)))
+		})
 	}
-	known.Bug{Name: "a-grant-that-stopped-halfway", Symptom: "with a revocation among them"}.Always(t, result)
+	read, write := clientv3.OpGet("ax"), clientv3.OpPut("cx", "")
+	for _, kept := range []struct {
+		key, end  string
+		kind      authpb.Permission_Type
+		use, lost clientv3.Op
+	}{{"a", "b", clientv3.PermRead, read, clientv3.OpPut("ax", "")}, {"c", "d", clientv3.PermWrite, write, clientv3.OpGet("cx")}} {
+		grant(kept.key, "", clientv3.PermRead)
+		grant(kept.key, kept.end, clientv3.PermReadWrite)
+		using, stop := context.WithCancel(ctx)
+		defer stop()
+		var users errgroup.Group
+		for _, p := range members {
+			app := p.client()
+			for range 4 {
+				users.Go(func() error {
+					for using.Err() == nil {
+						if _, err := app.Do(using, kept.use); errors.Is(err, rpctypes.ErrPermissionDenied) {
+							return err
+						}
+					}
+					return nil
+				})
+			}
+		}
+		for range 20 {
+			grant(kept.key, kept.end, clientv3.PermReadWrite)
+			grant(kept.key, kept.end, kept.kind)
+		}
+		stop()
+		require.NoError(t, users.Wait(), "it had %v throughout", kept.kind)
+		for _, p := range members {
+			app := p.client()
+			require.ErrorIs(t, errOf(app.Do(ctx, kept.lost)), rpctypes.ErrPermissionDenied)
+			require.NoError(t, errOf(app.Do(ctx, kept.use)))
+		}
+	}
 }

@@ -75,6 +75,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 		etcddir.NoteAuthSince(n.sums.Backend(), n.AuthStore(), r)
 		return fatal.Entry(r, n.KV(), leases)
 	})
+	etcdhooks.BridgeRegrants(n.EtcdServer, patience)
 	n.followLeader()
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft)
 	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)
@@ -156,6 +157,9 @@ func (p *raftPort) Propose(ctx context.Context, data []byte) error {
 		}
 	}
 	hand := func(ctx context.Context) error { return p.Node.Propose(ctx, data) }
+	if ctx.Value(revokingFirst{}) != nil {
+		hand = func(ctx context.Context) error { return p.proposeRegrant(ctx, data) }
+	}
 	if ctx.Value(tenantWrite{}) != nil {
 		entry.write = data
 	} else if own := leaseRequest(data); own != nil && own.LeaseGrant == nil {
@@ -256,7 +260,7 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 func (p *raftPort) step(ctx context.Context, m *raftpb.Message) error {
 	if m.GetType() == raftpb.MsgProp {
 		var data []byte
-		if len(m.Entries) > 0 { // etcd proposes one at a time
+		if len(m.Entries) > 0 { // only a regrant has two, and they concern no lease
 			data = m.Entries[0].GetData()
 		}
 		return p.enter(&proposal{ctx: ctx}, func(ctx context.Context) error {

@@ -11,5 +11,6 @@ Correcting the log afterwards would miss an election during the outage.
 
 **Cost.** A checkpoint that meets a late beat is put off by a minute, so an election just then gives the lease a minute more.
 
-**Test.** `TestAnElectionAfterAnOutageChargesNoLeaseForIt`. No Go test has a checkpoint fall due in a pause. On real processes a lease of 75 s had 10 s after a pause of 40 s
+**Tests.** `TestAnElectionAfterAnOutageChargesNoLeaseForIt`, `TestAnElectionInAnOutageChargesNoLeaseForIt` and `TestAnElectionAfterAPauseChargesNoLeaseForIt`. Each fails without the fix,
+the last in two or three of its eight clusters. On real processes a lease of 75 s had 10 s after a pause of 40 s
 and an election, and now has 72. With the election inside a minute's outage it had 14 s, and now has 74.

@@ -8,4 +8,4 @@
 
 **Cost.** The call may wait half a second after an outage or an election.
 
-**Test.** `TestTheTimeLeftOnALeaseNeverCountsAnOutage`. No test holds a lease overdue and unrevoked.
+**Tests.** `TestTheTimeLeftOnALeaseNeverCountsAnOutage`, and `TestALeaseThatIsOverdueShowsNoNegativeTime`, in which a lease waits behind 4,000 others to be revoked.

@@ -149,12 +149,102 @@ func TestAnElectionAfterAnOutageChargesNoLeaseForIt(t *testing.T) {
 	members[0].start().await(unleased)
 	serve(time.Hour, members[:2]...)
 	client := members[1].client()
-	var left *clientv3.LeaseTimeToLiveResponse
-	eventually(t, func() (err error) {
-		left, err = client.TimeToLive(c.context(), granted.ID)
+	require.GreaterOrEqual(t, c.timeLeft(client, granted.ID), ttl-(time.Since(began)-outage))
+}
+
+// timeLeft is rounded up.
+func (c *cluster) timeLeft(client *clientv3.Client, id clientv3.LeaseID) time.Duration {
+	return time.Duration(c.timeToLive(client, id).TTL+1) * time.Second
+}
+
+func (c *cluster) timeToLive(client *clientv3.Client, id clientv3.LeaseID) (left *clientv3.LeaseTimeToLiveResponse) {
+	eventually(c.t, func() (err error) {
+		left, err = client.TimeToLive(c.context(), id)
 		return err
 	})
-	require.GreaterOrEqual(t, time.Duration(left.TTL+1)*time.Second, ttl-(time.Since(began)-outage))
+	return left
+}
+
+// The leader that ends the outage has not seen it begin, and has made checkpoints of its own in it.
+func TestAnElectionInAnOutageChargesNoLeaseForIt(t *testing.T) {
+	t.Parallel()
+	const ttl = 600 * time.Second
+	c := newCluster(t)
+	members := c.form(3)
+	serve(shortLease, members...)
+	began := time.Now()
+	granted, err := members[0].client().Grant(c.context(), int64(ttl/time.Second))
+	require.NoError(t, err)
+	members[2].kill()
+	members[0].await(unleased)
+	members[1].await(unleased)
+	shut := time.Now()
+	time.Sleep(9 * time.Second)
+	members[0].kill()
+	members[0].start().await(func(s message.MemberState) bool { return s.Leader != 0 })
+	time.Sleep(4 * time.Second)
+	outage := time.Since(shut)
+	serve(time.Hour, members[:2]...)
+	require.GreaterOrEqual(t, c.timeLeft(members[1].client(), granted.ID), ttl-(time.Since(began)-outage))
+}
+
+// A checkpoint falls due in the pause. Whether it is reckoned before the pause is repaid depends on which
+// of two timers wakes first, so several clusters try.
+func TestAnElectionAfterAPauseChargesNoLeaseForIt(t *testing.T) {
+	t.Parallel()
+	var clusters sync.WaitGroup
+	for i := range 8 {
+		clusters.Go(func() { t.Run(strconv.Itoa(i), electAfterPause) })
+	}
+	clusters.Wait()
+}
+
+func electAfterPause(t *testing.T) {
+	const ttl, pause = 600 * time.Second, 8 * time.Second
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	began := time.Now()
+	granted, err := p.client().Grant(c.context(), int64(ttl/time.Second))
+	require.NoError(t, err)
+	time.Sleep(time.Second) // for a beat that finds nothing owed
+	p.signal(syscall.SIGSTOP)
+	time.Sleep(pause)
+	p.signal(syscall.SIGCONT)
+	time.Sleep(time.Second) // half the time between two checkpoints
+	c.put(p.client(), "k", "after the checkpoint")
+	p.kill()
+	serve(time.Hour, p.run())
+	require.GreaterOrEqual(t, c.timeLeft(p.client(), granted.ID), ttl-(time.Since(began)-pause))
+}
+
+// etcd revokes 1,000 leases a second, so the last of many are overdue for a while.
+func TestALeaseThatIsOverdueShowsNoNegativeTime(t *testing.T) {
+	t.Parallel()
+	c, client := servingAlone(t)
+	const leases = 4000
+	ctx, grants := c.context(), new(errgroup.Group)
+	for id := range int64(leases) {
+		grants.Go(func() error {
+			_, _ = pb.NewLeaseClient(client.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: id + 1, TTL: 2}) // one that fails is left out
+			return nil
+		})
+	}
+	require.NoError(t, grants.Wait())
+	var last *clientv3.LeaseGrantResponse
+	eventually(t, func() (err error) {
+		last, err = client.Grant(ctx, 2)
+		return err
+	})
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		left := c.timeToLive(client, last.ID)
+		if left.GrantedTTL == 0 {
+			require.EqualValues(t, -1, left.TTL, "it has gone")
+			return
+		}
+		require.GreaterOrEqual(t, left.TTL, int64(0))
+		require.NoError(t, ctx.Err(), "it never ends")
+	}
 }
 
 // The gates open at once, and the leader repays the outage at its next beat.

@@ -15,7 +15,7 @@ More files for good would have cost every cluster that room for ever.
 
 **Cost.** Above about 0.5 MB/s a member has up to 1 GiB more log, until 2.5 minutes after the load. Whatever reads a whole log then takes longer.
 
-**Still open.** The locks end with the process, and etcd purges as it starts. A member that restarts in a bulk load, and leads before that part is archived, leaves a gap. So does a load
-that outruns the store by more than the bounds: with writes that never wait and a finite volume, no design can keep it.
+**Still open.** A load that outruns the store by more than the bounds leaves a gap. With writes that never wait and a finite volume, no design can keep it. A larger bound only moves
+the limit, and costs a descriptor for each 8 MiB and time in every recovery that reads the log. `TestALogThatIsFarAheadOfTheStoreIsHeld` is the expected failure. A restart [is covered](a-restart-let-go-of-the-held-log.md).
 
-**Tests.** `member` `TestABulkLoadsLogIsHeldForTheArchive`, whose restart is an expected failure, and `TestTheLogIsHeldBackWithinBounds`. `etcddir` `TestABacklogThatIsReadInPartsHasEachEntryOnce`.
+**Tests.** `member` `TestABulkLoadsLogIsHeldForTheArchive` and `TestTheLogIsHeldBackWithinBounds`. `etcddir` `TestABacklogThatIsReadInPartsHasEachEntryOnce`.

@@ -8,8 +8,6 @@
 
 **Fix.** The steps go on without the caller, and a grant of `readwrite` is one entry again.
 
-**Still open.** A narrower grant has a moment with no permission, and a member that dies between the steps leaves it so. It takes a role with two permissions from the same first key.
-One entry can't do it, since old logs and stock etcd must apply a grant alike. A second spelling of the range could cover the moment, but may be one of the role's own, and a crash would leave it behind.
+A narrower grant's moment with no permission [has its own fix](a-narrower-grant-denied-its-users.md).
 
 **Tests.** `member` `TestAGrantThatItsCallerGivesUpLeavesOnePermission` and `TestAGrantOfMoreRightsTakesNoneAwayMeanwhile`.
-`TestAGrantOfFewerRightsKeepsTheRestMeanwhile` is expected to fail.

@@ -6,6 +6,15 @@
 
 **Cause.** It is in etcd's Go client. With no start revision and no event yet, it resumes at the revision in the `created` reply, and not after it. The member is then asked for exactly that revision, and answers rightly.
 
-**Weighed, and not built.** A higher revision in `created` would be false to every other client. A progress notice after it moves the client on, but is handed to callers who asked for none, and is false if the watch is behind.
+**Why no server can fix it.** The resumed request has the same bytes as a new watch at that revision, which must get the write, so the answer can't differ. That leaves moving the client on
+beforehand. `serveSubstream` (`client/v3/watch.go`) takes its next revision from three things only:
+
+| what moves it | outcome |
+| --- | --- |
+| A higher revision in `created` | Built. The test passes, but whoever resumes after that revision loses an event. That includes Go programs that read it, such as `etcd grpc-proxy`, so it can't be done for Go clients alone |
+| A progress notice after `created` | Built. The client hands it to callers who asked for none, and three tests that read a watch's first reply failed |
+| A made-up event in `created` | Not built. A caller that asked for `created` would be shown it |
+
+Naming the start revision at the gate changes none of these. A repeated event is the smallest harm of the four.
 
 **Test.** `member` `TestAWatchFromNowThatResumesGetsNothingFromBefore`, which is expected to fail.

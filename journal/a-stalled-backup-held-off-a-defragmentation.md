@@ -9,8 +9,6 @@ its own snapshot, a real member waited with its client port closed until the tes
 
 **Fix.** The agent's ends too, when a write has waited for a minute. By reading, the client port stayed open if the gate was shut as the defragmentation began. It is now closed then too.
 
-**What remains.** A tenant's own `defrag` waits for its own slow downloads, for as long as its call lasts. It holds up no other call.
-Stock etcd waits too, and holds up all of them. The file can't be replaced under an open read, so the choices are to end the download, which may be the tenant's only backup, or
-to copy the database first, which needs room for a third copy. Neither is better than the wait. `TestNoDownloadHoldsOffATenantsDefragmentation` is the expected failure.
+A defragmentation [no longer waits](a-download-held-off-a-defragmentation.md) for a slow download either.
 
 **Test.** `member` `TestNoDownloadHoldsOffTheOperatorsDefragmentation`.

@@ -14,7 +14,8 @@ gRPC 1.84.0 and gocloud.dev 0.51.0. Repeat this at each upgrade.
 | A leader can be made to step down before its heir campaigns | A reply from a later term makes it a follower that has not voted. `MsgTimeoutNow` starts an election at once on a follower, and a candidate ignores it | none: the hand-over [no longer steps down first](no-clock-decides-a-read.md) |
 | A forged heartbeat reply confirms no read | With no context, `stepLeader` returns before it counts the reply | none |
 | Every expiry passes through our lessor | `run` takes `ExpiredLeasesC` from the field after `Start`, and `Promote` and `Demote` go through the field too. The store and the applier keep the inner lessor, and need none of the three | `TestTheServerUsesWhatIsPutInItsSlots`, and the tests of tenant leases |
-| A backup's long read doesn't stall writes by holding up a remap | etcd maps 1.1 times the quota from the start | none |
+| A read transaction keeps its pages with no hold on the mapping, and can end after its database is closed | The free list has its ID until `DB.removeTx`, which allows for a closed database. `defrag` writes to the old file only by an ordinary commit | `TestASnapshotOutlivesCommitsAndDefragmentations` |
+| A watch's reply has the first revision that is read after it begins, and a filter has seen all up to that | `recvLoop` (`v3rpc/watch.go`) calls `Rev` next. `watchableStoreTxnWrite.End` notifies before the revision moves | `TestAWatchFromNowBeginsJustAfterTheRevisionOfItsReply` |
 | etcd's Go client sends a write again only after two exact messages | `client/v3/retry.go` compares the text | the gate's tests |
 | A failed upload is never offered | `Bucket.Upload` closes its writer even after a read error, so a short object may remain. It has no record, and not the size in its key | `TestWhatAFailedUploadLeftIsPrunedOnceItIsOld` |
 | A database can be read with no lock, if its meta page is the same afterwards | bbolt releases the pages that a commit freed only when the next write begins (`ReleasePendingPages`), so the second commit is the first that can overwrite them | `TestARunningMemberIsReadAndFollowedUnderLoad` |
@@ -60,7 +61,7 @@ allows it, and a look counts a membership as proved only after a later entry com
 | A sync that failed will fail again | Linux reports the error once, and keeps the pages in its cache as if written. etcd exits, and is restarted on a log that only seems whole | Left. Once the cache is gone it shows as a hole or as a log below its floor, and the volume doesn't count |
 | A lease has one checkpoint a minute | `Checkpoint` (`lease/lessor.go`) schedules the next, also for a renewal's clearing entry | [Fixed](renewals-multiplied-checkpoints.md) |
 | A stored checkpoint is true after an override | Its clearing entry may be lost, and `Promote` starts from it | [Fixed](an-override-kept-a-stale-checkpoint.md) |
-| Any etcd can run on a database with checkpoints | With `LeaseCheckpoint` off, `Renew` clears none, renews only to it, and answers with the whole TTL | Not fixed, and only read. It concerns stock etcd on a snapshot, for which [tenants](../docs/tenants.md) gives the flag, and a leader of the first release during an upgrade |
+| Any etcd can run on a database with checkpoints | With `LeaseCheckpoint` off, `Renew` clears none, renews only to it, and answers with the whole TTL | [Fixed](a-snapshot-had-checkpoints.md) for snapshots. It still concerns a leader of the first release during an upgrade, which was only read |
 
 Several of these tests fail a file operation with a path that is too long or a link to itself, since the
 tests may run as root, whom no permission stops.

@@ -2,6 +2,7 @@ package boltfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 )
@@ -33,11 +34,27 @@ var ErrEnough = errors.New("enough")
 // Buckets returns the top-level buckets by name.
 func (f *File) Buckets() (map[string]Bucket, error) {
 	found := map[string]Bucket{}
-	w := walk{File: f, flags: bucketFlag, visit: func(name, header []byte) error {
+	return found, f.top(func(name, header []byte) error {
 		found[string(name)] = slices.Clone(header)
 		return nil
-	}}
-	return found, w.bucket(native.AppendUint64(make([]byte, 0, bucketHeadBytes), f.Root)[:bucketHeadBytes])
+	})
+}
+
+func (f *File) top(visit Visitor) error {
+	return walk{File: f, flags: bucketFlag, visit: visit}.bucket(native.AppendUint64(make([]byte, 0, bucketHeadBytes), f.Root)[:bucketHeadBytes])
+}
+
+// Locate visits a bucket's rows with the place of each value in the file. It must be the File's only walk.
+func (f *File) Locate(bucket string, visit func(key, value []byte, at int64) error) error {
+	return f.top(func(name, header []byte) error {
+		if string(name) != bucket {
+			return nil
+		}
+		// Every value is a part of the window, even one that is inline in this header.
+		return cmp.Or(f.Ascend(header, nil, func(key, value []byte) error {
+			return visit(key, value, int64(f.windowAt)*f.PageSize+int64(cap(f.window)-cap(value)))
+		}), ErrEnough)
+	})
 }
 
 // Ascend visits a bucket's rows in order. It leaves out the subtrees that are wholly below from.

@@ -1,11 +1,9 @@
 package etcdhooks
 
 import (
-	"os"
 	"sync"
 	"sync/atomic"
 
-	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/auth"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -22,13 +20,6 @@ import (
 
 // CommitHooks returns the slot for what a backend calls before each commit. Use it with the batch locked.
 func CommitHooks(b backend.Backend) *backend.Hooks { return field[backend.Hooks](b, "hooks") }
-
-// SnapshotFile returns the transaction of a backend's snapshot, and the open file that it is of.
-// The path may by now lead to another.
-func SnapshotFile(s backend.Snapshot) (*os.File, *bbolt.Tx) {
-	tx := *field[*bbolt.Tx](s, "Tx")
-	return *field[*os.File](tx.DB(), "file"), tx
-}
 
 // ConsistentIndex knows the entry whose changes are being made. It may be used at any time.
 func ConsistentIndex(s *etcdserver.EtcdServer) cindex.ConsistentIndexer {

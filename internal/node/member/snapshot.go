@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcdhooks"
 )
 
 // snapshot sends the agent a snapshot file, for a backup.
@@ -22,9 +24,7 @@ func (m *member) snapshot(ctx context.Context, id fleet.Identity, w http.Respons
 	if err := m.gate.Enter(ctx); err != nil {
 		return fleet.Refuse(fleet.Busy, "%v", err)
 	}
-	m.upkeep.downloads.RLock()
-	defer m.upkeep.downloads.RUnlock()
-	snapshot, sum := m.node.Backend().Snapshot(), sha256.New()
+	snapshot, sum := m.export(), sha256.New()
 	defer snapshot.Close()
 	if err := m.gate.Leave(ctx); err != nil {
 		return fleet.Refuse(fleet.Busy, "%v", err)
@@ -40,7 +40,9 @@ func (m *member) snapshot(ctx context.Context, id fleet.Identity, w http.Respons
 	return nil
 }
 
-// A download holds a read transaction. A defragmentation would wait for that with the database locked.
+func (m *member) export() backend.Snapshot { return m.node.sums.Backend().Export() }
+
+// A download keeps its pages from being used again, or a whole file that a defragmentation has replaced.
 
 // impatientWriter ends the agent's download if it stalls.
 type impatientWriter struct{ http.ResponseWriter }
@@ -54,10 +56,8 @@ var errStalledDownload = status.Error(codes.DeadlineExceeded, "requorum: the cli
 
 // download runs a tenant's, and ends it if it stalls.
 func (m *member) download(handler grpc.StreamHandler) grpc.StreamHandler {
-	return func(srv any, s grpc.ServerStream) error {
-		m.upkeep.downloads.RLock()
-		defer m.upkeep.downloads.RUnlock()
-		return handler(srv, impatientStream{s})
+	return func(_ any, s grpc.ServerStream) error {
+		return handler(etcdhooks.SnapshotServer(m.node.EtcdServer, m.export), impatientStream{s})
 	}
 }
 
@@ -75,18 +75,26 @@ func (s impatientStream) SendMsg(m any) error {
 	}
 }
 
-// betweenDownloads waits until there is none, and holds up no call meanwhile.
-func (m *member) betweenDownloads(ctx context.Context, defragment func() error) error {
-	if err := poll(ctx, func() (bool, error) { return m.upkeep.downloads.TryLock(), nil }); err != nil {
+// withRoom waits only if a download keeps the file of an earlier defragmentation, and the volume could not
+// spare another such copy. It holds up no call meanwhile.
+func (m *member) withRoom(ctx context.Context, defragment func() error) error {
+	if err := poll(ctx, func() (bool, error) { return m.upkeep.rewriting.TryLock(), nil }); err != nil {
 		return err
 	}
-	defer m.upkeep.downloads.Unlock()
+	defer m.upkeep.rewriting.Unlock()
+	err := poll(ctx, func() (bool, error) {
+		db := m.node.sums.Backend()
+		return !db.KeepsOldFile() || m.spareBytes() >= db.Size(), nil
+	})
+	if err != nil {
+		return err
+	}
 	return defragment()
 }
 
 func (m *member) defragmentFor(handler grpc.UnaryHandler) grpc.UnaryHandler {
 	return func(ctx context.Context, req any) (reply any, err error) {
-		err = m.betweenDownloads(ctx, func() (err error) {
+		err = m.withRoom(ctx, func() (err error) {
 			reply, err = handler(ctx, req)
 			return err
 		})

@@ -1,9 +1,14 @@
 package member
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -11,13 +16,18 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/lease/leasepb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
+	"requorum/internal/node/boltfile"
+	"requorum/internal/node/sums"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
@@ -34,7 +44,8 @@ func TestADownloadThatStallsAndADefragmentationHangNoMember(t *testing.T) {
 	defer narrow.Close()
 	endless, end := context.WithCancel(t.Context())
 	defer end()
-	require.NoError(t, firstOf(pb.NewMaintenanceClient(narrow).Snapshot(endless, &pb.SnapshotRequest{})))
+	stalled, err := pb.NewMaintenanceClient(narrow).Snapshot(endless, &pb.SnapshotRequest{})
+	require.NoError(t, firstOf(stalled, err))
 	defragmented := make(chan error, 1)
 	go func() {
 		defragmented <- errOf(pb.NewMaintenanceClient(p.dial(c.tenant)).Defragment(c.context(), &pb.DefragmentRequest{}))
@@ -43,7 +54,20 @@ func TestADownloadThatStallsAndADefragmentationHangNoMember(t *testing.T) {
 		c.put(client, "k", "v")
 		time.Sleep(10 * time.Millisecond)
 	}
-	require.NoError(t, <-defragmented, "it runs once the download has been ended")
+	require.NoError(t, <-defragmented)
+	eventually(t, func() error { // the download has been ended, and has let go of the old file
+		open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.cmd.Process.Pid))
+		for _, fd := range open {
+			if path, _ := os.Readlink(fd); strings.HasSuffix(path, "/db (deleted)") {
+				return errors.New("the old file is still open")
+			}
+		}
+		return nil
+	})
+	for err == nil {
+		_, err = stalled.Recv()
+	}
+	require.ErrorContains(t, err, "has stopped reading")
 }
 
 func TestAMemberThatCaughtUpBySnapshotServesAnIdleCluster(t *testing.T) {
@@ -108,22 +132,76 @@ func (p *process) downloadSlowly() {
 	}()
 }
 
+// saved returns the file of a snapshot that has its hash and proves itself.
+func saved(t *testing.T, download io.Reader) string {
+	all, err := io.ReadAll(download)
+	require.NoError(t, err)
+	db, path := all[:len(all)-sha256.Size], filepath.Join(t.TempDir(), "saved")
+	require.Equal(t, [sha256.Size]byte(all[len(db):]), sha256.Sum256(db))
+	require.NoError(t, errors.Join(os.WriteFile(path, db, 0o600), sums.Scrub(path)))
+	return path
+}
+
+// The client reads only as much as keeps its download alive, until both defragmentations have ended.
 func TestNoDownloadHoldsOffATenantsDefragmentation(t *testing.T) {
+	t.Parallel()
+	c, client := servingAlone(t)
+	for range 40 {
+		c.put(client, "large", strings.Repeat("v", 1<<20))
+	}
+	ctx, endpoint := c.context(), client.Endpoints()[0]
+	download, err := c.client(endpoint).SnapshotWithVersion(ctx)
+	require.NoError(t, err)
+	defragmented := make(chan error, 1)
+	go func() {
+		defragmented <- errors.Join(errOf(client.Put(ctx, "later", "")), errOf(client.Compact(ctx, 42, clientv3.WithCompactPhysical())),
+			errOf(client.Defragment(ctx, endpoint)), errOf(client.Defragment(ctx, endpoint)))
+	}()
+	var begun bytes.Buffer
+	for ; len(defragmented) == 0; time.Sleep(100 * time.Millisecond) {
+		require.NoError(t, errOf(io.CopyN(&begun, download.Snapshot, 8<<10)))
+	}
+	require.NoError(t, <-defragmented)
+	status, err := client.Status(ctx, endpoint)
+	require.NoError(t, err)
+	require.Less(t, status.DbSize, int64(10<<20))
+	table, err := sums.Read(saved(t, io.MultiReader(&begun, download.Snapshot)))
+	require.NoError(t, err)
+	require.EqualValues(t, 41, table.Heading().Revision)
+}
+
+func TestNoDownloadOrBackupHasACheckpoint(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]
 	serve(time.Hour, p)
-	for range 4 {
-		c.put(p.client(), "large", strings.Repeat("v", 1<<20))
+	client := p.client()
+	c.tenantLease(client, 3600)
+	logged := func(path string) (left int64, _ error) {
+		err := boltfile.View(path, func(f *boltfile.File) error {
+			return f.Locate(schema.Lease.String(), func(_, value []byte, _ int64) error {
+				var l leasepb.Lease
+				err := proto.Unmarshal(value, &l)
+				left = l.RemainingTTL
+				return err
+			})
+		})
+		return left, err
 	}
-	maintenance := pb.NewMaintenanceClient(p.dial(c.tenant))
-	require.NoError(t, errOf(maintenance.Defragment(c.context(), &pb.DefragmentRequest{})))
-	p.downloadSlowly()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	err := errOf(maintenance.Defragment(ctx, &pb.DefragmentRequest{}))
-	if deadline, _ := ctx.Deadline(); err != nil && time.Until(deadline) < time.Second { // either side may give up first
-		err = fmt.Errorf("it waited for the download: %w", err)
+	require.Eventually(t, func() bool {
+		left, err := logged(datadir.ToBackendFileName(p.dataDir()))
+		return err == nil && left > 0
+	}, 2*soon, 100*time.Millisecond)
+
+	download, err := client.SnapshotWithVersion(c.context())
+	require.NoError(t, err)
+	tenants := saved(t, download.Snapshot)
+	backup, err := api.SnapshotMember.Open(t.Context(), c.agent, p.Address.Control, p.Identity)
+	require.NoError(t, err)
+	defer backup.Close()
+	for _, path := range []string{tenants, saved(t, backup)} {
+		left, err := logged(path)
+		require.NoError(t, err)
+		require.Zero(t, left)
 	}
-	known.Bug{Name: "a-tenants-defragmentation-waits", Symptom: "waited for the download"}.Sometimes(t, err)
 }

@@ -33,8 +33,8 @@ type upkeep struct {
 	restUntil atomic.Int64
 	// defragmenting keeps the client port closed. turn admits one request at a time.
 	defragmenting, turn sync.Mutex
-	// downloads is held for reading while a snapshot is sent to a tenant or for a backup.
-	downloads sync.RWMutex
+	// rewriting is held by any defragmentation, the tenant's too, from its look at the volume's room.
+	rewriting sync.Mutex
 }
 
 func (m *member) room() fleet.Room {
@@ -102,7 +102,7 @@ func (m *member) defragment(ctx context.Context, id fleet.Identity) (none rpc.No
 	m.upkeep.defragmenting.Lock()
 	m.stop(context.WithoutCancel(ctx))
 	m.closeClientPort(context.WithoutCancel(ctx)) // also if the gate is shut just now, since it ends tenants' downloads
-	err := m.betweenDownloads(context.WithoutCancel(ctx), m.node.Defragment)
+	err := m.withRoom(context.WithoutCancel(ctx), m.node.Defragment)
 	m.upkeep.defragmenting.Unlock()
 	if err != nil {
 		m.upkeep.restUntil.Store(int64(api.Now().Add(failureRest)))

@@ -24,6 +24,7 @@ type Backend struct {
 	visible atomic.Pointer[keyRow]
 	// applying returns the entry that is being applied.
 	applying func() uint64
+	files    openFiles
 }
 
 // Wrap takes over a backend that holds what the table says. Nothing may write to raw afterwards.

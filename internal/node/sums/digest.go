@@ -75,11 +75,14 @@ func mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-// encode returns the row's value: a checksum, and then JSON.
+// encode returns the row's value: a checksum, and then JSON. Spaces make its length the same whatever the
+// leases' sum is, since an export changes that in place.
 func (d digest) encode() []byte {
 	d.Format, d.Buckets = format, maps.Clone(d.Buckets)
 	maps.DeleteFunc(d.Buckets, func(_ string, t total) bool { return t.Rows == 0 })
 	text, _ := json.Marshal(d) // strings and numbers always encode
+	const sumDigits = 20
+	text = fmt.Appendf(text, "%*s", sumDigits-len(fmt.Sprint(d.Buckets[leaseName].Sum)), "")
 	return append(binary.BigEndian.AppendUint32(nil, uint32(checksumOf(digestKey, text))), text...)
 }
 

@@ -1,10 +1,12 @@
 package sums
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"hash/crc32"
 	"io"
+	"os"
 
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"golang.org/x/sync/errgroup"
@@ -14,16 +16,20 @@ import (
 	"requorum/internal/node/etcdhooks"
 )
 
-// snapshot is one commit, kept from being overwritten until it is closed.
+// snapshot is one commit, kept from being overwritten until it is closed. It outlives a defragmentation,
+// which never writes to the file that it has replaced.
 type snapshot struct {
-	backend.Snapshot
 	b *Backend
 	// applied is an entry that it must reach. An old root page gives a whole, earlier commit.
 	applied fleet.Index
+	state   boltfile.State
+	// meta has its first pages, which later commits do overwrite.
+	meta  []byte
+	pages *os.File
+	end   func() error
 }
 
-// Snapshot returns one that can't be written out in full unless it is sound. etcd uses it for a
-// peer and for a tenant, and the member for a backup.
+// Snapshot returns one that can't be written out in full unless it is sound. etcd uses it for a peer.
 func (b *Backend) Snapshot() backend.Snapshot { return b.snapshot() }
 
 func (b *Backend) snapshot() snapshot {
@@ -31,8 +37,32 @@ func (b *Backend) snapshot() snapshot {
 	b.mu.RLock()
 	applied := b.digest.Applied
 	b.mu.RUnlock()
-	return snapshot{b.Backend.Snapshot(), b, applied}
+	etcds := b.Backend.Snapshot()
+	file, tx := etcdhooks.SnapshotFile(etcds)
+	size := int64(tx.DB().Info().PageSize)
+	meta := make(firstBytes, 0, boltfile.MetaPages*size)
+	_, _ = tx.WriteTo(&meta) // which stops once it is full, before anything is read
+	s := snapshot{b, applied, boltfile.State{PageSize: size, Root: uint64(tx.Cursor().Bucket().Root()), Pages: uint64(tx.Size() / size)}, meta, file, etcds.Close}
+	if own, done, err := b.files.share(file); err == nil { // or else a defragmentation waits for it
+		end := etcdhooks.Unmap(etcds)
+		s.pages, s.end = own, func() error { defer done(); return end() }
+	}
+	return s
 }
+
+// firstBytes fails when it has reached its capacity.
+type firstBytes []byte
+
+func (f *firstBytes) Write(p []byte) (int, error) {
+	n := min(len(p), cap(*f)-len(*f))
+	if *f = append(*f, p[:n]...); len(*f) == cap(*f) {
+		return n, io.ErrShortWrite
+	}
+	return n, nil
+}
+
+func (s snapshot) Size() int64  { return int64(s.state.Pages) * s.state.PageSize }
+func (s snapshot) Close() error { return s.end() }
 
 // Scrub checks every row, while reads and writes go on. It fails only if ctx ends.
 func (b *Backend) Scrub(ctx context.Context) error {
@@ -40,11 +70,7 @@ func (b *Backend) Scrub(ctx context.Context) error {
 	return errors.Join(s.prove(ctx, s.file()), s.Close())
 }
 
-func (s snapshot) file() *boltfile.File {
-	file, tx := etcdhooks.SnapshotFile(s.Snapshot)
-	size := int64(tx.DB().Info().PageSize)
-	return boltfile.At(file, boltfile.State{PageSize: size, Root: uint64(tx.Cursor().Bucket().Root()), Pages: uint64(tx.Size() / size)})
-}
+func (s snapshot) file() *boltfile.File { return boltfile.At(s.pages, s.state) }
 
 func (s snapshot) prove(ctx context.Context, f *boltfile.File) error {
 	found, err := beginScan(f, required)
@@ -69,7 +95,11 @@ func (s snapshot) WriteTo(w io.Writer) (int64, error) {
 	out := &holder{w: w, pageSize: f.PageSize, free: s.Size() - f.PageSize, sums: make([]uint32, f.Pages)}
 	group, ctx := errgroup.WithContext(context.Background())
 	group.Go(func() error { return s.prove(ctx, f) })
-	group.Go(func() error { _, err := s.Snapshot.WriteTo(out); return err })
+	group.Go(func() error {
+		rest := io.NewSectionReader(s.pages, int64(len(s.meta)), s.Size())
+		_, err := io.CopyN(out, io.MultiReader(bytes.NewReader(s.meta), rest), s.Size())
+		return err
+	})
 	if err := group.Wait(); err != nil {
 		return min(out.taken, out.free), err
 	}

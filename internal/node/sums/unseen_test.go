@@ -1,17 +1,13 @@
 package sums
 
 import (
-	"bytes"
 	"errors"
-	"os"
 	"testing"
 
-	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.uber.org/zap"
 
 	"requorum/internal/lab/known"
 )
@@ -52,29 +48,4 @@ func TestAnOldCopyShowsWhatTheMembersLost(t *testing.T) {
 			known.Bug{Name: "an-old-copy-is-compared-in-part", Symptom: "pass for alike"}.Always(t, result)
 		})
 	}
-}
-
-// Stock etcd without its feature gate renews such a lease only as far as the checkpoint.
-func TestASnapshotHasNoCheckpoint(t *testing.T) {
-	s := summed(t, newPath(t))
-	defer s.close()
-	s.write(func(tx backend.BatchTx) {
-		schema.UnsafeCreateLeaseBucket(tx)
-		schema.MustUnsafePutLease(tx, &leasepb.Lease{ID: 1, TTL: 3600, RemainingTTL: 60})
-	})
-	var file bytes.Buffer
-	snapshot, path := s.backend.Snapshot(), newPath(t)
-	_, err := snapshot.WriteTo(&file)
-	require.NoError(t, errors.Join(err, snapshot.Close(), os.WriteFile(path, file.Bytes(), 0o600)))
-
-	stock := backend.NewDefaultBackend(zap.NewNop(), path)
-	defer stock.Close()
-	tx := stock.BatchTx()
-	tx.LockOutsideApply()
-	defer tx.Unlock()
-	var result error
-	if schema.MustUnsafeGetAllLeases(tx)[0].RemainingTTL != 0 {
-		result = errors.New("the lease has its checkpoint")
-	}
-	known.Bug{Name: "a-snapshot-has-checkpoints", Symptom: "has its checkpoint"}.Always(t, result)
 }

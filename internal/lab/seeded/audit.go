@@ -297,6 +297,10 @@ func (w *world) deleting(p *pass, v fleet.VolumeID) {
 	if d := w.volume(v); p.Cluster.HasRetired(v) && d != nil && (d.last == nil || d.last.revision == 1 && d.manifest.Starts == 0 || d.last.Index == 0) {
 		return
 	}
+	// So may one whose first rewrite was cut short. It has only what it was given from the store, and no member ran on it.
+	if d := w.volume(v); p.Cluster.HasRetired(v) && d != nil && d.manifest.Identity == (fleet.Identity{}) && d.manifest.Becoming.Volume == v && d.manifest.Starts == 0 {
+		return
+	}
 	if d := w.volume(v); d != nil && !p.Cluster.Deleting && !w.truth.forgetful && w.unexamined(d) {
 		w.breach("no copy is deleted unseen", "%s was never compared", v)
 	}

@@ -170,7 +170,8 @@ func (w *world) canCommit(p *process) bool {
 	for _, peer := range w.processes {
 		sealed := slices.ContainsFunc(peer.links, func(l *link) bool {
 			k := l.keeper.keeps(l.ID)
-			return k != nil && k.ended
+			// A keeper never makes anew a mirror that it has lost, so that stops its member as a seal does.
+			return k != nil && k.ended || (k == nil || k.last == nil) && l.synced > 0
 		})
 		if peer.attached() && peer.writable() && peer.open == p.id.Generation() && !sealed {
 			able = append(able, peer.id.Member)

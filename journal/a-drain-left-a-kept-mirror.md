@@ -10,3 +10,6 @@ held what could be the only copy of the writes that were given up. On plain host
 **Fix.** It names kept mirrors too, so the command exits 1 and points to `salvage`. The mirror still does not move.
 
 **Test.** `TestADrainNamesAKeptMirror`.
+
+**Still open.** Neither a kept mirror nor a kept volume on a host's own disk is moved. No machine can send another a whole mirror or volume, so that would take a new transfer,
+a check of the copy, and a change of the record that survives a crash at each step, all on what may be the only copy of some writes. `TestADrainMovesWhatAnOverrideKept` is the expected failure.

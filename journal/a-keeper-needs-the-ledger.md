@@ -16,3 +16,13 @@ the wardens into every recovery. The promise now says what happens.
 
 **A second attempt.** We looked at letting the keeper answer once every voter has shown that it is not sealed, as for a lease. But under `mirror: all` the sealed mirrors alone are
 a majority, and the archive is a base. So a generation can be closed and replaced while all its voters run behind a partition. Keepers whose disks went back would then revive it.
+
+**A third attempt, built and dropped.** The keeper left the ledger's word in its host's memory, which outlives the agent and does not go back with the disk, and a seal
+erased it first. That passes the test above, though not after a reboot. But a machine's directory may be moved to another host. A seal there can't erase the first host's
+word, and an agent that starts again on the copy that was left would answer for a sealed mirror. Today it refuses:
+`TestAKeeperOnTheCopyThatAMoveLeftAnswersNobodyWithNoLedger` holds any later attempt to that. A word that expires would rest the seal on a clock, and make every
+keeper that lacks it wait before it testifies.
+
+**Why no witness inside the cluster will do.** With an odd number of voters, the cluster stalls only if a majority are down or wait for such keepers. Now take a second history, in which
+those same volumes and mirrors were sealed, a generation began from them, and the keepers' disks then went back. Every running member and restarted keeper sees the same in both.
+Only whoever recorded the close can tell them apart, and that is the ledger.

@@ -17,7 +17,10 @@ The test of the operator cuts it off, and does not make its link flap; a fault s
 **Still open.** A zone that no working operator can reach looks dead, so a majority that serves there is replaced, with nothing lost.
 `TestAMajorityThatServesBehindAPartitionIsLeftAlone` is the expected failure.
 
-The operators see the same in both cases: no report, no answer, and a minority that hears no majority. So any rule that spares the living zone also holds up
+No fix is possible while a dead zone is recovered unaided. Take a run in which the zone dies at some moment: the operators must close the generation within some time. Take another
+in which the zone is cut off at that moment, for longer than that time. No message leaves the zone in either, so the operators act alike, and close it under a majority that serves.
+
+So any rule that spares the living zone also holds up
 the recovery of a dead one, and a wait only picks the length of partition that is survived. The
 word of a gateway that reaches both sides would tell them apart in some partitions, but not for clients inside the zone, and it would let a gateway that is
 wrong hold up every recovery. Safety does not rest on the guess: the seals stop the old majority from committing before the new generation begins.

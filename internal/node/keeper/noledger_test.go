@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,13 +12,27 @@ import (
 	"requorum/internal/lab/known"
 )
 
-func TestAKeeperThatRestartsWithNoLedgerTakesItsMemberBack(t *testing.T) {
-	dir := t.TempDir()
-	filled(t, dir, &mirror.Standing{Live: true}, 3)
+func withNoLedger(t *testing.T, dir string) *Keeper {
 	k, err := Open(Config{Dir: dir, Machine: "k", Ask: func(context.Context, []mirror.Ref) ([]mirror.Standing, error) {
 		return nil, errors.New("the ledger has no quorum")
 	}})
 	require.NoError(t, err)
-	_, err = connect(t, k)
+	return k
+}
+
+// A machine's directory is moved to another host, and its mirror is sealed there. The first host has seen none of that.
+func TestAKeeperOnTheCopyThatAMoveLeftAnswersNobodyWithNoLedger(t *testing.T) {
+	left, moved := t.TempDir(), t.TempDir()
+	filled(t, left, &mirror.Standing{Live: true}, 3)
+	require.NoError(t, os.CopyFS(moved, os.DirFS(left)))
+	require.True(t, withNoLedger(t, moved).Testify(ref.ID, true).Sealed)
+	_, err := connect(t, withNoLedger(t, left))
+	require.Error(t, err)
+}
+
+func TestAKeeperThatRestartsWithNoLedgerTakesItsMemberBack(t *testing.T) {
+	dir := t.TempDir()
+	filled(t, dir, &mirror.Standing{Live: true}, 3)
+	_, err := connect(t, withNoLedger(t, dir))
 	known.Bug{Name: "a-keeper-needs-the-ledger", Symptom: "the ledger has no quorum"}.Always(t, err)
 }

@@ -151,7 +151,7 @@ type Member struct {
 	Fresh bool `json:"fresh,omitempty"`
 	// Want is the zone, rack or machine where a fresh volume should go.
 	Want string `json:"want,omitempty"`
-	// Seat is the machine that was picked for a first member, until it has run.
+	// Seat is the machine that was picked for a new member, until it has run.
 	Seat MachineID `json:"seat,omitempty"`
 	// Machine, Address and Starts are as of when it last entered the membership or moved.
 	Machine MachineID `json:"machine,omitempty"`
@@ -198,7 +198,7 @@ type Retired struct {
 	Unwell  bool `json:"unwell,omitempty"`
 	Unsound bool `json:"unsound,omitempty"`
 	Fresh   bool `json:"fresh,omitempty"`
-	// Unjoined is set if it was not a voter when it was given up.
+	// Unjoined is set if it was a new member, and was given up before it became a voter.
 	Unjoined bool `json:"unjoined,omitempty"`
 	// Deleting is set before any operator asks for its deletion. A call can't be withdrawn, so it is then never a base.
 	Deleting bool `json:"deleting,omitempty"`

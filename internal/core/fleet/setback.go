@@ -12,6 +12,8 @@ type Setback struct {
 	// Keeper is set if the try was a mirror. That is cheap, and fails for less, so it counts only against other mirrors.
 	Keeper bool      `json:"keeper,omitempty"`
 	Until  time.Time `json:"until"`
+	// Volume is that of the member that failed there.
+	Volume VolumeID `json:"volume,omitzero"`
 }
 
 // Setbacks are a cluster's last few.
@@ -43,7 +45,23 @@ func (all Setbacks) With(machine MachineID, keeper bool, now time.Time) Setbacks
 			all = slices.Delete(all, i, i+1)
 		}
 	}
-	return append(all, Setback{machine, keeper, now.UTC().Add(life << min(earlier, mostDoublings))})
+	return append(all, Setback{Machine: machine, Keeper: keeper, Until: now.UTC().Add(life << min(earlier, mostDoublings))})
+}
+
+// WithMember returns the setbacks with one for a member, in place of any that it has had on that machine.
+// The fault may be its volume's, so a second failure says no more of the machine than the first.
+func (all Setbacks) WithMember(v VolumeID, machine MachineID, now time.Time) Setbacks {
+	all = slices.DeleteFunc(slices.Clone(all), func(s Setback) bool { return s.Volume == v && s.Machine == machine })
+	all = all.With(machine, false, now)
+	all[len(all)-1].Volume = v
+	return all
+}
+
+// Against reports whether a setback counts in a cluster's choices. A member's lasts while its volume waits to be
+// deleted, for up to setbackEcho longer: the cluster is not whole yet, and its tries must not go round in a circle.
+func (s Setback) Against(c *Cluster, now time.Time) bool {
+	return s.Holds(now) || now.Sub(s.Until).Abs() <= setbackEcho &&
+		slices.ContainsFunc(c.Retired, func(r Retired) bool { return r.Volume == s.Volume && !r.Keep })
 }
 
 // Holds reports whether a setback still counts. One that ends later than any could is from a wrong clock.

@@ -196,7 +196,7 @@ func (p *planner) leaveSlowBehind() {
 		if at := p.machineOf(m); slices.ContainsFunc(p.next.Setbacks, func(s fleet.Setback) bool { return s.Machine == at && !s.Keeper && s.Holds(p.Now) }) {
 			p.giveUpOn(m, "it was far slower than the others, and held up the quorum again")
 		} else {
-			p.noteSetback(at, false)
+			p.noteMemberSetback(m)
 		}
 		p.next.Member(m.Volume).Failed = p.Cluster.Generation
 	}

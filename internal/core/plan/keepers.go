@@ -45,7 +45,7 @@ func Cover(o Observation) ([]cover.Member, []cover.Voters) {
 
 // wantedMirrors is the policy's choice among the voters in reach.
 func (p *planner) wantedMirrors() []cover.Offer {
-	if p.next.Phase == fleet.Opening && !opensAlone(p.next) && (!opensOnMirroredPair(p.next) || len(p.voters()) < fewestCopies) {
+	if p.next.Phase == fleet.Opening && !opensAlone(p.next) && len(p.voters()) < fewestCopies {
 		return nil
 	}
 	policy, memberships := p.mirrorPolicy(), slices.Concat(p.memberships(), p.intended)

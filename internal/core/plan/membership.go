@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"requorum/internal/core/admission"
@@ -145,7 +146,7 @@ func (p *planner) freeURL(quorum message.MemberState, s Seen) bool {
 }
 
 // nextLearner adds a joiner that has already booted, so that none holds up the others. The one that
-// has the most goes first, but a proposal that is on record stands.
+// has the most goes first, and of those the likeliest to catch up, but a proposal that is on record stands.
 func (p *planner) nextLearner(quorum message.MemberState) *fleet.Proposal {
 	ready := p.members(func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
@@ -154,6 +155,8 @@ func (p *planner) nextLearner(quorum message.MemberState) *fleet.Proposal {
 	if len(ready) == 0 {
 		return nil
 	}
+	doubt := func(m fleet.Member) int { return p.setbacksAt(p.Machines[p.machineOf(m)].Site(), false) }
+	slices.SortStableFunc(ready, func(a, b fleet.Member) int { return cmp.Compare(doubt(a), doubt(b)) })
 	i := slices.IndexFunc(ready, func(m fleet.Member) bool { return p.next.Proposal != nil && p.next.Proposal.Member == m.ID })
 	if i < 0 {
 		i = slices.IndexFunc(ready, func(m fleet.Member) bool { return m.Former != 0 })

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
 )
 
 // laidOut is a healthy cluster whose machines, the two spare ones too, are in the numbered zones.
@@ -205,9 +203,9 @@ func TestTwoVotersOpenWhereNoMirrorCanBeHad(t *testing.T) {
 func TestANewEmptyClusterOpensOnceBothVotersAreMirrored(t *testing.T) {
 	s := onTwoVoters()
 	s.Cluster.Origin.Backup = nil
-	var result error
-	if s.next(); s.Cluster.Phase == fleet.Open {
-		result = errors.New("it opens with no mirror in force")
-	}
-	known.Bug{Name: "two-voters-opened-unmirrored", Symptom: "no mirror in force"}.Always(t, result)
+	s.obey()
+	require.Equal(t, fleet.Opening, s.Cluster.Phase, "no mirror is in force")
+	s.obey()
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+	require.Len(t, s.Cluster.InForce(1), 2)
 }

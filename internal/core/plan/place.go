@@ -26,6 +26,10 @@ func (p *planner) bring(m fleet.Member, class admission.Class) {
 	case s.Moving != nil || s.placed():
 	case m.Fresh && s.Where.Version == 0:
 		verb, to = scheduling.Create, p.destination(m)
+		// With the choice on record, operators that race don't each spread the new members their own way.
+		if kept := p.next.Member(m.Volume); kept != nil && kept.Seat == "" {
+			kept.Seat = to
+		}
 	case s.Where.Status != scheduling.Available:
 	case s.Where.Machine == "":
 		verb, to = scheduling.Attach, p.destination(m)
@@ -34,9 +38,33 @@ func (p *planner) bring(m fleet.Member, class admission.Class) {
 	case p.silent(m.Volume) && p.choose(m) != "":
 		verb = scheduling.Detach
 	}
-	if verb != "" && to != "" {
-		p.do(m.Volume, class, Step{Schedule: verb, Machine: to})
+	if verb == "" || to == "" {
+		return
 	}
+	step := Step{Schedule: verb, Machine: to}
+	if verb == scheduling.Create || verb == scheduling.Attach {
+		step.Apart = p.elsewhere(m, to)
+	}
+	p.do(m.Volume, class, step)
+}
+
+// elsewhere lists the other members that, as far as this operator knows, are not on a machine or bound for it.
+func (p *planner) elsewhere(m fleet.Member, id fleet.MachineID) (volumes []fleet.VolumeID) {
+	for _, other := range p.next.Members {
+		if other.Volume != m.Volume && p.boundFor(other.Volume) != id && p.Volumes[other.Volume].Where.Machine != id {
+			volumes = append(volumes, other.Volume)
+		}
+	}
+	return volumes
+}
+
+// boundFor is the machine that a volume is on its way to, or else on.
+func (p *planner) boundFor(v fleet.VolumeID) fleet.MachineID {
+	s := p.Volumes[v]
+	if s.Moving != nil && s.Moving.Verb != scheduling.Detach {
+		return s.Moving.Machine
+	}
+	return cmp.Or(p.bound[v], s.Where.Machine)
 }
 
 // silent reports whether nothing is heard from the machine that has the volume.
@@ -139,11 +167,7 @@ func (p *planner) gaveUpOn(id fleet.MachineID) bool {
 // neighbours are the cluster's other members.
 func (p *planner) neighbours(m fleet.Member) (taken spread) {
 	for _, other := range p.next.Members {
-		s := p.Volumes[other.Volume]
-		at := cmp.Or(p.bound[other.Volume], s.Where.Machine)
-		if s.Moving != nil && s.Moving.Verb != scheduling.Detach {
-			at = s.Moving.Machine
-		}
+		at := p.boundFor(other.Volume)
 		machine, known := p.Machines[at]
 		switch {
 		case other.Volume == m.Volume:

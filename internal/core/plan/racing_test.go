@@ -1,38 +1,67 @@
 package plan
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/lab/known"
 )
 
-// Each call names only its own volume's version, so either operator's may be the one that takes effect.
+// attaches plans for a cluster of five whose last two volumes are detached.
+func attaches(t *testing.T, change func(*scene)) map[fleet.VolumeID]scheduling.Call {
+	s, calls := healthy(5), map[fleet.VolumeID]scheduling.Call{}
+	s.kill(4, 5)
+	for _, n := range []int{4, 5} {
+		s.see(n, func(v *Seen) { v.Where.Machine = "" })
+	}
+	change(s)
+	s.next()
+	for _, step := range s.last.Steps {
+		if step.Schedule == scheduling.Attach {
+			calls[step.Volume] = step.Call()
+		}
+	}
+	require.NotEmpty(t, calls)
+	return calls
+}
+
+// Either operator's call may be the one that takes effect. The platforms' contract tests that Apart is kept.
 func TestRacingOperatorsPutNoTwoMembersOnOneMachine(t *testing.T) {
-	destinations := func(crowded int) map[fleet.VolumeID]fleet.MachineID {
-		s, to := healthy(5), map[fleet.VolumeID]fleet.MachineID{}
-		s.kill(4, 5)
-		for _, n := range []int{4, 5} {
-			s.see(n, func(v *Seen) { v.Where.Machine = "" })
-		}
-		s.machine(crowded, func(m *Machine) { m.Volumes += 2 * scatter })
-		s.next()
-		for _, step := range s.last.Steps {
-			if step.Schedule == scheduling.Attach {
-				to[step.Volume] = step.Machine
-			}
-		}
-		require.Len(t, to, 2)
-		require.NotEqual(t, to[vol(4)], to[vol(5)])
-		return to
+	seeing := func(crowded int) map[fleet.VolumeID]scheduling.Call {
+		return attaches(t, func(s *scene) { s.machine(crowded, func(m *Machine) { m.Volumes += 2 * scatter }) })
 	}
-	var result error
-	if one, other := destinations(6), destinations(7); one[vol(4)] == other[vol(5)] {
-		result = fmt.Errorf("both can end on %s", one[vol(4)])
+	one, other := seeing(6)[vol(4)], seeing(7)[vol(5)]
+	require.Equal(t, one.Machine, other.Machine, "they choose crosswise")
+	require.Contains(t, one.Apart, vol(5))
+	require.Contains(t, other.Apart, vol(4))
+}
+
+func TestRacingOperatorsSendANewMemberToTheSameMachine(t *testing.T) {
+	s := healthy(3)
+	s.member(3).Evict = &fleet.Eviction{Why: "a person asked"}
+	s.next()
+	s.next()
+	seat := s.member(4).Seat
+	require.NotEmpty(t, seat)
+
+	crowded := s.Machines[seat]
+	crowded.Volumes += 2 * scatter
+	s.Machines[seat] = crowded
+	s.see(4, func(v *Seen) { v.Where = scheduling.Volume{ID: vol(4), Version: 1, Status: scheduling.Available} })
+	require.Contains(t, s.next(), "attach c.4 on "+string(seat))
+}
+
+func TestAClusterThatIsDownStillSharesAMachineByChoice(t *testing.T) {
+	calls := attaches(t, func(s *scene) {
+		s.kill(3, 6, 7)
+		s.loseQuorum()
+	})
+	for _, call := range calls {
+		for n := 1; n <= 2; n++ {
+			require.Equal(t, call.Machine != machineID(n), slices.Contains(call.Apart, vol(n)))
+		}
 	}
-	known.Bug{Name: "racing-operators-share-a-machine", Symptom: "both can end on"}.Always(t, result)
 }

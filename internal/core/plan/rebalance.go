@@ -55,7 +55,7 @@ func (t Topology) Relocation(c fleet.Cluster, rebalance bool, now time.Time) *Re
 	}
 	free := func(id fleet.MachineID) bool { return members.in(id.Place()) == 0 }
 	untroubled := func(id fleet.MachineID) bool {
-		return free(id) && setbacksAt(t.machines[id].Site(), c.Setbacks, false, t.machines, now) == 0
+		return free(id) && setbacksAt(t.machines[id].Site(), &c, false, t.machines, now) == 0
 	}
 	for _, m := range c.Members {
 		if at := t.machines[m.Machine]; at.Drained || members.in(at.ID.Place()) > 1 {

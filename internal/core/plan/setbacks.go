@@ -26,23 +26,31 @@ func (p *planner) giveUpOn(m fleet.Member, why string) {
 	if !kept.Evict.Unwell {
 		eviction := *kept.Evict // the record as it was read shares it
 		eviction.Unwell, kept.Evict = true, &eviction
-		p.noteSetback(p.machineOf(m), false)
+		p.noteMemberSetback(m)
 	}
 }
 
-// noteSetback leaves out a machine that may just be dead, since that is avoided anyway, and welcome back.
+// blamable leaves out a machine that may just be dead, since that is avoided anyway, and welcome back.
+func (m Machine) blamable() bool { return m.ID != "" && !m.Silent && !m.Suspect }
+
 func (p *planner) noteSetback(id fleet.MachineID, keeper bool) {
-	if machine := p.Machines[id]; machine.ID != "" && !machine.Silent && !machine.Suspect {
+	if p.Machines[id].blamable() {
 		p.next.Setbacks = p.next.Setbacks.With(id, keeper, p.Now)
+	}
+}
+
+func (p *planner) noteMemberSetback(m fleet.Member) {
+	if id := p.machineOf(m); p.Machines[id].blamable() {
+		p.next.Setbacks = p.next.Setbacks.WithMember(m.Volume, id, p.Now)
 	}
 }
 
 // setbacksAt is how much speaks against a machine: its own setbacks, and each pair in its zone, which
 // may be cut off as a whole.
-func setbacksAt(site fleet.Site, all fleet.Setbacks, asKeeper bool, machines map[fleet.MachineID]Machine, now time.Time) int {
+func setbacksAt(site fleet.Site, c *fleet.Cluster, asKeeper bool, machines map[fleet.MachineID]Machine, now time.Time) int {
 	own, inZone := 0, 0
-	for _, s := range all {
-		if s.Holds(now) && (asKeeper || !s.Keeper) && machines[s.Machine].Zone == site.Zone {
+	for _, s := range c.Setbacks {
+		if s.Against(c, now) && (asKeeper || !s.Keeper) && machines[s.Machine].Zone == site.Zone {
 			if inZone++; s.Machine == site.Machine {
 				own++
 			}
@@ -52,7 +60,7 @@ func setbacksAt(site fleet.Site, all fleet.Setbacks, asKeeper bool, machines map
 }
 
 func (p *planner) setbacksAt(site fleet.Site, asKeeper bool) int {
-	return setbacksAt(site, p.next.Setbacks, asKeeper, p.Machines, p.Now)
+	return setbacksAt(site, &p.next, asKeeper, p.Machines, p.Now)
 }
 
 func failedTries(c fleet.Cluster) (failed int) {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +62,70 @@ func TestNewMembersThatKeepFailingAreTriedEverMoreSlowly(t *testing.T) {
 		s.after(time.Second)
 		require.Len(t, s.Cluster.Members, 5)
 	}
+}
+
+// failAsLearner has a joiner take the learner's place, and be given up and removed.
+func (s *scene) failAsLearner(n int) {
+	leader := s.Volumes[vol(1)].Member
+	s.member(n).Role = fleet.Learner
+	leader.Membership = s.membership()
+	s.see(n, func(v *Seen) { v.Member.Applied = 1 })
+	s.after(stuckGrace + time.Second)
+	leader.Membership = slices.DeleteFunc(s.membership(), func(p fleet.Peer) bool { return p.ID == s.member(n).ID })
+	s.next()
+}
+
+func TestASlowVolumeCountsAgainstItsMachineOnce(t *testing.T) {
+	s := healthy(3)
+	s.slow(2*time.Second, 1, 2)
+	s.loseQuorum()
+	s.after(message.HungAfter)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+	require.Len(t, s.Cluster.Setbacks, 2)
+
+	rejoined := healthy(3)
+	rejoined.Cluster.Setbacks = s.Cluster.Setbacks
+	rejoined.slow(2*time.Second, 2)
+	rejoined.after(sickGrace)
+	require.True(t, rejoined.member(2).Evict.Unwell)
+	require.Len(t, rejoined.Cluster.Setbacks, 2)
+}
+
+func TestASetbackLastsUntilItsClusterIsWhole(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Spec.Members = 5
+	s.add(fleet.Joining)
+	s.failAsLearner(4)
+	require.True(t, s.Cluster.HasRetired(vol(4)))
+	setback := s.Cluster.Setbacks[0]
+	against := func(after time.Duration) int {
+		return setbacksAt(s.Machines["m4"].Site(), &s.Cluster, false, s.Machines, setback.Until.Add(after))
+	}
+	require.Equal(t, 1, against(time.Minute))
+	require.Zero(t, against(2*time.Hour), "a volume that can't be deleted bars no machine for good")
+	s.Cluster.Retired = nil
+	require.Zero(t, against(time.Minute))
+}
+
+func TestAnOldVolumeThatFailsToRejoinDelaysNoNewMember(t *testing.T) {
+	for former, failed := range map[fleet.MemberID]int{0: 1, 7: 0} {
+		s := healthy(3)
+		s.Cluster.Spec.Members = 5
+		s.add(fleet.Joining).Former = former
+		s.failAsLearner(4)
+		require.True(t, s.Cluster.HasRetired(vol(4)))
+		require.Equal(t, failed, failedTries(s.Cluster))
+	}
+}
+
+func TestAJoinerOnAMachineWithASetbackGoesLast(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Spec.Members = 5
+	s.add(fleet.Joining)
+	s.add(fleet.Joining)
+	s.Cluster.Setbacks = s.Cluster.Setbacks.With("m4", false, s.Now)
+	s.next()
+	require.Equal(t, s.member(5).ID, s.Cluster.Proposal.Member)
 }
 
 func TestAQuorumThatRestsOnSlowMembersGivesWayToAQuickOne(t *testing.T) {

@@ -58,6 +58,8 @@ type Step struct {
 	HeadStart time.Duration
 
 	Schedule scheduling.Verb
+	// Apart is the call's, and goes with a Create or an Attach.
+	Apart []fleet.VolumeID
 	// Unused lets a volume be detached from a machine that answers, since no member will run on it.
 	Unused  bool
 	Testify *message.TestifyRequest
@@ -84,7 +86,7 @@ type Step struct {
 
 // Call is the scheduler call of a step with Schedule set.
 func (s Step) Call() scheduling.Call {
-	return scheduling.Call{Verb: s.Schedule, Volume: s.Volume, Machine: s.Machine, Version: s.Version}
+	return scheduling.Call{Verb: s.Schedule, Volume: s.Volume, Machine: s.Machine, Version: s.Version, Apart: s.Apart}
 }
 
 // Mirror is the one that a call to a keeper names, or "".

@@ -27,6 +27,9 @@ type Call struct {
 	// that was paused, and does nothing to a volume that has changed since. Create has none: it does
 	// nothing to a volume that exists.
 	Version uint64 `json:"version,omitempty"`
+	// Apart are the cluster's other members that the caller does not know to be on Machine. Another operator may have
+	// chosen it for one of them, so no call puts the volume there if one has arrived, or is on its way.
+	Apart []fleet.VolumeID `json:"apart,omitzero"`
 }
 
 // Status is the storage system's word on a volume.

@@ -32,16 +32,21 @@ type scheduler struct {
 	mu sync.Mutex
 	// busy makes the calls on a volume run one after another, and attempts counts them.
 	busy     map[fleet.VolumeID]*sync.Mutex
-	attempts map[scheduling.Call]int
+	attempts map[callKind]int
 	// listed is what readers see, by ID. It is ReadAge behind.
 	listed []scheduling.Volume
 	feed   orchestrator.Feed
 }
 
+type callKind struct {
+	verb   scheduling.Verb
+	volume fleet.VolumeID
+}
+
 func newScheduler(m *model, seed uint64, limits world.Limits) *scheduler {
 	s := &scheduler{
 		model: m, seed: seed, limits: limits, reads: rate.NewLimiter(rate.Limit(limits.ReadsPerSecond), 1),
-		buckets: map[scheduling.Verb]*world.Bucket{}, busy: map[fleet.VolumeID]*sync.Mutex{}, attempts: map[scheduling.Call]int{},
+		buckets: map[scheduling.Verb]*world.Bucket{}, busy: map[fleet.VolumeID]*sync.Mutex{}, attempts: map[callKind]int{},
 	}
 	for _, verb := range []scheduling.Verb{scheduling.Create, scheduling.Detach, scheduling.Attach, scheduling.Start} {
 		s.buckets[verb] = new(world.Bucket)
@@ -119,7 +124,7 @@ func (s *scheduler) find(id fleet.VolumeID) (int, bool) {
 // do carries out a call that has left its queue, if the volume is as it expects.
 func (s *scheduler) do(call scheduling.Call) (after scheduling.Volume) {
 	s.mu.Lock()
-	kind := scheduling.Call{Verb: call.Verb, Volume: call.Volume}
+	kind := callKind{call.Verb, call.Volume}
 	busy, attempt := cmp.Or(s.busy[call.Volume], new(sync.Mutex)), s.attempts[kind]
 	s.busy[call.Volume], s.attempts[kind] = busy, attempt+1
 	s.mu.Unlock()

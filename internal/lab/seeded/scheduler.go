@@ -102,6 +102,10 @@ func (w *world) move(d *disk, call scheduling.Call) {
 		d.on = nil
 		w.amend(d, func(v *scheduling.Volume) { v.Machine, v.Address = "", fleet.Address{} })
 	case call.Verb == scheduling.Attach && d.on == nil && (v.Zone == "" || v.Zone == m.Zone):
+		if slices.ContainsFunc(w.volumes, func(other *disk) bool { return other.on == m && slices.Contains(call.Apart, other.id) }) {
+			w.count("attach refused beside a sibling")
+			return
+		}
 		d.on = m
 		w.amend(d, func(v *scheduling.Volume) { v.Machine = m.ID })
 	case call.Verb == scheduling.Start && d.on == m && v.Address == fleet.Address{}:

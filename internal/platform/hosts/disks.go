@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 	"requorum/internal/platform/durable"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
@@ -154,7 +155,9 @@ func (d *Disks) announcement(record machineRecord, list bool) announcement {
 	return a
 }
 
-func (d *Disks) make(_ context.Context, id fleet.VolumeID) (int, error) {
+// make is where the operators' calls for one machine are put in order, so it is what keeps volumes apart.
+func (d *Disks) make(_ context.Context, call scheduling.Call) (int, error) {
+	id := call.Volume
 	if !validVolume(id) {
 		return 0, fleet.Refuse(fleet.Invalid, "%.80q is not a volume's ID", id)
 	}
@@ -162,6 +165,11 @@ func (d *Disks) make(_ context.Context, id fleet.VolumeID) (int, error) {
 	defer d.working.Unlock()
 	if port := d.ports[id]; port != 0 {
 		return port, nil
+	}
+	for _, other := range call.Apart {
+		if d.ports[other] != 0 {
+			return 0, fmt.Errorf("%s has %s, of the same cluster", d.machine.ID, other)
+		}
 	}
 	port, err := d.freePort()
 	if err != nil {

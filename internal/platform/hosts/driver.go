@@ -185,7 +185,7 @@ func (d *Driver) Do(ctx context.Context, call scheduling.Call, begun func()) (sc
 	switch now := d.show(call.Volume); {
 	case !call.Expects(now.Volume):
 	case call.Verb == scheduling.Create && now.record.version == 0: // a name is never used twice
-		err = d.create(ctx, call.Volume, call.Machine)
+		err = d.create(ctx, call)
 	case call.Verb == scheduling.Delete && now.Status == scheduling.Available:
 		err = d.delete(ctx, call.Volume, now.record)
 	}
@@ -196,12 +196,13 @@ func (d *Driver) Do(ctx context.Context, call scheduling.Call, begun func()) (sc
 }
 
 // create records the volume last. Of two operators that race, one leaves a blank directory, which hear removes.
-func (d *Driver) create(ctx context.Context, id fleet.VolumeID, on fleet.MachineID) error {
+func (d *Driver) create(ctx context.Context, call scheduling.Call) error {
+	id, on := call.Volume, call.Machine
 	m := d.machine(on)
 	if m.version == 0 || m.value.Removed {
 		return fleet.Refuse(fleet.Invalid, "there is no machine %.80q", on)
 	}
-	port, err := makeVolume.Call(ctx, d.disks, m.value.Disks(), id)
+	port, err := makeVolume.Call(ctx, d.disks, m.value.Disks(), call)
 	if err != nil {
 		return fmt.Errorf("make %s on %s: %w", id, on, err)
 	}

@@ -31,8 +31,8 @@ var (
 
 // What an operator asks of a machine's Disks.
 var (
-	// makeVolume returns the first of the member's ports.
-	makeVolume = rpc.New[fleet.VolumeID, int]("disks/make", pki.Operator)
+	// makeVolume takes a Create, and returns the first of the member's ports.
+	makeVolume = rpc.New[scheduling.Call, int]("disks/make", pki.Operator).Version(2)
 	dropVolume = rpc.New[drop, rpc.None]("disks/drop", pki.Operator)
 )
 

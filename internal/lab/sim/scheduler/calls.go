@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -147,7 +148,7 @@ func (s *scheduler) begin(call scheduling.Call) (due time.Time, applies bool) {
 	case scheduling.Detach:
 		applies = available && here && !s.local()
 	case scheduling.Attach:
-		applies = available && r.Machine == "" && (r.Zone == "" || string(r.Zone) == s.machines[call.Machine].Zone) && s.hasRoom(call.Machine)
+		applies = available && r.Machine == "" && (r.Zone == "" || string(r.Zone) == s.machines[call.Machine].Zone) && s.hasRoom(call.Machine) && s.keepsApart(call)
 	case scheduling.Start:
 		// One that has an address is placed again, since its machine may have lost that in a power cut.
 		applies = available && here
@@ -183,6 +184,13 @@ func (s *scheduler) hasRoom(machine fleet.MachineID) bool {
 		}
 	}
 	return used < s.File.Topology.VolumesPerMachine
+}
+
+func (s *scheduler) keepsApart(call scheduling.Call) bool {
+	return !slices.ContainsFunc(call.Apart, func(id fleet.VolumeID) bool {
+		r := s.journal.volumes[id]
+		return r != nil && r.Machine == call.Machine || s.arriving[id] == call.Machine
+	})
 }
 
 // recordOf returns the volume's record, or a new one that says it is Gone.

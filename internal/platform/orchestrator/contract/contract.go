@@ -45,6 +45,7 @@ func Run(t *testing.T, p Platform) {
 		"a placed volume has a directory and an address of its own": suite.places,
 		"a late call changes nothing":                               suite.ignoresLateCalls,
 		"operators that race make one volume":                       suite.makesOne,
+		"operators that race put no two members on one machine":     suite.keepsApart,
 		"a silent machine's volume is not gone":                     suite.keepsSilentVolumes,
 		"a volume is on one machine, with all of its data":          suite.movesWholeOrNot,
 		"a watch keeps a copy equal to the listings":                suite.watches,
@@ -141,6 +142,33 @@ func (s suite) makesOne() {
 	require.DirExists(s, s.Dir(winner).Volume(id))
 	loser := map[fleet.MachineID]fleet.MachineID{s.here: s.there, s.there: s.here}[winner]
 	require.EventuallyWithT(s, func(t *assert.CollectT) { require.NoDirExists(t, s.Dir(loser).Volume(id)) }, patience, poll)
+}
+
+func (s suite) keepsApart() {
+	ids := []fleet.VolumeID{"apart.1", "apart.2"}
+	// A refusal may be an error, or a reply that shows no change.
+	put := func(by orchestrator.Scheduler, id fleet.VolumeID, apart ...fleet.VolumeID) {
+		v, err := by.Do(s.Context(), scheduling.Call{Verb: scheduling.Create, Volume: id, Machine: s.there, Apart: apart}, func() {})
+		if err == nil && v.Machine == "" {
+			attach := v.Call(scheduling.Attach, s.there)
+			attach.Apart = apart
+			_, _ = by.Do(s.Context(), attach, func() {})
+		}
+	}
+	machines := func() []fleet.MachineID {
+		return []fleet.MachineID{s.read(s.One, ids[0]).Machine, s.read(s.One, ids[1]).Machine}
+	}
+	var racers sync.WaitGroup
+	racers.Go(func() { put(s.One, ids[0], ids[1]) })
+	racers.Go(func() { put(s.Other, ids[1], ids[0]) })
+	racers.Wait()
+	require.ElementsMatch(s, []fleet.MachineID{s.there, ""}, machines())
+
+	put(s.One, ids[slices.Index(machines(), "")])
+	require.Equal(s, []fleet.MachineID{s.there, s.there}, machines(), "a caller that knows may share")
+	for _, id := range ids {
+		s.do(s.read(s.One, id).Call(scheduling.Delete, ""))
+	}
 }
 
 func (s suite) keepsSilentVolumes() {

@@ -199,6 +199,12 @@ func describeLoss(b fleet.Block) string {
 		}
 		return "any later writes; none is known"
 	}
+	switch { // a count of zero is only one that is not known
+	case b.LostRevisions == 0:
+		return "at least " + counted(b.LostEntries, "entry") + ", with any writes among them"
+	case b.LostEntries == 0:
+		return "at least " + counted(b.LostRevisions, "revision")
+	}
 	return fmt.Sprintf("at least %s (%s)", counted(b.LostRevisions, "revision"), counted(b.LostEntries, "entry"))
 }
 

@@ -29,3 +29,8 @@ func TestAPlanDoesNotCountALeapAgainstTheBackup(t *testing.T) {
 	look.Backup.Revision = 1e9 + 1
 	require.Equal(t, "2 revisions more than the survivor", optionsOf(look, now)[2].Loses)
 }
+
+func TestALossIsNeverAtLeastNothing(t *testing.T) {
+	require.Equal(t, "at least 3 entries, with any writes among them", describeLoss(fleet.Block{LostEntries: 3}))
+	require.Equal(t, "at least 100 revisions", describeLoss(fleet.Block{LostRevisions: 100}))
+}

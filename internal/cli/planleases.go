@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	// listLeasesFor bounds the wait for a listing, which may have to download a backup.
-	listLeasesFor = 25 * time.Second
+	// listLeasesFor bounds the wait for a listing, which may have to download a backup and search the archive.
+	listLeasesFor = 35 * time.Second
 	// The text of a plan shows this many leases, and keys of each.
 	leasesShown, keysShown = 20, 5
 
-	lostLocks = "Locks taken in lost writes are unknown: their holders may go on while others take them."
+	lostLocks = "Locks taken in lost writes are unknown, unless a copy in reach shows them: their holders may go on while others take them."
 )
 
 // planLeases is what an override would do to the tenant's leases.
@@ -71,7 +71,7 @@ func (l *planLeases) show(w io.Writer, prefix string) {
 	limit := inSeconds(l.RevokeUpTo)
 	if l.TenantLeases == nil {
 		line("An override revokes the tenant's leases of up to %s, with their keys, and stays shut for as long as the longest.", limit)
-		line("Longer leases come back alive, unless the archive shows that they were released since. They are not listed: %s.", l.Unlisted)
+		line("Longer leases come back alive, unless a copy shows that they were released since. They are not listed: %s.", l.Unlisted)
 		return
 	}
 	if l.Revoked == 0 {
@@ -79,19 +79,29 @@ func (l *planLeases) show(w io.Writer, prefix string) {
 	} else {
 		line("An override revokes %s of up to %s, with their keys, and stays shut for %s more.", counted(l.Revoked, "lease"), limit, inSeconds(l.LongestRevoked))
 	}
+	if l.LongestLost > l.LongestRevoked {
+		line("It stays shut for %s, for the holder of a lease that was granted in the lost writes.", inSeconds(l.LongestLost))
+	}
 	if l.KeptCount > 0 {
-		line("These come back alive, unless the archive shows that they were released since. A higher --revoke-leases revokes them too:")
+		line("These come back alive, unless a copy shows that they were released since. A higher --revoke-leases revokes them too:")
 	}
-	for _, lease := range l.Kept[:min(len(l.Kept), leasesShown)] {
-		keys := ""
-		for _, key := range lease.Keys[:min(len(lease.Keys), keysShown)] {
-			keys += " " + strconv.Quote(key)
+	list := func(leases []fleet.TenantLease, count int) {
+		for _, lease := range leases[:min(len(leases), leasesShown)] {
+			keys := ""
+			for _, key := range lease.Keys[:min(len(lease.Keys), keysShown)] {
+				keys += " " + strconv.Quote(key)
+			}
+			line("  lease %x, of %s, with %s:%s", lease.ID, inSeconds(lease.TTL), counted(lease.KeyCount, "key"), keys)
 		}
-		line("  lease %x, of %s, with %s:%s", lease.ID, inSeconds(lease.TTL), counted(lease.KeyCount, "key"), keys)
+		if count > leasesShown {
+			line("  and %d more; -o json lists them", count-leasesShown)
+		}
 	}
-	if l.KeptCount > leasesShown {
-		line("  and %d more; -o json lists them", l.KeptCount-leasesShown)
+	list(l.Kept, l.KeptCount)
+	if l.LostCount > 0 {
+		line("These were granted, or given these keys, in the lost writes. Others can take such a lock at once, while its holder goes on. A higher --revoke-leases waits for them:")
 	}
+	list(l.Lost, l.LostCount)
 	if l.Partial {
 		line("Only the newest part of the database could be searched in time, so older keys may be missing.")
 	}

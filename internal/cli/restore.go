@@ -94,11 +94,12 @@ func restoreCommand(g *globals) *cobra.Command {
 	var req message.RestoreRequest
 	var uid, at string
 	var accept bool
-	var wait time.Duration
+	var wait, revoke time.Duration
 	cmd := &cobra.Command{
 		Use: "restore CLUSTER (--to-revision N | --to-time T) (--as NEW | --accept-data-loss --reason TEXT)", Short: "Bring back a cluster's keys as they were",
 		Long: "Make a new cluster with the keys as they were at a revision or a time, or take the cluster itself back. That is an\n" +
-			"override: it is on record, the revision leaps forward, and short leases are revoked. A gap or a bad checksum is refused.",
+			"override: it is on record, the revision leaps forward, and short leases are revoked, as are those that have ended since.\n" +
+			"With --revoke-leases 0s every lease and key comes back. A gap or a bad checksum is refused.",
 		Example: "  requorum restore billing --to-time 2027-01-06T09:30:00Z --as billing-before\n  requorum restore billing --to-revision 5120 --accept-data-loss --reason 'a mistaken delete'",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) (err error) {
@@ -107,7 +108,12 @@ func restoreCommand(g *globals) *cobra.Command {
 					return fleet.Refuse(fleet.Invalid, "--to-time must be like 2027-01-06T09:30:00Z, with its zone, not %.60q", at)
 				}
 			}
+			if cmd.Flags().Changed(revokeFlag) {
+				req.RevokeLeases = &revoke
+			}
 			switch {
+			case req.As != "" && req.RevokeLeases != nil:
+				return fleet.Refuse(fleet.Invalid, "--as revokes no lease, so it takes no --%s", revokeFlag)
 			case (at == "") == (req.To.Revision == 0):
 				return fleet.Refuse(fleet.Invalid, "give one of --to-revision, from 1, and --to-time")
 			case req.As != "" && accept:
@@ -141,6 +147,9 @@ func restoreCommand(g *globals) *cobra.Command {
 					return
 				}
 				fmt.Fprintf(w, "%s has the keys of %s as of revision %d. Reach it with: %s\n", name, req.Cluster, made.Revision, g.command("env %s", name))
+				if req.As == "" && revoke > 0 {
+					fmt.Fprintf(w, "It lacks the keys of leases of up to %s, and of those that have ended since. A restore with --as, or --%s 0s, has them all.\n", inSeconds(int64(revoke/time.Second)), revokeFlag)
+				}
 			})
 		}),
 	}
@@ -151,6 +160,7 @@ func restoreCommand(g *globals) *cobra.Command {
 	f.BoolVar(&accept, "accept-data-loss", false, "restore in place, and give up every later write")
 	f.StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the override")
 	f.BoolVar(&req.ConfirmedStopped, "confirm-stopped", false, "confirm that the members which can't be sealed are off")
+	addRevokeFlag(cmd, &revoke)
 	f.StringVar(&uid, "uid", "", uidHelp)
 	f.DurationVar(&wait, "wait", 30*time.Minute, "how long to wait for the cluster to take writes; 0 does not wait")
 	return cmd

@@ -3,12 +3,17 @@ package admin
 import (
 	"context"
 	"slices"
+	"time"
 
+	"requorum/internal/control/leaselogs"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/api"
 )
+
+// leaseLogsTimeout is short, since a person waits, and the source's database and the archive are yet to be read.
+const leaseLogsTimeout = 5 * time.Second
 
 // listLeases has an agent read what a plan's override would rebuild from: the source's own, or any for a backup.
 func (s *Server) listLeases(ctx context.Context, req api.LeasesRequest) (none fleet.TenantLeases, _ error) {
@@ -28,6 +33,16 @@ func (s *Server) listLeases(ctx context.Context, req api.LeasesRequest) (none fl
 		return none, err
 	}
 	read := api.ReadLeasesRequest{VolumeRef: message.VolumeRef{UID: look.Record.UID, Volume: block.Source}, Backup: block.Backup, UpTo: req.UpTo}
+	agentOf := func(id fleet.MachineID) string {
+		if i := slices.IndexFunc(machines, func(m scheduling.Machine) bool { return m.ID == id }); i >= 0 {
+			return machines[i].Agent
+		}
+		return ""
+	}
+	reading, cancel := context.WithTimeout(ctx, leaseLogsTimeout)
+	defer cancel()
+	read.After, read.Tail = look.Cut.Last, leaselogs.Read(reading, s.Agents, agentOf, read.UID, look.Cut.Tail)
+	read.Lost = leaselogs.Read(reading, s.Agents, agentOf, read.UID, look.Cut.Lost)
 	if block.Backup != nil {
 		read.Volume = look.Volumes[0].Volume // only for an agent to be asked about
 	} else {

@@ -116,6 +116,9 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 		var t fleet.Testimony
 		request := *s.Testify
 		request.Promised = w.promised(ctx, c, s.Volume, s.Machine)
+		if c.Override != nil && c.Override.RevokeLeases > fleet.DefaultRevokeLeases {
+			request.RevokeLeases = c.Override.RevokeLeases
+		}
 		if t, err = insist(ctx, s, testifyTimeout, api.Testify, o.Agents, agent, request); err == nil {
 			w.keep(s.Volume, func(r *result) {
 				r.testimony, r.testifiedAt, r.testifiedIn, r.thorough = &t, time.Now(), c.Generation, s.Testify.Thorough
@@ -145,11 +148,15 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 		w.keepFailure(s.Carry.To, err)
 		said = runsAs(s.Carry.To, s.Carry.Mirrors, state)
 	case s.Rewrite != nil:
-		if s.Rewrite.Kind == fleet.AsSource {
-			err = o.relayTail(ctx, agent, s.Rewrite.To, s.Rewrite.Origin.Tail)
+		request := *s.Rewrite
+		if request.Kind == fleet.AsSource {
+			if request.Lost, err = o.lostLeaseLogs(ctx, c, request.Origin); err != nil {
+				return nil, err // it says nothing against the source
+			}
+			err = o.relayTail(ctx, agent, request.To, request.Origin.Tail)
 		}
 		if err == nil {
-			_, err = ask(ctx, longTimeout, api.Rewrite, o.Agents, agent, *s.Rewrite)
+			_, err = ask(ctx, longTimeout, api.Rewrite, o.Agents, agent, request)
 		}
 		w.keepFailure(s.Rewrite.To, err)
 	case s.Run != nil:

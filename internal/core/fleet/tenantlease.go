@@ -39,6 +39,11 @@ type TenantLeases struct {
 	// Kept are the others, shortest first. KeptCount is how many there are, listed or not.
 	Kept      []TenantLease `json:"kept"`
 	KeptCount int           `json:"keptCount"`
+	// Lost are the leases over the limit that were granted or given keys in the lost writes, with those keys, as far as a copy
+	// shows them. Nobody waits for their holders. LongestLost is the longest TTL among those within it, which are waited for.
+	Lost        []TenantLease `json:"lost,omitzero"`
+	LostCount   int           `json:"lostCount,omitzero"`
+	LongestLost int64         `json:"longestLost,omitzero"`
 	// Partial is set if the database was too large to read in time, so that older keys may be missing.
 	Partial bool `json:"partial,omitempty"`
 }

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"requorum/internal/core/fleet"
 )
 
@@ -9,6 +11,8 @@ type ReconstructRequest struct {
 	ClusterRef
 	To fleet.Moment      `json:"to"`
 	As fleet.ClusterName `json:"as"`
+	// Began is a base that no listing of the store shows. The operator sets it.
+	Began *fleet.Backup `json:"began,omitzero"`
 }
 
 // RestoreRequest makes a new cluster if it has As, and otherwise is an override.
@@ -16,6 +20,8 @@ type RestoreRequest struct {
 	ReconstructRequest
 	Reason           string `json:"reason,omitempty"`
 	ConfirmedStopped bool   `json:"confirmedStopped,omitempty"`
+	// RevokeLeases is as in OverrideRequest.
+	RevokeLeases *time.Duration `json:"revokeLeases,omitzero"`
 }
 
 // ClusterRef tells a cluster from its namesakes.

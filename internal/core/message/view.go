@@ -71,6 +71,8 @@ type Assessment struct {
 	GuaranteedRevision fleet.Revision `json:"guaranteedRevision"`
 	// Fence goes with Block: it is what would keep the missing members from answering after an override.
 	Fence fence.Fence `json:"fence,omitzero"`
+	// Cut goes with it too.
+	Cut fleet.Cut `json:"cut,omitzero"`
 	// BackupsUnchecked is set if the store could not be listed, so that it may have a fresher one.
 	BackupsUnchecked bool `json:"backupsUnchecked,omitempty"`
 }

@@ -8,50 +8,57 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/platform/backup"
 )
 
-// releaseSearch bounds the search of the archive for released leases, since the cluster is down meanwhile.
-const releaseSearch = 10 * time.Second
+// archiveSearch bounds the search of the archive for what became of leases, since the cluster is down meanwhile.
+const archiveSearch = 10 * time.Second
 
-// findReleases returns what the archive and the source's own log show of the leases that an override would
-// revive, or nil. It goes on with what it could read: an override must work with no store.
-func (a *agent) findReleases(id fleet.Identity, dataDir string, t etcddir.Target) *etcddir.Releases {
-	o, cluster := t.Origin, backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}
-	// A restore asks for the leases of its moment, and an imported snapshot is of another history.
-	if t.Kind != fleet.AsSource || o.Revoke == (fleet.Revocation{}) || o.FromArchive() || o.Backup != nil && !cluster.Holds(*o.Backup) {
+// findLostLeases returns what the archive, the source's own log and others show of leases in the entries that an override gives up, or nil.
+func (a *agent) findLostLeases(req message.RewriteRequest, dataDir, snapshot string) *etcddir.LostLeases {
+	o, cluster := req.Origin, backup.Cluster{Name: req.To.Volume.Cluster(), UID: req.To.UID}
+	if req.Kind != fleet.AsSource || o.Revoke == (fleet.Revocation{}) {
 		return nil
 	}
-	kept, path, list := o.Log.Last, dataDir, etcddir.Leases
+	path, list := dataDir, etcddir.Leases
 	if o.Backup != nil {
-		kept, path, list = o.Backup.Applied, t.Snapshot, etcddir.SnapshotLeases
+		path, list = snapshot, etcddir.SnapshotLeases
 	}
-	leases, err := list(path, etcddir.LeaseQuery{UpTo: o.Revoke.UpTo})
-	if err == nil && leases.KeptCount == 0 && len(o.Tail) == 0 {
-		return nil
+	leases, unlisted := list(path, etcddir.LeaseQuery{UpTo: o.Revoke.UpTo})
+	remnants, unread := etcddir.RemnantLeaseLogs(dataDir, o.End())
+	if err := errors.Join(unlisted, unread); err != nil {
+		slog.Warn("not all of the tenant's leases could be read", "volume", req.To.Volume, "err", err)
 	}
-	found := etcddir.NewReleases(kept, leases.Kept...)
-	if err := errors.Join(a.addArchived(cluster, found), found.AddRemnants(dataDir)); err != nil {
-		slog.Warn("a long lease that was released may come back", "cluster", cluster.Name, "read through", found.After(), "err", err)
+	return a.followLeases(a.life, cluster, o.End(), leases.Kept, append(remnants, req.Lost...))
+}
+
+// followLeases reads the archive after the last entry that is kept, and then some logs. It goes on with what
+// it could read: an override must work with no store.
+func (a *agent) followLeases(ctx context.Context, c backup.Cluster, after fleet.Position, kept []fleet.TenantLease, logs []fleet.LeaseLog) *etcddir.LostLeases {
+	found := etcddir.NewLostLeases(after, kept...)
+	if err := a.addArchived(ctx, c, found); err != nil {
+		slog.Warn("a lease that was released or granted in lost writes may be missed", "cluster", c.Name, "read through", found.After(), "err", err)
 	}
+	found.Add(logs...)
 	return found
 }
 
-func (a *agent) addArchived(c backup.Cluster, found *etcddir.Releases) error {
-	if a.ArchiveEvery == 0 {
+func (a *agent) addArchived(ctx context.Context, c backup.Cluster, found *etcddir.LostLeases) error {
+	if a.ArchiveEvery == 0 || a.BackupURL == "" {
 		return nil
 	}
 	store, err := a.archiveStore()
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(a.life, releaseSearch)
+	ctx, cancel := context.WithTimeout(ctx, archiveSearch)
 	defer cancel()
 	segments, err := store.Segments(ctx, c)
 	if err != nil {
 		return err
 	}
 	segments = slices.DeleteFunc(segments, func(g backup.Segment) bool { return g.Last.Compare(found.After()) <= 0 })
-	return eachSegment(ctx, store, c, segments, func(_ backup.Segment, contents backup.Contents) error { return found.Add(contents.Entries) })
+	return eachSegment(ctx, store, c, segments, func(_ backup.Segment, contents backup.Contents) error { return found.AddEntries(contents.Entries) })
 }

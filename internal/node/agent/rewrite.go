@@ -131,6 +131,6 @@ func (a *agent) rewriteData(s *slot, lock *volume.Lock, req message.RewriteReque
 			return err
 		}
 	}
-	target.Released = a.findReleases(req.To, volume.DataDir(s.dir), target)
+	target.Lost = a.findLostLeases(req, volume.DataDir(s.dir), target.Snapshot)
 	return etcddir.Rewrite(volume.DataDir(s.dir), target)
 }

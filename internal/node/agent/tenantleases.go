@@ -7,6 +7,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/platform/backup"
 	"requorum/internal/wire/api"
 )
 
@@ -14,7 +15,16 @@ import (
 const keySearch = 10 * time.Second
 
 // readLeases does not take the volume's turn: a seal must never wait for a person's question.
-func (a *agent) readLeases(ctx context.Context, req api.ReadLeasesRequest) (none fleet.TenantLeases, _ error) {
+func (a *agent) readLeases(ctx context.Context, req api.ReadLeasesRequest) (fleet.TenantLeases, error) {
+	found, err := a.readSourceLeases(ctx, req)
+	if err == nil && req.After != (fleet.Position{}) {
+		cluster := backup.Cluster{Name: req.Volume.Cluster(), UID: req.UID}
+		a.followLeases(ctx, cluster, req.After, found.Kept, req.Lost).Describe(&found, req.UpTo)
+	}
+	return found, err
+}
+
+func (a *agent) readSourceLeases(ctx context.Context, req api.ReadLeasesRequest) (none fleet.TenantLeases, _ error) {
 	if req.Backup != nil {
 		return a.readBackupLeases(ctx, *req.Backup, req.UpTo)
 	}
@@ -26,7 +36,7 @@ func (a *agent) readLeases(ctx context.Context, req api.ReadLeasesRequest) (none
 	if !Owns(a.glance(s).manifest, req.VolumeRef) {
 		return none, fleet.Refuse(fleet.Mismatch, "%s does not have the data of %s", a.machine, req.Volume)
 	}
-	return etcddir.Leases(volume.DataDir(s.dir), etcddir.LeaseQuery{UpTo: req.UpTo, Until: time.Now().Add(keySearch)})
+	return etcddir.Leases(volume.DataDir(s.dir), etcddir.LeaseQuery{UpTo: req.UpTo, Until: time.Now().Add(keySearch), Tail: req.Tail})
 }
 
 func (a *agent) readBackupLeases(ctx context.Context, b fleet.Backup, upTo time.Duration) (none fleet.TenantLeases, _ error) {

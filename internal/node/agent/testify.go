@@ -39,7 +39,7 @@ func (a *agent) testify(ctx context.Context, req message.TestifyRequest) (fleet.
 		t, err := a.sealAndRead(s, req.VolumeRef, req.Seal, req.Thorough)
 		if req.Thorough && t.Disk != nil {
 			var unread error // the other volumes may show what this one can't
-			if t.Disk.ShortLease, unread = etcddir.LongestLease(volume.DataDir(s.dir), *t.Disk, fleet.DefaultRevokeLeases); unread != nil {
+			if t.Disk.ShortLease, unread = etcddir.LongestLease(volume.DataDir(s.dir), *t.Disk, max(req.RevokeLeases, fleet.DefaultRevokeLeases)); unread != nil {
 				slog.Warn("not all of the tenant's leases could be read", "volume", s.id, "err", unread)
 			}
 		}

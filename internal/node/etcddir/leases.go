@@ -29,6 +29,8 @@ type LeaseQuery struct {
 	UpTo time.Duration
 	// Until is when the search for keys ends. It reads the whole database, from its newest revision.
 	Until time.Time
+	// Tail follows a directory's own log.
+	Tail []fleet.LeaseLog
 }
 
 // Leases lists the tenants' leases of a data directory, with its whole log applied. It changes no byte,
@@ -48,7 +50,7 @@ func Leases(dataDir string, q LeaseQuery) (fleet.TenantLeases, error) {
 	if err != nil {
 		return fleet.TenantLeases{}, err
 	}
-	return listLeases(c.db.path, tail, q)
+	return listLeases(c.db.path, append(tail, requestsOf(q.Tail)...), q)
 }
 
 // LongestLease returns the longest TTL, up to a limit, among the leases that may be alive in a directory as Read
@@ -123,9 +125,14 @@ func listLeases(path string, tail []*pb.InternalRaftRequest, q LeaseQuery) (foun
 	for _, lease := range l.leases {
 		found.Kept = append(found.Kept, *lease)
 	}
-	slices.SortFunc(found.Kept, func(a, b fleet.TenantLease) int { return cmp.Or(cmp.Compare(a.TTL, b.TTL), cmp.Compare(a.ID, b.ID)) })
-	found.Kept, found.KeptCount = found.Kept[:min(len(found.Kept), maxListedLeases)], len(found.Kept)
+	found.Kept, found.KeptCount = shortest(found.Kept), len(found.Kept)
 	return found, err
+}
+
+// shortest returns as many as a listing names, in its order.
+func shortest(leases []fleet.TenantLease) []fleet.TenantLease {
+	slices.SortFunc(leases, func(a, b fleet.TenantLease) int { return cmp.Or(cmp.Compare(a.TTL, b.TTL), cmp.Compare(a.ID, b.ID)) })
+	return leases[:min(len(leases), maxListedLeases)]
 }
 
 // leaseListing gathers keys from the newest write back, so the first word of a key is its last.

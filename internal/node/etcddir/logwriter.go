@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -116,8 +118,16 @@ func (l *newLog) change(kind raftpb.ConfChangeType, id fleet.MemberID, member *m
 	if member != nil {
 		cc.Context, _ = json.Marshal(member) // it has only strings and numbers
 	}
+	l.add(raftpb.EntryConfChange, pbutil.MustMarshalMessage(cc))
+}
+
+// revoke appends a committed revocation of a tenant's lease.
+func (l *newLog) revoke(id lease.LeaseID) {
+	r := &pb.InternalRaftRequest{Header: &pb.RequestHeader{Username: rootUser}, LeaseRevoke: &pb.LeaseRevokeRequest{ID: int64(id)}}
+	l.add(raftpb.EntryNormal, pbutil.MustMarshalMessage(r))
+}
+
+func (l *newLog) add(kind raftpb.EntryType, data []byte) {
 	l.commit = l.kept.Last.Index + fleet.Index(len(l.appended)) + 1
-	l.appended = append(l.appended, &raftpb.Entry{
-		Type: raftpb.EntryConfChange.Enum(), Term: new(uint64(l.term)), Index: new(uint64(l.commit)), Data: pbutil.MustMarshalMessage(cc),
-	})
+	l.appended = append(l.appended, &raftpb.Entry{Type: kind.Enum(), Term: new(uint64(l.term)), Index: new(uint64(l.commit)), Data: data})
 }

@@ -42,3 +42,31 @@ func TestAnOverrideRevivesNoLongLeaseThatWasReleased(t *testing.T) {
 	}
 	known.Bug{Name: "an-override-revives-a-long-lease", Symptom: "held again"}.Always(t, result)
 }
+
+// The lock was taken after the source's last entry. To wait for every such lease would keep a cluster shut for hours.
+func TestAnOverrideWaitsForALongLeaseThatWasTakenInLostWrites(t *testing.T) {
+	t.Parallel()
+	const ttl = 10 * time.Minute
+	waitOf := func(limit time.Duration, shown bool) time.Duration {
+		n := alone(t, "a")
+		n.put("plain", 1, 1)
+		n.stop()
+		target := n.overrideOf(1)
+		kept := target.Origin.Log.Last
+		if target.Origin.Revoke.UpTo, target.Lost = limit, NewLostLeases(kept); shown {
+			target.Lost.Add(lostEntry(kept, 1, grantEntry(1, int64(ttl/time.Second))), lostEntry(kept, 2, lockEntry("lock", 1)))
+		}
+		defer n.become(target).start().ready().stop()
+		wait, err := LongestRevoked(n.etcd.Server.Backend())
+		require.NoError(t, err)
+		return wait
+	}
+	require.Equal(t, ttl, waitOf(time.Hour, true))
+	for _, wait := range []time.Duration{waitOf(time.Minute, true), waitOf(time.Hour, false)} { // over the limit, and shown by no copy
+		var result error
+		if wait < ttl {
+			result = errors.New("another client can take the lock while its holder still has it")
+		}
+		known.Bug{Name: "an-override-does-not-wait-for-a-lost-lease", Symptom: "its holder still has it"}.Always(t, result)
+	}
+}

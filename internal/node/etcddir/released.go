@@ -1,148 +1,203 @@
 package etcddir
 
 import (
-	"cmp"
 	"maps"
 	"slices"
+	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/auth"
+	"go.etcd.io/etcd/server/v3/lease"
 
 	"requorum/internal/core/fleet"
 )
 
 const rootUser = "root"
 
-// Releases gathers the revocations of leases among the committed entries that an override gives up. A lease
-// that ended there has no holder left, so it can go however long it is, and nobody is waited for.
-type Releases struct {
+// entriesToEnableAuth is the fewest that do so in a cluster with no user: root, its role, and the switch.
+const entriesToEnableAuth = 3
+
+// LostLeases gathers what became of leases in the entries that an override gives up. One that ended there has no holder
+// left, so it can go however long it is, and nobody is waited for. One that began there may still have a holder.
+type LostLeases struct {
 	// after is the last entry that was kept, or has been added.
 	after fleet.Position
-	// found is by lease.
-	found map[int64][]loggedRevoke
-	// kept are leases that the source is known to have. granted are others, which began in lost entries and so can't come back.
-	kept, granted map[int64]bool
+	// kept has the TTLs of the leases that the source is known to have.
+	kept map[int64]int64
+	// released has the revocations of each lease that may be the source's.
+	released map[int64][]loggedRevoke
+	// granted are the leases that began in lost entries, and may be alive.
+	granted map[int64]loggedGrant
 	// attached are the keys that lost entries may have given to each lease.
 	attached map[int64]map[string]bool
 	auth     lostAuth
 }
 
-// lostAuth is what the lost entries so far may have done to users, roles and auth.
-type lostAuth struct{ Changed, Enabled, Gap bool }
+// lostAuth counts the lost entries so far that changed users or roles, that enabled auth, and that are missing.
+type lostAuth struct{ Changed, Enabled, Missing int }
+
+type loggedGrant struct {
+	ttl  int64
+	user string
+	auth lostAuth
+}
 
 // loggedRevoke is a request to revoke a lease. The log does not say whether it was denied, which depends on the
 // caller's rights and the lease's keys at that time, and the source has older ones.
 type loggedRevoke struct {
-	Payload  []byte
+	Lease    lease.LeaseID
 	Caller   auth.AuthInfo
 	Attached [][]byte
 	Auth     lostAuth
 }
 
-// judgeable reports whether the request was permitted in its time, provided that the source permits it.
-func (r loggedRevoke) judgeable(users auth.AuthStore) bool {
-	hadUsers := max(users.Revision(), r.Caller.Revision) > 1
-	guarded := users.IsAuthEnabled() || r.Auth.Enabled || r.Auth.Gap && hadUsers
+// permitted reports whether the request is sure to have been, in its time. keys are the lease's in the source.
+func (r loggedRevoke) permitted(users auth.AuthStore, keys []string) bool {
+	hadUsers := max(users.Revision(), r.Caller.Revision) > 1 || r.Auth.Changed > 0
+	guarded := users.IsAuthEnabled() || r.Auth.Enabled > 0 || r.Auth.Missing > 0 && hadUsers || r.Auth.Missing >= entriesToEnableAuth
 	if !guarded || r.Caller.Username == rootUser {
 		return true
 	}
 	denied := func(key []byte) bool { return users.IsPutPermitted(&r.Caller, key) != nil }
-	return r.Auth == lostAuth{} && !slices.ContainsFunc(r.Attached, denied)
+	mayWrite := !slices.ContainsFunc(r.Attached, denied) && !slices.ContainsFunc(keys, func(key string) bool { return denied([]byte(key)) })
+	return r.Auth == lostAuth{} && (mayWrite || users.IsAdminPermitted(&r.Caller) == nil)
 }
 
-// NewReleases begins after the last entry that is kept. kept has the source's long leases, as far as they are known.
-func NewReleases(after fleet.Position, kept ...fleet.TenantLease) *Releases {
-	r := &Releases{after: after, found: map[int64][]loggedRevoke{}, kept: map[int64]bool{}, granted: map[int64]bool{}, attached: map[int64]map[string]bool{}}
-	for _, l := range kept {
-		r.kept[l.ID] = true
+// NewLostLeases begins after the last entry that is kept. kept has the source's long leases, as far as they are known.
+func NewLostLeases(after fleet.Position, kept ...fleet.TenantLease) *LostLeases {
+	l := &LostLeases{
+		after: after, kept: map[int64]int64{}, released: map[int64][]loggedRevoke{},
+		granted: map[int64]loggedGrant{}, attached: map[int64]map[string]bool{},
 	}
-	return r
+	for _, lease := range kept {
+		l.kept[lease.ID] = lease.TTL
+	}
+	return l
 }
 
 // After is the entry that it has reached.
-func (r *Releases) After() fleet.Position { return r.after }
+func (l *LostLeases) After() fleet.Position { return l.after }
 
-// Add takes an excerpt's entries. It may overlap what is there, or leave a gap.
-func (r *Releases) Add(entries [][]byte) error {
+// AddEntries takes committed ones. They may overlap what is there, or leave a gap.
+func (l *LostLeases) AddEntries(entries [][]byte) error {
 	for _, raw := range entries {
 		e, err := parseEntry(raw)
 		if err != nil {
 			return err
 		}
-		r.add(e)
+		l.add(leaseLogOf(e, true))
 	}
 	return nil
 }
 
-// AddRemnants takes those of a directory's log that it shows to be committed.
-func (r *Releases) AddRemnants(dataDir string) error {
-	found, err := locate(dataDir).remnants(r.after)
-	if err != nil {
-		return err
+// Add is the same for the parts of some logs, in any order.
+func (l *LostLeases) Add(logs ...fleet.LeaseLog) {
+	for _, log := range slices.SortedStableFunc(slices.Values(logs), func(a, b fleet.LeaseLog) int { return a.After.Compare(b.After) }) {
+		l.add(log)
 	}
-	return found.each(func(e entry) error {
-		if e.Index <= found.commits[e.Term] {
-			r.add(e)
-		}
-		return nil
-	})
 }
 
-func (r *Releases) add(e entry) {
-	if e.Compare(r.after) <= 0 {
+func (l *LostLeases) add(log fleet.LeaseLog) {
+	switch {
+	case log.Last.Compare(l.after) <= 0:
 		return
-	}
-	r.auth.Gap, r.after = r.auth.Gap || e.Index != r.after.Index+1, e.Position
-	switch asked := request(e); {
-	case asked == nil:
-	case asked.LeaseGrant != nil:
-		if id := asked.LeaseGrant.ID; !r.kept[id] && r.found[id] == nil { // or else it was refused, or follows the release
-			r.granted[id] = true
-		}
-	case asked.LeaseRevoke != nil && r.granted[asked.LeaseRevoke.ID]:
-		delete(r.granted, asked.LeaseRevoke.ID)
-	case asked.LeaseRevoke != nil:
-		id, caller := asked.LeaseRevoke.ID, auth.AuthInfo{Username: asked.GetHeader().GetUsername(), Revision: asked.GetHeader().GetAuthRevision()}
-		found := loggedRevoke{Payload: slices.Clone(e.payload), Caller: caller, Auth: r.auth}
-		for key := range r.attached[id] {
-			found.Attached = append(found.Attached, []byte(key))
-		}
-		r.found[id] = append(r.found[id], found)
-	case asked.AuthEnable != nil:
-		r.auth.Enabled = true
-	case changesRights(asked):
-		r.auth.Changed = true
+	case log.After.Compare(l.after) <= 0:
+	case log.After.Index < l.after.Index: // another override came between
+		l.auth.Missing += entriesToEnableAuth
 	default:
-		r.attach(asked.Put, asked.Txn)
+		l.auth.Missing += int(min(log.After.Index-l.after.Index, entriesToEnableAuth))
 	}
-}
-
-// changesRights is true for all that raises the users' revision, since a request of an older one is denied.
-func changesRights(r *pb.InternalRaftRequest) bool {
-	return cmp.Or(r.AuthDisable != nil, r.AuthUserAdd != nil, r.AuthUserDelete != nil, r.AuthUserChangePassword != nil,
-		r.AuthUserGrantRole != nil, r.AuthUserRevokeRole != nil, r.AuthRoleAdd != nil, r.AuthRoleDelete != nil,
-		r.AuthRoleGrantPermission != nil, r.AuthRoleRevokePermission != nil)
-}
-
-// attach takes both branches of a transaction. Either argument may be nil.
-func (r *Releases) attach(put *pb.PutRequest, txn *pb.TxnRequest) {
-	if id := put.GetLease(); id != 0 && !r.granted[id] {
-		if r.attached[id] == nil {
-			r.attached[id] = map[string]bool{}
+	for _, e := range log.Events {
+		if e.At.Compare(l.after) > 0 {
+			l.note(e)
 		}
-		r.attached[id][string(put.Key)] = true
 	}
-	for _, op := range slices.Concat(txn.GetSuccess(), txn.GetFailure()) {
-		r.attach(op.GetRequestPut(), op.GetRequestTxn())
+	l.after = log.Last
+}
+
+func (l *LostLeases) note(e fleet.LeaseEvent) {
+	grant, granted := l.granted[e.Lease]
+	_, kept := l.kept[e.Lease]
+	switch e.Kind {
+	case fleet.LeaseGranted:
+		if !kept || l.released[e.Lease] != nil || l.auth.Missing > 0 { // or else it was refused
+			l.granted[e.Lease] = loggedGrant{max(e.TTL, grant.ttl), e.User, l.auth}
+		}
+	case fleet.LeaseRevoked:
+		if kept || !granted {
+			found := loggedRevoke{Lease: lease.LeaseID(e.Lease), Caller: auth.AuthInfo{Username: e.User, Revision: e.UsersRevision}, Auth: l.auth}
+			for key := range l.attached[e.Lease] {
+				found.Attached = append(found.Attached, []byte(key))
+			}
+			l.released[e.Lease] = append(l.released[e.Lease], found)
+		}
+		if granted && (e.User == rootUser || e.User == grant.user && l.auth == grant.auth) {
+			if delete(l.granted, e.Lease); !kept {
+				delete(l.attached, e.Lease)
+			}
+		}
+	case fleet.KeyAttached:
+		if l.attached[e.Lease] == nil {
+			l.attached[e.Lease] = map[string]bool{}
+		}
+		l.attached[e.Lease][string(e.Key)] = true
+	case fleet.AuthEnabled:
+		l.auth.Enabled++
+	case fleet.RightsChanged:
+		l.auth.Changed++
 	}
 }
 
-// all is empty for nil.
-func (r *Releases) all() (all []loggedRevoke) {
-	if r != nil {
-		for _, id := range slices.Sorted(maps.Keys(r.found)) {
-			all = append(all, r.found[id]...)
+// revocations is empty for nil.
+func (l *LostLeases) revocations() (all []loggedRevoke) {
+	if l != nil {
+		for _, id := range slices.Sorted(maps.Keys(l.released)) {
+			all = append(all, l.released[id]...)
 		}
 	}
 	return all
+}
+
+// longest returns the longest TTL, up to a limit, among the leases that began in lost entries and may be alive. It is zero for nil.
+func (l *LostLeases) longest(upTo time.Duration) (longest time.Duration) {
+	if l != nil {
+		for _, grant := range l.granted {
+			if within(grant.ttl, upTo) {
+				longest = max(longest, time.Duration(grant.ttl)*time.Second)
+			}
+		}
+	}
+	return longest
+}
+
+// Describe adds to a listing of the source's leases, which has that limit.
+func (l *LostLeases) Describe(found *fleet.TenantLeases, upTo time.Duration) {
+	ttls := maps.Clone(l.kept)
+	maps.DeleteFunc(ttls, func(id, _ int64) bool { return l.attached[id] == nil })
+	for id, grant := range l.granted {
+		if !within(grant.ttl, upTo) {
+			ttls[id] = grant.ttl
+		}
+	}
+	var lost []fleet.TenantLease
+	keyBytes := 0
+	for _, id := range slices.Sorted(maps.Keys(ttls)) {
+		lease := fleet.TenantLease{ID: id, TTL: ttls[id], Keys: []string{}, KeyCount: len(l.attached[id])}
+		for _, key := range slices.Sorted(maps.Keys(l.attached[id])) {
+			if keyBytes += len(key); keyBytes <= maxListedKeyBytes {
+				lease.Keys = append(lease.Keys, escapeBytes([]byte(key)))
+			}
+		}
+		lost = append(lost, lease)
+	}
+	found.Lost, found.LostCount, found.LongestLost = shortest(lost), len(lost), int64(l.longest(upTo)/time.Second)
+}
+
+// endedLeases returns the source's leases over a limit that some of the requests are sure to have revoked.
+func endedLeases(requests []loggedRevoke, users auth.AuthStore, lessor lease.Lessor, over time.Duration) (ended []lease.LeaseID) {
+	for _, r := range requests {
+		if l := lessor.Lookup(r.Lease); l != nil && !within(l.TTL(), over) && r.permitted(users, l.Keys()) {
+			ended = append(ended, r.Lease)
+		}
+	}
+	return slices.Compact(ended)
 }

@@ -26,6 +26,11 @@ func lockEntry(key string, id int64) *raftpb.Entry {
 	return asEntry(&pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte(key), Lease: id}})
 }
 
+// lostEntry is the nth after the last that is kept.
+func lostEntry(kept fleet.Position, n int, e *raftpb.Entry) fleet.LeaseLog {
+	return leaseLogOf(entry{Position: fleet.Position{Term: kept.Term, Index: kept.Index + fleet.Index(n)}, payload: e.GetData()}, true)
+}
+
 // overrideOf is a target that gives up a generation, and revokes the leases of up to a minute.
 func (n *node) overrideOf(g fleet.Generation) Target {
 	target := n.target(fleet.AsSource, g+1, uint32(g)+1, n.read().Log)
@@ -42,12 +47,12 @@ func TestAnOverrideEndsTheLongLeasesThatLostEntriesReleased(t *testing.T) {
 	kept := n.appendTail(grantEntry(1, 3600), lockEntry("released", 1), grantEntry(2, 3600), lockEntry("held", 2),
 		grantEntry(3, 3600), lockEntry("granted again", 3)).Log.Last
 	target := n.overrideOf(1)
-	target.Released = NewReleases(kept)
+	target.Lost = NewLostLeases(kept)
 	for i, e := range []*raftpb.Entry{revokeEntry(2), revokeEntry(1), revokeEntry(3), grantEntry(3, 3600)} { // the first is not a lost one
 		e.Term, e.Index = new(uint64(kept.Term)), new(uint64(kept.Index)+uint64(i))
 		raw, err := proto.Marshal(e)
 		require.NoError(t, err)
-		require.NoError(t, target.Released.Add([][]byte{raw}))
+		require.NoError(t, target.Lost.AddEntries([][]byte{raw}))
 	}
 	var keys []string
 	for _, kv := range n.become(target).start().ready().get("").Kvs {
@@ -104,10 +109,45 @@ func TestAnOverrideEndsALeaseOnlyIfItsRevocationWasPermitted(t *testing.T) {
 			}
 			kept := n.appendTail(tail...).Log.Last
 			target := n.overrideOf(1)
-			target.Released = NewReleases(kept, fleet.TenantLease{ID: 1})
+			target.Lost = NewLostLeases(kept, fleet.TenantLease{ID: 1})
 			for i, e := range c.lost {
 				if e != nil {
-					target.Released.add(entry{Position: fleet.Position{Term: kept.Term, Index: kept.Index + fleet.Index(i+1)}, payload: e.GetData()})
+					target.Lost.Add(lostEntry(kept, i+1, e))
+				}
+			}
+			left, err := Leases(n.become(target).dir, LeaseQuery{UpTo: time.Minute})
+			require.NoError(t, err)
+			require.Equal(t, c.held, left.KeptCount == 1)
+			require.Equal(t, c.held, n.start().ready().etcd.Server.KV().Rev() == int64(target.Origin.MinRevision), "etcd itself must agree")
+		})
+	}
+}
+
+// A member that has yet to apply the enabling of auth logs a revocation with no login, which is then denied.
+func TestAGapMayHideTheFirstEnablingOfAuth(t *testing.T) {
+	t.Parallel()
+	addRoot := asEntry(&pb.InternalRaftRequest{AuthUserAdd: &pb.AuthUserAddRequest{Name: rootUser}})
+	for name, c := range map[string]struct {
+		held bool
+		lost []*raftpb.Entry // nil is a gap
+	}{
+		"all of it":         {true, []*raftpb.Entry{nil, nil, nil, revokeEntry(1)}},
+		"in pieces":         {true, []*raftpb.Entry{nil, lockEntry("lock", 1), nil, nil, revokeEntry(1)}},
+		"its last steps":    {true, []*raftpb.Entry{addRoot, nil, nil, revokeEntry(1)}},
+		"too short a gap":   {false, []*raftpb.Entry{nil, nil, revokeEntry(1)}},
+		"after the release": {false, []*raftpb.Entry{revokeEntry(1), nil, nil, nil, addRoot}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := alone(t, "a")
+			n.put("plain", 1, 1)
+			n.stop()
+			kept := n.appendTail(grantEntry(1, 3600), lockEntry("lock", 1)).Log.Last
+			target := n.overrideOf(1)
+			target.Lost = NewLostLeases(kept, fleet.TenantLease{ID: 1})
+			for i, e := range c.lost {
+				if e != nil {
+					target.Lost.Add(lostEntry(kept, i+1, e))
 				}
 			}
 			left, err := Leases(n.become(target).dir, LeaseQuery{UpTo: time.Minute})
@@ -115,6 +155,31 @@ func TestAnOverrideEndsALeaseOnlyIfItsRevocationWasPermitted(t *testing.T) {
 			require.Equal(t, c.held, left.KeptCount == 1)
 		})
 	}
+}
+
+func TestALeaseThatBeganInLostEntriesIsWaitedForOrListed(t *testing.T) {
+	t.Parallel()
+	by := func(user string, r *pb.InternalRaftRequest) *raftpb.Entry {
+		r.Header = &pb.RequestHeader{Username: user}
+		return asEntry(r)
+	}
+	kept := fleet.Position{Term: 1, Index: 10}
+	lost := NewLostLeases(kept, fleet.TenantLease{ID: 1, TTL: 7200}, fleet.TenantLease{ID: 2, TTL: 7200})
+	for i, e := range []*raftpb.Entry{
+		lockEntry("under an old lease", 1), grantEntry(2, 59), // refused, since it exists
+		grantEntry(3, 50), revokeEntry(3), grantEntry(4, 20),
+		by("bob", &pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: 5, TTL: 30}}),
+		by("eve", &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 5}}), // perhaps denied
+		grantEntry(6, 600), lockEntry("lock", 6), grantEntry(7, 900), lockEntry("released", 7), revokeEntry(7),
+	} {
+		lost.Add(lostEntry(kept, i+1, e))
+	}
+	var found fleet.TenantLeases
+	lost.Describe(&found, time.Minute)
+	require.Equal(t, fleet.TenantLeases{LongestLost: 30, LostCount: 2, Lost: []fleet.TenantLease{
+		{ID: 6, TTL: 600, Keys: []string{"lock"}, KeyCount: 1}, {ID: 1, TTL: 7200, Keys: []string{"under an old lease"}, KeyCount: 1},
+	}}, found)
+	require.Equal(t, 10*time.Minute, lost.longest(time.Hour))
 }
 
 func TestOnlyACommittedRemnantReleasesALease(t *testing.T) {
@@ -128,9 +193,11 @@ func TestOnlyACommittedRemnantReleasesALease(t *testing.T) {
 		}
 	})
 	flip(t, dir, "key2.")
-	found := NewReleases(fleet.Position{Term: 1, Index: 1})
-	require.NoError(t, found.AddRemnants(dir))
-	require.Equal(t, []loggedRevoke{{Payload: revokeEntry(3).GetData(), Auth: lostAuth{Gap: true}}}, found.all())
+	found := NewLostLeases(fleet.Position{Term: 1, Index: 1})
+	remnants, err := RemnantLeaseLogs(dir, found.After())
+	require.NoError(t, err)
+	found.Add(remnants...)
+	require.Equal(t, []loggedRevoke{{Lease: 3, Auth: lostAuth{Missing: 1}}}, found.revocations())
 }
 
 // After a rebuild of the ledger, the first override's generation passes for one that opened.

@@ -125,7 +125,8 @@ func (m memberDir) build(t Target, from contents, place func(from, to string) er
 // buildDatabase returns the log that goes with the database that it made.
 func (m memberDir) buildDatabase(t Target, from contents, place func(from, to string) error) (newLog, error) {
 	job := settlement{Database: m.db(), MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock, Self: newMember(t.IDs.Member, t.Name, t.PeerURL)}
-	job.Released, job.Unwaited = t.Released.all(), t.Origin.Unwaited
+	job.Released, job.Unwaited = t.Lost.revocations(), t.Origin.Unwaited
+	job.Revoke.GivenUp = max(job.Revoke.GivenUp, t.Lost.longest(job.Revoke.UpTo))
 	var last fleet.Index
 	switch {
 	case t.Kind == fleet.AsSource && (t.Snapshot != "" || t.Replay != nil):
@@ -162,7 +163,12 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 	}
 	log := t.planSettled(last)
 	job.Applied = log.kept.Base
-	return log, job.run()
+	err := job.run()
+	// In the log, since they depend on what could be read. The database must follow from the origin alone, for BeginAgain.
+	for _, id := range job.Ended {
+		log.revoke(id)
+	}
+	return log, err
 }
 
 // restore puts the target's snapshot in a database's place, and returns the entries to apply to it.

@@ -56,9 +56,10 @@ type settlement struct {
 	Kept fleet.KeptRevisions
 	// ForgetKept drops an earlier note of that. A snapshot's may be of another cluster, whose generations have the same numbers.
 	ForgetKept bool
-	// Released are requests that revoke leases, which follow the tail.
+	// Released are requests that revoke leases, and are only judged. Ended is the result: the long leases that they ended.
 	Released []loggedRevoke
-	// Revoke, if set, comes next, so that its deletions are in the history that is compacted.
+	Ended    []lease.LeaseID
+	// Revoke, if set, follows the tail, so that its deletions are in the history that is compacted.
 	Revoke fleet.Revocation
 	// Unwaited is as in fleet.Origin.
 	Unwaited bool
@@ -91,6 +92,9 @@ func init() {
 	if err == nil {
 		err = s.settle()
 	}
+	if err == nil {
+		err = json.NewEncoder(os.Stdout).Encode(s.Ended)
+	}
 	if err != nil {
 		giveUp(err)
 	}
@@ -117,9 +121,10 @@ func (s *settlement) run() error {
 	// The child dies with the thread that started it, so that it can't outlive a killed agent.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	var result bytes.Buffer
 	var complaint strings.Builder
 	cmd := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{settlerName}, Stdin: bytes.NewReader(job), Stderr: &complaint,
+		Path: "/proc/self/exe", Args: []string{settlerName}, Stdin: bytes.NewReader(job), Stdout: &result, Stderr: &complaint,
 		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	}
 	if err := cmd.Run(); err != nil {
@@ -131,7 +136,7 @@ func (s *settlement) run() error {
 		}
 		return fmt.Errorf("etcd could not open and update a copy of the database: %s: %w", first, err)
 	}
-	return nil
+	return json.Unmarshal(result.Bytes(), &s.Ended)
 }
 
 func (s *settlement) open(lg *zap.Logger) (backend.Backend, error) {
@@ -314,11 +319,7 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		}
 		return nil
 	})
-	for _, r := range s.Released {
-		if r.judgeable(users) {
-			apply.Apply(lg, &raftpb.Entry{Data: r.Payload}, applier, nobody, membership.ApplyBoth)
-		}
-	}
+	s.Ended = endedLeases(s.Released, users, lessor, s.Revoke.UpTo)
 	return err
 }
 

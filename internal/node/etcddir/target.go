@@ -30,8 +30,8 @@ type Target struct {
 	Spend    bool
 	// Replay has the entries from Snapshot, or from nothing, up to Origin.Archived.
 	Replay *Replay
-	// Released, if set, ends those leases in an override's source.
-	Released *Releases
+	// Lost, if set, has the leases that an override's source ends, or waits for, beside its own short ones.
+	Lost *LostLeases
 	// KeepFrom asks a source to keep the entries after this index, where they are on disk.
 	KeepFrom fleet.Index
 	// Shared is as in message.RewriteRequest.

@@ -29,4 +29,8 @@ type ReadLeasesRequest struct {
 	message.VolumeRef
 	Backup *fleet.Backup `json:"backup,omitempty"`
 	UpTo   time.Duration `json:"upTo"`
+	// After is the last entry that would be kept. Tail takes the volume there, and Lost goes on from it.
+	After fleet.Position   `json:"after,omitzero"`
+	Tail  []fleet.LeaseLog `json:"tail,omitzero"`
+	Lost  []fleet.LeaseLog `json:"lost,omitzero"`
 }

@@ -1,0 +1,65 @@
+// Package leaselogs reads what volumes and mirrors show of tenants' leases, for an agent that can't fetch from them itself.
+package leaselogs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/wire/api"
+)
+
+// The result must fit a request. An event takes up to eventBytes there, and six times its user's name and twice its key.
+const maxBytes, eventBytes = 6 << 20, 200
+
+// Read returns what it could read of the parts before the context ended, oldest first. The first parts have the first claim on its room.
+func Read(ctx context.Context, agents *http.Client, agentOf func(fleet.MachineID) string, uid fleet.ClusterUID, parts []fleet.LogPart) (logs []fleet.LeaseLog) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make([]chan fleet.LeaseLog, len(parts))
+	for i, part := range parts {
+		results[i] = make(chan fleet.LeaseLog, 1)
+		go func() {
+			log, err := read(ctx, agents, agentOf(part.Machine), uid, part)
+			if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+				slog.Warn("a log could not be searched for leases", "volume", part.Volume, "mirror", part.Mirror, "error", err)
+			}
+			results[i] <- log
+		}()
+	}
+	room := maxBytes
+	for i, part := range parts {
+		if slices.ContainsFunc(logs, func(l fleet.LeaseLog) bool { return l.After.Compare(part.After) <= 0 && l.Last.Compare(part.Last) >= 0 }) {
+			continue
+		}
+		if log := newest(<-results[i], &room); log.After != log.Last {
+			logs = append(logs, log)
+		}
+	}
+	slices.SortStableFunc(logs, func(a, b fleet.LeaseLog) int { return a.After.Compare(b.After) })
+	return logs
+}
+
+func read(ctx context.Context, agents *http.Client, agent string, uid fleet.ClusterUID, part fleet.LogPart) (fleet.LeaseLog, error) {
+	stream, err := api.ReadTail.Open(ctx, agents, agent, api.TailRequest{UID: uid, Stretch: part.Stretch, Salvage: true})
+	if err != nil {
+		return fleet.LeaseLog{}, err
+	}
+	defer stream.Close()
+	return etcddir.ReadLeaseLog(stream, part)
+}
+
+// newest returns as much of a log's end as there is room for, and takes that room.
+func newest(log fleet.LeaseLog, room *int) fleet.LeaseLog {
+	for _, e := range slices.Backward(log.Events) {
+		if *room -= eventBytes + 6*len(e.User) + 2*len(e.Key); *room < 0 {
+			log.After, log.Events = e.At, slices.DeleteFunc(log.Events, func(other fleet.LeaseEvent) bool { return other.At.Index <= e.At.Index })
+			break
+		}
+	}
+	return log
+}

@@ -1,0 +1,141 @@
+package acceptance
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/core/message"
+	"requorum/internal/lab/sim"
+	"requorum/internal/node/etcddir"
+)
+
+// hold puts a key under a new lease, and returns the revision of that.
+func (u user) hold(etcd *clientv3.Client, key string, ttl time.Duration) (id clientv3.LeaseID, revision int64) {
+	u.eventually(func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(u.t.Context(), 5*time.Second)
+		defer cancel()
+		lease, err := etcd.Grant(ctx, int64(ttl/time.Second))
+		require.NoError(t, err)
+		reply, err := etcd.Put(ctx, key, "mine", clientv3.WithLease(lease.ID))
+		require.NoError(t, err)
+		id, revision = lease.ID, reply.Header.Revision
+	})
+	return id, revision
+}
+
+func (u user) release(etcd *clientv3.Client, key string, id clientv3.LeaseID) {
+	u.eventually(func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(u.t.Context(), 5*time.Second)
+		defer cancel()
+		_, _ = etcd.Revoke(ctx, id) // an earlier try may have done it
+		found, err := etcd.Get(ctx, key)
+		require.NoError(t, err)
+		require.Zero(t, found.Count)
+	})
+}
+
+func TestARestoreRevivesNoLongLeaseThatWasReleasedUnlessItIsToldTo(t *testing.T) {
+	t.Parallel()
+	u := up(t, "topology: {machinesPerRack: 3}\nrebalance: false\nclusters: [{name: shop}]")
+	etcd := u.etcd()
+	u.hold(etcd, "held", time.Hour)
+	released, point := u.hold(etcd, "released", time.Hour)
+	u.release(etcd, "released", released)
+	restore := []string{"restore", "shop", "--to-revision", fmt.Sprint(point), "--accept-data-loss", "--reason", "a mistake"}
+	require.Contains(t, u.run(restore...), "--revoke-leases 0s")
+	left, _ := u.contents("shop")
+	require.Equal(t, map[string]string{"held": "mine"}, left)
+
+	u.await(message.Healthy, 2)
+	u.run(append(restore, "--revoke-leases", "0s")...)
+	left, _ = u.contents("shop")
+	require.Equal(t, map[string]string{"held": "mine", "released": "mine"}, left)
+	u.run("audit")
+}
+
+// The last releases come after the archive was brought up to date, so only the volumes that are given up show them.
+func TestARestoreRevivesNoLongLeaseThatWasReleasedMeanwhile(t *testing.T) {
+	t.Parallel()
+	u := up(t, "mirror: none\nrebalance: false\nclusters: [{name: shop}]")
+	etcd := u.etcd()
+	leases, point := make([]clientv3.LeaseID, 100), int64(0)
+	for i := range leases {
+		leases[i], point = u.hold(etcd, fmt.Sprint(i), time.Hour)
+	}
+	done := make(chan []string, 1)
+	go func() {
+		var released []string
+		for i, id := range leases {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := etcd.Revoke(ctx, id)
+			if cancel(); err != nil {
+				break
+			}
+			released = append(released, fmt.Sprint(i))
+			time.Sleep(20 * time.Millisecond)
+		}
+		done <- released
+	}()
+	u.run("restore", "shop", "--to-revision", fmt.Sprint(point), "--accept-data-loss", "--reason", "a mistake")
+	released := <-done
+	left, _ := u.contents("shop")
+	for _, key := range released {
+		require.NotContains(t, left, key)
+	}
+	require.GreaterOrEqual(t, len(left), len(leases)-len(released)-1, "one that failed may have been applied")
+}
+
+// One member's mirror is all that is left of the writes since the backup, and it can't be joined to that.
+func TestAnOverrideLearnsOfLeasesFromAMirror(t *testing.T) {
+	t.Parallel()
+	const lockLife = 2 * time.Minute
+	store := t.TempDir()
+	u := up(t, "lease: 2s\ntopology: {machinesPerRack: 3}\nrebalance: false\nbackups: {url: 'file://"+store+"', every: 720h}\nclusters: [{name: shop, layout: [z0, z0, z1]}]")
+	etcd := u.etcd()
+	u.hold(etcd, "held", time.Hour)
+	released, _ := u.hold(etcd, "released", time.Hour)
+	u.eventually(func(c *assert.CollectT) {
+		require.Len(c, report[access.Explanation](c, u, "explain", "shop").Record.InForce(1), 1)
+	})
+	u.run("backup", "shop")
+	mark := filepath.Join(store, "requorum-store.txt")
+	require.NoError(t, os.Remove(mark)) // so that nothing more is archived
+	u.release(etcd, "released", released)
+	u.hold(etcd, "taken", 3*time.Hour)
+	u.hold(etcd, "lock", lockLife)
+	u.eventually(func(t *assert.CollectT) { u.mustRun(t, "verify") }) // so the mirrored member has them all
+	u.loseEveryVolume()
+	require.NoError(t, os.WriteFile(mark, nil, 0o600))
+
+	plan := u.blockedPlan()
+	u.eventually(func(c *assert.CollectT) {
+		require.Regexp(c, `(?s)in the lost writes.*of 120s, with 1 key: "lock".*of 10800s, with 1 key: "taken"`, u.run("plan", "shop"))
+		plan = report[shownPlan](c, u, "plan", "shop", "--revoke-leases", "5m")
+		require.EqualValues(c, lockLife/time.Second, plan.Leases.LongestLost)
+	})
+	u.run("override", "shop", "--plan", plan.ID, "--accept-data-loss", "--confirm-stopped", "--revoke-leases", "5m", "--reason", "fire")
+	u.eventually(func(c *assert.CollectT) {
+		require.Regexp(c, `stays shut for [1-9]`, u.run("explain", "shop"))
+	})
+	u.eventually(func(c *assert.CollectT) { // the gates are still shut
+		processes := report[[]sim.Process](c, u, "sim", "ps")
+		source := string(report[access.Explanation](c, u, "explain", "shop").Record.Origin.Source)
+		i := slices.IndexFunc(processes, func(p sim.Process) bool { return strings.Contains(p.DataDir, source) })
+		require.GreaterOrEqual(c, i, 0)
+		left, err := etcddir.Leases(processes[i].DataDir, etcddir.LeaseQuery{Until: time.Now().Add(time.Minute)})
+		require.NoError(c, err)
+		require.Len(c, left.Kept, 1)
+		require.Equal(c, []string{"held"}, left.Kept[0].Keys)
+	})
+}

@@ -53,8 +53,10 @@ func (s *Server) preferArchive(ctx context.Context, look message.Assessment) err
 		return nil
 	}
 	base, name := *look.Block.Backup, look.Record.Spec.Name
-	if (backup.Cluster{Name: name, UID: backup.Imported}).Holds(base) { // a restore goes on only from the cluster's own snapshots
-		return nil
+	if (backup.Cluster{Name: name, UID: backup.Imported}).Holds(base) {
+		if began, err := s.Backups.Began(ctx, look.Record, s.Store.Certificates); began == nil {
+			return err // no restore could go on from it
+		}
 	}
 	chain, err := s.Backups.ChainFrom(ctx, backup.Cluster{Name: name, UID: look.Record.UID}, base)
 	if end := chain.Reaches(); err == nil && end.Revision > base.Revision && end.Time.Sub(base.At) >= staleBackup {

@@ -24,7 +24,11 @@ func (s *Server) listEras(ctx context.Context, ref message.ClusterRef) ([]fleet.
 	if err != nil {
 		return nil, err
 	}
-	history, err := s.Backups.History(ctx, cluster)
+	began, err := s.began(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	history, err := s.Backups.History(ctx, cluster, began)
 	eras := history.Eras()
 	if n := len(eras); err != nil || n < 2 || eras[n-1].From != eras[n-1].To {
 		return eras, err
@@ -33,8 +37,26 @@ func (s *Server) listEras(ctx context.Context, ref message.ClusterRef) ([]fleet.
 	brief, cancel := context.WithTimeout(ctx, listingFlushTimeout)
 	defer cancel()
 	s.flush(brief, ref)
-	history, err = s.Backups.History(ctx, cluster)
+	history, err = s.Backups.History(ctx, cluster, began)
 	return history.Eras(), err
+}
+
+// began returns the base of a cluster that is down, and has had no backup since it began from a snapshot. One
+// that serves will soon have a backup, which deletes that base.
+func (s *Server) began(ctx context.Context, ref message.ClusterRef) (*fleet.Backup, error) {
+	record, found := s.Store.Cached(ref.Cluster)
+	if !found || record.UID != ref.UID {
+		return nil, nil
+	}
+	began, err := s.Backups.Began(ctx, record.Cluster, s.Store.Certificates)
+	if began == nil || err != nil || record.Blocked != nil {
+		return began, err
+	}
+	look, err := s.assess(ctx, ref.Cluster) // the record may not have the block yet, and a paused cluster's never does
+	if look.Block == nil {
+		return nil, err
+	}
+	return began, err
 }
 
 // flush has the cluster's leader archive all that it has committed, if there is one. What can be
@@ -103,7 +125,7 @@ func (s *Server) specOf(ctx context.Context, ref message.ClusterRef) (fleet.Spec
 }
 
 func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest) (made fleet.Backup, _ error) {
-	if err := message.CheckReason(req.Reason); err != nil {
+	if err := (message.OverrideRequest{Reason: req.Reason, RevokeLeases: req.RevokeLeases}).Check(); err != nil {
 		return made, err
 	}
 	look, err := s.assess(ctx, req.Cluster)
@@ -159,6 +181,9 @@ func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest
 	s.flush(ctx, req.ClusterRef)
 	machines, err := s.Scheduler.Machines(ctx)
 	if err != nil {
+		return none, err
+	}
+	if req.Began, err = s.began(ctx, req.ClusterRef); err != nil {
 		return none, err
 	}
 	machines = slices.Clone(machines)

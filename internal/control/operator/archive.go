@@ -27,7 +27,11 @@ func (w *worker) archive(ctx context.Context, c fleet.Cluster) *fleet.Archive {
 	}
 	w.turn.yield()
 	found, err := within(ctx, archiveTimeout, func(ctx context.Context) (*fleet.Archive, error) {
-		return w.o.backups.Furthest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
+		began, err := w.o.backups.Began(ctx, c, w.o.store.Certificates)
+		if err != nil {
+			return nil, err
+		}
+		return w.o.backups.Furthest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, began)
 	})
 	if err != nil {
 		w.log.Warn("the archive could not be listed", "error", err)

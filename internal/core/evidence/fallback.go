@@ -19,7 +19,7 @@ func Fallback(c fleet.Cluster, certificates []fleet.Certificate, own *fleet.Back
 	if seed := stored(origin.Backup); seed != nil {
 		// Its own term and revision are of a history that was given up, or another cluster's. It counts as
 		// what it became: the entry and the revision that its generation began at.
-		seed.Applied, seed.Revision = fleet.Position{Term: g.FirstTerm(), Index: seed.Applied.Index + 1}, max(seed.Revision, origin.MinRevision)
+		seed.Applied, seed.Revision = firstEntry(g, *seed), max(seed.Revision, origin.MinRevision)
 		if own == nil || own.Applied.Compare(seed.Applied) < 0 {
 			return seed
 		}
@@ -29,6 +29,28 @@ func Fallback(c fleet.Cluster, certificates []fleet.Certificate, own *fleet.Back
 		return seed
 	}
 	return own
+}
+
+// Began returns the database that a cluster's history began with, if that was made from one of the stored snapshots, or nil.
+// Until the cluster has a later backup, it is the only base for the archive and the mirrors.
+func Began(c fleet.Cluster, certificates []fleet.Certificate, stored []fleet.Backup) *fleet.Backup {
+	g, origin := beginning(c, certificates)
+	i := slices.IndexFunc(stored, func(b fleet.Backup) bool { return origin.Backup != nil && b.Key == origin.Backup.Key })
+	opening := slices.IndexFunc(c.Openings, func(o fleet.OpenedAt) bool { return o.Generation == g })
+	if i < 0 || opening < 0 {
+		return nil
+	}
+	base := stored[i]
+	base.Applied, base.At = firstEntry(g, base), c.Openings[opening].At
+	if base.Became = (fleet.Beginning{Generation: g, MinRevision: origin.MinRevision, Revoke: origin.Revoke}); origin.MinRevision != 0 {
+		base.Revision = max(base.Revision+1, origin.MinRevision)
+	}
+	return &base
+}
+
+// firstEntry is where the log of a generation begins, if its source is made from a snapshot.
+func firstEntry(g fleet.Generation, snapshot fleet.Backup) fleet.Position {
+	return fleet.Position{Term: g.FirstTerm(), Index: snapshot.Applied.Index + 1}
 }
 
 // beginning follows the history that last opened back to the generation that began it from a snapshot.
@@ -41,7 +63,7 @@ func beginning(c fleet.Cluster, certificates []fleet.Certificate) (fleet.Generat
 		}
 	}
 	for g := c.Opened; g != 0; g = min(g-1, origins[g].Log.Last.Term.Generation()) {
-		if origins[g].Backup != nil {
+		if origins[g].Backup != nil && !origins[g].FromArchive() {
 			return g, origins[g]
 		}
 	}

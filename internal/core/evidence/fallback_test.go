@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,4 +46,22 @@ func TestARestoresSnapshotComesBeforeWhatItGaveUp(t *testing.T) {
 
 	back := fleet.Cluster{Generation: 3, Opened: 3, Origin: fleet.Origin{Log: fleet.LogAt(at(1, 45)), MinRevision: leapedTo + RevisionLeap}}
 	require.Equal(t, givenUp, Fallback(back, certificates, givenUp, imports), "an override has gone back to what the restore gave up")
+}
+
+func TestAHistoryBeganWithWhatItsSourceMadeOfASnapshot(t *testing.T) {
+	at := func(g fleet.Generation, i fleet.Index) fleet.Position {
+		return fleet.Position{Term: g.FirstTerm(), Index: i}
+	}
+	seed, opened := fleet.Backup{Key: "restored", Applied: at(1, 33), Revision: 10}, time.Unix(100, 0)
+	restore := fleet.Origin{Backup: &seed, MinRevision: RevisionLeap, Revoke: fleet.Revocation{UpTo: time.Minute, After: 1}}
+	c := fleet.Cluster{Generation: 2, Opened: 2, Origin: restore, MinRevision: RevisionLeap, Openings: []fleet.OpenedAt{{Generation: 2, At: opened}}}
+	want := &fleet.Backup{Key: "restored", Applied: at(2, 34), Revision: RevisionLeap, At: opened, Became: fleet.Beginning{Generation: 2, MinRevision: RevisionLeap, Revoke: restore.Revoke}}
+	require.Equal(t, want, Began(c, nil, []fleet.Backup{seed}))
+	require.Nil(t, Began(c, nil, nil), "it is not in the store")
+
+	// A rebuild on that base has the writes since, so the snapshot must not pass for its beginning.
+	c.Generation, c.Opened, c.Origin = 3, 3, fleet.Origin{Backup: want, Archived: at(2, 40), Log: fleet.LogAt(at(2, 50))}
+	certificates := []fleet.Certificate{{Generation: 2, Origin: restore}}
+	require.Equal(t, want, Began(c, certificates, []fleet.Backup{seed}))
+	require.Equal(t, want.Applied, Fallback(c, certificates, nil, []fleet.Backup{seed}).Applied)
 }

@@ -12,3 +12,10 @@ type Archive struct {
 
 // FromArchive reports whether the source is made from the backup store with nothing lost.
 func (o Origin) FromArchive() bool { return o.Archived.Index != 0 }
+
+// Beginning is all that a source changes in a snapshot before its log begins, so that it can be done again.
+type Beginning struct {
+	Generation  Generation `json:"generation"`
+	MinRevision Revision   `json:"minRevision,omitempty"`
+	Revoke      Revocation `json:"revoke,omitzero"`
+}

@@ -113,6 +113,8 @@ type Backup struct {
 	Applied  Position  `json:"applied"`
 	Revision Revision  `json:"revision"`
 	At       time.Time `json:"at"`
+	// Became is set if it stands for the database that a generation made of it. Applied, Revision and At are then that one's.
+	Became Beginning `json:"became,omitzero"`
 }
 
 // Survivor is a volume that an override would not use.

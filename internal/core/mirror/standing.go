@@ -43,7 +43,11 @@ func Judge(c fleet.Cluster, floors fleet.Floors, keeper fleet.MachineID, ref Ref
 		return Standing{}
 	}
 	spare := spare(c, floors, m.Of)
-	return Standing{Live: true, InForce: m.State == fleet.InForce, From: max(m.From, spare), Spare: spare}
+	from := max(m.From, spare)
+	if o := c.Origin; c.Phase == fleet.Opening && o.Backup != nil && !o.FromArchive() {
+		from = min(from, o.Backup.Applied.Index) // nothing is archived yet, so it must reach back to that snapshot
+	}
+	return Standing{Live: true, InForce: m.State == fleet.InForce, From: from, Spare: spare}
 }
 
 // spare is the last entry that every other member's floor has (rule 15). A member with no floor in

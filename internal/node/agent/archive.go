@@ -188,8 +188,8 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 	return nil
 }
 
-// resume finds where to go on from: the end of the archive, else the newest snapshot, else the log's
-// first entry. If the log has none of them there is a gap, which the next snapshot ends.
+// resume finds where to go on from: the end of the archive, else the newest snapshot, else the first entry of the
+// cluster or of a generation. If the log has none of them there is a gap, which the next snapshot ends.
 func (r *archive) resume(ctx context.Context, store *backup.Store, c backup.Cluster, dir string, committed fleet.Position) error {
 	segments, err := store.Segments(ctx, c)
 	if err != nil {
@@ -222,8 +222,14 @@ func (r *archive) resume(ctx context.Context, store *backup.Store, c backup.Clus
 			return err
 		}
 	}
-	slog.Warn("the archive has a gap until the next snapshot", "cluster", c.Name, "from", starts[0].Last, "to", committed)
-	r.resumed, r.end, r.revision = true, committed, 0
+	first, err := etcddir.Beginning(dir)
+	if err != nil {
+		return err
+	}
+	if r.resumed, r.end, r.revision = true, committed, 0; first.Compare(starts[0].Last) > 0 && first.Compare(base.Applied) > 0 {
+		r.end = first // the snapshot that the generation began from leads to it
+	}
+	slog.Warn("the archive has a gap until the next snapshot", "cluster", c.Name, "from", starts[0].Last, "to", r.end)
 	return nil
 }
 

@@ -30,7 +30,7 @@ func TestAStoreThatWasEmptiedIsFilledAgain(t *testing.T) {
 	c, store := archiving(t, w)
 	revision := c.state().Revision
 	restorable := func() bool {
-		history, err := store.History(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID})
+		history, err := store.History(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID}, nil)
 		return err == nil && len(history) > 0 && history[0].Reaches().Revision >= revision
 	}
 	w.eventually("it is archived", restorable)

@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/platform/backup"
 	"requorum/internal/platform/durable"
 	"requorum/internal/wire/api"
@@ -119,5 +120,8 @@ func (a *agent) fetchBackup(ctx context.Context, b fleet.Backup, path string) er
 		return err
 	}
 	defer store.Close()
-	return store.Fetch(ctx, b, path)
+	if err := store.Fetch(ctx, b, path); err != nil || b.Became == (fleet.Beginning{}) {
+		return err
+	}
+	return etcddir.BeginAgain(path, b.Applied, b.Became)
 }

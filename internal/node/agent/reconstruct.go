@@ -26,7 +26,7 @@ func (a *agent) reconstruct(ctx context.Context, req message.ReconstructRequest)
 		return none, err
 	}
 	cluster := backup.Cluster{Name: req.Cluster, UID: req.UID}
-	history, err := store.History(ctx, cluster)
+	history, err := store.History(ctx, cluster, req.Began)
 	if err != nil {
 		return none, err
 	}

@@ -124,7 +124,7 @@ func TestEveryMomentOfTheRetentionStaysRestorable(t *testing.T) {
 		segments, err := s.Segments(ctx, c)
 		require.NoError(t, err)
 		require.Equal(t, []int{step.snapshots, step.logs}, []int{len(listed(t, s, c)), len(segments)})
-		history, err := s.History(ctx, c)
+		history, err := s.History(ctx, c, nil)
 		require.NoError(t, err)
 		_, err = history.To(fleet.Moment{Time: step.since})
 		require.NoError(t, err)

@@ -32,7 +32,7 @@ func TestAChainGoesRoundADamagedSegmentOrEndsBeforeIt(t *testing.T) {
 	_, err = s.ReadSegment(ctx, c, bad)
 	require.Equal(t, fleet.Damaged, fleet.ReasonOf(err))
 
-	furthest, err := s.Furthest(ctx, c)
+	furthest, err := s.Furthest(ctx, c, nil)
 	require.NoError(t, err)
 	require.Equal(t, at(1, 10), furthest.Last, "mirrors may have the rest")
 	put(10, 25)

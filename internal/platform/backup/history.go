@@ -24,11 +24,14 @@ type Chain struct {
 // History is all of a cluster's chains, in the order of their bases.
 type History []Chain
 
-// History reads what can be restored of a cluster.
-func (s *Store) History(ctx context.Context, c Cluster) (History, error) {
+// History reads what can be restored of a cluster. began is as Began returned it, or nil.
+func (s *Store) History(ctx context.Context, c Cluster, began *fleet.Backup) (History, error) {
 	snapshots, err := s.List(ctx, c)
 	if err != nil {
 		return nil, err
+	}
+	if began != nil && (len(snapshots) == 0 || snapshots[0].Applied.Compare(began.Applied) < 0) {
+		snapshots = slices.Insert(snapshots, 0, *began)
 	}
 	segments, err := s.Segments(ctx, c)
 	slices.Reverse(snapshots)
@@ -66,10 +69,14 @@ func (s *Store) ChainFrom(ctx context.Context, c Cluster, base fleet.Backup) (Ch
 }
 
 // Furthest returns the newest snapshot and all that follows it, or nil if the store has nothing of the cluster.
-func (s *Store) Furthest(ctx context.Context, c Cluster) (*fleet.Archive, error) {
+// began is as for History.
+func (s *Store) Furthest(ctx context.Context, c Cluster, began *fleet.Backup) (*fleet.Archive, error) {
 	newest, err := s.Newest(ctx, c)
 	if err != nil {
 		return nil, err
+	}
+	if began != nil && (newest == nil || newest.Applied.Compare(began.Applied) < 0) {
+		newest = began
 	} else if newest == nil {
 		newest = new(fleet.Backup)
 	}

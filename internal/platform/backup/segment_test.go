@@ -25,7 +25,7 @@ func TestASegmentThatWasStoredShortDoesNotHideItsRetry(t *testing.T) {
 	require.ErrorIs(t, s.PutSegment(t.Context(), c, &Segment{Last: at(1, 5)}, Contents{}), errWrongSize)
 	f.set(nil)
 	require.NoError(t, s.PutSegment(t.Context(), c, &Segment{Last: at(1, 9)}, Contents{}))
-	history, err := s.History(t.Context(), c)
+	history, err := s.History(t.Context(), c, nil)
 	require.NoError(t, err)
 	require.NotEmpty(t, history[0].Segments)
 	for _, g := range history[0].Segments {

@@ -29,7 +29,7 @@ func TestEveryCallToAStoreThatHangsFails(t *testing.T) {
 	c, path := Cluster{"a", "u"}, filepath.Join(t.TempDir(), "db")
 	second := func(_ any, err error) error { return err }
 	for name, err := range map[string]error{
-		"list":    second(s.History(ctx, c)),
+		"list":    second(s.History(ctx, c, nil)),
 		"folders": second(s.folders(ctx, archiveTop)),
 		"exists":  second(s.StillHas(ctx, c, Chain{Base: fleet.Backup{Key: "k"}})),
 		"read":    second(s.recordCopy(ctx, c)),

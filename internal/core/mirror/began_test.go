@@ -1,0 +1,18 @@
+package mirror
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+)
+
+func TestTheFirstMirrorsReachBackToTheSnapshotThatAGenerationBeganFrom(t *testing.T) {
+	ref := Ref{ID: "m", Of: fleet.Identity{UID: "u", Volume: "a.4", Member: fleet.NewMemberID(2, 4)}}
+	c := fleet.Cluster{UID: "u", Generation: 2, Phase: fleet.Opening, Origin: fleet.Origin{Backup: &fleet.Backup{Applied: fleet.Position{Index: 30}}}}
+	c.Mirrors = []fleet.Mirror{{ID: ref.ID, Of: ref.Of, Keeper: "k", State: fleet.Attaching, From: 45}}
+	require.EqualValues(t, 30, Judge(c, nil, "k", ref).From)
+	c.Phase = fleet.Open
+	require.EqualValues(t, 45, Judge(c, nil, "k", ref).From)
+}

@@ -17,6 +17,8 @@ var (
 	ErrFull     = errors.New("this member is its cluster's only voter, and its mirror is full: writes resume when a second has joined")
 	ErrNoLease  = errors.New("this member holds no lease")
 	ErrNoLeader = errors.New("this member has no leader")
+	// ErrUncompared lasts for about a round trip.
+	ErrUncompared = errors.New("this member has started, and has yet to compare its copy with another")
 	// ErrNoQuorum means that the call needs a round which has yet to succeed.
 	ErrNoQuorum = errors.New("this member can't prove that its cluster has a quorum")
 )
@@ -44,6 +46,8 @@ type View struct {
 	Full bool
 	// Barred is set once it has applied word that its cluster's copies differ.
 	Barred bool
+	// Uncompared is set from a start until its copy is like another voter's, or none could say.
+	Uncompared bool
 }
 
 // Terms are the term of the last entry that a member has applied, and Raft's own, read after that.
@@ -61,6 +65,9 @@ func (g *Gate) Shut(v View) error {
 	}
 	if !v.Leader {
 		return ErrNoLeader
+	}
+	if v.Uncompared {
+		return ErrUncompared
 	}
 	return nil
 }

@@ -39,6 +39,30 @@ type Heading struct {
 	// Accounts sums the users and roles. Every change of those changes AccountsVersion.
 	Accounts        uint64 `json:"accounts"`
 	AccountsVersion uint64 `json:"accountsVersion"`
+	// Mark is that of the old copy's last entry, in both. It is zero in a copy that does not know it.
+	Mark Mark `json:"mark,omitzero"`
+}
+
+// History sums every key row that was written after an entry of the log. A compaction takes nothing
+// from it, so two copies that once applied an entry differently go on differing.
+type History struct {
+	// Since is zero, unless the database was adopted.
+	Since fleet.Index `json:"since"`
+	Sum   uint64      `json:"sum"`
+}
+
+// Mark is what every copy should have in common once it has applied an entry.
+type Mark struct {
+	Index    fleet.Index    `json:"index"`
+	Revision fleet.Revision `json:"revision"`
+	// State covers the revision, the compaction, which leases exist, the users and the roles.
+	State   uint64  `json:"state"`
+	History History `json:"history"`
+}
+
+// Differs judges two marks of one entry. Copies that were adopted at different entries have no history in common.
+func (m Mark) Differs(other Mark) bool {
+	return m.State != other.State || m.History.Since == other.History.Since && m.History != other.History
 }
 
 // Copy is a database's rows, in order. Next reports false after the last.
@@ -72,6 +96,9 @@ func Compare(old, newer Copy) *fleet.Difference {
 		case !inOld && !inNewer:
 			if old.AccountsVersion == newer.AccountsVersion && old.Accounts != newer.Accounts {
 				return differs(0, "their users or roles differ")
+			}
+			if at := old.Mark.Index; at != 0 && at == newer.Mark.Index && old.Mark.Differs(newer.Mark) {
+				return differs(0, "at its last entry they had other leases or users, or other writes that have been compacted since")
 			}
 			return nil
 		case inOld && (!inNewer || order < 0):

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -15,65 +16,145 @@ const (
 	compareEvery = 5 * time.Second
 	// compareWait is how long a follower may take to reach the leader's mark.
 	compareWait = time.Minute
+	// markWait is how long another member may take to give a mark that can be compared.
+	markWait = 5 * time.Second
 )
 
-// askMark returns the mark of the last entry that a member has applied.
-var askMark = rpc.New[peerRef, sums.Mark]("peer/mark", pki.Member)
+// sample is the mark of the last entry that a member has applied, and the sum of its keys as of that.
+type sample struct {
+	sums.Mark
+	Keys *sums.KeySum `json:"keys,omitempty"`
+}
 
-func (m *member) giveMark(_ context.Context, ref peerRef) (sums.Mark, error) {
+var askMark = rpc.New[peerRef, sample]("peer/mark", pki.Member)
+
+func (m *member) giveMark(_ context.Context, ref peerRef) (sample, error) {
 	if err := m.expectPeer(ref); err != nil {
-		return sums.Mark{}, err
+		return sample{}, err
 	}
 	applied := fleet.Index(m.node.AppliedIndex()) // first, since an install replaces the backend
-	mark, ok := m.node.sums.Backend().MarkAt(applied)
+	db := m.node.sums.Backend()
+	mark, ok := db.MarkAt(applied)
 	if !ok {
-		return mark, fleet.Refuse(fleet.Busy, "member %s is still catching up with its own database", m.Identity.Member)
+		return sample{}, fleet.Refuse(fleet.Busy, "member %s is still catching up with its own database", m.Identity.Member)
 	}
-	return mark, nil
+	return sample{mark, db.KeysThrough(mark.Revision)}, nil
 }
 
 // compareCopies shuts the cluster if this copy and the leader's are each sound and yet differ, as
 // after a bug in applying an entry. Marks are compared at one entry of the log and cover all
 // history, so no compaction, restart or later write hides a difference. It reads nothing from disk.
 func (m *member) compareCopies(ctx context.Context) {
+	m.compareAtStart(ctx)
+	m.node.compared.Store(true)
+	m.gate.Wake()
 	var agreed fleet.Index
 	for last := time.Now(); nextChore(ctx); {
-		if time.Since(last) < compareEvery || fleet.Index(m.node.AppliedIndex()) == agreed || m.node.Barred() {
+		if time.Since(last) < compareEvery || fleet.Index(m.node.AppliedIndex()) == agreed || m.node.Barred() || m.node.leads() {
 			continue
 		}
 		last = time.Now()
-		verdict, mark := m.compareWithLeader(ctx)
-		if verdict == sums.Different { // shutting a cluster is worth a second look
-			verdict, mark = m.compareWithLeader(ctx)
-		}
-		switch verdict {
+		switch verdict, at, _ := m.compareWith(ctx, fleet.MemberID(m.node.Lead())); verdict {
 		case sums.Same:
-			agreed = mark.Index
+			agreed = at
 		case sums.Different:
-			slog.Error("this copy differs from the leader's", "entry", mark.Index)
-			if err := m.node.raiseCorrupt(ctx); err != nil {
-				slog.Warn("can't raise the alarm", "error", err)
-			}
-			m.gate.Wake()
+			m.shutCluster(ctx)
 		}
 	}
 }
 
-func (m *member) compareWithLeader(ctx context.Context) (sums.Verdict, sums.Mark) {
-	ctx, cancel := context.WithTimeout(ctx, compareWait)
+// compareAtStart returns when the gate may open: the copy is like another voter's, none can say, or the
+// alarm is raised. One that starts with no keys gets them all from the leader.
+func (m *member) compareAtStart(ctx context.Context) {
+	for m.node.KV().Rev() > 1 && len(m.otherVoters()) > 0 {
+		changed := m.gate.Changed()
+		if m.node.HasLeader() {
+			for differs := m.differsFromOthers(ctx); differs && !m.node.Barred(); {
+				if m.shutCluster(ctx); !nextChore(ctx) {
+					return
+				}
+			}
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// differsFromOthers takes the leader's word, or as the leader that of the first follower to give one.
+func (m *member) differsFromOthers(ctx context.Context) bool {
+	others := m.otherVoters()
+	if leader := fleet.MemberID(m.node.Lead()); slices.Contains(others, leader) {
+		others = []fleet.MemberID{leader}
+	}
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	leader, ok := m.node.membership().Find(fleet.MemberID(m.node.Lead()))
-	if !ok || leader.ID == m.Identity.Member {
-		return sums.Unknown, sums.Mark{}
+	verdicts, deadline := make(chan sums.Verdict, len(others)), time.Now().Add(markWait)
+	for _, other := range others {
+		go func() {
+			var verdict sums.Verdict
+			// One that is still behind this copy's database soon won't be. With an error there is no verdict.
+			_ = poll(ctx, func() (_ bool, err error) {
+				if verdict, _, err = m.compareWith(ctx, other); fleet.ReasonOf(err) == fleet.Busy {
+					err = nil
+				}
+				return verdict != sums.Unknown || time.Now().After(deadline), err
+			})
+			verdicts <- verdict
+		}()
 	}
-	mark, err := askMark.Call(ctx, m.peers, peerAddress(leader), peerOf(m.node.identity(), leader.ID))
+	for range others {
+		if verdict := <-verdicts; verdict != sums.Unknown {
+			return verdict == sums.Different
+		}
+	}
+	return false
+}
+
+func (m *member) shutCluster(ctx context.Context) {
+	if err := m.node.raiseCorrupt(ctx); err != nil {
+		slog.Warn("can't raise the alarm", "error", err)
+	}
+	m.gate.Wake()
+}
+
+// compareWith looks twice at a difference, since that shuts a cluster.
+func (m *member) compareWith(ctx context.Context, other fleet.MemberID) (sums.Verdict, fleet.Index, error) {
+	verdict, at, err := m.compareOnce(ctx, other)
+	if verdict == sums.Different {
+		verdict, at, err = m.compareOnce(ctx, other)
+	}
+	if verdict == sums.Different {
+		slog.Error("this copy differs from another member's", "member", other, "entry", at)
+	}
+	return verdict, at, err
+}
+
+func (m *member) compareOnce(ctx context.Context, other fleet.MemberID) (sums.Verdict, fleet.Index, error) {
+	peer, ok := m.node.membership().Find(other)
+	if !ok {
+		return sums.Unknown, 0, fleet.Refuse(fleet.NotFound, "%s is no member", other)
+	}
+	ask, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	theirs, err := askMark.Call(ask, m.peers, peerAddress(peer), peerOf(m.node.identity(), other))
 	if err != nil {
-		return sums.Unknown, mark
+		return sums.Unknown, 0, err
 	}
+	ctx, cancel = context.WithTimeout(ctx, compareWait)
+	defer cancel()
 	select {
-	case <-m.node.ApplyWait(uint64(mark.Index)):
-		return m.node.sums.Backend().Compare(mark), mark
+	case <-m.node.ApplyWait(uint64(theirs.Index)):
 	case <-ctx.Done():
-		return sums.Unknown, mark
+		return sums.Unknown, 0, ctx.Err()
 	}
+	// The keys come first, since a copy that was adopted takes up the other's history.
+	db := m.node.sums.Backend()
+	if _, applied := db.MarkAt(theirs.Index); applied && db.KeysThrough(theirs.Revision).Differs(theirs.Keys) {
+		return sums.Different, theirs.Index, nil
+	}
+	return db.Compare(theirs.Mark), theirs.Index, nil
 }

@@ -3,15 +3,20 @@ package member
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -198,6 +203,29 @@ func TestADamagedLeaderCompletesNoSnapshot(t *testing.T) {
 	require.Empty(t, received)
 }
 
+// resumWithItsHistory makes the sums fit the rows, and keeps the running sum that an adoption would begin anew.
+func (p *process) resumWithItsHistory() {
+	t, path := p.c.t, etcddir.DatabasePath(p.dataDir())
+	editDigest := func(change func(fields map[string]json.RawMessage)) {
+		db, err := bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true})
+		require.NoError(t, err)
+		defer db.Close()
+		require.NoError(t, db.Update(func(tx *bbolt.Tx) error {
+			bucket, key, fields := tx.Bucket([]byte("requorum.sums")), []byte("digest"), map[string]json.RawMessage{}
+			require.NoError(t, json.Unmarshal(bytes.Clone(bucket.Get(key)[crc32.Size:]), &fields))
+			change(fields)
+			text, err := json.Marshal(fields)
+			require.NoError(t, err)
+			sum := crc32.Update(uint32(len(key)), crc32.MakeTable(crc32.Castagnoli), slices.Concat(key, text))
+			return bucket.Put(key, append(binary.BigEndian.AppendUint32(nil, sum), text...))
+		}))
+	}
+	var history json.RawMessage
+	editDigest(func(fields map[string]json.RawMessage) { history = fields["history"] })
+	require.NoError(t, sums.Resum(path))
+	editDigest(func(fields map[string]json.RawMessage) { fields["history"] = history })
+}
+
 // The wrong copy takes the other branch of a transaction. By the time that anyone looks, the key has been
 // overwritten and its history compacted, so both copies hold exactly the same rows.
 func TestSoundCopiesThatOnceDifferedShutTheCluster(t *testing.T) {
@@ -208,12 +236,8 @@ func TestSoundCopiesThatOnceDifferedShutTheCluster(t *testing.T) {
 	wrong.bury(client)
 	wrong.kill()
 	wrong.alter(rightValue, wrongValue)
-	require.NoError(t, sums.Resum(etcddir.DatabasePath(wrong.dataDir())))
-	wrong.run()
-	time.Sleep(2 * compareEvery) // it takes up the leader's history
-	require.False(t, members[0].state().Corrupt)
+	wrong.resumWithItsHistory()
 
-	wrong.kill()
 	_, err := client.Txn(ctx).If(clientv3.Compare(clientv3.Value("balance"), "=", rightValue)).
 		Then(clientv3.OpPut("paid", "yes")).Else(clientv3.OpPut("paid", "no")).Commit()
 	require.NoError(t, err)

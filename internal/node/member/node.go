@@ -34,6 +34,8 @@ type node struct {
 	voters atomic.Int64
 	// full is set while it is the only voter and a mirror is full.
 	full atomic.Bool
+	// compared is set once the comparison after its start has ended.
+	compared atomic.Bool
 	// markDue asks the applier for a snapshot mark in the log.
 	markDue atomic.Bool
 	// fixedVolumes is as in Config.
@@ -52,7 +54,7 @@ func (n *node) HasLeader() bool { return n.Lead() != raft.None && !n.port.frozen
 func (n *node) leads() bool     { return n.Lead() == uint64(n.id()) }
 
 func (n *node) view() gate.View {
-	v := gate.View{Voter: n.Voter(), Full: n.full.Load()}
+	v := gate.View{Voter: n.Voter(), Full: n.full.Load(), Uncompared: !n.compared.Load()}
 	if v.Voter {
 		v.Leader, v.Barred, v.Frozen = n.HasLeader(), n.Barred(), n.port.frozen()
 	}

@@ -17,7 +17,7 @@ func (m *member) listRows(_ context.Context, req api.RowsRequest, w http.Respons
 	if position(m.node.Term(), m.node.AppliedIndex()).Compare(req.Old.Applied) < 0 {
 		return fleet.Refuse(fleet.Behind, "the member has not applied entry %v", req.Old.Applied)
 	}
-	heading, all := m.node.sums.Backend().Rows(req.Old.End)
+	heading, all := m.node.sums.Backend().RowsFor(req.Old)
 	if api.WriteRows(w, heading, all) != nil {
 		panic(http.ErrAbortHandler)
 	}

@@ -31,20 +31,52 @@ func (p *process) answersWith(key, value string) bool {
 // Its sums match its wrong value, as they would after a bug in applying an entry.
 func TestASoundCopyThatIsWrongAnswersNobody(t *testing.T) {
 	t.Parallel()
+	for _, othersRestart := range []bool{false, true} {
+		c, members := whole(t)
+		client, wrong := members[0].client(), members[2]
+		c.put(client, "balance", rightValue)
+		wrong.bury(client)
+		wrong.kill()
+		wrong.alter(rightValue, wrongValue)
+		require.NoError(t, sums.Resum(etcddir.DatabasePath(wrong.dataDir())))
+		if othersRestart { // so any may lead
+			members[0].kill()
+			members[1].kill()
+		}
+		wrong.run()
+		if othersRestart {
+			members[0].run()
+		}
+		wrong.grant(time.Hour)
+		for deadline := time.Now().Add(soon); !wrong.state().Corrupt; {
+			require.False(t, wrong.answersWith("balance", wrongValue), "it answers with a value that nobody wrote")
+			require.True(t, time.Now().Before(deadline), "the alarm is not raised")
+		}
+	}
+}
+
+// Two copies are wrong alike, and the right one is away.
+func TestCopiesThatAreWrongAlikeAnswerNobody(t *testing.T) {
+	t.Parallel()
 	c, members := whole(t)
-	client, wrong := members[0].client(), members[2]
+	client := members[0].client()
 	c.put(client, "balance", rightValue)
-	wrong.bury(client)
-	wrong.kill()
-	wrong.alter(rightValue, wrongValue)
-	require.NoError(t, sums.Resum(etcddir.DatabasePath(wrong.dataDir())))
-	serve(time.Hour, wrong.run())
+	members[0].bury(client)
+	members[1].bury(client)
+	for _, p := range members {
+		p.kill()
+	}
+	for _, wrong := range members[:2] {
+		wrong.alter(rightValue, wrongValue)
+		require.NoError(t, sums.Resum(etcddir.DatabasePath(wrong.dataDir())))
+	}
+	serve(time.Hour, members[0].run(), members[1].run())
 	var result error
-	if wrong.answersWith("balance", wrongValue) {
+	if members[0].answersWith("balance", wrongValue) {
 		result = errors.New("it answers with a value that nobody wrote")
 	}
 	// A busy host can make the one read time out.
-	known.Bug{Name: "a-sound-copy-that-is-wrong", Symptom: "nobody wrote"}.Sometimes(t, result)
+	known.Bug{Name: "sound-copies-that-are-wrong-alike", Symptom: "nobody wrote"}.Sometimes(t, result)
 }
 
 // The members were told that no volume can leave a live machine, and theirs have.

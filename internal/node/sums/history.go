@@ -8,23 +8,14 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/rows"
 )
 
-// History sums every key row that was written after an entry of the log. A compaction takes nothing
-// from it, so two copies that once applied an entry differently go on differing.
-type History struct {
-	// Since is zero, unless the database was adopted.
-	Since fleet.Index `json:"since"`
-	Sum   uint64      `json:"sum"`
-}
-
-// Mark is what every copy should have in common once it has applied an entry.
-type Mark struct {
-	Index fleet.Index `json:"index"`
-	// State covers the revision, the compaction, which leases exist, the users and the roles.
-	State   uint64  `json:"state"`
-	History History `json:"history"`
-}
+// These are kept here, and compared by the operator too.
+type (
+	Mark    = rows.Mark
+	History = rows.History
+)
 
 // keptMarks is how many changes back a copy can compare. A mark from the leader is one round trip old.
 const keptMarks = 4096
@@ -37,7 +28,7 @@ var replicated = []backend.Bucket{schema.Auth, schema.AuthUsers, schema.AuthRole
 // mark notes the table's state as that of an entry.
 func (t *Table) mark(at fleet.Index) {
 	t.noteAccounts()
-	m := Mark{Index: at, History: t.digest.History, State: mix(mix(uint64(t.digest.Revision)) + uint64(t.compacted) + t.leases)}
+	m := Mark{Index: at, Revision: t.digest.Revision, History: t.digest.History, State: mix(mix(uint64(t.digest.Revision)) + uint64(t.compacted) + t.leases)}
 	for _, bucket := range replicated {
 		m.State = mix(m.State + t.digest.Buckets[string(bucket.Name())].Sum)
 	}
@@ -64,6 +55,39 @@ func (t *Table) markAt(index fleet.Index) (Mark, bool) {
 	m := t.marks[later-1]
 	m.Index = index
 	return m, true
+}
+
+// KeySum stands for the key rows up to some revision that a compaction has left.
+type KeySum struct {
+	Compacted fleet.Revision `json:"compacted"`
+	Sum       uint64         `json:"sum"`
+}
+
+// KeysThrough sums the rows up to a revision that has been applied. It is nil while a compaction is deleting
+// some. Unlike History, it shows what a database had wrong before it was adopted.
+func (t *Table) KeysThrough(revision fleet.Revision) *KeySum {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if t.digest.Swept != t.compacted || revision < t.compacted {
+		return nil
+	}
+	sum := t.digest.Buckets[keyName]
+	for r := range t.keys.from(keyRow{revision: revision + 1}) {
+		sum.remove(r.checksum)
+	}
+	// Stock etcd deletes some of a compaction's own revision, which batchTx.UnsafeDelete keeps.
+	for r := range t.keys.from(keyRow{revision: t.compacted}) {
+		if r.revision > t.compacted {
+			break
+		}
+		sum.remove(r.checksum)
+	}
+	return &KeySum{t.compacted, sum.Sum}
+}
+
+// Differs is false if either is nil, or they follow different compactions.
+func (k *KeySum) Differs(other *KeySum) bool {
+	return k != nil && other != nil && k.Compacted == other.Compacted && k.Sum != other.Sum
 }
 
 // Verdict is the result of a comparison.
@@ -95,10 +119,12 @@ func (t *Table) compare(theirs Mark) (_ Verdict, rebased bool) {
 		return Unknown, false
 	case ours == theirs:
 		return Same, false
-	case ours.State != theirs.State || ours.History.Since == theirs.History.Since:
+	case ours.Differs(theirs):
 		return Different, false
 	}
-	rebase := func(h *History) { *h = History{theirs.History.Since, h.Sum - ours.History.Sum + theirs.History.Sum} }
+	rebase := func(h *History) {
+		h.Since, h.Sum = theirs.History.Since, h.Sum-ours.History.Sum+theirs.History.Sum
+	}
 	rebase(&t.digest.History)
 	for i := range t.marks {
 		rebase(&t.marks[i].History)

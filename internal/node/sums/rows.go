@@ -22,9 +22,10 @@ const rowsPerHold = 4096
 func (t *Table) Heading() rows.Heading {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	mark, _ := t.markAt(t.digest.Applied)
 	return rows.Heading{
 		Applied: fleet.Position{Term: t.term, Index: t.digest.Applied}, Revision: t.digest.Revision, End: t.end.place(),
-		Compacted: t.compacted, Swept: t.digest.Swept, Accounts: t.accounts, AccountsVersion: t.accountsVersion,
+		Compacted: t.compacted, Swept: t.digest.Swept, Accounts: t.accounts, AccountsVersion: t.accountsVersion, Mark: mark,
 	}
 }
 
@@ -57,12 +58,19 @@ func (t *Table) Rows(before rows.Place) (h rows.Heading, all []rows.Row) {
 	return h, all
 }
 
+// RowsFor lists what an old copy is compared with.
+func (t *Table) RowsFor(old rows.Heading) (rows.Heading, []rows.Row) {
+	h, all := t.Rows(old.End)
+	h.Mark, _ = t.MarkAt(old.Applied.Index)
+	return h, all
+}
+
 // DiffersFrom compares the table with a newer one.
 func (t *Table) DiffersFrom(newer *Table) *fleet.Difference {
 	end := t.Heading().End
 	h, all := t.Rows(end)
 	h.End = end
-	return rows.Compare(rows.Of(h, all), rows.Of(newer.Rows(end)))
+	return rows.Compare(rows.Of(h, all), rows.Of(newer.RowsFor(h)))
 }
 
 // Read proves a database that is not in use, and returns its table. It changes no byte.
@@ -71,6 +79,10 @@ func Read(path string) (t *Table, err error) {
 		s, err := beginScan(f, demandOf(path))
 		if err == nil {
 			t, err = s.finish()
+		}
+		// Another etcd, or one that has only begun, may have left its small buckets otherwise.
+		if err == nil && s.stored != nil && t.digest.Revision > 1 {
+			t.mark(t.digest.Applied)
 		}
 		return err
 	})

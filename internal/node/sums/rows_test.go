@@ -110,6 +110,64 @@ func TestAnOldCopyIsComparedWhateverHasHappenedSince(t *testing.T) {
 	}
 }
 
+func TestCopiesSumTheirKeysAlikeWhateverTheirRestarts(t *testing.T) {
+	t.Parallel()
+	compared := 0
+	for seed := range uint64(20) {
+		one, _ := relive(t, seed, 200, "right")
+		other, _ := relive(t, seed, 200+int(seed%2), "right")
+		wrong, _ := relive(t, seed, 200, "wrong")
+		at := one.Heading().Revision
+		sum, wrongSum := one.KeysThrough(at), wrong.KeysThrough(at)
+		require.False(t, sum.Differs(other.KeysThrough(at)), "seed %d", seed)
+		if sum != nil && wrongSum != nil && sum.Compacted != 2 {
+			compared++
+			require.True(t, sum.Differs(wrongSum), "seed %d", seed)
+		}
+	}
+	require.Positive(t, compared)
+}
+
+// The members have run since the old copy's last entry, so they know what they held then.
+func TestAnOldCopyShowsWhatMembersThatStillRunLost(t *testing.T) {
+	put := func(key string) func(*store) { return func(s *store) { s.Put([]byte(key), nil, lease.NoLease) } }
+	grant := func(s *store) { s.write(func(tx backend.BatchTx) { tx.UnsafePut(schema.Lease, []byte("id"), nil) }) }
+	for name, c := range map[string]struct {
+		old, members func(*store)
+		differ       bool
+	}{
+		"a key that was deleted since": {put("k"), put("k"), false},
+		"a key that was lost":          {put("lost"), put("k"), true},
+		"a lease that has run out":     {grant, grant, false},
+		"a lease that was lost":        {grant, func(*store) {}, true},
+	} {
+		path, index := newPath(t), uint64(0)
+		old, members := summed(t, path), summed(t, newPath(t))
+		apply := func(entries map[*store]func(*store)) {
+			index++
+			for s, entry := range entries {
+				s.backend.(*Backend).applying = func() uint64 { return index }
+				entry(s)
+				s.write(func(tx backend.BatchTx) { schema.UnsafeUpdateConsistentIndex(tx, index, 1) })
+			}
+		}
+		apply(map[*store]func(*store){old: put("a"), members: put("a")})
+		apply(map[*store]func(*store){old: c.old, members: c.members})
+		old.close()
+		apply(map[*store]func(*store){members: func(s *store) {
+			s.DeleteRange([]byte("k"), nil)
+			s.write(func(tx backend.BatchTx) { tx.UnsafeDelete(schema.Lease, []byte("id")) })
+			put("b")(s)
+			put("c")(s)
+			<-s.compact(s.Rev())
+		}})
+		table, err := Read(path)
+		require.NoError(t, err)
+		require.Equal(t, c.differ, table.DiffersFrom(members.backend.(*Backend).Table) != nil, name)
+		members.close()
+	}
+}
+
 func TestOldCopiesThatDiffer(t *testing.T) {
 	put := func(keys ...string) func(*store) {
 		return func(s *store) {

@@ -19,7 +19,7 @@ import (
 	"requorum/internal/lab/drill/traffic"
 )
 
-// Under load, a leader whose sums are right differs from a follower, and the third voter is a copy of one.
+// Under load, a leader whose sums are right differs from the others.
 // Nobody may be answered while every process is restarted and the quorum is lost. A person then keeps the
 // right copy, and the drill reads every value back.
 func TestNoCopyAnswersWhileAPersonIsAwaited(t *testing.T) {
@@ -78,28 +78,18 @@ func awaitsAPerson(p patient) {
 	p.until("it is healthy", func() bool { return strings.Contains(p.command("list"), string(message.Healthy)) })
 }
 
-// dispute loses the third copy while the altered one leads. An election changes only which side its
-// replacement is on.
+// dispute waits for the altered member to shut the cluster, which it does at its start and with no operator at work.
 func (p patient) dispute() (wrong, right drill.Member) {
-	wrong = p.altered()
-	p.crown(wrong.Volume)
-	others := slices.DeleteFunc(p.members(drill.All), func(m drill.Member) bool { return m.Volume == wrong.Volume })
-	p.wipe(others[1])
-	p.resume()
-	p.until("a person is asked", func() bool { return p.record().Dispute != "" })
-	return wrong, others[0]
-}
-
-// altered returns the member whose database was changed, once it answers again.
-func (p patient) altered() drill.Member {
-	var wrong drill.Member
 	p.until("it runs again", func() bool {
 		wrong = p.members(drill.Previous)[0]
 		return wrong.PID != 0
 	})
-	client := p.dial(wrong.ClientURL)
-	p.until("it answers", func() bool { return p.answers(client) })
-	return wrong
+	require.False(p, p.answers(p.dial(wrong.ClientURL)), "the wrong copy answers")
+	p.shut()
+	p.crown(wrong.Volume)
+	p.resume()
+	p.until("a person is asked", func() bool { return p.record().Dispute != "" })
+	return wrong, slices.DeleteFunc(p.members(drill.All), func(m drill.Member) bool { return m.Volume == wrong.Volume })[0]
 }
 
 // onRecord leaves out the retired volumes, which a dispute keeps.

@@ -25,3 +25,18 @@ The checks are not in one function. Each kind of copy has one, in the part that 
 **Fresh volumes.** `dispensable` no longer takes the record's word. The cost is that such a volume is attached to a machine before it is deleted, and is kept if it can't be read there.
 
 **Tests.** `plan` `TestARetiredVolumeThatTheRecordCallsFreshIsReadBeforeItIsDeleted` and `etcddir` `TestDataThatWasSetAsideStaysWhileItHasRemnants`.
+
+## A second reading
+
+A model that wrote none of these checks read each against the code, and found three that took something on trust.
+
+| step | what it trusted | fix | test |
+| --- | --- | --- | --- |
+| Delete a retired or unused volume | A volume with a missing or damaged manifest was not its own, and with none it even passed for blank. Its database may be sound, and went unread | The agent calls it damaged, and reads it all the same. It is compared, and kept if it differs. That is no dispute, since no override can take it | `TestARetiredVolumeThatLostItsManifestIsComparedBeforeItIsDeleted`, `TestAVolumeThatLostItsManifestIsNotBlankAndGivesItsRows` |
+| Delete at an override | A volume that the record called fresh was read later, but nothing compares a copy from before an override, so it always passed | It is kept if its log committed an entry that the override's source lacks | `TestAVolumeThatAnOverrideTookForFreshIsKeptIfItCommittedMore` |
+| A keeper deletes a mirror that the record lacks | Any ledger. An old copy lacks the newest mirrors, and only a release waited for its confirmation | Only a confirmed ledger says so. After a start of all operators, room is freed up to 30 s later | `TestALedgerThatMayBeAnOldCopyHasNoMirrorDeleted` |
+
+These stand as they were:
+
+- A retired volume with a damaged database, or another volume's manifest, is deleted unread. Neither is evidence (rule 7).
+- A retired volume's log is checked only against the recovery that came next after it. After two, only its database is compared.

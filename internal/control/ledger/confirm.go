@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/mirror"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -294,6 +295,14 @@ func (s *Store) recordHolders(ctx context.Context) (enough bool, _ error) {
 		_, err = s.swap(ctx, holdersKey, version, chosen, new(pb.TxnRequest))
 	}
 	return len(chosen) >= holdersPerZone, err
+}
+
+// JudgeMirror is mirror.Judge on the cached record. An old copy lacks the newest mirrors, so none is deleted on its word.
+func (s *Store) JudgeMirror(floorsOf func(fleet.ClusterUID) fleet.Floors, keeper fleet.MachineID, ref mirror.Ref) mirror.Standing {
+	r, _ := s.Peek(ref.Of.Volume.Cluster())
+	standing := mirror.Judge(r.Cluster, floorsOf(r.UID), keeper, ref)
+	standing.Unwanted = standing.Unwanted && s.replica.confirmed.Load()
+	return standing
 }
 
 // awaitConfirmed holds back a record that an old copy must not write.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/mirror"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -144,6 +145,23 @@ func TestAnOldCopyThatReachesNoMachineDecidesNothingForGood(t *testing.T) {
 	}
 	b.sendAway(false)
 	b.says(0, "has written another since")
+}
+
+func TestALedgerThatMayBeAnOldCopyHasNoMirrorDeleted(t *testing.T) {
+	t.Parallel()
+	b := newHeldBed(t)
+	b.decide("a")
+	b.stop(0, 1, 2)
+	b.sendAway(true)
+	b.start(0, 1, 2)
+	b.ready(0)
+	unwanted := func() bool {
+		unrecorded := mirror.Ref{ID: "m", Of: fleet.Identity{UID: "uid-a", Volume: "a.1"}}
+		return b.stores[0].JudgeMirror(func(fleet.ClusterUID) fleet.Floors { return nil }, "m0", unrecorded).Unwanted
+	}
+	require.False(t, unwanted())
+	b.sendAway(false)
+	require.Eventually(t, unwanted, patience, 10*time.Millisecond)
 }
 
 func TestRestartsARescueAndOneWrongMachineStopNoLedger(t *testing.T) {

@@ -26,8 +26,7 @@ func (o *Operator) judgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirro
 	}
 	keeper, standings := fleet.MachineID(rpc.Caller(ctx).Name), make([]mirror.Standing, len(refs))
 	for i, ref := range refs {
-		r, _ := o.store.Peek(ref.Of.Volume.Cluster())
-		standings[i] = mirror.Judge(r.Cluster, o.hints.floorsOf(r.UID), keeper, ref)
+		standings[i] = o.store.JudgeMirror(o.hints.floorsOf, keeper, ref)
 	}
 	return standings, nil
 }

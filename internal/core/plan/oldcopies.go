@@ -43,6 +43,9 @@ func (p *planner) dispensable(r fleet.Retired) (yes, unread bool) {
 		return false, false
 	}
 	held, fault, found := s.Agent.Identity, s.Agent.Fault, s.Likeness
+	if s.unnamed() {
+		held = fleet.Identity{UID: p.Cluster.UID, Volume: r.Volume}
+	}
 	switch own := held.UID == p.Cluster.UID && held.Volume == r.Volume; {
 	case !s.Agent.Mounted, s.Agent.Running, !own && fault != nil && !definite(fault.Reason):
 		return false, true
@@ -57,11 +60,19 @@ func (p *planner) dispensable(r fleet.Retired) (yes, unread bool) {
 	return false, found != nil && found.Fault.Reason == fleet.Unchecked
 }
 
+// unnamed reports whether a volume has lost its manifest, and may still have a sound database.
+func (s Seen) unnamed() bool {
+	return s.Agent != nil && s.Agent.Identity == fleet.Identity{} && s.Agent.Fault != nil && s.Agent.Fault.Reason == fleet.Damaged
+}
+
 // dispose deletes a retired volume if it is dispensable. One that can't be read is kept, for a person.
 func (p *planner) dispose(r *fleet.Retired) {
+	s := p.Volumes[r.Volume]
 	switch yes, unread := p.dispensable(*r); {
 	case yes && p.holdsMore(*r):
-		r.Keep, r.Why = true, fmt.Sprintf("%s; it has the committed entry %v, which the cluster lacks", r.Why, p.Volumes[r.Volume].Likeness.Commit)
+		r.Keep, r.Why = true, fmt.Sprintf("%s; it has the committed entry %v, which the cluster lacks", r.Why, s.Likeness.Commit)
+	case yes && !r.Deleting && !p.Cluster.Deleting && s.unnamed() && s.Likeness != nil && s.Likeness.Differs != nil:
+		r.Keep, r.Why = true, fmt.Sprintf("%s; it has lost its manifest, and differs from the members: %s", r.Why, s.Likeness.Differs.Why)
 	case yes:
 		r.Deleting = true
 		p.do(r.Volume, admission.Background, Step{Schedule: scheduling.Delete})
@@ -71,17 +82,18 @@ func (p *planner) dispose(r *fleet.Retired) {
 }
 
 // holdsMore reports whether a retired volume committed an entry that the last recovery went on without. That takes
-// another volume which undid its writes unseen (rule 7), and this one is then their only copy.
+// another volume which undid its writes unseen (rule 7), and this one is then their only copy. An override
+// keeps every volume but those that the record calls fresh, and nothing compares a copy from before it.
 func (p *planner) holdsMore(r fleet.Retired) bool {
 	s, origin := p.Volumes[r.Volume], p.Cluster.Origin
-	return !r.Deleting && !p.Cluster.Deleting && s.Likeness != nil && s.Agent != nil && origin.MinRevision == 0 &&
+	return !r.Deleting && !p.Cluster.Deleting && s.Likeness != nil && s.Agent != nil && (origin.MinRevision == 0 || r.Fresh) &&
 		s.Agent.Identity.Generation() == origin.After && !origin.Log.Holds(s.Likeness.Commit)
 }
 
 // dissents reports whether a retired volume was found to differ from the members, in entries that are
 // known to be the cluster's. One that took part in an abandoned generation may have applied others.
 func (p *planner) dissents(r fleet.Retired, s Seen) bool {
-	if s.Likeness == nil || s.Likeness.Differs == nil || s.Agent == nil || r.Keep || r.Deleting {
+	if s.Likeness == nil || s.Likeness.Differs == nil || s.Agent == nil || s.unnamed() || r.Keep || r.Deleting {
 		return false
 	}
 	c, g := p.Cluster, s.Agent.Identity.Generation()

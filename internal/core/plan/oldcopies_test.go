@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -87,4 +88,33 @@ func TestARetiredVolumeThatTheRecordCallsFreshIsReadBeforeItIsDeleted(t *testing
 	s.retired(9, nil)
 	s.Cluster.Retired[0].Fresh = true
 	require.NotContains(t, s.next(), "delete c.9 on m4")
+}
+
+func TestAVolumeThatAnOverrideTookForFreshIsKeptIfItCommittedMore(t *testing.T) {
+	for commit, kept := range map[fleet.Position]bool{{}: false, entry(12): false, entry(13): true} {
+		s := healthy(3)
+		s.Cluster.Origin = fleet.Origin{After: 1, Log: logTo(12), MinRevision: 1e9}
+		s.retired(9, &Likeness{Commit: commit})
+		s.Cluster.Retired[0].Fresh = true
+		s.next()
+		require.Equal(t, kept, s.Cluster.Retired[0].Keep)
+		require.Equal(t, !kept, s.Cluster.Retired[0].Deleting)
+	}
+}
+
+func TestARetiredVolumeThatLostItsManifestIsComparedBeforeItIsDeleted(t *testing.T) {
+	for want, found := range map[string]*Likeness{
+		"compare the retired c.9 on m4": nil,
+		"delete c.9 on m4":              {},
+		"":                              {Differs: &fleet.Difference{At: 2, Applied: entry(7)}},
+	} {
+		s := healthy(3)
+		s.Cluster.Origin.Log = logTo(12)
+		s.retired(9, found)
+		s.Cluster.Retired[0].Fresh = true
+		s.see(9, func(v *Seen) { v.Agent = &message.VolumeState{Mounted: true, Fault: fleet.Refuse(fleet.Damaged, "")} })
+		require.Equal(t, want, strings.Join(s.next(), ", "))
+		require.Equal(t, want == "", s.Cluster.Retired[0].Keep)
+		require.Empty(t, s.Cluster.Dispute, "nobody could choose it")
+	}
 }

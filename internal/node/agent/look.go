@@ -16,6 +16,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
 	"requorum/internal/platform/backup"
 	"requorum/internal/platform/orchestrator"
@@ -44,6 +45,13 @@ type view struct {
 	copy         copyNote
 	// doubted is set if its member has accused the database.
 	doubted bool
+	// orphaned is set if it has no manifest, and may have a database.
+	orphaned bool
+}
+
+// unnamed reports whether the volume is known to have no manifest that says whose it is.
+func (v view) unnamed() bool {
+	return v.orphaned || v.unreadable != nil && v.unreadable.Reason == fleet.Damaged
 }
 
 func (v view) mounted() bool { return v.dir != nil || v.unreadable != nil }
@@ -54,6 +62,10 @@ func (a *agent) glance(s *slot) view {
 	placed, err := a.placement(s.id)
 	v.address, v.stable, v.placementErr = placed.Address, placed.Stable, err
 	v.dir, v.manifest, v.unreadable = readMounted(s.dir)
+	if v.dir != nil && v.unreadable == nil && v.manifest.Equal(volume.Manifest{}) {
+		_, err := os.Stat(etcddir.DatabasePath(volume.DataDir(s.dir)))
+		v.orphaned = !errors.Is(err, fs.ErrNotExist)
+	}
 	a.locked(func() { v.copy = s.view.copy })
 	v.copy, v.doubted = noteCopy(s.dir, v.copy), volume.Doubted(s.dir)
 	a.mu.Lock()
@@ -158,6 +170,9 @@ func (a *agent) look(ctx context.Context, ref message.VolumeRef) (message.Volume
 		Mounted: v.mounted(), Address: v.address, Fault: v.unreadable, Floors: a.floors.of(cmp.Or(ref.UID, v.manifest.Identity.UID)),
 		Identity: v.manifest.Identity, Starts: v.manifest.Starts, SealedThrough: v.manifest.SealedThrough,
 		Opened: v.copy.of(v.manifest.Identity.UID).opened, Mirrors: v.manifest.Mirrors.Merge(a.notes.of(v.manifest.Identity)),
+	}
+	if state.Fault == nil && v.orphaned { // it must not pass for blank
+		state.Fault = fleet.Refuse(fleet.Damaged, "volume %s has data, but no manifest to say whose", s.id)
 	}
 	a.locked(func() {
 		state.Running, state.Crashes, state.Scrubbing = s.running(), s.crashes, s.longScrub.awaited()

@@ -26,7 +26,7 @@ func (a *agent) listOldRows(_ context.Context, req api.OldRowsRequest, w http.Re
 	var heading rows.Heading
 	var all []rows.Row
 	err := a.readOldCopy(refOf(req.Identity), func(held fleet.Identity, path string) error {
-		if held != req.Identity {
+		if held.Member != req.Member || req.Member != 0 && held != req.Identity {
 			return fleet.Refuse(fleet.Mismatch, "volume %s now holds member %v", req.Volume, held.Member)
 		}
 		table, err := sums.Read(path)
@@ -93,6 +93,7 @@ func (a *agent) readAtRest(s *slot, ref message.VolumeRef, read func(held fleet.
 		v := a.glance(s)
 		var running bool
 		switch a.locked(func() { running = s.proc != nil }); {
+		case v.unnamed() && !running: // its database may be sound
 		case v.unreadable != nil:
 			return v, v.unreadable
 		case v.dir == nil:

@@ -26,7 +26,7 @@ var (
 	ShowDissent = rpc.New[fleet.VolumeID, []OldWrite]("admin/dissent", pki.Admin)
 )
 
-// OldRowsRequest names the member that a volume holds.
+// OldRowsRequest names the member that a volume holds, or none if it has lost its manifest.
 type OldRowsRequest struct {
 	fleet.Identity
 	// Current asks only for the rows that hold a key's current value.

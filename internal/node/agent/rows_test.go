@@ -1,0 +1,31 @@
+package agent_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/volume"
+	"requorum/internal/wire/api"
+)
+
+func TestAVolumeThatLostItsManifestIsNotBlankAndGivesItsRows(t *testing.T) {
+	c := newWorld(t).newMachine().create("shop")
+	c.write(1)
+	require.Nil(t, c.seal().Fault)
+	for name, lose := range map[string]func(path string) error{
+		"missing": os.Remove,
+		"garbled": func(path string) error { return os.WriteFile(path, []byte("{"), 0o600) },
+	} {
+		require.NoError(t, lose(volume.ManifestPath(c.path())))
+		c.restartAgent("")
+		c.eventually(name, func() bool { fault := c.look().Fault; return fault != nil && fault.Reason == fleet.Damaged })
+		stream, err := api.ListOldRows.Open(t.Context(), c.operators[0].agents, c.Listen, api.OldRowsRequest{Identity: fleet.Identity{UID: c.id.UID, Volume: c.id.Volume}})
+		require.NoError(t, err, name)
+		_, _, err = api.ReadRows(stream)
+		require.NoError(t, err, name)
+		require.NoError(t, stream.Close())
+	}
+}

@@ -310,7 +310,8 @@ func (s *Store) awaitConfirmed(ctx context.Context, r Record) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for !s.replica.confirmed.Load() {
-		if was, exists := s.Cached(r.Spec.Name); !exists || was.Version == r.Version && !r.NeedsConfirmedLedger(was.Cluster) {
+		// Only a new record has no version. One that the cache lacks may just have yet to be loaded.
+		if was, _ := s.Cached(r.Spec.Name); r.Version == 0 || was.Version == r.Version && !r.NeedsConfirmedLedger(was.Cluster) {
 			return nil
 		} else if !pause(ctx, retryPause) {
 			return fmt.Errorf("too few machines have answered to show that the ledger is no old copy: %w", ctx.Err())

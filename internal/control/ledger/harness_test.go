@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,7 +27,21 @@ type bed struct {
 	host string
 }
 
+// room bounds the tests that have a bed. One for each core would starve each other on a busy machine.
+var (
+	room     = make(chan struct{}, 8)
+	admitted sync.Map
+)
+
+func awaitRoom(t testing.TB) {
+	if _, second := admitted.LoadOrStore(t, nil); !second {
+		room <- struct{}{}
+		t.Cleanup(func() { admitted.Delete(t); <-room })
+	}
+}
+
 func newBed(t testing.TB, replicas int) *bed {
+	awaitRoom(t)
 	root := t.TempDir()
 	authority, err := pki.CreateAuthority(filepath.Join(root, "authority"))
 	require.NoError(t, err)

@@ -14,3 +14,4 @@ permission until it is repeated. A member of the first release does not wait. As
 
 **Tests.** `member` `TestAGrantOfFewerRightsKeepsTheRestMeanwhile` counted entries, which no client suffers from. It now reads and writes at every member while the rights are narrowed 40 times, and fails without the fix.
 `etcdhooks` `TestACheckBetweenARevocationAndItsGrantIsJudgedByTheNextEntry` stops between the two.
+The tester's program had 5 watches denied in 3 s before, and none after.

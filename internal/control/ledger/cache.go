@@ -17,6 +17,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/warden"
+	"requorum/internal/node/etcdhooks"
 )
 
 // Cached returns a record as the replica last applied it. It may be old.
@@ -203,7 +204,7 @@ func (c *cache) follow(ctx context.Context, server *etcdserver.EtcdServer) error
 	if err != nil {
 		return err
 	}
-	stream := server.Watchable().NewWatchStream()
+	stream := etcdhooks.OwnWatches(server)
 	defer stream.Close()
 	// Watching every key, not only those cached, makes every revision arrive: Sync needs no more.
 	if _, err := stream.Watch(ctx, 0, []byte{0}, []byte{}, revision+1); err != nil {

@@ -7,11 +7,17 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
+// OwnWatches returns a stream for use inside the process. The server's own is only for etcd's gRPC service, whose order of calls it relies on.
+func OwnWatches(s *etcdserver.EtcdServer) mvcc.WatchStream {
+	return s.KV().(installKV).WatchableKV.NewWatchStream()
+}
+
 func (kv installKV) NewWatchStream() mvcc.WatchStream {
-	return &datedWatches{WatchStream: kv.WatchableKV.NewWatchStream(), restoring: &kv.i.restoring}
+	return inOrder(&datedWatches{WatchStream: kv.WatchableKV.NewWatchStream(), restoring: &kv.i.restoring})
 }
 
 // datedWatches gives a watch "from now" a revision that all its events follow. etcd begins the watch and

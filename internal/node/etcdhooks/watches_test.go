@@ -2,6 +2,7 @@ package etcdhooks
 
 import (
 	"context"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,7 +28,7 @@ func TestAWatchFromNowGetsAllThatFollowsItsRevisionAndNothingElse(t *testing.T) 
 	key := []byte("k")
 	write := func() { s.KV().Put(key, nil, 0) }
 	for _, racing := range []func(){func() {}, write} {
-		stream := s.Watchable().NewWatchStream().(*datedWatches)
+		stream := &datedWatches{WatchStream: OwnWatches(s), restoring: new(sync.RWMutex)}
 		stream.WatchStream = overtaken{stream.WatchStream, racing}
 		must[mvcc.WatchID](t)(stream.Watch(t.Context(), 0, key, nil, 0))
 		write()

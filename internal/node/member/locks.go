@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+
+	"requorum/internal/node/etcdhooks"
 )
 
 // sessionSeconds is the TTL that etcd gives a Lock or a Campaign which names no lease.
@@ -155,7 +157,7 @@ func (q queues) await(ctx context.Context, p *place) error {
 
 // awaitChange returns when the key has changed after a revision, or that has been compacted.
 func (q queues) awaitChange(ctx context.Context, key []byte, after int64) error {
-	stream := q.member.node.Watchable().NewWatchStream()
+	stream := etcdhooks.OwnWatches(q.member.node.EtcdServer)
 	defer stream.Close()
 	if _, err := stream.Watch(ctx, 0, key, nil, after+1); err != nil {
 		return err

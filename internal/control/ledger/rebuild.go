@@ -146,6 +146,14 @@ func (s *Store) surveyAfterLease(ctx context.Context, staged *etcdserver.EtcdSer
 	if err := s.surveyor.Scheduler.VoidCalls(ctx); err != nil {
 		return restate.Survey{}, fmt.Errorf("voiding the old ledger's calls to the scheduler: %w", err)
 	}
+	// The first release marked no store. One that has backups is no missing mount, and the new ledger would never mark it.
+	if !slices.Contains(left.settings.MarkedStores, backup.ID(s.backupURL)) {
+		if names, read := s.surveyor.StoredNames(ctx); read && len(names) > 0 {
+			if err := s.surveyor.Backups.Mark(ctx); err != nil {
+				slog.Warn("the backup store could not be marked", "error", err)
+			}
+		}
+	}
 	survey, err := s.surveyor.SurveyAll(ctx, slices.Clone(left.sortedNames()))
 	if err != nil {
 		return survey, fmt.Errorf("listing the fleet's volumes: %w", err)

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/scheduling"
+	"requorum/internal/platform/backup"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -114,4 +117,27 @@ func (h *heldScheduler) Volumes(ctx context.Context) ([]scheduling.Volume, error
 	case <-ctx.Done():
 	}
 	return nil, ctx.Err()
+}
+
+// The first release marked no store.
+func TestARebuildMarksAStoreOnlyIfItHasBackups(t *testing.T) {
+	t.Parallel()
+	for _, used := range []bool{true, false} {
+		b, rebuild := rebuildable(t)
+		dir := t.TempDir()
+		backups, err := backup.Open(t.Context(), dir)
+		require.NoError(t, err)
+		if used {
+			require.NoError(t, backups.Mark(t.Context()))
+			require.NoError(t, backups.PutRecordCopy(t.Context(), b.stores[0].CopyOf(newRecord("a"))))
+			require.NoError(t, os.Remove(filepath.Join(dir, "requorum-store.txt")))
+		}
+		b.stop(0, 1, 2)
+		b.configs[0].Backups = backups
+		b.start(0)
+		_, err = rebuild(pki.Admin, RebuildRequest{Reason: "two disks are lost", ConfirmedStopped: true})
+		require.NoError(t, err)
+		_, err = backups.List(t.Context(), backup.Cluster{Name: "b", UID: "none"})
+		require.Equal(t, used, err == nil, "%v", err)
+	}
 }

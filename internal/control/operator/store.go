@@ -41,11 +41,11 @@ func (o *Operator) markStoreOnce(ctx context.Context) error {
 	if err != nil || slices.Contains(settings.MarkedStores, id) {
 		return err
 	}
-	var known []backup.Cluster
+	var clusters []fleet.Cluster
 	for r := range o.store.Each {
-		known = append(known, backup.Cluster{Name: r.Spec.Name, UID: r.UID})
+		clusters = append(clusters, r.Cluster)
 	}
-	if err := o.backups.Mark(ctx, known...); err != nil {
+	if err := o.mark(ctx, clusters, len(settings.MarkedStores) == 0); err != nil {
 		return err
 	}
 	// No cluster opens there before its record is in the store (see tellStore), so the first store has them all.
@@ -59,4 +59,16 @@ func (o *Operator) markStoreOnce(ctx context.Context) error {
 			s.MarkedStores = append(s.MarkedStores, id)
 		}
 	})
+}
+
+// mark refuses a first store that lacks the backups which are due. The first release marked none, and its store may not be mounted.
+func (o *Operator) mark(ctx context.Context, clusters []fleet.Cluster, first bool) error {
+	var known, due []backup.Cluster
+	for _, c := range clusters {
+		known = append(known, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
+		if every := o.Backups.Every; first && every > 0 && len(c.Openings) > 0 && time.Since(c.Openings[0].At) > every {
+			due = append(due, known[len(known)-1])
+		}
+	}
+	return o.backups.MarkIfHolding(ctx, due, known)
 }

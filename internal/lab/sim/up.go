@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -118,6 +119,9 @@ func (f *Fleet) settle() error {
 	}
 	if err := f.site.CheckNoTwin(); err != nil {
 		return err
+	}
+	if err := f.site.MarkOwnStore(); err != nil { // a fleet starts without its store
+		slog.Warn("the backup store could not be marked", "error", err)
 	}
 	return f.site.Settle()
 }

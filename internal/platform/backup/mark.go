@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"requorum/internal/core/fleet"
 )
@@ -13,7 +14,7 @@ import (
 // is not mounted, or the wrong bucket. Only its name counts, so a person can make it with touch.
 const markKey = "requorum-store.txt"
 
-// maxProbes is how many clusters Mark looks for above the URL's path.
+// maxProbes is how many clusters Mark looks for in one place.
 const maxProbes = 32
 
 // ID stands for a store's location, without showing it.
@@ -26,11 +27,23 @@ func ID(location string) string {
 // Mark makes this place a store. A fleet does so once: marking it again would make a store of
 // whatever lies under a missing mount. known are the clusters that the fleet has already.
 func (s *Store) Mark(ctx context.Context, known ...Cluster) error {
-	if s.marked(ctx) == nil {
+	return s.MarkIfHolding(ctx, nil, known)
+}
+
+// MarkIfHolding is Mark for a place that must have a backup of one of the clusters in due, if there are any.
+func (s *Store) MarkIfHolding(ctx context.Context, due, known []Cluster) error {
+	unmarked := s.marked(ctx)
+	if unmarked == nil {
 		return nil
 	}
 	if err := s.checkAbovePath(ctx, known[:min(len(known), maxProbes)]); err != nil {
 		return err
+	}
+	if len(due) > 0 && !slices.ContainsFunc(due[:min(len(due), maxProbes)], func(c Cluster) bool {
+		objects, err := s.objects(ctx, c.prefix())
+		return err == nil && len(objects) > 0
+	}) {
+		return unmarked
 	}
 	return s.write(ctx, markKey, []byte("This is a Requorum backup store. Without this file, it is taken to be out of reach.\n"))
 }

@@ -2,6 +2,7 @@ package layout
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net"
 	"os"
@@ -87,9 +88,27 @@ func (s Site) Settle() error {
 	return Write(s.Dir.homeFile(), is)
 }
 
+// MarkOwnStore vouches for a store inside a directory that has never settled. An operator can't tell an empty one from a missing mount.
+func (s Site) MarkOwnStore() error {
+	if _, err := os.Stat(s.Dir.homeFile()); !errors.Is(err, os.ErrNotExist) || s.sharesStore() {
+		return nil
+	}
+	path, _ := s.storePath()
+	store, err := backup.Open(context.Background(), path)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return store.Mark(context.Background())
+}
+
+func (s Site) storePath() (path string, isDir bool) {
+	return backup.Directory(cmp.Or(s.File.Backups.URL, s.Dir.Path("backups")), string(s.Dir))
+}
+
 // sharesStore reports whether the backups go anywhere but into the directory.
 func (s Site) sharesStore() bool {
-	path, isDir := backup.Directory(cmp.Or(s.File.Backups.URL, s.Dir.Path("backups")), string(s.Dir))
+	path, isDir := s.storePath()
 	resolved := string(Resolve(path))
 	return !isDir || !strings.HasPrefix(resolved+"/", string(s.Dir)+"/") || dangles(resolved)
 }

@@ -61,3 +61,15 @@ func TestACopyOfAFirstReleasesFleetDoesNotShareItsBackupStore(t *testing.T) {
 	}
 	known.Bug{Name: "a-copy-of-a-first-releases-fleet", Symptom: "both start"}.Always(t, result)
 }
+
+func TestAStoreInsideAFirstReleasesFleetIsMarkedAndOneOutsideIsNot(t *testing.T) {
+	inside, outside := Site{Dir: Resolve(t.TempDir()), Layout: &Layout{}}, linkedTo(t, t.TempDir())
+	require.NoError(t, os.Mkdir(inside.Dir.Path("backups"), 0o700))
+	require.NoError(t, errors.Join(inside.MarkOwnStore(), outside.MarkOwnStore(), inside.Settle()))
+	require.FileExists(t, inside.Dir.Path("backups", "requorum-store.txt"))
+	require.NoFileExists(t, outside.Dir.Path("backups", "requorum-store.txt"), "it may not be mounted")
+
+	require.NoError(t, os.Remove(inside.Dir.Path("backups", "requorum-store.txt")))
+	require.NoError(t, inside.MarkOwnStore())
+	require.NoFileExists(t, inside.Dir.Path("backups", "requorum-store.txt"), "it is marked once")
+}

@@ -14,7 +14,8 @@ import (
 // storeGivenUp puts the end of the history that the last override gave up in the store. Members acknowledge
 // writes until they are sealed, and only a leader that serves is archived.
 func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none rpc.None, _ error) {
-	record, err := s.get(ctx, ref.Cluster)
+	history, err := s.history(ctx, ref.Cluster)
+	record := history.Record
 	if err != nil {
 		return none, err
 	} else if record.UID != ref.UID || len(record.Losses) == 0 {
@@ -36,7 +37,11 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 	if err != nil {
 		return none, err
 	}
-	req := api.StoreSealedRequest{Identity: freshest.request.Identity}
+	decided := slices.IndexFunc(history.Certificates, func(c fleet.Certificate) bool { return c.Case.Opened == loss.Opened })
+	if decided < 0 {
+		return none, fleet.Refuse(fleet.NotFound, "no certificate says when generation %d ended", loss.Opened)
+	}
+	req := api.StoreSealedRequest{Identity: freshest.request.Identity, At: history.Certificates[decided].At}
 	for _, era := range eras {
 		if era.To.Revision < record.MinRevision {
 			req.Stored = max(req.Stored, era.To.Revision)

@@ -109,3 +109,19 @@ func TestAnUploadThatOutlastsItsClusterPrunesNothing(t *testing.T) {
 	require.NoError(t, <-uploaded)
 	require.FileExists(t, filepath.Join(c.BackupURL, named.Key))
 }
+
+func TestASealedVolumesSnapshotHasTheTimeThatItsHistoryEnded(t *testing.T) {
+	w := newWorld(t)
+	c := w.newMachine().create("shop")
+	store, err := backup.Open(t.Context(), c.BackupURL)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Mark(t.Context()))
+	c.seal()
+	ended := time.Now().Add(-time.Minute)
+	must(c.machine, api.StoreSealed, api.StoreSealedRequest{Identity: c.id, At: ended})
+	stored, err := store.List(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID})
+	require.NoError(t, err)
+	require.Len(t, stored, 1)
+	require.WithinDuration(t, ended, stored[0].At, 0, "a restore to any later time would give this history")
+}

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/pki"
@@ -31,6 +33,8 @@ var (
 type StoreSealedRequest struct {
 	Identity fleet.Identity `json:"identity"`
 	Stored   fleet.Revision `json:"stored"`
+	// At is when the volume's history ended.
+	At time.Time `json:"at"`
 }
 
 // KeptVolume is a volume that an override gave up on, or a mirror of one.

@@ -98,3 +98,39 @@ func TestAnOverrideRevivesNoLongLeaseThatTheArchiveShowsReleased(t *testing.T) {
 	left, _ := u.contents("shop")
 	require.Equal(t, map[string]string{"held": "mine"}, left)
 }
+
+func TestSalvageTrustsNoVolumeThatWasRolledBack(t *testing.T) {
+	t.Parallel()
+	u := up(t, "lease: 2s\nmirror: none\nrebalance: false\nclusters: [{name: shop, layout: [z0, z1, z2]}]")
+	members := slices.DeleteFunc(report[[]sim.Process](t, u, "sim", "ps"), func(p sim.Process) bool { return p.Role != "member" })
+	behind, undone, away, etcd := members[0], members[1], members[2], u.etcd()
+	u.run("pause", "shop", "--reason", "so that no member is replaced")
+	u.run("sim", "kill", undone.Machine)
+	old := filepath.Join(t.TempDir(), "old")
+	require.NoError(t, os.CopyFS(old, os.DirFS(undone.DataDir)))
+	u.put(etcd, "kept")
+	u.run("sim", "revive", undone.Machine)
+	u.run("resume", "shop")
+	u.eventually(func(t *assert.CollectT) { u.mustRun(t, "verify") })
+	u.run("pause", "shop", "--reason", "so that no member is replaced")
+	u.run("sim", "kill", behind.Machine)
+	u.put(etcd, "lost")
+	time.Sleep(3 * time.Second) // for its floor to be reported
+	u.run("sim", "kill", away.Machine, "--volumes", "unreachable")
+	u.run("sim", "kill", undone.Machine)
+	require.NoError(t, os.RemoveAll(undone.DataDir))
+	require.NoError(t, os.CopyFS(undone.DataDir, os.DirFS(old)))
+	u.run("sim", "revive", behind.Machine)
+	u.run("sim", "revive", undone.Machine)
+	u.run("resume", "shop")
+	u.eventually(func(t *assert.CollectT) {
+		out, _ := u.try("explain", "shop")
+		require.Contains(t, out, "rolled-back")
+	})
+	u.overrideShop()
+	u.eventually(func(t *assert.CollectT) { u.mustRun(t, "verify") })
+
+	out, err := u.try("salvage", "shop")
+	require.ErrorContains(t, err, "exit status 3", out)
+	require.Contains(t, out, "rolled-back")
+}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 
+	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
@@ -55,7 +56,11 @@ func (s *Server) examineMirrors(ctx context.Context, name fleet.ClusterName, cho
 		if i := slices.IndexFunc(machines, func(machine scheduling.Machine) bool { return machine.ID == m.Keeper }); i >= 0 {
 			k.agent = machines[i].Agent
 		}
-		k.Problem = s.readMirror(ctx, &k)
+		if k.Problem = s.readMirror(ctx, &k); k.Last.Index != 0 {
+			if undone := evidence.MirrorUndone(history.Certificates, m.Of, &k.disk); undone != nil {
+				k.Problem, k.speaks = undone, false
+			}
+		}
 		k.loss = k.loss.For(k.Last, history.Certificates)
 		kept = append(kept, k)
 	}

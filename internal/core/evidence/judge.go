@@ -170,7 +170,7 @@ func vet(c fleet.Case, w fleet.Witness) *fleet.Refusal {
 	case w.Unsound:
 		return fleet.Refuse(fleet.Diverged, "its keys differed from the other members'")
 	case w.Short && w.Testimony.Identity.Generation() == c.Opened:
-		return fleet.Refuse(fleet.RolledBack, "its own mirror holds more than it")
+		return errShort()
 	}
 	if overridden(c) {
 		w.Testimony = new(*w.Testimony)

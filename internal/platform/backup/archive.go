@@ -193,15 +193,11 @@ func (s *Store) ReadSegment(ctx context.Context, c Cluster, g Segment) (contents
 	return contents, refusal
 }
 
-// PruneArchive deletes the segments that come before the oldest snapshot, once there are keep of those.
-func (s *Store) PruneArchive(ctx context.Context, c Cluster, keep int) error {
-	snapshots, err := s.List(ctx, c)
-	if err != nil || len(snapshots) < max(keep, 1) {
-		return err
-	}
+// pruneArchive deletes the segments that come before a snapshot.
+func (s *Store) pruneArchive(ctx context.Context, c Cluster, oldest fleet.Backup) error {
 	objects, err := s.listArchive(ctx, c)
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		if g, ok := parseSegment(c, strings.TrimSuffix(key, damagedSuffix)); ok && g.Last.Compare(snapshots[len(snapshots)-1].Applied) <= 0 {
+		if g, ok := parseSegment(c, strings.TrimSuffix(key, damagedSuffix)); ok && g.Last.Compare(oldest.Applied) <= 0 {
 			err = cmp.Or(err, s.remove(ctx, key))
 		}
 	}

@@ -25,7 +25,7 @@ func archiveContract(t *testing.T, s *Store) {
 		require.NoError(t, s.PutSegment(ctx, c, &Segment{After: at(1, 10*i), Last: at(1, 10*i+10), At: time.Now()}, contents))
 	}
 	putAt(t, s, c, 1, 15, []byte("a snapshot"))
-	require.NoError(t, s.PruneArchive(ctx, c, 1))
+	require.NoError(t, s.Retain(ctx, c, 1, time.Now()))
 	left, err := s.Segments(ctx, c)
 	require.NoError(t, err)
 	require.Len(t, left, 2, "the segment that the snapshot falls in is kept")

@@ -44,7 +44,7 @@ func TestAChainGoesRoundADamagedSegmentOrEndsBeforeIt(t *testing.T) {
 	require.Equal(t, bad, chain()[1], "it has been put back")
 
 	putAt(t, s, c, 1, 30, []byte("a snapshot"))
-	require.NoError(t, s.PruneArchive(ctx, c, 1))
+	require.NoError(t, s.Retain(ctx, c, 1, time.Now()))
 	left, err := s.objects(ctx, c.archivePrefix())
 	require.NoError(t, err)
 	require.Empty(t, left)

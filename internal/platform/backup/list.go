@@ -61,25 +61,22 @@ func (s *Store) Newest(ctx context.Context, c Cluster) (*fleet.Backup, error) {
 	return &newest[0], err
 }
 
-// Prune deletes all but the freshest keep backups, and what failed uploads left. It always keeps one.
-// It judges by names and sizes alone, so call it after a Put, when the freshest is known to be sound.
-func (s *Store) Prune(ctx context.Context, c Cluster, keep int) error {
+// pruneSnapshots deletes the backups that are staler than one, and what failed uploads left.
+func (s *Store) pruneSnapshots(ctx context.Context, c Cluster, oldest fleet.Backup) error {
 	objects, err := s.list(ctx, c)
 	if err != nil {
 		return err
 	}
-	keep, keys := max(keep, 1), objects.snapshots()
 	var doomed []string
-	for i, key := range keys {
-		if i >= keep {
+	for _, key := range objects.snapshots() {
+		if key < oldest.Key {
 			doomed = append(doomed, key+recordSuffix, key)
 		}
 		delete(objects, key)
 		delete(objects, key+recordSuffix)
 	}
-	// A damaged backup may be all that a cluster has, so those wait until there are enough others.
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		if len(keys) >= keep && time.Since(objects[key].ModTime) > abandonedAfter {
+		if time.Since(objects[key].ModTime) > abandonedAfter {
 			doomed = append(doomed, key)
 		}
 	}

@@ -9,20 +9,18 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// Retain deletes what is needed neither for the keep freshest snapshots, nor to restore any moment since a time.
-// Call it after a Put, as Prune.
+// Retain deletes what is needed neither for the keep freshest snapshots, nor to restore any moment since a time. It always
+// keeps one. It reads no snapshot, so call it after a Put, when the freshest is known to be sound.
 func (s *Store) Retain(ctx context.Context, c Cluster, keep int, since time.Time) error {
 	snapshots, err := s.List(ctx, c)
-	if err != nil {
+	// The moments just after that time are replayed from the last snapshot before it, or from nothing.
+	base := slices.IndexFunc(snapshots, func(b fleet.Backup) bool { return !b.At.After(since) })
+	if err != nil || base < 0 || len(snapshots) < keep {
 		return err
 	}
-	// The moments just after that time are replayed from the last snapshot before it, or from nothing.
-	needed := len(snapshots) + 1
-	if base := slices.IndexFunc(snapshots, func(b fleet.Backup) bool { return !b.At.After(since) }); base >= 0 {
-		needed = base + 1
-	}
-	keep = max(keep, needed)
-	return errors.Join(s.Prune(ctx, c, keep), s.PruneArchive(ctx, c, keep))
+	// It is named, and not counted, since another snapshot may come at any moment.
+	oldest := snapshots[max(base, keep-1)]
+	return errors.Join(s.pruneSnapshots(ctx, c, oldest), s.pruneArchive(ctx, c, oldest))
 }
 
 const (

@@ -93,10 +93,10 @@ func contract(t *testing.T, s *Store) {
 		require.Empty(t, listed(t, s, c))
 		first, third, second := putAt(t, s, c, 2<<32, 5, small), putAt(t, s, c, 1<<32, 9, small), putAt(t, s, c, 1<<32, 1000, small)
 		require.Equal(t, []fleet.Backup{first, second, third}, listed(t, s, c))
-		require.NoError(t, s.Prune(t.Context(), c, 2))
+		require.NoError(t, s.Retain(t.Context(), c, 2, time.Now()))
 		require.Equal(t, []fleet.Backup{first, second}, listed(t, s, c))
 		require.Equal(t, fleet.Empty, fleet.ReasonOf(s.Fetch(t.Context(), third, filepath.Join(t.TempDir(), "out"))))
-		require.NoError(t, s.Prune(t.Context(), c, 0))
+		require.NoError(t, s.Retain(t.Context(), c, 0, time.Now()))
 		require.Equal(t, []fleet.Backup{first}, listed(t, s, c))
 		for _, other := range others {
 			require.Len(t, listed(t, s, other), 1)
@@ -112,10 +112,10 @@ func contract(t *testing.T, s *Store) {
 		require.NoError(t, s.bucket.WriteAll(t.Context(), cut.Key, small[1:], nil))
 		require.Equal(t, fleet.Damaged, fleet.ReasonOf(s.Fetch(t.Context(), flipped, path)))
 		require.NoFileExists(t, path)
-		require.NoError(t, s.Prune(t.Context(), c, 1))
+		require.NoError(t, s.Retain(t.Context(), c, 1, time.Now()))
 		require.Equal(t, []fleet.Backup{sound}, listed(t, s, c))
 		fresh := putAt(t, s, c, 1, 4, small)
-		require.NoError(t, s.Prune(t.Context(), c, 2))
+		require.NoError(t, s.Retain(t.Context(), c, 2, time.Now()))
 		require.Equal(t, []fleet.Backup{fresh, sound}, listed(t, s, c))
 	})
 	t.Run("an upload that fails is no backup", func(t *testing.T) {
@@ -132,7 +132,7 @@ func contract(t *testing.T, s *Store) {
 		require.NoError(t, s.bucket.WriteAll(t.Context(), b.Key+".v2.json", []byte("{}"), nil))
 		_, err := s.Newest(t.Context(), c)
 		require.ErrorContains(t, err, "format 2")
-		require.ErrorContains(t, s.Prune(t.Context(), c, 1), "format 2")
+		require.ErrorContains(t, s.Retain(t.Context(), c, 1, time.Now()), "format 2")
 	})
 }
 
@@ -157,7 +157,7 @@ func TestWhatAFailedUploadLeftIsPrunedOnceItIsOld(t *testing.T) {
 	for _, path := range []string{old, filepath.Join(dir, b.Key), filepath.Join(dir, b.Key+recordSuffix)} {
 		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-2*abandonedAfter)))
 	}
-	require.NoError(t, s.Prune(t.Context(), c, 1))
+	require.NoError(t, s.Retain(t.Context(), c, 1, time.Now()))
 	require.NoFileExists(t, old)
 	require.FileExists(t, young)
 	require.Len(t, listed(t, s, c), 1)

@@ -29,6 +29,8 @@ type TenantLease struct {
 	// Keys are the newest of its KeyCount keys. Bytes that are not UTF-8 are escaped, as \xff.
 	Keys     []string `json:"keys"`
 	KeyCount int      `json:"keyCount"`
+	// InDoubt is set if a request in the log may have ended it. Only the agent that read it needs that.
+	InDoubt bool `json:"-"`
 }
 
 // TenantLeases is what an override would do to the leases in the data that it rebuilds from.

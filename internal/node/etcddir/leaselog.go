@@ -52,7 +52,7 @@ func leaseEvents(e entry, committed bool) []fleet.LeaseEvent {
 	case changesRights(asked):
 		event.Kind = fleet.RightsChanged
 	default:
-		return attachments(e.Position, asked.Put, asked.Txn)
+		return attachments(event, asked.Put, asked.Txn)
 	}
 	return []fleet.LeaseEvent{event}
 }
@@ -64,13 +64,14 @@ func changesRights(r *pb.InternalRaftRequest) bool {
 		r.AuthRoleGrantPermission != nil, r.AuthRoleRevokePermission != nil)
 }
 
-// attachments takes both branches of a transaction. Either request may be nil.
-func attachments(at fleet.Position, put *pb.PutRequest, txn *pb.TxnRequest) (events []fleet.LeaseEvent) {
-	if put.GetLease() != 0 {
-		events = append(events, fleet.LeaseEvent{At: at, Kind: fleet.KeyAttached, Lease: put.Lease, Key: put.Key})
+// attachments takes both branches of a transaction. Either request may be nil. by has the entry and its user.
+func attachments(by fleet.LeaseEvent, put *pb.PutRequest, txn *pb.TxnRequest) (events []fleet.LeaseEvent) {
+	if event := by; put.GetLease() != 0 {
+		event.Kind, event.Lease, event.Key = fleet.KeyAttached, put.Lease, put.Key
+		events = append(events, event)
 	}
 	for _, op := range slices.Concat(txn.GetSuccess(), txn.GetFailure()) {
-		events = append(events, attachments(at, op.GetRequestPut(), op.GetRequestTxn())...)
+		events = append(events, attachments(by, op.GetRequestPut(), op.GetRequestTxn())...)
 	}
 	return events
 }
@@ -83,7 +84,9 @@ func requestsOf(logs []fleet.LeaseLog) (requests []*pb.InternalRaftRequest) {
 			case fleet.LeaseGranted:
 				requests = append(requests, &pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: e.Lease, TTL: e.TTL}})
 			case fleet.LeaseRevoked:
-				requests = append(requests, &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: e.Lease}})
+				requests = append(requests, &pb.InternalRaftRequest{Header: &pb.RequestHeader{Username: e.User}, LeaseRevoke: &pb.LeaseRevokeRequest{ID: e.Lease}})
+			case fleet.AuthEnabled:
+				requests = append(requests, &pb.InternalRaftRequest{AuthEnable: &pb.AuthEnableRequest{}})
 			case fleet.KeyAttached:
 				requests = append(requests, &pb.InternalRaftRequest{Put: &pb.PutRequest{Key: e.Key, Lease: e.Lease}})
 			}

@@ -56,27 +56,38 @@ func Leases(dataDir string, q LeaseQuery) (fleet.TenantLeases, error) {
 // LongestLease returns the longest TTL, up to a limit, among the leases that may be alive in a directory as Read
 // found it. With an error it returns the longest of those that it could read.
 func LongestLease(dataDir string, d fleet.Disk, upTo time.Duration) (longest time.Duration, _ error) {
-	dir, l := locate(dataDir), leaseListing{leases: map[int64]*fleet.TenantLease{}}
+	note := func(_, ttl int64) {
+		if within(ttl, upTo) {
+			longest = max(longest, time.Duration(ttl)*time.Second)
+		}
+	}
+	dir := locate(dataDir)
 	dbErr := boltfile.View(dir.db(), func(b *boltfile.File) error {
 		buckets, err := b.Buckets()
 		if err != nil {
 			return err
 		}
-		return b.Descend(buckets[schema.Lease.String()], l.readLease)
+		return eachLease(b, buckets, note)
 	})
+	// The log does not say which requests were denied, so every grant counts, and no revocation does.
 	logErr := dir.entries(after(d.Log, d.Applied), func(e entry, _ []byte) error {
-		// A release counts only if it is committed.
-		if r := request(e); r != nil && (r.LeaseRevoke == nil || e.Index <= d.Commit.Index) {
-			l.applyToLeases(r)
+		if grant := request(e).GetLeaseGrant(); grant != nil {
+			note(grant.ID, grant.TTL)
 		}
 		return nil
 	})
-	for _, lease := range l.leases {
-		if within(lease.TTL, upTo) {
-			longest = max(longest, time.Duration(lease.TTL)*time.Second)
-		}
-	}
 	return longest, cmp.Or(dbErr, logErr)
+}
+
+func eachLease(b *boltfile.File, buckets map[string]boltfile.Bucket, visit func(id, ttl int64)) error {
+	return b.Descend(buckets[schema.Lease.String()], func(_, value []byte) error {
+		var stored leasepb.Lease
+		if proto.Unmarshal(value, &stored) != nil {
+			return damaged("the database has a malformed lease")
+		}
+		visit(stored.ID, stored.TTL)
+		return nil
+	})
 }
 
 // SnapshotLeases lists the tenants' leases of a snapshot file.
@@ -91,7 +102,10 @@ func listLeases(path string, tail []*pb.InternalRaftRequest, q LeaseQuery) (foun
 		if err != nil {
 			return err
 		}
-		if err := b.Descend(buckets[schema.Lease.String()], l.readLease); err != nil {
+		if err := eachLease(b, buckets, l.grant); err != nil {
+			return err
+		}
+		if l.guarded, err = authEnabled(b, buckets); err != nil {
 			return err
 		}
 		for _, r := range tail {
@@ -138,6 +152,8 @@ func shortest(leases []fleet.TenantLease) []fleet.TenantLease {
 // leaseListing gathers keys from the newest write back, so the first word of a key is its last.
 type leaseListing struct {
 	leases map[int64]*fleet.TenantLease
+	// guarded is set once auth may be on.
+	guarded bool
 	// settled has a hash of each key whose last write has been met, and deleted the tail's deleted ranges.
 	settled  map[uint64]struct{}
 	seed     maphash.Seed
@@ -145,25 +161,25 @@ type leaseListing struct {
 	keyBytes int
 }
 
-func (l *leaseListing) readLease(_, value []byte) error {
-	var stored leasepb.Lease
-	if proto.Unmarshal(value, &stored) != nil {
-		return damaged("the database has a malformed lease")
-	}
-	l.grant(stored.ID, stored.TTL)
-	return nil
-}
-
 func (l *leaseListing) grant(id, ttl int64) {
-	if l.leases[id] == nil {
+	if lease := l.leases[id]; lease == nil {
 		l.leases[id] = &fleet.TenantLease{ID: id, TTL: ttl, Keys: []string{}}
+	} else if lease.InDoubt {
+		lease.TTL = max(lease.TTL, ttl)
 	}
 }
 
+// applyToLeases keeps a lease whose revocation may have been denied.
 func (l *leaseListing) applyToLeases(r *pb.InternalRaftRequest) {
-	if r.LeaseGrant != nil {
+	switch {
+	case r.AuthEnable != nil:
+		l.guarded = true
+	case r.LeaseGrant != nil:
 		l.grant(r.LeaseGrant.ID, r.LeaseGrant.TTL)
-	} else if r.LeaseRevoke != nil {
+	case r.LeaseRevoke == nil || l.leases[r.LeaseRevoke.ID] == nil:
+	case l.guarded && r.GetHeader().GetUsername() != rootUser:
+		l.leases[r.LeaseRevoke.ID].InDoubt = true
+	default:
 		delete(l.leases, r.LeaseRevoke.ID)
 	}
 }

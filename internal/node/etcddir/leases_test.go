@@ -135,3 +135,40 @@ func TestOnlyPutsThatCannotFailCountTowardTheRevisionReached(t *testing.T) {
 	withAuth, _ := tenant(t)
 	require.Zero(t, gain(withAuth, putEntry("nobody's")))
 }
+
+// The log has denied requests too, and does not say which they are.
+func TestARevocationInTheLogHidesNoLeaseUnlessItWasPermitted(t *testing.T) {
+	t.Parallel()
+	for user, left := range map[string]int{"eve": 1, rootUser: 0} {
+		n, _ := tenant(t)
+		n.stop()
+		tail := []*raftpb.Entry{grantEntry(1, 40), grantEntry(2, 3600)}
+		for id := range int64(2) {
+			tail = append(tail, askedBy(user, &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: id + 1}}))
+		}
+		before, _ := Leases(n.dir, LeaseQuery{UpTo: time.Minute})
+		d := *n.appendTail(tail...)
+		d.Commit = d.Log.Last
+		longest, err := LongestLease(n.dir, d, 40*time.Second)
+		require.NoError(t, err)
+		require.Equal(t, 40*time.Second, longest)
+
+		listed, err := Leases(n.dir, LeaseQuery{UpTo: time.Minute})
+		require.NoError(t, err)
+		require.Equal(t, []int{before.Revoked + left, before.KeptCount + left}, []int{listed.Revoked, listed.KeptCount})
+
+		lost := NewLostLeases(d.Log.Last, listed.Kept...)
+		lost.Add(lostEntry(d.Log.Last, 1, grantEntry(2, 20)))
+		require.Equal(t, 20*time.Second, lost.longest(time.Minute), "the ID may have been free")
+	}
+}
+
+func TestALeaseThatIsGrantedAgainInTheLogIsWaitedForByItsLongerTTL(t *testing.T) {
+	t.Parallel()
+	n := alone(t, "a")
+	n.put("plain", 1, 1)
+	n.stop()
+	longest, err := LongestLease(n.dir, *n.appendTail(grantEntry(1, 5), revokeEntry(1), grantEntry(1, 40)), time.Minute)
+	require.NoError(t, err)
+	require.Equal(t, 40*time.Second, longest)
+}

@@ -26,10 +26,9 @@ func Reached(dataDir string, d fleet.Disk) (fleet.Revision, error) {
 		if err := b.Descend(buckets[schema.Alarm.String()], func(_, _ []byte) error { mayRefuse = true; return nil }); err != nil {
 			return err
 		}
-		return b.Descend(buckets[schema.Auth.String()], func(key, value []byte) error {
-			mayRefuse = mayRefuse || bytes.Equal(key, schema.AuthEnabledKeyName) && !bytes.Equal(value, []byte{0})
-			return nil
-		})
+		guarded, err := authEnabled(b, buckets)
+		mayRefuse = mayRefuse || guarded
+		return err
 	})
 	if err != nil || mayRefuse || db.applied.Index != d.Applied.Index {
 		return reached, err
@@ -46,4 +45,12 @@ func Reached(dataDir string, d fleet.Disk) (fleet.Revision, error) {
 		return nil
 	})
 	return reached, err
+}
+
+func authEnabled(b *boltfile.File, buckets map[string]boltfile.Bucket) (enabled bool, err error) {
+	err = b.Descend(buckets[schema.Auth.String()], func(key, value []byte) error {
+		enabled = enabled || bytes.Equal(key, schema.AuthEnabledKeyName) && !bytes.Equal(value, []byte{0})
+		return nil
+	})
+	return enabled, err
 }

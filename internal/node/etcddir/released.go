@@ -21,8 +21,8 @@ const entriesToEnableAuth = 3
 type LostLeases struct {
 	// after is the last entry that was kept, or has been added.
 	after fleet.Position
-	// kept has the TTLs of the leases that the source is known to have.
-	kept map[int64]int64
+	// kept are the leases that the source is known to have.
+	kept map[int64]fleet.TenantLease
 	// released has the revocations of each lease that may be the source's.
 	released map[int64][]loggedRevoke
 	// granted are the leases that began in lost entries, and may be alive.
@@ -37,8 +37,10 @@ type lostAuth struct{ Changed, Enabled, Missing int }
 
 type loggedGrant struct {
 	ttl  int64
-	user string
+	user auth.AuthInfo
 	auth lostAuth
+	// shared is set once another login may have given it a key, which its own user may have no right to.
+	shared bool
 }
 
 // loggedRevoke is a request to revoke a lease. The log does not say whether it was denied, which depends on the
@@ -65,11 +67,11 @@ func (r loggedRevoke) permitted(users auth.AuthStore, keys []string) bool {
 // NewLostLeases begins after the last entry that is kept. kept has the source's long leases, as far as they are known.
 func NewLostLeases(after fleet.Position, kept ...fleet.TenantLease) *LostLeases {
 	l := &LostLeases{
-		after: after, kept: map[int64]int64{}, released: map[int64][]loggedRevoke{},
+		after: after, kept: map[int64]fleet.TenantLease{}, released: map[int64][]loggedRevoke{},
 		granted: map[int64]loggedGrant{}, attached: map[int64]map[string]bool{},
 	}
 	for _, lease := range kept {
-		l.kept[lease.ID] = lease.TTL
+		l.kept[lease.ID] = lease
 	}
 	return l
 }
@@ -116,26 +118,31 @@ func (l *LostLeases) add(log fleet.LeaseLog) {
 
 func (l *LostLeases) note(e fleet.LeaseEvent) {
 	grant, granted := l.granted[e.Lease]
-	_, kept := l.kept[e.Lease]
+	own, kept := l.kept[e.Lease]
+	caller := auth.AuthInfo{Username: e.User, Revision: e.UsersRevision}
 	switch e.Kind {
 	case fleet.LeaseGranted:
-		if !kept || l.released[e.Lease] != nil || l.auth.Missing > 0 { // or else it was refused
-			l.granted[e.Lease] = loggedGrant{max(e.TTL, grant.ttl), e.User, l.auth}
+		if !kept || own.InDoubt || l.released[e.Lease] != nil || l.auth.Missing > 0 { // or else it was refused
+			l.granted[e.Lease] = loggedGrant{max(e.TTL, grant.ttl), caller, l.auth, granted && (grant.shared || grant.user != caller || grant.auth != l.auth)}
 		}
 	case fleet.LeaseRevoked:
 		if kept || !granted {
-			found := loggedRevoke{Lease: lease.LeaseID(e.Lease), Caller: auth.AuthInfo{Username: e.User, Revision: e.UsersRevision}, Auth: l.auth}
+			found := loggedRevoke{Lease: lease.LeaseID(e.Lease), Caller: caller, Auth: l.auth}
 			for key := range l.attached[e.Lease] {
 				found.Attached = append(found.Attached, []byte(key))
 			}
 			l.released[e.Lease] = append(l.released[e.Lease], found)
 		}
-		if granted && (e.User == rootUser || e.User == grant.user && l.auth == grant.auth) {
+		if granted && (e.User == rootUser || caller == grant.user && l.auth == grant.auth && !grant.shared) {
 			if delete(l.granted, e.Lease); !kept {
 				delete(l.attached, e.Lease)
 			}
 		}
 	case fleet.KeyAttached:
+		if granted && caller != grant.user {
+			grant.shared = true
+			l.granted[e.Lease] = grant
+		}
 		if l.attached[e.Lease] == nil {
 			l.attached[e.Lease] = map[string]bool{}
 		}
@@ -171,8 +178,12 @@ func (l *LostLeases) longest(upTo time.Duration) (longest time.Duration) {
 
 // Describe adds to a listing of the source's leases, which has that limit.
 func (l *LostLeases) Describe(found *fleet.TenantLeases, upTo time.Duration) {
-	ttls := maps.Clone(l.kept)
-	maps.DeleteFunc(ttls, func(id, _ int64) bool { return l.attached[id] == nil })
+	ttls := map[int64]int64{}
+	for id, lease := range l.kept {
+		if l.attached[id] != nil {
+			ttls[id] = lease.TTL
+		}
+	}
 	for id, grant := range l.granted {
 		if !within(grant.ttl, upTo) {
 			ttls[id] = grant.ttl

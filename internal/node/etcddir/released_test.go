@@ -26,6 +26,11 @@ func lockEntry(key string, id int64) *raftpb.Entry {
 	return asEntry(&pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte(key), Lease: id}})
 }
 
+func askedBy(user string, r *pb.InternalRaftRequest) *raftpb.Entry {
+	r.Header = &pb.RequestHeader{Username: user}
+	return asEntry(r)
+}
+
 // lostEntry is the nth after the last that is kept.
 func lostEntry(kept fleet.Position, n int, e *raftpb.Entry) fleet.LeaseLog {
 	return leaseLogOf(entry{Position: fleet.Position{Term: kept.Term, Index: kept.Index + fleet.Index(n)}, payload: e.GetData()}, true)
@@ -159,17 +164,13 @@ func TestAGapMayHideTheFirstEnablingOfAuth(t *testing.T) {
 
 func TestALeaseThatBeganInLostEntriesIsWaitedForOrListed(t *testing.T) {
 	t.Parallel()
-	by := func(user string, r *pb.InternalRaftRequest) *raftpb.Entry {
-		r.Header = &pb.RequestHeader{Username: user}
-		return asEntry(r)
-	}
 	kept := fleet.Position{Term: 1, Index: 10}
 	lost := NewLostLeases(kept, fleet.TenantLease{ID: 1, TTL: 7200}, fleet.TenantLease{ID: 2, TTL: 7200})
 	for i, e := range []*raftpb.Entry{
 		lockEntry("under an old lease", 1), grantEntry(2, 59), // refused, since it exists
 		grantEntry(3, 50), revokeEntry(3), grantEntry(4, 20),
-		by("bob", &pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: 5, TTL: 30}}),
-		by("eve", &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 5}}), // perhaps denied
+		askedBy("bob", &pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: 5, TTL: 30}}),
+		askedBy("eve", &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 5}}), // perhaps denied
 		grantEntry(6, 600), lockEntry("lock", 6), grantEntry(7, 900), lockEntry("released", 7), revokeEntry(7),
 	} {
 		lost.Add(lostEntry(kept, i+1, e))
@@ -180,6 +181,23 @@ func TestALeaseThatBeganInLostEntriesIsWaitedForOrListed(t *testing.T) {
 		{ID: 6, TTL: 600, Keys: []string{"lock"}, KeyCount: 1}, {ID: 1, TTL: 7200, Keys: []string{"under an old lease"}, KeyCount: 1},
 	}}, found)
 	require.Equal(t, 10*time.Minute, lost.longest(time.Hour))
+}
+
+// A revocation needs the right to write every key of the lease, whoever granted it.
+func TestALostLeaseIsWaitedForIfItHasAnotherUsersKey(t *testing.T) {
+	t.Parallel()
+	for writer, want := range map[string]time.Duration{"bob": 0, rootUser: 30 * time.Second} {
+		kept := fleet.Position{Term: 1, Index: 10}
+		lost := NewLostLeases(kept)
+		for i, e := range []*raftpb.Entry{
+			askedBy("bob", &pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: 1, TTL: 30}}),
+			askedBy(writer, &pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte("lock"), Lease: 1}}),
+			askedBy("bob", &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 1}}),
+		} {
+			lost.Add(lostEntry(kept, i+1, e))
+		}
+		require.Equal(t, want, lost.longest(time.Minute), writer)
+	}
 }
 
 func TestOnlyACommittedRemnantReleasesALease(t *testing.T) {

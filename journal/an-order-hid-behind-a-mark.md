@@ -8,4 +8,6 @@
 
 **Fix.** Only an earlier order makes the call a repeat. The mark keeps its reason and its place.
 
-**Test.** `admin` `TestAnOrderToReplaceIsRecordedThoughTheMemberIsMarkedAlready`.
+**The same kind.** The tester then lost an order another way: the volume was retired, and later called back as a base. A retired volume now keeps the order.
+
+**Tests.** `admin` `TestAnOrderToReplaceIsRecordedThoughTheMemberIsMarkedAlready`, `plan` `TestAnOrderToReplaceOutlastsAVolumesRecall`.

@@ -54,7 +54,9 @@ func (g *Guard) NewServer(c config.ServerConfig) (_ *etcdserver.EtcdServer, err 
 		g.must(err) // at once, since etcd may never get through a damaged file
 		proved <- &proof{file, t}
 	}()
-	g.server, err = etcdserver.NewServer(c)
+	if g.server, err = etcdserver.NewServer(c); err == nil {
+		etcdhooks.PauseCompactor(g.server)
+	}
 	p := <-proved
 	if err != nil {
 		return nil, err

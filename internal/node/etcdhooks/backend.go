@@ -62,6 +62,17 @@ type install struct {
 	backend, raw backend.Backend
 	// restoring is held while the store takes the new keys.
 	restoring sync.RWMutex
+	// installing is held from before that until the users are new too. count is of those that have begun.
+	installing sync.RWMutex
+	count      uint64
+}
+
+// Installs waits for the install of a snapshot to end, and counts them. One brings its keys before its users and roles.
+func Installs(s *etcdserver.EtcdServer) uint64 {
+	i := s.KV().(installKV).i
+	i.installing.RLock()
+	defer i.installing.RUnlock()
+	return i.count
 }
 
 type installLessor struct {
@@ -70,7 +81,8 @@ type installLessor struct {
 }
 
 func (l installLessor) Recover(raw backend.Backend, deleter lease.RangeDeleter) {
-	l.i.backend, l.i.raw = l.i.wrap(raw), raw
+	l.i.installing.Lock()
+	l.i.backend, l.i.raw, l.i.count = l.i.wrap(raw), raw, l.i.count+1
 	l.Lessor.Recover(l.i.backend, deleter)
 }
 
@@ -95,6 +107,7 @@ func (t installTransport) RemoveAllPeers() {
 	if b := t.i.backend; b != nil {
 		t.i.backend = nil
 		pointOthers(t.i.server, b, t.i.raw)
+		t.i.installing.Unlock()
 	}
 	t.Transporter.RemoveAllPeers()
 }

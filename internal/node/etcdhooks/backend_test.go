@@ -92,3 +92,20 @@ func TestACompactionCanBeResumed(t *testing.T) {
 	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
 	require.EqualValues(t, 4, finished)
 }
+
+func TestNothingIsJudgedBetweenASnapshotsKeysAndItsUsers(t *testing.T) {
+	s := serve(t, func(s *etcdserver.EtcdServer) {
+		UseBackend(s, s.Backend(), func(raw backend.Backend) backend.Backend { return raw })
+	})
+	require.Zero(t, Installs(s))
+	(*Lessor(s)).Recover(s.Backend(), nil)
+	counted := make(chan uint64)
+	go func() { counted <- Installs(s) }()
+	select {
+	case <-counted:
+		t.Fatal("the install has not ended")
+	case <-time.After(100 * time.Millisecond):
+	}
+	(*Transport(s)).RemoveAllPeers()
+	require.EqualValues(t, 1, <-counted)
+}

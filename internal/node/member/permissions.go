@@ -31,6 +31,7 @@ func (m *member) whilePermitted(handler grpc.StreamHandler) grpc.StreamHandler {
 		ctx, end := context.WithCancelCause(s.Context())
 		defer end(nil)
 		err := handler(srv, vettedStream{streamIn{s, ctx}, func(message any) error {
+			etcdhooks.Installs(m.node.EtcdServer)
 			changed := users.IsAuthEnabled() && (!enabled || users.Revision() != revision)
 			if changed && !m.mayRead(ctx, keysOf(message)) {
 				end(errPermissionEnded)
@@ -41,6 +42,21 @@ func (m *member) whilePermitted(handler grpc.StreamHandler) grpc.StreamHandler {
 			return errPermissionEnded
 		}
 		return err
+	}
+}
+
+// outsideInstalls fails a read that met the install of a snapshot. Its keys may be newer than the roles that it was judged by.
+func (m *member) outsideInstalls(handler grpc.UnaryHandler) grpc.UnaryHandler {
+	return func(ctx context.Context, req any) (any, error) {
+		if changes(req) {
+			return handler(ctx, req)
+		}
+		before := etcdhooks.Installs(m.node.EtcdServer)
+		reply, err := handler(ctx, req)
+		if etcdhooks.Installs(m.node.EtcdServer) != before {
+			return nil, status.Error(codes.Unavailable, "requorum: this member took a snapshot from its leader during the read")
+		}
+		return reply, err
 	}
 }
 

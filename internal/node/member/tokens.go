@@ -129,7 +129,7 @@ func (m *member) inAfterWait(ctx context.Context) context.Context {
 
 // withLogin runs behind the gate, so a read has had its round, and a write has not.
 func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
-	handler = m.withinQuota(m.replacingPermission(handler))
+	handler = m.withinQuota(m.replacingPermission(m.outsideInstalls(handler)))
 	return func(ctx context.Context, req any) (any, error) {
 		t, found := tokenOf(ctx)
 		if !found {

@@ -133,7 +133,7 @@ func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare bool) {
 		full := p.status(mirror).Full && !p.alone(m)
 		if (p.broken(mirror) || full || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching) {
 			if p.next.Mirror(mirror.ID).State = fleet.Released; p.broken(mirror) {
-				p.noteSetback(mirror.Keeper, true)
+				p.noteKeeperSetback(mirror.Keeper)
 			}
 		}
 	}
@@ -183,12 +183,6 @@ func (p *planner) mirrorSource(source fleet.Member) {
 // cluster has no older base, and nor has one that an override began.
 func opensAlone(c fleet.Cluster) bool {
 	return c.Opened != 0 && !c.Guessed && c.Origin.MinRevision == 0 && c.Origin.Backup == nil
-}
-
-// opensOnMirroredPair reports whether an opening generation has data, and needs two voters. One that may open alone
-// gets a second only after it has given up on a mirror.
-func opensOnMirroredPair(c fleet.Cluster) bool {
-	return !opensAlone(c) && (c.Opened != 0 || c.Origin.Backup != nil)
 }
 
 // covered reports whether the mirrors that a change of membership needs are in force, and has them

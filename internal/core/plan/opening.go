@@ -94,12 +94,10 @@ func (p *planner) opening(quorum *message.MemberState) {
 
 // mayAwaitMirrors reports whether two voters still wait for their mirrors, without which the loss of either would
 // block them. The time runs with no quorum too, since a keeper that does not answer may be why there is none.
+// A generation that may open alone gets a second voter only after it has given up on a mirror.
 func (p *planner) mayAwaitMirrors() bool {
-	return awaitsBothMirrors(p.next) && len(p.voters()) == fewestCopies && !p.lasted(unmirrored, p.Cluster.Origin.Source, true, attachGrace)
+	return !opensAlone(p.next) && len(p.voters()) == fewestCopies && !p.lasted(unmirrored, p.Cluster.Origin.Source, true, attachGrace)
 }
-
-// awaitsBothMirrors reports whether an opening generation needs two voters, with data or as a new cluster.
-func awaitsBothMirrors(c fleet.Cluster) bool { return opensOnMirroredPair(c) || c.Opened == 0 }
 
 // mayOpenAlone reports whether the generation waits for its source's mirror, and not for a second voter
 // (rule 15). Once it has given up on that, a change may be in flight, and it never goes back.

@@ -33,9 +33,9 @@ func (p *planner) giveUpOn(m fleet.Member, why string) {
 // blamable leaves out a machine that may just be dead, since that is avoided anyway, and welcome back.
 func (m Machine) blamable() bool { return m.ID != "" && !m.Silent && !m.Suspect }
 
-func (p *planner) noteSetback(id fleet.MachineID, keeper bool) {
+func (p *planner) noteKeeperSetback(id fleet.MachineID) {
 	if p.Machines[id].blamable() {
-		p.next.Setbacks = p.next.Setbacks.With(id, keeper, p.Now)
+		p.next.Setbacks = p.next.Setbacks.With(id, true, p.Now)
 	}
 }
 

@@ -186,6 +186,11 @@ func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest
 	if req.Began, err = s.began(ctx, req.ClusterRef); err != nil {
 		return none, err
 	}
+	if record, found := s.Store.Cached(req.Cluster); found && record.UID == req.UID {
+		if err := s.Backups.NoteDispute(ctx, record.Cluster); err != nil {
+			return none, err
+		}
+	}
 	machines = slices.Clone(machines)
 	for range tries {
 		rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })

@@ -12,6 +12,13 @@ type Difference struct {
 	Revision Revision `json:"revision"`
 }
 
+// Vouchers are the copies that were found alike just after one of them gave a snapshot.
+type Vouchers struct {
+	Volumes []VolumeID `json:"volumes"`
+	// All is set if those were all the voters, and at least three.
+	All bool `json:"all,omitempty"`
+}
+
 // Dissenter returns the retired volume, if it was found to differ from the members and may be chosen.
 func (c Cluster) Dissenter(v VolumeID) *Retired {
 	if i := slices.IndexFunc(c.Retired, func(r Retired) bool { return r.Volume == v && r.Differs != nil && !r.Keep }); i >= 0 {

@@ -25,6 +25,8 @@ const (
 	// a store that hangs would hold the volume for good.
 	fetchGrace   = 2 * time.Minute
 	slowestFetch = 2e6
+	// vouchTimeout leaves a member the time to raise the alarm, too.
+	vouchTimeout = 10 * time.Second
 )
 
 func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fleet.Backup, _ error) {
@@ -56,7 +58,11 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 		return none, err
 	}
 	a.reached("backup: copied")
-	taken, err := store.PutAsOf(ctx, cluster, spool, at, cmp.Or(req.BytesPerSecond, defaultBackupRate))
+	vouchers, err := a.vouchers(ctx, p)
+	if err != nil {
+		return none, err
+	}
+	taken, err := store.PutAsOf(ctx, cluster, spool, at, vouchers, cmp.Or(req.BytesPerSecond, defaultBackupRate))
 	if err != nil {
 		return none, err
 	}
@@ -68,6 +74,17 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 		slog.Warn("can't delete old backups", "cluster", cluster.Name, "err", err)
 	}
 	return taken, nil
+}
+
+// vouchers refuses if a member's copy differs from another. One that can't say, as of an earlier release, vouches alone.
+func (a *agent) vouchers(ctx context.Context, p *process) (fleet.Vouchers, error) {
+	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
+	defer cancel()
+	found, err := api.Vouch.Call(ctx, a.members, p.Address.Control, p.Identity())
+	if err != nil && fleet.ReasonOf(err) != fleet.Diverged {
+		return fleet.Vouchers{Volumes: []fleet.VolumeID{p.Identity().Volume}}, nil
+	}
+	return found, err
 }
 
 // servingProcess refuses a member whose generation may never open, or may have been given up.

@@ -33,7 +33,7 @@ func (a *agent) storeSealed(ctx context.Context, req api.StoreSealedRequest) (no
 		}
 		store, err := a.archiveStore()
 		if err == nil {
-			_, err = store.PutAsOf(ctx, backup.Cluster{Name: s.id.Cluster(), UID: req.Identity.UID}, spool, req.At, 0)
+			_, err = store.PutAsOf(ctx, backup.Cluster{Name: s.id.Cluster(), UID: req.Identity.UID}, spool, req.At, fleet.Vouchers{Volumes: []fleet.VolumeID{s.id}}, 0)
 		}
 		return none, err
 	})

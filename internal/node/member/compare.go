@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -18,12 +19,16 @@ const (
 	compareWait = time.Minute
 	// markWait is how long another member may take to give a mark that can be compared.
 	markWait = 5 * time.Second
+	// vouchWait is how long a backup waits for the other voters' marks.
+	vouchWait = 2 * time.Second
 )
 
 // sample is the mark of the last entry that a member has applied, and the sum of its keys as of that.
 type sample struct {
 	sums.Mark
 	Keys *sums.KeySum `json:"keys,omitempty"`
+	// Volume is empty from an earlier release.
+	Volume fleet.VolumeID `json:"volume,omitempty"`
 }
 
 var askMark = rpc.New[peerRef, sample]("peer/mark", pki.Member)
@@ -38,7 +43,7 @@ func (m *member) giveMark(_ context.Context, ref peerRef) (sample, error) {
 	if !ok {
 		return sample{}, fleet.Refuse(fleet.Busy, "member %s is still catching up with its own database", m.Identity.Member)
 	}
-	return sample{mark, db.KeysThrough(mark.Revision)}, nil
+	return sample{mark, db.KeysThrough(mark.Revision), m.Identity.Volume}, nil
 }
 
 // compareCopies shuts the cluster if this copy and the leader's are each sound and yet differ, as
@@ -54,9 +59,9 @@ func (m *member) compareCopies(ctx context.Context) {
 			continue
 		}
 		last = time.Now()
-		switch verdict, at, _ := m.compareWith(ctx, fleet.MemberID(m.node.Lead())); verdict {
+		switch verdict, theirs, _ := m.compareWith(ctx, fleet.MemberID(m.node.Lead())); verdict {
 		case sums.Same:
-			agreed = at
+			agreed = theirs.Index
 		case sums.Different:
 			m.shutCluster(ctx)
 		}
@@ -92,17 +97,10 @@ func (m *member) differsFromOthers(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	verdicts, deadline := make(chan sums.Verdict, len(others)), time.Now().Add(markWait)
+	verdicts := make(chan sums.Verdict, len(others))
 	for _, other := range others {
 		go func() {
-			var verdict sums.Verdict
-			// One that is still behind this copy's database soon won't be. With an error there is no verdict.
-			_ = poll(ctx, func() (_ bool, err error) {
-				if verdict, _, err = m.compareWith(ctx, other); fleet.ReasonOf(err) == fleet.Busy {
-					err = nil
-				}
-				return verdict != sums.Unknown || time.Now().After(deadline), err
-			})
+			verdict, _ := m.awaitVerdict(ctx, other)
 			verdicts <- verdict
 		}()
 	}
@@ -114,6 +112,47 @@ func (m *member) differsFromOthers(ctx context.Context) bool {
 	return false
 }
 
+// vouch asks every voter, since this copy and the leader's may be wrong alike.
+func (m *member) vouch(ctx context.Context, id fleet.Identity) (none fleet.Vouchers, _ error) {
+	if err := m.expect(id); err != nil {
+		return none, err
+	} else if !m.isBooted() {
+		return none, fleet.Refuse(fleet.Behind, "member %s has not booted", id.Volume)
+	}
+	others := m.otherVoters()
+	verdicts, samples := make([]sums.Verdict, len(others)), make([]sample, len(others))
+	brief, cancel := context.WithTimeout(ctx, vouchWait)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i, other := range others {
+		asking.Go(func() { verdicts[i], samples[i] = m.awaitVerdict(brief, other) })
+	}
+	asking.Wait()
+	found := fleet.Vouchers{Volumes: []fleet.VolumeID{id.Volume}}
+	for i, verdict := range verdicts {
+		if verdict == sums.Different {
+			m.shutCluster(ctx)
+			return none, fleet.Refuse(fleet.Diverged, "%s differs from another copy, so it is not backed up", id.Volume)
+		} else if verdict == sums.Same && samples[i].Volume != "" {
+			found.Volumes = append(found.Volumes, samples[i].Volume)
+		}
+	}
+	found.All = len(others) >= 2 && len(found.Volumes) > len(others)
+	return found, nil
+}
+
+// awaitVerdict asks again while the other is behind this copy's database, which it soon won't be. With an error there is no verdict.
+func (m *member) awaitVerdict(ctx context.Context, other fleet.MemberID) (verdict sums.Verdict, theirs sample) {
+	deadline := time.Now().Add(markWait)
+	_ = poll(ctx, func() (_ bool, err error) {
+		if verdict, theirs, err = m.compareWith(ctx, other); fleet.ReasonOf(err) == fleet.Busy {
+			err = nil
+		}
+		return verdict != sums.Unknown || time.Now().After(deadline), err
+	})
+	return verdict, theirs
+}
+
 func (m *member) shutCluster(ctx context.Context) {
 	if err := m.node.raiseCorrupt(ctx); err != nil {
 		slog.Warn("can't raise the alarm", "error", err)
@@ -122,39 +161,39 @@ func (m *member) shutCluster(ctx context.Context) {
 }
 
 // compareWith looks twice at a difference, since that shuts a cluster.
-func (m *member) compareWith(ctx context.Context, other fleet.MemberID) (sums.Verdict, fleet.Index, error) {
-	verdict, at, err := m.compareOnce(ctx, other)
+func (m *member) compareWith(ctx context.Context, other fleet.MemberID) (sums.Verdict, sample, error) {
+	verdict, theirs, err := m.compareOnce(ctx, other)
 	if verdict == sums.Different {
-		verdict, at, err = m.compareOnce(ctx, other)
+		verdict, theirs, err = m.compareOnce(ctx, other)
 	}
 	if verdict == sums.Different {
-		slog.Error("this copy differs from another member's", "member", other, "entry", at)
+		slog.Error("this copy differs from another member's", "member", other, "entry", theirs.Index)
 	}
-	return verdict, at, err
+	return verdict, theirs, err
 }
 
-func (m *member) compareOnce(ctx context.Context, other fleet.MemberID) (sums.Verdict, fleet.Index, error) {
+func (m *member) compareOnce(ctx context.Context, other fleet.MemberID) (sums.Verdict, sample, error) {
 	peer, ok := m.node.membership().Find(other)
 	if !ok {
-		return sums.Unknown, 0, fleet.Refuse(fleet.NotFound, "%s is no member", other)
+		return sums.Unknown, sample{}, fleet.Refuse(fleet.NotFound, "%s is no member", other)
 	}
 	ask, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
 	theirs, err := askMark.Call(ask, m.peers, peerAddress(peer), peerOf(m.node.identity(), other))
 	if err != nil {
-		return sums.Unknown, 0, err
+		return sums.Unknown, sample{}, err
 	}
 	ctx, cancel = context.WithTimeout(ctx, compareWait)
 	defer cancel()
 	select {
 	case <-m.node.ApplyWait(uint64(theirs.Index)):
 	case <-ctx.Done():
-		return sums.Unknown, 0, ctx.Err()
+		return sums.Unknown, sample{}, ctx.Err()
 	}
 	// The keys come first, since a copy that was adopted takes up the other's history.
 	db := m.node.sums.Backend()
 	if _, applied := db.MarkAt(theirs.Index); applied && db.KeysThrough(theirs.Revision).Differs(theirs.Keys) {
-		return sums.Different, theirs.Index, nil
+		return sums.Different, theirs, nil
 	}
-	return db.Compare(theirs.Mark), theirs.Index, nil
+	return db.Compare(theirs.Mark), theirs, nil
 }

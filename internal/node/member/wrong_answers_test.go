@@ -19,6 +19,7 @@ import (
 	"requorum/internal/lab/known"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
 
@@ -77,6 +78,35 @@ func TestCopiesThatAreWrongAlikeAnswerNobody(t *testing.T) {
 	}
 	// A busy host can make the one read time out.
 	known.Bug{Name: "sound-copies-that-are-wrong-alike", Symptom: "nobody wrote"}.Sometimes(t, result)
+}
+
+// A follower is as wrong as its leader, so only the third copy shows it.
+func TestACopyVouchesForASnapshotOnlyIfItIsAlike(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	vouch := func() (fleet.Vouchers, error) {
+		return api.Vouch.Call(c.context(), c.agent, members[0].Address.Control, members[0].Identity)
+	}
+	client := members[0].client()
+	c.put(client, "balance", rightValue)
+	require.Eventually(t, func() bool { found, _ := vouch(); return found.All && len(found.Volumes) == 3 }, soon, time.Millisecond)
+	members[0].bury(client)
+	members[1].bury(client)
+	members[2].signal(syscall.SIGSTOP)
+	for _, wrong := range members[:2] {
+		wrong.kill()
+	}
+	for _, wrong := range members[:2] {
+		wrong.alter(rightValue, wrongValue)
+		require.NoError(t, sums.Resum(etcddir.DatabasePath(wrong.dataDir())))
+	}
+	serve(time.Hour, members[0].run(), members[1].run())
+	found, err := vouch()
+	require.NoError(t, err)
+	require.False(t, found.All)
+	require.NotContains(t, found.Volumes, members[2].Identity.Volume)
+	members[2].signal(syscall.SIGCONT)
+	require.Eventually(t, func() bool { _, err := vouch(); return fleet.ReasonOf(err) == fleet.Diverged }, soon, time.Millisecond)
 }
 
 // The members were told that no volume can leave a live machine, and theirs have.

@@ -112,7 +112,7 @@ func TestEveryMomentOfTheRetentionStaysRestorable(t *testing.T) {
 	hour := func(n fleet.Index) time.Time { return time.Unix(1e9, 0).UTC().Add(time.Duration(n) * time.Hour) }
 	for i := range fleet.Index(6) {
 		require.NoError(t, s.PutSegment(ctx, c, &Segment{After: at(min(fleet.Term(i), 1), 10*i), Last: at(1, 10*i+10), At: hour(i + 1)}, Contents{}))
-		_, err := s.put(ctx, c, fleet.Backup{Applied: at(1, 10*i+10), Bytes: 1, At: hour(i + 1)}, bytes.NewReader([]byte{0}))
+		_, err := s.put(ctx, c, record{Backup: fleet.Backup{Applied: at(1, 10*i+10), Bytes: 1, At: hour(i + 1)}}, bytes.NewReader([]byte{0}))
 		require.NoError(t, err)
 	}
 	for _, step := range []struct {

@@ -31,7 +31,7 @@ func TestAFailedUploadFreesTheRoomOfEarlierOnes(t *testing.T) {
 	}
 	require.NoError(t, os.Chtimes(filepath.Join(s.dir, dead), time.Time{}, time.Now().Add(-2*idleUpload)))
 
-	_, err := s.put(t.Context(), c, fleet.Backup{Bytes: 9}, failingContent())
+	_, err := s.put(t.Context(), c, record{Backup: fleet.Backup{Bytes: 9}}, failingContent())
 	require.Error(t, err)
 	left, err := s.list(t.Context(), c)
 	require.NoError(t, err)

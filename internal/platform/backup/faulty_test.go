@@ -140,7 +140,7 @@ func TestABlankReplyIsNoUpload(t *testing.T) {
 		f := newFaultyS3(t)
 		s := open(t, "s3://bucket"+f.query)
 		f.set(trial.fault)
-		_, err := s.put(t.Context(), Cluster{"shop", "u"}, fleet.Backup{Bytes: trial.size}, bytes.NewReader(make([]byte, trial.size)))
+		_, err := s.put(t.Context(), Cluster{"shop", "u"}, record{Backup: fleet.Backup{Bytes: trial.size}}, bytes.NewReader(make([]byte, trial.size)))
 		require.ErrorContains(t, err, "the store took", name)
 	}
 }
@@ -155,7 +155,7 @@ func TestACancelledUploadLeavesNoParts(t *testing.T) {
 		}
 		return false
 	})
-	_, err := s.put(ctx, Cluster{"shop", "u"}, fleet.Backup{Bytes: 8 * partBytes}, bytes.NewReader(make([]byte, 8*partBytes)))
+	_, err := s.put(ctx, Cluster{"shop", "u"}, record{Backup: fleet.Backup{Bytes: 8 * partBytes}}, bytes.NewReader(make([]byte, 8*partBytes)))
 	require.ErrorIs(t, err, context.Canceled)
 	f.set(nil)
 	require.Zero(t, f.uploads)

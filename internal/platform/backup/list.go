@@ -47,7 +47,7 @@ func snapshotSuffix(size int64) string { return fmt.Sprintf("-%d.db", size) }
 // listing is a cluster's objects, by key.
 type listing map[string]*blob.ListObject
 
-// List returns a cluster's backups, the freshest first. It leaves out those known to be damaged.
+// List returns a cluster's backups, the freshest first. It leaves out those known to be damaged, and those that a dispute withdrew.
 func (s *Store) List(ctx context.Context, c Cluster) ([]fleet.Backup, error) {
 	return s.backups(ctx, c, math.MaxInt)
 }
@@ -76,7 +76,7 @@ func (s *Store) pruneSnapshots(ctx context.Context, c Cluster, oldest fleet.Back
 		delete(objects, key+recordSuffix)
 	}
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		if time.Since(objects[key].ModTime) > abandonedAfter {
+		if _, isDoubt := parseDoubt(c, key); !isDoubt && time.Since(objects[key].ModTime) > abandonedAfter {
 			doomed = append(doomed, key)
 		}
 	}
@@ -238,6 +238,7 @@ func (s *Store) readRecords(ctx context.Context, c Cluster, limit int) (found []
 	if err != nil {
 		return nil, false, err
 	}
+	doubts := objects.doubts(c)
 	for _, key := range objects.snapshots() {
 		switch b, err := s.readRecord(ctx, objects[key], objects[key+recordSuffix]); {
 		case gcerrors.Code(err) == gcerrors.NotFound:
@@ -246,8 +247,9 @@ func (s *Store) readRecords(ctx context.Context, c Cluster, limit int) (found []
 			return nil, false, err
 		case b == nil:
 			slog.Warn("a backup does not match its record, and is left out", "key", key)
+		case slices.ContainsFunc(doubts, b.withdrawnBy):
 		default:
-			if found = append(found, *b); len(found) == limit {
+			if found = append(found, b.Backup); len(found) == limit {
 				return found, outdated, nil
 			}
 		}
@@ -257,24 +259,24 @@ func (s *Store) readRecords(ctx context.Context, c Cluster, limit int) (found []
 
 // readRecord returns nil for a record that is bad in the store, and an error if it may only have
 // been bad on the way here.
-func (s *Store) readRecord(ctx context.Context, snapshot, record *blob.ListObject) (*fleet.Backup, error) {
-	if record.Size > maxRecordBytes {
+func (s *Store) readRecord(ctx context.Context, snapshot, listed *blob.ListObject) (*record, error) {
+	if listed.Size > maxRecordBytes {
 		return nil, nil
 	}
 	var before []byte
 	for try := range maxDownloads {
-		text, err := s.readAll(ctx, record.Key)
+		text, err := s.readAll(ctx, listed.Key)
 		if err != nil {
 			return nil, err
 		}
-		var b fleet.Backup
+		var b record
 		if json.Unmarshal(text, &b) == nil && b.Key == snapshot.Key && b.Bytes == snapshot.Size {
 			return &b, nil
 		}
-		if try > 0 && int64(len(text)) == record.Size && bytes.Equal(text, before) {
+		if try > 0 && int64(len(text)) == listed.Size && bytes.Equal(text, before) {
 			return nil, nil
 		}
 		before = text
 	}
-	return nil, fmt.Errorf("the store's answer for %s is not the object that it lists", record.Key)
+	return nil, fmt.Errorf("the store's answer for %s is not the object that it lists", listed.Key)
 }

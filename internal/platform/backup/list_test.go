@@ -63,7 +63,7 @@ func TestNoOtherSnapshotPushesOutTheOneThatRetentionNeeds(t *testing.T) {
 		s, c, ctx := open(t, t.TempDir()), Cluster{"shop", "u"}, t.Context()
 		put := func(i fleet.Index) fleet.Backup {
 			require.NoError(t, s.PutSegment(ctx, c, &Segment{After: at(1, i), Last: at(1, i+1), At: time.Now()}, Contents{}))
-			b, err := s.put(ctx, c, fleet.Backup{Applied: at(1, i), Bytes: 1, At: time.Unix(int64(i), 0).UTC()}, strings.NewReader("x"))
+			b, err := s.put(ctx, c, record{Backup: fleet.Backup{Applied: at(1, i), Bytes: 1, At: time.Unix(int64(i), 0).UTC()}}, strings.NewReader("x"))
 			require.NoError(t, err)
 			return b
 		}

@@ -33,7 +33,7 @@ func openUnmarked(t *testing.T, location string) *Store {
 }
 
 func putAt(t *testing.T, s *Store, c Cluster, term fleet.Term, index fleet.Index, content []byte) fleet.Backup {
-	b, err := s.put(t.Context(), c, fleet.Backup{Applied: fleet.Position{Term: term, Index: index}, Bytes: int64(len(content)), At: time.Now().UTC()}, bytes.NewReader(content))
+	b, err := s.put(t.Context(), c, record{Backup: fleet.Backup{Applied: fleet.Position{Term: term, Index: index}, Bytes: int64(len(content)), At: time.Now().UTC()}}, bytes.NewReader(content))
 	require.NoError(t, err)
 	return b
 }
@@ -120,7 +120,7 @@ func contract(t *testing.T, s *Store) {
 	})
 	t.Run("an upload that fails is no backup", func(t *testing.T) {
 		c, broken := Cluster{"failed", "u"}, errors.New("the member died")
-		_, err := s.put(t.Context(), c, fleet.Backup{}, io.MultiReader(bytes.NewReader(make([]byte, partBytes+1)), iotest.ErrReader(broken)))
+		_, err := s.put(t.Context(), c, record{Backup: fleet.Backup{}}, io.MultiReader(bytes.NewReader(make([]byte, partBytes+1)), iotest.ErrReader(broken)))
 		require.ErrorContains(t, err, broken.Error())
 		left, err := s.list(t.Context(), c)
 		require.NoError(t, err)
@@ -198,7 +198,7 @@ func TestADirectoryThatCannotBeReadIsNotEmpty(t *testing.T) {
 		require.Error(t, err, name)
 		_, err = s.Clusters(t.Context())
 		require.Error(t, err, name)
-		_, err = s.put(t.Context(), c, fleet.Backup{}, bytes.NewReader(nil))
+		_, err = s.put(t.Context(), c, record{Backup: fleet.Backup{}}, bytes.NewReader(nil))
 		require.Error(t, err, name)
 		err = s.Fetch(t.Context(), b, filepath.Join(t.TempDir(), "out"))
 		require.Error(t, err, name)

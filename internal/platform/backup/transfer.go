@@ -38,11 +38,11 @@ var errWrongSize = errors.New("it was not kept whole")
 
 // Put checks a snapshot file and stores it durably. It sends at most bytesPerSecond, unless that is zero.
 func (s *Store) Put(ctx context.Context, c Cluster, path string, bytesPerSecond int64) (fleet.Backup, error) {
-	return s.PutAsOf(ctx, c, path, time.Now(), bytesPerSecond)
+	return s.PutAsOf(ctx, c, path, time.Now(), fleet.Vouchers{}, bytesPerSecond)
 }
 
-// PutAsOf is Put for a snapshot that shows an earlier time. A restore to that time takes it to lack no write.
-func (s *Store) PutAsOf(ctx context.Context, c Cluster, path string, at time.Time, bytesPerSecond int64) (fleet.Backup, error) {
+// PutAsOf is Put for a snapshot of a cluster's copy, which shows an earlier time. A restore to that time takes it to lack no write.
+func (s *Store) PutAsOf(ctx context.Context, c Cluster, path string, at time.Time, vouchers fleet.Vouchers, bytesPerSecond int64) (fleet.Backup, error) {
 	applied, revision, err := etcddir.ReadSnapshot(path)
 	if err != nil {
 		return fleet.Backup{}, err
@@ -56,10 +56,10 @@ func (s *Store) PutAsOf(ctx context.Context, c Cluster, path string, at time.Tim
 	if err != nil {
 		return fleet.Backup{}, err
 	}
-	return s.put(ctx, c, fleet.Backup{Applied: applied, Revision: revision, Bytes: info.Size(), At: at.UTC()}, pace(ctx, f, bytesPerSecond))
+	return s.put(ctx, c, record{fleet.Backup{Applied: applied, Revision: revision, Bytes: info.Size(), At: at.UTC()}, vouchers}, pace(ctx, f, bytesPerSecond))
 }
 
-func (s *Store) put(ctx context.Context, c Cluster, b fleet.Backup, snapshot io.Reader) (_ fleet.Backup, err error) {
+func (s *Store) put(ctx context.Context, c Cluster, b record, snapshot io.Reader) (_ fleet.Backup, err error) {
 	if snapshot, b.Bytes, err = s.encrypt(snapshot, b.Bytes); err != nil {
 		return fleet.Backup{}, err
 	}
@@ -71,7 +71,7 @@ func (s *Store) put(ctx context.Context, c Cluster, b fleet.Backup, snapshot io.
 	}
 	defer func() {
 		if err != nil {
-			s.dropLeftovers(ctx, c, b)
+			s.dropLeftovers(ctx, c, b.Backup)
 		}
 	}()
 	sum := sha256.New()
@@ -83,7 +83,7 @@ func (s *Store) put(ctx context.Context, c Cluster, b fleet.Backup, snapshot io.
 	if err != nil {
 		return fleet.Backup{}, err
 	}
-	return b, s.write(ctx, b.Key+recordSuffix, text)
+	return b.Backup, s.write(ctx, b.Key+recordSuffix, text)
 }
 
 func (s *Store) write(ctx context.Context, key string, content []byte) error {

@@ -17,6 +17,9 @@ var (
 	// SnapshotMember is a member's call for its agent, read with Open. The stream is a snapshot file:
 	// the database as of one transaction, and then its SHA-256.
 	SnapshotMember = rpc.New[fleet.Identity, rpc.None]("member/snapshot", pki.Agent)
+	// Vouch has a member compare itself with every other voter that answers soon. If one differs, it shuts the
+	// cluster and refuses with Diverged.
+	Vouch = rpc.New[fleet.Identity, fleet.Vouchers]("member/vouch", pki.Agent)
 	// GetInventory lists every volume on an agent's machine, from the manifests as they are now.
 	GetInventory = rpc.New[rpc.None, Inventory]("agent/inventory", pki.Operator, pki.Admin)
 )

@@ -113,6 +113,7 @@ func (p patient) leaveOneRight(takeAway func(drill.Member) error) drill.Member {
 		}
 		return err == nil
 	})
+	p.command("backup", string(p.name))
 	return right
 }
 
@@ -138,6 +139,7 @@ func (p patient) keepsRight(right drill.Member, warning string) {
 	keep := []string{"keep", string(right.Volume), "--reason", "the others are wrong"}
 	out, err := p.try(keep...)
 	require.Error(p, err)
+	wrong := p.backups(p.record().UID)[0]
 	require.Contains(p, out, warning)
 	p.d.KeepBehind(p.record(), func() fleet.Revision {
 		var given fleet.Override
@@ -147,5 +149,6 @@ func (p patient) keepsRight(right drill.Member, warning string) {
 	var after fleet.Cluster
 	p.until("it goes on from the right copy", func() bool { after = p.record(); return after.Dispute == "" && after.Settled() })
 	require.Equal(p, right.Volume, after.Origin.Source)
+	require.NotContains(p, p.backups(after.UID), wrong, "a snapshot of a wrong copy is still offered")
 	p.command("audit")
 }

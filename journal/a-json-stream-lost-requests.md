@@ -8,4 +8,7 @@
 
 **Fix.** Streams are full duplex. A single call's body ends with its first message.
 
-**Tests.** `member` `TestAStreamOverHTTP1AnswersEachRequestAsItComes` and `TestASingleCallOverAWebSocketIsAnswered`. `TestOneMessageOfAStreamIsBounded…` now sends to a stream's path.
+**The fix had two bugs,** which a model tester of it found. A socket whose body had ended was read no more, so its close went unseen: a lock was given to a client that had left, and each `Observe` leaked.
+It is now drained. And full duplex turns off Go's closing of a connection whose body was left unread, so the rest was taken for the next request. Such a stream now closes its connection. A short body, as in Patroni's renewals, is read whole and does not.
+
+**Tests.** `member` `TestALockLeavesItsQueueWhenItsWebSocketCloses`, `TestOnlyAStreamThatMayBeLeftUnreadEndsItsConnection`, `TestAStreamOverHTTP1AnswersEachRequestAsItComes` and `TestASingleCallOverAWebSocketIsAnswered`. `TestOneMessageOfAStreamIsBounded…` now sends to a stream's path.

@@ -2,9 +2,11 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
@@ -13,6 +15,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"requorum/internal/node/etcdhooks"
 )
@@ -69,7 +73,14 @@ func (q queues) Campaign(ctx context.Context, req *v3electionpb.CampaignRequest)
 func (q queues) Observe(req *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
 	own := v3client.New(q.member.node.EtcdServer)
 	defer own.Close()
-	return v3election.NewElectionServer(own).Observe(req, stream)
+	if err := v3election.NewElectionServer(own).Observe(req, stream); err != nil {
+		return err
+	}
+	// etcd ends it without a word at any error, such as a denial or a compaction.
+	if _, err := own.Get(stream.Context(), string(req.Name)+"/", clientv3.WithPrefix(), clientv3.WithCountOnly(), clientv3.WithSerializable()); errors.Is(err, rpctypes.ErrPermissionDenied) {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	return status.Error(codes.Unavailable, "requorum: this election can be followed no further from here: observe it again")
 }
 
 // take returns when the lease's key is the oldest under the name.
@@ -97,6 +108,11 @@ func (q queues) take(ctx context.Context, name []byte, lease int64, value []byte
 		err = q.await(ctx, p)
 	} else if p.created == p.put { // otherwise an earlier call may have been given the lock
 		err = ctx.Err()
+	}
+	if errors.Is(err, concurrency.ErrSessionExpired) { // its key is gone, which a call that shared it may have caused
+		if again, err := q.take(ctx, name, int64(p.lease), value); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			return again, err
+		}
 	}
 	if err != nil {
 		go q.leave(lasting, p)

@@ -122,3 +122,44 @@ func TestEachObserverWatchesAsItself(t *testing.T) {
 		require.NoError(t, errOf(elections.Resign(ctx, &v3electionpb.ResignRequest{Leader: won.Leader})))
 	}
 }
+
+// holdAndCount takes the lock k, and returns its lease and a wait for so many keys in its queue.
+func (c *cluster) holdAndCount(client *clientv3.Client) (holder clientv3.LeaseID, await func(int64)) {
+	holder = c.tenantLease(client, 3600)
+	require.NoError(c.t, errOf(v3lockpb.NewLockClient(client.ActiveConnection()).Lock(c.context(), &v3lockpb.LockRequest{Name: key, Lease: int64(holder)})))
+	return holder, func(keys int64) {
+		require.Eventually(c.t, func() bool {
+			reply, err := client.Get(c.context(), "k/", clientv3.WithPrefix())
+			return err == nil && reply.Count == keys
+		}, soon, 10*time.Millisecond)
+	}
+}
+
+func TestAWaiterWhoseKeyAnotherCallTookQueuesAgain(t *testing.T) {
+	t.Parallel()
+	c, client := servingAlone(t)
+	holder, await := c.holdAndCount(client)
+	locks, request := v3lockpb.NewLockClient(client.ActiveConnection()), &v3lockpb.LockRequest{Name: key, Lease: int64(c.tenantLease(client, 3600))}
+	first := make(chan error, 1)
+	go func() { first <- errOf(locks.Lock(c.context(), request)) }()
+	await(2)
+	require.Eventually(t, func() bool { // until a repeat has come as far as its put
+		brief, cancel := context.WithTimeout(c.context(), 200*time.Millisecond)
+		defer cancel()
+		_, _ = locks.Lock(brief, request) // it times out
+		time.Sleep(100 * time.Millisecond)
+		reply, err := client.Get(c.context(), "k/", clientv3.WithPrefix())
+		return err == nil && reply.Count == 1
+	}, soon, 10*time.Millisecond)
+	require.NoError(t, errOf(client.Revoke(c.context(), holder)))
+	require.NoError(t, <-first, "its lease lives")
+	await(1)
+}
+
+func TestObserveSaysWhyItEnds(t *testing.T) {
+	t.Parallel()
+	c, _, app := withApp(t)
+	stream, err := v3electionpb.NewElectionClient(app.ActiveConnection()).Observe(c.context(), &v3electionpb.LeaderRequest{Name: key})
+	require.NoError(t, err)
+	require.ErrorContains(t, errOf(stream.Recv()), "permission denied")
+}

@@ -60,9 +60,8 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 			w.Header().Set("Connection", "close")
 		}
 		if r.ProtoMajor != 2 || !strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {
-			if streamed(r) {
-				// Or HTTP/1 would throw the rest of the body away at the first reply.
-				_ = http.NewResponseController(w).EnableFullDuplex() // both protocols support it
+			if streamed(r) && (r.ContentLength < 0 || r.ContentLength > shortBody) {
+				keepReading(w, r)
 			} else if !readWhole(w, r, maxBody) {
 				return
 			}
@@ -82,6 +81,17 @@ var bodyTimeout = time.Minute
 // streamed reports whether a request's body is a stream of calls, which lasts as long as its client likes.
 func streamed(r *http.Request) bool {
 	return r.URL.Path == "/v3/watch" || r.URL.Path == "/v3/lease/keepalive"
+}
+
+// shortBody is the length up to which a stream's body is read whole, which leaves its connection fit for another request.
+const shortBody = 16 << 10
+
+// keepReading stops HTTP/1 from throwing the rest of a body away at the first reply. Any that is left would be taken for the next request.
+func keepReading(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor == 1 {
+		w.Header().Set("Connection", "close")
+		_ = http.NewResponseController(w).EnableFullDuplex() // this protocol supports it
+	}
 }
 
 // readWhole bounds a request's time and memory. It has answered one for which it reports false.

@@ -79,6 +79,14 @@ func (m *messages) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// decoded ends a single call's body. A WebSocket's reader must go on, or it would never see its client leave.
+func (m *messages) decoded() {
+	if m.single && !m.spent {
+		m.spent = true
+		go io.Copy(io.Discard, m.ReadCloser) //nolint:errcheck // it ends with the request
+	}
+}
+
 // boundedJSON gives each message of a body a new allowance.
 type boundedJSON struct{ *gateway.JSONPb }
 
@@ -87,7 +95,7 @@ func (j boundedJSON) NewDecoder(r io.Reader) gateway.Decoder {
 	return gateway.DecoderFunc(func(v any) error {
 		if body, ok := r.(*messages); ok {
 			body.text.used.Store(0)
-			defer func() { body.spent = body.single }()
+			defer body.decoded()
 		}
 		return decoder.Decode(v)
 	})

@@ -97,10 +97,7 @@ func TestASingleCallOverAWebSocketIsAnswered(t *testing.T) {
 	p := c.form(1)[0]
 	serve(time.Hour, p)
 	c.put(p.client(), "k", "v")
-	config, err := websocket.NewConfig("wss://etcd/v3/kv/range", "https://etcd")
-	require.NoError(t, err)
-	conn, err := websocket.NewClient(config, p.dialHTTP1())
-	require.NoError(t, err)
+	conn := p.dialSocket("/v3/kv/range")
 	require.NoError(t, websocket.Message.Send(conn, `{"key":"aw=="}`))
 	var reply string
 	require.NoError(t, websocket.Message.Receive(conn, &reply))
@@ -114,5 +111,42 @@ func (p *process) dialHTTP1() net.Conn {
 	require.NoError(p.c.t, err)
 	p.c.t.Cleanup(func() { _ = conn.Close() })
 	require.NoError(p.c.t, conn.SetDeadline(time.Now().Add(soon)))
+	return conn
+}
+
+func TestALockLeavesItsQueueWhenItsWebSocketCloses(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	_, await := c.holdAndCount(p.client())
+	conn := p.dialSocket("/v3/lock/lock")
+	require.NoError(t, websocket.Message.Send(conn, fmt.Sprintf(`{"name":"aw==","lease":"%d"}`, c.tenantLease(p.client(), 3600))))
+	await(2)
+	require.NoError(t, conn.Close())
+	await(1)
+}
+
+func TestOnlyAStreamThatMayBeLeftUnreadEndsItsConnection(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	for rest, closes := range map[string]bool{"Content-Length: 8\r\n\r\n{\"ID\":1}": false, "Transfer-Encoding: chunked\r\n\r\n8\r\n{\"ID\":1}\r\n": true} {
+		conn := p.dialHTTP1()
+		require.NoError(t, errOf(io.WriteString(conn, "POST /v3/lease/keepalive HTTP/1.1\r\nHost: etcd\r\n"+rest)))
+		reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		require.NoError(t, err)
+		require.Equal(t, closes, reply.Close, rest)
+		require.NoError(t, conn.Close())
+		_ = reply.Body.Close() // it was cut off
+	}
+}
+
+func (p *process) dialSocket(path string) *websocket.Conn {
+	config, err := websocket.NewConfig("wss://etcd"+path, "https://etcd")
+	require.NoError(p.c.t, err)
+	conn, err := websocket.NewClient(config, p.dialHTTP1())
+	require.NoError(p.c.t, err)
 	return conn
 }

@@ -31,6 +31,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/fatal"
+	"requorum/internal/node/orphans"
 	"requorum/internal/node/sums"
 )
 
@@ -253,9 +254,10 @@ func (s *settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
 	cluster.Recover(api.UpdateCapability)
 	lessor := lease.NewLessor(lg, be, cluster, lease.LessorConfig{})
 	defer lessor.Stop()
-	kv := mvcc.New(lg, be, lessor, mvcc.StoreConfig{})
+	missing := new(orphans.Leases)
+	kv := mvcc.New(missing.Listen(lg), be, lessor, mvcc.StoreConfig{})
 	if applies {
-		if err := s.applyTail(lg, be, cluster, lessor, kv); err != nil {
+		if err := s.applyTail(lg, be, cluster, lessor, kv, missing); err != nil {
 			return err
 		}
 	}
@@ -267,7 +269,7 @@ func (s *settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
 
 // applyTail runs entries through the same chain of appliers as a server, so that permissions,
 // alarms and leases decide each one as they did, or would have, on the lost leader.
-func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membership.RaftCluster, lessor lease.Lessor, kv mvcc.KV) error {
+func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membership.RaftCluster, lessor lease.Lessor, kv mvcc.KV, missing *orphans.Leases) error {
 	tokens, err := auth.NewTokenProvider(lg, "", nil, 0)
 	if err != nil {
 		return err
@@ -312,6 +314,11 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		if fatal.Entry(r, kv, lessor) == nil {
 			if apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth); keys.dropped {
 				leaveOut()
+			}
+		}
+		if e.Term.Generation() != 0 { // stock etcd gave that lease no keys, and its revisions must stand
+			if err := missing.Adopt(r, kv, lessor); err != nil {
+				return err
 			}
 		}
 		if s.Kept.Doubtful = fleet.Revision(kv.Rev()); s.Committed == 0 || e.Index <= s.Committed {

@@ -16,10 +16,10 @@ import (
 
 // VetEntries has the server ask before it applies each committed request. One that vet refuses changes
 // nothing, and fails with that error. Every member must get the same answer. Any other request is then
-// committed to the database whole, and fails for lack of space only if it changed nothing.
-func VetEntries(s *etcdserver.EtcdServer, vet func(*pb.InternalRaftRequest) error) {
+// committed to the database whole, and fails for lack of space only if it changed nothing. applied follows it, before its reply.
+func VetEntries(s *etcdserver.EtcdServer, vet func(*pb.InternalRaftRequest) error, applied func(*pb.InternalRaftRequest)) {
 	index := field[cindex.ConsistentIndexer](s, "consistIndex")
-	*index = beforeEntry{*index, s, field[apply.UberApplier](s, "uberApply"), vet}
+	*index = beforeEntry{*index, s, field[apply.UberApplier](s, "uberApply"), vet, applied}
 }
 
 // beforeEntry wraps the applier anew when needed, since the last step of a snapshot's install replaces it.
@@ -28,19 +28,21 @@ type beforeEntry struct {
 	server  *etcdserver.EtcdServer
 	applier *apply.UberApplier
 	vet     func(*pb.InternalRaftRequest) error
+	applied func(*pb.InternalRaftRequest)
 }
 
 func (b beforeEntry) SetConsistentApplyingIndex(index, term uint64) {
 	if _, wrapped := (*b.applier).(vettedApplier); !wrapped {
-		*b.applier = vettedApplier{*b.applier, b.server, b.vet}
+		*b.applier = vettedApplier{*b.applier, b.server, b.vet, b.applied}
 	}
 	b.ConsistentIndexer.SetConsistentApplyingIndex(index, term)
 }
 
 type vettedApplier struct {
 	apply.UberApplier
-	server *etcdserver.EtcdServer
-	vet    func(*pb.InternalRaftRequest) error
+	server  *etcdserver.EtcdServer
+	vet     func(*pb.InternalRaftRequest) error
+	applied func(*pb.InternalRaftRequest)
 }
 
 func (a vettedApplier) Apply(r *apply.InternalRaftRequestWrapper, fresh membership.ShouldApplyV3) *apply.Result {
@@ -57,6 +59,7 @@ func (a vettedApplier) Apply(r *apply.InternalRaftRequestWrapper, fresh membersh
 		saveAtOnce(a.server.Backend(), r.LeaseCheckpoint)
 	}
 	result := a.UberApplier.Apply(r, fresh)
+	a.applied(r.InternalRaftRequest)
 	// etcd applies the write that crosses the quota, and then fails it to raise the alarm. Later ones get no reply made.
 	if result != nil && errors.Is(result.Err, etcderrors.ErrNoSpace) && result.Resp.ProtoReflect().IsValid() {
 		result.Err = nil

@@ -21,7 +21,7 @@ func TestACheckBetweenARevocationAndItsGrantIsJudgedByTheNextEntry(t *testing.T)
 		s := serve(t, func(s *etcdserver.EtcdServer) {
 			BridgeRegrants(s, time.Hour)
 			UseBackend(s, s.Backend(), nil) // after it, as an install is
-			VetEntries(s, func(*pb.InternalRaftRequest) error { return nil })
+			VetEntries(s, func(*pb.InternalRaftRequest) error { return nil }, func(*pb.InternalRaftRequest) {})
 		})
 		require.Eventually(t, func() bool { return s.ClusterVersion() != nil }, time.Minute, time.Millisecond) // its last entry of its own
 		ctx, users := t.Context(), s.AuthStore()

@@ -177,6 +177,7 @@ func (m *member) boot(ctx context.Context) error {
 	if err := m.dropLeftovers(); err != nil {
 		return err
 	}
+	config.Logger = m.node.orphans.Listen(config.Logger)
 	m.node.sums = &sums.Guard{Fail: m.giveUp, Admit: m.admitSnapshot}
 	if m.node.EtcdServer, err = m.node.sums.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)

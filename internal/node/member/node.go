@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/orphans"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/api"
 )
@@ -27,8 +28,9 @@ const snapshotGap = 4000
 type node struct {
 	*etcdserver.EtcdServer
 	// self changes its generation when the member is carried.
-	self atomic.Pointer[fleet.Identity]
-	sums *sums.Guard
+	self    atomic.Pointer[fleet.Identity]
+	sums    *sums.Guard
+	orphans orphans.Leases
 	// voter stays false until the server is set, so the gate asks nothing else before then.
 	voter  atomic.Bool
 	voters atomic.Int64

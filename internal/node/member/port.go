@@ -74,6 +74,10 @@ func (n *node) start(mirrors *mirrored.Set) {
 		}
 		etcddir.NoteAuthSince(n.sums.Backend(), n.AuthStore(), r)
 		return fatal.Entry(r, n.KV(), leases)
+	}, func(r *pb.InternalRaftRequest) {
+		if err := n.orphans.Adopt(r, n.KV(), leases); err != nil {
+			n.sums.Fail(err)
+		}
 	})
 	etcdhooks.BridgeRegrants(n.EtcdServer, patience)
 	n.followLeader()

@@ -1,0 +1,78 @@
+// Package orphans deals with keys that name a missing lease, as those of an imported database can. If that ID is granted, etcd
+// attaches them only when it next loads its keys, so a revocation would delete them on some members alone.
+package orphans
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+// page is how many values are in memory at once.
+const page = 64
+
+// Leases has the IDs that were missing when a store loaded its keys.
+type Leases struct{ missing sync.Map }
+
+// Listen returns the logger that the store must be made with. Its log is all that etcd tells of
+// these keys, and to look for them would read the database twice at every boot.
+func (l *Leases) Listen(lg *zap.Logger) *zap.Logger {
+	return lg.WithOptions(zap.WrapCore(func(c zapcore.Core) zapcore.Core { return zapcore.NewTee(c, listener{l}) }))
+}
+
+// Adopt follows each request that is applied. It gives a new lease the keys that name it, as a boot would.
+func (l *Leases) Adopt(r *pb.InternalRaftRequest, kv mvcc.KV, leases lease.Lessor) error {
+	if r.LeaseGrant == nil {
+		return nil
+	}
+	id := lease.LeaseID(r.LeaseGrant.ID)
+	if _, missing := l.missing.Load(id); !missing || leases.Lookup(id) == nil {
+		return nil
+	}
+	l.missing.Delete(id)
+	for from := []byte{0}; ; {
+		found, err := kv.Range(context.Background(), from, []byte{}, mvcc.RangeOptions{Limit: page})
+		if err != nil || len(found.KVs) == 0 {
+			return err
+		}
+		var keys []lease.LeaseItem
+		for _, row := range found.KVs {
+			if lease.LeaseID(row.Lease) == id {
+				keys = append(keys, lease.LeaseItem{Key: string(row.Key)})
+			}
+		}
+		if err := leases.Attach(id, keys); err != nil {
+			return err
+		}
+		from = append(slices.Clip(found.KVs[len(found.KVs)-1].Key), 0)
+	}
+}
+
+type listener struct{ *Leases }
+
+func (listener) Enabled(level zapcore.Level) bool    { return level == zap.ErrorLevel }
+func (l listener) With([]zapcore.Field) zapcore.Core { return l }
+func (listener) Sync() error                         { return nil }
+
+func (l listener) Check(e zapcore.Entry, c *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if e.Message == "failed to attach a lease" {
+		return c.AddCore(e, l)
+	}
+	return c
+}
+
+func (l listener) Write(_ zapcore.Entry, fields []zapcore.Field) error {
+	for _, f := range fields {
+		if id, err := strconv.ParseInt(f.String, 16, 64); f.Key == "lease-id" && err == nil {
+			l.missing.Store(lease.LeaseID(id), true)
+		}
+	}
+	return nil
+}

@@ -97,6 +97,7 @@ func Run(ctx context.Context, c Config) error {
 		go m.releaseLog(life)
 		go m.compareCopies(life)
 		go m.watchRoom(life)
+		go m.cancelDowngrade(life)
 		go scaleProcs(life)
 		close(m.booted)
 		m.seeStanding()

@@ -82,6 +82,26 @@ func TestAGrantThatItsCallerGivesUpLeavesOnePermission(t *testing.T) {
 	}
 }
 
+func TestTwoGrantsOfOneRangeAtOnceLeaveOne(t *testing.T) {
+	t.Parallel()
+	c, root := servingAlone(t)
+	ctx := c.context()
+	for i := range 40 {
+		name := fmt.Sprint(i)
+		grant := func(end string, kind authpb.Permission_Type) error {
+			return errOf(root.RoleGrantPermission(ctx, name, "a", end, clientv3.PermissionType(kind)))
+		}
+		require.NoError(t, errors.Join(errOf(root.RoleAdd(ctx, name)), grant("", clientv3.PermRead), grant("b", clientv3.PermReadWrite)))
+		var both errgroup.Group
+		both.Go(func() error { return grant("b", clientv3.PermRead) })
+		both.Go(func() error { return grant("b", clientv3.PermWrite) })
+		require.NoError(t, both.Wait())
+		role, err := root.RoleGet(ctx, name)
+		require.NoError(t, err)
+		require.Len(t, role.Perm, 2)
+	}
+}
+
 // stepsOfRegrant counts the changes by which one permission replaces another. A reader can come between two.
 func stepsOfRegrant(t *testing.T, from, to authpb.Permission_Type) uint64 {
 	c, root, _ := withApp(t)

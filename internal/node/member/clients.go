@@ -98,6 +98,9 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		if info.FullMethod == pb.Maintenance_Snapshot_FullMethodName {
 			handler = m.download(handler)
 		}
+		if conn := clients.from(from.Addr.String()); conn != nil && info.FullMethod == pb.Watch_Watch_FullMethodName {
+			s = &proxyWatches{ServerStream: s, conn: conn}
+		}
 		err := m.gate.Stream(srv, streamIn{s, ctx}, info, m.streamWithLogin(handler))
 		if ctx.Err() != nil && leaving.Err() != nil {
 			return status.Error(codes.Unavailable, "requorum: this member or its gateway is stopping")

@@ -45,7 +45,7 @@ func (l *clientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &clientConn{Conn: raw, of: l}
+	c := &clientConn{Conn: raw, of: l, accepted: time.Now()}
 	c.leaving, c.leave = context.WithCancel(l.leaving)
 	l.conns.Store(raw.RemoteAddr().String(), c)
 	return c, nil
@@ -74,6 +74,9 @@ type clientConn struct {
 	certificate atomic.Pointer[x509.Certificate]
 	frames      atomic.Pointer[framedConn]
 	idleSince   atomic.Pointer[time.Time]
+	accepted    time.Time
+	// proxy is set once it is known to be `etcd grpc-proxy`'s.
+	proxy atomic.Bool
 }
 
 func (c *clientConn) Close() error {

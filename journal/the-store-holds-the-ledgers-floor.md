@@ -23,3 +23,6 @@ stops every recovery while the store and one zone are down together.
 
 **Tests.** `TestAnOldCopyIsNoticedThoughNoMachineHeardOfWhatItLacks` is a plain test now, in a bed that has a store, as every fleet does. `TestAStoreThatIsLateStillStopsAnOldCopy`, and `TestAnOldCopyThatOnlyTheStoreShowsIsStopped` on real processes.
 `TestAnOldCopyIsNoticedThoughNeitherMachineNorStoreHeard` is an expected failure.
+
+**The fix had a bug,** which a model tester of it found. With a store that took 0.7 s a request, the 3 s limit ended every reading, and an old copy passed with no word. A reading that nothing waits for now has no such limit.
+`TestAStoreThatIsSlowStillStopsAnOldCopy` shows it. Until that reading ends, the copy runs as if the store were away.

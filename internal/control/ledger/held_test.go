@@ -149,6 +149,18 @@ func TestAnOldCopyIsNoticedThoughNoMachineHeardOfWhatItLacks(t *testing.T) {
 	b.decide("c") // the floors from before are void
 }
 
+func TestAStoreThatIsSlowStillStopsAnOldCopy(t *testing.T) {
+	t.Parallel()
+	b := newHeldBed(t)
+	b.restartWithStore(t)
+	b.loseAnOpening(func() { b.sendAway(true) }, func() {})
+	for i := range b.configs {
+		b.configs[i].storeTimeout = time.Nanosecond
+	}
+	b.start(0, 1, 2)
+	b.says(0, "old copy")
+}
+
 // The machines that heard stay away, and the store comes only once the copy runs.
 func TestAStoreThatIsLateStillStopsAnOldCopy(t *testing.T) {
 	t.Parallel()

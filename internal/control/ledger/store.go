@@ -48,6 +48,8 @@ type Config struct {
 	quota int64
 	// holderTimeout, if set, replaces that constant and storeTimeout, for tests that must not depend on the machine's speed.
 	holderTimeout time.Duration
+	// storeTimeout, if set, replaces only that one.
+	storeTimeout time.Duration
 }
 
 // Version changes with every write of a record. Zero is a record that does not exist.
@@ -94,7 +96,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	s.suspects = suspects{waiting: map[fleet.ClusterName]bool{}, resting: map[fleet.ClusterName]time.Time{}}
 	s.surveyor = restate.Surveyor{Fleet: cfg.Credentials.Fleet, Scheduler: cfg.Scheduler, Agents: rpc.NewClient(cfg.Credentials, pki.Agent), Backups: cfg.Backups}
 	s.lease, s.backupURL = cfg.Lease, cfg.BackupURL
-	s.held, s.holderTimeout, s.storeTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout), cmp.Or(cfg.holderTimeout, storeTimeout)
+	s.held, s.holderTimeout, s.storeTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout), cmp.Or(cfg.storeTimeout, cfg.holderTimeout, storeTimeout)
 	r.confirm, r.cache.held = s.keepConfirmed, s.held
 	mux := http.NewServeMux()
 	rebuild.Handle(mux, s.rebuild)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +35,11 @@ func (s *storedFloors) floors() []fleet.LedgerFloor {
 // keepStored reads the floors once, and then raises this operator's past each decision.
 func (c *confirmation) keepStored(ctx context.Context) {
 	s, stored := c.store, &c.stored
-	_ = c.readStored(ctx) // it is tried again below
+	_ = c.readStoredBriefly(ctx) // it is tried again below
 	close(stored.asked)
+	var patient sync.WaitGroup
+	defer patient.Wait()
+	patient.Go(func() { c.awaitStored(ctx) })
 	var holds int64
 	var failed time.Time
 	for pause(ctx, exchangeEvery) {
@@ -57,12 +61,22 @@ func (c *confirmation) keepStored(ctx context.Context) {
 	}
 }
 
-func (c *confirmation) readStored(ctx context.Context) error {
+// awaitStored reads the floors however slow the store is. Nothing waits for it.
+func (c *confirmation) awaitStored(ctx context.Context) {
+	for c.stored.found.Load() == nil && c.readStored(ctx) != nil && pause(ctx, storeTimeout) { //nolint:revive // the conditions do the work
+	}
+}
+
+func (c *confirmation) readStoredBriefly(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.store.storeTimeout)
 	defer cancel()
+	return c.readStored(ctx)
+}
+
+func (c *confirmation) readStored(ctx context.Context) error {
 	floors, err := c.store.surveyor.Backups.LedgerFloors(ctx, c.store.replica.credentials.Fleet)
 	if err == nil {
-		c.stored.found.Store(&floors)
+		c.stored.found.CompareAndSwap(nil, &floors) // a later reading may have this run's own
 	}
 	return err
 }
@@ -70,7 +84,7 @@ func (c *confirmation) readStored(ctx context.Context) error {
 // raiseStored never replaces a floor that it has not read, or that the ledger lacks.
 func (c *confirmation) raiseStored(ctx context.Context, behind bool) error {
 	if c.stored.found.Load() == nil {
-		if err := c.readStored(ctx); err != nil {
+		if err := c.readStoredBriefly(ctx); err != nil {
 			return err
 		}
 	}

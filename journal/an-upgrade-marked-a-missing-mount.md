@@ -14,6 +14,9 @@ And if such a fleet's ledger was rebuilt before its first start, its store never
 
 **Left.** A fleet whose clusters are all younger than one period, and a mount inside the fleet's directory, are still marked blind at that one start.
 
+**The fix had a bug,** which a model tester of it found: a new fleet whose store was out of reach for its first period never marked it. The check now applies only if the oldest cluster was not created under later rules.
+`acceptance` `TestANewFleetMarksAStoreThatComesLate` shows that.
+
 **Wrong turn.** Marking the inside store wherever a directory settles would have given each host of a layout a store of its own.
 
 **Tests.** `operator` `TestTheFirstMarkGoesOnlyWhereAnOlderClustersBackupsAre`, `ledger` `TestARebuildMarksAStoreOnlyIfItHasBackups`, `layout` `TestAStoreInsideAFirstReleasesFleetIsMarked…`.

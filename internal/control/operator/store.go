@@ -43,9 +43,17 @@ func (o *Operator) markStoreOnce(ctx context.Context) error {
 	}
 	var clusters []fleet.Cluster
 	for r := range o.store.Each {
-		clusters = append(clusters, r.Cluster)
+		if clusters = append(clusters, r.Cluster); openedBefore(r.Cluster, clusters[0]) {
+			clusters[0], clusters[len(clusters)-1] = r.Cluster, clusters[0]
+		}
 	}
-	if err := o.mark(ctx, clusters, len(settings.MarkedStores) == 0); err != nil {
+	var certificates []fleet.Certificate
+	if len(clusters) > 0 {
+		if certificates, err = o.store.Certificates(ctx, clusters[0].Spec.Name); err != nil {
+			return err
+		}
+	}
+	if err := o.mark(ctx, clusters, len(settings.MarkedStores) == 0 && !foundedSinceFirstRelease(certificates)); err != nil {
 		return err
 	}
 	// No cluster opens there before its record is in the store (see tellStore), so the first store has them all.
@@ -71,4 +79,13 @@ func (o *Operator) mark(ctx context.Context, clusters []fleet.Cluster, first boo
 		}
 	}
 	return o.backups.MarkIfHolding(ctx, due, known)
+}
+
+func openedBefore(a, b fleet.Cluster) bool {
+	return len(a.Openings) > 0 && (len(b.Openings) == 0 || a.Openings[0].At.Before(b.Openings[0].At))
+}
+
+// foundedSinceFirstRelease judges by the certificates of a fleet's oldest cluster. Such a fleet can have no backup in a store that it never marked.
+func foundedSinceFirstRelease(certificates []fleet.Certificate) bool {
+	return len(certificates) > 0 && certificates[0].Case.Opened == 0 && certificates[0].Rules > 0
 }

@@ -117,7 +117,7 @@ func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retir
 		k.Problem = fleet.Refuse(fleet.OutOfReach, "%v", err)
 		return k
 	}
-	k.Machine, k.agent, k.Problem, k.request.Identity = machine.ID, machine.Agent, cmp.Or(t.Fault, evidence.Undone(history.Certificates, loss.Opened, t)), t.Identity
+	k.Machine, k.agent, k.Problem, k.request.Identity = machine.ID, machine.Agent, cmp.Or(t.Fault, evidence.Undone(loss, t)), t.Identity
 	if t.Disk != nil {
 		k.Last, k.Holds = t.Disk.Log.Last, heldOf(loss.Opened, t.Disk.Log.Last, history.Certificates)
 		k.request.Loss = loss.For(k.Last, history.Certificates)

@@ -57,7 +57,7 @@ func (s *Server) examineMirrors(ctx context.Context, name fleet.ClusterName, cho
 			k.agent = machines[i].Agent
 		}
 		if k.Problem = s.readMirror(ctx, &k); k.Last.Index != 0 {
-			if undone := evidence.MirrorUndone(history.Certificates, m.Of, &k.disk); undone != nil {
+			if undone := evidence.MirrorUndone(k.loss, m.Of, &k.disk); undone != nil {
 				k.Problem, k.speaks = undone, false
 			}
 		}

@@ -6,33 +6,22 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// Undone says why a volume that is read after its generation has ended lacks what it once held, or is nil.
-func Undone(certificates []fleet.Certificate, opened fleet.Generation, t fleet.Testimony) *fleet.Refusal {
-	if t.Disk == nil || t.Identity.Generation() > opened { // it was rewritten
+// Undone says why a volume that an override gave up on lacks what it once held, or is nil.
+func Undone(loss fleet.Loss, t fleet.Testimony) *fleet.Refusal {
+	switch v := t.Identity.Volume; {
+	case t.Disk == nil || t.Identity.Generation() > loss.Opened || !slices.Contains(loss.Voters, v): // it was rewritten, or speaks for nobody
 		return nil
+	case slices.Contains(loss.Short, v):
+		return errShort()
+	default:
+		return Sound(t, t.Identity, loss.Floors[v])
 	}
-	for _, c := range certificates {
-		i := slices.IndexFunc(c.Case.Witnesses, func(w fleet.Witness) bool { return w.Volume == t.Identity.Volume })
-		if i < 0 || c.Case.Opened != opened {
-			continue
-		}
-		if w := c.Case.Witnesses[i]; w.Short {
-			return errShort()
-		} else if problem := Sound(t, t.Identity, floorOf(c.Case, w.Member)); problem != nil {
-			return problem
-		}
-	}
-	return nil
 }
 
 // MirrorUndone is Undone for the mirror of a member.
-func MirrorUndone(certificates []fleet.Certificate, of fleet.Identity, d *fleet.Disk) *fleet.Refusal {
-	for _, c := range certificates {
-		if c.Case.Opened == of.Generation() {
-			if problem := holdsFloor(d, floorOf(c.Case, of.Member)); problem != nil {
-				return problem
-			}
-		}
+func MirrorUndone(loss fleet.Loss, of fleet.Identity, d *fleet.Disk) *fleet.Refusal {
+	if floor, found := loss.Floors[of.Volume]; found && loss.Opened == of.Generation() {
+		return holdsFloor(d, floor)
 	}
 	return nil
 }

@@ -18,6 +18,9 @@ type Loss struct {
 	Spare  int        `json:"spare,omitempty"`
 	// Unsound are the sources that may have held more than they passed on. Each takes one from Spare, even below zero.
 	Unsound []VolumeID `json:"unsound,omitzero"`
+	// Floors are what the voters once held, and Short those whose own mirrors held more. They are here to outlive the certificate.
+	Floors map[VolumeID]Floor `json:"floors,omitzero"`
+	Short  []VolumeID         `json:"short,omitzero"`
 	// Recovered is set only for the salvage of one log, whose generation ended in a recovery that lost nothing.
 	// It has every entry of that generation that committed.
 	Recovered Log `json:"recovered,omitzero"`
@@ -66,7 +69,7 @@ func (all Losses) After(c Certificate, retired ...VolumeID) Losses {
 	if all = slices.Clone(all); i < 0 {
 		i, all = len(all), append(all, Loss{Opened: c.Case.Opened})
 		for _, w := range c.Case.Witnesses {
-			all[i].Voters = append(all[i].Voters, w.Volume)
+			all[i].note(w, c.Case.Floors[w.Member.FloorKey(c.Case.Opened)])
 		}
 	}
 	l := &all[i]
@@ -88,6 +91,18 @@ func (all Losses) After(c Certificate, retired ...VolumeID) Losses {
 		l.Kept, l.KeptRevision = c.Origin.Log, c.Override.Block.GuaranteedRevision
 	}
 	return all
+}
+
+func (l *Loss) note(w Witness, floor Floor) {
+	if l.Voters = append(l.Voters, w.Volume); w.Short {
+		l.Short = append(l.Short, w.Volume)
+	}
+	if w.Member != 0 && floor != (Floor{}) {
+		if l.Floors == nil {
+			l.Floors = map[VolumeID]Floor{}
+		}
+		l.Floors[w.Volume] = floor
+	}
 }
 
 // With returns the losses once the source of an override of that generation has said what it kept.

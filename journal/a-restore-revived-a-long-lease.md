@@ -6,14 +6,21 @@
 
 **Cause.** A restore looked for no release. An override read only the archive and its source's own log, since agents can't fetch from each other.
 
-**Fix.** A restore is treated as any override. The operator reads the sealed volumes and the mirrors that go on past the origin, as the certificate saw them, and sends the source
+**Fix.** The operator reads the sealed volumes and the mirrors that go on past the origin, as the certificate saw them, and sends the source
 what they ask of leases (`control/leaselogs`). Only a committed revocation counts. Where a majority is sealed, that is any in the freshest log: the last one that was answered is often above the commit index on disk.
 
-**Cost.** A restore in place no longer brings back the keys of a long lease that has ended since, even by mistake. So it takes `--revoke-leases`, where `0s` brings back every key, and it says so when it ends.
-`--as` is as exact as before. A machine that hangs while its log is read keeps the cluster down up to 20 s more.
+**Undone for a restore.** It first applied the releases too. A model tester of that fix showed it deleting keys with no fault: one that had been put again with no lease, a lock that had moved to another lease,
+and a lock whose release was in a history that an earlier restore had given up. A restore is also how a mistaken revocation is undone. That is worse than the revived lock, so a restore keeps every long lease.
+It keeps `--revoke-leases`, which is the way to end one and wait. An override now forgets the releases from before an earlier override.
+
+**Dropped.** To keep a lease whose key was put under another before the release. The log does not say whether a transaction took effect, so every failed try at a lock would count.
+An override therefore still deletes the source's keys of a released lease, though one may have left it in the lost writes. Such a key would go anyway when the lease, which nobody renews, ran out.
+
+**Cost.** A machine that hangs while its log is read keeps the cluster down up to 20 s more.
 
 **Still open.** A release that no copy in reach shows, or that can't be shown to have been permitted. No default ends that. The source is the same whether the lease is held or released:
 to keep it revives a released lock, to end it at once gives a held one two holders, and to end it and wait is `--revoke-leases`, which for Kubernetes means an hour's outage.
 `TestAnOverrideRevivesNoLongLeaseThatWasReleased` stays an expected failure.
 
-**Tests.** `acceptance` `TestARestoreRevivesNoLongLeaseThatWasReleased…` (two) and `TestAnOverrideLearnsOfLeasesFromAMirror`. All three failed before.
+**Tests.** `acceptance` `TestAnOverrideLearnsOfLeasesFromAMirror` and `TestARestoreKeepsAKeyThatOutlivedItsLongLease`; `etcddir` `TestAReleaseInAHistoryThatWasGivenUpBeforeEndsNoLease`.
+`TestARestoreRevivesNoLongLeaseThatWasReleased` is an expected failure, in place of two tests of the undone fix.

@@ -98,7 +98,7 @@ func restoreCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "restore CLUSTER (--to-revision N | --to-time T) (--as NEW | --accept-data-loss --reason TEXT)", Short: "Bring back a cluster's keys as they were",
 		Long: "Make a new cluster with the keys as they were at a revision or a time, or take the cluster itself back. That is an\n" +
-			"override: it is on record, the revision leaps forward, and short leases are revoked, as are those that have ended since.\n" +
+			"override: it is on record, the revision leaps forward, and short leases are revoked.\n" +
 			"With --revoke-leases 0s every lease and key comes back. A gap or a bad checksum is refused.",
 		Example: "  requorum restore billing --to-time 2027-01-06T09:30:00Z --as billing-before\n  requorum restore billing --to-revision 5120 --accept-data-loss --reason 'a mistaken delete'",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
@@ -147,8 +147,8 @@ func restoreCommand(g *globals) *cobra.Command {
 					return
 				}
 				fmt.Fprintf(w, "%s has the keys of %s as of revision %d. Reach it with: %s\n", name, req.Cluster, made.Revision, g.command("env %s", name))
-				if req.As == "" && revoke > 0 {
-					fmt.Fprintf(w, "It lacks the keys of leases of up to %s, and of those that have ended since. A restore with --as, or --%s 0s, has them all.\n", inSeconds(int64(revoke/time.Second)), revokeFlag)
+				if req.As == "" && revoke >= time.Second {
+					fmt.Fprintf(w, "It lacks the keys of leases of up to %s. A restore with --as, or --%s 0s, has them all.\n", inSeconds(int64(revoke/time.Second)), revokeFlag)
 				}
 			})
 		}),

@@ -14,7 +14,7 @@ import (
 	"requorum/internal/core/message"
 )
 
-// restoredAndWritten takes shop back in place, which revokes a short lease and a released one, and writes on.
+// restoredAndWritten takes shop back in place, which revokes a short lease and keeps a long one, and writes on.
 func restoredAndWritten(t *testing.T, mirror fleet.MirrorPolicy) user {
 	u := up(t, fmt.Sprintf("lease: 2s\nmirror: %s\ntopology: {machinesPerRack: 3}\nrebalance: false\nbackups: {url: 'file://%s', every: 720h}\nclusters: [{name: shop}]", mirror, t.TempDir()))
 	etcd := u.etcd()
@@ -52,7 +52,7 @@ func TestARestoredClusterIsRebuiltFromItsMirrorsBeforeItsFirstBackup(t *testing.
 	u.loseEveryVolume()
 	u.await(message.Healthy, 3)
 	got, revision := u.contents("shop")
-	require.Equal(t, map[string]string{"first": "value", "since": "value", "lock": "theirs", "last": "value"}, got)
+	require.Equal(t, map[string]string{"first": "value", "since": "value", "lock": "theirs", "last": "value", "released": "mine"}, got)
 	require.Equal(t, last, revision)
 	u.run("audit")
 }

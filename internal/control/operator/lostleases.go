@@ -14,9 +14,9 @@ import (
 const lostLogsTimeout = 20 * time.Second
 
 // lostLeaseLogs reads the volumes and mirrors that go on past an override's origin, as its certificate saw them (rule 10).
-func (o *Operator) lostLeaseLogs(ctx context.Context, c fleet.Cluster, origin fleet.Origin) ([]fleet.LeaseLog, error) {
+func (o *Operator) lostLeaseLogs(ctx context.Context, c fleet.Cluster, origin fleet.Origin) (_ []fleet.LeaseLog, restores bool, _ error) {
 	if origin.Revoke == (fleet.Revocation{}) {
-		return nil, nil
+		return nil, false, nil
 	}
 	certificates, err := within(ctx, ledgerTimeout, func(ctx context.Context) ([]fleet.Certificate, error) {
 		return o.store.Certificates(ctx, c.Spec.Name)
@@ -25,10 +25,11 @@ func (o *Operator) lostLeaseLogs(ctx context.Context, c fleet.Cluster, origin fl
 	for _, given := range slices.Backward(certificates) { // an override that never opened has retired the witnesses of the first
 		if given.Override != nil && given.Case.UID == c.UID && given.Case.Opened == origin.Revoke.After {
 			parts = append(parts, evidence.LostLogs(given.Case, origin.End())...)
+			restores = restores || given.Override.Restore && origin.Backup != nil && given.Origin.Backup != nil && given.Origin.Backup.Key == origin.Backup.Key
 		}
 	}
 	parts = slices.DeleteFunc(parts, func(part fleet.LogPart) bool { return o.hints.machine(part.Machine).Silent })
 	ctx, cancel := context.WithTimeout(ctx, lostLogsTimeout)
 	defer cancel()
-	return leaselogs.Read(ctx, o.Agents, func(m fleet.MachineID) string { return o.hints.machine(m).Agent }, c.UID, parts), err
+	return leaselogs.Read(ctx, o.Agents, func(m fleet.MachineID) string { return o.hints.machine(m).Agent }, c.UID, parts), restores, err
 }

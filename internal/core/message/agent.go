@@ -96,6 +96,8 @@ type RewriteRequest struct {
 	Shared fleet.Index `json:"shared,omitempty"`
 	// Lost is what other volumes and mirrors show of the entries that an override gives up.
 	Lost []fleet.LeaseLog `json:"lost,omitzero"`
+	// Restores is set if a person chose the moment. The keys of every long lease then stay, released since or not.
+	Restores bool `json:"restores,omitempty"`
 }
 
 // Permit allows one start. It is spent when the volume's start counter moves past Starts.

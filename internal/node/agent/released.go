@@ -31,7 +31,11 @@ func (a *agent) findLostLeases(req message.RewriteRequest, dataDir, snapshot str
 	if err := errors.Join(unlisted, unread); err != nil {
 		slog.Warn("not all of the tenant's leases could be read", "volume", req.To.Volume, "err", err)
 	}
-	return a.followLeases(a.life, cluster, o.End(), leases.Kept, append(remnants, req.Lost...))
+	found := a.followLeases(a.life, cluster, o.End(), leases.Kept, append(remnants, req.Lost...))
+	if req.Restores {
+		found.ForgetReleases()
+	}
+	return found
 }
 
 // followLeases reads the archive after the last entry that is kept, and then some logs. It goes on with what

@@ -76,6 +76,9 @@ func NewLostLeases(after fleet.Position, kept ...fleet.TenantLease) *LostLeases 
 	return l
 }
 
+// ForgetReleases keeps every long lease of the source.
+func (l *LostLeases) ForgetReleases() { clear(l.released) }
+
 // After is the entry that it has reached.
 func (l *LostLeases) After() fleet.Position { return l.after }
 
@@ -103,7 +106,8 @@ func (l *LostLeases) add(log fleet.LeaseLog) {
 	case log.Last.Compare(l.after) <= 0:
 		return
 	case log.After.Compare(l.after) <= 0:
-	case log.After.Index < l.after.Index: // another override came between
+	case log.After.Index < l.after.Index: // another override came between, which may have kept what was released
+		l.ForgetReleases()
 		l.auth.Missing += entriesToEnableAuth
 	default:
 		l.auth.Missing += int(min(log.After.Index-l.after.Index, entriesToEnableAuth))

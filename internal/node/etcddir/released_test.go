@@ -276,3 +276,14 @@ func TestARescuedDirectoryHasNoCheckpoint(t *testing.T) {
 		require.Greater(t, left.TTL, int64(3600), "applied: %v", applied)
 	}
 }
+
+func TestAReleaseInAHistoryThatWasGivenUpBeforeEndsNoLease(t *testing.T) {
+	at := func(g fleet.Generation, i fleet.Index) fleet.Position {
+		return fleet.Position{Term: g.FirstTerm(), Index: i}
+	}
+	found := NewLostLeases(at(1, 10))
+	found.Add(fleet.LeaseLog{After: at(1, 10), Last: at(1, 30), Events: []fleet.LeaseEvent{{At: at(1, 20), Kind: fleet.LeaseRevoked, Lease: 1}}})
+	require.Len(t, found.revocations(), 1)
+	found.Add(fleet.LeaseLog{After: at(2, 11), Last: at(2, 15)})
+	require.Empty(t, found.revocations(), "the second generation went on from before it")
+}

@@ -82,7 +82,7 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 		StrictReconfigCheck: false, MaxLearners: etcddir.MaxLearners,
 
 		SnapshotCount: d.SnapshotCount, SnapshotCatchUpEntries: uint64(kept), MaxSnapFiles: d.MaxSnapFiles,
-		MaxWALFiles: d.MaxWalFiles + uint(kept*typicalEntryBytes/etcddir.SegmentBytes),
+		MaxWALFiles: 0, // releaseLog purges instead
 
 		QuotaBackendBytes: m.Tuning.Quota(), BackendFreelistType: bbolt.FreelistMapType,
 		BackendBatchInterval: BatchInterval, BackendBatchLimit: batchLimit,
@@ -101,6 +101,10 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 
 func keptEntries(databaseBytes int64) int64 {
 	return min(max(minKeptEntries, databaseBytes/bytesPerKeptEntry), maxKeptEntries)
+}
+
+func keptLogFiles(databaseBytes int64) uint {
+	return embed.DefaultMaxWALs + uint(keptEntries(databaseBytes)*typicalEntryBytes/etcddir.SegmentBytes)
 }
 
 // quiet drops the error that etcd logs on every new database, and puts right 4 s later.

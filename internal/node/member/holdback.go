@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 )
@@ -20,6 +21,8 @@ import (
 const (
 	holdFor      = 2 * time.Minute
 	maxHeldBytes = 1 << 30
+	// purgeEvery is etcd's own period. It is too long for a volume that is short of room.
+	purgeEvery = 30 * time.Second
 )
 
 // logMoment is a time, and how much log the process had written by then.
@@ -48,7 +51,7 @@ func (h *heldMarks) add(release func() error, now logMoment) {
 }
 
 // holdEarlier locks the files that an earlier process may have been holding back. It must be called before
-// the server starts, since that purges at once. Their time begins afresh: a member that is down archives nothing.
+// the first purge. Their time begins afresh: a member that is down archives nothing.
 func (h *heldMarks) holdEarlier(logDir string, now logMoment) error {
 	names, err := fileutil.ReadDir(logDir, fileutil.WithExt(".wal"))
 	if err != nil {
@@ -99,27 +102,55 @@ func (h *heldMarks) takeDue(now logMoment, spare int64) (due []heldMark) {
 	return due
 }
 
-// Release is left to releaseLog. Until then the files stay locked, and etcd's purge stops at them.
+// Release is left to releaseLog. Until then the files stay locked, and a purge stops at them.
 func (l *mirroredLog) Release(snapshot *raftpb.Snapshot) error {
 	mark := &raftpb.Snapshot{Metadata: snapshot.GetMetadata()}
 	l.held.add(func() error { return l.Storage.Release(mark) }, logNow())
 	return nil
 }
 
-// releaseLog lets etcd delete the log that has been held for long enough.
+// releaseLog deletes the log that has been held for long enough. It takes the place of etcd's purge,
+// which can't be hurried, and which ends the process if another has removed a file first.
 func (m *member) releaseLog(ctx context.Context) {
-	for log := m.log.Load(); nextChore(ctx); {
-		if err := log.held.releaseDue(logNow(), m.spareBytes()); err != nil {
+	log, kept := m.log.Load(), keptLogFiles(m.node.Backend().Size())
+	var purged time.Time
+	for ok := true; ok; ok = nextChore(ctx) {
+		now, spare := logNow(), m.spareBytes()
+		err := log.held.releaseDue(now, spare)
+		if spare/2 < maxHeldBytes || now.at.Sub(purged) >= purgeEvery {
+			purged, err = now.at, errors.Join(err, m.purgeLog(kept))
+		}
+		if err != nil {
 			slog.Warn("the old log could not be released", "err", err)
 		}
 	}
 }
 
+// purgeLog runs etcd's purge once. That leaves the newest files, and stops at the first that is locked.
+func (m *member) purgeLog(kept uint) error {
+	if err := m.expectLog(); err != nil { // its locks protect no other log
+		return err
+	}
+	once := make(chan struct{})
+	close(once)
+	done, failed := fileutil.PurgeFileWithDoneNotify(nil, datadir.ToWALDir(m.dataDir()), "wal", kept, purgeEvery, once)
+	<-done
+	select {
+	case err := <-failed:
+		return err
+	default:
+		return nil
+	}
+}
+
 // spareBytes is what the volume has free, less the copy of the database that a defragmentation makes.
-func (m *member) spareBytes() int64 {
+func (m *member) spareBytes() int64 { return freeBytes(m.dataDir()) - m.node.Backend().Size() }
+
+// freeBytes is zero if the volume can't say. Tests replace it.
+var freeBytes = func(dir string) int64 {
 	var volume unix.Statfs_t
-	if unix.Statfs(m.dataDir(), &volume) != nil {
+	if unix.Statfs(dir, &volume) != nil {
 		return 0
 	}
-	return int64(volume.Bavail)*volume.Bsize - m.node.Backend().Size()
+	return int64(volume.Bavail) * volume.Bsize
 }

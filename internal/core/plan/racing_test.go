@@ -31,7 +31,10 @@ func attaches(t *testing.T, change func(*scene)) map[fleet.VolumeID]scheduling.C
 // Either operator's call may be the one that takes effect. The platforms' contract tests that Apart is kept.
 func TestRacingOperatorsPutNoTwoMembersOnOneMachine(t *testing.T) {
 	seeing := func(crowded int) map[fleet.VolumeID]scheduling.Call {
-		return attaches(t, func(s *scene) { s.machine(crowded, func(m *Machine) { m.Volumes += 2 * scatter }) })
+		calls := attaches(t, func(s *scene) { s.machine(crowded, func(m *Machine) { m.Volumes += 2 * scatter }) })
+		require.Len(t, calls, 2)
+		require.NotEqual(t, calls[vol(4)].Machine, calls[vol(5)].Machine)
+		return calls
 	}
 	one, other := seeing(6)[vol(4)], seeing(7)[vol(5)]
 	require.Equal(t, one.Machine, other.Machine, "they choose crosswise")

@@ -235,6 +235,11 @@ func TestSoundCopiesThatOnceDifferedShutTheCluster(t *testing.T) {
 	c.put(client, "balance", rightValue)
 	wrong.bury(client)
 	wrong.kill()
+	wrong.resumWithItsHistory()
+	serve(time.Hour, wrong.run())
+	require.False(t, wrong.state().Corrupt, "new sums alone are no difference")
+
+	wrong.kill()
 	wrong.alter(rightValue, wrongValue)
 	wrong.resumWithItsHistory()
 

@@ -6,6 +6,8 @@
 
 **Cause.** etcd's `Observe` drops every error. The second call took the shared key away, and a missing key was taken for a dead lease.
 
-**Fix.** `Observe` ends with the denial, or else with `Unavailable`. A waiter whose key is gone queues again, at the back, unless its lease is gone too.
+**Fix.** `Observe` ends with the denial, or else with `Unavailable`. A waiter whose key is gone and whose lease lives gets `Aborted`, and is told so.
 
-**Tests.** `member` `TestObserveSaysWhyItEnds` and `TestAWaiterWhoseKeyAnotherCallTookQueuesAgain`.
+**Undone.** It first queued again. The same tester showed that a call whose cancellation was late then took the lock after its client had unlocked and left.
+
+**Tests.** `member` `TestObserveSaysWhyItEnds` and `TestAWaiterWhoseKeyAnotherCallTookIsToldSo`.

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"go.etcd.io/etcd/server/v3/lease"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -25,6 +26,9 @@ import (
 const sessionSeconds = 60
 
 const leaveTries = 5
+
+// errPlaceLost is for a call whose key was deleted, as by another with its lease. It must not queue again: its client may have unlocked and left.
+var errPlaceLost = status.Error(codes.Aborted, "requorum: this call's key was deleted while it waited, and its lease lives: call again")
 
 // queues are etcd's locks and elections: keys under one name, of which the oldest holds it. Calls with one
 // lease share a key, and etcd deletes that when any of them is cancelled, even after another was given the
@@ -84,8 +88,8 @@ func (q queues) Observe(req *v3electionpb.LeaderRequest, stream v3electionpb.Ele
 }
 
 // take returns when the lease's key is the oldest under the name.
-func (q queues) take(ctx context.Context, name []byte, lease int64, value []byte) (*place, error) {
-	p := &place{prefix: string(name) + "/", value: string(value), lease: clientv3.LeaseID(lease)}
+func (q queues) take(ctx context.Context, name []byte, id int64, value []byte) (*place, error) {
+	p := &place{prefix: string(name) + "/", value: string(value), lease: clientv3.LeaseID(id)}
 	if p.lease == clientv3.NoLease {
 		granted, err := q.local.Grant(ctx, sessionSeconds)
 		if err != nil {
@@ -108,11 +112,6 @@ func (q queues) take(ctx context.Context, name []byte, lease int64, value []byte
 		err = q.await(ctx, p)
 	} else if p.created == p.put { // otherwise an earlier call may have been given the lock
 		err = ctx.Err()
-	}
-	if errors.Is(err, concurrency.ErrSessionExpired) { // its key is gone, which a call that shared it may have caused
-		if again, err := q.take(ctx, name, int64(p.lease), value); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
-			return again, err
-		}
 	}
 	if err != nil {
 		go q.leave(lasting, p)
@@ -166,6 +165,9 @@ func (q queues) await(ctx context.Context, p *place) error {
 		return err
 	}
 	if p.header = again.Header; !again.Succeeded {
+		if q.member.lessor.Lookup(lease.LeaseID(p.lease)) != nil {
+			return errPlaceLost
+		}
 		return concurrency.ErrSessionExpired
 	}
 	return nil

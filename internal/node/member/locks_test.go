@@ -135,7 +135,7 @@ func (c *cluster) holdAndCount(client *clientv3.Client) (holder clientv3.LeaseID
 	}
 }
 
-func TestAWaiterWhoseKeyAnotherCallTookQueuesAgain(t *testing.T) {
+func TestAWaiterWhoseKeyAnotherCallTookIsToldSo(t *testing.T) {
 	t.Parallel()
 	c, client := servingAlone(t)
 	holder, await := c.holdAndCount(client)
@@ -152,8 +152,8 @@ func TestAWaiterWhoseKeyAnotherCallTookQueuesAgain(t *testing.T) {
 		return err == nil && reply.Count == 1
 	}, soon, 10*time.Millisecond)
 	require.NoError(t, errOf(client.Revoke(c.context(), holder)))
-	require.NoError(t, <-first, "its lease lives")
-	await(1)
+	require.ErrorIs(t, <-first, errPlaceLost)
+	await(0)
 }
 
 func TestObserveSaysWhyItEnds(t *testing.T) {

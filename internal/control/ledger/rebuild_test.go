@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/known"
 	"requorum/internal/platform/backup"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -140,4 +143,26 @@ func TestARebuildMarksAStoreOnlyIfItHasBackups(t *testing.T) {
 		_, err = backups.List(t.Context(), backup.Cluster{Name: "b", UID: "none"})
 		require.Equal(t, used, err == nil, "%v", err)
 	}
+}
+
+func TestARebuildLeavesAFirstReleasesStoreThatIsAwayToBeMarked(t *testing.T) {
+	t.Parallel()
+	b, rebuild := rebuildable(t)
+	backups, err := backup.Open(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	b.stop(0, 1, 2)
+	b.configs[0].Backups = backups
+	b.start(0)
+	_, err = rebuild(pki.Admin, RebuildRequest{Reason: "two disks are lost", ConfirmedStopped: true})
+	require.NoError(t, err)
+	var settings fleet.Settings
+	require.Eventually(t, func() bool {
+		settings, err = b.stores[0].Settings(t.Context())
+		return err == nil
+	}, patience, 10*time.Millisecond)
+	var result error
+	if len(settings.MarkedStores) > 0 {
+		result = errors.New("it is on record as marked, so no operator will mark it")
+	}
+	known.Bug{Name: "an-upgrade-marked-a-missing-mount", Symptom: "on record as marked"}.Always(t, result)
 }

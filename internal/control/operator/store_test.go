@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
 	"requorum/internal/platform/backup"
 )
 
@@ -40,4 +42,18 @@ func TestTheFirstMarkGoesOnlyWhereAnOlderClustersBackupsAre(t *testing.T) {
 		require.Equal(t, c.isStore, err == nil, "%s: only a store is said to have no backup", name)
 		require.NoError(t, store.Close())
 	}
+}
+
+func TestAYoungFleetOfTheFirstReleaseMarksNoMissingMount(t *testing.T) {
+	store, err := backup.Open(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	defer store.Close()
+	o := &Operator{backups: store}
+	o.Backups.Every = time.Hour
+	var result error
+	// Its first backup may have come at any time in the period.
+	if o.mark(t.Context(), []fleet.Cluster{{UID: "uid", Spec: fleet.Spec{Name: "a"}, Openings: []fleet.OpenedAt{{At: time.Now().Add(-50 * time.Minute)}}}}, true) == nil {
+		result = errors.New("the mount point is marked")
+	}
+	known.Bug{Name: "an-upgrade-marked-a-missing-mount", Symptom: "is marked"}.Always(t, result)
 }

@@ -88,7 +88,7 @@ func (s *Server) create(ctx context.Context, order fleet.Order, spec fleet.Spec,
 	if err != nil {
 		return err
 	}
-	c.Seats, c.MinRevision = seats, first
+	c.Seats, c.MinRevision, c.Made = seats, first, order.Ticket
 	_, err = s.Store.Carry(ctx, order, spec.Name, func(found *fleet.Cluster) (bool, error) {
 		if found.UID != "" { // another caller, or another copy of this call, was first
 			return adopt(found, spec)

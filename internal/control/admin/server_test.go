@@ -109,6 +109,16 @@ func TestALateDeleteSparesANamesake(t *testing.T) {
 	require.False(t, bed.Record("billing").Deleting)
 }
 
+func TestALaterClusterHasAHigherTicket(t *testing.T) {
+	bed := admintest.Start(t)
+	var last fleet.Ticket
+	for _, name := range []fleet.ClusterName{"a", "b"} {
+		give(t, bed, api.Apply, api.ApplyRequest{Specs: []fleet.Spec{{Name: name, Members: 3}}})
+		require.Greater(t, bed.Record(name).Made, last)
+		last = bed.Record(name).Made
+	}
+}
+
 func TestMetrics(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())

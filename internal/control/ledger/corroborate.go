@@ -56,7 +56,11 @@ func (s *Store) ObserveVolumes(volumes []scheduling.Volume) {
 			s.sightings.noted++
 			s.sightings.mu.Unlock()
 		case isStray(v, r):
-			s.Suspect(v.ID.Cluster())
+			found := clue{name: v.ID.Cluster(), stray: v.ID, status: v.Status}
+			if r != nil {
+				found.recorded = r.UID
+			}
+			s.suspects.add(found)
 		}
 	}
 }
@@ -67,10 +71,11 @@ func isStray(v scheduling.Volume, r *Record) bool {
 		// The first release kept no trace of a deleted cluster, and a destroyed volume stays listed.
 		return v.Status != scheduling.Gone || v.ID.Tagged()
 	}
-	if v.Status == scheduling.Gone || r.Member(v.ID) != nil || r.HasRetired(v.ID) {
+	if v.Status == scheduling.Gone || r.Member(v.ID) != nil {
 		return false
 	}
-	return v.ID.Serial() > r.Serial || v.ID.Tagged() && !v.ID.MadeFor(r.UID)
+	// An override may have given up a namesake's volume unread.
+	return v.ID.Serial() > r.Serial && !r.HasRetired(v.ID) || v.ID.Tagged() && !v.ID.MadeFor(r.UID)
 }
 
 func (s *Store) loaded() bool {
@@ -172,9 +177,7 @@ func (s *Store) holdIfContradicted(ctx context.Context, id fleet.Identity) error
 		if !exists {
 			return nil
 		}
-		slog.Warn("a cluster is held until its volumes have been read", "cluster", name, "why", why)
-		r.Hold(why)
-		if _, err := s.swap(ctx, clusterKey(name), r.Version, r.Cluster, new(pb.TxnRequest)); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
+		if err := s.hold(ctx, r, why); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
 			return err
 		}
 		if err := s.sync(ctx); err != nil {
@@ -182,6 +185,13 @@ func (s *Store) holdIfContradicted(ctx context.Context, id fleet.Identity) error
 		}
 	}
 	return nil
+}
+
+func (s *Store) hold(ctx context.Context, r Record, why string) error {
+	slog.Warn("a cluster is held until its volumes have been read", "cluster", r.Spec.Name, "why", why)
+	r.Hold(why)
+	_, err := s.swap(ctx, clusterKey(r.Spec.Name), r.Version, r.Cluster, new(pb.TxnRequest))
+	return err
 }
 
 // distrust ends a generation of the ledger on every replica, and returns why.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -16,50 +17,58 @@ import (
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 	"requorum/internal/platform/backup"
 	"requorum/internal/platform/orchestrator"
 )
 
 const (
 	proveEvery = 3 * time.Second
-	// A name that was looked into rests, since a stray volume may stay for good. It is looked into again
+	// A clue that was looked into rests, since a stray volume may stay for good. It is looked into again
 	// sooner if one could not be read.
 	restIfUnread, restIfRead = time.Minute, time.Hour
 )
 
-// suspects are the names under which there may be more than the ledger knows.
+// clue is a reason to think that there is more under a name than the ledger knows.
+type clue struct {
+	name fleet.ClusterName
+	// stray is a volume that the name's record, if any, does not account for.
+	stray    fleet.VolumeID
+	status   scheduling.Status
+	recorded fleet.ClusterUID
+}
+
 type suspects struct {
 	mu      sync.Mutex
-	waiting map[fleet.ClusterName]bool
-	resting map[fleet.ClusterName]time.Time
+	waiting map[clue]bool
+	resting map[clue]time.Time
 }
 
 // Suspect has the volumes of a name read soon, and compared with the ledger. It never blocks.
-func (s *Store) Suspect(name fleet.ClusterName) {
-	s.suspects.mu.Lock()
-	defer s.suspects.mu.Unlock()
-	if time.Now().After(s.suspects.resting[name]) {
-		s.suspects.waiting[name] = true
+func (s *Store) Suspect(name fleet.ClusterName) { s.suspects.add(clue{name: name}) }
+
+func (s *suspects) add(c clue) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Now().After(s.resting[c]) {
+		s.waiting[c] = true
 	}
 }
 
-func (s *suspects) names() []fleet.ClusterName {
+func (s *suspects) due() []clue {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Collect(maps.Keys(s.waiting))
 }
 
-func (s *suspects) clear(survey restate.Survey) {
+func (s *suspects) clear(clues []clue, survey restate.Survey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.resting, func(_ fleet.ClusterName, until time.Time) bool { return time.Now().After(until) })
-	for name, found := range survey.Clusters {
-		if !s.waiting[name] {
-			continue
-		}
-		delete(s.waiting, name)
-		if s.resting[name] = time.Now().Add(restIfUnread); found.Complete() {
-			s.resting[name] = time.Now().Add(restIfRead)
+	maps.DeleteFunc(s.resting, func(_ clue, until time.Time) bool { return time.Now().After(until) })
+	for _, c := range clues {
+		delete(s.waiting, c)
+		if s.resting[c] = time.Now().Add(restIfUnread); survey.Clusters[c.name].Complete() {
+			s.resting[c] = time.Now().Add(restIfRead)
 		}
 	}
 }
@@ -73,13 +82,17 @@ func (s *Store) keepProving(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		names := s.suspects.names()
+		var names []fleet.ClusterName
+		clues := s.suspects.due()
+		for _, c := range clues {
+			names = append(names, c.name)
+		}
 		if leads(server) {
 			names = append(names, s.cache.unproved()...)
 		}
 		var unproved []fleet.ClusterName
 		if last, unproved, err = s.prove(ctx, names, last); err == nil {
-			s.suspects.clear(last)
+			s.suspects.clear(clues, last)
 			err = s.surveyor.Fetch(ctx, last, unproved)
 		}
 		if err != nil && ctx.Err() == nil {
@@ -197,9 +210,14 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 		if err != nil {
 			return survey, nil, err
 		}
-		found.Deleted = deletedUIDs(deleted)[name]
+		found.Deleted, found.Version = deletedUIDs(deleted)[name], s.cache.version()
 		if why := restate.ShowsOld(s.CopyOf(now), found); why != "" {
 			return survey, nil, s.distrust(generation, why)
+		}
+		if why := restate.ShowsNamesake(s.CopyOf(now), found); why != "" && exists && now.Unproved == nil {
+			if err := s.hold(ctx, now, why); err != nil { // the clue stays, if the record has changed meanwhile
+				return survey, nil, err
+			}
 		}
 		// The volumes speak for a record only if nothing was decided while they were read.
 		if exists && (was.Unproved == nil || now.Unproved == nil || was.Generation != now.Generation) {
@@ -208,8 +226,8 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 		next, known := restate.Record(s.CopyOf(now), found)
 		if known && !reflect.DeepEqual(next, now.Cluster) {
 			also := new(pb.TxnRequest)
-			if next.UID != now.UID { // a namesake's would stand in the way of its own
-				also.Success = append(also.Success, deleteOp(under(certificatesOf(name))))
+			if also.Success, err = withRestated(s.CopyOf(now), next, found, survey); err != nil {
+				return survey, nil, err
 			}
 			if _, err := s.put(ctx, Record{next, now.Version}, nil, also); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
 				return survey, nil, err
@@ -220,6 +238,29 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 		}
 	}
 	return survey, unproved, nil
+}
+
+// withRestated returns the writes that go with a record that was made from a survey.
+func withRestated(old fleet.RecordCopy, next fleet.Cluster, found restate.Findings, survey restate.Survey) (writes []*pb.RequestOp, err error) {
+	add := func(key string, data any) {
+		value, failed := encode(data, "")
+		writes, err = append(writes, putIfAt(key, 0, value)), errors.Join(err, failed)
+	}
+	if next.UID != old.Record.UID { // a namesake's would stand in the way of its own
+		writes = append(writes, deleteOp(under(certificatesOf(found.Name))))
+	}
+	for _, uid := range restate.Replaced(old, found) { // or what is left of it would return when next is deleted
+		add(deletedOf(found.Name)+string(uid), fleet.Revision(0))
+	}
+	rows := survey.Rows(next)
+	for _, row := range rows {
+		add(rowPrefix+row.Key, row.Value)
+	}
+	if len(rows) > 0 {
+		head, failed := encode("", "")
+		writes, err = append(writes, putOp(rowsHead, head)), errors.Join(err, failed)
+	}
+	return writes, err
 }
 
 // CopyOf returns a record as volumes and the backup store keep it.
@@ -235,6 +276,12 @@ func deletedUIDs(kvs []*mvccpb.KeyValue) map[fleet.ClusterName][]fleet.ClusterUI
 		all[fleet.ClusterName(name)] = append(all[fleet.ClusterName(name)], fleet.ClusterUID(uid))
 	}
 	return all
+}
+
+func (c *cache) version() int64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.revision
 }
 
 func (c *cache) unproved() (names []fleet.ClusterName) {

@@ -26,9 +26,7 @@ const (
 	// OverrideOfLedger stands in place of a cluster's name in the override that a rebuild records.
 	OverrideOfLedger fleet.ClusterName = "(ledger)"
 
-	// versionsPerGeneration puts a rebuilt record above any version that the lost ledger gave out.
-	versionsPerGeneration = 1_000_000_000
-	recordsPerBatch       = 64
+	recordsPerBatch = 64
 )
 
 var rebuild = rpc.New[RebuildRequest, Rebuilt]("ledger/rebuild", pki.Admin)
@@ -94,9 +92,9 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	r.cache.forget()
 	r.idle(false, "is rebuilding the ledger for "+override.By)
 
-	seen := max(ended.Through, fleet.Generation(s.reached.Load()/versionsPerGeneration))
+	seen := max(ended.Through, fleet.Generation(s.reached.Load()/restate.VersionsPerGeneration))
 	out := Rebuilt{Operator: r.self, Generation: generationAfter(seen, time.Now(), uint32(slices.Index(r.peers.names(), r.self)))}
-	origin := fleet.Origin{MinRevision: fleet.Revision(out.Generation) * versionsPerGeneration}
+	origin := fleet.Origin{MinRevision: fleet.Revision(out.Generation) * restate.VersionsPerGeneration}
 	if disk, err := r.remains(true); err != nil {
 		return Rebuilt{}, err
 	} else if disk != nil {
@@ -234,7 +232,6 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 	settings.Wardens.Lost = true
 	settings.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.Revoked, survey.Revoked))))
 	put(settingsKey, settings)
-	rows := false
 	for _, name := range slices.Sorted(maps.Keys(survey.Clusters)) {
 		old, found := *cmp.Or(left.records[name], new(Record)), survey.Clusters[name]
 		found.Deleted, out.StoreUnread = deleted[name], out.StoreUnread || found.StoreUnread
@@ -244,20 +241,14 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 		}
 		if next.UID != old.UID {
 			out.WithoutSpec = append(out.WithoutSpec, name)
-			writes = append(writes, deleteOp(under(certificatesOf(name)))) // a namesake's, if any
 		}
 		if next.Unproved != nil {
 			out.Unproved = append(out.Unproved, name)
 		}
 		out.Clusters++
 		put(clusterKey(name), next)
-		for _, row := range survey.Rows(next) {
-			value, failed := encode(row.Value, "")
-			writes, err, rows = append(writes, putIfAt(rowPrefix+row.Key, 0, value)), errors.Join(err, failed), true
-		}
-	}
-	if rows {
-		put(rowsHead, "")
+		also, failed := withRestated(s.CopyOf(old), next, found, survey)
+		writes, err = append(writes, also...), errors.Join(err, failed)
 	}
 	if err != nil {
 		return err

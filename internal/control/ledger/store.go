@@ -93,7 +93,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{replica: r, cache: r.cache, corroborating: make(chan struct{}, 1)}
-	s.suspects = suspects{waiting: map[fleet.ClusterName]bool{}, resting: map[fleet.ClusterName]time.Time{}}
+	s.suspects = suspects{waiting: map[clue]bool{}, resting: map[clue]time.Time{}}
 	s.surveyor = restate.Surveyor{Fleet: cfg.Credentials.Fleet, Scheduler: cfg.Scheduler, Agents: rpc.NewClient(cfg.Credentials, pki.Agent), Backups: cfg.Backups}
 	s.lease, s.backupURL = cfg.Lease, cfg.BackupURL
 	s.held, s.holderTimeout, s.storeTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout), cmp.Or(cfg.storeTimeout, cfg.holderTimeout, storeTimeout)

@@ -96,6 +96,10 @@ type Cluster struct {
 	SkipTo Generation `json:"skipTo,omitempty"`
 	// Skipped are the generations that rebuilds showed never to have opened, and may have missed.
 	Skipped []Gap `json:"skipped,omitempty"`
+	// Made is the ticket of the order that made it, which ranks the clusters of one name. It is zero in those of release 2d3517c.
+	Made Ticket `json:"made,omitzero"`
+	// Namesakes are later clusters of its name that were found after it had served in their place. Their volumes are left alone.
+	Namesakes []ClusterUID `json:"namesakes,omitzero"`
 	// Serial is the last number used for a volume or member ID.
 	Serial uint32 `json:"serial"`
 	// Proposal is the one membership change that may be in flight.

@@ -16,6 +16,10 @@ func (r reading) doubt() *fleet.Block {
 	missing := r.countMissing()
 	b := &fleet.Block{Cause: fleet.OutOfReach, Missing: r.unread, Need: max(1, missing-copiesToOpen+1)}
 	switch {
+	case r.contested:
+		b.Cause, b.Missing, b.Need = fleet.Foreign, nil, 0
+		b.Why = fmt.Sprintf("this is cluster %s, which has served since a later one of its name was made: %s. Each may have writes that the other lacks. "+
+			"An override goes on with this one, and leaves the other's volumes alone. Deleting this one gives the name to the other", r.old.UID, r.old.Namesakes)
 	case r.backup != nil && r.backup.Applied.Term.Generation() > r.opened:
 		b.Why = fmt.Sprintf("the store has a backup of generation %d, and no volume in reach has that", r.backup.Applied.Term.Generation())
 	case r.laterMirror() != nil:
@@ -42,11 +46,18 @@ func (r reading) doubt() *fleet.Block {
 	default:
 		return nil
 	}
-	if len(r.unread) == 0 && !r.unlisted {
+	if len(r.unread) == 0 && !r.unlisted && !r.contested {
 		b.Cause = fleet.Empty
 	}
+	if strangers := r.strangers(); len(strangers) > 0 {
+		b.Why += fmt.Sprintf(". Volumes %s are of another cluster of this name, which may be the later one: an override would not have its writes", strangers)
+	}
 	b.Why = "the ledger's record was rebuilt, and the cluster's state is not proved: " + b.Why
-	sum := sha256.Sum256(fmt.Append(nil, r.old.Spec.Name, " ", r.opened, r.newest, r.unread, r.lost))
+	facts := fmt.Append(nil, r.old.Spec.Name, " ", r.opened, r.newest, r.unread, r.lost)
+	if r.contested {
+		facts = fmt.Append(facts, r.old.Namesakes)
+	}
+	sum := sha256.Sum256(facts)
 	b.Plan = fmt.Sprintf("u%x", sum[:6])
 	return b
 }
@@ -88,7 +99,8 @@ func ShowsOld(now fleet.RecordCopy, found Findings) string {
 			why = fmt.Sprintf("volume %s has a later record of its cluster", f.Where.ID)
 		case uid == c.UID:
 			why = c.Contradiction(fleet.Marks{Identity: f.Testimony.Identity, Opened: openedOn(f)}) // a seal may be a lost ledger's late call
-		case openedOn(f) != 0:
+		// A rebuild may have missed a cluster, or its deletion. That says nothing against the ledger that it made.
+		case openedOn(f) != 0 && !rebuiltBetween(f.Copy.Version, found.Version) && !slices.Contains(c.Namesakes, uid):
 			why = fmt.Sprintf("it has never heard of the cluster on volume %s", f.Where.ID)
 		}
 		if why != "" && first != "" && first != f.Where.Machine {

@@ -46,7 +46,7 @@ func (f Findings) holder(v Finding) fleet.ClusterUID {
 	return t.Identity.UID
 }
 
-// meant returns the cluster that has the name now: the one on record if a volume holds it, or else the
+// meant returns the cluster that has the name if no succession says: the one on record if a volume holds it, or else the
 // one that most volumes hold, or else the newest that is known of. It is empty if nothing says.
 func (f Findings) meant(left fleet.RecordCopy) fleet.ClusterUID {
 	count, best := map[fleet.ClusterUID]int{}, fleet.ClusterUID("")
@@ -95,6 +95,23 @@ func (r reading) succeeded() (stranger bool) {
 	return stranger && r.old.Deleting
 }
 
+// disown leaves the volumes of the name's other clusters out of the record and of the findings, and notes the later ones.
+func (r *reading) disown(s succession, all *Findings) {
+	c, unseen := &r.old, s.unseen(r.old)
+	r.contested = len(unseen) > 0 || c.Unproved != nil && c.Unproved.Cause == fleet.Foreign
+	c.Namesakes = slices.Concat(c.Namesakes, unseen)
+	c.Members = slices.DeleteFunc(c.Members, func(m fleet.Member) bool { return s.disowns(*c, m.Volume) })
+	c.Retired = slices.DeleteFunc(c.Retired, func(retired fleet.Retired) bool { return s.disowns(*c, retired.Volume) })
+	all.Volumes = slices.DeleteFunc(slices.Clone(all.Volumes), func(f Finding) bool { return s.disowns(*c, f.Where.ID) })
+}
+
+// strangers returns the unread volumes that were made for another cluster, of which no record says whether it is earlier or later.
+func (r reading) strangers() []fleet.VolumeID {
+	return slices.DeleteFunc(slices.Clone(r.unread), func(v fleet.VolumeID) bool {
+		return !v.Tagged() || v.MadeFor(r.old.UID) || r.old.UID == "" || r.old.UID == nameless(r.old.Spec.Name)
+	})
+}
+
 func (s Stored) version() int64 {
 	if s.Copy == nil {
 		return 0
@@ -109,25 +126,31 @@ func (s Stored) at() (none time.Time) {
 	return s.Newest.At
 }
 
+// copies returns the records in the store, and those that volumes have of their own clusters.
+func (f Findings) copies() (copies []fleet.RecordCopy) {
+	for _, s := range f.Stored {
+		if s.Copy != nil {
+			copies = append(copies, *s.Copy)
+		}
+	}
+	for _, v := range f.Volumes {
+		if v.Copy != nil && f.holder(v) == v.Copy.Record.UID {
+			copies = append(copies, *v.Copy)
+		}
+	}
+	return copies
+}
+
 // newestRecord returns the latest record of a cluster that is left, or one with only its name and UID.
 func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) fleet.Cluster {
 	newest := fleet.RecordCopy{Record: fleet.Cluster{UID: uid, Spec: fleet.Spec{Name: f.Name}}}
-	var copies []*fleet.RecordCopy
-	for _, s := range f.Stored {
-		copies = append(copies, s.Copy)
-	}
-	for _, v := range f.Volumes {
-		if f.holder(v) == uid {
-			copies = append(copies, v.Copy)
-		}
-	}
 	if uid != "" && left.Record.UID == uid {
 		newest = left
 	}
-	for _, c := range copies {
+	for _, c := range f.copies() {
 		// A ledger that went back in time, or was rebuilt without this volume, has written later versions that know less.
-		if c != nil && c.Record.UID == uid && cmp.Or(cmp.Compare(c.Record.Opened, newest.Record.Opened), cmp.Compare(c.Version, newest.Version)) > 0 {
-			newest = *c
+		if c.Record.UID == uid && cmp.Or(cmp.Compare(c.Record.Opened, newest.Record.Opened), cmp.Compare(c.Version, newest.Version)) > 0 {
+			newest = c
 		}
 	}
 	c := newest.Record.Clone()

@@ -1,6 +1,7 @@
 package restate
 
 import (
+	"cmp"
 	"slices"
 
 	"requorum/internal/core/evidence"
@@ -18,6 +19,8 @@ type reading struct {
 	stored, storeUnread bool
 	// unlisted is set if a silent machine may have a volume that nothing lists.
 	unlisted bool
+	// contested is set until a person has chosen between it and a later cluster of its name.
+	contested bool
 	// own has the testimony of each volume that holds its own manifest. Of the others that may have
 	// been in use, the unread may hold anything, and the lost are destroyed or empty.
 	own          map[fleet.VolumeID]fleet.Testimony
@@ -51,11 +54,13 @@ func read(left fleet.RecordCopy, all Findings) reading {
 
 func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 	all = all.living(left.Record.UID)
-	uid := all.meant(left)
+	order := all.succession(left)
+	uid := cmp.Or(order.current, all.meant(left))
 	r := reading{old: all.newestRecord(left, uid), storeUnread: all.StoreUnread, unlisted: all.Unlisted, own: map[fleet.VolumeID]fleet.Testimony{}}
 	if i := slices.IndexFunc(all.Stored, func(s Stored) bool { return s.UID == uid }); i >= 0 {
 		r.backup, r.stored = all.Stored[i].Newest, all.Stored[i].Newest != nil || all.Stored[i].Copy == nil
 	}
+	r.disown(order, &all)
 	all.Volumes = slices.Concat(all.Volumes, all.forgotten(r.old))
 	// A retired volume can be taken back as the source of a later generation.
 	r.old.Retired = slices.DeleteFunc(slices.Clone(r.old.Retired), func(retired fleet.Retired) bool {

@@ -28,6 +28,8 @@ type Findings struct {
 	Known map[fleet.MachineID]bool
 	// Deleted are the clusters of this name that the ledger knows to have been deleted.
 	Deleted []fleet.ClusterUID
+	// Version is one that the running ledger has given out.
+	Version int64
 }
 
 // Complete reports whether the store and every volume that exists were read.

@@ -1,0 +1,121 @@
+package restate
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+)
+
+const rebuilt = 5 * VersionsPerGeneration
+
+// madeAt is a whole cluster, with its record as it was at a version.
+func madeAt(uid fleet.ClusterUID, made fleet.Ticket, version int64) (fleet.RecordCopy, []Finding) {
+	kept, volumes := fleet.RecordCopy{Fleet: "ours", Version: version, Record: running(1, 3)}, whole(1, 3)
+	kept.Record.UID, kept.Record.Made = uid, made
+	for i := range volumes {
+		f, v := &volumes[i], volumes[i].Where.ID
+		if made > 0 {
+			v = v.Of(uid)
+		}
+		f.Where.ID, f.Testimony.Volume, f.Testimony.Identity.Volume, kept.Record.Members[i].Volume = v, v, v, v
+		f.Testimony.Identity.UID, f.Copy = uid, &kept
+	}
+	return kept, volumes
+}
+
+func among(volumes ...[]Finding) Findings {
+	return Findings{Name: "shop", Fleet: "ours", Volumes: slices.Concat(volumes...), Version: rebuilt + 90}
+}
+
+func outOfReach(volumes []Finding) (all []Finding) {
+	for _, f := range volumes {
+		all = append(all, Finding{Where: f.Where})
+	}
+	return all
+}
+
+func requireSpares(t *testing.T, c fleet.Cluster, volumes []Finding) {
+	t.Helper()
+	for _, f := range volumes {
+		require.False(t, c.Member(f.Where.ID) != nil || c.HasRetired(f.Where.ID), f.Where.ID)
+	}
+}
+
+func TestTheLaterOfTwoNamesakesHasTheName(t *testing.T) {
+	for _, made := range []fleet.Ticket{0, 10} {
+		first, old := madeAt("first", made, 20)
+		second, live := madeAt("second", 50, 60)
+		deleting, blocked := first, first
+		deleting.Record.Deleting, deleting.Version = true, 30
+		blocked.Record, _ = Record(first, among(old[:1], outOfReach(live)))
+		blocked.Version = rebuilt + 1
+		require.Contains(t, blocked.Record.Unproved.Why, "another cluster of this name, which may be the later one")
+		for name, left := range map[string]fleet.RecordCopy{"none": {}, "old": first, "deleting": deleting, "blocked": blocked, "own": second} {
+			for _, remains := range [][]Finding{old, old[:1], slices.Concat(old[:1], outOfReach(old[1:]))} {
+				c, _ := Record(left, among(remains, live))
+				require.Equal(t, second.Record.UID, c.UID, name)
+				require.False(t, c.Deleting, name)
+				requireState(t, c, fleet.Open, 1, 1)
+				requireSpares(t, c, old)
+				require.Equal(t, []fleet.ClusterUID{"first"}, Replaced(left, among(remains, live)), name)
+			}
+		}
+		c, _ := Record(first, among(outOfReach(old), live))
+		requireState(t, c, fleet.Open, 1, 1)
+
+		onlyStored := among(old)
+		onlyStored.Stored = []Stored{{UID: "second", Copy: &second}}
+		c, _ = Record(first, onlyStored)
+		require.Equal(t, second.Record.UID, c.UID)
+		require.NotNil(t, c.Unproved)
+		require.Empty(t, ShowsNamesake(second, among(old, live)))
+	}
+}
+
+func TestAClusterThatARebuildMissedIsNotTakenForDeleted(t *testing.T) {
+	_, missed := madeAt("first", 10, 20)
+	second, live := madeAt("second", rebuilt+1, rebuilt+9)
+	require.Empty(t, Replaced(second, among(missed, live)))
+}
+
+func TestAClusterThatServedInALaterOnesPlaceWaitsForAPerson(t *testing.T) {
+	now, revived := madeAt("first", 10, rebuilt+20)
+	_, later := madeAt("second", 50, 60)
+	now.Record.Retired = []fleet.Retired{{Volume: later[0].Where.ID, Keep: true}} // an override gave it up unread
+	found := among(revived, later)
+	require.Empty(t, ShowsOld(now, found))
+	require.NotEmpty(t, ShowsNamesake(now, found))
+
+	now.Record.Hold("a namesake")
+	now.Record, _ = Record(now, found)
+	require.Equal(t, fleet.ClusterUID("first"), now.Record.UID)
+	require.Contains(t, now.Record.Unproved.Why, "a later one of its name was made: [second]")
+	requireSpares(t, now.Record, later)
+	for _, again := range []Findings{found, among(revived, outOfReach(later)), among(revived)} {
+		c, _ := Record(now, again)
+		require.Equal(t, now.Record, c, "the block outlasts the sight of the other")
+	}
+
+	deleting := now
+	deleting.Record.Deleting = true
+	c, _ := Record(deleting, among(later))
+	require.True(t, c.Deleting, "the deletion is finished first")
+	requireSpares(t, c, later)
+	found.Deleted = []fleet.ClusterUID{"first"}
+	c, _ = Record(fleet.RecordCopy{}, found)
+	require.Equal(t, fleet.ClusterUID("second"), c.UID)
+	requireState(t, c, fleet.Open, 1, 1)
+
+	now.Record.Unproved = nil // by an override
+	require.Empty(t, ShowsNamesake(now, among(revived, later)))
+}
+
+func TestOnlyAClusterThatServedSinceTheRebuildShowsItsLedgerOld(t *testing.T) {
+	_, missed := madeAt("first", 10, 20)
+	require.Empty(t, ShowsOld(fleet.RecordCopy{}, among(missed)))
+	_, forgotten := madeAt("first", 10, rebuilt+20)
+	require.NotEmpty(t, ShowsOld(fleet.RecordCopy{}, among(forgotten)))
+}

@@ -11,8 +11,10 @@ import (
 
 	"requorum/internal/cli/access"
 	"requorum/internal/cli/review"
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 func init() { register(reportCommand, auditCommand) }
@@ -102,7 +104,17 @@ func auditCommand(g *globals) *cobra.Command {
 			"It exits 1 if one does not follow from its testimony.",
 		Example: "  requorum audit\n  requorum audit billing -o json", ValidArgsFunction: g.completeClusters(),
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
-			findings, err := reviewEach(cmd, client, args, review.Audit)
+			overrides, err := access.Read(cmd.Context(), client, api.ListOverrides, rpc.None{})
+			if err != nil {
+				return err
+			}
+			var rebuilds []time.Time
+			for _, o := range overrides {
+				if o.Cluster == ledger.OverrideOfLedger {
+					rebuilds = append(rebuilds, o.At)
+				}
+			}
+			findings, err := reviewEach(cmd, client, args, func(h api.History) []review.Finding { return review.Audit(h, rebuilds...) })
 			if err != nil {
 				return err
 			}

@@ -5,6 +5,8 @@ package review
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
+	"time"
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
@@ -26,7 +28,8 @@ type Finding struct {
 const Lost = "lost"
 
 // Audit reaches each certificate's verdict again, and checks that the certificates join up.
-func Audit(h api.History) []Finding {
+// rebuilds are when the ledger was rebuilt.
+func Audit(h api.History, rebuilds ...time.Time) []Finding {
 	var findings []Finding
 	var previous fleet.Certificate
 	lostAt := func(g fleet.Generation) {
@@ -34,8 +37,12 @@ func Audit(h api.History) []Finding {
 			findings, previous = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: g, Kind: Lost}), fleet.Certificate{}
 		}
 	}
+	// A rebuild by release 2d3517c left no leap in the record, so only its time shows what it may have lost.
+	if h.Record.Made != 0 {
+		rebuilds = nil
+	}
 	for _, c := range h.Certificates {
-		if followsRebuild(c) {
+		if followsRebuild(c) || slices.ContainsFunc(rebuilds, func(t time.Time) bool { return t.After(previous.At) && t.Before(c.At) }) {
 			lostAt(c.Case.Closing)
 		}
 		f := Finding{Cluster: h.Record.Spec.Name, Generation: c.Generation, Kind: "recovery", Problem: checkLineage(h.Record, previous, c)}
@@ -49,8 +56,14 @@ func Audit(h api.History) []Finding {
 		}
 		findings, previous = append(findings, f), c
 	}
+	decided := previous.At
+	for _, o := range h.Record.Openings {
+		if o.At.After(decided) {
+			decided = o.At
+		}
+	}
 	// The certificates are read after the record, so they may be ahead of it and never behind.
-	if h.Record.SkipTo > h.Record.Generation {
+	if h.Record.SkipTo > h.Record.Generation || slices.ContainsFunc(rebuilds, decided.Before) {
 		lostAt(h.Record.Generation)
 	} else if previous.Generation < h.Record.Generation {
 		findings = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: h.Record.Generation, Kind: "recovery", Problem: "it has no certificate"})

@@ -79,6 +79,24 @@ func TestAuditTellsACertificateThatARebuildLostFromOneThatIsMissing(t *testing.T
 	require.Contains(t, Audit(h)[1].Problem, "is of generation 1", "no rebuild explains the gap")
 }
 
+func TestAuditKnowsARebuildByTheFirstReleaseFromItsTime(t *testing.T) {
+	h, rebuilt := history(t), noon.Add(time.Minute)
+	h.Record.Openings, h.Certificates[2].At = nil, noon.Add(time.Hour)
+	all := h.Certificates
+	h.Certificates = nil
+	require.Equal(t, []Finding{{"a", 3, Lost, ""}}, Audit(h, rebuilt))
+	h.Certificates = []fleet.Certificate{all[0], all[2]}
+	require.Equal(t, []Finding{{"a", 1, "creation", ""}, {"a", 2, Lost, ""}, {"a", 3, "override", ""}}, Audit(h, rebuilt))
+	require.Contains(t, Audit(h, noon.Add(2*time.Hour))[1].Problem, "is of generation 1", "the gap was there before")
+
+	h.Record.Generation++
+	require.Equal(t, "it has no certificate", Audit(h, rebuilt)[3].Problem, "a certificate was written since")
+	h.Certificates, h.Record.Openings = nil, []fleet.OpenedAt{{Generation: 4, At: noon.Add(time.Hour)}}
+	require.Equal(t, "it has no certificate", Audit(h, rebuilt)[0].Problem, "it opened since")
+	h.Record.Openings, h.Record.Made = nil, 7
+	require.Equal(t, "it has no certificate", Audit(h, rebuilt)[0].Problem, "the first release never knew it")
+}
+
 func TestAuditCatchesWrongDecisions(t *testing.T) {
 	type certificates = []fleet.Certificate
 	for problem, forge := range map[string]func(certificates) certificates{

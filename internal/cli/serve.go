@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -83,10 +84,8 @@ func runPart(ctx context.Context, part *cobra.Command, flags ...string) error {
 }
 
 func serveOperator(ctx context.Context, operator *cobra.Command, site hosts.Site, p hosts.Part, more []string) error {
-	if site.Expired() { // it was off for a long time, and has the authority
-		if err := reissue(site); err != nil {
-			return err
-		}
+	if err := reissue(site, p.Operator.Peers); err != nil {
+		return err
 	}
 	flags := []string{
 		"--state", string(site), "--credentials", string(site.Credentials()), "--authority", site.Authority(), "--backup-url", p.BackupURL,
@@ -98,16 +97,23 @@ func serveOperator(ctx context.Context, operator *cobra.Command, site hosts.Site
 	return runPart(ctx, operator, append(flags, more...)...)
 }
 
-func reissue(site hosts.Site) error {
+// reissue gives an operator a new certificate if it was off for a long time, or has moved. It has the authority.
+func reissue(site hosts.Site, peers map[fleet.OperatorID]string) error {
 	creds, err := pki.Load(site.Credentials())
 	if err != nil {
 		return err
+	}
+	valid := creds.Hosts
+	if host, _, err := net.SplitHostPort(peers[fleet.OperatorID(creds.Identity.Name)]); err == nil && !slices.Contains(valid, host) {
+		valid = []string{host}
+	} else if !site.Expired() {
+		return nil
 	}
 	authority, err := pki.LoadAuthority(site.Authority())
 	if err != nil {
 		return err
 	}
-	return authority.Issue(site.Credentials(), creds.Identity, creds.Hosts...)
+	return authority.Issue(site.Credentials(), creds.Identity, valid...)
 }
 
 func serveMachine(ctx context.Context, command *cobra.Command, site hosts.Site, p hosts.Part, creds *pki.Credentials, more []string) error {

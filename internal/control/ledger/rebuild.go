@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,6 +19,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/sums"
 	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -78,6 +80,10 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	if err := s.mayRebuild(ctx, req); err != nil {
 		return Rebuilt{}, err
 	}
+	reached, err := s.highestFloor(ctx)
+	if err != nil {
+		return Rebuilt{}, err
+	}
 	override := fleet.Override{
 		Cluster: OverrideOfLedger, Plan: "rebuild", By: rpc.Caller(ctx).Name, At: time.Now(), Reason: req.Reason,
 		Generation: r.newestGeneration(), ConfirmedStopped: req.ConfirmedStopped,
@@ -92,7 +98,7 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	r.cache.forget()
 	r.idle(false, "is rebuilding the ledger for "+override.By)
 
-	seen := max(ended.Through, fleet.Generation(s.reached.Load()/restate.VersionsPerGeneration))
+	seen := max(ended.Through, fleet.Generation(max(reached, s.reached.Load())/restate.VersionsPerGeneration))
 	out := Rebuilt{Operator: r.self, Generation: generationAfter(seen, time.Now(), uint32(slices.Index(r.peers.names(), r.self)))}
 	origin := fleet.Origin{MinRevision: fleet.Revision(out.Generation) * restate.VersionsPerGeneration}
 	if disk, err := r.remains(true); err != nil {
@@ -124,6 +130,32 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 		return Rebuilt{}, err
 	}
 	return out, r.become(member)
+}
+
+// highestFloor is a revision that a lost ledger is known to have reached. With no disk left, only that puts the new
+// one above it: the clock may be in the same minute, or have gone back. A floor that is not heard shows later.
+func (s *Store) highestFloor(ctx context.Context) (int64, error) {
+	machines, err := s.surveyor.Scheduler.Machines(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("listing the fleet's machines: %w", err)
+	}
+	nothing := fleet.LedgerHistory{Fleet: s.replica.credentials.Fleet} // it raises no floor, and lacks every one
+	holders, stored := make([]fleet.LedgerFloor, len(machines)), []fleet.LedgerFloor(nil)
+	var asking sync.WaitGroup
+	for i, m := range machines {
+		asking.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, s.holderTimeout)
+			defer cancel()
+			holders[i], _ = api.RaiseLedgerFloor.Call(ctx, s.surveyor.Agents, m.Agent, nothing)
+		})
+	}
+	if s.surveyor.Backups != nil {
+		brief, cancel := context.WithTimeout(ctx, s.storeTimeout)
+		defer cancel()
+		stored, _ = s.surveyor.Backups.LedgerFloors(brief, nothing.Fleet)
+	}
+	asking.Wait()
+	return max(nothing.Reached(holders), nothing.JudgeStored(stored).Reached), nil
 }
 
 // surveyAfterLease loads what is left of the ledger. It then reads the backup store and every volume,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/known"
@@ -165,4 +166,26 @@ func TestARebuildLeavesAFirstReleasesStoreThatIsAwayToBeMarked(t *testing.T) {
 		result = errors.New("it is on record as marked, so no operator will mark it")
 	}
 	known.Bug{Name: "an-upgrade-marked-a-missing-mount", Symptom: "on record as marked"}.Always(t, result)
+}
+
+// The floors are of a ledger that was rebuilt in this minute, or by a clock that was ahead.
+func TestARebuildWithNoDiskBeginsAboveTheMachinesFloors(t *testing.T) {
+	t.Parallel()
+	b := newHeldBed(t)
+	b.decide("a")
+	b.stop(0, 1, 2)
+	b.wipe(0, 1, 2)
+	lost := generationAfter(0, time.Now().Add(time.Hour), 0)
+	for i := range b.holders {
+		b.holders[i].mu.Lock()
+		b.holders[i].floor.Revision = int64(lost)*restate.VersionsPerGeneration + 8
+		b.holders[i].mu.Unlock()
+	}
+	b.start(0, 1, 2)
+	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{b.configs[0].Peers["op0"]}}
+	rebuilt, err := remote.Rebuild(t.Context(), RebuildRequest{Reason: "lost again", ConfirmedStopped: true})
+	require.NoError(t, err)
+	require.Greater(t, rebuilt.Generation, lost)
+	b.whole()
+	b.decide("b")
 }

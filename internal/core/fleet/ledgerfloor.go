@@ -125,6 +125,21 @@ func (h LedgerHistory) Judge(holders []Holder, waited time.Duration) LedgerStand
 	return LedgerStanding{Confirmed: most && agreeing >= min(len(holders), machinesToBelieve)}
 }
 
+// Reached returns the highest revision beyond the history that two of the machines' floors show, or zero.
+func (h LedgerHistory) Reached(floors []LedgerFloor) int64 {
+	var revisions []int64
+	for _, f := range floors {
+		if h.Lacks(f) != "" {
+			revisions = append(revisions, f.Revision)
+		}
+	}
+	if len(revisions) < machinesToBelieve {
+		return 0
+	}
+	slices.Sort(revisions)
+	return revisions[len(revisions)-machinesToBelieve]
+}
+
 // JudgeStored weighs the floors in the backup store, which can't confirm. One is enough to stop the
 // ledger: a replica wrote it, with a checksum.
 func (h LedgerHistory) JudgeStored(floors []LedgerFloor) (standing LedgerStanding) {

@@ -18,7 +18,7 @@ func init() { register(listCommand) }
 
 var stateNames = []string{
 	string(message.Creating), string(message.Healthy), string(message.Degraded), string(message.Recovering), string(message.Blocked), string(message.Disputed),
-	string(message.Full), string(message.Unknown),
+	string(message.Full), string(message.Deleting), string(message.Unknown),
 }
 
 func listCommand(g *globals) *cobra.Command {

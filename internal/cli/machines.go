@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,6 +24,14 @@ const (
 	maxTokenBytes   = 64 << 10
 )
 
+// onlyOnHosts explains why an operator lacks a call: each has those of the platform that it runs on.
+func onlyOnHosts(err error) error {
+	if errors.Is(err, rpc.ErrNoSuchCall) {
+		return fleet.Refuse(fleet.Invalid, "no machines join this fleet, since `requorum init` did not make it: a local fleet's are in its fleet file")
+	}
+	return err
+}
+
 func tokenCommand(g *globals) *cobra.Command {
 	var req hosts.TokenRequest
 	cmd := &cobra.Command{
@@ -33,7 +42,7 @@ func tokenCommand(g *globals) *cobra.Command {
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, _ []string) error {
 			token, err := access.Read(cmd.Context(), client, hosts.IssueToken, req)
 			if err != nil {
-				return err
+				return onlyOnHosts(err)
 			}
 			return g.print(cmd, map[string]hosts.Token{"token": token}, func(w io.Writer) { fmt.Fprintln(w, token) })
 		}),
@@ -121,7 +130,7 @@ func machinesCommand(g *globals) *cobra.Command {
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
 			all, err := access.Read(cmd.Context(), client, hosts.ListMachines, rpc.None{})
 			if err != nil {
-				return err
+				return onlyOnHosts(err)
 			}
 			return g.print(cmd, all, func(w io.Writer) {
 				table := newColumns(w, "NAME", "ZONE", "RACK", "HOST", "VOLUMES", "STATE", "MIRRORS", "RELEASE")
@@ -141,7 +150,7 @@ func machinesCommand(g *globals) *cobra.Command {
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
 			req.Machine = fleet.MachineID(args[0])
 			if _, err := access.Change(cmd.Context(), client, hosts.RemoveMachine, req); err != nil {
-				return err
+				return onlyOnHosts(err)
 			}
 			return g.print(cmd, req, func(w io.Writer) { fmt.Fprintf(w, "Removed %s. Its name can't be used again.\n", req.Machine) })
 		}),

@@ -144,7 +144,7 @@ func TestAPlanPromisesNoRecoveryThatWaitingCannotBring(t *testing.T) {
 }
 
 func TestAPlanComparesTheSurvivorWithTheBackup(t *testing.T) {
-	now, look := time.Now(), admintest.Blocked("a", fleet.Empty, "m0", "m1", "m2")
+	now, look := time.Now(), admintest.Blocked("a", fleet.OutOfReach, "m0", "m1", "m2")
 	look.Backup = &fleet.Backup{Applied: fleet.Position{Index: 700}, Revision: 600, At: now.Add(-3 * time.Minute)}
 	require.Equal(t, []planOption{
 		{"wait", "1 of a.1, a.2, once back", "every acknowledged write", "nothing; it stays down until then", false},
@@ -295,4 +295,11 @@ func TestStatusIsNotCalmAboutAClusterThatRefusesPuts(t *testing.T) {
 	look.Summary.State, look.Summary.NoSpace = message.Full, true
 	o.Add(look)
 	require.Regexp(t, "^OVER QUOTA", o.run(0, "status"))
+}
+
+func TestTheCommandsOfHostsSayThatAFleetIsOfAnotherKind(t *testing.T) {
+	o := newOnCall(t)
+	for _, args := range [][]string{{"token"}, {"machines"}, {"machines", "remove", "m"}} {
+		require.Contains(t, o.run(2, args...), "no machines join this fleet")
+	}
 }

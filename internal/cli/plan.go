@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/fence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
 )
 
 func init() { register(planCommand) }
@@ -131,8 +132,8 @@ func planOf(a message.Assessment, now time.Time) shownPlan {
 func optionsOf(a message.Assessment, now time.Time) []planOption {
 	b := a.Block
 	wait := planOption{Name: "wait", From: "no missing volume would be enough", Keeps: "-", Loses: "-"}
-	if b.Need > 0 && b.Need <= len(b.Missing) {
-		wait.From = fmt.Sprintf("%d of %s, once back", b.Need, firstFew(b.Missing, len(b.Missing)))
+	if awaited := plan.Awaited(a); len(awaited) > 0 {
+		wait.From = fmt.Sprintf("%d of %s, once back", b.Need, firstFew(awaited, len(awaited)))
 		wait.Keeps, wait.Loses = "every acknowledged write", "nothing; it stays down until then"
 		if c := a.Record; c.Generation != c.Opened && c.Opened != 0 && c.Origin.MinRevision != 0 {
 			// Waiting only finishes the override that began this generation.
@@ -244,7 +245,7 @@ func (g *globals) showPlan(w io.Writer, p shownPlan) {
 	case p.look.Record.Override == nil:
 		fmt.Fprintln(w)
 		p.Leases.show(w, "")
-		if fmt.Fprintln(w); p.Block.Need > 0 && p.Block.Need <= len(p.Block.Missing) {
+		if fmt.Fprintln(w); len(plan.Awaited(p.look)) > 0 {
 			fmt.Fprintln(w, "Waiting needs no command: unless it is paused, the cluster recovers by itself when enough volumes return.")
 		}
 		if p.NeedsConfirmStopped {

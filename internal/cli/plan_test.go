@@ -11,7 +11,7 @@ import (
 )
 
 func TestAPlanAfterAnOverridePromisesNoMoreThanThatKept(t *testing.T) {
-	now, look := time.Now(), admintest.Blocked("a", fleet.Empty, "m0", "m1", "m2")
+	now, look := time.Now(), admintest.Blocked("a", fleet.OutOfReach, "m0", "m1", "m2")
 	look.Record.Generation, look.Record.Opened = 2, 1
 	look.Record.Origin = fleet.Origin{MinRevision: 1e9, Committed: fleet.Position{Index: 904}, Revision: 750}
 	look.Block.Source, look.Block.Backup = "", &fleet.Backup{Applied: fleet.Position{Index: 700}, Revision: 600, At: now}
@@ -33,4 +33,15 @@ func TestAPlanDoesNotCountALeapAgainstTheBackup(t *testing.T) {
 func TestALossIsNeverAtLeastNothing(t *testing.T) {
 	require.Equal(t, "at least 3 entries, with any writes among them", describeLoss(fleet.Block{LostEntries: 3}))
 	require.Equal(t, "at least 100 revisions", describeLoss(fleet.Block{LostRevisions: 100}))
+}
+
+func TestAPlanDoesNotWaitForVolumesThatAreWiped(t *testing.T) {
+	look := admintest.Blocked("a", fleet.Empty, "m0", "m1", "m2")
+	require.Equal(t, planOption{Name: "wait", From: "no missing volume would be enough", Keeps: "-", Loses: "-"}, optionsOf(look, time.Now())[0])
+	for i, line := range look.Volumes {
+		if line.Volume == "a.2" {
+			look.Volumes[i].Problem = fleet.Refuse(fleet.OutOfReach, "it is away")
+		}
+	}
+	require.Equal(t, "1 of a.2, once back", optionsOf(look, time.Now())[0].From)
 }

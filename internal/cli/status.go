@@ -196,6 +196,9 @@ func showCounts(w io.Writer, n api.Counts) {
 	if n.Creating > 0 {
 		row("Creating", n.Creating, "")
 	}
+	if n.Deleting > 0 {
+		row("Deleting", n.Deleting, "")
+	}
 	row("Unknown", n.Unknown, "")
 	row("All clusters", n.Clusters, "")
 }

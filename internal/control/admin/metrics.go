@@ -97,7 +97,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	n := api.Count(view.Clusters)
 	for state, count := range map[message.State]int{
-		message.Healthy: n.Healthy, message.Degraded: n.Degraded, message.Recovering: n.Recovering,
+		message.Healthy: n.Healthy, message.Degraded: n.Degraded, message.Recovering: n.Recovering, message.Deleting: n.Deleting,
 		message.Blocked: n.Blocked, message.Disputed: n.Disputed, message.Full: n.Full, message.Creating: n.Creating, message.Unknown: n.Unknown,
 	} {
 		gauge(clustersMetric, count, string(state))

@@ -65,6 +65,8 @@ func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 	switch whole := s.serving >= c.Spec.Members; {
 	case c.Blocked != nil:
 		row.State = message.Blocked
+	case c.Deleting:
+		row.State, row.Voters = message.Deleting, 0
 	case c.Opened == 0:
 		row.State = message.Creating
 	case c.Phase != fleet.Open:

@@ -32,3 +32,9 @@ func TestAClusterWhoseAgentsHangIsNotCalledRecovering(t *testing.T) {
 	require.Equal(t, message.Recovering, stateWith(true, true))
 	require.Equal(t, message.Recovering, stateWith(false, false))
 }
+
+func TestAClusterThatIsBeingDeletedIsNotCountedAsDown(t *testing.T) {
+	o := &Operator{hints: testHints(t)}
+	row := o.stateOf(fleet.Cluster{UID: "u", Generation: 1, Opened: 1, Phase: fleet.Closing, Deleting: true})
+	require.Equal(t, api.Counts{Clusters: 1, Deleting: 1}, api.Count([]message.Summary{row}))
+}

@@ -19,7 +19,8 @@ const (
 	Blocked    State = "Blocked"
 	Disputed   State = "Disputed" // its copies differ, and none may answer
 	Full       State = "Full"     // it has a quorum, and etcd's NOSPACE alarm refuses puts
-	Unknown    State = "Unknown"  // no recent word of it
+	Deleting   State = "Deleting"
+	Unknown    State = "Unknown" // no recent word of it
 )
 
 // Summary is one row of `requorum list`.

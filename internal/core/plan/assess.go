@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"slices"
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
@@ -55,6 +56,20 @@ func Assess(o Observation, memory Memory) message.Assessment {
 		a.Fence = p.foreseeFence(o.Cluster.Override != nil && o.Cluster.Override.ConfirmedStopped)
 	}
 	return a
+}
+
+// Awaited returns the missing volumes of a blocked cluster that may yet return, if they would be enough. One that
+// has been read, and is wiped or damaged, is back already.
+func Awaited(a message.Assessment) []fleet.VolumeID {
+	awaited := slices.DeleteFunc(slices.Clone(a.Block.Missing), func(v fleet.VolumeID) bool {
+		return slices.ContainsFunc(a.Volumes, func(line message.VolumeLine) bool {
+			return line.Volume == v && line.Problem != nil && definite(line.Problem.Reason)
+		})
+	})
+	if a.Block.Need == 0 || a.Block.Need > len(awaited) {
+		return nil
+	}
+	return awaited
 }
 
 func (p *planner) mirrorLine(mirror fleet.Mirror, weighed evidence.Verdict) message.MirrorLine {

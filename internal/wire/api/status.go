@@ -80,6 +80,7 @@ type Counts struct {
 	Disputed   int `json:"disputed"`
 	Full       int `json:"full"`
 	Creating   int `json:"creating"`
+	Deleting   int `json:"deleting,omitempty"`
 	Unknown    int `json:"unknown"`
 }
 
@@ -92,8 +93,9 @@ func Count(clusters []message.Summary) Counts {
 	n := Counts{
 		Clusters: len(clusters), Writable: by[message.Healthy] + by[message.Degraded], Healthy: by[message.Healthy], Degraded: by[message.Degraded],
 		Recovering: by[message.Recovering], Blocked: by[message.Blocked], Disputed: by[message.Disputed], Full: by[message.Full], Creating: by[message.Creating],
+		Deleting: by[message.Deleting],
 	}
-	n.Unknown = n.Clusters - n.Writable - n.Down() - n.Full - n.Creating
+	n.Unknown = n.Clusters - n.Writable - n.Down() - n.Full - n.Creating - n.Deleting
 	return n
 }
 

@@ -41,7 +41,7 @@ function showCounts(n) {
     tile('writable', n.writable, `writable, of ${number(n.clusters)}`),
     state('Healthy', 'at full size'), state('Degraded', 'short of voters'), state('Recovering', 'recovering'),
     state('Blocked', 'blocked'), n.disputed > 0 && state('Disputed', 'disputed'), n.full > 0 && state('Full', 'over quota'),
-    n.creating > 0 && state('Creating', 'creating'), state('Unknown', 'unknown'));
+    n.creating > 0 && state('Creating', 'creating'), n.deleting > 0 && state('Deleting', 'deleting'), state('Unknown', 'unknown'));
 }
 
 function showBlocked({ blocked = [], unblockers = [] }) {

@@ -11,7 +11,7 @@ what they ask of leases (`control/leaselogs`). Only a committed revocation count
 
 **Undone for a restore.** It first applied the releases too. A model tester of that fix showed it deleting keys with no fault: one that had been put again with no lease, a lock that had moved to another lease,
 and a lock whose release was in a history that an earlier restore had given up. A restore is also how a mistaken revocation is undone. That is worse than the revived lock, so a restore keeps every long lease.
-It keeps `--revoke-leases`, which is the way to end one and wait. An override now forgets the releases from before an earlier override.
+It keeps `--revoke-leases`, which is the way to end one and wait. An override now forgets the releases that an earlier override gave up. It first forgot those that had been kept too, as the next tester showed.
 
 **Dropped.** To keep a lease whose key was put under another before the release. The log does not say whether a transaction took effect, so every failed try at a lock would count.
 An override therefore still deletes the source's keys of a released lease, though one may have left it in the lost writes. Such a key would go anyway when the lease, which nobody renews, ran out.

@@ -50,6 +50,7 @@ type loggedRevoke struct {
 	Caller   auth.AuthInfo
 	Attached [][]byte
 	Auth     lostAuth
+	Index    fleet.Index
 }
 
 // permitted reports whether the request is sure to have been, in its time. keys are the lease's in the source.
@@ -106,8 +107,12 @@ func (l *LostLeases) add(log fleet.LeaseLog) {
 	case log.Last.Compare(l.after) <= 0:
 		return
 	case log.After.Compare(l.after) <= 0:
-	case log.After.Index < l.after.Index: // another override came between, which may have kept what was released
-		l.ForgetReleases()
+	case log.After.Index < l.after.Index: // another override came between, and gave up the later releases
+		for id, found := range l.released {
+			if l.released[id] = slices.DeleteFunc(found, func(r loggedRevoke) bool { return r.Index >= log.After.Index }); len(l.released[id]) == 0 {
+				delete(l.released, id)
+			}
+		}
 		l.auth.Missing += entriesToEnableAuth
 	default:
 		l.auth.Missing += int(min(log.After.Index-l.after.Index, entriesToEnableAuth))
@@ -131,7 +136,7 @@ func (l *LostLeases) note(e fleet.LeaseEvent) {
 		}
 	case fleet.LeaseRevoked:
 		if kept || !granted {
-			found := loggedRevoke{Lease: lease.LeaseID(e.Lease), Caller: caller, Auth: l.auth}
+			found := loggedRevoke{Lease: lease.LeaseID(e.Lease), Caller: caller, Auth: l.auth, Index: e.At.Index}
 			for key := range l.attached[e.Lease] {
 				found.Attached = append(found.Attached, []byte(key))
 			}

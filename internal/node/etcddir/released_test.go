@@ -215,7 +215,7 @@ func TestOnlyACommittedRemnantReleasesALease(t *testing.T) {
 	remnants, err := RemnantLeaseLogs(dir, found.After())
 	require.NoError(t, err)
 	found.Add(remnants...)
-	require.Equal(t, []loggedRevoke{{Lease: 3, Auth: lostAuth{Missing: 1}}}, found.revocations())
+	require.Equal(t, []loggedRevoke{{Lease: 3, Auth: lostAuth{Missing: 1}, Index: 3}}, found.revocations())
 }
 
 // After a rebuild of the ledger, the first override's generation passes for one that opened.
@@ -282,8 +282,10 @@ func TestAReleaseInAHistoryThatWasGivenUpBeforeEndsNoLease(t *testing.T) {
 		return fleet.Position{Term: g.FirstTerm(), Index: i}
 	}
 	found := NewLostLeases(at(1, 10))
-	found.Add(fleet.LeaseLog{After: at(1, 10), Last: at(1, 30), Events: []fleet.LeaseEvent{{At: at(1, 20), Kind: fleet.LeaseRevoked, Lease: 1}}})
-	require.Len(t, found.revocations(), 1)
-	found.Add(fleet.LeaseLog{After: at(2, 11), Last: at(2, 15)})
-	require.Empty(t, found.revocations(), "the second generation went on from before it")
+	found.Add(fleet.LeaseLog{After: at(1, 10), Last: at(1, 30), Events: []fleet.LeaseEvent{
+		{At: at(1, 15), Kind: fleet.LeaseRevoked, Lease: 1}, {At: at(1, 16), Kind: fleet.LeaseRevoked, Lease: 2},
+	}})
+	require.Len(t, found.revocations(), 2)
+	found.Add(fleet.LeaseLog{After: at(2, 16), Last: at(2, 20)})
+	require.Equal(t, []loggedRevoke{{Lease: 1, Index: 15}}, found.revocations(), "the second generation went on from between them")
 }

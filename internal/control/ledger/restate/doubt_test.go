@@ -143,3 +143,15 @@ func TestItTakesTwoMachinesToShowThatTheLedgerIsOld(t *testing.T) {
 		require.Empty(t, ShowsOld(*copyOf(running(2, 3)), found))
 	}
 }
+
+func TestARetiredCopyThatDiffersIsNotForgottenWhileItIsUnread(t *testing.T) {
+	disputed := running(1, 3)
+	disputed.Dispute, disputed.Retired = "shop.4 differs", []fleet.Retired{{Volume: vol(4), Member: idIn(1, 4), Differs: &fleet.Difference{At: 7}}}
+	held := restated(disputed, []Finding{holding(1, 1, 3), unread(2), unread(3), unread(4)})
+	require.Contains(t, held.Unproved.Missing, vol(4), "a lost decision may have chosen it")
+	require.Nil(t, held.Member(vol(4)))
+
+	c := restated(held, append(whole(1, 3), holding(4, 1, 4)))
+	require.Nil(t, c.Unproved)
+	require.Equal(t, &disputed.Retired[0], c.Dissenter(vol(4)))
+}

@@ -66,7 +66,11 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 	r.old.Retired = slices.DeleteFunc(slices.Clone(r.old.Retired), func(retired fleet.Retired) bool {
 		return slices.ContainsFunc(all.Volumes, func(f Finding) bool {
 			if f.Where.ID == retired.Volume && f.Testimony == nil && f.Where.Status != scheduling.Gone {
-				return doubtRetired && !retired.Keep && !retired.Deleting && !retired.Fresh && !r.old.Deleting
+				doubted := doubtRetired && !retired.Keep && !retired.Deleting && !retired.Fresh && !r.old.Deleting
+				if doubted && retired.Differs != nil { // its entry is all that says why there is a dispute
+					r.unread = append(r.unread, retired.Volume)
+				}
+				return doubted && retired.Differs == nil
 			}
 			if f.Where.ID != retired.Volume || all.holder(f) != uid || uid == "" {
 				return false

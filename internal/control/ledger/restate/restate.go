@@ -107,7 +107,7 @@ func (r reading) record(doubt *fleet.Block) fleet.Cluster {
 		m, isMember := r.member(v)
 		serial = max(serial, v.ID.Serial(), uint32(held), uint32(m.ID))
 		switch {
-		case isMember, doubt != nil && missing:
+		case isMember, doubt != nil && missing && !r.old.HasRetired(v.ID):
 			c.Members = append(c.Members, m)
 		case !r.old.HasRetired(v.ID) && v.Status != scheduling.Gone:
 			// An override that is now forgotten may have left lost writes on it.

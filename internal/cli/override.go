@@ -62,6 +62,9 @@ func overrideCommand(g *globals) *cobra.Command {
 				fmt.Fprintf(w, "Recorded the override of %s by %s.\nIt keeps %s, and loses %s.\nIt revokes the tenant's leases of up to %s.\nFollow it with: %s\n",
 					given.Cluster, oneLine(given.By), keeps(given.Block.Guaranteed.Index, given.Block.GuaranteedRevision),
 					describeLoss(given.Block), inSeconds(int64(given.RevokeLeases/time.Second)), g.command("explain %s", given.Cluster))
+				if look, err := client.Assess(cmd.Context(), given.Cluster); err == nil && look.LacksMachines {
+					fmt.Fprintln(w, lacksMachines)
+				}
 				if history, err := access.Read(cmd.Context(), client, api.GetHistory, given.Cluster); err == nil {
 					for _, command := range g.resumeCommands(cmd.Context(), client, given.Cluster, history.Record.Pause) {
 						fmt.Fprintf(w, "It is paused, so the override is carried out only when that ends: %s\n", command)

@@ -213,6 +213,8 @@ func (p shownPlan) overridable() bool {
 	return slices.ContainsFunc(p.Options, func(o planOption) bool { return o.Override })
 }
 
+const lacksMachines = "An override opens on two voters, and too few live machines have room. It waits until you add one, and lapses if the cluster can be recovered first."
+
 func (g *globals) showPlan(w io.Writer, p shownPlan) {
 	fmt.Fprintf(w, "Plan %s for %s: %s\n", p.ID, p.Cluster, p.Verdict)
 	g.showConclusion(w, p.look)
@@ -251,6 +253,9 @@ func (g *globals) showPlan(w io.Writer, p shownPlan) {
 		if p.NeedsConfirmStopped {
 			// The flag is left out of the command, so that it is not pasted unread.
 			fmt.Fprintf(w, "An override is refused without --confirm-stopped: %s.\nAdd that only once you know that the missing members are off, and not just paused.\n", oneLine(p.Fence))
+		}
+		if p.look.LacksMachines {
+			fmt.Fprintln(w, lacksMachines)
 		}
 		if p.Block.Altered {
 			fmt.Fprintf(w, "An override is refused without --accept-damage: some row in the database of %s is wrong, and would be served.\n", p.Block.Source)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -66,4 +67,28 @@ func checkRoomToRestore(c fleet.Cluster, view api.Overview, drained []fleet.Mach
 	}
 	return fleet.Refuse(fleet.Busy, "a restore in place keeps the volumes of %s and needs %d new ones, each on a machine of its own, and %d live machines have room: add machines, or undrain some",
 		c.Spec.Name, c.Spec.Members, len(live))
+}
+
+// unplaced reports whether a cluster waits for a machine: no two of its members share one. free are the live ones with room.
+func unplaced(c fleet.Cluster, state message.State, machines, free []api.MachineView) bool {
+	wanted := c.Spec.Members
+	if state == message.Recovering && (c.Override != nil || c.Origin.MinRevision != 0 && c.Phase == fleet.Opening) {
+		wanted = 2 // an override opens on so many
+	} else if state != message.Degraded {
+		return false
+	}
+	if len(free) >= wanted {
+		return false
+	}
+	able, used := map[fleet.MachineID]bool{}, 0
+	for _, member := range c.Members {
+		at := cmp.Or(member.Machine, member.Seat)
+		if (c.Override == nil || member.Volume == c.Override.Block.Source) && slices.ContainsFunc(machines, func(m api.MachineView) bool { return m.ID == at && !m.Silent }) {
+			able[at], used = true, used+1
+		}
+	}
+	for _, m := range free {
+		able[m.ID] = true
+	}
+	return len(able) < wanted && (c.Override != nil || len(able) <= used)
 }

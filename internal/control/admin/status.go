@@ -68,6 +68,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 	slices.Sort(s.Unarchived)
 	var blocked []fleet.Cluster
 	var held holds
+	free := slices.DeleteFunc(placesLeft(view, settings.Drained), func(m api.MachineView) bool { return m.Silent })
 	for _, c := range records {
 		state := states[c.Spec.Name]
 		if state == message.Blocked {
@@ -83,6 +84,9 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 			if slices.Contains(settings.Drained, m.Keeper) && (m.Keep || m.State != fleet.Released) {
 				s.DrainingMirrors[m.Keeper]++
 			}
+		}
+		if unplaced(c, state, view.Machines, free) {
+			held.unplaced++
 		}
 		if c.Override != nil {
 			held.overridden++
@@ -148,8 +152,8 @@ func cause(s api.Status) string {
 	return fmt.Sprintf("%s %s silent (%d of %d machines)", places, verb, s.SilentMachines, s.Machines)
 }
 
-// holds counts the clusters that need work and are paused, and those with an override under way.
-type holds struct{ paused, overridden int }
+// holds counts the clusters that need work and are paused or have nowhere to go, and those with an override under way.
+type holds struct{ paused, unplaced, overridden int }
 
 // limit names the one thing that holds progress back most.
 func limit(s api.Status, machines []api.MachineView, held holds) string {
@@ -174,6 +178,8 @@ func limit(s api.Status, machines []api.MachineView, held holds) string {
 		return "every cluster that needs work is paused"
 	case working > 0 && room <= 0:
 		return "no live machine has room for another volume"
+	case working > 0 && held.unplaced == working:
+		return "no live machine has room, but for those that have a member of the same cluster"
 	case longest != "":
 		return fmt.Sprintf("the queue for %s (%d waiting)", longest, s.Waiting[longest])
 	case held.overridden > 0 && held.overridden >= s.Counts.Recovering:

@@ -204,3 +204,22 @@ func BenchmarkStatusOf4000Clusters(b *testing.B) {
 		statusOf(view, fleet.Settings{}, records...)
 	}
 }
+
+func TestRoomBesideAClustersOwnMemberIsNoRoom(t *testing.T) {
+	view := api.Overview{Operators: viewOf(nil).Operators, Machines: twelveMachines()[:3]}
+	view.Machines[1].Silent, view.Machines[2].Silent = true, true
+	c := clusterOn("a", view.Machines[0].ID, view.Machines[1].ID, view.Machines[2].ID)
+	c.Spec.Members, c.Override = 3, &fleet.Override{Block: fleet.Block{Source: c.Members[0].Volume}}
+	var past timeline
+	limitIn := func(state message.State) string {
+		view.Clusters = []message.Summary{{Name: "a", State: state}}
+		return summarize(view, []fleet.Cluster{c}, fleet.Settings{}, past.add(view, time.Now()), time.Now()).Incident.Limit
+	}
+	require.Contains(t, limitIn(message.Recovering), "no live machine has room")
+	view.Machines[1].Silent = false
+	require.Contains(t, limitIn(message.Recovering), "the overrides")
+	c.Override = nil
+	require.Contains(t, limitIn(message.Degraded), "no live machine has room")
+	view.Machines[2].Silent = false
+	require.Contains(t, limitIn(message.Degraded), "the steps under way")
+}

@@ -74,6 +74,8 @@ type Assessment struct {
 	Fence fence.Fence `json:"fence,omitzero"`
 	// Cut goes with it too.
 	Cut fleet.Cut `json:"cut,omitzero"`
+	// LacksMachines goes with it too: an override would wait, since too few live machines have room for its two voters.
+	LacksMachines bool `json:"lacksMachines,omitempty"`
 	// BackupsUnchecked is set if the store could not be listed, so that it may have a fresher one.
 	BackupsUnchecked bool `json:"backupsUnchecked,omitempty"`
 }

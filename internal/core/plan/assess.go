@@ -53,6 +53,7 @@ func Assess(o Observation, memory Memory) message.Assessment {
 	if a.Block != nil {
 		a.GuaranteedIndex, a.GuaranteedRevision = a.Block.Guaranteed.Index, a.Block.GuaranteedRevision
 		a.Cut = evidence.ForeseeCut(p.evidence(), a.Block.Backup)
+		a.LacksMachines = p.lacksMachines(a.Block.Source)
 		a.Fence = p.foreseeFence(o.Cluster.Override != nil && o.Cluster.Override.ConfirmedStopped)
 	}
 	return a

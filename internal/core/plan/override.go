@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"requorum/internal/core/admission"
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fence"
@@ -40,9 +42,33 @@ func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) 
 		// Only a person or a missing volume ends this wait, so it must not pass for a recovery under way.
 		p.out.Verdict, p.out.Block = Blocked, &o.Block
 		p.conclude("The override waits: %s. Once those are off, override again with --confirm-stopped.", f.Why)
+	case holds && p.lacksMachines(origin.Source):
+		p.conclude("The override waits for machines: it opens on two voters, and too few live ones have room. It lapses if the cluster can be recovered first.")
 	case holds:
 		p.decide(c, origin, "overridden by "+o.By+": "+o.Block.Why, &o)
 	}
+}
+
+// lacksMachines reports whether an override from a volume, or else from a backup, could not open. Its loss is then
+// left undecided, since the missing members may return before a client gains anything by it.
+func (p *planner) lacksMachines(source fleet.VolumeID) bool {
+	able := map[fleet.MachineID]bool{}
+	for v, s := range p.Volumes {
+		// The place of a volume that was never used comes free.
+		m := p.next.Member(v)
+		unused := m != nil && m.Fresh || slices.ContainsFunc(p.next.Retired, func(r fleet.Retired) bool { return r.Volume == v && r.Fresh && !r.Keep })
+		if v == source || unused && s.atHand() {
+			able[s.Where.Machine] = true
+		}
+	}
+	for id, m := range p.Machines {
+		if len(able) >= fewestCopies {
+			break
+		} else if m.hasRoom() {
+			able[id] = true
+		}
+	}
+	return len(able) < fewestCopies
 }
 
 // sinceFence holds from the certificate of an override until a generation opens. The fence took hold

@@ -129,3 +129,25 @@ func TestTheGatesWaitForTheHoldersOfRevokedLeases(t *testing.T) {
 	s.after(3 * time.Second)
 	require.Equal(t, fleet.Open, s.Cluster.Phase)
 }
+
+func TestAnOverrideThatCouldNotOpenDecidesNoLoss(t *testing.T) {
+	s := blocked(fleet.ClocksRun)
+	silence := func(silent bool) {
+		for id, m := range s.Machines {
+			if m.Silent = silent; id != machineID(1) && id != machineID(2) && id != machineID(3) {
+				s.Machines[id] = m
+			}
+		}
+	}
+	require.False(t, Assess(s.Observation, s.memory).LacksMachines)
+	silence(true)
+	require.True(t, Assess(s.Observation, s.memory).LacksMachines)
+	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
+	s.testify(1, 12, 1)
+	s.after(2 * lease)
+	require.Nil(t, s.last.Certificate)
+	require.Contains(t, s.last.Conclusion, "waits for machines")
+	silence(false)
+	s.next()
+	require.NotNil(t, s.last.Certificate.Override)
+}

@@ -58,6 +58,7 @@ func TestRule10AReplacedVolumeIsFetchedForThePlan(t *testing.T) {
 func TestRule10AnOverrideDeletesNoVolume(t *testing.T) {
 	s := replaced()
 	s.strand(4)
+	s.Machines[machineID(6)] = Machine{Machine: scheduling.Machine{ID: machineID(6), Capacity: 1}} // for the second voter
 	s.see(4, func(v *Seen) { v.Testimony = nil })
 	s.next()
 	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))

@@ -82,11 +82,20 @@ func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, 
 			}
 			incomplete = errors.Join(incomplete, inexact(v, gap))
 		}
-		if m.Last.Compare(v.Holds) > 0 {
-			lines, err := access.Stream(cmd.Context(), client, api.SalvageMirror, api.SalvageMirrorRequest{Cluster: name, Mirror: m.Mirror, After: v.Holds})
-			if _, err = export(cmd, m, lines, err); err != nil {
+		mirrors, after := []api.KeptVolume{m}, v.Holds
+		if override == 0 && m.Last != (fleet.Position{}) {
+			mirrors = leadingUpTo(m, given)
+			incomplete = errors.Join(incomplete, gapsBefore(mirrors))
+		}
+		for _, k := range mirrors {
+			if k.Last.Compare(after) <= 0 {
+				continue
+			}
+			lines, err := access.Stream(cmd.Context(), client, api.SalvageMirror, api.SalvageMirrorRequest{Cluster: name, Mirror: k.Mirror, After: after})
+			if _, err = export(cmd, k, lines, err); err != nil {
 				return err
 			}
+			after = k.Last
 		}
 		if short := shortfall(givenUpBy(override, kept), v, m); short != nil {
 			printed := slices.MaxFunc([]fleet.Position{v.Holds, m.Last}, fleet.Position.Compare)
@@ -94,6 +103,29 @@ func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, 
 		}
 	}
 	return incomplete
+}
+
+// leadingUpTo returns a mirror, after those that reach back from it towards the end of the store.
+func leadingUpTo(last api.KeptVolume, given []api.KeptVolume) []api.KeptVolume {
+	earlier := slices.DeleteFunc(slices.Clone(given), func(k api.KeptVolume) bool {
+		return k.Mirror == "" || k.From.Compare(last.From) >= 0 || k.Last.Compare(last.Stored) <= 0
+	})
+	if len(earlier) == 0 || last.From.Compare(last.Stored) <= 0 {
+		return []api.KeptVolume{last}
+	}
+	return append(leadingUpTo(freshestKept(earlier, true), given), last)
+}
+
+// gapsBefore names the entries that lie between the store and some mirrors, which are in their order.
+func gapsBefore(mirrors []api.KeptVolume) (gaps error) {
+	end := mirrors[0].Stored
+	for _, k := range mirrors {
+		if end.Compare(k.From) < 0 {
+			gaps = errors.Join(gaps, fleet.Refuse(fleet.Behind, "any writes between entries %s and %s are in no backup or mirror that can be read", end, k.From))
+		}
+		end = k.Last
+	}
+	return gaps
 }
 
 // salvageRemnants goes on after an entry with what damaged logs have past their damage, and returns their gaps.

@@ -32,3 +32,16 @@ func TestSalvageReadsWhatHoldsMostOfTheLostHistoryAndSaysWhatMayBeMissing(t *tes
 	given = append(given, api.KeptVolume{Volume: "a.3", Override: 3, Needed: true, Problem: fleet.Refuse(fleet.OutOfReach, "away")})
 	require.ErrorContains(t, shortfall(given, v, api.KeptVolume{}), "may be only on a.3")
 }
+
+func TestSalvageWithNoBaseGoesBackToTheStoreOrNamesTheGap(t *testing.T) {
+	mirror := func(id fleet.MirrorID, from, last fleet.Index) api.KeptVolume {
+		at := func(i fleet.Index) fleet.Position { return fleet.Position{Term: 1, Index: i} }
+		return api.KeptVolume{Volume: "a.1", Mirror: id, From: at(from), Last: at(last), Holds: at(last), Stored: at(10)}
+	}
+	old, between, last := mirror("old", 8, 20), mirror("between", 20, 35), mirror("last", 30, 40)
+	found := leadingUpTo(last, []api.KeptVolume{last, mirror("stored", 2, 9), old, between, mirror("older", 3, 12)})
+	require.Equal(t, []api.KeptVolume{old, between, last}, found)
+	require.NoError(t, gapsBefore(found))
+	require.Regexp(t, `entries 20@\S+ and 30@`, gapsBefore([]api.KeptVolume{old, last}).Error())
+	require.Regexp(t, `entries 10@\S+ and 30@`, gapsBefore([]api.KeptVolume{last}).Error())
+}

@@ -7,12 +7,14 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/platform/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -27,11 +29,11 @@ type keptMirror struct {
 	speaks bool
 }
 
-// salvageable returns the mirrors that an override gave up on or, if no base is left, those that testified in vain.
+// salvageable returns the mirrors that an override gave up on or, if no base is left, those that testified in vain, and the older ones.
 func salvageable(c fleet.Cluster) []fleet.Mirror {
 	baseless := c.Blocked != nil && c.Blocked.Source == ""
 	return slices.DeleteFunc(slices.Clone(c.Mirrors), func(m fleet.Mirror) bool {
-		return !m.Keep && (!baseless || m.State != fleet.InForce || m.Of.Generation() != c.Opened)
+		return !m.Keep && (!baseless || m.State != fleet.InForce || m.Of.Generation() > c.Opened)
 	})
 }
 
@@ -48,10 +50,13 @@ func (s *Server) examineMirrors(ctx context.Context, name fleet.ClusterName, cho
 	if err != nil {
 		return nil, err
 	}
+	stored := sync.OnceValue(func() fleet.Position { return s.storedEnd(ctx, history.Record) })
 	for _, m := range mirrors {
 		k := keptMirror{KeptVolume: api.KeptVolume{Volume: m.Of.Volume, Mirror: m.ID, Machine: m.Keeper}}
-		if loss, found := history.Record.Losses.Ending(m.Of.Generation()); found {
+		if loss, found := history.Record.Losses.Ending(m.Of.Generation()); found && (m.Keep || m.Of.Generation() == history.Record.Opened) {
 			k.Override, k.loss, k.speaks = loss.Override, loss, loss.Opened == m.Of.Generation()
+		} else {
+			k.Stored = stored()
 		}
 		if i := slices.IndexFunc(machines, func(machine scheduling.Machine) bool { return machine.ID == m.Keeper }); i >= 0 {
 			k.agent = machines[i].Agent
@@ -65,6 +70,18 @@ func (s *Server) examineMirrors(ctx context.Context, name fleet.ClusterName, cho
 		kept = append(kept, k)
 	}
 	return kept, nil
+}
+
+// storedEnd is how far the store can take a cluster. It is zero if that can't be read, so that a salvage names a gap.
+func (s *Server) storedEnd(ctx context.Context, c fleet.Cluster) (none fleet.Position) {
+	ctx, cancel := context.WithTimeout(ctx, agentPatience)
+	defer cancel()
+	began, _ := s.Backups.Began(ctx, c, s.Store.Certificates) // without it, the end is only earlier
+	found, err := s.Backups.Furthest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, began)
+	if err != nil || found == nil {
+		return none
+	}
+	return found.Last
 }
 
 func (s *Server) readMirror(ctx context.Context, k *keptMirror) *fleet.Refusal {

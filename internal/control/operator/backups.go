@@ -57,13 +57,13 @@ func (b Backups) nextSlot(name fleet.ClusterName, after time.Time) time.Time {
 }
 
 // baseDue returns when a cluster needs a snapshot for its archive to go on from: soon after a generation
-// that began at a database of its own, or once its leader has reported a gap.
+// that began from one, or once its leader has reported a gap.
 func (o *Operator) baseDue(c fleet.Cluster, now time.Time) (_ time.Time, needed bool) {
 	const settled = 15 * time.Second
 	if o.hints.survey(c).archiveGap {
 		return Backups{Every: gapEvery}.nextSlot(c.Spec.Name, now), true
 	}
-	if len(c.Openings) == 0 || c.Origin.Backup == nil && c.Origin.MinRevision == 0 {
+	if len(c.Openings) == 0 || !beganFromSnapshot(c.Origin) {
 		return time.Time{}, false
 	}
 	return c.Openings[len(c.Openings)-1].At.Add(settled), true

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,31 @@ type backupTurn struct {
 	due, retry time.Time
 	// inherited is set until the store has said whether another replica took that one.
 	inherited, failed bool
+	// base comes before that backup, and takes a turn of its own. seen is the last open generation that was asked for it.
+	base baseWant
+	seen fleet.Generation
+}
+
+func (t backupTurn) wantsBase() bool { return t.base.opened != 0 }
+
+// rank is highest for a base that is surely missing.
+func (t backupTurn) rank() int { return int(min(t.base.opened, 1) + min(t.base.began, 1)) }
+
+// withBase brings the base up to a record.
+func (t backupTurn) withBase(c fleet.Cluster) backupTurn {
+	if c.Phase == fleet.Open && c.Opened != t.seen {
+		if t.seen, t.base = c.Opened, t.base.after(c); t.wantsBase() {
+			t.retry = time.Time{}
+		}
+	}
+	return t
+}
+
+// awaitsBase reports whether an open cluster's history has begun again, and is not known to have a snapshot yet.
+func (b *backupTurns) awaitsBase(c fleet.Cluster) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.Every != 0 && cmp.Or(b.turns[c.UID], &backupTurn{}).withBase(c).base.began != 0
 }
 
 // own sets the replica's clusters. baseDue is when one needs a snapshot out of turn.
@@ -55,13 +81,14 @@ func (b *backupTurns) own(clusters []fleet.Cluster, now time.Time, baseDue func(
 		if needed && base.After(now) && base.Before(t.due) {
 			t.due = base
 		}
+		*t = t.withBase(c)
 		t.cluster, turns[c.UID] = c, t
 	}
 	b.turns = turns
 }
 
 // begin returns the backups to take now, those that have waited longest first. While any cluster is
-// down they wait, but not for long: outages may overlap without end, so then they go one at a time.
+// down they wait, but not for long: outages may overlap without end, so then they go one at a time. A base does not wait, and goes first.
 func (b *backupTurns) begin(now time.Time, calm bool) (begun []backupTurn) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -70,11 +97,13 @@ func (b *backupTurns) begin(now time.Time, calm bool) (begun []backupTurn) {
 		limit, wait = 1, min(incidentLimit, b.Every/2)
 	}
 	for uid, t := range b.turns {
-		if t.cluster.Phase == fleet.Open && !b.running[uid] && now.Sub(t.due) > wait && !now.Before(t.retry) {
+		if t.cluster.Phase == fleet.Open && !b.running[uid] && (t.wantsBase() || now.Sub(t.due) > wait) && !now.Before(t.retry) {
 			begun = append(begun, *t)
 		}
 	}
-	slices.SortFunc(begun, func(x, y backupTurn) int { return x.due.Compare(y.due) })
+	slices.SortFunc(begun, func(x, y backupTurn) int {
+		return cmp.Or(cmp.Compare(y.rank(), x.rank()), x.due.Compare(y.due))
+	})
 	begun = begun[:min(len(begun), max(0, limit-len(b.running)))]
 	for _, t := range begun {
 		b.running[t.cluster.UID] = true
@@ -83,14 +112,18 @@ func (b *backupTurns) begin(now time.Time, calm bool) (begun []backupTurn) {
 }
 
 // end records the result of a turn. The store has a backup from taken, unless there is an error.
-func (b *backupTurns) end(uid fleet.ClusterUID, taken, now time.Time, err error) {
+func (b *backupTurns) end(begun backupTurn, taken, now time.Time, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	delete(b.running, uid)
-	switch t := b.turns[uid]; {
+	delete(b.running, begun.cluster.UID)
+	switch t := b.turns[begun.cluster.UID]; {
 	case t == nil:
+	case err == nil && begun.wantsBase():
+		if t.base == begun.base {
+			t.base, t.failed = baseWant{}, false
+		}
 	case err == nil:
-		*t = backupTurn{cluster: t.cluster, due: b.nextSlot(t.cluster.Spec.Name, taken)}
+		*t = backupTurn{cluster: t.cluster, due: b.nextSlot(t.cluster.Spec.Name, taken), base: t.base, seen: t.seen}
 	default:
 		t.retry = now.Add(backupCheckEvery + min(b.Every, backupRetryShare*now.Sub(taken)))
 		t.failed = t.failed || fleet.ReasonOf(err) != fleet.Busy && fleet.ReasonOf(err) != fleet.Behind

@@ -25,9 +25,9 @@ func TestANewOwnerTakesUpTheBackupThatWasDue(t *testing.T) {
 	now, young := slot.Add(time.Second), c
 	young.UID, young.Openings = "young", []fleet.OpenedAt{{At: now}}
 	b.own([]fleet.Cluster{c, young}, now, noBase)
-	require.Equal(t, []backupTurn{{cluster: c, due: slot, inherited: true}}, b.begin(now, true))
+	require.Equal(t, []backupTurn{{cluster: c, due: slot, inherited: true, seen: 1}}, b.begin(now, true))
 	require.Empty(t, b.begin(now, true), "it is running")
-	b.end(c.UID, now, now, nil)
+	b.end(backupTurn{cluster: c}, now, now, nil)
 	require.Empty(t, b.begin(slot.Add(time.Hour), true))
 	require.Len(t, b.begin(now.Add(time.Hour), true), 2)
 }
@@ -46,7 +46,7 @@ func TestOutagesWithoutEndOnlySlowBackupsDown(t *testing.T) {
 		begun := b.begin(now, false)
 		require.Len(t, begun, 1)
 		require.Empty(t, b.begin(now, false))
-		b.end(begun[0].cluster.UID, now, now, nil)
+		b.end(begun[0], now, now, nil)
 	}
 	require.Empty(t, b.begin(now, true))
 }
@@ -57,11 +57,11 @@ func TestBackupsThatHaveStoppedAreLate(t *testing.T) {
 	} {
 		b, c, slot := hourly()
 		b.own([]fleet.Cluster{c}, slot, noBase)
-		b.end(c.UID, slot, slot.Add(time.Second), err)
+		b.end(backupTurn{cluster: c}, slot, slot.Add(time.Second), err)
 		require.Empty(t, b.late(slot.Add(after)))
 		now := slot.Add(after + time.Second)
 		require.Equal(t, map[fleet.ClusterUID]time.Duration{c.UID: after + time.Second}, b.late(now))
-		b.end(c.UID, now, now, nil)
+		b.end(backupTurn{cluster: c}, now, now, nil)
 		require.Empty(t, b.late(now))
 	}
 }
@@ -70,7 +70,7 @@ func TestASlowFailureDoesNotPutBackupsOffForHours(t *testing.T) {
 	b, c, slot := hourly()
 	b.own([]fleet.Cluster{c}, slot, noBase)
 	failed := slot.Add(30 * time.Minute)
-	b.end(c.UID, slot, failed, errors.New("timed out"))
+	b.end(backupTurn{cluster: c}, slot, failed, errors.New("timed out"))
 	require.Len(t, b.begin(failed.Add(time.Hour+backupCheckEvery), true), 1)
 }
 
@@ -83,4 +83,37 @@ func TestAMemberThatWaitsToBeReplacedIsBackedUpLast(t *testing.T) {
 		order = append(order, m.Volume)
 	}
 	require.Equal(t, []fleet.VolumeID{"follower", "leader", "leaving"}, order)
+}
+
+func TestAHistoryThatBeganAgainGetsABaseAtOnceEvenInAnOutage(t *testing.T) {
+	for name, change := range map[string]func(*fleet.Cluster){
+		"an override from a survivor": func(c *fleet.Cluster) { c.Origin.MinRevision, c.MinRevision = 1e9, 1e9 },
+		"a rebuild from the archive":  func(c *fleet.Cluster) { c.Origin.Backup, c.Origin.Archived.Index = &fleet.Backup{}, 1 },
+		"a forgotten restore":         func(c *fleet.Cluster) { c.MinRevision = 1e9 },
+	} {
+		b, c, slot := hourly()
+		b.own([]fleet.Cluster{c}, slot, noBase)
+		b.end(backupTurn{cluster: c}, slot, slot, nil)
+		c.Generation, c.Opened = 2, 2
+		change(&c)
+		known := c.Origin.MinRevision != 0 || c.Origin.FromArchive()
+		require.Equal(t, known, b.awaitsBase(c), name)
+		b.own([]fleet.Cluster{c}, slot, noBase)
+		begun := b.begin(slot, false)
+		require.Len(t, begun, 1, name)
+		of := func(g fleet.Generation) *fleet.Backup {
+			return &fleet.Backup{Applied: fleet.Position{Term: g.FirstTerm()}}
+		}
+		require.False(t, begun[0].base.metBy(of(1), c), name)
+		require.True(t, begun[0].base.metBy(of(2), c), name)
+
+		c.Generation, c.Opened, c.Origin = 3, 3, fleet.Origin{}
+		b.own([]fleet.Cluster{c}, slot, noBase)
+		b.end(begun[0], slot, slot, errors.New("it lost its quorum"))
+		require.Equal(t, known, b.awaitsBase(c), name)
+		later := slot.Add(backupCheckEvery)
+		b.end(b.begin(later, false)[0], later, later, nil)
+		require.False(t, b.awaitsBase(c), name)
+		require.Empty(t, b.begin(later, true), name)
+	}
 }

@@ -190,6 +190,9 @@ func (c *crew) needsLook(r fleet.Cluster) bool {
 	if s.serving+s.unknown != r.Spec.Members || s.stricken() || s.stalled || s.ailing || c.choresOf(r) != (plan.Chores{}) || r.LacksOutage(c.o.hints.outage(r)) || c.o.mirrorsDue(r) {
 		return true
 	}
+	if plan.HasOldMirrors(r) && r.IsVerified() && !c.o.backupTurns.awaitsBase(r) {
+		return true
+	}
 	return slices.ContainsFunc(r.Retired, func(retired fleet.Retired) bool {
 		where := c.o.inventory.volume(retired.Volume)
 		seen := c.o.hints.sighting(where.Machine, retired.Volume)

@@ -38,7 +38,7 @@ func (o *Operator) keepBackups(ctx context.Context) {
 		for _, t := range o.backupTurns.begin(time.Now(), o.crew.calm.Load()) {
 			go func() {
 				taken, err := o.takeTurn(ctx, t)
-				o.backupTurns.end(t.cluster.UID, taken, time.Now(), err)
+				o.backupTurns.end(t, taken, time.Now(), err)
 				select {
 				case ended <- struct{}{}:
 				default:
@@ -51,6 +51,9 @@ func (o *Operator) keepBackups(ctx context.Context) {
 // takeTurn returns when the backup began, which may have been under another replica.
 func (o *Operator) takeTurn(ctx context.Context, t backupTurn) (time.Time, error) {
 	c, began := t.cluster, time.Now()
+	if t.wantsBase() {
+		return began, o.takeBase(ctx, c, t.base)
+	}
 	if t.inherited {
 		// A store that can't be listed is tried with a backup.
 		newest, _ := within(ctx, tidyTimeout, func(ctx context.Context) (*fleet.Backup, error) {

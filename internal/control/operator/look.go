@@ -150,6 +150,7 @@ func (w *worker) complete(seen *plan.Observation) {
 		seen.Volumes[v] = s
 	}
 	w.o.surroundings(seen)
+	seen.AwaitsBase = w.o.backupTurns.awaitsBase(c)
 	seen.Now, seen.Floors, seen.Outage, seen.Mirrors = time.Now(), h.floorsOf(c.UID), h.outage(c), map[fleet.MirrorID]fleet.MirrorTestimony{}
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -30,9 +30,16 @@ func (p *planner) sealRetired() {
 	p.detachKept()
 }
 
+// HasOldMirrors reports whether a closed generation has left mirrors that are yet to be deleted.
+func HasOldMirrors(c fleet.Cluster) bool {
+	return slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool { return m.Of.Generation() < c.Generation && !m.Keep })
+}
+
 // deleteRetired destroys retired volumes. Those that may hold lost writes go only with the cluster.
 func (p *planner) deleteRetired() {
-	p.dropOldMirrors()
+	if !p.AwaitsBase || p.Cluster.Deleting { // only they may have the writes that the archive lacks
+		p.dropOldMirrors()
+	}
 	var due []fleet.VolumeID
 	p.next.Retired = slices.DeleteFunc(p.next.Retired, func(r fleet.Retired) bool {
 		s := p.Volumes[r.Volume]

@@ -51,6 +51,8 @@ type KeptVolume struct {
 	Holds fleet.Position `json:"holds,omitzero"`
 	// From is the entry after which a mirror's log begins.
 	From fleet.Position `json:"from,omitzero"`
+	// Stored is how far the backup store can take a cluster that is blocked with no base.
+	Stored fleet.Position `json:"stored,omitzero"`
 	// Needed is set if it can't be read in full, and too few others can to show every acknowledged write.
 	Needed bool `json:"needed,omitempty"`
 	// Source is set for the data that the override was built on, which is listed only if it is needed.

@@ -255,7 +255,12 @@ func TestWithNoBaseLeftAMirrorIsSalvaged(t *testing.T) {
 		s.heal()
 		require.Empty(s, s.blocked("a").Source)
 		var lines string
-		s.eventually(func() (err error) { lines, err = s.try("salvage", "a"); return err })
+		s.eventually(func() (err error) {
+			if lines, err = s.try("salvage", "a"); err != nil && strings.Contains(err.Error(), "are in no backup or mirror") {
+				return nil // the store has nothing from before the mirror
+			}
+			return fmt.Errorf("it names no gap: %w", err)
+		})
 		require.Equal(s, aloneWrites, strings.Count(lines, `"key":"alone/`), lines)
 		s.revive("z0")
 		s.recovered(was)

@@ -1,0 +1,52 @@
+package operator
+
+import (
+	"context"
+
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/backup"
+)
+
+// baseWant says that the store may have no snapshot from which a cluster's log goes on, so that only its volumes
+// have its database. The zero value wants nothing.
+type baseWant struct {
+	// opened is the generation to look for it in.
+	opened fleet.Generation
+	// began, if set, is a generation whose source changed its database outside the log. No earlier snapshot will do.
+	began fleet.Generation
+}
+
+// after adds what a newly opened generation wants.
+func (w baseWant) after(c fleet.Cluster) baseWant {
+	switch o := c.Origin; {
+	case beganFromSnapshot(o): // which stands in
+		return baseWant{}
+	case o.FromArchive() || o.MinRevision != 0:
+		return baseWant{c.Opened, c.Opened}
+	case c.MinRevision != 0 || w.opened != 0: // a later recovery, or a rebuild of the ledger, may hide such a generation
+		return baseWant{c.Opened, w.began}
+	}
+	return baseWant{}
+}
+
+func beganFromSnapshot(o fleet.Origin) bool { return o.Backup != nil && !o.FromArchive() }
+
+// metBy judges a cluster's newest backup, which may be nil.
+func (w baseWant) metBy(newest *fleet.Backup, c fleet.Cluster) bool {
+	return newest != nil && newest.Applied.Term.Generation() >= w.began && !evidence.Superseded(*newest, c.Opened, c.MinRevision)
+}
+
+// takeBase backs a cluster up, unless the store has what it wants.
+func (o *Operator) takeBase(ctx context.Context, c fleet.Cluster, want baseWant) error {
+	newest, err := within(ctx, tidyTimeout, func(ctx context.Context) (*fleet.Backup, error) {
+		return o.backups.Newest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
+	})
+	if err != nil || want.metBy(newest, c) {
+		return err
+	}
+	request := o.Backups.request(c)
+	request.Routine = want.began == 0 && !o.hints.survey(c).archiveGap // the archive may lead here after all
+	_, err = o.backUp(ctx, c, request)
+	return err
+}

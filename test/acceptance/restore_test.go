@@ -153,8 +153,12 @@ func TestAClusterThatLostEveryVolumeIsRestoredFromItsArchiveAlone(t *testing.T) 
 		require.NoError(t, err)
 	}
 	want, revision := u.contents("shop")
-	u.eventually(func(c *assert.CollectT) { require.Contains(c, u.run("status"), "BACKUPS ARE BEHIND for shop") })
-	require.Greater(t, report[api.Status](t, u, "status").BackupAge, 20*time.Second)
+	u.eventually(func(c *assert.CollectT) {
+		require.Contains(c, u.run("status"), "BACKUPS ARE BEHIND for shop")
+		status := report[api.Status](c, u, "status") // another operator may answer, which has yet to hear of it
+		require.NotEmpty(c, status.Unarchived)
+		assert.Greater(t, status.BackupAge, 20*time.Second)
+	})
 	require.NoError(t, os.WriteFile(mark, nil, 0o600))
 	u.eventually(func(c *assert.CollectT) {
 		require.Empty(c, report[api.Status](c, u, "status").Unarchived)

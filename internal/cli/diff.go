@@ -68,6 +68,8 @@ func (g *globals) showDifference(w io.Writer, d access.Difference) {
 	switch {
 	case len(read) < 2:
 		fmt.Fprintln(w, "Nothing was compared.")
+	case d.Count == 0 && len(read) < len(d.Copies):
+		fmt.Fprintln(w, "The copies that were read have the same current keys. The others may not.")
 	case d.Count == 0 && len(flags) > 0:
 		fmt.Fprintln(w, "The members' keys are the same.")
 	case d.Count == 0:

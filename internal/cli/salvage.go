@@ -97,6 +97,7 @@ func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, 
 			}
 			after = k.Last
 		}
+		incomplete = errors.Join(incomplete, disputed(given))
 		if short := shortfall(givenUpBy(override, kept), v, m); short != nil {
 			printed := slices.MaxFunc([]fleet.Position{v.Holds, m.Last}, fleet.Position.Compare)
 			incomplete = errors.Join(incomplete, short, salvageRemnants(cmd, client, given, printed))
@@ -142,6 +143,21 @@ func salvageRemnants(cmd *cobra.Command, client *access.Client, given []api.Kept
 		gaps, after = errors.Join(gaps, inexact(k, gap)), gap.Last
 	}
 	return gaps
+}
+
+// disputed says that no log shows what was lost with copies that applied it differently, or is nil.
+func disputed(given []api.KeptVolume) error {
+	var volumes []fleet.VolumeID
+	for _, k := range given {
+		if k.Disputed {
+			volumes = append(volumes, k.Volume)
+		}
+	}
+	if len(volumes) == 0 {
+		return nil
+	}
+	return fleet.Refuse(fleet.Diverged, "the copies were in dispute, so the keys of %s may differ from generation %d's in writes that both logs have, "+
+		"and those are not printed: to read such a volume, use `requorum rescue` on a copy of it", firstFew(volumes, len(volumes)), given[0].Override)
 }
 
 func inexact(k api.KeptVolume, gap etcddir.Gap) error {
@@ -226,9 +242,12 @@ func export(cmd *cobra.Command, k api.KeptVolume, lines io.ReadCloser, err error
 	if err := cmp.Or(err, out.Flush()); err != nil {
 		return last, fmt.Errorf("the export of %s is incomplete: %w", keptName(k), err)
 	}
-	if k.Override == 0 {
+	switch {
+	case k.Override == 0:
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds %s.\n", keptName(k), counted(written, "write"))
-	} else {
+	case k.Disputed:
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s has %s beyond the log that generation %d kept.\n", keptName(k), counted(written, "write"), k.Override)
+	default:
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds %s that generation %d lacks.\n", keptName(k), counted(written, "write"), k.Override)
 	}
 	return last, nil

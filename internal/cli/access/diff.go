@@ -142,8 +142,10 @@ func (l *keyList) advance() error {
 
 // listKeys opens a member's stream, which ends with ctx.
 func listKeys(ctx context.Context, members *http.Client, record fleet.Cluster, m fleet.Member) (*keyList, error) {
-	if m.Role == fleet.Joining {
+	if m.Role == fleet.Joining && m.Fresh {
 		return nil, errors.New("it has not joined the cluster")
+	} else if m.Address.Control == "" {
+		return nil, errors.New("its member has yet to run")
 	}
 	// A short call first, so that a member that hangs is not given a large database's time.
 	probe, cancel := context.WithTimeout(ctx, probeTimeout)

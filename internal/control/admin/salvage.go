@@ -107,7 +107,7 @@ func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retir
 		k.Problem = fleet.Refuse(fleet.Unchecked, "%s, and nothing says which of its writes the cluster lacks: `requorum rescue` can start a copy of it", r.Why)
 		return k
 	}
-	k.Override, k.request = loss.Override, api.SalvageRequest{Loss: loss}
+	k.Override, k.Disputed, k.request = loss.Override, loss.Disputed, api.SalvageRequest{Loss: loss}
 	machine, err := s.reach(ctx, ref, world)
 	var t fleet.Testimony
 	if err == nil {

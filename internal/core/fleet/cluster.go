@@ -116,6 +116,8 @@ type Cluster struct {
 	// Dispute says how copies that are each sound were found to differ. No member answers clients, and
 	// none is replaced, until a person names the one to keep.
 	Dispute string `json:"dispute,omitempty"`
+	// ClearedBy is an entry by which the last override had cleared the CORRUPT alarm, if there was one.
+	ClearedBy Index `json:"clearedBy,omitempty"`
 	// Unproved is set while the record may be an old one, or was rebuilt from volumes that don't prove the
 	// cluster's state (rule 16). Only an override or a deletion goes on meanwhile.
 	Unproved *Block `json:"unproved,omitempty"`

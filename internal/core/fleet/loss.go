@@ -21,6 +21,8 @@ type Loss struct {
 	// Floors are what the voters once held, and Short those whose own mirrors held more. They are here to outlive the certificate.
 	Floors map[VolumeID]Floor `json:"floors,omitzero"`
 	Short  []VolumeID         `json:"short,omitzero"`
+	// Disputed is set if the copies differed, so that an entry which was kept may have written something else on those volumes.
+	Disputed bool `json:"disputed,omitempty"`
 	// Recovered is set only for the salvage of one log, whose generation ended in a recovery that lost nothing.
 	// It has every entry of that generation that committed.
 	Recovered Log `json:"recovered,omitzero"`
@@ -84,7 +86,7 @@ func (all Losses) After(c Certificate, retired ...VolumeID) Losses {
 	if c.Override == nil {
 		return all
 	}
-	l.Override = c.Generation
+	l.Override, l.Disputed = c.Generation, l.Disputed || c.Case.Disputed
 	if b := c.Origin.Backup; b != nil {
 		l.Kept, l.KeptRevision = Log{Base: b.Applied, Last: b.Applied}, b.Revision
 	} else if c.Origin.Log.Base.Term.Generation() <= l.Opened || l.Kept.Last.Index == 0 { // else it was rewritten from the last one's

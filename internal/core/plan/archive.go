@@ -13,7 +13,7 @@ import (
 
 // orFromArchive judges a case again with the store as a base, if it proves no origin without.
 func (p *planner) orFromArchive(c fleet.Case, v evidence.Verdict, judge func(fleet.Case) evidence.Verdict) (fleet.Case, evidence.Verdict) {
-	if p.abandonedUnseen() {
+	if p.abandonedUnseen() || p.awaitsCopies() {
 		return c, v
 	}
 	abandoned := c.Earlier != nil && len(c.Mirrors) > 0 // one mirror may have all that it began with

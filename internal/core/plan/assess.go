@@ -42,9 +42,7 @@ func Assess(o Observation, memory Memory) message.Assessment {
 			line.Leads, line.Last, line.Commit = s.Member.Leader == m.ID && leader.ID == m.ID, s.Member.Floor.Commit, s.Member.Commit
 			a.GuaranteedIndex, a.GuaranteedRevision = max(a.GuaranteedIndex, line.Commit), max(a.GuaranteedRevision, s.Member.Revision)
 		}
-		if o.Cluster.Dispute != "" && s.booted() && m.Role != fleet.Joining {
-			line.Disputed = &message.DisputedCopy{Whole: s.Member.Corrupt, Floor: s.Member.Floor}
-		}
+		line.Disputed = p.disputedCopy(m)
 		a.Volumes = append(a.Volumes, line)
 	}
 	for _, mirror := range o.Cluster.Mirrors {

@@ -183,6 +183,9 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	source := next.Member(origin.Source)
 	source.Role, source.Evict = fleet.Voter, nil
 	next.Origin, next.MinRevision, p.out.Steps = origin, max(old.MinRevision, origin.MinRevision), nil
+	if origin.MinRevision != 0 {
+		next.ClearedBy = 0 // its log is new
+	}
 	p.mirrorSource(*source)
 	p.out.Certificate = &fleet.Certificate{
 		Rules:   evidence.Rules,

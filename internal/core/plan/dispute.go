@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,7 +16,7 @@ import (
 
 // noticeDispute records a difference that was found elsewhere, or whose record was lost.
 func (p *planner) noticeDispute(quorum *message.MemberState) {
-	if p.next.Phase != fleet.Open || p.next.Dispute != "" {
+	if p.next.Phase != fleet.Open {
 		return
 	}
 	if p.judgeOldCopies(); p.Comparison != nil && p.next.Dispute == "" {
@@ -27,46 +28,133 @@ func (p *planner) noticeDispute(quorum *message.MemberState) {
 	})
 	switch {
 	case p.next.Dispute != "":
-	case quorum != nil && quorum.Corrupt: // a member that is behind may show an alarm that has been cleared
+	case p.alarmIsUp(quorum):
 		p.next.Dispute, p.next.Verified = "etcd's CORRUPT alarm is raised, so its copies may differ", nil
 	case len(barred) > 0:
 		p.next.Dispute, p.next.Verified = fmt.Sprintf("the keys of %s were found to differ from the others', or may", barred[0].Volume), nil
+	case quorum != nil:
+		p.noteCleared(*quorum)
 	}
+}
+
+// noteCleared records an entry from which any alarm is a new one.
+func (p *planner) noteCleared(quorum message.MemberState) {
+	if p.mayHaveClearedUnnoted() && !quorum.Corrupt {
+		p.next.ClearedBy = quorum.Applied
+	}
+}
+
+// alarmIsUp takes the word of a quorum, or with none that of any member that has applied the alarm.
+func (p *planner) alarmIsUp(quorum *message.MemberState) bool {
+	if quorum != nil {
+		return quorum.Corrupt
+	}
+	return !p.mayHaveClearedUnnoted() && slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+		return m.Role != fleet.Joining && p.hasAlarm(m)
+	})
+}
+
+// mayHaveClearedUnnoted reports whether an override may have cleared an alarm, at an entry that the record does not bound yet.
+func (p *planner) mayHaveClearedUnnoted() bool {
+	return p.next.MinRevision != 0 && p.next.ClearedBy == 0
+}
+
+// hasAlarm reports whether a member has applied the alarm. One that is behind may show an earlier one, which has been cleared.
+func (p *planner) hasAlarm(m fleet.Member) bool {
+	s := p.Volumes[m.Volume].word()
+	return s != nil && s.Corrupt && s.Applied >= p.next.ClearedBy
+}
+
+// offersCopy reports whether a member runs on a copy. A joiner does if a recovery left it its keys.
+func (p *planner) offersCopy(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	return s.booted() && (m.Role != fleet.Joining || !m.Fresh && s.Member.Applied > 0)
+}
+
+// disputedCopy is what the cluster would go on from if a person kept the member, or nil if none can.
+func (p *planner) disputedCopy(m fleet.Member) *message.DisputedCopy {
+	if p.Cluster.Dispute == "" || !p.offersCopy(m) {
+		return nil
+	}
+	s := p.Volumes[m.Volume].Member
+	floor := s.Floor
+	if m.Role != fleet.Voter && floor.Commit.Index == 0 { // it has no entry of this generation, and so reports no floor
+		floor.Commit, _ = p.Cluster.Origin.Log.At(s.Applied)
+		floor.Revision = s.Revision
+	}
+	return &message.DisputedCopy{Whole: p.hasAlarm(m), Floor: floor}
 }
 
 // awaitsChoice reports whether the cluster is disputed, and has a copy that a person could choose.
 // With none, it is like any other that has lost its volumes.
 func (p *planner) awaitsChoice() bool {
 	return p.next.Dispute != "" && slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
-		return m.Role != fleet.Joining && (p.Volumes[m.Volume].booted() || p.defect(m) == nil)
+		if m.Role == fleet.Joining {
+			return p.offersCopy(m) && p.hasAlarm(m)
+		}
+		return p.offersCopy(m) || p.defect(m) == nil
+	})
+}
+
+// awaitsCopies reports whether a disputed generation stays open for a copy that is only out of reach.
+func (p *planner) awaitsCopies() bool {
+	return p.next.Dispute != "" && p.next.Phase == fleet.Open && slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+		return !m.Fresh && p.Volumes[m.Volume].Agent == nil && !p.gone(m.Volume)
 	})
 }
 
 // disputed keeps the members running, so that a person can read them. It replaces none and forces no
-// generation, since either would copy one side over another.
+// generation, since either would copy one side over another. If one came first, its joiners have the other copies.
 func (p *planner) disputed(quorum *message.MemberState) {
 	if quorum != nil {
 		p.adopt(quorum.Membership) // a change may have been under way, and the fence of a choice is judged from the record
 	}
-	for _, m := range p.members(func(m fleet.Member) bool { return m.Role != fleet.Joining }) {
+	for _, m := range p.members(func(m fleet.Member) bool { return m.Role != fleet.Joining || !m.Fresh }) {
 		s := p.Volumes[m.Volume]
-		if defect := p.defect(m); defect != nil {
+		if m.Role == fleet.Joining && s.RewriteFailed != nil && s.RewriteFailed.Reason == fleet.Diverged {
+			p.retire(m, s.RewriteFailed.Error(), false) // it can't run, so it is compared at rest
+		} else if defect := p.defect(m); defect != nil {
 			p.out.Problems[m.Volume] = defect
 		} else if p.keepRunning(m, admission.Repair); s.booted() && s.placed() {
 			p.note(p.next.Member(m.Volume))
 		}
 	}
 	if quorum != nil {
-		// A copy that has moved must be reached, or it lacks the last writes when a person chooses it.
 		// The alarm comes first, since no member takes a snapshot that has it.
-		if wanted := p.wantedChange(*quorum); quorum.Corrupt && wanted != nil && wanted.Kind == fleet.UpdateURL {
-			p.changeMembership(*quorum, admission.Repair)
+		if p.setAlarm(*quorum, true) {
+			if change := p.reachCopies(*quorum); change != nil {
+				p.propose(*quorum, change, admission.Repair)
+			}
 		}
-		p.setAlarm(*quorum, true)
 		p.renewLeases(admission.Repair)
+	}
+	for _, r := range p.Cluster.Retired {
+		if !r.Keep && r.Differs == nil && p.Volumes[r.Volume].atHand() {
+			p.dispensable(r) // only for the comparison, which makes one that differs a choice
+		}
 	}
 	p.out.Verdict = Repair
 	p.conclude("The cluster answers no client, and needs a person: %s.", p.next.Dispute)
+}
+
+// reachCopies returns the change that lets the log reach a copy that has moved, or has yet to join, or nil.
+// It would otherwise lack the last writes when a person chooses it.
+func (p *planner) reachCopies(quorum message.MemberState) *fleet.Proposal {
+	if moved := p.wantedChange(quorum); moved != nil && moved.Kind == fleet.UpdateURL {
+		return moved
+	}
+	behind := p.members(func(m fleet.Member) bool { return p.readyToJoin(m, quorum) && p.offersCopy(m) && !p.hasAlarm(m) })
+	learners := p.members(func(m fleet.Member) bool { return m.Role == fleet.Learner })
+	switch {
+	case len(behind) == 0:
+	case len(learners) == 0: // the one that has the most is the least likely to need a snapshot, and hold the place for good
+		return p.addLearner(slices.MaxFunc(behind, func(a, b fleet.Member) int {
+			return cmp.Compare(p.Volumes[a.Volume].Member.Applied, p.Volumes[b.Volume].Member.Applied)
+		}))
+	case p.hasAlarm(learners[0]):
+		return &fleet.Proposal{Change: fleet.Change{Kind: fleet.Promote, Member: learners[0].ID}, CaughtUp: learners[0].ID}
+	}
+	return nil
 }
 
 // alarmIsRight reports whether a disputed cluster's new generation may open. After an override it has

@@ -151,3 +151,54 @@ func TestOnlyAnOverrideOpensADisputedClusterWithoutItsAlarm(t *testing.T) {
 		require.Equal(t, overridden, s.Cluster.Dispute == "")
 	}
 }
+
+func TestASurvivorsAlarmCountsWithNoQuorum(t *testing.T) {
+	for name, c := range map[string]struct {
+		minRevision fleet.Revision
+		clearedBy   fleet.Index
+		believed    bool
+	}{
+		"no override has cleared one":      {0, 0, true},
+		"it has applied the clearing":      {1e9, 10, true},
+		"it has yet to apply the clearing": {1e9, 11, false},
+		"the clearing is not on record":    {1e9, 0, false},
+	} {
+		s := healthy(3)
+		s.Cluster.MinRevision, s.Cluster.ClearedBy = c.minRevision, c.clearedBy
+		s.alarm(true)
+		s.strand(2, 3)
+		s.next()
+		require.Equal(t, c.believed, s.Cluster.Dispute != "", name)
+	}
+}
+
+func TestEachOverridesClearingOfTheAlarmIsNoted(t *testing.T) {
+	s := overridden()
+	s.Cluster.ClearedBy = 99
+	s.after(2 * lease)
+	require.NotZero(t, s.Cluster.MinRevision)
+	require.Zero(t, s.Cluster.ClearedBy)
+
+	s = healthy(3)
+	s.Cluster.MinRevision = 1e9
+	s.next()
+	require.EqualValues(t, 10, s.Cluster.ClearedBy)
+}
+
+func TestAJoinerThatCannotRejoinADisputeIsComparedAtRest(t *testing.T) {
+	s := disputed()
+	s.add(fleet.Joining)
+	s.alarm(true)
+	s.see(4, func(v *Seen) {
+		v.Member, v.Agent.Running, v.RewriteFailed = nil, false, fleet.Refuse(fleet.Diverged, "its commit is below the source's log")
+	})
+	s.next()
+	s.see(4, func(v *Seen) { v.Agent.SealedThrough = 1 })
+	require.Equal(t, []string{"compare the retired c.4 on m4"}, s.next())
+	why := s.Cluster.Dispute
+	s.see(4, func(v *Seen) { v.Likeness = &Likeness{Differs: &fleet.Difference{At: 2, Applied: entry(7)}} })
+	require.Empty(t, s.next())
+	require.Equal(t, why, s.Cluster.Dispute)
+	_, refusal := Keep(Assess(s.Observation, s.memory), message.KeepRequest{Volume: vol(4), AcceptDataLoss: true})
+	require.Nil(t, refusal)
+}

@@ -111,6 +111,9 @@ func (p *planner) awaitsRewrite(m fleet.Member) bool {
 
 // keepFrom is the lowest commit among the volumes that may rejoin warm.
 func (p *planner) keepFrom() fleet.Index {
+	if p.Cluster.Dispute != "" {
+		return 0 // none would take a snapshot, so one that has reported no floor needs the log too
+	}
 	lowest := p.Cluster.Origin.Log.Last.Index
 	for _, m := range p.Cluster.Members {
 		if floor := p.Floors[m.Former.FloorKey(p.Cluster.Opened)].Commit.Index; floor > 0 {

@@ -65,6 +65,10 @@ func (p *planner) changeMembership(quorum message.MemberState, class admission.C
 		}
 		return
 	}
+	p.propose(quorum, proposal, class)
+}
+
+func (p *planner) propose(quorum message.MemberState, proposal *fleet.Proposal, class admission.Class) {
 	if !p.covered(quorum.Membership, proposal.Change) {
 		return
 	}
@@ -148,10 +152,7 @@ func (p *planner) freeURL(quorum message.MemberState, s Seen) bool {
 // nextLearner adds a joiner that has already booted, so that none holds up the others. The one that
 // has the most goes first, and of those the likeliest to catch up, but a proposal that is on record stands.
 func (p *planner) nextLearner(quorum message.MemberState) *fleet.Proposal {
-	ready := p.members(func(m fleet.Member) bool {
-		s := p.Volumes[m.Volume]
-		return m.Role == fleet.Joining && m.Evict == nil && s.booted() && s.placed() && s.Agent.Starts > 0 && p.freeURL(quorum, s)
-	})
+	ready := p.members(func(m fleet.Member) bool { return m.Evict == nil && p.readyToJoin(m, quorum) })
 	if len(ready) == 0 {
 		return nil
 	}
@@ -164,7 +165,16 @@ func (p *planner) nextLearner(quorum message.MemberState) *fleet.Proposal {
 	if i < 0 && p.awaitsWarm(quorum.Bytes) {
 		return nil
 	}
-	m := p.next.Member(ready[max(i, 0)].Volume)
+	return p.addLearner(ready[max(i, 0)])
+}
+
+func (p *planner) readyToJoin(m fleet.Member, quorum message.MemberState) bool {
+	s := p.Volumes[m.Volume]
+	return m.Role == fleet.Joining && s.booted() && s.placed() && s.Agent.Starts > 0 && p.freeURL(quorum, s)
+}
+
+func (p *planner) addLearner(joiner fleet.Member) *fleet.Proposal {
+	m := p.next.Member(joiner.Volume)
 	p.note(m)
 	return &fleet.Proposal{Change: fleet.Change{Kind: fleet.AddLearner, Member: m.ID, URLs: []string{m.Address.PeerURL()}}}
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -106,7 +107,7 @@ func (p *planner) judgeOldCopies() {
 	for i, r := range p.next.Retired {
 		if s := p.Volumes[r.Volume]; p.dissents(r, s) {
 			p.next.Retired[i].Differs, p.next.Verified = s.Likeness.Differs, nil
-			p.next.Dispute = fmt.Sprintf("%s, which was replaced, is sound and differs from its members: %s", r.Volume, s.Likeness.Differs.Why)
+			p.next.Dispute = cmp.Or(p.next.Dispute, fmt.Sprintf("%s, which was replaced, is sound and differs from its members: %s", r.Volume, s.Likeness.Differs.Why))
 		}
 	}
 }

@@ -143,6 +143,7 @@ func (p *planner) open(quorum message.MemberState) {
 	p.next.Phase, p.next.Opened, p.next.DownSince = fleet.Open, p.Cluster.Generation, time.Time{}
 	p.next.Guessed, p.next.Losses = false, p.next.Losses.With(p.Cluster.Opened, quorum.Kept)
 	p.next.NoteOpening(p.Now)
+	p.noteCleared(quorum)
 	for i, m := range p.next.Members {
 		// Even one that has time left on a lease must hear that this generation has opened.
 		if p.next.Members[i].Short, p.next.Members[i].Failed = false, 0; m.Role == fleet.Voter && p.Volumes[m.Volume].booted() {

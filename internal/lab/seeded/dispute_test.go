@@ -33,6 +33,16 @@ var trials = map[string]func(w *ward){
 		w.follower.machine.powerOff()
 		w.after(nil, aftermath, all(w.strand(w.follower.disk), w.follower.machine.powerOn))
 	},
+	"every volume is long out of reach": func(w *ward) {
+		w.mix.hasty = false // it is blocked meanwhile
+		for _, m := range w.machinesOf(w.memberDisks()) {
+			m.powerOff()
+			w.after(nil, aftermath, m.powerOn)
+		}
+		for _, d := range w.memberDisks() {
+			w.after(nil, aftermath, w.strand(d))
+		}
+	},
 	"the quorum is lost": func(w *ward) {
 		for _, m := range w.machinesOf(w.memberDisks())[:2] {
 			m.powerOff()
@@ -204,5 +214,36 @@ func TestNoCopyAnswersOrIsLostWhileAPersonIsAwaited(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The only right copy misses the alarm, and then a generation, as when a choice lapses.
+func TestACopyThatARecoveryLeftJoiningIsKeptWithoutLoss(t *testing.T) {
+	t.Parallel()
+	for s := *first; s < *first+*healSeeds; s++ {
+		requireEnded(t, s, play(s, nil, func(world *world) {
+			world.mix.zonal, world.mix.guarded, world.mix.logLength = false, true, longLog
+			(&ward{world: world}).admit(func(w *ward) {
+				right, disputed := w.follower.disk, w.ledger.record.Generation
+				w.follower.machine.powerOff()
+				back := all(w.strand(right), w.follower.machine.powerOn)
+				for _, p := range filter(w.processes, func(p *process) bool { return p.disk != right }) {
+					w.diverge(p)
+				}
+				w.leader.setAlarm(true, func(*fleet.Refusal) {})
+				w.within(calmLimit, "a person is asked", func() bool { return w.ledger.record.Dispute != "" }, func() {
+					w.edit(func(c *fleet.Cluster) { c.Phase = fleet.Closing })
+					w.within(calmLimit, "a generation opens", func() bool { return w.ledger.record.Opened > disputed }, func() {
+						back()
+						w.after(nil, aftermath, func() { w.upkeep.choosing = true })
+						w.within(calmLimit, "it is whole", func() bool { return w.ledger.record.Dispute == "" && w.settled() }, func() {
+							w.expect(w.ledger.record.Member(right.id) != nil, "the right copy could not be chosen")
+							w.expect(w.since("dispute settled with loss") == 0, "the right copy was not caught up")
+							w.done()
+						})
+					})
+				})
+			})
+		}))
 	}
 }

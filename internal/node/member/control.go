@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/etcdhooks"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -56,6 +57,9 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	s := message.MemberState{
 		Booted: true, Leader: now.leader, Leased: now.leased, Membership: now.membership, Term: fleet.Term(m.node.Term()),
 		Commit: fleet.Index(m.node.CommittedIndex()), Applied: fleet.Index(m.node.AppliedIndex()),
+	}
+	if s.Applied == 0 { // etcd counts only what this process has applied, and a joiner's log may have nothing to replay
+		s.Applied = fleet.Index(etcdhooks.ConsistentIndex(m.node.EtcdServer).ConsistentIndex())
 	}
 	s.NoSpace, s.Corrupt, s.Barred = m.node.alarmed(pb.AlarmType_NOSPACE), m.node.alarmed(pb.AlarmType_CORRUPT), m.notes.barred()
 	s.Tight, s.Bloated, s.Defragmenting = m.upkeep.tight.Load(), m.upkeep.bloated.Load(), m.upkeep.busy.Load()

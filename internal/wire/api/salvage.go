@@ -55,6 +55,8 @@ type KeptVolume struct {
 	Stored fleet.Position `json:"stored,omitzero"`
 	// Needed is set if it can't be read in full, and too few others can to show every acknowledged write.
 	Needed bool `json:"needed,omitempty"`
+	// Disputed is as in fleet.Loss.
+	Disputed bool `json:"disputed,omitempty"`
 	// Source is set for the data that the override was built on, which is listed only if it is needed.
 	Source bool `json:"source,omitempty"`
 	// Problem is why it can't be read, or can only in part.

@@ -78,6 +78,44 @@ func awaitsAPerson(p patient) {
 	p.until("it is healthy", func() bool { return strings.Contains(p.command("list"), string(message.Healthy)) })
 }
 
+// The chosen copy's machine dies, so the choice lapses and a generation begins from another copy. The first is
+// then only a joiner, and must still be read and kept.
+func TestACopyIsKeptAfterItsChoiceHasLapsed(t *testing.T) {
+	sc := drilltest.Scenario(t, `
+fleet: {rebalance: false, lease: 6s, clusters: [{name: split}]}
+groups: [{name: split, data: 1MB}]
+`)
+	sc.Groups[0].Outcome = drill.Overridden
+	play(t, sc,
+		cases{"split": func(p patient) { p.whole(); p.pause() }}.step(t),
+		drill.Step{Do: drill.Corrupt, Damage: drill.WrongSound, Members: drill.Followers, Count: 1},
+		cases{"split": choiceLapses}.step(t))
+}
+
+func choiceLapses(p patient) {
+	wrong, right := p.dispute()
+	keep := []string{"keep", string(right.Volume), "--reason", "the leader's value is wrong"}
+	kept := func() bool { _, err := p.try(keep...); return err == nil }
+	before := p.record()
+	p.pause()
+	p.until("the right copy is chosen", kept)
+	require.NoError(p, p.d.Harm(p.ctx, []drill.Member{right}, func() error { return p.d.Fleet.Kill(p.ctx, string(right.Machine), "unreachable") }))
+	p.resume()
+	p.until("a generation opens without it", func() bool { return p.record().Opened > before.Generation })
+	require.NotEmpty(p, p.record().Dispute)
+	require.NoError(p, p.d.Fleet.Revive(p.ctx, string(right.Machine)))
+	p.until("both sides are read", func() bool {
+		out, _ := p.try("diff", "split")
+		return strings.Contains(out, "The copies differ in 1 key") && strings.Contains(out, "keep "+string(right.Volume))
+	})
+	p.d.Keep(p.record(), func() { p.until("the right copy is chosen again", kept) })
+	require.NotNil(p, new(p.replaced(wrong.Volume, time.Now())).Member(right.Volume))
+	p.command("audit")
+	out, err := p.try("salvage", "split")
+	require.Error(p, err, "no log shows what the other side holds")
+	require.Contains(p, out, "the copies were in dispute")
+}
+
 // dispute waits for the altered member to shut the cluster, which it does at its start and with no operator at work.
 func (p patient) dispute() (wrong, right drill.Member) {
 	p.until("it runs again", func() bool {

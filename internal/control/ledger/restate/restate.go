@@ -81,7 +81,7 @@ func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 func (r reading) record(doubt *fleet.Block) fleet.Cluster {
 	c := r.old
 	c.Generation, c.Opened, c.Members = r.newest, r.opened, nil
-	c.Proposal, c.Override, c.Blocked, c.Unproved = nil, nil, doubt, doubt
+	c.Proposal, c.Override, c.Blocked, c.Unproved, c.ClearedBy = nil, nil, doubt, doubt, 0
 	c.Spec.Members, c.Lineage, c.VotersChanged, c.Guessed = r.size(), r.lineage(), 0, r.opened > r.knownOpened || r.newest > r.opened
 	// An origin that no certificate gave is worked out again, as more volumes are read.
 	decided := c.Origin.Source != "" && r.newest == r.old.Generation && (r.opened == r.old.Opened || r.opened == r.newest)

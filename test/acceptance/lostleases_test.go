@@ -116,3 +116,13 @@ func TestAnOverrideLearnsOfLeasesFromAMirror(t *testing.T) {
 		require.Equal(c, []string{"held"}, left.Kept[0].Keys)
 	})
 }
+
+func TestARestoreKeepsAShortLeasesKeysIfItIsToldTo(t *testing.T) {
+	t.Parallel()
+	u := up(t, "rebalance: false\nclusters: [{name: shop}]")
+	_, point := u.hold(u.etcd(), "key", time.Minute)
+	out := u.run("restore", "shop", "--to-revision", fmt.Sprint(point), "--accept-data-loss", "--reason", "a mistake", "--revoke-leases", "0s")
+	require.NotContains(t, out, "It lacks")
+	left, _ := u.contents("shop")
+	require.Equal(t, map[string]string{"key": "mine"}, left)
+}

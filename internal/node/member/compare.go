@@ -192,8 +192,14 @@ func (m *member) compareOnce(ctx context.Context, other fleet.MemberID) (sums.Ve
 	}
 	// The keys come first, since a copy that was adopted takes up the other's history.
 	db := m.node.sums.Backend()
-	if _, applied := db.MarkAt(theirs.Index); applied && db.KeysThrough(theirs.Revision).Differs(theirs.Keys) {
+	_, applied := db.MarkAt(theirs.Index)
+	keys := db.KeysThrough(theirs.Revision)
+	if applied && keys.Differs(theirs.Keys) {
 		return sums.Different, theirs, nil
 	}
-	return db.Compare(theirs.Mark), theirs, nil
+	verdict := db.Compare(theirs.Mark)
+	if verdict == sums.Same && !keys.Comparable(theirs.Keys) { // a compaction is under way, so it is asked again
+		verdict = sums.Unknown
+	}
+	return verdict, theirs, nil
 }

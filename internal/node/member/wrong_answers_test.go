@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"syscall"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
@@ -53,6 +56,39 @@ func TestASoundCopyThatIsWrongAnswersNobody(t *testing.T) {
 			require.False(t, wrong.answersWith("balance", wrongValue), "it answers with a value that nobody wrote")
 			require.True(t, time.Now().Before(deadline), "the alarm is not raised")
 		}
+	}
+}
+
+func TestAWrongCopyThatStartsIntoACompactionAnswersNobody(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	client, wrong := members[0].client(), members[2]
+	c.put(client, "balance", rightValue)
+	var puts []clientv3.Op
+	for i := range 100 {
+		puts = append(puts, clientv3.OpPut(fmt.Sprint("k", i), ""))
+	}
+	for range 300 { // so that the sweep takes a while
+		eventually(t, func() error { return errOf(client.Txn(c.context()).Then(puts...).Commit()) })
+	}
+	wrong.bury(client)
+	wrong.kill()
+	wrong.alter(rightValue, wrongValue)
+	require.NoError(t, sums.Resum(etcddir.DatabasePath(wrong.dataDir())))
+	revision := c.put(client, "last", "")
+	eventually(t, func() error {
+		if err := errOf(client.Compact(c.context(), revision, clientv3.WithCompactPhysical())); !errors.Is(err, rpctypes.ErrCompacted) {
+			return err
+		}
+		return nil
+	})
+	wrong.run().grant(time.Hour)
+	began := time.Now()
+	for deadline := began.Add(soon); !wrong.state().Corrupt; {
+		if wrong.answersWith("balance", wrongValue) { // a sweep that outlasts the wait is a known limit
+			require.Greater(t, time.Since(began), markWait-time.Second, "it answers with a value that nobody wrote")
+		}
+		require.True(t, time.Now().Before(deadline), "the alarm is not raised")
 	}
 }
 

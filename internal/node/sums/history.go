@@ -85,10 +85,13 @@ func (t *Table) KeysThrough(revision fleet.Revision) *KeySum {
 	return &KeySum{t.compacted, sum.Sum}
 }
 
-// Differs is false if either is nil, or they follow different compactions.
-func (k *KeySum) Differs(other *KeySum) bool {
-	return k != nil && other != nil && k.Compacted == other.Compacted && k.Sum != other.Sum
+// Comparable is false if either is nil, or they follow different compactions.
+func (k *KeySum) Comparable(other *KeySum) bool {
+	return k != nil && other != nil && k.Compacted == other.Compacted
 }
+
+// Differs is false unless they are comparable.
+func (k *KeySum) Differs(other *KeySum) bool { return k.Comparable(other) && k.Sum != other.Sum }
 
 // Verdict is the result of a comparison.
 type Verdict int

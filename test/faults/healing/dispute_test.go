@@ -19,7 +19,7 @@ import (
 	"requorum/internal/lab/drill/traffic"
 )
 
-// Under load, a leader whose sums are right differs from the others.
+// Under load, a leader whose sums are right differs from a follower, and the third voter is wrong alike.
 // Nobody may be answered while every process is restarted and the quorum is lost. A person then keeps the
 // right copy, and the drill reads every value back.
 func TestNoCopyAnswersWhileAPersonIsAwaited(t *testing.T) {
@@ -117,6 +117,7 @@ func choiceLapses(p patient) {
 }
 
 // dispute waits for the altered member to shut the cluster, which it does at its start and with no operator at work.
+// It then puts the right copy in the minority.
 func (p patient) dispute() (wrong, right drill.Member) {
 	p.until("it runs again", func() bool {
 		wrong = p.members(drill.Previous)[0]
@@ -124,10 +125,13 @@ func (p patient) dispute() (wrong, right drill.Member) {
 	})
 	require.False(p, p.answers(p.dial(wrong.ClientURL)), "the wrong copy answers")
 	p.shut()
+	others := slices.DeleteFunc(p.members(drill.All), func(m drill.Member) bool { return m.Volume == wrong.Volume })
+	p.preloaded()
+	require.NoError(p, p.d.Corrupt(p.ctx, others[1:], drill.WrongSound))
 	p.crown(wrong.Volume)
 	p.resume()
 	p.until("a person is asked", func() bool { return p.record().Dispute != "" })
-	return wrong, slices.DeleteFunc(p.members(drill.All), func(m drill.Member) bool { return m.Volume == wrong.Volume })[0]
+	return wrong, others[0]
 }
 
 // onRecord leaves out the retired volumes, which a dispute keeps.

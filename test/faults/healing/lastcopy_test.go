@@ -97,12 +97,7 @@ func (p patient) leaveOneRight(takeAway func(drill.Member) error) drill.Member {
 	p.pause()
 	right := p.follower()
 	wrong := slices.DeleteFunc(p.members(drill.All), func(m drill.Member) bool { return m.Volume == right.Volume })
-	p.until("each database has the first values", func() bool {
-		return !slices.ContainsFunc(p.members(drill.All), func(m drill.Member) bool {
-			content, _ := os.ReadFile(etcddir.DatabasePath(volume.DataDir(m.Dir)))
-			return !bytes.Contains(content, []byte("preload/"))
-		})
-	})
+	p.preloaded()
 	require.NoError(p, p.d.Harm(p.ctx, []drill.Member{right}, func() error { return takeAway(right) }))
 	require.NoError(p, p.d.Corrupt(p.ctx, wrong, drill.WrongSound))
 	stable := p.dial("")
@@ -115,6 +110,15 @@ func (p patient) leaveOneRight(takeAway func(drill.Member) error) drill.Member {
 	})
 	p.command("backup", string(p.name))
 	return right
+}
+
+func (p patient) preloaded() {
+	p.until("each database has the first values", func() bool {
+		return !slices.ContainsFunc(p.members(drill.All), func(m drill.Member) bool {
+			content, _ := os.ReadFile(etcddir.DatabasePath(volume.DataDir(m.Dir)))
+			return !bytes.Contains(content, []byte("preload/"))
+		})
+	})
 }
 
 // shut waits until the alarm is raised, and checks that nobody is answered.

@@ -27,3 +27,5 @@ Old mirrors stay until the base is stored. With no base, `salvage` follows the m
 
 **Tests.** `operator` `TestAHistoryThatBeganAgainGetsABaseAtOnceEvenInAnOutage`, `cli` `TestSalvageWithNoBaseGoesBackToTheStoreOrNamesTheGap`, and `acceptance` `TestOldMirrorsGoOnceARebuiltClusterHasABase`, which failed before.
 `TestARebuiltClusterOutlivesItsVolumesBeforeItHasABase` checks the salvage, and has the rest as an expected failure. `TestWithNoBaseLeftAMirrorIsSalvaged` took exit 0 though the earlier writes were missing, and now requires the gap to be named.
+
+**The fix had a bug,** which a model tester of it found: while the newest backup's record could not be read, the search for a base failed, and no routine snapshot was taken. One is now taken anyway. `TestABaseIsTriedThoughTheNewestBackupCannotBeRead` shows it.

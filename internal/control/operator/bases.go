@@ -42,11 +42,11 @@ func (o *Operator) takeBase(ctx context.Context, c fleet.Cluster, want baseWant)
 	newest, err := within(ctx, tidyTimeout, func(ctx context.Context) (*fleet.Backup, error) {
 		return o.backups.Newest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
 	})
-	if err != nil || want.metBy(newest, c) {
-		return err
+	if err == nil && want.metBy(newest, c) { // a record that can't be read is no reason to take none
+		return nil
 	}
 	request := o.Backups.request(c)
-	request.Routine = want.began == 0 && !o.hints.survey(c).archiveGap // the archive may lead here after all
+	request.Routine = err == nil && want.began == 0 && !o.hints.survey(c).archiveGap // the archive may lead here after all
 	_, err = o.backUp(ctx, c, request)
 	return err
 }

@@ -15,3 +15,6 @@ limited by the steps under way. When the hosts came back with every write, that 
 **Cost.** When a second machine comes, the source has yet to boot. **What remains.** A machine that dies between the decision and the opening still leaves the loss decided.
 
 **Tests.** `TestAnOverrideThatCouldNotOpenDecidesNoLoss` and `TestRoomBesideAClustersOwnMemberIsNoRoom`.
+
+**The fix was not whole.** A model tester of it brought back one host, with every write, and 2 of 12 waiting overrides were decided by that very return. One look saw the host live and its volume still silent.
+An override that has waited now waits 5 s more once it has machines. The same planner test shows it. A host whose volumes take longer than that to answer still comes too late.

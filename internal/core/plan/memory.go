@@ -46,12 +46,16 @@ const (
 	unmirrored                         // it waits for a mirror
 	fenced                             // the leases of members that were given up are running out
 	revoked                            // so are those of tenants that an override revoked
+	cramped                            // an override has lacked machines, and is not decided yet
+	roomy                              // it has them now
 )
 
 // How long each condition must last before the planner acts on it. Safety rests on none of them.
 const (
 	// silentGrace: the machine of a member that the cluster can do without is silent.
 	silentGrace = 3 * time.Second
+	// settleGrace: a machine has come that an override waited for. It may bring the volume that makes the override needless.
+	settleGrace = 5 * time.Second
 	// hungGrace: a member's process exists and does not answer, in a cluster that needs it.
 	hungGrace = 3 * time.Second
 	// restartGrace: the same, in a cluster with a quorum.

@@ -42,11 +42,21 @@ func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) 
 		// Only a person or a missing volume ends this wait, so it must not pass for a recovery under way.
 		p.out.Verdict, p.out.Block = Blocked, &o.Block
 		p.conclude("The override waits: %s. Once those are off, override again with --confirm-stopped.", f.Why)
-	case holds && p.lacksMachines(origin.Source):
+	case holds && p.awaitsMachines(origin.Source):
 		p.conclude("The override waits for machines: it opens on two voters, and too few live ones have room. It lapses if the cluster can be recovered first.")
 	case holds:
 		p.decide(c, origin, "overridden by "+o.By+": "+o.Block.Why, &o)
 	}
+}
+
+// awaitsMachines holds while an override lacks them, and a moment longer: a host is seen to be live before its volumes answer.
+func (p *planner) awaitsMachines(source fleet.VolumeID) bool {
+	waiting, lacks := Condition{timer: cramped, Generation: p.Cluster.Generation}, p.lacksMachines(source)
+	if _, lacked := p.before[waiting]; !lacks && !lacked {
+		return false
+	}
+	p.since(waiting)
+	return !p.lasted(roomy, "", !lacks, settleGrace)
 }
 
 // lacksMachines reports whether an override from a volume, or else from a backup, could not open. Its loss is then

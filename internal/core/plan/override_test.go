@@ -149,5 +149,7 @@ func TestAnOverrideThatCouldNotOpenDecidesNoLoss(t *testing.T) {
 	require.Contains(t, s.last.Conclusion, "waits for machines")
 	silence(false)
 	s.next()
+	require.Nil(t, s.last.Certificate, "the machine that came may have a member's volume, which has yet to be heard")
+	s.after(settleGrace)
 	require.NotNil(t, s.last.Certificate.Override)
 }

@@ -9,3 +9,5 @@
 | On a local fleet, `machines` and `token` blamed another release | Only the hosts' driver has those calls | They say that no machines join such a fleet, and exit 2 | `TestTheCommandsOfHostsSayThatAFleetIsOfAnotherKind` |
 
 `TestAPlanAfterAnOverridePromisesNoMoreThanThatKept` and `TestAPlanComparesTheSurvivorWithTheBackup` waited for unusable volumes in their scenes. Those are now out of reach, and both assert the same.
+
+**The fix had a bug,** which a model tester of it found: `plan` said that waiting could not help, though the keeper of a wiped volume's mirror was only off. Such a volume is now awaited. `TestAPlanWaitsForTheMirrorOfAWipedVolume` shows it.

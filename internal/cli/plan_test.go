@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 )
 
 func TestAPlanAfterAnOverridePromisesNoMoreThanThatKept(t *testing.T) {
@@ -44,4 +45,13 @@ func TestAPlanDoesNotWaitForVolumesThatAreWiped(t *testing.T) {
 		}
 	}
 	require.Equal(t, "1 of a.2, once back", optionsOf(look, time.Now())[0].From)
+}
+
+func TestAPlanWaitsForTheMirrorOfAWipedVolume(t *testing.T) {
+	look := admintest.Blocked("a", fleet.Empty, "m0", "m1", "m2")
+	mirror := fleet.Mirror{State: fleet.InForce, Of: fleet.Identity{Volume: "a.2", Member: fleet.NewMemberID(look.Record.Opened, 2)}}
+	look.Mirrors = []message.MirrorLine{{Mirror: mirror, Problem: fleet.Refuse(fleet.OutOfReach, "its keeper is off")}}
+	require.Equal(t, "1 of a.2, once back", optionsOf(look, time.Now())[0].From)
+	look.Mirrors[0].Problem = fleet.Refuse(fleet.Empty, "it holds no log")
+	require.Equal(t, "no missing volume would be enough", optionsOf(look, time.Now())[0].From)
 }

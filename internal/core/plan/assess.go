@@ -58,10 +58,13 @@ func Assess(o Observation, memory Memory) message.Assessment {
 }
 
 // Awaited returns the missing volumes of a blocked cluster that may yet return, if they would be enough. One that
-// has been read, and is wiped or damaged, is back already.
+// has been read, and is wiped or damaged, is back already, unless its mirror may yet speak for it.
 func Awaited(a message.Assessment) []fleet.VolumeID {
 	awaited := slices.DeleteFunc(slices.Clone(a.Block.Missing), func(v fleet.VolumeID) bool {
-		return slices.ContainsFunc(a.Volumes, func(line message.VolumeLine) bool {
+		mirrored := slices.ContainsFunc(a.Mirrors, func(line message.MirrorLine) bool {
+			return line.Of.Volume == v && line.State == fleet.InForce && line.Of.Generation() == a.Record.Opened && (line.Problem == nil || !definite(line.Problem.Reason))
+		})
+		return !mirrored && slices.ContainsFunc(a.Volumes, func(line message.VolumeLine) bool {
 			return line.Volume == v && line.Problem != nil && definite(line.Problem.Reason)
 		})
 	})

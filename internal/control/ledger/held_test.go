@@ -170,8 +170,9 @@ func TestAStoreThatIsLateStillStopsAnOldCopy(t *testing.T) {
 		opened, err := b.stores[0].Get(t.Context(), "a")
 		require.NoError(t, err)
 		require.Eventually(t, func() bool {
-			floors, _ := b.configs[0].Backups.LedgerFloors(t.Context(), b.configs[0].Credentials.Fleet)
-			return slices.ContainsFunc(floors, func(f fleet.LedgerFloor) bool { return f.Revision >= int64(opened.Version) })
+			var stored storedFloors
+			_ = stored.read(t.Context(), b.configs[0].Backups, b.configs[0].Credentials.Fleet)
+			return slices.ContainsFunc(stored.floors(), func(f fleet.LedgerFloor) bool { return f.Revision >= int64(opened.Version) })
 		}, patience, 10*time.Millisecond)
 	})
 	b.sendAway(true)

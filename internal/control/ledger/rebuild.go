@@ -140,7 +140,7 @@ func (s *Store) highestFloor(ctx context.Context) (int64, error) {
 		return 0, fmt.Errorf("listing the fleet's machines: %w", err)
 	}
 	nothing := fleet.LedgerHistory{Fleet: s.replica.credentials.Fleet} // it raises no floor, and lacks every one
-	holders, stored := make([]fleet.LedgerFloor, len(machines)), []fleet.LedgerFloor(nil)
+	holders, stored := make([]fleet.LedgerFloor, len(machines)), new(storedFloors)
 	var asking sync.WaitGroup
 	for i, m := range machines {
 		asking.Go(func() {
@@ -152,10 +152,10 @@ func (s *Store) highestFloor(ctx context.Context) (int64, error) {
 	if s.surveyor.Backups != nil {
 		brief, cancel := context.WithTimeout(ctx, s.storeTimeout)
 		defer cancel()
-		stored, _ = s.surveyor.Backups.LedgerFloors(brief, nothing.Fleet)
+		_ = stored.read(brief, s.surveyor.Backups, nothing.Fleet)
 	}
 	asking.Wait()
-	return max(nothing.Reached(holders), nothing.JudgeStored(stored).Reached), nil
+	return max(nothing.Reached(holders), nothing.JudgeStored(stored.floors()).Reached), nil
 }
 
 // surveyAfterLease loads what is left of the ledger. It then reads the backup store and every volume,

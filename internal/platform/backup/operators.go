@@ -2,7 +2,13 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"maps"
 	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"requorum/internal/core/fleet"
@@ -14,33 +20,38 @@ const floorSuffix = ".floor"
 
 func operatorsPrefix(id fleet.ID) string { return "~operators/" + url.PathEscape(string(id)) + "/" }
 
+func floorKey(id fleet.ID, by fleet.OperatorID) string {
+	return operatorsPrefix(id) + url.PathEscape(string(by)) + floorSuffix
+}
+
 // PutLedgerFloor replaces one operator's floor of the ledger (rule 17). Each has its own, so that none lowers another's.
 func (s *Store) PutLedgerFloor(ctx context.Context, by fleet.OperatorID, f fleet.LedgerFloor) error {
 	text, err := f.Encode()
 	if err != nil {
 		return err
 	}
-	return s.writeIfMarked(ctx, operatorsPrefix(f.Fleet)+url.PathEscape(string(by))+floorSuffix, text)
+	return s.writeIfMarked(ctx, floorKey(f.Fleet, by), text)
 }
 
-// LedgerFloors returns every operator's floor that is not damaged.
-func (s *Store) LedgerFloors(ctx context.Context, id fleet.ID) (floors []fleet.LedgerFloor, _ error) {
-	objects, err := s.operatorsObjects(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	for key := range objects {
-		if !strings.HasSuffix(key, floorSuffix) {
-			continue
-		}
-		floor, err := readChecked(ctx, s, key, fleet.ParseLedgerFloor)
-		if err != nil {
-			return nil, err
-		} else if floor != nil {
-			floors = append(floors, *floor)
+// LedgerFloorOwners lists the operators that have a floor here.
+func (s *Store) LedgerFloorOwners(ctx context.Context, id fleet.ID) (owners []fleet.OperatorID, _ error) {
+	keys, err := s.operatorsKeys(ctx, id)
+	for _, key := range keys {
+		name, _ := url.PathUnescape(strings.TrimSuffix(strings.TrimPrefix(key, operatorsPrefix(id)), floorSuffix))
+		if by := fleet.OperatorID(name); floorKey(id, by) == key {
+			owners = append(owners, by)
 		}
 	}
-	return floors, nil
+	return owners, err
+}
+
+// LedgerFloor reads one operator's floor. One that is damaged is the zero floor, which refutes nothing.
+func (s *Store) LedgerFloor(ctx context.Context, id fleet.ID, by fleet.OperatorID) (fleet.LedgerFloor, error) {
+	floor, err := readChecked(ctx, s, floorKey(id, by), fleet.ParseLedgerFloor)
+	if floor == nil {
+		return fleet.LedgerFloor{}, err
+	}
+	return *floor, nil
 }
 
 // CompleteKey names the object which says that the store has a trace of each of a fleet's clusters. Emptying the
@@ -54,14 +65,28 @@ func (s *Store) MarkComplete(ctx context.Context, id fleet.ID) error {
 
 // IsComplete reports whether a name that the store lacks was never one of the fleet's.
 func (s *Store) IsComplete(ctx context.Context, id fleet.ID) (bool, error) {
-	objects, err := s.operatorsObjects(ctx, id)
-	return objects[CompleteKey(id)] != nil, err
+	keys, err := s.operatorsKeys(ctx, id)
+	return slices.Contains(keys, CompleteKey(id)), err
 }
 
-// operatorsObjects checks the mark first, since a store that is mounted in between would seem to have none.
-func (s *Store) operatorsObjects(ctx context.Context, id fleet.ID) (listing, error) {
+// operatorsKeys checks the mark first, since a store that is mounted in between would seem to have none.
+// In a directory it reads only the names, so that a file which fails or hangs hides no other.
+func (s *Store) operatorsKeys(ctx context.Context, id fleet.ID) ([]string, error) {
 	if err := s.marked(ctx); err != nil {
 		return nil, err
 	}
-	return s.objects(ctx, operatorsPrefix(id))
+	if s.dir == "" {
+		objects, err := s.objects(ctx, operatorsPrefix(id))
+		return slices.Collect(maps.Keys(objects)), err
+	}
+	return watched(ctx, s, func(context.Context, *progress) (keys []string, _ error) {
+		entries, err := os.ReadDir(filepath.Join(s.dir, operatorsPrefix(id)))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		}
+		for _, entry := range entries {
+			keys = append(keys, operatorsPrefix(id)+entry.Name())
+		}
+		return keys, err
+	})
 }

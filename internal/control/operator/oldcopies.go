@@ -18,19 +18,36 @@ func (w *worker) compareOld(ctx context.Context, c fleet.Cluster, agent string, 
 	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
 	found, err := w.o.likeness(ctx, c, agent, req, false)
-	if err == nil && found.Fault == nil && req.Old.Generation() == c.Origin.After {
-		var t fleet.Testimony
-		t, err = api.Testify.Call(ctx, w.o.Agents, agent, message.TestifyRequest{VolumeRef: message.VolumeRef{UID: c.UID, Volume: req.Old.Volume}})
-		if t.Disk != nil {
-			found.Commit = t.Disk.Commit
-		} else if t.Fault != nil && t.Fault.Reason == fleet.Unchecked && found.Differs == nil {
-			found.Fault = t.Fault
-		}
+	if err == nil {
+		found, err = w.o.withCommit(ctx, c, agent, req.Old, found, w.o.store.Certificates)
 	}
 	if err == nil {
 		w.keep(req.Old.Volume, func(r *result) { r.likeness, r.comparedIn = &found, c.Generation })
 	}
 	return err
+}
+
+// withCommit adds what a retired volume's log shows committed, if a recovery has ended its generation.
+func (o *Operator) withCommit(ctx context.Context, c fleet.Cluster, agent string, old fleet.Identity, found plan.Likeness,
+	certificates func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error),
+) (plan.Likeness, error) {
+	g := old.Generation()
+	if g == 0 || g > c.Origin.After || found.Fault != nil && found.Fault.Reason != fleet.Damaged { // its log may outlast a damaged row
+		return found, nil
+	}
+	if found.Next = c.Origin; g != c.Origin.After {
+		all, err := within(ctx, ledgerTimeout, func(ctx context.Context) ([]fleet.Certificate, error) { return certificates(ctx, c.Spec.Name) })
+		if found.Next = fleet.OriginAfter(c.UID, g, all); err != nil || found.Next.After != g {
+			return found, err
+		}
+	}
+	t, err := api.Testify.Call(ctx, o.Agents, agent, message.TestifyRequest{VolumeRef: message.VolumeRef{UID: c.UID, Volume: old.Volume}})
+	if t.Disk != nil {
+		found.Commit = t.Disk.Commit
+	} else if t.Fault != nil && t.Fault.Reason == fleet.Unchecked && found.Differs == nil {
+		found.Fault = t.Fault
+	}
+	return found, err
 }
 
 // likeness compares every row, or else the current ones. The first leads to the second if a compaction excused any.

@@ -39,6 +39,17 @@ type Origin struct {
 	Unwaited bool `json:"unwaited,omitzero"`
 }
 
+// OriginAfter returns what a cluster went on from when its generation g ended, or zero if no certificate says.
+// Of several, all but the last were abandoned.
+func OriginAfter(uid ClusterUID, g Generation, certificates []Certificate) (last Origin) {
+	for _, c := range certificates {
+		if c.Case.UID == uid && c.Origin.After == g {
+			last = c.Origin
+		}
+	}
+	return last
+}
+
 // Certificate is the immutable record of why a generation was created.
 type Certificate struct {
 	Cluster    ClusterName `json:"cluster"`

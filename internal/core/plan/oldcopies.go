@@ -30,6 +30,8 @@ type Likeness struct {
 	Differs *fleet.Difference
 	// Commit is the last entry that its log shows committed. Its database may be seconds behind that.
 	Commit fleet.Position
+	// Next is what the cluster went on from when the volume's generation ended. It is zero if that is not known.
+	Next fleet.Origin
 }
 
 // dispensable reports whether a retired volume holds nothing that the members lack, and otherwise
@@ -82,13 +84,13 @@ func (p *planner) dispose(r *fleet.Retired) {
 	}
 }
 
-// holdsMore reports whether a retired volume committed an entry that the last recovery went on without. That takes
+// holdsMore reports whether a retired volume committed an entry that its generation's recovery went on without. That takes
 // another volume which undid its writes unseen (rule 7), and this one is then their only copy. An override
 // keeps every volume but those that the record calls fresh, and nothing compares a copy from before it.
 func (p *planner) holdsMore(r fleet.Retired) bool {
-	s, origin := p.Volumes[r.Volume], p.Cluster.Origin
-	return !r.Deleting && !p.Cluster.Deleting && s.Likeness != nil && s.Agent != nil && (origin.MinRevision == 0 || r.Fresh) &&
-		s.Agent.Identity.Generation() == origin.After && !origin.Log.Holds(s.Likeness.Commit)
+	found := p.Volumes[r.Volume].Likeness
+	return !r.Deleting && !p.Cluster.Deleting && found != nil && found.Next.After != 0 && (found.Next.MinRevision == 0 || r.Fresh) &&
+		!found.Next.Log.Holds(found.Commit)
 }
 
 // dissents reports whether a retired volume was found to differ from the members, in entries that are

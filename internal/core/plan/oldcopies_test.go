@@ -73,12 +73,13 @@ func TestWhatAnAbandonedGenerationAppliedIsNoDispute(t *testing.T) {
 
 func TestARetiredVolumeWhoseLogCommittedMoreThanTheClusterHasIsKept(t *testing.T) {
 	for commit, kept := range map[int]bool{12: false, 13: true} {
-		s := healthy(3)
-		s.Cluster.Origin = fleet.Origin{After: 1, Log: logTo(12)}
-		s.retired(9, &Likeness{Commit: entry(commit)})
-		s.next()
-		require.Equal(t, kept, s.Cluster.Retired[0].Keep)
-		require.Equal(t, !kept, s.Cluster.Retired[0].Deleting)
+		for _, fault := range []*fleet.Refusal{nil, fleet.Refuse(fleet.Damaged, "a row fails its checksum")} {
+			s := healthy(3)
+			s.retired(9, &Likeness{Fault: fault, Commit: entry(commit), Next: fleet.Origin{After: 1, Log: logTo(12)}})
+			s.next()
+			require.Equal(t, kept, s.Cluster.Retired[0].Keep)
+			require.Equal(t, !kept, s.Cluster.Retired[0].Deleting)
+		}
 	}
 }
 
@@ -93,8 +94,7 @@ func TestARetiredVolumeThatTheRecordCallsFreshIsReadBeforeItIsDeleted(t *testing
 func TestAVolumeThatAnOverrideTookForFreshIsKeptIfItCommittedMore(t *testing.T) {
 	for commit, kept := range map[fleet.Position]bool{{}: false, entry(12): false, entry(13): true} {
 		s := healthy(3)
-		s.Cluster.Origin = fleet.Origin{After: 1, Log: logTo(12), MinRevision: 1e9}
-		s.retired(9, &Likeness{Commit: commit})
+		s.retired(9, &Likeness{Commit: commit, Next: fleet.Origin{After: 1, Log: logTo(12), MinRevision: 1e9}})
 		s.Cluster.Retired[0].Fresh = true
 		s.next()
 		require.Equal(t, kept, s.Cluster.Retired[0].Keep)

@@ -1,0 +1,57 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
+)
+
+// testifying is an agent that gives one testimony.
+type testifying fleet.Testimony
+
+func (t testifying) RoundTrip(*http.Request) (*http.Response, error) {
+	body, err := json.Marshal(fleet.Testimony(t))
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body))}, err
+}
+
+func TestARetiredVolumesLogIsHeldAgainstTheRecoveryOfItsOwnGeneration(t *testing.T) {
+	at := func(i fleet.Index) fleet.Position {
+		return fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: i}
+	}
+	first, second := fleet.Origin{After: 1, Log: fleet.LogAt(at(12))}, fleet.Origin{After: 3, Log: fleet.LogAt(at(40))}
+	certificates := func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error) {
+		return []fleet.Certificate{
+			{Generation: 2, Case: fleet.Case{UID: "uid"}, Origin: fleet.Origin{After: 1, Log: fleet.LogAt(at(14))}},
+			{Generation: 3, Case: fleet.Case{UID: "uid"}, Origin: first},
+			{Generation: 4, Case: fleet.Case{UID: "uid"}, Origin: second},
+			{Generation: 5, Case: fleet.Case{UID: "a namesake"}, Origin: fleet.Origin{After: 1, Log: fleet.LogAt(at(99))}},
+		}, nil
+	}
+	o := &Operator{}
+	o.Agents = &http.Client{Transport: testifying{Disk: &fleet.Disk{Commit: at(13)}}}
+	damaged := fleet.Refuse(fleet.Damaged, "a row fails its checksum")
+	for name, c := range map[string]struct {
+		of     fleet.Generation
+		origin fleet.Origin
+		want   plan.Likeness
+	}{
+		"one recovery ago":        {1, first, plan.Likeness{Commit: at(13), Next: first}},
+		"two recoveries ago":      {1, second, plan.Likeness{Commit: at(13), Next: first}},
+		"with a damaged row":      {1, first, plan.Likeness{Fault: damaged, Commit: at(13), Next: first}},
+		"of one that never began": {2, second, plan.Likeness{}},
+		"of this generation":      {4, second, plan.Likeness{}},
+	} {
+		old := fleet.Identity{UID: "uid", Volume: "a.1", Member: fleet.NewMemberID(c.of, 1)}
+		found, err := o.withCommit(t.Context(), fleet.Cluster{UID: "uid", Origin: c.origin}, "agent", old, plan.Likeness{Fault: c.want.Fault}, certificates)
+		require.NoError(t, err, name)
+		require.Equal(t, c.want, found, name)
+	}
+}

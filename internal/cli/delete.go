@@ -83,7 +83,8 @@ func deleteCommand(g *globals) *cobra.Command {
 			}
 			record := history.Record
 			if !destroy {
-				refusal := fleet.Refuse(fleet.Mismatch, "deleting %s destroys its %s for good, so it needs --destroy-data", name, counted(len(record.Members), "volume"))
+				own := slices.DeleteFunc(record.Members, func(m fleet.Member) bool { return record.IsNamesakes(m.Volume) })
+				refusal := fleet.Refuse(fleet.Mismatch, "deleting %s destroys its %s for good, so it needs --destroy-data", name, counted(len(own), "volume"))
 				return g.try(refusal, "delete %s --destroy-data", name)
 			}
 			d := deletion{ClusterRef: refOf(record), NoLastBackup: whyNoLastBackup(record, noBackup)}

@@ -84,6 +84,15 @@ func (v VolumeID) Tagged() bool { return v != v.Short() }
 // MadeFor reports whether the volume's name says that it was made for this very cluster.
 func (v VolumeID) MadeFor(uid ClusterUID) bool { return v.Tagged() && v == v.Of(uid) }
 
+// UnknownUID stands for the UID of a cluster that a rebuild found, until a volume or a backup gives it.
+func UnknownUID(name ClusterName) ClusterUID { return "unknown-" + ClusterUID(name) }
+
+// KnowsUID reports whether the record is that of one particular cluster of its name.
+func (c Cluster) KnowsUID() bool { return c.UID != "" && c.UID != UnknownUID(c.Spec.Name) }
+
+// IsNamesakes reports whether the volume's name says that it was made for another cluster of this name.
+func (c Cluster) IsNamesakes(v VolumeID) bool { return c.KnowsUID() && v.Tagged() && !v.MadeFor(c.UID) }
+
 // NeverIssued reports whether the volume was made for the cluster by a decision that the record lacks.
 // Unlike a Contradiction, it takes only the scheduler's word.
 func (c Cluster) NeverIssued(v VolumeID) bool {

@@ -45,6 +45,8 @@ func (p *planner) deleteRetired() {
 		s := p.Volumes[r.Volume]
 		switch {
 		case r.Keep && !p.Cluster.Deleting, !slices.Contains(p.Cluster.Retired, r), s.Moving != nil:
+		case p.Cluster.IsNamesakes(r.Volume):
+			return !p.Cluster.Deleting // the ledger would take it for a sign that the deletion is over
 		case p.holdsNamesake(r.Volume):
 			return true
 		case s.Where.Status == scheduling.Available:
@@ -85,10 +87,10 @@ func (p *planner) freeUnused() {
 // that name. Only names with no tag were ever used twice, and only an old ledger has both on record.
 func (p *planner) holdsNamesake(v fleet.VolumeID) bool {
 	c, agent := p.Cluster, p.Volumes[v].Agent
-	return c.Deleting && c.Unproved == nil && !v.Tagged() && agent != nil && agent.Identity.Volume == v && agent.Identity.UID != c.UID
+	return c.Deleting && c.KnowsUID() && !v.Tagged() && agent != nil && agent.Identity.Volume == v && agent.Identity.UID != c.UID
 }
 
-// deleteCluster seals the members that it can, and destroys every volume. The record stays until no
+// deleteCluster seals the members that it can, and destroys every volume but a namesake's. The record stays until no
 // member can answer a client (rule 11): it is all that keeps the name from being used again.
 func (p *planner) deleteCluster() {
 	c := p.Cluster
@@ -104,14 +106,15 @@ func (p *planner) deleteCluster() {
 		}
 	}
 	p.deleteRetired()
-	p.conclude("The cluster is being deleted, with %d volumes to go.", len(p.next.Retired))
-	away := slices.DeleteFunc(slices.Clone(c.Retired), func(r fleet.Retired) bool {
+	p.conclude("The cluster is being deleted, with %d volumes to go.", len(ownRetired(p.next)))
+	own := ownRetired(c)
+	away := slices.DeleteFunc(slices.Clone(own), func(r fleet.Retired) bool {
 		return !p.lasted(stranded, r.Volume, p.Volumes[r.Volume].Where.Status == scheduling.Unreachable, replaceGrace)
 	})
 	switch {
-	case len(c.Members)+len(c.Mirrors) == 0 && len(away) > 0 && len(away) == len(c.Retired):
+	case len(c.Members)+len(c.Mirrors) == 0 && len(away) > 0 && len(away) == len(own):
 		p.giveUp(away)
-	case len(c.Members)+len(c.Retired)+len(c.Mirrors) > 0:
+	case len(c.Members)+len(own)+len(c.Mirrors) > 0:
 	case c.Fenced || c.Opened == 0 && c.Unproved == nil:
 		p.out.Forget = true
 	case c.ConfirmedStopped:
@@ -125,6 +128,11 @@ func (p *planner) deleteCluster() {
 	default:
 		p.conclude("The cluster's volumes are gone, but no majority of its members was sealed, and a paused one would wake with its lease still good. Once they are off, delete it again with --confirm-stopped.")
 	}
+}
+
+// ownRetired leaves out a namesake's volumes, which a rebuild puts on record if it can't read them.
+func ownRetired(c fleet.Cluster) []fleet.Retired {
+	return slices.DeleteFunc(slices.Clone(c.Retired), func(r fleet.Retired) bool { return c.IsNamesakes(r.Volume) })
 }
 
 // giveUp ends a deletion that waits only for volumes out of reach. Their members could come back with

@@ -136,3 +136,31 @@ func TestASealedMirrorHoldsAnOpenRecordAndIsNotReleased(t *testing.T) {
 	require.True(t, s.Cluster.Held())
 	require.Equal(t, before, s.Cluster.Mirrors)
 }
+
+func TestANamesakesVolumeIsNeverDestroyed(t *testing.T) {
+	theirs, untagged := fleet.NewVolumeID("c", 1).Of("later"), fleet.NewVolumeID("c", 2)
+	destroys := func(v fleet.VolumeID, change func(*scene)) bool {
+		s := healthy(3)
+		s.Cluster.Retired = []fleet.Retired{{Volume: v}}
+		s.Volumes[v] = Seen{
+			Where: scheduling.Volume{ID: v, Status: scheduling.Available, Machine: machineID(4)},
+			Agent: &message.VolumeState{Mounted: true, Identity: fleet.Identity{UID: "later", Volume: v}},
+		}
+		change(s)
+		s.next()
+		s.after(2 * lease)
+		require.Equal(t, s.Cluster.Deleting && s.Cluster.KnowsUID(), s.last.Forget)
+		return slices.ContainsFunc(s.last.Steps, func(step Step) bool { return step.Schedule == scheduling.Delete })
+	}
+	deleted := func(s *scene) {
+		s.Cluster.Members, s.Cluster.Unproved, s.Cluster.Deleting, s.Cluster.ConfirmedStopped = nil, &fleet.Block{}, true, true
+		s.next()
+	}
+	require.False(t, destroys(theirs, deleted))
+	require.False(t, destroys(untagged, deleted))
+	require.False(t, destroys(theirs, func(*scene) {}), "a rebuild took it for a member by its address, and it was replaced")
+	require.True(t, destroys(theirs, func(s *scene) {
+		s.Cluster.UID = fleet.UnknownUID("c")
+		deleted(s)
+	}), "the record stands for whichever cluster its volumes hold")
+}

@@ -50,7 +50,7 @@ func (r reading) doubt() *fleet.Block {
 		b.Cause = fleet.Empty
 	}
 	if strangers := r.strangers(); len(strangers) > 0 {
-		b.Why += fmt.Sprintf(". Volumes %s are of another cluster of this name, which may be the later one: an override would not have its writes", strangers)
+		b.Why += fmt.Sprintf(". Volumes %s are of another cluster of this name, which may be the later one: an override would not have its writes, and a deletion leaves them alone", strangers)
 	}
 	b.Why = "the ledger's record was rebuilt, and the cluster's state is not proved: " + b.Why
 	facts := fmt.Append(nil, r.old.Spec.Name, " ", r.opened, r.newest, r.unread, r.lost)

@@ -11,9 +11,6 @@ import (
 
 // A name may have been several clusters', one after another, and a backup store may serve several fleets.
 
-// nameless stands for the UID of a cluster until a volume or a backup gives it.
-func nameless(name fleet.ClusterName) fleet.ClusterUID { return "unknown-" + fleet.ClusterUID(name) }
-
 // living leaves out all that belongs to another fleet, or to a deleted cluster other than the one on record.
 func (f Findings) living(recorded fleet.ClusterUID) Findings {
 	dead := slices.Clone(f.Deleted)
@@ -28,7 +25,7 @@ func (f Findings) living(recorded fleet.ClusterUID) Findings {
 	f.Volumes = slices.DeleteFunc(slices.Clone(f.Volumes), func(v Finding) bool {
 		// A destroyed volume stays listed. If only such are left, they are those of a deleted cluster that
 		// can't be matched: for want of a tag, or of its UID.
-		unmatched := !v.Where.ID.Tagged() && len(dead) > 0 || slices.Contains(dead, nameless(f.Name))
+		unmatched := !v.Where.ID.Tagged() && len(dead) > 0 || slices.Contains(dead, fleet.UnknownUID(f.Name))
 		return onlyDestroyed && unmatched || slices.ContainsFunc(dead, v.Where.ID.MadeFor)
 	})
 	return f
@@ -63,7 +60,7 @@ func (f Findings) meant(left fleet.RecordCopy) fleet.ClusterUID {
 		return recorded
 	case best != "":
 		return best
-	case len(f.Stored) == 0 && (recorded == "" || recorded == nameless(f.Name)) && len(f.Volumes) > 0:
+	case len(f.Stored) == 0 && (recorded == "" || recorded == fleet.UnknownUID(f.Name)) && len(f.Volumes) > 0:
 		for _, m := range f.Mirrors {
 			if slices.ContainsFunc(f.Volumes, func(v Finding) bool { return v.Where.ID.MadeFor(m.Of.UID) }) {
 				return m.Of.UID
@@ -74,7 +71,7 @@ func (f Findings) meant(left fleet.RecordCopy) fleet.ClusterUID {
 		return recorded
 	}
 	newest := slices.MaxFunc(f.Stored, func(a, b Stored) int { return cmp.Or(cmp.Compare(a.version(), b.version()), a.at().Compare(b.at())) })
-	if recorded == "" || recorded == nameless(f.Name) || newest.version() > left.Version {
+	if recorded == "" || recorded == fleet.UnknownUID(f.Name) || newest.version() > left.Version {
 		return newest.UID
 	}
 	return recorded
@@ -107,9 +104,7 @@ func (r *reading) disown(s succession, all *Findings) {
 
 // strangers returns the unread volumes that were made for another cluster, of which no record says whether it is earlier or later.
 func (r reading) strangers() []fleet.VolumeID {
-	return slices.DeleteFunc(slices.Clone(r.unread), func(v fleet.VolumeID) bool {
-		return !v.Tagged() || v.MadeFor(r.old.UID) || r.old.UID == "" || r.old.UID == nameless(r.old.Spec.Name)
-	})
+	return slices.DeleteFunc(slices.Clone(r.unread), func(v fleet.VolumeID) bool { return !r.old.IsNamesakes(v) })
 }
 
 func (s Stored) version() int64 {
@@ -154,7 +149,7 @@ func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) flee
 		}
 	}
 	c := newest.Record.Clone()
-	if was := left.Record; was.UID == uid || was.UID == nameless(f.Name) {
+	if was := left.Record; was.UID == uid || was.UID == fleet.UnknownUID(f.Name) {
 		c.Deleting = c.Deleting || was.Deleting
 	}
 	return c

@@ -98,7 +98,7 @@ func (r reading) record(doubt *fleet.Block) fleet.Cluster {
 		c.FenceThrough--
 	}
 	if doubt != nil { // which stops every generation, until it is lifted
-		c.UID, c.FenceThrough = cmp.Or(c.UID, nameless(c.Spec.Name)), 0
+		c.UID, c.FenceThrough = cmp.Or(c.UID, fleet.UnknownUID(c.Spec.Name)), 0
 	}
 
 	var serial uint32

@@ -32,7 +32,7 @@ func (f Findings) claims(left fleet.RecordCopy) map[fleet.ClusterUID]claim {
 	claims := map[fleet.ClusterUID]claim{}
 	for _, kept := range append(f.copies(), left) {
 		c := kept.Record
-		if c.UID == "" || c.UID == nameless(f.Name) {
+		if c.UID == "" || c.UID == fleet.UnknownUID(f.Name) {
 			continue
 		}
 		claim := claims[c.UID]

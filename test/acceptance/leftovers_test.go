@@ -1,0 +1,129 @@
+package acceptance
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/core/message"
+	"requorum/internal/platform/hosts"
+)
+
+// smallHosts is one operator and three machines, with no gateway.
+type smallHosts struct {
+	user
+	store, operator string
+	machines        []string
+	// stop has a function for each part's directory.
+	stop map[string]func()
+}
+
+var smallHostsFlags = []string{"--lease", "2s", "--backup-every", "0"}
+
+// onSmallHosts takes a thousand ports, from the given one.
+func onSmallHosts(t *testing.T, port int) smallHosts {
+	u, host, sites := onHosts(t, 1)
+	h := smallHosts{user: u, store: t.TempDir(), operator: filepath.Join(u.dir, "operators", "op0"), stop: map[string]func(){}}
+	u.run("init", "--operator", fmt.Sprint("a=", host, ":", port), "--backup-url", h.store, "--endpoint", host+":{port}")
+	h.stop[h.operator] = u.serve(h.operator, smallHostsFlags...)
+	u.eventually(func(t *assert.CollectT) { report[[]hosts.MachineState](t, u, "machines") })
+	token := u.file(u.run("token"))
+	for i, zone := range []string{"a", "b", "c"} {
+		dir := filepath.Join(sites, zone)
+		u.run("join", dir, "--token-file", token, "--name", "in-"+zone, "--zone", zone, "--host", host, "--port", fmt.Sprint(port+100+300*i))
+		h.machines, h.stop[dir] = append(h.machines, dir), u.serve(dir)
+	}
+	return h
+}
+
+func (h smallHosts) create() {
+	h.run("apply", "-f", h.file("clusters: [{name: shop}]"))
+	h.await(message.Healthy, 1)
+}
+
+func (h smallHosts) awaitNone() {
+	h.eventually(func(t *assert.CollectT) { require.Empty(t, report[[]message.Summary](t, h.user, "list")) })
+}
+
+// saveCopy returns a function that makes a directory what it is now.
+func (u user) saveCopy(dir string) (putBack func()) {
+	saved := u.t.TempDir()
+	require.NoError(u.t, os.CopyFS(saved, os.DirFS(dir)))
+	return func() {
+		require.NoError(u.t, os.RemoveAll(dir))
+		require.NoError(u.t, os.CopyFS(dir, os.DirFS(saved)))
+	}
+}
+
+func (h smallHosts) members() *clientv3.Client {
+	tenant := report[access.Tenant](h.t, h.user, "env", "shop")
+	config, err := tenant.TLS()
+	require.NoError(h.t, err)
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: tenant.Members, TLS: config, Logger: zap.NewNop()})
+	require.NoError(h.t, err)
+	h.t.Cleanup(func() { _ = etcd.Close() })
+	return etcd
+}
+
+// rebuild starts the stopped operator with no ledger, and with whatever list of volumes it has.
+func (h smallHosts) rebuild() {
+	require.NoError(h.t, os.RemoveAll(filepath.Join(h.operator, "ledger")))
+	h.serve(h.operator, smallHostsFlags...)
+	h.eventually(func(t *assert.CollectT) {
+		out, err := h.try("ledger", "rebuild", "--accept-data-loss", "--reason", "its disk died")
+		require.NoError(t, err, out)
+	})
+}
+
+// savedRows returns the operator's list of volumes, once it has those that the machines do.
+func (h smallHosts) savedRows() (text []byte) {
+	h.eventually(func(t *assert.CollectT) {
+		text, _ = os.ReadFile(filepath.Join(h.operator, "hosts.json")) // empty fails below
+		volumes, _ := filepath.Glob(filepath.Join(filepath.Dir(h.machines[0]), "*", "volumes", "shop.*"))
+		require.Len(t, volumes, 3)
+		for _, v := range volumes {
+			require.Contains(t, string(text), filepath.Base(v))
+		}
+	})
+	return text
+}
+
+func TestDeletingARevivedClusterSparesItsUnreadNamesake(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 7000)
+	h.create()
+	forgetTheRest := h.saveCopy(filepath.Join(h.store, "shop"))
+	h.run("delete", "shop", "--destroy-data", "--no-backup")
+	h.awaitNone()
+	h.create()
+	h.put(h.members(), "later")
+	h.savedRows()
+	for _, stop := range h.stop {
+		stop()
+	}
+	forgetTheRest()
+
+	h.rebuild()
+	h.await(message.Blocked, 0)
+	require.Contains(t, h.run("explain", "shop"), "of another cluster of this name")
+	h.run("delete", "shop", "--destroy-data", "--confirm-stopped")
+	for _, dir := range h.machines {
+		h.serve(dir)
+	}
+	h.eventually(func(t *assert.CollectT) {
+		all := report[[]message.Summary](t, h.user, "list")
+		volumes, _ := filepath.Glob(filepath.Join(filepath.Dir(h.machines[0]), "*", "volumes", "shop.*"))
+		require.True(t, len(volumes) == 0 || len(all) == 1 && all[0].State == message.Healthy)
+	})
+	h.run("explain", "shop")
+	got, err := h.members().Get(t.Context(), "later")
+	require.NoError(t, err)
+	require.Len(t, got.Kvs, 1)
+}

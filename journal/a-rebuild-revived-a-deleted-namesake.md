@@ -19,7 +19,7 @@ that was made for a cluster which no record ranks.
 
 **Cost.** Two new fields in a record, `made` and `namesakes`. Clusters of release 2d3517c have no ticket, and rank before all others.
 
-**Left open.** On plain hosts, the rows of the deleted cluster's destroyed volumes come back with the old disks, and stay listed. Nothing uses them.
+**Fixed later.** On plain hosts, the rows of the deleted cluster's destroyed volumes [came back with the old disks](destroyed-volumes-stayed-listed.md).
 
 **Tests.** `TestTheLaterOfTwoNamesakesHasTheName`, `TestAClusterThatServedInALaterOnesPlaceWaitsForAPerson` and `TestARunningClusterIsBlockedWhenALaterNamesakeShows`.
 The tester's three cases now end healthy after one rebuild. The override, the return, and both ways out were run on hosts too.

@@ -127,3 +127,34 @@ func TestDeletingARevivedClusterSparesItsUnreadNamesake(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, got.Kvs, 1)
 }
+
+func TestNothingReturnsOfTwoNamesakesThatWereBothDeleted(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 8000)
+	h.create()
+	records, err := filepath.Glob(filepath.Join(h.store, "shop", "*.record"))
+	require.NoError(t, err)
+	require.Len(t, records, 1)
+	record, err := os.ReadFile(records[0])
+	require.NoError(t, err)
+	rows := h.savedRows()
+	for _, again := range []bool{true, false} {
+		h.run("delete", "shop", "--destroy-data", "--no-backup")
+		if h.awaitNone(); again {
+			h.create()
+		}
+	}
+	// The store was down for the first deletion, and the operator's list of volumes is from before it.
+	h.stop[h.operator]()
+	require.NoError(t, os.WriteFile(records[0], record, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(h.operator, "hosts.json"), rows, 0o600))
+
+	h.rebuild()
+	h.awaitNone()
+	h.eventually(func(t *assert.CollectT) {
+		for _, m := range report[[]hosts.MachineState](t, h.user, "machines") {
+			require.Zero(t, m.Volumes, m.ID)
+		}
+	})
+	h.create()
+}

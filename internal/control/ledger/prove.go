@@ -219,19 +219,25 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 				return survey, nil, err
 			}
 		}
+		if err := s.unlist(ctx, survey.RowsOfDestroyed(restate.Destroyed(s.CopyOf(now), found))); err != nil {
+			return survey, nil, err
+		}
 		// The volumes speak for a record only if nothing was decided while they were read.
 		if exists && (was.Unproved == nil || now.Unproved == nil || was.Generation != now.Generation) {
 			continue
 		}
 		next, known := restate.Record(s.CopyOf(now), found)
-		if known && !reflect.DeepEqual(next, now.Cluster) {
-			also := new(pb.TxnRequest)
-			if also.Success, err = withRestated(s.CopyOf(now), next, found, survey); err != nil {
-				return survey, nil, err
-			}
-			if _, err := s.put(ctx, Record{next, now.Version}, nil, also); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
-				return survey, nil, err
-			}
+		also := new(pb.TxnRequest)
+		switch also.Success, err = withRestated(s.CopyOf(now), next, found, survey); {
+		case err != nil:
+		case known && !reflect.DeepEqual(next, now.Cluster):
+			_, err = s.put(ctx, Record{next, now.Version}, nil, also)
+		case !known && len(also.Success) > 0:
+			also.Compare = []*pb.Compare{isAt(clusterKey(name), now.Version)}
+			_, _, err = s.write(ctx, also)
+		}
+		if err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
+			return survey, nil, err
 		}
 		if next.Unproved != nil && !next.Deleting {
 			unproved = append(unproved, name)
@@ -240,7 +246,25 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 	return survey, unproved, nil
 }
 
-// withRestated returns the writes that go with a record that was made from a survey.
+// unlist writes the rows of volumes that were destroyed. An old copy of the rows, or a person's own removal, leaves such volumes listed.
+func (s *Store) unlist(ctx context.Context, rows []orchestrator.Row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	head, err := encode("", "")
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{putOp(rowsHead, head)}}
+	for _, row := range rows {
+		value, failed := encode(row.Value, "")
+		txn.Success, err = append(txn.Success, putOp(rowPrefix+row.Key, value)), errors.Join(err, failed)
+	}
+	if err == nil {
+		_, _, err = s.write(ctx, txn)
+	}
+	return err
+}
+
+// withRestated returns the writes that go with a record that was made from a survey. If next has no UID, the name
+// has no cluster, and they remove the old record.
 func withRestated(old fleet.RecordCopy, next fleet.Cluster, found restate.Findings, survey restate.Survey) (writes []*pb.RequestOp, err error) {
 	add := func(key string, data any) {
 		value, failed := encode(data, "")
@@ -251,6 +275,12 @@ func withRestated(old fleet.RecordCopy, next fleet.Cluster, found restate.Findin
 	}
 	for _, uid := range restate.Replaced(old, found) { // or what is left of it would return when next is deleted
 		add(deletedOf(found.Name)+string(uid), fleet.Revision(0))
+	}
+	if next.UID == "" {
+		if old.Record.UID != "" {
+			writes = append(writes, deleteOp(oneKey(clusterKey(found.Name))), deleteOp(oneKey(floorsKey(old.Record.UID))))
+		}
+		return writes, err
 	}
 	rows := survey.Rows(next)
 	for _, row := range rows {

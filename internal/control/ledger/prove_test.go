@@ -50,6 +50,25 @@ func TestARunningClusterIsBlockedWhenALaterNamesakeShows(t *testing.T) {
 	require.Contains(t, now.Unproved.Why, "[later]")
 }
 
+func TestARecordGoesWhenALaterNamesakeShowsToHaveBeenDeletedToo(t *testing.T) {
+	t.Parallel()
+	s, backups := withBackups(t)
+	old := newRecord("a")
+	old.Made, old.Generation, old.Opened, old.Unproved = 1, 1, 1, &fleet.Block{Plan: "u", Why: "the store can't be read"}
+	_, err := s.Put(t.Context(), old, nil)
+	require.NoError(t, err)
+	later := Record{fleet.NewCluster("later", old.Spec), 1 << 20}
+	later.Made, later.Deleting = 1<<19, true
+	require.NoError(t, backups.PutRecordCopy(t.Context(), s.CopyOf(later)))
+
+	for range 2 { // the leader's own look may win the first race
+		_, _, err = s.prove(t.Context(), []fleet.ClusterName{"a"}, restate.Survey{})
+		require.NoError(t, err)
+	}
+	_, err = s.Get(t.Context(), "a")
+	require.Equal(t, fleet.NotFound, fleet.ReasonOf(err))
+}
+
 func TestAVolumeThatAppearsIsLookedIntoThoughItsNameJustWas(t *testing.T) {
 	t.Parallel()
 	s := suspects{waiting: map[clue]bool{}, resting: map[clue]time.Time{}}

@@ -268,7 +268,8 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 		old, found := *cmp.Or(left.records[name], new(Record)), survey.Clusters[name]
 		found.Deleted, out.StoreUnread = deleted[name], out.StoreUnread || found.StoreUnread
 		next, exists := restate.Record(s.CopyOf(old), found)
-		if !exists {
+		also, failed := withRestated(s.CopyOf(old), next, found, survey)
+		if writes, err = append(writes, also...), errors.Join(err, failed); !exists {
 			continue
 		}
 		if next.UID != old.UID {
@@ -279,8 +280,6 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 		}
 		out.Clusters++
 		put(clusterKey(name), next)
-		also, failed := withRestated(s.CopyOf(old), next, found, survey)
-		writes, err = append(writes, also...), errors.Join(err, failed)
 	}
 	if err != nil {
 		return err

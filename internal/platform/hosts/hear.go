@@ -74,7 +74,7 @@ func (d *Driver) Census(ctx context.Context) (c orchestrator.Census, _ error) {
 	}
 	c.Machines, _ = d.Machines(ctx) // neither can fail
 	c.Volumes, _ = d.Volumes(ctx)
-	c.Known, c.RowOf = map[fleet.MachineID]bool{}, rowOf
+	c.Known, c.RowOf, c.Absent = map[fleet.MachineID]bool{}, rowOf, map[fleet.VolumeID]bool{}
 	d.mu.RLock()
 	for id := range d.machines {
 		c.Known[id] = true
@@ -85,6 +85,12 @@ func (d *Driver) Census(ctx context.Context) (c orchestrator.Census, _ error) {
 	for _, m := range c.Machines {
 		if time.Since(d.heard[m.ID].listedAt) > round {
 			c.Unlisted++
+		}
+	}
+	for _, v := range c.Volumes {
+		heard := d.heard[v.Machine]
+		if _, listed := heard.listed.Volumes[v.ID]; !listed && time.Since(heard.listedAt) <= round {
+			c.Absent[v.ID] = true
 		}
 	}
 	for id, heard := range d.heard {
@@ -107,6 +113,10 @@ func (d *Driver) Census(ctx context.Context) (c orchestrator.Census, _ error) {
 func rowOf(v scheduling.Volume) orchestrator.Row {
 	_, number, _ := net.SplitHostPort(v.Address.Client) // Machine.address made it
 	port, _ := strconv.Atoi(number)
-	value, _ := json.Marshal(volumeRecord{Machine: v.Machine, Port: port, Stage: inUse}) // it has only strings and numbers
+	record := volumeRecord{Machine: v.Machine, Port: port, Stage: inUse}
+	if v.Status == scheduling.Gone {
+		record.Stage = deleted
+	}
+	value, _ := json.Marshal(record) // it has only strings and numbers
 	return orchestrator.Row{Key: volumeRow + string(v.ID), Value: value}
 }

@@ -42,9 +42,11 @@ type Census struct {
 	// Unlisted counts the machines that did not say what they have. Each may have a volume of any cluster.
 	Unlisted int
 	// Known has every machine that is on record or was heard from, removed ones too. RowOf returns the row
-	// that puts a volume on record. Both are nil on a platform that has records of its own.
+	// that puts a volume on record, as destroyed if it is Gone. Both are nil on a platform that has records of its own.
 	Known map[fleet.MachineID]bool
 	RowOf func(scheduling.Volume) Row
+	// Absent has the volumes that their machines left out when they last said what they have. One may be new, or on a disk that is away.
+	Absent map[fleet.VolumeID]bool
 }
 
 // TakeCensus lists all that any platform has, with or without a ledger.

@@ -89,7 +89,7 @@ func (r reading) seenRunning() bool {
 // the word of two machines, since any one can be wrong. now must have been read after the volumes, and
 // is zero if the ledger has no such cluster.
 func ShowsOld(now fleet.RecordCopy, found Findings) string {
-	found = found.living(now.Record.UID)
+	found = found.living(now)
 	var first fleet.MachineID
 	for _, f := range found.Volumes {
 		why, uid, c := "", found.holder(f), now.Record

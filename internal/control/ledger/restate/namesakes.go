@@ -11,22 +11,54 @@ import (
 
 // A name may have been several clusters', one after another, and a backup store may serve several fleets.
 
-// living leaves out all that belongs to another fleet, or to a deleted cluster other than the one on record.
-func (f Findings) living(recorded fleet.ClusterUID) Findings {
-	dead := slices.Clone(f.Deleted)
+// dead returns the clusters that are another fleet's or were deleted, but for the one on record.
+func (f Findings) dead(left fleet.RecordCopy) []fleet.ClusterUID {
+	dead := slices.Concat(f.Deleted, f.outlived(left))
 	for _, s := range f.Stored {
 		if s.Copy != nil && (s.Copy.Fleet != f.Fleet || s.Copy.Record.Deleting) {
 			dead = append(dead, s.UID)
 		}
 	}
-	dead = slices.DeleteFunc(dead, func(uid fleet.ClusterUID) bool { return uid == recorded })
+	return slices.DeleteFunc(dead, func(uid fleet.ClusterUID) bool { return uid == left.Record.UID })
+}
+
+// belongs reports whether a volume's name or its manifest shows it to be of one of the clusters.
+func (f Findings) belongs(v fleet.VolumeID, to []fleet.ClusterUID) bool {
+	return slices.ContainsFunc(to, v.MadeFor) || slices.ContainsFunc(f.Volumes, func(found Finding) bool {
+		return found.Where.ID == v && slices.Contains(to, f.holder(found))
+	})
+}
+
+// spent reports whether a record was made of nothing but what deleted clusters left.
+func (f Findings) spent(left fleet.RecordCopy) bool {
+	c, dead := left.Record, f.dead(left)
+	if c.Deleting || c.KnowsUID() {
+		return !c.Deleting && slices.Contains(f.outlived(left), c.UID)
+	}
+	return len(c.Members) > 0 && !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return !f.belongs(m.Volume, dead) })
+}
+
+// Destroyed returns the volumes of deleted clusters that are listed, though their machines have them no more.
+func Destroyed(left fleet.RecordCopy, found Findings) (volumes []scheduling.Volume) {
+	dead := slices.Concat(found.dead(left), Replaced(left, found))
+	for _, f := range found.Volumes {
+		if f.Absent && found.belongs(f.Where.ID, dead) {
+			volumes = append(volumes, f.Where)
+		}
+	}
+	return volumes
+}
+
+// living leaves out all that belongs to a dead cluster.
+func (f Findings) living(left fleet.RecordCopy) Findings {
+	dead, recorded := f.dead(left), left.Record.UID
 	f.Stored = slices.DeleteFunc(slices.Clone(f.Stored), func(s Stored) bool { return slices.Contains(dead, s.UID) })
 	onlyDestroyed := recorded == "" && len(f.Stored) == 0 && !slices.ContainsFunc(f.Volumes, func(v Finding) bool { return v.Where.Status != scheduling.Gone })
 	f.Volumes = slices.DeleteFunc(slices.Clone(f.Volumes), func(v Finding) bool {
 		// A destroyed volume stays listed. If only such are left, they are those of a deleted cluster that
 		// can't be matched: for want of a tag, or of its UID.
 		unmatched := !v.Where.ID.Tagged() && len(dead) > 0 || slices.Contains(dead, fleet.UnknownUID(f.Name))
-		return onlyDestroyed && unmatched || slices.ContainsFunc(dead, v.Where.ID.MadeFor)
+		return onlyDestroyed && unmatched || f.belongs(v.Where.ID, dead)
 	})
 	return f
 }

@@ -40,6 +40,9 @@ type reading struct {
 // read passes over a retired volume that is unread only while the newest generation is seen to run.
 // Otherwise a lost decision may have taken it back as a source, and opened a generation on it alone.
 func read(left fleet.RecordCopy, all Findings) reading {
+	if all.spent(left) {
+		all.Deleted, left = slices.Concat(all.Deleted, all.outlived(left)), fleet.RecordCopy{Fleet: left.Fleet}
+	}
 	r := readWith(left, all, false)
 	if r.succeeded() {
 		all.Deleted = append(slices.Clip(all.Deleted), r.old.UID)
@@ -53,7 +56,7 @@ func read(left fleet.RecordCopy, all Findings) reading {
 }
 
 func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
-	all = all.living(left.Record.UID)
+	all = all.living(left)
 	order := all.succession(left)
 	uid := cmp.Or(order.current, all.meant(left))
 	r := reading{old: all.newestRecord(left, uid), storeUnread: all.StoreUnread, unlisted: all.Unlisted, own: map[fleet.VolumeID]fleet.Testimony{}}

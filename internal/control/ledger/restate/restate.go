@@ -43,6 +43,8 @@ type Finding struct {
 	Testimony *fleet.Testimony
 	Copy      *fleet.RecordCopy
 	Mirrors   fleet.MirrorNotes
+	// Absent is set if its machine has said what it has, and left it out.
+	Absent bool
 }
 
 // Stored is what the backup store has of one cluster. With only an archive, both Copy and Newest are nil.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 )
 
 // VersionsPerGeneration puts a rebuilt record above any version that the lost ledger gave out.
@@ -94,18 +95,47 @@ func (s succession) unseen(c fleet.Cluster) []fleet.ClusterUID {
 
 // ShowsNamesake says how the findings show that a record may not be that of the name's cluster, or is empty.
 func ShowsNamesake(now fleet.RecordCopy, found Findings) string {
-	s := found.living(now.Record.UID).succession(now)
+	s := found.living(now).succession(now)
 	if now.Record.Deleting || s.current == "" || s.current == now.Record.UID && len(s.unseen(now.Record)) == 0 {
 		return ""
 	}
 	return "another cluster has had its name since it was made"
 }
 
-// Replaced returns the clusters that the findings prove deleted: a ledger that knew them gave their name to another.
+// Replaced returns the clusters that the findings prove deleted, since a ledger that knew them gave their name to another.
+// It leaves out those that the ledger knows to be.
 func Replaced(left fleet.RecordCopy, found Findings) []fleet.ClusterUID {
-	s := found.living(left.Record.UID).succession(left)
-	next := s.claims[s.current].made
-	return slices.DeleteFunc(s.earlier, func(uid fleet.ClusterUID) bool {
-		return next == 0 || rebuiltBetween(max(s.claims[uid].made, s.claims[uid].served), next)
-	})
+	s := found.living(left).succession(left)
+	replaced := slices.DeleteFunc(s.earlier, func(uid fleet.ClusterUID) bool { return !s.claims[uid].gaveWay(s.claims[s.current].made) })
+	replaced = slices.Compact(slices.Sorted(slices.Values(append(replaced, found.outlived(left)...))))
+	return slices.DeleteFunc(replaced, func(uid fleet.ClusterUID) bool { return slices.Contains(found.Deleted, uid) })
+}
+
+// gaveWay reports whether the ledger that last knew the cluster went on to make another, with that ticket.
+func (c claim) gaveWay(next int64) bool {
+	last := max(c.made, c.served)
+	return last < next && !rebuiltBetween(last, next)
+}
+
+// outlived returns the clusters that gave way to one which has been deleted in its turn. It leaves out one that
+// may have served since, on volumes that were not read.
+func (f Findings) outlived(left fleet.RecordCopy) (uids []fleet.ClusterUID) {
+	for uid, c := range f.claims(left) {
+		if slices.ContainsFunc(f.Stored, func(s Stored) bool {
+			return s.Copy != nil && s.Copy.Fleet == f.Fleet && s.Copy.Record.Deleting && c.gaveWay(int64(s.Copy.Record.Made))
+		}) && f.countUnread(f.newestRecord(left, uid)) < copiesToOpen {
+			uids = append(uids, uid)
+		}
+	}
+	return uids
+}
+
+// countUnread counts the volumes that may hold a cluster, and were not read.
+func (f Findings) countUnread(c fleet.Cluster) (n int) {
+	for _, v := range slices.Concat(f.Volumes, f.forgotten(c)) {
+		if v.Testimony == nil && v.Where.Status != scheduling.Gone && !v.Absent && !c.IsNamesakes(v.Where.ID) {
+			n++
+		}
+	}
+	return n
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 )
 
 const rebuilt = 5 * VersionsPerGeneration
@@ -118,4 +119,59 @@ func TestOnlyAClusterThatServedSinceTheRebuildShowsItsLedgerOld(t *testing.T) {
 	require.Empty(t, ShowsOld(fleet.RecordCopy{}, among(missed)))
 	_, forgotten := madeAt("first", 10, rebuilt+20)
 	require.NotEmpty(t, ShowsOld(fleet.RecordCopy{}, among(forgotten)))
+}
+
+// afterDeletion has in its store the record of a cluster that was made with a ticket, and deleted.
+func afterDeletion(made fleet.Ticket, volumes ...[]Finding) Findings {
+	deleted, _ := madeAt("second", made, int64(made)+10)
+	deleted.Record.Deleting = true
+	found := among(volumes...)
+	found.Stored = []Stored{{UID: "second", Copy: &deleted}}
+	return found
+}
+
+func TestWhatAClusterLeftDoesNotReturnOnceItsNamesakeIsDeletedToo(t *testing.T) {
+	for _, made := range []fleet.Ticket{0, 10} {
+		first, old := madeAt("first", made, 20)
+		blocked, unknown := fleet.RecordCopy{Version: rebuilt + 1}, fleet.RecordCopy{Version: rebuilt + 1}
+		blocked.Record, _ = Record(first, among(old[:1]))
+		unknown.Record, _ = Record(fleet.RecordCopy{}, among(outOfReach(old[:1])))
+		for name, left := range map[string]fleet.RecordCopy{"none": {}, "old": first, "blocked": blocked, "unknown": unknown} {
+			for _, remains := range [][]Finding{old, old[:1]} {
+				_, exists := Record(left, afterDeletion(50, remains))
+				require.False(t, exists, name)
+				require.Equal(t, []fleet.ClusterUID{"first"}, Replaced(left, afterDeletion(50, remains)), name)
+			}
+		}
+	}
+}
+
+func TestADeletedNamesakeBuriesNoClusterThatMayHaveServedSince(t *testing.T) {
+	_, old := madeAt("first", 10, 20)
+	_, revived := madeAt("first", 10, rebuilt+20)
+	foreign := afterDeletion(50, old)
+	foreign.Stored[0].Copy.Fleet = "theirs"
+	for name, found := range map[string]Findings{
+		"it has served since":          afterDeletion(50, revived),
+		"two volumes are unread":       afterDeletion(50, old[:1], outOfReach(old[1:])),
+		"a rebuild missed it":          afterDeletion(rebuilt+1, old),
+		"it is the later one":          afterDeletion(5, old),
+		"the other is another fleet's": foreign,
+	} {
+		c, _ := Record(fleet.RecordCopy{}, found)
+		require.Equal(t, fleet.ClusterUID("first"), c.UID, name)
+		require.Empty(t, Replaced(fleet.RecordCopy{}, found), name)
+	}
+}
+
+func TestOnlyADeletedClustersAbsentVolumesAreTakenForDestroyed(t *testing.T) {
+	first, old := madeAt("first", 10, 20)
+	second, live := madeAt("second", 50, 60)
+	found := among(outOfReach(old[:2]), outOfReach(live))
+	for i := range found.Volumes {
+		found.Volumes[i].Absent = i > 0
+	}
+	require.Empty(t, Destroyed(second, found), "nothing says that it was deleted")
+	found.Stored = []Stored{{UID: "first", Copy: &first}}
+	require.Equal(t, []scheduling.Volume{old[1].Where}, Destroyed(second, found))
 }

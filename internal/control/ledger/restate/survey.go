@@ -64,6 +64,15 @@ func (s Survey) Rows(c fleet.Cluster) (rows []orchestrator.Row) {
 	return rows
 }
 
+// RowsOfDestroyed returns what ends the listing of volumes that the survey found Absent.
+func (s Survey) RowsOfDestroyed(volumes []scheduling.Volume) (rows []orchestrator.Row) {
+	for _, v := range volumes {
+		v.Status = scheduling.Gone
+		rows = append(rows, s.census.RowOf(v))
+	}
+	return rows
+}
+
 // SurveyAll is Survey for the given names, and every other that has a volume or a backup.
 func (s Surveyor) SurveyAll(ctx context.Context, names []fleet.ClusterName) (Survey, error) {
 	stored, listed := s.StoredNames(ctx)
@@ -109,7 +118,7 @@ func (s Surveyor) Survey(ctx context.Context, names []fleet.ClusterName, earlier
 	for _, v := range volumes {
 		out.attached[v.Machine]++
 		if _, wanted := out.Clusters[v.ID.Cluster()]; wanted {
-			on[v.Machine], findings = append(on[v.Machine], len(findings)), append(findings, Finding{Where: v})
+			on[v.Machine], findings = append(on[v.Machine], len(findings)), append(findings, Finding{Where: v, Absent: census.Absent[v.ID]})
 		}
 	}
 	s.readKeepers(ctx, out)

@@ -12,8 +12,8 @@ And if such a fleet's ledger was rebuilt before its first start, its store never
 
 **Cost.** An outside store that never got a backup, though one was due, needs its mark made by hand. The error says how.
 
-**Left.** A fleet whose clusters are all younger than one period, and a mount inside the fleet's directory, are still marked blind at that one start. And a rebuild that can't see such a store notes it as marked,
-as it must for a later fleet, from which it can't tell it. The first and the last have expected failures.
+**Left.** A fleet whose clusters are all younger than one period, and a mount inside the fleet's directory, are still marked blind at that one start. The first has an expected failure.
+A rebuild that could not see such a store noted it as marked, which was [fixed later](a-store-that-a-rebuild-missed-was-never-marked.md).
 
 **The fix had a bug,** which a model tester of it found: a new fleet whose store was out of reach for its first period never marked it. The check now applies only if the oldest cluster was not created under later rules.
 `acceptance` `TestANewFleetMarksAStoreThatComesLate` shows that.

@@ -176,13 +176,9 @@ func (s *Store) surveyAfterLease(ctx context.Context, staged *etcdserver.EtcdSer
 	if err := s.surveyor.Scheduler.VoidCalls(ctx); err != nil {
 		return restate.Survey{}, fmt.Errorf("voiding the old ledger's calls to the scheduler: %w", err)
 	}
-	// The first release marked no store. One that has backups is no missing mount, and the new ledger would never mark it.
+	// The first release marked no store. Without its mark, the survey could not tell that it has nothing of a name.
 	if !slices.Contains(left.settings.MarkedStores, backup.ID(s.backupURL)) {
-		if names, read := s.surveyor.StoredNames(ctx); read && len(names) > 0 {
-			if err := s.surveyor.Backups.Mark(ctx); err != nil {
-				slog.Warn("the backup store could not be marked", "error", err)
-			}
-		}
+		s.surveyor.MarkStore(ctx)
 	}
 	survey, err := s.surveyor.SurveyAll(ctx, slices.Clone(left.sortedNames()))
 	if err != nil {
@@ -256,10 +252,10 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 		writes, err = append(writes, putOp(key, value)), errors.Join(err, failed)
 	}
 	put(overrideKey(override), override)
-	// Marking the store again would make one of whatever lies under a mount that is missing.
+	// The lost ledger may have marked the store, and doing so blindly would make one of whatever lies under a mount that is missing.
 	settings := left.settings
-	if id := backup.ID(s.backupURL); !slices.Contains(settings.MarkedStores, id) {
-		settings.MarkedStores = append(settings.MarkedStores, id)
+	if id := backup.ID(s.backupURL); !slices.Contains(slices.Concat(settings.MarkedStores, settings.DoubtedStores), id) {
+		settings.DoubtedStores = append(settings.DoubtedStores, id)
 	}
 	settings.Wardens.Lost = true
 	settings.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.Revoked, survey.Revoked))))

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/lab/known"
 	"requorum/internal/platform/backup"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -161,11 +159,8 @@ func TestARebuildLeavesAFirstReleasesStoreThatIsAwayToBeMarked(t *testing.T) {
 		settings, err = b.stores[0].Settings(t.Context())
 		return err == nil
 	}, patience, 10*time.Millisecond)
-	var result error
-	if len(settings.MarkedStores) > 0 {
-		result = errors.New("it is on record as marked, so no operator will mark it")
-	}
-	known.Bug{Name: "an-upgrade-marked-a-missing-mount", Symptom: "on record as marked"}.Always(t, result)
+	require.Empty(t, settings.MarkedStores, "no operator would mark it")
+	require.Len(t, settings.DoubtedStores, 1, "an operator would mark the mount point")
 }
 
 // The floors are of a ledger that was rebuilt in this minute, or by a clock that was ahead.

@@ -41,6 +41,24 @@ func (o *Operator) markStoreOnce(ctx context.Context) error {
 	if err != nil || slices.Contains(settings.MarkedStores, id) {
 		return err
 	}
+	if slices.Contains(settings.DoubtedStores, id) {
+		err = o.backups.MarkIfUsed(ctx)
+	} else {
+		err = o.markNewStore(ctx, len(settings.MarkedStores)+len(settings.DoubtedStores) == 0)
+	}
+	if err != nil {
+		return err
+	}
+	return o.store.UpdateSettings(ctx, func(s *fleet.Settings) {
+		s.DoubtedStores = slices.DeleteFunc(s.DoubtedStores, func(doubted string) bool { return doubted == id })
+		if !slices.Contains(s.MarkedStores, id) {
+			s.MarkedStores = append(s.MarkedStores, id)
+		}
+	})
+}
+
+// markNewStore marks a store that the ledger has never heard of.
+func (o *Operator) markNewStore(ctx context.Context, first bool) (err error) {
 	var clusters []fleet.Cluster
 	for r := range o.store.Each {
 		if clusters = append(clusters, r.Cluster); openedBefore(r.Cluster, clusters[0]) {
@@ -53,20 +71,14 @@ func (o *Operator) markStoreOnce(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := o.mark(ctx, clusters, len(settings.MarkedStores) == 0 && !foundedSinceFirstRelease(certificates)); err != nil {
+	if err := o.mark(ctx, clusters, first && !foundedSinceFirstRelease(certificates)); err != nil {
 		return err
 	}
 	// No cluster opens there before its record is in the store (see tellStore), so the first store has them all.
-	if _, unrecorded := o.Scheduler.(orchestrator.Unrecorded); unrecorded && len(settings.MarkedStores) == 0 {
-		if err := o.backups.MarkComplete(ctx, o.Credentials.Fleet); err != nil {
-			return err
-		}
+	if _, unrecorded := o.Scheduler.(orchestrator.Unrecorded); unrecorded && first {
+		return o.backups.MarkComplete(ctx, o.Credentials.Fleet)
 	}
-	return o.store.UpdateSettings(ctx, func(s *fleet.Settings) {
-		if !slices.Contains(s.MarkedStores, id) {
-			s.MarkedStores = append(s.MarkedStores, id)
-		}
-	})
+	return nil
 }
 
 // mark refuses a first store that lacks the backups which are due. The first release marked none, and its store may not be mounted.

@@ -243,6 +243,8 @@ type Settings struct {
 	Revoked []string `json:"revoked,omitempty"`
 	// MarkedStores are the IDs of the backup stores that have been marked, and must not be again.
 	MarkedStores []string `json:"markedStores,omitempty"`
+	// DoubtedStores are those of which a rebuild could not tell that. Such a place is marked only once it shows a cluster.
+	DoubtedStores []string `json:"doubtedStores,omitzero"`
 }
 
 // Identity returns what the member's volume must say of itself.

@@ -30,6 +30,17 @@ func (s *Store) Mark(ctx context.Context, known ...Cluster) error {
 	return s.MarkIfHolding(ctx, nil, known)
 }
 
+// MarkIfUsed is Mark for a place that must have something of a cluster, which a missing mount has not.
+func (s *Store) MarkIfUsed(ctx context.Context) error {
+	if s.marked(ctx) == nil {
+		return nil
+	}
+	if _, err := s.Clusters(ctx); err != nil { // as it is for a place with neither a cluster nor a mark
+		return err
+	}
+	return s.Mark(ctx)
+}
+
 // MarkIfHolding is Mark for a place that must have a backup of one of the clusters in due, if there are any.
 func (s *Store) MarkIfHolding(ctx context.Context, due, known []Cluster) error {
 	unmarked := s.marked(ctx)

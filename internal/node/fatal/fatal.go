@@ -43,7 +43,7 @@ func Request(req any) error {
 		if nesting(r) > maxNesting {
 			return errNesting
 		}
-		return keepsDeleted(r, new([]*pb.DeleteRangeRequest), bothBranches)
+		return keepsDeleted(r, bothBranches)
 	}
 	return nil
 }
@@ -75,7 +75,7 @@ func Entry(r *pb.InternalRaftRequest, kv mvcc.KV, leases lease.Lessor) error {
 	if r.Txn == nil {
 		return nil
 	}
-	return keepsDeleted(r.Txn, new([]*pb.DeleteRangeRequest), taken)
+	return keepsDeleted(r.Txn, taken)
 }
 
 func hasLongName(r *pb.InternalRaftRequest) bool {
@@ -106,36 +106,42 @@ func lacksLease(key []byte, kv mvcc.KV, leases lease.Lessor) bool {
 	return id != lease.NoLease && leases.Lookup(id) == nil
 }
 
-// keepsDeleted looks for a put that needs its key's old value or lease, after a deletion of that key. etcd's
-// own check misses a range with no end. It adds the deletions to earlier.
-func keepsDeleted(r *pb.TxnRequest, earlier *[]*pb.DeleteRangeRequest, branches func(*pb.TxnRequest) [][]*pb.RequestOp) error {
-	before := slices.Clip(*earlier)
+// keepsDeleted looks for a put that needs its key's old value or lease, after a deletion of a range with no end.
+// etcd's own check misses only those.
+func keepsDeleted(r *pb.TxnRequest, branches func(*pb.TxnRequest) [][]*pb.RequestOp) error {
+	_, err := deletesFrom(r, nil, branches)
+	return err
+}
+
+// deletesFrom returns the lowest key from which all may have been deleted, by r or before it. Empty is none, since no key is.
+func deletesFrom(r *pb.TxnRequest, before []byte, branches func(*pb.TxnRequest) [][]*pb.RequestOp) (after []byte, err error) {
+	after = before
 	for _, ops := range branches(r) {
-		deleted := before
+		from := before
 		for _, op := range ops {
 			switch put, del := op.GetRequestPut(), op.GetRequestDeleteRange(); {
-			case del != nil:
-				deleted = append(deleted, del)
+			case string(del.GetRangeEnd()) == "\x00":
+				from = lower(from, del.Key)
 			case put.GetIgnoreValue() || put.GetIgnoreLease():
-				if slices.ContainsFunc(deleted, func(d *pb.DeleteRangeRequest) bool { return covers(d, put.Key) }) {
-					return rpctypes.ErrGRPCDuplicateKey
+				if len(from) > 0 && bytes.Compare(from, put.Key) <= 0 {
+					return nil, rpctypes.ErrGRPCDuplicateKey
 				}
 			case op.GetRequestTxn() != nil:
-				if err := keepsDeleted(op.GetRequestTxn(), &deleted, branches); err != nil {
-					return err
+				if from, err = deletesFrom(op.GetRequestTxn(), from, branches); err != nil {
+					return nil, err
 				}
 			}
 		}
-		*earlier = append(*earlier, deleted[len(before):]...)
+		after = lower(after, from)
 	}
-	return nil
+	return after, nil
 }
 
-func covers(d *pb.DeleteRangeRequest, key []byte) bool {
-	if len(d.RangeEnd) == 0 {
-		return bytes.Equal(d.Key, key)
+func lower(a, b []byte) []byte {
+	if len(a) == 0 || len(b) > 0 && bytes.Compare(b, a) < 0 {
+		return b
 	}
-	return bytes.Compare(d.Key, key) <= 0 && (string(d.RangeEnd) == "\x00" || bytes.Compare(key, d.RangeEnd) < 0)
+	return a
 }
 
 func nesting(r *pb.TxnRequest) (depth int) {

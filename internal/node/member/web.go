@@ -60,6 +60,9 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 			w.Header().Set("Connection", "close")
 		}
 		if r.ProtoMajor != 2 || !strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {
+			if rest, old := strings.CutPrefix(r.URL.Path, "/v3beta/"); old { // etcd still answers to it
+				r.URL.Path = "/v3/" + rest
+			}
 			if streamed(r) && (r.ContentLength < 0 || r.ContentLength > shortBody) {
 				keepReading(w, r)
 			} else if !readWhole(w, r, maxBody) {

@@ -181,8 +181,15 @@ func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) flee
 		}
 	}
 	c := newest.Record.Clone()
-	if was := left.Record; was.UID == uid || was.UID == fleet.UnknownUID(f.Name) {
+	if was := left.Record; was.UID == uid || was.UID == fleet.UnknownUID(f.Name) && mayHold(was, uid) {
 		c.Deleting = c.Deleting || was.Deleting
 	}
 	return c
+}
+
+// mayHold reports whether a record with no UID has a volume that may be the cluster's. Its deletion was meant for no other.
+func mayHold(c fleet.Cluster, uid fleet.ClusterUID) bool {
+	c.UID = uid
+	return slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return !c.IsNamesakes(m.Volume) }) ||
+		slices.ContainsFunc(c.Retired, func(r fleet.Retired) bool { return !c.IsNamesakes(r.Volume) })
 }

@@ -175,3 +175,16 @@ func TestOnlyADeletedClustersAbsentVolumesAreTakenForDestroyed(t *testing.T) {
 	found.Stored = []Stored{{UID: "first", Copy: &first}}
 	require.Equal(t, []scheduling.Volume{old[1].Where}, Destroyed(second, found))
 }
+
+func TestTheDeletionOfUnreadVolumesPassesOnlyToTheClusterThatTheyHold(t *testing.T) {
+	_, old := madeAt("first", 10, 20)
+	_, live := madeAt("second", 50, 60)
+	deleting := fleet.RecordCopy{Version: rebuilt + 1}
+	deleting.Record, _ = Record(fleet.RecordCopy{}, among(outOfReach(old[:1])))
+	deleting.Record.Deleting = true
+
+	c, _ := Record(deleting, among(old[:1]))
+	require.Equal(t, []any{fleet.ClusterUID("first"), true}, []any{c.UID, c.Deleting})
+	c, _ = Record(deleting, among(outOfReach(old[:1]), live))
+	require.Equal(t, []any{fleet.ClusterUID("second"), false}, []any{c.UID, c.Deleting})
+}

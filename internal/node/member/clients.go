@@ -101,7 +101,11 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		if conn := clients.from(from.Addr.String()); conn != nil && info.FullMethod == pb.Watch_Watch_FullMethodName {
 			s = &proxyWatches{ServerStream: s, conn: conn}
 		}
-		err := m.gate.Stream(srv, streamIn{s, ctx}, info, m.streamWithLogin(handler))
+		s = streamIn{s, ctx}
+		if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
+			s, handler = &earlyRenewals{ServerStream: s, m: m, unanswered: map[int64]*unanswered{}}, m.renewInBatches(handler)
+		}
+		err := m.gate.Stream(srv, s, info, m.streamWithLogin(handler))
 		if ctx.Err() != nil && leaving.Err() != nil {
 			return status.Error(codes.Unavailable, "requorum: this member or its gateway is stopping")
 		}

@@ -21,6 +21,9 @@ import (
 // forwardedBytes is more than any such call has.
 const forwardedBytes = 1 << 10
 
+// earlyHeader marks an early renewal, whose answer nobody needs. A leader of the first release ignores it.
+const earlyHeader = "Requorum-Early"
+
 // followLeader must be called before the server starts.
 func (n *node) followLeader() {
 	slot := etcdhooks.PeerCalls(n.EtcdServer)
@@ -52,7 +55,10 @@ func (t toLeader) RoundTrip(r *http.Request) (*http.Response, error) {
 			}
 		}
 	}()
-	return t.RoundTripper.RoundTrip(r.WithContext(ctx))
+	if r = r.Clone(ctx); ctx.Value(onlyExtend{}) != nil {
+		r.Header.Set(earlyHeader, "true")
+	}
+	return t.RoundTripper.RoundTrip(r)
 }
 
 // forwardedRenewal takes effect at once. Its answer waits for the leader's backlog, however long that is:
@@ -62,6 +68,10 @@ func (m *member) forwardedRenewal(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(io.LimitReader(r.Body, forwardedBytes))
 	if err == nil && proto.Unmarshal(body, &renewal) == nil {
 		m.lessor.extend(lease.LeaseID(renewal.ID))
+	}
+	if r.Header.Get(earlyHeader) != "" { // so that few connections serve many
+		_, _ = w.Write(body) // which reads as a reply with that ID. Its sender may have gone.
+		return
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	applied := m.node.ApplyWaitCommit()

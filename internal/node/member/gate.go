@@ -37,8 +37,6 @@ type gated interface {
 type liveGate struct {
 	etcd            gated
 	changed, proved *notify.Notifier
-	// renewEarly, if set, renews a lease whose renewal is still waiting for its round.
-	renewEarly func(ctx context.Context, id int64)
 
 	mu      sync.Mutex
 	rules   gate.Gate

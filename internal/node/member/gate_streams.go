@@ -20,8 +20,7 @@ const (
 	streamCheckEvery, streamPatience = 2 * time.Second, 10 * time.Second
 	// streamRoundWait is for a gate that stays open, and yet can commit nothing.
 	streamRoundWait = 3500 * time.Millisecond
-	// A lease must not run out while its renewal waits behind a backlog. After slowRound it is renewed
-	// with no answer, and again when the round has succeeded.
+	// slowRound is how long a round may take before something is done about it.
 	slowRound = 500 * time.Millisecond
 	// A stream reads up to aheadBytes of requests ahead of etcd, and each counts as requestBytes more than its size.
 	aheadBytes, requestBytes = 1 << 20, 256
@@ -62,7 +61,6 @@ type arrival struct {
 	err     error
 	need    gate.Round
 	bytes   int64
-	early   *time.Timer
 	next    chan arrival
 }
 
@@ -89,9 +87,6 @@ func (s *gatedStream) RecvMsg(m any) error {
 	if err := s.check(s.gate.enter(s.ctx, a.need)); err != nil {
 		return err
 	}
-	if a.early != nil {
-		a.early.Stop()
-	}
 	proto.Merge(into, a.request)
 	spellOutReads(m)
 	readLocally(m)
@@ -101,16 +96,13 @@ func (s *gatedStream) RecvMsg(m any) error {
 	return nil
 }
 
-// readAhead notes when each request arrives, so that one round answers all that wait. etcd takes the
-// lease renewals of a stream one at a time, and each would otherwise need a round of its own.
+// readAhead notes when each request arrives, so that one round answers all that wait. A stream's
+// requests are taken one at a time, and each would otherwise need a round of its own.
 func (s *gatedStream) readAhead(kind protoreflect.MessageType, to chan<- arrival) {
 	for {
 		a := arrival{request: kind.New().Interface(), next: make(chan arrival, 1)}
 		if a.err = s.ServerStream.RecvMsg(a.request); a.err == nil {
 			a.need, a.bytes = s.gate.arrive(), min(int64(proto.Size(a.request))+requestBytes, aheadBytes)
-			if renewal, ok := a.request.(*pb.LeaseKeepAliveRequest); ok && s.gate.renewEarly != nil {
-				a.early = time.AfterFunc(slowRound, func() { s.gate.renewEarly(s.ctx, renewal.ID) })
-			}
 			a.err = s.room.Acquire(s.ctx, a.bytes)
 		}
 		if to <- a; a.err != nil {

@@ -69,7 +69,6 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	m.gate = newGate(m.node)
-	m.gate.renewEarly = m.renewEarly
 	control, err1 := net.Listen("tcp", c.Address.Control)
 	clients, err2 := net.Listen("tcp", c.Address.Client)
 	peers, err3 := rpc.ListenForRaft(ctx, c.Address.Peer, rpc.RaftTimeout)

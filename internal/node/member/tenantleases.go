@@ -149,11 +149,3 @@ func (m *member) answerOpen(_ context.Context, ref peerRef) (bool, error) {
 	}
 	return m.gate.Shut() == nil, nil
 }
-
-// renewEarly's error is of no use: the renewal that is answered comes later.
-func (m *member) renewEarly(ctx context.Context, id int64) {
-	if m.gate.Shut() == nil {
-		user, _ := m.logIn(ctx)
-		_, _ = m.node.LeaseRenew(user, lease.LeaseID(id))
-	}
-}

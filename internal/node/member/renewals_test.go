@@ -1,0 +1,101 @@
+package member
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// delayedConn holds up what is written to it.
+type delayedConn struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (l delayedConn) Write(p []byte) (int, error) {
+	time.Sleep(l.delay)
+	return l.Conn.Write(p)
+}
+
+// behindSlowLink has the follower reach its leader by a relay, which counts its connections.
+func behindSlowLink(leader, follower *process, delay time.Duration) (connections *atomic.Int64) {
+	t, relay, connections := leader.c.t, &process{Config: leader.Config}, new(atomic.Int64)
+	relay.Address = newAddress()
+	l, err := net.Listen("tcp", relay.Address.Peer)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = l.Close() })
+	go func() {
+		for from, err := l.Accept(); err == nil; from, err = l.Accept() {
+			connections.Add(1)
+			go func() {
+				defer from.Close()
+				if to, err := net.Dial("tcp", leader.Address.Peer); err == nil {
+					defer to.Close()
+					go io.Copy(from, to)                      //nolint:errcheck // either end may go
+					_, _ = io.Copy(delayedConn{to, delay}, from) // as above
+				}
+			}()
+		}
+	}()
+	leader.change(fleet.UpdateURL, relay)
+	follower.await(func(s message.MemberState) bool {
+		peer, _ := s.Membership.Find(leader.Identity.Member)
+		return peerAddress(peer) == relay.Address.Peer
+	})
+	return connections
+}
+
+// One at a time these would take five minutes. Each is sent three times, as etcd's Go client does while it waits.
+func TestAFollowerKeepsUpWithThousandsOfRenewalsOnOneStream(t *testing.T) {
+	t.Parallel()
+	const leases, repeats, missing = 2000, 3, 7
+	c := newCluster(t)
+	members := c.form(2)
+	serve(time.Hour, members...)
+	ctx, client := c.context(), pb.NewLeaseClient(members[1].dial(c.tenant))
+	var calls errgroup.Group
+	calls.SetLimit(100)
+	for id := range int64(leases) {
+		if id+1 != missing {
+			calls.Go(func() error {
+				return poll(ctx, func() (bool, error) {
+					_, err := client.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: id + 1, TTL: 600})
+					return err == nil || errors.Is(err, rpctypes.ErrGRPCLeaseExist), nil
+				})
+			})
+		}
+	}
+	require.NoError(t, calls.Wait())
+	connections := behindSlowLink(members[0], members[1], 50*time.Millisecond)
+
+	stream, err := client.LeaseKeepAlive(ctx)
+	require.NoError(t, err)
+	calls.Go(func() error {
+		for i := range int64(leases * repeats) {
+			if err := stream.Send(&pb.LeaseKeepAliveRequest{ID: i%leases + 1}); err != nil {
+				return err
+			}
+		}
+		return stream.CloseSend()
+	})
+	for i := range int64(leases * repeats) {
+		reply, err := stream.Recv()
+		require.NoError(t, err, "after %d replies", i)
+		require.Equal(t, i%leases+1, reply.ID)
+		require.Equal(t, reply.ID == missing, reply.TTL == 0)
+	}
+	require.ErrorIs(t, errOf(stream.Recv()), io.EOF)
+	require.NoError(t, calls.Wait())
+	require.Less(t, connections.Load(), int64(leases/4))
+}

@@ -10,6 +10,6 @@
 
 **Cost.** One more round for each call that sets a password with a token.
 
-**Left, as in stock etcd.** A call that is already on its way to the log is applied. To judge it as it is applied was dropped: members of two releases would differ.
+A call that was already on its way to the log [has its own fix](a-call-on-its-way-outlived-its-login.md).
 
 **Test.** `member` `TestACallThatWaitsForItsHashEndsWithItsLogin`.

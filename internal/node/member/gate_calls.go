@@ -71,6 +71,14 @@ func changes(req any) bool {
 	return false
 }
 
+func queuesUp(req any) bool {
+	switch req.(type) {
+	case *v3lockpb.LockRequest, *v3electionpb.CampaignRequest:
+		return true
+	}
+	return false
+}
+
 // write runs a call that succeeds only by being committed, and so is a round itself.
 func (g *liveGate) write(ctx context.Context, req any, handler grpc.UnaryHandler) (any, error) {
 	if err := g.hold(ctx, patience); wantsNoLeader(ctx, err) {
@@ -83,8 +91,7 @@ func (g *liveGate) write(ctx context.Context, req any, handler grpc.UnaryHandler
 		return nil, status.Errorf(codes.ResourceExhausted, "requorum: %v", err)
 	}
 	running := context.WithValue(withoutLeader(ctx), tenantWrite{}, true)
-	switch req.(type) {
-	case *v3lockpb.LockRequest, *v3electionpb.CampaignRequest: // they wait for as long as a stream may
+	if queuesUp(req) { // it waits for as long as a stream may
 		var end context.CancelCauseFunc
 		running, end = g.whileOpen(running)
 		defer end(nil)

@@ -183,6 +183,7 @@ func (m *member) boot(ctx context.Context) error {
 		return fmt.Errorf("booting etcd: %w", err)
 	}
 	m.lessor = interposeLessor(m.node)
+	m.orderLogins()
 	if err := m.alignMirrors(ctx); err != nil {
 		return err
 	}

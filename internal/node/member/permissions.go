@@ -124,17 +124,15 @@ func (m *member) replacingPermission(grant grpc.UnaryHandler) grpc.UnaryHandler 
 // revokingFirst marks the context of a grant that must first take the range from its role.
 type revokingFirst struct{}
 
-// proposeRegrant puts both entries in one message, so that no write and no round comes between them in the log.
-func (p *raftPort) proposeRegrant(ctx context.Context, grant []byte) error {
+// revokeFirst puts that into the grant's own message, so that no write and no round comes between them in the log.
+func revokeFirst(grant *raftpb.Message) error {
 	var r pb.InternalRaftRequest
-	if err := proto.Unmarshal(grant, &r); err != nil {
+	if err := proto.Unmarshal(grant.Entries[0].Data, &r); err != nil {
 		return err
 	}
 	revocation, err := proto.Marshal(etcdhooks.RevocationBefore(&r))
-	if err != nil {
-		return err
-	}
-	return p.Node.Step(ctx, &raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{{Data: revocation}, {Data: grant}}})
+	grant.Entries = slices.Insert(grant.Entries, 0, &raftpb.Entry{Data: revocation})
+	return err
 }
 
 func (m *member) permissionsOf(role string) []*authpb.Permission {

@@ -31,6 +31,7 @@ type raftPort struct {
 	// leaderOnly gives the only term in which one of etcd's own revocations or checkpoints may be logged. It may amend it.
 	leaderOnly func(*pb.InternalRaftRequest) fleet.Term
 	leases     leaseOrder
+	logins     loginOrder
 	// yielding stops Raft's timer.
 	yielding atomic.Bool
 	// open is the generation that it takes part in, or zero while it is frozen.
@@ -89,6 +90,16 @@ func (n *node) start(mirrors *mirrored.Set) {
 	}
 	n.port.open.Store(uint32(n.identity().Generation()))
 	n.port.Node, n.port.leases.barrier = *slot, n.Barrier
+	peers := *transport
+	n.port.logins.forward = func(m *raftpb.Message) bool {
+		self, leader := uint64(n.id()), n.Lead()
+		if leader == raft.None || leader == self {
+			return false
+		}
+		m.From, m.To = &self, &leader
+		peers.Send([]*raftpb.Message{m})
+		return true
+	}
 	held := &acks{Transporter: *transport, mirrors: mirrors, generation: n.port.generation}
 	*slot, *transport = &n.port, portSender{held, &n.port, mirrors.Ask, new(repeats)}
 	n.Start()
@@ -161,8 +172,15 @@ func (p *raftPort) Propose(ctx context.Context, data []byte) error {
 		}
 	}
 	hand := func(ctx context.Context) error { return p.Node.Propose(ctx, data) }
-	if ctx.Value(revokingFirst{}) != nil {
-		hand = func(ctx context.Context) error { return p.proposeRegrant(ctx, data) }
+	token, _ := ctx.Value(leaderJudges{}).(string)
+	if regrant := ctx.Value(revokingFirst{}) != nil; regrant || token != "" || changesLogins(data) {
+		m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), Context: []byte(token), Entries: []*raftpb.Entry{{Data: data}}}
+		if regrant {
+			if err := revokeFirst(m); err != nil {
+				return err
+			}
+		}
+		hand = func(ctx context.Context) error { return p.logins.inTurn(ctx, m, p.Node.Step) }
 	}
 	if ctx.Value(tenantWrite{}) != nil {
 		entry.write = data
@@ -268,7 +286,7 @@ func (p *raftPort) step(ctx context.Context, m *raftpb.Message) error {
 			data = m.Entries[0].GetData()
 		}
 		return p.enter(&proposal{ctx: ctx}, func(ctx context.Context) error {
-			return p.leases.inTurn(ctx, data, func(ctx context.Context) error { return p.Node.Step(ctx, m) })
+			return p.leases.inTurn(ctx, data, func(ctx context.Context) error { return p.logins.inTurn(ctx, m, p.Node.Step) })
 		})
 	} else if p.frozen() {
 		return nil

@@ -3,6 +3,7 @@ package member
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -47,7 +48,7 @@ func (o *leaseOrder) inTurn(ctx context.Context, entry []byte, hand func(context
 	case r.LeaseRevoke != nil:
 		o.revoked[r.LeaseRevoke.ID] = true
 	case r.LeaseGrant != nil && (o.overflowed || o.revoked[r.LeaseGrant.ID]):
-		if err := o.awaitBarrier(ctx); err != nil {
+		if err := awaitBarrier(ctx, o.barrier); err != nil {
 			return err
 		}
 		o.revoked, o.overflowed = map[int64]bool{}, false
@@ -56,11 +57,11 @@ func (o *leaseOrder) inTurn(ctx context.Context, entry []byte, hand func(context
 }
 
 // awaitBarrier sends it again, ever more patiently, since one is lost with its leader and others wait for the turn.
-func (o *leaseOrder) awaitBarrier(ctx context.Context) error {
+func awaitBarrier(ctx context.Context, barrier func(context.Context) error) error {
 	for wait := slowRound; ; wait *= 2 {
 		own, cancel := context.WithTimeout(context.Background(), wait) // the values of ctx would make it a tenant's write
 		stop := context.AfterFunc(ctx, cancel)
-		err := o.barrier(own)
+		err := barrier(own)
 		overdue := own.Err() != nil
 		stop()
 		cancel()
@@ -73,18 +74,25 @@ func (o *leaseOrder) awaitBarrier(ctx context.Context) error {
 // leaseRequest decodes a grant, a revocation or a checkpoint, and copies nothing of any other entry.
 func leaseRequest(entry []byte) *pb.InternalRaftRequest {
 	const grant, revoke, checkpoint = 8, 9, 11 // fields of InternalRaftRequest
-	for rest := entry; len(rest) > 0; {
+	if hasField(entry, grant, revoke, checkpoint) {
+		if r := new(pb.InternalRaftRequest); proto.Unmarshal(entry, r) == nil {
+			return r
+		}
+	}
+	return nil
+}
+
+// hasField reports whether an encoded message has any of those fields.
+func hasField(message []byte, wanted ...protowire.Number) bool {
+	for rest := message; len(rest) > 0; {
 		field, _, size := protowire.ConsumeField(rest)
 		if size < 0 {
 			break
 		}
-		if field == grant || field == revoke || field == checkpoint {
-			if r := new(pb.InternalRaftRequest); proto.Unmarshal(entry, r) == nil {
-				return r
-			}
-			break
+		if slices.Contains(wanted, field) {
+			return true
 		}
 		rest = rest[size:]
 	}
-	return nil
+	return false
 }

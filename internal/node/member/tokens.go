@@ -66,17 +66,23 @@ func (m *member) outdated(serial string) bool {
 type token struct{ field, text, user, serial string }
 
 func tokenOf(ctx context.Context) (t token, found bool) {
-	for _, t.field = range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
-		if values := metadata.ValueFromIncomingContext(ctx, t.field); len(values) > 0 {
-			t.text = strings.TrimPrefix(values[0], "Bearer ")
-			if parts := strings.Split(t.text, "."); len(parts) == 3 {
-				user, _ := base64.RawURLEncoding.DecodeString(parts[0]) // a wrong one fails the signature
-				t.user, t.serial = string(user), parts[1]
-			}
+	for _, field := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
+		if values := metadata.ValueFromIncomingContext(ctx, field); len(values) > 0 {
+			t = parseToken(strings.TrimPrefix(values[0], "Bearer "))
+			t.field = field
 			return t, true
 		}
 	}
 	return t, false
+}
+
+func parseToken(text string) token {
+	t := token{text: text}
+	if parts := strings.Split(text, "."); len(parts) == 3 {
+		user, _ := base64.RawURLEncoding.DecodeString(parts[0]) // a wrong one fails the signature
+		t.user, t.serial = string(user), parts[1]
+	}
+	return t
 }
 
 // signed judges a token by the password that this member has applied. current is as for passwordHash.
@@ -112,6 +118,7 @@ func (m *member) stillIn(ctx context.Context) error {
 }
 
 // inAfterWait has a change stop, just before it goes to the log, if its login has ended since it was checked.
+// A leader of the first release would let it in.
 func (m *member) inAfterWait(ctx context.Context) context.Context {
 	t, in := ctx.Value(loggedIn{}).(token)
 	if !in {
@@ -147,8 +154,15 @@ func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
 				return nil, errNotSent
 			}
 		}
-		user, _ := m.logIn(ctx)
-		return handler(user, req)
+		user, in := m.logIn(ctx)
+		if !in || !changes(req) || queuesUp(req) { // which is judged at its turn, and must be able to leave its queue
+			return handler(user, req)
+		}
+		reply, err := handler(context.WithValue(user, leaderJudges{}, t.text), req)
+		if errors.Is(rpctypes.Error(err), rpctypes.ErrUserEmpty) {
+			return nil, rpctypes.ErrGRPCInvalidAuthToken
+		}
+		return reply, err
 	}
 }
 

@@ -1,0 +1,92 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/auth"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/core/fleet"
+)
+
+// leaderJudges is the key of the token that a change must still be good for at its place in the log.
+type leaderJudges struct{}
+
+// loginOrder keeps a change out of the log if an earlier entry ends its token. etcd sees to that only for keys, and
+// its way of applying an entry can't change. So the token goes to the leader as its message's context, which is never logged.
+type loginOrder struct {
+	// barrier is as in leaseOrder.
+	barrier func(context.Context) error
+	// leadsIn is this member's term as leader, once it has applied every earlier one. Otherwise it is zero.
+	leadsIn func() fleet.Term
+	// forward sends a message to the leader, if that is another.
+	forward func(*raftpb.Message) (sent bool)
+	ended   func(token string) bool
+
+	// turn is held from an entry's judgement until Raft has it.
+	turn chan struct{}
+	// unsettled is set if an entry since the last barrier may begin or end a login.
+	unsettled bool
+}
+
+// orderLogins must be called before the server starts.
+func (m *member) orderLogins() {
+	o := &m.node.port.logins
+	o.barrier, o.leadsIn, o.turn = m.node.Barrier, m.lessor.leadsIn, make(chan struct{}, 1)
+	o.ended = func(text string) bool { return errors.Is(m.stillSigned(parseToken(text)), auth.ErrInvalidAuthToken) }
+}
+
+// inTurn calls step, which gives Raft a proposal. Raft does not forward one with a token, since this member might lead by then.
+func (o *loginOrder) inTurn(ctx context.Context, m *raftpb.Message, step func(context.Context, *raftpb.Message) error) error {
+	token := string(m.Context)
+	if token == "" && !slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return changesLogins(e.Data) }) {
+		return step(ctx, m)
+	}
+	return poll(ctx, func() (done bool, _ error) {
+		term := o.leadsIn()
+		if token != "" && term == 0 {
+			return o.forward(m), nil
+		}
+		select {
+		case o.turn <- struct{}{}:
+			defer func() { <-o.turn }()
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+		if token != "" {
+			if o.unsettled {
+				if err := awaitBarrier(ctx, o.barrier); err != nil {
+					return false, err
+				}
+			}
+			if o.leadsIn() != term {
+				return false, nil
+			}
+			o.unsettled = false
+			m.Term, m.Context = new(uint64(term)), nil // so that no other leader takes it
+			if o.ended(token) && len(m.Entries) > 0 {
+				m.Entries = []*raftpb.Entry{refusalOf(m.Entries[len(m.Entries)-1])}
+			}
+		}
+		o.unsettled = o.unsettled || slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return changesLogins(e.Data) })
+		return true, step(ctx, m)
+	})
+}
+
+func changesLogins(entry []byte) bool {
+	const enable, disable, add, remove, changePassword = 1000, 1011, 1100, 1101, 1103 // fields of InternalRaftRequest
+	return hasField(entry, enable, disable, add, remove, changePassword)
+}
+
+// refusalOf returns an entry that changes nothing in any etcd, and fails the other's proposer with "user name is empty".
+func refusalOf(entry *raftpb.Entry) *raftpb.Entry {
+	var r pb.InternalRaftRequest
+	_ = proto.Unmarshal(entry.Data, &r) // or else nobody hears of it
+	// It has no field that can fail.
+	data, _ := proto.Marshal(&pb.InternalRaftRequest{Header: &pb.RequestHeader{ID: r.GetHeader().GetID()}, AuthUserDelete: &pb.AuthUserDeleteRequest{}})
+	return &raftpb.Entry{Data: data}
+}

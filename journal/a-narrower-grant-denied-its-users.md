@@ -9,8 +9,7 @@ a check outside the log that would deny waits, and is made again (`etcdhooks/use
 
 **Options that lost.** One entry that is applied in a new way would make copies differ during an upgrade. A second spelling of the range, granted for the moment, would outlive a crash, and then a later revocation.
 
-**What remains.** Raft can still part the two, if a follower is 1 MiB behind or a log's tail is torn, and the leader is lost just then. The grant then fails with an unknown outcome, and the range has no
-permission until it is repeated. A member of the first release does not wait. As at any change of users or roles, a call that races with it can get `revision of auth store is old`.
+**What remains.** A torn save [can still part the two](a-narrower-grant-was-parted.md). A member of the first release does not wait. As at any change of users or roles, a call that races with it can get `revision of auth store is old`.
 
 **Tests.** `member` `TestAGrantOfFewerRightsKeepsTheRestMeanwhile` counted entries, which no client suffers from. It now reads and writes at every member while the rights are narrowed 40 times, and fails without the fix.
 `etcdhooks` `TestACheckBetweenARevocationAndItsGrantIsJudgedByTheNextEntry` stops between the two.

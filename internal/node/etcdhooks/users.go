@@ -21,6 +21,11 @@ func RevocationBefore(grant *pb.InternalRaftRequest) *pb.InternalRaftRequest {
 	}
 }
 
+// PrecedesGrant reports whether RevocationBefore made a request.
+func PrecedesGrant(r *pb.InternalRaftRequest) bool {
+	return r.AuthRoleRevokePermission != nil && r.ID == 0 && r.GetHeader().GetID() == 0
+}
+
 // BridgeRegrants has nobody denied between a RevocationBefore and its grant. A check waits for the
 // grant instead, up to limit. It needs VetEntries.
 func BridgeRegrants(s *etcdserver.EtcdServer, limit time.Duration) {
@@ -62,7 +67,7 @@ func (u *bridgedUsers) applying(r *pb.InternalRaftRequest) (applied func()) {
 		return u.last.Load().end
 	}
 	u.last.Load().end()
-	if r.AuthRoleRevokePermission != nil && r.ID == 0 && r.GetHeader().GetID() == 0 {
+	if PrecedesGrant(r) {
 		u.last.Store(newGap(u.limit))
 	}
 	return func() {}

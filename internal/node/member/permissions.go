@@ -135,6 +135,20 @@ func revokeFirst(grant *raftpb.Message) error {
 	return err
 }
 
+// keepRegrantsWhole shortens a leader's append that ends between the two, as one may for a follower that is far behind.
+// Were the leader then lost, the revocation would be committed alone. The next append is rejected, and both come again.
+// One that is alone is too large to come with its grant.
+func keepRegrantsWhole(m *raftpb.Message) {
+	const revokePermission = 1204 // a field of InternalRaftRequest
+	last := len(m.Entries) - 1
+	if m.GetType() != raftpb.MsgApp || last < 1 || m.Entries[last].GetType() != raftpb.EntryNormal || !hasField(m.Entries[last].Data, revokePermission) {
+		return
+	}
+	if r := new(pb.InternalRaftRequest); proto.Unmarshal(m.Entries[last].Data, r) == nil && etcdhooks.PrecedesGrant(r) {
+		m.Entries = m.Entries[:last]
+	}
+}
+
 func (m *member) permissionsOf(role string) []*authpb.Permission {
 	tx := schema.NewAuthBackend(m.node.Logger(), m.node.Backend()).ReadTx()
 	tx.RLock()

@@ -275,6 +275,7 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 		return nil
 	}
 	p.hearing.hear(m)
+	keepRegrantsWhole(m)
 	return p.step(ctx, m)
 }
 

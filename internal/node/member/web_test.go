@@ -150,3 +150,22 @@ func (p *process) dialSocket(path string) *websocket.Conn {
 	require.NoError(p.c.t, err)
 	return conn
 }
+
+// The JSON decoder would take the call at the start of this frame, were the frame read whole.
+func TestASingleCallThatIsTooLargeEndsItsWebSocketAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.tuning.RequestBytes = 64 << 10
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	const put = `{"key":"aw==","value":"dg=="}`
+	padding := strings.Repeat(" ", 12<<20) // the limit is 16 times that and etcd's 512 KiB of overhead
+	for _, frame := range []string{put + padding, padding + put} {
+		conn := p.dialSocket("/v3/kv/put")
+		_ = websocket.Message.Send(conn, frame) // the server may have gone before its end
+		var reply string
+		require.NotErrorIs(t, websocket.Message.Receive(conn, &reply), os.ErrDeadlineExceeded)
+		require.NotContains(t, reply, "revision")
+		require.Empty(t, c.get(p.client(), "k"))
+	}
+}

@@ -75,26 +75,38 @@ func (s impatientStream) SendMsg(m any) error {
 	}
 }
 
+// downloadWait is how long a tenant's defragmentation waits for room. A download that is read slowly may never end.
+const downloadWait = 3 * time.Second
+
+var errOldFile = status.Error(codes.ResourceExhausted,
+	"requorum: a snapshot that is being downloaded keeps the file of the last defragmentation, and the volume has too little room for another: end that download, or try again after it")
+
 // withRoom waits only if a download keeps the file of an earlier defragmentation, and the volume could not
-// spare another such copy. It holds up no call meanwhile.
-func (m *member) withRoom(ctx context.Context, defragment func() error) error {
-	if err := poll(ctx, func() (bool, error) { return m.upkeep.rewriting.TryLock(), nil }); err != nil {
-		return err
-	}
-	defer m.upkeep.rewriting.Unlock()
+// spare another such copy. It holds up no call meanwhile, nor another defragmentation.
+func (m *member) withRoom(ctx context.Context, limit time.Duration, defragment func() error) error {
+	began := time.Now()
 	err := poll(ctx, func() (bool, error) {
-		db := m.node.sums.Backend()
-		return !db.KeepsOldFile() || m.spareBytes() >= db.Size(), nil
+		if !m.upkeep.rewriting.TryLock() {
+			return false, nil
+		}
+		if db := m.node.sums.Backend(); !db.KeepsOldFile() || m.spareBytes() >= db.Size() {
+			return true, nil
+		}
+		if m.upkeep.rewriting.Unlock(); time.Since(began) > limit {
+			return false, errOldFile
+		}
+		return false, nil
 	})
 	if err != nil {
 		return err
 	}
+	defer m.upkeep.rewriting.Unlock()
 	return defragment()
 }
 
 func (m *member) defragmentFor(handler grpc.UnaryHandler) grpc.UnaryHandler {
 	return func(ctx context.Context, req any) (reply any, err error) {
-		err = m.withRoom(ctx, func() (err error) {
+		err = m.withRoom(ctx, downloadWait, func() (err error) {
 			reply, err = handler(ctx, req)
 			return err
 		})

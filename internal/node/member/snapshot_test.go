@@ -205,3 +205,26 @@ func TestNoDownloadOrBackupHasACheckpoint(t *testing.T) {
 		require.Zero(t, left)
 	}
 }
+
+func TestASecondDefragmentationWithNoRoomSaysWhatHoldsItOff(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.create(fleet.AsSource)
+	cmd := p.command()
+	cmd.Env = append(cmd.Env, cramped+"=1")
+	p.launch(cmd).state()
+	serve(time.Hour, p)
+	client := p.client()
+	for range 10 {
+		c.put(client, "large", strings.Repeat("v", 1<<20))
+	}
+	defragment := func() error { return errOf(client.Defragment(c.context(), p.Address.ClientURL())) }
+	t.Run("during a download", func(t *testing.T) {
+		slow := *c
+		slow.t = t
+		(&process{Config: p.Config, c: &slow}).downloadSlowly()
+		require.NoError(t, defragment())
+		require.ErrorContains(t, defragment(), "a snapshot that is being downloaded")
+	})
+	eventually(t, defragment)
+}

@@ -102,7 +102,8 @@ func (m *member) defragment(ctx context.Context, id fleet.Identity) (none rpc.No
 	m.upkeep.defragmenting.Lock()
 	m.stop(context.WithoutCancel(ctx))
 	m.closeClientPort(context.WithoutCancel(ctx)) // also if the gate is shut just now, since it ends tenants' downloads
-	err := m.withRoom(context.WithoutCancel(ctx), m.node.Defragment)
+	// A backup that has stalled ends within that time. One that is only slow must not keep the client port closed.
+	err := m.withRoom(context.WithoutCancel(ctx), 2*bodyTimeout, m.node.Defragment)
 	m.upkeep.defragmenting.Unlock()
 	if err != nil {
 		m.upkeep.restUntil.Store(int64(api.Now().Add(failureRest)))

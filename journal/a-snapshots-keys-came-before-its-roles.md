@@ -10,4 +10,5 @@
 
 **Dropped.** To restore the roles first. Passwords are read from the backend, which changes later still.
 
-**Test.** `etcdhooks` `TestNothingIsJudgedBetweenASnapshotsKeysAndItsUsers` shows the wait. No test forces the race on a member: that rests on the tester's script.
+**Test.** `etcdhooks` `TestNothingIsJudgedBetweenASnapshotsKeysAndItsUsers` shows the wait. `member` `TestAMemberThatInstallsASnapshotShowsNoKeyByItsOldRoles` stops a real member between the two, by hooks in etcd's logger and tracer.
+Without the fix both its watch and its read get the key.

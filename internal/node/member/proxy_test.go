@@ -3,8 +3,10 @@ package member
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,11 +15,14 @@ import (
 	"go.etcd.io/etcd/server/v3/proxy/grpcproxy"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"requorum/internal/lab/known"
 	"requorum/internal/wire/pki"
 )
 
-// proxy runs the watches and logins of `etcd grpc-proxy` in front of a member, and returns its address.
+// proxy runs the reads, leases, watches and logins of `etcd grpc-proxy` in front of a member, and returns its address.
 func (c *cluster) proxy(endpoints []string) string {
 	upstream, err := clientv3.New(clientv3.Config{
 		Endpoints: endpoints, TLS: c.user("").Client(pki.Member), Logger: zap.NewNop(),
@@ -29,10 +34,68 @@ func (c *cluster) proxy(endpoints []string) string {
 	server := grpc.NewServer()
 	watches, _ := grpcproxy.NewWatchProxy(upstream.Ctx(), zap.NewNop(), upstream)
 	pb.RegisterWatchServer(server, watches)
+	kv, _ := grpcproxy.NewKvProxy(upstream)
+	pb.RegisterKVServer(server, kv)
+	leases, _ := grpcproxy.NewLeaseProxy(upstream.Ctx(), upstream)
+	pb.RegisterLeaseServer(server, leases)
 	pb.RegisterAuthServer(server, grpcproxy.NewAuthProxy(upstream))
 	go func() { _ = server.Serve(l) }() // it ends with the test
-	c.t.Cleanup(func() { server.Stop(); _ = upstream.Close() })
+	c.t.Cleanup(func() {
+		server.Stop()
+		go upstream.Close() //nolint:errcheck // etcd's client can deadlock there with the proxy's own watch
+	})
 	return l.Addr().String()
+}
+
+func throughProxy(t *testing.T, proxy, user string) *clientv3.Client {
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{proxy}, Username: user, Password: "secret", Logger: zap.NewNop()})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+// The member is dead by the last reads, so nothing that it does could change them.
+func TestAProxyAnswersNoReadStaleOrToTheWrongUser(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	ctx, first := c.context(), p.client()
+	require.NoError(t, errOf(first.UserAdd(ctx, "app", "secret")))
+	c.put(first, "k", "old")
+	c.enableAuth(first)
+	proxy := c.proxy(first.Endpoints())
+	root, app := throughProxy(t, proxy, "root"), throughProxy(t, proxy, "app")
+	require.Equal(t, "old", c.get(root, "k"))
+	c.tenant = c.user("root")
+	c.put(p.client(), "k", "new")
+	p.kill()
+	for name, client := range map[string]*clientv3.Client{"a-proxys-cache-is-stale": root, "a-proxys-cache-knows-no-users": app} {
+		var result error
+		if reply, err := client.Get(ctx, "k", clientv3.WithSerializable()); err == nil {
+			result = fmt.Errorf("it answered %s", reply.Kvs[0].Value)
+		}
+		known.Bug{Name: name, Symptom: "it answered old"}.Always(t, result)
+	}
+}
+
+// The proxy renews with no token, so a member can't tell the holder's renewal from anybody else's.
+func TestAProxyRenewsALeaseWithAuthOn(t *testing.T) {
+	t.Parallel()
+	c, root, _ := withApp(t)
+	holder := throughProxy(t, c.proxy(root.Endpoints()), "root")
+	id := c.tenantLease(holder, 600)
+	require.NoError(t, errOf(root.KeepAliveOnce(c.context(), id)))
+	c.tenant = c.user("")
+	require.ErrorIs(t, errOf(c.client(root.Endpoints()...).KeepAliveOnce(c.context(), id)), rpctypes.ErrUserEmpty)
+
+	ctx, cancel := context.WithTimeout(c.context(), 3*time.Second)
+	defer cancel()
+	result := errOf(holder.KeepAliveOnce(ctx, id))
+	if errors.Is(result, context.DeadlineExceeded) || status.Code(result) == codes.DeadlineExceeded {
+		result = errors.New("the renewal was never answered")
+	}
+	known.Bug{Name: "a-proxy-renews-with-no-token", Symptom: "never answered"}.Always(t, result)
 }
 
 func TestNoWatchThroughAProxyEndsUnseen(t *testing.T) {
@@ -52,10 +115,7 @@ func TestNoWatchThroughAProxyEndsUnseen(t *testing.T) {
 			require.NoError(t, errOf(root.RoleGrantPermission(ctx, "r", "a", "z", clientv3.PermissionType(clientv3.PermRead))))
 			var watches []clientv3.WatchChan
 			for _, user := range []string{"app", "root"} { // the proxy has both under the first one's token
-				client, err := clientv3.New(clientv3.Config{Endpoints: []string{proxy}, Username: user, Password: "secret", Logger: zap.NewNop()})
-				require.NoError(t, err)
-				defer client.Close()
-				watches = append(watches, client.Watch(ctx, user, clientv3.WithCreatedNotify()))
+				watches = append(watches, throughProxy(t, proxy, user).Watch(ctx, user, clientv3.WithCreatedNotify()))
 				require.True(t, (<-watches[len(watches)-1]).Created)
 			}
 			require.NoError(t, errors.Join(change(ctx, root), errOf(root.Put(ctx, "root", "v"))))

@@ -42,7 +42,7 @@ func behindSlowLink(leader, follower *process, delay time.Duration) (connections
 				defer from.Close()
 				if to, err := net.Dial("tcp", leader.Address.Peer); err == nil {
 					defer to.Close()
-					go io.Copy(from, to)                      //nolint:errcheck // either end may go
+					go io.Copy(from, to)                         //nolint:errcheck // either end may go
 					_, _ = io.Copy(delayedConn{to, delay}, from) // as above
 				}
 			}()

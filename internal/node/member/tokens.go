@@ -15,6 +15,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/auth"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/grpc"
@@ -139,20 +141,16 @@ func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
 	handler = m.withinQuota(m.replacingPermission(m.outsideInstalls(handler)))
 	return func(ctx context.Context, req any) (any, error) {
 		t, found := tokenOf(ctx)
-		if !found {
+		if judged := judgedAsApplied(req); judged && !found {
 			return handler(ctx, req)
+		} else if judged && m.node.AuthStore().IsAuthEnabled() {
+			// It needs no round first. It names the users' revision, and fails if that is old when it is applied.
+			if user, in := m.logIn(ctx); in {
+				return handler(context.WithValue(user, lastCheck{}, func() error { return m.signedWithAuthOn(t) }), req)
+			}
 		}
-		if changes(req) {
-			switch req.(type) {
-			case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.TxnRequest:
-				// These need no round first. Each names the users' revision, and fails if that is old when it is applied.
-				if user, in := m.logIn(ctx); in {
-					return handler(context.WithValue(user, lastCheck{}, func() error { return m.stillSigned(t) }), req)
-				}
-			}
-			if m.gate.Enter(ctx) != nil {
-				return nil, errNotSent
-			}
+		if changes(req) && m.gate.Enter(ctx) != nil {
+			return nil, errNotSent
 		}
 		user, in := m.logIn(ctx)
 		if !in || !changes(req) || queuesUp(req) { // which is judged at its turn, and must be able to leave its queue
@@ -164,6 +162,25 @@ func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
 		}
 		return reply, err
 	}
+}
+
+// judgedAsApplied reports whether a call changes only keys. etcd judges some others, such as a compaction, an alarm
+// or a lease's grant, only by the users that the member has applied when it takes the call.
+func judgedAsApplied(req any) bool {
+	switch req.(type) {
+	case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.TxnRequest,
+		*v3lockpb.UnlockRequest, *v3electionpb.ProclaimRequest, *v3electionpb.ResignRequest:
+		return changes(req)
+	}
+	return false
+}
+
+// signedWithAuthOn is for a change that has had no round. Auth may be on again by now, and enabling it raises no revision.
+func (m *member) signedWithAuthOn(t token) error {
+	if err := m.stillSigned(t); err != nil || m.node.AuthStore().IsAuthEnabled() && !m.outdated(t.serial) {
+		return err
+	}
+	return auth.ErrAuthOldRevision
 }
 
 // stillSigned is asked after etcd has read the users' revision, so the token is good at that revision.

@@ -25,6 +25,17 @@ type Backend struct {
 	// applying returns the entry that is being applied.
 	applying func() uint64
 	files    openFiles
+	// inUse, if set, returns the backend that its server has by now.
+	inUse func() *Backend
+}
+
+// Size is that of the database in use. etcd's services keep the backend that they were made with, also once
+// a snapshot has replaced it, and judge the quota by it.
+func (b *Backend) Size() int64 {
+	if b.inUse != nil {
+		b = b.inUse()
+	}
+	return b.Backend.Size()
 }
 
 // Wrap takes over a backend that holds what the table says. Nothing may write to raw afterwards.

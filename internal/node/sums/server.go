@@ -96,6 +96,7 @@ func (g *Guard) wrap(raw backend.Backend, p *proof) *Backend {
 	}
 	b := Wrap(raw, p.table, g.Fail)
 	b.applying = etcdhooks.ConsistentIndex(g.server).ConsistentIndex
+	b.inUse = g.Backend
 	g.current.Store(b)
 	return b
 }

@@ -42,7 +42,7 @@ func (c *cluster) proxy(endpoints []string) string {
 	go func() { _ = server.Serve(l) }() // it ends with the test
 	c.t.Cleanup(func() {
 		server.Stop()
-		go upstream.Close() //nolint:errcheck // etcd's client can deadlock there with the proxy's own watch
+		go upstream.Close() // etcd's client can deadlock there with the proxy's own watch
 	})
 	return l.Addr().String()
 }

@@ -18,14 +18,14 @@ Old mirrors stay until the base is stored. With no base, `salvage` follows the m
 | Open only after the snapshot | An override must work with no store, and a large database would be down for minutes more |
 | Archive the mirrors' tail before the generation opens | It may be abandoned, and the next may keep a shorter log. The archive must have only committed entries |
 | Keep the tail in the source's log, as a cold recovery does | The replayed database lacks the membership of that time. It would not help an override, whose survivor alone had its database |
-| Join old mirrors to new ones in the verdict | That is a new case of rule 14, for the seeded simulation to model. Not tried, for want of time |
+| Join old mirrors to new ones in the verdict | That is a new case of rule 14. [A later fix](a-rebuilt-cluster-had-no-base.md) joins them with none |
 
-**Still open.** Losing every volume before that snapshot is stored, about 2 s for a small database, blocks the cluster. `salvage` then has the writes. In that time a forgotten restore is also still passed over by `plan`.
+**Still open,** though no longer after a rebuild from the archive. Losing every volume before that snapshot is stored, about 2 s for a small database, blocks the cluster. `salvage` then has the writes. In that time a forgotten restore is also still passed over by `plan`.
 
 **Cost.** A listing of the snapshots after each recovery or change of owner, for a cluster that was ever overridden or went through a rebuild of the ledger. While the store is down, old mirrors keep their room, and hold up a drain of their keepers.
 `salvage` may name a gap that has no write in it.
 
 **Tests.** `operator` `TestAHistoryThatBeganAgainGetsABaseAtOnceEvenInAnOutage`, `cli` `TestSalvageWithNoBaseGoesBackToTheStoreOrNamesTheGap`, and `acceptance` `TestOldMirrorsGoOnceARebuiltClusterHasABase`, which failed before.
-`TestARebuiltClusterOutlivesItsVolumesBeforeItHasABase` checks the salvage, and has the rest as an expected failure. `TestWithNoBaseLeftAMirrorIsSalvaged` took exit 0 though the earlier writes were missing, and now requires the gap to be named.
+`TestAnOverriddenClusterOutlivesItsVolumesBeforeItHasABase` checks the salvage, and has the rest as an expected failure. `TestWithNoBaseLeftAMirrorIsSalvaged` took exit 0 though the earlier writes were missing, and now requires the gap to be named.
 
 **The fix had a bug,** which a model tester of it found: while the newest backup's record could not be read, the search for a base failed, and no routine snapshot was taken. One is now taken anyway. `TestABaseIsTriedThoughTheNewestBackupCannotBeRead` shows it.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -70,24 +71,55 @@ func TestOldMirrorsGoOnceARebuiltClusterHasABase(t *testing.T) {
 	require.Equal(t, map[string]string{"first": "value", "before": "value", "after": "value"}, got)
 }
 
-// A store that takes no upload stands in for a slow one, or for a large database.
+// stopUploads stands in for a slow store, or for a large database. Downloads go on.
+func (u user) stopUploads(store string) (resume func()) {
+	mark := filepath.Join(store, "requorum-store.txt")
+	require.NoError(u.t, os.Rename(mark, mark+".away"))
+	return func() { require.NoError(u.t, os.Rename(mark+".away", mark)) }
+}
+
 func TestARebuiltClusterOutlivesItsVolumesBeforeItHasABase(t *testing.T) {
 	t.Parallel()
 	u, store := mirroredShop(t)
 	old, err := filepath.Glob(filepath.Join(store, "shop", "*", "*.db"))
 	require.NoError(t, err)
-	mark := filepath.Join(store, "requorum-store.txt")
-	require.NoError(t, os.Rename(mark, mark+".away")) // which stops uploads, and no download
+	resume := u.stopUploads(store)
 	u.put(u.etcd(), "before")
 	u.wipeEveryVolume()
 	u.awaitMirrors(2)
 	u.put(u.etcd(), "after")
 	time.Sleep(2 * time.Second) // old mirrors would go by now
 	u.wipeEveryVolume()
-	require.NoError(t, os.Rename(mark+".away", mark))
+	resume()
 	now, err := filepath.Glob(filepath.Join(store, "shop", "*", "*.db"))
 	require.NoError(t, err)
 	require.Equal(t, old, now)
+	u.awaitMirrors(3)
+	got, _ := u.contents("shop")
+	require.Equal(t, map[string]string{"first": "value", "before": "value", "after": "value"}, got)
+}
+
+// Only the survivor has the database that the override begins with, and a mirror holds only what follows it.
+func TestAnOverriddenClusterOutlivesItsVolumesBeforeItHasABase(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	u := up(t, fmt.Sprintf("lease: 2s\ntopology: {machinesPerRack: 3}\nrebalance: false\nbackups: {url: 'file://%s', every: 720h}\nclusters: [{name: shop, mirror: none, layout: [z0, z0, z1]}]", store))
+	u.run("backup", "shop")
+	resume := u.stopUploads(store)
+	u.put(u.etcd(), "before")
+	u.run("pause", "shop", "--reason", "so that they are lost at once")
+	for _, m := range report[access.Explanation](t, u, "explain", "shop").Record.Members {
+		if strings.HasPrefix(string(m.Machine), "z0") {
+			u.run("sim", "kill", string(m.Machine), "--volumes", "lose")
+		}
+	}
+	u.run("resume", "shop")
+	u.overrideShop()
+	u.run("apply", "-f", u.file("clusters: [{name: shop, mirror: all}]"))
+	u.awaitMirrors(2)
+	u.put(u.etcd(), "after")
+	u.wipeEveryVolume()
+	resume()
 
 	var outcome error
 	u.eventually(func(c *assert.CollectT) {
@@ -100,5 +132,5 @@ func TestARebuiltClusterOutlivesItsVolumesBeforeItHasABase(t *testing.T) {
 	known.Bug{Name: "no base until a snapshot", Symptom: "no database in reach can be brought up to it"}.Always(t, outcome)
 	out, err := u.try("salvage", "shop")
 	require.ErrorContains(t, err, "exit status 3", out)
-	require.Regexp(t, `(?s)"key":"before".*"key":"after".*between entries`, out)
+	require.Contains(t, out, `"key":"after"`)
 }

@@ -14,9 +14,9 @@ type Cut struct {
 	Lost []LogPart `json:"lost,omitempty"`
 }
 
-// End is the last entry that an override keeps.
+// End is the last entry that the generation keeps of the history before it.
 func (o Origin) End() Position {
-	if o.Backup != nil {
+	if o.Backup != nil && !o.FromArchive() {
 		return o.Backup.Applied
 	}
 	return o.Log.Last

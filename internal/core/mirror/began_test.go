@@ -16,3 +16,11 @@ func TestTheFirstMirrorsReachBackToTheSnapshotThatAGenerationBeganFrom(t *testin
 	c.Phase = fleet.Open
 	require.EqualValues(t, 45, Judge(c, nil, "k", ref).From)
 }
+
+func TestTheFirstMirrorsOfARebuiltClusterReachBackToTheOldOnes(t *testing.T) {
+	ref := Ref{ID: "m", Of: fleet.Identity{UID: "u", Volume: "a.4", Member: fleet.NewMemberID(2, 4)}}
+	origin := fleet.Origin{Backup: &fleet.Backup{}, Archived: fleet.Position{Index: 30}, Log: fleet.LogAt(fleet.Position{Index: 40})}
+	c := fleet.Cluster{UID: "u", Generation: 2, Phase: fleet.Opening, Origin: origin}
+	c.Mirrors = []fleet.Mirror{{ID: ref.ID, Of: ref.Of, Keeper: "k", State: fleet.Attaching, From: 45}}
+	require.EqualValues(t, 40, Judge(c, nil, "k", ref).From)
+}

@@ -180,16 +180,15 @@ func (w *world) rewritten(c *contents, req message.RewriteRequest) (data, *fleet
 		d.base = d.db
 		return d, nil
 	case req.Origin.FromArchive():
-		if d.last = w.archivedBy(req.Origin); len(req.Origin.Tail) > 0 {
+		d.base = w.archivedBy(req.Origin)
+		if d.last = d.base; len(req.Origin.Tail) > 0 {
 			if !c.tail.fits(req.Origin) {
 				return d, fleet.Refuse(fleet.Mismatch, "the stored tail can't be used")
 			}
 			d.last = w.history.graft(d.last, c.tail.last)
 		}
 		w.count("rebuild from the archive")
-		e := w.history.grow(d.last, term)
-		e.members, e.removed = fleet.Membership{{ID: d.member, URLs: []string{req.PeerURL}}}, nil
-		d.base, d.last, d.db = e, e, e
+		d.db, d.last = d.last, w.takeOver(d.last, req)
 	case req.Origin.Backup != nil:
 		d.last = w.backupOf(*req.Origin.Backup)
 		fallthrough
@@ -200,13 +199,18 @@ func (w *world) rewritten(c *contents, req message.RewriteRequest) (data, *fleet
 		d.base, d.last, d.db = e, e, e
 	default:
 		d.base = d.last.at(max(min(req.KeepFrom, d.db.Index), d.base.Index))
-		old := d.last.members
-		d.last = w.history.appendChange(d.last, term, fleet.Change{Kind: fleet.AddVoter, Member: d.member, URLs: []string{req.PeerURL + "#" + d.member.String()}})
-		for _, peer := range old {
-			d.last = w.history.appendChange(d.last, term, fleet.Change{Kind: fleet.Remove, Member: peer.ID})
-		}
-		d.last = w.history.appendChange(d.last, term, fleet.Change{Kind: fleet.UpdateURL, Member: d.member, URLs: []string{req.PeerURL}})
+		d.last = w.takeOver(d.last, req)
 	}
 	d.commit = d.last.Index
 	return d, nil
+}
+
+// takeOver appends the entries that leave a source as the only voter.
+func (w *world) takeOver(last *entry, req message.RewriteRequest) *entry {
+	self, term, old := req.To.Member, req.To.Generation().FirstTerm(), last.members
+	last = w.history.appendChange(last, term, fleet.Change{Kind: fleet.AddVoter, Member: self, URLs: []string{req.PeerURL + "#" + self.String()}})
+	for _, peer := range old {
+		last = w.history.appendChange(last, term, fleet.Change{Kind: fleet.Remove, Member: peer.ID})
+	}
+	return w.history.appendChange(last, term, fleet.Change{Kind: fleet.UpdateURL, Member: self, URLs: []string{req.PeerURL}})
 }

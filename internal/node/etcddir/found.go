@@ -27,7 +27,7 @@ func Found(dataDir string, ids IDs, voters fleet.Membership) error {
 	if err := createDatabase(m.db()); err != nil {
 		return err
 	}
-	if err := m.writeLog(log, logSource{}); err != nil {
+	if err := m.writeLog(log); err != nil {
 		return err
 	}
 	return durable.Sync(m.db(), m.snap(), m.wal(), string(m), dataDir, filepath.Dir(dataDir))

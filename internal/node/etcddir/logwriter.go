@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -29,6 +30,7 @@ type newLog struct {
 	metadata
 	// kept are the entries to copy, and its base is the new log's snapshot.
 	kept fleet.Log
+	from logSource
 	// members go into the snapshot record.
 	members  fleet.Membership
 	appended []*raftpb.Entry
@@ -62,7 +64,7 @@ func (w *logWriter) write(kind int64, data []byte) {
 }
 
 // writeLog writes the log as one durable segment, copying the kept entries from another directory.
-func (m memberDir) writeLog(l newLog, from logSource) (err error) {
+func (m memberDir) writeLog(l newLog) (err error) {
 	f, err := os.OpenFile(filepath.Join(m.wal(), segmentName{}.String()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileutil.PrivateFileMode)
 	if err != nil {
 		return err
@@ -80,7 +82,7 @@ func (m memberDir) writeLog(l newLog, from logSource) (err error) {
 			Index: new(uint64(base.Index)), Term: new(uint64(base.Term)), ConfState: confState(l.members),
 		}))
 	}
-	if err := from.entries(l.kept, func(_ entry, raw []byte) error { w.write(wal.EntryType, raw); return nil }); err != nil {
+	if err := l.from.entries(l.kept, func(_ entry, raw []byte) error { w.write(wal.EntryType, raw); return nil }); err != nil {
 		return err
 	}
 	for _, e := range l.appended {
@@ -125,6 +127,18 @@ func (l *newLog) change(kind raftpb.ConfChangeType, id fleet.MemberID, member *m
 func (l *newLog) revoke(id lease.LeaseID) {
 	r := &pb.InternalRaftRequest{Header: &pb.RequestHeader{Username: rootUser}, LeaseRevoke: &pb.LeaseRevokeRequest{ID: int64(id)}}
 	l.add(raftpb.EntryNormal, pbutil.MustMarshalMessage(r))
+}
+
+// dropCheckpoints appends the entries that do to another copy what the function of that name did to this one.
+func (l *newLog) dropCheckpoints(leases []lease.LeaseID) {
+	const batch = 1000 // as etcd's own
+	for ids := range slices.Chunk(leases, batch) {
+		r := &pb.LeaseCheckpointRequest{}
+		for _, id := range ids {
+			r.Checkpoints = append(r.Checkpoints, &pb.LeaseCheckpoint{ID: int64(id)})
+		}
+		l.add(raftpb.EntryNormal, pbutil.MustMarshalMessage(&pb.InternalRaftRequest{Header: &pb.RequestHeader{}, LeaseCheckpoint: r}))
+	}
 }
 
 func (l *newLog) add(kind raftpb.EntryType, data []byte) {

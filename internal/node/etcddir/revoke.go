@@ -44,13 +44,17 @@ func readRevoked(tx backend.UnsafeReader) (r revoked, err error) {
 // within reports whether a TTL in seconds is no longer than a limit.
 func within(ttl int64, limit time.Duration) bool { return ttl <= int64(limit/time.Second) }
 
-// dueLeases returns the leases that a revocation covers.
-func dueLeases(be backend.Backend, r fleet.Revocation) []*leasepb.Lease {
+func allLeases(be backend.Backend) []*leasepb.Lease {
 	be.ForceCommit() // or a lease that was just revoked would still be read
 	tx := be.BatchTx()
 	tx.LockOutsideApply()
 	defer tx.Unlock()
-	return slices.DeleteFunc(schema.MustUnsafeGetAllLeases(tx), func(l *leasepb.Lease) bool { return !within(l.TTL, r.UpTo) })
+	return schema.MustUnsafeGetAllLeases(tx)
+}
+
+// dueLeases returns the leases that a revocation covers.
+func dueLeases(be backend.Backend, r fleet.Revocation) []*leasepb.Lease {
+	return slices.DeleteFunc(allLeases(be), func(l *leasepb.Lease) bool { return !within(l.TTL, r.UpTo) })
 }
 
 // dropCheckpoints gives every lease its whole TTL at the next start. The entry that cleared a

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
@@ -114,7 +115,7 @@ func (m memberDir) build(t Target, from contents, place func(from, to string) er
 	var group errgroup.Group
 	group.Go(func() error { return errors.Join(m.flushDatabase(), durable.Sync(m.snap(), string(m))) })
 	group.Go(func() error {
-		if err := m.writeLog(log, from.log()); err != nil {
+		if err := m.writeLog(log); err != nil {
 			return err
 		}
 		return durable.Sync(m.wal())
@@ -124,19 +125,23 @@ func (m memberDir) build(t Target, from contents, place func(from, to string) er
 
 // buildDatabase returns the log that goes with the database that it made.
 func (m memberDir) buildDatabase(t Target, from contents, place func(from, to string) error) (newLog, error) {
-	job := settlement{Database: m.db(), MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock, Self: newMember(t.IDs.Member, t.Name, t.PeerURL)}
+	job := settlement{Database: m.db(), MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock}
+	job.Members = []*membership.Member{newMember(t.IDs.Member, t.Name, t.PeerURL)}
 	job.Released, job.Unwaited = t.Lost.revocations(), t.Origin.Unwaited
 	job.Revoke.GivenUp = max(job.Revoke.GivenUp, t.Lost.longest(job.Revoke.UpTo))
 	var last fleet.Index
 	switch {
 	case t.Kind == fleet.AsSource && (t.Snapshot != "" || t.Replay != nil):
-		var err error
-		if job.From, job.Tail, err = t.restore(m.db()); err != nil {
+		restored, err := t.restore(m.db())
+		if err != nil {
 			return newLog{}, err
 		}
-		job.ForgetKept = true
+		job.From, job.Tail, job.ForgetKept = restored.log(), restored.disk.Log, true
 		if last = job.Tail.Last.Index; t.Replay != nil {
 			job.Reaches, job.Shrink = t.Replay.Reaches, true
+		}
+		if t.Origin.FromArchive() {
+			return t.rebuild(job, restored)
 		}
 	case t.Kind == fleet.AsSource && (t.Origin.MinRevision != 0 || t.settled):
 		var err error
@@ -157,9 +162,9 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 			}
 		}
 	case from.db == nil:
-		return t.plan(from.disk), createDatabase(m.db())
+		return t.plan(from), createDatabase(m.db())
 	default:
-		return t.plan(from.disk), place(from.db.path, m.db())
+		return t.plan(from), place(from.db.path, m.db())
 	}
 	log := t.planSettled(last)
 	job.Applied = log.kept.Base
@@ -172,7 +177,7 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 }
 
 // restore puts the target's snapshot in a database's place, and returns the entries to apply to it.
-func (t Target) restore(path string) (_ logSource, _ fleet.Log, err error) {
+func (t Target) restore(path string) (_ contents, err error) {
 	db := &database{}
 	switch {
 	case t.Snapshot == "":
@@ -183,18 +188,15 @@ func (t Target) restore(path string) (_ logSource, _ fleet.Log, err error) {
 		db, err = copySnapshot(t.Snapshot, path)
 	}
 	if err != nil {
-		return logSource{}, fleet.Log{}, err
+		return contents{}, err
 	} else if t.Replay == nil {
-		return logSource{}, fleet.LogAt(db.applied), nil
+		return contents{disk: &fleet.Disk{Log: fleet.LogAt(db.applied)}}, nil
 	}
 	from, err := t.Replay.contents()
-	if err == nil && len(t.Origin.Tail) > 0 {
-		from, err = from.withTail(tailFile{t.Tail, t.Origin.Archived, t.Origin.Log.Last})
+	if err != nil || len(t.Origin.Tail) == 0 {
+		return from, err
 	}
-	if err != nil {
-		return logSource{}, fleet.Log{}, err
-	}
-	return from.log(), from.disk.Log, nil
+	return from.withTail(tailFile{t.Tail, t.Origin.Archived, t.Origin.Log.Last})
 }
 
 // createDatabase makes an empty one, so that a log without a database is always damage.

@@ -121,7 +121,8 @@ func (n *node) forgetTail(d *fleet.Disk) {
 	from, m := locate(clone(n.t, n.dir)), locate(n.dir)
 	require.NoError(n.t, os.RemoveAll(m.wal()))
 	require.NoError(n.t, os.Mkdir(m.wal(), 0o700))
-	require.NoError(n.t, m.writeLog(l, logSource{Dir: from}))
+	l.from = logSource{Dir: from}
+	require.NoError(n.t, m.writeLog(l))
 }
 
 func TestAbandonedGenerationsAreRewrittenAgain(t *testing.T) {

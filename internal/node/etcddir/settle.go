@@ -57,9 +57,10 @@ type settlement struct {
 	Kept fleet.KeptRevisions
 	// ForgetKept drops an earlier note of that. A snapshot's may be of another cluster, whose generations have the same numbers.
 	ForgetKept bool
-	// Released are requests that revoke leases, and are only judged. Ended is the result: the long leases that they ended.
+	// Released are requests that revoke leases, and are only judged.
 	Released []loggedRevoke
-	Ended    []lease.LeaseID
+	// ListLeases asks for those that are left.
+	ListLeases bool
 	// Revoke, if set, follows the tail, so that its deletions are in the history that is compacted.
 	Revoke fleet.Revocation
 	// Unwaited is as in fleet.Origin.
@@ -72,10 +73,20 @@ type settlement struct {
 	Stock bool
 	// MinRevision, if set, becomes the revision, and all history before it is compacted.
 	MinRevision fleet.Revision
-	// Self, if set, becomes the only member that the database has ever known.
-	Self *membership.Member
+	// Members, if any, become the voters, and the only members that the database has ever known.
+	Members []*membership.Member
 	// Applied becomes the consistent index, or else the entry before the first that Until leaves out.
 	Applied fleet.Position
+
+	findings
+}
+
+// findings are what a settlement reports.
+type findings struct {
+	// Ended are the long leases that Released ended.
+	Ended []lease.LeaseID
+	// Leases answers ListLeases.
+	Leases []lease.LeaseID
 }
 
 // settlerName is the name that this program is started under to carry out a settlement. On a bad
@@ -94,7 +105,7 @@ func init() {
 		err = s.settle()
 	}
 	if err == nil {
-		err = json.NewEncoder(os.Stdout).Encode(s.Ended)
+		err = json.NewEncoder(os.Stdout).Encode(s.findings)
 	}
 	if err != nil {
 		giveUp(err)
@@ -137,7 +148,7 @@ func (s *settlement) run() error {
 		}
 		return fmt.Errorf("etcd could not open and update a copy of the database: %s: %w", first, err)
 	}
-	return json.Unmarshal(result.Bytes(), &s.Ended)
+	return json.Unmarshal(result.Bytes(), &s.findings)
 }
 
 func (s *settlement) open(lg *zap.Logger) (backend.Backend, error) {
@@ -173,6 +184,11 @@ func (s *settlement) settle() error {
 	if err := s.changeKeys(lg, be); err != nil {
 		return err
 	}
+	if s.ListLeases {
+		for _, l := range allLeases(be) {
+			s.Leases = append(s.Leases, lease.LeaseID(l.ID))
+		}
+	}
 	if s.Shrink {
 		if err := shrink(lg, be); err != nil {
 			return err
@@ -207,17 +223,21 @@ func (s *settlement) settle() error {
 	if db.revision < s.Reaches {
 		return damaged("the log leads to revision %d, and the cluster had reached %d", db.revision, s.Reaches)
 	}
-	if s.Self != nil {
+	var voters []uint64
+	if len(s.Members) > 0 {
 		// Removed IDs go too: a snapshot may come from a cluster that used the IDs that this one will.
 		members := schema.NewMembershipBackend(lg, be)
 		if err := members.TrimMembershipFromBackend(); err != nil {
 			return err
 		}
-		members.MustSaveMemberToBackend(s.Self)
+		for _, m := range s.Members {
+			members.MustSaveMemberToBackend(m)
+			voters = append(voters, uint64(m.ID))
+		}
 	}
 	tx.LockOutsideApply()
-	if s.Self != nil {
-		schema.MustUnsafeSaveConfStateToBackend(lg, tx, &raftpb.ConfState{Voters: []uint64{uint64(s.Self.ID)}})
+	if len(voters) > 0 {
+		schema.MustUnsafeSaveConfStateToBackend(lg, tx, &raftpb.ConfState{Voters: voters})
 	}
 	if s.MinRevision != 0 {
 		// etcd boots at no less than its last compaction. A member sweeps the old revisions while it

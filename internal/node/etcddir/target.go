@@ -113,8 +113,9 @@ func everyMember(d *fleet.Disk) (ids []fleet.MemberID) {
 }
 
 // plan returns the log that makes the data into the target. No data is the zero Disk.
-func (t Target) plan(d *fleet.Disk) newLog {
-	l := newLog{metadata: t.metadata(), members: d.Membership, term: max(t.Generation.FirstTerm(), d.Log.Last.Term)}
+func (t Target) plan(from contents) newLog {
+	d := from.disk
+	l := newLog{metadata: t.metadata(), from: from.log(), members: d.Membership, term: max(t.Generation.FirstTerm(), d.Log.Last.Term)}
 	if t.Kind != fleet.AsSource {
 		// It is in no membership, so it can't campaign. The leader's log or snapshot will add it.
 		l.kept, l.commit = after(d.Log, d.Applied), d.Commit.Index
@@ -129,13 +130,16 @@ func (t Target) plan(d *fleet.Disk) newLog {
 	}
 	// Raft panics if it has no voter, so the source comes in before the others go. etcd would reject
 	// it for sharing a URL with one of them, but it compares only strings, and dials without the fragment.
-	l.change(raftpb.ConfChangeAddNode, t.IDs.Member, newMember(t.IDs.Member, t.Name, t.PeerURL+"#"+t.IDs.Member.String()))
+	l.change(raftpb.ConfChangeAddNode, t.IDs.Member, newMember(t.IDs.Member, t.Name, t.urlFor(t.IDs.Member)))
 	for _, id := range old {
 		l.change(raftpb.ConfChangeRemoveNode, id, nil)
 	}
 	l.change(raftpb.ConfChangeUpdateNode, t.IDs.Member, self)
 	return l
 }
+
+// urlFor is the source's address, in a form that no other member has.
+func (t Target) urlFor(id fleet.MemberID) string { return t.PeerURL + "#" + id.String() }
 
 // planSettled returns the log of a source whose database was changed outside the log. It begins at
 // a position that no other log has, so every joiner must take a snapshot.

@@ -21,3 +21,7 @@ and lists the longer leases that were granted or given keys in lost writes. It a
 **Still open.** A lease over the limit, and one that no copy in reach shows. A restore has no plan to list them in. `TestAnOverrideWaitsForALongLeaseThatWasTakenInLostWrites` has both as expected failures.
 
 **Tests.** `acceptance` `TestAnOverrideLearnsOfLeasesFromAMirror`, `etcddir` `TestALeaseThatBeganInLostEntriesIsWaitedForOrListed`.
+
+**Why no default ends it.** If no copy shows the grant, all that an override can read is the same whether it was made or not, and etcd allows a TTL of 285 years. No wait short of that is safe.
+If a copy shows it, the holder believes in its lock for that TTL and can be told nothing, so the lock must stay taken or the cluster shut for as long. To keep it taken needs the keys that lost transactions put, which only a replay
+of all the lost entries gives. Where that can be done they need not be lost, and `plan` names the `restore`. That leaves the wait, which is `--revoke-leases`, and whose length a tenant would choose if it were the default.

@@ -14,7 +14,7 @@ and a lock whose release was in a history that an earlier restore had given up. 
 It keeps `--revoke-leases`, which is the way to end one and wait. An override now forgets the releases that an earlier override gave up. It first forgot those that had been kept too, as the next tester showed.
 
 **Dropped.** To keep a lease whose key was put under another before the release. The log does not say whether a transaction took effect, so every failed try at a lock would count.
-An override therefore still deletes the source's keys of a released lease, though one may have left it in the lost writes. Such a key would go anyway when the lease, which nobody renews, ran out.
+[A later fix](an-override-deleted-a-key-that-had-moved.md) tells those tries apart, for an override.
 
 **Cost.** A machine that hangs while its log is read keeps the cluster down up to 20 s more.
 
@@ -24,3 +24,7 @@ to keep it revives a released lock, to end it at once gives a held one two holde
 
 **Tests.** `acceptance` `TestAnOverrideLearnsOfLeasesFromAMirror` and `TestARestoreKeepsAKeyThatOutlivedItsLongLease`; `etcddir` `TestAReleaseInAHistoryThatWasGivenUpBeforeEndsNoLease`.
 `TestARestoreRevivesNoLongLeaseThatWasReleased` is an expected failure, in place of two tests of the undone fix.
+
+**Why no default ends it for a restore.** Two tenants grant a lease of an hour, put a key under it and revoke it, and each asks for a restore to the revision of the put. One released a lock. The other
+revoked the wrong lease, and restores to get its keys back. The store, the logs and the command are the same for both, and the first must not get the key that the second must.
+Following keys that moved, as an override now does, would have spared two of the three cases that undid the fix, and not this one. So the promise that a revision is exact decides, and the first tenant has `--revoke-leases`.

@@ -40,6 +40,9 @@ func Read(ctx context.Context, agents *http.Client, agentOf func(fleet.MachineID
 			logs = append(logs, log)
 		}
 	}
+	for i := range logs {
+		logs[i].Events = withReplacements(logs[i].Events, &room)
+	}
 	slices.SortStableFunc(logs, func(a, b fleet.LeaseLog) int { return a.After.Compare(b.After) })
 	return logs
 }
@@ -53,13 +56,23 @@ func read(ctx context.Context, agents *http.Client, agent string, uid fleet.Clus
 	return etcddir.ReadLeaseLog(stream, part)
 }
 
-// newest returns as much of a log's end as there is room for, and takes that room.
+// newest returns as much of a log's end as there is room for, and takes that room. Replacements are not counted.
 func newest(log fleet.LeaseLog, room *int) fleet.LeaseLog {
 	for _, e := range slices.Backward(log.Events) {
-		if *room -= eventBytes + 6*len(e.User) + 2*len(e.Key); *room < 0 {
+		if e.Kind != fleet.KeyReplaced && !fits(e, room) {
 			log.After, log.Events = e.At, slices.DeleteFunc(log.Events, func(other fleet.LeaseEvent) bool { return other.At.Index <= e.At.Index })
 			break
 		}
 	}
 	return log
+}
+
+// withReplacements keeps those that there is room for. Nearly every put is one, so they must not crowd out a grant or a release.
+func withReplacements(events []fleet.LeaseEvent, room *int) []fleet.LeaseEvent {
+	return slices.DeleteFunc(events, func(e fleet.LeaseEvent) bool { return e.Kind == fleet.KeyReplaced && !fits(e, room) })
+}
+
+func fits(e fleet.LeaseEvent, room *int) bool {
+	*room -= eventBytes + 6*len(e.User) + 2*len(e.Key)
+	return *room >= 0
 }

@@ -3,6 +3,7 @@ package leaselogs
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +25,13 @@ func TestALogIsCutToItsRoomAndShowsTheGap(t *testing.T) {
 	text, err := json.Marshal(log)
 	require.NoError(t, err)
 	require.Less(t, len(text), allowed)
+}
+
+func TestPutsCrowdOutNoRelease(t *testing.T) {
+	log := fleet.LeaseLog{Last: fleet.Position{Index: 10}, Events: []fleet.LeaseEvent{{At: fleet.Position{Index: 1}, Kind: fleet.LeaseRevoked}}}
+	for i := range fleet.Index(9) {
+		log.Events = append(log.Events, fleet.LeaseEvent{At: fleet.Position{Index: 2 + i}, Kind: fleet.KeyReplaced})
+	}
+	want, room := slices.Clone(log.Events[:3]), 3*eventBytes
+	require.Equal(t, want, withReplacements(newest(log, &room).Events, &room))
 }

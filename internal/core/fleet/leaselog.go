@@ -34,7 +34,7 @@ type LeaseEvent struct {
 	At    Position       `json:"at"`
 	Kind  LeaseEventKind `json:"kind"`
 	Lease int64          `json:"lease,omitempty"`
-	// TTL is a grant's, in seconds, and Key is the one that is attached.
+	// TTL is a grant's, in seconds, and Key is the one that is put.
 	TTL int64  `json:"ttl,omitempty"`
 	Key []byte `json:"key,omitempty"`
 	// User is empty for a request with no login. UsersRevision is the one that the login saw.
@@ -50,6 +50,7 @@ const (
 	LeaseGranted  LeaseEventKind = "grant"
 	LeaseRevoked  LeaseEventKind = "revoke"
 	KeyAttached   LeaseEventKind = "attach"
+	KeyReplaced   LeaseEventKind = "replace" // a put that may have taken a key from another lease, for this one or none
 	AuthEnabled   LeaseEventKind = "auth"
 	RightsChanged LeaseEventKind = "rights"
 )

@@ -1,6 +1,7 @@
 package etcddir
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"slices"
@@ -52,7 +53,7 @@ func leaseEvents(e entry, committed bool) []fleet.LeaseEvent {
 	case changesRights(asked):
 		event.Kind = fleet.RightsChanged
 	default:
-		return attachments(event, asked.Put, asked.Txn)
+		return puts(event, asked.Put, asked.Txn, nil)
 	}
 	return []fleet.LeaseEvent{event}
 }
@@ -64,16 +65,31 @@ func changesRights(r *pb.InternalRaftRequest) bool {
 		r.AuthRoleGrantPermission != nil, r.AuthRoleRevokePermission != nil)
 }
 
-// attachments takes both branches of a transaction. Either request may be nil. by has the entry and its user.
-func attachments(by fleet.LeaseEvent, put *pb.PutRequest, txn *pb.TxnRequest) (events []fleet.LeaseEvent) {
-	if event := by; put.GetLease() != 0 {
-		event.Kind, event.Lease, event.Key = fleet.KeyAttached, put.Lease, put.Key
+// puts takes both branches of a transaction. Either request may be nil. by has the entry and its user, and given the comparisons that held.
+func puts(by fleet.LeaseEvent, put *pb.PutRequest, txn *pb.TxnRequest, given []*pb.Compare) (events []fleet.LeaseEvent) {
+	event := by
+	event.Lease, event.Key = put.GetLease(), put.GetKey()
+	if event.Kind = fleet.KeyAttached; event.Lease != 0 {
 		events = append(events, event)
 	}
-	for _, op := range slices.Concat(txn.GetSuccess(), txn.GetFailure()) {
-		events = append(events, attachments(by, op.GetRequestPut(), op.GetRequestTxn())...)
+	creates := slices.ContainsFunc(given, func(c *pb.Compare) bool { return showsAbsent(c, event.Key) })
+	if event.Kind = fleet.KeyReplaced; put != nil && !put.IgnoreLease && !creates {
+		events = append(events, event)
+	}
+	passed := slices.Concat(given, txn.GetCompare())
+	for _, op := range txn.GetSuccess() {
+		events = append(events, puts(by, op.GetRequestPut(), op.GetRequestTxn(), passed)...)
+	}
+	for _, op := range txn.GetFailure() {
+		events = append(events, puts(by, op.GetRequestPut(), op.GetRequestTxn(), given)...)
 	}
 	return events
+}
+
+// showsAbsent reports whether a comparison holds only while a key does not exist. That is how a lock is tried for.
+func showsAbsent(c *pb.Compare, key []byte) bool {
+	counts := c.Target == pb.Compare_CREATE || c.Target == pb.Compare_MOD || c.Target == pb.Compare_VERSION
+	return counts && c.Result == pb.Compare_EQUAL && c.GetCreateRevision()|c.GetModRevision()|c.GetVersion() == 0 && len(c.RangeEnd) == 0 && bytes.Equal(c.Key, key)
 }
 
 // requestsOf returns requests that do to leases and their keys what the events did.

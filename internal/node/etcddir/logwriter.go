@@ -123,10 +123,21 @@ func (l *newLog) change(kind raftpb.ConfChangeType, id fleet.MemberID, member *m
 	l.add(raftpb.EntryConfChange, pbutil.MustMarshalMessage(cc))
 }
 
-// revoke appends a committed revocation of a tenant's lease.
-func (l *newLog) revoke(id lease.LeaseID) {
-	r := &pb.InternalRaftRequest{Header: &pb.RequestHeader{Username: rootUser}, LeaseRevoke: &pb.LeaseRevokeRequest{ID: int64(id)}}
-	l.add(raftpb.EntryNormal, pbutil.MustMarshalMessage(r))
+// release appends the committed revocation of a tenant's lease, or else the deletion of its keys that went with it.
+func (l *newLog) release(r leaseRelease, usersRevision uint64) {
+	const batch = 128 // etcd's usual limit on a transaction
+	root := &pb.RequestHeader{Username: rootUser, AuthRevision: usersRevision}
+	if !r.Outlived {
+		l.ask(&pb.InternalRaftRequest{Header: root, LeaseRevoke: &pb.LeaseRevokeRequest{ID: int64(r.Lease)}})
+		return
+	}
+	for keys := range slices.Chunk(r.Keys, batch) {
+		txn := &pb.TxnRequest{}
+		for _, key := range keys {
+			txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}})
+		}
+		l.ask(&pb.InternalRaftRequest{Header: root, Txn: txn})
+	}
 }
 
 // dropCheckpoints appends the entries that do to another copy what the function of that name did to this one.
@@ -137,8 +148,12 @@ func (l *newLog) dropCheckpoints(leases []lease.LeaseID) {
 		for _, id := range ids {
 			r.Checkpoints = append(r.Checkpoints, &pb.LeaseCheckpoint{ID: int64(id)})
 		}
-		l.add(raftpb.EntryNormal, pbutil.MustMarshalMessage(&pb.InternalRaftRequest{Header: &pb.RequestHeader{}, LeaseCheckpoint: r}))
+		l.ask(&pb.InternalRaftRequest{Header: &pb.RequestHeader{}, LeaseCheckpoint: r})
 	}
+}
+
+func (l *newLog) ask(r *pb.InternalRaftRequest) {
+	l.add(raftpb.EntryNormal, pbutil.MustMarshalMessage(r))
 }
 
 func (l *newLog) add(kind raftpb.EntryType, data []byte) {

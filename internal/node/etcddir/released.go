@@ -29,6 +29,7 @@ type LostLeases struct {
 	granted map[int64]loggedGrant
 	// attached are the keys that lost entries may have given to each lease.
 	attached map[int64]map[string]bool
+	replaced replacedKeys
 	auth     lostAuth
 }
 
@@ -50,7 +51,7 @@ type loggedRevoke struct {
 	Caller   auth.AuthInfo
 	Attached [][]byte
 	Auth     lostAuth
-	Index    fleet.Index
+	At       fleet.Position
 }
 
 // permitted reports whether the request is sure to have been, in its time. keys are the lease's in the source.
@@ -69,7 +70,7 @@ func (r loggedRevoke) permitted(users auth.AuthStore, keys []string) bool {
 func NewLostLeases(after fleet.Position, kept ...fleet.TenantLease) *LostLeases {
 	l := &LostLeases{
 		after: after, kept: map[int64]fleet.TenantLease{}, released: map[int64][]loggedRevoke{},
-		granted: map[int64]loggedGrant{}, attached: map[int64]map[string]bool{},
+		granted: map[int64]loggedGrant{}, attached: map[int64]map[string]bool{}, replaced: replacedKeys{},
 	}
 	for _, lease := range kept {
 		l.kept[lease.ID] = lease
@@ -109,7 +110,7 @@ func (l *LostLeases) add(log fleet.LeaseLog) {
 	case log.After.Compare(l.after) <= 0:
 	case log.After.Index < l.after.Index: // another override came between, and gave up the later releases
 		for id, found := range l.released {
-			if l.released[id] = slices.DeleteFunc(found, func(r loggedRevoke) bool { return r.Index >= log.After.Index }); len(l.released[id]) == 0 {
+			if l.released[id] = slices.DeleteFunc(found, func(r loggedRevoke) bool { return r.At.Index >= log.After.Index }); len(l.released[id]) == 0 {
 				delete(l.released, id)
 			}
 		}
@@ -136,7 +137,7 @@ func (l *LostLeases) note(e fleet.LeaseEvent) {
 		}
 	case fleet.LeaseRevoked:
 		if kept || !granted {
-			found := loggedRevoke{Lease: lease.LeaseID(e.Lease), Caller: caller, Auth: l.auth, Index: e.At.Index}
+			found := loggedRevoke{Lease: lease.LeaseID(e.Lease), Caller: caller, Auth: l.auth, At: e.At}
 			for key := range l.attached[e.Lease] {
 				found.Attached = append(found.Attached, []byte(key))
 			}
@@ -156,6 +157,8 @@ func (l *LostLeases) note(e fleet.LeaseEvent) {
 			l.attached[e.Lease] = map[string]bool{}
 		}
 		l.attached[e.Lease][string(e.Key)] = true
+	case fleet.KeyReplaced:
+		l.replaced.add(e)
 	case fleet.AuthEnabled:
 		l.auth.Enabled++
 	case fleet.RightsChanged:
@@ -212,12 +215,30 @@ func (l *LostLeases) Describe(found *fleet.TenantLeases, upTo time.Duration) {
 	found.Lost, found.LostCount, found.LongestLost = shortest(lost), len(lost), int64(l.longest(upTo)/time.Second)
 }
 
-// endedLeases returns the source's leases over a limit that some of the requests are sure to have revoked.
-func endedLeases(requests []loggedRevoke, users auth.AuthStore, lessor lease.Lessor, over time.Duration) (ended []lease.LeaseID) {
+// leaseRelease is what a revocation in lost entries did to one of the source's leases.
+type leaseRelease struct {
+	Lease lease.LeaseID
+	// Outlived is set if some key may have left the lease first. That key was never deleted, so it keeps the lease, and only Keys go.
+	Outlived bool
+	Keys     [][]byte
+}
+
+// releases returns one for each of the source's leases over a limit that some of the requests are sure to have revoked.
+func releases(requests []loggedRevoke, replaced replacedKeys, users auth.AuthStore, lessor lease.Lessor, over time.Duration) (all []leaseRelease) {
 	for _, r := range requests {
-		if l := lessor.Lookup(r.Lease); l != nil && !within(l.TTL(), over) && r.permitted(users, l.Keys()) {
-			ended = append(ended, r.Lease)
+		l := lessor.Lookup(r.Lease)
+		if l == nil || within(l.TTL(), over) || len(all) > 0 && all[len(all)-1].Lease == r.Lease || !r.permitted(users, l.Keys()) {
+			continue
 		}
+		found := leaseRelease{Lease: r.Lease}
+		for _, key := range slices.Sorted(slices.Values(l.Keys())) {
+			if replaced.left(key, r) {
+				found.Outlived = true
+			} else {
+				found.Keys = append(found.Keys, []byte(key))
+			}
+		}
+		all = append(all, found)
 	}
-	return slices.Compact(ended)
+	return all
 }

@@ -215,7 +215,7 @@ func TestOnlyACommittedRemnantReleasesALease(t *testing.T) {
 	remnants, err := RemnantLeaseLogs(dir, found.After())
 	require.NoError(t, err)
 	found.Add(remnants...)
-	require.Equal(t, []loggedRevoke{{Lease: 3, Auth: lostAuth{Missing: 1}, Index: 3}}, found.revocations())
+	require.Equal(t, []loggedRevoke{{Lease: 3, Auth: lostAuth{Missing: 1}, At: fleet.Position{Term: 1, Index: 3}}}, found.revocations())
 }
 
 // After a rebuild of the ledger, the first override's generation passes for one that opened.
@@ -287,5 +287,5 @@ func TestAReleaseInAHistoryThatWasGivenUpBeforeEndsNoLease(t *testing.T) {
 	}})
 	require.Len(t, found.revocations(), 2)
 	found.Add(fleet.LeaseLog{After: at(2, 16), Last: at(2, 20)})
-	require.Equal(t, []loggedRevoke{{Lease: 1, Index: 15}}, found.revocations(), "the second generation went on from between them")
+	require.Equal(t, []loggedRevoke{{Lease: 1, At: at(1, 15)}}, found.revocations(), "the second generation went on from between them")
 }

@@ -128,6 +128,9 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 	job := settlement{Database: m.db(), MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock}
 	job.Members = []*membership.Member{newMember(t.IDs.Member, t.Name, t.PeerURL)}
 	job.Released, job.Unwaited = t.Lost.revocations(), t.Origin.Unwaited
+	if len(job.Released) > 0 {
+		job.Replaced = t.Lost.replaced
+	}
 	job.Revoke.GivenUp = max(job.Revoke.GivenUp, t.Lost.longest(job.Revoke.UpTo))
 	var last fleet.Index
 	switch {
@@ -170,8 +173,8 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 	job.Applied = log.kept.Base
 	err := job.run()
 	// In the log, since they depend on what could be read. The database must follow from the origin alone, for BeginAgain.
-	for _, id := range job.Ended {
-		log.revoke(id)
+	for _, r := range job.Releases {
+		log.release(r, job.UsersRevision)
 	}
 	return log, err
 }

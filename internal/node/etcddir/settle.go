@@ -59,6 +59,7 @@ type settlement struct {
 	ForgetKept bool
 	// Released are requests that revoke leases, and are only judged.
 	Released []loggedRevoke
+	Replaced replacedKeys
 	// ListLeases asks for those that are left.
 	ListLeases bool
 	// Revoke, if set, follows the tail, so that its deletions are in the history that is compacted.
@@ -83,8 +84,9 @@ type settlement struct {
 
 // findings are what a settlement reports.
 type findings struct {
-	// Ended are the long leases that Released ended.
-	Ended []lease.LeaseID
+	// Releases are what Released did to long leases. UsersRevision is the one that a request after them must name.
+	Releases      []leaseRelease
+	UsersRevision uint64
 	// Leases answers ListLeases.
 	Leases []lease.LeaseID
 }
@@ -346,7 +348,7 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		}
 		return nil
 	})
-	s.Ended = endedLeases(s.Released, users, lessor, s.Revoke.UpTo)
+	s.Releases, s.UsersRevision = releases(s.Released, s.Replaced, users, lessor, s.Revoke.UpTo), users.Revision()
 	return err
 }
 

@@ -35,6 +35,7 @@ func (p *planner) withoutQuorum() {
 		p.replaceBadLeader()
 		for _, m := range p.next.Members {
 			p.keepStalled(m)
+			p.keepSick(m)
 		}
 		p.conclude("%d of %d voters can run where they are, so the cluster waits for them to %s.", len(resumable), len(voters), p.awaitedOf(resumable))
 		return

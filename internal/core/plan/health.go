@@ -42,6 +42,7 @@ func (p *planner) ailment(m fleet.Member, quorum message.MemberState) string {
 	others := p.members(func(other fleet.Member) bool { return other.ID != m.ID && other.Role == fleet.Voter && p.able(other) })
 	spared := len(others) >= fleet.Majority(len(quorum.Membership.Voters()))
 	sick := p.lasted(slow, m.Volume, joined && spared && s.booted() && p.slowerThanOthers(m, message.SickAfter), sickGrace)
+	p.keepSick(m)
 	readable := slices.DeleteFunc(others, p.unreadable)
 	unread := p.lasted(failing, m.Volume, p.unreadable(m) && len(readable) >= fleet.Majority(len(quorum.Membership.Voters())), stuckGrace)
 	// That the others answer shows that the certificate at fault is not this operator's.
@@ -59,6 +60,21 @@ func (p *planner) ailment(m fleet.Member, quorum message.MemberState) string {
 		return "it does not answer, even when restarted"
 	}
 	return ""
+}
+
+// keepSick carries the wait for a sick member over looks that don't show it to be well. One that is slow
+// enough misses a look every so often, and its wait would never end. It ends with the member's process, and
+// once too few of the others are free of sickness to do without it.
+func (p *planner) keepSick(m fleet.Member) {
+	s, sick := p.Volumes[m.Volume], Condition{timer: slow, Volume: m.Volume, Generation: p.Cluster.Generation}
+	if _, was := p.before[sick]; !was {
+		return
+	}
+	unheard := s.Member == nil && (s.Agent == nil || s.Agent.Running)
+	fit := slices.DeleteFunc(p.voters(), func(other fleet.Member) bool { return other.ID == m.ID || p.latency(other) >= message.SickAfter })
+	if len(fit) >= fleet.Majority(len(p.voters())) && (unheard || s.booted() && p.latency(m) >= message.SickAfter) {
+		p.since(sick)
+	}
 }
 
 // barred reports whether a refused certificate hides if a member runs. Some refusals show only as a broken

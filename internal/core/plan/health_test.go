@@ -1,9 +1,11 @@
 package plan
 
 import (
+	"maps"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
@@ -234,4 +236,39 @@ func TestAVolumeWhoseDeletionWasAskedForIsNoBase(t *testing.T) {
 	require.Len(t, older(), 1)
 	require.Contains(t, s.next(), "delete c.4 on m4")
 	require.Empty(t, older(), "another operator's call may still be on its way")
+}
+
+func TestALookThatCannotJudgeASickMemberDoesNotRestartItsWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		once     func(s *scene, sick int)
+		replaced bool
+	}{
+		"it does not answer":  {func(s *scene, sick int) { s.see(sick, func(v *Seen) { v.Member = nil }) }, true},
+		"the others hiccup":   {func(s *scene, sick int) { s.slow(SlowLeader, 2, sick-1) }, true},
+		"no quorum is shown":  {func(s *scene, _ int) { s.loseQuorum() }, true},
+		"it is quick":         {func(s *scene, sick int) { s.slow(0, sick) }, false},
+		"the others are sick": {func(s *scene, sick int) { s.slow(2*time.Second, 2, sick-1) }, false},
+	} {
+		for sick, role := range map[int]fleet.Role{3: fleet.Voter, 4: fleet.Learner} {
+			s := healthy(3)
+			if role == fleet.Learner {
+				s.member(3).Evict = &fleet.Eviction{Why: "a person asked"}
+				s.add(role)
+			}
+			for range 3 {
+				s.slow(0, 2, 3)
+				s.slow(2*time.Second, sick)
+				s.after(sickGrace / 2)
+				usual := maps.Clone(s.Volumes)
+				for v, seen := range usual {
+					seen.Member = new(*seen.Member)
+					usual[v] = seen
+				}
+				c.once(s, sick)
+				s.next()
+				s.Volumes = usual
+			}
+			assert.Equal(t, c.replaced, s.member(sick).Evict != nil, "a %s: %s", role, name)
+		}
+	}
 }

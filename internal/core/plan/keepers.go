@@ -80,16 +80,35 @@ func (p *planner) offer(m fleet.Member, members []cover.Member, anywhere bool) (
 		offer.Cost = leaderCost
 	}
 	keeper, found := p.pickKeeper(m, members, anywhere)
+	var has []cover.Place
 	for _, mirror := range slices.Concat(p.mirrorsOf(m, fleet.InForce), p.mirrorsOf(m, fleet.Attaching)) {
-		has := p.placeOf(mirror.Keeper)
-		bettered := found && (cover.Shares(keeper, at) < cover.Shares(has, at) || p.Machines[mirror.Keeper].shunned())
-		if !p.broken(mirror) && !p.late(mirror) && !bettered && has != at {
-			offer.Keeper = has
+		if place := p.placeOf(mirror.Keeper); !p.broken(mirror) && !p.late(mirror) && place != at {
+			has = append(has, place)
+		}
+	}
+	if len(has) > 0 {
+		compare := func(a, b cover.Place) int { return slices.Compare(p.flaws(a, at), p.flaws(b, at)) }
+		if offer.Keeper = slices.MinFunc(has, compare); !found || compare(offer.Keeper, keeper) <= 0 {
 			return offer, true
 		}
 	}
 	offer.Keeper, offer.Cost = keeper, offer.Cost+newCost
 	return offer, found
+}
+
+// flaws are what a mirror is worth moving for, the worst first. Only the policy all is meant to outlive the
+// loss of every member's machine.
+func (p *planner) flaws(keeper, of cover.Place) []int {
+	flaws := []int{0, cover.Shares(keeper, of), 0}
+	if p.Machines[keeper.Machine].shunned() {
+		flaws[0] = 1
+	}
+	if p.mirrorPolicy() == fleet.MirrorAll && slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+		return m.Role == fleet.Voter && m.Evict == nil && p.machineOf(m) == keeper.Machine
+	}) {
+		flaws[2] = 1
+	}
+	return flaws
 }
 
 // late reports whether a lone voter has waited so long for a mirror that another is tried beside it, in
@@ -130,8 +149,11 @@ func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, anywhere bo
 				slices.ContainsFunc(tried, func(mirror fleet.Mirror) bool { return mirror.Keeper == id }) {
 				continue
 			}
-			place := p.placeOf(id)
-			cost := []int{0, unanswered + p.setbacksAt(machine.Site(), true), cover.Rank(place, at, members), p.joinersOn(id), hash(p.Nonce + string(id))}
+			place, near, joiners := p.placeOf(id), members, p.joinersOn(id)
+			if joiners > 0 {
+				near = []cover.Member{{At: place}}
+			}
+			cost := []int{0, unanswered + p.setbacksAt(machine.Site(), true), cover.Rank(place, at, near), joiners, hash(p.Nonce + string(id))}
 			if risky {
 				cost[0] = 1
 			}

@@ -43,6 +43,10 @@ func (g *globals) showDifference(w io.Writer, d access.Difference) {
 			flags[c.Volume] = " --accept-data-loss"
 			fmt.Fprintf(w, "%s was replaced, and ends at revision %d. It first differs from the members in that %s.\n", c.Volume, c.Retired.Revision, oneLine(c.Retired.Why))
 		}
+		if c.Behind {
+			flags[c.Volume] = " --accept-data-loss"
+			fmt.Fprintf(w, "%s has not caught up, so the keys that were written last may differ for that reason alone.\n", c.Volume)
+		}
 		if c.Problem != "" {
 			fmt.Fprintf(w, "%s can't be read: %s\n", c.Volume, oneLine(c.Problem))
 		} else {

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -30,6 +31,8 @@ type Difference struct {
 type Copy struct {
 	Volume  fleet.VolumeID `json:"volume"`
 	Problem string         `json:"problem,omitempty"`
+	// Behind is set for a member that has not applied the alarm, and so may lack the last writes.
+	Behind bool `json:"behind,omitempty"`
 	// Retired is set for one that was replaced. Only its writes of the first revision that differs are shown.
 	Retired *fleet.Difference `json:"retired,omitempty"`
 }
@@ -50,6 +53,10 @@ func (c *Client) Diff(ctx context.Context, name fleet.ClusterName, limit int) (d
 	if record.Dispute == "" {
 		return d, fleet.Refuse(fleet.Mismatch, "the copies of %s are not in dispute", name)
 	}
+	look, err := c.Assess(ctx, name)
+	if err != nil {
+		return d, err
+	}
 	members := rpc.NewClient(c.creds, pki.Member)
 	defer members.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(ctx, hashTimeout)
@@ -57,10 +64,16 @@ func (c *Client) Diff(ctx context.Context, name fleet.ClusterName, limit int) (d
 	var lists []*keyList
 	for _, m := range record.Members {
 		found := Copy{Volume: m.Volume}
-		if list, err := listKeys(ctx, members, record, m); err != nil {
+		list, err := listKeys(ctx, members, record, m)
+		if fleet.ReasonOf(err) == fleet.Mismatch {
+			if _, err = Change(ctx, c, api.ExposeCopy, m.Volume); err == nil {
+				list, err = listKeys(ctx, members, record, m)
+			}
+		}
+		if err != nil {
 			found.Problem = err.Error()
 		} else {
-			lists = append(lists, list)
+			lists, found.Behind = append(lists, list), behind(look, m.Volume)
 		}
 		d.Copies = append(d.Copies, found)
 	}
@@ -95,6 +108,12 @@ func (c *Client) Diff(ctx context.Context, name fleet.ClusterName, limit int) (d
 		}
 	}
 	return d, nil
+}
+
+func behind(look message.Assessment, v fleet.VolumeID) bool {
+	return slices.ContainsFunc(look.Volumes, func(line message.VolumeLine) bool {
+		return line.Volume == v && line.Disputed != nil && !line.Disputed.Whole
+	})
 }
 
 func alike(held map[fleet.VolumeID]*api.KeyValue) bool {

@@ -6,7 +6,21 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
+
+// exposeCopy is for an open generation only. Its dispute ends with it, so the member may remember the word.
+func (s *Server) exposeCopy(ctx context.Context, v fleet.VolumeID) (none rpc.None, _ error) {
+	record, err := s.get(ctx, v.Cluster())
+	if err != nil {
+		return none, err
+	}
+	m := record.Member(v)
+	if m == nil || record.Dispute == "" || record.Phase != fleet.Open {
+		return none, fleet.Refuse(fleet.Mismatch, "%.80q is not a member of an open generation that is in dispute", v)
+	}
+	return api.NoteDispute.Call(ctx, s.Members, m.Address.Control, record.Identity(*m))
+}
 
 func (s *Server) showDissent(ctx context.Context, v fleet.VolumeID) ([]api.OldWrite, error) {
 	record, err := s.get(ctx, v.Cluster())

@@ -38,10 +38,10 @@ type Deps struct {
 	Authority *pki.Authority
 	Scheduler orchestrator.Scheduler
 	Inspector Inspector
-	// Agents is a client for the agents, with the operator's certificate.
-	Agents  *http.Client
-	Setup   api.Setup
-	Backups *backup.Store
+	// Agents and Members are clients for those, with the operator's certificate.
+	Agents, Members *http.Client
+	Setup           api.Setup
+	Backups         *backup.Store
 	// BackUp has a member of the cluster backed up now.
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
 }
@@ -80,6 +80,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.Replace.Handle(mux, s.replace)
 	api.Keep.Handle(mux, s.keep)
 	api.ShowDissent.Handle(mux, s.showDissent)
+	api.ExposeCopy.Handle(mux, s.exposeCopy)
 	api.Delete.Handle(mux, s.delete)
 	api.BackUp.Handle(mux, s.backUp)
 	api.ListBackups.Handle(mux, s.listBackups)

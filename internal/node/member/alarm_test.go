@@ -14,6 +14,8 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 func hasBooted(s message.MemberState) bool { return s.Booted }
@@ -74,4 +76,19 @@ func TestAMemberThatTheFirstReleaseBarredStaysBarred(t *testing.T) {
 		p.refusesAll()
 		p.kill()
 	}
+}
+
+func TestAMemberWithNoAlarmShowsItsKeysOnlyOnAnOperatorsWord(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	c.put(p.client(), "k", "v")
+	admin, request := rpc.NewClient(c.issue(pki.Admin, "ada"), pki.Member), api.KeyRequest{Identity: p.Identity, Key: []byte("k")}
+	require.Error(t, errOf(api.NoteDispute.Call(c.context(), admin, p.Address.Control, p.Identity)))
+	require.Equal(t, fleet.Mismatch, fleet.ReasonOf(errOf(api.ShowKey.Call(c.context(), admin, p.Address.Control, request))))
+	require.NoError(t, errOf(api.NoteDispute.Call(c.context(), c.operator, p.Address.Control, p.Identity)))
+	held, err := api.ShowKey.Call(c.context(), admin, p.Address.Control, request)
+	require.NoError(t, err)
+	require.EqualValues(t, "v", held.Value)
 }

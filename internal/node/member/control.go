@@ -29,6 +29,7 @@ func (m *member) controlCalls() http.Handler {
 	api.HandOver.Handle(mux, m.handOver)
 	api.RaiseAlarm.Handle(mux, m.raiseAlarm)
 	api.ClearAlarm.Handle(mux, m.clearAlarm)
+	api.NoteDispute.Handle(mux, m.noteDispute)
 	api.ListKeys.HandleStream(mux, m.listKeys)
 	api.ListRows.HandleStream(mux, m.listRows)
 	api.ShowKey.Handle(mux, m.showKey)

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 // listKeys goes past the gate, since it is how a person chooses among copies that are all barred.
@@ -42,12 +43,21 @@ func (m *member) showKey(ctx context.Context, req api.KeyRequest) (*api.KeyValue
 	return etcddir.KeyValue(found.KVs[0]), nil
 }
 
+// noteDispute is for a copy that the alarm can't reach, as when the others' logs have left it behind.
+func (m *member) noteDispute(_ context.Context, id fleet.Identity) (none rpc.None, _ error) {
+	if err := m.expectBooted(id); err != nil {
+		return none, err
+	}
+	m.node.disputed.Store(uint64(id.Generation()))
+	return none, nil
+}
+
 // expectBarred keeps every other member's keys behind its gate, and so behind its fence.
 func (m *member) expectBarred(id fleet.Identity) error {
 	if err := m.expectBooted(id); err != nil {
 		return err
 	}
-	if !m.node.Barred() {
+	if !m.node.Barred() && m.node.disputed.Load() != uint64(id.Generation()) {
 		return fleet.Refuse(fleet.Mismatch, "member %s is not barred, so its keys are read as a client reads them", id.Member)
 	}
 	return nil

@@ -46,6 +46,8 @@ type node struct {
 	port         raftPort
 	// barredByNotes is set if release 2d3517c barred this member.
 	barredByNotes bool
+	// disputed is the generation that an operator has said is in dispute.
+	disputed atomic.Uint64
 }
 
 func (n *node) identity() fleet.Identity { return *n.self.Load() }

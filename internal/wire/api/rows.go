@@ -24,6 +24,8 @@ var (
 	ShowOldWrites = rpc.New[OldWritesRequest, []OldWrite]("agent/writes", pki.Operator)
 	// ShowDissent reads the first writes by which a retired volume differs from its cluster.
 	ShowDissent = rpc.New[fleet.VolumeID, []OldWrite]("admin/dissent", pki.Admin)
+	// ExposeCopy has a member of a disputed cluster show its keys, though the alarm has not reached it.
+	ExposeCopy = rpc.New[fleet.VolumeID, rpc.None]("admin/expose-copy", pki.Admin)
 )
 
 // OldRowsRequest names the member that a volume holds, or none if it has lost its manifest.

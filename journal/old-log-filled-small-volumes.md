@@ -14,8 +14,7 @@ etcd's own is turned off, since it ends the process if another removes a file fi
 
 **Cost.** On a small volume the archive no longer gets up to 30 s beyond the documented bound, so a burst leaves a gap sooner. Those runs each left the cluster marked as unarchived.
 
-**What remains.** A volume that fills within a beat or two can't boot, and only a member that has booted purges. Deleting before a boot was weighed and not tried:
-etcd's locks, which say what it needs, don't exist yet, and if the boot then fails on a database that went back, the older log is evidence.
+**What remained.** [A volume that had filled completely](a-full-volume-kept-its-old-log.md).
 
-**Tests.** `member` `TestAVolumeThatIsShortOfRoomDropsItsOldLogAtOnce`. `TestAVolumeThatIsFullDropsItsOldLog` is an expected failure.
-The first failed once as written: it killed the member before the burst's mark, so the boot rightly kept that log. It now waits for the mark.
+**Tests.** `member` `TestAVolumeThatIsShortOfRoomDropsItsOldLogAtOnce`.
+It failed once as written: it killed the member before the burst's mark, so the boot rightly kept that log. It now waits for the mark.

@@ -109,7 +109,7 @@ func (a *agent) start(s *slot, permit message.Permit) (*process, error) {
 	return p, nil
 }
 
-// vet makes the checks of rules 1 and 7, and returns the volume locked if it passes them.
+// vet makes the checks of rules 1 and 7, and returns the volume locked, with what room can be made, if it passes them.
 func (a *agent) vet(s *slot, permit message.Permit) (*volume.Lock, volume.Manifest, error) {
 	id := permit.Identity
 	sealed := a.seals.through(refOf(id))
@@ -133,6 +133,9 @@ func (a *agent) vet(s *slot, permit message.Permit) (*volume.Lock, volume.Manife
 		}
 		if refusal == nil {
 			refusal = MayResume(id, *t.Disk)
+		}
+		if refusal == nil {
+			a.makeRoom(s, id, *t.Disk)
 		}
 	}
 	if refusal != nil {

@@ -103,7 +103,8 @@ func keptEntries(databaseBytes int64) int64 {
 	return min(max(minKeptEntries, databaseBytes/bytesPerKeptEntry), maxKeptEntries)
 }
 
-func keptLogFiles(databaseBytes int64) uint {
+// KeptLogFiles is how many of its newest log files a member never deletes.
+func KeptLogFiles(databaseBytes int64) uint {
 	return embed.DefaultMaxWALs + uint(keptEntries(databaseBytes)*typicalEntryBytes/etcddir.SegmentBytes)
 }
 

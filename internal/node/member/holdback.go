@@ -13,7 +13,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sys/unix"
+
+	"requorum/internal/node/etcddir"
 )
 
 // etcd deletes the log before a mark but for a few files, which a bulk load fills between two rounds of the
@@ -112,7 +113,7 @@ func (l *mirroredLog) Release(snapshot *raftpb.Snapshot) error {
 // releaseLog deletes the log that has been held for long enough. It takes the place of etcd's purge,
 // which can't be hurried, and which ends the process if another has removed a file first.
 func (m *member) releaseLog(ctx context.Context) {
-	log, kept := m.log.Load(), keptLogFiles(m.node.Backend().Size())
+	log, kept := m.log.Load(), KeptLogFiles(m.node.Backend().Size())
 	var purged time.Time
 	for ok := true; ok; ok = nextChore(ctx) {
 		now, spare := logNow(), m.spareBytes()
@@ -146,11 +147,5 @@ func (m *member) purgeLog(kept uint) error {
 // spareBytes is what the volume has free, less the copy of the database that a defragmentation makes.
 func (m *member) spareBytes() int64 { return freeBytes(m.dataDir()) - m.node.Backend().Size() }
 
-// freeBytes is zero if the volume can't say. Tests replace it.
-var freeBytes = func(dir string) int64 {
-	var volume unix.Statfs_t
-	if unix.Statfs(dir, &volume) != nil {
-		return 0
-	}
-	return int64(volume.Bavail) * volume.Bsize
-}
+// freeBytes is replaced by tests.
+var freeBytes = etcddir.FreeBytes

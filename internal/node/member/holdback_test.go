@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"golang.org/x/sys/unix"
 
 	"requorum/internal/lab/known"
 	"requorum/internal/node/etcddir"
@@ -48,29 +47,26 @@ func TestABulkLoadsLogIsHeldForTheArchive(t *testing.T) {
 	require.NoError(t, isHeld(t, first))
 }
 
-// One of these is set in the environment of a member whose volume has no room to spare, or takes no write.
-const cramped, brimful = "TEST_CRAMPED", "TEST_BRIMFUL"
+// cramped is set in the environment of a member whose volume has no room to spare.
+const cramped = "TEST_CRAMPED"
 
 func init() {
-	if os.Getenv(cramped) != "" || os.Getenv(brimful) != "" {
+	if os.Getenv(cramped) != "" {
 		freeBytes = func(string) int64 { return 0 }
-	}
-	if os.Getenv(brimful) != "" && unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{}) != nil {
-		panic("can't forbid writes")
 	}
 }
 
 // spareLogFiles counts those beyond what a member always keeps.
 func (p *process) spareLogFiles() int {
 	names, _ := filepath.Glob(datadir.ToWALDir(p.dataDir()) + "/*.wal") // the pattern is sound
-	return len(names) - int(keptLogFiles(0))
+	return len(names) - int(KeptLogFiles(0))
 }
 
 // burst returns once a boot would need none of the spare files.
 func (p *process) burst() {
 	serve(time.Hour, p)
 	client := p.client()
-	for range (int(keptLogFiles(0))*etcddir.SegmentBytes + maxReplayBytes) >> 20 {
+	for range (int(KeptLogFiles(0))*etcddir.SegmentBytes + maxReplayBytes) >> 20 {
 		p.c.put(client, "k", strings.Repeat("v", 1<<20))
 	}
 	indexOf := func(pattern string, fromEnd int) string { // in hex of one width
@@ -82,25 +78,25 @@ func (p *process) burst() {
 		return index[:16]
 	}
 	require.Eventually(p.c.t, func() bool {
-		return indexOf(datadir.ToSnapDir(p.dataDir())+"/*.snap", 1) > indexOf(datadir.ToWALDir(p.dataDir())+"/*.wal", int(keptLogFiles(0)))
+		return indexOf(datadir.ToSnapDir(p.dataDir())+"/*.snap", 1) > indexOf(datadir.ToWALDir(p.dataDir())+"/*.wal", int(KeptLogFiles(0)))
 	}, soon, 50*time.Millisecond, "no mark yet")
 	p.c.put(client, "applied", "after the mark")
 }
 
-// restartedAfterABurst returns a lone voter that was killed with log held back, and started with the variable set.
-func restartedAfterABurst(t *testing.T, variable string) *process {
+// restartedAfterABurst returns a lone voter that was killed with log held back, and started with no room to spare.
+func restartedAfterABurst(t *testing.T) *process {
 	p := newCluster(t).form(1)[0]
 	p.burst()
 	require.Positive(t, p.spareLogFiles())
 	p.kill()
 	cmd := p.command()
-	cmd.Env = append(cmd.Env, variable+"=1")
+	cmd.Env = append(cmd.Env, cramped+"=1")
 	return p.launch(cmd)
 }
 
 func TestAVolumeThatIsShortOfRoomDropsItsOldLogAtOnce(t *testing.T) {
 	t.Parallel()
-	p := restartedAfterABurst(t, cramped)
+	p := restartedAfterABurst(t)
 	p.state()
 	shrunk := func() bool { return p.spareLogFiles() == 0 }
 	require.Eventually(t, shrunk, purgeEvery*2/3, 50*time.Millisecond, "the log that it found")
@@ -112,21 +108,6 @@ func TestAVolumeThatIsShortOfRoomDropsItsOldLogAtOnce(t *testing.T) {
 	reply, err := p.client().Get(p.c.context(), "k")
 	require.NoError(t, err)
 	require.Len(t, reply.Kvs[0].Value, 1<<20)
-}
-
-func TestAVolumeThatIsFullDropsItsOldLog(t *testing.T) {
-	t.Parallel()
-	p := restartedAfterABurst(t, brimful)
-	select {
-	case <-p.exited:
-	case <-time.After(soon):
-		t.Fatal("it runs with no room to write")
-	}
-	var result error
-	if p.spareLogFiles() > 0 {
-		result = errors.New("it keeps log that its boot does not need")
-	}
-	known.Bug{Name: "a-full-volume-keeps-its-old-log", Symptom: "does not need"}.Always(t, result)
 }
 
 // isHeld tries the lock that is all that etcd's purge asks for.

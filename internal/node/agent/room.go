@@ -1,0 +1,67 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/member"
+	"requorum/internal/node/volume"
+	"requorum/internal/platform/backup"
+)
+
+const (
+	// roomToStart is enough for the manifest, the next segments of the log and the database's first commits.
+	roomToStart = 4 * etcddir.SegmentBytes
+	// archivedPatience bounds the wait for the store, which holds the volume's turn.
+	archivedPatience = 3 * time.Second
+)
+
+// freeBytes is replaced by tests.
+var freeBytes = etcddir.FreeBytes
+
+// makeRoom deletes old log from a volume that is too full to start on, since only a member that runs purges its own.
+// The volume must be locked, and have passed its checks: the log of one that has not may be all that is left of it.
+func (a *agent) makeRoom(s *slot, id fleet.Identity, disk fleet.Disk) {
+	dir := volume.DataDir(s.dir)
+	if freeBytes(dir) >= roomToStart {
+		return
+	}
+	needed, err := a.archiveGoesOnFrom(id, disk)
+	dropped := 0
+	if err == nil {
+		dropped, err = etcddir.DropOldLog(dir, member.KeptLogFiles(disk.Bytes), needed)
+	}
+	slog.Warn("the volume is full", "volume", s.id, "log_files_deleted", dropped, "err", err)
+}
+
+// archiveGoesOnFrom returns the entry from which the archive may still need a volume's log.
+func (a *agent) archiveGoesOnFrom(id fleet.Identity, disk fleet.Disk) (fleet.Index, error) {
+	if a.ArchiveEvery <= 0 || a.BackupURL == "" {
+		return math.MaxUint64, nil
+	}
+	store, err := a.archiveStore()
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(a.life, archivedPatience)
+	defer cancel()
+	cluster := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}
+	joins := func(end fleet.Position) bool {
+		return disk.Log.Has(end) || end.Index > disk.Commit.Index && end.Compare(disk.Commit) > 0
+	}
+	segments, err := store.Segments(ctx, cluster)
+	if n := len(segments); err != nil {
+		return 0, err
+	} else if n > 0 && joins(segments[n-1].Last) {
+		return segments[n-1].Last.Index, nil
+	}
+	newest, err := store.Newest(ctx, cluster)
+	if err != nil || newest == nil || !joins(newest.Applied) {
+		return 0, err
+	}
+	return newest.Applied.Index, nil
+}

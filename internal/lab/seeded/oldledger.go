@@ -68,6 +68,7 @@ var oldLedgers = []fault{
 		})
 	})},
 	{"old majority returns to keepers that lost only the seals", once(undoSeals)},
+	{lateDeleteBlow, once(lateDelete)},
 }
 
 // watchLedger starts what notices an old ledger, and returns its record as it is now.
@@ -165,4 +166,36 @@ func missRecall(w *world, leader *process) {
 			})
 		})
 	})
+}
+
+const lateDeleteBlow, lateDeleteMet = "ledger lost before a late delete", "late delete of an override's source"
+
+// lateDelete holds up the deletion of a retired volume, and loses the ledger with every other. The call arrives
+// once an override has opened on that volume.
+func lateDelete(w *world, leader *process) {
+	w.watchLedger()
+	if w.ledger.record.Member(leader.disk.id) == nil {
+		return
+	}
+	w.edit(func(c *fleet.Cluster) { c.Member(leader.disk.id).Evict = &fleet.Eviction{Why: "a person asked"} })
+	w.holdDelete = func(retired *disk, arrive func()) {
+		w.after(nil, 0, func() {
+			if w.calm != 0 || w.ledger.ended {
+				arrive()
+				return
+			}
+			for _, d := range w.memberDisks() {
+				w.stop(d)
+				w.destroy(d)
+			}
+			w.backup, w.archived = nil, nil
+			loseLedger(w, aim{})
+			w.traps = append(w.traps, &trap{"opened", 1, func(string, aim) {
+				if w.ledger.record.Origin.Source == retired.id {
+					w.count(lateDeleteMet)
+				}
+				w.after(nil, 0, arrive)
+			}})
+		})
+	}
 }

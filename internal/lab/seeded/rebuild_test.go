@@ -12,7 +12,8 @@ func TestARebuildReopensNothingThatAnErasedOverrideReplaced(t *testing.T) {
 	require.Positive(t, sum.counts["fault "+overrideErased.name])
 }
 
-// A change to the planner can move the draws, and so hide the bug from this seed.
 func TestALostLedgersLateDeleteSparesAnOverridesSource(t *testing.T) {
-	require.Nil(t, runWith("ledger lost with a site", 21459, nil).Breach)
+	sum := runSeeds(lateDeleteBlow, *first, *seeds/200)
+	sum.check(t, lateDeleteBlow)
+	require.Positive(t, sum.counts[lateDeleteMet], "no run came to the case")
 }

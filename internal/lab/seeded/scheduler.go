@@ -53,7 +53,7 @@ func (w *world) schedule(call scheduling.Call, reply func(scheduling.Volume)) {
 	if w.calm == 0 && w.chance(0.01) {
 		delay = 30 * time.Second
 	}
-	w.after(nil, delay, func() {
+	arrive := func() {
 		d := w.volume(call.Volume)
 		if d == nil && call.Verb != scheduling.Create {
 			reply(w.lookUp(call.Volume))
@@ -67,7 +67,13 @@ func (w *world) schedule(call scheduling.Call, reply func(scheduling.Volume)) {
 		}
 		reply(d.where())
 		w.reached(string(call.Verb), d, nil)
-	})
+	}
+	if hold, d := w.holdDelete, w.volume(call.Volume); hold != nil && call.Verb == scheduling.Delete && d != nil {
+		w.holdDelete = nil
+		hold(d, arrive)
+		return
+	}
+	w.after(nil, delay, arrive)
 }
 
 func (w *world) create(call scheduling.Call) *disk {

@@ -76,6 +76,8 @@ type world struct {
 	calmHeldUntil time.Duration
 	serial        uint64
 	deadMachines  int
+	// holdDelete, if set, takes the next deletion on its way to the scheduler.
+	holdDelete func(d *disk, arrive func())
 }
 
 // Run simulates one seed. If trace is not nil, it gets a line for everything that happens.

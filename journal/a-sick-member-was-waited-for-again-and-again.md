@@ -11,6 +11,8 @@ that proved no quorum, or in which another voter had a hiccup. The wait for a me
 **Fix.** The wait goes on until a look shows the member to be quick, its process ends, or too many of the others are sick too. It is still replaced only in a
 look that shows it to be far slower than a majority that can do without it.
 
-**Test.** `TestALookThatCannotJudgeASickMemberDoesNotRestartItsWait`.
+**The same elsewhere.** That moved the draws of `TestChronicFaults`, and seed 50 then never made its next try at a new member: a look with no quorum began the minute between two tries again.
+
+**Tests.** `TestALookThatCannotJudgeASickMemberDoesNotRestartItsWait` and `TestALookWithNoQuorumDoesNotPutOffTheNextTry`.
 
 **Wrong guesses.** The change that made new clusters wait for their mirrors was suspected, and had no part in it. Nor did a slow boot.

@@ -37,6 +37,7 @@ func (p *planner) withoutQuorum() {
 			p.keepStalled(m)
 			p.keepSick(m)
 		}
+		p.keepResting()
 		p.conclude("%d of %d voters can run where they are, so the cluster waits for them to %s.", len(resumable), len(voters), p.awaitedOf(resumable))
 		return
 	}

@@ -79,6 +79,17 @@ func AwaitsRetry(c fleet.Cluster) bool {
 		len(c.Members) <= c.Spec.Members && len(votersOf(c)) == len(c.Members)
 }
 
+func resting(failed int) Condition {
+	return Condition{timer: failing, Progress: [3]uint64{uint64(failed)}}
+}
+
+// keepResting carries the wait for the next try over a look that proves no quorum. It is longer than the time between two such.
+func (p *planner) keepResting() {
+	if c := resting(failedTries(p.next)); !p.before[c].IsZero() {
+		p.since(c)
+	}
+}
+
 // mayRecruit reports whether it is time for another try at a new member.
 func (p *planner) mayRecruit() bool {
 	failed := failedTries(p.next)
@@ -86,7 +97,7 @@ func (p *planner) mayRecruit() bool {
 		return true
 	}
 	wait := min(firstRetry<<min(failed-freeTries, 10), latestRetry)
-	if p.outlasts(Condition{timer: failing, Progress: [3]uint64{uint64(failed)}}, wait) {
+	if p.outlasts(resting(failed), wait) {
 		return true
 	}
 	p.heldBack = fmt.Sprintf("%d new members have failed, so the next try waits for %s", failed, wait)

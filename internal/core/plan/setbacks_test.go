@@ -252,3 +252,20 @@ func TestALoneVoterIsFreedFromItsKeeperOnItsAgentsWordAlone(t *testing.T) {
 	require.Equal(t, fleet.Released, s.Cluster.Mirror(stalling).State)
 	require.Equal(t, fleet.Open, s.Cluster.Phase)
 }
+
+func TestALookWithNoQuorumDoesNotPutOffTheNextTry(t *testing.T) {
+	s := healthy(3)
+	s.member(3).Evict = &fleet.Eviction{Why: "a person asked"}
+	for n := range freeTries {
+		s.Cluster.Retired = append(s.Cluster.Retired, fleet.Retired{Volume: vol(10 + n), Unwell: true, Unjoined: true})
+	}
+	s.after(firstRetry / 2)
+	require.Len(t, s.Cluster.Members, 3)
+	s.see(1, func(v *Seen) { v.Member.Proved = false })
+	s.see(2, func(v *Seen) { v.Member.Proved = false })
+	s.see(3, func(v *Seen) { v.Member.Proved = false })
+	s.next()
+	s.see(1, func(v *Seen) { v.Member.Proved = true })
+	s.after(firstRetry / 2)
+	require.Len(t, s.Cluster.Members, 4)
+}

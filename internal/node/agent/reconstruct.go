@@ -26,11 +26,7 @@ func (a *agent) reconstruct(ctx context.Context, req message.ReconstructRequest)
 		return none, err
 	}
 	cluster := backup.Cluster{Name: req.Cluster, UID: req.UID}
-	history, err := store.History(ctx, cluster, req.Began)
-	if err != nil {
-		return none, err
-	}
-	chain, err := history.To(req.To)
+	chain, err := store.ChainTo(ctx, cluster, req.Began, req.To)
 	if err != nil {
 		return none, err
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
@@ -9,14 +10,20 @@ import (
 
 // Began reads what evidence.Began chooses from. It returns nil at once for a cluster that has a snapshot of its present history.
 func (s *Store) Began(ctx context.Context, c fleet.Cluster, certificatesOf func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error)) (*fleet.Backup, error) {
-	own, err := s.List(ctx, Cluster{c.Spec.Name, c.UID})
-	if err != nil || len(own) > 0 && !evidence.Superseded(own[0], c.Opened, c.MinRevision) {
-		return nil, err
+	own, unread := s.List(ctx, Cluster{c.Spec.Name, c.UID})
+	if len(own) > 0 && !evidence.Superseded(own[0], c.Opened, c.MinRevision) {
+		return nil, nil
+	} else if unread != nil && !errors.Is(unread, errOlderUnread) {
+		return nil, unread
 	}
 	imports, err := s.List(ctx, Cluster{c.Spec.Name, Imported})
-	if err != nil || len(own)+len(imports) == 0 {
-		return nil, err
+	if unread = errors.Join(unread, err); len(own)+len(imports) == 0 {
+		return nil, unread
 	}
 	certificates, err := certificatesOf(ctx, c.Spec.Name)
-	return evidence.Began(c, certificates, append(own, imports...)), err
+	began := evidence.Began(c, certificates, append(own, imports...))
+	if began == nil { // it may be one of those
+		err = errors.Join(err, unread)
+	}
+	return began, err
 }

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,16 +28,29 @@ type History []Chain
 
 // History reads what can be restored of a cluster. began is as Began returned it, or nil.
 func (s *Store) History(ctx context.Context, c Cluster, began *fleet.Backup) (History, error) {
-	snapshots, err := s.List(ctx, c)
-	if err != nil {
-		return nil, err
+	snapshots, unread := s.List(ctx, c)
+	if unread != nil && !errors.Is(unread, errOlderUnread) {
+		return nil, unread
 	}
 	if began != nil && (len(snapshots) == 0 || snapshots[0].Applied.Compare(began.Applied) < 0) {
 		snapshots = slices.Insert(snapshots, 0, *began)
 	}
 	segments, err := s.Segments(ctx, c)
 	slices.Reverse(snapshots)
-	return chains(snapshots, segments), err
+	return chains(snapshots, segments), cmp.Or(err, unread)
+}
+
+// ChainTo reads the shortest chain that reaches a moment. It needs no record older than that chain's base.
+func (s *Store) ChainTo(ctx context.Context, c Cluster, began *fleet.Backup, m fleet.Moment) (Chain, error) {
+	history, unread := s.History(ctx, c, began)
+	if unread != nil && !errors.Is(unread, errOlderUnread) {
+		return Chain{}, unread
+	}
+	chain, err := history.To(m)
+	if unread != nil && (err != nil || chain.Base.Key == "") { // an unread one may be the base
+		return Chain{}, unread
+	}
+	return chain, err
 }
 
 func chains(snapshots []fleet.Backup, segments []Segment) (h History) {

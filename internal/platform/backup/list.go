@@ -47,6 +47,9 @@ func snapshotSuffix(size int64) string { return fmt.Sprintf("-%d.db", size) }
 // listing is a cluster's objects, by key.
 type listing map[string]*blob.ListObject
 
+// errOlderUnread comes with the backups that are fresher than one whose record can't be read.
+var errOlderUnread = errors.New("the record of an older backup can't be read")
+
 // List returns a cluster's backups, the freshest first. It leaves out those known to be damaged, and those that a dispute withdrew.
 func (s *Store) List(ctx context.Context, c Cluster) ([]fleet.Backup, error) {
 	return s.backups(ctx, c, math.MaxInt)
@@ -243,6 +246,8 @@ func (s *Store) readRecords(ctx context.Context, c Cluster, limit int) (found []
 		switch b, err := s.readRecord(ctx, objects[key], objects[key+recordSuffix]); {
 		case gcerrors.Code(err) == gcerrors.NotFound:
 			outdated = true // just pruned
+		case err != nil && len(found) > 0 && !outdated:
+			return found, false, fmt.Errorf("%w, %s, though revisions from %d on can be restored: %w", errOlderUnread, key+recordSuffix, found[len(found)-1].Revision, err)
 		case err != nil:
 			return nil, false, err
 		case b == nil:

@@ -15,7 +15,7 @@ func (s *Store) Retain(ctx context.Context, c Cluster, keep int, since time.Time
 	snapshots, err := s.List(ctx, c)
 	// The moments just after that time are replayed from the last snapshot before it, or from nothing.
 	base := slices.IndexFunc(snapshots, func(b fleet.Backup) bool { return !b.At.After(since) })
-	if err != nil || base < 0 || len(snapshots) < keep {
+	if base < 0 || len(snapshots) < keep { // otherwise no older record matters, read or not
 		return err
 	}
 	// It is named, and not counted, since another snapshot may come at any moment.

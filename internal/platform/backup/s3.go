@@ -9,6 +9,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/logging"
 	"github.com/aws/smithy-go/middleware"
 	"gocloud.dev/blob"
 )
@@ -46,10 +47,11 @@ func isWhole(page *s3.ListObjectsV2Output) bool {
 }
 
 // showProgress has the SDK's requests show their progress, since one part of an upload can take long.
+// It also silences the SDK, whose plain lines would break the JSON log.
 func showProgress(bucket *blob.Bucket) {
 	var client *s3.Client
 	if bucket.As(&client) {
-		*client = *s3.New(client.Options(), func(o *s3.Options) { o.HTTPClient = showingClient{o.HTTPClient} })
+		*client = *s3.New(client.Options(), func(o *s3.Options) { o.HTTPClient, o.Logger = showingClient{o.HTTPClient}, logging.Nop{} })
 	}
 }
 

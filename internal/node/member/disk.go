@@ -190,8 +190,9 @@ func (m *member) boundKeptEntries() {
 }
 
 // commitOften keeps the quota. etcd learns its database's size only at a commit, and commits are far apart.
+// It must not use the store's own Commit, whose lock deadlocks a write and a watch's progress unless the applier takes it.
 func (m *member) commitOften(ctx context.Context) {
-	for log := m.log.Load(); ; m.node.KV().Commit() {
+	for log := m.log.Load(); ; m.node.sums.Backend().ForceCommit() {
 		select {
 		case <-log.bulky:
 		case <-ctx.Done():

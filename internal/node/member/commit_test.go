@@ -1,0 +1,44 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"time"
+)
+
+// Each write logs enough to ask for a commit, and stores next to nothing.
+func TestEarlyCommitsAndProgressRequestsDoNotDeadlock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.tuning.QuotaBytes = 1 << 20
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range 8 {
+		watcher := p.client()
+		watcher.Watch(ctx, "quiet")
+		go func() {
+			for watcher.RequestProgress(ctx) == nil {
+				time.Sleep(100 * time.Microsecond)
+			}
+		}()
+	}
+	client, ballast := p.client(), clientv3.OpGet(strings.Repeat("k", 16<<10))
+	var writers errgroup.Group
+	for w := range 8 {
+		writers.Go(func() (err error) {
+			for i := 0; i < 250 && err == nil; i++ {
+				_, err = client.Txn(c.context()).Then(clientv3.OpPut(fmt.Sprint(w), "")).Else(ballast).Commit()
+			}
+			return err
+		})
+	}
+	require.NoError(t, writers.Wait())
+}

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"io"
+	"syscall"
 )
 
 // One stream of an object store is slower than a volume, so a large object is read as rangesAtOnce ranges of
@@ -33,14 +35,17 @@ func (s *Store) readRanges(ctx context.Context, key string, size, each int64) io
 			}
 			parts <- done
 			go func() {
-				in := s.readRange(ctx, key, at, length)
-				defer in.Close()
-				data := make([]byte, length)
-				n, err := io.ReadFull(in, data)
-				if int64(n) >= min(each, size-at) {
-					err = nil
-				}
-				done <- part{data[:n], err}
+				buffer := make([]byte, length)
+				data, err := untilUncut(func() ([]byte, error) {
+					in := s.readRange(ctx, key, at, length)
+					defer in.Close()
+					n, err := io.ReadFull(in, buffer)
+					if int64(n) >= min(each, size-at) {
+						err = nil
+					}
+					return buffer[:n], err
+				})
+				done <- part{data, err}
 			}()
 		}
 	}()
@@ -64,4 +69,14 @@ func (s *Store) readRanges(ctx context.Context, key string, size, each int64) io
 		pipe.CloseWithError(err)
 	}()
 	return out
+}
+
+// untilUncut reads again if the reply broke off. The SDK repeats no request whose body has begun, and a restore needs thousands.
+func untilUncut(read func() ([]byte, error)) (data []byte, err error) {
+	for range maxDownloads {
+		if data, err = read(); !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, syscall.ECONNRESET) {
+			break
+		}
+	}
+	return data, err
 }

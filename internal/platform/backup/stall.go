@@ -134,7 +134,7 @@ func (s *Store) readRange(ctx context.Context, key string, offset, length int64)
 }
 
 func (s *Store) readAll(ctx context.Context, key string) ([]byte, error) {
-	return io.ReadAll(s.readRange(ctx, key, 0, -1))
+	return untilUncut(func() ([]byte, error) { return io.ReadAll(s.readRange(ctx, key, 0, -1)) })
 }
 
 func (s *Store) attributes(ctx context.Context, key string) (*blob.Attributes, error) {

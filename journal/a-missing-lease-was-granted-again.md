@@ -13,7 +13,7 @@ A tail of stock etcd's is applied as stock etcd would, or its later revisions wo
 
 **Not chosen.** Mending the keys at import misses clusters that are imported already. Refusing the grant would fail later puts in logs that hold one.
 
-**Cost.** Such a grant reads every key while the applier waits, once for each missing ID. A log of the last release that holds both the grant and the revocation now replays with the deletion.
+**Cost.** The first such grant [reads every key](many-missing-leases-stalled-a-replay.md) while the applier waits. A log of the last release that holds both the grant and the revocation now replays with the deletion.
 It had no one result before either.
 
 **Tests.** `member` `TestEveryMemberGivesALeaseTheKeysThatNamedItWhileItWasMissing`, which also fails if etcd rewords that error, and `etcddir` `TestATailRevokesAKeyWhoseLeaseWasMissingAsAMemberDoes`.

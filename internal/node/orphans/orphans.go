@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/lease"
@@ -19,7 +20,11 @@ import (
 const page = 64
 
 // Leases has the IDs that were missing when a store loaded its keys.
-type Leases struct{ missing sync.Map }
+type Leases struct {
+	missing sync.Map
+	// named has the keys that named each of them, once one has been granted. No put can add to those, and only a load makes it stale.
+	named atomic.Pointer[map[lease.LeaseID][][]byte]
+}
 
 // Listen returns the logger that the store must be made with. Its log is all that etcd tells of
 // these keys, and to look for them would read the database twice at every boot.
@@ -36,20 +41,43 @@ func (l *Leases) Adopt(r *pb.InternalRaftRequest, kv mvcc.KV, leases lease.Lesso
 	if _, missing := l.missing.Load(id); !missing || leases.Lookup(id) == nil {
 		return nil
 	}
+	named, err := l.keysByLease(kv)
+	if err != nil {
+		return err
+	}
 	l.missing.Delete(id)
+	var keys []lease.LeaseItem
+	for _, key := range named[id] {
+		found, err := kv.Range(context.Background(), key, nil, mvcc.RangeOptions{})
+		if err != nil {
+			return err
+		}
+		if len(found.KVs) == 1 && lease.LeaseID(found.KVs[0].Lease) == id { // it may have been put or deleted since
+			keys = append(keys, lease.LeaseItem{Key: string(key)})
+		}
+	}
+	return leases.Attach(id, keys)
+}
+
+// keysByLease reads every key once for all the missing IDs, since the applier waits meanwhile.
+func (l *Leases) keysByLease(kv mvcc.KV) (map[lease.LeaseID][][]byte, error) {
+	if named := l.named.Load(); named != nil {
+		return *named, nil
+	}
+	named := map[lease.LeaseID][][]byte{}
 	for from := []byte{0}; ; {
 		found, err := kv.Range(context.Background(), from, []byte{}, mvcc.RangeOptions{Limit: page})
-		if err != nil || len(found.KVs) == 0 {
-			return err
+		if err != nil {
+			return nil, err
+		} else if len(found.KVs) == 0 {
+			l.named.Store(&named)
+			return named, nil
 		}
-		var keys []lease.LeaseItem
 		for _, row := range found.KVs {
-			if lease.LeaseID(row.Lease) == id {
-				keys = append(keys, lease.LeaseItem{Key: string(row.Key)})
+			id := lease.LeaseID(row.Lease)
+			if _, missing := l.missing.Load(id); missing {
+				named[id] = append(named[id], row.Key)
 			}
-		}
-		if err := leases.Attach(id, keys); err != nil {
-			return err
 		}
 		from = append(slices.Clip(found.KVs[len(found.KVs)-1].Key), 0)
 	}
@@ -72,6 +100,7 @@ func (l listener) Write(_ zapcore.Entry, fields []zapcore.Field) error {
 	for _, f := range fields {
 		if id, err := strconv.ParseInt(f.String, 16, 64); f.Key == "lease-id" && err == nil {
 			l.missing.Store(lease.LeaseID(id), true)
+			l.named.Store(nil)
 		}
 	}
 	return nil

@@ -1,12 +1,12 @@
 package disks
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 	"testing"
@@ -158,11 +158,15 @@ func TestACrashDuringASnapshotInstall(t *testing.T) {
 				}
 				wake, err := stop(ctx, d, controls)
 				defer wake()
-				if err = errors.Join(err, kill(ctx, d, followers[0]), outrun(ctx, d.Client(only))); err != nil {
+				if err = errors.Join(err, kill(ctx, d, followers[0])); err != nil {
 					return err
 				}
-				for _, file := range []string{"tmp", ".snap.db"} {
-					if err := crashOn(ctx, d, followers[0], file); err != nil {
+				for _, file := range []string{`tmp\d`, `\.snap\.db`} {
+					// Each time, since on a busy machine the last kill may have come after a whole install.
+					if err := outrun(ctx, d.Client(only)); err != nil {
+						return err
+					}
+					if err := crashOn(ctx, d, followers[0], regexp.MustCompile(file)); err != nil {
 						return err
 					}
 				}
@@ -192,9 +196,9 @@ func outrun(ctx context.Context, client *clientv3.Client) error {
 	return group.Wait()
 }
 
-// crashOn has a dead member's agent restart it, and kills it when a file with the text in its name
+// crashOn has a dead member's agent restart it, and kills it when a file whose name matches
 // appears beside its database. The agent is stopped before and after.
-func crashOn(ctx context.Context, d *drill.Drill, m drill.Member, text string) error {
+func crashOn(ctx context.Context, d *drill.Drill, m drill.Member, name *regexp.Regexp) error {
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return err
@@ -219,7 +223,7 @@ func crashOn(ctx context.Context, d *drill.Drill, m drill.Member, text string) e
 	}
 	m.PID = pids[0]
 	signal(syscall.SIGSTOP, agents...)
-	for seen := make([]byte, 4096); !bytes.Contains(seen, []byte(text)); {
+	for seen := make([]byte, 4096); !name.Match(seen); {
 		if _, err := events.Read(seen); err != nil {
 			return fmt.Errorf("%s was sent no snapshot: %w", m.Volume, err)
 		}

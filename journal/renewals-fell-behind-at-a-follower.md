@@ -20,7 +20,7 @@ A first version had batches of 4,096, which hold no repeat of a client with more
 | 5,000 | 5,000 | 3,001 | 2,898 |
 | 8,000 | 8,000 | 7,674 | 7,997 |
 
-So a member that lacks the CPU for its renewals still loses leases, as stock etcd does.
+So a member that lacks the CPU for its renewals still loses leases, as stock etcd does. The first case, 6,000 leases, was run again on three cores with six busy loops: all were lost before, and none after.
 
 **Cost.** Up to 80 more connections from a follower to its leader, and two goroutines for each renewal.
 

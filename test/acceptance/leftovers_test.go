@@ -157,4 +157,5 @@ func TestNothingReturnsOfTwoNamesakesThatWereBothDeleted(t *testing.T) {
 		}
 	})
 	h.create()
+	require.Greater(t, h.put(h.members(), "new"), int64(1e9), "a client of a deleted one must list again")
 }

@@ -51,6 +51,10 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	if err != nil || req.DryRun {
 		return applied, err
 	}
+	rebuilt, err := s.Store.WasRebuilt(ctx)
+	if err != nil {
+		return api.Applied{}, err
+	}
 	order, err := s.order(ctx, aboutSpec)
 	if err != nil {
 		return api.Applied{}, err
@@ -66,7 +70,7 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	writes, writing := errgroup.WithContext(ctx)
 	writes.SetLimit(applyFanOut)
 	for _, name := range applied.Created {
-		writes.Go(func() error { return s.create(writing, order, specs[name], seats[name]) })
+		writes.Go(func() error { return s.create(writing, order, specs[name], seats[name], rebuilt) })
 	}
 	// Those that are unchanged note the order too, or an earlier one that is late would change them.
 	ordered := rpc.WithTicket(writing, order.Ticket)
@@ -82,9 +86,9 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	return applied, nil
 }
 
-func (s *Server) create(ctx context.Context, order fleet.Order, spec fleet.Spec, seats []fleet.MachineID) error {
+func (s *Server) create(ctx context.Context, order fleet.Order, spec fleet.Spec, seats []fleet.MachineID, rebuilt bool) error {
 	c := fleet.NewCluster(fleet.ClusterUID(strings.ToLower(rand.Text())), spec)
-	first, err := s.firstRevision(ctx, spec)
+	first, err := s.firstRevision(ctx, spec, rebuilt)
 	if err != nil {
 		return err
 	}

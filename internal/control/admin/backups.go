@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"regexp"
 	"slices"
@@ -75,18 +76,18 @@ func restsOn(c fleet.Cluster, stored backup.Cluster) bool {
 
 // firstRevision is where a new cluster must begin, so that a client of a deleted namesake finds its
 // history compacted and lists again. It is zero for a name that no client has seen.
-func (s *Server) firstRevision(ctx context.Context, spec fleet.Spec) (fleet.Revision, error) {
+func (s *Server) firstRevision(ctx context.Context, spec fleet.Spec, rebuilt bool) (fleet.Revision, error) {
 	highest, err := s.Store.FormerRevision(ctx, spec.Name)
 	if err != nil {
 		return 0, err
 	}
-	// An import needs the store anyway, and the store remembers namesakes that the ledger may not.
-	if spec.Seed != nil {
-		stored, err := s.Backups.HighestRevision(ctx, spec.Name)
+	// The store remembers namesakes that a rebuilt ledger may not, and an import needs it anyway.
+	if rebuilt || spec.Seed != nil {
+		stored, err := s.storedRevision(ctx, spec.Name)
 		if err != nil {
-			return 0, err
+			return 0, fmt.Errorf("only the backup store can show which revisions an earlier %s gave out: %w", spec.Name, err)
 		}
-		if highest = max(highest, stored); highest != 0 {
+		if highest = max(highest, stored); highest != 0 && spec.Seed != nil {
 			highest = max(highest, spec.Seed.Revision)
 		}
 	}
@@ -94,4 +95,19 @@ func (s *Server) firstRevision(ctx context.Context, spec fleet.Spec) (fleet.Revi
 		return 0, nil
 	}
 	return highest + evidence.RevisionLeap, nil
+}
+
+// storedRevision is the highest that the store shows of a name's clusters. One that had no backup has left its record.
+func (s *Server) storedRevision(ctx context.Context, name fleet.ClusterName) (fleet.Revision, error) {
+	highest, err := s.Backups.HighestRevision(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	holdings, err := s.Backups.Holdings(ctx, name)
+	for _, h := range holdings {
+		if h.Copy != nil {
+			highest = max(highest, h.Copy.Record.LeastReached())
+		}
+	}
+	return highest, err
 }

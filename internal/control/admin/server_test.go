@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/control/admin/admintest"
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
@@ -117,6 +118,19 @@ func TestALaterClusterHasAHigherTicket(t *testing.T) {
 		require.Greater(t, bed.Record(name).Made, last)
 		last = bed.Record(name).Made
 	}
+}
+
+func TestANamesakeBeginsPastADeletedClusterThatARebuildForgot(t *testing.T) {
+	bed := admintest.Start(t)
+	look := blockedBilling()
+	look.Record.Override = &fleet.Override{Cluster: ledger.OverrideOfLedger} // which puts a rebuild on the list
+	bed.Add(look)
+	deleted := fleet.NewCluster("earlier", fleet.Spec{Name: "a", Members: 3})
+	deleted.Opened, deleted.MinRevision, deleted.Deleting = 1, 5e9, true
+	require.NoError(t, bed.Backups.PutRecordCopy(t.Context(), fleet.RecordCopy{Record: deleted}))
+	give(t, bed, api.Apply, api.ApplyRequest{Specs: []fleet.Spec{{Name: "a", Members: 3}, {Name: "b", Members: 3}}})
+	require.EqualValues(t, 6e9, bed.Record("a").MinRevision)
+	require.Zero(t, bed.Record("b").MinRevision)
 }
 
 func TestMetrics(t *testing.T) {

@@ -20,12 +20,8 @@ func (s *Store) noteDeleted(ctx context.Context, c fleet.Cluster) (*pb.RequestOp
 	if err != nil {
 		return nil, err
 	}
-	var highest fleet.Revision
-	if c.Opened != 0 { // or else no client saw a revision
-		highest = max(1, c.MinRevision)
-		if c.Spec.Seed != nil {
-			highest = max(highest, c.Spec.Seed.Revision)
-		}
+	highest := c.LeastReached()
+	if highest != 0 {
 		for _, floor := range floors {
 			highest = max(highest, floor.Revision)
 		}

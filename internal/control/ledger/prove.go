@@ -159,14 +159,19 @@ func (s *Store) checkStoreComplete(ctx context.Context) error {
 
 var errStoreUnread = fleet.Refuse(fleet.OutOfReach, "the ledger was once rebuilt, so only the backup store can show that a name is free, and it can't be read")
 
+// WasRebuilt reports whether the ledger ever was, so that it may lack what it once knew.
+func (s *Store) WasRebuilt(ctx context.Context) (bool, error) {
+	overrides, err := s.Overrides(ctx)
+	return slices.ContainsFunc(overrides, func(o fleet.Override) bool { return o.Cluster == OverrideOfLedger }), err
+}
+
 // perhapsMissed returns the names in the backup store, if that may be the only trace of a cluster: a rebuild
 // that could not read it knows nothing of machines that the platform's records were lost with. Otherwise it returns nil.
 func (s *Store) perhapsMissed(ctx context.Context) (map[fleet.ClusterName]bool, error) {
 	if _, unrecorded := s.surveyor.Scheduler.(orchestrator.Unrecorded); !unrecorded {
 		return nil, nil
 	}
-	overrides, err := s.Overrides(ctx)
-	if !slices.ContainsFunc(overrides, func(o fleet.Override) bool { return o.Cluster == OverrideOfLedger }) {
+	if rebuilt, err := s.WasRebuilt(ctx); !rebuilt {
 		return nil, err
 	}
 	names, read := s.surveyor.StoredNames(ctx)

@@ -12,6 +12,16 @@ const RebuildLeap = 1000
 // NextGeneration is the number that the cluster's next certificate takes.
 func (c Cluster) NextGeneration() Generation { return max(c.Generation+1, c.SkipTo) }
 
+// LeastReached is the highest revision that the record alone shows the cluster to have reached. It is zero if no client saw one.
+func (c Cluster) LeastReached() Revision {
+	if c.Opened == 0 {
+		return 0
+	} else if c.Spec.Seed != nil {
+		return max(1, c.MinRevision, c.Spec.Seed.Revision)
+	}
+	return max(1, c.MinRevision)
+}
+
 // Gap is the generations between two others.
 type Gap struct {
 	After  Generation `json:"after"`

@@ -133,6 +133,12 @@ func (g *globals) findLeftovers(ctx context.Context, client *access.Client, h ap
 		if err != nil {
 			d.Unlisted = err.Error()
 		}
+		if stored := len(found); uid == backup.Imported { // the clusters of a name share that folder
+			if found = slices.DeleteFunc(found, func(b fleet.Backup) bool { return !names(h, b) }); len(found) < stored {
+				d.Backups = append(d.Backups, found...)
+				continue // erasing it would take another's snapshot too
+			}
+		}
 		// A cluster that has opened may archive its log until its members stop.
 		if d.Backups = append(d.Backups, found...); len(found) > 0 || uid == c.UID && c.Opened != 0 || err != nil && (uid == c.UID || c.Spec.Seed != nil) {
 			d.Erase = append(d.Erase, g.command("erase %s --uid %s --destroy-data", c.Spec.Name, uid))
@@ -146,6 +152,18 @@ func (g *globals) findLeftovers(ctx context.Context, client *access.Client, h ap
 	}
 	location, _ := access.Read(ctx, client, api.GetBackupURL, rpc.None{}) // if it is not known, the values are said to be in the clear
 	d.Encrypted = backup.Encrypts(location)
+}
+
+// names reports whether a cluster was, or was about to be, imported or restored from a snapshot.
+func names(h api.History, b fleet.Backup) bool {
+	named := []*fleet.Backup{h.Record.Spec.Seed, h.Record.Origin.Backup}
+	if o := h.Record.Override; o != nil {
+		named = append(named, o.Block.Backup)
+	}
+	for _, certificate := range h.Certificates {
+		named = append(named, certificate.Origin.Backup)
+	}
+	return slices.ContainsFunc(named, func(from *fleet.Backup) bool { return from != nil && from.Key == b.Key })
 }
 
 // putFreshestFirst is for a cluster that has had no backup since a restore in place. Its own hold what that gave up.

@@ -110,3 +110,21 @@ func TestADeletionDoesNotAdviseWhatARestoreGaveUp(t *testing.T) {
 	require.Contains(t, said.String(), restored.Key)
 	require.NotContains(t, said.String(), "--to-revision")
 }
+
+func TestADeletionOffersNoSnapshotThatANamesakeImported(t *testing.T) {
+	o, dir := newOnCall(t), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "requorum-store.txt"), nil, 0o600))
+	o.run(0, "import", "first", stoppedMember(t), "--wait", "0", "--backup-url", dir)
+	for name, own := range map[fleet.ClusterName]bool{"imported": true, "empty": false} {
+		seed, err := o.Backups.Put(t.Context(), backup.Cluster{Name: name, UID: backup.Imported}, filepath.Join(dir, o.Record("first").Spec.Seed.Key), 0)
+		require.NoError(t, err)
+		look := admintest.Healthy(name, "z1r0m0", "z1r1m0", "z2r0m0")
+		if own {
+			look.Record.Spec.Seed = &seed
+		}
+		o.Add(look)
+		said := o.run(0, "delete", string(name), "--destroy-data", "--no-backup")
+		require.Equal(t, own, strings.Contains(said, seed.Key), said)
+		require.Equal(t, own, strings.Contains(said, "--uid imported"), said)
+	}
+}

@@ -23,7 +23,7 @@ type MirrorStatus struct {
 	ID fleet.MirrorID `json:"id"`
 	// Aligned is set once it has held the member's whole state. Every save since has waited for it.
 	Aligned bool `json:"aligned,omitempty"`
-	// Ahead is set if it has more than the volume of a lone voter, which must then be recovered.
+	// Ahead is set if it has more than the volume of a member that is starting, which then waits.
 	Ahead bool `json:"ahead,omitempty"`
 	// Sealed is set once its keeper has refused a connection for that reason.
 	Sealed bool `json:"sealed,omitempty"`

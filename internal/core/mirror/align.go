@@ -1,11 +1,6 @@
 package mirror
 
-import (
-	"slices"
-
-	"requorum/internal/core/evidence"
-	"requorum/internal/core/fleet"
-)
+import "requorum/internal/core/fleet"
 
 // Hello is a keeper's answer to a new connection: what it holds, and where it should begin if that is no use.
 type Hello struct {
@@ -31,12 +26,8 @@ func (s State) Forgot(theirs Hello, held fleet.Position) bool {
 	return theirs.Log.Last != held && theirs.Log.Last != s.Log.Last
 }
 
-// Outrun reports whether a member that is starting must be recovered, and not aligned: it may be the
-// only voter, and its mirror has more. No peer could tell that its volume had gone back.
-func (s State) Outrun(self fleet.Identity, theirs Hello) bool {
-	disk := s.Disk(self)
-	lone := slices.ContainsFunc(evidence.Memberships(*disk, disk.Commit.Index), func(m fleet.Membership) bool {
-		return slices.Equal(m.Voters(), []fleet.MemberID{self.Member})
-	})
-	return lone && (theirs.Hard.Term > s.Hard.Term || theirs.Log.Last.Compare(s.Log.Last) > 0)
+// Outrun reports whether a mirror has more than the volume of a member that is starting. That may be a save which
+// never ended, or one that the volume has undone, so the member neither aligns it nor starts beside it.
+func (s State) Outrun(theirs Hello) bool {
+	return theirs.Hard.Term > s.Hard.Term || theirs.Log.Last.Compare(s.Log.Last) > 0
 }

@@ -128,10 +128,14 @@ func (p *planner) baseAtHand() bool {
 	})
 }
 
-// short reports whether a lone voter's mirror holds more than its volume, which then may not resume (rule 12).
+// short reports whether a voter's mirror holds more than its volume, which then may not resume (rule 12).
+// A mirror that is no evidence can't stand in for the volume, and holds back only a lone voter.
 func (p *planner) short(m fleet.Member) bool {
 	s := p.Volumes[m.Volume].word()
-	return m.Short || s != nil && slices.ContainsFunc(s.Mirrors, func(mirror message.MirrorStatus) bool { return mirror.Ahead })
+	return m.Short || s != nil && slices.ContainsFunc(s.Mirrors, func(status message.MirrorStatus) bool {
+		mirror := p.next.Mirror(status.ID)
+		return status.Ahead && (p.alone(m) || m.Role == fleet.Voter && mirror != nil && mirror.State == fleet.InForce)
+	})
 }
 
 func (p *planner) members(keep func(fleet.Member) bool) []fleet.Member {

@@ -29,6 +29,7 @@ func (p *planner) adopt(membership fleet.Membership) {
 		if m.Role, m.Fresh = fleet.Voter, false; peer.Learner {
 			m.Role = fleet.Learner
 		}
+		m.Short = m.Short && (p.Cluster.Phase != fleet.Open || !s.booted()) // a quorum has let it start
 		if s.placed() && p.holds(*m) && slices.Contains(peer.URLs, s.Agent.Address.PeerURL()) {
 			p.note(m)
 		}

@@ -101,7 +101,7 @@ func (p *planner) tendMirrors(quorum *message.MemberState) {
 	for _, m := range p.next.Members {
 		if s := p.Volumes[m.Volume]; s.atHand() && s.Agent.Identity == p.next.Identity(m) && s.Agent.Fault == nil {
 			// None is wanted for a member whose machine seems silent, even if it has just answered.
-			p.release(m, wanted, spare && p.inReach(m))
+			p.release(m, wanted, spare && p.inReach(m), quorum != nil)
 			p.tell(m, quorum)
 		}
 	}
@@ -126,13 +126,16 @@ func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.
 
 // release gives up the mirrors of a member whose volume is in reach and sound: those that are broken
 // or full, and with spare those that are not wanted. A lone voter keeps all until one is in force.
-func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare bool) {
-	lastResort := p.alone(m) && !p.mirrored(m)
+// So does a member that is short, until a quorum without it shows that the others have all that it acknowledged.
+// A dispute forces no recovery, and needs every copy to run.
+func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare, quorum bool) {
+	lastResort := p.alone(m) && !p.mirrored(m) || p.short(m) && !quorum && p.next.Phase == fleet.Open && !p.awaitsChoice()
 	for _, mirror := range p.mirrorsOf(m, fleet.Attaching, fleet.InForce) {
 		chosen := slices.ContainsFunc(wanted, func(o cover.Offer) bool { return o.Member == m.ID && o.Keeper.Machine == mirror.Keeper })
 		full := p.status(mirror).Full && !p.alone(m)
-		if (p.broken(mirror) || full || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching) {
-			if p.next.Mirror(mirror.ID).State = fleet.Released; p.broken(mirror) {
+		ahead := p.status(mirror).Ahead && !p.alone(m)
+		if (p.broken(mirror) || full || ahead || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching) {
+			if p.next.Mirror(mirror.ID).State = fleet.Released; p.broken(mirror) && !ahead {
 				p.noteKeeperSetback(mirror.Keeper)
 			}
 		}

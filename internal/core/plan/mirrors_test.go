@@ -209,3 +209,38 @@ func TestANewEmptyClusterOpensOnceBothVotersAreMirrored(t *testing.T) {
 	require.Equal(t, fleet.Open, s.Cluster.Phase)
 	require.Len(t, s.Cluster.InForce(1), 2)
 }
+
+// outrun has the second of three mirrored voters start beside a mirror that has more than its volume.
+func outrun() (*scene, fleet.MirrorID) {
+	s := laidOut(3, 0, 1, 2, 0, 1)
+	s.Cluster.Spec.Mirror = fleet.MirrorAll
+	s.settleMirrors()
+	id := s.Volumes[vol(2)].Member.Mirrors[0].ID
+	s.see(2, func(v *Seen) {
+		v.Member = &message.MemberState{Mirrors: []message.MirrorStatus{{ID: id, Ahead: true, Stalls: true, Waited: time.Minute}}}
+	})
+	return s, id
+}
+
+func TestAVoterWhoseMirrorIsAheadCompletesNoMajority(t *testing.T) {
+	s, id := outrun()
+	s.loseQuorum()
+	s.next()
+	require.Equal(t, fleet.InForce, s.Cluster.Mirror(id).State)
+	require.Equal(t, fleet.Open, s.Cluster.Phase, "the other two may yet elect a leader")
+	s.strand(1)
+	s.after(proofGrace)
+	require.Equal(t, fleet.InForce, s.Cluster.Mirror(id).State)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}
+
+func TestAVoterWhoseMirrorIsAheadStartsOnceTheOthersHaveAQuorum(t *testing.T) {
+	s, id := outrun()
+	s.member(2).Short = true
+	s.next()
+	require.Equal(t, fleet.Released, s.Cluster.Mirror(id).State)
+	require.Empty(t, s.Cluster.Setbacks)
+	s.see(2, func(v *Seen) { v.Member = new(*s.Volumes[vol(3)].Member) })
+	s.next()
+	require.False(t, s.member(2).Short)
+}

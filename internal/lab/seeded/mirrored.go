@@ -214,7 +214,7 @@ func (c *connection) align(theirs mirror.Hello) {
 			c.hangUp()
 			return
 		}
-		if l.ahead = l.ahead || l.starting && l.synced == 0 && p.saved.Outrun(l.Of, theirs); l.ahead {
+		if l.ahead = l.ahead || l.starting && l.synced == 0 && p.saved.Outrun(theirs); l.ahead {
 			p.w.count("mirror ahead of its volume")
 			return
 		}

@@ -266,6 +266,28 @@ func TestALoneVoterThatHasGoneBackDoesNotStart(t *testing.T) {
 	require.Equal(t, kept.Log, k.read(id, false).Log)
 }
 
+func TestAVoterThatHasGoneBackStartsOnlyOnceItsMirrorIsReleased(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	k, members := c.newKeeper(), c.form(3)
+	p := members[1]
+	id := k.attach(p)
+	p.kill()
+	require.NoError(t, os.CopyFS(p.Volume+".old", os.DirFS(p.Volume)))
+	serve(time.Hour, p.run())
+	c.put(p.client(), "k", "v")
+	p.await(func(s message.MemberState) bool { return s.Floor.Revision > 1 })
+	for _, other := range members {
+		other.kill()
+	}
+	kept := k.read(id, false)
+	p.Volume += ".old"
+	require.False(t, p.start().await(func(s message.MemberState) bool { return len(s.Mirrors) == 1 && s.Mirrors[0].Ahead }).Booted)
+	require.Equal(t, kept.Log, k.read(id, false).Log)
+	p.tell(fleet.MirrorNotes{Released: []fleet.MirrorID{id}})
+	p.await(hasBooted)
+}
+
 // dropEntries restarts a member so that it has in memory none of the entries that it has now. A boot keeps none
 // from before the last mark in the log.
 func (p *process) dropEntries() {

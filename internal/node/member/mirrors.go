@@ -36,9 +36,9 @@ func (m *member) alignMirrors(ctx context.Context) error {
 
 	if err = log.set.Aligned(ctx); fleet.ReasonOf(err) == fleet.Behind {
 		// It stays up to say so. A restart would only find the same.
-		slog.Error("this member must be recovered from its mirror", "error", err)
+		slog.Warn("this member waits to be recovered from its mirror, or for a quorum without it", "error", err)
 		m.gate.Wake()
-		<-ctx.Done()
+		err = log.set.AlignedOrReleased(ctx)
 	}
 	return err
 }

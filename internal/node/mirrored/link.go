@@ -133,7 +133,7 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 func (s *Set) align(l *link, theirs mirror.Hello, starting bool) (save mirror.Save, count Mark, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if starting && l.synced == 0 && s.state.Outrun(l.Of, theirs) {
+	if starting && l.synced == 0 && s.state.Outrun(theirs) {
 		l.ahead = true
 		s.moved.Broadcast()
 	}

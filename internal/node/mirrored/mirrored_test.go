@@ -316,7 +316,7 @@ func TestANewMirrorStallsNothingUntilItIsAligned(t *testing.T) {
 	})
 }
 
-func TestAtAStartTheVolumeWinsUnlessItIsTheOnlyVoter(t *testing.T) {
+func TestAStartOverwritesNoMirrorThatHasMore(t *testing.T) {
 	for _, voters := range []fleet.Membership{three, three[:1]} {
 		synctest.Test(t, func(t *testing.T) {
 			k := newMachine(t)
@@ -328,13 +328,8 @@ func TestAtAStartTheVolumeWinsUnlessItIsTheOnlyVoter(t *testing.T) {
 
 			err := boot(t, k, state, log, noted).Aligned(t.Context())
 			_, entries := k.sealed(first)
-			if len(voters) == 1 {
-				require.Equal(t, fleet.Behind, fleet.ReasonOf(err))
-				require.Equal(t, m.log, entries)
-			} else {
-				require.NoError(t, err)
-				require.Equal(t, log, entries)
-			}
+			require.Equal(t, fleet.Behind, fleet.ReasonOf(err))
+			require.Equal(t, m.log, entries)
 		})
 	}
 }

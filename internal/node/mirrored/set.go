@@ -204,15 +204,20 @@ func (s *Set) owed(mark Mark) bool {
 	return slices.ContainsFunc(s.links, func(l *link) bool { return l.binds && l.synced < mark })
 }
 
-// Aligned returns when every noted mirror has been aligned. It is refused with fleet.Behind if the
-// member is a lone voter that must be recovered instead.
-func (s *Set) Aligned(ctx context.Context) error {
+// Aligned returns when every noted mirror has been aligned. It is refused with fleet.Behind if one
+// has more than the volume.
+func (s *Set) Aligned(ctx context.Context) error { return s.aligned(ctx, false) }
+
+// AlignedOrReleased is like Aligned, but waits for the release of a mirror that has more.
+func (s *Set) AlignedOrReleased(ctx context.Context) error { return s.aligned(ctx, true) }
+
+func (s *Set) aligned(ctx context.Context, patient bool) error {
 	defer context.AfterFunc(ctx, s.wake)()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ; ctx.Err() == nil; s.moved.Wait() {
-		if i := slices.IndexFunc(s.links, func(l *link) bool { return l.ahead }); i >= 0 {
-			return fleet.Refuse(fleet.Behind, "mirror %s has more than the volume of the only voter", s.links[i].ID)
+		if i := slices.IndexFunc(s.links, func(l *link) bool { return l.ahead }); i >= 0 && !patient {
+			return fleet.Refuse(fleet.Behind, "mirror %s has more than the volume", s.links[i].ID)
 		} else if !slices.ContainsFunc(s.links, func(l *link) bool { return l.synced == 0 }) {
 			return nil
 		}

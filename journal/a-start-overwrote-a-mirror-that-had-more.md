@@ -1,0 +1,21 @@
+# A start overwrote a mirror that had more
+
+**Found by** a model tester of the core.
+
+**How it showed.** Under `mirror: all`, five writes were acknowledged on two voters and their mirrors. The site lost power, one of the two disks died or came late, and the other undid its last 0.15 s.
+That member cut its mirror down to its volume, and elected a leader with the third. The writes were gone, with no new generation, though two mirrors in reach had held them.
+
+**Cause.** Only a lone voter took a mirror that was ahead as a sign that its volume had gone back. For any other the volume won, since it is nearly always a save that never ended.
+
+**Fix.** No start aligns a mirror that has a later term or entry. The member waits. If the others prove a quorum without it, they have all that it acknowledged: the mirror
+is released, and the member goes on. Otherwise it counts toward no majority, its mirror is not released, and the cluster is recovered with that mirror in place of the volume.
+
+**Not chosen.** To act only on a mirror that is two saves ahead, which proves a rollback. One undone save can hold an acknowledged write too.
+
+**Tests.** `TestAVoterThatHasGoneBackStartsOnlyOnceItsMirrorIsReleased`, `TestAStartOverwritesNoMirrorThatHasMore`, `TestAVoterWhoseMirrorIsAheadCompletesNoMajority`
+and `TestAVoterWhoseMirrorIsAheadStartsOnceTheOthersHaveAQuorum`.
+
+**Cost.** A mirrored member that dies in the middle of a save restarts only after an operator has acted, and gets a new mirror. If a majority needs it, the cluster gets a new generation where it would have resumed.
+
+**What remains.** A mirror whose keeper does not answer the start within a second is still released, and then shows nothing.
+So is one that is ahead in a dispute, which forces no recovery and needs every copy to run. The first draft held that too, and the seeded disputes never ended.

@@ -1,10 +1,12 @@
 package acceptance
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,6 +15,8 @@ import (
 
 	"requorum/internal/cli/access"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
+	"requorum/internal/platform/backup"
 	"requorum/internal/platform/hosts"
 )
 
@@ -158,4 +162,29 @@ func TestNothingReturnsOfTwoNamesakesThatWereBothDeleted(t *testing.T) {
 	})
 	h.create()
 	require.Greater(t, h.put(h.members(), "new"), int64(1e9), "a client of a deleted one must list again")
+}
+
+// A rebuild that finds the cluster's earlier record there lists it as blocked.
+func TestTheStoreLearnsOfADeletionThatItWasDownFor(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 10000)
+	h.create()
+	mark := filepath.Join(h.store, "requorum-store.txt")
+	require.NoError(t, os.Remove(mark))
+	h.run("delete", "shop", "--destroy-data", "--no-backup")
+	h.awaitNone()
+	require.NoError(t, os.WriteFile(mark, nil, 0o600))
+	time.Sleep(5 * time.Second)
+
+	store, err := backup.Open(t.Context(), h.store)
+	require.NoError(t, err)
+	defer store.Close()
+	holdings, err := store.Holdings(t.Context(), "shop")
+	require.NoError(t, err)
+	require.Len(t, holdings, 1)
+	var result error
+	if !holdings[0].Copy.Record.Deleting {
+		result = errors.New("the store takes it for a live cluster")
+	}
+	known.Bug{Name: "the-store-misses-a-deletion", Symptom: "for a live cluster"}.Always(t, result)
 }

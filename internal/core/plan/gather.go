@@ -38,6 +38,7 @@ func (p *planner) withoutQuorum() {
 			p.keepSick(m)
 		}
 		p.keepResting()
+		p.restartOneStuck(resumable)
 		p.conclude("%d of %d voters can run where they are, so the cluster waits for them to %s.", len(resumable), len(voters), p.awaitedOf(resumable))
 		return
 	}

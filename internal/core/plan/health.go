@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 )
@@ -187,6 +188,28 @@ func (p *planner) crawls(resumable []fleet.Member) bool {
 		grace = message.HungAfter
 	}
 	return p.lasted(slow, "", len(p.holdingUp()) > 0, grace)
+}
+
+// standsStill reports whether a member has committed entries, and has long applied none, as in a deadlock.
+func (p *planner) standsStill(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	return s.booted() && s.Agent != nil && s.Member.Applied < s.Member.Commit && s.Member.Latency >= stuckGrace+timeFor(s.Member.Bytes, indexBytesPerSecond)
+}
+
+// restartOneStuck is for voters that all stand still. It restarts only the first, since an entry may just take
+// that long to apply, and the others then finish it. Otherwise the first is a quick copy.
+func (p *planner) restartOneStuck(voters []fleet.Member) {
+	if len(voters) > 1 && !slices.ContainsFunc(voters, func(m fleet.Member) bool { return !p.standsStill(m) }) {
+		p.restart(voters[0], admission.Down)
+	}
+}
+
+// leftBehind reports whether a member stands still at an entry that another has applied. Its successor may never find room.
+func (p *planner) leftBehind(m fleet.Member) bool {
+	return p.standsStill(m) && slices.ContainsFunc(p.voters(), func(other fleet.Member) bool {
+		s := p.Volumes[other.Volume]
+		return p.serving(other) && s.Member.Applied >= p.Volumes[m.Volume].Member.Commit
+	})
 }
 
 // holdingUp are the voters that are far slower than a copy which could be the source.

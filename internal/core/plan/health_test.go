@@ -272,3 +272,26 @@ func TestALookThatCannotJudgeASickMemberDoesNotRestartItsWait(t *testing.T) {
 		}
 	}
 }
+
+func TestOneVoterIsRestartedWhenAllCommitAndNoneApplies(t *testing.T) {
+	s := healthy(3)
+	s.loseQuorum()
+	standStill := func(d time.Duration, numbers ...int) []string {
+		s.slow(d, numbers...)
+		for n := 1; n <= 3; n++ {
+			s.see(n, func(v *Seen) { v.Member.Commit++ })
+		}
+		return s.after(time.Second)
+	}
+	require.Empty(t, standStill(stuckGrace-time.Second, 1, 2, 3))
+	require.Equal(t, []string{"restart c.1 on m1"}, standStill(stuckGrace, 1, 2, 3))
+	require.Empty(t, standStill(stuckGrace/2, 1), "its new process gets as long, and the others go on")
+}
+
+func TestAMemberThatStandsStillIsRestartedOnceAnotherIsPastIt(t *testing.T) {
+	s := healthy(3)
+	s.slow(stuckGrace, 3)
+	require.NotContains(t, s.next(), "restart c.3 on m3", "it is only slow")
+	s.see(3, func(v *Seen) { v.Member.Applied-- })
+	require.Contains(t, s.next(), "restart c.3 on m3")
+}

@@ -92,7 +92,7 @@ func (p *planner) tend(m fleet.Member, quorum message.MemberState, class admissi
 
 // keepRunning restarts a member that hangs, and moves one whose machine is lost.
 func (p *planner) keepRunning(m fleet.Member, class admission.Class) {
-	if p.hung(m, 0) && !p.hung(m, stuckGrace) && p.sinceStart(unanswered, m) >= restartGrace {
+	if p.hung(m, 0) && !p.hung(m, stuckGrace) && p.sinceStart(unanswered, m) >= restartGrace || p.leftBehind(m) {
 		p.restart(m, class)
 	}
 	// A member that the cluster can do without is given a moment to come back where it is.

@@ -163,10 +163,8 @@ func vet(c fleet.Case, w fleet.Witness) *fleet.Refusal {
 		return fleet.Refuse(fleet.Empty, "the storage system says that it is destroyed")
 	case w.Testimony == nil:
 		return fleet.Refuse(fleet.OutOfReach, "it has not testified")
-	case w.Crashing && w.Failure != nil:
-		return fleet.Refuse(fleet.Unchecked, "it could not be rewritten, and will be tried again: %s", w.Failure.Detail)
 	case w.Crashing:
-		return fleet.Refuse(fleet.Unchecked, "its member crashes at each start or is of no use, and will be tried again")
+		return failureOf(w)
 	case w.Unsound:
 		return fleet.Refuse(fleet.Diverged, "its keys differed from the other members'")
 	case w.Short && w.Testimony.Identity.Generation() == c.Opened:
@@ -187,6 +185,17 @@ func vet(c fleet.Case, w fleet.Witness) *fleet.Refusal {
 		return fleet.Refuse(fleet.Unsealed, "it could still run in generation %d", c.Closing)
 	}
 	return nil
+}
+
+// failureOf says how a witness failed as the source, or is nil if it is not left out for that.
+func failureOf(w fleet.Witness) *fleet.Refusal {
+	switch {
+	case !w.Crashing:
+		return nil
+	case w.Failure != nil:
+		return fleet.Refuse(fleet.Unchecked, "it could not be rewritten, and will be tried again: %s", w.Failure.Detail)
+	}
+	return fleet.Refuse(fleet.Unchecked, "its member crashes at each start or is of no use, and will be tried again")
 }
 
 // overridden reports whether the generation that was abandoned began from an override.

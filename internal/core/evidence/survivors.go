@@ -117,12 +117,12 @@ func (s survivors) offer(c fleet.Case, backup *fleet.Backup) *source {
 // passedOver returns the freshest volume in reach for a plan that names none, or nil.
 func passedOver(c fleet.Case, v Verdict) (best *fleet.Survivor) {
 	for _, w := range slices.Concat(c.Witnesses, c.Older, c.Kept) {
-		crashing := w.Crashing
+		failure := failureOf(w)
 		if w.Crashing = false; !readable(c, w) {
 			continue
 		}
 		found := fleet.Survivor{Volume: w.Volume, Last: heldOfOpened(c, w.Testimony.Disk.Log.Last)}
-		if problem := cmp.Or(v.Problems[w.Volume], w.Testimony.Fault); problem != nil && (crashing || w.Unsound || w.Testimony.Disk.Altered) {
+		if problem := cmp.Or(v.Problems[w.Volume], w.Testimony.Fault, failure); problem != nil && (failure != nil || w.Unsound || w.Testimony.Disk.Altered) {
 			found.Unusable = problem.Detail
 		}
 		if best == nil || cmp.Or(found.Last.Compare(best.Last), cmp.Compare(best.Volume, found.Volume)) > 0 {

@@ -204,8 +204,9 @@ type Retired struct {
 	Unwell  bool `json:"unwell,omitempty"`
 	Unsound bool `json:"unsound,omitempty"`
 	Fresh   bool `json:"fresh,omitempty"`
-	// Unwanted is as in Member, which it may be again.
-	Unwanted string `json:"unwanted,omitempty"`
+	// Unwanted and Failed are as in Member, which it may be again.
+	Unwanted string     `json:"unwanted,omitempty"`
+	Failed   Generation `json:"failed,omitzero"`
 	// Unjoined is set if it was a new member, and was given up before it became a voter.
 	Unjoined bool `json:"unjoined,omitempty"`
 	// Deleting is set before any operator asks for its deletion. A call can't be withdrawn, so it is then never a base.

@@ -92,7 +92,8 @@ func (p *planner) recall(source fleet.VolumeID) {
 	if i < 0 {
 		return
 	}
-	m := fleet.Member{Volume: source, Short: true, Unwanted: p.next.Retired[i].Unwanted} // it is a base, and no evidence
+	r := p.next.Retired[i]
+	m := fleet.Member{Volume: source, Short: true, Unwanted: r.Unwanted, Failed: r.Failed} // it is a base, and no evidence
 	p.renumber(&m)
 	p.next.Members, p.next.Retired = append(p.next.Members, m), slices.Delete(p.next.Retired, i, i+1)
 }

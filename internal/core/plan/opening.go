@@ -150,6 +150,7 @@ func (p *planner) open(quorum message.MemberState) {
 			p.do(m.Volume, admission.Down, Step{Renew: true})
 		}
 	}
+	p.forgiveRetired()
 	p.conclude("Generation %d opens.", p.Cluster.Generation)
 }
 

@@ -137,6 +137,6 @@ func (p *planner) retire(m fleet.Member, why string, keep bool) {
 	p.next.Verified = nil // its volume is deleted only after a comparison from now on
 	p.next.Retired = append(p.next.Retired, fleet.Retired{
 		Volume: m.Volume, Member: m.ID, Why: why, Keep: keep, Fresh: m.Fresh, Unwell: m.Evict != nil && m.Evict.Unwell,
-		Unjoined: m.Role != fleet.Voter && m.Former == 0, Unsound: m.Unsound(), Unwanted: m.Unwanted,
+		Unjoined: m.Role != fleet.Voter && m.Former == 0, Unsound: m.Unsound(), Unwanted: m.Unwanted, Failed: m.Failed,
 	})
 }

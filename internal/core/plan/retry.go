@@ -54,13 +54,16 @@ func (p *planner) turnIsOver() bool {
 func (p *planner) judge(testified bool) (_ fleet.Case, _ evidence.Verdict, premature bool) {
 	without := p.evidenceWithoutFailed()
 	verdict := evidence.Judge(without)
-	if verdict.Origin != nil || len(p.members(hasFailed)) == 0 {
+	if verdict.Origin != nil || !p.anyFailed() {
 		return without, verdict, false
 	}
 	p.resting = false
 	with := p.evidence()
 	again := evidence.Judge(with)
 	p.resting = true
+	if again.Origin == nil && testified && p.Cluster.Override == nil {
+		p.forgiveRetired() // none can have another turn, and an override may have nothing else
+	}
 	switch {
 	case again.Origin == nil, p.Cluster.Override != nil && p.failedIn(*again.Origin) != 0:
 		return without, verdict, false
@@ -77,10 +80,23 @@ func (p *planner) evidenceWithoutFailed() fleet.Case {
 
 func hasFailed(m fleet.Member) bool { return m.Failed != 0 }
 
+func (p *planner) anyFailed() bool {
+	return slices.ContainsFunc(p.next.Members, hasFailed) || slices.ContainsFunc(p.next.Retired, func(r fleet.Retired) bool { return r.Failed != 0 })
+}
+
+func (p *planner) forgiveRetired() {
+	for i := range p.next.Retired {
+		p.next.Retired[i].Failed = 0
+	}
+}
+
 // failedIn is the last generation in which an origin's source failed, or zero.
 func (p *planner) failedIn(origin fleet.Origin) fleet.Generation {
 	if m := p.next.Member(origin.Source); m != nil {
 		return m.Failed
+	}
+	if i := slices.IndexFunc(p.next.Retired, func(r fleet.Retired) bool { return r.Volume == origin.Source }); i >= 0 {
+		return p.next.Retired[i].Failed
 	}
 	return 0
 }

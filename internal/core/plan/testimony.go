@@ -132,9 +132,8 @@ func (p *planner) evidence() fleet.Case {
 			continue // it was never proposed as a member, so waiting for it could not help
 		}
 		w := fleet.Witness{Volume: m.Volume, Member: m.Former, Unsound: m.Unsound(), Short: m.Short, Testimony: p.Volumes[m.Volume].testimony()}
-		if w.Gone, w.Failed = p.gone(m.Volume), m.Failed; p.resting && m.Failed != 0 {
-			w.Crashing, w.Failure = true, p.Volumes[m.Volume].RewriteFailed
-		}
+		w.Gone = p.gone(m.Volume)
+		w = p.withFailure(w, m.Failed)
 		if c.Generation == c.Opened {
 			w.Member, all.Floors[c.Identity(m).FloorKey()] = m.ID, p.floor(m)
 		}
@@ -152,13 +151,21 @@ func (p *planner) evidence() fleet.Case {
 			w.Shares = p.served(*w.Testimony)
 			all.Kept = append(all.Kept, w)
 		default:
-			all.Older = append(all.Older, p.older(w, 0))
+			all.Older = append(all.Older, p.older(p.withFailure(w, r.Failed), 0))
 		}
 	}
 	for _, mirror := range p.closedMirrors() {
 		all.Mirrors = append(all.Mirrors, fleet.MirrorWitness{Mirror: mirror, Testimony: p.mirrorTestimony(mirror)})
 	}
 	return all
+}
+
+// withFailure adds the last generation in which a volume failed as the source, if there is one.
+func (p *planner) withFailure(w fleet.Witness, failed fleet.Generation) fleet.Witness {
+	if w.Failed = failed; p.resting && failed != 0 {
+		w.Crashing, w.Failure = true, p.Volumes[w.Volume].RewriteFailed
+	}
+	return w
 }
 
 // asWitnesses are the members on record, with any failure that this pass has found.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -204,12 +203,16 @@ func (m *member) commitOften(ctx context.Context) {
 	}
 }
 
-// dropLeftovers deletes the copies of the database that a crash in a defragmentation leaves.
+// dropLeftovers deletes the copies of the database that a crash in a defragmentation leaves, and those
+// that etcd makes of a log segment before it cuts off a torn end. Nothing reads either.
 func (m *member) dropLeftovers() error {
-	dir := datadir.ToSnapDir(m.dataDir())
+	return errors.Join(removeMatches(datadir.ToSnapDir(m.dataDir()), "db.tmp.*"), removeMatches(datadir.ToWALDir(m.dataDir()), "*.wal.broken"))
+}
+
+func removeMatches(dir, pattern string) error {
 	files, err := os.ReadDir(dir)
 	for _, f := range files {
-		if err == nil && strings.HasPrefix(f.Name(), "db.tmp.") {
+		if matches, _ := filepath.Match(pattern, f.Name()); matches && err == nil { // the patterns are well formed
 			err = os.Remove(filepath.Join(dir, f.Name()))
 		}
 	}

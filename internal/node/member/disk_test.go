@@ -1,12 +1,16 @@
 package member
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 )
 
@@ -37,4 +41,24 @@ func TestAFloorRisesWhileADefragmentationHoldsTheDatabase(t *testing.T) {
 	c.put(client, "k", "v")
 	commit := members[0].state().Commit
 	follower.await(func(s message.MemberState) bool { return s.Floor.Commit.Index >= commit })
+}
+
+func TestABootLeavesNoCopyOfATornLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.create(fleet.AsSource)
+	dir := filepath.Join(p.dataDir(), "member", "wal")
+	segments, err := filepath.Glob(filepath.Join(dir, "*.wal"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(segments[0])
+	require.NoError(t, err)
+	// A full disk ends the file just after the length word of a record of 1 MB.
+	end := (len(bytes.TrimRight(content, "\x00")) + 7) &^ 7
+	require.NoError(t, os.WriteFile(segments[0], append(content[:end], 0, 0, 0x10, 0, 0, 0, 0, 0), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "older.wal.broken"), nil, 0o600))
+
+	p.run()
+	copies, err := filepath.Glob(filepath.Join(dir, "*.broken"))
+	require.NoError(t, err)
+	require.Empty(t, copies)
 }

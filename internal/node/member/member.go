@@ -182,6 +182,9 @@ func (m *member) boot(ctx context.Context) error {
 	if m.node.EtcdServer, err = m.node.sums.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)
 	}
+	if err := m.dropLeftovers(); err != nil { // this boot may have repaired the log
+		return err
+	}
 	m.lessor = interposeLessor(m.node)
 	m.orderLogins()
 	if err := m.alignMirrors(ctx); err != nil {

@@ -14,7 +14,7 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: Role
 metadata: {name: requorum-controller}
 rules:
-  - {apiGroups: [requorum.dev], resources: [etcdclusters], verbs: [list, watch, update]}
+  - {apiGroups: [requorum.dev], resources: [etcdclusters], verbs: [get, list, watch, update]}
   - {apiGroups: [requorum.dev], resources: [datalossoverrides], verbs: [list, watch]}
   - {apiGroups: [requorum.dev], resources: [etcdclusters/status, datalossoverrides/status], verbs: [update]}
   - {apiGroups: [""], resources: [services, secrets], verbs: [get, list, watch, create, update]}

@@ -112,11 +112,19 @@ func Read[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Repl
 
 // Change makes a call that is safe to repeat. After an error other than a refusal it may have
 // taken effect.
-func Change[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Reply], req Req) (none Reply, err error) {
+func Change[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Reply], req Req) (Reply, error) {
+	return ChangeIf(ctx, c, m, req, func() error { return nil })
+}
+
+// ChangeIf is Change, unless check fails. The order has its ticket by then, so any order that is given after the check is a later one.
+func ChangeIf[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Reply], req Req, check func() error) (none Reply, err error) {
 	if m.NeedsTicket {
 		if ctx, err = c.withTicket(ctx); err != nil {
 			return none, err
 		}
+	}
+	if err := check(); err != nil {
+		return none, err
 	}
 	return hedge(ctx, c, m, req, hedgeWriteAfter)
 }

@@ -100,7 +100,7 @@ func (s *Server) delete(ctx context.Context, req api.DeleteRequest) (rpc.None, e
 		changed := !c.Deleting || req.ConfirmedStopped && !c.ConfirmedStopped
 		c.Deleting, c.ConfirmedStopped = true, c.ConfirmedStopped || req.ConfirmedStopped
 		return changed, nil
-	})
+	}, aboutSpec) // whoever has applied it since takes it to be there
 	if fleet.ReasonOf(err) == fleet.NotFound {
 		err = nil // an earlier copy of this call got there
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -34,7 +35,7 @@ func (s *Store) Carry(ctx context.Context, o fleet.Order, name fleet.ClusterName
 		uid, deleting := c.UID, c.Deleting
 		changed, err := change(c)
 		if c.UID != uid || c.Deleting != deleting {
-			o.About = []fleet.Subject{fleet.Everything}
+			o.About = append(slices.Clone(o.About), fleet.Everything)
 		}
 		return changed, err
 	}, func(c fleet.Cluster, from Version, also *pb.TxnRequest) (Version, error) {

@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"reflect"
 	"slices"
-	"time"
 
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/api/meta"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
@@ -19,32 +18,22 @@ import (
 	"requorum/internal/wire/api"
 )
 
-// finalizer holds an EtcdCluster whose data is to be deleted with it.
-const finalizer, deleteData = group + "/delete-data", "Delete"
-
 // tend takes one EtcdCluster a step further. life outlasts the pass.
 func (c *Controller) tend(ctx, life context.Context, cluster *EtcdCluster, w world) error {
 	name := fleet.ClusterName(cluster.Name)
 	row, exists := w.clusters[name]
+	status, problem := cluster.Status, error(nil)
 	switch held, wanted := slices.Contains(cluster.Finalizers, finalizer), cluster.Spec.DeletionPolicy == deleteData; {
-	case cluster.DeletionTimestamp != nil && held && wanted && exists && cluster.Status.UID != "":
+	case cluster.awaitsDeletion() && exists && status.UID != "":
 		c.deleteCluster(life, cluster)
-		return nil
 	case cluster.DeletionTimestamp != nil && !held:
 		return nil
 	case cluster.DeletionTimestamp != nil, held != wanted:
-		return c.hold(ctx, cluster, !held)
-	}
-	status, problem := cluster.Status, error(nil)
-	switch {
-	case !exists && status.UID != "":
-		// An empty cluster under its name would pass for the old one with its keys gone.
-		problem = fleet.Refuse(fleet.NotFound, "the fleet no longer has this cluster. To make an empty one, delete this EtcdCluster and create it again")
-	case status.ObservedGeneration != cluster.Generation || status.UID == "":
-		problem = c.apply(ctx, cluster, &status)
-	}
-	if problem == nil && exists {
-		problem = c.expose(ctx, cluster, w.routes[name].Port, &status)
+		if problem = c.hold(ctx, cluster, !held); problem == nil || apierrors.IsConflict(problem) {
+			return nil // the next pass has a newer copy
+		}
+	default:
+		problem = c.sync(ctx, cluster, w, &status)
 	}
 	var block *fleet.Block
 	if row.State == message.Blocked {
@@ -56,12 +45,21 @@ func (c *Controller) tend(ctx, life context.Context, cluster *EtcdCluster, w wor
 	return c.report(ctx, cluster, describe(status, row, block, problem))
 }
 
-func (c *Controller) hold(ctx context.Context, cluster *EtcdCluster, on bool) error {
-	next := *cluster
-	if next.Finalizers = slices.DeleteFunc(slices.Clone(next.Finalizers), func(f string) bool { return f == finalizer }); on {
-		next.Finalizers = append(next.Finalizers, finalizer)
+// sync gives the fleet the spec, and clients their way in.
+func (c *Controller) sync(ctx context.Context, cluster *EtcdCluster, w world, status *ClusterStatus) (err error) {
+	name := fleet.ClusterName(cluster.Name)
+	_, exists := w.clusters[name]
+	switch {
+	case !exists && status.UID != "":
+		// An empty cluster under its name would pass for the old one with its keys gone.
+		return fleet.Refuse(fleet.NotFound, "the fleet no longer has this cluster. To make an empty one, delete this EtcdCluster and create it again")
+	case status.ObservedGeneration != cluster.Generation || status.UID == "":
+		err = c.apply(ctx, cluster, status)
 	}
-	return c.clusters.update(ctx, &next)
+	if err != nil || !exists {
+		return err
+	}
+	return c.expose(ctx, cluster, w.routes[name].Port, status)
 }
 
 // apply makes or changes the cluster. It adopts one of that name which an earlier EtcdCluster left.
@@ -78,40 +76,6 @@ func (c *Controller) apply(ctx context.Context, cluster *EtcdCluster, status *Cl
 		status.ObservedGeneration, status.UID = cluster.Generation, string(record.UID)
 	}
 	return err
-}
-
-// deleteCluster works in the background, since a last backup can take long. A cluster that can't be
-// backed up stays until a person deletes it with the command, or changes the policy.
-func (c *Controller) deleteCluster(ctx context.Context, cluster *EtcdCluster) {
-	if _, begun := c.deleting.LoadOrStore(cluster.UID, true); begun {
-		return
-	}
-	go func() {
-		defer c.deleting.Delete(cluster.UID)
-		ref := message.ClusterRef{Cluster: fleet.ClusterName(cluster.Name), UID: fleet.ClusterUID(cluster.Status.UID)}
-		record, err := access.Read(ctx, c.fleet, api.GetRecord, ref.Cluster)
-		switch {
-		case err != nil, record.Deleting:
-			return
-		case record.UID != ref.UID: // a namesake, which is not this object's to delete
-			err = c.hold(ctx, cluster, false)
-		case record.Opened != 0:
-			if _, err = access.Await(ctx, c.fleet, api.BackUp, api.BackUpRequest{ClusterRef: ref, KeepAll: true}); err != nil {
-				break
-			}
-			fallthrough
-		default:
-			_, err = access.Change(ctx, c.fleet, api.Delete, api.DeleteRequest{Cluster: ref.Cluster, UID: ref.UID})
-		}
-		if err != nil {
-			slog.Warn("a cluster was not deleted", "cluster", cluster.Name, "error", err)
-			c.tell(ctx, cluster.TypeMeta, cluster.ObjectMeta, true, "NotDeleted", err.Error())
-			select {
-			case <-time.After(passTimeout):
-			case <-ctx.Done():
-			}
-		}
-	}()
 }
 
 // describe returns the status for a row of the fleet's list, which is zero if it has none yet.

@@ -58,7 +58,7 @@ type Controller struct {
 	fleet     *access.Client
 	renewed   time.Time
 	stuck     stuck
-	// deleting has the names of the clusters whose last backups are being taken.
+	// deleting has the UIDs of the EtcdClusters whose last backups are being taken.
 	deleting sync.Map
 }
 

@@ -204,6 +204,18 @@ func (k *kind[T]) update(ctx context.Context, object *T, subresource ...string) 
 	return err
 }
 
+// setFinalizers fails if the object has changed since it was read. The rest goes back as it is stored,
+// since a decoded size is written out in other words, which the API server may refuse.
+func (k *kind[T]) setFinalizers(ctx context.Context, read metav1.Object, finalizers []string) error {
+	stored, err := k.client.Get(ctx, read.GetName(), metav1.GetOptions{})
+	if err == nil {
+		stored.SetResourceVersion(read.GetResourceVersion())
+		stored.SetFinalizers(finalizers)
+		_, err = k.client.Update(ctx, stored, metav1.UpdateOptions{})
+	}
+	return err
+}
+
 func secretsIn(c dynamic.Interface, namespace string) *kind[corev1.Secret] {
 	return kindOf[corev1.Secret](c, namespace, "", "v1", "secrets")
 }

@@ -5,6 +5,7 @@ package admintest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -74,6 +75,7 @@ func Start(t testing.TB) *Bed {
 	require.NoError(t, err)
 	require.NoError(t, deps.Backups.Mark(t.Context()))
 	b.Backups = deps.Backups
+	deps.BackUp = b.world.backUp
 	admin.Mount(mux, deps)
 	metrics := admin.Metrics(deps)
 	mux.Handle("/metrics", metrics)
@@ -144,6 +146,11 @@ func (b *Bed) ServeAgents(mux *http.ServeMux) {
 	b.See(func(*api.Overview) { b.world.agent = listener.Addr().String() })
 }
 
+// OnBackUp has take answer the requests for a backup.
+func (b *Bed) OnBackUp(take func(context.Context, api.BackUpRequest) (fleet.Backup, error)) {
+	b.See(func(*api.Overview) { b.world.take = take })
+}
+
 // Place makes v the scheduler's word on a volume.
 func (b *Bed) Place(v scheduling.Volume) { b.world.volumes.Store(v.ID, v) }
 
@@ -202,6 +209,17 @@ type world struct {
 	view  api.Overview
 	looks map[fleet.ClusterName]message.Assessment
 	agent string
+	take  func(context.Context, api.BackUpRequest) (fleet.Backup, error)
+}
+
+func (w *world) backUp(ctx context.Context, req api.BackUpRequest) (fleet.Backup, error) {
+	w.mu.Lock()
+	take := w.take
+	w.mu.Unlock()
+	if take == nil {
+		return fleet.Backup{}, errors.New("this bed takes no backups")
+	}
+	return take(ctx, req)
 }
 
 func (w *world) Overview() api.Overview {

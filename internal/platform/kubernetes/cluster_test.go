@@ -1,0 +1,174 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/meta"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/dynamic/fake"
+	k8stesting "k8s.io/client-go/testing"
+	"k8s.io/client-go/tools/cache"
+
+	"requorum/internal/cli/access"
+	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// shop is a controller with one EtcdCluster, between a fake API server and a real ledger that has its cluster.
+type shop struct {
+	*Controller
+	t      *testing.T
+	bed    *admintest.Bed
+	client *fake.FakeDynamicClient
+}
+
+func startShop(t *testing.T, spec map[string]any) shop {
+	bed, client := admintest.Start(t), fake.NewSimpleDynamicClient(runtime.NewScheme())
+	bed.Add(admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0"))
+	c := &Controller{
+		Namespace: "etcd", clusters: kindOf[EtcdCluster](client, "etcd", group, "v1alpha1", "etcdclusters"), secrets: secretsIn(client, "etcd"),
+		services: kindOf[corev1.Service](client, "etcd", "", "v1", "services"), events: kindOf[corev1.Event](client, "etcd", "", "v1", "events"),
+	}
+	c.services.store, c.secrets.store = cache.NewStore(cache.MetaNamespaceKeyFunc), cache.NewStore(cache.MetaNamespaceKeyFunc)
+	var err error
+	c.fleet, err = access.Open(bed.Dir)
+	require.NoError(t, err)
+	t.Cleanup(c.fleet.Close)
+	spec["members"] = int64(3)
+	require.NoError(t, c.clusters.create(t.Context(), &map[string]any{
+		"apiVersion": group + "/v1alpha1", "kind": "EtcdCluster", "metadata": map[string]any{"name": "shop", "uid": "first"}, "spec": spec,
+	}))
+	return shop{c, t, bed, client}
+}
+
+func (s shop) object() *EtcdCluster {
+	cluster, err := s.clusters.get(s.t.Context(), "shop")
+	require.NoError(s.t, err)
+	return cluster
+}
+
+func (s shop) edit(change func(*EtcdCluster)) {
+	cluster := s.object()
+	change(cluster)
+	require.NoError(s.t, s.clusters.update(s.t.Context(), cluster))
+}
+
+// step is one pass, with the copies that the watches would have.
+func (s shop) step() error {
+	ctx := s.t.Context()
+	if service, err := s.services.get(ctx, "shop"); err == nil {
+		require.NoError(s.t, s.services.store.Add(service))
+	}
+	if secret, err := s.secrets.get(ctx, "shop"); err == nil {
+		require.NoError(s.t, s.secrets.store.Add(secret))
+	}
+	view, err := s.fleet.Overview(ctx)
+	require.NoError(s.t, err)
+	return s.tend(ctx, ctx, s.object(), world{
+		clusters: map[fleet.ClusterName]message.Summary{"shop": view.Clusters[0]}, routes: map[fleet.ClusterName]hosts.Route{"shop": {Port: 20000}},
+	})
+}
+
+func (s shop) steps(n int) {
+	for range n {
+		require.NoError(s.t, s.step())
+	}
+}
+
+// startDeleting returns a shop whose EtcdCluster has been deleted, and waits for its data to go.
+func startDeleting(t *testing.T) shop {
+	s := startShop(t, map[string]any{"deletionPolicy": deleteData})
+	s.steps(2)
+	s.edit(func(c *EtcdCluster) { c.DeletionTimestamp = new(metav1.Now()) })
+	return s
+}
+
+func TestOnlyAnObjectThatStillAsksForItHasItsDataDeleted(t *testing.T) {
+	for name, meanwhile := range map[string]func(shop){
+		"nothing":             func(shop) {},
+		"Retain":              func(s shop) { s.edit(func(c *EtcdCluster) { c.Spec.DeletionPolicy = "Retain" }) },
+		"no finalizer":        func(s shop) { s.edit(func(c *EtcdCluster) { c.Finalizers = nil }) },
+		"another of its name": func(s shop) { s.edit(func(c *EtcdCluster) { c.UID = "second" }) },
+		"no object": func(s shop) {
+			require.NoError(s.t, s.clusters.client.Delete(s.t.Context(), "shop", metav1.DeleteOptions{}))
+		},
+	} {
+		t.Run(name+" during the last backup", func(t *testing.T) {
+			t.Parallel()
+			s, backup := startDeleting(t), make(chan bool)
+			s.bed.OnBackUp(func(context.Context, api.BackUpRequest) (fleet.Backup, error) {
+				backup <- true
+				<-backup
+				return fleet.Backup{}, nil
+			})
+			s.steps(1)
+			<-backup
+			meanwhile(s)
+			close(backup)
+			require.Eventually(t, func() bool {
+				_, busy := s.deleting.Load(types.UID("first"))
+				return !busy
+			}, 30*time.Second, 10*time.Millisecond)
+			require.Equal(t, name == "nothing", s.bed.Record("shop").Deleting)
+		})
+	}
+}
+
+func TestADeleteThatIsStillOnItsWayIsVoidOnceTheObjectIsLetGo(t *testing.T) {
+	s := startDeleting(t)
+	ticket, err := access.Read(t.Context(), s.fleet, api.DrawTicket, rpc.None{})
+	require.NoError(t, err)
+	s.edit(func(c *EtcdCluster) { c.Spec.DeletionPolicy = "Retain" })
+	s.steps(1)
+	require.Empty(t, s.object().Finalizers)
+
+	late := rpc.NewClient(s.bed.Credentials(pki.Admin, person), pki.Operator)
+	_, err = api.Delete.Call(rpc.WithTicket(t.Context(), ticket), late, s.bed.Address, api.DeleteRequest{Cluster: "shop", UID: "uid-shop"})
+	require.ErrorContains(t, err, "a later order")
+	require.False(t, s.bed.Record("shop").Deleting)
+}
+
+func TestAFinalizerLeavesTheSpecAsItWasWritten(t *testing.T) {
+	spec := map[string]any{"deletionPolicy": deleteData, "quota": "1.1Gi", "maxRequest": "1024Ki"}
+	s := startShop(t, spec)
+	s.steps(1)
+	stored, err := s.clusters.client.Get(t.Context(), "shop", metav1.GetOptions{})
+	require.NoError(t, err)
+	require.Equal(t, []any{[]string{finalizer}, spec}, []any{stored.GetFinalizers(), stored.Object["spec"]})
+}
+
+func TestTheStatusFollowsTheFleetWhileAFinalizerIsRefusedOrWaits(t *testing.T) {
+	blocked := admintest.Blocked("shop", fleet.NotFound, "z0r0m0", "z1r0m0", "z2r0m0")
+	s := startShop(t, map[string]any{})
+	s.steps(1)
+	s.edit(func(c *EtcdCluster) { c.Spec.DeletionPolicy = deleteData })
+	s.client.PrependReactor("update", "etcdclusters", func(a k8stesting.Action) (bool, runtime.Object, error) {
+		return a.GetSubresource() == "", &unstructured.Unstructured{}, errors.New("a policy forbids it")
+	})
+	s.bed.Find(blocked)
+	s.steps(1)
+	status := s.object().Status
+	require.Equal(t, "Blocked", status.State)
+	require.Contains(t, meta.FindStatusCondition(status.Conditions, "Synced").Message, "a policy forbids it")
+
+	s = startDeleting(t)
+	s.bed.OnBackUp(func(context.Context, api.BackUpRequest) (fleet.Backup, error) {
+		return fleet.Backup{}, errors.New("no quorum")
+	})
+	s.bed.Find(blocked)
+	s.steps(1)
+	require.Equal(t, "Blocked", s.object().Status.State)
+}

@@ -56,12 +56,14 @@ func (c *Client) TenantAs(ctx context.Context, name fleet.ClusterName, user stri
 }
 
 func (c *Client) tenantIn(ctx context.Context, dir pki.Dir, name fleet.ClusterName, user string) (Tenant, error) {
+	// It is read before the key, which another command may replace meanwhile. If there is none, no key was handed out.
+	had, _ := os.ReadFile(dir.Cert())
 	public, err := c.publicKey(dir, nil)
 	if err != nil {
 		return Tenant{}, err
 	}
 	reply, err := Read(ctx, c, api.AdmitTenant, api.TenantRequest{Cluster: name, User: user, PublicKey: public})
-	if fleet.ReasonOf(err) == fleet.Sealed { // the key was revoked
+	if fleet.ReasonOf(err) == fleet.Sealed || err == nil && wasNamesakes(public, had, reply.Signed.Cert) { // the key was revoked, or others hold it
 		if public, err = c.publicKey(dir, public); err == nil {
 			reply, err = Read(ctx, c, api.AdmitTenant, api.TenantRequest{Cluster: name, User: user, PublicKey: public})
 		}
@@ -76,9 +78,16 @@ func (c *Client) tenantIn(ctx context.Context, dir pki.Dir, name fleet.ClusterNa
 	return tenant, dir.Install(reply.Signed)
 }
 
+// wasNamesakes reports whether a key's old certificate was for another cluster than its new one.
+func wasNamesakes(public, old, fresh []byte) bool {
+	cert, was, oldErr := pki.ReadCertificate(old)
+	_, is, freshErr := pki.ReadCertificate(fresh)
+	return oldErr == nil && freshErr == nil && was.Name != is.Name && bytes.Equal(cert.RawSubjectPublicKeyInfo, public)
+}
+
 // publicKey holds a lock, since two commands that each made a key would leave one's certificate
-// beside the other's key. It replaces a key that was revoked.
-func (c *Client) publicKey(dir pki.Dir, revoked []byte) ([]byte, error) {
+// beside the other's key. It replaces the key if that is the spent one.
+func (c *Client) publicKey(dir pki.Dir, spent []byte) ([]byte, error) {
 	if err := os.MkdirAll(string(dir), 0o700); err != nil {
 		return nil, err
 	}
@@ -88,7 +97,7 @@ func (c *Client) publicKey(dir pki.Dir, revoked []byte) ([]byte, error) {
 	}
 	defer lock.Close()
 	public, err := dir.PublicKey()
-	if err != nil || !bytes.Equal(public, revoked) {
+	if err != nil || !bytes.Equal(public, spent) {
 		return public, err
 	}
 	if err := os.Remove(dir.Key()); err != nil {

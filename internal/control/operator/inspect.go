@@ -54,7 +54,7 @@ func (o *Operator) summarize(c fleet.Cluster) message.Summary {
 
 func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 	s := o.hints.survey(c)
-	row := message.Summary{Name: c.Spec.Name, Generation: c.Generation, Members: c.Spec.Members, Voters: s.serving - s.sick, Age: s.age, NoSpace: s.noSpace, NearQuota: s.tight, Outdated: s.outdated}
+	row := message.Summary{Name: c.Spec.Name, UID: c.UID, Generation: c.Generation, Members: c.Spec.Members, Voters: s.serving - s.sick, Age: s.age, NoSpace: s.noSpace, NearQuota: s.tight, Outdated: s.outdated}
 	row.OnTwoVoters, row.Unarchived = c.Phase == fleet.Open && s.voters == 2, s.unarchived
 	if s.archivedAt != 0 {
 		row.BackupAge = time.Since(s.archivedAt.Time())

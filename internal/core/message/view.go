@@ -25,11 +25,13 @@ const (
 
 // Summary is one row of `requorum list`.
 type Summary struct {
-	Name       fleet.ClusterName `json:"name"`
-	State      State             `json:"state"`
-	Generation fleet.Generation  `json:"generation"`
-	Members    int               `json:"members"`
-	Voters     int               `json:"voters"`
+	Name fleet.ClusterName `json:"name"`
+	// UID tells it from a namesake. An operator of an earlier release leaves it out.
+	UID        fleet.ClusterUID `json:"uid,omitempty"`
+	State      State            `json:"state"`
+	Generation fleet.Generation `json:"generation"`
+	Members    int              `json:"members"`
+	Voters     int              `json:"voters"`
 	// Mirrors counts those in force. MirrorsDue is set while they are not those that the policy wants.
 	Mirrors    int  `json:"mirrors"`
 	MirrorsDue bool `json:"mirrorsDue,omitempty"`

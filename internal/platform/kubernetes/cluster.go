@@ -23,6 +23,9 @@ func (c *Controller) tend(ctx, life context.Context, cluster *EtcdCluster, w wor
 	name := fleet.ClusterName(cluster.Name)
 	row, exists := w.clusters[name]
 	status, problem := cluster.Status, error(nil)
+	if status.isNamesake(row) {
+		row = message.Summary{State: message.Unknown}
+	}
 	switch held, wanted := slices.Contains(cluster.Finalizers, finalizer), cluster.Spec.DeletionPolicy == deleteData; {
 	case cluster.awaitsDeletion() && exists && status.UID != "":
 		c.deleteCluster(life, cluster)
@@ -45,14 +48,21 @@ func (c *Controller) tend(ctx, life context.Context, cluster *EtcdCluster, w wor
 	return c.report(ctx, cluster, describe(status, row, block, problem))
 }
 
+func (s ClusterStatus) isNamesake(row message.Summary) bool {
+	return s.UID != "" && row.UID != "" && s.UID != string(row.UID)
+}
+
 // sync gives the fleet the spec, and clients their way in.
 func (c *Controller) sync(ctx context.Context, cluster *EtcdCluster, w world, status *ClusterStatus) (err error) {
 	name := fleet.ClusterName(cluster.Name)
-	_, exists := w.clusters[name]
+	row, exists := w.clusters[name]
 	switch {
 	case !exists && status.UID != "":
 		// An empty cluster under its name would pass for the old one with its keys gone.
 		return fleet.Refuse(fleet.NotFound, "the fleet no longer has this cluster. To make an empty one, delete this EtcdCluster and create it again")
+	case status.isNamesake(row):
+		// To follow it unasked would put it under this object's deletion policy, and give its keys to the old one's clients.
+		return fleet.Refuse(fleet.NotFound, "the fleet no longer has this cluster, but another of its name. To take that over, delete this EtcdCluster and create it again")
 	case status.ObservedGeneration != cluster.Generation || status.UID == "":
 		err = c.apply(ctx, cluster, status)
 	}

@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"testing"
 	"time"
@@ -171,4 +172,51 @@ func TestTheStatusFollowsTheFleetWhileAFinalizerIsRefusedOrWaits(t *testing.T) {
 	s.bed.Find(blocked)
 	s.steps(1)
 	require.Equal(t, "Blocked", s.object().Status.State)
+}
+
+// replace puts a namesake in the place of the ledger's cluster.
+func (s shop) replace() {
+	record, err := s.bed.Store.Get(s.t.Context(), "shop")
+	require.NoError(s.t, err)
+	require.NoError(s.t, s.bed.Store.Delete(s.t.Context(), record))
+	look := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
+	look.Record.UID, look.Summary.UID = "namesake", "namesake"
+	s.bed.Add(look)
+}
+
+func (s shop) secret() map[string][]byte {
+	secret, err := s.secrets.get(s.t.Context(), "shop")
+	require.NoError(s.t, err)
+	return secret.Data
+}
+
+func TestASecretThatADeletedClusterLeftGetsANewCertificateAndKey(t *testing.T) {
+	s := startShop(t, map[string]any{})
+	s.steps(1)
+	old := s.secret()
+	s.steps(1)
+	require.Equal(t, old, s.secret())
+
+	s.replace()
+	s.edit(func(c *EtcdCluster) { c.UID, c.Status = "second", ClusterStatus{} })
+	s.steps(1)
+	pair, err := tls.X509KeyPair(s.secret()[corev1.TLSCertKey], s.secret()[corev1.TLSPrivateKeyKey])
+	require.NoError(t, err)
+	holder, err := pki.IdentityOf(pair.Leaf)
+	require.NoError(t, err)
+	require.Equal(t, pki.TenantOf("shop", "namesake"), holder)
+	require.NotEqual(t, old[corev1.TLSPrivateKeyKey], s.secret()[corev1.TLSPrivateKeyKey])
+}
+
+func TestAnObjectIsNotGivenANamesakeOfItsCluster(t *testing.T) {
+	s := startShop(t, map[string]any{})
+	s.steps(1)
+	old := s.secret()
+	s.replace()
+	s.edit(func(c *EtcdCluster) { c.Generation, c.Spec.Members = 2, 5 })
+	s.steps(1)
+	status := s.object().Status
+	require.Equal(t, []any{"uid-shop", "Unknown", 0, 3}, []any{status.UID, status.State, status.Voters, s.bed.Record("shop").Spec.Members})
+	require.Contains(t, meta.FindStatusCondition(status.Conditions, "Synced").Message, "another of its name")
+	require.Equal(t, old, s.secret())
 }

@@ -2,8 +2,6 @@ package kubernetes
 
 import (
 	"context"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +13,7 @@ import (
 	"k8s.io/apimachinery/pkg/util/intstr"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/pki"
 )
 
 const (
@@ -32,7 +31,7 @@ func (c *Controller) expose(ctx context.Context, cluster *EtcdCluster, port int,
 		Name: cluster.Name, Labels: map[string]string{clusterLabel: cluster.Name},
 		OwnerReferences: []metav1.OwnerReference{{APIVersion: cluster.APIVersion, Kind: cluster.Kind, Name: cluster.Name, UID: cluster.UID, Controller: new(true)}},
 	}
-	if err := errors.Join(c.keepService(ctx, owned, port), c.keepSecret(ctx, owned)); err != nil {
+	if err := errors.Join(c.keepService(ctx, owned, port), c.keepSecret(ctx, owned, fleet.ClusterUID(status.UID))); err != nil {
 		return err
 	}
 	status.Endpoint = fmt.Sprintf("https://%s.%s.svc:%d", cluster.Name, c.Namespace, clientPort)
@@ -55,9 +54,10 @@ func (c *Controller) keepService(ctx context.Context, owned metav1.ObjectMeta, p
 	return nil
 }
 
-func (c *Controller) keepSecret(ctx context.Context, owned metav1.ObjectMeta) error {
-	was := c.secrets.cached(c.Namespace, owned.Name)
-	if was != nil && time.Until(expiry(was.Data[corev1.TLSCertKey])) > renewWithin {
+// keepSecret also renews one that a deleted cluster of the same name left behind.
+func (c *Controller) keepSecret(ctx context.Context, owned metav1.ObjectMeta, uid fleet.ClusterUID) error {
+	was, holder := c.secrets.cached(c.Namespace, owned.Name), pki.TenantOf(fleet.ClusterName(owned.Name), uid)
+	if was != nil && time.Until(expiry(was.Data[corev1.TLSCertKey], holder)) > renewWithin {
 		return nil
 	}
 	tenant, err := c.fleet.Tenant(ctx, fleet.ClusterName(owned.Name))
@@ -69,6 +69,9 @@ func (c *Controller) keepSecret(ctx context.Context, owned metav1.ObjectMeta) er
 		if data[key], err = os.ReadFile(path); err != nil {
 			return err
 		}
+	}
+	if expiry(data[corev1.TLSCertKey], holder).IsZero() {
+		return fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", owned.Name)
 	}
 	if was == nil {
 		return createOwn(ctx, c.secrets, owned.Name, &corev1.Secret{TypeMeta: core("Secret"), ObjectMeta: owned, Type: corev1.SecretTypeTLS, Data: data})
@@ -91,12 +94,10 @@ func createOwn[T any](ctx context.Context, k *kind[T], name string, object *T) e
 	return err
 }
 
-// expiry is zero for what is not a certificate.
-func expiry(text []byte) time.Time {
-	if block, _ := pem.Decode(text); block != nil {
-		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
-			return cert.NotAfter
-		}
+// expiry is zero for what is not that holder's certificate, as whichever user.
+func expiry(text []byte, holder pki.Identity) time.Time {
+	if cert, id, err := pki.ReadCertificate(text); err == nil && id.As("") == holder {
+		return cert.NotAfter
 	}
 	return time.Time{}
 }

@@ -67,13 +67,23 @@ func (d Dir) AwaitRenewal(ctx context.Context) bool {
 	}
 }
 
-// Current fails unless the certificate is valid now, by this machine's clock.
-func (s Signed) Current() error {
-	block, _ := pem.Decode(s.Cert)
+// ReadCertificate decodes a PEM certificate and whom it names. It verifies nothing.
+func ReadCertificate(text []byte) (*x509.Certificate, Identity, error) {
+	block, _ := pem.Decode(text)
 	if block == nil {
-		return errors.New("it is not a PEM certificate")
+		return nil, Identity{}, errors.New("it is not a PEM certificate")
 	}
 	cert, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, Identity{}, err
+	}
+	id, err := IdentityOf(cert)
+	return cert, id, err
+}
+
+// Current fails unless the certificate is valid now, by this machine's clock.
+func (s Signed) Current() error {
+	cert, _, err := ReadCertificate(s.Cert)
 	if now := time.Now(); err == nil && (now.Before(cert.NotBefore) || now.After(cert.NotAfter)) {
 		return fmt.Errorf("it is valid from %s to %s, and it is %s here: this clock or its signer's is wrong",
 			cert.NotBefore.Format(time.RFC3339), cert.NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))

@@ -7,7 +7,7 @@
 **Cause.** The search of lost entries followed the puts that gave a lease a key, and not those that took one away.
 
 **Fix.** It notes every put that may change a key's lease (`etcddir/replaced.go`). If one with another lease, or none, comes before the release, that key stays, and so does the lease. The generation's first entries delete its other keys.
-The log does not say which branch of a transaction ran, so both count. A put that runs only if its key is absent does not: the key had then been deleted. That is how a lock is tried for, so a contended lock is still released.
+The log does not say which branch of a transaction ran, so both count. A put that runs only if its key is absent does not: the key had then been deleted. That is how a lock is tried for, so a contended lock is still released. [A later fix](a-failed-try-revived-a-released-lock.md) corrects that both ways.
 
 | other way | against |
 | --- | --- |

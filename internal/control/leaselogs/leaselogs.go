@@ -40,9 +40,7 @@ func Read(ctx context.Context, agents *http.Client, agentOf func(fleet.MachineID
 			logs = append(logs, log)
 		}
 	}
-	for i := range logs {
-		logs[i].Events = withReplacements(logs[i].Events, &room)
-	}
+	fitKeys(logs, &room)
 	slices.SortStableFunc(logs, func(a, b fleet.LeaseLog) int { return a.After.Compare(b.After) })
 	return logs
 }
@@ -56,10 +54,10 @@ func read(ctx context.Context, agents *http.Client, agent string, uid fleet.Clus
 	return etcddir.ReadLeaseLog(stream, part)
 }
 
-// newest returns as much of a log's end as there is room for, and takes that room. Replacements are not counted.
+// newest returns as much of a log's end as there is room for, and takes that room. What fitKeys sees to is not counted.
 func newest(log fleet.LeaseLog, room *int) fleet.LeaseLog {
 	for _, e := range slices.Backward(log.Events) {
-		if e.Kind != fleet.KeyReplaced && !fits(e, room) {
+		if !slices.Contains(keyKinds, e.Kind) && !fits(e, room) {
 			log.After, log.Events = e.At, slices.DeleteFunc(log.Events, func(other fleet.LeaseEvent) bool { return other.At.Index <= e.At.Index })
 			break
 		}
@@ -67,12 +65,19 @@ func newest(log fleet.LeaseLog, room *int) fleet.LeaseLog {
 	return log
 }
 
-// withReplacements keeps those that there is room for. Nearly every put is one, so they must not crowd out a grant or a release.
-func withReplacements(events []fleet.LeaseEvent, room *int) []fleet.LeaseEvent {
-	return slices.DeleteFunc(events, func(e fleet.LeaseEvent) bool { return e.Kind == fleet.KeyReplaced && !fits(e, room) })
+// keyKinds are in the order of their claims on the room. Nearly every write is one, so they must not crowd out a grant or a release.
+var keyKinds = []fleet.LeaseEventKind{fleet.KeyReplaced, fleet.KeysDeleted, fleet.KeyCreated}
+
+// fitKeys keeps the events of those kinds that there is room for.
+func fitKeys(logs []fleet.LeaseLog, room *int) {
+	for _, kind := range keyKinds {
+		for i := range logs {
+			logs[i].Events = slices.DeleteFunc(logs[i].Events, func(e fleet.LeaseEvent) bool { return e.Kind == kind && !fits(e, room) })
+		}
+	}
 }
 
 func fits(e fleet.LeaseEvent, room *int) bool {
-	*room -= eventBytes + 6*len(e.User) + 2*len(e.Key)
+	*room -= eventBytes + 6*len(e.User) + 2*(len(e.Key)+len(e.End))
 	return *room >= 0
 }

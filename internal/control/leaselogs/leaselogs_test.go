@@ -33,5 +33,8 @@ func TestPutsCrowdOutNoRelease(t *testing.T) {
 		log.Events = append(log.Events, fleet.LeaseEvent{At: fleet.Position{Index: 2 + i}, Kind: fleet.KeyReplaced})
 	}
 	want, room := slices.Clone(log.Events[:3]), 3*eventBytes
-	require.Equal(t, want, withReplacements(newest(log, &room).Events, &room))
+	log.Events = slices.Insert(log.Events, 1, fleet.LeaseEvent{Kind: fleet.KeysDeleted}, fleet.LeaseEvent{Kind: fleet.KeyCreated})
+	logs := []fleet.LeaseLog{newest(log, &room)}
+	fitKeys(logs, &room)
+	require.Equal(t, want, logs[0].Events)
 }

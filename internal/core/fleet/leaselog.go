@@ -34,9 +34,10 @@ type LeaseEvent struct {
 	At    Position       `json:"at"`
 	Kind  LeaseEventKind `json:"kind"`
 	Lease int64          `json:"lease,omitempty"`
-	// TTL is a grant's, in seconds, and Key is the one that is put.
+	// TTL is a grant's, in seconds, and Key is the one that is put. A deletion may go on from Key to End, as in etcd.
 	TTL int64  `json:"ttl,omitempty"`
 	Key []byte `json:"key,omitempty"`
+	End []byte `json:"end,omitempty"`
 	// User is empty for a request with no login. UsersRevision is the one that the login saw.
 	User          string `json:"user,omitempty"`
 	UsersRevision uint64 `json:"usersRevision,omitempty"`
@@ -51,6 +52,8 @@ const (
 	LeaseRevoked  LeaseEventKind = "revoke"
 	KeyAttached   LeaseEventKind = "attach"
 	KeyReplaced   LeaseEventKind = "replace" // a put that may have taken a key from another lease, for this one or none
+	KeyCreated    LeaseEventKind = "create"  // a put that runs only if its key is absent
+	KeysDeleted   LeaseEventKind = "delete"
 	AuthEnabled   LeaseEventKind = "auth"
 	RightsChanged LeaseEventKind = "rights"
 )

@@ -53,7 +53,7 @@ func leaseEvents(e entry, committed bool) []fleet.LeaseEvent {
 	case changesRights(asked):
 		event.Kind = fleet.RightsChanged
 	default:
-		return puts(event, asked.Put, asked.Txn, nil)
+		return keyEvents(event, asked.Put, asked.DeleteRange, asked.Txn, nil)
 	}
 	return []fleet.LeaseEvent{event}
 }
@@ -65,31 +65,75 @@ func changesRights(r *pb.InternalRaftRequest) bool {
 		r.AuthRoleGrantPermission != nil, r.AuthRoleRevokePermission != nil)
 }
 
-// puts takes both branches of a transaction. Either request may be nil. by has the entry and its user, and given the comparisons that held.
-func puts(by fleet.LeaseEvent, put *pb.PutRequest, txn *pb.TxnRequest, given []*pb.Compare) (events []fleet.LeaseEvent) {
+// branch is the way that a transaction went.
+type branch struct {
+	compares  []*pb.Compare
+	succeeded bool
+}
+
+// keyEvents takes both branches of a transaction. Any request may be nil. by has the entry and its user, and path leads to the requests.
+func keyEvents(by fleet.LeaseEvent, put *pb.PutRequest, deletion *pb.DeleteRangeRequest, txn *pb.TxnRequest, path []branch) (events []fleet.LeaseEvent) {
 	event := by
+	if deletion != nil {
+		event.Kind, event.Key, event.End = fleet.KeysDeleted, deletion.Key, deletion.RangeEnd
+		return []fleet.LeaseEvent{event}
+	}
 	event.Lease, event.Key = put.GetLease(), put.GetKey()
 	if event.Kind = fleet.KeyAttached; event.Lease != 0 {
 		events = append(events, event)
 	}
-	creates := slices.ContainsFunc(given, func(c *pb.Compare) bool { return showsAbsent(c, event.Key) })
-	if event.Kind = fleet.KeyReplaced; put != nil && !put.IgnoreLease && !creates {
+	if event.Kind = fleet.KeyReplaced; put != nil && !put.IgnoreLease {
+		if slices.ContainsFunc(path, func(b branch) bool { return b.showsAbsent(put.Key) }) {
+			event.Kind = fleet.KeyCreated
+		}
 		events = append(events, event)
 	}
-	passed := slices.Concat(given, txn.GetCompare())
-	for _, op := range txn.GetSuccess() {
-		events = append(events, puts(by, op.GetRequestPut(), op.GetRequestTxn(), passed)...)
-	}
-	for _, op := range txn.GetFailure() {
-		events = append(events, puts(by, op.GetRequestPut(), op.GetRequestTxn(), given)...)
+	for i, ops := range [][]*pb.RequestOp{txn.GetSuccess(), txn.GetFailure()} {
+		for _, op := range ops {
+			within := append(slices.Clip(path), branch{txn.Compare, i == 0})
+			events = append(events, keyEvents(by, op.GetRequestPut(), op.GetRequestDeleteRange(), op.GetRequestTxn(), within)...)
+		}
 	}
 	return events
 }
 
-// showsAbsent reports whether a comparison holds only while a key does not exist. That is how a lock is tried for.
-func showsAbsent(c *pb.Compare, key []byte) bool {
-	counts := c.Target == pb.Compare_CREATE || c.Target == pb.Compare_MOD || c.Target == pb.Compare_VERSION
-	return counts && c.Result == pb.Compare_EQUAL && c.GetCreateRevision()|c.GetModRevision()|c.GetVersion() == 0 && len(c.RangeEnd) == 0 && bytes.Equal(c.Key, key)
+// showsAbsent reports whether it is never taken while a key exists. That is how a lock is tried for.
+func (b branch) showsAbsent(key []byte) bool {
+	mayHold, mayFail := true, false
+	for _, c := range b.compares {
+		holds, fails := outcomesWith(key, c)
+		mayHold, mayFail = mayHold && holds, mayFail || fails
+	}
+	if b.succeeded {
+		return !mayHold
+	}
+	return !mayFail
+}
+
+// outcomesWith returns what a comparison may come to while a key exists. Its revisions and its version are then at least 1.
+func outcomesWith(key []byte, c *pb.Compare) (mayHold, mayFail bool) {
+	var with int64
+	switch c.Target {
+	case pb.Compare_CREATE:
+		with = c.GetCreateRevision()
+	case pb.Compare_MOD:
+		with = c.GetModRevision()
+	case pb.Compare_VERSION:
+		with = c.GetVersion()
+	default:
+		return true, true
+	}
+	if len(c.RangeEnd) > 0 || !bytes.Equal(c.Key, key) {
+		return true, true
+	}
+	switch c.Result {
+	case pb.Compare_EQUAL:
+		return with >= 1, true
+	case pb.Compare_LESS:
+		return with > 1, true
+	default:
+		return true, with >= 1
+	}
 }
 
 // requestsOf returns requests that do to leases and their keys what the events did.

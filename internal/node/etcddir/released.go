@@ -30,6 +30,7 @@ type LostLeases struct {
 	// attached are the keys that lost entries may have given to each lease.
 	attached map[int64]map[string]bool
 	replaced replacedKeys
+	deleted  deletedKeys
 	auth     lostAuth
 }
 
@@ -70,7 +71,7 @@ func (r loggedRevoke) permitted(users auth.AuthStore, keys []string) bool {
 func NewLostLeases(after fleet.Position, kept ...fleet.TenantLease) *LostLeases {
 	l := &LostLeases{
 		after: after, kept: map[int64]fleet.TenantLease{}, released: map[int64][]loggedRevoke{},
-		granted: map[int64]loggedGrant{}, attached: map[int64]map[string]bool{}, replaced: replacedKeys{},
+		granted: map[int64]loggedGrant{}, attached: map[int64]map[string]bool{}, replaced: replacedKeys{}, deleted: deletedKeys{keys: map[uint64]bool{}},
 	}
 	for _, lease := range kept {
 		l.kept[lease.ID] = lease
@@ -157,8 +158,13 @@ func (l *LostLeases) note(e fleet.LeaseEvent) {
 			l.attached[e.Lease] = map[string]bool{}
 		}
 		l.attached[e.Lease][string(e.Key)] = true
-	case fleet.KeyReplaced:
-		l.replaced.add(e)
+	case fleet.KeyReplaced, fleet.KeyCreated:
+		gap := l.auth.Missing > 0 // in which the key may have been deleted, or the lease granted
+		if e.Kind == fleet.KeyReplaced || gap || l.deleted.has(e.Key) {
+			l.replaced.add(e.Key, replacement{At: e.At, Lease: e.Lease, NeedsSource: e.Lease != 0 && !granted && !gap})
+		}
+	case fleet.KeysDeleted:
+		l.deleted.add(e.Key, e.End)
 	case fleet.AuthEnabled:
 		l.auth.Enabled++
 	case fleet.RightsChanged:
@@ -232,7 +238,7 @@ func releases(requests []loggedRevoke, replaced replacedKeys, users auth.AuthSto
 		}
 		found := leaseRelease{Lease: r.Lease}
 		for _, key := range slices.Sorted(slices.Values(l.Keys())) {
-			if replaced.left(key, r) {
+			if replaced.left(key, r, lessor) {
 				found.Outlived = true
 			} else {
 				found.Keys = append(found.Keys, []byte(key))

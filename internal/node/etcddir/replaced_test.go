@@ -56,9 +56,51 @@ func TestAnOverrideKeepsAKeyThatLeftALeaseBeforeItsRelease(t *testing.T) {
 	}
 	stay, gone := []string{"freed", "handed over", "moved", "renewed and moved"}, []string{"untouched", "renewed", "updated", "tried for", "put later"}
 	require.Equal(t, stay, keysAfterRelease(t, slices.Concat(stay, gone),
-		putEntry("freed"), putIf("handed over", 4), lockEntry("moved", 2), lockEntry("renewed and moved", 1), lockEntry("renewed and moved", 2),
+		grantEntry(2, 5), putEntry("freed"), putIf("handed over", 4), lockEntry("moved", 2), lockEntry("renewed and moved", 1), lockEntry("renewed and moved", 2),
 		lockEntry("renewed", 1), asEntry(&pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte("updated"), IgnoreLease: true}}), putIf("tried for", 0),
 		releaseByRoot(), putEntry("put later")))
+}
+
+// tryEntry puts a key under a lease in one branch of a comparison with the revision of its creation.
+func tryEntry(key string, result pb.Compare_CompareResult, created int64, onSuccess bool, id int64) *raftpb.Entry {
+	txn := &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte(key), Target: pb.Compare_CREATE, Result: result, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: created}}},
+		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Lease: id}}}},
+	}
+	if onSuccess {
+		txn.Success, txn.Failure = txn.Failure, nil
+	}
+	return asEntry(&pb.InternalRaftRequest{Txn: txn})
+}
+
+func TestAFailedTryForALockDoesNotReviveIt(t *testing.T) {
+	t.Parallel()
+	stay := []string{"else of ==0", "else of >4", "refused and moved", "then of <9", "then of >0"}
+	gone := []string{"else of !=0", "else of >0", "refused", "then of <1"}
+	lost := []*raftpb.Entry{
+		grantEntry(2, 5), tryEntry("else of ==0", pb.Compare_EQUAL, 0, false, 2), tryEntry("else of >4", pb.Compare_GREATER, 4, false, 2),
+		tryEntry("then of <9", pb.Compare_LESS, 9, true, 2), tryEntry("then of >0", pb.Compare_GREATER, 0, true, 2),
+		tryEntry("else of !=0", pb.Compare_NOT_EQUAL, 0, false, 2), tryEntry("else of >0", pb.Compare_GREATER, 0, false, 2),
+		tryEntry("then of <1", pb.Compare_LESS, 1, true, 2), lockEntry("refused", 3),
+		lockEntry("refused and moved", 3), lockEntry("refused and moved", 4), grantEntry(3, 5), lockEntry("refused and moved", 3), releaseByRoot(),
+	}
+	require.Equal(t, stay, keysAfterRelease(t, slices.Concat(stay, gone), lost...))
+}
+
+func TestAnOverrideKeepsAKeyThatWasMadeAgainBeforeItsOldLeaseWasReleased(t *testing.T) {
+	t.Parallel()
+	create := func(key string) *raftpb.Entry { return tryEntry(key, pb.Compare_EQUAL, 0, true, 0) }
+	remove := func(key, end string) *raftpb.Entry {
+		return asEntry(&pb.InternalRaftRequest{DeleteRange: &pb.DeleteRangeRequest{Key: []byte(key), RangeEnd: []byte(end)}})
+	}
+	inTxn := asEntry(&pb.InternalRaftRequest{Txn: &pb.TxnRequest{
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte("in a txn")}}}},
+	}})
+	stay, gone := []string{"after a gap", "alone", "in a txn", "range/a", "z"}, []string{"range0", "tried for and deleted"}
+	require.Equal(t, stay, keysAfterRelease(t, slices.Concat(stay, gone),
+		remove("alone", ""), inTxn, remove("range/", "range0"), remove("y", "\x00"),
+		create("alone"), create("in a txn"), create("range/a"), create("range0"), create("z"),
+		create("tried for and deleted"), remove("tried for and deleted", ""), nil, create("after a gap"), releaseByRoot()))
 }
 
 // The same entries are read whether the one that is missing moved the key or not. If not, keeping the key would revive a lock.

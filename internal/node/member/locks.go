@@ -121,6 +121,7 @@ func (q queues) take(ctx context.Context, name []byte, id int64, value []byte) (
 
 // leave tries a few times, since a call is often given up in an outage. After that the lease ends the key.
 func (q queues) leave(ctx context.Context, p *place) {
+	ctx = context.WithValue(ctx, leaderJudges{}, "") // its login may be what ended
 	for range leaveTries {
 		if _, err := q.local.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(p.key), "=", p.put)).Then(clientv3.OpDelete(p.key)).Commit(); err == nil {
 			return

@@ -153,10 +153,13 @@ func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
 			return nil, errNotSent
 		}
 		user, in := m.logIn(ctx)
-		if !in || !changes(req) || queuesUp(req) { // which is judged at its turn, and must be able to leave its queue
+		if !in || !changes(req) {
 			return handler(user, req)
 		}
 		reply, err := handler(context.WithValue(user, leaderJudges{}, t.text), req)
+		if add, adds := req.(*pb.AuthUserAddRequest); adds && add.Name == "" {
+			return reply, err // etcd refuses it in the same words as the leader does a token
+		}
 		if errors.Is(rpctypes.Error(err), rpctypes.ErrUserEmpty) {
 			return nil, rpctypes.ErrGRPCInvalidAuthToken
 		}

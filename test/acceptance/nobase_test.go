@@ -99,6 +99,29 @@ func TestARebuiltClusterOutlivesItsVolumesBeforeItHasABase(t *testing.T) {
 	require.Equal(t, map[string]string{"first": "value", "before": "value", "after": "value"}, got)
 }
 
+// The first write is only in the mirrors from before the rebuild, and the second only in those since.
+func TestWithItsBackupsLostARebuiltClusterIsSalvagedFromOldAndNewMirrors(t *testing.T) {
+	t.Parallel()
+	u, store := mirroredShop(t)
+	resume := u.stopUploads(store)
+	u.put(u.etcd(), "before")
+	u.wipeEveryVolume()
+	u.awaitMirrors(2)
+	u.put(u.etcd(), "after")
+	require.NoError(t, os.RemoveAll(filepath.Join(store, "shop")))
+	require.NoError(t, os.RemoveAll(filepath.Join(store, "~log")))
+	u.wipeEveryVolume()
+	resume()
+	u.eventually(func(c *assert.CollectT) {
+		blocked := report[access.Explanation](c, u, "explain", "shop").Record.Blocked
+		require.NotNil(c, blocked)
+		require.Contains(c, blocked.Why, "no database in reach can be brought up to it")
+	})
+	out, err := u.try("salvage", "shop")
+	require.ErrorContains(t, err, "exit status 3", out)
+	require.Regexp(t, `(?s)"key":"before".*"key":"after".*between entries`, out)
+}
+
 // Only the survivor has the database that the override begins with, and a mirror holds only what follows it.
 func TestAnOverriddenClusterOutlivesItsVolumesBeforeItHasABase(t *testing.T) {
 	t.Parallel()
@@ -132,5 +155,5 @@ func TestAnOverriddenClusterOutlivesItsVolumesBeforeItHasABase(t *testing.T) {
 	known.Bug{Name: "no base until a snapshot", Symptom: "no database in reach can be brought up to it"}.Always(t, outcome)
 	out, err := u.try("salvage", "shop")
 	require.ErrorContains(t, err, "exit status 3", out)
-	require.Contains(t, out, `"key":"after"`)
+	require.Regexp(t, `(?s)"key":"after".*between entries`, out) // no mirror ever had the earlier key
 }

@@ -102,7 +102,13 @@ func TestARebuiltClusterOutlivesItsVolumesBeforeItHasABase(t *testing.T) {
 // The first write is only in the mirrors from before the rebuild, and the second only in those since.
 func TestWithItsBackupsLostARebuiltClusterIsSalvagedFromOldAndNewMirrors(t *testing.T) {
 	t.Parallel()
-	u, store := mirroredShop(t)
+	store := t.TempDir()
+	u := up(t, fmt.Sprintf("lease: 2s\ntopology: {machinesPerRack: 3}\nrebalance: false\nbackups: {url: 'file://%s', every: 720h}\nclusters: [{name: shop, mirror: none}]", store))
+	u.await(message.Healthy, 1)
+	u.put(u.etcd(), "first")
+	u.run("backup", "shop")
+	u.run("apply", "-f", u.file("clusters: [{name: shop, mirror: all}]")) // only now, so that no mirror has the whole log
+	u.awaitMirrors(1)
 	resume := u.stopUploads(store)
 	u.put(u.etcd(), "before")
 	u.wipeEveryVolume()

@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 )
 
 // laidOut is a healthy cluster whose machines, the two spare ones too, are in the numbered zones.
@@ -243,4 +246,30 @@ func TestAVoterWhoseMirrorIsAheadStartsOnceTheOthersHaveAQuorum(t *testing.T) {
 	s.see(2, func(v *Seen) { v.Member = new(*s.Volumes[vol(3)].Member) })
 	s.next()
 	require.False(t, s.member(2).Short)
+}
+
+// The joiners of a rebuilt cluster took a snapshot, so only the source's mirror begins where the old mirrors end.
+func TestARebuiltClusterKeepsAMirrorThatJoinsTheOldOnes(t *testing.T) {
+	s := laidOut(3, 0, 1, 2, 0, 1)
+	s.Cluster.Spec.Mirror, s.AwaitsBase = fleet.MirrorAll, true
+	s.Cluster.Origin = fleet.Origin{Source: vol(1), Backup: &fleet.Backup{}, Archived: entry(20), Log: fleet.LogAt(entry(30))}
+	for _, m := range s.Cluster.Members {
+		s.Floors[s.Cluster.Identity(m).FloorKey()] = fleet.Floor{Commit: entry(45)}
+	}
+	s.settleMirrors()
+	for i := range s.Cluster.Mirrors {
+		s.Cluster.Mirrors[i].From = 45
+	}
+	first := s.Cluster.Mirror(s.Volumes[vol(1)].Member.Mirrors[0].ID)
+	first.From = 30
+	keeper := s.Machines[first.Keeper]
+	keeper.Silent = true
+	s.Machines[keeper.ID] = keeper
+	s.next()
+	s.next()
+	var outcome error
+	if !slices.ContainsFunc(s.Cluster.Mirrors, func(m fleet.Mirror) bool { return m.State != fleet.Released && m.From <= 30 }) {
+		outcome = errors.New("no mirror reaches back to the old ones")
+	}
+	known.Bug{Name: "no base once a rebuilt source's mirror is replaced", Symptom: "no mirror reaches back"}.Always(t, outcome)
 }

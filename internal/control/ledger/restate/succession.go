@@ -123,7 +123,7 @@ func (f Findings) outlived(left fleet.RecordCopy) (uids []fleet.ClusterUID) {
 	for uid, c := range f.claims(left) {
 		if slices.ContainsFunc(f.Stored, func(s Stored) bool {
 			return s.Copy != nil && s.Copy.Fleet == f.Fleet && s.Copy.Record.Deleting && c.gaveWay(int64(s.Copy.Record.Made))
-		}) && f.countUnread(f.newestRecord(left, uid)) < copiesToOpen {
+		}) && f.countUnread(f.newestRecord(left, uid)) == 0 { // one is enough, if the others have been lost since
 			uids = append(uids, uid)
 		}
 	}

@@ -154,6 +154,7 @@ func TestADeletedNamesakeBuriesNoClusterThatMayHaveServedSince(t *testing.T) {
 	for name, found := range map[string]Findings{
 		"it has served since":          afterDeletion(50, revived),
 		"two volumes are unread":       afterDeletion(50, old[:1], outOfReach(old[1:])),
+		"one volume is unread":         afterDeletion(50, old[:2], outOfReach(old[2:])),
 		"a rebuild missed it":          afterDeletion(rebuilt+1, old),
 		"it is the later one":          afterDeletion(5, old),
 		"the other is another fleet's": foreign,

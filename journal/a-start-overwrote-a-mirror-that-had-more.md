@@ -19,3 +19,6 @@ and `TestAVoterWhoseMirrorIsAheadStartsOnceTheOthersHaveAQuorum`.
 
 **What remains.** A mirror whose keeper does not answer the start within a second is still released, and then shows nothing.
 So is one that is ahead in a dispute, which forces no recovery and needs every copy to run. The first draft held that too, and the seeded disputes never ended.
+
+**Later.** A model tester of this fix lost the same five writes with the keeper's machine returning 6 s after the others, 2 of 2 times. That is still open. The fix and those made with it did not move the storm's p99 beyond its noise:
+1.5, 1.4 and 1.5 s at dc7e2cb, and 1.7, 1.5 and 1.4 s at 1825b46, run in turn with seed 601 on an idle 32-core VM.

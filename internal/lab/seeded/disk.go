@@ -188,7 +188,7 @@ func (w *world) rewritten(c *contents, req message.RewriteRequest) (data, *fleet
 			d.last = w.history.graft(d.last, c.tail.last)
 		}
 		w.count("rebuild from the archive")
-		d.db, d.last = d.last, w.takeOver(d.last, req)
+		d.db, d.last = d.last, w.takeOver(d.last, d.last.members, req)
 	case req.Origin.Backup != nil:
 		d.last = w.backupOf(*req.Origin.Backup)
 		fallthrough
@@ -199,15 +199,16 @@ func (w *world) rewritten(c *contents, req message.RewriteRequest) (data, *fleet
 		d.base, d.last, d.db = e, e, e
 	default:
 		d.base = d.last.at(max(min(req.KeepFrom, d.db.Index), d.base.Index))
-		d.last = w.takeOver(d.last, req)
+		old := d.last.members
+		d.last = w.takeOver(d.last, old, req)
 	}
 	d.commit = d.last.Index
 	return d, nil
 }
 
 // takeOver appends the entries that leave a source as the only voter.
-func (w *world) takeOver(last *entry, req message.RewriteRequest) *entry {
-	self, term, old := req.To.Member, req.To.Generation().FirstTerm(), last.members
+func (w *world) takeOver(last *entry, old fleet.Membership, req message.RewriteRequest) *entry {
+	self, term := req.To.Member, req.To.Generation().FirstTerm()
 	last = w.history.appendChange(last, term, fleet.Change{Kind: fleet.AddVoter, Member: self, URLs: []string{req.PeerURL + "#" + self.String()}})
 	for _, peer := range old {
 		last = w.history.appendChange(last, term, fleet.Change{Kind: fleet.Remove, Member: peer.ID})

@@ -21,10 +21,6 @@ import (
 const (
 	defaultBackupRate  = 40e6
 	defaultBackupsKept = 3
-	// A download gets fetchGrace plus its time at slowestFetch, in bytes a second. Without a bound,
-	// a store that hangs would hold the volume for good.
-	fetchGrace   = 2 * time.Minute
-	slowestFetch = 2e6
 	// vouchTimeout leaves a member the time to raise the alarm, too.
 	vouchTimeout = 10 * time.Second
 )
@@ -129,9 +125,8 @@ func (a *agent) snapshot(ctx context.Context, p *process, path string) (at time.
 	return at, errors.Join(err, f.Close())
 }
 
+// fetchBackup has no time limit, since the store itself ends a call that makes no progress.
 func (a *agent) fetchBackup(ctx context.Context, b fleet.Backup, path string) error {
-	ctx, cancel := context.WithTimeout(ctx, fetchGrace+time.Duration(b.Bytes/slowestFetch)*time.Second)
-	defer cancel()
 	store, err := backup.Open(ctx, a.BackupURL)
 	if err != nil {
 		return err

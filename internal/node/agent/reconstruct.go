@@ -82,10 +82,8 @@ func (a *agent) fetchOrigin(ctx context.Context, id fleet.Identity, scratch stri
 	if err != nil {
 		return err
 	}
-	listing, cancel := context.WithTimeout(ctx, fetchGrace)
-	defer cancel()
 	cluster := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}
-	chain, err := store.ChainFrom(listing, cluster, base)
+	chain, err := store.ChainFrom(ctx, cluster, base)
 	if err != nil {
 		return err
 	}
@@ -130,8 +128,6 @@ func eachSegment(ctx context.Context, store *backup.Store, c backup.Cluster, seg
 		reads, ctx := errgroup.WithContext(ctx)
 		for i, g := range batch {
 			reads.Go(func() (err error) {
-				ctx, cancel := context.WithTimeout(ctx, fetchGrace)
-				defer cancel()
 				contents[i], err = store.ReadSegment(ctx, c, g)
 				return err
 			})

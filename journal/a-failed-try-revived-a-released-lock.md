@@ -14,5 +14,9 @@ A put counts under no lease that neither the source nor a lost grant has.
 **Cost.** The log does not say whether a put or a deletion ran or was permitted, so in doubt the key stays until its lease runs out. That revives a lock that was tried for by its value, or after a gap,
 and one that its holder deleted and another took and gave back, all before the first lease was revoked. Deletions and creations get only the room that other puts leave in the request to the source.
 
+**Still open.** After a gap no search can tell: the missing entry may have deleted the key, so that the try made it anew, or not. To delete the key in doubt trades this fault for a lost key.
+With no gap, a try by value could be judged only from the values of every put before it. The search has no room for those, and with auth on it can't know which were permitted.
+`TestAnOverrideRevivesNoReleasedLockThatATryMayHaveReplaced` is the expected failure of both.
+
 **Tests.** `etcddir` `TestAFailedTryForALockDoesNotReviveIt` and `TestAnOverrideKeepsAKeyThatWasMadeAgainBeforeItsOldLeaseWasReleased`.
 `TestAnOverrideKeepsAKeyThatLeftALeaseBeforeItsRelease` moved keys to a lease that it never granted, and now grants it.

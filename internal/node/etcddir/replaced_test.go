@@ -112,3 +112,21 @@ func TestAnOverrideKeepsAKeyThatLeftALeaseInAnEntryThatNoCopyShows(t *testing.T)
 	}
 	known.Bug{Name: "an-override-deleted-a-key-that-had-moved", Symptom: "went with its old lease"}.Always(t, result)
 }
+
+// The log does not say that the try failed, as it did here. Had it not, deleting the key would lose one that never went.
+func TestAnOverrideRevivesNoReleasedLockThatATryMayHaveReplaced(t *testing.T) {
+	t.Parallel()
+	byValue := asEntry(&pb.InternalRaftRequest{Txn: &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte("lock"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte("free")}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("lock"), Lease: 2}}}},
+	}})
+	for name, tries := range map[string][]*raftpb.Entry{"by its value": {byValue}, "after a gap": {nil, tryEntry("lock", pb.Compare_EQUAL, 0, true, 2)}} {
+		t.Run(name, func(t *testing.T) {
+			var result error
+			if len(keysAfterRelease(t, []string{"lock"}, slices.Concat([]*raftpb.Entry{grantEntry(2, 5)}, tries, []*raftpb.Entry{releaseByRoot()})...)) > 0 {
+				result = errors.New("the released lock is back")
+			}
+			known.Bug{Name: "a-failed-try-revived-a-released-lock", Symptom: "lock is back"}.Always(t, result)
+		})
+	}
+}

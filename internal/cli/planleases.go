@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -45,10 +46,13 @@ func leasesOf(ctx context.Context, client *access.Client, p shownPlan, upTo time
 		defer cancel()
 		// As for a change, since a second copy of this call would only read it all again.
 		found, err := access.Change(ctx, client, api.ListLeases, api.LeasesRequest{Cluster: p.Cluster, Plan: p.ID, UpTo: upTo})
-		if err != nil {
-			leases.Unlisted = err.Error()
-		} else {
+		switch {
+		case err == nil:
 			leases.TenantLeases = &found
+		case errors.Is(ctx.Err(), context.DeadlineExceeded):
+			leases.Unlisted = fmt.Sprintf("they could not be read in %s, as happens with a large backup", listLeasesFor)
+		default:
+			leases.Unlisted = err.Error()
 		}
 	}
 	return leases
@@ -71,12 +75,18 @@ func (l *planLeases) show(w io.Writer, prefix string) {
 	limit := inSeconds(l.RevokeUpTo)
 	if l.TenantLeases == nil {
 		line("An override revokes the tenant's leases of up to %s, with their keys, and stays shut for as long as the longest.", limit)
-		line("Longer leases come back alive, unless a copy shows that they were released since. They are not listed: %s.", l.Unlisted)
+		line("Longer leases come back alive, unless a copy shows that they were released since. The tenant may have either kind, and they are not listed: %s.", l.Unlisted)
 		return
 	}
-	if l.Revoked == 0 {
+	if l.Unread {
+		line("Not all of the logs and the archive could be read, so the tenant may have more leases and locks than are shown here.")
+	}
+	switch {
+	case l.Revoked == 0 && l.Unread:
+		line("No lease of up to %s was found, which an override would revoke.", limit)
+	case l.Revoked == 0:
 		line("The tenant has no lease of up to %s, which an override would revoke.", limit)
-	} else {
+	default:
 		line("An override revokes %s of up to %s, with their keys, and stays shut for %s more.", counted(l.Revoked, "lease"), limit, inSeconds(l.LongestRevoked))
 	}
 	if l.LongestLost > l.LongestRevoked {

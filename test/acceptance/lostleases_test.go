@@ -117,6 +117,37 @@ func TestAnOverrideLearnsOfLeasesFromAMirror(t *testing.T) {
 	})
 }
 
+func TestAPlanSaysThatItCouldNotSearchTheArchiveForLeases(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	u := up(t, "lease: 2s\nmirror: none\nrebalance: false\nbackups: {url: 'file://"+store+"', every: 720h}\nclusters: [{name: shop}]")
+	etcd := u.etcd()
+	u.run("backup", "shop")
+	_, revision := u.hold(etcd, "taken", time.Hour)
+	u.eventually(func(c *assert.CollectT) {
+		require.GreaterOrEqual(c, report[struct{ NewestRevision int64 }](c, u, "backups", "shop").NewestRevision, revision)
+	})
+	u.loseEveryVolume()
+	const doubt = "may have more leases"
+	u.eventually(func(c *assert.CollectT) {
+		out, err := u.try("plan", "shop")
+		require.NoError(c, err, out)
+		require.Contains(c, out, `with 1 key: "taken"`)
+		require.NotContains(c, out, doubt)
+	})
+
+	segments, err := filepath.Glob(filepath.Join(store, "~log", "shop", "*", "*.gz"))
+	require.NoError(t, err)
+	for _, path := range segments {
+		require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+	}
+	u.eventually(func(c *assert.CollectT) {
+		out, err := u.try("plan", "shop")
+		require.NoError(c, err, out)
+		require.Contains(c, out, doubt)
+	})
+}
+
 func TestARestoreKeepsAShortLeasesKeysIfItIsToldTo(t *testing.T) {
 	t.Parallel()
 	u := up(t, "rebalance: false\nclusters: [{name: shop}]")

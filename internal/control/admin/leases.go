@@ -56,5 +56,7 @@ func (s *Server) listLeases(ctx context.Context, req api.LeasesRequest) (none fl
 	if !found {
 		return none, fleet.Refuse(fleet.OutOfReach, "no agent that could read them answers")
 	}
-	return api.ReadLeases.Call(ctx, s.Agents, machine.Agent, read)
+	leases, err := api.ReadLeases.Call(ctx, s.Agents, machine.Agent, read)
+	leases.Unread = leases.Unread || leaselogs.Lacks(read.Tail, look.Cut.Tail) || leaselogs.Lacks(read.Lost, look.Cut.Lost)
+	return leases, err
 }

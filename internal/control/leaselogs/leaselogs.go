@@ -33,7 +33,7 @@ func Read(ctx context.Context, agents *http.Client, agentOf func(fleet.MachineID
 	}
 	room := maxBytes
 	for i, part := range parts {
-		if slices.ContainsFunc(logs, func(l fleet.LeaseLog) bool { return l.After.Compare(part.After) <= 0 && l.Last.Compare(part.Last) >= 0 }) {
+		if covers(logs, part) {
 			continue
 		}
 		if log := newest(<-results[i], &room); log.After != log.Last {
@@ -43,6 +43,15 @@ func Read(ctx context.Context, agents *http.Client, agentOf func(fleet.MachineID
 	fitKeys(logs, &room)
 	slices.SortStableFunc(logs, func(a, b fleet.LeaseLog) int { return a.After.Compare(b.After) })
 	return logs
+}
+
+// Lacks reports whether Read fell short of some part, for want of time or room, or at damage.
+func Lacks(logs []fleet.LeaseLog, parts []fleet.LogPart) bool {
+	return slices.ContainsFunc(parts, func(part fleet.LogPart) bool { return part.After != part.Last && !covers(logs, part) })
+}
+
+func covers(logs []fleet.LeaseLog, part fleet.LogPart) bool {
+	return slices.ContainsFunc(logs, func(l fleet.LeaseLog) bool { return l.After.Compare(part.After) <= 0 && l.Last.Compare(part.Last) >= 0 })
 }
 
 func read(ctx context.Context, agents *http.Client, agent string, uid fleet.ClusterUID, part fleet.LogPart) (fleet.LeaseLog, error) {

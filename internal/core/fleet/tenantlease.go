@@ -48,4 +48,6 @@ type TenantLeases struct {
 	LongestLost int64         `json:"longestLost,omitzero"`
 	// Partial is set if the database was too large to read in time, so that older keys may be missing.
 	Partial bool `json:"partial,omitempty"`
+	// Unread is set if some log or the archive could not be read to its end, so that leases may be missing from every figure.
+	Unread bool `json:"unread,omitempty"`
 }

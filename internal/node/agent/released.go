@@ -31,7 +31,7 @@ func (a *agent) findLostLeases(req message.RewriteRequest, dataDir, snapshot str
 	if err := errors.Join(unlisted, unread); err != nil {
 		slog.Warn("not all of the tenant's leases could be read", "volume", req.To.Volume, "err", err)
 	}
-	found := a.followLeases(a.life, cluster, o.End(), leases.Kept, append(remnants, req.Lost...))
+	found, _ := a.followLeases(a.life, cluster, o.End(), leases.Kept, append(remnants, req.Lost...))
 	if req.Restores {
 		found.ForgetReleases()
 	}
@@ -40,13 +40,14 @@ func (a *agent) findLostLeases(req message.RewriteRequest, dataDir, snapshot str
 
 // followLeases reads the archive after the last entry that is kept, and then some logs. It goes on with what
 // it could read: an override must work with no store.
-func (a *agent) followLeases(ctx context.Context, c backup.Cluster, after fleet.Position, kept []fleet.TenantLease, logs []fleet.LeaseLog) *etcddir.LostLeases {
-	found := etcddir.NewLostLeases(after, kept...)
-	if err := a.addArchived(ctx, c, found); err != nil {
+func (a *agent) followLeases(ctx context.Context, c backup.Cluster, after fleet.Position, kept []fleet.TenantLease, logs []fleet.LeaseLog) (found *etcddir.LostLeases, unread bool) {
+	found = etcddir.NewLostLeases(after, kept...)
+	err := a.addArchived(ctx, c, found)
+	if err != nil {
 		slog.Warn("a lease that was released or granted in lost writes may be missed", "cluster", c.Name, "read through", found.After(), "err", err)
 	}
 	found.Add(logs...)
-	return found
+	return found, err != nil
 }
 
 func (a *agent) addArchived(ctx context.Context, c backup.Cluster, found *etcddir.LostLeases) error {

@@ -19,7 +19,9 @@ func (a *agent) readLeases(ctx context.Context, req api.ReadLeasesRequest) (flee
 	found, err := a.readSourceLeases(ctx, req)
 	if err == nil && req.After != (fleet.Position{}) {
 		cluster := backup.Cluster{Name: req.Volume.Cluster(), UID: req.UID}
-		a.followLeases(ctx, cluster, req.After, found.Kept, req.Lost).Describe(&found, req.UpTo)
+		lost, unread := a.followLeases(ctx, cluster, req.After, found.Kept, req.Lost)
+		lost.Describe(&found, req.UpTo)
+		found.Unread = unread
 	}
 	return found, err
 }

@@ -17,8 +17,8 @@ and `TestAVoterWhoseMirrorIsAheadStartsOnceTheOthersHaveAQuorum`.
 
 **Cost.** A mirrored member that dies in the middle of a save restarts only after an operator has acted, and gets a new mirror. If a majority needs it, the cluster gets a new generation where it would have resumed.
 
-**What remains.** A mirror whose keeper does not answer the start within a second is still released, and then shows nothing.
-So is one that is ahead in a dispute, which forces no recovery and needs every copy to run. The first draft held that too, and the seeded disputes never ended.
+**What it left.** A mirror whose keeper did not answer the start within a second was still released, and so was one that was ahead in a dispute.
+The first draft held that too, and the seeded disputes never ended. [Both are fixed since](a-late-keepers-mirror-was-released-unread.md).
 
-**Later.** A model tester of this fix lost the same five writes with the keeper's machine returning 6 s after the others, 2 of 2 times. That is still open. The fix and those made with it did not move the storm's p99 beyond its noise:
+**Speed.** The fix and those made with it did not move the storm's p99 beyond its noise:
 1.5, 1.4 and 1.5 s at dc7e2cb, and 1.7, 1.5 and 1.4 s at 1825b46, run in turn with seed 601 on an idle 32-core VM.

@@ -40,6 +40,8 @@ type MemberState struct {
 	Frozen bool `json:"frozen,omitempty"`
 	// Mirrors is known before etcd runs.
 	Mirrors []MirrorStatus `json:"mirrors,omitempty"`
+	// ShutBy is set only before etcd runs. It is the last entry on its volume, if the CORRUPT alarm is up by then.
+	ShutBy fleet.Index `json:"shutBy,omitempty"`
 	// Floor has no Starts; the agent adds them.
 	Floor fleet.Floor `json:"floor,omitzero"`
 	// Promise is the last that its volume has synced.

@@ -22,6 +22,7 @@ func (p *planner) closing() {
 		return
 	}
 	p.downSince()
+	p.keepKeeperWait()
 	testified := p.takeTestimony(c.Generation)
 	evidenceNow, verdict, premature := p.judge(testified)
 	if testified {
@@ -29,6 +30,10 @@ func (p *planner) closing() {
 	}
 	if c.Override != nil && (c.Override.Keep != "" || c.Override.Restore) {
 		verdict, premature = evidence.Verdict{Need: len(c.Members) + 1}, false // no majority speaks for copies that differ
+	}
+	if verdict.Origin != nil && p.awaitsKeeper(evidenceNow, testified) {
+		p.conclude("Generation %d is closed, and waits for a keeper, whose mirror would show if a volume has gone back.", c.Generation)
+		return
 	}
 	if verdict.Origin != nil && !p.awaitsWitness(*verdict.Origin) {
 		p.decide(evidenceNow, *verdict.Origin, verdict.Why, nil)

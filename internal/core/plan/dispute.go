@@ -92,7 +92,7 @@ func (p *planner) awaitsChoice() bool {
 		if m.Role == fleet.Joining {
 			return p.offersCopy(m) && p.hasAlarm(m)
 		}
-		return p.offersCopy(m) || p.defect(m) == nil
+		return p.offersCopy(m) || p.defect(m) == nil && (!p.short(m) || p.shut(m))
 	})
 }
 
@@ -103,9 +103,12 @@ func (p *planner) awaitsCopies() bool {
 	})
 }
 
-// disputed keeps the members running, so that a person can read them. It replaces none and forces no
-// generation, since either would copy one side over another. If one came first, its joiners have the other copies.
+// disputed keeps the members running, so that a person can read them. It replaces none, which would copy one side
+// over another, and forces a generation only for a mirror's sake. After one, its joiners have the other copies.
 func (p *planner) disputed(quorum *message.MemberState) {
+	if quorum == nil && p.closesDispute() {
+		return
+	}
 	if quorum != nil {
 		p.adopt(quorum.Membership) // a change may have been under way, and the fence of a choice is judged from the record
 	}

@@ -29,6 +29,9 @@ func (p *planner) withoutQuorum() {
 	for _, m := range resumable {
 		p.run(m, admission.Down)
 	}
+	if len(resumable) >= majority {
+		resumable = p.lessUncompared(resumable)
+	}
 	crawls := p.crawls(resumable)
 	if len(resumable) >= majority && !p.barren(resumable) && !crawls {
 		p.out.Verdict = Repair
@@ -45,11 +48,8 @@ func (p *planner) withoutQuorum() {
 	// Another operator may have recovered the cluster since this one saw it go down.
 	p.downSince()
 	unprovedLong := p.Now.Sub(p.since(Condition{timer: down, Generation: p.Cluster.Generation})) >= proofGrace || crawls
-	for _, m := range p.members(p.short) {
-		p.next.Member(m.Volume).Short = true
-	}
-	promising := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && (p.testifies(m) || p.mirrorTestifies(m)) })
-	if need := majority - len(promising); need > 0 || !p.baseAtHand() {
+	p.noteShort()
+	if need := majority - len(p.promising()); need > 0 || !p.baseAtHand() {
 		coming := p.members(func(m fleet.Member) bool {
 			return m.Role == fleet.Voter && p.movable(m.Volume) && !p.mirrorTestifies(m)
 		})
@@ -108,6 +108,11 @@ func (p *planner) learnerMisses(voter fleet.Member) bool {
 	})
 }
 
+// promising are the voters for which a volume or a mirror can be expected to speak.
+func (p *planner) promising() []fleet.Member {
+	return p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && (p.testifies(m) || p.mirrorTestifies(m)) })
+}
+
 // testifies reports whether a member's own volume is at hand, with nothing known against it.
 func (p *planner) testifies(m fleet.Member) bool {
 	return p.holds(m) && p.Volumes[m.Volume].atHand() && p.Volumes[m.Volume].Agent.Fault == nil
@@ -137,6 +142,13 @@ func (p *planner) short(m fleet.Member) bool {
 		mirror := p.next.Mirror(status.ID)
 		return status.Ahead && (p.alone(m) || m.Role == fleet.Voter && mirror != nil && mirror.State == fleet.InForce)
 	})
+}
+
+// noteShort puts that on record, since a seal ends the process that says so.
+func (p *planner) noteShort() {
+	for _, m := range p.members(p.short) {
+		p.next.Member(m.Volume).Short = true
+	}
 }
 
 func (p *planner) members(keep func(fleet.Member) bool) []fleet.Member {

@@ -138,7 +138,7 @@ func (p *planner) keepStalled(m fleet.Member) {
 // sector that can't be read. With no idea of the size it is not judged.
 func (p *planner) neverBoots(m fleet.Member) bool {
 	s, known, bytes := p.Volumes[m.Volume], p.Cluster.Phase == fleet.Opening, p.Cluster.Origin.Bytes
-	if s.Member == nil || s.Member.Booted || s.Agent == nil {
+	if s.Member == nil || s.Member.Booted || s.Agent == nil || p.uncompared(m) {
 		return false
 	}
 	for _, other := range p.Volumes {
@@ -261,6 +261,9 @@ func (p *planner) tooSlow(m fleet.Member) bool {
 func (p *planner) awaitedOf(voters []fleet.Member) string {
 	if i := slices.IndexFunc(voters, p.tooSlow); i >= 0 {
 		return fmt.Sprintf("commit in time, and %s is slow", voters[i].Volume)
+	}
+	if i := slices.IndexFunc(voters, p.uncompared); i >= 0 {
+		return fmt.Sprintf("elect a leader, and %s waits for the keeper of its mirror", voters[i].Volume)
 	}
 	return "elect a leader"
 }

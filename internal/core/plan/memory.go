@@ -48,6 +48,7 @@ const (
 	revoked                            // so are those of tenants that an override revoked
 	cramped                            // an override has lacked machines, and is not decided yet
 	roomy                              // it has them now
+	keeperless                         // a voter that it needs is held back by its mirror
 )
 
 // How long each condition must last before the planner acts on it. Safety rests on none of them.

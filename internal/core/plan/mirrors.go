@@ -126,10 +126,9 @@ func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.
 
 // release gives up the mirrors of a member whose volume is in reach and sound: those that are broken
 // or full, and with spare those that are not wanted. A lone voter keeps all until one is in force.
-// So does a member that is short, until a quorum without it shows that the others have all that it acknowledged.
-// A dispute forces no recovery, and needs every copy to run.
+// So does a member that is short, or may be, until a quorum without it shows that the others have all that it acknowledged.
 func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare, quorum bool) {
-	lastResort := p.alone(m) && !p.mirrored(m) || p.short(m) && !quorum && p.next.Phase == fleet.Open && !p.awaitsChoice()
+	lastResort := p.alone(m) && !p.mirrored(m) || !quorum && p.next.Phase == fleet.Open && p.withholds(m)
 	for _, mirror := range p.mirrorsOf(m, fleet.Attaching, fleet.InForce) {
 		chosen := slices.ContainsFunc(wanted, func(o cover.Offer) bool { return o.Member == m.ID && o.Keeper.Machine == mirror.Keeper })
 		full := p.status(mirror).Full && !p.alone(m)

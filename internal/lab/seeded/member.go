@@ -123,7 +123,11 @@ func (p *process) raiseFloor() {
 
 func (p *process) look() *message.MemberState {
 	if p.node == nil {
-		return &message.MemberState{Mirrors: p.mirrors()}
+		starting := &message.MemberState{Mirrors: p.mirrors()}
+		if p.count > 0 && p.synced.alarm {
+			starting.ShutBy = p.synced.Index
+		}
+		return starting
 	}
 	p.raiseFloor()
 	return &message.MemberState{

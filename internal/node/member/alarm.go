@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/rpc"
@@ -16,6 +18,21 @@ import (
 
 func (n *node) alarmed(kind pb.AlarmType) bool {
 	return slices.ContainsFunc(n.Alarms(), func(a *pb.AlarmMember) bool { return a.Alarm == kind })
+}
+
+// endsAlarmed reports whether the CORRUPT alarm will be up once a database that has applied up to an index has the rest of its log.
+func (n *node) endsAlarmed(applied uint64, entries []*raftpb.Entry) bool {
+	const alarm = 10 // a field of InternalRaftRequest
+	up := n.alarmed(pb.AlarmType_CORRUPT)
+	for _, e := range entries {
+		if e.GetIndex() <= applied || e.GetType() != raftpb.EntryNormal || !hasField(e.Data, alarm) {
+			continue
+		}
+		if r := new(pb.InternalRaftRequest); proto.Unmarshal(e.Data, r) == nil && r.Alarm.GetAlarm() == pb.AlarmType_CORRUPT && r.Alarm.GetAction() != pb.AlarmRequest_GET {
+			up = r.Alarm.GetAction() == pb.AlarmRequest_ACTIVATE
+		}
+	}
+	return up
 }
 
 // Barred reports whether the member must answer no client, because its cluster's copies differ.

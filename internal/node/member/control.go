@@ -52,7 +52,7 @@ func (m *member) controlCalls() http.Handler {
 // member has another identity by the end, since the floor of one generation must not pass for another's.
 func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	if !m.isBooted() {
-		return message.MemberState{Mirrors: m.mirrors()}, m.expect(id)
+		return message.MemberState{Mirrors: m.mirrors(), ShutBy: m.shutBy()}, m.expect(id)
 	}
 	now := m.standing()
 	s := message.MemberState{

@@ -288,6 +288,28 @@ func TestAVoterThatHasGoneBackStartsOnlyOnceItsMirrorIsReleased(t *testing.T) {
 	p.await(hasBooted)
 }
 
+func TestAStartThatWaitsForAKeeperSaysWhetherItsLogHasTheAlarm(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	k, members := c.newKeeper(), c.form(3)
+	p := members[1]
+	k.attach(p)
+	restart := func() message.MemberState {
+		p.kill()
+		wake := k.hang()
+		waiting := p.start().await(func(s message.MemberState) bool { return len(s.Mirrors) == 1 && s.Mirrors[0].Stalls })
+		wake()
+		p.await(func(s message.MemberState) bool { return s.Leader != 0 })
+		return waiting
+	}
+	require.Zero(t, restart().ShutBy)
+	require.Eventually(t, func() bool {
+		return errOf(api.RaiseAlarm.Call(c.context(), c.operator, p.Address.Control, p.Identity)) == nil
+	}, time.Minute, 10*time.Millisecond)
+	p.await(func(s message.MemberState) bool { return s.Corrupt && s.Floor.Commit.Index >= s.Applied })
+	require.NotZero(t, restart().ShutBy)
+}
+
 // dropEntries restarts a member so that it has in memory none of the entries that it has now. A boot keeps none
 // from before the last mark in the log.
 func (p *process) dropEntries() {

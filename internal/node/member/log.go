@@ -31,6 +31,8 @@ type mirroredLog struct {
 	set     *mirrored.Set
 	saved   *notify.Notifier
 	held    heldMarks
+	// shutBy is the last entry at the start, if the CORRUPT alarm was up by then.
+	shutBy fleet.Index
 	// hard is the last that Raft gave. installing is a snapshot from the leader, which counts only with
 	// the next save. Raft's loop alone uses them.
 	hard       mirror.Hard
@@ -75,6 +77,9 @@ func interposeLog(n *node, dataDir string) (*mirroredLog, mirror.State, error) {
 	state := mirror.State{}.Apply(whole)
 	l := &mirroredLog{Storage: *slot, memory: memory, dataDir: dataDir, port: &n.port, saved: notify.NewNotifier(), hard: whole.Hard, term: whole.Hard.Term, last: state.Log.Last}
 	l.bulky, l.bulk = make(chan struct{}, 1), n.Cfg.QuotaBackendBytes/quotaPart
+	if n.endsAlarmed(index, entries) {
+		l.shutBy = max(config.At.Index, state.Log.Last.Index)
+	}
 	*slot = l
 	return l, state, nil
 }

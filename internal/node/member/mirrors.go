@@ -58,6 +58,14 @@ func (m *member) mirrors() (all []message.MirrorStatus) {
 	return all
 }
 
+// shutBy tells an operator that a start which waits for a mirror can lack no acknowledged write.
+func (m *member) shutBy() fleet.Index {
+	if log := m.log.Load(); log != nil {
+		return log.shutBy
+	}
+	return 0
+}
+
 // stalled is how long the member has been held up by a mirror.
 func (m *member) stalled() (longest time.Duration) {
 	for _, s := range m.mirrors() {

@@ -1,0 +1,96 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+)
+
+// A volume that has been at rest may have undone its last saves, and after a power cut only its mirror can show
+// that (rule 12). So a majority that needs such a volume waits for the keeper. Nothing tells a late keeper from a
+// dead one, so the wait ends, in a recovery: that reads every other log in reach, and an election would not.
+
+const (
+	// keeperGrace: a majority lacks only the word of a keeper. It covers machines that regain power together and boot apart.
+	keeperGrace = 25 * time.Second
+	// releaseGrace: the same, and no recovery could begin either.
+	releaseGrace = keeperGrace + proofGrace + 2*time.Second
+)
+
+// uncompared reports whether a voter can't start until a mirror in force, which does not answer, is released unread.
+func (p *planner) uncompared(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	started := s.Vouched && s.word() == nil || s.word() != nil && s.word().Booted
+	return m.Role == fleet.Voter && s.atHand() && !started && slices.ContainsFunc(p.mirrorsOf(m, fleet.InForce), func(mirror fleet.Mirror) bool {
+		status := p.status(mirror)
+		return p.broken(mirror) && !status.Aligned && !status.Ahead && !status.Lost
+	})
+}
+
+func (p *planner) keeperWait() Condition {
+	return Condition{timer: keeperless, Generation: p.Cluster.Generation}
+}
+
+// withholds reports whether a member's mirrors stay in force, though it can't start beside them.
+func (p *planner) withholds(m fleet.Member) bool {
+	_, waiting := p.out.Memory[p.keeperWait()]
+	return !p.shut(m) && (p.short(m) || p.uncompared(m) && (!waiting || !p.outlasts(p.keeperWait(), releaseGrace)))
+}
+
+// shut reports whether a member of a disputed cluster starts on a log that has the alarm. No write is
+// acknowledged after that, so whatever more its mirror has holds none.
+func (p *planner) shut(m fleet.Member) bool {
+	s := p.Volumes[m.Volume].word()
+	return p.next.Dispute != "" && s != nil && s.ShutBy != 0 && s.ShutBy >= p.next.ClearedBy && !p.mayHaveClearedUnnoted()
+}
+
+// lessUncompared takes from a majority that could run those whose keepers have been waited for in vain.
+func (p *planner) lessUncompared(majority []fleet.Member) []fleet.Member {
+	if !slices.ContainsFunc(majority, p.uncompared) || !p.outlasts(p.keeperWait(), keeperGrace) {
+		return majority
+	}
+	return slices.DeleteFunc(slices.Clone(majority), p.uncompared)
+}
+
+// closesDispute closes a disputed generation that has long had no quorum, if a voter is held back by its mirror and a
+// recovery can do without its start. No copy is overwritten by that: the others keep their keys, as joiners.
+func (p *planner) closesDispute() bool {
+	held := p.members(func(m fleet.Member) bool { return !p.shut(m) && (p.short(m) || p.uncompared(m)) })
+	if len(held) == 0 || !p.outlasts(p.keeperWait(), keeperGrace) || len(p.promising()) < fleet.Majority(len(p.voters())) || !p.baseAtHand() {
+		return false
+	}
+	p.noteShort()
+	p.close("The copies are disputed, and have no quorum without a voter that its mirror holds back")
+	return true
+}
+
+// keepKeeperWait carries the wait over the looks at a closed generation that have no verdict yet.
+func (p *planner) keepKeeperWait() {
+	if _, was := p.before[p.keeperWait()]; was && p.Cluster.Blocked == nil {
+		p.since(p.keeperWait())
+	}
+}
+
+// awaitsKeeper reports whether a case that proves an origin is held, since it proves none without a volume that
+// was read at rest and whose mirror has not testified. Other volumes are fetched meanwhile, which may do instead.
+func (p *planner) awaitsKeeper(c fleet.Case, testified bool) bool {
+	unread := func(w fleet.Witness) bool {
+		return w.Testimony != nil && !w.Testimony.Running && slices.ContainsFunc(c.Mirrors, func(m fleet.MirrorWitness) bool {
+			return m.Of.Volume == w.Volume && m.Of.Generation() == c.Opened && m.Testimony == nil
+		})
+	}
+	if c.Earlier != nil || !slices.ContainsFunc(c.Witnesses, unread) { // an earlier decision has waited already
+		return false
+	}
+	c.Witnesses = slices.DeleteFunc(slices.Clone(c.Witnesses), unread)
+	if without := evidence.Judge(c); without.Origin != nil || without.NoBase || p.outlasts(p.keeperWait(), keeperGrace) && testified {
+		return false
+	}
+	for _, m := range p.coming(evidence.Verdict{}) {
+		p.bring(m, admission.Hedge)
+	}
+	return true
+}

@@ -1,13 +1,16 @@
 package acceptance
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/cli/access"
 	"requorum/internal/cli/review"
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 )
 
@@ -31,4 +34,27 @@ func TestAPauseOfTheFleetHidesNeitherItselfNorABlockedCluster(t *testing.T) {
 	u.await(message.Recovering, 1)
 	require.Equal(t, outages, report[[]review.Outage](t, u, "report"), "it is still down, though no longer blocked")
 	require.Contains(t, u.run("delete", "shop", "--destroy-data", "--no-backup"), "resume --fleet")
+}
+
+func TestAPausedClusterWithAQuorumOutlivesItsKeepers(t *testing.T) {
+	t.Parallel()
+	u := up(t, "mirror: all\nrebalance: false\nclusters: [{name: shop, layout: [z0, z1, z2]}]\n")
+	etcdctl := u.etcdctl()
+	var before fleet.Cluster
+	u.eventually(func(t *assert.CollectT) {
+		before = report[access.Explanation](t, u, "explain", "shop").Record
+		require.Len(t, before.InForce(before.Generation), 3)
+	})
+	u.run("pause", "--fleet", "--reason", "firmware")
+
+	zone, _, _ := strings.Cut(string(before.Mirrors[0].Keeper), "r")
+	u.run("sim", "kill", zone, "--volumes", "unreachable")
+	u.eventually(func(t *assert.CollectT) { require.NoError(t, etcdctl("put", "kept", "yes").Run()) })
+
+	after := report[access.Explanation](t, u, "explain", "shop").Record
+	require.Equal(t, before.Generation, after.Generation)
+	require.Len(t, after.Members, 3, "nothing is repaired")
+	for _, mirror := range after.Mirrors {
+		require.NotNil(t, before.Mirror(mirror.ID), "no mirror is made")
+	}
 }

@@ -91,6 +91,7 @@ func (c *crew) nudgeAll() {
 
 func (c *crew) run(ctx context.Context) {
 	go c.o.notePausedBlocks(ctx)
+	go c.o.unstallPaused(ctx)
 	go func() {
 		var next time.Time
 		every(ctx, reviewEvery, func() {

@@ -203,11 +203,16 @@ func (w *worker) pass(ctx context.Context, record ledger.Record, urgent bool) (l
 	} else if err != nil {
 		return record, 0, err
 	}
-	if current.Version != record.Version || time.Since(began) > maxLook+w.o.hints.timing().Patience() || !w.o.crew.mayWork(current.Cluster) {
+	if w.outdated(record, current, began) || !w.o.crew.mayWork(current.Cluster) {
 		return current, 0, nil
 	}
 	w.looked = true
 	return w.act(ctx, record, seen, w.decide(ctx, seen, thorough), true)
+}
+
+// outdated reports whether a look that began with a record can no longer be acted on.
+func (w *worker) outdated(record, current ledger.Record, began time.Time) bool {
+	return current.Version != record.Version || time.Since(began) > maxLook+w.o.hints.timing().Patience()
 }
 
 // settle takes in what has ended, since the pass that begins now covers it.

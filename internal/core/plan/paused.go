@@ -1,0 +1,23 @@
+package plan
+
+import (
+	"reflect"
+
+	"requorum/internal/core/fleet"
+)
+
+// Unstall is all that is done for a paused cluster: a mirror that holds its member up is released, as it is while
+// there is no quorum. The mirror is the fleet's own doing, and must not shut a cluster whose voters run.
+func Unstall(o Observation) Decision {
+	o.Volumes = withoutLeaving(o.Volumes)
+	p := &planner{Observation: o, next: o.Cluster.Clone(), out: Decision{Memory: Memory{}}}
+	if o.Cluster.Phase != fleet.Open || o.Cluster.Deleting {
+		return p.out
+	}
+	p.confirmMirrors()
+	p.tendMirrors(nil)
+	if !reflect.DeepEqual(p.next, o.Cluster) {
+		p.out.Record = &p.next
+	}
+	return p.out
+}

@@ -126,12 +126,12 @@ func describe(status ClusterStatus, row message.Summary, block *fleet.Block, pro
 	return status
 }
 
+// errNoFleet keeps the cause out, since its words change from one pass to the next.
 var errNoFleet = errors.New("no operator answers with a quorum of the ledger; the controller's log says more")
 
-// unknown keeps the cause out, since its words change from one pass to the next.
-func unknown(cluster *EtcdCluster) ClusterStatus {
+func unknown(cluster *EtcdCluster, why error) ClusterStatus {
 	s := cluster.Status
-	return describe(s, message.Summary{State: message.Unknown, Generation: fleet.Generation(s.Generation)}, nil, errNoFleet)
+	return describe(s, message.Summary{State: message.Unknown, Generation: fleet.Generation(s.Generation)}, nil, why)
 }
 
 func (c *Controller) report(ctx context.Context, cluster *EtcdCluster, status ClusterStatus) error {

@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,7 +79,9 @@ func (c *Controller) Run(ctx context.Context, client dynamic.Interface) error {
 	c.pods, c.events = kindOf[corev1.Pod](client, c.Namespace, "", "v1", "pods"), kindOf[corev1.Event](client, c.Namespace, "", "v1", "events")
 	c.sets = kindOf[appsv1.StatefulSet](client, c.Namespace, "apps", "v1", "statefulsets")
 	c.claims = kindOf[corev1.PersistentVolumeClaim](client, c.Namespace, "", "v1", "persistentvolumeclaims")
-	if err := c.connect(ctx); err != nil {
+	if err := c.connect(ctx); fleet.ReasonOf(err) != "" {
+		return errors.Join(err, c.reportRefusal(ctx, err))
+	} else if err != nil {
 		return err
 	}
 	defer c.fleet.Close()
@@ -109,12 +112,26 @@ func (c *Controller) connect(ctx context.Context) error {
 	if c.authority, err = pki.LoadAuthority(keys); err != nil {
 		return err
 	}
+	if err := c.claimServices(ctx, operators); err != nil {
+		return err
+	}
 	c.operators = operators.Addresses()
 	if err := c.renew(ctx); err != nil {
 		return err
 	}
 	c.fleet, err = access.Open(c.Dir)
 	return err
+}
+
+// reportRefusal leaves no status that says a cluster is healthy, when the controller will not be there to follow it.
+func (c *Controller) reportRefusal(ctx context.Context, why error) (failures error) {
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	cache.WaitForCacheSync(ctx.Done(), c.clusters.watch(ctx, ""))
+	for _, cluster := range c.clusters.all() {
+		failures = cmp.Or(failures, about(cluster.Name, c.report(ctx, cluster, unknown(cluster, why))))
+	}
+	return failures
 }
 
 // renew replaces the controller's own certificates, and the token.
@@ -148,7 +165,7 @@ func (c *Controller) pass(life context.Context) error {
 	for _, cluster := range c.clusters.all() {
 		work.Go(func() error {
 			if err != nil { // what the status says may no longer be so
-				return about(cluster.Name, c.report(ctx, cluster, unknown(cluster)))
+				return about(cluster.Name, c.report(ctx, cluster, unknown(cluster, errNoFleet)))
 			}
 			return about(cluster.Name, c.tend(ctx, life, cluster, w))
 		})

@@ -26,6 +26,9 @@ const (
 	// yet to make its replica of the ledger. No release owns it, so it outlives an uninstall.
 	fleetSecret, ticketPrefix = "requorum-fleet", "ticket."
 	operatorPort              = "7300"
+	// servicePrefix and a zone name an operator's Service. Those get foundedMark, which tells of the fleet
+	// once every Secret is gone. A claim can't, since a first install makes them before the fleet.
+	servicePrefix, foundedMark = "requorum-operator-", group + "/founded"
 )
 
 // Settings are the chart's values that the operators need. They may change.
@@ -34,17 +37,25 @@ type Settings struct {
 	Clocks               fleet.Clocks
 }
 
-// found returns the fleet's Secret, and makes it if there is none.
+// found returns the fleet's Secret, and makes it if the namespace has never had one.
 func (c *Controller) found(ctx context.Context) (*corev1.Secret, error) {
 	if secret, err := c.secrets.get(ctx, fleetSecret); !apierrors.IsNotFound(err) {
 		return secret, err
 	}
+	if _, err := c.secrets.get(ctx, joinSecret); err == nil {
+		return nil, secretLost("the Secret " + joinSecret)
+	} else if !apierrors.IsNotFound(err) {
+		return nil, err
+	}
 	// Services' addresses stay as pods come and go, and need no DNS server, which may die with a zone.
 	operators, data := hosts.Operator{Peers: map[fleet.OperatorID]string{}, Zones: fleet.OperatorZones{}}, map[string][]byte{}
 	for _, zone := range c.OperatorZones {
-		service, err := c.services.get(ctx, "requorum-operator-"+zone)
+		service, err := c.services.get(ctx, servicePrefix+zone)
 		if err != nil {
 			return nil, err
+		}
+		if metav1.HasAnnotation(service.ObjectMeta, foundedMark) {
+			return nil, secretLost("the Service " + service.Name)
 		}
 		id := fleet.OperatorID("operator-" + zone)
 		operators.Peers[id], operators.Zones[id], data[ticketPrefix+string(id)] = net.JoinHostPort(service.Spec.ClusterIP, operatorPort), zone, []byte("unused")
@@ -67,6 +78,31 @@ func (c *Controller) found(ctx context.Context) (*corev1.Secret, error) {
 	secret := &corev1.Secret{TypeMeta: core("Secret"), ObjectMeta: metav1.ObjectMeta{Name: fleetSecret}, Data: data}
 	slog.Info("founding a fleet", "operators", operators.Peers)
 	return secret, c.secrets.create(ctx, secret)
+}
+
+func secretLost(trace string) error {
+	return fleet.Refuse(fleet.NotFound, "the Secret %s is gone, and %s shows that this namespace has a fleet. Put the Secret back from a backup, or make it again from an operator's disk: "+
+		"key.pem and cert.pem are in its directory authority, and operators.json is the field operator of its part.json. "+
+		"To give up that fleet and all its data instead, uninstall the chart, and delete the claims, the Secret %s and the Services %s*", fleetSecret, trace, joinSecret, servicePrefix)
+}
+
+// claimServices marks the operators' Services as a founded fleet's.
+func (c *Controller) claimServices(ctx context.Context, operators hosts.Operator) error {
+	for _, zone := range operators.Zones {
+		service, err := c.services.get(ctx, servicePrefix+zone)
+		if apierrors.IsNotFound(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if !metav1.HasAnnotation(service.ObjectMeta, foundedMark) {
+			metav1.SetMetaDataAnnotation(&service.ObjectMeta, foundedMark, "true")
+			if err := c.services.update(ctx, service); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // unpack writes the Secret's authority into dir, and returns the operators.

@@ -112,7 +112,7 @@ func TestAStatusSaysWhatIsKnownAndChangesOnlyWithNews(t *testing.T) {
 	troubled := describe(healthy, message.Summary{State: message.Disputed, Unarchived: true}, nil, nil)
 	require.Equal(t, []any{metav1.ConditionFalse, metav1.ConditionTrue}, []any{is(troubled, "BackedUp"), is(troubled, "Disputed")})
 	require.Empty(t, describe(blocked, row, nil, nil).Plan)
-	require.Equal(t, metav1.ConditionUnknown, is(unknown(&EtcdCluster{Status: healthy}), "Available"))
+	require.Equal(t, metav1.ConditionUnknown, is(unknown(&EtcdCluster{Status: healthy}, errNoFleet), "Available"))
 }
 
 func TestASpecHasAFleetFilesTuningAndItsLimits(t *testing.T) {

@@ -1,0 +1,106 @@
+package kubernetes
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"k8s.io/apimachinery/pkg/api/meta"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/client-go/dynamic/fake"
+	"k8s.io/client-go/features"
+	featurestesting "k8s.io/client-go/features/testing"
+	k8stesting "k8s.io/client-go/testing"
+)
+
+// namespace is what the chart makes, on a fake API server, and an EtcdCluster that was last seen healthy.
+type namespace struct {
+	t        *testing.T
+	name     string
+	client   *fake.FakeDynamicClient
+	secrets  *kind[corev1.Secret]
+	services *kind[corev1.Service]
+	clusters *kind[EtcdCluster]
+}
+
+// install gives the Services the addresses from 127.0.0.first on.
+func install(t *testing.T, name string, first int) namespace {
+	featurestesting.SetFeatureDuringTest(t, features.WatchListClient, false) // the fake streams no list
+	client := fake.NewSimpleDynamicClientWithCustomListKinds(runtime.NewScheme(), map[schema.GroupVersionResource]string{
+		{Group: group, Version: "v1alpha1", Resource: "etcdclusters"}: "List", {Group: group, Version: "v1alpha1", Resource: "datalossoverrides"}: "List",
+		{Version: "v1", Resource: "services"}: "List", {Version: "v1", Resource: "secrets"}: "List", {Version: "v1", Resource: "pods"}: "List",
+		{Group: "apps", Version: "v1", Resource: "statefulsets"}: "List",
+	})
+	n := namespace{t, name, client, secretsIn(client, name), kindOf[corev1.Service](client, name, "", "v1", "services"), kindOf[EtcdCluster](client, name, group, "v1alpha1", "etcdclusters")}
+	n.makeServices(first, "a", "b", "c")
+	require.NoError(t, n.clusters.create(t.Context(), &EtcdCluster{
+		TypeMeta: metav1.TypeMeta{APIVersion: group + "/v1alpha1", Kind: "EtcdCluster"}, ObjectMeta: metav1.ObjectMeta{Name: "shop"}, Status: ClusterStatus{State: "Healthy"},
+	}))
+	return n
+}
+
+func (n namespace) makeServices(first int, zones ...string) {
+	for i, zone := range zones {
+		_ = n.services.client.Delete(n.t.Context(), "requorum-operator-"+zone, metav1.DeleteOptions{}) // there may be none
+		require.NoError(n.t, n.services.create(n.t.Context(), &corev1.Service{
+			TypeMeta: core("Service"), ObjectMeta: metav1.ObjectMeta{Name: "requorum-operator-" + zone}, Spec: corev1.ServiceSpec{ClusterIP: fmt.Sprint("127.0.0.", first+i)},
+		}))
+	}
+}
+
+// start runs a controller until it refuses, or is about to make its first pass. So it calls no operator.
+func (n namespace) start() error {
+	ctx, stop := context.WithCancel(n.t.Context())
+	defer stop()
+	n.client.PrependReactor("list", "pods", func(k8stesting.Action) (bool, runtime.Object, error) {
+		stop()
+		return true, nil, context.Canceled
+	})
+	return (&Controller{Namespace: n.name, OperatorZones: []string{"a", "b", "c"}, Dir: n.t.TempDir()}).Run(ctx, n.client)
+}
+
+func (n namespace) secret(name string) *corev1.Secret {
+	secret, err := n.secrets.get(n.t.Context(), name)
+	require.NoError(n.t, err)
+	secret.Namespace = ""
+	return secret
+}
+
+// refuses requires the reason in the error, and in the status.
+func (n namespace) refuses(why string) {
+	require.ErrorContains(n.t, n.start(), why)
+	shop, err := n.clusters.get(n.t.Context(), "shop")
+	require.NoError(n.t, err)
+	require.Equal(n.t, "Unknown", shop.Status.State)
+	require.Contains(n.t, meta.FindStatusCondition(shop.Status.Conditions, "Synced").Message, why)
+}
+
+func TestNoSecondFleetIsFoundedWhenTheSecretIsLost(t *testing.T) {
+	for name, also := range map[string]func(namespace){
+		"alone":                    func(namespace) {},
+		"with the Services' marks": func(n namespace) { n.makeServices(1, "a", "b", "c") },
+		"with every other Secret": func(n namespace) {
+			require.NoError(n.t, n.secrets.client.Delete(n.t.Context(), joinSecret, metav1.DeleteOptions{}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := install(t, "etcd", 1)
+			require.NoError(t, n.start())
+			kept := n.secret(fleetSecret)
+			require.NoError(t, n.secrets.client.Delete(t.Context(), fleetSecret, metav1.DeleteOptions{}))
+			also(n)
+			n.refuses("Put the Secret back")
+			_, err := n.secrets.get(t.Context(), fleetSecret)
+			require.True(t, apierrors.IsNotFound(err))
+
+			require.NoError(t, n.secrets.create(t.Context(), kept))
+			require.NoError(t, n.start())
+			require.Equal(t, kept.Data, n.secret(fleetSecret).Data)
+		})
+	}
+}

@@ -1,4 +1,4 @@
-// Command requorum-kubernetes is the controller, and what prepares an operator's pod. It is a program of
+// Command requorum-kubernetes is the controller, and what prepares the other pods. It is a program of
 // its own, so that no member pays for Kubernetes' libraries.
 package main
 
@@ -65,10 +65,22 @@ func prepareCommand() *cobra.Command {
 	return cmd
 }
 
+func checkCommand() *cobra.Command {
+	var namespace string
+	cmd := &cobra.Command{
+		Use: "check-home DIR JOIN", Short: "Refuse to start in a copy of a fleet's namespace", Args: cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			return kubernetes.CheckHome(namespace, args[1], hosts.Site(args[0]))
+		},
+	}
+	cmd.Flags().StringVar(&namespace, "namespace", "", "the pod's")
+	return cmd
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "requorum-kubernetes", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(controllerCommand(), prepareCommand())
+	root.AddCommand(controllerCommand(), prepareCommand(), checkCommand())
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, "requorum-kubernetes:", err)

@@ -33,6 +33,23 @@ securityContext:
   capabilities: {drop: [ALL]}
 {{- end -}}
 
+{{/* A restored copy keeps what Helm wrote, so a pod asks Kubernetes where it is. */}}
+{{- define "requorum.namespace" -}}
+{name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+{{- end -}}
+
+{{/* The first init container of each pod that would otherwise join the original's fleet from a copy. It takes the chart and the resources. */}}
+{{- define "requorum.checkHome" -}}
+- name: check-home
+  {{- include "requorum.container" (first .) | nindent 2 }}
+  command: [requorum-kubernetes, check-home, /data, /join, "--namespace=$(NAMESPACE)"]
+  env: [{{ include "requorum.namespace" . }}]
+  resources: {{ toJson (last .) }}
+  volumeMounts:
+    - {name: data, mountPath: /data}
+    - {name: join, mountPath: /join, readOnly: true}
+{{- end -}}
+
 {{/* A pod with a disk is never given up on by a timer: its node may only be cut off, and still write. */}}
 {{- define "requorum.stateful" -}}
 tolerations:

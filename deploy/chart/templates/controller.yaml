@@ -21,9 +21,9 @@ spec:
           {{- include "requorum.container" . | nindent 10 }}
           command: [requorum-kubernetes, controller, /tmp/fleet]
           args:
-            - --namespace={{ .Release.Namespace }}
+            - --namespace=$(NAMESPACE)
             - {{ print "--operator-zones=" (include "requorum.operatorZones" .) | quote }}
-          env: [{name: REQUORUM_DIR, value: /tmp/fleet}]
+          env: [{name: REQUORUM_DIR, value: /tmp/fleet}, {{ include "requorum.namespace" . }}]
           resources: {{ toJson .Values.controller.resources }}
           volumeMounts: [{name: tmp, mountPath: /tmp}]
       volumes:

@@ -16,6 +16,7 @@ spec:
       nodeSelector: {{ toJson .Values.gateway.nodeSelector }}
       tolerations: [{operator: Exists}]
       initContainers:
+        {{- include "requorum.checkHome" (list $ $.Values.gateway.resources) | nindent 8 }}
         - name: join
           {{- include "requorum.container" . | nindent 10 }}
           command: [requorum, join, /data, --token-file=/join/token, --gateway, --bind=0.0.0.0]

@@ -26,6 +26,7 @@ spec:
                 topologyKey: kubernetes.io/hostname
                 labelSelector: {matchLabels: {requorum.dev/part: machine}}
       initContainers:
+        {{- include "requorum.checkHome" (list $ $.Values.machines.resources) | nindent 8 }}
         # Each pod joins again, since its address is new. Its node is its rack. Only one pod can have
         # the disk, so the last has stopped.
         - name: join

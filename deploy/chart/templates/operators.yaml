@@ -34,19 +34,19 @@ spec:
       serviceAccountName: requorum-operator
       nodeSelector: {topology.kubernetes.io/zone: {{ $zone | quote }}}
       initContainers:
+        {{- include "requorum.checkHome" (list $ $.Values.operators.resources) | nindent 8 }}
         - name: prepare
           {{- include "requorum.container" $ | nindent 10 }}
           command: [requorum-kubernetes, prepare-operator, /data, operator-{{ $zone }}]
           args:
-            - --namespace={{ $.Release.Namespace }}
+            - --namespace=$(NAMESPACE)
             - --clocks={{ $.Values.clocks }}
             - {{ print "--backup-url=" (include "requorum.backupURL" $) | quote }}
+          env: [{{ include "requorum.namespace" $ }}]
           resources: {{ toJson $.Values.operators.resources }}
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: tmp, mountPath: /tmp}
-            # It is here only so that the pod waits until the controller has founded the fleet.
-            - {name: join, mountPath: /join, readOnly: true}
       containers:
         - name: operator
           {{- include "requorum.container" $ | nindent 10 }}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"sync"
 	"time"
@@ -55,6 +56,8 @@ type Controller struct {
 	claims    *kind[corev1.PersistentVolumeClaim]
 
 	authority *pki.Authority
+	// home is what joinSecret has besides the token.
+	home      map[string][]byte
 	operators []string
 	fleet     *access.Client
 	renewed   time.Time
@@ -115,7 +118,7 @@ func (c *Controller) connect(ctx context.Context) error {
 	if err := c.claimServices(ctx, operators); err != nil {
 		return err
 	}
-	c.operators = operators.Addresses()
+	c.operators, c.home = operators.Addresses(), map[string][]byte{homeKey: []byte(c.Namespace), authorityKey: secret.Data["cert.pem"]}
 	if err := c.renew(ctx); err != nil {
 		return err
 	}
@@ -144,6 +147,7 @@ func (c *Controller) renew(ctx context.Context) error {
 		return err
 	}
 	secret := &corev1.Secret{TypeMeta: core("Secret"), ObjectMeta: metav1.ObjectMeta{Name: joinSecret}, Data: map[string][]byte{"token": []byte(token)}}
+	maps.Copy(secret.Data, c.home)
 	if err = c.secrets.update(ctx, secret); apierrors.IsNotFound(err) {
 		err = c.secrets.create(ctx, secret)
 	}

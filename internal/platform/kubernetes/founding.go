@@ -86,25 +86,6 @@ func secretLost(trace string) error {
 		"To give up that fleet and all its data instead, uninstall the chart, and delete the claims, the Secret %s and the Services %s*", fleetSecret, trace, joinSecret, servicePrefix)
 }
 
-// claimServices marks the operators' Services as a founded fleet's.
-func (c *Controller) claimServices(ctx context.Context, operators hosts.Operator) error {
-	for _, zone := range operators.Zones {
-		service, err := c.services.get(ctx, servicePrefix+zone)
-		if apierrors.IsNotFound(err) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		if !metav1.HasAnnotation(service.ObjectMeta, foundedMark) {
-			metav1.SetMetaDataAnnotation(&service.ObjectMeta, foundedMark, "true")
-			if err := c.services.update(ctx, service); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // unpack writes the Secret's authority into dir, and returns the operators.
 func unpack(secret *corev1.Secret, dir pki.Dir) (operators hosts.Operator, err error) {
 	err = errors.Join(

@@ -3,6 +3,8 @@ package kubernetes
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +18,9 @@ import (
 	"k8s.io/client-go/features"
 	featurestesting "k8s.io/client-go/features/testing"
 	k8stesting "k8s.io/client-go/testing"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/hosts"
 )
 
 // namespace is what the chart makes, on a fake API server, and an EtcdCluster that was last seen healthy.
@@ -103,4 +108,41 @@ func TestNoSecondFleetIsFoundedWhenTheSecretIsLost(t *testing.T) {
 			require.Equal(t, kept.Data, n.secret(fleetSecret).Data)
 		})
 	}
+}
+
+// checkHome is the first step of a pod with that disk.
+func (n namespace) checkHome(disk hosts.Site) error {
+	join := n.t.TempDir()
+	for key, value := range n.secret(joinSecret).Data {
+		require.NoError(n.t, os.WriteFile(filepath.Join(join, key), value, 0o600))
+	}
+	return CheckHome(n.name, join, disk)
+}
+
+func TestNothingRunsInACopyOfTheNamespace(t *testing.T) {
+	original, operator, empty := install(t, "etcd", 1), hosts.Site(t.TempDir()), hosts.Site(t.TempDir())
+	require.NoError(t, original.start())
+	require.NoError(t, PrepareOperator(t.Context(), original.client, Settings{Namespace: "etcd", Clocks: fleet.ClocksMayStop}, operator, "operator-a"))
+
+	copied := install(t, "copy", 11)
+	for _, name := range []string{fleetSecret, joinSecret} {
+		require.NoError(t, copied.secrets.create(t.Context(), original.secret(name)))
+	}
+	copied.refuses("requorum-operator-a at 127.0.0.1")
+	for _, disk := range []hosts.Site{operator, empty} {
+		require.NoError(t, original.checkHome(disk))
+		require.ErrorContains(t, copied.checkHome(disk), "a copy from namespace etcd")
+	}
+
+	onlyDisks := install(t, "disks", 21)
+	require.NoError(t, onlyDisks.start())
+	require.NoError(t, onlyDisks.checkHome(empty))
+	require.ErrorContains(t, onlyDisks.checkHome(operator), "of another fleet")
+
+	original.makeServices(31, "a", "b")
+	require.NoError(t, original.start(), "one Service is enough to show whose the fleet is")
+
+	copied.makeServices(1, "a", "b", "c")
+	require.NoError(t, copied.start(), "the addresses are free only once the original is gone")
+	require.NoError(t, copied.checkHome(operator))
 }

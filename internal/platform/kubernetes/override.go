@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"slices"
+	"time"
 
 	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
@@ -17,6 +18,14 @@ import (
 func (c *Controller) give(ctx context.Context, o *DataLossOverride) error {
 	if o.Status.Outcome != "" {
 		return nil
+	}
+	next := *o
+	if o.Status.Message == "" { // the next pass goes on
+		before, err := c.precedent(ctx, o)
+		if next.Status.Message = before; err != nil {
+			return err
+		}
+		return c.overrides.update(ctx, &next, "status")
 	}
 	dir, err := os.MkdirTemp("", "requorum-override")
 	if err != nil {
@@ -36,17 +45,14 @@ func (c *Controller) give(ctx context.Context, o *DataLossOverride) error {
 	if refusal != nil && fleet.ReasonOf(refusal) == "" {
 		return refusal
 	}
-	next := *o
 	next.Status.Outcome, next.Status.Message = "Accepted", "The fleet has recorded it."
 	if refusal != nil {
 		// An earlier try may have been carried out before its answer was written down.
-		given, err := access.Read(ctx, author, api.ListOverrides, rpc.None{})
+		now, err := c.precedent(ctx, o)
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(given, func(g fleet.Override) bool {
-			return g.Cluster == request.Cluster && g.Plan == request.Plan && g.By == o.Spec.Author
-		}) {
+		if now == o.Status.Message || now == noPrecedent {
 			next.Status.Outcome, next.Status.Message = "Refused", refusal.Error()
 		}
 	}
@@ -55,4 +61,18 @@ func (c *Controller) give(ctx context.Context, o *DataLossOverride) error {
 	}
 	c.tell(ctx, o.TypeMeta, o.ObjectMeta, true, next.Status.Outcome, next.Status.Message)
 	return nil
+}
+
+const noPrecedent = "It is being put to the fleet."
+
+// precedent names the fleet's last record of the same decision by the same author. It is written down before
+// the first try, so that such a record is not taken for this object's.
+func (c *Controller) precedent(ctx context.Context, o *DataLossOverride) (string, error) {
+	given, err := access.Read(ctx, c.fleet, api.ListOverrides, rpc.None{})
+	for _, g := range slices.Backward(given) {
+		if string(g.Cluster) == o.Spec.Cluster && g.Plan == o.Spec.Plan && g.By == o.Spec.Author {
+			return "It is being put to the fleet, which has one like it from " + g.At.UTC().Format(time.RFC3339Nano), err
+		}
+	}
+	return noPrecedent, err
 }

@@ -1,0 +1,55 @@
+package kubernetes
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/runtime"
+	k8stesting "k8s.io/client-go/testing"
+
+	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/fleet"
+)
+
+func TestAnOverrideIsAcceptedOnlyIfItselfWasRecorded(t *testing.T) {
+	s := startShop(t, map[string]any{})
+	s.overrides = kindOf[DataLossOverride](s.client, "etcd", group, "v1alpha1", "datalossoverrides")
+	s.operators, s.authority = []string{s.bed.Address}, s.bed.Authority
+	s.bed.Find(admintest.Blocked("shop", fleet.NotFound, "z0r0m0", "z1r0m0", "z2r0m0"))
+	// passes returns the outcome after as many as it takes, unless each fails.
+	passes := func(name string) string {
+		for range 3 {
+			o, err := s.overrides.get(t.Context(), name)
+			require.NoError(t, err)
+			if o.Status.Outcome != "" {
+				return o.Status.Outcome
+			}
+			_ = s.give(t.Context(), o) // the next pass tries again
+		}
+		return ""
+	}
+	for _, name := range []string{"first", "again"} {
+		require.NoError(t, s.overrides.create(t.Context(), &map[string]any{
+			"apiVersion": group + "/v1alpha1", "kind": "DataLossOverride", "metadata": map[string]any{"name": name},
+			"spec": map[string]any{"cluster": "shop", "plan": "p-shop", "reason": "a fire", "author": "dana", "confirmedStopped": true},
+		}))
+	}
+
+	away := true
+	s.client.PrependReactor("update", "datalossoverrides", func(k8stesting.Action) (bool, runtime.Object, error) {
+		return away && s.bed.Record("shop").Override != nil, nil, errors.New("the API server is away")
+	})
+	require.Empty(t, passes("first"))
+	record, err := s.bed.Store.Get(t.Context(), "shop")
+	require.NoError(t, err)
+	require.NotNil(t, record.Override)
+	record.Override, record.Phase = nil, fleet.Open
+	_, err = s.bed.Store.Put(t.Context(), record, nil)
+	require.NoError(t, err)
+	s.bed.Find(admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0"))
+
+	away = false
+	require.Equal(t, "Accepted", passes("first"), "it was carried out before its answer was written down")
+	require.Equal(t, "Refused", passes("again"))
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/api/meta"
@@ -63,13 +64,35 @@ func (c *Controller) sync(ctx context.Context, cluster *EtcdCluster, w world, st
 	case status.isNamesake(row):
 		// To follow it unasked would put it under this object's deletion policy, and give its keys to the old one's clients.
 		return fleet.Refuse(fleet.NotFound, "the fleet no longer has this cluster, but another of its name. To take that over, delete this EtcdCluster and create it again")
-	case status.ObservedGeneration != cluster.Generation || status.UID == "":
-		err = c.apply(ctx, cluster, status)
+	case status.ObservedGeneration != cluster.Generation || status.UID == "" || !status.appliedSince(w.rebuilt):
+		if err = c.apply(ctx, cluster, status); err == nil {
+			status.noteApplied(w.rebuilt)
+		}
 	}
 	if err != nil || !exists {
 		return err
 	}
 	return c.expose(ctx, cluster, w.routes[name].Port, status)
+}
+
+// reapplied is the condition that names the last rebuild of the ledger since which the spec has been applied.
+// A rebuild may bring back an older spec, or none.
+const reapplied = "Reapplied"
+
+func sinceRebuild(at time.Time) string {
+	return "The spec has been applied since the ledger's rebuild of " + at.UTC().Format(time.RFC3339Nano)
+}
+
+func (s ClusterStatus) appliedSince(rebuilt time.Time) bool {
+	noted := meta.FindStatusCondition(s.Conditions, reapplied)
+	return rebuilt.IsZero() || noted != nil && noted.Message == sinceRebuild(rebuilt)
+}
+
+func (s *ClusterStatus) noteApplied(rebuilt time.Time) {
+	if !rebuilt.IsZero() {
+		s.Conditions = slices.Clone(s.Conditions)
+		meta.SetStatusCondition(&s.Conditions, metav1.Condition{Type: reapplied, Status: metav1.ConditionTrue, Reason: "LedgerRebuilt", Message: sinceRebuild(rebuilt)})
+	}
 }
 
 // apply makes or changes the cluster. It adopts one of that name which an earlier EtcdCluster left.

@@ -20,6 +20,7 @@ import (
 
 	"requorum/internal/cli/access"
 	"requorum/internal/control/admin/admintest"
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/platform/hosts"
@@ -78,7 +79,10 @@ func (s shop) step() error {
 	}
 	view, err := s.fleet.Overview(ctx)
 	require.NoError(s.t, err)
+	rebuilt, err := s.lastRebuild(ctx)
+	require.NoError(s.t, err)
 	return s.tend(ctx, ctx, s.object(), world{
+		rebuilt:  rebuilt,
 		clusters: map[fleet.ClusterName]message.Summary{"shop": view.Clusters[0]}, routes: map[fleet.ClusterName]hosts.Route{"shop": {Port: 20000}},
 	})
 }
@@ -219,4 +223,26 @@ func TestAnObjectIsNotGivenANamesakeOfItsCluster(t *testing.T) {
 	require.Equal(t, []any{"uid-shop", "Unknown", 0, 3}, []any{status.UID, status.State, status.Voters, s.bed.Record("shop").Spec.Members})
 	require.Contains(t, meta.FindStatusCondition(status.Conditions, "Synced").Message, "another of its name")
 	require.Equal(t, old, s.secret())
+}
+
+func TestASpecIsAppliedAgainOnceAfterEachRebuildOfTheLedger(t *testing.T) {
+	s := startShop(t, map[string]any{"priority": int64(7)})
+	s.steps(1)
+	// priorityAfter gives the record another priority, and the list of overrides an entry, as a rebuild does.
+	priorityAfter := func(entry *fleet.Override) int {
+		record, err := s.bed.Store.Get(t.Context(), "shop")
+		require.NoError(t, err)
+		for _, record.Override = range []*fleet.Override{entry, nil} {
+			record.Spec.Priority = 1
+			record, err = s.bed.Store.Put(t.Context(), record, nil)
+			require.NoError(t, err)
+		}
+		s.rebuildsRead = time.Time{}
+		s.steps(1)
+		return s.bed.Record("shop").Spec.Priority
+	}
+	for range 2 {
+		require.Equal(t, 1, priorityAfter(nil), "a priority that a person gave with the command stands")
+		require.Equal(t, 7, priorityAfter(&fleet.Override{Cluster: ledger.OverrideOfLedger, At: time.Now()}))
+	}
 }

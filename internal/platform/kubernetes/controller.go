@@ -20,6 +20,7 @@ import (
 	"k8s.io/client-go/tools/cache"
 
 	"requorum/internal/cli/access"
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/platform/hosts"
@@ -35,6 +36,8 @@ const (
 	// the controller by a day.
 	joinSecret, tokenLife = "requorum-join", 25 * time.Hour
 	renewEvery            = time.Hour
+	// Rebuilds are in the list of every override, which is too long to read on each pass.
+	readRebuildsEvery = 10 * time.Second
 	// person is who the fleet's records say that the controller is.
 	person = "kubernetes"
 )
@@ -62,6 +65,8 @@ type Controller struct {
 	fleet     *access.Client
 	renewed   time.Time
 	stuck     stuck
+	// rebuilt is as in world, and was read at rebuildsRead.
+	rebuilt, rebuildsRead time.Time
 	// deleting has the UIDs of the EtcdClusters whose last backups are being taken.
 	deleting sync.Map
 }
@@ -72,6 +77,8 @@ type world struct {
 	clusters map[fleet.ClusterName]message.Summary
 	routes   map[fleet.ClusterName]hosts.Route
 	machines []hosts.MachineState
+	// rebuilt is when the ledger was last rebuilt, or zero.
+	rebuilt time.Time
 }
 
 // Run founds the fleet if need be, and then works until ctx ends.
@@ -196,6 +203,9 @@ func (c *Controller) look(ctx context.Context) (w world, err error) {
 	if w.machines, err = access.Read(ctx, c.fleet, hosts.ListMachines, rpc.None{}); err != nil {
 		return w, err
 	}
+	if w.rebuilt, err = c.lastRebuild(ctx); err != nil {
+		slog.Warn("could not read whether the ledger was rebuilt", "error", err) // nothing else waits for that
+	}
 	routes, err := access.Read(ctx, c.fleet, hosts.GetRoutes, 0)
 	if err != nil {
 		return w, err
@@ -209,6 +219,23 @@ func (c *Controller) look(ctx context.Context) (w world, err error) {
 		w.routes[route.Cluster] = route
 	}
 	return w, err
+}
+
+func (c *Controller) lastRebuild(ctx context.Context) (time.Time, error) {
+	if time.Since(c.rebuildsRead) < readRebuildsEvery {
+		return c.rebuilt, nil
+	}
+	given, err := access.Read(ctx, c.fleet, api.ListOverrides, rpc.None{})
+	if err != nil {
+		return time.Time{}, err
+	}
+	c.rebuilt, c.rebuildsRead = time.Time{}, time.Now()
+	for _, g := range given {
+		if g.Cluster == ledger.OverrideOfLedger {
+			c.rebuilt = g.At
+		}
+	}
+	return c.rebuilt, nil
 }
 
 // tell records an event. One that is lost does no harm.

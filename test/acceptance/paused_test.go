@@ -38,23 +38,35 @@ func TestAPauseOfTheFleetHidesNeitherItselfNorABlockedCluster(t *testing.T) {
 
 func TestAPausedClusterWithAQuorumOutlivesItsKeepers(t *testing.T) {
 	t.Parallel()
-	u := up(t, "mirror: all\nrebalance: false\nclusters: [{name: shop, layout: [z0, z1, z2]}]\n")
-	etcdctl := u.etcdctl()
-	var before fleet.Cluster
-	u.eventually(func(t *assert.CollectT) {
-		before = report[access.Explanation](t, u, "explain", "shop").Record
-		require.Len(t, before.InForce(before.Generation), 3)
-	})
-	u.run("pause", "--fleet", "--reason", "firmware")
+	for name, c := range map[string]struct {
+		file    string
+		mirrors int
+	}{
+		"every voter is mirrored": {"mirror: all\nclusters: [{name: shop, layout: [z0, z1, z2]}]\n", 3},
+		"two zones":               {"topology: {zones: 2, operatorZones: 3}\nclusters: [{name: shop, layout: [z0, z0, z1]}]\n", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := up(t, "rebalance: false\n"+c.file)
+			etcdctl := u.etcdctl()
+			var before fleet.Cluster
+			u.eventually(func(t *assert.CollectT) {
+				before = report[access.Explanation](t, u, "explain", "shop").Record
+				require.Len(t, before.Mirrors, c.mirrors)
+				require.Len(t, before.InForce(before.Generation), c.mirrors)
+			})
+			u.run("pause", "--fleet", "--reason", "firmware")
 
-	zone, _, _ := strings.Cut(string(before.Mirrors[0].Keeper), "r")
-	u.run("sim", "kill", zone, "--volumes", "unreachable")
-	u.eventually(func(t *assert.CollectT) { require.NoError(t, etcdctl("put", "kept", "yes").Run()) })
+			zone, _, _ := strings.Cut(string(before.Mirrors[0].Keeper), "r")
+			u.run("sim", "kill", zone, "--volumes", "unreachable")
+			u.eventually(func(t *assert.CollectT) { require.NoError(t, etcdctl("put", "kept", "yes").Run()) })
 
-	after := report[access.Explanation](t, u, "explain", "shop").Record
-	require.Equal(t, before.Generation, after.Generation)
-	require.Len(t, after.Members, 3, "nothing is repaired")
-	for _, mirror := range after.Mirrors {
-		require.NotNil(t, before.Mirror(mirror.ID), "no mirror is made")
+			after := report[access.Explanation](t, u, "explain", "shop").Record
+			require.Equal(t, before.Generation, after.Generation)
+			require.Len(t, after.Members, 3, "nothing is repaired")
+			for _, mirror := range after.Mirrors {
+				require.NotNil(t, before.Mirror(mirror.ID), "no mirror is made")
+			}
+		})
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"requorum/internal/core/plan"
 )
 
-// unstallPaused lets a paused cluster serve on when it is down only for a mirror. No worker looks at such a cluster.
+// unstallPaused frees the members of paused clusters that wait for a mirror. No worker looks at such a cluster.
 // A stall that is over by the next round costs no mirror, since none is made until the pause ends.
 func (o *Operator) unstallPaused(ctx context.Context) {
 	var before map[fleet.ClusterUID]bool
@@ -25,7 +25,7 @@ func (o *Operator) unstallPaused(ctx context.Context) {
 			if o.pauseOf(r.Cluster) == nil || o.peers.owner(r.Spec.Name) != o.id || r.Phase != fleet.Open {
 				continue
 			}
-			if s := o.hints.survey(r.Cluster); s.stalled && s.down() && !s.stricken() {
+			if s := o.hints.survey(r.Cluster); s.stalled && !s.stricken() {
 				if stalled[r.UID] = true; before[r.UID] {
 					record := ledger.Record{Cluster: r.Clone(), Version: r.Version}
 					looks.Go(func() error { return newWorker(o, record.Spec.Name).unstall(ctx, record) })

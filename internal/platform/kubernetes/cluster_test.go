@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/meta"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -245,4 +247,30 @@ func TestASpecIsAppliedAgainOnceAfterEachRebuildOfTheLedger(t *testing.T) {
 		require.Equal(t, 1, priorityAfter(nil), "a priority that a person gave with the command stands")
 		require.Equal(t, 7, priorityAfter(&fleet.Override{Cluster: ledger.OverrideOfLedger, At: time.Now()}))
 	}
+}
+
+// Statuses can take a slow API server a minute, and by then the fleet may no longer be able to spare a pod.
+func TestAPodIsReplacedBeforeAnyStatusIsWritten(t *testing.T) {
+	s := startShop(t, map[string]any{})
+	s.pods, s.sets = kindOf[corev1.Pod](s.client, "etcd", "", "v1", "pods"), new(kind[appsv1.StatefulSet])
+	s.overrides = new(kind[DataLossOverride])
+	for _, store := range []*cache.Store{&s.pods.store, &s.sets.store, &s.overrides.store, &s.clusters.store} {
+		*store = cache.NewStore(cache.MetaNamespaceKeyFunc)
+	}
+	outdated := pod("m", "machine", "old", corev1.PodReady, rejoined)
+	outdated.Spec.ReadinessGates = []corev1.PodReadinessGate{{ConditionType: rejoined}}
+	require.NoError(t, s.pods.store.Add(outdated))
+	require.NoError(t, s.sets.store.Add(&appsv1.StatefulSet{
+		ObjectMeta: metav1.ObjectMeta{Name: "set"}, Spec: appsv1.StatefulSetSpec{Replicas: new(int32(1))}, Status: appsv1.StatefulSetStatus{UpdateRevision: "new"},
+	}))
+	for i := range 2 * clustersAtOnce {
+		require.NoError(t, s.clusters.store.Add(&EtcdCluster{ObjectMeta: metav1.ObjectMeta{Name: fmt.Sprint("gone-", i)}, Status: ClusterStatus{UID: "gone"}}))
+	}
+	s.client.PrependReactor("*", "*", func(k8stesting.Action) (bool, runtime.Object, error) {
+		return true, &unstructured.Unstructured{}, errors.New("too slow")
+	})
+	s.client.ClearActions()
+	require.Error(t, s.act(t.Context(), t.Context(), worldWith(message.Healthy, "192.0.2.1"), nil))
+	require.Len(t, s.client.Actions(), 1+2*clustersAtOnce)
+	require.Equal(t, "eviction", s.client.Actions()[0].GetSubresource())
 }

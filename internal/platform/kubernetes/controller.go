@@ -171,6 +171,16 @@ func (c *Controller) pass(life context.Context) error {
 		return err
 	}
 	w, err := c.look(ctx)
+	return c.act(ctx, life, w, err)
+}
+
+// act does a pass's work. With err set, nothing is known of the fleet.
+func (c *Controller) act(ctx, life context.Context, w world, err error) error {
+	failures := err
+	if err == nil {
+		// These rest on the fleet being as it was seen, so they don't wait behind thousands of statuses.
+		failures = errors.Join(c.pace(ctx, w), c.reseat(ctx, c.pods.all(), w, time.Now()))
+	}
 	var work errgroup.Group
 	work.SetLimit(clustersAtOnce)
 	for _, cluster := range c.clusters.all() {
@@ -183,12 +193,12 @@ func (c *Controller) pass(life context.Context) error {
 	}
 	if err != nil {
 		c.stuck = stuck{}
-		return errors.Join(err, work.Wait())
+		return errors.Join(failures, work.Wait())
 	}
 	for _, override := range c.overrides.all() {
 		work.Go(func() error { return about(override.Name, c.give(ctx, override)) })
 	}
-	return errors.Join(c.pace(ctx, w), c.reseat(ctx, c.pods.all(), w, time.Now()), work.Wait())
+	return errors.Join(failures, work.Wait())
 }
 
 // about passes over a write that was made from an old copy. The next pass has a newer one.

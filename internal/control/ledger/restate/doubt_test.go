@@ -89,6 +89,17 @@ func TestAVolumesCopyRestoresWhatOnlyTheLedgerKnew(t *testing.T) {
 	require.GreaterOrEqual(t, c.NextGeneration(), fleet.Generation(1002))
 }
 
+func TestOnlyTheLedgerSaysWhetherAClusterIsPaused(t *testing.T) {
+	pause := &fleet.Pause{Reason: "firmware"}
+	for _, c := range []struct{ copied, left *fleet.Pause }{{copied: pause}, {left: pause}} {
+		copied, left := running(2, 2), running(1, 3)
+		copied.Pause, left.Pause = c.copied, c.left
+		found := []Finding{noted(holding(1, 2, 2), copied), holding(2, 2, 2)}
+		require.Equal(t, c.left, restated(left, found).Pause)
+		require.Nil(t, restated(nameOnly, found).Pause)
+	}
+}
+
 func TestTheNextGenerationAndRevisionAreAboveABackups(t *testing.T) {
 	c := with(nameOnly, Findings{Volumes: whole(1, 3), Stored: backedUp(5, 50)})
 	require.EqualValues(t, 1005, c.NextGeneration())

@@ -181,8 +181,9 @@ func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) flee
 		}
 	}
 	c := newest.Record.Clone()
+	c.Pause = nil // no copy is made when a pause ends
 	if was := left.Record; was.UID == uid || was.UID == fleet.UnknownUID(f.Name) && mayHold(was, uid) {
-		c.Deleting = c.Deleting || was.Deleting
+		c.Deleting, c.Pause = c.Deleting || was.Deleting, was.Pause
 	}
 	return c
 }

@@ -138,7 +138,7 @@ func (p *planner) keepStalled(m fleet.Member) {
 // sector that can't be read. With no idea of the size it is not judged.
 func (p *planner) neverBoots(m fleet.Member) bool {
 	s, known, bytes := p.Volumes[m.Volume], p.Cluster.Phase == fleet.Opening, p.Cluster.Origin.Bytes
-	if s.Member == nil || s.Member.Booted || s.Agent == nil || p.uncompared(m) {
+	if s.Member == nil || s.Member.Booted || s.Agent == nil || p.uncompared(m) || p.fillsMirror(m) {
 		return false
 	}
 	for _, other := range p.Volumes {

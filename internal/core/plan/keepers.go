@@ -114,7 +114,7 @@ func (p *planner) flaws(keeper, of cover.Place) []int {
 // late reports whether a lone voter has waited so long for a mirror that another is tried beside it, in
 // another zone. It may be cut off from its keeper, and nothing shows that but the wait.
 func (p *planner) late(mirror fleet.Mirror) bool {
-	return len(votersOf(p.Cluster)) == 1 && mirror.State == fleet.Attaching && p.status(mirror).Waited >= lateMirror
+	return len(votersOf(p.Cluster)) == 1 && mirror.State == fleet.Attaching && p.status(mirror).Waited >= lateMirror && !p.filling(mirror)
 }
 
 // held returns the mirror on record that an offer stands for, or nil.

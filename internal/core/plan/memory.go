@@ -98,6 +98,8 @@ const (
 	indexBytesPerSecond = 30 << 20
 	// bootBytesPerSecond: four members boot at once from one slow disk.
 	bootBytesPerSecond = 10 << 20
+	// fillBytesPerSecond: a keeper takes in and syncs a save, at worst. Its member's link waits as long.
+	fillBytesPerSecond = 4 << 20
 	// bootPerMiB: etcd boots from a database that it already has, typically.
 	bootPerMiB = 2500 * time.Microsecond
 )

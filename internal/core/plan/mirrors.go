@@ -61,7 +61,20 @@ func (p *planner) status(mirror fleet.Mirror) message.MirrorStatus {
 // broken reports whether a mirror holds its member up, or never will be of use.
 func (p *planner) broken(mirror fleet.Mirror) bool {
 	keeper, s := p.Machines[mirror.Keeper], p.status(mirror)
-	return keeper.ID == "" || keeper.Silent || s.Lost || s.Stalls && (keeper.Suspect || s.Waited >= stallGrace) || s.Waited >= attachGrace
+	overdue := s.Stalls && (keeper.Suspect || s.Waited >= stallGrace) || s.Waited >= attachGrace
+	return keeper.ID == "" || keeper.Silent || s.Lost || overdue && !p.filling(mirror)
+}
+
+// filling reports whether a lone voter's mirror is still within the time that a large save may take. The voter can't
+// do without a mirror, and any other would be sent as much from the start.
+func (p *planner) filling(mirror fleet.Mirror) bool {
+	s := p.status(mirror)
+	return len(votersOf(p.Cluster)) == 1 && s.Waited < timeFor(s.Sending, fillBytesPerSecond)
+}
+
+// fillsMirror reports whether that is what a member waits for.
+func (p *planner) fillsMirror(m fleet.Member) bool {
+	return slices.ContainsFunc(p.mirrorsOf(m, fleet.Attaching, fleet.InForce), p.filling)
 }
 
 // confirmMirrors records what the members say of their mirrors. It comes before the rest of a pass.

@@ -36,6 +36,8 @@ type link struct {
 	ahead, full, sealed bool
 	base                fleet.Index
 	problem             string
+	// aligning is the size of the entries in the save that aligns it, until that is answered or the link fails.
+	aligning int64
 	// held is where its last answered save ended. lost is set while its keeper lacks that.
 	held fleet.Position
 	lost bool
@@ -73,7 +75,7 @@ func (s *Set) fail(l *link, err error) {
 	s.mu.Lock()
 	lost := fleet.ReasonOf(err) == fleet.Empty
 	first := l.problem == "" || lost && !l.lost
-	l.problem, l.lost = err.Error(), l.lost || lost
+	l.problem, l.lost, l.aligning = err.Error(), l.lost || lost, 0
 	s.mu.Unlock()
 	if first {
 		slog.Warn("a mirror does not answer", "mirror", l.ID, "error", err)
@@ -147,7 +149,26 @@ func (s *Set) align(l *link, theirs mirror.Hello, starting bool) (save mirror.Sa
 	if save.Entries, err = s.entries(save.After.Index); err == nil && !l.binds {
 		l.binds, l.since = true, time.Now()
 	}
+	l.aligning = sizeOf(save)
 	return save, s.count, err
+}
+
+// onItsWay is the size of the entries that a link is busy with.
+func (s *Set) onItsWay(l *link) (bytes int64) {
+	if l.aligning > 0 || l.synced == 0 || l.problem != "" {
+		return l.aligning
+	}
+	for mark := l.synced + 1; mark <= s.count; mark++ {
+		bytes += sizeOf(s.recent[mark%window])
+	}
+	return bytes
+}
+
+func sizeOf(save mirror.Save) (bytes int64) {
+	for _, e := range save.Entries {
+		bytes += int64(len(e.Data))
+	}
+	return bytes
 }
 
 // unansweredEndsAt reports whether a save whose answer may have been lost ends at an entry.
@@ -188,7 +209,7 @@ func (s *Set) listen(l *link, salt saves.Salt, in io.Reader, sent <-chan sending
 		}
 		news := l.synced == 0 || l.full != answer.Full || l.problem != ""
 		l.synced, l.base, l.full, l.problem = max(l.synced, save.count), answer.Base, answer.Full, ""
-		l.held, l.lost, l.since = save.last, false, time.Now()
+		l.held, l.lost, l.since, l.aligning = save.last, false, time.Now(), 0
 		s.moved.Broadcast()
 		s.mu.Unlock()
 		if news {

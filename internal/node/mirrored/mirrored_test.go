@@ -41,6 +41,18 @@ type machine struct {
 	life     context.Context
 	kill     context.CancelFunc
 	standing mirror.Standing
+	// slow is how long each save takes to reach it.
+	slow time.Duration
+}
+
+type slowLink struct {
+	net.Conn
+	takes time.Duration
+}
+
+func (l slowLink) Write(p []byte) (int, error) {
+	time.Sleep(l.takes)
+	return l.Conn.Write(p)
 }
 
 func newMachine(t *testing.T) *machine {
@@ -81,7 +93,7 @@ func (m *machine) dial(_ context.Context, _ string, ref mirror.Ref) (io.ReadWrit
 	}
 	near, far := net.Pipe()
 	go m.keeper.Serve(m.life, ref, far) //nolint:errcheck // the member hears why
-	return near, nil
+	return slowLink{near, m.slow}, nil
 }
 
 // member stands in for Raft's loop: it saves, and only then appends to the log in memory.
@@ -413,4 +425,27 @@ func TestOnlyALeadersEntriesAreSavedAhead(t *testing.T) {
 			require.False(t, counts(m.save(t, c.save)), name)
 		})
 	}
+}
+
+func TestAStatusSaysHowMuchIsOnItsWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newMachine(t)
+		m := boot(t, k, blank(three), nil, fleet.MirrorNotes{})
+		require.True(t, counts(m.put(t, 1, "a long tail")))
+		sending := func() int64 {
+			synctest.Wait()
+			return m.Status()[0].Sending
+		}
+		k.slow = time.Second
+		m.Note(self, noted)
+		require.EqualValues(t, len("a long tail"), sending())
+		require.NoError(t, m.Aligned(t.Context()))
+		require.Zero(t, sending())
+
+		m.put(t, 1, "more")
+		require.EqualValues(t, len("more"), sending())
+		k.stop()
+		time.Sleep(2 * k.slow)
+		require.Zero(t, sending(), "a link that has failed is busy with nothing")
+	})
 }

@@ -238,7 +238,7 @@ func (s *Set) Status() (all []message.MirrorStatus) {
 	for _, l := range s.links {
 		status := message.MirrorStatus{ID: l.ID, Aligned: l.synced > 0, Ahead: l.ahead, Sealed: l.sealed, Lost: l.lost, Base: l.base, Full: l.full, Problem: l.problem}
 		if l.synced < s.count {
-			status.Waited, status.Stalls = time.Since(l.since), l.binds
+			status.Waited, status.Stalls, status.Sending = time.Since(l.since), l.binds, s.onItsWay(l)
 		}
 		all = append(all, status)
 	}

@@ -74,9 +74,6 @@ func planCommand(g *globals) *cobra.Command {
 				if p.overridable() && look.Record.Override == nil {
 					p.Leases = leasesOf(ctx, client, p, revoke, blocked)
 				}
-				if p.Block != nil && !blocked && look.Record.Override == nil && !look.BackupsUnchecked {
-					p.ArchivedRevision = archivedBeyond(ctx, client, refOf(look.Record), reachedByOverride(look))
-				}
 				return p, err
 			})
 			if err != nil {
@@ -122,6 +119,9 @@ func planOf(a message.Assessment, now time.Time) shownPlan {
 	}
 	if a.Block != nil {
 		p.ID, p.Options = a.Block.Plan, optionsOf(a, now)
+		if a.ArchivedRevision > max(reachedByOverride(a), 1) {
+			p.ArchivedRevision = a.ArchivedRevision
+		}
 	}
 	if p.overridable() {
 		p.NeedsConfirmStopped, p.Fence = a.Fence.Kind == fence.NeedsWord, a.Fence.Why

@@ -26,18 +26,6 @@ func refTo(ctx context.Context, client *access.Client, name, uid string) (messag
 	return refOf(history.Record), err
 }
 
-// archivedBeyond returns the newest revision that can be restored, if it is later than another. A store
-// that is slow to say must not hold up a plan.
-func archivedBeyond(ctx context.Context, client *access.Client, ref message.ClusterRef, revision fleet.Revision) fleet.Revision {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	eras, err := access.Await(ctx, client, api.ListEras, ref)
-	if n := len(eras); err == nil && n > 0 && eras[n-1].To.Revision > max(revision, 1) {
-		return eras[n-1].To.Revision
-	}
-	return 0
-}
-
 const uidHelp = "the `UID` of a deleted cluster, as delete printed it"
 
 type restorable struct {

@@ -14,30 +14,22 @@ import (
 // archiveTimeout is for a listing of a day's segments.
 const archiveTimeout = 15 * time.Second
 
-// listedArchive is how far the store last said that it can take a cluster.
-type listedArchive struct {
-	found *fleet.Archive
-	at    time.Time
-}
-
 // archive returns what a cluster with no database could be rebuilt on, or nil.
 func (w *worker) archive(ctx context.Context, c fleet.Cluster) *fleet.Archive {
-	if time.Since(w.archived.at) < relistAfter {
-		return w.archived.found
+	l := w.lookups.archive.get(ctx, c, patience{usual: archiveTimeout, yield: w.turn.yield}, w.o.furthest)
+	if l.err != nil || l.found == nil {
+		return nil
 	}
-	w.turn.yield()
-	found, err := within(ctx, archiveTimeout, func(ctx context.Context) (*fleet.Archive, error) {
-		began, err := w.o.backups.Began(ctx, c, w.o.store.Certificates)
-		if err != nil {
-			return nil, err
-		}
-		return w.o.backups.Furthest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, began)
-	})
+	return &l.found.Archive
+}
+
+// furthest reads the newest snapshot and all that follows it.
+func (o *Operator) furthest(ctx context.Context, c fleet.Cluster) (*fleet.Archived, error) {
+	began, err := o.backups.Began(ctx, c, o.store.Certificates)
 	if err != nil {
-		w.log.Warn("the archive could not be listed", "error", err)
+		return nil, err
 	}
-	w.archived = listedArchive{found, time.Now()}
-	return found
+	return o.backups.Furthest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, began)
 }
 
 // archiveUpToMirrors has the leader archive its log once a mirror has come into force. A cluster that takes no

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/message"
 	"requorum/internal/platform/backup"
 	"requorum/internal/wire/api"
 )
@@ -24,8 +23,6 @@ const (
 	gapEvery = time.Minute
 	// tidyTimeout bounds the deletions that follow a backup.
 	tidyTimeout = 20 * time.Second
-	// The newest backup of a blocked cluster is looked up again after relistAfter.
-	relistAfter, relistTimeout = 15 * time.Second, 2 * time.Second
 )
 
 // Backups says where and how often clusters are backed up.
@@ -178,42 +175,4 @@ func seedsOf(c fleet.Cluster, certificates []fleet.Certificate) (seeds []fleet.B
 		}
 	}
 	return seeds
-}
-
-// listed is what the store last said of a cluster's backups. If it could not be asked, the answer
-// before that stands.
-type listed struct {
-	newest *fleet.Backup
-	opened fleet.Generation // a later one may have begun from another snapshot
-	at     time.Time
-	err    error
-}
-
-// qualify tells a person who may override that "no fresher backup" is not known to be true.
-func (l listed) qualify(a *message.Assessment) {
-	if l.err != nil && a.Block != nil {
-		a.BackupsUnchecked = true
-		a.Conclusion += " The backup store could not be listed, and may have a fresher backup: " + l.err.Error()
-	}
-}
-
-// newestBackup returns what an override could fall back on.
-func (w *worker) newestBackup(ctx context.Context, c fleet.Cluster) *fleet.Backup {
-	w.mu.Lock()
-	last := w.backups
-	w.mu.Unlock()
-	if last.opened == c.Opened && time.Since(last.at) < relistAfter {
-		return last.newest
-	}
-	found, err := within(ctx, relistTimeout, func(ctx context.Context) (*fleet.Backup, error) {
-		return fallback(ctx, w.o.backups, c, w.o.store.Certificates)
-	})
-	if err != nil {
-		w.log.Warn("the backup store could not be listed", "error", err)
-		found = last.newest
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.backups = listed{found, c.Opened, time.Now(), err}
-	return found
 }

@@ -113,18 +113,19 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (mess
 	if err != nil {
 		return message.Assessment{}, err
 	}
+	qualify := func(*message.Assessment) {}
 	if d := w.next(seen, w.memory); d.Verdict == plan.Recover || d.Verdict == plan.Blocked {
 		o.readVolumes(ctx, seen)
 		o.readMirrors(ctx, seen)
 		if w.next(seen, w.memory).Verdict == plan.Blocked {
-			seen.Backup = w.newestBackup(ctx, record.Cluster)
+			qualify = w.consultStore(ctx, &seen)
 		}
 	}
 	a, err := contain(w.log, func() message.Assessment { return plan.Assess(seen, w.memory) })
 	if err != nil {
 		a = message.Assessment{Record: record.Cluster, Verdict: string(plan.Blocked), Conclusion: plan.Halt(seen, err).Conclusion}
 	}
-	w.backups.qualify(&a)
+	qualify(&a)
 	a.Summary, a.Place = o.summarize(record.Cluster), place
 	if w.unopened != nil {
 		a.Conclusion = "It is ready, but " + w.unopened.Error()
@@ -139,7 +140,7 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (mess
 func (w *worker) lend(to *worker) (place int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	to.memory, to.backups, to.mutes, to.unopened = w.memory, w.backups, w.mutes.borrow(), w.unopened
+	to.memory, to.lookups, to.mutes, to.unopened = w.memory, w.lookups, w.mutes.borrow(), w.unopened
 	maps.Copy(to.results, w.results)
 	to.mirrors, to.mirrorsIn = maps.Clone(w.mirrors), w.mirrorsIn
 	for l, j := range w.jobs {

@@ -64,10 +64,10 @@ type worker struct {
 	// looks counts those that it has begun.
 	looks atomic.Int64
 	// looked is set once a look has ended. turn is the one under way.
-	looked   bool
-	turn     turn
-	mutes    *mutes
-	archived listedArchive
+	looked  bool
+	turn    turn
+	mutes   *mutes
+	lookups *lookups
 
 	mu         sync.Mutex // guards the rest
 	memory     plan.Memory
@@ -77,7 +77,6 @@ type worker struct {
 	jobs       map[lane]*job
 	results    map[fleet.VolumeID]result
 	comparison *plan.Comparison
-	backups    listed
 	// mirrors has what keepers said in the generation mirrorsIn.
 	mirrors   map[fleet.MirrorID]fleet.MirrorTestimony
 	mirrorsIn fleet.Generation
@@ -89,7 +88,7 @@ func newWorker(o *Operator, name fleet.ClusterName) *worker {
 	return &worker{
 		o: o, name: name, log: slog.With("cluster", name), signal: make(chan struct{}, 1), nudged: make(chan struct{}, 1), news: make(chan struct{}, 1),
 		since: time.Now(), passed: time.Now(), turn: turn{yield: func() {}, pause: func() {}},
-		jobs: map[lane]*job{}, results: map[fleet.VolumeID]result{}, mutes: newMutes(),
+		jobs: map[lane]*job{}, results: map[fleet.VolumeID]result{}, mutes: newMutes(), lookups: new(lookups),
 	}
 }
 

@@ -48,7 +48,7 @@ func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
 			// It has been rebuilt on an earlier override, and its indexes and revisions run past that loss.
 			b.Guaranteed, b.GuaranteedRevision = e.Committed, e.Revision
 		}
-		keptIndex, keptRevision = d.Log.Last.Index, d.Revision+fleet.Revision(d.Log.Last.Index-d.Applied.Index)
+		keptIndex, keptRevision = d.Log.Last.Index, source.mostRevision()
 	case backup != nil:
 		b.Backup, b.Guaranteed, b.GuaranteedRevision = backup, backup.Applied, backup.Revision
 		b.Superseded = Superseded(*backup, c.Opened, c.MinRevision)
@@ -68,6 +68,26 @@ func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
 	}
 	b.Plan = planID(c, b)
 	return b
+}
+
+// mostRevision is where the source ends if each entry that it has yet to apply moves the revision.
+func (s *source) mostRevision() fleet.Revision {
+	return s.base.Disk.Revision + fleet.Revision(s.log.Last.Index-s.base.Disk.Applied.Index)
+}
+
+// LostOfArchive counts the archived revisions that an override would give up at least. Once the ledger has lost its
+// floors, nothing else may show them. Only a proved record can say that an earlier override gave them up already.
+func LostOfArchive(c fleet.Case, backup *fleet.Backup, a fleet.Archived, proved bool) int64 {
+	if proved && Superseded(fleet.Backup{Applied: a.Last, Revision: a.Revision}, c.Opened, c.MinRevision) {
+		return 0
+	}
+	kept := max(1, a.Base.Revision)
+	if source := survivorsOf(asIfSealed(c)).offer(c, backup); source != nil {
+		kept = max(kept, source.mostRevision())
+	} else if backup != nil {
+		kept = max(kept, backup.Revision)
+	}
+	return int64(max(0, a.Revision-kept))
 }
 
 // Guarantee returns the highest entry of the disk that is known to be committed, and a revision that

@@ -45,6 +45,10 @@ func CarriedOut(cert fleet.Certificate) fleet.Override {
 	if o.Outcome = fleet.CarriedOut; o.Restore { // it goes back on purpose, whatever the volumes hold
 		return o
 	}
+	// Only the plan has seen the archive, so its count stands if no more was kept than it said.
+	if actual.Source == o.Block.Source && actual.Guaranteed == o.Block.Guaranteed && len(cert.Origin.Tail) == 0 {
+		actual.LostRevisions = o.Block.LostRevisions
+	}
 	o.Block.LostEntries, o.Block.LostRevisions = min(o.Block.LostEntries, actual.LostEntries), min(o.Block.LostRevisions, actual.LostRevisions)
 	return o
 }

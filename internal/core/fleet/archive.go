@@ -10,6 +10,12 @@ type Archive struct {
 	Bytes int64 `json:"bytes"`
 }
 
+// Archived is an Archive, and the revision that it reaches.
+type Archived struct {
+	Archive
+	Revision Revision
+}
+
 // FromArchive reports whether the source is made from the backup store with nothing lost.
 func (o Origin) FromArchive() bool { return o.Archived.Index != 0 }
 

@@ -78,6 +78,8 @@ type Assessment struct {
 	Cut fleet.Cut `json:"cut,omitzero"`
 	// LacksMachines goes with it too: an override would wait, since too few live machines have room for its two voters.
 	LacksMachines bool `json:"lacksMachines,omitempty"`
+	// ArchivedRevision goes with it too, unless an override is under way: it is the last that a restore could give.
+	ArchivedRevision fleet.Revision `json:"archivedRevision,omitempty"`
 	// BackupsUnchecked is set if the store could not be listed, so that it may have a fresher one.
 	BackupsUnchecked bool `json:"backupsUnchecked,omitempty"`
 }

@@ -48,6 +48,10 @@ func Assess(o Observation, memory Memory) message.Assessment {
 	for _, mirror := range o.Cluster.Mirrors {
 		a.Mirrors = append(a.Mirrors, p.mirrorLine(mirror, weighed))
 	}
+	if a.Block != nil && o.Archived != nil && o.Cluster.Override == nil {
+		a.Block, a.ArchivedRevision = new(*a.Block), o.Archived.Revision
+		a.Block.LostRevisions = max(a.Block.LostRevisions, evidence.LostOfArchive(p.evidence(), o.Backup, *o.Archived, o.Cluster.Unproved == nil))
+	}
 	if a.Block != nil {
 		a.GuaranteedIndex, a.GuaranteedRevision = a.Block.Guaranteed.Index, a.Block.GuaranteedRevision
 		a.Cut = evidence.ForeseeCut(p.evidence(), a.Block.Backup)

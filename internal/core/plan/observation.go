@@ -36,6 +36,8 @@ type Observation struct {
 	Backup *fleet.Backup
 	// Archive is how far the store can take the cluster, if a decision has asked.
 	Archive *fleet.Archive
+	// Archived is the same for a person who looks at a blocked cluster. No decision reads it.
+	Archived *fleet.Archived
 	// AwaitsBase is set while the store may have no snapshot of a history that has begun again.
 	AwaitsBase bool
 	// Outage is the latest time in which no voter served, as their agents timed it.

@@ -85,7 +85,7 @@ func (s *Store) ChainFrom(ctx context.Context, c Cluster, base fleet.Backup) (Ch
 
 // Furthest returns the newest snapshot and all that follows it, or nil if the store has nothing of the cluster.
 // began is as for History.
-func (s *Store) Furthest(ctx context.Context, c Cluster, began *fleet.Backup) (*fleet.Archive, error) {
+func (s *Store) Furthest(ctx context.Context, c Cluster, began *fleet.Backup) (*fleet.Archived, error) {
 	newest, err := s.Newest(ctx, c)
 	if err != nil {
 		return nil, err
@@ -99,7 +99,7 @@ func (s *Store) Furthest(ctx context.Context, c Cluster, began *fleet.Backup) (*
 	if err != nil || chain.End().Index == 0 {
 		return nil, err
 	}
-	found := &fleet.Archive{Base: chain.Base, Last: chain.End(), Bytes: chain.Base.Bytes}
+	found := &fleet.Archived{Archive: fleet.Archive{Base: chain.Base, Last: chain.End(), Bytes: chain.Base.Bytes}, Revision: chain.Reaches().Revision}
 	for _, g := range chain.Segments {
 		found.Bytes += g.Bytes
 	}

@@ -145,10 +145,10 @@ func (g *globals) findLeftovers(ctx context.Context, client *access.Client, h ap
 		}
 	}
 	d.putFreshestFirst(h)
-	if eras, err := access.Read(ctx, client, api.ListEras, d.ClusterRef); err != nil {
+	if stored, err := access.Read(ctx, client, api.ListEras, d.ClusterRef); err != nil {
 		d.Unlisted = err.Error()
 	} else {
-		d.Eras = append(d.Eras, eras...)
+		d.Eras = append(d.Eras, stored.Eras...)
 	}
 	location, _ := access.Read(ctx, client, api.GetBackupURL, rpc.None{}) // if it is not known, the values are said to be in the clear
 	d.Encrypted = backup.Encrypts(location)

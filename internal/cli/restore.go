@@ -33,7 +33,7 @@ type restorable struct {
 	NewestRevision fleet.Revision `json:"newestRevision"`
 	OldestTime     time.Time      `json:"oldestTime,omitzero"`
 	NewestTime     time.Time      `json:"newestTime,omitzero"`
-	Eras           []fleet.Era    `json:"eras"`
+	message.Restorable
 }
 
 func backupsCommand(g *globals) *cobra.Command {
@@ -48,13 +48,13 @@ func backupsCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			eras, err := access.Await(cmd.Context(), client, api.ListEras, ref)
+			stored, err := access.Await(cmd.Context(), client, api.ListEras, ref)
 			if err != nil {
 				return err
 			}
-			r := restorable{Eras: eras}
+			eras, r := stored.Eras, restorable{Restorable: stored}
 			if n := len(eras); n > 0 {
-				r = restorable{eras[0].From.Revision, eras[n-1].To.Revision, eras[0].From.Time, eras[n-1].To.Time, eras}
+				r = restorable{eras[0].From.Revision, eras[n-1].To.Revision, eras[0].From.Time, eras[n-1].To.Time, stored}
 			}
 			return g.print(cmd, r, func(w io.Writer) {
 				if len(eras) == 0 {
@@ -70,6 +70,9 @@ func backupsCommand(g *globals) *cobra.Command {
 					for _, span := range s.Untimed {
 						fmt.Fprintf(w, "Writes between %s and %s were not timed: restore to those by revision.\n", span.From.Format(time.RFC3339Nano), span.To.Format(time.RFC3339Nano))
 					}
+				}
+				if stored.Unread != "" {
+					fmt.Fprintf(w, "The store may have more: %s\n", oneLine(stored.Unread))
 				}
 			})
 		}),

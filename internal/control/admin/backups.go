@@ -83,7 +83,7 @@ func (s *Server) firstRevision(ctx context.Context, spec fleet.Spec, rebuilt boo
 	}
 	// The store remembers namesakes that a rebuilt ledger may not, and an import needs it anyway.
 	if rebuilt || spec.Seed != nil {
-		stored, err := s.storedRevision(ctx, spec.Name)
+		stored, err := s.Backups.HighestRevision(ctx, spec.Name)
 		if err != nil {
 			return 0, fmt.Errorf("only the backup store can show which revisions an earlier %s gave out: %w", spec.Name, err)
 		}
@@ -95,19 +95,4 @@ func (s *Server) firstRevision(ctx context.Context, spec fleet.Spec, rebuilt boo
 		return 0, nil
 	}
 	return highest + evidence.RevisionLeap, nil
-}
-
-// storedRevision is the highest that the store shows of a name's clusters. One that had no backup has left its record.
-func (s *Server) storedRevision(ctx context.Context, name fleet.ClusterName) (fleet.Revision, error) {
-	highest, err := s.Backups.HighestRevision(ctx, name)
-	if err != nil {
-		return 0, err
-	}
-	holdings, err := s.Backups.Holdings(ctx, name)
-	for _, h := range holdings {
-		if h.Copy != nil {
-			highest = max(highest, h.Copy.Record.LeastReached())
-		}
-	}
-	return highest, err
 }

@@ -33,7 +33,7 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 		return none, fleet.Refuse(fleet.OutOfReach, "too few of its volumes can be read")
 	}
 	freshest := slices.MaxFunc(whole, func(a, b keptVolume) int { return a.Last.Compare(b.Last) })
-	eras, err := s.listEras(ctx, ref)
+	stored, err := s.listEras(ctx, ref)
 	if err != nil {
 		return none, err
 	}
@@ -42,7 +42,7 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 		return none, fleet.Refuse(fleet.NotFound, "no certificate says when generation %d ended", loss.Opened)
 	}
 	req := api.StoreSealedRequest{Identity: freshest.request.Identity, At: history.Certificates[decided].At}
-	for _, era := range eras {
+	for _, era := range stored.Eras {
 		if era.To.Revision < record.MinRevision {
 			req.Stored = max(req.Stored, era.To.Revision)
 		}

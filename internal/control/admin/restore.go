@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -12,33 +13,39 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/platform/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
 
-// A listing waits less for the archive than a restore does, since a plan waits for the listing.
+// A listing waits less for the archive than a restore does, since it changes nothing.
 const flushTimeout, listingFlushTimeout = 20 * time.Second, 2 * time.Second
 
-func (s *Server) listEras(ctx context.Context, ref message.ClusterRef) ([]fleet.Era, error) {
+func (s *Server) listEras(ctx context.Context, ref message.ClusterRef) (none message.Restorable, _ error) {
 	cluster, err := inStore(ref)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
-	began, err := s.began(ctx, ref)
-	if err != nil {
-		return nil, err
+	began, unread := s.began(ctx, ref)
+	if unread != nil && !errors.Is(unread, backup.ErrSomeUnread) {
+		return none, unread
 	}
-	history, err := s.Backups.History(ctx, cluster, began)
-	eras := history.Eras()
-	if n := len(eras); err != nil || n < 2 || eras[n-1].From != eras[n-1].To {
-		return eras, err
+	read := func() (message.Restorable, error) {
+		history, err := s.Backups.History(ctx, cluster, began)
+		if err = cmp.Or(err, unread); errors.Is(err, backup.ErrSomeUnread) && len(history) > 0 {
+			return message.Restorable{Eras: history.Eras(), Unread: err.Error()}, nil
+		}
+		return message.Restorable{Eras: history.Eras()}, err
+	}
+	found, err := read()
+	if n := len(found.Eras); err != nil || n < 2 || found.Eras[n-1].From != found.Eras[n-1].To {
+		return found, err
 	}
 	// A snapshot is ahead of the archive, as an idle cluster's are for hours. A restore would first close that gap.
 	brief, cancel := context.WithTimeout(ctx, listingFlushTimeout)
 	defer cancel()
 	s.flush(brief, ref)
-	history, err = s.Backups.History(ctx, cluster, began)
-	return history.Eras(), err
+	return read()
 }
 
 // began returns the base of a cluster that is down, and has had no backup since it began from a snapshot. One
@@ -155,7 +162,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		return made, err
 	}
 	s.flush(ctx, req.ClusterRef) // so that this restore can be undone
-	eras, err := s.listEras(ctx, req.ClusterRef)
+	stored, err := s.listEras(ctx, req.ClusterRef)
 	if err == nil {
 		look, err = s.assess(ctx, req.Cluster)
 	}
@@ -163,7 +170,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		return made, err
 	}
 	reached := made.Revision
-	for _, era := range eras {
+	for _, era := range stored.Eras {
 		reached = max(reached, era.To.Revision)
 	}
 	return made, s.update(ctx, req.Cluster, func(c *fleet.Cluster) (bool, error) {
@@ -183,7 +190,7 @@ func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest
 	if err != nil {
 		return none, err
 	}
-	if req.Began, err = s.began(ctx, req.ClusterRef); err != nil {
+	if req.Began, err = s.began(ctx, req.ClusterRef); err != nil && !errors.Is(err, backup.ErrSomeUnread) { // another base may do
 		return none, err
 	}
 	if record, found := s.Store.Cached(req.Cluster); found && record.UID == req.UID {

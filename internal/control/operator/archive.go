@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -26,7 +27,7 @@ func (w *worker) archive(ctx context.Context, c fleet.Cluster) *fleet.Archive {
 // furthest reads the newest snapshot and all that follows it.
 func (o *Operator) furthest(ctx context.Context, c fleet.Cluster) (*fleet.Archived, error) {
 	began, err := o.backups.Began(ctx, c, o.store.Certificates)
-	if err != nil {
+	if err != nil && !errors.Is(err, backup.ErrSomeUnread) { // with no base for its history, it reaches no mirror
 		return nil, err
 	}
 	return o.backups.Furthest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, began)

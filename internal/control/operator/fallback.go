@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -56,10 +57,14 @@ func fallback(ctx context.Context, store *backup.Store, c fleet.Cluster, certifi
 	if err != nil || c.Opened == 0 || own != nil && !evidence.Superseded(*own, c.Opened, c.MinRevision) {
 		return own, err
 	}
-	imports, err := store.List(ctx, backup.Cluster{Name: c.Spec.Name, UID: backup.Imported})
-	if err != nil || len(imports) == 0 {
-		return own, err
+	imports, unread := store.List(ctx, backup.Cluster{Name: c.Spec.Name, UID: backup.Imported})
+	if len(imports) == 0 {
+		return own, unread
 	}
 	certificates, err := certificatesOf(ctx, c.Spec.Name)
-	return evidence.Fallback(c, certificates, own, imports), err
+	found := evidence.Fallback(c, certificates, own, imports)
+	if found == own || found.Applied.Term == 0 { // the one that it began from may be unread
+		err = cmp.Or(err, unread)
+	}
+	return found, err
 }

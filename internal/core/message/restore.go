@@ -29,3 +29,10 @@ type ClusterRef struct {
 	Cluster fleet.ClusterName `json:"cluster"`
 	UID     fleet.ClusterUID  `json:"uid"`
 }
+
+// Restorable is what the store can restore of a cluster.
+type Restorable struct {
+	Eras []fleet.Era `json:"eras"`
+	// Unread names a backup whose record can't be read, so that the store may have more.
+	Unread string `json:"unread,omitempty"`
+}

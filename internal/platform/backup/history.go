@@ -26,10 +26,10 @@ type Chain struct {
 // History is all of a cluster's chains, in the order of their bases.
 type History []Chain
 
-// History reads what can be restored of a cluster. began is as Began returned it, or nil.
+// History reads what can be restored of a cluster. began is as Began returned it, or nil. With ErrSomeUnread it returns the rest.
 func (s *Store) History(ctx context.Context, c Cluster, began *fleet.Backup) (History, error) {
 	snapshots, unread := s.List(ctx, c)
-	if unread != nil && !errors.Is(unread, errOlderUnread) {
+	if unread != nil && !errors.Is(unread, ErrSomeUnread) {
 		return nil, unread
 	}
 	if began != nil && (len(snapshots) == 0 || snapshots[0].Applied.Compare(began.Applied) < 0) {
@@ -40,14 +40,14 @@ func (s *Store) History(ctx context.Context, c Cluster, began *fleet.Backup) (Hi
 	return chains(snapshots, segments), cmp.Or(err, unread)
 }
 
-// ChainTo reads the shortest chain that reaches a moment. It needs no record older than that chain's base.
+// ChainTo reads the shortest chain that reaches a moment. It needs no record but that of the chain's base.
 func (s *Store) ChainTo(ctx context.Context, c Cluster, began *fleet.Backup, m fleet.Moment) (Chain, error) {
 	history, unread := s.History(ctx, c, began)
-	if unread != nil && !errors.Is(unread, errOlderUnread) {
+	if unread != nil && !errors.Is(unread, ErrSomeUnread) {
 		return Chain{}, unread
 	}
 	chain, err := history.To(m)
-	if unread != nil && (err != nil || chain.Base.Key == "") { // an unread one may be the base
+	if unread != nil && err != nil { // an unread one may be the base
 		return Chain{}, unread
 	}
 	return chain, err

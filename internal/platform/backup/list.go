@@ -37,6 +37,8 @@ const (
 	// maxListings bounds how often a listing is begun again because an object has left it. Whatever
 	// took that object's place may be too new to be in it.
 	maxListings = 8
+	// maxUnread bounds the records that a listing passes over. Each may have taken stallLimit to fail.
+	maxUnread = 3
 )
 
 var recordName = regexp.MustCompile(`\.v(\d+)\.json$`)
@@ -47,10 +49,11 @@ func snapshotSuffix(size int64) string { return fmt.Sprintf("-%d.db", size) }
 // listing is a cluster's objects, by key.
 type listing map[string]*blob.ListObject
 
-// errOlderUnread comes with the backups that are fresher than one whose record can't be read.
-var errOlderUnread = errors.New("the record of an older backup can't be read")
+// ErrSomeUnread comes with the other backups, if the records of some can't be read.
+var ErrSomeUnread = errors.New("a backup's record can't be read")
 
 // List returns a cluster's backups, the freshest first. It leaves out those known to be damaged, and those that a dispute withdrew.
+// With ErrSomeUnread it returns the rest.
 func (s *Store) List(ctx context.Context, c Cluster) ([]fleet.Backup, error) {
 	return s.backups(ctx, c, math.MaxInt)
 }
@@ -242,14 +245,18 @@ func (s *Store) readRecords(ctx context.Context, c Cluster, limit int) (found []
 		return nil, false, err
 	}
 	doubts := objects.doubts(c)
+	var unread []error
 	for _, key := range objects.snapshots() {
+		if len(unread) == maxUnread {
+			break
+		}
 		switch b, err := s.readRecord(ctx, objects[key], objects[key+recordSuffix]); {
 		case gcerrors.Code(err) == gcerrors.NotFound:
 			outdated = true // just pruned
-		case err != nil && len(found) > 0 && !outdated:
-			return found, false, fmt.Errorf("%w, %s, though revisions from %d on can be restored: %w", errOlderUnread, key+recordSuffix, found[len(found)-1].Revision, err)
-		case err != nil:
+		case err != nil && (limit == 1 || ctx.Err() != nil): // no other can stand for the newest
 			return nil, false, err
+		case err != nil:
+			unread = append(unread, fmt.Errorf("%s: %w", key+recordSuffix, err))
 		case b == nil:
 			slog.Warn("a backup does not match its record, and is left out", "key", key)
 		case slices.ContainsFunc(doubts, b.withdrawnBy):
@@ -259,7 +266,10 @@ func (s *Store) readRecords(ctx context.Context, c Cluster, limit int) (found []
 			}
 		}
 	}
-	return found, outdated, nil
+	if outdated || unread == nil {
+		return found, outdated, nil
+	}
+	return found, false, fmt.Errorf("%w, so it is left out: %w", ErrSomeUnread, unread[0])
 }
 
 // readRecord returns nil for a record that is bad in the store, and an error if it may only have

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -17,26 +16,31 @@ const Imported fleet.ClusterUID = "imported"
 // Holds reports whether a backup is the cluster's.
 func (c Cluster) Holds(b fleet.Backup) bool { return strings.HasPrefix(b.Key, c.prefix()) }
 
-// HighestRevision returns the highest that a backup shows of any cluster that has had the name.
+// HighestRevision returns the highest that the store shows of any cluster that has had the name. One that had no backup
+// has left its record. If a deleted one's backup can't be read, each of its entries is taken to have made a revision.
 func (s *Store) HighestRevision(ctx context.Context, name fleet.ClusterName) (highest fleet.Revision, _ error) {
-	objects, err := s.objects(ctx, url.PathEscape(string(name))+"/")
-	if err != nil {
-		return 0, err
-	}
-	uids := map[fleet.ClusterUID]bool{}
-	for _, key := range objects.snapshots() {
-		uids[fleet.ClusterUID(strings.Split(key, "/")[1])] = true
-	}
-	delete(uids, Imported)
-	for uid := range uids {
-		newest, err := s.Newest(ctx, Cluster{name, uid})
-		if err != nil {
-			return 0, err
-		} else if newest != nil {
-			highest = max(highest, newest.Revision)
+	holdings, err := s.Holdings(ctx, name)
+	for _, h := range holdings {
+		if h.Newest != nil {
+			highest = max(highest, h.Newest.Revision)
+		}
+		if h.Copy != nil {
+			highest = max(highest, h.Copy.Record.LeastReached()+fleet.Revision(h.unread))
 		}
 	}
-	return highest, nil
+	return highest, err
+}
+
+// highestIndex reads the keys of a cluster's snapshots.
+func (l listing) highestIndex(c Cluster) (highest fleet.Index) {
+	for _, key := range l.snapshots() {
+		var at fleet.Position
+		if name, own := strings.CutPrefix(key, c.prefix()); own {
+			_, _ = fmt.Sscanf(name, "%x-%x-", &at.Term, &at.Index) // a key of another form leaves zero
+		}
+		highest = max(highest, at.Index)
+	}
+	return highest
 }
 
 // Erase removes all of a cluster's objects, and counts them. It refuses with NotFound if it has none.

@@ -40,6 +40,8 @@ type Holding struct {
 	Cluster
 	Copy   *fleet.RecordCopy
 	Newest *fleet.Backup
+	// unread is the highest index among the snapshots of a deleted cluster, if Newest could not be read.
+	unread fleet.Index
 }
 
 // Holdings returns what the store has of each cluster that has had the name, deleted ones too.
@@ -69,11 +71,15 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 	}
 	for _, uid := range slices.Sorted(maps.Keys(uids)) {
 		h := Holding{Cluster: Cluster{name, uid}}
-		if h.Newest, err = s.Newest(ctx, h.Cluster); err == nil && objects[h.recordCopyKey()] != nil {
-			h.Copy, err = s.recordCopy(ctx, h.Cluster)
+		if objects[h.recordCopyKey()] != nil {
+			if h.Copy, err = s.recordCopy(ctx, h.Cluster); err != nil {
+				return nil, err
+			}
 		}
-		if err != nil {
-			return nil, err
+		if h.Newest, err = s.Newest(ctx, h.Cluster); err != nil {
+			if h.unread = objects.highestIndex(h.Cluster); h.Copy == nil || !h.Copy.Record.Deleting || h.unread == 0 {
+				return nil, err
+			}
 		}
 		all = append(all, h)
 	}

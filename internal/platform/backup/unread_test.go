@@ -73,3 +73,25 @@ func TestAnErasureThatLeftSomethingFails(t *testing.T) {
 	_, err := (&balking{undeleted: b.Key}).over(t, s).Erase(t.Context(), c)
 	require.ErrorContains(t, err, b.Key)
 }
+
+func TestARecordThatCannotBeReadHidesNoOtherBackup(t *testing.T) {
+	s, c := open(t, t.TempDir()), Cluster{"shop", "u"}
+	oldest, middle, newest := putAt(t, s, c, 1, 2, []byte("x")), putAt(t, s, c, 1, 4, []byte("x")), putAt(t, s, c, 1, 6, []byte("x"))
+	found, err := (&balking{unreadable: middle.Key + recordSuffix}).over(t, s).List(t.Context(), c)
+	require.ErrorIs(t, err, ErrSomeUnread)
+	require.Equal(t, []fleet.Backup{newest, oldest}, found)
+
+	store := (&balking{unreadable: newest.Key + recordSuffix}).over(t, s)
+	_, err = store.Newest(t.Context(), c)
+	require.ErrorContains(t, err, "access denied")
+	record := fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}, Opened: 1, MinRevision: 100}
+	require.NoError(t, s.PutRecordCopy(t.Context(), fleet.RecordCopy{Record: record}))
+	_, err = store.Holdings(t.Context(), c.Name)
+	require.ErrorContains(t, err, "access denied", "a live cluster's is a floor for a rebuild")
+
+	record.Deleting = true
+	require.NoError(t, s.PutRecordCopy(t.Context(), fleet.RecordCopy{Record: record}))
+	highest, err := store.HighestRevision(t.Context(), c.Name)
+	require.NoError(t, err)
+	require.EqualValues(t, 106, highest)
+}

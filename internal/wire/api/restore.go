@@ -14,7 +14,7 @@ var (
 	Reconstruct = rpc.New[message.ReconstructRequest, fleet.Backup]("agent/reconstruct", pki.Operator)
 
 	// ListEras says what can be restored of a cluster, the oldest first.
-	ListEras = rpc.New[message.ClusterRef, []fleet.Era]("admin/eras", pki.Admin, pki.Viewer)
+	ListEras = rpc.New[message.ClusterRef, message.Restorable]("admin/eras", pki.Admin, pki.Viewer)
 	// Restore returns once the snapshot is made and the new cluster, or the override, is on record.
 	Restore = rpc.New[message.RestoreRequest, fleet.Backup]("admin/restore", pki.Admin).Ordered()
 )

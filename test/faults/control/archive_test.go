@@ -95,8 +95,8 @@ func (s *stage) archived() error {
 		return err
 	}
 	s.eventually(func() error {
-		eras, err := access.Await(s.ctx, s.Admin, api.ListEras, message.ClusterRef{Cluster: "a", UID: s.record("a").UID})
-		if err == nil && (len(eras) != 1 || int64(eras[0].To.Revision) < reply.Header.Revision) {
+		stored, err := access.Await(s.ctx, s.Admin, api.ListEras, message.ClusterRef{Cluster: "a", UID: s.record("a").UID})
+		if eras := stored.Eras; err == nil && (len(eras) != 1 || int64(eras[0].To.Revision) < reply.Header.Revision) {
 			err = fmt.Errorf("the store has %+v, and revision %d is wanted", eras, reply.Header.Revision)
 		}
 		return err

@@ -23,6 +23,8 @@ const (
 	gapEvery = time.Minute
 	// tidyTimeout bounds the deletions that follow a backup.
 	tidyTimeout = 20 * time.Second
+	// undoFor is how long an override can be undone at least, unless its cluster has a retention. The default count spans as much.
+	undoFor = 23 * time.Hour
 )
 
 // Backups says where and how often clusters are backed up.
@@ -38,7 +40,11 @@ func (b Backups) request(c fleet.Cluster) api.BackupRequest {
 	if c.Spec.Retention != 0 {
 		return api.BackupRequest{Keep: 1, Retain: c.Spec.Retention}
 	}
-	return api.BackupRequest{Keep: b.Keep, Retain: time.Duration(b.Keep-1) * b.Every}
+	request := api.BackupRequest{Keep: b.Keep, Retain: time.Duration(b.Keep-1) * b.Every}
+	if request.Retain < undoFor {
+		request.Spare = c.GivenUpSince(time.Now().Add(-undoFor))
+	}
+	return request
 }
 
 // stagger spreads the clusters evenly over a period.

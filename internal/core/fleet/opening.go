@@ -19,3 +19,16 @@ func (c *Cluster) NoteOpening(now time.Time) {
 	kept := c.Openings[max(0, len(c.Openings)-maxOpenings+1):]
 	c.Openings = append(slices.Clone(kept), OpenedAt{c.Generation, now})
 }
+
+// GivenUpSince returns the generations of each history that an override ended after a time, as far as the openings show.
+func (c Cluster) GivenUpSince(since time.Time) (histories []Gap) {
+	var before Generation
+	for _, l := range c.Losses {
+		next := slices.IndexFunc(c.Openings, func(o OpenedAt) bool { return o.Generation > l.Opened })
+		if next >= 0 && c.Openings[next].At.After(since) {
+			histories = append(histories, Gap{After: before, Before: l.Opened + 1})
+		}
+		before = l.Opened
+	}
+	return histories
+}

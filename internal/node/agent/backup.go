@@ -66,7 +66,7 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 	// If the cluster went down during the upload, a plan or a recovery may have named an older backup.
 	if _, _, down := a.servingProcess(req.Identity); down != nil {
 		slog.Info("old backups are kept until the next one", "cluster", cluster.Name, "why", down)
-	} else if err := store.Retain(ctx, cluster, cmp.Or(req.Keep, defaultBackupsKept), taken.At.Add(-req.Retain)); err != nil {
+	} else if err := store.Retain(ctx, cluster, cmp.Or(req.Keep, defaultBackupsKept), taken.At.Add(-req.Retain), req.Spare...); err != nil {
 		slog.Warn("can't delete old backups", "cluster", cluster.Name, "err", err)
 	}
 	return taken, nil

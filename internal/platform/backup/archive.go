@@ -194,10 +194,10 @@ func (s *Store) ReadSegment(ctx context.Context, c Cluster, g Segment) (contents
 }
 
 // pruneArchive deletes the segments that come before a snapshot.
-func (s *Store) pruneArchive(ctx context.Context, c Cluster, oldest fleet.Backup) error {
+func (s *Store) pruneArchive(ctx context.Context, c Cluster, oldest fleet.Backup, spare func(fleet.Position) bool) error {
 	objects, err := s.listArchive(ctx, c)
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		if g, ok := parseSegment(c, strings.TrimSuffix(key, damagedSuffix)); ok && g.Last.Compare(oldest.Applied) <= 0 {
+		if g, ok := parseSegment(c, strings.TrimSuffix(key, damagedSuffix)); ok && g.Last.Compare(oldest.Applied) <= 0 && !spare(g.Last) {
 			err = cmp.Or(err, s.remove(ctx, key))
 		}
 	}

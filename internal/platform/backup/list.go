@@ -46,6 +46,14 @@ var recordName = regexp.MustCompile(`\.v(\d+)\.json$`)
 // snapshotSuffix ends a snapshot's key with its size, so that a listing shows one that was cut short.
 func snapshotSuffix(size int64) string { return fmt.Sprintf("-%d.db", size) }
 
+// appliedIn reads a snapshot's key. It is zero for another cluster's.
+func (c Cluster) appliedIn(key string) (at fleet.Position) {
+	if name, own := strings.CutPrefix(key, c.prefix()); own {
+		_, _ = fmt.Sscanf(name, "%x-%x-", &at.Term, &at.Index) // a key of another form leaves zero
+	}
+	return at
+}
+
 // listing is a cluster's objects, by key.
 type listing map[string]*blob.ListObject
 
@@ -68,14 +76,14 @@ func (s *Store) Newest(ctx context.Context, c Cluster) (*fleet.Backup, error) {
 }
 
 // pruneSnapshots deletes the backups that are staler than one, and what failed uploads left.
-func (s *Store) pruneSnapshots(ctx context.Context, c Cluster, oldest fleet.Backup) error {
+func (s *Store) pruneSnapshots(ctx context.Context, c Cluster, oldest fleet.Backup, spare func(fleet.Position) bool) error {
 	objects, err := s.list(ctx, c)
 	if err != nil {
 		return err
 	}
 	var doomed []string
 	for _, key := range objects.snapshots() {
-		if key < oldest.Key {
+		if key < oldest.Key && !spare(c.appliedIn(key)) {
 			doomed = append(doomed, key+recordSuffix, key)
 		}
 		delete(objects, key)

@@ -34,11 +34,7 @@ func (s *Store) HighestRevision(ctx context.Context, name fleet.ClusterName) (hi
 // highestIndex reads the keys of a cluster's snapshots.
 func (l listing) highestIndex(c Cluster) (highest fleet.Index) {
 	for _, key := range l.snapshots() {
-		var at fleet.Position
-		if name, own := strings.CutPrefix(key, c.prefix()); own {
-			_, _ = fmt.Sscanf(name, "%x-%x-", &at.Term, &at.Index) // a key of another form leaves zero
-		}
-		highest = max(highest, at.Index)
+		highest = max(highest, c.appliedIn(key).Index)
 	}
 	return highest
 }

@@ -10,8 +10,8 @@ import (
 )
 
 // Retain deletes what is needed neither for the keep freshest snapshots, nor to restore any moment since a time. It always
-// keeps one. It reads no snapshot, so call it after a Put, when the freshest is known to be sound.
-func (s *Store) Retain(ctx context.Context, c Cluster, keep int, since time.Time) error {
+// keeps one, and all of the spared generations. It reads no snapshot, so call it after a Put, when the freshest is known to be sound.
+func (s *Store) Retain(ctx context.Context, c Cluster, keep int, since time.Time, spared ...fleet.Gap) error {
 	snapshots, err := s.List(ctx, c)
 	// The moments just after that time are replayed from the last snapshot before it, or from nothing.
 	base := slices.IndexFunc(snapshots, func(b fleet.Backup) bool { return !b.At.After(since) })
@@ -20,7 +20,10 @@ func (s *Store) Retain(ctx context.Context, c Cluster, keep int, since time.Time
 	}
 	// It is named, and not counted, since another snapshot may come at any moment.
 	oldest := snapshots[max(base, keep-1)]
-	return errors.Join(s.pruneSnapshots(ctx, c, oldest), s.pruneArchive(ctx, c, oldest))
+	spare := func(at fleet.Position) bool {
+		return slices.ContainsFunc(spared, func(gap fleet.Gap) bool { return gap.Has(at.Term.Generation()) })
+	}
+	return errors.Join(s.pruneSnapshots(ctx, c, oldest, spare), s.pruneArchive(ctx, c, oldest, spare))
 }
 
 const (

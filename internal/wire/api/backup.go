@@ -33,6 +33,8 @@ type BackupRequest struct {
 	Keep int `json:"keep,omitempty"`
 	// Retain keeps more, if it takes that to restore any moment so far back.
 	Retain time.Duration `json:"retain,omitempty"`
+	// Spare are generations of which nothing is deleted.
+	Spare []fleet.Gap `json:"spare,omitempty"`
 	// Routine lets the newest backup stand in for a new one, while its archive is cheaper to replay.
 	Routine bool `json:"routine,omitempty"`
 }

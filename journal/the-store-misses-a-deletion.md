@@ -5,10 +5,13 @@
 **How it showed.** A cluster was deleted with `--no-backup` while the store was down. After a later rebuild of the ledger from nothing it was listed as blocked, and `plan` offered its backup.
 A write of its record that reached the store late did the same.
 
-**Cause.** The deletion writes its record to the store once, over the earlier one, and goes on if that fails.
+**Cause.** The deletion wrote its record to the store once, over the earlier one, and went on if that failed.
 
-**Fixed in part.** It [stays deleted](a-twice-deleted-name-came-back.md) if the name has been used again, as in the tester's case.
+**Fix.** The write that removes the record from the ledger leaves its last state under `untold/`. The name's owner copies that to the store, to a key that nothing else writes, and then removes it.
+An earlier fix only [kept it deleted](a-twice-deleted-name-came-back.md) if the name had been used again. To keep the record until the store answers would have been less code, but no cluster could then be deleted while the store is down.
 
-**Still open,** and not tried, if it has not. The ledger would have to keep the deletions that the store has yet to hear of, and write each under a key of its own. `delete` it again.
+**Limit.** If every operator's disk is lost before the store is back, nothing has the deletion.
 
-**Test.** `acceptance` `TestTheStoreLearnsOfADeletionThatItWasDownFor` is the expected failure.
+**Cost.** Each operator reads one empty range of the ledger every 2 s. A deleted cluster leaves one more small object.
+
+**Tests.** `acceptance` `TestTheStoreLearnsOfADeletionThatItWasDownFor`, which was an expected failure, and `backup` `TestEitherRecordShowsADeletion`.

@@ -1,12 +1,11 @@
 package acceptance
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,7 +14,6 @@ import (
 
 	"requorum/internal/cli/access"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
 	"requorum/internal/platform/backup"
 	"requorum/internal/platform/hosts"
 )
@@ -148,8 +146,10 @@ func TestNothingReturnsOfTwoNamesakesThatWereBothDeleted(t *testing.T) {
 			h.create()
 		}
 	}
-	// The store was down for the first deletion, and the operator's list of volumes is from before it.
+	// The store never heard of the first deletion, and the operator's list of volumes is from before it.
+	h.awaitTold(2)
 	h.stop[h.operator]()
+	require.NoError(t, os.Remove(strings.TrimSuffix(records[0], ".record")+".deleted"))
 	require.NoError(t, os.WriteFile(records[0], record, 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(h.operator, "hosts.json"), rows, 0o600))
 
@@ -164,27 +164,41 @@ func TestNothingReturnsOfTwoNamesakesThatWereBothDeleted(t *testing.T) {
 	require.Greater(t, h.put(h.members(), "new"), int64(1e9), "a client of a deleted one must list again")
 }
 
-// A rebuild that finds the cluster's earlier record there lists it as blocked.
+// awaitTold returns once the store has heard of so many deletions of shop.
+func (h smallHosts) awaitTold(deletions int) {
+	h.eventually(func(t *assert.CollectT) {
+		told, _ := filepath.Glob(filepath.Join(h.store, "shop", "*.deleted")) // the pattern is valid
+		require.Len(t, told, deletions)
+	})
+}
+
 func TestTheStoreLearnsOfADeletionThatItWasDownFor(t *testing.T) {
 	t.Parallel()
 	h := onSmallHosts(t, 10000)
 	h.create()
+	store, err := backup.Open(t.Context(), h.store)
+	require.NoError(t, err)
+	defer store.Close()
+	live, err := store.Holdings(t.Context(), "shop")
+	require.NoError(t, err)
+	require.Len(t, live, 1)
+
 	mark := filepath.Join(h.store, "requorum-store.txt")
 	require.NoError(t, os.Remove(mark))
 	h.run("delete", "shop", "--destroy-data", "--no-backup")
 	h.awaitNone()
+	h.stop[h.operator]()
 	require.NoError(t, os.WriteFile(mark, nil, 0o600))
-	time.Sleep(5 * time.Second)
+	stop := h.serve(h.operator, smallHostsFlags...)
+	h.eventually(func(t *assert.CollectT) {
+		holdings, err := store.Holdings(h.t.Context(), "shop")
+		require.NoError(t, err)
+		require.Len(t, holdings, 1)
+		require.True(t, holdings[0].Copy.Record.Deleting, "the store takes it for a live cluster")
+	})
 
-	store, err := backup.Open(t.Context(), h.store)
-	require.NoError(t, err)
-	defer store.Close()
-	holdings, err := store.Holdings(t.Context(), "shop")
-	require.NoError(t, err)
-	require.Len(t, holdings, 1)
-	var result error
-	if !holdings[0].Copy.Record.Deleting {
-		result = errors.New("the store takes it for a live cluster")
-	}
-	known.Bug{Name: "the-store-misses-a-deletion", Symptom: "for a live cluster"}.Always(t, result)
+	stop()
+	require.NoError(t, store.PutRecordCopy(t.Context(), *live[0].Copy)) // an old upload that arrives late
+	h.rebuild()
+	h.awaitNone()
 }

@@ -14,8 +14,16 @@ const deletedPrefix = "deleted/"
 
 func deletedOf(name fleet.ClusterName) string { return deletedPrefix + string(name) + "/" }
 
-// noteDeleted returns the write that goes with the removal of a record.
-func (s *Store) noteDeleted(ctx context.Context, c fleet.Cluster) (*pb.RequestOp, error) {
+// untoldPrefix has the last record of each deleted cluster, until the backup store has that.
+const untoldPrefix = "untold/"
+
+func untoldKey(c fleet.Cluster) string {
+	return untoldPrefix + string(c.Spec.Name) + "/" + string(c.UID)
+}
+
+// noteDeleted returns the writes that go with the removal of a record.
+func (s *Store) noteDeleted(ctx context.Context, r Record) ([]*pb.RequestOp, error) {
+	c := r.Cluster
 	floors, err := s.Floors(ctx, c.UID)
 	if err != nil {
 		return nil, err
@@ -27,7 +35,23 @@ func (s *Store) noteDeleted(ctx context.Context, c fleet.Cluster) (*pb.RequestOp
 		}
 	}
 	value, err := encode(highest, "")
-	return putOp(deletedOf(c.Spec.Name)+string(c.UID), value), err
+	writes := []*pb.RequestOp{putOp(deletedOf(c.Spec.Name)+string(c.UID), value)}
+	if err == nil && c.Deleting && c.KnowsUID() {
+		value, err = encode(s.CopyOf(r), "")
+		writes = append(writes, putOp(untoldKey(c), value))
+	}
+	return writes, err
+}
+
+// UntoldDeletions returns the last records that the backup store may lack.
+func (s *Store) UntoldDeletions(ctx context.Context) ([]fleet.RecordCopy, error) {
+	return list[fleet.RecordCopy](ctx, s, untoldPrefix)
+}
+
+// NoteTold takes a deleted cluster off that list.
+func (s *Store) NoteTold(ctx context.Context, c fleet.Cluster) error {
+	_, _, err := s.write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{deleteOp(oneKey(untoldKey(c)))}})
+	return err
 }
 
 // FormerRevision returns the highest revision known of the deleted clusters of a name, or zero if none opened.

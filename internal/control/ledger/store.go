@@ -251,13 +251,13 @@ func (s *Store) findWrite(ctx context.Context, key string, after Version, write 
 // overrides and its highest revision stay. Deleting a record that is already gone does nothing.
 func (s *Store) Delete(ctx context.Context, r Record) error {
 	name := r.Spec.Name
-	note, err := s.noteDeleted(ctx, r.Cluster)
+	notes, err := s.noteDeleted(ctx, r)
 	if err != nil {
 		return err
 	}
 	reply, _, err := s.write(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{isAt(clusterKey(name), r.Version)},
-		Success: []*pb.RequestOp{deleteOp(oneKey(clusterKey(name))), deleteOp(under(certificatesOf(name))), deleteOp(oneKey(floorsKey(r.UID))), note},
+		Success: append(notes, deleteOp(oneKey(clusterKey(name))), deleteOp(under(certificatesOf(name))), deleteOp(oneKey(floorsKey(r.UID)))),
 		Failure: []*pb.RequestOp{rangeOp(oneKey(clusterKey(name)))},
 	})
 	if err == nil && !reply.Succeeded && reply.Responses[0].GetResponseRange().Count > 0 {

@@ -3,6 +3,9 @@ package operator
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
@@ -43,4 +46,39 @@ func (w *worker) tellStore(ctx context.Context, was ledger.Record, next *fleet.C
 	}
 	w.unopened = err
 	return err
+}
+
+// The deletions that the store has yet to hear of are looked for after tellEvery, or up to tellAtLeast while that fails.
+const tellEvery, tellAtLeast = 2 * time.Second, 30 * time.Second
+
+// tellDeletions sees that the store hears of each, so that a rebuilt ledger does not take its backups for a live cluster's.
+func (o *Operator) tellDeletions(ctx context.Context) {
+	for wait := tellEvery; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		untold, _ := within(ctx, ledgerTimeout, o.store.UntoldDeletions) // a ledger that is down is reported elsewhere
+		if err := o.tellOf(ctx, untold); err != nil {
+			slog.Warn("the backup store has yet to hear of a deletion", "error", err)
+			wait = min(2*wait, tellAtLeast)
+		} else {
+			wait = tellEvery
+		}
+	}
+}
+
+// tellOf stops at the first failure. The order varies, so that one which the store refuses holds up no other for good.
+func (o *Operator) tellOf(ctx context.Context, deleted []fleet.RecordCopy) error {
+	for _, i := range rand.Perm(len(deleted)) {
+		if last := deleted[i]; o.peers.owner(last.Record.Spec.Name) == o.id {
+			if err := o.backups.PutDeletion(ctx, last); err != nil {
+				return err
+			} else if err := o.store.NoteTold(ctx, last.Record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

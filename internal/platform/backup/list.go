@@ -123,7 +123,7 @@ func (s *Store) Clusters(ctx context.Context) ([]Cluster, error) {
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		if parts := strings.Split(key, "/"); len(parts) > 2 && recordName.MatchString(key) {
 			clusters = append(clusters, Cluster{fleet.ClusterName(parts[0]), fleet.ClusterUID(parts[1])})
-		} else if uid, isCopy := strings.CutSuffix(parts[len(parts)-1], recordCopySuffix); len(parts) == 2 && isCopy {
+		} else if uid, isCopy := cutCopySuffix(parts[len(parts)-1]); len(parts) == 2 && isCopy {
 			clusters = append(clusters, Cluster{fleet.ClusterName(parts[0]), fleet.ClusterUID(uid)})
 		}
 	}

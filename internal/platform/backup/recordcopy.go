@@ -11,20 +11,38 @@ import (
 )
 
 // recordCopySuffix follows CLUSTER/UID. The copy lies beside the cluster's backups and not among them,
-// so that it outlasts them, and says for good whether the cluster was deleted.
+// so that it outlasts them.
 const recordCopySuffix = ".record"
 
-func (c Cluster) recordCopyKey() string {
-	return strings.TrimSuffix(c.prefix(), "/") + recordCopySuffix
+// deletionSuffix takes its place for the last record of a deleted cluster, which no late upload of an earlier one can then replace.
+const deletionSuffix = ".deleted"
+
+func (c Cluster) keyWith(suffix string) string { return strings.TrimSuffix(c.prefix(), "/") + suffix }
+
+// cutCopySuffix returns the UID in the name of either.
+func cutCopySuffix(name string) (uid string, isCopy bool) {
+	if uid, isCopy = strings.CutSuffix(name, deletionSuffix); isCopy {
+		return uid, true
+	}
+	return strings.CutSuffix(name, recordCopySuffix)
 }
 
 // PutRecordCopy keeps a copy of a cluster's record, for a ledger that has to be rebuilt.
 func (s *Store) PutRecordCopy(ctx context.Context, c fleet.RecordCopy) error {
+	return s.putCopy(ctx, c, recordCopySuffix)
+}
+
+// PutDeletion keeps the last record of a cluster that is gone.
+func (s *Store) PutDeletion(ctx context.Context, c fleet.RecordCopy) error {
+	return s.putCopy(ctx, c, deletionSuffix)
+}
+
+func (s *Store) putCopy(ctx context.Context, c fleet.RecordCopy, suffix string) error {
 	text, err := c.Encode()
 	if err != nil {
 		return err
 	}
-	return s.writeIfMarked(ctx, Cluster{c.Record.Spec.Name, c.Record.UID}.recordCopyKey(), text)
+	return s.writeIfMarked(ctx, Cluster{c.Record.Spec.Name, c.Record.UID}.keyWith(suffix), text)
 }
 
 // writeIfMarked writes nothing under a mount that is missing.
@@ -57,7 +75,7 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 	uids := map[fleet.ClusterUID]bool{}
 	for key := range objects {
 		first, _, nested := strings.Cut(strings.TrimPrefix(key, prefix), "/")
-		if uid, isCopy := strings.CutSuffix(first, recordCopySuffix); (nested || isCopy) && fleet.ClusterUID(uid) != Imported {
+		if uid, isCopy := cutCopySuffix(first); (nested || isCopy) && fleet.ClusterUID(uid) != Imported {
 			uids[fleet.ClusterUID(uid)] = true
 		}
 	}
@@ -71,10 +89,8 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 	}
 	for _, uid := range slices.Sorted(maps.Keys(uids)) {
 		h := Holding{Cluster: Cluster{name, uid}}
-		if objects[h.recordCopyKey()] != nil {
-			if h.Copy, err = s.recordCopy(ctx, h.Cluster); err != nil {
-				return nil, err
-			}
+		if h.Copy, err = s.lastCopy(ctx, h.Cluster, objects); err != nil {
+			return nil, err
 		}
 		if h.Newest, err = s.Newest(ctx, h.Cluster); err != nil {
 			if h.unread = objects.highestIndex(h.Cluster); h.Copy == nil || !h.Copy.Record.Deleting || h.unread == 0 {
@@ -86,8 +102,23 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 	return all, nil
 }
 
+// lastCopy prefers the deletion. If that can't be read, a record which says the same will do.
+func (s *Store) lastCopy(ctx context.Context, c Cluster, objects listing) (last *fleet.RecordCopy, unread error) {
+	if key := c.keyWith(deletionSuffix); objects[key] != nil {
+		last, unread = readChecked(ctx, s, key, fleet.ParseRecordCopy)
+	}
+	if last != nil || objects[c.keyWith(recordCopySuffix)] == nil {
+		return last, unread
+	}
+	last, err := s.recordCopy(ctx, c)
+	if unread != nil && (last == nil || !last.Record.Deleting) {
+		return nil, unread
+	}
+	return last, err
+}
+
 func (s *Store) recordCopy(ctx context.Context, c Cluster) (*fleet.RecordCopy, error) {
-	return readChecked(ctx, s, c.recordCopyKey(), fleet.ParseRecordCopy)
+	return readChecked(ctx, s, c.keyWith(recordCopySuffix), fleet.ParseRecordCopy)
 }
 
 // readChecked returns nil for an object that is damaged each time that it is read.

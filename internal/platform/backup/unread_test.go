@@ -95,3 +95,24 @@ func TestARecordThatCannotBeReadHidesNoOtherBackup(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 106, highest)
 }
+
+func TestEitherRecordShowsADeletion(t *testing.T) {
+	s, c := open(t, t.TempDir()), Cluster{"shop", "u"}
+	live := fleet.RecordCopy{Record: fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}}}
+	last := live
+	last.Record.Deleting = true
+	require.NoError(t, s.PutDeletion(t.Context(), last))
+	without := func(suffix string) ([]Holding, error) {
+		return (&balking{unreadable: c.keyWith(suffix)}).over(t, s).Holdings(t.Context(), c.Name)
+	}
+	require.NoError(t, s.PutRecordCopy(t.Context(), live))
+	_, err := without(deletionSuffix)
+	require.ErrorContains(t, err, "access denied")
+
+	require.NoError(t, s.PutRecordCopy(t.Context(), last))
+	for _, suffix := range []string{deletionSuffix, recordCopySuffix} {
+		holdings, err := without(suffix)
+		require.NoError(t, err)
+		require.True(t, holdings[0].Copy.Record.Deleting)
+	}
+}

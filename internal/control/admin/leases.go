@@ -44,7 +44,7 @@ func (s *Server) listLeases(ctx context.Context, req api.LeasesRequest) (none fl
 	read.After, read.Tail = look.Cut.Last, leaselogs.Read(reading, s.Agents, agentOf, read.UID, look.Cut.Tail)
 	read.Lost = leaselogs.Read(reading, s.Agents, agentOf, read.UID, look.Cut.Lost)
 	if block.Backup != nil {
-		read.Volume = look.Volumes[0].Volume // only for an agent to be asked about
+		read.Volume = fleet.NewVolumeID(req.Cluster, 0) // only for an agent to be asked about
 	} else {
 		source, err := s.Scheduler.Volume(ctx, block.Source) // it may be no member's
 		if err != nil {

@@ -49,6 +49,9 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 	}
 	for tries := 10; ; time.Sleep(time.Second) {
 		_, err := api.StoreSealed.Call(ctx, s.Agents, freshest.agent, req)
+		if err == nil && loss.Disputed { // one copy vouches for that snapshot, so the dispute withdraws it
+			return none, fleet.Refuse(fleet.Diverged, "the copies were in dispute, so no snapshot of one is offered")
+		}
 		if tries--; tries == 0 || fleet.ReasonOf(err) != fleet.Busy {
 			return none, err
 		}

@@ -41,7 +41,12 @@ func (o *Operator) markStoreOnce(ctx context.Context) error {
 	if err != nil || slices.Contains(settings.MarkedStores, id) {
 		return err
 	}
-	if slices.Contains(settings.DoubtedStores, id) {
+	// The lost ledger may have marked it, also if another operator, which spells its URL differently, made the rebuild.
+	rebuilt, err := o.store.WasRebuilt(ctx)
+	if err != nil {
+		return err
+	}
+	if rebuilt || slices.Contains(settings.DoubtedStores, id) {
 		err = o.backups.MarkIfUsed(ctx)
 	} else {
 		err = o.markNewStore(ctx, len(settings.MarkedStores)+len(settings.DoubtedStores) == 0)

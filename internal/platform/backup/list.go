@@ -127,6 +127,12 @@ func (s *Store) Clusters(ctx context.Context) ([]Cluster, error) {
 			clusters = append(clusters, Cluster{fleet.ClusterName(parts[0]), fleet.ClusterUID(uid)})
 		}
 	}
+	// Segments show nothing, since a bucket takes some before its agents notice that the mark is gone.
+	if len(clusters) == 0 {
+		if err := s.marked(ctx); err != nil {
+			return nil, err
+		}
+	}
 	names, err := s.folders(ctx, archiveTop)
 	for _, name := range names {
 		// Holdings finds the namesakes of those that are listed already.
@@ -138,9 +144,6 @@ func (s *Store) Clusters(ctx context.Context) ([]Cluster, error) {
 	}
 	if clusters = append(clusters, archived...); err != nil {
 		return nil, fmt.Errorf("list the backup store: %w", err)
-	}
-	if len(clusters) == 0 {
-		return nil, s.marked(ctx)
 	}
 	return slices.Compact(clusters), nil
 }

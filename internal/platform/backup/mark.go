@@ -30,7 +30,7 @@ func (s *Store) Mark(ctx context.Context, known ...Cluster) error {
 	return s.MarkIfHolding(ctx, nil, known)
 }
 
-// MarkIfUsed is Mark for a place that must have something of a cluster, which a missing mount has not.
+// MarkIfUsed is Mark for a place that must have a backup or a record of a cluster, which a missing mount has not.
 func (s *Store) MarkIfUsed(ctx context.Context) error {
 	if s.marked(ctx) == nil {
 		return nil

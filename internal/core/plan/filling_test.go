@@ -32,6 +32,8 @@ func TestASourceIsGivenTheTimeThatItsMirrorTakesToFill(t *testing.T) {
 		for ; status.Waited < fillTime; status.Waited += attachGrace {
 			s.after(attachGrace)
 			require.Equal(t, fleet.Opening, s.Cluster.Phase, name)
+			require.Nil(t, s.last.Block, name)
+			require.Zero(t, s.member(3).Failed, name)
 			require.Equal(t, fleet.Attaching, s.Cluster.Mirror(status.ID).State, name)
 			require.Len(t, s.Cluster.Mirrors, 2, "%s: the old generation's, and no other beside this", name)
 		}

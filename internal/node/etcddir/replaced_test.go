@@ -13,12 +13,14 @@ import (
 	"requorum/internal/lab/known"
 )
 
+const sourcesOtherLease = 9
+
 // keysAfterRelease returns those of a long lease that outlive an override, with auth on. nil among the lost entries is a gap.
 func keysAfterRelease(t *testing.T, keys []string, lost ...*raftpb.Entry) (left []string) {
 	n := alone(t, "a")
 	n.put("plain", 1, 1)
 	n.stop()
-	tail := []*raftpb.Entry{grantEntry(1, 3600)}
+	tail := []*raftpb.Entry{grantEntry(1, 3600), grantEntry(sourcesOtherLease, 3600)}
 	for _, key := range keys {
 		tail = append(tail, lockEntry(key, 1))
 	}
@@ -59,6 +61,12 @@ func TestAnOverrideKeepsAKeyThatLeftALeaseBeforeItsRelease(t *testing.T) {
 		grantEntry(2, 5), putEntry("freed"), putIf("handed over", 4), lockEntry("moved", 2), lockEntry("renewed and moved", 1), lockEntry("renewed and moved", 2),
 		lockEntry("renewed", 1), asEntry(&pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte("updated"), IgnoreLease: true}}), putIf("tried for", 0),
 		releaseByRoot(), putEntry("put later")))
+}
+
+func TestAnOverrideKeepsAKeyThatMovedToALeaseOfTheSource(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{"moved"}, keysAfterRelease(t, []string{"moved", "refused"},
+		lockEntry("moved", sourcesOtherLease), lockEntry("refused", sourcesOtherLease+1), releaseByRoot()))
 }
 
 // tryEntry puts a key under a lease in one branch of a comparison with the revision of its creation.

@@ -3,6 +3,7 @@ package admin
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -71,7 +72,7 @@ var (
 	behindMetric    = describe("backups_behind_seconds", "The longest that any of those has not.")
 	ageMetric       = describe("oldest_observation_seconds", "Age of the oldest observation behind any cluster's state.")
 	machinesMetric  = describe("machines", "Machines by zone, and by whether they are live or silent.", "zone", "state")
-	roomMetric      = describe("volume_room", "Further volumes that a zone's live machines can attach.", "zone")
+	roomMetric      = describe("volume_room", "Further volumes that a zone's live machines can attach, less those that are drained.", "zone")
 	waitingMetric   = describe("waiting_steps", "Steps that admission holds back, by resource.", "resource")
 	operatorsMetric = describe("operators", "Operators that this one knows to be able to work, itself included.")
 	schedulerMetric = describe("scheduler_silent", "Whether this operator has long had no listing from the scheduler.")
@@ -123,12 +124,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge(raisedMetric, generations)
 	out <- prometheus.MustNewConstMetric(ageMetric, prometheus.GaugeValue, oldest.Seconds())
 
+	drained := c.Store.CachedSettings().Drained
 	all, silent, room := map[fleet.Zone]int{}, map[fleet.Zone]int{}, map[fleet.Zone]int{}
 	for _, m := range view.Machines {
 		all[m.Zone]++
 		if m.Silent {
 			silent[m.Zone]++
-		} else {
+		} else if !slices.Contains(drained, m.ID) {
 			room[m.Zone] += m.Capacity - m.Volumes
 		}
 	}

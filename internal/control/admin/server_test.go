@@ -4,7 +4,9 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -133,21 +135,39 @@ func TestANamesakeBeginsPastADeletedClusterThatARebuildForgot(t *testing.T) {
 	require.Zero(t, bed.Record("b").MinRevision)
 }
 
+func scrapeAs(t *testing.T, bed *admintest.Bed, role pki.Role) (int, string) {
+	response, err := rpc.NewClient(bed.Credentials(role, "billing"), pki.Operator).Get("https://" + bed.Address + "/metrics")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response.StatusCode, string(text)
+}
+
+func TestADrainedMachineCountsAsNoRoom(t *testing.T) {
+	bed := admintest.Start(t)
+	var drained []fleet.MachineID
+	bed.See(func(view *api.Overview) {
+		for _, m := range view.Machines {
+			if m.Zone == "z0" {
+				drained = append(drained, m.ID)
+			}
+		}
+	})
+	give(t, bed, api.Drain, api.DrainRequest{Machines: drained})
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		_, text := scrapeAs(t, bed, pki.Viewer)
+		require.Contains(c, text, `requorum_volume_room{zone="z0"} 0`+"\n")
+	}, 30*time.Second, 20*time.Millisecond)
+}
+
 func TestMetrics(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	bed.See(func(view *api.Overview) { view.Machines[0].Silent, view.Waiting = true, map[string]int{"attach": 7} })
-	scrape := func(role pki.Role) (int, string) {
-		response, err := rpc.NewClient(bed.Credentials(role, "billing"), pki.Operator).Get("https://" + bed.Address + "/metrics")
-		require.NoError(t, err)
-		defer response.Body.Close()
-		text, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		return response.StatusCode, string(text)
-	}
-	code, _ := scrape(pki.Tenant)
+	code, _ := scrapeAs(t, bed, pki.Tenant)
 	require.Equal(t, http.StatusForbidden, code)
-	_, text := scrape(pki.Viewer)
+	_, text := scrapeAs(t, bed, pki.Viewer)
 	for _, line := range []string{
 		`requorum_clusters{state="Blocked"} 1`, `requorum_clusters{state="Unknown"} 0`, `requorum_machines{state="silent",zone="z0"} 1`,
 		`requorum_volume_room{zone="z0"} 117`, `requorum_waiting_steps{resource="attach"} 7`, `requorum_ledger_loaded 1`,

@@ -58,7 +58,7 @@ func Outages(h api.History) []Outage {
 			}
 		}
 	}
-	if record.Opened != 0 && (record.Phase != fleet.Open || record.Blocked != nil || !record.DownSince.IsZero()) && (len(outages) == 0 || outages[len(outages)-1].From <= record.Opened) {
+	if record.Opened != 0 && (record.Phase != fleet.Open || record.Blocked != nil || record.Dispute != "" || !record.DownSince.IsZero()) && (len(outages) == 0 || outages[len(outages)-1].From <= record.Opened) {
 		o := since(record.Opened)
 		o.DownAt = cmp.Or(o.DownAt, record.DownSince)
 	}

@@ -66,7 +66,7 @@ func (o *Operator) noteBlock(ctx context.Context, r ledger.Record, noticed time.
 	}
 	was, outage := r.DownSince, o.hints.outage(r.Cluster)
 	switch s := o.hints.survey(r.Cluster); {
-	case look.Block == nil && r.Phase == fleet.Open && !s.down():
+	case look.Block == nil && r.Phase == fleet.Open && r.Dispute == "" && !s.down():
 		r.DownSince = time.Time{}
 		r.NoteOutage(outage)
 	case was.IsZero() && (look.Block != nil || !s.mayServe()):

@@ -109,6 +109,7 @@ type Cluster struct {
 	// Blocked is why the cluster waits, for people. No step depends on it.
 	Blocked *Block `json:"blocked,omitempty"`
 	// DownSince is when the quorum was first missed, if the cluster has since been blocked or closed, or is paused.
+	// In a dispute it is when the cluster stopped answering.
 	// It too is only for people.
 	DownSince time.Time `json:"downSince,omitzero"`
 	// Verified are the members whose hashes were last found equal.
@@ -274,7 +275,8 @@ func (c Cluster) Clone() Cluster {
 // Settled reports whether the record shows an open generation at full size, with nothing under way.
 func (c Cluster) Settled() bool {
 	unsettled := slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role != Voter || m.Evict != nil })
-	return c.Phase == Open && len(c.Members) == c.Spec.Members && !unsettled && c.Blocked == nil && c.DownSince.IsZero() && !c.Deleting
+	down := !c.DownSince.IsZero() && c.Dispute == "" // a dispute waits for a person, and needs no look
+	return c.Phase == Open && len(c.Members) == c.Spec.Members && !unsettled && c.Blocked == nil && !down && !c.Deleting
 }
 
 // IsVerified reports whether every voter's keys were found equal to the others'.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -55,6 +56,7 @@ func Next(o Observation, memory Memory) Decision {
 		p.opening(quorum)
 	case p.awaitsChoice():
 		p.disputed(quorum)
+		p.next.DownSince = cmp.Or(p.next.DownSince, o.Outage.Began(p.Now))
 	case quorum == nil:
 		p.withoutQuorum()
 	default:

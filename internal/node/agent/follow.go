@@ -73,9 +73,7 @@ func (a *agent) hear(s *slot, p *process, state message.MemberState) {
 	p.state, p.heard = state, time.Now()
 	p.archive.times.note(state.Applied, p.heard, keepsUp(state, p.Identity().Member), !p.archive.due.IsZero())
 	a.retell(p)
-	if state.Serving(p.Identity().Member) && !state.Alarm && !state.Frozen {
-		s.service.served(p.heard.Add(-state.Quiet))
-	}
+	s.service.see(p.Identity().Member, old, state, p.heard)
 	if before.Gist() != a.hint(s).Gist() {
 		a.announce()
 	}

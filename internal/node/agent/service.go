@@ -3,6 +3,8 @@ package agent
 import (
 	"time"
 
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
 )
 
@@ -15,6 +17,17 @@ type service struct {
 	last time.Time
 	// from and to are the latest break that has ended.
 	from, to api.Stamp
+	// refuses is set while its member answers no client, whatever its leader and its lease.
+	refuses bool
+}
+
+// see takes a member's state, and the one before it. It serves nobody while it is barred, or applies nothing of what is committed.
+func (s *service) see(self fleet.MemberID, old, state message.MemberState, now time.Time) {
+	barred, waits := state.Corrupt || state.Barred, state.Applied < state.Commit && state.Applied == old.Applied
+	if state.Serving(self) && !state.Alarm && !state.Frozen && !barred && !waits {
+		s.served(now.Add(-state.Quiet))
+	}
+	s.refuses = barred || waits && now.Sub(s.last) >= leastBreak
 }
 
 func (s *service) served(now time.Time) {
@@ -28,7 +41,7 @@ func (s *service) served(now time.Time) {
 
 // latestBreak has no end while it lasts.
 func (s *service) latestBreak(serving bool) (from, to api.Stamp) {
-	if !serving {
+	if !serving || s.refuses {
 		return api.StampOf(s.last), 0
 	}
 	return s.from, s.to

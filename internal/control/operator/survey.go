@@ -47,7 +47,7 @@ type survey struct {
 	unarchived, archiveGap   bool
 	archivedAt               api.Stamp
 	voters, serving, unknown int
-	// sick counts the serving voters that are too slow to be of use, and hung those of them that seem to have stopped.
+	// sick counts the serving voters that are too slow to be of use, and hung those that take no write: they seem to have stopped, or are out of mirror.
 	sick, hung int
 	// absent counts the voters that are known not to run, or whose machines seem to have just died.
 	absent int
@@ -119,7 +119,7 @@ func (h *hints) survey(c fleet.Cluster) (s survey) {
 			if seen.Latency >= message.SickAfter {
 				s.sick++
 			}
-			if seen.Latency >= message.HungAfter {
+			if seen.Latency >= message.HungAfter || seen.OutOfMirror {
 				s.hung++
 			}
 			s.barred = s.barred || seen.Barred

@@ -38,3 +38,16 @@ func TestAClusterThatIsBeingDeletedIsNotCountedAsDown(t *testing.T) {
 	row := o.stateOf(fleet.Cluster{UID: "u", Generation: 1, Opened: 1, Phase: fleet.Closing, Deleting: true})
 	require.Equal(t, api.Counts{Clusters: 1, Deleting: 1}, api.Count([]message.Summary{row}))
 }
+
+func TestALoneVoterWithAFullMirrorIsNotCalledWritable(t *testing.T) {
+	c := fleet.Cluster{UID: "u", Generation: 1, Opened: 1, Phase: fleet.Open, Spec: fleet.Spec{Name: "a", Members: 3}, Members: []fleet.Member{
+		{ID: hinted, Volume: "a.1", Machine: "m", Role: fleet.Voter},
+	}}
+	o := &Operator{hints: testHints(t)}
+	for full, want := range map[bool]message.State{false: message.Degraded, true: message.Recovering} {
+		h := hint(true, 5)
+		h.Running, h.OutOfMirror = true, full
+		o.hints.take("m", api.Report{Full: true, Volumes: []api.VolumeHint{h}}, true)
+		require.Equal(t, want, o.stateOf(c).State)
+	}
+}

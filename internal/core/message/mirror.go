@@ -1,6 +1,7 @@
 package message
 
 import (
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -39,4 +40,9 @@ type MirrorStatus struct {
 	Sending int64 `json:"sending,omitempty"`
 	// Problem is why its link last failed, until it works again.
 	Problem string `json:"problem,omitempty"`
+}
+
+// OutOfMirror reports whether a member with those mirrors refuses writes: it is the only voter, and one of them is full.
+func OutOfMirror(in fleet.Membership, mirrors []MirrorStatus) bool {
+	return slices.ContainsFunc(mirrors, func(s MirrorStatus) bool { return s.Full }) && len(in.Voters()) == 1
 }

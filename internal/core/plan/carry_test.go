@@ -271,3 +271,16 @@ func TestALearnersWordThatTheLoneVoterIsGoneSparesTheWait(t *testing.T) {
 		require.Equal(t, want, s.Cluster.Phase, quiet)
 	}
 }
+
+func TestALoneVoterWithAFullMirrorIsNotSaidToTakeWrites(t *testing.T) {
+	s := openAlone()
+	s.next()
+	require.Contains(t, s.last.Conclusion, "takes writes")
+	for _, seen := range s.Volumes {
+		if seen.Member != nil && len(seen.Member.Mirrors) > 0 {
+			seen.Member.Mirrors[0].Full = true
+		}
+	}
+	s.next()
+	require.Contains(t, s.last.Conclusion, "refuses writes until a second voter")
+}

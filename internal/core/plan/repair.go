@@ -63,6 +63,12 @@ func (p *planner) withQuorum(quorum message.MemberState) {
 	if quorum.NoSpace {
 		p.conclude("The cluster has a quorum, and refuses puts because it is over its quota: raise the quota, or have the tenant delete or compact. It then takes puts again by itself.")
 	}
+	if slices.ContainsFunc(p.voters(), func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume].Member
+		return s != nil && message.OutOfMirror(s.Membership, s.Mirrors)
+	}) {
+		p.conclude("The cluster refuses writes until a second voter has joined, since the mirror of its only voter is full. If none is joining, add a machine with room for one.")
+	}
 }
 
 // secondCopy is the joiner that is nearest to running, if the cluster has only one member. Mirrors have no

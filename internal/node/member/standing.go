@@ -32,10 +32,11 @@ func (s standing) equal(t standing) bool {
 func (m *member) seeStanding() {
 	m.seeing.Lock()
 	defer m.seeing.Unlock()
-	if voters := m.node.membership().Voters(); m.isBooted() {
+	if members := m.node.membership(); m.isBooted() {
+		voters := members.Voters()
 		m.node.voter.Store(slices.Contains(voters, m.Identity.Member))
 		m.node.voters.Store(int64(len(voters)))
-		m.node.full.Store(len(voters) == 1 && slices.ContainsFunc(m.mirrors(), func(s message.MirrorStatus) bool { return s.Full }))
+		m.node.full.Store(message.OutOfMirror(members, m.mirrors()))
 	}
 	m.gate.Wake()
 }

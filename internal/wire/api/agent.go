@@ -96,6 +96,8 @@ type VolumeHint struct {
 	Alarm   bool `json:"alarm,omitempty"`
 	Frozen  bool `json:"frozen,omitempty"`
 	Stalled bool `json:"stalled,omitempty"`
+	// OutOfMirror is set while it refuses writes for that.
+	OutOfMirror bool `json:"outOfMirror,omitempty"`
 	// Unarchived is set while the member leads, and its log is not reaching the backup store.
 	Unarchived bool `json:"unarchived,omitempty"`
 	// With it, ArchivedAt is since when at least, and ArchiveGap says that only a snapshot can end it.

@@ -58,6 +58,7 @@ func (h *VolumeHint) whole(f *fields) {
 	textField(f, 54, &h.Tuning.LogLevel)
 	flagField(f, 55, &h.Tight)
 	flagField(f, 56, &h.Bloated)
+	flagField(f, 57, &h.OutOfMirror)
 }
 
 // MarshalText packs the hints.

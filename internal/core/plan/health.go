@@ -146,6 +146,9 @@ func (p *planner) neverBoots(m fleet.Member) bool {
 			bytes, known = max(bytes, other.Member.Bytes), true
 		}
 	}
+	if slices.ContainsFunc(p.voters(), p.atLongEntry) { // a boot may have to apply that too
+		return false
+	}
 	booting := Condition{timer: stalled, Volume: m.Volume, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(s.Agent.Starts)}}
 	return p.outlasts(booting, bootGrace+timeFor(bytes, bootBytesPerSecond)) && known
 }
@@ -196,6 +199,19 @@ func (p *planner) standsStill(m fleet.Member) bool {
 	return s.booted() && s.Agent != nil && s.Member.Applied < s.Member.Commit && s.Member.Latency >= stuckGrace+timeFor(s.Member.Bytes, indexBytesPerSecond)
 }
 
+// longestEntry is how long an entry that no voter gets past is waited for.
+const longestEntry = 15 * time.Minute
+
+// atLongEntry reports whether a member stands still, and may only be at work on an entry that takes every voter as long.
+// A restart or a new generation would begin that entry again.
+func (p *planner) atLongEntry(m fleet.Member) bool {
+	own := p.Volumes[m.Volume].Member
+	return p.standsStill(m) && own.Latency < longestEntry && !slices.ContainsFunc(p.voters(), func(other fleet.Member) bool {
+		s := p.Volumes[other.Volume]
+		return s.booted() && (s.Member.Applied > own.Applied || s.Member.Applied >= s.Member.Commit)
+	})
+}
+
 // restartOneStuck is for voters that all stand still. It restarts only the first, since an entry may just take
 // that long to apply, and the others then finish it. Otherwise the first is a quick copy.
 func (p *planner) restartOneStuck(voters []fleet.Member) {
@@ -204,9 +220,15 @@ func (p *planner) restartOneStuck(voters []fleet.Member) {
 	}
 }
 
-// leftBehind reports whether a member stands still at an entry that another has applied. Its successor may never find room.
+// leftBehind reports whether a member stands still at an entry that another has long applied. Its successor may never find room.
 func (p *planner) leftBehind(m fleet.Member) bool {
-	return p.standsStill(m) && slices.ContainsFunc(p.voters(), func(other fleet.Member) bool {
+	if !p.standsStill(m) {
+		return false
+	}
+	if quorum := p.quorum(); quorum != nil && !p.stuck(m, *quorum) { // the other may only have been the first to finish
+		return false
+	}
+	return slices.ContainsFunc(p.voters(), func(other fleet.Member) bool {
 		s := p.Volumes[other.Volume]
 		return p.serving(other) && s.Member.Applied >= p.Volumes[m.Volume].Member.Commit
 	})
@@ -224,7 +246,7 @@ func (p *planner) holdingUp() []fleet.Member {
 		}
 	}
 	return p.members(func(m fleet.Member) bool {
-		return m.Role == fleet.Voter && p.Volumes[m.Volume].booted() && p.latency(m) >= max(SlowLeader, heirFactor*quickest)
+		return m.Role == fleet.Voter && p.Volumes[m.Volume].booted() && p.latency(m) >= max(SlowLeader, heirFactor*quickest) && !p.atLongEntry(m)
 	})
 }
 

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -293,5 +294,38 @@ func TestAMemberThatStandsStillIsRestartedOnceAnotherIsPastIt(t *testing.T) {
 	s.slow(stuckGrace, 3)
 	require.NotContains(t, s.next(), "restart c.3 on m3", "it is only slow")
 	s.see(3, func(v *Seen) { v.Member.Applied-- })
-	require.Contains(t, s.next(), "restart c.3 on m3")
+	require.NotContains(t, s.after(stuckGrace), "restart c.3 on m3", "it may be about to finish a long entry")
+	require.Contains(t, s.after(time.Second), "restart c.3 on m3")
+}
+
+func TestVotersAreLeftToFinishAnEntryThatTheRestartedOneIsNoQuickerAt(t *testing.T) {
+	for name, c := range map[string]struct {
+		restarted func(*message.MemberState)
+		waits     bool
+	}{
+		"it boots into the entry":     {func(m *message.MemberState) { *m = message.MemberState{} }, true},
+		"it has booted, and is at it": {func(m *message.MemberState) { m.Latency = 0 }, true},
+		"it is past it":               {func(m *message.MemberState) { m.Latency, m.Applied = 0, m.Commit }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := healthy(3)
+			s.loseQuorum()
+			// undisturbed reports whether c.2 and c.3 are left alone between those times at the entry.
+			undisturbed := func(from, to time.Duration) bool {
+				for at := from; at < to; at += 5 * time.Second {
+					for n := 1; n <= 3; n++ {
+						s.see(n, func(v *Seen) { v.Member.Commit, v.Member.Latency = v.Member.Commit+1, at })
+					}
+					s.see(1, func(v *Seen) { c.restarted(v.Member) })
+					steps := s.after(5 * time.Second)
+					if s.Cluster.Phase != fleet.Open || slices.Contains(steps, "restart c.2 on m2") || slices.Contains(steps, "restart c.3 on m3") {
+						return false
+					}
+				}
+				return true
+			}
+			require.Equal(t, c.waits, undisturbed(stuckGrace, longestEntry))
+			require.False(t, undisturbed(longestEntry, longestEntry+2*bootGrace), "the wait has an end")
+		})
+	}
 }

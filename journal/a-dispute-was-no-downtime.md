@@ -9,6 +9,8 @@
 **Fix.** An agent counts no time as served in which its member is barred, or has committed entries and applies none (`agent/service.go`). A dispute puts its start on record, and `report` lists it while it lasts.
 That start does not unsettle the record, or the operator would look at the cluster until a person came.
 
+**Missed at first.** An outage counted only if a majority came back within 5 s of each other, and voters end a long entry further apart. A voter now also counts if its agent saw it both go and come.
+
 **Limit.** If a disputed cluster also needs a new generation, `report` lists that outage and the dispute, and they overlap.
 
-**Tests.** `acceptance` `TestAReportCountsADisputeAsDowntime` and `agent` `TestAMemberWithALeaderAndALeaseMayServeNobody`.
+**Tests.** `acceptance` `TestAReportCountsADisputeAsDowntime` and `agent` `TestAMemberWithALeaderAndALeaseMayServeNobody`, and a case of `fleet` `TestAnOutageIsWhenNoVoterServed`.

@@ -45,10 +45,10 @@ func CommonSpan(voters []Span) (common Span) {
 		}
 	}
 	// A member that is new on its machine has not served "for ever". That one member came back while
-	// the others were such newcomers is no outage, so a majority must have come back with it.
+	// the others were such newcomers is no outage, so a majority must have come back with it, or been seen to go and come.
 	back := 0
 	for _, s := range voters {
-		if !s.To.IsZero() && s.To.Sub(common.To) <= backTogether {
+		if !s.To.IsZero() && (!s.From.IsZero() || s.To.Sub(common.To) <= backTogether) {
 			back++
 		}
 	}

@@ -29,6 +29,8 @@ func TestAnOutageIsWhenNoVoterServed(t *testing.T) {
 		"two ran out of lease, and one died":   {[]Span{span(160, 370), span(159, 371), span(100, 0)}, span(160, 370)},
 		"a survivor, and a volume that moved":  {[]Span{span(101, 371), span(0, 370)}, span(101, 370)},
 		"two died, and the third is still out": {[]Span{span(100, 0), span(100, 0), span(102, 0)}, span(102, 0)},
+		"they came back one after another":     {[]Span{span(100, 260), span(101, 280), span(100, 0)}, span(101, 260)},
+		"one came back, and two are unheard":   {[]Span{span(100, 260), span(101, 0), span(100, 0)}, Span{}},
 		"one died after an old outage":         {[]Span{span(100, 200), span(100, 200), span(900, 0)}, Span{}},
 	} {
 		require.Equal(t, c.want, CommonSpan(c.voters), name)

@@ -63,6 +63,11 @@ func (p *planner) judge(testified bool) (_ fleet.Case, _ evidence.Verdict, prema
 	p.resting = true
 	if again.Origin == nil && testified && p.Cluster.Override == nil {
 		p.forgiveRetired() // none can have another turn, and an override may have nothing else
+		// A member that was forgiven while a majority is on its way would be the source again.
+		if len(p.coming(again)) < again.Need {
+			p.forgiveMembers()
+			return with, again, false
+		}
 	}
 	switch {
 	case again.Origin == nil, p.Cluster.Override != nil && p.failedIn(*again.Origin) != 0:
@@ -82,6 +87,12 @@ func hasFailed(m fleet.Member) bool { return m.Failed != 0 }
 
 func (p *planner) anyFailed() bool {
 	return slices.ContainsFunc(p.next.Members, hasFailed) || slices.ContainsFunc(p.next.Retired, func(r fleet.Retired) bool { return r.Failed != 0 })
+}
+
+func (p *planner) forgiveMembers() {
+	for i := range p.next.Members {
+		p.next.Members[i].Failed = 0
+	}
 }
 
 func (p *planner) forgiveRetired() {

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
 )
 
 // crashingSource is generation 2 of a cluster that has lost c.3. Its source is c.1, whose log ends at
@@ -150,4 +151,18 @@ func TestARestoreThatFailsCanGoBackToTheVolumesThatItGaveUp(t *testing.T) {
 	s.after(2 * lease)
 	require.Equal(t, vol(1), s.Cluster.Origin.Source)
 	require.Equal(t, entry(12), s.Cluster.Origin.Log.Last)
+}
+
+func TestAnOverrideMayUseAMemberThatCanHaveNoMoreTurns(t *testing.T) {
+	s := crashingSource(11)
+	s.member(2).Failed, s.Cluster.Phase = 2, fleet.Closing
+	s.see(1, func(v *Seen) { v.Agent, v.Testimony, v.Where.Status = nil, nil, scheduling.Gone })
+	s.see(2, func(v *Seen) { v.Member, v.Agent.Running, v.Testimony.SealedThrough = nil, false, 2 })
+	s.next()
+	require.Equal(t, vol(2), s.Cluster.Blocked.Source)
+	require.NotContains(t, s.Cluster.Blocked.Missing, vol(2))
+
+	s.Cluster.Override = &fleet.Override{Block: *s.Cluster.Blocked, ConfirmedStopped: true}
+	s.after(2 * lease)
+	require.Equal(t, vol(2), s.Cluster.Origin.Source)
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/lab/drill"
 	"requorum/internal/lab/drill/drilltest"
 	"requorum/internal/lab/sim"
@@ -281,4 +282,36 @@ func TestADeposedLeaderWithTheLongestLogDoesNotDecideTheHistory(t *testing.T) {
 		}},
 		expectKeys(only, "after", 1), expectKeys(only, "tail/", 0)))
 	require.True(t, r.Clusters[0].LostQuorum)
+}
+
+// The follower fails for want of room, and lacks the tail. Once that is lost with the leader's volume, it can have no turn.
+func TestAnOverrideGoesOnFromAMemberThatOnceFailed(t *testing.T) {
+	var s stranded
+	pass(t, alone(t, drill.Group{Outcome: drill.Overridden},
+		s.withFullDisk(t, func(ctx context.Context, d *drill.Drill) error {
+			return errors.Join(limitAllFiles(ctx, d, 4096), killMachines(ctx, d, sim.Keep, s.followers[0]), killMachines(ctx, d, sim.Lose, s.followers[1]))
+		}),
+		drill.Step{When: drill.WhenDecided, Func: func(ctx context.Context, d *drill.Drill) error {
+			err := awaitLook(ctx, d, func(look message.Assessment) bool {
+				m := look.Record.Member(s.followers[0].Volume)
+				return m != nil && m.Failed != 0
+			})
+			return errors.Join(err, killMachines(ctx, d, sim.Lose, s.leader), limitAllFiles(ctx, d, unix.RLIM_INFINITY))
+		}},
+		drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
+			return awaitLook(ctx, d, func(look message.Assessment) bool {
+				return look.Record.Phase == fleet.Closing && look.Block != nil && look.Block.Source == s.followers[0].Volume
+			})
+		}},
+		drill.Step{Do: drill.Override, ConfirmedStopped: true}, drill.Step{Do: drill.AwaitWhole}))
+}
+
+func awaitLook(ctx context.Context, d *drill.Drill, wanted func(message.Assessment) bool) error {
+	return await(ctx, 250*time.Millisecond, func() error {
+		look, err := d.Admin.Assess(ctx, only)
+		if err == nil && !wanted(look) {
+			return fmt.Errorf("%s (%+v)", look.Conclusion, look.Block)
+		}
+		return err
+	})
 }

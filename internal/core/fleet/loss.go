@@ -23,6 +23,8 @@ type Loss struct {
 	Short  []VolumeID         `json:"short,omitzero"`
 	// Disputed is set if the copies differed, so that an entry which was kept may have written something else on those volumes.
 	Disputed bool `json:"disputed,omitempty"`
+	// Chosen is the copy that Kept is from, if they differed. Should it fail, the generation opens on a copy of it.
+	Chosen VolumeID `json:"chosen,omitzero"`
 	// Recovered is set only for the salvage of one log, whose generation ended in a recovery that lost nothing.
 	// It has every entry of that generation that committed.
 	Recovered Log `json:"recovered,omitzero"`
@@ -88,9 +90,12 @@ func (all Losses) After(c Certificate, retired ...VolumeID) Losses {
 	}
 	l.Override, l.Disputed = c.Generation, l.Disputed || c.Case.Disputed
 	if b := c.Origin.Backup; b != nil {
-		l.Kept, l.KeptRevision = Log{Base: b.Applied, Last: b.Applied}, b.Revision
+		l.Kept, l.KeptRevision, l.Chosen = Log{Base: b.Applied, Last: b.Applied}, b.Revision, ""
 	} else if c.Origin.Log.Base.Term.Generation() <= l.Opened || l.Kept.Last.Index == 0 { // else it was rewritten from the last one's
 		l.Kept, l.KeptRevision = c.Origin.Log, c.Override.Block.GuaranteedRevision
+		if l.Disputed {
+			l.Chosen = c.Origin.Source
+		}
 	}
 	return all
 }

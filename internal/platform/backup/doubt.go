@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -76,7 +77,7 @@ func (s *Store) NoteChoice(ctx context.Context, c fleet.Cluster) error {
 	if !found || c.Origin.Backup != nil {
 		return nil
 	}
-	return s.putDoubt(ctx, c, doubt{kept: c.Origin.Source, end: loss.Kept.Last})
+	return s.putDoubt(ctx, c, doubt{kept: cmp.Or(loss.Chosen, c.Origin.Source), end: loss.Kept.Last})
 }
 
 // putDoubt covers the history since the last override.

@@ -45,3 +45,26 @@ func TestADisputeWithdrawsTheSnapshotsThatTheKeptCopyDidNotVouchFor(t *testing.T
 	require.NoError(t, s.Retain(ctx, c, 4, time.Now()))
 	require.Equal(t, []fleet.Backup{later, byKept, beforeItJoined, earlierRelease}, listed(t, s, c))
 }
+
+func TestTheCopyThatWasKeptVouchesThoughAnotherOpensInItsPlace(t *testing.T) {
+	in := func(g fleet.Generation, i fleet.Index) fleet.Position { return at(g.FirstTerm(), i) }
+	step := func(source fleet.VolumeID, log fleet.Position, override *fleet.Override) fleet.Certificate {
+		return fleet.Certificate{Case: fleet.Case{Opened: 1, Disputed: true}, Origin: fleet.Origin{Source: source, Log: fleet.LogAt(log)}, Override: override}
+	}
+	for name, then := range map[string]struct {
+		fleet.Certificate
+		sound bool
+	}{
+		"a recovery from its copy":      {step("shop.4", in(2, 9), nil), true},
+		"an override from its copy":     {step("shop.4", in(2, 9), &fleet.Override{}), true},
+		"an override from another side": {step("shop.2", in(1, 6), &fleet.Override{}), false},
+	} {
+		s, c := open(t, t.TempDir()), Cluster{"shop", "u"}
+		vouched := record{fleet.Backup{Applied: in(1, 4), Bytes: 1, At: time.Now().UTC()}, fleet.Vouchers{Volumes: []fleet.VolumeID{"shop.1"}}}
+		_, err := s.put(t.Context(), c, vouched, strings.NewReader("x"))
+		require.NoError(t, err)
+		losses := fleet.Losses{}.After(step("shop.1", in(1, 6), &fleet.Override{Keep: "shop.1"})).After(then.Certificate)
+		require.NoError(t, s.NoteChoice(t.Context(), fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}, Opened: 1, Origin: then.Origin, Losses: losses}))
+		require.Equal(t, then.sound, len(listed(t, s, c)) == 1, name)
+	}
+}

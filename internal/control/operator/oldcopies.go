@@ -31,8 +31,18 @@ func (w *worker) compareOld(ctx context.Context, c fleet.Cluster, agent string, 
 func (o *Operator) withCommit(ctx context.Context, c fleet.Cluster, agent string, old fleet.Identity, found plan.Likeness,
 	certificates func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error),
 ) (plan.Likeness, error) {
-	g := old.Generation()
-	if g == 0 || g > c.Origin.After || found.Fault != nil && found.Fault.Reason != fleet.Damaged { // its log may outlast a damaged row
+	if found.Fault != nil && found.Fault.Reason != fleet.Damaged && found.Fault.Reason != fleet.Empty { // its log may outlast its database
+		return found, nil
+	}
+	g, ref := old.Generation(), message.VolumeRef{UID: c.UID, Volume: old.Volume}
+	if g == 0 { // it has lost its manifest
+		var err error
+		if found, err = o.withLogAlone(ctx, agent, ref, found); err != nil {
+			return found, err
+		}
+		g = found.Commit.Term.Generation()
+	}
+	if g == 0 || g > c.Origin.After {
 		return found, nil
 	}
 	if found.Next = c.Origin; g != c.Origin.After {
@@ -41,13 +51,33 @@ func (o *Operator) withCommit(ctx context.Context, c fleet.Cluster, agent string
 			return found, err
 		}
 	}
-	t, err := api.Testify.Call(ctx, o.Agents, agent, message.TestifyRequest{VolumeRef: message.VolumeRef{UID: c.UID, Volume: old.Volume}})
+	t, err := api.Testify.Call(ctx, o.Agents, agent, message.TestifyRequest{VolumeRef: ref})
 	if t.Disk != nil {
 		found.Commit = t.Disk.Commit
-	} else if t.Fault != nil && t.Fault.Reason == fleet.Unchecked && found.Differs == nil {
+	}
+	switch {
+	case err != nil, t.Fault == nil:
+	case t.Fault.Reason != fleet.Unchecked:
+		return o.withLogAlone(ctx, agent, ref, found)
+	case found.Differs == nil:
 		found.Fault = t.Fault
 	}
 	return found, err
+}
+
+// withLogAlone reads the log of a volume whose testimony has none of it, or only the part before some damage.
+func (o *Operator) withLogAlone(ctx context.Context, agent string, ref message.VolumeRef, found plan.Likeness) (plan.Likeness, error) {
+	commit, err := api.ReadOldCommit.Call(ctx, o.Agents, agent, ref)
+	if commit.Index > found.Commit.Index {
+		found.Commit = commit
+	}
+	if fleet.ReasonOf(err) == "" {
+		return found, err
+	}
+	if found.Differs == nil {
+		found.Fault = fleet.Refuse(fleet.Unchecked, "its log was not read: %v", err)
+	}
+	return found, nil
 }
 
 // likeness compares every row, or else the current ones. The first leads to the second if a compaction excused any.

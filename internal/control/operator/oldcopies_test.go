@@ -6,12 +6,14 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
+	"requorum/internal/wire/api"
 )
 
 // testifying is an agent that gives one testimony.
@@ -53,5 +55,42 @@ func TestARetiredVolumesLogIsHeldAgainstTheRecoveryOfItsOwnGeneration(t *testing
 		found, err := o.withCommit(t.Context(), fleet.Cluster{UID: "uid", Origin: c.origin}, "agent", old, plan.Likeness{Fault: c.want.Fault}, certificates)
 		require.NoError(t, err, name)
 		require.Equal(t, c.want, found, name)
+	}
+}
+
+// withoutDatabase is an agent whose volume gives no testimony. Its log gives the reply, with that status.
+type withoutDatabase struct {
+	status int
+	reply  any
+}
+
+func (a withoutDatabase) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !strings.HasSuffix(r.URL.Path, api.ReadOldCommit.Path) {
+		return testifying{Fault: fleet.Refuse(fleet.Damaged, "the database file is missing")}.RoundTrip(r)
+	}
+	body, err := json.Marshal(a.reply)
+	return &http.Response{StatusCode: a.status, Body: io.NopCloser(bytes.NewReader(body))}, err
+}
+
+func TestARetiredVolumesLogIsReadWithoutItsDatabaseOrManifest(t *testing.T) {
+	commit, o := fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: 13}, &Operator{}
+	c, named := fleet.Cluster{UID: "uid", Origin: fleet.Origin{After: 1}}, fleet.Identity{UID: "uid", Volume: "a.1", Member: fleet.NewMemberID(1, 1)}
+	for name, lost := range map[string]struct {
+		old   fleet.Identity
+		fault *fleet.Refusal
+	}{
+		"missing":     {named, fleet.Refuse(fleet.Empty, "it has no database")},
+		"unopenable":  {named, fleet.Refuse(fleet.Damaged, "it has no meta page")},
+		"no manifest": {fleet.Identity{UID: "uid", Volume: "a.1"}, nil},
+	} {
+		o.Agents = &http.Client{Transport: withoutDatabase{http.StatusOK, commit}}
+		found, err := o.withCommit(t.Context(), c, "agent", lost.old, plan.Likeness{Fault: lost.fault}, nil)
+		require.NoError(t, err, name)
+		require.Equal(t, plan.Likeness{Fault: lost.fault, Commit: commit, Next: c.Origin}, found, name)
+
+		o.Agents = &http.Client{Transport: withoutDatabase{http.StatusConflict, fleet.Refuse(fleet.Damaged, "its log")}}
+		found, err = o.withCommit(t.Context(), c, "agent", lost.old, plan.Likeness{Fault: lost.fault}, nil)
+		require.NoError(t, err, name)
+		require.Equal(t, fleet.Unchecked, found.Fault.Reason, name)
 	}
 }

@@ -228,6 +228,7 @@ func (a *agent) routes() http.Handler {
 	api.ReadTail.HandleStream(mux, a.readTail)
 	api.ListOldRows.HandleStream(mux, a.listOldRows)
 	api.ShowOldWrites.Handle(mux, a.showOldWrites)
+	api.ReadOldCommit.Handle(mux, a.readOldCommit)
 	api.PutTail.HandleUpload(mux, a.putTail)
 	api.Carry.Handle(mux, a.carry)
 	api.RaiseLedgerFloor.Handle(mux, a.ledger.raise)

@@ -64,6 +64,21 @@ func (a *agent) showOldWrites(_ context.Context, req api.OldWritesRequest) ([]ap
 	return writes, nil
 }
 
+func (a *agent) readOldCommit(ctx context.Context, ref message.VolumeRef) (fleet.Position, error) {
+	s, release, err := a.use(ref.Volume)
+	if err != nil {
+		return fleet.Position{}, err
+	}
+	defer release()
+	return inTurn(ctx, a, s, true, func() (commit fleet.Position, _ error) {
+		err := a.readAtRest(s, ref, func(fleet.Identity) (err error) {
+			commit, err = etcddir.LastCommitted(volume.DataDir(s.dir))
+			return err
+		})
+		return commit, err
+	})
+}
+
 // readOldCopy reads the database of a volume where no member runs. It takes no turn, since a recovery that
 // wants the volume as a base must not wait for it. So it believes the result only if nothing has changed meanwhile.
 func (a *agent) readOldCopy(ref message.VolumeRef, read func(held fleet.Identity, path string) error) error {
@@ -75,8 +90,15 @@ func (a *agent) readOldCopy(ref message.VolumeRef, read func(held fleet.Identity
 	late, done := time.NewTimer(diskPatience), make(chan error, 1)
 	go func() {
 		defer release()
-		done <- a.readAtRest(s, ref, func(held fleet.Identity, path string, bytes int64) error {
-			late.Reset(diskPatience + time.Duration(bytes/slowestRead)*time.Second)
+		done <- a.readAtRest(s, ref, func(held fleet.Identity) error {
+			path := etcddir.DatabasePath(volume.DataDir(s.dir))
+			file, err := os.Stat(path)
+			if errors.Is(err, fs.ErrNotExist) {
+				return fleet.Refuse(fleet.Empty, "volume %s has no database", s.id)
+			} else if err != nil {
+				return err
+			}
+			late.Reset(diskPatience + time.Duration(file.Size()/slowestRead)*time.Second)
 			return read(held, path)
 		})
 	}()
@@ -88,7 +110,7 @@ func (a *agent) readOldCopy(ref message.VolumeRef, read func(held fleet.Identity
 	}
 }
 
-func (a *agent) readAtRest(s *slot, ref message.VolumeRef, read func(held fleet.Identity, path string, bytes int64) error) error {
+func (a *agent) readAtRest(s *slot, ref message.VolumeRef, read func(held fleet.Identity) error) error {
 	atRest := func() (view, error) {
 		v := a.glance(s)
 		var running bool
@@ -109,13 +131,7 @@ func (a *agent) readAtRest(s *slot, ref message.VolumeRef, read func(held fleet.
 	if err != nil {
 		return err
 	}
-	path := etcddir.DatabasePath(volume.DataDir(s.dir))
-	file, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fleet.Refuse(fleet.Empty, "volume %s has no database", s.id)
-	} else if err == nil {
-		err = read(before.manifest.Identity, path, file.Size())
-	}
+	err = read(before.manifest.Identity)
 	if after, changed := atRest(); changed != nil || !os.SameFile(before.dir, after.dir) || after.manifest.Identity != before.manifest.Identity {
 		return fleet.Refuse(fleet.Mismatch, "volume %s changed while it was read", s.id)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 )
@@ -28,4 +29,24 @@ func TestAVolumeThatLostItsManifestIsNotBlankAndGivesItsRows(t *testing.T) {
 		require.NoError(t, err, name)
 		require.NoError(t, stream.Close())
 	}
+}
+
+func TestAVolumeThatLostItsDatabaseShowsWhatItsLogCommitted(t *testing.T) {
+	c := newWorld(t).newMachine().create("shop")
+	c.write(3)
+	_, err := call(c.machine, api.ReadOldCommit, c.ref())
+	refused(t, fleet.Unsealed, err)
+	earlier := c.awaitFloor().Commit
+	c.write(2) // a commit is noted with the next entry
+	sealed, database := c.seal(), etcddir.DatabasePath(c.data())
+	require.NoError(t, os.WriteFile(database, []byte("junk"), 0o600))
+	commit := must(c.machine, api.ReadOldCommit, c.ref())
+	require.True(t, sealed.Disk.Log.Has(commit))
+	require.GreaterOrEqual(t, commit.Index, earlier.Index)
+
+	require.NoError(t, os.Remove(database))
+	require.Equal(t, commit, must(c.machine, api.ReadOldCommit, c.ref()))
+	require.NoError(t, os.Rename(c.path(), c.path()+".away"))
+	_, err = call(c.machine, api.ReadOldCommit, c.ref())
+	require.Error(t, err, "a volume that is not mounted must not pass for one with no log")
 }

@@ -67,6 +67,22 @@ func (r remnants) each(visit func(entry) error) error {
 	return err
 }
 
+// LastCommitted returns the last entry that a log shows committed, or zero. It needs no database, and goes past holes,
+// so the entry may have been overwritten in one. That is good enough to keep a volume, and for nothing else.
+func LastCommitted(dataDir string) (last fleet.Position, _ error) {
+	r, err := locate(dataDir).remnants(fleet.Position{})
+	var commit fleet.Index
+	for _, index := range r.commits {
+		commit = max(commit, index)
+	}
+	for _, at := range r.entries {
+		if at.Index <= commit {
+			last = at
+		}
+	}
+	return last, err
+}
+
 // eachIntact visits every record that passes its checksum.
 func (m memberDir) eachIntact(visit func(record) error) error {
 	names, err := m.segments()

@@ -119,3 +119,17 @@ func TestASalvageLeavesOutWhatAnEarlierRecoveryShowedUncommitted(t *testing.T) {
 	}
 	require.True(t, fleet.Loss{Kept: carried, Recovered: carried}.Lacks(last, last.Index), "its own log shows it committed")
 }
+
+func TestALogShowsItsLastCommitPastDamageAndWithNoDatabase(t *testing.T) {
+	t.Parallel()
+	dir := twelve(t)
+	flip(t, dir, "key8.")
+	require.NoError(t, os.Remove(DatabasePath(dir)))
+	last, err := LastCommitted(dir)
+	require.NoError(t, err)
+	require.Equal(t, fleet.Position{Term: 1, Index: 11}, last)
+
+	last, err = LastCommitted(t.TempDir())
+	require.NoError(t, err)
+	require.Zero(t, last)
+}

@@ -22,6 +22,8 @@ var (
 	ListRows = rpc.New[RowsRequest, rpc.None]("member/rows", pki.Operator)
 	// ShowOldWrites reads the writes of one revision from such a volume.
 	ShowOldWrites = rpc.New[OldWritesRequest, []OldWrite]("agent/writes", pki.Operator)
+	// ReadOldCommit returns the last entry that the log of such a volume shows committed, whatever else is damaged.
+	ReadOldCommit = rpc.New[message.VolumeRef, fleet.Position]("agent/commit", pki.Operator)
 	// ShowDissent reads the first writes by which a retired volume differs from its cluster.
 	ShowDissent = rpc.New[fleet.VolumeID, []OldWrite]("admin/dissent", pki.Admin)
 	// ExposeCopy has a member of a disputed cluster show its keys, though the alarm has not reached it.

@@ -9,6 +9,4 @@ took the cluster for deleted, for good, so no command offered the third volume w
 
 **Fix.** One unread volume is enough to keep it, blocked. The cost is that leftovers with a volume out of reach are listed until that is read.
 
-**Test.** `restate` `TestADeletedNamesakeBuriesNoClusterThatMayHaveServedSince`, the case "one volume is unread".
-
-**Left.** On plain hosts a volume on a disk that is not mounted counts as absent, and not as unread. That was read, and not run.
+**Test.** `restate` `TestADeletedNamesakeBuriesNoClusterThatMayHaveServedSince`, the case "one volume is unread", and on real processes [the test of a disk that is not mounted](a-machine-with-no-list-disowned-its-volumes.md).

@@ -77,7 +77,7 @@ func (h smallHosts) members() *clientv3.Client {
 // rebuild starts the stopped operator with no ledger, and with whatever list of volumes it has.
 func (h smallHosts) rebuild() {
 	require.NoError(h.t, os.RemoveAll(filepath.Join(h.operator, "ledger")))
-	h.serve(h.operator, smallHostsFlags...)
+	h.stop[h.operator] = h.serve(h.operator, smallHostsFlags...)
 	h.eventually(func(t *assert.CollectT) {
 		out, err := h.try("ledger", "rebuild", "--accept-data-loss", "--reason", "its disk died")
 		require.NoError(t, err, out)

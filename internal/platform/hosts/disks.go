@@ -58,6 +58,9 @@ func OpenDisks(m Machine, dir orchestrator.MachineDir) (*Disks, error) {
 	if err := errors.Join(os.RemoveAll(d.trash()), os.MkdirAll(d.trash(), 0o700), os.MkdirAll(dir.Volumes(), 0o700), os.MkdirAll(d.placements(), 0o700)); err != nil {
 		return nil, err
 	}
+	if err := d.checkMounted(); err != nil {
+		return nil, err
+	}
 	entries, err := os.ReadDir(d.placements())
 	if err != nil {
 		return nil, err
@@ -86,6 +89,26 @@ func OpenDisks(m Machine, dir orchestrator.MachineDir) (*Disks, error) {
 		}
 	}
 	return d, durable.Sync(string(dir))
+}
+
+// checkMounted refuses placements that lack the mark which an earlier start left in them. The machine
+// would say that it has no volume, and a rebuild of the ledger takes that to mean destroyed.
+func (d *Disks) checkMounted() error {
+	mark, marked := filepath.Join(d.placements(), "mounted.txt"), filepath.Join(string(d.dir), "placements-marked.txt")
+	switch _, err := os.Stat(marked); {
+	case errors.Is(err, fs.ErrNotExist):
+		if err := durable.WriteFile(mark, nil, 0o600); err != nil {
+			return err
+		}
+		return durable.WriteFile(marked, nil, 0o600)
+	case err != nil:
+		return err
+	}
+	_, err := os.Stat(mark)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fleet.Refuse(fleet.OutOfReach, "%s is missing, so the list of this machine's volumes may be on a disk that is not mounted. If that list is lost for good, make an empty file of that name", mark)
+	}
+	return err
 }
 
 func (d *Disks) placements() string { return filepath.Dir(d.dir.Placement("any")) }

@@ -16,4 +16,4 @@ that etcd boots from. It also asks the backup store where the archive ends, and 
 
 **Cost.** Such a start reads the log twice, and waits up to 3 s for the store.
 
-**What remains.** A volume that is full of log that the archive lacks, or whose store does not answer, still needs room from a person.
+**Fixed later.** [Log that the archive lacks](a-full-volume-kept-log-that-the-archive-lacked.md).

@@ -7,12 +7,13 @@ import (
 	"requorum/internal/node/etcddir"
 )
 
-// FullMark is a file in a data directory that makes its volume seem full to the agent.
+// FullMark is a file in a data directory that makes its volume seem full to the agent, for as long as the path in it exists.
 const FullMark = "full"
 
 func init() {
 	freeBytes = func(dir string) int64 {
-		if _, err := os.Stat(filepath.Join(dir, FullMark)); err == nil {
+		filler, _ := os.ReadFile(filepath.Join(dir, FullMark)) // with no mark it names nothing
+		if _, err := os.Stat(string(filler)); err == nil {
 			return 0
 		}
 		return etcddir.FreeBytes(dir)

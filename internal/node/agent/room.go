@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"time"
@@ -24,18 +25,24 @@ const (
 var freeBytes = etcddir.FreeBytes
 
 // makeRoom deletes old log from a volume that is too full to start on, since only a member that runs purges its own.
+// What the archive lacks goes last: a member that ran with so little room would not hold it either.
 // The volume must be locked, and have passed its checks: the log of one that has not may be all that is left of it.
 func (a *agent) makeRoom(s *slot, id fleet.Identity, disk fleet.Disk) {
-	dir := volume.DataDir(s.dir)
+	dir, kept := volume.DataDir(s.dir), member.KeptLogFiles(disk.Bytes)
 	if freeBytes(dir) >= roomToStart {
 		return
 	}
+	var archived, unarchived int
 	needed, err := a.archiveGoesOnFrom(id, disk)
-	dropped := 0
 	if err == nil {
-		dropped, err = etcddir.DropOldLog(dir, member.KeptLogFiles(disk.Bytes), needed)
+		archived, err = etcddir.DropOldLog(dir, kept, needed)
 	}
-	slog.Warn("the volume is full", "volume", s.id, "log_files_deleted", dropped, "err", err)
+	if freeBytes(dir) < roomToStart {
+		var failed error
+		unarchived, failed = etcddir.DropOldLog(dir, kept, math.MaxUint64)
+		err = errors.Join(err, failed)
+	}
+	slog.Warn("the volume is full", "volume", s.id, "log_files_deleted", archived+unarchived, "unarchived", unarchived, "err", err)
 }
 
 // archiveGoesOnFrom returns the entry from which the archive may still need a volume's log.

@@ -3,16 +3,20 @@ package agent_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/node/agent"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/node/member"
 	"requorum/internal/platform/backup"
+	"requorum/internal/wire/api"
 )
 
 func (c *tenant) logFiles() []string {
@@ -29,44 +33,55 @@ func (c *tenant) crash() {
 	c.verify()
 }
 
-func TestAVolumeThatIsFullDropsItsOldLog(t *testing.T) {
-	w := newWorld(t)
-	c, store := archiving(t, w)
-	archived := func() {
-		revision := c.state().Revision
-		w.eventually("it is archived", func() bool {
-			history, err := store.History(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID}, nil)
-			return err == nil && len(history) > 0 && history[0].Reaches().Revision >= revision
-		})
-	}
-	c.write(1)
-	archived()
-	require.NoError(t, os.Rename(c.BackupURL, c.BackupURL+".away"))
-	marks := func() int { names, _ := filepath.Glob(datadir.ToSnapDir(c.data()) + "/*.snap"); return len(names) }
+// outgrowLog writes until the log has some files more than a member keeps, and a new mark is past all that it had.
+func (c *tenant) outgrowLog(files int) {
+	marks := func() []string { names, _ := filepath.Glob(datadir.ToSnapDir(c.data()) + "/*.snap"); return names }
 	client, before, value := c.client(), marks(), strings.Repeat("v", 1<<20)
 	defer client.Close()
-	for marks() == before || len(c.logFiles()) < int(member.KeptLogFiles(0))+2 {
-		_, err := client.Put(t.Context(), "bulk", value)
-		require.NoError(t, err)
+	for slices.Equal(marks(), before) || len(c.logFiles()) < int(member.KeptLogFiles(0))+files {
+		_, err := client.Put(c.t.Context(), "bulk", value)
+		require.NoError(c.t, err)
 	}
-	_, err := client.Delete(t.Context(), "bulk")
-	require.NoError(t, err)
-	first := c.logFiles()[0]
-	full := filepath.Join(c.data(), agent.FullMark)
-	require.NoError(t, os.WriteFile(full, nil, 0o600))
-	c.crash()
-	require.FileExists(t, first, "the archive lacks it")
+	_, err := client.Delete(c.t.Context(), "bulk")
+	require.NoError(c.t, err)
+}
 
-	require.NoError(t, os.RemoveAll(c.BackupURL))
-	require.NoError(t, os.Rename(c.BackupURL+".away", c.BackupURL))
-	archived()
-	require.NoError(t, os.Remove(full))
+// fillWith makes the volume seem full until a file is gone.
+func (c *tenant) fillWith(path string) {
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.data(), agent.FullMark), []byte(path), 0o600))
+}
+
+func TestAVolumeThatIsFullDropsItsOldLog(t *testing.T) {
+	c, store := archiving(t, newWorld(t))
+	c.ArchiveEvery = time.Hour
+	c.restartAgent("")
+	c.write(1)
+	c.outgrowLog(2)
+	c.eventually("it is archived", func() bool { _, err := call(c.machine, api.FlushArchive, c.id); return err == nil })
+	c.outgrowLog(len(c.logFiles()) + 2)
+	first := c.logFiles()[0]
+	c.fillWith(first)
+	c.crash()
+	require.NoFileExists(t, first)
+
+	disk, err := etcddir.Read(c.data())
+	require.NoError(t, err)
+	segments, err := store.Segments(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID})
+	require.NoError(t, err)
+	require.LessOrEqual(t, disk.Log.Base.Index, segments[len(segments)-1].Last.Index, "what the archive has made room enough")
+}
+
+func TestAVolumeThatIsFullOfLogThatTheArchiveLacksDropsThatToo(t *testing.T) {
+	c, _ := archiving(t, newWorld(t))
+	c.write(1)
+	require.NoError(t, os.Rename(c.BackupURL, c.BackupURL+".away"))
+	c.outgrowLog(2)
+	first := c.logFiles()[0]
 	c.crash()
 	require.FileExists(t, first, "the volume has room")
 
-	require.NoError(t, os.WriteFile(full, nil, 0o600))
+	c.fillWith(c.data())
 	c.crash()
 	require.NoFileExists(t, first)
 	require.GreaterOrEqual(t, len(c.logFiles()), int(member.KeptLogFiles(0)))
-	archived()
 }

@@ -176,7 +176,9 @@ func optionsOf(a message.Assessment, now time.Time) []planOption {
 		return []planOption{wait, survivor, backup}
 	}
 	chosen.Override, chosen.Keeps, chosen.Loses = true, keeps(b.Guaranteed.Index, b.GuaranteedRevision), describeLoss(*b)
-	if b.Superseded {
+	if loss, _ := a.Record.Losses.Of(b.Source); b.Superseded && loss.Disputed && loss.Chosen != b.Source {
+		chosen.Keeps = "nothing for certain: it lost a dispute, so its values may be wrong, and the cluster may stay shut until you `keep` it"
+	} else if b.Superseded {
 		chosen.Keeps = "nothing for certain: it is from before an earlier override, or of another history"
 	} else if b.Disputed {
 		chosen.Keeps += ", with values that may be the wrong side's of the dispute"

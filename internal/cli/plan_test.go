@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -54,4 +55,14 @@ func TestAPlanWaitsForTheMirrorOfAWipedVolume(t *testing.T) {
 	require.Equal(t, "1 of a.2, once back", optionsOf(look, time.Now())[0].From)
 	look.Mirrors[0].Problem = fleet.Refuse(fleet.Empty, "it holds no log")
 	require.Equal(t, "no missing volume would be enough", optionsOf(look, time.Now())[0].From)
+}
+
+func TestAPlanSaysThatItsSurvivorLostADispute(t *testing.T) {
+	look := message.Assessment{Record: fleet.Cluster{Losses: fleet.Losses{
+		{Volumes: []fleet.VolumeID{"a.1", "a.2"}, Disputed: true, Chosen: "a.1"}, {Volumes: []fleet.VolumeID{"a.4"}},
+	}}}
+	for source, lost := range map[fleet.VolumeID]bool{"a.1": false, "a.2": true, "a.4": false} {
+		look.Block = &fleet.Block{Source: source, Superseded: true}
+		require.Equal(t, lost, strings.Contains(optionsOf(look, time.Now())[1].Keeps, "lost a dispute"), source)
+	}
 }

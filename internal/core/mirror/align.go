@@ -29,5 +29,8 @@ func (s State) Forgot(theirs Hello, held fleet.Position) bool {
 // Outrun reports whether a mirror has more than the volume of a member that is starting. That may be a save which
 // never ended, or one that the volume has undone, so the member neither aligns it nor starts beside it.
 func (s State) Outrun(theirs Hello) bool {
+	if theirs.Hard.Term == s.Hard.Term && theirs.Hard.Vote != 0 && theirs.Hard.Vote != s.Hard.Vote {
+		return true
+	}
 	return theirs.Hard.Term > s.Hard.Term || theirs.Log.Last.Compare(s.Log.Last) > 0
 }

@@ -86,6 +86,8 @@ func (p *planner) confirmMirrors() {
 		for _, mirror := range p.mirrorsOf(m, fleet.Attaching) {
 			if s := p.status(mirror); s.Aligned {
 				p.next.Mirror(mirror.ID).State, p.next.Mirror(mirror.ID).From = fleet.InForce, s.Base
+			} else if s.Ahead { // an earlier process aligned it, and it is the better copy of that member
+				p.next.Mirror(mirror.ID).State = fleet.InForce
 			}
 		}
 	}
@@ -141,12 +143,13 @@ func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.
 // or full, and with spare those that are not wanted. A lone voter keeps all until one is in force.
 // So does a member that is short, or may be, until a quorum without it shows that the others have all that it acknowledged.
 func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare, quorum bool) {
-	lastResort := p.alone(m) && !p.mirrored(m) || !quorum && p.next.Phase == fleet.Open && p.withholds(m)
+	withheld := !quorum && p.next.Phase == fleet.Open && p.withholds(m)
+	lastResort := p.alone(m) && !p.mirrored(m) || withheld
 	for _, mirror := range p.mirrorsOf(m, fleet.Attaching, fleet.InForce) {
 		chosen := slices.ContainsFunc(wanted, func(o cover.Offer) bool { return o.Member == m.ID && o.Keeper.Machine == mirror.Keeper })
 		full := p.status(mirror).Full && !p.alone(m)
 		ahead := p.status(mirror).Ahead && !p.alone(m)
-		if (p.broken(mirror) || full || ahead || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching) {
+		if (p.broken(mirror) || full || ahead || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching && !(withheld && p.mayBeInForce(mirror))) {
 			if p.next.Mirror(mirror.ID).State = fleet.Released; p.broken(mirror) && !ahead {
 				p.noteKeeperSetback(mirror.Keeper)
 			}

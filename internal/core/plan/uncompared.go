@@ -24,10 +24,15 @@ const (
 func (p *planner) uncompared(m fleet.Member) bool {
 	s := p.Volumes[m.Volume]
 	started := s.Vouched && s.word() == nil || s.word() != nil && s.word().Booted
-	return m.Role == fleet.Voter && s.atHand() && !started && slices.ContainsFunc(p.mirrorsOf(m, fleet.InForce), func(mirror fleet.Mirror) bool {
+	return m.Role == fleet.Voter && s.atHand() && !started && slices.ContainsFunc(p.mirrorsOf(m, fleet.Attaching, fleet.InForce), func(mirror fleet.Mirror) bool {
 		status := p.status(mirror)
-		return p.broken(mirror) && !status.Aligned && !status.Ahead && !status.Lost
+		return p.mayBeInForce(mirror) && p.broken(mirror) && !status.Aligned && !status.Ahead && !status.Lost
 	})
+}
+
+// mayBeInForce allows for a rebuild of the ledger, which records a mirror as attaching until its member confirms it.
+func (p *planner) mayBeInForce(mirror fleet.Mirror) bool {
+	return mirror.State == fleet.InForce || p.Cluster.SkipTo != 0
 }
 
 func (p *planner) keeperWait() Condition {

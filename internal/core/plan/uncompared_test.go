@@ -197,3 +197,31 @@ func TestAVoterThatWasNeverComparedWithItsMirrorCompletesNoMajority(t *testing.T
 	}
 	known.Bug{Name: "a keeper that is over 25 s late", Symptom: "its mirror was never read"}.Always(t, outcome)
 }
+
+// rebuilt is the record after a rebuild of the ledger, which can't know which mirrors were in force.
+func (s *scene) rebuilt() {
+	s.Cluster.SkipTo = 1000
+	for i := range s.Cluster.Mirrors {
+		s.Cluster.Mirrors[i].State = fleet.Attaching
+	}
+}
+
+func TestAMirrorThatIsAheadAfterARebuildStandsInForItsVolume(t *testing.T) {
+	s, id := outrun()
+	s.rebuilt()
+	s.strand(1)
+	s.after(proofGrace)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+	require.Equal(t, fleet.InForce, s.Cluster.Mirror(id).State)
+	require.True(t, s.member(2).Short)
+}
+
+func TestAStartAfterARebuildWaitsForItsKeeper(t *testing.T) {
+	s, id := lateKeeper()
+	s.rebuilt()
+	s.strand(1)
+	s.after(keeperGrace - time.Second)
+	require.Equal(t, fleet.Attaching, s.Cluster.Mirror(id).State)
+	s.after(time.Second)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}

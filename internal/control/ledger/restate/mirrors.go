@@ -6,8 +6,8 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// A rebuild can't know which mirrors were in force, so none is evidence. They can only show that the
-// volumes are not the whole story.
+// A rebuild can't know which mirrors were in force, so none is evidence unless it has more than its volume.
+// They can also show that the volumes are not the whole story.
 
 // mirrorsOf returns those that were read of a generation.
 func (r reading) mirrorsOf(g fleet.Generation) []fleet.MirrorTestimony {
@@ -41,6 +41,14 @@ func (r reading) mirrorsUnsealed(t fleet.Testimony) bool {
 	return !slices.ContainsFunc(r.mirrors, func(m fleet.MirrorTestimony) bool { return m.Of == t.Identity && m.Sealed })
 }
 
+// outruns reports whether a mirror that a volume notes has entries which that lacks. It is then a later state of
+// the same member, and may have writes that the volume has undone (rule 12).
+func (r reading) outruns(id fleet.MirrorID, t fleet.Testimony) bool {
+	return t.Disk != nil && slices.ContainsFunc(r.mirrors, func(m fleet.MirrorTestimony) bool {
+		return m.ID == id && m.Of == t.Identity && m.Fault == nil && m.Disk != nil && m.Disk.Log.Last.Compare(t.Disk.Log.Last) > 0
+	})
+}
+
 // recordMirrors lists those that the members wait for, so that they can be confirmed or released. In
 // doubt it keeps all that were found, since an override may give up writes that only they have.
 func (r reading) recordMirrors(c *fleet.Cluster) {
@@ -62,7 +70,11 @@ func (r reading) recordMirrors(c *fleet.Cluster) {
 	}
 	for _, m := range c.Members {
 		for _, link := range r.noted[m.Volume].Waits {
-			add(fleet.Mirror{ID: link.ID, Of: r.own[m.Volume].Identity, Keeper: link.Keeper, State: fleet.Attaching})
+			state := fleet.Attaching
+			if c.Unproved == nil && r.outruns(link.ID, r.own[m.Volume]) {
+				state = fleet.InForce
+			}
+			add(fleet.Mirror{ID: link.ID, Of: r.own[m.Volume].Identity, Keeper: link.Keeper, State: state})
 		}
 	}
 }

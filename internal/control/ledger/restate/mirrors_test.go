@@ -70,3 +70,11 @@ func TestACarriedMemberIsFoundInItsGeneration(t *testing.T) {
 	require.Equal(t, id, got.Identity(got.Members[0]))
 	require.True(t, got.Guessed, "no volume says that it opened")
 }
+
+func TestAMirrorThatHasMoreThanItsVolumeIsEvidenceAfterARebuild(t *testing.T) {
+	a, mirror := mirrored(noted(holding(1, 1, 3), running(1, 3)))
+	mirror.Disk.Log = mirror.Disk.Log.Append(mirror.Disk.Log.Last.Term)
+	c := with(nameOnly, Findings{Volumes: []Finding{a, holding(2, 1, 3), unread(3)}, Mirrors: []fleet.MirrorTestimony{mirror}})
+	requireState(t, c, fleet.Open, 1, 1)
+	require.Len(t, c.InForce(1), 1)
+}

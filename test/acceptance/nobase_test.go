@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -97,6 +98,45 @@ func TestARebuiltClusterOutlivesItsVolumesBeforeItHasABase(t *testing.T) {
 	u.awaitMirrors(3)
 	got, _ := u.contents("shop")
 	require.Equal(t, map[string]string{"first": "value", "before": "value", "after": "value"}, got)
+}
+
+func TestARebuiltClusterOutlivesItsSourcesMirrorOrItsSourceBeforeItHasABase(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"keeper", "source"} {
+		t.Run(lost, func(t *testing.T) {
+			t.Parallel()
+			u, store := mirroredShop(t)
+			resume := u.stopUploads(store)
+			u.put(u.etcd(), "before")
+			u.wipeEveryVolume()
+			was := u.awaitMirrors(2)
+			u.put(u.etcd(), "after")
+			mirrors := was.InForce(was.Generation)
+			first := mirrors[slices.IndexFunc(mirrors, func(m fleet.Mirror) bool { return m.Of.Volume == was.Origin.Source })]
+			machine := first.Keeper
+			if lost == "source" {
+				machine = was.Member(was.Origin.Source).Machine
+			}
+			u.run("sim", "kill", string(machine), "--volumes", "lose")
+			u.eventually(func(c *assert.CollectT) {
+				shop := report[access.Explanation](c, u, "explain", "shop")
+				require.Equal(c, message.Healthy, shop.Summary.State)
+				require.Len(c, shop.Record.Members, 3)
+				for _, member := range shop.Record.Members {
+					require.NotEqual(c, machine, member.Machine)
+					require.True(c, slices.ContainsFunc(shop.Record.InForce(shop.Record.Generation), func(m fleet.Mirror) bool {
+						return m.Of.Volume == member.Volume && m.Keeper != machine
+					}))
+				}
+			})
+			u.run("sim", "revive", string(machine)) // it may keep one of the old mirrors
+			u.wipeEveryVolume()
+			resume()
+			u.awaitMirrors(was.Generation + 1)
+			got, _ := u.contents("shop")
+			require.Equal(t, map[string]string{"first": "value", "before": "value", "after": "value"}, got)
+		})
+	}
 }
 
 // The first write is only in the mirrors from before the rebuild, and the second only in those since.

@@ -104,7 +104,7 @@ func (p *planner) tendMirrors(quorum *message.MemberState) {
 	}
 	// A member that has left promises nothing more.
 	p.dropMirrors(func(mirror fleet.Mirror) bool {
-		return mirror.Of.Generation() == p.next.Generation && p.next.Member(mirror.Of.Volume) == nil
+		return mirror.Of.Generation() == p.next.Generation && p.next.Member(mirror.Of.Volume) == nil && !p.joinsBase(mirror)
 	})
 	wanted := p.wantedMirrors()
 	for _, offer := range wanted {
@@ -122,6 +122,17 @@ func (p *planner) tendMirrors(quorum *message.MemberState) {
 	}
 }
 
+// lacksOwnBase reports whether the generation began from the store, which has no snapshot of it yet. Its joiners
+// took one from the source, so only that one's mirror leads back to what the store and the old mirrors have (rule 14).
+func (p *planner) lacksOwnBase() bool {
+	return p.AwaitsBase && p.next.Origin.Backup != nil && !p.next.Deleting
+}
+
+// joinsBase reports whether a mirror is that one. It holds all that its member promised, even once that has left.
+func (p *planner) joinsBase(mirror fleet.Mirror) bool {
+	return p.lacksOwnBase() && mirror.State == fleet.InForce && mirror.Of.Volume == p.next.Origin.Source
+}
+
 // attach puts a new mirror on record. It begins where the others' floors of a generation were, so that
 // each of them is a base for it.
 func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.Generation, end fleet.Index) {
@@ -130,6 +141,9 @@ func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.
 		if i := floor.Commit.Index; key.Generation() == floorsOf && i > 0 && i+reachBack >= end {
 			from = min(from, i)
 		}
+	}
+	if p.lacksOwnBase() && m.Volume == p.next.Origin.Source {
+		from = min(from, p.next.Origin.End().Index)
 	}
 	if p.alone(m) && p.next.Origin.Committed.Index > 0 { // the old volumes are its only bases
 		for _, earlier := range p.mirrorsOf(m, fleet.Attaching, fleet.InForce, fleet.Released) {

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
 )
 
 // laidOut is a healthy cluster whose machines, the two spare ones too, are in the numbered zones.
@@ -248,8 +246,8 @@ func TestAVoterWhoseMirrorIsAheadStartsOnceTheOthersHaveAQuorum(t *testing.T) {
 	require.False(t, s.member(2).Short)
 }
 
-// The joiners of a rebuilt cluster took a snapshot, so only the source's mirror begins where the old mirrors end.
-func TestARebuiltClusterKeepsAMirrorThatJoinsTheOldOnes(t *testing.T) {
+// rebuiltFromArchive has no snapshot yet. Its joiners took one from the source, so only that one's mirror begins where the old mirrors end.
+func rebuiltFromArchive() (*scene, fleet.Mirror) {
 	s := laidOut(3, 0, 1, 2, 0, 1)
 	s.Cluster.Spec.Mirror, s.AwaitsBase = fleet.MirrorAll, true
 	s.Cluster.Origin = fleet.Origin{Source: vol(1), Backup: &fleet.Backup{}, Archived: entry(20), Log: fleet.LogAt(entry(30))}
@@ -262,14 +260,34 @@ func TestARebuiltClusterKeepsAMirrorThatJoinsTheOldOnes(t *testing.T) {
 	}
 	first := s.Cluster.Mirror(s.Volumes[vol(1)].Member.Mirrors[0].ID)
 	first.From = 30
+	return s, *first
+}
+
+func (s *scene) joinsOldMirrors() bool {
+	return slices.ContainsFunc(s.Cluster.Mirrors, func(m fleet.Mirror) bool { return m.State != fleet.Released && m.From <= 30 })
+}
+
+func TestARebuiltClusterKeepsAMirrorThatJoinsTheOldOnes(t *testing.T) {
+	s, first := rebuiltFromArchive()
 	keeper := s.Machines[first.Keeper]
 	keeper.Silent = true
 	s.Machines[keeper.ID] = keeper
 	s.next()
 	s.next()
-	var outcome error
-	if !slices.ContainsFunc(s.Cluster.Mirrors, func(m fleet.Mirror) bool { return m.State != fleet.Released && m.From <= 30 }) {
-		outcome = errors.New("no mirror reaches back to the old ones")
+	require.True(t, s.joinsOldMirrors())
+}
+
+func TestTheMirrorOfARebuiltSourceOutlastsItUntilThereIsABase(t *testing.T) {
+	s, _ := rebuiltFromArchive()
+	s.kill(1)
+	for n := 2; n <= 3; n++ {
+		s.see(n, func(v *Seen) { v.Member.Membership, v.Member.Leader = s.membership()[1:], s.member(2).ID })
 	}
-	known.Bug{Name: "no base once a rebuilt source's mirror is replaced", Symptom: "no mirror reaches back"}.Always(t, outcome)
+	s.next()
+	require.Nil(t, s.member(1))
+	require.True(t, s.joinsOldMirrors())
+	require.True(t, HasOldMirrors(s.Cluster))
+	s.AwaitsBase = false
+	s.next()
+	require.False(t, HasOldMirrors(s.Cluster))
 }

@@ -30,9 +30,11 @@ func (p *planner) sealRetired() {
 	p.detachKept()
 }
 
-// HasOldMirrors reports whether a closed generation has left mirrors that are yet to be deleted.
+// HasOldMirrors reports whether a closed generation, or a member that has gone, has left mirrors that are yet to be deleted.
 func HasOldMirrors(c fleet.Cluster) bool {
-	return slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool { return m.Of.Generation() < c.Generation && !m.Keep })
+	return slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool {
+		return (m.Of.Generation() < c.Generation || c.Member(m.Of.Volume) == nil) && !m.Keep
+	})
 }
 
 // deleteRetired destroys retired volumes. Those that may hold lost writes go only with the cluster.

@@ -163,7 +163,7 @@ func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare, quorum bo
 		chosen := slices.ContainsFunc(wanted, func(o cover.Offer) bool { return o.Member == m.ID && o.Keeper.Machine == mirror.Keeper })
 		full := p.status(mirror).Full && !p.alone(m)
 		ahead := p.status(mirror).Ahead && !p.alone(m)
-		if (p.broken(mirror) || full || ahead || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching && !(withheld && p.mayBeInForce(mirror))) {
+		if (p.broken(mirror) || full || ahead || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching && (!withheld || !p.mayBeInForce(mirror))) {
 			if p.next.Mirror(mirror.ID).State = fleet.Released; p.broken(mirror) && !ahead {
 				p.noteKeeperSetback(mirror.Keeper)
 			}

@@ -42,3 +42,12 @@ func Restore(c fleet.Cluster, outage *fleet.Block, to fleet.Backup, reached flee
 		Restore: true, ConfirmedStopped: req.ConfirmedStopped && outage != nil, RevokeLeases: revoke,
 	}
 }
+
+// LostOfEra counts the revisions that a restore gives up of the store's last era, if that is of the present history.
+// A rebuild of the ledger raises MinRevision with no leap, so the record alone would take those below it for unused.
+func LostOfEra(c fleet.Cluster, to fleet.Revision, last fleet.Era) int64 {
+	if last.To.Revision < c.MinRevision {
+		return 0
+	}
+	return int64(max(0, last.To.Revision-max(to, last.From.Revision)))
+}

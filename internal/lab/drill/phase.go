@@ -63,6 +63,8 @@ func recoveryPhase(r fleet.Cluster, from fleet.Generation, manifest func(fleet.V
 		return WhenOpen
 	case r.Phase == fleet.Open:
 		return ""
+	case r.Phase == fleet.Closing && r.Generation > from: // a generation can be decided and abandoned between two looks
+		return WhenDecided
 	case r.Phase == fleet.Closing:
 		if slices.ContainsFunc(r.Members, func(m fleet.Member) bool { return manifest(m.Volume).SealedThrough >= r.Generation }) {
 			return WhenSealed

@@ -129,6 +129,8 @@ func TestRecoveryPhases(t *testing.T) {
 		{WhenDecided, func() {
 			r.Generation, r.Phase, r.Origin.Source, r.Members[1].Role = 2, fleet.Opening, "a.1", fleet.Joining
 		}},
+		{WhenDecided, func() { r.Phase = fleet.Closing }},
+		{WhenDecided, func() { r.Phase = fleet.Opening }},
 		{WhenRewritten, func() { disk.Identity.Member = fleet.NewMemberID(2, 3) }},
 		{WhenLearner, func() { r.Members[1].Role = fleet.Learner }},
 		{WhenPromoted, func() { r.Members[1].Role = fleet.Voter }},

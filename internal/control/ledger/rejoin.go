@@ -93,6 +93,11 @@ func (r *replica) seekPromotion(ctx context.Context, server *etcdserver.EtcdServ
 
 func (r *replica) readmit(ctx context.Context, old fleet.MemberID) (member fleet.MemberID, err error) {
 	err = r.changeSeat(ctx, old, func(server *etcdserver.EtcdServer, url string) error {
+		// A replica that is out says so before it asks. If it does not, the caller is its predecessor, which still runs.
+		caller := fleet.OperatorID(rpc.Caller(ctx).Name)
+		if a := r.answers.all()[caller]; a.Witness && a.Member == old && old != 0 {
+			return fleet.Refuse(fleet.Busy, "member %s of the ledger answers at its address, and nothing is known against its disk", old)
+		}
 		// IDs are issued in order, so the first above all that are or were members is new.
 		member = fleet.MemberID(slices.Max(server.Cluster().(*membership.RaftCluster).MemberIDs())) + 1
 		for server.IsIDRemoved(uint64(member)) {

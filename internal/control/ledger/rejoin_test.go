@@ -305,3 +305,20 @@ func TestANewerFormatIsRefusedAndLeftAlone(t *testing.T) {
 	_, err := Start(t.Context(), b.configs[0])
 	require.ErrorContains(t, err, "has format 3")
 }
+
+// The caller stands for an operator that was replaced while it was cut off, and has its successor's name.
+func TestAReplacedOperatorCannotTakeItsSuccessorsSeat(t *testing.T) {
+	t.Parallel()
+	b := running(t, 3)
+	var refusal error
+	require.Eventually(t, func() bool {
+		i := b.leader()
+		leader, successor := b.stores[i].replica, b.stores[(i+1)%3].replica
+		if !leader.answers.all()[successor.self].Witness {
+			return false
+		}
+		_, refusal = readmit.Call(t.Context(), successor.client, leader.peers[leader.self], successor.notes.get().Member)
+		return refusal == nil || fleet.ReasonOf(refusal) == fleet.Busy
+	}, time.Minute, 50*time.Millisecond)
+	require.ErrorContains(t, refusal, "answers at its address")
+}

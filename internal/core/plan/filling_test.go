@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 )
 
 const fillTime = 200 * time.Second
@@ -51,4 +52,15 @@ func TestNoSilentKeeperIsWaitedForHoweverMuchItWasSent(t *testing.T) {
 	s.Machines[filled.Keeper] = keeper
 	s.next()
 	require.Equal(t, fleet.Released, s.Cluster.Mirror(filled.ID).State)
+}
+
+func TestAVoterAmongOthersKeepsAFillingMirrorOnlyWhileItIsNotHeldUp(t *testing.T) {
+	for _, stalls := range []bool{false, true} {
+		s := laidOut(3, 0, 0, 1, 2, 1)
+		s.settleMirrors()
+		mirror := s.Cluster.Mirrors[0]
+		s.Volumes[mirror.Of.Volume].Member.Mirrors = []message.MirrorStatus{{ID: mirror.ID, Stalls: stalls, Waited: attachGrace, Sending: 1 << 30}}
+		s.next()
+		require.Equal(t, stalls, s.Cluster.Mirror(mirror.ID).State == fleet.Released)
+	}
 }

@@ -65,11 +65,11 @@ func (p *planner) broken(mirror fleet.Mirror) bool {
 	return keeper.ID == "" || keeper.Silent || s.Lost || overdue && !p.filling(mirror)
 }
 
-// filling reports whether a lone voter's mirror is still within the time that a large save may take. The voter can't
-// do without a mirror, and any other would be sent as much from the start.
+// filling reports whether a mirror is still within the time that a large save may take, since any other would be sent
+// as much from the start. Only a lone voter, which can't do without a mirror, may be held up by that.
 func (p *planner) filling(mirror fleet.Mirror) bool {
 	s := p.status(mirror)
-	return len(votersOf(p.Cluster)) == 1 && s.Waited < timeFor(s.Sending, fillBytesPerSecond)
+	return (!s.Stalls || len(votersOf(p.Cluster)) == 1) && s.Waited < timeFor(s.Sending, fillBytesPerSecond)
 }
 
 // fillsMirror reports whether that is what a member waits for.

@@ -19,6 +19,8 @@ const (
 	// A link is given up when an answer takes answerWait, and a second more for each slowBytes that were
 	// sent. A keeper that lost power resets nothing. The member goes on waiting either way.
 	answerWait, slowBytes = 5 * time.Second, 4 << 20
+	// A new mirror that lacks more than primeBytes is sent them before the member begins to wait for it.
+	primeBytes = 16 << 20
 )
 
 // link is one noted mirror. The set's lock guards it.
@@ -29,6 +31,8 @@ type link struct {
 	// binds is set once saves wait for it. One that was noted before this start may be in force, and
 	// binds at once. A new one binds from its alignment on, so a slow keeper costs nothing until then.
 	binds bool
+	// primed is set once it has taken a large save that did not bind it. It is then aligned, however much it lacks.
+	primed bool
 	// synced numbers the last save that the keeper has; zero until it is aligned in this process.
 	synced Mark
 	// since is when the wait for its next answer began.
@@ -60,7 +64,7 @@ func (s *Set) connect(noted fleet.MirrorLink, starting bool) *link {
 			case <-time.After(pause):
 			}
 			began := time.Now()
-			if err := s.run(ctx, l, starting); ctx.Err() == nil {
+			if err := s.run(ctx, l, starting); err != nil && ctx.Err() == nil {
 				s.fail(l, err)
 			}
 			if time.Since(began) > longestPause {
@@ -83,7 +87,7 @@ func (s *Set) fail(l *link, err error) {
 	}
 }
 
-// run aligns the mirror over one connection, and then sends it each save.
+// run aligns the mirror over one connection, and then sends it each save. It returns nil if it has only primed it.
 func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
@@ -110,29 +114,44 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 	if err := s.config.Prove(); err != nil {
 		return err
 	}
-	save, count, err := s.align(l, *first.Hello, starting)
+	save, count, binds, err := s.align(l, *first.Hello, starting)
 	if err != nil {
+		return err
+	}
+	write := func(save mirror.Save) error {
+		frame := salt.Encode(save)
+		overdue.Reset(answerWait + time.Duration(len(frame)/slowBytes)*time.Second)
+		_, err := conn.Write(frame)
+		return err
+	}
+	if !binds {
+		if err = write(save); err == nil {
+			_, err = salt.ReadAnswer(in)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if err == nil {
+			l.primed, l.aligning, l.since = true, 0, time.Now()
+		}
 		return err
 	}
 	// Reading at all times, so that a keeper's restart is mended before the next save needs it.
 	sent := make(chan sending, window)
 	go func() { end(s.listen(l, salt, in, sent, overdue)) }()
 	for ok := true; ok; save, count, ok = s.next(ctx, count) {
-		frame := salt.Encode(save)
-		overdue.Reset(answerWait + time.Duration(len(frame)/slowBytes)*time.Second)
 		select {
 		case sent <- sending{count, save.Last()}:
 		case <-ctx.Done():
 		}
-		if _, err := conn.Write(frame); err != nil {
+		if err := write(save); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
 }
 
-// align returns the save that makes the mirror equal to the member, a save in flight included.
-func (s *Set) align(l *link, theirs mirror.Hello, starting bool) (save mirror.Save, count Mark, err error) {
+// align returns the save that makes the mirror equal to the member, a save in flight included, and whether it binds.
+func (s *Set) align(l *link, theirs mirror.Hello, starting bool) (save mirror.Save, count Mark, binds bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if starting && l.synced == 0 && s.state.Outrun(theirs) {
@@ -140,17 +159,17 @@ func (s *Set) align(l *link, theirs mirror.Hello, starting bool) (save mirror.Sa
 		s.moved.Broadcast()
 	}
 	if l.ahead {
-		return save, 0, fleet.Refuse(fleet.Behind, "the mirror ends at %v, and the volume at %v", theirs.Log.Last, s.state.Log.Last)
+		return save, 0, false, fleet.Refuse(fleet.Behind, "the mirror ends at %v, and the volume at %v", theirs.Log.Last, s.state.Log.Last)
 	}
 	if l.synced > 0 && s.state.Forgot(theirs, l.held) && !s.unansweredEndsAt(l, theirs.Log.Last) {
-		return save, 0, fleet.Refuse(fleet.Empty, "the mirror ends at %v, and once held %v", theirs.Log.Last, l.held)
+		return save, 0, false, fleet.Refuse(fleet.Empty, "the mirror ends at %v, and once held %v", theirs.Log.Last, l.held)
 	}
 	save = s.trimmed().Align(theirs)
-	if save.Entries, err = s.entries(save.After.Index); err == nil && !l.binds {
+	save.Entries, err = s.entries(save.After.Index)
+	if l.aligning = sizeOf(save); err == nil && !l.binds && (l.primed || l.aligning <= primeBytes) {
 		l.binds, l.since = true, time.Now()
 	}
-	l.aligning = sizeOf(save)
-	return save, s.count, err
+	return save, s.count, l.binds, err
 }
 
 // onItsWay is the size of the entries that a link is busy with.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -447,5 +448,26 @@ func TestAStatusSaysHowMuchIsOnItsWay(t *testing.T) {
 		k.stop()
 		time.Sleep(2 * k.slow)
 		require.Zero(t, sending(), "a link that has failed is busy with nothing")
+	})
+}
+
+func TestANewMirrorThatLacksMuchStallsNothingWhileItTakesThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newMachine(t)
+		m := boot(t, k, blank(three), nil, fleet.MirrorNotes{})
+		require.True(t, counts(m.put(t, 1, strings.Repeat("x", 20<<20))))
+		k.slow = 4 * time.Second
+		m.Note(self, noted)
+		synctest.Wait()
+		began := time.Now()
+		require.True(t, counts(m.put(t, 1, "meanwhile")))
+		require.Zero(t, time.Since(began))
+		require.False(t, m.Status()[0].Aligned)
+
+		require.NoError(t, m.Aligned(t.Context()))
+		require.Empty(t, m.Status()[0].Problem)
+		_, entries := k.sealed(first)
+		require.Len(t, entries, 2)
+		require.Equal(t, "meanwhile", string(entries[1].Data))
 	})
 }

@@ -32,6 +32,7 @@ kind: Role
 metadata: {name: requorum-operator}
 rules:
   - {apiGroups: [""], resources: [secrets], resourceNames: [requorum-fleet], verbs: [get, update]}
+  - {apiGroups: [""], resources: [secrets], resourceNames: [requorum-join], verbs: [get]}
 ---
 # Bind this to the people who may give up acknowledged writes.
 apiVersion: rbac.authorization.k8s.io/v1

@@ -122,6 +122,9 @@ func firstStart(ctx context.Context, secrets *kind[corev1.Secret], s Settings, s
 		if secret, err = secrets.get(ctx, fleetSecret); err != nil {
 			return err
 		}
+		if err := checkAuthority(ctx, secrets, secret); err != nil {
+			return err
+		}
 		if founder = secret.Data[ticketPrefix+string(id)] != nil; !founder {
 			return nil
 		}

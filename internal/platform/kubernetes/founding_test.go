@@ -134,6 +134,14 @@ func TestNothingRunsInACopyOfTheNamespace(t *testing.T) {
 		require.ErrorContains(t, copied.checkHome(disk), "a copy from namespace etcd")
 	}
 
+	late := install(t, "late", 31)
+	require.NoError(t, late.start())
+	require.NoError(t, late.secrets.update(t.Context(), original.secret(fleetSecret)))
+	require.NoError(t, late.checkHome(empty))
+	err := PrepareOperator(t.Context(), late.client, Settings{Namespace: "late", Clocks: fleet.ClocksMayStop}, empty, "operator-b")
+	require.ErrorContains(t, err, "another fleet's", "its Secret was put in after the controller had founded one")
+	require.NoDirExists(t, empty.Authority())
+
 	onlyDisks := install(t, "disks", 21)
 	require.NoError(t, onlyDisks.start())
 	require.NoError(t, onlyDisks.checkHome(empty))

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
@@ -50,6 +51,15 @@ func (c *Controller) claimServices(ctx context.Context, operators hosts.Operator
 	}
 	return fleet.Refuse(fleet.Foreign, "the fleet in the Secret %s has the Services %s, and namespace %s has none of them. If it is a copy, it can't run beside the original. "+
 		"If the original is gone, make those Services again, each with that clusterIP", fleetSecret, strings.Join(missing, ", "), c.Namespace)
+}
+
+// checkAuthority refuses a fleet's Secret that the controller has not shown to be its namespace's.
+func checkAuthority(ctx context.Context, secrets *kind[corev1.Secret], secret *corev1.Secret) error {
+	join, err := secrets.get(ctx, joinSecret)
+	if err == nil && !bytes.Equal(join.Data[authorityKey], secret.Data["cert.pem"]) {
+		return fleet.Refuse(fleet.Foreign, "it is another fleet's than the one that the controller has named in the Secret %s. The controller's log says more", joinSecret)
+	}
+	return err
 }
 
 // CheckHome refuses a pod that is not in its fleet's namespace, or has the disk of another fleet's operator.

@@ -36,6 +36,9 @@ func TestAFleetAndEachReplicaOfItsLedgerAreFoundedOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, first.Data, again.Data)
 
+	require.NoError(t, c.secrets.create(t.Context(), &corev1.Secret{
+		TypeMeta: core("Secret"), ObjectMeta: metav1.ObjectMeta{Name: joinSecret}, Data: map[string][]byte{authorityKey: first.Data["cert.pem"]},
+	}))
 	disk, replacement := hosts.Site(t.TempDir()), hosts.Site(t.TempDir())
 	require.NoError(t, PrepareOperator(t.Context(), client, settings, disk, "operator-a"))
 	require.DirExists(t, disk.Ledger())

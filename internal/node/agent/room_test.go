@@ -69,6 +69,14 @@ func TestAVolumeThatIsFullDropsItsOldLog(t *testing.T) {
 	segments, err := store.Segments(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID})
 	require.NoError(t, err)
 	require.LessOrEqual(t, disk.Log.Base.Index, segments[len(segments)-1].Last.Index, "what the archive has made room enough")
+
+	c.write(1)
+	revision := c.state().Revision
+	c.eventually("the archive goes on", func() bool { _, err := call(c.machine, api.FlushArchive, c.id); return err == nil })
+	history, err := store.History(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID}, nil)
+	require.NoError(t, err)
+	require.NotEmpty(t, history)
+	require.GreaterOrEqual(t, history[0].Reaches().Revision, revision)
 }
 
 func TestAVolumeThatIsFullOfLogThatTheArchiveLacksDropsThatToo(t *testing.T) {

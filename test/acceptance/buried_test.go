@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/cli/access"
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/message"
 	"requorum/internal/node/volume"
@@ -67,8 +68,14 @@ func (h smallHosts) reviveOverADeletedNamesake(port int) {
 	})
 	h.run("delete", "shop", "--destroy-data", "--no-backup", "--confirm-stopped")
 	h.awaitNone()
+	h.eventually(func(t *assert.CollectT) {
+		deletions, _ := filepath.Glob(filepath.Join(h.store, "shop", "*.deleted"))
+		require.Len(t, deletions, 2)
+	})
+	// The store was down for the first deletion.
 	h.stop[h.operator]()
 	require.NoError(h.t, os.WriteFile(records[0], first, 0o600))
+	require.NoError(h.t, os.Remove(strings.TrimSuffix(records[0], ".record")+".deleted"))
 	require.NoError(h.t, os.Remove(mark))
 	require.NoError(h.t, os.Rename(h.store, h.store+".away"))
 
@@ -117,9 +124,14 @@ func TestARebuildBuriesNoClusterWhoseLastVolumeIsAway(t *testing.T) {
 				require.NoError(t, os.Rename(filepath.Join(last, dir+".away"), filepath.Join(last, dir)))
 			}
 			h.turnOn(last)
+			// An override lapses if the ledger reads the volume only after it was given.
 			h.eventually(func(t *assert.CollectT) {
+				shop := report[access.Explanation](t, h.user, "explain", "shop")
+				if shop.Summary.Generation > 1 {
+					return
+				}
 				out, err := h.try("override", "shop", "--plan", report[shownPlan](t, h.user, "plan", "shop").ID, "--accept-data-loss", "--confirm-stopped", "--reason", "two disks died")
-				require.NoError(t, err, out)
+				t.Errorf("no override has been carried out: %v, %s", err, out)
 			})
 			h.await(message.Healthy, 2)
 			etcd := h.members()

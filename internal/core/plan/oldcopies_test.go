@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/known"
 )
 
 // retired makes volume n the only retired one, sealed on m4.
@@ -117,4 +120,16 @@ func TestARetiredVolumeThatLostItsManifestIsComparedBeforeItIsDeleted(t *testing
 		require.Equal(t, want == "", s.Cluster.Retired[0].Keep)
 		require.Empty(t, s.Cluster.Dispute, "nobody could choose it")
 	}
+}
+
+// Two volumes whose contents were exchanged each hold a sound copy, and it may be the last with some writes.
+func TestARetiredVolumeWithAnothersManifestIsReadBeforeItIsDeleted(t *testing.T) {
+	s := healthy(3)
+	s.retired(9, nil)
+	s.see(9, func(v *Seen) { v.Agent.Identity.Volume, v.Agent.Identity.Member = vol(8), fleet.NewMemberID(1, 8) })
+	var outcome error
+	if slices.Contains(s.next(), "delete c.9 on m4") {
+		outcome = errors.New("a copy of this cluster is deleted unread")
+	}
+	known.Bug{Name: "a retired volume with another's manifest", Symptom: "deleted unread"}.Always(t, outcome)
 }

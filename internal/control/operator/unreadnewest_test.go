@@ -1,0 +1,51 @@
+package operator
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
+	"requorum/internal/platform/backup"
+)
+
+func TestAnOlderBackupIsOfferedIfTheNewestRecordCannotBeRead(t *testing.T) {
+	dir := t.TempDir()
+	store, err := backup.Open(t.Context(), dir)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Mark(t.Context()))
+	require.NoError(t, os.MkdirAll(filepath.Join(dir, "a", "uid"), 0o700))
+	put := func(i fleet.Index) fleet.Backup {
+		at := fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: i}
+		b := fleet.Backup{Key: fmt.Sprintf("a/uid/%016x-%016x-20260101T000000.000000000Z-1.db", uint64(at.Term), uint64(i)), Bytes: 1, Applied: at, Revision: fleet.Revision(i)}
+		record, err := json.Marshal(b)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(dir, b.Key), []byte("x"), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, b.Key+".v1.json"), record, 0o600))
+		return b
+	}
+	older, newest := put(10), put(20)
+	// The driver fails the reading of an object whose attributes it can't parse, even for root.
+	require.NoError(t, os.WriteFile(filepath.Join(dir, newest.Key+".v1.json.attrs"), []byte("junk"), 0o600))
+	rest, err := store.List(t.Context(), backup.Cluster{Name: "a", UID: "uid"})
+	require.ErrorIs(t, err, backup.ErrSomeUnread)
+	require.Equal(t, []fleet.Backup{older}, rest)
+
+	o, c := &Operator{backups: store}, fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, Generation: 1, Opened: 1}
+	offered := new(lookups).newest.get(t.Context(), c, patience{usual: lookupTimeout}, o.fallback)
+	require.Error(t, offered.err, "a person must hear that there may be a fresher one")
+	var outcome error
+	if offered.found == nil {
+		outcome = errors.New("no backup is offered")
+	} else {
+		require.Equal(t, older, *offered.found)
+	}
+	known.Bug{Name: "an unread newest record hides the older backups", Symptom: "no backup is offered"}.Always(t, outcome)
+}

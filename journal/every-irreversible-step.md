@@ -36,4 +36,4 @@ A model that wrote none of these checks read each against the code, and found th
 | Delete at an override | A volume that the record called fresh was read later, but nothing compares a copy from before an override, so it always passed | It is kept if its log committed an entry that the override's source lacks | `TestAVolumeThatAnOverrideTookForFreshIsKeptIfItCommittedMore` |
 | A keeper deletes a mirror that the record lacks | Any ledger. An old copy lacks the newest mirrors, and only a release waited for its confirmation | Only a confirmed ledger says so. After a start of all operators, room is freed up to 30 s later | `TestALedgerThatMayBeAnOldCopyHasNoMirrorDeleted` |
 
-Two more were [fixed later](an-old-log-went-unread.md). So was [a volume whose database is missing or can't be opened](a-log-went-unread-for-want-of-its-database.md). One that has another volume's manifest is still deleted unread. It is no evidence (rule 7).
+Two more were [fixed later](an-old-log-went-unread.md). So was [a volume whose database is missing or can't be opened](a-log-went-unread-for-want-of-its-database.md). One that has another volume's manifest is [now kept](a-volume-with-anothers-data-was-deleted.md).

@@ -1,10 +1,9 @@
 # Six remainders of other fixes, and their tests
 
-**Found by** the models that made those fixes, mostly by reasoning. A model fixer showed each in the planner or its package, and none on real processes. All are open, and have an expected failure.
+**Found by** the models that made those fixes, mostly by reasoning. A model fixer showed each in the planner or its package, and none on real processes. One was [then fixed](a-volume-with-anothers-data-was-deleted.md). These five are open, and have an expected failure.
 
 | what remains | why the small fix was not taken | test |
 | --- | --- | --- |
-| A retired volume with [another volume's manifest](every-irreversible-step.md) is deleted unread | An agent gives no rows of a volume that is not the one asked for. Keeping each unread would hold its place until its cluster is deleted, and stop a drain on plain hosts | `plan` `TestARetiredVolumeWithAnothersManifestIsReadBeforeItIsDeleted` |
 | A recovery does not wait for a keeper that [a rebuild of the ledger](a-rebuild-forgot-a-mirror-that-had-more.md) could not read | A wait alone gains nothing. The mirror is on record as attaching, so it is no evidence once its keeper answers | `plan` `TestARecoveryAfterARebuildOfTheLedgerWaitsForAKeeper` |
 | The successor to a rebuilt source's mirror may not reach back to the old mirrors | A mirror is filled from memory, and the source waits for the old one until that is released | `plan` `TestARebuiltClusterKeepsAMirrorThatJoinsTheOldOnesOnceItsSourceHasMovedOn` |
 | `plan` offers no backup while [the newest one's record](an-unread-record-failed-listings-and-restores.md) can't be read | An override chooses from the same answer, so a passing error could cost the writes between two backups. `restore` takes the older one | `operator` `TestAnOlderBackupIsOfferedIfTheNewestRecordCannotBeRead` |

@@ -76,12 +76,20 @@ func (p *planner) dispose(r *fleet.Retired) {
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it has the committed entry %v, which the cluster lacks", r.Why, s.Likeness.Commit)
 	case yes && !r.Deleting && !p.Cluster.Deleting && s.unnamed() && s.Likeness != nil && s.Likeness.Differs != nil:
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it has lost its manifest, and differs from the members: %s", r.Why, s.Likeness.Differs.Why)
+	case yes && !r.Deleting && !p.Cluster.Deleting && p.holdsAnothers(*r):
+		r.Keep, r.Why = true, fmt.Sprintf("%s; it holds the data of %s, which can't be compared", r.Why, s.Agent.Identity.Volume)
 	case yes:
 		r.Deleting = true
 		p.do(r.Volume, admission.Background, Step{Schedule: scheduling.Delete})
 	case p.lasted(failing, r.Volume, unread, unreadGrace):
 		r.Keep, r.Why = true, r.Why+"; it could not be read to be compared"
 	}
+}
+
+// holdsAnothers reports whether a retired volume has the contents of another, of any cluster. They may be the last with some writes.
+func (p *planner) holdsAnothers(r fleet.Retired) bool {
+	held := p.Volumes[r.Volume].Agent.Identity
+	return held.UID != "" && (held.UID != p.Cluster.UID || held.Volume != r.Volume)
 }
 
 // holdsMore reports whether a retired volume committed an entry that its generation's recovery went on without. That takes

@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"errors"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/lab/known"
 )
 
 // retired makes volume n the only retired one, sealed on m4.
@@ -123,13 +120,15 @@ func TestARetiredVolumeThatLostItsManifestIsComparedBeforeItIsDeleted(t *testing
 }
 
 // Two volumes whose contents were exchanged each hold a sound copy, and it may be the last with some writes.
-func TestARetiredVolumeWithAnothersManifestIsReadBeforeItIsDeleted(t *testing.T) {
-	s := healthy(3)
-	s.retired(9, nil)
-	s.see(9, func(v *Seen) { v.Agent.Identity.Volume, v.Agent.Identity.Member = vol(8), fleet.NewMemberID(1, 8) })
-	var outcome error
-	if slices.Contains(s.next(), "delete c.9 on m4") {
-		outcome = errors.New("a copy of this cluster is deleted unread")
+func TestARetiredVolumeWithAnothersManifestIsKept(t *testing.T) {
+	for name, exchange := range map[string]func(*fleet.Identity){
+		"a fellow's":   func(id *fleet.Identity) { id.Volume, id.Member = vol(8), fleet.NewMemberID(1, 8) },
+		"a namesake's": func(id *fleet.Identity) { id.UID = "other" },
+	} {
+		s := healthy(3)
+		s.retired(9, nil)
+		s.see(9, func(v *Seen) { exchange(&v.Agent.Identity) })
+		require.NotContains(t, s.next(), "delete c.9 on m4", name)
+		require.True(t, s.Cluster.Retired[0].Keep, name)
 	}
-	known.Bug{Name: "a retired volume with another's manifest", Symptom: "deleted unread"}.Always(t, outcome)
 }

@@ -58,7 +58,8 @@ func (h *hints) hurried(c fleet.Cluster) bool {
 	if s.stricken() {
 		return s.alarm
 	}
-	return s.stalled && slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool {
+	// A start that waits is no reason: its mirror is released only by the proof that a hurry would end.
+	return s.halted && slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool {
 		return m.State != fleet.Released && m.Of.Generation() == c.Generation && h.sighting(m.Keeper, "").Overdue
 	})
 }

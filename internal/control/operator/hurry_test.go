@@ -76,6 +76,15 @@ func TestAStalledMemberIsAskedForProofUnlessItsKeeperIsOverdue(t *testing.T) {
 	require.True(t, h.hurried(c))
 }
 
+func TestAStartThatWaitsForAnOverdueKeeperEndsNoProof(t *testing.T) {
+	h, c, report := threeVoters(t)
+	suspect(h, "k")
+	report("c", api.VolumeHint{Stalled: true, Starting: true})
+	require.False(t, h.hurried(c), "only the others' proof releases it")
+	report("b", api.VolumeHint{Stalled: true})
+	require.True(t, h.hurried(c))
+}
+
 func TestALateReplyOfAnAbandonedGenerationProvesNothing(t *testing.T) {
 	_, c, _ := threeVoters(t)
 	source := c.Members[2]

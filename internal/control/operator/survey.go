@@ -60,6 +60,8 @@ type survey struct {
 	running int
 	// These are set if any voter says so.
 	alarm, frozen, stalled bool
+	// halted is set if one that is stalled had booted.
+	halted bool
 	// barred is set if a voter answers no client because the copies differ.
 	barred bool
 	// ailing is set if the leader is slow, or a voter is sick, lags or has restarted unseen, or the record and the alarm disagree.
@@ -110,6 +112,7 @@ func (h *hints) survey(c fleet.Cluster) (s survey) {
 				s.running++
 			}
 			s.alarm, s.frozen, s.stalled = s.alarm || seen.Alarm, s.frozen || seen.Frozen, s.stalled || seen.Stalled
+			s.halted = s.halted || seen.Stalled && !seen.Starting
 		}
 		if !seen.Silent {
 			s.age = max(s.age, seen.Age)

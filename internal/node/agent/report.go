@@ -67,6 +67,7 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 			h.Serving, h.Leads, h.NoSpace = p.state.Serving(id.Member) && !h.Frozen, p.state.Leader == id.Member, p.state.NoSpace
 			h.Tight, h.Bloated = p.state.Tight, p.state.Bloated
 			h.Alarm, h.Stalled = p.state.Alarm, stalled(p.state.Mirrors)
+			h.Starting = h.Stalled && !p.state.Booted
 			h.OutOfMirror = message.OutOfMirror(p.state.Membership, p.state.Mirrors)
 			p.archive.describe(&h, a.ArchiveEvery)
 		}

@@ -96,6 +96,8 @@ type VolumeHint struct {
 	Alarm   bool `json:"alarm,omitempty"`
 	Frozen  bool `json:"frozen,omitempty"`
 	Stalled bool `json:"stalled,omitempty"`
+	// Starting is set with Stalled if the member has yet to boot.
+	Starting bool `json:"starting,omitempty"`
 	// OutOfMirror is set while it refuses writes for that.
 	OutOfMirror bool `json:"outOfMirror,omitempty"`
 	// Unarchived is set while the member leads, and its log is not reaching the backup store.

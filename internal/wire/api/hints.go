@@ -59,6 +59,7 @@ func (h *VolumeHint) whole(f *fields) {
 	flagField(f, 55, &h.Tight)
 	flagField(f, 56, &h.Bloated)
 	flagField(f, 57, &h.OutOfMirror)
+	flagField(f, 58, &h.Starting)
 }
 
 // MarshalText packs the hints.

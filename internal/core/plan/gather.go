@@ -30,7 +30,7 @@ func (p *planner) withoutQuorum() {
 		p.run(m, admission.Down)
 	}
 	if len(resumable) >= majority {
-		resumable = p.lessUncompared(resumable)
+		resumable = p.stillAwaited(resumable)
 	}
 	crawls := p.crawls(resumable)
 	if len(resumable) >= majority && !p.barren(resumable) && !crawls {

@@ -116,7 +116,7 @@ func (p *planner) tendMirrors(quorum *message.MemberState) {
 	for _, m := range p.next.Members {
 		if s := p.Volumes[m.Volume]; s.atHand() && s.Agent.Identity == p.next.Identity(m) && s.Agent.Fault == nil {
 			// None is wanted for a member whose machine seems silent, even if it has just answered.
-			p.release(m, wanted, spare && p.inReach(m), quorum != nil)
+			p.release(m, wanted, spare && p.inReach(m), p.quorum() != nil)
 			p.tell(m, quorum)
 		}
 	}

@@ -52,12 +52,17 @@ func (p *planner) shut(m fleet.Member) bool {
 	return p.next.Dispute != "" && s != nil && s.ShutBy != 0 && s.ShutBy >= p.next.ClearedBy && !p.mayHaveClearedUnnoted()
 }
 
-// lessUncompared takes from a majority that could run those whose keepers have been waited for in vain.
-func (p *planner) lessUncompared(majority []fleet.Member) []fleet.Member {
+// stillAwaited gives up on a majority that could run, once a keeper has been waited for in vain. The rest of it has
+// had as long to commit, so only those are left that may be doing so out of this operator's sight.
+func (p *planner) stillAwaited(majority []fleet.Member) []fleet.Member {
 	if !slices.ContainsFunc(majority, p.uncompared) || !p.outlasts(p.keeperWait(), keeperGrace) {
 		return majority
 	}
-	return slices.DeleteFunc(slices.Clone(majority), p.uncompared)
+	return slices.DeleteFunc(slices.Clone(majority), func(m fleet.Member) bool {
+		s := p.Volumes[m.Volume]
+		unseen := s.Member == nil && s.Vouched || p.barred(m)
+		return p.uncompared(m) || !unseen
+	})
 }
 
 // closesDispute closes a disputed generation that has long had no quorum, if a voter is held back by its mirror and a

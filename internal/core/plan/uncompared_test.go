@@ -225,3 +225,42 @@ func TestAStartAfterARebuildWaitsForItsKeeper(t *testing.T) {
 	s.after(time.Second)
 	require.Equal(t, fleet.Closing, s.Cluster.Phase)
 }
+
+// The other two may be cut off from each other, or still booting. A release would let the one that lacks a write elect.
+func TestTheWaitForAKeeperEndsInARecoveryThoughTheOthersRun(t *testing.T) {
+	for _, booted := range []bool{true, false} {
+		s, id := lateKeeper()
+		s.loseQuorum()
+		s.Volumes[vol(1)].Member.Booted = booted
+		s.after(keeperGrace - time.Second)
+		require.Equal(t, fleet.Open, s.Cluster.Phase)
+		s.after(time.Second)
+		require.Equal(t, fleet.Closing, s.Cluster.Phase)
+		require.Equal(t, fleet.InForce, s.Cluster.Mirror(id).State)
+	}
+}
+
+func TestVotersThatServeOutOfSightAreNotRecoveredForALateKeeper(t *testing.T) {
+	s, _ := lateKeeper()
+	for _, n := range []int{1, 3} {
+		s.see(n, func(v *Seen) { v.Member, v.Vouched = nil, true })
+	}
+	s.after(releaseGrace)
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+}
+
+func TestInAPauseAStartIsReleasedOnlyByAProvedQuorum(t *testing.T) {
+	for _, begin := range []func() (*scene, fleet.MirrorID){lateKeeper, outrun} {
+		s, id := begin()
+		after := Unstall(s.Observation).Record
+		require.NotNil(t, after)
+		require.Equal(t, fleet.Released, after.Mirror(id).State)
+
+		s.Cluster = *after
+		require.Nil(t, Unstall(s.Observation).Record, "no mirror is made")
+
+		s, _ = begin()
+		s.loseQuorum()
+		require.Nil(t, Unstall(s.Observation).Record)
+	}
+}

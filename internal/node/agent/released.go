@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -60,10 +59,13 @@ func (a *agent) addArchived(ctx context.Context, c backup.Cluster, found *etcddi
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveSearch)
 	defer cancel()
-	segments, err := store.Segments(ctx, c)
+	segments, whole, err := store.SegmentsAfter(ctx, c, found.After())
 	if err != nil {
 		return err
 	}
-	segments = slices.DeleteFunc(segments, func(g backup.Segment) bool { return g.Last.Compare(found.After()) <= 0 })
-	return eachSegment(ctx, store, c, segments, func(_ backup.Segment, contents backup.Contents) error { return found.AddEntries(contents.Entries) })
+	err = eachSegment(ctx, store, c, segments, func(_ backup.Segment, contents backup.Contents) error { return found.AddEntries(contents.Entries) })
+	if err == nil && !whole {
+		return errors.New("a part of the archive is damaged or missing")
+	}
+	return err
 }

@@ -91,17 +91,33 @@ func (g Segment) continues(p fleet.Position) bool {
 // Segments returns a cluster's archive, in the order of its history. It leaves out those known to be damaged,
 // so that a chain takes another with the same entries, or ends where mirrors may take over.
 func (s *Store) Segments(ctx context.Context, c Cluster) ([]Segment, error) {
+	sound, _, err := s.segments(ctx, c)
+	return sound, err
+}
+
+// SegmentsAfter returns those that end after an entry, and whether they have all that was archived since it.
+func (s *Store) SegmentsAfter(ctx context.Context, c Cluster, at fleet.Position) (later []Segment, whole bool, _ error) {
+	sound, damaged, err := s.segments(ctx, c)
+	later, whole = slices.DeleteFunc(sound, func(g Segment) bool { return g.Last.Compare(at) <= 0 }), true
+	for _, g := range later {
+		whole, at = whole && g.After.Compare(at) <= 0, g.Last
+	}
+	return later, whole && !slices.ContainsFunc(damaged, func(g Segment) bool { return g.Last.Compare(at) > 0 }), err
+}
+
+func (s *Store) segments(ctx context.Context, c Cluster) (sound, damaged []Segment, _ error) {
 	objects, err := s.listArchive(ctx, c)
-	var all []Segment
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		// One that was written again since its mark has been repaired.
 		mark := objects[key+damagedSuffix]
 		if g, ok := parseSegment(c, key); ok && (mark == nil || objects[key].ModTime.After(mark.ModTime)) {
 			g.Bytes = objects[key].Size
-			all = append(all, g)
+			sound = append(sound, g)
+		} else if ok {
+			damaged = append(damaged, g)
 		}
 	}
-	return all, err
+	return sound, damaged, err
 }
 
 func (s *Store) listArchive(ctx context.Context, c Cluster) (listing, error) {

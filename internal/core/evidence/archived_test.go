@@ -15,6 +15,10 @@ func TestRule10TheArchiveShowsALossThatNoFloorDoes(t *testing.T) {
 	require.EqualValues(t, 15, LostOfArchive(gone, &base, archived, true))
 	require.EqualValues(t, 6, LostOfArchive(survivor(), &base, archived, true), "its tail may be kept too")
 
+	gapped := archived
+	gapped.Beyond = 150
+	require.EqualValues(t, 55, LostOfArchive(gone, &base, gapped, true), "what lies past a gap is lost too")
+
 	overridden := gone
 	overridden.Opened, overridden.MinRevision = base.Applied.Term.Generation()+1, RevisionLeap
 	require.Zero(t, LostOfArchive(overridden, &base, archived, true), "they were given up before")

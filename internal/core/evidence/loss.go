@@ -87,7 +87,7 @@ func LostOfArchive(c fleet.Case, backup *fleet.Backup, a fleet.Archived, proved 
 	} else if backup != nil {
 		kept = max(kept, backup.Revision)
 	}
-	return int64(max(0, a.Revision-kept))
+	return int64(max(0, a.Revision-kept, a.Beyond-kept))
 }
 
 // Guarantee returns the highest entry of the disk that is known to be committed, and a revision that

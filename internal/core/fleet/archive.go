@@ -14,6 +14,8 @@ type Archive struct {
 type Archived struct {
 	Archive
 	Revision Revision
+	// Beyond is the highest revision that the archive shows past a damaged or missing segment, or zero.
+	Beyond Revision
 }
 
 // FromArchive reports whether the source is made from the backup store with nothing lost.

@@ -84,7 +84,7 @@ func (s *Store) ChainFrom(ctx context.Context, c Cluster, base fleet.Backup) (Ch
 }
 
 // Furthest returns the newest snapshot and all that follows it, or nil if the store has nothing of the cluster.
-// began is as for History.
+// Last is zero if it has only what lies past a gap. began is as for History.
 func (s *Store) Furthest(ctx context.Context, c Cluster, began *fleet.Backup) (*fleet.Archived, error) {
 	newest, err := s.Newest(ctx, c)
 	if err != nil {
@@ -95,15 +95,30 @@ func (s *Store) Furthest(ctx context.Context, c Cluster, began *fleet.Backup) (*
 	} else if newest == nil {
 		newest = new(fleet.Backup)
 	}
-	chain, err := s.ChainFrom(ctx, c, *newest)
-	if err != nil || chain.End().Index == 0 {
+	sound, damaged, err := s.segments(ctx, c)
+	chain := NewChain(*newest, sound)
+	beyond := chain.beyond(append(damaged, sound...))
+	if err != nil || chain.End().Index == 0 && beyond == 0 {
 		return nil, err
 	}
-	found := &fleet.Archived{Archive: fleet.Archive{Base: chain.Base, Last: chain.End(), Bytes: chain.Base.Bytes}, Revision: chain.Reaches().Revision}
+	found := &fleet.Archived{Archive: fleet.Archive{Base: chain.Base, Last: chain.End(), Bytes: chain.Base.Bytes}, Revision: chain.Reaches().Revision, Beyond: beyond}
 	for _, g := range chain.Segments {
 		found.Bytes += g.Bytes
 	}
 	return found, nil
+}
+
+// beyond returns the highest revision of the segments past the chain's end. It leaves out a later generation
+// with more new revisions than entries, since an override has then leapt over some that were never used.
+func (c Chain) beyond(segments []Segment) (highest fleet.Revision) {
+	end, reached := c.End(), max(1, c.Reaches().Revision)
+	for _, g := range segments {
+		leapt := g.Last.Term.Generation() != end.Term.Generation() && g.Revision-reached > fleet.Revision(g.Last.Index)-fleet.Revision(end.Index)
+		if g.Last.Compare(end) > 0 && !leapt {
+			highest = max(highest, g.Revision)
+		}
+	}
+	return highest
 }
 
 // End is the last entry that the chain reaches.

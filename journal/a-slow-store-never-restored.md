@@ -9,6 +9,6 @@ A segment, and the listing of the archive, got 2 minutes.
 
 **Fix.** They are gone.
 
-**Cost.** A store that keeps trickling holds the volume for as long as it does.
+**Cost.** A store that keeps trickling holds the volume for as long as it does. [One reply that drips](one-reply-that-dripped-held-a-rebuild.md) no longer does.
 
 **Tests.** `agent` `TestAStoreThatIsSlowGivesASnapshot` and `TestAStoreThatIsSlowGivesASegment`, on a made-up clock. It was not tried with real processes.

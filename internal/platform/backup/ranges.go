@@ -36,7 +36,7 @@ func (s *Store) readRanges(ctx context.Context, key string, size, each int64) io
 			parts <- done
 			go func() {
 				buffer := make([]byte, length)
-				data, err := untilUncut(func() ([]byte, error) {
+				data, err := untilUncut(ctx, func(ctx context.Context) ([]byte, error) {
 					in := s.readRange(ctx, key, at, length)
 					defer in.Close()
 					n, err := io.ReadFull(in, buffer)
@@ -72,9 +72,9 @@ func (s *Store) readRanges(ctx context.Context, key string, size, each int64) io
 }
 
 // untilUncut reads again if the reply broke off. The SDK repeats no request whose body has begun, and a restore needs thousands.
-func untilUncut(read func() ([]byte, error)) (data []byte, err error) {
+func untilUncut(ctx context.Context, read func(context.Context) ([]byte, error)) (data []byte, err error) {
 	for range maxDownloads {
-		if data, err = read(); !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, syscall.ECONNRESET) {
+		if data, err = untilBrisk(ctx, read); !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, syscall.ECONNRESET) {
 			break
 		}
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -20,7 +21,11 @@ const (
 	slowestSync = 10 << 20
 	// Up to maxBuffered bytes of a request leave the sockets' buffers unseen, at slowestLink bytes a second or more.
 	maxBuffered, slowestLink = 8 << 20, 64 << 10
+	// A reply drips if it brings under slowestReply bytes a second for two stall limits.
+	slowestReply = 1 << 10
 )
+
+var errDrips = errors.New("the backup store's reply drips")
 
 // threads bounds the calls to directories. One to a mount that hangs can't be ended, and keeps its thread.
 var threads = make(chan struct{}, 1024)
@@ -34,6 +39,8 @@ type progress struct {
 	syncing atomic.Int64
 	// unanswered is how much it has sent since the last reply.
 	unanswered atomic.Int64
+	// received is how much of a download has come since it was last checked for dripping.
+	received atomic.Int64
 }
 
 // unseen is how long it may progress without showing it.
@@ -41,7 +48,21 @@ func (p *progress) unseen() time.Duration {
 	return time.Duration(p.syncing.Load()/slowestSync+min(p.unanswered.Load(), maxBuffered)/slowestLink) * time.Second
 }
 
-type progressKey struct{}
+type (
+	progressKey  struct{}
+	impatientKey struct{}
+)
+
+// untilBrisk begins a download again if it drips, since that may be the fault of one connection. The last try
+// takes as long as it needs, so a store that is slow for all still gives the object.
+func untilBrisk[T any](ctx context.Context, read func(context.Context) (T, error)) (got T, err error) {
+	for try := range maxDownloads {
+		if got, err = read(context.WithValue(ctx, impatientKey{}, try < maxDownloads-1)); !errors.Is(err, errDrips) {
+			break
+		}
+	}
+	return got, err
+}
 
 // watched makes a call to the store, and gives it up if it stalls or ctx ends. The call may outlast that,
 // so it must hand over what it finds only through its result.
@@ -69,7 +90,8 @@ func watched[T any](ctx context.Context, s *Store, call func(context.Context, *p
 	limit := cmp.Or(s.stallLimit, stallLimit)
 	ticker := time.NewTicker(limit / looks)
 	defer ticker.Stop()
-	for quiet := time.Duration(0); ; {
+	impatient, _ := ctx.Value(impatientKey{}).(bool)
+	for quiet, waited := time.Duration(0), time.Duration(0); ; {
 		select {
 		case r := <-done:
 			return r.value, r.err
@@ -81,6 +103,15 @@ func watched[T any](ctx context.Context, s *Store, call func(context.Context, *p
 			quiet = 0
 		} else if quiet >= limit+p.unseen() {
 			return none, fmt.Errorf("the backup store %s hangs: a call to it made no progress for %s", s.name, quiet)
+		}
+		if !impatient || s.dir != "" || p.elsewhere.Load() > 0 {
+			continue
+		}
+		if waited += limit / looks; waited >= 2*limit {
+			if float64(p.received.Swap(0)) < slowestReply*waited.Seconds() {
+				return none, errDrips
+			}
+			waited = 0
 		}
 	}
 }
@@ -114,7 +145,10 @@ type sink struct {
 	*progress
 }
 
-func (s sink) Write(buf []byte) (int, error) { return s.aside(s.Writer.Write, buf) }
+func (s sink) Write(buf []byte) (int, error) {
+	s.received.Add(int64(len(buf)))
+	return s.aside(s.Writer.Write, buf)
+}
 
 // readRange streams length bytes of an object, or the rest if that is negative. Its reads give any error.
 func (s *Store) readRange(ctx context.Context, key string, offset, length int64) io.ReadCloser {
@@ -134,7 +168,7 @@ func (s *Store) readRange(ctx context.Context, key string, offset, length int64)
 }
 
 func (s *Store) readAll(ctx context.Context, key string) ([]byte, error) {
-	return untilUncut(func() ([]byte, error) { return io.ReadAll(s.readRange(ctx, key, 0, -1)) })
+	return untilUncut(ctx, func(ctx context.Context) ([]byte, error) { return io.ReadAll(s.readRange(ctx, key, 0, -1)) })
 }
 
 func (s *Store) attributes(ctx context.Context, key string) (*blob.Attributes, error) {

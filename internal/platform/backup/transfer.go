@@ -128,7 +128,7 @@ func (s *Store) upload(ctx context.Context, key string, content io.Reader, size 
 func (s *Store) Fetch(ctx context.Context, b fleet.Backup, path string) error {
 	var before download
 	for range maxDownloads {
-		got, err := s.download(ctx, b, path)
+		got, err := untilBrisk(ctx, func(ctx context.Context) (download, error) { return s.download(ctx, b, path) })
 		if err == nil && got.sha256 == b.SHA256 {
 			return s.decryptFile(b.Key, path)
 		}

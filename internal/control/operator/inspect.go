@@ -108,6 +108,8 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (mess
 	w, place := newWorker(o, name), 0
 	if working := o.crew.worker(name); working != nil {
 		place = working.lend(w)
+	} else {
+		w.lookups = o.visits.lookups(record.UID)
 	}
 	seen, _, err := w.observe(ctx, record, w.thorough(record.Cluster))
 	if err != nil {

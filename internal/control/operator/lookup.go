@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
@@ -30,6 +31,28 @@ type listed[T any] struct {
 type lookups struct {
 	newest  lookup[fleet.Backup]
 	archive lookup[fleet.Archived]
+}
+
+// visits keeps the lookups of people's looks at clusters that have no worker here, such as paused ones.
+type visits struct {
+	mu sync.Mutex
+	of map[fleet.ClusterUID]visit
+}
+
+type visit struct {
+	*lookups
+	at time.Time
+}
+
+func (v *visits) lookups(uid fleet.ClusterUID) *lookups {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.of == nil {
+		v.of = map[fleet.ClusterUID]visit{}
+	}
+	maps.DeleteFunc(v.of, func(_ fleet.ClusterUID, old visit) bool { return time.Since(old.at) > 2*lookupTimeout })
+	v.of[uid] = visit{cmp.Or(v.of[uid].lookups, new(lookups)), time.Now()}
+	return v.of[uid].lookups
 }
 
 // lookup is one question to the backup store about a cluster. A reading outlasts the looks that wait for it,

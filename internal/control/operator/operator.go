@@ -99,6 +99,7 @@ type Operator struct {
 	queues    *queues
 	crew      *crew
 	wardens   wardens
+	visits    visits
 
 	backupTurns backupTurns
 	// lateBackups are those of the whole fleet.

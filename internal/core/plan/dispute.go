@@ -81,6 +81,8 @@ func (p *planner) disputedCopy(m fleet.Member) *message.DisputedCopy {
 	if m.Role != fleet.Voter && floor.Commit.Index == 0 { // it has no entry of this generation, and so reports no floor
 		floor.Commit, _ = p.Cluster.Origin.Log.At(s.Applied)
 		floor.Revision = s.Revision
+	} else if floor.Commit.Index == 0 { // nor does a voter that has committed nothing since it started
+		floor = floor.Merge(p.Floors[p.Cluster.Identity(m).FloorKey()])
 	}
 	return &message.DisputedCopy{Whole: p.hasAlarm(m), Floor: floor}
 }

@@ -202,3 +202,14 @@ func TestAJoinerThatCannotRejoinADisputeIsComparedAtRest(t *testing.T) {
 	_, refusal := Keep(Assess(s.Observation, s.memory), message.KeepRequest{Volume: vol(4), AcceptDataLoss: true})
 	require.Nil(t, refusal)
 }
+
+func TestAChoiceRecordsTheFloorOfAVoterThatHasRestarted(t *testing.T) {
+	s := disputed()
+	s.next()
+	s.see(2, func(v *Seen) { v.Member.Floor = fleet.Floor{} })
+	s.Floors[s.Cluster.Identity(*s.member(2)).FloorKey()] = fleet.Floor{Commit: entry(10), Revision: 6}
+	choice, refusal := Keep(Assess(s.Observation, s.memory), message.KeepRequest{Volume: vol(2)})
+	require.Nil(t, refusal)
+	require.Equal(t, entry(10), choice.Block.Guaranteed)
+	require.EqualValues(t, 6, choice.Block.GuaranteedRevision)
+}

@@ -43,3 +43,19 @@ func TestAReportCountsADisputeAsDowntime(t *testing.T) {
 	u.await(message.Healthy, 2)
 	require.False(t, dispute().Ongoing)
 }
+
+func TestAReportCountsADisputeThatBeginsInAPause(t *testing.T) {
+	t.Parallel()
+	u := up(t, "rebalance: false\nclusters: [{name: shop}]")
+	alarms := pb.NewMaintenanceClient(u.etcd().ActiveConnection())
+	u.run("pause", "shop", "--reason", "a test")
+	u.eventually(func(c *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, _ = alarms.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT, MemberID: 1})
+		require.Equal(c, message.Disputed, report[[]message.Summary](c, u, "list")[0].State)
+	})
+	u.eventually(func(c *assert.CollectT) {
+		require.True(c, slices.ContainsFunc(report[[]review.Outage](c, u, "report"), func(o review.Outage) bool { return o.Ongoing }))
+	})
+}

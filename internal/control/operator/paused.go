@@ -40,7 +40,7 @@ func (o *Operator) notePausedBlocks(ctx context.Context) {
 			if o.pauseOf(r.Cluster) == nil || o.peers.owner(r.Spec.Name) != o.id || r.Unproved != nil || r.Deleting || r.Override != nil {
 				continue
 			}
-			if r.Blocked == nil && r.DownSince.IsZero() && r.Phase == fleet.Open && !o.hints.survey(r.Cluster).down() {
+			if s := o.hints.survey(r.Cluster); r.Blocked == nil && r.DownSince.IsZero() && r.Phase == fleet.Open && !s.down() && !s.barred {
 				continue
 			}
 			since, known := downSince[r.UID]
@@ -66,10 +66,10 @@ func (o *Operator) noteBlock(ctx context.Context, r ledger.Record, noticed time.
 	}
 	was, outage := r.DownSince, o.hints.outage(r.Cluster)
 	switch s := o.hints.survey(r.Cluster); {
-	case look.Block == nil && r.Phase == fleet.Open && r.Dispute == "" && !s.down():
+	case look.Block == nil && r.Phase == fleet.Open && r.Dispute == "" && !s.down() && !s.barred:
 		r.DownSince = time.Time{}
 		r.NoteOutage(outage)
-	case was.IsZero() && (look.Block != nil || !s.mayServe()):
+	case was.IsZero() && (look.Block != nil || !s.mayServe() || s.barred):
 		r.DownSince = outage.Began(noticed)
 	}
 	if r.DownSince.Equal(was) && (look.Block == nil) == (r.Blocked == nil) && (r.Blocked == nil || look.Block.Plan == r.Blocked.Plan) {

@@ -60,6 +60,9 @@ func TestAVolumeThatIsFullDropsItsOldLog(t *testing.T) {
 	c.eventually("it is archived", func() bool { _, err := call(c.machine, api.FlushArchive, c.id); return err == nil })
 	c.outgrowLog(len(c.logFiles()) + 2)
 	first := c.logFiles()[0]
+	c.crash()
+	require.FileExists(t, first, "the volume has room")
+
 	c.fillWith(first)
 	c.crash()
 	require.NoFileExists(t, first)

@@ -106,7 +106,7 @@ func (d *Disks) checkMounted() error {
 	}
 	_, err := os.Stat(mark)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fleet.Refuse(fleet.OutOfReach, "%s is missing, so the list of this machine's volumes may be on a disk that is not mounted. If that list is lost for good, make an empty file of that name", mark)
+		return fleet.Refuse(fleet.OutOfReach, "%s is missing, so the list of this machine's volumes may be on a disk that is not mounted. If that list is lost for good, make an empty file of that name, and then `requorum replace` each volume that it had", mark)
 	}
 	return err
 }

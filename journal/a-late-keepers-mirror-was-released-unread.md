@@ -23,3 +23,5 @@ now says whether its log has the alarm, and is let go if so. Its database was no
 **Cost.** If a voter stops, its keeper dies too, and the majority needs that voter, the cluster is down for 25 s more and gets a new generation. A recovery on frozen members and mirrors waits for nothing.
 
 **What remains.** The writes are still lost if every log that has them stays away for longer: `TestAVoterThatWasNeverComparedWithItsMirrorCompletesNoMajority`.
+
+**The storm.** With this fix and the others up to e80c5f3, its p99 was 1.5, 1.5 and 1.4 s, against 1.5, 1.6 and 1.4 s at bd323d5, run in turn with seed 601 on an idle 32-core VM.

@@ -6,4 +6,6 @@
 
 **Fix.** That loop takes a barred voter for an outage too.
 
-**Test.** `TestAReportCountsADisputeThatBeginsInAPause`. The tester's script now says "still down".
+The next tester found that `diff` and `keep` still said "not in dispute" there. They now say that the dispute is not on record yet, and to resume the cluster.
+
+**Tests.** `TestAReportCountsADisputeThatBeginsInAPause` and `TestAChoiceInAPauseIsNotToldThatTheCopiesAgree`. The tester's script now says "still down".

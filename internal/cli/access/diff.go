@@ -50,12 +50,12 @@ func (c *Client) Diff(ctx context.Context, name fleet.ClusterName, limit int) (d
 		return d, err
 	}
 	record := history.Record
-	if record.Dispute == "" {
-		return d, fleet.Refuse(fleet.Mismatch, "the copies of %s are not in dispute", name)
-	}
 	look, err := c.Assess(ctx, name)
 	if err != nil {
 		return d, err
+	}
+	if record.Dispute == "" {
+		return d, look.Undisputed()
 	}
 	members := rpc.NewClient(c.creds, pki.Member)
 	defer members.CloseIdleConnections()

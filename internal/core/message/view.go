@@ -117,3 +117,11 @@ type DisputedCopy struct {
 	// Floor is what it holds on its disk, at least.
 	Floor fleet.Floor `json:"floor"`
 }
+
+// Undisputed is the refusal of a command that needs a dispute on record, for a cluster that has none.
+func (a Assessment) Undisputed() *fleet.Refusal {
+	if a.Summary.State == Disputed {
+		return fleet.Refuse(fleet.Busy, "%s is shut by an alarm, and its dispute is not on record yet. If it is paused, resume it first", a.Record.Spec.Name)
+	}
+	return fleet.Refuse(fleet.Mismatch, "the copies of %s are not in dispute", a.Record.Spec.Name)
+}

@@ -196,7 +196,7 @@ func Keep(look message.Assessment, req message.KeepRequest) (fleet.Override, *fl
 	case i < 0 && retired == nil:
 		return fleet.Override{}, fleet.Refuse(fleet.NotFound, "%s has no member named %.80q", c.Spec.Name, req.Volume)
 	case c.Dispute == "":
-		return fleet.Override{}, fleet.Refuse(fleet.Mismatch, "the copies of %s are not in dispute", c.Spec.Name)
+		return fleet.Override{}, look.Undisputed()
 	case c.Phase != fleet.Open || c.Deleting || c.Unproved != nil:
 		return fleet.Override{}, fleet.Refuse(fleet.Busy, "no copy of %s can be chosen now: %s", c.Spec.Name, look.Conclusion)
 	case retired != nil && !req.AcceptDataLoss:

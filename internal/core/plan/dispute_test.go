@@ -213,3 +213,12 @@ func TestAChoiceRecordsTheFloorOfAVoterThatHasRestarted(t *testing.T) {
 	require.Equal(t, entry(10), choice.Block.Guaranteed)
 	require.EqualValues(t, 6, choice.Block.GuaranteedRevision)
 }
+
+func TestAChoiceInAPauseIsNotToldThatTheCopiesAgree(t *testing.T) {
+	s := healthy(3)
+	s.alarm(true)
+	look := Assess(s.Observation, s.memory)
+	look.Summary.State = message.Disputed
+	_, refusal := Keep(look, message.KeepRequest{Volume: vol(1)})
+	require.ErrorContains(t, refusal, "If it is paused, resume it first")
+}

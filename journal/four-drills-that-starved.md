@@ -11,3 +11,6 @@ got their third voter within 2 s of the slow spell's end. The first test's fleet
 **Wrong guess.** "Has not recovered" looked like a hang in the new code. Both clusters had opened their new generation within 20 s.
 
 **Fix.** None, and no test was changed. These drills need a machine on which a commit takes under a second.
+
+**Again.** At e80c5f3, `TestTheSourceOrFirstLearnerFailsAtEveryStep` sent 1,568 of 18,312 requests over 250 ms late, and failed for that alone. All 22 clusters recovered, and nothing was lost.
+The 32 cores were shared with a second run of CI, the independent fault scripts and a tester, at a load of about 220. The test is unchanged.

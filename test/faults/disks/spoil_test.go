@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"testing"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"google.golang.org/protobuf/proto"
@@ -125,16 +127,41 @@ func tearLog(v victim) error {
 
 // cutLog ends the log where it ended earlier, at a record's boundary, so that it looks whole.
 func cutLog(v victim) error {
-	_, _, then, err := newestSegment(v.earlier)
+	earlier, _, then, err := newestSegment(v.earlier)
 	if err != nil {
 		return err
 	}
-	path, content, _, err := newestSegment(v.dir)
-	if err != nil {
-		return err
+	for {
+		path, content, _, err := newestSegment(v.dir)
+		if err != nil {
+			return err
+		}
+		if filepath.Base(path) == filepath.Base(earlier) {
+			clear(content[then:])
+			return os.WriteFile(path, content, 0o600)
+		}
+		if err := os.Remove(path); err != nil { // it was begun since
+			return err
+		}
 	}
-	clear(content[then:])
-	return os.WriteFile(path, content, 0o600)
+}
+
+func TestALogIsCutBackAcrossItsSegments(t *testing.T) {
+	record := append(binary.LittleEndian.AppendUint64(nil, 8), "an entry"...)
+	write := func(dir string, records ...int) {
+		log := logDir(dir)
+		require.NoError(t, os.MkdirAll(log, 0o700))
+		for i, n := range records {
+			require.NoError(t, os.WriteFile(filepath.Join(log, fmt.Sprint(i, ".wal")), append(bytes.Repeat(record, n), make([]byte, 64)...), 0o600))
+		}
+	}
+	v := victim{dir: t.TempDir(), earlier: t.TempDir()}
+	write(v.earlier, 2)
+	write(v.dir, 3, 1)
+	require.NoError(t, cutLog(v))
+	path, _, end, err := newestSegment(v.dir)
+	require.NoError(t, err)
+	require.Equal(t, []any{"0.wal", 2 * len(record)}, []any{filepath.Base(path), end})
 }
 
 // spoilOldPage zeroes the page with the first preloaded key, which a recovery has no reason to read.

@@ -92,7 +92,11 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		defer end()
 		from, _ := peer.FromContext(ctx)
 		leaving := clients.leavingOf(from.Addr.String())
-		if info.IsClientStream { // watches and renewals never end by themselves
+		if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
+			renewals := &finishing{ServerStream: s, began: time.Now()}
+			defer context.AfterFunc(leaving, func() { renewals.endIfOpen(ctx, end) })()
+			s = renewals
+		} else if info.IsClientStream { // a watch never ends by itself
 			defer context.AfterFunc(leaving, end)()
 		}
 		if info.FullMethod == pb.Maintenance_Snapshot_FullMethodName {

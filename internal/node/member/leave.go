@@ -2,8 +2,13 @@ package member
 
 import (
 	"context"
+	"errors"
+	"io"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"requorum/internal/core/contact"
 	"requorum/internal/core/fleet"
@@ -18,6 +23,8 @@ const (
 	StopWait = transferWait + noticeWait + finishWait
 	// noticeWait lets the gateway hear that the member is not ready. finishWait is for the calls in flight.
 	noticeWait, finishWait = 2 * api.ReadinessEvery, 1500 * time.Millisecond
+	// sendWait is how long a new stream of renewals has to send them all, and so count as a call in flight.
+	sendWait = finishWait / 3
 	// stayAway is how long a member that has seen its clients off waits to be stopped or removed.
 	stayAway = changeTimeout
 )
@@ -81,6 +88,27 @@ func (m *member) closeClientPort(ctx context.Context) {
 	both.Wait()
 	_ = s.web.Close()
 	s.inner.Stop()
+}
+
+// finishing is a stream of renewals. One whose client has sent them all ends by itself, and is a call like any other.
+// Patroni renews so, and stops its primary if the answer is an error.
+type finishing struct {
+	grpc.ServerStream
+	began   time.Time
+	sentAll atomic.Bool
+}
+
+func (s *finishing) RecvMsg(m any) error {
+	err := s.ServerStream.RecvMsg(m)
+	s.sentAll.Store(errors.Is(err, io.EOF))
+	return err
+}
+
+// endIfOpen ends the stream if its client may still send more.
+func (s *finishing) endIfOpen(ctx context.Context, end func()) {
+	if sleep(ctx, sendWait-time.Since(s.began)); !s.sentAll.Load() {
+		end()
+	}
 }
 
 func (h *hearing) lately(id fleet.MemberID) bool {

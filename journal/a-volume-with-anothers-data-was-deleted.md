@@ -8,8 +8,6 @@ exchanged, it holds a sound copy of this cluster or of another, perhaps the last
 **Fix.** It is kept until its cluster is deleted, as one that can't be read is. Comparing it was considered, but an agent gives no rows of a volume that is not the one asked for, and another tenant's data has nothing here to be compared with.
 The fix was first turned down for its cost, which stands: the volume holds its place, and on plain hosts a drain names it and does not move it.
 
-**Still open.** A model tester of this fix exchanged the contents of two clusters' volumes, and then deleted and erased one cluster. Its values stayed on the other's kept volume, and its own kept volume, with the other's data, was destroyed.
-A volume is on only one cluster's record, so neither deletion knows of the other. `explain` also speaks of an override for any kept volume. The fix stays, since before it both copies were destroyed with no order at all.
-The expected failure is `TestADeletionSparesAKeptVolumeWithAnotherClustersData`.
+**Then.** [A deletion destroyed such a volume](a-deletion-destroyed-anothers-copy.md), and [`explain` spoke of an override](explain-spoke-of-an-override.md) for it.
 
 **Test.** `TestARetiredVolumeWithAnothersManifestIsKept`, which was an expected failure before the fix. The drills that swap and copy volumes pass unchanged.

@@ -149,6 +149,12 @@ func (w *worker) complete(seen *plan.Observation) {
 		s.Alarm = current && hint.Alarm || s.Member != nil && s.Member.Alarm
 		seen.Volumes[v] = s
 	}
+	for _, r := range c.Retired {
+		if s := seen.Volumes[r.Volume]; r.Stranger.UID != "" && !w.o.lives(r.Stranger) {
+			s.StrangerDeleted = r.Stranger.UID
+			seen.Volumes[r.Volume] = s
+		}
+	}
 	w.o.surroundings(seen)
 	seen.AwaitsBase = w.o.backupTurns.awaitsBase(c)
 	seen.Now, seen.Floors, seen.Outage, seen.Mirrors = time.Now(), h.floorsOf(c.UID), h.outage(c), map[fleet.MirrorID]fleet.MirrorTestimony{}
@@ -157,6 +163,12 @@ func (w *worker) complete(seen *plan.Observation) {
 	if w.mirrorsIn == c.Generation {
 		maps.Copy(seen.Mirrors, w.mirrors)
 	}
+}
+
+// lives reports whether a volume's cluster may be on record, with no order to delete it.
+func (o *Operator) lives(id fleet.Identity) bool {
+	r, exists := o.store.Peek(id.Volume.Cluster())
+	return exists && r.MayOwn(id.UID)
 }
 
 // fewInReach reports whether a majority of the voters are on silent machines, or have left theirs.

@@ -216,6 +216,8 @@ type Retired struct {
 	Keep bool `json:"keep,omitempty"`
 	// Differs is set if its copy is sound, and is not what the members have.
 	Differs *Difference `json:"differs,omitempty"`
+	// Stranger is whose contents it was last seen with, if they are of a cluster of another name.
+	Stranger Identity `json:"stranger,omitzero"`
 }
 
 // Pause is a person's order to leave a cluster, or the fleet, alone.

@@ -103,6 +103,11 @@ func UnknownUID(name ClusterName) ClusterUID { return "unknown-" + ClusterUID(na
 // KnowsUID reports whether the record is that of one particular cluster of its name.
 func (c Cluster) KnowsUID() bool { return c.UID != "" && c.UID != UnknownUID(c.Spec.Name) }
 
+// MayOwn reports whether the data of a UID may still be needed under the cluster's name.
+func (c Cluster) MayOwn(uid ClusterUID) bool {
+	return slices.Contains(c.Namesakes, uid) || !c.Deleting && (c.UID == uid || !c.KnowsUID())
+}
+
 // IsNamesakes reports whether the volume's name says that it was made for another cluster of this name.
 func (c Cluster) IsNamesakes(v VolumeID) bool { return c.KnowsUID() && v.Tagged() && !v.MadeFor(c.UID) }
 

@@ -110,6 +110,8 @@ type Seen struct {
 	TestifiedAt time.Time
 	// Likeness is the latest result of a CompareOld step in this generation.
 	Likeness *Likeness
+	// StrangerDeleted is the cluster of the retired volume's Stranger, once that is being deleted or is on no record.
+	StrangerDeleted fleet.ClusterUID
 	// Latency and Bytes are the member's, as last reported.
 	Latency time.Duration
 	Bytes   int64

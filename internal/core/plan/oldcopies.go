@@ -71,7 +71,9 @@ func (s Seen) unnamed() bool {
 // dispose deletes a retired volume if it is dispensable. One that can't be read is kept, for a person.
 func (p *planner) dispose(r *fleet.Retired) {
 	s := p.Volumes[r.Volume]
+	p.noteStranger(r)
 	switch yes, unread := p.dispensable(*r); {
+	case p.spares(*r):
 	case yes && p.holdsMore(*r):
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it has the committed entry %v, which the cluster lacks", r.Why, s.Likeness.Commit)
 	case yes && !r.Deleting && !p.Cluster.Deleting && s.unnamed() && s.Likeness != nil && s.Likeness.Differs != nil:
@@ -90,6 +92,23 @@ func (p *planner) dispose(r *fleet.Retired) {
 func (p *planner) holdsAnothers(r fleet.Retired) bool {
 	held := p.Volumes[r.Volume].Agent.Identity
 	return held.UID != "" && (held.UID != p.Cluster.UID || held.Volume != r.Volume)
+}
+
+// noteStranger puts another cluster's contents on record, since a deletion does not wait for the volume's agent.
+func (p *planner) noteStranger(r *fleet.Retired) {
+	s := p.Volumes[r.Volume]
+	switch {
+	case !s.atHand():
+	case s.Agent.Identity.UID != "" && s.Agent.Identity.UID != p.Cluster.UID && s.Agent.Identity.Volume.Cluster() != p.Cluster.Spec.Name:
+		r.Stranger = s.Agent.Identity
+	case s.Agent.Identity.UID != "", s.Agent.Fault == nil, s.Agent.Fault.Reason == fleet.Empty:
+		r.Stranger = fleet.Identity{}
+	}
+}
+
+// spares reports whether a deletion must leave a retired volume alone. Its order covers no other cluster's data.
+func (p *planner) spares(r fleet.Retired) bool {
+	return p.Cluster.Deleting && !r.Deleting && r.Stranger.UID != "" && r.Stranger.UID != p.Volumes[r.Volume].StrangerDeleted
 }
 
 // holdsMore reports whether a retired volume committed an entry that its generation's recovery went on without. That takes

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 
 	"requorum/internal/core/admission"
@@ -92,7 +93,7 @@ func (p *planner) holdsNamesake(v fleet.VolumeID) bool {
 	return c.Deleting && c.KnowsUID() && !v.Tagged() && agent != nil && agent.Identity.Volume == v && agent.Identity.UID != c.UID
 }
 
-// deleteCluster seals the members that it can, and destroys every volume but a namesake's. The record stays until no
+// deleteCluster seals the members that it can, and destroys every volume but those with another cluster's data. The record stays until no
 // member can answer a client (rule 11): it is all that keeps the name from being used again.
 func (p *planner) deleteCluster() {
 	c := p.Cluster
@@ -111,7 +112,7 @@ func (p *planner) deleteCluster() {
 	p.conclude("The cluster is being deleted, with %d volumes to go.", len(ownRetired(p.next)))
 	own := ownRetired(c)
 	away := slices.DeleteFunc(slices.Clone(own), func(r fleet.Retired) bool {
-		return !p.lasted(stranded, r.Volume, p.Volumes[r.Volume].Where.Status == scheduling.Unreachable, replaceGrace)
+		return !p.lasted(stranded, r.Volume, p.Volumes[r.Volume].Where.Status == scheduling.Unreachable, replaceGrace) && !p.waitsFor(r)
 	})
 	switch {
 	case len(c.Members)+len(c.Mirrors) == 0 && len(away) > 0 && len(away) == len(own):
@@ -137,7 +138,12 @@ func ownRetired(c fleet.Cluster) []fleet.Retired {
 	return slices.DeleteFunc(slices.Clone(c.Retired), func(r fleet.Retired) bool { return c.IsNamesakes(r.Volume) })
 }
 
-// giveUp ends a deletion that waits only for volumes out of reach. Their members could come back with
+// waitsFor reports whether a volume is in reach and spared, both on record and after this look.
+func (p *planner) waitsFor(r fleet.Retired) bool {
+	return p.spares(r) && p.Volumes[r.Volume].Where.Status == scheduling.Available && slices.Contains(p.next.Retired, r)
+}
+
+// giveUp ends a deletion that waits only for volumes that are spared or out of reach. Their members could come back with
 // them, and their data stays, so it takes a person's word.
 func (p *planner) giveUp(away []fleet.Retired) {
 	if p.Cluster.ConfirmedStopped {
@@ -149,6 +155,13 @@ func (p *planner) giveUp(away []fleet.Retired) {
 		block.Missing = append(block.Missing, r.Volume)
 	}
 	p.out.Verdict, p.out.Block = Blocked, &block
+	if i := slices.IndexFunc(away, p.waitsFor); i >= 0 {
+		block.Cause, block.Why = fleet.Foreign, fmt.Sprintf("it is being deleted, and %s holds the data of %s", away[i].Volume, away[i].Stranger.Volume)
+		p.conclude("The deletion waits for %v. %s holds the data of %s, and is destroyed once you empty it or delete %s. If their members are off for good, "+
+			"`requorum delete %s --destroy-data --confirm-stopped` frees the name, and leaves those volumes for you to destroy.",
+			block.Missing, away[i].Volume, away[i].Stranger.Volume, away[i].Stranger.Volume.Cluster(), p.Cluster.Spec.Name)
+		return
+	}
 	p.conclude("The deletion waits for %v, which are out of reach. If their members are off for good, `requorum delete %s --destroy-data --confirm-stopped` "+
 		"frees the name, and leaves those volumes for you to destroy.", block.Missing, p.Cluster.Spec.Name)
 }

@@ -76,7 +76,7 @@ func (v consoleView) Cluster(ctx context.Context, name fleet.ClusterName) (any, 
 	}
 	var words strings.Builder
 	v.g.showConclusion(&words, e.Assessment)
-	v.g.showSalvage(&words, e.Record)
+	v.g.showSalvage(&words, e.Record, e.Certificates)
 	view := struct {
 		access.Explanation
 		Words          string       `json:"words"`

@@ -45,7 +45,7 @@ func (g *globals) showExplanation(w io.Writer, e access.Explanation) {
 	fmt.Fprintln(w)
 	showMirrors(w, e.Assessment)
 	g.showConclusion(w, e.Assessment)
-	g.showSalvage(w, e.Record)
+	g.showSalvage(w, e.Record, e.Certificates)
 	if len(e.Certificates) > 0 {
 		fmt.Fprintln(w)
 		showCertificates(w, e.Certificates)
@@ -55,11 +55,13 @@ func (g *globals) showExplanation(w io.Writer, e access.Explanation) {
 	}
 }
 
-func (g *globals) showSalvage(w io.Writer, c fleet.Cluster) {
+func (g *globals) showSalvage(w io.Writer, c fleet.Cluster, certificates []fleet.Certificate) {
 	var kept []fleet.VolumeID
 	for _, r := range c.Retired {
-		if r.Keep {
+		if _, givenUp := c.Losses.OfGiven(r.Volume, certificates); r.Keep && givenUp {
 			kept = append(kept, r.Volume)
+		} else if r.Keep {
+			fmt.Fprintf(w, "%s is kept: %s.\n", r.Volume, oneLine(r.Why))
 		}
 	}
 	if len(kept) > 0 {

@@ -102,7 +102,7 @@ func (s *Server) examineKept(ctx context.Context, name fleet.ClusterName, chosen
 
 func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retired, world storage) keptVolume {
 	k, ref := keptVolume{KeptVolume: api.KeptVolume{Volume: r.Volume}}, message.VolumeRef{UID: history.Record.UID, Volume: r.Volume}
-	loss, known := lossOf(history, r.Volume)
+	loss, known := history.Record.Losses.OfGiven(r.Volume, history.Certificates)
 	if !known {
 		k.Problem = fleet.Refuse(fleet.Unchecked, "%s, and nothing says which of its writes the cluster lacks: `requorum rescue` can start a copy of it", r.Why)
 		return k
@@ -180,19 +180,6 @@ func mirrored(k api.KeptVolume, mirrors []keptMirror) bool {
 	return slices.ContainsFunc(mirrors, func(m keptMirror) bool {
 		return m.Volume == k.Volume && m.Override == k.Override && m.speaks && m.Last.Index != 0
 	})
-}
-
-// lossOf finds what the override that gave up on a volume kept. Records of the first release have that
-// only in their certificates.
-func lossOf(history api.History, v fleet.VolumeID) (fleet.Loss, bool) {
-	if loss, found := history.Record.Losses.Of(v); found {
-		return loss, true
-	}
-	var replayed fleet.Losses
-	for _, c := range history.Certificates {
-		replayed = replayed.After(c)
-	}
-	return replayed.Of(v)
 }
 
 // storage is the scheduler's view of volumes and machines.

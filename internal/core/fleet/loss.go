@@ -131,6 +131,18 @@ func (all Losses) Of(v VolumeID) (Loss, bool) {
 	return Loss{}, false
 }
 
+// OfGiven is Of for any record. Those of the first release have their losses only in their certificates.
+func (all Losses) OfGiven(v VolumeID, certificates []Certificate) (Loss, bool) {
+	if loss, found := all.Of(v); found {
+		return loss, true
+	}
+	var replayed Losses
+	for _, c := range certificates {
+		replayed = replayed.After(c)
+	}
+	return replayed.Of(v)
+}
+
 // Ending returns the loss that ended the history which a generation was part of. Recoveries may have come between.
 func (all Losses) Ending(g Generation) (Loss, bool) {
 	if i := slices.IndexFunc(all, func(l Loss) bool { return l.Opened >= g }); i >= 0 {

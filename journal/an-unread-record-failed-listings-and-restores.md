@@ -9,6 +9,6 @@
 **Fix.** A listing passes over up to three such records, and every caller that can do with the rest does. `backups` names the object. For a deleted cluster, the copy of its record and the index in the snapshot's key
 bound the revision from above, since an entry makes one revision at most.
 
-**Kept.** A live cluster's newest record has no stand-in for `plan` or a rebuild of the ledger, which say that the store is unread.
+**Kept.** A live cluster's newest record has no stand-in for a rebuild of the ledger, which says that the store is unread. `plan` [got one later](an-unread-newest-record-hid-every-backup.md).
 
 **Tests.** `acceptance` `TestAnOldRecordThatCannotBeReadStopsNoListingPlanOrRestore` and `TestADeletedClustersUnreadableRecordLeavesItsNameFree`, and `backup` `TestARecordThatCannotBeReadHidesNoOtherBackup`.

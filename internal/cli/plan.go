@@ -150,6 +150,9 @@ func optionsOf(a message.Assessment, now time.Time) []planOption {
 			newest = b.Backup
 		}
 		backup.From = fmt.Sprintf("taken %s ago", rounded(now.Sub(newest.At)))
+		if a.BackupsUnchecked {
+			backup.From += "; there may be a fresher one"
+		}
 		backup.Keeps = keeps(newest.Applied.Index, newest.Revision)
 		backup.Loses = "no less than the survivor"
 		if more := b.GuaranteedRevision - newest.Revision; newest.Revision < a.Record.MinRevision && a.Record.MinRevision <= b.GuaranteedRevision {

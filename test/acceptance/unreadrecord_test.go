@@ -41,6 +41,25 @@ func TestAnOldRecordThatCannotBeReadStopsNoListingPlanOrRestore(t *testing.T) {
 	require.Equal(t, map[string]string{"first": "value", "second": "value", "third": "value"}, got)
 }
 
+func TestAnOverrideGoesOnFromTheBackupBeforeANewestThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	u := up(t, storedIn(store, 5))
+	for _, key := range []string{"first", "second"} {
+		u.put(u.etcd(), key)
+		u.run("backup", "shop")
+	}
+	records := u.snapshotRecords(store)
+	makeUnreadable(t, records[len(records)-1])
+	u.loseEveryVolume()
+	u.eventually(func(t *assert.CollectT) {
+		require.NotNil(t, report[weighedPlan](t, u, "plan", "shop").Block.Backup)
+	})
+	u.overrideShop()
+	got, _ := u.contents("shop")
+	require.Contains(t, got, "first")
+}
+
 func TestADeletedClustersUnreadableRecordLeavesItsNameFree(t *testing.T) {
 	t.Parallel()
 	h := onSmallHosts(t, 22000)

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"requorum/internal/core/evidence"
@@ -38,6 +39,9 @@ func (w *worker) consultStore(ctx context.Context, seen *plan.Observation) (qual
 	return func(a *message.Assessment) {
 		switch {
 		case a.Block == nil:
+		case errors.Is(newest.err, backup.ErrNewestUnread):
+			a.BackupsUnchecked = true
+			a.Conclusion += " The backup store may have a fresher backup, and later writes for `requorum restore`: " + newest.err.Error()
 		case newest.err != nil:
 			a.BackupsUnchecked = true
 			a.Conclusion += " The backup store could not be listed, and may have a fresher backup: " + newest.err.Error()
@@ -54,7 +58,10 @@ func (o *Operator) fallback(ctx context.Context, c fleet.Cluster) (*fleet.Backup
 // fallback reads what evidence.Fallback chooses from, and no more than it needs.
 func fallback(ctx context.Context, store *backup.Store, c fleet.Cluster, certificatesOf func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error)) (*fleet.Backup, error) {
 	own, err := store.Newest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
-	if err != nil || c.Opened == 0 || own != nil && !evidence.Superseded(*own, c.Opened, c.MinRevision) {
+	if err != nil {
+		return olderBackup(ctx, store, c, err)
+	}
+	if c.Opened == 0 || own != nil && !evidence.Superseded(*own, c.Opened, c.MinRevision) {
 		return own, err
 	}
 	imports, unread := store.List(ctx, backup.Cluster{Name: c.Spec.Name, UID: backup.Imported})
@@ -67,4 +74,16 @@ func fallback(ctx context.Context, store *backup.Store, c fleet.Cluster, certifi
 		err = cmp.Or(err, unread)
 	}
 	return found, err
+}
+
+// olderBackup returns the freshest backup of the cluster's history whose record can be read, after the newest one's could not.
+func olderBackup(ctx context.Context, store *backup.Store, c fleet.Cluster, failure error) (*fleet.Backup, error) {
+	if !errors.Is(failure, backup.ErrNewestUnread) {
+		return nil, failure
+	}
+	rest, _ := store.List(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}) // the first failure is the one to tell
+	if len(rest) == 0 || evidence.Superseded(rest[0], c.Opened, c.MinRevision) {
+		return nil, failure
+	}
+	return &rest[0], failure
 }

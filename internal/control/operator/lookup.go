@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/platform/backup"
 )
 
 const (
@@ -64,6 +65,8 @@ type lookup[T any] struct {
 	// ended is zero until the reading that began has.
 	began, ended time.Time
 	done         chan struct{}
+	// standIn is set while last has an older backup, for want of the newest one's record.
+	standIn bool
 }
 
 // patience is how long a look waits for a reading: until that is `usual` old, or until `utmost` unless the one before failed.
@@ -109,9 +112,13 @@ func (l *lookup[T]) read(ctx context.Context, c fleet.Cluster, done chan struct{
 	defer l.mu.Unlock()
 	if err != nil {
 		slog.Warn("the backup store could not be listed", "cluster", c.Spec.Name, "error", err)
-		found = l.last.found
+	}
+	// An older backup may stand in for the newest, but never displaces what a whole reading found.
+	standIn := errors.Is(err, backup.ErrNewestUnread) && (l.last.found == nil || l.standIn)
+	if err != nil && !standIn {
+		found, standIn = l.last.found, l.standIn
 	}
 	if l.done == done {
-		l.last, l.ended = listed[T]{found, err}, time.Now()
+		l.last, l.standIn, l.ended = listed[T]{found, err}, standIn, time.Now()
 	}
 }

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
 	"requorum/internal/platform/backup"
 )
 
@@ -41,11 +39,28 @@ func TestAnOlderBackupIsOfferedIfTheNewestRecordCannotBeRead(t *testing.T) {
 	o, c := &Operator{backups: store}, fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, Generation: 1, Opened: 1}
 	offered := new(lookups).newest.get(t.Context(), c, patience{usual: lookupTimeout}, o.fallback)
 	require.Error(t, offered.err, "a person must hear that there may be a fresher one")
-	var outcome error
-	if offered.found == nil {
-		outcome = errors.New("no backup is offered")
-	} else {
-		require.Equal(t, older, *offered.found)
+	require.Equal(t, &older, offered.found)
+
+	overridden := c
+	overridden.Generation, overridden.Opened, overridden.MinRevision = 2, 2, 100
+	found, err := o.fallback(t.Context(), overridden)
+	require.Error(t, err)
+	require.Nil(t, found, "it has a history that was given up")
+
+	var l lookup[fleet.Backup]
+	again := func() *fleet.Backup {
+		l.done = nil
+		return l.get(t.Context(), c, patience{usual: lookupTimeout}, o.fallback).found
 	}
-	known.Bug{Name: "an unread newest record hides the older backups", Symptom: "no backup is offered"}.Always(t, outcome)
+	require.Equal(t, &older, again())
+	require.NoError(t, store.Delete(t.Context(), older))
+	require.Nil(t, again(), "a stand-in is looked up afresh")
+	put(10)
+	attributes := filepath.Join(dir, newest.Key+".v1.json.attrs")
+	require.NoError(t, os.Remove(attributes))
+	require.Equal(t, &newest, again())
+	require.NoError(t, os.WriteFile(attributes, []byte("junk"), 0o600))
+	for range 2 {
+		require.Equal(t, &newest, again(), "a passing error costs no writes")
+	}
 }

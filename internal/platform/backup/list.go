@@ -60,6 +60,9 @@ type listing map[string]*blob.ListObject
 // ErrSomeUnread comes with the other backups, if the records of some can't be read.
 var ErrSomeUnread = errors.New("a backup's record can't be read")
 
+// ErrNewestUnread is how Newest fails if the store is listed, and the record that it needs can't be read.
+var ErrNewestUnread = errors.New("the newest backup's record can't be read")
+
 // List returns a cluster's backups, the freshest first. It leaves out those known to be damaged, and those that a dispute withdrew.
 // With ErrSomeUnread it returns the rest.
 func (s *Store) List(ctx context.Context, c Cluster) ([]fleet.Backup, error) {
@@ -264,8 +267,10 @@ func (s *Store) readRecords(ctx context.Context, c Cluster, limit int) (found []
 		switch b, err := s.readRecord(ctx, objects[key], objects[key+recordSuffix]); {
 		case gcerrors.Code(err) == gcerrors.NotFound:
 			outdated = true // just pruned
-		case err != nil && (limit == 1 || ctx.Err() != nil): // no other can stand for the newest
+		case err != nil && ctx.Err() != nil:
 			return nil, false, err
+		case err != nil && limit == 1: // no other can stand for the newest
+			return nil, false, fmt.Errorf("%w: %s: %w", ErrNewestUnread, key+recordSuffix, err)
 		case err != nil:
 			unread = append(unread, fmt.Errorf("%s: %w", key+recordSuffix, err))
 		case b == nil:

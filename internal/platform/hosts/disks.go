@@ -106,7 +106,7 @@ func (d *Disks) checkMounted() error {
 	}
 	_, err := os.Stat(mark)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fleet.Refuse(fleet.OutOfReach, "%s is missing, so the list of this machine's volumes may be on a disk that is not mounted. If that list is lost for good, make an empty file of that name, and then `requorum replace` each volume that it had", mark)
+		return fleet.Refuse(fleet.OutOfReach, "%s is missing, so the list of this machine's volumes may be on a disk that is not mounted. If that list is lost for good, make an empty file of that name", mark)
 	}
 	return err
 }
@@ -151,6 +151,7 @@ func (d *Disks) Serve(ctx context.Context, l net.Listener, creds *pki.Credential
 	mux := http.NewServeMux()
 	makeVolume.Handle(mux, d.make)
 	dropVolume.Handle(mux, d.drop)
+	placeVolume.Handle(mux, d.placeAgain)
 	return rpc.Serve(ctx, l, creds, mux)
 }
 
@@ -201,13 +202,49 @@ func (d *Disks) make(_ context.Context, call scheduling.Call) (int, error) {
 	if err := os.Mkdir(d.dir.Volume(id), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return 0, err
 	}
-	if err := errors.Join(durable.Sync(d.dir.Volumes()), d.place(id, port)); err != nil {
+	if err := durable.Sync(d.dir.Volumes()); err != nil {
 		return 0, err
+	}
+	return port, d.assign(id, port)
+}
+
+// placeAgain makes no directory, so a late call can't bring back a volume that was dropped.
+func (d *Disks) placeAgain(_ context.Context, req placing) (none rpc.None, err error) {
+	id := req.Volume
+	if !validVolume(id) {
+		return none, fleet.Refuse(fleet.Invalid, "%.80q is not a volume's ID", id)
+	}
+	d.working.Lock()
+	defer d.working.Unlock()
+	if _, err := os.Stat(d.dir.Placement(id)); !errors.Is(err, fs.ErrNotExist) {
+		return none, err
+	}
+	if _, err := os.Stat(d.dir.Volume(id)); errors.Is(err, fs.ErrNotExist) {
+		return none, nil
+	} else if err != nil {
+		return none, err
+	}
+	port := d.ports[id]
+	if port == 0 && !slices.Contains(slices.Collect(maps.Values(d.ports)), req.Port) {
+		port = req.Port
+	}
+	if port == 0 { // a newer volume has taken it
+		if port, err = d.freePort(); err != nil {
+			return none, err
+		}
+	}
+	return none, d.assign(id, port)
+}
+
+// assign places a volume, and lists it from then on. It needs d.working.
+func (d *Disks) assign(id fleet.VolumeID, port int) error {
+	if err := d.place(id, port); err != nil {
+		return err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.ports[id] = port
-	return port, nil
+	return nil
 }
 
 func (d *Disks) freePort() (int, error) {

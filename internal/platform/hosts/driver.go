@@ -168,7 +168,7 @@ func (d *Driver) show(id fleet.VolumeID) shown {
 	return now
 }
 
-// Do implements orchestrator.Scheduler. Create also attaches and places, and Detach does nothing.
+// Do implements orchestrator.Scheduler. Create also attaches and places, Start only makes up for a lost placement, and Detach does nothing.
 func (d *Driver) Do(ctx context.Context, call scheduling.Call, begun func()) (scheduling.Volume, error) {
 	if !validVolume(call.Volume) {
 		return scheduling.Volume{}, fleet.Refuse(fleet.Invalid, "%.80q is not a volume's ID", call.Volume)
@@ -186,6 +186,8 @@ func (d *Driver) Do(ctx context.Context, call scheduling.Call, begun func()) (sc
 	case !call.Expects(now.Volume):
 	case call.Verb == scheduling.Create && now.record.version == 0: // a name is never used twice
 		err = d.create(ctx, call)
+	case call.Verb == scheduling.Start && now.Status == scheduling.Available && now.record.value.Stage == inUse:
+		_, err = placeVolume.Call(ctx, d.disks, d.machine(now.Machine).value.Disks(), placing{call.Volume, now.record.value.Port})
 	case call.Verb == scheduling.Delete && now.Status == scheduling.Available:
 		err = d.delete(ctx, call.Volume, now.record)
 	}

@@ -54,6 +54,9 @@ func (d *Driver) hear(ctx context.Context, a announcement) (none rpc.None, _ err
 			err = d.put(ctx, volumeRow+string(volume), 0, volumeRecord{Machine: id, Port: port, Stage: inUse})
 		case v.value.Machine != id, v.value.Stage == deleted: // a late or second Create
 			_, err = dropVolume.Call(ctx, d.disks, a.Record.Disks(), drop{Volume: volume, IfBlank: true})
+		case v.value.Stage == inUse && v.value.Port != port: // it was placed again, and its port had been taken
+			v.value.Port = port
+			err = d.put(ctx, volumeRow+string(volume), v.version, v.value)
 		}
 		if err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
 			return none, err

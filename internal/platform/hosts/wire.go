@@ -34,6 +34,8 @@ var (
 	// makeVolume takes a Create, and returns the first of the member's ports.
 	makeVolume = rpc.New[scheduling.Call, int]("disks/make", pki.Operator).Version(2)
 	dropVolume = rpc.New[drop, rpc.None]("disks/drop", pki.Operator)
+	// placeVolume gives a volume that the machine has its placement back, if that is lost.
+	placeVolume = rpc.New[placing, rpc.None]("disks/place", pki.Operator)
 )
 
 // DefaultPort is a machine's first. Its agent listens there, Disks on the next, and members from the tenth on.
@@ -181,6 +183,12 @@ type announcement struct {
 	Record  *machineRecord         `json:"record,omitempty"`
 	Release string                 `json:"release"`
 	Volumes map[fleet.VolumeID]int `json:"volumes,omitempty"`
+}
+
+type placing struct {
+	Volume fleet.VolumeID `json:"volume"`
+	// Port is the one on record.
+	Port int `json:"port"`
 }
 
 type drop struct {

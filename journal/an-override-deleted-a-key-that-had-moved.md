@@ -17,7 +17,9 @@ The log does not say which branch of a transaction ran, so both count. A put tha
 
 **Cost.** The search keeps a hash of each key that was put. A released lock comes back if someone also tried to overwrite it, and failed. Such puts get only the room that the other events leave in the request to the source.
 
-**Still open.** A move that no copy shows, or that there was no room for, before a release that one does. The entries that can be read are then the same whether the key moved or was released. It is deleted, as it would have been when the lease ran out.
+A move that there was no room for was [fixed later](a-move-was-crowded-out.md).
+
+**Still open.** A move that no copy shows, before a release that one does. The entries that can be read are then the same whether the key moved or was released. It is deleted, as it would have been when the lease ran out.
 
 **Tests.** `etcddir` `TestAnOverrideKeepsAKeyThatLeftALeaseBeforeItsRelease`, `leaselogs` `TestPutsCrowdOutNoRelease`, and `acceptance` `TestAnOverrideAppliesTheReleasesOnASealedVolumeAndARebuildReplaysThem`.
 That one also restores what two tests of the undone fix had covered. `TestAnOverrideKeepsAKeyThatLeftALeaseInAnEntryThatNoCopyShows` is an expected failure.

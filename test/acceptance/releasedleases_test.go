@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +21,16 @@ import (
 // It puts them in its own log, which a rebuild from the backup and the new mirrors then has to replay.
 func TestAnOverrideAppliesTheReleasesOnASealedVolumeAndARebuildReplaysThem(t *testing.T) {
 	t.Parallel()
+	overrideAfterReleases(t, 0)
+}
+
+func TestAnOverrideHearsOfAMoveBehindMorePutsThanItsRequestHasRoomFor(t *testing.T) {
+	t.Parallel()
+	overrideAfterReleases(t, 8)
+}
+
+// overrideAfterReleases loses some puts with keys of half a MiB first.
+func overrideAfterReleases(t *testing.T, largePuts int) {
 	store := t.TempDir()
 	u := up(t, fmt.Sprintf("lease: 2s\ntopology: {machinesPerRack: 3}\nrebalance: false\nbackups: {url: 'file://%s', every: 720h}\nclusters: [{name: shop, mirror: none}]", store))
 	etcd := u.etcd()
@@ -28,6 +39,9 @@ func TestAnOverrideAppliesTheReleasesOnASealedVolumeAndARebuildReplaysThem(t *te
 	left, _ := u.hold(etcd, "moved", time.Hour)
 	u.run("backup", "shop")
 	resume := u.stopUploads(store)
+	for i := range largePuts {
+		u.put(etcd, fmt.Sprint(i, strings.Repeat("k", 1<<19)))
+	}
 	u.release(etcd, "released", released)
 	u.put(etcd, "moved")
 	u.release(etcd, "no such key", left)

@@ -41,8 +41,8 @@ func (s *Server) listLeases(ctx context.Context, req api.LeasesRequest) (none fl
 	}
 	reading, cancel := context.WithTimeout(ctx, leaseLogsTimeout)
 	defer cancel()
-	read.After, read.Tail = look.Cut.Last, leaselogs.Read(reading, s.Agents, agentOf, read.UID, look.Cut.Tail)
-	read.Lost = leaselogs.Read(reading, s.Agents, agentOf, read.UID, look.Cut.Lost)
+	read.After, read.Tail = look.Cut.Last, leaselogs.Read(reading, s.Agents, agentOf, read.UID, look.Cut.Tail, nil)
+	read.Lost = leaselogs.Read(reading, s.Agents, agentOf, read.UID, look.Cut.Lost, nil)
 	if block.Backup != nil {
 		read.Volume = fleet.NewVolumeID(req.Cluster, 0) // only for an agent to be asked about
 	} else {

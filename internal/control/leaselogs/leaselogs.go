@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
@@ -16,8 +17,14 @@ import (
 // The result must fit a request. An event takes up to eventBytes there, and six times its user's name and twice its key.
 const maxBytes, eventBytes = 6 << 20, 200
 
+// moveBytes is further room, only for puts that may take a key off one of the source's leases.
+const moveBytes = 4 << 20
+
 // Read returns what it could read of the parts before the context ended, oldest first. The first parts have the first claim on its room.
-func Read(ctx context.Context, agents *http.Client, agentOf func(fleet.MachineID) string, uid fleet.ClusterUID, parts []fleet.LogPart) (logs []fleet.LeaseLog) {
+// kept lists the source's long leases. It is called only if the room runs out, and may be nil.
+func Read(
+	ctx context.Context, agents *http.Client, agentOf func(fleet.MachineID) string, uid fleet.ClusterUID, parts []fleet.LogPart, kept func() []fleet.TenantLease,
+) (logs []fleet.LeaseLog) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make([]chan fleet.LeaseLog, len(parts))
@@ -40,7 +47,7 @@ func Read(ctx context.Context, agents *http.Client, agentOf func(fleet.MachineID
 			logs = append(logs, log)
 		}
 	}
-	fitKeys(logs, &room)
+	fitKeys(logs, &room, kept)
 	slices.SortStableFunc(logs, func(a, b fleet.LeaseLog) int { return a.After.Compare(b.After) })
 	return logs
 }
@@ -64,10 +71,13 @@ func read(ctx context.Context, agents *http.Client, agent string, uid fleet.Clus
 }
 
 // newest returns as much of a log's end as there is room for, and takes that room. What fitKeys sees to is not counted.
+// It leaves the earlier puts to that too, since one may have moved a key.
 func newest(log fleet.LeaseLog, room *int) fleet.LeaseLog {
 	for _, e := range slices.Backward(log.Events) {
 		if !slices.Contains(keyKinds, e.Kind) && !fits(e, room) {
-			log.After, log.Events = e.At, slices.DeleteFunc(log.Events, func(other fleet.LeaseEvent) bool { return other.At.Index <= e.At.Index })
+			log.After, log.Events = e.At, slices.DeleteFunc(log.Events, func(other fleet.LeaseEvent) bool {
+				return other.At.Index <= e.At.Index && other.Kind != fleet.KeyReplaced
+			})
 			break
 		}
 	}
@@ -77,13 +87,31 @@ func newest(log fleet.LeaseLog, room *int) fleet.LeaseLog {
 // keyKinds are in the order of their claims on the room. Nearly every write is one, so they must not crowd out a grant or a release.
 var keyKinds = []fleet.LeaseEventKind{fleet.KeyReplaced, fleet.KeysDeleted, fleet.KeyCreated}
 
-// fitKeys keeps the events of those kinds that there is room for.
-func fitKeys(logs []fleet.LeaseLog, room *int) {
+// fitKeys keeps the events of those kinds that there is room for, and the moves among the rest. A source that
+// heard of a release, and not of a move before it, would delete that key.
+func fitKeys(logs []fleet.LeaseLog, room *int, kept func() []fleet.TenantLease) {
+	leased, spare := sync.OnceValue(func() etcddir.LeasedKeys { return etcddir.KeysOf(kept()) }), moveBytes
 	for _, kind := range keyKinds {
 		for i := range logs {
-			logs[i].Events = slices.DeleteFunc(logs[i].Events, func(e fleet.LeaseEvent) bool { return e.Kind == kind && !fits(e, room) })
+			met := map[move]bool{}
+			logs[i].Events = slices.DeleteFunc(logs[i].Events, func(e fleet.LeaseEvent) bool {
+				if e.Kind != kind || fits(e, room) {
+					return false
+				}
+				if kind != fleet.KeyReplaced || kept == nil || !leased().Moves(e) || met[move{string(e.Key), e.Lease}] {
+					return true
+				}
+				met[move{string(e.Key), e.Lease}] = true
+				return !fits(e, &spare)
+			})
 		}
 	}
+}
+
+// move is a key and the lease that it is put under. Only the first of a log says anything new.
+type move struct {
+	key string
+	to  int64
 }
 
 func fits(e fleet.LeaseEvent, room *int) bool {

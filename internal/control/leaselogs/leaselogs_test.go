@@ -35,6 +35,6 @@ func TestPutsCrowdOutNoRelease(t *testing.T) {
 	want, room := slices.Clone(log.Events[:3]), 3*eventBytes
 	log.Events = slices.Insert(log.Events, 1, fleet.LeaseEvent{Kind: fleet.KeysDeleted}, fleet.LeaseEvent{Kind: fleet.KeyCreated})
 	logs := []fleet.LeaseLog{newest(log, &room)}
-	fitKeys(logs, &room)
+	fitKeys(logs, &room, nil)
 	require.Equal(t, want, logs[0].Events)
 }

@@ -150,7 +150,7 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 	case s.Rewrite != nil:
 		request := *s.Rewrite
 		if request.Kind == fleet.AsSource {
-			if request.Lost, request.Restores, err = o.lostLeaseLogs(ctx, c, request.Origin); err != nil {
+			if request.Lost, request.Restores, err = o.lostLeaseLogs(ctx, c, agent, request); err != nil {
 				return nil, err // it says nothing against the source
 			}
 			err = o.relayTail(ctx, agent, request.To, request.Origin.Tail)

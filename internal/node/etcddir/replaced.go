@@ -51,6 +51,26 @@ func (r replacedKeys) left(key string, by loggedRevoke, source lease.Lessor) boo
 	})
 }
 
+// LeasedKeys has the lease of each key that a listing names.
+type LeasedKeys map[string]int64
+
+// KeysOf takes a listing's leases.
+func KeysOf(leases []fleet.TenantLease) LeasedKeys {
+	keys := LeasedKeys{}
+	for _, l := range leases {
+		for _, key := range l.Keys {
+			keys[key] = l.ID
+		}
+	}
+	return keys
+}
+
+// Moves reports whether a put would take its key off its lease.
+func (k LeasedKeys) Moves(put fleet.LeaseEvent) bool {
+	id, leased := k[escapeBytes(put.Key)]
+	return leased && id != put.Lease
+}
+
 // deletedKeys are those that lost entries may have deleted. Only such a key can have been created again.
 type deletedKeys struct {
 	keys   map[uint64]bool

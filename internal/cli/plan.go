@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"requorum/internal/cli/access"
+	"requorum/internal/core/evidence"
 	"requorum/internal/core/fence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -155,7 +156,9 @@ func optionsOf(a message.Assessment, now time.Time) []planOption {
 		}
 		backup.Keeps = keeps(newest.Applied.Index, newest.Revision)
 		backup.Loses = "no less than the survivor"
-		if more := b.GuaranteedRevision - newest.Revision; newest.Revision < a.Record.MinRevision && a.Record.MinRevision <= b.GuaranteedRevision {
+		// After a rebuild of the ledger MinRevision is above both, and only the distance shows a leap.
+		more := b.GuaranteedRevision - newest.Revision
+		if newest.Revision < a.Record.MinRevision && (a.Record.MinRevision <= b.GuaranteedRevision || more >= evidence.RevisionLeap) {
 			backup.Loses += ": it is from before an earlier override" // most revisions between them were never used
 		} else if more > 0 {
 			backup.Loses = counted(more, "revision") + " more than the survivor"

@@ -32,6 +32,15 @@ func TestAPlanDoesNotCountALeapAgainstTheBackup(t *testing.T) {
 	require.Equal(t, "2 revisions more than the survivor", optionsOf(look, now)[2].Loses)
 }
 
+// A rebuild of the ledger puts MinRevision above every revision that was used.
+func TestAPlanCountsNoLeapAfterARebuildOfTheLedger(t *testing.T) {
+	now, look := time.Now(), admintest.Blocked("a", fleet.Empty, "m0", "m1", "m2")
+	look.Record.MinRevision, look.Block.GuaranteedRevision, look.Backup = 1e12, 1e9+7, &fleet.Backup{Revision: 7, At: now}
+	require.Equal(t, "no less than the survivor: it is from before an earlier override", optionsOf(look, now)[2].Loses)
+	look.Backup.Revision = 1e9 + 5
+	require.Equal(t, "2 revisions more than the survivor", optionsOf(look, now)[2].Loses)
+}
+
 func TestALossIsNeverAtLeastNothing(t *testing.T) {
 	require.Equal(t, "at least 3 entries, with any writes among them", describeLoss(fleet.Block{LostEntries: 3}))
 	require.Equal(t, "at least 100 revisions", describeLoss(fleet.Block{LostRevisions: 100}))

@@ -170,6 +170,9 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		return made, err
 	}
 	reached := made.Revision
+	if look.Block == nil { // the store has no era of a generation until that has a snapshot
+		reached = max(reached, look.GuaranteedRevision)
+	}
 	for _, era := range stored.Eras {
 		reached = max(reached, era.To.Revision)
 	}

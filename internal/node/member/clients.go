@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -37,6 +38,8 @@ type clientServers struct {
 	// direct has the connections that can only be gRPC's. inner has the calls that come through web.
 	direct, inner *grpc.Server
 	web           *http.Server
+	// givingNotice is set once HTTP clients are to dial again.
+	givingNotice atomic.Bool
 	// leaving ends when streams must, and closed when the calls in flight have had their time.
 	leaving, closed   context.Context
 	leave, markClosed context.CancelFunc

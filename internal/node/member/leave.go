@@ -77,6 +77,7 @@ func (m *member) closeClientPort(ctx context.Context) {
 		return
 	}
 	defer s.markClosed()
+	s.givingNotice.Store(true)
 	sleep(ctx, noticeWait)
 	ctx, cancel := context.WithTimeout(ctx, finishWait)
 	defer cancel()

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"requorum/internal/wire/pki"
 )
@@ -46,4 +48,32 @@ func TestAStopAnswersNoSingleRenewalWithAnError(t *testing.T) {
 	assert.Eventually(t, func() bool { return answered.Load() > clients }, soon, 10*time.Millisecond)
 	p.signal(syscall.SIGTERM)
 	renewers.Wait()
+}
+
+func TestAStopTellsABusyHTTPClientBeforeItClosesItsConnection(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t).form(1)[0]
+	serve(time.Hour, p)
+	conn := p.dialHTTP1()
+	replies := bufio.NewReader(conn)
+	var lastAsked time.Time
+	for {
+		asked := time.Now()
+		_, _ = io.WriteString(conn, "GET /livez HTTP/1.1\r\nHost: etcd\r\n\r\n") // the read fails too
+		reply, err := http.ReadResponse(replies, nil)
+		if err != nil {
+			require.Greater(t, time.Since(lastAsked), noticeWait, "only a client that is silent through the notice may be cut off: %v", err)
+			return
+		}
+		require.NoError(t, reply.Body.Close())
+		if reply.Close {
+			require.False(t, lastAsked.IsZero(), "it was sent away before the stop")
+			return
+		}
+		if lastAsked.IsZero() {
+			p.signal(syscall.SIGTERM)
+		}
+		lastAsked = asked
+		time.Sleep(10 * time.Millisecond)
+	}
 }

@@ -56,7 +56,8 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 	maxBody := 16 * int64(m.node.Cfg.MaxRequestBytesWithOverhead())
 	mux.Handle("/v3/", boundedStreams(v3, maxBody))
 	s.web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.listener.leavingOf(r.RemoteAddr).Err() != nil {
+		// A busy client must be told before its connection is closed, or it loses the call that it is just sending.
+		if s.givingNotice.Load() || s.listener.leavingOf(r.RemoteAddr).Err() != nil {
 			w.Header().Set("Connection", "close")
 		}
 		if r.ProtoMajor != 2 || !strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {

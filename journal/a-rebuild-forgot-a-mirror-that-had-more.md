@@ -13,4 +13,4 @@ no worse evidence than the volume. In a generation that went through a rebuild, 
 **Tests.** `acceptance` `TestARebuildOfTheLedgerKeepsAWriteThatOnlyMirrorsHave` loses the write without the fix. It needs a quiet cluster: under load a later save tells the mirror
 of the commit, and the rebuild blocks. `restate` `TestAMirrorThatHasMoreThanItsVolumeIsEvidenceAfterARebuild`; `plan` `TestAMirrorThatIsAheadAfterARebuildStandsInForItsVolume` and `TestAStartAfterARebuildWaitsForItsKeeper`.
 
-**What remains.** A recovery does not wait for a keeper that the rebuild could not read.
+**What remained.** A recovery [did not wait](a-recovery-after-a-rebuild-awaited-no-keeper.md) for a keeper that the rebuild could not read.

@@ -43,6 +43,7 @@ func Judge(c fleet.Case) Verdict {
 			have.add(copyOfMirror(w))
 		}
 	}
+	have.addUnconfirmed(c)
 	copies := slices.Clone(have.logs)
 	if have.addOlder(c); c.Archive != nil && (c.Earlier == nil || c.Earlier.MinRevision == 0) {
 		have.archived = c.Archive.Last

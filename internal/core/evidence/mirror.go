@@ -37,6 +37,22 @@ func identifyMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
 	return nil
 }
 
+// addUnconfirmed takes the log of each attaching mirror that is fresher than all the evidence. Its member may have
+// promised more, so it counts for nobody. It still holds every committed entry that an earlier log does (rule 4).
+func (m *material) addUnconfirmed(c fleet.Case) {
+	for _, w := range c.Mirrors {
+		if w.State != fleet.Attaching || !speaks(c, w) {
+			continue
+		}
+		w.State = fleet.InForce // to vet all else
+		if best := freshest(m.logs); best != nil && vetMirror(c, w) == nil && w.Testimony.Disk.Log.Last.Compare(best.Disk.Log.Last) > 0 {
+			log := copyOfMirror(w)
+			log.Member = 0
+			m.add(log)
+		}
+	}
+}
+
 // speaks reports whether a mirror is of the generation whose writes must be kept.
 func speaks(c fleet.Case, w fleet.MirrorWitness) bool { return w.Of.Generation() == c.Opened }
 

@@ -31,7 +31,8 @@ func (p *planner) closing() {
 	if c.Override != nil && (c.Override.Keep != "" || c.Override.Restore) {
 		verdict, premature = evidence.Verdict{Need: len(c.Members) + 1}, false // no majority speaks for copies that differ
 	}
-	if verdict.Origin != nil && p.awaitsKeeper(evidenceNow, testified) {
+	heard := p.hearUnconfirmed()
+	if verdict.Origin != nil && p.awaitsKeeper(evidenceNow, testified && heard) {
 		p.conclude("Generation %d is closed, and waits for a keeper, whose mirror would show if a volume has gone back.", c.Generation)
 		return
 	}

@@ -199,9 +199,11 @@ func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
 }
 
 // mirrorSource gives the source of a generation that is being decided its mirror, if it may open on one,
-// and strikes off the closed generation's that never came into force.
+// and strikes off the closed generation's that never came into force, and give no tail.
 func (p *planner) mirrorSource(source fleet.Member) {
-	p.dropMirrors(func(mirror fleet.Mirror) bool { return mirror.State != fleet.InForce && !mirror.Keep })
+	p.dropMirrors(func(mirror fleet.Mirror) bool {
+		return mirror.State != fleet.InForce && !mirror.Keep && !p.givesTail(mirror)
+	})
 	if !opensAlone(p.next) {
 		return
 	}

@@ -157,6 +157,7 @@ func (p *planner) evidence() fleet.Case {
 	for _, mirror := range p.closedMirrors() {
 		all.Mirrors = append(all.Mirrors, fleet.MirrorWitness{Mirror: mirror, Testimony: p.mirrorTestimony(mirror)})
 	}
+	all.Mirrors = append(all.Mirrors, p.sealedUnconfirmed()...)
 	return all
 }
 

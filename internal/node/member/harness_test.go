@@ -181,7 +181,9 @@ func (p *process) start() *process { return p.launch(p.command()) }
 
 func (p *process) launch(cmd *exec.Cmd) *process {
 	p.cmd, p.exited = cmd, make(chan struct{})
-	p.cmd.Stderr = p.c.t.Output()
+	if cmd.Stderr == nil {
+		cmd.Stderr = p.c.t.Output()
+	}
 	if cmd.Args[0] == os.Args[0] {
 		require.NoError(p.c.t, Start(cmd))
 	} else {

@@ -15,5 +15,9 @@ and was blocked as `no-base`. The old mirrors ended at entry 29, and the new one
 
 **What remains.** A successor gets only what the source has in memory, which a restart or some thousands of writes can cut short.
 
+**An attempt at that, which failed.** The source's released mirror stayed on record and with its keeper, and a recovery could take a tail from it. That took four changes, one of them to the rules of evidence.
+The planner then told the member of the release at every look, and always took the cluster's mirrors to be due. Mending both would still help only if that keeper returns. If it does not,
+the entries are only in the source's log files, which a member holds for 2 minutes, and from which no mirror can be filled. Filling from those changes the path of every save, and was not tried.
+
 **Tests.** `plan` `TestARebuiltClusterKeepsAMirrorThatJoinsTheOldOnes`, which was an expected failure, and `TestTheMirrorOfARebuiltSourceOutlastsItUntilThereIsABase`;
 `acceptance` `TestARebuiltClusterOutlivesItsSourcesMirrorOrItsSourceBeforeItHasABase`.

@@ -155,6 +155,7 @@ func newRoot(g *globals) *cobra.Command {
 		}
 	}
 	root.AddCommand(all...)
+	readNumbersAsDecimal(root)
 	return root
 }
 

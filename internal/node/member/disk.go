@@ -36,6 +36,7 @@ type disk struct {
 	log *mirroredLog
 	// receiving counts the bytes of a snapshot that has not yet become the database.
 	receiving atomic.Int64
+	transfer  transfer
 
 	mu sync.Mutex
 	// reading is of the log, and measuring of the database.

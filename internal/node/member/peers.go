@@ -174,7 +174,8 @@ func (m *member) snapshotPost(w http.ResponseWriter, r *http.Request) {
 	m.disk.receiving.Store(0)
 	body := newArrivingSnapshot(r.Body, datadir.ToSnapDir(m.dataDir()), &m.disk.receiving)
 	defer body.end()
-	r.Body = body
+	defer m.disk.transfer.end()
+	r.Body = m.disk.transfer.of(body)
 	m.node.RaftHandler().ServeHTTP(w, r)
 	if m.node.AppliedIndex() == 0 {
 		hurry(m.disk.receiving.Load()) // an empty learner's real boot begins now

@@ -36,6 +36,10 @@ func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readi
 	if self, _ := m.word(m.otherVoters()); self.Quiet >= waitingAfter {
 		return api.IsWaiting, nil
 	}
+	// Its leader tells it of no commit that it lacks, so nothing else shows that it can apply no round.
+	if m.disk.transfer.underWay(api.Now()) {
+		return api.IsSlow, nil
+	}
 	if _, _, began := m.log.Load().progress(); began != 0 && api.Now().Sub(began) >= message.SickAfter || time.Duration(m.latency.Load()) >= message.SickAfter {
 		return api.IsSlow, nil
 	}

@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"requorum/internal/node/etcddir"
 	"requorum/internal/platform/durable"
+	"requorum/internal/wire/api"
 )
 
 // findAfter is how much of a snapshot is read before its file is looked for. etcd has made that by then.
@@ -63,4 +65,31 @@ func (s *arrivingSnapshot) end() {
 	if s.file != nil {
 		s.file.Close()
 	}
+}
+
+// transferSilence is when a snapshot counts as given up. A sender that dies may leave its connection open.
+const transferSilence = 5 * time.Second
+
+// transfer is when a part of a snapshot last arrived, or zero once that has ended.
+type transfer struct{ last atomic.Int64 }
+
+func (t *transfer) of(body io.ReadCloser) io.ReadCloser { return transferBody{body, t} }
+func (t *transfer) end()                                { t.last.Store(0) }
+
+func (t *transfer) underWay(now api.Uptime) bool {
+	last := api.Uptime(t.last.Load())
+	return last != 0 && now.Sub(last) < transferSilence
+}
+
+type transferBody struct {
+	io.ReadCloser
+	of *transfer
+}
+
+func (b transferBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if n > 0 {
+		b.of.last.Store(int64(api.Now()))
+	}
+	return n, err
 }

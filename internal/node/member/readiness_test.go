@@ -1,0 +1,67 @@
+package member
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// The test stands in for the sender, so that the transfer lasts for as long as it likes.
+func TestAMemberIsSlowWhileASnapshotArrives(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	own, err := pki.Load(p.Credentials)
+	require.NoError(t, err)
+	body, send := io.Pipe()
+	defer send.Close()
+	post, err := http.NewRequestWithContext(t.Context(), http.MethodPost, p.Address.PeerURL()+rafthttp.RaftSnapshotPrefix, body)
+	require.NoError(t, err)
+	post.Header.Set("X-Etcd-Cluster-ID", types.ID(p.status().Header.ClusterId).String())
+	post.Header.Set("X-Server-Version", version.Version)
+	post.Header.Set("X-Min-Cluster-Version", version.MinClusterVersion)
+	go (&http.Transport{TLSClientConfig: own.Client(pki.Member)}).RoundTrip(post) //nolint:errcheck // it is given up
+	require.NoError(t, binary.Write(send, binary.BigEndian, uint64(1<<16)))
+
+	gateway := rpc.NewClient(c.issue(pki.Platform, "gateway"), pki.Member)
+	says := func(want api.Readiness) error {
+		stream, err := api.FollowReadiness.Open(t.Context(), gateway, p.Address.Control, api.ReadyRequest{Cluster: "shop"})
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		said := make([]byte, 1)
+		if _, err = io.ReadFull(stream, said); err == nil && api.Readiness(said[0]) != want {
+			err = errors.New("it says " + string(said))
+		}
+		return err
+	}
+	eventually(t, func() error { return errors.Join(errOf(send.Write([]byte{0})), says(api.IsSlow)) })
+	// The sender falls silent, and leaves its connection open.
+	eventually(t, func() error { return says(api.IsReady) })
+}
+
+func TestATransferIsOverAsSoonAsItEnds(t *testing.T) {
+	var snapshot transfer
+	began := api.Now()
+	require.False(t, snapshot.underWay(began))
+	require.NoError(t, errOf(io.ReadAll(snapshot.of(io.NopCloser(strings.NewReader("part"))))))
+	require.True(t, snapshot.underWay(began))
+	require.False(t, snapshot.underWay(api.Now().Add(transferSilence)))
+	snapshot.end()
+	require.False(t, snapshot.underWay(began))
+}

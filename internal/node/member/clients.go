@@ -95,18 +95,26 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		defer end()
 		from, _ := peer.FromContext(ctx)
 		leaving := clients.leavingOf(from.Addr.String())
-		if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
+		switch {
+		case info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName:
 			renewals := &finishing{ServerStream: s, began: time.Now()}
 			defer context.AfterFunc(leaving, func() { renewals.endIfOpen(ctx, end) })()
 			s = renewals
-		} else if info.IsClientStream { // a watch never ends by itself
+		case info.FullMethod == pb.Watch_Watch_FullMethodName: // a watch never ends by itself
+			if conn := clients.from(from.Addr.String()); conn != nil {
+				s = &proxyWatches{ServerStream: s, conn: conn}
+			}
+			watches := newPartingWatches(s)
+			defer context.AfterFunc(leaving, func() {
+				watches.part(ctx, m.compactedTo)
+				end()
+			})()
+			s = watches
+		case info.IsClientStream:
 			defer context.AfterFunc(leaving, end)()
 		}
 		if info.FullMethod == pb.Maintenance_Snapshot_FullMethodName {
 			handler = m.download(handler)
-		}
-		if conn := clients.from(from.Addr.String()); conn != nil && info.FullMethod == pb.Watch_Watch_FullMethodName {
-			s = &proxyWatches{ServerStream: s, conn: conn}
 		}
 		s = streamIn{s, ctx}
 		if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"golang.org/x/sync/errgroup"
@@ -87,18 +88,23 @@ func (s snapshot) prove(ctx context.Context, f *boltfile.File) error {
 }
 
 // WriteTo proves the file while it sends it, so that the proof delays nothing. It holds back the last
-// page until the proof is done, and the pages that were sent are known to be those that were proved.
-func (s snapshot) WriteTo(w io.Writer) (int64, error) {
+// byte until the proof is done, and the pages that were sent are known to be those that were proved.
+func (s snapshot) WriteTo(w io.Writer) (int64, error) { return s.writeProved(w, s.prove) }
+
+func (s snapshot) writeProved(w io.Writer, prove func(context.Context, *boltfile.File) error) (int64, error) {
 	f := s.file()
 	proved := make([]uint32, f.Pages) // zero for a free page
 	f.OnPage = func(id uint64, page []byte) { proved[id] = crc32.Checksum(page, castagnoli) }
 	out := &holder{w: w, pageSize: f.PageSize, free: s.Size() - f.PageSize, sums: make([]uint32, f.Pages)}
 	group, ctx := errgroup.WithContext(context.Background())
-	group.Go(func() error { return s.prove(ctx, f) })
+	proofEnded := make(chan struct{})
+	group.Go(func() error { defer close(proofEnded); return prove(ctx, f) })
 	group.Go(func() error {
 		rest := io.NewSectionReader(s.pages, int64(len(s.meta)), s.Size())
-		_, err := io.CopyN(out, io.MultiReader(bytes.NewReader(s.meta), rest), s.Size())
-		return err
+		if _, err := io.CopyN(out, io.MultiReader(bytes.NewReader(s.meta), rest), s.Size()); err != nil {
+			return err
+		}
+		return out.drip(proofEnded, dripEvery)
 	})
 	if err := group.Wait(); err != nil {
 		return min(out.taken, out.free), err
@@ -113,6 +119,9 @@ func (s snapshot) WriteTo(w io.Writer) (int64, error) {
 	n, err := w.Write(out.held)
 	return out.free + int64(n), err
 }
+
+// dripEvery is well within the 5 s after which a peer drops a silent connection. A page lasts for over an hour.
+const dripEvery = time.Second
 
 // holder sums each page of a stream, passes on its first free bytes, and keeps the rest.
 type holder struct {
@@ -135,4 +144,20 @@ func (h *holder) Write(p []byte) (int, error) {
 		}
 	}
 	return len(p), nil
+}
+
+// drip passes on what is held a byte at a time, so that the receiver goes on waiting. It keeps the last byte.
+func (h *holder) drip(until <-chan struct{}, every time.Duration) error {
+	for len(h.held) > 1 {
+		select {
+		case <-until:
+			return nil
+		case <-time.After(every):
+		}
+		if _, err := h.w.Write(h.held[:1]); err != nil {
+			return err
+		}
+		h.held, h.free = h.held[1:], h.free+1
+	}
+	return nil
 }

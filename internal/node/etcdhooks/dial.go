@@ -9,9 +9,12 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
 
-// DialPeersWith makes every connection that carries Raft's messages with dial. Snapshots keep etcd's
-// dialler, since their receiver may wait long for its disk. Only UseBackend may have wrapped the transport.
-func DialPeersWith(s *etcdserver.EtcdServer, dial func(ctx context.Context, network, address string) (net.Conn, error)) {
+// Dialler makes a connection to a peer.
+type Dialler func(ctx context.Context, network, address string) (net.Conn, error)
+
+// DialPeersWith makes every connection that carries Raft's messages with one dialler, and those for snapshots
+// with another, since their receiver may wait long for its disk. Only UseBackend may have wrapped the transport.
+func DialPeersWith(s *etcdserver.EtcdServer, messages, snapshots Dialler) {
 	inner := *Transport(s)
 	if wrapped, ok := inner.(installTransport); ok {
 		inner = wrapped.Transporter
@@ -19,12 +22,12 @@ func DialPeersWith(s *etcdserver.EtcdServer, dial func(ctx context.Context, netw
 	t := inner.(*rafthttp.Transport)
 	t.RemoveAllPeers() // they began to dial in NewServer
 	streams, pipeline := field[http.RoundTripper](t, "streamRt"), field[http.RoundTripper](t, "pipelineRt")
-	redial := func(rt http.RoundTripper) http.RoundTripper {
+	redial := func(rt http.RoundTripper, dial Dialler) http.RoundTripper {
 		clone := rt.(*http.Transport).Clone()
 		clone.DialContext = dial
 		return clone
 	}
-	*streams, *pipeline = redial(*streams), byPath{snapshots: *pipeline, messages: redial(*pipeline)}
+	*streams, *pipeline = redial(*streams, messages), byPath{snapshots: redial(*pipeline, snapshots), messages: redial(*pipeline, messages)}
 	for _, m := range s.Cluster().Members() {
 		if m.ID != t.ID {
 			t.AddPeer(m.ID, m.PeerURLs)

@@ -2,6 +2,7 @@ package etcdhooks
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -32,7 +33,7 @@ func TestStreamsAndThePipelineUseTheDialler(t *testing.T) {
 				dialled.Store(conn.LocalAddr().String(), true)
 			}
 			return conn, err
-		})
+		}, new(net.Dialer).DialContext)
 		transport = *Transport(s)
 	})
 	transport.AddPeer(2, []string{peer.URL})
@@ -42,4 +43,25 @@ func TestStreamsAndThePipelineUseTheDialler(t *testing.T) {
 		_, pipeline := asked.Load(http.MethodPost)
 		return stream && pipeline
 	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestSnapshotsUseTheirOwnDialler(t *testing.T) {
+	refuse := func(with error) Dialler {
+		return func(context.Context, string, string) (net.Conn, error) { return nil, with }
+	}
+	peer := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(peer.Close)
+	ofSnapshots := errors.New("the snapshots' dialler")
+	var posts http.RoundTripper
+	serve(t, func(s *etcdserver.EtcdServer) {
+		DialPeersWith(s, refuse(net.ErrClosed), refuse(ofSnapshots))
+		posts = *field[http.RoundTripper](*Transport(s), "pipelineRt")
+	})
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, peer.URL+rafthttp.RaftSnapshotPrefix, nil)
+	require.NoError(t, err)
+	reply, err := posts.RoundTrip(req)
+	if err == nil {
+		require.NoError(t, reply.Body.Close())
+	}
+	require.ErrorIs(t, err, ofSnapshots)
 }

@@ -82,7 +82,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 	})
 	etcdhooks.BridgeRegrants(n.EtcdServer, patience)
 	n.followLeader()
-	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft)
+	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft, rpc.DialForSnapshot)
 	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)
 	n.port.knows = func(from fleet.MemberID, g fleet.Generation) bool {
 		_, present := n.membership().Find(from)

@@ -34,8 +34,51 @@ func ListenForRaft(ctx context.Context, address string, readTimeout time.Duratio
 // DialForRaft is the other end's part. A stream's reader sends nothing, so only its keep-alives show
 // it that the writer has given up, and it must dial again.
 func DialForRaft(ctx context.Context, network, address string) (net.Conn, error) {
+	return dialPeer(ctx, network, address, giveUpOnSilence)
+}
+
+// DialForSnapshot gives up on a peer whose machine is silent, but not on one that is slow to read.
+// The kernel's limit would end both, and a snapshot's receiver may wait long for its disk.
+func DialForSnapshot(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := dialPeer(ctx, network, address, nil)
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		go closeOnSilence(tcp)
+	}
+	return conn, err
+}
+
+// closeOnSilence closes a connection once its peer has owed an answer for RaftTimeout. It ends with the connection.
+func closeOnSilence(conn *net.TCPConn) {
+	const looks = 10
+	for owed := 0; ; time.Sleep(RaftTimeout / looks) {
+		info, err := tcpInfo(conn)
+		if err != nil {
+			return
+		}
+		// A peer with no room still answers probes. The two times are ages, in milliseconds.
+		if owed++; info.Probes == 0 && (info.Unacked == 0 || info.Last_data_sent >= info.Last_ack_recv) {
+			owed = 0
+		}
+		if owed >= looks && int64(info.Last_ack_recv) >= RaftTimeout.Milliseconds() {
+			_ = conn.SetLinger(0) // or the kernel would go on sending
+			_ = conn.Close()
+			return
+		}
+	}
+}
+
+func tcpInfo(conn *net.TCPConn) (info *unix.TCPInfo, failed error) {
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	err = socket.Control(func(fd uintptr) { info, failed = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	return info, errors.Join(err, failed)
+}
+
+func dialPeer(ctx context.Context, network, address string, control func(_, _ string, socket syscall.RawConn) error) (net.Conn, error) {
 	dialer := net.Dialer{
-		Timeout: raftDial, Control: giveUpOnSilence,
+		Timeout: raftDial, Control: control,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: raftIdle, Interval: time.Second, Count: -1},
 	}
 	dialer.SetMultipathTCP(false)

@@ -1,8 +1,11 @@
 package rpc
 
 import (
+	"errors"
+	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -46,4 +49,55 @@ func TestADialledRaftConnectionFindsASilentPeerByItself(t *testing.T) {
 			require.Equal(t, want, got, option)
 		}
 	}))
+}
+
+// snapshotLink returns both ends of a connection for a snapshot.
+func snapshotLink(t *testing.T) (sender net.Conn, receiver *net.TCPConn) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	l, err := config.Listen(t.Context(), "tcp4", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer l.Close()
+	sender, err = DialForSnapshot(t.Context(), "tcp", l.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = sender.Close() })
+	accepted, err := l.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = accepted.Close() })
+	return sender, accepted.(*net.TCPConn)
+}
+
+// moreThanBuffers is more than the kernel holds for a connection.
+const moreThanBuffers = 64 << 20
+
+func TestASnapshotsSenderGivesUpOnAPeerThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"while it sends": moreThanBuffers, "while it waits for the reply": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sender, receiver := snapshotLink(t)
+			socket, err := receiver.SyscallConn()
+			require.NoError(t, err)
+			require.NoError(t, socket.Control(func(fd uintptr) { // no packet has such a TTL, so all are dropped in silence
+				require.NoError(t, unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MINTTL, 255))
+			}))
+			require.NoError(t, sender.SetDeadline(time.Now().Add(time.Minute)))
+			if _, err = sender.Write(make([]byte, size)); err == nil {
+				_, err = sender.Read(make([]byte, 1))
+			}
+			// On a busy machine, the kernel's keep-alive may come first.
+			require.True(t, errors.Is(err, net.ErrClosed) || errors.Is(err, unix.ETIMEDOUT), err)
+		})
+	}
+}
+
+func TestASnapshotsSenderWaitsForAPeerThatIsSlowToRead(t *testing.T) {
+	t.Parallel()
+	sender, receiver := snapshotLink(t)
+	go func() {
+		time.Sleep(3 * RaftTimeout) // by when the kernel's probes are further apart than the limit
+		_, _ = io.Copy(io.Discard, receiver)
+	}()
+	_, err := sender.Write(make([]byte, moreThanBuffers))
+	require.NoError(t, err)
 }

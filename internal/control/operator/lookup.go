@@ -65,8 +65,6 @@ type lookup[T any] struct {
 	// ended is zero until the reading that began has.
 	began, ended time.Time
 	done         chan struct{}
-	// standIn is set while last has an older backup, for want of the newest one's record.
-	standIn bool
 }
 
 // patience is how long a look waits for a reading: until that is `usual` old, or until `utmost` unless the one before failed.
@@ -80,6 +78,9 @@ type patience struct {
 func (l *lookup[T]) get(ctx context.Context, c fleet.Cluster, p patience, read func(context.Context, fleet.Cluster) (*T, error)) listed[T] {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.opened != c.Opened {
+		l.last.found = nil // it may be of a history that was given up
+	}
 	if l.done == nil || l.opened != c.Opened || !l.ended.IsZero() && time.Since(l.ended) >= relistAfter {
 		l.opened, l.began, l.ended, l.done = c.Opened, time.Now(), time.Time{}, make(chan struct{})
 		go l.read(context.WithoutCancel(ctx), c.Clone(), l.done, read)
@@ -112,13 +113,20 @@ func (l *lookup[T]) read(ctx context.Context, c fleet.Cluster, done chan struct{
 	defer l.mu.Unlock()
 	if err != nil {
 		slog.Warn("the backup store could not be listed", "cluster", c.Spec.Name, "error", err)
-	}
-	// An older backup may stand in for the newest, but never displaces what a whole reading found.
-	standIn := errors.Is(err, backup.ErrNewestUnread) && (l.last.found == nil || l.standIn)
-	if err != nil && !standIn {
-		found, standIn = l.last.found, l.standIn
+		if !displaces(found, l.last.found, err) {
+			found = l.last.found
+		}
 	}
 	if l.done == done {
-		l.last, l.standIn, l.ended = listed[T]{found, err}, standIn, time.Now()
+		l.last, l.ended = listed[T]{found, err}, time.Now()
 	}
+}
+
+// displaces reports whether what a failed reading found, which may be nothing, takes the place of the earlier answer.
+// Only a stand-in for the newest backup can, and not while a fresher one is known to be in the store.
+func displaces(found, earlier any, failure error) bool {
+	standIn, _ := found.(*fleet.Backup)
+	known, _ := earlier.(*fleet.Backup)
+	return errors.Is(failure, backup.ErrNewestUnread) &&
+		(known == nil || backup.RulesOut(failure, *known) || standIn != nil && standIn.Applied.Compare(known.Applied) >= 0)
 }

@@ -63,6 +63,22 @@ var ErrSomeUnread = errors.New("a backup's record can't be read")
 // ErrNewestUnread is how Newest fails if the store is listed, and the record that it needs can't be read.
 var ErrNewestUnread = errors.New("the newest backup's record can't be read")
 
+// newestUnreadError is ErrNewestUnread, with what the listing showed.
+type newestUnreadError struct {
+	error
+	cluster Cluster
+	// standing are the keys of the snapshots that may still be offered.
+	standing []string
+}
+
+func (e newestUnreadError) Unwrap() error { return e.error }
+
+// RulesOut reports whether a failure of Newest still shows that a backup was pruned or found damaged, or may have been withdrawn.
+func RulesOut(failure error, b fleet.Backup) bool {
+	var e newestUnreadError
+	return errors.As(failure, &e) && strings.HasPrefix(b.Key, e.cluster.prefix()) && !slices.Contains(e.standing, b.Key)
+}
+
 // List returns a cluster's backups, the freshest first. It leaves out those known to be damaged, and those that a dispute withdrew.
 // With ErrSomeUnread it returns the rest.
 func (s *Store) List(ctx context.Context, c Cluster) ([]fleet.Backup, error) {
@@ -270,7 +286,11 @@ func (s *Store) readRecords(ctx context.Context, c Cluster, limit int) (found []
 		case err != nil && ctx.Err() != nil:
 			return nil, false, err
 		case err != nil && limit == 1: // no other can stand for the newest
-			return nil, false, fmt.Errorf("%w: %s: %w", ErrNewestUnread, key+recordSuffix, err)
+			standing := objects.snapshots()
+			if len(doubts) > 0 { // only a record says whether they withdraw its backup
+				standing = []string{key}
+			}
+			return nil, false, newestUnreadError{fmt.Errorf("%w: %s: %w", ErrNewestUnread, key+recordSuffix, err), c, standing}
 		case err != nil:
 			unread = append(unread, fmt.Errorf("%s: %w", key+recordSuffix, err))
 		case b == nil:

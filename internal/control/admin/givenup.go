@@ -43,7 +43,7 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 	}
 	req := api.StoreSealedRequest{Identity: freshest.request.Identity, At: history.Certificates[decided].At}
 	for _, era := range stored.Eras {
-		if era.To.Revision < record.MinRevision {
+		if era.To.Revision < record.LeaptTo() {
 			req.Stored = max(req.Stored, era.To.Revision)
 		}
 	}

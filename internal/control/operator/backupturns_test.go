@@ -117,3 +117,11 @@ func TestAHistoryThatBeganAgainGetsABaseAtOnceEvenInAnOutage(t *testing.T) {
 		require.Empty(t, b.begin(later, true), name)
 	}
 }
+
+func TestARecoveryAfterARebuildWantsASnapshotOnlyIfTheLastMayLeadNowhere(t *testing.T) {
+	c := fleet.Cluster{Generation: 1003, Opened: 1003, MinRevision: 1e12, Headroom: 1e12, Skipped: []fleet.Gap{{After: 2, Before: 1003}}}
+	want := baseWant{}.after(c)
+	for g, met := range map[fleet.Generation]bool{1: false, 2: true, 1003: true} {
+		require.Equal(t, met, want.metBy(&fleet.Backup{Applied: fleet.Position{Term: g.FirstTerm()}, Revision: 20}, c), g)
+	}
+}

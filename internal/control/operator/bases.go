@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"slices"
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
@@ -34,7 +35,13 @@ func beganFromSnapshot(o fleet.Origin) bool { return o.Backup != nil && !o.FromA
 
 // metBy judges a cluster's newest backup, which may be nil.
 func (w baseWant) metBy(newest *fleet.Backup, c fleet.Cluster) bool {
-	return newest != nil && newest.Applied.Term.Generation() >= w.began && !evidence.Superseded(*newest, c.Opened, c.MinRevision)
+	if newest == nil {
+		return false
+	}
+	g := newest.Applied.Term.Generation()
+	// A rebuild of the ledger may have forgotten how the generations that it found began.
+	forgotten := g < c.Opened && slices.ContainsFunc(c.Skipped, func(gap fleet.Gap) bool { return g < gap.After })
+	return g >= w.began && !forgotten && !evidence.Superseded(*newest, c.Opened, c.LeaptTo())
 }
 
 // takeBase backs a cluster up, unless the store has what it wants.

@@ -15,3 +15,14 @@ func TestRule10AnEarlierLeapIsNotCountedAsLoss(t *testing.T) {
 	backup := &fleet.Backup{Applied: fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: 90}, Revision: 80}
 	require.EqualValues(t, 40, Blocked(c, Judge(c), backup).LostRevisions)
 }
+
+func TestRule10TheHeadroomOfARebuildDisownsNoBackup(t *testing.T) {
+	c := fleet.Case{Opened: 1002, Closing: 1002, MinRevision: 500, Headroom: 500}
+	backup := &fleet.Backup{Applied: fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: 90}, Revision: 80}
+	block := Blocked(c, Judge(c), backup)
+	require.False(t, block.Superseded)
+	require.EqualValues(t, 80, block.GuaranteedRevision)
+	origin, refusal := Overridden(c, fleet.Override{Block: block})
+	require.Nil(t, refusal)
+	require.EqualValues(t, 500+RevisionLeap, origin.MinRevision)
+}

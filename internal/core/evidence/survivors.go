@@ -96,8 +96,8 @@ func freshestSource(copies []Copy) *source {
 }
 
 // Superseded reports whether a backup is from before an override, which has since reused its indexes.
-func Superseded(backup fleet.Backup, opened fleet.Generation, minRevision fleet.Revision) bool {
-	return backup.Revision < minRevision && backup.Applied.Term.Generation() < opened
+func Superseded(backup fleet.Backup, opened fleet.Generation, leaptTo fleet.Revision) bool {
+	return backup.Revision < leaptTo && backup.Applied.Term.Generation() < opened
 }
 
 // offer picks what a plan names: a source, or else the backup if there is one. Rows that are right come before
@@ -108,7 +108,7 @@ func (s survivors) offer(c fleet.Case, backup *fleet.Backup) *source {
 		return cmp.Or(s.sound, s.altered, s.superseded)
 	case s.sound != nil && s.sound.log.Last.Compare(backup.Applied) >= 0:
 		return s.sound
-	case s.superseded != nil && Superseded(*backup, c.Opened, c.MinRevision) && s.superseded.log.Last.Compare(backup.Applied) >= 0:
+	case s.superseded != nil && Superseded(*backup, c.Opened, c.LeaptTo()) && s.superseded.log.Last.Compare(backup.Applied) >= 0:
 		return s.superseded
 	}
 	return nil

@@ -87,11 +87,15 @@ type Case struct {
 	Mirrors []MirrorWitness `json:"mirrors,omitempty"`
 	// Archive is the base of last resort. It is set only if it was needed.
 	Archive *Archive `json:"archive,omitempty"`
-	// MinRevision is the last that an override moved the revision to.
+	// MinRevision is what an override must leap past. Headroom is how much of it is known to be no leap of the cluster's.
 	MinRevision Revision `json:"minRevision,omitempty"`
+	Headroom    Revision `json:"headroom,omitempty"`
 	// Floors are those of Opened's members, past and present.
 	Floors Floors `json:"floors,omitempty"`
 }
+
+// LeaptTo is the cluster's LeaptTo.
+func (c Case) LeaptTo() Revision { return c.MinRevision - c.Headroom }
 
 // Witness is a volume on record and what it said.
 type Witness struct {

@@ -84,8 +84,11 @@ type Cluster struct {
 	VotersChanged Index `json:"votersChanged,omitempty"`
 	// Seats are the machines picked for the first members, until those are on record.
 	Seats []MachineID `json:"seats,omitempty"`
-	// MinRevision is the last that an override, or a deleted namesake, moved the revision to.
+	// MinRevision is what the next override must leap past: the last that an override, or a deleted namesake, moved the
+	// revision to, or more after a rebuild of the ledger.
 	MinRevision Revision `json:"minRevision,omitempty"`
+	// Headroom is how much of MinRevision rebuilds have added without seeing the revision leap.
+	Headroom Revision `json:"headroom,omitempty"`
 	// FenceThrough is the last generation that an override or a rebuild gave up. No lease covers it (rule 11).
 	FenceThrough Generation `json:"fenceThrough,omitempty"`
 	// Losses are what its overrides gave up.

@@ -22,6 +22,14 @@ func (c Cluster) LeastReached() Revision {
 	return max(1, c.MinRevision)
 }
 
+// LeaptTo is above every revision that an override gave up. Until the record is proved, any may have been.
+func (c Cluster) LeaptTo() Revision {
+	if c.Unproved != nil {
+		return c.MinRevision
+	}
+	return c.MinRevision - c.Headroom
+}
+
 // Gap is the generations between two others.
 type Gap struct {
 	After  Generation `json:"after"`

@@ -192,6 +192,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	next.Origin, next.MinRevision, p.out.Steps = origin, max(old.MinRevision, origin.MinRevision), nil
 	if origin.MinRevision != 0 {
 		next.ClearedBy = 0 // its log is new
+		next.Headroom = 0
 	}
 	p.mirrorSource(*source)
 	p.out.Certificate = &fleet.Certificate{

@@ -29,3 +29,13 @@ func TestARestoreDoesNotCountAnEarlierLeapAsLoss(t *testing.T) {
 	require.EqualValues(t, 2, lost(c.MinRevision+1, c.MinRevision+3))
 	require.Zero(t, lost(5, 10), "the last override gave those up")
 }
+
+func TestAnOverrideLeapsPastTheHeadroomOfARebuild(t *testing.T) {
+	s := overridden()
+	const floor = 7_000_000_000
+	s.Cluster.MinRevision, s.Cluster.Headroom = floor, floor
+	s.after(2 * lease)
+	require.Zero(t, s.last.Certificate.Case.LeaptTo())
+	require.Greater(t, s.Cluster.Origin.MinRevision, fleet.Revision(floor))
+	require.Equal(t, s.Cluster.Origin.MinRevision, s.Cluster.LeaptTo())
+}

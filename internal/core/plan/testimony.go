@@ -113,6 +113,7 @@ func (p *planner) mayHaveData(r fleet.Retired) bool {
 func (p *planner) evidence() fleet.Case {
 	c := p.Cluster
 	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, MinRevision: c.MinRevision, Disputed: c.Dispute != "", Floors: fleet.Floors{}}
+	all.Headroom = c.MinRevision - c.LeaptTo()
 	if c.Generation != c.Opened {
 		all.Earlier = &c.Origin
 	}
@@ -193,5 +194,5 @@ func (p *planner) older(w fleet.Witness, former fleet.MemberID) fleet.Witness {
 func (p *planner) served(t fleet.Testimony) bool {
 	c, g := p.Cluster, t.Identity.Generation()
 	opened := slices.ContainsFunc(c.Openings, func(o fleet.OpenedAt) bool { return o.Generation == g })
-	return t.Disk != nil && (g == c.Opened || opened && t.Disk.Revision >= c.MinRevision)
+	return t.Disk != nil && (g == c.Opened || opened && t.Disk.Revision >= c.LeaptTo())
 }

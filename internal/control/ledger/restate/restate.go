@@ -155,7 +155,11 @@ func (r reading) leap(c *fleet.Cluster, serial uint32) {
 	if c.Unproved != nil && (!again || revision > c.MinRevision || c.SkipTo > r.old.SkipTo) {
 		c.MinRevision = max(c.MinRevision, revision) + unseen
 	}
-	c.MinRevision = max(c.MinRevision, revision)
+	c.MinRevision, c.Headroom = max(c.MinRevision, revision), 0
+	// An override that the record lacks would have moved the revision a whole leap past the last one that it has.
+	if leaptTo := r.old.MinRevision - r.old.Headroom; revision < leaptTo+evidence.RevisionLeap {
+		c.Headroom = c.MinRevision - leaptTo
+	}
 }
 
 // mayRunOn reports whether the generation can go on with no recovery.

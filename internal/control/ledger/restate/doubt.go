@@ -53,13 +53,26 @@ func (r reading) doubt() *fleet.Block {
 		b.Why += fmt.Sprintf(". Volumes %s are of another cluster of this name, which may be the later one: an override would not have its writes, and a deletion leaves them alone", strangers)
 	}
 	b.Why = "the ledger's record was rebuilt, and the cluster's state is not proved: " + b.Why
-	facts := fmt.Append(nil, r.old.Spec.Name, " ", r.opened, r.newest, r.unread, r.lost)
+	b.Plan = r.planID(r.unread, r.lost)
+	return b
+}
+
+// planID names a doubt by the facts that a person decides on.
+func (r reading) planID(unread, lost []fleet.VolumeID) string {
+	facts := fmt.Append(nil, r.old.Spec.Name, " ", r.opened, r.newest, unread, lost)
 	if r.contested {
 		facts = fmt.Append(facts, r.old.Namesakes)
 	}
 	sum := sha256.Sum256(facts)
-	b.Plan = fmt.Sprintf("u%x", sum[:6])
-	return b
+	return fmt.Sprintf("u%x", sum[:6])
+}
+
+// onlyLostSince reports whether all that has changed since a doubt is that some of its unread volumes are lost.
+func (r reading) onlyLostSince(was fleet.Block) bool {
+	wasUnread := func(v fleet.VolumeID) bool { return slices.Contains(was.Missing, v) }
+	returned := slices.ContainsFunc(was.Missing, func(v fleet.VolumeID) bool { return !r.isMissing(v) })
+	unread := slices.Concat(was.Missing, slices.DeleteFunc(slices.Clone(r.unread), wasUnread))
+	return !returned && r.planID(unread, slices.DeleteFunc(slices.Clone(r.lost), wasUnread)) == was.Plan
 }
 
 // countMissing counts the volumes that are unread or lost, and the voters that none of those could be.

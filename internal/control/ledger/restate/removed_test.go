@@ -1,13 +1,11 @@
 package restate
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
 )
 
 // The person gave those volumes up, so their end is no new evidence.
@@ -15,10 +13,18 @@ func TestAnOverrideStandsWhenTheMachinesThatItGaveUpAreRemoved(t *testing.T) {
 	held := restated(nameOnly, []Finding{holding(1, 1, 3), unread(2), unread(3)})
 	held.Override = &fleet.Override{Plan: held.Unproved.Plan}
 	after := restated(held, []Finding{holding(1, 1, 3), destroyed(2), destroyed(3)})
-	require.NotNil(t, after.Unproved)
-	var outcome error
-	if after.Override == nil {
-		outcome = errors.New("the override is dropped")
+	require.Equal(t, held, after)
+	require.Equal(t, held, restated(held, []Finding{holding(1, 1, 3), destroyed(2), unread(3)}))
+
+	for name, found := range map[string][]Finding{
+		"the survivor is lost too": {destroyed(1), destroyed(2), destroyed(3)},
+		"one is read":              {holding(1, 1, 3), destroyed(2), holding(3, 1, 3)},
+		"another turns up":         {holding(1, 1, 3), destroyed(2), destroyed(3), unread(2000)},
+		"a later generation shows": {holding(1, 2, 3), destroyed(2), destroyed(3)},
+	} {
+		require.Nil(t, restated(held, found).Override, name)
 	}
-	known.Bug{Name: "a-removal-drops-an-override", Symptom: "override is dropped"}.Always(t, outcome)
+
+	held.Override = nil
+	require.Empty(t, restated(held, []Finding{holding(1, 1, 3), destroyed(2), destroyed(3)}).Blocked.Missing, "with no override, it waits for neither")
 }

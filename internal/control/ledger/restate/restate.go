@@ -68,7 +68,7 @@ func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 	}
 	doubt := r.doubt()
 	same := doubt != nil && r.old.Unproved != nil && doubt.Plan == r.old.Unproved.Plan
-	if same && r.old.Override != nil {
+	if doubt != nil && r.old.Unproved != nil && r.old.Override != nil && (same || r.onlyLostSince(*r.old.Unproved)) {
 		return r.old, true // the person accepted this very doubt, and the planner is carrying that out
 	}
 	c := r.record(doubt)

@@ -55,8 +55,7 @@ func closeOnSilence(conn *net.TCPConn) {
 		if err != nil {
 			return
 		}
-		// A peer with no room still answers probes. The two times are ages, in milliseconds.
-		if owed++; info.Probes == 0 && (info.Unacked == 0 || info.Last_data_sent >= info.Last_ack_recv) {
+		if owed++; !owesAnswer(info) {
 			owed = 0
 		}
 		if owed >= looks && int64(info.Last_ack_recv) >= RaftTimeout.Milliseconds() {
@@ -65,6 +64,12 @@ func closeOnSilence(conn *net.TCPConn) {
 			return
 		}
 	}
+}
+
+// owesAnswer passes over one probe. A peer with no room still answers them, but one that is lost is not repeated for long.
+// The two times are ages, in milliseconds.
+func owesAnswer(info *unix.TCPInfo) bool {
+	return info.Probes > 1 || info.Unacked > 0 && info.Last_data_sent < info.Last_ack_recv
 }
 
 func tcpInfo(conn *net.TCPConn) (info *unix.TCPInfo, failed error) {

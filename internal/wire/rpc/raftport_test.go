@@ -101,3 +101,9 @@ func TestASnapshotsSenderWaitsForAPeerThatIsSlowToRead(t *testing.T) {
 	_, err := sender.Write(make([]byte, moreThanBuffers))
 	require.NoError(t, err)
 }
+
+func TestOneLostProbeIsNoSilence(t *testing.T) {
+	require.False(t, owesAnswer(&unix.TCPInfo{Probes: 1, Last_data_sent: 19_000, Last_ack_recv: 12_000}))
+	require.True(t, owesAnswer(&unix.TCPInfo{Probes: 2, Last_data_sent: 33_000, Last_ack_recv: 26_000}))
+	require.True(t, owesAnswer(&unix.TCPInfo{Unacked: 1, Last_data_sent: 1000, Last_ack_recv: 6000}))
+}

@@ -137,14 +137,15 @@ func (s *partingWatches) note(r *pb.WatchResponse) (quiet []int64, last bool) {
 		s.starts = s.starts[1:]
 	}
 	_, live := s.resume[r.WatchId]
+	ofAll := r.WatchId == clientv3.InvalidWatchID && !live // a client may give a watch that ID
 	switch {
 	case r.Canceled:
 		delete(s.resume, r.WatchId)
 	case r.Created:
 		s.resume[r.WatchId] = revision
-	case r.WatchId == clientv3.InvalidWatchID && s.compacted != 0:
+	case ofAll && s.compacted != 0:
 		return s.resumingBefore(s.compacted), true
-	case r.WatchId == clientv3.InvalidWatchID:
+	case ofAll:
 		for id := range s.resume {
 			s.resume[id] = revision + 1
 		}

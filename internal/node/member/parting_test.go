@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -60,6 +61,30 @@ func TestAQuietWatchThatIsSentAwayOutlivesACompaction(t *testing.T) {
 		t.Log("attempt", i, err)
 	}
 	require.NoError(t, err)
+}
+
+// A watch that has had such a report on an idle cluster is one that starts in the future, too.
+func TestAQuietWatchBesideOneThatStartsInTheFutureOutlivesACompaction(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	var d dialer
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{p.Address.ClientURL()}, TLS: c.tenant.Client(pki.Member), DialOptions: []grpc.DialOption{grpc.WithContextDialer(d.dial)},
+	})
+	require.NoError(t, err)
+	defer client.Close()
+	writer, ctx := p.client(), c.context()
+	quiet := client.Watch(ctx, "quiet", clientv3.WithRev(c.put(writer, "other", "")+1))
+	client.Watch(ctx, "later", clientv3.WithRev(1000))
+	c.put(writer, "other", "")
+	require.NoError(t, errOf(writer.Compact(ctx, c.put(writer, "other", ""))))
+	d.sendOff(p, rpc.NewClient(c.issue(pki.Platform, "gateway"), pki.Member))
+	c.put(writer, "quiet", "v")
+	r, open := <-quiet
+	require.True(t, open)
+	known.Bug{Name: "a-future-watch-withholds-the-last-progress", Symptom: "has been compacted"}.Always(t, r.Err())
 }
 
 // watchingClient is a stream's far end.
@@ -111,4 +136,16 @@ func TestOnlyWatchesThatCouldNotResumeAreToldTheLastProgress(t *testing.T) {
 	require.Empty(t, client.told, "only etcd knows that the watches have had all their events")
 	send(30, &pb.WatchResponse{WatchId: clientv3.InvalidWatchID})
 	require.Equal(t, map[int64]int64{fromNow: 30, old: 30}, client.told)
+}
+
+func TestAWatchThatIsNamedMinusOneIsNotTakenForTheProgressOfAll(t *testing.T) {
+	const named = clientv3.InvalidWatchID
+	client := &watchingClient{told: map[int64]int64{}}
+	s := newPartingWatches(client)
+	for _, id := range []int64{named, 1} {
+		require.NoError(t, s.SendMsg(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 10}, WatchId: id, Created: true}))
+	}
+	require.True(t, s.begin(20))
+	require.NoError(t, s.SendMsg(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 30}, WatchId: named}))
+	require.Equal(t, map[int64]int64{named: 30, 1: 10}, client.told)
 }

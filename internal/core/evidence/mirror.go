@@ -1,6 +1,10 @@
 package evidence
 
-import "requorum/internal/core/fleet"
+import (
+	"slices"
+
+	"requorum/internal/core/fleet"
+)
 
 // vetMirror returns why a mirror of the generation that last opened does not speak for its member, or nil (rule 12).
 func vetMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
@@ -45,7 +49,11 @@ func (m *material) addUnconfirmed(c fleet.Case) {
 			continue
 		}
 		w.State = fleet.InForce // to vet all else
-		if best := freshest(m.logs); best != nil && vetMirror(c, w) == nil && w.Testimony.Disk.Log.Last.Compare(best.Disk.Log.Last) > 0 {
+		if vetMirror(c, w) != nil {
+			continue
+		}
+		// With no other log it proves nothing, but may hold all that an abandoned generation began with (rule 6).
+		if best := freshest(m.logs); best == nil && c.Earlier != nil || best != nil && w.Testimony.Disk.Log.Last.Compare(best.Disk.Log.Last) > 0 {
 			log := copyOfMirror(w)
 			log.Member = 0
 			m.add(log)
@@ -68,4 +76,22 @@ func genuineMirrors(c fleet.Case) (copies []Copy) {
 
 func copyOfMirror(w fleet.MirrorWitness) Copy {
 	return Copy{Mirror: w.ID, Machine: w.Keeper, Member: w.Of.Member, Disk: *w.Testimony.Disk}
+}
+
+// Outrun returns the sound volumes that were read at rest, and have less than a sealed mirror of their own.
+// Whether or not that is in force, it is a later state of the member, so the volume may have undone a write (rule 12).
+func Outrun(c fleet.Case) (short []fleet.VolumeID) {
+	for _, w := range c.Witnesses {
+		w.Crashing = false // it counts again when its turn comes
+		if vet(c, w) != nil || w.Testimony.Running || w.Testimony.Identity.Generation() != c.Opened {
+			continue
+		}
+		if slices.ContainsFunc(c.Mirrors, func(m fleet.MirrorWitness) bool {
+			m.State = fleet.InForce // to vet all else
+			return m.Of.Volume == w.Volume && speaks(c, m) && vetMirror(c, m) == nil && m.Testimony.Disk.Log.Last.Compare(w.Testimony.Disk.Log.Last) > 0
+		}) {
+			short = append(short, w.Volume)
+		}
+	}
+	return short
 }

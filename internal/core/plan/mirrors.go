@@ -199,8 +199,13 @@ func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
 }
 
 // mirrorSource gives the source of a generation that is being decided its mirror, if it may open on one,
-// and strikes off the closed generation's that never came into force, and give no tail.
+// and strikes off the closed generation's that never came into force, give no tail and are not kept for a salvage.
 func (p *planner) mirrorSource(source fleet.Member) {
+	if p.next.Origin.MinRevision == 0 {
+		p.noteOutrun()
+	} else {
+		p.keepUnconfirmed()
+	}
 	p.dropMirrors(func(mirror fleet.Mirror) bool {
 		return mirror.State != fleet.InForce && !mirror.Keep && !p.givesTail(mirror)
 	})

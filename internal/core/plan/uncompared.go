@@ -121,6 +121,23 @@ func (p *planner) givesTail(mirror fleet.Mirror) bool {
 		slices.ContainsFunc(p.next.Origin.Tail, func(s fleet.Stretch) bool { return s.Mirror == mirror.ID })
 }
 
+// noteOutrun puts on record which volumes a decision found behind their mirrors. If its generation is abandoned
+// and a keeper is silent, the next would take them for sound.
+func (p *planner) noteOutrun() {
+	for _, v := range evidence.Outrun(p.evidence()) {
+		if m := p.next.Member(v); m != nil {
+			m.Short = true
+		}
+	}
+}
+
+// keepUnconfirmed holds on to those that may have writes which an override gives up.
+func (p *planner) keepUnconfirmed() {
+	for _, m := range p.unconfirmed() {
+		p.next.Mirror(m.ID).Keep = m.Testimony == nil || m.Testimony.Disk == nil || !p.next.Origin.Log.Has(m.Testimony.Disk.Log.Last)
+	}
+}
+
 // awaitsKeeper reports whether a case that proves an origin is held, since it proves none without a volume that
 // was read at rest and whose mirror has not testified. Other volumes are fetched meanwhile, which may do instead.
 func (p *planner) awaitsKeeper(c fleet.Case, testified bool) bool {
@@ -128,11 +145,18 @@ func (p *planner) awaitsKeeper(c fleet.Case, testified bool) bool {
 	unread := func(w fleet.Witness) bool {
 		return w.Testimony != nil && !w.Testimony.Running && slices.ContainsFunc(mirrors, func(m fleet.MirrorWitness) bool {
 			t := m.Testimony // one from before the seal is no evidence
-			return m.Of.Volume == w.Volume && m.Of.Generation() == c.Opened && (t == nil || !t.Sealed && t.Fault == nil)
+			// An unconfirmed one that gave a tail stands in for those that were struck off unread.
+			own := m.Of.Volume == w.Volume || c.Earlier != nil && m.State == fleet.Attaching
+			return own && m.Of.Generation() == c.Opened && (t == nil || !t.Sealed && t.Fault == nil)
 		})
 	}
-	if c.Earlier != nil || !slices.ContainsFunc(c.Witnesses, unread) { // an earlier decision has waited already
+	if !slices.ContainsFunc(c.Witnesses, unread) {
 		return false
+	}
+	if c.Earlier != nil {
+		if origin := evidence.Judge(c).Origin; origin != nil && origin.Log.Last.Compare(c.Earlier.Log.Last) >= 0 {
+			return false // it keeps all that an earlier decision found, which has waited already
+		}
 	}
 	c.Witnesses = slices.DeleteFunc(slices.Clone(c.Witnesses), unread)
 	if without := evidence.Judge(c); without.Origin != nil || without.NoBase || p.outlasts(p.keeperWait(), keeperGrace) && testified {

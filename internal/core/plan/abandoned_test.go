@@ -1,0 +1,137 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+)
+
+// abandonWithout has the keeper that gives the tail fall silent before that is read, and the two volumes testify again.
+func (s *scene) abandonWithout(t *testing.T) fleet.Generation {
+	t.Helper()
+	require.Equal(t, entry(15), s.Cluster.Origin.Log.Last)
+	keeper := s.Machines[s.Cluster.Origin.Tail[0].Machine]
+	keeper.Silent = true
+	s.Machines[keeper.ID] = keeper
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+	s.testify(2, 10, s.Cluster.Generation)
+	s.testify(3, 10, s.Cluster.Generation)
+	return s.Cluster.Generation
+}
+
+func (s *scene) keeperReturns(id fleet.MirrorID) {
+	keeper := s.Machines[s.Cluster.Mirror(id).Keeper]
+	keeper.Silent = false
+	s.Machines[keeper.ID] = keeper
+}
+
+// The second voter has undone entries 11 to 15, which it shared with the first.
+func TestAVolumeThatADecisionFoundBehindItsMirrorIsNoEvidenceForTheNext(t *testing.T) {
+	for name, rebuilt := range map[string]bool{"in force": false, "after a rebuild": true} {
+		t.Run(name, func(t *testing.T) {
+			s, id := lateKeeper()
+			s.strand(1)
+			s.loseKeeperOf(1)
+			s.Cluster.Phase = fleet.Closing
+			s.sealShort()
+			if s.mirrorTestifies(2, 15); rebuilt {
+				s.rebuilt()
+			}
+			s.next()
+			abandoned := s.abandonWithout(t)
+			s.after(time.Hour)
+			require.Equal(t, abandoned, s.Cluster.Generation)
+			require.NotNil(t, s.last.Block)
+
+			s.keeperReturns(id)
+			s.next()
+			require.Greater(t, s.Cluster.Generation, abandoned)
+			require.Equal(t, entry(15), s.Cluster.Origin.Log.Last)
+			require.Equal(t, id, s.Cluster.Origin.Tail[0].Mirror)
+		})
+	}
+}
+
+// No volume is evidence any more, and the mirror counts for nobody, but it has all that the first decision found.
+func TestAnUnconfirmedMirrorTopsUpAShortVolumeThatIsTheLast(t *testing.T) {
+	s, id := closedAfterARebuild()
+	s.unconfirmedTestifies(id, 15, func(*fleet.MirrorTestimony) {})
+	s.next()
+	abandoned := s.abandonWithout(t)
+	s.strand(3)
+	s.keeperReturns(id)
+	s.after(proofGrace)
+	require.Greater(t, s.Cluster.Generation, abandoned)
+	require.Equal(t, entry(15), s.Cluster.Origin.Log.Last)
+}
+
+// A member that ran until it was frozen has undone nothing: its mirror has a save that never ended.
+func TestAFrozenMemberIsNotShortOfItsMirror(t *testing.T) {
+	s, _ := lateKeeper()
+	s.strand(1)
+	s.Cluster.Phase = fleet.Closing
+	s.sealShort()
+	s.mirrorTestifies(2, 15)
+	s.Volumes[vol(2)].Testimony.Running, s.Volumes[vol(2)].Agent.Running = true, true
+	s.next()
+	require.Equal(t, entry(15), s.Cluster.Origin.Log.Last)
+	require.False(t, s.member(2).Short)
+	require.False(t, s.member(3).Short, "its mirror has no more")
+}
+
+// The first decision did without the second voter's keeper, since the first voter's had answered.
+func TestADecisionThatWouldKeepLessThanTheLastWaitsForAKeeper(t *testing.T) {
+	for returns, want := range map[bool]fleet.Position{true: entry(15), false: entry(10)} {
+		s, _ := lateKeeper()
+		s.strand(1)
+		s.Cluster.Phase = fleet.Closing
+		s.sealShort()
+		s.mirrorTestifies(1, 15)
+		s.next()
+		abandoned := s.abandonWithout(t)
+		s.after(keeperGrace - time.Second)
+		require.Equal(t, abandoned, s.Cluster.Generation)
+		if returns {
+			s.mirrorTestifies(1, 15)
+		}
+		s.after(time.Second)
+		require.Greater(t, s.Cluster.Generation, abandoned)
+		require.Equal(t, want, s.Cluster.Origin.Log.Last)
+	}
+}
+
+// The second voter's own mirror was struck off unread, so only the one that gave the tail is left to wait for.
+func TestAnUnconfirmedMirrorThatGaveATailIsAwaitedAgain(t *testing.T) {
+	s, _ := lateKeeper()
+	s.strand(1)
+	s.Cluster.Phase = fleet.Closing
+	s.sealShort()
+	s.mirrorTestifies(1, 15)
+	s.rebuilt()
+	s.after(keeperGrace)
+	abandoned := s.abandonWithout(t)
+	s.after(keeperGrace - time.Second)
+	require.Equal(t, abandoned, s.Cluster.Generation)
+}
+
+func TestAnOverrideKeepsAnUnconfirmedMirrorThatMayHaveMore(t *testing.T) {
+	for last, kept := range map[int]bool{15: true, 10: false} {
+		s, id := closedAfterARebuild()
+		s.strand(2)
+		s.unconfirmedTestifies(id, last, func(*fleet.MirrorTestimony) {})
+		s.add(fleet.Joining).Fresh = true
+		s.after(time.Hour)
+		require.NotNil(t, s.last.Block)
+		s.Cluster.Override = &fleet.Override{Block: *s.last.Block, ConfirmedStopped: true}
+		for i := 0; i < 5 && s.Cluster.Override != nil; i++ {
+			s.after(time.Hour)
+		}
+		require.NotZero(t, s.Cluster.Origin.MinRevision, s.last.Conclusion)
+		require.Equal(t, kept, s.Cluster.Mirror(id) != nil && s.Cluster.Mirror(id).Keep)
+		require.True(t, s.Cluster.Mirrors[0].Keep, "the first voter's was never read")
+	}
+}

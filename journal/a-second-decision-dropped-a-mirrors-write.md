@@ -16,7 +16,7 @@ generation began with is enough even if no volume is evidence any more.
 **Cost.** Nothing tells a save that never ended from one that was undone. So if such a keeper dies for good just after the decision, and the majority needs that volume, the cluster is blocked until an override.
 A second decision that has lost its tail can wait 25 s.
 
-**What remains.** A volume that the first decision did not read is not marked. It has only the wait of 25 s.
+**What remains.** A volume that the first decision did not read is not marked. It has only the wait of 25 s. A cluster that is blocked so names the short volume as what it awaits, and not the keeper.
 
 **Tests.** In `plan`, `TestAVolumeThatADecisionFoundBehindItsMirrorIsNoEvidenceForTheNext`, `TestADecisionThatWouldKeepLessThanTheLastWaitsForAKeeper` and `TestAnUnconfirmedMirrorThatGaveATailIsAwaitedAgain` fail without the fix.
 `TestAFrozenMemberIsNotShortOfItsMirror` and `TestAnUnconfirmedMirrorTopsUpAShortVolumeThatIsTheLast` bound it. The tester's case keeps the write, with and without a rebuild of the ledger.

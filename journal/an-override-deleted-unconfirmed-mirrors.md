@@ -9,6 +9,6 @@ The mirrors that held them were deleted within 7 s, and `salvage` had nothing.
 
 **Fix.** An override also keeps each attaching mirror of a rebuilt generation that is unread, or has an entry which its source lacks.
 
-**What remains.** Such a mirror is no evidence, so it does not top up the survivor, and `plan` does not count its writes among those known to be lost.
+**What remains.** Such a mirror is no evidence, so it does not top up the survivor, and `plan` does not count its writes among those known to be lost (the expected failure `TestAPlanCountsWhatOnlyAnUnconfirmedMirrorHolds`).
 
 **Test.** `plan` `TestAnOverrideKeepsAnUnconfirmedMirrorThatMayHaveMore` fails without the fix. In the tester's case `salvage` now prints both writes.

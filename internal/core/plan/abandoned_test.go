@@ -1,12 +1,14 @@
 package plan
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
 )
 
 // abandonWithout has the keeper that gives the tail fall silent before that is read, and the two volumes testify again.
@@ -134,4 +136,17 @@ func TestAnOverrideKeepsAnUnconfirmedMirrorThatMayHaveMore(t *testing.T) {
 		require.Equal(t, kept, s.Cluster.Mirror(id) != nil && s.Cluster.Mirror(id).Keep)
 		require.True(t, s.Cluster.Mirrors[0].Keep, "the first voter's was never read")
 	}
+}
+
+func TestAPlanCountsWhatOnlyAnUnconfirmedMirrorHolds(t *testing.T) {
+	s, id := closedAfterARebuild()
+	s.strand(2)
+	s.unconfirmedTestifies(id, 15, func(m *fleet.MirrorTestimony) { m.Disk.Commit = entry(15) })
+	s.after(time.Hour)
+	require.NotNil(t, s.last.Block)
+	var outcome error
+	if b := s.last.Block; b.Guaranteed.Index+fleet.Index(b.LostEntries) < 15 {
+		outcome = errors.New("its entries are neither kept nor counted as lost")
+	}
+	known.Bug{Name: "a-plan-passes-over-an-unconfirmed-mirror", Symptom: "neither kept nor counted"}.Always(t, outcome)
 }

@@ -33,7 +33,7 @@ type keptMirror struct {
 func salvageable(c fleet.Cluster) []fleet.Mirror {
 	baseless := c.Blocked != nil && c.Blocked.Source == ""
 	return slices.DeleteFunc(slices.Clone(c.Mirrors), func(m fleet.Mirror) bool {
-		return !m.Keep && (!baseless || m.State != fleet.InForce || m.Of.Generation() > c.Opened)
+		return !m.Keep && (!baseless || m.State != fleet.InForce && !c.OldUnconfirmed(m) || m.Of.Generation() > c.Opened)
 	})
 }
 

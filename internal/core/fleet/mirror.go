@@ -132,3 +132,9 @@ type Stretch struct {
 	After Position `json:"after"`
 	Last  Position `json:"last"`
 }
+
+// OldUnconfirmed reports whether a mirror that a rebuild of the ledger left attaching has outlasted its generation.
+// It is no evidence, and may hold part of a tail (rule 14).
+func (c Cluster) OldUnconfirmed(m Mirror) bool {
+	return m.State == Attaching && !m.Keep && m.Of.Generation() < c.Opened
+}

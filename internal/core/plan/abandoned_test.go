@@ -106,7 +106,7 @@ func TestADecisionThatWouldKeepLessThanTheLastWaitsForAKeeper(t *testing.T) {
 	}
 }
 
-// The second voter's own mirror was struck off unread, so only the one that gave the tail is left to wait for.
+// The second voter's own mirror was never read, and the first voter's gave the tail.
 func TestAnUnconfirmedMirrorThatGaveATailIsAwaitedAgain(t *testing.T) {
 	s, _ := lateKeeper()
 	s.strand(1)

@@ -199,7 +199,7 @@ func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
 }
 
 // mirrorSource gives the source of a generation that is being decided its mirror, if it may open on one,
-// and strikes off the closed generation's that never came into force, give no tail and are not kept for a salvage.
+// and strikes off the closed generation's that never came into force, can give no tail and are not kept for a salvage.
 func (p *planner) mirrorSource(source fleet.Member) {
 	if p.next.Origin.MinRevision == 0 {
 		p.noteOutrun()
@@ -207,7 +207,7 @@ func (p *planner) mirrorSource(source fleet.Member) {
 		p.keepUnconfirmed()
 	}
 	p.dropMirrors(func(mirror fleet.Mirror) bool {
-		return mirror.State != fleet.InForce && !mirror.Keep && !p.givesTail(mirror)
+		return mirror.State != fleet.InForce && !mirror.Keep && !p.givesTail(mirror) && !p.mayJoinBase(mirror)
 	})
 	if !opensAlone(p.next) {
 		return
@@ -216,6 +216,14 @@ func (p *planner) mirrorSource(source fleet.Member) {
 	if keeper, found := p.pickKeeper(source, members, true); found {
 		p.attach(source, keeper.Machine, p.Cluster.Opened, p.next.Origin.Log.Last.Index)
 	}
+}
+
+// mayJoinBase reports whether a mirror that a rebuild of the ledger left attaching stays, as one in force would.
+// If the source is lost, it may be all that leads from an old volume to the new mirror (rule 15).
+func (p *planner) mayJoinBase(mirror fleet.Mirror) bool {
+	c := p.Cluster
+	unconfirmed := mirror.State == fleet.Attaching && mirror.Of.Generation() == c.Opened && p.mayBeInForce(mirror)
+	return unconfirmed && p.next.Origin.MinRevision == 0 || c.OldUnconfirmed(mirror)
 }
 
 // opensAlone reports whether an opening generation may open on its source and a mirror (rule 15). A new

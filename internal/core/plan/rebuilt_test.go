@@ -81,7 +81,8 @@ func TestTheWaitForAKeeperAfterARebuildEnds(t *testing.T) {
 		s.unconfirmedTestifies(id, 15, change)
 		s.next()
 		require.Equal(t, entry(10), s.Cluster.Origin.Log.Last, name)
-		require.Nil(t, s.Cluster.Mirror(id), name)
+		require.Empty(t, s.Cluster.Origin.Tail, name)
+		require.Equal(t, fleet.Attaching, s.Cluster.Mirror(id).State, name)
 	}
 }
 

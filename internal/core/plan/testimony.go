@@ -69,6 +69,9 @@ func (p *planner) unheardFor(mirror fleet.Mirror, grace time.Duration) bool {
 // closedMirrors are those that are evidence of the generation that last opened, or may hold part of a tail.
 func (p *planner) closedMirrors() []fleet.Mirror {
 	return slices.DeleteFunc(slices.Clone(p.Cluster.Mirrors), func(mirror fleet.Mirror) bool {
+		if p.Cluster.OldUnconfirmed(mirror) {
+			return false
+		}
 		g := mirror.Of.Generation()
 		return mirror.State != fleet.InForce || g > p.Cluster.Opened || mirror.Keep && g != p.Cluster.Opened
 	})

@@ -92,7 +92,7 @@ func (p *planner) unconfirmed() (mirrors []fleet.MirrorWitness) {
 		return nil
 	}
 	for _, mirror := range c.Mirrors {
-		// One that has outlasted a decision gave that its tail.
+		// One that has outlasted a decision was unconfirmed for that.
 		if mirror.State == fleet.Attaching && !mirror.Keep && mirror.Of.Generation() == c.Opened && (p.mayBeInForce(mirror) || c.Generation != c.Opened) {
 			mirrors = append(mirrors, fleet.MirrorWitness{Mirror: mirror, Testimony: p.mirrorTestimony(mirror)})
 		}
@@ -114,7 +114,7 @@ func (p *planner) sealedUnconfirmed() []fleet.MirrorWitness {
 	return slices.DeleteFunc(p.unconfirmed(), func(m fleet.MirrorWitness) bool { return m.Testimony == nil || !m.Testimony.Sealed })
 }
 
-// givesTail reports whether the generation that is being decided reads from a mirror, or an abandoned one did.
+// givesTail reports whether the generation that is being decided reads from a mirror, or an abandoned one could.
 func (p *planner) givesTail(mirror fleet.Mirror) bool {
 	c := p.Cluster
 	return c.Generation != c.Opened && mirror.State == fleet.Attaching && mirror.Of.Generation() == c.Opened ||
@@ -145,7 +145,7 @@ func (p *planner) awaitsKeeper(c fleet.Case, testified bool) bool {
 	unread := func(w fleet.Witness) bool {
 		return w.Testimony != nil && !w.Testimony.Running && slices.ContainsFunc(mirrors, func(m fleet.MirrorWitness) bool {
 			t := m.Testimony // one from before the seal is no evidence
-			// An unconfirmed one that gave a tail stands in for those that were struck off unread.
+			// Any unconfirmed one may have given the abandoned generation its tail.
 			own := m.Of.Volume == w.Volume || c.Earlier != nil && m.State == fleet.Attaching
 			return own && m.Of.Generation() == c.Opened && (t == nil || !t.Sealed && t.Fault == nil)
 		})

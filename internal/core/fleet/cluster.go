@@ -177,6 +177,8 @@ type Member struct {
 	Evict *Eviction `json:"evict,omitempty"`
 	// Unwanted is why a person asked for that. A recovery that needs the member drops Evict, and this remains.
 	Unwanted string `json:"unwanted,omitempty"`
+	// Stranger is as in Retired.
+	Stranger Identity `json:"stranger,omitzero"`
 }
 
 // CutOff says that a follower and a leader could not exchange entries.

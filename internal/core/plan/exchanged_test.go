@@ -73,6 +73,68 @@ func TestADeletionGoesOnOnceNoOtherClusterNeedsItsVolume(t *testing.T) {
 	}
 }
 
+// destroysUnheard silences every agent, deletes the cluster, and reports whether volume n is destroyed.
+func (s *scene) destroysUnheard(n int) (destroyed bool) {
+	for v, seen := range s.Volumes {
+		seen.Agent, seen.Member = nil, nil
+		s.Volumes[v] = seen
+	}
+	s.Cluster.Deleting = true
+	for range 10 {
+		s.Now = s.Now.Add(time.Minute)
+		s.next()
+		destroyed = destroyed || slices.ContainsFunc(s.last.Steps, func(step Step) bool { return step.Volume == vol(n) && step.Schedule == scheduling.Delete })
+	}
+	return destroyed
+}
+
+func holdingB(v *Seen) {
+	v.Agent.Identity, v.Agent.Running, v.Member = fleet.Identity{UID: "other", Volume: "b.1", Member: fleet.NewMemberID(1, 1)}, false, nil
+}
+
+func TestADeletionSparesWhatWasSeenBeforeItsAgentFellSilent(t *testing.T) {
+	blocked := func() *scene {
+		s := healthy(3)
+		s.loseQuorum()
+		s.see(2, holdingB)
+		s.see(3, holdingB)
+		s.next()
+		return s
+	}
+	t.Run("a member", func(t *testing.T) {
+		s := blocked()
+		require.False(t, s.destroysUnheard(2))
+		require.True(t, s.destroysUnheard(1), "that one is its own")
+		s.see(1, func(v *Seen) { v.Where.Status = scheduling.Gone })
+		require.False(t, s.destroysUnheard(3))
+		require.Contains(t, s.Cluster.Blocked.Why, "holds the data of b.1")
+	})
+	t.Run("a member that was put back", func(t *testing.T) {
+		s := blocked()
+		s.see(2, func(v *Seen) { v.Agent.Identity = s.Cluster.Identity(*s.member(2)) })
+		s.next()
+		require.True(t, s.destroysUnheard(2))
+	})
+	t.Run("a volume that an override kept", func(t *testing.T) {
+		s := healthy(3)
+		s.retired(9, nil)
+		s.Cluster.Retired[0].Keep = true
+		s.see(9, holdingB)
+		s.next()
+		require.False(t, s.destroysUnheard(9))
+	})
+}
+
+func TestADeletionSparesAnotherClustersDataThatNoAgentHasShown(t *testing.T) {
+	s := healthy(3)
+	s.see(2, holdingB)
+	var outcome error
+	if s.destroysUnheard(2) {
+		outcome = errors.New("another cluster's copy is destroyed")
+	}
+	known.Bug{Name: "a deletion destroys a volume unread", Symptom: "copy is destroyed"}.Always(t, outcome)
+}
+
 func TestADeletedClustersValuesLeaveAnothersKeptVolume(t *testing.T) {
 	s := healthy(3)
 	s.retired(9, nil)

@@ -71,7 +71,7 @@ func (s Seen) unnamed() bool {
 // dispose deletes a retired volume if it is dispensable. One that can't be read is kept, for a person.
 func (p *planner) dispose(r *fleet.Retired) {
 	s := p.Volumes[r.Volume]
-	p.noteStranger(r)
+	p.noteStranger(r.Volume, &r.Stranger)
 	switch yes, unread := p.dispensable(*r); {
 	case p.spares(*r):
 	case yes && p.holdsMore(*r):
@@ -94,15 +94,24 @@ func (p *planner) holdsAnothers(r fleet.Retired) bool {
 	return held.UID != "" && (held.UID != p.Cluster.UID || held.Volume != r.Volume)
 }
 
-// noteStranger puts another cluster's contents on record, since a deletion does not wait for the volume's agent.
-func (p *planner) noteStranger(r *fleet.Retired) {
-	s := p.Volumes[r.Volume]
+// noteStrangers puts other clusters' contents on record, since a deletion does not wait for a volume's agent.
+func (p *planner) noteStrangers() {
+	for i, m := range p.next.Members {
+		p.noteStranger(m.Volume, &p.next.Members[i].Stranger)
+	}
+	for i, r := range p.next.Retired {
+		p.noteStranger(r.Volume, &p.next.Retired[i].Stranger)
+	}
+}
+
+func (p *planner) noteStranger(v fleet.VolumeID, stranger *fleet.Identity) {
+	s := p.Volumes[v]
 	switch {
 	case !s.atHand():
 	case s.Agent.Identity.UID != "" && s.Agent.Identity.UID != p.Cluster.UID && s.Agent.Identity.Volume.Cluster() != p.Cluster.Spec.Name:
-		r.Stranger = s.Agent.Identity
+		*stranger = s.Agent.Identity
 	case s.Agent.Identity.UID != "", s.Agent.Fault == nil, s.Agent.Fault.Reason == fleet.Empty:
-		r.Stranger = fleet.Identity{}
+		*stranger = fleet.Identity{}
 	}
 }
 

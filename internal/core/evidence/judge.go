@@ -168,7 +168,7 @@ func vet(c fleet.Case, w fleet.Witness) *fleet.Refusal {
 		return failureOf(w)
 	case w.Unsound:
 		return fleet.Refuse(fleet.Diverged, "its keys differed from the other members'")
-	case w.Short && w.Testimony.Identity.Generation() == c.Opened:
+	case w.StillShort, w.Short && w.Testimony.Identity.Generation() == c.Opened:
 		return errShort()
 	}
 	if overridden(c) {

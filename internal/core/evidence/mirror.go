@@ -95,3 +95,9 @@ func Outrun(c fleet.Case) (short []fleet.VolumeID) {
 	}
 	return short
 }
+
+// StillShort reports whether a volume that was behind its mirror has yet to get what an abandoned generation began with.
+func StillShort(c fleet.Case, w fleet.Witness) bool {
+	t := w.Testimony
+	return w.Short && c.Earlier != nil && !overridden(c) && t != nil && t.Disk != nil && t.Disk.Log.Last.Compare(c.Earlier.Log.Last) < 0
+}

@@ -106,6 +106,8 @@ type Witness struct {
 	Unsound bool `json:"unsound,omitempty"`
 	// Short is set if its own mirror was seen to hold more than it.
 	Short bool `json:"short,omitempty"`
+	// StillShort is set if it also lacks what the earlier decision found. Being rewritten as a joiner does not mend that.
+	StillShort bool `json:"stillShort,omitempty"`
 	// Shares is set for an older volume if all that it committed is known to be in the cluster's history.
 	Shares bool `json:"shares,omitempty"`
 	// Crashing is set while its member is taken to fail at each start, so that it is no source.

@@ -150,3 +150,68 @@ func TestAPlanCountsWhatOnlyAnUnconfirmedMirrorHolds(t *testing.T) {
 	}
 	known.Bug{Name: "a-plan-passes-over-an-unconfirmed-mirror", Symptom: "neither kept nor counted"}.Always(t, outcome)
 }
+
+// A joiner is rewritten into the new generation at once, with the log that it had.
+func TestAShortVolumeThatWasRewrittenAsAJoinerIsStillNoEvidence(t *testing.T) {
+	for name, othersLost := range map[string]bool{"beside the source": false, "as the last base": true} {
+		t.Run(name, func(t *testing.T) {
+			s, id := lateKeeper()
+			s.strand(1)
+			s.loseKeeperOf(1)
+			s.Cluster.Phase = fleet.Closing
+			s.sealShort()
+			s.testify(3, 12, 1)
+			s.mirrorTestifies(3, 12)
+			s.mirrorTestifies(2, 15)
+			s.next()
+			require.Equal(t, vol(3), s.Cluster.Origin.Source)
+			joiner := s.Cluster.Identity(*s.member(2))
+			abandoned := s.abandonWithout(t)
+			s.testify(3, 12, abandoned)
+			s.see(2, func(v *Seen) { v.Agent.Identity, v.Testimony.Identity = joiner, joiner })
+			s.see(2, func(v *Seen) {
+				v.Testimony.Disk.EtcdCluster, v.Testimony.Disk.Member = joiner.EtcdCluster(), joiner.Member
+			})
+			s.after(time.Hour)
+			s.after(time.Hour)
+			require.Equal(t, abandoned, s.Cluster.Generation)
+			require.NotNil(t, s.last.Block)
+
+			if othersLost {
+				s.strand(3)
+			}
+			s.keeperReturns(id)
+			s.after(proofGrace)
+			require.Greater(t, s.Cluster.Generation, abandoned, s.last.Conclusion)
+			require.Equal(t, entry(15), s.Cluster.Origin.Log.Last)
+		})
+	}
+}
+
+// The decision waits for the third voter's keeper. The second's has shown entries 11 to 15 by then, and falls silent.
+func TestAVolumeThatWasSeenBehindItsMirrorDuringTheWaitIsNoEvidence(t *testing.T) {
+	s, id := lateKeeper()
+	s.strand(1)
+	s.loseKeeperOf(1)
+	s.loseKeeperOf(3)
+	s.Cluster.Phase = fleet.Closing
+	s.testify(2, 10, 1)
+	s.testify(3, 10, 1)
+	s.mirrorTestifies(2, 15)
+	s.next()
+	require.Contains(t, s.last.Conclusion, "waits for a keeper")
+	keeper := s.Machines[s.Cluster.Mirror(id).Keeper]
+	keeper.Silent = true
+	s.Machines[keeper.ID] = keeper
+	delete(s.Mirrors, id)
+	s.after(time.Hour)
+	s.after(time.Hour)
+	require.EqualValues(t, 1, s.Cluster.Generation)
+	require.NotNil(t, s.last.Block)
+
+	s.keeperReturns(id)
+	s.mirrorTestifies(2, 15)
+	s.after(time.Hour)
+	s.after(time.Hour)
+	require.Equal(t, entry(15), s.Cluster.Origin.Log.Last, s.last.Conclusion)
+}

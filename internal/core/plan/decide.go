@@ -33,6 +33,9 @@ func (p *planner) closing() {
 	}
 	heard := p.hearUnconfirmed()
 	if verdict.Origin != nil && p.awaitsKeeper(evidenceNow, testified && heard) {
+		// A keeper that has answered may not last the wait. Only a mirror in force can stand in for its volume meanwhile.
+		evidenceNow.Mirrors = slices.DeleteFunc(slices.Clone(evidenceNow.Mirrors), func(m fleet.MirrorWitness) bool { return m.State != fleet.InForce })
+		p.noteOutrun(evidenceNow)
 		p.conclude("Generation %d is closed, and waits for a keeper, whose mirror would show if a volume has gone back.", c.Generation)
 		return
 	}

@@ -202,7 +202,7 @@ func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
 // and strikes off the closed generation's that never came into force, can give no tail and are not kept for a salvage.
 func (p *planner) mirrorSource(source fleet.Member) {
 	if p.next.Origin.MinRevision == 0 {
-		p.noteOutrun()
+		p.noteOutrun(p.evidence())
 	} else {
 		p.keepUnconfirmed()
 	}

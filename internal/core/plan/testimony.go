@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"requorum/internal/core/admission"
+	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 )
@@ -136,7 +137,7 @@ func (p *planner) evidence() fleet.Case {
 			continue // it was never proposed as a member, so waiting for it could not help
 		}
 		w := fleet.Witness{Volume: m.Volume, Member: m.Former, Unsound: m.Unsound(), Short: m.Short, Testimony: p.Volumes[m.Volume].testimony()}
-		w.Gone = p.gone(m.Volume)
+		w.Gone, w.StillShort = p.gone(m.Volume), evidence.StillShort(all, w)
 		w = p.withFailure(w, m.Failed)
 		if c.Generation == c.Opened {
 			w.Member, all.Floors[c.Identity(m).FloorKey()] = m.ID, p.floor(m)

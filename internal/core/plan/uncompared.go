@@ -121,10 +121,10 @@ func (p *planner) givesTail(mirror fleet.Mirror) bool {
 		slices.ContainsFunc(p.next.Origin.Tail, func(s fleet.Stretch) bool { return s.Mirror == mirror.ID })
 }
 
-// noteOutrun puts on record which volumes a decision found behind their mirrors. If its generation is abandoned
-// and a keeper is silent, the next would take them for sound.
-func (p *planner) noteOutrun() {
-	for _, v := range evidence.Outrun(p.evidence()) {
+// noteOutrun puts on record which volumes a case shows to be behind their mirrors. If a keeper falls silent,
+// a later decision would take them for sound.
+func (p *planner) noteOutrun(c fleet.Case) {
+	for _, v := range evidence.Outrun(c) {
 		if m := p.next.Member(v); m != nil {
 			m.Short = true
 		}

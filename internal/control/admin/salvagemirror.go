@@ -110,10 +110,7 @@ func (s *Server) salvageMirror(ctx context.Context, req api.SalvageMirrorRequest
 		return kept[0].Problem
 	}
 	k := kept[0]
-	log := k.disk.Log
-	if log.Has(req.After) {
-		log = log.After(req.After.Index)
-	}
+	log := k.disk.Log.Past(req.After)
 	record, err := s.Store.Get(ctx, req.Cluster)
 	if err != nil {
 		return err

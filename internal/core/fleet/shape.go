@@ -33,6 +33,19 @@ func (l Log) After(i Index) Log {
 	return cut
 }
 
+// Past returns the log without what it has in common with any log that ends at an entry: those of that entry's term
+// up to it, and all before them.
+func (l Log) Past(end Position) Log {
+	i := min(end.Index, l.Last.Index)
+	if later := slices.IndexFunc(l.Runs, func(run Position) bool { return run.Term > end.Term }); later >= 0 {
+		i = min(i, l.Runs[later].Index-1)
+	}
+	if !l.Has(Position{end.Term, i}) {
+		return l
+	}
+	return l.After(i)
+}
+
 func (l Log) runsThrough(i Index) int {
 	return sort.Search(len(l.Runs), func(n int) bool { return l.Runs[n].Index > i })
 }

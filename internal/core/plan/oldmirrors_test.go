@@ -1,12 +1,15 @@
 package plan
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/known"
 )
 
 // aloneAfterARebuild has opened a generation on the second volume and a new mirror, and then lost that volume. The third
@@ -76,4 +79,25 @@ func TestAMirrorFromBeforeARebuildGivesNoTailUnlessItIsSealedAndTheOneOnRecord(t
 		s.after(time.Hour)
 		require.Equal(t, closed, s.Cluster.Generation, name)
 	}
+}
+
+func TestAPlanOffersToWaitForTheKeeperOfAnOldMirror(t *testing.T) {
+	s, old, _ := aloneAfterARebuild(t, 15, false)
+	for _, n := range []int{1, 2} {
+		s.see(n, func(v *Seen) { v.Where.Status = scheduling.Gone })
+	}
+	said := s.Mirrors[old]
+	delete(s.Mirrors, old)
+	s.after(time.Hour)
+	s.after(time.Hour)
+	look := Assess(s.Observation, s.memory)
+	require.NotNil(t, look.Block)
+	var outcome error
+	if len(Awaited(look)) == 0 {
+		outcome = errors.New("nothing is awaited")
+	}
+	s.Mirrors[old] = said
+	s.after(time.Hour)
+	require.Equal(t, old, s.Cluster.Origin.Tail[0].Mirror, "its return is enough")
+	known.Bug{Name: "a-plan-awaits-no-old-mirror", Symptom: "nothing is awaited"}.Always(t, outcome)
 }

@@ -33,10 +33,46 @@ linters:
           files: ["!$test", "**/internal/core/**"]
           list-mode: strict
           allow: [requorum/internal/core, bytes, cmp, crypto/sha256, encoding, errors, fmt, hash, iter, maps, math, reflect, slices, sort, strconv, strings, time, unicode]
-        product:
-          files: ["!$test", "!**/internal/cli/**", "!**/internal/lab/**"]
+        # Imports run down the layers: cli, lab, control, node, platform, wire, durable, core.
+        durable:
+          files: ["!$test", "**/internal/durable/**"]
           deny:
-            - { pkg: requorum/internal/lab, desc: the product must not depend on its own simulation or checker }
+            - { pkg: requorum/internal/wire, desc: it is a higher layer }
+            - { pkg: requorum/internal/platform, desc: it is a higher layer }
+            - { pkg: requorum/internal/node, desc: it is a higher layer }
+            - { pkg: requorum/internal/control, desc: it is a higher layer }
+            - { pkg: requorum/internal/lab, desc: it is a higher layer }
+            - { pkg: requorum/internal/cli, desc: it is a higher layer }
+        wire:
+          files: ["!$test", "**/internal/wire/**"]
+          deny:
+            - { pkg: requorum/internal/platform, desc: it is a higher layer }
+            - { pkg: requorum/internal/node, desc: it is a higher layer }
+            - { pkg: requorum/internal/control, desc: it is a higher layer }
+            - { pkg: requorum/internal/lab, desc: it is a higher layer }
+            - { pkg: requorum/internal/cli, desc: it is a higher layer }
+        platform:
+          files: ["!$test", "**/internal/platform/**"]
+          deny:
+            - { pkg: requorum/internal/node, desc: it is a higher layer }
+            - { pkg: requorum/internal/control, desc: it is a higher layer }
+            - { pkg: requorum/internal/lab, desc: it is a higher layer }
+            - { pkg: requorum/internal/cli, desc: it is a higher layer }
+        node:
+          files: ["!$test", "**/internal/node/**"]
+          deny:
+            - { pkg: requorum/internal/control, desc: it is a higher layer }
+            - { pkg: requorum/internal/lab, desc: it is a higher layer }
+            - { pkg: requorum/internal/cli, desc: it is a higher layer }
+        control:
+          files: ["!$test", "**/internal/control/**"]
+          deny:
+            - { pkg: requorum/internal/lab, desc: it is a higher layer }
+            - { pkg: requorum/internal/cli, desc: it is a higher layer }
+        lab:
+          files: ["!$test", "**/internal/lab/**"]
+          deny:
+            - { pkg: requorum/internal/cli, desc: it is a higher layer }
     forbidigo:
       forbid:
         - { pattern: '^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTicker|NewTimer)|fmt\.Print.*)$', msg: core is told the time and prints nothing }

@@ -13,9 +13,9 @@ import (
 	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/rest"
 
+	"requorum/internal/control/kubernetes"
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/hosts"
-	"requorum/internal/platform/kubernetes"
 )
 
 // A zone's death changes the status of thousands of clusters.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/fleetfile"
 )
 
 func init() { register(applyCommand, drainCommand, undrainCommand) }

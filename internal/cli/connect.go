@@ -12,10 +12,10 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/sync/errgroup"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/cli/console"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim/layout"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/pki"
 )
 

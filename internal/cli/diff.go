@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/access"
 )
 
 // excerptBytes is how much of a key or a value a line of the table shows.

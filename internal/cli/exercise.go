@@ -16,10 +16,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/drill/history"
 	"requorum/internal/lab/outside"
+	"requorum/internal/wire/access"
 )
 
 func init() { register(exerciseCommand) }

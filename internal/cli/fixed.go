@@ -6,11 +6,11 @@ import (
 	"maps"
 	"strings"
 
-	"requorum/internal/cli/access"
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim/layout"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/rpc"
 )
 

@@ -13,10 +13,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/cli/rescue"
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/control/founding"
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/pki"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/rpc"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
+	"requorum/internal/wire/access"
 )
 
 func init() { register(planCommand) }

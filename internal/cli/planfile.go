@@ -5,10 +5,10 @@ import (
 	"io"
 	"time"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/fleetfile"
 )
 
 // writePlanFile writes the plans with none approved, so that the file does nothing until it is read.

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/cli/review"
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )

@@ -10,8 +10,8 @@ import (
 
 	"requorum/internal/cli/rescue"
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/platform/backup"
 )
 
 // stoppedMember returns the data directory of a cluster of one.

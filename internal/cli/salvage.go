@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

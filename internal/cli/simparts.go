@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/host"
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/proc"
 	"requorum/internal/lab/sim/scheduler"
 	"requorum/internal/lab/sim/store"
+	"requorum/internal/wire/fleetfile"
 )
 
 func layoutCommand(g *globals) *cobra.Command {

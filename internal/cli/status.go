@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

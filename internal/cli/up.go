@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/fleetfile"
 )
 
 func init() { register(upCommand, downCommand) }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/access"
+	"requorum/internal/wire/access"
 )
 
 func init() { register(verifyCommand) }

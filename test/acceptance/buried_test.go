@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/message"
 	"requorum/internal/node/volume"
 	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/access"
 )
 
 // turnOff ends the machines' agents, and then their members.

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/cli/review"
 	"requorum/internal/core/message"
+	"requorum/internal/wire/access"
 )
 
 func TestAReportCountsADisputeAsDowntime(t *testing.T) {

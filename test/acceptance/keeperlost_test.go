@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/wire/access"
 )
 
 // The other tests of overrides have no mirror. With one, it takes the keeper's loss too to block a cluster.

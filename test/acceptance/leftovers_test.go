@@ -12,10 +12,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/message"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/access"
 )
 
 // smallHosts is one operator and three machines, with no gateway.

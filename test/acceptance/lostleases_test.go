@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/lab/known"
 	"requorum/internal/lab/sim"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/wire/access"
 )
 
 // hold puts a key under a new lease, and returns the revision of that.

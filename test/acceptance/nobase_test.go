@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/known"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 )
 
 func mirroredShop(t *testing.T) (_ user, store string) {

@@ -17,10 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/cli/review"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -21,8 +21,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 )
 
 // patroniConfig leaves every timing at its default.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
+	"requorum/internal/wire/access"
 )
 
 func TestAPlanOfAPausedClusterHearsAStoreThatIsSlowerThanItWaits(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/lab/sim"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/wire/access"
 )
 
 // Only the log of one volume shows the releases, and the override passes over that for its damaged database.

@@ -19,10 +19,10 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill/traffic"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -10,10 +10,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 )
 
 // zonalShop can come back only from its survivor and a mirror.

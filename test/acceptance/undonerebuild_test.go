@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/layout"
+	"requorum/internal/wire/access"
 )
 
 // A write reaches two voters and their mirrors, and the power fails. It takes the ledger and one of the two volumes, and

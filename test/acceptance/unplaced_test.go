@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/message"
+	"requorum/internal/wire/access"
 )
 
 func TestMembersWhosePlacementsAreLostStartAgain(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill/drilltest"
+	"requorum/internal/wire/access"
 )
 
 const patience, pollEvery = 3 * time.Minute, 100 * time.Millisecond

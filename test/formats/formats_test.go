@@ -20,11 +20,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill/drilltest"
 	"requorum/internal/lab/sim/layout"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/pki"
 )
 

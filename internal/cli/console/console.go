@@ -10,8 +10,8 @@ import (
 	"io/fs"
 	"net/http"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/access"
 )
 
 //go:embed assets

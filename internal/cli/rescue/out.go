@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/platform/durable"
 )
 
 // recordName is the copy of the note in a rescued directory.

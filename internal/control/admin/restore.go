@@ -13,7 +13,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )

@@ -13,8 +13,8 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/platform/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )

@@ -8,7 +8,7 @@ import (
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/pki"
 )

@@ -12,7 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/known"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )

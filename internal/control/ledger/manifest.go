@@ -12,7 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 // directory is a replica's own: a manifest, a lock and etcd's data.

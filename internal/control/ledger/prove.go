@@ -18,7 +18,7 @@ import (
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 func TestARecordThatTurnsOutToBeANamesakesLeavesNoCertificates(t *testing.T) {

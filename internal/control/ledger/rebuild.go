@@ -17,8 +17,8 @@ import (
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/sums"
-	"requorum/internal/platform/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"

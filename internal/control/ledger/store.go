@@ -19,7 +19,7 @@ import (
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"

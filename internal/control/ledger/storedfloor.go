@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 // The backup store holds the ledger's floor too (rule 17). It remembers a decision that the machines in

@@ -6,7 +6,7 @@ import (
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 // baseWant says that the store may have no snapshot from which a cluster's log goes on, so that only its volumes

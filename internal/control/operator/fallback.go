@@ -10,7 +10,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 func TestAnImportedSnapshotIsOfferedUntilTheClusterHasABackup(t *testing.T) {

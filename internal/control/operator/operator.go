@@ -20,12 +20,12 @@ import (
 
 	"requorum/internal/control/admin"
 	"requorum/internal/control/ledger"
-	"requorum/internal/control/reporting"
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/reporting"
 	"requorum/internal/wire/rpc"
 )
 

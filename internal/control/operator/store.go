@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
 )
 

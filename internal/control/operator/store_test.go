@@ -11,7 +11,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/known"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 func TestTheFirstMarkGoesOnlyWhereAnOlderClustersBackupsAre(t *testing.T) {

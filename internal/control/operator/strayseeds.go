@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 // strayAfter is far longer than a restore takes from storing its snapshot to being on record.

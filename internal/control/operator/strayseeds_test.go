@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 func TestTheSnapshotOfAnUnfinishedRestoreIsDeleted(t *testing.T) {

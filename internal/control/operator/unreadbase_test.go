@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 func TestABaseIsTriedThoughTheNewestBackupCannotBeRead(t *testing.T) {

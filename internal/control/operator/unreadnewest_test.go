@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 // storeOfSnapshots returns a store, and a function that gives cluster a a backup at an index.

@@ -22,7 +22,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/sim"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )

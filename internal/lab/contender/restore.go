@@ -16,9 +16,9 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/world"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
-	"requorum/internal/platform/backup"
 )
 
 var useSmallSegments = sync.OnceFunc(etcddir.UseSmallSegments)

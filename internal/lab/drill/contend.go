@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/contender"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/fleetfile"
 )
 
 // checkContender refuses what a script for one incident could not take part in.

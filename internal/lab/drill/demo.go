@@ -6,8 +6,8 @@ import (
 	"io"
 	"text/tabwriter"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/lab/drill/report"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"time"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/fleetfile"
 )
 
 const (

@@ -11,12 +11,12 @@ import (
 	"slices"
 	"time"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill/history"
 	"requorum/internal/lab/drill/report"
 	"requorum/internal/lab/drill/traffic"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -14,13 +14,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/contender"
 	"requorum/internal/lab/drill/history"
 	"requorum/internal/lab/drill/report"
 	"requorum/internal/lab/drill/traffic"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 )
 
 const (

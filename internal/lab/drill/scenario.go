@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/fleetfile"
 )
 
 // The defaults of a scenario.

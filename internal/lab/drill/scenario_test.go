@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill/history"
 	"requorum/internal/lab/sim"
 	"requorum/internal/node/volume"
+	"requorum/internal/wire/fleetfile"
 )
 
 func TestEveryScenarioLoadsAndPrintsItsFleet(t *testing.T) {

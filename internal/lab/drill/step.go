@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill/history"
 	"requorum/internal/lab/drill/report"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

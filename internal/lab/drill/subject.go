@@ -5,11 +5,11 @@ import (
 	"crypto/tls"
 	"time"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill/report"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 )
 
 // subject is whatever keeps the clusters alive: Requorum, or a contender.

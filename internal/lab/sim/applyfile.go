@@ -7,11 +7,11 @@ import (
 	"os"
 	"slices"
 
-	"requorum/internal/cli/access"
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim/layout"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/fleetfile"
 )
 
 // applyBatch bounds the clusters in one request.

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/proc"
 	"requorum/internal/lab/sim/wire"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )

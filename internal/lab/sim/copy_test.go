@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/layout"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/fleetfile"
 )
 
 // copyOf copies a stopped fleet.

@@ -16,13 +16,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/proc"
 	"requorum/internal/lab/world"
+	"requorum/internal/wire/fleetfile"
 )
 
 // The simulation must never be what loses a write. Each volume counts its own moves in a file,

@@ -14,12 +14,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"requorum/internal/cli/access"
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable"
 	"requorum/internal/lab/sim/layout"
-	"requorum/internal/platform/durable"
+	"requorum/internal/wire/access"
+	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
 )
 

@@ -20,14 +20,14 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"requorum/internal/cli/access"
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/proc"
+	"requorum/internal/wire/access"
+	"requorum/internal/wire/fleetfile"
 )
 
 const smallFleet = `

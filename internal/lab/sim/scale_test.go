@@ -15,13 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/proc"
 	"requorum/internal/lab/world"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )

@@ -11,7 +11,7 @@ import (
 	"gocloud.dev/blob"
 	"gocloud.dev/gcerrors"
 
-	"requorum/internal/cli/fleetfile"
+	"requorum/internal/wire/fleetfile"
 )
 
 func TestTheBackupStoreIsABucketThatCountsAndSlowsReads(t *testing.T) {

@@ -14,11 +14,11 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim/host"
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/proc"
+	"requorum/internal/wire/fleetfile"
 )
 
 // Options say what Up starts.

@@ -9,9 +9,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/wire/fleetfile"
 )
 
 // What holds in every preset.

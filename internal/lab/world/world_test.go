@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/wire/fleetfile"
 )
 
 func TestPresets(t *testing.T) {

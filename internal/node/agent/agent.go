@@ -21,16 +21,16 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"requorum/internal/control/reporting"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/keeper"
 	"requorum/internal/node/leasing"
-	"requorum/internal/platform/backup"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/reporting"
 	"requorum/internal/wire/rpc"
 )
 

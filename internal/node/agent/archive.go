@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
-	"requorum/internal/platform/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )

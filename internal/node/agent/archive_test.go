@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 )
 

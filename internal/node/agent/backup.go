@@ -12,9 +12,9 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/durable"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/platform/backup"
-	"requorum/internal/platform/durable"
 	"requorum/internal/wire/api"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/platform/backup"
 	"requorum/internal/wire/api"
 )
 

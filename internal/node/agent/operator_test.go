@@ -12,11 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/control/reporting"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/reporting"
 	"requorum/internal/wire/rpc"
 )
 

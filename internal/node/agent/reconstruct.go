@@ -12,8 +12,8 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/platform/backup"
 )
 
 const segmentsAtOnce = 16

@@ -8,8 +8,8 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/platform/backup"
 )
 
 // archiveSearch bounds the search of the archive for what became of leases, since the cluster is down meanwhile.

@@ -4,10 +4,10 @@ import (
 	"net/http"
 	"time"
 
-	"requorum/internal/control/reporting"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/reporting"
 	"requorum/internal/wire/rpc"
 )
 

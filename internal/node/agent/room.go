@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/member"
 	"requorum/internal/node/volume"
-	"requorum/internal/platform/backup"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/node/agent"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/member"
-	"requorum/internal/platform/backup"
 	"requorum/internal/wire/api"
 )
 

@@ -19,7 +19,7 @@ import (
 	"gocloud.dev/gcerrors"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 func init() { blob.DefaultURLMux().RegisterBucket("slow", slowBucket{}) }

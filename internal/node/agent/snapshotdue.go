@@ -6,7 +6,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 // longestReplay bounds the age of the newest snapshot. A restore lists all the segments since, and needs every one.

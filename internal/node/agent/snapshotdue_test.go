@@ -8,7 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 func TestALargeDatabaseGetsASnapshotOnlyWhenThatPays(t *testing.T) {

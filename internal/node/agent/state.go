@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 // stateVersion is the newest format of the agent's own files that this program knows.

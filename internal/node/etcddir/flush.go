@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"requorum/internal/durable"
 	"requorum/internal/node/boltfile"
-	"requorum/internal/platform/durable"
 )
 
 // Flush puts on the disk all that a stopped member's files appear to hold. Call it before etcd starts

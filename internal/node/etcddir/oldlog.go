@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 // FreeBytes is the room on a directory's volume, or zero if that can't say.

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 // logSealName is a directory among a log's files. etcd takes it for the newest of them, and can't

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable"
 	"requorum/internal/node/sums"
-	"requorum/internal/platform/durable"
 )
 
 // stagedName is where a new member directory is built, and where the old one lies until it is removed.

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 // IsEmpty reports whether a directory holds nothing but a lost+found, or the note of a Seal that was killed.

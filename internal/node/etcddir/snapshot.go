@@ -8,8 +8,8 @@ import (
 	"os"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable"
 	"requorum/internal/node/sums"
-	"requorum/internal/platform/durable"
 )
 
 // copySnapshot checks a snapshot file and copies its database.

@@ -18,7 +18,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 	"requorum/internal/wire/saves"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 	"requorum/internal/wire/saves"
 )
 

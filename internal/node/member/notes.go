@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 const notesFile, notesVersion = "member.json", 2

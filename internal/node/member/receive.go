@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"requorum/internal/durable"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/platform/durable"
 	"requorum/internal/wire/api"
 )
 

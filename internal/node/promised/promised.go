@@ -9,7 +9,7 @@ import (
 	"os"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 // A note fills one sector, so that each write replaces all of it.

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 // RecordCopyPath is the file in which a volume keeps a copy of its cluster's record.

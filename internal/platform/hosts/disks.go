@@ -22,7 +22,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"

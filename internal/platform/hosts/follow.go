@@ -12,7 +12,7 @@ import (
 	"strconv"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
 )
 

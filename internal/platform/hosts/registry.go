@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
 )
 

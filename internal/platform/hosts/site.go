@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
 )

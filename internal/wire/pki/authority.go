@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 const (

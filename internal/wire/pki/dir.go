@@ -12,7 +12,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 // Dir is a directory of credentials. Its key never changes, so a renewal replaces a single file.

@@ -14,7 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 // Key is the role of no certificate. It names a public key, so that one of a cluster's clients can be revoked alone.

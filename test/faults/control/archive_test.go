@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/drill"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -20,7 +20,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/cli/review"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -28,6 +27,7 @@ import (
 	"requorum/internal/lab/drill/drilltest"
 	"requorum/internal/lab/sim"
 	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -14,10 +14,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/drill/traffic"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill"
@@ -19,6 +18,7 @@ import (
 	"requorum/internal/lab/sim/disk"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -12,13 +12,13 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/drill"
 	"requorum/internal/lab/drill/drilltest"
 	"requorum/internal/lab/drill/report"
 	"requorum/internal/lab/drill/traffic"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -16,12 +16,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/drill"
 	"requorum/internal/lab/drill/drilltest"
 	"requorum/internal/lab/sim"
 	"requorum/internal/node/volume"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -13,13 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill"
 	"requorum/internal/lab/drill/drilltest"
 	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/proc"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

@@ -18,8 +18,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/lab/drill/drilltest"
+	"requorum/internal/wire/access"
 )
 
 const (

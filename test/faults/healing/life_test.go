@@ -15,7 +15,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/drill"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 )
 

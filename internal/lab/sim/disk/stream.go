@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"

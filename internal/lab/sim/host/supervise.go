@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/lab/sim/proc"
 	"requorum/internal/lab/sim/store"
+	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
 )
 

@@ -14,11 +14,11 @@ import (
 	"sync"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable"
 	"requorum/internal/lab/sim/disk"
 	"requorum/internal/lab/sim/proc"
 	"requorum/internal/lab/sim/wire"
 	"requorum/internal/lab/world"
-	"requorum/internal/platform/durable"
 	"requorum/internal/wire/rpc"
 )
 

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
 )

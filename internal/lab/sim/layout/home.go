@@ -14,7 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/backup"
+	"requorum/internal/node/backup"
 )
 
 // home is where a directory was when its fleet last started. A copy has all the credentials and

@@ -5,8 +5,8 @@ import (
 	"net"
 	"strconv"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/fleetfile"
 )
 
 const (

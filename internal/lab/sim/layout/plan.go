@@ -5,8 +5,8 @@ import (
 	"regexp"
 	"slices"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/fleetfile"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/fleetfile"
 )
 
 func hostNames(n int) (names []string) {

@@ -13,8 +13,8 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/durable"
 	"requorum/internal/lab/sim/layout"
-	"requorum/internal/platform/durable"
 )
 
 // maxAppended bounds the lines that are added before the journal is written afresh.

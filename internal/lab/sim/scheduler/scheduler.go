@@ -14,13 +14,13 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/wire"
 	"requorum/internal/lab/world"
 	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )

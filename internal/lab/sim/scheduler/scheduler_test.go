@@ -14,12 +14,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/sim/wire"
 	"requorum/internal/lab/world"
 	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/rpc"
 )
 

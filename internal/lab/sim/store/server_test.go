@@ -15,9 +15,9 @@ import (
 	"gocloud.dev/blob"
 	"golang.org/x/sync/errgroup"
 
-	"requorum/internal/cli/fleetfile"
 	"requorum/internal/lab/known"
 	"requorum/internal/lab/world"
+	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )

@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/control/reporting"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/reporting"
 	"requorum/internal/wire/rpc"
 )
 

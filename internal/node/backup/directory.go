@@ -13,7 +13,7 @@ import (
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
 
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 func openDir(dir string) (*Store, error) {

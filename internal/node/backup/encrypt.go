@@ -13,7 +13,7 @@ import (
 	"filippo.io/age"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 )
 
 const (

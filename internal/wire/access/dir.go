@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/platform/durable"
+	"requorum/internal/durable"
 	"requorum/internal/wire/pki"
 )
 

@@ -13,9 +13,9 @@ import (
 	"k8s.io/apimachinery/pkg/api/meta"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
-	"requorum/internal/cli/access"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 

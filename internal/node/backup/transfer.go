@@ -19,8 +19,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/platform/durable"
 )
 
 const (

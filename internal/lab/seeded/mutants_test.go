@@ -22,7 +22,7 @@ var (
 	firstBreach = regexp.MustCompile(`seed (\d+): ([^:]+):`)
 )
 
-// mutant is a weakened rule. testdata/mutants.txt has a paragraph for each: its name, perhaps a
+// mutant is a weakened rule. The files in testdata/mutants have a paragraph for each: its name, perhaps a
 // line of "blow: name" to catch it sooner, perhaps a line of "seed: N" that is known to catch it,
 // and then for each edit a file under internal/, a line of "- old text" and a line of "+ new text".
 type mutant struct {
@@ -32,9 +32,16 @@ type mutant struct {
 }
 
 func readMutants(t *testing.T) (mutants []mutant) {
-	text, err := os.ReadFile("testdata/mutants.txt")
+	files, err := filepath.Glob("testdata/mutants/*.txt")
 	require.NoError(t, err)
-	for paragraph := range strings.SplitSeq(strings.TrimSpace(string(text)), "\n\n") {
+	var paragraphs []string
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		require.NoError(t, err)
+		paragraphs = append(paragraphs, strings.Split(strings.TrimSpace(string(text)), "\n\n")...)
+	}
+	require.NotEmpty(t, paragraphs)
+	for _, paragraph := range paragraphs {
 		lines := strings.Split(paragraph, "\n")
 		m := mutant{name: lines[0]}
 		if name, found := strings.CutPrefix(lines[1], "blow: "); found {
@@ -113,5 +120,12 @@ func TestEachWeakenedRuleIsCaught(t *testing.T) {
 			require.Nil(t, runWith(m.blow, caught, nil).Breach, "seed %d fails with no rule weakened", caught)
 			fmt.Printf("| %s | %d | %s |\n", m.name, caught, promise)
 		})
+	}
+}
+
+// TestEachMutantFitsTheCode takes a moment, and finds a weakened rule that a change has left behind.
+func TestEachMutantFitsTheCode(t *testing.T) {
+	for _, m := range readMutants(t) {
+		t.Run(m.name, func(t *testing.T) { m.overlay(t) })
 	}
 }

@@ -211,9 +211,14 @@ func (s *Store) ReadSegment(ctx context.Context, c Cluster, g Segment) (contents
 
 // pruneArchive deletes the segments that come before a snapshot.
 func (s *Store) pruneArchive(ctx context.Context, c Cluster, oldest fleet.Backup, spare func(fleet.Position) bool) error {
+	isStale := func(key string) bool {
+		g, ok := parseSegment(c, strings.TrimSuffix(key, damagedSuffix))
+		return ok && g.Last.Compare(oldest.Applied) <= 0 && !spare(g.Last)
+	}
+	s.pruneVersions(ctx, c.archivePrefix(), isStale)
 	objects, err := s.listArchive(ctx, c)
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		if g, ok := parseSegment(c, strings.TrimSuffix(key, damagedSuffix)); ok && g.Last.Compare(oldest.Applied) <= 0 && !spare(g.Last) {
+		if isStale(key) {
 			err = cmp.Or(err, s.remove(ctx, key))
 		}
 	}

@@ -78,6 +78,10 @@ func (f *faultyS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><LastModified>%s</LastModified></Contents>", k, len(f.objects[k]), time.Now().Format(time.RFC3339))
 		}
 		fmt.Fprint(w, "</ListBucketResult>")
+	case q.Has("versioning"):
+		fmt.Fprint(w, "<VersioningConfiguration/>")
+	case q.Has("uploads") && r.Method == http.MethodGet:
+		fmt.Fprint(w, "<ListMultipartUploadsResult><IsTruncated>false</IsTruncated></ListMultipartUploadsResult>")
 	case q.Has("uploads"):
 		f.uploads++
 		fmt.Fprint(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")

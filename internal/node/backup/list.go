@@ -96,13 +96,21 @@ func (s *Store) Newest(ctx context.Context, c Cluster) (*fleet.Backup, error) {
 
 // pruneSnapshots deletes the backups that are staler than one, and what failed uploads left.
 func (s *Store) pruneSnapshots(ctx context.Context, c Cluster, oldest fleet.Backup, spare func(fleet.Position) bool) error {
+	isStale := func(key string) bool {
+		at := c.appliedIn(key)
+		return key < oldest.Key && at != (fleet.Position{}) && !spare(at)
+	}
+	s.pruneVersions(ctx, c.prefix(), isStale)
+	if _, err := s.abortUploads(ctx, c.prefix(), abandonedAfter); err != nil {
+		slog.Warn("failed backups may still take room in the bucket", "error", err)
+	}
 	objects, err := s.list(ctx, c)
 	if err != nil {
 		return err
 	}
 	var doomed []string
 	for _, key := range objects.snapshots() {
-		if key < oldest.Key && !spare(c.appliedIn(key)) {
+		if isStale(key) {
 			doomed = append(doomed, key+recordSuffix, key)
 		}
 		delete(objects, key)
@@ -118,7 +126,9 @@ func (s *Store) pruneSnapshots(ctx context.Context, c Cluster, oldest fleet.Back
 
 // Delete removes one backup, if it is there.
 func (s *Store) Delete(ctx context.Context, b fleet.Backup) error {
-	return s.remove(ctx, b.Key+recordSuffix, b.Key)
+	err := s.remove(ctx, b.Key+recordSuffix, b.Key)
+	s.pruneVersions(ctx, b.Key, func(key string) bool { return key == b.Key || key == b.Key+recordSuffix })
+	return err
 }
 
 func (s *Store) remove(ctx context.Context, keys ...string) error {

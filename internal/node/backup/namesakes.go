@@ -2,9 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	"requorum/internal/core/fleet"
@@ -37,35 +34,4 @@ func (l listing) highestIndex(c Cluster) (highest fleet.Index) {
 		highest = max(highest, c.appliedIn(key).Index)
 	}
 	return highest
-}
-
-// Erase removes all of a cluster's objects, and counts them. It refuses with NotFound if it has none.
-func (s *Store) Erase(ctx context.Context, c Cluster) (int, error) {
-	keys, err := s.allKeys(ctx, c)
-	if err != nil {
-		return 0, err
-	} else if len(keys) == 0 {
-		return 0, fleet.Refuse(fleet.NotFound, "the backup store has nothing under %s", c.prefix())
-	}
-	slices.Reverse(keys) // each record before its snapshot, so that half a backup is never offered
-	if err := s.remove(ctx, keys...); err != nil {
-		return 0, err
-	}
-	// A deletion takes any 404 for gone, and something in front of the store can give one.
-	left, err := s.allKeys(ctx, c)
-	if err == nil && len(left) > 0 {
-		err = fmt.Errorf("the backup store still lists %d of the objects, such as %s: erase them again", len(left), left[0])
-	}
-	return len(keys), err
-}
-
-// allKeys lists a cluster's backups and its archive, in order.
-func (s *Store) allKeys(ctx context.Context, c Cluster) ([]string, error) {
-	objects, err := s.list(ctx, c)
-	if err != nil {
-		return nil, err
-	}
-	archived, err := s.objects(ctx, c.archivePrefix())
-	maps.Copy(objects, archived)
-	return slices.Sorted(maps.Keys(objects)), err
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -48,4 +49,26 @@ func TestS3(t *testing.T) {
 	}, 90*time.Second, 250*time.Millisecond)
 	require.NoError(t, s.Mark(t.Context()))
 	contract(t, s)
+
+	t.Run("no version outlasts pruning or an erasure", func(t *testing.T) {
+		_, err := client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+			Bucket: new("backups"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+		})
+		require.NoError(t, err)
+		versionsContract(t, s)
+		_, err = s.Erase(t.Context(), Cluster{"whole", "u"})
+		require.NoError(t, err, "it was stored before the bucket kept versions")
+		require.Empty(t, hiddenKeys(t, s, Cluster{"whole", "u"}))
+	})
+	t.Run("a locked version fails an erasure", func(t *testing.T) {
+		_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("locked"), ObjectLockEnabledForBucket: new(true)})
+		require.NoError(t, err)
+		locked, c := open(t, "s3://locked?region=us-east-1&use_path_style=true&endpoint=http://"+host+":8333"), Cluster{"shop", "u"}
+		_, err = client.PutObjectLegalHold(t.Context(), &s3.PutObjectLegalHoldInput{
+			Bucket: new("locked"), Key: new(putAt(t, locked, c, 1, 1, []byte("a snapshot")).Key), LegalHold: &types.ObjectLockLegalHold{Status: types.ObjectLockLegalHoldStatusOn},
+		})
+		require.NoError(t, err)
+		_, err = locked.Erase(t.Context(), c)
+		require.ErrorContains(t, err, "Object Lock")
+	})
 }

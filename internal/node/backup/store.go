@@ -25,8 +25,9 @@ import (
 // Store is a backup store. It is safe for concurrent use.
 type Store struct {
 	bucket *blob.Bucket
-	// dir is set for a directory.
+	// dir is set for a directory, and raw for S3.
 	dir string
+	raw *rawBucket
 	// name is the location as errors give it.
 	name string
 	// abovePath is the URL without its path, if it has one.
@@ -104,6 +105,9 @@ func openBucket(ctx context.Context, u url.URL) (*Store, error) {
 		return nil, fleet.Refuse(fleet.Invalid, "the backup store: %v", err)
 	}
 	showProgress(s.bucket)
+	if raw := (&rawBucket{name: u.Host, prefix: u.Query().Get("prefix")}); s.bucket.As(&raw.client) {
+		s.raw = raw
+	}
 	return s, nil
 }
 

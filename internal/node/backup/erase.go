@@ -1,0 +1,82 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"requorum/internal/core/fleet"
+)
+
+// Erase removes all of a cluster's objects, with their versions and unfinished uploads, and counts them.
+// It refuses with NotFound if it has none. It fails unless the store then shows that nothing is left.
+func (s *Store) Erase(ctx context.Context, c Cluster) (int, error) {
+	keys, err := s.allKeys(ctx, c)
+	if err != nil {
+		return 0, err
+	}
+	// What can be removed is, even if the rest is refused.
+	aborted, aborting := s.abortUploads(ctx, c.prefix(), 0)
+	abortedSegments, abortingSegments := s.abortUploads(ctx, c.archivePrefix(), 0)
+	versions, purging := s.allVersions(ctx, c)
+	purging = cmp.Or(purging, s.removeVersions(ctx, versions))
+	if err := errors.Join(purging, s.removeListed(ctx, c), cmp.Or(aborting, abortingSegments)); err != nil {
+		return 0, fmt.Errorf("%s is not fully erased: %w", c.prefix(), err)
+	}
+	for _, v := range versions {
+		keys = append(keys, v.key)
+	}
+	slices.Sort(keys)
+	erased := len(slices.Compact(keys)) + aborted + abortedSegments
+	if erased == 0 {
+		return 0, fleet.Refuse(fleet.NotFound, "the backup store has nothing under %s", c.prefix())
+	}
+	return erased, s.checkErased(ctx, c)
+}
+
+func (s *Store) removeListed(ctx context.Context, c Cluster) error {
+	keys, err := s.allKeys(ctx, c)
+	if err != nil {
+		return err
+	}
+	slices.Reverse(keys) // each record before its snapshot, so that half a backup is never offered
+	return s.remove(ctx, keys...)
+}
+
+// checkErased is needed because a deletion takes any 404 for gone, and something in front of the store can give one.
+func (s *Store) checkErased(ctx context.Context, c Cluster) error {
+	left, err := s.allKeys(ctx, c)
+	if err != nil {
+		return err
+	} else if len(left) > 0 {
+		return fmt.Errorf("the backup store still lists %d of the objects, such as %s: erase them again", len(left), left[0])
+	}
+	versions, err := s.allVersions(ctx, c)
+	if len(versions) > 0 {
+		return fmt.Errorf("the backup store still lists %d versions, such as one of %s: erase them again", len(versions), versions[0].key)
+	}
+	return err
+}
+
+// allKeys lists a cluster's backups and its archive, in order.
+func (s *Store) allKeys(ctx context.Context, c Cluster) ([]string, error) {
+	objects, err := s.list(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	archived, err := s.objects(ctx, c.archivePrefix())
+	maps.Copy(objects, archived)
+	return slices.Sorted(maps.Keys(objects)), err
+}
+
+func (s *Store) allVersions(ctx context.Context, c Cluster) ([]version, error) {
+	snapshots, err := s.versions(ctx, c.prefix(), anyKey)
+	if err != nil {
+		return nil, err
+	}
+	segments, err := s.versions(ctx, c.archivePrefix(), anyKey)
+	return append(snapshots, segments...), err
+}

@@ -43,9 +43,13 @@ func named(among []fault, name string) []fault {
 	return filter(among, func(f fault) bool { return f.name == name })
 }
 
-// runWith is Run, with only one kind of blow if any is named, or else with the named disaster.
 func runWith(blow string, seed uint64, trace io.Writer) Result {
-	return play(seed, trace, func(w *world) {
+	return play(seed, trace, scriptOf(blow))
+}
+
+// scriptOf strikes with only one kind of blow if any is named, or else with the named disaster.
+func scriptOf(blow string) func(*world) {
+	return func(w *world) {
 		if blow == wardensAlone {
 			w.tryWardens()
 			return
@@ -63,7 +67,7 @@ func runWith(blow string, seed uint64, trace io.Writer) Result {
 			w.blows = named(slices.Concat(blows, aimed), blow)
 		}
 		w.direct()
-	})
+	}
 }
 
 func runSeeds(blow string, from, n uint64) tally {

@@ -10,9 +10,9 @@ import (
 )
 
 func TestExplainNamesAnOverrideOnlyForTheVolumesThatOneGaveUp(t *testing.T) {
-	c := fleet.Cluster{Spec: fleet.Spec{Name: "a"}, Losses: fleet.Losses{{Volumes: []fleet.VolumeID{"a.1"}}}, Retired: []fleet.Retired{
+	c := fleet.Cluster{Spec: fleet.Spec{Name: "a"}, State: fleet.State{Losses: fleet.Losses{{Volumes: []fleet.VolumeID{"a.1"}}}, Retired: []fleet.Retired{
 		{Volume: "a.1", Keep: true}, {Volume: "a.2", Keep: true}, {Volume: "a.3", Keep: true, Why: "it holds the data of b.1"}, {Volume: "a.4"},
-	}}
+	}}}
 	ofFirstRelease := fleet.Certificate{Override: &fleet.Override{}, Case: fleet.Case{Witnesses: []fleet.Witness{{Volume: "a.2"}}}}
 	var out strings.Builder
 	new(globals).showSalvage(&out, c, []fleet.Certificate{ofFirstRelease})

@@ -136,7 +136,7 @@ func optionsOf(a message.Assessment, now time.Time) []planOption {
 	if awaited := plan.Awaited(a); len(awaited) > 0 {
 		wait.From = fmt.Sprintf("%d of %s, once back", b.Need, firstFew(awaited, len(awaited)))
 		wait.Keeps, wait.Loses = "every acknowledged write", "nothing; it stays down until then"
-		if c := a.Record; c.Generation != c.Opened && c.Opened != 0 && c.Origin.MinRevision != 0 {
+		if c := a.Record; c.Generation != c.Opened && c.Opened != 0 && c.Origin.Kind() == fleet.NewHistory {
 			// Waiting only finishes the override that began this generation.
 			wait.Keeps, wait.Loses = keeps(c.Origin.Committed.Index, c.Origin.Revision), "what the last override gave up"
 		}

@@ -67,9 +67,9 @@ func TestAPlanWaitsForTheMirrorOfAWipedVolume(t *testing.T) {
 }
 
 func TestAPlanSaysThatItsSurvivorLostADispute(t *testing.T) {
-	look := message.Assessment{Record: fleet.Cluster{Losses: fleet.Losses{
+	look := message.Assessment{Record: fleet.Cluster{State: fleet.State{Losses: fleet.Losses{
 		{Volumes: []fleet.VolumeID{"a.1", "a.2"}, Disputed: true, Chosen: "a.1"}, {Volumes: []fleet.VolumeID{"a.4"}},
-	}}}
+	}}}}
 	for source, lost := range map[fleet.VolumeID]bool{"a.1": false, "a.2": true, "a.4": false} {
 		look.Block = &fleet.Block{Source: source, Superseded: true}
 		require.Equal(t, lost, strings.Contains(optionsOf(look, time.Now())[1].Keeps, "lost a dispute"), source)

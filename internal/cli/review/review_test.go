@@ -47,8 +47,9 @@ func history(t *testing.T) api.History {
 	require.Nil(t, refusal)
 	return api.History{
 		Record: fleet.Cluster{
-			UID: "u", Spec: fleet.Spec{Name: "a"}, Generation: 3, Opened: 3, Phase: fleet.Open,
-			Openings: []fleet.OpenedAt{{Generation: 1}, {Generation: 2, At: noon.Add(9 * time.Second)}, {Generation: 3, At: noon.Add(2 * time.Hour)}},
+			UID:   "u",
+			Spec:  fleet.Spec{Name: "a"},
+			State: fleet.State{Generation: 3, Opened: 3, Phase: fleet.Open, Openings: []fleet.OpenedAt{{Generation: 1}, {Generation: 2, At: noon.Add(9 * time.Second)}, {Generation: 3, At: noon.Add(2 * time.Hour)}}},
 		},
 		Certificates: []fleet.Certificate{
 			{Generation: 1, Case: fleet.Case{UID: "u"}},

@@ -35,7 +35,8 @@ func (s *Server) keep(ctx context.Context, req message.KeepRequest) (given fleet
 			return false, refusal
 		}
 		choice.By, choice.At = rpc.Caller(ctx).Name, time.Now().UTC()
-		c.Phase, c.Override, given = fleet.Closing, &choice, choice
+		c.CloseForOverride(choice)
+		given = choice
 		return true, nil
 	}, aboutSource)
 	if err == nil {

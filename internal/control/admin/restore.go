@@ -180,7 +180,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		if err := check(*c, look); err != nil {
 			return false, err
 		}
-		c.Phase, c.Override = fleet.Closing, new(plan.Restore(*c, look.Block, made, reached, req, rpc.Caller(ctx).Name, time.Now().UTC()))
+		c.CloseForOverride(plan.Restore(*c, look.Block, made, reached, req, rpc.Caller(ctx).Name, time.Now().UTC()))
 		if n := len(stored.Eras); n > 0 {
 			c.Override.Block.LostRevisions = max(c.Override.Block.LostRevisions, plan.LostOfEra(*c, made.Revision, stored.Eras[n-1]))
 		}

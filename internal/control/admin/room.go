@@ -72,7 +72,7 @@ func checkRoomToRestore(c fleet.Cluster, view api.Overview, drained []fleet.Mach
 // unplaced reports whether a cluster waits for a machine: no two of its members share one. free are the live ones with room.
 func unplaced(c fleet.Cluster, state message.State, machines, free []api.MachineView) bool {
 	wanted := c.Spec.Members
-	if state == message.Recovering && (c.Override != nil || c.Origin.MinRevision != 0 && c.Phase == fleet.Opening) {
+	if state == message.Recovering && (c.Override != nil || c.Origin.Kind() == fleet.NewHistory && c.Phase == fleet.Opening) {
 		wanted = 2 // an override opens on so many
 	} else if state != message.Degraded {
 		return false

@@ -10,11 +10,11 @@ import (
 
 func TestWithNoBaseASalvageReadsTheMirrorsFromBeforeARebuildOfTheLedger(t *testing.T) {
 	of := func(g fleet.Generation) fleet.Identity { return fleet.Identity{Member: fleet.NewMemberID(g, 1)} }
-	c := fleet.Cluster{Generation: 1001, Opened: 1001, Mirrors: []fleet.Mirror{
+	c := fleet.Cluster{State: fleet.State{Generation: 1001, Opened: 1001, Mirrors: []fleet.Mirror{
 		{ID: "old", Of: of(1), State: fleet.Attaching},
 		{ID: "last", Of: of(1001), State: fleet.InForce},
 		{ID: "unfilled", Of: of(1001), State: fleet.Attaching},
-	}}
+	}}}
 	require.Empty(t, salvageable(c))
 	c.Blocked = &fleet.Block{}
 	require.Equal(t, c.Mirrors[:2], salvageable(c))

@@ -101,8 +101,8 @@ func TestWhatLimitsProgress(t *testing.T) {
 	view, pause := viewOf(map[message.State]int{message.Recovering: 1}, "z0"), &fleet.Pause{Until: noon.Add(time.Second)}
 	require.Contains(t, limitOf(view, fleet.Settings{Pause: &fleet.Pause{Until: noon}}), "nothing is queued", "that pause has expired")
 	require.Equal(t, "the fleet is paused", limitOf(view, fleet.Settings{Pause: pause}))
-	require.Contains(t, limitOf(view, fleet.Settings{}, fleet.Cluster{Spec: fleet.Spec{Name: "Recovering0"}, Pause: pause}), "is paused")
-	require.Contains(t, limitOf(view, fleet.Settings{}, fleet.Cluster{Override: new(fleet.Override)}), "the overrides")
+	require.Contains(t, limitOf(view, fleet.Settings{}, fleet.Cluster{Spec: fleet.Spec{Name: "Recovering0"}, State: fleet.State{Pause: pause}}), "is paused")
+	require.Contains(t, limitOf(view, fleet.Settings{}, fleet.Cluster{State: fleet.State{Override: new(fleet.Override)}}), "the overrides")
 	view.Waiting = map[string]int{"attach": 30, "start": 4}
 	require.Equal(t, "the queue for attach (30 waiting)", limitOf(view, fleet.Settings{}))
 	for i := range view.Machines {
@@ -113,7 +113,7 @@ func TestWhatLimitsProgress(t *testing.T) {
 }
 
 func clusterOn(name fleet.ClusterName, machines ...fleet.MachineID) fleet.Cluster {
-	c := fleet.Cluster{Spec: fleet.Spec{Name: name}, Opened: 1}
+	c := fleet.Cluster{Spec: fleet.Spec{Name: name}, State: fleet.State{Opened: 1}}
 	for i, machine := range machines {
 		c.Members = append(c.Members, fleet.Member{Volume: fleet.NewVolumeID(name, uint32(i)), Role: fleet.Voter, Machine: machine})
 	}

@@ -18,7 +18,7 @@ func TestAnUnconfirmedLedgerHoldsBackADecisionThatItsCacheCannotJudge(t *testing
 		defer cancel()
 		return s.awaitConfirmed(ctx, r)
 	}
-	was := Record{fleet.Cluster{Spec: fleet.Spec{Name: "a"}, Generation: 1}, 7}
+	was := Record{fleet.Cluster{Spec: fleet.Spec{Name: "a"}, State: fleet.State{Generation: 1}}, 7}
 	decision := was
 	decision.Generation++
 	require.ErrorContains(t, await(decision), "no old copy")

@@ -16,7 +16,7 @@ func noBase(fleet.Cluster, time.Time) (time.Time, bool) { return time.Time{}, fa
 // hourly returns an hourly schedule, a cluster that opened long ago, and one of its slots.
 func hourly() (*backupTurns, fleet.Cluster, time.Time) {
 	b := &backupTurns{Backups: Backups{Every: time.Hour}, running: map[fleet.ClusterUID]bool{}}
-	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, Phase: fleet.Open, Opened: 1, Openings: []fleet.OpenedAt{{}}}
+	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, State: fleet.State{Phase: fleet.Open, Opened: 1, Openings: []fleet.OpenedAt{{}}}}
 	return b, c, b.nextSlot("a", time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
 }
 
@@ -75,9 +75,9 @@ func TestASlowFailureDoesNotPutBackupsOffForHours(t *testing.T) {
 }
 
 func TestAMemberThatWaitsToBeReplacedIsBackedUpLast(t *testing.T) {
-	c := fleet.Cluster{Members: []fleet.Member{
+	c := fleet.Cluster{State: fleet.State{Members: []fleet.Member{
 		{Volume: "unsound", Evict: &fleet.Eviction{Unsound: true}}, {Volume: "leaving", Evict: &fleet.Eviction{}}, {Volume: "leader"}, {Volume: "follower"}, {Volume: "down"},
-	}}
+	}}}
 	var order []fleet.VolumeID
 	for _, m := range backupOrder(c, func(m fleet.Member) (bool, bool) { return m.Volume != "down", m.Volume == "leader" }) {
 		order = append(order, m.Volume)
@@ -119,7 +119,7 @@ func TestAHistoryThatBeganAgainGetsABaseAtOnceEvenInAnOutage(t *testing.T) {
 }
 
 func TestARecoveryAfterARebuildWantsASnapshotOnlyIfTheLastMayLeadNowhere(t *testing.T) {
-	c := fleet.Cluster{Generation: 1003, Opened: 1003, MinRevision: 1e12, Headroom: 1e12, Skipped: []fleet.Gap{{After: 2, Before: 1003}}}
+	c := fleet.Cluster{State: fleet.State{Generation: 1003, Opened: 1003, MinRevision: 1e12, Headroom: 1e12, Skipped: []fleet.Gap{{After: 2, Before: 1003}}}}
 	want := baseWant{}.after(c)
 	for g, met := range map[fleet.Generation]bool{1: false, 2: true, 1003: true} {
 		require.Equal(t, met, want.metBy(&fleet.Backup{Applied: fleet.Position{Term: g.FirstTerm()}, Revision: 20}, c), g)

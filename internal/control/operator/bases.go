@@ -23,7 +23,7 @@ func (w baseWant) after(c fleet.Cluster) baseWant {
 	switch o := c.Origin; {
 	case beganFromSnapshot(o): // which stands in
 		return baseWant{}
-	case o.FromArchive() || o.MinRevision != 0:
+	case o.FromArchive() || o.Kind() == fleet.NewHistory:
 		return baseWant{c.Opened, c.Opened}
 	case c.MinRevision != 0 || w.opened != 0: // a later recovery, or a rebuild of the ledger, may hide such a generation
 		return baseWant{c.Opened, w.began}

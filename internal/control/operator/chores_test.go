@@ -16,7 +16,7 @@ import (
 
 func TestAnIncidentHoldsChoresBackForAWhile(t *testing.T) {
 	var tracked troubles
-	began, record := time.Now(), fleet.Cluster{UID: "uid", Phase: fleet.Open, Opened: 1}
+	began, record := time.Now(), fleet.Cluster{UID: "uid", State: fleet.State{Phase: fleet.Open, Opened: 1}}
 	weigh := func(after time.Duration, serving int) [2]bool {
 		s := survey{voters: 3, serving: serving, absent: 3 - serving, silent: 3 - serving}
 		calm, steady := tracked.weigh(began.Add(after), []*ledger.Record{{Cluster: record}}, nil, func(fleet.Cluster) survey { return s })
@@ -50,9 +50,9 @@ func TestBackupsAreSpreadOverTheirPeriod(t *testing.T) {
 }
 
 func TestAReplacementThatWaitsForRoomTakesNoTurn(t *testing.T) {
-	c := fleet.Cluster{Spec: fleet.Spec{Members: 1}, Phase: fleet.Open, Members: []fleet.Member{
+	c := fleet.Cluster{Spec: fleet.Spec{Members: 1}, State: fleet.State{Phase: fleet.Open, Members: []fleet.Member{
 		{Role: fleet.Voter, Machine: "a", Evict: &fleet.Eviction{}}, {Role: fleet.Joining, Fresh: true},
-	}}
+	}}}
 	host := plan.Machine{Machine: scheduling.Machine{Capacity: 2}}
 	machines := map[fleet.MachineID]plan.Machine{"a": host, "b": host}
 	require.True(t, takesATurn(c, machines))
@@ -64,7 +64,7 @@ func TestAReplacementThatWaitsForRoomTakesNoTurn(t *testing.T) {
 }
 
 func TestReplacementsThatKeepFailingHoldUpOnlyRebalancing(t *testing.T) {
-	c := fleet.Cluster{Spec: fleet.Spec{Members: 1}, Phase: fleet.Open, Members: []fleet.Member{{Role: fleet.Voter, Evict: &fleet.Eviction{}}}}
+	c := fleet.Cluster{Spec: fleet.Spec{Members: 1}, State: fleet.State{Phase: fleet.Open, Members: []fleet.Member{{Role: fleet.Voter, Evict: &fleet.Eviction{}}}}}
 	after := func(failures int) disturbances {
 		c.Retired = slices.Repeat([]fleet.Retired{{Unwell: true, Unjoined: true}}, failures)
 		free := disturbances{left: 1}

@@ -28,6 +28,6 @@ func TestAPanicInThePlannerBlocksOnlyItsCluster(t *testing.T) {
 }
 
 func TestAHaltedClusterThatServesIsNotCalledBlocked(t *testing.T) {
-	seen := plan.Observation{Cluster: fleet.Cluster{Phase: fleet.Open}, Volumes: map[fleet.VolumeID]plan.Seen{"a.1": {Member: &message.MemberState{Proved: true}}}}
+	seen := plan.Observation{Cluster: fleet.Cluster{State: fleet.State{Phase: fleet.Open}}, Volumes: map[fleet.VolumeID]plan.Seen{"a.1": {Member: &message.MemberState{Proved: true}}}}
 	require.Nil(t, plan.Halt(seen, fleet.Refuse(fleet.Invalid, "a bug")).Record)
 }

@@ -29,7 +29,7 @@ func TestAnImportedSnapshotIsOfferedUntilTheClusterHasABackup(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, b.Key+".v1.json"), record, 0o600))
 		return &b
 	}
-	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a", Seed: put("imported", fleet.Generation(7).FirstTerm())}, Generation: 1, Opened: 1}
+	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a", Seed: put("imported", fleet.Generation(7).FirstTerm())}, State: fleet.State{Generation: 1, Opened: 1}}
 	offered := func() *fleet.Backup {
 		b, err := fallback(t.Context(), store, c, func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error) { return nil, nil })
 		require.NoError(t, err)
@@ -58,7 +58,7 @@ func TestARestoresSnapshotIsDroppedThoughARecoveryHasFollowedIt(t *testing.T) {
 	certified := func(g fleet.Generation, key string) fleet.Certificate {
 		return fleet.Certificate{Generation: g, Case: fleet.Case{UID: "uid"}, Origin: fleet.Origin{Backup: &fleet.Backup{Key: key}}}
 	}
-	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, Generation: 4, Opened: 4}
+	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, State: fleet.State{Generation: 4, Opened: 4}}
 	seeds := seedsOf(c, []fleet.Certificate{certified(2, "a/uid/own"), certified(3, "a/imported/restored"), {Generation: 4}, certified(5, "a/imported/unopened")})
 	require.Equal(t, []fleet.Backup{{Key: "a/imported/restored"}}, seeds)
 }

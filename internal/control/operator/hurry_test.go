@@ -15,7 +15,7 @@ import (
 
 // threeVoters has a voter on each of the machines a, b and c, and a mirror of the last on k. All have reported.
 func threeVoters(t *testing.T) (*hints, fleet.Cluster, func(machine fleet.MachineID, news api.VolumeHint)) {
-	h, c := testHints(t), fleet.Cluster{UID: "u", Generation: 1, Opened: 1, Phase: fleet.Open}
+	h, c := testHints(t), fleet.Cluster{UID: "u", State: fleet.State{Generation: 1, Opened: 1, Phase: fleet.Open}}
 	for i, machine := range []fleet.MachineID{"a", "b", "c"} {
 		c.Members = append(c.Members, fleet.Member{Volume: fleet.NewVolumeID("x", uint32(i)), ID: fleet.NewMemberID(1, uint32(i)), Role: fleet.Voter, Machine: machine})
 	}

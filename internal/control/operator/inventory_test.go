@@ -50,7 +50,7 @@ func TestAVolumeThatIsMissingFromAListingIsNotTherebyDestroyed(t *testing.T) {
 			return scheduling.Volume{ID: id, Version: 1, Status: scheduling.Available, Machine: "m"}
 		}
 		record := &ledger.Record{Cluster: fleet.Cluster{
-			Members: []fleet.Member{{Volume: "a.1"}, {Volume: "a.2"}, {Volume: "a.3"}, {Volume: "a.4", Fresh: true}}, Retired: []fleet.Retired{{Volume: "a.5"}},
+			State: fleet.State{Members: []fleet.Member{{Volume: "a.1"}, {Volume: "a.2"}, {Volume: "a.3"}, {Volume: "a.4", Fresh: true}}, Retired: []fleet.Retired{{Volume: "a.5"}}},
 		}}
 		scheduler := &listing{volumes: []scheduling.Volume{on("a.1"), on("a.3")}, unlisted: map[fleet.VolumeID]scheduling.Volume{"a.1": on("a.1"), "a.2": on("a.2")}}
 		in := newInventory(scheduler, slices.Values([]*ledger.Record{record}), func(fleet.ClusterName) {})

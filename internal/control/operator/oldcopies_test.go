@@ -52,7 +52,7 @@ func TestARetiredVolumesLogIsHeldAgainstTheRecoveryOfItsOwnGeneration(t *testing
 		"of this generation":      {4, second, plan.Likeness{}},
 	} {
 		old := fleet.Identity{UID: "uid", Volume: "a.1", Member: fleet.NewMemberID(c.of, 1)}
-		found, err := o.withCommit(t.Context(), fleet.Cluster{UID: "uid", Origin: c.origin}, "agent", old, plan.Likeness{Fault: c.want.Fault}, certificates)
+		found, err := o.withCommit(t.Context(), fleet.Cluster{UID: "uid", State: fleet.State{Origin: c.origin}}, "agent", old, plan.Likeness{Fault: c.want.Fault}, certificates)
 		require.NoError(t, err, name)
 		require.Equal(t, c.want, found, name)
 	}
@@ -74,7 +74,7 @@ func (a withoutDatabase) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestARetiredVolumesLogIsReadWithoutItsDatabaseOrManifest(t *testing.T) {
 	commit, o := fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: 13}, &Operator{}
-	c, named := fleet.Cluster{UID: "uid", Origin: fleet.Origin{After: 1}}, fleet.Identity{UID: "uid", Volume: "a.1", Member: fleet.NewMemberID(1, 1)}
+	c, named := fleet.Cluster{UID: "uid", State: fleet.State{Origin: fleet.Origin{After: 1}}}, fleet.Identity{UID: "uid", Volume: "a.1", Member: fleet.NewMemberID(1, 1)}
 	for name, lost := range map[string]struct {
 		old   fleet.Identity
 		fault *fleet.Refusal

@@ -16,7 +16,7 @@ import (
 
 func TestTheFirstMarkGoesOnlyWhereAnOlderClustersBackupsAre(t *testing.T) {
 	opened := func(ago time.Duration) []fleet.Cluster {
-		return []fleet.Cluster{{UID: "uid", Spec: fleet.Spec{Name: "a"}, Openings: []fleet.OpenedAt{{At: time.Now().Add(-ago)}}}}
+		return []fleet.Cluster{{UID: "uid", Spec: fleet.Spec{Name: "a"}, State: fleet.State{Openings: []fleet.OpenedAt{{At: time.Now().Add(-ago)}}}}}
 	}
 	for name, c := range map[string]struct {
 		clusters                []fleet.Cluster
@@ -52,7 +52,7 @@ func TestAYoungFleetOfTheFirstReleaseMarksNoMissingMount(t *testing.T) {
 	o.Backups.Every = time.Hour
 	var result error
 	// Its first backup may have come at any time in the period.
-	if o.mark(t.Context(), []fleet.Cluster{{UID: "uid", Spec: fleet.Spec{Name: "a"}, Openings: []fleet.OpenedAt{{At: time.Now().Add(-50 * time.Minute)}}}}, true) == nil {
+	if o.mark(t.Context(), []fleet.Cluster{{UID: "uid", Spec: fleet.Spec{Name: "a"}, State: fleet.State{Openings: []fleet.OpenedAt{{At: time.Now().Add(-50 * time.Minute)}}}}}, true) == nil {
 		result = errors.New("the mount point is marked")
 	}
 	known.Bug{Name: "an-upgrade-marked-a-missing-mount", Symptom: "is marked"}.Always(t, result)

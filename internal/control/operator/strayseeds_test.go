@@ -31,7 +31,7 @@ func TestTheSnapshotOfAnUnfinishedRestoreIsDeleted(t *testing.T) {
 	}
 	underWay, stray, namesakes := seed(1), seed(10), seed(30)
 	o := &Operator{backups: store}
-	c := fleet.Cluster{Spec: fleet.Spec{Name: "a"}, Openings: []fleet.OpenedAt{{At: now.Add(-20 * time.Hour)}}, Override: &fleet.Override{}}
+	c := fleet.Cluster{Spec: fleet.Spec{Name: "a"}, State: fleet.State{Openings: []fleet.OpenedAt{{At: now.Add(-20 * time.Hour)}}, Override: &fleet.Override{}}}
 	o.dropStraySeeds(t.Context(), c)
 	require.FileExists(t, stray, "the override may rest on it")
 

@@ -11,11 +11,11 @@ import (
 )
 
 func TestAClusterWhoseAgentsHangIsNotCalledRecovering(t *testing.T) {
-	c := fleet.Cluster{UID: "u", Generation: 1, Opened: 1, Phase: fleet.Open, Spec: fleet.Spec{Name: "a", Members: 3}, Members: []fleet.Member{
+	c := fleet.Cluster{UID: "u", State: fleet.State{Generation: 1, Opened: 1, Phase: fleet.Open, Members: []fleet.Member{
 		{ID: hinted, Volume: "a.1", Machine: "m", Role: fleet.Voter},
 		{ID: fleet.NewMemberID(1, 2), Volume: "a.2", Machine: "m2", Role: fleet.Voter},
 		{ID: fleet.NewMemberID(1, 3), Volume: "a.3", Machine: "m3", Role: fleet.Voter},
-	}}
+	}}, Spec: fleet.Spec{Name: "a", Members: 3}}
 	o := &Operator{hints: testHints(t)}
 	for _, silent := range []fleet.MachineID{"m2", "m3"} {
 		o.hints.take(silent, api.Report{Full: true}, true)
@@ -35,14 +35,14 @@ func TestAClusterWhoseAgentsHangIsNotCalledRecovering(t *testing.T) {
 
 func TestAClusterThatIsBeingDeletedIsNotCountedAsDown(t *testing.T) {
 	o := &Operator{hints: testHints(t)}
-	row := o.stateOf(fleet.Cluster{UID: "u", Generation: 1, Opened: 1, Phase: fleet.Closing, Deleting: true})
+	row := o.stateOf(fleet.Cluster{UID: "u", State: fleet.State{Generation: 1, Opened: 1, Phase: fleet.Closing, Deletion: fleet.Deletion{Deleting: true}}})
 	require.Equal(t, api.Counts{Clusters: 1, Deleting: 1}, api.Count([]message.Summary{row}))
 }
 
 func TestALoneVoterWithAFullMirrorIsNotCalledWritable(t *testing.T) {
-	c := fleet.Cluster{UID: "u", Generation: 1, Opened: 1, Phase: fleet.Open, Spec: fleet.Spec{Name: "a", Members: 3}, Members: []fleet.Member{
+	c := fleet.Cluster{UID: "u", State: fleet.State{Generation: 1, Opened: 1, Phase: fleet.Open, Members: []fleet.Member{
 		{ID: hinted, Volume: "a.1", Machine: "m", Role: fleet.Voter},
-	}}
+	}}, Spec: fleet.Spec{Name: "a", Members: 3}}
 	o := &Operator{hints: testHints(t)}
 	for full, want := range map[bool]message.State{false: message.Degraded, true: message.Recovering} {
 		h := hint(true, 5)

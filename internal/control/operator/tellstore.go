@@ -25,7 +25,7 @@ func (o *Operator) tellStore(ctx context.Context, was fleet.Cluster, next ledger
 		}
 	}
 	_, unrecorded := o.Scheduler.(orchestrator.Unrecorded)
-	if !unrecorded || next.Opened == was.Opened || was.Opened != 0 && next.Origin.MinRevision == 0 {
+	if !unrecorded || next.Opened == was.Opened || was.Opened != 0 && next.Origin.Kind() == fleet.SameHistory {
 		return nil
 	}
 	if err := o.backups.PutRecordCopy(ctx, o.store.CopyOf(next)); err != nil {

@@ -42,7 +42,7 @@ func TestClustersThatTakeWritesLeaveRoomForThoseThatAreDown(t *testing.T) {
 		h := testHints(t)
 		h.o.hints = h
 		takeAll(t, h.o.crew.turns, routineLooks, admission.Repair)
-		c := fleet.Cluster{Phase: fleet.Open, Opened: 1, Members: []fleet.Member{{Volume: "a.1", ID: 1, Machine: "m", Role: fleet.Voter}}}
+		c := fleet.Cluster{State: fleet.State{Phase: fleet.Open, Opened: 1, Members: []fleet.Member{{Volume: "a.1", ID: 1, Machine: "m", Role: fleet.Voter}}}}
 		w, left := newWorker(h.o, "a"), false
 		go func() {
 			_, ok := w.awaitTurn(t.Context(), c, false)
@@ -76,11 +76,11 @@ func TestLooksGoInOrderOfNeed(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		wait("degraded", fleet.Cluster{Phase: fleet.Open}, time.Hour)
-		wait("gathering", fleet.Cluster{Phase: fleet.Open}, time.Hour)
-		wait("new", fleet.Cluster{Phase: fleet.Opening}, 0)
-		wait("old", fleet.Cluster{Phase: fleet.Closing}, time.Second)
-		wait("important", fleet.Cluster{Phase: fleet.Opening, Spec: fleet.Spec{Priority: 1}}, 0)
+		wait("degraded", fleet.Cluster{State: fleet.State{Phase: fleet.Open}}, time.Hour)
+		wait("gathering", fleet.Cluster{State: fleet.State{Phase: fleet.Open}}, time.Hour)
+		wait("new", fleet.Cluster{State: fleet.State{Phase: fleet.Opening}}, 0)
+		wait("old", fleet.Cluster{State: fleet.State{Phase: fleet.Closing}}, time.Second)
+		wait("important", fleet.Cluster{State: fleet.State{Phase: fleet.Opening}, Spec: fleet.Spec{Priority: 1}}, 0)
 		last.end()
 		synctest.Wait()
 		require.Equal(t, []string{"important", "old", "new", "gathering"}, order)

@@ -41,7 +41,7 @@ func TestAnOlderBackupIsOfferedIfTheNewestRecordCannotBeRead(t *testing.T) {
 	require.ErrorIs(t, err, backup.ErrSomeUnread)
 	require.Equal(t, []fleet.Backup{older}, rest)
 
-	o, c := &Operator{backups: store}, fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, Generation: 1, Opened: 1}
+	o, c := &Operator{backups: store}, fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, State: fleet.State{Generation: 1, Opened: 1}}
 	offered := new(lookups).newest.get(t.Context(), c, patience{usual: lookupTimeout}, o.fallback)
 	require.Error(t, offered.err, "a person must hear that there may be a fresher one")
 	require.Equal(t, &older, offered.found)
@@ -74,7 +74,7 @@ func TestWhatAnEarlierOutageFoundIsOfferedOnlyWhileItIsTheBest(t *testing.T) {
 	for _, since := range []string{"more backups", "a pruning", "damage", "an override", "only the unread one"} {
 		t.Run(since, func(t *testing.T) {
 			dir, store, put := storeOfSnapshots(t)
-			o, c := &Operator{backups: store}, fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, Generation: 1, Opened: 1}
+			o, c := &Operator{backups: store}, fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, State: fleet.State{Generation: 1, Opened: 1}}
 			var l lookup[fleet.Backup]
 			oldest, earlier := put(5), put(10)
 			require.Equal(t, &earlier, l.get(t.Context(), c, patience{usual: lookupTimeout}, o.fallback).found)

@@ -32,7 +32,7 @@ func TestARestoresSnapshotComesBeforeWhatItGaveUp(t *testing.T) {
 		"a recovery that has not opened": {3, 2, fleet.Origin{Log: fleet.LogAt(at(2, 50))}, false},
 		"an override from a survivor":    {3, 3, fleet.Origin{Log: fleet.LogAt(at(2, 50)), MinRevision: leapedTo + RevisionLeap}, true},
 	} {
-		c := fleet.Cluster{Spec: fleet.Spec{Seed: &imported}, Generation: since.generation, Opened: since.opened, Origin: since.origin, MinRevision: max(leapedTo, since.origin.MinRevision)}
+		c := fleet.Cluster{Spec: fleet.Spec{Seed: &imported}, State: fleet.State{Generation: since.generation, Opened: since.opened, Origin: since.origin, MinRevision: max(leapedTo, since.origin.MinRevision)}}
 		require.Equal(t, want, Fallback(c, certificates, givenUp, imports), name)
 		require.Equal(t, want, Fallback(c, certificates, nil, imports), name)
 		require.Equal(t, since.superseded, Superseded(*want, c.Opened, c.MinRevision), name)
@@ -44,7 +44,7 @@ func TestARestoresSnapshotComesBeforeWhatItGaveUp(t *testing.T) {
 		require.Equal(t, givenUp, Fallback(c, certificates, givenUp, imports[:1]), "%s: it is not in the store", name)
 	}
 
-	back := fleet.Cluster{Generation: 3, Opened: 3, Origin: fleet.Origin{Log: fleet.LogAt(at(1, 45)), MinRevision: leapedTo + RevisionLeap}}
+	back := fleet.Cluster{State: fleet.State{Generation: 3, Opened: 3, Origin: fleet.Origin{Log: fleet.LogAt(at(1, 45)), MinRevision: leapedTo + RevisionLeap}}}
 	require.Equal(t, givenUp, Fallback(back, certificates, givenUp, imports), "an override has gone back to what the restore gave up")
 }
 
@@ -54,7 +54,7 @@ func TestAHistoryBeganWithWhatItsSourceMadeOfASnapshot(t *testing.T) {
 	}
 	seed, opened := fleet.Backup{Key: "restored", Applied: at(1, 33), Revision: 10}, time.Unix(100, 0)
 	restore := fleet.Origin{Backup: &seed, MinRevision: RevisionLeap, Revoke: fleet.Revocation{UpTo: time.Minute, After: 1}}
-	c := fleet.Cluster{Generation: 2, Opened: 2, Origin: restore, MinRevision: RevisionLeap, Openings: []fleet.OpenedAt{{Generation: 2, At: opened}}}
+	c := fleet.Cluster{State: fleet.State{Generation: 2, Opened: 2, Origin: restore, MinRevision: RevisionLeap, Openings: []fleet.OpenedAt{{Generation: 2, At: opened}}}}
 	want := &fleet.Backup{Key: "restored", Applied: at(2, 34), Revision: RevisionLeap, At: opened, Became: fleet.Beginning{Generation: 2, MinRevision: RevisionLeap, Revoke: restore.Revoke}}
 	require.Equal(t, want, Began(c, nil, []fleet.Backup{seed}))
 	require.Nil(t, Began(c, nil, nil), "it is not in the store")

@@ -45,7 +45,7 @@ func Judge(c fleet.Case) Verdict {
 	}
 	have.addUnconfirmed(c)
 	copies := slices.Clone(have.logs)
-	if have.addOlder(c); c.Archive != nil && (c.Earlier == nil || c.Earlier.MinRevision == 0) {
+	if have.addOlder(c); c.Archive != nil && (c.Earlier == nil || c.Earlier.Kind() == fleet.SameHistory) {
 		have.archived = c.Archive.Last
 	}
 	var committed fleet.Position
@@ -143,7 +143,7 @@ func weighAgain(c fleet.Case, copies []Copy, have material, committed fleet.Posi
 			Why: fmt.Sprintf("generation %d never opened, and %s holds all that it began with", c.Closing, source),
 		}
 	}
-	if earlier.MinRevision != 0 {
+	if earlier.Kind() == fleet.NewHistory {
 		return Weight{Need: 1, Why: fmt.Sprintf("no sound volume holds what the override chose, to %v", earlier.Log.Last)}
 	}
 	committed = higher(committed, earlier.Committed)
@@ -200,7 +200,7 @@ func failureOf(w fleet.Witness) *fleet.Refusal {
 }
 
 // overridden reports whether the generation that was abandoned began from an override.
-func overridden(c fleet.Case) bool { return c.Earlier != nil && c.Earlier.MinRevision != 0 }
+func overridden(c fleet.Case) bool { return c.Earlier != nil && c.Earlier.Kind() == fleet.NewHistory }
 
 // floorOf is a member's floor in the generation that last opened.
 func floorOf(c fleet.Case, member fleet.MemberID) fleet.Floor {

@@ -44,7 +44,7 @@ func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
 		d := source.base.Disk
 		b.Source, b.Altered, b.Superseded, d.Log = source.base.Volume, source == all.altered, source == all.superseded, source.log
 		b.Guaranteed, b.GuaranteedRevision = Guarantee(d, marks)
-		if e := c.Earlier; e != nil && e.MinRevision != 0 && d.Commit.Term.Generation() > c.Opened {
+		if e := c.Earlier; e != nil && e.Kind() == fleet.NewHistory && d.Commit.Term.Generation() > c.Opened {
 			// It has been rebuilt on an earlier override, and its indexes and revisions run past that loss.
 			b.Guaranteed, b.GuaranteedRevision = e.Committed, e.Revision
 		}

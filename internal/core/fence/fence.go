@@ -82,7 +82,7 @@ func ByWardens(inReach bool) Fence {
 // that last did. The gates of a generation that never opened were never open.
 func (c Case) fencedBefore() bool {
 	r := c.Cluster
-	certified := len(r.Origin.Memberships) > 0 || r.Origin.MinRevision != 0
+	certified := len(r.Origin.Memberships) > 0 || r.Origin.Kind() == fleet.NewHistory
 	return r.Opened == 0 || r.Generation != r.Opened && certified
 }
 

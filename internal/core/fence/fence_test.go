@@ -11,7 +11,7 @@ import (
 // closed builds a case from one letter a member: v for a voter, e for one that is evicted, l for a
 // learner. A capital is sealed.
 func closed(members string, changes ...func(*Case)) Case {
-	c := Case{Cluster: fleet.Cluster{Generation: 1, Opened: 1, Phase: fleet.Closing}, Clocks: fleet.ClocksRun, Wardens: true}
+	c := Case{Cluster: fleet.Cluster{State: fleet.State{Generation: 1, Opened: 1, Phase: fleet.Closing}}, Clocks: fleet.ClocksRun, Wardens: true}
 	for i, letter := range members {
 		m := fleet.Member{Volume: fleet.NewVolumeID("c", uint32(i)), Role: fleet.Voter}
 		switch letter {
@@ -44,7 +44,7 @@ func TestRule11(t *testing.T) {
 		Case
 		want Kind
 	}{
-		"nothing is known":                      {Case{Cluster: fleet.Cluster{Generation: 1, Opened: 1}}, NeedsWord},
+		"nothing is known":                      {Case{Cluster: fleet.Cluster{State: fleet.State{Generation: 1, Opened: 1}}}, NeedsWord},
 		"a majority is sealed":                  {closed("VVv"), Holds},
 		"the last voter is never removed":       {closed("EL", changing, mayStop), Holds},
 		"a majority needs no clock":             {closed("VVVvv", mayStop), Holds},

@@ -39,6 +39,24 @@ type Origin struct {
 	Unwaited bool `json:"unwaited,omitzero"`
 }
 
+// OriginKind says how a generation's revisions relate to those that clients saw before it.
+type OriginKind uint8
+
+const (
+	// SameHistory goes on from every acknowledged write, or is the first history of its name.
+	SameHistory OriginKind = iota
+	// NewHistory starts above every earlier revision. It is an override's, or that of a new cluster that reuses a name.
+	NewHistory
+)
+
+// Kind is the one place that reads the kind from the stored fields, which old certificates have too.
+func (o Origin) Kind() OriginKind {
+	if o.MinRevision != 0 {
+		return NewHistory
+	}
+	return SameHistory
+}
+
 // OriginAfter returns what a cluster went on from when its generation g ended, or zero if no certificate says.
 // Of several, all but the last were abandoned.
 func OriginAfter(uid ClusterUID, g Generation, certificates []Certificate) (last Origin) {

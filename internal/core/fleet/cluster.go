@@ -48,28 +48,25 @@ func (t Tuning) Fresh() Tuning {
 	return t
 }
 
-// Phase is where a generation is in its life.
-type Phase string
-
-// A cluster begins in generation 0, Closing: its first generation is a recovery from nothing.
-const (
-	Opening Phase = "Opening" // decided, with its gates shut
-	Open    Phase = "Open"
-	Closing Phase = "Closing" // gets no permit or membership change
-)
-
 // Cluster is a cluster's record in the ledger. Every write to it is a compare-and-swap.
+//
+// The parts are embedded, so the stored JSON is flat, as every release reads it. Cluster must have no
+// UnmarshalJSON: the ledger finds a later release's fields by strict decoding, which does not reach through one.
 type Cluster struct {
-	UID        ClusterUID `json:"uid"`
-	Spec       Spec       `json:"spec"`
+	UID  ClusterUID `json:"uid"`
+	Spec Spec       `json:"spec"`
+	State
+	Status
+}
+
+// State is what has been decided about a cluster. Only the methods in transitions.go change its phase.
+type State struct {
 	Generation Generation `json:"generation"`
 	Phase      Phase      `json:"phase"`
 	// Opened is the last generation that clients could see. Only its volumes are evidence.
 	Opened Generation `json:"opened"`
 	// Openings says when the last few generations opened.
 	Openings []OpenedAt `json:"openings,omitempty"`
-	// Outages are the last few times that no member served, for people too.
-	Outages []Outage `json:"outages,omitempty"`
 	// Origin is what the newest certificate decided.
 	Origin  Origin    `json:"origin,omitzero"`
 	Members []Member  `json:"members"`
@@ -93,8 +90,6 @@ type Cluster struct {
 	FenceThrough Generation `json:"fenceThrough,omitempty"`
 	// Losses are what its overrides gave up.
 	Losses Losses `json:"losses,omitempty"`
-	// Guessed is set from a rebuild that may have missed an override, until a generation has opened.
-	Guessed bool `json:"guessed,omitempty"`
 	// SkipTo is the least that the next generation may be. A rebuild sets it above any that it may have missed.
 	SkipTo Generation `json:"skipTo,omitempty"`
 	// Skipped are the generations that rebuilds showed never to have opened, and may have missed.
@@ -109,12 +104,6 @@ type Cluster struct {
 	Proposal *Proposal `json:"proposal,omitempty"`
 	// Override is a data-loss override that has not been carried out yet.
 	Override *Override `json:"override,omitempty"`
-	// Blocked is why the cluster waits, for people. No step depends on it.
-	Blocked *Block `json:"blocked,omitempty"`
-	// DownSince is when the quorum was first missed, if the cluster has since been blocked or closed, or is paused.
-	// In a dispute it is when the cluster stopped answering.
-	// It too is only for people.
-	DownSince time.Time `json:"downSince,omitzero"`
 	// Verified are the members whose hashes were last found equal.
 	Verified []MemberID `json:"verified,omitempty"`
 	// Dispute says how copies that are each sound were found to differ. No member answers clients, and
@@ -126,17 +115,43 @@ type Cluster struct {
 	// cluster's state (rule 16). Only an override or a deletion goes on meanwhile.
 	Unproved *Block `json:"unproved,omitempty"`
 	// Pause stops all work on the cluster.
-	Pause    *Pause `json:"pause,omitempty"`
-	Deleting bool   `json:"deleting,omitempty"`
-	// Fenced is set once enough members of a cluster that is being deleted are sealed.
-	Fenced bool `json:"fenced,omitempty"`
-	// ConfirmedStopped is the word of the person who deletes it that the others are off.
-	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
+	Pause *Pause `json:"pause,omitempty"`
+	Recovery
+	Deletion
 }
 
-// NewCluster returns the record of a cluster that has yet to be created.
-func NewCluster(uid ClusterUID, spec Spec) Cluster {
-	return Cluster{UID: uid, Spec: spec, Phase: Closing}
+// Status is what people are told about a cluster. No safety rule rests on it.
+type Status struct {
+	// Blocked is why the cluster waits.
+	Blocked *Block `json:"blocked,omitempty"`
+	// DownSince is when the quorum was first missed, if the cluster has since been blocked or closed, or is paused.
+	// In a dispute it is when the cluster stopped answering.
+	DownSince time.Time `json:"downSince,omitzero"`
+	// Outages are the last few times that no member served.
+	Outages []Outage `json:"outages,omitempty"`
+}
+
+// Recovery is what is known only until a generation opens. Each member's Findings are part of it.
+type Recovery struct {
+	// Guessed is set by a rebuild of the ledger that may have missed an override.
+	Guessed bool `json:"guessed,omitempty"`
+}
+
+// Findings are what a recovery has learnt about one member. They end with it.
+type Findings struct {
+	// Short is set if its own mirror was seen to hold more than its volume.
+	Short bool `json:"short,omitempty"`
+	// Failed is the last generation that it failed to begin as the source.
+	Failed Generation `json:"failed,omitempty"`
+}
+
+// Deletion is how far a cluster's deletion has come. It is zero until a person orders one.
+type Deletion struct {
+	Deleting bool `json:"deleting,omitempty"`
+	// Fenced is set once enough members are sealed.
+	Fenced bool `json:"fenced,omitempty"`
+	// ConfirmedStopped is the person's word that the other members are off.
+	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
 }
 
 // Role is a member's part in the current generation, as last confirmed by a leader.
@@ -167,10 +182,7 @@ type Member struct {
 	Machine MachineID `json:"machine,omitempty"`
 	Address Address   `json:"address,omitzero"`
 	Starts  Starts    `json:"starts,omitempty"`
-	// Short is set, until another generation opens, if its own mirror was seen to hold more than its volume.
-	Short bool `json:"short,omitempty"`
-	// Failed is the last generation that it failed to begin as the source, until one opens.
-	Failed Generation `json:"failed,omitempty"`
+	Findings
 	// CutOff is the last time that a leader was moved for its sake.
 	CutOff CutOff `json:"cutOff,omitzero"`
 	// Evict asks for the member to be replaced.

@@ -34,7 +34,7 @@ type Loss struct {
 func (l Loss) For(last Position, certificates []Certificate) Loss {
 	g := last.Term.Generation()
 	for _, c := range certificates {
-		lossless := c.Override == nil && c.Origin.MinRevision == 0 // one that repeats an override has only its revision
+		lossless := c.Override == nil && c.Origin.Kind() == SameHistory // one that repeats an override has only its revision
 		if lossless && c.Case.Opened == g && c.Origin.Log.Last.Index != 0 && c.Origin.Log.Last.Term.Generation() <= g {
 			l.Recovered = c.Origin.Log
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 func TestAClusterOwnsItsDataUntilItIsDeleted(t *testing.T) {
-	c := Cluster{UID: "uid", Spec: Spec{Name: "a"}, Namesakes: []ClusterUID{"later"}}
+	c := Cluster{UID: "uid", Spec: Spec{Name: "a"}, State: State{Namesakes: []ClusterUID{"later"}}}
 	require.True(t, c.MayOwn("uid"))
 	require.False(t, c.MayOwn("earlier"))
 	c.Deleting = true

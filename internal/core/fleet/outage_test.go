@@ -38,7 +38,7 @@ func TestAnOutageIsWhenNoVoterServed(t *testing.T) {
 }
 
 func TestEachOutageIsRecordedOnce(t *testing.T) {
-	c := Cluster{Opened: 2}
+	c := Cluster{State: State{Opened: 2}}
 	for _, s := range []Span{{}, span(10, 0), span(10, 12), span(100, 200), span(101, 202), span(300, 310)} {
 		c.NoteOutage(s)
 	}

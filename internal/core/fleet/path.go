@@ -22,7 +22,7 @@ func (c Certificate) Path() Path {
 	switch {
 	case c.Case.Opened == 0:
 		return Created
-	case c.Origin.MinRevision != 0:
+	case c.Origin.Kind() == NewHistory:
 		return Overridden
 	case c.Origin.FromArchive():
 		return FromArchive

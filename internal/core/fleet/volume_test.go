@@ -15,7 +15,7 @@ func TestNamesakesShareNoVolume(t *testing.T) {
 		require.Equal(t, []any{short, ClusterName("shop-12"), uint32(3)}, []any{v.Short(), v.Cluster(), v.Serial()})
 	}
 
-	c := Cluster{UID: "second", Members: []Member{{Volume: "shop-12.1"}, {Volume: second}}}
+	c := Cluster{UID: "second", State: State{Members: []Member{{Volume: "shop-12.1"}, {Volume: second}}}}
 	for typed, meant := range map[VolumeID]VolumeID{short: second, second: second, first: first, "shop-12.1": "shop-12.1", "shop-12.9": "shop-12.9"} {
 		require.Equal(t, meant, c.Resolve(typed))
 	}

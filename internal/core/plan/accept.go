@@ -31,7 +31,7 @@ func Accept(c *fleet.Cluster, look message.Assessment, req message.OverrideReque
 	if amends && next.ConfirmedStopped == given.ConfirmedStopped && next.RevokeLeases == given.RevokeLeases {
 		return false, nil
 	}
-	c.Phase, c.Override = fleet.Closing, &next
+	c.CloseForOverride(next)
 	return true, nil
 }
 

@@ -102,7 +102,7 @@ func (p *planner) recall(source fleet.VolumeID) {
 		return
 	}
 	r := p.next.Retired[i]
-	m := fleet.Member{Volume: source, Short: true, Unwanted: r.Unwanted, Failed: r.Failed} // it is a base, and no evidence
+	m := fleet.Member{Volume: source, Findings: fleet.Findings{Short: true, Failed: r.Failed}, Unwanted: r.Unwanted} // it is a base, and no evidence
 	p.renumber(&m)
 	p.next.Members, p.next.Retired = append(p.next.Members, m), slices.Delete(p.next.Retired, i, i+1)
 }
@@ -147,16 +147,15 @@ func (p *planner) noteVoters(source fleet.VolumeID, sound bool) {
 // decide begins the next generation (rule 5).
 func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override *fleet.Override) {
 	old, next := p.Cluster, &p.next
-	next.Generation, next.Phase, next.Proposal, next.Override = old.NextGeneration(), fleet.Opening, nil, nil
-	next.Unproved, next.SkipTo = nil, 0
+	next.Begin()
 	// Other volumes can rejoin only if the source's history carries on unchanged.
-	carriesOn := origin.MinRevision == 0 && origin.Log.Last.Index > 0
+	carriesOn := origin.Kind() == fleet.SameHistory && origin.Log.Last.Index > 0
 	problems := evidence.Judge(c).Problems
 	if origin.Backup != nil {
 		origin.Source = ""
 	}
 	origin.Bytes, origin.Unwaited = p.bytesOf(origin), old.Guessed && origin.Revoke != fleet.Revocation{}
-	origin.After, next.Lineage, next.VotersChanged = old.Opened, 0, 0
+	origin.After = old.Opened
 	for _, m := range old.Members {
 		if !carriesOn && m.Volume != origin.Source {
 			p.retire(m, why, old.Unproved != nil || old.Opened != 0 && !m.Fresh && (override != nil || m.Former != 0))
@@ -193,7 +192,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	source := next.Member(origin.Source)
 	source.Role, source.Evict = fleet.Voter, nil
 	next.Origin, next.MinRevision, p.out.Steps = origin, max(old.MinRevision, origin.MinRevision), nil
-	if origin.MinRevision != 0 {
+	if origin.Kind() == fleet.NewHistory {
 		next.ClearedBy = 0 // its log is new
 		next.Headroom = 0
 	}

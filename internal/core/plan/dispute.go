@@ -168,7 +168,7 @@ func (p *planner) alarmIsRight(quorum message.MemberState) bool {
 	return p.Cluster.Dispute == "" || p.setAlarm(quorum, !p.endsDispute())
 }
 
-func (p *planner) endsDispute() bool { return p.Cluster.Origin.MinRevision != 0 }
+func (p *planner) endsDispute() bool { return p.Cluster.Origin.Kind() == fleet.NewHistory }
 
 // setAlarm raises or clears the alarm, and reports whether that was done already.
 func (p *planner) setAlarm(quorum message.MemberState, raised bool) bool {

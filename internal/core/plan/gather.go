@@ -226,7 +226,8 @@ func (p *planner) placeAtHand() {
 
 // close ends the generation (rule 2). The seals follow once the ledger has taken that.
 func (p *planner) close(why string) {
-	p.next.Phase, p.out.Steps = fleet.Closing, nil
+	p.next.Close()
+	p.out.Steps = nil
 	p.takeTestimony(p.Cluster.Generation)
 	p.placeAtHand()
 	p.conclude("%s, so generation %d closes.", why, p.Cluster.Generation)

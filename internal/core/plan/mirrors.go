@@ -201,7 +201,7 @@ func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
 // mirrorSource gives the source of a generation that is being decided its mirror, if it may open on one,
 // and strikes off the closed generation's that never came into force, can give no tail and are not kept for a salvage.
 func (p *planner) mirrorSource(source fleet.Member) {
-	if p.next.Origin.MinRevision == 0 {
+	if p.next.Origin.Kind() == fleet.SameHistory {
 		p.noteOutrun(p.evidence())
 	} else {
 		p.keepUnconfirmed()
@@ -223,13 +223,13 @@ func (p *planner) mirrorSource(source fleet.Member) {
 func (p *planner) mayJoinBase(mirror fleet.Mirror) bool {
 	c := p.Cluster
 	unconfirmed := mirror.State == fleet.Attaching && mirror.Of.Generation() == c.Opened && p.mayBeInForce(mirror)
-	return unconfirmed && p.next.Origin.MinRevision == 0 || c.OldUnconfirmed(mirror)
+	return unconfirmed && p.next.Origin.Kind() == fleet.SameHistory || c.OldUnconfirmed(mirror)
 }
 
 // opensAlone reports whether an opening generation may open on its source and a mirror (rule 15). A new
 // cluster has no older base, and nor has one that an override began.
 func opensAlone(c fleet.Cluster) bool {
-	return c.Opened != 0 && !c.Guessed && c.Origin.MinRevision == 0 && c.Origin.Backup == nil
+	return c.Opened != 0 && !c.Guessed && c.Origin.Kind() == fleet.SameHistory && c.Origin.Backup == nil
 }
 
 // covered reports whether the mirrors that a change of membership needs are in force, and has them

@@ -125,7 +125,7 @@ func (p *planner) spares(r fleet.Retired) bool {
 // keeps every volume but those that the record calls fresh, and nothing compares a copy from before it.
 func (p *planner) holdsMore(r fleet.Retired) bool {
 	found := p.Volumes[r.Volume].Likeness
-	return !r.Deleting && !p.Cluster.Deleting && found != nil && found.Next.After != 0 && (found.Next.MinRevision == 0 || r.Fresh) &&
+	return !r.Deleting && !p.Cluster.Deleting && found != nil && found.Next.After != 0 && (found.Next.Kind() == fleet.SameHistory || r.Fresh) &&
 		!found.Next.Log.Holds(found.Commit)
 }
 

@@ -3,7 +3,6 @@ package plan
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
@@ -140,17 +139,15 @@ func (p *planner) open(quorum message.MemberState) {
 	if p.endsDispute() {
 		p.next.Dispute = ""
 	}
-	p.next.Phase, p.next.Opened, p.next.DownSince = fleet.Open, p.Cluster.Generation, time.Time{}
-	p.next.Guessed, p.next.Losses = false, p.next.Losses.With(p.Cluster.Opened, quorum.Kept)
-	p.next.NoteOpening(p.Now)
+	p.next.Open(p.Now)
+	p.next.Losses = p.next.Losses.With(p.Cluster.Opened, quorum.Kept)
 	p.noteCleared(quorum)
-	for i, m := range p.next.Members {
+	for _, m := range p.next.Members {
 		// Even one that has time left on a lease must hear that this generation has opened.
-		if p.next.Members[i].Short, p.next.Members[i].Failed = false, 0; m.Role == fleet.Voter && p.Volumes[m.Volume].booted() {
+		if m.Role == fleet.Voter && p.Volumes[m.Volume].booted() {
 			p.do(m.Volume, admission.Down, Step{Renew: true})
 		}
 	}
-	p.forgiveRetired()
 	p.conclude("Generation %d opens.", p.Cluster.Generation)
 }
 

@@ -13,7 +13,7 @@ import (
 
 func TestAnOrderToReplaceOutlastsAVolumesRecall(t *testing.T) {
 	m := fleet.Member{Volume: "a.1", ID: fleet.NewMemberID(1, 1), Unwanted: "a suspect disk"}
-	p := &planner{next: fleet.Cluster{Generation: 2, Members: []fleet.Member{m}}}
+	p := &planner{next: fleet.Cluster{State: fleet.State{Generation: 2, Members: []fleet.Member{m}}}}
 	p.retire(m, "it is out of reach", false)
 	p.recall(m.Volume)
 	require.Equal(t, m.Unwanted, p.next.Member(m.Volume).Unwanted)

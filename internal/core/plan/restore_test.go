@@ -12,7 +12,7 @@ import (
 )
 
 func TestAGenerationThatIsBlockedBeforeItOpensCanBeRestored(t *testing.T) {
-	c := fleet.Cluster{Phase: fleet.Opening, Opened: 1, Generation: 2}
+	c := fleet.Cluster{State: fleet.State{Phase: fleet.Opening, Opened: 1, Generation: 2}}
 	require.NotNil(t, MayRestore(c, message.Assessment{Record: c}, true), "it is on its way")
 	look := message.Assessment{Record: c, Block: &fleet.Block{}}
 	require.Nil(t, MayRestore(c, look, true))
@@ -21,7 +21,7 @@ func TestAGenerationThatIsBlockedBeforeItOpensCanBeRestored(t *testing.T) {
 }
 
 func TestARestoreDoesNotCountAnEarlierLeapAsLoss(t *testing.T) {
-	c := fleet.Cluster{MinRevision: 10 + evidence.RevisionLeap}
+	c := fleet.Cluster{State: fleet.State{MinRevision: 10 + evidence.RevisionLeap}}
 	lost := func(to, reached fleet.Revision) int64 {
 		return Restore(c, nil, fleet.Backup{Revision: to}, reached, message.RestoreRequest{}, "dana", time.Time{}).Block.LostRevisions
 	}

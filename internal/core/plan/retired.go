@@ -97,7 +97,8 @@ func (p *planner) holdsNamesake(v fleet.VolumeID) bool {
 // member can answer a client (rule 11): it is all that keeps the name from being used again.
 func (p *planner) deleteCluster() {
 	c := p.Cluster
-	p.out.Verdict, p.next.Phase, p.next.Override = Repair, fleet.Closing, nil
+	p.next.CloseForDeletion()
+	p.out.Verdict = Repair
 	if len(c.Members) > 0 {
 		if c.Generation > 0 && !p.takeTestimony(c.Generation) {
 			p.conclude("The cluster is being deleted, and its members are being sealed.")

@@ -42,7 +42,7 @@ func TestSeatsFillARackToItsLastVolume(t *testing.T) {
 
 	var waiting []fleet.Cluster
 	for _, s := range seats {
-		waiting = append(waiting, fleet.Cluster{Seats: s})
+		waiting = append(waiting, fleet.Cluster{State: fleet.State{Seats: s}})
 	}
 	late := Seat([]fleet.Spec{{Name: "late", Members: 3, Layout: []string{"z0r0", "z1", "z2"}}}, waiting, machines)["late"]
 	require.Empty(t, late[0], "seats that are not taken yet count")

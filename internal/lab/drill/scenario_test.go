@@ -117,7 +117,7 @@ func TestQuorumLossIsJudgedFromWhatWasInjected(t *testing.T) {
 }
 
 func TestRecoveryPhases(t *testing.T) {
-	r := fleet.Cluster{Generation: 1, Opened: 1, Phase: fleet.Open, Members: []fleet.Member{{Volume: "a.1", Role: fleet.Voter}, {Volume: "a.2", Role: fleet.Voter}}}
+	r := fleet.Cluster{State: fleet.State{Generation: 1, Opened: 1, Phase: fleet.Open, Members: []fleet.Member{{Volume: "a.1", Role: fleet.Voter}, {Volume: "a.2", Role: fleet.Voter}}}}
 	var disk volume.Manifest
 	for _, c := range []struct {
 		want    Phase

@@ -153,7 +153,7 @@ func (w *world) rewritten(c *contents, req message.RewriteRequest) (data, *fleet
 	if req.Kind == fleet.AsWarm || source && req.Origin.Backup == nil && req.Origin.Log.Last.Index != 0 {
 		found, fault := c.read()
 		switch {
-		case fault != nil && (found == nil || !source || req.Origin.MinRevision == 0):
+		case fault != nil && (found == nil || !source || req.Origin.Kind() == fleet.SameHistory):
 			return d, fault
 		case !source && !req.Origin.Log.Shows(found.Commit, req.Shared):
 			return d, fleet.Refuse(fleet.Diverged, "it committed %v", found.Commit)
@@ -192,7 +192,7 @@ func (w *world) rewritten(c *contents, req message.RewriteRequest) (data, *fleet
 	case req.Origin.Backup != nil:
 		d.last = w.backupOf(*req.Origin.Backup)
 		fallthrough
-	case req.Origin.MinRevision != 0:
+	case req.Origin.Kind() == fleet.NewHistory:
 		// The database is changed outside the log, which begins where no other has been.
 		e := w.history.grow(d.last, term)
 		e.revision, e.members = max(e.revision, req.Origin.MinRevision), fleet.Membership{{ID: d.member, URLs: []string{req.PeerURL}}}

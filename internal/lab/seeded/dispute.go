@@ -86,7 +86,7 @@ func (w *world) chooseCopy(p *pass, memory plan.Memory) {
 				w.count("dispute settled with loss")
 			}
 			w.person.entries = uint64(len(w.history.entries))
-			w.edit(func(c *fleet.Cluster) { c.Phase, c.Override = fleet.Closing, &choice })
+			w.edit(func(c *fleet.Cluster) { c.CloseForOverride(choice) })
 			w.after(nil, w.between(2*w.mix.lease, 4*w.mix.lease), func() { w.confirmStopped(choice.Plan) })
 			return
 		}

@@ -30,7 +30,7 @@ func hashOf(t *testing.T, blow string, seed uint64) string {
 	return fmt.Sprintf("%x", sum.Sum(nil)[:8])
 }
 
-// TestHashes prints a line for each run if -hashes is set. See "Refactoring" in docs/simulation.md.
+// TestHashes prints a line for each run if -hashes is set. Sort them, and compare two commits.
 func TestHashes(t *testing.T) {
 	require.Equal(t, hashOf(t, "", 1), hashOf(t, "", 1))
 	require.NotEqual(t, hashOf(t, "", 1), hashOf(t, "", 2))

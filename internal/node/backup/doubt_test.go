@@ -26,7 +26,7 @@ func TestADisputeWithdrawsTheSnapshotsThatTheKeptCopyDidNotVouchFor(t *testing.T
 	whileAway := put(in(3, 5), false, "shop.1", "shop.2")
 	afterItLeft := put(in(3, 7), true, "shop.1", "shop.2", "shop.5")
 
-	disputed := fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}, Opened: 3, Losses: fleet.Losses{{Opened: 1}}}
+	disputed := fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}, State: fleet.State{Opened: 3, Losses: fleet.Losses{{Opened: 1}}}}
 	require.NoError(t, s.NoteDispute(ctx, disputed))
 	require.Equal(t, []fleet.Backup{afterItLeft, whileAway, byKept, beforeItJoined, earlierRelease, earlierHistory}, listed(t, s, c))
 	disputed.Dispute = "its copies differ"
@@ -64,7 +64,7 @@ func TestTheCopyThatWasKeptVouchesThoughAnotherOpensInItsPlace(t *testing.T) {
 		_, err := s.put(t.Context(), c, vouched, strings.NewReader("x"))
 		require.NoError(t, err)
 		losses := fleet.Losses{}.After(step("shop.1", in(1, 6), &fleet.Override{Keep: "shop.1"})).After(then.Certificate)
-		require.NoError(t, s.NoteChoice(t.Context(), fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}, Opened: 1, Origin: then.Origin, Losses: losses}))
+		require.NoError(t, s.NoteChoice(t.Context(), fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}, State: fleet.State{Opened: 1, Origin: then.Origin, Losses: losses}}))
 		require.Equal(t, then.sound, len(listed(t, s, c)) == 1, name)
 	}
 }

@@ -68,7 +68,7 @@ func Rewrite(dataDir string, t Target) error {
 func (t Target) material(dataDir string) (from contents, whole bool, err error) {
 	c, err := read(dataDir)
 	if t.usesData() {
-		if err != nil && (c.disk == nil || t.Kind != fleet.AsSource || t.Origin.MinRevision == 0) {
+		if err != nil && (c.disk == nil || t.Kind != fleet.AsSource || t.Origin.Kind() == fleet.SameHistory) {
 			return c, false, err
 		}
 		whole = err == nil
@@ -146,7 +146,7 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 		if t.Origin.FromArchive() {
 			return t.rebuild(job, restored)
 		}
-	case t.Kind == fleet.AsSource && (t.Origin.MinRevision != 0 || t.settled):
+	case t.Kind == fleet.AsSource && (t.Origin.Kind() == fleet.NewHistory || t.settled):
 		var err error
 		if from.db == nil {
 			err = createDatabase(m.db())
@@ -158,7 +158,7 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 		}
 		job.From, job.Tail, last = from.log(), after(from.disk.Log, from.disk.Applied), from.disk.Log.Last.Index
 		job.OlderThrough = t.olderThrough
-		if o, d := t.Origin, from.disk; o.MinRevision != 0 {
+		if o, d := t.Origin, from.disk; o.Kind() == fleet.NewHistory {
 			job.Committed, job.Kept = max(o.Committed.Index, d.Commit.Index), fleet.KeptRevisions{Certain: d.Revision, Doubtful: d.Revision}
 			if d.Log.Base.Term.Generation() <= o.After { // or else an abandoned override has moved its revisions, and noted them
 				job.Kept.Of = o.After

@@ -140,7 +140,7 @@ func TestEveryKindOfCommandAndReplyIsLost(t *testing.T) {
 		})
 		s.kill("keep", "z0r0")
 		for _, name := range s.Clusters("") {
-			s.recovered(fleet.Cluster{Spec: fleet.Spec{Name: name}, Opened: 1})
+			s.recovered(fleet.Cluster{Spec: fleet.Spec{Name: name}, State: fleet.State{Opened: 1}})
 		}
 		s.whole("")
 		// A lost report breaks its line, and the replies on that, so a trap may have met no reply to lose.

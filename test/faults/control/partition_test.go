@@ -73,7 +73,7 @@ func TestAnOperatorThatIsCutOffForcesNothing(t *testing.T) {
 		s.lose(func(c call) bool { return c.Operator == "op0" && c.Moment == before && in(c, "z") })
 		s.kill(sim.Keep, "z2r0m0", "z2r0m1")
 		for _, name := range s.Clusters("inside") {
-			s.recovered(fleet.Cluster{Spec: fleet.Spec{Name: name}, Opened: 1})
+			s.recovered(fleet.Cluster{Spec: fleet.Spec{Name: name}, State: fleet.State{Opened: 1}})
 		}
 		s.whole("")
 		s.heal()

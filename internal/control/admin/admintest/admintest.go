@@ -166,7 +166,9 @@ func Healthy(name fleet.ClusterName, machines ...fleet.MachineID) message.Assess
 	look := message.Assessment{
 		Summary: message.Summary{Name: name, State: message.Healthy, Generation: 1, Members: len(machines), Voters: len(machines)},
 		Record: fleet.Cluster{
-			UID: fleet.ClusterUID("uid-" + name), Spec: fleet.Spec{Name: name, Members: len(machines)}, Generation: 1, Opened: 1, Phase: fleet.Open,
+			UID:   fleet.ClusterUID("uid-" + name),
+			Spec:  fleet.Spec{Name: name, Members: len(machines)},
+			State: fleet.State{Generation: 1, Opened: 1, Phase: fleet.Open},
 		},
 		Verdict: "none", Conclusion: "It is at full size.",
 	}

@@ -11,7 +11,7 @@ import (
 
 // running is the record of a whole generation.
 func running(g fleet.Generation, size uint32) fleet.Cluster {
-	c := fleet.Cluster{UID: uid, Spec: fleet.Spec{Name: "shop", Members: int(size)}, Generation: g, Opened: g, Phase: fleet.Open, Serial: uint32(idIn(g, size))}
+	c := fleet.Cluster{UID: uid, Spec: fleet.Spec{Name: "shop", Members: int(size)}, State: fleet.State{Generation: g, Opened: g, Phase: fleet.Open, Serial: uint32(idIn(g, size))}}
 	for n := uint32(1); n <= size; n++ {
 		c.Members = append(c.Members, fleet.Member{Volume: vol(n), ID: idIn(g, n), Role: fleet.Voter})
 	}

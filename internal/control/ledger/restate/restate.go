@@ -92,9 +92,7 @@ func (r reading) record(doubt *fleet.Block) fleet.Cluster {
 	} else if !decided {
 		c.Origin = fleet.Origin{Memberships: r.history.Memberships, Committed: r.history.Committed}
 	}
-	if c.Phase = fleet.Closing; doubt == nil && r.mayRunOn() {
-		c.Phase = fleet.Open
-	}
+	c.Restate(doubt == nil && r.mayRunOn())
 	// A lost override may have given up any generation that does not run on.
 	if c.FenceThrough = c.Generation; c.Phase == fleet.Open {
 		c.FenceThrough--

@@ -1,0 +1,70 @@
+package fleet
+
+import "time"
+
+// This file has every change of a cluster's phase:
+//
+//	Closing --Begin--> Opening --Open--> Open
+//	   ^                  |               |
+//	   +------Close-------+-----Close-----+
+//
+// An override or a deletion closes the generation too. A rebuild of the ledger restates the phase from the volumes.
+
+// Phase is where a generation is in its life.
+type Phase string
+
+// A cluster begins in generation 0, Closing: its first generation is a recovery from nothing.
+const (
+	Opening Phase = "Opening" // decided, with its gates shut
+	Open    Phase = "Open"
+	Closing Phase = "Closing" // gets no permit or membership change
+)
+
+// NewCluster returns the record of a cluster that has yet to be created.
+func NewCluster(uid ClusterUID, spec Spec) Cluster {
+	return Cluster{UID: uid, Spec: spec, State: State{Phase: Closing}}
+}
+
+// Close ends the generation (rule 2).
+func (c *Cluster) Close() { c.Phase = Closing }
+
+// CloseForOverride ends the generation, and records the override that the next one is to carry out.
+func (c *Cluster) CloseForOverride(o Override) {
+	c.Close()
+	c.Override = &o
+}
+
+// CloseForDeletion ends the last generation. No override is carried out after it.
+func (c *Cluster) CloseForDeletion() {
+	c.Close()
+	c.Override = nil
+}
+
+// Begin moves to the next generation, with its gates shut (rule 5). It ends all that was pending in the closed one.
+func (c *Cluster) Begin() {
+	c.Generation, c.Phase = c.NextGeneration(), Opening
+	c.Proposal, c.Override, c.Unproved = nil, nil, nil
+	c.SkipTo, c.Lineage, c.VotersChanged = 0, 0, 0
+}
+
+// Open lets clients into the generation, and ends the recovery that led to it.
+func (c *Cluster) Open(now time.Time) {
+	c.Phase, c.Opened = Open, c.Generation
+	c.NoteOpening(now)
+	c.Recovery, c.DownSince = Recovery{}, time.Time{}
+	for i := range c.Members {
+		c.Members[i].Findings = Findings{}
+	}
+	for i := range c.Retired {
+		c.Retired[i].Failed = 0
+	}
+}
+
+// Restate sets the phase of a record that a rebuild made from volumes (rule 16). The generation is open
+// only if they show that it can go on with no recovery.
+func (c *Cluster) Restate(runsOn bool) {
+	c.Phase = Closing
+	if runsOn {
+		c.Phase = Open
+	}
+}

@@ -73,13 +73,13 @@ func (o *Operator) takeTurn(ctx context.Context, t backupTurn) (time.Time, error
 }
 
 func (o *Operator) tellLateBackups(context.Context, rpc.None) (map[fleet.ClusterUID]time.Duration, error) {
-	return o.backupTurns.late(time.Now()), nil
+	return o.behind(time.Now()), nil
 }
 
 // gatherLateBackups lets every replica show what only a cluster's owner knows.
 func (o *Operator) gatherLateBackups(ctx context.Context) {
 	every(ctx, lateEvery, func() {
-		late := o.backupTurns.late(time.Now())
+		late := o.behind(time.Now())
 		var mu sync.Mutex
 		var asking sync.WaitGroup
 		for _, id := range o.peers.living() {

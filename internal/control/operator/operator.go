@@ -102,6 +102,7 @@ type Operator struct {
 	visits    visits
 
 	backupTurns backupTurns
+	standIns    standIns
 	// lateBackups are those of the whole fleet.
 	lateBackups atomic.Pointer[map[fleet.ClusterUID]time.Duration]
 }
@@ -168,7 +169,7 @@ func Run(ctx context.Context, cfg Config) error {
 	for _, loop := range []func(context.Context){
 		func(ctx context.Context) { people.Sample(ctx, o.glance, o.crew.turns.backlog) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
-		o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.markStore, o.tellDeletions, o.keepBackups, o.gatherLateBackups,
+		o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.markStore, o.tellDeletions, o.keepBackups, o.keepArchives, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

@@ -32,7 +32,7 @@ const (
 	unarchivedEntries = maxIdleEntries + 1000
 )
 
-// archive is how far one member's log is in the store. Only a leader's is archived.
+// archive is how far one member's log is in the store. The leader's is archived, or that of a follower which stands in.
 type archive struct {
 	// working is held by a round, and guards the next six. end counts only if resumed is set.
 	working  sync.Mutex
@@ -47,11 +47,10 @@ type archive struct {
 	// gap is set if no snapshot leads to where the archive goes on.
 	gap atomic.Bool
 
-	// Guarded by agent.mu. due is zero unless the member leads. whole is when the store last had all
-	// of its log, or else when it began to lead.
-	due, whole time.Time
-	running    bool
-	times      entryTimes
+	// Guarded by agent.mu. due is zero unless its log is being archived. whole is when the store last had all
+	// of that, or else when it began. Until standsIn it is archived even if the member does not lead.
+	due, whole, standsIn time.Time
+	running              bool
 }
 
 // describe reports a leader whose log has for some time not been restorable. It needs agent.mu.
@@ -61,24 +60,30 @@ func (r *archive) describe(h *api.VolumeHint, every time.Duration) {
 	}
 }
 
-// leads needs agent.mu.
-func (p *process) leads() bool {
+// archives reports whether the member's log is the one to archive. It needs agent.mu.
+func (p *process) archives() bool {
 	id := p.Identity().Member
-	return p.state.Serving(id) && p.state.Leader == id && !p.state.Corrupt && !p.state.Frozen && p.state.Floor.Commit.Index != 0
+	chosen := p.state.Leader == id || time.Now().Before(p.archive.standsIn)
+	return chosen && p.state.Serving(id) && !p.state.Corrupt && !p.state.Frozen && p.state.Floor.Commit.Index != 0
 }
 
-// keepArchiving sends the committed log of each member that leads to the store.
+// begin needs agent.mu.
+func (r *archive) begin() {
+	r.due, r.whole = time.Now().Add(archiveSoon), time.Now()
+	r.forget() // another member may have archived since
+}
+
+// keepArchiving sends the committed log of each member that archives to the store.
 func (a *agent) keepArchiving() {
 	for a.ArchiveEvery > 0 && a.BackupURL != "" && sleep(a.life, archiveTick) {
 		a.mu.Lock()
 		for _, s := range a.slots {
 			switch p := s.proc; {
 			case p == nil:
-			case !p.leads():
+			case !p.archives():
 				p.archive.due = time.Time{}
 			case p.archive.due.IsZero():
-				p.archive.due, p.archive.whole = time.Now().Add(archiveSoon), time.Now()
-				a.tasks.Go(p.archive.forget) // another member may have archived since
+				p.archive.begin()
 			case !p.archive.running && time.Now().After(p.archive.due):
 				p.archive.running, p.archive.due = true, time.Now().Add(a.ArchiveEvery-archiveTick)
 				go func() { // not a task, since a disk that hangs must not keep the agent from stopping
@@ -125,10 +130,11 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	var floor fleet.Floor
-	var times entryTimes
-	var leads bool
-	if err := a.onceDrained(ctx, &r.times, func() { floor, times, leads = p.state.Floor, r.times.clone(), p.leads() }); !leads {
-		return err
+	var heard time.Time
+	var archives bool
+	a.locked(func() { floor, heard, archives = p.state.Floor, p.heard, p.archives() })
+	if !archives {
+		return nil
 	}
 	store, err := a.archiveStore()
 	if err != nil {
@@ -173,7 +179,7 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		if x.Last == floor.Commit && x.Idle && !all && len(x.Entries) < maxIdleEntries && floor.Revision == r.revision {
 			return nil
 		}
-		g, within := backup.Segment{After: x.After, Last: x.Last, Revision: r.revision}, times.within(x)
+		g, within := backup.Segment{After: x.After, Last: x.Last, Revision: r.revision}, marksOf(x, heard)
 		if g.At, g.Untimed = within[len(within)-1].At, untimed(x, within); x.Last == floor.Commit {
 			g.Revision = floor.Revision
 		}
@@ -183,7 +189,6 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		if r.end, r.revision = g.Last, g.Revision; len(r.root.Segments) == 0 {
 			r.root = backup.NewChain(r.root.Base, []backup.Segment{g})
 		}
-		a.locked(func() { r.times.archived(g.Last.Index) })
 	}
 	return nil
 }
@@ -246,10 +251,16 @@ func (a *agent) flushArchive(ctx context.Context, id fleet.Identity) (none rpc.N
 	for end := time.Now().Add(patience); proved.Proved && time.Now().Before(end) && sleep(ctx, poll); {
 		var caughtUp bool
 		if a.locked(func() {
-			caughtUp = p.leads() && p.state.Floor.Commit.Index >= proved.Applied && p.state.Floor.Revision >= proved.Revision
+			if p.state.Leader != id.Member {
+				p.archive.standsIn = time.Now().Add(api.StandInFor)
+			}
+			if p.archives() && p.archive.due.IsZero() {
+				p.archive.begin()
+			}
+			caughtUp = p.archives() && p.state.Floor.Commit.Index >= proved.Applied && p.state.Floor.Revision >= proved.Revision
 		}); caughtUp {
 			return none, a.archiveRound(ctx, p, true)
 		}
 	}
-	return none, fleet.Refuse(fleet.Behind, "member %s does not lead", id.Volume)
+	return none, fleet.Refuse(fleet.Behind, "member %s does not keep up with a quorum", id.Volume)
 }

@@ -1,119 +1,52 @@
 package agent
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/message"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/wire/api"
 )
 
 const (
-	// A follower keeps enough marks to cover what its leader has yet to archive.
-	followerMarks, leaderMarks = 64, 4096
-	// timeSlack is how old a write may be that a restore to a time lacks.
-	timeSlack = 2 * api.FollowEvery
+	// markSpan is how far apart the entries under one mark may be.
+	markSpan = 10 * time.Millisecond
+	// timeSlack is how old a write may be that a restore to a time lacks, where the log has no times.
+	timeSlack = time.Second
 )
 
-// entryTimes notes when a member's entries were applied, since a log has no times.
-type entryTimes struct {
-	marks []backup.Mark
-	// forgotten is the entry up to which the marks went to the store.
-	forgotten fleet.Index
-	// heard is when the last state came, and current when one last showed all that was committed.
-	// None does before trusted. Until drained, those that come may have waited in the connection.
-	heard, current, trusted, drained time.Time
-}
-
-// keepsUp reports whether a member applies entries as they are committed.
-func keepsUp(s message.MemberState, self fleet.MemberID) bool {
-	return s.Serving(self) && !s.Alarm && !s.Frozen && s.Quiet < api.FollowEvery && s.Latency < api.FollowEvery
-}
-
-func (t *entryTimes) note(applied fleet.Index, at time.Time, keepingUp, leads bool) {
-	if n := len(t.marks); n == 0 || t.marks[n-1].Index < applied {
-		mark := backup.NewMark(applied, at)
-		if mark.Since = t.current; mark.Since.IsZero() { // the states so far may have lacked entries that were long committed
-			t.marks = nil
+// marksOf sums up the times that an excerpt's entries bear. The last mark is for its last entry, which was seen
+// committed at the given time. An entry that bears none, as an earlier release's, lies somewhere between its neighbours.
+func marksOf(x etcddir.Excerpt, seen time.Time) (marks []backup.Mark) {
+	var latest time.Time
+	var timeless bool
+	for index, at := range x.Times() {
+		if at.IsZero() {
+			timeless = true
+			continue
 		}
-		t.marks = append(t.marks, mark)
-	}
-	// After a silence come states that waited in the connection, and after an outage the member catches up.
-	if at.Sub(t.heard) > timeSlack {
-		t.drained = at.Add(api.FollowEvery)
-	}
-	if !keepingUp || at.Sub(t.heard) > timeSlack {
-		t.trusted = at.Add(api.FollowEvery)
-	}
-	if t.heard = at; at.After(t.trusted) {
-		t.current = at
-	}
-	switch {
-	case !leads && len(t.marks) > followerMarks:
-		t.marks[1].Since = t.marks[0].Since
-		t.marks = slices.Delete(t.marks, 0, 1)
-	case len(t.marks) > leaderMarks: // the store is down, and the times grow coarser
-		kept := t.marks[:0]
-		for pair := range slices.Chunk(t.marks, 2) {
-			mark := pair[len(pair)-1]
-			mark.Since = pair[0].Since
-			kept = append(kept, mark)
+		mark := backup.NewMark(index, later(latest, at)) // a new leader's clock may be behind
+		switch n := len(marks); {
+		case timeless:
+			mark.Since = latest
+		case n > 0 && mark.At.Sub(marks[n-1].Since) < markSpan:
+			mark.Since, marks = marks[n-1].Since, marks[:n-1]
+		default:
+			mark.Since = mark.At
 		}
-		t.marks = kept
+		marks, latest, timeless = append(marks, mark), mark.At, false
 	}
+	if timeless || len(marks) == 0 {
+		last := backup.NewMark(x.Last.Index, later(latest, seen))
+		last.Since = latest
+		return append(marks, last)
+	}
+	marks[len(marks)-1].Index = x.Last.Index
+	return marks
 }
 
-func (t *entryTimes) clone() entryTimes {
-	other := *t
-	other.marks = slices.Clone(t.marks)
-	return other
-}
-
-// onceDrained runs f under agent.mu, when the member's last state is not one that waited in the connection.
-// A segment that ended at such a state would claim a time whose writes it lacks.
-func (a *agent) onceDrained(ctx context.Context, t *entryTimes, f func()) error {
-	for {
-		var wait time.Duration
-		a.locked(func() {
-			if wait = time.Until(t.drained); wait <= 0 {
-				f()
-			}
-		})
-		if wait <= 0 {
-			return nil
-		} else if !sleep(ctx, wait) {
-			return ctx.Err()
-		}
-	}
-}
-
-// archived forgets the marks that the store has.
-func (t *entryTimes) archived(through fleet.Index) {
-	t.forgotten = max(t.forgotten, through)
-	t.marks = slices.DeleteFunc(t.marks, func(m backup.Mark) bool { return m.Index < through })
-}
-
-// within returns an excerpt's marks, the last of which is for its last entry. The last state showed that to be committed.
-func (t *entryTimes) within(x etcddir.Excerpt) (within []backup.Mark) {
-	if x.After.Index < t.forgotten { // the store has lost these, and their times with them
-		defer func() { within[0].Since = time.Time{} }()
-	}
-	for _, m := range t.marks {
-		if m.Index >= x.Last.Index {
-			m.Index = x.Last.Index
-			return append(within, m)
-		} else if m.Index > x.After.Index {
-			within = append(within, m)
-		}
-	}
-	last := backup.NewMark(x.Last.Index, t.heard)
-	last.Since = t.current
-	return append(within, last)
-}
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // untimed covers every time that cutAt refuses for an excerpt's marks.
 func untimed(x etcddir.Excerpt, marks []backup.Mark) (span fleet.Interval) {
@@ -135,14 +68,14 @@ func silentSince(known, next backup.Mark) time.Time {
 	if seenTogether(known, next) {
 		return next.Since
 	}
-	return slices.MaxFunc([]time.Time{known.At, next.Since}, time.Time.Compare)
+	return later(known.At, next.Since)
 }
 
-// seenTogether reports whether no state between two marks was known to be current, as when both had waited in the connection.
+// seenTogether reports whether nothing is known of the time between two marks. Release 9e8158b stored such marks when its agent had been paused.
 func seenTogether(a, b backup.Mark) bool { return !a.Since.IsZero() && a.Since.Equal(b.Since) }
 
 // cutAt returns the last entry of a segment that was committed by a time. The entries up to known were
-// by its time. It refuses if later ones have writes that may be well before the time too, as when no agent watched.
+// by its time. It refuses if later ones have writes that may be well before the time too.
 func cutAt(at time.Time, g backup.Segment, contents backup.Contents, known backup.Mark) (backup.Mark, error) {
 	for i, mark := range contents.Marks {
 		if mark.Index <= known.Index {
@@ -152,9 +85,9 @@ func cutAt(at time.Time, g backup.Segment, contents backup.Contents, known backu
 			continue
 		}
 		since := silentSince(known, mark)
-		for _, later := range contents.Marks[i+1:] {
-			if seenTogether(mark, later) {
-				mark = later
+		for _, next := range contents.Marks[i+1:] {
+			if seenTogether(mark, next) {
+				mark = next
 			}
 		}
 		if at.Sub(since) <= timeSlack || (etcddir.Excerpt{After: g.After, Entries: contents.Entries}).IdleBetween(known.Index, mark.Index) {
@@ -163,7 +96,7 @@ func cutAt(at time.Time, g backup.Segment, contents backup.Contents, known backu
 		if since.IsZero() {
 			return known, fleet.Refuse(fleet.Empty, "the store has nothing from that early: its times begin at %s", mark.At.Format(time.RFC3339Nano))
 		}
-		return known, fleet.Refuse(fleet.Empty, "there were writes between %s and %s whose times were not noted, as when an agent is down: give one of those two times, or a revision",
+		return known, fleet.Refuse(fleet.Empty, "there were writes between %s and %s whose times an earlier release did not note: give one of those two times, or a revision",
 			since.UTC().Format(time.RFC3339Nano), mark.At.Format(time.RFC3339Nano))
 	}
 	return known, nil

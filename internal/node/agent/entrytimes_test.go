@@ -12,55 +12,77 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/wire/api"
 )
 
-func TestARestoreToATimeLacksNoOlderWrite(t *testing.T) {
-	second := func(n float64) time.Time { return time.Unix(1e9, 0).Add(time.Duration(n * float64(time.Second))) }
-	watch := func(times *entryTimes, applied fleet.Index, from, to float64) {
-		for at := second(from); !at.After(second(to)); at = at.Add(api.FollowEvery) {
-			times.note(applied, at, true, false)
-		}
-	}
+func atSecond(n float64) time.Time {
+	return time.Unix(1e9, 0).Add(time.Duration(n * float64(time.Second))).UTC()
+}
+
+// These stand for an entry's time in excerptOf.
+const unstampedPut, emptyEntry = -1, -2
+
+// excerptOf returns the entries after the first: a put at each of those seconds.
+func excerptOf(t *testing.T, seconds ...float64) etcddir.Excerpt {
 	put, err := proto.Marshal(&pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte("k")}})
 	require.NoError(t, err)
-	// Entry 1 was archived at second 0. Entry 2 is first seen at second 20, and the restore is to second 10.
-	for name, c := range map[string]struct {
-		before  func(*entryTimes)
-		after   func(*entryTimes)
-		entry   []byte
-		refused bool
-	}{
-		"it was watched all along":      {before: func(t *entryTimes) { watch(t, 1, 0, 19.5) }, entry: put},
-		"the agent was restarted":       {entry: put, refused: true},
-		"that missed no write":          {},
-		"the agent read waiting states": {before: func(t *entryTimes) { watch(t, 1, 0, 2); watch(t, 1, 19.9, 19.9) }, entry: put, refused: true},
-		"the member was catching up": {before: func(t *entryTimes) {
-			for at := 0.0; at < 20; at += 0.5 {
-				t.note(1, second(at), false, false)
-			}
-		}, entry: put, refused: true},
-		"a follower dropped its mark": {before: func(t *entryTimes) { watch(t, 1, 0, 4.5); watch(t, 2, 5, 19.5) }, after: func(t *entryTimes) {
-			for i := range fleet.Index(followerMarks) {
-				t.note(3+i, second(20), true, false)
-			}
-		}, entry: put, refused: true},
-	} {
-		var times entryTimes
-		if c.before != nil {
-			c.before(&times)
+	x := etcddir.Excerpt{After: fleet.Position{Term: 1, Index: 1}, Last: fleet.Position{Term: 1, Index: fleet.Index(1 + len(seconds))}}
+	for i, second := range seconds {
+		e := &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(2 + i))}
+		if second == unstampedPut {
+			e.Data = put
+		} else if second != emptyEntry {
+			e.Data = etcddir.Stamp(etcddir.Stamp(put, atSecond(0)), atSecond(second)) // as when it was forwarded
 		}
-		if watch(&times, 2, 20, 20); c.after != nil {
-			c.after(&times)
-		}
-		raw, err := proto.Marshal(&raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(2)), Data: c.entry})
+		raw, err := proto.Marshal(e)
 		require.NoError(t, err)
-		x := etcddir.Excerpt{After: fleet.Position{Term: 1, Index: 1}, Last: fleet.Position{Term: 1, Index: 2}}
-		contents, known := backup.Contents{Entries: [][]byte{raw}, Marks: times.within(x)}, backup.NewMark(1, second(0))
-		cut, err := cutAt(second(10), backup.Segment{After: x.After}, contents, known)
-		require.Equal(t, []any{c.refused, known}, []any{err != nil, cut}, "%s: %v", name, err)
-		cut, err = cutAt(second(20), backup.Segment{After: x.After}, contents, known)
-		require.NoError(t, err)
-		require.EqualValues(t, 2, cut.Index)
+		x.Entries = append(x.Entries, raw)
 	}
+	return x
+}
+
+func TestARestoreToATimeLacksNoOlderWrite(t *testing.T) {
+	const refused = 0
+	// Entry 1 was archived at second 0. The others are first seen at second 60, however early they were committed.
+	for name, c := range map[string]struct {
+		entries []float64
+		cuts    map[float64]fleet.Index
+		untimed fleet.Interval
+	}{
+		"each entry has its own time":  {entries: []float64{2, 3, 20}, cuts: map[float64]fleet.Index{1: 1, 2: 2, 2.9: 2, 10: 3, 20: 4}},
+		"close entries share a mark":   {entries: []float64{2, 2.004, 2.008, 2.012}, cuts: map[float64]fleet.Index{2.001: 1, 2.01: 4, 3: 5}},
+		"an election has no time":      {entries: []float64{emptyEntry, 2, emptyEntry, 20, emptyEntry}, cuts: map[float64]fleet.Index{10: 3, 20: 6}},
+		"the next leader's clock lags": {entries: []float64{10, 8, 9, 12}, cuts: map[float64]fleet.Index{9: 1, 10: 4}},
+		"an earlier release led for a while": {
+			entries: []float64{2, unstampedPut, 20}, cuts: map[float64]fleet.Index{2: 2, 10: refused, 20: 4}, untimed: fleet.Interval{From: atSecond(2), To: atSecond(20)},
+		},
+		"an earlier release leads": {
+			entries: []float64{unstampedPut, unstampedPut}, cuts: map[float64]fleet.Index{10: refused, 60: 3}, untimed: fleet.Interval{To: atSecond(60)},
+		},
+	} {
+		x := excerptOf(t, c.entries...)
+		contents := backup.Contents{Entries: x.Entries, Marks: marksOf(x, atSecond(60))}
+		require.Equal(t, c.untimed, untimed(x, contents.Marks), name)
+		for second, want := range c.cuts {
+			cut, err := cutAt(atSecond(second), backup.Segment{After: x.After}, contents, backup.NewMark(1, atSecond(0)))
+			if want == refused {
+				require.Equal(t, fleet.Empty, fleet.ReasonOf(err), "%s, at %v", name, second)
+			} else {
+				require.Equal(t, []any{want, nil}, []any{cut.Index, err}, "%s, at %v", name, second)
+			}
+		}
+	}
+}
+
+// Release 9e8158b stored these when its agent had been paused from second 5 to second 20.
+func TestMarksOfStatesThatWaitedInTheConnectionTimeNoWrite(t *testing.T) {
+	x, first, last := excerptOf(t, unstampedPut, unstampedPut), atSecond(20), atSecond(20.001)
+	g := backup.Segment{After: x.After}
+	contents := backup.Contents{Entries: x.Entries, Marks: []backup.Mark{{Index: 2, At: first, Since: atSecond(5)}, {Index: 3, At: last, Since: atSecond(5)}}}
+	for _, at := range []time.Time{atSecond(10), first} {
+		_, err := cutAt(at, g, contents, backup.NewMark(1, atSecond(0)))
+		require.ErrorContains(t, err, last.Format(time.RFC3339Nano))
+	}
+	cut, err := cutAt(last, g, contents, backup.NewMark(1, atSecond(0)))
+	require.NoError(t, err)
+	require.EqualValues(t, 3, cut.Index)
 }

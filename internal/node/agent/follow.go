@@ -71,7 +71,6 @@ func (a *agent) hear(s *slot, p *process, state message.MemberState) {
 	before, old := a.hint(s), p.state
 	p.late = p.overdue()
 	p.state, p.heard = state, time.Now()
-	p.archive.times.note(state.Applied, p.heard, keepsUp(state, p.Identity().Member), !p.archive.due.IsZero())
 	a.retell(p)
 	s.service.see(p.Identity().Member, old, state, p.heard)
 	if before.Gist() != a.hint(s).Gist() {

@@ -89,7 +89,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 		return present && fleet.Term(n.Term()).Generation() == g
 	}
 	n.port.open.Store(uint32(n.identity().Generation()))
-	n.port.Node, n.port.leases.barrier = *slot, n.Barrier
+	n.port.Node, n.port.leases.barrier = stamping{*slot}, n.Barrier
 	peers := *transport
 	n.port.logins.forward = func(m *raftpb.Message) bool {
 		self, leader := uint64(n.id()), n.Lead()

@@ -1,14 +1,20 @@
 package api
 
 import (
+	"time"
+
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
+// StandInFor is how long a follower's agent archives in place of the leader's, once it has been asked to.
+const StandInFor = 30 * time.Second
+
 var (
-	// FlushArchive returns when the store has every entry that was committed before the call. The member must lead.
+	// FlushArchive returns when the store has every entry that was committed before the call. The member must serve.
+	// If it is a follower, its agent goes on archiving for StandInFor.
 	FlushArchive = rpc.New[fleet.Identity, rpc.None]("agent/flush-archive", pki.Operator)
 	// Reconstruct has any agent replay a cluster's archive, and store the result as a snapshot to import.
 	Reconstruct = rpc.New[message.ReconstructRequest, fleet.Backup]("agent/reconstruct", pki.Operator)

@@ -149,15 +149,17 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{"requorum: this member has not joined yet, or has been removed"}}, nil
 	}
 	switch req.(type) {
-	case *pb.StatusRequest, *pb.MemberListRequest, *pb.AuthenticateRequest:
-		// They show no keys, and clients find a member and log in by them. Stock etcd answers them for any certificate.
+	case *pb.StatusRequest, *pb.AuthenticateRequest:
+		// These and the member list show no keys, and clients find a member and log in by them. Stock etcd answers them for any certificate.
 		ctx = as(ctx, "")
+	case *pb.MemberListRequest:
+		ctx, handler = as(ctx, ""), m.listAtStableAddress(handler)
 	case *pb.HashKVRequest:
 		handler = m.withLogin(hashCurrent(handler))
 	case *pb.LeaseTimeToLiveRequest:
 		handler = m.withLogin(m.trueTimeLeft(handler))
 	case *pb.DefragmentRequest:
-		handler = m.withLogin(m.defragmentFor(handler))
+		handler = m.withLogin(m.defragmentAll(m.defragmentFor(handler)))
 	default:
 		handler = m.withLogin(handler)
 	}

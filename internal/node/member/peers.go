@@ -97,6 +97,7 @@ func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	ping.Handle(mux, m.answerPing)
 	challenge.Handle(mux, m.answerChallenge)
 	askMark.Handle(mux, m.giveMark)
+	defragmentPeer.Handle(mux, m.defragmentForPeer)
 	server := &http.Server{
 		Handler: m.unlessFrozen(mux), ConnState: m.peerConns.track, ReadHeaderTimeout: headerTimeout,
 		// Members of other clusters dial an address that was once their peer's ten times a second.

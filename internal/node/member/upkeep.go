@@ -35,6 +35,8 @@ type upkeep struct {
 	defragmenting, turn sync.Mutex
 	// rewriting is held by any defragmentation, the tenant's too, from its look at the volume's room.
 	rewriting sync.Mutex
+	// packedAt is the revision that history was compacted to when a peer last had it defragment. rewriting guards it.
+	packedAt *fleet.Revision
 }
 
 func (m *member) room() fleet.Room {

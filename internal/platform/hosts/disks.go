@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/scheduling"
 	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
@@ -44,9 +43,11 @@ type Disks struct {
 	machine Machine
 	dir     orchestrator.MachineDir
 
-	// working orders the changes on the disk. mu guards ports, and is never held during I/O.
+	// working orders the changes on the disk. mu guards the maps, and is never held during I/O.
 	working, mu sync.Mutex
 	ports       map[fleet.VolumeID]int
+	// stable has the stable address that each placement names.
+	stable map[fleet.VolumeID]string
 	// next is the slot to try first.
 	next    int
 	leaving atomic.Bool
@@ -54,7 +55,7 @@ type Disks struct {
 
 // OpenDisks reads the placements, and points them at the machine's present address.
 func OpenDisks(m Machine, dir orchestrator.MachineDir) (*Disks, error) {
-	d := &Disks{machine: m, dir: dir, ports: map[fleet.VolumeID]int{}}
+	d := &Disks{machine: m, dir: dir, ports: map[fleet.VolumeID]int{}, stable: map[fleet.VolumeID]string{}}
 	if err := errors.Join(os.RemoveAll(d.trash()), os.MkdirAll(d.trash(), 0o700), os.MkdirAll(dir.Volumes(), 0o700), os.MkdirAll(d.placements(), 0o700)); err != nil {
 		return nil, err
 	}
@@ -71,19 +72,20 @@ func OpenDisks(m Machine, dir orchestrator.MachineDir) (*Disks, error) {
 		if !isPlacement || !validVolume(id) {
 			continue
 		}
-		var address fleet.Address
+		var placed orchestrator.Placement
 		text, err := os.ReadFile(dir.Placement(id))
 		if err != nil {
 			return nil, err
 		}
-		_ = json.Unmarshal(text, &address) // one that is damaged has no port
-		_, number, _ := net.SplitHostPort(address.Client)
+		_ = json.Unmarshal(text, &placed) // one that is damaged has no port
+		_, number, _ := net.SplitHostPort(placed.Client)
 		port, err := strconv.Atoi(number)
 		if err != nil {
 			continue // its agent reports it, and the member is replaced
 		}
-		if d.ports[id] = port; address != m.address(port) {
-			if err := d.place(id, port); err != nil {
+		d.ports[id], d.stable[id] = port, placed.Stable
+		if placed.Address != m.address(port) {
+			if err := d.place(id, port, placed.Stable); err != nil {
 				return nil, err
 			}
 		}
@@ -114,12 +116,45 @@ func (d *Disks) checkMounted() error {
 func (d *Disks) placements() string { return filepath.Dir(d.dir.Placement("any")) }
 func (d *Disks) trash() string      { return filepath.Join(string(d.dir), "trash") }
 
-func (d *Disks) place(id fleet.VolumeID, port int) error {
-	text, err := json.Marshal(d.machine.address(port))
+// place writes a volume's placement, and lists the volume from then on. It needs d.working.
+func (d *Disks) place(id fleet.VolumeID, port int, stable string) error {
+	text, err := json.Marshal(orchestrator.Placement{Address: d.machine.address(port), Stable: stable})
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(d.dir.Placement(id), text, 0o600)
+	if err := durable.WriteFile(d.dir.Placement(id), text, 0o600); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ports[id], d.stable[id] = port, stable
+	return nil
+}
+
+// learn corrects the placements that name no stable address, or another. A member takes it up at its next start.
+func (d *Disks) learn(known stableAddresses) error {
+	if len(d.misaddressed(known)) == 0 {
+		return nil // without waiting for a disk that may hang
+	}
+	d.working.Lock()
+	defer d.working.Unlock()
+	for _, id := range d.misaddressed(known) {
+		if err := d.place(id, d.ports[id], known[id.Cluster()]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Disks) misaddressed(known stableAddresses) (ids []fleet.VolumeID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for id, named := range d.stable {
+		if stable, told := known[id.Cluster()]; told && stable != named {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // Serve answers the operators, and tells each that the machine is alive, until ctx ends.
@@ -142,8 +177,11 @@ func (d *Disks) Serve(ctx context.Context, l net.Listener, creds *pki.Credential
 				repeat(ctx, period, "an operator does not hear this machine", func(ctx context.Context) error {
 					ctx, cancel := context.WithTimeout(ctx, max(period, silentAfter))
 					defer cancel()
-					_, err := announce.Call(ctx, client, operator, d.announcement(record, list))
-					return err
+					known, err := announce.Call(ctx, client, operator, d.announcement(record, list))
+					if err != nil {
+						return err
+					}
+					return d.learn(known)
 				})
 			})
 		}
@@ -180,7 +218,7 @@ func (d *Disks) announcement(record machineRecord, list bool) announcement {
 }
 
 // make is where the operators' calls for one machine are put in order, so it is what keeps volumes apart.
-func (d *Disks) make(_ context.Context, call scheduling.Call) (int, error) {
+func (d *Disks) make(_ context.Context, call making) (int, error) {
 	id := call.Volume
 	if !validVolume(id) {
 		return 0, fleet.Refuse(fleet.Invalid, "%.80q is not a volume's ID", id)
@@ -205,7 +243,7 @@ func (d *Disks) make(_ context.Context, call scheduling.Call) (int, error) {
 	if err := durable.Sync(d.dir.Volumes()); err != nil {
 		return 0, err
 	}
-	return port, d.assign(id, port)
+	return port, d.place(id, port, call.Stable)
 }
 
 // placeAgain makes no directory, so a late call can't bring back a volume that was dropped.
@@ -233,18 +271,7 @@ func (d *Disks) placeAgain(_ context.Context, req placing) (none rpc.None, err e
 			return none, err
 		}
 	}
-	return none, d.assign(id, port)
-}
-
-// assign places a volume, and lists it from then on. It needs d.working.
-func (d *Disks) assign(id fleet.VolumeID, port int) error {
-	if err := d.place(id, port); err != nil {
-		return err
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.ports[id] = port
-	return nil
+	return none, d.place(id, port, d.stable[id])
 }
 
 func (d *Disks) freePort() (int, error) {
@@ -281,6 +308,7 @@ func (d *Disks) drop(_ context.Context, req drop) (none rpc.None, err error) {
 	}
 	d.mu.Lock()
 	delete(d.ports, req.Volume)
+	delete(d.stable, req.Volume)
 	d.mu.Unlock()
 	go func() { _ = os.RemoveAll(aside) }() // whatever is left goes at the next start
 	return none, nil

@@ -95,7 +95,7 @@ func (d *Driver) Mount(mux *http.ServeMux) {
 	RemoveMachine.Handle(mux, d.removeMachine)
 	GetRoutes.Handle(mux, d.awaitRoutes)
 	putBackPorts.Handle(mux, d.putBackPorts)
-	announce.Handle(mux, d.hear)
+	announce.Handle(mux, d.answerAnnouncement)
 }
 
 // Run follows the ledger until ctx ends.
@@ -204,7 +204,11 @@ func (d *Driver) create(ctx context.Context, call scheduling.Call) error {
 	if m.version == 0 || m.value.Removed {
 		return fleet.Refuse(fleet.Invalid, "there is no machine %.80q", on)
 	}
-	port, err := makeVolume.Call(ctx, d.disks, m.value.Disks(), call)
+	stable, err := d.Endpoint(ctx, id.Cluster())
+	if err != nil {
+		return err
+	}
+	port, err := makeVolume.Call(ctx, d.disks, m.value.Disks(), making{call, stable})
 	if err != nil {
 		return fmt.Errorf("make %s on %s: %w", id, on, err)
 	}

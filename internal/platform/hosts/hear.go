@@ -25,10 +25,10 @@ type hearing struct {
 }
 
 // hear notes that a machine is alive, and squares what it has with the record.
-func (d *Driver) hear(ctx context.Context, a announcement) (none rpc.None, _ error) {
+func (d *Driver) hear(ctx context.Context, a announcement) error {
 	id := fleet.MachineID(rpc.Caller(ctx).Name)
 	if r := a.Record; r != nil && (r.ID != id || r.Removed || r.Check() != nil || !slices.Contains(rpc.CallerHosts(ctx), r.certifiedHost())) {
-		return none, fleet.Refuse(fleet.Denied, "the certificate of %s is not for the machine that it describes", id)
+		return fleet.Refuse(fleet.Denied, "the certificate of %s is not for the machine that it describes", id)
 	}
 	d.seen.Lock()
 	heard := d.heard[id]
@@ -38,11 +38,11 @@ func (d *Driver) hear(ctx context.Context, a announcement) (none rpc.None, _ err
 	d.heard[id] = heard
 	d.seen.Unlock()
 	if a.Record == nil {
-		return none, nil
+		return nil
 	}
 	if d.machine(id).version == 0 { // the ledger has lost it, or this copy is behind
 		if err := d.put(ctx, machineRow+string(id), 0, a.Record.after(machineRecord{})); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
-			return none, err
+			return err
 		}
 	}
 	for volume, port := range a.Volumes {
@@ -59,10 +59,10 @@ func (d *Driver) hear(ctx context.Context, a announcement) (none rpc.None, _ err
 			err = d.put(ctx, volumeRow+string(volume), v.version, v.value)
 		}
 		if err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
-			return none, err
+			return err
 		}
 	}
-	return none, nil
+	return nil
 }
 
 // Census implements orchestrator.Unrecorded. It adds what the machines say to this operator's copy

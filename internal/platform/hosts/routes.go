@@ -43,7 +43,22 @@ func (d *Driver) Endpoint(ctx context.Context, cluster fleet.ClusterName) (strin
 	} else if port == 0 {
 		return "", fleet.Refuse(fleet.NotPlaced, "all %d of the gateways' ports are in use", gatewayPorts)
 	}
-	return strings.NewReplacer("{cluster}", string(cluster), "{port}", strconv.Itoa(port)).Replace(d.Config.Endpoint), nil
+	return d.endpointAt(cluster, port), nil
+}
+
+func (d *Driver) endpointAt(cluster fleet.ClusterName, port int) string {
+	return strings.NewReplacer("{cluster}", string(cluster), "{port}", strconv.Itoa(port)).Replace(d.Config.Endpoint)
+}
+
+// answerAnnouncement hears a machine, and tells it the stable addresses of the volumes that it has listed.
+func (d *Driver) answerAnnouncement(ctx context.Context, a announcement) (stableAddresses, error) {
+	known := stableAddresses{}
+	for id := range a.Volumes {
+		if port := d.portOf(id.Cluster()); port != 0 {
+			known[id.Cluster()] = d.endpointAt(id.Cluster(), port)
+		}
+	}
+	return known, d.hear(ctx, a)
 }
 
 // takePort returns the cluster's port, or else takes the first that is free or whose holder yields it. It is zero if none is.

@@ -26,13 +26,13 @@ var (
 	// GetRoutes answers once the routes differ from those with the given tag, or after a while.
 	GetRoutes    = rpc.New[uint64, Routes]("hosts/routes", pki.Platform, pki.Admin, pki.Viewer)
 	putBackPorts = rpc.New[[]Route, rpc.None]("hosts/ports", pki.Platform)
-	announce     = rpc.New[announcement, rpc.None]("hosts/announce", pki.Agent)
+	announce     = rpc.New[announcement, stableAddresses]("hosts/announce", pki.Agent)
 )
 
 // What an operator asks of a machine's Disks.
 var (
-	// makeVolume takes a Create, and returns the first of the member's ports.
-	makeVolume = rpc.New[scheduling.Call, int]("disks/make", pki.Operator).Version(2)
+	// makeVolume returns the first of the member's ports.
+	makeVolume = rpc.New[making, int]("disks/make", pki.Operator).Version(2)
 	dropVolume = rpc.New[drop, rpc.None]("disks/drop", pki.Operator)
 	// placeVolume gives a volume that the machine has its placement back, if that is lost.
 	placeVolume = rpc.New[placing, rpc.None]("disks/place", pki.Operator)
@@ -183,6 +183,15 @@ type announcement struct {
 	Record  *machineRecord         `json:"record,omitempty"`
 	Release string                 `json:"release"`
 	Volumes map[fleet.VolumeID]int `json:"volumes,omitempty"`
+}
+
+// stableAddresses answers an announcement. Members name theirs in the member list.
+type stableAddresses map[fleet.ClusterName]string
+
+// making is a Create, and the stable address of the volume's cluster.
+type making struct {
+	scheduling.Call
+	Stable string `json:"stable,omitempty"`
 }
 
 type placing struct {

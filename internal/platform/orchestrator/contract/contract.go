@@ -93,11 +93,13 @@ func (s suite) places() {
 	v, other := s.place("placed.1"), s.place("placed.2")
 	require.Equal(s, s.here, v.Machine)
 	require.NotEqual(s, v.Address, other.Address)
-	var placement fleet.Address
+	var placement orchestrator.Placement
 	text, err := os.ReadFile(s.Dir(s.here).Placement(v.ID))
 	require.NoError(s, err)
 	require.NoError(s, json.Unmarshal(text, &placement))
-	require.Equal(s, v.Address, placement)
+	stable, err := s.Other.Endpoint(s.Context(), v.ID.Cluster())
+	require.NoError(s, err)
+	require.Equal(s, orchestrator.Placement{Address: v.Address, Stable: stable}, placement)
 	require.Equal(s, v.Address, s.read(s.Other, v.ID).Address)
 	require.EventuallyWithT(s, func(t *assert.CollectT) {
 		all, err := s.Other.Volumes(s.Context())

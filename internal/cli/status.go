@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
@@ -82,6 +83,8 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 	case n.Full+n.Disputed > 0: // the lines below say what is wrong
 	case n.Clusters == 0:
 		fmt.Fprintf(w, "The fleet has no clusters. Create some with: %s\n", g.command("apply -f FLEET"))
+	case n.Unknown == 0 && len(s.Away) > 0:
+		fmt.Fprintf(w, "Parts of the fleet are away. At full size: %d of %s.\n", n.Healthy, counted(n.Clusters, "cluster"))
 	case n.Healthy == n.Clusters:
 		fmt.Fprintln(w, "Every cluster is writable and at full size.")
 	case n.Unknown > 0:
@@ -92,6 +95,7 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 	if len(s.Operators) == 0 {
 		fmt.Fprintf(w, "NO OPERATOR IS WORKING that %s knows of: it lacks a quorum of the ledger, the scheduler or the agents.\nNext: %s\n", s.Operator, g.command("ledger status"))
 	}
+	g.showAway(w, s)
 	warnOfConcentration(w, s.Concentration)
 	warnOfWardens(w, s)
 	if s.Pause != nil {
@@ -109,6 +113,25 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 	}
 	if exposed := s.Mirrors.Exposed; len(exposed) > 0 {
 		fmt.Fprintf(w, "EXPOSED: losing one place with its disks would block %s. Next: %s\n", firstFew(exposed, namesShown), g.command("list --exposed"))
+	}
+}
+
+func (g *globals) showAway(w io.Writer, s api.Status) {
+	operators := 0
+	for _, a := range s.Away {
+		subject := a.Kind
+		if len(a.Names) > 1 {
+			subject = "each of " + counted(len(a.Names), a.Kind) + " (" + firstFew(a.Names, namesShown) + ")"
+		} else if len(a.Names) == 1 {
+			subject += " " + a.Names[0]
+		}
+		fmt.Fprintf(w, "AWAY: %s: %s.\n", subject, oneLine(a.Cause))
+		if a.Kind == "operator" {
+			operators++
+		}
+	}
+	if working := len(s.Operators); operators > 0 && working > 0 && working <= fleet.Majority(working+operators) {
+		fmt.Fprintf(w, "If one more operator fails, no cluster may be repaired. Next: %s\n", g.command("ledger status"))
 	}
 }
 

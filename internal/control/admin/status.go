@@ -45,6 +45,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 		s.Oldest = new(slices.MaxFunc(view.Clusters, func(a, b message.Summary) int { return cmp.Compare(a.Age, b.Age) }))
 	}
 	s.Silent, s.SilentMachines = silentPlaces(view.Machines)
+	s.Away = slices.Concat(view.Away, absentMachines(view))
 	if settings.Pause.Active(now) {
 		s.Pause = settings.Pause
 	}
@@ -132,6 +133,21 @@ func silentPlaces(machines []api.MachineView) (places []string, silent int) {
 	return slices.Compact(places), silent
 }
 
+// absentMachines groups the silent machines by what is known of their silence.
+func absentMachines(view api.Overview) (all []api.Absence) {
+	names := map[string][]string{}
+	for _, m := range view.Machines {
+		if m.Silent {
+			why := cmp.Or(m.Why, "it is silent, so it is dead, paused or cut off from the operators")
+			names[why] = append(names[why], string(m.ID))
+		}
+	}
+	for _, why := range slices.Sorted(maps.Keys(names)) {
+		all = append(all, api.Absence{Kind: "machine", Names: names[why], Cause: why})
+	}
+	return all
+}
+
 // cause says only what is seen: a silent machine may be dead, paused or cut off.
 func cause(s api.Status) string {
 	switch {
@@ -186,6 +202,8 @@ func limit(s api.Status, machines []api.MachineView, held holds) string {
 		return "the overrides, which wait until the missing members can no longer answer"
 	case working > 0:
 		return "the steps under way; nothing is queued"
+	case len(s.Blocked) > 0 && s.Blocked[0].Cause != fleet.OutOfReach:
+		return fmt.Sprintf("the blocked clusters, whose commonest cause is %q", s.Blocked[0].Cause)
 	case s.Counts.Blocked > 0:
 		return "missing evidence: the blocked clusters wait for their volumes, or for an override"
 	case s.Counts.Disputed > 0:

@@ -55,6 +55,8 @@ type report struct {
 	mu      sync.Mutex
 	volumes map[fleet.VolumeID]*held // nil until a full report has come
 	liveness.Machine
+	// unanswered is how its last probe failed.
+	unanswered error
 	// heard, if set, ends when the machine is next published as silent.
 	heard    context.Context
 	endHeard context.CancelFunc

@@ -25,7 +25,10 @@ func (o *Operator) glance() api.Overview { return o.overview(o.stateOf) }
 
 func (o *Operator) overview(summarize func(fleet.Cluster) message.Summary) api.Overview {
 	view := api.Overview{Operator: o.id, Operators: o.peers.living(), Clusters: []message.Summary{}, Waiting: map[string]int{}}
-	view.SchedulerSilent = !o.inventory.fresh()
+	view.SchedulerSilent, view.Away = !o.inventory.fresh(), o.peers.absences(view.Operators)
+	if view.SchedulerSilent {
+		view.Away = append(view.Away, api.Absence{Kind: "scheduler", Cause: "it gives " + string(o.id) + " no listing"})
+	}
 	view.Wardens = o.wardens.seen()
 	records := slices.Collect(o.store.Each)
 	view.Clusters = slices.Grow(view.Clusters, len(records))
@@ -35,6 +38,7 @@ func (o *Operator) overview(summarize func(fleet.Cluster) message.Summary) api.O
 	for id, m := range o.hints.machines() {
 		view.Machines = append(view.Machines, api.MachineView{
 			ID: id, Zone: m.Zone, Rack: m.Rack, Volumes: m.Volumes, Capacity: m.Capacity, Age: o.hints.sighting(id, "").Age, Silent: m.Silent,
+			Why: o.hints.whySilent(m),
 		})
 	}
 	slices.SortFunc(view.Machines, func(a, b api.MachineView) int { return cmp.Compare(a.ID, b.ID) })

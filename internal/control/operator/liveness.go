@@ -167,6 +167,7 @@ func (h *hints) probe(ctx context.Context, machine scheduling.Machine) {
 	m := h.reportOf(machine.ID)
 	m.mu.Lock()
 	fell := m.Probed(began, outcome, h.moment())
+	m.unanswered = err
 	m.mu.Unlock()
 	if fell {
 		slog.Warn("machine is silent", "machine", machine.ID, "error", err)

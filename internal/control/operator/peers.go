@@ -33,14 +33,17 @@ const (
 type peers struct {
 	o      *Operator
 	client *http.Client
-	able   atomic.Bool
+	// unable says why this replica can't work, and is empty if it can.
+	unable atomic.Pointer[string]
 	slack  atomic.Int64
 
 	mu     sync.RWMutex
 	pulses map[fleet.OperatorID]pulse
 	// answered is when each other replica last did, able or not.
 	answered map[fleet.OperatorID]time.Time
-	alive    []fleet.OperatorID
+	// excuses has why each did not answer its last heartbeat, or said that it can't work.
+	excuses map[fleet.OperatorID]string
+	alive   []fleet.OperatorID
 
 	askers sync.Map // a *floorsAsker for each other replica
 }
@@ -51,11 +54,17 @@ type pulse struct {
 }
 
 func newPeers(o *Operator) *peers {
-	return &peers{o: o, client: rpc.NewClient(o.Credentials, pki.Operator), pulses: map[fleet.OperatorID]pulse{}, answered: map[fleet.OperatorID]time.Time{}}
+	p := &peers{
+		o: o, client: rpc.NewClient(o.Credentials, pki.Operator),
+		pulses: map[fleet.OperatorID]pulse{}, answered: map[fleet.OperatorID]time.Time{}, excuses: map[fleet.OperatorID]string{},
+	}
+	p.unable.Store(new(starting))
+	return p
 }
 
 func (p *peers) pulse(_ context.Context, missed []fleet.MachineID) (api.Pulse, error) {
-	return api.Pulse{Able: p.able.Load(), Queues: p.o.queues.summary(), Heard: p.o.hints.vouch(missed), CutOff: p.o.hints.cutOffFrom()}, nil
+	unable := *p.unable.Load()
+	return api.Pulse{Able: unable == "", Unable: unable, Queues: p.o.queues.summary(), Heard: p.o.hints.vouch(missed), CutOff: p.o.hints.cutOffFrom()}, nil
 }
 
 func (p *peers) run(ctx context.Context) {
@@ -78,16 +87,32 @@ func (p *peers) run(ctx context.Context) {
 	})
 	unable := time.Now()
 	every(ctx, liveness.Sweep, func() {
-		if p.able.Store(time.Since(*synced.Load()) < ledgerTrusted+p.refreshSlack() && p.o.inventory.fresh() && p.o.hints.hearsAny() && p.amongMost()); !p.able.Load() {
+		lacks := p.whyUnable(time.Since(*synced.Load()) < ledgerTrusted+p.refreshSlack())
+		p.unable.Store(&lacks)
+		if lacks != "" {
 			unable = time.Now()
 		}
 		// It takes its share only when the others have had time to say that they can work too, and
 		// to let go of that share.
 		if alive, changed := p.recount(time.Since(unable) > takeOverAfter, p.o.hints.cutOffFrom()); changed {
-			slog.Info("the clusters are shared anew", "operators", alive, "able", p.able.Load(), "cutOff", p.o.hints.cutOffFrom())
+			slog.Info("the clusters are shared anew", "operators", alive, "unable", lacks, "cutOff", p.o.hints.cutOffFrom())
 			go p.o.crew.nudgeAll()
 		}
 	})
+}
+
+func (p *peers) whyUnable(synced bool) string {
+	switch {
+	case !synced:
+		return "it can't read the ledger"
+	case !p.o.inventory.fresh():
+		return "it can't reach the scheduler"
+	case !p.o.hints.hearsAny():
+		return "it hears no machine"
+	case !p.amongMost():
+		return "it hears too few of the other operators"
+	}
+	return ""
 }
 
 // amongMost reports whether this replica hears enough others for a majority. One that is cut off with its zone takes
@@ -119,6 +144,7 @@ func (p *peers) patience() time.Duration { return takeOverAfter + time.Duration(
 func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string, beat int) {
 	asked := time.Now()
 	reply, err := ask(ctx, p.patience(), api.Heartbeat, p.client, addr, p.o.hints.missed(beat))
+	p.excuse(id, reply, err)
 	if err != nil {
 		return
 	}

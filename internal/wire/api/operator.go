@@ -26,7 +26,9 @@ var (
 // Pulse is a replica's answer to a heartbeat.
 type Pulse struct {
 	// Able is set while it can reach the ledger, the scheduler and some agents, and so owns a share.
-	Able   bool             `json:"able"`
+	Able bool `json:"able"`
+	// Unable says what it lacks otherwise.
+	Unable string           `json:"unable,omitempty"`
 	Queues map[string]Queue `json:"queues,omitempty"`
 	// Heard is how long ago it heard each of the machines asked about, if that was lately.
 	Heard map[fleet.MachineID]time.Duration `json:"heard,omitempty"`

@@ -17,6 +17,8 @@ type Status struct {
 	At        time.Time          `json:"at"`
 	Operator  fleet.OperatorID   `json:"operator"`
 	Operators []fleet.OperatorID `json:"operators"`
+	// Away has every operator and machine that does no work, and the scheduler if it does none.
+	Away []Absence `json:"away,omitempty"`
 	// Concentration is set if one zone holds most of the operators.
 	Concentration *fleet.Concentration `json:"concentration,omitempty"`
 	Wardens       WardensView          `json:"wardens"`

@@ -11,8 +11,10 @@ import (
 type Overview struct {
 	Operator  fleet.OperatorID   `json:"operator"`
 	Operators []fleet.OperatorID `json:"operators"` // those alive
-	Clusters  []message.Summary  `json:"clusters"`
-	Machines  []MachineView      `json:"machines"`
+	// Away has the other operators, and the scheduler if it does not answer.
+	Away     []Absence         `json:"away,omitempty"`
+	Clusters []message.Summary `json:"clusters"`
+	Machines []MachineView     `json:"machines"`
 	// SchedulerSilent is set while this operator can get no listing.
 	SchedulerSilent bool        `json:"schedulerSilent,omitempty"`
 	Wardens         WardensView `json:"wardens"`
@@ -30,6 +32,16 @@ type MachineView struct {
 	// Age is that of its last report. Silent is set if it answers no direct request either.
 	Age    time.Duration `json:"age"`
 	Silent bool          `json:"silent,omitempty"`
+	// Why is set if more is known of that silence.
+	Why string `json:"why,omitempty"`
+}
+
+// Absence says why some parts of the fleet do no work.
+type Absence struct {
+	// Kind is operator, scheduler or machine.
+	Kind  string   `json:"kind"`
+	Names []string `json:"names,omitempty"`
+	Cause string   `json:"cause"`
 }
 
 // Site is where the machine is.

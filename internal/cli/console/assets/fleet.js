@@ -11,11 +11,11 @@ export function showFleet(status) {
 }
 
 // The banner is the top of `requorum status`, word for word.
-function showBanner({ at, banner, counts, incident, oldest, disputed, noSpace, mirrors, machines, silentMachines, operator, operators }) {
+function showBanner({ at, banner, counts, incident, away, oldest, disputed, noSpace, mirrors, machines, silentMachines, operator, operators }) {
   const [headline, ...notices] = banner.trim().split('\n');
   show(byId('headline'), headline);
   show(byId('notices'), notices.join('\n'));
-  byId('banner').classList.toggle('incident', Boolean(incident || disputed || noSpace || !operators?.length));
+  byId('banner').classList.toggle('incident', Boolean(incident || away || disputed || noSpace || !operators?.length));
   document.title = counts.writable < counts.clusters ? `(${counts.clusters - counts.writable}) Requorum` : 'Requorum';
   const facts = [
     ['Disputed', disputed && firstFew(disputed, 5, link)],

@@ -24,6 +24,8 @@ type VolumeState struct {
 	SealedThrough fleet.Generation `json:"sealedThrough,omitempty"`
 	// Opened is the last generation that the volume knows to have opened, from its copy of the record.
 	Opened fleet.Generation `json:"opened,omitempty"`
+	// Aside is the member that the volume was, while an override that was built on it has yet to open.
+	Aside fleet.Identity `json:"aside,omitzero"`
 	// Running is set while there is a process, even a paused one, or the agent is about to restart it.
 	Running bool `json:"running,omitempty"`
 	// Tuning is what the running member was started with.
@@ -50,6 +52,8 @@ type TestifyRequest struct {
 	Seal fleet.Generation `json:"seal,omitempty"`
 	// Freeze lets a member that runs and answers be sealed without being killed (rule 13).
 	Freeze bool `json:"freeze,omitempty"`
+	// PutBack, with a seal, makes the volume that member again if it is the one that an override set aside.
+	PutBack fleet.MemberID `json:"putBack,omitzero"`
 	// Thorough reads the whole database too. An override gives up every volume but one, so that one
 	// had better boot. It is refused as Busy while a large one is being read.
 	Thorough bool `json:"thorough,omitempty"`

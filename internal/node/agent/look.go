@@ -43,6 +43,8 @@ type view struct {
 	// placementErr is set if it is not known whether the member is placed here.
 	placementErr error
 	copy         copyNote
+	// aside is the member that an override has set aside. It is looked for only until the generation opens.
+	aside fleet.Identity
 	// doubted is set if its member has accused the database.
 	doubted bool
 	// orphaned is set if it has no manifest, and may have a database.
@@ -68,6 +70,10 @@ func (a *agent) glance(s *slot) view {
 	}
 	a.locked(func() { v.copy = s.view.copy })
 	v.copy, v.doubted = noteCopy(s.dir, v.copy), volume.Doubted(s.dir)
+	if id := v.manifest.Identity; v.copy.of(id.UID).opened < id.Generation() {
+		_, was, _ := findAside(s.dir) // one that can't be read is not offered
+		v.aside = was.Identity
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	old := s.view
@@ -170,6 +176,7 @@ func (a *agent) look(ctx context.Context, ref message.VolumeRef) (message.Volume
 		Mounted: v.mounted(), Address: v.address, Fault: v.unreadable, Floors: a.floors.of(cmp.Or(ref.UID, v.manifest.Identity.UID)),
 		Identity: v.manifest.Identity, Starts: v.manifest.Starts, SealedThrough: v.manifest.SealedThrough,
 		Opened: v.copy.of(v.manifest.Identity.UID).opened, Mirrors: v.manifest.Mirrors.Merge(a.notes.of(v.manifest.Identity)),
+		Aside: v.aside,
 	}
 	if state.Fault == nil && v.orphaned { // it must not pass for blank
 		state.Fault = fleet.Refuse(fleet.Damaged, "volume %s has data, but no manifest to say whose", s.id)

@@ -65,7 +65,7 @@ func (a *agent) rewriteInTurn(s *slot, req message.RewriteRequest) error {
 		return err
 	}
 	a.reached("rewrite: intended")
-	if err := a.rewriteData(s, lock, req); err != nil {
+	if err := a.rewriteData(s, lock, m, req); err != nil {
 		if detached := lock.Attached(); detached != nil {
 			return detached // whatever the rewrite found, it was not looking at the volume
 		}
@@ -109,10 +109,15 @@ func (a *agent) mayRewrite(s *slot, m volume.Manifest, req message.RewriteReques
 	return done, nil
 }
 
-func (a *agent) rewriteData(s *slot, lock *volume.Lock, req message.RewriteRequest) error {
+func (a *agent) rewriteData(s *slot, lock *volume.Lock, m volume.Manifest, req message.RewriteRequest) error {
+	note, err := noteForAside(s.dir, m, req)
+	if err != nil {
+		return err
+	}
 	target := etcddir.Target{
 		Kind: req.Kind, IDs: etcddir.IDsOf(req.To), Generation: req.To.Generation(),
 		Name: string(s.id), PeerURL: req.PeerURL, Origin: req.Origin, KeepFrom: req.KeepFrom, Shared: req.Shared, Tail: volume.TailPath(s.dir),
+		SetAside: note,
 	}
 	if a.ArchiveEvery > 0 {
 		target.KeepFrom -= min(target.KeepFrom, unarchivedEntries)

@@ -152,7 +152,7 @@ func Unmarked(m volume.Manifest, id fleet.Identity) bool { return m.Admits(id) =
 // would ask for its start for ever, since it sees only the mark. After a failure the next start tries again.
 func (a *agent) finishSeal(s *slot, id fleet.Identity) {
 	if v := a.glance(s); v.unreadable == nil && Unmarked(v.manifest, id) {
-		if _, err := a.sealAndRead(s, refOf(id), id.Generation(), false); err != nil {
+		if _, err := a.sealAndRead(s, message.TestifyRequest{VolumeRef: refOf(id), Seal: id.Generation()}); err != nil {
 			slog.Warn("can't mark a sealed volume", "volume", s.id, "err", err)
 		}
 	}

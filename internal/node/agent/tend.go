@@ -26,10 +26,15 @@ const (
 func (a *agent) tend(ctx context.Context, s *slot) {
 	var known os.FileInfo
 	var swept time.Time
+	var opened fleet.Generation
 	for s.check.wait(ctx) {
 		var p *process
 		var was fleet.Identity
-		a.locked(func() { p, was, s.glancing = s.proc, s.identity(), time.Now() })
+		var leased bool
+		a.locked(func() {
+			p, was, s.glancing = s.proc, s.identity(), time.Now()
+			leased = p != nil && p.state.Leased
+		})
 		v := a.glance(s)
 		if v.dir != nil && !os.SameFile(known, v.dir) {
 			if known == nil {
@@ -45,6 +50,11 @@ func (a *agent) tend(ctx context.Context, s *slot) {
 		}
 		a.locked(func() { s.glancing = time.Time{} })
 		a.recheck(ctx, s)
+		// A lease shows the opening even on a volume that is too full for a copy of the record.
+		if leased && was.Generation() != opened {
+			opened = was.Generation()
+			go dropAside(s, opened)
+		}
 		if p != nil && time.Since(swept) > supersededEvery {
 			swept = time.Now()
 			go sweepVolume(s)

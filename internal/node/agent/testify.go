@@ -36,7 +36,7 @@ func (a *agent) testify(ctx context.Context, req message.TestifyRequest) (fleet.
 			}
 			return t, err
 		}
-		t, err := a.sealAndRead(s, req.VolumeRef, req.Seal, req.Thorough)
+		t, err := a.sealAndRead(s, req)
 		if req.Thorough && t.Disk != nil {
 			var unread error // the other volumes may show what this one can't
 			if t.Disk.ShortLease, unread = etcddir.LongestLease(volume.DataDir(s.dir), *t.Disk, max(req.RevokeLeases, fleet.DefaultRevokeLeases)); unread != nil {
@@ -93,7 +93,8 @@ func (a *agent) stop(s *slot, ref message.VolumeRef, through fleet.Generation) e
 }
 
 // sealAndRead is rule 2: no process, then a durable mark, and only then the content.
-func (a *agent) sealAndRead(s *slot, ref message.VolumeRef, through fleet.Generation, thorough bool) (fleet.Testimony, error) {
+func (a *agent) sealAndRead(s *slot, req message.TestifyRequest) (fleet.Testimony, error) {
+	ref, through := req.VolumeRef, req.Seal
 	if err := a.stop(s, ref, through); err != nil {
 		return fleet.Testimony{}, err
 	}
@@ -127,15 +128,18 @@ func (a *agent) sealAndRead(s *slot, ref message.VolumeRef, through fleet.Genera
 		return fleet.Testimony{}, err
 	}
 	a.reached("seal: marked")
+	if m, err = a.putBack(s, lock, m.Seal(through), req); err != nil {
+		return fleet.Testimony{}, err
+	}
 	a.glance(s)
 	// A recovery waits for this, and may want only the end of the log. A start reads it all.
 	read := etcddir.ReadRecent
 	a.locked(func() {
-		if thorough || s.doubted || s.view.doubted {
+		if req.Thorough || s.doubted || s.view.doubted {
 			read = etcddir.Read
 		}
 	})
-	return a.readLocked(s, lock, m.Seal(through), read)
+	return a.readLocked(s, lock, m, read)
 }
 
 // readUnsealed reads a volume and changes nothing.

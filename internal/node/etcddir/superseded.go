@@ -12,7 +12,7 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// supersededPrefix begins the name of a member directory that a rewrite could not use in full.
+// supersededPrefix begins the name of a member directory that a rewrite could not use in full, or was asked to set aside.
 const supersededPrefix = memberName + ".before-"
 
 // superseded lists the member directories that rewrites set aside.
@@ -26,13 +26,14 @@ func superseded(dataDir string) (dirs []memberDir, _ error) {
 	return dirs, err
 }
 
-// RemoveSuperseded deletes those that were set aside before a time, unless they have remnants.
+// RemoveSuperseded deletes those that were set aside before a time, unless they have remnants or may yet be put back.
 func RemoveSuperseded(dataDir string, before time.Time) error {
 	dirs, err := superseded(dataDir)
+	err = errors.Join(err, removeDropped(dataDir))
 	for _, dir := range dirs {
 		// Setting it aside was a rename, which moves only the change time.
 		var stat unix.Stat_t
-		if unix.Lstat(string(dir), &stat) != nil || !time.Unix(stat.Ctim.Unix()).Before(before) {
+		if unix.Lstat(string(dir), &stat) != nil || !time.Unix(stat.Ctim.Unix()).Before(before) || unix.Access(dir.asideNote(), unix.F_OK) == nil {
 			continue
 		}
 		needed, failure := dir.hasRemnants()

@@ -36,6 +36,8 @@ type Target struct {
 	KeepFrom fleet.Index
 	// Shared is as in message.RewriteRequest.
 	Shared fleet.Index
+	// SetAside, if set, keeps the old member directory as an Aside with this note.
+	SetAside []byte
 	// stock is set for a directory that stock etcd will start, under any name.
 	stock bool
 	// settled asks for the log to be applied to the database, and not kept.

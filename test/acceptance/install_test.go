@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"requorum/internal/lab/drill/drilltest"
 )
 
 func in(dir string, program string, args ...string) *exec.Cmd {
@@ -22,6 +24,7 @@ func in(dir string, program string, args ...string) *exec.Cmd {
 // runsTheDemo runs a binary far from any checkout, with no other program on its PATH.
 func runsTheDemo(t *testing.T, binary string) {
 	require.Regexp(t, `^requorum version \S+ \(etcd 3\.7`, must(t, exec.Command(binary, "--version")))
+	drilltest.AwaitRoom(t)
 	demo := in(t.TempDir(), binary, "demo")
 	demo.Env = []string{"PATH=" + filepath.Dir(binary), "TMPDIR=" + t.TempDir()}
 	t.Log(must(t, demo))

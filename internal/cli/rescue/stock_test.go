@@ -73,6 +73,9 @@ func newServer(t testing.TB, version, name string) *server {
 }
 
 func (s *server) start(flags ...string) *server {
+	if testing.Short() && s.version != "3.7" {
+		s.t.Skip("needs a build of an older etcd")
+	}
 	path, err := stock[s.version]()
 	require.NoError(s.t, err)
 	cmd := exec.Command(strings.TrimSpace(string(path)), slices.Concat([]string{

@@ -46,6 +46,7 @@ func find(t *testing.T, r *report.Report, name fleet.ClusterName) report.Cluster
 
 func TestDemoRecoversEveryClusterAndCleansUp(t *testing.T) {
 	t.Parallel()
+	drilltest.AwaitRoom(t)
 	var story strings.Builder
 	dir := filepath.Join(t.TempDir(), "fleet")
 	r, err := drill.Demo(t.Context(), drill.Options{Seed: uint64(time.Now().Unix()), Dir: dir, Binary: drilltest.Binary(t)}, &story)
@@ -68,6 +69,7 @@ func requireGone(t *testing.T, dir string) {
 
 func TestAnInterruptedRunLeavesNothing(t *testing.T) {
 	t.Parallel()
+	drilltest.AwaitRoom(t)
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
 	sc, dir := drilltest.Scenario(t, zoneLoss), filepath.Join(t.TempDir(), "fleet")
@@ -185,6 +187,7 @@ func TestContenders(t *testing.T) {
 
 func TestShardsOfARunningFleetMerge(t *testing.T) {
 	t.Parallel()
+	drilltest.AwaitRoom(t)
 	sc, dir := drilltest.Scenario(t, zoneLoss), t.TempDir()
 	f, err := sim.Up(t.Context(), dir, sim.Options{File: &sc.Fleet, Binary: drilltest.Binary(t)})
 	require.NoError(t, err)

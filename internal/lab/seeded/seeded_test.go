@@ -26,6 +26,9 @@ var (
 	limit = flag.Int("breaches", 20, "stop after this many breaches")
 )
 
+// With -short, one seed in this many runs.
+const shortShare = 20
+
 // tally is the sum of many runs.
 type tally struct {
 	runs     int
@@ -73,6 +76,9 @@ func scriptOf(blow string) func(*world) {
 func runSeeds(blow string, from, n uint64) tally {
 	// Runs make garbage fast and keep almost none, so the default would collect all the time.
 	defer debug.SetGCPercent(debug.SetGCPercent(2000))
+	if testing.Short() {
+		n = max(n/shortShare, 1)
+	}
 	sum := tally{counts: map[string]int{}, breaches: map[uint64]*Breach{}}
 	var taken atomic.Uint64
 	var mu sync.Mutex
@@ -111,6 +117,9 @@ func (sum tally) check(t *testing.T, blow string) {
 		t.Errorf("seed %d: %v", s, sum.breaches[s])
 	}
 	require.False(t, t.Failed(), "replay one with: go test ./internal/lab/seeded -run TestSeeds -blow %q -seed N", blow)
+	if testing.Short() {
+		t.Skip("no promise was broken, but these are too few seeds to expect every fault")
+	}
 }
 
 func TestDisasters(t *testing.T) {

@@ -19,6 +19,7 @@ const unarchived = "\nagentFlags: [--archive-every=0]"
 
 // No override is given, so the checker allows no lost write, no gap in a watch and no leap in revision.
 func TestEveryVolumeIsLostAndNoWriteIs(t *testing.T) {
+	t.Parallel()
 	rebuilt := func(s *stage, was fleet.Cluster) fleet.Origin {
 		s.recovered(was)
 		c := s.certificate("a")

@@ -124,6 +124,7 @@ func crashAround(s *stage, kinds []string, victims func(call) []sim.Process) {
 }
 
 func TestAnAgentCrashesAroundEveryHotStep(t *testing.T) {
+	t.Parallel()
 	for name, kinds := range map[string][]string{"mirrors and seals": hotSteps[:4], "the top-up": hotSteps[4:]} {
 		t.Run(name, func(t *testing.T) {
 			play(t, allMirrored, func(s *stage) {
@@ -134,6 +135,7 @@ func TestAnAgentCrashesAroundEveryHotStep(t *testing.T) {
 }
 
 func TestAMemberCrashesAroundEveryHotStep(t *testing.T) {
+	t.Parallel()
 	for name, kinds := range map[string][]string{"mirrors and the freeze": hotSteps[:3], "the top-up": hotSteps[5:]} {
 		t.Run(name, func(t *testing.T) {
 			play(t, allMirrored, func(s *stage) {

@@ -100,6 +100,7 @@ func TestAKeeperFails(t *testing.T) {
 
 // The survivor lacks acknowledged writes, and so does what is left of the mirror.
 func TestAMirrorThatReturnsEmptyOrOldIsNoEvidence(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"empty", "old"} {
 		t.Run(how, func(t *testing.T) {
 			play(t, exposed(`{name: a, THREE}`, `{name: a, generation: any}`), func(s *stage) {

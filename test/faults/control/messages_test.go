@@ -83,6 +83,7 @@ func (p *post) replay(wanted func(call) bool) int {
 
 // Lateness is counted in generations: each command comes again during and after every later recovery.
 func TestCommandsAndReportsArriveTwiceAndLate(t *testing.T) {
+	t.Parallel()
 	t.Run("cold", func(t *testing.T) { twiceAndLate(t, fourClusters, func(s *stage) { s.outage("a-0") }) })
 	t.Run("hot", func(t *testing.T) { twiceAndLate(t, allMirrored, func(s *stage) { s.hotOutage("a", false) }) })
 }

@@ -142,6 +142,7 @@ groups: [{name: whole, generation: same}, {name: degraded, generation: same}, {n
 }
 
 func TestTheWholeFleetRestarts(t *testing.T) {
+	t.Parallel()
 	for _, policy := range []string{"none", "exposed"} {
 		t.Run("mirror "+policy, func(t *testing.T) { restartTheFleet(t, policy) })
 	}
@@ -166,6 +167,7 @@ func restartTheFleet(t *testing.T, mirror string) {
 }
 
 func TestDowntimeIsReportedWholeWhenTheOperatorsChange(t *testing.T) {
+	t.Parallel()
 	// A majority stays dead. What ends the block comes back while no operator runs, and only a recovery can use it.
 	outage := func(s *stage, r fleet.Cluster, evidenceReturns func()) {
 		require.Equal(s, fleet.OutOfReach, s.blocked("a").Cause)

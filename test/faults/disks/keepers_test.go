@@ -19,6 +19,7 @@ import (
 // A write reaches the leader, one follower and their mirrors, and the power fails before any agent hears of it. The
 // leader's volume is destroyed and the follower's undoes the write. The keepers are the last machines to return.
 func TestAVolumeThatUndoesAWriteInAPowerCutWaitsForItsKeeper(t *testing.T) {
+	t.Parallel()
 	for _, where := range []string{"in place", "moved"} {
 		t.Run(where, func(t *testing.T) {
 			sc := alone(t, drill.Group{Generation: drill.NewGeneration}, drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {

@@ -59,8 +59,16 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Binary builds requorum, once, and returns its path.
+// skipIfShort keeps fleets out of `go test -short`. A small machine can't carry one beside other tests.
+func skipIfShort(t testing.TB) {
+	if testing.Short() {
+		t.Skip("needs a fleet")
+	}
+}
+
+// Binary builds requorum, once, and returns its path. With -short it skips the test.
 func Binary(t testing.TB) string {
+	skipIfShort(t)
 	binary, err := build()
 	require.NoError(t, err)
 	return binary
@@ -79,7 +87,9 @@ func Scenario(t testing.TB, text string) drill.Scenario {
 func Dir(t testing.TB) string {
 	dir, err := os.MkdirTemp("", "requorum-drill-")
 	require.NoError(t, err)
+	dirs.Store(dir, t)
 	t.Cleanup(func() {
+		dirs.Delete(dir)
 		if t.Failed() {
 			t.Log("the fleet's logs are in", dir)
 		} else {

@@ -1,0 +1,3 @@
+package drilltest
+
+var Bound = bound

@@ -61,12 +61,13 @@ func salvageCommand(g *globals) *cobra.Command {
 }
 
 // salvage exports the freshest log that each override gave up on, which holds every committed entry that
-// the others do. A mirror may lack the older ones, so the freshest volume comes before it.
+// the others do. A mirror may lack the older ones, so the freshest volume and earlier mirrors come before it.
 // It reads only the chosen ones, and judges the result by all that were kept.
 func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, chosen, kept []api.KeptVolume) (incomplete error) {
 	var overrides []fleet.Generation
 	for _, k := range chosen {
-		if overrides = append(overrides, k.Override); k.Problem != nil {
+		overrides = append(overrides, k.Override)
+		if k.Problem != nil && !beginsLate(k) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s may hold writes that can't be read now (%s).\n", keptName(k), oneLine(k.Problem.Error()))
 		}
 	}
@@ -82,9 +83,13 @@ func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, 
 			}
 			incomplete = errors.Join(incomplete, inexact(v, gap))
 		}
-		mirrors, after := []api.KeptVolume{m}, v.Holds
-		if override == 0 && m.Last != (fleet.Position{}) {
-			mirrors = leadingUpTo(m, given)
+		var mirrors []api.KeptVolume
+		after := v.Holds
+		if m.Last != (fleet.Position{}) {
+			mirrors = leadingUpTo(m, given, later(after, m.Stored))
+			m = asOne(mirrors)
+		}
+		if override == 0 && len(mirrors) > 0 {
 			incomplete = errors.Join(incomplete, gapsBefore(mirrors))
 		}
 		for _, k := range mirrors {
@@ -99,22 +104,43 @@ func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, 
 		}
 		incomplete = errors.Join(incomplete, disputed(given))
 		if short := shortfall(givenUpBy(override, kept), v, m); short != nil {
-			printed := slices.MaxFunc([]fleet.Position{v.Holds, m.Last}, fleet.Position.Compare)
-			incomplete = errors.Join(incomplete, short, salvageRemnants(cmd, client, given, printed))
+			incomplete = errors.Join(incomplete, short, salvageRemnants(cmd, client, given, later(v.Holds, m.Last)))
 		}
 	}
 	return incomplete
 }
 
-// leadingUpTo returns a mirror, after those that reach back from it towards the end of the store.
-func leadingUpTo(last api.KeptVolume, given []api.KeptVolume) []api.KeptVolume {
+func later(a, b fleet.Position) fleet.Position {
+	return slices.MaxFunc([]fleet.Position{a, b}, fleet.Position.Compare)
+}
+
+// beginsLate reports whether a mirror's only problem is that it begins after the history that was kept.
+func beginsLate(k api.KeptVolume) bool {
+	return k.Mirror != "" && k.Problem != nil && k.Problem.Reason == fleet.Behind
+}
+
+// leadingUpTo returns a mirror, after those that reach back from it towards an entry that a volume or the store has.
+func leadingUpTo(last api.KeptVolume, given []api.KeptVolume, covered fleet.Position) []api.KeptVolume {
 	earlier := slices.DeleteFunc(slices.Clone(given), func(k api.KeptVolume) bool {
-		return k.Mirror == "" || k.From.Compare(last.From) >= 0 || k.Last.Compare(last.Stored) <= 0
+		return k.Mirror == "" || k.From.Compare(last.From) >= 0 || k.Last.Compare(covered) <= 0
 	})
-	if len(earlier) == 0 || last.From.Compare(last.Stored) <= 0 {
+	meetsKept := last.Override != 0 && last.Problem == nil
+	if len(earlier) == 0 || meetsKept || last.From.Compare(covered) <= 0 {
 		return []api.KeptVolume{last}
 	}
-	return append(leadingUpTo(freshestKept(earlier, true), given), last)
+	return append(leadingUpTo(freshestKept(earlier, true), given, covered), last)
+}
+
+// asOne returns the last of some mirrors, which are in their order, as if it began where those that join it do.
+func asOne(mirrors []api.KeptVolume) api.KeptVolume {
+	whole := mirrors[len(mirrors)-1]
+	for _, k := range slices.Backward(mirrors[:len(mirrors)-1]) {
+		if !beginsLate(whole) || k.Last.Compare(whole.From) < 0 {
+			break
+		}
+		whole.From, whole.Problem = k.From, k.Problem
+	}
+	return whole
 }
 
 // gapsBefore names the entries that lie between the store and some mirrors, which are in their order.

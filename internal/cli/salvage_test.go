@@ -39,9 +39,32 @@ func TestSalvageWithNoBaseGoesBackToTheStoreOrNamesTheGap(t *testing.T) {
 		return api.KeptVolume{Volume: "a.1", Mirror: id, From: at(from), Last: at(last), Holds: at(last), Stored: at(10)}
 	}
 	old, between, last := mirror("old", 8, 20), mirror("between", 20, 35), mirror("last", 30, 40)
-	found := leadingUpTo(last, []api.KeptVolume{last, mirror("stored", 2, 9), old, between, mirror("older", 3, 12)})
+	found := leadingUpTo(last, []api.KeptVolume{last, mirror("stored", 2, 9), old, between, mirror("older", 3, 12)}, last.Stored)
 	require.Equal(t, []api.KeptVolume{old, between, last}, found)
 	require.NoError(t, gapsBefore(found))
 	require.Regexp(t, `entries 20@\S+ and 30@`, gapsBefore([]api.KeptVolume{old, last}).Error())
 	require.Regexp(t, `entries 10@\S+ and 30@`, gapsBefore([]api.KeptVolume{last}).Error())
+}
+
+func TestSalvageAfterAnOverrideJoinsTheMirrorsBackToWhatWasKept(t *testing.T) {
+	const kept = 10
+	at := func(i fleet.Index) fleet.Position { return fleet.Position{Term: 1, Index: i} }
+	mirror := func(id fleet.MirrorID, from, last fleet.Index) api.KeptVolume {
+		k := api.KeptVolume{Volume: "a.1", Mirror: id, Override: 3, From: at(from), Last: at(last), Holds: at(last)}
+		if from > kept {
+			k.Problem = fleet.Refuse(fleet.Behind, "it begins late")
+		}
+		return k
+	}
+	old, between, last := mirror("old", 8, 20), mirror("between", 20, 35), mirror("last", 30, 40)
+	given := []api.KeptVolume{last, old, between, mirror("older", 3, 12)}
+	found := leadingUpTo(last, given, fleet.Position{})
+	require.Equal(t, []api.KeptVolume{old, between, last}, found)
+	require.NoError(t, shortfall(given, api.KeptVolume{}, asOne(found)))
+	require.Error(t, shortfall(given, api.KeptVolume{}, asOne([]api.KeptVolume{old, last})), "entries 21 to 30 are in neither")
+
+	volume := api.KeptVolume{Volume: "a.2", Override: 3, Last: at(25), Holds: at(25)}
+	found = leadingUpTo(last, given, volume.Holds)
+	require.Equal(t, []api.KeptVolume{between, last}, found)
+	require.NoError(t, shortfall(append(given, volume), volume, asOne(found)))
 }

@@ -62,3 +62,12 @@ func (s *Store) FormerRevision(ctx context.Context, name fleet.ClusterName) (hig
 	}
 	return highest, err
 }
+
+// WasDeleted reports whether the ledger has a person's order to destroy a cluster's data. That a cluster is on no record is no such order.
+func (s *Store) WasDeleted(ctx context.Context, name fleet.ClusterName, uid fleet.ClusterUID) (bool, error) {
+	if r, exists := s.Peek(name); exists && (r.UID == uid || r.MayOwn(uid)) {
+		return !r.MayOwn(uid), nil
+	}
+	kvs, err := s.read(ctx, oneKey(deletedOf(name)+string(uid)))
+	return len(kvs) > 0, err
+}

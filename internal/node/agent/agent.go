@@ -229,6 +229,7 @@ func (a *agent) routes() http.Handler {
 	api.ListOldRows.HandleStream(mux, a.listOldRows)
 	api.ShowOldWrites.Handle(mux, a.showOldWrites)
 	api.ReadOldCommit.Handle(mux, a.readOldCommit)
+	api.ClearForDeletion.Handle(mux, a.clearForDeletion)
 	api.PutTail.HandleUpload(mux, a.putTail)
 	api.Carry.Handle(mux, a.carry)
 	api.RaiseLedgerFloor.Handle(mux, a.ledger.raise)

@@ -1,0 +1,69 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/volume"
+	"requorum/internal/wire/rpc"
+)
+
+// lineageReach bounds the search for the generation that named a log's etcd cluster. The ID of a stock member
+// looks like one of any generation.
+const lineageReach = 1 << 16
+
+// MayDestroy returns why an order to destroy one cluster's data does not cover a volume, or nil if it does.
+// log is zero if the volume has none that can be read.
+func MayDestroy(m volume.Manifest, log etcddir.IDs, order message.VolumeRef) *fleet.Refusal {
+	if held := cmp.Or(m.Identity, m.Becoming); held.UID != "" && held.UID != order.UID {
+		return fleet.Refuse(fleet.Foreign, "%s holds the data of %s, of cluster %s", order.Volume, held.Volume, held.UID)
+	}
+	if log != (etcddir.IDs{}) && !logOf(order.UID, log) {
+		return fleet.Refuse(fleet.Foreign, "%s holds the log of another cluster, whose etcd ID is %x", order.Volume, log.Cluster)
+	}
+	return nil
+}
+
+// logOf reports whether a log is of some generation of a cluster. None is named after its member's ID is issued.
+func logOf(uid fleet.ClusterUID, log etcddir.IDs) bool {
+	issued := log.Member.Generation()
+	for back := range min(issued, lineageReach) {
+		if uid.EtcdClusterID(issued-back) == log.Cluster {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *agent) clearForDeletion(ctx context.Context, order message.VolumeRef) (rpc.None, error) {
+	s, release, err := a.use(order.Volume)
+	if err != nil {
+		return rpc.None{}, err
+	}
+	defer release()
+	return inTurn(ctx, a, s, true, func() (rpc.None, error) { return rpc.None{}, checkOwner(s.dir, order) })
+}
+
+// checkOwner passes over damage, which names nobody. A failure to read is no damage, and may hide a name.
+func checkOwner(dir string, order message.VolumeRef) error {
+	lock, err := volume.TryLock(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Release()
+	m, fault := volume.Read(dir)
+	if fault != nil && fault.Reason == fleet.Unchecked {
+		return fault
+	}
+	log, err := etcddir.Owner(volume.DataDir(dir))
+	if reason := fleet.ReasonOf(err); err != nil && reason != fleet.Empty && reason != fleet.Damaged {
+		return unchecked(err)
+	}
+	if refusal := MayDestroy(m, log, order); refusal != nil {
+		return refusal
+	}
+	return lock.Attached()
+}

@@ -2,8 +2,14 @@
 //
 // A file in testdata is the directory of a stopped fleet, as that release left it: manifests, members'
 // notes, etcd's files, the agents' state, the ledger with its certificates, the scheduler's journal and the
-// backup store. Only logs, keys and TLS certificates are taken out. A sample is never changed or made again.
+// backup store. Only logs, keys, TLS certificates and the note of its directory are taken out. The name of
+// the authority, which identifies the fleet, is put in authority/name.txt. A sample is never changed or made again.
 //
-// Each has two clusters. shop was recovered from the loss of a zone, and bank was overridden, so that two of
-// its volumes are kept. The key /before was put in both at first, and then /after-recovery and /after-override.
+// Each release's sample has two clusters. shop was recovered from the loss of a zone, and bank was overridden, so that
+// two of its volumes are kept. The key /before was put in both at first, and then /after-recovery and /after-override.
+// In 9e8158b's, shop also has three mirrors, a lease that holds /leased, and /archived, which was put after its last snapshot.
+//
+// 9e8158b-midway has three paused clusters, each with the key /before. recovering is Opening after the loss of
+// its machines. accepted is Closing, with an override that waits for the members' leases. decided is Opening
+// after an override, and waits out the revoked lease of /lock.
 package formats

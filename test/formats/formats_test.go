@@ -5,9 +5,15 @@ import (
 	"bytes"
 	"compress/bzip2"
 	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"os/exec"
@@ -30,20 +36,31 @@ import (
 
 const patience, pollEvery = 3 * time.Minute, 100 * time.Millisecond
 
-var keys = map[fleet.ClusterName]map[string]string{
-	"shop": {"/before": "first", "/after-recovery": "second"},
-	"bank": {"/before": "first", "/after-override": "third"},
+// contents are the keys of each cluster.
+type contents map[fleet.ClusterName]map[string]string
+
+var releases = map[string]contents{
+	"2d3517c": {
+		"shop": {"/before": "first", "/after-recovery": "second"},
+		"bank": {"/before": "first", "/after-override": "third"},
+	},
+	"9e8158b": {
+		"shop": {"/before": "first", "/after-recovery": "second", "/leased": "held", "/archived": "fourth"},
+		"bank": {"/before": "first", "/after-override": "third"},
+	},
 }
+
+// mostOfShop is the zone that has two of its three members.
+var mostOfShop = map[string]string{"2d3517c": "z2", "9e8158b": "z0"}
 
 func TestMain(m *testing.M) { drilltest.Main(m) }
 
 func TestAFleetThatAReleaseLeftComesBackWhole(t *testing.T) {
-	samples, err := filepath.Glob("testdata/*.tar.bz2")
-	require.NoError(t, err)
-	require.NotEmpty(t, samples)
-	for _, sample := range samples {
-		t.Run(filepath.Base(sample), func(t *testing.T) {
-			f := unpack(t, sample)
+	t.Parallel()
+	for release, keys := range releases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			f := unpack(t, release, keys)
 			backups := filepath.Join(t.TempDir(), "shop")
 			require.NoError(t, os.CopyFS(backups, os.DirFS(filepath.Join(f.dir, "backups", "shop"))))
 
@@ -53,7 +70,7 @@ func TestAFleetThatAReleaseLeftComesBackWhole(t *testing.T) {
 				record := read[access.Explanation](t, f, "explain", string(name)).Record
 				require.EqualValues(t, 2, record.Generation, "%s needs no recovery", name)
 				for _, v := range volumes {
-					require.NotNil(t, record.Member(v), "%s is sound, and keeps its name", v)
+					require.True(t, record.Member(v) != nil || record.Member(v.Of(record.UID)) != nil, "%s is sound, and keeps its name", v)
 				}
 			}
 			require.Contains(t, f.run("audit"), "4 of 4")
@@ -66,10 +83,13 @@ func TestAFleetThatAReleaseLeftComesBackWhole(t *testing.T) {
 			require.Contains(t, kept, "bank.3")
 
 			t.Log("the old volumes are evidence for a recovery")
-			f.run("sim", "kill", "z2")
+			f.run("sim", "kill", mostOfShop[release])
 			f.await("shop", 3)
-			f.run("sim", "revive", "z2")
+			f.run("sim", "revive", mostOfShop[release])
 
+			if release != "2d3517c" { // the others have an archive, and a test of their own for it
+				return
+			}
 			t.Log("an old backup is all that is left")
 			f.run("pause", "--fleet", "--reason", "a test")
 			for _, m := range read[access.Explanation](t, f, "explain", "shop").Record.Members {
@@ -90,15 +110,61 @@ func TestAFleetThatAReleaseLeftComesBackWhole(t *testing.T) {
 	}
 }
 
+func TestTheLeaseMirrorsAndArchiveOfAReleaseStillServe(t *testing.T) {
+	t.Parallel()
+	f := unpack(t, "9e8158b", releases["9e8158b"])
+	f.run("up", "--detach")
+	f.await("shop", 2)
+	leased, err := f.client("shop").Get(t.Context(), "/leased")
+	require.NoError(t, err)
+	lease, err := f.client("shop").TimeToLive(t.Context(), clientv3.LeaseID(leased.Kvs[0].Lease))
+	require.NoError(t, err)
+	require.EqualValues(t, 3_000_000, lease.GrantedTTL)
+
+	t.Log("the old snapshots and archive give the last write before the upgrade")
+	f.run("restore", "shop", "--to-revision", "5", "--as", "restored")
+	f.keys = contents{"shop": f.keys["shop"], "restored": f.keys["shop"]}
+	f.await("restored", 1)
+
+	t.Log("the old mirrors stand in for two lost volumes")
+	f.run("sim", "kill", "z0", "--volumes", "lose")
+	f.await("shop", 3)
+	require.Len(t, read[[]fleet.Override](t, f, "overrides"), 1)
+	f.run("audit")
+}
+
+func TestWhatAReleaseLeftHalfDoneIsFinished(t *testing.T) {
+	t.Parallel()
+	before := map[string]string{"/before": "first"}
+	f := unpack(t, "9e8158b-midway", contents{"recovering": before, "accepted": before, "decided": before})
+	f.start()
+	for name := range f.keys {
+		f.eventually(func(t *assert.CollectT) {
+			out, err := f.try("resume", string(name))
+			require.NoError(t, err, out)
+		})
+	}
+	for name := range f.keys {
+		f.await(name, 2)
+	}
+	overrides := read[[]fleet.Override](t, f, "overrides")
+	require.Len(t, overrides, 2)
+	for _, o := range overrides {
+		require.Equal(t, fleet.CarriedOut, o.Outcome, o.Cluster)
+	}
+	f.run("audit")
+}
+
 // site is a fleet's directory, and this checkout's binary.
 type site struct {
 	t           *testing.T
 	binary, dir string
+	keys        contents
 }
 
-func unpack(t *testing.T, sample string) site {
-	f := site{t, drilltest.Binary(t), t.TempDir()}
-	packed, err := os.ReadFile(sample)
+func unpack(t *testing.T, sample string, keys contents) site {
+	f := site{t, drilltest.Binary(t), t.TempDir(), keys}
+	packed, err := os.ReadFile(filepath.Join("testdata", sample+".tar.bz2"))
 	require.NoError(t, err)
 	for archive := tar.NewReader(bzip2.NewReader(bytes.NewReader(packed))); ; {
 		entry, err := archive.Next()
@@ -116,9 +182,7 @@ func unpack(t *testing.T, sample string) site {
 		require.NoError(t, errors.Join(err, os.WriteFile(path, content, 0o600)))
 	}
 	// With these, `up` issues every other certificate anew.
-	authority, err := pki.CreateAuthority(layout.Dir(f.dir).Authority())
-	require.NoError(t, err)
-	require.NoError(t, authority.Issue(layout.Dir(f.dir).Credentials("platform"), pki.Identity{Role: pki.Platform, Name: "host"}))
+	require.NoError(t, newAuthority(t, layout.Dir(f.dir).Authority()).Issue(layout.Dir(f.dir).Credentials("platform"), pki.Identity{Role: pki.Platform, Name: "host"}))
 
 	// Its addresses are in its logs, so it waits for any other fleet that has them.
 	laid, err := layout.Open(f.dir)
@@ -139,6 +203,37 @@ func unpack(t *testing.T, sample string) site {
 		f.run("down")
 	})
 	return f
+}
+
+// newAuthority gives the sample's authority a new key. It keeps the name, from which the fleet's ID comes.
+func newAuthority(t *testing.T, dir string) *pki.Authority {
+	authority, err := pki.CreateAuthority(dir)
+	require.NoError(t, err)
+	name, err := os.ReadFile(filepath.Join(dir, "name.txt"))
+	if errors.Is(err, fs.ErrNotExist) { // release 2d3517c stored no fleet's ID
+		return authority
+	}
+	require.NoError(t, err)
+	pair, err := tls.LoadX509KeyPair(pki.Dir(dir).Cert(), pki.Dir(dir).Key())
+	require.NoError(t, err)
+	self := pair.Leaf
+	self.RawSubject, self.Subject = nil, pkix.Name{CommonName: string(name)}
+	der, err := x509.CreateCertificate(rand.Reader, self, self, self.PublicKey, pair.PrivateKey)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(pki.Dir(dir).Cert(), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
+	authority, err = pki.LoadAuthority(dir)
+	require.NoError(t, err)
+	return authority
+}
+
+// start runs the fleet, and does not wait for its clusters to be healthy.
+func (f site) start() {
+	up := exec.Command(f.binary, "up", "--dir", f.dir)
+	require.NoError(f.t, up.Start())
+	f.t.Cleanup(func() {
+		f.run("down")
+		_ = up.Wait() // how it ends after a down is not under test
+	})
 }
 
 func (f site) try(args ...string) (string, error) {
@@ -180,19 +275,23 @@ func (f site) await(name fleet.ClusterName, generation fleet.Generation) {
 		require.Equal(t, message.Healthy, summary.State)
 		require.GreaterOrEqual(t, summary.Generation, generation)
 	})
-	tenant := read[access.Tenant](f.t, f, "env", string(name))
-	config, err := tenant.TLS()
-	require.NoError(f.t, err)
-	client, err := clientv3.New(clientv3.Config{Endpoints: tenant.Endpoints, TLS: config, Logger: zap.NewNop()})
-	require.NoError(f.t, err)
-	defer client.Close()
 	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
 	defer cancel()
-	reply, err := client.Get(ctx, "/", clientv3.WithPrefix())
+	reply, err := f.client(name).Get(ctx, "/", clientv3.WithPrefix())
 	require.NoError(f.t, err)
 	got := map[string]string{}
 	for _, kv := range reply.Kvs {
 		got[string(kv.Key)] = string(kv.Value)
 	}
-	require.Equal(f.t, keys[name], got)
+	require.Equal(f.t, f.keys[name], got)
+}
+
+func (f site) client(name fleet.ClusterName) *clientv3.Client {
+	tenant := read[access.Tenant](f.t, f, "env", string(name))
+	config, err := tenant.TLS()
+	require.NoError(f.t, err)
+	client, err := clientv3.New(clientv3.Config{Endpoints: tenant.Endpoints, TLS: config, Logger: zap.NewNop()})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = client.Close() }) // the fleet may be down already
+	return client
 }

@@ -20,6 +20,10 @@ func (p *planner) advance(m fleet.Member, class admission.Class) {
 	if s.Member != nil || p.donates(m) {
 		return
 	}
+	if s.atHand() && s.Moving == nil && p.movedBesideAnother(m) {
+		p.evict(m, crowdedMachine)
+		return
+	}
 	p.bring(m, class)
 	// Waiting for room can't help a volume that is tied to a full zone, or that a surplus voter keeps out.
 	stuck := s.Where.Zone != "" || len(p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter })) > p.Cluster.Spec.Members

@@ -124,6 +124,10 @@ func (p *planner) wantedChange(quorum message.MemberState) *fleet.Proposal {
 	if leaver := p.leaver(); leaver != nil && voters >= enoughCopies && (voters >= p.Cluster.Spec.Members || !p.serving(*leaver)) {
 		return &fleet.Proposal{Change: fleet.Change{Kind: fleet.Remove, Member: leaver.ID}, CaughtUp: learner.ID}
 	}
+	if p.besideAnother(*learner) {
+		p.evict(*learner, crowdedMachine)
+		return nil
+	}
 	if p.heldBack = p.againstPromoting(*learner); p.heldBack != "" {
 		return nil
 	}

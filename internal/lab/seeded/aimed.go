@@ -20,6 +20,8 @@ var aimed = slices.Concat(oldLedgers, []fault{
 	{"ledger lost with an override's only volume", once(loseOverride)},
 	{"manifest goes back to before its mirrors", forgetMirrors},
 	{"every volume lost", loseEveryVolume},
+	{"majority dies with no room to spare", once(crowdSurvivors)},
+	{"majority pauses with no room to spare", once(crowdByAPause)},
 })
 
 // once strikes the leader one time in a run, and keeps the calm away while the blow plays out.

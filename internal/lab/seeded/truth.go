@@ -105,6 +105,9 @@ func (w *world) committed(p *process, e *entry) {
 func (w *world) answered(p *process, write bool, before seen, e *entry) {
 	t, g := &w.truth, p.id.Generation()
 	w.count(map[bool]string{true: "writes acknowledged", false: "reads answered"}[write])
+	if write {
+		w.checkSpread(p, e)
+	}
 	next := t.successor(g)
 	t.lastAsked[g] = max(t.lastAsked[g], before.at)
 	switch {

@@ -1,0 +1,39 @@
+package plan
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+)
+
+func TestALearnerOnAVotersMachineIsReplacedAndNotPromoted(t *testing.T) {
+	for _, beside := range []bool{false, true} {
+		s := healthy(2)
+		s.Cluster.Spec.Members = 3
+		learner := s.add(fleet.Learner)
+		if beside {
+			learner.Machine = machineID(2)
+			s.see(3, func(v *Seen) { v.Where.Machine = machineID(2) })
+		}
+		s.next()
+		promoted := s.Cluster.Proposal != nil && s.Cluster.Proposal.Kind == fleet.Promote
+		require.Equal(t, []bool{!beside, beside}, []bool{promoted, s.member(3).Evict != nil})
+	}
+}
+
+func TestAVoterThatWasMovedBesideAnotherIsNotStarted(t *testing.T) {
+	for on, starts := range map[int]bool{4: true, 2: false} {
+		s := healthy(3)
+		s.kill(3)
+		s.arrive(3, on)
+		s.see(3, func(v *Seen) { v.Where.Address, v.Agent.Address = address(9), address(9) })
+		s.next()
+		permitted := false
+		for _, step := range s.last.Steps {
+			permitted = permitted || step.Run != nil
+		}
+		require.Equal(t, []bool{starts, !starts}, []bool{permitted, s.member(3).Evict != nil})
+	}
+}

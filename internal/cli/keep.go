@@ -29,12 +29,13 @@ func keepCommand(g *globals) *cobra.Command {
 				return g.try(err, "explain %s", req.Volume.Cluster())
 			}
 			return g.print(cmd, given, func(w io.Writer) {
-				fmt.Fprintf(w, "Rebuilding %s from %s. Follow it with: %s\n", given.Cluster, given.Keep, g.command("explain %s", given.Cluster))
+				fmt.Fprintf(w, "Rebuilding %s from %s.\n%s\nFollow it with: %s\n", given.Cluster, given.Keep, describeLeaseWait(given), g.command("explain %s", given.Cluster))
 			})
 		}),
 	}
 	cmd.Flags().StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the override")
 	cmd.Flags().BoolVar(&req.AcceptDataLoss, "accept-data-loss", false, "keep it even if it is behind, and may lack acknowledged writes")
+	addRevokeFlag(cmd, &req.RevokeLeases)
 	_ = cmd.MarkFlagRequired("reason")
 	return cmd
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,7 +22,6 @@ func overrideCommand(g *globals) *cobra.Command {
 		req      message.OverrideRequest
 		file     string
 		accepted bool
-		revoke   time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "override {CLUSTER --plan ID | -f PLANS} --accept-data-loss --reason TEXT",
@@ -34,8 +32,8 @@ func overrideCommand(g *globals) *cobra.Command {
 			"waits out their lease. Where a lease would not stop them, the plan says so, and the override needs\n" +
 			"--confirm-stopped: your word that they are off, and not just paused. If that is not true, two\n" +
 			"copies can take writes. Where clocks run through a pause, it also ends the wait.\n\n" +
-			"The tenant's short leases are revoked with their keys, so that no released lock comes back, and the\n" +
-			"cluster stays shut for as long as the longest of those. The override lapses if the cluster serves first.",
+			"Every lease of the tenant's ends, with its keys. Until the longest could have run out, leases and locks are\n" +
+			"refused, so that none has two holders. The override lapses if the cluster serves first.",
 		Example: "  requorum override billing --plan 4f9a1c07 --accept-data-loss --reason 'z0 burned down'\n" +
 			"  requorum plan --blocked > plans.yaml   # then review it\n" +
 			"  requorum override -f plans.yaml --accept-data-loss --reason 'z0 burned down'",
@@ -43,9 +41,6 @@ func overrideCommand(g *globals) *cobra.Command {
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
 			if !accepted {
 				return fleet.Refuse(fleet.Invalid, "an override can lose acknowledged writes, so it needs --accept-data-loss")
-			}
-			if cmd.Flags().Changed(revokeFlag) {
-				req.RevokeLeases = &revoke
 			}
 			if err := req.Check(); err != nil {
 				return err
@@ -59,9 +54,9 @@ func overrideCommand(g *globals) *cobra.Command {
 				return g.try(err, "plan %s", req.Cluster)
 			}
 			return g.print(cmd, given, func(w io.Writer) {
-				fmt.Fprintf(w, "Recorded the override of %s by %s.\nIt keeps %s, and loses %s.\nIt revokes the tenant's leases of up to %s.\nFollow it with: %s\n",
+				fmt.Fprintf(w, "Recorded the override of %s by %s.\nIt keeps %s, and loses %s.\n%s\nFollow it with: %s\n",
 					given.Cluster, oneLine(given.By), keeps(given.Block.Guaranteed.Index, given.Block.GuaranteedRevision),
-					describeLoss(given.Block), inSeconds(int64(given.RevokeLeases/time.Second)), g.command("explain %s", given.Cluster))
+					describeLoss(given.Block), describeLeaseWait(given), g.command("explain %s", given.Cluster))
 				if look, err := client.Assess(cmd.Context(), given.Cluster); err == nil && look.LacksMachines {
 					fmt.Fprintln(w, lacksMachines)
 				}
@@ -80,19 +75,13 @@ func overrideCommand(g *globals) *cobra.Command {
 	flags.StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the override for good")
 	flags.BoolVar(&req.ConfirmedStopped, "confirm-stopped", false, "you know that the missing members are off, and not just paused")
 	flags.BoolVar(&req.AcceptDamage, "accept-damage", false, "the only copy left fails its checksums: serve it as it is")
-	addRevokeFlag(cmd, &revoke)
+	addRevokeFlag(cmd, &req.RevokeLeases)
 	cmd.MarkFlagsOneRequired("plan", "file")
 	cmd.MarkFlagsMutuallyExclusive("plan", "file")
 	cmd.MarkFlagsMutuallyExclusive("confirm-stopped", "file") // the file says it for each cluster
 	cmd.MarkFlagsMutuallyExclusive("accept-damage", "file")
 	_ = cmd.MarkFlagRequired("reason")
 	return cmd
-}
-
-const revokeFlag = "revoke-leases"
-
-func addRevokeFlag(cmd *cobra.Command, limit *time.Duration) {
-	cmd.Flags().DurationVar(limit, revokeFlag, fleet.DefaultRevokeLeases, "an override revokes the tenant's leases of up to this `TTL`; 0s revokes none")
 }
 
 // overrideResult is what became of one plan in a file.

@@ -52,18 +52,20 @@ type planOption struct {
 
 func planCommand(g *globals) *cobra.Command {
 	var blocked bool
-	var revoke time.Duration
+	var revoke *time.Duration
 	cmd := &cobra.Command{
 		Use: "plan {CLUSTER | --blocked}", Short: "Show what would happen next, and what an override would lose",
 		Long: "Show what would happen next. Nothing changes. For a blocked cluster, compare waiting, the freshest\n" +
 			"survivor and the backup. --blocked writes every such plan as a file to review for `requorum override -f`.\n" +
-			"An admin is also shown the tenant's leases that an override would keep, with their keys.",
+			"It also says how long the tenant would get no lease or lock after an override.",
 		Example:           "  requorum plan billing\n  requorum plan --blocked > plans.yaml",
 		ValidArgsFunction: g.completeClusters(),
 		Args:              oneClusterUnless("blocked"),
-		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error { // or as a viewer, if that is all there is
-			if err := message.CheckRevokeLeases(revoke); err != nil {
-				return err
+		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			if revoke != nil {
+				if err := message.CheckRevokeLeases(*revoke); err != nil {
+					return err
+				}
 			}
 			names, err := choose(cmd.Context(), client, args, func(c message.Summary) bool { return c.State == message.Blocked })
 			if err != nil {
@@ -73,7 +75,7 @@ func planCommand(g *globals) *cobra.Command {
 				look, err := client.Assess(ctx, name)
 				p := planOf(look, time.Now())
 				if p.overridable() && look.Record.Override == nil {
-					p.Leases = leasesOf(ctx, client, p, revoke, blocked)
+					p.Leases = leasesOf(look.Record.LeaseBound, revoke)
 				}
 				return p, err
 			})
@@ -254,7 +256,7 @@ func (g *globals) showPlan(w io.Writer, p shownPlan) {
 		}
 	case p.look.Record.Override == nil:
 		fmt.Fprintln(w)
-		p.Leases.show(w, "")
+		fmt.Fprintln(w, p.Leases.Caution)
 		if fmt.Fprintln(w); len(plan.Awaited(p.look)) > 0 {
 			fmt.Fprintln(w, "Waiting needs no command: unless it is paused, the cluster recovers by itself when enough volumes return.")
 		}
@@ -269,6 +271,6 @@ func (g *globals) showPlan(w io.Writer, p shownPlan) {
 			fmt.Fprintf(w, "An override is refused without --accept-damage: some row in the database of %s is wrong, and would be served.\n", p.Block.Source)
 		}
 		fmt.Fprintf(w, "To accept the loss marked *:\n  %s\n",
-			g.command("override %s --plan %s --accept-data-loss%s --reason 'WHY'", p.Cluster, shellWord(p.ID), revokeArgument(time.Duration(p.Leases.RevokeUpTo)*time.Second)))
+			g.command("override %s --plan %s --accept-data-loss%s --reason 'WHY'", p.Cluster, shellWord(p.ID), revokeArgument(p.Leases.ordered)))
 	}
 }

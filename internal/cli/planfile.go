@@ -12,7 +12,7 @@ import (
 )
 
 // writePlanFile writes the plans with none approved, so that the file does nothing until it is read.
-func (g *globals) writePlanFile(w io.Writer, plans []shownPlan, revoke time.Duration) {
+func (g *globals) writePlanFile(w io.Writer, plans []shownPlan, revoke *time.Duration) {
 	flag := revokeArgument(revoke)
 	fmt.Fprintf(w, "# The plans of %s. Set approve to true for each loss that you accept, and then run:\n#   %s\n",
 		counted(len(plans), "blocked cluster"), oneLine(g.command("override -f THIS_FILE --accept-data-loss%s --reason 'WHY'", flag)))
@@ -29,7 +29,7 @@ func (g *globals) writePlanFile(w io.Writer, plans []shownPlan, revoke time.Dura
 			}
 		}
 		if p.Leases != nil {
-			p.Leases.show(w, "  # ")
+			fmt.Fprintf(w, "  # %s\n", p.Leases.Caution)
 		}
 		if p.NeedsConfirmStopped {
 			fmt.Fprintf(w, "  # It is refused without confirmStopped: %s.\n", oneLine(p.Fence))

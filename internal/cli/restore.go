@@ -85,12 +85,12 @@ func restoreCommand(g *globals) *cobra.Command {
 	var req message.RestoreRequest
 	var uid, at string
 	var accept bool
-	var wait, revoke time.Duration
+	var wait time.Duration
 	cmd := &cobra.Command{
 		Use: "restore CLUSTER (--to-revision N | --to-time T) (--as NEW | --accept-data-loss --reason TEXT)", Short: "Bring back a cluster's keys as they were",
 		Long: "Make a new cluster with the keys as they were at a revision or a time, or take the cluster itself back. That is an\n" +
-			"override: it is on record, the revision leaps forward, and short leases are revoked.\n" +
-			"With --revoke-leases 0s every lease and key comes back. A gap or a bad checksum is refused.",
+			"override: it is on record, the revision leaps forward, and every lease ends, with its keys.\n" +
+			"With --revoke-leases 0s every lease and key stays. A gap or a bad checksum is refused.",
 		Example: "  requorum restore billing --to-time 2027-01-06T09:30:00Z --as billing-before\n  requorum restore billing --to-revision 5120 --accept-data-loss --reason 'a mistaken delete'",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) (err error) {
@@ -98,9 +98,6 @@ func restoreCommand(g *globals) *cobra.Command {
 				if req.To.Time, err = time.Parse(time.RFC3339, at); err != nil {
 					return fleet.Refuse(fleet.Invalid, "--to-time must be like 2027-01-06T09:30:00Z, with its zone, not %.60q", at)
 				}
-			}
-			if cmd.Flags().Changed(revokeFlag) {
-				req.RevokeLeases = &revoke
 			}
 			switch {
 			case req.As != "" && req.RevokeLeases != nil:
@@ -138,8 +135,8 @@ func restoreCommand(g *globals) *cobra.Command {
 					return
 				}
 				fmt.Fprintf(w, "%s has the keys of %s as of revision %d. Reach it with: %s\n", name, req.Cluster, made.Revision, g.command("env %s", name))
-				if req.As == "" && revoke >= time.Second {
-					fmt.Fprintf(w, "It lacks the keys of leases of up to %s. A restore with --as, or --%s 0s, has them all.\n", inSeconds(int64(revoke/time.Second)), revokeFlag)
+				if req.As == "" {
+					showRestoredLeases(ctx, w, client, name)
 				}
 			})
 		}),
@@ -151,10 +148,21 @@ func restoreCommand(g *globals) *cobra.Command {
 	f.BoolVar(&accept, "accept-data-loss", false, "restore in place, and give up every later write")
 	f.StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the override")
 	f.BoolVar(&req.ConfirmedStopped, "confirm-stopped", false, "confirm that the members which can't be sealed are off")
-	addRevokeFlag(cmd, &revoke)
+	addRevokeFlag(cmd, &req.RevokeLeases)
 	f.StringVar(&uid, "uid", "", uidHelp)
 	f.DurationVar(&wait, "wait", 30*time.Minute, "how long to wait for the cluster to take writes; 0 does not wait")
 	return cmd
+}
+
+// showRestoredLeases says what a restore in place does to the tenant's leases, if its certificate can be read.
+func showRestoredLeases(ctx context.Context, w io.Writer, client *access.Client, name fleet.ClusterName) {
+	history, _ := access.Read(ctx, client, api.GetHistory, name) // the restore is done either way
+	for _, c := range slices.Backward(history.Certificates) {
+		if c.Override != nil {
+			fmt.Fprintln(w, describeLeaseWait(*c.Override))
+			return
+		}
+	}
 }
 
 // awaitRestored returns once a generation has opened that began at the snapshot.

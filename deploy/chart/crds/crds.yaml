@@ -126,6 +126,7 @@ spec:
                 reason: {type: string, minLength: 1, maxLength: 1000}
                 author: {type: string, minLength: 1, maxLength: 256, description: Your name in `kubectl auth whoami`.}
                 confirmedStopped: {type: boolean, description: 'The missing members are off, and not just paused or cut off.'}
+                revokeLeasesSeconds: {type: integer, minimum: 0, maximum: 86400, description: "Shortens the wait for the tenant's leases to this TTL. Needed if `requorum plan` says so."}
             status:
               type: object
               properties:

@@ -138,8 +138,8 @@ func checkDecision(c fleet.Certificate) string {
 		return "its source can't keep running, or not with those opening entries"
 	case took.Committed != proved.Committed || !same(took.Memberships, proved.Memberships):
 		return "its committed entry or its memberships are not those in its testimony"
-	case took.Revoke != proved.Revoke:
-		return fmt.Sprintf("it revokes leases of up to %s, and its override says %s", took.Revoke.UpTo, proved.Revoke.UpTo)
+	case max(took.Revoke.Bound, took.Revoke.UpTo) < proved.Revoke.Bound:
+		return fmt.Sprintf("it waits out leases of %s, and its override says %s", max(took.Revoke.Bound, took.Revoke.UpTo), proved.Revoke.Bound)
 	case took.MinRevision != proved.MinRevision:
 		return fmt.Sprintf("it moves the revision to %d, and its testimony calls for %d", took.MinRevision, proved.MinRevision)
 	}

@@ -13,7 +13,7 @@ import (
 
 // keep records a person's choice among copies that differ. It rests on a look begun after the request arrived.
 func (s *Server) keep(ctx context.Context, req message.KeepRequest) (given fleet.Override, _ error) {
-	if err := message.CheckReason(req.Reason); err != nil {
+	if err := (message.OverrideRequest{Reason: req.Reason, RevokeLeases: req.RevokeLeases}).Check(); err != nil {
 		return given, err
 	}
 	look, err := s.assess(ctx, req.Volume.Cluster())

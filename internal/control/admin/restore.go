@@ -149,6 +149,8 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 			return fleet.Refuse(fleet.Busy, "%s is paused, and a restore would wait and then give up all that it took meanwhile: resume it first, or use --as", req.Cluster)
 		} else if refusal := plan.MayRestore(c, look, req.ConfirmedStopped); refusal != nil {
 			return refusal
+		} else if _, refusal := c.LeaseBound.Awaited(req.RevokeLeases); refusal != nil {
+			return refusal
 		} else if look.Block != nil { // it is down already, and can open with fewer
 			return nil
 		}
@@ -180,7 +182,11 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		if err := check(*c, look); err != nil {
 			return false, err
 		}
-		c.CloseForOverride(plan.Restore(*c, look.Block, made, reached, req, rpc.Caller(ctx).Name, time.Now().UTC()))
+		restore := plan.Restore(*c, look.Block, made, reached, req, rpc.Caller(ctx).Name, time.Now().UTC())
+		if refusal := restore.AwaitLeases(c.LeaseBound, req.RevokeLeases); refusal != nil {
+			return false, refusal
+		}
+		c.CloseForOverride(restore)
 		if n := len(stored.Eras); n > 0 {
 			c.Override.Block.LostRevisions = max(c.Override.Block.LostRevisions, plan.LostOfEra(*c, made.Revision, stored.Eras[n-1]))
 		}

@@ -64,7 +64,6 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.GetRecord.Handle(mux, s.record)
 	api.GetHistory.Handle(mux, s.history)
 	api.ListOverrides.Handle(mux, s.listOverrides)
-	api.ListLeases.Handle(mux, s.listLeases)
 	api.WhatIf.Handle(mux, s.whatIf)
 	api.DrawTicket.Handle(mux, func(ctx context.Context, _ rpc.None) (fleet.Ticket, error) { return deps.Store.Ticket(ctx) })
 	api.Apply.Handle(mux, s.apply)

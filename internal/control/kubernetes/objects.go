@@ -112,6 +112,8 @@ type DataLossOverride struct {
 		// Author is whoever created it, as the chart's admission policy has checked.
 		Author           string `json:"author"`
 		ConfirmedStopped bool   `json:"confirmedStopped,omitempty"`
+		// RevokeLeasesSeconds is the command's --revoke-leases.
+		RevokeLeasesSeconds *int64 `json:"revokeLeasesSeconds,omitempty"`
 	} `json:"spec"`
 	Status struct {
 		Outcome string `json:"outcome,omitempty"`

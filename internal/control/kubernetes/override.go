@@ -41,6 +41,9 @@ func (c *Controller) give(ctx context.Context, o *DataLossOverride) error {
 	}
 	defer author.Close()
 	request := message.OverrideRequest{Cluster: fleet.ClusterName(o.Spec.Cluster), Plan: o.Spec.Plan, Reason: o.Spec.Reason, ConfirmedStopped: o.Spec.ConfirmedStopped}
+	if seconds := o.Spec.RevokeLeasesSeconds; seconds != nil {
+		request.RevokeLeases = new(time.Duration(*seconds) * time.Second)
+	}
 	_, refusal := access.Change(ctx, author, api.GiveOverride, request)
 	if refusal != nil && fleet.ReasonOf(refusal) == "" {
 		return refusal

@@ -32,7 +32,7 @@ func TestAnOverrideIsAcceptedOnlyIfItselfWasRecorded(t *testing.T) {
 	for _, name := range []string{"first", "again"} {
 		require.NoError(t, s.overrides.create(t.Context(), &map[string]any{
 			"apiVersion": group + "/v1alpha1", "kind": "DataLossOverride", "metadata": map[string]any{"name": name},
-			"spec": map[string]any{"cluster": "shop", "plan": "p-shop", "reason": "a fire", "author": "dana", "confirmedStopped": true},
+			"spec": map[string]any{"cluster": "shop", "plan": "p-shop", "reason": "a fire", "author": "dana", "confirmedStopped": true, "revokeLeasesSeconds": 30},
 		}))
 	}
 

@@ -116,9 +116,6 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 		var t fleet.Testimony
 		request := *s.Testify
 		request.Promised = w.promised(ctx, c, s.Volume, s.Machine)
-		if c.Override != nil && c.Override.RevokeLeases > fleet.DefaultRevokeLeases {
-			request.RevokeLeases = c.Override.RevokeLeases
-		}
 		if t, err = insist(ctx, s, testifyTimeout, api.Testify, o.Agents, agent, request); err == nil {
 			w.keep(s.Volume, func(r *result) {
 				r.testimony, r.testifiedAt, r.testifiedIn, r.thorough = &t, time.Now(), c.Generation, s.Testify.Thorough
@@ -150,9 +147,6 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 	case s.Rewrite != nil:
 		request := *s.Rewrite
 		if request.Kind == fleet.AsSource {
-			if request.Lost, request.Restores, err = o.lostLeaseLogs(ctx, c, agent, request); err != nil {
-				return nil, err // it says nothing against the source
-			}
 			err = o.relayTail(ctx, agent, request.To, request.Origin.Tail)
 		}
 		if err == nil {

@@ -143,6 +143,7 @@ func Run(ctx context.Context, cfg Config) error {
 	reports := &reporting.Receiver{Take: o.hints.receive, Lines: cfg.Lines, Front: cfg.FrontReports}
 	reports.Mount(mux)
 	api.RenewLease.Handle(mux, o.grantLease)
+	api.RaiseLeaseBound.Handle(mux, o.raiseLeaseBound)
 	api.JudgeMirrors.Handle(mux, o.judgeMirrors)
 	api.SignCertificate.Handle(mux, o.sign)
 	api.Heartbeat.Handle(mux, o.peers.pulse)

@@ -64,7 +64,8 @@ type survey struct {
 	halted bool
 	// barred is set if a voter answers no client because the copies differ.
 	barred bool
-	// ailing is set if the leader is slow, or a voter is sick, lags or has restarted unseen, or the record and the alarm disagree.
+	// ailing is set if the leader is slow, or a voter is sick, lags or has restarted unseen, or the record disagrees with the alarm
+	// or with the voters' bound on leases.
 	ailing bool
 	// mistuned is set if a voter runs with another tuning than the spec's, or should be defragmented.
 	mistuned bool
@@ -96,7 +97,7 @@ func (s survey) stricken() bool {
 }
 
 func (h *hints) survey(c fleet.Cluster) (s survey) {
-	now := time.Now()
+	now, bounded := time.Now(), 0
 	for _, m := range c.Members {
 		if m.Role != fleet.Voter {
 			continue
@@ -137,6 +138,10 @@ func (h *hints) survey(c fleet.Cluster) (s survey) {
 		}
 		s.noSpace = s.noSpace || seen.Known && seen.Serving && seen.NoSpace
 		s.tight = s.tight || seen.Known && seen.Serving && seen.Tight
+		if seen.Known && seen.Serving && seen.LeaseBound != 0 {
+			bounded++
+			s.ailing = s.ailing || c.LeaseBound.Known && seen.LeaseBound > c.LeaseBound.Longest
+		}
 		if seen.Silent {
 			s.silent++
 		}
@@ -148,6 +153,6 @@ func (h *hints) survey(c fleet.Cluster) (s survey) {
 			}
 		}
 	}
-	s.ailing = s.ailing || s.sick > 0 || s.barred != (c.Dispute != "")
+	s.ailing = s.ailing || s.sick > 0 || s.barred != (c.Dispute != "") || bounded > 0 && bounded == s.voters && !c.LeaseBound.Known
 	return s
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"requorum/internal/core/fleet"
 )
@@ -126,11 +125,7 @@ func Overridden(c fleet.Case, o fleet.Override) (fleet.Origin, *fleet.Refusal) {
 		highest = max(highest, mark.Revision)
 	}
 	origin.MinRevision = max(highest, c.MinRevision) + RevisionLeap
-	if o.RevokeLeases > 0 {
-		origin.Revoke = fleet.Revocation{UpTo: o.RevokeLeases, After: c.Opened}
-	} else if c.Earlier != nil {
-		origin.Revoke = c.Earlier.Revoke // an abandoned override may have revoked some, which must still be waited for
-	}
+	origin.Revoke = fleet.Revocation{Bound: o.RevokeLeases}
 	switch source := approved(c, o); {
 	case o.Restore:
 		origin.Backup = o.Block.Backup
@@ -144,24 +139,5 @@ func Overridden(c fleet.Case, o fleet.Override) (fleet.Origin, *fleet.Refusal) {
 	default:
 		return fleet.Origin{}, fleet.Refuse(fleet.Mismatch, "no sealed volume holds entry %v, which plan %s guaranteed", o.Block.Guaranteed, o.Plan)
 	}
-	if o.RevokeLeases > 0 {
-		origin.Revoke.GivenUp = min(longestGivenUp(c, o, origin), o.RevokeLeases)
-	}
 	return origin, nil
-}
-
-// longestGivenUp returns the longest short lease on the volumes that have writes which an override's origin may lack.
-func longestGivenUp(c fleet.Case, o fleet.Override, origin fleet.Origin) (longest time.Duration) {
-	if c.Earlier != nil {
-		longest = c.Earlier.Revoke.GivenUp // its generation never opened, so nobody has waited for those
-	}
-	for _, w := range c.Witnesses {
-		if !genuine(c, w) || w.Testimony.Identity.Generation() != c.Opened {
-			continue
-		}
-		if d := w.Testimony.Disk; origin.Backup != nil || o.Keep != "" || d.Log.Last.Compare(origin.Log.Last) > 0 {
-			longest = max(longest, d.ShortLease)
-		}
-	}
-	return longest
 }

@@ -35,7 +35,7 @@ type Origin struct {
 	Resum bool `json:"resum,omitempty"`
 	// Revoke is set by an override, and by no other recovery.
 	Revoke Revocation `json:"revoke,omitzero"`
-	// Unwaited is set if the ledger may have been lost while an earlier override waited for the leases that it revoked.
+	// Unwaited is found only in records of release 9e8158b.
 	Unwaited bool `json:"unwaited,omitzero"`
 }
 
@@ -55,6 +55,14 @@ func (o Origin) Kind() OriginKind {
 		return NewHistory
 	}
 	return SameHistory
+}
+
+// End is the last entry that the generation keeps of the history before it.
+func (o Origin) End() Position {
+	if o.Backup != nil && !o.FromArchive() {
+		return o.Backup.Applied
+	}
+	return o.Log.Last
 }
 
 // OriginAfter returns what a cluster went on from when its generation g ended, or zero if no certificate says.

@@ -88,6 +88,8 @@ type State struct {
 	Headroom Revision `json:"headroom,omitempty"`
 	// FenceThrough is the last generation that an override or a rebuild gave up. No lease covers it (rule 11).
 	FenceThrough Generation `json:"fenceThrough,omitempty"`
+	// LeaseBound is what an override waits out.
+	LeaseBound LeaseBound `json:"leaseBound,omitzero"`
 	// Losses are what its overrides gave up.
 	Losses Losses `json:"losses,omitempty"`
 	// SkipTo is the least that the next generation may be. A rebuild sets it above any that it may have missed.

@@ -18,8 +18,10 @@ type Override struct {
 	Restore bool `json:"restore,omitempty"`
 	// ConfirmedStopped is the person's word that the missing members are off, and not just paused.
 	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
-	// RevokeLeases is the longest TTL among the tenants' leases that it revokes.
+	// RevokeLeases is the TTL that the tenant's leases are waited out for. With zero, none is ended.
 	RevokeLeases time.Duration `json:"revokeLeases,omitempty"`
+	// ShortensWait is set if that is the person's figure, and a longer lease may have been granted.
+	ShortensWait bool `json:"shortensWait,omitzero"`
 	// Outcome is set only in the list of every override.
 	Outcome Outcome `json:"outcome,omitempty"`
 }
@@ -38,6 +40,13 @@ const (
 	// Untraced: the certificates that would tell went with its cluster, or with the ledger.
 	Untraced Outcome = "unknown"
 )
+
+// AwaitLeases sets how long it waits for the tenant's leases. ordered is as for LeaseBound.Awaited.
+func (o *Override) AwaitLeases(bound LeaseBound, ordered *time.Duration) (refusal *Refusal) {
+	o.RevokeLeases, refusal = bound.Awaited(ordered)
+	o.ShortensWait = !bound.Known || o.RevokeLeases < bound.Longest
+	return refusal
+}
 
 // Same reports whether two records are of one decision, as an override and its later confirmation are.
 func (o Override) Same(other *Override) bool {

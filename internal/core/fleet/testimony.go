@@ -21,8 +21,7 @@ type Disk struct {
 	Removed    []MemberID `json:"removed,omitempty"`
 	// Reached is a revision that Commit is sure to reach. It is worked out only for a cluster that may be blocked.
 	Reached Revision `json:"reached,omitempty"`
-	// ShortLease is the longest TTL, up to the override's limit, of a tenant's lease that may be alive. It is
-	// worked out only for an override.
+	// ShortLease is found only in certificates of earlier releases.
 	ShortLease time.Duration `json:"shortLease,omitempty"`
 	// Changes are the membership entries after Applied, in order.
 	Changes []LoggedChange `json:"changes,omitempty"`

@@ -32,6 +32,9 @@ func (c *Cluster) Close() { c.Phase = Closing }
 func (c *Cluster) CloseForOverride(o Override) {
 	c.Close()
 	c.Override = &o
+	if o.RevokeLeases > OrdinaryLease { // so that another override, before this wait has ended, waits as long
+		c.LeaseBound = c.LeaseBound.Covering(o.RevokeLeases)
+	}
 }
 
 // CloseForDeletion ends the last generation. No override is carried out after it.

@@ -19,7 +19,7 @@ type OverrideRequest struct {
 	ConfirmedStopped bool              `json:"confirmedStopped,omitempty"`
 	// AcceptDamage is needed where the plan's source is altered.
 	AcceptDamage bool `json:"acceptDamage,omitempty"`
-	// RevokeLeases is the longest TTL to revoke. If nil, it is fleet.DefaultRevokeLeases, or as already given.
+	// RevokeLeases shortens the wait for the tenant's leases to that TTL. If nil, it is the cluster's bound, or as already given.
 	RevokeLeases *time.Duration `json:"revokeLeases,omitempty"`
 }
 
@@ -37,6 +37,8 @@ type KeepRequest struct {
 	Reason string         `json:"reason"`
 	// AcceptDataLoss allows a copy that may lack acknowledged writes.
 	AcceptDataLoss bool `json:"acceptDataLoss,omitempty"`
+	// RevokeLeases is as in OverrideRequest.
+	RevokeLeases *time.Duration `json:"revokeLeases,omitzero"`
 }
 
 const maxReasonBytes = 1000
@@ -57,7 +59,7 @@ func CheckReason(reason string) error {
 // CheckRevokeLeases refuses a limit that an override can't take.
 func CheckRevokeLeases(limit time.Duration) error {
 	if limit < 0 || limit > fleet.MaxRevokeLeases {
-		return fleet.Refuse(fleet.Invalid, "leases can be revoked up to a TTL of 0s to %s, not %s", fleet.MaxRevokeLeases, limit)
+		return fleet.Refuse(fleet.Invalid, "--revoke-leases takes a TTL of 0s to %s, not %s", fleet.MaxRevokeLeases, limit)
 	}
 	return nil
 }

@@ -56,10 +56,8 @@ type TestifyRequest struct {
 	PutBack fleet.MemberID `json:"putBack,omitzero"`
 	// Thorough reads the whole database too. An override gives up every volume but one, so that one
 	// had better boot. It is refused as Busy while a large one is being read.
-	Thorough bool `json:"thorough,omitempty"`
-	// RevokeLeases is the override's limit, if that is above the default.
-	RevokeLeases time.Duration `json:"revokeLeases,omitzero"`
-	Promised     Promised      `json:"promised,omitzero"`
+	Thorough bool     `json:"thorough,omitempty"`
+	Promised Promised `json:"promised,omitzero"`
 }
 
 // Promised is a promise that a member was heard to have made, perhaps on another machine. Its volume must hold it (rule 7).
@@ -98,10 +96,6 @@ type RewriteRequest struct {
 	// Shared is the index up to which the data of a warm rewrite is known to have Origin's history. A
 	// later commit is refused with fleet.Diverged unless Origin.Log still has that very entry.
 	Shared fleet.Index `json:"shared,omitempty"`
-	// Lost is what other volumes and mirrors show of the entries that an override gives up.
-	Lost []fleet.LeaseLog `json:"lost,omitzero"`
-	// Restores is set if a person chose the moment. The keys of every long lease then stay, released since or not.
-	Restores bool `json:"restores,omitempty"`
 }
 
 // Permit allows one start. It is spent when the volume's start counter moves past Starts.

@@ -18,10 +18,13 @@ type MemberState struct {
 	Applied    fleet.Index      `json:"applied,omitempty"`
 	Revision   fleet.Revision   `json:"revision,omitempty"`
 	Membership fleet.Membership `json:"membership,omitempty"`
-	// LongestRevoked comes with Proved. It is the longest TTL among the tenants' leases that the last
-	// override revoked.
-	LongestRevoked time.Duration `json:"longestRevoked,omitempty"`
-	// Kept comes with Proved too, and is what that override kept.
+	// LeaseBound is the bound on its tenant's TTLs that the member relies on. It is zero for a member of
+	// release 9e8158b, which grants any. WantedBound is set while a grant waits for a higher one.
+	LeaseBound  time.Duration `json:"leaseBound,omitzero"`
+	WantedBound time.Duration `json:"wantedBound,omitzero"`
+	// LeaseWait comes with Proved. It is the most that is left of the wait after an override, in which no lease is granted or renewed.
+	LeaseWait time.Duration `json:"leaseWait,omitzero"`
+	// Kept comes with Proved too, and is what the last override kept.
 	Kept fleet.KeptRevisions `json:"kept,omitzero"`
 	// Leased is set while the member holds a lease, which it needs for its gate to open.
 	Leased bool `json:"leased,omitempty"`

@@ -72,10 +72,10 @@ type Assessment struct {
 	Backup             *fleet.Backup  `json:"backup,omitempty"`
 	GuaranteedIndex    fleet.Index    `json:"guaranteedIndex"`
 	GuaranteedRevision fleet.Revision `json:"guaranteedRevision"`
+	// LeaseWait is the most that is left of the wait after an override, in which the tenant gets no lease.
+	LeaseWait time.Duration `json:"leaseWait,omitzero"`
 	// Fence goes with Block: it is what would keep the missing members from answering after an override.
 	Fence fence.Fence `json:"fence,omitzero"`
-	// Cut goes with it too.
-	Cut fleet.Cut `json:"cut,omitzero"`
 	// LacksMachines goes with it too: an override would wait, since too few live machines have room for its two voters.
 	LacksMachines bool `json:"lacksMachines,omitempty"`
 	// ArchivedRevision goes with it too, unless an override is under way: it is the last that a restore could give.

@@ -13,20 +13,22 @@ import (
 func Accept(c *fleet.Cluster, look message.Assessment, req message.OverrideRequest, by string, now time.Time) (changed bool, err error) {
 	next := fleet.Override{
 		Cluster: req.Cluster, Plan: req.Plan, By: by, At: now, Reason: req.Reason,
-		Generation: c.Generation, ConfirmedStopped: req.ConfirmedStopped, RevokeLeases: fleet.DefaultRevokeLeases,
+		Generation: c.Generation, ConfirmedStopped: req.ConfirmedStopped,
 	}
 	given := c.Override
 	amends := given != nil && given.Plan == req.Plan
 	if amends { // the loss is accepted already, and what is added is a record of its own
-		next.Keep, next.Restore = given.Keep, given.Restore
+		next.Keep, next.Restore, next.ShortensWait = given.Keep, given.Restore, given.ShortensWait
 		next.Block, next.RevokeLeases, next.ConfirmedStopped = given.Block, given.RevokeLeases, given.ConfirmedStopped || req.ConfirmedStopped
 	} else if refusal := checkPlan(*c, look, req); refusal != nil {
 		return false, refusal
 	} else {
 		next.Block = *look.Block
 	}
-	if req.RevokeLeases != nil {
-		next.RevokeLeases = *req.RevokeLeases
+	if !amends || req.RevokeLeases != nil {
+		if refusal := next.AwaitLeases(c.LeaseBound, req.RevokeLeases); refusal != nil {
+			return false, refusal
+		}
 	}
 	if amends && next.ConfirmedStopped == given.ConfirmedStopped && next.RevokeLeases == given.RevokeLeases {
 		return false, nil

@@ -21,6 +21,9 @@ func Assess(o Observation, memory Memory) message.Assessment {
 	}
 	p := planner{Observation: o, next: o.Cluster, resting: true, out: Decision{Memory: Memory{}}}
 	leader, _ := p.leader()
+	if quorum := p.quorum(); quorum != nil {
+		a.LeaseWait = quorum.LeaseWait
+	}
 	var weighed evidence.Verdict
 	if o.Cluster.Phase != fleet.Opening && (d.Verdict == Recover || d.Verdict == Blocked) {
 		weighed = evidence.Foresee(p.evidence())
@@ -54,7 +57,6 @@ func Assess(o Observation, memory Memory) message.Assessment {
 	}
 	if a.Block != nil {
 		a.GuaranteedIndex, a.GuaranteedRevision = a.Block.Guaranteed.Index, a.Block.GuaranteedRevision
-		a.Cut = evidence.ForeseeCut(p.evidence(), a.Block.Backup)
 		a.LacksMachines = p.lacksMachines(a.Block.Source)
 		a.Fence = p.foreseeFence(o.Cluster.Override != nil && o.Cluster.Override.ConfirmedStopped)
 	}

@@ -154,7 +154,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	if origin.Backup != nil {
 		origin.Source = ""
 	}
-	origin.Bytes, origin.Unwaited = p.bytesOf(origin), old.Guessed && origin.Revoke != fleet.Revocation{}
+	origin.Bytes = p.bytesOf(origin)
 	origin.After = old.Opened
 	for _, m := range old.Members {
 		if !carriesOn && m.Volume != origin.Source {

@@ -216,8 +216,7 @@ func Keep(look message.Assessment, req message.KeepRequest) (fleet.Override, *fl
 		Plan: "keep-" + string(req.Volume), Cause: fleet.Diverged, Why: c.Dispute,
 		Source: req.Volume, Guaranteed: kept.Commit, GuaranteedRevision: kept.Revision,
 	}
-	return fleet.Override{
-		Cluster: c.Spec.Name, Plan: block.Plan, Reason: req.Reason, Generation: c.Generation, Block: block, Keep: req.Volume,
-		RevokeLeases: fleet.DefaultRevokeLeases,
-	}, nil
+	o := fleet.Override{Cluster: c.Spec.Name, Plan: block.Plan, Reason: req.Reason, Generation: c.Generation, Block: block, Keep: req.Volume}
+	refusal := o.AwaitLeases(c.LeaseBound, req.RevokeLeases)
+	return o, refusal
 }

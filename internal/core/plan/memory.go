@@ -45,7 +45,6 @@ const (
 	awaited                            // a better volume is on its way than those at hand
 	unmirrored                         // it waits for a mirror
 	fenced                             // the leases of members that were given up are running out
-	revoked                            // so are those of tenants that an override revoked
 	cramped                            // an override has lacked machines, and is not decided yet
 	roomy                              // it has them now
 	keeperless                         // a voter that it needs is held back by its mirror

@@ -133,9 +133,6 @@ func (p *planner) open(quorum message.MemberState) {
 		p.conclude("Generation %d waits for its CORRUPT alarm to change before it opens.", p.Cluster.Generation)
 		return
 	}
-	if p.awaitsHolders(quorum) {
-		return
-	}
 	if p.endsDispute() {
 		p.next.Dispute = ""
 	}

@@ -7,7 +7,6 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fence"
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/message"
 )
 
 // override carries out a recorded override, once the members that it gives up on can no longer
@@ -79,33 +78,4 @@ func (p *planner) lacksMachines(source fleet.VolumeID) bool {
 		}
 	}
 	return len(able) < fewestCopies
-}
-
-// sinceFence holds from the certificate of an override until a generation opens. The fence took hold
-// before it was first seen.
-func sinceFence(r fleet.Revocation) Condition { return Condition{timer: revoked, Generation: r.After} }
-
-// mayHaveRevoked reports whether an override has come since a generation was last known to open. A rebuild
-// can't tell, and the database then says how long the last one's wait was.
-func mayHaveRevoked(c fleet.Cluster) bool {
-	return c.Origin.Revoke != (fleet.Revocation{}) || c.Guessed
-}
-
-// noteFence keeps the clock of awaitsHolders running through passes that don't ask it.
-func (p *planner) noteFence() {
-	if c := p.next; c.Generation != c.Opened && mayHaveRevoked(c) {
-		p.since(sinceFence(c.Origin.Revoke))
-	}
-}
-
-// awaitsHolders reports whether a client may still believe that it holds a lease which the override
-// revoked. It could have renewed that until the fence took hold, and nobody else may get its lock meanwhile.
-func (p *planner) awaitsHolders(quorum message.MemberState) bool {
-	revoke := p.Cluster.Origin.Revoke
-	if !mayHaveRevoked(p.Cluster) {
-		return false
-	}
-	waiting, wait := sinceFence(revoke), withDrift(quorum.LongestRevoked)
-	p.conclude("Generation %d stays shut for %s more, until the leases that the override revoked would have run out.", p.Cluster.Generation, p.left(waiting, wait))
-	return !p.outlasts(waiting, wait)
 }

@@ -84,6 +84,7 @@ func TestRule10AnOverrideLapsesOnceTheClusterHasCommittedMore(t *testing.T) {
 
 func TestAnAmendmentKeepsWhatItDoesNotName(t *testing.T) {
 	s := blocked(fleet.ClocksRun)
+	s.Cluster.LeaseBound.Longest = 2 * time.Hour
 	require.NoError(t, s.give(message.OverrideRequest{RevokeLeases: new(time.Hour)}))
 	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
 	require.Equal(t, time.Hour, s.Cluster.Override.RevokeLeases)
@@ -97,7 +98,7 @@ func TestOnlyAnOverrideRevokesLeases(t *testing.T) {
 	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
 	s.testify(1, 12, 1)
 	s.next()
-	want := fleet.Revocation{UpTo: time.Minute, After: 1}
+	want := fleet.Revocation{Bound: time.Minute}
 	require.Equal(t, want, s.Cluster.Origin.Revoke)
 	s.Cluster.Phase = fleet.Closing
 	s.testify(1, 12, 2)
@@ -112,22 +113,6 @@ func TestOnlyAnOverrideRevokesLeases(t *testing.T) {
 	s.next()
 	require.Nil(t, s.last.Certificate.Override, "a volume came back in time")
 	require.Zero(t, s.Cluster.Origin.Revoke)
-}
-
-func TestTheGatesWaitForTheHoldersOfRevokedLeases(t *testing.T) {
-	s := healthy(3)
-	s.Cluster.Opened, s.Cluster.Phase = 0, fleet.Opening
-	s.Cluster.Origin = fleet.Origin{Source: vol(1), Revoke: fleet.Revocation{UpTo: time.Minute}}
-	for _, seen := range s.Volumes {
-		seen.Member.LongestRevoked = 30 * time.Second
-	}
-	s.after(30 * time.Second)
-	require.Equal(t, fleet.Opening, s.Cluster.Phase, "clocks may run at different rates")
-	s.memory = nil
-	s.after(30 * time.Second)
-	require.Equal(t, fleet.Opening, s.Cluster.Phase, "an operator that takes over starts again")
-	s.after(3 * time.Second)
-	require.Equal(t, fleet.Open, s.Cluster.Phase)
 }
 
 func TestAnOverrideThatCouldNotOpenDecidesNoLoss(t *testing.T) {

@@ -66,7 +66,7 @@ func Next(o Observation, memory Memory) Decision {
 	p.sealRetired()
 	p.freeUnused()
 	p.noteStrangers()
-	p.noteFence()
+	p.noteLeaseBound(quorum)
 	p.next.Blocked = p.out.Block
 	// The time rides on a write that is made anyway, so that it outlives this operator.
 	if since, isDown := p.out.Memory[Condition{timer: down}]; isDown && p.next.DownSince.IsZero() && (p.next.Blocked != nil || p.next.Phase != fleet.Open) {

@@ -33,13 +33,9 @@ func Restore(c fleet.Cluster, outage *fleet.Block, to fleet.Backup, reached flee
 	if outage != nil {
 		block.Missing, block.Need, block.Reach = outage.Missing, max(outage.Need, 1), outage.Reach
 	}
-	revoke := fleet.DefaultRevokeLeases
-	if req.RevokeLeases != nil {
-		revoke = *req.RevokeLeases
-	}
 	return fleet.Override{
 		Cluster: c.Spec.Name, Plan: block.Plan, By: by, At: now, Reason: req.Reason, Generation: c.Generation, Block: block,
-		Restore: true, ConfirmedStopped: req.ConfirmedStopped && outage != nil, RevokeLeases: revoke,
+		Restore: true, ConfirmedStopped: req.ConfirmedStopped && outage != nil,
 	}
 }
 

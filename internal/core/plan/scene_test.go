@@ -38,6 +38,7 @@ func healthy(size int) *scene {
 		Volumes: map[fleet.VolumeID]Seen{}, Floors: fleet.Floors{}, Machines: map[fleet.MachineID]Machine{},
 	}}
 	s.Cluster.Generation, s.Cluster.Opened, s.Cluster.Phase = 1, 1, fleet.Open
+	s.Cluster.LeaseBound = fleet.LeaseBound{Longest: fleet.OrdinaryLease, Known: true}
 	for n := 1; n <= size+2; n++ {
 		s.Machines[machineID(n)] = Machine{Machine: scheduling.Machine{ID: machineID(n), Zone: fleet.Zone(fmt.Sprint("z", n)), Rack: fleet.Rack(fmt.Sprint("r", n)), Capacity: 39}}
 	}
@@ -56,7 +57,7 @@ func (s *scene) add(role fleet.Role) *fleet.Member {
 	s.Volumes[m.Volume] = Seen{
 		Where:  scheduling.Volume{ID: m.Volume, Version: 1, Status: scheduling.Available, Machine: m.Machine, Address: m.Address},
 		Agent:  &message.VolumeState{Mounted: true, Address: m.Address, Identity: s.Cluster.Identity(m), Starts: 1, Running: true},
-		Member: &message.MemberState{Booted: true, Proved: role == fleet.Voter, Leader: fleet.NewMemberID(1, 1), Commit: 10, Applied: 10, Leased: true},
+		Member: &message.MemberState{Booted: true, Proved: role == fleet.Voter, Leader: fleet.NewMemberID(1, 1), Commit: 10, Applied: 10, Leased: true, LeaseBound: fleet.OrdinaryLease},
 	}
 	for _, seen := range s.Volumes {
 		if seen.Member != nil {

@@ -183,18 +183,6 @@ func TestRule10ALossSaysHowManyVotersASalvageCanDoWithout(t *testing.T) {
 	}
 }
 
-func TestRule10AnOverrideAfterARebuildKeepsTheWaitOfAnEarlierOne(t *testing.T) {
-	for _, guessed := range []bool{true, false} {
-		s := blocked(fleet.ClocksRun)
-		s.Cluster.Guessed = guessed
-		require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
-		s.testify(1, 12, 1)
-		s.next()
-		require.NotZero(t, s.Cluster.Origin.Revoke)
-		require.Equal(t, guessed, s.Cluster.Origin.Unwaited)
-	}
-}
-
 // Members that are cut off look the same as members that are off, so only the wait could cover a false word.
 func TestRule11AFalseWordStillLeavesOneWriter(t *testing.T) {
 	s := blocked(fleet.ClocksRun)

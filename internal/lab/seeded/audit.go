@@ -51,7 +51,7 @@ func (w *world) opened(g fleet.Generation) {
 		if t.overrode == t.opened() { // or else the person was told that a later one may have
 			w.keptGuarantee(t.override.Block, old, first)
 		}
-		w.outwaited(t.opened())
+		w.outwaited(t.opened(), *t.override)
 	case !first.holds(old):
 		w.lost("no acknowledged write is lost", "the new generation lacks it", old.firstMissing(first))
 	default:
@@ -99,6 +99,9 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 	w.log("certificate: %s; from %q to %v, with %v", cert.Why, cert.Origin.Source, cert.Origin.Log.Last, cert.Origin.Memberships)
 	if was.Phase != fleet.Closing {
 		w.breach("close before deciding", "generation %d was %s", was.Generation, was.Phase)
+	}
+	if cert.Origin.Kind() == fleet.NewHistory {
+		w.tenantLeases.awaited = cert.Origin.Revoke.Bound
 	}
 	if cert.Override != nil {
 		if was.Unproved == nil && was.Opened == t.opened() {

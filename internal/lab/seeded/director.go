@@ -31,7 +31,7 @@ type mix struct {
 	writes float64
 	lease  time.Duration
 	clocks fleet.Clocks
-	// tenantLease is the longest of the tenant's leases that an override revokes.
+	// tenantLease is the longest of the leases that the tenant's data came with.
 	tenantLease time.Duration
 	// flush is how readily the backend commits, and logLength how many entries a log keeps.
 	flush      float64
@@ -59,7 +59,7 @@ func (w *world) drawMix() mix {
 		syncTimes: pick(w, [][]time.Duration{{3 * ms}, {3 * ms, 3 * ms, 40 * ms}, {3 * ms, 120 * ms}}),
 		moveTime:  pick(w, []time.Duration{100 * ms, 600 * ms, 2500 * ms}), ruin: pick(w, []int{0, 1, 1, 2, 2, 4}),
 	}
-	m.tenantLease = pick(w, []time.Duration{0, 0, 3 * time.Second, 10 * time.Second})
+	m.tenantLease = pick(w, []time.Duration{0, 0, time.Minute, time.Hour})
 	m.clocks = pick(w, []fleet.Clocks{fleet.ClocksRun, fleet.ClocksRun, fleet.ClocksMayStop})
 	m.mirror = pick(w, []fleet.MirrorPolicy{fleet.MirrorExposed, fleet.MirrorExposed, fleet.MirrorAll, fleet.MirrorAll, fleet.MirrorNone})
 	m.mirrorLength = pick(w, []fleet.Index{1 << 30, 1 << 30, 1 << 30, 1 << 30, 1 << 30, 150})

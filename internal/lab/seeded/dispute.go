@@ -78,7 +78,7 @@ func (w *world) chooseCopy(p *pass, memory plan.Memory) {
 	look := plan.Assess(p.Observation, memory)
 	for _, want := range []struct{ right, whole bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		for _, d := range filter(w.volumes, (*disk).exists) {
-			choice, refusal := plan.Keep(look, message.KeepRequest{Volume: d.id, AcceptDataLoss: !want.whole})
+			choice, refusal := plan.Keep(look, message.KeepRequest{Volume: d.id, AcceptDataLoss: !want.whole, RevokeLeases: w.revokeOrder()})
 			if refusal != nil || want.right && d.diverged {
 				continue
 			}

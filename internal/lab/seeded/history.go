@@ -3,6 +3,7 @@ package seeded
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -24,10 +25,12 @@ type entry struct {
 	// rejected is set for a membership change that etcd refuses when it applies it.
 	rejected bool
 	// alarm is etcd's CORRUPT alarm, which shuts the gates.
-	alarm    bool
-	revision fleet.Revision
-	members  fleet.Membership
-	removed  []fleet.MemberID
+	alarm bool
+	// longestLease is the longest TTL that has been granted.
+	longestLease time.Duration
+	revision     fleet.Revision
+	members      fleet.Membership
+	removed      []fleet.MemberID
 }
 
 // payload is what a proposal asks for. One that asks for nothing is a barrier.
@@ -35,6 +38,7 @@ type payload struct {
 	write  bool
 	change *fleet.Change
 	alarm  *bool
+	lease  time.Duration
 	// done is called by the proposer, when it has applied the entry.
 	proposer *process
 	done     func(*entry)
@@ -89,6 +93,8 @@ func (h *history) extend(parent *entry, raw *pb.Entry) *entry {
 	case p == nil:
 	case p.alarm != nil:
 		e.alarm = *p.alarm
+	case p.lease != 0:
+		e.longestLease = max(e.longestLease, p.lease)
 	case p.write:
 		e.revision++
 	case p.change != nil:
@@ -100,7 +106,7 @@ func (h *history) extend(parent *entry, raw *pb.Entry) *entry {
 func (h *history) grow(parent *entry, term fleet.Term) *entry {
 	e := &entry{
 		Position: fleet.Position{Term: term, Index: parent.Index + 1}, number: uint64(len(h.entries)), parent: parent,
-		revision: parent.revision, members: parent.members, removed: parent.removed, alarm: parent.alarm,
+		revision: parent.revision, members: parent.members, removed: parent.removed, alarm: parent.alarm, longestLease: parent.longestLease,
 	}
 	h.entries, parent.children = append(h.entries, e), append(parent.children, e)
 	return e

@@ -132,7 +132,7 @@ func (p *process) look() *message.MemberState {
 	p.raiseFloor()
 	return &message.MemberState{
 		Booted: true, Leader: p.leader, Term: p.hard.term, Commit: max(p.hard.commit, p.applied), Applied: p.applied,
-		LongestRevoked: p.w.mix.tenantLease, Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.delay(),
+		LeaseBound: p.leaseBound(), Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.delay(),
 		Corrupt: p.state.alarm, Bytes: p.w.mix.bytes + p.received(), Laggards: p.laggards(),
 		Alarm: p.alarmed(), Frozen: p.frozen(), Mirrors: p.mirrors(),
 	}

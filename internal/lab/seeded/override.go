@@ -75,6 +75,9 @@ func (w *world) giveOverride(look message.Assessment) {
 
 func (w *world) accept(look message.Assessment, req message.OverrideRequest) error {
 	next := w.ledger.record.Clone()
+	if next.Override == nil {
+		req.RevokeLeases = w.revokeOrder()
+	}
 	changed, err := plan.Accept(&next, look, req, "a person", time.Unix(1e9, 0).Add(w.now))
 	if changed {
 		if !next.Override.Same(w.ledger.record.Override) {
@@ -153,14 +156,6 @@ func (w *world) releaseMembers() {
 		for _, d := range w.volumes {
 			d.stopped = min(d.stopped, w.person.stopped)
 		}
-	}
-}
-
-// outwaited checks that a generation which an override led to opens only when every lease that the
-// override revoked has run out for its holder. Any call that was answered may have been a renewal.
-func (w *world) outwaited(old fleet.Generation) {
-	if renewed, ever := w.truth.lastAsked[old]; ever && w.now < renewed+w.mix.tenantLease {
-		w.breach("no lock has two holders", "a lease of %s was renewed %s ago", w.mix.tenantLease, w.now-renewed)
 	}
 }
 

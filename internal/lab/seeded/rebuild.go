@@ -192,6 +192,9 @@ func (w *world) survey(from host) restate.Findings {
 	if b := w.backup; b != nil && !found.StoreUnread {
 		found.Stored = []restate.Stored{{UID: uid, Copy: b.copy, Newest: &b.Backup}}
 	}
+	if bound := w.tenantLeases.storedBound; bound != 0 && !found.StoreUnread {
+		found.LeaseBounds = map[fleet.ClusterUID]time.Duration{uid: bound}
+	}
 	for _, m := range w.machines {
 		if len(m.kept) > 0 && w.answers(from, m.agent) {
 			for _, k := range m.kept {

@@ -59,9 +59,10 @@ type world struct {
 	// archived is the last entry in the store's archive.
 	archived *entry
 	// storeDown keeps a rebuild from reading the backup.
-	storeDown int
-	upkeep    upkeep
-	person    person
+	storeDown    int
+	upkeep       upkeep
+	person       person
+	tenantLeases tenantLeases
 	fences
 
 	// blows are those that episodes draw from.

@@ -215,7 +215,6 @@ func (a *agent) routes() http.Handler {
 	api.OpenGate.Handle(mux, a.openGate)
 	a.lease.Mount(mux)
 	api.FollowFloors.HandleStream(mux, a.tellFloors)
-	api.ReadLeases.Handle(mux, a.readLeases)
 	api.SalvageVolume.HandleStream(mux, a.salvage)
 	api.StoreSealed.Handle(mux, a.storeSealed)
 	api.AskReport.Handle(mux, func(context.Context, rpc.None) (api.Report, error) { return api.Changes(nil, a.hints()), nil })

@@ -44,6 +44,7 @@ func (a *agent) followOnce(ctx context.Context, s *slot, p *process) error {
 		}
 		a.hear(s, p, state)
 		a.pushLease(ctx, s, p)
+		a.raiseLeaseBound(ctx, p, state.WantedBound)
 	}
 }
 

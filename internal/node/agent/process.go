@@ -44,6 +44,8 @@ type process struct {
 	files openFiles
 
 	archive archive
+	// raising is set while the operators are asked for a higher bound on its tenant's leases.
+	raising atomic.Bool
 
 	// Guarded by agent.mu.
 	state message.MemberState

@@ -65,7 +65,7 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 		h.Lagging, h.Barred, h.Tuning = p.state.Lagging, p.state.Corrupt || p.state.Barred, p.Tuning
 		if h.Frozen = p.frozen || p.state.Frozen; time.Since(p.heard) < silentAfter {
 			h.Serving, h.Leads, h.NoSpace = p.state.Serving(id.Member) && !h.Frozen, p.state.Leader == id.Member, p.state.NoSpace
-			h.Tight, h.Bloated = p.state.Tight, p.state.Bloated
+			h.Tight, h.Bloated, h.LeaseBound = p.state.Tight, p.state.Bloated, p.state.LeaseBound
 			h.Alarm, h.Stalled = p.state.Alarm, stalled(p.state.Mirrors)
 			h.Starting = h.Stalled && !p.state.Booted
 			h.OutOfMirror = message.OutOfMirror(p.state.Membership, p.state.Mirrors)

@@ -136,6 +136,5 @@ func (a *agent) rewriteData(s *slot, lock *volume.Lock, m volume.Manifest, req m
 			return err
 		}
 	}
-	target.Lost = a.findLostLeases(req, volume.DataDir(s.dir), target.Snapshot)
 	return etcddir.Rewrite(volume.DataDir(s.dir), target)
 }

@@ -36,14 +36,7 @@ func (a *agent) testify(ctx context.Context, req message.TestifyRequest) (fleet.
 			}
 			return t, err
 		}
-		t, err := a.sealAndRead(s, req)
-		if req.Thorough && t.Disk != nil {
-			var unread error // the other volumes may show what this one can't
-			if t.Disk.ShortLease, unread = etcddir.LongestLease(volume.DataDir(s.dir), *t.Disk, max(req.RevokeLeases, fleet.DefaultRevokeLeases)); unread != nil {
-				slog.Warn("not all of the tenant's leases could be read", "volume", s.id, "err", unread)
-			}
-		}
-		return t, err
+		return a.sealAndRead(s, req)
 	})
 	if err != nil {
 		if t.Fault = finding(err); t.Fault.Reason == fleet.Mismatch {

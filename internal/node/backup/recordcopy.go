@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"requorum/internal/core/fleet"
 )
@@ -58,6 +59,8 @@ type Holding struct {
 	Cluster
 	Copy   *fleet.RecordCopy
 	Newest *fleet.Backup
+	// LeaseBound is the highest that NoteLeaseBound was given, or zero.
+	LeaseBound time.Duration
 	// unread is the highest index among the snapshots of a deleted cluster, if Newest could not be read.
 	unread fleet.Index
 }
@@ -85,10 +88,10 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 	}
 	var all []Holding
 	for _, c := range archived {
-		all = append(all, Holding{Cluster: c})
+		all = append(all, Holding{Cluster: c, LeaseBound: objects.leaseBound(c)})
 	}
 	for _, uid := range slices.Sorted(maps.Keys(uids)) {
-		h := Holding{Cluster: Cluster{name, uid}}
+		h := Holding{Cluster: Cluster{name, uid}, LeaseBound: objects.leaseBound(Cluster{name, uid})}
 		if h.Copy, err = s.lastCopy(ctx, h.Cluster, objects); err != nil {
 			return nil, err
 		}

@@ -19,7 +19,7 @@ import (
 // An override keeps its source's whole log, since any of it may have been acknowledged. But the end of it
 // is doubtful: a later leader may have put other writes at those revisions, and clients may have seen them.
 
-// keptKey is a row of the meta bucket, like revokedKey.
+// keptKey is a row of the meta bucket, which etcd passes over.
 var keptKey = []byte("requorumKept")
 
 // KeptRevisions returns what the last override kept, by the revisions of the history that it gave up.

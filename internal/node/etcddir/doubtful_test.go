@@ -26,7 +26,7 @@ func (n *node) override(committed fleet.Position) fleet.Loss {
 	log := n.read().Log
 	target := n.target(fleet.AsSource, 2, 2, log)
 	target.Origin.MinRevision, target.Origin.Committed, target.Origin.After = 1000, committed, 1
-	target.Origin.Revoke = fleet.Revocation{UpTo: time.Minute, After: 1}
+	target.Origin.Revoke = fleet.Revocation{Bound: 2 * time.Hour}
 	n.become(target).start().ready()
 	kept, err := KeptRevisions(n.etcd.Server.Backend())
 	require.NoError(n.t, err)

@@ -123,23 +123,6 @@ func (l *newLog) change(kind raftpb.ConfChangeType, id fleet.MemberID, member *m
 	l.add(raftpb.EntryConfChange, pbutil.MustMarshalMessage(cc))
 }
 
-// release appends the committed revocation of a tenant's lease, or else the deletion of its keys that went with it.
-func (l *newLog) release(r leaseRelease, usersRevision uint64) {
-	const batch = 128 // etcd's usual limit on a transaction
-	root := &pb.RequestHeader{Username: rootUser, AuthRevision: usersRevision}
-	if !r.Outlived {
-		l.ask(&pb.InternalRaftRequest{Header: root, LeaseRevoke: &pb.LeaseRevokeRequest{ID: int64(r.Lease)}})
-		return
-	}
-	for keys := range slices.Chunk(r.Keys, batch) {
-		txn := &pb.TxnRequest{}
-		for _, key := range keys {
-			txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}})
-		}
-		l.ask(&pb.InternalRaftRequest{Header: root, Txn: txn})
-	}
-}
-
 // dropCheckpoints appends the entries that do to another copy what the function of that name did to this one.
 func (l *newLog) dropCheckpoints(leases []lease.LeaseID) {
 	const batch = 1000 // as etcd's own

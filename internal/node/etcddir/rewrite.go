@@ -127,11 +127,7 @@ func (m memberDir) build(t Target, from contents, place func(from, to string) er
 func (m memberDir) buildDatabase(t Target, from contents, place func(from, to string) error) (newLog, error) {
 	job := settlement{Database: m.db(), MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock}
 	job.Members = []*membership.Member{newMember(t.IDs.Member, t.Name, t.PeerURL)}
-	job.Released, job.Unwaited = t.Lost.revocations(), t.Origin.Unwaited
-	if len(job.Released) > 0 {
-		job.Replaced = t.Lost.replaced
-	}
-	job.Revoke.GivenUp = max(job.Revoke.GivenUp, t.Lost.longest(job.Revoke.UpTo))
+	job.NewHistory = t.Origin.Kind() == fleet.NewHistory || t.Snapshot != "" && !t.Origin.FromArchive()
 	var last fleet.Index
 	switch {
 	case t.Kind == fleet.AsSource && (t.Snapshot != "" || t.Replay != nil):
@@ -171,12 +167,7 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 	}
 	log := t.planSettled(last)
 	job.Applied = log.kept.Base
-	err := job.run()
-	// In the log, since they depend on what could be read. The database must follow from the origin alone, for BeginAgain.
-	for _, r := range job.Releases {
-		log.release(r, job.UsersRevision)
-	}
-	return log, err
+	return log, job.run()
 }
 
 // restore puts the target's snapshot in a database's place, and returns the entries to apply to it.

@@ -57,15 +57,12 @@ type settlement struct {
 	Kept fleet.KeptRevisions
 	// ForgetKept drops an earlier note of that. A snapshot's may be of another cluster, whose generations have the same numbers.
 	ForgetKept bool
-	// Released are requests that revoke leases, and are only judged.
-	Released []loggedRevoke
-	Replaced replacedKeys
 	// ListLeases asks for those that are left.
 	ListLeases bool
+	// NewHistory is set unless the database carries on a history with nothing lost.
+	NewHistory bool
 	// Revoke, if set, follows the tail, so that its deletions are in the history that is compacted.
 	Revoke fleet.Revocation
-	// Unwaited is as in fleet.Origin.
-	Unwaited bool
 	// Shrink gives back the space of the history that a long tail has compacted.
 	Shrink bool
 	// Disarm ends every alarm, once the tail has been applied under them.
@@ -84,9 +81,6 @@ type settlement struct {
 
 // findings are what a settlement reports.
 type findings struct {
-	// Releases are what Released did to long leases. UsersRevision is the one that a request after them must name.
-	Releases      []leaseRelease
-	UsersRevision uint64
 	// Leases answers ListLeases.
 	Leases []lease.LeaseID
 }
@@ -186,6 +180,9 @@ func (s *settlement) settle() error {
 	if err := s.changeKeys(lg, be); err != nil {
 		return err
 	}
+	if s.NewHistory {
+		beginLeaseWait(be, s.Revoke.Bound)
+	}
 	if s.ListLeases {
 		for _, l := range allLeases(be) {
 			s.Leases = append(s.Leases, lease.LeaseID(l.ID))
@@ -267,9 +264,9 @@ func disarm(stored schema.AlarmBackend) error {
 
 // changeKeys applies the tail and the revocation. It spares the indexing of every key if neither touches one.
 func (s *settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
-	applies := s.Tail.Last != s.Tail.Base || len(s.Released) > 0
+	applies := s.Tail.Last != s.Tail.Base
 	if !applies && len(dueLeases(be, s.Revoke)) == 0 {
-		return revoke(be, nil, s.Revoke, s.Unwaited)
+		return revoke(be, nil, s.Revoke)
 	}
 	cluster := membership.NewCluster(lg)
 	cluster.SetBackend(schema.NewMembershipBackend(lg, be))
@@ -283,7 +280,7 @@ func (s *settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
 			return err
 		}
 	}
-	if err := revoke(be, lessor, s.Revoke, s.Unwaited); err != nil {
+	if err := revoke(be, lessor, s.Revoke); err != nil {
 		return err
 	}
 	return kv.Close()
@@ -310,7 +307,7 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		QuotaBackendBytesCfg: -1,
 	})
 	nobody := wait.New()
-	err = s.From.entries(s.Tail, func(e entry, _ []byte) error {
+	return s.From.entries(s.Tail, func(e entry, _ []byte) error {
 		reached := s.Until != 0 && kv.Rev() >= int64(s.Until)
 		r := request(e)
 		if r == nil {
@@ -348,8 +345,6 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		}
 		return nil
 	})
-	s.Releases, s.UsersRevision = releases(s.Released, s.Replaced, users, lessor, s.Revoke.UpTo), users.Revision()
-	return err
 }
 
 // request returns what a client asked for in an entry, or nil if it concerns only the members.

@@ -30,8 +30,6 @@ type Target struct {
 	Spend    bool
 	// Replay has the entries from Snapshot, or from nothing, up to Origin.Archived.
 	Replay *Replay
-	// Lost, if set, has the leases that an override's source ends, or waits for, beside its own short ones.
-	Lost *LostLeases
 	// KeepFrom asks a source to keep the entries after this index, where they are on disk.
 	KeepFrom fleet.Index
 	// Shared is as in message.RewriteRequest.

@@ -115,6 +115,12 @@ func (o *Operators) JudgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirr
 	return ask(ctx, o, "", hedge, api.JudgeMirrors, refs)
 }
 
+// RaiseLeaseBound puts a member's bound on its tenant's leases on record.
+func (o *Operators) RaiseLeaseBound(ctx context.Context, bound api.LeaseBound) error {
+	_, err := ask(ctx, o, "", askTimeout/3, api.RaiseLeaseBound, bound)
+	return err
+}
+
 // Signer gets certificates for the member on a volume, or for the agent itself if that is zero.
 func (o *Operators) Signer(of message.VolumeRef) pki.Signer {
 	return func(ctx context.Context, publicKey []byte) (signed pki.Signed, err error) {

@@ -25,6 +25,7 @@ func (m *member) controlCalls() http.Handler {
 	api.LookMember.Handle(mux, m.look)
 	api.FollowMember.HandleStream(mux, m.follow)
 	api.PushLease.Handle(mux, m.takeLease)
+	api.PushLeaseBound.Handle(mux, m.takeLeaseBound)
 	api.Propose.Handle(mux, m.propose)
 	api.HandOver.Handle(mux, m.handOver)
 	api.RaiseAlarm.Handle(mux, m.raiseAlarm)
@@ -65,6 +66,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	s.NoSpace, s.Corrupt, s.Barred = m.node.alarmed(pb.AlarmType_NOSPACE), m.node.alarmed(pb.AlarmType_CORRUPT), m.notes.barred()
 	s.Tight, s.Bloated, s.Defragmenting = m.upkeep.tight.Load(), m.upkeep.bloated.Load(), m.upkeep.busy.Load()
 	m.disk.describe(m.node, &s)
+	s.LeaseBound, s.WantedBound = m.node.bound.state()
 	s.Promise = m.log.Load().promised()
 	m.pulse.describe(&s)
 	m.latency.Store(int64(s.Latency))
@@ -93,11 +95,8 @@ func (m *member) look(ctx context.Context, req api.LookRequest) (message.MemberS
 			return s, err
 		}
 		if s.Membership.Equal(before) {
-			s.Proved, s.Revision = true, fleet.Revision(m.node.KV().Rev())
-			if s.Kept, err = etcddir.KeptRevisions(m.node.Backend()); err != nil {
-				return s, err
-			}
-			s.LongestRevoked, err = etcddir.LongestRevoked(m.node.Backend())
+			s.Proved, s.Revision, s.LeaseWait = true, fleet.Revision(m.node.KV().Rev()), m.lessor.waitLeft()
+			s.Kept, err = etcddir.KeptRevisions(m.node.Backend())
 			return s, err
 		}
 		before = s.Membership

@@ -63,7 +63,9 @@ type cluster struct {
 	tenant          *pki.Credentials
 	tuning          fleet.Tuning
 	fixedVolumes    bool
-	serial          uint32
+	// noBound leaves members with the least bound on leases. Otherwise they are told the highest.
+	noBound bool
+	serial  uint32
 }
 
 const testUID = "uid"
@@ -257,6 +259,9 @@ func (p *process) join(joiner *process) *process {
 func (p *process) grant(d time.Duration) {
 	lease := api.Lease{Identity: p.Identity, Until: api.Now().Add(d), Duration: d}
 	_, err := api.PushLease.Call(p.c.context(), p.c.agent, p.Address.Control, lease)
+	if err == nil && !p.c.noBound {
+		_, err = api.PushLeaseBound.Call(p.c.context(), p.c.agent, p.Address.Control, api.LeaseBound{Identity: p.Identity, Longest: 9e9 * time.Second})
+	}
 	require.NoError(p.c.t, err)
 }
 

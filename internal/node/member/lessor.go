@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
@@ -46,11 +47,18 @@ type tenantLessor struct {
 func interposeLessor(n *node) *tenantLessor {
 	slot := etcdhooks.Lessor(n.EtcdServer)
 	l := &tenantLessor{Lessor: *slot, node: n, clock: etcdhooks.Leases(n.EtcdServer), due: make(chan []*lease.Lease), doomed: map[*lease.Lease]bool{}}
+	n.bound.learn(n.Backend(), l.Lessor)
 	*slot, *l.clock.Checkpointer, n.port.leaderOnly = l, l.checkpointBy(checkpointEvery, l.settled, *l.clock.Checkpointer), l.termFor
 	return l
 }
 
 func (l *tenantLessor) ExpiredLeasesC() <-chan []*lease.Lease { return l.due }
+
+// Recover is called as a snapshot is installed.
+func (l *tenantLessor) Recover(be backend.Backend, deleter lease.RangeDeleter) {
+	l.Lessor.Recover(be, deleter)
+	l.node.bound.learn(be, l.Lessor)
+}
 
 // Promote is called as a term's first entry is applied. Before its own, a revocation may yet be in the log.
 func (l *tenantLessor) Promote(extend time.Duration) {
@@ -99,7 +107,7 @@ func (l *tenantLessor) extend(id lease.LeaseID) (extended, lasting bool) {
 	defer l.mu.Unlock()
 	found := l.Lookup(id)
 	switch {
-	case found == nil || l.term == 0:
+	case found == nil || l.term == 0 || l.waitLeft() > 0:
 		return false, false
 	case l.doomed[found]:
 		if found.Remaining() > 0 {
@@ -114,6 +122,9 @@ func (l *tenantLessor) extend(id lease.LeaseID) (extended, lasting bool) {
 // Renew looks again after etcd's own, which may have waited for the log, and ignores a failure there.
 // The server repeats a renewal that gets ErrNotPrimary.
 func (l *tenantLessor) Renew(id lease.LeaseID) (int64, error) {
+	if l.waitLeft() > 0 { // only a follower that has yet to be upgraded passes one on
+		return -1, lease.ErrNotPrimary
+	}
 	l.extend(id)
 	ttl, err := l.Lessor.Renew(id)
 	if err != nil {

@@ -31,6 +31,7 @@ type node struct {
 	self    atomic.Pointer[fleet.Identity]
 	sums    *sums.Guard
 	orphans orphans.Leases
+	bound   leaseBound
 	// voter stays false until the server is set, so the gate asks nothing else before then.
 	voter  atomic.Bool
 	voters atomic.Int64

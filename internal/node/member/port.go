@@ -79,6 +79,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 		if err := n.orphans.Adopt(r, n.KV(), leases); err != nil {
 			n.sums.Fail(err)
 		}
+		n.bound.applied(r, n.sums.Backend(), leases)
 	})
 	etcdhooks.BridgeRegrants(n.EtcdServer, patience)
 	n.followLeader()

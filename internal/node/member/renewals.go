@@ -26,13 +26,14 @@ var spareLanes, earlyLanes = make(chan struct{}, 64), make(chan struct{}, 16)
 // call to the leader. Its Go client repeats every unanswered one twice a second, so a stream that fell behind stayed so.
 func (m *member) renewInBatches(handler grpc.StreamHandler) grpc.StreamHandler {
 	return func(srv any, s grpc.ServerStream) error {
-		return handler(batchingLeases{srv.(pb.LeaseServer), m.node}, s)
+		return handler(batchingLeases{srv.(pb.LeaseServer), m.node, m.lessor}, s)
 	}
 }
 
 type batchingLeases struct {
 	pb.LeaseServer
-	node *node
+	node   *node
+	lessor *tenantLessor
 }
 
 func (b batchingLeases) LeaseKeepAlive(s pb.Lease_LeaseKeepAliveServer) error {
@@ -85,6 +86,9 @@ func (b batchingLeases) LeaseKeepAlive(s pb.Lease_LeaseKeepAliveServer) error {
 
 // answer renews each lease of a batch once, which is after all of its requests have arrived, and replies in their order.
 func (b batchingLeases) answer(ctx context.Context, s pb.Lease_LeaseKeepAliveServer, batch []int64) error {
+	if err := b.lessor.refusal(); err != nil {
+		return err
+	}
 	revision := b.node.KV().Rev() // one for all, so that it never goes back. It must be from before the renewals.
 	renewals := map[int64]*oneRenewal{}
 	var distinct []*oneRenewal

@@ -85,7 +85,8 @@ func (m *member) endLeases(ctx context.Context) {
 			return
 		}
 		m.lessor.noteServed(term, began)
-		if expired = slices.DeleteFunc(expired, func(l *lease.Lease) bool { return l.Remaining() > 0 }); len(expired) > 0 {
+		expired = slices.DeleteFunc(expired, func(l *lease.Lease) bool { return l.Remaining() > 0 || m.lessor.awaitsOldLeases(l) })
+		if len(expired) > 0 {
 			select {
 			case m.lessor.due <- expired:
 			case <-ctx.Done():

@@ -125,6 +125,8 @@ type VolumeHint struct {
 	Latency time.Duration `json:"latency,omitempty"`
 	Lagging bool          `json:"lagging,omitempty"`
 	Tuning  fleet.Tuning  `json:"tuning,omitzero"`
+	// LeaseBound is as in MemberState.
+	LeaseBound time.Duration `json:"leaseBound,omitzero"`
 }
 
 // Identity is whose data the volume holds.

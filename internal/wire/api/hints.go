@@ -60,6 +60,7 @@ func (h *VolumeHint) whole(f *fields) {
 	flagField(f, 56, &h.Bloated)
 	flagField(f, 57, &h.OutOfMirror)
 	flagField(f, 58, &h.Starting)
+	numberField(f, 70, &h.LeaseBound)
 }
 
 // MarshalText packs the hints.

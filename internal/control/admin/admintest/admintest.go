@@ -168,7 +168,7 @@ func Healthy(name fleet.ClusterName, machines ...fleet.MachineID) message.Assess
 		Record: fleet.Cluster{
 			UID:   fleet.ClusterUID("uid-" + name),
 			Spec:  fleet.Spec{Name: name, Members: len(machines)},
-			State: fleet.State{Generation: 1, Opened: 1, Phase: fleet.Open},
+			State: fleet.State{Generation: 1, Opened: 1, Phase: fleet.Open, LeaseBound: fleet.LeaseBound{Longest: fleet.OrdinaryLease, Known: true}},
 		},
 		Verdict: "none", Conclusion: "It is at full size.",
 	}

@@ -5,6 +5,7 @@ package restate
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
@@ -22,6 +23,8 @@ type Findings struct {
 	// Stored was read before the volumes. If StoreUnread is set, the store may hold anything.
 	Stored      []Stored
 	StoreUnread bool
+	// LeaseBounds were read with it. Each is the highest that a cluster's members have asked for.
+	LeaseBounds map[fleet.ClusterUID]time.Duration
 	// Unlisted is set if a machine did not say what it has, on a platform with no record but the ledger.
 	Unlisted bool
 	// Known has the machines that such a platform still knows of. It is nil on any other.
@@ -72,10 +75,16 @@ func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 		return r.old, true // the person accepted this very doubt, and the planner is carrying that out
 	}
 	c := r.record(doubt)
+	c.LeaseBound = found.leaseBound(c)
 	if same {
 		c.Blocked = r.old.Blocked
 	}
 	return c, true
+}
+
+// leaseBound is the record's, with every raise that it lacks. Only the store is sure to have those (rule 10).
+func (f Findings) leaseBound(c fleet.Cluster) fleet.LeaseBound {
+	return fleet.LeaseBound{Longest: max(c.LeaseBound.Longest, f.LeaseBounds[c.UID]), Known: c.LeaseBound.Known && !f.StoreUnread}
 }
 
 // record keeps every volume that may matter. While there is a doubt, those that were not read are
@@ -165,7 +174,7 @@ func (r reading) mayRunOn() bool {
 	current := r.countVoters(func(t fleet.Testimony) bool { return r.holdsFloor(t.Disk) })
 	behind := r.floor().Index > 0 && current < fleet.Majority(len(r.voters()))
 	alone := slices.ContainsFunc(r.history.Memberships, func(m fleet.Membership) bool { return len(m.Voters()) == 1 })
-	// It may be an override's, still shut until the leases that it revoked have run out. The next one waits for those.
+	// It may be an override's that had yet to open.
 	unseen := r.knownOpened != 0 && r.opened > r.knownOpened
 	return !r.sealed && !behind && !alone && !unseen && r.newest == r.opened
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,8 +59,10 @@ func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findi
 			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 			defer cancel()
 			holdings, err := s.Backups.Holdings(ctx, found.Name)
+			found.LeaseBounds = map[fleet.ClusterUID]time.Duration{}
 			for _, h := range holdings {
 				found.Stored = append(found.Stored, Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest})
+				found.LeaseBounds[h.UID] = h.LeaseBound
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -1,0 +1,35 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// raiseLeaseBound puts a longer lease on record before it is granted (rule 10). The store has it too, since a rebuilt ledger
+// may find no volume that knows of it.
+func (o *Operator) raiseLeaseBound(ctx context.Context, req api.LeaseBound) (none rpc.None, _ error) {
+	name := req.Identity.Volume.Cluster()
+	if caller := rpc.Caller(ctx); !o.has(fleet.MachineID(caller.Name), req.Identity.Volume) {
+		return none, fleet.Refuse(fleet.Mismatch, "%s does not have the volume %s", caller, req.Identity.Volume)
+	}
+	r, err := o.store.Get(ctx, name)
+	if err != nil {
+		return none, err
+	}
+	before := r.LeaseBound
+	if refusal := r.RaiseLeaseBound(req.Identity, req.Longest); refusal != nil {
+		return none, refusal
+	}
+	if err := o.backups.NoteLeaseBound(ctx, backup.Cluster{Name: name, UID: r.UID}, r.LeaseBound.Longest); err != nil {
+		return none, fmt.Errorf("the backup store: %w", err)
+	}
+	if r.LeaseBound != before {
+		_, err = o.store.Put(ctx, r, nil) // the agent asks again if the record has changed meanwhile
+	}
+	return none, err
+}

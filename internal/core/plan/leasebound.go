@@ -1,0 +1,30 @@
+package plan
+
+import (
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// noteLeaseBound makes the record's bound cover the leases that no member asked about: those of an import, of an earlier
+// release, or of a ledger that was lost (rule 10). It is known once every member has spoken, and one of them is up to date.
+func (p *planner) noteLeaseBound(quorum *message.MemberState) {
+	var longest time.Duration
+	allHeard := quorum != nil
+	for _, m := range p.Cluster.Members {
+		switch s := p.Volumes[m.Volume]; {
+		case !s.booted():
+			allHeard = allHeard && m.Role == fleet.Joining
+		case s.Member.LeaseBound == 0: // it has yet to be upgraded, and grants any lease without asking
+			p.next.LeaseBound.Known = false
+			return
+		default:
+			longest = max(longest, s.Member.LeaseBound)
+		}
+	}
+	if allHeard || p.next.LeaseBound.Known {
+		p.next.LeaseBound = p.next.LeaseBound.Covering(longest)
+		p.next.LeaseBound.Known = true
+	}
+}

@@ -1,0 +1,143 @@
+package member
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// leaseBound is the longest TTL that this member may grant, since an override waits only for the bound on record (rule 10).
+// A TTL that any member has granted is on record already. So it is needed only once, and not again while the ledger is down.
+type leaseBound struct {
+	mu sync.Mutex
+	// granted is the longest that the database has shown, and told the last that the agent said is on record.
+	granted, told time.Duration
+	// wanted counts the grants that wait for each higher bound.
+	wanted map[time.Duration]int
+}
+
+func boundFor(ttl time.Duration) time.Duration { return fleet.LeaseBound{}.Covering(ttl).Longest }
+
+func (b *leaseBound) state() (bound, wanted time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	bound = boundFor(max(b.granted, b.told))
+	for higher := range b.wanted {
+		if higher > bound {
+			wanted = max(wanted, higher)
+		}
+	}
+	return bound, wanted
+}
+
+func (b *leaseBound) covers(ttl time.Duration) bool {
+	bound, _ := b.state()
+	return ttl <= bound
+}
+
+// want shows a bound in the member's state until withdraw is called.
+func (b *leaseBound) want(bound time.Duration) (withdraw func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.wanted == nil {
+		b.wanted = map[time.Duration]int{}
+	}
+	b.wanted[bound]++
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.wanted[bound]--; b.wanted[bound] == 0 {
+			delete(b.wanted, bound)
+		}
+	}
+}
+
+// learn reads a database that has just been opened.
+func (b *leaseBound) learn(be backend.Backend, leases lease.Lessor) {
+	longest := etcddir.LongestGrant(be)
+	for _, l := range leases.Leases() {
+		if l.ID != etcddir.WaitLease {
+			longest = max(longest, ttlOf(l))
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.granted = max(b.granted, longest)
+}
+
+// applied follows each request. It notes a long grant in the database, for this member's next start and for joiners.
+func (b *leaseBound) applied(r *pb.InternalRaftRequest, be backend.Backend, leases lease.Lessor) {
+	if r.LeaseGrant == nil {
+		return
+	}
+	granted := leases.Lookup(lease.LeaseID(r.LeaseGrant.ID))
+	if granted == nil || ttlOf(granted) <= max(fleet.OrdinaryLease, etcddir.LongestGrant(be)) {
+		return
+	}
+	etcddir.NoteLongestGrant(be, ttlOf(granted))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.granted = max(b.granted, ttlOf(granted))
+}
+
+func (m *member) takeLeaseBound(_ context.Context, told api.LeaseBound) (none rpc.None, _ error) {
+	if err := m.expect(told.Identity); err != nil {
+		return none, err
+	}
+	b := &m.node.bound
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.told = max(b.told, told.Longest)
+	return none, nil
+}
+
+// withinLeaseBound holds a longer grant back until the bound has been raised. It does so as the grant is proposed, so that
+// one which etcd refuses, as for want of a login, raises nothing.
+func (m *member) withinLeaseBound(handler grpc.UnaryHandler) grpc.UnaryHandler {
+	return func(ctx context.Context, req any) (any, error) {
+		grant, ok := req.(*pb.LeaseGrantRequest)
+		if !ok || grant.TTL <= 0 || grant.TTL > lease.MaxLeaseTTL { // etcd raises the first to its minimum, and refuses the second
+			return handler(ctx, req)
+		}
+		var refused error
+		reply, err := handler(context.WithValue(ctx, lastCheck{}, func() error {
+			refused = m.awaitLeaseBound(ctx, time.Duration(grant.TTL)*time.Second)
+			return refused
+		}), req)
+		if refused != nil {
+			return nil, refused
+		}
+		return reply, err
+	}
+}
+
+// raiseWait leaves a grant time to commit before etcd's own time-out.
+const raiseWait = 5 * time.Second
+
+func (m *member) awaitLeaseBound(ctx context.Context, ttl time.Duration) error {
+	b := &m.node.bound
+	if b.covers(ttl) {
+		return nil
+	}
+	defer b.want(boundFor(ttl))()
+	m.gate.changed.Notify() // so that the agent is sent the state now
+	ctx, cancel := context.WithTimeout(ctx, raiseWait)
+	defer cancel()
+	if poll(ctx, func() (bool, error) { return b.covers(ttl), nil }) != nil {
+		bound, _ := b.state()
+		return status.Errorf(codes.Unavailable, "requorum: a lease of over %s must first be put on record, and the ledger or the backup store did not answer", bound)
+	}
+	return nil
+}

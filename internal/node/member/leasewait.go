@@ -1,0 +1,83 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"go.etcd.io/etcd/server/v3/lease"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"requorum/internal/node/etcddir"
+)
+
+// After an override, a client may believe in a lease that the database does not show, and the database may show one that was
+// released. So nothing is granted, renewed or put under a lease until all of those have run out (rule 10). The wait is
+// etcddir.WaitLease. Every database of the new history begins with it, so a member that is behind can only refuse for too long.
+
+// waitLeft is the most that is left of the wait, or zero once it has ended.
+func (l *tenantLessor) waitLeft() time.Duration {
+	wait := l.Lookup(etcddir.WaitLease)
+	if wait == nil {
+		return 0
+	}
+	logged := cmp.Or(l.clock.Logged(wait), ttlOf(wait))
+	return max(min(logged, wait.Remaining().Round(time.Second)), time.Second) // only the leader counts down
+}
+
+// refusal is nil once the wait has ended.
+func (l *tenantLessor) refusal() error {
+	if left := l.waitLeft(); left > 0 {
+		return status.Errorf(codes.Unavailable, "requorum: after an override or a restore, leases and locks are refused until every earlier lease has ended: up to %s more", left)
+	}
+	return nil
+}
+
+// awaitsOldLeases reports whether a lease is the wait, and must outlast others. They could otherwise be renewed.
+func (l *tenantLessor) awaitsOldLeases(expired *lease.Lease) bool {
+	return expired.ID == etcddir.WaitLease && len(l.Leases()) > 1
+}
+
+// outsideLeaseWait refuses what the wait forbids, and hides its lease from the tenant.
+func (m *member) outsideLeaseWait(handler grpc.UnaryHandler) grpc.UnaryHandler {
+	const hidden = int64(etcddir.WaitLease)
+	return func(ctx context.Context, req any) (any, error) {
+		if usesLease(req) {
+			if err := m.lessor.refusal(); err != nil {
+				return nil, err
+			}
+		}
+		if grant, ok := req.(*pb.LeaseGrantRequest); ok && grant.ID == hidden {
+			return nil, status.Errorf(codes.InvalidArgument, "requorum: the lease ID %x is reserved", hidden)
+		}
+		if revoke, ok := req.(*pb.LeaseRevokeRequest); ok && revoke.ID == hidden {
+			return nil, rpctypes.ErrGRPCLeaseNotFound
+		}
+		reply, err := handler(ctx, req)
+		if list, ok := reply.(*pb.LeaseLeasesResponse); ok && list != nil {
+			list.Leases = slices.DeleteFunc(list.Leases, func(l *pb.LeaseStatus) bool { return l.ID == hidden })
+		}
+		return reply, err
+	}
+}
+
+// usesLease reports whether a call may grant a lease or put a key under one. Either branch of a transaction counts.
+func usesLease(req any) bool {
+	switch r := req.(type) {
+	case *pb.LeaseGrantRequest, *v3lockpb.LockRequest, *v3electionpb.CampaignRequest, *v3electionpb.ProclaimRequest:
+		return true
+	case *pb.PutRequest:
+		return r.GetLease() != 0 || r.GetIgnoreLease()
+	case *pb.TxnRequest:
+		leased := func(op *pb.RequestOp) bool { return usesLease(op.GetRequestPut()) || usesLease(op.GetRequestTxn()) }
+		return slices.ContainsFunc(r.GetSuccess(), leased) || slices.ContainsFunc(r.GetFailure(), leased)
+	}
+	return false
+}

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
@@ -190,6 +191,7 @@ func (d *Disks) Serve(ctx context.Context, l net.Listener, creds *pki.Credential
 	makeVolume.Handle(mux, d.make)
 	dropVolume.Handle(mux, d.drop)
 	placeVolume.Handle(mux, d.placeAgain)
+	tellStable.Handle(mux, func(_ context.Context, known stableAddresses) (rpc.None, error) { return rpc.None{}, d.learn(known) })
 	return rpc.Serve(ctx, l, creds, mux)
 }
 
@@ -218,7 +220,7 @@ func (d *Disks) announcement(record machineRecord, list bool) announcement {
 }
 
 // make is where the operators' calls for one machine are put in order, so it is what keeps volumes apart.
-func (d *Disks) make(_ context.Context, call making) (int, error) {
+func (d *Disks) make(_ context.Context, call scheduling.Call) (int, error) {
 	id := call.Volume
 	if !validVolume(id) {
 		return 0, fleet.Refuse(fleet.Invalid, "%.80q is not a volume's ID", id)
@@ -243,7 +245,7 @@ func (d *Disks) make(_ context.Context, call making) (int, error) {
 	if err := durable.Sync(d.dir.Volumes()); err != nil {
 		return 0, err
 	}
-	return port, d.place(id, port, call.Stable)
+	return port, d.place(id, port, "")
 }
 
 // placeAgain makes no directory, so a late call can't bring back a volume that was dropped.

@@ -208,9 +208,12 @@ func (d *Driver) create(ctx context.Context, call scheduling.Call) error {
 	if err != nil {
 		return err
 	}
-	port, err := makeVolume.Call(ctx, d.disks, m.value.Disks(), making{call, stable})
+	port, err := makeVolume.Call(ctx, d.disks, m.value.Disks(), call)
 	if err != nil {
 		return fmt.Errorf("make %s on %s: %w", id, on, err)
+	}
+	if _, err := tellStable.Call(ctx, d.disks, m.value.Disks(), stableAddresses{id.Cluster(): stable}); err != nil {
+		slog.Warn("a new volume's member may start without its stable address", "volume", id, "error", err)
 	}
 	return d.put(ctx, volumeRow+string(id), 0, volumeRecord{Machine: on, Port: port, Stage: inUse})
 }

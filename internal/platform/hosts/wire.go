@@ -31,9 +31,11 @@ var (
 
 // What an operator asks of a machine's Disks.
 var (
-	// makeVolume returns the first of the member's ports.
-	makeVolume = rpc.New[making, int]("disks/make", pki.Operator).Version(2)
+	// makeVolume takes a Create, and returns the first of the member's ports.
+	makeVolume = rpc.New[scheduling.Call, int]("disks/make", pki.Operator).Version(2)
 	dropVolume = rpc.New[drop, rpc.None]("disks/drop", pki.Operator)
+	// tellStable spares a new volume the wait for the machine's next announcement.
+	tellStable = rpc.New[stableAddresses, rpc.None]("disks/stable", pki.Operator)
 	// placeVolume gives a volume that the machine has its placement back, if that is lost.
 	placeVolume = rpc.New[placing, rpc.None]("disks/place", pki.Operator)
 )
@@ -187,12 +189,6 @@ type announcement struct {
 
 // stableAddresses answers an announcement. Members name theirs in the member list.
 type stableAddresses map[fleet.ClusterName]string
-
-// making is a Create, and the stable address of the volume's cluster.
-type making struct {
-	scheduling.Call
-	Stable string `json:"stable,omitempty"`
-}
 
 type placing struct {
 	Volume fleet.VolumeID `json:"volume"`

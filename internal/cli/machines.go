@@ -70,20 +70,31 @@ func joinCommand(g *globals) *cobra.Command {
 				return err
 			}
 			host, _ := os.Hostname() // an empty name is refused below
-			name = cmp.Or(name, strings.ToLower(host))
-			if tag {
-				key, err := hosts.Site(args[0]).Credentials().PublicKey()
-				if err != nil {
+			site, stem := hosts.Site(args[0]), cmp.Or(name, strings.ToLower(host))
+			join := func() error {
+				name = stem
+				if tag {
+					key, err := site.Credentials().PublicKey()
+					if err != nil {
+						return err
+					}
+					name += fmt.Sprintf("-%.3x", sha256.Sum256(key))
+				}
+				m.ID, m.Rack = fleet.MachineID(name), cmp.Or(m.Rack, fleet.Rack(m.Zone)+"-rack")
+				part := hosts.Part{Machine: &m}
+				if gateway {
+					part = hosts.Part{Gateway: &hosts.Gateway{Name: name, Bind: bind}}
+				}
+				return site.Join(cmd.Context(), token, part, confirmedStopped)
+			}
+			err = join()
+			if tag && fleet.ReasonOf(err) == hosts.WasRemoved {
+				if err := site.SetAside(m.ID); err != nil {
 					return err
 				}
-				name += fmt.Sprintf("-%.3x", sha256.Sum256(key))
+				err = join()
 			}
-			m.ID, m.Rack = fleet.MachineID(name), cmp.Or(m.Rack, fleet.Rack(m.Zone)+"-rack")
-			part := hosts.Part{Machine: &m}
-			if gateway {
-				part = hosts.Part{Gateway: &hosts.Gateway{Name: name, Bind: bind}}
-			}
-			if err := hosts.Site(args[0]).Join(cmd.Context(), token, part, confirmedStopped); err != nil {
+			if err != nil {
 				return err
 			}
 			return g.print(cmd, map[string]string{"name": name, "dir": args[0]}, func(w io.Writer) {
@@ -98,7 +109,7 @@ func joinCommand(g *globals) *cobra.Command {
 	f.StringVar(&m.Host, "host", "", "the IP address or name by which others reach it")
 	f.IntVar(&m.Port, "port", hosts.DefaultPort, "the first of its ports. It uses 10, and 6 more for each volume of its capacity")
 	f.IntVar(&m.Capacity, "capacity", defaultCapacity, "the most volumes that it may have")
-	f.BoolVar(&tag, "tag", false, "add a tag of DIR's own to the name, so that a host with a new disk joins as a new machine")
+	f.BoolVar(&tag, "tag", false, "add a tag of DIR's own to the name, so that a new disk, or the empty disk of a removed machine, joins as a new machine")
 	f.BoolVar(&confirmedStopped, "confirm-stopped", false, "for a new --host: confirm that neither the machine nor its members run at the old one")
 	f.BoolVar(&gateway, "gateway", false, "join as a gateway")
 	f.StringVar(&bind, "bind", "127.0.0.1", "the `ADDRESS` on which a gateway listens for clients")

@@ -78,7 +78,7 @@ func (d *Driver) mayEnrol(next machineRecord, was versioned[machineRecord], conf
 	switch old := was.value; {
 	case was.version == 0:
 	case old.Removed:
-		return fleet.Refuse(fleet.Denied, "%s was removed from the fleet, and a name is not used twice: empty its directory, and give another --name", next.ID)
+		return fleet.Refuse(WasRemoved, "%s was removed from the fleet, and a name is not used twice: empty its directory, and give another --name", next.ID)
 	case !bytes.Equal(old.Key, next.Key):
 		return anotherDisk(next.ID)
 	case old.Zone != next.Zone || old.Port != next.Port || old.Capacity > next.Capacity:

@@ -36,7 +36,8 @@ func controllerCommand() *cobra.Command {
 		Use: "controller DIR", Short: "Keep a namespace's objects and its fleet in step", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			client, err := connect()
-			if c.Dir = args[0]; err != nil {
+			c.Dir = args[0]
+			if err != nil {
 				return err
 			}
 			return c.Run(cmd.Context(), client)
@@ -82,7 +83,8 @@ func main() {
 	root := &cobra.Command{Use: "requorum-kubernetes", SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(controllerCommand(), prepareCommand(), checkCommand())
 	err := root.ExecuteContext(ctx)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "requorum-kubernetes:", err)
 		os.Exit(1)
 	}

@@ -134,13 +134,15 @@ func (g *globals) findLeftovers(ctx context.Context, client *access.Client, h ap
 			d.Unlisted = err.Error()
 		}
 		if stored := len(found); uid == backup.Imported { // the clusters of a name share that folder
-			if found = slices.DeleteFunc(found, func(b fleet.Backup) bool { return !names(h, b) }); len(found) < stored {
+			found = slices.DeleteFunc(found, func(b fleet.Backup) bool { return !names(h, b) })
+			if len(found) < stored {
 				d.Backups = append(d.Backups, found...)
 				continue // erasing it would take another's snapshot too
 			}
 		}
 		// A cluster that has opened may archive its log until its members stop.
-		if d.Backups = append(d.Backups, found...); len(found) > 0 || uid == c.UID && c.Opened != 0 || err != nil && (uid == c.UID || c.Spec.Seed != nil) {
+		d.Backups = append(d.Backups, found...)
+		if len(found) > 0 || uid == c.UID && c.Opened != 0 || err != nil && (uid == c.UID || c.Spec.Seed != nil) {
 			d.Erase = append(d.Erase, g.command("erase %s --uid %s --destroy-data", c.Spec.Name, uid))
 		}
 	}

@@ -83,14 +83,16 @@ func drillCommand(g *globals) *cobra.Command {
 				return err
 			}
 			sc.OperatorFlags = append(sc.OperatorFlags, operatorFlags...)
-			if sc.Fleet.World.PassiveGateway = sc.Fleet.World.PassiveGateway || passive; passive && cmd.Flags().Changed("dir") {
+			sc.Fleet.World.PassiveGateway = sc.Fleet.World.PassiveGateway || passive
+			if passive && cmd.Flags().Changed("dir") {
 				return fleet.Refuse(fleet.Invalid, "a running fleet has its gateways already: give it world.passiveGateway when it is made")
 			}
 			if err := errors.Join(files.check(), parseShard(shard, &o), parseStart(start, &o)); err != nil {
 				return err
 			}
 			// REQUORUM_DIR is not enough: a drill breaks a running fleet only when it is named.
-			if o.Attach = cmd.Flags().Changed("dir"); o.Attach {
+			o.Attach = cmd.Flags().Changed("dir")
+			if o.Attach {
 				o.Dir = g.dir
 			}
 			if !cmd.Flags().Changed("seed") {
@@ -128,7 +130,8 @@ func parseShard(text string, o *drill.Options) error {
 	}
 	i, n, _ := strings.Cut(text, "/")
 	shard, err := strconv.Atoi(i)
-	if o.Shards, _ = strconv.Atoi(n); err != nil || o.Shards < 1 {
+	o.Shards, _ = strconv.Atoi(n)
+	if err != nil || o.Shards < 1 {
 		return fleet.Refuse(fleet.Invalid, "--shard must look like 0/4, not %q", text)
 	}
 	o.Shard = shard

@@ -73,7 +73,8 @@ func ledgerRescueCommand(g *globals) *cobra.Command {
 				for _, d := range rescued.Disks {
 					table.row(d.Path, orDash(d.Operator), orDash(d.Last), orDash(d.Problem))
 				}
-				if table.flush(); err == nil {
+				table.flush()
+				if err == nil {
 					fmt.Fprintf(w, "\nRescued: %s.\nStart %s. It runs the ledger alone until the other operators join it.\n", oneLine(rescued.Why), rescued.Operator)
 				}
 			}))

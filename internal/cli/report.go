@@ -122,7 +122,8 @@ func auditCommand(g *globals) *cobra.Command {
 			err = g.print(cmd, findings, func(w io.Writer) {
 				kinds := map[string]int{}
 				for _, f := range findings {
-					if kinds[f.Kind]++; f.Kind == review.Lost {
+					kinds[f.Kind]++
+					if f.Kind == review.Lost {
 						fmt.Fprintf(w, "%s, generation %d: not checked, since its certificate was lost with the ledger\n", f.Cluster, f.Generation)
 					}
 				}

@@ -62,7 +62,8 @@ func inspectCommand(g *globals) *cobra.Command {
 				return err
 			}
 			err = g.print(cmd, report, func(w io.Writer) {
-				if printRescueReport(w, report); report.Verdict == rescue.Safe {
+				printRescueReport(w, report)
+				if report.Verdict == rescue.Safe {
 					fmt.Fprintf(w, "\nRecover with: %s\n", rescueLine(rescue.Request{Input: in}, report))
 				}
 			})
@@ -99,7 +100,8 @@ func rescueCommand(g *globals) *cobra.Command {
 				return err
 			}
 			printing := g.print(cmd, report, func(w io.Writer) {
-				if printRescueReport(w, report); err == nil {
+				printRescueReport(w, report)
+				if err == nil {
 					printSeals(w, report)
 					fmt.Fprintf(w, "\nStart the new one, with your usual client flags:\n  %s\n"+
 						"Then add the others on empty directories with `etcdctl member add --learner`.\n", etcdLine(req, report))

@@ -81,7 +81,8 @@ func adviseBlocked(err error, r rescue.Report, req rescue.Request) error {
 func rescueLine(req rescue.Request, r rescue.Report) string {
 	words := []string{"requorum", "rescue"}
 	for _, dir := range req.Dirs {
-		if words = append(words, asArgument(dir)); req.WALDirs[dir] != "" {
+		words = append(words, asArgument(dir))
+		if req.WALDirs[dir] != "" {
 			words = append(words, "--wal-dir", asArgument(dir)+"="+req.WALDirs[dir])
 		}
 	}

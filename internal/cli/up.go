@@ -33,7 +33,8 @@ func upCommand(g *globals) *cobra.Command {
 			line, began := progressLine{to: cmd.ErrOrStderr(), shown: time.Now()}, time.Now()
 			o.Progress = line.show
 			f, err := sim.Up(cmd.Context(), g.dir, o)
-			if line.clear(); f == nil || err != nil && detach {
+			line.clear()
+			if f == nil || err != nil && detach {
 				return err
 			}
 			warnOfConcentration(cmd.ErrOrStderr(), f.OperatorZones().Concentration())
@@ -86,7 +87,8 @@ type progressLine struct {
 }
 
 func (p *progressLine) show(healthy, total int) {
-	if p.total = total; onTerminal(p.to) {
+	p.total = total
+	if onTerminal(p.to) {
 		p.clear()
 		fmt.Fprintf(p.to, "%d of %d clusters are healthy", healthy, total)
 	} else if time.Since(p.shown) >= progressEvery {

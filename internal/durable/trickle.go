@@ -66,7 +66,8 @@ func (t *Trickle) Reached(offset int64) error {
 			return &os.PathError{Op: "write", Path: t.file.Name(), Err: err}
 		}
 		t.gap = nextGap(t.gap, time.Since(began))
-		if t.due = t.due.Add(t.gap); time.Since(t.due) > longestGap { // a late timer is made up for, and a pause is not
+		t.due = t.due.Add(t.gap)
+		if time.Since(t.due) > longestGap { // a late timer is made up for, and a pause is not
 			t.due = time.Now()
 		}
 	}

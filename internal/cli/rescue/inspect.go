@@ -104,7 +104,8 @@ func (e *Evidence) findAll(in Input) error {
 	}
 	for _, path := range in.Dirs {
 		f := e.find(path, in.WALDirs[path])
-		if e.findings = append(e.findings, f); f.is(fleet.Invalid) {
+		e.findings = append(e.findings, f)
+		if f.is(fleet.Invalid) {
 			return f.problem
 		}
 	}
@@ -120,7 +121,8 @@ func (e *Evidence) find(path, wal string) *finding {
 	if err == nil {
 		f.info, err = os.Stat(place.Root())
 	}
-	if f.place, f.problem = place, asProblem(err); err != nil {
+	f.place, f.problem = place, asProblem(err)
+	if err != nil {
 		return f
 	}
 	if i := slices.IndexFunc(e.findings, func(other *finding) bool { return os.SameFile(f.info, other.info) }); i >= 0 {

@@ -120,7 +120,8 @@ func (e *Evidence) judge() {
 		}
 	}
 	var memberships []fleet.Membership
-	if e.Why = "the directories belong to different clusters"; clear {
+	e.Why = "the directories belong to different clusters"
+	if clear {
 		memberships = e.weigh()
 	}
 	for _, f := range e.findings {
@@ -162,7 +163,8 @@ func (e *Evidence) weigh() []fleet.Membership {
 		} else if f.problem == nil {
 			sound = append(sound, evidence.Copy{Volume: fleet.VolumeID(f.path), Member: f.Disk.Member, Disk: *f.Disk})
 		}
-		if e.highest = max(e.highest, f.Disk.Revision); !f.forgot {
+		e.highest = max(e.highest, f.Disk.Revision)
+		if !f.forgot {
 			marks = append(marks, fleet.Floor{Commit: f.Disk.Commit, Revision: f.Disk.Revision})
 		}
 		if f.Disk.Commit.Index > committed.Index {
@@ -170,7 +172,8 @@ func (e *Evidence) weigh() []fleet.Membership {
 		}
 	}
 	weight := evidence.Weigh(sound, committed)
-	if e.Why = weight.Why; weight.Need == 0 {
+	e.Why = weight.Why
+	if weight.Need == 0 {
 		e.source = readable[slices.IndexFunc(readable, func(f *finding) bool { return f.path == string(weight.Source.Volume) })]
 		e.Verdict, e.material = Safe, e.source.Copy
 		e.Why = fmt.Sprintf("a majority of the voters are stopped and sound, and %s has the freshest log, to entry %d", e.source.path, e.source.Disk.Log.Last.Index)

@@ -100,7 +100,8 @@ func (e *Evidence) build(target etcddir.Target, lossAccepted string) error {
 	} {
 		if err := step(); err != nil {
 			// The next try needs the seal of out to carry on with old directories that are sealed already.
-			if _, _ = etcddir.Discard(out), os.Remove(record); !e.resumes() && etcddir.Unseal(out) == nil && made {
+			_, _ = etcddir.Discard(out), os.Remove(record)
+			if !e.resumes() && etcddir.Unseal(out) == nil && made {
 				_ = os.Remove(out)
 			}
 			return err

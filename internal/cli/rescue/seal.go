@@ -142,7 +142,8 @@ func (e *Evidence) Seal(lossAccepted string) error {
 			if err := f.seal(e.note(lossAccepted, f.place.WAL)); err != nil {
 				return errors.Join(fmt.Errorf("seal %s: %w", f.path, err), e.UndoSeal())
 			}
-			if sealed = append(sealed, f.path); f.NoLog {
+			sealed = append(sealed, f.path)
+			if f.NoLog {
 				left = append(left, fmt.Sprintf("the log of %s, if it is kept elsewhere", f.path))
 			}
 		}
@@ -163,7 +164,8 @@ func (f *finding) seal(note []byte) error {
 		return err
 	}
 	again, err := f.place.Open(false)
-	if again.Close(); fleet.ReasonOf(err) != fleet.Empty {
+	again.Close()
+	if fleet.ReasonOf(err) != fleet.Empty {
 		return fleet.Refuse(fleet.Busy, "it is no longer empty: stop its etcd first")
 	}
 	return nil
@@ -221,10 +223,12 @@ func Unseal(paths []string) ([]Unsealed, error) {
 		if err != nil {
 			return nil, err
 		}
-		if done, places = append(done, Unsealed{Path: path}), append(places, place); note == nil {
+		done, places = append(done, Unsealed{Path: path}), append(places, place)
+		if note == nil {
 			continue
 		}
-		if done[len(done)-1].Successor = note.Successor; !place.OnlyLog() {
+		done[len(done)-1].Successor = note.Successor
+		if !place.OnlyLog() {
 			places[len(places)-1].WAL = note.WALDir
 		}
 		if running := runningSuccessor(note); running != "" {

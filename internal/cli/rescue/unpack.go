@@ -42,7 +42,8 @@ func unpack(path, scratch string) (string, error) {
 	defer f.Close()
 	head := make([]byte, headBytes)
 	n, _ := f.ReadAt(head, 0) // a failure shows again below
-	if head = head[:n]; isDatabase(head) {
+	head = head[:n]
+	if isDatabase(head) {
 		return path, nil
 	}
 	u := unpacker{to: filepath.Join(scratch, "unpacked.db")}

@@ -122,7 +122,8 @@ func until(ctx context.Context, step func(context.Context) error) error {
 	for {
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		err := step(attempt)
-		if cancel(); err == nil || errors.Is(err, errExited) || !pause(ctx, retryEvery) {
+		cancel()
+		if err == nil || errors.Is(err, errExited) || !pause(ctx, retryEvery) {
 			return err
 		}
 	}
@@ -142,11 +143,13 @@ func (c *cluster) build(ctx context.Context) error {
 	err = all(ctx, c.members, func(ctx context.Context, m *member) error {
 		for _, verb := range []scheduling.Verb{scheduling.Create, scheduling.Attach, scheduling.Start} {
 			v, err := do(ctx, c.queue.scheduler, scheduling.Call{Verb: verb, Volume: m.volume, Machine: m.machine}, func() {})
-			if m.address = v.Address; err != nil {
+			m.address = v.Address
+			if err != nil {
 				return err
 			}
 		}
-		if m.peerURL = m.address.PeerURL(); c.kind == Reattach {
+		m.peerURL = m.address.PeerURL()
+		if c.kind == Reattach {
 			return c.follower(m)
 		}
 		return nil

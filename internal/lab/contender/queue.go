@@ -70,7 +70,8 @@ func (m *move) urgency() urgency {
 	for i, other := range c.moves {
 		level := other.stage == m.stage && (other.sent || i < slices.Index(c.moves, m))
 		if other != m && other.member.helps && (other.stage > m.stage || level) {
-			if ahead++; other.sent && time.Since(other.sentAt) > slowCall {
+			ahead++
+			if other.sent && time.Since(other.sentAt) > slowCall {
 				slow++
 			}
 		}
@@ -115,7 +116,8 @@ func (q *queue) dispatch() {
 	waiting := slices.DeleteFunc(slices.Clone(q.moves), func(m *move) bool { return m.sent || m.stage == placed })
 	urgencies, earliestNeeded := make(map[*move]urgency, len(q.moves)), placed
 	for _, m := range q.moves {
-		if urgencies[m] = m.urgency(); urgencies[m] == needed {
+		urgencies[m] = m.urgency()
+		if urgencies[m] == needed {
 			if next := m.stage + btoi(m.sent); next < earliestNeeded {
 				earliestNeeded = next
 			}
@@ -158,7 +160,8 @@ func (q *queue) carry(ctx context.Context, m *move) error {
 		}
 		begun := sync.OnceFunc(func() { q.change(func() { q.queued[call.Verb]-- }) })
 		v, err := do(ctx, q.scheduler, call, begun)
-		if begun(); err != nil {
+		begun()
+		if err != nil {
 			q.change(func() { m.stage = placed })
 			return err
 		}

@@ -247,7 +247,8 @@ func (c *cluster) join(ctx context.Context, through, m *member) error {
 	var peers []*etcdserverpb.Member
 	err := until(ctx, func(ctx context.Context) error {
 		known, found, err := membership(ctx, through, m)
-		if peers = known; err != nil || found != nil {
+		peers = known
+		if err != nil || found != nil {
 			return err
 		}
 		added, err := through.client.MemberAddAsLearner(ctx, []string{m.peerURL})
@@ -261,7 +262,8 @@ func (c *cluster) join(ctx context.Context, through, m *member) error {
 	}
 	named := make([]*member, len(peers))
 	for i, peer := range peers {
-		if named[i] = m; peer.PeerURLs[0] != m.peerURL {
+		named[i] = m
+		if peer.PeerURLs[0] != m.peerURL {
 			named[i] = &member{volume: fleet.VolumeID(fmt.Sprint("peer", i)), peerURL: peer.PeerURLs[0]}
 		}
 	}

@@ -96,14 +96,16 @@ func (c *cluster) see(s message.Summary, now time.Duration) {
 		c.onTwoVoters += now - c.looked
 	}
 	c.view, c.viewed, c.looked = s, now-s.Age, now
-	if c.mirroredSince = min(c.mirroredSince, now); s.MirrorsDue || s.State != message.Healthy {
+	c.mirroredSince = min(c.mirroredSince, now)
+	if s.MirrorsDue || s.State != message.Healthy {
 		c.mirroredSince = history.Never
 	}
 	if s.State != message.Healthy || s.Voters < c.spec.Members {
 		c.wholeSince = history.Never
 		return
 	}
-	if c.wholeSince = min(c.wholeSince, now); c.whole() {
+	c.wholeSince = min(c.wholeSince, now)
+	if c.whole() {
 		clear(c.down)
 	}
 }
@@ -254,7 +256,8 @@ func (d *Drill) settle(ctx context.Context) {
 	}
 	var short []error
 	settled := func() error {
-		if short = d.survey(); d.rival != nil && d.rival.Err() != nil {
+		short = d.survey()
+		if d.rival != nil && d.rival.Err() != nil {
 			return nil // there is nothing more to wait for
 		}
 		return cmp.Or(short...)

@@ -116,7 +116,8 @@ func readStep(v value) (s Step) {
 		"by":      duration(&s.By), "for": duration(&s.For),
 		"factor": func(v value) { s.Factor = v.Number(1, 1000) },
 		"signal": func(v value) {
-			if s.Signal = signals[strings.TrimPrefix(v.Word(), "sig")]; s.Signal == 0 {
+			s.Signal = signals[strings.TrimPrefix(v.Word(), "sig")]
+			if s.Signal == 0 {
 				v.Fail("signal must be KILL, TERM, STOP or CONT, not %.60q", v.Text())
 			}
 		},

@@ -35,11 +35,13 @@ type tally struct{ sent, late, calm, unanswered int }
 // add counts a cluster's requests. Those that were sent and ended before calmUntil met no fault.
 func (t *tally) add(ops []history.Op, calmUntil time.Duration) {
 	for _, o := range ops {
-		if t.sent++; o.Start-o.Due > lateAfter {
+		t.sent++
+		if o.Start-o.Due > lateAfter {
 			t.late++
 		}
 		if o.End < calmUntil {
-			if t.calm++; !o.Answered {
+			t.calm++
+			if !o.Answered {
 				t.unanswered++
 			}
 		}
@@ -87,7 +89,8 @@ func (d *Drill) judge(ctx context.Context, length time.Duration) *report.Report 
 		result.Paths = d.paths(ctx, c)
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if r.Clusters = append(r.Clusters, result); !d.aborted {
+		r.Clusters = append(r.Clusters, result)
+		if !d.aborted {
 			d.problems = append(d.problems, c.shortfalls(result)...)
 		}
 		traffic.add(h.Ops, cmp.Or(d.first.From, length))

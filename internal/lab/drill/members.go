@@ -236,7 +236,8 @@ func signal(s Step, running []sim.Process, hit map[*cluster][]Member) (victims [
 		if !chosen || p.Role != role {
 			continue
 		}
-		if sent, err = sent+1, errors.Join(err, send(p.PID, s.Signal)); role == MemberProcess && s.Signal != syscall.SIGCONT {
+		sent, err = sent+1, errors.Join(err, send(p.PID, s.Signal))
+		if role == MemberProcess && s.Signal != syscall.SIGCONT {
 			victims = append(victims, fleet.VolumeID(p.Name))
 		}
 	}

@@ -22,7 +22,8 @@ func (d *Drill) rebalance(ctx context.Context, c *cluster) error {
 		zones := map[string]int{}
 		for _, m := range r.Members {
 			zone, _, _ := strings.Cut(string(m.Machine), "r")
-			if zones[zone]++; zones[zone] >= fleet.Majority(r.Spec.Members) {
+			zones[zone]++
+			if zones[zone] >= fleet.Majority(r.Spec.Members) {
 				return fmt.Errorf("%s has a majority in %s", c.spec.Name, zone)
 			}
 		}

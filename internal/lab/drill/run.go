@@ -234,7 +234,8 @@ func (d *Drill) prepare(ctx context.Context) error {
 	}
 	d.logf("loaded in %s", report.Seconds(time.Since(began)))
 	// Add keeps the monotonic clock, which a time that was typed lacks.
-	if d.epoch = time.Now(); !d.options.Start.IsZero() {
+	d.epoch = time.Now()
+	if !d.options.Start.IsZero() {
 		if d.epoch.After(d.options.Start) {
 			return fmt.Errorf("the data was loaded %s after the start time; it stays loaded, so run again with a new one", report.Seconds(d.epoch.Sub(d.options.Start)))
 		}

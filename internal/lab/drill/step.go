@@ -93,7 +93,8 @@ func (d *Drill) act(ctx context.Context, s Step, clusters []*cluster) error {
 	if struck := d.Fleet.Struck(s.Target); !struck.IsZero() && (s.Do == Kill || s.Do == Pause) {
 		when.From = max(when.From, struck.Sub(d.epoch))
 	}
-	if when.To = d.now(); s.Do != Save {
+	when.To = d.now()
+	if s.Do != Save {
 		d.injected(s, running, victims, when)
 	}
 	return err
@@ -140,7 +141,8 @@ func (d *Drill) note(at time.Duration, what string) {
 func (d *Drill) injected(s Step, running []sim.Process, victims []fleet.VolumeID, when history.Window) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.last = when; d.first.To == 0 {
+	d.last = when
+	if d.first.To == 0 {
 		d.first = when
 	}
 	for _, c := range d.clusters {
@@ -285,7 +287,8 @@ func (d *Drill) Override(ctx context.Context, name fleet.ClusterName, confirmedS
 	var final error
 	err := d.poll(ctx, d.lookEvery(), func() error {
 		plan, err := d.awaitBlocked(ctx, c)
-		if final = err; err != nil {
+		final = err
+		if err != nil {
 			return nil
 		}
 		from := d.now()

@@ -77,7 +77,8 @@ type Failures struct {
 }
 
 func (s *StepResult) count(cluster fleet.ClusterName, o history.Op) {
-	if s.Sent++; o.Answered {
+	s.Sent++
+	if o.Answered {
 		return
 	}
 	s.Failed++
@@ -193,7 +194,8 @@ func (d *drill) awaitWritable(ctx context.Context, ran history.Window, into *Ste
 				times = append(times, history.LongestWait(probes, ran.From))
 			}
 		}
-		if into.Median, into.P99 = history.Quantile(times, 0.5), history.Quantile(times, 0.99); down == "" {
+		into.Median, into.P99 = history.Quantile(times, 0.5), history.Quantile(times, 0.99)
+		if down == "" {
 			return nil
 		} else if time.Since(d.epoch) > ran.To+d.Grace+hold {
 			return fmt.Errorf("%s did not take writes for %s in a row within %s", down, hold, d.Grace)
@@ -212,7 +214,8 @@ func (d *drill) judge(ctx context.Context) Result {
 		verdict := history.Check(h, checkPatience)
 		mu.Lock()
 		defer mu.Unlock()
-		if r.Acknowledged, r.Lost = r.Acknowledged+verdict.Acknowledged, r.Lost+verdict.Lost; unread != nil {
+		r.Acknowledged, r.Lost = r.Acknowledged+verdict.Acknowledged, r.Lost+verdict.Lost
+		if unread != nil {
 			r.Problems = append(r.Problems, fmt.Sprintf("%s could not be read back: %v", t.Cluster, unread))
 		}
 		for _, f := range verdict.Findings {

@@ -21,7 +21,8 @@ type Bucket struct {
 func (b *Bucket) Set(rate float64, burst int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.release(); b.rate == 0 {
+	b.release()
+	if b.rate == 0 {
 		b.tokens = float64(burst)
 	}
 	b.rate, b.burst = rate, float64(burst)
@@ -34,7 +35,8 @@ func (b *Bucket) Join() (<-chan struct{}, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	defer b.release()
-	if b.release(); float64(len(b.queue)) >= max(1, b.rate*QueueWorth.Seconds()) {
+	b.release()
+	if float64(len(b.queue)) >= max(1, b.rate*QueueWorth.Seconds()) {
 		b.tokens -= RefusalCost
 		return nil, false
 	}

@@ -39,7 +39,8 @@ func (w word) then(readiness api.Readiness, now time.Duration) word {
 	if w.readiness != readiness || !w.alive(now) {
 		w.since = now
 	}
-	if w.readiness, w.heard = readiness, now; readiness == api.IsReady {
+	w.readiness, w.heard = readiness, now
+	if readiness == api.IsReady {
 		w.wasReady = now
 	}
 	return w

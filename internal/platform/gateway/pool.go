@@ -91,7 +91,8 @@ func (p *pool) hear(b *backend, readiness api.Readiness) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	wasReady, wasSlow := b.ready(p.now), b.slow(p.now)
-	if b.word = b.then(readiness, p.now); b.ready(p.now) && !wasReady || b.slow(p.now) && !wasSlow {
+	b.word = b.then(readiness, p.now)
+	if b.ready(p.now) && !wasReady || b.slow(p.now) && !wasSlow {
 		p.judge()
 		close(p.woken)
 		p.woken = make(chan struct{})

@@ -280,7 +280,8 @@ func (d *Disks) freePort() (int, error) {
 	used := slices.Collect(maps.Values(d.ports))
 	for slots, try := slotsPerVolume*d.machine.Capacity, 0; try < slots && len(used) < d.machine.Capacity; try++ {
 		port := d.machine.Port + firstMemberPort + portsPerMember*(d.next%slots)
-		if d.next++; !slices.Contains(used, port) {
+		d.next++
+		if !slices.Contains(used, port) {
 			return port, nil
 		}
 	}

@@ -120,7 +120,8 @@ func repeat(ctx context.Context, period time.Duration, complaint string, step fu
 	for tick, failing := time.Tick(period), false; ctx.Err() == nil; {
 		call, cancel := context.WithTimeout(ctx, callTimeout)
 		err := step(call)
-		if cancel(); err != nil && !failing && ctx.Err() == nil {
+		cancel()
+		if err != nil && !failing && ctx.Err() == nil {
 			slog.Warn(complaint, "error", err)
 		}
 		failing = err != nil
@@ -159,7 +160,8 @@ func (d *Driver) show(id fleet.VolumeID) shown {
 		}
 	}
 	before := d.shown[id]
-	if now.Version = before.Version; now != before {
+	now.Version = before.Version
+	if now != before {
 		d.version++
 		now.Version = d.version
 		d.shown[id] = now

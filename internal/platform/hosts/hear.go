@@ -32,7 +32,8 @@ func (d *Driver) hear(ctx context.Context, a announcement) error {
 	}
 	d.seen.Lock()
 	heard := d.heard[id]
-	if heard.at, heard.release, heard.leaving = time.Now(), a.Release, a.Leaving; a.Record != nil {
+	heard.at, heard.release, heard.leaving = time.Now(), a.Release, a.Leaving
+	if a.Record != nil {
 		heard.listed, heard.listedAt = a, heard.at
 	}
 	d.heard[id] = heard
@@ -101,7 +102,8 @@ func (d *Driver) Census(ctx context.Context) (c orchestrator.Census, _ error) {
 		if m == nil || d.machine(id).value.Removed {
 			continue
 		}
-		if c.Known[id] = true; d.machine(id).version == 0 {
+		c.Known[id] = true
+		if d.machine(id).version == 0 {
 			c.Machines = append(c.Machines, m.listing(true))
 		}
 		for volume, port := range heard.listed.Volumes {

@@ -133,7 +133,8 @@ func (d *Driver) givePorts(ctx context.Context) error {
 	d.portless = map[fleet.ClusterName]bool{}
 	for _, v := range volumes {
 		if cluster := v.ID.Cluster(); d.portOf(cluster) == 0 {
-			if d.portless[cluster] = true; !waited[cluster] {
+			d.portless[cluster] = true
+			if !waited[cluster] {
 				continue
 			}
 			if _, err := d.Endpoint(ctx, cluster); err != nil {

@@ -103,7 +103,8 @@ func AskAny[Req, Reply any](ctx context.Context, client *http.Client, operators 
 	for _, operator := range operators {
 		call, cancel := context.WithTimeout(ctx, callTimeout)
 		reply, err := m.Call(call, client, operator, req)
-		if cancel(); err == nil || fleet.ReasonOf(err) != "" {
+		cancel()
+		if err == nil || fleet.ReasonOf(err) != "" {
 			return reply, err
 		}
 		failures = errors.Join(failures, err)

@@ -121,7 +121,8 @@ func list[T any](ctx context.Context, c client, method rpc.Method[Cursor, Page[T
 		if err != nil {
 			return nil, err
 		}
-		if all, at = append(all, page.Items...), page.Next; at == "" {
+		all, at = append(all, page.Items...), page.Next
+		if at == "" {
 			return all, nil
 		}
 	}

@@ -71,7 +71,8 @@ func (f *Feed) SeeMachines(now []scheduling.Machine) {
 	f.mu.Lock()
 	same := slices.Equal(f.machines, now)
 	f.machines = now
-	if f.mu.Unlock(); !same {
+	f.mu.Unlock()
+	if !same {
 		f.Note(Change{Machines: true})
 	}
 }

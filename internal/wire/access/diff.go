@@ -199,7 +199,8 @@ func differingKeys(lists []*keyList, limit int) (first [][]byte, count int, _ er
 		}
 		spent = slices.DeleteFunc(slices.Clone(lists), func(l *keyList) bool { return l.head == nil || !bytes.Equal(l.head.Key, least.Key) })
 		if len(spent) < len(lists) || slices.ContainsFunc(spent, func(l *keyList) bool { return l.head.Sum != least.Sum }) {
-			if count++; count <= limit {
+			count++
+			if count <= limit {
 				first = append(first, least.Key)
 			}
 		}

@@ -20,14 +20,17 @@ type fields struct {
 func (f *fields) seek(n protowire.Number, kind protowire.Type) (value []byte) {
 	for len(f.data) > 0 && !f.short {
 		number, is, tag := protowire.ConsumeTag(f.data)
-		if f.short = tag < 0; f.short || number > n {
+		f.short = tag < 0
+		if f.short || number > n {
 			break
 		}
 		size := protowire.ConsumeFieldValue(number, is, f.data[tag:])
-		if f.short = size < 0 || number == n && is != kind; f.short {
+		f.short = size < 0 || number == n && is != kind
+		if f.short {
 			break
 		}
-		if value, f.data = f.data[tag:tag+size], f.data[tag+size:]; number == n {
+		value, f.data = f.data[tag:tag+size], f.data[tag+size:]
+		if number == n {
 			return value
 		}
 	}
@@ -36,7 +39,8 @@ func (f *fields) seek(n protowire.Number, kind protowire.Type) (value []byte) {
 
 // end skips the fields that are left, and reports whether the message was whole.
 func (f *fields) end() error {
-	if f.seek(protowire.MaxValidNumber, protowire.BytesType); f.short {
+	f.seek(protowire.MaxValidNumber, protowire.BytesType)
+	if f.short {
 		return errCutShort
 	}
 	return nil

@@ -61,7 +61,8 @@ type ReportReader struct{ numbered VolumeHints }
 func (f *ReportReader) Read(data []byte, room VolumeHints) (r Report, _ error) {
 	frame := fields{data: data, reading: true}
 	numberField(&frame, echoField, &r.Echo)
-	if flagField(&frame, fullField, &r.Full); r.Full {
+	flagField(&frame, fullField, &r.Full)
+	if r.Full {
 		f.numbered = f.numbered[:0]
 	}
 	for v, found := frame.next(goneField); found; v, found = frame.next(goneField) {
@@ -84,7 +85,8 @@ func (f *ReportReader) Read(data []byte, room VolumeHints) (r Report, _ error) {
 
 func (f *ReportReader) takeHint(hint *fields) (*VolumeHint, error) {
 	var n uint64
-	if numberField(hint, earlierField, &n); n > uint64(len(f.numbered)) || len(f.numbered) == maxNumbered {
+	numberField(hint, earlierField, &n)
+	if n > uint64(len(f.numbered)) || len(f.numbered) == maxNumbered {
 		return nil, fleet.Refuse(fleet.Invalid, "a report names hint %d of a line that has had %d, of %d at most", n, len(f.numbered), maxNumbered)
 	}
 	if n == 0 {

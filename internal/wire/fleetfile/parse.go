@@ -221,7 +221,8 @@ func (f *File) expand(entries []entry) {
 		}
 		for i := 0; i < n && e.r.err == nil; i++ {
 			spec := e.spec
-			if spec.Layout = slices.Clone(spec.Layout); e.count > 0 {
+			spec.Layout = slices.Clone(spec.Layout)
+			if e.count > 0 {
 				spec.Name = fleet.ClusterName(fmt.Sprint(spec.Name, "-", i))
 			}
 			if line, taken := lines[spec.Name]; taken {

@@ -61,14 +61,16 @@ func (v Value) Fail(format string, args ...any) {
 // at looks through anchors and aliases.
 func (r *reader) at(key string, line int, node ast.Node) Value {
 	v := Value{r: r, key: key, line: line, node: node}
-	if r.values++; r.values > maxValues {
+	r.values++
+	if r.values > maxValues {
 		v.Fail("the file has over %d values", maxValues)
 	}
 	switch n := node.(type) {
 	case *ast.AnchorNode:
 		v.node, r.anchors[n.Name.GetToken().Value] = n.Value, n.Value
 	case *ast.AliasNode:
-		if v.node = r.anchors[n.Value.GetToken().Value]; v.node == nil {
+		v.node = r.anchors[n.Value.GetToken().Value]
+		if v.node == nil {
 			v.Fail("there is no anchor for %s", n)
 		}
 	}

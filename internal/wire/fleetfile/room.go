@@ -37,16 +37,19 @@ func (r room) take(spec fleet.Spec, n int) error {
 	for i := range spec.Members {
 		place := anywhere
 		if len(spec.Layout) > 0 {
-			if place = spec.Layout[i]; r.parent[place] == "" {
+			place = spec.Layout[i]
+			if r.parent[place] == "" {
 				t := r.topology
 				return fmt.Errorf("%.60q is no zone, rack or machine; the last machine is z%dr%dm%d", place, t.Zones-1, t.RacksPerZone-1, t.MachinesPerRack-1)
 			}
 		}
 		for ; place != ""; place = r.parent[place] {
-			if members[place]++; members[place] > r.machines[place] {
+			members[place]++
+			if members[place] > r.machines[place] {
 				return fmt.Errorf("each member needs a machine of its own, and %s has only %d", place, r.machines[place])
 			}
-			if r.volumes[place] += n; r.volumes[place] > r.machines[place]*r.topology.VolumesPerMachine {
+			r.volumes[place] += n
+			if r.volumes[place] > r.machines[place]*r.topology.VolumesPerMachine {
 				return fmt.Errorf("%s has room for only %d volumes, at %d a machine", place, r.machines[place]*r.topology.VolumesPerMachine, r.topology.VolumesPerMachine)
 			}
 		}

@@ -45,7 +45,8 @@ func checkShape(tokens token.Tokens) (line int, excess string) {
 		case token.DocumentHeaderType, token.DocumentEndType:
 			documents++
 		case token.MappingValueType, token.MappingKeyType:
-			if here[column]++; t.Prev != nil && len(t.Prev.Value) > maxKeyBytes {
+			here[column]++
+			if t.Prev != nil && len(t.Prev.Value) > maxKeyBytes {
 				return t.Position.Line, "a field's name is too long"
 			}
 			fallthrough

@@ -114,7 +114,8 @@ func (a *Authority) sign(log *slog.Logger, publicKey []byte, id Identity, hosts 
 		notes.Set(byParameter, a.asker.String())
 	}
 	if !a.until.IsZero() {
-		if notes.Set(untilParameter, a.until.UTC().Format(time.DateOnly)); leaf.NotAfter.After(a.until) {
+		notes.Set(untilParameter, a.until.UTC().Format(time.DateOnly))
+		if leaf.NotAfter.After(a.until) {
 			leaf.NotAfter = a.until
 		}
 	}

@@ -61,7 +61,8 @@ func (rc *Receiver) serve(ctx context.Context, line *rpc.Line) {
 		}
 		ack := rc.Take(from, r)
 		ack.WantFull = ack.WantFull || asked
-		if gap = ack.WantFull; gap && !asked || time.Since(acked) > ackEvery {
+		gap = ack.WantFull
+		if gap && !asked || time.Since(acked) > ackEvery {
 			acked = time.Now()
 			text, _ := json.Marshal(ack) // numbers always encode
 			go line.Note(ctx, text)      //nolint:errcheck // a failure ends the line

@@ -68,7 +68,8 @@ func (s *Sender) Run(ctx context.Context) {
 		if err != nil && !failing && ctx.Err() == nil {
 			slog.Warn("can't report", "operator", s.Operator, "err", err)
 		}
-		if failing = err != nil; line != nil {
+		failing = err != nil
+		if line != nil {
 			s.use(ctx, line)
 		}
 	}
@@ -163,7 +164,8 @@ func (s *Sender) awaitDue(ctx context.Context, acks <-chan api.ReportAck) bool {
 		case <-s.Due:
 			return true
 		case ack := <-acks:
-			if s.acknowledged(ack, nil); ack.WantFull {
+			s.acknowledged(ack, nil)
+			if ack.WantFull {
 				return true
 			}
 		case <-ctx.Done():

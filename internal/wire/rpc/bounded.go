@@ -61,7 +61,8 @@ func (b *bounded) RoundTrip(r *http.Request) (*http.Response, error) {
 func (b *bounded) take(host string) (p *peer, evicted []*peer) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if p = b.byHost[host]; p == nil {
+	p = b.byHost[host]
+	if p == nil {
 		p = &peer{Transport: b.fresh()}
 		b.byHost[host] = p
 	} else if p.calls == 0 {
@@ -79,7 +80,8 @@ func (b *bounded) take(host string) (p *peer, evicted []*peer) {
 func (b *bounded) release(host string, p *peer) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if p.calls--; p.calls == 0 {
+	p.calls--
+	if p.calls == 0 {
 		p.place = b.idle.PushBack(host)
 	}
 }

@@ -116,7 +116,8 @@ func (l *Line) Run(ctx context.Context, calls http.Handler, note func(context.Co
 		}
 		l.stuck.Store(false)
 		now := time.Since(l.opened)
-		if l.heard.Store(int64(now)); now-renewed > LineSilence/10 {
+		l.heard.Store(int64(now))
+		if now-renewed > LineSilence/10 {
 			renewed = now
 			silence.Reset(LineSilence)
 		}

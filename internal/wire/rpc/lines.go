@@ -120,7 +120,8 @@ func (w *lineWriter) Header() http.Header {
 func (w *lineWriter) WriteHeader(status int) { w.status = status }
 
 func (w *lineWriter) Write(p []byte) (int, error) {
-	if w.over = w.over || len(w.body)+len(p) > maxShortBytes; w.over {
+	w.over = w.over || len(w.body)+len(p) > maxShortBytes
+	if w.over {
 		return 0, errors.New("the reply is too long for a line")
 	}
 	w.body = append(w.body, p...)

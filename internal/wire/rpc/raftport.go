@@ -55,7 +55,8 @@ func closeOnSilence(conn *net.TCPConn) {
 		if err != nil {
 			return
 		}
-		if owed++; !owesAnswer(info) {
+		owed++
+		if !owesAnswer(info) {
 			owed = 0
 		}
 		if owed >= looks && int64(info.Last_ack_recv) >= RaftTimeout.Milliseconds() {

@@ -120,7 +120,8 @@ func (m Method[Req, Reply]) post(ctx context.Context, c *http.Client, addr strin
 	if err != nil {
 		return nil, err
 	}
-	if request.Header = header; m.short && !m.direct {
+	request.Header = header
+	if m.short && !m.direct {
 		header.Set(shortHeader, "1")
 	}
 	m.sendTicket(ctx, header)

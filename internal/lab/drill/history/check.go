@@ -77,7 +77,8 @@ func Check(h *History, patience time.Duration) Verdict {
 func precedents[R cmp.Ordered](answered []Op, rank func(Op) R) func(Op) (Op, bool) {
 	best := make([]int, len(answered))
 	for i := 1; i < len(answered); i++ {
-		if best[i] = best[i-1]; rank(answered[i]) > rank(answered[best[i]]) {
+		best[i] = best[i-1]
+		if rank(answered[i]) > rank(answered[best[i]]) {
 			best[i] = i
 		}
 	}
@@ -125,7 +126,8 @@ func checkGenerations(h *History, answered []Op, v *Verdict) {
 		if _, ok := order[id]; !ok {
 			order[id], first[id] = uint64(len(order)), o.Era
 		}
-		if owner[g] = cmp.Or(owner[g], id); g > 0 && owner[g] != id {
+		owner[g] = cmp.Or(owner[g], id)
+		if g > 0 && owner[g] != id {
 			v.Add(TwoGenerations, "%s: that generation also has cluster ID %x", o, owner[g])
 		} else if h.timeline(o.Era) != h.timeline(first[id]) {
 			v.Add(TwoGenerations, "%s: cluster ID %x has outlived an override", o, id)

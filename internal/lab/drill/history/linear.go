@@ -32,7 +32,8 @@ func model(ops []Op, overridden bool) porcupine.Model {
 		if o.Wrote {
 			continue
 		}
-		if reads[o.Saw]++; overridden && (len(writes) == 0 || o.Saw.Revision < writes[0].Revision) {
+		reads[o.Saw]++
+		if overridden && (len(writes) == 0 || o.Saw.Revision < writes[0].Revision) {
 			initial = o.Saw
 		}
 	}

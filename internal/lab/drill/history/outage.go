@@ -27,7 +27,8 @@ func Outages(ops []Op, fault Window, steady time.Duration) []Window {
 		case !p.Answered:
 			first = Never
 		case current.To == Never:
-			if first = min(first, p.End); p.Start-first >= steady {
+			first = min(first, p.End)
+			if p.Start-first >= steady {
 				current.To = first
 			}
 		}

@@ -40,7 +40,8 @@ func (h *Histogram) p99() Seconds {
 		total += n
 	}
 	for _, bucket := range slices.Sorted(maps.Keys(*h)) {
-		if seen += (*h)[bucket]; seen*100 >= total*99 {
+		seen += (*h)[bucket]
+		if seen*100 >= total*99 {
 			return Seconds(math.Pow(growth, float64(bucket)) * float64(time.Microsecond))
 		}
 	}

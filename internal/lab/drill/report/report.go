@@ -35,7 +35,8 @@ func (s Seconds) MarshalJSON() ([]byte, error) {
 func (s *Seconds) UnmarshalJSON(text []byte) error {
 	var n *float64
 	err := json.Unmarshal(text, &n)
-	if *s = Never; n != nil {
+	*s = Never
+	if n != nil {
 		*s = Seconds(math.Round(*n * float64(time.Second)))
 	}
 	return err

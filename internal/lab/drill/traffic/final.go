@@ -30,7 +30,8 @@ func persist[T any](ctx context.Context, call func(context.Context) (T, error)) 
 		}
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		reply, err = call(attempt)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			break
 		}
 	}
@@ -65,7 +66,8 @@ func (t *Tenant) watch(ctx context.Context) {
 			events := t.events(reply)
 			t.mu.Lock()
 			current := &t.watches[len(t.watches)-1]
-			if current.Events = append(current.Events, events...); len(events) > 0 {
+			current.Events = append(current.Events, events...)
+			if len(events) > 0 {
 				t.watched = events[len(events)-1].Revision
 			}
 			if reply.CompactRevision != 0 {
@@ -84,7 +86,8 @@ func (t *Tenant) ReadFinal(ctx context.Context) (*history.Final, error) {
 	end, err := persist(ctx, func(context.Context) (fleet.Revision, error) {
 		tries++
 		op := t.begin(history.Op{Kind: history.Put, Key: fmt.Sprintf("end/%d", tries), Due: time.Since(t.epoch)}, t.Client)
-		if t.finish(t.Client, op, smallValue); !op.Answered {
+		t.finish(t.Client, op, smallValue)
+		if !op.Answered {
 			return 0, errors.New(op.Error)
 		}
 		return op.Revision, nil
@@ -121,7 +124,8 @@ func (t *Tenant) replay(ctx context.Context, final *history.Final, end fleet.Rev
 					final.BaseRevision, final.Log = last, nil
 				}
 				for _, e := range t.events(reply) {
-					if final.Log, last = append(final.Log, e), e.Revision; last >= end {
+					final.Log, last = append(final.Log, e), e.Revision
+					if last >= end {
 						return struct{}{}, nil
 					}
 				}

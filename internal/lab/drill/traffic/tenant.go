@@ -219,7 +219,8 @@ func (t *Tenant) finish(c *clientv3.Client, record *history.Op, size int) {
 	op := *record
 	header, found, err := t.request(ctx, c, &op, size)
 	op.End = time.Since(t.epoch)
-	if op.Answered = err == nil; op.Answered {
+	op.Answered = err == nil
+	if op.Answered {
 		op.Revision, op.Era = fleet.Revision(header.Revision), eraOf(header)
 	} else {
 		op.Wrote, op.Error = false, describe(err)
@@ -232,7 +233,8 @@ func (t *Tenant) finish(c *clientv3.Client, record *history.Op, size int) {
 	*record = op
 	switch {
 	case op.Wrote:
-		if t.acked++; op.Kind != history.Probe {
+		t.acked++
+		if op.Kind != history.Probe {
 			t.latest[op.Key] = op.Revision
 		}
 	case op.Answered:

@@ -74,7 +74,8 @@ func untilSteady(dir string, read func() error) (err error) {
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if after, _ = fingerprint(dir); after == before {
+		after, _ = fingerprint(dir)
+		if after == before {
 			return err
 		}
 	}

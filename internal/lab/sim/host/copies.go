@@ -81,7 +81,8 @@ func (c *copies) run(ctx context.Context) error {
 			}
 			return
 		}
-		if watches[int32(id)] = w; w.depth <= len(toSnapshots) {
+		watches[int32(id)] = w
+		if w.depth <= len(toSnapshots) {
 			entries, _ := os.ReadDir(w.path) // it may be gone again
 			for _, entry := range entries {
 				appeared(w, entry.Name())

@@ -104,7 +104,8 @@ func (h *host) holdSockets(machine string, all []proc.Process) error {
 	defer func() { closeAll(sockets) }()
 	for _, p := range all {
 		more, err := p.Sockets()
-		if sockets = append(sockets, more...); err != nil {
+		sockets = append(sockets, more...)
+		if err != nil {
 			return fmt.Errorf("%s is dead, but its connections were reset: %w", machine, err)
 		}
 	}

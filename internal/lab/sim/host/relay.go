@@ -49,11 +49,13 @@ func newRelay(site layout.Site, m layout.Machine) *relay {
 func (r *relay) delay(by, lasting time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.end(); r.over != nil {
+	r.end()
+	if r.over != nil {
 		r.over.Stop()
 	}
 	r.era, r.end = context.WithCancel(context.Background())
-	if r.by = by; by > 0 {
+	r.by = by
+	if by > 0 {
 		r.over = time.AfterFunc(lasting, func() { r.delay(0, 0) })
 	}
 }

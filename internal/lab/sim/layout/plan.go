@@ -38,7 +38,8 @@ type planner struct {
 
 func (p *planner) spot(host, address string, ports int) Spot {
 	s := Spot{Host: host, Address: address, Port: p.first + p.used[address], Ports: ports}
-	if p.used[address] += ports; s.Port+ports > p.limit {
+	p.used[address] += ports
+	if s.Port+ports > p.limit {
 		p.err = fleet.Refuse(fleet.Invalid, "%s would need ports above %d: use more hosts, or fewer volumes a machine", host, p.limit-1)
 	}
 	return s

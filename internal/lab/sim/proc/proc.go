@@ -69,7 +69,8 @@ func Scan(dir layout.Dir) ([]Process, error) {
 			continue
 		}
 		if p := identify(dir, strings.Split(string(line), "\x00")[1:]); p.Role != "" {
-			if p = Track(p, pid); p.born != "" {
+			p = Track(p, pid)
+			if p.born != "" {
 				found = append(found, p)
 			}
 		}
@@ -134,12 +135,14 @@ func List(site layout.Site) ([]Process, error) {
 	all, err := Scan(site.Dir)
 	for i := range all {
 		p := &all[i]
-		if p.Host = site.Self; p.Role != Member {
+		p.Host = site.Self
+		if p.Role != Member {
 			continue
 		}
 		var address fleet.Address
 		text, _ := os.ReadFile(site.Dir.Machine(fleet.MachineID(p.Machine)).Placement(fleet.VolumeID(p.Name)))
-		if p.Detached = json.Unmarshal(text, &address) != nil; !p.Detached {
+		p.Detached = json.Unmarshal(text, &address) != nil
+		if !p.Detached {
 			p.ClientURL = address.ClientURL()
 		}
 	}

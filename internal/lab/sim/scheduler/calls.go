@@ -106,7 +106,8 @@ func (s *scheduler) admit(call scheduling.Call) (<-chan struct{}, error) {
 		}
 		s.counters.FirstCalls[cluster] = time.Now()
 	}
-	if s.counters.Calls[call.Verb]++; !admitted {
+	s.counters.Calls[call.Verb]++
+	if !admitted {
 		s.counters.Refusals[call.Verb]++
 		return nil, fleet.Refuse(fleet.Busy, "the %s queue is full; retry after 1 s", call.Verb)
 	}
@@ -119,7 +120,8 @@ func (s *scheduler) occupy(id fleet.VolumeID, most int) (free func(), inLine boo
 	done := make(chan struct{})
 	s.mu.Lock()
 	ahead := s.busy[id]
-	if inLine = len(ahead) < most; inLine {
+	inLine = len(ahead) < most
+	if inLine {
 		s.busy[id] = append(ahead, done)
 	}
 	s.mu.Unlock()
@@ -129,7 +131,8 @@ func (s *scheduler) occupy(id fleet.VolumeID, most int) (free func(), inLine boo
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.busy[id] = s.busy[id][1:]; len(s.busy[id]) == 0 {
+		s.busy[id] = s.busy[id][1:]
+		if len(s.busy[id]) == 0 {
 			delete(s.busy, id)
 		}
 		close(done)
@@ -166,7 +169,8 @@ func (s *scheduler) begin(call scheduling.Call) (due time.Time, applies bool) {
 	if call.Verb == scheduling.Delete {
 		s.destroying[r.ID] = true
 	}
-	if due = time.Now(); s.limits.Delays {
+	due = time.Now()
+	if s.limits.Delays {
 		if r.Attempts == nil {
 			r.Attempts = map[scheduling.Verb]int{}
 		}
@@ -213,10 +217,12 @@ func (s *scheduler) update(id fleet.VolumeID, change func(*record)) error {
 	s.mu.Lock()
 	r := s.recordOf(id)
 	before, wasDeleted := r.Volume, r.Deleted
-	if change(r); r.Volume != before || r.Deleted != wasDeleted {
+	change(r)
+	if r.Volume != before || r.Deleted != wasDeleted {
 		s.publish(r)
 	}
-	if s.journal.volumes[id] = r; r.Deleted && len(r.Strays) == 0 {
+	s.journal.volumes[id] = r
+	if r.Deleted && len(r.Strays) == 0 {
 		delete(s.journal.volumes, id)
 	}
 	s.mu.Unlock()

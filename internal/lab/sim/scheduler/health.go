@@ -69,7 +69,8 @@ func (s *scheduler) poll(ctx context.Context, h *hostView) {
 		s.counters.BytesCopied += copiedSince(h.state, state)
 		h.heard, h.state = time.Now(), state
 	}
-	if h.lost = time.Since(h.heard) >= lostAfter; h.lost != wasLost {
+	h.lost = time.Since(h.heard) >= lostAfter
+	if h.lost != wasLost {
 		slog.Info("a host's reach has changed", "host", h.name, "lost", h.lost, "error", err)
 	}
 	var gone []fleet.VolumeID

@@ -154,7 +154,8 @@ func (j *journal) rewrite() error {
 		err = errors.Join(err, out.Encode(entry{Cluster: cluster, Endpoint: n}))
 	}
 	j.guard.Unlock()
-	if j.torn = true; err == nil {
+	j.torn = true
+	if err == nil {
 		err = renameio.WriteFile(j.path, text.Bytes(), 0o600, renameio.WithTempDir(filepath.Dir(j.path)))
 	}
 	if err != nil {
@@ -192,7 +193,8 @@ func (j *journal) save(current func() entry) error {
 	j.guard.Lock()
 	line, err := json.Marshal(current())
 	j.guard.Unlock()
-	if j.written++; err == nil && !j.torn {
+	j.written++
+	if err == nil && !j.torn {
 		_, err = j.file.Write(append(line, '\n'))
 		j.torn = err != nil
 	}

@@ -36,7 +36,8 @@ func (s *scheduler) publish(r *record) {
 	if r.counted != "" {
 		s.attached[r.counted]--
 	}
-	if r.counted = r.Machine; r.counted != "" {
+	r.counted = r.Machine
+	if r.counted != "" {
 		s.attached[r.counted]++
 	}
 }

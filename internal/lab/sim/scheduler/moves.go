@@ -30,7 +30,8 @@ func (s *scheduler) carryOut(ctx context.Context, call scheduling.Call, due time
 	case scheduling.Create:
 		time.Sleep(time.Until(due))
 		return s.update(call.Volume, func(r *record) {
-			if r.Status, r.Deleted, r.Zone = scheduling.Available, false, ""; s.zonal() {
+			r.Status, r.Deleted, r.Zone = scheduling.Available, false, ""
+			if s.zonal() {
 				r.Zone = fleet.Zone(s.machines[call.Machine].Zone)
 			}
 		})

@@ -68,7 +68,8 @@ func (s *scheduler) endpoint(_ context.Context, cluster fleet.ClusterName) (stri
 	s.mu.Lock()
 	n, known := s.journal.endpoints[cluster]
 	if !known {
-		if n = s.journal.nextEndpoint; n >= len(s.Gateways)*s.Gateways[0].Ports {
+		n = s.journal.nextEndpoint
+		if n >= len(s.Gateways)*s.Gateways[0].Ports {
 			s.mu.Unlock()
 			return "", fmt.Errorf("the gateways have no address left for %s: all %d are taken", cluster, n)
 		}

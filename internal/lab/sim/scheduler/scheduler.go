@@ -173,7 +173,8 @@ func (s *scheduler) slow(_ context.Context, by wire.Slowdown) (rpc.None, error) 
 	if s.slowOver != nil {
 		s.slowOver.Stop()
 	}
-	if s.slowness = max(1, by.Factor); s.slowness > 1 {
+	s.slowness = max(1, by.Factor)
+	if s.slowness > 1 {
 		s.slowOver = time.AfterFunc(by.For, func() { _, _ = s.slow(context.Background(), wire.Slowdown{}) })
 	}
 	s.setLimits()

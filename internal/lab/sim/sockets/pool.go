@@ -178,7 +178,8 @@ func (s *socket) Write(p []byte) (int, error) {
 }
 
 func (s *socket) Close() error {
-	if s.end(); !s.host.Silent.Load() {
+	s.end()
+	if !s.host.Silent.Load() {
 		s.host.Pool.out.send(closed, s.id, nil)
 	}
 	return nil

@@ -71,7 +71,8 @@ func (s suite) do(call scheduling.Call) scheduling.Volume {
 func (s suite) place(id fleet.VolumeID) scheduling.Volume {
 	v := s.do(scheduling.Call{Verb: scheduling.Create, Volume: id, Machine: s.here})
 	require.EventuallyWithT(s, func(t *assert.CollectT) {
-		if v = s.read(s.One, id); v.Machine == "" {
+		v = s.read(s.One, id)
+		if v.Machine == "" {
 			v = s.do(v.Call(scheduling.Attach, s.here))
 		}
 		if v.Address == (fleet.Address{}) {

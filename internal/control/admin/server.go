@@ -114,6 +114,9 @@ func (d Deps) overview() (api.Overview, error) {
 	case <-d.Store.Ready():
 		return d.Inspector.Overview(), nil
 	default:
+		if wait := d.Store.Waits(); wait != nil {
+			return api.Overview{}, errors.New("the ledger " + wait.String())
+		}
 		return api.Overview{}, errors.New("this operator has not yet reached a quorum of the ledger")
 	}
 }

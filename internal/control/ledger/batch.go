@@ -54,7 +54,7 @@ func (s *Store) commit(ctx context.Context, key string, txn *pb.TxnRequest) swap
 	case outcome := <-swap.done:
 		return outcome
 	case <-ctx.Done():
-		return swapped{err: unanswered(ctx)}
+		return swapped{err: s.unanswered(ctx)}
 	}
 }
 
@@ -98,7 +98,7 @@ func (s *Store) writeBatch(batch []*pendingSwap) {
 	for i, swap := range batch {
 		switch {
 		case err != nil && swap.ctx.Err() != nil:
-			swap.done <- swapped{err: unanswered(swap.ctx)}
+			swap.done <- swapped{err: s.unanswered(swap.ctx)}
 		case err != nil:
 			swap.done <- swapped{err: err}
 		default:

@@ -164,6 +164,13 @@ func newCache() *cache {
 	}
 }
 
+// setRevoked is for a cache that can't be loaded yet.
+func (c *cache) setRevoked(revoked []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.settings.Revoked = revoked
+}
+
 func (c *cache) openedOf(uid fleet.ClusterUID) fleet.Generation {
 	c.mu.RLock()
 	defer c.mu.RUnlock()

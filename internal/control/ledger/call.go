@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -23,17 +24,22 @@ const (
 	retryPause     = 10 * time.Millisecond
 )
 
-var errUnopened = errors.New("its replica has yet to hear from a quorum, and from the machines that hold its floor")
+var errUnopened = errors.New("its replica has yet to hear from a quorum, and from the places that hold its floor")
 
 func isFull(err error) bool { return errors.Is(err, etcderrors.ErrNoSpace) }
 
 // call runs an idempotent request on the replica until it is answered.
 func (s *Store) call(ctx context.Context, request func(context.Context, *etcdserver.EtcdServer) error) error {
+	return s.callOn(ctx, &s.replica.open, request)
+}
+
+// callOn is call, on the run of etcd that the gate names.
+func (s *Store) callOn(ctx context.Context, gate *atomic.Pointer[etcdserver.EtcdServer], request func(context.Context, *etcdserver.EtcdServer) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
 		server, err := s.replica.serving()
-		if err == nil && s.replica.open.Load() != server {
+		if err == nil && gate.Load() != server {
 			err = errUnopened
 		} else if err == nil {
 			err = attempt(ctx, server, request)
@@ -44,12 +50,15 @@ func (s *Store) call(ctx context.Context, request func(context.Context, *etcdser
 		case errors.Is(err, etcderrors.ErrRequestTooLarge):
 			return fleet.Refuse(fleet.Invalid, "a write to the ledger is limited to %d bytes", maxRequestBytes)
 		case !pause(ctx, retryPause):
-			return fmt.Errorf("%w (%v)", unanswered(ctx), err) //nolint:errorlint // only the caller's context is for callers to test
+			return fmt.Errorf("%w (%v)", s.unanswered(ctx), err) //nolint:errorlint // only the caller's context is for callers to test
 		}
 	}
 }
 
-func unanswered(ctx context.Context) error {
+func (s *Store) unanswered(ctx context.Context) error {
+	if wait := s.Waits(); wait != nil {
+		return fmt.Errorf("the ledger %s: %w", wait, ctx.Err())
+	}
 	return fmt.Errorf("the ledger did not answer, and may have no quorum: %w", ctx.Err())
 }
 
@@ -69,8 +78,12 @@ func attempt(ctx context.Context, server *etcdserver.EtcdServer, request func(co
 	return request(ctx, server)
 }
 
-func (s *Store) read(ctx context.Context, keys *pb.RangeRequest) (kvs []*mvccpb.KeyValue, err error) {
-	err = s.call(ctx, func(ctx context.Context, server *etcdserver.EtcdServer) error {
+func (s *Store) read(ctx context.Context, keys *pb.RangeRequest) ([]*mvccpb.KeyValue, error) {
+	return s.readOn(ctx, &s.replica.open, keys)
+}
+
+func (s *Store) readOn(ctx context.Context, gate *atomic.Pointer[etcdserver.EtcdServer], keys *pb.RangeRequest) (kvs []*mvccpb.KeyValue, err error) {
+	err = s.callOn(ctx, gate, func(ctx context.Context, server *etcdserver.EtcdServer) error {
 		reply, err := server.Range(ctx, keys)
 		kvs = reply.GetKvs()
 		return err

@@ -3,18 +3,22 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/mirror"
+	"requorum/internal/core/place"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -22,8 +26,10 @@ import (
 
 // machine stands for an agent.
 type machine struct {
-	away  atomic.Bool
-	slow  atomic.Bool
+	away atomic.Bool
+	slow atomic.Bool
+	// A deaf machine shows its floor, and takes no other, as when its disk is full.
+	deaf  atomic.Bool
 	mu    sync.Mutex
 	floor fleet.LedgerFloor
 }
@@ -37,38 +43,100 @@ func (h *machine) raise(_ context.Context, history fleet.LedgerHistory) (fleet.L
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.floor = h.floor.Raise(history)
+	if !h.deaf.Load() {
+		h.floor = h.floor.Raise(history)
+	}
 	return h.floor, nil
 }
 
+// listed is a scheduler with machines, which a test may change.
 type listed struct {
 	noVolumes
+	mu       sync.Mutex
 	machines []scheduling.Machine
 }
 
-func (l listed) Machines(context.Context) ([]scheduling.Machine, error) { return l.machines, nil }
+func (l *listed) Machines(context.Context) ([]scheduling.Machine, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.machines), nil
+}
 
-// heldBed is a ledger whose floor three machines hold.
+func (l *listed) change(change func([]scheduling.Machine) []scheduling.Machine) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.machines = change(l.machines)
+}
+
+// heldBed is a ledger whose floor three machines hold, each in a zone of its own name.
 type heldBed struct {
 	*bed
-	holders [3]machine
+	holders   [3]machine
+	scheduler listed
 }
 
 func newHeldBed(t *testing.T) *heldBed {
-	b, scheduler := &heldBed{bed: newBed(t, 3)}, listed{}
+	b := &heldBed{bed: newBed(t, 3)}
 	for i := range b.holders {
-		name, mux := fmt.Sprint("m", i), http.NewServeMux()
-		l, err := net.Listen("tcp", b.host+":0")
-		require.NoError(t, err)
-		api.RaiseLedgerFloor.Handle(mux, b.holders[i].raise)
-		go rpc.Serve(t.Context(), l, b.credentials(pki.Agent, name), mux) //nolint:errcheck // it ends with the test
-		scheduler.machines = append(scheduler.machines, scheduling.Machine{ID: fleet.MachineID(name), Zone: fleet.Zone(name), Agent: l.Addr().String(), Ready: true})
+		name := fmt.Sprint("m", i)
+		b.scheduler.machines = append(b.scheduler.machines, scheduling.Machine{ID: fleet.MachineID(name), Zone: fleet.Zone(name), Agent: b.serve(name, &b.holders[i]), Ready: true})
 	}
 	for i := range b.configs {
-		b.configs[i].Scheduler, b.configs[i].Lease = scheduler, time.Second
+		b.configs[i].Scheduler, b.configs[i].Lease = &b.scheduler, time.Second
 	}
 	b.start(0, 1, 2)
+	b.hasPlaces("zone m0", "zone m1", "zone m2")
 	return b
+}
+
+// serve returns a new address at which the machine answers.
+func (b *heldBed) serve(name string, m *machine) string {
+	mux := http.NewServeMux()
+	l, err := net.Listen("tcp", b.host+":0")
+	require.NoError(b.t, err)
+	api.RaiseLedgerFloor.Handle(mux, m.raise)
+	go rpc.Serve(b.t.Context(), l, b.credentials(pki.Agent, name), mux) //nolint:errcheck // it ends with the test
+	return l.Addr().String()
+}
+
+// hasPlaces waits until the ledger has these, and no change is under way.
+func (b *heldBed) hasPlaces(names ...place.Name) {
+	b.t.Helper()
+	require.EventuallyWithT(b.t, func(t *assert.CollectT) {
+		p, _, err := get[places](b.t.Context(), b.stores[0], placesKey)
+		require.NoError(t, err)
+		require.ElementsMatch(t, names, slices.Collect(maps.Keys(p.Now)))
+		require.Nil(t, p.Was)
+	}, patience, 10*time.Millisecond)
+}
+
+// waitsFor waits until the first replica's status names these places.
+func (b *heldBed) waitsFor(want Wait) {
+	b.t.Helper()
+	require.EventuallyWithT(b.t, func(t *assert.CollectT) {
+		s, _ := b.stores[0].replica.status(b.t.Context(), rpc.None{})
+		require.Equal(t, &want, s.Waits)
+		require.Equal(t, want.String(), s.Why)
+	}, patience, 10*time.Millisecond)
+}
+
+// open records an opening of "a", and gives up after the time.
+func (b *heldBed) open(within time.Duration) error {
+	ctx, cancel := context.WithTimeout(b.t.Context(), within)
+	defer cancel()
+	r, err := b.stores[0].Get(ctx, "a")
+	if err == nil {
+		r.Opened++
+		_, err = b.stores[0].Put(ctx, r, nil)
+	}
+	return err
+}
+
+func (b *heldBed) rebuild(req RebuildRequest) error {
+	p := b.configs[0].Peers
+	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{p["op0"], p["op1"], p["op2"]}}
+	_, err := remote.Rebuild(b.t.Context(), req)
+	return err
 }
 
 // decide writes a record, and waits until every machine has heard of that.
@@ -114,54 +182,34 @@ func TestAnOldCopyStopsWithNoVolumeToShowIt(t *testing.T) {
 	}
 	b.sendAway(false)
 
-	p := b.configs[0].Peers
-	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{p["op0"], p["op1"], p["op2"]}}
-	_, err := remote.Rebuild(t.Context(), RebuildRequest{Reason: "an old copy"})
-	require.NoError(t, err)
+	require.NoError(t, b.rebuild(RebuildRequest{Reason: "an old copy"}))
 	b.whole()
 	b.decide("c") // the floors from before are void
 }
 
-func TestAnOldCopyThatReachesNoMachineDecidesNothingForGood(t *testing.T) {
+func TestAnOldCopyThatReachesNoMachineAnswersNothing(t *testing.T) {
 	t.Parallel()
 	b := newHeldBed(t)
 	b.goBack()
 	b.sendAway(true)
 	b.start(0, 1, 2)
+	b.waitsFor(Wait{Places: []place.Name{"zone m0", "zone m1", "zone m2"}, Starting: true})
 	for i := range 20 { // it passes the revisions that it lost
-		b.put(0, fmt.Sprint("new-", i))
-	}
-	for _, decide := range []func(*Record){
-		func(r *Record) { r.Generation++ },
-		func(r *Record) { r.Mirrors = []fleet.Mirror{{ID: "m", State: fleet.Released}} },
-	} {
-		r, err := b.stores[0].Get(t.Context(), "a")
+		_, err := b.stores[0].PutRow(t.Context(), orchestrator.Row{Key: fmt.Sprint(i), Value: []byte("1")})
 		require.NoError(t, err)
-		decide(&r)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		_, err = b.stores[0].Put(ctx, r, nil)
-		cancel()
-		require.ErrorContains(t, err, "too few machines have answered")
 	}
+	for what, call := range map[string]func(context.Context) error{
+		"the read before a lease, a permit or a word to a keeper": b.stores[0].Sync,
+		"a record's read":  func(ctx context.Context) error { _, err := b.stores[0].Get(ctx, "a"); return err },
+		"a record's write": func(ctx context.Context) error { _, err := b.stores[0].Put(ctx, newRecord("c"), nil); return err },
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		require.ErrorContains(t, call(ctx), "zone m0, zone m1, zone m2", what)
+		cancel()
+	}
+	require.Empty(t, b.stores[0].All())
 	b.sendAway(false)
 	b.says(0, "has written another since")
-}
-
-func TestALedgerThatMayBeAnOldCopyHasNoMirrorDeleted(t *testing.T) {
-	t.Parallel()
-	b := newHeldBed(t)
-	b.decide("a")
-	b.stop(0, 1, 2)
-	b.sendAway(true)
-	b.start(0, 1, 2)
-	b.ready(0)
-	unwanted := func() bool {
-		unrecorded := mirror.Ref{ID: "m", Of: fleet.Identity{UID: "uid-a", Volume: "a.1"}}
-		return b.stores[0].JudgeMirror(func(fleet.ClusterUID) fleet.Floors { return nil }, "m0", unrecorded).Unwanted
-	}
-	require.False(t, unwanted())
-	b.sendAway(false)
-	require.Eventually(t, unwanted, patience, 10*time.Millisecond)
 }
 
 func TestRestartsARescueAndOneWrongMachineStopNoLedger(t *testing.T) {

@@ -34,8 +34,11 @@ type answer struct {
 	Witness bool  `json:"witness,omitempty"`
 	// Unchecked says that the answering replica runs, and has yet to check the caller's floor of it.
 	Unchecked bool `json:"unchecked,omitempty"`
-	// Confirmed says that the machines have shown the answering replica to be no old copy.
-	Confirmed bool `json:"confirmed,omitempty"`
+	// Confirmed says that the places have shown the answering replica to be no old copy. Held is how far two of them
+	// have the ledger, and Waits is set if too few answer it for a decision.
+	Confirmed bool  `json:"confirmed,omitempty"`
+	Held      int64 `json:"held,omitempty"`
+	Waits     bool  `json:"waits,omitempty"`
 	// Leads is set by the leader, with the caller's entry in the membership, if it has one.
 	Leads bool       `json:"leads,omitempty"`
 	Seat  fleet.Peer `json:"seat,omitzero"`
@@ -56,7 +59,7 @@ func (r *replica) answer(ctx context.Context, n news) (answer, error) {
 	a := answer{Member: m.Member, Seal: m.Seal, Floor: m.Heard[caller], Witness: state.witness && !m.sealed()}
 	if state.server != nil {
 		_, a.Unchecked = m.Unchecked[caller]
-		a.Confirmed = r.confirmed.Load()
+		a.Confirmed, a.Held, a.Waits = r.open.Load() == state.server, r.cache.held.reached(), r.waits.Load() != nil
 		if a.Leads = leads(state.server); a.Leads {
 			a.Seat = r.seatOf(state.server, caller)
 		}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -11,10 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
+	"requorum/internal/core/place"
 	"requorum/internal/node/backup"
-	"requorum/internal/wire/pki"
-	"requorum/internal/wire/rpc"
 )
 
 // remembering counts the machines whose floor shows a copy without that version to be old.
@@ -97,55 +94,39 @@ func (b *heldBed) restartWithStore(t *testing.T) string {
 	}
 	b.start(0, 1, 2)
 	b.decide("b")
+	b.hasPlaces("zone m0", "zone m1", "zone m2", place.Store)
 	return dir
 }
 
-// loseAnOpening leaves every replica stopped, on a copy that lacks an opening of "a".
-func (b *heldBed) loseAnOpening(before, after func()) {
+// loseWhatTheStoreHeard leaves every replica stopped, on a copy that lacks an opening of "a". Only the store and
+// one machine have heard of anything since the copy, and that machine is now the only one away.
+func (b *heldBed) loseWhatTheStoreHeard() {
 	b.stop(0, 1, 2)
 	restores := []func(){b.copyOf(0), b.copyOf(1), b.copyOf(2)}
-	before()
+	b.holders[1].deaf.Store(true)
+	b.holders[2].deaf.Store(true)
 	b.start(0, 1, 2)
-	r, err := b.stores[0].Get(b.t.Context(), "a")
-	require.NoError(b.t, err)
-	r.Opened++
-	_, err = b.stores[0].Put(b.t.Context(), r, nil)
-	require.NoError(b.t, err)
-	after()
+	require.NoError(b.t, b.open(patience))
 	b.stop(0, 1, 2)
-	for _, restore := range restores {
+	for i, restore := range restores {
 		restore()
+		b.holders[i].deaf.Store(false)
 	}
+	b.holders[0].away.Store(true)
 }
 
-// passesForCurrent starts the copy while the machines are away, and then brings them back.
-func (b *heldBed) passesForCurrent() error {
-	b.start(0, 1, 2)
-	stopped := b.stores[0].replica.notes.get
-	require.Eventually(b.t, func() bool { return b.stores[0].loaded() || stopped().sealed() }, patience, 10*time.Millisecond)
-	b.sendAway(false)
-	require.Eventually(b.t, func() bool { return b.stores[0].replica.confirmed.Load() || stopped().sealed() }, patience, 10*time.Millisecond)
-	if !stopped().sealed() {
-		return errors.New("an old copy is confirmed")
-	}
-	return nil
-}
-
-func TestAnOldCopyIsNoticedThoughNoMachineHeardOfWhatItLacks(t *testing.T) {
+func TestAnOldCopyIsNoticedThoughNoMachineInReachHeardOfWhatItLacks(t *testing.T) {
 	t.Parallel()
 	b := newHeldBed(t)
 	b.restartWithStore(t)
-	b.loseAnOpening(func() { b.sendAway(true) }, func() {})
-	require.NoError(t, b.passesForCurrent())
-	b.says(0, "the backup store says")
-
-	p := b.configs[0].Peers
-	b.says(1, "old copy")
-	b.says(2, "old copy")
-	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{p["op0"], p["op1"], p["op2"]}}
-	_, err := remote.Rebuild(t.Context(), RebuildRequest{Reason: "an old copy"})
-	require.NoError(t, err)
+	b.loseWhatTheStoreHeard()
+	b.start(0, 1, 2)
+	for i := range b.stores {
+		b.says(i, "old copy: the backup store says")
+	}
+	require.NoError(t, b.rebuild(RebuildRequest{Reason: "an old copy"}))
 	b.whole()
+	b.sendAway(false)
 	b.decide("c") // the floors from before are void
 }
 
@@ -153,7 +134,7 @@ func TestAStoreThatIsSlowStillStopsAnOldCopy(t *testing.T) {
 	t.Parallel()
 	b := newHeldBed(t)
 	b.restartWithStore(t)
-	b.loseAnOpening(func() { b.sendAway(true) }, func() {})
+	b.loseWhatTheStoreHeard()
 	for i := range b.configs {
 		b.configs[i].storeTimeout = time.Nanosecond
 	}
@@ -161,38 +142,36 @@ func TestAStoreThatIsSlowStillStopsAnOldCopy(t *testing.T) {
 	b.says(0, "old copy")
 }
 
-// The machines that heard stay away, and the store comes only once the copy runs.
-func TestAStoreThatIsLateStillStopsAnOldCopy(t *testing.T) {
+// Most zones vouch for the copy, and the two places that know better are away.
+func TestAnOldCopyWaitsForAStoreThatIsLate(t *testing.T) {
 	t.Parallel()
 	b := newHeldBed(t)
 	dir := b.restartWithStore(t)
-	b.loseAnOpening(func() {}, func() {
-		opened, err := b.stores[0].Get(t.Context(), "a")
-		require.NoError(t, err)
-		require.Eventually(t, func() bool {
-			var stored storedFloors
-			_ = stored.read(t.Context(), b.configs[0].Backups, b.configs[0].Credentials.Fleet)
-			return slices.ContainsFunc(stored.floors(), func(f fleet.LedgerFloor) bool { return f.Revision >= int64(opened.Version) })
-		}, patience, 10*time.Millisecond)
-	})
-	b.sendAway(true)
+	b.loseWhatTheStoreHeard()
 	require.NoError(t, os.Rename(dir, dir+".away"))
 	b.start(0, 1, 2)
-	for i := range 20 { // it passes the revisions that it lost
-		b.put(0, fmt.Sprint("new-", i))
-	}
+	b.waitsFor(Wait{Places: []place.Name{place.Store, "zone m0"}, Starting: true})
+	require.Error(t, b.open(time.Second))
 	require.NoError(t, os.Rename(dir+".away", dir))
-	b.says(0, "the backup store says that it lost revision")
+	b.says(0, "old copy: the backup store says")
 }
 
-func TestAnOldCopyIsNoticedThoughNeitherMachineNorStoreHeard(t *testing.T) {
+func TestADecisionThatNeitherMachineNorStoreHearsOfTakesNoEffect(t *testing.T) {
 	t.Parallel()
 	b := newHeldBed(t)
 	dir := b.restartWithStore(t)
-	b.loseAnOpening(func() {
-		b.sendAway(true)
-		require.NoError(t, os.Rename(dir, dir+".away"))
-	}, func() {})
+	b.ready(0, 1, 2)
+	b.sendAway(true)
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	require.Error(t, b.open(3*time.Second))
+	b.waitsFor(Wait{Places: []place.Name{place.Store, "zone m0", "zone m1", "zone m2"}})
+	opened := func() bool {
+		return slices.ContainsFunc(b.stores, func(s *Store) bool { r, _ := s.Cached("a"); return r.Opened > 0 })
+	}
+	require.False(t, opened())
+
+	b.holders[0].away.Store(false)
+	require.Never(t, opened, 2*time.Second, 10*time.Millisecond, "one place is too few")
 	require.NoError(t, os.Rename(dir+".away", dir))
-	known.Bug{Name: "the ledger's floor, with its holders and the store away", Symptom: "an old copy is confirmed"}.Always(t, b.passesForCurrent())
+	require.Eventually(t, opened, patience, 10*time.Millisecond)
 }

@@ -17,6 +17,7 @@ import (
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/api"
@@ -140,13 +141,13 @@ func (s *Store) highestFloor(ctx context.Context) (int64, error) {
 		return 0, fmt.Errorf("listing the fleet's machines: %w", err)
 	}
 	nothing := fleet.LedgerHistory{Fleet: s.replica.credentials.Fleet} // it raises no floor, and lacks every one
-	holders, stored := make([]fleet.LedgerFloor, len(machines)), new(storedFloors)
+	replies, stored := make([]fleet.LedgerFloor, len(machines)), new(storedFloors)
 	var asking sync.WaitGroup
 	for i, m := range machines {
 		asking.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, s.holderTimeout)
 			defer cancel()
-			holders[i], _ = api.RaiseLedgerFloor.Call(ctx, s.surveyor.Agents, m.Agent, nothing)
+			replies[i], _ = api.RaiseLedgerFloor.Call(ctx, s.surveyor.Agents, m.Agent, nothing)
 		})
 	}
 	if s.surveyor.Backups != nil {
@@ -155,7 +156,13 @@ func (s *Store) highestFloor(ctx context.Context) (int64, error) {
 		_ = stored.read(brief, s.surveyor.Backups, nothing.Fleet)
 	}
 	asking.Wait()
-	return max(nothing.Reached(holders), nothing.JudgeStored(stored.floors()).Reached), nil
+	floors := place.Floors{}
+	for i, m := range machines {
+		floors[place.Holder{Machine: m.ID}] = replies[i]
+	}
+	_, reached := place.Refute(nothing, floors)
+	found, whole := stored.floors()
+	return max(reached, place.Stored(nothing, found, whole).Revision), nil
 }
 
 // surveyAfterLease loads what is left of the ledger. It then reads the backup store and every volume,
@@ -196,7 +203,11 @@ func (s *Store) mayRebuild(ctx context.Context, req RebuildRequest) error {
 	alive, cancel := context.WithTimeout(ctx, 2*waitForAll)
 	defer cancel()
 	err := s.Sync(alive)
-	if _, _, led := r.leader(); err == nil || led {
+	_, _, led := r.leader()
+	switch wait := r.allWait(); {
+	case wait != nil && !req.ConfirmedStopped:
+		return fleet.Refuse(fleet.OutOfReach, "the ledger has a quorum, and %s. It goes on by itself when they return: add --confirm-stopped only if they never will", wait)
+	case wait == nil && (err == nil || led):
 		return fleet.Refuse(fleet.Mismatch, "the ledger has a quorum, and replaces a lost replica by itself")
 	}
 	// The caller chose this replica a while ago, perhaps before a fresher one had started.
@@ -210,6 +221,16 @@ func (s *Store) mayRebuild(ctx context.Context, req RebuildRequest) error {
 			"start them, or add --confirm-stopped if they can't run", absent)
 	}
 	return ctx.Err()
+}
+
+// allWait returns the places that this replica waits for, unless another has enough.
+func (r *replica) allWait() *Wait {
+	for _, a := range r.answers.all() {
+		if a.Confirmed && !a.Waits {
+			return nil
+		}
+	}
+	return r.waiting()
 }
 
 // compareDisks refuses if another replica's disk ends after this one's, and returns those that don't answer.
@@ -246,7 +267,10 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 	if err != nil {
 		return err
 	}
-	deleted, writes := deletedUIDs(tombstones.Kvs), []*pb.RequestOp{deleteOp(oneKey(startsKey))} // which voids the machines' floors
+	deleted, writes := deletedUIDs(tombstones.Kvs), []*pb.RequestOp(nil)
+	for _, key := range []string{startsKey, placesKey, holdersKey} { // which voids every floor, and waits for no place that is gone
+		writes = append(writes, deleteOp(oneKey(key)))
+	}
 	put := func(key string, data any) {
 		value, failed := encode(data, "")
 		writes, err = append(writes, putOp(key, value)), errors.Join(err, failed)

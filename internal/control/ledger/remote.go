@@ -25,6 +25,8 @@ type Status struct {
 	Role   string         `json:"role"`
 	Why    string         `json:"why,omitempty"`
 	Member fleet.MemberID `json:"member,omitempty"`
+	// Waits is set if it has a quorum and lacks places. Why then says the same.
+	Waits *Wait `json:"waits,omitempty"`
 	// Last is the last entry on its disk.
 	Last fleet.Position `json:"last,omitzero"`
 }
@@ -47,7 +49,7 @@ func (r *replica) status(context.Context, rpc.None) (Status, error) {
 		s.Role = "learner"
 	}
 	if now.server != nil {
-		s.Why = r.trouble(now.server)
+		s.Why, s.Waits = r.trouble(now.server), r.waiting()
 	}
 	// A rebuild goes to the freshest disk, which must not be one that it can't use. A replica that is
 	// barred may never have examined its own. Why has any fault.

@@ -50,10 +50,10 @@ type replica struct {
 	close       func()
 	// confirm runs beside etcd, and calls open once the replica may answer.
 	confirm func(ctx context.Context, server *etcdserver.EtcdServer, open func())
-	// confirmed is set once enough machines have shown that this run is no old copy.
-	confirmed atomic.Bool
-	// open is the run of etcd that may.
-	open atomic.Pointer[etcdserver.EtcdServer]
+	// open is the run of etcd that may, since it is known to be no old copy. started is the one that may keep the platform's rows.
+	open, started atomic.Pointer[etcdserver.EtcdServer]
+	// waits is set while it lacks places.
+	waits atomic.Pointer[Wait]
 
 	// noMember is why the manifest was of no use, while it names no member.
 	noMember *fleet.Refusal
@@ -298,11 +298,13 @@ func (r *replica) run(ctx context.Context) error {
 		server.HardStop()
 		wg.Wait()
 		r.open.Store(nil)
+		r.started.Store(nil)
 		_ = log.Close() // it was only read
 	}()
 	upkeep.Go(func() { r.keepUp(ctx, server, db) })
 	wg.Go(func() {
 		r.confirm(ctx, server, func() {
+			r.started.Store(server)
 			r.open.Store(server)
 			wg.Go(func() { r.cache.keep(ctx, server) })
 		})

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/orchestrator"
@@ -17,10 +18,12 @@ const rowPrefix, rowsHead = "platform/", "platform-head"
 
 // Rows implements orchestrator.Table.
 func (s *Store) Rows(ctx context.Context, after int64) (rows []orchestrator.Row, through int64, err error) {
-	if err := s.corroborate(ctx); err != nil {
-		return nil, 0, err
+	if !s.isStarting() {
+		if err := s.corroborate(ctx); err != nil {
+			return nil, 0, err
+		}
 	}
-	head, err := s.read(ctx, oneKey(rowsHead))
+	head, err := s.readOn(ctx, &s.replica.started, oneKey(rowsHead))
 	if err != nil || len(head) == 0 {
 		return nil, 0, err
 	}
@@ -29,7 +32,7 @@ func (s *Store) Rows(ctx context.Context, after int64) (rows []orchestrator.Row,
 	}
 	changed := under(rowPrefix)
 	changed.MinModRevision = after + 1
-	kvs, err := s.read(ctx, changed)
+	kvs, err := s.readOn(ctx, &s.replica.started, changed)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -45,15 +48,41 @@ func (s *Store) Rows(ctx context.Context, after int64) (rows []orchestrator.Row,
 
 // PutRow implements orchestrator.Table.
 func (s *Store) PutRow(ctx context.Context, row orchestrator.Row) (int64, error) {
-	if err := s.corroborate(ctx); err != nil {
-		return 0, err
-	}
 	head, err := encode(row.Key, "")
 	if err != nil {
 		return 0, err
 	}
+	if s.isStarting() {
+		return s.putRowEarly(ctx, row, putOp(rowsHead, head))
+	}
+	if err := s.corroborate(ctx); err != nil {
+		return 0, err
+	}
 	version, err := s.swap(ctx, rowPrefix+row.Key, Version(row.Version), row.Value, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(rowsHead, head)}})
 	return int64(version), err
+}
+
+// isStarting reports whether the replica waits to read its places. Its rows are kept even so, since they say where those are.
+func (s *Store) isStarting() bool {
+	wait := s.Waits()
+	return wait != nil && wait.Starting
+}
+
+func (s *Store) putRowEarly(ctx context.Context, row orchestrator.Row, head *pb.RequestOp) (version int64, _ error) {
+	value, err := encode(row.Value, "")
+	if err != nil {
+		return 0, err
+	}
+	key := rowPrefix + row.Key
+	err = s.callOn(ctx, &s.replica.started, func(ctx context.Context, server *etcdserver.EtcdServer) error {
+		reply, err := server.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{isAt(key, Version(row.Version))}, Success: []*pb.RequestOp{putOp(key, value), head}})
+		if err == nil && !reply.Succeeded {
+			return fleet.Refuse(fleet.Mismatch, "%s is no longer at version %d", key, row.Version)
+		}
+		version = reply.GetHeader().GetRevision()
+		return err
+	})
+	return version, err
 }
 
 // Clusters implements orchestrator.Table.

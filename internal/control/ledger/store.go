@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	// Peers has every operator's rpc host:port, this one's too. The ledger uses the next port.
 	Peers map[fleet.OperatorID]string
+	// Zones has their zones. One outside a site's only two is a place of its own.
+	Zones fleet.OperatorZones
 	// Bind, if set, is the host to listen on in place of the one in Peers.
 	Bind string
 	// A rebuild needs the Scheduler to find the volumes, and waits out the Lease.
@@ -79,6 +82,7 @@ type Store struct {
 	// holderTimeout bounds a call to a machine that holds the ledger's floor, and storeTimeout one to the backup store.
 	holderTimeout, storeTimeout time.Duration
 
+	zones      fleet.OperatorZones
 	suspects   suspects
 	surveyor   restate.Surveyor
 	backupURL  string
@@ -95,11 +99,12 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	s := &Store{replica: r, cache: r.cache, corroborating: make(chan struct{}, 1)}
 	s.suspects = suspects{waiting: map[clue]bool{}, resting: map[clue]time.Time{}}
 	s.surveyor = restate.Surveyor{Fleet: cfg.Credentials.Fleet, Scheduler: cfg.Scheduler, Agents: rpc.NewClient(cfg.Credentials, pki.Agent), Backups: cfg.Backups}
-	s.lease, s.backupURL = cfg.Lease, cfg.BackupURL
+	s.lease, s.backupURL, s.zones = cfg.Lease, cfg.BackupURL, cfg.Zones
 	s.held, s.holderTimeout, s.storeTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout), cmp.Or(cfg.storeTimeout, cfg.holderTimeout, storeTimeout)
 	r.confirm, r.cache.held = s.keepConfirmed, s.held
 	mux := http.NewServeMux()
 	rebuild.Handle(mux, s.rebuild)
+	raiseFloor.Handle(mux, (&ownFloor{path: filepath.Clean(cfg.Dir) + ".floor"}).raise)
 	if err := r.start(ctx, mux, s.keepProving); err != nil {
 		return nil, err
 	}
@@ -146,7 +151,7 @@ func (s *Store) put(ctx context.Context, r Record, cert *fleet.Certificate, also
 	if err := s.corroborate(ctx); err != nil {
 		return Record{}, err
 	}
-	if err := s.awaitConfirmed(ctx, r); err != nil {
+	if err := s.awaitPlaces(ctx, r); err != nil {
 		return Record{}, err
 	}
 	if cert != nil {

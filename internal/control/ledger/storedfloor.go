@@ -7,25 +7,26 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
 	"requorum/internal/node/backup"
 )
 
-// The backup store holds the ledger's floor too (rule 17). It remembers a decision that the machines in
-// reach did not hear of, as when a site loses one of two zones and then the other.
+// The backup store is one of the places (rule 17). Each operator has a floor of its own there, so that none lowers another's.
 
-// storeTimeout bounds a call to the store, and so how long one that hangs holds up a start.
-const storeTimeout = 3 * time.Second
+const (
+	// storeTimeout is how long a start waits for a store that it does not need.
+	storeTimeout = 3 * time.Second
+	// probeStoreEvery is how soon a ledger that can't spare the store learns that it is down.
+	probeStoreEvery = 10 * time.Second
+)
 
-// storedFloors is one run of etcd's knowledge of the store.
+// storedFloors is one run of etcd's reading of the store.
 type storedFloors struct {
 	// asked is closed when the first try to read them has ended.
 	asked chan struct{}
-	// sent is the last decision for whose sake the store was called.
-	sent atomic.Int64
 
 	mu     sync.Mutex
 	listed bool
@@ -34,11 +35,11 @@ type storedFloors struct {
 	found  []fleet.LedgerFloor
 }
 
-// floors are those read so far. They can judge only a history that is read afterwards.
-func (s *storedFloors) floors() []fleet.LedgerFloor {
+// floors are those read so far, which can judge only a history that is read afterwards. whole is set once there is no other.
+func (s *storedFloors) floors() (found []fleet.LedgerFloor, whole bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Clone(s.found)
+	return slices.Clone(s.found), s.listed && len(s.unread) == 0
 }
 
 // knows reports whether an operator's floor has been read, or it is known to have none.
@@ -78,41 +79,19 @@ func (s *storedFloors) read(ctx context.Context, store *backup.Store, id fleet.I
 	return errors.Join(failures...)
 }
 
-// keepStored reads the floors once, and then raises this operator's past each decision.
-func (c *confirmation) keepStored(ctx context.Context) {
-	s, stored := c.store, &c.stored
-	unread := c.readStoredBriefly(ctx)
-	close(stored.asked)
-	var patient sync.WaitGroup
-	defer patient.Wait()
-	if unread != nil {
-		patient.Go(func() { c.awaitStored(ctx) })
+// readStoreAtStart reads the floors in the background, however slow the store is.
+func (c *confirmation) readStoreAtStart(ctx context.Context) {
+	if c.stored.asked = make(chan struct{}); c.store.surveyor.Backups == nil {
+		close(c.stored.asked)
+		return
 	}
-	var holds int64
-	var failed time.Time
-	for pause(ctx, exchangeEvery) {
-		wanted := s.held.latest()
-		// A store that fails is spared, unless a new decision may be waiting.
-		if stored.knows(s.replica.self) && holds >= wanted || wanted <= stored.sent.Load() && time.Since(failed) < storeTimeout {
-			continue
+	c.calls.Go(func() {
+		err := c.readStoredBriefly(ctx)
+		close(c.stored.asked)
+		for err != nil && pause(ctx, chooseEvery) {
+			err = c.readStored(ctx)
 		}
-		if err := c.raiseStored(ctx, wanted > holds); err != nil {
-			slog.Debug("the backup store does not have the ledger's floor", "error", err)
-			failed = time.Now()
-		} else {
-			holds = wanted
-		}
-		if ctx.Err() == nil { // or else the call was not given its time
-			stored.sent.Store(wanted)
-			s.held.ask()
-		}
-	}
-}
-
-// awaitStored reads the floors however slow the store is. Nothing waits for it.
-func (c *confirmation) awaitStored(ctx context.Context) {
-	for c.readStored(ctx) != nil && pause(ctx, storeTimeout) { //nolint:revive // the conditions do the work
-	}
+	})
 }
 
 func (c *confirmation) readStoredBriefly(ctx context.Context) error {
@@ -125,25 +104,45 @@ func (c *confirmation) readStored(ctx context.Context) error {
 	return c.stored.read(ctx, c.store.surveyor.Backups, c.store.replica.credentials.Fleet)
 }
 
-// raiseStored never replaces a floor that it has not read, or that the ledger lacks.
-func (c *confirmation) raiseStored(ctx context.Context, behind bool) error {
-	if self := c.store.replica.self; !c.stored.knows(self) {
-		if err := c.readStoredBriefly(ctx); !c.stored.knows(self) {
-			return err
+// keepStored raises this operator's floor past each decision. Only a ledger with no place to spare hurries the store.
+func (c *confirmation) keepStored(ctx context.Context) {
+	s := c.store
+	for s.surveyor.Backups != nil && ctx.Err() == nil {
+		v, err := c.raiseStored(ctx)
+		c.holders.note(place.TheStore, v.history, v.history.Floor(), err)
+		if err != nil {
+			slog.Debug("the backup store does not have the ledger's floor", "error", err)
+			s.held.ask()
+			pause(ctx, chooseEvery)
+			continue
+		}
+		c.advance(v)
+		var probe <-chan time.Time
+		if v.places.HasSpare() {
+			pause(ctx, exchangeEvery)
+		} else {
+			probe = time.After(probeStoreEvery)
+		}
+		select {
+		case <-s.held.wantedAfter(v.history.Revision):
+		case <-probe:
+		case <-ctx.Done():
 		}
 	}
-	if !behind {
-		return nil
+}
+
+// raiseStored never replaces a floor that it has not read, or that the ledger lacks.
+func (c *confirmation) raiseStored(ctx context.Context) (view, error) {
+	if self := c.store.replica.self; !c.stored.knows(self) {
+		if err := c.readStoredBriefly(ctx); !c.stored.knows(self) {
+			return view{}, err
+		}
 	}
-	floors := c.stored.floors()
-	h, _, err := c.read(ctx)
-	if err == nil {
-		err = c.stopIfOld(h.JudgeStored(floors), storeSays)
-	}
+	v, err := c.judge(ctx)
 	if err != nil {
-		return err
+		return v, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.store.storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return c.store.surveyor.Backups.PutLedgerFloor(ctx, c.store.replica.self, h.Floor())
+	return v, c.store.surveyor.Backups.PutLedgerFloor(ctx, c.store.replica.self, v.history.Floor())
 }

@@ -22,11 +22,9 @@ func TestAFloorThatCannotBeReadHidesNoOther(t *testing.T) {
 	t.Parallel()
 	b := newHeldBed(t)
 	path := b.formerFloor(t)
-	b.loseAnOpening(func() {
-		b.sendAway(true)
-		require.NoError(t, os.Symlink(path, path))
-	}, func() {})
-	require.NoError(t, b.passesForCurrent())
+	require.NoError(t, os.Symlink(path, path))
+	b.loseWhatTheStoreHeard()
+	b.start(0, 1, 2)
 	b.says(0, "the backup store says")
 }
 
@@ -34,7 +32,7 @@ func TestAFloorThatHangsHidesNoOther(t *testing.T) {
 	t.Parallel()
 	b := newHeldBed(t)
 	path := b.formerFloor(t)
-	b.loseAnOpening(func() { b.sendAway(true) }, func() {})
+	b.loseWhatTheStoreHeard()
 	require.NoError(t, unix.Mkfifo(path, 0o600))
 	t.Cleanup(func() { // this ends the reads that wait
 		if f, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {

@@ -106,8 +106,8 @@ func (r *replica) trouble(server *etcdserver.EtcdServer) string {
 	if len(overQuota(server)) > 0 {
 		return fmt.Sprintf("takes no write: the ledger is at its quota of %d MiB", r.quota>>20)
 	}
-	if !r.confirmed.Load() && server.Leader() != 0 {
-		return "begins no recovery until machines in most zones have shown that it is no old copy"
+	if wait := r.waiting(); wait != nil {
+		return wait.String()
 	}
 	return ""
 }

@@ -60,6 +60,9 @@ func (p *peers) absences(working []fleet.OperatorID) (all []api.Absence) {
 			all = append(all, api.Absence{Kind: "operator", Names: []string{string(id)}, Cause: cmp.Or(why, starting)})
 		}
 	}
+	if wait := p.o.store.Waits(); wait != nil {
+		all = append(all, api.Absence{Kind: "ledger", Cause: "it " + wait.String()})
+	}
 	return all
 }
 

@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	o.store, err = ledger.Start(ctx, ledger.Config{
-		Dir: filepath.Join(cfg.State, "ledger"), Credentials: cfg.Credentials, Peers: cfg.Peers, Bind: cfg.Bind, Scheduler: cfg.Scheduler, Lease: cfg.Lease,
+		Dir: filepath.Join(cfg.State, "ledger"), Credentials: cfg.Credentials, Peers: cfg.Peers, Zones: cfg.Zones, Bind: cfg.Bind, Scheduler: cfg.Scheduler, Lease: cfg.Lease,
 		Backups: o.backups, BackupURL: cfg.Backups.URL,
 	})
 	if err != nil {

@@ -1,13 +1,13 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"time"
 )
 
 // The ledger's replicas can't tell that they have all gone back together, and one cluster's volumes may be
-// out of reach. So a few machines in each zone hold a floor for the ledger itself (rule 17).
+// out of reach. So other places hold a floor for the ledger itself (rule 17). Package place counts them.
 
 // LedgerFloor is a revision that the ledger once reached. The zero value refutes nothing.
 type LedgerFloor struct {
@@ -15,6 +15,11 @@ type LedgerFloor struct {
 	// Start is the last before Revision. An old copy that runs on reaches the same revisions under another.
 	Start    string `json:"start"`
 	Revision int64  `json:"revision"`
+}
+
+// Compare orders floors by revision.
+func (f LedgerFloor) Compare(other LedgerFloor) int {
+	return cmp.Or(cmp.Compare(f.Revision, other.Revision), cmp.Compare(f.Start, other.Start))
 }
 
 // Encode returns the floor's object in the backup store.
@@ -75,107 +80,19 @@ func (f LedgerFloor) Raise(h LedgerHistory) LedgerFloor {
 	return h.Floor()
 }
 
-const (
-	// machinesToBelieve is how many must agree, since any one can be wrong.
-	machinesToBelieve = 2
-	// ZonesPatience is how long a ledger that has started waits for most zones. Half of them may be gone for good.
-	ZonesPatience = 30 * time.Second
-)
-
-// Holder is a machine that holds the ledger's floor. Floor is nil until it has answered.
-type Holder struct {
-	Zone  Zone
-	Floor *LedgerFloor
-}
-
-// LedgerStanding is what the machines' floors say of the ledger. The zero value permits nothing.
-type LedgerStanding struct {
-	// Old is why the ledger must stop, and Reached a revision that two machines say it has lost.
-	Old     string
-	Reached int64
-	// Confirmed lets it begin a generation and release a mirror.
-	Confirmed bool
-}
-
-// Judge weighs the holders' floors. One zone's word does not confirm at once: it may have been away
-// for all that was lost, and the others may only be slow to start.
-func (h LedgerHistory) Judge(holders []Holder, waited time.Duration) LedgerStanding {
-	var against []LedgerFloor
-	all, agree, agreeing := map[Zone]int{}, map[Zone]int{}, 0
-	for _, holder := range holders {
-		switch all[holder.Zone]++; {
-		case holder.Floor == nil:
-		case h.Lacks(*holder.Floor) != "":
-			against = append(against, *holder.Floor)
-		default:
-			agree[holder.Zone]++
-			agreeing++
-		}
-	}
-	if len(against) >= machinesToBelieve {
-		return LedgerStanding{Old: h.Lacks(against[0]), Reached: min(against[0].Revision, against[1].Revision)}
-	}
-	zones := 0
-	for zone, n := range agree {
-		if 2*n >= all[zone] {
-			zones++
-		}
-	}
-	most := len(all) == 0 || zones >= Majority(len(all)) || waited >= ZonesPatience
-	return LedgerStanding{Confirmed: most && agreeing >= min(len(holders), machinesToBelieve)}
-}
-
-// Reached returns the highest revision beyond the history that two of the machines' floors show, or zero.
-func (h LedgerHistory) Reached(floors []LedgerFloor) int64 {
-	var revisions []int64
-	for _, f := range floors {
-		if h.Lacks(f) != "" {
-			revisions = append(revisions, f.Revision)
-		}
-	}
-	if len(revisions) < machinesToBelieve {
+// Shared returns the last revision of the history that a floor is known to be from or after. It is zero for a floor
+// of another history, and for one that is too old to be told from such.
+func (h LedgerHistory) Shared(f LedgerFloor) int64 {
+	revision := min(f.Revision, h.Revision)
+	if f.Fleet != h.Fleet || f.Start == "" || f.Start != h.startOf(revision) {
 		return 0
 	}
-	slices.Sort(revisions)
-	return revisions[len(revisions)-machinesToBelieve]
+	return revision
 }
 
-// JudgeStored weighs the floors in the backup store, which can't confirm. One is enough to stop the
-// ledger: a replica wrote it, with a checksum.
-func (h LedgerHistory) JudgeStored(floors []LedgerFloor) (standing LedgerStanding) {
-	for _, f := range floors {
-		if why := h.Lacks(f); why != "" && f.Revision > standing.Reached {
-			standing = LedgerStanding{Old: why, Reached: f.Revision}
-		}
-	}
-	return standing
-}
-
-// Told is what became of the last call to a holder: the revision that it was sent, and the floor that it then had.
-type Told struct{ Sent, Holds int64 }
-
-// HeldThrough returns the last revision that two of the holders remember, or that all have at least been
-// sent: machines that don't answer must not stop every recovery.
-func HeldThrough(holders []Told, revision int64) int64 {
-	sent, holds := revision, make([]int64, len(holders))
-	for i, h := range holders {
-		sent, holds[i] = min(sent, h.Sent), min(h.Holds, h.Sent)
-	}
-	if len(holds) < machinesToBelieve {
-		return sent
-	}
-	slices.Sort(holds)
-	return max(sent, holds[len(holds)-machinesToBelieve])
-}
-
-// NeedsHeldFloor reports whether a change of the record could lose a write if the ledger forgot it.
+// NeedsHeldFloor reports whether a change of the record is a decision: one that could lose a write if the ledger forgot it.
 func (c Cluster) NeedsHeldFloor(before Cluster) bool {
-	return c.Opened != before.Opened || c.NeedsConfirmedLedger(before)
-}
-
-// NeedsConfirmedLedger reports whether a change of the record could lose a write if the ledger were an old copy.
-func (c Cluster) NeedsConfirmedLedger(before Cluster) bool {
-	return c.Generation != before.Generation || slices.ContainsFunc(c.Mirrors, func(m Mirror) bool {
+	return c.Opened != before.Opened || c.Generation != before.Generation || slices.ContainsFunc(c.Mirrors, func(m Mirror) bool {
 		was := before.Mirror(m.ID)
 		return m.State == Released && (was == nil || was.State != Released)
 	})

@@ -20,10 +20,7 @@ type ledger struct {
 	// It is ended from when it is lost or found to be old, until it is rebuilt.
 	ended    bool
 	rebuilds int
-	// starts are its replicas'. It is unconfirmed from when it goes back until enough machines have answered.
-	starts      []fleet.LedgerStart
-	unconfirmed bool
-	restarted   time.Duration
+	placing
 	// forgotten is set once a deletion has removed the record.
 	forgotten   bool
 	forgottenAt time.Duration

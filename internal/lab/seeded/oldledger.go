@@ -14,6 +14,10 @@ var oldLedgers = []fault{
 	{"ledger goes back out of the machines' reach", once(func(w *world, leader *process) {
 		reviveMajority(w, leader, func(map[*machine][]*kept) {
 			stale := w.chance(0.5) // those that missed the lost writes may be in reach
+			if w.chance(0.8) {
+				w.storeDown++
+				w.lasting("the store's outage", func() { w.storeDown-- })
+			}
 			ledger, machines := []host{ledgerHost}, hostsOf(filter(w.machines, func(m *machine) bool { return !stale || m.Zone != leader.machine.Zone }))
 			w.lasting("the ledger's partition", all(w.net.cut(ledger, machines), w.net.cut(machines, ledger)))
 		})
@@ -68,6 +72,8 @@ var oldLedgers = []fault{
 		})
 	})},
 	{"old majority returns to keepers that lost only the seals", once(undoSeals)},
+	{"ledger goes back to before what no place heard", once(missUnheard)},
+	{"ledger goes back among places that change", once(tryPlaces)},
 	{lateDeleteBlow, once(lateDelete)},
 }
 
@@ -136,6 +142,26 @@ func missRelease(w *world, leader *process) {
 			w.putBack(was)
 		}
 		resume()
+	})
+}
+
+// missUnheard gives the ledger cause for a release or a recovery while it reaches no place, and then has it forget all since.
+func missUnheard(w *world, leader *process) {
+	was := w.watchLedger()
+	ledger, machines := []host{ledgerHost}, hostsOf(w.machines)
+	w.storeDown++
+	mend := w.lasting("the ledger's partition", all(w.net.cut(ledger, machines), w.net.cut(machines, ledger), func() { w.storeDown-- }))
+	if keeper := w.machine(pick(w, was.Record.InForce(was.Record.Generation)).Keeper); keeper != nil && w.chance(0.5) {
+		w.lasting("the keeper's pause", w.pause(keeper.agent))
+	} else {
+		old := w.withFollowers(leader)
+		w.lasting("the partition", w.sever(old, w.disksOn(old)))
+	}
+	w.after(nil, 5*time.Second, func() {
+		if w.calm == 0 && !w.truth.forgetful && int(was.Version) < w.ledger.version {
+			w.putBack(was)
+		}
+		mend()
 	})
 }
 

@@ -382,7 +382,7 @@ func (o *operator) decide(p *pass) {
 			w.forget(p.version)
 		}
 		if d.Record != nil {
-			if !o.hasLedger() || !w.ledger.admits(*d.Record) || !w.swap(p.version, *d.Record, string(o.id)) {
+			if !o.hasLedger() || !w.holdsFloorFor(p.version, *d.Record) || !w.swap(p.version, *d.Record, string(o.id)) {
 				o.wake(4 * soon)
 				return
 			}

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,13 +59,28 @@ func TestStateIsMigratedAndKnowsItsOwner(t *testing.T) {
 	load("another")
 	other := load("another") // a second restart forgets nothing
 	require.FileExists(t, path+".damaged")
-	_, err := other.raise(t.Context(), fleet.LedgerHistory{})
-	require.Equal(t, fleet.Unchecked, fleet.ReasonOf(err), "a lost floor must not vouch for a ledger")
-	other.firstAsked = time.Now().Add(-fleet.ZonesPatience)
-	_, err = other.raise(t.Context(), fleet.LedgerHistory{})
+	floor, err := other.raise(t.Context(), fleet.LedgerHistory{})
 	require.NoError(t, err)
+	require.Zero(t, floor, "a lost floor must not vouch for a ledger")
 	require.False(t, load("another").lost)
 
 	require.NoError(t, os.WriteFile(path, []byte(`{"version": 3, "value": 5}`), 0o600))
 	require.ErrorContains(t, new(ledgerFloor).load(path, "m"), "format 3")
+}
+
+func TestAFloorThatWasNotSavedIsNotReported(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "agent")
+	require.NoError(t, os.Mkdir(dir, 0o700))
+	var f ledgerFloor
+	require.NoError(t, f.load(filepath.Join(dir, "ledger.json"), "m"))
+	raiseTo := func(revision int64) int64 {
+		floor, err := f.raise(t.Context(), fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: "s", Revision: 1}}, Revision: revision})
+		require.NoError(t, err)
+		return floor.Revision
+	}
+	require.EqualValues(t, 5, raiseTo(5))
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	require.EqualValues(t, 5, raiseTo(6))
+	require.NoError(t, os.Rename(dir+".away", dir))
+	require.EqualValues(t, 6, raiseTo(6))
 }

@@ -38,7 +38,7 @@ type MachineView struct {
 
 // Absence says why some parts of the fleet do no work.
 type Absence struct {
-	// Kind is operator, scheduler or machine.
+	// Kind is operator, scheduler, machine or ledger.
 	Kind  string   `json:"kind"`
 	Names []string `json:"names,omitempty"`
 	Cause string   `json:"cause"`

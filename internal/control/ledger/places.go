@@ -1,0 +1,190 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
+	"requorum/internal/core/scheduling"
+)
+
+const (
+	placesKey = "places"
+	// holdersKey is where 9e8158b listed the machines that hold the floor. They are the places until there are any.
+	holdersKey = "holders"
+	// The places are chosen again after chooseEvery, and choosePerMachine for each machine that the scheduler had to list.
+	chooseEvery, choosePerMachine = time.Second, 15 * time.Millisecond
+)
+
+// places is the ledger's record of them. It has the machines' addresses, since the scheduler may be down.
+type places struct {
+	place.Record
+	Agents map[fleet.MachineID]string `json:"agents"`
+}
+
+// placesOf decodes what was read under placesKey and holdersKey.
+func (s *Store) placesOf(recorded, earlier []*mvccpb.KeyValue) (places, error) {
+	if len(recorded) > 0 {
+		p, err := valueOf[places](recorded[0])
+		p.Since = recorded[0].ModRevision
+		return p, err
+	}
+	listed, _, err := firstOf[map[fleet.MachineID]struct {
+		Zone  fleet.Zone `json:"zone"`
+		Agent string     `json:"agent"`
+	}](s, earlier)
+	p, site := places{Agents: map[fleet.MachineID]string{}}, place.Site{Store: s.surveyor.Backups != nil}
+	for id, m := range listed {
+		p.Agents[id] = m.Agent
+		site.Machines = append(site.Machines, scheduling.Machine{ID: id, Zone: m.Zone, Rack: fleet.Rack(id), Agent: m.Agent, Ready: true})
+	}
+	p.Now = site.Ideal(nil)
+	return p, err
+}
+
+// Wait says why a ledger that has its quorum does not go on (rule 17).
+type Wait struct {
+	// Places are those that don't answer, or have lost their floors.
+	Places []place.Name `json:"places"`
+	// Starting is set if it answers nothing until all but one of them have been read. Otherwise it makes
+	// no decision until it has two places again.
+	Starting bool `json:"starting,omitempty"`
+}
+
+// String completes a sentence about the ledger or a replica.
+func (w Wait) String() string {
+	names := make([]string, len(w.Places))
+	for i, name := range w.Places {
+		names[i] = string(name)
+	}
+	if w.Starting {
+		return fmt.Sprintf("answers nothing until it has read its floor from all but one of these places, to show that it is no old copy: %s", strings.Join(names, ", "))
+	}
+	return fmt.Sprintf("begins no recovery until two places can hold its floor, and waits for: %s", strings.Join(names, ", "))
+}
+
+// Waits returns the places that this replica waits for. It is nil if there are none, or if what it lacks is a quorum.
+func (s *Store) Waits() *Wait { return s.replica.waiting() }
+
+func (r *replica) waiting() *Wait {
+	if server, err := r.serving(); err != nil || server.Leader() == 0 {
+		return nil
+	}
+	return r.waits.Load()
+}
+
+// chooseFirst gives a ledger that has no places its first, if the fleet has enough by now. A copy from
+// before the first is stopped here, by the floors of those that it would choose.
+func (c *confirmation) chooseFirst(ctx context.Context, v view) error {
+	if len(v.places.Now) == 0 && c.store.surveyor.Scheduler != nil {
+		brief, cancel := context.WithTimeout(ctx, 3*c.store.holderTimeout)
+		defer cancel()
+		_, _ = c.choose(brief) // keepChoosing tries again
+	}
+	_, err := c.judge(ctx)
+	return err
+}
+
+// keepChoosing has the leader keep the places in step with the fleet.
+func (c *confirmation) keepChoosing(ctx context.Context) {
+	for wait := time.Duration(0); c.store.surveyor.Scheduler != nil && pause(ctx, wait); {
+		if wait = chooseEvery; !leads(c.server) {
+			continue
+		}
+		machines, err := c.choose(ctx)
+		if err != nil {
+			slog.Debug("the places that hold the ledger's floor were not chosen", "error", err)
+		}
+		wait += time.Duration(machines) * choosePerMachine
+	}
+}
+
+// choose takes the record one change nearer to the set that the fleet should have. It returns the number of machines.
+func (c *confirmation) choose(ctx context.Context) (int, error) {
+	s := c.store
+	machines, err := s.surveyor.Scheduler.Machines(ctx)
+	if err != nil {
+		return 0, err
+	}
+	v, err := c.read(ctx)
+	if err != nil {
+		return 0, err
+	}
+	site := place.Site{Machines: machines, Operators: s.zones, Store: s.surveyor.Backups != nil}
+	ideal := site.Ideal(v.places.Now)
+	all := places{place.Record{Now: ideal, Was: v.places.Now}, agentsOf(machines, v.places.Agents)}
+	kept := map[place.Holder]bool{place.TheStore: true}
+	for _, holder := range append(all.Holders(), v.places.Holders()...) {
+		kept[holder] = true
+	}
+	c.holders.forgetAllBut(kept)
+	if v.places.Since == 0 || !ideal.Equal(v.places.Now) { // what a change relies on must have answered just now
+		var called sync.WaitGroup
+		for _, holder := range all.Holders() {
+			c.call(ctx, &called, all, holder, v.history, func() {})
+		}
+		called.Wait()
+	}
+	if err := c.change(ctx, site, all.Agents); err != nil {
+		return len(machines), err
+	}
+	return len(machines), c.change(ctx, site, all.Agents) // which ends the one that has just begun
+}
+
+// change writes the next record, if there is one. It first waits for a change that is under way to be held.
+func (c *confirmation) change(ctx context.Context, site place.Site, agents map[fleet.MachineID]string) error {
+	answering := c.holders.answering()
+	v, err := c.judge(ctx)
+	if err == nil && v.places.Was != nil {
+		err = c.store.held.await(ctx, v.places.Since)
+		answering = c.holders.floors()
+	}
+	if err != nil {
+		return err
+	}
+	record, changed := v.places.Changed(site.Wanted(v.places.Now, v.history, answering), v.history, answering)
+	if !changed {
+		record = v.places.Record
+	}
+	next := places{record, map[fleet.MachineID]string{}}
+	for _, holder := range record.Holders() {
+		if agent := agents[holder.Machine]; agent != "" {
+			next.Agents[holder.Machine] = agent
+		}
+	}
+	if len(next.Now) == 0 || !changed && v.places.Since != 0 && maps.Equal(next.Agents, v.places.Agents) {
+		return nil
+	}
+	_, err = c.swap(ctx, placesKey, Version(v.places.Since), next)
+	return err
+}
+
+// agentsNow returns the machines' addresses as the scheduler has them, or as they are on record if it does not answer.
+func (c *confirmation) agentsNow(ctx context.Context, recorded map[fleet.MachineID]string) map[fleet.MachineID]string {
+	if c.store.surveyor.Scheduler == nil {
+		return recorded
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.store.holderTimeout)
+	defer cancel()
+	machines, _ := c.store.surveyor.Scheduler.Machines(ctx)
+	return agentsOf(machines, recorded)
+}
+
+func agentsOf(machines []scheduling.Machine, recorded map[fleet.MachineID]string) map[fleet.MachineID]string {
+	agents := map[fleet.MachineID]string{}
+	maps.Copy(agents, recorded)
+	for _, m := range machines {
+		if m.Agent != "" {
+			agents[m.ID] = m.Agent
+		}
+	}
+	return agents
+}

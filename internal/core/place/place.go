@@ -1,0 +1,214 @@
+// Package place says when the ledger's floor is safe, and when a ledger that has started is no old copy (rule 17).
+//
+// A place is a part of the site that fails by itself: usually a zone, or the backup store. A decision takes effect once
+// two places have a floor from after it, and a ledger that starts reads all places but one. So the two always meet.
+package place
+
+import (
+	"maps"
+	"slices"
+
+	"requorum/internal/core/fleet"
+)
+
+const (
+	// toHold is how many places must have a decision.
+	toHold = 2
+	// fewest is the size of the smallest set. With fewer, the loss of one place would stop every decision.
+	fewest = toHold + 1
+)
+
+// Name is a place's, as a person reads it.
+type Name string
+
+// Store is the backup store's name as a place.
+const Store Name = "the backup store"
+
+// Holder keeps a floor of the ledger. One of its fields is set.
+type Holder struct {
+	Machine  fleet.MachineID  `json:"machine,omitzero"`
+	Operator fleet.OperatorID `json:"operator,omitzero"`
+	Store    bool             `json:"store,omitzero"`
+}
+
+// TheStore is the only holder of its place.
+var TheStore = Holder{Store: true}
+
+// Floors has the last reply of each holder that has given one.
+type Floors map[Holder]fleet.LedgerFloor
+
+// Set has each place's holders.
+type Set map[Name][]Holder
+
+// Equal reports whether both have the same holders in the same places.
+func (s Set) Equal(other Set) bool { return maps.EqualFunc(s, other, slices.Equal) }
+
+// Has reports whether the holder is in any place.
+func (s Set) Has(holder Holder) bool {
+	for _, holders := range s {
+		if slices.Contains(holders, holder) {
+			return true
+		}
+	}
+	return false
+}
+
+// half is how many of a place's holders must have a floor for the place to have it.
+func half(holders []Holder) int { return (len(holders) + 1) / 2 }
+
+// through returns the last revision that a place has.
+func through(holders []Holder, h fleet.LedgerHistory, floors Floors) int64 {
+	revisions := make([]int64, len(holders))
+	for i, holder := range holders {
+		revisions[i] = h.Shared(floors[holder])
+	}
+	return nthHighest(revisions, half(holders))
+}
+
+// held returns the last revision that enough places have.
+func (s Set) held(h fleet.LedgerHistory, floors Floors) int64 {
+	var revisions []int64
+	for _, holders := range s {
+		revisions = append(revisions, through(holders, h, floors))
+	}
+	return nthHighest(revisions, toHold)
+}
+
+func nthHighest(revisions []int64, n int) int64 {
+	if n < 1 || n > len(revisions) {
+		return 0
+	}
+	slices.Sort(revisions)
+	return revisions[len(revisions)-n]
+}
+
+// unread returns the places that may have a decision which the history lacks: those in which half the holders have
+// not vouched for it. A holder with no floor does not vouch, since each had one when it was named and so has lost it.
+func (s Set) unread(h fleet.LedgerHistory, floors Floors) (names []Name) {
+	for name, holders := range s {
+		doubtful := 0
+		for _, holder := range holders {
+			if f := floors[holder]; h.Shared(f) == 0 || h.Lacks(f) != "" {
+				doubtful++
+			}
+		}
+		if doubtful >= half(holders) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Record is the places as the ledger has them. Until a fleet has three it has none, and nothing waits.
+type Record struct {
+	Now Set `json:"now"`
+	// Was is the set before, until that has held the change. Otherwise a copy from before the change
+	// would ask only places that know of nothing after it.
+	Was Set `json:"was,omitzero"`
+	// Since is the revision at which the record was written.
+	Since int64 `json:"-"`
+}
+
+// Holders returns those of both sets. One that is in both comes twice.
+func (r Record) Holders() (all []Holder) {
+	for _, s := range []Set{r.Now, r.Was} {
+		for _, name := range slices.Sorted(maps.Keys(s)) {
+			all = append(all, s[name]...)
+		}
+	}
+	return all
+}
+
+// HasSpare reports whether any one place can be lost with no need of the store.
+func (r Record) HasSpare() bool { return len(r.Now) > fewest }
+
+// Held returns the revision through which decisions may take effect. The record must have been read with the history.
+func (r Record) Held(h fleet.LedgerHistory, floors Floors) int64 {
+	if len(r.Now) == 0 {
+		return h.Revision
+	}
+	if before := r.Was.held(h, floors); r.Was != nil && before < r.Since {
+		return before
+	}
+	return r.Now.held(h, floors)
+}
+
+// Unread returns the places that a ledger which has started still waits for. With none it is confirmed. The history must
+// have been read after the floors. Both sets count, since a change may have been lost and the old set have gone on.
+func (r Record) Unread(h fleet.LedgerHistory, floors Floors) (names []Name) {
+	for _, s := range []Set{r.Now, r.Was} {
+		if unread := s.unread(h, floors); len(unread) >= toHold {
+			names = append(names, unread...)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// Away returns the places that a decision would wait for, given the floors of the holders that still answer.
+func (r Record) Away(h fleet.LedgerHistory, answering Floors) (names []Name) {
+	for _, s := range []Set{r.Now, r.Was} {
+		if s.held(h, answering) > 0 {
+			continue
+		}
+		for name, holders := range s {
+			if through(holders, h, answering) == 0 {
+				names = append(names, name)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// Thin reports whether one more place that falls silent would stop decisions, or one has already.
+func (r Record) Thin(h fleet.LedgerHistory, answering Floors) bool {
+	left := 0
+	for _, holders := range r.Now {
+		if through(holders, h, answering) > 0 {
+			left++
+		}
+	}
+	return len(r.Now) > 0 && left <= toHold
+}
+
+// Changed returns the record that is to replace this one on the way to the wanted set, or false if there is none yet.
+// One change ends before the next begins, and none begins that either set is too silent to hold.
+func (r Record) Changed(wanted Set, h fleet.LedgerHistory, answering Floors) (Record, bool) {
+	if r.Was != nil {
+		return Record{Now: r.Now}, r.Was.held(h, answering) >= r.Since
+	}
+	next := Record{Now: wanted, Was: r.Now}
+	return next, len(wanted) >= fewest && !wanted.Equal(r.Now) && len(next.Away(h, answering)) == 0
+}
+
+// Stored returns the store's reply, given the floors that were read there: one that the history lacks, or else the highest
+// if they are all that it has. One that is damaged is zero, and may have been the highest.
+func Stored(h fleet.LedgerHistory, found []fleet.LedgerFloor, whole bool) fleet.LedgerFloor {
+	lacked := slices.DeleteFunc(slices.Clone(found), func(f fleet.LedgerFloor) bool { return h.Lacks(f) == "" })
+	switch {
+	case len(lacked) > 0:
+		return slices.MaxFunc(lacked, fleet.LedgerFloor.Compare)
+	case !whole || len(found) == 0 || slices.Contains(found, fleet.LedgerFloor{}):
+		return fleet.LedgerFloor{}
+	}
+	return slices.MaxFunc(found, fleet.LedgerFloor.Compare)
+}
+
+// Refute returns why the floors show the history to be an old copy, and a revision that it has lost. That takes two holders,
+// since any one can be wrong, or the store, whose floors have checksums. The history must have been read after them.
+func Refute(h fleet.LedgerHistory, floors Floors) (why string, reached int64) {
+	var against []fleet.LedgerFloor
+	for holder, f := range floors {
+		if holder != TheStore && h.Lacks(f) != "" {
+			against = append(against, f)
+		}
+	}
+	if len(against) >= 2 {
+		slices.SortFunc(against, fleet.LedgerFloor.Compare)
+		second := against[len(against)-2]
+		return "two machines say that " + h.Lacks(second), second.Revision
+	}
+	if stored := floors[TheStore]; h.Lacks(stored) != "" {
+		return "the backup store says that " + h.Lacks(stored), stored.Revision
+	}
+	return "", 0
+}

@@ -19,12 +19,81 @@ type tenantLeases struct {
 	unupgraded fleet.VolumeID
 }
 
+// leaseBlows are aimed blows. In each, the tenant asks for ever longer leases while a majority is hidden and given up.
+var leaseBlows = []fault{
+	{"longer leases while a majority is given up", once(func(w *world, leader *process) {
+		w.askForLongerLeases()
+		w.hideMajority(leader)
+	})},
+	{"longer leases while the ledger is lost", once(func(w *world, leader *process) {
+		w.watchLedger()
+		w.askForLongerLeases()
+		w.after(nil, w.between(0, 5*time.Second), func() {
+			if w.calm == 0 && !leader.dead {
+				if w.hideMajority(leader); w.chance(0.3) {
+					w.storeDown++
+					w.lasting("the store's outage", func() { w.storeDown-- })
+				}
+				loseLedger(w, aim{})
+			}
+		})
+	})},
+	{"longer leases from a member that is not upgraded", once(func(w *world, leader *process) {
+		w.tenantLeases.unupgraded = leader.disk.id
+		w.edit(func(c *fleet.Cluster) { c.LeaseBound = fleet.LeaseBound{} })
+		w.askForLongerLeases()
+		w.after(nil, w.between(5*time.Second, 15*time.Second), func() {
+			if w.calm == 0 && !leader.dead {
+				w.hideMajority(leader)
+			}
+		})
+	})},
+}
+
+func (w *world) askForLongerLeases() {
+	ttl := w.mix.tenantLease
+	w.every(nil, time.Second, func() {
+		if p := pick(w, w.processes); p != nil && w.calm == 0 {
+			ttl += 2 * time.Minute
+			asked := ttl
+			w.after(p.actor, w.latency(), func() { p.grant(asked) })
+		}
+	})
+}
+
 // leaseBound is what the member reports.
 func (p *process) leaseBound() time.Duration {
 	if p.disk.id == p.w.tenantLeases.unupgraded {
 		return 0
 	}
 	return fleet.LeaseBound{}.Covering(max(p.w.mix.tenantLease, p.state.longestLease)).Longest
+}
+
+// grant is a client's request for a lease that is longer than any before.
+func (p *process) grant(ttl time.Duration) {
+	w, asked := p.w, p.w.now
+	if !p.gateOpen() || p.leaseBound() != 0 && !w.raiseLeaseBound(p.id, ttl) {
+		return
+	}
+	round := p.gate.Begin()
+	p.propose(payload{lease: ttl, done: func(*entry) {
+		p.succeed(round)
+		p.pass(round, func() {
+			w.count("longer lease granted")
+			w.tenantLeases.longestGranted = max(w.tenantLeases.longestGranted, ttl)
+			w.truth.lastAsked[p.id.Generation()] = max(w.truth.lastAsked[p.id.Generation()], asked)
+		})
+	}})
+}
+
+// raiseLeaseBound is an operator's part. It is reached even from behind a partition, which may have ended for a moment.
+func (w *world) raiseLeaseBound(of fleet.Identity, ttl time.Duration) bool {
+	next := w.ledger.record.Clone()
+	if w.ledger.down > 0 || w.ledger.ended || w.storeDown > 0 || next.RaiseLeaseBound(of, ttl) != nil {
+		return false
+	}
+	w.tenantLeases.storedBound = max(w.tenantLeases.storedBound, next.LeaseBound.Longest)
+	return w.swap(w.ledger.version, next, "an operator")
 }
 
 // revokeOrder is the person's --revoke-leases, which they give only where the plan asks for it.

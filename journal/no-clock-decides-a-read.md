@@ -37,3 +37,7 @@ stream now reads 1 MiB ahead and notes when each request arrived. That gave 3,51
 - **Raft's own transfer would do as it is.** A leader with syncs of 0.7 s kept its place in 2 of 600 seeds. Raft gave the transfer up after an election
   time-out and took proposals again, while its `MsgTimeoutNow` was still queued behind a sync. The heir then campaigned without the newest entries. The member now holds
   proposals for the whole hand-over, which also keeps them from being dropped.
+- **An option could make the quicker round safe.** `--fixed-volumes` rested on a person's word about every disk in the fleet, and a false word gave stale reads. No real
+  platform set it. It is gone with the ReadIndex round, and cae8043 is the last commit that has them. Those who set it lose the 31 points of reads between the two columns above.
+- **One test could make every call at once.** The test of a detached majority passed with the ReadIndex round, since the first call that wrote anything ended the members before
+  the others were answered. With a majority for each kind of call, 29 of 32 reads were answered under that round, and none is now.

@@ -56,7 +56,6 @@ running when the agent stops, and the next agent takes them over.`,
 	f.StringSliceVar(&c.ReportTo, "report-to", nil, "where reports go (default: --operators)")
 	f.DurationVar(&c.ArchiveEvery, "archive-every", 7*time.Second, "how often each cluster's new entries go to the backup store; 0 for never")
 	f.StringVar(&c.BackupURL, "backup-url", "", "the backup store: a directory, or a file:// or s3:// URL")
-	f.BoolVar(&c.FixedVolumes, "fixed-volumes", false, "no volume can be taken from a live machine anywhere in the fleet, as with local disks: reads then need no sync")
 	for _, name := range []string{"machine-dir", "credentials", "listen", "operators"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}

@@ -53,8 +53,6 @@ type Config struct {
 	ArchiveEvery time.Duration
 	// Binary is the program that members run.
 	Binary string
-	// FixedVolumes is as in member.Config.
-	FixedVolumes bool
 	// afterStep, if set, is called between the steps of a seal, rewrite or start. Tests die there.
 	afterStep func(step string)
 }

@@ -78,7 +78,7 @@ func (a *agent) start(s *slot, permit message.Permit) (*process, error) {
 	m = Started(m, permit, noted)
 	config := member.Config{
 		Volume: s.dir, Identity: permit.Identity, Starts: m.Starts, Address: v.address, Stable: v.stable,
-		Machine: a.machine, Tuning: permit.Tuning.Fresh(), FixedVolumes: a.FixedVolumes, Promises: a.promisePath(s.id),
+		Machine: a.machine, Tuning: permit.Tuning.Fresh(), Promises: a.promisePath(s.id),
 	}
 	if config.Credentials, err = a.memberCredentials(a.life, s.id, false); err == nil {
 		if err = etcddir.Flush(volume.DataDir(s.dir)); err == nil {

@@ -1,12 +1,10 @@
 package etcdhooks
 
 import (
-	"context"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/pkg/v3/wait"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/read"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3"
 )
@@ -30,9 +28,4 @@ func Proposers(s *etcdserver.EtcdServer) wait.Wait { return *field[wait.Wait](s,
 // SendsSnapshot reports whether the server is sending a snapshot, or has only just done so. It may be used at any time.
 func SendsSnapshot(s *etcdserver.EtcdServer) bool {
 	return field[atomic.Int64](s, "inflightSnapshots").Load() != 0
-}
-
-// ReadIndex returns when the server has applied all that its leader had committed. It may be used at any time after Start.
-func ReadIndex(ctx context.Context, s *etcdserver.EtcdServer) error {
-	return (*field[*read.Read](s, "read")).LinearizableReadNotify(ctx)
 }

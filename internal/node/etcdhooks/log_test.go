@@ -52,7 +52,6 @@ func TestNothingCountsUntilItsSaveHasReturned(t *testing.T) {
 	require.NoError(t, <-done)
 	last, _ = MemoryLog(s).LastIndex()
 	require.GreaterOrEqual(t, last, entry.GetIndex())
-	require.NoError(t, ReadIndex(t.Context(), s))
 	require.False(t, SendsSnapshot(s))
 	require.False(t, Proposers(s).IsRegistered(request.Header.ID))
 }

@@ -45,11 +45,6 @@ var contenders = []struct {
 	{"stock", func(b *testing.B, size int) target { return stock(b, size, false) }},
 	{"stock-split", func(b *testing.B, size int) target { return stock(b, size, true) }},
 	{"gate", func(b *testing.B, size int) target { return ours(newCluster(b), size, nil) }},
-	{"gate-fixed", func(b *testing.B, size int) target {
-		c := newCluster(b)
-		c.fixedVolumes = true
-		return ours(c, size, nil)
-	}},
 }
 
 // ours is a cluster whose members report as they do to an agent. The first leads.

@@ -32,10 +32,6 @@ type Config struct {
 	// Promises is the file, off the volume, in which it notes its last promise.
 	Promises string
 	Tuning   fleet.Tuning
-	// FixedVolumes makes a read's round a ReadIndex, which needs no sync. It is off by default, since a member
-	// whose volume was taken would then give stale reads. Turn it on where no volume can leave a live machine,
-	// as on local disks. See journal/no-clock-decides-a-read.md.
-	FixedVolumes bool
 }
 
 // Args returns the arguments of the member's process, after the name of the binary.
@@ -50,7 +46,6 @@ func (c Config) Args() []string {
 		"--quota-bytes", strconv.FormatInt(c.Tuning.QuotaBytes, 10), "--compaction", c.Tuning.Compaction.String(),
 		"--request-bytes", strconv.FormatInt(c.Tuning.RequestBytes, 10), "--txn-ops", strconv.FormatInt(c.Tuning.TxnOps, 10),
 		"--watch-progress", c.Tuning.WatchProgress.String(), "--log-level", c.Tuning.LogLevel,
-		"--fixed-volumes=" + strconv.FormatBool(c.FixedVolumes),
 	}
 }
 
@@ -89,7 +84,7 @@ func (c *Config) Bind(f *pflag.FlagSet) {
 	f.StringVar((*string)(&c.Machine), "machine", "", "the machine whose agent started it")
 	f.StringVar((*string)(&c.Credentials), "credentials", "", "the directory of the member's certificate")
 	f.StringVar(&c.Promises, "promises", "", "the file, off the volume, in which to note what it has synced")
-	f.BoolVar(&c.FixedVolumes, "fixed-volumes", false, "no volume can be taken from a live machine")
+	f.Bool("fixed-volumes", false, "ignored: an agent of release 9e8158b passes it until it is restarted")
 	f.Int64Var(&c.Tuning.QuotaBytes, "quota-bytes", 0, "the most that the database may grow to (default 16 GiB)")
 	f.Int64Var(&c.Tuning.RequestBytes, "request-bytes", 0, "the largest request (default 1.5 MiB)")
 	f.Int64Var(&c.Tuning.TxnOps, "txn-ops", 0, "the most operations in a transaction (default 128)")

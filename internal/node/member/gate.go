@@ -29,8 +29,6 @@ type gated interface {
 	terms() gate.Terms
 	// commitNothing proposes an entry, and returns when this member has applied it.
 	commitNothing(context.Context) error
-	// confirm does the same, or something cheaper that shows as much.
-	confirm(context.Context) error
 }
 
 // liveGate runs a gate in a process: it holds the calls, and proposes the barriers.
@@ -242,11 +240,7 @@ func (g *liveGate) launch(overdue gate.Round) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), barrierLife)
 		defer cancel()
-		attempt := g.etcd.confirm
-		if overdue != 0 { // only a commit brings an entry of a new term, and etcd retries a ReadIndex slowly
-			attempt = g.etcd.commitNothing
-		}
-		if attempt(ctx) != nil {
+		if g.etcd.commitNothing(ctx) != nil {
 			return
 		}
 		if terms := g.applied(round); terms.Committed() {

@@ -54,8 +54,6 @@ func (e *standIn) commitNothing(ctx context.Context) error {
 	return nil
 }
 
-func (e *standIn) confirm(ctx context.Context) error { return e.commitNothing(ctx) }
-
 // withGate runs a test in virtual time, on a leased gate.
 func withGate(t *testing.T, test func(*testing.T, *liveGate, *standIn)) {
 	synctest.Test(t, func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -228,53 +229,51 @@ func TestAMemberWithoutQuorumAnswersOnlyStatus(t *testing.T) {
 	require.Zero(t, p.run().status().Leader, "even after a boot with no quorum")
 }
 
-// Stock etcd answers these reads with the old value for as long as nobody writes.
-func TestADetachedMajorityThatWakesRefusesEverything(t *testing.T) {
+// A majority whose volumes were taken away still exchanges heartbeats, so stock etcd would answer its reads for as long as nobody
+// writes. Its first write ends it, and would hide a wrong answer to any other call. So each kind has a majority of its own.
+func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
 	t.Parallel()
-	c, members := whole(t)
-	zombies := members[:2]
-	lease := int64(c.tenantLease(members[0].client(), 600))
-	revision := c.put(members[0].client(), "k", "old")
-	var reads, writes []calls
-	for _, p := range zombies {
-		conn := p.dial(c.tenant)
-		watch, err := pb.NewWatchClient(conn).Watch(c.context())
-		require.NoError(t, err)
-		require.NoError(t, ask(watch, watchKey))
-		alive, err := pb.NewLeaseClient(conn).LeaseKeepAlive(c.context())
-		require.NoError(t, err)
-		require.NoError(t, ask(alive, &pb.LeaseKeepAliveRequest{ID: lease}))
-		progress := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
-		reads = append(reads, p.reads(conn, lease), calls{
-			"open watch":      func(context.Context) error { return ask(watch, progress) },
-			"open keep alive": func(context.Context) error { return ask(alive, &pb.LeaseKeepAliveRequest{ID: lease}) },
+	kinds := func(p *process, conn *grpc.ClientConn, lease int64) calls {
+		all := p.reads(conn, lease)
+		for name, write := range p.writes(conn, lease) {
+			all["write: "+name] = write
+		}
+		return all
+	}
+	names := slices.Sorted(maps.Keys(kinds(nil, nil, 0)))
+	for _, name := range append(names, "open watch", "open keep alive") {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			members := c.form(2)
+			serve(time.Hour, members...)
+			p := members[0]
+			conn, lease := p.dial(c.tenant), int64(c.tenantLease(p.client(), 600))
+			call := kinds(p, conn, lease)[name]
+			switch name {
+			case "open watch":
+				watch, err := pb.NewWatchClient(conn).Watch(c.context())
+				require.NoError(t, err)
+				require.NoError(t, ask(watch, watchKey))
+				progress := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+				call = func(context.Context) error { return ask(watch, progress) }
+			case "open keep alive":
+				alive, err := pb.NewLeaseClient(conn).LeaseKeepAlive(c.context())
+				require.NoError(t, err)
+				call = func(context.Context) error { return ask(alive, &pb.LeaseKeepAliveRequest{ID: lease}) }
+				require.NoError(t, call(c.context()))
+			}
+			// With nothing left to write, they have no reason of their own to notice the cut.
+			revision := c.put(p.client(), "unwatched", "v")
+			for _, p := range members {
+				p.await(func(s message.MemberState) bool { return s.Floor.Revision >= fleet.Revision(revision) })
+			}
+			for _, p := range members {
+				require.NoError(t, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+			}
+			c.refuses(calls{name: call})
 		})
-		writes = append(writes, p.writes(conn, lease))
 	}
-	// With nothing left to write, they have no reason of their own to notice the cut.
-	for _, p := range zombies {
-		p.await(func(s message.MemberState) bool { return s.Floor.Revision >= fleet.Revision(revision) })
-	}
-	time.Sleep(BatchInterval + time.Second)
-	members[2].kill()
-	for _, p := range zombies {
-		p.signal(syscall.SIGSTOP)
-	}
-	for _, p := range zombies {
-		require.NoError(t, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
-	}
-	next := c.recover(zombies...)
-	next[0].run().join(next[1].run())
-	serve(time.Hour, next...)
-	require.Equal(t, "old", c.get(next[1].client(), "k"))
-	c.put(next[0].client(), "k", "new")
-
-	for _, p := range zombies {
-		p.signal(syscall.SIGCONT)
-	}
-	c.refuses(reads...)
-	c.refuses(writes...)
-	require.Equal(t, "new", c.get(next[1].client(), "k"))
 }
 
 // The new leader's heartbeat tells the old process to commit as far as its successor has got, and

@@ -154,7 +154,7 @@ func open(c Config) (*member, error) {
 	}
 	m := &member{
 		Config: c, creds: creds, lock: lock, logDir: logDir, notes: notes,
-		peers: rpc.NewClient(creds, pki.Member), node: &node{fixedVolumes: c.FixedVolumes, barredByNotes: notes.barred()}, booted: make(chan struct{}),
+		peers: rpc.NewClient(creds, pki.Member), node: &node{barredByNotes: notes.barred()}, booted: make(chan struct{}),
 		keepers: rpc.NewLinkClient(creds, pki.Agent),
 	}
 	m.manifest.Store(&manifest)

@@ -33,18 +33,15 @@ type node struct {
 	orphans orphans.Leases
 	bound   leaseBound
 	// voter stays false until the server is set, so the gate asks nothing else before then.
-	voter  atomic.Bool
-	voters atomic.Int64
+	voter atomic.Bool
 	// full is set while it is the only voter and a mirror is full.
 	full atomic.Bool
 	// compared is set once the comparison after its start has ended.
 	compared atomic.Bool
 	// markDue asks the applier for a snapshot mark in the log.
-	markDue atomic.Bool
-	// fixedVolumes is as in Config.
-	fixedVolumes bool
-	raftTerm     termReader
-	port         raftPort
+	markDue  atomic.Bool
+	raftTerm termReader
+	port     raftPort
 	// barredByNotes is set if release 2d3517c barred this member.
 	barredByNotes bool
 	// disputed is the generation that an operator has said is in dispute.
@@ -116,17 +113,6 @@ func (r *termReader) read() uint64 {
 		r.term = raftStatus().GetTerm()
 	}
 	return r.term
-}
-
-// confirm is the quickest round that shows a majority not to be sealed. A lone voter would count itself
-// toward a ReadIndex with no message, and so with no question to its mirror.
-func (n *node) confirm(ctx context.Context) error {
-	if n.fixedVolumes && n.voters.Load() > 1 {
-		if err := etcdhooks.ReadIndex(ctx, n.EtcdServer); err != nil || len(n.membership().Voters()) > 1 {
-			return err
-		}
-	}
-	return n.commitNothing(ctx)
 }
 
 // membership is the one that this member has applied.

@@ -45,7 +45,6 @@ func TestFewPasswordsAreHashedAtOnceAndNoneTwice(t *testing.T) {
 func TestLoginsShareTheirRounds(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	c.fixedVolumes = true
 	members := c.form(2)
 	serve(time.Hour, members...)
 	client := members[0].client()

@@ -102,7 +102,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 		return true
 	}
 	held := &acks{Transporter: *transport, mirrors: mirrors, generation: n.port.generation}
-	*slot, *transport = &n.port, portSender{held, &n.port, mirrors.Ask, new(repeats)}
+	*slot, *transport = &n.port, portSender{held, &n.port, new(repeats)}
 	n.Start()
 }
 
@@ -310,19 +310,12 @@ func (p *raftPort) Campaign(ctx context.Context) error {
 // portSender drops what a frozen member would send, even if Raft queued it earlier.
 type portSender struct {
 	rafthttp.Transporter
-	port       *raftPort
-	askMirrors func()
-	repeats    *repeats
+	port    *raftPort
+	repeats *repeats
 }
 
-// Send is called by Raft's loop, between saves. A heartbeat with a context counts the leader toward a
-// ReadIndex, and its answer counts a follower, so neither may leave a member whose mirror is sealed (rule 8).
+// Send is called by Raft's loop, between saves.
 func (s portSender) Send(messages []*raftpb.Message) {
-	if slices.ContainsFunc(messages, func(m *raftpb.Message) bool {
-		return len(m.GetContext()) > 0 && (m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgHeartbeatResp)
-	}) {
-		s.askMirrors()
-	}
 	if !s.port.frozen() {
 		s.Transporter.Send(s.repeats.without(messages, time.Now()))
 	}

@@ -35,7 +35,6 @@ func (m *member) seeStanding() {
 	if members := m.node.membership(); m.isBooted() {
 		voters := members.Voters()
 		m.node.voter.Store(slices.Contains(voters, m.Identity.Member))
-		m.node.voters.Store(int64(len(voters)))
 		m.node.full.Store(message.OutOfMirror(members, m.mirrors()))
 	}
 	m.gate.Wake()

@@ -213,21 +213,15 @@ func TestALongLeaseKeepsItsTimeLeftThroughAHandOver(t *testing.T) {
 }
 
 // The old majority lives on, with nothing sealed but one mirror and the survivor.
-func TestAReadByReadIndexAsksTheMirrors(t *testing.T) {
+func TestAMajorityWithASealedMirrorAnswersNoRead(t *testing.T) {
 	for name, mirrored := range map[string]int{"the leader's": 0, "a follower's": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t)
-			c.fixedVolumes = true
 			k, members := c.newKeeper(), c.form(3)
 			serve(time.Hour, members...)
 			old, client := k.attach(members[mirrored]), members[0].client()
 			c.put(client, "k", "old")
-			before := members[0].state().Commit
-			for range 100 {
-				require.Equal(t, "old", c.get(client, "k"))
-			}
-			require.Less(t, members[0].state().Commit, before+50, "reads went through the log")
 			k.recoverHot(members[2], old)
 			c.put(members[2].client(), "k", "new")
 			c.refuses(members[0].reads(members[0].dial(c.tenant), 1), members[1].reads(members[1].dial(c.tenant), 1))

@@ -15,10 +15,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/message"
 	"requorum/internal/lab/known"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
@@ -143,42 +141,6 @@ func TestACopyVouchesForASnapshotOnlyIfItIsAlike(t *testing.T) {
 	require.NotContains(t, found.Volumes, members[2].Identity.Volume)
 	members[2].signal(syscall.SIGCONT)
 	require.Eventually(t, func() bool { _, err := vouch(); return fleet.ReasonOf(err) == fleet.Diverged }, soon, time.Millisecond)
-}
-
-// The members were told that no volume can leave a live machine, and theirs have.
-func TestADetachedMajorityWithFixedVolumesGivesNoStaleRead(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	c.fixedVolumes = true
-	members := c.form(3)
-	serve(time.Hour, members...)
-	zombies := members[:2]
-	revision := c.put(members[0].client(), "k", "old")
-	for _, p := range zombies {
-		p.await(func(s message.MemberState) bool { return s.Floor.Revision >= fleet.Revision(revision) })
-	}
-	time.Sleep(BatchInterval + time.Second)
-	members[2].kill()
-	for _, p := range zombies {
-		p.signal(syscall.SIGSTOP)
-	}
-	for _, p := range zombies {
-		require.NoError(t, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
-	}
-	next := c.recover(zombies...)
-	next[0].run().join(next[1].run())
-	serve(time.Hour, next...)
-	c.put(next[0].client(), "k", "new")
-
-	for _, p := range zombies {
-		p.signal(syscall.SIGCONT)
-	}
-	var result error
-	if zombies[0].answersWith("k", "old") {
-		result = errors.New("the replaced majority gives a stale read")
-	}
-	// An election on waking needs a write, which ends them first.
-	known.Bug{Name: "a-false-fixed-volumes", Symptom: "stale read"}.Sometimes(t, result)
 }
 
 // The test is the network, which takes the reply before the override and delivers it afterwards.

@@ -174,20 +174,6 @@ func (s *Set) Await(ctx context.Context, mark Mark) error {
 	return ctx.Err()
 }
 
-// Ask returns when each mirror has shown that it is not sealed, by taking a save that changes nothing.
-// It counts as a save: one runs at a time.
-func (s *Set) Ask() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.links) == 0 {
-		return
-	}
-	s.send(mirror.Save{Hard: s.state.Hard, After: s.state.Log.Last})
-	for s.owed(s.count) {
-		s.moved.Wait()
-	}
-}
-
 func (s *Set) send(save mirror.Save) {
 	for _, l := range s.links {
 		if l.synced == s.count {

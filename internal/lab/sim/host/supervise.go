@@ -18,7 +18,6 @@ import (
 
 	"requorum/internal/lab/sim/proc"
 	"requorum/internal/lab/sim/store"
-	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
 )
 
@@ -83,7 +82,6 @@ func (h *host) parts() []*part {
 		onNode(proc.Agent, string(m.ID), m.Addr(), append([]string{
 			"--machine-dir", string(h.Dir.Machine(m.ID)), "--listen", m.Addr(),
 			"--operators", strings.Join(h.OperatorAddrs(), ","), "--report-to", strings.Join(relays, ","),
-			"--fixed-volumes=" + fmt.Sprint(h.File.World.Volumes == fleetfile.Local),
 		}, h.AgentFlags...)...)
 	}
 	var peers, zones []string

@@ -26,8 +26,14 @@ var (
 	limit = flag.Int("breaches", 20, "stop after this many breaches")
 )
 
-// With -short, one seed in this many runs.
-const shortShare = 20
+// TestMain runs few seeds with -short, so that two cores take about half a minute.
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if testing.Short() {
+		*seeds, *healSeeds = min(*seeds, 500), min(*healSeeds, 5)
+	}
+	m.Run()
+}
 
 // tally is the sum of many runs.
 type tally struct {
@@ -76,9 +82,6 @@ func scriptOf(blow string) func(*world) {
 func runSeeds(blow string, from, n uint64) tally {
 	// Runs make garbage fast and keep almost none, so the default would collect all the time.
 	defer debug.SetGCPercent(debug.SetGCPercent(2000))
-	if testing.Short() {
-		n = max(n/shortShare, 1)
-	}
 	sum := tally{counts: map[string]int{}, breaches: map[uint64]*Breach{}}
 	var taken atomic.Uint64
 	var mu sync.Mutex

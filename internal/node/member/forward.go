@@ -55,10 +55,11 @@ func (t toLeader) RoundTrip(r *http.Request) (*http.Response, error) {
 			}
 		}
 	}()
-	if r = r.Clone(ctx); ctx.Value(onlyExtend{}) != nil {
-		r.Header.Set(earlyHeader, "true")
+	call := r.Clone(ctx)
+	if ctx.Value(onlyExtend{}) != nil {
+		call.Header.Set(earlyHeader, "true")
 	}
-	return t.RoundTripper.RoundTrip(r)
+	return t.RoundTripper.RoundTrip(call)
 }
 
 // forwardedRenewal takes effect at once. Its answer waits for the leader's backlog, however long that is:

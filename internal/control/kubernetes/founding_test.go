@@ -62,10 +62,12 @@ func (n namespace) makeServices(first int, zones ...string) {
 func (n namespace) start() error {
 	ctx, stop := context.WithCancel(n.t.Context())
 	defer stop()
+	n.client.Lock() // PrependReactor does not, and the last controller's watches may still be ending
 	n.client.PrependReactor("list", "pods", func(k8stesting.Action) (bool, runtime.Object, error) {
 		stop()
 		return true, nil, context.Canceled
 	})
+	n.client.Unlock()
 	return (&Controller{Namespace: n.name, OperatorZones: []string{"a", "b", "c"}, Dir: n.t.TempDir()}).Run(ctx, n.client)
 }
 

@@ -31,6 +31,7 @@ func runsTheDemo(t *testing.T, binary string) {
 }
 
 func TestTheReleaseArchiveRunsTheDemo(t *testing.T) {
+	t.Parallel()
 	dist := t.TempDir()
 	archive := strings.TrimSpace(must(t, exec.Command("../../scripts/release", dist, runtime.GOARCH)))
 	must(t, in(dist, "sha256sum", "--check", "SHA256SUMS"))
@@ -39,6 +40,7 @@ func TestTheReleaseArchiveRunsTheDemo(t *testing.T) {
 }
 
 func TestAnInstallFromAGitURLRunsTheDemo(t *testing.T) {
+	t.Parallel()
 	checkout, err := filepath.Abs("../..")
 	require.NoError(t, err)
 	clone, bin := t.TempDir(), t.TempDir()

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -43,11 +44,19 @@ postgresql:
   authentication: {superuser: {username: postgres}, replication: {username: replicator, password: unused}}
 `
 
+var portsTried atomic.Int32
+
+// freeAddress is for a program that listens some seconds later. Its port is below those that the kernel
+// hands out, so that no other test's server is given it meanwhile.
 func freeAddress(t *testing.T) string {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, free.Close())
-	return free.Addr().String()
+	for {
+		free, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+os.Getpid()%200*100+int(portsTried.Add(1))))
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			require.NoError(t, err)
+			require.NoError(t, free.Close())
+			return free.Addr().String()
+		}
+	}
 }
 
 // startPatroni starts a PostgreSQL primary with no replica, and returns its log and its postmaster's file.
@@ -86,6 +95,7 @@ func (u user) startPatroni(scope string) (log func() string, pidFile string) {
 }
 
 func TestNoPatroniPrimaryStopsInAHotRecoveryOrARoll(t *testing.T) {
+	t.Parallel()
 	// Whether an outage hurts depends on where it falls in Patroni's loop, so the primaries are spread over it.
 	const primaries, loop, lockLife = 12, 10 * time.Second, 30 * time.Second
 	u := up(t, zonalShop)

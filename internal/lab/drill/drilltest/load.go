@@ -8,9 +8,9 @@ import (
 
 const (
 	// Above this share of its cores, a machine has too few left for the recoveries of the fleets that it runs.
-	busyCores = 0.65
+	busyCores = 0.75
 	// Tasks wait for the disk a twentieth of the time when it keeps up, and all the time when it does not.
-	busyDisk = 0.3
+	busyDisk = 0.5
 )
 
 // load has the kernel's counters. Those that it does not offer stay zero, as on an idle machine.

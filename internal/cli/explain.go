@@ -62,6 +62,8 @@ func (g *globals) showSalvage(w io.Writer, c fleet.Cluster, certificates []fleet
 			kept = append(kept, r.Volume)
 		} else if r.Keep {
 			fmt.Fprintf(w, "%s is kept: %s.\n", r.Volume, oneLine(r.Why))
+		} else if !r.Until.IsZero() && !r.Deleting {
+			fmt.Fprintf(w, "%s stays until %s, unless its room is needed: the tenant has compacted too far to compare all of it.\n", r.Volume, timestamp(r.Until))
 		}
 	}
 	if len(kept) > 0 {
@@ -104,10 +106,12 @@ func mirrorVerdict(a message.Assessment, m message.MirrorLine) string {
 	switch {
 	case m.Keep:
 		return "kept for salvage"
+	case m.State == fleet.Discarded:
+		return "being deleted"
 	case m.Problem != nil:
 		return strings.TrimSuffix(m.Problem.Error(), ": ")
 	case m.Of.Generation() < a.Record.Opened:
-		return "kept until the cluster is whole"
+		return "kept until it is read, and the cluster is whole"
 	case m.State != fleet.InForce:
 		return "no evidence"
 	case a.Verdict == "blocked" || a.Verdict == "recover":

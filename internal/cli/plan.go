@@ -34,6 +34,8 @@ type shownPlan struct {
 	NeedsConfirmStopped bool        `json:"needsConfirmStopped,omitempty"`
 	Fence               string      `json:"fence,omitempty"`
 	Leases              *planLeases `json:"leases,omitempty"`
+	// Unread are the copies that waiting may bring back.
+	Unread []fleet.Copy `json:"unread,omitempty"`
 	// ArchivedRevision is set if restore would keep more than an override.
 	ArchivedRevision fleet.Revision `json:"archivedRevision,omitempty"`
 
@@ -118,7 +120,7 @@ func planOf(a message.Assessment, now time.Time) shownPlan {
 	p := shownPlan{
 		ID: fmt.Sprintf("%s-%d", a.Verdict, a.Summary.Generation), Cluster: a.Summary.Name, Verdict: a.Verdict,
 		GuaranteedIndex: a.GuaranteedIndex, GuaranteedRevision: a.GuaranteedRevision,
-		Conclusion: a.Conclusion, Steps: a.Steps, Block: a.Block, look: a,
+		Conclusion: a.Conclusion, Steps: a.Steps, Block: a.Block, Unread: a.Unread, look: a,
 	}
 	if a.Block != nil {
 		p.ID, p.Options = a.Block.Plan, optionsOf(a, now)
@@ -134,15 +136,7 @@ func planOf(a message.Assessment, now time.Time) shownPlan {
 
 func optionsOf(a message.Assessment, now time.Time) []planOption {
 	b := a.Block
-	wait := planOption{Name: "wait", From: "no missing volume would be enough", Keeps: "-", Loses: "-"}
-	if awaited := plan.Awaited(a); len(awaited) > 0 {
-		wait.From = fmt.Sprintf("%d of %s, once back", b.Need, firstFew(awaited, len(awaited)))
-		wait.Keeps, wait.Loses = "every acknowledged write", "nothing; it stays down until then"
-		if c := a.Record; c.Generation != c.Opened && c.Opened != 0 && c.Origin.Kind() == fleet.NewHistory {
-			// Waiting only finishes the override that began this generation.
-			wait.Keeps, wait.Loses = keeps(c.Origin.Committed.Index, c.Origin.Revision), "what the last override gave up"
-		}
-	}
+	wait := waitOption(a)
 	survivor := planOption{Name: "survivor", From: "none in reach", Keeps: "-", Loses: "-"}
 	backup := planOption{Name: "backup", From: "none", Keeps: "-", Loses: "-"}
 	if a.BackupsUnchecked {
@@ -257,7 +251,7 @@ func (g *globals) showPlan(w io.Writer, p shownPlan) {
 	case p.look.Record.Override == nil:
 		fmt.Fprintln(w)
 		fmt.Fprintln(w, p.Leases.Caution)
-		if fmt.Fprintln(w); len(plan.Awaited(p.look)) > 0 {
+		if fmt.Fprintln(w); len(plan.Awaited(p.look))+len(p.Unread) > 0 {
 			fmt.Fprintln(w, "Waiting needs no command: unless it is paused, the cluster recovers by itself when enough volumes return.")
 		}
 		if p.NeedsConfirmStopped {

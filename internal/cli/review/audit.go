@@ -105,6 +105,7 @@ func checkLineage(record fleet.Cluster, previous, c fleet.Certificate) string {
 
 func checkDecision(c fleet.Certificate) string {
 	var proved fleet.Origin
+	c.Case = evidence.AsJudged(c)
 	switch earlier := c.Case.Earlier; {
 	case c.Rules > evidence.Rules:
 		return fmt.Sprintf("it was judged by version %d of the rules, and this program has version %d: upgrade it", c.Rules, evidence.Rules)

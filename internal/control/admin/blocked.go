@@ -32,6 +32,20 @@ func groupByCause(blocked []fleet.Cluster) []api.BlockedGroup {
 	return groups
 }
 
+// awaitedMachine is the one whose return would let a missing volume count. For one that is short of its mirror, that is the keeper.
+func awaitedMachine(c fleet.Cluster, v fleet.VolumeID) fleet.MachineID {
+	member := c.Member(v)
+	if member == nil {
+		return ""
+	}
+	for _, m := range c.Mirrors {
+		if member.Short && m.Awaited() && m.Of.Volume == v && m.Of.Generation() == c.Opened {
+			return m.Keeper
+		}
+	}
+	return member.Machine
+}
+
 // unblockers ranks places by how many clusters their missing volumes would unblock. A volume serves
 // one cluster, so what helps many at once is the machine, rack or zone that the volumes were in.
 func unblockers(blocked []fleet.Cluster, machines []api.MachineView) []api.Unblocker {
@@ -47,10 +61,8 @@ func unblockers(blocked []fleet.Cluster, machines []api.MachineView) []api.Unblo
 		}
 		missingIn := map[fleet.Place][]fleet.VolumeID{}
 		for _, volume := range c.Blocked.Missing {
-			if member := c.Member(volume); member != nil {
-				for _, place := range around[member.Machine] {
-					missingIn[place] = append(missingIn[place], volume)
-				}
+			for _, place := range around[awaitedMachine(c, volume)] {
+				missingIn[place] = append(missingIn[place], volume)
 			}
 		}
 		for place, volumes := range missingIn {

@@ -25,15 +25,17 @@ type keptMirror struct {
 	agent string
 	disk  fleet.Disk
 	loss  fleet.Loss
-	// speaks is set if it is of the generation that was given up, and not of an earlier one.
+	// speaks is set if it was in force in the generation that was given up, and not of an earlier one.
 	speaks bool
 }
 
-// salvageable returns the mirrors that an override gave up on or, if no base is left, those that testified in vain, and the older ones.
+// salvageable returns the mirrors that are kept. Of a cluster that has no base, or whose record is not proved, it returns all.
 func salvageable(c fleet.Cluster) []fleet.Mirror {
 	baseless := c.Blocked != nil && c.Blocked.Source == ""
 	return slices.DeleteFunc(slices.Clone(c.Mirrors), func(m fleet.Mirror) bool {
-		return !m.Keep && (!baseless || m.State != fleet.InForce && !c.OldUnconfirmed(m) || m.Of.Generation() > c.Opened)
+		listed := c.CopyOf(m)
+		wanted := listed.Use == fleet.Kept || baseless && listed.Joins || c.Unproved != nil && listed.Use != fleet.Doomed
+		return !wanted
 	})
 }
 
@@ -54,7 +56,7 @@ func (s *Server) examineMirrors(ctx context.Context, name fleet.ClusterName, cho
 	for _, m := range mirrors {
 		k := keptMirror{KeptVolume: api.KeptVolume{Volume: m.Of.Volume, Mirror: m.ID, Machine: m.Keeper}}
 		if loss, found := history.Record.Losses.Ending(m.Of.Generation()); found && (m.Keep || m.Of.Generation() == history.Record.Opened) {
-			k.Override, k.loss, k.speaks = loss.Override, loss, loss.Opened == m.Of.Generation()
+			k.Override, k.loss, k.speaks = loss.Override, loss, loss.Opened == m.Of.Generation() && m.State == fleet.InForce
 		} else {
 			k.Stored = stored()
 		}

@@ -13,9 +13,10 @@ func TestWithNoBaseASalvageReadsTheMirrorsFromBeforeARebuildOfTheLedger(t *testi
 	c := fleet.Cluster{State: fleet.State{Generation: 1001, Opened: 1001, Mirrors: []fleet.Mirror{
 		{ID: "old", Of: of(1), State: fleet.Attaching},
 		{ID: "last", Of: of(1001), State: fleet.InForce},
-		{ID: "unfilled", Of: of(1001), State: fleet.Attaching},
+		{ID: "unconfirmed", Of: of(1001), State: fleet.Attaching},
+		{ID: "going", Of: of(1001), State: fleet.Discarded},
 	}}}
 	require.Empty(t, salvageable(c))
 	c.Blocked = &fleet.Block{}
-	require.Equal(t, c.Mirrors[:2], salvageable(c))
+	require.Equal(t, c.Mirrors[:3], salvageable(c))
 }

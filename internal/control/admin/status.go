@@ -82,7 +82,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 			}
 		}
 		for _, m := range c.Mirrors {
-			if slices.Contains(settings.Drained, m.Keeper) && (m.Keep || m.State != fleet.Released) {
+			if slices.Contains(settings.Drained, m.Keeper) && (m.Keep || m.State != fleet.Released && m.State != fleet.Discarded) {
 				s.DrainingMirrors[m.Keeper]++
 			}
 		}

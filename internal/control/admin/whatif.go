@@ -129,7 +129,7 @@ func (a aftermath) count(c fleet.Cluster, land terrain) (n remains) {
 			return member.ID == m.ID && slices.ContainsFunc(member.Keepers, func(k cover.Place) bool { return a.alive[k.Machine] })
 		})
 		stalled := running && slices.ContainsFunc(c.Mirrors, func(mirror fleet.Mirror) bool {
-			return mirror.Of == c.Identity(m) && mirror.State != fleet.Released && !a.alive[mirror.Keeper]
+			return mirror.Of == c.Identity(m) && mirror.Awaited() && !a.alive[mirror.Keeper]
 		})
 		n.voters, n.running, n.stalled = n.voters+1, n.running+oneIf(running), n.stalled+oneIf(stalled)
 		n.witnesses, n.atHand = n.witnesses+oneIf(inReach || mirrored), n.atHand+oneIf(running || mirrored)

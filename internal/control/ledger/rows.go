@@ -105,7 +105,7 @@ func (s *Store) Mirrored(ctx context.Context) (map[fleet.MachineID][]fleet.Clust
 	kept := map[fleet.MachineID][]fleet.ClusterName{}
 	for r := range s.Each {
 		for _, m := range r.Mirrors {
-			if m.State != fleet.Released {
+			if m.State != fleet.Released && m.State != fleet.Discarded {
 				kept[m.Keeper] = append(kept[m.Keeper], r.Spec.Name)
 			}
 		}

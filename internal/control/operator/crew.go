@@ -191,13 +191,16 @@ func (c *crew) needsLook(r fleet.Cluster) bool {
 	if s.serving+s.unknown != r.Spec.Members || s.stricken() || s.stalled || s.ailing || c.choresOf(r) != (plan.Chores{}) || r.LacksOutage(c.o.hints.outage(r)) || c.o.mirrorsDue(r) {
 		return true
 	}
-	if plan.HasOldMirrors(r) && r.IsVerified() && !c.o.backupTurns.awaitsBase(r) {
+	silent := func(id fleet.MachineID) bool { return c.o.hints.machine(id).Silent }
+	if plan.HasDiscarded(r) || plan.HasOldMirrors(r, silent) && r.IsVerified() && !c.o.backupTurns.awaitsBase(r) {
 		return true
 	}
 	return slices.ContainsFunc(r.Retired, func(retired fleet.Retired) bool {
 		where := c.o.inventory.volume(retired.Volume)
 		seen := c.o.hints.sighting(where.Machine, retired.Volume)
 		unsealed := seen.Known && seen.Volume != "" && (seen.Running || seen.UID == r.UID && !seen.Sealed)
-		return unsealed || plan.Deletable(r, retired, where) || plan.Detachable(retired, where, c.o.hints.machine(where.Machine))
+		ownerless := seen.UID != "" && seen.UID != r.UID && !c.o.lives(seen.UID) // its data may be a deleted cluster's
+		on := c.o.hints.machine(where.Machine)
+		return unsealed || ownerless || plan.Deletable(r, retired, where) && !plan.Lingers(retired, on, time.Now()) || plan.Detachable(retired, where, on)
 	})
 }

@@ -56,6 +56,7 @@ type result struct {
 	startedAs     fleet.Identity
 	likeness      *plan.Likeness
 	comparedIn    fleet.Generation
+	deleteRefused *fleet.Refusal
 	// promised is the highest promise that its member was heard to have made, and left is the last machine that it moved from.
 	promised message.Promised
 	left     fleet.MachineID
@@ -105,6 +106,9 @@ func (w *worker) execute(ctx context.Context, c fleet.Cluster, s plan.Step, rele
 		}
 	}()
 	if s.Schedule != "" {
+		if err := w.clearForDeletion(ctx, s); err != nil {
+			return nil, err
+		}
 		return nil, w.schedule(ctx, s, release)
 	}
 	o := w.o

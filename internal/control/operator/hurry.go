@@ -60,7 +60,7 @@ func (h *hints) hurried(c fleet.Cluster) bool {
 	}
 	// A start that waits is no reason: its mirror is released only by the proof that a hurry would end.
 	return s.halted && slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool {
-		return m.State != fleet.Released && m.Of.Generation() == c.Generation && h.sighting(m.Keeper, "").Overdue
+		return m.Awaited() && m.Of.Generation() == c.Generation && h.sighting(m.Keeper, "").Overdue
 	})
 }
 

@@ -158,12 +158,12 @@ func (w *worker) lend(to *worker) (place int) {
 	return place
 }
 
-// readMirrors takes the testimony of the mirrors in force, without sealing any.
+// readMirrors takes the testimony of the mirrors that a recovery could use, without sealing any.
 func (o *Operator) readMirrors(ctx context.Context, seen plan.Observation) {
 	var group sync.WaitGroup
 	var mu sync.Mutex
 	for _, m := range seen.Cluster.Mirrors {
-		if keeper := seen.Machines[m.Keeper]; m.State == fleet.InForce && !keeper.Silent {
+		if keeper := seen.Machines[m.Keeper]; (m.State == fleet.InForce || seen.Cluster.CopyOf(m).Joins) && !keeper.Silent {
 			group.Go(func() {
 				if t, err := ask(ctx, assessTimeout, api.TestifyMirror, o.Agents, keeper.Agent, message.TestifyMirrorRequest{ID: m.ID}); err == nil {
 					mu.Lock()

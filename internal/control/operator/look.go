@@ -117,7 +117,7 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 	select {
 	case <-l.proved:
 		if c.Phase != fleet.Opening { // a source that is cut off commits alone, and only the others' testimony shows a better one
-			w.forgetTestimony()
+			w.forgetTestimony(c)
 		}
 	default:
 	}
@@ -127,6 +127,7 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 	if w.floorsRead = c.Generation; readsFloors {
 		w.floorsAt = time.Now()
 	}
+	w.o.noteDeletedOwners(ctx, &seen)
 	w.complete(&seen)
 	w.mu.Lock()
 	seen.Comparison, w.comparison = w.comparison, nil
@@ -149,12 +150,6 @@ func (w *worker) complete(seen *plan.Observation) {
 		s.Alarm = current && hint.Alarm || s.Member != nil && s.Member.Alarm
 		seen.Volumes[v] = s
 	}
-	for _, r := range c.Retired {
-		if s := seen.Volumes[r.Volume]; r.Stranger.UID != "" && !w.o.lives(r.Stranger) {
-			s.StrangerDeleted = r.Stranger.UID
-			seen.Volumes[r.Volume] = s
-		}
-	}
 	w.o.surroundings(seen)
 	seen.AwaitsBase = w.o.backupTurns.awaitsBase(c)
 	seen.Now, seen.Floors, seen.Outage, seen.Mirrors = time.Now(), h.floorsOf(c.UID), h.outage(c), map[fleet.MirrorID]fleet.MirrorTestimony{}
@@ -163,12 +158,6 @@ func (w *worker) complete(seen *plan.Observation) {
 	if w.mirrorsIn == c.Generation {
 		maps.Copy(seen.Mirrors, w.mirrors)
 	}
-}
-
-// lives reports whether a volume's cluster may be on record, with no order to delete it.
-func (o *Operator) lives(id fleet.Identity) bool {
-	r, exists := o.store.Peek(id.Volume.Cluster())
-	return exists && r.MayOwn(id.UID)
 }
 
 // fewInReach reports whether a majority of the voters are on silent machines, or have left theirs.
@@ -187,14 +176,17 @@ func (w *worker) fewInReach(seen plan.Observation) bool {
 
 // forgetTestimony is for when the logs have moved on. In the next outage, what a volume said before
 // would be short of its floor, and a sound disk would pass for one that was rolled back.
-func (w *worker) forgetTestimony() {
+func (w *worker) forgetTestimony(c fleet.Cluster) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for v, r := range w.results {
 		r.testimony = nil
 		w.results[v] = r
 	}
-	w.mirrors = nil
+	maps.DeleteFunc(w.mirrors, func(id fleet.MirrorID, _ fleet.MirrorTestimony) bool {
+		m := c.Mirror(id)
+		return m == nil || m.State != fleet.Discarded && m.Of.Generation() == c.Generation // no other takes a save
+	})
 }
 
 func (w *worker) recall() plan.Memory {
@@ -211,7 +203,7 @@ func (w *worker) known(c fleet.Cluster) map[fleet.VolumeID]plan.Seen {
 	add := func(id fleet.Identity) {
 		v := id.Volume
 		r := w.results[v]
-		s := plan.Seen{Where: w.o.inventory.volume(v), Testimony: r.testimony, TestifiedAt: r.testifiedAt}
+		s := plan.Seen{Where: w.o.inventory.volume(v), Testimony: r.testimony, TestifiedAt: r.testifiedAt, DeleteRefused: r.deleteRefused}
 		s.WhereAge, s.WhereDoubted = w.o.inventory.age()
 		if r.testifiedIn != c.Generation || c.Override != nil && !r.thorough {
 			s.Testimony = nil // so that it is taken again, in full

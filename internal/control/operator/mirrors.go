@@ -26,7 +26,11 @@ func (o *Operator) judgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirro
 	}
 	keeper, standings := fleet.MachineID(rpc.Caller(ctx).Name), make([]mirror.Standing, len(refs))
 	for i, ref := range refs {
-		standings[i] = o.store.JudgeMirror(o.hints.floorsOf, keeper, ref)
+		if r, exists := o.store.Peek(ref.Of.Volume.Cluster()); exists && r.Mirror(ref.ID) != nil {
+			standings[i] = o.store.JudgeMirror(o.hints.floorsOf, keeper, ref)
+		} else {
+			standings[i] = o.judgeUnlisted(ctx, keeper, ref)
+		}
 	}
 	return standings, nil
 }
@@ -40,6 +44,7 @@ func (o *Operator) surroundings(seen *plan.Observation) {
 	picture := o.hints.pictureWith(settings.Drained)
 	seen.Operator, seen.Machines, seen.Zones, seen.Nonce = o.id, picture.machines, picture.zones, nonce()
 	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold}
+	seen.Policy.Retention = o.Backups.request(seen.Cluster).Retain
 	seen.Wardens = o.wardens.of(seen.Cluster.UID)
 	if most := o.Zones.Concentration(); most != nil {
 		seen.Policy.LedgerZone = fleet.Zone(most.Zone)

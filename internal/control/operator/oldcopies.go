@@ -106,7 +106,7 @@ func (o *Operator) likeness(ctx context.Context, c fleet.Cluster, agent string, 
 	if current {
 		compare = rows.CompareCurrent
 	}
-	found.Differs = compare(old, newer)
+	found.Differs, found.Partial = compare(old, newer), rows.Inconclusive(old.Heading, newer.Heading)
 	if err := cmp.Or(oldFailed(), newerFailed()); err != nil || current || found.Differs != nil || !rows.LeavesCurrent(old.Heading, newer.Heading) {
 		return found, err
 	}

@@ -53,9 +53,6 @@ func (m *material) addOlder(c fleet.Case) {
 		}
 	}
 	for _, w := range c.Mirrors {
-		if w.State == fleet.Attaching && !speaks(c, w) {
-			w.State = fleet.InForce // to vet all else: a part of a tail need not be all that its member promised
-		}
 		if identifyMirror(c, w) != nil || !w.Testimony.Sealed {
 			continue
 		}

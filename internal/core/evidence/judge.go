@@ -43,7 +43,7 @@ func Judge(c fleet.Case) Verdict {
 			have.add(copyOfMirror(w))
 		}
 	}
-	have.addUnconfirmed(c)
+	have.addUncounted(c)
 	copies := slices.Clone(have.logs)
 	if have.addOlder(c); c.Archive != nil && (c.Earlier == nil || c.Earlier.Kind() == fleet.SameHistory) {
 		have.archived = c.Archive.Last

@@ -8,6 +8,16 @@ import (
 
 // vetMirror returns why a mirror of the generation that last opened does not speak for its member, or nil (rule 12).
 func vetMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
+	switch {
+	case w.State != fleet.InForce:
+		return fleet.Refuse(fleet.Unchecked, "it is %s, so its member may have promised more", w.State)
+	default:
+		return soundMirror(c, w)
+	}
+}
+
+// soundMirror is all of that but the mirror's state, which decides only whether it counts (rule 18).
+func soundMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
 	if problem := identifyMirror(c, w); problem != nil {
 		return problem
 	}
@@ -24,11 +34,9 @@ func vetMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
 	return nil
 }
 
-// identifyMirror checks that a keeper showed the very mirror that is in force, intact.
+// identifyMirror checks that a keeper showed the very mirror that is on record, intact.
 func identifyMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
 	switch t := w.Testimony; {
-	case w.State != fleet.InForce:
-		return fleet.Refuse(fleet.Unchecked, "it is %s, so its member may have promised more", w.State)
 	case t == nil:
 		return fleet.Refuse(fleet.OutOfReach, "its keeper has not testified")
 	case t.Fault != nil:
@@ -41,15 +49,11 @@ func identifyMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
 	return nil
 }
 
-// addUnconfirmed takes the log of each attaching mirror that is fresher than all the evidence. Its member may have
+// addUncounted takes the log of each mirror that is not in force, and is fresher than all the evidence. Its member may have
 // promised more, so it counts for nobody. It still holds every committed entry that an earlier log does (rule 4).
-func (m *material) addUnconfirmed(c fleet.Case) {
+func (m *material) addUncounted(c fleet.Case) {
 	for _, w := range c.Mirrors {
-		if w.State != fleet.Attaching || !speaks(c, w) {
-			continue
-		}
-		w.State = fleet.InForce // to vet all else
-		if vetMirror(c, w) != nil {
+		if w.State == fleet.InForce || !speaks(c, w) || soundMirror(c, w) != nil {
 			continue
 		}
 		// With no other log it proves nothing, but may hold all that an abandoned generation began with (rule 6).
@@ -87,8 +91,7 @@ func Outrun(c fleet.Case) (short []fleet.VolumeID) {
 			continue
 		}
 		if slices.ContainsFunc(c.Mirrors, func(m fleet.MirrorWitness) bool {
-			m.State = fleet.InForce // to vet all else
-			return m.Of.Volume == w.Volume && speaks(c, m) && vetMirror(c, m) == nil && m.Testimony.Disk.Log.Last.Compare(w.Testimony.Disk.Log.Last) > 0
+			return m.Of.Volume == w.Volume && speaks(c, m) && soundMirror(c, m) == nil && m.Testimony.Disk.Log.Last.Compare(w.Testimony.Disk.Log.Last) > 0
 		}) {
 			short = append(short, w.Volume)
 		}

@@ -190,9 +190,8 @@ type Member struct {
 	// Evict asks for the member to be replaced.
 	Evict *Eviction `json:"evict,omitempty"`
 	// Unwanted is why a person asked for that. A recovery that needs the member drops Evict, and this remains.
-	Unwanted string `json:"unwanted,omitempty"`
-	// Stranger is as in Retired.
-	Stranger Identity `json:"stranger,omitzero"`
+	Unwanted string   `json:"unwanted,omitempty"`
+	Stranger Obsolete `json:"stranger,omitzero"`
 }
 
 // CutOff says that a follower and a leader could not exchange entries.
@@ -233,10 +232,11 @@ type Retired struct {
 	Deleting bool `json:"deleting,omitempty"`
 	// Keep is set for a volume that an override gave up on, and may hold the lost writes, or that could not be compared.
 	Keep bool `json:"keep,omitempty"`
+	// Until is how long it stays, if it agrees with the members in all that a compaction has left to compare.
+	Until time.Time `json:"until,omitzero"`
 	// Differs is set if its copy is sound, and is not what the members have.
-	Differs *Difference `json:"differs,omitempty"`
-	// Stranger is whose contents it was last seen with, if they are of a cluster of another name.
-	Stranger Identity `json:"stranger,omitzero"`
+	Differs  *Difference `json:"differs,omitempty"`
+	Stranger Obsolete    `json:"stranger,omitzero"`
 }
 
 // Pause is a person's order to leave a cluster, or the fleet, alone.

@@ -23,6 +23,8 @@ const (
 	Attaching MirrorState = "attaching" // its member may be waiting for it
 	InForce   MirrorState = "in-force"  // it holds all that its member has promised, and is evidence
 	Released  MirrorState = "released"  // its member may stop waiting for it
+	Idle      MirrorState = "idle"      // no member is told of it, as when a keeper showed it and no decision explains it
+	Discarded MirrorState = "discarded" // its keeper may delete it (rule 18)
 )
 
 // Mirror is the ledger's record of a synchronous copy of one member's log.
@@ -37,6 +39,9 @@ type Mirror struct {
 	// Keep is set for a mirror that an override gave up on. It may hold the lost writes.
 	Keep bool `json:"keep,omitempty"`
 }
+
+// Awaited reports whether its member must wait for it.
+func (m Mirror) Awaited() bool { return m.State == Attaching || m.State == InForce }
 
 // Mirror returns the mirror with that ID, to read or change, or nil.
 func (c *Cluster) Mirror(id MirrorID) *Mirror {
@@ -131,10 +136,4 @@ type Stretch struct {
 	// The entries are those that follow After, up to Last.
 	After Position `json:"after"`
 	Last  Position `json:"last"`
-}
-
-// OldUnconfirmed reports whether a mirror that a rebuild of the ledger left attaching has outlasted its generation.
-// It is no evidence, and may hold part of a tail (rule 14).
-func (c Cluster) OldUnconfirmed(m Mirror) bool {
-	return m.State == Attaching && !m.Keep && m.Of.Generation() < c.Opened
 }

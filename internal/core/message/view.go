@@ -76,6 +76,8 @@ type Assessment struct {
 	LeaseWait time.Duration `json:"leaseWait,omitzero"`
 	// Fence goes with Block: it is what would keep the missing members from answering after an override.
 	Fence fence.Fence `json:"fence,omitzero"`
+	// Unread goes with it too: the copies that may have more of the history, and have not been read.
+	Unread []fleet.Copy `json:"unread,omitempty"`
 	// LacksMachines goes with it too: an override would wait, since too few live machines have room for its two voters.
 	LacksMachines bool `json:"lacksMachines,omitempty"`
 	// ArchivedRevision goes with it too, unless an override is under way: it is the last that a restore could give.

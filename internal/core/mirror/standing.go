@@ -35,11 +35,11 @@ func (s Standing) Admits(intact bool) bool { return intact || !s.InForce }
 func Judge(c fleet.Cluster, floors fleet.Floors, keeper fleet.MachineID, ref Ref) Standing {
 	m := c.Mirror(ref.ID)
 	switch {
-	case c.UID != ref.Of.UID || c.Unproved != nil || c.Generation < ref.Of.Generation():
-		return Standing{} // the record can't explain it
-	case m == nil || m.State == fleet.Released:
+	case c.UID != ref.Of.UID || c.Unproved != nil || m == nil || m.Of != ref.Of || m.Keeper != keeper:
+		return Standing{} // the record can't explain it, which is no order to delete it (rule 18)
+	case m.State == fleet.Discarded:
 		return Standing{Unwanted: true}
-	case m.Of != ref.Of || m.Keeper != keeper || m.Of.Generation() != c.Generation || c.Phase == fleet.Closing:
+	case !m.Awaited() || m.Of.Generation() != c.Generation || c.Phase == fleet.Closing:
 		return Standing{}
 	}
 	spare := spare(c, floors, m.Of)

@@ -1,14 +1,12 @@
 package plan
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
 )
 
 // abandonWithout has the keeper that gives the tail fall silent before that is read, and the two volumes testify again.
@@ -48,6 +46,7 @@ func TestAVolumeThatADecisionFoundBehindItsMirrorIsNoEvidenceForTheNext(t *testi
 			s.after(time.Hour)
 			require.Equal(t, abandoned, s.Cluster.Generation)
 			require.NotNil(t, s.last.Block)
+			require.Contains(t, s.last.Conclusion, "the mirror of "+string(vol(2))+" on "+string(s.Cluster.Mirror(id).Keeper))
 
 			s.keeperReturns(id)
 			s.next()
@@ -121,10 +120,17 @@ func TestAnUnconfirmedMirrorThatGaveATailIsAwaitedAgain(t *testing.T) {
 }
 
 func TestAnOverrideKeepsAnUnconfirmedMirrorThatMayHaveMore(t *testing.T) {
-	for last, kept := range map[int]bool{15: true, 10: false} {
+	for name, c := range map[string]struct {
+		change func(*fleet.MirrorTestimony)
+		last   int
+		kept   bool
+	}{
+		"it joins the source":      {func(*fleet.MirrorTestimony) {}, 15, false},
+		"it begins after that one": {func(m *fleet.MirrorTestimony) { m.Disk.Log = m.Disk.Log.After(12) }, 10, true},
+	} {
 		s, id := closedAfterARebuild()
 		s.strand(2)
-		s.unconfirmedTestifies(id, last, func(*fleet.MirrorTestimony) {})
+		s.unconfirmedTestifies(id, 15, c.change)
 		s.add(fleet.Joining).Fresh = true
 		s.after(time.Hour)
 		require.NotNil(t, s.last.Block)
@@ -133,7 +139,8 @@ func TestAnOverrideKeepsAnUnconfirmedMirrorThatMayHaveMore(t *testing.T) {
 			s.after(time.Hour)
 		}
 		require.NotZero(t, s.Cluster.Origin.MinRevision, s.last.Conclusion)
-		require.Equal(t, kept, s.Cluster.Mirror(id) != nil && s.Cluster.Mirror(id).Keep)
+		require.Equal(t, entry(c.last), s.Cluster.Origin.Log.Last, name)
+		require.Equal(t, c.kept, s.Cluster.Mirror(id).Keep, name)
 		require.True(t, s.Cluster.Mirrors[0].Keep, "the first voter's was never read")
 	}
 }
@@ -144,11 +151,7 @@ func TestAPlanCountsWhatOnlyAnUnconfirmedMirrorHolds(t *testing.T) {
 	s.unconfirmedTestifies(id, 15, func(m *fleet.MirrorTestimony) { m.Disk.Commit = entry(15) })
 	s.after(time.Hour)
 	require.NotNil(t, s.last.Block)
-	var outcome error
-	if b := s.last.Block; b.Guaranteed.Index+fleet.Index(b.LostEntries) < 15 {
-		outcome = errors.New("its entries are neither kept nor counted as lost")
-	}
-	known.Bug{Name: "a-plan-passes-over-an-unconfirmed-mirror", Symptom: "neither kept nor counted"}.Always(t, outcome)
+	require.Equal(t, entry(15), s.last.Block.Guaranteed, "an override would keep them")
 }
 
 // A joiner is rewritten into the new generation at once, with the log that it had.

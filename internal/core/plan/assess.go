@@ -57,6 +57,7 @@ func Assess(o Observation, memory Memory) message.Assessment {
 	}
 	if a.Block != nil {
 		a.GuaranteedIndex, a.GuaranteedRevision = a.Block.Guaranteed.Index, a.Block.GuaranteedRevision
+		a.Unread = p.unread()
 		a.LacksMachines = p.lacksMachines(a.Block.Source)
 		a.Fence = p.foreseeFence(o.Cluster.Override != nil && o.Cluster.Override.ConfirmedStopped)
 	}

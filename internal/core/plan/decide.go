@@ -31,8 +31,7 @@ func (p *planner) closing() {
 	if c.Override != nil && (c.Override.Keep != "" || c.Override.Restore) {
 		verdict, premature = evidence.Verdict{Need: len(c.Members) + 1}, false // no majority speaks for copies that differ
 	}
-	heard := p.hearUnconfirmed()
-	if verdict.Origin != nil && p.awaitsKeeper(evidenceNow, testified && heard) {
+	if verdict.Origin != nil && p.awaitsKeeper(evidenceNow, testified) {
 		// A keeper that has answered may not last the wait. Only a mirror in force can stand in for its volume meanwhile.
 		evidenceNow.Mirrors = slices.DeleteFunc(slices.Clone(evidenceNow.Mirrors), func(m fleet.MirrorWitness) bool { return m.State != fleet.InForce })
 		p.noteOutrun(evidenceNow)
@@ -107,14 +106,6 @@ func (p *planner) recall(source fleet.VolumeID) {
 	p.next.Members, p.next.Retired = append(p.next.Members, m), slices.Delete(p.next.Retired, i, i+1)
 }
 
-// keepMirrors holds on to those that may have writes which an override gives up.
-func (p *planner) keepMirrors(origin fleet.Origin) {
-	for _, mirror := range p.closedMirrors() {
-		t := p.mirrorTestimony(mirror)
-		p.next.Mirror(mirror.ID).Keep = mirror.Keep || t == nil || t.Disk == nil || !origin.Log.Has(t.Disk.Log.Last)
-	}
-}
-
 // keepRetired sets every retired volume aside, since an override deletes none: one that was replaced before
 // the outage may be the only copy of some writes. It returns those of which the loss can be told.
 func (p *planner) keepRetired() (setAside []fleet.VolumeID) {
@@ -177,7 +168,6 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	p.recall(origin.Source)
 	var setAside []fleet.VolumeID
 	if override != nil {
-		p.keepMirrors(origin)
 		setAside = p.keepRetired()
 	}
 	if origin.FromArchive() {
@@ -196,6 +186,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 		next.ClearedBy = 0 // its log is new
 		next.Headroom = 0
 	}
+	p.sortMirrors(override != nil)
 	p.mirrorSource(*source)
 	p.out.Certificate = &fleet.Certificate{
 		Rules:   evidence.Rules,

@@ -254,7 +254,7 @@ func (p *planner) block(verdict evidence.Verdict, testified bool) {
 	for _, m := range coming {
 		p.bring(m, admission.Repair)
 	}
-	if c := p.Cluster; c.Generation == c.Opened && len(verdict.Problems) == len(c.Members) && len(verdict.Mirrors) == len(c.InForce(c.Opened))+len(p.sealedUnconfirmed()) {
+	if c := p.Cluster; c.Generation == c.Opened && len(verdict.Problems) == len(c.Members) && !p.restsOnMirror(verdict) {
 		// With no sound volume to name the membership, the record's is the best guess.
 		block.Need = fleet.Majority(len(p.voters()))
 	}
@@ -269,11 +269,5 @@ func (p *planner) block(verdict evidence.Verdict, testified bool) {
 		return
 	}
 	p.out.Verdict, p.next.Verified = Blocked, nil // the copies that were found equal are out of reach, or have changed
-	if b := p.out.Block; b.Cause == fleet.NoBase {
-		p.conclude("The cluster is blocked: %s. It recovers by itself when one of its volumes, even an old one, is in reach, or the backup store shows an archive that reaches its mirrors.", b.Why)
-	} else if b.Need > len(b.Missing) {
-		p.conclude("The cluster is blocked: %s. Too few of its volumes still exist for waiting to help.", b.Why)
-	} else {
-		p.conclude("The cluster is blocked: %s. It recovers by itself when %d of %v can testify.", b.Why, b.Need, b.Missing)
-	}
+	p.concludeBlocked(*p.out.Block)
 }

@@ -25,7 +25,7 @@ func MirrorsDue(o Observation) bool {
 	p := &planner{Observation: o, next: o.Cluster}
 	current := slices.DeleteFunc(slices.Clone(o.Cluster.Mirrors), func(m fleet.Mirror) bool {
 		member := o.Cluster.Member(m.Of.Volume)
-		return m.Of.Generation() != o.Cluster.Generation || member == nil || !p.inReach(*member)
+		return m.Of.Generation() != o.Cluster.Generation || m.State == fleet.Idle || m.State == fleet.Discarded || member == nil || !p.inReach(*member)
 	})
 	wanted := p.wantedMirrors()
 	return o.Cluster.Phase == fleet.Open && (len(current) != len(wanted) || !p.allInForce(wanted))

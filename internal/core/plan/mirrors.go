@@ -11,7 +11,8 @@ import (
 	"requorum/internal/core/message"
 )
 
-// This file takes each mirror from attaching to in force to released (rule 12). keepers.go says which are wanted.
+// This file takes each mirror from attaching to in force to released (rule 12). keepers.go says which are wanted,
+// and oldmirrors.go when one is destroyed.
 
 const (
 	// stallGrace: a member waits for a keeper whose machine still answers. A mirror is given up as soon
@@ -103,8 +104,8 @@ func (p *planner) tendMirrors(quorum *message.MemberState) {
 		p.next.VotersChanged = quorum.Applied
 	}
 	// A member that has left promises nothing more.
-	p.dropMirrors(func(mirror fleet.Mirror) bool {
-		return mirror.Of.Generation() == p.next.Generation && p.next.Member(mirror.Of.Volume) == nil && !p.joinsBase(mirror)
+	p.discardMirrors(func(mirror fleet.Mirror) bool {
+		return mirror.Of.Generation() == p.next.Generation && p.next.Member(mirror.Of.Volume) == nil && mirror.State != fleet.Idle && !p.joinsBase(mirror)
 	})
 	wanted := p.wantedMirrors()
 	for _, offer := range wanted {
@@ -172,16 +173,20 @@ func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare, quorum bo
 	// A volume can go back to before a release that has since left the record. A mirror is on record
 	// before its member hears of it, so if this write succeeds, that is what happened.
 	for _, link := range p.Volumes[m.Volume].Agent.Mirrors.Waits {
-		if p.Cluster.Mirror(link.ID) == nil && !lastResort {
+		switch on := p.Cluster.Mirror(link.ID); {
+		case lastResort:
+		case on == nil:
 			p.next.Mirrors = append(p.next.Mirrors, fleet.Mirror{ID: link.ID, Of: p.next.Identity(m), Keeper: link.Keeper, State: fleet.Released})
+		case on.State == fleet.Idle:
+			p.next.Mirror(link.ID).State = fleet.Released
 		}
 	}
 }
 
-// tell brings a member's notes up to the record, and strikes off the releases that it has taken.
+// tell brings a member's notes up to the record, and discards the mirrors whose release it has taken.
 func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
 	s := p.Volumes[m.Volume]
-	p.dropMirrors(func(mirror fleet.Mirror) bool {
+	p.discardMirrors(func(mirror fleet.Mirror) bool {
 		was := p.Cluster.Mirror(mirror.ID)
 		taken := slices.Contains(s.Agent.Mirrors.Released, mirror.ID) && p.status(mirror).ID == "" && (s.word() != nil || !s.Agent.Running)
 		return mirror.Of == p.next.Identity(m) && was != nil && was.State == fleet.Released && taken
@@ -198,17 +203,11 @@ func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
 	p.do(m.Volume, class, Step{NoteMirrors: &message.MirrorsRequest{Identity: p.next.Identity(m), Notes: notes}})
 }
 
-// mirrorSource gives the source of a generation that is being decided its mirror, if it may open on one,
-// and strikes off the closed generation's that never came into force, can give no tail and are not kept for a salvage.
+// mirrorSource gives the source of a generation that is being decided its mirror, if it may open on one.
 func (p *planner) mirrorSource(source fleet.Member) {
 	if p.next.Origin.Kind() == fleet.SameHistory {
 		p.noteOutrun(p.evidence())
-	} else {
-		p.keepUnconfirmed()
 	}
-	p.dropMirrors(func(mirror fleet.Mirror) bool {
-		return mirror.State != fleet.InForce && !mirror.Keep && !p.givesTail(mirror) && !p.mayJoinBase(mirror)
-	})
 	if !opensAlone(p.next) {
 		return
 	}
@@ -216,14 +215,6 @@ func (p *planner) mirrorSource(source fleet.Member) {
 	if keeper, found := p.pickKeeper(source, members, true); found {
 		p.attach(source, keeper.Machine, p.Cluster.Opened, p.next.Origin.Log.Last.Index)
 	}
-}
-
-// mayJoinBase reports whether a mirror that a rebuild of the ledger left attaching stays, as one in force would.
-// If the source is lost, it may be all that leads from an old volume to the new mirror (rule 15).
-func (p *planner) mayJoinBase(mirror fleet.Mirror) bool {
-	c := p.Cluster
-	unconfirmed := mirror.State == fleet.Attaching && mirror.Of.Generation() == c.Opened && p.mayBeInForce(mirror)
-	return unconfirmed && p.next.Origin.Kind() == fleet.SameHistory || c.OldUnconfirmed(mirror)
 }
 
 // opensAlone reports whether an opening generation may open on its source and a mirror (rule 15). A new
@@ -270,26 +261,4 @@ func (p *planner) membershipAtRest() bool {
 // alone reports whether a member is the only voter, or is about to be.
 func (p *planner) alone(m fleet.Member) bool {
 	return slices.ContainsFunc(p.memberships(), func(v cover.Voters) bool { return slices.Equal(v, cover.Voters{m.ID}) }) && m.Role == fleet.Voter
-}
-
-func (p *planner) dropMirrors(unwanted func(fleet.Mirror) bool) {
-	if p.next.Mirrors = slices.DeleteFunc(p.next.Mirrors, unwanted); len(p.next.Mirrors) == 0 {
-		p.next.Mirrors = nil
-	}
-}
-
-// dropOldMirrors strikes off the mirrors of closed generations, once no old volume is needed as a base.
-// Their keepers then delete them. Those of a deleted cluster are deleted first, since its record will go.
-func (p *planner) dropOldMirrors() {
-	p.dropMirrors(func(mirror fleet.Mirror) bool {
-		if !p.Cluster.Deleting {
-			return mirror.Of.Generation() < p.Cluster.Generation && !mirror.Keep
-		}
-		keeper, said := p.Machines[mirror.Keeper], p.Mirrors[mirror.ID]
-		gone := keeper.ID == "" || keeper.Silent || said.Fault != nil && said.Fault.Reason == fleet.Empty
-		if !gone {
-			p.do("", admission.Background, Step{Machine: mirror.Keeper, DeleteMirror: mirror.ID})
-		}
-		return gone
-	})
 }

@@ -22,10 +22,13 @@ func laidOut(size int, zones ...int) *scene {
 	return s
 }
 
-// obey plans once, and has every agent and member take the notes and align at once.
+// obey plans once, and has every agent and member take the notes and align at once, and every keeper delete what it is told to.
 func (s *scene) obey() []string {
 	steps := s.next()
 	for _, step := range s.last.Steps {
+		if step.DeleteMirror != "" {
+			s.keeperSays(fleet.MirrorTestimony{ID: step.DeleteMirror, Fault: fleet.Refuse(fleet.Empty, "it was deleted")})
+		}
 		if step.NoteMirrors != nil {
 			seen := s.Volumes[step.Volume]
 			seen.Agent.Mirrors, seen.Member.Mirrors = seen.Agent.Mirrors.Merge(step.NoteMirrors.Notes), nil
@@ -286,8 +289,9 @@ func TestTheMirrorOfARebuiltSourceOutlastsItUntilThereIsABase(t *testing.T) {
 	s.next()
 	require.Nil(t, s.member(1))
 	require.True(t, s.joinsOldMirrors())
-	require.True(t, HasOldMirrors(s.Cluster))
+	require.True(t, HasOldMirrors(s.Cluster, func(fleet.MachineID) bool { return false }))
 	s.AwaitsBase = false
-	s.next()
-	require.False(t, HasOldMirrors(s.Cluster))
+	s.obey()
+	s.obey()
+	require.False(t, HasOldMirrors(s.Cluster, func(fleet.MachineID) bool { return false }))
 }

@@ -55,6 +55,8 @@ type Policy struct {
 	Clocks fleet.Clocks
 	// Mirror is the fleet's policy.
 	Mirror fleet.MirrorPolicy
+	// Retention is how far back the cluster can be restored.
+	Retention time.Duration
 	// LedgerZone is the zone that holds most of the operators, if one does.
 	LedgerZone fleet.Zone
 	// Cold replaces surviving volumes with empty ones, where they could rejoin warm.
@@ -110,8 +112,10 @@ type Seen struct {
 	TestifiedAt time.Time
 	// Likeness is the latest result of a CompareOld step in this generation.
 	Likeness *Likeness
-	// StrangerDeleted is the cluster of the retired volume's Stranger, once that is being deleted or is on no record.
-	StrangerDeleted fleet.ClusterUID
+	// OwnerDeleted is set if the agent shows the data of another cluster, and a person has deleted that one.
+	OwnerDeleted bool
+	// DeleteRefused is why the agent did not clear the last order to delete the volume.
+	DeleteRefused *fleet.Refusal
 	// Latency and Bytes are the member's, as last reported.
 	Latency time.Duration
 	Bytes   int64

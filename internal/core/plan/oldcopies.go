@@ -8,7 +8,6 @@ import (
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/scheduling"
 )
 
 // Members that agree prove nothing, since each new one is a copy of the leader. A retired volume may be
@@ -28,6 +27,8 @@ type Likeness struct {
 	// Fault is why the retired volume was not read.
 	Fault   *fleet.Refusal
 	Differs *fleet.Difference
+	// Partial is set if a compaction could hide a key that the members have lost.
+	Partial bool
 	// Commit is the last entry that its log shows committed. Its database may be seconds behind that.
 	Commit fleet.Position
 	// Next is what the cluster went on from when the volume's generation ended. It is zero if that is not known.
@@ -38,10 +39,7 @@ type Likeness struct {
 // takes the next step toward knowing. unread is set while it is at hand and can't be read.
 func (p *planner) dispensable(r fleet.Retired) (yes, unread bool) {
 	s := p.Volumes[r.Volume]
-	switch {
-	case r.Deleting || p.Cluster.Deleting:
-		return true, false
-	case s.Agent == nil:
+	if s.Agent == nil {
 		p.bring(fleet.Member{Volume: r.Volume}, admission.Background)
 		return false, false
 	}
@@ -71,21 +69,34 @@ func (s Seen) unnamed() bool {
 // dispose deletes a retired volume if it is dispensable. One that can't be read is kept, for a person.
 func (p *planner) dispose(r *fleet.Retired) {
 	s := p.Volumes[r.Volume]
-	p.noteStranger(r.Volume, &r.Stranger)
+	if why := p.spared(r.Volume); why != "" && r.Deleting && !p.Cluster.Deleting {
+		r.Keep, r.Why = true, r.Why+"; "+why
+		return
+	}
+	if r.Deleting || p.Cluster.Deleting || s.OwnerDeleted {
+		p.destroyOnceRead(r)
+		return
+	}
 	switch yes, unread := p.dispensable(*r); {
-	case p.spares(*r):
 	case yes && p.holdsMore(*r):
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it has the committed entry %v, which the cluster lacks", r.Why, s.Likeness.Commit)
-	case yes && !r.Deleting && !p.Cluster.Deleting && s.unnamed() && s.Likeness != nil && s.Likeness.Differs != nil:
+	case yes && s.unnamed() && s.Likeness != nil && s.Likeness.Differs != nil:
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it has lost its manifest, and differs from the members: %s", r.Why, s.Likeness.Differs.Why)
-	case yes && !r.Deleting && !p.Cluster.Deleting && p.holdsAnothers(*r):
+	case yes && p.holdsAnothers(*r):
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it holds the data of %s, which can't be compared", r.Why, s.Agent.Identity.Volume)
+	case yes && s.Likeness != nil && s.Likeness.Partial && r.Until.IsZero():
+		r.Until = p.Now.Add(p.Policy.Retention)
 	case yes:
-		r.Deleting = true
-		p.do(r.Volume, admission.Background, Step{Schedule: scheduling.Delete})
+		p.destroyOnceRead(r)
 	case p.lasted(failing, r.Volume, unread, unreadGrace):
 		r.Keep, r.Why = true, r.Why+"; it could not be read to be compared"
 	}
+}
+
+// Lingers reports whether a volume that could be compared only in part still stays. It gives way to a drain,
+// and to the room that a recovery may need: the last quarter of its machine's.
+func Lingers(r fleet.Retired, on Machine, now time.Time) bool {
+	return !r.Deleting && now.Before(r.Until) && !on.Drained && 4*on.Volumes <= 3*on.Capacity
 }
 
 // holdsAnothers reports whether a retired volume has the contents of another, of any cluster. They may be the last with some writes.
@@ -94,38 +105,12 @@ func (p *planner) holdsAnothers(r fleet.Retired) bool {
 	return held.UID != "" && (held.UID != p.Cluster.UID || held.Volume != r.Volume)
 }
 
-// noteStrangers puts other clusters' contents on record, since a deletion does not wait for a volume's agent.
-func (p *planner) noteStrangers() {
-	for i, m := range p.next.Members {
-		p.noteStranger(m.Volume, &p.next.Members[i].Stranger)
-	}
-	for i, r := range p.next.Retired {
-		p.noteStranger(r.Volume, &p.next.Retired[i].Stranger)
-	}
-}
-
-func (p *planner) noteStranger(v fleet.VolumeID, stranger *fleet.Identity) {
-	s := p.Volumes[v]
-	switch {
-	case !s.atHand():
-	case s.Agent.Identity.UID != "" && s.Agent.Identity.UID != p.Cluster.UID && s.Agent.Identity.Volume.Cluster() != p.Cluster.Spec.Name:
-		*stranger = s.Agent.Identity
-	case s.Agent.Identity.UID != "", s.Agent.Fault == nil, s.Agent.Fault.Reason == fleet.Empty:
-		*stranger = fleet.Identity{}
-	}
-}
-
-// spares reports whether a deletion must leave a retired volume alone. Its order covers no other cluster's data.
-func (p *planner) spares(r fleet.Retired) bool {
-	return p.Cluster.Deleting && !r.Deleting && r.Stranger.UID != "" && r.Stranger.UID != p.Volumes[r.Volume].StrangerDeleted
-}
-
 // holdsMore reports whether a retired volume committed an entry that its generation's recovery went on without. That takes
 // another volume which undid its writes unseen (rule 7), and this one is then their only copy. An override
 // keeps every volume but those that the record calls fresh, and nothing compares a copy from before it.
 func (p *planner) holdsMore(r fleet.Retired) bool {
 	found := p.Volumes[r.Volume].Likeness
-	return !r.Deleting && !p.Cluster.Deleting && found != nil && found.Next.After != 0 && (found.Next.Kind() == fleet.SameHistory || r.Fresh) &&
+	return found != nil && found.Next.After != 0 && (found.Next.Kind() == fleet.SameHistory || r.Fresh) &&
 		!found.Next.Log.Holds(found.Commit)
 }
 

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/lab/known"
 )
 
 // aloneAfterARebuild has opened a generation on the second volume and a new mirror, and then lost that volume. The third
@@ -92,12 +90,10 @@ func TestAPlanOffersToWaitForTheKeeperOfAnOldMirror(t *testing.T) {
 	s.after(time.Hour)
 	look := Assess(s.Observation, s.memory)
 	require.NotNil(t, look.Block)
-	var outcome error
-	if len(Awaited(look)) == 0 {
-		outcome = errors.New("nothing is awaited")
-	}
+	awaited := s.Cluster.CopyOf(*s.Cluster.Mirror(old))
+	require.Contains(t, look.Unread, awaited)
+	require.Contains(t, look.Conclusion, "on "+string(awaited.Machine))
 	s.Mirrors[old] = said
 	s.after(time.Hour)
 	require.Equal(t, old, s.Cluster.Origin.Tail[0].Mirror, "its return is enough")
-	known.Bug{Name: "a-plan-awaits-no-old-mirror", Symptom: "nothing is awaited"}.Always(t, outcome)
 }

@@ -65,7 +65,7 @@ func Next(o Observation, memory Memory) Decision {
 	p.tendMirrors(quorum)
 	p.sealRetired()
 	p.freeUnused()
-	p.noteStrangers()
+	p.deleteDiscarded()
 	p.noteLeaseBound(quorum)
 	p.next.Blocked = p.out.Block
 	// The time rides on a write that is made anyway, so that it outlives this operator.
@@ -140,6 +140,6 @@ func (p *planner) retire(m fleet.Member, why string, keep bool) {
 	p.next.Verified = nil // its volume is deleted only after a comparison from now on
 	p.next.Retired = append(p.next.Retired, fleet.Retired{
 		Volume: m.Volume, Member: m.ID, Why: why, Keep: keep, Fresh: m.Fresh, Unwell: m.Evict != nil && m.Evict.Unwell,
-		Unjoined: m.Role != fleet.Voter && m.Former == 0, Unsound: m.Unsound(), Unwanted: m.Unwanted, Failed: m.Failed, Stranger: m.Stranger,
+		Unjoined: m.Role != fleet.Voter && m.Former == 0, Unsound: m.Unsound(), Unwanted: m.Unwanted, Failed: m.Failed,
 	})
 }

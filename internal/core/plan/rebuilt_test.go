@@ -82,7 +82,7 @@ func TestTheWaitForAKeeperAfterARebuildEnds(t *testing.T) {
 		s.next()
 		require.Equal(t, entry(10), s.Cluster.Origin.Log.Last, name)
 		require.Empty(t, s.Cluster.Origin.Tail, name)
-		require.Equal(t, fleet.Attaching, s.Cluster.Mirror(id).State, name)
+		require.Equal(t, name != "lost", s.Cluster.Mirror(id) != nil && s.Cluster.Mirror(id).State == fleet.Attaching, name)
 	}
 }
 

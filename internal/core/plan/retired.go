@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"fmt"
 	"slices"
 
 	"requorum/internal/core/admission"
@@ -31,27 +30,23 @@ func (p *planner) sealRetired() {
 	p.detachKept()
 }
 
-// HasOldMirrors reports whether a closed generation, or a member that has gone, has left mirrors that are yet to be deleted.
-func HasOldMirrors(c fleet.Cluster) bool {
-	return slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool {
-		return (m.Of.Generation() < c.Generation || c.Member(m.Of.Volume) == nil) && !m.Keep
-	})
-}
-
-// deleteRetired destroys retired volumes. Those that may hold lost writes go only with the cluster.
+// deleteRetired destroys retired volumes and old mirrors. Those that may hold lost writes go only with the cluster.
 func (p *planner) deleteRetired() {
-	if !p.AwaitsBase || p.Cluster.Deleting { // only they may have the writes that the archive lacks
-		p.dropOldMirrors()
+	if p.Cluster.Deleting {
+		p.discardMirrors(func(fleet.Mirror) bool { return true })
+	} else if !p.AwaitsBase { // only they may have the writes that the archive lacks
+		p.disposeOfMirrors()
 	}
 	var due []fleet.VolumeID
 	p.next.Retired = slices.DeleteFunc(p.next.Retired, func(r fleet.Retired) bool {
 		s := p.Volumes[r.Volume]
 		switch {
-		case r.Keep && !p.Cluster.Deleting, !slices.Contains(p.Cluster.Retired, r), s.Moving != nil:
+		case r.Keep && !p.Cluster.Deleting && !s.OwnerDeleted && (!r.Deleting || !p.gone(r.Volume)), !slices.Contains(p.Cluster.Retired, r), s.Moving != nil:
 		case p.Cluster.IsNamesakes(r.Volume):
 			return !p.Cluster.Deleting // the ledger would take it for a sign that the deletion is over
 		case p.holdsNamesake(r.Volume):
 			return true
+		case s.Where.Status == scheduling.Available && !p.Cluster.Deleting && Lingers(r, p.Machines[s.Where.Machine], p.Now):
 		case s.Where.Status == scheduling.Available:
 			due = append(due, r.Volume)
 		default:
@@ -80,7 +75,7 @@ func (p *planner) freeUnused() {
 		deleting := slices.ContainsFunc(p.out.Steps, func(step Step) bool { return step.Volume == r.Volume })
 		blank := s.atHand() && s.Agent.Identity == (fleet.Identity{}) && !s.Agent.Running && (s.Agent.Fault == nil || s.Agent.Fault.Reason == fleet.Empty)
 		if blank && !deleting && s.Where.Status == scheduling.Available {
-			p.do(r.Volume, admission.Repair, Step{Schedule: scheduling.Delete})
+			p.destroy(r.Volume, admission.Repair)
 		}
 		return p.gone(r.Volume)
 	})
@@ -112,9 +107,7 @@ func (p *planner) deleteCluster() {
 	p.deleteRetired()
 	p.conclude("The cluster is being deleted, with %d volumes to go.", len(ownRetired(p.next)))
 	own := ownRetired(c)
-	away := slices.DeleteFunc(slices.Clone(own), func(r fleet.Retired) bool {
-		return !p.lasted(stranded, r.Volume, p.Volumes[r.Volume].Where.Status == scheduling.Unreachable, replaceGrace) && !p.waitsFor(r)
-	})
+	away := slices.DeleteFunc(slices.Clone(own), func(r fleet.Retired) bool { return !p.undeletable(r) })
 	switch {
 	case len(c.Members)+len(c.Mirrors) == 0 && len(away) > 0 && len(away) == len(own):
 		p.giveUp(away)
@@ -139,9 +132,13 @@ func ownRetired(c fleet.Cluster) []fleet.Retired {
 	return slices.DeleteFunc(slices.Clone(c.Retired), func(r fleet.Retired) bool { return c.IsNamesakes(r.Volume) })
 }
 
-// waitsFor reports whether a volume is in reach and spared, both on record and after this look.
-func (p *planner) waitsFor(r fleet.Retired) bool {
-	return p.spares(r) && p.Volumes[r.Volume].Where.Status == scheduling.Available && slices.Contains(p.next.Retired, r)
+// undeletable reports whether only a person, or a machine's return, can let a volume be destroyed.
+func (p *planner) undeletable(r fleet.Retired) bool {
+	s := p.Volumes[r.Volume]
+	underWay := s.Moving != nil || slices.ContainsFunc(p.out.Steps, func(step Step) bool { return step.Volume == r.Volume && step.Schedule != "" })
+	unread := s.DeleteRefused != nil || !s.atHand() && !underWay && s.Where.Status == scheduling.Available
+	away := p.lasted(stranded, r.Volume, unread || s.Where.Status == scheduling.Unreachable, replaceGrace)
+	return p.next.HasRetired(r.Volume) && (away || p.spared(r.Volume) != "")
 }
 
 // giveUp ends a deletion that waits only for volumes that are spared or out of reach. Their members could come back with
@@ -156,13 +153,14 @@ func (p *planner) giveUp(away []fleet.Retired) {
 		block.Missing = append(block.Missing, r.Volume)
 	}
 	p.out.Verdict, p.out.Block = Blocked, &block
-	if i := slices.IndexFunc(away, p.waitsFor); i >= 0 {
-		block.Cause, block.Why = fleet.Foreign, fmt.Sprintf("it is being deleted, and %s holds the data of %s", away[i].Volume, away[i].Stranger.Volume)
-		p.conclude("The deletion waits for %v. %s holds the data of %s, and is destroyed once you empty it or delete %s. If their members are off for good, "+
+	if i := slices.IndexFunc(away, func(r fleet.Retired) bool { return p.spared(r.Volume) != "" }); i >= 0 {
+		why := p.spared(away[i].Volume)
+		block.Cause, block.Why = fleet.Foreign, "it is being deleted, and "+why
+		p.conclude("The deletion waits for %v. %s, and is destroyed once you empty it or delete that cluster. If their members are off for good, "+
 			"`requorum delete %s --destroy-data --confirm-stopped` frees the name, and leaves those volumes for you to destroy.",
-			block.Missing, away[i].Volume, away[i].Stranger.Volume, away[i].Stranger.Volume.Cluster(), p.Cluster.Spec.Name)
+			block.Missing, why, p.Cluster.Spec.Name)
 		return
 	}
-	p.conclude("The deletion waits for %v, which are out of reach. If their members are off for good, `requorum delete %s --destroy-data --confirm-stopped` "+
+	p.conclude("The deletion waits for %v, which are out of reach or can't be read. If their members are off for good, `requorum delete %s --destroy-data --confirm-stopped` "+
 		"frees the name, and leaves those volumes for you to destroy.", block.Missing, p.Cluster.Spec.Name)
 }

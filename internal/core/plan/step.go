@@ -60,6 +60,8 @@ type Step struct {
 	Schedule scheduling.Verb
 	// Apart is the call's, and goes with a Create or an Attach.
 	Apart []fleet.VolumeID
+	// Owner goes with a Delete. The agent on Machine must first find that the volume has no other cluster's data.
+	Owner fleet.ClusterUID
 	// Unused lets a volume be detached from a machine that answers, since no member will run on it.
 	Unused  bool
 	Testify *message.TestifyRequest

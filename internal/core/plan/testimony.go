@@ -41,7 +41,7 @@ func (p *planner) hear(volumes []fleet.Member, seal fleet.Generation) bool {
 			complete = false
 		}
 	}
-	for _, mirror := range p.closedMirrors() {
+	for _, mirror := range p.donors() {
 		if !p.hearMirror(mirror, seal != 0, reread) {
 			complete = false
 		}
@@ -67,14 +67,17 @@ func (p *planner) unheardFor(mirror fleet.Mirror, grace time.Duration) bool {
 	return p.outlasts(Condition{timer: untestified, Mirror: mirror.ID, Generation: p.Cluster.Generation}, grace)
 }
 
-// closedMirrors are those that are evidence of the generation that last opened, or may hold part of a tail.
-func (p *planner) closedMirrors() []fleet.Mirror {
-	return slices.DeleteFunc(slices.Clone(p.Cluster.Mirrors), func(mirror fleet.Mirror) bool {
-		if p.Cluster.OldUnconfirmed(mirror) {
-			return false
-		}
+// donors are the mirrors that may have entries of the history, whether or not they count.
+func (p *planner) donors() []fleet.Mirror {
+	return slices.DeleteFunc(slices.Clone(p.Cluster.Mirrors), func(mirror fleet.Mirror) bool { return !p.Cluster.CopyOf(mirror).Joins })
+}
+
+// restsOnMirror reports whether some mirror counts in a verdict.
+func (p *planner) restsOnMirror(verdict evidence.Verdict) bool {
+	return slices.ContainsFunc(p.Cluster.Mirrors, func(mirror fleet.Mirror) bool {
 		g := mirror.Of.Generation()
-		return mirror.State != fleet.InForce || g > p.Cluster.Opened || mirror.Keep && g != p.Cluster.Opened
+		passedOver := mirror.State != fleet.InForce || g > p.Cluster.Opened || g < p.Cluster.Opened
+		return !passedOver && verdict.Mirrors[mirror.ID] == nil
 	})
 }
 
@@ -159,10 +162,9 @@ func (p *planner) evidence() fleet.Case {
 			all.Older = append(all.Older, p.older(p.withFailure(w, r.Failed), 0))
 		}
 	}
-	for _, mirror := range p.closedMirrors() {
+	for _, mirror := range p.donors() {
 		all.Mirrors = append(all.Mirrors, fleet.MirrorWitness{Mirror: mirror, Testimony: p.mirrorTestimony(mirror)})
 	}
-	all.Mirrors = append(all.Mirrors, p.sealedUnconfirmed()...)
 	return all
 }
 

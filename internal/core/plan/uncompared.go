@@ -84,43 +84,6 @@ func (p *planner) keepKeeperWait() {
 	}
 }
 
-// unconfirmed are the mirrors of the generation that last opened which may have been in force before a rebuild of the
-// ledger. None speaks for its member, but each may have writes that a volume has undone (rule 16).
-func (p *planner) unconfirmed() (mirrors []fleet.MirrorWitness) {
-	c := p.Cluster
-	if c.Phase != fleet.Closing || c.Unproved != nil {
-		return nil
-	}
-	for _, mirror := range c.Mirrors {
-		// One that has outlasted a decision was unconfirmed for that.
-		if mirror.State == fleet.Attaching && !mirror.Keep && mirror.Of.Generation() == c.Opened && (p.mayBeInForce(mirror) || c.Generation != c.Opened) {
-			mirrors = append(mirrors, fleet.MirrorWitness{Mirror: mirror, Testimony: p.mirrorTestimony(mirror)})
-		}
-	}
-	return mirrors
-}
-
-// hearUnconfirmed seals and reads them, and reports whether there is nothing more to wait for.
-func (p *planner) hearUnconfirmed() bool {
-	complete := true
-	for _, m := range p.unconfirmed() {
-		complete = p.hearMirror(m.Mirror, true, false) && complete
-	}
-	return complete
-}
-
-// sealedUnconfirmed are those that belong in a case.
-func (p *planner) sealedUnconfirmed() []fleet.MirrorWitness {
-	return slices.DeleteFunc(p.unconfirmed(), func(m fleet.MirrorWitness) bool { return m.Testimony == nil || !m.Testimony.Sealed })
-}
-
-// givesTail reports whether the generation that is being decided reads from a mirror, or an abandoned one could.
-func (p *planner) givesTail(mirror fleet.Mirror) bool {
-	c := p.Cluster
-	return c.Generation != c.Opened && mirror.State == fleet.Attaching && mirror.Of.Generation() == c.Opened ||
-		slices.ContainsFunc(p.next.Origin.Tail, func(s fleet.Stretch) bool { return s.Mirror == mirror.ID })
-}
-
 // noteOutrun puts on record which volumes a case shows to be behind their mirrors. If a keeper falls silent,
 // a later decision would take them for sound.
 func (p *planner) noteOutrun(c fleet.Case) {
@@ -131,17 +94,14 @@ func (p *planner) noteOutrun(c fleet.Case) {
 	}
 }
 
-// keepUnconfirmed holds on to those that may have writes which an override gives up.
-func (p *planner) keepUnconfirmed() {
-	for _, m := range p.unconfirmed() {
-		p.next.Mirror(m.ID).Keep = m.Testimony == nil || m.Testimony.Disk == nil || !p.next.Origin.Log.Has(m.Testimony.Disk.Log.Last)
-	}
-}
-
 // awaitsKeeper reports whether a case that proves an origin is held, since it proves none without a volume that
 // was read at rest and whose mirror has not testified. Other volumes are fetched meanwhile, which may do instead.
 func (p *planner) awaitsKeeper(c fleet.Case, testified bool) bool {
-	mirrors := slices.Concat(c.Mirrors, p.unconfirmed())
+	mirrors := slices.DeleteFunc(slices.Clone(c.Mirrors), func(m fleet.MirrorWitness) bool {
+		// One that has outlasted a decision may have been unconfirmed for that.
+		unconfirmed := m.State == fleet.Attaching && !m.Keep && (p.mayBeInForce(m.Mirror) || c.Earlier != nil)
+		return m.State != fleet.InForce && !unconfirmed
+	})
 	unread := func(w fleet.Witness) bool {
 		return w.Testimony != nil && !w.Testimony.Running && slices.ContainsFunc(mirrors, func(m fleet.MirrorWitness) bool {
 			t := m.Testimony // one from before the seal is no evidence

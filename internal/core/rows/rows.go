@@ -132,6 +132,13 @@ func LeavesCurrent(old, newer Heading) bool {
 	return old.Swept < newer.Compacted && newer.Compacted <= old.Revision
 }
 
+// Inconclusive reports whether the newer copy may have lost a key with nothing left to show that. It has compacted past
+// the old one's end, so a lost key looks like a deleted one, and it no longer has its running sum of that time.
+func Inconclusive(old, newer Heading) bool {
+	summed := old.Mark.Index != 0 && old.Mark.Index == newer.Mark.Index && old.Mark.History.Since == newer.Mark.History.Since
+	return old.Revision > 1 && newer.Compacted > old.Revision && !summed
+}
+
 // CompareCurrent finds a row that the newer copy lacks, among those that hold the old one's current
 // values. No compaction up to the old one's end removes those.
 func CompareCurrent(current, newer Copy) *fleet.Difference {

@@ -23,6 +23,7 @@ func (w *world) recorded(before, after fleet.Cluster) {
 	}
 	w.mirrorsRecorded(before, after)
 	for _, m := range after.Mirrors {
+		t.discarded[m.ID] = t.discarded[m.ID] || m.State == fleet.Discarded
 		t.released[m.ID] = t.released[m.ID] || m.State == fleet.Released
 	}
 	if before.Blocked == nil && after.Blocked != nil {
@@ -86,6 +87,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 			w.breach("a cluster with a quorum is not forced", "%v leads in plain sight", p.steady)
 		}
 	}
+	w.doomed(p, *d.Record)
 	cert := d.Certificate
 	if cert != nil || slices.ContainsFunc(d.Record.Mirrors, func(m fleet.Mirror) bool {
 		return m.State == fleet.Released && !slices.Contains(was.Mirrors, m)

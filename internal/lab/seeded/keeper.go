@@ -65,6 +65,7 @@ func (m *machine) judge(ref mirror.Ref, then func(mirror.Standing)) {
 		if o.hasLedger() {
 			standing = mirror.Judge(w.ledger.record, o.floors, m.ID, ref)
 			w.spared(ref.Of, standing.Spare)
+			w.listFound(m, ref)
 		}
 		w.send(o.host, life, func() {
 			if !answered {
@@ -174,6 +175,7 @@ func (k *kept) end() {
 
 func (m *machine) deleteMirror(k *kept) {
 	if k != nil {
+		m.w.mirrorDestroyed(k)
 		k.end()
 		m.kept = filter(m.kept, func(other *kept) bool { return other != k })
 	}

@@ -66,6 +66,7 @@ type notes struct {
 	// witnessed is what the volume really held when it testified, for the checker alone.
 	witnessed     *witnessed
 	rewriteFailed map[fleet.Identity]*fleet.Refusal
+	deleteRefused *fleet.Refusal
 	startFailed   *fleet.Refusal
 	startedAs     fleet.Identity
 }
@@ -291,6 +292,7 @@ func (o *operator) recall(p *pass, v fleet.VolumeID, id fleet.Identity) plan.See
 		p.witnessed[v] = n.witnessed
 	}
 	seen := plan.Seen{Where: n.where, Moving: n.moving, Testimony: n.testimony, TestifiedAt: n.testifiedAt, RewriteFailed: n.rewriteFailed[id]}
+	seen.DeleteRefused = n.deleteRefused
 	if n.startedAs == id {
 		seen.StartFailed = n.startFailed
 	}

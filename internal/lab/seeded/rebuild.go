@@ -407,7 +407,7 @@ func (w *world) forget(version int) {
 	l.forgotten, l.forgottenAt = true, w.now
 	l.down++
 	for _, d := range w.volumes {
-		if d.exists() && d.last != nil {
+		if d.exists() && d.last != nil && !d.anothers() {
 			w.breach("a deleted cluster leaves no data", "%s still has some", d.id)
 		}
 	}

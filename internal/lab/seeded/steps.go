@@ -184,6 +184,12 @@ func (o *operator) schedule(p *pass, step plan.Step, n *notes) {
 		return
 	}
 	if call.Verb == scheduling.Delete {
+		if n.deleteRefused = o.clearForDeletion(step); n.deleteRefused != nil {
+			return
+		}
+		if d := w.volume(step.Volume); d != nil && d.anothers() {
+			w.breach("no other cluster's data is destroyed", "%s has some", d.id)
+		}
 		w.deleting(p, step.Volume)
 	}
 	n.moving = &call

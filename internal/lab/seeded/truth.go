@@ -34,6 +34,10 @@ type truth struct {
 	unasked bool
 	// released has each mirror that ever was.
 	released map[fleet.MirrorID]bool
+	// discarded has each mirror whose destruction was ever ordered.
+	discarded map[fleet.MirrorID]bool
+	// acknowledged has each write that a client was told of.
+	acknowledged []*entry
 	// overrode is the generation that the override took for the last to open.
 	overrode fleet.Generation
 	// lastAsked is when the latest call that each generation answered was sent.
@@ -107,6 +111,9 @@ func (w *world) answered(p *process, write bool, before seen, e *entry) {
 	w.count(map[bool]string{true: "writes acknowledged", false: "reads answered"}[write])
 	if write {
 		w.checkSpread(p, e)
+	}
+	if write {
+		t.acknowledged = append(t.acknowledged, e)
 	}
 	next := t.successor(g)
 	t.lastAsked[g] = max(t.lastAsked[g], before.at)

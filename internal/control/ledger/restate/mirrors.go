@@ -49,23 +49,12 @@ func (r reading) outruns(id fleet.MirrorID, t fleet.Testimony) bool {
 	})
 }
 
-// recordMirrors lists those that the members wait for, so that they can be confirmed or released. In
-// doubt it keeps all that were found, since an override may give up writes that only they have.
+// recordMirrors lists every mirror that a member waits for, that was on record or that a keeper showed (rule 18).
 func (r reading) recordMirrors(c *fleet.Cluster) {
 	c.Mirrors = nil
 	add := func(m fleet.Mirror) {
 		if c.Mirror(m.ID) == nil {
-			c.Mirrors = append(c.Mirrors, m)
-		}
-	}
-	for _, m := range r.old.Mirrors {
-		if m.Keep && m.Of.Generation() < r.opened && (m.State == fleet.InForce || r.old.Unproved == nil) {
-			add(m)
-		}
-	}
-	for _, m := range r.mirrors {
-		if c.Unproved != nil {
-			add(fleet.Mirror{ID: m.ID, Of: m.Of, Keeper: m.Machine, State: fleet.Attaching, Keep: true})
+			c.Mirrors = append(c.Mirrors, r.standingOf(m))
 		}
 	}
 	for _, m := range c.Members {
@@ -77,6 +66,23 @@ func (r reading) recordMirrors(c *fleet.Cluster) {
 			add(fleet.Mirror{ID: link.ID, Of: r.own[m.Volume].Identity, Keeper: link.Keeper, State: state})
 		}
 	}
+	for _, m := range r.old.Mirrors {
+		// Only the state of a generation that had ended is sure to be its last.
+		if ended := m.Of.Generation() < min(r.old.Generation, r.opened); !ended {
+			m.State = fleet.Idle
+		}
+		add(m)
+	}
+	for _, m := range r.mirrors {
+		add(fleet.Mirror{ID: m.ID, Of: m.Of, Keeper: m.Machine, State: fleet.Idle})
+	}
+}
+
+// standingOf keeps a mirror that an override kept, or that one of the lost decisions may have given up.
+func (r reading) standingOf(m fleet.Mirror) fleet.Mirror {
+	was, g := r.old.Mirror(m.ID), m.Of.Generation()
+	m.Keep = m.State != fleet.Discarded && (was != nil && was.Keep && g < r.newest || g < r.opened && r.old.Generation < r.opened)
+	return m
 }
 
 // lineage is that of the newest generation, if it began hot.

@@ -38,7 +38,7 @@ func TestAMirrorCanShowThatTheVolumesAreNotTheWholeStory(t *testing.T) {
 			require.NotNil(t, held.Unproved)
 			require.Contains(t, held.Unproved.Why, tc.why)
 			for _, m := range tc.mirrors {
-				require.True(t, held.Mirror(m.ID).Keep, "it may have writes that an override gives up")
+				require.NotNil(t, held.Mirror(m.ID), "it may have writes that an override gives up")
 			}
 		})
 	}
@@ -55,7 +55,23 @@ func TestNoMirrorIsEvidenceAfterARebuild(t *testing.T) {
 		{ID: "since-released", Of: was.Identity(was.Members[1]), Keeper: mirror.Machine, State: fleet.InForce},
 	}
 	c := restated(was, []Finding{a, holding(2, 1, 3), holding(3, 1, 3)})
-	require.Equal(t, []fleet.Mirror{{ID: mirror.ID, Of: mirror.Of, Keeper: mirror.Machine, State: fleet.Attaching}}, c.Mirrors)
+	require.Equal(t, []fleet.Mirror{
+		{ID: mirror.ID, Of: mirror.Of, Keeper: mirror.Machine, State: fleet.Attaching},
+		{ID: "since-released", Of: was.Mirrors[1].Of, Keeper: mirror.Machine, State: fleet.Idle},
+	}, c.Mirrors)
+}
+
+func TestARebuildListsTheMirrorsOfEarlierGenerations(t *testing.T) {
+	_, old := mirrored(holding(1, 1, 3))
+	volumes := []Finding{holding(1, 2, 3), holding(2, 2, 3), holding(3, 2, 3)}
+	for name, c := range map[string]struct {
+		was  fleet.Cluster
+		kept bool
+	}{"the record knows how that ended": {running(2, 3), false}, "an override may be forgotten": {running(1, 3), true}} {
+		got := with(c.was, Findings{Volumes: volumes, Mirrors: []fleet.MirrorTestimony{old}})
+		require.Equal(t, []fleet.Mirror{{ID: old.ID, Of: old.Of, Keeper: old.Machine, State: fleet.Idle, Keep: c.kept}}, got.Mirrors, name)
+		require.Equal(t, got.Mirrors, with(got, Findings{Volumes: volumes}).Mirrors, "%s, and its keeper is away at the next rebuild", name)
+	}
 }
 
 func TestACarriedMemberIsFoundInItsGeneration(t *testing.T) {

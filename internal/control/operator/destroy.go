@@ -1,0 +1,95 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/mirror"
+	"requorum/internal/core/plan"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// The operator's part in rule 18: what it asks before a volume is destroyed, and what it does about a mirror that is on no record.
+
+// clearForDeletion has the agent check whose data a step would destroy, once that has its turn at the scheduler.
+func (w *worker) clearForDeletion(ctx context.Context, s plan.Step) error {
+	if s.Owner == "" {
+		return nil
+	}
+	_, err := ask(ctx, testifyTimeout, api.ClearForDeletion, w.o.Agents, w.o.hints.machine(s.Machine).Agent, message.VolumeRef{UID: s.Owner, Volume: s.Volume})
+	if errors.Is(err, rpc.ErrNoSuchCall) { // an agent that is yet to be upgraded has still shown the manifest to the look
+		err = nil
+	}
+	if !errors.Is(err, context.Canceled) {
+		w.keep(s.Volume, func(r *result) { r.deleteRefused = asRefusal(err) })
+	}
+	return err
+}
+
+// noteDeletedOwners marks the retired volumes that hold the data of another cluster, which a person has deleted.
+func (o *Operator) noteDeletedOwners(ctx context.Context, seen *plan.Observation) {
+	for _, r := range seen.Cluster.Retired {
+		s := seen.Volumes[r.Volume]
+		if s.Agent != nil && s.Agent.Identity.UID != "" && s.Agent.Identity.UID != seen.Cluster.UID {
+			s.OwnerDeleted = o.wasDeleted(ctx, s.Agent.Identity)
+			seen.Volumes[r.Volume] = s
+		}
+	}
+}
+
+// wasDeleted takes a failure for no, which only keeps more.
+func (o *Operator) wasDeleted(ctx context.Context, id fleet.Identity) bool {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	deleted, err := o.store.WasDeleted(ctx, id.Volume.Cluster(), id.UID)
+	return err == nil && deleted
+}
+
+// lives reports whether a cluster is on record, with no order to delete it.
+func (o *Operator) lives(uid fleet.ClusterUID) bool {
+	for r := range o.store.Each {
+		if r.UID == uid {
+			return !r.Deleting
+		}
+	}
+	return false
+}
+
+// judgeUnlisted answers for a mirror that no record has. Only the deletion of its cluster is an order to destroy it.
+// Any other goes back on record, so that it is read and accounted for like the rest.
+func (o *Operator) judgeUnlisted(ctx context.Context, keeper fleet.MachineID, ref mirror.Ref) mirror.Standing {
+	if r, exists := o.store.Peek(ref.Of.Volume.Cluster()); !exists || r.UID != ref.Of.UID {
+		return mirror.Standing{Unwanted: ref.Of.UID != "" && o.wasDeleted(ctx, ref.Of)}
+	}
+	go func() { // the keeper may be asking for a member that waits
+		if err := o.listFound(context.WithoutCancel(ctx), keeper, ref); err != nil {
+			slog.Debug("a mirror that is on no record was not listed", "mirror", ref.ID, "keeper", keeper, "error", err)
+		}
+	}()
+	return mirror.Standing{}
+}
+
+// listFound tries once, since the keeper soon asks again.
+func (o *Operator) listFound(ctx context.Context, keeper fleet.MachineID, ref mirror.Ref) error {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	t, err := api.TestifyMirror.Call(ctx, o.Agents, o.hints.machine(keeper).Agent, message.TestifyMirrorRequest{ID: ref.ID})
+	if err != nil {
+		return err
+	}
+	var record ledger.Record
+	if record, err = o.store.Fresh(ctx, ref.Of.Volume.Cluster()); err != nil {
+		return err
+	}
+	t.Machine = keeper // an agent speaks for no other machine
+	if listed := record.ListFound(t); !listed {
+		return nil
+	}
+	_, err = o.store.Put(ctx, record, nil)
+	return err
+}

@@ -1,0 +1,83 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/mirror"
+)
+
+func (s *scene) keeperSays(t fleet.MirrorTestimony) {
+	if s.Mirrors == nil {
+		s.Mirrors = map[fleet.MirrorID]fleet.MirrorTestimony{}
+	}
+	s.Mirrors[t.ID] = t
+}
+
+// withFoundMirror is a whole cluster in its second generation, whose record lacked a mirror of the first until a keeper showed it.
+func withFoundMirror(t *testing.T) (*scene, fleet.MirrorTestimony) {
+	s := healthy(3)
+	s.Cluster.Generation, s.Cluster.Opened, s.Cluster.Lineage = 2, 2, 1
+	for n := 1; n <= 3; n++ {
+		s.see(n, func(v *Seen) { v.Agent.Identity = s.Cluster.Identity(*s.member(n)) })
+	}
+	found := fleet.MirrorTestimony{
+		ID: "old", Machine: "m5", Of: fleet.Identity{UID: s.Cluster.UID, Volume: vol(9), Member: fleet.NewMemberID(1, 9)},
+		Sealed: true, Disk: &fleet.Disk{Log: logTo(15), Commit: entry(15)},
+	}
+	require.Zero(t, s.standing(found), "absence from the record is no order")
+	require.True(t, s.Cluster.ListFound(found))
+	return s, found
+}
+
+func (s *scene) standing(t fleet.MirrorTestimony) mirror.Standing {
+	return mirror.Judge(s.Cluster, s.Floors, t.Machine, mirror.Ref{ID: t.ID, Of: t.Of})
+}
+
+func TestAnOldMirrorIsDestroyedOnlyOnceItHasBeenRead(t *testing.T) {
+	s, found := withFoundMirror(t)
+	s.machine(5, func(m *Machine) { m.Silent = true })
+	require.Empty(t, s.after(time.Hour))
+	require.NotNil(t, s.Cluster.Mirror(found.ID), "it stays on record while its keeper is away")
+
+	s.machine(5, func(m *Machine) { m.Silent = false })
+	require.Equal(t, []string{"seal mirror old on m5"}, s.next())
+	s.keeperSays(fleet.MirrorTestimony{ID: found.ID, Fault: fleet.Refuse(fleet.Unchecked, "its disk fails")})
+	require.Equal(t, []string{"seal mirror old on m5"}, s.after(time.Hour))
+	require.Zero(t, s.standing(found))
+
+	s.keeperSays(found)
+	require.Equal(t, []string{"delete mirror old on m5"}, s.obey())
+	require.True(t, s.standing(found).Unwanted)
+	require.Empty(t, s.next())
+	require.Empty(t, s.Cluster.Mirrors)
+}
+
+func TestAFoundMirrorIsKeptIfAnOverrideGaveUpItsWrites(t *testing.T) {
+	for keptTo, want := range map[int]fleet.Use{10: fleet.Kept, 15: fleet.Doomed} {
+		s, found := withFoundMirror(t)
+		s.Cluster.Losses = fleet.Losses{{Opened: 1, Override: 2, Kept: logTo(keptTo)}}
+		s.keeperSays(found)
+		s.next()
+		require.Equal(t, want, s.Cluster.CopyOf(*s.Cluster.Mirror(found.ID)).Use)
+	}
+}
+
+func TestACopyThatWasComparedOnlyInPartStaysForTheRetentionPeriod(t *testing.T) {
+	for name, ends := range map[string]func(*scene){
+		"that is over":           func(s *scene) { s.Now = s.Now.Add(time.Hour) },
+		"its machine fills up":   func(s *scene) { s.machine(4, func(m *Machine) { m.Volumes = m.Capacity - 1 }) },
+		"its machine is drained": func(s *scene) { s.machine(4, func(m *Machine) { m.Drained = true }) },
+	} {
+		s := healthy(3)
+		s.Policy.Retention = 24 * time.Hour
+		s.retired(9, &Likeness{Partial: true})
+		require.Empty(t, s.next(), name)
+		require.Empty(t, s.after(23*time.Hour), name)
+		ends(s)
+		require.Contains(t, s.next(), "delete c.9 on m4", name)
+	}
+}

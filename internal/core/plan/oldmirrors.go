@@ -1,0 +1,119 @@
+package plan
+
+import (
+	"slices"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// This file ends each mirror's life (rule 18). A mirror is destroyed only once the record says that it is
+// discarded, and one of a closed generation is discarded only once it has been read.
+
+// discard orders a mirror's destruction.
+func (p *planner) discard(id fleet.MirrorID) {
+	mirror := p.next.Mirror(id)
+	mirror.State, mirror.Keep = fleet.Discarded, false
+}
+
+func (p *planner) discardMirrors(unwanted func(fleet.Mirror) bool) {
+	for _, mirror := range p.next.Mirrors {
+		if unwanted(mirror) {
+			p.discard(mirror.ID)
+		}
+	}
+}
+
+// deleteDiscarded has the keepers delete what is discarded, and strikes off what they no longer have. One that
+// is away is struck off too: its keeper deletes nothing for that, and shows it again when it returns.
+func (p *planner) deleteDiscarded() {
+	if p.next.Unproved != nil && !p.next.Deleting {
+		return
+	}
+	p.next.Mirrors = slices.DeleteFunc(p.next.Mirrors, func(mirror fleet.Mirror) bool {
+		return mirror.State == fleet.Discarded && (!p.heard(mirror) || p.emptied(mirror))
+	})
+	for _, mirror := range p.next.Mirrors {
+		if mirror.State == fleet.Discarded {
+			p.do("", admission.Background, Step{Machine: mirror.Keeper, DeleteMirror: mirror.ID})
+		}
+	}
+	if len(p.next.Mirrors) == 0 {
+		p.next.Mirrors = nil
+	}
+}
+
+// emptied reports whether a mirror's keeper has said that it holds nothing of it.
+func (p *planner) emptied(mirror fleet.Mirror) bool {
+	t := p.mirrorTestimony(mirror)
+	return t != nil && t.Fault != nil && t.Fault.Reason == fleet.Empty
+}
+
+// HasOldMirrors reports whether a whole cluster has mirrors that no member uses, and that could be disposed of now.
+func HasOldMirrors(c fleet.Cluster, silent func(fleet.MachineID) bool) bool {
+	return slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool {
+		old := m.Of.Generation() != c.Generation
+		return !m.Keep && (old && !silent(m.Keeper) || !old && (m.State == fleet.Idle || c.Member(m.Of.Volume) == nil))
+	})
+}
+
+// HasDiscarded reports whether a mirror's destruction is ordered, and not known to be done.
+func HasDiscarded(c fleet.Cluster) bool {
+	return slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool { return m.State == fleet.Discarded })
+}
+
+// disposeOfMirrors is for a cluster that is whole, and so needs no old volume as a base.
+func (p *planner) disposeOfMirrors() {
+	for _, mirror := range p.next.Mirrors {
+		switch {
+		case mirror.Keep || mirror.State == fleet.Discarded:
+		case mirror.Of.Generation() != p.Cluster.Generation:
+			p.disposeOfMirror(mirror)
+		case mirror.State == fleet.Idle: // all that it shows committed is in the log of this generation
+			p.discard(mirror.ID)
+		}
+	}
+}
+
+// disposeOfMirror reads a closed generation's mirror, and then keeps or discards it. It stays for as long as its keeper is away.
+func (p *planner) disposeOfMirror(mirror fleet.Mirror) {
+	t := p.mirrorTestimony(mirror)
+	switch {
+	case p.Machines[mirror.Keeper].ID == "", t != nil && t.Fault != nil && definite(t.Fault.Reason):
+		p.discard(mirror.ID)
+	case !p.heard(mirror):
+	case t == nil || !t.Sealed || t.Disk == nil:
+		p.do("", admission.Background, Step{Machine: mirror.Keeper, TestifyMirror: &message.TestifyMirrorRequest{ID: mirror.ID, Seal: true}})
+	case p.holdsLostWrites(mirror, *t.Disk):
+		p.next.Mirror(mirror.ID).Keep = true
+	default:
+		p.discard(mirror.ID)
+	}
+}
+
+// holdsLostWrites reports whether a mirror has entries that the cluster went on without. An override keeps
+// each such mirror that is on record, so this finds those that were not.
+func (p *planner) holdsLostWrites(mirror fleet.Mirror, d fleet.Disk) bool {
+	g := mirror.Of.Generation()
+	loss, overridden := p.Cluster.Losses.Ending(g)
+	return p.Cluster.WasSkipped(g) || overridden && !loss.Kept.Holds(d.Log.Last)
+}
+
+// sortMirrors says what becomes of the mirrors as a generation is decided. Those of a generation that
+// never opened have no write of their own. Any other may be part of a later tail (rule 15), or have writes that
+// an override gives up.
+func (p *planner) sortMirrors(overridden bool) {
+	c := p.Cluster
+	for _, mirror := range c.Mirrors {
+		t, g := p.mirrorTestimony(mirror), mirror.Of.Generation()
+		unopened := g > c.Opened && c.Unproved == nil && !c.WasSkipped(g)
+		switch {
+		case mirror.Keep || mirror.State == fleet.Discarded:
+		case mirror.State != fleet.InForce && (unopened || p.emptied(mirror)):
+			p.discard(mirror.ID)
+		case overridden && !unopened:
+			p.next.Mirror(mirror.ID).Keep = t == nil || t.Disk == nil || !p.next.Origin.Log.Has(t.Disk.Log.Last)
+		}
+	}
+}

@@ -17,7 +17,7 @@ var (
 	ErrFull     = errors.New("this member is its cluster's only voter, and its mirror is full: writes resume when a second has joined")
 	ErrNoLease  = errors.New("this member holds no lease")
 	ErrNoLeader = errors.New("this member has no leader")
-	// ErrUncompared lasts for about a round trip.
+	// ErrUncompared lasts for about a round trip, or until a compaction has ended.
 	ErrUncompared = errors.New("this member has started, and has yet to compare its copy with another")
 	// ErrNoQuorum means that the call needs a round which has yet to succeed.
 	ErrNoQuorum = errors.New("this member can't prove that its cluster has a quorum")
@@ -46,7 +46,7 @@ type View struct {
 	Full bool
 	// Barred is set once it has applied word that its cluster's copies differ.
 	Barred bool
-	// Uncompared is set from a start until its copy is like another voter's, or none could say.
+	// Uncompared is set from a start until its copy is like another voter's, or it is the only voter.
 	Uncompared bool
 }
 

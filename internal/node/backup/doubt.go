@@ -14,7 +14,7 @@ import (
 // were like it, and a dispute leaves an object that withdraws those which the kept copy did not vouch for.
 // That is a rule and not a mark on each, since an upload may outlast the dispute.
 
-// record is what the store says of a snapshot. One of an earlier release has no vouchers.
+// record is what the store says of a snapshot. One of release 2d3517c has no vouchers, so any dispute withdraws it.
 type record struct {
 	fleet.Backup
 	Vouchers fleet.Vouchers `json:"vouchers,omitzero"`
@@ -56,7 +56,7 @@ func (l listing) doubts(c Cluster) (all []doubt) {
 // withdrawnBy reports whether the snapshot may be of a copy that lost the dispute. A kept copy that had no part in
 // one which all voters vouched for was made from those later, unless it had been replaced by then.
 func (r record) withdrawnBy(d doubt) bool {
-	if g := r.Applied.Term.Generation(); g <= d.after || g > d.through || len(r.Vouchers.Volumes) == 0 || slices.Contains(r.Vouchers.Volumes, d.kept) {
+	if g := r.Applied.Term.Generation(); g <= d.after || g > d.through || slices.Contains(r.Vouchers.Volumes, d.kept) {
 		return false
 	}
 	return !r.Vouchers.All || d.kept != "" && r.Applied.Compare(d.end) > 0

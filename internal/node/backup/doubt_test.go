@@ -31,7 +31,7 @@ func TestADisputeWithdrawsTheSnapshotsThatTheKeptCopyDidNotVouchFor(t *testing.T
 	require.Equal(t, []fleet.Backup{afterItLeft, whileAway, byKept, beforeItJoined, earlierRelease, earlierHistory}, listed(t, s, c))
 	disputed.Dispute = "its copies differ"
 	require.NoError(t, s.NoteDispute(ctx, disputed))
-	require.Equal(t, []fleet.Backup{afterItLeft, beforeItJoined, earlierRelease, earlierHistory}, listed(t, s, c))
+	require.Equal(t, []fleet.Backup{afterItLeft, beforeItJoined, earlierHistory}, listed(t, s, c))
 
 	disputed.Origin.Source, disputed.Losses = "shop.4", append(disputed.Losses, fleet.Loss{Opened: 3, Kept: fleet.Log{Last: in(3, 6)}})
 	require.NoError(t, s.NoteChoice(ctx, disputed))
@@ -43,7 +43,7 @@ func TestADisputeWithdrawsTheSnapshotsThatTheKeptCopyDidNotVouchFor(t *testing.T
 		require.NoError(t, os.Chtimes(filepath.Join(dir, key), time.Time{}, time.Now().Add(-2*abandonedAfter)))
 	}
 	require.NoError(t, s.Retain(ctx, c, 4, time.Now()))
-	require.Equal(t, []fleet.Backup{later, byKept, beforeItJoined, earlierRelease}, listed(t, s, c))
+	require.Equal(t, []fleet.Backup{later, byKept, beforeItJoined, earlierHistory}, listed(t, s, c))
 }
 
 func TestTheCopyThatWasKeptVouchesThoughAnotherOpensInItsPlace(t *testing.T) {

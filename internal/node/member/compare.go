@@ -19,6 +19,8 @@ const (
 	compareWait = time.Minute
 	// markWait is how long another member may take to give a mark that can be compared.
 	markWait = 5 * time.Second
+	// askAgain spaces the tries of a start whose comparison had no verdict.
+	askAgain = 100 * time.Millisecond
 	// vouchWait is how long a backup waits for the other voters' marks.
 	vouchWait = 2 * time.Second
 )
@@ -68,29 +70,39 @@ func (m *member) compareCopies(ctx context.Context) {
 	}
 }
 
-// compareAtStart returns when the gate may open: the copy is like another voter's, none can say, or the
+// compareAtStart returns when the gate may open: the copy is like another voter's, there is no other, or the
 // alarm is raised. One that starts with no keys gets them all from the leader.
 func (m *member) compareAtStart(ctx context.Context) {
-	for m.node.KV().Rev() > 1 && len(m.otherVoters()) > 0 {
-		changed := m.gate.Changed()
+	for m.node.KV().Rev() > 1 && len(m.otherVoters()) > 0 && ctx.Err() == nil {
+		changed, verdict := m.gate.Changed(), sums.Unknown
 		if m.node.HasLeader() {
-			for differs := m.differsFromOthers(ctx); differs && !m.node.Barred(); {
-				if m.shutCluster(ctx); !nextChore(ctx) {
-					return
-				}
-			}
+			verdict = m.verdictOfOthers(ctx)
+		}
+		switch verdict {
+		case sums.Same:
+			return
+		case sums.Different:
+			m.shutClusterSurely(ctx)
 			return
 		}
 		select {
 		case <-changed:
+		case <-time.After(askAgain):
 		case <-ctx.Done():
-			return
 		}
 	}
 }
 
-// differsFromOthers takes the leader's word, or as the leader that of the first follower to give one.
-func (m *member) differsFromOthers(ctx context.Context) bool {
+func (m *member) shutClusterSurely(ctx context.Context) {
+	for !m.node.Barred() && ctx.Err() == nil {
+		if m.shutCluster(ctx); !m.node.Barred() {
+			nextChore(ctx)
+		}
+	}
+}
+
+// verdictOfOthers takes the leader's word, or as the leader that of the first follower to give one.
+func (m *member) verdictOfOthers(ctx context.Context) sums.Verdict {
 	others := m.otherVoters()
 	if leader := fleet.MemberID(m.node.Lead()); slices.Contains(others, leader) {
 		others = []fleet.MemberID{leader}
@@ -106,10 +118,10 @@ func (m *member) differsFromOthers(ctx context.Context) bool {
 	}
 	for range others {
 		if verdict := <-verdicts; verdict != sums.Unknown {
-			return verdict == sums.Different
+			return verdict
 		}
 	}
-	return false
+	return sums.Unknown
 }
 
 // vouch asks every voter, since this copy and the leader's may be wrong alike.

@@ -57,6 +57,10 @@ type MemberState struct {
 	Laggards []fleet.MemberID `json:"laggards,omitempty"`
 	// Lagging is set if there are any, or if the member has for as long applied nothing that it could.
 	Lagging bool `json:"lagging,omitempty"`
+	// Toiling is set while it is at work on one long entry. It is known during the boot too.
+	Toiling bool `json:"toiling,omitempty"`
+	// Uncompared is set from a start until its copy has been compared with another voter's. Its gate is shut meanwhile.
+	Uncompared bool `json:"uncompared,omitempty"`
 	// Corrupt is set while etcd's CORRUPT alarm is raised.
 	Corrupt bool `json:"corrupt,omitempty"`
 	// Barred is set if release 2d3517c barred this member, which it did with no alarm.
@@ -83,10 +87,10 @@ type HashReply struct {
 	Compacted fleet.Revision `json:"compacted"`
 }
 
-// Serving reports whether the member with this ID is a voter with a leader and a lease.
+// Serving reports whether the member with this ID is a voter with a leader and a lease, and has been compared.
 func (s MemberState) Serving(self fleet.MemberID) bool {
 	peer, found := s.Membership.Find(self)
-	return found && !peer.Learner && s.Leader != 0 && s.Leased
+	return found && !peer.Learner && s.Leader != 0 && s.Leased && !s.Uncompared
 }
 
 // SickAfter is the Latency from which a member is sick: its clients should leave it unless all are as

@@ -79,7 +79,7 @@ func (p *planner) uncarried(m fleet.Member) string {
 		return fmt.Sprintf("The process of %s ended before the gates opened", m.Volume)
 	case failed != nil && (definite(failed.Reason) || failed.Reason == fleet.Mismatch), p.lasted(failing, m.Volume, failed != nil, carryRetryGrace):
 		return fmt.Sprintf("%s could not be carried on (%v)", m.Volume, failed)
-	case p.lasted(stalled, m.Volume, !p.fillsMirror(m), carryGrace):
+	case p.lasted(stalled, m.Volume, !p.fillsMirror(m) && !p.atLongEntry(m), carryGrace):
 		return fmt.Sprintf("%s did not come to lead", m.Volume)
 	}
 	return p.tailLost()

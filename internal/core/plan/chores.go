@@ -67,7 +67,7 @@ func (p *planner) uncreated(m fleet.Member) bool {
 func (p *planner) retune(quorum message.MemberState) {
 	unwell := p.members(func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
-		return !p.uncreated(m) && (!p.serving(m) || !p.able(m) || !s.Member.Leased || s.Member.Defragmenting || s.Agent == nil || p.sinceStart(well, m) < retuneGrace)
+		return !p.uncreated(m) && (!p.serving(m) || !p.able(m) || !s.Member.Leased || s.Member.Defragmenting || s.Member.Uncompared || s.Agent == nil || p.sinceStart(well, m) < retuneGrace)
 	})
 	mistuned := func(m fleet.Member) bool { return p.Volumes[m.Volume].Agent.Tuning != p.Cluster.Spec.Tuning }
 	stale := p.members(func(m fleet.Member) bool {

@@ -146,7 +146,7 @@ func (p *planner) neverBoots(m fleet.Member) bool {
 			bytes, known = max(bytes, other.Member.Bytes), true
 		}
 	}
-	if slices.ContainsFunc(p.voters(), p.atLongEntry) { // a boot may have to apply that too
+	if s.Member.Toiling || slices.ContainsFunc(p.voters(), p.atLongEntry) { // a boot may have to apply that too
 		return false
 	}
 	booting := Condition{timer: stalled, Volume: m.Volume, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(s.Agent.Starts)}}
@@ -193,27 +193,24 @@ func (p *planner) crawls(resumable []fleet.Member) bool {
 	return p.lasted(slow, "", len(p.holdingUp()) > 0, grace)
 }
 
-// standsStill reports whether a member has committed entries, and has long applied none, as in a deadlock.
+// standsStill reports whether a member has committed entries, and has long done nothing about them, as in a deadlock.
 func (p *planner) standsStill(m fleet.Member) bool {
 	s := p.Volumes[m.Volume]
-	return s.booted() && s.Agent != nil && s.Member.Applied < s.Member.Commit && s.Member.Latency >= stuckGrace+timeFor(s.Member.Bytes, indexBytesPerSecond)
+	return s.booted() && s.Agent != nil && s.Member.Applied < s.Member.Commit && !s.Member.Toiling && s.Member.Latency >= stuckGrace+timeFor(s.Member.Bytes, indexBytesPerSecond)
 }
 
-// longestEntry is how long an entry that no voter gets past is waited for.
-const longestEntry = 15 * time.Minute
-
-// atLongEntry reports whether a member stands still, and may only be at work on an entry that takes every voter as long.
+// atLongEntry reports whether a member is at work on an entry that no other voter has got past.
 // A restart or a new generation would begin that entry again.
 func (p *planner) atLongEntry(m fleet.Member) bool {
 	own := p.Volumes[m.Volume].Member
-	return p.standsStill(m) && own.Latency < longestEntry && !slices.ContainsFunc(p.voters(), func(other fleet.Member) bool {
+	return own != nil && own.Toiling && !slices.ContainsFunc(p.voters(), func(other fleet.Member) bool {
 		s := p.Volumes[other.Volume]
 		return s.booted() && (s.Member.Applied > own.Applied || s.Member.Applied >= s.Member.Commit)
 	})
 }
 
-// restartOneStuck is for voters that all stand still. It restarts only the first, since an entry may just take
-// that long to apply, and the others then finish it. Otherwise the first is a quick copy.
+// restartOneStuck is for voters that all stand still. It restarts only the first, since one operation may just take
+// that long, and the others then finish it. Otherwise the first is a quick copy.
 func (p *planner) restartOneStuck(voters []fleet.Member) {
 	if len(voters) > 1 && !slices.ContainsFunc(voters, func(m fleet.Member) bool { return !p.standsStill(m) }) {
 		p.restart(voters[0], admission.Down)
@@ -276,7 +273,7 @@ func Patience(c fleet.Cluster, latency time.Duration) time.Duration {
 // tooSlow reports whether a member runs, and is slow enough to be why it proves no quorum.
 func (p *planner) tooSlow(m fleet.Member) bool {
 	s := p.Volumes[m.Volume]
-	return s.booted() && !s.Member.Proved && p.latency(m) >= SlowLeader
+	return s.booted() && !s.Member.Proved && p.latency(m) >= SlowLeader && !p.atLongEntry(m)
 }
 
 // awaitedOf says what voters that run have yet to do.

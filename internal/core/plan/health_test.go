@@ -305,16 +305,16 @@ func TestVotersAreLeftToFinishAnEntryThatTheRestartedOneIsNoQuickerAt(t *testing
 	}{
 		"it boots into the entry":     {func(m *message.MemberState) { *m = message.MemberState{} }, true},
 		"it has booted, and is at it": {func(m *message.MemberState) { m.Latency = 0 }, true},
-		"it is past it":               {func(m *message.MemberState) { m.Latency, m.Applied = 0, m.Commit }, false},
+		"it is past it":               {func(m *message.MemberState) { m.Latency, m.Applied, m.Toiling = 0, m.Commit, false }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := healthy(3)
 			s.loseQuorum()
 			// undisturbed reports whether c.2 and c.3 are left alone between those times at the entry.
-			undisturbed := func(from, to time.Duration) bool {
+			undisturbed := func(from, to time.Duration, toiling bool) bool {
 				for at := from; at < to; at += 5 * time.Second {
 					for n := 1; n <= 3; n++ {
-						s.see(n, func(v *Seen) { v.Member.Commit, v.Member.Latency = v.Member.Commit+1, at })
+						s.see(n, func(v *Seen) { v.Member.Commit, v.Member.Latency, v.Member.Toiling = v.Member.Commit+1, at, toiling })
 					}
 					s.see(1, func(v *Seen) { c.restarted(v.Member) })
 					steps := s.after(5 * time.Second)
@@ -324,8 +324,8 @@ func TestVotersAreLeftToFinishAnEntryThatTheRestartedOneIsNoQuickerAt(t *testing
 				}
 				return true
 			}
-			require.Equal(t, c.waits, undisturbed(stuckGrace, longestEntry))
-			require.False(t, undisturbed(longestEntry, longestEntry+2*bootGrace), "the wait has an end")
+			require.Equal(t, c.waits, undisturbed(stuckGrace, time.Hour, true))
+			require.False(t, undisturbed(time.Hour, time.Hour+2*bootGrace, false), "the wait ends with their work")
 		})
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
 )
 
 // atOneEntry has three voters at work on an entry for some time, while they commit more. The first begins it again when it is restarted,
@@ -24,7 +23,9 @@ func atOneEntry(takes, restartAt time.Duration) error {
 			began[0] = at
 		}
 		for i := range began {
-			s.see(i+1, func(v *Seen) { v.Member.Commit, v.Member.Latency = v.Member.Commit+1, at-began[i] })
+			s.see(i+1, func(v *Seen) {
+				v.Member.Commit, v.Member.Latency, v.Member.Toiling = v.Member.Commit+1, at-began[i], at > began[i]
+			})
 		}
 		if slices.Contains(s.after(step), "restart c.1 on m1") {
 			began[0] = at
@@ -36,10 +37,8 @@ func atOneEntry(takes, restartAt time.Duration) error {
 	return nil
 }
 
-// Voters that hang look the same, and must not be waited for for ever.
 func TestALongEntryCostsNoGeneration(t *testing.T) {
 	require.NoError(t, atOneEntry(10*time.Minute, 0))
-	bug := known.Bug{Name: "a-long-entry-was-begun-again-and-again", Symptom: "begins the entry again"}
-	t.Run("over 15 minutes", func(t *testing.T) { bug.Always(t, atOneEntry(20*time.Minute, 0)) })
-	t.Run("a voter restarts in its first minute", func(t *testing.T) { bug.Always(t, atOneEntry(10*time.Minute, 20*time.Second)) })
+	require.NoError(t, atOneEntry(20*time.Minute, 0))
+	require.NoError(t, atOneEntry(10*time.Minute, 20*time.Second), "a voter restarts in its first minute")
 }

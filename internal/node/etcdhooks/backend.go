@@ -65,6 +65,7 @@ type install struct {
 	// installing is held from before that until the users are new too. count is of those that have begun.
 	installing sync.RWMutex
 	count      uint64
+	operations atomic.Uint64
 }
 
 // Installs waits for the install of a snapshot to end, and counts them. One brings its keys before its users and roles.

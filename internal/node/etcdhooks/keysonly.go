@@ -12,11 +12,15 @@ import (
 const rowsAtOnce = 64
 
 func (kv installKV) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {
-	return leasedRead{kv.WatchableKV.Read(mode, trace)}
+	txn := kv.WatchableKV.Read(mode, trace)
+	if mode == mvcc.SharedBufReadTxMode { // as for the comparisons of a transaction that writes
+		txn = countedRead{txn, &kv.i.operations}
+	}
+	return leasedRead{txn}
 }
 
 func (kv installKV) Write(trace *traceutil.Trace) mvcc.TxnWrite {
-	return leasedWrite{kv.WatchableKV.Write(trace)}
+	return leasedWrite{countedWrite{kv.WatchableKV.Write(trace), &kv.i.operations}}
 }
 
 type leasedRead struct{ mvcc.TxnRead }

@@ -53,7 +53,7 @@ func (m *member) controlCalls() http.Handler {
 // member has another identity by the end, since the floor of one generation must not pass for another's.
 func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	if !m.isBooted() {
-		return message.MemberState{Mirrors: m.mirrors(), ShutBy: m.shutBy()}, m.expect(id)
+		return message.MemberState{Mirrors: m.mirrors(), ShutBy: m.shutBy(), Toiling: m.log.Load() != nil && m.pulse.toils(m.node)}, m.expect(id)
 	}
 	now := m.standing()
 	s := message.MemberState{
@@ -69,6 +69,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	s.LeaseBound, s.WantedBound = m.node.bound.state()
 	s.Promise = m.log.Load().promised()
 	m.pulse.describe(&s)
+	s.Toiling, s.Uncompared = m.pulse.toils(m.node), !m.node.compared.Load()
 	m.latency.Store(int64(s.Latency))
 	if s.Floor.Commit.Term.Generation() != id.Generation() {
 		s.Floor = fleet.Floor{}

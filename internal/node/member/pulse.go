@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/etcdhooks"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	beatsKept = 8
 	// laggingAfter is a few beats, and longer than any round of Raft's.
 	laggingAfter = time.Second
+	// longestOperation is several times what a read of every key of the largest database takes.
+	longestOperation = time.Minute
 )
 
 // pulse shows the troubles that leave a leader in office: Raft asks only for heartbeats.
@@ -25,6 +29,7 @@ type pulse struct {
 	late    [beatsKept]time.Duration
 	beats   int
 	applied standstill
+	toil    toil
 }
 
 func (p *pulse) beat(due time.Time) {
@@ -44,6 +49,35 @@ func (p *pulse) describe(s *message.MemberState) {
 	p.applied.see(uint64(s.Applied), uint64(s.Commit))
 	s.Latency = max(s.Latency, late[beatsKept-2], p.applied.lasted)
 	s.Lagging = len(s.Laggards) > 0 || p.applied.lasted > laggingAfter
+}
+
+// toils reports whether the applier is at work on a long entry. It needs a server, which may still be booting.
+func (p *pulse) toils(n *node) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	p.toil.see(n.AppliedIndex(), etcdhooks.Operations(n.EtcdServer), now)
+	return p.toil.goesOn(now)
+}
+
+// toil tells an entry that takes long from an applier that hangs, by its operations. An entry has only so many.
+type toil struct {
+	applied, operations uint64
+	// first and last are when operations were seen to have been done, since the last entry was applied.
+	first, last time.Time
+}
+
+func (t *toil) see(applied, operations uint64, now time.Time) {
+	switch {
+	case applied != t.applied:
+		*t = toil{applied: applied, operations: operations}
+	case operations != t.operations:
+		t.operations, t.first, t.last = operations, cmp.Or(t.first, now), now
+	}
+}
+
+func (t *toil) goesOn(now time.Time) bool {
+	return t.last.Sub(t.first) >= laggingAfter && now.Sub(t.last) < longestOperation
 }
 
 // standstill times an index that stays where it is while there is further to go.

@@ -27,10 +27,33 @@ func (s State) Forgot(theirs Hello, held fleet.Position) bool {
 }
 
 // Outrun reports whether a mirror has more than the volume of a member that is starting. That may be a save which
-// never ended, or one that the volume has undone, so the member neither aligns it nor starts beside it.
+// never ended, or one that the volume has undone, so the member takes it before it aligns the mirror or starts.
 func (s State) Outrun(theirs Hello) bool {
 	if theirs.Hard.Term == s.Hard.Term && theirs.Hard.Vote != 0 && theirs.Hard.Vote != s.Hard.Vote {
 		return true
 	}
 	return theirs.Hard.Term > s.Hard.Term || theirs.Log.Last.Compare(s.Log.Last) > 0
+}
+
+// TopUp returns the save that gives a volume all that such a mirror has, less the entries: the caller adds the mirror's
+// from save.After to last. There is none across a gap, as a snapshot leaves, or from a mirror that contradicts the volume.
+func (s State) TopUp(theirs Hello) (save Save, last fleet.Position, possible bool) {
+	hard := theirs.Hard
+	if hard.Term < s.Hard.Term || hard.Term == s.Hard.Term && s.Hard.Vote != 0 && s.Hard.Vote != hard.Vote {
+		return Save{}, last, false
+	}
+	after, joined := s.Log.Shared(theirs.Log)
+	if last = theirs.Log.Last; after == last { // it has only a term or a vote more
+		after, last = s.Log.Last, s.Log.Last
+	}
+	hard.Commit = max(s.Hard.Commit, min(hard.Commit, theirs.Log.Last.Index))
+	return Save{Hard: hard, After: after}, last, joined && after.Index >= s.settled()
+}
+
+// settled is the last entry of the log that is known to be committed. The database may know more than the log.
+func (s State) settled() fleet.Index {
+	if s.Config != nil && s.Log.Has(s.Config.At) {
+		return max(s.Hard.Commit, s.Config.At.Index)
+	}
+	return min(s.Hard.Commit, s.Log.Last.Index)
 }

@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/mirror"
 )
 
 // The checks of rules 12 and 15 against the truth. Most breaches of these lose a write only if a
@@ -33,6 +34,24 @@ func (w *world) synced(c *connection, count uint64, before, after *entry) {
 		w.breach("a lone voter's mirror keeps its commits", "%s drops %v", c.l.ID, tip.Position)
 	}
 	t.mirrored[c.l.ID] = mirrored{after, p.born, count}
+}
+
+// aligned checks the first save that a mirror takes from a start. It may hold promises that the volume has undone.
+func (w *world) aligned(c *connection, was mirror.State, s mirror.Save) {
+	if !c.l.starting || c.l.synced > 0 {
+		return
+	}
+	forgetsVote := s.Hard.Term == was.Hard.Term && was.Hard.Vote != 0 && s.Hard.Vote != was.Hard.Vote
+	if s.Hard.Term < was.Hard.Term || forgetsVote || s.Last().Compare(was.Log.Last) < 0 {
+		w.breach("a start takes nothing from its mirror", "%v takes %s from %+v at %v to %+v at %v", c.p, c.l.ID, was.Hard, was.Log.Last, s.Hard, s.Last())
+	}
+}
+
+// started checks a process that is about to take part in Raft, which acknowledges what it has with no save.
+func (w *world) started(p *process) {
+	if f := p.files; f.last != p.synced || f.term != p.hard.term || f.vote != p.hard.vote {
+		w.breach("a member starts with no more than its volume has", "%v has %v, and its volume %v", p, p.synced.Position, f.last.Position)
+	}
 }
 
 // acknowledged checks a message as it leaves a member.

@@ -106,7 +106,8 @@ func (m *machine) take(c *connection) {
 		k.live = standing
 		k.hear(c)
 		hello := mirror.Hello{Hard: k.state.Hard, Log: k.state.Log, From: standing.From}
-		c.answer(func() { c.align(hello) })
+		held := k.last
+		c.answer(func() { c.align(hello, held) })
 	}
 	if k.live.Live && k.ref == ref {
 		admit(k.live)
@@ -131,6 +132,7 @@ func (m *machine) save(c *connection, s save, count uint64, reply func(base flee
 			return
 		}
 		before := k.last
+		w.aligned(c, k.state, s.Save)
 		if k.last != nil && k.state.Log.Has(s.After) {
 			k.last = w.history.graft(k.last.at(s.After.Index), s.last)
 		} else {

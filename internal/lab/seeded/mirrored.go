@@ -84,7 +84,10 @@ func (p *process) joinMirrors(then func()) {
 	p.newest.Config = p.state.config()
 	p.saved, p.count, p.of = mirror.State{}.Apply(p.newest.Save), 1, p.id
 	p.note(p.manifest.Mirrors, true)
-	p.whenMirrored(then)
+	p.whenMirrored(func() {
+		p.w.started(p)
+		then()
+	})
 }
 
 func (p *process) note(notes fleet.MirrorNotes, starting bool) {
@@ -205,7 +208,7 @@ func (c *connection) hangUp() {
 }
 
 // align makes the mirror equal to the member, once a write has shown that the volume is still its own.
-func (c *connection) align(theirs mirror.Hello) {
+func (c *connection) align(theirs mirror.Hello, held *entry) {
 	p, l := c.p, c.l
 	p.w.after(p.actor, p.w.between(ms/2, p.syncTime), func() {
 		if !c.open() {
@@ -214,7 +217,10 @@ func (c *connection) align(theirs mirror.Hello) {
 			c.hangUp()
 			return
 		}
-		if l.ahead = l.ahead || l.starting && l.synced == 0 && p.saved.Outrun(theirs); l.ahead {
+		if !l.ahead && l.starting && l.synced == 0 && p.saved.Outrun(theirs) {
+			l.ahead = !p.topUp(theirs, held)
+		}
+		if l.ahead {
 			p.w.count("mirror ahead of its volume")
 			return
 		}
@@ -228,6 +234,26 @@ func (c *connection) align(theirs mirror.Hello) {
 		s.Save = aligning
 		c.send(s, p.count)
 	})
+}
+
+// topUp reports whether the volume could take what a mirror has more. held is the end of the mirror's log.
+func (p *process) topUp(theirs mirror.Hello, held *entry) bool {
+	shape, end, possible := p.saved.TopUp(theirs)
+	if !possible || p.w.chance(0.1) { // the keeper may fail before it has been read
+		return false
+	}
+	after := p.newest.last.at(shape.After.Index)
+	last := after
+	if end != shape.After {
+		last = p.w.history.graft(after, held)
+	}
+	p.hard = hardState{shape.Hard.Term, uint64(shape.Hard.Vote), shape.Hard.Commit}
+	p.entries = append(p.entries[:after.Index+1-p.entries[0].Index], last.since(after.Index)...)
+	p.synced, p.syncedTerm = last, p.hard.term
+	p.write(func() { p.files.last, p.files.hardState = last, p.hard })
+	p.mirror(saveOf(p.hard, after, last))
+	p.w.count("volume topped up")
+	return true
 }
 
 // lose gives the mirror up. The member waits for it until it is released.

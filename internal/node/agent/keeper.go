@@ -28,6 +28,12 @@ func (a *agent) openKeeper() (*keeper.Keeper, error) {
 // keeperRoutes are the calls for the mirrors of other machines' members.
 func (a *agent) keeperRoutes(mux *http.ServeMux) {
 	api.KeeperLink.HandleLink(mux, a.admitLink)
+	api.ReadOwnMirror.HandleStream(mux, func(ctx context.Context, req api.OwnMirrorRequest, w http.ResponseWriter) error {
+		if err := expectOwner(ctx, req.Ref); err != nil {
+			return err
+		}
+		return relay(w, func(out io.Writer) error { return a.keeper.ReadOwn(req.Ref, req.After, req.Last, out) })
+	})
 	api.TestifyMirror.Handle(mux, func(_ context.Context, req message.TestifyMirrorRequest) (fleet.MirrorTestimony, error) {
 		return a.keeper.Testify(req.ID, req.Seal), nil
 	})
@@ -40,10 +46,17 @@ func (a *agent) keeperRoutes(mux *http.ServeMux) {
 	})
 }
 
-// admitLink lets a member write only to its own cluster's mirrors.
-func (a *agent) admitLink(ctx context.Context, ref mirror.Ref) (func(io.ReadWriteCloser), error) {
+// expectOwner lets a member reach only its own cluster's mirrors.
+func expectOwner(ctx context.Context, ref mirror.Ref) error {
 	if caller := rpc.Caller(ctx); caller != pki.MemberOf(ref.Of.Volume.Cluster(), ref.Of.UID) {
-		return nil, fleet.Refuse(fleet.Denied, "the certificate of %s is not for a mirror of %.80q", caller, ref.Of.Volume)
+		return fleet.Refuse(fleet.Denied, "the certificate of %s is not for a mirror of %.80q", caller, ref.Of.Volume)
+	}
+	return nil
+}
+
+func (a *agent) admitLink(ctx context.Context, ref mirror.Ref) (func(io.ReadWriteCloser), error) {
+	if err := expectOwner(ctx, ref); err != nil {
+		return nil, err
 	}
 	return func(link io.ReadWriteCloser) {
 		if a.links.Add(1) == 1 { // so that a mirror which syncs holds up no other

@@ -24,6 +24,16 @@ func (k *Keeper) Salvage(id fleet.MirrorID, after, last fleet.Position, w io.Wri
 	return k.readTail(id, after, last, w, true)
 }
 
+// ReadOwn is Salvage for the mirror's member, which is starting on a volume that has less.
+func (k *Keeper) ReadOwn(ref mirror.Ref, after, last fleet.Position, w io.Writer) error {
+	if t := k.Testify(ref.ID, false); t.Fault != nil {
+		return t.Fault
+	} else if t.Of != ref.Of {
+		return fleet.Refuse(fleet.Foreign, "mirror %s is of another member", ref.ID)
+	}
+	return k.readTail(ref.ID, after, last, w, true)
+}
+
 func (k *Keeper) readTail(id fleet.MirrorID, after, last fleet.Position, w io.Writer, unsealed bool) error {
 	m := k.find(id)
 	if m == nil {

@@ -207,12 +207,8 @@ func (m *member) resumeWrites() {
 }
 
 func (n *node) append(g fleet.Generation, save mirror.Save, commit fleet.Index) error {
-	entries := make([]*raftpb.Entry, len(save.Entries))
-	for i, e := range save.Entries {
-		entries[i] = &raftpb.Entry{Term: new(uint64(e.Term)), Index: new(uint64(save.After.Index) + uint64(i) + 1), Type: raftpb.EntryType(e.Kind).Enum(), Data: e.Data}
-	}
 	return n.inject(g, &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), Term: new(uint64(g.FirstTerm())), Entries: entries, Commit: new(uint64(commit)),
+		Type: raftpb.MsgApp.Enum(), Term: new(uint64(g.FirstTerm())), Entries: entriesOf(save), Commit: new(uint64(commit)),
 		LogTerm: new(uint64(save.After.Term)), Index: new(uint64(save.After.Index)),
 	})
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -29,6 +30,8 @@ import (
 
 // keeping is a real keeper, whose ledger wants every mirror.
 type keeping struct {
+	// unreadable fails a top-up.
+	unreadable atomic.Bool
 	*keeper.Keeper
 	c       *cluster
 	address string
@@ -47,6 +50,12 @@ func (c *cluster) newKeeper() *keeping {
 	mux, life := http.NewServeMux(), c.t.Context()
 	api.KeeperLink.HandleLink(mux, func(_ context.Context, ref mirror.Ref) (func(io.ReadWriteCloser), error) {
 		return func(link io.ReadWriteCloser) { _ = k.Serve(life, ref, slowLink{link, k}) }, nil // the member hears why
+	})
+	api.ReadOwnMirror.HandleStream(mux, func(_ context.Context, req api.OwnMirrorRequest, w http.ResponseWriter) error {
+		if k.unreadable.Load() {
+			return errors.New("the keeper has died")
+		}
+		return k.ReadOwn(req.Ref, req.After, req.Last, w)
 	})
 	l, err := net.Listen("tcp", k.address)
 	require.NoError(c.t, err)

@@ -250,7 +250,7 @@ func TestAMemberWaitsForItsMirrorUntilItIsReleased(t *testing.T) {
 	c.put(members[0].client(), "k", "v")
 }
 
-func TestALoneVoterThatHasGoneBackDoesNotStart(t *testing.T) {
+func TestALoneVoterThatCantBeToppedUpDoesNotStart(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	k, p := c.newKeeper(), c.form(1)[0]
@@ -261,12 +261,13 @@ func TestALoneVoterThatHasGoneBackDoesNotStart(t *testing.T) {
 	c.put(p.client(), "k", "v")
 	p.kill()
 	kept := k.read(id, false)
+	k.unreadable.Store(true)
 	p.Volume += ".old"
 	require.False(t, p.start().await(func(s message.MemberState) bool { return len(s.Mirrors) == 1 && s.Mirrors[0].Ahead }).Booted)
 	require.Equal(t, kept.Log, k.read(id, false).Log)
 }
 
-func TestAVoterThatHasGoneBackStartsOnlyOnceItsMirrorIsReleased(t *testing.T) {
+func TestAVoterThatCantBeToppedUpStartsOnlyOnceItsMirrorIsReleased(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	k, members := c.newKeeper(), c.form(3)
@@ -281,6 +282,7 @@ func TestAVoterThatHasGoneBackStartsOnlyOnceItsMirrorIsReleased(t *testing.T) {
 		other.kill()
 	}
 	kept := k.read(id, false)
+	k.unreadable.Store(true)
 	p.Volume += ".old"
 	require.False(t, p.start().await(func(s message.MemberState) bool { return len(s.Mirrors) == 1 && s.Mirrors[0].Ahead }).Booted)
 	require.Equal(t, kept.Log, k.read(id, false).Log)

@@ -10,6 +10,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
+	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/node/promised"
 	"requorum/internal/node/volume"
@@ -28,7 +29,7 @@ func (m *member) alignMirrors(ctx context.Context) error {
 	m.changing.Lock()
 	manifest := m.manifest.Load()
 	log.set = mirrored.New(mirrored.Config{
-		Log: log.memory, Dial: m.dialKeeper, Changed: m.seeStanding,
+		Log: log.memory, Volume: startingVolume{m, log}, Dial: m.dialKeeper, Changed: m.seeStanding,
 		Prove: func() error { return m.lock.Prove(m.node.identity()) },
 	}, manifest.Identity, state, manifest.Mirrors)
 	m.log.Store(log)
@@ -40,6 +41,7 @@ func (m *member) alignMirrors(ctx context.Context) error {
 		m.gate.Wake()
 		err = log.set.AlignedOrReleased(ctx)
 	}
+	runningRaft = *etcdhooks.RaftNode(m.node.EtcdServer) // which a top-up replaces
 	return err
 }
 

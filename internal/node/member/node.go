@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"expvar"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -130,8 +129,10 @@ func (n *node) tell(ctx context.Context, from fleet.MemberID, m *raftpb.Message)
 	return n.port.step(ctx, m)
 }
 
-// raftStatus is Raft's own state, which etcd publishes only as a variable of the process.
-func raftStatus() raft.Status { return expvar.Get("raft.status").(expvar.Func)().(raft.Status) }
+// runningRaft is the process's one Raft node, from etcd's start on.
+var runningRaft raft.Node
+
+func raftStatus() raft.Status { return runningRaft.Status() }
 
 // awaitSaved returns Raft's state once the entry at index is committed and in the synced log. Raft
 // calls an entry applied when etcd's loop asks for the next batch, which it does after the sync.

@@ -1,9 +1,6 @@
 package member
 
 import (
-	"bytes"
-	"errors"
-	"io"
 	"os"
 	"testing"
 	"time"
@@ -12,61 +9,49 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
-	"requorum/internal/wire/api"
 )
 
-// A leader never forgets, within its term, what a follower has acknowledged. An election in the meantime hides
-// the bug, so a follower that goes on is tried again.
-func TestAFollowerThatUndidAWriteGoesOnOnceItsMirrorIsReleased(t *testing.T) {
-	t.Parallel()
-	var outcome error
-	for try := 0; try < 10 && outcome == nil; try++ {
-		outcome = releaseAFollowerThatUndidAWrite(t)
-	}
-	known.Bug{Name: "a follower that undid what its leader counted", Symptom: "is out of range [lastIndex"}.Always(t, outcome)
+// undoWrites has a mirrored member take two writes and die, and puts its volume back to before them.
+func (p *process) undoWrites() {
+	p.c.newKeeper().attach(p)
+	p.kill()
+	require.NoError(p.c.t, os.CopyFS(p.Volume+".old", os.DirFS(p.Volume)))
+	serve(time.Hour, p.run())
+	p.c.put(p.client(), "first", "v")
+	revision := fleet.Revision(p.c.put(p.client(), "k", "acknowledged")) // the leader has counted it for the first
+	p.await(func(s message.MemberState) bool { return s.Floor.Revision >= revision })
+	p.kill()
+	p.Volume += ".old"
 }
 
-// releaseAFollowerThatUndidAWrite returns what the follower logged, if its process ended.
-func releaseAFollowerThatUndidAWrite(t *testing.T) error {
-	c, members := whole(t)
-	defer func() {
-		for _, p := range members {
-			p.kill()
-		}
-	}()
-	p := members[1]
-	id := c.newKeeper().attach(p)
-	p.kill()
-	require.NoError(t, os.CopyFS(p.Volume+".old", os.DirFS(p.Volume)))
-	serve(time.Hour, p.run())
-	c.put(p.client(), "k", "v")
-	p.await(func(s message.MemberState) bool { return s.Floor.Revision > 1 }) // its mirror has the write
-	c.put(p.client(), "k", "again")                                           // and the leader has heard so
-	p.kill()
-	revision := fleet.Revision(c.put(members[0].client(), "k", "without it"))
+func (p *process) requireValue(key, value string) {
+	reply, err := p.client().Get(p.c.context(), key)
+	require.NoError(p.c.t, err)
+	require.Len(p.c.t, reply.Kvs, 1)
+	require.Equal(p.c.t, value, string(reply.Kvs[0].Value))
+}
 
-	p.Volume += ".old"
-	var log bytes.Buffer
-	cmd := p.command()
-	cmd.Stderr = io.MultiWriter(&log, t.Output())
-	p.launch(cmd).await(func(s message.MemberState) bool { return len(s.Mirrors) == 1 && s.Mirrors[0].Ahead })
-	// It may crash before it replies.
-	_, _ = api.TellMirrors.Call(c.context(), c.agent, p.Address.Control,
-		message.MirrorsRequest{Identity: p.Identity, Notes: fleet.MirrorNotes{Released: []fleet.MirrorID{id}}})
-	var outcome error
-	eventually(t, func() error {
-		select {
-		case <-p.exited:
-			outcome = errors.New(log.String())
-			return nil
-		default:
-		}
-		s, err := p.look(0)
-		if err == nil && s.Revision < revision {
-			err = errors.New("it has not caught up")
-		}
-		return err
-	})
-	return outcome
+// A leader never forgets, within its term, what a follower has acknowledged.
+func TestAFollowerThatUndidAWriteGoesOnUnderTheLeaderThatCountedIt(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	p := members[1]
+	p.undoWrites()
+	c.put(members[0].client(), "later", "without it")
+	serve(time.Hour, p.run())
+	p.requireValue("k", "acknowledged")
+	p.requireValue("later", "without it")
+}
+
+func TestAWriteThatOnlyAMirrorHasIsPutBackOnItsVolume(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t).form(1)[0]
+	p.undoWrites()
+	serve(time.Hour, p.run())
+	p.requireValue("k", "acknowledged")
+
+	p.tell(fleet.MirrorNotes{Released: []fleet.MirrorID{p.state().Mirrors[0].ID}})
+	p.kill()
+	serve(time.Hour, p.run())
+	p.requireValue("k", "acknowledged")
 }

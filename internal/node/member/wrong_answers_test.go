@@ -81,11 +81,8 @@ func TestAWrongCopyThatStartsIntoACompactionAnswersNobody(t *testing.T) {
 		return nil
 	})
 	wrong.run().grant(time.Hour)
-	began := time.Now()
-	for deadline := began.Add(soon); !wrong.state().Corrupt; {
-		if wrong.answersWith("balance", wrongValue) { // a sweep that outlasts the wait is a known limit
-			require.Greater(t, time.Since(began), markWait-time.Second, "it answers with a value that nobody wrote")
-		}
+	for deadline := time.Now().Add(soon); !wrong.state().Corrupt; {
+		require.False(t, wrong.answersWith("balance", wrongValue), "it answers with a value that nobody wrote")
 		require.True(t, time.Now().Before(deadline), "the alarm is not raised")
 	}
 }

@@ -45,6 +45,8 @@ type link struct {
 	// held is where its last answered save ended. lost is set while its keeper lacks that.
 	held fleet.Position
 	lost bool
+	// more is what the keeper said, while the volume is being topped up to that. If it can't be, ahead is set.
+	more *mirror.Hello
 }
 
 // sending is a save that awaits its answer: its number, and where it ends.
@@ -114,7 +116,7 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 	if err := s.config.Prove(); err != nil {
 		return err
 	}
-	save, count, binds, err := s.align(l, *first.Hello, starting)
+	save, count, binds, err := s.align(ctx, l, *first.Hello, starting)
 	if err != nil {
 		return err
 	}
@@ -151,12 +153,16 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 }
 
 // align returns the save that makes the mirror equal to the member, a save in flight included, and whether it binds.
-func (s *Set) align(l *link, theirs mirror.Hello, starting bool) (save mirror.Save, count Mark, binds bool, err error) {
+func (s *Set) align(ctx context.Context, l *link, theirs mirror.Hello, starting bool) (save mirror.Save, count Mark, binds bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if starting && l.synced == 0 && s.state.Outrun(theirs) {
-		l.ahead = true
-		s.moved.Broadcast()
+	for ; starting && l.synced == 0 && !l.ahead && s.state.Outrun(theirs); s.moved.Wait() {
+		if ctx.Err() != nil {
+			return save, 0, false, context.Cause(ctx)
+		} else if l.more == nil {
+			l.more = &theirs
+			s.moved.Broadcast()
+		}
 	}
 	if l.ahead {
 		return save, 0, false, fleet.Refuse(fleet.Behind, "the mirror ends at %v, and the volume at %v", theirs.Log.Last, s.state.Log.Last)

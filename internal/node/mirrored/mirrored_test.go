@@ -44,6 +44,8 @@ type machine struct {
 	standing mirror.Standing
 	// slow is how long each save takes to reach it.
 	slow time.Duration
+	// unreadable fails a read of its entries.
+	unreadable bool
 }
 
 type slowLink struct {
@@ -105,7 +107,25 @@ type member struct {
 	log      []mirror.Entry
 	detached atomic.Bool
 	// ahead makes it save as a follower does.
-	ahead bool
+	ahead  bool
+	keeper *machine
+}
+
+func (m *member) Fetch(_ context.Context, _ string, ref mirror.Ref, after, last fleet.Position) (io.ReadCloser, error) {
+	if m.keeper.unreadable {
+		return nil, errors.New("the keeper has died")
+	}
+	var tail bytes.Buffer
+	return io.NopCloser(&tail), m.keeper.keeper.ReadOwn(ref, after, last, &tail)
+}
+
+func (*member) Changes(mirror.Save) ([]fleet.LoggedChange, error) { return nil, nil }
+
+func (m *member) Keep(save mirror.Save) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.log = append(m.log[:save.After.Index-m.base], save.Entries...)
+	return nil
 }
 
 func (m *member) Base() fleet.Index {
@@ -125,8 +145,8 @@ func blank(voters fleet.Membership) mirror.State {
 }
 
 func boot(t *testing.T, k *machine, state mirror.State, log []mirror.Entry, notes fleet.MirrorNotes) *member {
-	m := &member{base: state.Log.Base.Index, log: slices.Clone(log)}
-	m.Set = mirrored.New(mirrored.Config{Log: m, Dial: k.dial, Changed: func() {}, Prove: func() error {
+	m := &member{base: state.Log.Base.Index, log: slices.Clone(log), keeper: k}
+	m.Set = mirrored.New(mirrored.Config{Log: m, Volume: m, Dial: k.dial, Changed: func() {}, Prove: func() error {
 		if m.detached.Load() {
 			return errors.New("detached")
 		}
@@ -339,12 +359,35 @@ func TestAStartOverwritesNoMirrorThatHasMore(t *testing.T) {
 			require.True(t, counts(m.put(t, 1, "on the mirror alone")))
 			m.Enter(fleet.Identity{})
 
+			k.unreadable = true
 			err := boot(t, k, state, log, noted).Aligned(t.Context())
 			_, entries := k.sealed(first)
 			require.Equal(t, fleet.Behind, fleet.ReasonOf(err))
 			require.Equal(t, m.log, entries)
 		})
 	}
+}
+
+func TestAStartTopsUpItsVolumeAndItsOtherMirror(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newMachine(t)
+		both := fleet.MirrorNotes{Waits: []fleet.MirrorLink{noted.Waits[0], {ID: "more", Address: "k"}}}
+		m := boot(t, k, blank(three), nil, both)
+		require.True(t, counts(m.put(t, 1, "kept")))
+		kept := m.State().Log.Last
+		require.True(t, counts(m.put(t, 1, "replaced")))
+		state, log := m.State(), m.log
+		m.Note(self, fleet.MirrorNotes{Released: []fleet.MirrorID{"m"}})
+		require.True(t, counts(m.save(t, mirror.Save{Hard: mirror.Hard{Term: 2, Vote: three[1].ID, Commit: 2}, After: kept, Entries: []mirror.Entry{{Term: 2, Data: []byte("undone")}}})))
+		want := m.State()
+		m.Enter(fleet.Identity{})
+
+		again := boot(t, k, state, log, both)
+		require.NoError(t, again.Aligned(t.Context()))
+		require.Equal(t, []any{m.log, want.Hard, want.Log}, []any{again.log, again.State().Hard, again.State().Log})
+		_, entries := k.sealed(first)
+		require.Equal(t, m.log, entries)
+	})
 }
 
 func TestAProcessWhoseVolumeWasTakenOverwritesNothing(t *testing.T) {

@@ -29,7 +29,8 @@ type Log interface {
 
 // Config is how a set reaches its member and its keepers.
 type Config struct {
-	Log Log
+	Log    Log
+	Volume Volume
 	// Dial opens a link to the keeper at an address.
 	Dial func(ctx context.Context, address string, ref mirror.Ref) (io.ReadWriteCloser, error)
 	// Prove syncs a write to the member's volume. A process whose volume was taken must not align a mirror.
@@ -190,8 +191,8 @@ func (s *Set) owed(mark Mark) bool {
 	return slices.ContainsFunc(s.links, func(l *link) bool { return l.binds && l.synced < mark })
 }
 
-// Aligned returns when every noted mirror has been aligned. It is refused with fleet.Behind if one
-// has more than the volume.
+// Aligned returns when every noted mirror has been aligned, after topping the volume up from any that
+// had more. It is refused with fleet.Behind if that can't be done.
 func (s *Set) Aligned(ctx context.Context) error { return s.aligned(ctx, false) }
 
 // AlignedOrReleased is like Aligned, but waits for the release of a mirror that has more.
@@ -202,9 +203,12 @@ func (s *Set) aligned(ctx context.Context, patient bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ; ctx.Err() == nil; s.moved.Wait() {
+		if err := s.topUpFromAll(ctx); err != nil {
+			return err
+		}
 		if i := slices.IndexFunc(s.links, func(l *link) bool { return l.ahead }); i >= 0 && !patient {
 			return fleet.Refuse(fleet.Behind, "mirror %s has more than the volume", s.links[i].ID)
-		} else if !slices.ContainsFunc(s.links, func(l *link) bool { return l.synced == 0 }) {
+		} else if !slices.ContainsFunc(s.links, func(l *link) bool { return l.synced == 0 }) && !s.owed(s.count) {
 			return nil
 		}
 	}

@@ -27,6 +27,8 @@ const AlignWait = 500 * time.Millisecond
 var (
 	// KeeperLink is a member's link to a mirror: after the request, the connection carries package saves' frames.
 	KeeperLink = rpc.New[mirror.Ref, rpc.None]("keeper/link", pki.Member)
+	// ReadOwnMirror streams a stretch of a mirror to its member, as ReadTail does.
+	ReadOwnMirror = rpc.New[OwnMirrorRequest, rpc.None]("keeper/read-own", pki.Member)
 	// TestifyMirror reads a mirror, after sealing it if asked. Faults are in the testimony, not errors.
 	TestifyMirror = rpc.New[message.TestifyMirrorRequest, fleet.MirrorTestimony]("keeper/testify", pki.Operator)
 	// ListMirrors reads every mirror on the machine, for a rebuild of the ledger.
@@ -39,3 +41,10 @@ var (
 // JudgeMirrors is an operator's answer to a keeper: mirror.Judge for each, from a linearizable ledger
 // read begun after the request arrived.
 var JudgeMirrors = rpc.New[[]mirror.Ref, []mirror.Standing]("operator/mirrors", pki.Agent)
+
+// OwnMirrorRequest asks for the entries that follow After, up to Last.
+type OwnMirrorRequest struct {
+	Ref   mirror.Ref     `json:"ref"`
+	After fleet.Position `json:"after"`
+	Last  fleet.Position `json:"last"`
+}

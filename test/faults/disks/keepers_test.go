@@ -20,9 +20,10 @@ import (
 // leader's volume is destroyed and the follower's undoes the write. The keepers are the last machines to return.
 func TestAVolumeThatUndoesAWriteInAPowerCutWaitsForItsKeeper(t *testing.T) {
 	t.Parallel()
-	for _, where := range []string{"in place", "moved"} {
+	// One that starts in place is topped up from its mirror, and needs no recovery.
+	for where, generation := range map[string]drill.Renewal{"in place": drill.SameGeneration, "moved": drill.NewGeneration} {
 		t.Run(where, func(t *testing.T) {
-			sc := alone(t, drill.Group{Generation: drill.NewGeneration}, drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
+			sc := alone(t, drill.Group{Generation: generation}, drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
 				cut, err := undoInPowerCut(ctx, t, d)
 				defer cut.wake()
 				if err != nil {

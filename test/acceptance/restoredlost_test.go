@@ -14,7 +14,7 @@ import (
 	"requorum/internal/wire/access"
 )
 
-// restoredAndWritten takes shop back in place, which revokes a short lease and keeps a long one, and writes on.
+// restoredAndWritten takes shop back in place, and writes on once its leases have ended.
 func restoredAndWritten(t *testing.T, mirror fleet.MirrorPolicy) user {
 	u := up(t, fmt.Sprintf("lease: 2s\nmirror: %s\ntopology: {machinesPerRack: 3}\nrebalance: false\nbackups: {url: 'file://%s', every: 720h}\nclusters: [{name: shop}]", mirror, t.TempDir()))
 	etcd := u.etcd()
@@ -23,8 +23,9 @@ func restoredAndWritten(t *testing.T, mirror fleet.MirrorPolicy) user {
 	_, point := u.hold(etcd, "lock", 3*time.Second)
 	u.release(etcd, "released", released)
 	u.put(etcd, "mistake")
-	u.run("restore", "shop", "--to-revision", fmt.Sprint(point), "--accept-data-loss", "--reason", "a mistake")
+	u.run("restore", "shop", "--to-revision", fmt.Sprint(point), "--accept-data-loss", "--reason", "a mistake", "--revoke-leases", "2s")
 	u.put(etcd, "since")
+	u.eventually(func(c *assert.CollectT) { require.NoError(c, u.grantOnce(etcd, time.Minute)) })
 	u.eventually(func(c *assert.CollectT) { // a replay must decide this as the members did
 		_, err := etcd.Txn(t.Context()).If(clientv3.Compare(clientv3.CreateRevision("lock"), "=", 0)).Then(clientv3.OpPut("lock", "theirs")).Commit()
 		require.NoError(c, err)
@@ -52,8 +53,9 @@ func TestARestoredClusterIsRebuiltFromItsMirrorsBeforeItsFirstBackup(t *testing.
 	u.loseEveryVolume()
 	u.await(message.Healthy, 3)
 	got, revision := u.contents("shop")
-	require.Equal(t, map[string]string{"first": "value", "since": "value", "lock": "theirs", "last": "value", "released": "mine"}, got)
+	require.Equal(t, map[string]string{"first": "value", "since": "value", "lock": "theirs", "last": "value"}, got)
 	require.Equal(t, last, revision)
+	require.Zero(t, report[access.Explanation](t, u, "explain", "shop").LeaseWait, "the replay has ended the wait too")
 	u.run("audit")
 }
 

@@ -1,12 +1,10 @@
 package acceptance
 
 import (
-	"context"
 	"strconv"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -25,13 +23,8 @@ func TestARestoreWaitsForTheHolderOfALockThatItGivesUp(t *testing.T) {
 	require.NoError(t, err)
 
 	u.run("restore", "shop", "--to-revision", strconv.FormatInt(before.Header.Revision, 10), "--accept-data-loss", "--reason", "a mistake")
-	u.eventually(func(t *assert.CollectT) {
-		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-		defer cancel()
-		lock, err := etcd.Get(ctx, "lock")
-		require.NoError(t, err)
-		require.Empty(t, lock.Kvs)
-	})
-	require.Greater(t, time.Since(granted), lockLife, "another client could have taken the lock while its holder still had it")
+	u.refusesLeases(etcd, lockLife-time.Since(granted))
+	left, _ := u.contents("shop")
+	require.NotContains(t, left, "lock")
 	u.run("audit")
 }

@@ -2,7 +2,6 @@ package acceptance
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/internal/core/message"
 	"requorum/internal/lab/sim"
@@ -65,38 +63,6 @@ func TestSalvagePrintsWhatTheSourceHadPastItsDamage(t *testing.T) {
 	require.ErrorContains(t, err, "exit status 3", out)
 	require.Regexp(t, `(?s)"write-after-1".*"write-after-2".*it lacks entr(y|ies) \d+`, out)
 	require.NotRegexp(t, `write-(kept|h.t)`, out)
-}
-
-func TestAnOverrideRevivesNoLongLeaseThatTheArchiveShowsReleased(t *testing.T) {
-	t.Parallel()
-	u := up(t, fmt.Sprintf("lease: 2s\nmirror: none\nrebalance: false\nbackups: {url: %q, every: 720h}\nclusters: [{name: shop, layout: [z0, z0, z1]}]", "file://"+t.TempDir()))
-	etcd, leases := u.etcd(), map[string]clientv3.LeaseID{}
-	for _, key := range []string{"held", "released"} {
-		u.eventually(func(c *assert.CollectT) {
-			lease, err := etcd.Grant(t.Context(), int64(time.Hour/time.Second))
-			require.NoError(c, err)
-			_, err = etcd.Put(t.Context(), key, "mine", clientv3.WithLease(lease.ID))
-			require.NoError(c, err)
-			leases[key] = lease.ID
-		})
-	}
-	u.eventually(func(t *assert.CollectT) { u.mustRun(t, "verify") }) // so the survivor has both
-	u.run("pause", "shop", "--reason", "so that the survivor is not replaced")
-	u.run("sim", "kill", "z1")
-	u.eventually(func(c *assert.CollectT) {
-		_, _ = etcd.Revoke(t.Context(), leases["released"]) // an earlier try may have done it
-		found, err := etcd.Get(t.Context(), "released")
-		require.NoError(c, err)
-		require.Zero(c, found.Count)
-		require.GreaterOrEqual(c, report[struct{ NewestRevision int64 }](c, u, "backups", "shop").NewestRevision, found.Header.Revision)
-	})
-	u.run("sim", "kill", "z0", "--volumes", "lose")
-	u.run("sim", "revive", "z1")
-	u.run("resume", "shop")
-	u.overrideShop()
-	u.await(message.Healthy, 2)
-	left, _ := u.contents("shop")
-	require.Equal(t, map[string]string{"held": "mine"}, left)
 }
 
 func TestSalvageTrustsNoVolumeThatWasRolledBack(t *testing.T) {

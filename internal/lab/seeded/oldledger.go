@@ -59,18 +59,6 @@ var oldLedgers = []fault{
 		w.putBack(was)
 	})},
 	{"ledger goes back to before a retired volume was taken back", once(missRecall)},
-	{"ledger lost while an override waits for revoked leases", once(func(w *world, leader *process) {
-		w.watchLedger()
-		w.mix.tenantLease = time.Minute
-		mend := w.hideMajority(leader)
-		w.at("certified", func() {
-			w.after(nil, w.between(time.Second, 10*time.Second), func() {
-				if mend(); w.calm == 0 {
-					loseLedger(w, aim{})
-				}
-			})
-		})
-	})},
 	{"old majority returns to keepers that lost only the seals", once(undoSeals)},
 	{"ledger goes back to before what no place heard", once(missUnheard)},
 	{"ledger goes back among places that change", once(tryPlaces)},

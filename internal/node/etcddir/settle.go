@@ -330,6 +330,7 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 			}
 		}
 		NoteAuthSince(be, users, r)
+		ReadyReplacement(be, r)
 		if fatal.Entry(r, kv, lessor) == nil {
 			if apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth); keys.dropped {
 				leaveOut()

@@ -45,9 +45,9 @@ func (c *Copy) Stage(out string, t Target, guaranteed fleet.Index) error {
 			return err
 		}
 	}
-	// Stock etcd must not meet an entry that would end it.
+	// Stock etcd must not meet an entry that would end it, or that it would apply otherwise.
 	err = from.log().entries(after(c.Disk.Log, c.Disk.Applied), func(e entry, _ []byte) error {
-		t.settled = t.settled || fatal.Suspect(request(e)) || uncheckpoint && request(e).GetLeaseCheckpoint() != nil
+		t.settled = t.settled || fatal.Suspect(request(e)) || isReplacing(request(e)) || uncheckpoint && request(e).GetLeaseCheckpoint() != nil
 		return nil
 	})
 	if err != nil {

@@ -49,9 +49,6 @@ func (a vettedApplier) Apply(r *apply.InternalRaftRequestWrapper, fresh membersh
 	if !fresh {
 		return a.UberApplier.Apply(r, fresh)
 	}
-	if users, bridged := a.server.AuthStore().(*bridgedUsers); bridged {
-		defer users.applying(r.InternalRaftRequest)()
-	}
 	if err := a.vet(r.InternalRaftRequest); err != nil {
 		return &apply.Result{Err: err}
 	}

@@ -50,7 +50,7 @@ func pointOthers(s *etcdserver.EtcdServer, b, raw backend.Backend) {
 	mu.Lock()
 	*field[backend.Backend](s, "be") = b
 	mu.Unlock()
-	*field[auth.AuthBackend](etcdsUsers(s), "be") = schema.NewAuthBackend(s.Logger(), b)
+	*field[auth.AuthBackend](s.AuthStore(), "be") = schema.NewAuthBackend(s.Logger(), b)
 	*field[schema.AlarmBackend](field[atomic.Pointer[v3alarm.AlarmStore]](s, "alarmStore").Load(), "be") = schema.NewAlarmBackend(s.Logger(), b)
 	*field[membership.MembershipBackend](s, "cluster", "be") = &lateRemovals{MembershipBackend: schema.NewMembershipBackend(s.Logger(), b), backend: b, raw: raw}
 }

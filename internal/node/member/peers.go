@@ -94,10 +94,12 @@ func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	noteLogins.Handle(mux, m.noteLogins)
 	askLogin.Handle(mux, m.answerLogin)
 	askOpen.Handle(mux, m.answerOpen)
+	askReplaces.Handle(mux, m.answerReplaces)
 	ping.Handle(mux, m.answerPing)
 	challenge.Handle(mux, m.answerChallenge)
 	askMark.Handle(mux, m.giveMark)
 	defragmentPeer.Handle(mux, m.defragmentForPeer)
+	go m.learnWhoReplaces(ctx)
 	server := &http.Server{
 		Handler: m.unlessFrozen(mux), ConnState: m.peerConns.track, ReadHeaderTimeout: headerTimeout,
 		// Members of other clusters dial an address that was once their peer's ten times a second.

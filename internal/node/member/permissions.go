@@ -1,23 +1,26 @@
 package member
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
+	"requorum/internal/node/etcddir"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 // errPermissionEnded makes etcd's clients create their watches again, each of which is then judged afresh.
@@ -96,56 +99,61 @@ func (m *member) mayRead(ctx context.Context, keys []*mvccpb.KeyValue) bool {
 	})
 }
 
-// replacingPermission makes a grant replace the role's old permission on that range. etcd compares it only with
-// the first that has the same first key, and otherwise keeps both. Its way of applying a grant can't change, since logs hold them.
+func (n *node) authEnabled() bool { return n.AuthStore().IsAuthEnabled() }
+
+// askReplaces is answered by a member that applies etcddir.MarkReplacing's grants. Release 9e8158b lacks the call.
+var askReplaces = rpc.New[peerRef, rpc.None]("peer/replaces-permissions", pki.Member)
+
+// replacing has the IDs of the members that have answered it.
+var replacing sync.Map
+
+const askReplacesEvery = 5 * time.Second
+
+var errNotAllReplace = status.Error(codes.Unavailable, "requorum: this grant narrows a permission, which needs every member to be upgraded, and to have answered this one since it started")
+
+func (m *member) answerReplaces(_ context.Context, ref peerRef) (none rpc.None, _ error) {
+	return none, m.expectPeer(ref)
+}
+
+// askWhoReplaces asks the members that have yet to answer, and reports whether none is left.
+func (m *member) askWhoReplaces(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	var unknown atomic.Bool
+	m.toPeers(func(address string, ref peerRef) {
+		if _, known := replacing.Load(ref.Member); known {
+			return
+		}
+		if _, err := askReplaces.Call(ctx, m.peers, address, ref); err != nil {
+			unknown.Store(true)
+		} else {
+			replacing.Store(ref.Member, nil)
+		}
+	})
+	return !unknown.Load()
+}
+
+// learnWhoReplaces asks ahead of need, so that a member which fails later holds no grant up.
+func (m *member) learnWhoReplaces(ctx context.Context) {
+	for sleep(ctx, askReplacesEvery) {
+		m.askWhoReplaces(ctx)
+	}
+}
+
+// replacingPermission makes a grant replace the role's old permission on that range, in one entry. A member that
+// would apply that as stock etcd does would differ from the others, so with one, such a grant is refused.
 func (m *member) replacingPermission(grant grpc.UnaryHandler) grpc.UnaryHandler {
 	return func(ctx context.Context, req any) (any, error) {
 		r, grants := req.(*pb.AuthRoleGrantPermissionRequest)
-		if !grants || r.Perm.GetPermType() == authpb.Permission_READWRITE { // beside which the old one adds nothing
+		if !grants {
 			return grant(ctx, req)
 		}
-		ctx = context.WithoutCancel(ctx) // so that a caller's timeout leaves no half of it. etcd bounds each step.
-		reply, err := grant(ctx, req)
-		if err != nil {
-			return reply, err
+		all := m.askWhoReplaces(ctx)
+		if !all && etcddir.LeavesOldRights(m.permissionsOf(r.Name), r.Perm) {
+			return nil, errNotAllReplace
 		}
-		if !slices.ContainsFunc(m.permissionsOf(r.Name), func(p *authpb.Permission) bool {
-			return bytes.Equal(p.Key, r.Perm.GetKey()) && bytes.Equal(p.RangeEnd, r.Perm.GetRangeEnd()) && p.PermType != r.Perm.GetPermType()
-		}) {
-			return reply, nil
-		}
-		if reply, err = grant(context.WithValue(ctx, revokingFirst{}, true), req); err != nil {
-			return nil, unknownOutcome(err)
-		}
-		return reply, nil
-	}
-}
-
-// revokingFirst marks the context of a grant that must first take the range from its role.
-type revokingFirst struct{}
-
-// revokeFirst puts that into the grant's own message, so that no write and no round comes between them in the log.
-func revokeFirst(grant *raftpb.Message) error {
-	var r pb.InternalRaftRequest
-	if err := proto.Unmarshal(grant.Entries[0].Data, &r); err != nil {
-		return err
-	}
-	revocation, err := proto.Marshal(etcdhooks.RevocationBefore(&r))
-	grant.Entries = slices.Insert(grant.Entries, 0, &raftpb.Entry{Data: revocation})
-	return err
-}
-
-// keepRegrantsWhole shortens a leader's append that ends between the two, as one may for a follower that is far behind.
-// Were the leader then lost, the revocation would be committed alone. The next append is rejected, and both come again.
-// One that is alone is too large to come with its grant.
-func keepRegrantsWhole(m *raftpb.Message) {
-	const revokePermission = 1204 // a field of InternalRaftRequest
-	last := len(m.Entries) - 1
-	if m.GetType() != raftpb.MsgApp || last < 1 || m.Entries[last].GetType() != raftpb.EntryNormal || !hasField(m.Entries[last].Data, revokePermission) {
-		return
-	}
-	if r := new(pb.InternalRaftRequest); proto.Unmarshal(m.Entries[last].Data, r) == nil && etcdhooks.PrecedesGrant(r) {
-		m.Entries = m.Entries[:last]
+		etcddir.MarkReplacing(r, all)
+		return grant(ctx, r)
 	}
 }
 

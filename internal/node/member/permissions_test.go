@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -120,6 +121,32 @@ func stepsOfRegrant(t *testing.T, from, to authpb.Permission_Type) uint64 {
 func TestAGrantOfMoreRightsTakesNoneAwayMeanwhile(t *testing.T) {
 	t.Parallel()
 	require.EqualValues(t, 1, stepsOfRegrant(t, clientv3.PermRead, clientv3.PermReadWrite))
+}
+
+func TestAGrantOfFewerRightsIsOneChange(t *testing.T) {
+	t.Parallel()
+	require.EqualValues(t, 1, stepsOfRegrant(t, clientv3.PermReadWrite, clientv3.PermRead))
+}
+
+// The third member is never heard, so it may be of a release that would apply the grant otherwise.
+func TestAGrantOfFewerRightsNeedsEveryMemberToHaveAnswered(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	members[2].kill()
+	members[1].kill()
+	serve(time.Hour, members[1].run())
+	ctx, client := c.context(), members[1].client()
+	grant := func(end string, kind authpb.Permission_Type) error {
+		request := &pb.AuthRoleGrantPermissionRequest{Name: "r", Perm: &authpb.Permission{Key: key, RangeEnd: []byte(end), PermType: kind}}
+		return errOf(pb.NewAuthClient(members[1].dial(c.tenant)).RoleGrantPermission(ctx, request))
+	}
+	require.NoError(t, errors.Join(errOf(client.RoleAdd(ctx, "r")), grant("", clientv3.PermRead), grant("l", clientv3.PermReadWrite)))
+	require.ErrorContains(t, grant("l", clientv3.PermRead), "every member to be upgraded")
+	members[2].run()
+	eventually(t, func() error { return grant("l", clientv3.PermRead) })
+	role, err := client.RoleGet(ctx, "r")
+	require.NoError(t, err)
+	require.Len(t, role.Perm, 2)
 }
 
 // The grants go through a follower, and the role's user is served by every member.

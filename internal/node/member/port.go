@@ -74,6 +74,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 			n.ForceSnapshot() // which only the applier may call
 		}
 		etcddir.NoteAuthSince(n.sums.Backend(), n.AuthStore(), r)
+		etcddir.ReadyReplacement(n.sums.Backend(), r)
 		return fatal.Entry(r, n.KV(), leases)
 	}, func(r *pb.InternalRaftRequest) {
 		if err := n.orphans.Adopt(r, n.KV(), leases); err != nil {
@@ -81,7 +82,6 @@ func (n *node) start(mirrors *mirrored.Set) {
 		}
 		n.bound.applied(r, n.sums.Backend(), leases)
 	})
-	etcdhooks.BridgeRegrants(n.EtcdServer, patience)
 	n.followLeader()
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft, rpc.DialForSnapshot)
 	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)
@@ -174,13 +174,8 @@ func (p *raftPort) Propose(ctx context.Context, data []byte) error {
 	}
 	hand := func(ctx context.Context) error { return p.Node.Propose(ctx, data) }
 	token, _ := ctx.Value(leaderJudges{}).(string)
-	if regrant := ctx.Value(revokingFirst{}) != nil; regrant || token != "" || changesLogins(data) {
+	if token != "" || changesLogins(data) {
 		m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), Context: []byte(token), Entries: []*raftpb.Entry{{Data: data}}}
-		if regrant {
-			if err := revokeFirst(m); err != nil {
-				return err
-			}
-		}
 		hand = func(ctx context.Context) error { return p.logins.inTurn(ctx, m, p.Node.Step) }
 	}
 	if ctx.Value(tenantWrite{}) != nil {
@@ -276,7 +271,6 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 		return nil
 	}
 	p.hearing.hear(m)
-	keepRegrantsWhole(m)
 	return p.step(ctx, m)
 }
 
@@ -284,7 +278,7 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 func (p *raftPort) step(ctx context.Context, m *raftpb.Message) error {
 	if m.GetType() == raftpb.MsgProp {
 		var data []byte
-		if len(m.Entries) > 0 { // only a regrant has two, and they concern no lease
+		if len(m.Entries) > 0 { // only an older member's grant of a permission has two, and they concern no lease
 			data = m.Entries[0].GetData()
 		}
 		return p.enter(&proposal{ctx: ctx}, func(ctx context.Context) error {

@@ -1,0 +1,84 @@
+package etcddir
+
+import (
+	"bytes"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/pkg/v3/pbutil"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+// etcd compares a grant only with the first of the role's permissions that has the same first key, and otherwise keeps the old
+// one too. Logs hold such grants, so that can't change. A grant that is to replace the old permission is marked instead.
+
+// replacingMark is a field that etcd does not know.
+var replacingMark = protowire.AppendVarint(protowire.AppendTag(nil, 1000, protowire.VarintType), 1)
+
+// MarkReplacing sets or clears a grant's mark.
+func MarkReplacing(grant *pb.AuthRoleGrantPermissionRequest, replacing bool) {
+	var mark []byte
+	if replacing {
+		mark = slices.Clone(replacingMark)
+	}
+	grant.ProtoReflect().SetUnknown(mark)
+}
+
+func isReplacing(r *pb.InternalRaftRequest) bool {
+	grant := r.GetAuthRoleGrantPermission()
+	return grant.GetPerm() != nil && bytes.Equal(grant.ProtoReflect().GetUnknown(), replacingMark)
+}
+
+func sameRange(a, b *authpb.Permission) bool {
+	return bytes.Equal(a.GetKey(), b.GetKey()) && bytes.Equal(a.GetRangeEnd(), b.GetRangeEnd())
+}
+
+// comparedWith returns the index of the only permission that etcd would replace, or -1.
+func comparedWith(held []*authpb.Permission, granted *authpb.Permission) int {
+	return slices.IndexFunc(held, func(p *authpb.Permission) bool { return bytes.Equal(p.Key, granted.GetKey()) })
+}
+
+// LeavesOldRights reports whether a grant with no mark would leave the role more rights on its range than it grants.
+func LeavesOldRights(held []*authpb.Permission, granted *authpb.Permission) bool {
+	return granted.GetPermType() != authpb.Permission_READWRITE && slices.ContainsFunc(held[comparedWith(held, granted)+1:], func(p *authpb.Permission) bool {
+		return sameRange(p, granted) && p.PermType != granted.GetPermType()
+	})
+}
+
+// ReadyReplacement must be called before each request is applied. For a marked grant, it joins the role's permissions on that range
+// and puts them where etcd looks. That changes nobody's rights, so the grant is one step, and may be denied or applied again.
+func ReadyReplacement(be backend.Backend, r *pb.InternalRaftRequest) {
+	if !isReplacing(r) {
+		return
+	}
+	name, granted := []byte(r.AuthRoleGrantPermission.Name), r.AuthRoleGrantPermission.Perm
+	tx := be.BatchTx()
+	tx.LockOutsideApply()  // a commit of this row alone must not count the request as applied
+	defer be.ForceCommit() // as etcd does after each change of a role
+	defer tx.Unlock()
+	var role authpb.Role
+	if _, rows := tx.UnsafeRange(schema.AuthRoles, name, nil, 0); len(rows) == 0 || proto.Unmarshal(rows[0], &role) != nil {
+		return
+	}
+	var joined *authpb.Permission
+	first := comparedWith(role.KeyPermission, granted)
+	role.KeyPermission = slices.DeleteFunc(role.KeyPermission, func(p *authpb.Permission) bool {
+		switch {
+		case !sameRange(p, granted):
+			return false
+		case joined == nil:
+			joined = p
+		case joined.PermType != p.PermType:
+			joined.PermType = authpb.Permission_READWRITE
+		}
+		return true
+	})
+	if joined != nil {
+		role.KeyPermission = slices.Insert(role.KeyPermission, first, joined)
+		tx.UnsafePut(schema.AuthRoles, name, pbutil.MustMarshalMessage(&role))
+	}
+}

@@ -17,8 +17,8 @@ The request passes the gate as a client's own does, so [no event can be behind i
 
 **What remains.** [The cases with no report](../docs/tenants.md#when-watches-resume). Stock etcd's code sends none in any case.
 
-**What a model tester of the fix found.** On an idle cluster one report withholds the next: the watch that was told resumes at a revision that is yet to come. That is
-the expected failure `TestAQuietWatchBesideOneThatStartsInTheFutureOutlivesACompaction`; asking watch by watch was not tried. And, by reading, that a response for a watch which its client had named -1
+**What a model tester of the fix found.** On an idle cluster one report withholds the next: the watch that was told resumes at a revision that is yet to come. Now
+each watch is asked by itself when etcd declines to answer for all (`TestAQuietWatchBesideOneThatStartsInTheFutureOutlivesACompaction`). The member asks etcd's stream directly, so a client that has closed its side is told too. And, by reading, that a response for a watch which its client had named -1
 passed for the progress of all. That is fixed (`TestAWatchThatIsNamedMinusOneIsNotTakenForTheProgressOfAll`).
 
 **Tests.** `member` `TestAQuietWatchThatIsSentAwayOutlivesACompaction` and `TestOnlyWatchesThatCouldNotResumeAreToldTheLastProgress`.

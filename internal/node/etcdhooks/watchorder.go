@@ -3,6 +3,7 @@ package etcdhooks
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -19,12 +20,43 @@ type orderedWatches struct {
 	ended    chan struct{}
 	// created lets the relay go on. etcd reads a revision for its reply, on the goroutine that called Watch, once it has noted all.
 	created func()
+
+	// mu keeps a request for progress from between the relay's count and the creation of a watch. It guards ids.
+	mu  sync.Mutex
+	ids map[mvcc.WatchID]bool
+}
+
+// Progress asks for the progress of one client stream's watches, from outside that stream.
+type Progress struct {
+	stream atomic.Pointer[orderedWatches]
+}
+
+type progressKey struct{}
+
+// For returns the context that the stream must be served with.
+func (p *Progress) For(ctx context.Context) context.Context {
+	return context.WithValue(ctx, progressKey{}, p)
+}
+
+// Request has the progress of all sent. etcd sends none while a watch is behind, or starts in the future, so each is then asked by itself.
+func (p *Progress) Request() {
+	s := p.stream.Load()
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.RequestProgressAll() {
+		for id := range s.ids {
+			s.RequestProgress(id)
+		}
+	}
 }
 
 func inOrder(inner mvcc.WatchStream) *orderedWatches {
 	s := &orderedWatches{
 		WatchStream: inner, out: make(chan mvcc.WatchResponse),
-		creating: make(chan chan struct{}), ended: make(chan struct{}), created: func() {},
+		creating: make(chan chan struct{}), ended: make(chan struct{}), created: func() {}, ids: map[mvcc.WatchID]bool{},
 	}
 	go s.relay()
 	return s
@@ -33,6 +65,11 @@ func inOrder(inner mvcc.WatchStream) *orderedWatches {
 func (s *orderedWatches) Chan() <-chan mvcc.WatchResponse { return s.out }
 
 func (s *orderedWatches) Watch(ctx context.Context, id mvcc.WatchID, key, end []byte, start int64, filters ...mvcc.FilterFunc) (mvcc.WatchID, error) {
+	if p, found := ctx.Value(progressKey{}).(*Progress); found {
+		p.stream.Store(s)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.created()
 	done := make(chan struct{})
 	s.created = sync.OnceFunc(func() { close(done) })
@@ -40,7 +77,26 @@ func (s *orderedWatches) Watch(ctx context.Context, id mvcc.WatchID, key, end []
 	case s.creating <- done:
 	case <-s.ended:
 	}
-	return s.WatchStream.Watch(ctx, id, key, end, start, filters...)
+	id, err := s.WatchStream.Watch(ctx, id, key, end, start, filters...)
+	if err == nil {
+		s.ids[id] = true
+	}
+	return id, err
+}
+
+func (s *orderedWatches) Cancel(id mvcc.WatchID) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.ids, id)
+	return s.WatchStream.Cancel(id)
+}
+
+// Close holds the lock, since etcd would send a watch's progress to the channel that it closes.
+func (s *orderedWatches) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	clear(s.ids)
+	s.WatchStream.Close()
 }
 
 func (s *orderedWatches) Rev() int64 {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
@@ -94,7 +96,8 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		ctx, end := context.WithCancel(s.Context())
 		defer end()
 		from, _ := peer.FromContext(ctx)
-		leaving := clients.leavingOf(from.Addr.String())
+		leaving := clients.leavingOf(cmp.Or(relayedFrom(ctx), from.Addr.String()))
+		served := ctx
 		switch {
 		case info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName:
 			renewals := &finishing{ServerStream: s, began: time.Now()}
@@ -109,14 +112,14 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 				watches.part(ctx, m.compactedTo)
 				end()
 			})()
-			s = watches
-		case info.IsClientStream:
+			s, served = watches, watches.progress.For(ctx)
+		case info.IsClientStream, info.FullMethod == v3electionpb.Election_Observe_FullMethodName:
 			defer context.AfterFunc(leaving, end)()
 		}
 		if info.FullMethod == pb.Maintenance_Snapshot_FullMethodName {
 			handler = m.download(handler)
 		}
-		s = streamIn{s, ctx}
+		s = streamIn{s, served}
 		if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
 			s, handler = &earlyRenewals{ServerStream: s, m: m, unanswered: map[int64]*unanswered{}}, m.renewInBatches(handler)
 		}

@@ -10,12 +10,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcdhooks"
 )
 
-// partingWait is how long a stream that must end waits for its progress. etcd ignores the request while a watch is behind, so it is repeated.
+// partingWait is how long a stream that must end waits for its progress. etcd ignores the request for a watch that is behind, so it is repeated.
 const partingWait, askProgressEvery = finishWait / 3, 50 * time.Millisecond
 
 // partingWatches is a stream of watches that reports progress before it is sent away. A client resumes from the last
@@ -23,12 +23,10 @@ const partingWait, askProgressEvery = finishWait / 3, 50 * time.Millisecond
 // would otherwise be cancelled: a caller that asked for no progress may take any response for a change.
 type partingWatches struct {
 	grpc.ServerStream
-	// ask has etcd asked for the progress of all, as if by the client. answered is closed once that has been passed on, or can't be.
-	ask      chan struct{}
+	progress etcdhooks.Progress
+	// answered is closed once every watch could resume.
 	answered chan struct{}
 	answer   func()
-	// reading delivers the client's next request.
-	reading chan watchRequest
 
 	mu sync.Mutex
 	// starts are those of the watches that await their replies, which come in order.
@@ -39,13 +37,8 @@ type partingWatches struct {
 	compacted fleet.Revision
 }
 
-type watchRequest struct {
-	request *pb.WatchRequest
-	err     error
-}
-
 func newPartingWatches(inner grpc.ServerStream) *partingWatches {
-	s := &partingWatches{ServerStream: inner, ask: make(chan struct{}, 1), answered: make(chan struct{}), resume: map[int64]fleet.Revision{}}
+	s := &partingWatches{ServerStream: inner, answered: make(chan struct{}), resume: map[int64]fleet.Revision{}}
 	s.answer = sync.OnceFunc(func() { close(s.answered) })
 	return s
 }
@@ -57,10 +50,7 @@ func (s *partingWatches) part(ctx context.Context, compacted func() fleet.Revisi
 	go func() { // the store is locked for as long as a snapshot takes to apply
 		defer s.answer()
 		for due := s.begin(compacted()); due; due = sleep(ctx, askProgressEvery) {
-			select {
-			case s.ask <- struct{}{}:
-			default:
-			}
+			s.progress.Request()
 		}
 	}()
 	select {
@@ -74,7 +64,17 @@ func (s *partingWatches) begin(compacted fleet.Revision) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.compacted = compacted
-	return len(s.resumingBefore(compacted)) > 0
+	return s.anyResumesBefore(compacted)
+}
+
+// anyResumesBefore needs mu.
+func (s *partingWatches) anyResumesBefore(revision fleet.Revision) bool {
+	for _, resume := range s.resume {
+		if resume < revision {
+			return true
+		}
+	}
+	return false
 }
 
 // resumingBefore needs mu.
@@ -83,26 +83,10 @@ func (s *partingWatches) resumingBefore(revision fleet.Revision) []int64 {
 }
 
 func (s *partingWatches) RecvMsg(m any) error {
-	into := m.(*pb.WatchRequest)
-	if s.reading == nil {
-		s.reading = make(chan watchRequest, 1)
-		go func(to chan<- watchRequest) {
-			request := new(pb.WatchRequest)
-			to <- watchRequest{request, s.ServerStream.RecvMsg(request)}
-		}(s.reading)
+	if err := s.ServerStream.RecvMsg(m); err != nil {
+		return err
 	}
-	select {
-	case <-s.ask:
-		into.RequestUnion = &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}
-		return nil
-	case next := <-s.reading:
-		if s.reading = nil; next.err != nil {
-			s.answer() // etcd reads no more
-			return next.err
-		}
-		proto.Merge(into, next.request)
-	}
-	if create := into.GetCreateRequest(); create != nil {
+	if create := m.(*pb.WatchRequest).GetCreateRequest(); create != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.starts = append(s.starts, fleet.Revision(create.StartRevision))
@@ -111,24 +95,39 @@ func (s *partingWatches) RecvMsg(m any) error {
 }
 
 func (s *partingWatches) SendMsg(m any) error {
-	r := m.(*pb.WatchResponse)
-	quiet, last := s.note(r)
-	if !last {
-		return s.ServerStream.SendMsg(m)
+	send, last := s.note(m.(*pb.WatchResponse))
+	if last {
+		defer s.answer()
 	}
-	defer s.answer()
-	for _, id := range quiet {
-		if err := s.ServerStream.SendMsg(&pb.WatchResponse{Header: r.Header, WatchId: id}); err != nil {
+	for _, r := range send {
+		if err := s.ServerStream.SendMsg(r); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// note follows a response as a client does. If it is the progress that part waits for, it returns the watches to tell.
-func (s *partingWatches) note(r *pb.WatchResponse) (quiet []int64, last bool) {
+// note returns what to send for a response, and whether the stream may end after that.
+func (s *partingWatches) note(r *pb.WatchResponse) (send []*pb.WatchResponse, last bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	resume, live := s.resume[r.WatchId]
+	switch partingProgress := s.compacted != 0 && !r.Created && !r.Canceled && len(r.Events) == 0; {
+	case !partingProgress, live && resume < s.compacted:
+		send = []*pb.WatchResponse{r}
+	case !live && r.WatchId == clientv3.InvalidWatchID:
+		for _, id := range s.resumingBefore(s.compacted) {
+			send = append(send, &pb.WatchResponse{Header: r.Header, WatchId: id})
+		}
+	}
+	for _, sent := range send {
+		s.follow(sent)
+	}
+	return send, s.compacted != 0 && !s.anyResumesBefore(s.compacted)
+}
+
+// follow takes a response as a client does. It needs mu.
+func (s *partingWatches) follow(r *pb.WatchResponse) {
 	revision := fleet.Revision(r.Header.GetRevision())
 	if r.Created && len(s.starts) > 0 {
 		if s.starts[0] != 0 {
@@ -136,25 +135,20 @@ func (s *partingWatches) note(r *pb.WatchResponse) (quiet []int64, last bool) {
 		}
 		s.starts = s.starts[1:]
 	}
-	_, live := s.resume[r.WatchId]
-	ofAll := r.WatchId == clientv3.InvalidWatchID && !live // a client may give a watch that ID
-	switch {
+	switch _, live := s.resume[r.WatchId]; {
 	case r.Canceled:
 		delete(s.resume, r.WatchId)
 	case r.Created:
 		s.resume[r.WatchId] = revision
-	case ofAll && s.compacted != 0:
-		return s.resumingBefore(s.compacted), true
-	case ofAll:
-		for id := range s.resume {
-			s.resume[id] = revision + 1
-		}
 	case live && len(r.Events) > 0:
 		s.resume[r.WatchId] = fleet.Revision(r.Events[len(r.Events)-1].Kv.ModRevision) + 1
 	case live:
 		s.resume[r.WatchId] = revision + 1
+	case r.WatchId == clientv3.InvalidWatchID: // it is of all, since no watch has that ID
+		for id := range s.resume {
+			s.resume[id] = revision + 1
+		}
 	}
-	return nil, false
 }
 
 // compactedTo is the oldest revision that a watch can start from.

@@ -13,14 +13,20 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
-	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
-// A stream waits only a moment for its progress, so a busy machine may need another attempt. None may lose an event.
-func TestAQuietWatchThatIsSentAwayOutlivesACompaction(t *testing.T) {
+func TestAQuietWatchThatIsSentAwayOutlivesACompaction(t *testing.T) { sendQuietWatchAway(t, 1) }
+
+// A watch that has had such a report on an idle cluster is one that starts in the future, too.
+func TestAQuietWatchBesideOneThatStartsInTheFutureOutlivesACompaction(t *testing.T) {
+	sendQuietWatchAway(t, 1<<40)
+}
+
+// sendQuietWatchAway gives its stream a second watch, which starts no sooner than that revision. A stream waits only
+// a moment for its progress, so a busy machine may need another attempt. None may lose an event.
+func sendQuietWatchAway(t *testing.T, beside int64) {
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]
@@ -41,6 +47,7 @@ func TestAQuietWatchThatIsSentAwayOutlivesACompaction(t *testing.T) {
 			return err
 		}
 		recent := client.Watch(ctx, key, clientv3.WithRev(compacted))
+		client.Watch(ctx, "later", clientv3.WithRev(max(beside, compacted)))
 		d.sendOff(p, gateway)
 		c.put(writer, key, "v")
 
@@ -63,28 +70,28 @@ func TestAQuietWatchThatIsSentAwayOutlivesACompaction(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// A watch that has had such a report on an idle cluster is one that starts in the future, too.
-func TestAQuietWatchBesideOneThatStartsInTheFutureOutlivesACompaction(t *testing.T) {
+func TestWatchesThatNameARevisionShareTheirStreamsRound(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]
 	serve(time.Hour, p)
-	var d dialer
-	client, err := clientv3.New(clientv3.Config{
-		Endpoints: []string{p.Address.ClientURL()}, TLS: c.tenant.Client(pki.Member), DialOptions: []grpc.DialOption{grpc.WithContextDialer(d.dial)},
-	})
+	revision := c.put(p.client(), "other", "")
+	stream, err := pb.NewWatchClient(p.dial(c.tenant)).Watch(c.context())
 	require.NoError(t, err)
-	defer client.Close()
-	writer, ctx := p.client(), c.context()
-	quiet := client.Watch(ctx, "quiet", clientv3.WithRev(c.put(writer, "other", "")+1))
-	client.Watch(ctx, "later", clientv3.WithRev(1000))
-	c.put(writer, "other", "")
-	require.NoError(t, errOf(writer.Compact(ctx, c.put(writer, "other", ""))))
-	d.sendOff(p, rpc.NewClient(c.issue(pki.Platform, "gateway"), pki.Member))
-	c.put(writer, "quiet", "v")
-	r, open := <-quiet
-	require.True(t, open)
-	known.Bug{Name: "a-future-watch-withholds-the-last-progress", Symptom: "has been compacted"}.Always(t, r.Err())
+	const watches = 300
+	commits := func(start int64) int {
+		before := p.state().Commit
+		for range watches {
+			require.NoError(t, ask(stream, createWatch("k", start)))
+		}
+		return int(p.state().Commit - before)
+	}
+	require.Less(t, commits(revision), watches/2)
+	require.GreaterOrEqual(t, commits(0), watches, "a watch from now reads the revision")
+	c.enableAuth(p.client())
+	stream, err = pb.NewWatchClient(p.dial(c.user("root"))).Watch(c.context())
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, commits(revision), watches, "a watch is judged by the permissions of its own time")
 }
 
 // watchingClient is a stream's far end.
@@ -129,11 +136,9 @@ func TestOnlyWatchesThatCouldNotResumeAreToldTheLastProgress(t *testing.T) {
 	send(25, &pb.WatchResponse{WatchId: cancelled, Canceled: true})
 	clear(client.told)
 
-	go s.part(t.Context(), func() fleet.Revision { return 20 })
-	request := new(pb.WatchRequest)
-	require.NoError(t, s.RecvMsg(request))
-	require.NotNil(t, request.GetProgressRequest())
-	require.Empty(t, client.told, "only etcd knows that the watches have had all their events")
+	require.True(t, s.begin(20))
+	send(28, &pb.WatchResponse{WatchId: ahead})
+	require.Empty(t, client.told, "a watch that can resume is told nothing")
 	send(30, &pb.WatchResponse{WatchId: clientv3.InvalidWatchID})
 	require.Equal(t, map[int64]int64{fromNow: 30, old: 30}, client.told)
 }

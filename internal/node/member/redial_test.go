@@ -1,8 +1,10 @@
 package member
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -151,5 +153,36 @@ func TestAGoAwayFallsBetweenFramesWhereverAWriteEnds(t *testing.T) {
 		require.Equal(t, 1, told)
 		require.Len(t, kinds, 5)
 		require.Contains(t, kinds[1:], http2.FrameGoAway)
+	}
+}
+
+func TestAJSONStreamEndsWhenItsGatewayStops(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(soon*100, p)
+	gateway := rpc.NewClient(c.issue(pki.Platform, "gateway"), pki.Member)
+	c.put(p.client(), "chief/1", "v")
+	const watch = `{"create_request":{"key":"aw=="}}`
+	whole := func(path, body string) string {
+		return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: etcd\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
+	}
+	for name, request := range map[string]string{
+		"watch":      whole("/v3/watch", watch),
+		"open watch": fmt.Sprintf("POST /v3/watch HTTP/1.1\r\nHost: etcd\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n", len(watch), watch),
+		"observe":    whole("/v3/election/observe", `{"name":"Y2hpZWY="}`),
+	} {
+		t.Run(name, func(t *testing.T) {
+			conn := p.dialHTTP1()
+			require.NoError(t, errOf(io.WriteString(conn, request)))
+			reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			require.NoError(t, err)
+			defer reply.Body.Close()
+			redial := api.RedialRequest{From: []string{conn.LocalAddr().String()}}
+			require.NoError(t, errOf(api.AskToRedial.Call(c.context(), gateway, p.Address.Control, redial)))
+			rest, err := io.ReadAll(reply.Body)
+			require.NoError(t, err)
+			require.Contains(t, string(rest), "is stopping")
+		})
 	}
 }

@@ -17,6 +17,7 @@ import (
 	lockgw "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb/gw"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 )
 
@@ -34,7 +35,7 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 	context.AfterFunc(s.closed, func() { _ = conn.Close() })
 	v3 := gateway.NewServeMux(gateway.WithMarshalerOption(gateway.MIMEWildcard, boundedJSON{&gateway.JSONPb{
 		MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}, UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
-	}}))
+	}}), gateway.WithMetadata(nameClient))
 	for _, register := range []func(context.Context, *gateway.ServeMux, *grpc.ClientConn) error{
 		gw.RegisterKVHandler, gw.RegisterWatchHandler, gw.RegisterLeaseHandler, gw.RegisterClusterHandler,
 		gw.RegisterMaintenanceHandler, gw.RegisterAuthHandler, lockgw.RegisterLockHandler, electiongw.RegisterElectionHandler,
@@ -69,7 +70,7 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 			} else if !readWhole(w, r, maxBody) {
 				return
 			}
-			mux.ServeHTTP(w, r)
+			mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), clientAddress{}, r.RemoteAddr)))
 			return
 		}
 		call := *r
@@ -77,6 +78,25 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 		s.inner.ServeHTTP(w, &call)
 	})
 	return s.web.Serve(l)
+}
+
+// clientAddress is the key of where an HTTP request came from. Unlike RemoteAddr, it is still there behind a WebSocket.
+type clientAddress struct{}
+
+// fromField carries that to the gRPC call, so that a stream ends when its client's connection is sent away.
+const fromField = "requorum-from"
+
+func nameClient(_ context.Context, r *http.Request) metadata.MD {
+	address, _ := r.Context().Value(clientAddress{}).(string)
+	return metadata.Pairs(fromField, address)
+}
+
+// relayedFrom returns "" for a call that did not come as JSON. A client that sets the field can only end its own stream at another time.
+func relayedFrom(ctx context.Context) string {
+	if values := metadata.ValueFromIncomingContext(ctx, fromField); len(values) > 0 {
+		return values[len(values)-1]
+	}
+	return ""
 }
 
 // bodyTimeout is how long the body of a single call may take to arrive, or a part of a snapshot to leave. Tests shorten it.

@@ -21,6 +21,9 @@ import (
 // A zone's death changes the status of thousands of clusters.
 const requestsPerSecond = 100
 
+// serverCAFile is where every pod with a service account has the API server's authority.
+const serverCAFile = "/var/run/secrets/kubernetes.io/serviceaccount/ca.crt"
+
 func connect() (dynamic.Interface, error) {
 	config, err := rest.InClusterConfig()
 	if err != nil {
@@ -55,6 +58,9 @@ func prepareCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			client, err := connect()
 			if err != nil {
+				return err
+			}
+			if s.ServerCA, err = os.ReadFile(serverCAFile); err != nil {
 				return err
 			}
 			return kubernetes.PrepareOperator(cmd.Context(), client, s, hosts.Site(args[0]), fleet.OperatorID(args[1]))

@@ -17,6 +17,8 @@ backups:
   claim: ""
   # A Secret with the store's AWS_ variables.
   secret: ""
+  # A Secret whose backup.key is an age key, to encrypt the backups with. Only the operators mount it.
+  keySecret: ""
 
 # A machine is a pod with one disk, which runs many members.
 machines:

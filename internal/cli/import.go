@@ -119,7 +119,7 @@ func (im *importer) fromSnapshot(ctx context.Context, path string) error {
 			return err
 		}
 		plain := filepath.Join(im.scratch, "decrypted.db")
-		if err := errors.Join(store.Decrypt(path, plain), store.Close()); err != nil {
+		if err := errors.Join(store.Decrypt(ctx, path, plain), store.Close()); err != nil {
 			return err
 		}
 		path = plain

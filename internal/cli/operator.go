@@ -92,6 +92,7 @@ func operatorCommand(*globals) *cobra.Command {
 	f.DurationVar(&cfg.SuspectAfter, "suspect-after", operator.DefaultSuspectAfter, "how long a machine may be silent before its volumes can be moved")
 	f.DurationVar(&certLife, "certificate-life", pki.DefaultLife, "how long the certificates that it signs last")
 	f.StringVar(&cfg.Backups.URL, "backup-url", "", "the backup store, as a gocloud.dev/blob URL")
+	f.StringVar(&cfg.Installation, "installation", "", "a `NAME` that all replicas have, and a copy of the fleet would not; only one installation writes the fleet's backups")
 	f.DurationVar(&cfg.Backups.Every, "backup-every", time.Hour, "how often each cluster is backed up; 0 for never")
 	f.IntVar(&cfg.Backups.Keep, "backup-keep", 24, "how many of each cluster's backups are kept")
 	f.BoolVar(&admit, "admission", true, "order and pace the steps; false sends each at once, for comparison")

@@ -91,6 +91,11 @@ func serveOperator(ctx context.Context, operator *cobra.Command, site hosts.Site
 		"--state", string(site), "--credentials", string(site.Credentials()), "--authority", site.Authority(), "--backup-url", p.BackupURL,
 		"--clocks", string(p.Operator.Clocks), "--endpoint", p.Operator.Endpoint, "--bind", p.Operator.Bind,
 	}
+	if installation, err := os.ReadFile(site.Installation()); err == nil {
+		flags = append(flags, "--installation", string(installation))
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
 	for id, address := range p.Operator.Peers {
 		flags = append(flags, "--peers", fmt.Sprint(id, "=", address), "--peer-zones", fmt.Sprint(id, "=", p.Operator.Zones[id]))
 	}

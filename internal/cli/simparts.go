@@ -27,7 +27,7 @@ func layoutCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "layout -f FLEET --out DIR HOST...", Short: "Lay a new fleet out for many hosts, with a directory for each", Args: cobra.MinimumNArgs(1),
 		Long: "Write a directory for each host. Copy each to its host and run `requorum sim host` there; then\n" +
-			"`requorum up --detach` on any one of them creates the clusters.",
+			"`requorum up --detach` on the first creates the clusters. Only that host gets an admin's credentials.",
 		Example: "  requorum sim layout -f fleet.yaml --out hosts node{0..11}",
 		RunE: func(cmd *cobra.Command, hosts []string) (err error) {
 			if o.File, err = fleetfile.Load(file); err != nil {

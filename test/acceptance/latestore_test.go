@@ -25,7 +25,7 @@ func TestANewFleetMarksAStoreThatComesLate(t *testing.T) {
 }
 
 // The first release marked no store.
-func TestAStoreThatWasAwayForARebuildIsMarkedOnceItShowsItsClusters(t *testing.T) {
+func TestAStoreThatWasAwayForARebuildIsMarkedOnlyByAClaim(t *testing.T) {
 	t.Parallel()
 	h := onSmallHosts(t, 9000)
 	h.create()
@@ -43,6 +43,7 @@ func TestAStoreThatWasAwayForARebuildIsMarkedOnceItShowsItsClusters(t *testing.T
 	require.Contains(t, out, "may not be mounted")
 
 	require.NoError(t, os.Rename(filepath.Join(away, "shop"), filepath.Join(h.store, "shop")))
+	h.run("store", "claim")
 	h.eventually(func(t *assert.CollectT) { h.mustRun(t, "backup", "shop") })
 	complete, err := filepath.Glob(filepath.Join(h.store, "~operators", "*", "complete.txt"))
 	require.NoError(t, err)

@@ -7,7 +7,11 @@
 {{- end -}}
 
 {{- define "requorum.backupURL" -}}
-{{- if .Values.backups.claim }}/backups{{ else }}{{ required "set backups.url, or backups.claim" .Values.backups.url }}{{ end -}}
+{{- $url := .Values.backups.claim | empty | ternary .Values.backups.url "/backups" | required "set backups.url, or backups.claim" -}}
+{{- if .Values.backups.keySecret -}}
+{{- $url = printf "%s%s%skey=/backup-key/backup.key" (hasPrefix "/" $url | ternary "file://" "") $url (contains "?" $url | ternary "&" "?") -}}
+{{- end -}}
+{{- $url -}}
 {{- end -}}
 
 {{- define "requorum.pod" -}}

@@ -55,9 +55,15 @@ spec:
           ports: [{name: metrics, containerPort: 7302}]
           resources: {{ toJson $.Values.operators.resources }}
           {{- include "requorum.storeMounts" $ | nindent 10 }}
+            {{- if $.Values.backups.keySecret }}
+            - {name: backup-key, mountPath: /backup-key, readOnly: true}
+            {{- end }}
       volumes:
         - {name: join, secret: {secretName: requorum-join}}
         {{- include "requorum.storeVolumes" $ | nindent 8 }}
+        {{- with $.Values.backups.keySecret }}
+        - {name: backup-key, secret: {secretName: {{ . | quote }}}}
+        {{- end }}
   volumeClaimTemplates:
     {{- include "requorum.claim" $.Values.operators | nindent 4 }}
 ---

@@ -34,6 +34,19 @@ rules:
   - {apiGroups: [""], resources: [secrets], resourceNames: [requorum-fleet], verbs: [get, update]}
   - {apiGroups: [""], resources: [secrets], resourceNames: [requorum-join], verbs: [get]}
 ---
+# The UID of that namespace tells the fleet from a copy of it in another Kubernetes cluster.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: requorum-installation-{{ .Release.Namespace }}}
+rules:
+  - {apiGroups: [""], resources: [namespaces], resourceNames: [kube-system], verbs: [get]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: requorum-installation-{{ .Release.Namespace }}}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: requorum-installation-{{ .Release.Namespace }}}
+subjects: [{kind: ServiceAccount, name: requorum-operator, namespace: {{ .Release.Namespace | quote }}}]
+---
 # Bind this to the people who may give up acknowledged writes.
 apiVersion: rbac.authorization.k8s.io/v1
 kind: Role

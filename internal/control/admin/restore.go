@@ -196,7 +196,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 
 // reconstruct gives the work to a machine that answers, and is not copying another database.
 func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest) (none fleet.Backup, _ error) {
-	const tries = 10
+	const tries, triesAtHome = 10, 3
 	s.flush(ctx, req.ClusterRef)
 	machines, err := s.Scheduler.Machines(ctx)
 	if err != nil {
@@ -211,17 +211,32 @@ func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest
 		}
 	}
 	machines = slices.Clone(machines)
-	for range tries {
+	for try := range tries {
 		rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
-		machine, found := s.firstToAnswer(ctx, machines, message.VolumeRef{UID: req.UID, Volume: fleet.NewVolumeID(req.Cluster, 0)})
+		machine, found := s.pickRestorer(ctx, machines, req.ClusterRef, try < triesAtHome)
 		if !found {
 			break
 		}
 		var made fleet.Backup
-		if made, err = api.Reconstruct.Call(ctx, s.Agents, machine.Agent, req); fleet.ReasonOf(err) != fleet.Busy {
+		endLoan := s.LendBackups(machine.ID, req.Cluster, req.As)
+		made, err = api.Reconstruct.Call(ctx, s.Agents, machine.Agent, req)
+		if endLoan(); fleet.ReasonOf(err) != fleet.Busy {
 			return made, err
 		}
 		time.Sleep(time.Second)
 	}
 	return none, cmp.Or[error](err, fleet.Refuse(fleet.OutOfReach, "no agent answers"))
+}
+
+// pickRestorer prefers, with atHome, the machines of the cluster's members, since they see its data already.
+func (s *Server) pickRestorer(ctx context.Context, machines []scheduling.Machine, of message.ClusterRef, atHome bool) (scheduling.Machine, bool) {
+	ref := message.VolumeRef{UID: of.UID, Volume: fleet.NewVolumeID(of.Cluster, 0)}
+	record, _ := s.Store.Cached(of.Cluster) // a deleted cluster has no members
+	own := slices.DeleteFunc(slices.Clone(machines), func(machine scheduling.Machine) bool {
+		return !atHome || !slices.ContainsFunc(record.Members, func(m fleet.Member) bool { return m.Machine == machine.ID })
+	})
+	if machine, found := s.firstToAnswer(ctx, own, ref); found {
+		return machine, true
+	}
+	return s.firstToAnswer(ctx, machines, ref)
 }

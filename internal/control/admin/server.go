@@ -44,6 +44,8 @@ type Deps struct {
 	Backups         *backup.Store
 	// BackUp has a member of the cluster backed up now.
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
+	// LendBackups lets a machine use the backups under some names until end is called.
+	LendBackups func(fleet.MachineID, ...fleet.ClusterName) (end func())
 }
 
 // Server answers people's calls.

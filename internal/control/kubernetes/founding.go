@@ -35,6 +35,8 @@ const (
 type Settings struct {
 	Namespace, BackupURL string
 	Clocks               fleet.Clocks
+	// ServerCA is the API server's authority, as a pod is given it.
+	ServerCA []byte
 }
 
 // found returns the fleet's Secret, and makes it if the namespace has never had one.
@@ -95,15 +97,18 @@ func unpack(secret *corev1.Secret, dir pki.Dir) (operators hosts.Operator, err e
 	return operators, err
 }
 
-// PrepareOperator makes an operator's disk ready to serve. Only a disk's first start needs the API server.
+// PrepareOperator makes an operator's disk ready to serve. Only its first start in a Kubernetes cluster needs the API server.
 func PrepareOperator(ctx context.Context, client dynamic.Interface, s Settings, site hosts.Site, id fleet.OperatorID) error {
 	part, err := site.Read()
 	if fleet.ReasonOf(err) == fleet.NotFound {
-		return firstStart(ctx, secretsIn(client, s.Namespace), s, site, id)
-	} else if err != nil {
+		err = firstStart(ctx, secretsIn(client, s.Namespace), s, site, id)
+	} else if err == nil {
+		err = site.Write(s.part(*part.Operator))
+	}
+	if err != nil {
 		return err
 	}
-	return site.Write(s.part(*part.Operator))
+	return noteInstallation(ctx, client, s.ServerCA, site)
 }
 
 func (s Settings) part(o hosts.Operator) hosts.Part {

@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/client-go/dynamic/fake"
 	"k8s.io/client-go/features"
 	featurestesting "k8s.io/client-go/features/testing"
@@ -42,11 +44,24 @@ func install(t *testing.T, name string, first int) namespace {
 		{Group: "apps", Version: "v1", Resource: "statefulsets"}: "List",
 	})
 	n := namespace{t, name, client, secretsIn(client, name), kindOf[corev1.Service](client, name, "", "v1", "services"), kindOf[EtcdCluster](client, name, group, "v1alpha1", "etcdclusters")}
+	makeSystemNamespace(t, client)
 	n.makeServices(first, "a", "b", "c")
 	require.NoError(t, n.clusters.create(t.Context(), &EtcdCluster{
 		TypeMeta: metav1.TypeMeta{APIVersion: group + "/v1alpha1", Kind: "EtcdCluster"}, ObjectMeta: metav1.ObjectMeta{Name: "shop"}, Status: ClusterStatus{State: "Healthy"},
 	}))
 	return n
+}
+
+func makeSystemNamespace(t *testing.T, client *fake.FakeDynamicClient) {
+	require.NoError(t, kindOf[corev1.Namespace](client, "", "", "v1", "namespaces").create(t.Context(), &corev1.Namespace{
+		TypeMeta: core("Namespace"), ObjectMeta: metav1.ObjectMeta{Name: metav1.NamespaceSystem, UID: types.UID(rand.Text())},
+	}))
+}
+
+func deadServer() *fake.FakeDynamicClient {
+	client := fake.NewSimpleDynamicClient(runtime.NewScheme())
+	client.PrependReactor("*", "*", func(k8stesting.Action) (bool, runtime.Object, error) { return true, nil, context.DeadlineExceeded })
+	return client
 }
 
 func (n namespace) makeServices(first int, zones ...string) {
@@ -155,4 +170,19 @@ func TestNothingRunsInACopyOfTheNamespace(t *testing.T) {
 	copied.makeServices(1, "a", "b", "c")
 	require.NoError(t, copied.start(), "the addresses are free only once the original is gone")
 	require.NoError(t, copied.checkHome(operator))
+}
+
+func TestACopyInAnotherKubernetesClusterIsAnotherInstallation(t *testing.T) {
+	original, copied, disk := install(t, "etcd", 1), install(t, "etcd", 1), hosts.Site(t.TempDir())
+	require.NoError(t, original.start())
+	startIn := func(n namespace) string {
+		require.NoError(t, PrepareOperator(t.Context(), n.client, Settings{Namespace: "etcd", Clocks: fleet.ClocksMayStop}, disk, "operator-a"))
+		installation, err := os.ReadFile(disk.Installation())
+		require.NoError(t, err)
+		return string(installation)
+	}
+	first := startIn(original)
+	require.Equal(t, first, startIn(original))
+	require.ErrorContains(t, PrepareOperator(t.Context(), deadServer(), Settings{ServerCA: []byte("another")}, disk, "operator-a"), "kube-system")
+	require.NotEqual(t, first, startIn(copied))
 }

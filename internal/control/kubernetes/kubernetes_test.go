@@ -39,6 +39,7 @@ func TestAFleetAndEachReplicaOfItsLedgerAreFoundedOnce(t *testing.T) {
 	require.NoError(t, c.secrets.create(t.Context(), &corev1.Secret{
 		TypeMeta: core("Secret"), ObjectMeta: metav1.ObjectMeta{Name: joinSecret}, Data: map[string][]byte{authorityKey: first.Data["cert.pem"]},
 	}))
+	makeSystemNamespace(t, client)
 	disk, replacement := hosts.Site(t.TempDir()), hosts.Site(t.TempDir())
 	require.NoError(t, PrepareOperator(t.Context(), client, settings, disk, "operator-a"))
 	require.DirExists(t, disk.Ledger())
@@ -46,7 +47,7 @@ func TestAFleetAndEachReplicaOfItsLedgerAreFoundedOnce(t *testing.T) {
 	require.NoDirExists(t, replacement.Ledger(), "a new disk must not begin a second ledger")
 
 	settings.BackupURL = "s3://other"
-	require.NoError(t, PrepareOperator(t.Context(), nil, settings, disk, "operator-a"), "a later start needs no API server")
+	require.NoError(t, PrepareOperator(t.Context(), deadServer(), settings, disk, "operator-a"), "a later start needs no API server")
 	part, err := disk.Read()
 	require.NoError(t, err)
 	require.Equal(t, []string{"s3://other", "192.0.2.2:7300"}, []string{part.BackupURL, part.Operator.Peers["operator-b"]})

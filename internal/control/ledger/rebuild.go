@@ -18,7 +18,6 @@ import (
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
-	"requorum/internal/node/backup"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -183,10 +182,6 @@ func (s *Store) surveyAfterLease(ctx context.Context, staged *etcdserver.EtcdSer
 	if err := s.surveyor.Scheduler.VoidCalls(ctx); err != nil {
 		return restate.Survey{}, fmt.Errorf("voiding the old ledger's calls to the scheduler: %w", err)
 	}
-	// The first release marked no store. Without its mark, the survey could not tell that it has nothing of a name.
-	if !slices.Contains(left.settings.MarkedStores, backup.ID(s.backupURL)) {
-		s.surveyor.MarkStore(ctx)
-	}
 	survey, err := s.surveyor.SurveyAll(ctx, slices.Clone(left.sortedNames()))
 	if err != nil {
 		return survey, fmt.Errorf("listing the fleet's volumes: %w", err)
@@ -276,11 +271,7 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 		writes, err = append(writes, putOp(key, value)), errors.Join(err, failed)
 	}
 	put(overrideKey(override), override)
-	// The lost ledger may have marked the store, and doing so blindly would make one of whatever lies under a mount that is missing.
 	settings := left.settings
-	if id := backup.ID(s.backupURL); !slices.Contains(slices.Concat(settings.MarkedStores, settings.DoubtedStores), id) {
-		settings.DoubtedStores = append(settings.DoubtedStores, id)
-	}
 	settings.Wardens.Lost = true
 	settings.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.Revoked, survey.Revoked))))
 	put(settingsKey, settings)

@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,9 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/control/ledger/restate"
-	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/node/backup"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -119,48 +115,6 @@ func (h *heldScheduler) Volumes(ctx context.Context) ([]scheduling.Volume, error
 	case <-ctx.Done():
 	}
 	return nil, ctx.Err()
-}
-
-// The first release marked no store.
-func TestARebuildMarksAStoreOnlyIfItHasBackups(t *testing.T) {
-	t.Parallel()
-	for _, used := range []bool{true, false} {
-		b, rebuild := rebuildable(t)
-		dir := t.TempDir()
-		backups, err := backup.Open(t.Context(), dir)
-		require.NoError(t, err)
-		if used {
-			require.NoError(t, backups.Mark(t.Context()))
-			require.NoError(t, backups.PutRecordCopy(t.Context(), b.stores[0].CopyOf(newRecord("a"))))
-			require.NoError(t, os.Remove(filepath.Join(dir, "requorum-store.txt")))
-		}
-		b.stop(0, 1, 2)
-		b.configs[0].Backups = backups
-		b.start(0)
-		_, err = rebuild(pki.Admin, RebuildRequest{Reason: "two disks are lost", ConfirmedStopped: true})
-		require.NoError(t, err)
-		_, err = backups.List(t.Context(), backup.Cluster{Name: "b", UID: "none"})
-		require.Equal(t, used, err == nil, "%v", err)
-	}
-}
-
-func TestARebuildLeavesAFirstReleasesStoreThatIsAwayToBeMarked(t *testing.T) {
-	t.Parallel()
-	b, rebuild := rebuildable(t)
-	backups, err := backup.Open(t.Context(), t.TempDir())
-	require.NoError(t, err)
-	b.stop(0, 1, 2)
-	b.configs[0].Backups = backups
-	b.start(0)
-	_, err = rebuild(pki.Admin, RebuildRequest{Reason: "two disks are lost", ConfirmedStopped: true})
-	require.NoError(t, err)
-	var settings fleet.Settings
-	require.Eventually(t, func() bool {
-		settings, err = b.stores[0].Settings(t.Context())
-		return err == nil
-	}, patience, 10*time.Millisecond)
-	require.Empty(t, settings.MarkedStores, "no operator would mark it")
-	require.Len(t, settings.DoubtedStores, 1, "an operator would mark the mount point")
 }
 
 // The floors are of a ledger that was rebuilt in this minute, or by a clock that was ahead.

@@ -44,9 +44,8 @@ type Config struct {
 	// A rebuild needs the Scheduler to find the volumes, and waits out the Lease.
 	Scheduler orchestrator.Scheduler
 	Lease     time.Duration
-	// It reads Backups too, whose location is BackupURL.
-	Backups   *backup.Store
-	BackupURL string
+	// It reads Backups too.
+	Backups *backup.Store
 	// quota, if set, replaces quotaBytes. Only tests can fill a ledger.
 	quota int64
 	// holderTimeout, if set, replaces that constant and storeTimeout, for tests that must not depend on the machine's speed.
@@ -85,7 +84,6 @@ type Store struct {
 	zones      fleet.OperatorZones
 	suspects   suspects
 	surveyor   restate.Surveyor
-	backupURL  string
 	lease      time.Duration
 	rebuilding sync.Mutex
 }
@@ -99,7 +97,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	s := &Store{replica: r, cache: r.cache, corroborating: make(chan struct{}, 1)}
 	s.suspects = suspects{waiting: map[clue]bool{}, resting: map[clue]time.Time{}}
 	s.surveyor = restate.Surveyor{Fleet: cfg.Credentials.Fleet, Scheduler: cfg.Scheduler, Agents: rpc.NewClient(cfg.Credentials, pki.Agent), Backups: cfg.Backups}
-	s.lease, s.backupURL, s.zones = cfg.Lease, cfg.BackupURL, cfg.Zones
+	s.lease, s.zones = cfg.Lease, cfg.Zones
 	s.held, s.holderTimeout, s.storeTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout), cmp.Or(cfg.storeTimeout, cfg.holderTimeout, storeTimeout)
 	r.confirm, r.cache.held = s.keepConfirmed, s.held
 	mux := http.NewServeMux()

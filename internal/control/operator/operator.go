@@ -65,6 +65,8 @@ type Config struct {
 	Clocks       fleet.Clocks
 	SuspectAfter time.Duration
 	Backups      Backups
+	// Installation tells the fleet from copies of it, of which only one may write to the backup store.
+	Installation string
 
 	// These turn one mechanism off each, to measure what it is worth. None affects safety.
 	NoAdmission, NoShares, Cold bool
@@ -115,6 +117,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer o.backups.Close()
+	o.backups.WriteAs(cfg.Credentials.Fleet, cfg.Installation)
 	o.backupTurns.Backups, o.backupTurns.running = cfg.Backups, map[fleet.ClusterUID]bool{}
 	calls, metrics, err := o.listen()
 	if err != nil {
@@ -122,7 +125,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	o.store, err = ledger.Start(ctx, ledger.Config{
 		Dir: filepath.Join(cfg.State, "ledger"), Credentials: cfg.Credentials, Peers: cfg.Peers, Zones: cfg.Zones, Bind: cfg.Bind, Scheduler: cfg.Scheduler, Lease: cfg.Lease,
-		Backups: o.backups, BackupURL: cfg.Backups.URL,
+		Backups: o.backups,
 	})
 	if err != nil {
 		return errors.Join(err, calls.Close(), metrics.Close())
@@ -149,9 +152,11 @@ func Run(ctx context.Context, cfg Config) error {
 	api.Heartbeat.Handle(mux, o.peers.pulse)
 	api.AskFloors.Handle(mux, o.hints.tellFloors)
 	api.AskLateBackups.Handle(mux, o.tellLateBackups)
+	access := &storeAccess{o: o}
+	access.mount(mux)
 	api.AskOwner.Handle(mux, o.assessHere)
 	setup := api.Setup{Operators: cfg.Zones, Lease: cfg.Lease, BackupURL: cfg.Backups.URL, BackupEvery: cfg.Backups.Every, BackupKeep: cfg.Backups.Keep}
-	deps := admin.Deps{Setup: setup, Backups: o.backups, BackUp: o.backUpNow, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
+	deps := admin.Deps{Setup: setup, Backups: o.backups, BackUp: o.backUpNow, LendBackups: access.lend, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
 	people := admin.Mount(mux, deps)
 
 	if resident, ok := cfg.Scheduler.(Resident); ok {
@@ -170,7 +175,7 @@ func Run(ctx context.Context, cfg Config) error {
 	for _, loop := range []func(context.Context){
 		func(ctx context.Context) { people.Sample(ctx, o.glance, o.crew.turns.backlog) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
-		o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.markStore, o.tellDeletions, o.keepBackups, o.keepArchives, o.gatherLateBackups,
+		o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.keepStore, o.tellDeletions, o.keepBackups, o.keepArchives, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

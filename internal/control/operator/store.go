@@ -2,31 +2,35 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/rpc"
 )
 
-const markRetry, markTimeout = time.Second, 30 * time.Second
+// The store's owner is looked at every ownEvery, and sooner after the first failures.
+const ownRetry, ownEvery = time.Second, 30 * time.Second
 
-// markStore marks the backup store, once in the fleet's life. From then on a store without its
-// mark is out of reach, and not empty.
-func (o *Operator) markStore(ctx context.Context) {
+// keepStore sees that the fleet's part of the backup store has an owner, also after the store was emptied.
+func (o *Operator) keepStore(ctx context.Context) {
 	select {
 	case <-ctx.Done():
 		return
 	case <-o.store.Ready():
 	}
-	for wait := markRetry; ; wait = min(2*wait, markTimeout) {
-		_, err := within(ctx, markTimeout, func(ctx context.Context) (struct{}, error) { return struct{}{}, o.markStoreOnce(ctx) })
-		if err == nil || ctx.Err() != nil {
-			return
+	for wait := ownRetry; ; wait = min(2*wait, ownEvery) {
+		_, err := within(ctx, ownEvery, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.ownStore(ctx) })
+		if err == nil {
+			wait = ownEvery
+		} else if ctx.Err() == nil {
+			slog.Warn("the backup store can't be used", "error", err)
 		}
-		slog.Warn("the backup store can't be used yet", "error", err)
 		select {
 		case <-ctx.Done():
 			return
@@ -35,74 +39,65 @@ func (o *Operator) markStore(ctx context.Context) {
 	}
 }
 
-func (o *Operator) markStoreOnce(ctx context.Context) error {
-	id := backup.ID(o.Backups.URL)
+// ownStore marks a place only for a fleet that has had no store. For any other, a place without a mark may be a
+// missing mount or a mistyped URL, so it is out of reach until a person claims it.
+func (o *Operator) ownStore(ctx context.Context) error {
 	settings, err := o.store.Settings(ctx)
-	if err != nil || slices.Contains(settings.MarkedStores, id) {
+	if err != nil {
 		return err
 	}
-	// The lost ledger may have marked it, also if another operator, which spells its URL differently, made the rebuild.
+	id := backup.ID(o.Backups.URL)
+	if slices.Contains(settings.MarkedStores, id) {
+		return o.backups.Own(ctx)
+	}
 	rebuilt, err := o.store.WasRebuilt(ctx)
 	if err != nil {
 		return err
 	}
-	if rebuilt || slices.Contains(settings.DoubtedStores, id) {
-		err = o.backups.MarkIfUsed(ctx)
+	var clusters []fleet.Cluster
+	for r := range o.store.Each {
+		clusters = append(clusters, r.Cluster)
+	}
+	if !rebuilt && hasHadNoStore(settings, clusters) {
+		err = o.foundStore(ctx)
 	} else {
-		err = o.markNewStore(ctx, len(settings.MarkedStores)+len(settings.DoubtedStores) == 0)
+		err = o.backups.Own(ctx)
 	}
 	if err != nil {
 		return err
 	}
 	return o.store.UpdateSettings(ctx, func(s *fleet.Settings) {
-		s.DoubtedStores = slices.DeleteFunc(s.DoubtedStores, func(doubted string) bool { return doubted == id })
 		if !slices.Contains(s.MarkedStores, id) {
 			s.MarkedStores = append(s.MarkedStores, id)
 		}
 	})
 }
 
-// markNewStore marks a store that the ledger has never heard of.
-func (o *Operator) markNewStore(ctx context.Context, first bool) (err error) {
-	var clusters []fleet.Cluster
-	for r := range o.store.Each {
-		if clusters = append(clusters, r.Cluster); openedBefore(r.Cluster, clusters[0]) {
-			clusters[0], clusters[len(clusters)-1] = r.Cluster, clusters[0]
-		}
+// hasHadNoStore is false for a fleet with a cluster of release 2d3517c, which wrote backups under no mark.
+func hasHadNoStore(settings fleet.Settings, clusters []fleet.Cluster) bool {
+	return len(settings.MarkedStores) == 0 && !slices.ContainsFunc(clusters, func(c fleet.Cluster) bool { return c.Made == 0 })
+}
+
+func (o *Operator) foundStore(ctx context.Context) error {
+	if err := o.backups.Mark(ctx); err != nil {
+		return err
 	}
-	var certificates []fleet.Certificate
-	if len(clusters) > 0 {
-		if certificates, err = o.store.Certificates(ctx, clusters[0].Spec.Name); err != nil {
-			return err
-		}
-	}
-	if err := o.mark(ctx, clusters, first && !foundedSinceFirstRelease(certificates)); err != nil {
+	if err := o.backups.Own(ctx); err != nil {
 		return err
 	}
 	// No cluster opens there before its record is in the store (see tellStore), so the first store has them all.
-	if _, unrecorded := o.Scheduler.(orchestrator.Unrecorded); unrecorded && first {
+	if _, unrecorded := o.Scheduler.(orchestrator.Unrecorded); unrecorded {
 		return o.backups.MarkComplete(ctx, o.Credentials.Fleet)
 	}
 	return nil
 }
 
-// mark refuses a first store that lacks the backups which are due. The first release marked none, and its store may not be mounted.
-func (o *Operator) mark(ctx context.Context, clusters []fleet.Cluster, first bool) error {
-	var known, due []backup.Cluster
-	for _, c := range clusters {
-		known = append(known, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
-		if every := o.Backups.Every; first && every > 0 && len(c.Openings) > 0 && time.Since(c.Openings[0].At) > every {
-			due = append(due, known[len(known)-1])
-		}
+// claimStore needs no ledger, since a ledger may be waiting for the store.
+func (o *Operator) claimStore(ctx context.Context, reason string) (none rpc.None, _ error) {
+	if strings.TrimSpace(reason) == "" {
+		return none, fleet.Refuse(fleet.Invalid, "a claim of the backup store needs a reason")
 	}
-	return o.backups.MarkIfHolding(ctx, due, known)
-}
-
-func openedBefore(a, b fleet.Cluster) bool {
-	return len(a.Openings) > 0 && (len(b.Openings) == 0 || a.Openings[0].At.Before(b.Openings[0].At))
-}
-
-// foundedSinceFirstRelease judges by the certificates of a fleet's oldest cluster. Such a fleet can have no backup in a store that it never marked.
-func foundedSinceFirstRelease(certificates []fleet.Certificate) bool {
-	return len(certificates) > 0 && certificates[0].Case.Opened == 0 && certificates[0].Rules > 0
+	by := rpc.Caller(ctx)
+	slog.Warn("asked to claim the backup store", "by", by, "reason", reason)
+	return none, o.backups.Claim(ctx, fmt.Sprintf("%s claimed it: %q", by, reason))
 }

@@ -150,5 +150,9 @@ func certify(site layout.Site, authority *pki.Authority) error {
 		}
 	}
 	issue(site.Dir.Credentials("platform"), pki.Platform, site.Self, site.Self)
-	return errors.Join(access.Write(string(site.Dir), site.OperatorAddrs(), authority, cmp.Or(os.Getenv("USER"), "admin")), group.Wait())
+	roles := []pki.Role{pki.Viewer}
+	if site.Self == site.Hosts[0].Host {
+		roles = append(roles, pki.Admin)
+	}
+	return errors.Join(access.WriteRoles(string(site.Dir), site.OperatorAddrs(), authority, cmp.Or(os.Getenv("USER"), "admin"), roles...), group.Wait())
 }

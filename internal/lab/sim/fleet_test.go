@@ -215,7 +215,7 @@ func powerOff(t *testing.T, dir string) {
 func TestAFleetOnManyHostsOutlivesAZoneAndAPowerLoss(t *testing.T) {
 	t.Parallel()
 	dirs := spread(t, sim.Options{File: small()})
-	f, client := up(t, dirs[0], sim.Options{}), etcdClient(t, dirs[6])
+	f, client := up(t, dirs[0], sim.Options{}), etcdClient(t, dirs[0])
 	writes(t, client, 1)
 	require.Len(t, find(t, f, "member", ""), 3)
 

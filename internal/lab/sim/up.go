@@ -79,7 +79,7 @@ func Up(ctx context.Context, dir string, o Options) (*Fleet, error) {
 		return nil, err
 	}
 	if len(running) == 0 {
-		err = f.settle()
+		err = f.settle(fresh != nil)
 	}
 	if err == nil && len(running) == 0 && fresh == nil && len(f.site.Hosts) == 1 {
 		err = f.renew()
@@ -111,7 +111,7 @@ func unchanged(l *layout.Layout, o Options) error {
 }
 
 // settle refuses to start beside what still runs under another name, or from a copy that would harm its original.
-func (f *Fleet) settle() error {
+func (f *Fleet) settle(isNew bool) error {
 	if former, renamed := f.site.Dir.FormerName(); renamed {
 		if left, _ := proc.Scan(former); len(left) > 0 {
 			return fleet.Refuse(fleet.Busy, "the fleet still runs under its former name, %s: `requorum down` stops it", former)
@@ -120,7 +120,7 @@ func (f *Fleet) settle() error {
 	if err := f.site.CheckNoTwin(); err != nil {
 		return err
 	}
-	if err := f.site.MarkOwnStore(); err != nil { // a fleet starts without its store
+	if err := f.site.MarkOwnStore(isNew); err != nil { // a fleet starts without its store
 		slog.Warn("the backup store could not be marked", "error", err)
 	}
 	return f.site.Settle()

@@ -85,6 +85,8 @@ type agent struct {
 	// opening guards store.
 	opening sync.Mutex
 	store   *backup.Store
+	grant   *storeGrant
+	fleet   fleet.ID
 
 	// mu guards slots, signing and the fields of each slot and process that say so. It is never
 	// held during I/O.
@@ -148,6 +150,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 		return err
 	}
 	defer lock.Close()
+	a.fleet, a.grant = creds.Fleet, loadStoreGrant(a.Machine.State(), a.operators)
 	etcddir.UseSmallSegments()
 	addCores(0)
 	if err := errors.Join(a.adopt(), a.scan(false)); err != nil {

@@ -118,7 +118,7 @@ func (a *agent) archiveStore() (*backup.Store, error) {
 		return a.store, nil
 	}
 	var err error
-	a.store, err = backup.Open(a.life, a.BackupURL)
+	a.store, err = a.openStore(a.life)
 	return a.store, err
 }
 

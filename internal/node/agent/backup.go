@@ -35,7 +35,8 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 		return none, err
 	}
 	defer release()
-	store, err := backup.Open(ctx, a.BackupURL)
+	a.grant.expire() // a snapshot lasts long, so it gets the newest key
+	store, err := a.openStore(ctx)
 	if err != nil {
 		return none, err
 	}
@@ -127,7 +128,7 @@ func (a *agent) snapshot(ctx context.Context, p *process, path string) (at time.
 
 // fetchBackup has no time limit, since the store itself ends a call that makes no progress.
 func (a *agent) fetchBackup(ctx context.Context, b fleet.Backup, path string) error {
-	store, err := backup.Open(ctx, a.BackupURL)
+	store, err := a.openStore(ctx)
 	if err != nil {
 		return err
 	}

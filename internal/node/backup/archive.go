@@ -159,7 +159,7 @@ func (s *Store) PutSegment(ctx context.Context, c Cluster, g *Segment, contents 
 	if err := pack(&packed, contents); err != nil {
 		return err
 	}
-	encrypted, _, err := s.encrypt(&packed, int64(packed.Len()))
+	encrypted, _, err := s.encrypt(ctx, c, &packed, int64(packed.Len()))
 	if err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (s *Store) ReadSegment(ctx context.Context, c Cluster, g Segment) (contents
 		}
 		var r io.Reader = bytes.NewReader(packed)
 		if bytes.HasPrefix(packed, []byte(ageIntro)) {
-			r, err = s.decrypt(g.key(c), r)
+			r, err = s.decrypt(ctx, g.key(c), bytes.NewReader(packed))
 		}
 		if err == nil {
 			r, err = gzip.NewReader(r)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"filippo.io/age"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/durable"
 )
 
@@ -58,24 +60,48 @@ func (s *Store) identities() ([]age.Identity, error) {
 	return all, nil
 }
 
-// encrypt returns what is stored for some content, and its size. With no key that is the content.
-func (s *Store) encrypt(content io.Reader, size int64) (io.Reader, int64, error) {
-	if s.keyFile == "" {
-		return content, size, nil
-	}
+// ownRecipient is the public half of the first key in the file.
+func (s *Store) ownRecipient() (string, error) {
 	all, err := s.identities()
+	if err != nil {
+		return "", err
+	}
+	switch first := all[0].(type) {
+	case *age.X25519Identity:
+		return first.Recipient().String(), nil
+	case *age.HybridIdentity:
+		return first.Recipient().String(), nil
+	}
+	return "", fmt.Errorf("the first key in %s is of a kind that can't encrypt", s.keyFile)
+}
+
+// recipient is empty if the store has no key. A machine of an earlier release may have the file while its operators have not.
+func (s *Store) recipient(ctx context.Context) (string, error) {
+	var grant message.StoreGrant
+	if s.operators != nil {
+		grant = s.operators.Grant(ctx)
+	}
+	if grant.Recipient != "" || s.keyFile == "" && !grant.KeyMissing {
+		return grant.Recipient, nil
+	}
+	recipient, err := s.ownRecipient()
+	if err != nil && s.operators != nil {
+		return "", fmt.Errorf("backups are encrypted, and no operator has given the key's public half. Each needs the key's file: %w", err)
+	}
+	return recipient, err
+}
+
+// encrypt returns what is stored for some of a cluster's content, and its size. With no key that is the content.
+func (s *Store) encrypt(ctx context.Context, c Cluster, content io.Reader, size int64) (io.Reader, int64, error) {
+	recipient, err := s.recipient(ctx)
+	if err != nil || recipient == "" {
+		return content, size, err
+	}
+	parsed, err := age.ParseRecipients(strings.NewReader(recipient))
 	if err != nil {
 		return nil, 0, err
 	}
-	var to age.Recipient
-	switch first := all[0].(type) {
-	case *age.X25519Identity:
-		to = first.Recipient()
-	case *age.HybridIdentity:
-		to = first.Recipient()
-	default:
-		return nil, 0, fmt.Errorf("the first key in %s is of a kind that can't encrypt", s.keyFile)
-	}
+	to := labelled{parsed[0], c}
 	// A snapshot's name has its size. An empty file shows that of the header and one tag.
 	var empty bytes.Buffer
 	w, err := age.Encrypt(&empty, to)
@@ -90,7 +116,29 @@ func (s *Store) encrypt(content io.Reader, size int64) (io.Reader, int64, error)
 }
 
 // decrypt is for an object that begins with ageIntro.
-func (s *Store) decrypt(key string, in io.Reader) (io.Reader, error) {
+func (s *Store) decrypt(ctx context.Context, key string, in io.ReadSeeker) (io.Reader, error) {
+	header, err := age.ExtractHeader(io.LimitReader(in, maxHeaderBytes))
+	if err == nil {
+		_, err = in.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	var refused error
+	if s.operators != nil {
+		var fileKey []byte
+		if fileKey, refused = s.operators.FileKey(ctx, key, header); refused == nil {
+			return age.Decrypt(in, age.NewInjectedFileKeyIdentity(fileKey))
+		}
+	}
+	content, err := s.decryptWithFile(key, in)
+	if err != nil {
+		return nil, errors.Join(refused, err)
+	}
+	return content, nil
+}
+
+func (s *Store) decryptWithFile(key string, in io.Reader) (io.Reader, error) {
 	if s.keyFile == "" {
 		return nil, fmt.Errorf("%s is encrypted, and the store's URL has no %s=FILE", key, keyParameter)
 	}
@@ -107,7 +155,9 @@ func (s *Store) decrypt(key string, in io.Reader) (io.Reader, error) {
 
 // decryptFile replaces a download whose checksum is right, so a wrong key is never taken for damage.
 // If it fails, it removes the file.
-func (s *Store) decryptFile(key, path string) error { return s.decryptTo(key, path, path) }
+func (s *Store) decryptFile(ctx context.Context, key, path string) error {
+	return s.decryptTo(ctx, key, path, path)
+}
 
 // IsEncrypted reports whether a file is as a store with a key writes it.
 func IsEncrypted(path string) bool {
@@ -129,9 +179,11 @@ func hasIntro(in *os.File) (bool, error) {
 }
 
 // Decrypt writes what an encrypted file holds to a new one.
-func (s *Store) Decrypt(from, to string) error { return s.decryptTo(from, from, to) }
+func (s *Store) Decrypt(ctx context.Context, from, to string) error {
+	return s.decryptTo(ctx, from, from, to)
+}
 
-func (s *Store) decryptTo(key, from, path string) error {
+func (s *Store) decryptTo(ctx context.Context, key, from, path string) error {
 	in, err := os.Open(from)
 	if err != nil {
 		return err
@@ -145,7 +197,7 @@ func (s *Store) decryptTo(key, from, path string) error {
 			return err
 		}
 	}
-	content, err := s.decrypt(key, in)
+	content, err := s.decrypt(ctx, key, in)
 	if err != nil {
 		return err
 	}

@@ -198,14 +198,6 @@ func TestThePathOfAURLIsAPrefix(t *testing.T) {
 	for _, same := range []string{"/prod/etcd/" + f.query, f.query + "&prefix=prod/etcd/", "/prod" + f.query + "&prefix=etcd/"} {
 		require.Equal(t, []fleet.Backup{b}, listed(t, openUnmarked(t, "s3://bucket"+same), c))
 	}
-
-	// This fleet's backups were written when the path was ignored.
-	putAt(t, open(t, "s3://bucket"+f.query), c, 1, 1, []byte("a snapshot"))
-	s := openUnmarked(t, "s3://bucket/other"+f.query)
-	require.ErrorContains(t, s.Mark(t.Context(), c), "top of the bucket")
-	_, err := s.Newest(t.Context(), c)
-	require.Error(t, err)
-	require.NoError(t, s.Mark(t.Context(), Cluster{"shop", "another fleet's"}))
 }
 
 func TestBackupsAreReadFromAStoreThatHasNoMarkYet(t *testing.T) {

@@ -133,12 +133,22 @@ func (s *Store) Delete(ctx context.Context, b fleet.Backup) error {
 
 func (s *Store) remove(ctx context.Context, keys ...string) error {
 	for _, key := range keys {
-		_, err := watched(ctx, s, func(ctx context.Context, _ *progress) (any, error) { return nil, s.bucket.Delete(ctx, key) })
-		if err != nil && gcerrors.Code(err) != gcerrors.NotFound {
+		if err := s.checkOwner(ctx); err != nil {
+			return err
+		}
+		if err := s.removeObject(ctx, key); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) removeObject(ctx context.Context, key string) error {
+	_, err := watched(ctx, s, func(ctx context.Context, _ *progress) (any, error) { return nil, s.bucket.Delete(ctx, key) })
+	if gcerrors.Code(err) == gcerrors.NotFound {
+		return nil
+	}
+	return err
 }
 
 // Clusters returns every cluster that has a backup or a record in the store, deleted ones too, and those of

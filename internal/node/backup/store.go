@@ -30,10 +30,11 @@ type Store struct {
 	raw *rawBucket
 	// name is the location as errors give it.
 	name string
-	// abovePath is the URL without its path, if it has one.
-	abovePath string
 	// keyFile is set if snapshots and segments are encrypted.
 	keyFile string
+	// writer is set for an operator or an agent, and operators for an agent.
+	writer    *writer
+	operators Operators
 	// stallLimit replaces the constant, if it is set.
 	stallLimit time.Duration
 }
@@ -95,7 +96,6 @@ func openPlace(ctx context.Context, location string) (*Store, error) {
 func openBucket(ctx context.Context, u url.URL) (*Store, error) {
 	s, path := &Store{name: u.Scheme + "://" + u.Host + u.Path}, strings.Trim(u.Path, "/")
 	if u.Path, u.RawPath = "", ""; path != "" {
-		s.abovePath = u.String()
 		query := u.Query()
 		query.Set("prefix", path+"/"+query.Get("prefix"))
 		u.RawQuery = query.Encode()

@@ -11,7 +11,8 @@ import (
 func TestSegmentsAloneMakeNoStoreOfAPlace(t *testing.T) {
 	s, c := openUnmarked(t, t.TempDir()), Cluster{"shop", "u"}
 	require.NoError(t, s.write(t.Context(), Segment{Last: at(1, 2), At: time.Now()}.key(c), []byte("x")))
-	require.ErrorContains(t, s.MarkIfUsed(t.Context()), "may not be mounted")
+	_, err := s.Clusters(t.Context())
+	require.ErrorContains(t, err, "may not be mounted")
 
 	require.NoError(t, s.Mark(t.Context()))
 	found, err := s.Clusters(t.Context())

@@ -60,7 +60,7 @@ func (s *Store) PutAsOf(ctx context.Context, c Cluster, path string, at time.Tim
 }
 
 func (s *Store) put(ctx context.Context, c Cluster, b record, snapshot io.Reader) (_ fleet.Backup, err error) {
-	if snapshot, b.Bytes, err = s.encrypt(snapshot, b.Bytes); err != nil {
+	if snapshot, b.Bytes, err = s.encrypt(ctx, c, snapshot, b.Bytes); err != nil {
 		return fleet.Backup{}, err
 	}
 	// Keys sort by position in the log, so the newest backup is the freshest whatever the clocks say.
@@ -92,9 +92,16 @@ func (s *Store) write(ctx context.Context, key string, content []byte) error {
 
 func partSize(objectBytes int64) int { return int(max(partBytes, objectBytes/maxParts)) }
 
-// upload returns once the store shows the object, durable and of its size. A blank reply passes
-// for success with the AWS SDK.
 func (s *Store) upload(ctx context.Context, key string, content io.Reader, size int64) error {
+	if err := s.checkOwner(ctx); err != nil {
+		return err
+	}
+	return s.send(ctx, key, content, size)
+}
+
+// send returns once the store shows the object, durable and of its size. A blank reply passes
+// for success with the AWS SDK.
+func (s *Store) send(ctx context.Context, key string, content io.Reader, size int64) error {
 	// The SDK aborts an upload under the upload's own context. So the content stops it, and the context ends later.
 	lingering, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
@@ -130,7 +137,7 @@ func (s *Store) Fetch(ctx context.Context, b fleet.Backup, path string) error {
 	for range maxDownloads {
 		got, err := untilBrisk(ctx, func(ctx context.Context) (download, error) { return s.download(ctx, b, path) })
 		if err == nil && got.sha256 == b.SHA256 {
-			return s.decryptFile(b.Key, path)
+			return s.decryptFile(ctx, b.Key, path)
 		}
 		_ = os.Remove(path) // it may not have been made
 		if err != nil && gcerrors.Code(err) != gcerrors.NotFound {

@@ -104,6 +104,9 @@ func (s *Store) removeVersions(ctx context.Context, all []version) error {
 }
 
 func (s *Store) removeVersion(ctx context.Context, v version) error {
+	if err := s.checkOwner(ctx); err != nil {
+		return err
+	}
 	_, err := watched(ctx, s, func(ctx context.Context, _ *progress) (any, error) {
 		return s.raw.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.raw.name, Key: new(s.raw.prefix + v.key), VersionId: &v.id})
 	})
@@ -128,6 +131,9 @@ func (s *Store) pruneVersions(ctx context.Context, prefix string, doomed func(ke
 func (s *Store) abortUploads(ctx context.Context, prefix string, age time.Duration) (int, error) {
 	if s.raw == nil {
 		return 0, nil
+	}
+	if err := s.checkOwner(ctx); err != nil {
+		return 0, err
 	}
 	aborted, err := watched(ctx, s, func(ctx context.Context, _ *progress) (int, error) {
 		var doomed []*s3.AbortMultipartUploadInput

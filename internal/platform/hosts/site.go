@@ -32,6 +32,9 @@ func (s Site) Authority() string { return filepath.Join(string(s), "authority") 
 // Ledger is where an operator has its replica.
 func (s Site) Ledger() string { return filepath.Join(string(s), "ledger") }
 
+// Installation is a file in which a platform may say, at each start of an operator, where the fleet runs.
+func (s Site) Installation() string { return filepath.Join(string(s), "installation") }
+
 func (s Site) partPath() string { return filepath.Join(string(s), "part.json") }
 
 const partFormat = 1

@@ -42,11 +42,16 @@ type addresses struct {
 // Write gives dir the operators' host:port addresses, and admin and viewer credentials in a
 // person's name. Writing again renews the certificates and keeps the keys.
 func Write(dir string, operators []string, authority *pki.Authority, person string) error {
+	return WriteRoles(dir, operators, authority, person, pki.Admin, pki.Viewer)
+}
+
+// WriteRoles is Write with only some of the person's credentials.
+func WriteRoles(dir string, operators []string, authority *pki.Authority, person string, roles ...pki.Role) error {
 	d, err := within(dir)
 	if err != nil {
 		return err
 	}
-	for _, role := range []pki.Role{pki.Admin, pki.Viewer} {
+	for _, role := range roles {
 		if err := authority.Issue(d.person(role), pki.Identity{Role: role, Name: person}); err != nil {
 			return err
 		}

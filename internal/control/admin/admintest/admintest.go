@@ -71,6 +71,7 @@ func Start(t testing.TB) *Bed {
 
 	deps, mux := admin.Deps{Store: b.Store, Authority: b.Authority, Scheduler: b.world, Inspector: b.world, Agents: rpc.NewClient(creds, pki.Agent)}, http.NewServeMux()
 	deps.Setup = api.Setup{Operators: fleet.OperatorZones{"op0": ""}, Lease: time.Minute, BackupEvery: time.Hour, BackupKeep: 24}
+	deps.LendBackups = func(fleet.MachineID, ...fleet.ClusterName) func() { return func() {} }
 	deps.Backups, err = backup.Open(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	require.NoError(t, deps.Backups.Mark(t.Context()))

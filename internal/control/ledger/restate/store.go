@@ -30,18 +30,6 @@ func (s Surveyor) StoredNames(ctx context.Context) (names []fleet.ClusterName, r
 	return names, err == nil
 }
 
-// MarkStore marks the store if that has a cluster's backups.
-func (s Surveyor) MarkStore(ctx context.Context) {
-	if s.Backups == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	if err := s.Backups.MarkIfUsed(ctx); err != nil {
-		slog.Warn("the backup store could not be marked", "error", err)
-	}
-}
-
 // readStore adds what the store has to the findings that have StoreUnread. It stops at the first failure:
 // a store that is down would take a time-out for each.
 func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findings) {

@@ -103,6 +103,9 @@ func (h *host) simArgs(role, name string) []string {
 
 func (h *host) backupFlags() []string {
 	var flags []string
+	if installation, _ := h.Installation(); installation != "" { // Settle has read it
+		flags = append(flags, "--installation", installation)
+	}
 	if every := h.File.Backups.Every; every != 0 {
 		flags = append(flags, "--backup-every", every.String())
 	}

@@ -3,6 +3,7 @@ package layout
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"net"
 	"os"
@@ -85,15 +86,36 @@ func (s Site) Settle() error {
 			"To rehearse, import a backup into a new fleet. If this is a faithful copy or was moved here, and the original will never run again, remove %s",
 			s.Dir, was.Dir, was.Hostname, s.Dir.homeFile())
 	}
+	if installation, err := s.Installation(); err != nil {
+		return err
+	} else if installation == "" && len(s.Hosts) == 1 {
+		if err := Write(s.Dir.installationFile(), "local-"+strings.ToLower(rand.Text())); err != nil {
+			return err
+		}
+	}
 	return Write(s.Dir.homeFile(), is)
 }
 
-// MarkOwnStore vouches for a store inside a directory that has never settled. An operator can't tell an empty one from a missing mount.
-func (s Site) MarkOwnStore() error {
-	if _, err := os.Stat(s.Dir.homeFile()); !errors.Is(err, os.ErrNotExist) || s.sharesStore() {
+func (d Dir) installationFile() string { return d.Path("sim", "installation.json") }
+
+// Installation is drawn when a local fleet first settles. A later copy keeps it, and starts only in the original's
+// place. An earlier copy draws another, so the store lets only one of the two write. A fleet on many hosts has none.
+func (s Site) Installation() (name string, _ error) {
+	if err := Read(s.Dir.installationFile(), &name); !errors.Is(err, os.ErrNotExist) {
+		return name, err
+	}
+	return "", nil
+}
+
+// MarkOwnStore marks a store inside the directory, which no copy shares, unless that may be a missing mount.
+// It can't be one if the fleet is new, or if the fleet has never settled and has left something there.
+func (s Site) MarkOwnStore(isNew bool) error {
+	path, _ := s.storePath()
+	_, settled := os.Stat(s.Dir.homeFile())
+	held, _ := os.ReadDir(path) // one that can't be read shows nothing
+	if s.sharesStore() || !isNew && (!errors.Is(settled, os.ErrNotExist) || len(held) == 0) {
 		return nil
 	}
-	path, _ := s.storePath()
 	store, err := backup.Open(context.Background(), path)
 	if err != nil {
 		return err

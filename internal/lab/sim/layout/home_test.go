@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"requorum/internal/lab/known"
 )
 
 // linkedTo returns a site whose backups directory is a link to a store.
@@ -50,26 +48,37 @@ func TestASnapshotOfTheFileSystemIsACopy(t *testing.T) {
 	}
 }
 
-// The first release recorded no home.
-func TestACopyOfAFirstReleasesFleetDoesNotShareItsBackupStore(t *testing.T) {
-	store := t.TempDir()
-	original, twin := linkedTo(t, store), linkedTo(t, store)
-	require.NoError(t, original.Settle())
-	var result error
-	if twin.Settle() == nil {
-		result = errors.New("both start on one store")
+// The first release recorded no home, so both start. The store then tells them apart.
+func TestCopiesOfAFirstReleasesFleetAreTwoInstallations(t *testing.T) {
+	store, seen := t.TempDir(), map[string]bool{"": true}
+	for range 2 {
+		s := linkedTo(t, store)
+		s.Hosts = make([]Spot, 1)
+		require.NoError(t, s.Settle())
+		installation, err := s.Installation()
+		require.NoError(t, err)
+		require.False(t, seen[installation])
+		seen[installation] = true
+
+		require.NoError(t, errors.Join(os.Remove(s.Dir.homeFile()), s.Settle()))
+		moved, err := s.Installation()
+		require.NoError(t, err)
+		require.Equal(t, installation, moved, "a directory that was moved goes on writing")
 	}
-	known.Bug{Name: "a-copy-of-a-first-releases-fleet", Symptom: "both start"}.Always(t, result)
 }
 
-func TestAStoreInsideAFirstReleasesFleetIsMarkedAndOneOutsideIsNot(t *testing.T) {
+func TestOnlyAStoreInsideAFirstReleasesFleetThatHoldsSomethingIsMarked(t *testing.T) {
 	inside, outside := Site{Dir: Resolve(t.TempDir()), Layout: &Layout{}}, linkedTo(t, t.TempDir())
-	require.NoError(t, os.Mkdir(inside.Dir.Path("backups"), 0o700))
-	require.NoError(t, errors.Join(inside.MarkOwnStore(), outside.MarkOwnStore(), inside.Settle()))
-	require.FileExists(t, inside.Dir.Path("backups", "requorum-store.txt"))
-	require.NoFileExists(t, outside.Dir.Path("backups", "requorum-store.txt"), "it may not be mounted")
+	mark := inside.Dir.Path("backups", "requorum-store.txt")
+	require.NoError(t, errors.Join(os.Mkdir(inside.Dir.Path("backups"), 0o700), inside.MarkOwnStore(false)))
+	require.NoFileExists(t, mark, "it may not be mounted")
 
-	require.NoError(t, os.Remove(inside.Dir.Path("backups", "requorum-store.txt")))
-	require.NoError(t, inside.MarkOwnStore())
-	require.NoFileExists(t, inside.Dir.Path("backups", "requorum-store.txt"), "it is marked once")
+	for _, s := range []Site{inside, outside} {
+		require.NoError(t, errors.Join(os.Mkdir(s.Dir.Path("backups", "shop"), 0o700), s.MarkOwnStore(false), s.Settle()))
+	}
+	require.FileExists(t, mark)
+	require.NoFileExists(t, outside.Dir.Path("backups", "requorum-store.txt"), "this may be a copy of the fleet that uses it")
+
+	require.NoError(t, errors.Join(os.Remove(mark), inside.MarkOwnStore(false)))
+	require.NoFileExists(t, mark, "it is marked once")
 }

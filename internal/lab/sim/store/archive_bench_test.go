@@ -32,7 +32,7 @@ func BenchmarkArchiveOfTheFleet(b *testing.B) {
 	require.NoError(b, authority.Issue(dir, pki.Identity{Role: pki.Platform, Name: "store"}, "127.0.0.1"))
 	creds, err := pki.Load(dir)
 	require.NoError(b, err)
-	handler, err := newHandler(b.TempDir(), func(context.Context) world.Limits { return world.Of(fleetfile.World{Preset: fleetfile.Reference}) })
+	handler, err := newHandler(b.TempDir(), new(permits), func(context.Context) world.Limits { return world.Of(fleetfile.World{Preset: fleetfile.Reference}) })
 	require.NoError(b, err)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)

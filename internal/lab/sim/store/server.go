@@ -21,6 +21,8 @@ import (
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/wire"
 	"requorum/internal/lab/world"
+	"requorum/internal/node/leasing"
+	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -67,6 +69,7 @@ type object struct {
 
 type server struct {
 	bucket    *blob.Bucket
+	permits   *permits
 	limits    func(context.Context) world.Limits
 	total     *world.Link
 	bytesRead atomic.Int64
@@ -82,7 +85,10 @@ func Run(ctx context.Context, site layout.Site) error {
 	}
 	var enforced atomic.Bool
 	client := rpc.NewClient(creds, pki.Platform)
-	handler, err := newHandler(site.Dir.Path("backups"), func(ctx context.Context) world.Limits {
+	operators := leasing.NewOperators("", rpc.NewClient(creds, pki.Operator), site.OperatorAddrs())
+	allowed := &permits{operators: operators.CheckStoreUse, volumes: orchestrator.Dial(creds, site.Scheduler.Addr()).Volumes}
+	// The bucket lists nothing at the top of a directory that is a link.
+	handler, err := newHandler(string(layout.Resolve(site.Dir.Path("backups"))), allowed, func(ctx context.Context) world.Limits {
 		if !enforced.Load() {
 			// If the scheduler can't say, the limits hold for this stream.
 			state, err := wire.Count.Call(ctx, client, site.Scheduler.Addr(), rpc.None{})
@@ -102,12 +108,12 @@ func Run(ctx context.Context, site layout.Site) error {
 	return rpc.Serve(ctx, listener, creds, handler)
 }
 
-func newHandler(dir string, limits func(context.Context) world.Limits) (http.Handler, error) {
+func newHandler(dir string, allowed *permits, limits func(context.Context) world.Limits) (http.Handler, error) {
 	bucket, err := fileblob.OpenBucket(dir, &fileblob.Options{CreateDir: true, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
 	if err != nil {
 		return nil, err
 	}
-	s, mux := &server{bucket: bucket, limits: limits, total: world.NewLink()}, http.NewServeMux()
+	s, mux := &server{bucket: bucket, permits: allowed, limits: limits, total: world.NewLink()}, http.NewServeMux()
 	stat.Handle(mux, s.stat)
 	list.Handle(mux, s.list)
 	read.HandleStream(mux, s.read)
@@ -139,6 +145,9 @@ func (s *server) stat(ctx context.Context, key string) (driver.ReaderAttributes,
 }
 
 func (s *server) remove(ctx context.Context, key string) (rpc.None, error) {
+	if err := s.permits.check(ctx, rpc.Caller(ctx), key); err != nil {
+		return rpc.None{}, err
+	}
 	s.names.Lock()
 	defer s.names.Unlock()
 	return rpc.None{}, refusal(s.bucket.Delete(ctx, key))
@@ -162,6 +171,9 @@ func (s *server) list(ctx context.Context, req listRequest) (reply listReply, er
 }
 
 func (s *server) read(ctx context.Context, req span, w http.ResponseWriter) error {
+	if err := s.permits.check(ctx, rpc.Caller(ctx), req.Key); err != nil {
+		return err
+	}
 	r, err := s.bucket.NewRangeReader(ctx, req.Key, req.Offset, req.Length, nil)
 	if err != nil {
 		return refusal(err)
@@ -175,13 +187,14 @@ func (s *server) read(ctx context.Context, req span, w http.ResponseWriter) erro
 }
 
 func (s *server) write(w http.ResponseWriter, r *http.Request) {
-	if caller, _ := pki.IdentityOf(r.TLS.PeerCertificates[0]); !slices.Contains(users, caller.Role) {
-		http.Error(w, "the certificate of "+caller.String()+" may not write backups", http.StatusForbidden)
+	key := r.URL.Query().Get("key")
+	if caller, _ := pki.IdentityOf(r.TLS.PeerCertificates[0]); !slices.Contains(users, caller.Role) || s.permits.check(r.Context(), caller, key) != nil {
+		http.Error(w, "the certificate of "+caller.String()+" may not write that backup", http.StatusForbidden)
 		return
 	}
 	ctx, abandon := context.WithCancel(r.Context())
 	defer abandon()
-	to, err := s.bucket.NewWriter(ctx, r.URL.Query().Get("key"), &blob.WriterOptions{ContentType: "application/octet-stream"})
+	to, err := s.bucket.NewWriter(ctx, key, &blob.WriterOptions{ContentType: "application/octet-stream"})
 	if err == nil {
 		if _, err = io.Copy(to, s.throttle(ctx, r.Body)); err != nil {
 			abandon() // so that Close stores nothing

@@ -15,8 +15,10 @@ import (
 	"gocloud.dev/blob"
 	"golang.org/x/sync/errgroup"
 
-	"requorum/internal/lab/known"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/world"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -57,7 +59,18 @@ func serve(t *testing.T) func(pki.Identity) *blob.Bucket {
 	}
 	creds, err := pki.Load(issue(pki.Identity{Role: pki.Platform, Name: "store"}))
 	require.NoError(t, err)
-	handler, err := newHandler(t.TempDir(), func(context.Context) world.Limits { return world.Limits{} })
+	allowed := &permits{
+		operators: func(_ context.Context, use api.StoreUse) error {
+			if use != (api.StoreUse{Machine: "restorer", Cluster: "shop"}) {
+				return errors.New("no operator answered")
+			}
+			return nil
+		},
+		volumes: func(context.Context) ([]scheduling.Volume, error) {
+			return []scheduling.Volume{{ID: fleet.NewVolumeID("shop", 1), Machine: "m1"}, {ID: fleet.NewVolumeID("bank", 1), Machine: "m2"}}, nil
+		},
+	}
+	handler, err := newHandler(t.TempDir(), allowed, func(context.Context) world.Limits { return world.Limits{} })
 	require.NoError(t, err)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -71,13 +84,21 @@ func serve(t *testing.T) func(pki.Identity) *blob.Bucket {
 }
 
 func TestAnAgentReadsNoBackupOfAClusterThatIsElsewhere(t *testing.T) {
-	openAs := serve(t)
-	require.NoError(t, openAs(pki.Identity{Role: pki.Agent, Name: "m1"}).WriteAll(t.Context(), "shop/backup", []byte("x"), nil))
-	var result error
-	if _, err := openAs(pki.Identity{Role: pki.Agent, Name: "m2"}).ReadAll(t.Context(), "shop/backup"); err == nil {
-		result = errors.New("an agent with no member of the cluster has read its backup")
+	openAs, ctx := serve(t), t.Context()
+	agent := func(name string) *blob.Bucket { return openAs(pki.Identity{Role: pki.Agent, Name: name}) }
+	for _, key := range []string{"shop/u/backup", "~log/shop/u/segment"} {
+		require.NoError(t, agent("m1").WriteAll(ctx, key, []byte("x"), nil))
+		_, err := agent("m2").ReadAll(ctx, key)
+		require.ErrorContains(t, err, "has a volume of")
+		require.ErrorContains(t, agent("m2").WriteAll(ctx, key, []byte("y"), nil), "may not write")
+		require.ErrorContains(t, agent("m2").Delete(ctx, key), "has a volume of")
+		read, err := agent("restorer").ReadAll(ctx, key)
+		require.NoError(t, err)
+		require.Equal(t, "x", string(read))
 	}
-	known.Bug{Name: "access-5", Symptom: "has read its backup"}.Always(t, result)
+	for _, key := range []string{"shop/u.record", "~operators/fleet/op0.floor", "shop/../requorum-store.txt"} {
+		require.Error(t, agent("m1").WriteAll(ctx, key, nil, nil), key)
+	}
 }
 
 func TestAListingOutlastsUploadsAndDeletions(t *testing.T) {

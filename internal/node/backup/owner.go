@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// A fleet writes under its own ID and its own clusters' UIDs, so two fleets can share a store. A copy of a fleet has
+// the same ID and UIDs, and only its installation differs. So the store names the one installation that may write.
+// The name is in an object's key: one listing shows it, and if two installations claim at once, both see two and stop.
+
+const (
+	ownerPrefix, ownerSuffix = "owner-", ".txt"
+	// ownerTrusted is how long a writer goes on without looking again.
+	ownerTrusted = time.Minute
+)
+
+// ErrNotOwner is why a copy of a fleet writes nothing, and nor does an original that a copy has replaced.
+var ErrNotOwner = errors.New("another installation of this fleet owns its part of the backup store")
+
+// writer is who a process writes as.
+type writer struct {
+	fleet        fleet.ID
+	installation func(context.Context) string
+
+	mu sync.Mutex
+	// ownedAt is when the store last showed it as the only owner.
+	ownedAt time.Time
+}
+
+func (w *writer) prefix() string { return operatorsPrefix(w.fleet) + ownerPrefix }
+
+func (w *writer) key(ctx context.Context) string {
+	return w.prefix() + url.PathEscape(w.installation(ctx)) + ownerSuffix
+}
+
+// WriteAs makes every write and deletion fail while another installation owns the fleet's part. Call it before any other method.
+func (s *Store) WriteAs(id fleet.ID, installation string) {
+	s.writer = &writer{fleet: id, installation: func(context.Context) string { return installation }}
+}
+
+func (s *Store) owners(ctx context.Context) ([]string, error) {
+	objects, err := s.objects(ctx, s.writer.prefix())
+	return slices.Sorted(maps.Keys(objects)), err
+}
+
+// checkOwner lets anyone write a part that has no owner, as one of an earlier release has none.
+func (s *Store) checkOwner(ctx context.Context) error {
+	w := s.writer
+	if w == nil {
+		return nil
+	}
+	w.mu.Lock()
+	trusted := time.Since(w.ownedAt) < ownerTrusted
+	w.mu.Unlock()
+	if trusted {
+		return nil
+	}
+	_, err := s.isOwner(ctx)
+	return err
+}
+
+// isOwner is false with no error if the fleet's part has no owner.
+func (s *Store) isOwner(ctx context.Context) (bool, error) {
+	w, asked := s.writer, time.Now()
+	owners, err := s.owners(ctx)
+	if err != nil || len(owners) == 0 {
+		return false, err
+	}
+	own := w.key(ctx)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if others := slices.DeleteFunc(owners, func(key string) bool { return key == own }); len(others) > 0 {
+		w.ownedAt = time.Time{}
+		return false, fmt.Errorf("%w, as %s shows, so this one writes nothing there. If the other will never run again, run `requorum store claim`", ErrNotOwner, strings.Join(others, " and "))
+	}
+	w.ownedAt = asked
+	return true, nil
+}
+
+// Own makes this installation the owner of the fleet's part of a marked store, unless that has one.
+func (s *Store) Own(ctx context.Context) error {
+	if err := s.marked(ctx); err != nil {
+		return err
+	}
+	if owned, err := s.isOwner(ctx); owned || err != nil {
+		return err
+	}
+	return s.putOwner(ctx, "It was the first to use the store.")
+}
+
+// Claim marks the place, and takes the fleet's part from any other owner. The store keeps why.
+func (s *Store) Claim(ctx context.Context, why string) error {
+	// The owner comes first, so that no copy finds a mark and a part that is free.
+	if err := s.putOwner(ctx, why); err != nil {
+		return err
+	}
+	owners, err := s.owners(ctx)
+	if err != nil {
+		return err
+	}
+	for _, key := range owners {
+		if key != s.writer.key(ctx) {
+			err = errors.Join(err, s.removeObject(ctx, key))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := s.isOwner(ctx); err != nil {
+		return err
+	}
+	return s.Mark(ctx)
+}
+
+func (s *Store) putOwner(ctx context.Context, why string) error {
+	text := fmt.Sprintf("Since %s, only the installation in this file's name writes this fleet's backups. %s\n", time.Now().UTC().Format(time.RFC3339), why)
+	return s.send(ctx, s.writer.key(ctx), strings.NewReader(text), int64(len(text)))
+}

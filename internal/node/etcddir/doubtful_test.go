@@ -50,8 +50,8 @@ func TestWritesThatMayNeverHaveCommittedGetRevisionsThatNobodySaw(t *testing.T) 
 		for _, kv := range found.Kvs {
 			keys = append(keys, fmt.Sprintf("%s=%s %d %d", kv.Key, kv.Value, kv.CreateRevision, kv.ModRevision))
 		}
-		require.Equal(t, []string{"certain= 4 4", "new=swapped 1002 1003", "old0=swapped 2 1001"}, keys)
-		require.Greater(t, found.Header.Revision, int64(1006))
+		require.Equal(t, []string{"certain= 4 4", "lock= 1005 1005", "new=swapped 1002 1003", "old0=swapped 2 1001"}, keys)
+		require.Greater(t, found.Header.Revision, int64(1005))
 		n.stop()
 		require.NoError(t, Scrub(n.dir))
 		n.start().ready()

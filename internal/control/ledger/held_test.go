@@ -163,9 +163,24 @@ func TestADecisionThatNeitherMachineNorStoreHearsOfTakesNoEffect(t *testing.T) {
 	b.ready(0, 1, 2)
 	b.sendAway(true)
 	require.NoError(t, os.Rename(dir, dir+".away"))
-	require.Error(t, b.open(3*time.Second))
-	b.waitsFor(Wait{Places: []place.Name{place.Store, "zone m0", "zone m1", "zone m2"}})
+	// A try may be refused before its write, or wait after it.
+	decided := make(chan struct{})
+	go func() {
+		defer close(decided)
+		for b.open(time.Second) != nil && pause(t.Context(), 10*time.Millisecond) { //nolint:revive // the conditions do the work
+		}
+	}()
+	t.Cleanup(func() { <-decided })
+	require.Eventually(t, func() bool {
+		wait := b.stores[0].Waits()
+		return wait != nil && !wait.Starting && slices.Contains(wait.Places, "zone m0")
+	}, patience, 10*time.Millisecond)
 	opened := func() bool {
+		select {
+		case <-decided:
+			return true
+		default:
+		}
 		return slices.ContainsFunc(b.stores, func(s *Store) bool { r, _ := s.Cached("a"); return r.Opened > 0 })
 	}
 	require.False(t, opened())

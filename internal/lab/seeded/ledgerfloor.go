@@ -34,10 +34,13 @@ func (l *ledger) historyAt(version int) fleet.LedgerHistory {
 	return fleet.LedgerHistory{Fleet: fleetID, Starts: l.starts, Revision: max(2*int64(version), l.starts[len(l.starts)-1].Revision)}
 }
 
-// noteStart puts a replica's start on record, before anything else that it writes.
+// noteStart puts a replica's start on record, before anything else that it writes. Starts with no write between them count as one.
 func (w *world) noteStart() {
 	l := &w.ledger
-	l.starts = append(slices.Clip(l.starts), fleet.LedgerStart{ID: fmt.Sprint(w.orders), Revision: 2*int64(l.version) + 1})
+	start := fleet.LedgerStart{ID: fmt.Sprint(w.orders), Revision: 2*int64(l.version) + 1}
+	if n := len(l.starts); n == 0 || l.starts[n-1].Revision < start.Revision {
+		l.starts = append(slices.Clip(l.starts), start)
+	}
 }
 
 // keepRaising gives the ledger its places.

@@ -135,6 +135,9 @@ func volumeVerdict(a message.Assessment, v message.VolumeLine) string {
 // showConclusion prints the verdict, and what the cluster does or waits for next.
 func (g *globals) showConclusion(w io.Writer, a message.Assessment) {
 	fmt.Fprintln(w, oneLine(a.Conclusion))
+	if a.Record.Unproved != nil && a.Summary.State == message.Degraded {
+		fmt.Fprintln(w, "It still serves, but only until its leases end.")
+	}
 	if a.LeaseWait > 0 {
 		fmt.Fprintf(w, "Leases and locks are refused for up to %s more, until every lease from before the override has ended.\n", a.LeaseWait)
 	}

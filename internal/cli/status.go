@@ -104,6 +104,9 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 	if len(s.Disputed) > 0 {
 		fmt.Fprintf(w, "COPIES DIFFER in %s. No client is answered there. Next: %s\n", firstFew(s.Disputed, namesShown), g.command("explain %s", s.Disputed[0]))
 	}
+	if len(s.Unproved) > 0 {
+		fmt.Fprintf(w, "UNPROVED, so serving only until their leases end: %s. Next: %s\n", firstFew(s.Unproved, namesShown), g.command("plan %s", s.Unproved[0]))
+	}
 	if len(s.NoSpace) > 0 {
 		fmt.Fprintf(w, "OVER QUOTA, and refusing puts: %s. Next: %s\n", firstFew(s.NoSpace, namesShown), g.command("explain %s", s.NoSpace[0]))
 	}

@@ -74,6 +74,8 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 		state := states[c.Spec.Name]
 		if state == message.Blocked {
 			blocked = append(blocked, c)
+		} else if c.Unproved != nil && state == message.Degraded {
+			s.Unproved = append(s.Unproved, c.Spec.Name)
 		}
 		if c.Pause.Active(now) {
 			s.Paused[c.Spec.Name] = *c.Pause

@@ -67,6 +67,8 @@ func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 		row.Unarchived, row.BackupAge = true, max(row.BackupAge, late)
 	}
 	switch whole := s.serving >= c.Spec.Members; {
+	case c.Unproved != nil && !c.Deleting && !s.barred && s.serving > 0 && s.mayServe(): // until its leases end
+		row.State = message.Degraded
 	case c.Blocked != nil:
 		row.State = message.Blocked
 	case c.Deleting:

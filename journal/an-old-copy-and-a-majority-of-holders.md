@@ -1,6 +1,6 @@
 # An old copy of the ledger, and a majority of holders
 
-**Found by** the seeded simulation, and admitted in [the window's entry](the-window-in-the-ledgers-floor.md). **Open.** A copy passes for current if the machines that remember what it lacks are away.
+**Found by** the seeded simulation, and admitted in [the window's entry](the-window-in-the-ledgers-floor.md). A copy passed for current if the machines that remember what it lacks were away. [Counting places](places.md) has since closed that.
 
 **The attempt.** A decision took effect only once a majority of the holders had its floor, and a ledger that had started was confirmed only by a majority. Any two majorities meet.
 In the test, the opening that the copy would lack was then refused. But `TestAThirdPlaceForAnOperatorKeepsTheLedger`, which loses one of two zones, failed: half of the holders are gone, so no cluster
@@ -15,5 +15,3 @@ so none that are gone for good could be replaced. It was not kept.
 
 So it must also do so as a copy. This shows that a copy can't always be *noticed*. It does not show that a write must be lost: a cluster's own volumes and mirrors usually hold its record.
 To close that, a release would have to be noted by a majority of its own cluster before it took effect. That changes the mirrors' protocol, and was not tried.
-
-**Test.** `TestAnOldCopyIsNoticedThoughNoMachineHeardOfWhatItLacks`, an expected failure.

@@ -18,7 +18,7 @@ A whole fleet that is put back from a copy, without its store, now needs a rebui
 **Not tried in code.** Asking each cluster's own machines before its irreversible steps. A recovery already reads a majority's evidence, whose marks hold a record that is old. The case that is left is
 the one where those who know are away, and a recovery that waited for them would be none.
 
-**What remains.** The store and the machines both miss the decision, or are both away when the copy starts. The ledger and all that it reaches then hold just what they would after a plain restart. So the only rule that closes this
+**What remained,** until [places](places.md) were counted. The store and the machines both miss the decision, or are both away when the copy starts. The ledger and all that it reaches then hold just what they would after a plain restart. So the only rule that closes this
 stops every recovery while the store and one zone are down together.
 
 **Tests.** `TestAnOldCopyIsNoticedThoughNoMachineHeardOfWhatItLacks` is a plain test now, in a bed that has a store, as every fleet does. `TestAStoreThatIsLateStillStopsAnOldCopy`, and `TestAnOldCopyThatOnlyTheStoreShowsIsStopped` on real processes.

@@ -12,7 +12,7 @@ the writer would not do: leases are granted from the cache, and a worker whose w
 
 **Cost.** A linearizable read and one synced call to the two quickest holders, for each such decision. Decisions that come together share them. An operator that reaches fewer than two holders waits up to two seconds.
 
-**What remains.** If fewer than two answer, the decision goes ahead, since the holders on record may all be gone for good and recovery must not end with them. Machines that remember may also be out of reach when the
+**What remained,** until [places](places.md) were counted. If fewer than two answer, the decision goes ahead, since the holders on record may all be gone for good and recovery must not end with them. Machines that remember may also be out of reach when the
 copy starts. No wait can mend that: a ledger that hears from nobody can't tell a copy from itself. Writing an intent first was weighed too, and fails because a copy with the intent alone looks just like a crash.
 The simulation still raises the floor late, so it is harsher than the product.
 

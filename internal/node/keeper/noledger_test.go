@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/mirror"
-	"requorum/internal/lab/known"
 )
 
 func withNoLedger(t *testing.T, dir string) *Keeper {
@@ -30,9 +29,10 @@ func TestAKeeperOnTheCopyThatAMoveLeftAnswersNobodyWithNoLedger(t *testing.T) {
 	require.Error(t, err)
 }
 
-func TestAKeeperThatRestartsWithNoLedgerTakesItsMemberBack(t *testing.T) {
+// Its disk may have gone back to before a seal, which only the ledger would know.
+func TestAKeeperThatRestartsWithNoLedgerAnswersNobody(t *testing.T) {
 	dir := t.TempDir()
 	filled(t, dir, &mirror.Standing{Live: true}, 3)
 	_, err := connect(t, withNoLedger(t, dir))
-	known.Bug{Name: "a-keeper-needs-the-ledger", Symptom: "the ledger has no quorum"}.Always(t, err)
+	require.ErrorContains(t, err, "the ledger has no quorum")
 }

@@ -1,5 +1,7 @@
 # A decided override stands, though the majority returns
 
+This has since been fixed: see [an override gives way until it opens](an-override-gives-way.md).
+
 **Found by** a model fixer, as what was left of [an earlier fix](an-override-that-could-not-open-lost-writes.md).
 
 **How it shows.** An override's generation is decided, and a machine dies before it opens. The missing volumes return with every write. The cluster still opens with the loss, though no client has gained anything by it.

@@ -1,6 +1,6 @@
 # loss-21: a held-up reply, and a false `--confirm-stopped`
 
-**Found by** the project's own reviews, and admitted as limits. Both are still open.
+**Found by** the project's own reviews, and admitted as limits. Both are now [proved to be limits](what-no-override-can-know.md).
 
 **A held-up reply.** A write that committed before the fence can be acknowledged after an override gave it up. The gate checks again before a reply leaves, but no part of
 Requorum can take back bytes that are already in the network. The write is past the plan's guarantee, and `salvage` prints it.

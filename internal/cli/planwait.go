@@ -21,7 +21,7 @@ func waitOption(a message.Assessment) planOption {
 		return wait
 	}
 	wait.Loses = "nothing; it stays down until then"
-	if c := a.Record; c.Generation != c.Opened && c.Opened != 0 && c.Origin.Kind() == fleet.NewHistory {
+	if c := a.Record; c.Unopened() && c.Opened != 0 && c.Origin.Kind() == fleet.NewHistory {
 		// Waiting only finishes the override that began this generation.
 		wait.Keeps, wait.Loses = keeps(c.Origin.Committed.Index, c.Origin.Revision), "what the last override gave up"
 	}

@@ -184,9 +184,16 @@ func TestAnOverriddenClusterOutlivesItsVolumesBeforeItHasABase(t *testing.T) {
 	}
 	u.run("resume", "shop")
 	u.overrideShop()
+	resume() // an override opens only once the store has its record
 	u.run("apply", "-f", u.file("clusters: [{name: shop, mirror: all}]"))
 	u.awaitMirrors(2)
+	resume = u.stopUploads(store)
 	u.put(u.etcd(), "after")
+	since, err := filepath.Glob(filepath.Join(store, "shop", "*", "00000002*"))
+	require.NoError(t, err)
+	for _, path := range since {
+		require.NoError(t, os.RemoveAll(path))
+	}
 	u.wipeEveryVolume()
 	resume()
 

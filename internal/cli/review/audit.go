@@ -97,7 +97,7 @@ func checkLineage(record fleet.Cluster, previous, c fleet.Certificate) string {
 		return fmt.Sprintf("the certificate before it is of generation %d", previous.Generation)
 	case c.Case.Opened != 0 && c.Case.Closing != follows:
 		return fmt.Sprintf("its volumes were sealed for generation %d, not for the one before it", c.Case.Closing)
-	case c.Case.Earlier != nil && previous.Generation != 0 && !same(*c.Case.Earlier, previous.Origin):
+	case c.Case.Earlier != nil && previous.Generation != 0 && !c.Case.Lapsed.Has(previous.Generation) && !same(*c.Case.Earlier, previous.Origin):
 		return fmt.Sprintf("it misquotes the certificate of generation %d", previous.Generation)
 	}
 	return ""

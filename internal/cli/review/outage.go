@@ -50,6 +50,9 @@ func Outages(h api.History) []Outage {
 		}
 		o := since(c.Case.Opened)
 		o.DownAt = cmp.Or(o.DownAt, c.DownSince, c.At)
+		if record.Lapsed.Has(c.Generation) {
+			continue
+		}
 		o.To, o.Source, o.Backup, o.Override = c.Generation, c.Origin.Source, c.Origin.Backup, cmp.Or(c.Override, o.Override)
 		o.Path, o.Testified = c.Path(), Testified(c)
 		for _, opened := range record.Openings {

@@ -74,7 +74,7 @@ func (s *Server) listOverrides(ctx context.Context, _ rpc.None) ([]fleet.Overrid
 	}
 	listed := slices.Clone(all)
 	for i, o := range all {
-		if o.Outcome == fleet.Replaced {
+		if o.Outcome == fleet.Replaced || o.Outcome == fleet.Lapsed {
 			continue
 		}
 		if o.Outcome == fleet.CarriedOut || o.Cluster == ledger.OverrideOfLedger {

@@ -65,8 +65,9 @@ func runsAs(id fleet.Identity, notes fleet.MirrorNotes, state message.MemberStat
 	})
 }
 
+// onCourse leaves out an override, which must keep asking the members that it gives up.
 func onCourse(c fleet.Cluster) bool {
-	return c.Phase == fleet.Closing || c.Phase == fleet.Opening && c.Origin.Hot
+	return c.Phase == fleet.Closing && c.Override == nil && c.Provisional == nil || c.Phase == fleet.Opening && c.Origin.Hot
 }
 
 // follow returns the last observation with the replies since, if that can stand in for a look.

@@ -79,6 +79,9 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 	if early {
 		l.waits.cut(w.o.hints, c)
 	}
+	for _, question := range l.givenUp(ctx, answers) {
+		group.Go(question)
+	}
 	for v, s := range answers {
 		if calls[v].Err() != nil {
 			continue
@@ -239,7 +242,7 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen, heard 
 	if ctx.Err() != nil || machine.ID == "" || machine.Silent && (m == nil || m.Role == fleet.Joining) { // it can't join without its agent
 		return
 	}
-	// A closed generation's members are not asked, and a retired volume has none.
+	// A closed generation's members are asked only by givenUp, and a retired volume has none.
 	if m != nil && l.cluster.Phase != fleet.Closing {
 		id = l.cluster.Identity(*m)
 	}
@@ -301,32 +304,8 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen, heard 
 func (l look) member(ctx context.Context, m fleet.Member, addr string, limit time.Duration, relayed *message.MemberState, silent bool) (*message.MemberState, error) {
 	w, began := l.w, time.Now()
 	request := api.LookRequest{Identity: l.cluster.Identity(m)}
-	plain := func(ctx context.Context) (message.MemberState, error) {
-		state, err := ask(ctx, limit, api.LookMember, w.o.Members, addr, api.LookRequest{Identity: l.cluster.Identity(m)})
-		if ctx.Err() == nil {
-			w.mutes.note(addr, err)
-		}
-		return state, err
-	}
-	var apart time.Duration
-	if silent {
-		apart = w.o.crew.turns.poll(true)
-	}
-	if mute, again := w.mutes.judge(addr, silent && !l.thorough, apart); mute {
-		if again {
-			go func() {
-				if _, err := plain(context.WithoutCancel(ctx)); err == nil {
-					notify(w.signal)
-				}
-			}()
-		}
-		return nil, context.DeadlineExceeded
-	}
-	var state message.MemberState
-	var err error
-	if relayed != nil {
-		state = *relayed
-	} else if state, err = plain(ctx); err != nil {
+	state, err := l.state(ctx, request.Identity, addr, limit, silent, relayed)
+	if err != nil {
 		return nil, err
 	}
 	if state.Leader == 0 || m.Role != fleet.Voter && state.Leader != m.ID { // a leader may still be a learner on record
@@ -351,7 +330,7 @@ func (l look) member(ctx context.Context, m fleet.Member, addr string, limit tim
 	if proof, err := ask(proving, request.Prove+agentFirst, api.LookMember, w.o.Members, addr, request); err == nil {
 		state = proof
 	} else if relayed != nil && proving.Err() == nil { // one that this replica can't reach must not pass for one that can't commit
-		if state, err = plain(ctx); err != nil {
+		if state, err = l.ask(ctx, request.Identity, addr, limit); err != nil {
 			return nil, err
 		}
 	}
@@ -359,4 +338,35 @@ func (l look) member(ctx context.Context, m fleet.Member, addr string, limit tim
 		l.markProof()
 	}
 	return &state, nil
+}
+
+// state asks a member for its state, unless its agent has relayed that. One that is taken to be mute is asked in the background.
+func (l look) state(ctx context.Context, id fleet.Identity, addr string, limit time.Duration, silent bool, relayed *message.MemberState) (message.MemberState, error) {
+	var apart time.Duration
+	if silent {
+		apart = l.w.o.crew.turns.poll(true)
+	}
+	mute, again := l.w.mutes.judge(addr, silent && !l.thorough, apart)
+	if again {
+		go func() {
+			if _, err := l.ask(context.WithoutCancel(ctx), id, addr, limit); err == nil {
+				notify(l.w.signal)
+			}
+		}()
+	}
+	switch {
+	case mute:
+		return message.MemberState{}, context.DeadlineExceeded
+	case relayed != nil:
+		return *relayed, nil
+	}
+	return l.ask(ctx, id, addr, limit)
+}
+
+func (l look) ask(ctx context.Context, id fleet.Identity, addr string, limit time.Duration) (message.MemberState, error) {
+	state, err := ask(ctx, limit, api.LookMember, l.w.o.Members, addr, api.LookRequest{Identity: id})
+	if ctx.Err() == nil {
+		l.w.mutes.note(addr, err)
+	}
+	return state, err
 }

@@ -12,9 +12,9 @@ import (
 	"requorum/internal/platform/orchestrator"
 )
 
-// tellStore copies a record to the backup store before it opens a cluster's first generation or an override's,
-// where the platform's own records are in the ledger (rule 16). A rebuild could not otherwise know that there
-// are volumes which it has not heard of. The end of a dispute is told on every platform, since the store may have
+// tellStore copies a record to the backup store before it opens an override's generation (rule 16). The ledger may
+// still refuse the record, so the copy says only that the generation may have opened. Where the platform's own records
+// are in the ledger, a cluster's first generation is told too. So is the end of a dispute, since the store may have
 // snapshots of the copies that lost. No other recovery waits for the store.
 func (o *Operator) tellStore(ctx context.Context, was fleet.Cluster, next ledger.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
@@ -25,7 +25,7 @@ func (o *Operator) tellStore(ctx context.Context, was fleet.Cluster, next ledger
 		}
 	}
 	_, unrecorded := o.Scheduler.(orchestrator.Unrecorded)
-	if !unrecorded || next.Opened == was.Opened || was.Opened != 0 && next.Origin.Kind() == fleet.SameHistory {
+	if first := was.Opened == 0 && next.Opened != 0; !next.OpensOverride(was) && (!first || !unrecorded) {
 		return nil
 	}
 	if err := o.backups.PutRecordCopy(ctx, o.store.CopyOf(next)); err != nil {

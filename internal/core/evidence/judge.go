@@ -214,7 +214,7 @@ func floorOf(c fleet.Case, member fleet.MemberID) fleet.Floor {
 // that never opened keeps that identity on its disk, and testifies as its old member.
 func expected(c fleet.Case, w fleet.Witness) fleet.Identity {
 	id := fleet.Identity{UID: c.UID, Volume: w.Volume, Member: w.Member}
-	if g := w.Testimony.Identity.Generation(); g > c.Opened && g <= c.Closing {
+	if g := w.Testimony.Identity.Generation(); g > c.Opened && g <= c.Closing && !c.Lapsed.Has(g) {
 		id.Member = w.Testimony.Identity.Member
 		return id.In(g, w.Testimony.Identity.LineageOf())
 	}

@@ -83,7 +83,7 @@ func ByWardens(inReach bool) Fence {
 func (c Case) fencedBefore() bool {
 	r := c.Cluster
 	certified := len(r.Origin.Memberships) > 0 || r.Origin.Kind() == fleet.NewHistory
-	return r.Opened == 0 || r.Generation != r.Opened && certified
+	return r.Opened == 0 || r.Unopened() && certified
 }
 
 // majoritySealed reports whether no membership that may be in force can commit.

@@ -100,7 +100,9 @@ type Case struct {
 	Opened  Generation `json:"opened"`
 	Closing Generation `json:"closing"`
 	// Earlier is the origin of Closing, if that generation never opened.
-	Earlier   *Origin   `json:"earlier,omitempty"`
+	Earlier *Origin `json:"earlier,omitempty"`
+	// Lapsed are the generations since Opened that an override began, and gave way in. No log of theirs counts.
+	Lapsed    Gaps      `json:"lapsed,omitempty"`
 	Witnesses []Witness `json:"witnesses"`
 	// Older are volumes that are no evidence, and can only be a base or hold part of a tail: retired
 	// ones, and those that have yet to rejoin. Some are among the witnesses too.

@@ -96,6 +96,8 @@ type State struct {
 	SkipTo Generation `json:"skipTo,omitempty"`
 	// Skipped are the generations that rebuilds showed never to have opened, and may have missed.
 	Skipped []Gap `json:"skipped,omitempty"`
+	// Lapsed are the generations of overrides that were withdrawn before they opened. They are as void.
+	Lapsed Gaps `json:"lapsed,omitempty"`
 	// Made is the ticket of the order that made it, which ranks the clusters of one name. It is zero in those of release 2d3517c.
 	Made Ticket `json:"made,omitzero"`
 	// Namesakes are later clusters of its name that were found after it had served in their place. Their volumes are left alone.
@@ -137,6 +139,8 @@ type Status struct {
 type Recovery struct {
 	// Guessed is set by a rebuild of the ledger that may have missed an override.
 	Guessed bool `json:"guessed,omitempty"`
+	// Provisional is set while an override that has been decided can still give way.
+	Provisional *Provisional `json:"provisional,omitempty"`
 }
 
 // Findings are what a recovery has learnt about one member. They end with it.
@@ -274,7 +278,7 @@ type Settings struct {
 func (c Cluster) Identity(m Member) Identity {
 	id := Identity{UID: c.UID, Volume: m.Volume, Member: m.ID}
 	if c.Lineage != 0 {
-		return id.In(c.Generation, c.Lineage)
+		return id.In(c.Seated(), c.Lineage)
 	}
 	return id
 }

@@ -138,6 +138,9 @@ func (all Losses) OfGiven(v VolumeID, certificates []Certificate) (Loss, bool) {
 	}
 	var replayed Losses
 	for _, c := range certificates {
+		if len(c.Case.Lapsed) > 0 {
+			replayed = slices.DeleteFunc(replayed, func(l Loss) bool { return c.Case.Lapsed.Has(l.Override) })
+		}
 		replayed = replayed.After(c)
 	}
 	return replayed.Of(v)

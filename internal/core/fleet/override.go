@@ -35,7 +35,7 @@ const (
 	CarriedOut Outcome = "carried-out"
 	// Replaced: its backup never took writes, and a later override went on from something else.
 	Replaced Outcome = "replaced"
-	// Lapsed: it left the record with no certificate, and lost nothing.
+	// Lapsed: it left the record before a generation opened on it, and lost nothing.
 	Lapsed Outcome = "lapsed"
 	// Untraced: the certificates that would tell went with its cluster, or with the ledger.
 	Untraced Outcome = "unknown"

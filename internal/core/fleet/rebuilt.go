@@ -42,7 +42,7 @@ func (gap Gap) Has(g Generation) bool { return gap.After < g && g < gap.Before }
 // WasSkipped reports whether a generation is void. The one before it may have taken writes since it was
 // decided, so unlike one that was abandoned, it is no evidence, source or base.
 func (c Cluster) WasSkipped(g Generation) bool {
-	return slices.ContainsFunc(c.Skipped, func(gap Gap) bool { return gap.Has(g) })
+	return Gaps(c.Skipped).Has(g) || c.Lapsed.Has(g)
 }
 
 // Tries counts the generations that were begun since the last one opened. Those that a rebuild skipped were not.

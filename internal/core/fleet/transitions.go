@@ -8,7 +8,7 @@ import "time"
 //	   ^                  |               |
 //	   +------Close-------+-----Close-----+
 //
-// An override or a deletion closes the generation too. A rebuild of the ledger restates the phase from the volumes.
+// An override, its lapse or a deletion closes the generation too. A rebuild of the ledger restates the phase from the volumes.
 
 // Phase is where a generation is in its life.
 type Phase string
@@ -40,7 +40,7 @@ func (c *Cluster) CloseForOverride(o Override) {
 // CloseForDeletion ends the last generation. No override is carried out after it.
 func (c *Cluster) CloseForDeletion() {
 	c.Close()
-	c.Override = nil
+	c.Override, c.Provisional = nil, nil
 }
 
 // Begin moves to the next generation, with its gates shut (rule 5). It ends all that was pending in the closed one.
@@ -48,6 +48,12 @@ func (c *Cluster) Begin() {
 	c.Generation, c.Phase = c.NextGeneration(), Opening
 	c.Proposal, c.Override, c.Unproved = nil, nil, nil
 	c.SkipTo, c.Lineage, c.VotersChanged = 0, 0, 0
+}
+
+// Lapse withdraws an override that has yet to open. The generation that it gave up is the closed one again.
+func (c *Cluster) Lapse() {
+	c.Close()
+	c.withdraw()
 }
 
 // Open lets clients into the generation, and ends the recovery that led to it.
@@ -66,7 +72,7 @@ func (c *Cluster) Open(now time.Time) {
 // Restate sets the phase of a record that a rebuild made from volumes (rule 16). The generation is open
 // only if they show that it can go on with no recovery.
 func (c *Cluster) Restate(runsOn bool) {
-	c.Phase = Closing
+	c.Phase, c.Provisional = Closing, nil // an override may have opened since
 	if runsOn {
 		c.Phase = Open
 	}

@@ -17,7 +17,7 @@ func (p *planner) closing() {
 		p.begin()
 		return
 	}
-	if c.Generation != c.Opened && c.Origin.Backup != nil && !c.Origin.FromArchive() && c.Override == nil {
+	if c.Unopened() && c.Origin.Backup != nil && !c.Origin.FromArchive() && c.Override == nil {
 		p.decide(p.evidence(), c.Origin, "the backup that the override chose is restored again", nil)
 		return
 	}
@@ -38,7 +38,7 @@ func (p *planner) closing() {
 		p.conclude("Generation %d is closed, and waits for a keeper, whose mirror would show if a volume has gone back.", c.Generation)
 		return
 	}
-	if verdict.Origin != nil && !p.awaitsWitness(*verdict.Origin) {
+	if verdict.Origin != nil && !p.awaitsWitness(*verdict.Origin) && !slices.ContainsFunc(c.Members, p.awaitsPutBack) {
 		p.decide(evidenceNow, *verdict.Origin, verdict.Why, nil)
 		return
 	}
@@ -126,7 +126,7 @@ func (p *planner) keepRetired() (setAside []fleet.VolumeID) {
 func (p *planner) noteVoters(source fleet.VolumeID, sound bool) {
 	old := p.Cluster
 	loss := &p.next.Losses[slices.IndexFunc(p.next.Losses, func(l fleet.Loss) bool { return l.Opened == old.Opened })]
-	if old.Generation == old.Opened && old.Unproved == nil && old.Proposal == nil {
+	if !old.Unopened() && old.Unproved == nil && old.Proposal == nil {
 		loss.Voters = slices.DeleteFunc(slices.Clone(loss.Voters), func(v fleet.VolumeID) bool { return old.Member(v) == nil || old.Member(v).Role != fleet.Voter })
 		loss.Spare = fleet.Majority(len(loss.Voters)) - 1
 	}
@@ -139,6 +139,7 @@ func (p *planner) noteVoters(source fleet.VolumeID, sound bool) {
 func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override *fleet.Override) {
 	old, next := p.Cluster, &p.next
 	next.Begin()
+	p.noteProvisional(origin, override)
 	// Other volumes can rejoin only if the source's history carries on unchanged.
 	carriesOn := origin.Kind() == fleet.SameHistory && origin.Log.Last.Index > 0
 	problems := evidence.Judge(c).Problems
@@ -158,7 +159,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 		} else {
 			p.renumber(kept)
 		}
-		if old.Generation == old.Opened {
+		if !old.Unopened() {
 			kept.Former = m.ID
 		}
 		if problems[m.Volume] == nil && (m.Evict == nil || !m.Evict.Unwell) {

@@ -254,7 +254,7 @@ func (p *planner) block(verdict evidence.Verdict, testified bool) {
 	for _, m := range coming {
 		p.bring(m, admission.Repair)
 	}
-	if c := p.Cluster; c.Generation == c.Opened && len(verdict.Problems) == len(c.Members) && !p.restsOnMirror(verdict) {
+	if c := p.Cluster; !c.Unopened() && len(verdict.Problems) == len(c.Members) && !p.restsOnMirror(verdict) {
 		// With no sound volume to name the membership, the record's is the best guess.
 		block.Need = fleet.Majority(len(p.voters()))
 	}

@@ -105,6 +105,8 @@ type Seen struct {
 	CertificateError string
 	// Vouched is set if the agent's report, which is not overdue, says that the member serves.
 	Vouched bool
+	// StillServes is set if an override gives its member up, and the member itself has said that it has a leader and a lease.
+	StillServes bool
 	// Alarm is set if that report, or the member itself, says that it hears no majority.
 	Alarm bool
 	// Testimony is the latest that this operator took, and TestifiedAt is when.

@@ -97,6 +97,9 @@ func (p *planner) disposeOfMirror(mirror fleet.Mirror) {
 func (p *planner) holdsLostWrites(mirror fleet.Mirror, d fleet.Disk) bool {
 	g := mirror.Of.Generation()
 	loss, overridden := p.Cluster.Losses.Ending(g)
+	if p.Cluster.Lapsed.Has(g) && !fleet.Gaps(p.Cluster.Skipped).Has(g) { // no client saw it
+		return false
+	}
 	return p.Cluster.WasSkipped(g) || overridden && !loss.Kept.Holds(d.Log.Last)
 }
 
@@ -107,7 +110,7 @@ func (p *planner) sortMirrors(overridden bool) {
 	c := p.Cluster
 	for _, mirror := range c.Mirrors {
 		t, g := p.mirrorTestimony(mirror), mirror.Of.Generation()
-		unopened := g > c.Opened && c.Unproved == nil && !c.WasSkipped(g)
+		unopened := g > c.Opened && c.Unproved == nil && !fleet.Gaps(c.Skipped).Has(g)
 		switch {
 		case mirror.Keep || mirror.State == fleet.Discarded:
 		case mirror.State != fleet.InForce && (unopened || p.emptied(mirror)):

@@ -133,6 +133,14 @@ func (p *planner) open(quorum message.MemberState) {
 		p.conclude("Generation %d waits for its CORRUPT alarm to change before it opens.", p.Cluster.Generation)
 		return
 	}
+	if v := p.stillServing(); v != "" {
+		p.conclude("Generation %d stays shut, since %s, which the override gave up, still serves.", p.Cluster.Generation, v)
+		return
+	}
+	if p.returning {
+		p.conclude("Generation %d stays shut for a moment: volumes that the override gave up are back, and it may not be needed.", p.Cluster.Generation)
+		return
+	}
 	if p.endsDispute() {
 		p.next.Dispute = ""
 	}

@@ -41,6 +41,8 @@ func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) 
 		// Only a person or a missing volume ends this wait, so it must not pass for a recovery under way.
 		p.out.Verdict, p.out.Block = Blocked, &o.Block
 		p.conclude("The override waits: %s. Once those are off, override again with --confirm-stopped.", f.Why)
+	case holds && p.stillServing() != "":
+		p.conclude("The override waits: %s, which it gives up, still serves. Stop it, or bring its agent back.", p.stillServing())
 	case holds && p.awaitsMachines(origin.Source):
 		p.conclude("The override waits for machines: it opens on two voters, and too few live ones have room. It lapses if the cluster can be recovered first.")
 	case holds:

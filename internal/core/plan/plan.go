@@ -23,6 +23,8 @@ type planner struct {
 	bound map[fleet.VolumeID]fleet.MachineID
 	// resting is set while the members that have failed as the source are left out of the evidence.
 	resting bool
+	// returning is set while volumes that an override gave up are on their way back, or being read.
+	returning bool
 	// heldBack says why a change of membership waits, for people.
 	heldBack string
 	// intended are the voters after a change that waits for its mirrors.
@@ -38,6 +40,7 @@ func Next(o Observation, memory Memory) Decision {
 		Observation: o, before: memory, next: o.Cluster.Clone(), bound: map[fleet.VolumeID]fleet.MachineID{},
 		out: Decision{Memory: Memory{}, Verdict: Recover, Problems: map[fleet.VolumeID]*fleet.Refusal{}},
 	}
+	p.dropLapsedTestimony()
 	quorum := p.quorum()
 	p.noticeDispute(quorum)
 	p.confirmMirrors()
@@ -51,9 +54,9 @@ func Next(o Observation, memory Memory) Decision {
 		return p.out
 	case p.retiresStrangers(), p.recallsJoined():
 	case o.Cluster.Phase == fleet.Closing:
-		p.closing()
+		p.unlessItLapses(p.closing)
 	case o.Cluster.Phase == fleet.Opening:
-		p.opening(quorum)
+		p.unlessItLapses(func() { p.opening(quorum) })
 	case p.awaitsChoice():
 		p.disputed(quorum)
 		p.next.DownSince = cmp.Or(p.next.DownSince, o.Outage.Began(p.Now))
@@ -119,6 +122,7 @@ func (p *planner) do(v fleet.VolumeID, class admission.Class, s Step) {
 func (p *planner) testify(v fleet.VolumeID, seal fleet.Generation, class admission.Class) {
 	p.do(v, class, Step{Testify: &message.TestifyRequest{
 		VolumeRef: message.VolumeRef{UID: p.Cluster.UID, Volume: v}, Seal: seal, Freeze: seal != 0 && p.mayFreeze(v), Thorough: p.thorough(seal),
+		PutBack: p.toPutBack(v),
 	}})
 }
 

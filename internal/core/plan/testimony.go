@@ -121,8 +121,11 @@ func (p *planner) evidence() fleet.Case {
 	c := p.Cluster
 	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, MinRevision: c.MinRevision, Disputed: c.Dispute != "", Floors: fleet.Floors{}}
 	all.Headroom = c.MinRevision - c.LeaptTo()
-	if c.Generation != c.Opened {
+	if c.Unopened() {
 		all.Earlier = &c.Origin
+	}
+	if i := slices.IndexFunc(c.Lapsed, func(gap fleet.Gap) bool { return gap.After >= c.Opened }); i >= 0 {
+		all.Lapsed = c.Lapsed[i:]
 	}
 	for id, floor := range p.Floors {
 		if id.Generation() == c.Opened {
@@ -142,12 +145,12 @@ func (p *planner) evidence() fleet.Case {
 		w := fleet.Witness{Volume: m.Volume, Member: m.Former, Unsound: m.Unsound(), Short: m.Short, Testimony: p.Volumes[m.Volume].testimony()}
 		w.Gone, w.StillShort = p.gone(m.Volume), evidence.StillShort(all, w)
 		w = p.withFailure(w, m.Failed)
-		if c.Generation == c.Opened {
+		if !c.Unopened() {
 			w.Member, all.Floors[c.Identity(m).FloorKey()] = m.ID, p.floor(m)
 		}
 		all.Witnesses = append(all.Witnesses, w)
-		rejoining := m.Role == fleet.Joining || c.Generation != c.Opened
-		if t := w.Testimony; t != nil && (m.Short || t.Undone != "" || rejoining && t.Identity.Generation() < c.Opened) {
+		rejoining := m.Role == fleet.Joining || c.Unopened()
+		if t := w.Testimony; t != nil && (m.Short || t.Undone != "" || c.Lapsed.Has(t.Identity.Generation()) || rejoining && t.Identity.Generation() < c.Opened) {
 			all.Older = append(all.Older, p.older(w, m.Former))
 		}
 	}

@@ -78,6 +78,14 @@ func (p *planner) retiresStrangers() bool {
 		if agent == nil || agent.Identity.UID != c.UID || agent.Identity.Volume != m.Volume || m.Volume == c.Origin.Source && c.Phase == fleet.Opening {
 			continue
 		}
+		if c.Lapsed.Has(agent.Identity.Generation()) {
+			if c.Phase == fleet.Closing { // it may yet be put back
+				continue
+			}
+			p.retire(m, "it holds the generation of an override that lapsed", false)
+			p.conclude("%s is replaced, since it holds the generation of an override that lapsed.", m.Volume)
+			return true
+		}
 		misjudged := m.Role == fleet.Joining && m.Former != 0 && c.Origin.After != 0 && c.Origin.After < agent.Opened && agent.Opened < c.Generation
 		if g := agent.Identity.Generation(); misjudged || c.WasSkipped(g) {
 			p.retire(m, fmt.Sprintf("it holds generation %d, which the ledger lost", g), true)

@@ -55,7 +55,7 @@ func (m *machine) look(d *disk) *message.VolumeState {
 		opened = d.opened()
 	}
 	return &message.VolumeState{
-		Opened:  opened,
+		Opened: opened, Aside: d.asideIdentity(),
 		Mounted: m.mounts(d), Address: m.address(d), Identity: manifest.Identity, Starts: manifest.Starts, SealedThrough: manifest.SealedThrough,
 		Running: s.process != nil || s.watch != nil, Crashes: s.crashes, Fault: fault, Tuning: tuning,
 		Mirrors: manifest.Mirrors.Merge(m.notes[manifest.Identity]),
@@ -142,6 +142,7 @@ func (m *machine) sealAndRead(d *disk, req message.TestifyRequest, reply func(fl
 	} else {
 		m.then(d, "stopped", refuse, func() {
 			d.manifest = d.settled().Seal(seal)
+			m.putBack(d, req)
 			m.then(d, "sealed", refuse, func() { reply(m.read(d), nil) })
 		})
 	}
@@ -183,6 +184,7 @@ func (m *machine) rewrite(d *disk, req message.RewriteRequest, reply func(*fleet
 		if d.member.Generation() >= req.To.Generation() {
 			m.w.breach("a late command changes nothing", "%s goes back from %v to %v", d.id, d.member, req.To.Member)
 		}
+		d.setAside(req)
 		if d.data = rewritten; d.damage == damagedLog {
 			d.damage = intact
 		}

@@ -13,6 +13,8 @@ import (
 var aimed = slices.Concat(oldLedgers, leaseBlows, []fault{
 	{"permit arrives after the certificate", once(latePermit)},
 	{"lease arrives after an override", once(lateLease)},
+	{"majority returns after an override's decision", once(returnLate)},
+	{"majority wakes under hung agents", once(wakeUnderHungAgents)},
 	{"every voter hidden", once(hideVoters)},
 	{"all hidden but a voter that leaves", once(hideAllButLeaver)},
 	{"most wardens hidden with the majority", once(hideWardens)},

@@ -26,6 +26,9 @@ func (w *world) recorded(before, after fleet.Cluster) {
 		t.discarded[m.ID] = t.discarded[m.ID] || m.State == fleet.Discarded
 		t.released[m.ID] = t.released[m.ID] || m.State == fleet.Released
 	}
+	if len(after.Lapsed) > len(before.Lapsed) {
+		w.lapsed(after)
+	}
 	if before.Blocked == nil && after.Blocked != nil {
 		w.count("blocked while " + string(after.Phase))
 	}
@@ -49,6 +52,9 @@ func (w *world) opened(g fleet.Generation) {
 	case old == nil:
 	case t.override != nil:
 		w.count("recovery by override")
+		if t.announced < g && !t.forgetful {
+			w.breach("the store has an override's opening first", "it was not told of generation %d", g)
+		}
 		if t.overrode == t.opened() { // or else the person was told that a later one may have
 			w.keptGuarantee(t.override.Block, old, first)
 		}
@@ -88,6 +94,9 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 		}
 	}
 	w.doomed(p, *d.Record)
+	if d.Record.Opened != was.Opened {
+		w.gaveWay(p)
+	}
 	cert := d.Certificate
 	if cert != nil || slices.ContainsFunc(d.Record.Mirrors, func(m fleet.Mirror) bool {
 		return m.State == fleet.Released && !slices.Contains(was.Mirrors, m)
@@ -150,7 +159,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 		w.lost("no acknowledged write is lost", "the source lacks it", tip.firstMissing(last))
 	}
 	// After an abandoned generation, the first certificate's majority stands.
-	if lacking := withoutMajority(last.since(tip.Index-1), sound); lacking != nil && was.Generation == was.Opened {
+	if lacking := withoutMajority(last.since(tip.Index-1), sound); lacking != nil && !was.Unopened() {
 		w.breach("a majority of every membership testifies", "%v are none of %v", sound, lacking.members)
 	}
 }
@@ -215,6 +224,11 @@ func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, kept
 	}
 	if was.Unproved != nil {
 		w.count("override of what was unproved")
+	}
+	if o := cert.Override; o.Restore || o.Keep != "" {
+		t.yielding = nil
+	} else if !was.Unopened() && was.Unproved == nil {
+		t.yielding = &was
 	}
 	t.override, t.overrode = cert.Override, was.Opened
 	if cert.Origin.Backup != nil {
@@ -352,7 +366,7 @@ func (w *world) stillBlocked(block fleet.Block) {
 		id := d.settled().Identity
 		// A rollback that no floor shows passes rule 7, and so does a bad page that nothing has read. Rule 3
 		// then counts both the volume's vote and its memberships.
-		unread := d.damage == damagedPage && c.Generation == c.Opened
+		unread := d.damage == damagedPage && !c.Unopened()
 		shown := (d.undone != nil || unread) && (c.Member(d.id) == nil || slices.Contains(block.Missing, d.id))
 		if d.last == nil || d.damage != intact && !unread || shown || d.unmounted > 0 || d.beyondHelp() || id.UID != uid || id.Volume != d.id {
 			continue
@@ -373,7 +387,7 @@ func (w *world) stillBlocked(block fleet.Block) {
 			freshest = last
 		}
 	}
-	if mirrored, last := w.soundMirrors(freshest); last != nil && c.Generation == c.Opened {
+	if mirrored, last := w.soundMirrors(freshest); last != nil && !c.Unopened() {
 		sound, freshest = append(sound, mirrored...), last
 	}
 	if freshest == nil || !freshest.holds(tip) {

@@ -46,6 +46,8 @@ type contents struct {
 	damage damage
 	copy   *fleet.RecordCopy
 	tail   tail
+	// aside is the member that an override's source was.
+	aside *contents
 	// undone is set if storage silently took this copy back in time.
 	undone *undone
 }

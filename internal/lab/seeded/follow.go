@@ -66,7 +66,7 @@ func runsAs(id fleet.Identity, notes fleet.MirrorNotes, state *message.MemberSta
 // follow fills in a pass from the last one and the replies since, if those can stand in for a look.
 func (o *operator) follow(p *pass) bool {
 	t, c := o.trail, p.Cluster
-	onCourse := c.Phase == fleet.Closing || c.Phase == fleet.Opening && c.Origin.Hot
+	onCourse := c.Phase == fleet.Closing && c.Override == nil && c.Provisional == nil || c.Phase == fleet.Opening && c.Origin.Hot
 	if !onCourse || t.last == nil || t.surprised || t.version != p.version || o.w.now-t.lookedAt > followFor || len(t.replies)+len(o.calls) == 0 {
 		return false
 	}

@@ -80,6 +80,8 @@ type pass struct {
 	steady    *process
 	witnessed map[fleet.VolumeID]*witnessed
 	mirrors   map[fleet.MirrorID]heardMirror
+	// audible are the floors of the members that an override gives up, and that would have answered.
+	audible fleet.Floors
 	// waiting counts the answers still to come.
 	waiting         int
 	proved, decided bool
@@ -207,6 +209,7 @@ func (o *operator) look(p *pass) {
 	for _, r := range p.Cluster.Retired {
 		o.lookAt(p, r.Volume, fleet.Identity{})
 	}
+	o.askGivenUp(p)
 	wait, hasty := lookTimeout, o.unproved && o.fewInReach(p)
 	if p.waiting = len(reached); p.waiting == 0 {
 		wait = o.w.latency()
@@ -384,7 +387,7 @@ func (o *operator) decide(p *pass) {
 			w.forget(p.version)
 		}
 		if d.Record != nil {
-			if !o.hasLedger() || !w.holdsFloorFor(p.version, *d.Record) || !w.swap(p.version, *d.Record, string(o.id)) {
+			if !w.announce(p, *d.Record) || !o.hasLedger() || !w.holdsFloorFor(p.version, *d.Record) || !w.swap(p.version, *d.Record, string(o.id)) {
 				o.wake(4 * soon)
 				return
 			}

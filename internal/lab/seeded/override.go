@@ -104,7 +104,9 @@ func (w *world) accepted(read message.Assessment) {
 // stillMeant checks that an override is not carried out once its operator knows that the cluster has served since.
 func (w *world) stillMeant(p *pass) {
 	tip := w.truth.tips[p.Cluster.Opened]
-	for id, floor := range p.knownFloors() {
+	known := p.knownFloors()
+	known.Merge(p.audible)
+	for id, floor := range known {
 		if id.Generation() != p.Cluster.Opened || floor.Commit.Index > tip.Index || p.Cluster.Override.Block.Reach.Term.Generation() > p.Cluster.Opened {
 			continue
 		}

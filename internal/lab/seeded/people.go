@@ -53,6 +53,7 @@ type backup struct {
 func (w *world) takeBackup() {
 	if p := pick(w, w.processes); p != nil && w.mix.backups {
 		p.serve(false, func(e *entry) {
+			w.announcement = nil // the store has one copy of the record
 			w.backup = &backup{fleet.Backup{Key: fmt.Sprint(e.number), Applied: e.Position, Revision: e.revision}, p.id.Generation(), new(w.ledger.copy())}
 		})
 	}

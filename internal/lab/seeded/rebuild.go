@@ -195,6 +195,12 @@ func (w *world) survey(from host) restate.Findings {
 	if bound := w.tenantLeases.storedBound; bound != 0 && !found.StoreUnread {
 		found.LeaseBounds = map[fleet.ClusterUID]time.Duration{uid: bound}
 	}
+	if c := w.announcement; c != nil && !found.StoreUnread {
+		if found.Stored == nil {
+			found.Stored = []restate.Stored{{UID: uid}}
+		}
+		found.Stored[0].Copy = c
+	}
 	for _, m := range w.machines {
 		if len(m.kept) > 0 && w.answers(from, m.agent) {
 			for _, k := range m.kept {
@@ -377,7 +383,7 @@ func (w *world) stillUnproved() {
 func (p *process) keepCopy(c fleet.RecordCopy) {
 	d := p.disk
 	if p.machine.mounts(d) && d.full+d.unreadable == 0 && (d.copy == nil || d.copy.Version < c.Version) {
-		d.copy = &c
+		d.copy, d.aside = &c, nil
 	}
 }
 

@@ -58,7 +58,9 @@ type world struct {
 	backup    *backup
 	// archived is the last entry in the store's archive.
 	archived *entry
-	// storeDown keeps a rebuild from reading the backup.
+	// announcement is the copy of the record that an override left in the store, if no backup has since.
+	announcement *fleet.RecordCopy
+	// storeDown keeps a rebuild from reading the backup, and an override from opening.
 	storeDown    int
 	upkeep       upkeep
 	person       person

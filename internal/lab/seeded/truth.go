@@ -15,6 +15,10 @@ type truth struct {
 	openings []opening
 	// override is the one that the generation being built rests on, if any.
 	override *fleet.Override
+	// yielding is the record that it found, if it must give way to that one's majority.
+	yielding *fleet.Cluster
+	// announced is the last generation whose opening the store was told of.
+	announced fleet.Generation
 	// chosen is the history that it chose.
 	chosen *entry
 	seen   seen

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"requorum/internal/durable"
 )
 
 const (
@@ -39,6 +41,20 @@ func FindAside(dataDir string) (*Aside, error) {
 }
 
 func (m memberDir) asideNote() string { return filepath.Join(string(m), asideNoteName) }
+
+// keepAs names a member directory that was staged, so that the swap leaves the old one under that name.
+func (t Target) keepAs(dataDir string, staged memberDir) (memberDir, error) {
+	if t.SetAside != nil {
+		if err := durable.WriteFile(locate(dataDir).asideNote(), t.SetAside, 0o600); err != nil {
+			return "", err
+		}
+	}
+	kept := filepath.Join(dataDir, supersededPrefix) + t.IDs.Member.String()
+	if err := os.RemoveAll(kept); err != nil { // an earlier try's, which was never swapped
+		return "", err
+	}
+	return memberDir(kept), os.Rename(string(staged), kept)
+}
 
 // PutBack atomically and durably makes it the member directory again, and removes the one that had replaced it.
 func (a Aside) PutBack() error {

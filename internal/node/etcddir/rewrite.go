@@ -25,8 +25,8 @@ const stagedName = "member.staged"
 // if the directory has the target's IDs already.
 //
 // It builds a whole member directory beside the old one, with a hard link to the database where
-// that stays as it is, and exchanges the two. If the new one is not made from all of the old, the
-// old stays in the data directory as member.before-ID.
+// that stays as it is, and exchanges the two. If the new one is not made from all of the old, or the
+// target asks for it, the old stays in the data directory as member.before-ID.
 func Rewrite(dataDir string, t Target) error {
 	if err := t.Check(); err != nil {
 		return err
@@ -52,11 +52,13 @@ func Rewrite(dataDir string, t Target) error {
 	if err != nil {
 		return err
 	}
-	if !whole {
-		staged = memberDir(filepath.Join(dataDir, supersededPrefix) + t.IDs.Member.String())
-	}
 	if err := staged.build(t, from, os.Link); err != nil {
 		return errors.Join(err, os.RemoveAll(string(staged)))
+	}
+	if !whole || t.SetAside != nil {
+		if staged, err = t.keepAs(dataDir, staged); err != nil {
+			return errors.Join(err, Discard(dataDir))
+		}
 	}
 	if err := replace(live, string(staged)); err != nil {
 		return err

@@ -1,0 +1,70 @@
+package fleet
+
+import "slices"
+
+// Provisional is what it takes to withdraw an override that is decided, and has yet to open (rule 10).
+type Provisional struct {
+	// Before is the record's state as the override's decision found it.
+	Before State `json:"before"`
+	// Sources is what each of the override's sources testified before it was rewritten.
+	Sources []Testimony `json:"sources,omitempty"`
+}
+
+// GivesWay reports whether a majority that returns takes precedence. A person who restores, or chooses
+// among copies that differ, wants something other than what a majority has.
+func (o Override) GivesWay() bool { return !o.Restore && o.Keep == "" }
+
+// Gaps are several runs of generations.
+type Gaps []Gap
+
+// Has reports whether a generation is in any of them.
+func (gaps Gaps) Has(g Generation) bool {
+	return slices.ContainsFunc(gaps, func(gap Gap) bool { return gap.Has(g) })
+}
+
+// Seated is the generation that the members on record, and the origin, belong to. It is the current one, unless that lapsed.
+func (s State) Seated() Generation {
+	if n := len(s.Lapsed); n > 0 && s.Lapsed[n-1].Has(s.Generation) {
+		return s.Lapsed[n-1].After
+	}
+	return s.Generation
+}
+
+// Unopened reports whether the members on record are those of a generation that no client has seen.
+func (s State) Unopened() bool { return s.Seated() != s.Opened }
+
+// GivenUp returns the record whose members an override leaves behind, while they may still be serving.
+func (c Cluster) GivenUp() (was Cluster, found bool) {
+	if c.Provisional != nil {
+		c.State = c.Provisional.Before
+	}
+	return c, c.Override != nil && !c.Unopened()
+}
+
+// withdraw puts back all that the override's decisions replaced. Their members must have been retired.
+func (c *Cluster) withdraw() {
+	was := Cluster{State: c.Provisional.Before}.Clone()
+	// A volume that never held a member is freed as soon as it is retired, and that call can't be withdrawn.
+	was.Members = slices.DeleteFunc(was.Members, func(m Member) bool { return m.Fresh })
+	for _, r := range c.Retired {
+		if m := was.Member(r.Volume); m != nil {
+			m.Unwanted = r.Unwanted // a person may have asked since
+		} else if !was.HasRetired(r.Volume) {
+			was.Retired = append(was.Retired, r)
+		}
+	}
+	for i, m := range c.Mirrors {
+		c.Mirrors[i].Keep = was.Mirror(m.ID) != nil && was.Mirror(m.ID).Keep
+	}
+	c.Lapsed = append(slices.Clip(c.Lapsed), Gap{After: was.Seated(), Before: c.Generation + 1})
+	c.Members, c.Retired, c.Origin, c.Losses = was.Members, was.Retired, was.Origin, was.Losses
+	c.Proposal, c.Lineage, c.VotersChanged, c.SkipTo = was.Proposal, was.Lineage, was.VotersChanged, was.SkipTo
+	c.MinRevision, c.Headroom, c.ClearedBy = was.MinRevision, was.Headroom, was.ClearedBy
+	c.Override, c.Provisional = nil, nil
+}
+
+// OpensOverride reports whether the record opens an override's generation, which the one before it had not. That seals no
+// majority, so the backup store must have the record first: nothing else is sure to show it to a rebuilt ledger (rule 16).
+func (c Cluster) OpensOverride(was Cluster) bool {
+	return was.Opened != 0 && c.Opened != was.Opened && c.Origin.Kind() == NewHistory
+}

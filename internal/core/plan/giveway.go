@@ -1,0 +1,137 @@
+package plan
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+)
+
+// No client gains anything by an override until it opens, so until then it gives way (rule 10). Each pass judges the
+// closed generation again, as if the override were still pending. The lapse and the opening are each one write of
+// the same record, so only one of them happens.
+
+// noteProvisional keeps what a lapse needs, as a generation is decided. override is nil for another try at the same one.
+func (p *planner) noteProvisional(origin fleet.Origin, override *fleet.Override) {
+	old, kept := p.Cluster, p.Cluster.Provisional
+	switch {
+	case override == nil:
+	case !override.GivesWay(), old.Unproved != nil: // no majority proves a record that was rebuilt
+		kept = nil
+	case kept == nil && (!old.Unopened() || old.Origin.Kind() == fleet.SameHistory):
+		kept = &fleet.Provisional{Before: old.State}
+	}
+	if t := p.Volumes[origin.Source].testimony(); kept != nil && t != nil && t.Identity.Generation() <= kept.Before.Generation {
+		kept = &fleet.Provisional{Before: kept.Before, Sources: append(slices.Clip(kept.Sources), *t)}
+	}
+	p.next.Provisional = kept
+}
+
+// unlessItLapses takes a recovery a step further, unless it is an override's, and the generation that it gave up can go on after all.
+func (p *planner) unlessItLapses(goOn func()) {
+	if o := p.Cluster.Override; p.Cluster.Provisional == nil || o != nil && !o.GivesWay() {
+		goOn()
+		return
+	}
+	closed := p.beforeOverride()
+	before := closed.Cluster
+	away := slices.DeleteFunc(slices.Concat(before.Members, closed.olderVolumes()), func(m fleet.Member) bool {
+		return m.Fresh || p.Cluster.Member(m.Volume) != nil || p.Volumes[m.Volume].Agent != nil && p.Volumes[m.Volume].Agent.Identity.Generation() > before.Generation
+	})
+	heard := p.hear(away, before.Generation)
+	found, verdict, _ := closed.judge(heard)
+	switch {
+	case verdict.Origin != nil:
+		p.lapse("the cluster can be recovered without loss")
+		return
+	case evidence.Overtaken(found, before.Override.Block):
+		p.lapse(fmt.Sprintf("the cluster has committed more since plan %s was accepted", before.Override.Plan))
+		return
+	}
+	coming := slices.DeleteFunc(away, func(m fleet.Member) bool { return !p.movable(m.Volume) })
+	enough := len(coming) >= verdict.Need
+	if enough {
+		for _, m := range coming {
+			p.bring(m, admission.Down)
+		}
+	}
+	overdue := p.lasted(awaited, before.Override.Block.Source, enough, blockGrace)
+	p.returning = !heard || enough && !overdue
+
+	asked := p.out.Steps
+	p.out.Steps = nil
+	goOn()
+	for _, step := range asked {
+		if !slices.ContainsFunc(p.out.Steps, func(s Step) bool { return s.Volume == step.Volume && s.Mirror() == step.Mirror() }) {
+			p.out.Steps = append(p.out.Steps, step)
+		}
+	}
+}
+
+// beforeOverride returns a planner for the record that the override found, and the volumes as they would be if it lapsed.
+// Nothing that it decides is used.
+func (p *planner) beforeOverride() *planner {
+	o, kept := p.Observation, p.Cluster.Provisional
+	o.Cluster.State, o.Volumes = kept.Before, maps.Clone(o.Volumes)
+	for _, t := range kept.Sources {
+		if s := o.Volumes[t.Volume]; s.atHand() && (s.Agent.Identity == t.Identity || s.Agent.Aside == t.Identity) {
+			t.Machine, s.Testimony = s.Where.Machine, &t
+			o.Volumes[t.Volume] = s
+		}
+	}
+	for v, s := range o.Volumes {
+		if s.Testimony != nil && s.Testimony.Identity.Generation() > kept.Before.Generation {
+			s.Testimony = nil
+			o.Volumes[v] = s
+		}
+	}
+	return &planner{Observation: o, next: o.Cluster.Clone(), out: Decision{Memory: Memory{}}}
+}
+
+// lapse makes the override's generations void. The closed one is then recovered, or blocked, like any other.
+func (p *planner) lapse(why string) {
+	for _, m := range p.Cluster.Members {
+		p.retire(m, "the override that it was made for has lapsed", false)
+	}
+	p.next.Lapse()
+	p.out.Steps = nil
+	p.conclude("The override has lapsed before it opened: %s.", why)
+}
+
+// stillServing returns a member that an override gives up, and that has itself said that it serves, or "". A person's
+// word or the fleet's clocks were then wrong, and no other copy may open beside it (rule 11).
+func (p *planner) stillServing() fleet.VolumeID {
+	was, _ := p.Cluster.GivenUp()
+	for _, m := range was.Members {
+		if p.Volumes[m.Volume].StillServes {
+			return m.Volume
+		}
+	}
+	return ""
+}
+
+// toPutBack is the member that a lapsed override has set aside on a volume, or zero.
+func (p *planner) toPutBack(v fleet.VolumeID) fleet.MemberID {
+	if agent := p.Volumes[v].Agent; agent != nil && p.Cluster.Lapsed.Has(agent.Identity.Generation()) {
+		return agent.Aside.Member
+	}
+	return 0
+}
+
+// dropLapsedTestimony has a volume asked again until it is put back.
+func (p *planner) dropLapsedTestimony() {
+	for v, s := range p.Volumes {
+		if s.Testimony != nil && p.Cluster.Lapsed.Has(s.Testimony.Identity.Generation()) && p.toPutBack(v) != 0 {
+			s.Testimony = nil
+			p.Volumes[v] = s
+		}
+	}
+}
+
+// awaitsPutBack holds a verdict for a moment, so that a survivor can rejoin with its data.
+func (p *planner) awaitsPutBack(m fleet.Member) bool {
+	return p.toPutBack(m.Volume) != 0 && p.Volumes[m.Volume].testimony() == nil && !p.lasted(untestified, m.Volume, true, hungGrace)
+}

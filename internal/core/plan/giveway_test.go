@@ -1,0 +1,141 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// decidedOverride has volume 1 rewritten as the source of an override. It returns the record from before the decision too.
+func decidedOverride(t *testing.T, change func(*fleet.Override)) (*scene, fleet.Cluster) {
+	s := blocked(fleet.ClocksRun)
+	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
+	change(s.Cluster.Override)
+	s.testify(1, 12, 1)
+	before := s.Cluster
+	s.next()
+	require.NotNil(t, s.last.Certificate.Override)
+	s.see(1, func(v *Seen) {
+		v.Agent.Aside, v.Agent.Identity, v.Testimony = v.Agent.Identity, s.Cluster.Identity(*s.member(1)), nil
+	})
+	return s, before
+}
+
+// asOf lets the scene's helpers see an earlier record, which names the members that the volumes hold.
+func (s *scene) asOf(c fleet.Cluster, do func()) {
+	now := s.Cluster
+	s.Cluster = c
+	do()
+	s.Cluster = now
+}
+
+// aboutToOpen gives the override's generation its two voters.
+func (s *scene) aboutToOpen() {
+	s.next()
+	source, second := s.member(1), &s.Cluster.Members[1]
+	second.Role, second.Fresh, second.Machine, second.Address = fleet.Voter, false, machineID(5), address(5)
+	s.Volumes[second.Volume] = Seen{Agent: &message.VolumeState{Mounted: true, Identity: s.Cluster.Identity(*second)}}
+	for _, m := range []*fleet.Member{source, second} {
+		m.Starts = 1
+		seen := s.Volumes[m.Volume]
+		seen.Where.Version, seen.Where.Machine, seen.Where.Address = 1, m.Machine, m.Address
+		seen.Agent.Running, seen.Agent.Address, seen.Agent.Starts = true, m.Address, 1
+		seen.Member = &message.MemberState{Booted: true, Proved: true, Leader: source.ID, Membership: s.membership()}
+		s.Volumes[m.Volume] = seen
+	}
+}
+
+func asGiven(*fleet.Override) {}
+
+func TestAnOverrideThatHasYetToOpenGivesWayToTheMajorityThatReturns(t *testing.T) {
+	for name, back := range map[string][]int{"without the survivor": {2, 3}, "with the survivor": {2}} {
+		t.Run(name, func(t *testing.T) {
+			s, before := decidedOverride(t, asGiven)
+			s.aboutToOpen()
+			s.asOf(before, func() {
+				for _, n := range back {
+					s.arrive(n, 4)
+				}
+			})
+			require.Contains(t, s.next(), "seal c.2 on m4")
+			require.Equal(t, fleet.Opening, s.Cluster.Phase, "it does not open while they are read")
+
+			testify := func(sealed fleet.Generation) {
+				for _, n := range back {
+					s.testify(n, 20, sealed)
+				}
+			}
+			s.asOf(before, func() { testify(1) })
+			s.next()
+			require.Equal(t, before.Members, s.Cluster.Members)
+			require.Empty(t, s.Cluster.Losses)
+			require.Zero(t, s.Cluster.MinRevision)
+
+			testify(2)
+			s.next()
+			require.Nil(t, s.last.Certificate, "the survivor is put back first")
+			require.Equal(t, s.member(1).ID, s.last.Steps[0].Testify.PutBack)
+			s.see(1, func(v *Seen) { v.Agent.Identity, v.Agent.Aside = v.Agent.Aside, fleet.Identity{} })
+			s.testify(1, 12, 2)
+			s.next()
+			require.Equal(t, entry(20), s.last.Certificate.Origin.Log.Last)
+			require.Equal(t, fleet.SameHistory, s.last.Certificate.Origin.Kind())
+			require.Nil(t, s.Cluster.Provisional)
+		})
+	}
+}
+
+func TestAnOverrideOpensWhenNothingReturns(t *testing.T) {
+	s, _ := decidedOverride(t, asGiven)
+	s.aboutToOpen()
+	s.next()
+	require.Equal(t, fleet.Open, s.Cluster.Phase, s.last.Conclusion)
+	require.Nil(t, s.Cluster.Provisional)
+}
+
+func TestAChoiceOfCopyNeverGivesWay(t *testing.T) {
+	s, before := decidedOverride(t, func(o *fleet.Override) { o.Keep = vol(1) })
+	s.aboutToOpen()
+	s.asOf(before, func() {
+		s.arrive(2, 4)
+		s.testify(2, 20, 1)
+	})
+	s.next()
+	require.Equal(t, fleet.Open, s.Cluster.Phase, s.last.Conclusion)
+}
+
+func TestTheLogOfAnOverrideThatLapsedIsNoEvidence(t *testing.T) {
+	s, before := decidedOverride(t, asGiven)
+	s.Floors[before.Identity(before.Members[1]).FloorKey()] = fleet.Floor{Commit: entry(13)}
+	s.next()
+	require.Contains(t, s.last.Conclusion, "has committed more")
+
+	s.see(1, func(v *Seen) { v.Agent.Aside = fleet.Identity{} }) // as when an older agent rewrote it
+	s.testify(1, 30, 2)
+	s.Volumes[vol(1)].Testimony.Disk.EtcdCluster = s.Volumes[vol(1)].Agent.Identity.EtcdCluster()
+	s.arrive(2, 4)
+	s.testify(2, 20, 2)
+	s.after(time.Minute)
+	require.Equal(t, Blocked, s.last.Verdict)
+	require.Equal(t, vol(2), s.last.Block.Source)
+}
+
+func TestNoOverrideGoesOnWhileAMemberThatItGivesUpSaysThatItServes(t *testing.T) {
+	s := blocked(fleet.ClocksRun)
+	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
+	s.testify(1, 12, 1)
+	s.see(2, func(v *Seen) { v.StillServes = true })
+	s.after(time.Hour)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+
+	s, _ = decidedOverride(t, asGiven)
+	s.aboutToOpen()
+	s.see(2, func(v *Seen) { v.StillServes = true })
+	s.after(time.Hour)
+	require.Equal(t, fleet.Opening, s.Cluster.Phase)
+	require.Contains(t, s.last.Conclusion, "still serves")
+}

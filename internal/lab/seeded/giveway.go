@@ -1,0 +1,148 @@
+package seeded
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/node/agent"
+)
+
+// An override gives way until it opens (rule 10): the agent's and the operator's parts, the checks, and the blows.
+
+// asideIdentity is the member that an override has set aside, or zero.
+func (c *contents) asideIdentity() (none fleet.Identity) {
+	if c.aside == nil {
+		return none
+	}
+	return c.aside.manifest.Identity
+}
+
+// setAside is the part of a rewrite that keeps the old member.
+func (c *contents) setAside(req message.RewriteRequest) {
+	if agent.SetsAside(c.asideIdentity(), req) {
+		c.aside = &contents{manifest: c.manifest.Settle(0), data: c.data, damage: c.damage}
+	}
+}
+
+// putBack is the part of a seal that brings it back.
+func (m *machine) putBack(d *disk, req message.TestifyRequest) {
+	if was := d.aside; agent.MayPutBack(d.manifest.Identity, d.asideIdentity(), d.opened(), req) {
+		d.manifest.Becoming, d.manifest.Starts = was.manifest.Identity, was.manifest.Starts
+		d.data, d.damage, d.aside = was.data, was.damage, nil
+		d.manifest, m.slot(d).fault, m.slot(d).crashes = d.settled(), nil, 0
+		m.w.count("survivor put back")
+	}
+}
+
+// askGivenUp asks the members that an override leaves behind. All that they would have said is noted for the checker.
+func (o *operator) askGivenUp(p *pass) {
+	was, asks := p.Cluster.GivenUp()
+	p.audible = fleet.Floors{}
+	for _, m := range was.Members {
+		id, seen := was.Identity(m), p.Volumes[m.Volume]
+		member := o.w.listening(cmp.Or(seen.Where.Address, m.Address), id)
+		if was.Override == nil || was.Unopened() || member == nil || m.Role == fleet.Joining || !o.w.answers(o.host, member.actor) {
+			continue
+		}
+		state := member.look()
+		if state.Floor.Commit.Term.Generation() == id.Generation() {
+			p.audible[id.FloorKey()] = state.Floor
+		}
+		seen.StillServes = asks && state.Serving(m.ID)
+		p.Volumes[m.Volume] = seen
+	}
+	if asks {
+		o.floors.Merge(p.audible)
+	}
+}
+
+// announce is the operator's word to the store before an opening. It reports whether the ledger may be written.
+func (w *world) announce(p *pass, next fleet.Cluster) bool {
+	if !next.OpensOverride(p.Cluster) {
+		return true
+	} else if w.storeDown > 0 {
+		return false
+	}
+	w.announcement = &fleet.RecordCopy{Fleet: fleetID, Version: int64(p.version), Record: next}
+	w.truth.announced = max(w.truth.announced, next.Opened)
+	return true
+}
+
+// lapsed checks a record whose override was withdrawn. From then on nothing may be lost.
+func (w *world) lapsed(after fleet.Cluster) {
+	t := &w.truth
+	w.count("override lapsed after its decision")
+	if o := t.override; o != nil && (o.Restore || o.Keep != "") && !t.forgetful {
+		w.breach("a person's choice never gives way", "%s did", o.Plan)
+	}
+	t.override, t.yielding = nil, nil
+	for _, m := range after.Members {
+		delete(t.givenUp, m.Volume)
+	}
+}
+
+// gaveWay checks the pass that opens an override's generation against the volumes that it had in reach.
+func (w *world) gaveWay(p *pass) {
+	t := &w.truth
+	was := t.yielding
+	if t.yielding = nil; was == nil || t.forgetful || w.net.lossy+w.net.chaotic > 0 || w.disturbed >= p.began {
+		return
+	}
+	var sound []fleet.MemberID
+	var freshest *entry
+	for _, m := range was.Members {
+		d := w.volume(m.Volume)
+		if d == nil || p.Volumes[m.Volume].Agent == nil || m.Findings != (fleet.Findings{}) || d.undone != nil || d.spoilt || d.unreadable+d.unmounted+d.full > 0 || d.hangs() {
+			continue
+		}
+		held := &d.contents
+		if d.aside != nil {
+			held = d.aside
+		}
+		if held.manifest.Identity == was.Identity(m) && held.damage == intact && held.last != nil {
+			_, last, _ := held.span()
+			if sound = append(sound, m.ID); freshest == nil || last.Compare(freshest.Position) > 0 {
+				freshest = last
+			}
+		}
+	}
+	tip := t.tips[was.Opened]
+	if freshest != nil && freshest.holds(tip) && was.Proposal == nil && withoutMajority(freshest.since(tip.Index-1), sound) == nil {
+		w.breach("an override gives way until it opens", "%v are sound and in reach", sound)
+	}
+}
+
+// returnLate brings back all or part of a hidden majority once an override has been decided.
+func returnLate(w *world, leader *process) {
+	machines := w.withFollowers(leader)
+	w.mix.hasty = true
+	var mends []func()
+	for _, m := range machines {
+		mends = append(mends, w.lasting("the partition", w.sever([]*machine{m}, w.disksOn([]*machine{m}))))
+	}
+	w.at(pick(w, []string{"certified", "swapped", "booted", "changed"}), func() {
+		all(mends[:1+w.rand.IntN(len(mends))]...)()
+	})
+}
+
+// wakeUnderHungAgents brings a hidden majority back while an override waits for its leases. Only its members answer.
+func wakeUnderHungAgents(w *world, leader *process) {
+	machines := w.withFollowers(leader)
+	disks := slices.Clone(w.disksOn(machines))
+	mend := w.hideMajority(leader)
+	w.at("closed", func() {
+		w.after(nil, w.between(0, 2*time.Second), func() {
+			for _, m := range machines {
+				m.agent.dead = true
+				w.lasting("the agent's crash", m.startAgent)
+			}
+			for _, d := range disks {
+				w.lasting("the volume's absence", w.strand(d))
+			}
+			mend()
+		})
+	})
+}

@@ -21,17 +21,11 @@ func TestAFloorRisesWhileADefragmentationHoldsTheDatabase(t *testing.T) {
 	for range 24 {
 		c.put(client, "large", strings.Repeat("x", 1<<20))
 	}
-	// A defragmentation can't end while a snapshot is being read, and this one is never read to its end.
+	// Nothing holds a defragmentation up, so one follows another until the test ends.
 	maintenance := pb.NewMaintenanceClient(follower.dial(c.tenant))
-	eventually(t, func() error {
-		snapshot, err := maintenance.Snapshot(t.Context(), &pb.SnapshotRequest{})
-		if err != nil {
-			return err
-		}
-		return errOf(snapshot.Recv())
-	})
 	go poll(t.Context(), func() (bool, error) { //nolint:errcheck // it ends with the test
-		return errOf(maintenance.Defragment(t.Context(), &pb.DefragmentRequest{})) == nil, nil
+		_, _ = maintenance.Defragment(t.Context(), &pb.DefragmentRequest{}) // its copy of the database shows that it ran
+		return false, nil
 	})
 	follower.await(func(message.MemberState) bool {
 		copies, _ := filepath.Glob(filepath.Join(follower.dataDir(), "member", "snap", "db.tmp.*"))

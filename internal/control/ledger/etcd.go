@@ -17,6 +17,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/pki"
 )
@@ -87,6 +88,6 @@ func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdSer
 	if err != nil {
 		return nil, err
 	}
-	server.Start()
+	etcdhooks.Start(server)
 	return server, nil
 }

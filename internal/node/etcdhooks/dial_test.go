@@ -7,14 +7,35 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
 )
+
+func TestNoPeerIsHeardBeforeStart(t *testing.T) {
+	var calls atomic.Int32
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		calls.Add(1)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	t.Cleanup(peer.Close)
+	c := configOfOne(t)
+	c.InitialPeerURLsMap["two"] = types.MustNewURLs([]string{peer.URL})
+	s, err := NewServer(c)
+	require.NoError(t, err)
+	called := func() bool { return calls.Load() > 0 }
+	require.Never(t, called, 500*time.Millisecond, 10*time.Millisecond)
+
+	Start(s)
+	t.Cleanup(s.HardStop)
+	require.Eventually(t, called, time.Minute, 10*time.Millisecond)
+}
 
 func TestStreamsAndThePipelineUseTheDialler(t *testing.T) {
 	var dialled, asked sync.Map

@@ -12,20 +12,28 @@ import (
 	"go.uber.org/zap"
 )
 
-// serve runs a cluster of one until the test ends. hook is called before it starts.
-func serve(t *testing.T, hook func(*etcdserver.EtcdServer)) *etcdserver.EtcdServer {
-	t.Helper()
-	d, urls := embed.NewConfig(), types.MustNewURLs([]string{"http://127.0.0.1:1"}) // never dialled
-	s, err := etcdserver.NewServer(config.ServerConfig{
-		Name: "one", DataDir: t.TempDir(), PeerURLs: urls, ClientURLs: urls, NewCluster: true,
-		InitialPeerURLsMap: types.URLsMap{"one": urls}, Logger: zap.NewNop(), UnsafeNoFsync: true,
+// never is the address of a server that no peer calls.
+var never = types.MustNewURLs([]string{"http://127.0.0.1:1"})
+
+// configOfOne is for a new cluster whose only member is named "one".
+func configOfOne(t *testing.T) config.ServerConfig {
+	d := embed.NewConfig()
+	return config.ServerConfig{
+		Name: "one", DataDir: t.TempDir(), PeerURLs: never, ClientURLs: never, NewCluster: true,
+		InitialPeerURLsMap: types.URLsMap{"one": never}, Logger: zap.NewNop(), UnsafeNoFsync: true,
 		TickMs: d.TickMs, ElectionTicks: d.ElectionTicks(), MaxTxnOps: d.MaxTxnOps, MaxRequestBytes: d.MaxRequestBytes,
 		AuthToken: d.AuthToken, BcryptCost: 4, WarningApplyDuration: time.Hour, WarningUnaryRequestDuration: time.Hour,
 		ServerFeatureGate: d.ServerFeatureGate, MaxLearners: 1,
-	})
+	}
+}
+
+// serve runs a cluster of one until the test ends. hook is called before it starts.
+func serve(t *testing.T, hook func(*etcdserver.EtcdServer)) *etcdserver.EtcdServer {
+	t.Helper()
+	s, err := NewServer(configOfOne(t))
 	require.NoError(t, err)
 	hook(s)
-	s.Start()
+	Start(s)
 	t.Cleanup(s.HardStop)
 	<-s.ReadyNotify()
 	return s

@@ -103,7 +103,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 	}
 	held := &acks{Transporter: *transport, mirrors: mirrors, generation: n.port.generation}
 	*slot, *transport = &n.port, portSender{held, &n.port, new(repeats)}
-	n.Start()
+	etcdhooks.Start(n.EtcdServer)
 }
 
 func (p *raftPort) generation() fleet.Generation { return fleet.Generation(p.open.Load()) }

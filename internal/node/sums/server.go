@@ -38,7 +38,7 @@ type Guard struct {
 // Backend returns the one in use.
 func (g *Guard) Backend() *Backend { return g.current.Load() }
 
-// NewServer is etcdserver.NewServer for a database that must prove itself. The proof runs beside
+// NewServer is etcdhooks.NewServer for a database that must prove itself. The proof runs beside
 // etcd's own pass over the keys, and has ended before the server can be started.
 func (g *Guard) NewServer(c config.ServerConfig) (_ *etcdserver.EtcdServer, err error) {
 	g.path = c.BackendPath()
@@ -54,7 +54,7 @@ func (g *Guard) NewServer(c config.ServerConfig) (_ *etcdserver.EtcdServer, err 
 		g.must(err) // at once, since etcd may never get through a damaged file
 		proved <- &proof{file, t}
 	}()
-	if g.server, err = etcdserver.NewServer(c); err == nil {
+	if g.server, err = etcdhooks.NewServer(c); err == nil {
 		etcdhooks.PauseCompactor(g.server)
 	}
 	p := <-proved

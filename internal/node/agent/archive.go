@@ -34,7 +34,7 @@ const (
 
 // archive is how far one member's log is in the store. The leader's is archived, or that of a follower which stands in.
 type archive struct {
-	// working is held by a round, and guards the next six. end counts only if resumed is set.
+	// working is held by a round, and guards the next seven. end counts only if resumed is set.
 	working  sync.Mutex
 	resumed  bool
 	end      fleet.Position
@@ -43,6 +43,7 @@ type archive struct {
 	// last showed them at checked, and all that follows at listed.
 	root            backup.Chain
 	checked, listed time.Time
+	told            api.ArchivedRequest
 
 	// gap is set if no snapshot leads to where the archive goes on.
 	gap atomic.Bool
@@ -127,8 +128,6 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 	r, id := &p.archive, p.Identity()
 	r.working.Lock()
 	defer r.working.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
 	var floor fleet.Floor
 	var heard time.Time
 	var archives bool
@@ -136,10 +135,15 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 	if !archives {
 		return nil
 	}
+	defer a.tellArchived(p)
 	store, err := a.archiveStore()
 	if err != nil {
 		return err
 	}
+	// A backlog can take far longer to read than this, so each upload has a limit of its own.
+	uploading := ctx
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
 	cluster, dir := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}, volume.DataDir(p.Volume)
 	switch {
 	case !r.resumed:
@@ -183,7 +187,10 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		if g.At, g.Untimed = within[len(within)-1].At, untimed(x, within); x.Last == floor.Commit {
 			g.Revision = floor.Revision
 		}
-		if err := store.PutSegment(ctx, cluster, &g, backup.Contents{Entries: x.Entries, Marks: within}); err != nil {
+		upload, cancel := context.WithTimeout(uploading, archiveTimeout)
+		err = store.PutSegment(upload, cluster, &g, backup.Contents{Entries: x.Entries, Marks: within})
+		cancel()
+		if err != nil {
 			return err
 		}
 		if r.end, r.revision = g.Last, g.Revision; len(r.root.Segments) == 0 {
@@ -191,6 +198,19 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		}
 	}
 	return nil
+}
+
+// tellArchived needs archive.working.
+func (a *agent) tellArchived(p *process) {
+	r, req := &p.archive, api.ArchivedRequest{Identity: p.Identity(), Through: p.archive.end.Index}
+	if r.told == req {
+		return
+	}
+	ctx, cancel := context.WithTimeout(a.life, api.FollowEvery)
+	defer cancel()
+	if _, err := api.NoteArchived.Call(ctx, a.members, p.Address.Control, req); err == nil { // or after the next round
+		r.told = req
+	}
 }
 
 // resume finds where to go on from: the end of the archive, else the newest snapshot, else the first entry of the

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -80,6 +81,25 @@ type segmentName struct {
 const segmentFormat = "%016x-%016x.wal"
 
 func (n segmentName) String() string { return fmt.Sprintf(segmentFormat, n.seq, uint64(n.first)) }
+
+// LogFile is one file of a log. The next begins at entry Next, which is as high as can be for the last.
+type LogFile struct {
+	Path string
+	Next fleet.Index
+}
+
+// LogFiles lists a data directory's, oldest first.
+func LogFiles(dataDir string) (files []LogFile, _ error) {
+	m := locate(dataDir)
+	names, err := m.segments()
+	for i, name := range names {
+		if i > 0 {
+			files[i-1].Next = name.first
+		}
+		files = append(files, LogFile{filepath.Join(m.wal(), name.String()), math.MaxUint64})
+	}
+	return files, err
+}
 
 // segments lists the log's files, oldest first.
 func (m memberDir) segments() ([]segmentName, error) {

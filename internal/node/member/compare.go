@@ -31,6 +31,8 @@ type sample struct {
 	Keys *sums.KeySum `json:"keys,omitempty"`
 	// Volume is empty from an earlier release.
 	Volume fleet.VolumeID `json:"volume,omitempty"`
+	// Archived is how a follower learns how much log it must hold back.
+	Archived *fleet.Index `json:"archived,omitempty"`
 }
 
 var askMark = rpc.New[peerRef, sample]("peer/mark", pki.Member)
@@ -45,7 +47,8 @@ func (m *member) giveMark(_ context.Context, ref peerRef) (sample, error) {
 	if !ok {
 		return sample{}, fleet.Refuse(fleet.Busy, "member %s is still catching up with its own database", m.Identity.Member)
 	}
-	return sample{mark, db.KeysThrough(mark.Revision), m.Identity.Volume}, nil
+	archived, _ := m.log.Load().held.word()
+	return sample{mark, db.KeysThrough(mark.Revision), m.Identity.Volume, archived}, nil
 }
 
 // compareCopies shuts the cluster if this copy and the leader's are each sound and yet differ, as
@@ -57,7 +60,8 @@ func (m *member) compareCopies(ctx context.Context) {
 	m.gate.Wake()
 	var agreed fleet.Index
 	for last := time.Now(); nextChore(ctx); {
-		if time.Since(last) < compareEvery || fleet.Index(m.node.AppliedIndex()) == agreed || m.node.Barred() || m.node.leads() {
+		_, holdsLog := m.log.Load().held.word()
+		if time.Since(last) < compareEvery || fleet.Index(m.node.AppliedIndex()) == agreed && !holdsLog || m.node.Barred() || m.node.leads() {
 			continue
 		}
 		last = time.Now()
@@ -195,6 +199,7 @@ func (m *member) compareOnce(ctx context.Context, other fleet.MemberID) (sums.Ve
 	if err != nil {
 		return sums.Unknown, sample{}, err
 	}
+	m.log.Load().held.hear(theirs.Archived)
 	ctx, cancel = context.WithTimeout(ctx, compareWait)
 	defer cancel()
 	select {

@@ -38,6 +38,7 @@ func (m *member) controlCalls() http.Handler {
 	api.Freeze.Handle(mux, m.freeze)
 	api.ReadMemberTail.HandleStream(mux, m.readTail)
 	api.CarryMember.Handle(mux, m.carry)
+	api.NoteArchived.Handle(mux, m.noteArchived)
 	api.Defragment.Handle(mux, m.defragment)
 	mux.Handle("GET /metrics", metricsHandler())
 	api.Hash.Handle(mux, m.hash)

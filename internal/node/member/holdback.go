@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -14,16 +13,20 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 // etcd deletes the log before a mark but for a few files, which a bulk load fills between two rounds of the
-// archive. So every member, as any may come to lead, holds its log back: for holdFor, and up to maxHeldBytes.
+// archive. So every member, as any may come to lead, holds back what the archive lacks, while its volume has room.
 const (
-	holdFor      = 2 * time.Minute
-	maxHeldBytes = 1 << 30
-	// purgeEvery is etcd's own period. It is too long for a volume that is short of room.
+	// holdFor is how long the log is held by a member that has had no word of an archive. There may be none.
+	holdFor = 2 * time.Minute
+	// purgeEvery is etcd's own period. It is too long for a volume that has less than amplyFree to spare.
 	purgeEvery = 30 * time.Second
+	amplyFree  = 2 << 30
 )
 
 // logMoment is a time, and how much log the process had written by then.
@@ -36,6 +39,8 @@ func logNow() logMoment { return logMoment{time.Now(), int64(logBytes().GetGauge
 
 type heldMark struct {
 	release func() error
+	// through is an entry after which nothing goes with it.
+	through fleet.Index
 	logMoment
 }
 
@@ -43,35 +48,58 @@ type heldMark struct {
 type heldMarks struct {
 	mu    sync.Mutex
 	marks []heldMark
+	// archived is the last entry that the archive is known to have, once it is known that there is one.
+	archived *fleet.Index
 }
 
-func (h *heldMarks) add(release func() error, now logMoment) {
+func (h *heldMarks) add(mark heldMark) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.marks = append(h.marks, heldMark{release, now})
+	h.marks = append(h.marks, mark)
+}
+
+// hear takes word of the archive, from the member's agent or its leader. With nil there is none.
+func (h *heldMarks) hear(archived *fleet.Index) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if archived != nil && (h.archived == nil || *archived > *h.archived) {
+		h.archived = archived
+	}
+}
+
+// word returns what it knows of the archive, and whether any log is held.
+func (h *heldMarks) word() (archived *fleet.Index, holds bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.archived, len(h.marks) > 0
+}
+
+func (m *member) noteArchived(_ context.Context, req api.ArchivedRequest) (none rpc.None, _ error) {
+	if err := m.expectBooted(req.Identity); err != nil {
+		return none, err
+	}
+	m.log.Load().held.hear(&req.Through)
+	return none, nil
 }
 
 // holdEarlier locks the files that an earlier process may have been holding back. It must be called before
 // the first purge. Their time begins afresh: a member that is down archives nothing.
-func (h *heldMarks) holdEarlier(logDir string, now logMoment) error {
-	names, err := fileutil.ReadDir(logDir, fileutil.WithExt(".wal"))
+func (h *heldMarks) holdEarlier(dataDir string, now logMoment) error {
+	files, err := etcddir.LogFiles(dataDir)
 	if err != nil {
 		return err
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var after int64 // the bytes held after this file
-	for _, name := range slices.Backward(names) {
-		if after >= maxHeldBytes {
-			break
-		}
-		f, err := fileutil.TryLockFile(filepath.Join(logDir, name), os.O_WRONLY, fileutil.PrivateFileMode)
+	for _, file := range slices.Backward(files) {
+		f, err := fileutil.TryLockFile(file.Path, os.O_WRONLY, fileutil.PrivateFileMode)
 		if errors.Is(err, fileutil.ErrLocked) { // etcd needs it, and will Release it
 			continue
 		} else if err != nil {
 			return err
 		}
-		h.marks = slices.Insert(h.marks, 0, heldMark{f.Close, logMoment{now.at, now.written - after}})
+		h.marks = slices.Insert(h.marks, 0, heldMark{f.Close, file.Next, logMoment{now.at, now.written - after}})
 		info, err := f.Stat()
 		if err != nil {
 			return err
@@ -95,7 +123,11 @@ func (h *heldMarks) takeDue(now logMoment, spare int64) (due []heldMark) {
 	defer h.mu.Unlock()
 	for ; len(h.marks) > 0; h.marks = h.marks[1:] {
 		oldest := h.marks[0]
-		if now.at.Sub(oldest.at) < holdFor && now.written-oldest.written < min(maxHeldBytes, spare/2) {
+		needed := now.at.Sub(oldest.at) < holdFor
+		if h.archived != nil {
+			needed = oldest.through > *h.archived
+		}
+		if needed && now.written-oldest.written < spare/2 {
 			break
 		}
 		due = append(due, oldest)
@@ -106,11 +138,11 @@ func (h *heldMarks) takeDue(now logMoment, spare int64) (due []heldMark) {
 // Release is left to releaseLog. Until then the files stay locked, and a purge stops at them.
 func (l *mirroredLog) Release(snapshot *raftpb.Snapshot) error {
 	mark := &raftpb.Snapshot{Metadata: snapshot.GetMetadata()}
-	l.held.add(func() error { return l.Storage.Release(mark) }, logNow())
+	l.held.add(heldMark{func() error { return l.Storage.Release(mark) }, fleet.Index(mark.GetMetadata().GetIndex()), logNow()})
 	return nil
 }
 
-// releaseLog deletes the log that has been held for long enough. It takes the place of etcd's purge,
+// releaseLog deletes the log that is held no longer. It takes the place of etcd's purge,
 // which can't be hurried, and which ends the process if another has removed a file first.
 func (m *member) releaseLog(ctx context.Context) {
 	log, kept := m.log.Load(), KeptLogFiles(m.node.Backend().Size())
@@ -118,7 +150,7 @@ func (m *member) releaseLog(ctx context.Context) {
 	for ok := true; ok; ok = nextChore(ctx) {
 		now, spare := logNow(), m.spareBytes()
 		err := log.held.releaseDue(now, spare)
-		if spare/2 < maxHeldBytes || now.at.Sub(purged) >= purgeEvery {
+		if spare < amplyFree || now.at.Sub(purged) >= purgeEvery {
 			purged, err = now.at, errors.Join(err, m.purgeLog(kept))
 		}
 		if err != nil {

@@ -13,9 +13,10 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
-	"requorum/internal/lab/known"
+	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/wire/api"
 )
 
 func TestABulkLoadsLogIsHeldForTheArchive(t *testing.T) {
@@ -121,26 +122,31 @@ func isHeld(t *testing.T, path string) error {
 	return errors.New("the file may be purged")
 }
 
-// holdFiles makes a log of sparse files, and holds it as a member does that starts on it.
-func holdFiles(t *testing.T, began time.Time, sizes ...int64) (h *heldMarks, paths []string) {
+// holdFiles makes a log of files of 100 bytes and 10 entries, and holds it as a member does that starts on it.
+func holdFiles(t *testing.T, began time.Time, count int) (h *heldMarks, paths []string) {
 	h, dir := new(heldMarks), t.TempDir()
-	for i, size := range sizes {
-		path := filepath.Join(dir, fmt.Sprintf("%016x-%016x.wal", i, i))
-		require.NoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, size)))
+	require.NoError(t, os.MkdirAll(datadir.ToWALDir(dir), 0o700))
+	for i := range count {
+		path := filepath.Join(datadir.ToWALDir(dir), fmt.Sprintf("%016x-%016x.wal", i, 10*i))
+		require.NoError(t, os.WriteFile(path, make([]byte, 100), 0o600))
 		paths = append(paths, path)
 	}
 	require.NoError(t, h.holdEarlier(dir, logMoment{began, 0}))
-	t.Cleanup(func() { require.NoError(t, h.releaseDue(logMoment{began.Add(holdFor), 0}, ample)) })
+	t.Cleanup(func() { require.NoError(t, h.releaseDue(logMoment{began, 0}, 0)) })
 	return h, paths
 }
 
 const ample = 1 << 40
 
 func TestAnEarlierLogIsReleasedOldestFirst(t *testing.T) {
-	began := time.Now()
-	h, paths := holdFiles(t, began, 100, 100, 100)
-	for released, now := range []logMoment{{began.Add(holdFor - 1), 0}, {began, maxHeldBytes - 200}, {began, maxHeldBytes - 100}, {began.Add(holdFor), 0}} {
-		require.NoError(t, h.releaseDue(now, ample))
+	now := logMoment{time.Now(), 0}
+	h, paths := holdFiles(t, now.at, 3)
+	for released, c := range []struct {
+		archived fleet.Index
+		spare    int64
+	}{{9, ample}, {10, ample}, {10, 200}, {10, 0}} {
+		h.hear(&c.archived)
+		require.NoError(t, h.releaseDue(now, c.spare))
 		for i, path := range paths {
 			require.Equal(t, i >= released, isHeld(t, path) == nil, "file %d, with %d released", i, released)
 		}
@@ -150,33 +156,49 @@ func TestAnEarlierLogIsReleasedOldestFirst(t *testing.T) {
 // Nothing has been archived, and the volume has room.
 func TestALogThatIsFarAheadOfTheStoreIsHeld(t *testing.T) {
 	began := time.Now()
-	h, paths := holdFiles(t, began, 100)
+	h, paths := holdFiles(t, began, 1)
 	require.NoError(t, h.releaseDue(logMoment{began.Add(time.Second), 2 << 30}, ample))
-	known.Bug{Name: "a-load-outruns-the-store", Symptom: "may be purged"}.Always(t, isHeld(t, paths[0]))
+	require.NoError(t, isHeld(t, paths[0]))
 }
 
 func TestTheLogIsHeldBackWithinBounds(t *testing.T) {
 	began := time.Now()
 	for name, c := range map[string]struct {
+		archived       *fleet.Index
 		after          time.Duration
 		written, spare int64
 		due            int
 	}{
-		"young and small":      {holdFor - 1, maxHeldBytes - 1, ample, 0},
-		"old":                  {holdFor, 100, ample, 1},
-		"both old":             {2 * holdFor, 100, ample, 2},
-		"large":                {time.Second, maxHeldBytes, ample, 1},
-		"half of what is free": {time.Second, 100, 200, 1},
-		"no room":              {time.Second, 100, -1, 2},
+		"young, with no word of an archive": {nil, holdFor - 1, 100, ample, 0},
+		"old, with none":                    {nil, holdFor, 100, ample, 1},
+		"the store has long been down":      {new(fleet.Index(0)), time.Hour, 100 << 30, ample, 0},
+		"one is archived":                   {new(fleet.Index(19)), time.Second, 100, ample, 1},
+		"both are":                          {new(fleet.Index(20)), time.Second, 100, ample, 2},
+		"half of what is free":              {new(fleet.Index(0)), time.Second, 100, 200, 1},
+		"no room":                           {new(fleet.Index(0)), time.Second, 100, -1, 2},
 	} {
 		var h heldMarks
 		released := []int{}
 		for i, at := range []logMoment{{began, 0}, {began.Add(time.Second), 100}} {
-			h.add(func() error { released = append(released, i); return nil }, at)
+			h.add(heldMark{func() error { released = append(released, i); return nil }, fleet.Index(10 + 10*i), at})
 		}
+		h.hear(c.archived)
 		for range 2 {
 			require.NoError(t, h.releaseDue(logMoment{began.Add(c.after), c.written}, c.spare))
 			require.Equal(t, []int{0, 1}[:c.due], released, name)
 		}
 	}
+}
+
+func TestAFollowerLetsGoOfTheLogThatItsLeadersAgentHasArchived(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	leader, follower := members[0], members[1]
+	files, err := etcddir.LogFiles(follower.dataDir())
+	require.NoError(t, err)
+	follower.burst()
+	require.NoError(t, isHeld(t, files[0].Path))
+	archived := api.ArchivedRequest{Identity: leader.Identity, Through: follower.state().Applied}
+	require.NoError(t, errOf(api.NoteArchived.Call(c.context(), c.agent, leader.Address.Control, archived)))
+	require.Eventually(t, func() bool { return follower.spareLogFiles() == 0 }, holdFor*2/3, 50*time.Millisecond)
 }

@@ -191,7 +191,7 @@ func (m *member) boot(ctx context.Context) error {
 		return err
 	}
 	m.disk.log = m.log.Load()
-	if err := m.disk.log.held.holdEarlier(config.WALDir(), logNow()); err != nil {
+	if err := m.disk.log.held.holdEarlier(m.dataDir(), logNow()); err != nil {
 		slog.Warn("the earlier log could not be held for the archive", "err", err)
 	}
 	m.node.start(m.disk.log.set)

@@ -16,6 +16,8 @@ var (
 	// FlushArchive returns when the store has every entry that was committed before the call. The member must serve.
 	// If it is a follower, its agent goes on archiving for StandInFor.
 	FlushArchive = rpc.New[fleet.Identity, rpc.None]("agent/flush-archive", pki.Operator)
+	// NoteArchived tells a member how far its cluster's log is in the store. It holds the rest back.
+	NoteArchived = rpc.New[ArchivedRequest, rpc.None]("member/archived", pki.Agent)
 	// Reconstruct has any agent replay a cluster's archive, and store the result as a snapshot to import.
 	Reconstruct = rpc.New[message.ReconstructRequest, fleet.Backup]("agent/reconstruct", pki.Operator)
 
@@ -24,3 +26,9 @@ var (
 	// Restore returns once the snapshot is made and the new cluster, or the override, is on record.
 	Restore = rpc.New[message.RestoreRequest, fleet.Backup]("admin/restore", pki.Admin).Ordered()
 )
+
+// ArchivedRequest has a Through of zero if the agent has yet to read the store.
+type ArchivedRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	Through  fleet.Index    `json:"through"`
+}

@@ -273,6 +273,13 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 	put(overrideKey(override), override)
 	settings := left.settings
 	settings.Wardens.Lost = true
+	stored, failed := staged.Range(ctx, oneKey(settingsKey))
+	if failed != nil {
+		return failed
+	}
+	if kept := survey.Policy.Revision; kept > 0 && (len(stored.Kvs) == 0 || stored.Kvs[0].ModRevision < kept) {
+		settings.Adopt(survey.Policy.Policy)
+	}
 	settings.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.Revoked, survey.Revoked))))
 	put(settingsKey, settings)
 	for _, name := range slices.Sorted(maps.Keys(survey.Clusters)) {

@@ -42,7 +42,8 @@ func (o *Operator) grantLease(ctx context.Context, request api.LeaseRequest) (ap
 	if list == nil {
 		return grant, fleet.Refuse(fleet.Busy, "this replica of the ledger has just stopped")
 	}
-	grant.List = list.Unless(request.Has)
+	// The policy is read after the list, so it is at least as new as that revision.
+	grant.List, grant.Policy = list.Unless(request.Has), fleet.PolicyCopy{Policy: o.store.CachedSettings().Policy(), Revision: list.Number}
 	machine := fleet.MachineID(rpc.Caller(ctx).Name)
 	for _, id := range request.Members {
 		r, _ := o.store.Peek(id.Volume.Cluster())

@@ -72,6 +72,7 @@ type agent struct {
 	lease     *leasing.Lease
 	leases    *leasing.Keeper
 	wardens   stateFile[fleet.WardenSet]
+	policy    policyCopy
 	floors    *floors
 	seals     *seals
 	notes     *notes
@@ -233,6 +234,7 @@ func (a *agent) routes() http.Handler {
 	api.PutTail.HandleUpload(mux, a.putTail)
 	api.Carry.Handle(mux, a.carry)
 	api.RaiseLedgerFloor.Handle(mux, a.ledger.raise)
+	api.ReadPolicy.Handle(mux, a.policy.read)
 	api.ListRevoked.Handle(mux, func(context.Context, rpc.None) (pki.Revoked, error) { return a.Credentials.Revoked() })
 	a.keeperRoutes(mux)
 	return mux

@@ -36,6 +36,9 @@ func (a *agent) beginLease() {
 	if err := a.wardens.load(filepath.Join(a.Machine.State(), "wardens.json"), a.machine); err != nil {
 		slog.Warn("the agent does not know the wardens until an operator names them", "err", err)
 	}
+	if err := a.policy.load(filepath.Join(a.Machine.State(), "policy.json"), a.machine); err != nil {
+		slog.Warn("the agent has no copy of the fleet's policy until an operator gives it one", "err", err)
+	}
 	a.lease = leasing.NewLease(a.machine, a.wardens.value)
 	a.leases = leasing.NewKeeper(a.operators, a.lease, a.watched, a.takeGrant)
 	a.leases.Copies = a.copyVersions
@@ -73,6 +76,11 @@ func (a *agent) takeGrant(grant api.LeaseGrant) {
 		}
 	})
 	a.noteOpened(grant)
+	go func() { // a disk that hangs must hold up no lease
+		if err := a.policy.keep(grant.Policy); err != nil {
+			slog.Warn("can't keep a copy of the fleet's policy", "err", err)
+		}
+	}()
 }
 
 // noteOpened takes word that generations have opened, and returns when those members' gates have too.

@@ -177,7 +177,8 @@ type LeaseGrant struct {
 	// Agents has, for each of their clusters, the addresses of the agents to share floors with.
 	Agents map[fleet.ClusterUID][]string `json:"agents,omitempty"`
 	// Revoked is whom the agent and its members must turn away.
-	Revoked pki.Revoked `json:"revoked,omitempty"`
+	Revoked pki.Revoked      `json:"revoked,omitempty"`
+	Policy  fleet.PolicyCopy `json:"policy,omitzero"`
 }
 
 // SignRequest asks for a certificate.

@@ -41,7 +41,8 @@ type Surveyor struct {
 // Survey is what was found under some names. Each one's volumes are in the order of their IDs.
 type Survey struct {
 	Clusters map[fleet.ClusterName]Findings
-	// Revoked is found only by SurveyAll.
+	// Policy and Revoked are found only by SurveyAll.
+	Policy   fleet.PolicyCopy
 	Revoked  pki.Revoked
 	machines []scheduling.Machine
 	// attached counts all volumes on each machine.
@@ -90,6 +91,7 @@ func (s Surveyor) SurveyAll(ctx context.Context, names []fleet.ClusterName) (Sur
 	stored = slices.DeleteFunc(stored, func(name fleet.ClusterName) bool { return api.CheckName(name) != nil })
 	survey, err := s.Survey(ctx, append(names, stored...), Survey{})
 	survey.Revoked = corroborated(askAll(ctx, s.Agents, survey.machines, api.ListRevoked))
+	survey.Policy = fleet.NewestPolicy(askAll(ctx, s.Agents, survey.machines, api.ReadPolicy))
 	return survey, err
 }
 

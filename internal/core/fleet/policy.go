@@ -1,0 +1,37 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Policy is the part of the settings that fleet files choose.
+type Policy struct {
+	Rebalance bool         `json:"rebalance"`
+	Mirror    MirrorPolicy `json:"mirror,omitempty"`
+}
+
+// Policy returns what is in force.
+func (s Settings) Policy() Policy { return Policy{s.Rebalance, s.Mirror} }
+
+// Adopt puts a policy in force.
+func (s *Settings) Adopt(p Policy) { s.Rebalance, s.Mirror = p.Rebalance, p.Mirror }
+
+// PolicyCopy is the policy as the ledger had it at a revision. Every agent keeps one, for a rebuild of the ledger.
+type PolicyCopy struct {
+	Policy
+	Revision int64 `json:"revision"`
+}
+
+// NewestPolicy returns the newest policy that two machines have kept, or the only one that has any, so that no agent
+// can take the fleet's mirrors away alone. It is the zero value if there is none.
+func NewestPolicy(copies []PolicyCopy) PolicyCopy {
+	copies = slices.DeleteFunc(slices.Clone(copies), func(c PolicyCopy) bool { return c.Revision == 0 })
+	slices.SortFunc(copies, func(a, b PolicyCopy) int { return cmp.Compare(b.Revision, a.Revision) })
+	for i, c := range copies {
+		if len(copies) == 1 || slices.ContainsFunc(copies[:i], func(newer PolicyCopy) bool { return newer.Policy == c.Policy }) {
+			return c
+		}
+	}
+	return PolicyCopy{}
+}

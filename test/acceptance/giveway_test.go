@@ -60,6 +60,7 @@ func TestAnOverrideThatWaitsToOpenGivesWayToAMajorityWithItsSurvivor(t *testing.
 	got, revision := u.contents("shop")
 	require.Equal(t, map[string]string{"early": "value", "late": "value"}, got)
 	require.Equal(t, late, revision, "the revision has not leapt")
+	u.awaitOutcome(fleet.Lapsed)
 	u.run("audit")
 	u.eventually(func(c *assert.CollectT) {
 		entries, err := os.ReadDir(near.DataDir)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -180,6 +181,13 @@ func (s *Store) put(ctx context.Context, r Record, cert *fleet.Certificate, also
 		}
 		also.Success = append(append(also.Success, replaced...), putOp(overrideKey(*cert.Override), value))
 	}
+	if r.Lapsed.Has(r.Generation) {
+		lapsed, err := s.markLapsed(ctx, r.Cluster)
+		if err != nil {
+			return Record{}, err
+		}
+		also.Success = append(also.Success, lapsed...)
+	}
 	version, err := s.swap(ctx, clusterKey(name), r.Version, r.Cluster, also)
 	if err != nil {
 		return Record{}, err
@@ -210,6 +218,31 @@ func (s *Store) markReplaced(ctx context.Context, cert fleet.Certificate) (write
 			}
 			writes = append(writes, putOp(overrideKey(o), value))
 		}
+	}
+	return writes, nil
+}
+
+// markLapsed returns the writes that put on record that the overrides of a cluster's lapsed generations lost nothing.
+func (s *Store) markLapsed(ctx context.Context, c fleet.Cluster) (writes []*pb.RequestOp, _ error) {
+	certificates, err := s.Certificates(ctx, c.Spec.Name)
+	if err != nil {
+		return nil, err
+	}
+	given, err := s.Overrides(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, o := range given {
+		withdrawn := func(cert fleet.Certificate) bool { return c.Lapsed.Has(cert.Generation) && o.Same(cert.Override) }
+		if o.Outcome == fleet.Lapsed || !slices.ContainsFunc(certificates, withdrawn) {
+			continue
+		}
+		o.Outcome, o.Block.LostEntries, o.Block.LostRevisions = fleet.Lapsed, 0, 0
+		value, err := encode(o, "")
+		if err != nil {
+			return nil, err
+		}
+		writes = append(writes, putOp(overrideKey(o), value))
 	}
 	return writes, nil
 }

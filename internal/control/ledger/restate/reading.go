@@ -65,11 +65,12 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 	}
 	r.disown(order, &all)
 	all.Volumes = slices.Concat(all.Volumes, all.forgotten(r.old))
+	givenUp, announced := all.onlyAnnounced(left, r.old)
 	// A retired volume can be taken back as the source of a later generation.
 	r.old.Retired = slices.DeleteFunc(slices.Clone(r.old.Retired), func(retired fleet.Retired) bool {
 		return slices.ContainsFunc(all.Volumes, func(f Finding) bool {
 			if f.Where.ID == retired.Volume && f.Testimony == nil && f.Where.Status != scheduling.Gone {
-				doubted := doubtRetired && !retired.Keep && !retired.Deleting && !retired.Fresh && !r.old.Deleting
+				doubted := doubtRetired && (!retired.Keep || slices.Contains(givenUp, retired.Volume)) && !retired.Deleting && !retired.Fresh && !r.old.Deleting
 				if doubted && retired.Differs != nil { // its entry is all that says why there is a dispute
 					r.unread = append(r.unread, retired.Volume)
 				}
@@ -84,7 +85,9 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 	})
 	r.noted = map[fleet.VolumeID]fleet.MirrorNotes{}
 	r.mirrors = slices.DeleteFunc(slices.Clone(all.Mirrors), func(m fleet.MirrorTestimony) bool { return m.Of.UID != uid })
-	if (r.old.Unproved == nil || r.old.Held()) && !r.old.Guessed {
+	if announced {
+		r.knownOpened = r.old.Origin.After
+	} else if (r.old.Unproved == nil || r.old.Held()) && !r.old.Guessed {
 		r.knownOpened = r.old.Opened
 	} else if n := len(r.old.Openings); n > 0 {
 		r.knownOpened = r.old.Openings[n-1].Generation
@@ -108,6 +111,19 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 	}
 	r.history = evidence.Weigh(copies, r.floor())
 	return r
+}
+
+// onlyAnnounced reports whether only the store says that an override opened. It is told first, so the override may
+// have lapsed instead, and the cluster have gone on from the voters that were given up.
+func (f Findings) onlyAnnounced(left fleet.RecordCopy, c fleet.Cluster) (givenUp []fleet.VolumeID, only bool) {
+	loss, overridden := c.Losses.Ending(c.Origin.After)
+	witnessed := left.Record.UID == c.UID && left.Record.Opened >= c.Opened || slices.ContainsFunc(f.Volumes, func(v Finding) bool {
+		return f.holder(v) == c.UID && openedOn(v) >= c.Opened
+	})
+	if !overridden || c.Origin.After == 0 || c.Origin.Kind() != fleet.NewHistory || c.Generation != c.Opened || witnessed {
+		return nil, false
+	}
+	return loss.Voters, true
 }
 
 // forgotten returns the members' volumes that nothing lists, since their machines were lost with the ledger

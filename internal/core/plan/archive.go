@@ -21,7 +21,8 @@ func (p *planner) orFromArchive(c fleet.Case, v evidence.Verdict, judge func(fle
 		return c, v
 	}
 	with := c
-	if p.out.WantsArchive, with.Archive = true, p.Archive; p.Archive != nil {
+	p.out.WantsArchive, with.Archive = true, p.Archive
+	if p.Archive != nil {
 		if again := judge(with); again.Origin != nil {
 			return with, again
 		}

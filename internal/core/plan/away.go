@@ -12,10 +12,10 @@ import (
 // zoneGrace outlasts a reboot of a zone's switches or machines.
 const zoneGrace = 30 * time.Second
 
-// awaitsZone reports whether a voter whose whole zone is away is left there for now. Anywhere else it would
+// waitForZone leaves a voter whose whole zone is away where it is, for now. Anywhere else it would
 // give one zone a majority, and take a full copy to bring back. All that it would add meanwhile is cover
 // for the loss of one more machine or rack, so it waits while mirrors give that, for as long as the copy would take.
-func (p *planner) awaitsZone(m fleet.Member, databaseBytes int64) bool {
+func (p *planner) waitForZone(m fleet.Member, databaseBytes int64) (waiting bool) {
 	s := p.Volumes[m.Volume]
 	if m.Role != fleet.Voter || m.Evict != nil || s.Member != nil || s.Moving != nil || !p.silent(m.Volume) || p.gone(m.Volume) {
 		return false
@@ -36,11 +36,13 @@ func (p *planner) awaitsZone(m fleet.Member, databaseBytes int64) bool {
 	grace := zoneGrace + timeFor(databaseBytes, copyBytesPerSecond)
 	members := p.coverMembers(func(fleet.Member, fleet.Mirror) bool { return true })
 	if slices.ContainsFunc(cover.Exposed(members, p.memberships()...), func(l cover.Loss) bool { return l.Scope == cover.Machine }) {
-		if grace = attachGrace; p.mirrorPolicy() == fleet.MirrorNone {
+		grace = attachGrace
+		if p.mirrorPolicy() == fleet.MirrorNone {
 			return false
 		}
 	}
-	if p.lasted(silent, m.Volume, true, grace) {
+	over := p.wait(p.watchOf(silent, m.Volume, true, grace))
+	if over {
 		return false
 	}
 	p.heldBack = fmt.Sprintf("%s waits up to %s for zone %s to return, since it would give another zone a majority", m.Volume, grace, home)

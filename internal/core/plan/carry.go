@@ -29,28 +29,46 @@ func (p *planner) mayFreeze(v fleet.VolumeID) bool {
 		c.Generation == c.Opened && c.Override == nil && !c.Deleting && c.Dispute == ""
 }
 
-// awaitsWitness reports whether a verdict that would do is worth holding for testimony that is on its way.
-func (p *planner) awaitsWitness(origin fleet.Origin) bool {
-	unheard := func(m fleet.Member) bool {
-		s := p.Volumes[m.Volume]
-		return s.atHand() && s.Agent.Running && p.mayFreeze(m.Volume) && (s.testimony() == nil || s.testimony().SealedThrough < p.Cluster.Generation) &&
-			!p.lasted(untestified, m.Volume, true, witnessGrace)
+// waitForWitness holds a verdict that would do, for testimony that is on its way.
+func (p *planner) waitForWitness(origin fleet.Origin) (waiting bool) {
+	for _, w := range p.testimonyDue(origin) {
+		over := p.wait(w)
+		if !over {
+			return true
+		}
 	}
-	if !origin.Hot && slices.ContainsFunc(p.Cluster.Members, unheard) {
-		return true
+	return false
+}
+
+func (p *planner) testimonyDue(origin fleet.Origin) (due []watch) {
+	for _, m := range p.Cluster.Members {
+		s := p.Volumes[m.Volume]
+		unheard := s.testimony() == nil || s.testimony().SealedThrough < p.Cluster.Generation
+		if !origin.Hot && s.atHand() && s.Agent.Running && p.mayFreeze(m.Volume) && unheard {
+			due = append(due, p.watchOf(untestified, m.Volume, true, witnessGrace))
+		}
 	}
 	// A lone voter's volume is a majority, and its mirror the only other disk that would show it to have gone back.
 	lone := slices.ContainsFunc(origin.Memberships, func(m fleet.Membership) bool { return len(m.Voters()) == 1 })
-	unread := func(mirror fleet.Mirror) bool {
-		return p.heard(mirror) && p.mirrorTestimony(mirror) == nil && !p.Machines[mirror.Keeper].Suspect && !p.unheardFor(mirror, hungGrace)
+	for _, mirror := range p.Cluster.InForce(p.Cluster.Opened) {
+		if lone && p.heard(mirror) && p.mirrorTestimony(mirror) == nil && !p.Machines[mirror.Keeper].Suspect {
+			due = append(due, p.silenceOfMirror(mirror, hungGrace))
+		}
 	}
-	return lone && slices.ContainsFunc(p.Cluster.InForce(p.Cluster.Opened), unread)
+	// A survivor that is being put back after a lapsed override can then rejoin with its data.
+	for _, m := range p.Cluster.Members {
+		if p.toPutBack(m.Volume) != 0 && p.Volumes[m.Volume].testimony() == nil {
+			due = append(due, p.watchOf(untestified, m.Volume, true, hungGrace))
+		}
+	}
+	return due
 }
 
 // carrying takes a frozen source into its generation.
 func (p *planner) carrying() {
 	c := p.Cluster
 	m := p.source()
+	p.observe(p.carryFailure(m), p.carryStall(m))
 	if why := p.uncarried(m); why != "" {
 		if p.tooSlow(m) {
 			p.next.Member(m.Volume).Failed = c.Generation
@@ -77,12 +95,20 @@ func (p *planner) uncarried(m fleet.Member) string {
 		return fmt.Sprintf("%s fell silent before the gates opened", m.Volume)
 	case s.Agent != nil && (!s.Agent.Running || s.Agent.Starts != m.Starts):
 		return fmt.Sprintf("The process of %s ended before the gates opened", m.Volume)
-	case failed != nil && (definite(failed.Reason) || failed.Reason == fleet.Mismatch), p.lasted(failing, m.Volume, failed != nil, carryRetryGrace):
+	case failed != nil && (definite(failed.Reason) || failed.Reason == fleet.Mismatch), p.lasted(p.carryFailure(m)):
 		return fmt.Sprintf("%s could not be carried on (%v)", m.Volume, failed)
-	case p.lasted(stalled, m.Volume, !p.fillsMirror(m) && !p.atLongEntry(m), carryGrace):
+	case p.lasted(p.carryStall(m)):
 		return fmt.Sprintf("%s did not come to lead", m.Volume)
 	}
 	return p.tailLost()
+}
+
+func (p *planner) carryFailure(m fleet.Member) watch {
+	return p.watchOf(failing, m.Volume, p.Volumes[m.Volume].RewriteFailed != nil, carryRetryGrace)
+}
+
+func (p *planner) carryStall(m fleet.Member) watch {
+	return p.watchOf(stalled, m.Volume, !p.fillsMirror(m) && !p.atLongEntry(m), carryGrace)
 }
 
 // lacksTail reports whether the source may still need the logs that its tail comes from.

@@ -62,12 +62,19 @@ func (p *planner) uncreated(m fleet.Member) bool {
 	return m.Role == fleet.Joining && m.Fresh && s.Where.Version == 0 && s.Moving == nil
 }
 
+func (p *planner) well(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	return p.serving(m) && p.able(m) && s.Member.Leased && !s.Member.Defragmenting && !s.Member.Uncompared && s.Agent != nil
+}
+
 // retune restarts one member that has the wrong tuning, or defragments one, while all are well. The leader goes last,
 // and hands over first.
 func (p *planner) retune(quorum message.MemberState) {
+	for _, m := range p.members(p.well) {
+		p.startTimer(p.ofProcess(well, m))
+	}
 	unwell := p.members(func(m fleet.Member) bool {
-		s := p.Volumes[m.Volume]
-		return !p.uncreated(m) && (!p.serving(m) || !p.able(m) || !s.Member.Leased || s.Member.Defragmenting || s.Member.Uncompared || s.Agent == nil || p.sinceStart(well, m) < retuneGrace)
+		return !p.uncreated(m) && (!p.well(m) || p.age(p.ofProcess(well, m)) < retuneGrace)
 	})
 	mistuned := func(m fleet.Member) bool { return p.Volumes[m.Volume].Agent.Tuning != p.Cluster.Spec.Tuning }
 	stale := p.members(func(m fleet.Member) bool {

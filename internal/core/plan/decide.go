@@ -3,7 +3,6 @@ package plan
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/evidence"
@@ -21,8 +20,10 @@ func (p *planner) closing() {
 		p.decide(p.evidence(), c.Origin, "the backup that the override chose is restored again", nil)
 		return
 	}
-	p.downSince()
-	p.keepKeeperWait()
+	p.noteDown()
+	if c.Blocked == nil { // a pass that has no verdict yet can't tell whether a keeper is needed
+		p.observe(watch{Condition: p.keeperWait(), holds: unknown})
+	}
 	testified := p.takeTestimony(c.Generation)
 	evidenceNow, verdict, premature := p.judge(testified)
 	if testified {
@@ -31,14 +32,21 @@ func (p *planner) closing() {
 	if c.Override != nil && (c.Override.Keep != "" || c.Override.Restore) {
 		verdict, premature = evidence.Verdict{Need: len(c.Members) + 1}, false // no majority speaks for copies that differ
 	}
-	if verdict.Origin != nil && p.awaitsKeeper(evidenceNow, testified) {
+	waiting := false
+	if verdict.Origin != nil {
+		waiting = p.waitForKeeper(evidenceNow, testified)
+	}
+	if waiting {
 		// A keeper that has answered may not last the wait. Only a mirror in force can stand in for its volume meanwhile.
 		evidenceNow.Mirrors = slices.DeleteFunc(slices.Clone(evidenceNow.Mirrors), func(m fleet.MirrorWitness) bool { return m.State != fleet.InForce })
 		p.noteOutrun(evidenceNow)
 		p.conclude("Generation %d is closed, and waits for a keeper, whose mirror would show if a volume has gone back.", c.Generation)
 		return
 	}
-	if verdict.Origin != nil && !p.awaitsWitness(*verdict.Origin) && !slices.ContainsFunc(c.Members, p.awaitsPutBack) {
+	if verdict.Origin != nil {
+		waiting = p.waitForWitness(*verdict.Origin)
+	}
+	if verdict.Origin != nil && !waiting {
 		p.decide(evidenceNow, *verdict.Origin, verdict.Why, nil)
 		return
 	}
@@ -73,7 +81,7 @@ func (p *planner) floor(m fleet.Member) fleet.Floor {
 	return p.Floors[p.Cluster.Identity(m).FloorKey()].Merge(fleet.Floor{Starts: m.Starts})
 }
 
-func (p *planner) downSince() time.Time { return p.since(Condition{timer: down}) }
+func (p *planner) noteDown() { p.startTimer(Condition{timer: down}) }
 
 func (p *planner) bytesOf(origin fleet.Origin) int64 {
 	if origin.FromArchive() {
@@ -114,7 +122,8 @@ func (p *planner) keepRetired() (setAside []fleet.VolumeID) {
 		if r.Keep || !unproved && (r.Fresh || r.Deleting || p.gone(r.Volume)) {
 			continue
 		}
-		if p.next.Retired[i].Keep = true; !unproved {
+		p.next.Retired[i].Keep = true
+		if !unproved {
 			setAside = append(setAside, r.Volume)
 		}
 	}
@@ -177,7 +186,8 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	if old.Opened == 0 {
 		p.recruitFirst()
 	} else if origin.Source == "" {
-		origin.Source = p.recruit("").Volume
+		fresh := p.recruit("")
+		origin.Source = fresh.Volume
 	}
 	origin.Source = cmp.Or(origin.Source, next.Members[0].Volume)
 	source := next.Member(origin.Source)

@@ -19,7 +19,8 @@ func (p *planner) noticeDispute(quorum *message.MemberState) {
 	if p.next.Phase != fleet.Open {
 		return
 	}
-	if p.judgeOldCopies(); p.Comparison != nil && p.next.Dispute == "" {
+	p.judgeOldCopies()
+	if p.Comparison != nil && p.next.Dispute == "" {
 		p.judgeCopies(*p.Comparison)
 	}
 	barred := p.members(func(m fleet.Member) bool {
@@ -108,8 +109,11 @@ func (p *planner) awaitsCopies() bool {
 // disputed keeps the members running, so that a person can read them. It replaces none, which would copy one side
 // over another, and forces a generation only for a mirror's sake. After one, its joiners have the other copies.
 func (p *planner) disputed(quorum *message.MemberState) {
-	if quorum == nil && p.closesDispute() {
-		return
+	if quorum == nil {
+		closed := p.closeDispute()
+		if closed {
+			return
+		}
 	}
 	if quorum != nil {
 		p.adopt(quorum.Membership) // a change may have been under way, and the fence of a choice is judged from the record
@@ -120,14 +124,20 @@ func (p *planner) disputed(quorum *message.MemberState) {
 			p.retire(m, s.RewriteFailed.Error(), false) // it can't run, so it is compared at rest
 		} else if defect := p.defect(m); defect != nil {
 			p.out.Problems[m.Volume] = defect
-		} else if p.keepRunning(m, admission.Repair); s.booted() && s.placed() {
-			p.note(p.next.Member(m.Volume))
+		} else {
+			p.keepRunning(m, admission.Repair)
+			if s.booted() && s.placed() {
+				p.note(p.next.Member(m.Volume))
+			}
 		}
 	}
 	if quorum != nil {
 		// The alarm comes first, since no member takes a snapshot that has it.
-		if p.setAlarm(*quorum, true) {
-			if change := p.reachCopies(*quorum); change != nil {
+		if !quorum.Corrupt {
+			p.setAlarm(true)
+		} else {
+			change := p.reachCopies(*quorum)
+			if change != nil {
 				p.propose(*quorum, change, admission.Repair)
 			}
 		}
@@ -135,7 +145,7 @@ func (p *planner) disputed(quorum *message.MemberState) {
 	}
 	for _, r := range p.Cluster.Retired {
 		if !r.Keep && r.Differs == nil && p.Volumes[r.Volume].atHand() {
-			p.dispensable(r) // only for the comparison, which makes one that differs a choice
+			p.examine(r) // only for the comparison, which makes one that differs a choice
 		}
 	}
 	p.out.Verdict = Repair
@@ -145,7 +155,8 @@ func (p *planner) disputed(quorum *message.MemberState) {
 // reachCopies returns the change that lets the log reach a copy that has moved, or has yet to join, or nil.
 // It would otherwise lack the last writes when a person chooses it.
 func (p *planner) reachCopies(quorum message.MemberState) *fleet.Proposal {
-	if moved := p.wantedChange(quorum); moved != nil && moved.Kind == fleet.UpdateURL {
+	moved := p.wantedChange(quorum)
+	if moved != nil && moved.Kind == fleet.UpdateURL {
 		return moved
 	}
 	behind := p.members(func(m fleet.Member) bool { return p.readyToJoin(m, quorum) && p.offersCopy(m) && !p.hasAlarm(m) })
@@ -165,16 +176,13 @@ func (p *planner) reachCopies(quorum message.MemberState) *fleet.Proposal {
 // alarmIsRight reports whether a disputed cluster's new generation may open. After an override it has
 // one copy's keys, and the alarm must be cleared. Otherwise the dispute goes on, and the alarm must be up.
 func (p *planner) alarmIsRight(quorum message.MemberState) bool {
-	return p.Cluster.Dispute == "" || p.setAlarm(quorum, !p.endsDispute())
+	return p.Cluster.Dispute == "" || quorum.Corrupt != p.endsDispute()
 }
 
 func (p *planner) endsDispute() bool { return p.Cluster.Origin.Kind() == fleet.NewHistory }
 
-// setAlarm raises or clears the alarm, and reports whether that was done already.
-func (p *planner) setAlarm(quorum message.MemberState, raised bool) bool {
-	if quorum.Corrupt == raised {
-		return true
-	}
+// setAlarm raises or clears the alarm.
+func (p *planner) setAlarm(raised bool) {
 	// Any member that has just committed can do it, and the leader may be out of the operator's reach.
 	for _, m := range p.members(func(m fleet.Member) bool { s := p.Volumes[m.Volume].Member; return s != nil && s.Proved }) {
 		step := Step{ClearAlarm: new(p.Cluster.Identity(m))}
@@ -183,7 +191,6 @@ func (p *planner) setAlarm(quorum message.MemberState, raised bool) bool {
 		}
 		p.do(m.Volume, admission.Down, step)
 	}
-	return false
 }
 
 // Keep returns the override that rebuilds a disputed cluster from one copy, less who gave it and when.

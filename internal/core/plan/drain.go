@@ -33,7 +33,8 @@ func Undrainable(clusters []fleet.Cluster, machines []Machine) fleet.ClusterName
 	e := evacuation{guests: map[fleet.MachineID][]*fleet.Cluster{}}
 	emptied := map[fleet.MachineID]bool{}
 	for _, m := range machines {
-		if emptied[m.ID] = m.Drained && !m.Silent; m.hasRoom() {
+		emptied[m.ID] = m.Drained && !m.Silent
+		if m.hasRoom() {
 			e.hosts = append(e.hosts, m)
 		}
 	}

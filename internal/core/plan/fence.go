@@ -60,8 +60,8 @@ func (p *planner) wardensHold() bool { return p.Wardens.Hold >= max(1, p.Cluster
 
 func (p *planner) wardensServe() bool { return p.Wardens.InReach || p.wardensHold() }
 
-// fenced reports whether the fence has taken hold. A wait for leases runs for as long as each pass asks.
-func (p *planner) fenced(f fence.Fence) bool {
+// waitForFence reports whether the fence has taken hold. A wait for leases begins again after a pass that does not wait.
+func (p *planner) waitForFence(f fence.Fence) (holds bool) {
 	if f.Kind != fence.AfterLease {
 		return f.Kind == fence.Holds
 	}
@@ -71,12 +71,12 @@ func (p *planner) fenced(f fence.Fence) bool {
 	}
 	waiting, wait := Condition{timer: fenced, Generation: p.Cluster.Generation}, withDrift(p.Policy.Lease)
 	p.conclude("The cluster waits %s more for the missing members' leases to run out.", p.left(waiting, wait))
-	return p.outlasts(waiting, wait)
+	return p.wait(watch{waiting, yes, wait})
 }
 
 // left is how much of a wait remains, for people.
 func (p *planner) left(c Condition, wait time.Duration) time.Duration {
-	return (wait - p.Now.Sub(p.since(c))).Round(time.Second)
+	return (wait - p.age(c)).Round(time.Second)
 }
 
 // withDrift adds a tenth to a wait, for clocks that run at different rates.

@@ -17,12 +17,16 @@ import (
 func (p *planner) withoutQuorum() {
 	voters := p.voters()
 	majority := fleet.Majority(len(voters))
+	for _, m := range voters {
+		p.observe(p.silenceOfAgent(m))
+	}
 	resumable := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.resumable(m) })
 	if len(resumable) >= majority {
-		if yes, unsure := p.mayResume(resumable); unsure {
+		sound, unsure := p.checkResumption(resumable)
+		if unsure {
 			p.conclude("The cluster has no quorum, and the logs of the voters that can run are being read.")
 			return
-		} else if !yes {
+		} else if !sound {
 			resumable = nil
 		}
 	}
@@ -30,24 +34,29 @@ func (p *planner) withoutQuorum() {
 		p.run(m, admission.Down)
 	}
 	if len(resumable) >= majority {
-		resumable = p.stillAwaited(resumable)
+		resumable = p.waitForKeepers(resumable)
 	}
-	crawls := p.crawls(resumable)
-	if len(resumable) >= majority && !p.barren(resumable) && !crawls {
+	crawls := p.wait(p.crawl(resumable))
+	barren := false
+	if len(resumable) >= majority {
+		barren = p.wait(p.barren(resumable))
+	}
+	if len(resumable) >= majority && !barren && !crawls {
 		p.out.Verdict = Repair
 		p.replaceBadLeader()
 		for _, m := range p.next.Members {
-			p.keepStalled(m)
-			p.keepSick(m)
+			p.observeAilments(m, nil)
 		}
-		p.keepResting()
+		p.observe(watch{Condition: rest(failedTries(p.next)), holds: unknown}) // it is longer than the time between two passes with no proof
 		p.restartOneStuck(resumable)
 		p.conclude("%d of %d voters can run where they are, so the cluster waits for them to %s.", len(resumable), len(voters), p.awaitedOf(resumable))
 		return
 	}
 	// Another operator may have recovered the cluster since this one saw it go down.
-	p.downSince()
-	unprovedLong := p.Now.Sub(p.since(Condition{timer: down, Generation: p.Cluster.Generation})) >= proofGrace || crawls
+	p.noteDown()
+	unproved := Condition{timer: down, Generation: p.Cluster.Generation}
+	p.startTimer(unproved)
+	unprovedLong := p.age(unproved) >= proofGrace || crawls
 	p.noteShort()
 	if need := majority - len(p.promising()); need > 0 || !p.baseAtHand() {
 		coming := p.members(func(m fleet.Member) bool {
@@ -60,8 +69,10 @@ func (p *planner) withoutQuorum() {
 			p.gather(coming, need)
 			return
 		}
-		if _, verdict := p.orFromArchive(p.evidence(), evidence.Foresee(p.evidence()), evidence.Foresee); verdict.Origin == nil {
-			p.block(verdict, p.takeTestimony(0))
+		_, verdict := p.orFromArchive(p.evidence(), evidence.Foresee(p.evidence()), evidence.Foresee)
+		if verdict.Origin == nil {
+			testified := p.takeTestimony(0)
+			p.block(verdict, testified)
 			return
 		}
 	}
@@ -166,16 +177,23 @@ func (p *planner) resumable(m fleet.Member) bool {
 	case s.Where.Machine != m.Machine || s.Moving != nil && (s.Member == nil || s.Moving.Verb == scheduling.Detach):
 		return false
 	case s.Agent == nil:
-		return s.Member != nil || s.Vouched || p.Machines[m.Machine].ID != "" && !p.Machines[m.Machine].Silent && !p.lasted(unanswered, m.Volume, true, hungGrace)
+		return s.Member != nil || s.Vouched || p.silenceOfAgent(m).holds == yes && !p.lasted(p.silenceOfAgent(m))
 	}
-	return s.Agent.Address == m.Address && s.Agent.Fault == nil && p.defect(m) == nil && !p.hung(m, hungGrace)
+	return s.Agent.Address == m.Address && s.Agent.Fault == nil && p.defect(m) == nil && !p.lasted(p.hang(m, hungGrace))
+}
+
+// silenceOfAgent holds while a member's machine is heard, and neither its agent nor the member answers there.
+func (p *planner) silenceOfAgent(m fleet.Member) watch {
+	s, machine := p.Volumes[m.Volume], p.Machines[m.Machine]
+	unheard := s.Agent == nil && s.Member == nil && !s.Vouched && !s.BadCertificate && s.Where.Machine == m.Machine && s.Moving == nil
+	return p.watchOf(unanswered, m.Volume, unheard && machine.ID != "" && !machine.Silent, hungGrace)
 }
 
 // gather moves the need volumes that are furthest along, and the rest as hedges: they must move
 // sooner or later, and one may overtake a slow call.
 func (p *planner) gather(coming []fleet.Member, need int) {
 	p.conclude("The cluster has no quorum, and waits for %d more of its volumes to be attached to live machines.", need)
-	hedge := p.outlasts(Condition{timer: down}, hedgeDelay)
+	hedge := p.wait(watch{Condition{timer: down}, yes, hedgeDelay})
 	slices.SortStableFunc(coming, func(a, b fleet.Member) int { return cmp.Compare(p.progress(a.Volume), p.progress(b.Volume)) })
 	late := 0
 	for i, m := range coming {
@@ -188,8 +206,11 @@ func (p *planner) gather(coming []fleet.Member, need int) {
 		case hedge:
 			p.bring(m, admission.Hedge)
 		}
-		if call := p.Volumes[m.Volume].Moving; call != nil && p.outlasts(Condition{timer: moving, Volume: m.Volume, Progress: [3]uint64{uint64(hash(string(call.Verb)))}}, SlowMove) {
-			late++
+		if call := p.Volumes[m.Volume].Moving; call != nil {
+			overdue := p.wait(watch{Condition{timer: moving, Volume: m.Volume, Progress: [3]uint64{uint64(hash(string(call.Verb)))}}, yes, SlowMove})
+			if overdue {
+				late++
+			}
 		}
 	}
 	p.placeAtHand()
@@ -259,8 +280,9 @@ func (p *planner) block(verdict evidence.Verdict, testified bool) {
 		block.Need = fleet.Majority(len(p.voters()))
 	}
 	p.out.Problems = verdict.Problems
+	overdue := p.wait(p.watchOf(awaited, "", testified && len(coming) > 0, blockGrace))
 	switch {
-	case testified && (len(coming) == 0 || p.lasted(awaited, "", true, blockGrace)):
+	case testified && len(coming) == 0, overdue:
 		p.out.Block = &block
 	case p.Cluster.Blocked != nil && p.Cluster.Blocked.Cause != fleet.Halted:
 		p.out.Block = p.Cluster.Blocked

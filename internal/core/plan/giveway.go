@@ -58,7 +58,7 @@ func (p *planner) unlessItLapses(goOn func()) {
 			p.bring(m, admission.Down)
 		}
 	}
-	overdue := p.lasted(awaited, before.Override.Block.Source, enough, blockGrace)
+	overdue := p.wait(p.watchOf(awaited, before.Override.Block.Source, enough, blockGrace))
 	p.returning = !heard || enough && !overdue
 
 	asked := p.out.Steps
@@ -129,9 +129,4 @@ func (p *planner) dropLapsedTestimony() {
 			p.Volumes[v] = s
 		}
 	}
-}
-
-// awaitsPutBack holds a verdict for a moment, so that a survivor can rejoin with its data.
-func (p *planner) awaitsPutBack(m fleet.Member) bool {
-	return p.toPutBack(m.Volume) != 0 && p.Volumes[m.Volume].testimony() == nil && !p.lasted(untestified, m.Volume, true, hungGrace)
 }

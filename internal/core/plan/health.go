@@ -36,53 +36,70 @@ func (p *planner) slowerThanOthers(m fleet.Member, atLeast time.Duration) bool {
 }
 
 // ailment returns why a member that runs is of no use to its cluster, and has long been, or "".
-func (p *planner) ailment(m fleet.Member, quorum message.MemberState) string {
-	// A learner is slow while it takes in a copy, and is judged by its gap until then.
-	s := p.Volumes[m.Volume]
-	joined := m.Role == fleet.Voter || m.Role == fleet.Learner && s.booted() && s.Member.Applied+catchUpSlack >= quorum.Commit
-	others := p.members(func(other fleet.Member) bool { return other.ID != m.ID && other.Role == fleet.Voter && p.able(other) })
-	spared := len(others) >= fleet.Majority(len(quorum.Membership.Voters()))
-	sick := p.lasted(slow, m.Volume, joined && spared && s.booted() && p.slowerThanOthers(m, message.SickAfter), sickGrace)
-	p.keepSick(m)
-	readable := slices.DeleteFunc(others, p.unreadable)
-	unread := p.lasted(failing, m.Volume, p.unreadable(m) && len(readable) >= fleet.Majority(len(quorum.Membership.Voters())), stuckGrace)
-	// That the others answer shows that the certificate at fault is not this operator's.
-	barred := p.lasted(refused, m.Volume, spared && p.barred(m), stuckGrace)
-	switch stuck, mute := p.stuck(m, quorum), p.hung(m, stuckGrace); {
-	case barred:
+func (p *planner) ailment(m fleet.Member, quorum *message.MemberState) string {
+	switch {
+	case p.lasted(p.refusal(m, quorum)):
 		return "its certificate, or its machine's, has long been refused"
-	case unread:
+	case p.lasted(p.readFailure(m, quorum)):
 		return "its agent has long been unable to read its volume"
-	case sick:
+	case p.lasted(p.sickness(m, quorum)):
 		return "it has long been far slower than the others"
-	case stuck:
+	case p.stuck(m, quorum):
 		return "it is behind, and neither closes the gap nor receives a copy"
-	case mute:
+	case p.lasted(p.hang(m, stuckGrace)):
 		return "it does not answer, even when restarted"
 	}
 	return ""
 }
 
-// keepSick carries the wait for a sick member over looks that don't show it to be well. One that is slow
-// enough misses a look every so often, and its wait would never end. It ends with the member's process, and
-// once too few of the others are free of sickness to do without it.
-func (p *planner) keepSick(m fleet.Member) {
-	s, sick := p.Volumes[m.Volume], Condition{timer: slow, Volume: m.Volume, Generation: p.Cluster.Generation}
-	if _, was := p.before[sick]; !was {
-		return
+// observeAilments times what a member may be replaced for. quorum is nil if this pass has no proof of one.
+func (p *planner) observeAilments(m fleet.Member, quorum *message.MemberState) {
+	p.observe(p.refusal(m, quorum), p.readFailure(m, quorum), p.sickness(m, quorum), p.stall(m, quorum))
+}
+
+// ableWithout are the other voters that could make a quorum at no cost to the clients.
+func (p *planner) ableWithout(m fleet.Member) []fleet.Member {
+	return p.members(func(other fleet.Member) bool { return other.ID != m.ID && other.Role == fleet.Voter && p.able(other) })
+}
+
+func enough(voters []fleet.Member, quorum *message.MemberState) bool {
+	return quorum != nil && len(voters) >= fleet.Majority(len(quorum.Membership.Voters()))
+}
+
+// refusal holds only if the others answer, which shows that the certificate at fault is not this operator's.
+func (p *planner) refusal(m fleet.Member, quorum *message.MemberState) watch {
+	return p.watchOf(refused, m.Volume, p.barred(m) && enough(p.ableWithout(m), quorum), stuckGrace)
+}
+
+func (p *planner) readFailure(m fleet.Member, quorum *message.MemberState) watch {
+	return p.watchOf(failing, m.Volume, p.unreadable(m) && enough(slices.DeleteFunc(p.ableWithout(m), p.unreadable), quorum), stuckGrace)
+}
+
+// sickness holds for a member that is far slower than others which can do without it. It is unknown in a pass that
+// does not show the member to be well: one that is slow enough misses a pass every so often, and its wait would never end.
+// It ends with the member's process, and once too few of the others are free of sickness.
+func (p *planner) sickness(m fleet.Member, quorum *message.MemberState) watch {
+	s := p.Volumes[m.Volume]
+	slower := s.booted() && p.slowerThanOthers(m, message.SickAfter) && enough(p.ableWithout(m), quorum)
+	// A learner is slow while it takes in a copy, and is judged by its gap until then.
+	sick := slower && (m.Role == fleet.Voter || m.Role == fleet.Learner && s.Member.Applied+catchUpSlack >= quorum.Commit)
+	w := p.watchOf(slow, m.Volume, sick, sickGrace)
+	if sick {
+		return w
 	}
 	unheard := s.Member == nil && (s.Agent == nil || s.Agent.Running)
 	fit := slices.DeleteFunc(p.voters(), func(other fleet.Member) bool { return other.ID == m.ID || p.latency(other) >= message.SickAfter })
 	if len(fit) >= fleet.Majority(len(p.voters())) && (unheard || s.booted() && p.latency(m) >= message.SickAfter) {
-		p.since(sick)
+		w.holds = unknown
 	}
+	return w
 }
 
 // barred reports whether a refused certificate hides if a member runs. Some refusals show only as a broken
 // connection, so it goes on holding until the member or its agent answers.
 func (p *planner) barred(m fleet.Member) bool {
 	s := p.Volumes[m.Volume]
-	_, was := p.before[Condition{timer: refused, Volume: m.Volume, Generation: p.Cluster.Generation}]
+	was := p.ran(Condition{timer: refused, Volume: m.Volume, Generation: p.Cluster.Generation})
 	return s.Member == nil && !s.Vouched && (s.BadCertificate || was && s.Agent == nil && !p.silent(m.Volume))
 }
 
@@ -92,86 +109,104 @@ func (p *planner) unreadable(m fleet.Member) bool {
 	return s.Member != nil && s.Agent != nil && s.Agent.Fault != nil && s.Agent.Fault.Reason == fleet.Unchecked
 }
 
-// stuck reports whether a member has long been behind, and come no closer. Each look commits an entry,
-// so one that keeps up always applies some.
-func (p *planner) stuck(m fleet.Member, quorum message.MemberState) bool {
+// stuck reports whether a member has long been behind, and come no closer.
+func (p *planner) stuck(m fleet.Member, quorum *message.MemberState) bool {
+	w := p.stall(m, quorum)
+	// A member shows no progress while it indexes a snapshot, and its replacement would take as long.
+	return w.holds == yes && p.age(w.Condition) > stuckGrace+timeFor(p.Volumes[m.Volume].Member.Bytes, indexBytesPerSecond)
+}
+
+// stall holds for a member that is behind, and begins again when it comes closer. Each pass commits an entry, so one
+// that keeps up always applies some. It is unknown in a pass that can't judge a running member, or else it could
+// begin again for ever on a busy machine.
+func (p *planner) stall(m fleet.Member, quorum *message.MemberState) watch {
 	s := p.Volumes[m.Volume]
-	if !s.booted() {
-		p.keepStalled(m)
-		return false
+	was, stalledBefore := p.lastStall(m)
+	if quorum == nil || !s.booted() {
+		if stalledBefore && s.Agent != nil && s.Agent.Running && (s.Member == nil || s.Member.Booted) {
+			return watch{Condition: was, holds: unknown}
+		}
+		return watch{}
 	}
 	gap := quorum.Commit - min(s.Member.Applied, quorum.Commit)
 	// One that is all but a voter may hear the leader and never be heard, so keeping up is then not enough.
 	due := p.next.Proposal != nil && p.next.Proposal.CaughtUp == m.ID
 	if m.Role == fleet.Joining || gap == 0 && !due {
-		return false
+		return watch{}
 	}
 	now := Condition{timer: stalled, Volume: m.Volume, Progress: [3]uint64{uint64(s.Member.Applied), uint64(s.Member.Bytes), uint64(gap)}}
-	for was := range p.before {
-		if was.timer != stalled || was.Volume != m.Volume || was.Generation != 0 {
-			continue
-		}
-		applied, closer := now.Progress[0] != was.Progress[0], gap <= catchUpSlack && !due || now.Progress[2] < was.Progress[2]*9/10
-		if copying := !applied && now.Progress[1] != was.Progress[1]; !copying && (!applied || !closer) {
-			now = was
-		}
+	applied, closer := now.Progress[0] != was.Progress[0], gap <= catchUpSlack && !due || now.Progress[2] < was.Progress[2]*9/10
+	if copying := !applied && now.Progress[1] != was.Progress[1]; stalledBefore && !copying && (!applied || !closer) {
+		now = was
 	}
-	// A member shows no progress while it indexes a snapshot, and its replacement would take as long.
-	return p.Now.Sub(p.since(now)) > stuckGrace+timeFor(s.Member.Bytes, indexBytesPerSecond)
+	return watch{Condition: now, holds: yes}
 }
 
-// keepStalled carries the wait for a stuck member over looks that can't judge it. On a busy machine, it
-// could otherwise begin again for ever. It ends with the member's process, and with the cluster's quorum.
-func (p *planner) keepStalled(m fleet.Member) {
-	s := p.Volumes[m.Volume]
-	if s.Agent == nil || !s.Agent.Running || s.Member != nil && !s.Member.Booted {
-		return
-	}
+// lastStall is where the member stood when its stall began.
+func (p *planner) lastStall(m fleet.Member) (Condition, bool) {
 	for c := range p.before {
 		if c.timer == stalled && c.Volume == m.Volume && c.Generation == 0 {
-			p.since(c)
+			return c, true
 		}
 	}
+	return Condition{}, false
 }
 
 // neverBoots reports whether a member has been booting for far longer than its data could take, as on a
 // sector that can't be read. With no idea of the size it is not judged.
 func (p *planner) neverBoots(m fleet.Member) bool {
-	s, known, bytes := p.Volumes[m.Volume], p.Cluster.Phase == fleet.Opening, p.Cluster.Origin.Bytes
-	if s.Member == nil || s.Member.Booted || s.Agent == nil || p.uncompared(m) || p.fillsMirror(m) {
+	if !p.lasted(p.boot(m)) {
 		return false
 	}
-	for _, other := range p.Volumes {
-		if bytes, known = max(bytes, other.Bytes), known || other.Bytes > 0; other.booted() {
-			bytes, known = max(bytes, other.Member.Bytes), true
+	_, known := p.bootBytes()
+	return known
+}
+
+// bootBytes is the size of the largest database that the cluster is known to have.
+func (p *planner) bootBytes() (bytes int64, known bool) {
+	bytes, known = p.Cluster.Origin.Bytes, p.Cluster.Phase == fleet.Opening
+	for _, s := range p.Volumes {
+		bytes, known = max(bytes, s.Bytes), known || s.Bytes > 0
+		if s.booted() {
+			bytes, known = max(bytes, s.Member.Bytes), true
 		}
 	}
-	if s.Member.Toiling || slices.ContainsFunc(p.voters(), p.atLongEntry) { // a boot may have to apply that too
-		return false
-	}
-	booting := Condition{timer: stalled, Volume: m.Volume, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(s.Agent.Starts)}}
-	return p.outlasts(booting, bootGrace+timeFor(bytes, bootBytesPerSecond)) && known
+	return bytes, known
 }
 
-// hung reports whether the member's process has existed, without answering, for the grace.
-func (p *planner) hung(m fleet.Member, grace time.Duration) bool {
+// boot holds while a member boots, and waits for nothing else.
+func (p *planner) boot(m fleet.Member) watch {
+	s := p.Volumes[m.Volume]
+	if s.Member == nil || s.Member.Booted || s.Agent == nil || p.uncompared(m) || p.fillsMirror(m) {
+		return watch{}
+	}
+	if s.Member.Toiling || slices.ContainsFunc(p.voters(), p.atLongEntry) { // a boot may have to apply that too
+		return watch{}
+	}
+	bytes, _ := p.bootBytes()
+	booting := Condition{timer: stalled, Volume: m.Volume, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(s.Agent.Starts)}}
+	return watch{booting, yes, bootGrace + timeFor(bytes, bootBytesPerSecond)}
+}
+
+// hang holds while the member's process exists, and does not answer.
+func (p *planner) hang(m fleet.Member, grace time.Duration) watch {
 	s := p.Volumes[m.Volume]
 	exists := p.holds(m) && s.Agent.Running
-	return p.lasted(unanswered, m.Volume, exists && s.Member == nil && !s.BadCertificate && !s.Vouched, grace)
+	return p.watchOf(unanswered, m.Volume, exists && s.Member == nil && !s.BadCertificate && !s.Vouched, grace)
 }
 
-// barren reports whether members that should be able to commit have long failed to. Whom they name as
+// barren holds while members that should be able to commit fail to. Whom they name as
 // their leader shows nothing: one with a hung disk goes on naming the last that it heard of.
-func (p *planner) barren(members []fleet.Member) bool {
+func (p *planner) barren(members []fleet.Member) watch {
 	if slices.ContainsFunc(members, func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
 		return s.Member == nil && s.Vouched || s.Member != nil && !s.Member.Booted
 	}) {
-		return false
+		return watch{}
 	}
 	// Voters behind refused certificates can commit unseen only if they are a majority by themselves.
 	if len(p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.barred(m) })) >= fleet.Majority(len(p.voters())) {
-		return false
+		return watch{}
 	}
 	var highest fleet.Index
 	for _, m := range members {
@@ -179,18 +214,18 @@ func (p *planner) barren(members []fleet.Member) bool {
 			highest = max(highest, s.Commit)
 		}
 	}
-	return p.outlasts(Condition{timer: leaderless, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(highest)}}, electionGrace)
+	return watch{Condition{timer: leaderless, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(highest)}}, yes, electionGrace}
 }
 
-// crawls reports whether a cluster that commits too slowly to show it has long done so, though it has a quick copy.
+// crawl holds while a cluster commits too slowly to show it, though it has a quick copy.
 // No member can be replaced without a proof, so its way up is a new generation from that copy. If no majority
 // is even free of sickness, its clients' writes time out, and it waits far less.
-func (p *planner) crawls(resumable []fleet.Member) bool {
+func (p *planner) crawl(resumable []fleet.Member) watch {
 	grace := sickGrace
 	if well := slices.DeleteFunc(slices.Clone(resumable), func(m fleet.Member) bool { return p.latency(m) >= message.SickAfter }); len(well) < fleet.Majority(len(p.voters())) {
 		grace = message.HungAfter
 	}
-	return p.lasted(slow, "", len(p.holdingUp()) > 0, grace)
+	return p.watchOf(slow, "", len(p.holdingUp()) > 0, grace)
 }
 
 // standsStill reports whether a member has committed entries, and has long done nothing about them, as in a deadlock.
@@ -222,7 +257,7 @@ func (p *planner) leftBehind(m fleet.Member) bool {
 	if !p.standsStill(m) {
 		return false
 	}
-	if quorum := p.quorum(); quorum != nil && !p.stuck(m, *quorum) { // the other may only have been the first to finish
+	if quorum := p.quorum(); quorum != nil && !p.stuck(m, quorum) { // the other may only have been the first to finish
 		return false
 	}
 	return slices.ContainsFunc(p.voters(), func(other fleet.Member) bool {

@@ -88,7 +88,8 @@ func (p *planner) offer(m fleet.Member, members []cover.Member, anywhere bool) (
 	}
 	if len(has) > 0 {
 		compare := func(a, b cover.Place) int { return slices.Compare(p.flaws(a, at), p.flaws(b, at)) }
-		if offer.Keeper = slices.MinFunc(has, compare); !found || compare(offer.Keeper, keeper) <= 0 {
+		offer.Keeper = slices.MinFunc(has, compare)
+		if !found || compare(offer.Keeper, keeper) <= 0 {
 			return offer, true
 		}
 	}
@@ -131,7 +132,8 @@ func (p *planner) held(m fleet.Member, offer cover.Offer) *fleet.Mirror {
 // spreads the mirrors and leads away from a keeper that has just failed.
 func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, anywhere bool) (best cover.Place, found bool) {
 	at, tried, bestCost := p.placeOf(p.machineOf(m)), p.mirrorsOf(m, fleet.Attaching, fleet.InForce, fleet.Released), []int(nil)
-	for _, name := range slices.Sorted(maps.Keys(p.zones())) {
+	zones := p.zones()
+	for _, name := range slices.Sorted(maps.Keys(zones)) {
 		// If the ledger dies with the keeper, nothing can release the mirror, and a sound cluster stalls.
 		risky := name == p.Policy.LedgerZone && !p.mostlyIn(name)
 		if risky && !anywhere {
@@ -143,7 +145,7 @@ func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, anywhere bo
 				unanswered++
 			}
 		}
-		for id := range p.Zones[name].walk(fleet.VolumeID(p.Nonce)+m.Volume.Short(), false) {
+		for id := range zones[name].walk(fleet.VolumeID(p.Nonce)+m.Volume.Short(), false) {
 			machine := p.Machines[id]
 			if id == at.Machine || machine.CutOff || machine.shunned() ||
 				slices.ContainsFunc(tried, func(mirror fleet.Mirror) bool { return mirror.Keeper == id }) {

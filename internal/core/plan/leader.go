@@ -35,10 +35,11 @@ func (p *planner) replaceBadLeader() {
 	slowFor := map[fleet.VolumeID]time.Duration{}
 	for _, m := range voters {
 		if heir, found := p.heir(m); p.latency(m) >= SlowLeader && p.Volumes[m.Volume].Agent != nil && (found && p.latency(m) >= heirFactor*p.latency(heir) || p.electing(m)) {
-			slowFor[m.Volume] = p.sinceStart(slow, m)
+			p.startTimer(p.ofProcess(slow, m))
+			slowFor[m.Volume] = p.age(p.ofProcess(slow, m))
 			// Nor does one that was asked to hand over, and wins its place back.
-			if asked := p.slowSinceAsked(m); !p.before[asked].IsZero() && slowFor[m.Volume] >= handOverGrace {
-				p.since(asked)
+			if slowFor[m.Volume] >= handOverGrace {
+				p.observe(watch{Condition: p.slowSinceAsked(m), holds: unknown})
 			}
 		}
 	}
@@ -48,11 +49,13 @@ func (p *planner) replaceBadLeader() {
 		return
 	}
 	tooSlow := slowFor[leader.Volume] >= handOverGrace
-	if p.cutOff(leader) || p.wonBack(leader, len(voters)) || tooSlow {
+	cutOff := p.noteCutOff(leader)
+	if cutOff || p.wonBack(leader, len(voters)) || tooSlow {
 		p.handOver(leader, heir, admission.NoSpare)
 	}
 	others := p.members(func(m fleet.Member) bool { return p.serving(m) && m.ID != leader.ID })
-	if tooSlow && p.outlasts(p.slowSinceAsked(leader), deposeGrace) && len(others) >= fleet.Majority(len(voters)) {
+	depose := p.wait(watch{p.slowSinceAsked(leader), answerOf(tooSlow), deposeGrace})
+	if depose && len(others) >= fleet.Majority(len(voters)) {
 		p.restart(leader, admission.NoSpare)
 	}
 }
@@ -109,10 +112,10 @@ func (p *planner) lagsBehind(m, leader fleet.Member) bool {
 	return s != nil && slices.Contains(s.Laggards, m.ID)
 }
 
-// cutOff reports whether a voter that is well in itself lags: it can't hear the leader, or can't be
+// noteCutOff finds a voter that is well in itself and lags: it can't hear the leader, or can't be
 // heard. The record holds that against one term of office only. If the voter is cut off from the next
 // leader too, or its vote can't elect one, the fault is likely its own, and another hand-over would only flap.
-func (p *planner) cutOff(leader fleet.Member) (cutOff bool) {
+func (p *planner) noteCutOff(leader fleet.Member) (cutOff bool) {
 	for _, m := range p.members(func(m fleet.Member) bool { return p.lagsBehind(m, leader) }) {
 		s := p.Volumes[m.Volume]
 		if !s.booted() || s.Where.Machine != m.Machine || m.Evict != nil || p.latency(m) >= SlowLeader {
@@ -123,7 +126,9 @@ func (p *planner) cutOff(leader fleet.Member) (cutOff bool) {
 		if s.Member.Applied+catchUpSlack >= p.highestCommit() {
 			receiving = 0
 		}
-		if !p.outlasts(Condition{timer: stalled, Volume: m.Volume, Generation: p.Cluster.Generation, Progress: [3]uint64{1: uint64(leader.ID), 2: receiving}}, cutOffGrace) {
+		lagging := Condition{timer: stalled, Volume: m.Volume, Generation: p.Cluster.Generation, Progress: [3]uint64{1: uint64(leader.ID), 2: receiving}}
+		over := p.wait(watch{lagging, yes, cutOffGrace})
+		if !over {
 			continue
 		}
 		kept, term := p.next.Member(m.Volume), p.Volumes[leader.Volume].Member.Term

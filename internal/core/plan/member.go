@@ -2,17 +2,11 @@ package plan
 
 import (
 	"cmp"
-	"slices"
-	"time"
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/core/scheduling"
 )
-
-// crashLoop is how many crashes in a row make a member worth replacing.
-const crashLoop = 5
 
 // advance takes a member one step toward running as its ID in this generation.
 func (p *planner) advance(m fleet.Member, class admission.Class) {
@@ -27,7 +21,9 @@ func (p *planner) advance(m fleet.Member, class admission.Class) {
 	p.bring(m, class)
 	// Waiting for room can't help a volume that is tied to a full zone, or that a surplus voter keeps out.
 	stuck := s.Where.Zone != "" || len(p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter })) > p.Cluster.Spec.Members
-	if to, chosen := p.bound[m.Volume]; p.lasted(stranded, m.Volume, chosen && to == "" && stuck && s.Where.Version != 0, replaceGrace) {
+	to, chosen := p.bound[m.Volume]
+	roomless := p.wait(p.watchOf(stranded, m.Volume, chosen && to == "" && stuck && s.Where.Version != 0, replaceGrace))
+	if roomless {
 		p.evict(m, "no machine that can attach it has room")
 	}
 	if p.awaitsRestore(m) {
@@ -140,82 +136,4 @@ func (p *planner) run(m fleet.Member, class admission.Class) {
 			Mirrors: p.mirrorNotes(m),
 		}})
 	}
-}
-
-// defect returns why the member will never run as its ID on this volume, or nil if it might.
-func (p *planner) defect(m fleet.Member) *fleet.Refusal {
-	s := p.Volumes[m.Volume]
-	switch {
-	case m.Unsound():
-		return fleet.Refuse(fleet.Diverged, "%s", m.Evict.Why)
-	case s.Agent != nil && s.Agent.Crashes >= crashLoop && !p.awaitsRewrite(m):
-		return fleet.Refuse(fleet.Unchecked, "its member crashed %d times in a row", s.Agent.Crashes)
-	case p.neverBoots(m):
-		return fleet.Refuse(fleet.Unchecked, "its boot does not end")
-	case s.Member != nil || s.BadCertificate || s.Moving != nil || m.Fresh && s.Where.Version == 0:
-		return nil
-	case p.gone(m.Volume):
-		return fleet.Refuse(fleet.Empty, "the volume no longer exists")
-	case p.lasted(stranded, m.Volume, s.Where.Status == scheduling.Unreachable && s.Agent == nil, p.reachGrace(m)):
-		return fleet.Refuse(fleet.OutOfReach, "it can't be attached to a live machine")
-	case s.Agent == nil:
-		return nil
-	case !s.Agent.Mounted:
-		if p.notWhereListed(m.Volume, true) {
-			return fleet.Refuse(fleet.OutOfReach, "it is not mounted on %s", s.Where.Machine)
-		}
-		return nil
-	}
-	return p.diskDefect(m, s)
-}
-
-// reachGrace is how long a volume that is out of reach is waited for. A lone voter's database is the
-// only one, so if no joiner can be had, one is given up at once.
-func (p *planner) reachGrace(m fleet.Member) time.Duration {
-	joiners := slices.DeleteFunc(slices.Clone(p.Cluster.Members), func(other fleet.Member) bool { return other.Role == fleet.Voter || other.Evict != nil })
-	noneToBeHad := !slices.ContainsFunc(joiners, func(other fleet.Member) bool { return p.Volumes[other.Volume].Where.Status != scheduling.Unreachable })
-	if p.Cluster.Phase == fleet.Open && len(p.voters()) == 1 && noneToBeHad && len(joiners) > 0 && joiners[0].Volume == m.Volume {
-		return oneFault
-	}
-	return replaceGrace
-}
-
-func (p *planner) diskDefect(m fleet.Member, s Seen) *fleet.Refusal {
-	held, blank := s.Agent.Identity, s.Agent.Identity == fleet.Identity{}
-	fault := s.fault()
-	switch {
-	case s.RewriteFailed != nil && !p.holds(m):
-		fault = s.RewriteFailed
-	case blank && m.Fresh:
-		return nil
-	case p.awaitsRewrite(m):
-		fault = nil
-	}
-	if fault != nil {
-		if definite(fault.Reason) || p.lasted(failing, m.Volume, true, replaceGrace) {
-			return fault
-		}
-		return nil
-	}
-	rewritable := m.Role == fleet.Joining || p.unbornSource(m)
-	switch {
-	case blank:
-		return fleet.Refuse(fleet.Empty, "it has no manifest")
-	case held.UID != p.Cluster.UID || held.Volume != m.Volume:
-		return fleet.Refuse(fleet.Foreign, "it holds the data of %s", held.Volume)
-	case s.Agent.SealedThrough >= p.Cluster.Generation:
-		return fleet.Refuse(fleet.Sealed, "it is sealed through generation %d", s.Agent.SealedThrough)
-	case p.holds(m):
-		return nil
-	case !rewritable || held.Generation() >= p.Cluster.Generation:
-		return fleet.Refuse(fleet.RolledBack, "it holds member %v of generation %d, not %v", held.Member, held.Generation(), m.ID)
-	case p.Policy.Cold && m.Role == fleet.Joining && p.Cluster.Dispute == "":
-		return fleet.Refuse(fleet.Foreign, "warm rejoin is turned off")
-	}
-	return nil
-}
-
-// definite reports whether a reason is a finding about the data, and not a failure to look.
-func definite(r fleet.Reason) bool {
-	return r == fleet.Empty || r == fleet.Damaged || r == fleet.Foreign || r == fleet.Duplicate || r == fleet.RolledBack || r == fleet.Diverged
 }

@@ -26,7 +26,8 @@ func (p *planner) adopt(membership fleet.Membership) {
 			continue
 		}
 		m, s := p.next.Member(was.Volume), p.Volumes[was.Volume]
-		if m.Role, m.Fresh = fleet.Voter, false; peer.Learner {
+		m.Role, m.Fresh = fleet.Voter, false
+		if peer.Learner {
 			m.Role = fleet.Learner
 		}
 		m.Short = m.Short && (p.Cluster.Phase != fleet.Open || !s.booted()) // a quorum has let it start
@@ -70,7 +71,8 @@ func (p *planner) changeMembership(quorum message.MemberState, class admission.C
 }
 
 func (p *planner) propose(quorum message.MemberState, proposal *fleet.Proposal, class admission.Class) {
-	if !p.covered(quorum.Membership, proposal.Change) {
+	covered := p.coverChange(quorum.Membership, proposal.Change)
+	if !covered {
 		return
 	}
 	proposal.From = quorum.Membership
@@ -128,7 +130,8 @@ func (p *planner) wantedChange(quorum message.MemberState) *fleet.Proposal {
 		p.evict(*learner, crowdedMachine)
 		return nil
 	}
-	if p.heldBack = p.againstPromoting(*learner); p.heldBack != "" {
+	p.heldBack = p.againstPromoting(*learner)
+	if p.heldBack != "" {
 		return nil
 	}
 	return &fleet.Proposal{Change: fleet.Change{Kind: fleet.Promote, Member: learner.ID}, CaughtUp: learner.ID}
@@ -167,8 +170,12 @@ func (p *planner) nextLearner(quorum message.MemberState) *fleet.Proposal {
 	if i < 0 {
 		i = slices.IndexFunc(ready, func(m fleet.Member) bool { return m.Former != 0 })
 	}
-	if i < 0 && p.awaitsWarm(quorum.Bytes) {
-		return nil
+	if i < 0 && p.warmJoinerComing() {
+		// Empty joiners boot first, and would hold the learner's place for a whole copy, so they wait as long as that takes.
+		over := p.wait(p.watchOf(awaited, "", true, timeFor(quorum.Bytes, copyBytesPerSecond)))
+		if !over {
+			return nil
+		}
 	}
 	return p.addLearner(ready[max(i, 0)])
 }
@@ -184,11 +191,9 @@ func (p *planner) addLearner(joiner fleet.Member) *fleet.Proposal {
 	return &fleet.Proposal{Change: fleet.Change{Kind: fleet.AddLearner, Member: m.ID, URLs: []string{m.Address.PeerURL()}}}
 }
 
-// awaitsWarm reports whether empty joiners should leave the learner's place free for one that has
-// the data. They boot first, and would hold it for a whole copy, so they wait as long as that takes.
-func (p *planner) awaitsWarm(databaseBytes int64) bool {
-	coming := slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+// warmJoinerComing reports whether a joiner that has the data is at hand, or can be brought.
+func (p *planner) warmJoinerComing() bool {
+	return slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
 		return m.Role == fleet.Joining && m.Former != 0 && m.Evict == nil && (p.Volumes[m.Volume].atHand() || p.movable(m.Volume))
 	})
-	return coming && !p.lasted(awaited, "", true, timeFor(databaseBytes, copyBytesPerSecond))
 }

@@ -107,33 +107,3 @@ const (
 func timeFor(bytes, perSecond int64) time.Duration {
 	return time.Duration(bytes/perSecond) * time.Second
 }
-
-// since returns when the condition was first seen, and remembers that it holds now.
-func (p *planner) since(c Condition) time.Time {
-	first, ok := p.before[c]
-	if !ok {
-		first = p.Now
-	}
-	p.out.Memory[c] = first
-	return first
-}
-
-// lasted reports whether a condition of this generation holds, and has for at least the grace.
-func (p *planner) lasted(t timer, v fleet.VolumeID, holds bool, grace time.Duration) bool {
-	return holds && p.outlasts(Condition{timer: t, Volume: v, Generation: p.Cluster.Generation}, grace)
-}
-
-// sinceStart is how long a condition has held of the member's present process, so that a restart
-// is given time to work. The agent must have answered.
-func (p *planner) sinceStart(t timer, m fleet.Member) time.Duration {
-	return p.Now.Sub(p.since(Condition{timer: t, Volume: m.Volume, Progress: [3]uint64{uint64(m.ID), uint64(p.Volumes[m.Volume].Agent.Starts)}}))
-}
-
-// outlasts reports whether a condition that holds has for at least the grace, or else notes when it will have.
-func (p *planner) outlasts(c Condition, grace time.Duration) bool {
-	ends := p.since(c).Add(grace)
-	if ends.After(p.Now) && (p.out.Due.IsZero() || ends.Before(p.out.Due)) {
-		p.out.Due = ends
-	}
-	return !ends.After(p.Now)
-}

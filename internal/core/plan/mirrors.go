@@ -151,21 +151,27 @@ func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.
 			from = min(from, earlier.From)
 		}
 	}
-	p.next.Mirrors = append(p.next.Mirrors, fleet.Mirror{ID: p.newMirrorID(), Of: p.next.Identity(m), Keeper: keeper, State: fleet.Attaching, From: from})
+	id := p.newMirrorID()
+	p.next.Mirrors = append(p.next.Mirrors, fleet.Mirror{ID: id, Of: p.next.Identity(m), Keeper: keeper, State: fleet.Attaching, From: from})
 }
 
 // release gives up the mirrors of a member whose volume is in reach and sound: those that are broken
 // or full, and with spare those that are not wanted. A lone voter keeps all until one is in force.
 // So does a member that is short, or may be, until a quorum without it shows that the others have all that it acknowledged.
 func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare, quorum bool) {
-	withheld := !quorum && p.next.Phase == fleet.Open && p.withholds(m)
+	withheld := false
+	if !quorum && p.next.Phase == fleet.Open {
+		p.observe(p.releaseWait(m))
+		withheld = p.withholds(m)
+	}
 	lastResort := p.alone(m) && !p.mirrored(m) || withheld
 	for _, mirror := range p.mirrorsOf(m, fleet.Attaching, fleet.InForce) {
 		chosen := slices.ContainsFunc(wanted, func(o cover.Offer) bool { return o.Member == m.ID && o.Keeper.Machine == mirror.Keeper })
 		full := p.status(mirror).Full && !p.alone(m)
 		ahead := p.status(mirror).Ahead && !p.alone(m)
 		if (p.broken(mirror) || full || ahead || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching && (!withheld || !p.mayBeInForce(mirror))) {
-			if p.next.Mirror(mirror.ID).State = fleet.Released; p.broken(mirror) && !ahead {
+			p.next.Mirror(mirror.ID).State = fleet.Released
+			if p.broken(mirror) && !ahead {
 				p.noteKeeperSetback(mirror.Keeper)
 			}
 		}
@@ -223,15 +229,16 @@ func opensAlone(c fleet.Cluster) bool {
 	return c.Opened != 0 && !c.Guessed && c.Origin.Kind() == fleet.SameHistory && c.Origin.Backup == nil
 }
 
-// covered reports whether the mirrors that a change of membership needs are in force, and has them
-// attached if not. Only those of rule 15 are waited for without end.
-func (p *planner) covered(from fleet.Membership, change fleet.Change) bool {
+// coverChange has the mirrors attached that a change of membership needs, and reports whether it
+// may go ahead. Only those of rule 15 are waited for without end.
+func (p *planner) coverChange(from fleet.Membership, change fleet.Change) (covered bool) {
 	after, ok := evidence.Apply(from, change)
 	if p.Cluster.Phase != fleet.Open || !ok || slices.Equal(from.Voters(), after.Voters()) {
 		return true
 	}
 	needed := after.Voters()
-	if p.intended = []cover.Voters{needed}; len(from.Voters()) == 1 {
+	p.intended = []cover.Voters{needed}
+	if len(from.Voters()) == 1 {
 		// With its promotion in the tail, the first voter's mirror would be no majority.
 		p.intended = append(p.intended, cover.Voters{change.Member})
 	} else if len(needed) > 1 {
@@ -240,7 +247,10 @@ func (p *planner) covered(from fleet.Membership, change fleet.Change) bool {
 	if slices.ContainsFunc(needed, func(id fleet.MemberID) bool { return !p.mirrored(p.memberByID(id)) }) {
 		return false
 	}
-	return p.allInForce(p.wantedMirrors()) || p.lasted(unmirrored, "", true, attachGrace)
+	if p.allInForce(p.wantedMirrors()) {
+		return true
+	}
+	return p.wait(p.watchOf(unmirrored, "", true, attachGrace))
 }
 
 func (p *planner) allInForce(offers []cover.Offer) bool {

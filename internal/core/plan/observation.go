@@ -30,7 +30,7 @@ type Observation struct {
 	Nonce string
 	// Machines is the whole fleet's. It is shared, and never changed.
 	Machines map[fleet.MachineID]Machine
-	// Zones indexes Machines, and is shared too. If nil, it is made when needed.
+	// Zones indexes Machines, and is shared too. If nil, it is made from them.
 	Zones Zones
 	// Backup is the newest one, if the cluster was blocked and the store has any.
 	Backup *fleet.Backup

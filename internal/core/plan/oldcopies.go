@@ -35,9 +35,9 @@ type Likeness struct {
 	Next fleet.Origin
 }
 
-// dispensable reports whether a retired volume holds nothing that the members lack, and otherwise
+// examine reports whether a retired volume holds nothing that the members lack, and otherwise
 // takes the next step toward knowing. unread is set while it is at hand and can't be read.
-func (p *planner) dispensable(r fleet.Retired) (yes, unread bool) {
+func (p *planner) examine(r fleet.Retired) (dispensable, unread bool) {
 	s := p.Volumes[r.Volume]
 	if s.Agent == nil {
 		p.bring(fleet.Member{Volume: r.Volume}, admission.Background)
@@ -77,18 +77,20 @@ func (p *planner) dispose(r *fleet.Retired) {
 		p.destroyOnceRead(r)
 		return
 	}
-	switch yes, unread := p.dispensable(*r); {
-	case yes && p.holdsMore(*r):
+	dispensable, unread := p.examine(*r)
+	overdue := p.wait(p.watchOf(failing, r.Volume, unread, unreadGrace))
+	switch {
+	case dispensable && p.holdsMore(*r):
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it has the committed entry %v, which the cluster lacks", r.Why, s.Likeness.Commit)
-	case yes && s.unnamed() && s.Likeness != nil && s.Likeness.Differs != nil:
+	case dispensable && s.unnamed() && s.Likeness != nil && s.Likeness.Differs != nil:
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it has lost its manifest, and differs from the members: %s", r.Why, s.Likeness.Differs.Why)
-	case yes && p.holdsAnothers(*r):
+	case dispensable && p.holdsAnothers(*r):
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it holds the data of %s, which can't be compared", r.Why, s.Agent.Identity.Volume)
-	case yes && s.Likeness != nil && s.Likeness.Partial && r.Until.IsZero():
+	case dispensable && s.Likeness != nil && s.Likeness.Partial && r.Until.IsZero():
 		r.Until = p.Now.Add(p.Policy.Retention)
-	case yes:
+	case dispensable:
 		p.destroyOnceRead(r)
-	case p.lasted(failing, r.Volume, unread, unreadGrace):
+	case overdue:
 		r.Keep, r.Why = true, r.Why+"; it could not be read to be compared"
 	}
 }

@@ -20,11 +20,13 @@ func (p *planner) opening(quorum *message.MemberState) {
 		return
 	}
 	source := p.source()
+	p.observe(p.suspectSource(source).watch, p.slowSource(source))
 	if why := p.failure(source); why != nil && quorum == nil && p.tailLost() == "" {
 		p.retrySource(source, why)
 		return
 	}
-	if why := p.spoiled(quorum); why != "" {
+	why := p.checkOpening(quorum)
+	if why != "" {
 		p.close(why)
 		return
 	}
@@ -35,10 +37,12 @@ func (p *planner) opening(quorum *message.MemberState) {
 			p.evictIfAiling(m, *quorum)
 		}
 	}
+	p.observe(p.loneMirrorWait(quorum), p.pairMirrorsWait())
 	alone, patient := p.mayOpenAlone(quorum), p.mayAwaitMirrors()
-	if !alone && quorum != nil && p.cutOffAsSource() {
+	unmirrored := p.wait(p.unmirroredSource(!alone && quorum != nil))
+	if unmirrored && p.cutOffAsSource() {
 		why := fleet.Refuse(fleet.OutOfReach, "it reaches no keeper and no other member")
-		closed, testified := p.givesWay(source, why)
+		closed, testified := p.giveWay(source, why)
 		if closed {
 			return
 		}
@@ -49,9 +53,14 @@ func (p *planner) opening(quorum *message.MemberState) {
 		return
 	}
 	// An evicted joiner is never added, so it is neither started nor waited for.
-	usable := p.members(func(m fleet.Member) bool {
-		return !p.evictIfDefective(m) && (m.Evict == nil || m.Role != fleet.Joining)
-	})
+	var usable []fleet.Member
+	for _, m := range slices.Clone(p.next.Members) {
+		if defect := p.defect(m); defect != nil {
+			p.evictDefective(m, defect)
+		} else if m.Evict == nil || m.Role != fleet.Joining {
+			usable = append(usable, m)
+		}
+	}
 	survivors := 0
 	for _, m := range usable {
 		if p.Volumes[m.Volume].atHand() && !m.Fresh {
@@ -95,17 +104,31 @@ func (p *planner) opening(quorum *message.MemberState) {
 // block them. The time runs with no quorum too, since a keeper that does not answer may be why there is none.
 // A generation that may open alone gets a second voter only after it has given up on a mirror.
 func (p *planner) mayAwaitMirrors() bool {
-	return !opensAlone(p.next) && len(p.voters()) == fewestCopies && !p.lasted(unmirrored, p.Cluster.Origin.Source, true, attachGrace)
+	w := p.pairMirrorsWait()
+	return w.holds == yes && !p.lasted(w)
+}
+
+func (p *planner) pairMirrorsWait() watch {
+	return p.watchOf(unmirrored, p.Cluster.Origin.Source, !opensAlone(p.next) && len(p.voters()) == fewestCopies, attachGrace)
 }
 
 // mayOpenAlone reports whether the generation waits for its source's mirror, and not for a second voter
 // (rule 15). Once it has given up on that, a change may be in flight, and it never goes back.
 func (p *planner) mayOpenAlone(quorum *message.MemberState) bool {
-	c := p.Cluster
-	if !opensAlone(c) || c.Proposal != nil || len(p.members(func(m fleet.Member) bool { return m.Role != fleet.Joining })) != 1 {
-		return false
-	}
-	return !p.lasted(unmirrored, "", quorum != nil && !p.mirrored(p.source()), 2*attachGrace)
+	return p.stillAlone() && !p.lasted(p.loneMirrorWait(quorum))
+}
+
+func (p *planner) stillAlone() bool {
+	return opensAlone(p.Cluster) && p.Cluster.Proposal == nil && len(p.members(func(m fleet.Member) bool { return m.Role != fleet.Joining })) == 1
+}
+
+func (p *planner) loneMirrorWait(quorum *message.MemberState) watch {
+	return p.watchOf(unmirrored, "", p.stillAlone() && quorum != nil && !p.mirrored(p.source()), 2*attachGrace)
+}
+
+// unmirroredSource goes on from that wait, once a source that leads has given up on opening alone.
+func (p *planner) unmirroredSource(givenUp bool) watch {
+	return p.watchOf(unmirrored, "", givenUp && opensAlone(p.Cluster) && len(p.voters()) == 1 && !p.mirrored(p.source()), 3*attachGrace)
 }
 
 // cutOffAsSource reports whether a source that has given up on a mirror has no learner that hears it either,
@@ -115,8 +138,7 @@ func (p *planner) cutOffAsSource() bool {
 		s := p.Volumes[m.Volume]
 		return m.Role == fleet.Learner && s.booted() && s.Member.Leader != 0
 	})
-	return opensAlone(p.Cluster) && len(p.voters()) == 1 && !p.mirrored(p.source()) &&
-		p.lasted(unmirrored, "", true, 3*attachGrace) && (!heard || p.source().Failed == p.Cluster.Generation)
+	return !heard || p.source().Failed == p.Cluster.Generation
 }
 
 func (p *planner) openAlone(quorum message.MemberState) {
@@ -130,6 +152,7 @@ func (p *planner) openAlone(quorum message.MemberState) {
 // open lets clients in, once the generation rests on two disks.
 func (p *planner) open(quorum message.MemberState) {
 	if !p.alarmIsRight(quorum) {
+		p.setAlarm(!p.endsDispute())
 		p.conclude("Generation %d waits for its CORRUPT alarm to change before it opens.", p.Cluster.Generation)
 		return
 	}
@@ -156,8 +179,8 @@ func (p *planner) open(quorum message.MemberState) {
 	p.conclude("Generation %d opens.", p.Cluster.Generation)
 }
 
-// spoiled returns why the generation can't be expected to open, or "".
-func (p *planner) spoiled(quorum *message.MemberState) string {
+// checkOpening returns why the generation can't be expected to open, or "". It evicts a member that is the cause.
+func (p *planner) checkOpening(quorum *message.MemberState) string {
 	if why := p.tailLost(); why != "" {
 		return why
 	}
@@ -165,27 +188,34 @@ func (p *planner) spoiled(quorum *message.MemberState) string {
 	for _, m := range joined {
 		s := p.Volumes[m.Volume]
 		defect := p.defect(m)
+		crawling := p.watchOf(slow, m.Volume, quorum == nil && m.Volume != p.Cluster.Origin.Source && p.tooSlow(m), sickGrace)
+		// Its agent starts no carried source whose volume has gone back to before it entered the generation.
+		stopped := p.watchOf(down, m.Volume, p.Cluster.Origin.Hot && s.placed() && !s.Agent.Running, replaceGrace)
+		p.observe(crawling, stopped)
 		switch {
 		case m.Volume == p.Cluster.Origin.Source && p.failure(m) != nil: // it has just come up after all
 		case defect != nil:
-			if p.evict(m, defect.Error()); m.Volume == p.Cluster.Origin.Source && !definite(defect.Reason) && defect.Reason != fleet.OutOfReach {
+			p.evict(m, defect.Error())
+			if m.Volume == p.Cluster.Origin.Source && !definite(defect.Reason) && defect.Reason != fleet.OutOfReach {
 				p.next.Member(m.Volume).Failed = p.Cluster.Generation
 			}
 			return fmt.Sprintf("%s failed before the gates opened (%v)", m.Volume, defect)
-		case quorum == nil && m.Volume != p.Cluster.Origin.Source && p.lasted(slow, m.Volume, p.tooSlow(m), sickGrace):
+		case p.lasted(crawling):
 			p.giveUpOn(m, p.slowness(m).Error())
 			return fmt.Sprintf("%s is too slow for the gates to open", m.Volume)
-		// Its agent starts no carried source whose volume has gone back to before it entered the generation.
-		case p.Cluster.Origin.Hot && s.placed() && !s.Agent.Running && p.outlasts(Condition{timer: down, Volume: m.Volume, Generation: p.Cluster.Generation}, replaceGrace):
+		case p.lasted(stopped):
 			return fmt.Sprintf("%s does not start", m.Volume)
-		case p.silent(m.Volume) && s.Member == nil && !m.Fresh, p.hung(m, restartGrace):
+		case p.silent(m.Volume) && s.Member == nil && !m.Fresh, p.lasted(p.hang(m, restartGrace)):
 			return fmt.Sprintf("%s fell silent before the gates opened", m.Volume)
 		}
 	}
 	// A lone source that leads, or is slow, would be no better in another generation.
 	source := p.Volumes[p.Cluster.Origin.Source]
-	if quorum == nil && source.booted() && (len(source.Member.Membership.Voters()) != 1 || source.Member.Leader == 0 && !p.tooSlow(p.source())) && p.barren(joined) {
-		return "Its voters commit nothing"
+	if quorum == nil && source.booted() && (len(source.Member.Membership.Voters()) != 1 || source.Member.Leader == 0 && !p.tooSlow(p.source())) {
+		barren := p.wait(p.barren(joined))
+		if barren {
+			return "Its voters commit nothing"
+		}
 	}
 	return ""
 }

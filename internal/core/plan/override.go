@@ -23,15 +23,22 @@ func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) 
 	}
 	p.next.FenceThrough = p.Cluster.NextGeneration() - 1 // for good, even if the override lapses
 	f := p.fence(o.ConfirmedStopped)
-	holds := p.fenced(f)
-	if !testified || len(coming) > 0 && !p.lasted(awaited, "", true, blockGrace) {
+	holds := p.waitForFence(f)
+	overdue := p.wait(p.watchOf(awaited, "", testified && len(coming) > 0, blockGrace))
+	if !testified || len(coming) > 0 && !overdue {
 		p.conclude("The override waits for the remaining volumes to be sealed and read.")
 		return
 	}
 	origin, refusal := evidence.Overridden(c, o)
+	void := p.wait(p.watchOf(failing, "", refusal != nil, replaceGrace))
+	cramped := false
+	if refusal == nil && f.Kind != fence.NeedsWord && holds && p.stillServing() == "" {
+		cramped = p.waitForMachines(origin.Source)
+	}
 	switch {
-	case refusal != nil && p.lasted(failing, "", true, replaceGrace):
-		if p.next.Override = nil; p.next.Dissenter(o.Keep) != nil {
+	case void:
+		p.next.Override = nil
+		if p.next.Dissenter(o.Keep) != nil {
 			p.next.Dissenter(o.Keep).Differs = nil // so that it is not offered again
 		}
 		p.conclude("The override is void: %s.", refusal.Detail)
@@ -43,21 +50,22 @@ func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) 
 		p.conclude("The override waits: %s. Once those are off, override again with --confirm-stopped.", f.Why)
 	case holds && p.stillServing() != "":
 		p.conclude("The override waits: %s, which it gives up, still serves. Stop it, or bring its agent back.", p.stillServing())
-	case holds && p.awaitsMachines(origin.Source):
+	case cramped:
 		p.conclude("The override waits for machines: it opens on two voters, and too few live ones have room. It lapses if the cluster can be recovered first.")
 	case holds:
 		p.decide(c, origin, "overridden by "+o.By+": "+o.Block.Why, &o)
 	}
 }
 
-// awaitsMachines holds while an override lacks them, and a moment longer: a host is seen to be live before its volumes answer.
-func (p *planner) awaitsMachines(source fleet.VolumeID) bool {
-	waiting, lacks := Condition{timer: cramped, Generation: p.Cluster.Generation}, p.lacksMachines(source)
-	if _, lacked := p.before[waiting]; !lacks && !lacked {
+// waitForMachines waits while an override lacks them, and a moment longer: a host is seen to be live before its volumes answer.
+func (p *planner) waitForMachines(source fleet.VolumeID) (waiting bool) {
+	lack, lacks := Condition{timer: cramped, Generation: p.Cluster.Generation}, p.lacksMachines(source)
+	if !lacks && !p.ran(lack) {
 		return false
 	}
-	p.since(waiting)
-	return !p.lasted(roomy, "", !lacks, settleGrace)
+	p.startTimer(lack)
+	settled := p.wait(p.watchOf(roomy, "", !lacks, settleGrace))
+	return !settled
 }
 
 // lacksMachines reports whether an override from a volume, or else from a backup, could not open. Its loss is then

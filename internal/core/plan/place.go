@@ -25,18 +25,23 @@ func (p *planner) bring(m fleet.Member, class admission.Class) {
 	switch {
 	case s.Moving != nil || s.placed():
 	case m.Fresh && s.Where.Version == 0:
-		verb, to = scheduling.Create, p.destination(m)
+		verb = scheduling.Create
+		to = p.destination(m)
 		// With the choice on record, operators that race don't each spread the new members their own way.
 		if kept := p.next.Member(m.Volume); kept != nil && kept.Seat == "" {
 			kept.Seat = to
 		}
 	case s.Where.Status != scheduling.Available:
 	case s.Where.Machine == "":
-		verb, to = scheduling.Attach, p.destination(m)
+		verb = scheduling.Attach
+		to = p.destination(m)
 	case s.atHand():
 		verb = scheduling.Start
-	case p.silent(m.Volume) && p.choose(m) != "":
-		verb = scheduling.Detach
+	case p.silent(m.Volume):
+		next := p.choose(m)
+		if next != "" {
+			verb = scheduling.Detach
+		}
 	}
 	if verb == "" || to == "" {
 		return
@@ -79,18 +84,19 @@ func (p *planner) gone(v fleet.VolumeID) bool {
 	return s.Where.Status == scheduling.Gone && !s.atHand()
 }
 
-// notWhereListed reports whether the scheduler still puts a volume on a machine that has long been without it.
+// absence holds while the scheduler puts a volume on a machine that is without it.
 // An older word proves nothing: the volume may have moved in a call whose reply was lost. Nor does the first
 // word of a scheduler that is back, which may have that call still to finish.
-func (p *planner) notWhereListed(v fleet.VolumeID, absent bool) bool {
+func (p *planner) absence(v fleet.VolumeID) watch {
 	s := p.Volumes[v]
-	return p.lasted(unmounted, v, absent && !s.WhereDoubted, absentGrace+s.WhereAge)
+	absent := s.Agent != nil && !s.Agent.Mounted && s.Moving == nil
+	return p.watchOf(unmounted, v, absent && !s.WhereDoubted, absentGrace+s.WhereAge)
 }
 
 // movable reports whether a volume that no agent answers for could be brought to one.
 func (p *planner) movable(v fleet.VolumeID) bool {
 	s := p.Volumes[v]
-	missing := p.notWhereListed(v, s.Agent != nil && !s.Agent.Mounted && s.Moving == nil)
+	missing := p.lasted(p.absence(v))
 	// One that is tied to a zone where no machine could take it is as good as out of reach.
 	home, tied := p.zones()[s.Where.Zone]
 	if tied && s.Where.Zone != "" && !home.room && s.Moving == nil && (s.Where.Machine == "" || p.silent(v)) {
@@ -134,7 +140,8 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 			}
 			// A worse spread is better than a member that can't keep up, and rebalancing mends it later.
 			setbacks, unwanted := p.setbacksAt(site, false), m.Want != "" && !site.In(m.Want)
-			if c.against = 2 * setbacks; unwanted {
+			c.against = 2 * setbacks
+			if unwanted {
 				c.against++
 			}
 			if m.Fresh && p.gaveUpOn(id) {
@@ -145,7 +152,8 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 			}
 			// No other machine in the zone can beat such a one, except by its load.
 			if (!unwanted || wantsZone) && c.sharing+setbacks+c.inRack+c.doubt == 0 {
-				if ideal++; ideal == candidates {
+				ideal++
+				if ideal == candidates {
 					break
 				}
 			}

@@ -36,6 +36,9 @@ type planner struct {
 func Next(o Observation, memory Memory) Decision {
 	heard := o.Volumes
 	o.Volumes = withoutLeaving(heard)
+	if o.Zones == nil {
+		o.Zones = zonesOf(o.Machines)
+	}
 	p := &planner{
 		Observation: o, before: memory, next: o.Cluster.Clone(), bound: map[fleet.VolumeID]fleet.MachineID{},
 		out: Decision{Memory: Memory{}, Verdict: Recover, Problems: map[fleet.VolumeID]*fleet.Refusal{}},
@@ -44,26 +47,19 @@ func Next(o Observation, memory Memory) Decision {
 	quorum := p.quorum()
 	p.noticeDispute(quorum)
 	p.confirmMirrors()
+	p.observeMembers()
 	switch {
 	case o.Cluster.Deleting:
 		p.deleteCluster()
 	case o.Cluster.Unproved != nil:
 		p.unproved()
-	case p.holdIfContradicted(heard):
+	case p.contradiction(heard) != "":
+		p.next.Hold(p.contradiction(heard))
+		p.blockOn(p.next.Unproved)
 		p.out.Record = &p.next
 		return p.out
-	case p.retiresStrangers(), p.recallsJoined():
-	case o.Cluster.Phase == fleet.Closing:
-		p.unlessItLapses(p.closing)
-	case o.Cluster.Phase == fleet.Opening:
-		p.unlessItLapses(func() { p.opening(quorum) })
-	case p.awaitsChoice():
-		p.disputed(quorum)
-		p.next.DownSince = cmp.Or(p.next.DownSince, o.Outage.Began(p.Now))
-	case quorum == nil:
-		p.withoutQuorum()
 	default:
-		p.withQuorum(*quorum)
+		p.followPhase(quorum)
 	}
 	p.tendMirrors(quorum)
 	p.sealRetired()
@@ -80,6 +76,28 @@ func Next(o Observation, memory Memory) Decision {
 		p.out.Record = &p.next
 	}
 	return p.out
+}
+
+// followPhase does what the record's phase calls for, unless the volumes first correct its members.
+func (p *planner) followPhase(quorum *message.MemberState) {
+	corrected := p.retireStrangers()
+	if !corrected {
+		corrected = p.recallJoined()
+	}
+	switch {
+	case corrected:
+	case p.Cluster.Phase == fleet.Closing:
+		p.unlessItLapses(func() { p.closing() })
+	case p.Cluster.Phase == fleet.Opening:
+		p.unlessItLapses(func() { p.opening(quorum) })
+	case p.awaitsChoice():
+		p.disputed(quorum)
+		p.next.DownSince = cmp.Or(p.next.DownSince, p.Outage.Began(p.Now))
+	case quorum == nil:
+		p.withoutQuorum()
+	default:
+		p.withQuorum(*quorum)
+	}
 }
 
 // quorum returns the view of a member that has just committed an entry, or nil if none has.
@@ -113,7 +131,8 @@ func (p *planner) do(v fleet.VolumeID, class admission.Class, s Step) {
 	if p.Cluster.Phase == fleet.Opening && p.Cluster.Origin.Backup != nil {
 		class = max(class, admission.Hedge) // a restore needs a new volume for every member, and must not hold up a recovery
 	}
-	if s.Volume, s.Class = v, class; s.Schedule != "" && class <= admission.Hedge {
+	s.Volume, s.Class = v, class
+	if s.Schedule != "" && class <= admission.Hedge {
 		s.HeadStart = p.headStart()
 	}
 	p.out.Steps = append(p.out.Steps, s)

@@ -89,7 +89,12 @@ func (p *planner) secondCopy() fleet.VolumeID {
 
 // tend keeps one member running as itself if it can, and marks it for replacement if it can't.
 func (p *planner) tend(m fleet.Member, quorum message.MemberState, class admission.Class) {
-	if p.awaitsZone(m, quorum.Bytes) || p.evictIfDefective(m) {
+	waiting := p.waitForZone(m, quorum.Bytes)
+	if waiting {
+		return
+	}
+	if defect := p.defect(m); defect != nil {
+		p.evictDefective(m, defect)
 		return
 	}
 	p.evictIfAiling(m, quorum)
@@ -98,7 +103,16 @@ func (p *planner) tend(m fleet.Member, quorum message.MemberState, class admissi
 
 // keepRunning restarts a member that hangs, and moves one whose machine is lost.
 func (p *planner) keepRunning(m fleet.Member, class admission.Class) {
-	if p.hung(m, 0) && !p.hung(m, stuckGrace) && p.sinceStart(unanswered, m) >= restartGrace || p.leftBehind(m) {
+	if hang := p.hang(m, stuckGrace); hang.holds == yes && !p.lasted(hang) {
+		p.startTimer(p.ofProcess(unanswered, m))
+		if p.age(p.ofProcess(unanswered, m)) >= restartGrace {
+			p.restart(m, class)
+		}
+	}
+	if quorum := p.quorum(); quorum != nil && p.standsStill(m) {
+		p.observe(p.stall(m, quorum))
+	}
+	if p.leftBehind(m) {
 		p.restart(m, class)
 	}
 	// A member that the cluster can do without is given a moment to come back where it is.
@@ -108,7 +122,9 @@ func (p *planner) keepRunning(m fleet.Member, class admission.Class) {
 		grace = oneFault
 	}
 	spared := m.Role != fleet.Joining || p.Cluster.Origin.Hot && !m.Fresh
-	if quiet := spared && p.silent(m.Volume) && p.Volumes[m.Volume].Member == nil; !quiet || p.lasted(silent, m.Volume, true, grace) {
+	quiet := spared && p.silent(m.Volume) && p.Volumes[m.Volume].Member == nil
+	over := p.wait(p.watchOf(silent, m.Volume, quiet, grace))
+	if !quiet || over {
 		p.advance(m, class)
 	}
 }
@@ -117,23 +133,20 @@ func (p *planner) restart(m fleet.Member, class admission.Class) {
 	p.do(m.Volume, class, Step{Restart: &message.Permit{Identity: p.Cluster.Identity(m), Starts: p.Volumes[m.Volume].Agent.Starts, Tuning: p.Cluster.Spec.Tuning}})
 }
 
-// evictIfDefective marks a member that can't run for replacement, and reports whether it can't.
-func (p *planner) evictIfDefective(m fleet.Member) bool {
-	defect := p.defect(m)
-	if defect != nil {
-		p.out.Problems[m.Volume] = defect
-		if kept := p.next.Member(m.Volume); kept.Evict == nil {
-			kept.Evict = &fleet.Eviction{Why: defect.Error(), Away: defect.Reason == fleet.OutOfReach}
-		}
-		if defect.Reason == fleet.Unchecked {
-			p.giveUpOn(m, defect.Error())
-		}
+// evictDefective marks a member that can't run for replacement.
+func (p *planner) evictDefective(m fleet.Member, defect *fleet.Refusal) {
+	p.out.Problems[m.Volume] = defect
+	if kept := p.next.Member(m.Volume); kept.Evict == nil {
+		kept.Evict = &fleet.Eviction{Why: defect.Error(), Away: defect.Reason == fleet.OutOfReach}
 	}
-	return defect != nil
+	if defect.Reason == fleet.Unchecked {
+		p.giveUpOn(m, defect.Error())
+	}
 }
 
 func (p *planner) evictIfAiling(m fleet.Member, quorum message.MemberState) {
-	if why := p.ailment(m, quorum); why != "" {
+	p.observeAilments(m, &quorum)
+	if why := p.ailment(m, &quorum); why != "" {
 		p.giveUpOn(m, why)
 	}
 }
@@ -183,7 +196,8 @@ func (p *planner) staff() {
 		}
 	}
 	for range size - len(staying) {
-		if p.mayRecruit() {
+		resting := p.restFromTries()
+		if !resting {
 			p.recruit(to)
 		}
 	}

@@ -8,10 +8,10 @@ import (
 	"requorum/internal/core/message"
 )
 
-// mayResume checks a majority that is about to be started against every member's floor, and not only each against
+// checkResumption checks a majority that is about to be started against every member's floor, and not only each against
 // its own, which may have stood still (rule 7). A sound majority always has the highest committed entry. unsure
 // is set while a log that may hold it is being read.
-func (p *planner) mayResume(majority []fleet.Member) (yes, unsure bool) {
+func (p *planner) checkResumption(majority []fleet.Member) (sound, unsure bool) {
 	var highest fleet.Position
 	for key, floor := range p.Floors {
 		if key.Generation() == p.Cluster.Generation && floor.Commit.Index > highest.Index {
@@ -24,10 +24,12 @@ func (p *planner) mayResume(majority []fleet.Member) (yes, unsure bool) {
 	}
 	for _, m := range majority {
 		s := p.Volumes[m.Volume]
-		if s.testimony() != nil || p.lasted(untestified, m.Volume, true, hungGrace) {
+		overdue := p.wait(p.watchOf(untestified, m.Volume, s.testimony() == nil, hungGrace))
+		if s.testimony() != nil || overdue {
 			continue
 		}
-		if unsure = true; s.atHand() {
+		unsure = true
+		if s.atHand() {
 			p.do(m.Volume, admission.Down, Step{Testify: &message.TestifyRequest{VolumeRef: message.VolumeRef{UID: p.Cluster.UID, Volume: m.Volume}}})
 		}
 	}

@@ -67,18 +67,18 @@ func (p *planner) freeUnused() {
 	if p.Cluster.Deleting {
 		return
 	}
-	p.next.Retired = slices.DeleteFunc(p.next.Retired, func(r fleet.Retired) bool {
+	unused := func(r fleet.Retired) bool {
+		return r.Fresh && !r.Keep && p.Volumes[r.Volume].Moving == nil && slices.Contains(p.Cluster.Retired, r)
+	}
+	for _, r := range p.next.Retired {
 		s := p.Volumes[r.Volume]
-		if !r.Fresh || r.Keep || s.Moving != nil || !slices.Contains(p.Cluster.Retired, r) {
-			return false
-		}
 		deleting := slices.ContainsFunc(p.out.Steps, func(step Step) bool { return step.Volume == r.Volume })
 		blank := s.atHand() && s.Agent.Identity == (fleet.Identity{}) && !s.Agent.Running && (s.Agent.Fault == nil || s.Agent.Fault.Reason == fleet.Empty)
-		if blank && !deleting && s.Where.Status == scheduling.Available {
+		if unused(r) && blank && !deleting && s.Where.Status == scheduling.Available {
 			p.destroy(r.Volume, admission.Repair)
 		}
-		return p.gone(r.Volume)
-	})
+	}
+	p.next.Retired = slices.DeleteFunc(p.next.Retired, func(r fleet.Retired) bool { return unused(r) && p.gone(r.Volume) })
 }
 
 // holdsNamesake reports whether the volume of a deleted cluster has since been made again, for another of
@@ -95,7 +95,11 @@ func (p *planner) deleteCluster() {
 	p.next.CloseForDeletion()
 	p.out.Verdict = Repair
 	if len(c.Members) > 0 {
-		if c.Generation > 0 && !p.takeTestimony(c.Generation) {
+		sealed := c.Generation == 0
+		if !sealed {
+			sealed = p.takeTestimony(c.Generation)
+		}
+		if !sealed {
 			p.conclude("The cluster is being deleted, and its members are being sealed.")
 			return
 		}
@@ -107,6 +111,9 @@ func (p *planner) deleteCluster() {
 	p.deleteRetired()
 	p.conclude("The cluster is being deleted, with %d volumes to go.", len(ownRetired(p.next)))
 	own := ownRetired(c)
+	for _, r := range own {
+		p.observe(p.beyondDeletion(r))
+	}
 	away := slices.DeleteFunc(slices.Clone(own), func(r fleet.Retired) bool { return !p.undeletable(r) })
 	switch {
 	case len(c.Members)+len(c.Mirrors) == 0 && len(away) > 0 && len(away) == len(own):
@@ -115,11 +122,12 @@ func (p *planner) deleteCluster() {
 	case c.Fenced || c.Opened == 0 && c.Unproved == nil:
 		p.out.Forget = true
 	case c.ConfirmedStopped:
-		p.out.Forget = p.fenced(fence.Fence{Kind: fence.AfterLease})
+		p.out.Forget = p.waitForFence(fence.Fence{Kind: fence.AfterLease})
 	case p.Policy.Clocks == fleet.ClocksRun:
 		// With no volume left, no member renews another's lease. One may have gone on with its files open.
 		f := fence.ByWardens(p.wardensServe())
-		if p.out.Forget = p.fenced(f); f.Kind == fence.NeedsWord {
+		p.out.Forget = p.waitForFence(f)
+		if f.Kind == fence.NeedsWord {
 			p.conclude("The cluster's volumes are gone, but %s. Once they are off, delete it again with --confirm-stopped.", f.Why)
 		}
 	default:
@@ -134,18 +142,25 @@ func ownRetired(c fleet.Cluster) []fleet.Retired {
 
 // undeletable reports whether only a person, or a machine's return, can let a volume be destroyed.
 func (p *planner) undeletable(r fleet.Retired) bool {
+	return p.next.HasRetired(r.Volume) && (p.lasted(p.beyondDeletion(r)) || p.spared(r.Volume) != "")
+}
+
+// beyondDeletion holds while a volume is out of reach, or can't be read before it is destroyed.
+func (p *planner) beyondDeletion(r fleet.Retired) watch {
 	s := p.Volumes[r.Volume]
 	underWay := s.Moving != nil || slices.ContainsFunc(p.out.Steps, func(step Step) bool { return step.Volume == r.Volume && step.Schedule != "" })
 	unread := s.DeleteRefused != nil || !s.atHand() && !underWay && s.Where.Status == scheduling.Available
-	away := p.lasted(stranded, r.Volume, unread || s.Where.Status == scheduling.Unreachable, replaceGrace)
-	return p.next.HasRetired(r.Volume) && (away || p.spared(r.Volume) != "")
+	return p.watchOf(stranded, r.Volume, unread || s.Where.Status == scheduling.Unreachable, replaceGrace)
 }
 
 // giveUp ends a deletion that waits only for volumes that are spared or out of reach. Their members could come back with
 // them, and their data stays, so it takes a person's word.
 func (p *planner) giveUp(away []fleet.Retired) {
 	if p.Cluster.ConfirmedStopped {
-		p.out.Forget = p.Cluster.Fenced || p.fenced(fence.Fence{Kind: fence.AfterLease})
+		p.out.Forget = p.Cluster.Fenced
+		if !p.Cluster.Fenced {
+			p.out.Forget = p.waitForFence(fence.Fence{Kind: fence.AfterLease})
+		}
 		return
 	}
 	block := fleet.Block{Cause: fleet.OutOfReach, Need: len(away), Why: "it is being deleted, and some volumes can't be reached to be destroyed"}

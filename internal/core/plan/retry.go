@@ -17,50 +17,55 @@ import (
 
 // failure returns why the source keeps failing where it is, or nil.
 func (p *planner) failure(source fleet.Member) *fleet.Refusal {
-	s := p.Volumes[source.Volume]
+	return p.confirmed(p.suspectSource(source))
+}
+
+func (p *planner) suspectSource(source fleet.Member) suspicion {
+	s, turn := p.Volumes[source.Volume], p.watchOf(failing, source.Volume, true, firstTurn)
 	switch {
 	case !s.atHand():
 	case p.holds(source) && s.Agent.Running && s.Agent.Crashes >= crashLoop:
-		return fleet.Refuse(fleet.Unchecked, "its member crashed %d times in a row", s.Agent.Crashes)
+		return suspicion{why: fleet.Refuse(fleet.Unchecked, "its member crashed %d times in a row", s.Agent.Crashes)}
 	case p.neverBoots(source):
-		return fleet.Refuse(fleet.Unchecked, "its boot does not end")
-	case p.lasted(slow, source.Volume, p.tooSlow(source), sickGrace):
-		return p.slowness(source)
+		return suspicion{why: fleet.Refuse(fleet.Unchecked, "its boot does not end")}
+	case p.lasted(p.slowSource(source)):
+		return suspicion{why: p.slowness(source)}
 	case p.holds(source):
-		if fault := s.fault(); fault != nil && !definite(fault.Reason) && p.lasted(failing, source.Volume, true, firstTurn) {
-			return fault
+		if fault := s.fault(); fault != nil && !definite(fault.Reason) {
+			return suspicion{fault, turn}
 		}
 	case s.RewriteFailed == nil || !p.unbornSource(source):
 	case p.Cluster.Origin.Backup != nil && definite(s.RewriteFailed.Reason):
-		return s.RewriteFailed // it is a finding about the backup, and another volume would not help
+		return suspicion{why: s.RewriteFailed} // it is a finding about the backup, and another volume would not help
 	case s.RewriteFailed.Reason == fleet.Unchecked || p.Cluster.Origin.Backup != nil:
-		if p.lasted(failing, source.Volume, true, firstTurn) {
-			return s.RewriteFailed
-		}
+		return suspicion{s.RewriteFailed, turn}
 	}
-	return nil
+	return suspicion{}
 }
 
-// turnIsOver reports whether a failing source has had its turn. Each turn is a new generation, and so a
+func (p *planner) slowSource(source fleet.Member) watch {
+	return p.watchOf(slow, source.Volume, p.Volumes[source.Volume].atHand() && p.tooSlow(source), sickGrace)
+}
+
+// turn is how long a failing source is tried, if it holds. Each turn is a new generation, and so a
 // new plan, and a person needs time to accept one.
-func (p *planner) turnIsOver() bool {
+func (p *planner) turn(holds bool) watch {
 	tries := min(p.Cluster.Tries(), 10)
-	return p.lasted(failing, "", true, min(firstTurn<<tries, longestTurn))
+	return p.watchOf(failing, "", holds, min(firstTurn<<tries, longestTurn))
 }
 
 // judge weighs a closed generation, without the members that have failed if the others will do: an
 // entry that only they have may be what they crash on. Otherwise their logs count, and one of them may
 // be the source again. That waits for the others' testimony, and the verdict is premature until then.
 func (p *planner) judge(testified bool) (_ fleet.Case, _ evidence.Verdict, premature bool) {
-	without := p.evidenceWithoutFailed()
+	p.resting = true
+	without := p.evidence()
 	verdict := evidence.Judge(without)
 	if verdict.Origin != nil || !p.anyFailed() {
 		return without, verdict, false
 	}
-	p.resting = false
-	with := p.evidence()
+	with := p.assemble(false)
 	again := evidence.Judge(with)
-	p.resting = true
 	if again.Origin == nil && testified && p.Cluster.Override == nil {
 		p.forgiveRetired() // none can have another turn, and an override may have nothing else
 		// A member that was forgiven while a majority is on its way would be the source again.
@@ -76,11 +81,6 @@ func (p *planner) judge(testified bool) (_ fleet.Case, _ evidence.Verdict, prema
 		return without, verdict, true
 	}
 	return with, again, false
-}
-
-func (p *planner) evidenceWithoutFailed() fleet.Case {
-	p.resting = true
-	return p.evidence()
 }
 
 func hasFailed(m fleet.Member) bool { return m.Failed != 0 }
@@ -131,21 +131,23 @@ func (p *planner) tryOthers(source fleet.Member) {
 	}
 }
 
-// givesWay notes that the source has failed, and closes the generation if another should take its place.
-func (p *planner) givesWay(source fleet.Member, why *fleet.Refusal) (closed, testified bool) {
+// giveWay notes that the source has failed, and closes the generation if another should take its place.
+func (p *planner) giveWay(source fleet.Member, why *fleet.Refusal) (closed, testified bool) {
 	c := p.Cluster
 	p.next.Member(source.Volume).Failed = c.Generation
 	next := fleet.Origin{} // a new volume, if there is no data
-	if testified = true; c.Opened != 0 && c.Origin.Backup == nil {
+	testified = true
+	if c.Opened != 0 && c.Origin.Backup == nil {
 		p.tryOthers(source)
 		testified = p.takeTestimony(0)
-		verdict := evidence.Foresee(p.evidenceWithoutFailed())
-		if p.resting = false; verdict.Origin == nil {
+		verdict := evidence.Foresee(p.assemble(true))
+		if verdict.Origin == nil {
 			verdict = evidence.Foresee(p.evidence())
 		}
 		if verdict.Origin == nil || p.failedIn(*verdict.Origin) == c.Generation {
 			// The fault may lie with a log that the tail comes from, and only new testimony would show that.
-			if closed = p.lacksTail() && p.turnIsOver(); closed {
+			closed = p.wait(p.turn(p.lacksTail()))
+			if closed {
 				p.close(fmt.Sprintf("%s can't be given its tail (%s)", source.Volume, why.Detail))
 			}
 			return closed, testified
@@ -155,10 +157,13 @@ func (p *planner) givesWay(source fleet.Member, why *fleet.Refusal) (closed, tes
 		// The members have no data yet. An override can go back to the volumes that the backup was to replace.
 		testified = p.hear(slices.Concat(p.olderVolumes(), p.keptVolumes()), 0)
 	}
-	if untried := next.Source != "" && p.failedIn(next) == 0; !untried && !p.turnIsOver() {
+	untried := next.Source != "" && p.failedIn(next) == 0
+	over := p.wait(p.turn(!untried))
+	if !untried && !over {
 		return false, testified
 	}
-	if p.evict(source, why.Error()); why.Reason == fleet.OutOfReach || why.Reason == fleet.Slow {
+	p.evict(source, why.Error())
+	if why.Reason == fleet.OutOfReach || why.Reason == fleet.Slow {
 		p.giveUpOn(source, why.Error())
 	}
 	p.close(fmt.Sprintf("%s keeps failing (%s), and %s can take its place", source.Volume, why.Detail, cmp.Or(next.Source, "a new volume")))
@@ -167,8 +172,8 @@ func (p *planner) givesWay(source fleet.Member, why *fleet.Refusal) (closed, tes
 
 // retrySource deals with a source that keeps failing.
 func (p *planner) retrySource(source fleet.Member, why *fleet.Refusal) {
-	p.downSince()
-	closed, testified := p.givesWay(source, why)
+	p.noteDown()
+	closed, testified := p.giveWay(source, why)
 	if closed {
 		return
 	}
@@ -187,9 +192,11 @@ func (p *planner) blockOnSource(source fleet.Member, why *fleet.Refusal, testifi
 			p.Backup = nil // until it is marked as damaged, and the one before it is the newest
 		}
 	}
-	verdict := evidence.Foresee(p.evidenceWithoutFailed())
+	p.resting = true
+	verdict := evidence.Foresee(p.evidence())
 	verdict.Origin, verdict.Need, verdict.Why, verdict.Problems[source.Volume] = nil, max(verdict.Need, 1), cause, why
-	if p.block(verdict, testified); p.out.Block != nil {
+	p.block(verdict, testified)
+	if p.out.Block != nil {
 		p.conclude("The cluster is blocked: %s. It is tried again, and goes on by itself if that passes.", cause)
 	}
 }

@@ -88,7 +88,8 @@ func bestSeat(choice []*loaded, taken spread) (best *loaded) {
 // recruitFirst adds the members of a cluster that has never opened.
 func (p *planner) recruitFirst() {
 	for i, want := range wants(p.Cluster.Spec) {
-		if m := p.recruit(want); i < len(p.Cluster.Seats) {
+		m := p.recruit(want)
+		if i < len(p.Cluster.Seats) {
 			m.Seat = p.Cluster.Seats[i]
 		}
 	}
@@ -99,7 +100,9 @@ func (p *planner) recruitFirst() {
 func (p *planner) destination(m fleet.Member) fleet.MachineID {
 	seat, zone := p.Machines[m.Seat], p.Volumes[m.Volume].Where.Zone
 	// Whoever picked the seat may have heard of a new machine first. Without it the layout would be lost.
-	if unknown := m.Seat != "" && seat.ID == ""; unknown && !p.lasted(unmounted, m.Volume, unknown, absentGrace) {
+	unheardOf := m.Seat != "" && seat.ID == ""
+	over := p.wait(p.watchOf(unmounted, m.Volume, unheardOf, absentGrace))
+	if unheardOf && !over {
 		return ""
 	}
 	if !seat.hasRoom() || zone != "" && zone != seat.Zone || p.neighbours(m).in(m.Seat.Place()) > 0 {

@@ -51,7 +51,8 @@ func setbacksAt(site fleet.Site, c *fleet.Cluster, asKeeper bool, machines map[f
 	own, inZone := 0, 0
 	for _, s := range c.Setbacks {
 		if s.Against(c, now) && (asKeeper || !s.Keeper) && machines[s.Machine].Zone == site.Zone {
-			if inZone++; s.Machine == site.Machine {
+			inZone++
+			if s.Machine == site.Machine {
 				own++
 			}
 		}
@@ -79,27 +80,21 @@ func AwaitsRetry(c fleet.Cluster) bool {
 		len(c.Members) <= c.Spec.Members && len(votersOf(c)) == len(c.Members)
 }
 
-func resting(failed int) Condition {
+// rest is the wait for the next try, after so many have failed.
+func rest(failed int) Condition {
 	return Condition{timer: failing, Progress: [3]uint64{uint64(failed)}}
 }
 
-// keepResting carries the wait for the next try over a look that proves no quorum. It is longer than the time between two such.
-func (p *planner) keepResting() {
-	if c := resting(failedTries(p.next)); !p.before[c].IsZero() {
-		p.since(c)
-	}
-}
-
-// mayRecruit reports whether it is time for another try at a new member.
-func (p *planner) mayRecruit() bool {
+// restFromTries holds back the next try at a new member, if too many have failed.
+func (p *planner) restFromTries() (resting bool) {
 	failed := failedTries(p.next)
 	if failed < freeTries {
-		return true
+		return false
 	}
 	wait := min(firstRetry<<min(failed-freeTries, 10), latestRetry)
-	if p.outlasts(resting(failed), wait) {
-		return true
+	over := p.wait(watch{rest(failed), yes, wait})
+	if !over {
+		p.heldBack = fmt.Sprintf("%d new members have failed, so the next try waits for %s", failed, wait)
 	}
-	p.heldBack = fmt.Sprintf("%d new members have failed, so the next try waits for %s", failed, wait)
-	return false
+	return !over
 }

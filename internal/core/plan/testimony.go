@@ -13,7 +13,7 @@ import (
 
 // takeTestimony asks each volume and mirror that an agent answers for, and reports whether all have spoken.
 // With seal zero it only reads.
-func (p *planner) takeTestimony(seal fleet.Generation) bool {
+func (p *planner) takeTestimony(seal fleet.Generation) (complete bool) {
 	volumes := slices.Concat(p.Cluster.Members, p.olderVolumes())
 	if seal == 0 || p.Cluster.Override != nil {
 		volumes = append(volumes, p.keptVolumes()...)
@@ -22,7 +22,7 @@ func (p *planner) takeTestimony(seal fleet.Generation) bool {
 }
 
 // hear is takeTestimony of some volumes, and of the mirrors.
-func (p *planner) hear(volumes []fleet.Member, seal fleet.Generation) bool {
+func (p *planner) hear(volumes []fleet.Member, seal fleet.Generation) (complete bool) {
 	complete, reread := true, false
 	for _, m := range volumes {
 		s := p.Volumes[m.Volume]
@@ -37,20 +37,20 @@ func (p *planner) hear(volumes []fleet.Member, seal fleet.Generation) bool {
 		}
 		// Passing over a large database while it is read could cost an override its best source.
 		scrubbing := s.Agent.Scrubbing && p.thorough(seal)
-		if overdue := p.lasted(untestified, m.Volume, lacking && !scrubbing, replaceGrace); scrubbing || lacking && !overdue {
+		overdue := p.wait(p.watchOf(untestified, m.Volume, lacking && !scrubbing, replaceGrace))
+		if scrubbing || lacking && !overdue {
 			complete = false
 		}
 	}
 	for _, mirror := range p.donors() {
-		if !p.hearMirror(mirror, seal != 0, reread) {
-			complete = false
-		}
+		heard := p.hearMirror(mirror, seal != 0, reread)
+		complete = complete && heard
 	}
 	return complete
 }
 
 // hearMirror asks a keeper, and reports whether there is nothing more to wait for.
-func (p *planner) hearMirror(mirror fleet.Mirror, seal, again bool) bool {
+func (p *planner) hearMirror(mirror fleet.Mirror, seal, again bool) (complete bool) {
 	if !p.heard(mirror) {
 		return true
 	}
@@ -60,11 +60,14 @@ func (p *planner) hearMirror(mirror fleet.Mirror, seal, again bool) bool {
 	if lacking || again && (!t.Sealed || t.Fault != nil) {
 		p.do("", admission.Down, Step{Machine: mirror.Keeper, TestifyMirror: &message.TestifyMirrorRequest{ID: mirror.ID, Seal: seal}})
 	}
-	return !lacking || p.unheardFor(mirror, replaceGrace)
+	if !lacking {
+		return true
+	}
+	return p.wait(p.silenceOfMirror(mirror, replaceGrace))
 }
 
-func (p *planner) unheardFor(mirror fleet.Mirror, grace time.Duration) bool {
-	return p.outlasts(Condition{timer: untestified, Mirror: mirror.ID, Generation: p.Cluster.Generation}, grace)
+func (p *planner) silenceOfMirror(mirror fleet.Mirror, grace time.Duration) watch {
+	return watch{Condition{timer: untestified, Mirror: mirror.ID, Generation: p.Cluster.Generation}, yes, grace}
 }
 
 // donors are the mirrors that may have entries of the history, whether or not they count.
@@ -115,9 +118,11 @@ func (p *planner) mayHaveData(r fleet.Retired) bool {
 	return !r.Deleting && !p.Cluster.Deleting && !p.gone(r.Volume) && (s.Agent == nil || s.Agent.Identity.Member != 0)
 }
 
-// evidence assembles the case. Among equally fresh logs the first wins, so the volumes that could
-// start soonest come first.
-func (p *planner) evidence() fleet.Case {
+func (p *planner) evidence() fleet.Case { return p.assemble(p.resting) }
+
+// assemble makes the case. Among equally fresh logs the first wins, so the volumes that could
+// start soonest come first. With resting, those that have failed as the source can't be it again.
+func (p *planner) assemble(resting bool) fleet.Case {
 	c := p.Cluster
 	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, MinRevision: c.MinRevision, Disputed: c.Dispute != "", Floors: fleet.Floors{}}
 	all.Headroom = c.MinRevision - c.LeaptTo()
@@ -144,7 +149,7 @@ func (p *planner) evidence() fleet.Case {
 		}
 		w := fleet.Witness{Volume: m.Volume, Member: m.Former, Unsound: m.Unsound(), Short: m.Short, Testimony: p.Volumes[m.Volume].testimony()}
 		w.Gone, w.StillShort = p.gone(m.Volume), evidence.StillShort(all, w)
-		w = p.withFailure(w, m.Failed)
+		w = p.withFailure(w, m.Failed, resting)
 		if !c.Unopened() {
 			w.Member, all.Floors[c.Identity(m).FloorKey()] = m.ID, p.floor(m)
 		}
@@ -162,7 +167,7 @@ func (p *planner) evidence() fleet.Case {
 			w.Shares = p.served(*w.Testimony)
 			all.Kept = append(all.Kept, w)
 		default:
-			all.Older = append(all.Older, p.older(p.withFailure(w, r.Failed), 0))
+			all.Older = append(all.Older, p.older(p.withFailure(w, r.Failed, resting), 0))
 		}
 	}
 	for _, mirror := range p.donors() {
@@ -172,8 +177,9 @@ func (p *planner) evidence() fleet.Case {
 }
 
 // withFailure adds the last generation in which a volume failed as the source, if there is one.
-func (p *planner) withFailure(w fleet.Witness, failed fleet.Generation) fleet.Witness {
-	if w.Failed = failed; p.resting && failed != 0 {
+func (p *planner) withFailure(w fleet.Witness, failed fleet.Generation, resting bool) fleet.Witness {
+	w.Failed = failed
+	if resting && failed != 0 {
 		w.Crashing, w.Failure = true, p.Volumes[w.Volume].RewriteFailed
 	}
 	return w

@@ -41,8 +41,13 @@ func (p *planner) keeperWait() Condition {
 
 // withholds reports whether a member's mirrors stay in force, though it can't start beside them.
 func (p *planner) withholds(m fleet.Member) bool {
+	return !p.shut(m) && (p.short(m) || p.uncompared(m) && !p.lasted(p.releaseWait(m)))
+}
+
+// releaseWait goes on from the wait for a keeper, if this pass has waited for one.
+func (p *planner) releaseWait(m fleet.Member) watch {
 	_, waiting := p.out.Memory[p.keeperWait()]
-	return !p.shut(m) && (p.short(m) || p.uncompared(m) && (!waiting || !p.outlasts(p.keeperWait(), releaseGrace)))
+	return watch{p.keeperWait(), answerOf(waiting && !p.shut(m) && !p.short(m) && p.uncompared(m)), releaseGrace}
 }
 
 // shut reports whether a member of a disputed cluster starts on a log that has the alarm. No write is
@@ -52,10 +57,11 @@ func (p *planner) shut(m fleet.Member) bool {
 	return p.next.Dispute != "" && s != nil && s.ShutBy != 0 && s.ShutBy >= p.next.ClearedBy && !p.mayHaveClearedUnnoted()
 }
 
-// stillAwaited gives up on a majority that could run, once a keeper has been waited for in vain. The rest of it has
+// waitForKeepers gives up on a majority that could run, once a keeper has been waited for in vain. The rest of it has
 // had as long to commit, so only those are left that may be doing so out of this operator's sight.
-func (p *planner) stillAwaited(majority []fleet.Member) []fleet.Member {
-	if !slices.ContainsFunc(majority, p.uncompared) || !p.outlasts(p.keeperWait(), keeperGrace) {
+func (p *planner) waitForKeepers(majority []fleet.Member) []fleet.Member {
+	over := p.wait(watch{p.keeperWait(), answerOf(slices.ContainsFunc(majority, p.uncompared)), keeperGrace})
+	if !over {
 		return majority
 	}
 	return slices.DeleteFunc(slices.Clone(majority), func(m fleet.Member) bool {
@@ -65,23 +71,17 @@ func (p *planner) stillAwaited(majority []fleet.Member) []fleet.Member {
 	})
 }
 
-// closesDispute closes a disputed generation that has long had no quorum, if a voter is held back by its mirror and a
+// closeDispute closes a disputed generation that has long had no quorum, if a voter is held back by its mirror and a
 // recovery can do without its start. No copy is overwritten by that: the others keep their keys, as joiners.
-func (p *planner) closesDispute() bool {
+func (p *planner) closeDispute() (closed bool) {
 	held := p.members(func(m fleet.Member) bool { return !p.shut(m) && (p.short(m) || p.uncompared(m)) })
-	if len(held) == 0 || !p.outlasts(p.keeperWait(), keeperGrace) || len(p.promising()) < fleet.Majority(len(p.voters())) || !p.baseAtHand() {
+	over := p.wait(watch{p.keeperWait(), answerOf(len(held) > 0), keeperGrace})
+	if !over || len(p.promising()) < fleet.Majority(len(p.voters())) || !p.baseAtHand() {
 		return false
 	}
 	p.noteShort()
 	p.close("The copies are disputed, and have no quorum without a voter that its mirror holds back")
 	return true
-}
-
-// keepKeeperWait carries the wait over the looks at a closed generation that have no verdict yet.
-func (p *planner) keepKeeperWait() {
-	if _, was := p.before[p.keeperWait()]; was && p.Cluster.Blocked == nil {
-		p.since(p.keeperWait())
-	}
 }
 
 // noteOutrun puts on record which volumes a case shows to be behind their mirrors. If a keeper falls silent,
@@ -94,9 +94,9 @@ func (p *planner) noteOutrun(c fleet.Case) {
 	}
 }
 
-// awaitsKeeper reports whether a case that proves an origin is held, since it proves none without a volume that
+// waitForKeeper holds a case that proves an origin, if it proves none without a volume that
 // was read at rest and whose mirror has not testified. Other volumes are fetched meanwhile, which may do instead.
-func (p *planner) awaitsKeeper(c fleet.Case, testified bool) bool {
+func (p *planner) waitForKeeper(c fleet.Case, testified bool) (waiting bool) {
 	mirrors := slices.DeleteFunc(slices.Clone(c.Mirrors), func(m fleet.MirrorWitness) bool {
 		// One that has outlasted a decision may have been unconfirmed for that.
 		unconfirmed := m.State == fleet.Attaching && !m.Keep && (p.mayBeInForce(m.Mirror) || c.Earlier != nil)
@@ -119,7 +119,11 @@ func (p *planner) awaitsKeeper(c fleet.Case, testified bool) bool {
 		}
 	}
 	c.Witnesses = slices.DeleteFunc(slices.Clone(c.Witnesses), unread)
-	if without := evidence.Judge(c); without.Origin != nil || without.NoBase || p.outlasts(p.keeperWait(), keeperGrace) && testified {
+	if without := evidence.Judge(c); without.Origin != nil || without.NoBase {
+		return false
+	}
+	over := p.wait(watch{p.keeperWait(), yes, keeperGrace})
+	if over && testified {
 		return false
 	}
 	for _, m := range p.coming(evidence.Verdict{}) {

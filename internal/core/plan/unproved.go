@@ -13,10 +13,9 @@ import (
 
 // What the planner does about a record that may be old, or was rebuilt (rule 16).
 
-// holdIfContradicted stops all work on the cluster if a volume knows more than the record. One that is
+// contradiction says how a volume knows more than the record, or is empty. One that is
 // being detached is of no other use, and still says that much.
-func (p *planner) holdIfContradicted(heard map[fleet.VolumeID]Seen) bool {
-	var why string
+func (p *planner) contradiction(heard map[fleet.VolumeID]Seen) (why string) {
 	for _, m := range p.Cluster.Members {
 		if agent := heard[m.Volume].Agent; agent != nil && agent.Identity.Volume == m.Volume {
 			why = cmp.Or(why, p.Cluster.Contradiction(fleet.Marks{Identity: agent.Identity, SealedThrough: agent.SealedThrough, Opened: agent.Opened}), p.releasedMirror(m, agent))
@@ -26,11 +25,7 @@ func (p *planner) holdIfContradicted(heard map[fleet.VolumeID]Seen) bool {
 	for _, r := range p.Cluster.Retired {
 		why = cmp.Or(why, p.sealedBase(r, heard[r.Volume].Agent))
 	}
-	if why != "" {
-		p.next.Hold(why)
-		p.blockOn(p.next.Unproved)
-	}
-	return why != ""
+	return why
 }
 
 // sealedBase says how a retired volume shows that the generation was closed, or is empty. With a sealed
@@ -68,10 +63,10 @@ func (p *planner) sealedMirror(m fleet.Member) string {
 	return ""
 }
 
-// retiresStrangers retires a member's volume that comes back from a generation which the record has no
+// retireStrangers retires a member's volume that comes back from a generation which the record has no
 // part in: one that a rebuild skipped, or one that an old ledger gave up as never opened, though it did.
 // Its log must not pass for this history's, and may have writes that are nowhere else.
-func (p *planner) retiresStrangers() bool {
+func (p *planner) retireStrangers() (retired bool) {
 	c := p.Cluster
 	for _, m := range c.Members {
 		agent := p.Volumes[m.Volume].Agent
@@ -96,9 +91,9 @@ func (p *planner) retiresStrangers() bool {
 	return false
 }
 
-// recallsJoined corrects a member that the record calls fresh, and a log shows to have joined. Only an old
+// recallJoined corrects a member that the record calls fresh, and a log shows to have joined. Only an old
 // ledger has one. It may be a voter whose evidence is needed, and it must never be made again from nothing.
-func (p *planner) recallsJoined() (corrected bool) {
+func (p *planner) recallJoined() (corrected bool) {
 	for _, witness := range p.Cluster.Members {
 		t := p.Volumes[witness.Volume].testimony()
 		if t == nil || t.Disk == nil || t.Identity.UID != p.Cluster.UID {
@@ -123,10 +118,14 @@ func (p *planner) unproved() {
 	case c.Held():
 		p.blockOn(doubt)
 	case c.Override != nil:
-		p.override(p.evidence(), p.takeTestimony(c.Generation), nil)
-	case !p.takeTestimony(0) && c.Blocked != nil:
-		p.blockOn(c.Blocked)
+		testified := p.takeTestimony(c.Generation)
+		p.override(p.evidence(), testified, nil)
 	default:
+		testified := p.takeTestimony(0)
+		if !testified && c.Blocked != nil {
+			p.blockOn(c.Blocked)
+			return
+		}
 		all := p.evidence()
 		verdict := evidence.Foresee(all)
 		offer := evidence.Blocked(all, verdict, p.Backup)

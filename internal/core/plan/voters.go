@@ -63,7 +63,8 @@ func (p *planner) survivesAZone(voters []fleet.Member) bool {
 	in := map[fleet.Zone]int{}
 	for _, m := range voters {
 		zone := p.Machines[p.machineOf(m)].Zone
-		if in[zone]++; len(voters)-in[zone] < fleet.Majority(len(voters)) {
+		in[zone]++
+		if len(voters)-in[zone] < fleet.Majority(len(voters)) {
 			return false
 		}
 	}

@@ -45,7 +45,7 @@ func (zs Zones) has(text string) bool {
 
 func (p *planner) zones() Zones {
 	if p.Zones == nil {
-		p.Zones = zonesOf(p.Machines)
+		return zonesOf(p.Machines)
 	}
 	return p.Zones
 }

@@ -218,7 +218,7 @@ func TestApplyDeleteAndDrain(t *testing.T) {
 	type names = []fleet.ClusterName
 	require.Equal(t, api.Applied{
 		Created: names{"new"}, Changed: names{"billing"}, Unchanged: names{}, Unlisted: names{"shop-10", "shop-2", "wiki"},
-		Fields: []api.FieldChange{{Cluster: "billing", Field: "members", From: "3", To: "5"}, {Field: "rebalance", From: "false", To: "true"}},
+		Fields: []api.FieldChange{{Cluster: "billing", Field: "members", From: "3", To: "5"}},
 	}, applied)
 	require.Equal(t, 5, o.Record("billing").Spec.Members)
 	uid := o.Record("new").UID

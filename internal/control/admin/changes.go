@@ -33,9 +33,9 @@ func changes(was, is fleet.Spec) (all []api.FieldChange) {
 
 // adoptSettings gives the fleet the settings of a request, and lists those that changed.
 func adoptSettings(s *fleet.Settings, req api.ApplyRequest) (all []api.FieldChange, _ error) {
-	if req.Rebalance != nil && *req.Rebalance != s.Rebalance {
-		all = append(all, api.FieldChange{Field: "rebalance", From: fmt.Sprint(s.Rebalance), To: fmt.Sprint(*req.Rebalance)})
-		s.Rebalance = *req.Rebalance
+	if req.Rebalance != nil && *req.Rebalance != s.Policy().Rebalance {
+		all = append(all, api.FieldChange{Field: "rebalance", From: fmt.Sprint(s.Policy().Rebalance), To: fmt.Sprint(*req.Rebalance)})
+		s.Rebalance = req.Rebalance
 	}
 	if req.Mirror != nil {
 		if was, is := cmp.Or(s.Mirror, fleet.MirrorExposed), cmp.Or(*req.Mirror, fleet.MirrorExposed); was != is {

@@ -102,7 +102,7 @@ func TestAWrongApplyChangesNothing(t *testing.T) {
 	}
 	require.NoError(t, bed.Store.Sync(t.Context()))
 	require.Len(t, bed.Store.All(), 1)
-	require.False(t, bed.Store.CachedSettings().Rebalance)
+	require.Nil(t, bed.Store.CachedSettings().Rebalance)
 }
 
 func TestALateDeleteSparesANamesake(t *testing.T) {

@@ -27,7 +27,7 @@ func TestAnOlderOperatorStandsAsideAndDropsNoField(t *testing.T) {
 
 			switch key {
 			case settingsKey:
-				err = s.UpdateSettings(ctx, func(s *fleet.Settings) { s.Rebalance = true })
+				err = s.UpdateSettings(ctx, func(s *fleet.Settings) { s.Rebalance = new(true) })
 			case clusterKey("a"):
 				_, err = s.Put(ctx, was, nil)
 				require.Equal(t, fleet.Mismatch, fleet.ReasonOf(err))
@@ -50,7 +50,7 @@ func TestAnOlderOperatorStandsAsideAndDropsNoField(t *testing.T) {
 func TestAFieldThatWasGivenUpDoesNotKeepAnOldValueShut(t *testing.T) {
 	s, err := decode[fleet.Settings]("settings", []byte(`{"format":1,"data":{"rebalance":true,"former":1}}`))
 	require.NoError(t, err)
-	require.True(t, s.Data.Rebalance)
+	require.Equal(t, new(true), s.Data.Rebalance)
 	_, err = decode[fleet.Settings]("settings", []byte(`{"format":2,"data":{}}x`))
 	require.Equal(t, fleet.Damaged, fleet.ReasonOf(err))
 }

@@ -85,7 +85,7 @@ func (c *crew) review() {
 			free.count(r.Cluster, machines)
 		}
 	}
-	chores, rebalance, topology := map[fleet.ClusterName]plan.Chores{}, c.o.store.CachedSettings().Rebalance, plan.NewTopology(machines)
+	chores, rebalance, topology := map[fleet.ClusterName]plan.Chores{}, c.o.store.CachedSettings().Policy().Rebalance, plan.NewTopology(machines)
 	for _, r := range records {
 		if !calm || r.Phase != fleet.Open || r.Dispute != "" || !c.mayWork(r.Cluster) {
 			continue

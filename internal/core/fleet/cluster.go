@@ -255,7 +255,8 @@ func (p *Pause) Active(now time.Time) bool { return p != nil && now.Before(p.Unt
 
 // Settings are the fleet-wide choices, kept in the ledger.
 type Settings struct {
-	Rebalance bool        `json:"rebalance"`
+	// Rebalance is nil until somebody has chosen.
+	Rebalance *bool       `json:"rebalance,omitempty"`
 	Pause     *Pause      `json:"pause,omitempty"`
 	Drained   []MachineID `json:"drained,omitempty"`
 	// Mirror is the policy of each cluster that has none of its own.

@@ -11,11 +11,11 @@ type Policy struct {
 	Mirror    MirrorPolicy `json:"mirror,omitempty"`
 }
 
-// Policy returns what is in force.
-func (s Settings) Policy() Policy { return Policy{s.Rebalance, s.Mirror} }
+// Policy returns what is in force. Rebalancing is on by default.
+func (s Settings) Policy() Policy { return Policy{s.Rebalance == nil || *s.Rebalance, s.Mirror} }
 
 // Adopt puts a policy in force.
-func (s *Settings) Adopt(p Policy) { s.Rebalance, s.Mirror = p.Rebalance, p.Mirror }
+func (s *Settings) Adopt(p Policy) { s.Rebalance, s.Mirror = &p.Rebalance, p.Mirror }
 
 // PolicyCopy is the policy as the ledger had it at a revision. Every agent keeps one, for a rebuild of the ledger.
 type PolicyCopy struct {

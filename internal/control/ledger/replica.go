@@ -124,6 +124,7 @@ func (r *replica) start(ctx context.Context, mux *http.ServeMux, beside ...func(
 	mux.HandleFunc("/", r.serveRaft)
 
 	ctx, cancel := context.WithCancel(ctx)
+	r.done = ctx.Done() // before the goroutines that read it
 	var wg sync.WaitGroup
 	wg.Go(func() { r.logFailure("the ledger's port failed", rpc.Serve(ctx, l, r.credentials, mux)) })
 	for _, work := range append(beside, r.supervise) {
@@ -134,7 +135,7 @@ func (r *replica) start(ctx context.Context, mux *http.ServeMux, beside ...func(
 			wg.Go(func() { r.converse(ctx, peer) })
 		}
 	}
-	r.done, r.close = ctx.Done(), sync.OnceFunc(func() {
+	r.close = sync.OnceFunc(func() {
 		cancel()
 		wg.Wait()
 		r.client.CloseIdleConnections()

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -18,11 +17,17 @@ func (c *cluster) keepBacklog(client *clientv3.Client, backlog time.Duration) {
 	for batch := range batches {
 		puts := make([]clientv3.Op, mostOps)
 		for i := range puts {
-			puts[i] = clientv3.OpPut(fmt.Sprint("scanned/", batch, "/", i), "")
+			puts[i] = clientv3.OpPut(fmt.Sprintf("scanned/%02d/%d", batch, i), "")
 		}
 		eventually(c.t, func() error { return errOf(client.Txn(c.context()).Then(puts...).Commit()) })
 	}
-	scan := []clientv3.Cmp{clientv3.Compare(clientv3.Version("scanned/"), ">", 0).WithPrefix()}
+	// scan reads that many batches. On a slow machine, even one pass over them all by each writer is too much.
+	scan := func(n int) (passes []clientv3.Cmp) {
+		for ; n > 0; n -= batches {
+			passes = append(passes, clientv3.Compare(clientv3.Version("scanned/"), ">", 0).WithRange(fmt.Sprintf("scanned/%02d", min(n, batches))))
+		}
+		return passes
+	}
 	ctx, stop := context.WithCancel(c.t.Context())
 	var running, waited sync.WaitGroup
 	c.t.Cleanup(func() { stop(); running.Wait() })
@@ -32,12 +37,12 @@ func (c *cluster) keepBacklog(client *clientv3.Client, backlog time.Duration) {
 			long := sync.OnceFunc(waited.Done)
 			for scans := 1; ctx.Err() == nil; {
 				began := time.Now()
-				_, _ = client.Txn(ctx).If(slices.Repeat(scan, scans)...).Then(clientv3.OpPut("k", "")).Commit() // only its time counts
+				_, _ = client.Txn(ctx).If(scan(scans)...).Then(clientv3.OpPut("k", "")).Commit() // only its time counts
 				took := time.Since(began)
 				if took > backlog*2/3 {
 					long()
 				}
-				scans = min(int(time.Duration(scans)*backlog/took)+1, 2*scans, mostOps)
+				scans = min(int(time.Duration(scans)*backlog/took)+1, 2*scans, mostOps*batches)
 			}
 		})
 	}

@@ -135,6 +135,9 @@ func volumeVerdict(a message.Assessment, v message.VolumeLine) string {
 // showConclusion prints the verdict, and what the cluster does or waits for next.
 func (g *globals) showConclusion(w io.Writer, a message.Assessment) {
 	fmt.Fprintln(w, oneLine(a.Conclusion))
+	if a.Record.Inherited && !a.Record.Deleting {
+		fmt.Fprintf(w, "Once that fleet is off for good:\n  %s\n", g.command("%s", a.Record.RestoreArguments()))
+	}
 	if a.Record.Unproved != nil && a.Summary.State == message.Degraded {
 		fmt.Fprintln(w, "It still serves, but only until its leases end.")
 	}

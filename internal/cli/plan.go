@@ -222,7 +222,7 @@ const lacksMachines = "An override opens on two voters, and too few live machine
 func (g *globals) showPlan(w io.Writer, p shownPlan) {
 	fmt.Fprintf(w, "Plan %s for %s: %s\n", p.ID, p.Cluster, p.Verdict)
 	g.showConclusion(w, p.look)
-	if p.Block == nil {
+	if p.Block == nil || p.look.Record.Inherited {
 		return
 	}
 	fmt.Fprintln(w)

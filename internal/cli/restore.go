@@ -84,10 +84,10 @@ func backupsCommand(g *globals) *cobra.Command {
 func restoreCommand(g *globals) *cobra.Command {
 	var req message.RestoreRequest
 	var uid, at string
-	var accept bool
+	var accept, latest bool
 	var wait time.Duration
 	cmd := &cobra.Command{
-		Use: "restore CLUSTER (--to-revision N | --to-time T) (--as NEW | --accept-data-loss --reason TEXT)", Short: "Bring back a cluster's keys as they were",
+		Use: "restore CLUSTER (--to-revision N | --to-time T | --latest) (--as NEW | --accept-data-loss --reason TEXT)", Short: "Bring back a cluster's keys as they were",
 		Long: "Make a new cluster with the keys as they were at a revision or a time, or take the cluster itself back. That is an\n" +
 			"override: it is on record, the revision leaps forward, and every lease ends, with its keys.\n" +
 			"With --revoke-leases 0s every lease and key stays. A gap or a bad checksum is refused.",
@@ -102,8 +102,8 @@ func restoreCommand(g *globals) *cobra.Command {
 			switch {
 			case req.As != "" && req.RevokeLeases != nil:
 				return fleet.Refuse(fleet.Invalid, "--as revokes no lease, so it takes no --%s", revokeFlag)
-			case (at == "") == (req.To.Revision == 0):
-				return fleet.Refuse(fleet.Invalid, "give one of --to-revision, from 1, and --to-time")
+			case at != "" && req.To.Revision != 0, latest == (at != "" || req.To.Revision != 0):
+				return fleet.Refuse(fleet.Invalid, "give one of --to-revision, from 1, --to-time and --latest")
 			case req.As != "" && accept:
 				return fleet.Refuse(fleet.Invalid, "--as loses nothing: give it or --accept-data-loss, and not both")
 			case req.As == "" && !accept:
@@ -112,6 +112,11 @@ func restoreCommand(g *globals) *cobra.Command {
 			ctx := cmd.Context()
 			if req.ClusterRef, err = refTo(ctx, client, args[0], uid); err != nil {
 				return err
+			}
+			if latest {
+				if req.To.Revision, err = newestRevision(ctx, client, req.ClusterRef); err != nil {
+					return err
+				}
 			}
 			made, err := access.Await(ctx, client, api.Restore, req)
 			if err != nil {
@@ -124,7 +129,8 @@ func restoreCommand(g *globals) *cobra.Command {
 			if err := awaitRestored(ctx, client, name, req.As != "", made, wait); err != nil {
 				return advisedError{err, g.command("explain %s", name)}
 			}
-			if req.As == "" && wait > 0 {
+			// An inherited cluster has got a new UID, and had no volume to give up.
+			if now, _ := refTo(ctx, client, args[0], ""); req.As == "" && wait > 0 && (now == req.ClusterRef || now.UID == "") {
 				if _, err := access.Await(ctx, client, api.StoreGivenUp, req.ClusterRef); err != nil {
 					fmt.Fprintf(cmd.ErrOrStderr(), "The last writes that were given up may not be in the store (%s). To export them: %s\n", oneLine(err.Error()), g.command("salvage %s", name))
 				}
@@ -144,6 +150,7 @@ func restoreCommand(g *globals) *cobra.Command {
 	f := cmd.Flags()
 	f.Int64Var((*int64)(&req.To.Revision), "to-revision", 0, "the revision to go back to")
 	f.StringVar(&at, "to-time", "", "the `TIME` to go back to, in RFC 3339")
+	f.BoolVar(&latest, "latest", false, "go to the last revision that the store has")
 	f.StringVar((*string)(&req.As), "as", "", "the `NEW` cluster's name")
 	f.BoolVar(&accept, "accept-data-loss", false, "restore in place, and give up every later write")
 	f.StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the override")
@@ -152,6 +159,20 @@ func restoreCommand(g *globals) *cobra.Command {
 	f.StringVar(&uid, "uid", "", uidHelp)
 	f.DurationVar(&wait, "wait", 30*time.Minute, "how long to wait for the cluster to take writes; 0 does not wait")
 	return cmd
+}
+
+// newestRevision refuses if the store may have a later one than it can show.
+func newestRevision(ctx context.Context, client *access.Client, ref message.ClusterRef) (fleet.Revision, error) {
+	stored, err := access.Await(ctx, client, api.ListEras, ref)
+	switch {
+	case err != nil:
+		return 0, err
+	case stored.Unread != "":
+		return 0, fleet.Refuse(fleet.OutOfReach, "the store may have more of %s than it shows, so name a revision: %s", ref.Cluster, oneLine(stored.Unread))
+	case len(stored.Eras) == 0:
+		return 0, fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored", ref.Cluster)
+	}
+	return stored.Eras[len(stored.Eras)-1].To.Revision, nil
 }
 
 // showRestoredLeases says what a restore in place does to the tenant's leases, if its certificate can be read.

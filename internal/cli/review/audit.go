@@ -65,7 +65,7 @@ func Audit(h api.History, rebuilds ...time.Time) []Finding {
 	// The certificates are read after the record, so they may be ahead of it and never behind.
 	if h.Record.SkipTo > h.Record.Generation || slices.ContainsFunc(rebuilds, decided.Before) {
 		lostAt(h.Record.Generation)
-	} else if previous.Generation < h.Record.Generation {
+	} else if previous.Generation < h.Record.Generation && !h.Record.Inherited {
 		findings = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: h.Record.Generation, Kind: "recovery", Problem: "it has no certificate"})
 	}
 	return findings

@@ -3,11 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,6 +46,13 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	if err := s.checkRoom(ctx, specs, settings.Drained); err != nil {
 		return api.Applied{}, err
 	}
+	inherited, err := s.findInherited(ctx, applied.Created, specs)
+	if err != nil {
+		return api.Applied{}, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(inherited)) {
+		applied.Inherited = append(applied.Inherited, api.Inherited{Cluster: name, Restore: inherited[name].RestoreArguments()})
+	}
 	seats, err := s.layOut(ctx, applied.Created, specs)
 	if err != nil || req.DryRun {
 		return applied, err
@@ -70,7 +76,18 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	writes, writing := errgroup.WithContext(ctx)
 	writes.SetLimit(applyFanOut)
 	for _, name := range applied.Created {
-		writes.Go(func() error { return s.create(writing, order, specs[name], seats[name], rebuilt) })
+		writes.Go(func() (err error) {
+			c, found := inherited[name]
+			if !found {
+				c = fleet.NewCluster(newUID(), specs[name])
+				c.Seats = seats[name]
+				c.MinRevision, err = s.firstRevision(writing, c.Spec, rebuilt)
+			}
+			if err != nil {
+				return err
+			}
+			return s.create(writing, order, c)
+		})
 	}
 	// Those that are unchanged note the order too, or an earlier one that is late would change them.
 	ordered := rpc.WithTicket(writing, order.Ticket)
@@ -86,16 +103,11 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	return applied, nil
 }
 
-func (s *Server) create(ctx context.Context, order fleet.Order, spec fleet.Spec, seats []fleet.MachineID, rebuilt bool) error {
-	c := fleet.NewCluster(fleet.ClusterUID(strings.ToLower(rand.Text())), spec)
-	first, err := s.firstRevision(ctx, spec, rebuilt)
-	if err != nil {
-		return err
-	}
-	c.Seats, c.MinRevision, c.Made = seats, first, order.Ticket
-	_, err = s.Store.Carry(ctx, order, spec.Name, func(found *fleet.Cluster) (bool, error) {
+func (s *Server) create(ctx context.Context, order fleet.Order, c fleet.Cluster) error {
+	c.Made = order.Ticket
+	_, err := s.Store.Carry(ctx, order, c.Spec.Name, func(found *fleet.Cluster) (bool, error) {
 		if found.UID != "" { // another caller, or another copy of this call, was first
-			return adopt(found, spec)
+			return adopt(found, c.Spec)
 		}
 		*found = c
 		return true, nil

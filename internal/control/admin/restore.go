@@ -186,7 +186,9 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		if refusal := restore.AwaitLeases(c.LeaseBound, req.RevokeLeases); refusal != nil {
 			return false, refusal
 		}
-		c.CloseForOverride(restore)
+		if c.CloseForOverride(restore); c.Inherited {
+			c.Succeed(newUID())
+		}
 		if n := len(stored.Eras); n > 0 {
 			c.Override.Block.LostRevisions = max(c.Override.Block.LostRevisions, plan.LostOfEra(*c, made.Revision, stored.Eras[n-1]))
 		}

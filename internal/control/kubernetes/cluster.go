@@ -64,12 +64,13 @@ func (c *Controller) sync(ctx context.Context, cluster *EtcdCluster, w world, st
 	case status.isNamesake(row):
 		// To follow it unasked would put it under this object's deletion policy, and give its keys to the old one's clients.
 		return fleet.Refuse(fleet.NotFound, "the fleet no longer has this cluster, but another of its name. To take that over, delete this EtcdCluster and create it again")
+	case status.UID == "" && status.ObservedGeneration == cluster.Generation && row.State == message.Blocked: // it is inherited
 	case status.ObservedGeneration != cluster.Generation || status.UID == "" || !status.appliedSince(w.rebuilt):
 		if err = c.apply(ctx, cluster, status); err == nil {
 			status.noteApplied(w.rebuilt)
 		}
 	}
-	if err != nil || !exists {
+	if err != nil || !exists || status.UID == "" {
 		return err
 	}
 	return c.expose(ctx, cluster, w.routes[name].Port, status)
@@ -105,10 +106,14 @@ func (c *Controller) apply(ctx context.Context, cluster *EtcdCluster, status *Cl
 		return err
 	}
 	record, err := access.Read(ctx, c.fleet, api.GetRecord, spec.Name)
-	if err == nil {
-		status.ObservedGeneration, status.UID = cluster.Generation, string(record.UID)
+	if err != nil {
+		return err
 	}
-	return err
+	status.ObservedGeneration = cluster.Generation
+	if !record.Inherited { // its restore gives it the UID that lasts
+		status.UID = string(record.UID)
+	}
+	return nil
 }
 
 // describe returns the status for a row of the fleet's list, which is zero if it has none yet.

@@ -29,7 +29,7 @@ func (o *Operator) keepBackups(ctx context.Context) {
 		case <-tick:
 			var owned []fleet.Cluster
 			for r := range o.store.Each {
-				if o.peers.owner(r.Spec.Name) == o.id {
+				if o.peers.owner(r.Spec.Name) == o.id && !r.Inherited {
 					owned = append(owned, r.Cluster)
 				}
 			}

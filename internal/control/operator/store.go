@@ -24,8 +24,12 @@ func (o *Operator) keepStore(ctx context.Context) {
 		return
 	case <-o.store.Ready():
 	}
+	var names map[fleet.ClusterName]bool
 	for wait := ownRetry; ; wait = min(2*wait, ownEvery) {
 		_, err := within(ctx, ownEvery, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.ownStore(ctx) })
+		if names == nil {
+			names, _ = within(ctx, ownEvery, o.backups.Names) // the store remembers them, so that apply can do without it later
+		}
 		if err == nil {
 			wait = ownEvery
 		} else if ctx.Err() == nil {

@@ -49,6 +49,8 @@ func Next(o Observation, memory Memory) Decision {
 	p.confirmMirrors()
 	p.observeMembers()
 	switch {
+	case o.Cluster.Inherited:
+		p.inherited()
 	case o.Cluster.Deleting:
 		p.deleteCluster()
 	case o.Cluster.Unproved != nil:

@@ -35,6 +35,8 @@ type Store struct {
 	// writer is set for an operator or an agent, and operators for an agent.
 	writer    *writer
 	operators Operators
+	// names is what Names last read.
+	names atomic.Value
 	// stallLimit replaces the constant, if it is set.
 	stallLimit time.Duration
 }

@@ -72,6 +72,14 @@ type Applied struct {
 	Fields   []FieldChange       `json:"fields,omitempty"`
 	// LayoutIgnored exist, and the request gives them another layout than they began with.
 	LayoutIgnored []fleet.ClusterName `json:"layoutIgnored,omitempty"`
+	// Inherited are those of Created that another fleet left in the backup store. They are blocked until they are restored.
+	Inherited []Inherited `json:"inherited,omitempty"`
+}
+
+// Inherited is such a cluster, and the arguments of the command that restores it.
+type Inherited struct {
+	Cluster fleet.ClusterName `json:"cluster"`
+	Restore string            `json:"restore"`
 }
 
 // FieldChange is one field that Apply changed. With no Cluster it is the fleet's.

@@ -40,6 +40,9 @@ type reading struct {
 // read passes over a retired volume that is unread only while the newest generation is seen to run.
 // Otherwise a lost decision may have taken it back as a source, and opened a generation on it alone.
 func read(left fleet.RecordCopy, all Findings) reading {
+	if left.Record.Inherited { // it stood for another fleet's cluster, which apply finds again
+		left = fleet.RecordCopy{Fleet: left.Fleet}
+	}
 	if all.spent(left) {
 		all.Deleted, left = slices.Concat(all.Deleted, all.outlived(left)), fleet.RecordCopy{Fleet: left.Fleet}
 	}

@@ -25,3 +25,5 @@ too, in 1 of 3 runs, until a profile showed a third of the drill's CPU in passes
 | Allow more lateness, or send less, on a small machine | The same test would prove less there, and not say so |
 | Raise the drill's priority | It needs root |
 | Keep the fleet in one session | A paused member whose agent dies would be woken: Linux sends SIGCONT to a stopped process group that loses its parent |
+
+**Since then** the README's command runs no drill, and `AwaitRoom` measures the machine: see [a faster CI](a-faster-ci.md).

@@ -22,7 +22,7 @@ func applyCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "apply -f FLEET", Short: "Create and resize clusters from a fleet file",
 		Long: "Record a fleet file's clusters and its rebalance and mirror settings, and return; the operator does the rest.\n" +
-			"A cluster that the file leaves out is left alone. The other fields are those that the fleet's\n" +
+			"A cluster or setting that the file leaves out stays as it is. The other fields are those that the fleet's\n" +
 			"processes were started with: apply refuses a file that gives one of them another value.",
 		Example: "  requorum apply -f fleet.yaml --dry-run\n  requorum apply -f fleet.yaml && requorum status --watch",
 		Args:    cobra.NoArgs,
@@ -35,7 +35,7 @@ func applyCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			applied, err := client.Apply(cmd.Context(), api.ApplyRequest{Specs: file.Clusters, Rebalance: &file.Rebalance, Mirror: &file.Mirror, DryRun: dryRun})
+			applied, err := client.Apply(cmd.Context(), api.ApplyRequest{Specs: file.Clusters, Rebalance: file.Rebalance, Mirror: file.StatedMirror(), DryRun: dryRun})
 			if err != nil {
 				return g.try(err, "list")
 			}

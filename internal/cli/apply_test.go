@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
 )
 
 func TestApplyIgnoresNothingSilently(t *testing.T) {
@@ -25,11 +27,17 @@ func TestApplyIgnoresNothingSilently(t *testing.T) {
 	require.EqualValues(t, "none, all", o.Store.CachedSettings().Mirror+", "+o.Record("billing").Spec.Mirror)
 }
 
-func TestApplySaysThatAFileWithNoRebalanceTurnsItOn(t *testing.T) {
+func TestASettingThatAFileLeavesOutStaysAsItIs(t *testing.T) {
 	o := newOnCall(t)
-	const clusters, change = "clusters: [{name: billing}]", `rebalance +false +true +the fleet`
-	o.run(0, "apply", "-f", o.file("rebalance: false\n"+clusters))
-	require.Regexp(t, change, o.run(0, "apply", "-f", o.file(clusters), "--dry-run"))
-	require.Regexp(t, change, o.run(0, "apply", "-f", o.file(clusters)))
-	require.NotContains(t, o.run(0, "apply", "-f", o.file(clusters)), "rebalance")
+	const clusters = "clusters: [{name: billing}]"
+	policy := func(text string) fleet.Policy {
+		o.run(0, "apply", "-f", o.file(text))
+		require.NoError(t, o.Store.Sync(t.Context()))
+		return o.Store.CachedSettings().Policy()
+	}
+	require.Equal(t, fleet.Policy{Rebalance: true}, policy(clusters))
+	require.Equal(t, fleet.Policy{Mirror: fleet.MirrorAll}, policy("{rebalance: false, mirror: all}"))
+	require.Equal(t, fleet.Policy{Mirror: fleet.MirrorAll}, policy(clusters))
+	require.Equal(t, fleet.Policy{Mirror: fleet.MirrorExposed}, policy("mirror: exposed"))
+	require.Regexp(t, `rebalance +false +true +the fleet`, o.run(0, "apply", "-f", o.file("rebalance: true")))
 }

@@ -84,6 +84,7 @@ func TestALateOrderChangesNothingThatCameAfterIt(t *testing.T) {
 				t.Parallel()
 				bed := admintest.Start(t)
 				bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
+				give(t, bed, api.Apply, api.ApplyRequest{Rebalance: new(false)})
 				late := steps[0](t, bed)
 				if arrived {
 					require.NoError(t, late())

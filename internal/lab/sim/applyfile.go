@@ -24,7 +24,7 @@ func batches(file *fleetfile.File) (all []api.ApplyRequest) {
 	for first := 0; first == 0 || first < len(file.Clusters); first += applyBatch {
 		all = append(all, api.ApplyRequest{Specs: file.Clusters[first:min(first+applyBatch, len(file.Clusters))]})
 	}
-	all[0].Rebalance, all[0].Mirror = &file.Rebalance, &file.Mirror
+	all[0].Rebalance, all[0].Mirror = file.Rebalance, file.StatedMirror()
 	return all
 }
 

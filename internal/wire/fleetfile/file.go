@@ -26,11 +26,19 @@ type File struct {
 	Lease    time.Duration `json:"lease"`
 	// Clocks is empty unless the file states it, since the default is the platform's.
 	Clocks fleet.Clocks `json:"clocks,omitempty"`
-	// Mirror is empty for the default.
+	// Mirror and Rebalance are empty unless the file states them. The fleet then keeps what it has.
 	Mirror    fleet.MirrorPolicy `json:"mirror,omitempty"`
-	Rebalance bool               `json:"rebalance"`
+	Rebalance *bool              `json:"rebalance,omitempty"`
 	Backups   Backups            `json:"backups"`
 	Clusters  []fleet.Spec       `json:"clusters"`
+}
+
+// StatedMirror is nil if the file leaves the policy as it is.
+func (f File) StatedMirror() *fleet.MirrorPolicy {
+	if f.Mirror == "" {
+		return nil
+	}
+	return &f.Mirror
 }
 
 // SimulatedClocks returns Clocks for a simulated fleet, whose pauses are signals and stop no clock.
@@ -84,7 +92,7 @@ func (t Topology) Operator(i int) (fleet.OperatorID, string) {
 // Default returns what an empty file would mean: three zones of three machines, and no clusters.
 func Default() File {
 	return File{
-		Seed: 1, World: World{Preset: Instant, Volumes: Regional}, Lease: time.Minute, Rebalance: true,
+		Seed: 1, World: World{Preset: Instant, Volumes: Regional}, Lease: time.Minute,
 		Topology: Topology{Zones: 3, RacksPerZone: 1, MachinesPerRack: 3, Operators: 3, VolumesPerMachine: 39},
 	}
 }

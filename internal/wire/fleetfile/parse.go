@@ -115,7 +115,7 @@ func (v Value) Fleet() *File {
 		"lease":     func(v Value) { f.Lease = v.AnyCaseDuration(time.Second, time.Hour) },
 		"clocks":    func(v Value) { f.Clocks = fleet.Clocks(v.OneOf(string(fleet.ClocksRun), string(fleet.ClocksMayStop))) },
 		"mirror":    func(v Value) { f.Mirror = v.mirror() },
-		"rebalance": func(v Value) { f.Rebalance = v.Boolean() },
+		"rebalance": func(v Value) { f.Rebalance = new(v.Boolean()) },
 		"backups":   f.Backups.read,
 		"clusters":  func(v Value) { v.List(func(v Value) { entries = append(entries, readEntry(v)) }) },
 	})

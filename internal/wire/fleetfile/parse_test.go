@@ -41,7 +41,7 @@ func TestEveryFieldHoweverTheFileWasSaved(t *testing.T) {
 	near := []string{"z0", "z0r1m2", "z1r2"}
 	want := &File{
 		Seed: 7, World: World{Reference, 6.5, 12, Zonal, true}, Topology: Topology{3, 3, 4, 5, 10, 4}, Lease: 30 * time.Second, Clocks: fleet.ClocksMayStop,
-		Mirror: fleet.MirrorNone, Backups: Backups{Every: 5 * time.Minute, Keep: 3},
+		Mirror: fleet.MirrorNone, Rebalance: new(false), Backups: Backups{Every: 5 * time.Minute, Keep: 3},
 		Clusters: []fleet.Spec{
 			{Name: "billing", Members: 5, Priority: 10, Mirror: fleet.MirrorAll, Tuning: fleet.Tuning{QuotaBytes: 8 << 30, Compaction: time.Hour}},
 			{Name: "shop-0", Members: 3, Layout: near}, {Name: "shop-1", Members: 3, Layout: near}, {Name: "007-0", Members: 3, Layout: near},
@@ -65,7 +65,7 @@ func TestDefaults(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, &File{
 		Seed: 1, World: World{Preset: Instant, Volumes: Regional}, Topology: Topology{3, 1, 3, 3, 39, 0},
-		Lease: time.Minute, Rebalance: true, Clusters: []fleet.Spec{{Name: "a", Members: 3}},
+		Lease: time.Minute, Clusters: []fleet.Spec{{Name: "a", Members: 3}},
 	}, got)
 }
 

@@ -22,10 +22,12 @@ func (p person) apply(text string, flags ...string) []api.FieldChange {
 	return applied.Fields
 }
 
-func TestTheFleetsPolicyOutlivesTheLedger(t *testing.T) {
+func TestTheFleetsPolicyOutlivesAFileWithoutItAndTheLedger(t *testing.T) {
 	const chosen = "{mirror: all, rebalance: false}"
 	pass(t, by(t, func(p person) {
 		require.Len(t, p.apply(chosen), 1)
+		require.Empty(t, p.apply("clusters: []"))
+		require.Empty(t, p.apply(chosen, "--dry-run"))
 
 		require.Eventually(t, func() bool { return p.agentsThatKeep(`"mirror":"all"`) >= 2 }, time.Minute, 100*time.Millisecond)
 		p.kill(sim.Lose, everyOperator...)

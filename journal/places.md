@@ -92,3 +92,7 @@ The floor says *that* a write was made. To recover the ledger from one operator,
 
 Two survivors can't both go on: each seals all places but one of three or more, so they share a place, and in it a holder, since those who read a place are always most of its holders. The later generation wins there, and the earlier can then get
 no two places to take a write. Two equal sides with no third place still wait for a person. With three zones a survivor seals all but one of four places, so it needs the store; a ledger that has kept its Raft quorum does not.
+
+None of that is built. `TestSurvivorsThatSealAllPlacesButOneLeaveOneHistory` is a model of it, with the old ledger and two survivors that race, and with the quorums of `core/place` itself. It tries every order and loss of messages: 97,983 states for three places, and
+with `-larger`, 2.7 million for four and 3.0 million for three of which one has two holders. No state has two histories. It catches a seal of too few places, a write in one, the longest log taken for the best, and a survivor that answers
+before two places have its log. It has no change of the set, no reads and no lost disk, so those need a model of their own first.

@@ -244,6 +244,9 @@ func (w *worker) act(ctx context.Context, record ledger.Record, seen plan.Observ
 			return record, 0, err
 		}
 		w.recorded(record.Cluster, current.Cluster)
+		if record.Opened == 0 && current.Opened != 0 {
+			go w.o.copyFirstRecord(ctx, current)
+		}
 		w.noteStage(record.Cluster, current.Cluster, seen.Now)
 		if decision.Certificate != nil {
 			w.floorsRead = current.Generation // it has none yet

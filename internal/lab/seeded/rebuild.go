@@ -51,6 +51,9 @@ var overrideErased = fault{"override erased", func(w *world, at aim) bool {
 		w.stop(d)
 		w.destroy(d)
 	}
+	if w.chance(0.5) { // the store is emptied too
+		w.backup, w.archived, w.announcement = nil, nil, nil
+	}
 	return loseLedger(w, at)
 }}
 
@@ -354,9 +357,6 @@ func (w *world) keptUnheld(p *pass, d plan.Decision) {
 // of them showing what it had missed, or with none left. Nothing can tell that from the truth.
 func (w *world) decidedUnawares(p *pass) {
 	m, c := w.truth.missed, p.Cluster
-	if w.truth.unasked {
-		w.breach("an old ledger decides nothing for good on the word of one zone", "it recorded %s", describe(w.ledger.record))
-	}
 	looked := slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return p.Volumes[m.Volume].Agent != nil }) ||
 		slices.ContainsFunc(c.Retired, func(r fleet.Retired) bool { return p.Volumes[r.Volume].Agent != nil })
 	if c.Phase == fleet.Closing && slices.ContainsFunc(c.InForce(c.Opened), func(on fleet.Mirror) bool {

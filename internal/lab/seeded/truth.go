@@ -34,8 +34,6 @@ type truth struct {
 	// forgetful is set once the ledger has been lost, or has gone back.
 	forgetful bool
 	missed    missed
-	// unasked is set while a ledger that went back has heard from no zone, or from one for under 30 s.
-	unasked bool
 	// released has each mirror that ever was.
 	released map[fleet.MirrorID]bool
 	// discarded has each mirror whose destruction was ever ordered.

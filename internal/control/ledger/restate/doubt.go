@@ -8,12 +8,13 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// copiesToOpen is the fewest volumes that an override opens on (rule 15). Any other generation seals a majority.
+// copiesToOpen is the fewest volumes that an override opens on (rule 15). It is in the backup store by then, and any other generation seals a majority.
 const copiesToOpen = 2
 
 // doubt returns why the findings don't prove which generation is the truth, or nil if they do.
-func (r reading) doubt() *fleet.Block {
+func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 	missing := r.countMissing()
+	ruledOut := storeShowsOverrides && r.neverSealed()
 	b := &fleet.Block{Cause: fleet.OutOfReach, Missing: r.unread, Need: max(1, missing-copiesToOpen+1)}
 	switch {
 	case r.contested:
@@ -24,7 +25,7 @@ func (r reading) doubt() *fleet.Block {
 		b.Why = fmt.Sprintf("the store has a backup of generation %d, and no volume in reach has that", r.backup.Applied.Term.Generation())
 	case r.laterMirror() != nil:
 		b.Why = fmt.Sprintf("%s has a mirror of generation %d, and no volume in reach has that", r.laterMirror().Machine, r.laterMirror().Of.Generation())
-	case missing >= copiesToOpen:
+	case missing >= copiesToOpen && !ruledOut:
 		b.Why = fmt.Sprintf("%d of its volumes are lost or can't be read, and a later generation may have opened on them", missing)
 	case r.opened == 0:
 		b.Why = "no volume holds its data, and nothing proves that it never took a write"
@@ -55,6 +56,14 @@ func (r reading) doubt() *fleet.Block {
 	b.Why = "the ledger's record was rebuilt, and the cluster's state is not proved: " + b.Why
 	b.Plan = r.planID(r.unread, r.lost)
 	return b
+}
+
+// showsOverrides reports whether the store has a record of the cluster that any later override would have replaced.
+// One that was a guess, or was made as an override began, may have come after that override's.
+func (f Findings) showsOverrides(uid fleet.ClusterUID) bool {
+	return !f.StoreUnread && slices.ContainsFunc(f.Stored, func(s Stored) bool {
+		return s.UID == uid && s.Copy != nil && s.Copy.Record.Unproved == nil && s.Copy.Record.Override == nil
+	})
 }
 
 // planID names a doubt by the facts that a person decides on.
@@ -96,6 +105,17 @@ func (r reading) countMissing() int {
 func (r reading) seenRunning() bool {
 	unsealed := r.countVoters(func(t fleet.Testimony) bool { return t.SealedThrough < r.newest && r.mirrorsUnsealed(t) })
 	return r.knownOpened == r.newest && unsealed >= fleet.Majority(len(r.voters()))
+}
+
+// neverSealed is seenRunning, for a cluster with so many volumes missing that a whole later generation could be on them.
+// A keeper's disk may have gone back to before a seal, so mirrors count only if no voter is missing and nothing is left to read.
+func (r reading) neverSealed() bool {
+	voters := len(r.voters())
+	unmirrored := r.countVoters(func(t fleet.Testimony) bool {
+		return t.SealedThrough < r.newest && len(r.noted[t.Identity.Volume].Waits) == 0
+	})
+	whole := len(r.unread) == 0 && r.countVoters(func(t fleet.Testimony) bool { return t.SealedThrough < r.newest }) == voters
+	return r.seenRunning() && (voters-unmirrored < fleet.Majority(voters) || whole)
 }
 
 // ShowsOld says how the volumes show that the whole ledger has gone back in time, or is empty. It takes

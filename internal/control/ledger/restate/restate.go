@@ -69,7 +69,7 @@ func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 	case untouched && r.old.Generation == 0:
 		return r.old, r.old.UID != ""
 	}
-	doubt := r.doubt()
+	doubt := r.doubt(found.showsOverrides(r.old.UID))
 	same := doubt != nil && r.old.Unproved != nil && doubt.Plan == r.old.Unproved.Plan
 	if doubt != nil && r.old.Unproved != nil && r.old.Override != nil && (same || r.onlyLostSince(*r.old.Unproved)) {
 		return r.old, true // the person accepted this very doubt, and the planner is carrying that out

@@ -87,7 +87,8 @@ func (s *Server) firstRevision(ctx context.Context, spec fleet.Spec, rebuilt boo
 		if err != nil {
 			return 0, fmt.Errorf("only the backup store can show which revisions an earlier %s gave out: %w", spec.Name, err)
 		}
-		if highest = max(highest, stored); highest != 0 && spec.Seed != nil {
+		highest = max(highest, stored)
+		if highest != 0 && spec.Seed != nil {
 			highest = max(highest, spec.Seed.Revision)
 		}
 	}

@@ -29,7 +29,8 @@ func (s *Server) setPause(ctx context.Context, req api.PauseRequest) (*fleet.Pau
 	slog.Info("asked to pause or resume", "by", rpc.Caller(ctx), "cluster", req.Cluster, "resume", req.Resume, "for", req.For, "reason", req.Reason)
 	// Whoever gave a longer pause relies on it, and it covers this one too.
 	set := func(in **fleet.Pause) (changed bool, _ error) {
-		if changed = *in != pause && (pause == nil || !(*in).Active(pause.Until)); changed {
+		changed = *in != pause && (pause == nil || !(*in).Active(pause.Until))
+		if changed {
 			*in = pause
 		}
 		return changed, nil

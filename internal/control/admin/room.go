@@ -19,7 +19,8 @@ func (s *Server) checkRoom(ctx context.Context, specs map[fleet.ClusterName]flee
 		more += spec.Members
 	}
 	for _, c := range s.records() {
-		if held += c.Spec.Members; specs[c.Spec.Name].Name != "" {
+		held += c.Spec.Members
+		if specs[c.Spec.Name].Name != "" {
 			more -= c.Spec.Members
 		}
 	}

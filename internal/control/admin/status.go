@@ -61,7 +61,8 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 		if c.Unarchived {
 			s.Unarchived, s.BackupAge = append(s.Unarchived, c.Name), max(s.BackupAge, c.BackupAge)
 		}
-		if s.Outdated += c.Outdated; c.NoSpace {
+		s.Outdated += c.Outdated
+		if c.NoSpace {
 			s.NoSpace = append(s.NoSpace, c.Name)
 		}
 	}

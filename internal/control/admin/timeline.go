@@ -42,7 +42,8 @@ func (s *Server) Sample(ctx context.Context, glance func() api.Overview, backlog
 		case <-ctx.Done():
 			return
 		case now := <-time.After(rest):
-			if rest = sampleEvery; backlog() {
+			rest = sampleEvery
+			if backlog() {
 				continue
 			}
 			select {

@@ -88,7 +88,8 @@ func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, 
 		case n.running >= majority:
 			f.Degraded = append(f.Degraded, c.Spec.Name)
 		case n.witnesses >= majority && n.base && !f.LedgerLost:
-			if f.Recover = append(f.Recover, c.Spec.Name); n.running > 0 && n.atHand >= majority {
+			f.Recover = append(f.Recover, c.Spec.Name)
+			if n.running > 0 && n.atHand >= majority {
 				f.Hot = append(f.Hot, c.Spec.Name)
 			}
 		default:
@@ -122,7 +123,8 @@ func (a aftermath) count(c fleet.Cluster, land terrain) (n remains) {
 		v := a.volumes[m.Volume]
 		running := v.Status == scheduling.Available && a.alive[v.Machine]
 		inReach := v.Status == scheduling.Available && (v.Zone == "" || a.zoneLives[v.Zone]) && (!a.withVolumes || !a.lost[v.Machine])
-		if n.base = n.base || inReach && m.Role != fleet.Joining; m.Role != fleet.Voter {
+		n.base = n.base || inReach && m.Role != fleet.Joining
+		if m.Role != fleet.Voter {
 			continue
 		}
 		mirrored := slices.ContainsFunc(covered, func(member cover.Member) bool {

@@ -33,7 +33,8 @@ func (c *Controller) tend(ctx, life context.Context, cluster *EtcdCluster, w wor
 	case cluster.DeletionTimestamp != nil && !held:
 		return nil
 	case cluster.DeletionTimestamp != nil, held != wanted:
-		if problem = c.hold(ctx, cluster, !held); problem == nil || apierrors.IsConflict(problem) {
+		problem = c.hold(ctx, cluster, !held)
+		if problem == nil || apierrors.IsConflict(problem) {
 			return nil // the next pass has a newer copy
 		}
 	default:
@@ -42,7 +43,8 @@ func (c *Controller) tend(ctx, life context.Context, cluster *EtcdCluster, w wor
 	var block *fleet.Block
 	if row.State == message.Blocked {
 		record, err := access.Read(ctx, c.fleet, api.GetRecord, name)
-		if block = record.Blocked; err != nil {
+		block = record.Blocked
+		if err != nil {
 			return err
 		}
 	}
@@ -164,7 +166,8 @@ func unknown(cluster *EtcdCluster, why error) ClusterStatus {
 
 func (c *Controller) report(ctx context.Context, cluster *EtcdCluster, status ClusterStatus) error {
 	was, next := cluster.Status, *cluster
-	if next.Status = status; reflect.DeepEqual(was, status) {
+	next.Status = status
+	if reflect.DeepEqual(was, status) {
 		return nil
 	}
 	if err := c.clusters.update(ctx, &next, "status"); err != nil {

@@ -130,7 +130,8 @@ func firstStart(ctx context.Context, secrets *kind[corev1.Secret], s Settings, s
 		if err := checkAuthority(ctx, secrets, secret); err != nil {
 			return err
 		}
-		if founder = secret.Data[ticketPrefix+string(id)] != nil; !founder {
+		founder = secret.Data[ticketPrefix+string(id)] != nil
+		if !founder {
 			return nil
 		}
 		delete(secret.Data, ticketPrefix+string(id))

@@ -85,7 +85,8 @@ func readSize(into *int64, field string, q *resource.Quantity, least, most strin
 	if q == nil {
 		return nil
 	}
-	if *into = q.Value(); q.Cmp(resource.MustParse(least)) < 0 || q.Cmp(resource.MustParse(most)) > 0 {
+	*into = q.Value()
+	if q.Cmp(resource.MustParse(least)) < 0 || q.Cmp(resource.MustParse(most)) > 0 {
 		return fleet.Refuse(fleet.Invalid, "%s must be from %s to %s, not %s", field, least, most, q)
 	}
 	return nil

@@ -22,7 +22,8 @@ func (c *Controller) give(ctx context.Context, o *DataLossOverride) error {
 	next := *o
 	if o.Status.Message == "" { // the next pass goes on
 		before, err := c.precedent(ctx, o)
-		if next.Status.Message = before; err != nil {
+		next.Status.Message = before
+		if err != nil {
 			return err
 		}
 		return c.overrides.update(ctx, &next, "status")

@@ -23,7 +23,8 @@ const reseatAfter = 10 * time.Minute
 func (c *Controller) reseat(ctx context.Context, pods []*corev1.Pod, w world, now time.Time) error {
 	pod := stuckOperator(pods, len(c.OperatorZones), w)
 	if pod == nil || pod.UID != c.stuck.pod {
-		if c.stuck = (stuck{}); pod != nil {
+		c.stuck = (stuck{})
+		if pod != nil {
 			c.stuck = stuck{pod.UID, now}
 		}
 		return nil

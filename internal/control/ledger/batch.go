@@ -41,7 +41,8 @@ type swapped struct {
 func (s *Store) commit(ctx context.Context, key string, txn *pb.TxnRequest) swapped {
 	b, swap := &s.batcher, &pendingSwap{ctx, key, txn, proto.Size(txn), make(chan swapped, 1)}
 	b.mu.Lock()
-	if b.waiting = append(b.waiting, swap); b.writers < batchWriters {
+	b.waiting = append(b.waiting, swap)
+	if b.writers < batchWriters {
 		b.writers++
 		go func() {
 			for batch := b.take(); batch != nil; batch = b.take() {

@@ -285,7 +285,8 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 			}
 			changed[fleet.ClusterName(name)] = r
 		} else if name == settingsKey {
-			if settings = new(fleet.Settings); !deleted {
+			settings = new(fleet.Settings)
+			if !deleted {
 				*settings, err = valueOf[fleet.Settings](event.Kv)
 			}
 		}

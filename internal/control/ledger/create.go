@@ -21,7 +21,8 @@ func Create(dir string, self fleet.OperatorID, operators map[fleet.OperatorID]st
 	var voters fleet.Membership
 	for i, name := range p.names() {
 		id := fleet.NewMemberID(1, uint32(i+1))
-		if voters = append(voters, fleet.Peer{ID: id, URLs: []string{p.url(name)}}); name == self {
+		voters = append(voters, fleet.Peer{ID: id, URLs: []string{p.url(name)}})
+		if name == self {
 			m.Member = id
 		}
 	}

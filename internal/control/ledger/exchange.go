@@ -60,7 +60,8 @@ func (r *replica) answer(ctx context.Context, n news) (answer, error) {
 	if state.server != nil {
 		_, a.Unchecked = m.Unchecked[caller]
 		a.Confirmed, a.Held, a.Waits = r.open.Load() == state.server, r.cache.held.reached(), r.waits.Load() != nil
-		if a.Leads = leads(state.server); a.Leads {
+		a.Leads = leads(state.server)
+		if a.Leads {
 			a.Seat = r.seatOf(state.server, caller)
 		}
 	}

@@ -30,7 +30,8 @@ func (l *listing) replace(old, r *Record) {
 	if was == is && (is == warden.Fence{} || old.UID == r.UID) {
 		return
 	}
-	if l.stale = true; old != nil {
+	l.stale = true
+	if old != nil {
 		delete(l.fences, old.UID)
 	}
 	if is != (warden.Fence{}) {

@@ -164,11 +164,13 @@ func (n *notebook) update(change func(*manifest)) error {
 	}
 	before, next := n.m.clone(), n.m.clone()
 	change(&next)
-	if n.m = next; next.Member == 0 || !n.unsaved && reflect.DeepEqual(before, next) {
+	n.m = next
+	if next.Member == 0 || !n.unsaved && reflect.DeepEqual(before, next) {
 		return nil
 	}
 	err := n.dir.write(next)
-	if n.unsaved = err != nil; err == nil {
+	n.unsaved = err != nil
+	if err == nil {
 		n.savedUnchecked = next.Unchecked
 	}
 	return err

@@ -96,7 +96,8 @@ func (c *confirmation) chooseFirst(ctx context.Context, v view) error {
 // keepChoosing has the leader keep the places in step with the fleet.
 func (c *confirmation) keepChoosing(ctx context.Context) {
 	for wait := time.Duration(0); c.store.surveyor.Scheduler != nil && pause(ctx, wait); {
-		if wait = chooseEvery; !leads(c.server) {
+		wait = chooseEvery
+		if !leads(c.server) {
 			continue
 		}
 		machines, err := c.choose(ctx)

@@ -67,7 +67,8 @@ func (s *suspects) clear(clues []clue, survey restate.Survey) {
 	maps.DeleteFunc(s.resting, func(_ clue, until time.Time) bool { return time.Now().After(until) })
 	for _, c := range clues {
 		delete(s.waiting, c)
-		if s.resting[c] = time.Now().Add(restIfUnread); survey.Clusters[c.name].Complete() {
+		s.resting[c] = time.Now().Add(restIfUnread)
+		if survey.Clusters[c.name].Complete() {
 			s.resting[c] = time.Now().Add(restIfRead)
 		}
 	}

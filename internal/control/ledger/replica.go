@@ -239,7 +239,8 @@ func (r *replica) step(ctx context.Context, impatient bool) error {
 		}
 		m.Starts++
 	})
-	if r.disk = nil; err != nil {
+	r.disk = nil
+	if err != nil {
 		return err
 	}
 	return r.run(ctx)

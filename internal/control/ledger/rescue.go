@@ -93,7 +93,8 @@ func (r *rescue) prepare(dirs []string, address string) ([]func() error, error) 
 	}
 
 	weight := weigh(r.Disks)
-	if r.Why = weight.Why; weight.Need > 0 {
+	r.Why = weight.Why
+	if weight.Need > 0 {
 		return nil, fleet.Refuse(fleet.OutOfReach, "%s; without more disks, the way on is `requorum ledger rebuild`", weight.Why)
 	}
 	r.Operator, r.Source = home.Operator, string(weight.Source.Volume)

@@ -27,7 +27,8 @@ func (s *Store) Rows(ctx context.Context, after int64) (rows []orchestrator.Row,
 	if err != nil || len(head) == 0 {
 		return nil, 0, err
 	}
-	if through = head[0].ModRevision; through <= after {
+	through = head[0].ModRevision
+	if through <= after {
 		return nil, through, nil
 	}
 	changed := under(rowPrefix)

@@ -81,7 +81,8 @@ func (s *storedFloors) read(ctx context.Context, store *backup.Store, id fleet.I
 
 // readStoreAtStart reads the floors in the background, however slow the store is.
 func (c *confirmation) readStoreAtStart(ctx context.Context) {
-	if c.stored.asked = make(chan struct{}); c.store.surveyor.Backups == nil {
+	c.stored.asked = make(chan struct{})
+	if c.store.surveyor.Backups == nil {
 		close(c.stored.asked)
 		return
 	}

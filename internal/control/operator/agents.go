@@ -35,7 +35,8 @@ func (o *Operator) grantLease(ctx context.Context, request api.LeaseRequest) (ap
 	if err := o.syncLedger(ctx); err != nil {
 		return grant, err
 	}
-	if grant.Revoked = o.store.CachedSettings().Revoked; o.Removed != nil {
+	grant.Revoked = o.store.CachedSettings().Revoked
+	if o.Removed != nil {
 		grant.Revoked = append(o.Removed(), grant.Revoked...)
 	}
 	list, _ := o.store.List()
@@ -118,7 +119,8 @@ func (o *Operator) checkpointFloors(ctx context.Context) {
 		for r := range o.store.Each {
 			now[r.UID] = r.Spec.Name
 			delete(before, r.UID)
-			if o.hints.pruneFloors(r.Cluster); o.peers.owner(r.Spec.Name) == o.id {
+			o.hints.pruneFloors(r.Cluster)
+			if o.peers.owner(r.Spec.Name) == o.id {
 				batch[r.UID] = o.hints.floorsOf(r.UID)
 			}
 		}

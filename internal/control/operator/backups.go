@@ -99,7 +99,8 @@ func (o *Operator) backUp(ctx context.Context, c fleet.Cluster, request api.Back
 		request.Identity = c.Identity(m)
 		call, stop := o.untilSilent(ctx, m.Machine)
 		taken, err := ask(call, longTimeout, api.TakeBackup, o.Agents, o.hints.machine(m.Machine).Agent, request)
-		if stop(); err == nil {
+		stop()
+		if err == nil {
 			o.copyRecord(ctx, c)
 			o.dropSeed(ctx, c)
 			return taken, nil

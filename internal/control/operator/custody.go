@@ -65,7 +65,8 @@ func (h *hints) credit(m *report, v *held) {
 		return
 	}
 	if !v.credited {
-		if v.credited = h.custody.has(m.id, v.Volume) && h.custody.belongs(v.Volume, v.UID); !v.credited {
+		v.credited = h.custody.has(m.id, v.Volume) && h.custody.belongs(v.Volume, v.UID)
+		if !v.credited {
 			m.uncredited.Store(true)
 			return
 		}

@@ -44,7 +44,8 @@ func ofVolume(v fleet.VolumeID, change func(c fleet.Cluster, agent *message.Volu
 
 func testified(t fleet.Testimony) reply {
 	return ofVolume(t.Volume, func(_ fleet.Cluster, agent *message.VolumeState, _ *plan.Seen) {
-		if agent.SealedThrough = max(agent.SealedThrough, t.SealedThrough); t.SealedThrough >= agent.Identity.Generation() {
+		agent.SealedThrough = max(agent.SealedThrough, t.SealedThrough)
+		if t.SealedThrough >= agent.Identity.Generation() {
 			agent.Running, agent.Starts = t.Running, t.Starts
 		}
 	})
@@ -115,7 +116,8 @@ func (w *worker) beginTrail() {
 func (w *worker) extendTrail(seen plan.Observation, version ledger.Version, looked bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.trail.seen, w.trail.version = seen, version; looked {
+	w.trail.seen, w.trail.version = seen, version
+	if looked {
 		w.trail.lookedAt = seen.Now
 	}
 }

@@ -133,7 +133,8 @@ func (h *hints) takeFloors(m *report, r api.Report) {
 	for _, v := range r.Volumes {
 		late := succeed(m.volumes[v.Volume], v)
 		known := late.credited
-		if h.credit(m, late); !known {
+		h.credit(m, late)
+		if !known {
 			h.show(m, late)
 		}
 	}

@@ -132,7 +132,8 @@ func (in *inventory) follow(ctx context.Context, yield func()) error {
 	in.mu.Lock()
 	same := slices.Equal(in.machines, in.listings.Machines)
 	in.machines, in.listed, in.asked = in.listings.Machines, time.Now(), asked
-	if in.mu.Unlock(); !same {
+	in.mu.Unlock()
+	if !same {
 		in.noteAgents(in.listings.Machines)
 	}
 	return nil

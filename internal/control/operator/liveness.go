@@ -131,7 +131,8 @@ func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 			h.probes.Add(1)
 			go h.probe(ctx, p.machines[m.id].Machine)
 		}
-		if h.safeUntil[i] = m.SafeUntil(at.Timing); m.Late && m.Silent {
+		h.safeUntil[i] = m.SafeUntil(at.Timing)
+		if m.Late && m.Silent {
 			missed.silent = append(missed.silent, m.id)
 		} else if m.Late {
 			missed.late = append(missed.late, m.id)
@@ -140,12 +141,14 @@ func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 			fallen++
 		}
 		changed := m.Silent != m.wasSilent || m.Suspect != m.wasSuspect
-		if news = news || changed; changed || m.Late != wasLate {
+		news = news || changed
+		if changed || m.Late != wasLate {
 			moved = slices.AppendSeq(moved, maps.Keys(m.volumes))
 		}
 		m.mu.Unlock()
 	}
-	if h.late.Store(&missed); fallen >= crowd {
+	h.late.Store(&missed)
+	if fallen >= crowd {
 		h.o.crew.turns.noteHurry()
 	}
 	return moved, news

@@ -99,14 +99,16 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 	done, turn := make(chan struct{}), w.turn
 	go func() {
 		defer close(done)
-		if busy.Wait(); early {
+		busy.Wait()
+		if early {
 			turn.pause() // it has asked nothing of the overdue, so its waits take no socket
 		} else {
 			defer time.AfterFunc(yieldAfter, turn.yield).Stop()
 		}
 		group.Wait()
 	}()
-	if hurried = w.await(c, l.waits, done) || hurried; early && !w.awaitAlarm(ctx, c) {
+	hurried = w.await(c, l.waits, done) || hurried
+	if early && !w.awaitAlarm(ctx, c) {
 		return seen, current, errNoAlarm
 	}
 	if hurried || early {
@@ -127,7 +129,8 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 	if err := errors.Join(readErr, floorsErr); err != nil {
 		return seen, current, err
 	}
-	if w.floorsRead = c.Generation; readsFloors {
+	w.floorsRead = c.Generation
+	if readsFloors {
 		w.floorsAt = time.Now()
 	}
 	w.o.noteDeletedOwners(ctx, &seen)
@@ -255,7 +258,8 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen, heard 
 		if machine.Silent {
 			return
 		}
-		if both, agentErr = ask(ctx, limit, api.LookBoth, o.Agents, machine.Agent, id); agentErr == nil {
+		both, agentErr = ask(ctx, limit, api.LookBoth, o.Agents, machine.Agent, id)
+		if agentErr == nil {
 			s.Agent = &both.VolumeState
 			if both.Identity.Volume == v { // the machine speaks for no other
 				o.store.Observe(both.Identity)
@@ -288,7 +292,8 @@ func (l look) volume(ctx context.Context, v fleet.VolumeID, s *plan.Seen, heard 
 	if s.Member != nil {
 		l.w.keepPromise(id, s.Member.Promise)
 	}
-	if <-answered; s.Member == nil && s.Agent != nil && s.Agent.Running {
+	<-answered
+	if s.Member == nil && s.Agent != nil && s.Agent.Running {
 		s.Relayed = both.Member
 	}
 	for _, err := range []error{agentErr, err} {

@@ -92,7 +92,8 @@ func (l *lookup[T]) get(ctx context.Context, c fleet.Cluster, p patience, read f
 	if l.last.err == nil && p.utmost.After(until) {
 		until = p.utmost
 	}
-	if l.mu.Unlock(); p.yield != nil {
+	l.mu.Unlock()
+	if p.yield != nil {
 		p.yield()
 	}
 	select {
@@ -100,7 +101,8 @@ func (l *lookup[T]) get(ctx context.Context, c fleet.Cluster, p patience, read f
 	case <-ctx.Done():
 	case <-time.After(time.Until(until)):
 	}
-	if l.mu.Lock(); l.ended.IsZero() || l.opened != c.Opened {
+	l.mu.Lock()
+	if l.ended.IsZero() || l.opened != c.Opened {
 		return listed[T]{l.last.found, cmp.Or(l.last.err, errNoAnswerYet)}
 	}
 	return l.last

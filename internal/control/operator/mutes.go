@@ -29,7 +29,8 @@ func newMutes() *mutes { return &mutes{mute: map[string]mute{}, spoke: map[strin
 func (ms *mutes) note(addr string, err error) {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
-	if ms.mute[addr] = (mute{asked: time.Now()}); !os.IsTimeout(err) {
+	ms.mute[addr] = (mute{asked: time.Now()})
+	if !os.IsTimeout(err) {
 		delete(ms.mute, addr)
 	}
 	if err == nil {
@@ -44,7 +45,8 @@ func (ms *mutes) judge(addr string, presume bool, apart time.Duration) (is, agai
 	defer ms.mu.Unlock()
 	m, is := ms.mute[addr]
 	is = is || presume && time.Since(ms.spoke[addr]) > spokeLately
-	if again = is && !m.asking && time.Since(m.asked) >= apart; again {
+	again = is && !m.asking && time.Since(m.asked) >= apart
+	if again {
 		ms.mute[addr] = mute{asking: true}
 	}
 	return is, again

@@ -45,9 +45,11 @@ func (o *Operator) withCommit(ctx context.Context, c fleet.Cluster, agent string
 	if g == 0 || g > c.Origin.After {
 		return found, nil
 	}
-	if found.Next = c.Origin; g != c.Origin.After {
+	found.Next = c.Origin
+	if g != c.Origin.After {
 		all, err := within(ctx, ledgerTimeout, func(ctx context.Context) ([]fleet.Certificate, error) { return certificates(ctx, c.Spec.Name) })
-		if found.Next = fleet.OriginAfter(c.UID, g, all); err != nil || found.Next.After != g {
+		found.Next = fleet.OriginAfter(c.UID, g, all)
+		if err != nil || found.Next.After != g {
 			return found, err
 		}
 	}

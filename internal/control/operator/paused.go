@@ -47,7 +47,8 @@ func (o *Operator) notePausedBlocks(ctx context.Context) {
 			if !known {
 				since = time.Now()
 			}
-			if stillDown[r.UID] = since; r.Blocked != nil || !r.DownSince.IsZero() || time.Since(since) > pausedGrace {
+			stillDown[r.UID] = since
+			if r.Blocked != nil || !r.DownSince.IsZero() || time.Since(since) > pausedGrace {
 				looks.Go(func() error { return o.noteBlock(ctx, *r, since) })
 			}
 		}

@@ -23,7 +23,8 @@ type floorsAsker struct {
 func (a *floorsAsker) ask(uid fleet.ClusterUID, call func([]fleet.ClusterUID)) <-chan struct{} {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.next = append(a.next, uid); a.answered == nil {
+	a.next = append(a.next, uid)
+	if a.answered == nil {
 		a.answered = make(chan struct{})
 	}
 	if !a.asking {

@@ -53,7 +53,8 @@ func (h *hints) publish() {
 			p.cutOff++
 		}
 	}
-	if p.verdicts = last.verdicts; !same {
+	p.verdicts = last.verdicts
+	if !same {
 		p.verdicts = new(sync.Map)
 	}
 	h.picture.Store(p)

@@ -105,7 +105,8 @@ func (h *hints) survey(c fleet.Cluster) (s survey) {
 		seen := h.sightingAt(now, m.Machine, m.Volume)
 		s.voters++
 		if seen.Overdue {
-			if s.overdue++; s.overdue == 1 || seen.Age < s.unheard {
+			s.overdue++
+			if s.overdue == 1 || seen.Age < s.unheard {
 				s.unheard = seen.Age
 			}
 		} else if seen.Known && seen.Identity() == c.Identity(m) {

@@ -107,7 +107,8 @@ func (t *turns) holding(release func()) turn {
 			})
 		},
 		end: func() {
-			if once.Do(func() {}); idling {
+			once.Do(func() {})
+			if idling {
 				<-t.idle
 			}
 			release()

@@ -26,7 +26,8 @@ func (o *Operator) unstallPaused(ctx context.Context) {
 				continue
 			}
 			if s := o.hints.survey(r.Cluster); s.stalled && !s.stricken() {
-				if stalled[r.UID] = true; before[r.UID] {
+				stalled[r.UID] = true
+				if before[r.UID] {
 					record := ledger.Record{Cluster: r.Clone(), Version: r.Version}
 					looks.Go(func() error { return newWorker(o, record.Spec.Name).unstall(ctx, record) })
 				}

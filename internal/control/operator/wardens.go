@@ -132,7 +132,8 @@ func (ws *wardens) name(ctx context.Context, sets fleet.WardenSets) {
 	}
 	var next fleet.WardenSets
 	ws.locked(func() { next = ws.handover.Retire(sets) })
-	if next = warden.Renew(next, machines); reflect.DeepEqual(next, sets) {
+	next = warden.Renew(next, machines)
+	if reflect.DeepEqual(next, sets) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)

@@ -146,7 +146,8 @@ func cheapest(members []Member, offers []Offer, forced uint, memberships []Voter
 		if set == forced && exposed == 0 {
 			return set // as for nearly every cluster, nearly always
 		}
-		if cost[scopes] = bits.OnesCount(set); bestCost == nil || slices.Compare(cost, bestCost) < 0 {
+		cost[scopes] = bits.OnesCount(set)
+		if bestCost == nil || slices.Compare(cost, bestCost) < 0 {
 			best, bestCost = set, cost
 		}
 	}

@@ -38,7 +38,8 @@ type material struct {
 
 // add takes a sealed, intact copy.
 func (m *material) add(c Copy) {
-	if m.logs = append(m.logs, c); c.Mirror == "" {
+	m.logs = append(m.logs, c)
+	if c.Mirror == "" {
 		m.bases = append(m.bases, c)
 	}
 }
@@ -128,7 +129,8 @@ func (m material) topUp(base, history Copy) (source, bool) {
 			stretch := fleet.Stretch{Volume: donor.Volume, Mirror: donor.Mirror, Machine: donor.Machine, After: part.Base, Last: part.Last}
 			s.tail = slices.Insert(s.tail, 0, stretch)
 		}
-		if joined = part.Join(joined); meets {
+		joined = part.Join(joined)
+		if meets {
 			// Raft takes back nothing that it has committed, and a database nothing that it has applied.
 			// With no tail, nothing would replace the entries that the base has beyond the history.
 			s.log = own.Through(joint.Index).Join(joined)

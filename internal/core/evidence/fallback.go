@@ -42,7 +42,8 @@ func Began(c fleet.Cluster, certificates []fleet.Certificate, stored []fleet.Bac
 	}
 	base := stored[i]
 	base.Applied, base.At = firstEntry(g, base), c.Openings[opening].At
-	if base.Became = (fleet.Beginning{Generation: g, MinRevision: origin.MinRevision, Revoke: origin.Revoke}); origin.Kind() == fleet.NewHistory {
+	base.Became = (fleet.Beginning{Generation: g, MinRevision: origin.MinRevision, Revoke: origin.Revoke})
+	if origin.Kind() == fleet.NewHistory {
 		base.Revision = max(base.Revision+1, origin.MinRevision)
 	}
 	return &base

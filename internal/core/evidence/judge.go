@@ -45,7 +45,8 @@ func Judge(c fleet.Case) Verdict {
 	}
 	have.addUncounted(c)
 	copies := slices.Clone(have.logs)
-	if have.addOlder(c); c.Archive != nil && (c.Earlier == nil || c.Earlier.Kind() == fleet.SameHistory) {
+	have.addOlder(c)
+	if c.Archive != nil && (c.Earlier == nil || c.Earlier.Kind() == fleet.SameHistory) {
 		have.archived = c.Archive.Last
 	}
 	var committed fleet.Position
@@ -56,7 +57,8 @@ func Judge(c fleet.Case) Verdict {
 	if c.Earlier != nil {
 		weight = weighAgain(c, copies, have, committed)
 	}
-	if v.Need, v.Why = weight.Need, weight.Why; weight.Need > 0 {
+	v.Need, v.Why = weight.Need, weight.Why
+	if weight.Need > 0 {
 		return v
 	}
 	if lying := unbacked(c, copies); c.Earlier == nil && len(lying) > 0 {

@@ -42,7 +42,8 @@ func Overtaken(c fleet.Case, accepted fleet.Block) bool {
 // after the plan may have saved some of what the plan called lost.
 func CarriedOut(cert fleet.Certificate) fleet.Override {
 	o, actual := *cert.Override, Blocked(cert.Case, Verdict{}, cert.Origin.Backup)
-	if o.Outcome = fleet.CarriedOut; o.Restore { // it goes back on purpose, whatever the volumes hold
+	o.Outcome = fleet.CarriedOut
+	if o.Restore { // it goes back on purpose, whatever the volumes hold
 		return o
 	}
 	// Only the plan has seen the archive, so its count stands if no more was kept than it said.

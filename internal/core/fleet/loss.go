@@ -70,7 +70,8 @@ func (all Losses) After(c Certificate, retired ...VolumeID) Losses {
 	if i < 0 && c.Override == nil {
 		return all
 	}
-	if all = slices.Clone(all); i < 0 {
+	all = slices.Clone(all)
+	if i < 0 {
 		i, all = len(all), append(all, Loss{Opened: c.Case.Opened})
 		for _, w := range c.Case.Witnesses {
 			all[i].note(w, c.Case.Floors[w.Member.FloorKey(c.Case.Opened)])
@@ -101,7 +102,8 @@ func (all Losses) After(c Certificate, retired ...VolumeID) Losses {
 }
 
 func (l *Loss) note(w Witness, floor Floor) {
-	if l.Voters = append(l.Voters, w.Volume); w.Short {
+	l.Voters = append(l.Voters, w.Volume)
+	if w.Short {
 		l.Short = append(l.Short, w.Volume)
 	}
 	if w.Member != 0 && floor != (Floor{}) {

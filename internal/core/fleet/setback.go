@@ -41,7 +41,8 @@ func (all Setbacks) With(machine MachineID, keeper bool, now time.Time) Setbacks
 		if all[i].Keeper != keeper {
 			continue
 		}
-		if earlier++; earlier >= mostSetbacks {
+		earlier++
+		if earlier >= mostSetbacks {
 			all = slices.Delete(all, i, i+1)
 		}
 	}

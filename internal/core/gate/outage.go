@@ -32,7 +32,8 @@ func (o Outage) After(b Beat) (_ Outage, serving bool) {
 	if !b.Open || b.Late >= lateBeat {
 		o.away += b.Since
 	}
-	if serving = b.Open && (b.Applied || !b.Waiting); !serving {
+	serving = b.Open && (b.Applied || !b.Waiting)
+	if !serving {
 		o.lost += b.Since
 	} else if b.Late >= lateBeat { // not the whole beat, or a leader that is short of CPU would end no lease
 		o.lost += b.Late

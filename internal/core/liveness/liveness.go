@@ -87,7 +87,8 @@ func (m *Machine) Age(now, began time.Time) time.Duration {
 // Vouch takes another operator's word that it heard the machine at that time. Where reports are further
 // apart, its word must be that much later to count.
 func (m *Machine) Vouch(at time.Time, t Timing) {
-	if at = at.Add(-t.Skipped); at.After(m.vouched) {
+	at = at.Add(-t.Skipped)
+	if at.After(m.vouched) {
 		m.vouched = at
 	}
 }
@@ -165,7 +166,8 @@ func (m *Machine) Probed(began time.Time, outcome Outcome, at Moment) (fell bool
 		m.unanswered = time.Time{}
 		return false
 	}
-	if m.Unanswered(began); m.refused {
+	m.Unanswered(began)
+	if m.refused {
 		m.Silent = false
 		return false
 	}

@@ -104,7 +104,8 @@ func (s State) Spares(spare fleet.Index) fleet.Index { return min(spare, s.Hard.
 // keepEntries cuts each log, and leaves out those that have no entry left.
 func keepEntries(logs []fleet.Log, cut func(fleet.Log) fleet.Log) (kept []fleet.Log) {
 	for _, l := range logs {
-		if l = cut(l); l.Last != l.Base {
+		l = cut(l)
+		if l.Last != l.Base {
 			kept = append(kept, l)
 		}
 	}

@@ -74,7 +74,8 @@ type Copy struct {
 // Of returns the copy that has those rows.
 func Of(h Heading, all []Row) Copy {
 	return Copy{h, func() (r Row, ok bool) {
-		if ok = len(all) > 0; ok {
+		ok = len(all) > 0
+		if ok {
 			r, all = all[0], all[1:]
 		}
 		return r, ok

@@ -56,7 +56,8 @@ type archive struct {
 
 // describe reports a leader whose log has for some time not been restorable. It needs agent.mu.
 func (r *archive) describe(h *api.VolumeHint, every time.Duration) {
-	if h.Unarchived = !r.due.IsZero() && time.Since(r.whole) > every+archiveGrace; h.Unarchived {
+	h.Unarchived = !r.due.IsZero() && time.Since(r.whole) > every+archiveGrace
+	if h.Unarchived {
 		h.ArchivedAt, h.ArchiveGap = api.StampOf(r.whole), r.gap.Load()
 	}
 }
@@ -93,7 +94,8 @@ func (a *agent) keepArchiving() {
 						slog.Warn("the log could not be archived", "volume", p.Identity().Volume, "err", err)
 					}
 					a.locked(func() {
-						if p.archive.running = false; err == nil && !p.archive.gap.Load() {
+						p.archive.running = false
+						if err == nil && !p.archive.gap.Load() {
 							p.archive.whole = time.Now()
 						}
 					})
@@ -166,7 +168,8 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		}
 		r.resumed, r.checked = has, time.Now()
 	}
-	if all = all || !r.resumed; !r.resumed { // a new leader's mirror may begin after the last one's archive ends
+	all = all || !r.resumed
+	if !r.resumed { // a new leader's mirror may begin after the last one's archive ends
 		if err := r.resume(ctx, store, cluster, dir, floor.Commit); err != nil {
 			return err
 		}
@@ -177,14 +180,16 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		} else {
 			x, err = x.Next(segmentBytes)
 		}
-		if r.resumed = fleet.ReasonOf(err) != fleet.Behind; err != nil {
+		r.resumed = fleet.ReasonOf(err) != fleet.Behind
+		if err != nil {
 			return err
 		}
 		if x.Last == floor.Commit && x.Idle && !all && len(x.Entries) < maxIdleEntries && floor.Revision == r.revision {
 			return nil
 		}
 		g, within := backup.Segment{After: x.After, Last: x.Last, Revision: r.revision}, marksOf(x, heard)
-		if g.At, g.Untimed = within[len(within)-1].At, untimed(x, within); x.Last == floor.Commit {
+		g.At, g.Untimed = within[len(within)-1].At, untimed(x, within)
+		if x.Last == floor.Commit {
 			g.Revision = floor.Revision
 		}
 		upload, cancel := context.WithTimeout(uploading, archiveTimeout)
@@ -193,7 +198,8 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		if err != nil {
 			return err
 		}
-		if r.end, r.revision = g.Last, g.Revision; len(r.root.Segments) == 0 {
+		r.end, r.revision = g.Last, g.Revision
+		if len(r.root.Segments) == 0 {
 			r.root = backup.NewChain(r.root.Base, []backup.Segment{g})
 		}
 	}
@@ -251,7 +257,8 @@ func (r *archive) resume(ctx context.Context, store *backup.Store, c backup.Clus
 	if err != nil {
 		return err
 	}
-	if r.resumed, r.end, r.revision = true, committed, 0; first.Compare(starts[0].Last) > 0 && first.Compare(base.Applied) > 0 {
+	r.resumed, r.end, r.revision = true, committed, 0
+	if first.Compare(starts[0].Last) > 0 && first.Compare(base.Applied) > 0 {
 		r.end = first // the snapshot that the generation began from leads to it
 	}
 	slog.Warn("the archive has a gap until the next snapshot", "cluster", c.Name, "from", starts[0].Last, "to", r.end)
@@ -270,7 +277,7 @@ func (a *agent) flushArchive(ctx context.Context, id fleet.Identity) (none rpc.N
 	}
 	for end := time.Now().Add(patience); proved.Proved && time.Now().Before(end) && sleep(ctx, poll); {
 		var caughtUp bool
-		if a.locked(func() {
+		a.locked(func() {
 			if p.state.Leader != id.Member {
 				p.archive.standsIn = time.Now().Add(api.StandInFor)
 			}
@@ -278,7 +285,8 @@ func (a *agent) flushArchive(ctx context.Context, id fleet.Identity) (none rpc.N
 				p.archive.begin()
 			}
 			caughtUp = p.archives() && p.state.Floor.Commit.Index >= proved.Applied && p.state.Floor.Revision >= proved.Revision
-		}); caughtUp {
+		})
+		if caughtUp {
 			return none, a.archiveRound(ctx, p, true)
 		}
 	}

@@ -39,7 +39,8 @@ func (a *agent) memberCredentials(ctx context.Context, id fleet.VolumeID, early 
 	// A start and a renewal must not each make a key.
 	var signing chan struct{}
 	a.locked(func() {
-		if signing = a.signing[id.Cluster()]; signing == nil {
+		signing = a.signing[id.Cluster()]
+		if signing == nil {
 			signing = make(chan struct{}, 1)
 			a.signing[id.Cluster()] = signing
 		}
@@ -67,13 +68,15 @@ func (a *agent) keepCertified(ctx context.Context, id fleet.VolumeID) {
 	for retry := minSignRetry; ; {
 		dir, err := a.memberCredentials(ctx, id, true)
 		if err == nil {
-			if retry = minSignRetry; !dir.AwaitRenewal(ctx) {
+			retry = minSignRetry
+			if !dir.AwaitRenewal(ctx) {
 				return
 			}
 			continue
 		}
 		wait := retry
-		if retry = min(2*retry, maxSignRetry); wait < retry && retry == maxSignRetry {
+		retry = min(2*retry, maxSignRetry)
+		if wait < retry && retry == maxSignRetry {
 			slog.Warn("can't get a member's certificate", "volume", id, "err", err)
 		}
 		if !sleep(ctx, wait) {

@@ -61,7 +61,8 @@ func (o *openFiles) lost(p *process) string {
 	}
 	o.held = nil
 	if stray != "" {
-		if o.misses++; o.misses >= lostChecks {
+		o.misses++
+		if o.misses >= lostChecks {
 			return "it writes to " + stray + ", which is no longer in its data directory"
 		}
 		return ""

@@ -64,7 +64,8 @@ func (f *floors) update(uid fleet.ClusterUID, change func(*clusterFloors) bool) 
 func (f *floors) raise(id fleet.Identity, floor fleet.Floor) {
 	f.update(id.UID, func(c *clusterFloors) bool {
 		old := c.Floors[id.FloorKey()]
-		if floor = old.Merge(floor); floor == old || id.Generation() < c.Opened {
+		floor = old.Merge(floor)
+		if floor == old || id.Generation() < c.Opened {
 			return false
 		}
 		if _, known := c.Floors[id.FloorKey()]; !known && len(c.Floors) >= maxFloors {

@@ -25,7 +25,8 @@ func (a *agent) freeze(s *slot, req message.TestifyRequest) (none fleet.Testimon
 	var p *process
 	var running Running
 	a.locked(func() {
-		if p = s.proc; p != nil {
+		p = s.proc
+		if p != nil {
 			running = Running{Identity: p.Identity(), Booted: p.state.Booted, Doubted: s.doubted || s.view.doubted}
 		}
 	})
@@ -84,10 +85,12 @@ func (a *agent) carryInTurn(s *slot, req message.CarryRequest) (state message.Me
 	var refusal *fleet.Refusal
 	// Under one lock with the seals, so that one which comes now either refuses this or kills the member.
 	a.locked(func() {
-		if p = s.proc; p != nil {
+		p = s.proc
+		if p != nil {
 			was = p.Identity()
 		}
-		if refusal = MayCarry(was, a.seals.through(refOf(req.To)), req); refusal == nil {
+		refusal = MayCarry(was, a.seals.through(refOf(req.To)), req)
+		if refusal == nil {
 			p.entering = req.To.Generation()
 		}
 	})

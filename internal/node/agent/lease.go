@@ -135,7 +135,8 @@ func (a *agent) leaseDue(s *slot, p *process) (api.Lease, bool) {
 func (a *agent) pushLease(ctx context.Context, s *slot, p *process) {
 	var lease api.Lease
 	var due bool
-	if a.locked(func() { lease, due = a.leaseDue(s, p) }); !due {
+	a.locked(func() { lease, due = a.leaseDue(s, p) })
+	if !due {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)

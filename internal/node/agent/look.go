@@ -92,7 +92,8 @@ func readMounted(path string) (dir fs.FileInfo, m volume.Manifest, _ *fleet.Refu
 	dir, err := os.Stat(path)
 	if err == nil {
 		var refusal *fleet.Refusal
-		if m, refusal = readManifest(path); !m.Equal(volume.Manifest{}) || refusal != nil {
+		m, refusal = readManifest(path)
+		if !m.Equal(volume.Manifest{}) || refusal != nil {
 			return dir, m, refusal
 		}
 		// A volume that was detached between those two calls must not pass for a blank one.

@@ -169,7 +169,8 @@ func (a *agent) adoptOne(p *process) {
 	}
 	defer release()
 	var other *process
-	if a.locked(func() { other = s.proc }); other != nil {
+	a.locked(func() { other = s.proc })
+	if other != nil {
 		// A volume has one member. Two processes mean that its directory was replaced under one.
 		if other.Starts > p.Starts {
 			p.kill()

@@ -33,7 +33,8 @@ func (a *agent) listOldRows(_ context.Context, req api.OldRowsRequest, w http.Re
 		if err != nil {
 			return err
 		}
-		if heading, all = table.Rows(table.Heading().End); req.Current {
+		heading, all = table.Rows(table.Heading().End)
+		if req.Current {
 			all, err = sums.Current(path, all)
 		}
 		return err

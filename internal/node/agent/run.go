@@ -128,7 +128,8 @@ func (a *agent) vet(s *slot, permit message.Permit) (*volume.Lock, volume.Manife
 	refusal := MayRun(m, permit)
 	if refusal == nil {
 		t, err := a.readLocked(s, lock, m, etcddir.Read)
-		if refusal = finding(err); refusal == nil {
+		refusal = finding(err)
+		if refusal == nil {
 			refusal = evidence.Sound(t, id, permit.Floor.Merge(a.floors.member(id)))
 		}
 		if refusal == nil {
@@ -197,7 +198,8 @@ func (a *agent) supervise(s *slot, p *process, spared bool) {
 		var crashes int
 		var watch *message.Permit
 		a.locked(func() {
-			if s.proc, watch = nil, p.watch; s.watch == watch {
+			s.proc, watch = nil, p.watch
+			if s.watch == watch {
 				s.crashes++
 				crashes, s.doubted = s.crashes, s.doubted || gaveUp(exit)
 				if p.needsPermit {
@@ -230,7 +232,8 @@ func (a *agent) restart(s *slot, watch *message.Permit, after time.Duration) {
 	}
 	_, err := inTurn(a.life, a, s, true, func() (*process, error) {
 		var wanted bool
-		if a.locked(func() { wanted = s.watch == watch }); !wanted {
+		a.locked(func() { wanted = s.watch == watch })
+		if !wanted {
 			return nil, nil
 		}
 		return a.start(s, *watch)

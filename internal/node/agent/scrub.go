@@ -103,7 +103,8 @@ func (a *agent) scrub(s *slot) scrubbed {
 	var doubted bool
 	var last scrubbed
 	accused := volume.Doubted(s.dir)
-	if a.locked(func() { doubted, last = s.doubted, s.scrubbed }); !doubted && !accused {
+	a.locked(func() { doubted, last = s.doubted, s.scrubbed })
+	if !doubted && !accused {
 		return scrubbed{}
 	}
 	dataDir := volume.DataDir(s.dir)
@@ -112,7 +113,8 @@ func (a *agent) scrub(s *slot) scrubbed {
 		return scrubbed{damage: unchecked(err)}
 	}
 	if !last.describes(file) || accused && last.damage == nil { // rot does not change a file's time
-		if last = scrubFile(dataDir, file); last.file == nil {
+		last = scrubFile(dataDir, file)
+		if last.file == nil {
 			return last
 		}
 	}

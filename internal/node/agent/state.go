@@ -43,7 +43,8 @@ func (f *stateFile[T]) load(path string, owner fleet.MachineID) error {
 		err = f.envelope.Open(text, &stored.Value)
 	}
 	if errors.Is(err, durable.ErrUnwrapped) {
-		if f.dirty, err = true, nil; json.Unmarshal(text, &stored) != nil {
+		f.dirty, err = true, nil
+		if json.Unmarshal(text, &stored) != nil {
 			err = durable.ErrDamaged
 		}
 	}

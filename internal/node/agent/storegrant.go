@@ -52,7 +52,8 @@ func loadStoreGrant(dir string, operators *leasing.Operators) *storeGrant {
 	if json.Unmarshal(text, &saved) != nil {
 		return g
 	}
-	if g.grant = saved.StoreGrant; saved.Place != placeOf(dir) {
+	g.grant = saved.StoreGrant
+	if saved.Place != placeOf(dir) {
 		g.grant.Installation = ""
 	}
 	return g
@@ -83,7 +84,8 @@ func (g *storeGrant) Grant(ctx context.Context) message.StoreGrant {
 		return g.grant
 	}
 	grant, err := g.StoreGrant(ctx)
-	if g.asked = time.Now(); err != nil {
+	g.asked = time.Now()
+	if err != nil {
 		return g.grant
 	}
 	if grant.KeyMissing { // another operator may have had it

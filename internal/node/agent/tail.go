@@ -43,7 +43,8 @@ func (a *agent) readTail(ctx context.Context, req api.TailRequest, w http.Respon
 	}
 	defer release()
 	var p *process
-	if a.locked(func() { p = s.proc }); p != nil {
+	a.locked(func() { p = s.proc })
+	if p != nil {
 		// The member has the volume's lock. It refuses unless it is frozen.
 		stream, err := api.ReadMemberTail.Open(ctx, a.snapshots, p.Address.Control, req)
 		if err != nil {

@@ -138,7 +138,8 @@ func (a *agent) recheck(ctx context.Context, s *slot) {
 	// A check that hangs leaves the fault standing, which is all that its error would say.
 	_, _ = inTurn(ctx, a, s, false, func() (rpc.None, error) {
 		var current bool
-		if a.locked(func() { current = s.fault == f }); !current {
+		a.locked(func() { current = s.fault == f })
+		if !current {
 			return rpc.None{}, nil
 		}
 		lock, m, err := a.vet(s, f.permit)

@@ -39,7 +39,8 @@ func (a *agent) testify(ctx context.Context, req message.TestifyRequest) (fleet.
 		return a.sealAndRead(s, req)
 	})
 	if err != nil {
-		if t.Fault = finding(err); t.Fault.Reason == fleet.Mismatch {
+		t.Fault = finding(err)
+		if t.Fault.Reason == fleet.Mismatch {
 			return fleet.Testimony{}, err
 		}
 	} else if pending && t.Disk != nil {
@@ -152,7 +153,8 @@ func (a *agent) readUnsealed(s *slot, ref message.VolumeRef) (fleet.Testimony, e
 		return fleet.Testimony{}, fleet.Refuse(fleet.Unchecked, "the member on volume %s is being frozen", s.id)
 	}
 	t := a.read(s, m, etcddir.Read)
-	if t.Running = alive && m.Sealed(); t.Running && a.glance(s).manifest.Identity != m.Identity {
+	t.Running = alive && m.Sealed()
+	if t.Running && a.glance(s).manifest.Identity != m.Identity {
 		return fleet.Testimony{}, fleet.Refuse(fleet.Unchecked, "the member on volume %s was carried while it was read", s.id)
 	}
 	if now, err := os.Stat(s.dir); err != nil || !os.SameFile(now, v.dir) {

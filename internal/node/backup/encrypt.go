@@ -127,7 +127,8 @@ func (s *Store) decrypt(ctx context.Context, key string, in io.ReadSeeker) (io.R
 	var refused error
 	if s.operators != nil {
 		var fileKey []byte
-		if fileKey, refused = s.operators.FileKey(ctx, key, header); refused == nil {
+		fileKey, refused = s.operators.FileKey(ctx, key, header)
+		if refused == nil {
 			return age.Decrypt(in, age.NewInjectedFileKeyIdentity(fileKey))
 		}
 	}

@@ -39,7 +39,8 @@ func (s *Store) WriteFor(id fleet.ID, operators Operators) {
 
 // Grant is what an operator tells agents. The error says why its KeyMissing is set.
 func (s *Store) Grant(ctx context.Context) (g message.StoreGrant, err error) {
-	if g.Installation = s.writer.installation(ctx); s.keyFile != "" {
+	g.Installation = s.writer.installation(ctx)
+	if s.keyFile != "" {
 		g.Recipient, err = s.ownRecipient()
 	}
 	g.KeyMissing = err != nil

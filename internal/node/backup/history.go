@@ -156,7 +156,8 @@ func appendAfter(to []fleet.Interval, at time.Time, spans ...fleet.Interval) []f
 }
 
 func furthest(a, b fleet.Moment) fleet.Moment {
-	if a.Revision = max(a.Revision, b.Revision); b.Time.After(a.Time) {
+	a.Revision = max(a.Revision, b.Revision)
+	if b.Time.After(a.Time) {
 		a.Time = b.Time
 	}
 	return a
@@ -186,7 +187,8 @@ func (h History) To(m fleet.Moment) (Chain, error) {
 		if !begun || !reaches(s.To) {
 			continue
 		}
-		if chain.Newest = m.Revision == s.To.Revision; chain.Newest {
+		chain.Newest = m.Revision == s.To.Revision
+		if chain.Newest {
 			return chain, nil
 		}
 		needed := 0

@@ -10,12 +10,14 @@ import (
 
 // Directory returns the path of a store that is a directory. A relative one begins at base.
 func Directory(location, base string) (path string, isDir bool) {
-	if path = location; strings.Contains(location, "://") {
+	path = location
+	if strings.Contains(location, "://") {
 		u, err := url.Parse(location)
 		if err != nil || u.Scheme != fileblob.Scheme {
 			return "", false
 		}
-		if path = u.Path; u.Host == "." {
+		path = u.Path
+		if u.Host == "." {
 			path = "." + path
 		}
 	}

@@ -54,7 +54,8 @@ func (s *Store) readRanges(ctx context.Context, key string, size, each int64) io
 		var err error
 		for done := range parts { // all of them, so that nothing is left waiting
 			if p := <-done; err == nil {
-				if err = p.err; err == nil {
+				err = p.err
+				if err == nil {
 					_, err = pipe.Write(p.data)
 				}
 			}

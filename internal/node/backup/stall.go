@@ -99,7 +99,8 @@ func watched[T any](ctx context.Context, s *Store, call func(context.Context, *p
 			return none, ctx.Err()
 		case <-ticker.C:
 		}
-		if quiet += limit / looks; p.moved.Swap(false) || p.elsewhere.Load() > 0 {
+		quiet += limit / looks
+		if p.moved.Swap(false) || p.elsewhere.Load() > 0 {
 			quiet = 0
 		} else if quiet >= limit+p.unseen() {
 			return none, fmt.Errorf("the backup store %s hangs: a call to it made no progress for %s", s.name, quiet)
@@ -107,7 +108,8 @@ func watched[T any](ctx context.Context, s *Store, call func(context.Context, *p
 		if !impatient || s.dir != "" || p.elsewhere.Load() > 0 {
 			continue
 		}
-		if waited += limit / looks; waited >= 2*limit {
+		waited += limit / looks
+		if waited >= 2*limit {
 			if float64(p.received.Swap(0)) < slowestReply*waited.Seconds() {
 				return none, errDrips
 			}

@@ -97,7 +97,8 @@ func openPlace(ctx context.Context, location string) (*Store, error) {
 // openBucket takes a URL's path for a prefix. The drivers ignore it.
 func openBucket(ctx context.Context, u url.URL) (*Store, error) {
 	s, path := &Store{name: u.Scheme + "://" + u.Host + u.Path}, strings.Trim(u.Path, "/")
-	if u.Path, u.RawPath = "", ""; path != "" {
+	u.Path, u.RawPath = "", ""
+	if path != "" {
 		query := u.Query()
 		query.Set("prefix", path+"/"+query.Get("prefix"))
 		u.RawQuery = query.Encode()

@@ -172,7 +172,8 @@ func (f *File) load(id uint64, run func() uint64) (node, error) {
 		if f.used[id/64]&(1<<(id%64)) != 0 {
 			return nil, damaged("the database uses page %d twice", id)
 		}
-		if f.used[id/64] |= 1 << (id % 64); f.OnPage != nil {
+		f.used[id/64] |= 1 << (id % 64)
+		if f.OnPage != nil {
 			f.OnPage(id, page)
 		}
 		id++

@@ -58,7 +58,8 @@ func (x Excerpt) Next(maxBytes int) (Excerpt, error) {
 	err := x.dir.entries(after(x.rest, x.After), func(e entry, raw []byte) error {
 		x.Idle = x.Idle && idle(e)
 		x.Last, x.Entries = e.Position, append(x.Entries, slices.Clone(raw))
-		if bytes += len(raw); bytes >= maxBytes {
+		bytes += len(raw)
+		if bytes >= maxBytes {
 			return errEnough
 		}
 		return nil

@@ -115,7 +115,8 @@ func (r *rows) between(above, through fleet.Revision) []row {
 func (r *rows) sumAt(revision fleet.Revision) (sum uint64) {
 	live := map[uint64]uint64{}
 	for _, k := range r.between(0, revision) {
-		if live[k.key] = k.sum; k.deleted {
+		live[k.key] = k.sum
+		if k.deleted {
 			delete(live, k.key)
 		}
 	}

@@ -157,7 +157,8 @@ func (c *Copy) readAlarms() error {
 	return locate(c.view).entries(tail, func(e entry, _ []byte) error {
 		if r := request(e).GetAlarm(); r != nil && r.Action != pb.AlarmRequest_GET {
 			alarm := Alarm{fleet.MemberID(r.MemberID), r.Alarm}
-			if c.Alarms = slices.DeleteFunc(c.Alarms, func(a Alarm) bool { return a == alarm }); r.Action == pb.AlarmRequest_ACTIVATE {
+			c.Alarms = slices.DeleteFunc(c.Alarms, func(a Alarm) bool { return a == alarm })
+			if r.Action == pb.AlarmRequest_ACTIVATE {
 				c.Alarms = append(c.Alarms, alarm)
 			}
 		}
@@ -206,7 +207,8 @@ func (c *Copy) On(base *Copy) *Copy {
 		return nil
 	}
 	h.snapshot = snapshotRecord{} // it only says where etcd would begin
-	if joined.Disk, _ = describe(db, &h); base != nil {
+	joined.Disk, _ = describe(db, &h)
+	if base != nil {
 		joined.Disk.Membership = base.Disk.Membership
 	}
 	return joined

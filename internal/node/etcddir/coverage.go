@@ -26,7 +26,8 @@ func coverageOf(path string, loss fleet.Loss, d fleet.Disk) (coverage, error) {
 	c := coverage{above: loss.KeptRevision, through: d.Applied.Index}
 	if kept := loss.Revisions; kept.Of != 0 {
 		sum, err := sumRows(path, kept.Certain, kept.Doubtful)
-		if c.above = kept.Doubtful; err != nil {
+		c.above = kept.Doubtful
+		if err != nil {
 			return c, err
 		} else if sum != kept.Sum {
 			c.above = kept.Certain

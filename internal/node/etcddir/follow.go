@@ -111,7 +111,8 @@ func (f *Follower) nextSegment(drain func() error) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if f.segment = next; previous != nil {
+	f.segment = next
+	if previous != nil {
 		release(previous.file)
 	}
 	return true, next.follows(previous)

@@ -112,7 +112,8 @@ func below(path string) (found []string, _ error) {
 				case hasMember(child):
 					found = append(found, child)
 				case entry.IsDir():
-					if next, seen = append(next, child), seen+1; seen > maxSearchDirs {
+					next, seen = append(next, child), seen+1
+					if seen > maxSearchDirs {
 						return nil, fleet.Refuse(fleet.Invalid, "%s is not a data directory, and is too large to search for one", path)
 					}
 				}

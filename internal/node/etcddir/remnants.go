@@ -100,7 +100,8 @@ func (m memberDir) eachIntact(visit func(record) error) error {
 				more, err = s.resume()
 			}
 		}
-		if release(s.file); err != nil {
+		release(s.file)
+		if err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,8 @@ func (m memberDir) scan(names []segmentName, applied fleet.Index) (*history, err
 	var damage error
 	// goOn notes damage, and reports whether what follows could still be of use.
 	goOn := func(err error) bool {
-		if damage = cmp.Or(damage, err); h.log.Last.Index > applied {
+		damage = cmp.Or(damage, err)
+		if h.log.Last.Index > applied {
 			return false
 		}
 		h, previous = &history{metadata: h.metadata}, nil
@@ -114,7 +115,8 @@ func (m memberDir) entries(l fleet.Log, visit func(e entry, raw []byte) error) e
 			if err := visit(e, r.data); err != nil {
 				return err
 			}
-			if next++; next > l.Last.Index {
+			next++
+			if next > l.Last.Index {
 				return errEnough
 			}
 			return nil

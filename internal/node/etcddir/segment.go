@@ -46,7 +46,8 @@ type head struct {
 
 // lengthWord is the frame's first word for a record of n bytes.
 func lengthWord(n int64) (word uint64, padding int64) {
-	if padding = -n & (wordBytes - 1); padding == 0 {
+	padding = -n & (wordBytes - 1)
+	if padding == 0 {
 		return uint64(n), 0
 	}
 	return uint64(n) | uint64(0x80|padding)<<56, padding
@@ -127,7 +128,8 @@ func (s *segment) frameAt(at int64) (f frame, err error) {
 		return f, err
 	}
 	f.word = binary.LittleEndian.Uint64(b)
-	if f.head, f.parsed = parseHead(b[wordBytes:]); f.parsed {
+	f.head, f.parsed = parseHead(b[wordBytes:])
+	if f.parsed {
 		word, padding := lengthWord(f.head.size + f.head.data)
 		f.framed, f.size = word == f.word, wordBytes+f.head.size+f.head.data+padding
 	}

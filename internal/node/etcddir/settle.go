@@ -332,7 +332,8 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		NoteAuthSince(be, users, r)
 		ReadyReplacement(be, r)
 		if fatal.Entry(r, kv, lessor) == nil {
-			if apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth); keys.dropped {
+			apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth)
+			if keys.dropped {
 				leaveOut()
 			}
 		}
@@ -341,7 +342,8 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 				return err
 			}
 		}
-		if s.Kept.Doubtful = fleet.Revision(kv.Rev()); s.Committed == 0 || e.Index <= s.Committed {
+		s.Kept.Doubtful = fleet.Revision(kv.Rev())
+		if s.Committed == 0 || e.Index <= s.Committed {
 			s.Kept.Certain = s.Kept.Doubtful
 		}
 		return nil

@@ -33,7 +33,8 @@ func ReadTail(dataDir string, after, last fleet.Position, w io.Writer) error {
 	batch, size := mirror.Save{After: after}, 0
 	return c.dir.entries(log.Through(last.Index).After(after.Index), func(e entry, _ []byte) error {
 		batch.Entries = append(batch.Entries, mirror.Entry{Term: e.Term, Kind: uint8(e.kind), Data: slices.Clone(e.payload)})
-		if size += len(e.payload); size < tailBatchBytes && len(batch.Entries) < tailBatchEntries && e.Position != last {
+		size += len(e.payload)
+		if size < tailBatchBytes && len(batch.Entries) < tailBatchEntries && e.Position != last {
 			return nil
 		}
 		err := saves.WriteTail(w, batch.After, batch.Entries)
@@ -107,7 +108,8 @@ func (c contents) withTail(t tailFile) (contents, error) {
 	d.Log = d.Log.Through(t.After.Index)
 	d.Changes = slices.DeleteFunc(slices.Clone(d.Changes), func(c fleet.LoggedChange) bool { return c.Index > t.After.Index })
 	err := t.each(func(e entry) error {
-		if d.Log = d.Log.Append(e.Term); e.kind == raftpb.EntryNormal || e.Index <= d.Applied.Index {
+		d.Log = d.Log.Append(e.Term)
+		if e.kind == raftpb.EntryNormal || e.Index <= d.Applied.Index {
 			return nil
 		}
 		change, err := parseChange(e)

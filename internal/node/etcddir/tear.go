@@ -105,7 +105,8 @@ func (s *segment) syncedLater(broken frame) (bool, error) {
 			at += wordBytes
 			continue
 		}
-		if fragments++; fragments > maxFragments {
+		fragments++
+		if fragments > maxFragments {
 			return true, nil
 		}
 		proof.see(f.head.kind)

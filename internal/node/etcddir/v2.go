@@ -92,7 +92,8 @@ func (k v2Keys) load(m memberDir) (fleet.Index, error) {
 
 func (k v2Keys) add(n v2Node) {
 	if n.Children == nil {
-		if k[n.Path] = never; n.ExpireTime.Unix() > 0 {
+		k[n.Path] = never
+		if n.ExpireTime.Unix() > 0 {
 			k[n.Path] = n.ExpireTime.UnixNano()
 		}
 	}
@@ -108,7 +109,8 @@ func (k v2Keys) apply(r v2Request) {
 	}
 	switch key := path.Clean(r.path); {
 	case r.method == "DELETE" && !r.conditional:
-		if delete(k, key); r.recursive {
+		delete(k, key)
+		if r.recursive {
 			maps.DeleteFunc(k, func(other string, _ int64) bool { return strings.HasPrefix(other, key+"/") })
 		}
 	case r.method != "PUT" && r.method != "POST", r.dir:

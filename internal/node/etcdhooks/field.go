@@ -18,7 +18,8 @@ func field[T any](owner any, path ...string) *T {
 		for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
 			v = v.Elem()
 		}
-		if v = v.FieldByName(name); !v.IsValid() {
+		v = v.FieldByName(name)
+		if !v.IsValid() {
 			panic(fmt.Sprintf("%T has no field %q", owner, path))
 		}
 	}

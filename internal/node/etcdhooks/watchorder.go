@@ -118,7 +118,8 @@ func (s *orderedWatches) relay() {
 				return
 			}
 			stale := older > 0 && r.WatchID == clientv3.InvalidWatchID
-			if older = max(0, older-1); stale {
+			older = max(0, older-1)
+			if stale {
 				s.RequestProgressAll()
 			} else {
 				s.out <- r

@@ -91,7 +91,8 @@ func Open(c Config) (*Keeper, error) {
 		m.mu.Lock()
 		go func() {
 			defer m.mu.Unlock()
-			if m.load(numbers); m.fault != nil {
+			m.load(numbers)
+			if m.fault != nil {
 				slog.Warn("a mirror counts for nothing", "mirror", m.ref.ID, "why", m.fault)
 			}
 		}()
@@ -136,12 +137,14 @@ func (k *Keeper) Testify(id fleet.MirrorID, seal bool) fleet.MirrorTestimony {
 	if len(m.segments) == 0 && m.fault == nil {
 		return t
 	}
-	if t.Of, t.Fault = m.ref.Of, m.fault; m.ended {
+	t.Of, t.Fault = m.ref.Of, m.fault
+	if m.ended {
 		if err := m.seal(); err != nil && t.Fault == nil {
 			t.Fault = fleet.Refuse(fleet.Unchecked, "it can't be sealed: %v", err)
 		}
 	}
-	if t.Sealed = m.sealed; t.Fault == nil {
+	t.Sealed = m.sealed
+	if t.Fault == nil {
 		t.Disk, t.Earlier = m.state.Disk(m.ref.Of), m.state.Earlier
 	}
 	if t.Disk == nil && t.Fault == nil {

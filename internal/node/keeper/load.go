@@ -64,7 +64,8 @@ func (f *files) replay(number int, data []byte) (sound int, _ error) {
 		return 0, err
 	}
 	for sound = len(frame); ; sound += len(frame) {
-		if frame, ok = f.salt.Cut(data[sound:]); !ok {
+		frame, ok = f.salt.Cut(data[sound:])
+		if !ok {
 			return sound, nil
 		}
 		save, err := frame.Save()

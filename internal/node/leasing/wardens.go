@@ -84,14 +84,16 @@ func (l *Lease) Run(ctx context.Context, agents *http.Client, spread func()) {
 		wait := l.dueIn()
 		if wait <= 0 {
 			length := with(l, func(h *warden.Holder, _ api.Uptime) time.Duration { return h.Length() })
-			if wait = length / roundsPerLease; length == 0 {
+			wait = length / roundsPerLease
+			if length == 0 {
 				wait = firstRetry
 			}
 			began, news := time.Now(), "no operator renews the lease, and neither do the wardens"
 			if l.canvass(ctx, agents, max(wait, api.ReportEvery), wait/hedgesPerRound) {
 				news = "no operator has renewed the lease, so the wardens do"
 			}
-			if spread(); news != said && length > 0 && ctx.Err() == nil {
+			spread()
+			if news != said && length > 0 && ctx.Err() == nil {
 				slog.Warn(news)
 			}
 			said, wait = news, wait-time.Since(began)

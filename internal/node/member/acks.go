@@ -52,7 +52,8 @@ func (a *acks) Send(messages []*raftpb.Message) {
 // Raft sends for a write. A leader that lacks the first asks again after a heartbeat, and is then answered.
 func (a *acks) repeats(m *raftpb.Message) bool {
 	last := a.last
-	if a.last = nil; m.GetReject() {
+	a.last = nil
+	if m.GetReject() {
 		return false
 	}
 	if last != nil && last.GetTo() == m.GetTo() && last.GetTerm() == m.GetTerm() && last.GetIndex() == m.GetIndex() {
@@ -75,7 +76,8 @@ func (a *acks) hold(m *raftpb.Message) bool {
 		a.held[n-1].Message = m
 		return true
 	}
-	if a.held = append(a.held, heldAck{m, mark}); n == 0 {
+	a.held = append(a.held, heldAck{m, mark})
+	if n == 0 {
 		go a.release(mark)
 	}
 	return true
@@ -91,7 +93,8 @@ func (a *acks) release(next mirrored.Mark) {
 		_ = a.mirrors.Await(context.Background(), next) // the context never ends
 		a.mu.Lock()
 		m := a.held[0].Message
-		if a.held, next = slices.Delete(a.held, 0, 1), 0; len(a.held) > 0 {
+		a.held, next = slices.Delete(a.held, 0, 1), 0
+		if len(a.held) > 0 {
 			next = a.held[0].needs
 		}
 		a.mu.Unlock()

@@ -82,7 +82,8 @@ func (m *member) enterGeneration(req message.CarryRequest) (*carrying, error) {
 		m.carrying = attempt
 		go func() {
 			defer close(attempt.done)
-			if attempt.err = m.lead(ctx, g, req.Origin); attempt.err != nil && ctx.Err() != nil {
+			attempt.err = m.lead(ctx, g, req.Origin)
+			if attempt.err != nil && ctx.Err() != nil {
 				attempt.err = fleet.Refuse(fleet.Sealed, "generation %d has been sealed", g)
 			}
 		}()

@@ -99,7 +99,8 @@ func (m *member) compareAtStart(ctx context.Context) {
 
 func (m *member) shutClusterSurely(ctx context.Context) {
 	for !m.node.Barred() && ctx.Err() == nil {
-		if m.shutCluster(ctx); !m.node.Barred() {
+		m.shutCluster(ctx)
+		if !m.node.Barred() {
 			nextChore(ctx)
 		}
 	}

@@ -87,7 +87,8 @@ func (m *member) word(others []fleet.MemberID) (w contact.Word, alone time.Durat
 		peer := h.of(id)
 		byRaft, byAny = append(byRaft, now.Sub(peer.raft)), append(byAny, now.Sub(max(peer.raft, peer.answer)))
 	}
-	if w.Quiet = h.quiet(now); w.Leads {
+	w.Quiet = h.quiet(now)
+	if w.Leads {
 		h.leader = max(h.leader, now.Add(-contact.Silence(byRaft)))
 		w.Quiet = h.quiet(now)
 	}
@@ -127,7 +128,8 @@ func (m *member) keepContact(ctx context.Context) {
 			}
 		} else {
 			leader := fleet.MemberID(m.node.Lead())
-			if pause = contact.Rest(self.Quiet, alone, leader == 0); self.Quiet > longQuiet && alone > longQuiet {
+			pause = contact.Rest(self.Quiet, alone, leader == 0)
+			if self.Quiet > longQuiet && alone > longQuiet {
 				pause = untilChore()
 			}
 			words := m.ask(ctx, contact.Whom(self.Quiet, leader, others))
@@ -171,7 +173,8 @@ func (m *member) ask(ctx context.Context, voters []fleet.MemberID) (words []cont
 				}
 				h.mu.Lock()
 				defer h.mu.Unlock()
-				if peer.asking = false; err == nil {
+				peer.asking = false
+				if err == nil {
 					peer.answer, peer.word = api.Now(), word
 				}
 			}()

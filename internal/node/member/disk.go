@@ -182,7 +182,8 @@ func (m *member) boundKeptEntries() {
 	entries, _ := log.between(uint64(log.Base()), max(mark.GetMetadata().GetIndex(), uint64(log.Base())))
 	room := max(minKeptBytes, m.node.Backend().Size()/keptPart)
 	for _, e := range slices.Backward(entries) {
-		if room -= int64(len(e.GetData())); room < 0 {
+		room -= int64(len(e.GetData()))
+		if room < 0 {
 			_ = log.Compact(e.GetIndex()) // fails only if etcd has just gone further
 			return
 		}

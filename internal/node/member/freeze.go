@@ -93,7 +93,8 @@ func asOf(s mirror.State, applied fleet.Index) mirror.State {
 	for ; len(s.Changes) > 0 && s.Changes[0].Index <= at.Index; s.Changes = s.Changes[1:] {
 		change := s.Changes[0].Change
 		if next, ok := evidence.Apply(config.Membership, change); ok && !slices.Contains(config.Removed, change.Member) {
-			if config.Membership = next; change.Kind == fleet.Remove {
+			config.Membership = next
+			if change.Kind == fleet.Remove {
 				config.Removed = append(config.Removed, change.Member)
 			}
 		}

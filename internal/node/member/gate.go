@@ -206,7 +206,8 @@ func (g *liveGate) awaitRound(ctx context.Context, need gate.Round) error {
 	defer cancel()
 	g.waiting++
 	defer func() {
-		if g.waiting--; g.waiting == 0 {
+		g.waiting--
+		if g.waiting == 0 {
 			g.rules.Abandon()
 		}
 	}()
@@ -259,7 +260,8 @@ func (g *liveGate) applied(round gate.Round) gate.Terms {
 	terms := g.etcd.terms()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.rules.Applied(round, terms); g.waiting > 0 {
+	g.rules.Applied(round, terms)
+	if g.waiting > 0 {
 		g.proved.Notify()
 	}
 	return terms

@@ -115,11 +115,13 @@ func (s *gatedStream) sharesRound(request proto.Message) bool {
 func (s *gatedStream) readAhead(kind protoreflect.MessageType, to chan<- arrival) {
 	for {
 		a := arrival{request: kind.New().Interface(), next: make(chan arrival, 1)}
-		if a.err = s.ServerStream.RecvMsg(a.request); a.err == nil {
+		a.err = s.ServerStream.RecvMsg(a.request)
+		if a.err == nil {
 			a.need, a.bytes = s.gate.arrive(), min(int64(proto.Size(a.request))+requestBytes, aheadBytes)
 			a.err = s.room.Acquire(s.ctx, a.bytes)
 		}
-		if to <- a; a.err != nil {
+		to <- a
+		if a.err != nil {
 			return
 		}
 		to = a.next
@@ -172,7 +174,8 @@ func (g *liveGate) awaitSince(stream context.Context, round gate.Round) error {
 		}
 		ctx, cancel := context.WithTimeout(stream, streamRoundWait)
 		err := g.awaitRound(ctx, round)
-		if cancel(); err == nil || g.Shut() == nil {
+		cancel()
+		if err == nil || g.Shut() == nil {
 			return err
 		}
 	}

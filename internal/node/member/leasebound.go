@@ -58,7 +58,8 @@ func (b *leaseBound) want(bound time.Duration) (withdraw func()) {
 	return func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if b.wanted[bound]--; b.wanted[bound] == 0 {
+		b.wanted[bound]--
+		if b.wanted[bound] == 0 {
 			delete(b.wanted, bound)
 		}
 	}

@@ -107,7 +107,8 @@ func (s *finishing) RecvMsg(m any) error {
 
 // endIfOpen ends the stream if its client may still send more.
 func (s *finishing) endIfOpen(ctx context.Context, end func()) {
-	if sleep(ctx, sendWait-time.Since(s.began)); !s.sentAll.Load() {
+	sleep(ctx, sendWait-time.Since(s.began))
+	if !s.sentAll.Load() {
 		end()
 	}
 }

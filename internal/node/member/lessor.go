@@ -145,7 +145,8 @@ func (l *tenantLessor) checkpointBy(every time.Duration, settled func() bool, pr
 		}
 		l.mu.Lock()
 		term := l.term
-		if req.Checkpoints = l.withoutRepeats(req.Checkpoints, every); len(req.Checkpoints) == 0 {
+		req.Checkpoints = l.withoutRepeats(req.Checkpoints, every)
+		if len(req.Checkpoints) == 0 {
 			l.mu.Unlock()
 			return nil
 		}

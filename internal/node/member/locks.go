@@ -158,14 +158,16 @@ func (q queues) await(ctx context.Context, p *place) error {
 	if err != nil {
 		return err
 	}
-	if p.header = own.Header; len(own.Kvs) == 1 && own.Kvs[0].ModRevision == p.put {
+	p.header = own.Header
+	if len(own.Kvs) == 1 && own.Kvs[0].ModRevision == p.put {
 		return nil
 	}
 	again, err := q.local.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(p.key), "=", p.created)).Then(p.claim()).Commit()
 	if err != nil {
 		return err
 	}
-	if p.header = again.Header; !again.Succeeded {
+	p.header = again.Header
+	if !again.Succeeded {
 		if q.member.lessor.Lookup(lease.LeaseID(p.lease)) != nil {
 			return errPlaceLost
 		}

@@ -113,7 +113,8 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 	if err != nil {
 		return err
 	}
-	if save.Hard, save.Config, l.installing = l.hard, l.installing, nil; save.Config != nil {
+	save.Hard, save.Config, l.installing = l.hard, l.installing, nil
+	if save.Config != nil {
 		save.After = save.Config.At
 	}
 	l.mu.Lock()
@@ -135,7 +136,8 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 		return err
 	}
 	l.mu.Lock()
-	if l.began, l.term = 0, save.Hard.Term; len(entries) > 0 || save.Config != nil {
+	l.began, l.term = 0, save.Hard.Term
+	if len(entries) > 0 || save.Config != nil {
 		l.last = save.Last()
 	}
 	promise := fleet.PromiseOf(save.Hard.Term, save.Hard.Vote, l.last)

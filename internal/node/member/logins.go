@@ -50,7 +50,8 @@ func (l *logins) note(serial string, here bool, now time.Time) {
 	if l.used == nil {
 		l.used, l.news = map[string]time.Time{}, map[string]bool{}
 	}
-	if l.used[serial] = now; here {
+	l.used[serial] = now
+	if here {
 		l.news[serial] = true
 	}
 }
@@ -119,7 +120,8 @@ func (m *member) isLive(ctx context.Context, serial string) bool {
 		var live, ended atomic.Bool
 		m.toPeers(func(address string, ref peerRef) {
 			state, _ := askLogin.Call(ctx, m.peers, address, loginsRequest{ref, []string{serial}}) // one that is silent knows nothing
-			if ended.CompareAndSwap(false, state.Ended); state.Live {
+			ended.CompareAndSwap(false, state.Ended)
+			if state.Live {
 				live.Store(true)
 				cancel()
 			}

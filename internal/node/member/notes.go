@@ -47,7 +47,8 @@ func readNotes(dir string, id fleet.Identity) (*notes, error) {
 	}
 	var stored storedNotes
 	if err = notesEnvelope.Open(text, &stored); errors.Is(err, durable.ErrUnwrapped) {
-		if err = nil; json.Unmarshal(text, &stored) != nil {
+		err = nil
+		if json.Unmarshal(text, &stored) != nil {
 			err = durable.ErrDamaged
 		}
 	}
@@ -57,7 +58,8 @@ func readNotes(dir string, id fleet.Identity) (*notes, error) {
 	case err != nil:
 		return nil, fleet.Refuse(fleet.Unchecked, "%s: %v", n.path, err)
 	case stored.Identity.In(id.Generation(), id.LineageOf()) == id:
-		if n.ruling = stored.Ruling; stored.Identity == id {
+		n.ruling = stored.Ruling
+		if stored.Identity == id {
 			n.opened.Store(int64(stored.Lease))
 		}
 	}

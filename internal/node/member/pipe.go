@@ -26,7 +26,8 @@ func (c *eagerConn) Write(p []byte) (int, error) {
 	if c.failed != nil {
 		return 0, c.failed
 	}
-	if c.queue = append(c.queue, p...); !c.draining {
+	c.queue = append(c.queue, p...)
+	if !c.draining {
 		c.draining = true
 		go c.drain()
 	}

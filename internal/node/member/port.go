@@ -236,7 +236,8 @@ func (p *raftPort) enter(entry *proposal, hand func(context.Context) error) erro
 			entry.write = nil
 		}
 		p.mu.Unlock()
-		if p.entering.Done(); err == nil || !frozen {
+		p.entering.Done()
+		if err == nil || !frozen {
 			return err
 		}
 	}
@@ -250,13 +251,15 @@ func (p *raftPort) enter(entry *proposal, hand func(context.Context) error) erro
 func (p *raftPort) holdProposals() (release func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.holds++; p.holds == 1 {
+	p.holds++
+	if p.holds == 1 {
 		p.released = make(chan struct{})
 	}
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.holds--; p.holds == 0 {
+		p.holds--
+		if p.holds == 0 {
 			close(p.released)
 			p.released = nil
 		}

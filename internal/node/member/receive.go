@@ -43,10 +43,12 @@ func (s *arrivingSnapshot) Read(p []byte) (int, error) {
 		}
 	}
 	n, err := s.ReadCloser.Read(p)
-	if s.count.Add(int64(n)); err != nil && !errors.Is(err, io.EOF) {
+	s.count.Add(int64(n))
+	if err != nil && !errors.Is(err, io.EOF) {
 		s.count.Store(0)
 	}
-	if s.read += int64(n); s.read >= findAfter && s.read-int64(n) < findAfter {
+	s.read += int64(n)
+	if s.read >= findAfter && s.read-int64(n) < findAfter {
 		s.find()
 	}
 	return n, err

@@ -128,7 +128,8 @@ func (f *framedConn) Write(p []byte) (int, error) {
 			f.have = 0
 		}
 		took := copy(f.header[f.have:], rest)
-		if f.have += took; took == 0 {
+		f.have += took
+		if took == 0 {
 			took = min(f.left, len(rest))
 			f.left -= took
 		} else if f.have == len(f.header) {

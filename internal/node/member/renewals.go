@@ -45,7 +45,8 @@ func (b batchingLeases) LeaseKeepAlive(s pb.Lease_LeaseKeepAliveServer) error {
 		defer close(arrivals)
 		for {
 			var request *pb.LeaseKeepAliveRequest
-			if request, ended = s.Recv(); ended != nil {
+			request, ended = s.Recv()
+			if ended != nil {
 				return
 			}
 			select {
@@ -63,11 +64,13 @@ func (b batchingLeases) LeaseKeepAlive(s pb.Lease_LeaseKeepAliveServer) error {
 		}
 		select {
 		case id, more := <-next:
-			if open = more; more {
+			open = more
+			if more {
 				waiting = append(waiting, id)
 			}
 		case err := <-answered:
-			if busy = false; err != nil {
+			busy = false
+			if err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -193,7 +196,8 @@ func (s *earlyRenewals) RecvMsg(m any) error {
 		u = new(unanswered)
 		s.unanswered[id] = u
 	}
-	if u.count++; u.timer == nil {
+	u.count++
+	if u.timer == nil {
 		u.timer = time.AfterFunc(max(slowRound, time.Until(u.rested)), func() {
 			began := time.Now()
 			ttl := s.renew(id, u)
@@ -209,8 +213,10 @@ func (s *earlyRenewals) SendMsg(m any) error {
 	id := m.(*pb.LeaseKeepAliveResponse).ID
 	s.mu.Lock()
 	u := s.unanswered[id]
-	if u.count--; u.count == 0 {
-		if delete(s.unanswered, id); u.timer != nil {
+	u.count--
+	if u.count == 0 {
+		delete(s.unanswered, id)
+		if u.timer != nil {
 			u.timer.Stop()
 		}
 	}

@@ -65,7 +65,8 @@ func isBulky(m *raftpb.Message) bool {
 	const perEntry = 16
 	size := 0
 	for _, e := range m.GetEntries() {
-		if size += len(e.GetData()) + perEntry; size >= bulky {
+		size += len(e.GetData()) + perEntry
+		if size >= bulky {
 			return true
 		}
 	}

@@ -31,7 +31,8 @@ func scaleProcs(ctx context.Context) {
 		case load < shrinkBelow:
 			runtime.GOMAXPROCS(max(procs/2, idleProcs))
 		}
-		if procs = runtime.GOMAXPROCS(0); procs > idleProcs {
+		procs = runtime.GOMAXPROCS(0)
+		if procs > idleProcs {
 			sharpenTimers(2 * procs)
 		}
 	}

@@ -92,7 +92,8 @@ func (m *member) withRoom(ctx context.Context, limit time.Duration, defragment f
 		if db := m.node.sums.Backend(); !db.KeepsOldFile() || m.spareBytes() >= db.Size() {
 			return true, nil
 		}
-		if m.upkeep.rewriting.Unlock(); time.Since(began) > limit {
+		m.upkeep.rewriting.Unlock()
+		if time.Since(began) > limit {
 			return false, errOldFile
 		}
 		return false, nil

@@ -52,7 +52,8 @@ func (m *member) holdTenantLeases(ctx context.Context) {
 		last, applied, logged = now, fleet.Index(m.node.AppliedIndex()), end.Index
 		beat.Applied = applied > before
 		var serving bool
-		if outage, serving = outage.After(beat); !serving {
+		outage, serving = outage.After(beat)
+		if !serving {
 			m.lessor.settledAt.Store(0)
 			continue
 		}

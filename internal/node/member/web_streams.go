@@ -73,7 +73,8 @@ func (m *messages) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	n, err := m.text.read(m.ReadCloser, p)
-	if m.frames.used.Store(0); errors.Is(err, errLargeMessage) {
+	m.frames.used.Store(0)
+	if errors.Is(err, errLargeMessage) {
 		m.end() // the gateway would only stop reading, and tell the client nothing
 	}
 	return n, err

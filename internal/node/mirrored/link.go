@@ -172,7 +172,8 @@ func (s *Set) align(ctx context.Context, l *link, theirs mirror.Hello, starting 
 	}
 	save = s.trimmed().Align(theirs)
 	save.Entries, err = s.entries(save.After.Index)
-	if l.aligning = sizeOf(save); err == nil && !l.binds && (l.primed || l.aligning <= primeBytes) {
+	l.aligning = sizeOf(save)
+	if err == nil && !l.binds && (l.primed || l.aligning <= primeBytes) {
 		l.binds, l.since = true, time.Now()
 	}
 	return save, s.count, l.binds, err

@@ -146,7 +146,8 @@ func adopt(path string, t *Table) error {
 		if !slices.ContainsFunc(get(schema.Auth, schema.AuthRevisionKeyName), func(b byte) bool { return b != 0 }) {
 			put(schema.Auth, schema.AuthRevisionKeyName, binary.BigEndian.AppendUint64(nil, 1))
 		}
-		if t.digest.Swept = place(get(schema.Meta, schema.FinishedCompactKeyName)).revision; t.digest.Swept < t.compacted {
+		t.digest.Swept = place(get(schema.Meta, schema.FinishedCompactKeyName)).revision
+		if t.digest.Swept < t.compacted {
 			put(schema.Meta, schema.FinishedCompactKeyName, revisionBytes(t.compacted))
 		}
 		put(ownBucket{}, digestKey, t.digest.encode())

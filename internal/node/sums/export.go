@@ -38,7 +38,8 @@ func (e export) patches() (all []patch, _ error) {
 	err := e.file().Locate(leaseName, func(key, value []byte, at int64) error {
 		row := withoutCheckpoint(value)
 		stored.add(checksumOf(key, value))
-		if sent.add(checksumOf(key, row)); !bytes.Equal(row, value) {
+		sent.add(checksumOf(key, row))
+		if !bytes.Equal(row, value) {
 			all = append(all, patch{at, row})
 		}
 		return nil

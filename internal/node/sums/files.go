@@ -42,7 +42,8 @@ func (o *openFiles) share(bolts *os.File) (_ *os.File, done func(), _ error) {
 	f.users++
 	return f.File, func() {
 		o.mu.Lock()
-		if f.users--; f.users == 0 {
+		f.users--
+		if f.users == 0 {
 			delete(o.of, bolts)
 			defer f.Close() // after the lock, since freeing a replaced file takes time
 		}

@@ -150,7 +150,8 @@ func (k *keyRows) remove(at keyRow) {
 	case len(rows) <= cap(rows)/2:
 		rows = slices.Clone(rows)
 	}
-	if k.chunks[chunk] = rows; len(rows) == 0 {
+	k.chunks[chunk] = rows
+	if len(rows) == 0 {
 		k.chunks, k.starts = slices.Delete(k.chunks, chunk, chunk+1), slices.Delete(k.starts, chunk, chunk+1)
 	}
 }

@@ -48,7 +48,8 @@ func (t *Table) Rows(before rows.Place) (h rows.Heading, all []rows.Row) {
 				break
 			}
 			all, from = append(all, rows.Row{Place: r.place(), Sum: uint32(r.checksum)}), r.next()
-			if more = len(all)%rowsPerHold == 0; more {
+			more = len(all)%rowsPerHold == 0
+			if more {
 				break
 			}
 		}

@@ -122,7 +122,8 @@ func (s *scan) keys(ctx context.Context, keep func(keyRow)) error {
 			err = errors.Join(err, ctx.Err())
 		}
 		last = keyRowOf(key, value)
-		if found.add(last.checksum); keep != nil {
+		found.add(last.checksum)
+		if keep != nil {
 			keep(last)
 		}
 		return err
@@ -142,7 +143,8 @@ func (s *scan) finish() (*Table, error) {
 		return nil, err
 	}
 	t.noteAccounts()
-	if t.digest.History = (History{Since: t.digest.Applied}); s.stored != nil {
+	t.digest.History = (History{Since: t.digest.Applied})
+	if s.stored != nil {
 		t.digest.History, t.digest.Swept = s.stored.History, s.stored.Swept
 	}
 	return t, nil

@@ -56,7 +56,8 @@ type firstBytes []byte
 
 func (f *firstBytes) Write(p []byte) (int, error) {
 	n := min(len(p), cap(*f)-len(*f))
-	if *f = append(*f, p[:n]...); len(*f) == cap(*f) {
+	*f = append(*f, p[:n]...)
+	if len(*f) == cap(*f) {
 		return n, io.ErrShortWrite
 	}
 	return n, nil
@@ -138,7 +139,8 @@ func (h *holder) Write(p []byte) (int, error) {
 		h.sums[id] = crc32.Update(h.sums[id], castagnoli, rest[:n])
 		rest, h.taken = rest[n:], h.taken+n
 	}
-	if h.held = append(h.held, p[pass:]...); pass > 0 {
+	h.held = append(h.held, p[pass:]...)
+	if pass > 0 {
 		if n, err := h.w.Write(p[:pass]); err != nil {
 			return n, err
 		}

@@ -103,7 +103,8 @@ func (t *Table) delete(bucket string, key []byte) {
 	if c, ok := t.rows[bucket][name.key]; ok {
 		delete(t.rows[bucket], name.key)
 		t.count(bucket, (*total).remove, c)
-		if was = append(was, c); bucket == leaseName {
+		was = append(was, c)
+		if bucket == leaseName {
 			t.leases -= checksumOf(key, nil).spread()
 		}
 	}

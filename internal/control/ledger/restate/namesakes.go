@@ -81,7 +81,8 @@ func (f Findings) meant(left fleet.RecordCopy) fleet.ClusterUID {
 	count, best := map[fleet.ClusterUID]int{}, fleet.ClusterUID("")
 	for _, v := range f.Volumes {
 		if uid := f.holder(v); uid != "" {
-			if count[uid]++; count[uid] > count[best] {
+			count[uid]++
+			if count[uid] > count[best] {
 				best = uid
 			}
 		}

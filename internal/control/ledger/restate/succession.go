@@ -37,7 +37,8 @@ func (f Findings) claims(left fleet.RecordCopy) map[fleet.ClusterUID]claim {
 			continue
 		}
 		claim := claims[c.UID]
-		if claim.made = max(claim.made, int64(c.Made)); (c.Unproved == nil || c.Held()) && !c.Deleting || len(c.Namesakes) > 0 {
+		claim.made = max(claim.made, int64(c.Made))
+		if (c.Unproved == nil || c.Held()) && !c.Deleting || len(c.Namesakes) > 0 {
 			claim.served = max(claim.served, kept.Version)
 		}
 		claims[c.UID] = claim

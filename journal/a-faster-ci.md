@@ -35,7 +35,7 @@ No table says which tests are longest: none takes much over two minutes, so the 
 
 | change | what it gains by itself |
 | --- | --- |
-| One build for the weakened rules. Each changed body of a function goes behind a test of an environment variable | About 4 minutes on 32 cores became 60 s on under two. All 138 were caught by their recorded seeds |
+| One build for the weakened rules. Each changed body of a function goes behind a test of an environment variable | An estimated 4 minutes on 32 cores became 60 s on under two. All 138 were caught by their recorded seeds |
 | `t.Parallel` in eight parents | The 318 s above overlap |
 | `-short` runs no fleet, no older etcd and few seeds | From empty caches on two cores, which other work shared: 16 minutes, and 19 CPU-minutes. The seeds' package was stopped after 45 s in that run, and takes 80 CPU-seconds now |
 | Link the binary once for all packages | Not done. All the links took 19 CPU-seconds |
@@ -44,7 +44,7 @@ No table says which tests are longest: none takes much over two minutes, so the 
 
 A run from empty Go caches took 17 minutes 19 s on the shared machine, and 162 CPU-minutes, or five minutes of all 32 cores, not counting the fleets' detached processes.
 It now includes the race detector and an upgrade from 9e8158b. Each of the 1,545 tests in the sources ran in some stage, and no subtest was only skipped.
-That run failed, on bugs in changes of the same day, and no test failed for lateness. It has not been timed on a quiet machine.
+That run failed: on two races, two tests that a slow machine broke, and changes of the same day. No drill failed for lateness. It has not been timed on a quiet machine.
 
 The new checks paid at once. The race detector found three races in the product, of which [one let Raft's messages past a member's port](a-peer-heard-before-the-hooks.md),
 and one in a test. The upgrade drill found a new field in a request, which kept older agents from making volumes.

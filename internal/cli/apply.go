@@ -56,6 +56,7 @@ func applyCommand(g *globals) *cobra.Command {
 				line("layout ignored: it places only a new cluster", applied.LayoutIgnored)
 				table.flush()
 				showFieldChanges(w, applied.Fields)
+				g.showInherited(w, applied.Inherited)
 				if dryRun {
 					fmt.Fprintln(w, "This was a dry run: nothing was changed.")
 				} else if len(applied.Created)+len(applied.Changed) > 0 {
@@ -68,6 +69,16 @@ func applyCommand(g *globals) *cobra.Command {
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what would change, and change nothing")
 	_ = cmd.MarkFlagRequired("file")
 	return cmd
+}
+
+func (g *globals) showInherited(w io.Writer, all []api.Inherited) {
+	if len(all) == 0 {
+		return
+	}
+	fmt.Fprintf(w, "\nBLOCKED: the backup store has another fleet's data for %s. Once that fleet is off for good, restore each:\n", counted(len(all), "cluster"))
+	for _, c := range all {
+		fmt.Fprintf(w, "  %s\n", g.command("%s", c.Restore))
+	}
 }
 
 // showFieldChanges has one row for all the clusters that change alike.

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"slices"
@@ -33,12 +34,24 @@ func (f *Fleet) applyFile(ctx context.Context, operators *access.Client, file *f
 }
 
 func (f *Fleet) apply(ctx context.Context, operators *access.Client, requests []api.ApplyRequest) error {
+	var inherited []api.Inherited
 	for _, request := range requests {
-		if err := f.until(ctx, func() error { _, err := operators.Apply(ctx, request); return err }); err != nil {
+		if err := f.until(ctx, func() error {
+			applied, err := operators.Apply(ctx, request)
+			inherited = append(inherited, applied.Inherited...)
+			return err
+		}); err != nil {
 			return err
 		}
 	}
-	return layout.Write(f.appliedFile(), true)
+	if err := layout.Write(f.appliedFile(), true); err != nil || len(inherited) == 0 {
+		return err
+	}
+	// Those wait for a person, so there is nothing more to wait for here.
+	if err := f.until(ctx, func() error { return f.Enforce(ctx) }); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: the backup store has another fleet's data for %d of its clusters, which are blocked. `requorum plan %s` names the restore", errAiling, len(inherited), inherited[0].Cluster)
 }
 
 // finishFirstFile applies what an interrupted first `up` never sent. The fleet may have been used

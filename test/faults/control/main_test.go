@@ -51,6 +51,7 @@ func runOperator(args []string) (err error) {
 	peers := f.StringToString("peers", nil, "")
 	f.StringVar(&cfg.State, "state", "", "")
 	f.StringVar(&cfg.Backups.URL, "backup-url", "", "")
+	f.StringVar(&cfg.Installation, "installation", "", "")
 	f.StringVar((*string)(&cfg.Clocks), "clocks", "", "")
 	f.String("peer-zones", "", "")
 	f.DurationVar(&cfg.Lease, "lease", 0, "")

@@ -66,6 +66,10 @@ func TestANewFleetOnALostOnesStoreOpensNoEmptyNamesake(t *testing.T) {
 	u.await(message.Blocked, 1)
 	require.Equal(t, shop, summary(t, u, "shop").UID)
 	require.Contains(t, u.run("plan", "shop"), printed[0])
+	u.eventually(func(t *assert.CollectT) {
+		out, _ := u.try("status") // it exits 3 while a cluster is blocked
+		require.Contains(t, out, "wait to be restored")
+	})
 	require.Contains(t, u.run("explain", "shop"), printed[0])
 	out, err = u.try("restore", "shop", "--latest", "--accept-data-loss", "--reason", "it may still run")
 	require.Error(t, err)

@@ -156,6 +156,8 @@ func cause(s api.Status) string {
 	switch {
 	case s.SilentMachines == 0 && s.Counts.Disputed > 0 && s.Counts.Disputed == s.Counts.Down():
 		return "copies of the same data differ"
+	case s.SilentMachines == 0 && len(s.Blocked) == 1 && s.Blocked[0].Cause == fleet.OnlyInStore && s.Counts.Blocked == s.Counts.Down():
+		return "clusters that another fleet left in the backup store wait to be restored"
 	case s.SilentMachines == 0:
 		return "members or their volumes failed, and every machine answers now"
 	case s.SilentMachines == s.Machines:

@@ -19,12 +19,17 @@ A set has three places or more. Each place has N holders: up to four machines of
 | term | meaning |
 | --- | --- |
 | A place *has* a revision | Half its holders, rounded up, have synced a floor of this history at or after it. That is 2 of 4, 2 of 3, and 1 of 2 or 1 |
+| A decision is *held* | Two places have it, and not just by a bare half of each: one more holder, anywhere, has it too |
 | A holder *vouches* | It has answered since the start, under its own certificate, with a floor that the ledger has |
 | A place *was read* | Those that have not vouched are fewer than half. So 3 of 4, 2 of 3, 2 of 2 or 1 of 1 have |
 | The store vouches | Every operator's floor in it was read and is sound, and one is of this history |
 
-If two places have a decision, half the holders of each can't vouch for a copy without it. So two places are unread, and the copy is not confirmed. `TestEveryDecisionMeetsEveryStart` checks all
+A ledger is confirmed once those that have not vouched could not have held a decision. That is so when all places but one were read, and also when two are short by a bare half and no other holder is missing.
+If two places have a decision, half the holders of each can't vouch for a copy without it. So the copy is not confirmed. `TestEveryDecisionMeetsEveryStart` checks all
 subsets of four shapes, and the converse too: a start waits only if those that have not vouched could really have held a decision.
+
+**The bare halves** were not in the first version. In a fleet with two machines a zone, two dead machines then made two zones unread, and three fault tests that crash every operator stalled for good. What a start forgives is exactly
+what a decision may not rest on, so the decision had to ask for a third machine.
 
 **A lost disk.** A machine is named a holder only once it has a floor. So one that shows none has lost it, and does not vouch. A ledger that is not confirmed only asks, and raises no floor. The earlier code raised them,
 so a blank machine vouched from the second round on. An agent whose disk is full now answers with the floor that it has saved, and no longer with one that is only in memory.
@@ -70,7 +75,7 @@ stop all recovery when a zone takes the store with it. That is by far the likeli
 ## Cost
 
 `sim model --clusters 400 --steady 1s`, on a host with a load of 80: time to writable had a p99 of 1.24 s before and 1.13 s after, one run each, which is no difference. A decision still makes one round of calls.
-It now waits for the second of four replies in each of two zones, and not for the two quickest of all.
+It now waits for five replies of eight, once a zone is dead, and not for the two quickest of all.
 
 A decision that is on record and can't be held stops each operator's cache, and so the ledger's leases. To show the other records and hold that one back would make a read miss a write that another operator has finished. So once only two places
 answer, an operator tries them before it writes.

@@ -56,47 +56,45 @@ func (s Set) Has(holder Holder) bool {
 // half is how many of a place's holders must have a floor for the place to have it.
 func half(holders []Holder) int { return (len(holders) + 1) / 2 }
 
-// through returns the last revision that a place has.
-func through(holders []Holder, h fleet.LedgerHistory, floors Floors) int64 {
-	revisions := make([]int64, len(holders))
-	for i, holder := range holders {
-		revisions[i] = h.Shared(floors[holder])
-	}
-	return nthHighest(revisions, half(holders))
-}
+// wholePlace is what the holders of one place weigh together. Their number divides it.
+const wholePlace = 60
 
-// held returns the last revision that enough places have.
-func (s Set) held(h fleet.LedgerHistory, floors Floors) int64 {
-	var revisions []int64
-	for _, holders := range s {
-		revisions = append(revisions, through(holders, h, floors))
-	}
-	return nthHighest(revisions, toHold)
-}
-
-func nthHighest(revisions []int64, n int) int64 {
-	if n < 1 || n > len(revisions) {
-		return 0
-	}
-	slices.Sort(revisions)
-	return revisions[len(revisions)-n]
-}
-
-// unread returns the places that may have a decision which the history lacks: those in which half the holders have
-// not vouched for it. A holder with no floor does not vouch, since each had one when it was named and so has lost it.
-func (s Set) unread(h fleet.LedgerHistory, floors Floors) (names []Name) {
+// weigh returns the places in which half the holders are among some, and what all of those weigh.
+func (s Set) weigh(among func(Holder) bool) (places []Name, weight int) {
 	for name, holders := range s {
-		doubtful := 0
+		n := 0
 		for _, holder := range holders {
-			if f := floors[holder]; h.Shared(f) == 0 || h.Lacks(f) != "" {
-				doubtful++
+			if among(holder) {
+				n++
 			}
 		}
-		if doubtful >= half(holders) {
-			names = append(names, name)
+		if n >= half(holders) {
+			places = append(places, name)
+		}
+		weight += n * wholePlace / len(holders)
+	}
+	return places, weight
+}
+
+// enough reports whether some holders can hold a decision. Two places must have it, and it takes more than a bare half of
+// each. Otherwise one dead machine in each of two small zones could have held one, and would stop every start.
+func (s Set) enough(among func(Holder) bool) bool {
+	places, weight := s.weigh(among)
+	return len(places) >= toHold && weight > wholePlace
+}
+
+// held returns the last revision that enough holders have.
+func (s Set) held(h fleet.LedgerHistory, floors Floors) (revision int64) {
+	for _, f := range floors {
+		if r := h.Shared(f); r > revision && s.enough(having(h, floors, r)) {
+			revision = r
 		}
 	}
-	return names
+	return revision
+}
+
+func having(h fleet.LedgerHistory, floors Floors, revision int64) func(Holder) bool {
+	return func(holder Holder) bool { return h.Shared(floors[holder]) >= revision }
 }
 
 // Record is the places as the ledger has them. Until a fleet has three it has none, and nothing waits.
@@ -133,11 +131,15 @@ func (r Record) Held(h fleet.LedgerHistory, floors Floors) int64 {
 	return r.Now.held(h, floors)
 }
 
-// Unread returns the places that a ledger which has started still waits for. With none it is confirmed. The history must
-// have been read after the floors. Both sets count, since a change may have been lost and the old set have gone on.
+// Unread returns the places that a ledger which has started still waits for: the holders that have not vouched for it could have
+// held a decision there. With none it is confirmed. The history must have been read after the floors.
+// Both sets count, since a change may have been lost and the old set have gone on.
 func (r Record) Unread(h fleet.LedgerHistory, floors Floors) (names []Name) {
+	// A holder with no floor does not vouch, since each had one when it was named and so has lost it.
+	doubtful := func(holder Holder) bool { return h.Shared(floors[holder]) == 0 || h.Lacks(floors[holder]) != "" }
 	for _, s := range []Set{r.Now, r.Was} {
-		if unread := s.unread(h, floors); len(unread) >= toHold {
+		if s.enough(doubtful) {
+			unread, _ := s.weigh(doubtful)
 			names = append(names, unread...)
 		}
 	}
@@ -147,11 +149,12 @@ func (r Record) Unread(h fleet.LedgerHistory, floors Floors) (names []Name) {
 // Away returns the places that a decision would wait for, given the floors of the holders that still answer.
 func (r Record) Away(h fleet.LedgerHistory, answering Floors) (names []Name) {
 	for _, s := range []Set{r.Now, r.Was} {
-		if s.held(h, answering) > 0 {
+		if s.enough(having(h, answering, 1)) {
 			continue
 		}
-		for name, holders := range s {
-			if through(holders, h, answering) == 0 {
+		left, _ := s.weigh(having(h, answering, 1))
+		for name := range s {
+			if !slices.Contains(left, name) {
 				names = append(names, name)
 			}
 		}
@@ -161,13 +164,8 @@ func (r Record) Away(h fleet.LedgerHistory, answering Floors) (names []Name) {
 
 // Thin reports whether one more place that falls silent would stop decisions, or one has already.
 func (r Record) Thin(h fleet.LedgerHistory, answering Floors) bool {
-	left := 0
-	for _, holders := range r.Now {
-		if through(holders, h, answering) > 0 {
-			left++
-		}
-	}
-	return len(r.Now) > 0 && left <= toHold
+	left, _ := r.Now.weigh(having(h, answering, 1))
+	return len(r.Now) > 0 && len(left) <= toHold
 }
 
 // Changed returns the record that is to replace this one on the way to the wanted set, or false if there is none yet.

@@ -38,7 +38,8 @@ func zonesOf(zones ...string) (Record, Floors) {
 func TestWhatThePlacesSayOfALedgerThatStarts(t *testing.T) {
 	for zones, want := range map[string]string{
 		"yyy. yyy. ....": "confirmed", "y y .": "confirmed", "yy yy 00": "confirmed", "yyyy yyyy yyyn": "confirmed",
-		"yyyy yy.. ....": "[b c]", "y y . .": "[c d]", "y. y. yy": "[a b]", "y 0 r o": "[b c d]", "y n .": "[b c]",
+		"y. y. yy": "confirmed", "yy.. yy.. yyyy": "confirmed",
+		"yyyy yy.. ....": "[b c]", "y y . .": "[c d]", "y. y. y.": "[a b c]", "y 0 r o": "[b c d]", "y n .": "[b c]",
 		"yyyN yyyn yyyy": "old",
 	} {
 		r, floors := zonesOf(strings.Fields(zones)...)
@@ -52,7 +53,7 @@ func TestWhatThePlacesSayOfALedgerThatStarts(t *testing.T) {
 
 func TestHowFarThePlacesHoldALedger(t *testing.T) {
 	for zones, want := range map[string]int64{
-		"YY.. YY.. ....": 30, "Y. .Y ..": 30, "YYYY Yyy. ....": 19, "YYYY Y... Y...": 0, "Y n r o 0": 0,
+		"YY.. YY.. Y...": 30, "YY.. YY.. ....": 0, "Y. YY ..": 30, "Y. .Y ..": 0, "YYYY Yyy. ....": 19, "YYYY Y... Y...": 0, "Y n r o 0": 0,
 	} {
 		r, floors := zonesOf(strings.Fields(zones)...)
 		require.Equal(t, want, r.Held(history, floors), zones)

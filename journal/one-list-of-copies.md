@@ -59,6 +59,19 @@ A lost lease that had keys shows as missing rows or as orphaned keys.
 | Keep it for the retention period | That zone would have no room for its members for 23 hours |
 | **The same, while its machine is at most three quarters full and not drained** | The reference fleet's machines are two thirds full after the loss of a zone, so a recovery still finds room |
 
+### A kept copy on a drained machine
+
+A mirror belongs to its keeper's disk, and a volume on plain hosts to its machine, so a drain used to give up on both.
+
+| option | why not, or why |
+| --- | --- |
+| Copy it to another machine | A volume's name is in its manifest and is never used twice, and the copy would need moving again at the next drain |
+| Upload its files, and read them when a salvage asks | The operator would need 8 GB of scratch space beside the ledger |
+| **Upload what a salvage would print, and a volume's files as a tar file** | Both are streams. Each is read twice, since the store checks an upload against its size |
+
+The store has a note for each upload, so a rebuild of the ledger loses none. The record lists those of each override too, so that `salvage` exits 3 if the store does not show one.
+A volume with another cluster's data is not uploaded, since the erasure of that cluster would miss it.
+
 ## What it costs
 
 A dead machine's volume is attached elsewhere and read before a deletion destroys it. If it can't be, the deletion is blocked until a person gives `--confirm-stopped`, and the volume is left.

@@ -66,6 +66,11 @@ func (g *globals) showSalvage(w io.Writer, c fleet.Cluster, certificates []fleet
 			fmt.Fprintf(w, "%s stays until %s, unless its room is needed: the tenant has compacted too far to compare all of it.\n", r.Volume, timestamp(r.Until))
 		}
 	}
+	for _, loss := range c.Losses {
+		for _, uploaded := range loss.Uploaded {
+			kept = append(kept, fleet.VolumeID(uploaded.String()+" in the backup store"))
+		}
+	}
 	if len(kept) > 0 {
 		fmt.Fprintf(w, "The writes that an override gave up may be on %s. To export them: %s\n", firstFew(kept, namesShown), g.command("salvage %s", c.Spec.Name))
 	}

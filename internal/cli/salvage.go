@@ -293,7 +293,7 @@ func printKept(w io.Writer, name fleet.ClusterName, kept []api.KeptVolume) {
 	}
 	table := newColumns(w, "VOLUME", "GIVEN UP BY GENERATION", "MACHINE", "LAST ENTRY", "PROBLEM")
 	for _, k := range kept {
-		table.row(keptName(k), orDash(k.Override), orDash(k.Machine), orDash(k.Last), orDash(k.Problem))
+		table.row(keptName(k), orDash(k.Override), orDash(cmp.Or(k.Uploaded, string(k.Machine))), orDash(k.Last), orDash(k.Problem))
 	}
 	table.flush()
 }

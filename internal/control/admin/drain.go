@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 
@@ -19,7 +18,7 @@ func (s *Server) drain(ctx context.Context, req api.DrainRequest) (reply api.Dra
 		err = s.Store.Sync(ctx)
 	}
 	if err == nil && !req.Undo {
-		reply, err = s.keptForGood(ctx, req.Machines)
+		reply.Uploading, err = s.toUpload(ctx, req.Machines)
 	}
 	if err != nil {
 		return reply, err
@@ -44,27 +43,16 @@ func (s *Server) drain(ctx context.Context, req api.DrainRequest) (reply api.Dra
 	return reply, err
 }
 
-// keptForGood returns the kept volumes and mirrors that can never leave the machines.
-func (s *Server) keptForGood(ctx context.Context, machines []fleet.MachineID) (kept api.Drained, _ error) {
+// toUpload returns the kept copies that can leave some machines only for the backup store.
+func (s *Server) toUpload(ctx context.Context, machines []fleet.MachineID) (all []fleet.Copy, _ error) {
 	for record := range s.Store.Each {
-		for _, m := range record.Mirrors {
-			if m.Keep && !record.Deleting && slices.Contains(machines, m.Keeper) {
-				kept.Mirrored = append(kept.Mirrored, m.Of.Volume)
-			}
+		tied, err := s.immovable(ctx, record.Cluster, machines)
+		if err != nil {
+			return nil, err
 		}
-		for _, r := range record.Retired {
-			if !r.Keep || record.Deleting {
-				continue
-			}
-			v, err := s.Scheduler.Volume(ctx, r.Volume)
-			if err != nil {
-				return kept, fmt.Errorf("asking the scheduler where %s is: %w", r.Volume, err)
-			} else if v.Local && slices.Contains(machines, v.Machine) {
-				kept.Staying = append(kept.Staying, r.Volume)
-			}
-		}
+		all = append(all, tied...)
 	}
-	return kept, nil
+	return all, nil
 }
 
 // checkDrain refuses unknown machines, and a drain that the others have no room for: it could

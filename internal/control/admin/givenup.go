@@ -27,6 +27,11 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 		return none, err
 	}
 	// Short of a majority, the freshest log may end in writes that others replaced.
+	for i, k := range kept {
+		if k.Uploaded != "" {
+			kept[i].Problem = fleet.Refuse(fleet.OutOfReach, "no agent has it")
+		}
+	}
 	markNeeded(kept, nil)
 	whole := slices.DeleteFunc(slices.Clone(kept), func(k keptVolume) bool { return k.Problem != nil || k.Holds != k.Last })
 	if len(whole) == 0 || slices.ContainsFunc(kept, func(k keptVolume) bool { return k.Needed }) {

@@ -10,7 +10,6 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -133,30 +132,6 @@ func TestALateCopyOfAnOverrideThatHasLapsedDoesNotArmItAgain(t *testing.T) {
 
 	require.NoError(t, override())
 	require.Nil(t, bed.Record("billing").Override)
-}
-
-func TestADrainNamesAKeptVolumeThatCannotLeaveItsDisk(t *testing.T) {
-	bed := admintest.Start(t)
-	look := admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0")
-	look.Record.Retired = []fleet.Retired{{Volume: "billing.7", Keep: true}, {Volume: "billing.8", Keep: true}, {Volume: "billing.9"}}
-	bed.Add(look)
-	for id, local := range map[fleet.VolumeID]bool{"billing.7": true, "billing.8": false, "billing.9": true} {
-		bed.Place(scheduling.Volume{ID: id, Status: scheduling.Available, Machine: "z0r0m1", Local: local})
-	}
-	require.Empty(t, give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m0"}}).Staying)
-	require.Equal(t, []fleet.VolumeID{"billing.7"}, give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m1"}}).Staying)
-}
-
-func TestADrainNamesAKeptMirror(t *testing.T) {
-	bed := admintest.Start(t)
-	look := admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0")
-	look.Record.Mirrors = []fleet.Mirror{
-		{ID: "kept", Of: fleet.Identity{Volume: "billing.7"}, Keeper: "z0r0m1", State: fleet.InForce, Keep: true},
-		{ID: "live", Of: fleet.Identity{Volume: "billing.1"}, Keeper: "z1r0m1", State: fleet.InForce},
-	}
-	bed.Add(look)
-	require.Empty(t, give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z1r0m1"}}).Mirrored)
-	require.Equal(t, []fleet.VolumeID{"billing.7"}, give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m1"}}).Mirrored)
 }
 
 func TestAShorterPauseLeavesALongerOneInForce(t *testing.T) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -32,6 +34,8 @@ type keptVolume struct {
 	api.KeptVolume
 	agent   string
 	request api.SalvageRequest
+	// writes is set if it has been uploaded.
+	writes backup.Object
 }
 
 func (s *Server) listKept(ctx context.Context, name fleet.ClusterName) ([]api.KeptVolume, error) {
@@ -56,12 +60,19 @@ func (s *Server) salvage(ctx context.Context, id fleet.VolumeID, w http.Response
 	} else if k.Last == (fleet.Position{}) && k.Problem != nil {
 		return k.Problem
 	}
-	lines, err := api.SalvageVolume.Open(ctx, s.Agents, k.agent, k.request)
+	lines, err := s.openVolume(ctx, k)
 	if err != nil {
 		return err
 	}
 	defer lines.Close()
 	return rpc.Relay(w, lines)
+}
+
+func (s *Server) openVolume(ctx context.Context, k keptVolume) (io.ReadCloser, error) {
+	if k.Uploaded != "" {
+		return s.Backups.OpenKept(ctx, k.writes)
+	}
+	return api.SalvageVolume.Open(ctx, s.Agents, k.agent, k.request)
 }
 
 func (s *Server) examineOne(ctx context.Context, id fleet.VolumeID) (keptVolume, error) {
@@ -72,15 +83,41 @@ func (s *Server) examineOne(ctx context.Context, id fleet.VolumeID) (keptVolume,
 	return kept[0], nil
 }
 
-// examineKept seals and reads the chosen ones among a cluster's kept volumes.
+// examineKept returns the chosen ones among a cluster's kept volumes, wherever they are.
 func (s *Server) examineKept(ctx context.Context, name fleet.ClusterName, chosen func(fleet.VolumeID) bool) ([]keptVolume, error) {
+	kept, err := s.examineOnMachines(ctx, name, chosen)
+	if err != nil {
+		return nil, err
+	}
+	record, err := s.get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	for _, u := range s.uploads(ctx, record.Cluster) {
+		if u.Mirror != "" || !chosen(u.Volume) {
+			continue
+		}
+		loss, _ := record.Losses.Of(u.Volume)
+		stored := keptVolume{KeptVolume: u.KeptVolume, request: api.SalvageRequest{Loss: loss}, writes: u.Writes}
+		// The original is listed too if its upload was not recorded, or a rebuild of the ledger forgot that.
+		if i := slices.IndexFunc(kept, func(k keptVolume) bool { return k.Volume == u.Volume }); i < 0 {
+			kept = append(kept, stored)
+		} else if kept[i].Last.Index == 0 {
+			kept[i] = stored
+		}
+	}
+	return kept, nil
+}
+
+// examineOnMachines seals and reads those that have not been uploaded.
+func (s *Server) examineOnMachines(ctx context.Context, name fleet.ClusterName, chosen func(fleet.VolumeID) bool) ([]keptVolume, error) {
 	ctx, cancel := context.WithTimeout(ctx, keptTimeout)
 	defer cancel()
 	history, err := s.history(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	retired := slices.DeleteFunc(history.Record.Retired, func(r fleet.Retired) bool { return !r.Keep || !chosen(r.Volume) })
+	retired := slices.DeleteFunc(history.Record.Retired, func(r fleet.Retired) bool { return r.Use() != fleet.Kept || !chosen(r.Volume) })
 	if len(retired) == 0 {
 		return nil, nil
 	}

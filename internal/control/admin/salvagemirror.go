@@ -1,8 +1,6 @@
 package admin
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -27,6 +25,8 @@ type keptMirror struct {
 	loss  fleet.Loss
 	// speaks is set if it was in force in the generation that was given up, and not of an earlier one.
 	speaks bool
+	// upload is set if it is in the backup store.
+	upload *upload
 }
 
 // salvageable returns the mirrors that are kept. Of a cluster that has no base, or whose record is not proved, it returns all.
@@ -39,7 +39,31 @@ func salvageable(c fleet.Cluster) []fleet.Mirror {
 	})
 }
 
-func (s *Server) examineMirrors(ctx context.Context, name fleet.ClusterName, chosen func(fleet.MirrorID) bool) (kept []keptMirror, _ error) {
+// examineMirrors returns the chosen ones among the mirrors that a salvage reads, wherever they are.
+func (s *Server) examineMirrors(ctx context.Context, name fleet.ClusterName, chosen func(fleet.MirrorID) bool) ([]keptMirror, error) {
+	kept, err := s.examineAtKeepers(ctx, name, chosen)
+	if err != nil {
+		return nil, err
+	}
+	record, err := s.get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	for _, u := range s.uploads(ctx, record.Cluster) {
+		if u.Mirror == "" || !chosen(u.Mirror) {
+			continue
+		}
+		stored := keptMirror{KeptVolume: u.KeptVolume, speaks: u.Speaks, upload: &u}
+		if i := slices.IndexFunc(kept, func(k keptMirror) bool { return k.Mirror == u.Mirror }); i < 0 {
+			kept = append(kept, stored)
+		} else if kept[i].Last.Index == 0 {
+			kept[i] = stored
+		}
+	}
+	return kept, nil
+}
+
+func (s *Server) examineAtKeepers(ctx context.Context, name fleet.ClusterName, chosen func(fleet.MirrorID) bool) (kept []keptMirror, _ error) {
 	history, err := s.history(ctx, name)
 	if err != nil {
 		return nil, err
@@ -111,23 +135,31 @@ func (s *Server) salvageMirror(ctx context.Context, req api.SalvageMirrorRequest
 	case kept[0].Last == fleet.Position{} && kept[0].Problem != nil:
 		return kept[0].Problem
 	}
-	k := kept[0]
-	log := k.disk.Log.Past(req.After)
 	record, err := s.Store.Get(ctx, req.Cluster)
 	if err != nil {
 		return err
 	}
-	stretch := fleet.Stretch{Mirror: k.Mirror, Machine: k.Machine, After: log.Base, Last: log.Last}
-	tail, err := api.ReadTail.Open(ctx, s.Agents, k.agent, api.TailRequest{UID: record.UID, Stretch: stretch, Salvage: true})
+	lines, err := s.openMirror(ctx, record.UID, kept[0], req.After)
 	if err != nil {
 		return err
 	}
-	defer tail.Close()
-	lines, pipe := io.Pipe()
 	defer lines.Close()
-	go func() {
-		out := bufio.NewWriter(pipe)
-		pipe.CloseWithError(cmp.Or(etcddir.SalvageTail(tail, log.Base, log.Last, k.disk.Commit.Index, k.loss, out), out.Flush()))
-	}()
 	return rpc.Relay(w, lines)
+}
+
+// openMirror streams a mirror's writes. If it has the entry after, it leaves out those up to there.
+func (s *Server) openMirror(ctx context.Context, uid fleet.ClusterUID, k keptMirror, after fleet.Position) (io.ReadCloser, error) {
+	if k.upload != nil {
+		return s.openPast(ctx, *k.upload, after)
+	}
+	log := k.disk.Log.Past(after)
+	stretch := fleet.Stretch{Mirror: k.Mirror, Machine: k.Machine, After: log.Base, Last: log.Last}
+	tail, err := api.ReadTail.Open(ctx, s.Agents, k.agent, api.TailRequest{UID: uid, Stretch: stretch, Salvage: true})
+	if err != nil {
+		return nil, err
+	}
+	return piped(func(out io.Writer) error {
+		defer tail.Close()
+		return etcddir.SalvageTail(tail, log.Base, log.Last, k.disk.Commit.Index, k.loss, out)
+	}), nil
 }

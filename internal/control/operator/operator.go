@@ -174,6 +174,7 @@ func Run(ctx context.Context, cfg Config) error {
 	group.Go(func() error { return rpc.Serve(ctx, metrics, cfg.Credentials, deps.Guard(admin.Metrics(deps))) })
 	for _, loop := range []func(context.Context){
 		func(ctx context.Context) { people.Sample(ctx, o.glance, o.crew.turns.backlog) },
+		func(ctx context.Context) { o.uploadKept(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
 		o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.keepStore, o.tellDeletions, o.keepBackups, o.keepArchives, o.gatherLateBackups,
 	} {

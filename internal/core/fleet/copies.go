@@ -1,6 +1,9 @@
 package fleet
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Use is what a copy is on record for. It decides whether the copy counts toward a majority and when it
 // may be destroyed, and never whether its entries may be read (rule 18).
@@ -100,4 +103,24 @@ func (c *Cluster) ListFound(t MirrorTestimony) bool {
 	}
 	c.Mirrors = append(c.Mirrors, Mirror{ID: t.ID, Of: t.Of, Keeper: t.Machine, State: Idle})
 	return true
+}
+
+// NoteUploaded orders the destruction of a kept copy that the store now has. The loss of the override
+// that gave it up, if there is one, lists it from then on.
+func (c *Cluster) NoteUploaded(kept Copy, override Generation) {
+	if m := c.Mirror(kept.Mirror); m != nil {
+		m.State, m.Keep = Discarded, false
+	}
+	for i, r := range c.Retired {
+		if kept.Mirror == "" && r.Volume == kept.Volume {
+			c.Retired[i].Keep, c.Retired[i].Deleting = false, true
+		}
+	}
+	listed := Copy{Volume: kept.Volume, Mirror: kept.Mirror, Use: Kept}
+	c.Losses = slices.Clone(c.Losses)
+	for i, loss := range c.Losses {
+		if loss.Override == override && !slices.Contains(loss.Uploaded, listed) {
+			c.Losses[i].Uploaded = append(slices.Clip(loss.Uploaded), listed)
+		}
+	}
 }

@@ -13,6 +13,8 @@ type Loss struct {
 	KeptRevision Revision      `json:"keptRevision"`
 	Revisions    KeptRevisions `json:"revisions,omitzero"`
 	Volumes      []VolumeID    `json:"volumes"`
+	// Uploaded are the volumes and mirrors that a drain has since moved to the backup store.
+	Uploaded []Copy `json:"uploaded,omitzero"`
 	// Voters may have been Opened's. With no more than Spare of them unread, the rest hold every acknowledged write.
 	Voters []VolumeID `json:"voters,omitempty"`
 	Spare  int        `json:"spare,omitempty"`

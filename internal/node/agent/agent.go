@@ -231,6 +231,7 @@ func (a *agent) routes() http.Handler {
 	api.ShowOldWrites.Handle(mux, a.showOldWrites)
 	api.ReadOldCommit.Handle(mux, a.readOldCommit)
 	api.ClearForDeletion.Handle(mux, a.clearForDeletion)
+	api.PackVolume.HandleStream(mux, a.packVolume)
 	api.PutTail.HandleUpload(mux, a.putTail)
 	api.Carry.Handle(mux, a.carry)
 	api.RaiseLedgerFloor.Handle(mux, a.ledger.raise)

@@ -1,8 +1,12 @@
 package agent
 
 import (
+	"archive/tar"
 	"cmp"
 	"context"
+	"io"
+	"net/http"
+	"os"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -39,21 +43,41 @@ func logOf(uid fleet.ClusterUID, log etcddir.IDs) bool {
 }
 
 func (a *agent) clearForDeletion(ctx context.Context, order message.VolumeRef) (rpc.None, error) {
+	return rpc.None{}, a.ifOwned(ctx, order, true, func(string) error { return nil })
+}
+
+func (a *agent) packVolume(ctx context.Context, order message.VolumeRef, w http.ResponseWriter) error {
+	return relay(w, func(out io.Writer) error {
+		return a.ifOwned(ctx, order, false, func(dir string) error {
+			files := tar.NewWriter(out)
+			return cmp.Or(files.AddFS(os.DirFS(dir)), files.Close())
+		})
+	})
+}
+
+// ifOwned does something under a volume's lock, if that has no other cluster's data than the order's.
+func (a *agent) ifOwned(ctx context.Context, order message.VolumeRef, impatient bool, do func(dir string) error) error {
 	s, release, err := a.use(order.Volume)
 	if err != nil {
-		return rpc.None{}, err
+		return err
 	}
 	defer release()
-	return inTurn(ctx, a, s, true, func() (rpc.None, error) { return rpc.None{}, checkOwner(s.dir, order) })
+	_, err = inTurn(ctx, a, s, impatient, func() (none rpc.None, _ error) {
+		lock, err := volume.TryLock(s.dir)
+		if err != nil {
+			return none, err
+		}
+		defer lock.Release()
+		if err := checkOwner(s.dir, order); err != nil {
+			return none, err
+		}
+		return none, cmp.Or(do(s.dir), lock.Attached())
+	})
+	return err
 }
 
 // checkOwner passes over damage, which names nobody. A failure to read is no damage, and may hide a name.
 func checkOwner(dir string, order message.VolumeRef) error {
-	lock, err := volume.TryLock(dir)
-	if err != nil {
-		return err
-	}
-	defer lock.Release()
 	m, fault := volume.Read(dir)
 	if fault != nil && fault.Reason == fleet.Unchecked {
 		return fault
@@ -65,5 +89,5 @@ func checkOwner(dir string, order message.VolumeRef) error {
 	if refusal := MayDestroy(m, log, order); refusal != nil {
 		return refusal
 	}
-	return lock.Attached()
+	return nil
 }

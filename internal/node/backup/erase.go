@@ -19,18 +19,22 @@ func (s *Store) Erase(ctx context.Context, c Cluster) (int, error) {
 		return 0, err
 	}
 	// What can be removed is, even if the rest is refused.
-	aborted, aborting := s.abortUploads(ctx, c.prefix(), 0)
-	abortedSegments, abortingSegments := s.abortUploads(ctx, c.archivePrefix(), 0)
+	var aborted int
+	var aborting error
+	for _, prefix := range c.prefixes() {
+		n, err := s.abortUploads(ctx, prefix, 0)
+		aborted, aborting = aborted+n, cmp.Or(aborting, err)
+	}
 	versions, purging := s.allVersions(ctx, c)
 	purging = cmp.Or(purging, s.removeVersions(ctx, versions))
-	if err := errors.Join(purging, s.removeListed(ctx, c), cmp.Or(aborting, abortingSegments)); err != nil {
+	if err := errors.Join(purging, s.removeListed(ctx, c), aborting); err != nil {
 		return 0, fmt.Errorf("%s is not fully erased: %w", c.prefix(), err)
 	}
 	for _, v := range versions {
 		keys = append(keys, v.key)
 	}
 	slices.Sort(keys)
-	erased := len(slices.Compact(keys)) + aborted + abortedSegments
+	erased := len(slices.Compact(keys)) + aborted
 	if erased == 0 {
 		return 0, fleet.Refuse(fleet.NotFound, "the backup store has nothing under %s", c.prefix())
 	}
@@ -61,22 +65,32 @@ func (s *Store) checkErased(ctx context.Context, c Cluster) error {
 	return err
 }
 
-// allKeys lists a cluster's backups and its archive, in order.
+// prefixes are those of a cluster's backups, its archive and its kept copies.
+func (c Cluster) prefixes() []string { return []string{c.prefix(), c.archivePrefix(), c.keptPrefix()} }
+
+// allKeys lists all of a cluster's objects, in order.
 func (s *Store) allKeys(ctx context.Context, c Cluster) ([]string, error) {
 	objects, err := s.list(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	archived, err := s.objects(ctx, c.archivePrefix())
-	maps.Copy(objects, archived)
-	return slices.Sorted(maps.Keys(objects)), err
+	for _, prefix := range c.prefixes()[1:] {
+		more, err := s.objects(ctx, prefix)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(objects, more)
+	}
+	return slices.Sorted(maps.Keys(objects)), nil
 }
 
-func (s *Store) allVersions(ctx context.Context, c Cluster) ([]version, error) {
-	snapshots, err := s.versions(ctx, c.prefix(), anyKey)
-	if err != nil {
-		return nil, err
+func (s *Store) allVersions(ctx context.Context, c Cluster) (all []version, _ error) {
+	for _, prefix := range c.prefixes() {
+		found, err := s.versions(ctx, prefix, anyKey)
+		if err != nil {
+			return all, err
+		}
+		all = append(all, found...)
 	}
-	segments, err := s.versions(ctx, c.archivePrefix(), anyKey)
-	return append(snapshots, segments...), err
+	return all, nil
 }

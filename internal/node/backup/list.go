@@ -254,7 +254,7 @@ func (s *Store) readDir(p *progress, prefix string, into listing) (outdated bool
 		return false, err
 	}
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), begins) || entry.Name() == "lost+found" || prefix == "" && entry.Name()+"/" == archiveTop {
+		if !strings.HasPrefix(entry.Name(), begins) || entry.Name() == "lost+found" || prefix == "" && entry.Name()+"/" >= archiveTop {
 			continue
 		}
 		p.moved.Store(true)

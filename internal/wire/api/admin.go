@@ -150,10 +150,11 @@ type DrainRequest struct {
 
 // Drained is the reply to a drain that was accepted.
 type Drained struct {
-	// Staying are volumes that are kept for salvage on those machines' own disks, and can't be moved.
-	Staying []fleet.VolumeID `json:"staying,omitempty"`
-	// Mirrored are the volumes whose mirrors on those machines are kept for salvage. No mirror can be moved.
+	// Staying and Mirrored are set only by an operator of release 9e8158b, which uploads nothing.
+	Staying  []fleet.VolumeID `json:"staying,omitempty"`
 	Mirrored []fleet.VolumeID `json:"mirrored,omitempty"`
+	// Uploading are the kept copies that can leave those machines only for the backup store.
+	Uploading []fleet.Copy `json:"uploading,omitempty"`
 }
 
 // AdminTimeout bounds one attempt at any of these calls.

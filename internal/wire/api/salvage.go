@@ -42,6 +42,8 @@ type KeptVolume struct {
 	Volume  fleet.VolumeID  `json:"volume"`
 	Mirror  fleet.MirrorID  `json:"mirror,omitempty"`
 	Machine fleet.MachineID `json:"machine,omitempty"`
+	// Uploaded is its key in the backup store, if a drain has moved it there.
+	Uploaded string `json:"uploaded,omitempty"`
 	// Override is the generation that the override began; zero if the record of it is lost, or for a
 	// mirror of a cluster that is blocked with no base.
 	Override fleet.Generation `json:"override"`

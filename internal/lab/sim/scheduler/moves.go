@@ -30,7 +30,7 @@ func (s *scheduler) carryOut(ctx context.Context, call scheduling.Call, due time
 	case scheduling.Create:
 		time.Sleep(time.Until(due))
 		return s.update(call.Volume, func(r *record) {
-			r.Status, r.Deleted, r.Zone = scheduling.Available, false, ""
+			r.Status, r.Deleted, r.Zone, r.Local = scheduling.Available, false, "", s.local()
 			if s.zonal() {
 				r.Zone = fleet.Zone(s.machines[call.Machine].Zone)
 			}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 )
 
 func TestALearnerOnAVotersMachineIsReplacedAndNotPromoted(t *testing.T) {
@@ -23,17 +24,17 @@ func TestALearnerOnAVotersMachineIsReplacedAndNotPromoted(t *testing.T) {
 	}
 }
 
-func TestAVoterThatWasMovedBesideAnotherIsNotStarted(t *testing.T) {
+func TestAVoterThatWasMovedBesideAnotherMovesOnAndIsNotStarted(t *testing.T) {
 	for on, starts := range map[int]bool{4: true, 2: false} {
 		s := healthy(3)
 		s.kill(3)
 		s.arrive(3, on)
 		s.see(3, func(v *Seen) { v.Where.Address, v.Agent.Address = address(9), address(9) })
 		s.next()
-		permitted := false
+		permitted, detached := false, false
 		for _, step := range s.last.Steps {
-			permitted = permitted || step.Run != nil
+			permitted, detached = permitted || step.Run != nil, detached || step.Schedule == scheduling.Detach
 		}
-		require.Equal(t, []bool{starts, !starts}, []bool{permitted, s.member(3).Evict != nil})
+		require.Equal(t, []bool{starts, !starts}, []bool{permitted, detached})
 	}
 }

@@ -15,7 +15,7 @@ func (p *planner) advance(m fleet.Member, class admission.Class) {
 		return
 	}
 	if s.atHand() && s.Moving == nil && p.movedBesideAnother(m) {
-		p.evict(m, crowdedMachine)
+		p.moveApart(m, class)
 		return
 	}
 	p.bring(m, class)

@@ -183,7 +183,8 @@ func (p *planner) neighbours(m fleet.Member) (taken spread) {
 			taken.wanted = append(taken.wanted, other.Want)
 		case other.Evict == nil:
 			taken.add(machine.Site())
-		case p.Volumes[other.Volume].Member != nil:
+		// A successor may take the machine of the stopped member that it replaces, which leaves first.
+		case p.Volumes[other.Volume].Member != nil, !m.Fresh && other.Role != fleet.Joining:
 			taken.places = append(taken.places, at.Place())
 		}
 	}

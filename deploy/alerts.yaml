@@ -89,6 +89,13 @@ groups:
           summary: 'The live machines have room for {{ $value | printf "%.0f" }} more volumes, so members that are lost may not be replaced'
           next: requorum status
 
+      - alert: RequorumWritesMissed
+        expr: max by (job, fleet) (requorum_clusters_with_missed_writes) >= 1
+        labels: { severity: page }
+        annotations:
+          summary: 'A recovery of {{ $value | printf "%.0f" }} clusters went on without writes that may have been acknowledged'
+          next: requorum status
+
       - alert: RequorumBackupsBehind
         expr: quantile by (job, fleet) (0.5, requorum_clusters_unarchived) >= 1
         for: 5m

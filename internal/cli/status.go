@@ -80,7 +80,7 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 	case s.Incident != nil:
 		fmt.Fprintf(w, "INCIDENT for %s: %s\n", rounded(s.At.Sub(s.Incident.Since)), s.Incident.Cause)
 	case len(s.Operators) == 0: // the records may be old, so it is no time to say that all is well
-	case n.Full+n.Disputed > 0: // the lines below say what is wrong
+	case n.Full+n.Disputed+len(s.Missed) > 0: // the lines below say what is wrong
 	case n.Clusters == 0:
 		fmt.Fprintf(w, "The fleet has no clusters. Create some with: %s\n", g.command("apply -f FLEET"))
 	case n.Unknown == 0 && len(s.Away) > 0:
@@ -100,6 +100,10 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 	warnOfWardens(w, s)
 	if s.Pause != nil {
 		fmt.Fprintf(w, "PAUSED %s\nNothing is recovered until then, or: %s\n", oneLine(describePause(*s.Pause)), g.command("resume --fleet"))
+	}
+	if len(s.Missed) > 0 {
+		fmt.Fprintf(w, "INCIDENT: WRITES WERE MISSED by a recovery of %s. A mirror that was out of reach has them. Next: %s\n",
+			firstFew(s.Missed, namesShown), g.command("salvage %s", s.Missed[0]))
 	}
 	if len(s.Disputed) > 0 {
 		fmt.Fprintf(w, "COPIES DIFFER in %s. No client is answered there. Next: %s\n", firstFew(s.Disputed, namesShown), g.command("explain %s", s.Disputed[0]))

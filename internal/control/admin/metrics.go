@@ -69,6 +69,7 @@ var (
 	exposedMetric   = describe("clusters_exposed", "Clusters with a quorum that the loss of one machine, rack or zone with its disks would block.")
 	tightMetric     = describe("clusters_near_quota", "Clusters with a database over 80% of its quota.")
 	staleMetric     = describe("clusters_unarchived", "Clusters whose logs are not reaching the backup store.")
+	missedMetric    = describe("clusters_with_missed_writes", "Clusters with writes that a recovery missed, and that salvage has yet to print.")
 	behindMetric    = describe("backups_behind_seconds", "The longest that any of those has not.")
 	ageMetric       = describe("oldest_observation_seconds", "Age of the oldest observation behind any cluster's state.")
 	machinesMetric  = describe("machines", "Machines by zone, and by whether they are live or silent.", "zone", "state")
@@ -111,7 +112,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		wanted, voters, generations, oldest = wanted+row.Members, voters+row.Voters, generations+int(row.Generation), max(oldest, row.Age)
 		tight += oneIf(row.NearQuota)
 	}
-	terrainOf(view, c.Inspector.Floors).expose(view.Clusters, c.records())
+	records := c.records()
+	terrainOf(view, c.Inspector.Floors).expose(view.Clusters, records)
+	gauge(missedMetric, len(withMissedWrites(records)))
 	mirrors := countMirrors(view.Clusters)
 	gauge(mirrorsMetric, mirrors.InForce)
 	gauge(dueMetric, mirrors.Due)

@@ -99,6 +99,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 			s.Disputed = append(s.Disputed, c.Spec.Name)
 		}
 	}
+	s.Missed = withMissedWrites(records)
 	s.Blocked, s.Unblockers = groupByCause(blocked), unblockers(blocked, view.Machines)
 
 	if !past.since.IsZero() {

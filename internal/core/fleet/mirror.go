@@ -36,8 +36,35 @@ type Mirror struct {
 	State  MirrorState `json:"state"`
 	// From is the entry that it begins after: the one wanted while it is attaching, and then the one it got.
 	From Index `json:"from,omitempty"`
-	// Keep is set for a mirror that an override gave up on. It may hold the lost writes.
+	// Keep is set for a mirror that may hold lost writes, as when an override gave up on it.
 	Keep bool `json:"keep,omitempty"`
+	// Bypassed is set if a recovery went on without reading it, and may have missed writes for that.
+	Bypassed *Bypass `json:"bypassed,omitempty"`
+}
+
+// Bypass is a recovery that did not read a mirror. It is replaced, and never changed, since copies of a record share it.
+type Bypass struct {
+	// By began from the history Kept.
+	By   Generation `json:"by"`
+	Kept Log        `json:"kept"`
+	// Unsalvaged is set from when the mirror is found to have more, until a person has been given those writes.
+	Unsalvaged bool `json:"unsalvaged,omitempty"`
+}
+
+// Unsalvaged reports whether it holds writes that a recovery missed, and that no person has seen.
+func (m Mirror) Unsalvaged() bool { return m.Bypassed != nil && m.Bypassed.Unsalvaged }
+
+// HasUnsalvaged reports whether any mirror does.
+func (c Cluster) HasUnsalvaged() bool { return slices.ContainsFunc(c.Mirrors, Mirror.Unsalvaged) }
+
+// NoteSalvaged ends that for the mirrors that a generation bypassed, and reports whether there were any.
+func (c *Cluster) NoteSalvaged(by Generation) (found bool) {
+	for i, m := range c.Mirrors {
+		if m.Unsalvaged() && m.Bypassed.By == by {
+			c.Mirrors[i].Bypassed, found = &Bypass{By: by, Kept: m.Bypassed.Kept}, true
+		}
+	}
+	return found
 }
 
 // Awaited reports whether its member must wait for it.

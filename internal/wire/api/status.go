@@ -46,6 +46,8 @@ type Status struct {
 	Unproved []fleet.ClusterName `json:"unproved,omitempty"`
 	// NoSpace are those that refuse puts because they are over their quota.
 	NoSpace []fleet.ClusterName `json:"noSpace,omitempty"`
+	// Missed are those with writes that a recovery missed, and that salvage has yet to print.
+	Missed []fleet.ClusterName `json:"missed,omitempty"`
 	// Unarchived are those whose logs are not reaching the backup store.
 	Unarchived []fleet.ClusterName `json:"unarchived,omitempty"`
 	// BackupAge is the longest that any of those has not.

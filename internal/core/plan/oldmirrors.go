@@ -87,6 +87,9 @@ func (p *planner) disposeOfMirror(mirror fleet.Mirror) {
 		p.do("", admission.Background, Step{Machine: mirror.Keeper, TestifyMirror: &message.TestifyMirrorRequest{ID: mirror.ID, Seal: true}})
 	case p.holdsLostWrites(mirror, *t.Disk):
 		p.next.Mirror(mirror.ID).Keep = true
+	case p.missedWrites(mirror, *t.Disk) != nil:
+		kept := p.next.Mirror(mirror.ID)
+		kept.Keep, kept.Bypassed = true, p.missedWrites(mirror, *t.Disk)
 	default:
 		p.discard(mirror.ID)
 	}
@@ -108,6 +111,9 @@ func (p *planner) holdsLostWrites(mirror fleet.Mirror, d fleet.Disk) bool {
 // an override gives up.
 func (p *planner) sortMirrors(overridden bool) {
 	c := p.Cluster
+	if p.next.Origin.Kind() == fleet.SameHistory {
+		p.noteBypassed(p.evidence())
+	}
 	for _, mirror := range c.Mirrors {
 		t, g := p.mirrorTestimony(mirror), mirror.Of.Generation()
 		unopened := g > c.Opened && c.Unproved == nil && !fleet.Gaps(c.Skipped).Has(g)

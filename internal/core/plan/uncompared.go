@@ -16,7 +16,7 @@ import (
 const (
 	// keeperGrace: a majority lacks only the word of a keeper. It covers machines that regain power together and boot apart.
 	keeperGrace = 25 * time.Second
-	// releaseGrace: the same, and no recovery could begin either.
+	// releaseGrace: the same in a dispute, which no recovery could end either. A person can choose only among copies that run.
 	releaseGrace = keeperGrace + proofGrace + 2*time.Second
 )
 
@@ -47,7 +47,7 @@ func (p *planner) withholds(m fleet.Member) bool {
 // releaseWait goes on from the wait for a keeper, if this pass has waited for one.
 func (p *planner) releaseWait(m fleet.Member) watch {
 	_, waiting := p.out.Memory[p.keeperWait()]
-	return watch{p.keeperWait(), answerOf(waiting && !p.shut(m) && !p.short(m) && p.uncompared(m)), releaseGrace}
+	return watch{p.keeperWait(), answerOf(waiting && p.next.Dispute != "" && !p.shut(m) && !p.short(m) && p.uncompared(m)), releaseGrace}
 }
 
 // shut reports whether a member of a disputed cluster starts on a log that has the alarm. No write is
@@ -97,20 +97,8 @@ func (p *planner) noteOutrun(c fleet.Case) {
 // waitForKeeper holds a case that proves an origin, if it proves none without a volume that
 // was read at rest and whose mirror has not testified. Other volumes are fetched meanwhile, which may do instead.
 func (p *planner) waitForKeeper(c fleet.Case, testified bool) (waiting bool) {
-	mirrors := slices.DeleteFunc(slices.Clone(c.Mirrors), func(m fleet.MirrorWitness) bool {
-		// One that has outlasted a decision may have been unconfirmed for that.
-		unconfirmed := m.State == fleet.Attaching && !m.Keep && (p.mayBeInForce(m.Mirror) || c.Earlier != nil)
-		return m.State != fleet.InForce && !unconfirmed
-	})
-	unread := func(w fleet.Witness) bool {
-		return w.Testimony != nil && !w.Testimony.Running && slices.ContainsFunc(mirrors, func(m fleet.MirrorWitness) bool {
-			t := m.Testimony // one from before the seal is no evidence
-			// Any unconfirmed one may have given the abandoned generation its tail.
-			own := m.Of.Volume == w.Volume || c.Earlier != nil && m.State == fleet.Attaching
-			return own && m.Of.Generation() == c.Opened && (t == nil || !t.Sealed && t.Fault == nil)
-		})
-	}
-	if !slices.ContainsFunc(c.Witnesses, unread) {
+	unread := p.unreadMirrors(c)
+	if len(unread) == 0 {
 		return false
 	}
 	if c.Earlier != nil {
@@ -118,8 +106,7 @@ func (p *planner) waitForKeeper(c fleet.Case, testified bool) (waiting bool) {
 			return false // it keeps all that an earlier decision found, which has waited already
 		}
 	}
-	c.Witnesses = slices.DeleteFunc(slices.Clone(c.Witnesses), unread)
-	if without := evidence.Judge(c); without.Origin != nil || without.NoBase {
+	if standsWithout(c, unread) {
 		return false
 	}
 	over := p.wait(watch{p.keeperWait(), yes, keeperGrace})

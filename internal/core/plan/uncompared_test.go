@@ -1,14 +1,12 @@
 package plan
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
 )
 
 // lateKeeper has the second of three mirrored voters start while its keeper is silent. Each mirror has a machine to itself.
@@ -183,19 +181,17 @@ func TestTheLastCopyOfADisputeRunsThoughItsKeeperIsGone(t *testing.T) {
 	require.Equal(t, fleet.Released, s.Cluster.Mirror(id).State)
 }
 
-// A dead keeper looks the same, and a majority of sound volumes must not wait for it for ever.
-func TestAVoterThatWasNeverComparedWithItsMirrorCompletesNoMajority(t *testing.T) {
-	s, _ := lateKeeper()
+// A release would have the mirror deleted unread, and let the voter elect a leader that lacks its writes.
+func TestAKeeperIsAwaitedForAsLongAsNoRecoveryCanBegin(t *testing.T) {
+	s, id := lateKeeper()
 	s.strand(1)
 	s.loseKeeperOf(1)
-	s.after(keeperGrace)
-	s.sealShort()
-	s.next()
-	var outcome error
-	if s.Cluster.Generation > 1 {
-		outcome = errors.New("the volume passes for sound, though its mirror was never read")
-	}
-	known.Bug{Name: "a keeper that is over 25 s late", Symptom: "its mirror was never read"}.Always(t, outcome)
+	s.loseKeeperOf(3)
+	s.loseQuorum()
+	s.see(3, func(v *Seen) { v.Agent = nil })
+	s.after(releaseGrace)
+	s.after(releaseGrace)
+	require.Equal(t, []any{fleet.Open, fleet.InForce}, []any{s.Cluster.Phase, s.Cluster.Mirror(id).State}, s.last.Conclusion)
 }
 
 // rebuilt is the record after a rebuild of the ledger, which can't know which mirrors were in force.

@@ -1,0 +1,62 @@
+package plan
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+)
+
+// recoveredWithoutAKeeper has begun a generation at entry 10, from the second and third volumes. The keepers of
+// the first two voters' mirrors are silent. With ran, the second voter ran until it was frozen.
+func recoveredWithoutAKeeper(t *testing.T, ran bool) (s *scene, first, second fleet.MirrorID) {
+	s, second = lateKeeper()
+	s.strand(1)
+	for _, m := range s.Cluster.Mirrors {
+		if m.Of.Volume == vol(1) {
+			keeper := s.Machines[m.Keeper]
+			keeper.Silent = true
+			first, s.Machines[m.Keeper] = m.ID, keeper
+		}
+	}
+	s.after(keeperGrace)
+	s.sealShort()
+	s.Volumes[vol(2)].Testimony.Running, s.Volumes[vol(2)].Agent.Running = ran, ran
+	s.next()
+	require.EqualValues(t, 2, s.Cluster.Generation, s.last.Conclusion)
+	return s, first, second
+}
+
+// returns has a voter's keeper come back to a cluster that is whole again, and gives what becomes of its mirror.
+func (s *scene) returns(n int, id fleet.MirrorID, last, commit int) fleet.Mirror {
+	s.mirrorTestifies(n, last)
+	s.Mirrors[id].Disk.Commit = entry(commit)
+	s.Cluster.Open(s.Now)
+	p := planner{Observation: s.Observation, next: s.Cluster.Clone(), out: Decision{Memory: Memory{}}}
+	p.disposeOfMirrors()
+	return *p.next.Mirror(id)
+}
+
+func TestAKeeperThatReturnsWithMoreThanTheHistoryRaisesAnIncident(t *testing.T) {
+	for name, c := range map[string]struct {
+		ran                 bool
+		voter, last, commit int
+		lost                bool
+	}{
+		"the volume that counted had undone a write": {voter: 2, last: 11, commit: 10, lost: true},
+		"it had undone none":                         {voter: 2, last: 10, commit: 10},
+		"it ran, so its save had not ended":          {voter: 2, last: 11, commit: 10, ran: true},
+		"the lost voter had a tail":                  {voter: 1, last: 15, commit: 10},
+		"the lost voter had committed that":          {voter: 1, last: 15, commit: 11, lost: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, first, second := recoveredWithoutAKeeper(t, c.ran)
+			mirror := s.returns(c.voter, []fleet.MirrorID{first, second}[c.voter-1], c.last, c.commit)
+			require.Equal(t, []bool{c.lost, c.lost, !c.lost}, []bool{mirror.Keep, mirror.Unsalvaged(), mirror.State == fleet.Discarded})
+			if c.lost {
+				require.Equal(t, []any{fleet.Generation(2), entry(10)}, []any{mirror.Bypassed.By, mirror.Bypassed.Kept.Last})
+			}
+		})
+	}
+}

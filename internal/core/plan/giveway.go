@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/evidence"
@@ -41,10 +42,11 @@ func (p *planner) unlessItLapses(goOn func()) {
 	away := slices.DeleteFunc(slices.Concat(before.Members, closed.olderVolumes()), func(m fleet.Member) bool {
 		return m.Fresh || p.Cluster.Member(m.Volume) != nil || p.Volumes[m.Volume].Agent != nil && p.Volumes[m.Volume].Agent.Identity.Generation() > before.Generation
 	})
+	p.dropFailedReads(away)
 	heard := p.hear(away, before.Generation)
 	found, verdict, _ := closed.judge(heard)
 	switch {
-	case verdict.Origin != nil:
+	case verdict.Origin != nil && heard: // a log that is yet to be read may show that this is no majority
 		p.lapse("the cluster can be recovered without loss")
 		return
 	case evidence.Overtaken(found, before.Override.Block):
@@ -67,6 +69,19 @@ func (p *planner) unlessItLapses(goOn func()) {
 	for _, step := range asked {
 		if !slices.ContainsFunc(p.out.Steps, func(s Step) bool { return s.Volume == step.Volume && s.Mirror() == step.Mirror() }) {
 			p.out.Steps = append(p.out.Steps, step)
+		}
+	}
+}
+
+// failedReadLasts is how long a failure to read a volume that was given up stands, so that the opening rests on no old one.
+const failedReadLasts = time.Second
+
+func (p *planner) dropFailedReads(volumes []fleet.Member) {
+	for _, m := range volumes {
+		s := p.Volumes[m.Volume]
+		if t := s.Testimony; s.atHand() && t != nil && t.Fault != nil && !definite(t.Fault.Reason) && p.Now.Sub(s.TestifiedAt) > failedReadLasts {
+			s.Testimony = nil
+			p.Volumes[m.Volume] = s
 		}
 	}
 }

@@ -98,6 +98,9 @@ func (w *world) gaveWay(p *pass) {
 		if d == nil || p.Volumes[m.Volume].Agent == nil || m.Findings != (fleet.Findings{}) || d.undone != nil || d.spoilt || d.unreadable+d.unmounted+d.full > 0 || d.hangs() {
 			continue
 		}
+		if s := p.Volumes[m.Volume]; s.Testimony != nil && s.Testimony.Fault != nil && p.Now.Sub(s.TestifiedAt) <= time.Second {
+			continue // it could not be read a moment ago
+		}
 		held := &d.contents
 		if d.aside != nil {
 			held = d.aside

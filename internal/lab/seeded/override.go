@@ -103,6 +103,9 @@ func (w *world) accepted(read message.Assessment) {
 
 // stillMeant checks that an override is not carried out once its operator knows that the cluster has served since.
 func (w *world) stillMeant(p *pass) {
+	if p.Cluster.Override.Keep != "" {
+		return // a choice among copies never gives way, and may come before the alarm has shut the others
+	}
 	tip := w.truth.tips[p.Cluster.Opened]
 	known := p.knownFloors()
 	known.Merge(p.audible)

@@ -101,7 +101,7 @@ func TestADeletionDoesNotAdviseWhatARestoreGaveUp(t *testing.T) {
 	first := fleet.Generation(1).FirstTerm()
 	givenUp := fleet.Backup{Key: "a/uid/own.db", Applied: fleet.Position{Term: first, Index: 40}, Revision: 11}
 	restored := fleet.Backup{Key: "a/imported/restored.db", Applied: fleet.Position{Term: first, Index: 33}, Revision: 10}
-	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, State: fleet.State{Generation: 2, Opened: 2, MinRevision: 1e9, Origin: fleet.Origin{Backup: &restored, MinRevision: 1e9}}}
+	c := fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}, State: fleet.State{Generation: 2, Opened: 2, History: 1e9, Origin: fleet.Origin{Backup: &restored, MinRevision: 1e9}}}
 	d := deletion{ClusterRef: refOf(c), Backups: []fleet.Backup{givenUp, restored}, Eras: []fleet.Era{{To: fleet.Moment{Revision: 12}}}, Erase: []string{"erase"}}
 	d.putFreshestFirst(api.History{Record: c})
 	require.Equal(t, []fleet.Backup{restored, givenUp}, d.Backups)

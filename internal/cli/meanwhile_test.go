@@ -22,7 +22,7 @@ func TestARestoreThatAnotherOvertookIsRefused(t *testing.T) {
 	api.Reconstruct.Handle(agents, func(ctx context.Context, req message.ReconstructRequest) (fleet.Backup, error) {
 		record, err := o.Store.Get(ctx, req.Cluster)
 		if err == nil && req.To.Revision == 2 { // the other one is carried out meanwhile
-			record.Generation, record.Opened, record.MinRevision = 2, 2, evidence.RevisionLeap
+			record.Generation, record.Opened, record.History = 2, 2, evidence.RevisionLeap
 			_, err = o.Store.Put(ctx, record, nil)
 		}
 		return fleet.Backup{Key: "made", Revision: req.To.Revision}, err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/core/evidence"
 	"requorum/internal/core/fence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -152,9 +151,8 @@ func optionsOf(a message.Assessment, now time.Time) []planOption {
 		}
 		backup.Keeps = keeps(newest.Applied.Index, newest.Revision)
 		backup.Loses = "no less than the survivor"
-		// Until a rebuilt record is proved LeaptTo is above both, and only the distance shows a leap.
 		more := b.GuaranteedRevision - newest.Revision
-		if newest.Revision < a.Record.LeaptTo() && (a.Record.LeaptTo() <= b.GuaranteedRevision || more >= evidence.RevisionLeap) {
+		if newest.Revision < a.Record.History {
 			backup.Loses += ": it is from before an earlier override" // most revisions between them were never used
 		} else if more > 0 {
 			backup.Loses = counted(more, "revision") + " more than the survivor"

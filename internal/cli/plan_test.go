@@ -26,16 +26,17 @@ func TestAPlanAfterAnOverridePromisesNoMoreThanThatKept(t *testing.T) {
 
 func TestAPlanDoesNotCountALeapAgainstTheBackup(t *testing.T) {
 	now, look := time.Now(), admintest.Blocked("a", fleet.Empty, "m0", "m1", "m2")
-	look.Record.MinRevision, look.Block.GuaranteedRevision, look.Backup = 1e9, 1e9+3, &fleet.Backup{Revision: 600, At: now}
+	look.Record.History, look.Block.GuaranteedRevision, look.Backup = 1e9, 1e9+3, &fleet.Backup{Revision: 600, At: now}
 	require.Equal(t, "no less than the survivor: it is from before an earlier override", optionsOf(look, now)[2].Loses)
 	look.Backup.Revision = 1e9 + 1
 	require.Equal(t, "2 revisions more than the survivor", optionsOf(look, now)[2].Loses)
 }
 
-// A rebuild of the ledger puts MinRevision above every revision that was used.
+// A rebuild of the ledger puts LeapPast above every revision that was used.
 func TestAPlanCountsNoLeapAfterARebuildOfTheLedger(t *testing.T) {
 	now, look := time.Now(), admintest.Blocked("a", fleet.Empty, "m0", "m1", "m2")
-	look.Record.MinRevision, look.Block.GuaranteedRevision, look.Backup = 1e12, 1e9+7, &fleet.Backup{Revision: 7, At: now}
+	look.Record.History = 1e9
+	look.Record.LeapPast, look.Block.GuaranteedRevision, look.Backup = 1e12, 1e9+7, &fleet.Backup{Revision: 7, At: now}
 	require.Equal(t, "no less than the survivor: it is from before an earlier override", optionsOf(look, now)[2].Loses)
 	look.Backup.Revision = 1e9 + 5
 	require.Equal(t, "2 revisions more than the survivor", optionsOf(look, now)[2].Loses)

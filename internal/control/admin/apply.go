@@ -81,7 +81,7 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 			if !found {
 				c = fleet.NewCluster(newUID(), specs[name])
 				c.Seats = seats[name]
-				c.MinRevision, err = s.firstRevision(writing, c.Spec, rebuilt)
+				c.History, err = s.firstRevision(writing, c.Spec, rebuilt)
 			}
 			if err != nil {
 				return err

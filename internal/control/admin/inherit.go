@@ -79,7 +79,7 @@ func (s *Server) inherit(ctx context.Context, spec fleet.Spec) (*fleet.Cluster, 
 	bound, reached := fleet.LeaseBound{Longest: left.LeaseBound}, left.Reached.Revision
 	if left.Copy != nil {
 		was := left.Copy.Record
-		bound, reached = fleet.LeaseBound{Longest: max(bound.Longest, was.LeaseBound.Longest), Known: was.LeaseBound.Known}, max(reached, was.MinRevision)
+		bound, reached = fleet.LeaseBound{Longest: max(bound.Longest, was.LeaseBound.Longest), Known: was.LeaseBound.Known}, max(reached, was.History, was.LeapPast)
 	}
 	return new(fleet.Inherit(left.UID, spec, reached, bound)), nil
 }

@@ -143,7 +143,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	check := func(c fleet.Cluster, look message.Assessment) error {
 		if c.UID != req.UID {
 			return fleet.Refuse(fleet.Mismatch, "those are the backups of an earlier %s, which can be restored only with --as", req.Cluster)
-		} else if c.MinRevision != asked.MinRevision {
+		} else if c.History != asked.History {
 			return fleet.Refuse(fleet.Mismatch, "another restore or override of %s was carried out meanwhile: look at it again, and repeat this one if it is still wanted", req.Cluster)
 		} else if now := time.Now(); c.Pause.Active(now) || s.Store.CachedSettings().Pause.Active(now) {
 			return fleet.Refuse(fleet.Busy, "%s is paused, and a restore would wait and then give up all that it took meanwhile: resume it first, or use --as", req.Cluster)

@@ -128,11 +128,11 @@ func TestANamesakeBeginsPastADeletedClusterThatARebuildForgot(t *testing.T) {
 	look.Record.Override = &fleet.Override{Cluster: ledger.OverrideOfLedger} // which puts a rebuild on the list
 	bed.Add(look)
 	deleted := fleet.NewCluster("earlier", fleet.Spec{Name: "a", Members: 3})
-	deleted.Opened, deleted.MinRevision, deleted.Deleting = 1, 5e9, true
+	deleted.Opened, deleted.History, deleted.Deleting = 1, 5e9, true
 	require.NoError(t, bed.Backups.PutRecordCopy(t.Context(), fleet.RecordCopy{Record: deleted}))
 	give(t, bed, api.Apply, api.ApplyRequest{Specs: []fleet.Spec{{Name: "a", Members: 3}, {Name: "b", Members: 3}}})
-	require.EqualValues(t, 6e9, bed.Record("a").MinRevision)
-	require.Zero(t, bed.Record("b").MinRevision)
+	require.EqualValues(t, 6e9, bed.Record("a").History)
+	require.Zero(t, bed.Record("b").History)
 }
 
 func scrapeAs(t *testing.T, bed *admintest.Bed, role pki.Role) (int, string) {

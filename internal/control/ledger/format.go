@@ -113,6 +113,7 @@ func valueOf[T any](kv *mvccpb.KeyValue) (T, error) {
 
 func recordOf(kv *mvccpb.KeyValue) (Record, error) {
 	c, err := valueOf[fleet.Cluster](kv)
+	c.Convert()
 	return Record{Cluster: c, Version: Version(kv.ModRevision)}, err
 }
 

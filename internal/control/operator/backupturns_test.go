@@ -87,9 +87,9 @@ func TestAMemberThatWaitsToBeReplacedIsBackedUpLast(t *testing.T) {
 
 func TestAHistoryThatBeganAgainGetsABaseAtOnceEvenInAnOutage(t *testing.T) {
 	for name, change := range map[string]func(*fleet.Cluster){
-		"an override from a survivor": func(c *fleet.Cluster) { c.Origin.MinRevision, c.MinRevision = 1e9, 1e9 },
+		"an override from a survivor": func(c *fleet.Cluster) { c.Origin.MinRevision, c.History = 1e9, 1e9 },
 		"a rebuild from the archive":  func(c *fleet.Cluster) { c.Origin.Backup, c.Origin.Archived.Index = &fleet.Backup{}, 1 },
-		"a forgotten restore":         func(c *fleet.Cluster) { c.MinRevision = 1e9 },
+		"a forgotten restore":         func(c *fleet.Cluster) { c.History = 1e9 },
 	} {
 		b, c, slot := hourly()
 		b.own([]fleet.Cluster{c}, slot, noBase)
@@ -119,7 +119,7 @@ func TestAHistoryThatBeganAgainGetsABaseAtOnceEvenInAnOutage(t *testing.T) {
 }
 
 func TestARecoveryAfterARebuildWantsASnapshotOnlyIfTheLastMayLeadNowhere(t *testing.T) {
-	c := fleet.Cluster{State: fleet.State{Generation: 1003, Opened: 1003, MinRevision: 1e12, Headroom: 1e12, Skipped: []fleet.Gap{{After: 2, Before: 1003}}}}
+	c := fleet.Cluster{State: fleet.State{Generation: 1003, Opened: 1003, LeapPast: 1e12, Skipped: []fleet.Gap{{After: 2, Before: 1003}}}}
 	want := baseWant{}.after(c)
 	for g, met := range map[fleet.Generation]bool{1: false, 2: true, 1003: true} {
 		require.Equal(t, met, want.metBy(&fleet.Backup{Applied: fleet.Position{Term: g.FirstTerm()}, Revision: 20}, c), g)

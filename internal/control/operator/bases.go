@@ -25,7 +25,7 @@ func (w baseWant) after(c fleet.Cluster) baseWant {
 		return baseWant{}
 	case o.FromArchive() || o.Kind() == fleet.NewHistory:
 		return baseWant{c.Opened, c.Opened}
-	case c.MinRevision != 0 || w.opened != 0: // a later recovery, or a rebuild of the ledger, may hide such a generation
+	case max(c.History, c.LeapPast) != 0 || w.opened != 0: // a later recovery, or a rebuild of the ledger, may hide such a generation
 		return baseWant{c.Opened, w.began}
 	}
 	return baseWant{}
@@ -41,7 +41,7 @@ func (w baseWant) metBy(newest *fleet.Backup, c fleet.Cluster) bool {
 	g := newest.Applied.Term.Generation()
 	// A rebuild of the ledger may have forgotten how the generations that it found began.
 	forgotten := g < c.Opened && slices.ContainsFunc(c.Skipped, func(gap fleet.Gap) bool { return g < gap.After })
-	return g >= w.began && !forgotten && !evidence.Superseded(*newest, c.Opened, c.LeaptTo())
+	return g >= w.began && !forgotten && !evidence.Superseded(*newest, c.Opened, c.History)
 }
 
 // takeBase backs a cluster up, unless the store has what it wants.

@@ -61,7 +61,7 @@ func fallback(ctx context.Context, store *backup.Store, c fleet.Cluster, certifi
 	if err != nil {
 		return olderBackup(ctx, store, c, err)
 	}
-	if c.Opened == 0 || own != nil && !evidence.Superseded(*own, c.Opened, c.LeaptTo()) {
+	if c.Opened == 0 || own != nil && !evidence.Superseded(*own, c.Opened, c.History) {
 		return own, err
 	}
 	imports, unread := store.List(ctx, backup.Cluster{Name: c.Spec.Name, UID: backup.Imported})
@@ -82,7 +82,7 @@ func olderBackup(ctx context.Context, store *backup.Store, c fleet.Cluster, fail
 		return nil, failure
 	}
 	rest, _ := store.List(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}) // the first failure is the one to tell
-	if len(rest) == 0 || evidence.Superseded(rest[0], c.Opened, c.LeaptTo()) {
+	if len(rest) == 0 || evidence.Superseded(rest[0], c.Opened, c.History) {
 		return nil, failure
 	}
 	return &rest[0], failure

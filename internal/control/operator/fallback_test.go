@@ -43,10 +43,10 @@ func TestAnImportedSnapshotIsOfferedUntilTheClusterHasABackup(t *testing.T) {
 	require.Equal(t, own, offered())
 
 	imported := c
-	c.Generation, c.Opened, c.MinRevision = 2, 2, evidence.RevisionLeap
-	c.Origin = fleet.Origin{Backup: c.Spec.Seed, MinRevision: c.MinRevision}
+	c.Generation, c.Opened, c.History = 2, 2, evidence.RevisionLeap
+	c.Origin = fleet.Origin{Backup: c.Spec.Seed, MinRevision: c.History}
 	require.Equal(t, c.Spec.Seed.Key, offered().Key)
-	require.False(t, evidence.Superseded(*offered(), c.Opened, c.MinRevision), "a restore in place began from it")
+	require.False(t, evidence.Superseded(*offered(), c.Opened, c.History), "a restore in place began from it")
 	c = imported
 
 	require.NoError(t, store.Delete(t.Context(), *own))

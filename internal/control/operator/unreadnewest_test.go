@@ -47,7 +47,7 @@ func TestAnOlderBackupIsOfferedIfTheNewestRecordCannotBeRead(t *testing.T) {
 	require.Equal(t, &older, offered.found)
 
 	overridden := c
-	overridden.Generation, overridden.Opened, overridden.MinRevision = 2, 2, 100
+	overridden.Generation, overridden.Opened, overridden.History = 2, 2, 100
 	found, err := o.fallback(t.Context(), overridden)
 	require.Error(t, err)
 	require.Nil(t, found, "it has a history that was given up")
@@ -90,7 +90,7 @@ func TestWhatAnEarlierOutageFoundIsOfferedOnlyWhileItIsTheBest(t *testing.T) {
 				require.NoError(t, os.WriteFile(filepath.Join(dir, earlier.Key+".damaged"), nil, 0o600))
 				want = &oldest
 			case "an override":
-				c.Generation, c.Opened, c.MinRevision = 2, 2, 100
+				c.Generation, c.Opened, c.History = 2, 2, 100
 			default:
 				want = &earlier
 			}

@@ -20,7 +20,7 @@ func TestRule10TheArchiveShowsALossThatNoFloorDoes(t *testing.T) {
 	require.EqualValues(t, 55, LostOfArchive(gone, &base, gapped, true), "what lies past a gap is lost too")
 
 	overridden := gone
-	overridden.Opened, overridden.MinRevision = base.Applied.Term.Generation()+1, RevisionLeap
+	overridden.Opened, overridden.History = base.Applied.Term.Generation()+1, RevisionLeap
 	require.Zero(t, LostOfArchive(overridden, &base, archived, true), "they were given up before")
 	require.EqualValues(t, 15, LostOfArchive(overridden, &base, archived, false), "a rebuild only guesses that")
 

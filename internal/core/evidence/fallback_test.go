@@ -32,12 +32,12 @@ func TestARestoresSnapshotComesBeforeWhatItGaveUp(t *testing.T) {
 		"a recovery that has not opened": {3, 2, fleet.Origin{Log: fleet.LogAt(at(2, 50))}, false},
 		"an override from a survivor":    {3, 3, fleet.Origin{Log: fleet.LogAt(at(2, 50)), MinRevision: leapedTo + RevisionLeap}, true},
 	} {
-		c := fleet.Cluster{Spec: fleet.Spec{Seed: &imported}, State: fleet.State{Generation: since.generation, Opened: since.opened, Origin: since.origin, MinRevision: max(leapedTo, since.origin.MinRevision)}}
+		c := fleet.Cluster{Spec: fleet.Spec{Seed: &imported}, State: fleet.State{Generation: since.generation, Opened: since.opened, Origin: since.origin, History: max(leapedTo, since.origin.MinRevision)}}
 		require.Equal(t, want, Fallback(c, certificates, givenUp, imports), name)
 		require.Equal(t, want, Fallback(c, certificates, nil, imports), name)
-		require.Equal(t, since.superseded, Superseded(*want, c.Opened, c.MinRevision), name)
+		require.Equal(t, since.superseded, Superseded(*want, c.Opened, c.History), name)
 		old := survivors{superseded: &source{log: fleet.LogAt(at(1, 45))}}
-		require.Nil(t, old.offer(fleet.Case{Opened: c.Opened, MinRevision: c.MinRevision}, want), name)
+		require.Nil(t, old.offer(fleet.Case{Opened: c.Opened, History: c.History}, want), name)
 
 		later := &fleet.Backup{Key: "later", Applied: at(2, 40), Revision: leapedTo + 1}
 		require.Equal(t, later, Fallback(c, certificates, later, imports), name)
@@ -54,7 +54,7 @@ func TestAHistoryBeganWithWhatItsSourceMadeOfASnapshot(t *testing.T) {
 	}
 	seed, opened := fleet.Backup{Key: "restored", Applied: at(1, 33), Revision: 10}, time.Unix(100, 0)
 	restore := fleet.Origin{Backup: &seed, MinRevision: RevisionLeap, Revoke: fleet.Revocation{UpTo: time.Minute, After: 1}}
-	c := fleet.Cluster{State: fleet.State{Generation: 2, Opened: 2, Origin: restore, MinRevision: RevisionLeap, Openings: []fleet.OpenedAt{{Generation: 2, At: opened}}}}
+	c := fleet.Cluster{State: fleet.State{Generation: 2, Opened: 2, Origin: restore, History: RevisionLeap, Openings: []fleet.OpenedAt{{Generation: 2, At: opened}}}}
 	want := &fleet.Backup{Key: "restored", Applied: at(2, 34), Revision: RevisionLeap, At: opened, Became: fleet.Beginning{Generation: 2, MinRevision: RevisionLeap, Revoke: restore.Revoke}}
 	require.Equal(t, want, Began(c, nil, []fleet.Backup{seed}))
 	require.Nil(t, Began(c, nil, nil), "it is not in the store")

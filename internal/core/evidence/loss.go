@@ -50,7 +50,7 @@ func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
 		keptIndex, keptRevision = d.Log.Last.Index, source.mostRevision()
 	case backup != nil:
 		b.Backup, b.Guaranteed, b.GuaranteedRevision = backup, backup.Applied, backup.Revision
-		b.Superseded = Superseded(*backup, c.Opened, c.LeaptTo())
+		b.Superseded = Superseded(*backup, c.Opened, c.History)
 		keptIndex, keptRevision = backup.Applied.Index, backup.Revision
 	}
 	if b.Source == "" {
@@ -59,7 +59,7 @@ func Blocked(c fleet.Case, v Verdict, backup *fleet.Backup) fleet.Block {
 	if b.Superseded {
 		// An override has since reused some of its indexes for other writes, and nobody knows which.
 		b.Guaranteed, b.GuaranteedRevision = fleet.Position{}, 0
-		keptRevision = max(keptRevision, c.LeaptTo()) // the revisions that it leapt over were never used
+		keptRevision = max(keptRevision, c.History) // the revisions that it leapt over were never used
 	}
 	for _, mark := range marks {
 		b.LostEntries = max(b.LostEntries, uint64(mark.Commit.Index-min(mark.Commit.Index, keptIndex)))
@@ -77,7 +77,7 @@ func (s *source) mostRevision() fleet.Revision {
 // LostOfArchive counts the archived revisions that an override would give up at least. Once the ledger has lost its
 // floors, nothing else may show them. Only a proved record can say that an earlier override gave them up already.
 func LostOfArchive(c fleet.Case, backup *fleet.Backup, a fleet.Archived, proved bool) int64 {
-	if proved && Superseded(fleet.Backup{Applied: a.Last, Revision: a.Revision}, c.Opened, c.LeaptTo()) {
+	if proved && Superseded(fleet.Backup{Applied: a.Last, Revision: a.Revision}, c.Opened, c.History) {
 		return 0
 	}
 	kept := max(1, a.Base.Revision)
@@ -124,7 +124,7 @@ func Overridden(c fleet.Case, o fleet.Override) (fleet.Origin, *fleet.Refusal) {
 	for _, mark := range commits(c) {
 		highest = max(highest, mark.Revision)
 	}
-	origin.MinRevision = max(highest, c.MinRevision) + RevisionLeap
+	origin.MinRevision = max(highest, c.History, c.LeapPast) + RevisionLeap
 	origin.Revoke = fleet.Revocation{Bound: o.RevokeLeases}
 	switch source := approved(c, o); {
 	case o.Restore:

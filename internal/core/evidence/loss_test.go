@@ -97,7 +97,7 @@ func TestRule10ABackupFromBeforeAnOverrideGuaranteesNothingAfterIt(t *testing.T)
 	c := fleet.Case{UID: uid, Opened: 2, Closing: 2}
 	require.Equal(t, at(1, 50), blocked(c, backup).Guaranteed, "a recovery without loss keeps the history")
 
-	c.MinRevision = RevisionLeap
+	c.History = RevisionLeap
 	b := blocked(c, backup)
 	require.Equal(t, backup, b.Backup)
 	require.Zero(t, b.Guaranteed)

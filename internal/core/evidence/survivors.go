@@ -95,9 +95,10 @@ func freshestSource(copies []Copy) *source {
 	return nil
 }
 
-// Superseded reports whether a backup is from before an override, which has since reused its indexes.
-func Superseded(backup fleet.Backup, opened fleet.Generation, leaptTo fleet.Revision) bool {
-	return backup.Revision < leaptTo && backup.Applied.Term.Generation() < opened
+// Superseded reports whether a backup is from before a history, which has since reused its indexes. A history's
+// number is above every earlier revision, so this also holds for a backup whose record has no number.
+func Superseded(backup fleet.Backup, opened fleet.Generation, history fleet.Revision) bool {
+	return backup.Revision < history && backup.Applied.Term.Generation() < opened
 }
 
 // offer picks what a plan names: a source, or else the backup if there is one. Rows that are right come before
@@ -108,7 +109,7 @@ func (s survivors) offer(c fleet.Case, backup *fleet.Backup) *source {
 		return cmp.Or(s.sound, s.altered, s.superseded)
 	case s.sound != nil && s.sound.log.Last.Compare(backup.Applied) >= 0:
 		return s.sound
-	case s.superseded != nil && Superseded(*backup, c.Opened, c.LeaptTo()) && s.superseded.log.Last.Compare(backup.Applied) >= 0:
+	case s.superseded != nil && Superseded(*backup, c.Opened, c.History) && s.superseded.log.Last.Compare(backup.Applied) >= 0:
 		return s.superseded
 	}
 	return nil

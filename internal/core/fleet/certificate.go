@@ -115,15 +115,14 @@ type Case struct {
 	Mirrors []MirrorWitness `json:"mirrors,omitempty"`
 	// Archive is the base of last resort. It is set only if it was needed.
 	Archive *Archive `json:"archive,omitempty"`
-	// MinRevision is what an override must leap past. Headroom is how much of it is known to be no leap of the cluster's.
-	MinRevision Revision `json:"minRevision,omitempty"`
-	Headroom    Revision `json:"headroom,omitempty"`
+	// Backups from before History were given up, or may have been. An override must leap past it, and past LeapPast.
+	History  Revision `json:"minRevision,omitempty"`
+	LeapPast Revision `json:"leapPast,omitempty"`
+	// Unconverted is found only in certificates of release 9e8158b. No verdict rests on it.
+	Unconverted Revision `json:"headroom,omitempty"`
 	// Floors are those of Opened's members, past and present.
 	Floors Floors `json:"floors,omitempty"`
 }
-
-// LeaptTo is the cluster's LeaptTo.
-func (c Case) LeaptTo() Revision { return c.MinRevision - c.Headroom }
 
 // Witness is a volume on record and what it said.
 type Witness struct {

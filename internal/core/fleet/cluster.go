@@ -81,11 +81,13 @@ type State struct {
 	VotersChanged Index `json:"votersChanged,omitempty"`
 	// Seats are the machines picked for the first members, until those are on record.
 	Seats []MachineID `json:"seats,omitempty"`
-	// MinRevision is what the next override must leap past: the last that an override, or a deleted namesake, moved the
-	// revision to, or more after a rebuild of the ledger.
-	MinRevision Revision `json:"minRevision,omitempty"`
-	// Headroom is how much of MinRevision rebuilds have added without seeing the revision leap.
-	Headroom Revision `json:"headroom,omitempty"`
+	// History numbers the history that the cluster is on, by the revision that it began at. Each override begins one above
+	// every earlier revision, and so does a cluster that reuses a name. The database has the number too. The first is zero.
+	History Revision `json:"minRevision,omitempty"`
+	// LeapPast is set by a rebuild of the ledger, above every revision that a forgotten decision may have given out.
+	LeapPast Revision `json:"leapPast,omitempty"`
+	// Unconverted is found only in records of release 9e8158b, until Convert.
+	Unconverted Revision `json:"headroom,omitempty"`
 	// FenceThrough is the last generation that an override or a rebuild gave up. No lease covers it (rule 11).
 	FenceThrough Generation `json:"fenceThrough,omitempty"`
 	// LeaseBound is what an override waits out.

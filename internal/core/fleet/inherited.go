@@ -14,7 +14,7 @@ const OnlyInStore Reason = "only-in-store"
 // Inherit returns the record of a cluster that the store has up to a revision.
 func Inherit(uid ClusterUID, spec Spec, reached Revision, bound LeaseBound) Cluster {
 	c := NewCluster(uid, spec)
-	c.Inherited, c.Generation, c.Opened, c.MinRevision, c.LeaseBound = true, 1, 1, reached, bound
+	c.Inherited, c.Generation, c.Opened, c.History, c.LeaseBound = true, 1, 1, reached, bound
 	why := fmt.Sprintf("only the backup store has it, from another fleet. Once that fleet is off for good, run `requorum %s`", c.RestoreArguments())
 	c.Blocked = &Block{Plan: "inherited", Cause: OnlyInStore, Why: why}
 	return c

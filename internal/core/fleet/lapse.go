@@ -59,7 +59,7 @@ func (c *Cluster) withdraw() {
 	c.Lapsed = append(slices.Clip(c.Lapsed), Gap{After: was.Seated(), Before: c.Generation + 1})
 	c.Members, c.Retired, c.Origin, c.Losses = was.Members, was.Retired, was.Origin, was.Losses
 	c.Proposal, c.Lineage, c.VotersChanged, c.SkipTo = was.Proposal, was.Lineage, was.VotersChanged, was.SkipTo
-	c.MinRevision, c.Headroom, c.ClearedBy = was.MinRevision, was.Headroom, was.ClearedBy
+	c.History, c.LeapPast, c.ClearedBy = was.History, was.LeapPast, was.ClearedBy
 	c.Override, c.Provisional = nil, nil
 }
 

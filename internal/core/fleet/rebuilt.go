@@ -17,17 +17,16 @@ func (c Cluster) LeastReached() Revision {
 	if c.Opened == 0 {
 		return 0
 	} else if c.Spec.Seed != nil {
-		return max(1, c.MinRevision, c.Spec.Seed.Revision)
+		return max(1, c.History, c.LeapPast, c.Spec.Seed.Revision)
 	}
-	return max(1, c.MinRevision)
+	return max(1, c.History, c.LeapPast)
 }
 
-// LeaptTo is above every revision that an override gave up. Until the record is proved, any may have been.
-func (c Cluster) LeaptTo() Revision {
-	if c.Unproved != nil {
-		return c.MinRevision
+// Convert is for a record that has just been read. Release 9e8158b kept LeapPast in History's place, with the difference beside it.
+func (c *Cluster) Convert() {
+	if c.Unconverted != 0 {
+		c.History, c.LeapPast, c.Unconverted = c.History-c.Unconverted, c.History, 0
 	}
-	return c.MinRevision - c.Headroom
 }
 
 // Gap is the generations between two others.
@@ -124,3 +123,6 @@ func (c Cluster) IsNamesakes(v VolumeID) bool { return c.KnowsUID() && v.Tagged(
 func (c Cluster) NeverIssued(v VolumeID) bool {
 	return v.Serial() > c.Serial && c.Unproved == nil && v.MadeFor(c.UID)
 }
+
+// LeaptTo is History.
+func (c Cluster) LeaptTo() Revision { return c.History }

@@ -28,7 +28,9 @@ func (c RecordCopy) Encode() ([]byte, error) { return encodeStored(c) }
 
 // ParseRecordCopy reads a copy's file.
 func ParseRecordCopy(text []byte) (RecordCopy, error) {
-	return parseStored[RecordCopy]("the copy of the record", text)
+	c, err := parseStored[RecordCopy]("the copy of the record", text)
+	c.Record.Convert()
+	return c, err
 }
 
 func encodeStored(value any) ([]byte, error) {

@@ -19,6 +19,8 @@ type Disk struct {
 	Revision   Revision   `json:"revision"`
 	Membership Membership `json:"membership"`
 	Removed    []MemberID `json:"removed,omitempty"`
+	// History is the number that the last override wrote into the database. It is zero in a frozen member's word.
+	History Revision `json:"history,omitempty"`
 	// Reached is a revision that Commit is sure to reach. It is worked out only for a cluster that may be blocked.
 	Reached Revision `json:"reached,omitempty"`
 	// ShortLease is found only in certificates of earlier releases.

@@ -192,10 +192,10 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	origin.Source = cmp.Or(origin.Source, next.Members[0].Volume)
 	source := next.Member(origin.Source)
 	source.Role, source.Evict = fleet.Voter, nil
-	next.Origin, next.MinRevision, p.out.Steps = origin, max(old.MinRevision, origin.MinRevision), nil
+	next.Origin, p.out.Steps = origin, nil
 	if origin.Kind() == fleet.NewHistory {
 		next.ClearedBy = 0 // its log is new
-		next.Headroom = 0
+		next.History, next.LeapPast = max(old.History, origin.MinRevision), 0
 	}
 	p.sortMirrors(override != nil)
 	p.mirrorSource(*source)

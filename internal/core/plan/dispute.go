@@ -57,7 +57,7 @@ func (p *planner) alarmIsUp(quorum *message.MemberState) bool {
 
 // mayHaveClearedUnnoted reports whether an override may have cleared an alarm, at an entry that the record does not bound yet.
 func (p *planner) mayHaveClearedUnnoted() bool {
-	return p.next.MinRevision != 0 && p.next.ClearedBy == 0
+	return max(p.next.History, p.next.LeapPast) != 0 && p.next.ClearedBy == 0
 }
 
 // hasAlarm reports whether a member has applied the alarm. One that is behind may show an earlier one, which has been cleared.

@@ -164,7 +164,7 @@ func TestASurvivorsAlarmCountsWithNoQuorum(t *testing.T) {
 		"the clearing is not on record":    {1e9, 0, false},
 	} {
 		s := healthy(3)
-		s.Cluster.MinRevision, s.Cluster.ClearedBy = c.minRevision, c.clearedBy
+		s.Cluster.History, s.Cluster.ClearedBy = c.minRevision, c.clearedBy
 		s.alarm(true)
 		s.strand(2, 3)
 		s.next()
@@ -176,11 +176,11 @@ func TestEachOverridesClearingOfTheAlarmIsNoted(t *testing.T) {
 	s := overridden()
 	s.Cluster.ClearedBy = 99
 	s.after(2 * lease)
-	require.NotZero(t, s.Cluster.MinRevision)
+	require.NotZero(t, s.Cluster.History)
 	require.Zero(t, s.Cluster.ClearedBy)
 
 	s = healthy(3)
-	s.Cluster.MinRevision = 1e9
+	s.Cluster.History = 1e9
 	s.next()
 	require.EqualValues(t, 10, s.Cluster.ClearedBy)
 }

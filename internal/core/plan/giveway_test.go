@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 )
 
 // decidedOverride has volume 1 rewritten as the source of an override. It returns the record from before the decision too.
@@ -73,7 +75,7 @@ func TestAnOverrideThatHasYetToOpenGivesWayToTheMajorityThatReturns(t *testing.T
 			s.next()
 			require.Equal(t, before.Members, s.Cluster.Members)
 			require.Empty(t, s.Cluster.Losses)
-			require.Zero(t, s.Cluster.MinRevision)
+			require.Zero(t, s.Cluster.History)
 
 			testify(2)
 			s.next()
@@ -138,4 +140,29 @@ func TestNoOverrideGoesOnWhileAMemberThatItGivesUpSaysThatItServes(t *testing.T)
 	s.after(time.Hour)
 	require.Equal(t, fleet.Opening, s.Cluster.Phase)
 	require.Contains(t, s.last.Conclusion, "still serves")
+}
+
+func TestTheOverrideOfARebuiltRecordGivesWayToTheVolumesThatReturn(t *testing.T) {
+	s := healthy(3)
+	s.strand(2, 3)
+	s.Cluster.Phase, s.Cluster.SkipTo = fleet.Closing, 1001
+	s.Cluster.Unproved = &fleet.Block{Plan: "u1", Need: 1, Missing: []fleet.VolumeID{vol(2), vol(3)}}
+	s.testify(1, 12, 1)
+	s.next()
+	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
+	before := s.Cluster
+	s.next()
+	require.NotNil(t, s.last.Certificate.Override)
+	s.asOf(before, func() {
+		for n := 2; n <= 3; n++ {
+			s.arrive(n, 4)
+			s.testify(n, 20, 1)
+		}
+	})
+	s.next()
+	var result error
+	if s.Cluster.Phase == fleet.Opening {
+		result = errors.New("the accepted loss stands")
+	}
+	known.Bug{Name: "an override of a rebuilt record stands", Symptom: "loss stands"}.Always(t, result)
 }

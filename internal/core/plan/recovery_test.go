@@ -239,10 +239,10 @@ func TestASourceThatKeepsCrashingGivesWay(t *testing.T) {
 func TestRule10AnOverrideMovesTheRevisionPastTheLastOne(t *testing.T) {
 	s := overridden()
 	const earlier = 7_000_000_000
-	s.Cluster.MinRevision = earlier
+	s.Cluster.History = earlier
 	s.after(2 * lease)
 	require.Greater(t, s.Cluster.Origin.MinRevision, fleet.Revision(earlier))
-	require.Equal(t, s.Cluster.Origin.MinRevision, s.Cluster.MinRevision)
+	require.Equal(t, s.Cluster.Origin.MinRevision, s.Cluster.History)
 }
 
 func TestRule11TheFenceOfAnAbandonedGenerationStands(t *testing.T) {

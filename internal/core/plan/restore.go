@@ -25,7 +25,7 @@ func MayRestore(c fleet.Cluster, look message.Assessment, confirmedStopped bool)
 // Restore returns the override that takes a cluster back to a snapshot. reached is the highest revision that it is known to have.
 // outage is its block, if it has one. The restore then lapses with that, as any override does.
 func Restore(c fleet.Cluster, outage *fleet.Block, to fleet.Backup, reached fleet.Revision, req message.RestoreRequest, by string, now time.Time) fleet.Override {
-	usedFrom := max(to.Revision, c.LeaptTo()) // the revisions that an override leapt over were never used
+	usedFrom := max(to.Revision, c.History) // the revisions that an override leapt over were never used
 	block := fleet.Block{
 		Plan: fmt.Sprint("restore-", to.Revision), Cause: fleet.RolledBack, Why: fmt.Sprintf("it is restored to revision %d", to.Revision),
 		Backup: &to, GuaranteedRevision: to.Revision, LostRevisions: int64(max(reached-usedFrom, 0)),
@@ -40,9 +40,9 @@ func Restore(c fleet.Cluster, outage *fleet.Block, to fleet.Backup, reached flee
 }
 
 // LostOfEra counts the revisions that a restore gives up of the store's last era, if that is of the present history.
-// A rebuild of the ledger that finds a leap can't tell where it ended, so the record alone would take too many for unused.
+// A rebuild by an earlier release could not tell where that began, so the record alone would take too many for unused.
 func LostOfEra(c fleet.Cluster, to fleet.Revision, last fleet.Era) int64 {
-	if last.To.Revision < c.LeaptTo() {
+	if last.To.Revision < c.History {
 		return 0
 	}
 	return int64(max(0, last.To.Revision-max(to, last.From.Revision)))

@@ -21,21 +21,21 @@ func TestAGenerationThatIsBlockedBeforeItOpensCanBeRestored(t *testing.T) {
 }
 
 func TestARestoreDoesNotCountAnEarlierLeapAsLoss(t *testing.T) {
-	c := fleet.Cluster{State: fleet.State{MinRevision: 10 + evidence.RevisionLeap}}
+	c := fleet.Cluster{State: fleet.State{History: 10 + evidence.RevisionLeap}}
 	lost := func(to, reached fleet.Revision) int64 {
 		return Restore(c, nil, fleet.Backup{Revision: to}, reached, message.RestoreRequest{}, "dana", time.Time{}).Block.LostRevisions
 	}
-	require.EqualValues(t, 3, lost(10, c.MinRevision+3))
-	require.EqualValues(t, 2, lost(c.MinRevision+1, c.MinRevision+3))
+	require.EqualValues(t, 3, lost(10, c.History+3))
+	require.EqualValues(t, 2, lost(c.History+1, c.History+3))
 	require.Zero(t, lost(5, 10), "the last override gave those up")
 }
 
-func TestAnOverrideLeapsPastTheHeadroomOfARebuild(t *testing.T) {
+func TestAnOverrideLeapsPastAllThatARebuildMayHaveMissed(t *testing.T) {
 	s := overridden()
 	const floor = 7_000_000_000
-	s.Cluster.MinRevision, s.Cluster.Headroom = floor, floor
+	s.Cluster.LeapPast = floor
 	s.after(2 * lease)
-	require.Zero(t, s.last.Certificate.Case.LeaptTo())
+	require.Zero(t, s.last.Certificate.Case.History)
 	require.Greater(t, s.Cluster.Origin.MinRevision, fleet.Revision(floor))
-	require.Equal(t, s.Cluster.Origin.MinRevision, s.Cluster.LeaptTo())
+	require.Equal(t, s.Cluster.Origin.MinRevision, s.Cluster.History)
 }

@@ -124,8 +124,7 @@ func (p *planner) evidence() fleet.Case { return p.assemble(p.resting) }
 // start soonest come first. With resting, those that have failed as the source can't be it again.
 func (p *planner) assemble(resting bool) fleet.Case {
 	c := p.Cluster
-	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, MinRevision: c.MinRevision, Disputed: c.Dispute != "", Floors: fleet.Floors{}}
-	all.Headroom = c.MinRevision - c.LeaptTo()
+	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, History: p.soundFrom(), LeapPast: c.LeapPast, Disputed: c.Dispute != "", Floors: fleet.Floors{}}
 	if c.Unopened() {
 		all.Earlier = &c.Origin
 	}
@@ -209,5 +208,13 @@ func (p *planner) older(w fleet.Witness, former fleet.MemberID) fleet.Witness {
 func (p *planner) served(t fleet.Testimony) bool {
 	c, g := p.Cluster, t.Identity.Generation()
 	opened := slices.ContainsFunc(c.Openings, func(o fleet.OpenedAt) bool { return o.Generation == g })
-	return t.Disk != nil && (g == c.Opened || opened && t.Disk.Revision >= c.LeaptTo())
+	return t.Disk != nil && (g == c.Opened || opened && t.Disk.Revision >= p.soundFrom())
+}
+
+// soundFrom is the first history that no override gave up. Until a rebuilt record is proved, any may have been.
+func (p *planner) soundFrom() fleet.Revision {
+	if p.Cluster.Unproved != nil {
+		return max(p.Cluster.History, p.Cluster.LeapPast)
+	}
+	return p.Cluster.History
 }

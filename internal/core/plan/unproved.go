@@ -165,7 +165,7 @@ func (p *planner) begin() {
 		p.conclude("Generation %d failed, and the cluster begins again once one of its volumes shows that it never opened.", c.Generation)
 		return
 	}
-	p.decide(fleet.Case{UID: c.UID}, fleet.Origin{Backup: c.Spec.Seed, MinRevision: c.MinRevision}, "the cluster is new", nil)
+	p.decide(fleet.Case{UID: c.UID}, fleet.Origin{Backup: c.Spec.Seed, MinRevision: max(c.History, c.LeapPast)}, "the cluster is new", nil)
 	for i, r := range p.next.Retired {
 		p.next.Retired[i].Keep = r.Keep || slices.ContainsFunc(unread, func(m fleet.Member) bool { return m.Volume == r.Volume })
 	}

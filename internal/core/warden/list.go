@@ -36,7 +36,7 @@ func FenceOf(c fleet.Cluster) Fence {
 		f.Through = Forever
 	case c.Override != nil: // from the person's own write. The planner then makes it last
 		f.Through = c.NextGeneration() - 1
-	case f.Through == 0 && c.MinRevision >= evidence.RevisionLeap && c.Generation > 1 && !f.Doubted: // release 2d3517c noted no fence at an override
+	case f.Through == 0 && c.History >= evidence.RevisionLeap && c.Generation > 1 && !f.Doubted: // release 2d3517c noted no fence at an override
 		f.Through = c.Generation - 1
 	}
 	return f

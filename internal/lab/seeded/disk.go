@@ -135,7 +135,7 @@ func (c *contents) read() (*fleet.Disk, *fleet.Refusal) {
 	base, last, commit := d.span()
 	found := &fleet.Disk{
 		EtcdCluster: d.cluster, Member: d.member, Log: fleet.Log{Base: base.Position, Last: last.Position}, Written: d.last.Position,
-		Commit: commit.Position, Applied: d.db.Position, Revision: d.db.revision, Membership: d.db.members, Removed: d.db.removed,
+		Commit: commit.Position, Applied: d.db.Position, Revision: d.db.revision, History: d.db.history, Membership: d.db.members, Removed: d.db.removed,
 	}
 	for _, e := range last.since(base.Index) {
 		if e.parent == base || e.Term != e.parent.Term {
@@ -198,6 +198,9 @@ func (w *world) rewritten(c *contents, req message.RewriteRequest) (data, *fleet
 		// The database is changed outside the log, which begins where no other has been.
 		e := w.history.grow(d.last, term)
 		e.revision, e.members = max(e.revision, req.Origin.MinRevision), fleet.Membership{{ID: d.member, URLs: []string{req.PeerURL}}}
+		if req.Origin.Kind() == fleet.NewHistory {
+			e.history = req.Origin.MinRevision
+		}
 		d.base, d.last, d.db = e, e, e
 	default:
 		d.base = d.last.at(max(min(req.KeepFrom, d.db.Index), d.base.Index))

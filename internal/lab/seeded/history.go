@@ -24,6 +24,8 @@ type entry struct {
 
 	// rejected is set for a membership change that etcd refuses when it applies it.
 	rejected bool
+	// history is the number that the last override wrote into the database.
+	history fleet.Revision
 	// alarm is etcd's CORRUPT alarm, which shuts the gates.
 	alarm bool
 	// longestLease is the longest TTL that has been granted.
@@ -106,7 +108,7 @@ func (h *history) extend(parent *entry, raw *pb.Entry) *entry {
 func (h *history) grow(parent *entry, term fleet.Term) *entry {
 	e := &entry{
 		Position: fleet.Position{Term: term, Index: parent.Index + 1}, number: uint64(len(h.entries)), parent: parent,
-		revision: parent.revision, members: parent.members, removed: parent.removed, alarm: parent.alarm, longestLease: parent.longestLease,
+		revision: parent.revision, members: parent.members, removed: parent.removed, history: parent.history, alarm: parent.alarm, longestLease: parent.longestLease,
 	}
 	h.entries, parent.children = append(h.entries, e), append(parent.children, e)
 	return e

@@ -298,6 +298,8 @@ func (w *world) restated(c fleet.Cluster) {
 	case c.Deleting:
 	case c.Opened < last:
 		w.breach("a rebuild finds the last generation that opened", "it has %d, and %d opened", c.Opened, last)
+	case c.Opened == last && t.tips[last] != nil && c.History < t.tips[last].history:
+		w.breach("a rebuild finds the history that is served", "it has %d, and generation %d is on %d", c.History, last, t.tips[last].history)
 	case c.Phase == fleet.Open && c.Opened > last:
 		w.opened(c.Opened)
 	}

@@ -13,7 +13,7 @@ import (
 // With ErrSomeUnread, it may be one that was not read.
 func (s *Store) Began(ctx context.Context, c fleet.Cluster, certificatesOf func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error)) (*fleet.Backup, error) {
 	own, unread := s.List(ctx, Cluster{c.Spec.Name, c.UID})
-	if len(own) > 0 && !evidence.Superseded(own[0], c.Opened, c.LeaptTo()) {
+	if len(own) > 0 && !evidence.Superseded(own[0], c.Opened, c.History) {
 		return nil, nil
 	} else if unread != nil && !errors.Is(unread, ErrSomeUnread) {
 		return nil, unread

@@ -18,6 +18,8 @@ import (
 type record struct {
 	fleet.Backup
 	Vouchers fleet.Vouchers `json:"vouchers,omitzero"`
+	// History is the number that the last override wrote into the database.
+	History fleet.Revision `json:"history,omitzero"`
 }
 
 // doubt is a dispute in the generations (after, through]. Its key says all of it, so that a listing needs no read.

@@ -17,7 +17,7 @@ func TestADisputeWithdrawsTheSnapshotsThatTheKeptCopyDidNotVouchFor(t *testing.T
 	s, c, ctx := open(t, dir), Cluster{"shop", "u"}, t.Context()
 	in := func(g fleet.Generation, i fleet.Index) fleet.Position { return at(g.FirstTerm(), i) }
 	put := func(p fleet.Position, all bool, volumes ...fleet.VolumeID) fleet.Backup {
-		b, err := s.put(ctx, c, record{fleet.Backup{Applied: p, Bytes: 1, At: time.Now().UTC()}, fleet.Vouchers{Volumes: volumes, All: all}}, strings.NewReader("x"))
+		b, err := s.put(ctx, c, record{Backup: fleet.Backup{Applied: p, Bytes: 1, At: time.Now().UTC()}, Vouchers: fleet.Vouchers{Volumes: volumes, All: all}}, strings.NewReader("x"))
 		require.NoError(t, err)
 		return b
 	}
@@ -60,7 +60,7 @@ func TestTheCopyThatWasKeptVouchesThoughAnotherOpensInItsPlace(t *testing.T) {
 		"an override from another side": {step("shop.2", in(1, 6), &fleet.Override{}), false},
 	} {
 		s, c := open(t, t.TempDir()), Cluster{"shop", "u"}
-		vouched := record{fleet.Backup{Applied: in(1, 4), Bytes: 1, At: time.Now().UTC()}, fleet.Vouchers{Volumes: []fleet.VolumeID{"shop.1"}}}
+		vouched := record{Backup: fleet.Backup{Applied: in(1, 4), Bytes: 1, At: time.Now().UTC()}, Vouchers: fleet.Vouchers{Volumes: []fleet.VolumeID{"shop.1"}}}
 		_, err := s.put(t.Context(), c, vouched, strings.NewReader("x"))
 		require.NoError(t, err)
 		losses := fleet.Losses{}.After(step("shop.1", in(1, 6), &fleet.Override{Keep: "shop.1"})).After(then.Certificate)

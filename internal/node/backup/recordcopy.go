@@ -64,6 +64,8 @@ type Holding struct {
 	Newest *fleet.Backup
 	// LeaseBound is the highest that NoteLeaseBound was given, or zero.
 	LeaseBound time.Duration
+	// History is the number of Newest's history. It is read only if Copy is of an earlier generation, or missing.
+	History fleet.Revision
 	// unread is the highest index among the snapshots of a deleted cluster, if Newest could not be read.
 	unread fleet.Index
 }
@@ -103,9 +105,24 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 				return nil, err
 			}
 		}
+		if h.History, err = s.historyOf(ctx, h, objects); err != nil {
+			return nil, err
+		}
 		all = append(all, h)
 	}
 	return all, nil
+}
+
+func (s *Store) historyOf(ctx context.Context, h Holding, objects listing) (fleet.Revision, error) {
+	b := h.Newest
+	if b == nil || h.Copy != nil && h.Copy.Record.Opened >= b.Applied.Term.Generation() || objects[b.Key] == nil || objects[b.Key+recordSuffix] == nil {
+		return 0, nil
+	}
+	stored, err := s.readRecord(ctx, objects[b.Key], objects[b.Key+recordSuffix])
+	if stored == nil {
+		return 0, err
+	}
+	return stored.History, nil
 }
 
 // lastCopy prefers the deletion. If that can't be read, a record which says the same will do.

@@ -47,6 +47,10 @@ func (s *Store) PutAsOf(ctx context.Context, c Cluster, path string, at time.Tim
 	if err != nil {
 		return fleet.Backup{}, err
 	}
+	history, err := etcddir.HistoryOf(path)
+	if err != nil {
+		return fleet.Backup{}, err
+	}
 	f, err := os.Open(path)
 	if err != nil {
 		return fleet.Backup{}, err
@@ -56,7 +60,7 @@ func (s *Store) PutAsOf(ctx context.Context, c Cluster, path string, at time.Tim
 	if err != nil {
 		return fleet.Backup{}, err
 	}
-	return s.put(ctx, c, record{fleet.Backup{Applied: applied, Revision: revision, Bytes: info.Size(), At: at.UTC()}, vouchers}, pace(ctx, f, bytesPerSecond))
+	return s.put(ctx, c, record{fleet.Backup{Applied: applied, Revision: revision, Bytes: info.Size(), At: at.UTC()}, vouchers, history}, pace(ctx, f, bytesPerSecond))
 }
 
 func (s *Store) put(ctx context.Context, c Cluster, b record, snapshot io.Reader) (_ fleet.Backup, err error) {

@@ -84,7 +84,7 @@ func TestARecordThatCannotBeReadHidesNoOtherBackup(t *testing.T) {
 	store := (&balking{unreadable: newest.Key + recordSuffix}).over(t, s)
 	_, err = store.Newest(t.Context(), c)
 	require.ErrorContains(t, err, "access denied")
-	record := fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}, State: fleet.State{Opened: 1, MinRevision: 100}}
+	record := fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}, State: fleet.State{Opened: 1, History: 100}}
 	require.NoError(t, s.PutRecordCopy(t.Context(), fleet.RecordCopy{Record: record}))
 	_, err = store.Holdings(t.Context(), c.Name)
 	require.ErrorContains(t, err, "access denied", "a live cluster's is a floor for a rebuild")

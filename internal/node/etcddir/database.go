@@ -25,6 +25,7 @@ type database struct {
 	bytes    int64
 	applied  fleet.Position
 	revision fleet.Revision
+	history  fleet.Revision
 	members  []*membership.Member
 	removed  []fleet.MemberID
 	// conf is the configuration that Raft last gave it, if any.
@@ -50,6 +51,15 @@ func readDatabase(path string) (d *database, err error) {
 		return nil, err
 	}
 	return d, nil
+}
+
+// HistoryOf returns the number that the last override wrote into a database or snapshot file, or zero.
+func HistoryOf(path string) (fleet.Revision, error) {
+	db, err := readDatabase(path)
+	if err != nil {
+		return 0, err
+	}
+	return db.history, nil
 }
 
 func (d *database) read(b *boltfile.File, glance *sums.Glance) error {
@@ -94,6 +104,11 @@ func (d *database) readMetaKey(key, value []byte) error {
 		} else {
 			d.applied.Index = fleet.Index(n)
 		}
+	case string(historyKey):
+		if len(value) != 8 {
+			return damaged("the database has a malformed %s", key)
+		}
+		d.history = fleet.Revision(binary.BigEndian.Uint64(value))
 	case string(schema.MetaConfStateName):
 		if json.Unmarshal(value, &d.conf) != nil {
 			return damaged("the database has a malformed %s", key)

@@ -178,7 +178,7 @@ func describe(db *database, h *history) (*fleet.Disk, error) {
 	}
 	disk := &fleet.Disk{
 		EtcdCluster: h.Cluster, Member: h.Member, Log: log, Written: h.log.Last, Applied: applied,
-		Revision: db.revision, Membership: db.membership(), Removed: db.removed, Bytes: db.bytes,
+		Revision: db.revision, History: db.history, Membership: db.membership(), Removed: db.removed, Bytes: db.bytes,
 	}
 	disk.Commit, _ = log.At(min(max(h.commit, applied.Index), log.Last.Index))
 	for _, c := range h.changes {

@@ -80,12 +80,12 @@ func TestVolumesThatWereLostAndReplacedLongAgoAreNoDoubt(t *testing.T) {
 
 func TestAVolumesCopyRestoresWhatOnlyTheLedgerKnew(t *testing.T) {
 	was := running(2, 2)
-	was.Spec.Members, was.Spec.Priority, was.MinRevision = 5, 7, 1e9
+	was.Spec.Members, was.Spec.Priority, was.History = 5, 7, 1e9
 	was.Retired = []fleet.Retired{{Volume: vol(3), Member: idIn(1, 3), Keep: true}}
 	was.Losses = fleet.Losses{{Opened: 1, Override: 2, Volumes: []fleet.VolumeID{vol(3)}}}
 	c := restated(running(1, 3), []Finding{noted(holding(1, 2, 2), was), holding(2, 2, 2), unread(3)})
 	requireState(t, c, fleet.Open, 2, 2)
-	require.Equal(t, []any{was.Spec, was.MinRevision, was.Retired, was.Losses}, []any{c.Spec, c.MinRevision, c.Retired, c.Losses})
+	require.Equal(t, []any{was.Spec, was.History, was.Retired, was.Losses}, []any{c.Spec, c.History, c.Retired, c.Losses})
 	require.GreaterOrEqual(t, c.NextGeneration(), fleet.Generation(1002))
 }
 
@@ -104,7 +104,7 @@ func TestTheNextGenerationAndRevisionAreAboveABackups(t *testing.T) {
 	c := with(nameOnly, Findings{Volumes: whole(1, 3), Stored: backedUp(5, 50)})
 	require.EqualValues(t, 1005, c.NextGeneration())
 	require.EqualValues(t, 2006, restated(nameOnly, append(whole(1, 3), destroyed(1006))).NextGeneration(), "an earlier rebuild may have leapt")
-	require.Greater(t, c.MinRevision, fleet.Revision(7000))
+	require.Greater(t, c.LeapPast, fleet.Revision(7000))
 }
 
 func TestOnlyThisClustersBackupsCount(t *testing.T) {
@@ -115,9 +115,9 @@ func TestOnlyThisClustersBackupsCount(t *testing.T) {
 	deleted, foreign := copyOf(running(1, 3)), copyOf(running(1, 3))
 	deleted.Record.Deleting, foreign.Fleet = true, "theirs"
 	for name, found := range map[string]Findings{
-		"the store says that it was deleted":  {Stored: []Stored{{uid, deleted, later.Newest}}, Volumes: []Finding{destroyed(1)}},
+		"the store says that it was deleted":  {Stored: []Stored{{UID: uid, Copy: deleted, Newest: later.Newest}}, Volumes: []Finding{destroyed(1)}},
 		"the ledger says that it was deleted": {Stored: backedUp(1, 50), Deleted: []fleet.ClusterUID{uid}},
-		"it is another fleet's":               {Stored: []Stored{{uid, foreign, later.Newest}}},
+		"it is another fleet's":               {Stored: []Stored{{UID: uid, Copy: foreign, Newest: later.Newest}}},
 	} {
 		found.Name, found.Fleet = "shop", "ours"
 		_, exists := Record(fleet.RecordCopy{}, found)

@@ -1,7 +1,6 @@
 package restate
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
-	"requorum/internal/lab/known"
 )
 
 // reaching is a whole generation at a revision.
@@ -29,36 +27,37 @@ func provedLater(t *testing.T, old fleet.Cluster, first Finding, then []Finding)
 	found := []Finding{first, unread(2), unread(3)}
 	held := restated(old, found)
 	require.NotNil(t, held.Unproved)
-	require.Equal(t, held.MinRevision, held.LeaptTo(), "any history may have been given up")
-	require.Equal(t, held.Headroom, restated(held, found).Headroom, "a second look changes nothing")
+	require.GreaterOrEqual(t, held.LeapPast, held.History)
+	require.Equal(t, held.LeapPast, restated(held, found).LeapPast, "a second look changes nothing")
 	c := restated(held, then)
 	require.Nil(t, c.Unproved)
-	require.GreaterOrEqual(t, c.MinRevision, held.MinRevision)
+	require.GreaterOrEqual(t, c.LeapPast, held.LeapPast)
 	return c
 }
 
 // disowned reports whether a backup of generation 1 is superseded once the cluster has recovered.
 func disowned(c fleet.Cluster, revision fleet.Revision) bool {
 	backup := fleet.Backup{Applied: fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: 9}, Revision: revision}
-	return evidence.Superseded(backup, c.NextGeneration(), c.LeaptTo())
+	return evidence.Superseded(backup, c.NextGeneration(), c.History)
 }
 
 func TestARebuildIsNotTakenForAnOverride(t *testing.T) {
 	for _, leapt := range []fleet.Revision{0, 40 + evidence.RevisionLeap} {
 		old, found := running(1, 3), reaching(1, leapt+80)
-		old.MinRevision = leapt
+		old.History = leapt
 		late := provedLater(t, old, found[0], found)
 		for name, c := range map[string]fleet.Cluster{"at once": restated(old, found), "later": late, "twice": restated(late, found)} {
 			require.False(t, disowned(c, leapt+70), name)
 			require.Equal(t, leapt != 0, disowned(c, 50), "%s: what an override gave up stays so", name)
-			require.GreaterOrEqual(t, c.MinRevision, leapt+80, "%s: the next override leaps past it", name)
+			require.GreaterOrEqual(t, c.LeapPast, leapt+80, "%s: the next override leaps past it", name)
 			restore := plan.Restore(c, nil, fleet.Backup{Revision: leapt + 74}, leapt+80, message.RestoreRequest{}, "dana", time.Time{})
 			require.EqualValues(t, 6, restore.Block.LostRevisions, name)
 		}
 	}
 }
 
-func TestWhatAForgottenOverrideGaveUpStaysGivenUp(t *testing.T) {
+// These databases have no number, as release 2d3517c left them.
+func TestWhatAForgottenOverrideOfTheFirstReleaseGaveUpStaysGivenUp(t *testing.T) {
 	const once, twice = evidence.RevisionLeap, 2*evidence.RevisionLeap + 10
 	rebuilt := restated(running(1, 3), reaching(1, 80))
 	for name, old := range map[string]fleet.Cluster{"no record": nameOnly, "an old record": running(1, 3)} {
@@ -71,9 +70,35 @@ func TestWhatAForgottenOverrideGaveUpStaysGivenUp(t *testing.T) {
 }
 
 func TestARebuildIsNotTakenForAnOverrideAfterAWholeLeapOfWrites(t *testing.T) {
-	var outcome error
-	if c := restated(running(1, 3), reaching(1, evidence.RevisionLeap+80)); disowned(c, evidence.RevisionLeap+70) {
-		outcome = errors.New("a sound backup is disowned")
+	old := running(1, 3)
+	for _, g := range []fleet.Generation{1, 2} { // the record may lack a recovery too
+		found := reaching(g, evidence.RevisionLeap+80)
+		found[0] = noted(found[0], old)
+		require.False(t, disowned(restated(old, found), evidence.RevisionLeap+70))
 	}
-	known.Bug{Name: "a-rebuild-takes-many-writes-for-a-leap", Symptom: "sound backup is disowned"}.Always(t, outcome)
+}
+
+func TestARebuildReadsAForgottenOverrideFromItsNumber(t *testing.T) {
+	const history = evidence.RevisionLeap + 80
+	old, found := running(1, 3), reaching(2, history+6)
+	for _, f := range found {
+		f.Testimony.Disk.History = history
+	}
+	for name, c := range map[string]fleet.Cluster{"at once": restated(old, found), "later": provedLater(t, old, reaching(1, 80)[0], found)} {
+		require.EqualValues(t, history, c.History, name)
+		require.True(t, disowned(c, 80), name)
+		restore := plan.Restore(c, nil, fleet.Backup{Revision: history + 2}, history+6, message.RestoreRequest{}, "dana", time.Time{})
+		require.EqualValues(t, 4, restore.Block.LostRevisions, name)
+	}
+}
+
+func TestARecordThatAnEarlierRebuildLeftIsConverted(t *testing.T) {
+	stored := fleet.RecordCopy{Record: running(1, 3)}
+	stored.Record.History, stored.Record.Unconverted = 5_000, 4_000
+	text, err := stored.Encode()
+	require.NoError(t, err)
+	require.Contains(t, string(text), `"minRevision":5000,"headroom":4000`)
+	read, err := fleet.ParseRecordCopy(text)
+	require.NoError(t, err)
+	require.Equal(t, []fleet.Revision{1_000, 5_000, 0}, []fleet.Revision{read.Record.History, read.Record.LeapPast, read.Record.Unconverted})
 }

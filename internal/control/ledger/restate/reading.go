@@ -17,6 +17,7 @@ type reading struct {
 	// backup is the newest one, unless the store is unread. stored is set if it has any of the cluster's data.
 	backup              *fleet.Backup
 	stored, storeUnread bool
+	storedHistory       fleet.Revision
 	// unlisted is set if a silent machine may have a volume that nothing lists.
 	unlisted bool
 	// contested is set until a person has chosen between it and a later cluster of its name.
@@ -65,6 +66,7 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 	r := reading{old: all.newestRecord(left, uid), storeUnread: all.StoreUnread, unlisted: all.Unlisted, own: map[fleet.VolumeID]fleet.Testimony{}}
 	if i := slices.IndexFunc(all.Stored, func(s Stored) bool { return s.UID == uid }); i >= 0 {
 		r.backup, r.stored = all.Stored[i].Newest, all.Stored[i].Newest != nil || all.Stored[i].Copy == nil
+		r.storedHistory = all.Stored[i].History
 	}
 	r.disown(order, &all)
 	all.Volumes = slices.Concat(all.Volumes, all.forgotten(r.old))

@@ -55,6 +55,8 @@ type Stored struct {
 	UID    fleet.ClusterUID
 	Copy   *fleet.RecordCopy
 	Newest *fleet.Backup
+	// History is the number in Newest, if Copy may lack it.
+	History fleet.Revision
 }
 
 // Record returns what the ledger should say of a cluster, or false if there is no such cluster. left is
@@ -159,14 +161,28 @@ func (r reading) leap(c *fleet.Cluster, serial uint32) {
 	// Each generation that is not seen may have been an override, which moved the revision. An earlier
 	// rebuild's moved it as far as it did the generation.
 	unseen := fleet.Revision(c.SkipTo-min(c.SkipTo, r.opened)) * evidence.RevisionLeap
-	if c.Unproved != nil && (!again || revision > c.MinRevision || c.SkipTo > r.old.SkipTo) {
-		c.MinRevision = max(c.MinRevision, revision) + unseen
+	known := max(r.old.History, r.old.LeapPast)
+	c.History, c.LeapPast = r.historyNumber(), max(known, revision)
+	if c.Unproved != nil && (!again || revision > known || c.SkipTo > r.old.SkipTo) {
+		c.LeapPast += unseen
 	}
-	c.MinRevision, c.Headroom = max(c.MinRevision, revision), 0
-	// An override that the record lacks would have moved the revision a whole leap past the last one that it has.
-	if leaptTo := r.old.MinRevision - r.old.Headroom; revision < leaptTo+evidence.RevisionLeap {
-		c.Headroom = c.MinRevision - leaptTo
+	// Release 2d3517c wrote no number, and left no copy of the record. Only the leap shows an override of its time.
+	copied := slices.ContainsFunc(r.found, func(f Finding) bool { return f.Copy != nil })
+	if c.History == r.old.History && !copied && r.opened > r.old.Opened && revision >= c.History+evidence.RevisionLeap {
+		c.History = c.LeapPast
 	}
+}
+
+// historyNumber is the latest that the record, a database or the newest backup has.
+func (r reading) historyNumber() fleet.Revision {
+	history := max(r.old.History, r.storedHistory)
+	for _, t := range r.own {
+		// An override that never opened ended no history.
+		if g := t.Identity.Generation(); t.Disk != nil && g <= r.opened && !r.old.WasSkipped(g) {
+			history = max(history, t.Disk.History)
+		}
+	}
+	return history
 }
 
 // mayRunOn reports whether the generation can go on with no recovery.

@@ -139,7 +139,7 @@ func TestAnOverrideStandsOnlyWhileTheDoubtIsTheSame(t *testing.T) {
 	found := []Finding{holding(1, 1, 5), holding(2, 1, 5), holding(3, 1, 5), unread(4), unread(9)}
 	held := restated(nameOnly, found)
 	require.Len(t, held.Members, 5, "those that were not read are given up like any other")
-	require.Greater(t, held.MinRevision, fleet.Revision(100*evidence.RevisionLeap), "unseen overrides moved the revision too")
+	require.Greater(t, held.LeapPast, fleet.Revision(100*evidence.RevisionLeap), "unseen overrides moved the revision too")
 	held.Override = &fleet.Override{Plan: held.Unproved.Plan}
 	require.Equal(t, held, restated(held, found))
 	require.Nil(t, restated(held, append(found, unread(10))).Override)

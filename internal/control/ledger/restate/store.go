@@ -49,7 +49,7 @@ func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findi
 			holdings, err := s.Backups.Holdings(ctx, found.Name)
 			found.LeaseBounds = map[fleet.ClusterUID]time.Duration{}
 			for _, h := range holdings {
-				found.Stored = append(found.Stored, Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest})
+				found.Stored = append(found.Stored, Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest, History: h.History})
 				found.LeaseBounds[h.UID] = h.LeaseBound
 			}
 			mu.Lock()

@@ -33,32 +33,13 @@ type backupTurn struct {
 	due, retry time.Time
 	// inherited is set until the store has said whether another replica took that one.
 	inherited, failed bool
-	// base comes before that backup, and takes a turn of its own. seen is the last open generation that was asked for it.
-	base baseWant
-	seen fleet.Generation
 }
 
-func (t backupTurn) wantsBase() bool { return t.base.opened != 0 }
+// wantsBase reports whether a base comes before the backup that is due. It takes a turn of its own.
+func (t backupTurn) wantsBase() bool { return t.cluster.Baseless != 0 }
 
-// rank is highest for a base that is surely missing.
-func (t backupTurn) rank() int { return int(min(t.base.opened, 1) + min(t.base.began, 1)) }
-
-// withBase brings the base up to a record.
-func (t backupTurn) withBase(c fleet.Cluster) backupTurn {
-	if c.Phase == fleet.Open && c.Opened != t.seen {
-		if t.seen, t.base = c.Opened, t.base.after(c); t.wantsBase() {
-			t.retry = time.Time{}
-		}
-	}
-	return t
-}
-
-// awaitsBase reports whether an open cluster's history has begun again, and is not known to have a snapshot yet.
-func (b *backupTurns) awaitsBase(c fleet.Cluster) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.Every != 0 && cmp.Or(b.turns[c.UID], &backupTurn{}).withBase(c).base.began != 0
-}
+// awaitsBase reports whether a cluster's history has begun again, and has yet to get the snapshot that it will.
+func (b *backupTurns) awaitsBase(c fleet.Cluster) bool { return b.Every != 0 && c.Baseless != 0 }
 
 // own sets the replica's clusters. baseDue is when one needs a snapshot out of turn.
 func (b *backupTurns) own(clusters []fleet.Cluster, now time.Time, baseDue func(fleet.Cluster, time.Time) (time.Time, bool)) {
@@ -81,7 +62,9 @@ func (b *backupTurns) own(clusters []fleet.Cluster, now time.Time, baseDue func(
 		if needed && base.After(now) && base.Before(t.due) {
 			t.due = base
 		}
-		*t = t.withBase(c)
+		if c.Baseless > t.cluster.Baseless {
+			t.retry = time.Time{}
+		}
 		t.cluster, turns[c.UID] = c, t
 	}
 	b.turns = turns
@@ -102,7 +85,7 @@ func (b *backupTurns) begin(now time.Time, calm bool) (begun []backupTurn) {
 		}
 	}
 	slices.SortFunc(begun, func(x, y backupTurn) int {
-		return cmp.Or(cmp.Compare(y.rank(), x.rank()), x.due.Compare(y.due))
+		return cmp.Or(cmp.Compare(min(y.cluster.Baseless, 1), min(x.cluster.Baseless, 1)), x.due.Compare(y.due))
 	})
 	begun = begun[:min(len(begun), max(0, limit-len(b.running)))]
 	for _, t := range begun {
@@ -119,11 +102,11 @@ func (b *backupTurns) end(begun backupTurn, taken, now time.Time, err error) {
 	switch t := b.turns[begun.cluster.UID]; {
 	case t == nil:
 	case err == nil && begun.wantsBase():
-		if t.base == begun.base {
-			t.base, t.failed = baseWant{}, false
+		if t.cluster.Baseless == begun.cluster.Baseless {
+			t.cluster.Baseless, t.failed = 0, false
 		}
 	case err == nil:
-		*t = backupTurn{cluster: t.cluster, due: b.nextSlot(t.cluster.Spec.Name, taken), base: t.base, seen: t.seen}
+		*t = backupTurn{cluster: t.cluster, due: b.nextSlot(t.cluster.Spec.Name, taken)}
 	default:
 		t.retry = now.Add(backupCheckEvery + min(b.Every, backupRetryShare*now.Sub(taken)))
 		t.failed = t.failed || fleet.ReasonOf(err) != fleet.Busy && fleet.ReasonOf(err) != fleet.Behind

@@ -25,7 +25,7 @@ func TestANewOwnerTakesUpTheBackupThatWasDue(t *testing.T) {
 	now, young := slot.Add(time.Second), c
 	young.UID, young.Openings = "young", []fleet.OpenedAt{{At: now}}
 	b.own([]fleet.Cluster{c, young}, now, noBase)
-	require.Equal(t, []backupTurn{{cluster: c, due: slot, inherited: true, seen: 1}}, b.begin(now, true))
+	require.Equal(t, []backupTurn{{cluster: c, due: slot, inherited: true}}, b.begin(now, true))
 	require.Empty(t, b.begin(now, true), "it is running")
 	b.end(backupTurn{cluster: c}, now, now, nil)
 	require.Empty(t, b.begin(slot.Add(time.Hour), true))
@@ -86,42 +86,20 @@ func TestAMemberThatWaitsToBeReplacedIsBackedUpLast(t *testing.T) {
 }
 
 func TestAHistoryThatBeganAgainGetsABaseAtOnceEvenInAnOutage(t *testing.T) {
-	for name, change := range map[string]func(*fleet.Cluster){
-		"an override from a survivor": func(c *fleet.Cluster) { c.Origin.MinRevision, c.History = 1e9, 1e9 },
-		"a rebuild from the archive":  func(c *fleet.Cluster) { c.Origin.Backup, c.Origin.Archived.Index = &fleet.Backup{}, 1 },
-		"a forgotten restore":         func(c *fleet.Cluster) { c.History = 1e9 },
-	} {
-		b, c, slot := hourly()
-		b.own([]fleet.Cluster{c}, slot, noBase)
-		b.end(backupTurn{cluster: c}, slot, slot, nil)
-		c.Generation, c.Opened = 2, 2
-		change(&c)
-		known := c.Origin.MinRevision != 0 || c.Origin.FromArchive()
-		require.Equal(t, known, b.awaitsBase(c), name)
-		b.own([]fleet.Cluster{c}, slot, noBase)
-		begun := b.begin(slot, false)
-		require.Len(t, begun, 1, name)
-		of := func(g fleet.Generation) *fleet.Backup {
-			return &fleet.Backup{Applied: fleet.Position{Term: g.FirstTerm()}}
-		}
-		require.False(t, begun[0].base.metBy(of(1), c), name)
-		require.True(t, begun[0].base.metBy(of(2), c), name)
+	b, c, slot := hourly()
+	b.own([]fleet.Cluster{c}, slot, noBase)
+	b.end(backupTurn{cluster: c}, slot, slot, nil)
+	c.Generation, c.Opened, c.Baseless = 2, 2, 2
+	b.own([]fleet.Cluster{c}, slot, noBase)
+	begun := b.begin(slot, false)
+	require.Len(t, begun, 1)
 
-		c.Generation, c.Opened, c.Origin = 3, 3, fleet.Origin{}
-		b.own([]fleet.Cluster{c}, slot, noBase)
-		b.end(begun[0], slot, slot, errors.New("it lost its quorum"))
-		require.Equal(t, known, b.awaitsBase(c), name)
-		later := slot.Add(backupCheckEvery)
-		b.end(b.begin(later, false)[0], later, later, nil)
-		require.False(t, b.awaitsBase(c), name)
-		require.Empty(t, b.begin(later, true), name)
-	}
-}
-
-func TestARecoveryAfterARebuildWantsASnapshotOnlyIfTheLastMayLeadNowhere(t *testing.T) {
-	c := fleet.Cluster{State: fleet.State{Generation: 1003, Opened: 1003, LeapPast: 1e12, Skipped: []fleet.Gap{{After: 2, Before: 1003}}}}
-	want := baseWant{}.after(c)
-	for g, met := range map[fleet.Generation]bool{1: false, 2: true, 1003: true} {
-		require.Equal(t, met, want.metBy(&fleet.Backup{Applied: fleet.Position{Term: g.FirstTerm()}, Revision: 20}, c), g)
-	}
+	c.Generation, c.Opened = 3, 3
+	b.own([]fleet.Cluster{c}, slot, noBase)
+	b.end(begun[0], slot, slot, errors.New("it lost its quorum"))
+	successor, _, _ := hourly()
+	require.True(t, successor.awaitsBase(c), "neither a recovery nor a change of operator forgets it")
+	later := slot.Add(backupCheckEvery)
+	b.end(b.begin(later, false)[0], later, later, nil)
+	require.Empty(t, b.begin(later, true))
 }

@@ -52,7 +52,7 @@ func (o *Operator) keepBackups(ctx context.Context) {
 func (o *Operator) takeTurn(ctx context.Context, t backupTurn) (time.Time, error) {
 	c, began := t.cluster, time.Now()
 	if t.wantsBase() {
-		return began, o.takeBase(ctx, c, t.base)
+		return began, o.takeBase(ctx, c)
 	}
 	if t.inherited {
 		// A store that can't be listed is tried with a backup.

@@ -16,5 +16,5 @@ func TestABaseIsTriedThoughTheNewestBackupCannotBeRead(t *testing.T) {
 	o, c := &Operator{backups: store}, fleet.Cluster{UID: "uid", Spec: fleet.Spec{Name: "a"}}
 	_, noMember := o.backUp(t.Context(), c, o.Backups.request(c))
 	require.Error(t, noMember)
-	require.Equal(t, noMember, o.takeBase(t.Context(), c, baseWant{opened: 2, began: 2}))
+	require.Equal(t, noMember, o.takeBase(t.Context(), c))
 }

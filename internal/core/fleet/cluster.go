@@ -88,6 +88,9 @@ type State struct {
 	LeapPast Revision `json:"leapPast,omitempty"`
 	// Unconverted is found only in records of release 9e8158b, until Convert.
 	Unconverted Revision `json:"headroom,omitempty"`
+	// Baseless is a generation whose source changed its database outside the log, until the backup store has a
+	// snapshot from then or later. No mirror that has had entries is destroyed meanwhile (rule 15).
+	Baseless Generation `json:"baseless,omitempty"`
 	// FenceThrough is the last generation that an override or a rebuild gave up. No lease covers it (rule 11).
 	FenceThrough Generation `json:"fenceThrough,omitempty"`
 	// LeaseBound is what an override waits out.

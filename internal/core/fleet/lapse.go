@@ -60,7 +60,7 @@ func (c *Cluster) withdraw() {
 	c.Members, c.Retired, c.Origin, c.Losses = was.Members, was.Retired, was.Origin, was.Losses
 	c.Proposal, c.Lineage, c.VotersChanged, c.SkipTo = was.Proposal, was.Lineage, was.VotersChanged, was.SkipTo
 	c.History, c.LeapPast, c.ClearedBy = was.History, was.LeapPast, was.ClearedBy
-	c.Override, c.Provisional = nil, nil
+	c.Baseless, c.Override, c.Provisional = was.Baseless, nil, nil
 }
 
 // OpensOverride reports whether the record opens an override's generation, which the one before it had not. That seals no

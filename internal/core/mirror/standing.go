@@ -44,8 +44,8 @@ func Judge(c fleet.Cluster, floors fleet.Floors, keeper fleet.MachineID, ref Ref
 	}
 	spare := spare(c, floors, m.Of)
 	from := max(m.From, spare)
-	if o := c.Origin; o.Backup != nil && (c.Phase == fleet.Opening || m.From <= o.End().Index) {
-		from = min(from, o.End().Index) // nothing is archived yet, so it must reach back to that snapshot, or the old mirrors
+	if o := c.Origin; (o.Backup != nil || o.Kind() == fleet.NewHistory) && (c.Phase == fleet.Opening || m.From <= o.End().Index) {
+		from = min(from, o.End().Index) // nothing is archived yet, so it must reach back to the base in the store, or the old mirrors
 	}
 	return Standing{Live: true, InForce: m.State == fleet.InForce, From: from, Spare: spare}
 }

@@ -50,3 +50,14 @@ func (p *planner) abandonedUnseen() bool {
 		!slices.ContainsFunc(volumes, func(m fleet.Member) bool { return p.Volumes[m.Volume].Agent != nil }) &&
 		slices.ContainsFunc(volumes, func(m fleet.Member) bool { return p.Volumes[m.Volume].Where.Version != 0 && !p.gone(m.Volume) })
 }
+
+// noteBaseless puts on record that the generation being decided needs a snapshot at once. One that begins
+// from a snapshot does not, since that stands in.
+func (p *planner) noteBaseless(origin fleet.Origin) {
+	switch {
+	case origin.Backup != nil && !origin.FromArchive():
+		p.next.Baseless = 0
+	case origin.FromArchive() || origin.Kind() == fleet.NewHistory:
+		p.next.Baseless = p.next.Generation
+	}
+}

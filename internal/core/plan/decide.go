@@ -198,6 +198,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 		next.History, next.LeapPast = max(old.History, origin.MinRevision), 0
 	}
 	p.sortMirrors(override != nil)
+	p.noteBaseless(origin)
 	p.mirrorSource(*source)
 	p.out.Certificate = &fleet.Certificate{
 		Rules:   evidence.Rules,

@@ -103,9 +103,9 @@ func (p *planner) tendMirrors(quorum *message.MemberState) {
 	if quorum != nil && !slices.Equal(votersOf(p.Cluster), votersOf(p.next)) {
 		p.next.VotersChanged = quorum.Applied
 	}
-	// A member that has left promises nothing more.
+	// A member that has left promises nothing more. Until the store has a base, its mirror may be all that leads to the others.
 	p.discardMirrors(func(mirror fleet.Mirror) bool {
-		return mirror.Of.Generation() == p.next.Generation && p.next.Member(mirror.Of.Volume) == nil && mirror.State != fleet.Idle && !p.joinsBase(mirror)
+		return mirror.Of.Generation() == p.next.Generation && p.next.Member(mirror.Of.Volume) == nil && mirror.State != fleet.Idle && !p.AwaitsBase
 	})
 	wanted := p.wantedMirrors()
 	for _, offer := range wanted {
@@ -123,17 +123,6 @@ func (p *planner) tendMirrors(quorum *message.MemberState) {
 	}
 }
 
-// lacksOwnBase reports whether the generation began from the store, which has no snapshot of it yet. Its joiners
-// took one from the source, so only that one's mirror leads back to what the store and the old mirrors have (rule 14).
-func (p *planner) lacksOwnBase() bool {
-	return p.AwaitsBase && p.next.Origin.Backup != nil && !p.next.Deleting
-}
-
-// joinsBase reports whether a mirror is that one. It holds all that its member promised, even once that has left.
-func (p *planner) joinsBase(mirror fleet.Mirror) bool {
-	return p.lacksOwnBase() && mirror.State == fleet.InForce && mirror.Of.Volume == p.next.Origin.Source
-}
-
 // attach puts a new mirror on record. It begins where the others' floors of a generation were, so that
 // each of them is a base for it.
 func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.Generation, end fleet.Index) {
@@ -143,7 +132,7 @@ func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.
 			from = min(from, i)
 		}
 	}
-	if p.lacksOwnBase() && m.Volume == p.next.Origin.Source {
+	if p.next.Baseless == p.next.Generation && m.Volume == p.next.Origin.Source { // its joiners took a snapshot, so only its log begins at the base
 		from = min(from, p.next.Origin.End().Index)
 	}
 	if p.alone(m) && p.next.Origin.Committed.Index > 0 { // the old volumes are its only bases
@@ -192,11 +181,17 @@ func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare, quorum bo
 // tell brings a member's notes up to the record, and discards the mirrors whose release it has taken.
 func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
 	s := p.Volumes[m.Volume]
-	p.discardMirrors(func(mirror fleet.Mirror) bool {
+	for _, mirror := range p.mirrorsOf(m, fleet.Released) {
 		was := p.Cluster.Mirror(mirror.ID)
 		taken := slices.Contains(s.Agent.Mirrors.Released, mirror.ID) && p.status(mirror).ID == "" && (s.word() != nil || !s.Agent.Running)
-		return mirror.Of == p.next.Identity(m) && was != nil && was.State == fleet.Released && taken
-	})
+		switch {
+		case was == nil || was.State != fleet.Released || !taken:
+		case p.AwaitsBase: // its successor gets only the entries that the member still has in memory
+			p.next.Mirror(mirror.ID).State = fleet.Idle
+		default:
+			p.discard(mirror.ID)
+		}
+	}
 	notes := p.mirrorNotes(m)
 	unheard := slices.ContainsFunc(notes.Waits, func(l fleet.MirrorLink) bool { return l.Address != "" && !slices.Contains(s.Agent.Mirrors.Waits, l) })
 	if !unheard && len(notes.Released) == 0 && (len(p.mirrorsOf(m, fleet.Attaching)) == 0 || !s.Agent.Running) {

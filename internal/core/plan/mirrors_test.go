@@ -252,7 +252,7 @@ func TestAVoterWhoseMirrorIsAheadStartsOnceTheOthersHaveAQuorum(t *testing.T) {
 // rebuiltFromArchive has no snapshot yet. Its joiners took one from the source, so only that one's mirror begins where the old mirrors end.
 func rebuiltFromArchive() (*scene, fleet.Mirror) {
 	s := laidOut(3, 0, 1, 2, 0, 1)
-	s.Cluster.Spec.Mirror, s.AwaitsBase = fleet.MirrorAll, true
+	s.Cluster.Spec.Mirror, s.Cluster.Baseless, s.AwaitsBase = fleet.MirrorAll, 1, true
 	s.Cluster.Origin = fleet.Origin{Source: vol(1), Backup: &fleet.Backup{}, Archived: entry(20), Log: fleet.LogAt(entry(30))}
 	for _, m := range s.Cluster.Members {
 		s.Floors[s.Cluster.Identity(m).FloorKey()] = fleet.Floor{Commit: entry(45)}

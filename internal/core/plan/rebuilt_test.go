@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
-	"requorum/internal/lab/known"
 )
 
 // closedAfterARebuild has lost the first voter with its keeper. The others testify to entry 10, and so does the third
@@ -112,25 +110,26 @@ func TestAMirrorThatWasReadBeforeItsSealIsAwaited(t *testing.T) {
 	require.Equal(t, entry(15), s.Cluster.Origin.Log.Last)
 }
 
-// A mirror is filled from the entries that its member has in memory, wherever its record says that it should begin.
+// A successor is filled from the entries that its member has in memory, so only the first mirror is sure to reach back.
 func TestARebuiltClusterKeepsAMirrorThatJoinsTheOldOnesOnceItsSourceHasMovedOn(t *testing.T) {
-	joined := func(inMemoryAfter int) error {
-		s, first := rebuiltFromArchive()
+	s, first := rebuiltFromArchive()
+	silence := func(silent bool) {
 		keeper := s.Machines[first.Keeper]
-		keeper.Silent = true
+		keeper.Silent = silent
 		s.Machines[keeper.ID] = keeper
-		s.next()
-		s.next()
-		source := mirror.State{Hard: mirror.Hard{Commit: 50}, Log: logTo(50).After(fleet.Index(inMemoryAfter))}
-		if slices.ContainsFunc(s.Cluster.Mirrors, func(m fleet.Mirror) bool {
-			standing := mirror.Judge(s.Cluster, s.Floors, m.Keeper, mirror.Ref{ID: m.ID, Of: m.Of})
-			reaches := m.ID == first.ID || source.Align(mirror.Hello{From: standing.From}).After.Index <= first.From
-			return m.Of == first.Of && m.State != fleet.Released && reaches
-		}) {
-			return nil
+		for range 3 {
+			s.obey()
 		}
-		return errors.New("no mirror reaches back to the old ones")
 	}
-	require.NoError(t, joined(30))
-	known.Bug{Name: "no base once a rebuilt source has moved on", Symptom: "no mirror reaches back"}.Always(t, joined(40))
+	silence(true)
+	silence(false)
+	kept := s.Cluster.Mirror(first.ID)
+	require.NotNil(t, kept)
+	require.False(t, kept.Awaited(), "its member goes on without it")
+	require.True(t, s.Cluster.CopyOf(*kept).Joins, "a recovery may take a tail from it")
+	require.False(t, mirror.Judge(s.Cluster, s.Floors, kept.Keeper, mirror.Ref{ID: kept.ID, Of: kept.Of}).Unwanted)
+
+	s.Cluster.Baseless, s.AwaitsBase = 0, false
+	s.next()
+	require.Equal(t, fleet.Discarded, s.Cluster.Mirror(first.ID).State)
 }

@@ -88,7 +88,7 @@ func (w *world) spared(of fleet.Identity, upTo fleet.Index) {
 func (w *world) mirrorsRecorded(before, after fleet.Cluster) {
 	for _, m := range after.Mirrors {
 		closed := before.Phase == fleet.Closing || m.Of.Generation() < before.Generation
-		if was := before.Mirror(m.ID); was != nil && was.State != m.State && m.State != fleet.Discarded && (closed || was.State == fleet.Released) {
+		if was := before.Mirror(m.ID); was != nil && was.State != m.State && m.State != fleet.Discarded && (closed || was.State == fleet.Released && m.State != fleet.Idle) {
 			w.breach("a mirror that is closed or released stays as it is", "%s goes from %s to %s", m.ID, was.State, m.State)
 		}
 	}

@@ -363,7 +363,7 @@ func (o *operator) decide(p *pass) {
 			p.Mirrors[id] = said.MirrorTestimony
 		}
 	}
-	p.Chores = w.chores(p)
+	p.Chores, p.AwaitsBase = w.chores(p), w.mix.backups && p.Cluster.Baseless != 0
 	p.Comparison, o.comparison = o.comparison, nil
 	p.Floors.Merge(o.floors)
 	w.noteShown(p)

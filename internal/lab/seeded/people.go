@@ -55,6 +55,9 @@ func (w *world) takeBackup() {
 		p.serve(false, func(e *entry) {
 			w.announcement = nil // the store has one copy of the record
 			w.backup = &backup{fleet.Backup{Key: fmt.Sprint(e.number), Applied: e.Position, Revision: e.revision}, p.id.Generation(), new(w.ledger.copy())}
+			if g := w.ledger.record.Baseless; g != 0 && g <= p.id.Generation() && w.ledger.down == 0 {
+				w.edit(func(c *fleet.Cluster) { c.Baseless = 0 })
+			}
 		})
 	}
 }

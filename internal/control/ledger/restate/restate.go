@@ -128,6 +128,9 @@ func (r reading) record(doubt *fleet.Block) fleet.Cluster {
 			})
 		}
 	}
+	if r.opened > r.old.Opened { // nothing says how it began
+		c.Baseless = r.opened
+	}
 	r.recordMirrors(&c)
 	if r.leap(&c, serial); doubt == nil {
 		c.Skipped = slices.DeleteFunc(slices.Clone(c.Skipped), func(gap fleet.Gap) bool { return gap.After == c.Generation })

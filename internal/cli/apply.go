@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -132,6 +131,9 @@ func (g *globals) drainOrUndrain(undo bool, cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if view.SchedulerSilent && len(view.Machines) == 0 {
+			return g.try(fleet.Refuse(fleet.Busy, "%s has yet to get the list of machines", view.Operator), "status")
+		}
 		for _, place := range args {
 			before := len(req.Machines)
 			for _, m := range view.Machines {
@@ -147,19 +149,14 @@ func (g *globals) drainOrUndrain(undo bool, cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return g.try(err, "status")
 		}
-		if staying := slices.Concat(drained.Staying, drained.Mirrored); len(staying) > 0 {
-			names := slices.Clone(drained.Staying)
-			for _, of := range drained.Mirrored {
-				names = append(names, "the mirror of "+of)
-			}
-			return advisedError{fmt.Errorf("the members are being moved, but the drain will not finish: what an override kept is on a local disk, and stays until its cluster is deleted or the machine removed: %s",
-				firstFew(names, namesShown)), g.command("salvage %s", staying[0].Cluster())}
-		}
 		return g.print(cmd, req, func(w io.Writer) {
 			if names := firstFew(args, len(args)); undo {
 				fmt.Fprintf(w, "%s may take members again.\n", names)
 			} else {
 				fmt.Fprintf(w, "Draining %s. Follow it with: %s\n", names, g.command("status --watch"))
+			}
+			if len(drained.Uploading) > 0 {
+				fmt.Fprintf(w, "What is kept for salvage goes to the backup store: %s.\n", nameAll(drained.Uploading))
 			}
 		})
 	})

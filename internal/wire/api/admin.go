@@ -150,9 +150,6 @@ type DrainRequest struct {
 
 // Drained is the reply to a drain that was accepted.
 type Drained struct {
-	// Staying and Mirrored are set only by an operator of release 9e8158b, which uploads nothing.
-	Staying  []fleet.VolumeID `json:"staying,omitempty"`
-	Mirrored []fleet.VolumeID `json:"mirrored,omitempty"`
 	// Uploading are the kept copies that can leave those machines only for the backup store.
 	Uploading []fleet.Copy `json:"uploading,omitempty"`
 }

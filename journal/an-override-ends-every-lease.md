@@ -43,7 +43,7 @@ The bound never falls. To lower it, every member would have to give up what it m
 ## What remains
 
 - A lease that is longer than any before is refused while the ledger, the store or the member's agent is down.
-- A member of 9e8158b neither asks nor refuses. The bound is unknown while one is seen, and its agent refuses the override's rewrite. A volume that is moved to such a machine during a wait would grant leases early.
+- A member of 9e8158b neither asks nor refuses. The bound is unknown while one is seen, and its agent refuses the override's rewrite. If the cluster is recovered again during its wait, and then gets a voter on such a machine, that voter grants leases early.
 
 ## Wrong guess
 

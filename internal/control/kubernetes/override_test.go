@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -44,6 +45,7 @@ func TestAnOverrideIsAcceptedOnlyIfItselfWasRecorded(t *testing.T) {
 	record, err := s.bed.Store.Get(t.Context(), "shop")
 	require.NoError(t, err)
 	require.NotNil(t, record.Override)
+	require.Equal(t, 30*time.Second, record.Override.RevokeLeases)
 	record.Override, record.Phase = nil, fleet.Open
 	_, err = s.bed.Store.Put(t.Context(), record, nil)
 	require.NoError(t, err)

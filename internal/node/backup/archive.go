@@ -95,16 +95,6 @@ func (s *Store) Segments(ctx context.Context, c Cluster) ([]Segment, error) {
 	return sound, err
 }
 
-// SegmentsAfter returns those that end after an entry, and whether they have all that was archived since it.
-func (s *Store) SegmentsAfter(ctx context.Context, c Cluster, at fleet.Position) (later []Segment, whole bool, _ error) {
-	sound, damaged, err := s.segments(ctx, c)
-	later, whole = slices.DeleteFunc(sound, func(g Segment) bool { return g.Last.Compare(at) <= 0 }), true
-	for _, g := range later {
-		whole, at = whole && g.After.Compare(at) <= 0, g.Last
-	}
-	return later, whole && !slices.ContainsFunc(damaged, func(g Segment) bool { return g.Last.Compare(at) > 0 }), err
-}
-
 func (s *Store) segments(ctx context.Context, c Cluster) (sound, damaged []Segment, _ error) {
 	objects, err := s.listArchive(ctx, c)
 	for _, key := range slices.Sorted(maps.Keys(objects)) {

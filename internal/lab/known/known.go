@@ -1,4 +1,4 @@
-// Package known marks the tests of bugs that are still open. The README's known issues list each.
+// Package known marks the tests that show an open bug or a limit. The README's known issues list the bugs, and docs/promises.md the limits.
 package known
 
 import "strings"

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"context"
+	"log/slog"
 	"slices"
 
 	"requorum/internal/core/fleet"
@@ -15,4 +17,28 @@ func withMissedWrites(records []fleet.Cluster) (names []fleet.ClusterName) {
 	}
 	slices.Sort(names)
 	return names
+}
+
+// lossOf returns what a mirror's writes are judged against, if a generation went on without them.
+func lossOf(c fleet.Cluster, m fleet.Mirror) (_ fleet.Loss, found bool) {
+	g := m.Of.Generation()
+	loss, overridden := c.Losses.Ending(g)
+	if m.Keep && m.Bypassed != nil && (!overridden || loss.Opened != g) {
+		return fleet.Loss{Opened: g, Override: m.Bypassed.By, Kept: m.Bypassed.Kept}, true
+	}
+	return loss, overridden && (m.Keep || g == c.Opened)
+}
+
+// noteSalvaged ends the incident of a mirror whose writes have been printed.
+func (s *Server) noteSalvaged(ctx context.Context, c fleet.Cluster, id fleet.MirrorID) {
+	m := c.Mirror(id)
+	if m == nil || !m.Unsalvaged() {
+		return
+	}
+	err := s.update(ctx, c.Spec.Name, func(now *fleet.Cluster) (bool, error) {
+		return now.UID == c.UID && now.NoteSalvaged(m.Bypassed.By), nil
+	})
+	if err != nil {
+		slog.Warn("the incident stays until the next salvage", "cluster", c.Spec.Name, "error", err)
+	}
 }

@@ -79,7 +79,7 @@ func (s *Server) examineAtKeepers(ctx context.Context, name fleet.ClusterName, c
 	stored := sync.OnceValue(func() fleet.Position { return s.storedEnd(ctx, history.Record) })
 	for _, m := range mirrors {
 		k := keptMirror{KeptVolume: api.KeptVolume{Volume: m.Of.Volume, Mirror: m.ID, Machine: m.Keeper}}
-		if loss, found := history.Record.Losses.Ending(m.Of.Generation()); found && (m.Keep || m.Of.Generation() == history.Record.Opened) {
+		if loss, found := lossOf(history.Record, m); found {
 			k.Override, k.loss, k.speaks = loss.Override, loss, loss.Opened == m.Of.Generation() && m.State == fleet.InForce
 		} else {
 			k.Stored = stored()
@@ -92,7 +92,9 @@ func (s *Server) examineAtKeepers(ctx context.Context, name fleet.ClusterName, c
 				k.Problem, k.speaks = undone, false
 			}
 		}
-		k.loss = k.loss.For(k.Last, history.Certificates)
+		if m.Bypassed == nil { // or else it is that very recovery whose proof is in doubt
+			k.loss = k.loss.For(k.Last, history.Certificates)
+		}
 		kept = append(kept, k)
 	}
 	return kept, nil
@@ -144,7 +146,11 @@ func (s *Server) salvageMirror(ctx context.Context, req api.SalvageMirrorRequest
 		return err
 	}
 	defer lines.Close()
-	return rpc.Relay(w, lines)
+	if err := rpc.Relay(w, lines); err != nil {
+		return err
+	}
+	s.noteSalvaged(ctx, record.Cluster, req.Mirror)
+	return nil
 }
 
 // openMirror streams a mirror's writes. If it has the entry after, it leaves out those up to there.

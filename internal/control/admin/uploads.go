@@ -73,6 +73,9 @@ func (s *Server) immovable(ctx context.Context, c fleet.Cluster, machines []flee
 }
 
 func (s *Server) uploadOne(ctx context.Context, c fleet.Cluster, kept fleet.Copy) error {
+	if m := c.Mirror(kept.Mirror); m != nil && m.Unsalvaged() { // its incident would leave the record with it
+		return fleet.Refuse(fleet.Busy, "it has writes that a recovery missed: run `requorum salvage %s` first", c.Spec.Name)
+	}
 	name, put := string(kept.Volume), s.uploadVolume
 	if kept.Mirror != "" {
 		name, put = name+"-mirror-"+string(kept.Mirror), s.uploadMirror

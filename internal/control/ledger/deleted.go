@@ -2,10 +2,18 @@ package ledger
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 // deletedPrefix has a key for each cluster that was deleted, for good. Its value is the highest
@@ -39,6 +47,53 @@ func (s *Store) noteDeleted(ctx context.Context, r Record) ([]*pb.RequestOp, err
 	if err == nil && c.Deleting && c.KnowsUID() {
 		value, err = encode(s.CopyOf(r), "")
 		writes = append(writes, putOp(untoldKey(c), value))
+	}
+	return writes, err
+}
+
+// TellMachinesOfDeletion has those that hold the ledger's floor remember a deletion. It fails unless two do, which a rebuild needs.
+func (s *Store) TellMachinesOfDeletion(ctx context.Context, c fleet.Cluster) error {
+	p, _, err := get[places](ctx, s, placesKey)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.holderTimeout)
+	defer cancel()
+	var told atomic.Int64
+	var calls sync.WaitGroup
+	for id, agent := range p.Agents {
+		calls.Go(func() {
+			if _, err := api.NoteDeletion.Call(ctx, rpc.To(s.surveyor.Agents, string(id)), agent, fleet.DeletedCluster{Name: c.Spec.Name, UID: c.UID}); err == nil {
+				told.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	if int(told.Load()) < min(restate.Witnesses, len(p.Agents)) {
+		return fmt.Errorf("the deletion of %s waits for the backup store or %d machines to take note of it", c.Spec.Name, restate.Witnesses)
+	}
+	return nil
+}
+
+// recallDeletions returns the writes that put back the deletions which only machines remember, and adds them to deleted.
+func recallDeletions(survey restate.Survey, deleted map[fleet.ClusterName][]fleet.ClusterUID) (writes []*pb.RequestOp, err error) {
+	add := func(key string, data any) {
+		value, failed := encode(data, "")
+		writes, err = append(writes, putOp(key, value)), errors.Join(err, failed)
+	}
+	for _, d := range survey.Deletions {
+		if slices.Contains(deleted[d.Name], d.UID) {
+			continue
+		}
+		deleted[d.Name] = append(deleted[d.Name], d.UID)
+		add(deletedOf(d.Name)+string(d.UID), fleet.Revision(0))
+		for _, stored := range survey.Clusters[d.Name].Stored {
+			if stored.UID == d.UID && stored.Copy != nil && !stored.Copy.Record.Deleting {
+				last := *stored.Copy
+				last.Record.Deleting = true
+				add(untoldKey(last.Record), last)
+			}
+		}
 	}
 	return writes, err
 }

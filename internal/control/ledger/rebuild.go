@@ -262,7 +262,8 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 	if err != nil {
 		return err
 	}
-	deleted, writes := deletedUIDs(tombstones.Kvs), []*pb.RequestOp(nil)
+	deleted := deletedUIDs(tombstones.Kvs)
+	writes, err := recallDeletions(survey, deleted)
 	for _, key := range []string{startsKey, placesKey, holdersKey} { // which voids every floor, and waits for no place that is gone
 		writes = append(writes, deleteOp(oneKey(key)))
 	}

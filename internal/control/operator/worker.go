@@ -227,7 +227,9 @@ func (w *worker) settle() {
 func (w *worker) act(ctx context.Context, record ledger.Record, seen plan.Observation, decision plan.Decision, looked bool) (_ ledger.Record, _ time.Duration, err error) {
 	current, pause := record, w.pace(decision, seen, w.urgent(record.Cluster))
 	if decision.Forget {
-		w.o.copyRecord(ctx, record.Cluster) // so that a rebuilt ledger does not take its backups for a live cluster's
+		if err := w.o.keepDeletion(ctx, record); err != nil {
+			return record, pause, err
+		}
 		ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 		defer cancel()
 		return record, pause, w.o.forget(ctx, record)

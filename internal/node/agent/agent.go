@@ -77,6 +77,7 @@ type agent struct {
 	seals     *seals
 	notes     *notes
 	ledger    ledgerFloor
+	deletions deletions
 	keeper    *keeper.Keeper
 	sharer    *sharer
 	reporters []signal
@@ -197,6 +198,9 @@ func (a *agent) openState() (*flock.Flock, error) {
 		err = a.ledger.load(filepath.Join(a.Machine.State(), "ledger.json"), a.machine)
 	}
 	if err == nil {
+		err = a.deletions.load(filepath.Join(a.Machine.State(), "deletions.json"), a.machine)
+	}
+	if err == nil {
 		a.keeper, err = a.openKeeper()
 	}
 	if err != nil {
@@ -235,6 +239,8 @@ func (a *agent) routes() http.Handler {
 	api.PutTail.HandleUpload(mux, a.putTail)
 	api.Carry.Handle(mux, a.carry)
 	api.RaiseLedgerFloor.Handle(mux, a.ledger.raise)
+	api.NoteDeletion.Handle(mux, a.deletions.note)
+	api.ListDeletions.Handle(mux, a.deletions.list)
 	api.ReadPolicy.Handle(mux, a.policy.read)
 	api.ListRevoked.Handle(mux, func(context.Context, rpc.None) (pki.Revoked, error) { return a.Credentials.Revoked() })
 	a.keeperRoutes(mux)

@@ -41,10 +41,11 @@ type Surveyor struct {
 // Survey is what was found under some names. Each one's volumes are in the order of their IDs.
 type Survey struct {
 	Clusters map[fleet.ClusterName]Findings
-	// Policy and Revoked are found only by SurveyAll.
-	Policy   fleet.PolicyCopy
-	Revoked  pki.Revoked
-	machines []scheduling.Machine
+	// Policy, Revoked and Deletions are what machines remember for a lost ledger. Only SurveyAll finds them.
+	Policy    fleet.PolicyCopy
+	Revoked   pki.Revoked
+	Deletions []fleet.DeletedCluster
+	machines  []scheduling.Machine
 	// attached counts all volumes on each machine.
 	attached map[fleet.MachineID]int
 	census   orchestrator.Census
@@ -92,6 +93,7 @@ func (s Surveyor) SurveyAll(ctx context.Context, names []fleet.ClusterName) (Sur
 	survey, err := s.Survey(ctx, append(names, stored...), Survey{})
 	survey.Revoked = corroborated(askAll(ctx, s.Agents, survey.machines, api.ListRevoked))
 	survey.Policy = fleet.NewestPolicy(askAll(ctx, s.Agents, survey.machines, api.ReadPolicy))
+	survey.Deletions = corroborated(askAll(ctx, s.Agents, survey.machines, api.ListDeletions))
 	return survey, err
 }
 
@@ -182,17 +184,26 @@ func askAll[Reply any](ctx context.Context, agents *http.Client, machines []sche
 	return replies
 }
 
-// corroborated returns whom two machines turn away, or the only one that answered. No agent can shut a person out alone.
-func corroborated(lists []pki.Revoked) (revoked pki.Revoked) {
-	witnesses := map[string]int{}
+// Witnesses is how many machines must remember a revocation or a deletion. No agent can shut a person out or end a cluster alone.
+const Witnesses = 2
+
+// corroborated returns what is on that many lists, or on the only one.
+func corroborated[List ~[]Item, Item comparable](lists []List) (agreed List) {
+	witnesses := map[Item]int{}
 	for _, list := range lists {
-		for _, name := range slices.Compact(slices.Sorted(slices.Values(list))) {
-			if witnesses[name]++; witnesses[name] == min(2, len(lists)) {
-				revoked = append(revoked, name)
+		counted := map[Item]bool{}
+		for _, item := range list {
+			if counted[item] {
+				continue
+			}
+			counted[item] = true
+			witnesses[item]++
+			if witnesses[item] == min(Witnesses, len(lists)) {
+				agreed = append(agreed, item)
 			}
 		}
 	}
-	return revoked
+	return agreed
 }
 
 // read fills in a finding if the volume can be checked, and says whether its agent was silent.

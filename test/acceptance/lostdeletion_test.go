@@ -1,0 +1,30 @@
+package acceptance
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/message"
+)
+
+func TestADeletionOutlivesEveryOperatorsDiskThoughTheStoreWasDown(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 11000)
+	h.create()
+	require.NoError(t, os.Rename(h.store, h.store+".away"))
+	h.run("delete", "shop", "--destroy-data", "--no-backup")
+	h.awaitNone()
+	h.stop[h.operator]()
+	require.NoError(t, os.Rename(h.store+".away", h.store))
+
+	h.rebuild()
+	require.Empty(t, report[[]message.Summary](t, h.user, "list"))
+	h.eventually(func(t *assert.CollectT) {
+		told, _ := filepath.Glob(filepath.Join(h.store, "shop", "*.deleted")) // the pattern is valid
+		require.Len(t, told, 1)
+	})
+}

@@ -8,12 +8,10 @@ import (
 
 // vetMirror returns why a mirror of the generation that last opened does not speak for its member, or nil (rule 12).
 func vetMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
-	switch {
-	case w.State != fleet.InForce:
+	if w.State != fleet.InForce {
 		return fleet.Refuse(fleet.Unchecked, "it is %s, so its member may have promised more", w.State)
-	default:
-		return soundMirror(c, w)
 	}
+	return soundMirror(c, w)
 }
 
 // soundMirror is all of that but the mirror's state, which decides only whether it counts (rule 18).

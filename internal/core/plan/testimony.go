@@ -77,11 +77,7 @@ func (p *planner) donors() []fleet.Mirror {
 
 // restsOnMirror reports whether some mirror counts in a verdict.
 func (p *planner) restsOnMirror(verdict evidence.Verdict) bool {
-	return slices.ContainsFunc(p.Cluster.Mirrors, func(mirror fleet.Mirror) bool {
-		g := mirror.Of.Generation()
-		passedOver := mirror.State != fleet.InForce || g > p.Cluster.Opened || g < p.Cluster.Opened
-		return !passedOver && verdict.Mirrors[mirror.ID] == nil
-	})
+	return slices.ContainsFunc(p.Cluster.InForce(p.Cluster.Opened), func(mirror fleet.Mirror) bool { return verdict.Mirrors[mirror.ID] == nil })
 }
 
 // heard reports whether a mirror's keeper is worth asking.

@@ -72,6 +72,16 @@ A mirror belongs to its keeper's disk, and a volume on plain hosts to its machin
 The store has a note for each upload, so a rebuild of the ledger loses none. The record lists those of each override too, so that `salvage` exits 3 if the store does not show one.
 A volume with another cluster's data is not uploaded, since the erasure of that cluster would miss it.
 
+## What the seeds found
+
+The simulation checks each order against the truth: no copy that alone holds an acknowledged write is destroyed. 4,000 ordinary seeds passed, and the aimed blows then found three gaps.
+
+| the copy | what went wrong |
+| --- | --- |
+| A mirror that was found after an override of an unproved cluster | The rebuild had guessed too early a generation, so no loss on record covered the mirror's. We had assumed that one always does |
+| The source of an abandoned rebuild from the archive | The record calls it fresh until it has run, so an override did not keep it |
+| A retired volume of a generation that the ledger lost | It was never deleted, but was compared for ever with members that will never reach its term |
+
 ## What it costs
 
 A dead machine's volume is attached elsewhere and read before a deletion destroys it. If it can't be, the deletion is blocked until a person gives `--confirm-stopped`, and the volume is left.

@@ -114,6 +114,14 @@ func (p *planner) recall(source fleet.VolumeID) {
 	p.next.Members, p.next.Retired = append(p.next.Members, m), slices.Delete(p.next.Retired, i, i+1)
 }
 
+// mayBeRebuilt reports whether a member is the source of a rebuild from the archive, and is not known to be blank.
+// The record calls it fresh until it has run, and it has every write from its rewrite on.
+func (p *planner) mayBeRebuilt(m fleet.Member) bool {
+	o, s := p.Cluster.Origin, p.Volumes[m.Volume]
+	blank := s.Where.Version == 0 || p.gone(m.Volume) || s.atHand() && s.Agent.Identity == fleet.Identity{} && s.Agent.Fault == nil
+	return o.FromArchive() && m.Volume == o.Source && !blank
+}
+
 // keepRetired sets every retired volume aside, since an override deletes none: one that was replaced before
 // the outage may be the only copy of some writes. It returns those of which the loss can be told.
 func (p *planner) keepRetired() (setAside []fleet.VolumeID) {
@@ -159,7 +167,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	origin.After = old.Opened
 	for _, m := range old.Members {
 		if !carriesOn && m.Volume != origin.Source {
-			p.retire(m, why, old.Unproved != nil || old.Opened != 0 && !m.Fresh && (override != nil || m.Former != 0))
+			p.retire(m, why, old.Unproved != nil || old.Opened != 0 && !m.Fresh && (override != nil || m.Former != 0) || override != nil && p.mayBeRebuilt(m))
 			continue
 		}
 		kept := next.Member(m.Volume)

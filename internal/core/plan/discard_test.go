@@ -81,3 +81,35 @@ func TestACopyThatWasComparedOnlyInPartStaysForTheRetentionPeriod(t *testing.T) 
 		require.Contains(t, s.next(), "delete c.9 on m4", name)
 	}
 }
+
+func TestAFoundMirrorIsKeptIfAnOverridePassedOverItsGeneration(t *testing.T) {
+	s, found := withFoundMirror(t)
+	s.Cluster.Losses = fleet.Losses{{Opened: 0, Override: 2}}
+	s.keeperSays(found)
+	s.next()
+	require.True(t, s.Cluster.Mirror(found.ID).Keep)
+}
+
+func TestARetiredVolumeOfAGenerationThatTheLedgerLostIsKept(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Skipped = []fleet.Gap{{After: 1, Before: 1001}}
+	s.retired(9, nil)
+	s.see(9, func(v *Seen) { v.Agent.Identity.Member, v.Agent.SealedThrough = fleet.NewMemberID(2, 9), 2 })
+	require.Empty(t, s.next())
+	require.True(t, s.Cluster.Retired[0].Keep)
+}
+
+// The source has the archive and the mirrors' tail, and is out of reach before it has run.
+func TestAnOverrideKeepsTheSourceOfAnAbandonedRebuildFromTheArchive(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Generation, s.Cluster.Phase = 2, fleet.Closing
+	s.Cluster.Origin = fleet.Origin{After: 1, Source: vol(1), Backup: &fleet.Backup{}, Archived: entry(20), Log: fleet.LogAt(entry(30))}
+	s.member(1).Fresh = true
+	s.strand(1, 2, 3)
+	s.Cluster.Override = &fleet.Override{Block: fleet.Block{Backup: &fleet.Backup{Key: "older"}}, ConfirmedStopped: true, RevokeLeases: time.Second}
+	for i := 0; i < 5 && s.Cluster.Generation == 2; i++ {
+		s.after(time.Hour)
+	}
+	require.Equal(t, vol(1), s.Cluster.Retired[0].Volume, s.last.Conclusion)
+	require.True(t, s.Cluster.Retired[0].Keep)
+}

@@ -77,6 +77,10 @@ func (p *planner) dispose(r *fleet.Retired) {
 		p.destroyOnceRead(r)
 		return
 	}
+	if g := p.lostGeneration(r.Volume); g != 0 {
+		r.Keep, r.Why = true, fmt.Sprintf("%s; it holds generation %d, which the ledger lost", r.Why, g)
+		return
+	}
 	dispensable, unread := p.examine(*r)
 	overdue := p.wait(p.watchOf(failing, r.Volume, unread, unreadGrace))
 	switch {
@@ -99,6 +103,16 @@ func (p *planner) dispose(r *fleet.Retired) {
 // and to the room that a recovery may need: the last quarter of its machine's.
 func Lingers(r fleet.Retired, on Machine, now time.Time) bool {
 	return !r.Deleting && now.Before(r.Until) && !on.Drained && 4*on.Volumes <= 3*on.Capacity
+}
+
+// lostGeneration returns the generation on a volume, if a rebuild of the ledger skipped that, and otherwise zero.
+// No member will ever have applied its entries, so it can't be compared.
+func (p *planner) lostGeneration(v fleet.VolumeID) fleet.Generation {
+	agent := p.Volumes[v].Agent
+	if agent == nil || agent.Identity.UID != p.Cluster.UID || !fleet.Gaps(p.Cluster.Skipped).Has(agent.Identity.Generation()) {
+		return 0
+	}
+	return agent.Identity.Generation()
 }
 
 // holdsAnothers reports whether a retired volume has the contents of another, of any cluster. They may be the last with some writes.

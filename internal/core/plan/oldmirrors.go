@@ -103,7 +103,9 @@ func (p *planner) holdsLostWrites(mirror fleet.Mirror, d fleet.Disk) bool {
 	if p.Cluster.Lapsed.Has(g) && !fleet.Gaps(p.Cluster.Skipped).Has(g) { // no client saw it
 		return false
 	}
-	return p.Cluster.WasSkipped(g) || overridden && !loss.Kept.Holds(d.Log.Last)
+	// An override of a cluster that a rebuild could not prove may have passed over a generation that had opened.
+	passedOver := mirror.State == fleet.Idle && slices.ContainsFunc(p.Cluster.Losses, func(l fleet.Loss) bool { return l.Opened < g && g < l.Override })
+	return p.Cluster.WasSkipped(g) || passedOver || overridden && !loss.Kept.Holds(d.Log.Last)
 }
 
 // sortMirrors says what becomes of the mirrors as a generation is decided. Those of a generation that

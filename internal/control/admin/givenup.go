@@ -48,7 +48,7 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 	}
 	req := api.StoreSealedRequest{Identity: freshest.request.Identity, At: history.Certificates[decided].At}
 	for _, era := range stored.Eras {
-		if era.To.Revision < record.LeaptTo() {
+		if era.To.Revision < record.History {
 			req.Stored = max(req.Stored, era.To.Revision)
 		}
 	}

@@ -123,6 +123,3 @@ func (c Cluster) IsNamesakes(v VolumeID) bool { return c.KnowsUID() && v.Tagged(
 func (c Cluster) NeverIssued(v VolumeID) bool {
 	return v.Serial() > c.Serial && c.Unproved == nil && v.MadeFor(c.UID)
 }
-
-// LeaptTo is History.
-func (c Cluster) LeaptTo() Revision { return c.History }

@@ -79,7 +79,9 @@ const failedReadLasts = time.Second
 func (p *planner) dropFailedReads(volumes []fleet.Member) {
 	for _, m := range volumes {
 		s := p.Volumes[m.Volume]
-		if t := s.Testimony; s.atHand() && t != nil && t.Fault != nil && !definite(t.Fault.Reason) && p.Now.Sub(s.TestifiedAt) > failedReadLasts {
+		t := s.Testimony
+		unread := t != nil && t.Fault != nil && (!definite(t.Fault.Reason) || t.Fault.Reason == fleet.Empty) // a mount may be missing
+		if s.atHand() && unread && p.Now.Sub(s.TestifiedAt) > failedReadLasts {
 			s.Testimony = nil
 			p.Volumes[m.Volume] = s
 		}

@@ -24,7 +24,7 @@ even below the consistent index, and panics if it never knew that member.
 
 **Cost.** The tail is read twice more, and stays in the source's log. One entry for each 1,000 leases.
 
-**Still open** after an override from a survivor. That database may have writes which were never archived or mirrored. It then exists only on the new volumes until an upload ends, and an override must work with no store.
+**Still open** at the time, and since closed by [a bridge](a-bridge-into-a-new-history.md), after an override from a survivor. That database may have writes which were never archived or mirrored. It then exists only on the new volumes until an upload ends, and an override must work with no store.
 No record of the ledger or of a mirror can stand in for it, so only a wait for the store, with no limit, would end this.
 
 **Tests.** `acceptance` `TestARebuiltClusterOutlivesItsVolumesBeforeItHasABase`, which was an expected failure; `etcddir` `TestAnOldVolumeFollowsASourceThatWasRebuiltFromTheArchive`;

@@ -13,7 +13,7 @@ and was blocked as `no-base`. The old mirrors ended at entry 29, and the new one
 
 **Cost.** One more mirror keeps its room, and holds up a drain of its keeper, while the store is down.
 
-**What remains.** A successor gets only what the source has in memory, which a restart or some thousands of writes can cut short.
+**What remained,** until [released mirrors were kept](a-bridge-into-a-new-history.md). A successor gets only what the source has in memory, which a restart or some thousands of writes can cut short.
 
 **An attempt at that, which failed.** The source's released mirror stayed on record and with its keeper, and a recovery could take a tail from it. That took four changes, one of them to the rules of evidence.
 The planner then told the member of the release at every look, and always took the cluster's mirrors to be due. Mending both would still help only if that keeper returns. If it does not,

@@ -1,12 +1,10 @@
 package acceptance
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -16,8 +14,8 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
 	"requorum/internal/lab/sim"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/access"
 )
 
@@ -168,45 +166,48 @@ func TestWithItsBackupsLostARebuiltClusterIsSalvagedFromOldAndNewMirrors(t *test
 	require.Regexp(t, `(?s)"key":"before".*"key":"after".*between entries`, out)
 }
 
-// Only the survivor has the database that the override begins with, and a mirror holds only what follows it.
+// Only the survivor's log has the first write, and only the new mirrors have the second. The store gets no snapshot of either.
 func TestAnOverriddenClusterOutlivesItsVolumesBeforeItHasABase(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()
 	u := up(t, fmt.Sprintf("lease: 2s\ntopology: {machinesPerRack: 3}\nrebalance: false\nbackups: {url: 'file://%s', every: 720h}\nclusters: [{name: shop, mirror: none, layout: [z0, z0, z1]}]", store))
 	u.run("backup", "shop")
+	snapshots := filepath.Join(store, "shop", "*", "*.db*")
+	old, err := filepath.Glob(snapshots)
+	require.NoError(t, err)
 	resume := u.stopUploads(store)
 	u.put(u.etcd(), "before")
+	far, near := u.byZone()
+	u.eventually(func(c *assert.CollectT) {
+		disk, err := etcddir.Read(near.DataDir)
+		require.NoError(c, err)
+		require.Greater(c, disk.Revision, fleet.Revision(1))
+	})
 	u.run("pause", "shop", "--reason", "so that they are lost at once")
-	for _, m := range report[access.Explanation](t, u, "explain", "shop").Record.Members {
-		if strings.HasPrefix(string(m.Machine), "z0") {
-			u.run("sim", "kill", string(m.Machine), "--volumes", "lose")
-		}
+	for _, m := range far {
+		u.run("sim", "kill", m.Machine, "--volumes", "lose")
 	}
 	u.run("resume", "shop")
-	u.overrideShop()
-	resume() // an override opens only once the store has its record
 	u.run("apply", "-f", u.file("clusters: [{name: shop, mirror: all}]"))
+	u.overrideShop()
+	resume()
 	u.awaitMirrors(2)
 	resume = u.stopUploads(store)
-	u.put(u.etcd(), "after")
-	since, err := filepath.Glob(filepath.Join(store, "shop", "*", "00000002*"))
+	after := u.put(u.etcd(), "after")
+	u.run("pause", "shop", "--reason", "while its new snapshots are removed")
+	now, err := filepath.Glob(snapshots)
 	require.NoError(t, err)
-	for _, path := range since {
+	for _, path := range slices.DeleteFunc(now, func(path string) bool { return slices.Contains(old, path) }) {
 		require.NoError(t, os.RemoveAll(path))
 	}
 	u.wipeEveryVolume()
 	resume()
 
-	var outcome error
-	u.eventually(func(c *assert.CollectT) {
-		shop := report[access.Explanation](c, u, "explain", "shop").Record
-		if outcome = nil; shop.Opened < 3 {
-			require.NotNil(c, shop.Blocked)
-			outcome = errors.New(shop.Blocked.Why)
-		}
-	})
-	known.Bug{Name: "no base until a snapshot", Symptom: "no database in reach can be brought up to it"}.Always(t, outcome)
-	out, err := u.try("salvage", "shop")
-	require.ErrorContains(t, err, "exit status 3", out)
-	require.Regexp(t, `(?s)"key":"after".*between entries`, out) // no mirror ever had the earlier key
+	u.await(message.Healthy, 3)
+	got, revision := u.contents("shop")
+	require.Equal(t, map[string]string{"before": "value", "after": "value"}, got)
+	require.Equal(t, after, revision)
+	certificates := report[access.Explanation](t, u, "explain", "shop").Certificates
+	require.Contains(t, certificates[len(certificates)-1].Origin.Backup.Key, ".bridge")
+	u.run("audit")
 }

@@ -32,3 +32,13 @@ func (c Cluster) GivenUpSince(since time.Time) (histories []Gap) {
 	}
 	return histories
 }
+
+// LastOverride returns the opening that the last override led to, if that is still on record.
+func (c Cluster) LastOverride() (_ OpenedAt, found bool) {
+	for _, l := range slices.Backward(c.Losses) {
+		if i := slices.IndexFunc(c.Openings, func(o OpenedAt) bool { return o.Generation > l.Opened }); i >= 0 {
+			return c.Openings[i], true
+		}
+	}
+	return OpenedAt{}, false
+}

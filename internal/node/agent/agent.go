@@ -223,6 +223,7 @@ func (a *agent) routes() http.Handler {
 	api.FollowFloors.HandleStream(mux, a.tellFloors)
 	api.SalvageVolume.HandleStream(mux, a.salvage)
 	api.StoreSealed.Handle(mux, a.storeSealed)
+	api.StoreBridge.Handle(mux, a.storeBridge)
 	api.AskReport.Handle(mux, func(context.Context, rpc.None) (api.Report, error) { return api.Changes(nil, a.hints()), nil })
 	api.Restart.Handle(mux, a.restartNow)
 	api.GetInventory.Handle(mux, a.inventory)

@@ -133,6 +133,9 @@ func (a *agent) fetchBackup(ctx context.Context, b fleet.Backup, path string) er
 		return err
 	}
 	defer store.Close()
+	if cluster, bridge, is := backup.BridgeOf(b); is {
+		return a.crossBridge(ctx, store, cluster, bridge, path)
+	}
 	if err := store.Fetch(ctx, b, path); err != nil || b.Became == (fleet.Beginning{}) {
 		return err
 	}

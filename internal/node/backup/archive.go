@@ -36,6 +36,8 @@ type Segment struct {
 	// Bytes is its size in the store. Only a listing gives it.
 	Bytes int64
 	sum   []byte
+	// bridge is set for one that leads into an override's history.
+	bridge bool
 }
 
 // Contents are a segment's entries, and when some of them were seen to be committed. They are
@@ -43,6 +45,8 @@ type Segment struct {
 type Contents struct {
 	Entries [][]byte
 	Marks   []Mark
+	// Crossing is set only in a bridge.
+	Crossing *Crossing
 }
 
 // Mark says that an entry had been committed by a time.
@@ -68,6 +72,9 @@ func (g Segment) key(c Cluster) string {
 	if !g.Untimed.To.IsZero() {
 		name += fmt.Sprintf(untimedName, max(g.Untimed.From.UnixMicro(), 0), g.Untimed.To.UnixMicro())
 	}
+	if g.bridge {
+		return c.archivePrefix() + name + bridgeSuffix
+	}
 	return c.archivePrefix() + name + segmentSuffix
 }
 
@@ -78,6 +85,7 @@ func parseSegment(c Cluster, key string) (g Segment, _ bool) {
 	if g.At = time.UnixMicro(at).UTC(); err == nil { // most have no untimed part
 		g.Untimed = fleet.Interval{From: time.UnixMicro(from).UTC(), To: time.UnixMicro(to).UTC()}
 	}
+	g.bridge = strings.HasSuffix(key, bridgeSuffix)
 	return g, g.key(c) == key
 }
 
@@ -100,10 +108,12 @@ func (s *Store) segments(ctx context.Context, c Cluster) (sound, damaged []Segme
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		// One that was written again since its mark has been repaired.
 		mark := objects[key+damagedSuffix]
-		if g, ok := parseSegment(c, key); ok && (mark == nil || objects[key].ModTime.After(mark.ModTime)) {
+		switch g, ok := parseSegment(c, key); {
+		case !ok || g.bridge:
+		case mark == nil || objects[key].ModTime.After(mark.ModTime):
 			g.Bytes = objects[key].Size
 			sound = append(sound, g)
-		} else if ok {
+		default:
 			damaged = append(damaged, g)
 		}
 	}

@@ -45,7 +45,7 @@ func (m memberDir) asideNote() string { return filepath.Join(string(m), asideNot
 // keepAs names a member directory that was staged, so that the swap leaves the old one under that name.
 func (t Target) keepAs(dataDir string, staged memberDir) (memberDir, error) {
 	if t.SetAside != nil {
-		if err := durable.WriteFile(locate(dataDir).asideNote(), t.SetAside, 0o600); err != nil {
+		if err := t.markAside(locate(dataDir)); err != nil {
 			return "", err
 		}
 	}
@@ -54,6 +54,19 @@ func (t Target) keepAs(dataDir string, staged memberDir) (memberDir, error) {
 		return "", err
 	}
 	return memberDir(kept), os.Rename(string(staged), kept)
+}
+
+// markAside leaves the note in the old directory, and the tail that its bridge needs.
+func (t Target) markAside(old memberDir) error {
+	if err := os.RemoveAll(old.asideTail()); err != nil {
+		return err
+	}
+	if len(t.Origin.Tail) > 0 {
+		if err := os.Link(t.Tail, old.asideTail()); err != nil {
+			return err
+		}
+	}
+	return durable.WriteFile(old.asideNote(), t.SetAside, 0o600)
 }
 
 // PutBack atomically and durably makes it the member directory again, and removes the one that had replaced it.
@@ -68,7 +81,7 @@ func (a Aside) PutBack() error {
 	if err := replace(string(live), string(a.dir)); err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(live.asideNote()), a.dir.remove())
+	return errors.Join(os.Remove(live.asideNote()), os.RemoveAll(live.asideTail()), a.dir.remove())
 }
 
 // Drop frees its room. One that is damaged may have entries that the source did not get, so it stays for RemoveSuperseded.

@@ -13,7 +13,11 @@ func BeginAgain(path string, first fleet.Position, b fleet.Beginning) error {
 	}
 	c := &Copy{db: db, Disk: &fleet.Disk{Log: fleet.LogAt(first), Applied: first}}
 	inPlace := func(_, _ string) error { return nil }
-	return c.writeSnapshot(path, settlement{MinRevision: b.MinRevision, Revoke: b.Revoke, ForgetKept: true, NewHistory: true}, inPlace)
+	return c.writeSnapshot(path, beginningOf(b), inPlace)
+}
+
+func beginningOf(b fleet.Beginning) settlement {
+	return settlement{MinRevision: b.MinRevision, Revoke: b.Revoke, ForgetKept: true, NewHistory: true}
 }
 
 // Beginning returns where a member's log begins, if that is in the first term of a generation, as a source's

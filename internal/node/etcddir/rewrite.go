@@ -157,7 +157,7 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 		job.From, job.Tail, last = from.log(), after(from.disk.Log, from.disk.Applied), from.disk.Log.Last.Index
 		job.OlderThrough = t.olderThrough
 		if o, d := t.Origin, from.disk; o.Kind() == fleet.NewHistory {
-			job.Committed, job.Kept = max(o.Committed.Index, d.Commit.Index), fleet.KeptRevisions{Certain: d.Revision, Doubtful: d.Revision}
+			job.Committed, job.Kept = committedOf(o, d), fleet.KeptRevisions{Certain: d.Revision, Doubtful: d.Revision}
 			if d.Log.Base.Term.Generation() <= o.After { // or else an abandoned override has moved its revisions, and noted them
 				job.Kept.Of = o.After
 			}

@@ -2,6 +2,7 @@ package etcddir
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -97,7 +98,7 @@ func (c *Copy) writeSnapshot(path string, job settlement, place func(from, to st
 	if err != nil {
 		return err
 	}
-	job.Database, job.From, job.Tail, job.Applied = path, from.log(), after(c.Disk.Log, c.Disk.Applied), c.Disk.Log.Last
+	job.Database, job.From, job.Tail, job.Applied = path, from.log(), after(c.Disk.Log, c.Disk.Applied), cmp.Or(job.Applied, c.Disk.Log.Last)
 	if err := job.run(); err != nil {
 		return err
 	}

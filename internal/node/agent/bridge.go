@@ -1,0 +1,87 @@
+package agent
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// maxBridgeBytes is held in memory. The archive is usually seconds behind the log.
+const maxBridgeBytes = 128 << 20
+
+// storeBridge uploads the entries that lead from the archive to the database which an override's source began with.
+func (a *agent) storeBridge(ctx context.Context, req api.BridgeRequest) (none rpc.None, _ error) {
+	s, release, err := a.use(req.Source.Volume)
+	if err != nil {
+		return none, err
+	}
+	defer release()
+	aside, was, err := findAside(s.dir)
+	if err != nil {
+		return none, err
+	} else if was.Identity.UID != req.Source.UID || a.glanceBriefly(ctx, s).manifest.Identity != req.Source {
+		return none, fleet.Refuse(fleet.Mismatch, "volume %s does not have the log that generation %d began from", s.id, req.Source.Generation())
+	}
+	store, err := a.archiveStore()
+	if err != nil {
+		return none, err
+	}
+	cluster, o := backup.Cluster{Name: s.id.Cluster(), UID: req.Source.UID}, req.Origin
+	var stored fleet.Position
+	if furthest, err := store.Furthest(ctx, cluster, nil); err != nil {
+		return none, err
+	} else if furthest != nil {
+		stored = furthest.Last
+	}
+	bridge, err := aside.Bridge(o, stored, maxBridgeBytes)
+	if err != nil {
+		return none, err
+	}
+	g := req.Source.Generation()
+	segment := backup.Segment{After: bridge.After, Last: fleet.Position{Term: g.FirstTerm(), Index: bridge.Last.Index + 1}, Revision: o.MinRevision, At: time.Now()}
+	return none, store.PutBridge(ctx, cluster, segment, bridge.Entries, backup.Crossing{
+		Beginning: fleet.Beginning{Generation: g, MinRevision: o.MinRevision, Revoke: o.Revoke}, Kept: bridge.Last, Committed: bridge.Committed,
+	})
+}
+
+// crossBridge makes the snapshot that a bridge stands for, from all that leads to it.
+func (a *agent) crossBridge(ctx context.Context, store *backup.Store, cluster backup.Cluster, g backup.Segment, path string) error {
+	chain, err := store.Approach(ctx, cluster, g)
+	if err != nil {
+		return err
+	}
+	contents, err := store.ReadSegment(ctx, cluster, g)
+	if err != nil {
+		return err
+	}
+	scratch, err := os.MkdirTemp(filepath.Dir(path), "bridge")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	var base string
+	if chain.Base.Key != "" {
+		base = filepath.Join(scratch, "base.db")
+		if err := store.Fetch(ctx, chain.Base, base); err != nil {
+			return err
+		}
+	}
+	replay, err := etcddir.NewReplay(base, scratch)
+	if err != nil {
+		return err
+	}
+	defer replay.Close()
+	if err := addSegments(ctx, store, cluster, chain, fleet.Moment{}, g.After.Index, replay); err != nil {
+		return err
+	}
+	crossing := contents.Crossing
+	bridge := etcddir.Bridge{Excerpt: etcddir.Excerpt{After: g.After, Last: crossing.Kept, Entries: contents.Entries}, Committed: crossing.Committed}
+	return replay.Cross(path, bridge, g.Last, crossing.Beginning)
+}

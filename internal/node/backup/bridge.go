@@ -1,0 +1,88 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"requorum/internal/core/fleet"
+)
+
+// An override's source changes its database outside any log, so no chain leads into the new history. A bridge does,
+// until that has a snapshot. It is a segment of the archive under another suffix, which no chain takes: its entries
+// were not all committed, and it is stored before anyone knows that the override will open. Its Last is the entry
+// that the new log begins after.
+
+const bridgeSuffix = ".v1.bridge"
+
+// Crossing is what a bridge has beside its entries.
+type Crossing struct {
+	fleet.Beginning
+	// Kept is the last of them, and Committed the last that kept its revisions.
+	Kept      fleet.Position
+	Committed fleet.Index
+}
+
+// PutBridge stores one durably.
+func (s *Store) PutBridge(ctx context.Context, c Cluster, g Segment, entries [][]byte, crossing Crossing) error {
+	g.bridge = true
+	return s.PutSegment(ctx, c, &g, Contents{Entries: entries, Crossing: &crossing})
+}
+
+// BridgeOf returns the bridge that a base stands for, if it is one.
+func BridgeOf(base fleet.Backup) (c Cluster, g Segment, is bool) {
+	c, is = ClusterOf(base.Key)
+	if !is || !strings.HasSuffix(base.Key, bridgeSuffix) {
+		return c, g, false
+	}
+	g, is = parseSegment(c, base.Key)
+	return c, g, is
+}
+
+// Approach reads the shortest chain that leads to a bridge. It refuses with Empty if there is none.
+func (s *Store) Approach(ctx context.Context, c Cluster, bridge Segment) (Chain, error) {
+	history, err := s.History(ctx, c, nil)
+	if err != nil && !errors.Is(err, ErrSomeUnread) {
+		return Chain{}, err
+	}
+	for _, chain := range slices.Backward(slices.Insert(history, 0, Chain{})) {
+		needed := 1 + slices.IndexFunc(chain.Segments, func(g Segment) bool { return g.Last == bridge.After || g.continues(bridge.After) })
+		if chain.Base.Applied == bridge.After {
+			return Chain{Base: chain.Base}, nil
+		} else if needed > 0 && chain.Base.Applied.Index < bridge.After.Index {
+			return Chain{Base: chain.Base, Segments: chain.Segments[:needed]}, nil
+		}
+	}
+	if err != nil { // an unread snapshot may be the base
+		return Chain{}, err
+	}
+	return Chain{}, fleet.Refuse(fleet.Empty, "no snapshot and archive lead to entry %s, from which generation %d began", bridge.After, bridge.Last.Term.Generation())
+}
+
+// bridged returns the base that a bridge makes for the history which the last override began, or nil.
+func (s *Store) bridged(ctx context.Context, record fleet.Cluster) (*fleet.Backup, error) {
+	c := Cluster{record.Spec.Name, record.UID}
+	began, found := record.LastOverride()
+	if !found {
+		return nil, nil
+	}
+	objects, err := s.listArchive(ctx, c)
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
+		g, ok := parseSegment(c, key)
+		if !ok || !g.bridge || g.Last.Term != began.Generation.FirstTerm() || objects[key+damagedSuffix] != nil {
+			continue
+		}
+		chain, err := s.Approach(ctx, c, g)
+		if fleet.ReasonOf(err) == fleet.Empty {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		base := &fleet.Backup{Key: key, Bytes: chain.Base.Bytes + objects[key].Size, Applied: g.Last, Revision: g.Revision, At: began.At}
+		base.Became.Generation = began.Generation
+		return base, nil
+	}
+	return nil, err
+}

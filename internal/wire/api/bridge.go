@@ -1,0 +1,16 @@
+package api
+
+import (
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// StoreBridge has an override's source upload the entries that it began with and that the archive lacks.
+var StoreBridge = rpc.New[BridgeRequest, rpc.None]("agent/store-bridge", pki.Operator)
+
+// BridgeRequest names the source of a generation that has yet to open.
+type BridgeRequest struct {
+	Source fleet.Identity `json:"source"`
+	Origin fleet.Origin   `json:"origin"`
+}

@@ -18,6 +18,7 @@ var unmodelled = map[string][]string{
 	"it is between machines, and the model does that in memory": {"FollowFloors", "KeeperLink", "ReadOwnMirror"},
 	"only a ledger that is in doubt or is rebuilt asks":         {"GetInventory", "ListDeletions", "ListMirrors", "ListRevoked", "ReadPolicy", "ReadRecordCopy"},
 	"it needs data, or a backup store":                          {"PackVolume", "ReadOldCommit", "Reconstruct", "SalvageVolume", "ShowOldWrites", "StoreSealed", "TakeBackup"},
+	"no modelled cluster is deleted":                            {"NoteDeletion"},
 	"no modelled member hangs, and no volume goes back":         {"LastPromise", "Restart"},
 }
 

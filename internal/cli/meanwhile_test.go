@@ -42,7 +42,7 @@ func TestADrainedMachineThatKeepsAMirrorIsNotShownAsEmpty(t *testing.T) {
 	look := admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0")
 	look.Record.Mirrors = []fleet.Mirror{{ID: "kept", Of: fleet.Identity{Volume: "billing.7"}, Keeper: "z0r0m1", State: fleet.InForce, Keep: true}}
 	o.Add(look)
-	o.run(1, "drain", "z0r0m1", "z1r0m1")
+	require.Contains(t, o.run(0, "drain", "z0r0m1", "z1r0m1"), "goes to the backup store: the mirror of billing.7 on z0r0m1")
 	require.NoError(t, o.Store.Sync(t.Context()))
 	require.Regexp(t, `z0r0m1 \(1 mirror left\).*z1r0m1 \(0 volumes left\)`, o.run(0, "status"))
 }

@@ -180,8 +180,12 @@ func (p *process) command() *exec.Cmd {
 
 func (p *process) start() *process { return p.launch(p.command()) }
 
+// exitOfAPanic is the status with which Go ends a program that panics.
+const exitOfAPanic = 2
+
 func (p *process) launch(cmd *exec.Cmd) *process {
-	p.cmd, p.exited = cmd, make(chan struct{})
+	exited := make(chan struct{})
+	p.cmd, p.exited = cmd, exited
 	if cmd.Stderr == nil {
 		cmd.Stderr = p.c.t.Output()
 	}
@@ -190,11 +194,15 @@ func (p *process) launch(cmd *exec.Cmd) *process {
 	} else {
 		require.NoError(p.c.t, cmd.Start()) // stock etcd, with the usual timer slack
 	}
-	go func(cmd *exec.Cmd, exited chan struct{}) {
+	go func() {
 		_ = cmd.Wait() // it is always killed
 		close(exited)
-	}(p.cmd, p.exited)
-	p.c.t.Cleanup(p.kill)
+	}()
+	p.c.t.Cleanup(func() {
+		_ = cmd.Process.Kill() // it may have exited
+		<-exited
+		assert.NotEqual(p.c.t, exitOfAPanic, cmd.ProcessState.ExitCode(), "member %s panicked", p.Identity.Member)
+	})
 	return p
 }
 

@@ -26,15 +26,26 @@ import (
 // It names a directory, in which the member leaves a file at each such point.
 const slowInstall, heldRead, installing = "TEST_SLOW_INSTALL", "held-read", "installing"
 
+// afterClose is set too if the member is to wait there until its old database has been closed.
+const afterClose = "TEST_AFTER_CLOSE"
+
 func init() {
 	dir := os.Getenv(slowInstall)
 	if dir == "" {
 		return
 	}
-	between := make(chan struct{})
+	between, closed := make(chan struct{}), make(chan struct{})
+	noteClosed := sync.OnceFunc(func() { close(closed) })
+	if os.Getenv(afterClose) == "" {
+		noteClosed()
+	}
 	reached := sync.OnceFunc(func() { close(between) })
 	logutil.DefaultZapLoggerConfig.Sampling.Hook = func(e zapcore.Entry, _ zapcore.SamplingDecision) {
+		if e.Message == "closed old backend file" {
+			noteClosed()
+		}
 		if e.Message == "restoring alarm store" && os.WriteFile(filepath.Join(dir, installing), nil, 0o600) == nil {
+			<-closed
 			reached()
 			time.Sleep(time.Second)
 		}
@@ -58,12 +69,22 @@ func (h readHolder) Start(ctx context.Context, name string, options ...trace.Spa
 
 func TestAMemberThatInstallsASnapshotShowsNoKeyByItsOldRoles(t *testing.T) {
 	t.Parallel()
+	readDuringAnInstall(t)
+}
+
+func TestAMemberOutlivesAReadThatIsJudgedAfterAnInstallHasClosedItsDatabase(t *testing.T) {
+	t.Parallel()
+	readDuringAnInstall(t, afterClose+"=1").state()
+}
+
+// readDuringAnInstall returns the member that installs, which is started with env.
+func readDuringAnInstall(t *testing.T, env ...string) *process {
 	c, members := whole(t)
 	ctx, first, behind, marks := t.Context(), members[0].client(), members[2], t.TempDir()
 	behind.kill()
 	behind.Tuning.LogLevel = "info"
 	cmd := behind.command()
-	cmd.Env = append(cmd.Env, slowInstall+"="+marks)
+	cmd.Env = append(append(cmd.Env, env...), slowInstall+"="+marks)
 	behind.launch(cmd).state()
 	serve(time.Hour, behind)
 	require.NoError(t, errors.Join(errOf(first.UserAdd(ctx, "app", "secret")), errOf(first.RoleAdd(ctx, "r")), errOf(first.UserGrantRole(ctx, "app", "r")),
@@ -104,4 +125,5 @@ func TestAMemberThatInstallsASnapshotShowsNoKeyByItsOldRoles(t *testing.T) {
 	events, _ := watch.Recv() // its stream may end
 	assert.Empty(t, events.GetEvents(), "the watch")
 	assert.Empty(t, (<-read).GetKvs(), "the read")
+	return behind
 }

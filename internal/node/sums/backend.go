@@ -3,6 +3,7 @@ package sums
 import (
 	"bytes"
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -27,6 +28,11 @@ type Backend struct {
 	files    openFiles
 	// inUse, if set, returns the backend that its server has by now.
 	inUse func() *Backend
+	// closing guards closed, which is set once bbolt's database is to be closed for good.
+	closing sync.RWMutex
+	closed  bool
+	// replaced is set with it if the server has another backend, while the shared reader is locked too.
+	replaced atomic.Bool
 }
 
 // Size is that of the database in use. etcd's services keep the backend that they were made with, also once
@@ -45,7 +51,7 @@ func Wrap(raw backend.Backend, t *Table, fail func(error)) *Backend {
 	b := &Backend{Backend: raw, Table: t, fail: fail, applying: func() uint64 { return 0 }}
 	tx := raw.BatchTx()
 	b.batch = batchTx{BatchTx: tx, writer: writeTx{checked{b, tx, reader{}}, tx}, published: t.end}
-	b.shared = readTx{b, raw.ReadTx()}
+	b.shared = readTx{b: b, tx: raw.ReadTx()}
 	b.visible.Store(new(t.end))
 	t.mark(t.digest.Applied)
 	tx.LockOutsideApply()
@@ -73,12 +79,39 @@ func (b *Backend) must(err error) {
 	}
 }
 
+// Close may come at any time for a reader. The install of a snapshot closes the old backend before the users have
+// been moved to the new one, and waits for nobody who has yet to begin a read. Such a read goes to the backend in use.
+// Writes need no such care: entries are applied on the install's own goroutine, and it has ended any compaction.
+func (b *Backend) Close() error {
+	readers := b.shared.tx.(sync.Locker)
+	b.closing.Lock()
+	readers.Lock()
+	b.closed = true
+	b.replaced.Store(b.inUse != nil && b.inUse() != b)
+	readers.Unlock()
+	b.closing.Unlock()
+	return b.Backend.Close()
+}
+
+// ForceCommit does nothing once the backend is closed, where etcd's would end the process.
+func (b *Backend) ForceCommit() {
+	b.closing.RLock()
+	defer b.closing.RUnlock()
+	if !b.closed {
+		b.Backend.ForceCommit()
+	}
+}
+
 func (b *Backend) BatchTx() backend.BatchTx { return &b.batch }
 func (b *Backend) ReadTx() backend.ReadTx   { return &b.shared }
 
 func (b *Backend) ConcurrentReadTx() backend.ReadTx {
 	r := reader{behind: true, visible: *b.visible.Load(), repeats: true} // first, or it could promise too much
 	tx := b.Backend.ConcurrentReadTx()
+	if b.replaced.Load() { // afterwards, since a reader that began before the closing delays it
+		tx.RUnlock()
+		return b.inUse().ConcurrentReadTx()
+	}
 	return &concurrentTx{checked{b, tx, r}, tx}
 }
 
@@ -96,12 +129,34 @@ func (b *Backend) Hash(ignores func(bucket, key []byte) bool) (uint32, error) {
 type readTx struct {
 	b  *Backend
 	tx backend.ReadTx
+	// Once b is replaced, its readers take turns to read through next, which is of the backend in use.
+	// It is kept only for the turn, or the first backend, which etcd never drops, would keep all later ones.
+	turn sync.Mutex
+	next *readTx
 }
 
-func (r *readTx) RLock()   { r.tx.RLock() }
-func (r *readTx) RUnlock() { r.tx.RUnlock() }
+func (r *readTx) RLock() {
+	r.tx.RLock()
+	if r.b.replaced.Load() {
+		r.turn.Lock()
+		r.next = &r.b.inUse().shared
+		r.next.RLock()
+	}
+}
+
+func (r *readTx) RUnlock() {
+	if r.next != nil {
+		r.next.RUnlock()
+		r.next = nil
+		r.turn.Unlock()
+	}
+	r.tx.RUnlock()
+}
 
 func (r *readTx) now() checked {
+	if r.next != nil {
+		return r.next.now()
+	}
 	return checked{r.b, r.tx, reader{behind: true, visible: *r.b.visible.Load()}}
 }
 

@@ -13,10 +13,6 @@ type openFiles struct {
 	mu sync.Mutex
 	// of goes by bbolt's own.
 	of map[*os.File]*openFile
-
-	// closing guards closed, which is set once bbolt has closed the database for good.
-	closing sync.RWMutex
-	closed  bool
 }
 
 type openFile struct {
@@ -62,21 +58,4 @@ func (b *Backend) KeepsOldFile() bool {
 		}
 	}
 	return false
-}
-
-// ForceCommit does nothing once a snapshot's install has closed the backend, where etcd's would end the process.
-func (b *Backend) ForceCommit() {
-	b.files.closing.RLock()
-	defer b.files.closing.RUnlock()
-	if !b.files.closed {
-		b.Backend.ForceCommit()
-	}
-}
-
-// Close waits for any ForceCommit.
-func (b *Backend) Close() error {
-	b.files.closing.Lock()
-	b.files.closed = true
-	b.files.closing.Unlock()
-	return b.Backend.Close()
 }

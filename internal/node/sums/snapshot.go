@@ -34,7 +34,12 @@ type snapshot struct {
 func (b *Backend) Snapshot() backend.Snapshot { return b.snapshot() }
 
 func (b *Backend) snapshot() snapshot {
-	b.ForceCommit()
+	b.closing.RLock()
+	defer b.closing.RUnlock()
+	if b.replaced.Load() {
+		return b.inUse().snapshot()
+	}
+	b.Backend.ForceCommit()
 	b.mu.RLock()
 	applied := b.digest.Applied
 	b.mu.RUnlock()

@@ -38,7 +38,7 @@ func TestEveryPlanSaysWhatAGapInTheArchiveHides(t *testing.T) {
 		u.eventually(func(c *assert.CollectT) {
 			out, err := u.try("plan", "shop")
 			require.NoError(c, err, out)
-			require.Contains(c, out, "may have more leases")
+			require.Contains(c, out, "refused for 1h6m0s", "the wait covers the lease in the gap")
 			require.Contains(c, out, fmt.Sprintf("%d revisions", last-backedUp))
 		})
 	}

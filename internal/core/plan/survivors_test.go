@@ -194,3 +194,18 @@ func TestRule11AFalseWordStillLeavesOneWriter(t *testing.T) {
 	}
 	known.Bug{Name: "loss-21", Symptom: "leases are good"}.Always(t, result)
 }
+
+func TestRule10AnUnopenedOverrideDoesNotVouchForTheHistoryThatItChose(t *testing.T) {
+	s := givenUpReturns(t, true)
+	s.next()
+	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
+	s.next()
+	require.Equal(t, vol(2), s.last.Certificate.Origin.Source)
+
+	s.Cluster.Phase = fleet.Closing // before the source was rewritten
+	s.see(2, func(v *Seen) { v.Testimony.SealedThrough = s.Cluster.Generation })
+	s.next()
+	require.Equal(t, vol(2), s.Cluster.Blocked.Source)
+	require.True(t, s.Cluster.Blocked.Superseded)
+	require.Zero(t, s.Cluster.Blocked.Guaranteed)
+}

@@ -194,7 +194,10 @@ func (p *planner) asWitnesses() []fleet.Member {
 // older adds what the record knows of an older volume's history. former is as in shared.
 func (p *planner) older(w fleet.Witness, former fleet.MemberID) fleet.Witness {
 	if t := w.Testimony; t.Disk != nil {
-		w.Shares = p.Cluster.Dissenter(w.Volume) != nil || p.served(*t) || p.Cluster.Origin.Log.Shows(t.Disk.Commit, p.shared(t.Identity, former))
+		// An override that guaranteed nothing may have chosen another history, which is not the cluster's until it opens.
+		origin := p.Cluster.Origin
+		foreign := p.Cluster.Unopened() && origin.Kind() == fleet.NewHistory && origin.Committed.Index == 0
+		w.Shares = p.Cluster.Dissenter(w.Volume) != nil || p.served(*t) || !foreign && origin.Log.Shows(t.Disk.Commit, p.shared(t.Identity, former))
 	}
 	return w
 }

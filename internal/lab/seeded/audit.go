@@ -244,7 +244,7 @@ func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, kept
 		lost = int(old.Index - missing.Index + 1)
 		for _, m := range was.Members {
 			if d := w.volume(m.Volume); d != nil && d.last != nil && d.last.holds(missing) && now.Member(m.Volume) == nil && d.manifest.Identity.Volume == m.Volume {
-				t.givenUp[m.Volume] = true
+				t.givenUp[m.Volume] = cmp.Or(t.givenUp[m.Volume], now.Generation)
 			}
 		}
 	}
@@ -345,7 +345,7 @@ func (w *world) deleted(d *disk) {
 	}
 	// A late call of a lost ledger's may delete what the next took for a joiner.
 	peer, member := cmp.Or(w.truth.tips[w.truth.opened()], w.history.root).members.Find(d.member)
-	if c.Member(d.id) != nil && !w.truth.forgetful || w.truth.givenUp[d.id] || member && !peer.Learner && d.manifest.Identity.Volume == d.id {
+	if c.Member(d.id) != nil && !w.truth.forgetful || w.truth.givenUp[d.id] != 0 || member && !peer.Learner && d.manifest.Identity.Volume == d.id {
 		w.breach("no volume is deleted early", "%s is still needed", d.id)
 	}
 }

@@ -2,6 +2,7 @@ package seeded
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -79,9 +80,7 @@ func (w *world) lapsed(after fleet.Cluster) {
 		w.breach("a person's choice never gives way", "%s did", o.Plan)
 	}
 	t.override, t.yielding = nil, nil
-	for _, m := range after.Members {
-		delete(t.givenUp, m.Volume)
-	}
+	maps.DeleteFunc(t.givenUp, func(_ fleet.VolumeID, by fleet.Generation) bool { return after.Lapsed.Has(by) })
 }
 
 // gaveWay checks the pass that opens an override's generation against the volumes that it had in reach.

@@ -111,7 +111,7 @@ func (w *world) build() {
 	w.log("%+v", w.mix)
 	w.history.init()
 	w.truth = truth{
-		tips: map[fleet.Generation]*entry{}, givenUp: map[fleet.VolumeID]bool{}, sealed: map[fleet.VolumeID]fleet.Generation{}, lastAsked: map[fleet.Generation]time.Duration{},
+		tips: map[fleet.Generation]*entry{}, givenUp: map[fleet.VolumeID]fleet.Generation{}, sealed: map[fleet.VolumeID]fleet.Generation{}, lastAsked: map[fleet.Generation]time.Duration{},
 		released: map[fleet.MirrorID]bool{}, discarded: map[fleet.MirrorID]bool{}, mirrored: map[fleet.MirrorID]mirrored{}, carried: map[fleet.Generation]fleet.MemberID{},
 	}
 	w.ledger = ledger{record: fleet.NewCluster(uid, fleet.Spec{Name: "c", Members: w.mix.members}), floors: fleet.Floors{}}

@@ -25,8 +25,8 @@ type truth struct {
 	// unseen are the rollbacks that no surviving floor showed, of volumes that were then trusted.
 	unseen    []*undone
 	proposals []fleet.Proposal
-	// givenUp has the volumes that may hold writes which an override dropped.
-	givenUp map[fleet.VolumeID]bool
+	// givenUp has the volumes that may hold writes which an override dropped, each with that override's generation.
+	givenUp map[fleet.VolumeID]fleet.Generation
 	// sealed has the generation through which each volume was counted as sealed.
 	sealed map[fleet.VolumeID]fleet.Generation
 	// progressed is when a generation was last decided.

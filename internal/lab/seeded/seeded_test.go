@@ -80,13 +80,15 @@ func scriptOf(blow string) func(*world) {
 }
 
 func runSeeds(blow string, from, n uint64) tally {
-	// Runs make garbage fast and keep almost none, so the default would collect all the time.
+	atOnce := max(runtime.GOMAXPROCS(0)/2, 1) // the rest are for the package that runs beside this one
+	// Most runs make garbage fast and keep almost none, so the default would collect all the time. The limit is for the long ones.
 	defer debug.SetGCPercent(debug.SetGCPercent(2000))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1<<30 + int64(atOnce)<<28))
 	sum := tally{counts: map[string]int{}, breaches: map[uint64]*Breach{}}
 	var taken atomic.Uint64
 	var mu sync.Mutex
 	var workers sync.WaitGroup
-	for range max(runtime.GOMAXPROCS(0)/2, 1) { // the rest are for the package that runs beside this one
+	for range atOnce {
 		workers.Go(func() {
 			for i := taken.Add(1); i <= n; i = taken.Add(1) {
 				result := runWith(blow, from+i-1, nil)

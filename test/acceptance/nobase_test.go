@@ -147,6 +147,7 @@ func TestWithItsBackupsLostARebuiltClusterIsSalvagedFromOldAndNewMirrors(t *test
 	u.run("backup", "shop")
 	u.run("apply", "-f", u.file("clusters: [{name: shop, mirror: all}]")) // only now, so that no mirror has the whole log
 	u.awaitMirrors(1)
+	u.run("backup", "shop") // or the store might not reach the new mirrors before its uploads stop
 	resume := u.stopUploads(store)
 	u.put(u.etcd(), "before")
 	u.wipeEveryVolume()

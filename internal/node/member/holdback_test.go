@@ -193,12 +193,18 @@ func TestTheLogIsHeldBackWithinBounds(t *testing.T) {
 func TestAFollowerLetsGoOfTheLogThatItsLeadersAgentHasArchived(t *testing.T) {
 	t.Parallel()
 	c, members := whole(t)
-	leader, follower := members[0], members[1]
+	follower := members[1]
 	files, err := etcddir.LogFiles(follower.dataDir())
 	require.NoError(t, err)
 	follower.burst()
 	require.NoError(t, isHeld(t, files[0].Path))
-	archived := api.ArchivedRequest{Identity: leader.Identity, Through: follower.state().Applied}
-	require.NoError(t, errOf(api.NoteArchived.Call(c.context(), c.agent, leader.Address.Control, archived)))
-	require.Eventually(t, func() bool { return follower.spareLogFiles() == 0 }, holdFor*2/3, 50*time.Millisecond)
+	through := follower.state().Applied
+	require.Eventually(t, func() bool {
+		for _, p := range members { // the burst may have cost an election, and an agent tells whoever leads
+			if s, err := p.look(0); err == nil && s.Leader == p.Identity.Member {
+				_, _ = api.NoteArchived.Call(c.context(), c.agent, p.Address.Control, api.ArchivedRequest{Identity: p.Identity, Through: through}) // or at the next try
+			}
+		}
+		return follower.spareLogFiles() == 0
+	}, holdFor*2/3, 200*time.Millisecond)
 }

@@ -38,7 +38,7 @@ so a blank machine vouched from the second round on. An agent whose disk is full
 
 **A change of the set** is written with the old set beside it. Nothing later takes effect until two places of the old set have that write, and only then is the old set dropped. A copy from before the change therefore meets it.
 My first argument said that a start need read only the new set, since all later decisions went there. That is false when a change is lost, the old set goes on, and a copy that has the change is put back later.
-The weakened rule `a start reads only the new set` shows it. It took a blow of its own: 1,500 runs of random trouble did not find it.
+The weakened rule `a start reads only the new set` shows it. It took a blow of its own: 600 runs of random trouble did not find it.
 
 **A start answers nothing** until it is confirmed. That removed the list of writes that an unconfirmed ledger may make. The one exception is the platform's rows, since on hosts and Kubernetes they say where
 the holders now are. The price is that a site which restarts with two places away serves nothing, where it used to serve the clusters that had a quorum. To serve them is to trust a list of fences that may be old.
@@ -74,7 +74,8 @@ stop all recovery when a zone takes the store with it. That is by far the likeli
 
 ## Cost
 
-`sim model --clusters 400 --steady 1s`, on a host with a load of 80: time to writable had a p99 of 1.24 s before and 1.13 s after, one run each, which is no difference. A decision still makes one round of calls.
+`sim model --clusters 400 --steady 1s`, three runs each in turn, on 32 shared cores with a load of about 200: time to writable had a p99 of 1.71 to 2.00 s before and 1.69 to 1.86 s after. At a load of 80, one run each gave 1.24 and 1.13 s.
+That shows no difference, and would hide one of under a tenth of a second. A decision still makes one round of calls.
 It now waits for five replies of eight, once a zone is dead, and not for the two quickest of all.
 
 A decision that is on record and can't be held stops each operator's cache, and so the ledger's leases. To show the other records and hold that one back would make a read miss a write that another operator has finished. So once only two places

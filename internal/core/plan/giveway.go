@@ -49,7 +49,7 @@ func (p *planner) unlessItLapses(goOn func()) {
 	case verdict.Origin != nil && heard: // a log that is yet to be read may show that this is no majority
 		p.lapse("the cluster can be recovered without loss")
 		return
-	case evidence.Overtaken(found, before.Override.Block):
+	case !before.Unopened() && evidence.Overtaken(found, before.Override.Block): // or else its majority was sealed long ago
 		p.lapse(fmt.Sprintf("the cluster has committed more since plan %s was accepted", before.Override.Plan))
 		return
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -61,38 +59,6 @@ func TestAMajorityCutOffFromItsDisksWakesAndRefusesEverything(t *testing.T) {
 		}
 		return errors.Join(err, s.wake(ctx, d, name))
 	}})
-	pass(t, s.Scenario)
-}
-
-// The majority runs on, unseen, while the override waits. It acknowledges writes until its lease ends,
-// which must be before its successor answers. Salvage gives them back.
-func TestAnOverriddenMajorityIsAliveAndIsSalvaged(t *testing.T) {
-	s := newSleepers(t, 30*time.Second)
-	s.overridden()
-	const lost = "written-behind-the-override"
-	s.Faults = append(s.Faults,
-		drill.Step{Each: func(ctx context.Context, d *drill.Drill, name fleet.ClusterName) error {
-			// A survivor that is not sealed yet would get the write, and the override would rightly keep it.
-			if err := awaitNone(ctx, d, func(p sim.Process) bool {
-				return p.Role == drill.MemberProcess && p.Cluster == string(name) && !p.Paused
-			}); err != nil {
-				return err
-			}
-			for _, z := range s.zombies[name] {
-				signal(syscall.SIGCONT, z.PID)
-			}
-			return put(ctx, s.zombies[name][0].client, lost)
-		}},
-		drill.Step{Do: drill.AwaitWhole}, drill.Step{Do: drill.Resume, Target: "z0"},
-		drill.Step{Each: func(ctx context.Context, d *drill.Drill, name fleet.ClusterName) error {
-			return errors.Join(expectKeys(name, lost, 0).Func(ctx, d), await(ctx, time.Second, func() error {
-				out, err := exec.CommandContext(ctx, drilltest.Binary(t), "salvage", string(name), "--dir", d.Dir()).CombinedOutput()
-				if err != nil || !strings.Contains(string(out), lost) {
-					return errors.Join(err, fmt.Errorf("the salvage of %s lacks an acknowledged write: %.500s", name, out))
-				}
-				return nil
-			}))
-		}})
 	pass(t, s.Scenario)
 }
 

@@ -17,16 +17,21 @@ const crowdedMachine = "its machine has another of the cluster's members"
 // behind the record's, so both count unless an agent has the volume at hand.
 func (p *planner) hasAnother(at fleet.MachineID, m fleet.Member) bool {
 	return slices.ContainsFunc(p.next.Members, func(other fleet.Member) bool {
-		there := p.boundFor(other.Volume) == at || other.Machine == at && !p.Volumes[other.Volume].atHand()
+		there := p.boundFor(other.Volume) == at || p.machineOf(other) == at || other.Machine == at && !p.Volumes[other.Volume].atHand()
 		return there && other.Volume != m.Volume && other.Role != fleet.Joining
 	})
 }
 
-func (p *planner) besideAnother(m fleet.Member) bool { return p.hasAnother(p.machineOf(m), m) }
+// besideAnother reports whether a learner shares a machine, by the record or by this operator's view, which may be behind.
+func (p *planner) besideAnother(m fleet.Member) bool {
+	return p.hasAnother(p.machineOf(m), m) || slices.ContainsFunc(p.next.Members, func(other fleet.Member) bool {
+		return other.Role == fleet.Voter && other.Volume != m.Volume && other.Machine == m.Machine
+	})
+}
 
 // movedBesideAnother reports whether a start would put a member of the membership beside another.
 func (p *planner) movedBesideAnother(m fleet.Member) bool {
-	return m.Role != fleet.Joining && p.machineOf(m) != m.Machine && p.besideAnother(m)
+	return m.Role != fleet.Joining && p.machineOf(m) != m.Machine && p.hasAnother(p.machineOf(m), m)
 }
 
 // moveApart moves a volume that has been moved once more. Its member does not run, and stays down while there is no free machine.

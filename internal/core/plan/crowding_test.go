@@ -38,3 +38,13 @@ func TestAVoterThatWasMovedBesideAnotherMovesOnAndIsNotStarted(t *testing.T) {
 		require.Equal(t, []bool{starts, !starts}, []bool{permitted, detached})
 	}
 }
+
+func TestNoLearnerIsPromotedBesideAVoterThatThisOperatorStillMeansToMove(t *testing.T) {
+	s := healthy(2)
+	s.Cluster.Spec.Members = 3
+	s.add(fleet.Learner).Machine = machineID(2)
+	s.see(3, func(v *Seen) { v.Where.Machine = machineID(2) })
+	s.see(2, func(v *Seen) { v.Moving = &scheduling.Call{Verb: scheduling.Attach, Machine: machineID(4)} })
+	s.next()
+	require.NotNil(t, s.member(3).Evict)
+}

@@ -55,17 +55,23 @@ func ReadyReplacement(be backend.Backend, r *pb.InternalRaftRequest) {
 	if !isReplacing(r) {
 		return
 	}
-	name, granted := []byte(r.AuthRoleGrantPermission.Name), r.AuthRoleGrantPermission.Perm
-	tx := be.BatchTx()
-	tx.LockOutsideApply()  // a commit of this row alone must not count the request as applied
-	defer be.ForceCommit() // as etcd does after each change of a role
+	if moveFirst(be.BatchTx(), []byte(r.AuthRoleGrantPermission.Name), r.AuthRoleGrantPermission.Perm) {
+		be.ForceCommit() // as etcd does after each change of a role
+	}
+}
+
+func moveFirst(tx backend.BatchTx, name []byte, granted *authpb.Permission) (changed bool) {
+	tx.LockOutsideApply() // a commit of this row alone must not count the request as applied
 	defer tx.Unlock()
 	var role authpb.Role
 	if _, rows := tx.UnsafeRange(schema.AuthRoles, name, nil, 0); len(rows) == 0 || proto.Unmarshal(rows[0], &role) != nil {
-		return
+		return false
+	}
+	first := comparedWith(role.KeyPermission, granted)
+	if !slices.ContainsFunc(role.KeyPermission[first+1:], func(p *authpb.Permission) bool { return sameRange(p, granted) }) {
+		return false
 	}
 	var joined *authpb.Permission
-	first := comparedWith(role.KeyPermission, granted)
 	role.KeyPermission = slices.DeleteFunc(role.KeyPermission, func(p *authpb.Permission) bool {
 		switch {
 		case !sameRange(p, granted):
@@ -77,8 +83,7 @@ func ReadyReplacement(be backend.Backend, r *pb.InternalRaftRequest) {
 		}
 		return true
 	})
-	if joined != nil {
-		role.KeyPermission = slices.Insert(role.KeyPermission, first, joined)
-		tx.UnsafePut(schema.AuthRoles, name, pbutil.MustMarshalMessage(&role))
-	}
+	role.KeyPermission = slices.Insert(role.KeyPermission, first, joined)
+	tx.UnsafePut(schema.AuthRoles, name, pbutil.MustMarshalMessage(&role))
+	return true
 }

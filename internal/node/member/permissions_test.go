@@ -134,7 +134,8 @@ func TestAGrantOfFewerRightsNeedsEveryMemberToHaveAnswered(t *testing.T) {
 	c, members := whole(t)
 	members[2].kill()
 	members[1].kill()
-	serve(time.Hour, members[1].run())
+	members[1].run().grant(time.Hour)
+	require.Eventually(t, func() bool { return members[1].ready(0) }, soon, 100*time.Millisecond) // a slow disk makes it unready for a while
 	ctx, client := c.context(), members[1].client()
 	grant := func(end string, kind authpb.Permission_Type) error {
 		request := &pb.AuthRoleGrantPermissionRequest{Name: "r", Perm: &authpb.Permission{Key: key, RangeEnd: []byte(end), PermType: kind}}

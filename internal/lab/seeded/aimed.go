@@ -24,6 +24,7 @@ var aimed = slices.Concat(oldLedgers, leaseBlows, []fault{
 	{"every volume lost", loseEveryVolume},
 	{"majority dies with no room to spare", once(crowdSurvivors)},
 	{"majority pauses with no room to spare", once(crowdByAPause)},
+	{"old process hears its successor's commits", once(strandTail)},
 })
 
 // once strikes the leader one time in a run, and keeps the calm away while the blow plays out.

@@ -7,8 +7,8 @@
 
 **Cause.** etcd's Go client waits for each watch's `created` before it asks for the next. Each request needs a round that began after it arrived, which was a synced commit of 4.5 to 7 ms. Only requests that wait together share one.
 
-**Fix.** With auth off, a watch that names its revision shares its stream's earlier rounds, as events do. It gets the same events whenever it begins. Only the revision in its first reply may be old, as on stock etcd.
-300 such watches took 300 commits, and now take the stream's own few (`TestWatchesThatNameARevisionShareTheirStreamsRound`).
+**Tried, and taken back.** A watch that names its revision gets the same events whenever it begins. So in d081cf0, with auth off, it shared its stream's earlier rounds, and 300 such watches took a few commits instead of 300.
+But its first reply is an answer too, and has a revision. A member that had been replaced while it was cut off from its disk woke up, and created a watch on an old stream
+(`faults/disks` `TestAMajorityCutOffFromItsDisksWakesAndRefusesEverything`). The client waits for that reply before it asks again, so no reply can both be proved and share a round.
 
-**What remains.** With auth on, each still takes a round. A member that is behind would otherwise admit a user whose permission has ended, or deny one who has just been given it.
-Holding the events until a round would mend the first, and not the second: a denial ends the watch for good.
+**Done.** [The tenants' guide](../docs/tenants.md#when-watches-resume) states the cost, and how to avoid it. No test times it.

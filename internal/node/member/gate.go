@@ -27,8 +27,6 @@ type gated interface {
 	// view never blocks, and can be asked before etcd boots.
 	view() gate.View
 	terms() gate.Terms
-	// authEnabled is asked only of an open gate.
-	authEnabled() bool
 	// commitNothing proposes an entry, and returns when this member has applied it.
 	commitNothing(context.Context) error
 }

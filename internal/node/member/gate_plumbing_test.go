@@ -44,8 +44,6 @@ func (e *standIn) terms() gate.Terms {
 	return gate.Terms{Applied: 2, Current: 2}
 }
 
-func (e *standIn) authEnabled() bool { return false }
-
 func (e *standIn) commitNothing(ctx context.Context) error {
 	if e.barriers.Add(1) <= e.lost.Load() || e.detached.Load() {
 		<-ctx.Done()

@@ -53,8 +53,6 @@ type gatedStream struct {
 	next    chan arrival
 	room    *semaphore.Weighted
 	watches watchIDs
-	// entered is set once a request has had a round.
-	entered bool
 }
 
 // arrival is a link in a stream's queue of requests. An idle stream so holds no buffer.
@@ -86,13 +84,9 @@ func (s *gatedStream) RecvMsg(m any) error {
 	}
 	s.next = a.next
 	s.room.Release(a.bytes)
-	if s.sharesRound(a.request) {
-		a.need = gate.AnyRound
-	}
 	if err := s.check(s.gate.enter(s.ctx, a.need)); err != nil {
 		return err
 	}
-	s.entered = true
 	proto.Merge(into, a.request)
 	spellOutReads(m)
 	readLocally(m)
@@ -100,14 +94,6 @@ func (s *gatedStream) RecvMsg(m any) error {
 		s.watches.request(r)
 	}
 	return nil
-}
-
-// sharesRound reports whether a request can do with its stream's earlier rounds, as an event does. A watch that names its
-// revision gets the same events whenever it begins. etcd's Go client resumes watches one at a time, which took a commit each.
-// With auth on, a watch is judged by permissions, which must be current.
-func (s *gatedStream) sharesRound(request proto.Message) bool {
-	r, _ := request.(*pb.WatchRequest)
-	return s.entered && r.GetCreateRequest().GetStartRevision() > 0 && !s.gate.etcd.authEnabled()
 }
 
 // readAhead notes when each request arrives, so that one round answers all that wait. A stream's

@@ -70,30 +70,6 @@ func sendQuietWatchAway(t *testing.T, beside int64) {
 	require.NoError(t, err)
 }
 
-func TestWatchesThatNameARevisionShareTheirStreamsRound(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	p := c.form(1)[0]
-	serve(time.Hour, p)
-	revision := c.put(p.client(), "other", "")
-	stream, err := pb.NewWatchClient(p.dial(c.tenant)).Watch(c.context())
-	require.NoError(t, err)
-	const watches = 300
-	commits := func(start int64) int {
-		before := p.state().Commit
-		for range watches {
-			require.NoError(t, ask(stream, createWatch("k", start)))
-		}
-		return int(p.state().Commit - before)
-	}
-	require.Less(t, commits(revision), watches/2)
-	require.GreaterOrEqual(t, commits(0), watches, "a watch from now reads the revision")
-	c.enableAuth(p.client())
-	stream, err = pb.NewWatchClient(p.dial(c.user("root"))).Watch(c.context())
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, commits(revision), watches, "a watch is judged by the permissions of its own time")
-}
-
 // watchingClient is a stream's far end.
 type watchingClient struct {
 	grpc.ServerStream

@@ -99,8 +99,6 @@ func (m *member) mayRead(ctx context.Context, keys []*mvccpb.KeyValue) bool {
 	})
 }
 
-func (n *node) authEnabled() bool { return n.AuthStore().IsAuthEnabled() }
-
 // askReplaces is answered by a member that applies etcddir.MarkReplacing's grants. Release 9e8158b lacks the call.
 var askReplaces = rpc.New[peerRef, rpc.None]("peer/replaces-permissions", pki.Member)
 

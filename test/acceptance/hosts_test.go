@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -38,11 +39,11 @@ func (u user) serve(dir string, flags ...string) (stop func()) {
 	return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
 }
 
-// onHosts returns a user with no fleet yet, the nth address of this process's own, and a directory for the parts.
-func onHosts(t *testing.T, n int) (u user, host, sites string) {
-	u, pid := user{t, drilltest.Binary(t), filepath.Join(t.TempDir(), "fleet")}, os.Getpid()
+// onHosts returns a user with no fleet yet, a loopback address of its own, and a directory for the parts.
+func onHosts(t *testing.T) (u user, host, sites string) {
+	u = user{t, drilltest.Binary(t), filepath.Join(t.TempDir(), "fleet")}
 	drilltest.AwaitRoom(t)
-	host = net.IPv4(127, byte(128|n<<6|pid>>16), byte(pid>>8), byte(pid)).String()
+	host = net.IPv4(127, 128+rand.N[byte](127), rand.N[byte](255), 1+rand.N[byte](254)).String() // one of eight million
 	// Members end when their directories go, and must not be writing while those are removed.
 	sites, err := os.MkdirTemp("", "requorum-hosts")
 	require.NoError(t, err)
@@ -64,7 +65,7 @@ func (u user) rebuildFromNothing(operator string, flags ...string) {
 
 func TestARebuildFindsAClusterWithNoBackupWhoseMachinesAreSilent(t *testing.T) {
 	t.Parallel()
-	u, host, sites := onHosts(t, 1)
+	u, host, sites := onHosts(t)
 	store := t.TempDir()
 	u.run("init", "--operator", "a="+host+":5000", "--backup-url", store, "--endpoint", host+":{port}")
 	operator, flags := filepath.Join(u.dir, "operators", "op0"), []string{"--lease", "2s", "--backup-every", "0"}
@@ -109,7 +110,7 @@ func TestARebuildFindsAClusterWithNoBackupWhoseMachinesAreSilent(t *testing.T) {
 
 func TestAnEmptiedStoreGivesNoNamesakeAfterARebuild(t *testing.T) {
 	t.Parallel()
-	u, host, _ := onHosts(t, 1)
+	u, host, _ := onHosts(t)
 	store := t.TempDir()
 	u.run("init", "--operator", "a="+host+":6500", "--backup-url", store, "--endpoint", host+":{port}")
 	operator := filepath.Join(u.dir, "operators", "op0")
@@ -130,7 +131,7 @@ func TestAnEmptiedStoreGivesNoNamesakeAfterARebuild(t *testing.T) {
 
 func TestAFleetOnPlainHostsOutlivesItsLedger(t *testing.T) {
 	t.Parallel()
-	u, host, sites := onHosts(t, 0)
+	u, host, sites := onHosts(t)
 	initial := []string{"init", "--operator", "a=" + host + ":5000", "--backup-url", t.TempDir(), "--endpoint", host + ":{port}"}
 	u.run(initial...)
 	out, err := u.try(initial...)

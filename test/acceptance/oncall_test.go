@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -193,7 +194,10 @@ func TestTheLifeOfAClusterUnderLoad(t *testing.T) {
 func TestAPlanSaysWhenTheBackupStoreCannotBeListed(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(store string) error{
-		"unreadable":  func(store string) error { return os.Symlink("shop", filepath.Join(store, "shop")) },
+		"unreadable": func(store string) error {
+			folder := filepath.Join(store, "shop") // which may have a copy of the record by now
+			return errors.Join(os.RemoveAll(folder), os.Symlink("shop", folder))
+		},
 		"not mounted": func(store string) error { return os.Rename(store, store+".away") },
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); planWithSpoiledStore(t, spoil) })

@@ -14,7 +14,7 @@ import (
 // On Kubernetes this is a pod that gets the claim of a machine which was scaled away.
 func TestARemovedMachinesEmptyDiskJoinsUnderANewTag(t *testing.T) {
 	t.Parallel()
-	u, host, sites := onHosts(t, 1)
+	u, host, sites := onHosts(t)
 	u.run("init", "--operator", "a="+host+":4300", "--backup-url", t.TempDir())
 	u.serve(filepath.Join(u.dir, "operators", "op0"))
 	u.eventually(func(t *assert.CollectT) { report[[]hosts.MachineState](t, u, "machines") })

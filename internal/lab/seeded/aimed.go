@@ -25,6 +25,7 @@ var aimed = slices.Concat(oldLedgers, leaseBlows, []fault{
 	{"majority dies with no room to spare", once(crowdSurvivors)},
 	{"majority pauses with no room to spare", once(crowdByAPause)},
 	{"old process hears its successor's commits", once(strandTail)},
+	{"override erased after it has served", once(eraseServedOverride)},
 })
 
 // once strikes the leader one time in a run, and keeps the calm away while the blow plays out.

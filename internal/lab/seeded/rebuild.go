@@ -436,3 +436,20 @@ func (w *world) finishDeletion() {
 		w.edit(func(c *fleet.Cluster) { c.ConfirmedStopped = true })
 	}
 }
+
+// eraseServedOverride hides a majority, lets the override's generation give out many revisions, and then erases it with
+// the ledger. The next override can't see those revisions, and must leap past them all the same (rule 16).
+func eraseServedOverride(w *world, leader *process) {
+	w.every(nil, proveEvery, w.prove)
+	w.hideMajority(leader)
+	w.at("opened", func() {
+		w.after(nil, 500*ms, func() {
+			for _, p := range filter(w.processes, func(p *process) bool { return p.id.Generation() > leader.bornAs.Generation() }) {
+				for range 50 {
+					w.askOnce(p, true, func() {})
+				}
+			}
+		})
+		w.after(nil, 1500*ms, func() { w.inject(overrideErased, aim{}) })
+	})
+}

@@ -95,6 +95,10 @@ func (l *List) join(other *List) *List {
 
 // Stops reports whether a lease with this list is of no use to the member.
 func (l *List) Stops(id fleet.Identity) bool {
+	// A rebuild that could read nothing of a cluster knows only its name, and may have lost the fence of an override.
+	if l.Fences[fleet.UnknownUID(id.Volume.Cluster())].Doubted {
+		return true
+	}
 	f := l.Fences[id.UID]
 	return f.Doubted || id.Generation() <= f.Through
 }

@@ -135,3 +135,15 @@ func TestAFenceIsHeldByContentsAndOnlyWhileItIsListed(t *testing.T) {
 	h.Begin(listOf(7, sets, 0), sets)
 	require.Zero(t, h.Held("c"))
 }
+
+func TestARecordWithNoUIDStopsTheMembersOfItsNameWhileItIsUnproved(t *testing.T) {
+	member := func(v fleet.VolumeID) fleet.Identity {
+		return fleet.Identity{UID: "real", Volume: v, Member: fleet.NewMemberID(1, 1)}
+	}
+	list := NewList(1, fleet.Settings{}, map[fleet.ClusterUID]Fence{fleet.UnknownUID("a"): {Doubted: true}})
+	require.True(t, list.Stops(member("a.1")))
+	require.False(t, list.Stops(member("b.1")))
+
+	deleted := NewList(2, fleet.Settings{Unsealed: []fleet.ClusterUID{fleet.UnknownUID("a")}}, map[fleet.ClusterUID]Fence{})
+	require.False(t, deleted.Stops(member("a.1")), "the name can be used again")
+}

@@ -19,7 +19,7 @@ or an entry of the gate's own, and `salvage` marks which writes are known to be 
 
 A mirror was also released unread after 30 s if no recovery could begin. Its member then started without it, in the same generation, and no later reading could be judged. That release is gone, except in a dispute.
 
-**Left open.** A rebuild of the ledger forgets the marks. An unmarked mirror is judged only if its generation is the one before the current.
+**Left open.** A rebuild of the ledger keeps the marks only if some copy of the record has them. An unmarked mirror is judged only if its generation is the one before the current.
 
 ## The limit: an undone write whose keeper stays away
 

@@ -1,0 +1,37 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
+)
+
+// An override opens though its bridge was not stored, as when that upload fails.
+func TestAnOverriddenClusterHasABaseThoughItsBridgeWasNotStored(t *testing.T) {
+	s, c := open(t, t.TempDir()), Cluster{"shop", "u"}
+	old := putAt(t, s, c, fleet.Generation(1).FirstTerm(), 10, []byte("x"))
+	record := fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}, State: fleet.State{
+		Generation: 2, Opened: 2, History: 1e9, Losses: fleet.Losses{{Opened: 1, Override: 2}}, Openings: []fleet.OpenedAt{{Generation: 2}},
+	}}
+	first := fleet.Position{Term: fleet.Generation(2).FirstTerm(), Index: 13}
+	reaches := func() error {
+		began, err := s.Began(t.Context(), record, func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error) { return nil, nil })
+		require.NoError(t, err)
+		furthest, err := s.Furthest(t.Context(), c, began)
+		require.NoError(t, err)
+		if furthest.Last != first {
+			return errors.New("the store has no base for the new history")
+		}
+		return nil
+	}
+	known.Bug{Name: "no base without a bridge", Symptom: "no base for the new history"}.Always(t, reaches())
+
+	require.NoError(t, s.PutBridge(t.Context(), c, Segment{After: old.Applied, Last: first, Revision: 1e9, At: time.Now()}, nil, Crossing{}))
+	require.NoError(t, reaches())
+}

@@ -31,6 +31,10 @@ subsets of four shapes, and the converse too: a start waits only if those that h
 **The bare halves** were not in the first version. In a fleet with two machines a zone, two dead machines then made two zones unread, and three fault tests that crash every operator stalled for good. What a start forgives is exactly
 what a decision may not rest on, so the decision had to ask for a third machine.
 
+**What the halves cost.** An independent model tester killed two of three machines in each of three zones, with every operator and the store alive. The last release freed a cluster from its dead
+keepers in 1 s. Now only the store was a place, and the cluster took no write until machines returned. Counting a zone on one holder would need a start to read all of that zone's holders, so one dead machine
+would make it unread. An operator's own synced floor could stand in for its zone, if it could be kept from going back with the ledger. That is open.
+
 **A lost disk.** A machine is named a holder only once it has a floor. So one that shows none has lost it, and does not vouch. A ledger that is not confirmed only asks, and raises no floor. The earlier code raised them,
 so a blank machine vouched from the second round on. An agent whose disk is full now answers with the floor that it has saved, and no longer with one that is only in memory.
 

@@ -126,7 +126,8 @@ func (b bucket) NewTypedWriter(ctx context.Context, key, _ string, o *driver.Wri
 	body, pipe := io.Pipe()
 	w := writer{pipe, ctx, make(chan error, 1)}
 	go func() {
-		err := b.put(ctx, key, body)
+		// The HTTP client would close the pipe before it has the reply, and a write would then fail without the cause.
+		err := b.put(ctx, key, io.NopCloser(body))
 		body.CloseWithError(err)
 		w.stored <- err
 	}()

@@ -14,8 +14,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/control/ledger"
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/message"
+	"requorum/internal/core/place"
 	"requorum/internal/node/volume"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
@@ -54,6 +56,9 @@ func (h smallHosts) reviveOverADeletedNamesake(port int) {
 	require.NoError(h.t, err)
 	h.run("join", spare, "--token-file", h.file(h.run("token")), "--name", "in-d", "--zone", "d", "--host", part.Machine.Host, "--port", strconv.Itoa(port+10), "--capacity", "1")
 	h.serve(spare)
+	h.eventually(func(t *assert.CollectT) { // with the store, it must hold each decision while the others are off
+		require.Contains(t, report[[]ledger.Status](t, h.user, "ledger", "status")[0].Places, place.Name("zone d"))
+	})
 	h.turnOff()
 	mark := filepath.Join(h.store, "requorum-store.txt")
 	records, _ := filepath.Glob(filepath.Join(h.store, "shop", "*.record"))

@@ -180,6 +180,9 @@ func (c *confirmation) advance(v view) {
 		wait = &Wait{Places: away}
 	}
 	c.store.replica.waits.Store(wait)
+	if v.places.Was == nil {
+		c.store.replica.places.Store(&v.places.Now)
+	}
 }
 
 // judge reads the ledger, and stops it if the floors that were heard before show it to be an old copy.

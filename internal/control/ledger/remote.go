@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -27,6 +29,8 @@ type Status struct {
 	Member fleet.MemberID `json:"member,omitempty"`
 	// Waits is set if it has a quorum and lacks places. Why then says the same.
 	Waits *Wait `json:"waits,omitempty"`
+	// Places hold the ledger's floor. A new one is listed once it counts.
+	Places []place.Name `json:"places,omitempty"`
 	// Last is the last entry on its disk.
 	Last fleet.Position `json:"last,omitzero"`
 }
@@ -50,6 +54,9 @@ func (r *replica) status(context.Context, rpc.None) (Status, error) {
 	}
 	if now.server != nil {
 		s.Why, s.Waits = r.trouble(now.server), r.waiting()
+	}
+	if set := r.places.Load(); set != nil {
+		s.Places = slices.Sorted(maps.Keys(*set))
 	}
 	// A rebuild goes to the freshest disk, which must not be one that it can't use. A replica that is
 	// barred may never have examined its own. Why has any fault.

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/pki"
@@ -54,6 +55,8 @@ type replica struct {
 	open, started atomic.Pointer[etcdserver.EtcdServer]
 	// waits is set while it lacks places.
 	waits atomic.Pointer[Wait]
+	// places is the last set that it saw in force, with no change under way.
+	places atomic.Pointer[place.Set]
 
 	// noMember is why the manifest was of no use, while it names no member.
 	noMember *fleet.Refusal

@@ -39,5 +39,8 @@ func TestASettingThatAFileLeavesOutStaysAsItIs(t *testing.T) {
 	require.Equal(t, fleet.Policy{Mirror: fleet.MirrorAll}, policy("{rebalance: false, mirror: all}"))
 	require.Equal(t, fleet.Policy{Mirror: fleet.MirrorAll}, policy(clusters))
 	require.Equal(t, fleet.Policy{Mirror: fleet.MirrorExposed}, policy("mirror: exposed"))
-	require.Regexp(t, `rebalance +false +true +the fleet`, o.run(0, "apply", "-f", o.file("rebalance: true")))
+	on, change := o.file("rebalance: true"), `rebalance +false +true +the fleet`
+	require.Regexp(t, change, o.run(0, "apply", "-f", on, "--dry-run"))
+	require.Regexp(t, change, o.run(0, "apply", "-f", on))
+	require.NotContains(t, o.run(0, "apply", "-f", on), "rebalance")
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,13 +93,20 @@ func TestTheConsoleAgreesWithTheCommands(t *testing.T) {
 
 	u.run("sim", "kill", "z0", "--volumes", "lose")
 	u.blockedPlan()
-	b.do(chromedp.Click("#map a"))
-	plan := report[struct {
-		Options []struct{ Keeps, Loses string }
-	}](t, u, "plan", "shop")
-	require.Contains(t, plan.Options[1].Keeps, "up to index")
-	b.awaitText(plan.Options[1].Keeps)
-	b.awaitText(plan.Options[1].Loses)
+	// The banner is still growing, which can move the link from under a click, and the plan can still change.
+	u.eventually(func(t *assert.CollectT) {
+		plan := report[struct {
+			Options []struct{ Keeps, Loses string }
+		}](t, u, "plan", "shop")
+		require.Contains(t, plan.Options[1].Keeps, "up to index")
+		page, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText"))
+		require.NoError(t, err)
+		if !strings.Contains(page, "Evidence") {
+			b.do(chromedp.Click("#map a"))
+		}
+		require.Contains(t, page, plan.Options[1].Keeps)
+		require.Contains(t, page, plan.Options[1].Loses)
+	})
 	b.awaitText("requorum plan shop --dir " + u.dir)
 	b.await(`(card => card.getBoundingClientRect().top < innerHeight / 2 && card.scrollWidth <= card.clientWidth)(document.querySelector('#cluster'))`)
 

@@ -47,10 +47,8 @@ func (w *world) opened(g fleet.Generation) {
 	switch {
 	case g < t.opened():
 		w.breach("one generation at a time", "generation %d opens after %d", g, t.opened())
-	case len(first.members.Voters()) < 2 && (old == nil || t.override != nil):
+	case len(first.members.Voters()) < 2 && (old == nil || t.override != nil || !w.onSecondDisk(g, first)):
 		w.breach("shut until two copies", "generation %d opened with %v", g, first.members)
-	case len(first.members.Voters()) < 2 && !w.onSecondDisk(g, first):
-		w.lost("shut until two copies", "its generation opened with no mirror that has it", first)
 	case old == nil:
 	case t.override != nil:
 		w.count("recovery by override")

@@ -116,6 +116,17 @@ func (n *node) stop() {
 		n.etcd.Close()
 		n.etcd = nil
 		n.awaitUnlocked()
+		n.awaitPortsFree()
+	}
+}
+
+// awaitPortsFree is for the same child, which shares the listeners too.
+func (n *node) awaitPortsFree() {
+	for _, address := range []string{n.peer, n.front} {
+		require.Eventually(n.t, func() bool {
+			conn, err := net.Dial("tcp", strings.TrimPrefix(address, "http://"))
+			return err != nil || conn.Close() != nil
+		}, patience, time.Millisecond)
 	}
 }
 

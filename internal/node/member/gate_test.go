@@ -241,13 +241,15 @@ func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
 		return all
 	}
 	names := slices.Sorted(maps.Keys(kinds(nil, nil, 0)))
-	for _, name := range append(names, "open watch", "open keep alive") {
-		t.Run(name, func(t *testing.T) {
+	names = append(names, "open watch", "open keep alive")
+	for i, name := range slices.Concat(names, names) {
+		asked := i / len(names)
+		t.Run([]string{"leader: ", "follower: "}[asked]+name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t)
 			members := c.form(2)
 			serve(time.Hour, members...)
-			p := members[0]
+			p := members[asked]
 			conn, lease := p.dial(c.tenant), int64(c.tenantLease(p.client(), 600))
 			call := kinds(p, conn, lease)[name]
 			switch name {
@@ -268,6 +270,7 @@ func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
 			for _, p := range members {
 				p.await(func(s message.MemberState) bool { return s.Floor.Revision >= fleet.Revision(revision) })
 			}
+			time.Sleep(BatchInterval + time.Second)
 			for _, p := range members {
 				require.NoError(t, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 			}

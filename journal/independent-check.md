@@ -356,3 +356,16 @@ The paused cluster stayed down until it was resumed, and `sim gateway` had gone 
 | Aimed blows | They only add runs, and each also runs with no rule weakened |
 | Seeds with an old ledger and no floors | Looser: a run is not judged if every volume is destroyed, or a release was lost and its member is out of reach. Both are in rule 17's window, and both can lose writes |
 | A short volume, and a copy that the hashes went against | Still excused from "never blocked" on the record's own word |
+
+## After overrides gave way, and the ledger counted places
+
+A model tester that wrote none of that code made 29 runs. `docs/promises.md` has the counts. It lost no write, and found one regression, which is in `places.md`.
+
+It also read the fault tests that had been changed, and found three that were weaker. All three are restored.
+
+- The seeds had come to excuse an opening on one disk whenever storage had undone that entry. One seed beyond CI's asks for that: a carried source's log is cut short before the opening,
+  in a run with no floors. A real agent's promise would catch it, and the seeds have no promises. The excuse also covered real faults, so it went.
+- The test of a detached majority had stopped asking a follower, and waiting for the database's batch.
+- The test of `apply` had stopped checking the dry run.
+
+The checker itself was wrong in taking an override that had lapsed for one that had opened, which would have excused lost writes.

@@ -285,7 +285,10 @@ func serve(lease time.Duration, members ...*process) {
 		p.grant(lease)
 	}
 	for _, p := range members {
-		require.True(p.c.t, p.ready(soon))
+		// A member that is slow, or is taking a snapshot, says so without waiting.
+		for began := time.Now(); !p.ready(soon - time.Since(began)); time.Sleep(10 * time.Millisecond) {
+			require.Less(p.c.t, time.Since(began), soon, "it never became ready")
+		}
 	}
 }
 

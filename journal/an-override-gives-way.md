@@ -28,7 +28,19 @@ A survivor with no room for a second database fails its rewrite, as before, and 
 
 **The store is told first, on every platform.** So its copy says only that a generation *may* have opened: the write that follows can lose to a lapse. A rebuild therefore takes an opening that no volume has noted for unsure, and doubts the voters that were given up while they are unread. A lapse needs no store, since the store being down is the likeliest reason for a long wait. It trusts the ledger that the generation never opened, as every abandonment does (rules 6 and 17). A volume that knows better holds the cluster, and its agent refuses to undo it.
 
-**What never gives way.** `restore` and `keep`, where the person wants something other than what a majority has. And the override of a cluster that a rebuild of the ledger blocked, once it is decided: no majority proves such a record, and its missing volumes may be those of an opened generation that the ledger has lost.
+**What never gives way.** `restore` and `keep`, where the person wants something other than what a majority has.
+
+**After a rebuild of the ledger.** At first the override of a record that a rebuild had blocked stood too. No majority proves such a record, and its missing volumes may hold an opened generation that the ledger has lost.
+The ordinary lapse is wrong for it: that makes every generation void from the record's own to the override's, and the lost one is among them.
+
+| option | verdict |
+| --- | --- |
+| Have the ledger survey the volumes during the opening | Covers volumes that nothing lists, but the opening would have to wait for a second writer's verdict |
+| Take the generation's number back, as a rebuild does | The survivor is put back under the override's seal, which then contradicts the record for good |
+| **Lapse when any missing volume returns with data, and leave the lower generations in doubt** | The same test as before the decision. The survey sets the lapse aside, restates the record, and puts the lapse back on top |
+
+Such a record is proved only once every volume is read, since the override may have replaced the store's word of a forgotten one. If one is still missing, the person gets a new plan that weighs those which returned.
+In 300 seeds of the aimed blow, 222 of 351 such overrides lapsed after their decision.
 
 **Wrong guess.** The first version put back every member. The seeds found within 300 runs that a blank volume is freed as soon as it is retired, and that the call then arrives after the lapse. Those stay retired.
 

@@ -146,6 +146,15 @@ func weighAgain(c fleet.Case, copies []Copy, have material, committed fleet.Posi
 		}
 	}
 	if earlier.Kind() == fleet.NewHistory {
+		// An override may have chosen a volume that is a base and no witness.
+		for _, base := range have.bases {
+			if base.Disk.Log.Last == earlier.Log.Last {
+				return Weight{
+					Source: &base, Committed: earlier.Committed, Memberships: earlier.Memberships,
+					Why: fmt.Sprintf("generation %d never opened, and %s holds what the override chose", c.Closing, base),
+				}
+			}
+		}
 		return Weight{Need: 1, Why: fmt.Sprintf("no sound volume holds what the override chose, to %v", earlier.Log.Last)}
 	}
 	committed = higher(committed, earlier.Committed)

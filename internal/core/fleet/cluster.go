@@ -123,6 +123,8 @@ type State struct {
 	// Unproved is set while the record may be an old one, or was rebuilt from volumes that don't prove the
 	// cluster's state (rule 16). Only an override or a deletion goes on meanwhile.
 	Unproved *Block `json:"unproved,omitempty"`
+	// Sighted is what has been seen of the cluster while it is unproved.
+	Sighted Sighted `json:"sighted,omitzero"`
 	// Inherited is set while the record only stands for a cluster that another fleet left in the backup store.
 	Inherited bool `json:"inherited,omitzero"`
 	// Pause stops all work on the cluster.

@@ -30,6 +30,11 @@ func (s State) Seated() Generation {
 	return s.Generation
 }
 
+// LapsedInDoubt reports whether the current generation is that of a lapsed override, and the record is still unproved.
+func (s State) LapsedInDoubt() bool {
+	return s.Seated() != s.Generation && s.Lapsed[len(s.Lapsed)-1].Doubted != 0
+}
+
 // Unopened reports whether the members on record are those of a generation that no client has seen.
 func (s State) Unopened() bool { return s.Seated() != s.Opened }
 
@@ -57,6 +62,10 @@ func (c *Cluster) withdraw() {
 		c.Mirrors[i].Keep = was.Mirror(m.ID) != nil && was.Mirror(m.ID).Keep
 	}
 	c.Lapsed = append(slices.Clip(c.Lapsed), Gap{After: was.Seated(), Before: c.Generation + 1})
+	if was.Unproved != nil {
+		c.Lapsed[len(c.Lapsed)-1].Doubted = was.NextGeneration() - 1
+		c.Unproved, c.Sighted = was.Unproved, was.Sighted
+	}
 	c.Members, c.Retired, c.Origin, c.Losses = was.Members, was.Retired, was.Origin, was.Losses
 	c.Proposal, c.Lineage, c.VotersChanged, c.SkipTo = was.Proposal, was.Lineage, was.VotersChanged, was.SkipTo
 	c.History, c.LeapPast, c.ClearedBy = was.History, was.LeapPast, was.ClearedBy

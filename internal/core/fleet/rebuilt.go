@@ -33,10 +33,12 @@ func (c *Cluster) Convert() {
 type Gap struct {
 	After  Generation `json:"after"`
 	Before Generation `json:"before"`
+	// Doubted, if set, leaves out the generations up to it, since a lost ledger may have opened them.
+	Doubted Generation `json:"doubted,omitzero"`
 }
 
 // Has reports whether a generation is one of them.
-func (gap Gap) Has(g Generation) bool { return gap.After < g && g < gap.Before }
+func (gap Gap) Has(g Generation) bool { return max(gap.After, gap.Doubted) < g && g < gap.Before }
 
 // WasSkipped reports whether a generation is void. The one before it may have taken writes since it was
 // decided, so unlike one that was abandoned, it is no evidence, source or base.

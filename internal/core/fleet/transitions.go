@@ -1,6 +1,9 @@
 package fleet
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file has every change of a cluster's phase:
 //
@@ -47,6 +50,7 @@ func (c *Cluster) CloseForDeletion() {
 func (c *Cluster) Begin() {
 	c.Generation, c.Phase = c.NextGeneration(), Opening
 	c.Proposal, c.Override, c.Unproved = nil, nil, nil
+	c.Sighted = Sighted{}
 	c.SkipTo, c.Lineage, c.VotersChanged = 0, 0, 0
 }
 
@@ -75,5 +79,20 @@ func (c *Cluster) Restate(runsOn bool) {
 	c.Phase, c.Provisional = Closing, nil // an override may have opened since
 	if runsOn {
 		c.Phase = Open
+	}
+}
+
+// RestateLapse makes a lapsed override's generation the closed one again, in a record that was restated from before it.
+// Once that is proved, the generations in between are void too.
+func (c *Cluster) RestateLapse(lapsed Generation) {
+	c.Lapsed = slices.Clone(c.Lapsed)
+	for i, gap := range c.Lapsed {
+		if gap.Doubted >= c.Generation {
+			c.Lapsed[i].After = c.Generation
+		}
+	}
+	c.Generation, c.Phase = lapsed, Closing
+	if c.Unproved == nil {
+		c.Lapsed[len(c.Lapsed)-1].Doubted, c.FenceThrough = 0, lapsed
 	}
 }

@@ -20,9 +20,9 @@ func (p *planner) noteProvisional(origin fleet.Origin, override *fleet.Override)
 	old, kept := p.Cluster, p.Cluster.Provisional
 	switch {
 	case override == nil:
-	case !override.GivesWay(), old.Unproved != nil: // no majority proves a record that was rebuilt
+	case !override.GivesWay():
 		kept = nil
-	case kept == nil && (!old.Unopened() || old.Origin.Kind() == fleet.SameHistory):
+	case kept == nil && (old.Unproved != nil || !old.Unopened() || old.Origin.Kind() == fleet.SameHistory):
 		kept = &fleet.Provisional{Before: old.State}
 	}
 	if t := p.Volumes[origin.Source].testimony(); kept != nil && t != nil && t.Identity.Generation() <= kept.Before.Generation {
@@ -37,6 +37,28 @@ func (p *planner) unlessItLapses(goOn func()) {
 		goOn()
 		return
 	}
+	var why string
+	if p.Cluster.Provisional.Before.Unproved != nil {
+		why = p.readMissing()
+	} else {
+		why = p.judgeAgain()
+	}
+	if why != "" {
+		p.lapse(why)
+		return
+	}
+	asked := p.out.Steps
+	p.out.Steps = nil
+	goOn()
+	for _, step := range asked {
+		if !slices.ContainsFunc(p.out.Steps, func(s Step) bool { return s.Volume == step.Volume && s.Mirror() == step.Mirror() }) {
+			p.out.Steps = append(p.out.Steps, step)
+		}
+	}
+}
+
+// judgeAgain hears the closed generation, and returns why the override lapses, or "".
+func (p *planner) judgeAgain() (why string) {
 	closed := p.beforeOverride()
 	before := closed.Cluster
 	away := slices.DeleteFunc(slices.Concat(before.Members, closed.olderVolumes()), func(m fleet.Member) bool {
@@ -47,11 +69,9 @@ func (p *planner) unlessItLapses(goOn func()) {
 	found, verdict, _ := closed.judge(heard)
 	switch {
 	case verdict.Origin != nil && heard: // a log that is yet to be read may show that this is no majority
-		p.lapse("the cluster can be recovered without loss")
-		return
+		return "the cluster can be recovered without loss"
 	case !before.Unopened() && evidence.Overtaken(found, before.Override.Block): // or else its majority was sealed long ago
-		p.lapse(fmt.Sprintf("the cluster has committed more since plan %s was accepted", before.Override.Plan))
-		return
+		return fmt.Sprintf("the cluster has committed more since plan %s was accepted", before.Override.Plan)
 	}
 	coming := slices.DeleteFunc(away, func(m fleet.Member) bool { return !p.movable(m.Volume) })
 	enough := len(coming) >= verdict.Need
@@ -62,15 +82,42 @@ func (p *planner) unlessItLapses(goOn func()) {
 	}
 	overdue := p.wait(p.watchOf(awaited, before.Override.Block.Source, enough, blockGrace))
 	p.returning = !heard || enough && !overdue
+	return ""
+}
 
-	asked := p.out.Steps
-	p.out.Steps = nil
-	goOn()
-	for _, step := range asked {
-		if !slices.ContainsFunc(p.out.Steps, func(s Step) bool { return s.Volume == step.Volume && s.Mirror() == step.Mirror() }) {
-			p.out.Steps = append(p.out.Steps, step)
+// readMissing is judgeAgain for a record that a rebuild left unproved. No majority proves that, so the override lapses
+// if any volume that the rebuild missed has data, as it does before its decision. The ledger then reads them all again.
+func (p *planner) readMissing() (why string) {
+	c := p.Cluster
+	var missing []fleet.Member
+	for _, v := range c.Provisional.Before.Unproved.Missing {
+		if c.Member(v) == nil {
+			missing = append(missing, fleet.Member{Volume: v})
 		}
 	}
+	p.dropFailedReads(missing)
+	heard := p.hear(missing, 0)
+	p.returning = !heard
+	for _, m := range missing {
+		t := p.Volumes[m.Volume].testimony()
+		if t != nil && t.Disk != nil && t.Identity.UID == c.UID && t.Identity.Volume == m.Volume && !c.Lapsed.Has(t.Identity.Generation()) {
+			return fmt.Sprintf("%s has returned, which plan %s could not read", m.Volume, c.Provisional.Before.Override.Plan)
+		}
+	}
+	return ""
+}
+
+// putBack has the source of a lapsed override put back while the record is unproved, and reports whether any is yet to be.
+func (p *planner) putBack() (pending bool) {
+	for _, m := range slices.Concat(p.Cluster.Members, p.olderVolumes(), p.keptVolumes()) {
+		if p.toPutBack(m.Volume) == 0 {
+			continue
+		}
+		p.testify(m.Volume, p.Cluster.Generation, admission.Down)
+		overdue := p.wait(p.watchOf(untestified, m.Volume, true, replaceGrace))
+		pending = pending || !overdue
+	}
+	return pending
 }
 
 // failedReadLasts is how long a failure to read a volume that was given up stands, so that the opening rests on no old one.

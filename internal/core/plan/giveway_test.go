@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
 )
 
 // decidedOverride has volume 1 rewritten as the source of an override. It returns the record from before the decision too.
@@ -160,9 +158,9 @@ func TestTheOverrideOfARebuiltRecordGivesWayToTheVolumesThatReturn(t *testing.T)
 		}
 	})
 	s.next()
-	var result error
-	if s.Cluster.Phase == fleet.Opening {
-		result = errors.New("the accepted loss stands")
-	}
-	known.Bug{Name: "an override of a rebuilt record stands", Symptom: "loss stands"}.Always(t, result)
+	require.True(t, s.Cluster.LapsedInDoubt(), s.last.Conclusion)
+	require.Equal(t, before.Unproved, s.Cluster.Unproved, "no majority proves it, so the ledger must read the volumes again")
+	require.Equal(t, before.Members, s.Cluster.Members)
+	require.True(t, s.Cluster.WasSkipped(1001))
+	require.False(t, s.Cluster.WasSkipped(2), "the lost ledger may have opened it")
 }

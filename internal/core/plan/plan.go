@@ -56,8 +56,7 @@ func Next(o Observation, memory Memory) Decision {
 	case o.Cluster.Unproved != nil:
 		p.unproved()
 	case p.contradiction(heard) != "":
-		p.next.Hold(p.contradiction(heard))
-		p.blockOn(p.next.Unproved)
+		p.hold(heard)
 		p.out.Record = &p.next
 		return p.out
 	default:

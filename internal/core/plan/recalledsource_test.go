@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
 )
 
 // The source was no member of the generation that opened, and still holds the member that it once was.
@@ -30,9 +28,7 @@ func TestAnOverrideFromARetiredVolumeGoesOnAfterItsGenerationIsAbandoned(t *test
 	s.Cluster.Close() // before the rewrite
 	seal(abandoned)
 	s.after(time.Minute)
-	var result error
-	if s.Cluster.Generation == abandoned {
-		result = errors.New(s.last.Conclusion)
-	}
-	known.Bug{Name: "an abandoned override from a retired volume blocks", Symptom: "no sound volume holds what the override chose"}.Always(t, result)
+	require.Greater(t, s.Cluster.Generation, abandoned, s.last.Conclusion)
+	require.Equal(t, source, s.Cluster.Origin.Source)
+	require.Equal(t, fleet.NewHistory, s.Cluster.Origin.Kind())
 }

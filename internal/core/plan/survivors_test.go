@@ -204,6 +204,7 @@ func TestRule10AnUnopenedOverrideDoesNotVouchForTheHistoryThatItChose(t *testing
 
 	s.Cluster.Phase = fleet.Closing // before the source was rewritten
 	s.see(2, func(v *Seen) { v.Testimony.SealedThrough = s.Cluster.Generation })
+	s.Cluster.Origin.Log = s.Cluster.Origin.Log.Append(s.Cluster.Origin.Log.Last.Term) // an entry from a mirror that is now lost
 	s.next()
 	require.Equal(t, vol(2), s.Cluster.Blocked.Source)
 	require.True(t, s.Cluster.Blocked.Superseded)

@@ -28,6 +28,23 @@ func (p *planner) contradiction(heard map[fleet.VolumeID]Seen) (why string) {
 	return why
 }
 
+// hold stops all work on a record that is contradicted, and keeps what the volumes showed for the ledger's survey.
+func (p *planner) hold(heard map[fleet.VolumeID]Seen) {
+	c := &p.next
+	c.Hold(p.contradiction(heard))
+	for _, m := range p.Cluster.Members {
+		agent := heard[m.Volume].Agent
+		own := agent != nil && agent.Identity.UID == c.UID && agent.Identity.Volume == m.Volume
+		if p.sealedMirror(m) != "" || own && agent.SealedThrough >= c.Generation {
+			c.Sighted.NoteSeal(c.Identity(m))
+		}
+		if own && agent.Opened > c.Opened {
+			c.Sighted.Later = max(c.Sighted.Later, agent.Opened)
+		}
+	}
+	p.blockOn(c.Unproved)
+}
+
 // sealedBase says how a retired volume shows that the generation was closed, or is empty. With a sealed
 // mirror it could begin the next one a second time. After a rebuild its seal may be a lost ledger's.
 func (p *planner) sealedBase(r fleet.Retired, agent *message.VolumeState) string {
@@ -121,7 +138,11 @@ func (p *planner) unproved() {
 		testified := p.takeTestimony(c.Generation)
 		p.override(p.evidence(), testified, nil)
 	default:
-		testified := p.takeTestimony(0)
+		var testified bool
+		pending := p.putBack()
+		if !pending {
+			testified = p.takeTestimony(0)
+		}
 		if !testified && c.Blocked != nil {
 			p.blockOn(c.Blocked)
 			return

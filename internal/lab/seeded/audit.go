@@ -96,6 +96,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 	w.doomed(p, *d.Record)
 	if d.Record.Opened != was.Opened {
 		w.gaveWay(p)
+		w.gaveWayInDoubt(p)
 	}
 	cert := d.Certificate
 	if cert != nil || slices.ContainsFunc(d.Record.Mirrors, func(m fleet.Mirror) bool {
@@ -224,6 +225,7 @@ func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, kept
 	}
 	if was.Unproved != nil {
 		w.count("override of what was unproved")
+		t.overriddenDoubt = &overriddenDoubt{cert.Origin.MinRevision, was.Unproved.Missing, w.ledger.rebuilds}
 	}
 	if o := cert.Override; o.Restore || o.Keep != "" {
 		t.yielding = nil

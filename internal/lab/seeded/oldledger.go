@@ -53,6 +53,8 @@ var oldLedgers = []fault{
 			}
 		})
 	})},
+	{"a seal that a survey saw is undone", once(undoSightedSeals)},
+	{"lost generation returns after an override's decision", once(returnLost)},
 	{"ledger goes back to before a seal that left no mark", once(func(w *world, leader *process) {
 		was := w.watchLedger()
 		leader.machine.fence(leader.disk, leader.id.Generation())

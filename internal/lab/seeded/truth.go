@@ -17,6 +17,8 @@ type truth struct {
 	override *fleet.Override
 	// yielding is the record that it found, if it must give way to that one's majority.
 	yielding *fleet.Cluster
+	// overriddenDoubt is the same for a record that was unproved.
+	overriddenDoubt *overriddenDoubt
 	// announced is the last generation whose opening the store was told of.
 	announced fleet.Generation
 	// chosen is the history that it chose.

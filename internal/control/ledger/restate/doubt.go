@@ -25,6 +25,8 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 		b.Why = fmt.Sprintf("the store has a backup of generation %d, and no volume in reach has that", r.backup.Applied.Term.Generation())
 	case r.laterMirror() != nil:
 		b.Why = fmt.Sprintf("%s has a mirror of generation %d, and no volume in reach has that", r.laterMirror().Machine, r.laterMirror().Of.Generation())
+	case r.mayBeLater(r.sighted.Later):
+		b.Why = fmt.Sprintf("a copy has shown that generation %d may have opened, and no volume in reach has that", r.sighted.Later)
 	case missing >= copiesToOpen && !ruledOut:
 		b.Why = fmt.Sprintf("%d of its volumes are lost or can't be read, and a later generation may have opened on them", missing)
 	case r.opened == 0:
@@ -104,7 +106,8 @@ func (r reading) countMissing() int {
 // seenRunning reports whether the newest generation is known to have opened, and a majority of it is unsealed.
 func (r reading) seenRunning() bool {
 	unsealed := r.countVoters(func(t fleet.Testimony) bool { return t.SealedThrough < r.newest && r.mirrorsUnsealed(t) })
-	return r.knownOpened == r.newest && unsealed >= fleet.Majority(len(r.voters()))
+	// A lapsed override may have replaced the store's word of a forgotten one.
+	return r.lapsed == nil && r.knownOpened == r.newest && unsealed >= fleet.Majority(len(r.voters()))
 }
 
 // neverSealed is seenRunning, for a cluster with so many volumes missing that a whole later generation could be on them.

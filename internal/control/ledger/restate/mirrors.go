@@ -22,15 +22,19 @@ func (r reading) laterMirror() *fleet.MirrorTestimony {
 		for _, t := range r.own {
 			held = held || t.Identity.Generation() >= g
 		}
-		led := m.Disk != nil && m.Disk.Log.Last.Term > g.FirstTerm()
-		if g > r.opened && !r.ruledOut(g) && !r.old.WasSkipped(g) && (led || !held) {
+		if r.mayBeLater(g) && (wasLed(m) || !held) {
 			return &m
 		}
 	}
 	return nil
 }
 
-// mirrorsUnsealed reports whether all the mirrors that a volume notes were read, and none is sealed.
+// wasLed reports whether the mirror's generation has had a leader.
+func wasLed(m fleet.MirrorTestimony) bool {
+	return m.Disk != nil && m.Disk.Log.Last.Term > m.Of.Generation().FirstTerm()
+}
+
+// mirrorsUnsealed reports whether all the mirrors that a volume notes were read, and none was ever seen sealed.
 // A member whose mirror is sealed has testified, whatever its volume says.
 func (r reading) mirrorsUnsealed(t fleet.Testimony) bool {
 	for _, link := range r.noted[t.Identity.Volume].Waits {
@@ -38,7 +42,7 @@ func (r reading) mirrorsUnsealed(t fleet.Testimony) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(r.mirrors, func(m fleet.MirrorTestimony) bool { return m.Of == t.Identity && m.Sealed })
+	return !r.sighted.SawSeal(t.Identity)
 }
 
 // outruns reports whether a mirror that a volume notes has entries which that lacks. It is then a later state of

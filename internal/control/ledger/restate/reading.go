@@ -36,6 +36,10 @@ type reading struct {
 	// history is what the copies of opened say together, and sealed is set if one was sealed.
 	history evidence.Weight
 	sealed  bool
+	// sighted has what earlier surveys showed, and this one's seals.
+	sighted fleet.Sighted
+	// lapsed is the running ledger's record, if its override has lapsed while it was unproved.
+	lapsed *fleet.Cluster
 }
 
 // read passes over a retired volume that is unread only while the newest generation is seen to run.
@@ -68,6 +72,10 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 		r.backup, r.stored = all.Stored[i].Newest, all.Stored[i].Newest != nil || all.Stored[i].Copy == nil
 		r.storedHistory = all.Stored[i].History
 	}
+	if !left.Record.KnowsUID() || left.Record.UID == uid {
+		r.sighted = left.Record.Sighted
+	}
+	r.setLapseAside(left.Record, &all)
 	r.disown(order, &all)
 	all.Volumes = slices.Concat(all.Volumes, all.forgotten(r.old))
 	givenUp, announced := all.onlyAnnounced(left, r.old)
@@ -101,7 +109,8 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 		r.classify(f, all.holder(f))
 	}
 	r.findGenerations()
-	r.sealed = slices.ContainsFunc(r.mirrorsOf(r.opened), func(m fleet.MirrorTestimony) bool { return m.Sealed })
+	r.noteSeals()
+	r.sealed = slices.ContainsFunc(r.sighted.Sealed, func(id fleet.Identity) bool { return id.Generation() == r.opened })
 	var copies []evidence.Copy
 	for _, f := range r.found {
 		t, ok := r.own[f.Where.ID]
@@ -212,6 +221,9 @@ func votesIn(d fleet.Disk, g fleet.Generation) bool {
 func (r reading) floor() (floor fleet.Position) {
 	if r.backup != nil && r.backup.Applied.Term.Generation() == r.opened {
 		floor = r.backup.Applied
+	}
+	if earlier := r.sighted.Committed; earlier.Index > floor.Index && earlier.Term.Generation() == r.opened {
+		floor = earlier
 	}
 	for _, m := range r.mirrorsOf(r.opened) {
 		if m.Disk != nil && m.Disk.Commit.Index > floor.Index && m.Disk.Commit.Term.Generation() == r.opened {

@@ -64,6 +64,11 @@ type Stored struct {
 // don't prove the cluster's state, the result has Unproved set.
 func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 	r := read(left, found)
+	c, exists := r.restate(found)
+	return r.withLapse(c), exists
+}
+
+func (r reading) restate(found Findings) (fleet.Cluster, bool) {
 	untouched := len(r.found) == 0 && !r.stored && len(r.mirrors) == 0 && r.old.Opened == 0 && r.old.Unproved == nil
 	switch {
 	case r.old.Deleting:
@@ -74,6 +79,7 @@ func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 	doubt := r.doubt(found.showsOverrides(r.old.UID))
 	same := doubt != nil && r.old.Unproved != nil && doubt.Plan == r.old.Unproved.Plan
 	if doubt != nil && r.old.Unproved != nil && r.old.Override != nil && (same || r.onlyLostSince(*r.old.Unproved)) {
+		r.old.Sighted = r.toRemember()
 		return r.old, true // the person accepted this very doubt, and the planner is carrying that out
 	}
 	c := r.record(doubt)
@@ -108,7 +114,9 @@ func (r reading) record(doubt *fleet.Block) fleet.Cluster {
 	if c.FenceThrough = c.Generation; c.Phase == fleet.Open {
 		c.FenceThrough--
 	}
+	c.Sighted = fleet.Sighted{}
 	if doubt != nil { // which stops every generation, until it is lifted
+		c.Sighted = r.toRemember()
 		c.UID, c.FenceThrough = cmp.Or(c.UID, fleet.UnknownUID(c.Spec.Name)), 0
 	}
 

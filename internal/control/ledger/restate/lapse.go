@@ -1,0 +1,49 @@
+package restate
+
+import (
+	"slices"
+
+	"requorum/internal/core/fleet"
+)
+
+// The override of an unproved record lapses when a missing volume returns (rule 10). Its own generations are void, and
+// say nothing of the lost ledger's, which lie below them. So the record is restated as if the override had never
+// been decided, and the lapse is then put back on top.
+
+// setLapseAside makes the reading begin from before a lapsed override. left is the running ledger's record. A volume
+// that has returned may have replaced it with a later one of the lost ledger's, which knows nothing of the lapse.
+func (r *reading) setLapseAside(left fleet.Cluster, all *Findings) {
+	if left.UID != r.old.UID || !left.LapsedInDoubt() {
+		return
+	}
+	r.lapsed = &left
+	if r.old.Generation == left.Generation {
+		r.old.Generation = left.Seated()
+	}
+	for _, gap := range left.Lapsed {
+		if !slices.Contains(r.old.Lapsed, gap) {
+			r.old.Lapsed = append(slices.Clip(r.old.Lapsed), gap)
+		}
+	}
+	for _, retired := range left.Retired {
+		if left.Lapsed.Has(retired.Member.Generation()) && !r.old.HasRetired(retired.Volume) {
+			r.old.Retired = append(r.old.Retired, retired)
+		}
+	}
+	// The source is unread until its agent has put it back.
+	all.Volumes = slices.Clone(all.Volumes)
+	for i, f := range all.Volumes {
+		if f.Testimony != nil && left.Lapsed.Has(f.Testimony.Identity.Generation()) && !r.old.HasRetired(f.Where.ID) {
+			all.Volumes[i] = Finding{Where: f.Where}
+		}
+	}
+}
+
+// withLapse puts back what setLapseAside took off.
+func (r reading) withLapse(c fleet.Cluster) fleet.Cluster {
+	if r.lapsed != nil && c.Generation < r.lapsed.Generation {
+		c.RestateLapse(r.lapsed.Generation)
+		c.Serial = max(c.Serial, r.lapsed.Serial)
+	}
+	return c
+}

@@ -9,46 +9,49 @@ import (
 
 // Blows and a check for what changes while a record is unproved (rules 10 and 16).
 
-// undoSightedSeals leaves sealed mirrors as all that shows a later generation. They go back once a survey has seen them.
-func undoSightedSeals(w *world, leader *process) {
-	reviveMajority(w, leader, func(sealed map[*machine][]*kept) {
-		w.forgetLedgerFloors()
-		for _, m := range w.machines {
-			m.kept = append(m.kept, sealed[m]...)
-		}
-		w.every(nil, time.Second, func() {
-			if c := w.ledger.record; c.Unproved == nil || c.Held() || c.Override != nil || w.calm != 0 {
-				return
-			}
-			for _, m := range w.machines {
-				for _, k := range sealed[m] {
-					k.sealed = false
-				}
-			}
-			clear(sealed)
-		})
-	})
-}
-
-// returnLost loses the ledger while the newest generation is out of reach, and the majority that it replaced is back.
-// A hasty person overrides, and all or part of the newest returns once that is decided.
-func returnLost(w *world, leader *process) {
+// loseNewest has a majority replaced while it runs on out of reach. After a while the ledger is lost, the later generation is
+// out of reach in its turn, and that majority is back. then is given what brings the later one back too.
+func loseNewest(w *world, leader *process, after time.Duration, then func(mend func())) {
 	w.watchLedger()
 	old := w.withFollowers(leader)
 	mend := w.lasting("the partition", w.sever(old, w.disksOn(old)))
 	w.at("opened", func() {
-		w.after(nil, w.between(time.Second, 3*time.Second), func() {
+		w.after(nil, after, func() {
 			if w.calm != 0 || w.truth.overriddenLast() || !loseLedger(w, aim{}) {
 				return
 			}
-			var mends []func()
-			for _, m := range filter(w.machinesOf(w.memberDisks()), func(m *machine) bool { return !slices.Contains(old, m) }) {
-				mends = append(mends, w.lasting("the later generation's partition", w.sever([]*machine{m}, w.disksOn([]*machine{m}))))
-			}
+			later := filter(w.machinesOf(w.memberDisks()), func(m *machine) bool { return !slices.Contains(old, m) })
 			mend()
-			w.mix.hasty = true
-			w.at(pick(w, []string{"certified", "swapped", "booted", "changed"}), all(mends...))
+			then(w.lasting("the later generation's partition", w.sever(later, w.disksOn(later))))
 		})
+	})
+}
+
+// undoSightedSeals leaves mirrors as all that shows a later generation. Their keepers go back once a survey has seen them.
+func undoSightedSeals(w *world, leader *process) {
+	closed := leader.id.Generation()
+	loseNewest(w, leader, 0, func(func()) {
+		w.every(nil, time.Second, func() {
+			c := w.ledger.record
+			for _, m := range w.machines {
+				seen := func(k *kept) bool { return k.sealed && c.Sighted.SawSeal(k.ref.Of) }
+				if w.calm != 0 || c.Override != nil || !slices.ContainsFunc(m.kept, seen) {
+					continue
+				}
+				m.kept = filter(m.kept, func(k *kept) bool { return k.ref.Of.Generation() <= closed })
+				for _, k := range filter(m.kept, seen) {
+					k.sealed = false
+				}
+			}
+		})
+	})
+}
+
+// returnLost has a hasty person override, and the newest generation return once that is decided.
+func returnLost(w *world, leader *process) {
+	loseNewest(w, leader, w.between(time.Second, 3*time.Second), func(mend func()) {
+		w.mix.hasty = true
+		w.at(pick(w, []string{"certified", "swapped", "booted", "changed"}), mend)
 	})
 }
 

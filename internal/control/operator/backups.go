@@ -63,7 +63,7 @@ func (b Backups) nextSlot(name fleet.ClusterName, after time.Time) time.Time {
 // that began from one, or once its leader has reported a gap.
 func (o *Operator) baseDue(c fleet.Cluster, now time.Time) (_ time.Time, needed bool) {
 	const settled = 15 * time.Second
-	if o.hints.survey(c).archiveGap {
+	if o.hints.survey(c).ArchiveGap {
 		return Backups{Every: gapEvery}.nextSlot(c.Spec.Name, now), true
 	}
 	if len(c.Openings) == 0 || !beganFromSnapshot(c.Origin) {

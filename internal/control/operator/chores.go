@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"requorum/internal/control/ledger"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
 )
@@ -41,12 +42,12 @@ type troubles struct {
 }
 
 // weigh says whether no cluster is down, and whether none has been short of voters for a while.
-func (t *troubles) weigh(now time.Time, records []*ledger.Record, machines map[fleet.MachineID]plan.Machine, survey func(fleet.Cluster) survey) (calm, steady bool) {
+func (t *troubles) weigh(now time.Time, records []*ledger.Record, machines map[fleet.MachineID]plan.Machine, survey func(fleet.Cluster) detect.Survey) (calm, steady bool) {
 	calm, since, silent := true, map[fleet.ClusterUID]time.Time{}, 0
 	for _, r := range records {
 		s := survey(r.Cluster)
-		down := r.Phase != fleet.Open || s.down()
-		if r.Blocked != nil || r.Deleting || r.Opened == 0 || r.Pause.Active(now) || !down && s.absent == 0 {
+		down := r.Phase != fleet.Open || s.Down()
+		if r.Blocked != nil || r.Deleting || r.Opened == 0 || r.Pause.Active(now) || !down && s.Absent == 0 {
 			continue
 		}
 		first, known := t.since[r.UID]
@@ -55,7 +56,7 @@ func (t *troubles) weigh(now time.Time, records []*ledger.Record, machines map[f
 		}
 		if since[r.UID] = first; now.Sub(first) < incidentLimit {
 			calm = calm && !down
-			if down || s.silent > 0 || known { // a member that restarts in place is soon back
+			if down || s.Silent > 0 || known { // a member that restarts in place is soon back
 				t.last = now
 			}
 		}
@@ -94,8 +95,8 @@ func (c *crew) review() {
 		if todo.Compare = comparisons > 0 && c.comparisonDue(r.Cluster); todo.Compare {
 			comparisons--
 		}
-		if s := c.o.hints.survey(r.Cluster); steady && free.left > 0 && s.serving == r.Spec.Members && (r.Settled() || plan.AwaitsRoom(r.Cluster, machines) || plan.AwaitsRetry(r.Cluster)) {
-			if todo.Retune = s.mistuned; r.Settled() && (r.IsVerified() || todo.Compare) {
+		if s := c.o.hints.survey(r.Cluster); steady && free.left > 0 && s.Serving == r.Spec.Members && (r.Settled() || plan.AwaitsRoom(r.Cluster, machines) || plan.AwaitsRetry(r.Cluster)) {
+			if todo.Retune = s.Mistuned; r.Settled() && (r.IsVerified() || todo.Compare) {
 				// A cluster that can't be placed is left where it is.
 				todo.Relocate, _ = contain(slog.With("cluster", r.Spec.Name), func() *plan.Relocation {
 					return topology.Relocation(r.Cluster, rebalance && free.forRebalancing(), time.Now())
@@ -150,7 +151,7 @@ func (c *crew) comparisonDue(r fleet.Cluster) bool {
 		c.compared[r.UID] = last
 	}
 	// A change that is under way would soon void the result. One that waits for room may last.
-	if r.AwaitsComparison() && s.serving == s.voters && !r.HasLearner() {
+	if r.AwaitsComparison() && s.Serving == s.Voters && !r.HasLearner() {
 		return time.Since(last.at) >= compareRest+compareShare*last.took
 	}
 	return time.Since(last.at) > compareEvery

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/control/ledger"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
@@ -18,8 +19,8 @@ func TestAnIncidentHoldsChoresBackForAWhile(t *testing.T) {
 	var tracked troubles
 	began, record := time.Now(), fleet.Cluster{UID: "uid", State: fleet.State{Phase: fleet.Open, Opened: 1}}
 	weigh := func(after time.Duration, serving int) [2]bool {
-		s := survey{voters: 3, serving: serving, absent: 3 - serving, silent: 3 - serving}
-		calm, steady := tracked.weigh(began.Add(after), []*ledger.Record{{Cluster: record}}, nil, func(fleet.Cluster) survey { return s })
+		s := detect.Survey{Voters: 3, Serving: serving, Absent: 3 - serving, Silent: 3 - serving}
+		calm, steady := tracked.weigh(began.Add(after), []*ledger.Record{{Cluster: record}}, nil, func(fleet.Cluster) detect.Survey { return s })
 		return [2]bool{calm, steady}
 	}
 	require.Equal(t, [2]bool{true, true}, weigh(0, 3))

@@ -145,7 +145,7 @@ func (c *crew) consider(name fleet.ClusterName, why cause, mayHold bool) {
 	if ok && mayHold && c.turns.holdRepairs(c.heldSince) > 0 && (why&grave == 0 || !c.urgent(r.Cluster)) {
 		c.held[name] = true // a zone's loss wakes every cluster, and a worker for each would crowd out the few that are down
 	} else if ok && c.mayWork(r.Cluster) && c.needsLook(r.Cluster) {
-		if r.Phase == fleet.Open && r.Blocked == nil && c.o.hints.survey(r.Cluster).stricken() {
+		if r.Phase == fleet.Open && r.Blocked == nil && c.o.hints.survey(r.Cluster).Stricken() {
 			c.steady.Store(false) // sooner than the next review would
 			c.turns.noteHurry()
 		}
@@ -175,11 +175,7 @@ func (c *crew) mayWork(r fleet.Cluster) bool {
 
 // urgent reports whether the cluster can't take writes without the operator.
 func (c *crew) urgent(r fleet.Cluster) bool {
-	if r.Phase != fleet.Open {
-		return true
-	}
-	s := c.o.hints.survey(r)
-	return s.stricken() || s.stalled
+	return r.Phase != fleet.Open || c.o.hints.survey(r).Urgent()
 }
 
 // needsLook reports whether the record or the hints leave any doubt that there is nothing to do.
@@ -188,7 +184,7 @@ func (c *crew) needsLook(r fleet.Cluster) bool {
 		return true
 	}
 	s := c.o.hints.survey(r)
-	if s.serving+s.unknown != r.Spec.Members || s.stricken() || s.stalled || s.ailing || c.choresOf(r) != (plan.Chores{}) || r.LacksOutage(c.o.hints.outage(r)) || c.o.mirrorsDue(r) {
+	if s.Serving+s.Unknown != r.Spec.Members || s.Stricken() || s.Stalled || s.Ailing || c.choresOf(r) != (plan.Chores{}) || r.LacksOutage(c.o.hints.outage(r)) || c.o.mirrorsDue(r) {
 		return true
 	}
 	silent := func(id fleet.MachineID) bool { return c.o.hints.machine(id).Silent }

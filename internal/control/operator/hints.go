@@ -6,9 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/liveness"
-	"requorum/internal/core/plan"
 	"requorum/internal/wire/api"
 )
 
@@ -23,25 +22,12 @@ type hints struct {
 	observe func(fleet.Identity)
 	custody custody
 	picture atomic.Pointer[picture]
-	// large is set for good once the agents are asked for half as many reports.
-	large  atomic.Bool
-	floors floors
-
-	// late has the machines that were, at the last sweep. It is replaced, never changed.
-	late atomic.Pointer[missed]
-	// newcomer is the stamp of when a machine was last heard for the first time.
-	newcomer atomic.Int64
+	floors  floors
+	judge   *detect.Judge
 	// probes counts those under way.
 	probes atomic.Int64
-	// lateness is replaced, never changed.
-	lateness atomic.Pointer[liveness.Lateness]
-	// These are the sweep's own. safeUntil is when each machine of that picture can next be overdue.
-	swept     time.Time
-	sweptIn   *picture
-	safeUntil []time.Time
 
-	// mu guards only the map. With one lock for all of its machines, a busy operator's goroutines
-	// queue behind whichever of them is waiting for a processor.
+	// mu guards only the map, so that no report waits for another machine's.
 	mu      sync.RWMutex
 	reports map[fleet.MachineID]*report
 }
@@ -54,7 +40,6 @@ type report struct {
 
 	mu      sync.Mutex
 	volumes map[fleet.VolumeID]*held // nil until a full report has come
-	liveness.Machine
 	// unanswered is how its last probe failed.
 	unanswered error
 	// heard, if set, ends when the machine is next published as silent.
@@ -75,8 +60,7 @@ type held struct {
 func newHints(o *Operator, observe func(fleet.Identity)) *hints {
 	h := &hints{o: o, custody: o, observe: observe, began: time.Now(), reports: map[fleet.MachineID]*report{}}
 	h.picture.Store(new(picture))
-	h.late.Store(new(missed))
-	h.lateness.Store(new(liveness.Lateness))
+	h.judge = detect.NewJudge(detect.Timing{SilentAfter: o.SuspectAfter}, h.began)
 	return h
 }
 
@@ -86,28 +70,27 @@ func (h *hints) stamp() int64 { return h.began.UnixNano() + int64(time.Since(h.b
 func (h *hints) receive(from fleet.MachineID, r api.Report) api.ReportAck {
 	age := time.Duration(h.stamp() - r.Echo)
 	current := h.take(from, r, age >= 0 && age < maxReportAge)
-	return api.ReportAck{Stamp: h.stamp(), WantFull: !current, Rest: h.large.Load()}
+	return api.ReportAck{Stamp: h.stamp(), WantFull: !current, Rest: h.timing().Sparse}
 }
 
 // take records a report, and says whether the machine's picture is now current. A floor is true
 // however late it comes.
 func (h *hints) take(id fleet.MachineID, r api.Report, recent bool) bool {
-	return h.takeAfter(id, r, recent, liveness.MaxAllowance)
+	current := h.takeHints(id, r, recent)
+	if current {
+		h.judge.Heard(id, time.Now())
+	}
+	return current
 }
 
-// takeAfter is take for a report that counts as no later than longestGap.
-func (h *hints) takeAfter(id fleet.MachineID, r api.Report, recent bool, longestGap time.Duration) bool {
+// takeHints is take without a word to the judge.
+func (h *hints) takeHints(id fleet.MachineID, r api.Report, recent bool) bool {
 	var changed []fleet.VolumeID
 	var causes []cause
 	m := h.reportOf(id)
 	m.mu.Lock()
 	current := recent && (r.Full || m.volumes != nil)
 	if current {
-		if gap := min(m.Age(time.Now(), h.began), longestGap); m.Heard.IsZero() {
-			h.newcomer.Store(h.stamp())
-		} else if !m.Silent && gap > h.timing().Overdue() {
-			h.noteGap(gap)
-		}
 		changed = h.update(m, r)
 		for _, id := range changed {
 			v, why := m.volumes[id], reported|grave
@@ -155,7 +138,6 @@ func (h *hints) reportOf(id fleet.MachineID) *report {
 	defer h.mu.Unlock()
 	if h.reports[id] == nil {
 		h.reports[id] = &report{id: id}
-		h.large.Store(len(h.reports) > largeFleet)
 	}
 	return h.reports[id]
 }
@@ -168,7 +150,7 @@ func (h *hints) update(m *report, r api.Report) (changed []fleet.VolumeID) {
 	}
 	for _, v := range r.Volumes {
 		was := old[v.Volume]
-		news := was == nil || gist(was.VolumeHint) != gist(v)
+		news := was == nil || detect.Gist(was.VolumeHint) != detect.Gist(v)
 		if news {
 			was, changed = succeed(was, v), append(changed, v.Volume)
 		}
@@ -188,13 +170,5 @@ func (h *hints) update(m *report, r api.Report) (changed []fleet.VolumeID) {
 			}
 		}
 	}
-	m.Heard = time.Now()
 	return append(changed, r.Gone...)
-}
-
-// gist also keeps whether the member is slow.
-func gist(v api.VolumeHint) api.VolumeHint {
-	g := v.Gist()
-	g.Latency = min(v.Latency, plan.SlowLeader).Truncate(plan.SlowLeader)
-	return g
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func testHints(t *testing.T) *hints {
-	o := &Operator{}
+	o := &Operator{Config: Config{SuspectAfter: DefaultSuspectAfter}}
 	o.crew = newCrew(t.Context(), o)
 	h := newHints(o, func(fleet.Identity) {})
 	h.custody = placed{"a.1": "m"}

@@ -3,29 +3,20 @@ package operator
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/message"
-	"requorum/internal/wire/api"
 )
 
 // A look at a cluster that has lost its majority begins as soon as the reports are overdue. It reads the
 // survivors, the floors and the record, asks nothing of the overdue, and ends with a survivor's alarm.
 // Any other look stops waiting for overdue machines once the hints say what it would learn.
 
-// alarmWithin is how long the lost machines may have been quiet before the alarm is given up on.
-const alarmWithin = message.AlarmAfter + 3*api.ReportEvery
-
 // errNoAlarm voids a look that left out too much to be acted on without one.
 var errNoAlarm = errors.New("no survivor raised an alarm")
 
-// expectsAlarm reports whether a majority's machines have just gone quiet, and a voter runs elsewhere.
-func (h *hints) expectsAlarm(c fleet.Cluster) bool {
-	s := h.survey(c)
-	return c.Phase == fleet.Open && s.overdue > s.voters-fleet.Majority(s.voters) && s.running > 0 && s.unheard < alarmWithin
-}
+func (h *hints) expectsAlarm(c fleet.Cluster) bool { return h.survey(c).ExpectsAlarm() }
 
 // awaitAlarm reports whether the alarm came.
 func (w *worker) awaitAlarm(ctx context.Context, c fleet.Cluster) bool {
@@ -46,23 +37,7 @@ func (w *worker) awaitAlarm(ctx context.Context, c fleet.Cluster) bool {
 // volumes wakes it at once, but a keeper's silence does not.
 const recheckEvery = 100 * time.Millisecond
 
-// hurried reports whether the hints already say what a look would learn by waiting for overdue machines.
-func (h *hints) hurried(c fleet.Cluster) bool {
-	if c.Phase == fleet.Opening {
-		return c.Origin.Hot
-	}
-	s := h.survey(c)
-	if c.Phase == fleet.Closing {
-		return s.alarm || s.frozen
-	}
-	if s.stricken() {
-		return s.alarm
-	}
-	// A start that waits is no reason: its mirror is released only by the proof that a hurry would end.
-	return s.halted && slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool {
-		return m.Awaited() && m.Of.Generation() == c.Generation && h.sighting(m.Keeper, "").Overdue
-	})
-}
+func (h *hints) hurried(c fleet.Cluster) bool { return h.survey(c).Hurried() }
 
 // waits are what a look gives up once it is in a hurry.
 type waits struct {
@@ -113,7 +88,7 @@ func (ws *waits) cut(h *hints, c fleet.Cluster) {
 		ws.endProof()
 	}
 	for machine := range ws.machines {
-		if h.sighting(machine, "").Overdue {
+		if h.sighting(machine, "").State >= detect.Suspect {
 			ws.giveUp(machine)
 		}
 	}

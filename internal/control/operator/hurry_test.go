@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
@@ -38,8 +39,9 @@ func threeVoters(t *testing.T) (*hints, fleet.Cluster, func(machine fleet.Machin
 func suspect(h *hints, machines ...fleet.MachineID) {
 	p := &picture{machines: map[fleet.MachineID]plan.Machine{}}
 	for _, id := range machines {
-		h.reportOf(id).Late, h.reportOf(id).Suspect, p.machines[id] = true, true, plan.Machine{Suspect: true}
+		p.machines[id] = plan.Machine{Suspect: true}
 	}
+	h.judge.Sweep(time.Now().Add(detect.Timeout), machines, 0)
 	h.picture.Store(p)
 }
 
@@ -50,11 +52,11 @@ func TestOnlyAnAlarmAndAnOverdueMajorityTogetherEndALooksWaits(t *testing.T) {
 		require.False(t, h.hurried(c), "a member that is cut off speaks only for itself")
 
 		report("c", api.VolumeHint{})
-		time.Sleep(h.timing().Overdue())
+		time.Sleep(h.timing().LateAfter())
 		suspect(h, "a", "b")
 		require.False(t, h.hurried(c), "their members may live on without their agents")
 		require.True(t, h.expectsAlarm(c))
-		time.Sleep(alarmWithin)
+		time.Sleep(detect.Timeout + 3*detect.Beat)
 		require.False(t, h.expectsAlarm(c), "so they are asked in the end")
 
 		report("c", api.VolumeHint{Alarm: true})

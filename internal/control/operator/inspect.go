@@ -58,16 +58,16 @@ func (o *Operator) summarize(c fleet.Cluster) message.Summary {
 
 func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 	s := o.hints.survey(c)
-	row := message.Summary{Name: c.Spec.Name, UID: c.UID, Generation: c.Generation, Members: c.Spec.Members, Voters: s.serving - s.sick, Age: s.age, NoSpace: s.noSpace, NearQuota: s.tight, Outdated: s.outdated}
-	row.OnTwoVoters, row.Unarchived = c.Phase == fleet.Open && s.voters == 2, s.unarchived
-	if s.archivedAt != 0 {
-		row.BackupAge = time.Since(s.archivedAt.Time())
+	row := message.Summary{Name: c.Spec.Name, UID: c.UID, Generation: c.Generation, Members: c.Spec.Members, Voters: s.Serving - s.Sick, Age: s.Age, NoSpace: s.NoSpace, NearQuota: s.Tight, Outdated: s.Outdated}
+	row.OnTwoVoters, row.Unarchived = c.Phase == fleet.Open && s.Voters == 2, s.Unarchived
+	if s.ArchivedAt != 0 {
+		row.BackupAge = time.Since(s.ArchivedAt.Time())
 	}
 	if late := o.backupLateBy(c.UID); late > 0 {
 		row.Unarchived, row.BackupAge = true, max(row.BackupAge, late)
 	}
-	switch whole := s.serving >= c.Spec.Members; {
-	case c.Unproved != nil && !c.Deleting && !s.barred && s.serving > 0 && s.mayServe(): // until its leases end
+	switch whole := s.Serving >= c.Spec.Members; {
+	case c.Unproved != nil && !c.Deleting && !s.Barred && s.Serving > 0 && s.MayServe(): // until its leases end
 		row.State = message.Degraded
 	case c.Blocked != nil:
 		row.State = message.Blocked
@@ -77,17 +77,17 @@ func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 		row.State = message.Creating
 	case c.Phase != fleet.Open:
 		row.State, row.Voters = message.Recovering, 0
-	case c.Dispute != "" || s.barred:
+	case c.Dispute != "" || s.Barred:
 		row.State, row.Voters = message.Disputed, 0
-	case !s.down() && s.serving-s.hung < fleet.Majority(s.voters):
+	case !s.Down() && s.Serving-s.Hung < fleet.Majority(s.Voters):
 		row.State = message.Recovering
-	case s.noSpace && !s.down():
+	case s.NoSpace && !s.Down():
 		row.State = message.Full
-	case whole && s.serving == s.voters && s.sick == 0:
+	case whole && s.Serving == s.Voters && s.Sick == 0:
 		row.State = message.Healthy
-	case !s.down():
+	case !s.Down():
 		row.State = message.Degraded
-	case s.mayServe():
+	case s.MayServe():
 		row.State = message.Unknown
 	default:
 		row.State = message.Recovering

@@ -64,7 +64,7 @@ func (o *Operator) takeTurn(ctx context.Context, t backupTurn) (time.Time, error
 		}
 	}
 	request := o.Backups.request(c)
-	request.Routine = !o.hints.survey(c).archiveGap // only a new snapshot ends a gap
+	request.Routine = !o.hints.survey(c).ArchiveGap // only a new snapshot ends a gap
 	_, err := o.backUp(ctx, c, request)
 	if err == nil {
 		o.dropStraySeeds(ctx, c)

@@ -32,7 +32,7 @@ func (o *Operator) lapseOverrides(ctx context.Context) {
 				overridden.Store(key, true)
 			}
 			// A cluster whose copies differ has a quorum all along.
-			if r.Override != nil && r.Dispute == "" && o.peers.owner(r.Spec.Name) == o.id && !o.crew.mayWork(r.Cluster) && !o.hints.survey(r.Cluster).down() {
+			if r.Override != nil && r.Dispute == "" && o.peers.owner(r.Spec.Name) == o.id && !o.crew.mayWork(r.Cluster) && !o.hints.survey(r.Cluster).Down() {
 				serving = append(serving, *r)
 			}
 		}

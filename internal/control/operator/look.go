@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"requorum/internal/control/ledger"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
@@ -18,7 +19,7 @@ import (
 const (
 	// agentFirst is the least time that an agent has to say where its member is, before the scheduler's
 	// address for it is tried.
-	agentFirst = 50 * time.Millisecond
+	agentFirst = detect.AgentFirst
 	// leaderFirst is how long the leader has to prove a quorum, before each follower tries too.
 	leaderFirst = 100 * time.Millisecond
 	// yieldAfter is how long a look keeps its turn once it waits only for machines that seem dead.
@@ -87,7 +88,7 @@ func (w *worker) observe(ctx context.Context, record ledger.Record, thorough boo
 			continue
 		}
 		heard := func() {}
-		if hint := w.o.hints.sighting(s.Where.Machine, v); !hint.Silent && !hint.Suspect {
+		if !w.o.hints.sighting(s.Where.Machine, v).SeemsDead() {
 			busy.Add(1)
 			heard = sync.OnceFunc(busy.Done)
 		}

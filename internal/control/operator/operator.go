@@ -20,6 +20,7 @@ import (
 
 	"requorum/internal/control/admin"
 	"requorum/internal/control/ledger"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
@@ -30,7 +31,7 @@ import (
 )
 
 // DefaultSuspectAfter is how long a machine may be silent before its volumes can be taken from it.
-const DefaultSuspectAfter = 1200 * time.Millisecond
+var DefaultSuspectAfter = detect.Default.SilentAfter
 
 // metricsPort is the offset from the operator's own port. The ledger has the one between.
 const metricsPort = 2

@@ -40,7 +40,7 @@ func (o *Operator) notePausedBlocks(ctx context.Context) {
 			if o.pauseOf(r.Cluster) == nil || o.peers.owner(r.Spec.Name) != o.id || r.Unproved != nil || r.Deleting || r.Override != nil {
 				continue
 			}
-			if s := o.hints.survey(r.Cluster); r.Blocked == nil && r.DownSince.IsZero() && r.Phase == fleet.Open && !s.down() && !s.barred {
+			if s := o.hints.survey(r.Cluster); r.Blocked == nil && r.DownSince.IsZero() && r.Phase == fleet.Open && !s.Down() && !s.Barred {
 				continue
 			}
 			since, known := downSince[r.UID]
@@ -67,10 +67,10 @@ func (o *Operator) noteBlock(ctx context.Context, r ledger.Record, noticed time.
 	}
 	was, outage := r.DownSince, o.hints.outage(r.Cluster)
 	switch s := o.hints.survey(r.Cluster); {
-	case look.Block == nil && r.Phase == fleet.Open && r.Dispute == "" && !s.down() && !s.barred:
+	case look.Block == nil && r.Phase == fleet.Open && r.Dispute == "" && !s.Down() && !s.Barred:
 		r.DownSince = time.Time{}
 		r.NoteOutage(outage)
-	case was.IsZero() && (look.Block != nil || !s.mayServe() || s.barred):
+	case was.IsZero() && (look.Block != nil || !s.MayServe() || s.Barred):
 		r.DownSince = outage.Began(noticed)
 	}
 	if r.DownSince.Equal(was) && (look.Block == nil) == (r.Blocked == nil) && (r.Blocked == nil || look.Block.Plan == r.Blocked.Plan) {

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"requorum/internal/core/admission"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/liveness"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -23,10 +23,10 @@ import (
 const (
 	// A replica that misses heartbeats for takeOverAfter loses its share. Two owners of one cluster
 	// only waste calls, so this can be short.
-	heartbeatEvery, takeOverAfter = 50 * time.Millisecond, 500 * time.Millisecond
+	heartbeatEvery, takeOverAfter = detect.Beat / 5, 2 * detect.Beat
 	// ledgerTrusted is how long a replica keeps its share without reaching the ledger. It spans an
 	// election.
-	ledgerCheckEvery, ledgerTrusted = 500 * time.Millisecond, 3 * time.Second
+	ledgerCheckEvery, ledgerTrusted = 2 * detect.Beat, detect.Grace
 )
 
 // peers shares the clusters among the replicas that are able to work.
@@ -64,7 +64,7 @@ func newPeers(o *Operator) *peers {
 
 func (p *peers) pulse(_ context.Context, missed []fleet.MachineID) (api.Pulse, error) {
 	unable := *p.unable.Load()
-	return api.Pulse{Able: unable == "", Unable: unable, Queues: p.o.queues.summary(), Heard: p.o.hints.vouch(missed), CutOff: p.o.hints.cutOffFrom()}, nil
+	return api.Pulse{Able: unable == "", Unable: unable, Queues: p.o.queues.summary(), Heard: p.o.hints.judge.Vouch(missed, time.Now()), CutOff: p.o.hints.cutOffFrom()}, nil
 }
 
 func (p *peers) run(ctx context.Context) {
@@ -86,7 +86,7 @@ func (p *peers) run(ctx context.Context) {
 		})
 	})
 	unable := time.Now()
-	every(ctx, liveness.Sweep, func() {
+	every(ctx, detect.SweepEvery, func() {
 		lacks := p.whyUnable(time.Since(*synced.Load()) < ledgerTrusted+p.refreshSlack())
 		p.unable.Store(&lacks)
 		if lacks != "" {
@@ -134,7 +134,7 @@ func (p *peers) amongMost() bool {
 // the ledger as late, and replicas that passed their shares back and forth would finish nothing. It
 // still takes a share over no later than it could call a machine silent.
 func (p *peers) refreshSlack() time.Duration {
-	slack := max(0, p.o.hints.allowance()-takeOverAfter)
+	slack := max(0, p.o.hints.judge.Allowance(time.Now())-takeOverAfter)
 	p.slack.Store(int64(slack))
 	return slack
 }
@@ -143,13 +143,13 @@ func (p *peers) patience() time.Duration { return takeOverAfter + time.Duration(
 
 func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string, beat int) {
 	asked := time.Now()
-	reply, err := ask(ctx, p.patience(), api.Heartbeat, p.client, addr, p.o.hints.missed(beat))
+	reply, err := ask(ctx, p.patience(), api.Heartbeat, p.client, addr, p.o.hints.judge.Missed(beat))
 	p.excuse(id, reply, err)
 	if err != nil {
 		return
 	}
 	if reply.Able { // one that can't act for a machine must not keep the others from acting
-		p.o.hints.takeWord(asked, reply.Heard)
+		p.o.hints.judge.TakeWord(asked, reply.Heard)
 	}
 	p.mu.Lock()
 	p.pulses[id], p.answered[id] = pulse{reply, time.Now()}, time.Now()

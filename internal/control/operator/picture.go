@@ -1,9 +1,12 @@
 package operator
 
 import (
+	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
 )
@@ -13,34 +16,25 @@ type picture struct {
 	machines       map[fleet.MachineID]plan.Machine
 	zones          plan.Zones
 	silent, cutOff int
-	// watched has them in a form that is quick to go through, forty times a second.
-	watched []watched
+	// listed has them in the scheduler's order.
+	listed []fleet.MachineID
 	// verdicts has mirrorsDue's, and is handed on to the next picture if no machine's state has changed.
 	verdicts *sync.Map
 	drained  []fleet.MachineID
 }
 
-type watched struct {
-	*report
-	id                    fleet.MachineID
-	wasSilent, wasSuspect bool
-}
-
 func (h *hints) publish() {
 	listed, drained := h.o.inventory.loads(), h.o.store.CachedSettings().Drained
-	p := &picture{machines: make(map[fleet.MachineID]plan.Machine, len(listed)), zones: plan.Zones{}, watched: make([]watched, len(listed)), drained: drained}
-	last := h.picture.Load()
+	p := &picture{machines: make(map[fleet.MachineID]plan.Machine, len(listed)), zones: plan.Zones{}, listed: make([]fleet.MachineID, len(listed)), drained: drained}
+	last, now := h.picture.Load(), time.Now()
 	same := last.verdicts != nil && len(last.machines) == len(listed)
 	for i, m := range listed {
-		r := h.reportOf(m.ID)
-		r.mu.Lock()
-		m.Silent, m.Suspect, m.CutOff = r.Silent, r.Suspect, r.CutOff
-		if r.Silent && r.heard != nil {
-			r.endHeard()
-			r.heard = nil
+		standing := h.judge.Of(m.ID, now)
+		m.Silent, m.Suspect, m.CutOff = standing.State == detect.Silent, standing.State >= detect.Suspect, standing.CutOff
+		if m.Silent {
+			h.endCalls(m.ID)
 		}
-		r.mu.Unlock()
-		p.watched[i] = watched{r, m.ID, m.Silent, m.Suspect}
+		p.listed[i] = m.ID
 		m.Drained = slices.Contains(drained, m.ID)
 		was := last.machines[m.ID]
 		same = same && was.ID != "" && was.Silent == m.Silent && was.Suspect == m.Suspect && was.CutOff == m.CutOff && was.Drained == m.Drained && was.Leaving == m.Leaving
@@ -69,8 +63,8 @@ func (h *hints) pictureWith(drained []fleet.MachineID) *picture {
 	}
 	p := *last
 	p.machines, p.zones, p.verdicts, p.drained = make(map[fleet.MachineID]plan.Machine, len(last.machines)), plan.Zones{}, new(sync.Map), drained
-	for _, w := range last.watched {
-		m := last.machines[w.id]
+	for _, id := range last.listed {
+		m := last.machines[id]
 		m.Drained = slices.Contains(drained, m.ID)
 		p.machines[m.ID] = m
 		p.zones.Add(m)
@@ -87,4 +81,28 @@ func (h *hints) machine(id fleet.MachineID) plan.Machine { return h.machines()[i
 func (h *hints) hearsAny() bool {
 	p := h.picture.Load()
 	return p.silent < len(p.machines)
+}
+
+// cutOffFrom counts the live machines that this replica can't reach.
+func (h *hints) cutOffFrom() int { return h.picture.Load().cutOff }
+
+// whileHeard returns a context that ends when the machine is published as silent.
+func (h *hints) whileHeard(id fleet.MachineID) context.Context {
+	m := h.reportOf(id)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.heard == nil {
+		m.heard, m.endHeard = context.WithCancel(context.Background())
+	}
+	return m.heard
+}
+
+func (h *hints) endCalls(id fleet.MachineID) {
+	m := h.reportOf(id)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.heard != nil {
+		m.endHeard()
+		m.heard = nil
+	}
 }

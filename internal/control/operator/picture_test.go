@@ -16,7 +16,7 @@ func TestADrainIsInThePictureBeforeTheNextIsPublished(t *testing.T) {
 	published := &picture{machines: map[fleet.MachineID]plan.Machine{}, verdicts: new(sync.Map)}
 	for _, id := range []fleet.MachineID{"a", "b"} {
 		published.machines[id] = plan.Machine{Machine: scheduling.Machine{ID: id, Capacity: 1}}
-		published.watched = append(published.watched, watched{id: id})
+		published.listed = append(published.listed, id)
 	}
 	h.picture.Store(published)
 	for _, id := range []fleet.MachineID{"a", "b"} {

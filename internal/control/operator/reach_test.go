@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/liveness"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/api"
@@ -50,7 +50,7 @@ func TestAnAgentThatRefusesThisOperatorIsNeverSilent(t *testing.T) {
 	go func() { _ = rpc.Serve(t.Context(), listener, agent, http.NotFoundHandler()) }()
 
 	h := testHints(t)
-	h.began, h.o.SuspectAfter, h.o.Agents = h.began.Add(-time.Hour), time.Minute, rpc.NewClient(expired, pki.Agent)
+	h.judge, h.o.Agents = detect.NewJudge(detect.Timing{SilentAfter: time.Minute}, h.began.Add(-time.Hour)), rpc.NewClient(expired, pki.Agent)
 	var probes sync.WaitGroup
 	for id := range 200 {
 		probes.Go(func() {
@@ -61,9 +61,10 @@ func TestAnAgentThatRefusesThisOperatorIsNeverSilent(t *testing.T) {
 		}
 	}
 	probes.Wait()
-	for _, m := range h.reports {
-		m.Judge(h.moment())
-		require.True(t, m.CutOff && !m.Silent)
+	for id := range h.reports {
+		h.judge.Sweep(time.Now(), []fleet.MachineID{id}, 0)
+		m := h.judge.Of(id, time.Now())
+		require.True(t, m.CutOff && m.State != detect.Silent)
 	}
 }
 
@@ -76,10 +77,10 @@ func (answering) RoundTrip(*http.Request) (*http.Response, error) {
 
 // watch sweeps one machine for a while.
 func watch(t *testing.T, h *hints, lasting time.Duration) {
-	h.picture.Store(&picture{watched: []watched{{report: h.reportOf("m"), id: "m"}}, machines: map[fleet.MachineID]plan.Machine{
+	h.picture.Store(&picture{listed: []fleet.MachineID{"m"}, machines: map[fleet.MachineID]plan.Machine{
 		"m": {Machine: scheduling.Machine{ID: "m", Agent: "m:1"}},
 	}})
-	for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(liveness.Sweep) {
+	for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(detect.SweepEvery) {
 		h.sweep(t.Context())
 	}
 	synctest.Wait()
@@ -88,10 +89,13 @@ func watch(t *testing.T, h *hints, lasting time.Duration) {
 func TestAMachineThatOnlyAnswersProbesDoesNotKeepSuspicionSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := testHints(t)
-		h.o.SuspectAfter, h.o.Agents = DefaultSuspectAfter, &http.Client{Transport: answering{}}
-		h.noteGap(2 * time.Second)
-		watch(t, h, 3*liveness.Remembered)
-		require.LessOrEqual(t, h.allowance(), DefaultSuspectAfter)
+		h.o.Agents = &http.Client{Transport: answering{}}
+		h.judge.Heard("m", time.Now())
+		time.Sleep(2 * time.Second)
+		h.judge.Heard("m", time.Now())
+		require.Equal(t, 4*time.Second, h.judge.Allowance(time.Now()))
+		watch(t, h, 15*time.Second)
+		require.LessOrEqual(t, h.judge.Allowance(time.Now()), DefaultSuspectAfter)
 	})
 }
 
@@ -104,31 +108,19 @@ func (dead) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAMachineIsSilentAsSoonInALargeFleet(t *testing.T) {
-	for _, machines := range []int{1, largeFleet + 1} {
+	for _, machines := range []int{1, detect.LargeFleet + 1} {
 		synctest.Test(t, func(t *testing.T) {
 			h := testHints(t)
-			h.o.SuspectAfter, h.o.Agents = DefaultSuspectAfter, &http.Client{Transport: dead{}}
+			h.o.Agents = &http.Client{Transport: dead{}}
 			for i := range machines - 1 {
-				h.reportOf(fleet.MachineID(strconv.Itoa(i)))
+				h.judge.Heard(fleet.MachineID(strconv.Itoa(i)), time.Now())
 			}
-			time.Sleep(liveness.StartGrace)
+			time.Sleep(detect.Grace)
 			require.Equal(t, machines > 1, h.receive("m", api.Report{Full: true, Echo: h.stamp()}).Rest)
-			watch(t, h, DefaultSuspectAfter-4*liveness.Sweep)
-			require.False(t, h.sighting("m", "").Silent)
-			watch(t, h, 4*liveness.Sweep)
-			require.True(t, h.sighting("m", "").Silent)
+			watch(t, h, DefaultSuspectAfter-4*detect.SweepEvery)
+			require.NotEqual(t, detect.Silent, h.sighting("m", "").State)
+			watch(t, h, 4*detect.SweepEvery)
+			require.Equal(t, detect.Silent, h.sighting("m", "").State)
 		})
 	}
-}
-
-func TestPeersAreAskedAboutLateMachinesAtOnceAndSilentOnesInTurn(t *testing.T) {
-	h, silent := testHints(t), []fleet.MachineID{"a", "b", "c"}
-	h.late.Store(&missed{late: []fleet.MachineID{"late"}, silent: silent})
-	var asked []fleet.MachineID
-	for beat := range silentTurns {
-		ids := h.missed(beat + 7)
-		require.EqualValues(t, "late", ids[0])
-		asked = append(asked, ids[1:]...)
-	}
-	require.ElementsMatch(t, silent, asked)
 }

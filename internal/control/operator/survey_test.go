@@ -2,9 +2,11 @@ package operator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
@@ -19,8 +21,8 @@ func TestAClusterWhoseAgentsHangIsNotCalledRecovering(t *testing.T) {
 	o := &Operator{hints: testHints(t)}
 	for _, silent := range []fleet.MachineID{"m2", "m3"} {
 		o.hints.take(silent, api.Report{Full: true}, true)
-		m := o.hints.find(silent)
-		m.Late, m.Silent = true, true
+		later := time.Now().Add(time.Minute)
+		require.True(t, o.hints.judge.Probed(silent, later, later, detect.NoAnswer))
 	}
 	stateWith := func(serving, alarm bool) message.State {
 		h := hint(serving, 5)

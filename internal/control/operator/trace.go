@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 )
 
@@ -24,7 +25,7 @@ func (w *worker) noteStage(before, after fleet.Cluster, decidedAt time.Time) {
 	case before.Phase == fleet.Open:
 		*s = stages{looked: decidedAt, closed: now}
 		for _, m := range before.Members {
-			if seen := w.o.hints.sightingAt(decidedAt, m.Machine, m.Volume); seen.Overdue && (s.unheard == 0 || seen.Age < s.unheard) {
+			if seen := w.o.hints.sightAt(decidedAt)(m.Machine, m.Volume); seen.State >= detect.Suspect && (s.unheard == 0 || seen.Age < s.unheard) {
 				s.unheard = seen.Age
 			}
 		}

@@ -25,7 +25,7 @@ func (o *Operator) unstallPaused(ctx context.Context) {
 			if o.pauseOf(r.Cluster) == nil || o.peers.owner(r.Spec.Name) != o.id || r.Phase != fleet.Open {
 				continue
 			}
-			if s := o.hints.survey(r.Cluster); s.stalled && !s.stricken() {
+			if s := o.hints.survey(r.Cluster); s.Stalled && !s.Stricken() {
 				stalled[r.UID] = true
 				if before[r.UID] {
 					record := ledger.Record{Cluster: r.Clone(), Version: r.Version}

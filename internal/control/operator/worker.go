@@ -153,7 +153,7 @@ func (w *worker) urgent(c fleet.Cluster) bool {
 	return w.shut.Load() || w.o.crew.urgent(c)
 }
 
-func (w *worker) thorough(c fleet.Cluster) bool { return w.urgent(c) || w.o.hints.survey(c).down() }
+func (w *worker) thorough(c fleet.Cluster) bool { return w.urgent(c) || w.o.hints.survey(c).Down() }
 
 // awaitTurn returns false if the cluster went down while it waited among those that take writes. In a
 // storm that line is minutes long.

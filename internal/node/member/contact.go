@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"requorum/internal/core/contact"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
@@ -29,7 +29,7 @@ const (
 )
 
 // ping asks a voter of the same generation how it fares.
-var ping = rpc.New[peerRef, contact.Word]("peer/ping", pki.Member)
+var ping = rpc.New[peerRef, detect.Word]("peer/ping", pki.Member)
 
 // hearing is when a member last heard from whom.
 type hearing struct {
@@ -41,7 +41,7 @@ type hearing struct {
 type heard struct {
 	// raft is its last message of Raft's, and answer its last word. It is not asked before again.
 	raft, answer, again api.Uptime
-	word                contact.Word
+	word                detect.Word
 	asking              bool
 }
 
@@ -76,9 +76,9 @@ func (h *hearing) quiet(now api.Uptime) time.Duration {
 }
 
 // word describes this member, and gives how long it has heard no majority by any means.
-func (m *member) word(others []fleet.MemberID) (w contact.Word, alone time.Duration) {
+func (m *member) word(others []fleet.MemberID) (w detect.Word, alone time.Duration) {
 	_, last, _ := m.log.Load().progress()
-	w = contact.Word{ID: m.Identity.Member, Leads: m.node.leads(), Stalled: m.stalled() >= contact.AskAfter, Mirrored: len(m.mirrors()) > 0, Last: last}
+	w = detect.Word{ID: m.Identity.Member, Leads: m.node.leads(), Stalled: m.stalled() >= detect.Slow, Mirrored: len(m.mirrors()) > 0, Last: last}
 	h, now := &m.node.port.hearing, api.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -89,19 +89,19 @@ func (m *member) word(others []fleet.MemberID) (w contact.Word, alone time.Durat
 	}
 	w.Quiet = h.quiet(now)
 	if w.Leads {
-		h.leader = max(h.leader, now.Add(-contact.Silence(byRaft)))
+		h.leader = max(h.leader, now.Add(-detect.Silence(byRaft)))
 		w.Quiet = h.quiet(now)
 	}
-	return w, min(w.Quiet, contact.Silence(byAny))
+	return w, min(w.Quiet, detect.Silence(byAny))
 }
 
 func (m *member) otherVoters() []fleet.MemberID {
 	return slices.DeleteFunc(m.node.membership().Voters(), func(id fleet.MemberID) bool { return id == m.Identity.Member })
 }
 
-func (m *member) answerPing(_ context.Context, ref peerRef) (contact.Word, error) {
+func (m *member) answerPing(_ context.Context, ref peerRef) (detect.Word, error) {
 	if err := m.expectPeer(ref); err != nil {
-		return contact.Word{}, err
+		return detect.Word{}, err
 	}
 	w, _ := m.word(m.otherVoters())
 	return w, nil
@@ -120,24 +120,24 @@ func (m *member) keepContact(ctx context.Context) {
 	for ; sleep(ctx, pause); pause = max(pause, time.Millisecond) {
 		began, others := api.Now(), m.otherVoters()
 		self, alone := m.word(others)
-		var advice contact.Advice
-		if self.Quiet < contact.AskAfter || !m.node.Voter() || m.node.port.frozen() {
-			asked, pause = 0, contact.AskAfter-min(self.Quiet, contact.AskAfter)
+		var advice detect.Advice
+		if self.Quiet < detect.Slow || !m.node.Voter() || m.node.port.frozen() {
+			asked, pause = 0, detect.Slow-min(self.Quiet, detect.Slow)
 			if pause == 0 {
-				pause = contact.AskAfter
+				pause = detect.Slow
 			}
 		} else {
 			leader := fleet.MemberID(m.node.Lead())
-			pause = contact.Rest(self.Quiet, alone, leader == 0)
+			pause = detect.Rest(self.Quiet, alone, leader == 0)
 			if self.Quiet > longQuiet && alone > longQuiet {
 				pause = untilChore()
 			}
-			words := m.ask(ctx, contact.Whom(self.Quiet, leader, others))
-			advice = contact.Advise(contact.Situation{Self: self, Voters: len(others) + 1, Leader: leader, Others: words})
+			words := m.ask(ctx, detect.Whom(self.Quiet, leader, others))
+			advice = detect.Advise(detect.Situation{Self: self, Voters: len(others) + 1, Leader: leader, Others: words})
 			m.heed(ctx, advice)
 		}
 		m.node.port.yielding.Store(advice.Yield)
-		alarm, waited := alone >= message.AlarmAfter && asked >= message.AlarmAfter-2*contact.AskAfter, m.stalled()
+		alarm, waited := alone >= message.AlarmAfter && asked >= message.AlarmAfter-2*detect.Slow, m.stalled()
 		if m.alarm.Swap(alarm) != alarm || stalled != (waited >= stallNews) {
 			stalled = waited >= stallNews
 			m.gate.Wake()
@@ -145,14 +145,14 @@ func (m *member) keepContact(ctx context.Context) {
 		if waited > 0 && !stalled {
 			pause = min(pause, stallNews-waited)
 		}
-		if self.Quiet >= contact.AskAfter && m.node.Voter() && !m.node.port.frozen() {
+		if self.Quiet >= detect.Slow && m.node.Voter() && !m.node.port.frozen() {
 			asked += pause + min(api.Now().Sub(began), longestTurn)
 		}
 	}
 }
 
 // ask pings each voter that has not just been asked, and returns the recent answers.
-func (m *member) ask(ctx context.Context, voters []fleet.MemberID) (words []contact.Word) {
+func (m *member) ask(ctx context.Context, voters []fleet.MemberID) (words []detect.Word) {
 	h, members := &m.node.port.hearing, m.node.membership()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -163,7 +163,7 @@ func (m *member) ask(ctx context.Context, voters []fleet.MemberID) (words []cont
 			words = append(words, peer.word)
 		}
 		if voter, found := members.Find(id); found && !peer.asking && api.Now() >= peer.again {
-			peer.asking, peer.again = true, api.Now().Add(contact.AskEvery)
+			peer.asking, peer.again = true, api.Now().Add(detect.AskEvery)
 			go func() {
 				ctx, cancel := context.WithTimeout(ctx, wordLife)
 				defer cancel()
@@ -184,7 +184,7 @@ func (m *member) ask(ctx context.Context, voters []fleet.MemberID) (words []cont
 }
 
 // heed's messages are only short cuts, so their errors don't matter.
-func (m *member) heed(ctx context.Context, a contact.Advice) {
+func (m *member) heed(ctx context.Context, a detect.Advice) {
 	if !a.Forget && !a.Campaign {
 		return
 	}

@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"requorum/internal/core/contact"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
@@ -116,5 +116,5 @@ func (s *finishing) endIfOpen(ctx context.Context, end func()) {
 func (h *hearing) lately(id fleet.MemberID) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return api.Now().Sub(h.of(id).raft) < contact.AskAfter
+	return api.Now().Sub(h.of(id).raft) < detect.Slow
 }

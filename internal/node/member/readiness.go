@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"requorum/internal/core/contact"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/core/message"
@@ -14,7 +14,7 @@ import (
 
 // waitingAfter is how long a member has been without its leader when it takes no new client. The gateway
 // knows that by the time that it cuts off the clients of the dead, and holds them for whoever answers next.
-const waitingAfter = contact.Timeout / 2
+const waitingAfter = detect.Timeout / 2
 
 // readiness tells the gateway whether to send clients here, and whether those that are here should stay.
 func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readiness, error) {

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/lease"
 	"google.golang.org/grpc"
 
-	"requorum/internal/core/contact"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/wire/api"
@@ -125,7 +125,7 @@ func (m *member) trueTimeLeft(handler grpc.UnaryHandler) grpc.UnaryHandler {
 func (m *member) hearsQuorum() bool {
 	self, _ := m.word(m.otherVoters())
 	_, _, saving := m.log.Load().progress()
-	return self.Quiet <= contact.AskAfter && (saving == 0 || api.Now().Sub(saving) < contact.AskAfter)
+	return self.Quiet <= detect.Slow && (saving == 0 || api.Now().Sub(saving) < detect.Slow)
 }
 
 // anyGateOpen asks the followers if the leader alone may be shut, since they pass their renewals on to it.

@@ -41,10 +41,10 @@ func (w *ReportWriter) Frame(r Report) []byte {
 		w.hint.data = w.hint.data[:0]
 		if n := w.numbers[h.Volume]; n != 0 && w.numbered[n-1].Gist() == h.Gist() {
 			numberField(&w.hint, earlierField, &n)
-			h.figures(&w.hint, &w.numbered[n-1])
+			figures(&w.hint, &h, &w.numbered[n-1])
 			w.numbered[n-1] = h
 		} else {
-			h.whole(&w.hint)
+			whole(&w.hint, &h)
 			w.numbered = append(w.numbered, h)
 			w.numbers[h.Volume] = uint64(len(w.numbered))
 		}
@@ -92,9 +92,9 @@ func (f *ReportReader) takeHint(hint *fields) (*VolumeHint, error) {
 	if n == 0 {
 		f.numbered = append(f.numbered, VolumeHint{})
 		n = uint64(len(f.numbered))
-		f.numbered[n-1].whole(hint)
+		whole(hint, &f.numbered[n-1])
 	} else {
-		f.numbered[n-1].figures(hint, &f.numbered[n-1])
+		figures(hint, &f.numbered[n-1], &f.numbered[n-1])
 	}
 	return &f.numbered[n-1], hint.end()
 }

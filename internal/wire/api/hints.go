@@ -16,7 +16,7 @@ const earlierField = 1
 const listedField = 3
 
 // figures writes or reads what changes all the time, as differences from was. Numbers 2 to 15 are for those.
-func (h *VolumeHint) figures(f *fields, was *VolumeHint) {
+func figures(f *fields, h, was *VolumeHint) {
 	changeField(f, 2, &h.Floor.Starts, was.Floor.Starts)
 	changeField(f, 3, &h.Floor.Commit.Term, was.Floor.Commit.Term)
 	changeField(f, 4, &h.Floor.Commit.Index, was.Floor.Commit.Index)
@@ -26,8 +26,8 @@ func (h *VolumeHint) figures(f *fields, was *VolumeHint) {
 }
 
 // whole writes or reads every field.
-func (h *VolumeHint) whole(f *fields) {
-	h.figures(f, &VolumeHint{})
+func whole(f *fields, h *VolumeHint) {
+	figures(f, h, &VolumeHint{})
 	textField(f, 16, &h.Volume)
 	textField(f, 17, &h.UID)
 	numberField(f, 18, &h.Member)
@@ -68,7 +68,7 @@ func (hs VolumeHints) MarshalText() ([]byte, error) {
 	var all, one fields
 	for _, h := range hs {
 		one.data = one.data[:0]
-		h.whole(&one)
+		whole(&one, &h)
 		all.add(listedField, one.data)
 	}
 	return base64.RawStdEncoding.AppendEncode(nil, all.data), nil
@@ -85,7 +85,7 @@ func (hs *VolumeHints) UnmarshalText(text []byte) error {
 		}
 		var h VolumeHint
 		one := fields{data: packed, reading: true}
-		h.whole(&one)
+		whole(&one, &h)
 		*hs, err = append(*hs, h), one.end()
 	}
 	return cmp.Or(err, all.end())

@@ -1,4 +1,4 @@
-package contact
+package detect
 
 import (
 	"testing"
@@ -29,7 +29,7 @@ func TestAdvice(t *testing.T) {
 		"the other is stalled":         {quiet(2, Timeout), 0, []Word{{ID: 3, Quiet: Timeout, Stalled: true}}, Advice{}},
 		"the leader is only slow":      {quiet(2, Timeout), 1, []Word{{ID: 1, Leads: true}, quiet(3, Timeout)}, Advice{}},
 		"the leader has lost a mirror": {quiet(2, Timeout), 1, []Word{{ID: 1, Leads: true, Stalled: true}, quiet(3, Timeout)}, Advice{Forget: true, Campaign: true}},
-		"the leader has stepped down":  {quiet(2, AskAfter), 1, []Word{quiet(1, Timeout)}, Advice{Forget: true, Yield: true}},
+		"the leader has stepped down":  {quiet(2, Slow), 1, []Word{quiet(1, Timeout)}, Advice{Forget: true, Yield: true}},
 	} {
 		require.Equal(t, c.want, Advise(Situation{Self: c.self, Voters: 3, Leader: c.leader, Others: c.others}), name)
 	}
@@ -45,7 +45,7 @@ func TestSilence(t *testing.T) {
 func TestAQuietLeaderCostsFewQuestionsAndIsGivenUpOnTime(t *testing.T) {
 	var looks []time.Duration
 	questions := 0
-	for quiet := AskAfter; quiet <= Timeout; quiet += Rest(quiet, quiet, false) {
+	for quiet := Slow; quiet <= Timeout; quiet += Rest(quiet, quiet, false) {
 		looks = append(looks, quiet)
 		if quiet < Timeout {
 			questions += len(Whom(quiet, 1, []fleet.MemberID{1, 3, 4, 5}))
@@ -53,6 +53,6 @@ func TestAQuietLeaderCostsFewQuestionsAndIsGivenUpOnTime(t *testing.T) {
 	}
 	require.Equal(t, Timeout, looks[len(looks)-1])
 	require.Equal(t, 1+4+4, questions)
-	require.Equal(t, closely, Rest(AskAfter, 0, true), "one that has no leader need not wait for the time-out")
+	require.Equal(t, SweepEvery, Rest(Slow, 0, true), "one that has no leader need not wait for the time-out")
 	require.Equal(t, AskEvery, Rest(time.Minute, time.Minute, true))
 }

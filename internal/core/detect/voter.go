@@ -1,7 +1,4 @@
-// Package contact decides what a voter does when its leader goes quiet. It tells a lost quorum, which
-// only an operator can mend, from a lost leader, which the survivors replace at once. It is pure, and
-// nothing that it decides bears on safety.
-package contact
+package detect
 
 import (
 	"cmp"
@@ -11,22 +8,17 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-const (
-	// AskAfter is three heartbeats. A voter that has been without its leader for so long asks the other voters.
-	AskAfter = 300 * time.Millisecond
-	// Timeout is etcd's election time-out, so that a blip which etcd would ignore costs no term or generation.
-	Timeout = time.Second
-	// AskEvery spaces a voter's questions to another. A starved machine makes hundreds of leaders seem quiet
-	// at once, and questions that cost more than the heartbeats would keep it starved (journal/cost-under-load.md).
-	AskEvery = 250 * time.Millisecond
-	// closely is how often a voter takes advice as an election begins.
-	closely = 25 * time.Millisecond
-)
+// This file decides what a voter does when its leader goes quiet. It tells a lost quorum, which
+// only an operator can mend, from a lost leader, which the survivors replace at once.
+
+// AskEvery spaces a voter's questions to another. A starved machine makes hundreds of leaders seem quiet
+// at once, and questions that cost more than the heartbeats would keep it starved (journal/cost-under-load.md).
+const AskEvery = Beat
 
 // Rest is how long a voter whose leader is quiet may go before it takes advice again. alone is how long it has
 // heard no majority. Little can be decided before the time-out, unless it knows that it has no leader.
 func Rest(quiet, alone time.Duration, leaderless bool) time.Duration {
-	rest := min(max(closely, (quiet-Timeout)/4), AskEvery)
+	rest := min(max(SweepEvery, (quiet-Timeout)/4), AskEvery)
 	if quiet < Timeout && !leaderless {
 		rest = min(AskEvery, Timeout-quiet)
 	}
@@ -38,7 +30,7 @@ func Rest(quiet, alone time.Duration, leaderless bool) time.Duration {
 
 // Whom returns the voters to ask. Most quiet leaders are only late, so at first the others are spared.
 func Whom(quiet time.Duration, leader fleet.MemberID, others []fleet.MemberID) []fleet.MemberID {
-	if quiet < AskAfter+AskEvery && slices.Contains(others, leader) {
+	if quiet < Slow+AskEvery && slices.Contains(others, leader) {
 		return []fleet.MemberID{leader}
 	}
 	return others
@@ -50,7 +42,7 @@ type Word struct {
 	Leads bool           `json:"leads,omitempty"`
 	// Quiet is how long it has not heard a leader or, if it leads, a majority.
 	Quiet time.Duration `json:"quiet,omitempty"`
-	// Stalled is set if its log has waited AskAfter for a mirror, so that it can't vote or lead.
+	// Stalled is set if its log has waited Slow for a mirror, so that it can't vote or lead.
 	Stalled  bool           `json:"stalled,omitempty"`
 	Mirrored bool           `json:"mirrored,omitempty"`
 	Last     fleet.Position `json:"last"`
@@ -79,7 +71,7 @@ type Advice struct {
 // Advise names one candidate, whom all who answer each other agree on. Raft alone would wait for up to
 // another Timeout, and then perhaps split the vote.
 func Advise(s Situation) (a Advice) {
-	if s.Self.Leads || s.Self.Quiet < AskAfter {
+	if s.Self.Leads || s.Self.Quiet < Slow {
 		return a
 	}
 	if slices.ContainsFunc(s.Others, func(w Word) bool { return w.Leads && !w.Stalled }) {
@@ -87,7 +79,7 @@ func Advise(s Situation) (a Advice) {
 	}
 	deposed := slices.ContainsFunc(s.Others, func(w Word) bool { return w.ID == s.Leader && !w.Leads })
 	a.Forget = s.Leader != 0 && (deposed || s.Self.Quiet >= Timeout)
-	able := slices.DeleteFunc(append(slices.Clone(s.Others), s.Self), func(w Word) bool { return w.Stalled || w.Quiet < AskAfter })
+	able := slices.DeleteFunc(append(slices.Clone(s.Others), s.Self), func(w Word) bool { return w.Stalled || w.Quiet < Slow })
 	if len(able) < fleet.Majority(s.Voters) {
 		return a
 	}

@@ -1,0 +1,209 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// alarmWithin is how long a majority's machines may have been quiet before a survivor's alarm is given up on.
+const alarmWithin = Timeout + 3*Beat
+
+// Sighting is the last word of one volume, and the verdict on its machine.
+type Sighting struct {
+	message.VolumeHint
+	Standing
+	// Known is false if the machine has not reported, or is late.
+	Known bool
+}
+
+// Sight returns the sighting of a volume on a machine. With no volume, it is of the machine alone.
+type Sight func(fleet.MachineID, fleet.VolumeID) Sighting
+
+// Gist is the part of a hint whose change is news. It keeps whether the member is slow.
+func Gist(h message.VolumeHint) message.VolumeHint {
+	g := h.Gist()
+	g.Latency = min(h.Latency, Slow).Truncate(Slow)
+	return g
+}
+
+// Survey is what the reports say of a cluster.
+type Survey struct {
+	// These are as in the leader's hint.
+	Unarchived, ArchiveGap bool
+	ArchivedAt             message.Stamp
+
+	Voters, Serving, Unknown int
+	// Sick counts the serving voters that are too slow to be of use, and Hung those that take no write: they seem to have stopped, or are out of mirror.
+	Sick, Hung int
+	// Absent counts the voters that are known not to run, or whose machines seem dead. Silent counts those on silent machines.
+	Absent, Silent int
+	// Stalled is set if a mirror holds a voter up.
+	Stalled bool
+	// Barred is set if a voter answers no client because the copies differ.
+	Barred bool
+	// Ailing is set if the leader is slow, or a voter is sick, lags or has restarted unseen, or the record disagrees with the alarm
+	// or with the voters' bound on leases.
+	Ailing bool
+	// Mistuned is set if a voter runs with another tuning than the spec's, or should be defragmented.
+	Mistuned bool
+	// Outdated counts those that run an earlier program.
+	Outdated int
+	// Age is that of the oldest report from a machine that is not silent.
+	Age            time.Duration
+	NoSpace, Tight bool
+	// Unheard is how long ago the last of the suspect machines was heard.
+	Unheard time.Duration
+
+	phase fleet.Phase
+	hot   bool
+	// suspect counts the voters on such machines, and running the others that have a process.
+	suspect, running int
+	// These are set if any voter says so.
+	alarm, frozen bool
+	// keeperless is set if a voter that had booted is stalled, and a keeper is suspect.
+	keeperless bool
+}
+
+// Down reports whether the reports fail to show a quorum.
+func (s Survey) Down() bool { return s.Serving < fleet.Majority(s.Voters) }
+
+// MayServe reports whether voters of which there is no word could make up a quorum. Those on silent
+// machines count while another still hears a majority, since only their agents may have hung.
+func (s Survey) MayServe() bool {
+	unheard := s.Unknown
+	if s.Serving > 0 && !s.alarm {
+		unheard += s.Silent
+	}
+	return s.Serving+unheard >= fleet.Majority(s.Voters)
+}
+
+// spare is how many voters the cluster can do without.
+func (s Survey) spare() int { return s.Voters - fleet.Majority(s.Voters) }
+
+// Stricken reports whether too few voters are left to elect a leader. Most clusters that are down
+// after a fault are only holding an election, and a look at each of them would crowd out these.
+func (s Survey) Stricken() bool { return s.Absent > s.spare() || s.alarm && s.suspect > s.spare() }
+
+// Urgent reports whether the cluster can't take writes without the operator.
+func (s Survey) Urgent() bool { return s.phase != fleet.Open || s.Stricken() || s.Stalled }
+
+// ExpectsAlarm reports whether a majority's machines have just gone quiet, and a voter runs elsewhere.
+func (s Survey) ExpectsAlarm() bool {
+	return s.phase == fleet.Open && s.suspect > s.spare() && s.running > 0 && s.Unheard < alarmWithin
+}
+
+// Hurried reports whether the reports already say what a look would learn by waiting for suspect machines.
+func (s Survey) Hurried() bool {
+	switch {
+	case s.phase == fleet.Opening:
+		return s.hot
+	case s.phase == fleet.Closing:
+		return s.alarm || s.frozen
+	case s.Stricken():
+		return s.alarm
+	}
+	return s.keeperless
+}
+
+// SurveyOf sums up the sightings of a cluster's voters.
+func SurveyOf(c fleet.Cluster, sight Sight) Survey {
+	s, bounded, halted := Survey{phase: c.Phase, hot: c.Origin.Hot}, 0, false
+	for _, m := range c.Members {
+		if m.Role != fleet.Voter {
+			continue
+		}
+		seen := sight(m.Machine, m.Volume)
+		s.countMachine(&seen)
+		if seen.SeemsDead() || seen.Known && (!seen.Running || seen.Member != m.ID) {
+			s.Absent++
+		}
+		if !seen.Known {
+			continue
+		}
+		if seen.Identity() == c.Identity(m) {
+			if seen.Running {
+				s.running++
+			}
+			s.alarm, s.frozen, s.Stalled = s.alarm || seen.Alarm, s.frozen || seen.Frozen, s.Stalled || seen.Stalled
+			// A start that waits is no reason to hurry: its mirror is released only by the proof that a hurry would end.
+			halted = halted || seen.Stalled && !seen.Starting
+		}
+		if seen.Member == m.ID {
+			s.countMember(&c, &m, &seen.VolumeHint)
+		}
+		if !seen.Serving {
+			continue
+		}
+		if seen.Unarchived {
+			s.Unarchived, s.ArchivedAt, s.ArchiveGap = true, seen.ArchivedAt, seen.ArchiveGap
+		}
+		s.NoSpace, s.Tight = s.NoSpace || seen.NoSpace, s.Tight || seen.Tight
+		if seen.LeaseBound != 0 {
+			bounded++
+			s.Ailing = s.Ailing || c.LeaseBound.Known && seen.LeaseBound > c.LeaseBound.Longest
+		}
+	}
+	s.Ailing = s.Ailing || s.Sick > 0 || s.Barred != (c.Dispute != "") || bounded > 0 && bounded == s.Voters && !c.LeaseBound.Known
+	s.keeperless = halted && slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool {
+		return m.Awaited() && m.Of.Generation() == c.Generation && sight(m.Keeper, "").State >= Suspect
+	})
+	return s
+}
+
+func (s *Survey) countMachine(seen *Sighting) {
+	s.Voters++
+	if seen.State >= Suspect {
+		s.suspect++
+		if s.suspect == 1 || seen.Age < s.Unheard {
+			s.Unheard = seen.Age
+		}
+	}
+	if seen.State == Silent {
+		s.Silent++
+		return
+	}
+	s.Age = max(s.Age, seen.Age)
+	if !seen.Known {
+		s.Unknown++
+	}
+}
+
+func (s *Survey) countMember(c *fleet.Cluster, m *fleet.Member, hint *message.VolumeHint) {
+	s.Ailing = s.Ailing || hint.Leads && hint.Latency >= Slow || hint.Lagging || hint.Floor.Starts > m.Starts
+	if hint.Tuning.Outdated {
+		s.Outdated++
+	}
+	if !hint.Serving {
+		return
+	}
+	s.Serving++
+	if hint.Latency >= message.SickAfter {
+		s.Sick++
+	}
+	if hint.Latency >= message.HungAfter || hint.OutOfMirror {
+		s.Hung++
+	}
+	s.Barred = s.Barred || hint.Barred
+	s.Mistuned = s.Mistuned || hint.Tuning != c.Spec.Tuning || hint.Bloated
+}
+
+// Outage is the latest time in which no voter served. The agents time it, since the operators may have
+// been down too.
+func Outage(c fleet.Cluster, now time.Time, sight Sight) fleet.Span {
+	spans := make([]fleet.Span, 0, len(c.Members))
+	for _, m := range c.Members {
+		if m.Role != fleet.Voter {
+			continue
+		}
+		seen := sight(m.Machine, m.Volume)
+		span := fleet.Span{From: seen.OutFrom.Time(), To: seen.OutTo.Time()}
+		if seen.State >= Suspect && seen.Serving {
+			span = fleet.Span{From: now.Add(-seen.Age).UTC()}
+		}
+		spans = append(spans, span)
+	}
+	return fleet.CommonSpan(spans)
+}

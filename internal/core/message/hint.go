@@ -1,0 +1,65 @@
+package message
+
+import (
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// VolumeHint is the news of one volume. A change in Floor, Bytes or Latency alone is sent about
+// twice a second at most.
+type VolumeHint struct {
+	Volume fleet.VolumeID   `json:"volume"`
+	UID    fleet.ClusterUID `json:"uid,omitempty"`
+	Member fleet.MemberID   `json:"member,omitempty"`
+	// Carried and Lineage are as in fleet.Identity.
+	Carried fleet.Generation `json:"carried,omitempty"`
+	Lineage fleet.Generation `json:"lineage,omitempty"`
+	Running bool             `json:"running,omitempty"`
+	// Alarm and Frozen are as in MemberState. Stalled is set while a mirror holds the member up, or is full.
+	Alarm   bool `json:"alarm,omitempty"`
+	Frozen  bool `json:"frozen,omitempty"`
+	Stalled bool `json:"stalled,omitempty"`
+	// Starting is set with Stalled if the member has yet to boot.
+	Starting bool `json:"starting,omitempty"`
+	// OutOfMirror is set while it refuses writes for that.
+	OutOfMirror bool `json:"outOfMirror,omitempty"`
+	// Unarchived is set while the member leads, and its log is not reaching the backup store.
+	Unarchived bool `json:"unarchived,omitempty"`
+	// With it, ArchivedAt is since when at least, and ArchiveGap says that only a snapshot can end it.
+	ArchivedAt Stamp `json:"archivedAt,omitempty"`
+	ArchiveGap bool  `json:"archiveGap,omitempty"`
+	// Serving is set if the member answers its agent, is a voter, and has a leader and a lease. Its
+	// gate is then open, unless it is Barred because the copies differ.
+	Serving bool         `json:"serving,omitempty"`
+	Barred  bool         `json:"barred,omitempty"`
+	Leads   bool         `json:"leads,omitempty"`
+	Sealed  bool         `json:"sealed,omitempty"`
+	NoSpace bool         `json:"noSpace,omitempty"`
+	Fault   fleet.Reason `json:"fault,omitempty"`
+	Floor   fleet.Floor  `json:"floor,omitzero"`
+	Bytes   int64        `json:"bytes,omitempty"`
+	// OutFrom and OutTo are the latest time that no member served on the volume, by the agent's clock.
+	OutFrom Stamp `json:"outFrom,omitempty"`
+	OutTo   Stamp `json:"outTo,omitempty"`
+	// Tight and Bloated are as in MemberState.
+	Tight   bool `json:"tight,omitempty"`
+	Bloated bool `json:"bloated,omitempty"`
+	// Latency and Lagging are as in MemberState. Tuning is what the member was started with.
+	Latency time.Duration `json:"latency,omitempty"`
+	Lagging bool          `json:"lagging,omitempty"`
+	Tuning  fleet.Tuning  `json:"tuning,omitzero"`
+	// LeaseBound is as in MemberState.
+	LeaseBound time.Duration `json:"leaseBound,omitzero"`
+}
+
+// Identity is whose data the volume holds.
+func (h VolumeHint) Identity() fleet.Identity {
+	return fleet.Identity{UID: h.UID, Volume: h.Volume, Member: h.Member, Carried: h.Carried, Lineage: h.Lineage}
+}
+
+// Gist is the hint without the figures that change all the time.
+func (h VolumeHint) Gist() VolumeHint {
+	h.Floor, h.Bytes, h.Latency = fleet.Floor{}, 0, 0
+	return h
+}

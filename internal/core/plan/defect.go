@@ -32,7 +32,7 @@ func (p *planner) suspect(m fleet.Member) suspicion {
 	switch {
 	case m.Unsound():
 		return suspicion{why: fleet.Refuse(fleet.Diverged, "%s", m.Evict.Why)}
-	case s.Agent != nil && s.Agent.Crashes >= crashLoop && !p.awaitsRewrite(m):
+	case s.Agent != nil && s.Agent.Crashes >= crashLoop && !p.awaitsRewrite(m) && !p.wasRemoved(m):
 		return suspicion{why: fleet.Refuse(fleet.Unchecked, "its member crashed %d times in a row", s.Agent.Crashes)}
 	case p.neverBoots(m):
 		return suspicion{fleet.Refuse(fleet.Unchecked, "its boot does not end"), p.boot(m)}
@@ -50,6 +50,11 @@ func (p *planner) suspect(m fleet.Member) suspicion {
 		return suspicion{fleet.Refuse(fleet.OutOfReach, "it is not mounted on %s", s.Where.Machine), p.absence(m.Volume)}
 	}
 	return p.suspectDisk(m, s)
+}
+
+// wasRemoved reports whether a joiner's volume still holds a member that has left this generation, and that so ends at each start.
+func (p *planner) wasRemoved(m fleet.Member) bool {
+	return p.holdsEarlier(m) && p.Volumes[m.Volume].Agent.Identity.Generation() == p.Cluster.Generation
 }
 
 // reachGrace is how long a volume that is out of reach is waited for. A lone voter's database is the
@@ -90,7 +95,7 @@ func (p *planner) suspectDisk(m fleet.Member, s Seen) suspicion {
 		return suspicion{why: fleet.Refuse(fleet.Sealed, "it is sealed through generation %d", s.Agent.SealedThrough)}
 	case p.holds(m):
 		return suspicion{}
-	case !rewritable || held.Generation() >= p.Cluster.Generation:
+	case !rewritable || !p.holdsEarlier(m):
 		return suspicion{why: fleet.Refuse(fleet.RolledBack, "it holds member %v of generation %d, not %v", held.Member, held.Generation(), m.ID)}
 	case p.Policy.Cold && m.Role == fleet.Joining && p.Cluster.Dispute == "":
 		return suspicion{why: fleet.Refuse(fleet.Foreign, "warm rejoin is turned off")}

@@ -24,12 +24,12 @@ func (p *planner) advance(m fleet.Member, class admission.Class) {
 	to, chosen := p.bound[m.Volume]
 	roomless := p.wait(p.watchOf(stranded, m.Volume, chosen && to == "" && stuck && s.Where.Version != 0, replaceGrace))
 	if roomless {
-		p.evict(m, "no machine that can attach it has room")
+		p.evict(m, unattachable)
 	}
 	if p.awaitsRestore(m) {
 		return
 	}
-	if s.atHand() && s.Agent.Identity.Generation() < p.Cluster.Generation {
+	if s.atHand() && p.holdsEarlier(m) {
 		p.rewrite(m, class)
 	}
 	p.run(m, class)
@@ -74,6 +74,13 @@ func (p *planner) rewrite(m fleet.Member, class admission.Class) {
 func (p *planner) holds(m fleet.Member) bool {
 	agent := p.Volumes[m.Volume].Agent
 	return agent != nil && agent.Identity == p.Cluster.Identity(m)
+}
+
+// holdsEarlier reports whether a member's volume is still blank, or what it was before: a member of an earlier
+// generation, or the one that it was until it went away.
+func (p *planner) holdsEarlier(m fleet.Member) bool {
+	held := p.Volumes[m.Volume].Agent.Identity
+	return held.Generation() < p.Cluster.Generation || m.Role == fleet.Joining && held.Member == m.Former && held.Member < m.ID
 }
 
 // source is the member that the generation began from. It is the zero member once that has been replaced.

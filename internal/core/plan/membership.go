@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"requorum/internal/core/admission"
@@ -119,6 +120,10 @@ func (p *planner) wantedChange(quorum message.MemberState) *fleet.Proposal {
 		return p.nextLearner(quorum)
 	}
 	if s := p.Volumes[learner.Volume]; !s.booted() || s.Member.Applied+catchUpSlack < quorum.Commit {
+		return nil
+	}
+	if p.seatless(*learner) {
+		p.heldBack = fmt.Sprintf("%s is back, and stays a learner until it has kept up for %s", learner.Volume, returnGrace)
 		return nil
 	}
 	// A voter that is down goes first, or it would raise the quorum without helping to reach it.

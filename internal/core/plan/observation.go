@@ -59,6 +59,8 @@ type Policy struct {
 	Retention time.Duration
 	// LedgerZone is the zone that holds most of the operators, if one does.
 	LedgerZone fleet.Zone
+	// Rebalance lets a healthy member leave a zone or rack that holds a majority.
+	Rebalance bool
 	// Cold replaces surviving volumes with empty ones, where they could rejoin warm.
 	Cold bool
 }

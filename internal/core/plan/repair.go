@@ -37,7 +37,9 @@ func (p *planner) withQuorum(quorum message.MemberState) {
 		}
 	}
 	p.welcomeBack()
+	p.takeBack(class)
 	p.staff()
+	p.giveSeat()
 	p.changeMembership(quorum, class)
 	p.renewLeases(class)
 	p.out.Verdict = Repair
@@ -158,26 +160,32 @@ func (p *planner) evict(m fleet.Member, why string) {
 }
 
 // welcomeBack keeps a voter that has returned, or need not move, if no machine has room for a successor.
-// The cluster would otherwise never be settled again.
+// The cluster would otherwise never be settled again. One that has returned also stays if its successor has yet
+// to join, and would give a zone a majority.
 func (p *planner) welcomeBack() {
-	roomless := p.members(func(m fleet.Member) bool {
-		to, chosen := p.bound[m.Volume]
-		return m.Role != fleet.Voter && m.Former == 0 && m.Evict == nil && chosen && to == ""
-	})
 	returned := p.members(func(m fleet.Member) bool {
 		mayStay := m.Evict != nil && (m.Evict.Away || relocates(*m.Evict) && !p.Machines[p.machineOf(m)].Drained)
 		return mayStay && !m.Evict.Unwell && p.serving(m) && p.able(m)
 	})
-	if len(roomless) == 0 || len(returned) == 0 {
+	if len(returned) == 0 {
+		return
+	}
+	needless := p.members(func(m fleet.Member) bool {
+		to, chosen := p.bound[m.Volume]
+		zone := p.Machines[cmp.Or(p.boundFor(m.Volume), m.Seat)].Zone
+		crowds := returned[0].Evict.Away && m.Role == fleet.Joining && p.neighbours(m).in(zone.Place())+1 >= fleet.Majority(p.Cluster.Spec.Members)
+		return m.Role != fleet.Voter && m.Former == 0 && m.Evict == nil && (chosen && to == "" || crowds)
+	})
+	if len(needless) == 0 {
 		return
 	}
 	const why = "the member that it was to replace can stay"
 	// A removal on record may be the voter's, or have replaced it. Either can be applied until the membership moves, which a learner's leaving makes it do.
 	if removing := p.next.Proposal != nil && p.next.Proposal.Kind == fleet.Remove; !removing {
 		p.next.Member(returned[0].Volume).Evict = nil
-		p.evict(roomless[0], why)
-	} else if i := slices.IndexFunc(roomless, func(m fleet.Member) bool { return m.Role == fleet.Learner }); i >= 0 {
-		p.evict(roomless[i], why)
+		p.evict(needless[0], why)
+	} else if i := slices.IndexFunc(needless, func(m fleet.Member) bool { return m.Role == fleet.Learner }); i >= 0 {
+		p.evict(needless[i], why)
 	}
 }
 
@@ -201,6 +209,8 @@ func (p *planner) staff() {
 			p.recruit(to)
 		}
 	}
+	// One that rejoins may yet fail, so nobody leaves for it here.
+	staying = slices.DeleteFunc(staying, rejoins)
 	if len(staying) > size && p.Cluster.Phase == fleet.Open {
 		p.evict(slices.MaxFunc(staying, func(a, b fleet.Member) int { return cmp.Compare(p.surplus(a), p.surplus(b)) }), "the cluster shrinks")
 	}

@@ -23,6 +23,12 @@ func (p *planner) sealRetired() {
 		if own { // a rebuild of the ledger may not have known its member
 			through = max(through, s.Agent.Identity.Generation())
 		}
+		if mayReturn(r) && p.Cluster.Phase != fleet.Closing { // it may yet run in this generation
+			through = min(through, p.Cluster.Generation-1)
+			if s.Agent.Identity.Generation() > through {
+				continue
+			}
+		}
 		if through != 0 && (s.Agent.Running || own && s.Agent.SealedThrough < through) {
 			p.testify(r.Volume, through, admission.Background)
 		}
@@ -42,6 +48,7 @@ func (p *planner) deleteRetired() {
 		s := p.Volumes[r.Volume]
 		switch {
 		case r.Keep && !p.Cluster.Deleting && !s.OwnerDeleted && (!r.Deleting || !p.gone(r.Volume)), !slices.Contains(p.Cluster.Retired, r), s.Moving != nil:
+		case mayReturn(r) && s.atHand() && !p.Cluster.Deleting:
 		case p.Cluster.IsNamesakes(r.Volume):
 			return !p.Cluster.Deleting // the ledger would take it for a sign that the deletion is over
 		case p.holdsNamesake(r.Volume):

@@ -150,7 +150,7 @@ func (p *planner) assemble(resting bool) fleet.Case {
 		}
 		all.Witnesses = append(all.Witnesses, w)
 		rejoining := m.Role == fleet.Joining || c.Unopened()
-		if t := w.Testimony; t != nil && (m.Short || t.Undone != "" || c.Lapsed.Has(t.Identity.Generation()) || rejoining && t.Identity.Generation() < c.Opened) {
+		if t := w.Testimony; t != nil && (m.Short || t.Undone != "" || c.Lapsed.Has(t.Identity.Generation()) || rejoining && predates(t.Identity, c.Opened, w.Member)) {
 			all.Older = append(all.Older, p.older(w, m.Former))
 		}
 	}
@@ -169,6 +169,11 @@ func (p *planner) assemble(resting bool) fleet.Case {
 		all.Mirrors = append(all.Mirrors, fleet.MirrorWitness{Mirror: mirror, Testimony: p.mirrorTestimony(mirror)})
 	}
 	return all
+}
+
+// predates reports whether a volume is still what it was before it was given a member ID in a generation.
+func predates(held fleet.Identity, g fleet.Generation, id fleet.MemberID) bool {
+	return held.Generation() < g || held.Generation() == g && held.Member < id
 }
 
 // withFailure adds the last generation in which a volume failed as the source, if there is one.

@@ -3,6 +3,7 @@ package seeded
 import (
 	"maps"
 	"reflect"
+	"slices"
 	"time"
 
 	"requorum/internal/core/evidence"
@@ -170,6 +171,12 @@ func (m *machine) rewrite(d *disk, req message.RewriteRequest, reply func(*fleet
 		return
 	}
 	m.fence(d, req.To.Generation()-1)
+	if s.watch != nil && agent.Readmits(req, s.watch.Identity) {
+		s.watch = nil
+	}
+	if s.process != nil && agent.Readmits(req, s.identity) {
+		s.process.exit("its volume joins again")
+	}
 	d.manifest = agent.Intend(d.settled(), req.To)
 	m.then(d, "intended", reply, func() {
 		rewritten, refusal := m.w.rewritten(&d.contents, req)
@@ -181,7 +188,7 @@ func (m *machine) rewrite(d *disk, req message.RewriteRequest, reply func(*fleet
 			reply(refusal)
 			return
 		}
-		if d.member.Generation() >= req.To.Generation() {
+		if d.member >= req.To.Member || d.member.Generation() == req.To.Generation() && !m.w.hasLeft(d.member) {
 			m.w.breach("a late command changes nothing", "%s goes back from %v to %v", d.id, d.member, req.To.Member)
 		}
 		d.setAside(req)
@@ -267,6 +274,7 @@ func (m *machine) run(d *disk, permit message.Permit, known fleet.Floors, reply 
 			machine: m, disk: d, files: d.files, born: w.now, syncTime: pick(w, w.mix.syncTimes),
 		}
 		p.tuning = permit.Tuning
+		p.uncompared, p.cameDiverged = d.db.revision > 1 && !slices.Contains(d.last.members.Voters(), id.Member), d.diverged
 		p.state, w.processes = d.db, append(w.processes, p)
 		if s.supervise(p); !permit.Unopened {
 			m.renewAt = 0
@@ -285,7 +293,7 @@ func (m *machine) run(d *disk, permit message.Permit, known fleet.Floors, reply 
 			p.load()
 			p.joinMirrors(func() {
 				p.boot()
-				w.every(p.actor, time.Second, p.keepLease)
+				w.every(p.actor, time.Second, func() { p.keepLease(); p.compareAtStart() })
 				reply(nil)
 				w.reached("booted", d, nil)
 			})

@@ -157,7 +157,7 @@ func (w *world) rewritten(c *contents, req message.RewriteRequest) (data, *fleet
 		switch {
 		case fault != nil && (found == nil || !source || req.Origin.Kind() == fleet.SameHistory):
 			return d, fault
-		case !source && !req.Origin.Log.Shows(found.Commit, req.Shared):
+		case !source && !req.Origin.Admits(found.Commit, req.To.Generation(), req.Shared):
 			return d, fleet.Refuse(fleet.Diverged, "it committed %v", found.Commit)
 		}
 		var commit *entry

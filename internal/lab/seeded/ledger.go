@@ -40,6 +40,7 @@ func (w *world) swap(version int, next fleet.Cluster, by string) bool {
 		w.log("%s records %s", by, describe(next))
 	}
 	w.recorded(before, next)
+	w.readmitted(before, next)
 	w.recruited(before, next)
 	return true
 }

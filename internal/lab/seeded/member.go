@@ -49,6 +49,10 @@ type process struct {
 	slow     int
 	born     time.Duration
 
+	// uncompared is set while a learner that started with keys has yet to compare them, at its leader's mark.
+	uncompared, cameDiverged bool
+	mark                     *entry
+
 	floor fleet.Floor
 	gate  gate.Gate
 	// calls wait for a round, and parked for the next generation to open.
@@ -134,7 +138,7 @@ func (p *process) look() *message.MemberState {
 		Booted: true, Leader: p.leader, Term: p.hard.term, Commit: max(p.hard.commit, p.applied), Applied: p.applied,
 		LeaseBound: p.leaseBound(), Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.delay(),
 		Corrupt: p.state.alarm, Bytes: p.w.mix.bytes + p.received(), Laggards: p.laggards(),
-		Alarm: p.alarmed(), Frozen: p.frozen(), Mirrors: p.mirrors(),
+		Alarm: p.alarmed(), Frozen: p.frozen(), Uncompared: p.uncompared, Mirrors: p.mirrors(),
 	}
 }
 
@@ -166,6 +170,7 @@ func (p *process) changeMembership(proposal fleet.Proposal, reply func(*fleet.Re
 			// The process may not know yet that it was deposed. Raft drops a proposal from an earlier term.
 			if p.node.BasicStatus().RaftState == raft.StateLeader && p.term() == term {
 				p.w.proposed(p, proposal, commit)
+				p.w.comparedFirst(p, proposal.CaughtUp)
 			}
 			p.step(&pb.Message{
 				Type: pb.MsgProp.Enum(), From: new(uint64(p.id.Member)), Term: new(uint64(term)),
@@ -180,8 +185,11 @@ func (p *process) changeMembership(proposal fleet.Proposal, reply func(*fleet.Re
 func (p *process) awaitLearner(id fleet.MemberID, commit fleet.Position, until time.Duration, done func(bool)) {
 	learner := p.peer(id)
 	there := learner != nil && p.knows(learner) && p.w.answers(p.host, learner.actor) && learner.writable()
+	if there {
+		learner.compareAtStart()
+	}
 	switch {
-	case id == 0, there && learner.applied >= commit.Index && learner.synced.Term >= commit.Term && learner.synced.Index >= commit.Index:
+	case id == 0, there && !learner.uncompared && learner.applied >= commit.Index && learner.synced.Term >= commit.Term && learner.synced.Index >= commit.Index:
 		done(true)
 	case p.w.now >= until:
 		done(false)

@@ -185,7 +185,7 @@ func (o *operator) begin() {
 	}
 	o.passing = true
 	p := &pass{version: w.ledger.version, began: w.now, steady: w.steadyLeader(o), witnessed: map[fleet.VolumeID]*witnessed{}, Observation: plan.Observation{
-		Operator: o.id, Policy: plan.Policy{Lease: w.mix.lease, Clocks: w.mix.clocks, Cold: w.mix.cold, Mirror: w.mix.mirror}, Cluster: w.ledger.record,
+		Operator: o.id, Policy: plan.Policy{Lease: w.mix.lease, Clocks: w.mix.clocks, Cold: w.mix.cold, Mirror: w.mix.mirror, Rebalance: w.upkeep.rebalance}, Cluster: w.ledger.record,
 		Volumes: map[fleet.VolumeID]plan.Seen{}, Floors: maps.Clone(w.ledger.floors),
 	}}
 	if p.Cluster.Blocked != nil && w.backup != nil && p.Cluster.UID == uid {

@@ -49,7 +49,7 @@ func MayRewrite(m volume.Manifest, c Contents, req message.RewriteRequest) (done
 		return false, foreign(m, refOf(to))
 	case m.SealedThrough >= to.Generation():
 		return false, fleet.Refuse(fleet.Sealed, "volume %s is sealed through generation %d", to.Volume, m.SealedThrough)
-	case m.Identity.Generation() >= to.Generation():
+	case m.Identity.Generation() >= to.Generation() && !Readmits(req, m.Identity):
 		return false, fleet.Refuse(fleet.Mismatch, "volume %s is in generation %d already, as member %s", to.Volume, m.Identity.Generation(), m.Identity.Member)
 	case c.TargetRan:
 		return false, fleet.Refuse(fleet.RolledBack, "member %s has run, and volume %s no longer holds it", to.Member, to.Volume)
@@ -61,6 +61,12 @@ func MayRewrite(m volume.Manifest, c Contents, req message.RewriteRequest) (done
 		return false, fleet.Refuse(fleet.Mismatch, "volume %s holds member %s, not %s", to.Volume, m.Identity.Member, req.From)
 	}
 	return false, nil
+}
+
+// Readmits reports whether a rewrite gives a member that has left its generation a new ID in the same one. IDs
+// only rise, so a late request can't bring back an earlier member.
+func Readmits(req message.RewriteRequest, held fleet.Identity) bool {
+	return req.Kind == fleet.AsWarm && refOf(held) == refOf(req.To) && held.Generation() == req.To.Generation() && held.Member == req.From && req.From < req.To.Member
 }
 
 // fromNothing reports whether the rewrite uses none of the volume's data.
@@ -81,6 +87,9 @@ func MayRun(m volume.Manifest, p message.Permit) *fleet.Refusal {
 	if Owns(m, ref) && m.SealedThrough >= p.Identity.Generation() {
 		// A late permit says nothing against the volume, which may have moved on.
 		return fleet.Refuse(fleet.Sealed, "volume %s is sealed through generation %d", ref.Volume, m.SealedThrough)
+	}
+	if Owns(m, ref) && m.Identity.Member > p.Identity.Member && m.Starts > p.Starts {
+		return fleet.Refuse(fleet.Mismatch, "volume %s has joined again since, as member %s", ref.Volume, m.Identity.Member)
 	}
 	if refusal := m.Admits(p.Identity); refusal != nil {
 		return refusal

@@ -48,6 +48,9 @@ func (a *agent) rewriteInTurn(s *slot, req message.RewriteRequest) error {
 		if err := a.stop(s, refOf(req.To), req.To.Generation()-1); err != nil {
 			return err
 		}
+		if err := a.endMember(s, func(p message.Permit) bool { return Readmits(req, p.Identity) }, (*process).kill); err != nil {
+			return err
+		}
 	}
 	lock, m, err := a.lockSettled(s)
 	if err != nil {

@@ -87,7 +87,7 @@ func (t Target) usesData() bool {
 // accepts refuses data that the target can't be made from.
 func (t Target) accepts(d *fleet.Disk) error {
 	switch last := d.Log.Last; {
-	case t.Kind == fleet.AsWarm && !t.Origin.Log.Shows(d.Commit, t.Shared):
+	case t.Kind == fleet.AsWarm && !t.Origin.Admits(d.Commit, t.Generation, t.Shared):
 		return fleet.Refuse(fleet.Diverged, "it committed %s, which the source's log, ending at %s, does not hold", d.Commit, t.Origin.Log.Last)
 	case t.Kind == fleet.AsSource && last != t.Origin.Log.Last:
 		return fleet.Refuse(fleet.Mismatch, "the log ends at %s, not at %s", last, t.Origin.Log.Last)

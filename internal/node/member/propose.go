@@ -212,6 +212,10 @@ func (m *member) holdEntry(ctx context.Context, req entryRequest) (none rpc.None
 	case <-ctx.Done():
 		return none, ctx.Err()
 	}
+	// A learner that came with data of its own neither votes nor takes a voter's seat until that has been compared.
+	if err := poll(ctx, func() (bool, error) { return m.node.compared.Load(), nil }); err != nil {
+		return none, fleet.Refuse(fleet.Behind, "its copy has yet to be compared")
+	}
 	// etcd may apply an entry before it has written it.
 	if _, err := m.log.Load().awaitMirrored(ctx, uint64(req.Index)); err != nil {
 		return none, err

@@ -79,7 +79,7 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 	r.disown(order, &all)
 	all.Volumes = slices.Concat(all.Volumes, all.forgotten(r.old))
 	givenUp, announced := all.onlyAnnounced(left, r.old)
-	// A retired volume can be taken back as the source of a later generation.
+	// A retired volume can be taken back: as the source of a later generation, or as a member whose ID the record has yet to issue.
 	r.old.Retired = slices.DeleteFunc(slices.Clone(r.old.Retired), func(retired fleet.Retired) bool {
 		return slices.ContainsFunc(all.Volumes, func(f Finding) bool {
 			if f.Where.ID == retired.Volume && f.Testimony == nil && f.Where.Status != scheduling.Gone {
@@ -93,7 +93,7 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 				return false
 			}
 			g := f.Testimony.Identity.Generation()
-			return g > r.old.Generation && !r.old.WasSkipped(g)
+			return g > r.old.Generation && !r.old.WasSkipped(g) || g == r.old.Generation && uint32(f.Testimony.Identity.Member) > r.old.Serial
 		})
 	})
 	r.noted = map[fleet.VolumeID]fleet.MirrorNotes{}

@@ -61,3 +61,9 @@ func ReasonOf(err error) Reason {
 	}
 	return ""
 }
+
+// Damage is the error for stored data that is not what was written.
+func Damage(format string, args ...any) error { return Refuse(Damaged, format, args...) }
+
+// IsDamage reports whether an error is such a one, and not a failure to read.
+func IsDamage(err error) bool { return ReasonOf(err) == Damaged }

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
+	"requorum/internal/node/walfile"
 )
 
 // Excerpt is the committed entries after one position, up to another, as the log stores them.
@@ -20,33 +22,33 @@ type Excerpt struct {
 	Idle bool
 
 	// rest is the part of the log in dir that ReadExcerpt was asked for.
-	dir  memberDir
+	dir  walfile.Dir
 	rest fleet.Log
 }
 
 // ReadExcerpt reads a running member's entries up to one that is known to be committed, or about
 // maxBytes of them. It holds no file open afterwards. It refuses with Behind if the log does not have after.
 func ReadExcerpt(dataDir string, from, committed fleet.Position, maxBytes int) (Excerpt, error) {
-	m, x := locate(dataDir), Excerpt{After: from, Last: from, Idle: true}
-	names, err := m.segments()
+	m, x := walfile.Locate(dataDir), Excerpt{After: from, Last: from, Idle: true}
+	names, err := m.Segments()
 	if err != nil {
 		return x, err
 	}
 	for i, name := range slices.Backward(names) {
-		if name.first <= from.Index {
+		if name.First <= from.Index {
 			names = names[i:]
 			break
 		}
 	}
 	// A write in progress can look like damage, but not before a committed entry.
-	h, err := m.scan(names, 0)
+	h, err := m.Scan(names, 0)
 	if at, ok := logOf(h).At(committed.Index); !ok || at != committed {
 		return x, errors.Join(errors.New("the log does not show the committed entry yet"), ignoreDamage(err))
 	}
-	if at, ok := h.log.At(from.Index); !ok || at != from {
+	if at, ok := h.Log.At(from.Index); !ok || at != from {
 		return x, fleet.Refuse(fleet.Behind, "the log no longer has entry %s", from)
 	}
-	x.dir, x.rest = m, after(h.log, from)
+	x.dir, x.rest = m, walfile.After(h.Log, from)
 	x.rest.Last = committed
 	return x.Next(maxBytes)
 }
@@ -55,12 +57,12 @@ func ReadExcerpt(dataDir string, from, committed fleet.Position, maxBytes int) (
 func (x Excerpt) Next(maxBytes int) (Excerpt, error) {
 	x.After, x.Entries, x.Idle = x.Last, nil, true
 	bytes := 0
-	err := x.dir.entries(after(x.rest, x.After), func(e entry, raw []byte) error {
+	err := x.dir.Entries(walfile.After(x.rest, x.After), func(e walfile.Entry, raw []byte) error {
 		x.Idle = x.Idle && idle(e)
 		x.Last, x.Entries = e.Position, append(x.Entries, slices.Clone(raw))
 		bytes += len(raw)
 		if bytes >= maxBytes {
-			return errEnough
+			return walfile.ErrEnough
 		}
 		return nil
 	})
@@ -68,24 +70,24 @@ func (x Excerpt) Next(maxBytes int) (Excerpt, error) {
 }
 
 // idle reports whether an entry changes nothing that a client can see. The gate proves its quorum by asking for the alarms.
-func idle(e entry) bool {
-	r := request(e)
+func idle(e walfile.Entry) bool {
+	r := etcddb.Request(e)
 	return r == nil || r.Alarm != nil && r.Alarm.Action == pb.AlarmRequest_GET
 }
 
 // IdleBetween is Idle for the entries after one index, up to another.
 func (x Excerpt) IdleBetween(above, through fleet.Index) bool {
 	return !slices.ContainsFunc(x.Entries, func(raw []byte) bool {
-		e, err := parseEntry(raw)
+		e, err := walfile.ParseEntry(raw)
 		return err != nil || e.Index > above && e.Index <= through && !idle(e)
 	})
 }
 
-func logOf(h *history) fleet.Log {
+func logOf(h *walfile.History) fleet.Log {
 	if h == nil {
 		return fleet.Log{}
 	}
-	return h.log
+	return h.Log
 }
 
 // Replay makes a snapshot from an earlier one, or from nothing, and the excerpts that follow it.
@@ -96,25 +98,25 @@ type Replay struct {
 	copy    *Copy
 	file    *os.File
 	out     *logWriter
-	history history
+	history walfile.History
 }
 
 // NewReplay begins at a snapshot file, or at an empty cluster if the path is empty. It works in scratch.
 func NewReplay(snapshot, scratch string) (*Replay, error) {
 	r := &Replay{copy: &Copy{view: scratch, replays: true, Disk: &fleet.Disk{}}}
 	if snapshot != "" {
-		db, err := readDatabase(snapshot)
+		db, err := etcddb.Read(snapshot)
 		if err != nil {
 			return nil, err
 		}
-		r.copy.db, r.copy.Disk.Applied = db, db.applied
+		r.copy.db, r.copy.Disk.Applied = db, db.Applied
 	}
-	r.history.restart(r.copy.Disk.Applied)
-	r.history.anchored = true
-	m := locate(scratch)
-	err := os.MkdirAll(m.wal(), 0o700)
+	r.history.Restart(r.copy.Disk.Applied)
+	r.history.Anchored = true
+	m := walfile.Locate(scratch)
+	err := os.MkdirAll(m.WAL(), 0o700)
 	if err == nil {
-		r.file, err = os.Create(filepath.Join(m.wal(), segmentName{}.String()))
+		r.file, err = os.Create(filepath.Join(m.WAL(), walfile.SegmentName{}.String()))
 	}
 	if err != nil {
 		return nil, err
@@ -129,17 +131,17 @@ func NewReplay(snapshot, scratch string) (*Replay, error) {
 func (r *Replay) Add(x Excerpt, through fleet.Index) error {
 	previous := x.After
 	for _, raw := range x.Entries {
-		e, err := parseEntry(raw)
-		switch last := r.history.log.Last; {
+		e, err := walfile.ParseEntry(raw)
+		switch last := r.history.Log.Last; {
 		case err != nil:
 			return err
 		case e.Index > through:
 			return nil
 		case e.Index <= last.Index:
 		case previous != last:
-			return damaged("the archive goes on from entry %s, and not from %s", previous, last)
+			return fleet.Damage("the archive goes on from entry %s, and not from %s", previous, last)
 		default:
-			if err := r.history.addEntry(e); err != nil {
+			if err := r.history.AddEntry(e); err != nil {
 				return err
 			}
 			r.out.write(wal.EntryType, raw)
@@ -155,15 +157,15 @@ func (r *Replay) Finish(path string, until fleet.Revision, andRest bool) error {
 	if err := r.out.out.Flush(); err != nil {
 		return err
 	}
-	r.copy.Disk.Log = r.history.log
-	return r.copy.writeSnapshot(path, settlement{Shrink: true, Disarm: true, Until: until, AndRest: andRest}, os.Rename)
+	r.copy.Disk.Log = r.history.Log
+	return r.copy.writeSnapshot(path, etcddb.Settlement{Shrink: true, Disarm: true, Until: until, AndRest: andRest}, os.Rename)
 }
 
 // contents returns the entries that were added, all of which are committed.
 func (r *Replay) contents() (contents, error) {
-	log := r.history.log
-	return contents{dir: locate(r.copy.view), disk: &fleet.Disk{Log: log, Commit: log.Last, Applied: log.Base}}, r.out.out.Flush()
+	log := r.history.Log
+	return contents{dir: walfile.Locate(r.copy.view), disk: &fleet.Disk{Log: log, Commit: log.Last, Applied: log.Base}}, r.out.out.Flush()
 }
 
 // Close releases the replay's file.
-func (r *Replay) Close() { release(r.file) }
+func (r *Replay) Close() { walfile.Release(r.file) }

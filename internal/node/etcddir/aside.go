@@ -7,18 +7,19 @@ import (
 	"path/filepath"
 
 	"requorum/internal/durable"
+	"requorum/internal/node/walfile"
 )
 
 const (
 	// asideNoteName marks a member directory that can be put back. It is inside it, so the two move as one.
 	asideNoteName = "aside"
 	// droppedName is where one lies while it is removed.
-	droppedName = memberName + ".dropped"
+	droppedName = walfile.MemberName + ".dropped"
 )
 
 // Aside is the member directory that an override's source had, as it was. It is kept until the override opens.
 type Aside struct {
-	dir memberDir
+	dir walfile.Dir
 	// Note is the target's SetAside.
 	Note []byte
 }
@@ -30,7 +31,7 @@ func FindAside(dataDir string) (*Aside, error) {
 		return nil, ignore(err, fs.ErrNotExist)
 	}
 	for _, dir := range dirs {
-		note, err := os.ReadFile(dir.asideNote())
+		note, err := os.ReadFile(asideNote(dir))
 		if err == nil {
 			return &Aside{dir, note}, nil
 		} else if !errors.Is(err, fs.ErrNotExist) {
@@ -40,12 +41,12 @@ func FindAside(dataDir string) (*Aside, error) {
 	return nil, nil
 }
 
-func (m memberDir) asideNote() string { return filepath.Join(string(m), asideNoteName) }
+func asideNote(m walfile.Dir) string { return filepath.Join(string(m), asideNoteName) }
 
 // keepAs names a member directory that was staged, so that the swap leaves the old one under that name.
-func (t Target) keepAs(dataDir string, staged memberDir) (memberDir, error) {
+func (t Target) keepAs(dataDir string, staged walfile.Dir) (walfile.Dir, error) {
 	if t.SetAside != nil {
-		if err := t.markAside(locate(dataDir)); err != nil {
+		if err := t.markAside(walfile.Locate(dataDir)); err != nil {
 			return "", err
 		}
 	}
@@ -53,20 +54,20 @@ func (t Target) keepAs(dataDir string, staged memberDir) (memberDir, error) {
 	if err := os.RemoveAll(kept); err != nil { // an earlier try's, which was never swapped
 		return "", err
 	}
-	return memberDir(kept), os.Rename(string(staged), kept)
+	return walfile.Dir(kept), os.Rename(string(staged), kept)
 }
 
 // markAside leaves the note in the old directory, and the tail that its bridge needs.
-func (t Target) markAside(old memberDir) error {
-	if err := os.RemoveAll(old.asideTail()); err != nil {
+func (t Target) markAside(old walfile.Dir) error {
+	if err := os.RemoveAll(asideTail(old)); err != nil {
 		return err
 	}
 	if len(t.Origin.Tail) > 0 {
-		if err := os.Link(t.Tail, old.asideTail()); err != nil {
+		if err := os.Link(t.Tail, asideTail(old)); err != nil {
 			return err
 		}
 	}
-	return durable.WriteFile(old.asideNote(), t.SetAside, 0o600)
+	return durable.WriteFile(asideNote(old), t.SetAside, 0o600)
 }
 
 // PutBack atomically and durably makes it the member directory again, and removes the one that had replaced it.
@@ -77,23 +78,23 @@ func (a Aside) PutBack() error {
 		return err
 	}
 	defer unlock()
-	live := memberDir(filepath.Join(dataDir, memberName))
+	live := walfile.Dir(filepath.Join(dataDir, walfile.MemberName))
 	if err := replace(string(live), string(a.dir)); err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(live.asideNote()), os.RemoveAll(live.asideTail()), a.dir.remove())
+	return errors.Join(os.Remove(asideNote(live)), os.RemoveAll(asideTail(live)), removeDir(a.dir))
 }
 
 // Drop frees its room. One that is damaged may have entries that the source did not get, so it stays for RemoveSuperseded.
 func (a Aside) Drop() error {
-	if _, err := a.dir.read(0); err != nil {
-		return os.Remove(a.dir.asideNote())
+	if _, err := readDir(a.dir, 0); err != nil {
+		return os.Remove(asideNote(a.dir))
 	}
-	return a.dir.remove()
+	return removeDir(a.dir)
 }
 
-// remove renames it first, so that half of it never passes for a log.
-func (m memberDir) remove() error {
+// removeDir renames it first, so that half of it never passes for a log.
+func removeDir(m walfile.Dir) error {
 	dataDir := filepath.Dir(string(m))
 	if err := removeDropped(dataDir); err != nil {
 		return err

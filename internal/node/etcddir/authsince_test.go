@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
 )
 
 func TestARewriteThatAppliesAnEnablingOfAuthNotesIt(t *testing.T) {
@@ -22,5 +23,5 @@ func TestARewriteThatAppliesAnEnablingOfAuthNotesIt(t *testing.T) {
 	target := a.target(fleet.AsSource, 2, 2, a.read().Log)
 	target.Origin.MinRevision = 1000
 	a.become(target).start()
-	require.Equal(t, revision, AuthSince(a.etcd.Server.Backend()))
+	require.Equal(t, revision, etcddb.AuthSince(a.etcd.Server.Backend()))
 }

@@ -1,34 +1,38 @@
 package etcddir
 
-import "requorum/internal/core/fleet"
+import (
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
+	"requorum/internal/node/walfile"
+)
 
 // BeginAgain makes a snapshot file into one of the database that a generation's source made of it, whose log began after first.
 func BeginAgain(path string, first fleet.Position, b fleet.Beginning) error {
-	db, err := readDatabase(path)
+	db, err := etcddb.Read(path)
 	if err != nil {
 		return err
 	}
-	if db.applied.Index+1 != first.Index {
-		return damaged("the snapshot ends at %s, and generation %d began at %s", db.applied, b.Generation, first)
+	if db.Applied.Index+1 != first.Index {
+		return fleet.Damage("the snapshot ends at %s, and generation %d began at %s", db.Applied, b.Generation, first)
 	}
 	c := &Copy{db: db, Disk: &fleet.Disk{Log: fleet.LogAt(first), Applied: first}}
 	inPlace := func(_, _ string) error { return nil }
 	return c.writeSnapshot(path, beginningOf(b), inPlace)
 }
 
-func beginningOf(b fleet.Beginning) settlement {
-	return settlement{MinRevision: b.MinRevision, Revoke: b.Revoke, ForgetKept: true, NewHistory: true}
+func beginningOf(b fleet.Beginning) etcddb.Settlement {
+	return etcddb.Settlement{MinRevision: b.MinRevision, Revoke: b.Revoke, ForgetKept: true, NewHistory: true}
 }
 
 // Beginning returns where a member's log begins, if that is in the first term of a generation, as a source's
 // does that was made from a snapshot. Otherwise it is zero.
 func Beginning(dataDir string) (fleet.Position, error) {
-	m := locate(dataDir)
-	names, err := m.segments()
-	if err != nil || len(names) == 0 || names[0] != (segmentName{}) {
+	m := walfile.Locate(dataDir)
+	names, err := m.Segments()
+	if err != nil || len(names) == 0 || names[0] != (walfile.SegmentName{}) {
 		return fleet.Position{}, err
 	}
-	h, err := m.scan(names[:1], 0)
+	h, err := m.Scan(names[:1], 0)
 	if base := logOf(h).Base; base.Term == base.Term.Generation().FirstTerm() {
 		return base, ignoreDamage(err) // a write in progress can look like damage
 	}

@@ -10,12 +10,13 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
+	"requorum/internal/node/walfile"
 )
 
 // BenchmarkLog uses 4 KB entries in the page cache. The database has applied all but the last 100.
 func BenchmarkLog(b *testing.B) {
 	defer func(was int64) { wal.SegmentSizeBytes = was }(wal.SegmentSizeBytes)
-	UseSmallSegments()
+	walfile.UseSmallSegments()
 	for _, megabytes := range []uint64{1, 300} {
 		count := megabytes * 250
 		dir := synthetic(b, count-100, func(w *script) {
@@ -36,7 +37,7 @@ func BenchmarkLog(b *testing.B) {
 		}
 		run("Read", func() { _, err = Read(dir); require.NoError(b, err) })
 		run("etcd-ReadAll", func() { readByEtcd(b, dir) })
-		follower := Follow(dir)
+		follower := walfile.Follow(dir)
 		_, err = follower.Sync()
 		require.NoError(b, err)
 		run("idle-Sync", func() { _, err = follower.Sync() })
@@ -46,10 +47,10 @@ func BenchmarkLog(b *testing.B) {
 				for b.Loop() {
 					b.StopTimer()
 					copied := clone(b, dir)
-					require.NoError(b, durable.Sync(append(segmentPaths(b, copied), locate(copied).db())...))
+					require.NoError(b, durable.Sync(append(segmentPaths(b, copied), walfile.Locate(copied).DB())...))
 					b.StartTimer()
 					require.NoError(b, Rewrite(copied, Target{
-						Kind: fleet.AsSource, IDs: IDs{2, 2}, Generation: 1, PeerURL: "https://a:1", Origin: fleet.Origin{Log: d.Log}, KeepFrom: keepFrom,
+						Kind: fleet.AsSource, IDs: walfile.IDs{Cluster: 2, Member: 2}, Generation: 1, PeerURL: "https://a:1", Origin: fleet.Origin{Log: d.Log}, KeepFrom: keepFrom,
 					}))
 					b.StopTimer()
 					require.NoError(b, os.RemoveAll(copied))

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 // Bridge is the end of the log that an override's source applied outside any log of the new history. With the
@@ -17,7 +18,7 @@ type Bridge struct {
 }
 
 // asideTail is the tail that the source was given, if any.
-func (m memberDir) asideTail() string { return filepath.Join(string(m), "aside.tail") }
+func asideTail(m walfile.Dir) string { return filepath.Join(string(m), "aside.tail") }
 
 // committedOf is the last entry of an override's source that is known to be committed.
 func committedOf(o fleet.Origin, d *fleet.Disk) fleet.Index {
@@ -27,12 +28,12 @@ func committedOf(o fleet.Origin, d *fleet.Disk) fleet.Index {
 // Bridge reads what an origin took from the directory, and an archive that ends at stored may lack. It refuses
 // with Behind if the log does not reach back that far, or if that is more than maxBytes.
 func (a Aside) Bridge(o fleet.Origin, stored fleet.Position, maxBytes int) (b Bridge, _ error) {
-	c, err := a.dir.read(0)
+	c, err := readDir(a.dir, 0)
 	if c.disk == nil {
 		return b, err
 	}
 	if len(o.Tail) > 0 {
-		if c, err = c.withTail(tailFile{a.dir.asideTail(), o.Tail[0].After, o.Log.Last}); err != nil {
+		if c, err = c.withTail(walfile.TailFile{Path: asideTail(a.dir), After: o.Tail[0].After, Last: o.Log.Last}); err != nil {
 			return b, err
 		}
 	}
@@ -47,7 +48,7 @@ func (a Aside) Bridge(o fleet.Origin, stored fleet.Position, maxBytes int) (b Br
 	if !log.Has(b.After) {
 		return b, fleet.Refuse(fleet.Behind, "the log no longer has entry %s, where the archive ends", stored)
 	}
-	err = c.log().entries(after(log, b.After), func(_ entry, raw []byte) error {
+	err = c.log().Entries(walfile.After(log, b.After), func(_ walfile.Entry, raw []byte) error {
 		maxBytes -= len(raw)
 		if maxBytes < 0 {
 			return fleet.Refuse(fleet.Behind, "the archive, which ends at %s, lacks too much", stored)
@@ -64,8 +65,8 @@ func (r *Replay) Cross(path string, b Bridge, first fleet.Position, began fleet.
 	if err := r.Add(b.Excerpt, first.Index-1); err != nil {
 		return err
 	}
-	if last := r.history.log.Last; last != b.Last || r.copy.Disk.Applied.Index > b.Committed {
-		return damaged("the archive leads from entry %s to %s, and the override went on from %s", r.copy.Disk.Applied, last, b.Last)
+	if last := r.history.Log.Last; last != b.Last || r.copy.Disk.Applied.Index > b.Committed {
+		return fleet.Damage("the archive leads from entry %s to %s, and the override went on from %s", r.copy.Disk.Applied, last, b.Last)
 	}
 	if err := r.out.out.Flush(); err != nil {
 		return err
@@ -74,8 +75,8 @@ func (r *Replay) Cross(path string, b Bridge, first fleet.Position, began fleet.
 	job.Applied, job.Committed, job.Shrink = first, b.Committed, true
 	job.Kept.Certain = 1
 	if r.copy.db != nil {
-		job.Kept.Certain = r.copy.db.revision
+		job.Kept.Certain = r.copy.db.Revision
 	}
-	r.copy.Disk.Log = r.history.log
+	r.copy.Disk.Log = r.history.Log
 	return r.copy.writeSnapshot(path, job, os.Rename)
 }

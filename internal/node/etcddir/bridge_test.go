@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
 )
 
 // tenantsRows lists all that a client could learn from a database.
@@ -65,7 +66,7 @@ func TestABridgeLeadsToTheDatabaseThatAnOverrideBeganWith(t *testing.T) {
 
 		applied, revision, err := ReadSnapshot(path)
 		require.NoError(t, err)
-		history, err := HistoryOf(path)
+		history, err := etcddb.HistoryOf(path)
 		require.NoError(t, err)
 		require.Equal(t, []any{want.Applied, want.Revision, want.History}, []any{applied, revision, history})
 		require.Equal(t, tenantsRows(t, DatabasePath(n.dir)), tenantsRows(t, path))

@@ -81,7 +81,7 @@ func (r *rows) addMeta(key, value []byte) error {
 func (r *rows) addAlarm(key, _ []byte) error {
 	var alarm pb.AlarmMember
 	if proto.Unmarshal(key, &alarm) != nil {
-		return damaged("the database has a malformed alarm")
+		return fleet.Damage("the database has a malformed alarm")
 	}
 	r.alarms = append(r.alarms, Alarm{fleet.MemberID(alarm.MemberID), alarm.Alarm})
 	return nil
@@ -91,7 +91,7 @@ func (r *rows) addAlarm(key, _ []byte) error {
 func (r *rows) addUser(name, value []byte) error {
 	var user authpb.User
 	if proto.Unmarshal(value, &user) != nil {
-		return damaged("the database has a malformed user")
+		return fleet.Damage("the database has a malformed user")
 	}
 	r.rest += maphash.String(seed, fmt.Sprintf("%q %q", name, user.Roles))
 	return nil
@@ -133,22 +133,22 @@ func (c *Copy) Compare(other *Copy) (difference string, compared bool) {
 		return "", false
 	}
 	a, b := c, other
-	if a.db.applied.Index > b.db.applied.Index {
+	if a.db.Applied.Index > b.db.Applied.Index {
 		a, b = b, a
 	}
 	// An entry takes the revision up by one at most.
-	entries := b.db.applied.Index - a.db.applied.Index
-	if a.db.revision > b.db.revision || uint64(b.db.revision-a.db.revision) > uint64(entries) {
-		return fmt.Sprintf("one has revision %d at entry %d, and the other %d at entry %d", c.db.revision, c.db.applied.Index, other.db.revision, other.db.applied.Index), true
+	entries := b.db.Applied.Index - a.db.Applied.Index
+	if a.db.Revision > b.db.Revision || uint64(b.db.Revision-a.db.Revision) > uint64(entries) {
+		return fmt.Sprintf("one has revision %d at entry %d, and the other %d at entry %d", c.db.Revision, c.db.Applied.Index, other.db.Revision, other.db.Applied.Index), true
 	}
-	compacted, common := max(a.rows.compacted, b.rows.compacted), a.db.revision
+	compacted, common := max(a.rows.compacted, b.rows.compacted), a.db.Revision
 	switch {
 	case compacted > common:
 		return "", false
 	case a.rows.sumAt(compacted) != b.rows.sumAt(compacted), !slices.Equal(a.rows.between(compacted, common), b.rows.between(compacted, common)):
 		return fmt.Sprintf("their keys differ at or before revision %d", common), true
 	case entries == 0 && a.rows.rest != b.rows.rest:
-		return fmt.Sprintf("their leases, users or roles differ at entry %d", a.db.applied.Index), true
+		return fmt.Sprintf("their leases, users or roles differ at entry %d", a.db.Applied.Index), true
 	}
 	return "", true
 }

@@ -9,8 +9,12 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"go.etcd.io/etcd/api/v3/version"
+
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/walfile"
 )
 
 // Copy is what a stopped member of stock etcd holds. No fleet has watched over it, so all of its
@@ -29,9 +33,9 @@ type Copy struct {
 
 	view    string
 	release []func()
-	history *history
+	history *walfile.History
 	// db is nil unless it is sound. rows sums it up.
-	db   *database
+	db   *etcddb.Database
 	rows *rows
 	// replays is set if the log is to be applied to an empty database.
 	replays bool
@@ -55,7 +59,7 @@ func (p Place) Open(exclusive bool) (*Copy, error) {
 		return c, err
 	}
 	c.view, c.release = view, []func(){remove}
-	if owner, err := Owner(view); err == nil {
+	if owner, err := walfile.Owner(view); err == nil {
 		c.Cluster = owner.Cluster
 	}
 	lock := LockToRead
@@ -81,17 +85,17 @@ func (c *Copy) Close() {
 
 func (c *Copy) read() error {
 	found, problem := read(c.view)
-	if problem != nil && !isDamage(problem) {
+	if problem != nil && !fleet.IsDamage(problem) {
 		return problem
 	}
 	if found.disk != nil {
 		c.history = found.history
 		switch err := c.take(found.db, found.disk); {
 		case err == nil:
-			locate(c.view).completeSnapshot(&c.history.snapshot)
+			completeSnapshot(walfile.Locate(c.view), &c.history.Snapshot)
 			c.Disk.Membership = raftMembership(c.db, c.history)
-			c.NoLog = c.Cluster == 0 && c.history.log.Last.Index == 0
-		case isDamage(err):
+			c.NoLog = c.Cluster == 0 && c.history.Log.Last.Index == 0
+		case fleet.IsDamage(err):
 			problem = err
 		default:
 			return err
@@ -102,16 +106,16 @@ func (c *Copy) read() error {
 			return cmp.Or(err, problem)
 		}
 	}
-	c.Term, c.Vote = c.history.term, c.history.vote
+	c.Term, c.Vote = c.history.Term, c.history.Vote
 	return cmp.Or(c.readAlarms(), problem)
 }
 
 // take adopts a database if every page of it is sound.
-func (c *Copy) take(db *database, disk *fleet.Disk) error {
-	if err := sums.Scrub(db.path); err != nil {
+func (c *Copy) take(db *etcddb.Database, disk *fleet.Disk) error {
+	if err := sums.Scrub(db.Path); err != nil {
 		return err
 	}
-	rows, err := readRows(db.path)
+	rows, err := readRows(db.Path)
 	if err == nil {
 		c.db, c.rows, c.Disk = db, rows, disk
 	}
@@ -120,26 +124,26 @@ func (c *Copy) take(db *database, disk *fleet.Disk) error {
 
 // readLogAlone is for a copy whose database is of no use. Its log still shows what was committed.
 func (c *Copy) readLogAlone() error {
-	m := locate(c.view)
-	names, err := m.segments()
+	m := walfile.Locate(c.view)
+	names, err := m.Segments()
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	h, err := m.scan(names, 0)
+	h, err := m.Scan(names, 0)
 	if h == nil || h.Member == 0 {
 		return ignoreDamage(err)
 	}
-	log := h.log
+	log := h.Log
 	if first, ok := log.At(log.Base.Index + 1); ok && log.Base.Index != 0 && log.Base.Term == 0 {
-		log = after(log, first)
+		log = walfile.After(log, first)
 	}
 	c.history, c.Disk = h, &fleet.Disk{EtcdCluster: h.Cluster, Member: h.Member, Log: log, Written: log.Last}
-	c.Disk.Commit, _ = log.At(min(h.commit, log.Last.Index))
+	c.Disk.Commit, _ = log.At(min(h.Commit, log.Last.Index))
 	return nil
 }
 
 func ignoreDamage(err error) error {
-	if isDamage(err) {
+	if fleet.IsDamage(err) {
 		return nil
 	}
 	return err
@@ -152,10 +156,10 @@ func (c *Copy) readAlarms() error {
 	}
 	tail := c.Disk.Log
 	if c.db != nil {
-		tail = after(tail, c.Disk.Applied)
+		tail = walfile.After(tail, c.Disk.Applied)
 	}
-	return locate(c.view).entries(tail, func(e entry, _ []byte) error {
-		if r := request(e).GetAlarm(); r != nil && r.Action != pb.AlarmRequest_GET {
+	return walfile.Locate(c.view).Entries(tail, func(e walfile.Entry, _ []byte) error {
+		if r := etcddb.Request(e).GetAlarm(); r != nil && r.Action != pb.AlarmRequest_GET {
 			alarm := Alarm{fleet.MemberID(r.MemberID), r.Alarm}
 			c.Alarms = slices.DeleteFunc(c.Alarms, func(a Alarm) bool { return a == alarm })
 			if r.Action == pb.AlarmRequest_ACTIVATE {
@@ -175,17 +179,17 @@ func (c *Copy) AheadOfLog() bool { return c.Disk.Written != c.Disk.Log.Last }
 // Members returns every member that the database or the log has heard of, removed ones too.
 func (c *Copy) Members() (ids []fleet.MemberID) {
 	if c.db != nil {
-		ids = slices.Clone(c.db.removed)
-		for _, m := range c.db.members {
+		ids = slices.Clone(c.db.Removed)
+		for _, m := range c.db.Members {
 			ids = append(ids, fleet.MemberID(m.ID))
 		}
 	}
 	if c.history != nil && c.history.Member != 0 {
 		ids = append(ids, c.history.Member)
-		for _, id := range c.history.snapshot.members {
+		for _, id := range c.history.Snapshot.Members {
 			ids = append(ids, fleet.MemberID(id))
 		}
-		for _, change := range c.history.changes {
+		for _, change := range c.history.Changes {
 			ids = append(ids, change.Member)
 		}
 	}
@@ -195,18 +199,18 @@ func (c *Copy) Members() (ids []fleet.MemberID) {
 // On returns this copy's log on top of another's database, or on an empty one if base is nil. It
 // returns nil if the log does not reach back that far.
 func (c *Copy) On(base *Copy) *Copy {
-	if c.history == nil || c.history.log.Last.Index == 0 {
+	if c.history == nil || c.history.Log.Last.Index == 0 {
 		return nil
 	}
 	joined := &Copy{Cluster: c.Cluster, Alarms: c.Alarms, view: c.view, history: c.history, replays: base == nil}
-	db, h := &database{revision: 1}, *c.history
+	db, h := &etcddb.Database{Revision: 1}, *c.history
 	if base != nil {
 		db, joined.db, joined.Alarms = base.db, base.db, slices.Concat(c.Alarms, base.Alarms)
 	}
-	if at, ok := h.log.At(db.applied.Index); !ok || at.Term != 0 && at != db.applied {
+	if at, ok := h.Log.At(db.Applied.Index); !ok || at.Term != 0 && at != db.Applied {
 		return nil
 	}
-	h.snapshot = snapshotRecord{} // it only says where etcd would begin
+	h.Snapshot = walfile.SnapshotRecord{} // it only says where etcd would begin
 	joined.Disk, _ = describe(db, &h)
 	if base != nil {
 		joined.Disk.Membership = base.Disk.Membership
@@ -217,7 +221,7 @@ func (c *Copy) On(base *Copy) *Copy {
 // Self returns the member's name and peer URL, where its database has them.
 func (c *Copy) Self() (name, peerURL string) {
 	if c.db != nil {
-		for _, m := range c.db.members {
+		for _, m := range c.db.Members {
 			if fleet.MemberID(m.ID) == c.Disk.Member && len(m.PeerURLs) > 0 {
 				return m.Name, m.PeerURLs[0]
 			}
@@ -229,36 +233,36 @@ func (c *Copy) Self() (name, peerURL string) {
 // Checksum covers the entries after one index, up to another. Stock etcd can give two histories one
 // cluster ID and the same terms, and then only their entries differ.
 func (c *Copy) Checksum(above, through fleet.Index) (uint32, error) {
-	return checksum(c.view, c.Disk.Log, above, through)
+	return walfile.Checksum(c.view, c.Disk.Log, above, through)
 }
 
 // contents returns what a new directory or snapshot is made from.
 func (c *Copy) contents() (contents, error) {
 	if c.db == nil && !c.replays {
-		return contents{}, damaged("it has no sound database")
+		return contents{}, fleet.Damage("it has no sound database")
 	}
-	return contents{dir: locate(c.view), db: c.db, disk: c.Disk}, nil
+	return contents{dir: walfile.Locate(c.view), db: c.db, disk: c.Disk}, nil
 }
 
 // OpenSnapshot reads a file from `etcdctl snapshot save`. With bare it also takes a database that
 // has no checksum.
 func OpenSnapshot(path string, bare bool) (*Copy, error) {
 	if !bare || HasChecksum(path) {
-		in, size, err := openRegular(path)
+		in, size, err := walfile.OpenRegular(path)
 		if err != nil {
 			return nil, err
 		}
-		defer release(in)
+		defer walfile.Release(in)
 		if err := checkSum(in, size, io.Discard); err != nil {
 			return nil, err
 		}
 	}
-	db, err := readDatabase(path)
+	db, err := etcddb.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	c, at := &Copy{}, db.applied
-	if err := c.take(db, &fleet.Disk{Log: fleet.Log{Base: at, Last: at}, Applied: at, Commit: at, Revision: db.revision, Bytes: db.bytes}); err != nil {
+	c, at := &Copy{}, db.Applied
+	if err := c.take(db, &fleet.Disk{Log: fleet.Log{Base: at, Last: at}, Applied: at, Commit: at, Revision: db.Revision, Bytes: db.Bytes}); err != nil {
 		return nil, err
 	}
 	c.Alarms = c.rows.alarms
@@ -267,12 +271,20 @@ func OpenSnapshot(path string, bare bool) (*Copy, error) {
 
 // IsBareDatabase reports whether a file is a whole database with no checksum after it.
 func IsBareDatabase(path string) bool {
-	_, err := readDatabase(path)
+	_, err := etcddb.Read(path)
 	return err == nil && !HasChecksum(path)
 }
 
 // HasChecksum reports whether a file has the length of a snapshot, which ends with a checksum.
 func HasChecksum(path string) bool {
 	info, err := os.Stat(path)
-	return err == nil && info.Size()%sectorBytes == sha256.Size
+	return err == nil && info.Size()%walfile.SectorBytes == sha256.Size
+}
+
+// olderThrough returns index if an etcd before 3.7 may have written the copy, and zero otherwise.
+func (c *Copy) olderThrough(index fleet.Index) fleet.Index {
+	if c.db != nil && c.db.Version != nil && !c.db.Version.LessThan(version.V3_7) {
+		return 0
+	}
+	return index
 }

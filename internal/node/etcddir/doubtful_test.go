@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
 )
 
 func swapEntry(key string, modified int64) *pb.InternalRaftRequest {
@@ -28,7 +29,7 @@ func (n *node) override(committed fleet.Position) fleet.Loss {
 	target.Origin.MinRevision, target.Origin.Committed, target.Origin.After = 1000, committed, 1
 	target.Origin.Revoke = fleet.Revocation{Bound: 2 * time.Hour}
 	n.become(target).start().ready()
-	kept, err := KeptRevisions(n.etcd.Server.Backend())
+	kept, err := etcddb.KeptRevisions(n.etcd.Server.Backend())
 	require.NoError(n.t, err)
 	return fleet.Loss{Opened: 1, Kept: log, KeptRevision: 1, Revisions: kept}
 }

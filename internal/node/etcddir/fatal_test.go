@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
 )
 
 func TestAnEntryThatEndsEtcdChangesNothingInADirectoryForStockEtcd(t *testing.T) {
@@ -29,7 +30,7 @@ func TestAnEntryThatEndsEtcdChangesNothingInADirectoryForStockEtcd(t *testing.T)
 	require.NoError(t, err)
 	defer c.Close()
 
-	require.NoError(t, c.writeSnapshot(filepath.Join(t.TempDir(), "imported.db"), settlement{}, copyFile))
+	require.NoError(t, c.writeSnapshot(filepath.Join(t.TempDir(), "imported.db"), etcddb.Settlement{}, copyFile))
 
 	rescued := newNode(t, "b")
 	require.NoError(t, c.Stage(rescued.dir, rescued.target(fleet.AsSource, 2, 1, log), log.Last.Index))

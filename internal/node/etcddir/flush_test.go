@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"requorum/internal/node/walfile"
 )
 
 func asRoot(t *testing.T, args ...string) {
@@ -45,7 +47,7 @@ func TestAFlushWritesWhatAFailedSyncLeftInTheCache(t *testing.T) {
 	defer disk.Close()
 	at := bytes.Index(content, []byte("only-in-the-cache"))
 	require.Positive(t, at)
-	_, err = disk.WriteAt(make([]byte, sectorBytes), int64(at/sectorBytes*sectorBytes))
+	_, err = disk.WriteAt(make([]byte, walfile.SectorBytes), int64(at/walfile.SectorBytes*walfile.SectorBytes))
 	require.NoError(t, err)
 
 	require.NoError(t, Flush(dir))

@@ -24,6 +24,7 @@ import (
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 const patience, poll = time.Minute, 5 * time.Millisecond
@@ -63,7 +64,7 @@ func newNode(t *testing.T, name string) *node {
 
 func (n *node) target(kind fleet.RewriteKind, g fleet.Generation, serial uint32, origin fleet.Log) Target {
 	return Target{
-		Kind: kind, IDs: IDs{fleet.ClusterUID("test").EtcdClusterID(g), fleet.NewMemberID(g, serial)}, Generation: g,
+		Kind: kind, IDs: walfile.IDs{Cluster: fleet.ClusterUID("test").EtcdClusterID(g), Member: fleet.NewMemberID(g, serial)}, Generation: g,
 		Name: n.name, PeerURL: n.peer, Origin: fleet.Origin{Log: origin},
 	}
 }
@@ -89,7 +90,7 @@ func (n *node) start() *node {
 	c.Name, c.Dir, c.ZapLoggerBuilder = n.name, n.dir, embed.NewZapLoggerBuilder(zap.NewNop())
 	c.ListenPeerUrls, c.ListenClientUrls = types.MustNewURLs([]string{n.peer}), []url.URL(types.MustNewURLs([]string{n.front}))
 	c.AdvertisePeerUrls, c.AdvertiseClientUrls, c.InitialCluster = c.ListenPeerUrls, c.ListenClientUrls, n.name+"="+n.peer
-	c.StrictReconfigCheck, c.MaxLearners, c.TickMs, c.ElectionMs, c.BcryptCost = false, MaxLearners, 50, 500, 4
+	c.StrictReconfigCheck, c.MaxLearners, c.TickMs, c.ElectionMs, c.BcryptCost = false, walfile.MaxLearners, 50, 500, 4
 	n.tune(c)
 	var err error
 	n.etcd, err = embed.StartEtcd(c)
@@ -132,7 +133,7 @@ func (n *node) awaitPortsFree() {
 
 // awaitUnlocked follows the closing of a log. A child that another test is forking shares its lock until it executes its program.
 func (n *node) awaitUnlocked() {
-	require.Eventually(n.t, func() bool { locked, _ := locate(n.dir).logLocked(); return !locked }, patience, time.Millisecond)
+	require.Eventually(n.t, func() bool { locked, _ := logLocked(walfile.Locate(n.dir)); return !locked }, patience, time.Millisecond)
 }
 
 // eventually repeats a call that an election may interrupt.

@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
+	"requorum/internal/node/walfile"
 )
 
 // etcd marks its own snapshots beside Raft's loop, so one can fall anywhere in the install of a leader's.
@@ -20,7 +22,7 @@ func TestAMembersOwnMarkDoesNotHideALeadersSnapshot(t *testing.T) {
 			w.save(1, 5, w.entries(1, 1, 10, 1)...)
 			install(w)
 		})
-		writeDatabase(t, locate(dir).incoming(50), 3, 50)
+		writeDatabase(t, walfile.Locate(dir).Incoming(50), 3, 50)
 		d, err := Read(dir)
 		require.NoError(t, err, name)
 		require.Equal(t, fleet.Position{Term: 3, Index: 50}, d.Applied, name)
@@ -29,10 +31,10 @@ func TestAMembersOwnMarkDoesNotHideALeadersSnapshot(t *testing.T) {
 }
 
 func TestANamesakesDatabaseIsForeignEvenIfItLacksTheMember(t *testing.T) {
-	h := &history{metadata: metadata{IDs: IDs{Member: 4}, name: string(fleet.NewVolumeID("a", 4).Of("own"))}}
+	h := &walfile.History{Metadata: walfile.Metadata{IDs: walfile.IDs{Member: 4}, Name: string(fleet.NewVolumeID("a", 4).Of("own"))}}
 	for uid, want := range map[fleet.ClusterUID]fleet.Reason{"own": "", "deleted": fleet.Damaged} {
 		founder := &membership.Member{ID: 1, Attributes: membership.Attributes{Name: string(fleet.NewVolumeID("a", 1).Of(uid))}}
-		db := &database{applied: fleet.Position{Term: 1, Index: 300}, members: []*membership.Member{founder}}
+		db := &etcddb.Database{Applied: fleet.Position{Term: 1, Index: 300}, Members: []*membership.Member{founder}}
 		require.Equal(t, want, fleet.ReasonOf(belongs(db, h)))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
 )
 
 func grantEntry(id, ttl int64) *raftpb.Entry {
@@ -50,7 +51,7 @@ func (n *node) leasesAfter(target Target, r fleet.Revocation) (ttls map[int64]in
 	target.Origin.MinRevision, target.Origin.Revoke, target.Origin.Committed = fleet.Revision(target.Generation)*1000, r, target.Origin.Log.Last
 	defer n.become(target).start().ready().stop()
 	ttls = map[int64]int64{}
-	for _, l := range allLeases(n.etcd.Server.Backend()) {
+	for _, l := range etcddb.AllLeases(n.etcd.Server.Backend()) {
 		ttls[l.ID] = l.TTL
 	}
 	for _, kv := range n.get("").Kvs {
@@ -61,7 +62,7 @@ func (n *node) leasesAfter(target Target, r fleet.Revocation) (ttls map[int64]in
 
 func TestAnOverrideBeginsAWaitThatOutlastsEveryLease(t *testing.T) {
 	t.Parallel()
-	const wait = int64(WaitLease)
+	const wait = int64(etcddb.WaitLease)
 	for _, from := range []string{"volume", "backup"} {
 		t.Run(from, func(t *testing.T) {
 			t.Parallel()

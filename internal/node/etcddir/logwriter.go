@@ -23,14 +23,15 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 // newLog is everything that a rewritten log will hold.
 type newLog struct {
-	metadata
+	walfile.Metadata
 	// kept are the entries to copy, and its base is the new log's snapshot.
 	kept fleet.Log
-	from logSource
+	from walfile.Source
 	// members go into the snapshot record.
 	members  fleet.Membership
 	appended []*raftpb.Entry
@@ -43,29 +44,31 @@ type newLog struct {
 type logWriter struct {
 	out  *bufio.Writer
 	crc  uint32
-	head [wordBytes + maxHeadBytes]byte
+	head [walfile.WordBytes + walfile.MaxHeadBytes]byte
 }
 
-func newLogWriter(w io.Writer) *logWriter { return &logWriter{out: bufio.NewWriterSize(w, scanBuffer)} }
+func newLogWriter(w io.Writer) *logWriter {
+	return &logWriter{out: bufio.NewWriterSize(w, walfile.ScanBuffer)}
+}
 
 func (w *logWriter) write(kind int64, data []byte) {
-	w.crc = crc32.Update(w.crc, castagnoli, data)
-	h := w.head[:wordBytes]
-	h = protowire.AppendVarint(append(h, typeTag), uint64(kind))
-	h = protowire.AppendVarint(append(h, crcTag), uint64(w.crc))
+	w.crc = crc32.Update(w.crc, walfile.Castagnoli, data)
+	h := w.head[:walfile.WordBytes]
+	h = protowire.AppendVarint(append(h, walfile.TypeTag), uint64(kind))
+	h = protowire.AppendVarint(append(h, walfile.CrcTag), uint64(w.crc))
 	if kind != wal.CrcType {
-		h = protowire.AppendVarint(append(h, dataTag), uint64(len(data)))
+		h = protowire.AppendVarint(append(h, walfile.DataTag), uint64(len(data)))
 	}
-	word, padding := lengthWord(int64(len(h) - wordBytes + len(data)))
+	word, padding := walfile.LengthWord(int64(len(h) - walfile.WordBytes + len(data)))
 	binary.LittleEndian.PutUint64(h, word)
-	for _, b := range [][]byte{h, data, zeros[:padding]} {
+	for _, b := range [][]byte{h, data, walfile.Zeros[:padding]} {
 		_, _ = w.out.Write(b)
 	}
 }
 
 // writeLog writes the log as one durable segment, copying the kept entries from another directory.
-func (m memberDir) writeLog(l newLog) (err error) {
-	f, err := os.OpenFile(filepath.Join(m.wal(), segmentName{}.String()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileutil.PrivateFileMode)
+func writeLog(m walfile.Dir, l newLog) (err error) {
+	f, err := os.OpenFile(filepath.Join(m.WAL(), walfile.SegmentName{}.String()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileutil.PrivateFileMode)
 	if err != nil {
 		return err
 	}
@@ -75,14 +78,14 @@ func (m memberDir) writeLog(l newLog) (err error) {
 	}
 	w := newLogWriter(f)
 	w.write(wal.CrcType, nil)
-	w.write(wal.MetadataType, l.marshal())
+	w.write(wal.MetadataType, l.Marshal())
 	w.write(wal.SnapshotType, pbutil.MustMarshalMessage(&walpb.Snapshot{Index: new(uint64), Term: new(uint64)}))
 	if base := l.kept.Base; base.Index != 0 {
 		w.write(wal.SnapshotType, pbutil.MustMarshalMessage(&walpb.Snapshot{
 			Index: new(uint64(base.Index)), Term: new(uint64(base.Term)), ConfState: confState(l.members),
 		}))
 	}
-	if err := l.from.entries(l.kept, func(_ entry, raw []byte) error { w.write(wal.EntryType, raw); return nil }); err != nil {
+	if err := l.from.Entries(l.kept, func(_ walfile.Entry, raw []byte) error { w.write(wal.EntryType, raw); return nil }); err != nil {
 		return err
 	}
 	for _, e := range l.appended {

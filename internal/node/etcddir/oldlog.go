@@ -27,12 +27,12 @@ func DropOldLog(dataDir string, newest uint, needed fleet.Index) (dropped int, _
 	if err != nil {
 		return 0, err
 	}
-	names, err := c.dir.segments()
-	needed = min(needed, c.history.snapshot.Index)
-	for ; err == nil && len(names) > max(int(newest), 1) && names[1].first < needed; names = names[1:] {
+	names, err := c.dir.Segments()
+	needed = min(needed, c.history.Snapshot.Index)
+	for ; err == nil && len(names) > max(int(newest), 1) && names[1].First < needed; names = names[1:] {
 		// A later one must not be gone while an earlier one comes back.
-		if err = os.Remove(filepath.Join(c.dir.wal(), names[0].String())); err == nil {
-			dropped, err = dropped+1, durable.Sync(c.dir.wal())
+		if err = os.Remove(filepath.Join(c.dir.WAL(), names[0].String())); err == nil {
+			dropped, err = dropped+1, durable.Sync(c.dir.WAL())
 		}
 	}
 	return dropped, err

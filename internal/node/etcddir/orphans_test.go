@@ -10,13 +10,16 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
+
+	"requorum/internal/node/etcddb"
+	"requorum/internal/node/walfile"
 )
 
 func TestATailRevokesAKeyWhoseLeaseWasMissingAsAMemberDoes(t *testing.T) {
 	t.Parallel()
 	n := alone(t, "a")
 	n.stop()
-	be := backend.NewDefaultBackend(zap.NewNop(), locate(n.dir).db())
+	be := backend.NewDefaultBackend(zap.NewNop(), walfile.Locate(n.dir).DB())
 	kv := mvcc.NewStore(zap.NewNop(), be, &lease.FakeLessor{}, mvcc.StoreConfig{})
 	put := kv.Put([]byte("orphan"), nil, 7)
 	require.NoError(t, kv.Close())
@@ -29,7 +32,7 @@ func TestATailRevokesAKeyWhoseLeaseWasMissingAsAMemberDoes(t *testing.T) {
 
 	path := filepath.Join(t.TempDir(), "settled.db")
 	require.NoError(t, c.WriteSnapshot(path))
-	db, err := readDatabase(path)
+	db, err := etcddb.Read(path)
 	require.NoError(t, err)
-	require.EqualValues(t, put+1, db.revision, "the deletion's")
+	require.EqualValues(t, put+1, db.Revision, "the deletion's")
 }

@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"requorum/internal/node/etcddb"
 )
 
 // The first grants are as an older log has them, and leave the range with two permissions.
@@ -14,7 +16,7 @@ func TestALogThatIsAppliedOutsideAMemberReplacesAPermissionToo(t *testing.T) {
 	t.Parallel()
 	grant := func(end string, kind authpb.Permission_Type, replacing bool) *raftpb.Entry {
 		r := &pb.AuthRoleGrantPermissionRequest{Name: "r", Perm: &authpb.Permission{Key: []byte("a"), RangeEnd: []byte(end), PermType: kind}}
-		MarkReplacing(r, replacing)
+		etcddb.MarkReplacing(r, replacing)
 		return asEntry(&pb.InternalRaftRequest{Header: &pb.RequestHeader{ID: 1}, AuthRoleGrantPermission: r})
 	}
 	n := alone(t, "a")

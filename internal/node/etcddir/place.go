@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 // A search below a path goes this deep, and through this many directories.
@@ -21,7 +22,7 @@ type Place struct {
 	// Dir is the data directory. It is empty for a copy of only the member directory, or of only the log.
 	Dir string
 	// member is set for a copy of only the member directory.
-	member memberDir
+	member walfile.Dir
 	// WAL is the log's directory, if that is kept apart.
 	WAL string
 }
@@ -49,7 +50,7 @@ func find(path string) (Place, error) {
 	}
 	info, err := os.Stat(path)
 	// A seal hides what is under member, and a command that was killed is run again as it was typed.
-	if p, ok := around(path); ok && (err == nil || IsSealed(p.Dir)) {
+	if p, ok := around(path); ok && (err == nil || walfile.IsSealed(p.Dir)) {
 		return p, nil
 	}
 	switch {
@@ -80,10 +81,10 @@ func around(path string) (Place, bool) {
 	for up := range 3 {
 		name, dir := filepath.Base(path), filepath.Dir(path)
 		switch {
-		case name == memberName && (IsSealed(dir) || isMemberDir(path)), name == sealedName && IsSealed(dir):
+		case name == walfile.MemberName && (walfile.IsSealed(dir) || isMemberDir(path)), name == walfile.SealedName && walfile.IsSealed(dir):
 			return Place{Dir: dir}, true
 		case isMemberDir(path):
-			return Place{member: memberDir(path)}, true
+			return Place{member: walfile.Dir(path)}, true
 		case up > 0 && name != "snap" && name != "wal":
 			return Place{}, false
 		case name != "snap" && name != "wal":
@@ -125,13 +126,13 @@ func below(path string) (found []string, _ error) {
 }
 
 func hasMember(dir string) bool {
-	_, err := os.Lstat(filepath.Join(dir, memberName))
+	_, err := os.Lstat(filepath.Join(dir, walfile.MemberName))
 	return err == nil
 }
 
 func isMemberDir(dir string) bool {
-	_, err := os.Stat(memberDir(dir).db())
-	return err == nil || filepath.Base(dir) == memberName && slices.ContainsFunc([]string{"snap", "wal"}, func(part string) bool {
+	_, err := os.Stat(walfile.Dir(dir).DB())
+	return err == nil || filepath.Base(dir) == walfile.MemberName && slices.ContainsFunc([]string{"snap", "wal"}, func(part string) bool {
 		_, err := os.Stat(filepath.Join(dir, part))
 		return err == nil
 	})
@@ -148,14 +149,14 @@ func (p Place) Root() string { return cmp.Or(p.Dir, string(p.member), p.WAL) }
 // OnlyLog reports whether the place is nothing but a directory of .wal files.
 func (p Place) OnlyLog() bool { return p.Dir == "" && p.member == "" }
 
-func (p Place) memberDir() memberDir {
+func (p Place) memberDir() walfile.Dir {
 	if p.Dir != "" {
-		return locate(p.Dir)
+		return walfile.Locate(p.Dir)
 	}
 	return p.member
 }
 
-func (p Place) logDir() string { return cmp.Or(p.WAL, p.memberDir().wal()) }
+func (p Place) logDir() string { return cmp.Or(p.WAL, p.memberDir().WAL()) }
 
 // view returns a data directory in etcd's usual layout, made of links if the place has another.
 func (p Place) view() (dataDir string, remove func(), err error) {
@@ -165,10 +166,10 @@ func (p Place) view() (dataDir string, remove func(), err error) {
 	if dataDir, err = os.MkdirTemp("", "requorum-view"); err != nil {
 		return "", nil, err
 	}
-	m, remove := locate(dataDir), func() { _ = os.RemoveAll(dataDir) }
-	err = errors.Join(os.Mkdir(string(m), 0o700), os.Symlink(p.logDir(), m.wal()))
+	m, remove := walfile.Locate(dataDir), func() { _ = os.RemoveAll(dataDir) }
+	err = errors.Join(os.Mkdir(string(m), 0o700), os.Symlink(p.logDir(), m.WAL()))
 	if !p.OnlyLog() {
-		err = errors.Join(err, os.Symlink(p.memberDir().snap(), m.snap()))
+		err = errors.Join(err, os.Symlink(p.memberDir().Snap(), m.Snap()))
 	}
 	if err != nil {
 		remove()

@@ -10,11 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/durable"
+	"requorum/internal/node/walfile"
 )
-
-// logSealName is a directory among a log's files. etcd takes it for the newest of them, and can't
-// open it. It works wherever the log is, even at a mount point or behind a link.
-const logSealName = "ffffffffffffffff-ffffffffffffffff.wal"
 
 const logNoteName = "note.json"
 
@@ -51,7 +48,7 @@ func (p Place) Seal(note []byte) error {
 	if !lacksExchange(err) {
 		return err
 	}
-	return errors.Join(Unseal(p.Dir), sealLog(locate(p.Dir).wal(), note))
+	return errors.Join(Unseal(p.Dir), sealLog(walfile.Locate(p.Dir).WAL(), note))
 }
 
 // lacksExchange recognises the answer of NFS and of many FUSE file systems.
@@ -61,7 +58,7 @@ func lacksExchange(err error) bool {
 }
 
 func sealLog(dir string, note []byte) error {
-	seal := filepath.Join(dir, logSealName)
+	seal := filepath.Join(dir, walfile.LogSealName)
 	if _, err := os.Stat(filepath.Join(seal, logNoteName)); err == nil {
 		return nil
 	}
@@ -76,16 +73,16 @@ func sealLog(dir string, note []byte) error {
 
 // logSeals returns the paths that a seal of the log may have.
 func (p Place) logSeals() []string {
-	seals := []string{filepath.Join(p.logDir(), logSealName)}
+	seals := []string{filepath.Join(p.logDir(), walfile.LogSealName)}
 	if !p.OnlyLog() {
-		seals = append(seals, filepath.Join(p.memberDir().wal(), logSealName))
+		seals = append(seals, filepath.Join(p.memberDir().WAL(), walfile.LogSealName))
 	}
 	return seals
 }
 
 // Note returns what the place was sealed with, or nil.
 func (p Place) Note() ([]byte, error) {
-	if p.Dir != "" && IsSealed(p.Dir) {
+	if p.Dir != "" && walfile.IsSealed(p.Dir) {
 		return SealNote(p.Dir)
 	}
 	for _, seal := range p.logSeals() {
@@ -103,7 +100,7 @@ func (p Place) ReplaceNote(note []byte) error {
 		files = append(files, filepath.Join(seal, logNoteName))
 	}
 	if p.Dir != "" {
-		files = append(files, filepath.Join(p.Dir, memberName))
+		files = append(files, filepath.Join(p.Dir, walfile.MemberName))
 	}
 	for _, file := range files {
 		if info, err := os.Stat(file); err == nil && info.Mode().IsRegular() {

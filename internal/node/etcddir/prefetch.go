@@ -5,6 +5,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"requorum/internal/node/walfile"
 )
 
 // A prefetch has this many chunks of this size in flight. Every sync on the disk, or through the
@@ -14,28 +16,28 @@ const prefetchers, prefetchChunk = 4, 1 << 20
 // Prefetch reads a directory into the page cache, to hide a cold boot. Run it beside the boot: etcd
 // faults its database in from one thread, which leaves most of a disk's queue empty.
 func Prefetch(dataDir string) error {
-	m := locate(dataDir)
-	names, err := m.segments()
+	m := walfile.Locate(dataDir)
+	names, err := m.Segments()
 	if err != nil {
 		return err
 	}
-	return prefetch(append(m.paths(names), m.db())) // the log first, since the checks before a start wait for it
+	return prefetch(append(pathsOf(m, names), m.DB())) // the log first, since the checks before a start wait for it
 }
 
 // PrefetchRecent fetches only what ReadRecent is sure to read. Use it on a volume that has just
 // arrived, and may only be asked for its tail: fetching its database would make that wait.
 func PrefetchRecent(dataDir string) error {
-	m := locate(dataDir)
-	names, err := m.segments()
+	m := walfile.Locate(dataDir)
+	names, err := m.Segments()
 	if err != nil {
 		return err
 	}
-	return prefetch(m.paths(names[max(0, len(names)-recentSegments):]))
+	return prefetch(pathsOf(m, names[max(0, len(names)-recentSegments):]))
 }
 
-func (m memberDir) paths(names []segmentName) (paths []string) {
+func pathsOf(m walfile.Dir, names []walfile.SegmentName) (paths []string) {
 	for _, name := range names {
-		paths = append(paths, filepath.Join(m.wal(), name.String()))
+		paths = append(paths, filepath.Join(m.WAL(), name.String()))
 	}
 	return paths
 }
@@ -44,12 +46,12 @@ func prefetch(paths []string) error {
 	var group errgroup.Group
 	group.SetLimit(prefetchers)
 	for _, path := range paths {
-		f, size, err := openRegular(path)
+		f, size, err := walfile.OpenRegular(path)
 		if err != nil {
 			group.Go(func() error { return err })
 			continue
 		}
-		defer release(f)
+		defer walfile.Release(f)
 		for at := int64(0); at < size; at += prefetchChunk {
 			group.Go(func() error {
 				// A fault would make the kernel read far beyond the chunk, and advice does not.

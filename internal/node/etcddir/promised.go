@@ -12,5 +12,5 @@ func Promised(dataDir string) (fleet.Promise, error) {
 	if err != nil {
 		return fleet.Promise{}, err
 	}
-	return fleet.PromiseOf(c.history.term, c.history.vote, c.history.log.Last), nil
+	return fleet.PromiseOf(c.history.Term, c.history.Vote, c.history.Log.Last), nil
 }

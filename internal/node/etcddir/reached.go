@@ -7,20 +7,22 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/boltfile"
+	"requorum/internal/node/etcddb"
+	"requorum/internal/node/walfile"
 )
 
 // Reached returns a revision that the committed log of a directory, as Read found it, is sure to reach.
 // The database is committed only every few seconds, so its own revision leaves out writes that are safe.
 // Only plain puts are counted, and only while nothing could have refused them.
 func Reached(dataDir string, d fleet.Disk) (fleet.Revision, error) {
-	dir, reached, mayRefuse := locate(dataDir), d.Revision, false
-	db := database{revision: 1}
-	err := boltfile.View(dir.db(), func(b *boltfile.File) error {
+	dir, reached, mayRefuse := walfile.Locate(dataDir), d.Revision, false
+	db := etcddb.Database{Revision: 1}
+	err := boltfile.View(dir.DB(), func(b *boltfile.File) error {
 		buckets, err := b.Buckets()
 		if err != nil {
 			return err
 		}
-		if err := b.Descend(buckets[schema.Meta.String()], db.readMetaKey); err != nil {
+		if err := b.Descend(buckets[schema.Meta.String()], db.ReadMetaKey); err != nil {
 			return err
 		}
 		if err := b.Descend(buckets[schema.Alarm.String()], func(_, _ []byte) error { mayRefuse = true; return nil }); err != nil {
@@ -30,15 +32,15 @@ func Reached(dataDir string, d fleet.Disk) (fleet.Revision, error) {
 		mayRefuse = mayRefuse || guarded
 		return err
 	})
-	if err != nil || mayRefuse || db.applied.Index != d.Applied.Index {
+	if err != nil || mayRefuse || db.Applied.Index != d.Applied.Index {
 		return reached, err
 	}
-	committed := after(d.Log, d.Applied)
+	committed := walfile.After(d.Log, d.Applied)
 	committed.Last = d.Commit
-	err = dir.entries(committed, func(e entry, _ []byte) error {
-		switch r := request(e); {
+	err = dir.Entries(committed, func(e walfile.Entry, _ []byte) error {
+		switch r := etcddb.Request(e); {
 		case r.GetAlarm() != nil, r.GetAuthEnable() != nil:
-			return errEnough
+			return walfile.ErrEnough
 		case r.GetPut() != nil && r.Put.Lease == 0 && !r.Put.IgnoreLease && !r.Put.IgnoreValue:
 			reached++
 		}

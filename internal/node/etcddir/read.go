@@ -1,3 +1,5 @@
+// Package etcddir reads and rewrites an etcd data directory as a whole: its log (package walfile) together with its
+// database (package etcddb).
 package etcddir
 
 import (
@@ -9,6 +11,8 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/boltfile"
+	"requorum/internal/node/etcddb"
+	"requorum/internal/node/walfile"
 )
 
 // maxReads bounds the tries on a directory that changes under the reader.
@@ -16,12 +20,12 @@ const maxReads = 8
 
 // contents is a directory that was read.
 type contents struct {
-	dir     memberDir
-	db      *database
+	dir     walfile.Dir
+	db      *etcddb.Database
 	disk    *fleet.Disk
-	history *history
+	history *walfile.History
 	// tail is set if disk describes the log with that tail.
-	tail tailFile
+	tail walfile.TailFile
 }
 
 // Read says what a data directory holds, and changes no byte. Its member may be running. The error
@@ -46,8 +50,8 @@ func ReadRecent(dataDir string) (*fleet.Disk, error) {
 const recentSegments = 4
 
 // recent leaves out the segments that are not needed for the entries from an index on.
-func recent(names []segmentName, from fleet.Index) []segmentName {
-	for len(names) > recentSegments && names[1].first < from {
+func recent(names []walfile.SegmentName, from fleet.Index) []walfile.SegmentName {
+	for len(names) > recentSegments && names[1].First < from {
 		names = names[1:]
 	}
 	return names
@@ -55,7 +59,7 @@ func recent(names []segmentName, from fleet.Index) []segmentName {
 
 // readFrom reads all of the log only if its part from an index on is not sound.
 func readFrom(dataDir string, from fleet.Index) (contents, error) {
-	if c, err := locate(dataDir).read(from); err == nil {
+	if c, err := readDir(walfile.Locate(dataDir), from); err == nil {
 		return c, nil
 	}
 	return read(dataDir)
@@ -66,8 +70,8 @@ func readFrom(dataDir string, from fleet.Index) (contents, error) {
 func read(dataDir string) (contents, error) {
 	var before error
 	for range maxReads {
-		c, err := locate(dataDir).read(0)
-		passing := isDamage(err) || errors.Is(err, fs.ErrNotExist)
+		c, err := readDir(walfile.Locate(dataDir), 0)
+		passing := fleet.IsDamage(err) || errors.Is(err, fs.ErrNotExist)
 		if !passing || before != nil && before.Error() == err.Error() {
 			return c, err
 		}
@@ -76,31 +80,31 @@ func read(dataDir string) (contents, error) {
 	return contents{}, boltfile.ErrChanged
 }
 
-func (m memberDir) read(from fleet.Index) (contents, error) {
+func readDir(m walfile.Dir, from fleet.Index) (contents, error) {
 	// The database comes first, so that a running member's log reaches at least as far.
-	db, dbErr := readDatabase(m.db())
-	names, err := m.segments()
+	db, dbErr := etcddb.Read(m.DB())
+	names, err := m.Segments()
 	switch missing := errors.Is(dbErr, fs.ErrNotExist); {
 	case err != nil:
 		return contents{}, err
 	case len(names) == 0 && missing:
 		return contents{}, fleet.Refuse(fleet.Empty, "there is no etcd data")
 	case missing:
-		return contents{}, damaged("the database file is missing")
+		return contents{}, fleet.Damage("the database file is missing")
 	case dbErr != nil:
 		return contents{}, dbErr
 	}
-	h, damage := &history{}, damaged("the log is missing")
+	h, damage := &walfile.History{}, fleet.Damage("the log is missing")
 	if len(names) > 0 {
-		if h, damage = m.scan(recent(names, min(from, db.applied.Index)), db.applied.Index); h == nil {
+		if h, damage = m.Scan(recent(names, min(from, db.Applied.Index)), db.Applied.Index); h == nil {
 			return contents{}, damage
 		}
 	}
-	if at := h.snapshot.Index; at > db.applied.Index {
-		switch incoming, err := readDatabase(m.incoming(at)); {
+	if at := h.Snapshot.Index; at > db.Applied.Index {
+		switch incoming, err := etcddb.Read(m.Incoming(at)); {
 		case err == nil:
 			db = incoming
-		case !errors.Is(err, fs.ErrNotExist) && !isDamage(err):
+		case !errors.Is(err, fs.ErrNotExist) && !fleet.IsDamage(err):
 			return contents{}, err
 		}
 	}
@@ -112,39 +116,39 @@ func (m memberDir) read(from fleet.Index) (contents, error) {
 }
 
 // belongs refuses a database that the log can't have produced.
-func belongs(db *database, h *history) error {
+func belongs(db *etcddb.Database, h *walfile.History) error {
 	const foreign = "the database is not this log's: "
-	applied := db.applied
+	applied := db.Applied
 	if h.Member == 0 || applied.Index == 0 {
 		return nil
 	}
 	// Both are committed, so one must come before the other in both term and index.
-	if known, ok := h.log.At(min(applied.Index, h.commit)); ok && known.Term != 0 && applied.Term != 0 &&
+	if known, ok := h.Log.At(min(applied.Index, h.Commit)); ok && known.Term != 0 && applied.Term != 0 &&
 		(applied.Term < known.Term || applied.Index == known.Index && applied != known) {
-		return damaged(foreign+"it applied %s, and the log committed %s", applied, known)
+		return fleet.Damage(foreign+"it applied %s, and the log committed %s", applied, known)
 	}
-	if h.term != 0 && applied.Term.Generation() > h.term.Generation() {
-		return damaged(foreign+"it applied %s, of a later generation", applied)
+	if h.Term != 0 && applied.Term.Generation() > h.Term.Generation() {
+		return fleet.Damage(foreign+"it applied %s, of a later generation", applied)
 	}
 	var accepted []uint64
-	if h.snapshot.Index <= applied.Index {
-		accepted = h.snapshot.members
+	if h.Snapshot.Index <= applied.Index {
+		accepted = h.Snapshot.Members
 	}
-	if len(h.changes) > 0 && h.changes[0].Index == 1 {
-		accepted = append(slices.Clone(accepted), uint64(h.changes[0].Member))
+	if len(h.Changes) > 0 && h.Changes[0].Index == 1 {
+		accepted = append(slices.Clone(accepted), uint64(h.Changes[0].Member))
 	}
 	for _, id := range accepted {
-		if !db.knows(fleet.MemberID(id)) {
-			return damaged(foreign+"it never had member %s", fleet.MemberID(id))
+		if !db.Knows(fleet.MemberID(id)) {
+			return fleet.Damage(foreign+"it never had member %s", fleet.MemberID(id))
 		}
 	}
-	for _, m := range db.members {
-		if fleet.MemberID(m.ID) == h.Member && m.Name != "" && h.name != "" && m.Name != h.name {
-			return damaged(foreign+"it calls member %s %q, not %q", h.Member, m.Name, h.name)
+	for _, m := range db.Members {
+		if fleet.MemberID(m.ID) == h.Member && m.Name != "" && h.Name != "" && m.Name != h.Name {
+			return fleet.Damage(foreign+"it calls member %s %q, not %q", h.Member, m.Name, h.Name)
 		}
 		// A namesake's database has the same IDs, and may be too old to have this member.
-		if theirs, own := fleet.VolumeID(m.Name), fleet.VolumeID(h.name); theirs.OfNamesake(own) {
-			return damaged(foreign+"its member %s is of another cluster than %s", theirs, own)
+		if theirs, own := fleet.VolumeID(m.Name), fleet.VolumeID(h.Name); theirs.OfNamesake(own) {
+			return fleet.Damage(foreign+"its member %s is of another cluster than %s", theirs, own)
 		}
 	}
 	return nil
@@ -152,23 +156,23 @@ func belongs(db *database, h *history) error {
 
 // describe joins a database and a log into the history that they can reproduce. It returns that
 // even if it also finds that something is missing.
-func describe(db *database, h *history) (*fleet.Disk, error) {
-	log, applied := h.log, db.applied
+func describe(db *etcddb.Database, h *walfile.History) (*fleet.Disk, error) {
+	log, applied := h.Log, db.Applied
 	if at, ok := log.At(applied.Index); ok && applied.Term == 0 {
 		applied = at // etcd 3.4 stored no term
 	}
 	var err error
 	switch {
-	case applied.Index < max(log.Base.Index, h.snapshot.Index):
-		err = damaged("the database stops at entry %d, and the log needs one at %d", applied.Index, max(log.Base.Index, h.snapshot.Index))
-	case h.commit > log.Last.Index:
-		err = damaged("the log committed entry %d, but ends at %d", h.commit, log.Last.Index)
+	case applied.Index < max(log.Base.Index, h.Snapshot.Index):
+		err = fleet.Damage("the database stops at entry %d, and the log needs one at %d", applied.Index, max(log.Base.Index, h.Snapshot.Index))
+	case h.Commit > log.Last.Index:
+		err = fleet.Damage("the log committed entry %d, but ends at %d", h.Commit, log.Last.Index)
 	}
 	if log.Base.Term == 0 && log.Base.Index != 0 {
 		if first, ok := log.At(log.Base.Index + 1); ok && applied.Index != log.Base.Index {
-			log = after(log, first)
+			log = walfile.After(log, first)
 		} else if applied.Index >= log.Base.Index { // otherwise its base, which it lacks, would pass for an entry
-			log = after(log, applied)
+			log = walfile.After(log, applied)
 		}
 	}
 	// etcd applies committed entries while it is still writing them to its log. So after a crash
@@ -177,11 +181,11 @@ func describe(db *database, h *history) (*fleet.Disk, error) {
 		log = fleet.Log{Base: applied, Last: applied}
 	}
 	disk := &fleet.Disk{
-		EtcdCluster: h.Cluster, Member: h.Member, Log: log, Written: h.log.Last, Applied: applied,
-		Revision: db.revision, History: db.history, Membership: db.membership(), Removed: db.removed, Bytes: db.bytes,
+		EtcdCluster: h.Cluster, Member: h.Member, Log: log, Written: h.Log.Last, Applied: applied,
+		Revision: db.Revision, History: db.History, Membership: db.Membership(), Removed: db.Removed, Bytes: db.Bytes,
 	}
-	disk.Commit, _ = log.At(min(max(h.commit, applied.Index), log.Last.Index))
-	for _, c := range h.changes {
+	disk.Commit, _ = log.At(min(max(h.Commit, applied.Index), log.Last.Index))
+	for _, c := range h.Changes {
 		if c.Index > applied.Index && c.Index <= log.Last.Index {
 			disk.Changes = append(disk.Changes, c)
 		}

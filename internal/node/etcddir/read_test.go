@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 func edit(t testing.TB, path string, change func([]byte) []byte) {
@@ -38,7 +39,7 @@ func occurrences(b []byte, text string) (at []int) {
 }
 
 func segmentPaths(t testing.TB, dir string) []string {
-	paths, err := filepath.Glob(filepath.Join(locate(dir).wal(), "*.wal"))
+	paths, err := filepath.Glob(filepath.Join(walfile.Locate(dir).WAL(), "*.wal"))
 	require.NoError(t, err)
 	return paths
 }
@@ -57,13 +58,13 @@ func flip(t testing.TB, dir, text string) {
 
 // offsets returns where each frame of a segment begins, and then where the last one ends.
 func offsets(t testing.TB, dir string, nth int) (at []int64) {
-	names, err := locate(dir).segments()
+	names, err := walfile.Locate(dir).Segments()
 	require.NoError(t, err)
-	s, err := locate(dir).openSegment(names[(nth+len(names))%len(names)], nil)
+	s, err := walfile.Locate(dir).OpenSegment(names[(nth+len(names))%len(names)], nil)
 	require.NoError(t, err)
-	defer release(s.file)
+	defer walfile.Release(s.File)
 	at = []int64{0}
-	require.NoError(t, s.each(func(record) error { at = append(at, s.offset); return nil }))
+	require.NoError(t, s.Each(func(walfile.Record) error { at = append(at, s.Offset); return nil }))
 	return at
 }
 
@@ -83,7 +84,7 @@ func TestDamageIsFoundAndATearIsNot(t *testing.T) {
 	at := offsets(t, original, -1)
 	// The newest segment has three header records, then pairs of an entry and a hard state.
 	middle, lastWrite, end := at[5], at[len(at)-5], at[len(at)-1]
-	sector := func(b []byte, from int64) { clear(b[from : from|(sectorBytes-1)+1]) }
+	sector := func(b []byte, from int64) { clear(b[from : from|(walfile.SectorBytes-1)+1]) }
 	newest := func(change func([]byte)) func(string) {
 		return func(dir string) {
 			paths := segmentPaths(t, dir)
@@ -94,12 +95,12 @@ func TestDamageIsFoundAndATearIsNot(t *testing.T) {
 		return func(dir string) { require.NoError(t, os.Remove(segmentPaths(t, dir)[nth])) }
 	}
 	database := func(change func([]byte) []byte) func(string) {
-		return func(dir string) { edit(t, locate(dir).db(), change) }
+		return func(dir string) { edit(t, walfile.Locate(dir).DB(), change) }
 	}
-	names, err := locate(original).segments()
+	names, err := walfile.Locate(original).Segments()
 	require.NoError(t, err)
 	require.Len(t, names, 3)
-	second, third := names[1].first, names[2].first
+	second, third := names[1].First, names[2].First
 	const nothing = 0
 	for name, c := range map[string]struct {
 		spoil  func(dir string)
@@ -121,8 +122,8 @@ func TestDamageIsFoundAndATearIsNot(t *testing.T) {
 		"segment missing":             {remove(1), fleet.Damaged, second - 1},
 		"purged past the database":    {remove(0), fleet.Damaged, 5},
 		"damage that was applied":     {func(dir string) { flip(t, dir, "key2.") }, fleet.Damaged, 43},
-		"log missing":                 {func(dir string) { require.NoError(t, os.RemoveAll(locate(dir).wal())) }, fleet.Damaged, 5},
-		"database missing":            {func(dir string) { require.NoError(t, os.Remove(locate(dir).db())) }, fleet.Damaged, nothing},
+		"log missing":                 {func(dir string) { require.NoError(t, os.RemoveAll(walfile.Locate(dir).WAL())) }, fleet.Damaged, 5},
+		"database missing":            {func(dir string) { require.NoError(t, os.Remove(walfile.Locate(dir).DB())) }, fleet.Damaged, nothing},
 		"database empty":              {database(func([]byte) []byte { return nil }), fleet.Damaged, nothing},
 		"database cut":                {database(func(b []byte) []byte { return b[:8192] }), fleet.Damaged, nothing},
 		"database's pages zeroed":     {database(func(b []byte) []byte { clear(b[8192:]); return b }), fleet.Damaged, nothing},
@@ -149,7 +150,7 @@ func TestDamageIsFoundAndATearIsNot(t *testing.T) {
 func TestDamageBeforeTheDatabaseLeavesTheLaterSegmentsUsable(t *testing.T) {
 	t.Parallel()
 	dir := written(t)
-	writeDatabase(t, locate(dir).db(), 1, 30)
+	writeDatabase(t, walfile.Locate(dir).DB(), 1, 30)
 	flip(t, dir, "key2.")
 	d, err := Read(dir)
 	require.Equal(t, fleet.Damaged, fleet.ReasonOf(err))
@@ -168,7 +169,7 @@ func TestNoFlippedBitChangesTheLogUnnoticed(t *testing.T) {
 	at := offsets(t, dir, 0)
 	f, err := os.OpenFile(segmentPaths(t, dir)[0], os.O_RDWR, 0)
 	require.NoError(t, err)
-	defer release(f)
+	defer walfile.Release(f)
 	for bit := range at[len(at)-1] * 8 {
 		toggle := func() {
 			b := []byte{0}
@@ -178,7 +179,7 @@ func TestNoFlippedBitChangesTheLogUnnoticed(t *testing.T) {
 			require.NoError(t, err)
 		}
 		toggle()
-		if got, err := Read(dir); !isDamage(err) {
+		if got, err := Read(dir); !fleet.IsDamage(err) {
 			require.NoError(t, err)
 			require.Equal(t, want.Log, got.Log, "byte %d, bit %d", bit/8, bit%8)
 		}
@@ -217,9 +218,9 @@ func TestTheLogAndTheDatabaseAreJoined(t *testing.T) {
 					c.then(w)
 				}
 			})
-			writeDatabase(t, locate(dir).db(), uint64(c.applied.Term), uint64(c.applied.Index))
+			writeDatabase(t, walfile.Locate(dir).DB(), uint64(c.applied.Term), uint64(c.applied.Index))
 			if c.incoming.Index != 0 {
-				writeDatabase(t, locate(dir).incoming(c.incoming.Index), uint64(c.incoming.Term), uint64(c.incoming.Index))
+				writeDatabase(t, walfile.Locate(dir).Incoming(c.incoming.Index), uint64(c.incoming.Term), uint64(c.incoming.Index))
 			}
 			d, err := Read(dir)
 			require.Equal(t, c.reason, fleet.ReasonOf(err), "%v", err)
@@ -236,7 +237,7 @@ func TestTheLogAndTheDatabaseAreJoined(t *testing.T) {
 			n.dir = dir
 			rewritten := n.become(n.target("source", 1, 2, d.Log)).read()
 			require.Equal(t, []any{d.Log.Base, d.Applied, true}, []any{rewritten.Log.Base, rewritten.Applied, rewritten.Log.Holds(c.last)})
-			require.NoFileExists(t, locate(dir).incoming(c.incoming.Index))
+			require.NoFileExists(t, walfile.Locate(dir).Incoming(c.incoming.Index))
 		})
 	}
 }
@@ -246,7 +247,7 @@ func TestAnotherTenantsDatabaseIsDamage(t *testing.T) {
 	a, b := alone(t, "a.1"), alone(t, "b.1") // with the same member ID and terms
 	a.stop()
 	b.stop()
-	require.NoError(t, os.Rename(locate(b.dir).db(), locate(a.dir).db()))
+	require.NoError(t, os.Rename(walfile.Locate(b.dir).DB(), walfile.Locate(a.dir).DB()))
 	d, err := Read(a.dir)
 	require.Nil(t, d)
 	require.ErrorContains(t, err, "the database is not this log's")
@@ -255,7 +256,7 @@ func TestAnotherTenantsDatabaseIsDamage(t *testing.T) {
 func TestAFileThatCannotBeReadIsNoFinding(t *testing.T) {
 	t.Parallel()
 	dir := written(t)
-	for _, path := range []string{segmentPaths(t, dir)[0], locate(dir).db()} {
+	for _, path := range []string{segmentPaths(t, dir)[0], walfile.Locate(dir).DB()} {
 		require.NoError(t, os.Remove(path))
 		require.NoError(t, syscall.Mkfifo(path, 0o600))
 		_, err := Read(dir)
@@ -278,10 +279,10 @@ func TestARunningMemberIsReadAndFollowedUnderLoad(t *testing.T) {
 			}
 		})
 	}
-	follower, idle := Follow(b.dir), Follow(b.dir)
+	follower, idle := walfile.Follow(b.dir), walfile.Follow(b.dir)
 	_, err := idle.Sync()
 	require.NoError(t, err)
-	var before Durable
+	var before walfile.Durable
 	for reads := 0; reads < 200 || before.Commit.Index < 1000; reads++ {
 		now, err := follower.Sync()
 		require.NoError(t, err)
@@ -290,13 +291,13 @@ func TestARunningMemberIsReadAndFollowedUnderLoad(t *testing.T) {
 		require.True(t, d.Log.Holds(now.Commit) && d.Written.Index >= now.Commit.Index, "%+v lacks %v", d, now.Commit)
 		before = now
 		// etcd's purge, which runs only every 30 s, also takes the oldest that it has unlocked.
-		if names, _ := locate(b.dir).segments(); len(names) > 3 && names[2].first+200 < d.Applied.Index {
+		if names, _ := walfile.Locate(b.dir).Segments(); len(names) > 3 && names[2].First+200 < d.Applied.Index {
 			require.NoError(t, os.Remove(segmentPaths(t, b.dir)[0]))
 		}
 	}
 	cancel()
 	b.stop()
-	for _, f := range []*Follower{follower, idle, Follow(b.dir)} {
+	for _, f := range []*walfile.Follower{follower, idle, walfile.Follow(b.dir)} {
 		end, err := f.Sync()
 		require.NoError(t, err)
 		require.Equal(t, b.read().Written, end.Last)

@@ -8,13 +8,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
+	"requorum/internal/node/walfile"
 )
 
 // rebuild applies a replay, and returns a log that goes on from the end of the archive as any cold source's would.
 // So the store and the old mirrors are a base for the new generation before it has a snapshot. An old volume can follow
 // that log too, which must therefore have entries for all that the replay did outside it.
-func (t Target) rebuild(job settlement, replayed contents) (newLog, error) {
-	d := &fleet.Disk{Log: after(replayed.disk.Log, t.Origin.Archived), Applied: replayed.disk.Log.Last}
+func (t Target) rebuild(job etcddb.Settlement, replayed contents) (newLog, error) {
+	d := &fleet.Disk{Log: walfile.After(replayed.disk.Log, t.Origin.Archived), Applied: replayed.disk.Log.Last}
 	old, err := namedMembers(replayed.log(), d.Log)
 	if err != nil {
 		return newLog{}, err
@@ -26,7 +28,7 @@ func (t Target) rebuild(job settlement, replayed contents) (newLog, error) {
 	for _, id := range slices.Compact(old) {
 		d.Membership, job.Members = append(d.Membership, fleet.Peer{ID: id}), append(job.Members, newMember(id, "", t.urlFor(id)))
 	}
-	err = job.run()
+	err = job.Run()
 	replayed.disk, t.KeepFrom = d, 0
 	log := t.plan(replayed)
 	log.dropCheckpoints(job.Leases)
@@ -34,9 +36,9 @@ func (t Target) rebuild(job settlement, replayed contents) (newLog, error) {
 }
 
 // namedMembers returns those that announce themselves in a log. etcd reads such an entry again at a boot, and panics if it never knew the member.
-func namedMembers(from logSource, log fleet.Log) (ids []fleet.MemberID, _ error) {
-	err := from.entries(log, func(e entry, _ []byte) error {
-		if r := new(pb.InternalRaftRequest); e.kind == raftpb.EntryNormal && proto.Unmarshal(e.payload, r) == nil && r.ClusterMemberAttrSet != nil {
+func namedMembers(from walfile.Source, log fleet.Log) (ids []fleet.MemberID, _ error) {
+	err := from.Entries(log, func(e walfile.Entry, _ []byte) error {
+		if r := new(pb.InternalRaftRequest); e.Kind == raftpb.EntryNormal && proto.Unmarshal(e.Payload, r) == nil && r.ClusterMemberAttrSet != nil {
 			ids = append(ids, fleet.MemberID(r.ClusterMemberAttrSet.Member_ID))
 		}
 		return nil

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/membershippb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
+	"requorum/internal/node/walfile"
 )
 
 // The replay changes the members and the leases' checkpoints outside the log, and a copy that follows the log must end up alike.
@@ -37,7 +39,7 @@ func TestAnOldVolumeFollowsASourceThatWasRebuiltFromTheArchive(t *testing.T) {
 	require.False(t, c.tookSnapshot(warm))
 	require.Len(t, source.get("tail").Kvs, 2)
 	c.stop()
-	checkpointed, err := hasCheckpoints(locate(c.dir).db())
+	checkpointed, err := etcddb.HasCheckpoints(walfile.Locate(c.dir).DB())
 	require.NoError(t, err)
 	require.False(t, checkpointed, "its leader knows of none, so no renewal would clear it")
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 // A log is used only up to its first hole, since an override loses a suffix. The entries past that are
@@ -20,23 +21,23 @@ const gapsNamed = 10
 
 // remnants are the entries of a log that pass their checksums and were not overwritten, holes or not.
 type remnants struct {
-	dir     memberDir
+	dir     walfile.Dir
 	entries []fleet.Position
 	// commits has each term's commit index. It vouches only for entries of that term, since a hole may hide an overwrite.
 	commits map[fleet.Term]fleet.Index
 }
 
-// remnants finds those that come after an entry.
-func (m memberDir) remnants(after fleet.Position) (remnants, error) {
+// findRemnants finds those that come after an entry.
+func findRemnants(m walfile.Dir, after fleet.Position) (remnants, error) {
 	r := remnants{dir: m, commits: map[fleet.Term]fleet.Index{}}
-	err := m.eachIntact(func(rec record) error {
-		switch rec.kind {
+	err := m.EachIntact(func(rec walfile.Record) error {
+		switch rec.Kind {
 		case wal.StateType:
-			if f, ok := parseFields(rec.data); ok {
-				r.commits[fleet.Term(f.number[1])] = fleet.Index(f.number[3])
+			if f, ok := walfile.ParseFields(rec.Data); ok {
+				r.commits[fleet.Term(f.Number[1])] = fleet.Index(f.Number[3])
 			}
 		case wal.EntryType:
-			if e, err := parseEntry(rec.data); err == nil {
+			if e, err := walfile.ParseEntry(rec.Data); err == nil {
 				for len(r.entries) > 0 && r.entries[len(r.entries)-1].Index >= e.Index {
 					r.entries = r.entries[:len(r.entries)-1]
 				}
@@ -49,13 +50,13 @@ func (m memberDir) remnants(after fleet.Position) (remnants, error) {
 	return r, err
 }
 
-func (r remnants) each(visit func(entry) error) error {
+func (r remnants) each(visit func(walfile.Entry) error) error {
 	left := r.entries
-	err := r.dir.eachIntact(func(rec record) error {
-		if rec.kind != wal.EntryType || len(left) == 0 {
+	err := r.dir.EachIntact(func(rec walfile.Record) error {
+		if rec.Kind != wal.EntryType || len(left) == 0 {
 			return nil
 		}
-		if e, err := parseEntry(rec.data); err == nil && e.Position == left[0] {
+		if e, err := walfile.ParseEntry(rec.Data); err == nil && e.Position == left[0] {
 			left = left[1:]
 			return visit(e)
 		}
@@ -70,7 +71,7 @@ func (r remnants) each(visit func(entry) error) error {
 // LastCommitted returns the last entry that a log shows committed, or zero. It needs no database, and goes past holes,
 // so the entry may have been overwritten in one. That is good enough to keep a volume, and for nothing else.
 func LastCommitted(dataDir string) (last fleet.Position, _ error) {
-	r, err := locate(dataDir).remnants(fleet.Position{})
+	r, err := findRemnants(walfile.Locate(dataDir), fleet.Position{})
 	var commit fleet.Index
 	for _, index := range r.commits {
 		commit = max(commit, index)
@@ -83,56 +84,10 @@ func LastCommitted(dataDir string) (last fleet.Position, _ error) {
 	return last, err
 }
 
-// eachIntact visits every record that passes its checksum.
-func (m memberDir) eachIntact(visit func(record) error) error {
-	names, err := m.segments()
-	if err != nil {
-		return err
-	}
-	buffer := make([]byte, 0, scanBuffer)
-	for _, name := range names {
-		s, err := m.openSegment(name, buffer)
-		if err != nil {
-			return err
-		}
-		for more := true; more && err == nil; {
-			if err = s.each(visit); err == nil {
-				more, err = s.resume()
-			}
-		}
-		release(s.file)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// resume moves past damage of any length. Each checksum continues the one before, so the first frame
-// after a long hole can't be checked, and only gives the next its start.
-func (s *segment) resume() (bool, error) {
-	if skipped, _, err := s.skipBad(); skipped || err != nil {
-		return skipped, err
-	}
-	for at := s.offset + wordBytes; ; at += wordBytes {
-		if b, err := s.peek(at, wordBytes); err != nil || len(b) < wordBytes {
-			return false, err
-		} else if allZero(b) {
-			continue
-		}
-		if f, err := s.frameAt(at); err != nil {
-			return false, err
-		} else if f.framed {
-			s.offset, s.crc = at+f.size, f.head.crc
-			return true, nil
-		}
-	}
-}
-
 // SalvageRemnants is Salvage for a damaged log: it writes those that come after an entry, and were lost. setAside
 // reads the logs that a rewrite left behind, in place of the directory's own. The last line is always a Gap.
 func SalvageRemnants(dataDir string, setAside bool, loss fleet.Loss, after fleet.Position, w io.Writer) (err error) {
-	dirs := []memberDir{locate(dataDir)}
+	dirs := []walfile.Dir{walfile.Locate(dataDir)}
 	if setAside {
 		if dirs, err = superseded(dataDir); err != nil {
 			return err
@@ -144,13 +99,13 @@ func SalvageRemnants(dataDir string, setAside bool, loss fleet.Loss, after fleet
 	out := newLines(w)
 	var holes []string
 	for _, dir := range dirs {
-		r, err := dir.remnants(after)
+		r, err := findRemnants(dir, after)
 		if err != nil {
 			return err
 		}
-		err = r.each(func(e entry) error {
+		err = r.each(func(e walfile.Entry) error {
 			if e.Term.Generation() > loss.Opened {
-				return errEnough
+				return walfile.ErrEnough
 			}
 			if e.Index == after.Index+2 {
 				holes = append(holes, fmt.Sprint("entry ", e.Index-1))
@@ -160,7 +115,7 @@ func SalvageRemnants(dataDir string, setAside bool, loss fleet.Loss, after fleet
 			after = e.Position
 			return salvageEntry(e, loss, r.commits[e.Term], out)
 		})
-		if err != nil && !errors.Is(err, errEnough) {
+		if err != nil && !errors.Is(err, walfile.ErrEnough) {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 // twelve has a log of that many puts, of which its database has applied six.
@@ -21,7 +22,7 @@ func twelve(t *testing.T) string {
 			w.save(1, i, w.entries(1, i+1, 1, 600)...)
 		}
 	})
-	writeDatabase(t, locate(dir).db(), 1, 6)
+	writeDatabase(t, walfile.Locate(dir).DB(), 1, 6)
 	return dir
 }
 
@@ -82,7 +83,7 @@ func TestDataThatWasSetAsideStaysWhileItHasRemnants(t *testing.T) {
 		dir := twelve(t)
 		flip(t, dir, key)
 		aside := filepath.Join(dir, supersededPrefix+"1")
-		require.NoError(t, os.Rename(string(locate(dir)), aside))
+		require.NoError(t, os.Rename(string(walfile.Locate(dir)), aside))
 		require.NoError(t, RemoveSuperseded(dir, time.Now().Add(time.Hour)))
 		_, err := os.Stat(aside)
 		require.Equal(t, stays, err == nil, key)

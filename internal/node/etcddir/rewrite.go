@@ -15,7 +15,9 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
+	"requorum/internal/node/etcddb"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/walfile"
 )
 
 // stagedName is where a new member directory is built, and where the old one lies until it is removed.
@@ -31,14 +33,14 @@ func Rewrite(dataDir string, t Target) error {
 	if err := t.Check(); err != nil {
 		return err
 	}
-	live, staged := filepath.Join(dataDir, memberName), memberDir(filepath.Join(dataDir, stagedName))
-	if IsSealed(dataDir) {
+	live, staged := filepath.Join(dataDir, walfile.MemberName), walfile.Dir(filepath.Join(dataDir, stagedName))
+	if walfile.IsSealed(dataDir) {
 		return fleet.Refuse(fleet.Sealed, "%s was sealed by a rescue", dataDir)
 	}
 	if err := os.RemoveAll(string(staged)); err != nil {
 		return err
 	}
-	if owner, err := Owner(dataDir); owner == t.IDs {
+	if owner, err := walfile.Owner(dataDir); owner == t.IDs {
 		return syncDataDir(dataDir) // the last try may have ended before this
 	} else if err != nil && fleet.ReasonOf(err) == "" {
 		return err
@@ -52,7 +54,7 @@ func Rewrite(dataDir string, t Target) error {
 	if err != nil {
 		return err
 	}
-	if err := staged.build(t, from, os.Link); err != nil {
+	if err := build(staged, t, from, os.Link); err != nil {
 		return errors.Join(err, os.RemoveAll(string(staged)))
 	}
 	if !whole || t.SetAside != nil {
@@ -75,7 +77,7 @@ func (t Target) material(dataDir string) (from contents, whole bool, err error) 
 		}
 		whole = err == nil
 		if tail := t.Origin.Tail; t.Kind == fleet.AsSource && len(tail) > 0 {
-			if c, err = c.withTail(tailFile{t.Tail, tail[0].After, t.Origin.Log.Last}); err != nil {
+			if c, err = c.withTail(walfile.TailFile{Path: t.Tail, After: tail[0].After, Last: t.Origin.Log.Last}); err != nil {
 				return c, false, err
 			}
 		}
@@ -92,48 +94,48 @@ func (t Target) material(dataDir string) (from contents, whole bool, err error) 
 }
 
 // build makes a durable member directory. place puts an unchanged database into it.
-func (m memberDir) build(t Target, from contents, place func(from, to string) error) error {
+func build(m walfile.Dir, t Target, from contents, place func(from, to string) error) error {
 	if err := os.RemoveAll(string(m)); err != nil {
 		return err
 	}
 	// The data directory's parent is never created: it may be a volume that was just detached.
-	for _, dir := range []string{filepath.Dir(string(m)), string(m), m.wal(), m.snap()} {
+	for _, dir := range []string{filepath.Dir(string(m)), string(m), m.WAL(), m.Snap()} {
 		if err := os.Mkdir(dir, fileutil.PrivateDirMode); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
-	log, err := m.buildDatabase(t, from, place)
+	log, err := buildDatabase(m, t, from, place)
 	if err != nil {
 		return err
 	}
 	if t.stock {
-		err = m.writeSnap(log)
+		err = writeSnap(m, log)
 	} else {
-		err = sums.Require(m.db())
+		err = sums.Require(m.DB())
 	}
 	if err != nil {
 		return err
 	}
 	var group errgroup.Group
-	group.Go(func() error { return errors.Join(m.flushDatabase(), durable.Sync(m.snap(), string(m))) })
+	group.Go(func() error { return errors.Join(flushDatabase(m), durable.Sync(m.Snap(), string(m))) })
 	group.Go(func() error {
-		if err := m.writeLog(log); err != nil {
+		if err := writeLog(m, log); err != nil {
 			return err
 		}
-		return durable.Sync(m.wal())
+		return durable.Sync(m.WAL())
 	})
 	return group.Wait()
 }
 
 // buildDatabase returns the log that goes with the database that it made.
-func (m memberDir) buildDatabase(t Target, from contents, place func(from, to string) error) (newLog, error) {
-	job := settlement{Database: m.db(), MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock}
+func buildDatabase(m walfile.Dir, t Target, from contents, place func(from, to string) error) (newLog, error) {
+	job := etcddb.Settlement{Database: m.DB(), MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock}
 	job.Members = []*membership.Member{newMember(t.IDs.Member, t.Name, t.PeerURL)}
 	job.NewHistory = t.Origin.Kind() == fleet.NewHistory || t.Snapshot != "" && !t.Origin.FromArchive()
 	var last fleet.Index
 	switch {
 	case t.Kind == fleet.AsSource && (t.Snapshot != "" || t.Replay != nil):
-		restored, err := t.restore(m.db())
+		restored, err := t.restore(m.DB())
 		if err != nil {
 			return newLog{}, err
 		}
@@ -147,14 +149,14 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 	case t.Kind == fleet.AsSource && (t.Origin.Kind() == fleet.NewHistory || t.settled):
 		var err error
 		if from.db == nil {
-			err = createDatabase(m.db())
+			err = createDatabase(m.DB())
 		} else {
-			err = copyFile(from.db.path, m.db())
+			err = copyFile(from.db.Path, m.DB())
 		}
 		if err != nil {
 			return newLog{}, err
 		}
-		job.From, job.Tail, last = from.log(), after(from.disk.Log, from.disk.Applied), from.disk.Log.Last.Index
+		job.From, job.Tail, last = from.log(), walfile.After(from.disk.Log, from.disk.Applied), from.disk.Log.Last.Index
 		job.OlderThrough = t.olderThrough
 		if o, d := t.Origin, from.disk; o.Kind() == fleet.NewHistory {
 			job.Committed, job.Kept = committedOf(o, d), fleet.KeptRevisions{Certain: d.Revision, Doubtful: d.Revision}
@@ -163,18 +165,18 @@ func (m memberDir) buildDatabase(t Target, from contents, place func(from, to st
 			}
 		}
 	case from.db == nil:
-		return t.plan(from), createDatabase(m.db())
+		return t.plan(from), createDatabase(m.DB())
 	default:
-		return t.plan(from), place(from.db.path, m.db())
+		return t.plan(from), place(from.db.Path, m.DB())
 	}
 	log := t.planSettled(last)
 	job.Applied = log.kept.Base
-	return log, job.run()
+	return log, job.Run()
 }
 
 // restore puts the target's snapshot in a database's place, and returns the entries to apply to it.
 func (t Target) restore(path string) (_ contents, err error) {
-	db := &database{}
+	db := &etcddb.Database{}
 	switch {
 	case t.Snapshot == "":
 		err = createDatabase(path)
@@ -186,13 +188,13 @@ func (t Target) restore(path string) (_ contents, err error) {
 	if err != nil {
 		return contents{}, err
 	} else if t.Replay == nil {
-		return contents{disk: &fleet.Disk{Log: fleet.LogAt(db.applied)}}, nil
+		return contents{disk: &fleet.Disk{Log: fleet.LogAt(db.Applied)}}, nil
 	}
 	from, err := t.Replay.contents()
 	if err != nil || len(t.Origin.Tail) == 0 {
 		return from, err
 	}
-	return from.withTail(tailFile{t.Tail, t.Origin.Archived, t.Origin.Log.Last})
+	return from.withTail(walfile.TailFile{Path: t.Tail, After: t.Origin.Archived, Last: t.Origin.Log.Last})
 }
 
 // createDatabase makes an empty one, so that a log without a database is always damage.
@@ -205,11 +207,11 @@ func createDatabase(path string) error {
 }
 
 func copyFile(from, to string) error {
-	in, _, err := openRegular(from)
+	in, _, err := walfile.OpenRegular(from)
 	if err != nil {
 		return err
 	}
-	defer release(in)
+	defer walfile.Release(in)
 	return createFile(to, func(out *os.File) error { _, err := io.Copy(out, in); return err })
 }
 
@@ -252,4 +254,11 @@ func exchange(a, b string) error {
 		return &os.LinkError{Op: "exchange", Old: a, New: b, Err: err}
 	}
 	return nil
+}
+
+func ignore(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
 }

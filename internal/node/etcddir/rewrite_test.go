@@ -23,16 +23,17 @@ import (
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 // appendTail adds uncommitted entries with etcd's own writer, as a leader that then died would.
 func (n *node) appendTail(entries ...*raftpb.Entry) *fleet.Disk {
 	n.t.Helper()
 	last := n.read().Log.Last
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), locate(n.dir).wal())
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walfile.Locate(n.dir).WAL())
 	require.NoError(n.t, err)
 	at := snapshots[len(snapshots)-1]
-	w, err := wal.Open(zap.NewNop(), locate(n.dir).wal(), &walpb.Snapshot{Index: at.Index, Term: at.Term})
+	w, err := wal.Open(zap.NewNop(), walfile.Locate(n.dir).WAL(), &walpb.Snapshot{Index: at.Index, Term: at.Term})
 	require.NoError(n.t, err)
 	_, state, _, err := w.ReadAll()
 	require.NoError(n.t, err)
@@ -112,17 +113,17 @@ func TestSourceKeepsItsTailAndOthersJoinWarmOrEmpty(t *testing.T) {
 
 // forgetTail gives the entry after the commit another term than the source's, as two leaders would.
 func (n *node) forgetTail(d *fleet.Disk) {
-	l := newLog{metadata: metadata{IDs{d.EtcdCluster, d.Member}, n.name}, members: d.Membership, term: d.Log.Last.Term + 1, commit: d.Commit.Index}
-	l.kept = after(d.Log, d.Applied)
+	l := newLog{Metadata: walfile.Metadata{IDs: walfile.IDs{Cluster: d.EtcdCluster, Member: d.Member}, Name: n.name}, members: d.Membership, term: d.Log.Last.Term + 1, commit: d.Commit.Index}
+	l.kept = walfile.After(d.Log, d.Applied)
 	l.kept.Last = d.Commit
 	stale := putEntry("never")
 	stale.Term, stale.Index = new(uint64(l.term)), new(uint64(d.Commit.Index+1))
 	l.appended = []*raftpb.Entry{stale}
-	from, m := locate(clone(n.t, n.dir)), locate(n.dir)
-	require.NoError(n.t, os.RemoveAll(m.wal()))
-	require.NoError(n.t, os.Mkdir(m.wal(), 0o700))
-	l.from = logSource{Dir: from}
-	require.NoError(n.t, m.writeLog(l))
+	from, m := walfile.Locate(clone(n.t, n.dir)), walfile.Locate(n.dir)
+	require.NoError(n.t, os.RemoveAll(m.WAL()))
+	require.NoError(n.t, os.Mkdir(m.WAL(), 0o700))
+	l.from = walfile.Source{Dir: from}
+	require.NoError(n.t, writeLog(m, l))
 }
 
 func TestAbandonedGenerationsAreRewrittenAgain(t *testing.T) {
@@ -313,7 +314,7 @@ func TestABadDatabasePageFailsAnOverrideAndNotItsCaller(t *testing.T) {
 	n.put("k", 50, 4000)
 	n.stop()
 	d := n.appendTail(putEntry("tail"))
-	edit(t, locate(n.dir).db(), func(b []byte) []byte {
+	edit(t, walfile.Locate(n.dir).DB(), func(b []byte) []byte {
 		for _, at := range occurrences(b, "needle") {
 			clear(b[at&^4095:][:4096])
 		}
@@ -409,7 +410,7 @@ func TestAKilledRewriteLeavesTheOldOrTheNewAndCanBeRunAgain(t *testing.T) {
 			rewriteInChild(t, job, time.Duration(random.Int64N(int64(took)*5/4)))
 			got, err := Read(job.Dir)
 			require.NoError(t, err)
-			owner, err := Owner(job.Dir)
+			owner, err := walfile.Owner(job.Dir)
 			require.NoError(t, err)
 			sides[owner.Member]++
 			require.Equal(t, map[fleet.MemberID]*fleet.Disk{old.Member: old, want.Member: want}[owner.Member].Log, got.Log)

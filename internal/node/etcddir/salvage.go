@@ -14,7 +14,9 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/boltfile"
+	"requorum/internal/node/etcddb"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/walfile"
 )
 
 // Write is one line of a salvage.
@@ -67,27 +69,27 @@ func Salvage(dataDir string, loss fleet.Loss, w io.Writer) error {
 		return fault
 	}
 	out, log := newLines(w), c.disk.Log
-	var db coverage
+	var db etcddb.Coverage
 	if !loss.Kept.Holds(log.Base) {
-		fault = cmp.Or(fault, sums.Scrub(c.db.path))
+		fault = cmp.Or(fault, sums.Scrub(c.db.Path))
 		var err error
-		if db, err = coverageOf(c.db.path, loss, *c.disk); err != nil {
+		if db, err = etcddb.CoverageOf(c.db.Path, loss, *c.disk); err != nil {
 			return err
 		}
-		if err := boltfile.View(c.db.path, func(b *boltfile.File) error { return salvageKeys(b, db.above, out) }); err != nil {
+		if err := boltfile.View(c.db.Path, func(b *boltfile.File) error { return salvageKeys(b, db.Above, out) }); err != nil {
 			return err
 		}
 	}
-	err := c.dir.entries(log, func(e entry, _ []byte) error {
-		if e.Index <= db.through {
-			if op, _ := describeRequest(request(e)); op.Op != "other" {
+	err := c.dir.Entries(log, func(e walfile.Entry, _ []byte) error {
+		if e.Index <= db.Through {
+			if op, _ := describeRequest(etcddb.Request(e)); op.Op != "other" {
 				return nil
 			}
 		}
 		return salvageEntry(e, loss, c.disk.Commit.Index, out)
 	})
-	if err == nil && len(db.gaps) > 0 {
-		err = out.Encode(Gap{Gap: fmt.Sprintf("its log has only the writes after entry %s, and %s", log.Base, strings.Join(db.gaps, "; "))})
+	if err == nil && len(db.Gaps) > 0 {
+		err = out.Encode(Gap{Gap: fmt.Sprintf("its log has only the writes after entry %s, and %s", log.Base, strings.Join(db.Gaps, "; "))})
 	}
 	return cmp.Or(err, fault)
 }
@@ -96,7 +98,7 @@ func Salvage(dataDir string, loss fleet.Loss, w io.Writer) error {
 // known to be committed up to commit.
 func SalvageTail(tail io.Reader, after, last fleet.Position, commit fleet.Index, loss fleet.Loss, w io.Writer) error {
 	out := newLines(w)
-	return eachOfTail(tail, after, last, func(e entry) error { return salvageEntry(e, loss, commit, out) })
+	return walfile.EachOfTail(tail, after, last, func(e walfile.Entry) error { return salvageEntry(e, loss, commit, out) })
 }
 
 func newLines(w io.Writer) *json.Encoder {
@@ -105,11 +107,11 @@ func newLines(w io.Writer) *json.Encoder {
 	return out
 }
 
-func salvageEntry(e entry, loss fleet.Loss, commit fleet.Index, out *json.Encoder) error {
+func salvageEntry(e walfile.Entry, loss fleet.Loss, commit fleet.Index, out *json.Encoder) error {
 	if !loss.Lacks(e.Position, commit) {
 		return nil
 	}
-	op, writes := describeRequest(request(e))
+	op, writes := describeRequest(etcddb.Request(e))
 	if !writes {
 		return nil
 	}
@@ -117,7 +119,7 @@ func salvageEntry(e entry, loss fleet.Loss, commit fleet.Index, out *json.Encode
 }
 
 func salvageKeys(b *boltfile.File, above fleet.Revision, out *json.Encoder) error {
-	return eachRow(b, above, func(revision fleet.Revision, key, value []byte) error {
+	return etcddb.EachRow(b, above, func(revision fleet.Revision, key, value []byte) error {
 		kv, deleted, err := sums.ParseRow(key, value)
 		if kv == nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 func TestABadRecordThatIsNotNeededCostsNoLaterEntry(t *testing.T) {
@@ -16,7 +17,7 @@ func TestABadRecordThatIsNotNeededCostsNoLaterEntry(t *testing.T) {
 			w.save(1, i, w.entries(1, i+1, 1, 3)...)
 		}
 	})
-	writeDatabase(t, locate(dir).db(), 1, 6)
+	writeDatabase(t, walfile.Locate(dir).DB(), 1, 6)
 	at := offsets(t, dir, 0)
 	// Each save is an entry and a hard state.
 	saved := func(i int) int { return len(at) - 1 - 2*(12-i+1) }
@@ -29,11 +30,11 @@ func TestABadRecordThatIsNotNeededCostsNoLaterEntry(t *testing.T) {
 		require.Equal(t, fleet.Damaged, fleet.ReasonOf(err), name)
 		require.EqualValues(t, 12, c.disk.Log.Last.Index, name)
 		unapplied := 0
-		require.NoError(t, c.dir.entries(after(c.disk.Log, c.disk.Applied), func(_ entry, _ []byte) error { unapplied++; return nil }), name)
+		require.NoError(t, c.dir.Entries(walfile.After(c.disk.Log, c.disk.Applied), func(_ walfile.Entry, _ []byte) error { unapplied++; return nil }), name)
 		require.Equal(t, 6, unapplied, name)
 	}
-	for _, within := range []int64{0, wordBytes, wordBytes + 3, wordBytes + 12} { // its length, head, checksum and data
+	for _, within := range []int64{0, walfile.WordBytes, walfile.WordBytes + 3, walfile.WordBytes + 12} { // its length, head, checksum and data
 		survives(at[saved(3)] + within)
 	}
-	survives(at[saved(9)+1] + wordBytes + 11)
+	survives(at[saved(9)+1] + walfile.WordBytes + 11)
 }

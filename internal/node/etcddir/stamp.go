@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 // stampField holds a request's time, in microseconds. Protobuf lets no message declare this number, so
@@ -22,8 +23,8 @@ func Stamp(request []byte, at time.Time) []byte {
 }
 
 // stampOf is zero for an entry that bears no time.
-func stampOf(e entry) (at time.Time) {
-	for rest := e.payload; e.kind == raftpb.EntryNormal && len(rest) > 0; {
+func stampOf(e walfile.Entry) (at time.Time) {
+	for rest := e.Payload; e.Kind == raftpb.EntryNormal && len(rest) > 0; {
 		field, kind, size := protowire.ConsumeField(rest)
 		if size < 0 {
 			break
@@ -41,7 +42,7 @@ func stampOf(e entry) (at time.Time) {
 func (x Excerpt) Times() iter.Seq2[fleet.Index, time.Time] {
 	return func(yield func(fleet.Index, time.Time) bool) {
 		for _, raw := range x.Entries {
-			e, _ := parseEntry(raw) // it was parsed when it was read
+			e, _ := walfile.ParseEntry(raw) // it was parsed when it was read
 			if at := stampOf(e); (!at.IsZero() || !idle(e)) && !yield(e.Index, at) {
 				return
 			}

@@ -17,7 +17,9 @@ import (
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
 	"requorum/internal/node/fatal"
+	"requorum/internal/node/walfile"
 )
 
 // Stage builds in the data directory out what Rewrite would make of the copy, with no alarm. The
@@ -35,30 +37,30 @@ func (c *Copy) Stage(out string, t Target, guaranteed fleet.Index) error {
 	// Before 3.7, the log must begin at a .snap file, whose membership we know only as of the database.
 	t.stock, t.KeepFrom, t.olderThrough = true, math.MaxUint64, c.olderThrough(guaranteed)
 	// Entries can only remove members that both Raft and the database know, and as the same thing.
-	t.settled = c.db == nil || len(c.Alarms) > 0 || !slices.EqualFunc(c.db.membership(), c.Disk.Membership, func(a, b fleet.Peer) bool {
+	t.settled = c.db == nil || len(c.Alarms) > 0 || !slices.EqualFunc(c.db.Membership(), c.Disk.Membership, func(a, b fleet.Peer) bool {
 		return a.ID == b.ID && a.Learner == b.Learner
 	})
 	// Stock etcd renews no lease past its checkpoint, unless it is told to make them. An older one that did was told so.
 	uncheckpoint := t.olderThrough == 0
 	if !t.settled && uncheckpoint {
-		if t.settled, err = hasCheckpoints(c.db.path); err != nil {
+		if t.settled, err = etcddb.HasCheckpoints(c.db.Path); err != nil {
 			return err
 		}
 	}
 	// Stock etcd must not meet an entry that would end it, or that it would apply otherwise.
-	err = from.log().entries(after(c.Disk.Log, c.Disk.Applied), func(e entry, _ []byte) error {
-		t.settled = t.settled || fatal.Suspect(request(e)) || isReplacing(request(e)) || uncheckpoint && request(e).GetLeaseCheckpoint() != nil
+	err = from.log().Entries(walfile.After(c.Disk.Log, c.Disk.Applied), func(e walfile.Entry, _ []byte) error {
+		t.settled = t.settled || fatal.Suspect(etcddb.Request(e)) || etcddb.IsReplacing(etcddb.Request(e)) || uncheckpoint && etcddb.Request(e).GetLeaseCheckpoint() != nil
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return memberDir(filepath.Join(out, stagedName)).build(t, from, copyFile)
+	return build(walfile.Dir(filepath.Join(out, stagedName)), t, from, copyFile)
 }
 
 // Publish puts what Stage built in the place of the directory's seal.
 func Publish(out string) error {
-	live, staged := filepath.Join(out, memberName), filepath.Join(out, stagedName)
+	live, staged := filepath.Join(out, walfile.MemberName), filepath.Join(out, stagedName)
 	err := replace(live, staged)
 	if lacksExchange(err) { // for a moment, out is as empty to etcd as it was to begin with
 		if err = os.Remove(live); err == nil {
@@ -81,19 +83,19 @@ func IsUnpublished(out string) bool {
 func Discard(out string) error { return os.RemoveAll(filepath.Join(out, stagedName)) }
 
 // writeSnap writes the .snap file that etcd 3.5 and 3.6 take the membership from.
-func (m memberDir) writeSnap(l newLog) error {
+func writeSnap(m walfile.Dir, l newLog) error {
 	base := l.kept.Base
 	if base.Index == 0 {
 		return nil
 	}
-	db, err := readDatabase(m.db())
+	db, err := etcddb.Read(m.DB())
 	if err != nil {
 		return err
 	}
 	cluster := membership.NewCluster(nil)
 	cluster.SetBackend(storedCluster{db: db})
 	cluster.UnsafeLoad()
-	return snap.New(zap.NewNop(), m.snap()).SaveSnap(&raftpb.Snapshot{
+	return snap.New(zap.NewNop(), m.Snap()).SaveSnap(&raftpb.Snapshot{
 		Data:     etcdserver.GetMembershipInfoInV2Format(zap.NewNop(), cluster),
 		Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(base.Index)), Term: new(uint64(base.Term)), ConfState: confState(l.members)},
 	})
@@ -102,19 +104,19 @@ func (m memberDir) writeSnap(l newLog) error {
 // storedCluster lets etcd's membership code load what was read from a database. It can't be written to.
 type storedCluster struct {
 	membership.MembershipBackend
-	db *database
+	db *etcddb.Database
 }
 
 func (storedCluster) MustCreateBackendBuckets()                              {}
 func (storedCluster) DowngradeInfoFromBackend() *serverversion.DowngradeInfo { return nil }
-func (s storedCluster) ClusterVersionFromBackend() *semver.Version           { return s.db.version }
+func (s storedCluster) ClusterVersionFromBackend() *semver.Version           { return s.db.Version }
 
 func (s storedCluster) MustReadMembersFromBackend() (map[types.ID]*membership.Member, map[types.ID]bool) {
 	members, removed := map[types.ID]*membership.Member{}, map[types.ID]bool{}
-	for _, m := range s.db.members {
+	for _, m := range s.db.Members {
 		members[m.ID] = m
 	}
-	for _, id := range s.db.removed {
+	for _, id := range s.db.Removed {
 		removed[types.ID(id)] = true
 	}
 	return members, removed

@@ -10,17 +10,18 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 // supersededPrefix begins the name of a member directory that a rewrite could not use in full, or was asked to set aside.
-const supersededPrefix = memberName + ".before-"
+const supersededPrefix = walfile.MemberName + ".before-"
 
 // superseded lists the member directories that rewrites set aside.
-func superseded(dataDir string) (dirs []memberDir, _ error) {
+func superseded(dataDir string) (dirs []walfile.Dir, _ error) {
 	entries, err := os.ReadDir(dataDir)
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), supersededPrefix) {
-			dirs = append(dirs, memberDir(filepath.Join(dataDir, entry.Name())))
+			dirs = append(dirs, walfile.Dir(filepath.Join(dataDir, entry.Name())))
 		}
 	}
 	return dirs, err
@@ -33,10 +34,10 @@ func RemoveSuperseded(dataDir string, before time.Time) error {
 	for _, dir := range dirs {
 		// Setting it aside was a rename, which moves only the change time.
 		var stat unix.Stat_t
-		if unix.Lstat(string(dir), &stat) != nil || !time.Unix(stat.Ctim.Unix()).Before(before) || unix.Access(dir.asideNote(), unix.F_OK) == nil {
+		if unix.Lstat(string(dir), &stat) != nil || !time.Unix(stat.Ctim.Unix()).Before(before) || unix.Access(asideNote(dir), unix.F_OK) == nil {
 			continue
 		}
-		needed, failure := dir.hasRemnants()
+		needed, failure := hasRemnants(dir)
 		if !needed && failure == nil {
 			failure = os.RemoveAll(string(dir))
 		}
@@ -46,13 +47,13 @@ func RemoveSuperseded(dataDir string, before time.Time) error {
 }
 
 // hasRemnants reports whether a directory that could be a source has entries past those that it gives one.
-func (m memberDir) hasRemnants() (bool, error) {
-	c, err := m.read(0)
+func hasRemnants(m walfile.Dir) (bool, error) {
+	c, err := readDir(m, 0)
 	if c.disk == nil && fleet.ReasonOf(err) == "" {
 		return false, err
 	} else if c.disk == nil {
 		return false, nil
 	}
-	r, err := m.remnants(c.disk.Log.Last)
+	r, err := findRemnants(m, c.disk.Log.Last)
 	return len(r.entries) > 0, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/walfile"
 )
 
 const churnedBytes = 40 * 100 * 1000
@@ -49,7 +50,7 @@ func TestAReplayLeavesNoCompactedHistoryInItsFile(t *testing.T) {
 	rebuild := fresh.target(fleet.AsSource, 2, 2, fleet.Log{})
 	rebuild.Replay = replay()
 	fresh.become(rebuild)
-	for _, path := range []string{restored, locate(fresh.dir).db()} {
+	for _, path := range []string{restored, walfile.Locate(fresh.dir).DB()} {
 		info, err := os.Stat(path)
 		require.NoError(t, err)
 		require.Less(t, info.Size(), int64(churnedBytes/4), path)
@@ -63,7 +64,7 @@ func TestAnOverrideLeavesItsSweepForTheMemberToResume(t *testing.T) {
 	n, log := churned(t)
 	target := n.target(fleet.AsSource, 2, 2, log)
 	target.Origin.MinRevision, target.Origin.Committed = 500, log.Last
-	table, err := sums.Open(locate(n.become(target).dir).db())
+	table, err := sums.Open(walfile.Locate(n.become(target).dir).DB())
 	require.NoError(t, err)
 	require.Equal(t, fleet.Revision(41), table.Heading().Swept)
 }

@@ -21,7 +21,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/node/boltfile"
+	"requorum/internal/node/walfile"
 )
 
 // script drives etcd's own log writer, to reach states that a crash leaves only by chance.
@@ -33,10 +35,10 @@ type script struct {
 // synthetic returns a directory of member 1 whose database has applied an entry of term 1.
 func synthetic(t testing.TB, applied uint64, write func(*script)) string {
 	dir := t.TempDir()
-	m := locate(dir)
-	require.NoError(t, os.MkdirAll(m.snap(), 0o700))
-	writeDatabase(t, m.db(), 1, applied)
-	log, err := wal.Create(zap.NewNop(), m.wal(), pbutil.MustMarshalMessage(&pb.Metadata{NodeID: new(uint64(1)), ClusterID: new(uint64(9))}))
+	m := walfile.Locate(dir)
+	require.NoError(t, os.MkdirAll(m.Snap(), 0o700))
+	writeDatabase(t, m.DB(), 1, applied)
+	log, err := wal.Create(zap.NewNop(), m.WAL(), pbutil.MustMarshalMessage(&pb.Metadata{NodeID: new(uint64(1)), ClusterID: new(uint64(9))}))
 	require.NoError(t, err)
 	log.SetUnsafeNoFsync()
 	write(&script{t, log})
@@ -83,7 +85,7 @@ func writeDatabase(t testing.TB, path string, term, index uint64) {
 
 // readByEtcd returns the last index that etcd finds when it boots.
 func readByEtcd(t testing.TB, dir string) uint64 {
-	log, err := wal.OpenForRead(zap.NewNop(), locate(dir).wal(), &walpb.Snapshot{})
+	log, err := wal.OpenForRead(zap.NewNop(), walfile.Locate(dir).WAL(), &walpb.Snapshot{})
 	require.NoError(t, err)
 	_, _, entries, err := log.ReadAll()
 	require.NoError(t, err)
@@ -94,14 +96,14 @@ func readByEtcd(t testing.TB, dir string) uint64 {
 func resum(b []byte) []byte {
 	var out bytes.Buffer
 	w := newLogWriter(&out)
-	for len(b) > wordBytes {
-		h, ok := parseHead(b[wordBytes:])
-		_, padding := lengthWord(h.size + h.data)
-		if !ok || wordBytes+h.size+h.data+padding > int64(len(b)) {
+	for len(b) > walfile.WordBytes {
+		h, ok := walfile.ParseHead(b[walfile.WordBytes:])
+		_, padding := walfile.LengthWord(h.Size + h.Data)
+		if !ok || walfile.WordBytes+h.Size+h.Data+padding > int64(len(b)) {
 			break
 		}
-		w.write(h.kind, b[wordBytes+h.size:][:h.data])
-		b = b[wordBytes+h.size+h.data+padding:]
+		w.write(h.Kind, b[walfile.WordBytes+h.Size:][:h.Data])
+		b = b[walfile.WordBytes+h.Size+h.Data+padding:]
 	}
 	_ = w.out.Flush()
 	return append(out.Bytes(), b...)
@@ -110,7 +112,7 @@ func resum(b []byte) []byte {
 // requireCoherent checks what every caller of Read relies on.
 func requireCoherent(t *testing.T, dir string) {
 	d, err := Read(dir)
-	if err != nil && !isDamage(err) {
+	if err != nil && !fleet.IsDamage(err) {
 		require.Regexp(t, "^empty|newer than", err.Error())
 	}
 	if d == nil {
@@ -122,7 +124,7 @@ func requireCoherent(t *testing.T, dir string) {
 		require.True(t, ok && at == p, "%+v", d)
 	}
 	require.LessOrEqual(t, d.Applied.Index, d.Commit.Index)
-	require.NoError(t, locate(dir).entries(d.Log, func(entry, []byte) error { return nil }))
+	require.NoError(t, walfile.Locate(dir).Entries(d.Log, func(walfile.Entry, []byte) error { return nil }))
 }
 
 func FuzzLog(f *testing.F) {
@@ -146,10 +148,10 @@ func FuzzLog(f *testing.F) {
 		}
 		overwrite(t, path, segment)
 		requireCoherent(t, dir)
-		follower := Follow(dir)
-		defer follower.reset()
+		follower := walfile.Follow(dir)
+		defer follower.Reset()
 		if _, err := follower.Sync(); err != nil {
-			require.True(t, isDamage(err), "%v", err)
+			require.True(t, fleet.IsDamage(err), "%v", err)
 		}
 	})
 }
@@ -157,7 +159,7 @@ func FuzzLog(f *testing.F) {
 // FuzzDatabase patches a sound file, since a fuzzer gets nowhere in one of many pages.
 func FuzzDatabase(f *testing.F) {
 	dir := synthetic(f, 60, func(w *script) { w.save(1, 60, w.entries(1, 1, 61, 1)...) })
-	sound, err := os.ReadFile(locate(dir).db())
+	sound, err := os.ReadFile(walfile.Locate(dir).DB())
 	require.NoError(f, err)
 	for page := range uint8(8) {
 		f.Add(page, uint16(8), []byte{1, 0, 1, 0}, uint8(4), uint16(24), []byte{page})
@@ -166,9 +168,9 @@ func FuzzDatabase(f *testing.F) {
 		file := bytes.Clone(sound)
 		copy(file[(int(page1)*4096+int(at1)%4096)%len(file):], patch1)
 		copy(file[(int(page2)*4096+int(at2)%4096)%len(file):], patch2)
-		overwrite(t, locate(dir).db(), file)
+		overwrite(t, walfile.Locate(dir).DB(), file)
 		requireCoherent(t, dir)
-		_ = boltfile.View(locate(dir).db(), func(b *boltfile.File) error { return salvageKeys(b, 30, json.NewEncoder(io.Discard)) })
+		_ = boltfile.View(walfile.Locate(dir).DB(), func(b *boltfile.File) error { return salvageKeys(b, 30, json.NewEncoder(io.Discard)) })
 	})
 }
 

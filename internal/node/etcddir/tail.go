@@ -1,15 +1,14 @@
 package etcddir
 
 import (
-	"bufio"
 	"io"
 	"slices"
 
-	"go.etcd.io/etcd/pkg/v3/pbutil"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/saves"
 )
 
@@ -31,9 +30,9 @@ func ReadTail(dataDir string, after, last fleet.Position, w io.Writer) error {
 		return fleet.Refuse(fleet.Mismatch, "its log has %s to %s, and not %s to %s", log.Base, log.Last, after, last)
 	}
 	batch, size := mirror.Save{After: after}, 0
-	return c.dir.entries(log.Through(last.Index).After(after.Index), func(e entry, _ []byte) error {
-		batch.Entries = append(batch.Entries, mirror.Entry{Term: e.Term, Kind: uint8(e.kind), Data: slices.Clone(e.payload)})
-		size += len(e.payload)
+	return c.dir.Entries(log.Through(last.Index).After(after.Index), func(e walfile.Entry, _ []byte) error {
+		batch.Entries = append(batch.Entries, mirror.Entry{Term: e.Term, Kind: uint8(e.Kind), Data: slices.Clone(e.Payload)})
+		size += len(e.Payload)
 		if size < tailBatchBytes && len(batch.Entries) < tailBatchEntries && e.Position != last {
 			return nil
 		}
@@ -43,76 +42,21 @@ func ReadTail(dataDir string, after, last fleet.Position, w io.Writer) error {
 	})
 }
 
-// eachOfTail visits the entries of a tail, which must lead from after exactly to last.
-func eachOfTail(r io.Reader, after, last fleet.Position, visit func(entry) error) error {
-	for save, err := range saves.ReadTail(bufio.NewReader(r), after, last) {
-		if err != nil {
-			return err
-		}
-		for i, e := range save.Entries {
-			at := fleet.Position{Term: e.Term, Index: save.After.Index + fleet.Index(i) + 1}
-			if err := visit(entry{at, raftpb.EntryType(e.Kind), e.Data}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// tailFile is a stored tail. The zero value is none.
-type tailFile struct {
-	Path        string
-	After, Last fleet.Position
-}
-
-func (t tailFile) each(visit func(entry) error) error {
-	f, _, err := openRegular(t.Path)
-	if err != nil {
-		return err
-	}
-	defer release(f)
-	return eachOfTail(f, t.After, t.Last, visit)
-}
-
-// logSource is where a new log's entries come from: a directory's log, and after that a tail (rule 14).
-type logSource struct {
-	Dir  memberDir
-	Tail tailFile
-}
-
-// entries is as for a directory.
-func (s logSource) entries(l fleet.Log, visit func(e entry, raw []byte) error) error {
-	if s.Tail.Path == "" {
-		return s.Dir.entries(l, visit)
-	}
-	if err := s.Dir.entries(l.Through(s.Tail.After.Index), visit); err != nil {
-		return err
-	}
-	return s.Tail.each(func(e entry) error {
-		if e.Index <= l.Base.Index {
-			return nil
-		}
-		return visit(e, pbutil.MustMarshalMessage(&raftpb.Entry{
-			Term: new(uint64(e.Term)), Index: new(uint64(e.Index)), Type: e.kind.Enum(), Data: e.payload,
-		}))
-	})
-}
-
 // withTail returns what the directory would hold if its log went on with the tail, in place of
 // whatever follows the tail's start there.
-func (c contents) withTail(t tailFile) (contents, error) {
+func (c contents) withTail(t walfile.TailFile) (contents, error) {
 	d := *c.disk
 	if !d.Log.Has(t.After) {
 		return c, fleet.Refuse(fleet.Mismatch, "the tail follows %s, and the log has %s to %s", t.After, d.Log.Base, d.Log.Last)
 	}
 	d.Log = d.Log.Through(t.After.Index)
 	d.Changes = slices.DeleteFunc(slices.Clone(d.Changes), func(c fleet.LoggedChange) bool { return c.Index > t.After.Index })
-	err := t.each(func(e entry) error {
+	err := t.Each(func(e walfile.Entry) error {
 		d.Log = d.Log.Append(e.Term)
-		if e.kind == raftpb.EntryNormal || e.Index <= d.Applied.Index {
+		if e.Kind == raftpb.EntryNormal || e.Index <= d.Applied.Index {
 			return nil
 		}
-		change, err := parseChange(e)
+		change, err := walfile.ParseChange(e)
 		d.Changes = append(d.Changes, change)
 		return err
 	})
@@ -127,4 +71,4 @@ func (c contents) withTail(t tailFile) (contents, error) {
 	return c, nil
 }
 
-func (c contents) log() logSource { return logSource{c.dir, c.tail} }
+func (c contents) log() walfile.Source { return walfile.Source{Dir: c.dir, Tail: c.tail} }

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 // topUp returns the target that makes n the source of a history that a donor has.
@@ -109,7 +110,7 @@ func TestARecentReadSparesOldSegmentsAndSaysTheSame(t *testing.T) {
 	n.become(n.target(fleet.AsSource, 1, 1, fleet.Log{})).start().ready().put("k", 200, 4000)
 	n.stop()
 	whole := n.appendTail(putEntry("tail"))
-	names, err := locate(n.dir).segments()
+	names, err := walfile.Locate(n.dir).Segments()
 	require.NoError(t, err)
 	require.Greater(t, len(names), 2*recentSegments)
 	var lines, tail bytes.Buffer
@@ -118,7 +119,7 @@ func TestARecentReadSparesOldSegmentsAndSaysTheSame(t *testing.T) {
 	require.Equal(t, 200, bytes.Count(lines.Bytes(), []byte(`"committed":true,"op":"put"`)))
 	require.Equal(t, 1, bytes.Count(lines.Bytes(), []byte(`"committed":false,"op":"put"`)))
 
-	old := locate(n.dir).paths(names)[1]
+	old := pathsOf(walfile.Locate(n.dir), names)[1]
 	require.NoError(t, os.Remove(old))
 	require.NoError(t, os.Mkdir(old, 0o700)) // so that any attempt to read it fails
 	got, err := ReadRecent(n.dir)

@@ -7,13 +7,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 // Target is what a rewrite makes of a directory.
 type Target struct {
 	Kind fleet.RewriteKind
 	// IDs are the new ones. Terms start at the FirstTerm of Generation.
-	IDs        IDs
+	IDs        walfile.IDs
 	Generation fleet.Generation
 	// Name is the one that etcd will be started with. From then on, a database that knows the
 	// member by another is refused as not its own. A learner may leave it out.
@@ -44,11 +45,11 @@ type Target struct {
 	olderThrough fleet.Index
 }
 
-func (t Target) metadata() metadata {
+func (t Target) metadata() walfile.Metadata {
 	if t.stock {
-		return metadata{IDs: t.IDs}
+		return walfile.Metadata{IDs: t.IDs}
 	}
-	return metadata{t.IDs, t.Name}
+	return walfile.Metadata{IDs: t.IDs, Name: t.Name}
 }
 
 // Check refuses a target that is incomplete, before anything is touched.
@@ -65,7 +66,7 @@ func (t Target) Check() error {
 		} else if urls[0].Fragment != "" || urls[0].String() != t.PeerURL {
 			return fleet.Refuse(fleet.Invalid, "peer URL %q is not of the form https://host:port", t.PeerURL)
 		}
-		if t.Origin.FromArchive() && (t.Replay == nil || t.Replay.history.log.Last != t.Origin.Archived) {
+		if t.Origin.FromArchive() && (t.Replay == nil || t.Replay.history.Log.Last != t.Origin.Archived) {
 			return fleet.Refuse(fleet.Empty, "the archive does not reach entry %s", t.Origin.Archived)
 		}
 		if len(t.Origin.Tail) > 0 && (t.Tail == "" || t.Snapshot != "" && t.Replay == nil) {
@@ -115,14 +116,14 @@ func everyMember(d *fleet.Disk) (ids []fleet.MemberID) {
 // plan returns the log that makes the data into the target. No data is the zero Disk.
 func (t Target) plan(from contents) newLog {
 	d := from.disk
-	l := newLog{metadata: t.metadata(), from: from.log(), members: d.Membership, term: max(t.Generation.FirstTerm(), d.Log.Last.Term)}
+	l := newLog{Metadata: t.metadata(), from: from.log(), members: d.Membership, term: max(t.Generation.FirstTerm(), d.Log.Last.Term)}
 	if t.Kind != fleet.AsSource {
 		// It is in no membership, so it can't campaign. The leader's log or snapshot will add it.
-		l.kept, l.commit = after(d.Log, d.Applied), d.Commit.Index
+		l.kept, l.commit = walfile.After(d.Log, d.Applied), d.Commit.Index
 		return l
 	}
 	base, _ := d.Log.At(max(min(t.KeepFrom, d.Applied.Index), d.Log.Base.Index))
-	l.kept = after(d.Log, base)
+	l.kept = walfile.After(d.Log, base)
 	self, old := newMember(t.IDs.Member, t.Name, t.PeerURL), everyMember(d)
 	if len(old) == 0 {
 		l.change(raftpb.ConfChangeAddNode, t.IDs.Member, self)
@@ -146,7 +147,7 @@ func (t Target) urlFor(id fleet.MemberID) string { return t.PeerURL + "#" + id.S
 func (t Target) planSettled(last fleet.Index) newLog {
 	base := fleet.Position{Term: t.Generation.FirstTerm(), Index: last + 1}
 	return newLog{
-		metadata: t.metadata(), kept: fleet.Log{Base: base, Last: base},
+		Metadata: t.metadata(), kept: fleet.Log{Base: base, Last: base},
 		members: fleet.Membership{{ID: t.IDs.Member}}, term: base.Term, commit: base.Index,
 	}
 }

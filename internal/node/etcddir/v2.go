@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/walfile"
 )
 
 // v2Keys maps each path that clients may have in the v2 store to when it expires, in Unix nanoseconds.
@@ -34,21 +35,21 @@ const (
 // V2Keys returns the keys that clients may still have in the v2 store of etcd 3.5. They are not in
 // the database, and no rewrite keeps them.
 func (c *Copy) V2Keys(now time.Time) ([]string, error) {
-	if c.db != nil && c.db.version != nil && !c.db.version.LessThan(version.V3_6) {
+	if c.db != nil && c.db.Version != nil && !c.db.Version.LessThan(version.V3_6) {
 		return nil, nil
 	}
-	m, keys := locate(c.view), v2Keys{}
+	m, keys := walfile.Locate(c.view), v2Keys{}
 	saved, err := keys.load(m)
 	if err != nil {
 		return nil, err
 	}
 	log, certain := c.Disk.Log, c.Disk.Log.Last.Index
 	if c.AheadOfLog() { // what was written is then no part of Disk.Log, and its end may have been overwritten elsewhere
-		log, certain = c.history.log, c.history.commit
+		log, certain = c.history.Log, c.history.Commit
 	}
-	err = m.entries(log, func(e entry, _ []byte) error {
-		if e.kind == raftpb.EntryNormal && e.Index > saved {
-			r := parseV2(e.payload)
+	err = m.Entries(log, func(e walfile.Entry, _ []byte) error {
+		if e.Kind == raftpb.EntryNormal && e.Index > saved {
+			r := parseV2(e.Payload)
 			r.conditional = r.conditional || e.Index > certain && e.Term != c.Disk.Applied.Term
 			keys.apply(r)
 		}
@@ -70,14 +71,14 @@ type v2Node struct {
 }
 
 // load reads the newest .snap file that is sound, as etcd does, and returns its index.
-func (k v2Keys) load(m memberDir) (fleet.Index, error) {
-	files, err := os.ReadDir(m.snap())
+func (k v2Keys) load(m walfile.Dir) (fleet.Index, error) {
+	files, err := os.ReadDir(m.Snap())
 	for _, f := range slices.Backward(files) {
 		if filepath.Ext(f.Name()) != ".snap" {
 			continue
 		}
 		var store struct{ Root v2Node }
-		if s, err := snap.Read(zap.NewNop(), filepath.Join(m.snap(), f.Name())); err == nil && json.Unmarshal(s.Data, &store) == nil {
+		if s, err := snap.Read(zap.NewNop(), filepath.Join(m.Snap(), f.Name())); err == nil && json.Unmarshal(s.Data, &store) == nil {
 			for _, node := range store.Root.Children[v2Root[1:]].Children {
 				k.add(node)
 			}

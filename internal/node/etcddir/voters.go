@@ -10,6 +10,8 @@ import (
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
+	"requorum/internal/node/walfile"
 )
 
 // raftMembership returns Raft's own configuration as of what the database has applied.
@@ -17,19 +19,21 @@ import (
 // The members bucket won't do: etcd 3.5.1 to 3.5.19 never store a promotion there, and upgrades
 // carry stale members along. Nor will the database's confState alone: a restored snapshot keeps that
 // of the cluster that it came from. So this does as Raft does, from the log's snapshot and changes.
-func raftMembership(db *database, h *history) fleet.Membership {
-	stored := db.membership()
+func raftMembership(db *etcddb.Database, h *walfile.History) fleet.Membership {
+	stored := db.Membership()
 	// Only the database shows which additions etcd rejected, as it does one that repeats a URL.
-	accepted := func(id fleet.MemberID) bool { return db.knows(id) || slices.Contains(idsOf(db.conf), uint64(id)) }
-	conf, ok := replayChanges(h, db.applied, accepted)
+	accepted := func(id fleet.MemberID) bool {
+		return db.Knows(id) || slices.Contains(walfile.MembersOf(db.Conf), uint64(id))
+	}
+	conf, ok := replayChanges(h, db.Applied, accepted)
 	if !ok {
-		conf = db.conf
-		if len(conf.GetVoters()) == 0 || slices.ContainsFunc(idsOf(conf), func(id uint64) bool { return !db.knows(fleet.MemberID(id)) }) {
+		conf = db.Conf
+		if len(conf.GetVoters()) == 0 || slices.ContainsFunc(walfile.MembersOf(conf), func(id uint64) bool { return !db.Knows(fleet.MemberID(id)) }) {
 			return stored
 		}
 	}
 	var m fleet.Membership
-	for _, id := range idsOf(conf) {
+	for _, id := range walfile.MembersOf(conf) {
 		known, _ := stored.Find(fleet.MemberID(id))
 		m = append(m, fleet.Peer{ID: fleet.MemberID(id), Learner: slices.Contains(conf.Learners, id), URLs: known.URLs})
 	}
@@ -37,26 +41,26 @@ func raftMembership(db *database, h *history) fleet.Membership {
 }
 
 // completeSnapshot takes the members from the .snap file, where etcd 3.4 recorded none in the log.
-func (m memberDir) completeSnapshot(r *snapshotRecord) {
-	if r.Index == 0 || len(r.members) > 0 {
+func completeSnapshot(m walfile.Dir, r *walfile.SnapshotRecord) {
+	if r.Index == 0 || len(r.Members) > 0 {
 		return
 	}
-	if s, err := snap.Read(zap.NewNop(), filepath.Join(m.snap(), fmt.Sprintf("%016x-%016x.snap", uint64(r.Term), uint64(r.Index)))); err == nil {
+	if s, err := snap.Read(zap.NewNop(), filepath.Join(m.Snap(), fmt.Sprintf("%016x-%016x.snap", uint64(r.Term), uint64(r.Index)))); err == nil {
 		conf := s.GetMetadata().GetConfState()
-		r.members, r.learners = idsOf(conf), conf.GetLearners()
+		r.Members, r.Learners = walfile.MembersOf(conf), conf.GetLearners()
 	}
 }
 
 // replayChanges fails if the log does not lead from a known configuration to the applied entry.
-func replayChanges(h *history, applied fleet.Position, accepted func(fleet.MemberID) bool) (*raftpb.ConfState, bool) {
-	from := h.snapshot
-	if at, ok := h.log.At(applied.Index); !ok || at != applied || from.Index > applied.Index || from.Index < h.log.Base.Index ||
-		from.Index != 0 && len(from.members) == 0 {
+func replayChanges(h *walfile.History, applied fleet.Position, accepted func(fleet.MemberID) bool) (*raftpb.ConfState, bool) {
+	from := h.Snapshot
+	if at, ok := h.Log.At(applied.Index); !ok || at != applied || from.Index > applied.Index || from.Index < h.Log.Base.Index ||
+		from.Index != 0 && len(from.Members) == 0 {
 		return nil, false
 	}
-	members, learners := slices.Clone(from.members), slices.Clone(from.learners)
+	members, learners := slices.Clone(from.Members), slices.Clone(from.Learners)
 	var removed []uint64
-	for _, c := range h.changes {
+	for _, c := range h.Changes {
 		id := uint64(c.Member)
 		is := func(other uint64) bool { return other == id }
 		switch present := slices.Contains(members, id); {
@@ -74,8 +78,4 @@ func replayChanges(h *history, applied fleet.Position, accepted func(fleet.Membe
 	}
 	voters := slices.DeleteFunc(members, func(id uint64) bool { return slices.Contains(learners, id) })
 	return &raftpb.ConfState{Voters: voters, Learners: learners}, true
-}
-
-func idsOf(conf *raftpb.ConfState) []uint64 {
-	return slices.Concat(conf.GetVoters(), conf.GetLearners())
 }

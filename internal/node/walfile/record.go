@@ -1,4 +1,4 @@
-package etcddir
+package walfile
 
 import (
 	"encoding/json"
@@ -14,16 +14,16 @@ import (
 // fields is a flat protobuf message with field numbers up to 4, read without copying. It fits an
 // entry, a hard state and the metadata.
 type fields struct {
-	number [5]uint64
+	Number [5]uint64
 	bytes  []byte // field 4
 }
 
-func parseFields(b []byte) (f fields, ok bool) {
+func ParseFields(b []byte) (f fields, ok bool) {
 	for len(b) > 0 {
 		num, kind, n := protowire.ConsumeTag(b)
 		switch b = b[max(n, 0):]; {
 		case n > 0 && num < 4 && kind == protowire.VarintType:
-			f.number[num], n = protowire.ConsumeVarint(b)
+			f.Number[num], n = protowire.ConsumeVarint(b)
 		case n > 0 && num == 4 && kind == protowire.BytesType:
 			f.bytes, n = protowire.ConsumeBytes(b)
 		default:
@@ -37,44 +37,44 @@ func parseFields(b []byte) (f fields, ok bool) {
 	return f, true
 }
 
-// entry is a Raft entry whose payload still lies in the reader's buffer.
-type entry struct {
+// Entry is a Raft entry whose payload still lies in the reader's buffer.
+type Entry struct {
 	fleet.Position
-	kind    raftpb.EntryType
-	payload []byte
+	Kind    raftpb.EntryType
+	Payload []byte
 }
 
-func parseEntry(b []byte) (entry, error) {
-	f, ok := parseFields(b)
-	e := entry{fleet.Position{Term: fleet.Term(f.number[2]), Index: fleet.Index(f.number[3])}, raftpb.EntryType(f.number[1]), f.bytes}
-	if !ok || e.Term == 0 || e.Index == 0 || f.number[1] > uint64(raftpb.EntryConfChange) {
-		return e, damaged("the log has a malformed entry")
+func ParseEntry(b []byte) (Entry, error) {
+	f, ok := ParseFields(b)
+	e := Entry{fleet.Position{Term: fleet.Term(f.Number[2]), Index: fleet.Index(f.Number[3])}, raftpb.EntryType(f.Number[1]), f.bytes}
+	if !ok || e.Term == 0 || e.Index == 0 || f.Number[1] > uint64(raftpb.EntryConfChange) {
+		return e, fleet.Damage("the log has a malformed entry")
 	}
 	return e, nil
 }
 
-// metadata heads every segment. etcd reads fields 1 and 2, and copies the rest unread, so a rewrite
+// Metadata heads every segment. etcd reads fields 1 and 2, and copies the rest unread, so a rewrite
 // adds the member's name as field 4. It ties the log to a database, which holds no cluster ID.
-type metadata struct {
+type Metadata struct {
 	IDs
-	name string
+	Name string
 }
 
-func parseMetadata(b []byte) (metadata, error) {
-	f, ok := parseFields(b)
-	if !ok || f.number[1] == 0 {
-		return metadata{}, damaged("the log has malformed metadata")
+func parseMetadata(b []byte) (Metadata, error) {
+	f, ok := ParseFields(b)
+	if !ok || f.Number[1] == 0 {
+		return Metadata{}, fleet.Damage("the log has malformed metadata")
 	}
-	return metadata{IDs{Member: fleet.MemberID(f.number[1]), Cluster: fleet.EtcdClusterID(f.number[2])}, string(f.bytes)}, nil
+	return Metadata{IDs{Member: fleet.MemberID(f.Number[1]), Cluster: fleet.EtcdClusterID(f.Number[2])}, string(f.bytes)}, nil
 }
 
-func (m metadata) marshal() []byte {
+func (m Metadata) Marshal() []byte {
 	b := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), uint64(m.Member))
 	b = protowire.AppendVarint(protowire.AppendTag(b, 2, protowire.VarintType), uint64(m.Cluster))
-	if m.name == "" {
+	if m.Name == "" {
 		return b
 	}
-	return protowire.AppendString(protowire.AppendTag(b, 4, protowire.BytesType), m.name)
+	return protowire.AppendString(protowire.AppendTag(b, 4, protowire.BytesType), m.Name)
 }
 
 var changeKinds = map[raftpb.ConfChangeType]fleet.ChangeKind{
@@ -84,16 +84,16 @@ var changeKinds = map[raftpb.ConfChangeType]fleet.ChangeKind{
 	raftpb.ConfChangeUpdateNode:     fleet.UpdateURL,
 }
 
-func parseChange(e entry) (fleet.LoggedChange, error) {
+func ParseChange(e Entry) (fleet.LoggedChange, error) {
 	var cc raftpb.ConfChange
 	var context membership.ConfigChangeContext
-	err := proto.Unmarshal(e.payload, &cc)
+	err := proto.Unmarshal(e.Payload, &cc)
 	kind := changeKinds[cc.GetType()]
 	if err == nil && kind != fleet.Remove {
 		err = json.Unmarshal(cc.Context, &context)
 	}
 	if err != nil || kind == "" {
-		return fleet.LoggedChange{}, damaged("entry %s is a malformed membership change", e.Position)
+		return fleet.LoggedChange{}, fleet.Damage("entry %s is a malformed membership change", e.Position)
 	}
 	if context.IsPromote {
 		kind = fleet.Promote

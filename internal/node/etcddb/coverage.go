@@ -1,4 +1,4 @@
-package etcddir
+package etcddb
 
 import (
 	"bytes"
@@ -12,29 +12,29 @@ import (
 	"requorum/internal/node/sums"
 )
 
-// coverage is how far a database can stand in for the log that it has applied, in a salvage.
-type coverage struct {
-	// above is the revision after which its rows were lost.
-	above fleet.Revision
-	// through is the entry up to which they show every write of a key.
-	through fleet.Index
-	// gaps say what it can't show.
-	gaps []string
+// Coverage is how far a database can stand in for the log that it has applied, in a salvage.
+type Coverage struct {
+	// Above is the revision after which its rows were lost.
+	Above fleet.Revision
+	// Through is the entry up to which they show every write of a key.
+	Through fleet.Index
+	// Gaps say what it can't show.
+	Gaps []string
 }
 
-func coverageOf(path string, loss fleet.Loss, d fleet.Disk) (coverage, error) {
-	c := coverage{above: loss.KeptRevision, through: d.Applied.Index}
+func CoverageOf(path string, loss fleet.Loss, d fleet.Disk) (Coverage, error) {
+	c := Coverage{Above: loss.KeptRevision, Through: d.Applied.Index}
 	if kept := loss.Revisions; kept.Of != 0 {
 		sum, err := sumRows(path, kept.Certain, kept.Doubtful)
-		c.above = kept.Doubtful
+		c.Above = kept.Doubtful
 		if err != nil {
 			return c, err
 		} else if sum != kept.Sum {
-			c.above = kept.Certain
-			c.gaps = append(c.gaps, fmt.Sprintf("some of those at revisions %d to %d may have been kept", kept.Certain+1, kept.Doubtful))
+			c.Above = kept.Certain
+			c.Gaps = append(c.Gaps, fmt.Sprintf("some of those at revisions %d to %d may have been kept", kept.Certain+1, kept.Doubtful))
 		}
-	} else if loss.Kept.Base != loss.Kept.Last && d.Revision > c.above {
-		c.gaps = append(c.gaps, fmt.Sprintf("the first of those after revision %d may have been kept", c.above))
+	} else if loss.Kept.Base != loss.Kept.Last && d.Revision > c.Above {
+		c.Gaps = append(c.Gaps, fmt.Sprintf("the first of those after revision %d may have been kept", c.Above))
 	}
 	var compacted fleet.Revision
 	var others bool
@@ -42,12 +42,12 @@ func coverageOf(path string, loss fleet.Loss, d fleet.Disk) (coverage, error) {
 		compacted, others, err = readTraces(b)
 		return err
 	})
-	if compacted > c.above {
-		c.through = 0
-		c.gaps = append(c.gaps, fmt.Sprintf("compaction has removed deletions and overwritten values from revisions %d to %d, so the log's lines may repeat the database's", c.above+1, compacted))
+	if compacted > c.Above {
+		c.Through = 0
+		c.Gaps = append(c.Gaps, fmt.Sprintf("compaction has removed deletions and overwritten values from revisions %d to %d, so the log's lines may repeat the database's", c.Above+1, compacted))
 	}
 	if others {
-		c.gaps = append(c.gaps, "earlier changes of leases, users and roles can't be shown")
+		c.Gaps = append(c.Gaps, "earlier changes of leases, users and roles can't be shown")
 	}
 	return c, err
 }

@@ -1,4 +1,4 @@
-package etcddir
+package etcddb
 
 import (
 	"slices"
@@ -14,7 +14,7 @@ import (
 	"requorum/internal/node/boltfile"
 )
 
-func allLeases(be backend.Backend) []*leasepb.Lease {
+func AllLeases(be backend.Backend) []*leasepb.Lease {
 	be.ForceCommit() // or a lease that was just revoked would still be read
 	tx := be.BatchTx()
 	tx.LockOutsideApply()
@@ -24,7 +24,7 @@ func allLeases(be backend.Backend) []*leasepb.Lease {
 
 // dueLeases returns the leases that a revocation ends at once.
 func dueLeases(be backend.Backend, r fleet.Revocation) []*leasepb.Lease {
-	return slices.DeleteFunc(allLeases(be), func(l *leasepb.Lease) bool { return r.UpTo == 0 || l.TTL > int64(r.UpTo/time.Second) })
+	return slices.DeleteFunc(AllLeases(be), func(l *leasepb.Lease) bool { return r.UpTo == 0 || l.TTL > int64(r.UpTo/time.Second) })
 }
 
 // dropCheckpoints gives every lease its whole TTL at the next start. The entry that cleared a
@@ -42,8 +42,8 @@ func dropCheckpoints(be backend.Backend) {
 	}
 }
 
-// hasCheckpoints reports whether a database has a lease with a checkpoint.
-func hasCheckpoints(path string) (found bool, _ error) {
+// HasCheckpoints reports whether a database has a lease with a checkpoint.
+func HasCheckpoints(path string) (found bool, _ error) {
 	err := boltfile.View(path, func(b *boltfile.File) error {
 		buckets, err := b.Buckets()
 		if err != nil {

@@ -1,22 +1,13 @@
-package etcddir
+package etcddb
 
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/auth"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/lease"
 
 	"requorum/internal/core/fleet"
 )
-
-// olderThrough returns index if an etcd before 3.7 may have written the copy, and zero otherwise.
-func (c *Copy) olderThrough(index fleet.Index) fleet.Index {
-	if c.db != nil && c.db.version != nil && !c.db.version.LessThan(version.V3_7) {
-		return 0
-	}
-	return index
-}
 
 // checkOlderRules refuses a transaction that this etcd denies and earlier releases of 3.5 and 3.6 allow. No
 // file says which release ran, so dropping it could lose a write, and applying it could keep a denied one.

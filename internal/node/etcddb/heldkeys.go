@@ -1,4 +1,4 @@
-package etcddir
+package etcddb
 
 import (
 	"context"

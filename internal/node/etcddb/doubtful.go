@@ -1,4 +1,4 @@
-package etcddir
+package etcddb
 
 import (
 	"encoding/binary"
@@ -59,8 +59,8 @@ func forgetKept(be backend.Backend) {
 
 func revisionKey(r fleet.Revision) []byte { return binary.BigEndian.AppendUint64(nil, uint64(r)) }
 
-// eachRow visits the key rows above a revision.
-func eachRow(b *boltfile.File, above fleet.Revision, visit func(r fleet.Revision, key, value []byte) error) error {
+// EachRow visits the key rows above a revision.
+func EachRow(b *boltfile.File, above fleet.Revision, visit func(r fleet.Revision, key, value []byte) error) error {
 	buckets, err := b.Buckets()
 	if err != nil {
 		return err
@@ -77,7 +77,7 @@ func eachRow(b *boltfile.File, above fleet.Revision, visit func(r fleet.Revision
 func sumRows(path string, above, through fleet.Revision) (uint64, error) {
 	sum := fnv.New64a()
 	err := boltfile.View(path, func(b *boltfile.File) error {
-		return eachRow(b, above, func(r fleet.Revision, key, value []byte) error {
+		return EachRow(b, above, func(r fleet.Revision, key, value []byte) error {
 			if r > through {
 				return boltfile.ErrEnough
 			}

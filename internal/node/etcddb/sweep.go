@@ -1,6 +1,7 @@
-package etcddir
+package etcddb
 
 import (
+	"errors"
 	"time"
 
 	"go.etcd.io/etcd/pkg/v3/traceutil"
@@ -23,7 +24,7 @@ func shrink(lg *zap.Logger, be backend.Backend) error {
 		// A new store resumes only the last sweep. Asking for that again waits for it.
 		kv := mvcc.NewStore(lg, be, &lease.FakeLessor{}, mvcc.StoreConfig{CompactionSleepInterval: time.Nanosecond})
 		done, err := kv.Compact(traceutil.TODO(), begun)
-		if err := ignore(err, mvcc.ErrCompacted); err != nil {
+		if err != nil && !errors.Is(err, mvcc.ErrCompacted) {
 			return err
 		}
 		<-done

@@ -1,4 +1,4 @@
-package etcddir
+package etcddb
 
 import (
 	"bytes"
@@ -33,15 +33,16 @@ import (
 	"requorum/internal/node/fatal"
 	"requorum/internal/node/orphans"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/walfile"
 )
 
-// settlement changes a private copy of a database outside any log, with etcd's own code.
-type settlement struct {
+// Settlement changes a private copy of a database outside any log, with etcd's own code.
+type Settlement struct {
 	Database string
 	// Resum takes its rows as they are, though they fail their checksums.
 	Resum bool
 	// Tail is applied first, from the log in From: its comparisons depend on the old revisions.
-	From logSource
+	From walfile.Source
 	Tail fleet.Log
 	// Until, if set, ends the tail at that revision.
 	Until fleet.Revision
@@ -95,7 +96,7 @@ func init() {
 	if os.Args[0] != settlerName {
 		return
 	}
-	var s settlement
+	var s Settlement
 	err := json.NewDecoder(os.Stdin).Decode(&s)
 	if err == nil {
 		err = s.settle()
@@ -121,7 +122,7 @@ func giveUp(err error) {
 	os.Exit(1)
 }
 
-func (s *settlement) run() error {
+func (s *Settlement) Run() error {
 	job, err := json.Marshal(s)
 	if err != nil {
 		return err
@@ -147,7 +148,7 @@ func (s *settlement) run() error {
 	return json.Unmarshal(result.Bytes(), &s.findings)
 }
 
-func (s *settlement) open(lg *zap.Logger) (backend.Backend, error) {
+func (s *Settlement) open(lg *zap.Logger) (backend.Backend, error) {
 	config := backend.DefaultBackendConfig(lg)
 	config.Path, config.UnsafeNoFsync = s.Database, true // the caller syncs it once
 	if s.Stock {
@@ -165,7 +166,7 @@ func (s *settlement) open(lg *zap.Logger) (backend.Backend, error) {
 	return sums.Wrap(backend.New(config), table, giveUp), nil
 }
 
-func (s *settlement) settle() error {
+func (s *Settlement) settle() error {
 	lg := zap.NewNop()
 	be, err := s.open(lg)
 	if err != nil {
@@ -184,7 +185,7 @@ func (s *settlement) settle() error {
 		beginLeaseWait(be, s.Revoke.Bound)
 	}
 	if s.ListLeases {
-		for _, l := range allLeases(be) {
+		for _, l := range AllLeases(be) {
 			s.Leases = append(s.Leases, lease.LeaseID(l.ID))
 		}
 	}
@@ -215,12 +216,12 @@ func (s *settlement) settle() error {
 		}
 	}
 	be.ForceCommit()
-	db, err := readDatabase(s.Database)
+	db, err := Read(s.Database)
 	if err != nil {
 		return err
 	}
-	if db.revision < s.Reaches {
-		return damaged("the log leads to revision %d, and the cluster had reached %d", db.revision, s.Reaches)
+	if db.Revision < s.Reaches {
+		return fleet.Damage("the log leads to revision %d, and the cluster had reached %d", db.Revision, s.Reaches)
 	}
 	var voters []uint64
 	if len(s.Members) > 0 {
@@ -241,7 +242,7 @@ func (s *settlement) settle() error {
 	if s.MinRevision != 0 {
 		// etcd boots at no less than its last compaction. A member sweeps the old revisions while it
 		// serves. Stock etcd is told that the sweep has ended, and keeps them until the next one.
-		revision := int64(max(s.MinRevision, db.revision+1))
+		revision := int64(max(s.MinRevision, db.Revision+1))
 		mvcc.UnsafeSetScheduledCompact(tx, revision)
 		if s.Stock {
 			mvcc.UnsafeSetFinishedCompact(tx, revision)
@@ -263,7 +264,7 @@ func disarm(stored schema.AlarmBackend) error {
 }
 
 // changeKeys applies the tail and the revocation. It spares the indexing of every key if neither touches one.
-func (s *settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
+func (s *Settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
 	applies := s.Tail.Last != s.Tail.Base
 	if !applies && len(dueLeases(be, s.Revoke)) == 0 {
 		return revoke(be, nil, s.Revoke)
@@ -288,7 +289,7 @@ func (s *settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
 
 // applyTail runs entries through the same chain of appliers as a server, so that permissions,
 // alarms and leases decide each one as they did, or would have, on the lost leader.
-func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membership.RaftCluster, lessor lease.Lessor, kv mvcc.KV, missing *orphans.Leases) error {
+func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membership.RaftCluster, lessor lease.Lessor, kv mvcc.KV, missing *orphans.Leases) error {
 	tokens, err := auth.NewTokenProvider(lg, "", nil, 0)
 	if err != nil {
 		return err
@@ -307,9 +308,9 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		QuotaBackendBytesCfg: -1,
 	})
 	nobody := wait.New()
-	return s.From.entries(s.Tail, func(e entry, _ []byte) error {
+	return s.From.Entries(s.Tail, func(e walfile.Entry, _ []byte) error {
 		reached := s.Until != 0 && kv.Rev() >= int64(s.Until)
-		r := request(e)
+		r := Request(e)
 		if r == nil {
 			return nil
 		}
@@ -317,7 +318,7 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		switch keys.held = reached; {
 		case reached && !s.AndRest:
 			leaveOut()
-			return errEnough
+			return walfile.ErrEnough
 		case reached && r.Compaction != nil:
 			return nil
 		case reached && revokesKeys(r, lessor):
@@ -332,7 +333,7 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		NoteAuthSince(be, users, r)
 		ReadyReplacement(be, r)
 		if fatal.Entry(r, kv, lessor) == nil {
-			apply.Apply(lg, &raftpb.Entry{Data: e.payload}, applier, nobody, membership.ApplyBoth)
+			apply.Apply(lg, &raftpb.Entry{Data: e.Payload}, applier, nobody, membership.ApplyBoth)
 			if keys.dropped {
 				leaveOut()
 			}
@@ -350,10 +351,10 @@ func (s *settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 	})
 }
 
-// request returns what a client asked for in an entry, or nil if it concerns only the members.
-func request(e entry) *pb.InternalRaftRequest {
+// Request returns what a client asked for in an entry, or nil if it concerns only the members.
+func Request(e walfile.Entry) *pb.InternalRaftRequest {
 	r := &pb.InternalRaftRequest{}
-	if e.kind != raftpb.EntryNormal || len(e.payload) == 0 || proto.Unmarshal(e.payload, r) != nil ||
+	if e.Kind != raftpb.EntryNormal || len(e.Payload) == 0 || proto.Unmarshal(e.Payload, r) != nil ||
 		r.ClusterMemberAttrSet != nil || r.ClusterVersionSet != nil || r.DowngradeInfoSet != nil {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package etcddir
+package etcddb
 
 import (
 	"encoding/binary"
@@ -18,7 +18,7 @@ const WaitLease lease.LeaseID = 0x726571756f72756d // "requorum"
 
 // beginLeaseWait replaces any earlier wait with one for that bound, or with none if it is zero. Longer leases are cut to the bound.
 func beginLeaseWait(be backend.Backend, bound time.Duration) {
-	leases, longest := allLeases(be), seconds(bound)
+	leases, longest := AllLeases(be), seconds(bound)
 	tx := be.BatchTx()
 	tx.LockOutsideApply()
 	defer tx.Unlock()

@@ -1,21 +1,23 @@
-package etcddir
+package walfile
 
 import (
 	"bytes"
 	"errors"
 
+	"requorum/internal/core/fleet"
+
 	"go.etcd.io/etcd/server/v3/storage/wal"
 )
 
 const (
-	sectorBytes = 512
+	SectorBytes = 512
 	// maxFragments bounds the work on what lies past the apparent end of a log.
 	maxFragments = 1024
 )
 
-var zeros [16 << 10]byte
+var Zeros [16 << 10]byte
 
-func allZero(b []byte) bool { return bytes.Equal(b, zeros[:len(b)]) }
+func AllZero(b []byte) bool { return bytes.Equal(b, Zeros[:len(b)]) }
 
 // checkEnd decides whether the newest segment really ends where its records stop. etcd takes any
 // zero length word for the end, and so drops everything after a damaged one without a word.
@@ -23,7 +25,7 @@ func allZero(b []byte) bool { return bytes.Equal(b, zeros[:len(b)]) }
 // A write that was cut short leaves whole sectors unwritten, in any order, but only since the last
 // sync. So the break must look like an unwritten sector, and nothing after it may prove a later sync.
 func (s *segment) checkEnd() error {
-	at := s.offset
+	at := s.Offset
 	f, err := s.frameAt(at)
 	if err != nil {
 		return err
@@ -33,11 +35,11 @@ func (s *segment) checkEnd() error {
 		return err
 	}
 	if !torn {
-		return damaged("log segment %s has a bad record at offset %d", s.name, at)
+		return fleet.Damage("log segment %s has a bad record at offset %d", s.name, at)
 	}
 	synced, err := s.syncedLater(f)
 	if err == nil && synced {
-		return damaged("log segment %s has a hole at offset %d, with synced records after it", s.name, at)
+		return fleet.Damage("log segment %s has a hole at offset %d, with synced records after it", s.name, at)
 	}
 	return err
 }
@@ -50,20 +52,20 @@ func (s *segment) looksTorn(f frame) (bool, error) {
 			return false, err
 		}
 	}
-	at, end := s.offset+wordBytes, s.offset+wordBytes+maxHeadBytes
+	at, end := s.Offset+WordBytes, s.Offset+WordBytes+MaxHeadBytes
 	switch {
 	case f.word == 0:
-		at, end = s.offset, s.offset+wordBytes
+		at, end = s.Offset, s.Offset+WordBytes
 	case f.framed:
-		end = s.offset + f.size
+		end = s.Offset + f.size
 	}
 	for at < end {
-		n := sectorBytes - at%sectorBytes
+		n := SectorBytes - at%SectorBytes
 		b, err := s.peek(at, n)
 		if err != nil {
 			return false, err
 		}
-		if allZero(b) || at+int64(len(b)) < min(end, at+n) {
+		if AllZero(b) || at+int64(len(b)) < min(end, at+n) {
 			return true, nil
 		}
 		at += n
@@ -83,17 +85,17 @@ func (p *syncProof) see(kind int64) {
 
 // syncedLater looks through the rest of the file for fragments of log.
 func (s *segment) syncedLater(broken frame) (bool, error) {
-	proof := syncProof{entry: broken.framed && broken.head.kind == wal.EntryType}
-	at := s.offset + wordBytes
+	proof := syncProof{entry: broken.framed && broken.head.Kind == wal.EntryType}
+	at := s.Offset + WordBytes
 	if broken.framed {
-		at = s.offset + broken.size // a tenant's value may itself look like a log
+		at = s.Offset + broken.size // a tenant's value may itself look like a log
 	}
 	for fragments := 0; !proof.proved; {
-		b, err := s.peek(at, int64(len(zeros)))
-		if err != nil || len(b) < wordBytes {
+		b, err := s.peek(at, int64(len(Zeros)))
+		if err != nil || len(b) < WordBytes {
 			return false, err
 		}
-		if allZero(b) {
+		if AllZero(b) {
 			at += int64(len(b))
 			continue
 		}
@@ -102,19 +104,19 @@ func (s *segment) syncedLater(broken frame) (bool, error) {
 			return false, err
 		}
 		if !f.framed {
-			at += wordBytes
+			at += WordBytes
 			continue
 		}
 		fragments++
 		if fragments > maxFragments {
 			return true, nil
 		}
-		proof.see(f.head.kind)
-		s.offset, s.crc = at+f.size, f.head.crc
-		if err := s.each(func(r record) error { proof.see(r.kind); return nil }); err != nil {
+		proof.see(f.head.Kind)
+		s.Offset, s.crc = at+f.size, f.head.crc
+		if err := s.Each(func(r Record) error { proof.see(r.Kind); return nil }); err != nil {
 			return false, err
 		}
-		at = s.offset
+		at = s.Offset
 	}
 	return true, nil
 }

@@ -1,4 +1,4 @@
-package etcddir
+package etcddb
 
 import (
 	"bytes"
@@ -28,7 +28,7 @@ func MarkReplacing(grant *pb.AuthRoleGrantPermissionRequest, replacing bool) {
 	grant.ProtoReflect().SetUnknown(mark)
 }
 
-func isReplacing(r *pb.InternalRaftRequest) bool {
+func IsReplacing(r *pb.InternalRaftRequest) bool {
 	grant := r.GetAuthRoleGrantPermission()
 	return grant.GetPerm() != nil && bytes.Equal(grant.ProtoReflect().GetUnknown(), replacingMark)
 }
@@ -52,7 +52,7 @@ func LeavesOldRights(held []*authpb.Permission, granted *authpb.Permission) bool
 // ReadyReplacement must be called before each request is applied. For a marked grant, it joins the role's permissions on that range
 // and puts them where etcd looks. That changes nobody's rights, so the grant is one step, and may be denied or applied again.
 func ReadyReplacement(be backend.Backend, r *pb.InternalRaftRequest) {
-	if !isReplacing(r) {
+	if !IsReplacing(r) {
 		return
 	}
 	if moveFirst(be.BatchTx(), []byte(r.AuthRoleGrantPermission.Name), r.AuthRoleGrantPermission.Perm) {

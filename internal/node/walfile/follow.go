@@ -1,4 +1,4 @@
-package etcddir
+package walfile
 
 import (
 	"fmt"
@@ -24,15 +24,15 @@ type Durable struct {
 
 // Follower follows the log of a running member. It is safe for concurrent use.
 type Follower struct {
-	dir     memberDir
+	dir     Dir
 	mu      sync.Mutex
 	segment *segment
-	history history
+	history History
 	durable Durable
 }
 
 // Follow returns a follower of a directory's log. It opens nothing until Sync.
-func Follow(dataDir string) *Follower { return &Follower{dir: locate(dataDir)} }
+func Follow(dataDir string) *Follower { return &Follower{dir: Locate(dataDir)} }
 
 // Sync reads what was appended since the last call, syncs it and says what the log holds. With
 // nothing new it costs one read. After an error, the next call starts again from the oldest segment.
@@ -40,7 +40,7 @@ func (f *Follower) Sync() (Durable, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err := f.advance(); err != nil {
-		f.reset()
+		f.Reset()
 		return Durable{}, err
 	}
 	return f.durable, nil
@@ -50,7 +50,7 @@ func (f *Follower) advance() error {
 	grew := false
 	drain := func() error {
 		f.segment.window = f.segment.window[:0]
-		return f.segment.each(func(r record) error { grew = true; return f.history.add(r) })
+		return f.segment.Each(func(r Record) error { grew = true; return f.history.add(r) })
 	}
 	for {
 		if f.segment != nil {
@@ -58,9 +58,9 @@ func (f *Follower) advance() error {
 				return err
 			}
 			// etcd cuts off a segment's spare room before it begins the next.
-			if rest, err := f.segment.peek(f.segment.offset, wordBytes); err != nil {
+			if rest, err := f.segment.peek(f.segment.Offset, WordBytes); err != nil {
 				return err
-			} else if len(rest) == wordBytes {
+			} else if len(rest) == WordBytes {
 				break
 			}
 		}
@@ -74,18 +74,18 @@ func (f *Follower) advance() error {
 		return nil
 	}
 	// Everything that was read is in the page cache by now, and etcd synced the earlier segments.
-	if err := unix.Fdatasync(int(f.segment.file.Fd())); err != nil {
-		return fmt.Errorf("sync %s: %w", f.segment.file.Name(), err)
+	if err := unix.Fdatasync(int(f.segment.File.Fd())); err != nil {
+		return fmt.Errorf("sync %s: %w", f.segment.File.Name(), err)
 	}
-	f.durable.Last = f.history.log.Last
-	if at, ok := f.history.log.At(f.history.commit); ok && at.Term != 0 {
+	f.durable.Last = f.history.Log.Last
+	if at, ok := f.history.Log.At(f.history.Commit); ok && at.Term != 0 {
 		f.durable.Commit = at
 	}
 	return nil
 }
 
 func (f *Follower) nextSegment(drain func() error) (bool, error) {
-	names, err := f.dir.segments()
+	names, err := f.dir.Segments()
 	if err != nil {
 		return false, err
 	}
@@ -94,7 +94,7 @@ func (f *Follower) nextSegment(drain func() error) (bool, error) {
 	}
 	previous := f.segment
 	if previous != nil {
-		names = slices.DeleteFunc(names, func(n segmentName) bool { return n.seq <= previous.name.seq })
+		names = slices.DeleteFunc(names, func(n SegmentName) bool { return n.seq <= previous.name.seq })
 		if len(names) == 0 {
 			return false, nil
 		}
@@ -103,32 +103,32 @@ func (f *Follower) nextSegment(drain func() error) (bool, error) {
 			return false, err
 		}
 		if names[0].seq != previous.name.seq+1 { // purged before it was read
-			f.reset()
+			f.Reset()
 			previous = nil
 		}
 	}
-	next, err := f.dir.openSegment(names[0], make([]byte, 0, followBuffer))
+	next, err := f.dir.OpenSegment(names[0], make([]byte, 0, followBuffer))
 	if err != nil {
 		return false, err
 	}
 	f.segment = next
 	if previous != nil {
-		release(previous.file)
+		Release(previous.File)
 	}
 	return true, next.follows(previous)
 }
 
-func (f *Follower) reset() {
+func (f *Follower) Reset() {
 	if f.segment != nil {
-		release(f.segment.file)
+		Release(f.segment.File)
 	}
-	f.segment, f.history = nil, history{}
+	f.segment, f.history = nil, History{}
 }
 
 // Close releases the follower's file.
 func (f *Follower) Close() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.reset()
+	f.Reset()
 	return nil
 }

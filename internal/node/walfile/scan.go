@@ -1,4 +1,4 @@
-package etcddir
+package walfile
 
 import (
 	"cmp"
@@ -12,23 +12,23 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// scan reads the whole log. Where it is damaged, scan returns the first damage together with the
+// Scan reads the whole log. Where it is damaged, scan returns the first damage together with the
 // part that can be used: it goes past damage to entries that the database has applied already.
-func (m memberDir) scan(names []segmentName, applied fleet.Index) (*history, error) {
-	h, buffer := &history{}, make([]byte, 0, scanBuffer)
+func (m Dir) Scan(names []SegmentName, applied fleet.Index) (*History, error) {
+	h, buffer := &History{}, make([]byte, 0, ScanBuffer)
 	var previous *segment
 	var damage error
 	// goOn notes damage, and reports whether what follows could still be of use.
 	goOn := func(err error) bool {
 		damage = cmp.Or(damage, err)
-		if h.log.Last.Index > applied {
+		if h.Log.Last.Index > applied {
 			return false
 		}
-		h, previous = &history{metadata: h.metadata}, nil
+		h, previous = &History{Metadata: h.Metadata}, nil
 		return true
 	}
 	for i := 0; i < len(names); i++ {
-		s, err := m.openSegment(names[i], buffer)
+		s, err := m.OpenSegment(names[i], buffer)
 		if err != nil {
 			return nil, err
 		}
@@ -36,15 +36,15 @@ func (m memberDir) scan(names []segmentName, applied fleet.Index) (*history, err
 		again := err != nil && previous != nil // the fault may lie in the segment before
 		last := i == len(names)-1
 		for more := err == nil; more; {
-			if err = s.each(h.add); err != nil {
+			if err = s.Each(h.add); err != nil {
 				break
 			}
-			at, crc := s.offset, s.crc
+			at, crc := s.Offset, s.crc
 			var state bool
 			if more, state, err = s.skipBad(); !more {
 				break
 			}
-			switch bad := damaged("log segment %s has a bad record at offset %d", s.name, at); {
+			switch bad := fleet.Damage("log segment %s has a bad record at offset %d", s.name, at); {
 			case last && !s.damagedAt(at, crc):
 				more = false
 			case state:
@@ -53,17 +53,17 @@ func (m memberDir) scan(names []segmentName, applied fleet.Index) (*history, err
 				more = goOn(bad)
 			}
 			if !more {
-				s.offset, s.crc = at, crc
+				s.Offset, s.crc = at, crc
 			}
 		}
 		if err == nil && last {
 			err = s.checkEnd()
 		}
-		release(s.file)
+		Release(s.File)
 		switch {
 		case err == nil:
 			previous = s
-		case !isDamage(err):
+		case !fleet.IsDamage(err):
 			return nil, err
 		case last && !again, !goOn(err):
 			return h, cmp.Or(damage, err)
@@ -72,63 +72,63 @@ func (m memberDir) scan(names []segmentName, applied fleet.Index) (*history, err
 		}
 	}
 	if h.Member == 0 {
-		damage = cmp.Or(damage, damaged("the log has no metadata"))
+		damage = cmp.Or(damage, fleet.Damage("the log has no metadata"))
 	}
 	return h, damage
 }
 
-// errEnough ends a visit early.
-var errEnough = errors.New("enough")
+// ErrEnough ends a visit early.
+var ErrEnough = errors.New("enough")
 
-// entries visits the entries of a log that Read found, from after its base, leaving out those that
+// Entries visits the entries of a log that Read found, from after its base, leaving out those that
 // were overwritten. raw is the entry as stored.
-func (m memberDir) entries(l fleet.Log, visit func(e entry, raw []byte) error) error {
+func (m Dir) Entries(l fleet.Log, visit func(e Entry, raw []byte) error) error {
 	next := l.Base.Index + 1
 	if next > l.Last.Index {
 		return nil
 	}
-	names, err := m.segments()
+	names, err := m.Segments()
 	if err != nil {
 		return err
 	}
 	for i, name := range slices.Backward(names) {
-		if name.first <= next {
+		if name.First <= next {
 			names = names[i:]
 			break
 		}
 	}
-	buffer := make([]byte, 0, scanBuffer)
+	buffer := make([]byte, 0, ScanBuffer)
 	for _, name := range names {
-		s, err := m.openSegment(name, buffer)
+		s, err := m.OpenSegment(name, buffer)
 		if err != nil {
 			return err
 		}
-		each := func(r record) error {
-			if r.kind != wal.EntryType {
+		each := func(r Record) error {
+			if r.Kind != wal.EntryType {
 				return nil
 			}
 			// Two entries with one term and index are the same entry.
-			e, err := parseEntry(r.data)
+			e, err := ParseEntry(r.Data)
 			if err != nil || e.Index != next || !l.Holds(e.Position) {
 				return nil //nolint:nilerr // Read has judged the damage, and l does not include it.
 			}
-			if err := visit(e, r.data); err != nil {
+			if err := visit(e, r.Data); err != nil {
 				return err
 			}
 			next++
 			if next > l.Last.Index {
-				return errEnough
+				return ErrEnough
 			}
 			return nil
 		}
 		for more := true; more; {
-			if err = s.each(each); err != nil {
+			if err = s.Each(each); err != nil {
 				break
 			}
 			more, _, err = s.skipBad()
 		}
-		release(s.file)
-		if errors.Is(err, errEnough) {
+		Release(s.File)
+		if errors.Is(err, ErrEnough) {
 			return nil
 		}
 		if err != nil {
@@ -138,13 +138,13 @@ func (m memberDir) entries(l fleet.Log, visit func(e entry, raw []byte) error) e
 	return fmt.Errorf("entry %d left the log in %s while it was being read", next, m)
 }
 
-// checksum covers the entries of a directory's log l from after one index up to another.
-func checksum(dataDir string, l fleet.Log, above, through fleet.Index) (sum uint32, err error) {
+// Checksum covers the entries of a directory's log l from after one index up to another.
+func Checksum(dataDir string, l fleet.Log, above, through fleet.Index) (sum uint32, err error) {
 	base, _ := l.At(above)
-	part := after(l, base)
+	part := After(l, base)
 	part.Last, _ = l.At(through)
-	err = locate(dataDir).entries(part, func(e entry, _ []byte) error {
-		sum = crc32.Update(sum, castagnoli, e.payload)
+	err = Locate(dataDir).Entries(part, func(e Entry, _ []byte) error {
+		sum = crc32.Update(sum, Castagnoli, e.Payload)
 		return nil
 	})
 	return sum, err
@@ -153,8 +153,8 @@ func checksum(dataDir string, l fleet.Log, above, through fleet.Index) (sum uint
 // Owner returns the IDs in the log's metadata, which a rewrite changes atomically with all the rest.
 // It refuses with Empty if there is no log, and with Damaged if no segment's metadata can be read.
 func Owner(dataDir string) (IDs, error) {
-	m := locate(dataDir)
-	names, err := m.segments()
+	m := Locate(dataDir)
+	names, err := m.Segments()
 	if err != nil {
 		return IDs{}, err
 	}
@@ -163,24 +163,24 @@ func Owner(dataDir string) (IDs, error) {
 	}
 	// The newest segment is the one that a running member won't purge.
 	for _, name := range slices.Backward(names) {
-		s, err := m.openSegment(name, make([]byte, 0, sectorBytes))
+		s, err := m.OpenSegment(name, make([]byte, 0, SectorBytes))
 		if err != nil {
 			return IDs{}, err
 		}
-		var h history
-		err = s.each(func(r record) error {
-			if r.kind == wal.CrcType {
+		var h History
+		err = s.Each(func(r Record) error {
+			if r.Kind == wal.CrcType {
 				return nil
 			}
-			return cmp.Or(h.add(r), errEnough)
+			return cmp.Or(h.add(r), ErrEnough)
 		})
-		release(s.file)
+		Release(s.File)
 		if h.Member != 0 {
 			return h.IDs, nil
 		}
-		if err != nil && !errors.Is(err, errEnough) && !isDamage(err) {
+		if err != nil && !errors.Is(err, ErrEnough) && !fleet.IsDamage(err) {
 			return IDs{}, err
 		}
 	}
-	return IDs{}, damaged("the log has no metadata")
+	return IDs{}, fleet.Damage("the log has no metadata")
 }

@@ -22,6 +22,7 @@ type Coverage struct {
 	Gaps []string
 }
 
+// CoverageOf reads that from the database of a volume that an override gave up.
 func CoverageOf(path string, loss fleet.Loss, d fleet.Disk) (Coverage, error) {
 	c := Coverage{Above: loss.KeptRevision, Through: d.Applied.Index}
 	if kept := loss.Revisions; kept.Of != 0 {

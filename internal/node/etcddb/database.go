@@ -95,6 +95,7 @@ func (d *Database) read(b *boltfile.File, glance *sums.Glance) error {
 	return glance.Check(b, buckets, d.Revision)
 }
 
+// ReadMetaKey takes one row of the meta bucket.
 func (d *Database) ReadMetaKey(key, value []byte) error {
 	switch string(key) {
 	case string(schema.MetaConsistentIndexKeyName), string(schema.MetaTermKeyName):
@@ -166,6 +167,7 @@ func (d *Database) reach(encoded []byte) error {
 	return err
 }
 
+// Membership is the members bucket's.
 func (d *Database) Membership() (m fleet.Membership) {
 	for _, member := range d.Members {
 		m = append(m, fleet.Peer{ID: fleet.MemberID(member.ID), Learner: member.IsLearner, URLs: member.PeerURLs})

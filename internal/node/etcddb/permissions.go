@@ -28,6 +28,7 @@ func MarkReplacing(grant *pb.AuthRoleGrantPermissionRequest, replacing bool) {
 	grant.ProtoReflect().SetUnknown(mark)
 }
 
+// IsReplacing reports whether a grant has that mark.
 func IsReplacing(r *pb.InternalRaftRequest) bool {
 	grant := r.GetAuthRoleGrantPermission()
 	return grant.GetPerm() != nil && bytes.Equal(grant.ProtoReflect().GetUnknown(), replacingMark)

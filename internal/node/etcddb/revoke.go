@@ -14,6 +14,7 @@ import (
 	"requorum/internal/node/boltfile"
 )
 
+// AllLeases lists those that the database has.
 func AllLeases(be backend.Backend) []*leasepb.Lease {
 	be.ForceCommit() // or a lease that was just revoked would still be read
 	tx := be.BatchTx()

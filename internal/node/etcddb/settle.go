@@ -122,6 +122,7 @@ func giveUp(err error) {
 	os.Exit(1)
 }
 
+// Run carries the settlement out in a process of its own.
 func (s *Settlement) Run() error {
 	job, err := json.Marshal(s)
 	if err != nil {

@@ -90,13 +90,17 @@ func (l listener) With([]zapcore.Field) zapcore.Core { return l }
 func (listener) Sync() error                         { return nil }
 
 func (l listener) Check(e zapcore.Entry, c *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if e.Message == "failed to attach a lease" {
+	if l.Enabled(e.Level) {
 		return c.AddCore(e, l)
 	}
 	return c
 }
 
+// Write knows the store's complaint by the lessor's own error, whatever words come with it.
 func (l listener) Write(_ zapcore.Entry, fields []zapcore.Field) error {
+	if !slices.ContainsFunc(fields, zap.Error(lease.ErrLeaseNotFound).Equals) {
+		return nil
+	}
 	for _, f := range fields {
 		if id, err := strconv.ParseInt(f.String, 16, 64); f.Key == "lease-id" && err == nil {
 			l.missing.Store(lease.LeaseID(id), true)

@@ -118,6 +118,7 @@ func (f *Follower) nextSegment(drain func() error) (bool, error) {
 	return true, next.follows(previous)
 }
 
+// Reset makes the next Sync read the log from its start.
 func (f *Follower) Reset() {
 	if f.segment != nil {
 		Release(f.segment.File)

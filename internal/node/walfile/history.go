@@ -32,6 +32,7 @@ type History struct {
 	Anchored, served bool
 }
 
+// SnapshotRecord marks an entry that the database had reached.
 type SnapshotRecord struct {
 	fleet.Position
 	// Members includes the learners.
@@ -103,10 +104,12 @@ func (h *History) acceptSnapshot(i int) {
 	}
 }
 
+// Restart drops every entry, and goes on after base.
 func (h *History) Restart(base fleet.Position) {
 	h.Log, h.Changes = fleet.Log{Base: base, Last: base}, nil
 }
 
+// AddEntry appends an entry, in place of any that it overwrites.
 func (h *History) AddEntry(e Entry) error {
 	if i := slices.IndexFunc(h.offered, func(o SnapshotRecord) bool {
 		return e.Index == o.Index+1 && e.Term >= o.Term && !h.Log.Holds(o.Position)
@@ -154,6 +157,7 @@ func After(l fleet.Log, base fleet.Position) fleet.Log {
 	return rest
 }
 
+// MembersOf lists a configuration's voters and learners.
 func MembersOf(conf *raftpb.ConfState) []uint64 {
 	return slices.Concat(conf.GetVoters(), conf.GetLearners())
 }

@@ -62,6 +62,7 @@ func IsSealed(dataDir string) bool {
 	return err == nil && info.Mode().IsRegular()
 }
 
+// WAL is the log's directory, Snap that of the snapshots, and DB the database.
 func (m Dir) WAL() string  { return filepath.Join(string(m), "wal") }
 func (m Dir) Snap() string { return filepath.Join(string(m), "snap") }
 func (m Dir) DB() string   { return filepath.Join(m.Snap(), "db") }

@@ -18,6 +18,7 @@ type fields struct {
 	bytes  []byte // field 4
 }
 
+// ParseFields reports false for any other message.
 func ParseFields(b []byte) (f fields, ok bool) {
 	for len(b) > 0 {
 		num, kind, n := protowire.ConsumeTag(b)
@@ -44,6 +45,7 @@ type Entry struct {
 	Payload []byte
 }
 
+// ParseEntry reads an entry's record.
 func ParseEntry(b []byte) (Entry, error) {
 	f, ok := ParseFields(b)
 	e := Entry{fleet.Position{Term: fleet.Term(f.Number[2]), Index: fleet.Index(f.Number[3])}, raftpb.EntryType(f.Number[1]), f.bytes}
@@ -68,6 +70,7 @@ func parseMetadata(b []byte) (Metadata, error) {
 	return Metadata{IDs{Member: fleet.MemberID(f.Number[1]), Cluster: fleet.EtcdClusterID(f.Number[2])}, string(f.bytes)}, nil
 }
 
+// Marshal returns the record's data.
 func (m Metadata) Marshal() []byte {
 	b := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), uint64(m.Member))
 	b = protowire.AppendVarint(protowire.AppendTag(b, 2, protowire.VarintType), uint64(m.Cluster))
@@ -84,6 +87,7 @@ var changeKinds = map[raftpb.ConfChangeType]fleet.ChangeKind{
 	raftpb.ConfChangeUpdateNode:     fleet.UpdateURL,
 }
 
+// ParseChange reads an entry that changes the membership.
 func ParseChange(e Entry) (fleet.LoggedChange, error) {
 	var cc raftpb.ConfChange
 	var context membership.ConfigChangeContext

@@ -87,6 +87,7 @@ type segment struct {
 	windowAt int64
 }
 
+// OpenSegment opens one file of the log, to be read through buffer.
 func (m Dir) OpenSegment(name SegmentName, buffer []byte) (*segment, error) {
 	f, _, err := OpenRegular(filepath.Join(m.WAL(), name.String()))
 	if err != nil {

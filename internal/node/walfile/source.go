@@ -33,6 +33,7 @@ type TailFile struct {
 	After, Last fleet.Position
 }
 
+// Each visits the entries in order.
 func (t TailFile) Each(visit func(Entry) error) error {
 	f, _, err := OpenRegular(t.Path)
 	if err != nil {

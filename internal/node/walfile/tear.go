@@ -17,6 +17,7 @@ const (
 
 var Zeros [16 << 10]byte
 
+// AllZero takes at most len(Zeros) bytes.
 func AllZero(b []byte) bool { return bytes.Equal(b, Zeros[:len(b)]) }
 
 // checkEnd decides whether the newest segment really ends where its records stop. etcd takes any

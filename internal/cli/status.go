@@ -118,6 +118,9 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 		fmt.Fprintf(w, "BACKUPS ARE BEHIND for %s, by up to %s: its log or its snapshots are not reaching the store. Next: %s\n",
 			firstFew(s.Unarchived, namesShown), rounded(s.BackupAge), g.command("backup %s", s.Unarchived[0]))
 	}
+	if s.StoreBreaksNoTie != "" {
+		fmt.Fprintf(w, "THE STORE CAN'T BREAK A TIE: %s.\nSo a loss of half of the zones or more, with most of the operators, waits for a person.\n", oneLine(s.StoreBreaksNoTie))
+	}
 	if exposed := s.Mirrors.Exposed; len(exposed) > 0 {
 		fmt.Fprintf(w, "EXPOSED: losing one place with its disks would block %s. Next: %s\n", firstFew(exposed, namesShown), g.command("list --exposed"))
 	}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -27,6 +28,9 @@ func (o *Operator) keepStore(ctx context.Context) {
 	var names map[fleet.ClusterName]bool
 	for wait := ownRetry; ; wait = min(2*wait, ownEvery) {
 		_, err := within(ctx, ownEvery, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.ownStore(ctx) })
+		if err == nil {
+			err = o.checkConditions(ctx)
+		}
 		if names == nil {
 			names, _ = within(ctx, ownEvery, o.backups.Names) // the store remembers them, so that apply can do without it later
 		}
@@ -41,6 +45,16 @@ func (o *Operator) keepStore(ctx context.Context) {
 		case <-time.After(wait):
 		}
 	}
+}
+
+// checkConditions fails only if the store could not be tried. What a trial finds, status says.
+func (o *Operator) checkConditions(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ownEvery)
+	defer cancel()
+	if err := o.backups.CheckConditions(ctx, o.Credentials.Fleet); !errors.Is(err, backup.ErrUnconditional) {
+		return err
+	}
+	return nil
 }
 
 // ownStore marks a place only for a fleet that has had no store. For any other, a place without a mark may be a

@@ -3,11 +3,13 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"gocloud.dev/blob"
@@ -31,7 +33,7 @@ func openDir(dir string) (*Store, error) {
 
 // writeFile stores all of an object durably, or none of it. The driver syncs nothing, and after an
 // error gives the object's name to whatever it had written.
-func (s *Store) writeFile(ctx context.Context, key string, content io.Reader) error {
+func (s *Store) writeFile(ctx context.Context, key string, content io.Reader, name func(f *renameio.PendingFile, path string) error) error {
 	path := filepath.Join(s.dir, key)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
@@ -48,10 +50,26 @@ func (s *Store) writeFile(ctx context.Context, key string, content io.Reader) er
 	if err := cmp.Or(f.Sync(), ctx.Err()); err != nil {
 		return err
 	}
-	if err := f.CloseAtomicallyReplace(); err != nil {
+	if err := name(f, path); err != nil {
 		return err
 	}
-	for path != s.dir {
+	return s.syncName(key)
+}
+
+func replaceFile(f *renameio.PendingFile, _ string) error { return f.CloseAtomicallyReplace() }
+
+// linkFile fails if the name is taken. The server of a network file system decides that, and not each client's cache.
+func linkFile(f *renameio.PendingFile, path string) error {
+	err := os.Link(f.Name(), path)
+	if errors.Is(err, syscall.EPERM) { // what a file system without hard links answers
+		return errors.Join(errors.ErrUnsupported, err)
+	}
+	return err
+}
+
+// syncName syncs the directories that lead to an object.
+func (s *Store) syncName(key string) error {
+	for path := filepath.Join(s.dir, key); path != s.dir; {
 		path = filepath.Dir(path)
 		if err := durable.Sync(path); err != nil {
 			return err

@@ -88,6 +88,8 @@ func (f *faultyS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case q.Has("uploadId") && r.Method == http.MethodDelete:
 		f.uploads--
 	case q.Has("uploadId"): // parts are dropped, and their completion gets a blank 200
+	case r.Method == http.MethodPut && found && r.Header.Get("If-None-Match") == "*":
+		http.Error(w, "<Error><Code>PreconditionFailed</Code></Error>", http.StatusPreconditionFailed)
 	case r.Method == http.MethodPut:
 		f.objects[key] = body
 	case !found:

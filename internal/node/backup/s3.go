@@ -66,6 +66,7 @@ func (c showingClient) Do(req *http.Request) (*http.Response, error) {
 	if isWatched && err == nil {
 		p.moved.Store(true)
 		p.unanswered.Store(0)
+		p.tag.Store(reply.Header.Get("ETag"))
 		reply.Body = showingBody{reply.Body, p}
 	}
 	return reply, err

@@ -41,12 +41,17 @@ type progress struct {
 	unanswered atomic.Int64
 	// received is how much of a download has come since it was last checked for dripping.
 	received atomic.Int64
+	// tag is the ETag of the last reply.
+	tag atomic.Value
 }
 
 // unseen is how long it may progress without showing it.
 func (p *progress) unseen() time.Duration {
 	return time.Duration(p.syncing.Load()/slowestSync+min(p.unanswered.Load(), maxBuffered)/slowestLink) * time.Second
 }
+
+// tagged reports whether the last reply had an MD5 for its tag, as S3 gives to an upload in one part.
+func (p *progress) tagged(md5 []byte) bool { return p.tag.Load() == fmt.Sprintf(`"%x"`, md5) }
 
 type (
 	progressKey  struct{}

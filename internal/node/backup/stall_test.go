@@ -55,7 +55,7 @@ func TestACallToADirectoryThatHangsFails(t *testing.T) {
 
 	givenUp, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.Error(t, s.writeFile(givenUp, "late", strings.NewReader("v")))
+	require.Error(t, s.writeFile(givenUp, "late", strings.NewReader("v"), replaceFile))
 	require.NoFileExists(t, filepath.Join(s.dir, "late"))
 }
 

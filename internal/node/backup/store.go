@@ -37,6 +37,8 @@ type Store struct {
 	operators Operators
 	// names is what Names last read.
 	names atomic.Value
+	// conditions is what CheckConditions last found.
+	conditions atomic.Pointer[verdict]
 	// stallLimit replaces the constant, if it is set.
 	stallLimit time.Duration
 }

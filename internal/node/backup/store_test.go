@@ -72,6 +72,7 @@ func contract(t *testing.T, s *Store) {
 		require.NoError(t, err)
 		require.Empty(t, held)
 	})
+	t.Run("an object is created once", func(t *testing.T) { onceContract(t, s) })
 	t.Run("an object is read in ranges", func(t *testing.T) { rangesContract(t, s) })
 	t.Run("what is put is fetched", func(t *testing.T) {
 		content := make([]byte, 2*partBytes+12345)

@@ -32,6 +32,7 @@ const (
 	abortGrace = 5 * time.Second
 	// maxDownloads bounds the tries at an object that comes back wrong.
 	maxDownloads = 3
+	contentType  = "application/octet-stream"
 )
 
 var errWrongSize = errors.New("it was not kept whole")
@@ -114,10 +115,10 @@ func (s *Store) send(ctx context.Context, key string, content io.Reader, size in
 	_, err := watched(lingering, s, func(ctx context.Context, p *progress) (any, error) {
 		content := source{content, p, size}
 		if s.dir != "" {
-			return nil, s.writeFile(ctx, key, content)
+			return nil, s.writeFile(ctx, key, content, replaceFile)
 		}
 		return nil, s.bucket.Upload(ctx, key, content, &blob.WriterOptions{
-			ContentType: "application/octet-stream", BufferSize: partSize(size), MaxConcurrency: 1,
+			ContentType: contentType, BufferSize: partSize(size), MaxConcurrency: 1,
 		})
 	})
 	if err != nil {

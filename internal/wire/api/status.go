@@ -52,6 +52,8 @@ type Status struct {
 	Unarchived []fleet.ClusterName `json:"unarchived,omitempty"`
 	// BackupAge is the longest that any of those has not.
 	BackupAge time.Duration `json:"backupAge,omitempty"`
+	// StoreBreaksNoTie says why, if conditional writes were found not to work in the backup store.
+	StoreBreaksNoTie string `json:"storeBreaksNoTie,omitempty"`
 
 	// Pause is the fleet's, and Paused has the clusters' own. Only pauses in force are listed.
 	Pause  *fleet.Pause                      `json:"pause,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 
@@ -49,6 +50,8 @@ func (bucket) ErrorCode(err error) gcerrors.ErrorCode {
 	switch {
 	case fleet.ReasonOf(err) == fleet.NotFound:
 		return gcerrors.NotFound
+	case errors.Is(err, fs.ErrExist):
+		return gcerrors.FailedPrecondition
 	case errors.Is(err, errors.ErrUnsupported):
 		return gcerrors.Unimplemented
 	}
@@ -120,22 +123,23 @@ func (w writer) Close() error {
 }
 
 func (b bucket) NewTypedWriter(ctx context.Context, key, _ string, o *driver.WriterOptions) (driver.Writer, error) {
+	query := url.Values{"key": {key}}
 	if o.IfNotExist {
-		return nil, errors.ErrUnsupported
+		query.Set(onceParameter, "")
 	}
 	body, pipe := io.Pipe()
 	w := writer{pipe, ctx, make(chan error, 1)}
 	go func() {
 		// The HTTP client would close the pipe before it has the reply, and a write would then fail without the cause.
-		err := b.put(ctx, key, io.NopCloser(body))
+		err := b.put(ctx, query, io.NopCloser(body))
 		body.CloseWithError(err)
 		w.stored <- err
 	}()
 	return w, nil
 }
 
-func (b bucket) put(ctx context.Context, key string, body io.Reader) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+b.addr+writePath+"?key="+url.QueryEscape(key), body)
+func (b bucket) put(ctx context.Context, query url.Values, body io.Reader) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+b.addr+writePath+"?"+query.Encode(), body)
 	if err != nil {
 		return err
 	}
@@ -144,9 +148,11 @@ func (b bucket) put(ctx context.Context, key string, body io.Reader) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusPreconditionFailed {
+		return fs.ErrExist
+	} else if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		return fmt.Errorf("write %s: %s", key, text)
+		return fmt.Errorf("write %s: %s", query.Get("key"), text)
 	}
 	return nil
 }

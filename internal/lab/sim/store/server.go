@@ -18,20 +18,24 @@ import (
 	"gocloud.dev/gcerrors"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/wire"
 	"requorum/internal/lab/world"
 	"requorum/internal/node/leasing"
 	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
 const (
 	// writePath takes an object as a request's body, which an rpc.Method can't stream.
-	writePath   = "/v1/store/write"
-	maxPage     = 1000
-	bufferBytes = 256 << 10
+	writePath = "/v1/store/write"
+	// With onceParameter, a write fails if the object exists.
+	onceParameter = "once"
+	maxPage       = 1000
+	bufferBytes   = 256 << 10
 )
 
 var (
@@ -106,6 +110,14 @@ func Run(ctx context.Context, site layout.Site) error {
 		return err
 	}
 	return rpc.Serve(ctx, listener, creds, handler)
+}
+
+// Handler serves a directory with no limits, to anyone but an agent.
+func Handler(dir string) (http.Handler, error) {
+	return newHandler(dir, &permits{
+		operators: func(context.Context, api.StoreUse) error { return errors.ErrUnsupported },
+		volumes:   func(context.Context) ([]scheduling.Volume, error) { return nil, nil },
+	}, func(context.Context) world.Limits { return world.Limits{} })
 }
 
 func newHandler(dir string, allowed *permits, limits func(context.Context) world.Limits) (http.Handler, error) {
@@ -194,7 +206,7 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, abandon := context.WithCancel(r.Context())
 	defer abandon()
-	to, err := s.bucket.NewWriter(ctx, key, &blob.WriterOptions{ContentType: "application/octet-stream"})
+	to, err := s.bucket.NewWriter(ctx, key, &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: r.URL.Query().Has(onceParameter)})
 	if err == nil {
 		if _, err = io.Copy(to, s.throttle(ctx, r.Body)); err != nil {
 			abandon() // so that Close stores nothing
@@ -203,7 +215,9 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) {
 		err = errors.Join(err, to.Close())
 		s.names.Unlock()
 	}
-	if err != nil {
+	if gcerrors.Code(err) == gcerrors.FailedPrecondition {
+		w.WriteHeader(http.StatusPreconditionFailed)
+	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
 }

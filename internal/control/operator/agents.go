@@ -5,17 +5,14 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"time"
 
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/plan"
+	"requorum/internal/core/reconcile"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
-
-// checkpointEvery is how often floors go to the ledger.
-const checkpointEvery = 10 * time.Second
 
 // syncLedger brings the cache up to a linearizable read. It also puts this replica's lease on
 // record before any is granted, since an override must wait out the longest.
@@ -75,15 +72,9 @@ func (o *Operator) fellows(agents []string, c fleet.Cluster, of fleet.VolumeID) 
 	return agents
 }
 
-// openGate tells a member's agent that the generation has opened, from the record that the worker last acted on.
-func (w *worker) openGate(ctx context.Context, s plan.Step, agent string) error {
-	r := *w.acted.Load()
-	m := r.Member(s.Volume)
-	if m == nil || !r.Leases(r.Identity(*m)) {
-		return fleet.Refuse(fleet.Mismatch, "%s is no longer a member of an open generation", s.Volume)
-	}
-	opening := api.Opening{Identity: r.Identity(*m), Copy: w.o.store.CopyOf(r), Agents: w.o.fellows(nil, r.Cluster, s.Volume)}
-	_, err := insist(ctx, s, commandTimeout, api.OpenGate, w.o.Agents, agent, opening)
+// openGate tells a member's agent that the record's generation has opened.
+func (o *Operator) openGate(ctx context.Context, r ledger.Record, v fleet.VolumeID, agent string) error {
+	_, err := api.OpenGate.Call(ctx, o.Agents, agent, api.Opening{Identity: r.Identity(*r.Member(v)), Copy: o.store.CopyOf(r), Agents: o.fellows(nil, r.Cluster, v)})
 	return err
 }
 
@@ -114,7 +105,7 @@ func (o *Operator) sign(ctx context.Context, request api.SignRequest) (pki.Signe
 // checkpointFloors makes the floors of this replica's share outlive every operator (rule 7).
 func (o *Operator) checkpointFloors(ctx context.Context) {
 	var before map[fleet.ClusterUID]fleet.ClusterName
-	every(ctx, checkpointEvery, func() {
+	every(ctx, reconcile.CheckpointEvery, func() {
 		batch, now := map[fleet.ClusterUID]fleet.Floors{}, map[fleet.ClusterUID]fleet.ClusterName{}
 		for r := range o.store.Each {
 			now[r.UID] = r.Spec.Name

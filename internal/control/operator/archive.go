@@ -16,8 +16,8 @@ import (
 const archiveTimeout = 15 * time.Second
 
 // archive returns what a cluster with no database could be rebuilt on, or nil.
-func (w *worker) archive(ctx context.Context, c fleet.Cluster) *fleet.Archive {
-	l := w.lookups.archive.get(ctx, c, patience{usual: archiveTimeout, yield: w.turn.yield}, w.o.furthest)
+func (w *worker) archive(ctx context.Context, c fleet.Cluster, yield func()) *fleet.Archive {
+	l := w.lookups.archive.get(ctx, c, patience{usual: archiveTimeout, yield: yield}, w.o.furthest)
 	if l.err != nil || l.found == nil || l.found.Last.Index == 0 {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"requorum/internal/core/plan"
+	"requorum/internal/core/reconcile"
 )
 
 // stacks spaces the logs of panics, since a cluster that causes one is looked at again every second.
@@ -27,11 +28,13 @@ func contain[T any](log *slog.Logger, decide func() T) (_ T, err error) {
 	return decide(), nil
 }
 
-// next is plan.Next, whose failure stops work on this cluster alone.
-func (w *worker) next(seen plan.Observation, memory plan.Memory) plan.Decision {
-	decision, err := contain(w.log, func() plan.Decision { return plan.Next(seen, memory) })
-	if err != nil {
-		return plan.Halt(seen, err)
+// contained returns a planner whose failure stops work on one cluster alone.
+func contained(log *slog.Logger, planner reconcile.Planner) reconcile.Planner {
+	return func(seen plan.Observation, memory plan.Memory) plan.Decision {
+		decision, err := contain(log, func() plan.Decision { return planner(seen, memory) })
+		if err != nil {
+			return plan.Halt(seen, err)
+		}
+		return decision
 	}
-	return decision
 }

@@ -2,13 +2,13 @@ package operator
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
+	"requorum/internal/core/reconcile"
 )
 
 const (
@@ -63,6 +63,16 @@ const (
 	grave
 )
 
+func (why cause) event() reconcile.Event {
+	switch {
+	case why&news != 0:
+		return reconcile.News{}
+	case why&reported != 0:
+		return reconcile.Report{}
+	}
+	return reconcile.Nudge{}
+}
+
 // wake asks for a cluster to be considered soon, and looked at again if it has a worker. It never blocks.
 func (c *crew) wake(name fleet.ClusterName) { c.note(name, news|grave) }
 
@@ -101,7 +111,7 @@ func (c *crew) run(ctx context.Context) {
 			}
 		})
 	}()
-	for tick := time.Tick(calmFor / 2); ; {
+	for tick := time.Tick(reconcile.CalmFor / 2); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -126,16 +136,7 @@ func (c *crew) run(ctx context.Context) {
 
 func (c *crew) consider(name fleet.ClusterName, why cause, mayHold bool) {
 	if w := c.worker(name); w != nil {
-		if why&news != 0 || why&reported != 0 && !w.following.Load() {
-			notify(w.signal)
-			notify(w.news)
-		} else {
-			notify(w.nudged)
-		}
-		if w.leaveLine.Load() != nil {
-			r, _ := c.o.store.Peek(name)
-			w.hurry(r.Cluster)
-		}
+		w.tell(why.event())
 		return
 	}
 	if c.o.peers.owner(name) != c.o.id {
@@ -144,17 +145,17 @@ func (c *crew) consider(name fleet.ClusterName, why cause, mayHold bool) {
 	r, ok := c.o.store.Peek(name)
 	if ok && mayHold && c.turns.holdRepairs(c.heldSince) > 0 && (why&grave == 0 || !c.urgent(r.Cluster)) {
 		c.held[name] = true // a zone's loss wakes every cluster, and a worker for each would crowd out the few that are down
-	} else if ok && c.mayWork(r.Cluster) && c.needsLook(r.Cluster) {
+	} else if ok && c.mayWork(r.Cluster) && reconcile.NeedsLook(view{c.o, name}, time.Now(), &r.Cluster) {
 		if r.Phase == fleet.Open && r.Blocked == nil && c.o.hints.survey(r.Cluster).Stricken() {
 			c.steady.Store(false) // sooner than the next review would
 			c.turns.noteHurry()
 		}
-		w := newWorker(c.o, name)
+		w := newWorker(c.o, name, plan.Next)
 		c.mu.Lock()
 		c.workers[name] = w
 		c.mu.Unlock()
 		go func() {
-			w.run(c.ctx)
+			w.run(c.ctx, reconcile.Start{})
 			c.mu.Lock()
 			delete(c.workers, name)
 			c.mu.Unlock()
@@ -176,27 +177,4 @@ func (c *crew) mayWork(r fleet.Cluster) bool {
 // urgent reports whether the cluster can't take writes without the operator.
 func (c *crew) urgent(r fleet.Cluster) bool {
 	return r.Phase != fleet.Open || c.o.hints.survey(r).Urgent()
-}
-
-// needsLook reports whether the record or the hints leave any doubt that there is nothing to do.
-func (c *crew) needsLook(r fleet.Cluster) bool {
-	if !r.Settled() {
-		return true
-	}
-	s := c.o.hints.survey(r)
-	if s.Serving+s.Unknown != r.Spec.Members || s.Stricken() || s.Stalled || s.Ailing || c.choresOf(r) != (plan.Chores{}) || r.LacksOutage(c.o.hints.outage(r)) || c.o.mirrorsDue(r) {
-		return true
-	}
-	silent := func(id fleet.MachineID) bool { return c.o.hints.machine(id).Silent }
-	if plan.HasDiscarded(r) || plan.HasOldMirrors(r, silent) && r.IsVerified() && !c.o.backupTurns.awaitsBase(r) {
-		return true
-	}
-	return slices.ContainsFunc(r.Retired, func(retired fleet.Retired) bool {
-		where := c.o.inventory.volume(retired.Volume)
-		seen := c.o.hints.sighting(where.Machine, retired.Volume)
-		unsealed := seen.Known && seen.Volume != "" && (seen.Running || seen.UID == r.UID && !seen.Sealed)
-		ownerless := seen.UID != "" && seen.UID != r.UID && !c.o.lives(seen.UID) // its data may be a deleted cluster's
-		on := c.o.hints.machine(where.Machine)
-		return unsealed || ownerless || plan.Deletable(r, retired, where) && !plan.Lingers(retired, on, time.Now()) || plan.Detachable(retired, where, on)
-	})
 }

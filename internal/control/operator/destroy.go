@@ -9,37 +9,19 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
-	"requorum/internal/core/plan"
+	"requorum/internal/core/reconcile"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
 
 // The operator's part in rule 18: what it asks before a volume is destroyed, and what it does about a mirror that is on no record.
 
-// clearForDeletion has the agent check whose data a step would destroy, once that has its turn at the scheduler.
-func (w *worker) clearForDeletion(ctx context.Context, s plan.Step) error {
-	if s.Owner == "" {
+func (o *Operator) clearForDeletion(ctx context.Context, e reconcile.ClearForDeletion) error {
+	_, err := api.ClearForDeletion.Call(ctx, o.Agents, o.hints.machine(e.Machine).Agent, e.Volume)
+	if errors.Is(err, rpc.ErrNoSuchCall) { // an agent that is yet to be upgraded has still shown the manifest to the look
 		return nil
 	}
-	_, err := ask(ctx, testifyTimeout, api.ClearForDeletion, w.o.Agents, w.o.hints.machine(s.Machine).Agent, message.VolumeRef{UID: s.Owner, Volume: s.Volume})
-	if errors.Is(err, rpc.ErrNoSuchCall) { // an agent that is yet to be upgraded has still shown the manifest to the look
-		err = nil
-	}
-	if !errors.Is(err, context.Canceled) {
-		w.keep(s.Volume, func(r *result) { r.deleteRefused = asRefusal(err) })
-	}
 	return err
-}
-
-// noteDeletedOwners marks the retired volumes that hold the data of another cluster, which a person has deleted.
-func (o *Operator) noteDeletedOwners(ctx context.Context, seen *plan.Observation) {
-	for _, r := range seen.Cluster.Retired {
-		s := seen.Volumes[r.Volume]
-		if s.Agent != nil && s.Agent.Identity.UID != "" && s.Agent.Identity.UID != seen.Cluster.UID {
-			s.OwnerDeleted = o.wasDeleted(ctx, s.Agent.Identity)
-			seen.Volumes[r.Volume] = s
-		}
-	}
 }
 
 // wasDeleted takes a failure for no, which only keeps more.

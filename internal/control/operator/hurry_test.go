@@ -9,7 +9,6 @@ import (
 
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 	"requorum/internal/wire/api"
 )
@@ -49,63 +48,36 @@ func TestOnlyAnAlarmAndAnOverdueMajorityTogetherEndALooksWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h, c, report := threeVoters(t)
 		report("c", api.VolumeHint{Alarm: true})
-		require.False(t, h.hurried(c), "a member that is cut off speaks only for itself")
+		require.False(t, h.survey(c).Hurried(), "a member that is cut off speaks only for itself")
 
 		report("c", api.VolumeHint{})
 		time.Sleep(h.timing().LateAfter())
 		suspect(h, "a", "b")
-		require.False(t, h.hurried(c), "their members may live on without their agents")
-		require.True(t, h.expectsAlarm(c))
+		require.False(t, h.survey(c).Hurried(), "their members may live on without their agents")
+		require.True(t, h.survey(c).ExpectsAlarm())
 		time.Sleep(detect.Timeout + 3*detect.Beat)
-		require.False(t, h.expectsAlarm(c), "so they are asked in the end")
+		require.False(t, h.survey(c).ExpectsAlarm(), "so they are asked in the end")
 
 		report("c", api.VolumeHint{Alarm: true})
-		require.True(t, h.hurried(c))
-		ws := newWaits(t.Context())
-		lost, heard := ws.on(t.Context(), "a"), ws.on(t.Context(), "c")
-		ws.cutShort(h, c)
-		require.Error(t, lost.Err())
-		require.Error(t, ws.proof.Err())
-		require.NoError(t, heard.Err())
+		require.True(t, h.survey(c).Hurried())
 	})
 }
 
 func TestAStalledMemberIsAskedForProofUnlessItsKeeperIsOverdue(t *testing.T) {
 	h, c, report := threeVoters(t)
 	report("c", api.VolumeHint{Stalled: true})
-	require.False(t, h.hurried(c), "a lone voter with a full mirror must still be repaired")
+	require.False(t, h.survey(c).Hurried(), "a lone voter with a full mirror must still be repaired")
 	suspect(h, "k")
-	require.True(t, h.hurried(c))
+	require.True(t, h.survey(c).Hurried())
 }
 
 func TestAStartThatWaitsForAnOverdueKeeperEndsNoProof(t *testing.T) {
 	h, c, report := threeVoters(t)
 	suspect(h, "k")
 	report("c", api.VolumeHint{Stalled: true, Starting: true})
-	require.False(t, h.hurried(c), "only the others' proof releases it")
+	require.False(t, h.survey(c).Hurried(), "only the others' proof releases it")
 	report("b", api.VolumeHint{Stalled: true})
-	require.True(t, h.hurried(c))
-}
-
-func TestALateReplyOfAnAbandonedGenerationProvesNothing(t *testing.T) {
-	_, c, _ := threeVoters(t)
-	source := c.Members[2]
-	seen := plan.Observation{Cluster: c, Volumes: map[fleet.VolumeID]plan.Seen{source.Volume: {Agent: &message.VolumeState{Identity: c.Identity(source)}}}}
-	seen.Cluster.Generation, seen.Cluster.Lineage = 3, 1
-	runsAs(c.Identity(source).In(2, 1), fleet.MirrorNotes{}, message.MemberState{Proved: true})(&seen)
-	require.Nil(t, seen.Volumes[source.Volume].Member)
-
-	runsAs(c.Identity(source).In(3, 1), fleet.MirrorNotes{}, message.MemberState{Proved: true})(&seen)
-	require.True(t, seen.Volumes[source.Volume].Member.Proved)
-	require.EqualValues(t, 3, seen.Volumes[source.Volume].Agent.Identity.Generation())
-}
-
-func TestACommandThatHasYetToLeaveBringsNoSecondLook(t *testing.T) {
-	w := newWorker(nil, "x")
-	w.jobs[lane{kind: schedulerLane}] = &job{state: running}
-	require.False(t, w.commanding())
-	w.jobs[lane{kind: "carry"}] = &job{state: queued}
-	require.True(t, w.commanding())
+	require.True(t, h.survey(c).Hurried())
 }
 
 func TestQuestionsAboutFloorsShareOnlyACallThatBeginsAfterThem(t *testing.T) {

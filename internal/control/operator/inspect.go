@@ -8,9 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
+	"requorum/internal/core/reconcile"
 	"requorum/internal/wire/api"
 )
 
@@ -111,32 +113,33 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (mess
 		return message.Assessment{}, err
 	}
 	// A worker of its own, which takes no step, borrows what the real one has learned.
-	w, place := newWorker(o, name), 0
+	w, place := newWorker(o, name, plan.Next), 0
 	if working := o.crew.worker(name); working != nil {
 		place = working.lend(w)
 	} else {
 		w.lookups = o.visits.lookups(record.UID)
 	}
-	seen, _, err := w.observe(ctx, record, w.thorough(record.Cluster))
+	seen, err := w.inspect(ctx, record)
 	if err != nil {
 		return message.Assessment{}, err
 	}
+	next, memory := contained(w.log, plan.Next), w.reconciler.Memory()
 	qualify := func(*message.Assessment) {}
-	if d := w.next(seen, w.memory); d.Verdict == plan.Recover || d.Verdict == plan.Blocked {
+	if d := next(seen, memory); d.Verdict == plan.Recover || d.Verdict == plan.Blocked {
 		o.readVolumes(ctx, seen)
 		o.readMirrors(ctx, seen)
-		if w.next(seen, w.memory).Verdict == plan.Blocked {
+		if next(seen, memory).Verdict == plan.Blocked {
 			qualify = w.consultStore(ctx, &seen)
 		}
 	}
-	a, err := contain(w.log, func() message.Assessment { return plan.Assess(seen, w.memory) })
+	a, err := contain(w.log, func() message.Assessment { return plan.Assess(seen, memory) })
 	if err != nil {
 		a = message.Assessment{Record: record.Cluster, Verdict: string(plan.Blocked), Conclusion: plan.Halt(seen, err).Conclusion}
 	}
 	qualify(&a)
 	a.Summary, a.Place = o.summarize(record.Cluster), place
-	if w.unopened != nil {
-		a.Conclusion = "It is ready, but " + w.unopened.Error()
+	if unopened := w.reconciler.Unopened(); unopened != nil {
+		a.Conclusion = "It is ready, but " + unopened.Error()
 	}
 	if pause := o.pauseOf(record.Cluster); pause != nil {
 		a.Conclusion = "Paused by " + pause.By + " (" + pause.Reason + "). Otherwise: " + a.Conclusion
@@ -144,16 +147,25 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (mess
 	return a, nil
 }
 
+// inspect takes one look.
+func (w *worker) inspect(ctx context.Context, record ledger.Record) (seen plan.Observation, err error) {
+	w.show = func(effect reconcile.Effect) {
+		if e, ok := effect.(reconcile.Observed); ok {
+			seen, err = *e.Seen, e.Err
+		}
+	}
+	w.run(ctx, reconcile.Inspect{Record: fromLedger(&record)})
+	return seen, cmp.Or(ctx.Err(), err)
+}
+
 // lend copies what a worker knows to another, and returns its best place in any queue.
 func (w *worker) lend(to *worker) (place int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	to.memory, to.lookups, to.mutes, to.unopened = w.memory, w.lookups, w.mutes.borrow(), w.unopened
-	maps.Copy(to.results, w.results)
-	to.mirrors, to.mirrorsIn = maps.Clone(w.mirrors), w.mirrorsIn
-	for l, j := range w.jobs {
-		to.jobs[l] = &job{step: j.step, state: j.state}
-		if at := w.o.queues.place(j.ticket); at > 0 && (place == 0 || at < place) {
+	to.lookups = w.lookups
+	to.reconciler.Borrow(w.reconciler)
+	for _, c := range w.claims {
+		if at := w.o.queues.place(&c.ticket); at > 0 && (place == 0 || at < place) {
 			place = at
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
 	"requorum/internal/core/plan"
+	"requorum/internal/core/reconcile"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -78,31 +79,9 @@ func (o *Operator) mirrorsDue(c fleet.Cluster) bool {
 	return due || err != nil
 }
 
-// hearMirror keeps what a keeper said, for as long as the generation lasts.
-func (w *worker) hearMirror(g fleet.Generation, t fleet.MirrorTestimony) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.mirrorsIn < g || w.mirrors == nil {
-		w.mirrors, w.mirrorsIn = map[fleet.MirrorID]fleet.MirrorTestimony{}, g
-	}
-	// A read that was overtaken by the seal says nothing new.
-	if w.mirrorsIn == g && (t.Sealed || t.Fault != nil || !w.mirrors[t.ID].Sealed) {
-		w.mirrors[t.ID] = t
-	}
-}
-
 // relayTail copies the entries that a source lacks from the logs that have them to its agent (rule 14).
-// A failure is never a refusal, which would be taken for a finding about the source.
-func (o *Operator) relayTail(ctx context.Context, agent string, to fleet.Identity, tail []fleet.Stretch) error {
-	if len(tail) == 0 {
-		return nil
-	}
-	p := new(progress)
-	_, err := resend(ctx, relayTimeout, p, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.relayOnce(ctx, p, agent, to, tail) })
-	return err
-}
-
-func (o *Operator) relayOnce(ctx context.Context, p *progress, agent string, to fleet.Identity, tail []fleet.Stretch) error {
+func (o *Operator) relayTail(ctx context.Context, e reconcile.RelayTail, moved func()) error {
+	to, tail := e.To, e.Tail
 	head, err := json.Marshal(api.PutTailRequest{To: to, After: tail[0].After, Last: tail[len(tail)-1].Last})
 	if err != nil {
 		return err
@@ -114,10 +93,18 @@ func (o *Operator) relayOnce(ctx context.Context, p *progress, agent string, to 
 			return fmt.Errorf("reading the entries after %v on %s: %s", stretch.After, stretch.Machine, err.Error())
 		}
 		defer entries.Close()
-		parts = append(parts, p.watch(entries))
+		parts = append(parts, io.TeeReader(entries, progress(moved)))
 	}
-	if _, err := api.PutTail.Upload(ctx, o.Agents, agent, io.MultiReader(parts...)); err != nil {
+	if _, err := api.PutTail.Upload(ctx, o.Agents, o.hints.machine(e.Machine).Agent, io.MultiReader(parts...)); err != nil {
 		return fmt.Errorf("storing the tail for %s: %s", to.Volume, err.Error())
 	}
 	return nil
+}
+
+// progress is called for each write.
+type progress func()
+
+func (moved progress) Write(b []byte) (int, error) {
+	moved()
+	return len(b), nil
 }

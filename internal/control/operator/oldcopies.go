@@ -13,18 +13,13 @@ import (
 	"requorum/internal/wire/api"
 )
 
-// compareOld compares the copy on a retired volume with a member's, and keeps the finding for the planner.
-func (w *worker) compareOld(ctx context.Context, c fleet.Cluster, agent string, req plan.CompareOldRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, longTimeout)
-	defer cancel()
-	found, err := w.o.likeness(ctx, c, agent, req, false)
-	if err == nil {
-		found, err = w.o.withCommit(ctx, c, agent, req.Old, found, w.o.store.Certificates)
+// compareOld compares the copy on a retired volume with a member's.
+func (o *Operator) compareOld(ctx context.Context, c fleet.Cluster, agent string, req plan.CompareOldRequest) (plan.Likeness, error) {
+	found, err := o.likeness(ctx, c, agent, req, false)
+	if err != nil {
+		return found, err
 	}
-	if err == nil {
-		w.keep(req.Old.Volume, func(r *result) { r.likeness, r.comparedIn = &found, c.Generation })
-	}
-	return err
+	return o.withCommit(ctx, c, agent, req.Old, found, o.store.Certificates)
 }
 
 // withCommit adds what a retired volume's log shows committed, if a recovery has ended its generation.

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/reconcile"
 )
 
 const (
@@ -32,7 +33,7 @@ func (o *Operator) pauseOf(c fleet.Cluster) (longest *fleet.Pause) {
 // must still see which will not come back when the pause ends. It takes no step.
 func (o *Operator) notePausedBlocks(ctx context.Context) {
 	downSince := map[fleet.ClusterUID]time.Time{}
-	every(ctx, routineEvery, func() {
+	every(ctx, reconcile.RoutineEvery, func() {
 		var looks errgroup.Group
 		looks.SetLimit(pausedAtOnce)
 		stillDown := map[fleet.ClusterUID]time.Time{}

@@ -4,26 +4,15 @@ import (
 	"context"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"requorum/internal/core/admission"
-	"requorum/internal/core/fleet"
+	"requorum/internal/core/reconcile"
 	"requorum/internal/wire/api"
 )
 
-// resource is something that steps take turns at.
-type resource struct {
-	name string
-	// machine is set for a machine's own resource. The others are the whole fleet's.
-	machine fleet.MachineID
-	// limit is how many steps one operator may have in it; zero for a queue of the scheduler's,
-	// whose limit is learned.
-	limit int
-	// reserve is how much of the limit is kept for clusters that are down.
-	reserve int
-}
+type resource = reconcile.Resource
 
 // ticket is a step's place in a queue.
 type ticket struct {
@@ -127,21 +116,21 @@ func (qs *queues) dispatchShared() {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	for r, q := range qs.byName {
-		if r.machine == "" {
+		if r.Machine == "" {
 			qs.dispatch(r, q)
 		}
 	}
 }
 
 func (qs *queues) dispatch(r resource, q *queue) {
-	state := admission.Resource{Limit: r.limit, Reserve: r.reserve}
+	state := admission.Resource{Limit: r.Limit, Reserve: r.Reserve}
 	switch {
 	case len(q.waiting) == 0 || time.Now().Before(q.notBefore):
 		return
 	case qs.unlimited:
 		state.Limit = math.MaxInt
-	case r.limit == 0:
-		state.Limit, state.Rivals = admission.Window(max(q.released, q.releasedBefore)), qs.rivals(r.name)
+	case r.Limit == 0:
+		state.Limit, state.Rivals = admission.Window(max(q.released, q.releasedBefore)), qs.rivals(r.Name)
 	}
 	for state.InUse = q.inUse; len(q.waiting) > 0 && state.Admits(q.waiting[0].Request, qs.sorted); state.InUse++ {
 		first := q.waiting[0]
@@ -162,10 +151,8 @@ func (qs *queues) summary() map[string]api.Queue {
 	all := map[string]api.Queue{}
 	for r, q := range qs.byName {
 		if len(q.waiting) > 0 {
-			all[r.name] = api.Queue{Length: all[r.name].Length + len(q.waiting), First: q.waiting[0].Rank(qs.sorted)}
+			all[r.Name] = api.Queue{Length: all[r.Name].Length + len(q.waiting), First: q.waiting[0].Rank(qs.sorted)}
 		}
 	}
 	return all
 }
-
-func (r resource) String() string { return strings.TrimSuffix(r.name+" on "+string(r.machine), " on ") }

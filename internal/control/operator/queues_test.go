@@ -36,7 +36,7 @@ func (l *line) drain() {
 	}
 }
 
-var detach = resource{name: "detach"}
+var detach = resource{Name: "detach"}
 
 func TestDownClustersOvertakeTheRest(t *testing.T) {
 	l := newLine(false)
@@ -55,7 +55,7 @@ func TestAStepWaitsForAnotherOperatorsMoreUrgentOne(t *testing.T) {
 	l := newLine(false)
 	l.rivals = []admission.Rank{{Class: admission.Down}}
 	l.join("repair", detach, admission.Repair, 0)
-	l.join("boot", resource{name: "boot", machine: "m", limit: 1}, admission.Repair, 0)
+	l.join("boot", resource{Name: "boot", Machine: "m", Limit: 1}, admission.Repair, 0)
 	require.Equal(t, []string{"boot"}, l.started)
 	l.rivals = nil
 	l.dispatchShared()
@@ -73,7 +73,7 @@ func TestAWithdrawnStepNeverStarts(t *testing.T) {
 }
 
 func TestReleasingTwiceFreesOneSlot(t *testing.T) {
-	l, boots := newLine(false), resource{name: "boot", machine: "m", limit: 1}
+	l, boots := newLine(false), resource{Name: "boot", Machine: "m", Limit: 1}
 	for _, name := range []string{"a", "b", "c"} {
 		l.join(name, boots, admission.Down, 0)
 	}

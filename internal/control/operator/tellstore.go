@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/reconcile"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 )
@@ -17,22 +17,23 @@ import (
 // still refuse the record, so the copy says only that the generation may have opened. Where the platform's own records
 // are in the ledger, a cluster's first generation is told too. So is the end of a dispute, since the store may have
 // snapshots of the copies that lost. No other recovery waits for the store.
-func (o *Operator) tellStore(ctx context.Context, was fleet.Cluster, next ledger.Record) error {
+func (o *Operator) tellStore(ctx context.Context, tell reconcile.TellStore) error {
+	was, next := tell.Was.Cluster, toLedger(tell.Next)
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
 	defer cancel()
-	if was.Dispute != "" && next.Dispute == "" {
+	if tell.Choice {
 		if err := o.backups.NoteChoice(ctx, was); err != nil {
 			return fmt.Errorf("generation %d stays shut until the backup store knows which copy was kept: %w", next.Opened, err)
 		}
 	}
 	_, unrecorded := o.Scheduler.(orchestrator.Unrecorded)
-	if first := was.Opened == 0 && next.Opened != 0; !next.OpensOverride(was) && (!first || !unrecorded) {
+	if !tell.Override && (!tell.First || !unrecorded) {
 		return nil
 	}
 	if err := o.backups.PutRecordCopy(ctx, o.store.CopyOf(next)); err != nil {
 		return fmt.Errorf("generation %d stays shut until the backup store has its record: %w", next.Opened, err)
 	}
-	if next.OpensOverride(was) {
+	if tell.Override {
 		o.storeBridge(ctx, was)
 	}
 	return nil
@@ -53,20 +54,6 @@ func (o *Operator) storeBridge(ctx context.Context, c fleet.Cluster) {
 	if _, err := ask(ctx, bridgeTimeout, api.StoreBridge, o.Agents, agent, api.BridgeRequest{Source: c.Identity(*source), Origin: c.Origin}); err != nil {
 		slog.Warn("the cluster can't be rebuilt from the backup store until its next snapshot", "cluster", c.Spec.Name, "error", err)
 	}
-}
-
-// tellStore takes a decision's record, which may be nil, and keeps the outcome for `explain`.
-func (w *worker) tellStore(ctx context.Context, was ledger.Record, next *fleet.Cluster) (err error) {
-	if next != nil {
-		err = w.o.tellStore(ctx, was.Cluster, ledger.Record{Cluster: *next, Version: was.Version})
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if err != nil && w.unopened == nil {
-		w.log.Warn("the cluster waits for the backup store", "error", err)
-	}
-	w.unopened = err
-	return err
 }
 
 // The deletions that the store has yet to hear of are looked for after tellEvery, or up to tellAtLeast while that fails.

@@ -18,8 +18,6 @@ type stages struct {
 
 // noteStage takes the times of a decision and of its write to the ledger.
 func (w *worker) noteStage(before, after fleet.Cluster, decidedAt time.Time) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	switch s, now := &w.stages, time.Now(); {
 	case before.Phase == after.Phase:
 	case before.Phase == fleet.Open:
@@ -38,15 +36,13 @@ func (w *worker) noteStage(before, after fleet.Cluster, decidedAt time.Time) {
 
 // logStages ends the trace of a recovery whose gates have just been opened.
 func (w *worker) logStages(c fleet.Cluster) {
-	w.mu.Lock()
 	s := w.stages
 	w.stages = stages{}
-	w.mu.Unlock()
 	if s.looked.IsZero() || s.opened.IsZero() {
 		return // another replica did part of it
 	}
 	ms := func(name string, d time.Duration) slog.Attr { return slog.Int64(name+"Ms", d.Milliseconds()) }
-	w.log.Info("recovered", "generation", c.Generation, "hot", c.Origin.Hot, "stretches", len(c.Origin.Tail), "looks", w.looks.Load(),
+	w.log.Info("recovered", "generation", c.Generation, "hot", c.Origin.Hot, "stretches", len(c.Origin.Tail), "looks", w.looks,
 		ms("suspect", s.unheard), ms("close", s.closed.Sub(s.looked)), ms("seal", s.judged.Sub(s.closed)), ms("decide", s.decided.Sub(s.judged)),
 		ms("start", s.ready.Sub(s.decided)), ms("open", s.opened.Sub(s.ready)), ms("lease", time.Since(s.opened)))
 }

@@ -9,72 +9,56 @@ import (
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
-	"requorum/internal/wire/api"
+	"requorum/internal/core/reconcile"
 )
 
-// takeAll holds n turns of a class.
-func takeAll(t *testing.T, turns *turns, n int, class admission.Class) (last turn) {
+func testTurns() (*Operator, *turns) {
+	o := &Operator{crew: &crew{turns: newTurns()}}
+	return o, o.crew.turns
+}
+
+// takeAll asks for n turns of a class.
+func takeAll(o *Operator, n int, class admission.Class) (last *claim) {
 	for range n {
-		last, _ = turns.take(t.Context(), admission.Request{Class: class, Queued: time.Now()})
+		last = o.claim(reconcile.Looking, admission.Request{Class: class, Queued: time.Now()}, func() {})
 	}
 	return last
 }
 
 func TestALookThatWaitsForTheDeadHoldsUpNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		turns := newTurns()
-		for range idleLooks + looksAtOnce - 1 {
-			takeAll(t, turns, 1, admission.Down).yield()
-		}
-		last, began := takeAll(t, turns, 1, admission.Down), false
-		last.yield()
-		go func() { takeAll(t, turns, 1, admission.Down); began = true }()
-		synctest.Wait()
-		require.False(t, began, "those that wait are bounded too")
-		last.end()
-		synctest.Wait()
-		require.True(t, began)
-	})
+	o, _ := testTurns()
+	for range idleLooks + reconcile.LooksAtOnce - 1 {
+		takeAll(o, 1, admission.Down).yield()
+	}
+	last := takeAll(o, 1, admission.Down)
+	last.yield()
+	next := takeAll(o, 1, admission.Down)
+	require.Nil(t, next.release.Load(), "those that wait are bounded too")
+	last.end()
+	require.NotNil(t, next.release.Load())
 }
 
 func TestClustersThatTakeWritesLeaveRoomForThoseThatAreDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h := testHints(t)
-		h.o.hints = h
-		takeAll(t, h.o.crew.turns, routineLooks, admission.Repair)
-		c := fleet.Cluster{State: fleet.State{Phase: fleet.Open, Opened: 1, Members: []fleet.Member{{Volume: "a.1", ID: 1, Machine: "m", Role: fleet.Voter}}}}
-		w, left := newWorker(h.o, "a"), false
-		go func() {
-			_, ok := w.awaitTurn(t.Context(), c, false)
-			left = !ok
-		}()
-		synctest.Wait()
-		w.hurry(c)
-		synctest.Wait()
-		require.False(t, left)
-		h.take("m", api.Report{Full: true}, true)
-		w.hurry(c)
-		synctest.Wait()
-		require.True(t, left, "it has gone down, and asks again with more right")
-		_, ok := w.awaitTurn(t.Context(), c, true)
-		require.True(t, ok)
-	})
+	o, turns := testTurns()
+	routine := takeAll(o, reconcile.RoutineLooks+1, admission.Repair)
+	require.Nil(t, routine.release.Load())
+	require.NotNil(t, takeAll(o, 1, admission.Down).release.Load())
+	routine.end()
+	require.Empty(t, turns.line.summary())
 }
 
 func TestLooksGoInOrderOfNeed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		turns, now := newTurns(), time.Now()
-		last := takeAll(t, turns, looksAtOnce, admission.Down)
+		o, _ := testTurns()
+		last, now := takeAll(o, reconcile.LooksAtOnce, admission.Down), time.Now()
 		var order []string
 		wait := func(name string, c fleet.Cluster, age time.Duration) {
 			c.Opened = 1
-			go func() {
-				if turn, ok := turns.take(t.Context(), needOf(c, name != "degraded", false, now.Add(-age), now)); ok {
-					order = append(order, name)
-					turn.end()
-				}
-			}()
-			synctest.Wait()
+			var turn *claim
+			turn = o.claim(reconcile.Looking, reconcile.NeedOf(&c, name != "degraded", false, now.Add(-age), now), func() {
+				order = append(order, name)
+				go turn.end()
+			})
 		}
 		wait("degraded", fleet.Cluster{State: fleet.State{Phase: fleet.Open}}, time.Hour)
 		wait("gathering", fleet.Cluster{State: fleet.State{Phase: fleet.Open}}, time.Hour)
@@ -92,8 +76,8 @@ func TestRepairsWaitForRecoveriesButNotForEver(t *testing.T) {
 		turns, since := newTurns(), time.Now()
 		require.Zero(t, turns.holdRepairs(since))
 		turns.noteHurry()
-		require.Equal(t, calmFor, turns.holdRepairs(since))
-		time.Sleep(longestHold)
+		require.Equal(t, reconcile.CalmFor, turns.holdRepairs(since))
+		time.Sleep(reconcile.LongestHold)
 		turns.noteHurry()
 		require.Zero(t, turns.holdRepairs(since))
 	})
@@ -102,28 +86,27 @@ func TestRepairsWaitForRecoveriesButNotForEver(t *testing.T) {
 func TestRepairsWaitOutALargeStorm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turns, since := newTurns(), time.Now()
-		turns.down.Store(3000)
-		time.Sleep(longestHold)
+		turns.counts[reconcile.Down].Store(3000)
+		time.Sleep(reconcile.LongestHold)
 		turns.noteHurry()
-		time.Sleep(calmFor)
+		time.Sleep(reconcile.CalmFor)
 		require.Positive(t, turns.holdRepairs(since))
-		turns.down.Store(0)
+		turns.counts[reconcile.Down].Store(0)
 		require.LessOrEqual(t, turns.holdRepairs(since), time.Duration(0))
 	})
 }
 
 func TestOnlyAHotRecoveryThatWaitsItsTurnIsABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		turns := newTurns()
-		takeAll(t, turns, looksAtOnce, admission.Down)
+		o, turns := testTurns()
+		takeAll(o, reconcile.LooksAtOnce, admission.Down)
 		turns.noteHurry()
 		for _, class := range []admission.Class{admission.Repair, admission.Down} {
 			require.False(t, turns.backlog())
-			go turns.take(t.Context(), admission.Request{Class: class, Queued: time.Now()})
-			synctest.Wait()
+			takeAll(o, 1, class)
 		}
 		require.True(t, turns.backlog())
-		time.Sleep(calmFor)
+		time.Sleep(reconcile.CalmFor)
 		require.False(t, turns.backlog(), "these must wait for silent machines, and so for probes")
 	})
 }

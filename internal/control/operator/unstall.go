@@ -2,22 +2,21 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
+	"requorum/internal/core/reconcile"
 )
 
 // unstallPaused frees the members of paused clusters that wait for a mirror. No worker looks at such a cluster.
 // A stall that is over by the next round costs no mirror, since none is made until the pause ends.
 func (o *Operator) unstallPaused(ctx context.Context) {
 	var before map[fleet.ClusterUID]bool
-	every(ctx, routineEvery, func() {
+	every(ctx, reconcile.RoutineEvery, func() {
 		var looks errgroup.Group
 		looks.SetLimit(pausedAtOnce)
 		stalled := map[fleet.ClusterUID]bool{}
@@ -29,7 +28,7 @@ func (o *Operator) unstallPaused(ctx context.Context) {
 				stalled[r.UID] = true
 				if before[r.UID] {
 					record := ledger.Record{Cluster: r.Clone(), Version: r.Version}
-					looks.Go(func() error { return newWorker(o, record.Spec.Name).unstall(ctx, record) })
+					looks.Go(func() error { return o.unstall(ctx, record) })
 				}
 			}
 		}
@@ -40,18 +39,20 @@ func (o *Operator) unstallPaused(ctx context.Context) {
 	})
 }
 
-func (w *worker) unstall(ctx context.Context, record ledger.Record) error {
-	began := time.Now()
-	seen, current, err := w.observe(ctx, record, false)
-	if err != nil {
+// unstall returns once the pass has ended. Its steps go on.
+func (o *Operator) unstall(ctx context.Context, record ledger.Record) error {
+	w := newWorker(o, record.Spec.Name, func(seen plan.Observation, _ plan.Memory) plan.Decision { return plan.Unstall(seen) })
+	passed := make(chan error, 1)
+	w.show = func(effect reconcile.Effect) {
+		if e, ok := effect.(reconcile.Passed); ok {
+			passed <- e.Err
+		}
+	}
+	go w.run(ctx, reconcile.Once{Record: fromLedger(&record)})
+	select {
+	case err := <-passed:
 		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	if w.outdated(record, current, began) {
-		return errors.New("the look is out of date")
-	}
-	decision, err := contain(w.log, func() plan.Decision { return plan.Unstall(seen) })
-	if err == nil {
-		_, _, err = w.act(ctx, record, seen, decision, true)
-	}
-	return err
 }

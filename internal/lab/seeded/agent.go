@@ -239,6 +239,9 @@ func (m *machine) noteFault(s *slot, permit message.Permit, refusal *fleet.Refus
 func (m *machine) run(d *disk, permit message.Permit, known fleet.Floors, reply func(*fleet.Refusal)) {
 	w, s, address := m.w, m.slot(d), m.address(d)
 	switch {
+	case !s.locked && s.process != nil && s.identity == permit.Identity:
+		s.awaitBoot(reply)
+		return
 	case s.locked || s.process != nil:
 		reply(errLocked)
 		return
@@ -280,6 +283,7 @@ func (m *machine) run(d *disk, permit message.Permit, known fleet.Floors, reply 
 			m.renewAt = 0
 		}
 		w.log("%v starts", p)
+		s.awaitBoot(reply)
 		w.after(p.actor, w.pace(w.between(20*ms, 700*ms)), func() {
 			defer p.crashOnPanic()
 			if p.files.damage != intact || d.crashing > 0 || !p.writable() {
@@ -294,11 +298,25 @@ func (m *machine) run(d *disk, permit message.Permit, known fleet.Floors, reply 
 			p.joinMirrors(func() {
 				p.boot()
 				w.every(p.actor, time.Second, func() { p.keepLease(); p.compareAtStart() })
-				reply(nil)
+				s.endBoot(nil)
 				w.reached("booted", d, nil)
 			})
 		})
 	})
+}
+
+func (s *slot) awaitBoot(reply func(*fleet.Refusal)) {
+	s.booting = append(s.booting, reply)
+	if s.process.node != nil {
+		s.endBoot(nil)
+	}
+}
+
+func (s *slot) endBoot(refusal *fleet.Refusal) {
+	for _, reply := range s.booting {
+		reply(refusal)
+	}
+	s.booting = nil
 }
 
 // restart kills a member that hangs. Its watch then starts it again.

@@ -177,7 +177,7 @@ func (w *world) originOf(p *pass, origin fleet.Origin) *entry {
 		_, last, _ = p.witnessed[origin.Source].usable().span()
 	}
 	for _, s := range origin.Tail {
-		donated := new(p.mirrors[s.Mirror].held).holding(s.Last)
+		donated := new(p.mirrors[s.Mirror]).holding(s.Last)
 		if s.Volume != "" {
 			_, donated, _ = p.witnessed[s.Volume].usable().span()
 		}
@@ -259,7 +259,7 @@ func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, kept
 // steadyLeader returns the leader of a quorum that works, and that the operator can reach, or nil.
 func (w *world) steadyLeader(o *operator) *process {
 	well := func(p *process) bool {
-		return p.node != nil && p.awake() && p.attached() && p.writable() && p.stalled == 0 && p.slowness() == 0 && !p.frozen() &&
+		return p.node != nil && p.awake() && p.attached() && p.writable() && p.stalled == 0 && p.slowness() == 0 && !p.frozen() && !o.yetToHear(p.machine) &&
 			!slices.ContainsFunc(p.links, func(l *link) bool {
 				k := l.keeper.keeps(l.ID)
 				return k == nil || k.conn != l.conn || !l.keeper.agent.awake() || !w.net.joins(p.host, l.keeper.host) || p.heldUp()
@@ -313,26 +313,29 @@ func (w *world) proposed(leader *process, proposal fleet.Proposal, commit fleet.
 }
 
 // deleting checks the decision to delete a volume (rules 1 and 6).
-func (w *world) deleting(p *pass, v fleet.VolumeID) {
+func (w *world) deleting(c fleet.Cluster, v fleet.VolumeID) {
+	if d := w.volume(v); d != nil && d.anothers() {
+		w.breach("no other cluster's data is destroyed", "%s has some", d.id)
+	}
 	// One that in truth has no data, or only the membership of a source that never ran, may go at any time.
-	if d := w.volume(v); p.Cluster.HasRetired(v) && d != nil && (d.last == nil || d.last.revision == 1 && d.manifest.Starts == 0 || d.last.Index == 0) {
+	if d := w.volume(v); c.HasRetired(v) && d != nil && (d.last == nil || d.last.revision == 1 && d.manifest.Starts == 0 || d.last.Index == 0) {
 		return
 	}
 	// So may one whose first rewrite was cut short. It has only what it was given from the store, and no member ran on it.
-	if d := w.volume(v); p.Cluster.HasRetired(v) && d != nil && d.manifest.Identity == (fleet.Identity{}) && d.manifest.Becoming.Volume == v && d.manifest.Starts == 0 {
+	if d := w.volume(v); c.HasRetired(v) && d != nil && d.manifest.Identity == (fleet.Identity{}) && d.manifest.Becoming.Volume == v && d.manifest.Starts == 0 {
 		return
 	}
-	if d := w.volume(v); d != nil && !p.Cluster.Deleting && !w.truth.forgetful && w.unexamined(d) {
+	if d := w.volume(v); d != nil && !c.Deleting && !w.truth.forgetful && w.unexamined(d) {
 		w.breach("no copy is deleted unseen", "%s was never compared", v)
 	}
 	voters := 0
-	for _, m := range p.Cluster.Members {
-		if m.Role == fleet.Voter && slices.Contains(p.Cluster.Verified, m.ID) {
+	for _, m := range c.Members {
+		if m.Role == fleet.Voter && slices.Contains(c.Verified, m.ID) {
 			voters++
 		}
 	}
-	if !p.Cluster.HasRetired(v) || !p.Cluster.Deleting && (p.Cluster.Phase != fleet.Open || voters < p.Cluster.Spec.Members) {
-		w.breach("no volume is deleted early", "%s is to be deleted from %s", v, describe(p.Cluster))
+	if !c.HasRetired(v) || !c.Deleting && (c.Phase != fleet.Open || voters < c.Spec.Members) {
+		w.breach("no volume is deleted early", "%s is to be deleted from %s", v, describe(c))
 	}
 }
 

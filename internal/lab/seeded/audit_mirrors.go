@@ -109,7 +109,7 @@ func (w *world) mirrorsCounted(p *pass, c fleet.Case, verdict evidence.Verdict) 
 		if m.Of.Generation() != c.Opened || verdict.Mirrors[m.ID] != nil {
 			continue
 		}
-		held := p.mirrors[m.ID].held
+		held := p.mirrors[m.ID]
 		if on := p.Cluster.Mirror(m.ID); on == nil || on.State != fleet.InForce || !held.sealed || held.damaged || held.ref.Of != m.Of {
 			w.breach("only sealed, intact mirrors in force count", "%s does, which is %+v", m.ID, on)
 			return nil

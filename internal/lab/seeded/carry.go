@@ -22,19 +22,15 @@ type tail struct {
 	last  *entry
 }
 
-// relay copies a tail to its source's agent. A failure is never a finding about the source.
-func (o *operator) relay(m *machine, to fleet.Identity, stretches []fleet.Stretch, failed func(), then func()) {
-	w := o.w
-	if len(stretches) == 0 {
-		w.send(o.host, m.agent, then)
-		return
-	}
+// relay copies a tail to its source's agent.
+func (o *operator) relay(m *machine, to fleet.Identity, stretches []fleet.Stretch, done func(error)) {
+	w, failed := o.w, func() { done(fleet.Refuse(fleet.Unchecked, "the tail could not be relayed")) }
 	var read func(rest []fleet.Stretch, so *entry)
 	read = func(rest []fleet.Stretch, so *entry) {
 		if len(rest) == 0 {
 			w.send(o.host, m.agent, func() {
 				if m.putTail(to, tail{stretches[0].After, so}) {
-					w.send(m.host, o.actor, func() { w.send(o.host, m.agent, then) })
+					w.send(m.host, o.actor, func() { done(nil) })
 				} else {
 					w.send(m.host, o.actor, failed)
 				}

@@ -6,7 +6,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
-	"requorum/internal/core/plan"
 	"requorum/internal/node/agent"
 	"requorum/internal/node/etcddir"
 )
@@ -14,21 +13,18 @@ import (
 // The destruction of copies (rule 18): the agent's and the operator's part, and the checks against the truth.
 
 // clearForDeletion is the agent's check of an order.
-func (o *operator) clearForDeletion(step plan.Step) *fleet.Refusal {
-	m, d := o.w.machine(step.Machine), o.w.volume(step.Volume)
-	if step.Owner == "" || d == nil {
-		return nil
-	}
+func (m *machine) clearForDeletion(ref message.VolumeRef) *fleet.Refusal {
+	d := m.w.volume(ref.Volume)
 	manifest, fault := m.glance(d)
 	switch {
-	case !o.w.answers(o.host, m.agent) || !m.mounts(d):
+	case !m.mounts(d):
 		return fleet.Refuse(fleet.OutOfReach, "no agent has it")
 	case m.slot(d).process != nil:
 		return fleet.Refuse(fleet.Busy, "a member has it")
 	case fault != nil && fault.Reason == fleet.Unchecked:
 		return fault
 	}
-	return agent.MayDestroy(manifest, etcddir.IDs{Cluster: d.cluster, Member: d.member}, message.VolumeRef{UID: step.Owner, Volume: d.id})
+	return agent.MayDestroy(manifest, etcddir.IDs{Cluster: d.cluster, Member: d.member}, ref)
 }
 
 // listFound puts a mirror that a keeper asked about on record, if it is not.

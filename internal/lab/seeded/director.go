@@ -16,13 +16,15 @@ type mix struct {
 	// guarded agents kill a member whose volume has gone. Safety must not depend on it, so
 	// the others do that only once the faults have stopped.
 	guarded bool
-	// In a swift world, moves, boots and passes take a twentieth of the time, so that a whole
+	// In a swift world, moves and boots take a twentieth of the time, so that a whole
 	// recovery can fit inside one call.
 	swift bool
 	// scrubs is off where reading a whole database does not show why etcd crashes on it.
 	scrubs bool
 	// A stormy operator has many other clusters to see to, and looks at this one less often.
 	stormy bool
+	// aloof operators never have each other's word on machines or floors. Safety must not depend on it.
+	aloof bool
 	// bytes is the size that members report, from which the planner reckons its waits.
 	bytes int64
 	// reporting is off in runs whose floors never arrive, which leaves the other rules on their own.
@@ -53,7 +55,7 @@ func (w *world) drawMix() mix {
 	m := mix{
 		members: pick(w, []int{3, 3, 5}), operators: pick(w, []int{2, 2, 3}),
 		racing: w.chance(0.3), hasty: w.chance(0.4), zonal: w.chance(0.15), cold: w.chance(0.1), backups: w.chance(0.5), guarded: w.chance(0.5),
-		swift: w.chance(0.15), scrubs: w.chance(0.5),
+		swift: w.chance(0.15), scrubs: w.chance(0.5), aloof: w.chance(0.5),
 		reporting: w.chance(0.7), writes: pick(w, []float64{0.1, 0.6, 0.9}), lease: pick(w, []time.Duration{5 * time.Second, 8 * time.Second, 20 * time.Second}),
 		flush: pick(w, []float64{0.05, 0.5, 1}), logLength: pick(w, []fleet.Index{6, 40, 1000}), batchBytes: pick(w, []uint64{256, 1 << 20, 1 << 20}),
 		syncTimes: pick(w, [][]time.Duration{{3 * ms}, {3 * ms, 3 * ms, 40 * ms}, {3 * ms, 120 * ms}}),

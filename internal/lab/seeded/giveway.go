@@ -8,10 +8,11 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/reconcile"
 	"requorum/internal/node/agent"
 )
 
-// An override gives way until it opens (rule 10): the agent's and the operator's parts, the checks, and the blows.
+// An override gives way until it opens (rule 10): the agent's part, the checks, and the blows.
 
 // asideIdentity is the member that an override has set aside, or zero.
 func (c *contents) asideIdentity() (none fleet.Identity) {
@@ -38,38 +39,36 @@ func (m *machine) putBack(d *disk, req message.TestifyRequest) {
 	}
 }
 
-// askGivenUp asks the members that an override leaves behind. All that they would have said is noted for the checker.
-func (o *operator) askGivenUp(p *pass) {
-	was, asks := p.Cluster.GivenUp()
-	p.audible = fleet.Floors{}
+// audibleTo returns the floors of the members that an override leaves behind, and that would answer an operator now.
+func (w *world) audibleTo(o *operator) fleet.Floors {
+	was, _ := w.ledger.record.GivenUp()
+	if was.Override == nil || was.Unopened() || w.net.chaotic > 0 {
+		return nil
+	}
+	audible := fleet.Floors{}
 	for _, m := range was.Members {
-		id, seen := was.Identity(m), p.Volumes[m.Volume]
-		member := o.w.listening(cmp.Or(seen.Where.Address, m.Address), id)
-		if was.Override == nil || was.Unopened() || member == nil || m.Role == fleet.Joining || !o.w.answers(o.host, member.actor) {
+		id := was.Identity(m)
+		member := w.listening(cmp.Or(o.where[m.Volume].Address, m.Address), id)
+		if member == nil || m.Role == fleet.Joining || !w.answers(o.host, member.actor) {
 			continue
 		}
-		state := member.look()
-		if state.Floor.Commit.Term.Generation() == id.Generation() {
-			p.audible[id.FloorKey()] = state.Floor
+		if floor := member.look().Floor; floor.Commit.Term.Generation() == id.Generation() {
+			audible[id.FloorKey()] = floor
 		}
-		seen.StillServes = asks && state.Serving(m.ID)
-		p.Volumes[m.Volume] = seen
 	}
-	if asks {
-		o.floors.Merge(p.audible)
-	}
+	return audible
 }
 
-// announce is the operator's word to the store before an opening. It reports whether the ledger may be written.
-func (w *world) announce(p *pass, next fleet.Cluster) bool {
-	if !next.OpensOverride(p.Cluster) {
-		return true
+// tellStore is the operator's word to the store before it writes a record.
+func (w *world) tellStore(tell reconcile.TellStore) error {
+	if !tell.Override {
+		return nil
 	} else if w.storeDown > 0 {
-		return false
+		return errNoStore
 	}
-	w.announcement = &fleet.RecordCopy{Fleet: fleetID, Version: int64(p.version), Record: next}
-	w.truth.announced = max(w.truth.announced, next.Opened)
-	return true
+	w.announcement = &fleet.RecordCopy{Fleet: fleetID, Version: int64(tell.Next.Version), Record: tell.Next.Cluster}
+	w.truth.announced = max(w.truth.announced, tell.Next.Opened)
+	return nil
 }
 
 // lapsed checks a record whose override was withdrawn. From then on nothing may be lost.
@@ -79,7 +78,7 @@ func (w *world) lapsed(after fleet.Cluster) {
 	if o := t.override; o != nil && (o.Restore || o.Keep != "") && !t.forgetful {
 		w.breach("a person's choice never gives way", "%s did", o.Plan)
 	}
-	t.override, t.yielding = nil, nil
+	t.override, t.yielding, t.overriddenDoubt = nil, nil, nil
 	maps.DeleteFunc(t.givenUp, func(_ fleet.VolumeID, by fleet.Generation) bool { return after.Lapsed.Has(by) })
 }
 

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/plan"
 )
 
 // upkeep is what people ask of a cluster that has a quorum.
@@ -51,14 +50,6 @@ var requests = []fault{
 	}},
 }
 
-// chores gives the cluster a turn at all its optional work, whatever else is going on.
-func (w *world) chores(p *pass) plan.Chores {
-	return plan.Chores{
-		Compare: p.Cluster.AwaitsComparison() || w.chance(0.1), Retune: true,
-		Relocate: plan.NewTopology(p.Machines).Relocation(p.Cluster, w.upkeep.rebalance, p.Now),
-	}
-}
-
 // delay is the latency that a member reports.
 func (p *process) delay() time.Duration {
 	if p.stalled > 0 && len(p.committed) > 0 {
@@ -94,15 +85,4 @@ func (p *process) laggards() (ids []fleet.MemberID) {
 		}
 	})
 	return ids
-}
-
-// hint has an operator look within a second at a leader that is slow or has a laggard, and at once at an alarm or a stall.
-func (m *machine) hint(o *operator) {
-	for _, s := range m.slots {
-		if p := s.process; p != nil && p.node != nil && p.leads() && (p.delay() >= plan.SlowLeader || len(p.laggards()) > 0) {
-			o.wake(time.Second)
-		} else if p != nil && (p.alarmed() || p.heldUp()) && m.w.ledger.record.Blocked == nil {
-			o.wakeSoon()
-		}
-	}
 }

@@ -129,9 +129,6 @@ func (m *machine) renew(o *operator, done func()) {
 // openGate is an operator's word that a member's generation has opened.
 func (m *machine) openGate(o *operator, record fleet.RecordCopy, v fleet.VolumeID, done func()) {
 	c := record.Record
-	if c.Member(v) == nil || !c.Leases(c.Identity(*c.Member(v))) {
-		return
-	}
 	id := c.Identity(*c.Member(v))
 	if m.lease.For(id).Sub(m.uptime()) <= m.w.mix.lease/12 {
 		m.renew(o, done)
@@ -139,7 +136,7 @@ func (m *machine) openGate(o *operator, record fleet.RecordCopy, v fleet.VolumeI
 	}
 	m.w.count("opened with no lease round")
 	m.open(&record, id)
-	m.w.send(m.host, o.actor, done)
+	done()
 }
 
 func (m *machine) open(record *fleet.RecordCopy, members ...fleet.Identity) {
@@ -206,7 +203,7 @@ func (o *operator) tendWardens() {
 	w.noteHeld(o)
 	var machines [firstOperator]warden.Candidate
 	for i, m := range w.machines {
-		machines[i] = warden.Candidate{Warden: fleet.Warden{Machine: m.ID}, Zone: m.Zone, Rack: m.Rack, Away: w.now-o.heard[m.host] > w.mix.lease || w.unfit[m.host]}
+		machines[i] = warden.Candidate{Warden: fleet.Warden{Machine: m.ID}, Zone: m.Zone, Rack: m.Rack, Away: o.judge.Of(m.ID, o.time()).Age > w.mix.lease || w.unfit[m.host]}
 	}
 	// Most passes find nothing to change, and choosing is slow.
 	if !o.owns() || len(sets.Earlier) == 0 && !sets.Lost && w.allSit(machines[:]) {
@@ -238,6 +235,6 @@ func (w *world) allSit(machines []warden.Candidate) bool {
 func (o *operator) wardens() plan.Wardens {
 	return plan.Wardens{Hold: o.handover.Held(o.w.ledger.record.UID), InReach: warden.Suffice(o.w.ledger.settings.Wardens, func(named fleet.Warden) bool {
 		m := o.w.machine(named.Machine)
-		return !o.silent(m) && o.w.net.carries(o.host, m.host)
+		return !o.machines[m.ID].Silent && o.w.net.carries(o.host, m.host)
 	})}
 }

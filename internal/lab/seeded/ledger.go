@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/reconcile"
 )
 
 // ledger is the operators' store: linearizable, or not there at all.
@@ -42,6 +43,9 @@ func (w *world) swap(version int, next fleet.Cluster, by string) bool {
 	w.recorded(before, next)
 	w.readmitted(before, next)
 	w.recruited(before, next)
+	for _, o := range w.operators {
+		w.after(o.actor, w.latency(), func() { o.tell(reconcile.Nudge{}) })
+	}
 	return true
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
@@ -51,6 +52,8 @@ type slot struct {
 	// watch is the permit for a restart after a crash.
 	watch   *message.Permit
 	crashes int
+	// booting answers the permits that wait for the process to boot.
+	booting []func(*fleet.Refusal)
 	// doubted is set once there is a reason to read the whole database.
 	doubted bool
 	// fault is why the permit refused was.
@@ -94,6 +97,7 @@ func (m *machine) startAgent() {
 	m.reopenKeeper()
 	m.w.every(m.agent, reviewEvery, m.review)
 	m.w.every(m.agent, reportEvery, m.tend)
+	m.w.every(m.agent, detect.Beat, m.beat)
 }
 
 // adopt spares a process that a seal covers only if its manifest shows that it was frozen or carried.
@@ -155,6 +159,7 @@ func (m *machine) ended(p *process) {
 		m.catchUp(s)
 	}
 	s.process, s.entering = nil, 0
+	s.endBoot(fleet.Refuse(fleet.Unchecked, "it ended before it had booted"))
 	watch := s.watch
 	if watch == nil {
 		return
@@ -205,12 +210,6 @@ func (m *machine) tend() {
 // report gives the floors of the machine's own members to every operator and the other agents.
 func (m *machine) report(running bool) {
 	w := m.w
-	for _, o := range w.operators {
-		if o.awake() && w.net.carries(m.host, o.host) {
-			o.heard[m.host] = w.now
-			m.hint(o)
-		}
-	}
 	if !running {
 		return
 	}

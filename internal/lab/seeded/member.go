@@ -126,15 +126,19 @@ func (p *process) raiseFloor() {
 }
 
 func (p *process) look() *message.MemberState {
+	p.raiseFloor()
+	return new(p.status())
+}
+
+func (p *process) status() message.MemberState {
 	if p.node == nil {
-		starting := &message.MemberState{Mirrors: p.mirrors()}
+		starting := message.MemberState{Mirrors: p.mirrors()}
 		if p.count > 0 && p.synced.alarm {
 			starting.ShutBy = p.synced.Index
 		}
 		return starting
 	}
-	p.raiseFloor()
-	return &message.MemberState{
+	return message.MemberState{
 		Booted: true, Leader: p.leader, Term: p.hard.term, Commit: max(p.hard.commit, p.applied), Applied: p.applied,
 		LeaseBound: p.leaseBound(), Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.delay(),
 		Corrupt: p.state.alarm, Bytes: p.w.mix.bytes + p.received(), Laggards: p.laggards(),

@@ -58,17 +58,17 @@ func (w *world) inOrder(from, to host, entries bool, delay time.Duration) time.D
 	return *due - w.now
 }
 
-// send delivers a command, a reply or a report.
-func (w *world) send(from host, to *actor, do func()) {
+// send delivers a command, a reply or a report. It reports whether that is on its way.
+func (w *world) send(from host, to *actor, do func()) bool {
 	if to.dead || !w.net.carries(from, to.host) {
-		return
+		return false
 	}
 	delay := w.latency()
 	if w.net.chaotic > 0 {
 		switch w.rand.IntN(12) {
 		case 0:
 			w.count("message lost")
-			return
+			return false
 		case 1:
 			w.count("message late")
 			delay = w.lateness()
@@ -78,6 +78,7 @@ func (w *world) send(from host, to *actor, do func()) {
 		}
 	}
 	w.after(to, delay, do)
+	return true
 }
 
 func (w *world) lateness() time.Duration {

@@ -25,7 +25,7 @@ type person struct {
 
 // consider is the person looking at a blocked cluster. Reading a plan and giving its override are
 // two looks, unless they come at once.
-func (w *world) consider(o *operator, p *pass, block fleet.Block) {
+func (w *world) consider(p *pass, block fleet.Block) {
 	c := w.ledger.record
 	w.count("blocked passes")
 	late := w.calm != 0 && p.began-max(w.calm, w.truth.progressed) > patience
@@ -37,9 +37,9 @@ func (w *world) consider(o *operator, p *pass, block fleet.Block) {
 	case block.Source == "" && block.Backup == nil && late:
 		w.end("with nothing left")
 	case w.person.read != nil:
-		w.giveOverride(plan.Assess(p.Observation, o.memory))
+		w.giveOverride(plan.Assess(p.Observation, p.decision.Memory))
 	case late || w.mix.hasty && w.chance(0.6):
-		if look := plan.Assess(p.Observation, o.memory); look.Block != nil {
+		if look := plan.Assess(p.Observation, p.decision.Memory); look.Block != nil {
 			if w.person.read = &look; w.chance(0.7) {
 				w.giveOverride(look)
 			}

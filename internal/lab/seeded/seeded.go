@@ -1,6 +1,6 @@
 // Package seeded is a deterministic simulation of one cluster's whole life. It runs the production
-// decisions (plan, evidence, gate and the agent's checks) against etcd's Raft library, with modelled
-// disks, networks, agents, operators, ledger and scheduler. One seed is one run.
+// decisions (reconcile, detect, plan, evidence, gate and the agent's checks) against etcd's Raft library, with
+// modelled disks, networks, agents, ledger and scheduler. One seed is one run.
 package seeded
 
 import (

@@ -45,7 +45,7 @@ func (w *world) leased(m *machine) {
 func (w *world) tryWardens() {
 	w.held, w.mix.clocks, w.mix.lease = map[fleet.ClusterUID]time.Duration{}, fleet.ClocksRun, pick(w, []time.Duration{5 * time.Second, 8 * time.Second})
 	for _, o := range w.operators {
-		o.due = -1 // it never takes a pass, so no cluster is made
+		o.idle = true // so no cluster is made
 	}
 	w.reseat()
 	troubles := filter(wardenTroubles, func(func(*world) func()) bool { return w.chance(0.8) })

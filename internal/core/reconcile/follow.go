@@ -1,10 +1,9 @@
-package operator
+package reconcile
 
 import (
 	"maps"
 	"time"
 
-	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
@@ -19,9 +18,9 @@ const followFor = 2 * time.Second
 
 // trail is the last observation, and what has happened since.
 type trail struct {
-	seen plan.Observation
+	seen *plan.Observation
 	// version is the record's after the decision that was made from it, and lookedAt is when the look ended.
-	version  ledger.Version
+	version  Version
 	lookedAt time.Time
 	replies  []reply
 	// surprised is set once a step has failed, or has ended with no word of its effect.
@@ -32,18 +31,18 @@ type trail struct {
 type reply func(*plan.Observation)
 
 // ofVolume makes a reply that changes what one volume's agent and member said.
-func ofVolume(v fleet.VolumeID, change func(c fleet.Cluster, agent *message.VolumeState, s *plan.Seen)) reply {
+func ofVolume(v fleet.VolumeID, change func(c *fleet.Cluster, agent *message.VolumeState, s *plan.Seen)) reply {
 	return func(o *plan.Observation) {
 		if s := o.Volumes[v]; s.Agent != nil {
 			s.Agent = new(*s.Agent)
-			change(o.Cluster, s.Agent, &s)
+			change(&o.Cluster, s.Agent, &s)
 			o.Volumes[v] = s
 		}
 	}
 }
 
-func testified(t fleet.Testimony) reply {
-	return ofVolume(t.Volume, func(_ fleet.Cluster, agent *message.VolumeState, _ *plan.Seen) {
+func testified(t *fleet.Testimony) reply {
+	return ofVolume(t.Volume, func(_ *fleet.Cluster, agent *message.VolumeState, _ *plan.Seen) {
 		agent.SealedThrough = max(agent.SealedThrough, t.SealedThrough)
 		if t.SealedThrough >= agent.Identity.Generation() {
 			agent.Running, agent.Starts = t.Running, t.Starts
@@ -53,7 +52,7 @@ func testified(t fleet.Testimony) reply {
 
 // runsAs is the reply of a member that has noted its mirrors, under that identity.
 func runsAs(id fleet.Identity, notes fleet.MirrorNotes, state message.MemberState) reply {
-	return ofVolume(id.Volume, func(c fleet.Cluster, agent *message.VolumeState, s *plan.Seen) {
+	return ofVolume(id.Volume, func(c *fleet.Cluster, agent *message.VolumeState, s *plan.Seen) {
 		if m := c.Member(id.Volume); m == nil || c.Identity(*m) != id {
 			return // of a generation that has been abandoned since
 		}
@@ -67,32 +66,30 @@ func runsAs(id fleet.Identity, notes fleet.MirrorNotes, state message.MemberStat
 }
 
 // onCourse leaves out an override, which must keep asking the members that it gives up.
-func onCourse(c fleet.Cluster) bool {
+func onCourse(c *fleet.Cluster) bool {
 	return c.Phase == fleet.Closing && c.Override == nil && c.Provisional == nil || c.Phase == fleet.Opening && c.Origin.Hot
 }
 
-// follow returns the last observation with the replies since, if that can stand in for a look.
-func (w *worker) follow(record ledger.Record) (plan.Observation, bool) {
-	c, commanding := record.Cluster, w.commanding()
-	w.mu.Lock()
-	t := w.trail
-	w.trail.replies = nil
-	w.mu.Unlock()
-	if !onCourse(c) || t.surprised || t.version != record.Version || time.Since(t.lookedAt) > followFor || time.Since(w.floorsAt) > 2*followFor || len(t.replies) == 0 && !commanding {
-		return plan.Observation{}, false
+// follow returns the last observation with the replies since, or nil if that can't stand in for a look.
+func (r *Reconciler) follow() *plan.Observation {
+	c, t := &r.record.Cluster, r.trail
+	r.trail.replies = nil
+	stale := t.version != r.record.Version || r.now.Sub(t.lookedAt) > followFor || r.now.Sub(r.floorsAt) > 2*followFor
+	if !onCourse(c) || t.surprised || stale || len(t.replies) == 0 && !r.commanding() {
+		return nil
 	}
-	seen := t.seen
-	seen.Cluster, seen.Volumes = c, maps.Clone(seen.Volumes)
+	seen := new(*t.seen)
+	seen.Cluster, seen.Volumes = *c, maps.Clone(seen.Volumes)
 	for _, reply := range t.replies {
-		reply(&seen)
+		reply(seen)
 	}
-	volumes := w.known(c)
+	volumes := r.known(c)
 	for v, s := range volumes {
 		was, looked := seen.Volumes[v]
 		if !looked || was.Where.Machine != s.Where.Machine {
-			return plan.Observation{}, false
+			return nil
 		}
-		if !w.o.hints.machine(s.Where.Machine).Silent {
+		if !r.view.Machine(s.Where.Machine).Silent {
 			s.Agent, s.BadCertificate, s.CertificateError = was.Agent, was.BadCertificate, was.CertificateError
 		}
 		if c.Phase != fleet.Closing { // a closed generation's members are not asked
@@ -101,23 +98,23 @@ func (w *worker) follow(record ledger.Record) (plan.Observation, bool) {
 		volumes[v] = s
 	}
 	seen.Volumes = volumes
-	w.complete(&seen)
-	return seen, true
+	r.complete(seen, t.seen.Floors)
+	return seen
 }
 
-// beginTrail is for the start of a look, which will see the effects of all that has ended.
-func (w *worker) beginTrail() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.trail = trail{}
+// extend keeps an observation that was acted on.
+func (t *trail) extend(d *decision, version Version) {
+	t.seen, t.version = d.seen, version
+	if d.look != nil {
+		t.lookedAt = d.seen.Now
+	}
 }
 
-// extendTrail keeps an observation that was acted on. looked is set unless it came from follow.
-func (w *worker) extendTrail(seen plan.Observation, version ledger.Version, looked bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.trail.seen, w.trail.version = seen, version
-	if looked {
-		w.trail.lookedAt = seen.Now
+// heed notes how a step ended. With no word of its effect, the next pass must look.
+func (t *trail) heed(said reply, err error) {
+	if err == nil && said != nil {
+		t.replies = append(t.replies, said)
+	} else {
+		t.surprised = true
 	}
 }

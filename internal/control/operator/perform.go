@@ -1,0 +1,201 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/reconcile"
+	"requorum/internal/wire/api"
+)
+
+type none = reconcile.None
+
+// perform begins an effect, and waits for nothing.
+func (w *worker) perform(ctx context.Context, effect reconcile.Effect) {
+	if !w.callMachine(ctx, effect) && !w.callStore(ctx, effect) && !w.share(ctx, effect) && !w.note(ctx, effect) {
+		panic(fmt.Sprintf("the operator can't perform a %T", effect))
+	}
+}
+
+// callMachine performs the calls to agents, members and the scheduler.
+func (w *worker) callMachine(ctx context.Context, effect reconcile.Effect) bool {
+	switch o := w.o; e := effect.(type) {
+	case reconcile.AskAgent:
+		start(ctx, w, e.Call, func(ctx context.Context) (reconcile.AgentWord, error) { return w.askAgent(ctx, e) })
+	case reconcile.AskMember:
+		start(ctx, w, e.Call, func(ctx context.Context) (*message.MemberState, error) { return w.askMember(ctx, e) })
+	case reconcile.AskPromise:
+		start(ctx, w, e.Call, func(ctx context.Context) (fleet.Promise, error) {
+			return api.LastPromise.Call(ctx, o.Agents, o.hints.machine(e.Machine).Agent, e.Identity)
+		})
+	case reconcile.ClearForDeletion:
+		start(ctx, w, e.Call, func(ctx context.Context) (none, error) { return none{}, o.clearForDeletion(ctx, e) })
+	case reconcile.RelayTail:
+		start(ctx, w, e.Call, func(ctx context.Context) (none, error) {
+			return none{}, o.relayTail(ctx, e, func() { w.tell(reconcile.Progress{Of: e.ID}) })
+		})
+	case reconcile.Command:
+		start(ctx, w, e.Call, func(ctx context.Context) (reconcile.Reply, error) { return o.execute(ctx, &e.Step, e.Record) })
+	case reconcile.Schedule:
+		begun := w.claims[e.Turn].end
+		start(ctx, w, e.Call, func(ctx context.Context) (none, error) {
+			_, err := o.inventory.call(ctx, e.Request, begun)
+			return none{}, err
+		})
+	case reconcile.Cancel:
+		w.cancel(e.Call)
+	default:
+		return false
+	}
+	return true
+}
+
+// callStore performs the calls to the ledger, the other operators and the backup store.
+func (w *worker) callStore(ctx context.Context, effect reconcile.Effect) bool {
+	switch o := w.o; e := effect.(type) {
+	case reconcile.ReadRecord:
+		w.looks++
+		e.Limit = ledgerTimeout
+		start(ctx, w, e.Call, func(ctx context.Context) (*reconcile.Record, error) {
+			r, err := o.store.Fresh(ctx, w.name)
+			return fromLedger(&r), err
+		})
+	case reconcile.ReadFloors:
+		e.Limit = ledgerTimeout
+		start(ctx, w, e.Call, func(ctx context.Context) (fleet.Floors, error) { return o.store.Floors(ctx, e.UID) })
+	case reconcile.AskOperators:
+		start(ctx, w, e.Call, func(ctx context.Context) (none, error) {
+			o.peers.fetchFloors(ctx, e.UID)
+			return none{}, nil
+		})
+	case reconcile.WasDeleted:
+		start(ctx, w, e.Call, func(ctx context.Context) (bool, error) { return o.wasDeleted(ctx, e.Identity), nil })
+	case reconcile.Write:
+		e.Limit = ledgerTimeout
+		start(ctx, w, e.Call, func(ctx context.Context) (*reconcile.Record, error) {
+			r, err := o.store.Put(ctx, toLedger(e.Next), e.Certificate)
+			return fromLedger(&r), err
+		})
+	case reconcile.Forget:
+		start(ctx, w, e.Call, func(ctx context.Context) (none, error) { return none{}, o.endDeletion(ctx, toLedger(e.Record)) })
+	case reconcile.TellStore:
+		start(ctx, w, e.Call, func(ctx context.Context) (none, error) {
+			err := o.tellStore(ctx, e)
+			if err != nil && !e.Again {
+				w.log.Warn("the cluster waits for the backup store", "error", err)
+			}
+			return none{}, err
+		})
+	case reconcile.FindBackup:
+		start(ctx, w, e.Call, func(ctx context.Context) (*fleet.Backup, error) { return w.newestBackup(ctx, *e.Cluster), nil })
+	case reconcile.FindArchive:
+		yield := w.claims[e.Turn].yield
+		start(ctx, w, e.Call, func(ctx context.Context) (*fleet.Archive, error) { return w.archive(ctx, *e.Cluster, yield), nil })
+	default:
+		return false
+	}
+	return true
+}
+
+// share performs the effects on what the operator's clusters have in common.
+func (w *worker) share(ctx context.Context, effect reconcile.Effect) bool {
+	switch o := w.o; e := effect.(type) {
+	case reconcile.AwaitTurn:
+		w.claims[e.ID] = o.claim(e.Resource, e.Request, func() { w.inbox.put(letter{e.ID, e.Answer(none{}, nil)}) })
+	case reconcile.Release:
+		w.claims[e.Turn].end()
+		delete(w.claims, e.Turn)
+	case reconcile.Yield:
+		w.claims[e.Turn].yield()
+	case reconcile.HoldWhileCopying:
+		go o.holdWhileCopying(context.WithoutCancel(ctx), e, w.claims[e.Turn].end)
+		delete(w.claims, e.Turn)
+	case reconcile.BackOff:
+		o.queues.backOff(e.Resource, e.Pause)
+	case reconcile.AwaitSilence:
+		stop := context.AfterFunc(o.hints.whileHeard(e.Machine), func() { w.inbox.put(letter{e.ID, e.Answer(none{}, nil)}) })
+		w.calls[e.ID] = func() { stop() }
+	case reconcile.Unanswered:
+		o.hints.noteUnanswered(e.Machine)
+	case reconcile.RaiseFloors:
+		o.hints.mergeFloors(e.UID, e.Floors)
+	case reconcile.Hurry:
+		o.crew.turns.noteHurry()
+	case reconcile.Recount:
+		o.crew.turns.counts[e.From].Add(-1)
+		o.crew.turns.counts[e.To].Add(1)
+	default:
+		return false
+	}
+	return true
+}
+
+// note takes the reconciler's word of what has happened.
+func (w *worker) note(ctx context.Context, effect reconcile.Effect) bool {
+	switch e := effect.(type) {
+	case reconcile.Decided:
+		if e.Decision.Conclusion != w.conclusion {
+			w.log.Info(e.Decision.Conclusion, "generation", e.Seen.Cluster.Generation, "verdict", e.Decision.Verdict)
+		}
+		w.conclusion = e.Decision.Conclusion
+	case reconcile.Recorded:
+		w.recorded(ctx, e.Before, e.After)
+		w.noteStage(e.Before.Cluster, e.After.Cluster, e.At)
+	case reconcile.StepEnded:
+		w.stepEnded(e)
+	case reconcile.Passed:
+		if e.Err != nil {
+			w.log.Debug("the pass failed", "error", e.Err)
+		}
+	case reconcile.Observed:
+	case reconcile.Finished:
+		w.finished = true
+	default:
+		return false
+	}
+	return true
+}
+
+// recorded drops what is known of volumes that have left the record. It logs why a member is
+// replaced, which the record forgets once that is done.
+func (w *worker) recorded(ctx context.Context, before, after *reconcile.Record) {
+	for _, m := range after.Members {
+		if was := before.Member(m.Volume); m.Evict != nil && was != nil && (was.Evict == nil || *was.Evict != *m.Evict) {
+			w.log.Warn("a member is to be replaced", "volume", m.Volume, "why", m.Evict.Why)
+		}
+	}
+	for _, r := range before.Retired {
+		if !after.HasRetired(r.Volume) {
+			w.o.inventory.forget(r.Volume)
+		}
+	}
+	w.o.archiveUpToMirrors(before.Cluster, after.Cluster)
+	if after.Opened != before.Opened {
+		w.o.hints.pruneFloors(after.Cluster)
+	}
+	if before.Opened == 0 && after.Opened != 0 {
+		go w.o.copyFirstRecord(ctx, toLedger(after))
+	}
+}
+
+func (w *worker) stepEnded(e reconcile.StepEnded) {
+	if e.Err != nil {
+		w.log.Warn("failed", "step", e.Step.String(), "took", e.Took, "error", e.Err)
+		return
+	}
+	if e.Step.Renew {
+		w.logStages(e.Record.Cluster)
+	}
+	w.log.Info("done", "step", e.Step.String(), "class", e.Step.Class, "waited", e.Waited, "took", e.Took)
+}
+
+func fromLedger(r *ledger.Record) *reconcile.Record {
+	return &reconcile.Record{Cluster: r.Cluster, Version: reconcile.Version(r.Version)}
+}
+
+func toLedger(r *reconcile.Record) ledger.Record {
+	return ledger.Record{Cluster: r.Cluster, Version: ledger.Version(r.Version)}
+}

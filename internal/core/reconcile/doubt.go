@@ -1,0 +1,37 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"requorum/internal/core/detect"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
+)
+
+// NeedsLook reports whether the record or the reports leave any doubt that there is nothing to do.
+// A cluster has a reconciler only while they do.
+func NeedsLook(view View, now time.Time, c *fleet.Cluster) bool {
+	if !c.Settled() {
+		return true
+	}
+	s := detect.SurveyOf(*c, view.Sighting)
+	if s.Serving+s.Unknown != c.Spec.Members || s.Urgent() || s.Ailing || view.Chores(c) != (plan.Chores{}) {
+		return true
+	}
+	if c.LacksOutage(detect.Outage(*c, now, view.Sighting)) || view.MirrorsDue(c) {
+		return true
+	}
+	silent := func(id fleet.MachineID) bool { return view.Machine(id).Silent }
+	if plan.HasDiscarded(*c) || plan.HasOldMirrors(*c, silent) && c.IsVerified() && !view.AwaitsBase(c) {
+		return true
+	}
+	return slices.ContainsFunc(c.Retired, func(retired fleet.Retired) bool {
+		where := view.Volume(retired.Volume)
+		seen := view.Sighting(where.Machine, retired.Volume)
+		unsealed := seen.Known && seen.Volume != "" && (seen.Running || seen.UID == c.UID && !seen.Sealed)
+		ownerless := seen.UID != "" && seen.UID != c.UID && !view.Lives(seen.UID) // its data may be a deleted cluster's
+		on := view.Machine(where.Machine)
+		return unsealed || ownerless || plan.Deletable(*c, retired, where) && !plan.Lingers(retired, on, now) || plan.Detachable(retired, where, on)
+	})
+}

@@ -1,0 +1,101 @@
+package reconcile
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
+	"requorum/internal/core/scheduling"
+)
+
+func TestAnAttachThatCannotBeWithdrawnKeepsItsMachine(t *testing.T) {
+	attach := func(v fleet.VolumeID, m fleet.MachineID) plan.Step {
+		return plan.Step{Schedule: scheduling.Attach, Volume: v, Machine: m}
+	}
+	for state, asked := range map[jobState]int{queued: 2, running: 0, finished: 0} {
+		g := newRig(t)
+		g.pass(attach("a.1", "m0"))
+		one[AwaitTurn](g)
+		g.r.jobs[0].state, g.r.effects = state, nil
+		g.r.want([]plan.Step{attach("a.1", "m1"), attach("a.2", "m0")})
+		g.effects = g.r.effects
+		require.Len(t, take[AwaitTurn](g), asked)
+	}
+}
+
+func TestATurnThatComesAsItsStepIsWithdrawnIsNotUsed(t *testing.T) {
+	g := newRig(t)
+	g.pass(plan.Step{Schedule: scheduling.Attach, Volume: "a.1", Machine: "m0"})
+	turn := one[AwaitTurn](g)
+	g.pass()
+	require.Contains(t, take[Release](g), Release{turn.ID})
+	g.step(turn.Answer(None{}, nil))
+	require.Empty(t, take[Schedule](g))
+}
+
+func TestACommandThatHasYetToLeaveBringsNoSecondLook(t *testing.T) {
+	r := &Reconciler{jobs: []*job{{lane: lane{kind: schedulerLane}, state: running}}}
+	require.False(t, r.commanding())
+	r.jobs = append(r.jobs, &job{lane: lane{kind: "carry"}, state: queued})
+	require.True(t, r.commanding())
+}
+
+func TestALostCallIsSentAgainAndASlowOneIsNotCut(t *testing.T) {
+	broken, refusal := errors.New("broken"), fleet.Refuse(fleet.Mismatch, "it is gone")
+	// A try ends after so long, and its stream may move all the while.
+	type try struct {
+		took    time.Duration
+		err     error
+		streams bool
+	}
+	lost, stream := try{took: time.Hour}, try{took: 20 * time.Second, streams: true}
+	for name, c := range map[string]struct {
+		first, later try
+		calls        int
+		took         time.Duration
+		err          error
+	}{
+		"answered":             {try{}, lost, 1, 0, nil},
+		"failed":               {try{err: broken}, lost, 1, 0, broken},
+		"lost":                 {lost, try{}, 2, ResendAfter, nil},
+		"lost, then refused":   {lost, try{err: refusal}, 2, ResendAfter, refusal},
+		"slow, and copies die": {try{took: 3 * time.Second}, try{err: broken}, 3, 3 * time.Second, nil},
+		"a long stream":        {stream, lost, 1, 20 * time.Second, nil},
+		"lost, then a stream":  {lost, stream, 2, ResendAfter + 20*time.Second, nil},
+		"never answered":       {lost, lost, 8, 30 * time.Second, os.ErrDeadlineExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newRig(t)
+			g.pass(plan.Step{Class: admission.Down, TestifyMirror: &message.TestifyMirrorRequest{ID: "m"}})
+			var calls []Command
+			sent := map[CallID]time.Time{}
+			for g.r.commanding() {
+				for _, e := range take[Command](g) {
+					calls, sent[e.ID] = append(calls, e), g.now
+				}
+				for i, e := range calls {
+					switch try, age := map[bool]try{true: c.first, false: c.later}[i == 0], g.now.Sub(sent[e.ID]); {
+					case age >= try.took:
+						g.step(e.Answer(Reply{Mirror: &fleet.MirrorTestimony{}}, try.err))
+					case age >= e.Limit:
+						g.step(e.Answer(Reply{}, os.ErrDeadlineExceeded))
+					case try.streams:
+						g.step(Progress{e.ID})
+					}
+				}
+				g.sleep(ResendAfter / 3)
+			}
+			ended := one[StepEnded](g)
+			require.ErrorIs(t, ended.Err, c.err)
+			require.Equal(t, c.took, ended.Took)
+			require.Len(t, calls, c.calls)
+		})
+	}
+}

@@ -1,0 +1,165 @@
+package reconcile
+
+import (
+	"errors"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
+)
+
+// maxLook is how far a look can outlast its time-outs and still be acted on. The operator itself
+// may have been paused in the middle of it.
+const maxLook = 4 * time.Second
+
+// pass looks, decides and acts once. It ends with endPass.
+func (r *Reconciler) pass(urgent bool) {
+	r.settle()
+	seen := r.follow()
+	if seen != nil {
+		r.emit(Hurry{})
+		r.decide(&decision{seen: seen, thorough: true})
+		return
+	}
+	r.awaitTurn(urgent, func() {
+		r.trail = trail{}
+		r.settle()
+		r.shut = false
+		r.lookAndDecide(urgent || r.thorough())
+	})
+}
+
+// settle takes in what has ended, since the pass that begins now covers it.
+func (r *Reconciler) settle() {
+	r.signalled = false
+	r.reap()
+}
+
+func (r *Reconciler) lookAndDecide(thorough bool) {
+	began := r.now
+	r.observe(thorough, func(l *look, err error) {
+		switch {
+		case errors.Is(err, errNoAlarm):
+			r.endPass(Passed{}, 0)
+		case err != nil:
+			r.endPass(Passed{Err: err}, 0)
+		case l.current.Version != r.record.Version, r.now.Sub(began) > maxLook+r.view.Patience(), r.reconciles && !r.view.Owns(&l.current.Cluster):
+			r.record = l.current
+			r.endPass(Passed{}, 0)
+		default:
+			r.looked, r.doubtful = true, false
+			r.decide(&decision{seen: &l.seen, thorough: thorough, look: l})
+		}
+	})
+}
+
+// decision is the planner's, with what it was made from.
+type decision struct {
+	plan.Decision
+	seen     *plan.Observation
+	thorough bool
+	// look is nil if the observation came from follow.
+	look *look
+}
+
+// decide asks the planner, and again with whatever it turns out to need from the backup store.
+func (r *Reconciler) decide(d *decision) {
+	d.Decision = r.planner(*d.seen, r.memory)
+	if !d.WantsArchive {
+		r.weighBackup(d)
+		return
+	}
+	r.emit(FindArchive{call(r, &r.passing, 0, func(found *fleet.Archive, _ error) {
+		d.seen.Archive = found
+		if found != nil {
+			d.Decision = r.planner(*d.seen, r.memory)
+		}
+		r.weighBackup(d)
+	}), &r.record.Cluster, r.turn})
+}
+
+func (r *Reconciler) weighBackup(d *decision) {
+	if !d.thorough || d.Verdict != plan.Blocked || r.record.Blocked != nil {
+		r.act(d)
+		return
+	}
+	r.emit(FindBackup{call(r, &r.passing, 0, func(found *fleet.Backup, _ error) {
+		d.seen.Backup = found
+		d.Decision = r.planner(*d.seen, r.memory)
+		r.act(d)
+	}), &r.record.Cluster})
+}
+
+// act writes a decision's record, and then takes its steps.
+func (r *Reconciler) act(d *decision) {
+	if d.look != nil && d.look.needsSecondLook(d.Record) {
+		r.doubtful = true
+		r.endPass(Passed{}, 0)
+		return
+	}
+	was := r.record
+	r.memory = d.Memory
+	r.emit(Decided{d.seen, was.Version, &d.Decision, d.look != nil})
+	pause := r.pace(d, r.urgent(&was.Cluster))
+	switch {
+	case d.Forget:
+		r.emit(Forget{call(r, &r.passing, 0, func(_ None, err error) { r.endPass(Passed{Err: err}, pause) }), was})
+	case d.Record == nil:
+		r.unopened = nil
+		r.takeSteps(d, pause)
+	default:
+		next := &Record{*d.Record, was.Version}
+		r.tellStore(next, func() { r.write(d, next, pause) })
+	}
+}
+
+// tellStore has the backup store take a record before it opens an override's generation (rule 16). It is told of the end
+// of a dispute too, since it may have snapshots of the copies that lost. No recovery but an override waits for the store.
+func (r *Reconciler) tellStore(next *Record, then func()) {
+	was := r.record
+	tell := TellStore{Was: was, Next: next, Again: r.unopened != nil}
+	tell.Choice = was.Dispute != "" && next.Dispute == ""
+	tell.Override = next.OpensOverride(was.Cluster)
+	tell.First = was.Opened == 0 && next.Opened != 0
+	if !tell.Choice && !tell.Override && !tell.First {
+		r.unopened = nil
+		then()
+		return
+	}
+	tell.Call = call(r, &r.passing, 0, func(_ None, err error) {
+		r.unopened = err
+		if err != nil {
+			r.endPass(Passed{Err: err}, 0)
+		} else {
+			then()
+		}
+	})
+	r.emit(tell)
+}
+
+func (r *Reconciler) write(d *decision, next *Record, pause time.Duration) {
+	r.emit(Write{call(r, &r.passing, 0, func(stored *Record, err error) {
+		if err != nil {
+			r.trail = trail{}
+			r.endPass(Passed{Err: err}, 0)
+			return
+		}
+		r.emit(Recorded{r.record, stored, d.seen.Now})
+		r.record = stored
+		if d.Certificate != nil {
+			r.floorsRead = stored.Generation // it has none yet
+		}
+		r.takeSteps(d, pause)
+	}), next, d.Certificate})
+}
+
+func (r *Reconciler) takeSteps(d *decision, pause time.Duration) {
+	r.trail.extend(d, r.record.Version)
+	r.acted = r.record
+	commanded := r.want(d.Steps)
+	// A new record may allow more. But a command's end brings a look anyway.
+	if d.Record != nil && !commanded {
+		pause = 0
+	}
+	r.endPass(Passed{Acted: true}, pause)
+}

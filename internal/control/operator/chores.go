@@ -82,8 +82,8 @@ func (c *crew) review() {
 	c.steady.Store(steady)
 	free, comparisons := disturbances{left: max(disturbAtOnce, len(records)/disturbShare)}, compareAtOnce
 	for _, r := range records {
-		if c.mayWork(r.Cluster) {
-			free.count(r.Cluster, machines)
+		if !r.Settled() && c.mayWork(r.Cluster) {
+			free.count(r.Cluster, c.o.databaseBytes(&r.Cluster), machines)
 		}
 	}
 	chores, rebalance, topology := map[fleet.ClusterName]plan.Chores{}, c.o.store.CachedSettings().Policy().Rebalance, plan.NewTopology(machines)
@@ -95,11 +95,11 @@ func (c *crew) review() {
 		if todo.Compare = comparisons > 0 && c.comparisonDue(r.Cluster); todo.Compare {
 			comparisons--
 		}
-		if s := c.o.hints.survey(r.Cluster); steady && free.left > 0 && s.Serving == r.Spec.Members && (r.Settled() || plan.AwaitsRoom(r.Cluster, machines) || plan.AwaitsRetry(r.Cluster)) {
+		if s := c.o.hints.survey(r.Cluster); steady && free.left > 0 && s.Serving == r.Spec.Members && (r.Settled() || plan.AwaitsRoom(r.Cluster, c.o.databaseBytes(&r.Cluster), machines) || plan.AwaitsRetry(r.Cluster)) {
 			if todo.Retune = s.Mistuned; r.Settled() && (r.IsVerified() || todo.Compare) {
 				// A cluster that can't be placed is left where it is.
 				todo.Relocate, _ = contain(slog.With("cluster", r.Spec.Name), func() *plan.Relocation {
-					return topology.Relocation(r.Cluster, rebalance && free.forRebalancing(), time.Now())
+					return topology.For(c.o.databaseBytes(&r.Cluster)).Relocation(r.Cluster, rebalance && free.forRebalancing(), time.Now())
 				})
 			}
 			if todo.Retune || todo.Relocate != nil {
@@ -120,8 +120,8 @@ func (c *crew) review() {
 // disturbances counts the clusters that an operator may yet disturb.
 type disturbances struct{ left, failing int }
 
-func (d *disturbances) count(c fleet.Cluster, machines map[fleet.MachineID]plan.Machine) {
-	if !takesATurn(c, machines) {
+func (d *disturbances) count(c fleet.Cluster, databaseBytes int64, machines map[fleet.MachineID]plan.Machine) {
+	if !takesATurn(c, databaseBytes, machines) {
 		return
 	}
 	if plan.AwaitsRetry(c) {
@@ -136,9 +136,9 @@ func (d *disturbances) count(c fleet.Cluster, machines map[fleet.MachineID]plan.
 func (d *disturbances) forRebalancing() bool { return d.left > d.failing }
 
 // takesATurn reports whether a cluster's members are changing. One that waits for room may do so for good.
-func takesATurn(c fleet.Cluster, machines map[fleet.MachineID]plan.Machine) bool {
+func takesATurn(c fleet.Cluster, databaseBytes int64, machines map[fleet.MachineID]plan.Machine) bool {
 	changing := slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Evict != nil || m.Role != fleet.Voter })
-	return changing && c.Blocked == nil && !plan.AwaitsRoom(c, machines)
+	return changing && c.Blocked == nil && !plan.AwaitsRoom(c, databaseBytes, machines)
 }
 
 func (c *crew) comparisonDue(r fleet.Cluster) bool {

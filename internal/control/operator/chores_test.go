@@ -56,12 +56,12 @@ func TestAReplacementThatWaitsForRoomTakesNoTurn(t *testing.T) {
 	}}}
 	host := plan.Machine{Machine: scheduling.Machine{Capacity: 2}}
 	machines := map[fleet.MachineID]plan.Machine{"a": host, "b": host}
-	require.True(t, takesATurn(c, machines))
+	require.True(t, takesATurn(c, 0, machines))
 	host.Volumes = host.Capacity
 	machines["b"] = host
-	require.False(t, takesATurn(c, machines))
+	require.False(t, takesATurn(c, 0, machines))
 	c.Members[1] = fleet.Member{Role: fleet.Learner, Machine: "b"}
-	require.True(t, takesATurn(c, machines), "it has the last place")
+	require.True(t, takesATurn(c, 0, machines), "it has the last place")
 }
 
 func TestReplacementsThatKeepFailingHoldUpOnlyRebalancing(t *testing.T) {
@@ -69,7 +69,7 @@ func TestReplacementsThatKeepFailingHoldUpOnlyRebalancing(t *testing.T) {
 	after := func(failures int) disturbances {
 		c.Retired = slices.Repeat([]fleet.Retired{{Unwell: true, Unjoined: true}}, failures)
 		free := disturbances{left: 1}
-		free.count(c, nil)
+		free.count(c, 0, nil)
 		require.False(t, free.forRebalancing())
 		return free
 	}

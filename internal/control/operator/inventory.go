@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"log/slog"
 	"slices"
@@ -50,6 +51,7 @@ type inventory struct {
 	listings orchestrator.Copy
 	// records visits the ledger's.
 	records iter.Seq[*ledger.Record]
+	rooms   *rooms
 
 	mu       sync.RWMutex
 	volumes  map[fleet.VolumeID]scheduling.Volume
@@ -72,7 +74,7 @@ type inventory struct {
 func newInventory(s orchestrator.Scheduler, records iter.Seq[*ledger.Record], changed func(fleet.ClusterName)) *inventory {
 	first, endFirst := context.WithTimeout(context.Background(), firstListing)
 	return &inventory{
-		first: first, endFirst: endFirst,
+		first: first, endFirst: endFirst, rooms: newRooms(),
 		scheduler: s, records: records, changed: changed, volumes: map[fleet.VolumeID]scheduling.Volume{}, attached: map[fleet.MachineID]int{},
 		arriving: map[fleet.VolumeID]fleet.MachineID{}, endpoints: map[fleet.ClusterName]string{}, named: map[fleet.VolumeID]time.Time{},
 	}
@@ -284,6 +286,9 @@ func (in *inventory) call(ctx context.Context, call scheduling.Call, begun func(
 	if err == nil {
 		in.learn(v)
 	}
+	if _, doubted := in.age(); !errors.Is(err, context.Canceled) {
+		in.rooms.called(call, err, doubted)
+	}
 	return v, err
 }
 
@@ -327,6 +332,7 @@ func (in *inventory) loads() []plan.Machine {
 	for i, m := range in.machines {
 		all[i] = plan.Machine{Machine: m, Volumes: in.attached[m.ID] + coming[m.ID]}
 	}
+	in.rooms.describe(all)
 	return all
 }
 

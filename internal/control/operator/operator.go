@@ -141,10 +141,11 @@ func Run(ctx context.Context, cfg Config) error {
 	o.peers, o.wardens.o = newPeers(o), o
 	o.queues = newQueues(o.peers.rivals, cfg.NoAdmission)
 	o.store.OnChange(o.crew.nudge)
+	go o.keepBooking(ctx)
 
 	mux := http.NewServeMux()
 	cfg.Lines.NameOf, cfg.Lines.StuckAfter = o.inventory.machineAt, 4*api.ReportEvery
-	reports := &reporting.Receiver{Take: o.hints.receive, Lines: cfg.Lines, Front: cfg.FrontReports}
+	reports := &reporting.Receiver{Take: o.takeReport, Lines: cfg.Lines, Front: cfg.FrontReports}
 	reports.Mount(mux)
 	api.RenewLease.Handle(mux, o.grantLease)
 	api.RaiseLeaseBound.Handle(mux, o.raiseLeaseBound)

@@ -28,7 +28,7 @@ func (p *planner) doChores(quorum message.MemberState, whole bool) {
 	}
 	if !whole || !p.next.Settled() {
 		// A wait for room, or for a try that works, may have no end, and disturbs nobody.
-		waits := AwaitsRoom(p.next, p.Machines) || AwaitsRetry(p.next)
+		waits := AwaitsRoom(p.next, p.databaseBytes(), p.Machines) || AwaitsRetry(p.next)
 		if p.Chores.Retune && p.next.Proposal == nil && waits && len(p.members(p.uncreated)) == len(p.next.Members)-p.next.Spec.Members {
 			p.retune(quorum)
 		}
@@ -43,14 +43,14 @@ func (p *planner) doChores(quorum message.MemberState, whole bool) {
 }
 
 // AwaitsRoom reports whether a cluster has all its voters, and a new member that no machine could take.
-func AwaitsRoom(c fleet.Cluster, machines map[fleet.MachineID]Machine) bool {
+func AwaitsRoom(c fleet.Cluster, databaseBytes int64, machines map[fleet.MachineID]Machine) bool {
 	voters := votersOf(c)
 	begun := slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Role != fleet.Voter && !m.Fresh })
 	if c.Phase != fleet.Open || c.Deleting || begun || len(voters) != c.Spec.Members || len(voters) == len(c.Members) {
 		return false
 	}
 	for id, machine := range machines {
-		if machine.hasRoom() && !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Role == fleet.Voter && m.Machine == id }) {
+		if machine.welcomes(databaseBytes) && !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Role == fleet.Voter && m.Machine == id }) {
 			return false
 		}
 	}

@@ -45,7 +45,7 @@ const (
 	awaited                            // a better volume is on its way than those at hand
 	unmirrored                         // it waits for a mirror
 	fenced                             // the leases of members that were given up are running out
-	cramped                            // an override has lacked machines, and is not decided yet
+	cramped                            // an override has lacked machines, and is not decided yet; or a new member lacks room
 	roomy                              // it has them now
 	keeperless                         // a voter that it needs is held back by its mirror
 )

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/room"
 	"requorum/internal/core/scheduling"
 )
 
@@ -70,6 +71,10 @@ type Machine struct {
 	scheduling.Machine
 	// Volumes counts those attached or on their way.
 	Volumes int
+	// Room is its disk and memory.
+	Room room.Machine
+	// Failing is set while the scheduler's calls to give it a volume keep failing.
+	Failing bool
 	// Silent is set if its agent neither reports nor answers.
 	Silent bool
 	// Suspect is set while its report is overdue, at this operator and at the others.

@@ -61,6 +61,7 @@ func Next(o Observation, memory Memory) Decision {
 		return p.out
 	default:
 		p.followPhase(quorum)
+		p.leaveUnfitMachines()
 	}
 	p.tendMirrors(quorum)
 	p.sealRetired()

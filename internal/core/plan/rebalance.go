@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/room"
 )
 
 // unfitMachine is stored in records, and so must not be reworded.
@@ -24,21 +25,25 @@ type Relocation struct {
 type Topology struct {
 	machines map[fleet.MachineID]Machine
 	// zones lists the live machines with room in each, and racks does so for the racks of each zone.
-	zones room
-	racks map[fleet.Zone]room
+	zones vacancies
+	racks map[fleet.Zone]vacancies
+	// ample has those of each zone whose reserves are whole, the least loaded first.
+	ample map[fleet.Zone][]fleet.MachineID
+	// databaseBytes is the size of the cluster that is asked about.
+	databaseBytes int64
 }
 
-type room map[fleet.Place][]fleet.MachineID
+type vacancies map[fleet.Place][]fleet.MachineID
 
 // NewTopology indexes the machines.
 func NewTopology(machines map[fleet.MachineID]Machine) Topology {
-	t := Topology{machines, room{}, map[fleet.Zone]room{}}
+	t := Topology{machines: machines, zones: vacancies{}, racks: map[fleet.Zone]vacancies{}, ample: ampleMachines(machines)}
 	for id, m := range machines {
 		if !m.hasRoom() {
 			continue
 		}
 		if t.racks[m.Zone] == nil {
-			t.racks[m.Zone] = room{}
+			t.racks[m.Zone] = vacancies{}
 		}
 		zone, rack := m.Zone.Place(), m.Site().RackPlace()
 		t.zones[zone], t.racks[m.Zone][rack] = append(t.zones[zone], id), append(t.racks[m.Zone][rack], id)
@@ -46,14 +51,23 @@ func NewTopology(machines map[fleet.MachineID]Machine) Topology {
 	return t
 }
 
+// For returns the topology as a cluster with a database of that size finds it.
+func (t Topology) For(databaseBytes int64) Topology {
+	t.databaseBytes = databaseBytes
+	return t
+}
+
 // Relocation returns the next move for a healthy cluster, or nil: off a drained or shared machine,
-// and then, if rebalancing, out of a zone or rack that holds a majority. It tries no machine that has lately failed it.
+// and then, if rebalancing, out of a zone or rack that holds a majority, or off a machine that is short of bytes.
+// It tries no machine that has lately failed it.
 func (t Topology) Relocation(c fleet.Cluster, rebalance bool, now time.Time) *Relocation {
 	var members spread
 	for _, m := range c.Members {
 		members.add(t.machines[m.Machine].Site())
 	}
-	free := func(id fleet.MachineID) bool { return members.in(id.Place()) == 0 }
+	free := func(id fleet.MachineID) bool {
+		return members.in(id.Place()) == 0 && t.machines[id].welcomes(t.databaseBytes)
+	}
 	untroubled := func(id fleet.MachineID) bool {
 		return free(id) && setbacksAt(t.machines[id].Site(), &c, false, t.machines, now) == 0
 	}
@@ -67,7 +81,7 @@ func (t Topology) Relocation(c fleet.Cluster, rebalance bool, now time.Time) *Re
 	if !rebalance {
 		return nil
 	}
-	leave := func(m fleet.Member, from fleet.Place, others room) *Relocation {
+	leave := func(m fleet.Member, from fleet.Place, others vacancies) *Relocation {
 		if members.in(from) < fleet.Majority(len(c.Members)) {
 			return nil
 		}
@@ -87,11 +101,45 @@ func (t Topology) Relocation(c fleet.Cluster, rebalance bool, now time.Time) *Re
 			return move
 		}
 	}
+	return t.relief(c, members, untroubled)
+}
+
+// relief moves a member off a machine that has run short, to one of its zone that is as well spread.
+func (t Topology) relief(c fleet.Cluster, members spread, fit func(fleet.MachineID) bool) *Relocation {
+	need := room.ForMember(t.databaseBytes)
+	for _, m := range c.Members {
+		at := t.machines[m.Machine]
+		if !at.Room.Relieved(need) {
+			continue
+		}
+		for _, id := range t.ample[at.Zone] {
+			to := t.machines[id]
+			spreads := to.Rack == at.Rack || members.in(to.Site().RackPlace()) < members.in(at.Site().RackPlace())
+			if spreads && to.Room.Ample(need) && fit(id) {
+				return &Relocation{Volume: m.Volume, To: id.Place().Path(), Why: "its machine was short of disk or memory"}
+			}
+		}
+	}
 	return nil
 }
 
+// ampleMachines keeps a few of each zone, so that a fleet with many short ones is no slower to review.
+func ampleMachines(machines map[fleet.MachineID]Machine) map[fleet.Zone][]fleet.MachineID {
+	ample, loads := map[fleet.Zone][]fleet.MachineID{}, map[fleet.MachineID]int{}
+	for id, m := range machines {
+		if m.hasRoom() && m.Room.Ample(room.Need{}) {
+			ample[m.Zone], loads[id] = append(ample[m.Zone], id), m.Room.Load()
+		}
+	}
+	for zone, ids := range ample {
+		slices.SortFunc(ids, func(a, b fleet.MachineID) int { return cmp.Or(cmp.Compare(loads[a], loads[b]), cmp.Compare(a, b)) })
+		ample[zone] = ids[:min(len(ids), candidates)]
+	}
+	return ample
+}
+
 // emptiest returns the place with the fewest of a cluster's members, among those that have a fit machine.
-func (r room) emptiest(members spread, fit func(fleet.MachineID) bool) (best fleet.Place, found bool) {
+func (r vacancies) emptiest(members spread, fit func(fleet.MachineID) bool) (best fleet.Place, found bool) {
 	for place, machines := range r {
 		if slices.ContainsFunc(machines, fit) && (!found || cmp.Or(cmp.Compare(members.in(place), members.in(best)), cmp.Compare(place.Name(), best.Name())) < 0) {
 			best, found = place, true

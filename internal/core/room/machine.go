@@ -7,8 +7,8 @@ const (
 	keptLog = 96 << 20
 	// The index of a database of 1 KB values is one indexPart of its size.
 	indexPart = 8
-	// A full machine weighs as much as fullLoad members, and so does each loadBytes that it has yet to receive as one.
-	fullLoad, loadBytes = 40, 512 << 20
+	// A full machine weighs as much as fullLoad members, and each loadBytes that it has yet to receive as one.
+	fullLoad, loadBytes = 40, 2 << 30
 )
 
 // Need is an amount of both.
@@ -21,6 +21,9 @@ type Need struct {
 func ForMember(databaseBytes int64) Need {
 	return Need{Disk: emptyDisk + databaseBytes + min(databaseBytes, keptLog), Memory: emptyMemory + databaseBytes/indexPart}
 }
+
+// Load is what a member with this need adds to a machine's count of members and its Load together.
+func (n Need) Load() int { return 1 + int(n.Disk/loadBytes) }
 
 // Plus returns the sum with so many of another.
 func (n Need) Plus(count int, each Need) Need {

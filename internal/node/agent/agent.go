@@ -81,6 +81,7 @@ type agent struct {
 	keeper    *keeper.Keeper
 	sharer    *sharer
 	reporters []signal
+	gauges    gauges
 	// links counts the keeper's.
 	links    atomic.Int64
 	spooling sync.Mutex
@@ -165,6 +166,8 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	a.tasks.Go(func() { a.leases.Run(ctx) })
 	a.tasks.Go(func() { a.lease.Run(ctx, rpc.NewClient(creds, pki.Agent), func() { a.spreadLease() }) })
 	a.tasks.Go(a.keepTime)
+	a.tasks.Go(a.watchMemory)
+	go a.watchDisk() // which may hang
 	a.tasks.Go(a.keepArchiving)
 	a.tasks.Go(a.reviewMirrors)
 	a.tasks.Go(func() { c.Credentials.KeepFresh(ctx, a.operators.Signer(message.VolumeRef{})) })

@@ -7,6 +7,7 @@ import (
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/room"
 	"requorum/internal/core/warden"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -72,6 +73,9 @@ type Report struct {
 	Full    bool             `json:"full,omitempty"`
 	Volumes VolumeHints      `json:"volumes,omitempty"`
 	Gone    []fleet.VolumeID `json:"gone,omitempty"`
+	// Room is the machine's disk and memory, or zero if they are as last reported. Only a line carries it: an
+	// operator of release 9e8158b would refuse a call that had it.
+	Room room.Machine `json:"-"`
 }
 
 // ReportAck answers a report. On a line, few are answered.

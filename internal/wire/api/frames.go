@@ -50,7 +50,16 @@ func (w *ReportWriter) Frame(r Report) []byte {
 		}
 		w.frame.add(hintField, w.hint.data)
 	}
+	r.roomFields(&w.frame)
 	return w.frame.data
+}
+
+// roomFields follow the hints.
+func (r *Report) roomFields(f *fields) {
+	numberField(f, 10, &r.Room.Disk.Size)
+	numberField(f, 11, &r.Room.Disk.Free)
+	numberField(f, 12, &r.Room.Memory.Size)
+	numberField(f, 13, &r.Room.Memory.Free)
 }
 
 // ReportReader reads the frames of one line, in order.
@@ -80,6 +89,7 @@ func (f *ReportReader) Read(data []byte, room VolumeHints) (r Report, _ error) {
 	if r.Full {
 		f.numbered = slices.Clone(f.numbered) // without the room that growing left
 	}
+	r.roomFields(&frame)
 	return r, frame.end()
 }
 

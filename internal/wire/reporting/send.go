@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/room"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -40,9 +41,12 @@ type Sender struct {
 	// Due asks for a report, and Hints returns a map, never nil, that nobody changes afterwards.
 	Due   <-chan struct{}
 	Hints func() Hints
+	// Room, if set, returns the machine's disk and memory.
+	Room func() room.Machine
 
 	// known is what the operator has been sent, or nil if it needs everything.
-	known Hints
+	known     Hints
+	knownRoom room.Machine
 	// stamp is from its last acknowledgement, which came at stamped.
 	stamp   int64
 	stamped time.Time
@@ -88,6 +92,10 @@ func (s *Sender) next(now Hints) api.Report {
 		echo = s.stamp + int64(since-since/drift)
 	}
 	report := api.Changes(s.known, now)
+	if s.Room != nil && (report.Full || s.Room() != s.knownRoom) {
+		s.knownRoom = s.Room()
+		report.Room = s.knownRoom
+	}
 	s.known, s.sent, report.Echo = now, time.Now(), echo
 	return report
 }

@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/core/room"
+	"requorum/internal/durable"
+	"requorum/internal/node/limits"
+)
+
+const (
+	measureEvery = time.Second
+	// Free bytes are reported in steps of this, so that most reports can leave them out.
+	reportedBytes = 1 << 20
+)
+
+// gauges are the last measurements of the machine. Each has a loop of its own, since a disk may hang.
+type gauges struct {
+	disk   atomic.Pointer[room.Disk]
+	memory atomic.Pointer[room.Memory]
+}
+
+func (g *gauges) read() (m room.Machine) {
+	if disk := g.disk.Load(); disk != nil {
+		m.Disk = *disk
+	}
+	if memory := g.memory.Load(); memory != nil {
+		m.Memory = *memory
+	}
+	m.Disk.Free -= m.Disk.Free % reportedBytes
+	m.Memory.Free -= m.Memory.Free % reportedBytes
+	return m
+}
+
+func (a *agent) watchDisk() {
+	for again := true; again; again = sleep(a.life, measureEvery) {
+		a.gauges.disk.Store(new(durable.DiskOf(a.Machine.Volumes())))
+	}
+}
+
+func (a *agent) watchMemory() {
+	for again := true; again; again = sleep(a.life, measureEvery) {
+		a.gauges.memory.Store(new(limits.Host.Memory()))
+	}
+}

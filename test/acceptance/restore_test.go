@@ -144,7 +144,7 @@ func TestDeletedAndCompactedKeysComeBackFromAcrossAHotRecovery(t *testing.T) {
 func TestAClusterThatLostEveryVolumeIsRestoredFromItsArchiveAlone(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()
-	u := up(t, "world: {volumes: zonal}\ntopology: {machinesPerRack: 3}\nrebalance: false\nbackups: {url: 'file://"+store+"', every: 720h}\nclusters: [{name: shop, layout: [z0, z0, z0]}]\n")
+	u := up(t, "world: {volumes: zonal}\ntopology: {machinesPerRack: 3}\nrebalance: false\nbackups: {url: 'file://"+store+"', every: 720h}\nclusters: [{name: shop, mirror: none, layout: [z0, z0, z0]}]\n")
 	shop := u.client("shop")
 	mark := filepath.Join(store, "requorum-store.txt")
 	u.eventually(func(c *assert.CollectT) { require.NoError(c, os.Remove(mark)) }) // as if it were not mounted

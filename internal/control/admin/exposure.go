@@ -15,10 +15,15 @@ import (
 type terrain struct {
 	machines map[fleet.MachineID]plan.Machine
 	floors   func(fleet.ClusterUID) fleet.Floors
+	// archived has the clusters whose logs reach the backup store, which is then a base for them.
+	archived map[fleet.ClusterName]bool
 }
 
 func terrainOf(view api.Overview, floors func(fleet.ClusterUID) fleet.Floors) terrain {
-	t := terrain{make(map[fleet.MachineID]plan.Machine, len(view.Machines)), floors}
+	t := terrain{make(map[fleet.MachineID]plan.Machine, len(view.Machines)), floors, make(map[fleet.ClusterName]bool, len(view.Clusters))}
+	for _, row := range view.Clusters {
+		t.archived[row.Name] = !row.Unarchived
+	}
 	for _, m := range view.Machines {
 		t.machines[m.ID] = plan.Machine{Machine: scheduling.Machine{ID: m.ID, Zone: m.Zone, Rack: m.Rack}, Silent: m.Silent}
 	}
@@ -31,7 +36,7 @@ func (t terrain) coverOf(c fleet.Cluster) ([]cover.Member, []cover.Voters) {
 	if len(c.Mirrors) > 0 {
 		o.Floors = t.floors(c.UID)
 	}
-	return plan.Cover(o)
+	return plan.Cover(o, t.archived[c.Spec.Name])
 }
 
 // expose fills in, for each cluster that has a quorum, the places whose loss with their disks would

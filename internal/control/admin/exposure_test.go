@@ -79,3 +79,24 @@ func TestAForecastCountsMirrors(t *testing.T) {
 	require.Equal(t, names{"covered", "early"}, f.Stall, "one of the two that are left waits for its keeper")
 	require.Equal(t, 3, lose(api.WhatIfRequest{Lose: []string{"z1r1"}}).Unaffected)
 }
+
+func TestAForecastTakesTheArchiveForABaseAndMovesNoLocalVolume(t *testing.T) {
+	c := mirroredOn(twoInZ0("a"), "z1r0m0", fleet.InForce, 100)
+	c.Members[2].Machine = "z0r2m0"
+	c.Mirrors = append(c.Mirrors, fleet.Mirror{ID: "n", Of: c.Identity(c.Members[1]), Keeper: "z1r1m0", State: fleet.InForce})
+	var volumes []scheduling.Volume
+	for _, m := range c.Members {
+		volumes = append(volumes, scheduling.Volume{ID: m.Volume, Machine: m.Machine, Status: scheduling.Available, Zone: "z0", Local: true})
+	}
+	blocked := func(unarchived bool, places ...string) bool {
+		view := viewOf(nil)
+		view.Clusters = []message.Summary{{Name: "a", Unarchived: unarchived}}
+		f, err := foresee(api.WhatIfRequest{Lose: places}, []fleet.Cluster{c}, view, nil, volumes, nil, floorsAt100)
+		require.NoError(t, err)
+		require.Len(t, append(f.Blocked, f.Recover...), 1)
+		return len(f.Blocked) == 1
+	}
+	require.False(t, blocked(false, "z0"))
+	require.True(t, blocked(true, "z0"))
+	require.True(t, blocked(false, "z0r0", "z0r1", "z1"), "their zone lives, and their disks can't leave their machines")
+}

@@ -119,10 +119,12 @@ type remains struct {
 
 func (a aftermath) count(c fleet.Cluster, land terrain) (n remains) {
 	covered, _ := land.coverOf(c)
+	n.base = land.archived[c.Spec.Name]
 	for _, m := range c.Members {
 		v := a.volumes[m.Volume]
 		running := v.Status == scheduling.Available && a.alive[v.Machine]
-		inReach := v.Status == scheduling.Available && (v.Zone == "" || a.zoneLives[v.Zone]) && (!a.withVolumes || !a.lost[v.Machine])
+		movable := v.Status == scheduling.Available && !v.Local && (v.Zone == "" || a.zoneLives[v.Zone])
+		inReach := running || movable && (!a.withVolumes || !a.lost[v.Machine])
 		n.base = n.base || inReach && m.Role != fleet.Joining
 		if m.Role != fleet.Voter {
 			continue

@@ -55,7 +55,7 @@ func (l Loss) String() string {
 type Member struct {
 	ID fleet.MemberID
 	At Place
-	// InReach is set if its volume is sound, and on a machine that answers. It is then a base too.
+	// InReach is set if its volume is sound, and on a machine that answers.
 	InReach bool
 	// Keepers are the answering machines that hold a mirror of it.
 	Keepers []Place
@@ -64,21 +64,20 @@ type Member struct {
 // Voters is one membership's.
 type Voters []fleet.MemberID
 
-// Outlives reports whether a majority of the voters could still testify, and a base would be left,
-// after the loss of the machines for which lost is true. A member counts once.
+// Outlives reports whether a majority of the voters could still testify after the loss of the machines for which
+// lost is true. A member counts once. No database need be left, since the backup store is a base too (rule 14).
 func Outlives(members []Member, voters Voters, lost func(Place) bool) bool {
-	witnesses, base := 0, false
+	witnesses := 0
 	for _, m := range members {
 		left := m.InReach && !lost(m.At)
 		if slices.Contains(voters, m.ID) && (left || slices.ContainsFunc(m.Keepers, func(k Place) bool { return !lost(k) })) {
 			witnesses++
 		}
-		base = base || left
 	}
-	return base && witnesses >= fleet.Majority(len(voters))
+	return witnesses >= fleet.Majority(len(voters))
 }
 
-// Exposed lists the single losses that would leave some membership without a majority's evidence, or with no base.
+// Exposed lists the single losses that would leave some membership without a majority's evidence.
 func Exposed(members []Member, memberships ...Voters) (exposed []Loss) {
 	for scope := range scopes {
 		for _, m := range members {
@@ -173,12 +172,16 @@ func Shares(a, b Place) (n int) {
 	return n
 }
 
+// Nearest is the most that a machine shares with any of the others.
+func Nearest(at Place, others []Place) (n int) {
+	for _, other := range others {
+		n = max(n, Shares(at, other))
+	}
+	return n
+}
+
 // Rank is how badly a machine would do as the keeper for a member: lower is better. The further it is
 // from that member, the more it covers. The further from the others, the less its own loss can stall.
-func Rank(keeper, of Place, members []Member) int {
-	nearest := 0
-	for _, m := range members {
-		nearest = max(nearest, Shares(keeper, m.At))
-	}
-	return Shares(keeper, of)*(int(scopes)+1) + nearest
+func Rank(keeper, of Place, members []Place) int {
+	return Shares(keeper, of)*(int(scopes)+1) + Nearest(keeper, members)
 }

@@ -25,13 +25,16 @@ func cluster(layout string) (members []Member, voters Voters) {
 }
 
 func offers(members []Member, zones int) (all []Offer) {
-	var machines []Place
+	var machines, places []Place
+	for _, m := range members {
+		places = append(places, m.At)
+	}
 	for n := range zones * 9 {
 		machines = append(machines, place(fmt.Sprintf("z%dr%dm%d", n/9, n/3%3, n%3)))
 	}
 	for _, m := range members {
 		if m.InReach {
-			all = append(all, Offer{Member: m.ID, Keeper: slices.MinFunc(machines, func(a, b Place) int { return Rank(a, m.At, members) - Rank(b, m.At, members) })})
+			all = append(all, Offer{Member: m.ID, Keeper: slices.MinFunc(machines, func(a, b Place) int { return Rank(a, m.At, places) - Rank(b, m.At, places) })})
 		}
 	}
 	return all
@@ -49,8 +52,8 @@ func TestEachPolicyTakesTheFewestMirrorsThatItPromises(t *testing.T) {
 	for layout, want := range map[string][3]int{ // exposed, all, none
 		"z0r0m0 z1r0m0 z2r0m0":                 {0, 3, 0},
 		"z0r0m0 z0r1m0 z1r0m0":                 {1, 3, 0},
-		"z0r0m0 z0r1m0 z0r2m0":                 {0, 3, 0}, // no base would be left to rebuild on
-		"z0r0m0 z0r0m1 z0r2m0":                 {1, 3, 0},
+		"z0r0m0 z0r1m0 z0r2m0":                 {2, 3, 0},
+		"z0r0m0 z0r0m1 z0r2m0":                 {2, 3, 0},
 		"z0r0m0 z0r1m0 z0r2m0 z1r0m0 z2r0m0":   {1, 5, 0},
 		"z0r0m0 z0r1m0 z0r2m0 z0r2m1 z1r0m0":   {2, 5, 0},
 		"-z0r0m0 z1r0m0 z2r0m0":                {2, 2, 0},
@@ -64,7 +67,7 @@ func TestEachPolicyTakesTheFewestMirrorsThatItPromises(t *testing.T) {
 	}
 }
 
-func TestExposedCoversEveryLossThatLeavesABaseInBothMembershipsOfARemoval(t *testing.T) {
+func TestExposedCoversEveryLossInBothMembershipsOfARemoval(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		for zones := 2; zones <= 3; zones++ {
 			for n := range 6 * 6 * 6 * 6 {
@@ -74,9 +77,7 @@ func TestExposedCoversEveryLossThatLeavesABaseInBothMembershipsOfARemoval(t *tes
 				}
 				members, voters := cluster(layout)
 				chosen := Choose(fleet.MirrorExposed, members, offers(members, zones), voters, voters[1:])
-				for _, loss := range Exposed(with(members, chosen), voters, voters[1:]) {
-					require.False(t, slices.ContainsFunc(members, func(m Member) bool { return !loss.Takes(m.At) }), "%s is exposed to %v", layout, loss)
-				}
+				require.Empty(t, Exposed(with(members, chosen), voters, voters[1:]), layout)
 			}
 		}
 	}

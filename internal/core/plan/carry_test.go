@@ -65,7 +65,9 @@ func (s *scene) carried() {
 		v.Agent.Identity, v.Agent.Mirrors = request.To, request.Mirrors
 		v.Member = &message.MemberState{
 			Booted: true, Proved: true, Leased: true, Leader: request.To.Member, Membership: s.membership(),
-			Mirrors: []message.MirrorStatus{{ID: request.Mirrors.Waits[0].ID, Aligned: true}},
+		}
+		for _, link := range request.Mirrors.Waits {
+			v.Member.Mirrors = append(v.Member.Mirrors, message.MirrorStatus{ID: link.ID, Aligned: true})
 		}
 	})
 }
@@ -114,7 +116,7 @@ func TestNeitherAnAlarmNorOverdueReportsCloseAClusterAlone(t *testing.T) {
 func TestAGenerationDoesNotOpenOnOneDisk(t *testing.T) {
 	s := decidedHot()
 	s.carried()
-	s.see(3, func(v *Seen) { v.Member.Mirrors[0].Aligned = false })
+	s.see(3, func(v *Seen) { v.Member.Mirrors[0].Aligned, v.Member.Mirrors[1].Aligned = false, false })
 	s.next()
 	require.Equal(t, fleet.Opening, s.Cluster.Phase)
 	require.Nil(t, s.Cluster.Proposal)
@@ -168,7 +170,9 @@ func TestARetiredVolumeRebuildsAClusterWhoseLoneVoterIsLost(t *testing.T) {
 	})
 	require.Contains(t, s.after(proofGrace), "seal c.1 on m1")
 	s.testify(1, 12, 2)
-	s.sealMirror(s.Cluster.InForce(2)[0], logTo(14).Append(fleet.Generation(2).FirstTerm()), s.membership())
+	for _, m := range s.Cluster.InForce(2) {
+		s.sealMirror(m, logTo(14).Append(fleet.Generation(2).FirstTerm()), s.membership())
+	}
 	s.next()
 	require.Equal(t, vol(1), s.Cluster.Origin.Source)
 	require.Zero(t, s.Cluster.Origin.MinRevision)
@@ -203,6 +207,7 @@ func TestALoneVoterThatBrokeAPromiseIsToppedUpFromItsMirror(t *testing.T) {
 		s.testify(1, 11, seal)
 		s.Volumes[vol(1)].Testimony.Undone = "it had entry 14"
 		s.sealMirror(s.Cluster.Mirrors[0], logTo(14), s.membership())
+		s.sealMirror(s.Cluster.Mirrors[1], logTo(14), s.membership())
 		s.next()
 	}
 	require.Equal(t, vol(1), s.Cluster.Origin.Source)

@@ -36,7 +36,7 @@ func TestASourceIsGivenTheTimeThatItsMirrorTakesToFill(t *testing.T) {
 			require.Nil(t, s.last.Block, name)
 			require.Zero(t, s.member(3).Failed, name)
 			require.Equal(t, fleet.Attaching, s.Cluster.Mirror(status.ID).State, name)
-			require.Len(t, s.Cluster.Mirrors, 2, "%s: the old generation's, and no other beside this", name)
+			require.Len(t, s.Cluster.Mirrors, 3, "%s: the old generation's, and no other beside these two", name)
 		}
 		s.next()
 		require.Equal(t, fleet.Released, s.Cluster.Mirror(status.ID).State, name)

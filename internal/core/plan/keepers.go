@@ -32,11 +32,12 @@ func MirrorsDue(o Observation) bool {
 }
 
 // Cover describes a cluster for package cover: its members with their mirrors in force, and each
-// membership that may be in force. A mirror that begins beyond every other member's floor is no cover.
-func Cover(o Observation) ([]cover.Member, []cover.Voters) {
+// membership that may be in force. Unless its log is being archived, a mirror is cover only if a member that would outlive
+// the same loss has the entry that it begins after.
+func Cover(o Observation, archived bool) ([]cover.Member, []cover.Voters) {
 	p := &planner{Observation: o, next: o.Cluster}
 	return p.coverMembers(func(m fleet.Member, mirror fleet.Mirror) bool {
-		return slices.ContainsFunc(o.Cluster.Members, func(base fleet.Member) bool {
+		return archived || slices.ContainsFunc(o.Cluster.Members, func(base fleet.Member) bool {
 			outside := cover.Shares(p.placeOf(p.machineOf(base)), p.placeOf(p.machineOf(m))) <= cover.Shares(p.placeOf(mirror.Keeper), p.placeOf(p.machineOf(m)))
 			return base.Volume != m.Volume && outside && o.Floors[o.Cluster.Identity(base).FloorKey()].Commit.Index >= mirror.From
 		})
@@ -61,33 +62,56 @@ func (p *planner) wantedMirrors() []cover.Offer {
 		return nil // without looking at the fleet's machines
 	}
 	var offers []cover.Offer
+	anywhere := map[fleet.MemberID]bool{}
 	for _, m := range voting {
-		if offer, ok := p.offer(p.memberByID(m.ID), members, policy == fleet.MirrorAll || must(fleet.MirrorNone, m)); ok {
+		anywhere[m.ID] = policy == fleet.MirrorAll || must(fleet.MirrorNone, m)
+		if offer, ok := p.offer(p.memberByID(m.ID), members, nil, anywhere[m.ID]); ok {
 			offers = append(offers, offer)
 		}
 	}
-	return cover.Choose(policy, members, offers, memberships...)
+	chosen := cover.Choose(policy, members, offers, memberships...)
+	// Each keeps away from those before it, so that one loss stalls few members. A new mirror gives way to one that exists.
+	slices.SortStableFunc(chosen, func(a, b cover.Offer) int { return cmp.Compare(a.Cost/newCost, b.Cost/newCost) })
+	for i := 1; i < len(chosen); i++ {
+		chosen[i], _ = p.offer(p.memberByID(chosen[i].Member), members, chosen[:i], anywhere[chosen[i].Member]) // it had one just now
+	}
+	for _, first := range chosen {
+		if m := p.memberByID(first.Member); p.alone(m) {
+			chosen = append(chosen, p.secondMirror(m, members, chosen)...)
+		}
+	}
+	return chosen
+}
+
+// secondMirror is for a lone voter, whose first mirror would otherwise be the only copy of its writes once its disk is lost.
+// The voter can do without it, so it is not tried on a machine that has just failed.
+func (p *planner) secondMirror(m fleet.Member, members []cover.Member, placed []cover.Offer) []cover.Offer {
+	second, found := p.offer(m, members, placed, false)
+	if !found || p.held(m, second) == nil && p.setbacksAt(p.Machines[second.Keeper.Machine].Site(), true) > 0 {
+		return nil
+	}
+	return []cover.Offer{second}
 }
 
 func (p *planner) mirrorPolicy() fleet.MirrorPolicy {
 	return cmp.Or(p.next.Spec.Mirror, p.Policy.Mirror, fleet.MirrorExposed)
 }
 
-// offer is the mirror that a member has, unless a new one would cover more.
-func (p *planner) offer(m fleet.Member, members []cover.Member, anywhere bool) (cover.Offer, bool) {
+// offer is the mirror that a member has, unless a new one would cover more. It comes on top of those that are placed.
+func (p *planner) offer(m fleet.Member, members []cover.Member, placed []cover.Offer, anywhere bool) (cover.Offer, bool) {
 	at, offer := p.placeOf(p.machineOf(m)), cover.Offer{Member: m.ID}
 	if s := p.Volumes[m.Volume].Member; s != nil && s.Leader == m.ID {
 		offer.Cost = leaderCost
 	}
-	keeper, found := p.pickKeeper(m, members, anywhere)
+	keeper, found := p.pickKeeper(m, members, placed, anywhere)
 	var has []cover.Place
 	for _, mirror := range slices.Concat(p.mirrorsOf(m, fleet.InForce), p.mirrorsOf(m, fleet.Attaching)) {
-		if place := p.placeOf(mirror.Keeper); !p.broken(mirror) && !p.late(mirror) && place != at {
+		if place := p.placeOf(mirror.Keeper); !p.broken(mirror) && !p.late(mirror) && place != at && !keeps(placed, m, mirror.Keeper) {
 			has = append(has, place)
 		}
 	}
 	if len(has) > 0 {
-		compare := func(a, b cover.Place) int { return slices.Compare(p.flaws(a, at), p.flaws(b, at)) }
+		compare := func(a, b cover.Place) int { return slices.Compare(p.flaws(a, at, placed), p.flaws(b, at, placed)) }
 		offer.Keeper = slices.MinFunc(has, compare)
 		if !found || compare(offer.Keeper, keeper) <= 0 {
 			return offer, true
@@ -97,17 +121,36 @@ func (p *planner) offer(m fleet.Member, members []cover.Member, anywhere bool) (
 	return offer, found
 }
 
-// flaws are what a mirror is worth moving for, the worst first. Only the policy all is meant to outlive the
-// loss of every member's machine.
-func (p *planner) flaws(keeper, of cover.Place) []int {
-	flaws := []int{0, cover.Shares(keeper, of), 0}
+func keeps(placed []cover.Offer, m fleet.Member, keeper fleet.MachineID) bool {
+	return slices.ContainsFunc(placed, func(o cover.Offer) bool { return o.Member == m.ID && o.Keeper.Machine == keeper })
+}
+
+func keepersOf(placed []cover.Offer) (keepers []cover.Place) {
+	for _, o := range placed {
+		keepers = append(keepers, o.Keeper)
+	}
+	return keepers
+}
+
+// flaws are what a mirror is worth moving for, the worst first. A loss that takes a keeper together with a voter, or with
+// another keeper, stops two members. Fewer than three voters are about to change, and stop for less anyway, so their
+// mirrors move only under the policy all, which is meant to outlive the loss of every member's machine.
+func (p *planner) flaws(keeper, of cover.Place, placed []cover.Offer) []int {
+	var voters []cover.Place
+	for _, m := range p.next.Members {
+		if m.Role == fleet.Voter && m.Evict == nil {
+			voters = append(voters, p.placeOf(p.machineOf(m)))
+		}
+	}
+	flaws := []int{0, cover.Shares(keeper, of)}
 	if p.Machines[keeper.Machine].shunned() {
 		flaws[0] = 1
 	}
-	if p.mirrorPolicy() == fleet.MirrorAll && slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
-		return m.Role == fleet.Voter && m.Evict == nil && p.machineOf(m) == keeper.Machine
-	}) {
-		flaws[2] = 1
+	switch {
+	case len(voters) >= enoughCopies:
+		return append(flaws, cover.Nearest(keeper, voters), cover.Nearest(keeper, keepersOf(placed)))
+	case p.mirrorPolicy() == fleet.MirrorAll && slices.Contains(voters, keeper):
+		return append(flaws, 1)
 	}
 	return flaws
 }
@@ -130,9 +173,9 @@ func (p *planner) held(m fleet.Member, offer cover.Offer) *fleet.Mirror {
 
 // pickKeeper finds the best machine for a new mirror of a member. Equals are taken at random, which
 // spreads the mirrors and leads away from a keeper that has just failed.
-func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, anywhere bool) (best cover.Place, found bool) {
+func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, placed []cover.Offer, anywhere bool) (best cover.Place, found bool) {
 	at, tried, bestCost := p.placeOf(p.machineOf(m)), p.mirrorsOf(m, fleet.Attaching, fleet.InForce, fleet.Released), []int(nil)
-	zones := p.zones()
+	zones, near, keepers := p.zones(), p.occupied(members), keepersOf(placed)
 	for _, name := range slices.Sorted(maps.Keys(zones)) {
 		// If the ledger dies with the keeper, nothing can release the mirror, and a sound cluster stalls.
 		risky := name == p.Policy.LedgerZone && !p.mostlyIn(name)
@@ -147,23 +190,20 @@ func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, anywhere bo
 		}
 		for id := range zones[name].walk(fleet.VolumeID(p.Nonce)+m.Volume.Short(), false) {
 			machine := p.Machines[id]
-			if id == at.Machine || machine.CutOff || machine.shunned() ||
+			if id == at.Machine || machine.CutOff || machine.shunned() || keeps(placed, m, id) ||
 				slices.ContainsFunc(tried, func(mirror fleet.Mirror) bool { return mirror.Keeper == id }) {
 				continue
 			}
-			place, near, joiners := p.placeOf(id), members, p.joinersOn(id)
-			if joiners > 0 {
-				near = []cover.Member{{At: place}}
-			}
-			cost := []int{0, unanswered + p.setbacksAt(machine.Site(), true), cover.Rank(place, at, near), joiners, hash(p.Nonce + string(id))}
+			place := p.placeOf(id)
+			cost := []int{0, unanswered + p.setbacksAt(machine.Site(), true), cover.Rank(place, at, near), cover.Nearest(place, keepers), hash(p.Nonce + string(id))}
 			if risky {
 				cost[0] = 1
 			}
 			if !found || slices.Compare(cost, bestCost) < 0 {
 				best, bestCost, found = place, cost, true
 			}
-			// No other machine of the zone is further from the members.
-			if cost[1] == unanswered && cost[3] == 0 && !slices.ContainsFunc(members, func(other cover.Member) bool { return cover.Shares(place, other.At) > 1 }) {
+			// No other machine of the zone is further from the members and the other keepers.
+			if cost[1] == unanswered && cover.Nearest(place, near) <= 1 && cost[3] <= 1 {
 				break
 			}
 		}
@@ -171,14 +211,18 @@ func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, anywhere bo
 	return best, found
 }
 
-// joinersOn counts the members that are about to run on a machine. A mirror there would be lost together with them.
-func (p *planner) joinersOn(id fleet.MachineID) (n int) {
+// occupied are the places of the members, and of those that are about to join them. A mirror there would be lost
+// together with them. After a hot recovery most joiners are on machines that have just died, and will join elsewhere.
+func (p *planner) occupied(members []cover.Member) (places []cover.Place) {
+	for _, m := range members {
+		places = append(places, m.At)
+	}
 	for _, m := range p.next.Members {
-		if m.Role == fleet.Joining && cmp.Or(p.machineOf(m), m.Seat) == id {
-			n++
+		if machine := p.Machines[cmp.Or(p.machineOf(m), m.Seat)]; m.Role == fleet.Joining && machine.ID != "" && !machine.Silent && !machine.Suspect {
+			places = append(places, p.placeOf(machine.ID))
 		}
 	}
-	return n
+	return places
 }
 
 func (p *planner) mostlyIn(zone fleet.Zone) bool {

@@ -155,7 +155,7 @@ func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare, quorum bo
 	}
 	lastResort := p.alone(m) && !p.mirrored(m) || withheld
 	for _, mirror := range p.mirrorsOf(m, fleet.Attaching, fleet.InForce) {
-		chosen := slices.ContainsFunc(wanted, func(o cover.Offer) bool { return o.Member == m.ID && o.Keeper.Machine == mirror.Keeper })
+		chosen := keeps(wanted, m, mirror.Keeper)
 		full := p.status(mirror).Full && !p.alone(m)
 		ahead := p.status(mirror).Ahead && !p.alone(m)
 		if (p.broken(mirror) || full || ahead || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching && (!withheld || !p.mayBeInForce(mirror))) {
@@ -204,7 +204,7 @@ func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
 	p.do(m.Volume, class, Step{NoteMirrors: &message.MirrorsRequest{Identity: p.next.Identity(m), Notes: notes}})
 }
 
-// mirrorSource gives the source of a generation that is being decided its mirror, if it may open on one.
+// mirrorSource gives the source of a generation that is being decided its mirrors, if it may open on one.
 func (p *planner) mirrorSource(source fleet.Member) {
 	if p.next.Origin.Kind() == fleet.SameHistory {
 		p.noteOutrun(p.evidence())
@@ -213,8 +213,13 @@ func (p *planner) mirrorSource(source fleet.Member) {
 		return
 	}
 	members := []cover.Member{{ID: source.ID, At: p.placeOf(p.machineOf(source)), InReach: true}}
-	if keeper, found := p.pickKeeper(source, members, true); found {
-		p.attach(source, keeper.Machine, p.Cluster.Opened, p.next.Origin.Log.Last.Index)
+	first, found := p.offer(source, members, nil, true)
+	if !found {
+		return
+	}
+	placed := []cover.Offer{first}
+	for _, o := range append(placed, p.secondMirror(source, members, placed)...) {
+		p.attach(source, o.Keeper.Machine, p.Cluster.Opened, p.next.Origin.Log.Last.Index)
 	}
 }
 

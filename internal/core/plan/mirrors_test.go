@@ -94,6 +94,7 @@ func TestTheMirrorOfAMemberOutOfReachIsNeverReleased(t *testing.T) {
 func TestALoneVotersMirrorIsReplacedBeforeItIsReleased(t *testing.T) {
 	s := laidOut(1, 0, 1, 1)
 	s.Cluster.Spec.Mirror = fleet.MirrorNone
+	s.machine(3, func(m *Machine) { m.Silent = true })
 	require.Len(t, s.settleMirrors(), 1)
 	old := s.Cluster.Mirrors[0]
 	for n := 2; n <= 3; n++ {
@@ -103,17 +104,16 @@ func TestALoneVotersMirrorIsReplacedBeforeItIsReleased(t *testing.T) {
 	s.settleMirrors()
 	require.Equal(t, []fleet.Mirror{old}, s.Cluster.Mirrors, "no other keeper answers")
 
-	other := map[fleet.MachineID]int{"m2": 3, "m3": 2}[old.Keeper]
-	s.machine(other, func(m *Machine) { m.Silent = false })
+	s.machine(3, func(m *Machine) { m.Silent = false })
 	s.obey()
 	require.Equal(t, fleet.InForce, s.Cluster.Mirror(old.ID).State)
-	require.Equal(t, []string{fmt.Sprint("c.1 in-force on m", other)}, s.settleMirrors())
+	require.Equal(t, []string{"c.1 in-force on m3"}, s.settleMirrors())
 }
 
 func TestALoneVoterThatAnswersFromASilentMachineKeepsItsMirror(t *testing.T) {
 	s := laidOut(1, 0, 1, 1)
 	before := s.settleMirrors()
-	require.Len(t, before, 1)
+	require.Len(t, before, 2)
 	s.machine(1, func(m *Machine) { m.Silent = true })
 	require.Equal(t, before, s.settleMirrors())
 }
@@ -134,7 +134,7 @@ func TestALearnerIsMirroredBeforeItBecomesTheSecondVoter(t *testing.T) {
 	s.add(fleet.Learner)
 	s.after(2 * attachGrace)
 	require.Nil(t, s.Cluster.Proposal)
-	require.Len(t, s.settleMirrors(), 2)
+	require.Len(t, s.settleMirrors(), 3)
 	require.Equal(t, fleet.Promote, s.Cluster.Proposal.Kind)
 }
 

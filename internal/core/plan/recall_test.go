@@ -27,7 +27,9 @@ func fullBases() *scene {
 	log := logTo(14).Append(fleet.Generation(2).FirstTerm())
 	s.Cluster.Phase, s.Mirrors = fleet.Closing, nil
 	s.Cluster.Members = []fleet.Member{*s.member(3)}
-	s.sealMirror(s.Cluster.InForce(2)[0], log, s.membership())
+	for _, m := range s.Cluster.InForce(2) {
+		s.sealMirror(m, log, s.membership())
+	}
 	for n := 1; n <= 2; n++ {
 		id := fleet.Identity{UID: "uid", Volume: vol(n), Member: fleet.NewMemberID(1, uint32(n))}
 		s.Cluster.Retired = append(s.Cluster.Retired, fleet.Retired{Volume: vol(n), Member: id.Member})

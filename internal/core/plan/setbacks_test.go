@@ -196,13 +196,16 @@ func TestASourceTriesAKeeperInEachZoneWhileNoneAnswers(t *testing.T) {
 		s.see(n, func(v *Seen) { v.Member.Membership, v.Member.Proved = s.membership(), n == 1 })
 	}
 	var zones []fleet.Zone
-	for i := range 3 {
-		if s.next(); i == 0 {
-			s.next() // and no other until that one is late
-		}
-		require.Len(t, s.Cluster.Mirrors, i+1)
-		mirror, source := s.Cluster.Mirrors[i], s.Volumes[vol(1)].Member
-		zones, source.Mirrors = append(zones, s.Machines[mirror.Keeper].Zone), append(source.Mirrors, message.MirrorStatus{ID: mirror.ID, Waited: lateMirror})
+	s.next()
+	s.next()
+	require.Len(t, s.Cluster.Mirrors, 2, "and no other until those are late")
+	for _, mirror := range s.Cluster.Mirrors {
+		source := s.Volumes[vol(1)].Member
+		source.Mirrors = append(source.Mirrors, message.MirrorStatus{ID: mirror.ID, Waited: lateMirror})
+	}
+	s.next()
+	for _, mirror := range s.Cluster.Mirrors {
+		zones = append(zones, s.Machines[mirror.Keeper].Zone)
 	}
 	require.ElementsMatch(t, []fleet.Zone{"z1", "z2"}, zones[:2])
 	require.EqualValues(t, "z0", zones[2], "its own comes last")
@@ -240,14 +243,17 @@ func TestALoneVoterIsFreedFromItsKeeperOnItsAgentsWordAlone(t *testing.T) {
 	for n := 1; n <= 3; n++ {
 		s.see(n, func(v *Seen) { v.Member.Membership, v.Member.Proved = s.membership(), false })
 	}
-	require.Len(t, s.settleMirrors(), 1)
+	require.Len(t, s.settleMirrors(), 2)
 	stalling := s.Cluster.Mirrors[0].ID
-	said := &message.MemberState{Booted: true, Mirrors: []message.MirrorStatus{{ID: stalling, Aligned: true, Stalls: true, Waited: stallGrace}}}
+	said := &message.MemberState{Booted: true}
+	for _, mirror := range s.Cluster.Mirrors {
+		said.Mirrors = append(said.Mirrors, message.MirrorStatus{ID: mirror.ID, Aligned: true, Stalls: true, Waited: stallGrace})
+	}
 	s.see(1, func(v *Seen) { v.Member, v.Relayed, v.Vouched = nil, said, true })
 	s.next()
-	require.Len(t, s.Cluster.Mirrors, 2)
+	require.Len(t, s.Cluster.Mirrors, 4)
 	require.Equal(t, fleet.InForce, s.Cluster.Mirror(stalling).State, "until another is")
-	said.Mirrors = append(said.Mirrors, message.MirrorStatus{ID: s.Cluster.Mirrors[1].ID, Aligned: true})
+	said.Mirrors = append(said.Mirrors, message.MirrorStatus{ID: s.Cluster.Mirrors[2].ID, Aligned: true})
 	s.next()
 	require.Equal(t, fleet.Released, s.Cluster.Mirror(stalling).State)
 	require.Equal(t, fleet.Open, s.Cluster.Phase)

@@ -42,7 +42,7 @@ func (m *member) carry(ctx context.Context, req message.CarryRequest) (message.M
 	if attempt.err != nil {
 		return message.MemberState{}, attempt.err
 	}
-	m.awaitMirrors(ctx, req.Mirrors)
+	m.awaitFirstMirror(ctx, req.Mirrors)
 	s, err := m.stateOf(req.To)
 	if err == nil && s.Frozen {
 		return message.MemberState{}, fleet.Refuse(fleet.Sealed, "generation %d has been sealed", req.To.Generation())

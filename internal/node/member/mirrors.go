@@ -100,11 +100,23 @@ func (m *member) noteMirrors(id fleet.Identity, notes fleet.MirrorNotes) error {
 
 // awaitMirrors gives the mirrors that the notes name a moment to be aligned.
 func (m *member) awaitMirrors(ctx context.Context, notes fleet.MirrorNotes) {
-	ctx, cancel := context.WithTimeout(ctx, api.AlignWait)
+	m.awaitAligned(ctx, notes, 0, api.AlignWait)
+}
+
+// awaitFirstMirror is for a generation that opens on any one of them. The others are nearly always just behind it.
+func (m *member) awaitFirstMirror(ctx context.Context, notes fleet.MirrorNotes) {
+	m.awaitAligned(ctx, notes, max(len(notes.Waits)-1, 0), api.AlignWait)
+	m.awaitAligned(ctx, notes, 0, api.AlignWait/10)
+}
+
+// awaitAligned returns once all but so many of them are aligned, or the time is up.
+func (m *member) awaitAligned(ctx context.Context, notes fleet.MirrorNotes, allBut int, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for ctx.Err() == nil {
 		changed := m.gate.Changed()
-		if !slices.ContainsFunc(m.mirrors(), func(s message.MirrorStatus) bool { return !s.Aligned && notes.Names(s.ID) }) {
+		unaligned := slices.DeleteFunc(m.mirrors(), func(s message.MirrorStatus) bool { return s.Aligned || !notes.Names(s.ID) })
+		if len(unaligned) <= allBut {
 			return
 		}
 		select {

@@ -78,7 +78,7 @@ func usable(c fleet.Case, w fleet.Witness) bool {
 
 // sourceFor picks the best base for a history, or nil if none can be brought up to it. One that has not failed
 // comes first, then one that can keep running, then the one that lacks least, then the first listed.
-// The backup store comes last, as a base with no volume.
+// The backup store is a base with no volume, and comes before only those that have failed.
 func (m material) sourceFor(history Copy, mayRun bool) *source {
 	var best *source
 	for _, base := range m.bases {
@@ -93,7 +93,7 @@ func (m material) sourceFor(history Copy, mayRun bool) *source {
 			best = &s
 		}
 	}
-	if at := m.archived; best == nil && at.Index != 0 {
+	if at := m.archived; (best == nil || best.base.Failed != 0) && at.Index != 0 {
 		// It holds only committed entries, so it is a base like any other that has applied all of its log.
 		if s, ok := m.topUp(Copy{Disk: fleet.Disk{Log: fleet.LogAt(at), Commit: at, Applied: at}}, history); ok {
 			return &s

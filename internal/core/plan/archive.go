@@ -9,15 +9,19 @@ import (
 
 // A cluster whose sealed logs prove its history may have no database left. The backup store's snapshot and
 // archive are then its base, and nothing is lost (rule 15). That reads the store and makes every volume anew,
-// so it comes last, when no volume can be had.
+// so it comes last, when no volume can be had, or those that can have failed as the source.
 
-// orFromArchive judges a case again with the store as a base, if it proves no origin without.
+// orFromArchive judges a case again with the store as a base, if it proves no origin without, or only one that has failed.
 func (p *planner) orFromArchive(c fleet.Case, v evidence.Verdict, judge func(fleet.Case) evidence.Verdict) (fleet.Case, evidence.Verdict) {
 	if p.abandonedUnseen() || p.awaitsCopies() {
 		return c, v
 	}
 	abandoned := c.Earlier != nil && len(c.Mirrors) > 0 // one mirror may have all that it began with
-	if v.Origin != nil || !v.NoBase && !abandoned || p.Cluster.Override != nil || len(p.coming(v)) > 0 {
+	wanted := v.NoBase || abandoned
+	if v.Origin != nil { // the two take turns, since the trouble of either may pass
+		wanted = p.failedIn(*v.Origin) != 0 && (c.Earlier == nil || !c.Earlier.FromArchive())
+	}
+	if !wanted || p.Cluster.Override != nil || len(p.coming(v)) > 0 {
 		return c, v
 	}
 	with := c
@@ -29,6 +33,9 @@ func (p *planner) orFromArchive(c fleet.Case, v evidence.Verdict, judge func(fle
 	}
 	return c, v
 }
+
+// triedArchive reports whether a generation has begun from the store since the cluster last opened.
+func (p *planner) triedArchive() bool { return p.Cluster.Baseless > p.Cluster.Opened }
 
 // makeWay clears the record for a source that is rebuilt from the store. The old members stay as joiners, since
 // the generation may be abandoned and want their evidence. Their successors are made meanwhile.

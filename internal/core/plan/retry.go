@@ -12,7 +12,7 @@ import (
 
 // A source can fail with nothing wrong in its evidence: etcd crashes at each start or never boots, the
 // volume is too full to rewrite, or the backup can't be had. That goes on record, and it gives way at once
-// to any database that has not failed. If there is none, the cluster is blocked with that cause, and the
+// to any database that has not failed, or else to the archive. With neither, the cluster is blocked with that cause, and the
 // source is tried where it is, since the cause may pass. Those that have all failed take ever longer turns.
 
 // failure returns why the source keeps failing where it is, or nil.
@@ -142,7 +142,7 @@ func (p *planner) giveWay(source fleet.Member, why *fleet.Refusal) (closed, test
 		testified = p.takeTestimony(0)
 		verdict := evidence.Foresee(p.assemble(true))
 		if verdict.Origin == nil {
-			verdict = evidence.Foresee(p.evidence())
+			_, verdict = p.orFromArchive(p.evidence(), evidence.Foresee(p.evidence()), evidence.Foresee)
 		}
 		if verdict.Origin == nil || p.failedIn(*verdict.Origin) == c.Generation {
 			// The fault may lie with a log that the tail comes from, and only new testimony would show that.
@@ -157,13 +157,13 @@ func (p *planner) giveWay(source fleet.Member, why *fleet.Refusal) (closed, test
 		// The members have no data yet. An override can go back to the volumes that the backup was to replace.
 		testified = p.hear(slices.Concat(p.olderVolumes(), p.keptVolumes()), 0)
 	}
-	untried := next.Source != "" && p.failedIn(next) == 0
+	untried := next.Source != "" && p.failedIn(next) == 0 || next.FromArchive() && !p.triedArchive()
 	over := p.wait(p.turn(!untried))
 	if !untried && !over {
 		return false, testified
 	}
 	p.evict(source, why.Error())
-	if why.Reason == fleet.OutOfReach || why.Reason == fleet.Slow {
+	if why.Reason == fleet.OutOfReach || why.Reason == fleet.Slow || next.FromArchive() || source.Fresh && why.Reason == fleet.Unchecked { // the new volume must not go to the same machine
 		p.giveUpOn(source, why.Error())
 	}
 	p.close(fmt.Sprintf("%s keeps failing (%s), and %s can take its place", source.Volume, why.Detail, cmp.Or(next.Source, "a new volume")))

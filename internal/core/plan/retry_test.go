@@ -166,3 +166,33 @@ func TestAnOverrideMayUseAMemberThatCanHaveNoMoreTurns(t *testing.T) {
 	s.after(2 * lease)
 	require.Equal(t, vol(2), s.Cluster.Origin.Source)
 }
+
+func TestASourceWithNoRoomAndTheArchiveTakeTurns(t *testing.T) {
+	s := struck()
+	s.next()
+	s.strand(1, 2)
+	s.testify(3, 11, 1)
+	s.sealMirror(s.Cluster.Mirrors[0], logTo(14), s.membership())
+	s.Archive = &fleet.Archive{Last: entry(8)}
+	s.next()
+	require.Equal(t, vol(3), s.Cluster.Origin.Source)
+
+	full := fleet.Refuse(fleet.Unchecked, "no space left on device")
+	s.see(3, func(v *Seen) { v.RewriteFailed = full })
+	s.after(firstTurn)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+	s.Volumes[vol(3)].Testimony.SealedThrough = 2
+	s.next()
+	require.True(t, s.Cluster.Origin.FromArchive())
+	require.Equal(t, entry(14), s.Cluster.Origin.Log.Last)
+
+	s.arrive(int(s.Cluster.Serial), 4)
+	s.see(int(s.Cluster.Serial), func(v *Seen) {
+		v.Where.Version, v.Agent, v.RewriteFailed = 1, &message.VolumeState{Mounted: true, Address: address(4)}, fleet.Refuse(fleet.Damaged, "its checksum")
+	})
+	s.after(longestTurn)
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+	s.Volumes[vol(3)].Testimony.SealedThrough = 3
+	s.after(replaceGrace)
+	require.Equal(t, vol(3), s.Cluster.Origin.Source, "it may have room by now")
+}

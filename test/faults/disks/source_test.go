@@ -202,10 +202,10 @@ func limitAllFiles(ctx context.Context, d *drill.Drill, bytes uint64) error {
 	return err
 }
 
-// No copy can be rewritten, so the cluster is blocked until there is room. The tries cost no generation.
+// No copy can be rewritten and nothing is archived, so the cluster is blocked until there is room. The tries cost no generation.
 func TestEveryPossibleSourceIsFull(t *testing.T) {
 	var s stranded
-	pass(t, alone(t, drill.Group{},
+	sc := alone(t, drill.Group{},
 		s.withFullDisk(t, func(ctx context.Context, d *drill.Drill) error {
 			return errors.Join(limitAllFiles(ctx, d, 4096), killMachines(ctx, d, sim.Keep, s.followers[0]), killMachines(ctx, d, sim.Lose, s.followers[1]))
 		}),
@@ -215,7 +215,9 @@ func TestEveryPossibleSourceIsFull(t *testing.T) {
 			return errors.Join(err, limitAllFiles(ctx, d, unix.RLIM_INFINITY))
 		}},
 		drill.Step{Do: drill.AwaitWhole},
-		expectSources(func(sources []fleet.VolumeID) bool { return len(sources) == 1 && sources[0] == s.leader.Volume })))
+		expectSources(func(sources []fleet.VolumeID) bool { return len(sources) == 1 && sources[0] == s.leader.Volume }))
+	sc.AgentFlags = []string{"--archive-every=0"}
+	pass(t, sc)
 }
 
 // The majority needs its log, and the only other volume lacks its last entries. That one is topped up from it.

@@ -1,6 +1,9 @@
 package fleet
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // MirrorID names a mirror. It is random, so that no late command can be taken for another mirror's.
 type MirrorID string
@@ -145,6 +148,8 @@ type MirrorTestimony struct {
 	// Earlier are the entries that it still has from before a snapshot, oldest first. They can be part
 	// of a tail, and say nothing of the member.
 	Earlier []Log `json:"earlier,omitempty"`
+	// Quiet is at least how long its member has sent it no save. It is a hint, and goes into no certificate.
+	Quiet time.Duration `json:"quiet,omitzero"`
 }
 
 // MirrorWitness is a mirror on record and what it said.

@@ -20,6 +20,7 @@ func (p *planner) withoutQuorum() {
 	for _, m := range voters {
 		p.observe(p.silenceOfAgent(m))
 	}
+	p.askKeepers()
 	resumable := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.resumable(m) })
 	if len(resumable) >= majority {
 		sound, unsure := p.checkResumption(resumable)
@@ -41,7 +42,7 @@ func (p *planner) withoutQuorum() {
 	if len(resumable) >= majority {
 		barren = p.wait(p.barren(resumable))
 	}
-	if len(resumable) >= majority && !barren && !crawls {
+	if len(resumable) >= majority && !barren && !crawls && !p.cutApart() {
 		p.out.Verdict = Repair
 		p.replaceBadLeader()
 		for _, m := range p.next.Members {
@@ -105,10 +106,11 @@ func (p *planner) withoutQuorum() {
 	p.close("There is no quorum, and the evidence of a majority is at hand")
 }
 
-// alarmed reports whether a voter says that it has heard no majority for as long as an election takes.
-// Overload can make a machine seem silent, but it can't fake that.
+// alarmed reports whether a voter says that it has heard no majority for as long as an election takes, or a lone
+// voter's keeper says that of its member. Overload can make a machine seem silent, but it can't fake that.
 func (p *planner) alarmed() bool {
-	return slices.ContainsFunc(p.Cluster.Members, func(m fleet.Member) bool { return m.Role == fleet.Voter && p.Volumes[m.Volume].Alarm })
+	return slices.ContainsFunc(p.Cluster.Members, func(m fleet.Member) bool { return m.Role == fleet.Voter && p.Volumes[m.Volume].Alarm }) ||
+		p.lasted(p.missedByKeepers())
 }
 
 // learnerMisses reports whether a learner that followed a voter has not heard it for as long as an alarm takes.
@@ -172,7 +174,7 @@ func (p *planner) resumable(m fleet.Member) bool {
 	switch {
 	case s.BadCertificate: // alive, whatever else is wrong
 		return true
-	case p.short(m), s.Agent == nil && s.Member == nil && p.Machines[m.Machine].Suspect && p.alarmed():
+	case p.short(m), p.givenUp(m), s.Agent == nil && s.Member == nil && p.Machines[m.Machine].Suspect && p.alarmed():
 		return false
 	case s.Where.Machine != m.Machine || s.Moving != nil && (s.Member == nil || s.Moving.Verb == scheduling.Detach):
 		return false

@@ -32,6 +32,7 @@ type kept struct {
 	live  mirror.Standing
 	ended bool
 	conn  *connection
+	heard time.Duration
 }
 
 // reopenKeeper forgets all that is not on the disk.
@@ -144,7 +145,7 @@ func (m *machine) save(c *connection, s save, count uint64, reply func(base flee
 		if k.state = k.state.Apply(s.Save); s.Config != nil {
 			k.undone = nil
 		}
-		k.past = append(k.past, k.mirrorFiles)
+		k.past, k.heard = append(k.past, k.mirrorFiles), w.now
 		w.synced(c, count, before, k.last)
 		base, full := k.state.Log.Base.Index, k.last.Index-k.state.Log.Base.Index >= w.mix.mirrorLength
 		if full {
@@ -164,6 +165,9 @@ func (m *machine) testifyMirror(id fleet.MirrorID, seal bool) fleet.MirrorTestim
 		return t
 	}
 	k.sealed = k.ended
+	if !k.ended && k.heard != 0 {
+		t.Quiet = m.w.now - k.heard
+	}
 	if t.Of, t.Sealed, t.Fault = k.ref.Of, k.sealed, fleet.Refuse(fleet.Damaged, "its log is corrupt"); !k.damaged {
 		t.Disk, t.Earlier, t.Fault = k.state.Disk(k.ref.Of), k.state.Earlier, nil
 	}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
@@ -64,6 +65,8 @@ type kept struct {
 	ended bool
 	// link is the newest connection, and the only one that is heard.
 	link io.Closer
+	// heard is when a save last ended. It is zero until one has, since the keeper started.
+	heard time.Time
 }
 
 // Open returns a keeper for the mirrors in a directory. Each is read in the background, under its lock.
@@ -144,6 +147,9 @@ func (k *Keeper) Testify(id fleet.MirrorID, seal bool) fleet.MirrorTestimony {
 		}
 	}
 	t.Sealed = m.sealed
+	if !m.ended && !m.heard.IsZero() {
+		t.Quiet = time.Since(m.heard)
+	}
 	if t.Fault == nil {
 		t.Disk, t.Earlier = m.state.Disk(m.ref.Of), m.state.Earlier
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
@@ -96,5 +97,6 @@ func (k *Keeper) save(m *kept, link io.Closer, frame saves.Frame) (saves.Answer,
 	if err := m.append(frame, save); err != nil {
 		return saves.Answer{}, err
 	}
+	m.heard = time.Now()
 	return saves.Answer{Base: m.state.Log.Base.Index, Full: m.bytes() >= k.config.FullBytes}, nil
 }

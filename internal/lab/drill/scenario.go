@@ -119,6 +119,9 @@ const (
 	Rebalance Action = "rebalance"
 )
 
+// WhatIf checks the forecast for the loss of a Target against the groups' outcomes, and harms nothing.
+const WhatIf Action = "whatif"
+
 // The ways to choose a cluster's members. A zone, rack or machine chooses those in it.
 const (
 	All       = "all"
@@ -161,7 +164,7 @@ type Step struct {
 	Members string
 	Count   int
 
-	// Volumes is for Kill and Pause, By for DelayStatus, Factor for Slow, and For for those two.
+	// Volumes is for Kill, Pause and WhatIf, By for DelayStatus, Factor for Slow, and For for those two.
 	Volumes sim.Volumes
 	By, For time.Duration
 	Factor  float64
@@ -272,7 +275,7 @@ var selectors = []string{All, Leader, Followers, Majority, Minority, Source, Lea
 func (sc *Scenario) checkStep(s Step) error {
 	custom := s.Func != nil || s.Each != nil
 	switch {
-	case custom != (s.Do == ""), !custom && !s.simulated() && !s.onDisk() && !s.byPerson() && s.Do != Signal:
+	case custom != (s.Do == ""), !custom && !s.simulated() && !s.onDisk() && !s.byPerson() && s.Do != Signal && s.Do != WhatIf:
 		return errors.New("a step needs one action")
 	case s.Target != "" && !sc.hasPlace(s.Target) && !sc.hasOperator(s.Target):
 		return fmt.Errorf("%.60q is no zone, rack, machine or operator of this fleet", s.Target)
@@ -280,7 +283,7 @@ func (sc *Scenario) checkStep(s Step) error {
 		return fmt.Errorf("%s takes no target", s.Do)
 	case s.Target != "" && (s.Members != "" || s.Count != 0 || s.Group != "" && s.When == ""):
 		return errors.New("a step acts on a target or on a group's members, not on both")
-	case s.Target == "" && (s.Do == Revive || s.Do == Resume || s.Do == DelayStatus || s.Process == OperatorProcess):
+	case s.Target == "" && (s.Do == Revive || s.Do == Resume || s.Do == DelayStatus || s.Do == WhatIf || s.Process == OperatorProcess):
 		return fmt.Errorf("%s needs a target", s.Do)
 	case s.Target == "" && s.Group == "" && s.Members == "" && (s.Do == Kill || s.Do == Pause):
 		return fmt.Errorf("%s needs a target, or a group", s.Do)
@@ -288,7 +291,7 @@ func (sc *Scenario) checkStep(s Step) error {
 		return fmt.Errorf("members must be a zone, rack or machine, or one of %s, not %.60q", strings.Join(selectors, ", "), s.Members)
 	case s.When != "" && !slices.Contains(phases, s.When):
 		return fmt.Errorf("%.60q is no phase", s.When)
-	case s.Volumes != "" && s.Do != Kill && (s.Do != Pause || s.Volumes == sim.Lose):
+	case s.Volumes != "" && s.Do != Kill && s.Do != WhatIf && (s.Do != Pause || s.Volumes == sim.Lose):
 		return fmt.Errorf("%s can't have volumes: %s", s.Do, s.Volumes)
 	case (s.Do == Signal) != (s.Signal != 0):
 		return errors.New("signal, and no other action, needs a signal")

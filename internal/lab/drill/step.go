@@ -56,6 +56,9 @@ func (d *Drill) act(ctx context.Context, s Step, clusters []*cluster) error {
 	if err := sleep(ctx, s.After); err != nil {
 		return err
 	}
+	if s.Do == WhatIf {
+		return d.checkForecast(ctx, s.Target, s.Volumes)
+	}
 	if s.byPerson() {
 		err := each(ctx, clusters, fanOut, func(ctx context.Context, c *cluster) error { return d.attend(ctx, s, c) })
 		d.note(d.now(), what)

@@ -91,3 +91,17 @@ func TestAVolumeIsNotDrawnBackToItsFirstPlace(t *testing.T) {
 	s.see(3, func(v *Seen) { *v = Seen{Where: scheduling.Volume{Version: 2, Status: scheduling.Available}} })
 	require.Equal(t, []string{"attach c.3 on m5"}, s.next())
 }
+
+func TestNoRecoveryWaitsForTheDiskOfAMachineThatWasShutDown(t *testing.T) {
+	s := laidOut(3, 0, 0, 1, 1, 2)
+	s.kill(3)
+	s.see(3, func(v *Seen) { v.Where.Local = true })
+	require.Len(t, s.settleMirrors(), 2)
+	s.strand(1, 2)
+	s.Archive = &fleet.Archive{Last: entry(8)}
+	for _, m := range s.Cluster.Mirrors {
+		s.sealMirror(m, logTo(14), s.membership())
+	}
+	s.after(0)
+	require.True(t, s.Cluster.Origin.FromArchive())
+}

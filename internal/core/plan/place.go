@@ -96,6 +96,9 @@ func (p *planner) absence(v fleet.VolumeID) watch {
 // movable reports whether a volume that no agent answers for could be brought to one.
 func (p *planner) movable(v fleet.VolumeID) bool {
 	s := p.Volumes[v]
+	if s.Where.Local && p.silent(v) { // its machine may have said that it will be back, but nothing can fetch it
+		return false
+	}
 	missing := p.lasted(p.absence(v))
 	// One that is tied to a zone where no machine could take it is as good as out of reach.
 	home, tied := p.zones()[s.Where.Zone]

@@ -53,6 +53,8 @@ type MemberState struct {
 	Bytes int64 `json:"bytes,omitempty"`
 	// Latency is the longest that it has lately had to wait: for a sync, for the CPU, or to apply an entry.
 	Latency time.Duration `json:"latency,omitempty"`
+	// Stutters is set if it has lately waited long for the CPU time after time.
+	Stutters bool `json:"stutters,omitempty"`
 	// Laggards are the voters that have for a second acknowledged none of this leader's entries.
 	Laggards []fleet.MemberID `json:"laggards,omitempty"`
 	// Lagging is set if there are any, or if the member has for as long applied nothing that it could.

@@ -6,20 +6,21 @@ import (
 	"time"
 
 	"requorum/internal/core/admission"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 )
 
 const (
 	// SlowLeader is the latency from which a leader is suspect: a third of the election time-out.
-	SlowLeader = 300 * time.Millisecond
+	SlowLeader = detect.Slow
 	// heirFactor is how many times as fast as the leader its heir must be. So nothing moves when all
 	// are slow, and leadership never moves back to a member that is still slow.
 	heirFactor = 4
-	// A slow leader is asked to hand over after handOverGrace, and restarted deposeGrace after that.
-	handOverGrace, deposeGrace = time.Second, 2500 * time.Millisecond
+	// A slow leader is asked to hand over after handOverGrace, or at once if it stutters, and restarted deposeGrace after that.
+	handOverGrace, deposeGrace = detect.Timeout, 5 * detect.Timeout / 2
 	// cutOffGrace outlasts the time that a restarted follower takes to be connected again.
-	cutOffGrace = 3 * time.Second
+	cutOffGrace = detect.Grace
 	// blameLife is how long a follower that was cut off from one leader is not held against another.
 	blameLife = 10 * time.Minute
 	// A hand-over for a follower's sake that is lost is tried again within retryWithin. Each lost one
@@ -37,6 +38,9 @@ func (p *planner) replaceBadLeader() {
 		if heir, found := p.heir(m); p.latency(m) >= SlowLeader && p.Volumes[m.Volume].Agent != nil && (found && p.latency(m) >= heirFactor*p.latency(heir) || p.electing(m)) {
 			p.startTimer(p.ofProcess(slow, m))
 			slowFor[m.Volume] = p.age(p.ofProcess(slow, m))
+			if said := p.Volumes[m.Volume].word(); said != nil && said.Stutters {
+				slowFor[m.Volume] += handOverGrace
+			}
 			// Nor does one that was asked to hand over, and wins its place back.
 			if slowFor[m.Volume] >= handOverGrace {
 				p.observe(watch{Condition: p.slowSinceAsked(m), holds: unknown})

@@ -67,3 +67,11 @@ func TestOnlyALostHandOverIsTriedAgain(t *testing.T) {
 		require.Empty(t, s.heirs(), name)
 	}
 }
+
+func TestALeaderThatStuttersGetsNoGrace(t *testing.T) {
+	s := healthy(3)
+	s.see(1, func(v *Seen) { v.Member.Latency = SlowLeader })
+	require.Empty(t, s.heirs())
+	s.see(1, func(v *Seen) { v.Member.Stutters = true })
+	require.Len(t, s.heirs(), 1)
+}

@@ -70,6 +70,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	s.LeaseBound, s.WantedBound = m.node.bound.state()
 	s.Promise = m.log.Load().promised()
 	m.pulse.describe(&s)
+	m.node.port.pauses.describe(&s)
 	s.Toiling, s.Uncompared = m.pulse.toils(m.node), !m.node.compared.Load()
 	m.latency.Store(int64(s.Latency))
 	if s.Floor.Commit.Term.Generation() != id.Generation() {
@@ -123,7 +124,6 @@ func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseW
 		select {
 		case <-changed:
 		case <-time.After(time.Until(due)):
-			m.pulse.beat(due)
 		case <-ctx.Done():
 		}
 	}

@@ -25,6 +25,7 @@ import (
 // and then hears nothing of the generation that it left (rules 13 and 14).
 type raftPort struct {
 	raft.Node
+	pauses pauses
 	// knows reports whether a message with no term is from a member of that generation.
 	knows   func(from fleet.MemberID, g fleet.Generation) bool
 	hearing hearing
@@ -294,6 +295,7 @@ func (p *raftPort) step(ctx context.Context, m *raftpb.Message) error {
 }
 
 func (p *raftPort) Tick() {
+	p.pauses.running()
 	if !p.frozen() && !p.yielding.Load() {
 		p.Node.Tick()
 	}

@@ -2,7 +2,6 @@ package member
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,8 +13,6 @@ import (
 )
 
 const (
-	// beatsKept is how many beats, 4 s of them, show whether the process gets the CPU.
-	beatsKept = 8
 	// laggingAfter is a few beats, and longer than any round of Raft's.
 	laggingAfter = time.Second
 	// longestOperation is several times what a read of every key of the largest database takes.
@@ -24,30 +21,16 @@ const (
 
 // pulse shows the troubles that leave a leader in office: Raft asks only for heartbeats.
 type pulse struct {
-	mu sync.Mutex
-	// late is how long after its time each of the last beats came.
-	late    [beatsKept]time.Duration
-	beats   int
+	mu      sync.Mutex
 	applied standstill
 	toil    toil
 }
 
-func (p *pulse) beat(due time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.late[p.beats%beatsKept] = time.Since(due)
-	p.beats++
-}
-
-// describe uses the second worst beat. One hiccup is then nothing, and a process that is starved
-// only in bursts does not seem well between them.
 func (p *pulse) describe(s *message.MemberState) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	late := p.late
-	slices.Sort(late[:])
 	p.applied.see(uint64(s.Applied), uint64(s.Commit))
-	s.Latency = max(s.Latency, late[beatsKept-2], p.applied.lasted)
+	s.Latency = max(s.Latency, p.applied.lasted)
 	s.Lagging = len(s.Laggards) > 0 || p.applied.lasted > laggingAfter
 }
 

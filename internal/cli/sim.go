@@ -37,10 +37,17 @@ func simCommand(g *globals) *cobra.Command {
 	})
 	delay.Flags().DurationVar(&by, "by", 120*time.Second, "how late each report is; 0 ends the delay")
 	delay.Flags().DurationVar(&delayed, "for", 200*time.Second, "how long this lasts")
+	var percent int
+	var lossy time.Duration
+	lose := g.faultCommand("lose-packets", "Drop a share of the packets into and out of a place", "z0 --percent 30 --for 90s", func(f *sim.Fleet, ctx context.Context, target string) error {
+		return f.LosePackets(ctx, target, percent, lossy)
+	})
+	lose.Flags().IntVar(&percent, "percent", 30, "the share that is lost; 0 ends the loss")
+	lose.Flags().DurationVar(&lossy, "for", 90*time.Second, "how long this lasts")
 	cmd.AddCommand(
 		psCommand(g), kill, g.faultCommand("revive", "Bring back what was killed, and its volumes", "z0", (*sim.Fleet).Revive),
 		pause, g.faultCommand("resume", "Wake what was paused, and bring back its volumes", "z0", (*sim.Fleet).Resume),
-		delay, slowCommand(g), countersCommand(g), layoutCommand(g), hostCommand(g), modelCommand(g), socketsCommand(),
+		delay, lose, slowCommand(g), countersCommand(g), layoutCommand(g), hostCommand(g), modelCommand(g), socketsCommand(),
 	)
 	cmd.AddCommand(partCommands(g)...)
 	return cmd

@@ -52,6 +52,8 @@ func (h *host) inflict(_ context.Context, f wire.Fault) (struck time.Time, err e
 		})
 	case wire.Resume:
 		err = h.resume(hit)
+	case wire.LosePackets:
+		err = h.losePackets(hit, f.Percent, f.For)
 	case wire.DelayStatus:
 		for _, n := range hit {
 			if n.relay != nil {

@@ -50,6 +50,8 @@ type host struct {
 	outbound   map[fleet.MachineID]*world.Link
 
 	inflicting sync.Mutex // one fault at a time
+	// endLoss returns when the last loss of packets is over. It needs inflicting.
+	endLoss func()
 }
 
 // A node is a machine, or an operator's machine, on this host.

@@ -94,6 +94,7 @@ const (
 	Pause       Action = "pause"
 	Resume      Action = "resume"
 	DelayStatus Action = "delay-status"
+	LosePackets Action = "lose-packets"
 )
 
 // Fate is what becomes of the volumes of a machine that is killed or paused.
@@ -113,6 +114,7 @@ type Fault struct {
 	Volumes Fate          `json:"volumes,omitempty"`
 	By      time.Duration `json:"by,omitempty"`
 	For     time.Duration `json:"for,omitempty"`
+	Percent int           `json:"percent,omitempty"`
 }
 
 // What the scheduler answers besides the orchestrator's interface.

@@ -48,6 +48,10 @@ func evictionReason(m fleet.Member) string {
 // note records where a member runs, and its start counter.
 func (p *planner) note(m *fleet.Member) {
 	s := p.Volumes[m.Volume]
+	// Until it has started on another machine, the record must say where it left its last promise (rule 7).
+	if !s.Agent.Running && !s.booted() && m.Starts > 0 && m.Machine != s.Where.Machine {
+		return
+	}
 	if s.Agent.Starts > m.Starts { // anything may have happened to a database that was closed
 		p.next.Verified = slices.DeleteFunc(slices.Clone(p.next.Verified), func(id fleet.MemberID) bool { return id == m.ID })
 	}

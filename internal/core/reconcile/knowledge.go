@@ -41,9 +41,8 @@ type result struct {
 	likeness      *plan.Likeness
 	comparedIn    fleet.Generation
 	deleteRefused *fleet.Refusal
-	// promised is the highest promise that its member was heard to have made, and left is the last machine that it moved from.
+	// promised is the highest promise that its member was heard to have made.
 	promised message.Promised
-	left     fleet.MachineID
 }
 
 func newKnowledge() knowledge {

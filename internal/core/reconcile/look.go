@@ -54,7 +54,6 @@ func (r *Reconciler) observe(thorough bool, done func(*look, error)) {
 	for i := range c.Members {
 		m := &c.Members[i]
 		l.inquiries = append(l.inquiries, &inquiry{look: l, volume: m.Volume, member: m, Seen: l.seen.Volumes[m.Volume]})
-		r.noteMove(m, l.seen.Volumes[m.Volume].Where.Machine)
 	}
 	for _, retired := range c.Retired {
 		l.inquiries = append(l.inquiries, &inquiry{look: l, volume: retired.Volume, Seen: l.seen.Volumes[retired.Volume]})

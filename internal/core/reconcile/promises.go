@@ -13,13 +13,6 @@ func (k *knowledge) keepPromise(id fleet.Identity, p fleet.Promise) {
 	found.promised = found.promised.Merge(message.PromisedBy(id, p))
 }
 
-// noteMove remembers where a member ran, since the record forgets that before the member starts elsewhere.
-func (k *knowledge) noteMove(m *fleet.Member, to fleet.MachineID) {
-	if m.Machine != "" && to != "" && m.Machine != to {
-		k.of(m.Volume).left = m.Machine
-	}
-}
-
 // withPromise finds what a job's volume must hold when it is read on the job's machine. It waits for the machine
 // that the volume has left only while that may answer, since a dead one's volumes are needed most.
 func (r *Reconciler) withPromise(j *job, then func(message.Promised)) {
@@ -28,9 +21,8 @@ func (r *Reconciler) withPromise(j *job, then func(message.Promised)) {
 		then(message.Promised{})
 		return
 	}
-	r.noteMove(m, j.step.Machine)
 	found, id := r.of(m.Volume), j.record.Identity(*m)
-	left := r.view.Machine(found.left)
+	left := r.view.Machine(m.Machine)
 	if left.ID == "" || left.ID == j.step.Machine || left.Silent || left.CutOff {
 		then(found.promised)
 		return

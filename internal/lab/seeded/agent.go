@@ -78,6 +78,9 @@ func (m *machine) read(d *disk) fleet.Testimony {
 		if t.Disk, t.Fault = d.read(); d.damage == damagedPage && m.slot(d).doubted && m.w.mix.scrubs {
 			t.Disk, t.Fault = nil, fleet.Refuse(fleet.Damaged, "a page of the database is corrupt")
 		}
+		if t.Fault == nil {
+			t.Undone = m.undone(d, t.Identity)
+		}
 	case fault != nil && fault.Reason == fleet.Unchecked:
 		t.SealedThrough = 0
 	case fault == nil && t.Identity == fleet.Identity{}:
@@ -121,6 +124,7 @@ func (m *machine) then(d *disk, step string, reply func(*fleet.Refusal), do func
 }
 
 func (m *machine) testify(d *disk, req message.TestifyRequest, reply func(fleet.Testimony, *fleet.Refusal)) {
+	m.hearPromise(d, req.Promised)
 	m.freeze(d, req, func(t fleet.Testimony) { reply(t, nil) }, func() { m.sealAndRead(d, req, reply) })
 }
 
@@ -238,6 +242,7 @@ func (m *machine) noteFault(s *slot, permit message.Permit, refusal *fleet.Refus
 // run spends a permit. known are the floors that its issuer had, for the checker alone.
 func (m *machine) run(d *disk, permit message.Permit, known fleet.Floors, reply func(*fleet.Refusal)) {
 	w, s, address := m.w, m.slot(d), m.address(d)
+	m.hearPromise(d, permit.Promised)
 	switch {
 	case !s.locked && s.process != nil && s.identity == permit.Identity:
 		s.awaitBoot(reply)
@@ -261,6 +266,7 @@ func (m *machine) run(d *disk, permit message.Permit, known fleet.Floors, reply 
 	}
 	id := permit.Identity
 	w.trusted(&d.contents, known[id.FloorKey()].Merge(m.floors[id.FloorKey()]))
+	w.keptPromise(&d.contents, m.notedPromise(id))
 	w.starting(d, id)
 	m.notes[id] = m.notes[id].Merge(d.settled().Mirrors).Merge(permit.Mirrors)
 	d.manifest = agent.Started(d.settled(), permit, m.notes[id])
@@ -276,7 +282,7 @@ func (m *machine) run(d *disk, permit message.Permit, known fleet.Floors, reply 
 			actor: &actor{host: m.host}, w: w, id: id, bornAs: id, manifest: d.manifest, port: port{open: id.Generation()}, starts: starts, address: address, url: address.PeerURL(),
 			machine: m, disk: d, files: d.files, born: w.now, syncTime: pick(w, w.mix.syncTimes),
 		}
-		p.tuning = permit.Tuning
+		p.tuning, d.ranOn = permit.Tuning, m
 		p.uncompared, p.cameDiverged = d.db.revision > 1 && !slices.Contains(d.last.members.Voters(), id.Member), d.diverged
 		p.state, w.processes = d.db, append(w.processes, p)
 		if s.supervise(p); !permit.Unopened {

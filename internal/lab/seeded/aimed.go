@@ -19,6 +19,7 @@ var aimed = slices.Concat(oldLedgers, leaseBlows, returns, []fault{
 	{"all hidden but a voter that leaves", once(hideAllButLeaver)},
 	{"most wardens hidden with the majority", once(hideWardens)},
 	{"followers go back behind the leader's report", once(undoFollowers)},
+	{"volume goes back on its way to another machine", once(undoOnTheWay)},
 	{"ledger lost with an override's only volume", once(loseOverride)},
 	{"manifest goes back to before its mirrors", forgetMirrors},
 	{"every volume lost", loseEveryVolume},

@@ -133,6 +133,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 			w.breach("only sealed, intact volumes count", "%s does, with %+v", witness.Volume, held.manifest)
 		}
 		if t.override == nil {
+			w.keptPromise(&held.contents, held.noted)
 			w.trusted(&held.contents, floors[witness.Member.FloorKey(cert.Case.Opened)])
 		}
 		sound, t.sealed[witness.Volume] = append(sound, witness.Member), was.Generation
@@ -195,10 +196,12 @@ type witnessed struct {
 	contents
 	// running is set if a process could still vote or acknowledge with it.
 	running bool
+	// noted is its member's last promise, by the machine that read it.
+	noted fleet.Promise
 }
 
-func (w *world) witness(d *disk) *witnessed {
-	held := &witnessed{contents: d.contents}
+func (w *world) witness(d *disk, noted fleet.Promise) *witnessed {
+	held := &witnessed{contents: d.contents, noted: noted}
 	for _, p := range filter(w.processes, func(p *process) bool { return p.files == d.files }) {
 		if held.running = !p.frozen(); p.frozen() {
 			held.damage = intact // it testifies from what it has synced, and reads no file

@@ -27,6 +27,7 @@ func (k *worker) callMachine(effect reconcile.Effect) bool {
 	case reconcile.AskMember:
 		callMember(k, e.Call, e.Address, e.Identity, func(p *process, reply replier[*message.MemberState]) { p.lookAndProve(e.Prove, reply) })
 	case reconcile.AskPromise:
+		k.askedPromise[e.Machine] = w.now
 		callAgent(k, e.Call, e.Machine, func(m *machine, reply replier[fleet.Promise]) { reply(m.notedPromise(e.Identity), nil) })
 	case reconcile.ClearForDeletion:
 		callAgent(k, e.Call, e.Machine, func(m *machine, reply replier[reconcile.None]) {

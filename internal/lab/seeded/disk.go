@@ -46,6 +46,8 @@ type contents struct {
 	damage damage
 	copy   *fleet.RecordCopy
 	tail   tail
+	// owed is a promise that it was found to lack.
+	owed message.Promised
 	// aside is the member that an override's source was.
 	aside *contents
 	// undone is set if storage silently took this copy back in time.
@@ -74,6 +76,8 @@ type disk struct {
 	id fleet.VolumeID
 	// on is the machine that it is attached to, or nil.
 	on *machine
+	// ranOn is the last machine where a member was started on it.
+	ranOn *machine
 	// records are the scheduler's, oldest first.
 	records []record
 	// The faults in force.

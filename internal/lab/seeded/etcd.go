@@ -152,6 +152,7 @@ func (p *process) pump() {
 			defer p.crashOnPanic()
 			if p.save(rd); p.write(func() { p.syncLog(snapshot) }) {
 				p.whenMirrored(func() {
+					p.notePromise()
 					p.synced, p.syncedTerm = p.newest.last, p.hard.term
 					p.advance(rd)
 					p.pump()

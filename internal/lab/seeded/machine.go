@@ -40,6 +40,8 @@ type machine struct {
 	floors, savedFloors fleet.Floors
 	notes               map[fleet.Identity]fleet.MirrorNotes
 	kept                []*kept
+	// promises outlast the agent, and not the power.
+	promises map[fleet.VolumeID]message.Promised
 }
 
 // slot is what an agent keeps for one volume.
@@ -54,6 +56,8 @@ type slot struct {
 	crashes int
 	// booting answers the permits that wait for the process to boot.
 	booting []func(*fleet.Refusal)
+	// promised is the highest promise that an operator has brought.
+	promised message.Promised
 	// doubted is set once there is a reason to read the whole database.
 	doubted bool
 	// fault is why the permit refused was.
@@ -72,6 +76,7 @@ func (w *world) addMachine(zone, rack int) {
 		Machine: scheduling.Machine{ID: fleet.MachineID(id), Zone: fleet.Zone(id[:2]), Rack: fleet.Rack(id + "-"), Capacity: 39, Ready: true, Agent: id},
 		w:       w, host: host(len(w.machines)), ownClock: ownClock{rate: 0.96 + 0.08*w.rand.Float64()},
 		seals: map[fleet.VolumeID]fleet.Generation{}, savedFloors: fleet.Floors{}, notes: map[fleet.Identity]fleet.MirrorNotes{},
+		promises: map[fleet.VolumeID]message.Promised{},
 	}
 	w.machines = append(w.machines, m)
 	m.startAgent()
@@ -127,6 +132,7 @@ func (m *machine) processes() []*process {
 // powerOff loses whatever was not synced.
 func (m *machine) powerOff() {
 	m.off, m.agent.dead = true, true
+	clear(m.promises)
 	for _, p := range m.processes() {
 		p.exit("power loss")
 	}

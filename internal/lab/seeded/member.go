@@ -53,8 +53,9 @@ type process struct {
 	uncompared, cameDiverged bool
 	mark                     *entry
 
-	floor fleet.Floor
-	gate  gate.Gate
+	floor   fleet.Floor
+	promise fleet.Promise
+	gate    gate.Gate
 	// calls wait for a round, and parked for the next generation to open.
 	calls, parked []*call
 	// leaseLength is zero until it has had a lease, and so knows that its generation has opened.
@@ -142,7 +143,7 @@ func (p *process) status() message.MemberState {
 		Booted: true, Leader: p.leader, Term: p.hard.term, Commit: max(p.hard.commit, p.applied), Applied: p.applied,
 		LeaseBound: p.leaseBound(), Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.delay(),
 		Corrupt: p.state.alarm, Bytes: p.w.mix.bytes + p.received(), Laggards: p.laggards(),
-		Alarm: p.alarmed(), Frozen: p.frozen(), Uncompared: p.uncompared, Mirrors: p.mirrors(),
+		Alarm: p.alarmed(), Frozen: p.frozen(), Promise: p.promise, Uncompared: p.uncompared, Mirrors: p.mirrors(),
 	}
 }
 

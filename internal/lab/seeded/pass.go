@@ -39,6 +39,9 @@ type onlooker struct {
 	volumes  map[*fleet.Testimony]*witnessed
 	mirrored map[*fleet.Disk]mirrorFiles
 	permits  []issued
+	// sent has the requests that have gone once, and askedPromise when each machine was last asked for one.
+	sent         map[*message.TestifyRequest]bool
+	askedPromise map[fleet.MachineID]time.Duration
 }
 
 // issued is a permit, and all the floors that its pass had.
@@ -48,7 +51,10 @@ type issued struct {
 }
 
 func newOnlooker() onlooker {
-	return onlooker{volumes: map[*fleet.Testimony]*witnessed{}, mirrored: map[*fleet.Disk]mirrorFiles{}}
+	return onlooker{
+		volumes: map[*fleet.Testimony]*witnessed{}, mirrored: map[*fleet.Disk]mirrorFiles{},
+		sent: map[*message.TestifyRequest]bool{}, askedPromise: map[fleet.MachineID]time.Duration{},
+	}
 }
 
 func (k *worker) lookBegins() { k.look = outset{k.w.now, k.w.steadyLeader(k.o), k.w.audibleTo(k.o)} }

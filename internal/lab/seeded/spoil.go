@@ -66,6 +66,7 @@ var keeperFaults = []fault{
 	})},
 	{"machine's own disk emptied", spoilMirror(func(_ *world, m *machine, _ *kept) bool {
 		m.kept, m.notes = nil, map[fleet.Identity]fleet.MirrorNotes{}
+		clear(m.promises)
 		return true
 	})},
 	{"mirror damaged", spoilMirror(func(_ *world, _ *machine, k *kept) bool {

@@ -12,6 +12,7 @@ func (k *worker) command(e reconcile.Command) {
 	w, step := k.w, e.Step
 	w.log("%s: %v", k.o.id, step)
 	w.reached(step.Kind(), w.volume(step.Volume), k.o)
+	k.promiseFollows(e.Record.Cluster, step)
 	toMember := func(id fleet.Identity, do func(*process, func(*fleet.Refusal))) {
 		callMember(k, e.Call, step.Member, id, func(p *process, reply replier[reconcile.Reply]) {
 			do(p, func(refusal *fleet.Refusal) { reply(reconcile.Reply{}, refusal) })
@@ -44,7 +45,7 @@ func (k *worker) serve(m *machine, e reconcile.Command, reply replier[reconcile.
 	switch {
 	case step.Testify != nil:
 		m.testify(d, *step.Testify, func(t fleet.Testimony, refusal *fleet.Refusal) {
-			k.volumes[&t] = w.witness(d)
+			k.volumes[&t] = w.witness(d, m.notedPromise(t.Identity))
 			reply(reconcile.Reply{Testimony: &t}, refusal)
 		})
 	case step.TestifyMirror != nil:

@@ -202,6 +202,10 @@ func (w *world) setTrap(spring func(string, aim)) {
 	}
 }
 
+func named(among []fault, name string) []fault {
+	return filter(among, func(f fault) bool { return f.name == name })
+}
+
 // strike injects one of this seed's faults.
 func (w *world) strike(at aim) bool {
 	name := pick(w, w.mix.faults)

@@ -48,10 +48,6 @@ const anyDisaster = "disaster"
 // anyChronic is the same for the faults that never end.
 const anyChronic = "chronic"
 
-func named(among []fault, name string) []fault {
-	return filter(among, func(f fault) bool { return f.name == name })
-}
-
 func runWith(blow string, seed uint64, trace io.Writer) Result {
 	return play(seed, trace, scriptOf(blow))
 }

@@ -1,6 +1,9 @@
 package durable
 
 import (
+	"errors"
+	"os"
+
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/room"
@@ -12,6 +15,22 @@ func DiskOf(path string) room.Disk {
 	if unix.Statfs(path, &fs) != nil {
 		return room.Disk{}
 	}
+	return diskFrom(&fs)
+}
+
+// ErrNoRoom ends a copy that would leave the other members on its disk too little.
+var ErrNoRoom = errors.New("the disk has too little room for this copy")
+
+// checkRoom refuses to go on with a file of which so much has been written.
+func checkRoom(f *os.File, written int64) error {
+	var fs unix.Statfs_t
+	if unix.Fstatfs(int(f.Fd()), &fs) == nil && diskFrom(&fs).Overdrawn(written, room.Recovery) {
+		return &os.PathError{Op: "write", Path: f.Name(), Err: ErrNoRoom}
+	}
+	return nil
+}
+
+func diskFrom(fs *unix.Statfs_t) room.Disk {
 	// Some network file systems claim to have no end, and a fleet's disks are added up.
 	const most = 1 << 48
 	bytes := func(blocks uint64) int64 { return int64(min(float64(blocks)*float64(fs.Frsize), most)) }

@@ -30,6 +30,7 @@ func nextGap(gap, took time.Duration) time.Duration {
 // Trickle sends a large file to its disk while it is being written, and holds its writer just below the disk's
 // speed. Left to the kernel, gigabytes would be queued at once, and every sync on that disk would wait
 // behind them (journal/pacing-repairs.md). It makes nothing durable: the writer still syncs.
+// It fails with ErrNoRoom before the file fills the disk.
 type Trickle struct {
 	file *os.File
 	// The bytes before begun are on their way, and those before done have arrived.
@@ -56,6 +57,9 @@ func (t *Trickle) Write(p []byte) (int, error) {
 func (t *Trickle) Reached(offset int64) error {
 	const wait = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
 	for t.written = offset; t.written-t.begun >= trickleBytes; t.done, t.begun = t.begun, t.begun+trickleBytes {
+		if err := checkRoom(t.file, t.written); err != nil {
+			return err
+		}
 		time.Sleep(time.Until(t.due))
 		began := time.Now()
 		err := unix.SyncFileRange(int(t.file.Fd()), t.begun, trickleBytes, unix.SYNC_FILE_RANGE_WRITE)

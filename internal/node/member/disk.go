@@ -190,10 +190,10 @@ func (m *member) boundKeptEntries() {
 	}
 }
 
-// commitOften keeps the quota. etcd learns its database's size only at a commit, and commits are far apart.
+// commitOften keeps the quota, and the disk's reserve. etcd learns its database's size only at a commit, and commits are far apart.
 // It must not use the store's own Commit, whose lock deadlocks a write and a watch's progress unless the applier takes it.
 func (m *member) commitOften(ctx context.Context) {
-	for log := m.log.Load(); ; m.node.sums.Backend().ForceCommit() {
+	for log := m.log.Load(); ; {
 		select {
 		case <-log.bulky:
 		case <-ctx.Done():
@@ -202,6 +202,8 @@ func (m *member) commitOften(ctx context.Context) {
 		if _, last, _ := log.progress(); m.node.awaitApplied(ctx, last.Index) != nil { // they are only in the log so far
 			return
 		}
+		m.node.sums.Backend().ForceCommit()
+		m.checkGrowth(ctx)
 	}
 }
 

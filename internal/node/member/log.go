@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/pkg/v3/notify"
 	"go.etcd.io/etcd/server/v3/storage"
@@ -39,8 +40,9 @@ type mirroredLog struct {
 	installing *mirror.Config
 	note       promised.Note
 	// bulky is signalled each time that bulk bytes of entries have been saved. since counts them.
-	bulky       chan struct{}
-	bulk, since int64
+	bulky chan struct{}
+	bulk  atomic.Int64
+	since int64
 
 	mu sync.Mutex
 	// term and last are those of the last save that returned. began is when the one in flight did, if there is one.
@@ -76,7 +78,8 @@ func interposeLog(n *node, dataDir string) (*mirroredLog, mirror.State, error) {
 	whole.Hard, whole.After, whole.Config = hardOf(hard), position(baseTerm, base), config
 	state := mirror.State{}.Apply(whole)
 	l := &mirroredLog{Storage: *slot, memory: memory, dataDir: dataDir, port: &n.port, saved: notify.NewNotifier(), hard: whole.Hard, term: whole.Hard.Term, last: state.Log.Last}
-	l.bulky, l.bulk = make(chan struct{}, 1), n.Cfg.QuotaBackendBytes/quotaPart
+	l.bulky = make(chan struct{}, 1)
+	l.bulk.Store(n.Cfg.QuotaBackendBytes / quotaPart)
 	if n.endsAlarmed(index, entries) {
 		l.shutBy = max(config.At.Index, state.Log.Last.Index)
 	}
@@ -148,7 +151,7 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 	for _, e := range entries {
 		l.since += int64(len(e.GetData()))
 	}
-	if l.since > l.bulk {
+	if l.since > l.bulk.Load() {
 		select {
 		case l.bulky <- struct{}{}:
 			l.since = 0

@@ -56,6 +56,8 @@ type member struct {
 	booted    chan struct{}
 	proposing atomic.Bool
 	upkeep    upkeep
+	growth    growth
+	replies   *replies
 	// refused is the api.Uptime at which it last refused a snapshot.
 	refused atomic.Int64
 }
@@ -155,7 +157,7 @@ func open(c Config) (*member, error) {
 	m := &member{
 		Config: c, creds: creds, lock: lock, logDir: logDir, notes: notes,
 		peers: rpc.NewClient(creds, pki.Member), node: &node{barredByNotes: notes.barred()}, booted: make(chan struct{}),
-		keepers: rpc.NewLinkClient(creds, pki.Agent),
+		keepers: rpc.NewLinkClient(creds, pki.Agent), replies: newReplies(),
 	}
 	m.manifest.Store(&manifest)
 	m.logins.began = time.Now()

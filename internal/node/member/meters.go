@@ -15,17 +15,22 @@ var (
 	logBytes = meter("etcd_disk_wal_write_bytes_total", "Total number of bytes written in WAL.")
 )
 
-// meter returns a reader of one of etcd's metrics. Registering a twin is the way to get hold of one
+// original finds one of etcd's metrics. Registering a twin is the way to get hold of one
 // without gathering them all.
-func meter(name, help string) func() *dto.Metric {
-	original := sync.OnceValue(func() prometheus.Metric {
+func original(name, help string) func() prometheus.Metric {
+	return sync.OnceValue(func() prometheus.Metric {
 		twin := prometheus.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
 		taken, _ := errors.AsType[prometheus.AlreadyRegisteredError](prometheus.Register(twin))
 		return taken.ExistingCollector.(prometheus.Metric)
 	})
+}
+
+// meter returns a reader of one.
+func meter(name, help string) func() *dto.Metric {
+	metric := original(name, help)
 	return func() *dto.Metric {
 		var value dto.Metric
-		_ = original().Write(&value) // fails only for an unknown type of metric
+		_ = metric().Write(&value) // fails only for an unknown type of metric
 		return &value
 	}
 }

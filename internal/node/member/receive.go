@@ -39,7 +39,10 @@ func newArrivingSnapshot(body io.ReadCloser, snapDir string, count *atomic.Int64
 func (s *arrivingSnapshot) Read(p []byte) (int, error) {
 	if s.file != nil {
 		if info, err := s.file.Stat(); err == nil {
-			_ = s.trickle.Reached(info.Size()) // etcd's sync reports it
+			if err := s.trickle.Reached(info.Size()); errors.Is(err, durable.ErrNoRoom) { // etcd's sync reports any other
+				s.count.Store(0)
+				return 0, err
+			}
 		}
 	}
 	n, err := s.ReadCloser.Read(p)

@@ -75,6 +75,7 @@ type clientConn struct {
 	frames      atomic.Pointer[framedConn]
 	idleSince   atomic.Pointer[time.Time]
 	accepted    time.Time
+	written     atomic.Int64
 	// proxy is set once it is known to be `etcd grpc-proxy`'s.
 	proxy atomic.Bool
 }

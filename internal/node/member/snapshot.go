@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/room"
 	"requorum/internal/node/etcdhooks"
 )
 
@@ -78,6 +79,8 @@ func (s impatientStream) SendMsg(m any) error {
 // downloadWait is how long a tenant's defragmentation waits for room. A download that is read slowly may never end.
 const downloadWait = 3 * time.Second
 
+var errNoRoomToDefragment = status.Error(codes.ResourceExhausted, "requorum: the disk has too little room for the copy that a defragmentation makes")
+
 var errOldFile = status.Error(codes.ResourceExhausted,
 	"requorum: a snapshot that is being downloaded keeps the file of the last defragmentation, and the volume has too little room for another: end that download, or try again after it")
 
@@ -102,6 +105,9 @@ func (m *member) withRoom(ctx context.Context, limit time.Duration, defragment f
 		return err
 	}
 	defer m.upkeep.rewriting.Unlock()
+	if !diskOf(m.dataDir()).Takes(m.room().Used, room.Recovery) {
+		return errNoRoomToDefragment
+	}
 	return defragment()
 }
 

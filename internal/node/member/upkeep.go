@@ -47,6 +47,7 @@ func (m *member) room() fleet.Room {
 // watchRoom says when a defragmentation pays, and lets puts go on once there is room for them.
 func (m *member) watchRoom(ctx context.Context) {
 	halfFreeSince, fullSince := time.Now(), time.Now()
+	m.checkGrowth(ctx)
 	for last := time.Now(); nextChore(ctx); {
 		if time.Since(last) < upkeepEvery {
 			continue
@@ -58,13 +59,14 @@ func (m *member) watchRoom(ctx context.Context) {
 		} else {
 			fullSince = last
 		}
+		m.checkGrowth(ctx)
 		room := m.room()
 		if !room.HalfFree() {
 			halfFreeSince = last
 		}
 		m.upkeep.tight.Store(room.Tight())
 		m.upkeep.bloated.Store(room.Bloated(last.Sub(halfFreeSince)) && api.Now() > api.Uptime(m.upkeep.restUntil.Load()))
-		if full && room.Ample() {
+		if full && room.Ample() && !m.growth.stopped.Load() {
 			m.disarm(ctx, m.node.leads() && last.Sub(fullSince) > orphanWait)
 		}
 	}

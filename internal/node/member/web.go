@@ -55,7 +55,7 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *handoff) err
 	mux.Handle("/livez/", plain)
 	// JSON takes more bytes than the request that it becomes, above all for many small operations.
 	maxBody := 16 * int64(m.node.Cfg.MaxRequestBytesWithOverhead())
-	mux.Handle("/v3/", boundedStreams(v3, maxBody))
+	mux.Handle("/v3/", m.replies.named(boundedStreams(v3, maxBody)))
 	s.web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A busy client must be told before its connection is closed, or it loses the call that it is just sending.
 		if s.givingNotice.Load() || s.listener.leavingOf(r.RemoteAddr).Err() != nil {

@@ -248,6 +248,7 @@ func (w writeTx) put(bucket backend.Bucket, key, value []byte, put func(backend.
 		row := keyRowOf(key, value)
 		b.mu.Lock()
 		b.putKey(row)
+		b.noteSize(value)
 		b.mu.Unlock()
 		put(bucket, key, value)
 		return

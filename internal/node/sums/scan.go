@@ -125,6 +125,7 @@ func (s *scan) keys(ctx context.Context, keep func(keyRow)) error {
 		found.add(last.checksum)
 		if keep != nil {
 			keep(last)
+			s.table.noteSize(value)
 		}
 		return err
 	})

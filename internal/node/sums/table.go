@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -20,6 +21,8 @@ type Table struct {
 	mu     sync.RWMutex
 	digest digest
 	keys   keyRows
+	// largest is the size of the largest key row that there has been since the table was made.
+	largest atomic.Int64
 	// end is the place after the last key row that there has been.
 	end keyRow
 	// compacted is the last compaction that was asked for.
@@ -47,7 +50,16 @@ func newTable() *Table {
 	}
 }
 
+// LargestRow bounds the size of a key with its value.
+func (t *Table) LargestRow() int64 { return t.largest.Load() }
+
 // The methods below are called with mu held, or before the table is shared.
+
+func (t *Table) noteSize(value []byte) {
+	if size := int64(len(value)); size > t.largest.Load() {
+		t.largest.Store(size)
+	}
+}
 
 func (t *Table) putKey(r keyRow) {
 	t.keys.append(r)

@@ -1,0 +1,109 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"requorum/internal/node/limits"
+	"requorum/internal/wire/pki"
+)
+
+// holding returns a lone voter with so many values of 1 MiB, under keys that begin with k.
+func holding(t *testing.T, values int) *process {
+	p := newCluster(t).form(1)[0]
+	serve(time.Hour, p)
+	client := p.client()
+	for i := range values {
+		p.c.put(client, fmt.Sprint("k", i), strings.Repeat("v", 1<<20))
+	}
+	return p
+}
+
+func TestManyListingsAtOnceTakeTheMemoryOfAFew(t *testing.T) {
+	t.Parallel()
+	const values, listings = 16, 96
+	p := holding(t, values)
+	ctx, web := p.c.context(), webClient(p.c.tenant.Client(pki.Member))
+	var all errgroup.Group
+	for i := range listings {
+		client, list := p.client(), clientv3.OpGet("k", clientv3.WithPrefix())
+		all.Go(func() error {
+			if i%8 == 0 {
+				reply, err := web.Post(p.Address.ClientURL()+"/v3/kv/range", "application/json", strings.NewReader(`{"key":"aw==","range_end":"bA=="}`))
+				if err != nil {
+					return err
+				}
+				defer reply.Body.Close()
+				_, err = io.CopyN(io.Discard, reply.Body, values<<20)
+				return err
+			}
+			_, err := client.Do(ctx, []clientv3.Op{list, clientv3.OpTxn(nil, []clientv3.Op{list}, nil), clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut("a", "b"), list}, nil)}[i%3])
+			return err
+		})
+	}
+	done := make(chan error, 1)
+	go func() { done <- all.Wait() }()
+	var peak int64
+	for ; len(done) == 0; time.Sleep(5 * time.Millisecond) {
+		peak = max(peak, limits.Host.Own(p.cmd.Process.Pid))
+	}
+	require.NoError(t, <-done)
+	t.Logf("the member's peak was %d MiB", peak>>20)
+	require.Less(t, peak, int64(values*listings<<20)*3/4)
+}
+
+// pausingConn stops reading in the middle of a large reply.
+type pausingConn struct {
+	net.Conn
+	until context.Context
+	read  *atomic.Int64
+}
+
+func (c pausingConn) Read(p []byte) (int, error) {
+	if c.read.Load() > freeReply/2 {
+		<-c.until.Done()
+	}
+	n, err := c.Conn.Read(p)
+	c.read.Add(int64(n))
+	return n, err
+}
+
+func TestAClientThatStopsReadingHoldsUpOnlyListingsAndNotForLong(t *testing.T) {
+	t.Parallel()
+	const values = replyBudget>>20 + 1
+	p := holding(t, values)
+	var read atomic.Int64
+	conn, err := grpc.NewClient(p.Address.Client, grpc.WithTransportCredentials(credentials.NewTLS(p.c.tenant.Client(pki.Member))),
+		grpc.WithContextDialer(func(_ context.Context, address string) (net.Conn, error) {
+			raw, err := net.Dial("tcp", address)
+			return pausingConn{raw, t.Context(), &read}, err
+		}))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	go func() {
+		_, _ = pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")}, grpc.MaxCallRecvMsgSize(maxReplyBytes))
+	}()
+	require.Eventually(t, func() bool { return read.Load() > freeReply/2 }, soon, time.Millisecond)
+
+	client, listed := p.client(), make(chan error, 1)
+	go func() {
+		_, err := client.Get(p.c.context(), "k", clientv3.WithPrefix())
+		listed <- err
+	}()
+	require.Len(t, p.c.get(client, "k1"), 1<<20)
+	require.Empty(t, listed)
+	require.NoError(t, <-listed)
+}

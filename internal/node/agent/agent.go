@@ -27,6 +27,7 @@ import (
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/keeper"
 	"requorum/internal/node/leasing"
+	"requorum/internal/node/limits"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -81,6 +82,8 @@ type agent struct {
 	keeper    *keeper.Keeper
 	sharer    *sharer
 	reporters []signal
+	kernel    limits.Kernel
+	groups    limits.Groups
 	gauges    gauges
 	// links counts the keeper's.
 	links    atomic.Int64
@@ -156,6 +159,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	a.fleet, a.grant = creds.Fleet, loadStoreGrant(a.Machine.State(), a.operators)
 	etcddir.UseSmallSegments()
 	addCores(0)
+	a.findLimits()
 	if err := errors.Join(a.adopt(), a.scan(false)); err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 
 	"requorum/internal/core/room"
 	"requorum/internal/durable"
-	"requorum/internal/node/limits"
 )
 
 const (
@@ -36,11 +35,5 @@ func (g *gauges) read() (m room.Machine) {
 func (a *agent) watchDisk() {
 	for again := true; again; again = sleep(a.life, measureEvery) {
 		a.gauges.disk.Store(new(durable.DiskOf(a.Machine.Volumes())))
-	}
-}
-
-func (a *agent) watchMemory() {
-	for again := true; again; again = sleep(a.life, measureEvery) {
-		a.gauges.memory.Store(new(limits.Host.Memory()))
 	}
 }

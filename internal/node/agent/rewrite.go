@@ -23,6 +23,7 @@ func (a *agent) rewrite(ctx context.Context, req message.RewriteRequest) (rpc.No
 		return rpc.None{}, err
 	}
 	defer release()
+	defer s.askers.join()()
 	// A restore takes as long as it takes, so only the caller can judge when to stop waiting.
 	return inTurn(ctx, a, s, false, func() (rpc.None, error) {
 		defer a.glance(s)
@@ -128,7 +129,7 @@ func (a *agent) rewriteData(s *slot, lock *volume.Lock, m volume.Manifest, req m
 	if req.Kind == fleet.AsSource && req.Origin.Backup != nil {
 		scratch := filepath.Join(s.dir, restoreName)
 		defer os.RemoveAll(scratch)
-		err := a.fetchOrigin(a.life, req.To, scratch, &target)
+		err := s.askers.whileWanted(a.life, func(ctx context.Context) error { return a.fetchOrigin(ctx, req.To, scratch, &target) })
 		if target.Replay != nil {
 			defer target.Replay.Close()
 		}

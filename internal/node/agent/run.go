@@ -99,6 +99,7 @@ func (a *agent) start(s *slot, permit message.Permit) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.confine(s, p)
 	a.reached("start: spawned")
 	p.dir.Store(&v.dir)
 	a.supervise(s, p, false)

@@ -31,6 +31,7 @@ type slot struct {
 	end     context.CancelFunc
 	// prefetched is the api.Uptime at which the volume was last read ahead.
 	prefetched atomic.Int64
+	askers     askers
 
 	// The rest is guarded by agent.mu.
 	users     int

@@ -33,6 +33,7 @@ func (a *agent) logPath(id fleet.VolumeID) string {
 
 // sweep keeps the agent's own directory from growing without bound.
 func (a *agent) sweep() {
+	a.tidyGroups()
 	used := map[string]bool{}
 	a.locked(func() {
 		for id := range a.slots {

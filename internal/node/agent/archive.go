@@ -1,9 +1,10 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,18 +24,17 @@ const (
 	// An archive is reported once it is archiveGrace late.
 	archiveGrace = 15 * time.Second
 	segmentBytes = 8 << 20
-	// A leader makes sure that the store has not been emptied once in recheckRounds. Once in relistRounds it
-	// looks for every segment, which takes a listing.
-	recheckRounds, relistRounds = 4, 40
 	// A cluster that takes no writes is archived only after this many of the gate's own entries.
 	maxIdleEntries = 5000
 	// unarchivedEntries is how many more a source keeps when it is rewritten, so that the archive can go on from its log.
 	unarchivedEntries = maxIdleEntries + 1000
 )
 
+var errUnlisted = errors.New("the store has yet to say where the archive ends")
+
 // archive is how far one member's log is in the store. The leader's is archived, or that of a follower which stands in.
 type archive struct {
-	// working is held by a round, and guards the next seven. end counts only if resumed is set.
+	// working is held by a round, and guards all down to gap. Unless resumed is set, end is a guess.
 	working  sync.Mutex
 	resumed  bool
 	end      fleet.Position
@@ -43,7 +43,12 @@ type archive struct {
 	// last showed them at checked, and all that follows at listed.
 	root            backup.Chain
 	checked, listed time.Time
-	told            api.ArchivedRequest
+	// recent is where the next listing begins, if that is after root.
+	recent fleet.Position
+	told   api.ArchivedRequest
+	// reading is set while the store is being read, and unread is why the last reading failed.
+	reading chan storeNews
+	unread  error
 
 	// gap is set if no snapshot leads to where the archive goes on.
 	gap atomic.Bool
@@ -108,7 +113,7 @@ func (a *agent) keepArchiving() {
 
 func (r *archive) forget() {
 	if r.working.TryLock() { // a round that is under way only repeats some entries
-		r.resumed = false
+		r.resumed, r.reading = false, nil
 		r.working.Unlock()
 	}
 }
@@ -142,45 +147,29 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 	if err != nil {
 		return err
 	}
-	// A backlog can take far longer to read than this, so each upload has a limit of its own.
-	uploading := ctx
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
 	cluster, dir := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}, volume.DataDir(p.Volume)
-	switch {
-	case !r.resumed:
-	case r.gap.Load():
-		newest, err := store.Newest(ctx, cluster)
-		if err != nil {
-			return err
+	r.heed(floor.Commit, 0)
+	if !r.resumed {
+		all = true // a new leader's mirror may begin after the last one's archive ends
+		if r.reading == nil {
+			r.findEnd(a.life, store, cluster, dir)
+			r.heed(floor.Commit, resumePatience)
 		}
-		r.resumed = newest == nil || newest.Key == r.root.Base.Key // a new one may end the gap
-	case time.Since(r.listed) > relistRounds*a.ArchiveEvery:
-		chain, err := store.ChainFrom(ctx, cluster, r.root.Base)
-		if err != nil {
-			return err
-		}
-		r.resumed, r.listed = chain.End().Compare(r.end) >= 0, time.Now()
-	case time.Since(r.checked) > recheckRounds*a.ArchiveEvery:
-		has, err := store.StillHas(ctx, cluster, r.root)
-		if err != nil {
-			return err
-		}
-		r.resumed, r.checked = has, time.Now()
-	}
-	all = all || !r.resumed
-	if !r.resumed { // a new leader's mirror may begin after the last one's archive ends
-		if err := r.resume(ctx, store, cluster, dir, floor.Commit); err != nil {
-			return err
+		if !r.resumed && (r.refused() || !a.guessEnd(p, dir, floor.Commit.Index)) {
+			r.heed(floor.Commit, archiveTimeout)
+			if !r.resumed {
+				return cmp.Or(r.unread, errUnlisted)
+			}
 		}
 	}
+	defer r.check(a.life, store, cluster, a.ArchiveEvery)
 	for x := (etcddir.Excerpt{}); r.end.Index < floor.Commit.Index; {
 		if x.Entries == nil {
 			x, err = etcddir.ReadExcerpt(dir, r.end, floor.Commit, segmentBytes)
 		} else {
 			x, err = x.Next(segmentBytes)
 		}
-		r.resumed = fleet.ReasonOf(err) != fleet.Behind
+		r.resumed = r.resumed && fleet.ReasonOf(err) != fleet.Behind
 		if err != nil {
 			return err
 		}
@@ -192,7 +181,8 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		if x.Last == floor.Commit {
 			g.Revision = floor.Revision
 		}
-		upload, cancel := context.WithTimeout(uploading, archiveTimeout)
+		// A backlog can take far longer to read than this, so each upload has a limit of its own.
+		upload, cancel := context.WithTimeout(ctx, archiveTimeout)
 		err = store.PutSegment(upload, cluster, &g, backup.Contents{Entries: x.Entries, Marks: within})
 		cancel()
 		if err != nil {
@@ -203,66 +193,26 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 			r.root = backup.NewChain(r.root.Base, []backup.Segment{g})
 		}
 	}
-	return nil
+	return r.unread // an archive that can't be listed can't be restored
 }
 
 // tellArchived needs archive.working.
 func (a *agent) tellArchived(p *process) {
-	r, req := &p.archive, api.ArchivedRequest{Identity: p.Identity(), Through: p.archive.end.Index}
-	if r.told == req {
-		return
-	}
-	ctx, cancel := context.WithTimeout(a.life, api.FollowEvery)
-	defer cancel()
-	if _, err := api.NoteArchived.Call(ctx, a.members, p.Address.Control, req); err == nil { // or after the next round
-		r.told = req
+	if p.archive.told != (api.ArchivedRequest{Identity: p.Identity(), Through: p.archive.end.Index}) {
+		_, _ = a.noteArchived(p) // or after the next round
 	}
 }
 
-// resume finds where to go on from: the end of the archive, else the newest snapshot, else the first entry of the
-// cluster or of a generation. If the log has none of them there is a gap, which the next snapshot ends.
-func (r *archive) resume(ctx context.Context, store *backup.Store, c backup.Cluster, dir string, committed fleet.Position) error {
-	segments, err := store.Segments(ctx, c)
-	if err != nil {
-		return err
+// noteArchived returns how far the member then knows the archive to reach. It needs archive.working.
+func (a *agent) noteArchived(p *process) (fleet.Index, error) {
+	ctx, cancel := context.WithTimeout(a.life, api.FollowEvery)
+	defer cancel()
+	req := api.ArchivedRequest{Identity: p.Identity(), Through: p.archive.end.Index}
+	reply, err := api.NoteArchived.Call(ctx, a.members, p.Address.Control, req)
+	if err == nil {
+		p.archive.told = req
 	}
-	starts := []backup.Segment{{}}
-	if n := len(segments); n > 0 {
-		starts[0] = segments[n-1]
-	}
-	var base fleet.Backup
-	if newest, err := store.Newest(ctx, c); err != nil {
-		return err
-	} else if newest != nil {
-		base, starts = *newest, append(starts, backup.Segment{Last: newest.Applied, Revision: newest.Revision})
-		if len(segments) == 0 && r.end.Index != 0 { // what retention has removed stays removed
-			starts = starts[1:]
-		}
-	}
-	chain := backup.NewChain(base, segments)
-	r.root, r.checked = backup.Chain{Base: base, Segments: slices.Clone(chain.Segments[:min(1, len(chain.Segments))])}, time.Now()
-	r.listed = r.checked
-	// A snapshot that is later than the start is joined once the archive gets that far.
-	defer func() { r.gap.Store(r.resumed && chain.End().Compare(r.end) < 0) }()
-	for _, start := range starts {
-		if start.Last.Compare(committed) > 0 && start.Last.Index > committed.Index {
-			return fleet.Refuse(fleet.Behind, "the store is ahead of this member")
-		}
-		if _, err := etcddir.ReadExcerpt(dir, start.Last, committed, 0); fleet.ReasonOf(err) != fleet.Behind {
-			r.resumed, r.end, r.revision = err == nil, start.Last, start.Revision
-			return err
-		}
-	}
-	first, err := etcddir.Beginning(dir)
-	if err != nil {
-		return err
-	}
-	r.resumed, r.end, r.revision = true, committed, 0
-	if first.Compare(starts[0].Last) > 0 && first.Compare(base.Applied) > 0 {
-		r.end = first // the snapshot that the generation began from leads to it
-	}
-	slog.Warn("the archive has a gap until the next snapshot", "cluster", c.Name, "from", starts[0].Last, "to", r.end)
-	return nil
+	return reply.Through, err
 }
 
 func (a *agent) flushArchive(ctx context.Context, id fleet.Identity) (none rpc.None, _ error) {

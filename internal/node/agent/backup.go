@@ -42,10 +42,14 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 	}
 	defer store.Close()
 	cluster := backup.Cluster{Name: req.Identity.Volume.Cluster(), UID: req.Identity.UID}
-	if req.Routine && a.ArchiveEvery > 0 {
+	if req.Routine && a.ArchiveEvery > 0 && backup.IsLarge(state.Bytes) {
+		// It has no snapshot for most periods, so a count of snapshots would reach back many times too far.
+		req.Keep = 1
+		now := time.Now()
 		if newest, err := standsIn(ctx, store, cluster, state, req.Retain); err != nil {
 			return none, err
 		} else if newest != nil {
+			a.prune(ctx, store, req, now)
 			return *newest, nil
 		}
 	}
@@ -64,13 +68,19 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 		return none, err
 	}
 	a.reached("backup: stored")
-	// If the cluster went down during the upload, a plan or a recovery may have named an older backup.
+	a.prune(ctx, store, req, taken.At)
+	return taken, nil
+}
+
+// prune deletes what the request's retention no longer needed at a time.
+func (a *agent) prune(ctx context.Context, store *backup.Store, req api.BackupRequest, at time.Time) {
+	cluster := backup.Cluster{Name: req.Identity.Volume.Cluster(), UID: req.Identity.UID}
+	// If the cluster went down meanwhile, a plan or a recovery may have named an older backup.
 	if _, _, down := a.servingProcess(req.Identity); down != nil {
 		slog.Info("old backups are kept until the next one", "cluster", cluster.Name, "why", down)
-	} else if err := store.Retain(ctx, cluster, cmp.Or(req.Keep, defaultBackupsKept), taken.At.Add(-req.Retain), req.Spare...); err != nil {
+	} else if err := store.Retain(ctx, cluster, cmp.Or(req.Keep, defaultBackupsKept), at.Add(-req.Retain), req.Spare...); err != nil {
 		slog.Warn("can't delete old backups", "cluster", cluster.Name, "err", err)
 	}
-	return taken, nil
 }
 
 // vouchers refuses if a member's copy differs from another. One that can't say, as of an earlier release, vouches alone.

@@ -60,15 +60,14 @@ func (a *agent) archiveGoesOnFrom(id fleet.Identity, disk fleet.Disk) (fleet.Ind
 	joins := func(end fleet.Position) bool {
 		return disk.Log.Has(end) || end.Index > disk.Commit.Index && end.Compare(disk.Commit) > 0
 	}
-	segments, err := store.Segments(ctx, cluster)
+	newest, segments, err := store.Latest(ctx, cluster)
 	if n := len(segments); err != nil {
 		return 0, err
 	} else if n > 0 && joins(segments[n-1].Last) {
 		return segments[n-1].Last.Index, nil
 	}
-	newest, err := store.Newest(ctx, cluster)
-	if err != nil || newest == nil || !joins(newest.Applied) {
-		return 0, err
+	if newest.Key == "" || !joins(newest.Applied) {
+		return 0, nil
 	}
 	return newest.Applied.Index, nil
 }

@@ -14,9 +14,6 @@ const longestReplay = 23 * time.Hour
 
 // standsIn returns the newest snapshot if it and its archive make a new one needless, or else nil.
 func standsIn(ctx context.Context, store *backup.Store, c backup.Cluster, member message.MemberState, retain time.Duration) (*fleet.Backup, error) {
-	if (backup.Chain{}).Outweighs(member.Bytes) {
-		return nil, nil
-	}
 	newest, err := store.Newest(ctx, c)
 	if err != nil || newest == nil {
 		return nil, err

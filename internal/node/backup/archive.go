@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"context"
 	"crypto/sha256"
@@ -24,6 +23,11 @@ import (
 const archiveTop = "~log/"
 
 func (c Cluster) archivePrefix() string { return archiveTop + c.prefix() }
+
+// archiveKeyAt sorts just before the keys of the segments that end at a position.
+func (c Cluster) archiveKeyAt(p fleet.Position) string {
+	return fmt.Sprintf("%s%016x-%016x", c.archivePrefix(), uint64(p.Term), uint64(p.Index))
+}
 
 // Segment is one object of a cluster's archived log. Its key says all of this, so a listing shows what can be restored.
 type Segment struct {
@@ -99,12 +103,28 @@ func (g Segment) continues(p fleet.Position) bool {
 // Segments returns a cluster's archive, in the order of its history. It leaves out those known to be damaged,
 // so that a chain takes another with the same entries, or ends where mirrors may take over.
 func (s *Store) Segments(ctx context.Context, c Cluster) ([]Segment, error) {
-	sound, _, err := s.segments(ctx, c)
+	sound, _, err := s.segments(ctx, c, fleet.Position{})
 	return sound, err
 }
 
-func (s *Store) segments(ctx context.Context, c Cluster) (sound, damaged []Segment, _ error) {
-	objects, err := s.listArchive(ctx, c)
+// Latest returns the newest snapshot, if there is one, and the segments that end at it or later. If none does, it
+// returns the earlier ones, so the last segment is always where the archive ends.
+func (s *Store) Latest(ctx context.Context, c Cluster) (base fleet.Backup, _ []Segment, _ error) {
+	if newest, err := s.Newest(ctx, c); err != nil {
+		return base, nil, err
+	} else if newest != nil {
+		base = *newest
+	}
+	sound, _, err := s.segments(ctx, c, base.Applied)
+	if err == nil && len(sound) == 0 && base.Key != "" {
+		sound, err = s.Segments(ctx, c)
+	}
+	return base, sound, err
+}
+
+// segments returns those that end at a position or later.
+func (s *Store) segments(ctx context.Context, c Cluster, from fleet.Position) (sound, damaged []Segment, _ error) {
+	objects, err := s.listArchive(ctx, c, from)
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		// One that was written again since its mark has been repaired.
 		mark := objects[key+damagedSuffix]
@@ -120,8 +140,8 @@ func (s *Store) segments(ctx context.Context, c Cluster) (sound, damaged []Segme
 	return sound, damaged, err
 }
 
-func (s *Store) listArchive(ctx context.Context, c Cluster) (listing, error) {
-	objects, err := s.objects(ctx, c.archivePrefix())
+func (s *Store) listArchive(ctx context.Context, c Cluster, from fleet.Position) (listing, error) {
+	objects, err := s.objectsIn(ctx, span{prefix: c.archivePrefix(), after: c.archiveKeyAt(from)})
 	if err == nil && len(objects) == 0 {
 		err = s.marked(ctx)
 	}
@@ -209,18 +229,26 @@ func (s *Store) ReadSegment(ctx context.Context, c Cluster, g Segment) (contents
 	return contents, refusal
 }
 
+// prunedAtOnce bounds the memory that it takes to prune weeks of segments.
+const prunedAtOnce = 5 * deletionsPerBatch
+
 // pruneArchive deletes the segments that come before a snapshot.
 func (s *Store) pruneArchive(ctx context.Context, c Cluster, oldest fleet.Backup, spare func(fleet.Position) bool) error {
 	isStale := func(key string) bool {
 		g, ok := parseSegment(c, strings.TrimSuffix(key, damagedSuffix))
 		return ok && g.Last.Compare(oldest.Applied) <= 0 && !spare(g.Last)
 	}
-	s.pruneVersions(ctx, c.archivePrefix(), isStale)
-	objects, err := s.listArchive(ctx, c)
-	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		if isStale(key) {
-			err = cmp.Or(err, s.remove(ctx, key))
+	stale := span{prefix: c.archivePrefix(), before: c.archiveKeyAt(fleet.Position{Term: oldest.Applied.Term, Index: oldest.Applied.Index + 1}), limit: prunedAtOnce}
+	s.pruneVersions(ctx, stale, isStale)
+	for {
+		objects, err := s.objectsIn(ctx, stale)
+		if err != nil || len(objects) == 0 {
+			return err
+		}
+		keys := slices.Sorted(maps.Keys(objects))
+		stale.after = keys[len(keys)-1]
+		if err := s.removeMany(ctx, slices.DeleteFunc(keys, func(key string) bool { return !isStale(key) })); err != nil || !stale.isFull(objects) {
+			return err
 		}
 	}
-	return err
 }

@@ -68,7 +68,7 @@ func (s *Store) bridged(ctx context.Context, record fleet.Cluster) (*fleet.Backu
 	if !found {
 		return nil, nil
 	}
-	objects, err := s.listArchive(ctx, c)
+	objects, err := s.listArchive(ctx, c, fleet.Position{Term: began.Generation.FirstTerm()})
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		g, ok := parseSegment(c, key)
 		if !ok || !g.bridge || g.Last.Term != began.Generation.FirstTerm() || objects[key+damagedSuffix] != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"requorum/internal/core/fleet"
 )
@@ -46,6 +47,11 @@ func (s *Store) removeListed(ctx context.Context, c Cluster) error {
 	if err != nil {
 		return err
 	}
+	isSegment := func(key string) bool { return strings.HasPrefix(key, archiveTop) }
+	if err := s.removeMany(ctx, slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !isSegment(key) })); err != nil {
+		return err
+	}
+	keys = slices.DeleteFunc(keys, isSegment)
 	slices.Reverse(keys) // each record before its snapshot, so that half a backup is never offered
 	return s.remove(ctx, keys...)
 }
@@ -86,7 +92,7 @@ func (s *Store) allKeys(ctx context.Context, c Cluster) ([]string, error) {
 
 func (s *Store) allVersions(ctx context.Context, c Cluster) (all []version, _ error) {
 	for _, prefix := range c.prefixes() {
-		found, err := s.versions(ctx, prefix, anyKey)
+		found, err := s.versions(ctx, span{prefix: prefix}, anyKey)
 		if err != nil {
 			return all, err
 		}

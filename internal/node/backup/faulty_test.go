@@ -21,7 +21,7 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-func isolateSDK(t *testing.T) {
+func isolateSDK(t testing.TB) {
 	// The SDK gets everything from here, so it looks for nothing on the machine or the network.
 	for name, value := range map[string]string{
 		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test-secret", "AWS_SESSION_TOKEN": "", "AWS_PROFILE": "",
@@ -68,7 +68,7 @@ func (f *faultyS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case f.fault != nil && f.fault(w, r):
 	case q.Has("list-type"):
 		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(f.objects)), func(k string) bool {
-			return !strings.HasPrefix(k, q.Get("prefix")) || k <= q.Get("continuation-token")
+			return !strings.HasPrefix(k, q.Get("prefix")) || k <= max(q.Get("continuation-token"), q.Get("start-after"))
 		})
 		fmt.Fprintf(w, "<ListBucketResult><IsTruncated>%v</IsTruncated>", len(keys) > 2)
 		if len(keys) > 2 {
@@ -92,6 +92,8 @@ func (f *faultyS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "<Error><Code>PreconditionFailed</Code></Error>", http.StatusPreconditionFailed)
 	case r.Method == http.MethodPut:
 		f.objects[key] = body
+	case r.Method == http.MethodDelete:
+		delete(f.objects, key)
 	case !found:
 		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 	default:

@@ -28,6 +28,11 @@ type History []Chain
 
 // History reads what can be restored of a cluster. began is as Began returned it, or nil. With ErrSomeUnread it returns the rest.
 func (s *Store) History(ctx context.Context, c Cluster, began *fleet.Backup) (History, error) {
+	return s.historyFrom(ctx, c, began, func(fleet.Backup) bool { return false })
+}
+
+// historyFrom begins at the newest snapshot that is early enough, or else reads all.
+func (s *Store) historyFrom(ctx context.Context, c Cluster, began *fleet.Backup, isEarly func(fleet.Backup) bool) (History, error) {
 	snapshots, unread := s.List(ctx, c)
 	if unread != nil && !errors.Is(unread, ErrSomeUnread) {
 		return nil, unread
@@ -35,13 +40,26 @@ func (s *Store) History(ctx context.Context, c Cluster, began *fleet.Backup) (Hi
 	if began != nil && (len(snapshots) == 0 || snapshots[0].Applied.Compare(began.Applied) < 0) {
 		snapshots = slices.Insert(snapshots, 0, *began)
 	}
-	segments, err := s.Segments(ctx, c)
+	var from fleet.Position
+	if i := slices.IndexFunc(snapshots, isEarly); i >= 0 {
+		snapshots, from = snapshots[:i+1], snapshots[i].Applied
+	}
+	segments, _, err := s.segments(ctx, c, from)
 	slices.Reverse(snapshots)
 	return chains(snapshots, segments), cmp.Or(err, unread)
 }
 
 // ChainTo reads the shortest chain that reaches a moment. It needs no record but that of the chain's base.
 func (s *Store) ChainTo(ctx context.Context, c Cluster, began *fleet.Backup, m fleet.Moment) (Chain, error) {
+	recent, unread := s.historyFrom(ctx, c, began, func(b fleet.Backup) bool {
+		return m.Revision >= b.Revision || m.Revision == 0 && !m.Time.Before(b.At)
+	})
+	if unread != nil && !errors.Is(unread, ErrSomeUnread) {
+		return Chain{}, unread
+	} else if chain, err := recent.To(m); err == nil {
+		return chain, nil
+	}
+	// A refusal names all that the store has.
 	history, unread := s.History(ctx, c, began)
 	if unread != nil && !errors.Is(unread, ErrSomeUnread) {
 		return Chain{}, unread
@@ -79,7 +97,7 @@ func NewChain(base fleet.Backup, segments []Segment) Chain {
 
 // ChainFrom reads all that follows a snapshot, or the empty cluster.
 func (s *Store) ChainFrom(ctx context.Context, c Cluster, base fleet.Backup) (Chain, error) {
-	segments, err := s.Segments(ctx, c)
+	segments, _, err := s.segments(ctx, c, base.Applied)
 	return NewChain(base, segments), err
 }
 
@@ -95,7 +113,7 @@ func (s *Store) Furthest(ctx context.Context, c Cluster, began *fleet.Backup) (*
 	} else if newest == nil {
 		newest = new(fleet.Backup)
 	}
-	sound, damaged, err := s.segments(ctx, c)
+	sound, damaged, err := s.segments(ctx, c, newest.Applied)
 	chain := NewChain(*newest, sound)
 	beyond := chain.beyond(append(damaged, sound...))
 	if err != nil || chain.End().Index == 0 && beyond == 0 {

@@ -6,14 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"math"
-	"os"
-	"path"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -100,7 +95,7 @@ func (s *Store) pruneSnapshots(ctx context.Context, c Cluster, oldest fleet.Back
 		at := c.appliedIn(key)
 		return key < oldest.Key && at != (fleet.Position{}) && !spare(at)
 	}
-	s.pruneVersions(ctx, c.prefix(), isStale)
+	s.pruneVersions(ctx, span{prefix: c.prefix()}, isStale)
 	if _, err := s.abortUploads(ctx, c.prefix(), abandonedAfter); err != nil {
 		slog.Warn("failed backups may still take room in the bucket", "error", err)
 	}
@@ -127,27 +122,7 @@ func (s *Store) pruneSnapshots(ctx context.Context, c Cluster, oldest fleet.Back
 // Delete removes one backup, if it is there.
 func (s *Store) Delete(ctx context.Context, b fleet.Backup) error {
 	err := s.remove(ctx, b.Key+recordSuffix, b.Key)
-	s.pruneVersions(ctx, b.Key, func(key string) bool { return key == b.Key || key == b.Key+recordSuffix })
-	return err
-}
-
-func (s *Store) remove(ctx context.Context, keys ...string) error {
-	for _, key := range keys {
-		if err := s.checkOwner(ctx); err != nil {
-			return err
-		}
-		if err := s.removeObject(ctx, key); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Store) removeObject(ctx context.Context, key string) error {
-	_, err := watched(ctx, s, func(ctx context.Context, _ *progress) (any, error) { return nil, s.bucket.Delete(ctx, key) })
-	if gcerrors.Code(err) == gcerrors.NotFound {
-		return nil
-	}
+	s.pruneVersions(ctx, span{prefix: b.Key}, func(key string) bool { return key == b.Key || key == b.Key+recordSuffix })
 	return err
 }
 
@@ -207,34 +182,6 @@ func (s *Store) list(ctx context.Context, c Cluster) (listing, error) {
 	return objects, nil
 }
 
-// objects returns those whose keys begin with a prefix. The empty prefix leaves out the archives.
-func (s *Store) objects(ctx context.Context, prefix string) (listing, error) {
-	return watched(ctx, s, func(ctx context.Context, p *progress) (listing, error) { return s.listObjects(ctx, p, prefix) })
-}
-
-func (s *Store) listObjects(ctx context.Context, p *progress, prefix string) (listing, error) {
-	if s.dir != "" { // the driver lists a directory that it can't read as empty
-		return untilCurrent(func() (listing, bool, error) {
-			objects := listing{}
-			outdated, err := s.readDir(p, prefix, objects)
-			return objects, outdated, err
-		})
-	}
-	objects := listing{}
-	for list := s.bucket.List(&blob.ListOptions{Prefix: prefix, BeforeList: checkPages}); ; {
-		object, err := list.Next(ctx)
-		if err == io.EOF { //nolint:errorlint // An error that wraps it is a page that was cut short.
-			return objects, nil
-		} else if err != nil {
-			return nil, err
-		}
-		if prefix == "" && object.Key >= archiveTop { // a bucket lists in order
-			return objects, nil
-		}
-		objects[object.Key] = object
-	}
-}
-
 // untilCurrent repeats a reading that went out of date while it was made.
 func untilCurrent[T any](read func() (found T, outdated bool, _ error)) (none T, _ error) {
 	for range maxListings {
@@ -243,36 +190,6 @@ func untilCurrent[T any](read func() (found T, outdated bool, _ error)) (none T,
 		}
 	}
 	return none, errors.New("the store keeps listing objects that it can't give")
-}
-
-func (s *Store) readDir(p *progress, prefix string, into listing) (outdated bool, _ error) {
-	dir, begins := path.Split(prefix)
-	entries, err := os.ReadDir(filepath.Join(s.dir, dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), begins) || entry.Name() == "lost+found" || prefix == "" && entry.Name()+"/" >= archiveTop {
-			continue
-		}
-		p.moved.Store(true)
-		key := dir + entry.Name()
-		switch info, err := os.Stat(filepath.Join(s.dir, key)); {
-		case errors.Is(err, fs.ErrNotExist): // just pruned, or an upload that has got its name
-			outdated = outdated || dir != ""
-		case err != nil:
-			return false, err
-		case !info.IsDir():
-			into[key] = &blob.ListObject{Key: key, Size: info.Size(), ModTime: info.ModTime()}
-		default:
-			if _, err := s.readDir(p, key+"/", into); err != nil {
-				return false, err
-			}
-		}
-	}
-	return outdated, nil
 }
 
 // snapshots returns the keys of those that have their size, a record and no mark of damage, the freshest first.

@@ -6,6 +6,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 )
 
 // markKey names an object at the top of every store. It tells an empty store from a directory that
@@ -32,9 +35,22 @@ func (s *Store) Mark(ctx context.Context) error {
 
 // marked fails unless the store shows its mark.
 func (s *Store) marked(ctx context.Context) error {
-	objects, err := s.objects(ctx, markKey)
-	if err == nil && objects[markKey] == nil {
+	found, err := s.showsMark(ctx)
+	if err == nil && !found {
 		return fmt.Errorf("%s has %w, so it may not be mounted, or may be the wrong place. If it is the right place, run `requorum store claim`", s.name, ErrUnmarked)
 	}
 	return err
+}
+
+// showsMark lists a bucket, since a blank reply would pass for an object. A directory's top has thousands of names.
+func (s *Store) showsMark(ctx context.Context) (bool, error) {
+	if s.dir == "" {
+		objects, err := s.objects(ctx, markKey)
+		return objects[markKey] != nil, err
+	}
+	info, err := watched(ctx, s, func(context.Context, *progress) (fs.FileInfo, error) { return os.Stat(filepath.Join(s.dir, markKey)) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil && !info.IsDir(), err
 }

@@ -60,10 +60,21 @@ func (s *Store) checkOwner(ctx context.Context) error {
 		return nil
 	}
 	w.mu.Lock()
-	trusted := time.Since(w.ownedAt) < ownerTrusted
+	ownedAt, asked := w.ownedAt, time.Now()
 	w.mu.Unlock()
-	if trusted {
+	if asked.Sub(ownedAt) < ownerTrusted {
 		return nil
+	}
+	// A claim deletes the former owner's object. So one that was the only owner needs no listing, which an upload would wait for.
+	if !ownedAt.IsZero() {
+		if own, err := s.attributes(ctx, w.key(ctx)); err == nil && own.Size > 0 {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if w.ownedAt.Equal(ownedAt) { // or a listing has said otherwise meanwhile
+				w.ownedAt = asked
+			}
+			return nil
+		}
 	}
 	_, err := s.isOwner(ctx)
 	return err

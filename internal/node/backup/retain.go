@@ -10,7 +10,7 @@ import (
 )
 
 // Retain deletes what is needed neither for the keep freshest snapshots, nor to restore any moment since a time. It always
-// keeps one, and all of the spared generations. It reads no snapshot, so call it after a Put, when the freshest is known to be sound.
+// keeps one, and all of the spared generations. It reads no snapshot, so the freshest must be from after that time, or be known to be sound.
 func (s *Store) Retain(ctx context.Context, c Cluster, keep int, since time.Time, spared ...fleet.Gap) error {
 	snapshots, err := s.List(ctx, c)
 	// The moments just after that time are replayed from the last snapshot before it, or from nothing.
@@ -33,11 +33,14 @@ const (
 	segmentCost = 100 << 10
 )
 
+// IsLarge reports whether the archive of a database of so many bytes may stand in for its snapshots.
+func IsLarge(databaseBytes int64) bool { return databaseBytes >= cheapBytes }
+
 // Outweighs reports whether a new snapshot of so many bytes would restore sooner than the chain's segments replay.
 func (c Chain) Outweighs(databaseBytes int64) bool {
 	var cost int64
 	for _, g := range c.Segments {
 		cost += g.Bytes + segmentCost
 	}
-	return databaseBytes < cheapBytes || cost >= databaseBytes
+	return !IsLarge(databaseBytes) || cost >= databaseBytes
 }

@@ -6,7 +6,10 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/logging"
@@ -51,8 +54,23 @@ func isWhole(page *s3.ListObjectsV2Output) bool {
 func showProgress(bucket *blob.Bucket) {
 	var client *s3.Client
 	if bucket.As(&client) {
-		*client = *s3.New(client.Options(), func(o *s3.Options) { o.HTTPClient, o.Logger = showingClient{o.HTTPClient}, logging.Nop{} })
+		*client = *s3.New(client.Options(), func(o *s3.Options) {
+			o.HTTPClient, o.HTTPSignerV4, o.Logger = showingClient{o.HTTPClient}, plainSigner{o.HTTPSignerV4}, logging.Nop{}
+			o.AuthSchemes = nil // so that they are made again, with this signer
+		})
 	}
+}
+
+// plainSigner leaves Accept-Encoding out of the signature, since Google Cloud Storage changes that header before it checks.
+type plainSigner struct{ s3.HTTPSignerV4 }
+
+func (s plainSigner) SignHTTP(ctx context.Context, creds aws.Credentials, req *http.Request, payloadHash, service, region string, at time.Time, options ...func(*v4.SignerOptions)) error {
+	const name = "Accept-Encoding"
+	if value := req.Header.Get(name); value != "" {
+		req.Header.Del(name)
+		defer req.Header.Set(name, value)
+	}
+	return s.HTTPSignerV4.SignHTTP(ctx, creds, req, payloadHash, service, region, at, options...)
 }
 
 type showingClient struct{ s3.HTTPClient }

@@ -5,6 +5,10 @@ package backup
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,10 +19,18 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
 )
 
-// TestS3 needs SeaweedFS's weed on PATH.
-func TestS3(t *testing.T) {
+// realS3 is a server with the bucket backups, and a store in that.
+type realS3 struct {
+	*Store
+	host string
+}
+
+// startS3 needs SeaweedFS's weed on PATH.
+func startS3(t testing.TB) realS3 {
 	dir, host := t.TempDir(), fmt.Sprintf("127.199.%d.%d", rand.N(256), 1+rand.N(254))
 	isolateSDK(t)
 	users := filepath.Join(dir, "s3.json")
@@ -28,7 +40,7 @@ func TestS3(t *testing.T) {
 	require.NoError(t, err)
 	defer log.Close()
 	weed := exec.Command("weed", "server", "-dir="+dir, "-ip="+host, "-ip.bind="+host, "-master.telemetry=false",
-		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-s3", "-s3.ip.bind="+host, "-s3.config="+users, "-s3.port.iceberg=0",
+		"-master.volumeSizeLimitMB=1024", "-volume.max=32", "-s3", "-s3.ip.bind="+host, "-s3.config="+users, "-s3.port.iceberg=0",
 		"-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock")
 	weed.Dir, weed.Stdout, weed.Stderr = dir, log, log
 	weed.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -48,8 +60,47 @@ func TestS3(t *testing.T) {
 		return s.bucket.WriteAll(t.Context(), "ready", make([]byte, 1<<20), nil) == nil
 	}, 90*time.Second, 250*time.Millisecond)
 	require.NoError(t, s.Mark(t.Context()))
+	return realS3{s, host}
+}
+
+// behind opens another store in the bucket, through a proxy that can answer in its place.
+func (server realS3) behind(t testing.TB, front fault, query string) *Store {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.host + ":8333"})
+	listener := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !front(w, r) {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(listener.Close)
+	return open(t, fmt.Sprint("s3://backups/", rand.Int(), "?region=us-east-1&use_path_style=true&endpoint=", listener.URL, query))
+}
+
+// likeGoogle differs from S3 as Google Cloud Storage's endpoint is reported to.
+func likeGoogle(w http.ResponseWriter, r *http.Request) bool {
+	r.Header.Set("Accept-Encoding", r.Header.Get("Accept-Encoding")+",gzip(gfe)")
+	refused := r.URL.Query().Has("delete") || r.Header.Get("X-Amz-Checksum-Crc32")+r.Header.Get("X-Amz-Checksum-Algorithm")+r.Header.Get("X-Amz-Trailer") != ""
+	if refused {
+		http.Error(w, "<Error><Code>InvalidArgument</Code></Error>", http.StatusBadRequest)
+	}
+	return refused
+}
+
+func TestS3(t *testing.T) {
+	server := startS3(t)
+	s, client, host := server.Store, server.raw.client, server.host
 	contract(t, s)
 
+	t.Run("with Google's differences", func(t *testing.T) {
+		contract(t, server.behind(t, likeGoogle, "&request_checksum_calculation=when_required"))
+	})
+	t.Run("a segment takes one request, and many are deleted by one", func(t *testing.T) {
+		counted, c := new(requests), Cluster{"shop", "u"}
+		s := server.behind(t, counted.count, "")
+		require.Equal(t, map[string]int{"PUT": 50}, counted.during(func() { putSegments(t, s, c, 0, 50) }))
+		require.Equal(t, map[string]int{"GET": 1, "LIST": 1, "POST": 1}, counted.during(func() {
+			require.NoError(t, s.pruneArchive(t.Context(), c, fleet.Backup{Applied: at(1, 50)}, func(fleet.Position) bool { return false }))
+		}))
+	})
 	t.Run("no version outlasts pruning or an erasure", func(t *testing.T) {
 		_, err := client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
 			Bucket: new("backups"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},

@@ -19,13 +19,13 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-func open(t *testing.T, location string) *Store {
+func open(t testing.TB, location string) *Store {
 	s := openUnmarked(t, location)
 	require.NoError(t, s.Mark(t.Context()))
 	return s
 }
 
-func openUnmarked(t *testing.T, location string) *Store {
+func openUnmarked(t testing.TB, location string) *Store {
 	s, err := Open(t.Context(), location)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
@@ -73,6 +73,7 @@ func contract(t *testing.T, s *Store) {
 		require.Empty(t, held)
 	})
 	t.Run("an object is created once", func(t *testing.T) { onceContract(t, s) })
+	t.Run("a part of an archive is listed and deleted", func(t *testing.T) { spanContract(t, s) })
 	t.Run("an object is read in ranges", func(t *testing.T) { rangesContract(t, s) })
 	t.Run("what is put is fetched", func(t *testing.T) {
 		content := make([]byte, 2*partBytes+12345)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -105,23 +106,26 @@ func (s *Store) upload(ctx context.Context, key string, content io.Reader, size 
 }
 
 // send returns once the store shows the object, durable and of its size. A blank reply passes
-// for success with the AWS SDK.
+// for success with the AWS SDK, so it asks, unless the reply has the content's MD5.
 func (s *Store) send(ctx context.Context, key string, content io.Reader, size int64) error {
 	// The SDK aborts an upload under the upload's own context. So the content stops it, and the context ends later.
 	lingering, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(abortGrace, end) })()
 	content = paced{content, func(int) error { return ctx.Err() }}
-	_, err := watched(lingering, s, func(ctx context.Context, p *progress) (any, error) {
-		content := source{content, p, size}
+	shown, err := watched(lingering, s, func(ctx context.Context, p *progress) (bool, error) {
+		var content io.Reader = source{content, p, size}
 		if s.dir != "" {
-			return nil, s.writeFile(ctx, key, content, replaceFile)
+			return false, s.writeFile(ctx, key, content, replaceFile)
 		}
-		return nil, s.bucket.Upload(ctx, key, content, &blob.WriterOptions{
-			ContentType: contentType, BufferSize: partSize(size), MaxConcurrency: 1,
-		})
+		sum, isTagged := md5.New(), s.raw != nil && 0 < size && size < partBytes // the tag of several parts is no MD5
+		if isTagged {
+			content = io.TeeReader(content, sum)
+		}
+		err := s.bucket.Upload(ctx, key, content, &blob.WriterOptions{ContentType: contentType, BufferSize: partSize(size), MaxConcurrency: 1})
+		return err == nil && isTagged && p.tagged(sum.Sum(nil)), err
 	})
-	if err != nil {
+	if err != nil || shown {
 		return err
 	}
 	stored, err := s.attributes(ctx, key)

@@ -12,14 +12,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
-	"golang.org/x/sync/errgroup"
 )
 
 // A bucket can hold data that no listing of its objects shows: the earlier versions of an object, and the parts
 // of an upload that was never finished. This file removes both.
-
-// deletionsAtOnce bounds the requests in flight for one cluster.
-const deletionsAtOnce = 8
 
 // rawBucket makes the calls that the blob package lacks.
 type rawBucket struct {
@@ -53,8 +49,8 @@ func (s *Store) mayKeepVersions(ctx context.Context) bool {
 	return err != nil || answer.Status != ""
 }
 
-// versions lists those of the doomed keys under a prefix.
-func (s *Store) versions(ctx context.Context, prefix string, doomed func(key string) bool) ([]version, error) {
+// versions lists those of the doomed keys, from the start of a span to the page on which it ends.
+func (s *Store) versions(ctx context.Context, in span, doomed func(key string) bool) ([]version, error) {
 	if !s.mayKeepVersions(ctx) {
 		return nil, nil
 	}
@@ -64,7 +60,7 @@ func (s *Store) versions(ctx context.Context, prefix string, doomed func(key str
 				found = append(found, v)
 			}
 		}
-		for pages := s3.NewListObjectVersionsPaginator(s.raw.client, &s3.ListObjectVersionsInput{Bucket: &s.raw.name, Prefix: new(s.raw.prefix + prefix)}); pages.HasMorePages(); {
+		for pages := s3.NewListObjectVersionsPaginator(s.raw.client, &s3.ListObjectVersionsInput{Bucket: &s.raw.name, Prefix: new(s.raw.prefix + in.prefix)}); pages.HasMorePages(); {
 			page, err := pages.NextPage(ctx)
 			if err != nil {
 				return nil, err
@@ -77,11 +73,14 @@ func (s *Store) versions(ctx context.Context, prefix string, doomed func(key str
 			for _, v := range page.DeleteMarkers {
 				add(v.Key, v.VersionId, true)
 			}
+			if next, isKey := strings.CutPrefix(aws.ToString(page.NextKeyMarker), s.raw.prefix); isKey && in.endsAt(next) {
+				break
+			}
 		}
 		return found, nil
 	})
 	if err != nil && !hasCode(err, "NotImplemented") {
-		return nil, fmt.Errorf("the bucket may keep versions under %s, and they can't be listed, which takes s3:ListBucketVersions: %w", prefix, err)
+		return nil, fmt.Errorf("the bucket may keep versions under %s, and they can't be listed, which takes s3:ListBucketVersions: %w", in.prefix, err)
 	}
 	return found, nil
 }
@@ -89,14 +88,8 @@ func (s *Store) versions(ctx context.Context, prefix string, doomed func(key str
 // removeVersions stops at the first that the store refuses. The markers go last, since they hide what is left.
 func (s *Store) removeVersions(ctx context.Context, all []version) error {
 	for _, markers := range []bool{false, true} {
-		deletions, deleting := errgroup.WithContext(ctx)
-		deletions.SetLimit(deletionsAtOnce)
-		for _, v := range all {
-			if v.isMarker == markers && deleting.Err() == nil {
-				deletions.Go(func() error { return s.removeVersion(deleting, v) })
-			}
-		}
-		if err := errors.Join(deletions.Wait(), ctx.Err()); err != nil {
+		some := slices.DeleteFunc(slices.Clone(all), func(v version) bool { return v.isMarker != markers })
+		if err := s.inBatches(ctx, some, s.removeVersion); err != nil {
 			return err
 		}
 	}
@@ -117,8 +110,8 @@ func (s *Store) removeVersion(ctx context.Context, v version) error {
 }
 
 // pruneVersions only warns. A bucket may be set up to keep versions from the fleet, and its backups must go on.
-func (s *Store) pruneVersions(ctx context.Context, prefix string, doomed func(key string) bool) {
-	found, err := s.versions(ctx, prefix, doomed)
+func (s *Store) pruneVersions(ctx context.Context, in span, doomed func(key string) bool) {
+	found, err := s.versions(ctx, in, doomed)
 	if err == nil {
 		err = s.removeVersions(ctx, found)
 	}

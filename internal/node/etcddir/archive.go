@@ -30,18 +30,8 @@ type Excerpt struct {
 // maxBytes of them. It holds no file open afterwards. It refuses with Behind if the log does not have after.
 func ReadExcerpt(dataDir string, from, committed fleet.Position, maxBytes int) (Excerpt, error) {
 	m, x := walfile.Locate(dataDir), Excerpt{After: from, Last: from, Idle: true}
-	names, err := m.Segments()
-	if err != nil {
-		return x, err
-	}
-	for i, name := range slices.Backward(names) {
-		if name.First <= from.Index {
-			names = names[i:]
-			break
-		}
-	}
 	// A write in progress can look like damage, but not before a committed entry.
-	h, err := m.Scan(names, 0)
+	h, err := scanFrom(m, from.Index)
 	if at, ok := logOf(h).At(committed.Index); !ok || at != committed {
 		return x, errors.Join(errors.New("the log does not show the committed entry yet"), ignoreDamage(err))
 	}
@@ -51,6 +41,27 @@ func ReadExcerpt(dataDir string, from, committed fleet.Position, maxBytes int) (
 	x.dir, x.rest = m, walfile.After(h.Log, from)
 	x.rest.Last = committed
 	return x.Next(maxBytes)
+}
+
+// PositionOf returns the entry of a running member's log at an index that is known to be committed.
+func PositionOf(dataDir string, index fleet.Index) (_ fleet.Position, found bool) {
+	h, _ := scanFrom(walfile.Locate(dataDir), index) // it has all before any damage
+	return logOf(h).At(index)
+}
+
+// scanFrom passes over the files that end before an index.
+func scanFrom(m walfile.Dir, index fleet.Index) (*walfile.History, error) {
+	names, err := m.Segments()
+	if err != nil {
+		return nil, err
+	}
+	for i, name := range slices.Backward(names) {
+		if name.First <= index {
+			names = names[i:]
+			break
+		}
+	}
+	return m.Scan(names, 0)
 }
 
 // Next reads on towards the same committed entry. ReadExcerpt would check all of a backlog again for each part.

@@ -16,7 +16,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
-	"requorum/internal/wire/rpc"
 )
 
 // etcd deletes the log before a mark but for a few files, which a bulk load fills between two rounds of the
@@ -74,12 +73,13 @@ func (h *heldMarks) word() (archived *fleet.Index, holds bool) {
 	return h.archived, len(h.marks) > 0
 }
 
-func (m *member) noteArchived(_ context.Context, req api.ArchivedRequest) (none rpc.None, _ error) {
+func (m *member) noteArchived(_ context.Context, req api.ArchivedRequest) (none api.ArchivedReply, _ error) {
 	if err := m.expectBooted(req.Identity); err != nil {
 		return none, err
 	}
 	m.log.Load().held.hear(&req.Through)
-	return none, nil
+	heard, _ := m.log.Load().held.word()
+	return api.ArchivedReply{Through: *heard}, nil
 }
 
 // holdEarlier locks the files that an earlier process may have been holding back. It must be called before

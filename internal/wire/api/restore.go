@@ -17,7 +17,7 @@ var (
 	// If it is a follower, its agent goes on archiving for StandInFor.
 	FlushArchive = rpc.New[fleet.Identity, rpc.None]("agent/flush-archive", pki.Operator)
 	// NoteArchived tells a member how far its cluster's log is in the store. It holds the rest back.
-	NoteArchived = rpc.New[ArchivedRequest, rpc.None]("member/archived", pki.Agent)
+	NoteArchived = rpc.New[ArchivedRequest, ArchivedReply]("member/archived", pki.Agent)
 	// Reconstruct has any agent replay a cluster's archive, and store the result as a snapshot to import.
 	Reconstruct = rpc.New[message.ReconstructRequest, fleet.Backup]("agent/reconstruct", pki.Operator)
 
@@ -31,4 +31,9 @@ var (
 type ArchivedRequest struct {
 	Identity fleet.Identity `json:"identity"`
 	Through  fleet.Index    `json:"through"`
+}
+
+// ArchivedReply has the furthest that the member has heard of, from its agent or from an earlier leader.
+type ArchivedReply struct {
+	Through fleet.Index `json:"through"`
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"gocloud.dev/gcerrors"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -85,7 +87,21 @@ func (b bucket) Delete(ctx context.Context, key string, _ *driver.DeleteOptions)
 }
 
 func (b bucket) ListPaged(ctx context.Context, o *driver.ListOptions) (*driver.ListPage, error) {
-	reply, err := list.Call(ctx, b.client, b.addr, listRequest{o.Prefix, o.Delimiter, o.PageSize, o.PageToken})
+	var after backup.StartAfter
+	if o.BeforeList != nil {
+		if err := o.BeforeList(func(target any) bool {
+			p, is := target.(**backup.StartAfter)
+			if is {
+				*p = &after
+			}
+			return is
+		}); err != nil {
+			return nil, err
+		}
+	}
+	// The server's token is the last key of the page before.
+	token := cmp.Or(string(o.PageToken), string(after))
+	reply, err := list.Call(ctx, b.client, b.addr, listRequest{o.Prefix, o.Delimiter, o.PageSize, []byte(token)})
 	page := &driver.ListPage{NextPageToken: reply.Token}
 	for _, found := range reply.Objects {
 		page.Objects = append(page.Objects, &driver.ListObject{Key: found.Key, ModTime: found.ModTime, Size: found.Size, IsDir: found.IsDir})

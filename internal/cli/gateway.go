@@ -2,16 +2,24 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"requorum/internal/platform/gateway"
+	"requorum/internal/platform/hosts"
 	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
-func init() { register(gatewayCommand) }
+func init() { register(gatewayCommand, holdPortsCommand) }
 
 func gatewayCommand(*globals) *cobra.Command {
 	var cfg gateway.Config
@@ -40,4 +48,39 @@ func gatewayCommand(*globals) *cobra.Command {
 		_ = cmd.MarkFlagRequired(name) // fails only for a flag that does not exist
 	}
 	return cmd
+}
+
+func serveGateway(ctx context.Context, site hosts.Site, part hosts.Part, creds *pki.Credentials) error {
+	// It turns clients away before their connections would get it killed.
+	if _, err := memlimit.Set(); err != nil {
+		slog.Warn("can't read the memory limit; set GOMEMLIMIT if there is one", "err", err)
+	}
+	client := rpc.NewClient(creds, pki.Operator)
+	go site.Credentials().KeepFresh(ctx, func(ctx context.Context, key []byte) (pki.Signed, error) {
+		return hosts.AskAny(ctx, client, part.Operators, api.SignCertificate, api.SignRequest{PublicKey: key})
+	})
+	follower := hosts.NewFollower(site, part, client)
+	defer follower.Save()
+	cfg := gateway.Config{Credentials: creds, Routes: follower.Routes}
+	if port := part.Gateway.SharedPort; port != 0 {
+		cfg.Shared = net.JoinHostPort(part.Gateway.Bind, fmt.Sprint(port))
+	}
+	if os.Getpid() != 1 { // nothing outlives the first process of a container
+		cfg.Handover = &gateway.Handover{Dir: string(site), Holder: portHolder}
+	}
+	return gateway.Run(ctx, cfg)
+}
+
+const holdPorts = "hold-ports"
+
+// portHolder runs this very program, even if an upgrade has replaced its file.
+func portHolder() *exec.Cmd {
+	return &exec.Cmd{Path: "/proc/self/exe", Args: []string{os.Args[0], holdPorts}}
+}
+
+func holdPortsCommand(*globals) *cobra.Command {
+	return &cobra.Command{
+		Use: holdPorts, Short: "Keep a gateway's ports open until the next one starts", Args: cobra.NoArgs, Hidden: true,
+		RunE: func(*cobra.Command, []string) error { return gateway.HoldPorts() },
+	}
 }

@@ -55,6 +55,7 @@ func joinCommand(g *globals) *cobra.Command {
 	var m hosts.Machine
 	var gateway, tag, confirmedStopped bool
 	var name, bind, tokenFile string
+	var sharedPort uint16
 	cmd := &cobra.Command{
 		Use: "join DIR (--zone ZONE --host HOST | --gateway)", Short: "Enrol this host as a machine that runs members, or as a gateway",
 		Long: "Read a token from standard input, and make DIR ready for `requorum serve`. A machine's volumes are\n" +
@@ -83,7 +84,7 @@ func joinCommand(g *globals) *cobra.Command {
 				m.ID, m.Rack = fleet.MachineID(name), cmp.Or(m.Rack, fleet.Rack(m.Zone)+"-rack")
 				part := hosts.Part{Machine: &m}
 				if gateway {
-					part = hosts.Part{Gateway: &hosts.Gateway{Name: name, Bind: bind}}
+					part = hosts.Part{Gateway: &hosts.Gateway{Name: name, Bind: bind, SharedPort: sharedPort}}
 				}
 				return site.Join(cmd.Context(), token, part, confirmedStopped)
 			}
@@ -113,6 +114,7 @@ func joinCommand(g *globals) *cobra.Command {
 	f.BoolVar(&confirmedStopped, "confirm-stopped", false, "for a new --host: confirm that neither the machine nor its members run at the old one")
 	f.BoolVar(&gateway, "gateway", false, "join as a gateway")
 	f.StringVar(&bind, "bind", "127.0.0.1", "the `ADDRESS` on which a gateway listens for clients")
+	f.Uint16Var(&sharedPort, "shared-port", 0, "a `PORT` on which a gateway also serves every cluster, to clients that dial it as CLUSTER.DOMAIN")
 	f.StringVar(&tokenFile, "token-file", "", "read the token from a `FILE`")
 	return cmd
 }

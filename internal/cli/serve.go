@@ -18,12 +18,9 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/agent"
-	"requorum/internal/platform/gateway"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/platform/orchestrator"
-	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
-	"requorum/internal/wire/rpc"
 )
 
 func init() { register(serveCommand) }
@@ -62,11 +59,7 @@ func serveCommand(g *globals) *cobra.Command {
 			if len(flags) > 0 {
 				return fleet.Refuse(fleet.Invalid, "a gateway takes no flags")
 			}
-			client := rpc.NewClient(creds, pki.Operator)
-			go site.Credentials().KeepFresh(ctx, func(ctx context.Context, key []byte) (pki.Signed, error) {
-				return hosts.AskAny(ctx, client, part.Operators, api.SignCertificate, api.SignRequest{PublicKey: key})
-			})
-			return gateway.Run(ctx, gateway.Config{Credentials: creds, Routes: hosts.NewFollower(site, part, client).Routes})
+			return serveGateway(ctx, site, part, creds)
 		},
 	}
 }

@@ -104,9 +104,15 @@ func BenchmarkAGatewayWith500Clusters(b *testing.B) {
 	}
 	require.NoError(b, must(f.Authority()).Issue(credentials, pki.Identity{Role: pki.Member, Name: "all"}, hosts...))
 	api.HandleReadiness(mux, func(context.Context, api.ReadyRequest) (api.Readiness, error) { return api.IsReady, nil })
+	inUse := map[fleet.ClusterName]bool{}
 	for _, v := range f.placeMany(500) {
+		inUse[v.ID.Cluster()] = true
 		listener := must(net.Listen("tcp", v.Address.Control))
 		go func() { _ = rpc.Serve(b.Context(), listener, must(pki.Load(credentials)), mux) }()
+	}
+	for cluster := range inUse { // it follows only those that have a client
+		conn := must(net.Dial("tcp", must(f.Scheduler().Endpoint(b.Context(), cluster))))
+		defer conn.Close()
 	}
 	time.Sleep(5 * time.Second) // the handshakes
 	b.ReportMetric(cores(find(b, f.Fleet, "gateway", "")[0]), "cores")

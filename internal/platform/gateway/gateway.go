@@ -1,19 +1,17 @@
 // Package gateway gives each cluster a stable client address. It is told where the members are placed,
-// and learns of their health only from them. TLS passes through it.
+// and learns of their health only from them, while they have clients here. TLS passes through it.
 package gateway
 
 import (
 	"context"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"time"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
-	"requorum/internal/wire/rpc"
-	"requorum/internal/wire/tcp"
 )
 
 const (
@@ -25,8 +23,12 @@ const (
 // Config is one gateway's settings.
 type Config struct {
 	Credentials *pki.Credentials
-	// Routes returns those that changed after a version. It may wait a while for a change.
+	// Routes returns at least those that changed after a version. It may wait a while for a change.
 	Routes func(ctx context.Context, after uint64) (orchestrator.RoutesReply, error)
+	// Shared, if set, is an address for the clients of every cluster. Each names its own in its TLS hello.
+	Shared string
+	// Handover, if set, keeps the ports open from one gateway to the next.
+	Handover *Handover
 	// Passive closes no connection, as a Kubernetes Service does not. It gains nothing: clients of a dead
 	// member then wait for their own keep-alives. It is only for measuring that (journal/the-gateway.md).
 	Passive bool
@@ -34,81 +36,150 @@ type Config struct {
 
 type gateway struct {
 	Config
-	members *http.Client
+	// life outlasts the ports, so that clients can be seen off.
+	life   context.Context
+	ports  *ports
+	shares *shares
 
 	mu sync.Mutex
-	// pools are by the address that is listened on, which can pass to another cluster.
-	pools map[string]*pool
+	// holders are by the address that is listened on, which can pass to another cluster.
+	holders map[string]fleet.ClusterName
+	routes  map[fleet.ClusterName]orchestrator.Route
+	// pools has only the clusters that are in use.
+	pools map[fleet.ClusterName]*pool
+}
+
+func newGateway(life context.Context, cfg Config) *gateway {
+	return &gateway{
+		Config: cfg, life: life, ports: newPorts(life), shares: newShares(processLimits()),
+		holders: map[string]fleet.ClusterName{}, routes: map[fleet.ClusterName]orchestrator.Route{}, pools: map[fleet.ClusterName]*pool{},
+	}
 }
 
 // Run serves the routes until ctx ends, and then sees its clients off. While their source is away it keeps those that it has.
 func Run(ctx context.Context, cfg Config) error {
-	g := &gateway{Config: cfg, members: rpc.NewClient(cfg.Credentials, pki.Member), pools: map[string]*pool{}}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	defer g.seeClientsOff(life)
-	go g.keepTime(life)
+	newGateway(life, cfg).run(ctx)
+	return nil
+}
+
+func (g *gateway) run(ctx context.Context) {
+	if g.Handover != nil {
+		g.ports.inherited = g.Handover.take()
+	}
+	go g.keepTime()
 	var version uint64
 	for pause := time.Duration(0); sleep(ctx, pause); {
-		reply, err := cfg.Routes(ctx, version)
-		for _, route := range reply.Routes {
-			if failure := g.follow(ctx, life, route); failure != nil {
-				err = failure
-			}
-		}
-		if err != nil {
+		reply, err := g.Routes(ctx, version)
+		if err == nil {
+			g.learn(reply.Routes)
+			version, pause = reply.Version, gatherFor
+		} else if ctx.Err() == nil {
 			slog.Warn("the routes are not up to date", "error", err)
 			pause = retryAfter
-			continue
 		}
-		version, pause = reply.Version, gatherFor
 	}
-	return nil
+	g.ports.close(g.Handover)
+	g.seeClientsOff(g.life)
 }
 
-// follow takes new connections until ctx ends, and keeps them until life does.
-func (g *gateway) follow(ctx, life context.Context, route orchestrator.Route) error {
+func (g *gateway) learn(routes []orchestrator.Route) {
+	for _, route := range routes {
+		g.place(route)
+		address := route.Listen
+		g.ports.want(address, func(conn net.Conn, arrived func()) { g.serve(g.holderOf(address), conn, arrived) })
+	}
+	// It opens only with the first routes, so that a probe of it shows when this gateway can take over.
+	if g.Shared != "" {
+		g.ports.want(g.Shared, g.serveByName)
+	}
+	g.ports.open()
+}
+
+func (g *gateway) place(route orchestrator.Route) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	p := g.pools[route.Listen]
-	if p == nil {
-		listener, err := net.Listen("tcp", route.Listen)
-		if err != nil {
-			return err
-		}
-		go tcp.Serve(ctx, listener, func(conn net.Conn) { g.poolAt(route.Listen).serve(ctx, conn) })
-	} else if p.cluster != route.Cluster {
+	if former := g.holders[route.Listen]; former != route.Cluster && g.routes[former].Listen == route.Listen {
+		delete(g.routes, former)
+		g.unfollow(former)
+	}
+	g.holders[route.Listen], g.routes[route.Cluster] = route.Cluster, route
+	if p := g.pools[route.Cluster]; p != nil {
+		p.place(route.Members)
+	}
+}
+
+// unfollow needs mu.
+func (g *gateway) unfollow(cluster fleet.ClusterName) {
+	if p := g.pools[cluster]; p != nil {
 		p.place(nil)
+		delete(g.pools, cluster)
 	}
-	if p == nil || p.cluster != route.Cluster {
-		p = newPool(life, route.Cluster, g.members, g.Passive)
-		g.pools[route.Listen] = p
-	}
-	p.place(route.Members)
-	return nil
 }
 
-func (g *gateway) poolAt(address string) *pool {
+func (g *gateway) holderOf(address string) fleet.ClusterName {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.pools[address]
+	return g.holders[address]
+}
+
+// serve calls arrived once the connection has reached a member.
+func (g *gateway) serve(cluster fleet.ClusterName, conn net.Conn, arrived func()) {
+	release, admitted := g.shares.take(string(cluster))
+	if !admitted {
+		return
+	}
+	defer release()
+	if p := g.enter(cluster); p != nil {
+		defer p.count(-1)
+		p.serve(conn, arrived)
+	}
+}
+
+// enter returns a cluster's pool, which lasts until the client leaves it. It is nil if there is no such cluster.
+func (g *gateway) enter(cluster fleet.ClusterName) *pool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	route, known := g.routes[cluster]
+	if !known {
+		return nil
+	}
+	p := g.pools[cluster]
+	if p == nil {
+		p = newPool(g.life, cluster, membersClient(g.Credentials), g.Passive)
+		p.place(route.Members)
+		g.pools[cluster] = p
+	}
+	p.count(1)
+	return p
 }
 
 // keepTime counts ticks, and not the clock. A gateway that is stalled misses them, and so does not
 // take its own absence for its members'.
-func (g *gateway) keepTime(ctx context.Context) {
+func (g *gateway) keepTime() {
 	for ticks := time.Tick(tick); ; {
 		select {
-		case <-ctx.Done():
+		case <-g.life.Done():
 			return
 		case <-ticks:
+			g.advance()
 		}
-		g.mu.Lock()
-		for _, p := range g.pools {
-			p.advance()
-		}
-		g.mu.Unlock()
 	}
+}
+
+func (g *gateway) advance() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	files := len(g.holders)
+	for cluster, p := range g.pools {
+		files += len(g.routes[cluster].Members)
+		p.advance()
+		if p.unused() {
+			g.unfollow(cluster)
+		}
+	}
+	g.shares.setAside(files)
 }
 
 // sleep reports whether ctx lasted.

@@ -30,6 +30,8 @@ type word struct {
 	wasReady time.Duration
 	// doubted is when doubtFor has passed since its last silence.
 	doubted time.Duration
+	// answered is when it last sent a client anything.
+	answered time.Duration
 }
 
 func (w word) then(readiness api.Readiness, now time.Duration) word {
@@ -52,9 +54,25 @@ func (w word) slow(now time.Duration) bool  { return w.readiness == api.IsSlow &
 
 func (w word) trusted(now time.Duration) bool { return w.ready(now) && now >= w.doubted }
 
+// busy is true of a member that is too late with its word, and yet has answered clients since that was due.
+func (w word) busy(now time.Duration) bool {
+	return now-w.heard >= silentAfter && w.answered-w.heard > lateAfter && now-w.answered < silentAfter
+}
+
+// strained reports whether a member answers late, by its own word or for want of one, and since when.
+func (w word) strained(now time.Duration) (since time.Duration, _ bool) {
+	if w.busy(now) {
+		return w.heard + silentAfter, true
+	}
+	return w.since, w.readiness == api.IsSlow && now-w.heard < silentAfter
+}
+
 // yields reports whether a member's clients would be better off with another member. Where they would
 // not, they keep their connections: a survivor's watches then outlive a recovery.
 func (w word) yields(to word, now time.Duration) bool {
+	if w.busy(now) {
+		return to.trusted(now)
+	}
 	if now-w.heard >= silentAfter {
 		return to.alive(now)
 	}

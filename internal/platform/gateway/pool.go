@@ -5,15 +5,19 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 	"requorum/internal/wire/tcp"
 )
 
@@ -23,9 +27,14 @@ const (
 	// holdFor is how long a new connection waits for a member to be ready. gRPC gives an attempt 20 s, and
 	// after each one that fails it backs off further.
 	holdFor = 19 * time.Second
+	// followFor is how long members are followed after the last client has left. One that dials for each
+	// call then finds them known.
+	followFor = time.Minute
+	// spreadWait is how long a crowd of first clients waits for the other members, once one is ready.
+	spreadWait = 10 * time.Millisecond
 )
 
-// A pool is one cluster's members.
+// A pool is the members of one cluster that is in use.
 type pool struct {
 	life    context.Context
 	cluster fleet.ClusterName
@@ -36,6 +45,12 @@ type pool struct {
 	now      time.Duration
 	backends map[fleet.Address]*backend
 	woken    chan struct{} // closed when a member becomes ready
+	damping  damping
+	// clients counts those that wait too. used is when one last came or left.
+	clients int
+	used    time.Duration
+	// begun is set once a client has been given a member, and settled spreadWait later.
+	begun, settled bool
 }
 
 type backend struct {
@@ -46,10 +61,29 @@ type backend struct {
 	cut         context.CancelFunc
 	// from has the addresses that they come from, as the member sees them.
 	from map[string]bool
+	// answering is set when it sends a client anything, until the next tick.
+	answering atomic.Bool
+}
+
+// membersClient keeps a connection only for as long as it takes to ask a member again.
+func membersClient(creds *pki.Credentials) *http.Client {
+	return rpc.NewBoundedClient(creds, pki.Member, math.MaxInt, dialTimeout)
 }
 
 func newPool(life context.Context, cluster fleet.ClusterName, client *http.Client, passive bool) *pool {
 	return &pool{life: life, cluster: cluster, client: client, passive: passive, backends: map[fleet.Address]*backend{}, woken: make(chan struct{})}
+}
+
+func (p *pool) count(clients int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.clients, p.used = p.clients+clients, p.now
+}
+
+func (p *pool) unused() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.clients == 0 && p.now-p.used >= followFor
 }
 
 func (p *pool) place(members []fleet.Address) {
@@ -94,14 +128,31 @@ func (p *pool) hear(b *backend, readiness api.Readiness) {
 	b.word = b.then(readiness, p.now)
 	if b.ready(p.now) && !wasReady || b.slow(p.now) && !wasSlow {
 		p.judge()
-		close(p.woken)
-		p.woken = make(chan struct{})
+		p.wake()
 	}
+}
+
+// wake needs mu.
+func (p *pool) wake() {
+	close(p.woken)
+	p.woken = make(chan struct{})
+}
+
+func (p *pool) settle() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.settled = true
+	p.wake()
 }
 
 func (p *pool) advance() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for _, b := range p.backends {
+		if b.answering.Swap(false) {
+			b.answered = p.now
+		}
+	}
 	p.now += tick
 	p.judge()
 }
@@ -111,6 +162,12 @@ func (p *pool) judge() {
 	for address, b := range p.backends {
 		if b.connections == nil || b.ready(p.now) {
 			continue
+		}
+		if since, strained := b.strained(p.now); strained {
+			p.damping = p.damping.strain(p.now)
+			if !p.damping.allows(since, p.now) {
+				continue
+			}
 		}
 		for _, other := range p.backends {
 			if b.yields(other.word, p.now) {
@@ -126,10 +183,12 @@ func (p *pool) moveClients(address fleet.Address, b *backend) {
 	if len(b.from) > 0 && !p.passive {
 		slog.Info("moving clients to a better member", "cluster", p.cluster, "from", address.Client, "said", string(rune(b.readiness)), "ago", p.now-b.heard)
 	}
-	if !b.slow(p.now) || p.passive {
+	since, strained := b.strained(p.now)
+	if !strained || p.passive || len(b.from) == 0 {
 		p.disconnect(b)
 		return
 	}
+	p.damping = p.damping.move(since, p.now)
 	cut, req := b.cut, api.RedialRequest{From: slices.Collect(maps.Keys(b.from))}
 	b.connections = nil
 	time.AfterFunc(finishWait, cut)
@@ -153,7 +212,9 @@ func (p *pool) pick() (address string, _ *backend, _ context.Context, woken <-ch
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var ready, slow []fleet.Address
+	unheard := false
 	for address, b := range p.backends {
+		unheard = unheard || b.readiness == 0
 		if b.trusted(p.now) {
 			ready = append(ready, address)
 		} else if b.ready(p.now) || b.slow(p.now) {
@@ -163,8 +224,13 @@ func (p *pool) pick() (address string, _ *backend, _ context.Context, woken <-ch
 	if len(ready) == 0 {
 		ready = slow
 	}
-	if len(ready) == 0 {
+	// The first client takes the first member to answer. A crowd that did would stay on that one for good.
+	if len(ready) == 0 || p.begun && unheard && !p.settled {
 		return "", nil, nil, p.woken
+	}
+	if !p.begun {
+		p.begun = true
+		time.AfterFunc(spreadWait, p.settle)
 	}
 	chosen := ready[rand.IntN(len(ready))]
 	b := p.backends[chosen]
@@ -186,9 +252,8 @@ func (p *pool) note(b *backend, from string) (forget func()) {
 	}
 }
 
-func (p *pool) serve(ctx context.Context, conn net.Conn) {
-	defer conn.Close()
-	held, cancel := context.WithTimeout(ctx, holdFor)
+func (p *pool) serve(conn net.Conn, arrived func()) {
+	held, cancel := context.WithTimeout(p.life, holdFor)
 	defer cancel()
 	for held.Err() == nil {
 		if address, b, life, woken := p.pick(); woken != nil {
@@ -198,10 +263,25 @@ func (p *pool) serve(ctx context.Context, conn net.Conn) {
 			}
 		} else if member, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(life, "tcp", address); err == nil {
 			defer p.note(b, member.LocalAddr().String())()
-			tcp.Join(life, conn, member)
+			arrived()
+			tcp.Join(life, conn, noted{member, &b.answering})
 			return
 		} else {
 			sleep(held, redialAfter)
 		}
 	}
+}
+
+// noted is a connection that sets a flag whenever anything is read from it.
+type noted struct {
+	net.Conn
+	flag *atomic.Bool
+}
+
+func (c noted) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 && !c.flag.Load() {
+		c.flag.Store(true)
+	}
+	return n, err
 }

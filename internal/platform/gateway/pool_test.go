@@ -59,7 +59,7 @@ func TestAGatewayStopsOnceItsClientsHaveLeftOrTheirTimeIsUp(t *testing.T) {
 			p, _, asked, forget := withClient(t)
 			defer time.AfterFunc(stays, forget).Stop()
 			began := time.Now()
-			(&gateway{pools: map[string]*pool{"shop": p}}).seeClientsOff(t.Context())
+			(&gateway{pools: map[fleet.ClusterName]*pool{"shop": p}}).seeClientsOff(t.Context())
 			require.InDelta(t, min(stays, finishWait), time.Since(began), float64(askEvery))
 			require.Equal(t, []string{"gateway:7"}, <-asked)
 		})

@@ -60,7 +60,7 @@ type Driver struct {
 	// status is this operator's view. They begin at the time, so that they rise across restarts.
 	shown   map[fleet.VolumeID]shown
 	version uint64
-	routes  routeCache
+	routes  *routeCache
 	feed    orchestrator.Feed
 	// watched is what the volumes were last all shown for.
 	watched basis
@@ -82,7 +82,7 @@ func NewDriver(c Config) (*Driver, error) {
 	c.Endpoint = cmp.Or(c.Endpoint, DefaultEndpoint)
 	r, err := openRegistry(filepath.Join(c.State, "hosts.json"))
 	return &Driver{
-		Config: c, registry: r, disks: rpc.NewClient(c.Credentials, pki.Agent), started: time.Now(),
+		Config: c, registry: r, disks: rpc.NewClient(c.Credentials, pki.Agent), started: time.Now(), routes: newRouteCache(),
 		heard: map[fleet.MachineID]hearing{}, shown: map[fleet.VolumeID]shown{}, version: uint64(time.Now().UnixMicro()),
 	}, err
 }
@@ -94,6 +94,7 @@ func (d *Driver) Mount(mux *http.ServeMux) {
 	ListMachines.Handle(mux, d.listMachines)
 	RemoveMachine.Handle(mux, d.removeMachine)
 	GetRoutes.Handle(mux, d.awaitRoutes)
+	getRouteChanges.Handle(mux, d.awaitRouteChanges)
 	putBackPorts.Handle(mux, d.putBackPorts)
 	announce.Handle(mux, d.answerAnnouncement)
 }

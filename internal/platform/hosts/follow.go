@@ -3,18 +3,27 @@ package hosts
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/rpc"
 )
+
+// In a storm the routes change all the time, and a gateway's disk is its clients' too.
+const saveRoutesEvery, savesInARow = 10 * time.Second, 5
 
 // Follower gets a gateway its routes. It keeps the last on the site's disk, so that a gateway can
 // start while no operator answers.
@@ -25,54 +34,106 @@ type Follower struct {
 	path      string
 	asking    int
 	started   bool
-	// known are the last routes.
-	known []Route
+	// known are the last routes, by port. through is as in routesHeld, and zero asks for them all.
+	known   Routes
+	through int64
+	// saved is the tag of those on the disk.
+	saved uint64
+	saves *rate.Limiter
 }
 
 // NewFollower returns the follower of a site's gateway.
 func NewFollower(s Site, p Part, client *http.Client) *Follower {
-	return &Follower{client: client, operators: p.Operators, bind: p.Gateway.Bind, path: filepath.Join(string(s), "routes.json"), asking: rand.N(len(p.Operators))}
+	return &Follower{
+		client: client, operators: p.Operators, bind: p.Gateway.Bind, path: filepath.Join(string(s), "routes.json"), asking: rand.N(len(p.Operators)),
+		saves: rate.NewLimiter(rate.Every(saveRoutesEvery), savesInARow),
+	}
 }
 
 // Routes is a gateway.Config.Routes. After a failure it asks the next operator.
 func (f *Follower) Routes(ctx context.Context, after uint64) (orchestrator.RoutesReply, error) {
-	var routes Routes
 	if !f.started {
 		f.started = true
-		if text, err := os.ReadFile(f.path); err == nil && json.Unmarshal(text, &routes) == nil {
-			f.known = routes.Clusters
-			return f.reply(routes), nil
+		var saved Routes
+		if text, err := os.ReadFile(f.path); err == nil && json.Unmarshal(text, &saved) == nil {
+			f.known, f.saved = saved, saved.Tag
+			return f.reply(after), nil
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, routesPoll+silentAfter)
 	defer cancel()
-	routes, err := GetRoutes.Call(ctx, f.client, f.operators[f.asking], after)
-	if lost := f.lostFrom(routes); err == nil && routes.Tag != after && len(lost) > 0 {
-		if _, err = putBackPorts.Call(ctx, f.client, f.operators[f.asking], lost); err == nil {
-			return orchestrator.RoutesReply{Version: after}, nil // the next routes have them
-		}
+	err := f.update(ctx, f.operators[f.asking])
+	if f.saved != f.known.Tag && f.saves.Allow() {
+		f.Save()
 	}
 	if err != nil {
 		f.asking = (f.asking + 1) % len(f.operators)
 		return orchestrator.RoutesReply{}, err
 	}
-	if routes.Tag != after {
-		f.known = routes.Clusters
-		text, _ := json.Marshal(routes) // it has only strings and numbers
-		if err := durable.WriteFile(f.path, text, 0o600); err != nil {
-			slog.Warn("the routes were not saved", "error", err)
+	return f.reply(after), nil
+}
+
+// Save writes the routes to the disk, unless they are there. Call it when the gateway has stopped.
+func (f *Follower) Save() {
+	if f.saved == f.known.Tag {
+		return
+	}
+	text, _ := json.Marshal(f.known) // it has only strings and numbers
+	if err := durable.WriteFile(f.path, text, 0o600); err != nil {
+		slog.Warn("the routes were not saved", "error", err)
+		return
+	}
+	f.saved = f.known.Tag
+}
+
+func (f *Follower) update(ctx context.Context, operator string) error {
+	next, through, err := f.ask(ctx, operator, f.through)
+	if err != nil {
+		return err
+	}
+	if next.Tag != f.known.Tag {
+		if lost := f.lostFrom(next); len(lost) > 0 {
+			_, err = putBackPorts.Call(ctx, f.client, operator, lost) // the next routes have them
+			return err
+		}
+		f.known = next
+	}
+	f.through = through
+	return nil
+}
+
+// ask returns the next routes, which have only their tag if that is the known one.
+func (f *Follower) ask(ctx context.Context, operator string, after int64) (next Routes, through int64, _ error) {
+	changes, err := getRouteChanges.Call(ctx, f.client, operator, routesHeld{f.known.Tag, after})
+	if errors.Is(err, rpc.ErrNoSuchCall) { // it has yet to be upgraded
+		next, err = GetRoutes.Call(ctx, f.client, operator, f.known.Tag)
+		return next, 0, err
+	}
+	next = Routes{changes.Tag, changes.Changed}
+	if err != nil || after == 0 || next.Tag == f.known.Tag {
+		return next, changes.Through, err
+	}
+	next.Clusters = slices.Clone(f.known.Clusters)
+	for _, r := range changes.Changed {
+		if i, found := slices.BinarySearchFunc(next.Clusters, r, byPort); found {
+			next.Clusters[i] = r
+		} else {
+			next.Clusters = slices.Insert(next.Clusters, i, r)
 		}
 	}
-	return f.reply(routes), nil
+	if tagOf(next.Clusters) != next.Tag { // a ledger that was rebuilt has other versions, and may lack rows
+		return f.ask(ctx, operator, 0)
+	}
+	return next, changes.Through, nil
 }
 
 // lostFrom returns the ports that new routes lack, with their clusters. A port is never given up, so the ledger has lost those.
 func (f *Follower) lostFrom(routes Routes) (lost []Route) {
-	kept, held := map[fleet.ClusterName]bool{}, map[int]bool{}
+	kept, held := make(map[fleet.ClusterName]bool, len(routes.Clusters)), make(map[int]bool, len(routes.Clusters))
 	for _, r := range routes.Clusters {
 		kept[r.Cluster], held[r.Port] = true, true
 	}
-	for _, r := range f.known {
+	for _, r := range f.known.Clusters {
 		if !kept[r.Cluster] && !held[r.Port] {
 			lost = append(lost, Route{Cluster: r.Cluster, Port: r.Port})
 		}
@@ -80,9 +141,13 @@ func (f *Follower) lostFrom(routes Routes) (lost []Route) {
 	return lost
 }
 
-func (f *Follower) reply(routes Routes) orchestrator.RoutesReply {
-	reply := orchestrator.RoutesReply{Version: routes.Tag}
-	for _, r := range routes.Clusters {
+func (f *Follower) reply(after uint64) orchestrator.RoutesReply {
+	reply := orchestrator.RoutesReply{Version: f.known.Tag}
+	if f.known.Tag == after {
+		return reply
+	}
+	reply.Routes = make([]orchestrator.Route, 0, len(f.known.Clusters))
+	for _, r := range f.known.Clusters {
 		reply.Routes = append(reply.Routes, orchestrator.Route{Cluster: r.Cluster, Listen: net.JoinHostPort(f.bind, strconv.Itoa(r.Port)), Members: r.Members})
 	}
 	return reply

@@ -82,8 +82,9 @@ type registry struct {
 	// changed is closed and replaced whenever a row changes, and changes counts those times.
 	changed chan struct{}
 	changes int64
-	// through is the version up to which the copy has every row.
+	// through is the version up to which the copy has every row, and read is when the latest sync began that has ended well.
 	through int64
+	read    time.Time
 }
 
 type savedRows struct {
@@ -201,7 +202,7 @@ func (r *registry) sync(ctx context.Context) error {
 		return err
 	}
 	r.mu.RLock()
-	after := r.through
+	after, began := r.through, time.Now()
 	r.mu.RUnlock()
 	rows, through, err := table.Rows(ctx, after)
 	if err == nil {
@@ -210,9 +211,19 @@ func (r *registry) sync(ctx context.Context) error {
 	if err == nil {
 		r.mu.Lock()
 		r.through = max(r.through, through)
+		if began.After(r.read) {
+			r.read = began
+		}
 		r.mu.Unlock()
 	}
 	return err
+}
+
+// readWithin reports whether the copy was up to date a short while ago.
+func (r *registry) readWithin(within time.Duration) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return time.Since(r.read) < within
 }
 
 // put writes a row if it is still at a version. Either way, the copy then has the row as it is.

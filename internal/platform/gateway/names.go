@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// helloWait is how long a client of the shared port has to name its cluster.
+const helloWait = 5 * time.Second
+
+// serveByName serves a client of the shared port. Its cluster is the first label of the host that it dialled.
+func (g *gateway) serveByName(conn net.Conn, arrived func()) {
+	// Until it has said whose it is, it counts toward the share of the host that it comes from.
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // it is TCP's
+	release, admitted := g.shares.take("from " + host)
+	if !admitted {
+		return
+	}
+	name, whole := serverName(conn)
+	release()
+	label, _, _ := strings.Cut(strings.ToLower(name), ".")
+	g.serve(fleet.ClusterName(label), whole, arrived)
+}
+
+// serverName returns the name in a connection's TLS hello, or none, and the connection as if nothing had been read.
+func serverName(conn net.Conn) (name string, _ net.Conn) {
+	_ = conn.SetReadDeadline(time.Now().Add(helloWait)) // if it is closed, the read fails too
+	defer func() { _ = conn.SetReadDeadline(time.Time{}) }()
+	var read bytes.Buffer
+	_ = tls.Server(overheard{reading{conn, io.TeeReader(conn, &read)}}, &tls.Config{
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			name = hello.ServerName
+			return nil, io.EOF
+		},
+	}).Handshake() // it always fails
+	return name, reading{conn, io.MultiReader(&read, conn)}
+}
+
+// reading is a connection that is read through something else.
+type reading struct {
+	net.Conn
+	from io.Reader
+}
+
+func (c reading) Read(p []byte) (int, error) { return c.from.Read(p) }
+
+// overheard keeps TLS's alert from the client, whose handshake is with a member.
+type overheard struct{ net.Conn }
+
+func (overheard) Write(p []byte) (int, error) { return len(p), nil }

@@ -43,6 +43,8 @@ func controllerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			resolver, _ := os.ReadFile("/etc/resolv.conf") // without one, the domain is the usual
+			c.Domain = kubernetes.ClusterDomain(string(resolver), c.Namespace)
 			return c.Run(cmd.Context(), client)
 		},
 	}

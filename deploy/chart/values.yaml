@@ -41,6 +41,8 @@ operators:
 
 # One runs on every node, for the clients there.
 gateway:
+  # How long a new one runs before the old one is told to stop.
+  minReadySeconds: 2
   nodeSelector: {}
   resources:
     requests: {cpu: 100m, memory: 128Mi}

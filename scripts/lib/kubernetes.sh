@@ -20,6 +20,11 @@ before() {
   (cd "$REPO" && CGO_ENABLED=0 go build -o "$BED/bin/" ./cmd/requorum-kubernetes && go build -o "$BED/bin/etcd" go.etcd.io/etcd/server/v3)
   "$REPO/scripts/image" "$BED/images/pause.tar" localhost/pause:drill "$BED/bin/pause"
   "$REPO/scripts/image" "$BED/images/requorum.tar" localhost/requorum:dev "$BED"/bin/requorum{,-kubernetes}
+  [ -n "${FROM:-}" ] || return 0
+  mkdir "$BED/from"
+  git -C "$REPO" archive "$FROM" | tar -x -C "$BED/from"
+  (cd "$BED/from" && CGO_ENABLED=0 go build -buildvcs=false -o bin/ ./cmd/...)
+  "$REPO/scripts/image" "$BED/images/from.tar" localhost/requorum:from "$BED"/from/bin/requorum{,-kubernetes}
 }
 
 after() {

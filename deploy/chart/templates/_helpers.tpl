@@ -90,3 +90,14 @@ volumeMounts:
     {{- end }}
     resources: {requests: {storage: {{ .storage }}}}
 {{- end -}}
+
+{{/* An old gateway stays until Kubernetes has led every Service to the new one. The last release had one for each cluster. */}}
+{{- define "requorum.gatewayOverlap" -}}
+{{- $services := 0 -}}
+{{- range (lookup "v1" "Service" .Release.Namespace "").items -}}
+{{- if eq (dig "spec" "selector" "requorum.dev/part" "" .) "gateway" -}}
+{{- $services = add1 $services -}}
+{{- end -}}
+{{- end -}}
+{{- add (.Values.gateway.minReadySeconds | default 2) (div $services 10) -}}
+{{- end -}}

@@ -1,10 +1,21 @@
+# Each cluster's Service is another name for this one.
+apiVersion: v1
+kind: Service
+metadata:
+  name: requorum-gateway
+  labels: {requorum.dev/part: gateway}
+spec:
+  selector: {requorum.dev/part: gateway}
+  internalTrafficPolicy: Local
+  ports: [{name: client, port: 2379, targetPort: shared}]
+---
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:
   name: requorum-gateway
 spec:
   selector: {matchLabels: {requorum.dev/part: gateway}}
-  minReadySeconds: 2
+  minReadySeconds: {{ include "requorum.gatewayOverlap" . }}
   updateStrategy:
     rollingUpdate: {maxSurge: 10%, maxUnavailable: 0}
   template:
@@ -19,7 +30,7 @@ spec:
         {{- include "requorum.checkHome" (list $ $.Values.gateway.resources) | nindent 8 }}
         - name: join
           {{- include "requorum.container" . | nindent 10 }}
-          command: [requorum, join, /data, --token-file=/join/token, --gateway, --bind=0.0.0.0]
+          command: [requorum, join, /data, --token-file=/join/token, --gateway, --bind=0.0.0.0, --shared-port=2379]
           resources: {{ toJson .Values.gateway.resources }}
           volumeMounts:
             - {name: data, mountPath: /data}
@@ -29,6 +40,9 @@ spec:
         - name: gateway
           {{- include "requorum.container" . | nindent 10 }}
           command: [requorum, serve, /data]
+          ports: [{name: shared, containerPort: 2379}]
+          # That port opens once it has the routes. Until then the last gateway stays.
+          startupProbe: {tcpSocket: {port: shared}, periodSeconds: 1, failureThreshold: 600}
           # Its clients are sent to its successor only once kube-proxy has stopped leading here.
           lifecycle: {preStop: {sleep: {seconds: 5}}}
           resources: {{ toJson .Values.gateway.resources }}

@@ -18,6 +18,7 @@ rules:
   - {apiGroups: [requorum.dev], resources: [datalossoverrides], verbs: [list, watch]}
   - {apiGroups: [requorum.dev], resources: [etcdclusters/status, datalossoverrides/status], verbs: [update]}
   - {apiGroups: [""], resources: [services, secrets], verbs: [get, list, watch, create, update]}
+  - {apiGroups: [""], resources: [services], verbs: [delete]}
   - {apiGroups: [""], resources: [pods], verbs: [list, watch]}
   - {apiGroups: [""], resources: [pods/status], verbs: [update]}
   - {apiGroups: [""], resources: [pods/eviction, events], verbs: [create]}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,8 @@ const (
 type Controller struct {
 	Namespace     string
 	OperatorZones []string
+	// Domain ends every Service's full name.
+	Domain string
 	// Dir gets an admin's credentials, for the controller and for commands that people run in its pod.
 	Dir string
 
@@ -65,6 +68,8 @@ type Controller struct {
 	fleet     *access.Client
 	renewed   time.Time
 	stuck     stuck
+	// oldGateways is set for a pass if any pod is as in isOldGateway.
+	oldGateways bool
 	// rebuilt is as in world, and was read at rebuildsRead.
 	rebuilt, rebuildsRead time.Time
 	// deleting has the UIDs of the EtcdClusters whose last backups are being taken.
@@ -171,12 +176,13 @@ func (c *Controller) pass(life context.Context) error {
 		return err
 	}
 	w, err := c.look(ctx)
-	return c.act(ctx, life, w, err)
+	return errors.Join(c.act(ctx, life, w, err), c.dropEndpoints(ctx, time.Now()))
 }
 
 // act does a pass's work. With err set, nothing is known of the fleet.
 func (c *Controller) act(ctx, life context.Context, w world, err error) error {
 	failures := err
+	c.oldGateways = slices.ContainsFunc(c.pods.all(), isOldGateway)
 	if err == nil {
 		// These rest on the fleet being as it was seen, so they don't wait behind thousands of statuses.
 		failures = errors.Join(c.pace(ctx, w), c.reseat(ctx, c.pods.all(), w, time.Now()))

@@ -10,17 +10,13 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/util/intstr"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/pki"
 )
 
-const (
-	clientPort = 2379
-	// A tenant's certificate is replaced when it has this long left.
-	renewWithin = 30 * 24 * time.Hour
-)
+// A tenant's certificate is replaced when it has this long left.
+const renewWithin = 30 * 24 * time.Hour
 
 // expose gives a cluster a Service and a Secret of its name. port is the cluster's on every gateway.
 func (c *Controller) expose(ctx context.Context, cluster *EtcdCluster, port int, status *ClusterStatus) error {
@@ -35,22 +31,6 @@ func (c *Controller) expose(ctx context.Context, cluster *EtcdCluster, port int,
 		return err
 	}
 	status.Endpoint = fmt.Sprintf("https://%s.%s.svc:%d", cluster.Name, c.Namespace, clientPort)
-	return nil
-}
-
-// keepService leads clients to the gateway on their own node, which shares their fate.
-func (c *Controller) keepService(ctx context.Context, owned metav1.ObjectMeta, port int) error {
-	ports := []corev1.ServicePort{{Name: "client", Port: clientPort, TargetPort: intstr.FromInt(port), Protocol: corev1.ProtocolTCP}}
-	switch was := c.services.cached(c.Namespace, owned.Name); {
-	case was == nil:
-		return createOwn(ctx, c.services, owned.Name, &corev1.Service{TypeMeta: core("Service"), ObjectMeta: owned, Spec: corev1.ServiceSpec{
-			Selector: map[string]string{partLabel: "gateway"}, Ports: ports, InternalTrafficPolicy: new(corev1.ServiceInternalTrafficPolicyLocal),
-		}})
-	case len(was.Spec.Ports) != 1 || was.Spec.Ports[0].TargetPort != ports[0].TargetPort:
-		next := was.DeepCopy()
-		next.Spec.Ports = ports
-		return c.services.update(ctx, next)
-	}
 	return nil
 }
 

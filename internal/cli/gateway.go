@@ -59,6 +59,7 @@ func serveGateway(ctx context.Context, site hosts.Site, part hosts.Part, creds *
 	go site.Credentials().KeepFresh(ctx, func(ctx context.Context, key []byte) (pki.Signed, error) {
 		return hosts.AskAny(ctx, client, part.Operators, api.SignCertificate, api.SignRequest{PublicKey: key})
 	})
+	go hosts.FollowMoves(ctx, client, creds, part.Operators)
 	follower := hosts.NewFollower(site, part, client)
 	defer follower.Save()
 	cfg := gateway.Config{Credentials: creds, Routes: follower.Routes}

@@ -126,6 +126,7 @@ func found(dir string, part hosts.Part) error {
 		}
 	}
 	err = access.Write(draft, part.Operator.Addresses(), authority, cmp.Or(os.Getenv("USER"), "admin"))
+	err = cmp.Or(err, keptPart(draft).Write(part))
 	for _, name := range []string{"authority", "operators", "access"} {
 		if err == nil {
 			err = os.Rename(filepath.Join(draft, name), filepath.Join(dir, name))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +28,8 @@ func ledgerCommand(g *globals) *cobra.Command {
 	return cmd
 }
 
-func replicasOf(client *access.Client) (r ledger.Remote) {
+func replicasOf(ctx context.Context, client *access.Client) (r ledger.Remote) {
+	client.Locate(ctx)
 	r.Client, r.Operators = client.Direct()
 	return r
 }
@@ -38,7 +40,10 @@ func ledgerStatusCommand(g *globals) *cobra.Command {
 		Long:    "Show each replica of the ledger. It exits 1 if none of them has a leader.",
 		Example: "  requorum ledger status", Args: cobra.NoArgs,
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
-			all := replicasOf(client).Status(cmd.Context())
+			all := replicasOf(cmd.Context(), client).Status(cmd.Context())
+			for i, s := range all {
+				all[i].Address = client.Moves().Follow(s.Address)
+			}
 			err := g.print(cmd, all, func(w io.Writer) {
 				table := newColumns(w, "OPERATOR", "ADDRESS", "ROLE", "MEMBER", "LAST ENTRY", "WHY")
 				for _, s := range all {
@@ -106,7 +111,7 @@ func ledgerRebuildCommand(g *globals) *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(cmd.ErrOrStderr(), "A rebuild first waits out the leases that the old ledger granted (a minute by default).")
-			rebuilt, err := replicasOf(client).Rebuild(cmd.Context(), req)
+			rebuilt, err := replicasOf(cmd.Context(), client).Rebuild(cmd.Context(), req)
 			if err != nil {
 				return g.try(err, "ledger status")
 			}

@@ -3,11 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -74,44 +72,6 @@ func runPart(ctx context.Context, part *cobra.Command, flags ...string) error {
 	}
 	part.SetContext(ctx)
 	return part.RunE(part, nil)
-}
-
-func serveOperator(ctx context.Context, operator *cobra.Command, site hosts.Site, p hosts.Part, more []string) error {
-	if err := reissue(site, p.Operator.Peers); err != nil {
-		return err
-	}
-	flags := []string{
-		"--state", string(site), "--credentials", string(site.Credentials()), "--authority", site.Authority(), "--backup-url", p.BackupURL,
-		"--clocks", string(p.Operator.Clocks), "--endpoint", p.Operator.Endpoint, "--bind", p.Operator.Bind,
-	}
-	if installation, err := os.ReadFile(site.Installation()); err == nil {
-		flags = append(flags, "--installation", string(installation))
-	} else if !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	for id, address := range p.Operator.Peers {
-		flags = append(flags, "--peers", fmt.Sprint(id, "=", address), "--peer-zones", fmt.Sprint(id, "=", p.Operator.Zones[id]))
-	}
-	return runPart(ctx, operator, append(flags, more...)...)
-}
-
-// reissue gives an operator a new certificate if it was off for a long time, or has moved. It has the authority.
-func reissue(site hosts.Site, peers map[fleet.OperatorID]string) error {
-	creds, err := pki.Load(site.Credentials())
-	if err != nil {
-		return err
-	}
-	valid := creds.Hosts
-	if host, _, err := net.SplitHostPort(peers[fleet.OperatorID(creds.Identity.Name)]); err == nil && !slices.Contains(valid, host) {
-		valid = []string{host}
-	} else if !site.Expired() {
-		return nil
-	}
-	authority, err := pki.LoadAuthority(site.Authority())
-	if err != nil {
-		return err
-	}
-	return authority.Issue(site.Credentials(), creds.Identity, valid...)
 }
 
 func serveMachine(ctx context.Context, command *cobra.Command, site hosts.Site, p hosts.Part, creds *pki.Credentials, more []string) error {

@@ -20,6 +20,7 @@ import (
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 const (
@@ -88,6 +89,7 @@ func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdSer
 	if err != nil {
 		return nil, err
 	}
+	etcdhooks.RedirectPeers(server, func(address string) string { return rpc.MovesOf(creds).Follow(address) })
 	etcdhooks.Start(server)
 	return server, nil
 }

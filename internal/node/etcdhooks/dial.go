@@ -50,11 +50,7 @@ type Dialler func(ctx context.Context, network, address string) (net.Conn, error
 // with another, since their receiver may wait long for its disk. Only UseBackend may have wrapped the transport.
 // Call it before Start.
 func DialPeersWith(s *etcdserver.EtcdServer, messages, snapshots Dialler) {
-	inner := *Transport(s)
-	if wrapped, ok := inner.(installTransport); ok {
-		inner = wrapped.Transporter
-	}
-	t := inner.(*rafthttp.Transport)
+	t := stockTransport(s)
 	streams, pipeline := field[http.RoundTripper](t, "streamRt"), field[http.RoundTripper](t, "pipelineRt")
 	redial := func(rt http.RoundTripper, dial Dialler) http.RoundTripper {
 		clone := rt.(*http.Transport).Clone()
@@ -62,6 +58,14 @@ func DialPeersWith(s *etcdserver.EtcdServer, messages, snapshots Dialler) {
 		return clone
 	}
 	*streams, *pipeline = redial(*streams, messages), byPath{snapshots: redial(*pipeline, snapshots), messages: redial(*pipeline, messages)}
+}
+
+func stockTransport(s *etcdserver.EtcdServer) *rafthttp.Transport {
+	inner := *Transport(s)
+	if wrapped, ok := inner.(installTransport); ok {
+		inner = wrapped.Transporter
+	}
+	return inner.(*rafthttp.Transport)
 }
 
 type byPath struct{ snapshots, messages http.RoundTripper }

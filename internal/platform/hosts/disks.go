@@ -171,6 +171,7 @@ func (d *Disks) Serve(ctx context.Context, l net.Listener, creds *pki.Credential
 	record := recordOf(d.machine, public)
 	client := rpc.NewClient(creds, pki.Operator)
 	defer client.CloseIdleConnections()
+	announcers.Go(func() { FollowMoves(ctx, client, creds, operators) })
 	for _, operator := range operators {
 		// The list has its own turn, since the operator may need the ledger to answer that.
 		for period, list := range map[time.Duration]bool{announceEvery: false, listEvery: true} {

@@ -97,6 +97,7 @@ func (d *Driver) Mount(mux *http.ServeMux) {
 	getRouteChanges.Handle(mux, d.awaitRouteChanges)
 	putBackPorts.Handle(mux, d.putBackPorts)
 	announce.Handle(mux, d.answerAnnouncement)
+	d.mountMoves(mux)
 }
 
 // Run follows the ledger until ctx ends.
@@ -110,6 +111,9 @@ func (d *Driver) Run(ctx context.Context, table orchestrator.Table) {
 	} {
 		loops.Go(func() { repeat(ctx, period, "the record of machines and volumes is not up to date", step) })
 	}
+	peers := rpc.NewClient(d.Credentials, pki.Operator)
+	defer peers.CloseIdleConnections()
+	FollowMoves(ctx, peers, d.Credentials, d.Operators)
 	loops.Wait()
 	if err := d.save(); err != nil {
 		slog.Warn("the record of machines and volumes was not saved", "error", err)

@@ -16,7 +16,7 @@ import (
 
 func (d *Driver) issueToken(ctx context.Context, req TokenRequest) (Token, error) {
 	slog.Info("a token was issued", "by", rpc.Caller(ctx), "life", req.Life)
-	return NewToken(d.Authority, d.Operators, rpc.Caller(ctx).Name, req.Life)
+	return tokenParts{Operators: d.Operators, Moves: rpc.MovesOf(d.Credentials.Dir)}.sign(d.Authority, rpc.Caller(ctx).Name, req.Life)
 }
 
 func (d *Driver) enrol(ctx context.Context, e Enrolment) (out Enrolled, err error) {

@@ -125,8 +125,7 @@ func (s Site) Join(ctx context.Context, token Token, p Part, confirmedStopped bo
 	if request.PublicKey, err = s.Credentials().PublicKey(); err != nil {
 		return err
 	}
-	trusted, _ := os.ReadFile(s.Credentials().CA()) // a new site has none
-	enrolled, operators, err := token.enrol(ctx, request, trusted)
+	enrolled, operators, err := token.enrol(ctx, request, s.Credentials())
 	if err != nil {
 		return err
 	}

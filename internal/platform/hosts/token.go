@@ -32,13 +32,18 @@ type Token string
 const tokenPrefix = "requorum1."
 
 type tokenParts struct {
-	Operators []string `json:"operators"`
-	Key       []byte   `json:"key"`
+	Operators []string  `json:"operators"`
+	Key       []byte    `json:"key"`
+	Moves     rpc.Moves `json:"moves,omitempty"`
 	pki.Signed
 }
 
 // NewToken makes a token in the name of the person who asked for it.
 func NewToken(authority *pki.Authority, operators []string, by string, life time.Duration) (Token, error) {
+	return tokenParts{Operators: operators}.sign(authority, by, life)
+}
+
+func (parts tokenParts) sign(authority *pki.Authority, by string, life time.Duration) (Token, error) {
 	if life <= 0 || life > MaxTokenLife {
 		return "", fleet.Refuse(fleet.Invalid, "a token's life must be above zero, and at most %s", MaxTokenLife)
 	}
@@ -51,7 +56,7 @@ func NewToken(authority *pki.Authority, operators []string, by string, life time
 	if err != nil {
 		return "", err
 	}
-	brief, parts := *authority, tokenParts{Operators: operators}
+	brief := *authority
 	brief.Life = life
 	if parts.Signed, err = brief.Sign(public, pki.Identity{Role: pki.Joining, Name: by}); err != nil {
 		return "", err
@@ -63,9 +68,9 @@ func NewToken(authority *pki.Authority, operators []string, by string, life time
 	return Token(tokenPrefix + base64.RawURLEncoding.EncodeToString(text)), err
 }
 
-// enrol asks each operator in turn, and returns their addresses too. trusted is the authority that
-// the caller already belongs to, if any.
-func (t Token) enrol(ctx context.Context, e Enrolment, trusted []byte) (none Enrolled, operators []string, _ error) {
+// enrol asks each operator in turn, and returns their addresses too. own is where the caller keeps
+// its credentials.
+func (t Token) enrol(ctx context.Context, e Enrolment, own pki.Dir) (none Enrolled, operators []string, _ error) {
 	var parts tokenParts
 	// A token that was pasted may have been broken over lines.
 	packed, ok := strings.CutPrefix(strings.Join(strings.Fields(strings.TrimPrefix(string(t), "\ufeff")), ""), tokenPrefix)
@@ -73,6 +78,7 @@ func (t Token) enrol(ctx context.Context, e Enrolment, trusted []byte) (none Enr
 	if !ok || err != nil || json.Unmarshal(text, &parts) != nil || len(parts.Operators) == 0 {
 		return none, nil, fleet.Refuse(fleet.Invalid, "that is not a whole token, as `requorum token` prints one")
 	}
+	trusted, _ := os.ReadFile(own.CA()) // a new site has none
 	if trusted != nil && !bytes.Equal(trusted, parts.CA) {
 		return none, nil, fleet.Refuse(fleet.Foreign, "the directory belongs to another fleet than the token does")
 	}
@@ -82,7 +88,7 @@ func (t Token) enrol(ctx context.Context, e Enrolment, trusted []byte) (none Enr
 	}
 	defer os.RemoveAll(scratch)
 	dir := pki.Dir(scratch)
-	if err := errors.Join(os.WriteFile(dir.Key(), parts.Key, 0o600), dir.Install(parts.Signed)); err != nil {
+	if err := errors.Join(os.WriteFile(dir.Key(), parts.Key, 0o600), dir.Install(parts.Signed), parts.Moves.Teach(dir), parts.Moves.Teach(own)); err != nil {
 		return none, nil, err
 	}
 	creds, err := pki.Load(dir)

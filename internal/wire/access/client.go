@@ -41,6 +41,8 @@ type Client struct {
 
 	steady bool
 	last   atomic.Pointer[string] // the operator that answered last, if steady
+	// located is set once an operator has said where the others are.
+	located atomic.Bool
 }
 
 // Open returns a client with dir's admin credentials, or its viewer's if it has no others.
@@ -207,6 +209,10 @@ func (c *Client) ping(ctx context.Context) <-chan pong {
 			ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 			defer cancel()
 			_, err := api.Ping.Call(ctx, c.http, operator, rpc.None{})
+			if err == nil && !c.located.Load() {
+				unlearned := api.LearnMoves(ctx, c.http, operator, c.creds.Dir) // this operator will do without them
+				c.located.Store(unlearned == nil || errors.Is(unlearned, rpc.ErrNoSuchCall))
+			}
 			pongs <- pong{operator, err}
 		}()
 	}

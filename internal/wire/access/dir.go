@@ -12,6 +12,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 const formatVersion = 1
@@ -84,7 +85,7 @@ func Grant(dir, out, authorityDir string, id pki.Identity) (pki.Dir, error) {
 	if err := authority.Issue(to.person(id.Role), id); err != nil {
 		return "", err
 	}
-	return to.person(id.Role), to.writeOperators(operators)
+	return to.person(id.Role), errors.Join(to.writeOperators(operators), rpc.MovesOf(from.person(pki.Admin)).Teach(to.person(id.Role)))
 }
 
 func (d directory) writeOperators(operators []string) error {

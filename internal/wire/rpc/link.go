@@ -21,7 +21,7 @@ const linkProtocol = "requorum-link"
 // NewLinkClient returns a client for Link, to servers of one role.
 func NewLinkClient(creds *pki.Credentials, server pki.Role) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		TLSClientConfig: creds.Client(server), DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig: creds.Client(server), DialContext: dialler(creds, server),
 		TLSHandshakeTimeout: LineSilence, IdleConnTimeout: idleTimeout, MaxIdleConnsPerHost: 1,
 	}}
 }

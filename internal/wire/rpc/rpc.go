@@ -80,7 +80,7 @@ func (m Method[Req, Reply]) Direct() Method[Req, Reply] {
 func NewClient(creds *pki.Credentials, server pki.Role) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig: creds.Client(server), ForceAttemptHTTP2: true, MaxConnsPerHost: 1,
-		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: dialTimeout,
+		DialContext: dialler(creds, server), TLSHandshakeTimeout: dialTimeout,
 		IdleConnTimeout: idleTimeout, HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 	}}
 }

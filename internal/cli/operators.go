@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"requorum/internal/control/founding"
+	"requorum/internal/core/fleet"
+	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/access"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+func init() { register(operatorsCommand) }
+
+// stillRunsWait is how long an operator that is to be replaced has to answer.
+const stillRunsWait = 3 * time.Second
+
+// keptPart is where a fleet's directory keeps the operators' settings, for when none of them is left to ask.
+func keptPart(dir string) hosts.Site { return hosts.Site(filepath.Join(dir, "access")) }
+
+func operatorsCommand(g *globals) *cobra.Command {
+	var host, out, authority string
+	replace := &cobra.Command{
+		Use: "replace NAME", Short: "Make a directory for an operator whose disk or host is lost",
+		Long: "Make a new directory for an operator on plain hosts, which you move to its host as after `requorum init`.\n" +
+			"The others give it the ledger. With --host, every part learns its new address, and none needs a restart.",
+		Example: "  requorum operators replace op2\n  requorum operators replace op2 --host 10.0.3.9",
+		Args:    cobra.ExactArgs(1),
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			ctx, id, keys := cmd.Context(), fleet.OperatorID(args[0]), pki.Dir(cmp.Or(authority, filepath.Join(g.dir, "authority")))
+			if err := hosts.CheckHost(host); err != nil && cmd.Flags().Changed("host") {
+				return err
+			}
+			part, err := operatorPart(ctx, client, g.dir)
+			if err != nil {
+				return err
+			}
+			site := hosts.Site(cmp.Or(out, filepath.Join(g.dir, "operators", string(id))))
+			if err := mayReplace(ctx, client, *part.Operator, id, host); err != nil {
+				return err
+			}
+			if err := client.CheckAuthority(keys); err != nil {
+				return err
+			}
+			if entries, _ := os.ReadDir(string(site)); slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" }) {
+				return fleet.Refuse(fleet.Invalid, "%s is not empty: name another directory with --out", site)
+			}
+			if err := founding.Replacement(site, id, keys, part, client.Moves(), host); err != nil {
+				return err
+			}
+			// The operators hear of a move only from the replacement, so a directory that is never started changes nothing.
+			address := rpc.MovesOf(site.Credentials()).Follow(part.Operator.Peers[id])
+			return g.print(cmd, map[string]any{"name": id, "dir": site, "address": address}, func(w io.Writer) {
+				fmt.Fprintf(w, "Made %s for %s, in zone %s. Move it to /var/lib/requorum/operator on that host.\n", site, address, part.Operator.Zones[id])
+				fmt.Fprintf(w, "Start it there with: systemctl enable --now requorum@operator\nThen: %s\n", g.command("ledger status"))
+			})
+		}),
+	}
+	f := replace.Flags()
+	f.StringVar(&host, "host", "", "the IP address or name of its new host, in the same zone (default: the one that it had)")
+	f.StringVar(&out, "out", "", "the `DIR` to make (default: operators/NAME in --dir)")
+	f.StringVar(&authority, "authority", "", "the `DIR` of the fleet's certificate authority (default: authority in --dir)")
+	cmd := &cobra.Command{
+		Use: "operators", Short: "Replace an operator whose disk or host is lost", Example: replace.Example,
+		Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(replace)
+	return cmd
+}
+
+// operatorPart prefers a live operator's settings, since a person may have changed them.
+func operatorPart(ctx context.Context, client *access.Client, dir string) (hosts.Part, error) {
+	part, err := access.Read(ctx, client, hosts.GetOperatorPart, rpc.None{})
+	if kept, unread := keptPart(dir).Read(); errors.Is(err, access.ErrNoOperator) && unread == nil {
+		return kept, nil
+	}
+	if errors.Is(err, rpc.ErrNoSuchCall) {
+		return part, fleet.Refuse(fleet.Invalid, "this needs a fleet that `requorum init` made, with operators of this release")
+	}
+	return part, err
+}
+
+func mayReplace(ctx context.Context, client *access.Client, all hosts.Operator, id fleet.OperatorID, host string) error {
+	if all.Peers[id] == "" {
+		return fleet.Refuse(fleet.NotFound, "this fleet has no operator named %.80q, but %s", id, slices.Sorted(maps.Keys(all.Peers)))
+	}
+	moves := client.Moves()
+	_, port, _ := net.SplitHostPort(all.Peers[id]) // init joined it
+	for other, address := range all.Peers {
+		if other != id && moves.Follow(address) == net.JoinHostPort(host, port) {
+			return fleet.Refuse(fleet.Duplicate, "%s has that address", other)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, stillRunsWait)
+	defer cancel()
+	direct, _ := client.Direct()
+	if _, err := api.Ping.Call(ctx, direct, all.Peers[id], rpc.None{}); err == nil {
+		return fleet.Refuse(fleet.Busy, "%s still answers at %s: stop it first", id, moves.Follow(all.Peers[id]))
+	}
+	return nil
+}

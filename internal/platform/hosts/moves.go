@@ -1,0 +1,45 @@
+package hosts
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// GetOperatorPart returns the settings that every operator has. It needs no ledger.
+var GetOperatorPart = rpc.New[rpc.None, Part]("hosts/operator-part", pki.Admin)
+
+// Operators ask each other for moves at this rate, and machines and gateways, which are many, at that.
+const operatorMovesEvery, movesEvery = 500 * time.Millisecond, 5 * time.Second
+
+func (d *Driver) mountMoves(mux *http.ServeMux) {
+	GetOperatorPart.Handle(mux, func(context.Context, rpc.None) (Part, error) { return Site(d.State).Read() })
+	api.ExchangeMoves.Handle(mux, func(ctx context.Context, theirs rpc.Moves) (_ rpc.Moves, err error) {
+		if rpc.Caller(ctx).Role == pki.Operator {
+			err = theirs.Teach(d.Credentials.Dir)
+		}
+		return rpc.MovesOf(d.Credentials.Dir), err
+	})
+}
+
+// FollowMoves asks the operators in turn whether any of them has a new host, until ctx ends.
+func FollowMoves(ctx context.Context, client *http.Client, creds *pki.Credentials, operators []string) {
+	period := movesEvery
+	if creds.Identity.Role == pki.Operator {
+		period = operatorMovesEvery
+	}
+	for turn, tick := rand.N(len(operators)), time.Tick(period); ctx.Err() == nil; turn++ {
+		call, cancel := context.WithTimeout(ctx, silentAfter)
+		_ = api.LearnMoves(call, client, operators[turn%len(operators)], creds.Dir) // one that has moved fails until another has answered
+		cancel()
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+}

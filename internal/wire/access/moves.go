@@ -1,0 +1,42 @@
+package access
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// locateWait is how long Locate waits for any operator.
+const locateWait = time.Second
+
+// Locate learns the operators' moves, for a caller that goes on to ask each of them directly. Other calls do so by themselves.
+func (c *Client) Locate(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, locateWait)
+	defer cancel()
+	_, _ = Read(ctx, c, api.Ping, rpc.None{}) // the caller finds out which are silent
+}
+
+// Moves returns the operators' moves, as of the client's last call.
+func (c *Client) Moves() rpc.Moves { return rpc.MovesOf(c.creds.Dir) }
+
+// CheckAuthority refuses a directory that does not hold the authority of the client's fleet.
+func (c *Client) CheckAuthority(dir pki.Dir) error {
+	given, err := os.ReadFile(dir.Cert())
+	if errors.Is(err, os.ErrNotExist) {
+		return fleet.Refuse(fleet.NotFound, "%s holds no certificate authority: name its directory with --authority. Each operator has a copy", dir)
+	} else if err != nil {
+		return err
+	}
+	trusted, err := os.ReadFile(c.creds.Dir.CA())
+	if err == nil && !bytes.Equal(bytes.TrimSpace(given), bytes.TrimSpace(trusted)) {
+		return fleet.Refuse(fleet.Foreign, "%s is the authority of another fleet", dir)
+	}
+	return err
+}

@@ -1,0 +1,22 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// ExchangeMoves returns the operators' moves that one of them knows. It takes another operator's word for more.
+// Only operators on plain hosts have it.
+var ExchangeMoves = rpc.New[rpc.Moves, rpc.Moves]("hosts/moves", pki.Operator, pki.Agent, pki.Platform, pki.Admin, pki.Viewer)
+
+// LearnMoves brings a part's moves up to an operator's.
+func LearnMoves(ctx context.Context, client *http.Client, operator string, part pki.Dir) error {
+	moves, err := ExchangeMoves.Call(ctx, client, operator, rpc.MovesOf(part))
+	if err != nil {
+		return err
+	}
+	return moves.Teach(part)
+}

@@ -1,0 +1,74 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"requorum/internal/durable"
+	"requorum/internal/wire/pki"
+)
+
+// Moves says which operators are no longer on their first hosts. An operator's first host:port stays its name, in
+// settings, certificates and the ledger, so only a dialler needs to know. Each part keeps these beside its credentials.
+type Moves map[string]Move
+
+// Move is where an address now leads.
+type Move struct {
+	Host string `json:"host"`
+	// At orders the moves of one address, in Unix microseconds.
+	At int64 `json:"at"`
+}
+
+func movesFile(of pki.Dir) string { return filepath.Join(string(of), "moves.json") }
+
+// MovesOf returns those that a part knows. If its file is damaged it knows none, and learns them again.
+func MovesOf(part pki.Dir) Moves {
+	var moves Moves
+	if text, err := os.ReadFile(movesFile(part)); err != nil || json.Unmarshal(text, &moves) != nil || moves == nil {
+		return Moves{}
+	}
+	return moves
+}
+
+var learning sync.Mutex
+
+// Teach gives a part the moves that are later than its own.
+func (m Moves) Teach(part pki.Dir) error {
+	if len(m) == 0 {
+		return nil
+	}
+	learning.Lock()
+	defer learning.Unlock()
+	known, news := MovesOf(part), false
+	for address, move := range m {
+		if move.At > known[address].At {
+			known[address], news = move, true
+		}
+	}
+	if !news {
+		return nil
+	}
+	text, _ := json.Marshal(known) // it has only strings and numbers
+	return durable.WriteFile(movesFile(part), text, 0o644)
+}
+
+// Follow returns the host:port to dial for an address.
+func (m Moves) Follow(address string) string {
+	if _, port, err := net.SplitHostPort(address); err == nil && m[address].Host != "" {
+		return net.JoinHostPort(m[address].Host, port)
+	}
+	return address
+}
+
+func dialler(creds *pki.Credentials, server pki.Role) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if server == pki.Operator {
+			address = MovesOf(creds.Dir).Follow(address)
+		}
+		return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	}
+}

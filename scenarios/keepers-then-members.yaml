@@ -1,8 +1,9 @@
-# Every voter is mirrored. Most of the machines that keep those mirrors die, and then each cluster is cut
-# to one running member.
+# Every voter is mirrored. All the machines that keep those mirrors die, so the mirrors move to the members' own
+# machines. The keepers return, and then each cluster is cut to one running member. No volume can leave its
+# machine, so the mirrors must have moved back.
 fleet:
-  world: {preset: reference}
-  topology: {zones: 3, racksPerZone: 4, machinesPerRack: 2}
+  world: {preset: reference, volumes: local}
+  topology: {zones: 3, racksPerZone: 2, machinesPerRack: 2}
   mirror: all
   rebalance: false
   clusters:
@@ -14,10 +15,10 @@ groups:
   - {name: five, data: 1MB, generation: new}
 faults:
   - {at: 5s, do: kill, target: z0r1}
-  - {do: kill, target: z1r1}
-  - {do: kill, target: z2r1}
-  - {at: 10s, do: kill, target: z0r2}
-  - {do: kill, target: z1r2}
-  - {do: kill, target: z2r2}
-  - {at: 13s, do: kill, target: z0r0}
+  - {at: 5s, do: kill, target: z1r1}
+  - {at: 5s, do: kill, target: z2r1}
+  - {at: 10s, do: revive, target: z0r1}
+  - {at: 10s, do: revive, target: z1r1}
+  - {at: 10s, do: revive, target: z2r1}
+  - {at: 20s, do: kill, target: z0r0}
   - {do: kill, target: z1r0}

@@ -10,11 +10,15 @@ import (
 	"requorum/internal/core/cover"
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/room"
 )
 
 // What makes one set of mirrors dearer than another that covers as much. A mirrored leader waits for
 // its keeper at every write, where a follower is outvoted.
 const leaderCost, newCost = 1, 2
+
+// newMirrorBytes is the least room that a keeper needs for one more mirror: two of its segments.
+const newMirrorBytes = 8 << 20
 
 // lateMirror is longer than a whole recovery takes in a storm.
 const lateMirror = 2 * time.Second
@@ -190,7 +194,7 @@ func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, placed []co
 		}
 		for id := range zones[name].walk(fleet.VolumeID(p.Nonce)+m.Volume.Short(), false) {
 			machine := p.Machines[id]
-			if id == at.Machine || machine.CutOff || machine.shunned() || keeps(placed, m, id) ||
+			if id == at.Machine || machine.CutOff || machine.shunned() || !machine.Room.Disk.Takes(newMirrorBytes, room.Recovery) || keeps(placed, m, id) ||
 				slices.ContainsFunc(tried, func(mirror fleet.Mirror) bool { return mirror.Keeper == id }) {
 				continue
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/room"
 	"requorum/internal/core/scheduling"
 )
 
@@ -136,4 +137,21 @@ func TestMirrorsComeToRestInEveryLayout(t *testing.T) {
 			require.Equal(t, rested, s.settleMirrors(), "seed %d under %s", seed, policy)
 		}
 	}
+}
+
+func TestADeadKeepersSuccessorGoesOnRecordWithTheRelease(t *testing.T) {
+	s := laidOut(3, 0, 0, 1, 1, 2)
+	s.settleMirrors()
+	s.machine(5, func(m *Machine) { m.Silent = true })
+	s.loseQuorum()
+	s.next()
+	require.Len(t, s.Cluster.Mirrors, 2)
+	require.Equal(t, fleet.Released, s.Cluster.Mirrors[0].State)
+	require.Equal(t, fleet.Attaching, s.Cluster.Mirrors[1].State)
+}
+
+func TestNoMirrorGoesToAFullDisk(t *testing.T) {
+	s := laidOut(3, 0, 0, 1, 1, 2)
+	s.machine(5, func(m *Machine) { m.Room.Disk = room.Disk{Size: 1 << 30} })
+	require.Equal(t, []string{"c.2 in-force on m4"}, s.settleMirrors())
 }

@@ -97,6 +97,14 @@ func (p *planner) confirmMirrors() {
 // tendMirrors attaches and releases the mirrors of a generation that is not closed. It comes after the
 // rest of a pass, and needs no quorum: a dead keeper may be why there is none.
 func (p *planner) tendMirrors(quorum *message.MemberState) {
+	// A successor goes on record with the release, or the cluster would lack that cover until the next look.
+	replacing := slices.ContainsFunc(p.next.InForce(p.next.Generation), p.broken)
+	p.adjustMirrors(quorum, func(m fleet.Member) bool {
+		return quorum != nil || p.alone(m) || replacing && p.Volumes[m.Volume].booted()
+	})
+}
+
+func (p *planner) adjustMirrors(quorum *message.MemberState, mayAttach func(fleet.Member) bool) {
 	if p.next.Phase == fleet.Closing || p.next.Unproved != nil || p.next.Generation != p.Cluster.Generation {
 		return
 	}
@@ -109,7 +117,7 @@ func (p *planner) tendMirrors(quorum *message.MemberState) {
 	})
 	wanted := p.wantedMirrors()
 	for _, offer := range wanted {
-		if m := p.memberByID(offer.Member); p.held(m, offer) == nil && (quorum != nil || p.alone(m)) {
+		if m := p.memberByID(offer.Member); p.held(m, offer) == nil && mayAttach(m) {
 			p.attach(m, offer.Keeper.Machine, p.Cluster.Generation, p.Floors[p.next.Identity(m).FloorKey()].Commit.Index)
 		}
 	}

@@ -71,6 +71,7 @@ func TestOnlyAnExposedClusterIsMirroredAndNotAtItsLeader(t *testing.T) {
 func TestADeadKeepersMirrorIsReleasedWithNoQuorum(t *testing.T) {
 	s := laidOut(3, 0, 0, 1, 1, 1)
 	s.settleMirrors()
+	dead := s.Volumes[vol(2)].Member.Mirrors[0]
 	s.kill(3)
 	for n := 4; n <= 5; n++ {
 		s.machine(n, func(m *Machine) { m.Silent = true })
@@ -78,7 +79,7 @@ func TestADeadKeepersMirrorIsReleasedWithNoQuorum(t *testing.T) {
 	s.loseQuorum()
 	require.Contains(t, s.obey(), "note the mirrors of c.2 on m2")
 	require.Equal(t, fleet.Open, s.Cluster.Phase)
-	require.Empty(t, s.Volumes[vol(2)].Member.Mirrors)
+	require.NotContains(t, s.Volumes[vol(2)].Member.Mirrors, dead)
 }
 
 func TestTheMirrorOfAMemberOutOfReachIsNeverReleased(t *testing.T) {

@@ -16,7 +16,7 @@ func Unstall(o Observation) Decision {
 		return p.out
 	}
 	p.confirmMirrors()
-	p.tendMirrors(nil)
+	p.adjustMirrors(nil, p.alone)
 	if !reflect.DeepEqual(p.next, o.Cluster) {
 		p.out.Record = &p.next
 	}

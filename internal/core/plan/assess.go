@@ -11,6 +11,9 @@ import (
 
 // Assess describes for a person what Next would do.
 func Assess(o Observation, memory Memory) message.Assessment {
+	if o.Archived != nil { // a cluster that the archive will bring back is not blocked
+		o.Archive = &o.Archived.Archive
+	}
 	d := Next(o, memory)
 	a := message.Assessment{Record: o.Cluster, Verdict: string(d.Verdict), Conclusion: d.Conclusion, Block: d.Block, Backup: o.Backup}
 	if o.Cluster.Override != nil && o.Cluster.Phase == fleet.Closing && (d.Record == nil || d.Record.Override != nil) {

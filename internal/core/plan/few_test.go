@@ -83,3 +83,22 @@ func TestOneOfTwoVotersThatIsPausedIsGivenUpOnTheOthersAlarm(t *testing.T) {
 	s.next()
 	require.Equal(t, fleet.Closing, s.Cluster.Phase)
 }
+
+func TestNoOverrideIsOfferedForAClusterThatTheArchiveWillBringBack(t *testing.T) {
+	s := loneVoter()
+	s.kill(1)
+	s.keepersLastHeard(message.AlarmAfter)
+	s.Archive, s.Archived = nil, &fleet.Archived{Archive: *s.Archive}
+	require.Nil(t, Assess(s.Observation, nil).Block)
+	s.Archived = nil
+	require.NotNil(t, Assess(s.Observation, nil).Block)
+}
+
+func TestARebuildFromTheArchiveOpensOnItsMirrors(t *testing.T) {
+	s := laidOut(1, 0, 1, 2)
+	s.Cluster.Phase, s.Cluster.Origin = fleet.Opening, fleet.Origin{Source: vol(1), Backup: &fleet.Backup{}, Archived: entry(8), Log: logTo(10)}
+	s.obey()
+	require.Equal(t, fleet.Opening, s.Cluster.Phase)
+	s.obey()
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+}

@@ -217,7 +217,7 @@ func (p *planner) mirrorSource(source fleet.Member) {
 	if p.next.Origin.Kind() == fleet.SameHistory {
 		p.noteOutrun(p.evidence())
 	}
-	if !opensAlone(p.next) {
+	if !opensAlone(p.next) || source.Fresh { // a new volume gets them once it has a machine
 		return
 	}
 	members := []cover.Member{{ID: source.ID, At: p.placeOf(p.machineOf(source)), InReach: true}}
@@ -232,9 +232,9 @@ func (p *planner) mirrorSource(source fleet.Member) {
 }
 
 // opensAlone reports whether an opening generation may open on its source and a mirror (rule 15). A new
-// cluster has no older base, and nor has one that an override began.
+// cluster has no older base, and nor has one that an override began. One that was rebuilt from the archive has that again.
 func opensAlone(c fleet.Cluster) bool {
-	return c.Opened != 0 && !c.Guessed && c.Origin.Kind() == fleet.SameHistory && c.Origin.Backup == nil
+	return c.Opened != 0 && !c.Guessed && c.Origin.Kind() == fleet.SameHistory && (c.Origin.Backup == nil || c.Origin.FromArchive())
 }
 
 // coverChange has the mirrors attached that a change of membership needs, and reports whether it

@@ -105,3 +105,15 @@ func TestNoRecoveryWaitsForTheDiskOfAMachineThatWasShutDown(t *testing.T) {
 	s.after(0)
 	require.True(t, s.Cluster.Origin.FromArchive())
 }
+
+func TestANewVolumeThatHoldsAnothersDataIsNotFreedAsBlank(t *testing.T) {
+	s := healthy(2)
+	s.Cluster.Spec.Members = 3
+	s.add(fleet.Joining).Fresh = true
+	s.see(3, func(v *Seen) {
+		v.Member, v.Agent.Identity, v.Agent.Running = nil, fleet.Identity{}, false
+		v.RewriteFailed = fleet.Refuse(fleet.Foreign, "it holds the data of another volume")
+	})
+	require.NotContains(t, s.after(0), "delete c.3 on m3")
+	require.True(t, s.Cluster.HasRetired(vol(3)))
+}

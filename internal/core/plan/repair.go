@@ -141,6 +141,9 @@ func (p *planner) evictDefective(m fleet.Member, defect *fleet.Refusal) {
 	if kept := p.next.Member(m.Volume); kept.Evict == nil {
 		kept.Evict = &fleet.Eviction{Why: defect.Error(), Away: defect.Reason == fleet.OutOfReach}
 	}
+	if defect.Reason == fleet.Foreign { // it has data, even if its manifest names no member
+		p.next.Member(m.Volume).Fresh = false
+	}
 	if defect.Reason == fleet.Unchecked {
 		p.giveUpOn(m, defect.Error())
 	}

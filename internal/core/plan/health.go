@@ -88,8 +88,11 @@ func (p *planner) sickness(m fleet.Member, quorum *message.MemberState) watch {
 		return w
 	}
 	unheard := s.Member == nil && (s.Agent == nil || s.Agent.Running)
+	if !unheard && (!s.booted() || p.latency(m) < message.SickAfter) {
+		return w
+	}
 	fit := slices.DeleteFunc(p.voters(), func(other fleet.Member) bool { return other.ID == m.ID || p.latency(other) >= message.SickAfter })
-	if len(fit) >= fleet.Majority(len(p.voters())) && (unheard || s.booted() && p.latency(m) >= message.SickAfter) {
+	if len(fit) >= fleet.Majority(len(p.voters())) {
 		w.holds = unknown
 	}
 	return w

@@ -35,7 +35,10 @@ func (p *planner) replaceBadLeader() {
 	// Followers are timed too, so that a slow member which wins an election gets no new grace.
 	slowFor := map[fleet.VolumeID]time.Duration{}
 	for _, m := range voters {
-		if heir, found := p.heir(m); p.latency(m) >= SlowLeader && p.Volumes[m.Volume].Agent != nil && (found && p.latency(m) >= heirFactor*p.latency(heir) || p.electing(m)) {
+		if p.latency(m) < SlowLeader || p.Volumes[m.Volume].Agent == nil {
+			continue
+		}
+		if heir, found := p.heir(m); found && p.latency(m) >= heirFactor*p.latency(heir) || p.electing(m) {
 			p.startTimer(p.ofProcess(slow, m))
 			slowFor[m.Volume] = p.age(p.ofProcess(slow, m))
 			if said := p.Volumes[m.Volume].word(); said != nil && said.Stutters {
@@ -82,8 +85,8 @@ func (p *planner) handOver(leader, heir fleet.Member, class admission.Class) {
 // leader is the one that is named in the latest term. It may be too slow to speak for itself.
 func (p *planner) leader() (fleet.Member, bool) {
 	var latest message.MemberState
-	for _, m := range p.members(p.serving) {
-		if s := p.Volumes[m.Volume].Member; s.Term >= latest.Term {
+	for _, m := range p.next.Members {
+		if s := p.Volumes[m.Volume].Member; p.serving(m) && s.Term >= latest.Term {
 			latest = *s
 		}
 	}

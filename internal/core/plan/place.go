@@ -15,7 +15,8 @@ import (
 const scatter = 8
 
 // candidates is how many of a zone's machines, all as well spread as can be, are compared by load.
-const candidates = 32
+// Large copies set loads further apart than scatter can blur, so those compare only a few (journal/placing-by-bytes.md).
+const candidates, candidatesIfLarge = 32, 3
 
 // bring takes a member's volume one step toward being placed on a live machine. It is attached where
 // the member will next run, so that one move serves both the testimony and the start.
@@ -116,9 +117,9 @@ func (p *planner) progress(v fleet.VolumeID) int {
 }
 
 // choose picks a live machine for a member: where it is wanted, else the zone and then the rack with
-// the fewest of its cluster's members, and never a machine that has another. It may find none.
+// the fewest of its cluster's members, and never a machine that has another, or lacks the bytes. It may find none.
 func (p *planner) choose(m fleet.Member) fleet.MachineID {
-	taken := p.neighbours(m)
+	taken, asks := p.neighbours(m), p.demandOf(m)
 	only := p.Volumes[m.Volume].Where.Zone
 	var best fleet.MachineID
 	var bestCost cost
@@ -133,16 +134,19 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 		for id := range zone.walk(m.Volume, true) {
 			machine := p.Machines[id]
 			// A zone's machines fall silent one by one, and a volume that is tied to it must not be detached for the last.
-			if !machine.hasRoom() || only != "" && machine.Suspect {
+			if !machine.takes(asks) || only != "" && machine.Suspect {
 				continue
 			}
 			site := machine.Site()
-			c := taken.cost(site, machine.Volumes+jitter(m.Volume, id))
+			c := taken.cost(site, machine.Volumes+machine.Room.Load()+jitter(m.Volume, id))
 			if c.sharing > 0 && !mayShare {
 				continue
 			}
 			// A worse spread is better than a member that can't keep up, and rebalancing mends it later.
 			setbacks, unwanted := p.setbacksAt(site, false), m.Want != "" && !site.In(m.Want)
+			if machine.Failing || !machine.Room.HasMemory(asks.Need) {
+				setbacks++
+			}
 			c.against = 2 * setbacks
 			if unwanted {
 				c.against++
@@ -156,7 +160,7 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 			// No other machine in the zone can beat such a one, except by its load.
 			if (!unwanted || wantsZone) && c.sharing+setbacks+c.inRack+c.doubt == 0 {
 				ideal++
-				if ideal == candidates {
+				if ideal == candidates || asks.Large() && ideal == candidatesIfLarge {
 					break
 				}
 			}

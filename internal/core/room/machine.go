@@ -22,8 +22,8 @@ func ForMember(databaseBytes int64) Need {
 	return Need{Disk: emptyDisk + databaseBytes + min(databaseBytes, keptLog), Memory: emptyMemory + databaseBytes/indexPart}
 }
 
-// Load is what a member with this need adds to a machine's count of members and its Load together.
-func (n Need) Load() int { return 1 + int(n.Disk/loadBytes) }
+// Large reports whether a member with this need adds to a machine's Load while it is coming.
+func (n Need) Large() bool { return n.Disk >= loadBytes }
 
 // Plus returns the sum with so many of another.
 func (n Need) Plus(count int, each Need) Need {

@@ -56,7 +56,7 @@ func (t *troubles) weigh(now time.Time, records []*ledger.Record, machines map[f
 		}
 		if since[r.UID] = first; now.Sub(first) < incidentLimit {
 			calm = calm && !down
-			if down || s.Silent > 0 || known { // a member that restarts in place is soon back
+			if down || s.Silent > 0 || known && !slices.ContainsFunc(r.Members, plan.Moves) { // a member that restarts in place, or moves by choice, is soon back
 				t.last = now
 			}
 		}
@@ -137,7 +137,7 @@ func (d *disturbances) forRebalancing() bool { return d.left > d.failing }
 
 // takesATurn reports whether a cluster's members are changing. One that waits for room may do so for good.
 func takesATurn(c fleet.Cluster, databaseBytes int64, machines map[fleet.MachineID]plan.Machine) bool {
-	changing := slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Evict != nil || m.Role != fleet.Voter })
+	changing := slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Evict != nil || m.Role != fleet.Voter || plan.Moves(m) })
 	return changing && c.Blocked == nil && !plan.AwaitsRoom(c, databaseBytes, machines)
 }
 

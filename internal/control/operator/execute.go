@@ -37,6 +37,12 @@ func (o *Operator) execute(ctx context.Context, s *plan.Step, r *reconcile.Recor
 		_, err = api.Run.Call(ctx, o.Agents, agent, *s.Run)
 	case s.Restart != nil:
 		_, err = api.Restart.Call(ctx, o.Agents, agent, *s.Restart)
+	case s.Stop != nil:
+		_, err = api.Stop.Call(ctx, o.Agents, agent, *s.Stop)
+	case s.Feed != nil:
+		_, err = api.Feed.Call(ctx, o.Agents, agent, *s.Feed)
+	case s.Fill != nil:
+		_, err = api.Fill.Call(ctx, o.Members, member, *s.Fill)
 	case s.RaiseAlarm != nil:
 		_, err = api.RaiseAlarm.Call(ctx, o.Members, member, *s.RaiseAlarm)
 	case s.Defragment != nil:

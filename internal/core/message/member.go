@@ -63,6 +63,8 @@ type MemberState struct {
 	Toiling bool `json:"toiling,omitempty"`
 	// Uncompared is set from a start until its copy has been compared with another voter's. Its gate is shut meanwhile.
 	Uncompared bool `json:"uncompared,omitempty"`
+	// LogBase is the last entry that it can no longer send to a follower. Only a leader gives it.
+	LogBase fleet.Index `json:"logBase,omitempty"`
 	// Corrupt is set while etcd's CORRUPT alarm is raised.
 	Corrupt bool `json:"corrupt,omitempty"`
 	// Barred is set if release 2d3517c barred this member, which it did with no alarm.

@@ -26,7 +26,7 @@ func (p *planner) doChores(quorum message.MemberState, whole bool) {
 	if p.Comparison == nil && p.Chores.Compare {
 		p.compare()
 	}
-	if !whole || !p.next.Settled() {
+	if !whole || !p.next.Settled() || slices.ContainsFunc(p.next.Members, Moves) {
 		// A wait for room, or for a try that works, may have no end, and disturbs nobody.
 		waits := AwaitsRoom(p.next, p.databaseBytes(), p.Machines) || AwaitsRetry(p.next)
 		if p.Chores.Retune && p.next.Proposal == nil && waits && len(p.members(p.uncreated)) == len(p.next.Members)-p.next.Spec.Members {
@@ -36,7 +36,7 @@ func (p *planner) doChores(quorum message.MemberState, whole bool) {
 	}
 	// Each move copies the leader, so moves that were not checked could leave no other copy.
 	if r := p.Chores.Relocate; r != nil && p.next.IsVerified() && p.next.Member(r.Volume) != nil {
-		p.next.Member(r.Volume).Evict = &fleet.Eviction{Why: r.Why, To: r.To}
+		p.relocate(*r)
 	} else if p.Chores.Retune {
 		p.retune(quorum)
 	}

@@ -11,7 +11,8 @@ import (
 // advance takes a member one step toward running as its ID in this generation.
 func (p *planner) advance(m fleet.Member, class admission.Class) {
 	s := p.Volumes[m.Volume]
-	if s.Member != nil || p.donates(m) {
+	leaving := p.depart(m, class)
+	if leaving || s.Member != nil || p.donates(m) {
 		return
 	}
 	if s.atHand() && s.Moving == nil && p.movedBesideAnother(m) {

@@ -55,14 +55,17 @@ func (p *planner) note(m *fleet.Member) {
 	if s.Agent.Starts > m.Starts { // anything may have happened to a database that was closed
 		p.next.Verified = slices.DeleteFunc(slices.Clone(p.next.Verified), func(id fleet.MemberID) bool { return id == m.ID })
 	}
-	m.Machine, m.Address, m.Starts, m.Fresh = s.Where.Machine, s.Agent.Address, max(m.Starts, s.Agent.Starts), false
 	// The layout is only where it starts. A volume that had to leave must not be drawn back there.
-	m.Want, m.Seat = "", ""
+	if !Moves(*m) || m.Machine != s.Where.Machine {
+		m.Want, m.Seat = "", ""
+	}
+	m.Machine, m.Address, m.Starts, m.Fresh = s.Where.Machine, s.Agent.Address, max(m.Starts, s.Agent.Starts), false
 }
 
 // changeMembership records the next membership change and asks the leader for it (rule 9). A later
 // proposal may replace an earlier one: both name one membership, so at most one is ever applied.
 func (p *planner) changeMembership(quorum message.MemberState, class admission.Class) {
+	p.fillJoiners(quorum, class)
 	proposal := p.wantedChange(quorum)
 	if proposal == nil {
 		// An earlier request may still be on its way, so its record stays until the membership
@@ -169,7 +172,7 @@ func (p *planner) freeURL(quorum message.MemberState, s Seen) bool {
 // nextLearner adds a joiner that has already booted, so that none holds up the others. The one that
 // has the most goes first, and of those the likeliest to catch up, but a proposal that is on record stands.
 func (p *planner) nextLearner(quorum message.MemberState) *fleet.Proposal {
-	ready := p.members(func(m fleet.Member) bool { return m.Evict == nil && p.readyToJoin(m, quorum) })
+	ready := p.members(func(m fleet.Member) bool { return m.Evict == nil && p.readyToJoin(m, quorum) && !p.unfilled(m, quorum) })
 	if len(ready) == 0 {
 		return nil
 	}

@@ -134,6 +134,9 @@ type Seen struct {
 	RewriteFailed *fleet.Refusal
 	// StartFailed is the same for its last permit.
 	StartFailed *fleet.Refusal
+	// Fills counts the member's Fill steps that have had their turn, and Fed is set once a Feed step has ended, however they did.
+	Fills int
+	Fed   bool
 }
 
 // withoutLeaving leaves out what an agent says of a volume that is being detached. Its machine has

@@ -31,6 +31,9 @@ func mayReturn(r fleet.Retired) bool {
 // rejoins reports whether a member is on its way to vote, with data from its time as another.
 func rejoins(m fleet.Member) bool { return m.Role != fleet.Voter && m.Former != 0 && m.Evict == nil }
 
+// hasData reports whether a member stays, and came with data or has come to vote.
+func hasData(m fleet.Member) bool { return m.Role == fleet.Voter && m.Evict == nil || rejoins(m) }
+
 // takeBack readmits each volume that has returned, or turns it down. That goes on record before the volume is
 // sealed, since a seal that came late would stop a member.
 func (p *planner) takeBack(class admission.Class) {
@@ -67,7 +70,7 @@ func (p *planner) takeBack(class admission.Class) {
 func (p *planner) againstReturn(r fleet.Retired) string {
 	c, s := p.Cluster, p.Volumes[r.Volume]
 	held, at, others := s.Agent.Identity, p.Machines[s.Where.Machine], p.neighbours(fleet.Member{Volume: r.Volume})
-	withData := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && m.Evict == nil || rejoins(m) })
+	withData := p.members(hasData)
 	switch {
 	case held.UID != c.UID || held.Volume != r.Volume || held.Member > r.Member || held.Generation() > c.Generation:
 		return "does not hold the member that it did"

@@ -69,6 +69,10 @@ type Step struct {
 	Run     *message.Permit
 	Restart *message.Permit
 	Renew   bool
+	// Stop and Feed go to the agent, and Fill to the member on Volume.
+	Stop *message.Permit
+	Feed *fleet.Identity
+	Fill *message.FillRequest
 	// Carry, and a Rewrite whose origin has a tail, are made after that is relayed to Machine.
 	Carry       *message.CarryRequest
 	NoteMirrors *message.MirrorsRequest
@@ -114,6 +118,12 @@ func (s Step) Kind() string {
 		return "run"
 	case s.Restart != nil:
 		return "restart"
+	case s.Stop != nil:
+		return "stop"
+	case s.Feed != nil:
+		return "feed"
+	case s.Fill != nil:
+		return "fill"
 	case s.RaiseAlarm != nil:
 		return "raise-alarm"
 	case s.ClearAlarm != nil:

@@ -38,6 +38,9 @@ type result struct {
 	rewroteFor    fleet.Identity
 	startFailed   *fleet.Refusal
 	startedAs     fleet.Identity
+	// filledAs has an entry for each Fill step that had its turn.
+	filledAs      []fleet.Identity
+	fedAs         fleet.Identity
 	likeness      *plan.Likeness
 	comparedIn    fleet.Generation
 	deleteRefused *fleet.Refusal
@@ -109,6 +112,12 @@ func (r *Reconciler) known(c *fleet.Cluster) map[fleet.VolumeID]plan.Seen {
 		}
 		if found.comparedIn == c.Generation {
 			s.Likeness = found.likeness
+		}
+		s.Fed = id.Member != 0 && found.fedAs == id
+		for _, filled := range found.filledAs {
+			if filled == id {
+				s.Fills++
+			}
 		}
 		if found.startedAs == id {
 			s.StartFailed = found.startFailed

@@ -17,6 +17,7 @@ const (
 	copiesPerMachine = 2
 	restoresAtOnce   = 5
 	comparesAtOnce   = 2
+	feedsAtOnce      = 32
 	// attachesAtOnce bounds the new mirrors that are being aligned. Each call ends when one is, or after api.AlignWait.
 	attachesAtOnce = 16
 )
@@ -54,6 +55,12 @@ func resourceOf(s *plan.Step, c *fleet.Cluster) Resource {
 		return restoring
 	case s.NoteMirrors != nil && s.Class != admission.Down:
 		return Resource{Name: "mirror", Limit: attachesAtOnce}
+	case s.Fill != nil && s.Fill.Urgent:
+		return Resource{Name: "urgent fill", Machine: s.Machine, Limit: copiesPerMachine}
+	case s.Fill != nil:
+		return Resource{Name: "fill", Machine: s.Machine, Limit: copiesPerMachine}
+	case s.Feed != nil:
+		return Resource{Name: "feed", Limit: feedsAtOnce}
 	case s.Compare != nil, s.CompareOld != nil:
 		return Resource{Name: "compare", Limit: comparesAtOnce}
 	}

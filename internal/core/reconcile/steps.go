@@ -21,11 +21,11 @@ const (
 
 func limitOf(s *plan.Step) time.Duration {
 	switch {
-	case s.Testify != nil, s.TestifyMirror != nil:
+	case s.Testify != nil, s.TestifyMirror != nil, s.Stop != nil:
 		return testifyTimeout
 	case s.Carry != nil:
 		return carryTimeout
-	case s.Rewrite != nil, s.Run != nil, s.Defragment != nil, s.Compare != nil, s.CompareOld != nil:
+	case s.Rewrite != nil, s.Run != nil, s.Defragment != nil, s.Compare != nil, s.CompareOld != nil, s.Fill != nil, s.Feed != nil:
 		return LongTimeout
 	}
 	return CommandTimeout
@@ -137,6 +137,11 @@ func (r *Reconciler) keepOutcome(j *job, err error) {
 	case s.Renew:
 		r.shut = r.shut || err != nil && s.Class == admission.Down
 	case errors.Is(err, errGivenUp):
+	case s.Fill != nil && fleet.ReasonOf(err) != fleet.Busy:
+		kept := r.of(s.Volume)
+		kept.filledAs = append(kept.filledAs, s.Fill.Identity)
+	case s.Feed != nil:
+		r.of(s.Volume).fedAs = *s.Feed
 	case s.Run != nil:
 		kept := r.of(s.Volume)
 		kept.startFailed, kept.startedAs = asRefusal(err), s.Run.Identity

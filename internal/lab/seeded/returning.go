@@ -14,6 +14,16 @@ var returns = []fault{
 		zone := pick(w, w.processes).machine.Zone
 		w.awayUntilReplaced(filter(w.machines, func(m *machine) bool { return m.Zone == zone }))
 	})},
+	{"zone returns after its volumes have moved", once(func(w *world, leader *process) {
+		w.mix.bytes, w.upkeep.rebalance, w.calmHeldUntil = 100<<20, true, w.now+time.Minute
+		w.lasting("the absence", w.sever(filter(w.machines, func(m *machine) bool { return m.Zone == leader.machine.Zone }), nil))
+		w.after(nil, 45*time.Second, func() {
+			all(w.undo...)()
+			w.at("stop", func() {
+				w.after(nil, w.between(0, 3*time.Second), func() { w.inject(pick(w, slices.Concat(blows, faults)), aim{}) })
+			})
+		})
+	})},
 	{"majority returns", once(func(w *world, leader *process) { w.awayUntilReplaced(w.withFollowers(leader)) })},
 }
 

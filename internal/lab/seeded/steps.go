@@ -19,6 +19,8 @@ func (k *worker) command(e reconcile.Command) {
 		})
 	}
 	switch {
+	case step.Fill != nil:
+		toMember(step.Fill.Identity, func(p *process, done func(*fleet.Refusal)) { p.fill(*step.Fill, done) })
 	case step.RaiseAlarm != nil:
 		toMember(*step.RaiseAlarm, func(p *process, done func(*fleet.Refusal)) { p.setAlarm(true, done) })
 	case step.ClearAlarm != nil:
@@ -67,6 +69,12 @@ func (k *worker) serve(m *machine, e reconcile.Command, reply replier[reconcile.
 		m.run(d, *step.Run, k.knownFor(*step.Run), done)
 	case step.Restart != nil:
 		m.restart(d, *step.Restart)
+		done(nil)
+	case step.Stop != nil:
+		m.halt(d, *step.Stop)
+		done(nil)
+	case step.Feed != nil:
+		m.feed(d, *step.Feed)
 		done(nil)
 	case step.Renew:
 		m.openGate(k.o, fleet.RecordCopy{Fleet: fleetID, Version: int64(e.Record.Version), Record: e.Record.Cluster}, step.Volume, func() { done(nil) })

@@ -233,6 +233,8 @@ func (a *agent) routes() http.Handler {
 	api.StoreBridge.Handle(mux, a.storeBridge)
 	api.AskReport.Handle(mux, func(context.Context, rpc.None) (api.Report, error) { return api.Changes(nil, a.hints()), nil })
 	api.Restart.Handle(mux, a.restartNow)
+	api.Stop.Handle(mux, a.stopToMove)
+	api.Feed.Handle(mux, a.feed)
 	api.GetInventory.Handle(mux, a.inventory)
 	api.TakeBackup.Handle(mux, a.takeBackup)
 	api.FlushArchive.Handle(mux, a.flushArchive)

@@ -1,7 +1,15 @@
 package agent
 
 import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sys/unix"
+
 	"requorum/internal/core/message"
+	"requorum/internal/node/member"
+	"requorum/internal/wire/rpc"
 )
 
 // endMember ends a volume's member, if it is the one that is meant, and returns when it is dead. It seals
@@ -24,4 +32,20 @@ func (a *agent) endMember(s *slot, meant func(message.Permit) bool, end func(*pr
 	case <-a.life.Done():
 		return a.life.Err()
 	}
+}
+
+// askToEnd lets the member give its lead and its clients to the others first.
+func (p *process) askToEnd() {
+	p.signal(unix.SIGTERM)
+	time.AfterFunc(member.StopWait, p.kill)
+}
+
+func (a *agent) stopToMove(ctx context.Context, permit message.Permit) (none rpc.None, _ error) {
+	s, release, err := a.use(permit.Identity.Volume)
+	if err != nil {
+		return none, err
+	}
+	defer release()
+	slog.Info("stopping the member, so that its volume can move", "volume", s.id, "by", rpc.Caller(ctx).String())
+	return none, a.endMember(s, func(p message.Permit) bool { return p.Identity == permit.Identity && p.Starts == permit.Starts }, (*process).askToEnd)
 }

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -280,8 +278,7 @@ func (a *agent) restartNow(ctx context.Context, permit message.Permit) (none rpc
 	})
 	if p.Tuning != permit.Tuning { // nothing is wrong with it, so it can move its clients off first
 		slog.Info("stopping the member for new settings", "volume", id.Volume)
-		p.signal(unix.SIGTERM)
-		time.AfterFunc(member.StopWait, p.kill)
+		p.askToEnd()
 	} else {
 		slog.Warn("killing the member", "volume", id.Volume, "why", rpc.Caller(ctx).String()+" asked for a restart")
 		p.kill()

@@ -66,6 +66,8 @@ type install struct {
 	installing sync.RWMutex
 	count      uint64
 	operations atomic.Uint64
+	// offered is an index that the next install may use.
+	offered atomic.Pointer[Index]
 }
 
 // Installs waits for the install of a snapshot to end, and counts them. One brings its keys before its users and roles.
@@ -96,6 +98,9 @@ type installKV struct {
 func (kv installKV) Restore(backend.Backend) error {
 	kv.i.restoring.Lock()
 	defer kv.i.restoring.Unlock()
+	if index := kv.i.offered.Swap(nil); index != nil {
+		return index.restore(kv.WatchableKV, kv.i.backend, kv.i.raw)
+	}
 	return kv.WatchableKV.Restore(kv.i.backend)
 }
 

@@ -13,6 +13,14 @@ import (
 // field returns the address of a private field. The path may lead through pointers and interfaces.
 // It panics if there is no such field of type T.
 func field[T any](owner any, path ...string) *T {
+	v := find(owner, path...)
+	if want := reflect.TypeFor[T](); v.Type() != want {
+		panic(fmt.Sprintf("field %q of %T is a %s, not a %s", path, owner, v.Type(), want))
+	}
+	return (*T)(v.Addr().UnsafePointer())
+}
+
+func find(owner any, path ...string) reflect.Value {
 	v := reflect.ValueOf(owner)
 	for _, name := range path {
 		for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
@@ -23,8 +31,5 @@ func field[T any](owner any, path ...string) *T {
 			panic(fmt.Sprintf("%T has no field %q", owner, path))
 		}
 	}
-	if want := reflect.TypeFor[T](); v.Type() != want {
-		panic(fmt.Sprintf("field %q of %T is a %s, not a %s", path, owner, v.Type(), want))
-	}
-	return (*T)(v.Addr().UnsafePointer())
+	return v
 }

@@ -55,9 +55,7 @@ func (m *member) giveMark(_ context.Context, ref peerRef) (sample, error) {
 // after a bug in applying an entry. Marks are compared at one entry of the log and cover all
 // history, so no compaction, restart or later write hides a difference. It reads nothing from disk.
 func (m *member) compareCopies(ctx context.Context) {
-	m.compareAtStart(ctx)
-	m.node.compared.Store(true)
-	m.gate.Wake()
+	m.compareAfresh(ctx)
 	var agreed fleet.Index
 	for last := time.Now(); nextChore(ctx); {
 		_, holdsLog := m.log.Load().held.word()
@@ -72,6 +70,13 @@ func (m *member) compareCopies(ctx context.Context) {
 			m.shutCluster(ctx)
 		}
 	}
+}
+
+// compareAfresh is for a copy that has just been opened, or received.
+func (m *member) compareAfresh(ctx context.Context) {
+	m.compareAtStart(ctx)
+	m.node.compared.Store(true)
+	m.gate.Wake()
 }
 
 // compareAtStart returns when the gate may open: the copy is like another voter's, there is no other, or the

@@ -27,6 +27,8 @@ func (m *member) controlCalls() http.Handler {
 	api.PushLease.Handle(mux, m.takeLease)
 	api.PushLeaseBound.Handle(mux, m.takeLeaseBound)
 	api.Propose.Handle(mux, m.propose)
+	api.Fill.Handle(mux, m.fill)
+	api.FeedMember.HandleUpload(mux, m.feed)
 	api.HandOver.Handle(mux, m.handOver)
 	api.RaiseAlarm.Handle(mux, m.raiseAlarm)
 	api.ClearAlarm.Handle(mux, m.clearAlarm)
@@ -63,6 +65,9 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	}
 	if s.Applied == 0 { // etcd counts only what this process has applied, and a joiner's log may have nothing to replay
 		s.Applied = fleet.Index(etcdhooks.ConsistentIndex(m.node.EtcdServer).ConsistentIndex())
+	}
+	if s.Leader == id.Member {
+		s.LogBase = m.log.Load().memory.Base()
 	}
 	s.NoSpace, s.Corrupt, s.Barred = m.node.alarmed(pb.AlarmType_NOSPACE), m.node.alarmed(pb.AlarmType_CORRUPT), m.notes.barred()
 	s.Tight, s.Bloated, s.Defragmenting = m.upkeep.tight.Load(), m.upkeep.bloated.Load(), m.upkeep.busy.Load()

@@ -58,6 +58,7 @@ type member struct {
 	upkeep    upkeep
 	growth    growth
 	replies   *replies
+	filling   filling
 	// refused is the api.Uptime at which it last refused a snapshot.
 	refused atomic.Int64
 }

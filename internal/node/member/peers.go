@@ -90,6 +90,8 @@ func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	mux.HandleFunc(leasehttp.LeasePrefix, m.forwardedRenewal)
 	mux.HandleFunc(leasehttp.LeaseInternalPrefix, m.forwardedTimeLeft(etcds))
 	awaitEntry.Handle(mux, m.holdEntry)
+	sendCopy.Handle(mux, m.sendCopy)
+	takeCopy.HandleUpload(mux, m.takeCopy)
 	seeOff.Handle(mux, m.seeClientsOff)
 	noteLogins.Handle(mux, m.noteLogins)
 	askLogin.Handle(mux, m.answerLogin)

@@ -33,6 +33,8 @@ type raftPort struct {
 	leaderOnly func(*pb.InternalRaftRequest) fleet.Term
 	leases     leaseOrder
 	logins     loginOrder
+	// ordered has, for the message of each snapshot that is made for a joiner, the function that takes it.
+	ordered sync.Map
 	// yielding stops Raft's timer.
 	yielding atomic.Bool
 	// open is the generation that it takes part in, or zero while it is frozen.

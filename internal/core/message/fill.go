@@ -1,0 +1,12 @@
+package message
+
+import "requorum/internal/core/fleet"
+
+// FillRequest has a joiner get a copy of the database before it is added to the membership.
+type FillRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	// Sources are the members that may send it, the best first. It takes the first whose machine is free.
+	Sources []fleet.Peer `json:"sources"`
+	// Urgent is set for a cluster's second database. Other copies give way to it, at both ends.
+	Urgent bool `json:"urgent,omitempty"`
+}

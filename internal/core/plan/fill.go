@@ -1,0 +1,94 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// A joiner gets its data before it is added as a learner: from the archive if it has most of it, and otherwise from any
+// voter. So joiners are filled side by side, and the membership still changes one step at a time (rule 9).
+// Where that fails the joiner is added as it is, and Raft sends it the leader's snapshot.
+
+// smallDatabase takes about a tenth of a second to copy. Below it no copy is worth avoiding, or a turn.
+const smallDatabase = 16 << 20
+
+// fillTries is how many copies may fail, or come too late for the leader's log, before a joiner is left to Raft.
+const fillTries = 2
+
+// fillJoiners asks for the data of each joiner that the leader's log can't bring up to date.
+func (p *planner) fillJoiners(quorum message.MemberState, class admission.Class) {
+	ready := p.members(func(m fleet.Member) bool { return m.Evict == nil && p.readyToJoin(m, quorum) })
+	withData := p.members(hasData)
+	var waiting []fleet.Member
+	for _, m := range ready {
+		switch {
+		case p.awaitsArchive(m):
+			p.do(m.Volume, class, Step{Feed: new(p.Cluster.Identity(m))})
+		case p.awaitsCopy(m, quorum) && (rejoins(m) || len(withData) < p.Cluster.Spec.Members):
+			waiting = append(waiting, m)
+		}
+	}
+	urgent, sources := p.onOneDatabase(), p.sources(quorum)
+	if len(waiting) == 0 || len(sources) == 0 {
+		return
+	}
+	if urgent { // a second copy from the same source would halve the speed of the first
+		received := func(m fleet.Member) int64 { return p.Volumes[m.Volume].Member.Bytes >> 20 }
+		waiting = []fleet.Member{slices.MaxFunc(waiting, func(a, b fleet.Member) int { return cmp.Compare(received(a), received(b)) })}
+		class = admission.OneCopy
+	}
+	for _, m := range waiting {
+		p.note(p.next.Member(m.Volume))
+		p.do(m.Volume, class, Step{Fill: &message.FillRequest{Identity: p.Cluster.Identity(m), Sources: sources, Urgent: urgent}})
+	}
+}
+
+// unfilled reports whether a joiner that has booted is still to get its data in one of those ways.
+func (p *planner) unfilled(m fleet.Member, quorum message.MemberState) bool {
+	return p.awaitsArchive(m) || p.awaitsCopy(m, quorum)
+}
+
+// awaitsArchive is false for a cluster's second database, which must not wait for the store.
+func (p *planner) awaitsArchive(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	return p.mayFill() && !s.Fed && s.Member.Applied > 0 && p.beyondTheLog(m) && !p.onOneDatabase()
+}
+
+func (p *planner) awaitsCopy(m fleet.Member, quorum message.MemberState) bool {
+	return p.mayFill() && p.Volumes[m.Volume].Fills < fillTries && p.beyondTheLog(m) && quorum.Bytes >= smallDatabase
+}
+
+func (p *planner) mayFill() bool { return p.Cluster.Phase == fleet.Open && p.next.Dispute == "" }
+
+// beyondTheLog reports whether a member that has booted is empty, or lacks entries that the leader no longer has at hand.
+func (p *planner) beyondTheLog(m fleet.Member) bool {
+	s := p.Volumes[m.Volume].Member
+	leader, _ := p.leader()
+	led := p.Volumes[leader.Volume].Member
+	return s.Applied == 0 || led != nil && max(s.Applied, s.Commit) < led.LogBase
+}
+
+// onOneDatabase reports whether only one member runs with the cluster's data.
+func (p *planner) onOneDatabase() bool {
+	return len(p.voters()) == 1 && !slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+		return m.Role != fleet.Voter && p.Volumes[m.Volume].booted() && !p.beyondTheLog(m)
+	})
+}
+
+// sources are the voters that have been compared, and keep up. The leader comes last, since every write waits for it.
+func (p *planner) sources(quorum message.MemberState) (peers []fleet.Peer) {
+	for _, m := range p.voters() {
+		peer, _ := quorum.Membership.Find(m.ID)
+		switch s := p.Volumes[m.Volume].Member; {
+		case m.ID == quorum.Leader:
+			peers = append(peers, peer)
+		case p.able(m) && !s.Uncompared && !s.Defragmenting:
+			peers = slices.Insert(peers, 0, peer)
+		}
+	}
+	return peers
+}

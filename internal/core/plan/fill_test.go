@@ -1,0 +1,67 @@
+package plan
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+)
+
+// growing is a large cluster with so many voters, and two empty joiners.
+func growing(voters int) *scene {
+	s := healthy(voters)
+	s.Cluster.Spec.Members = voters + 2
+	for _, seen := range s.Volumes {
+		seen.Member.Bytes, seen.Member.LogBase = 8<<30, 5
+	}
+	for range 2 {
+		m := s.Volumes[s.add(fleet.Joining).Volume].Member
+		m.Applied, m.Commit, m.Leader = 0, 0, 0
+	}
+	return s
+}
+
+func (s *scene) fills() (steps []Step) {
+	s.next()
+	for _, step := range s.last.Steps {
+		if step.Fill != nil {
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+func TestJoinersAreFilledSideBySideFromVotersThatWereCompared(t *testing.T) {
+	s := growing(3)
+	s.see(3, func(v *Seen) { v.Member.Uncompared = true })
+	require.Equal(t, []string{"fill c.4 on m4", "fill c.5 on m5"}, s.next())
+	fill, peers := s.last.Steps[0].Fill, s.membership()
+	require.Equal(t, []fleet.Peer{peers[1], peers[0]}, fill.Sources)
+	require.False(t, fill.Urgent)
+
+	s.see(5, func(v *Seen) { v.Fills = fillTries })
+	require.Equal(t, []string{"fill c.4 on m4", "propose add-learner 100000005 through c.1"}, s.next(), "one that can't be filled is left to Raft")
+}
+
+func TestALoneVoterSendsOneUrgentCopyFirst(t *testing.T) {
+	s := growing(1)
+	s.see(3, func(v *Seen) { v.Member.Bytes = 1 << 30 })
+	first := s.fills()
+	require.Len(t, first, 1)
+	require.Equal(t, []any{vol(3), admission.OneCopy, true}, []any{first[0].Volume, first[0].Class, first[0].Fill.Urgent})
+
+	s.see(3, func(v *Seen) { v.Member.Applied = 9 })
+	second := s.fills()
+	require.Len(t, second, 1)
+	require.False(t, second[0].Fill.Urgent)
+}
+
+func TestAJoinerThatIsPastTheLogTriesTheArchiveBeforeACopy(t *testing.T) {
+	s := growing(3)
+	s.see(4, func(v *Seen) { v.Member.Applied = 4 })
+	require.Equal(t, []string{"feed c.4 on m4", "fill c.5 on m5"}, s.next())
+	s.see(4, func(v *Seen) { v.Fed = true })
+	require.Equal(t, []string{"fill c.4 on m4", "fill c.5 on m5"}, s.next())
+}

@@ -1,0 +1,46 @@
+package plan
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+)
+
+// lopsided has just been told to take member 3 out of z2, with a large database.
+func lopsided(change func(*Seen)) *scene {
+	s := healthy(3)
+	s.machine(3, func(m *Machine) { m.Zone = "z2" })
+	s.see(3, func(v *Seen) { v.Member.Bytes = 1 << 30 })
+	s.see(3, change)
+	s.Policy.Rebalance, s.Chores.Relocate = true, &Relocation{Volume: vol(3), To: "zone/z4"}
+	s.next()
+	return s
+}
+
+func TestRebalancingMovesAVolumeThatCanMove(t *testing.T) {
+	s := lopsided(func(*Seen) {})
+	require.Equal(t, []string{"stop c.3 on m3"}, s.next())
+	s.see(3, func(v *Seen) { v.Member, v.Agent.Running = nil, false })
+	require.Equal(t, []string{"detach c.3 on m3"}, s.next())
+	s.see(3, func(v *Seen) { v.Agent, v.Where.Machine = nil, "" })
+	require.Equal(t, []string{"attach c.3 on m4"}, s.next())
+	require.Empty(t, s.evicted())
+}
+
+func TestRebalancingCopiesAVolumeThatCannot(t *testing.T) {
+	for _, change := range []func(*Seen){func(v *Seen) { v.Where.Local = true }, func(v *Seen) { v.Where.Zone = "z2" }} {
+		require.Equal(t, []fleet.VolumeID{vol(3)}, lopsided(change).evicted())
+	}
+	s := lopsided(func(*Seen) {})
+	s.after(stopGrace)
+	require.Equal(t, []fleet.VolumeID{vol(3)}, s.evicted(), "its member never stops")
+}
+
+func TestAMemberThatWasStoppedToMoveStartsAgainIfAnotherFails(t *testing.T) {
+	s := lopsided(func(*Seen) {})
+	s.see(3, func(v *Seen) { v.Member, v.Agent.Running = nil, false })
+	s.kill(2)
+	require.Equal(t, []string{"run c.3 on m3"}, s.next())
+}

@@ -1,0 +1,123 @@
+package member
+
+import (
+	"encoding/gob"
+	"errors"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/turns"
+)
+
+// A copy is a heading and then parts, in Go's gob encoding. The database's pages are in no order that could be
+// indexed, so each part also has its share of the keys, in the order of their revisions and without their values.
+
+const (
+	partBytes = 256 << 10
+	// A copy that gives way looks again every restPoll, and passes one part after longestRest to show that it lives.
+	restPoll, longestRest = 20 * time.Millisecond, 500 * time.Millisecond
+	// rowsAhead is how many parts the transfer may be ahead of the index.
+	rowsAhead = 1024
+)
+
+type copyHeading struct {
+	To peerRef
+	// Message is Raft's, with the snapshot's entry and membership.
+	Message []byte
+	Bytes   int64
+}
+
+type copyPart struct {
+	Pages []byte
+	Rows  []etcdhooks.IndexRow
+}
+
+func rest(turn turns.Turn) {
+	for began := time.Now(); turn.GivesWay() && time.Since(began) < longestRest; {
+		time.Sleep(restPoll)
+	}
+}
+
+func writeCopy(w io.Writer, to peerRef, made outgoing, turn turns.Turn) error {
+	text, err := proto.Marshal(made.Message.Message)
+	if err != nil {
+		return err
+	}
+	out, size := gob.NewEncoder(w), made.TotalSize-int64(len(text))
+	if err := out.Encode(copyHeading{to, text, size}); err != nil {
+		return err
+	}
+	var rows []etcdhooks.IndexRow
+	var sent int64
+	buffer := make([]byte, partBytes)
+	// The last part is left to the end: it comes only once the source has proved the whole database.
+	sendUpTo := func(offset int64) error {
+		for sent+partBytes < offset {
+			pages := buffer[:min(partBytes, size-sent)]
+			if _, err := io.ReadFull(made.ReadCloser, pages); err != nil {
+				return err
+			}
+			rest(turn)
+			if err := out.Encode(copyPart{pages, rows}); err != nil {
+				return err
+			}
+			rows, sent = rows[:0], sent+partBytes
+		}
+		return nil
+	}
+	err = made.keys.Each(func(revision, value []byte, done float64) error {
+		rows = append(rows, etcdhooks.NewIndexRow(revision, value))
+		return sendUpTo(int64(done * float64(size)))
+	})
+	if err != nil {
+		return err
+	}
+	return sendUpTo(size + partBytes)
+}
+
+// incoming reads as a copy's pages, and passes its keys on meanwhile.
+type incoming struct {
+	heading copyHeading
+	message *raftpb.Message
+	rows    chan []etcdhooks.IndexRow
+
+	in     *gob.Decoder
+	turn   turns.Turn
+	part   copyPart
+	unread []byte
+	read   int64
+}
+
+func openCopy(r io.Reader, turn turns.Turn) (*incoming, error) {
+	c := &incoming{in: gob.NewDecoder(r), turn: turn, message: new(raftpb.Message), rows: make(chan []etcdhooks.IndexRow, rowsAhead)}
+	if err := c.in.Decode(&c.heading); err != nil {
+		return nil, err
+	}
+	err := proto.Unmarshal(c.heading.Message, c.message)
+	if err != nil || c.message.GetType() != raftpb.MsgSnap || c.message.GetSnapshot().GetMetadata().GetConfState() == nil {
+		return nil, fleet.Refuse(fleet.Invalid, "the copy does not begin with a snapshot's message")
+	}
+	return c, nil
+}
+
+func (c *incoming) Read(p []byte) (int, error) {
+	for len(c.unread) == 0 {
+		c.part = copyPart{Pages: c.part.Pages[:0]}
+		if err := c.in.Decode(&c.part); errors.Is(err, io.EOF) && c.read != c.heading.Bytes {
+			return 0, io.ErrUnexpectedEOF
+		} else if err != nil {
+			return 0, err
+		}
+		c.rows <- c.part.Rows
+		c.unread, c.read = c.part.Pages, c.read+int64(len(c.part.Pages))
+		rest(c.turn)
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}

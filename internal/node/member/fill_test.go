@@ -1,0 +1,108 @@
+package member
+
+import (
+	"bytes"
+	"encoding/gob"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/turns"
+	"requorum/internal/wire/api"
+)
+
+func (p *process) fill(urgent bool, sources ...*process) error {
+	req := message.FillRequest{Identity: p.Identity, Urgent: urgent}
+	for _, s := range sources {
+		req.Sources = append(req.Sources, fleet.Peer{ID: s.Identity.Member, URLs: []string{s.Address.PeerURL()}})
+	}
+	return errOf(api.Fill.Call(p.c.context(), p.c.operator, p.Address.Control, req))
+}
+
+func TestJoinersAreFilledByFollowersBeforeTheyAreAdded(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	leader, client := members[0], members[0].client()
+	lease, err := client.Grant(c.context(), 600)
+	require.NoError(t, err)
+	c.put(client, "leased", "yes", clientv3.WithLease(lease.ID))
+	for i := range 20 {
+		c.put(client, fmt.Sprint("k", i), strings.Repeat("x", 100_000))
+	}
+	joiners := []*process{c.create(fleet.AsEmpty).run(), c.create(fleet.AsEmpty).run()}
+	require.Equal(t, fleet.Mismatch, fleet.ReasonOf(joiners[0].fill(false, joiners[1])), "only a voter is a source")
+	for i, joiner := range joiners {
+		require.NoError(t, joiner.fill(false, members[1+i]))
+		require.Greater(t, joiner.state().Bytes, int64(2e6))
+	}
+	require.Len(t, leader.state().Membership, 3)
+	joiners[1].kill()
+	joiners[1].run()
+	c.put(client, "later", "yes")
+	for _, joiner := range joiners {
+		serve(time.Hour, leader.join(joiner))
+		require.Equal(t, "yesyes", c.get(joiner.client(), "leased")+c.get(joiner.client(), "later"))
+		require.Len(t, c.get(joiner.client(), "k7"), 100_000)
+	}
+	require.Equal(t, fleet.Mismatch, fleet.ReasonOf(joiners[0].fill(false, leader)), "a member takes no copy")
+	require.NoError(t, errOf(client.Revoke(c.context(), lease.ID)))
+	require.Empty(t, c.get(joiners[0].client(), "leased"))
+}
+
+func TestOnlyAnUrgentCopyPassesOneThatItsSourceIsSending(t *testing.T) {
+	t.Parallel()
+	c, state := newCluster(t), t.TempDir()
+	source := c.create(fleet.AsSource)
+	source.Promises = filepath.Join(state, "promises", "source")
+	require.NoError(t, os.Mkdir(filepath.Dir(source.Promises), 0o700))
+	serve(time.Hour, source.run())
+	other, _ := turns.Try(state, turns.Out, false)
+	routine, ended := c.create(fleet.AsEmpty).run(), make(chan error, 1)
+	go func() { ended <- routine.fill(false, source) }()
+	require.NoError(t, c.create(fleet.AsEmpty).run().fill(true, source))
+	require.Zero(t, routine.state().Applied)
+	other.End()
+	if err := <-ended; err != nil { // its wait may have run out
+		require.NoError(t, routine.fill(false, source))
+	}
+	require.Positive(t, routine.state().Applied)
+}
+
+func TestAJoinerTakesArchivedEntriesOnlyAfterItsOwn(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	leader, away := members[0], members[2]
+	away.kill()
+	leader.change(fleet.Remove, away)
+	revision := c.put(leader.client(), "meanwhile", "yes")
+	end := leader.await(func(s message.MemberState) bool { return int64(s.Floor.Revision) >= revision }).Floor.Commit
+	feed := func(after fleet.Position, entries [][]byte) (fleet.Position, error) {
+		var body bytes.Buffer
+		require.NoError(t, gob.NewEncoder(&body).Encode(api.Archived{For: away.Identity, After: after, Entries: entries}))
+		return api.FeedMember.Upload(c.context(), c.agent, away.Address.Control, &body)
+	}
+	away.readmit()
+	from, err := feed(fleet.Position{}, nil)
+	require.NoError(t, err)
+	missed, err := etcddir.ReadExcerpt(leader.dataDir(), from, end, 1<<20)
+	require.NoError(t, err)
+
+	_, err = feed(fleet.Position{Term: from.Term + 1, Index: from.Index}, missed.Entries)
+	require.Equal(t, fleet.Diverged, fleet.ReasonOf(err))
+	for range 2 {
+		reached, err := feed(from, missed.Entries)
+		require.NoError(t, err)
+		require.Equal(t, end, reached)
+	}
+	serve(time.Hour, leader.join(away))
+	require.Equal(t, "yes", c.get(away.client(), "meanwhile"))
+}

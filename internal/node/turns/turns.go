@@ -1,0 +1,68 @@
+// Package turns lets the members on one machine take turns at copying databases. Two copies through one disk
+// or link both finish late, so a machine receives one at a time and sends one at a time. An urgent copy waits
+// only for another, and a routine one rests meanwhile.
+//
+// A turn is a lock on an empty file, so it holds across every operator, and ends with its process.
+package turns
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Way is the direction of a copy.
+type Way string
+
+// The ways, which name the files.
+const (
+	In  Way = "copy-in"
+	Out Way = "copy-out"
+)
+
+// Turn is a copy's place at one machine. The zero value never gives way.
+type Turn struct {
+	held *os.File
+	// rival is the file of the urgent turn, if this one is routine.
+	rival string
+}
+
+// Try takes a turn if it is free. Turns only order copies, so in a directory that can't be used every turn is.
+func Try(dir string, way Way, urgent bool) (t Turn, taken bool) {
+	path := filepath.Join(dir, string(way)+".urgent")
+	if !urgent {
+		t.rival, path = path, filepath.Join(dir, string(way))
+	}
+	if t.GivesWay() {
+		return t, false
+	}
+	t.held, taken = lock(path, unix.LOCK_EX)
+	return t, taken
+}
+
+// lock opens the file only for reading, since an agent ends a member that writes outside its volume.
+func lock(path string, how int) (_ *os.File, free bool) {
+	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
+	if err == nil && errors.Is(unix.Flock(int(file.Fd()), how|unix.LOCK_NB), unix.EWOULDBLOCK) {
+		Turn{held: file}.End()
+		return nil, false
+	}
+	return file, true
+}
+
+// GivesWay reports whether a routine copy should rest now.
+func (t Turn) GivesWay() bool {
+	if t.rival == "" {
+		return false
+	}
+	file, free := lock(t.rival, unix.LOCK_SH)
+	Turn{held: file}.End()
+	return !free
+}
+
+// End lets the next copy go. It may be called again.
+func (t Turn) End() {
+	_ = t.held.Close() // nothing was written
+}

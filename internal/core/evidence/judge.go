@@ -80,7 +80,7 @@ func Judge(c fleet.Case) Verdict {
 	}
 	if s.base.Volume == "" {
 		v.Origin.Backup, v.Origin.Archived = &c.Archive.Base, c.Archive.Last
-		v.Why += fmt.Sprintf("; no database is in reach, and the backup store has the history up to entry %v", c.Archive.Last)
+		v.Why += fmt.Sprintf("; no database in reach will do, and the backup store has the history up to entry %v", c.Archive.Last)
 	} else if len(s.tail) > 0 {
 		v.Why += fmt.Sprintf("; %s is topped up from entry %v", s.base.Volume, s.tail[0].After)
 	}

@@ -104,7 +104,7 @@ func (p *planner) uncarried(m fleet.Member) string {
 }
 
 func (p *planner) carryFailure(m fleet.Member) watch {
-	return p.watchOf(failing, m.Volume, p.Volumes[m.Volume].RewriteFailed != nil, carryRetryGrace)
+	return p.watchOf(failing, m.Volume, p.Volumes[m.Volume].RewriteFailed != nil, p.unlessFull(m, carryRetryGrace))
 }
 
 func (p *planner) carryStall(m fleet.Member) watch {

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/room"
 )
 
 // A source can fail with nothing wrong in its evidence: etcd crashes at each start or never boots, the
@@ -21,7 +23,7 @@ func (p *planner) failure(source fleet.Member) *fleet.Refusal {
 }
 
 func (p *planner) suspectSource(source fleet.Member) suspicion {
-	s, turn := p.Volumes[source.Volume], p.watchOf(failing, source.Volume, true, firstTurn)
+	s, turn := p.Volumes[source.Volume], p.watchOf(failing, source.Volume, true, p.unlessFull(source, firstTurn))
 	switch {
 	case !s.atHand():
 	case p.holds(source) && s.Agent.Running && s.Agent.Crashes >= crashLoop:
@@ -41,6 +43,14 @@ func (p *planner) suspectSource(source fleet.Member) suspicion {
 		return suspicion{s.RewriteFailed, turn}
 	}
 	return suspicion{}
+}
+
+// unlessFull is the time that a failure gets to pass by itself. It gets none on a disk that is known to be full.
+func (p *planner) unlessFull(source fleet.Member, grace time.Duration) time.Duration {
+	if !p.Machines[p.machineOf(source)].Room.Disk.Takes(room.ForMember(0).Disk, room.Recovery) {
+		return 0
+	}
+	return grace
 }
 
 func (p *planner) slowSource(source fleet.Member) watch {

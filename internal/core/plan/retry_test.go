@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/room"
 	"requorum/internal/core/scheduling"
 )
 
@@ -195,4 +196,14 @@ func TestASourceWithNoRoomAndTheArchiveTakeTurns(t *testing.T) {
 	s.Volumes[vol(3)].Testimony.SealedThrough = 3
 	s.after(replaceGrace)
 	require.Equal(t, vol(3), s.Cluster.Origin.Source, "it may have room by now")
+}
+
+func TestAFailureOnAFullDiskIsNotTriedAgain(t *testing.T) {
+	s := decidedHot()
+	s.see(3, func(v *Seen) { v.RewriteFailed = fleet.Refuse(fleet.Unchecked, "no space left on device") })
+	s.next()
+	require.Equal(t, fleet.Opening, s.Cluster.Phase)
+	s.machine(3, func(m *Machine) { m.Room.Disk = room.Disk{Size: 1 << 30} })
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
 }

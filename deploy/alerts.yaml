@@ -76,7 +76,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: '{{ $value | printf "%.0f" }} clusters are over their quota, and refuse puts'
+          summary: '{{ $value | printf "%.0f" }} clusters are over their quota or out of disk, and refuse puts'
           next: requorum list --state full
 
       - alert: RequorumFleetFull
@@ -88,6 +88,25 @@ groups:
         annotations:
           summary: 'The live machines have room for {{ $value | printf "%.0f" }} more volumes, so members that are lost may not be replaced'
           next: requorum status
+
+      - alert: RequorumMachinesShort
+        expr: sum by (job, fleet, resource) (quantile by (job, fleet, zone, resource) (0.5, requorum_machines_short)) >= 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} machines have less {{ $labels.resource }} free than their reserve'
+          next: requorum machines
+
+      # With less than a third free, two zones can't take in the members of a third.
+      - alert: RequorumDisksFilling
+        expr: |
+          sum by (job, fleet) (quantile by (job, fleet, zone) (0.5, requorum_machine_free_bytes{resource="disk"}))
+            / sum by (job, fleet) (quantile by (job, fleet, zone) (0.5, requorum_machine_bytes{resource="disk"})) < 1 / 3
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: 'Only {{ $value | humanizePercentage }} of the disks is free, so the members of a lost zone may not be replaced'
+          next: requorum whatif --lose ZONE
 
       - alert: RequorumWritesMissed
         expr: max by (job, fleet) (requorum_clusters_with_missed_writes) >= 1

@@ -91,6 +91,9 @@ tests:
       - { series: 'requorum_oldest_observation_seconds{job="requorum",instance="op0"}', values: 45x130 }
       - { series: 'requorum_volume_room{job="requorum",instance="op0",zone="z0"}', values: 1x130 }
       - { series: 'requorum_members_wanted{job="requorum",instance="op0"}', values: 60x130 }
+      - { series: 'requorum_machines_short{job="requorum",instance="op0",zone="z0",resource="memory"}', values: 1x130 }
+      - { series: 'requorum_machine_bytes{job="requorum",instance="op0",zone="z0",resource="disk"}', values: 100x130 }
+      - { series: 'requorum_machine_free_bytes{job="requorum",instance="op0",zone="z0",resource="disk"}', values: 30x130 }
       - { series: 'requorum_fleet_paused{job="requorum",instance="op0"}', values: 1x130 }
       - { series: 'requorum_operators{job="requorum",instance="op0"}', values: 2x130 }
       - { series: 'up{job="requorum",instance="op0"}', values: 1x130 }
@@ -106,6 +109,8 @@ tests:
           - { labels: '{alertname="RequorumViewStale",severity="ticket"}', value: 1 }
           - { labels: '{alertname="RequorumFleetPaused",severity="ticket"}', value: 1 }
           - { labels: '{alertname="RequorumFleetFull",severity="ticket"}', value: 1 }
+          - { labels: '{alertname="RequorumMachinesShort",severity="ticket"}', value: 1 }
+          - { labels: '{alertname="RequorumDisksFilling",severity="ticket"}', value: 1 }
 
   - name: a well fleet hides no trouble of another, whether its job or its label tells them apart
     interval: 1m

@@ -48,9 +48,9 @@ func listCommand(g *globals) *cobra.Command {
 				}
 			}
 			return g.print(cmd, rows, func(w io.Writer) {
-				table := newColumns(w, "NAME", "STATE", "GENERATION", "VOTERS", "SEEN", "MIRRORS", "EXPOSED TO")
+				table := newColumns(w, "NAME", "STATE", "GENERATION", "VOTERS", "SEEN", "MIRRORS", "EXPOSED TO", "SIZE")
 				for _, c := range rows {
-					table.row(c.Name, c.State, c.Generation, fmt.Sprintf("%d/%d", c.Voters, c.Members), rounded(c.Age)+" ago", c.Mirrors, orDash(firstFew(c.Exposed, 2)))
+					table.row(c.Name, c.State, c.Generation, fmt.Sprintf("%d/%d", c.Voters, c.Members), rounded(c.Age)+" ago", c.Mirrors, orDash(firstFew(c.Exposed, 2)), partOf(c.Bytes, c.Quota))
 				}
 				table.flush()
 			})

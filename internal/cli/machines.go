@@ -12,8 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/room"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
 
@@ -136,19 +138,39 @@ func readToken(cmd *cobra.Command, path string) (hosts.Token, error) {
 	return hosts.Token(strings.TrimSpace(string(text))), err
 }
 
+type machineRow struct {
+	hosts.MachineState
+	Disk   room.Disk   `json:"disk,omitzero"`
+	Memory room.Memory `json:"memory,omitzero"`
+}
+
+func withRoom(joined []hosts.MachineState, view api.Overview) []machineRow {
+	rooms, rows := map[fleet.MachineID]room.Machine{}, []machineRow{}
+	for _, m := range view.Machines {
+		rooms[m.ID] = m.Room
+	}
+	for _, m := range joined {
+		rows = append(rows, machineRow{m, rooms[m.ID].Disk, rooms[m.ID].Memory})
+	}
+	return rows
+}
+
 func machinesCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "machines", Short: "List the machines that have joined, and their releases", Args: cobra.NoArgs,
+		Use: "machines", Short: "List the machines that have joined, with their releases and free bytes", Args: cobra.NoArgs,
 		Example: "  requorum machines",
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
-			all, err := access.Read(cmd.Context(), client, hosts.ListMachines, rpc.None{})
+			joined, err := access.Read(cmd.Context(), client, hosts.ListMachines, rpc.None{})
 			if err != nil {
 				return onlyOnHosts(err)
 			}
+			view, _ := client.Overview(cmd.Context()) // without it the bytes are left out
+			all := withRoom(joined, view)
 			return g.print(cmd, all, func(w io.Writer) {
-				table := newColumns(w, "NAME", "ZONE", "RACK", "HOST", "VOLUMES", "STATE", "MIRRORS", "RELEASE")
+				table := newColumns(w, "NAME", "ZONE", "RACK", "HOST", "VOLUMES", "STATE", "MIRRORS", "RELEASE", "DISK FREE", "MEMORY FREE")
 				for _, m := range all {
-					table.row(m.ID, m.Zone, m.Rack, m.Host, fmt.Sprintf("%d of %d", m.Volumes, m.Capacity), map[bool]string{true: "silent", false: "answers"}[m.Silent], m.Mirrors, orDash(m.Release))
+					table.row(m.ID, m.Zone, m.Rack, m.Host, fmt.Sprintf("%d of %d", m.Volumes, m.Capacity), map[bool]string{true: "silent", false: "answers"}[m.Silent], m.Mirrors, orDash(m.Release),
+						partOf(m.Disk.Free, m.Disk.Size), partOf(m.Memory.Free, m.Memory.Size))
 				}
 				table.flush()
 			})

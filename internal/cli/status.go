@@ -112,7 +112,10 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 		fmt.Fprintf(w, "UNPROVED, so serving only until their leases end: %s. Next: %s\n", firstFew(s.Unproved, namesShown), g.command("plan %s", s.Unproved[0]))
 	}
 	if len(s.NoSpace) > 0 {
-		fmt.Fprintf(w, "OVER QUOTA, and refusing puts: %s. Next: %s\n", firstFew(s.NoSpace, namesShown), g.command("explain %s", s.NoSpace[0]))
+		fmt.Fprintf(w, "OVER QUOTA or out of disk, and refusing puts: %s. Next: %s\n", firstFew(s.NoSpace, namesShown), g.command("explain %s", s.NoSpace[0]))
+	}
+	if len(s.Short) > 0 {
+		fmt.Fprintf(w, "SHORT OF DISK OR MEMORY: %s. Next: make room there, or add machines\n", firstFew(s.Short, namesShown))
 	}
 	if len(s.Unarchived) > 0 {
 		fmt.Fprintf(w, "BACKUPS ARE BEHIND for %s, by up to %s: its log or its snapshots are not reaching the store. Next: %s\n",

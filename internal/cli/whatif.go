@@ -59,6 +59,8 @@ func whatIfCommand(g *globals) *cobra.Command {
 					fmt.Fprintf(w, ": %d too few", f.RoomNeeded-f.Room)
 				}
 				fmt.Fprintln(w, ".")
+				showNeed(w, "disk", f.BytesNeeded.Disk, f.Bytes.Disk)
+				showNeed(w, "memory", f.BytesNeeded.Memory, f.Bytes.Memory)
 				if len(f.OperatorsUnplaced) > 0 {
 					fmt.Fprintf(w, "This takes it that %s survive: start the operators with --peer-zones.\n", firstFew(f.OperatorsUnplaced, namesShown))
 				}

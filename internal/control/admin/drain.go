@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -31,7 +32,7 @@ func (s *Server) drain(ctx context.Context, req api.DrainRequest) (reply api.Dra
 	// The check is part of the update, so that of two drains the second sees the first.
 	_, err = s.updateSettings(ctx, func(settings *fleet.Settings) (bool, error) {
 		was := settings.Drained
-		if err := checkDrain(view.Machines, s.records(), was, req); err != nil {
+		if err := cmp.Or(checkDrain(view.Machines, s.records(), was, req), checkBytesToDrain(s.records(), view, was, req)); err != nil {
 			return false, err
 		}
 		settings.Drained = slices.DeleteFunc(slices.Clone(was), func(m fleet.MachineID) bool { return slices.Contains(req.Machines, m) })

@@ -142,6 +142,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		gauge(machinesMetric, silent[zone], string(zone), "silent")
 		gauge(roomMetric, room[zone], string(zone))
 	}
+	collectBytes(view, gauge)
 	for resource, steps := range view.Waiting {
 		gauge(waitingMetric, steps, resource)
 	}

@@ -12,6 +12,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
+	"requorum/internal/core/room"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
@@ -154,7 +155,8 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		} else if look.Block != nil { // it is down already, and can open with fewer
 			return nil
 		}
-		return checkRoomToRestore(c, s.Inspector.Overview(), s.Store.CachedSettings().Drained)
+		view, drained := s.Inspector.Overview(), s.Store.CachedSettings().Drained
+		return cmp.Or(checkRoomToRestore(c, view, drained), checkBytesToRestore(c, made, view, drained))
 	}
 	err = check(asked, look)
 	if req.As = req.Cluster; err == nil {
@@ -196,7 +198,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	}, aboutSource)
 }
 
-// reconstruct gives the work to a machine that answers, and is not copying another database.
+// reconstruct gives the work to a machine that answers, has the room, and is not copying another database.
 func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest) (none fleet.Backup, _ error) {
 	const tries, triesAtHome = 10, 3
 	s.flush(ctx, req.ClusterRef)
@@ -212,7 +214,7 @@ func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest
 			return none, err
 		}
 	}
-	machines = slices.Clone(machines)
+	machines = ableToRestore(machines, req.Cluster, s.Inspector.Overview())
 	for try := range tries {
 		rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
 		machine, found := s.pickRestorer(ctx, machines, req.ClusterRef, try < triesAtHome)
@@ -222,12 +224,30 @@ func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest
 		var made fleet.Backup
 		endLoan := s.LendBackups(machine.ID, req.Cluster, req.As)
 		made, err = api.Reconstruct.Call(ctx, s.Agents, machine.Agent, req)
-		if endLoan(); fleet.ReasonOf(err) != fleet.Busy {
+		endLoan()
+		switch fleet.ReasonOf(err) {
+		case fleet.Busy:
+			time.Sleep(time.Second)
+		case fleet.NotPlaced:
+			machines = slices.DeleteFunc(machines, func(m scheduling.Machine) bool { return m.ID == machine.ID })
+		default:
 			return made, err
 		}
-		time.Sleep(time.Second)
 	}
 	return none, cmp.Or[error](err, fleet.Refuse(fleet.OutOfReach, "no agent answers"))
+}
+
+// ableToRestore leaves out the machines with no room for two copies of the cluster as it is now. If that
+// is all of them they are tried, since it may have been smaller.
+func ableToRestore(machines []scheduling.Machine, name fleet.ClusterName, view api.Overview) []scheduling.Machine {
+	need, full := room.ForMember(2*sizesOf(view)[name]).Disk, map[fleet.MachineID]bool{}
+	for _, m := range view.Machines {
+		full[m.ID] = !m.Room.Disk.Takes(need, room.Recovery)
+	}
+	if able := slices.DeleteFunc(slices.Clone(machines), func(m scheduling.Machine) bool { return full[m.ID] }); len(able) > 0 {
+		return able
+	}
+	return slices.Clone(machines)
 }
 
 // pickRestorer prefers, with atHome, the machines of the cluster's members, since they see its data already.

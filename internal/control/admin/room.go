@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/room"
 	"requorum/internal/wire/api"
 )
 
@@ -31,16 +32,16 @@ func (s *Server) checkRoom(ctx context.Context, specs map[fleet.ClusterName]flee
 	if err != nil {
 		return fmt.Errorf("asking the scheduler for its machines: %w", err)
 	}
-	room := -held
+	places := -held
 	for _, m := range machines {
 		if !slices.Contains(drained, m.ID) {
-			room += m.Capacity
+			places += m.Capacity
 		}
 	}
-	if more > room {
-		return fleet.Refuse(fleet.Busy, "that needs %d more volumes, and the fleet has room for %d: add machines, or undrain some", more, max(room, 0))
+	if more > places {
+		return fleet.Refuse(fleet.Busy, "that needs %d more volumes, and the fleet has room for %d: add machines, or undrain some", more, max(places, 0))
 	}
-	return nil
+	return checkBytesToApply(specs, s.records(), s.Inspector.Overview(), drained)
 }
 
 // placesLeft returns the machines that could take one more volume.
@@ -52,17 +53,22 @@ func placesLeft(view api.Overview, drained []fleet.MachineID) []api.MachineView 
 // mark would stay for good, and hold up its retuning.
 func checkRoomToReplace(c fleet.Cluster, view api.Overview, drained []fleet.MachineID) error {
 	whole := slices.ContainsFunc(view.Clusters, func(row message.Summary) bool { return row.Name == c.Spec.Name && row.Voters >= c.Spec.Members })
-	if !whole || len(view.Machines) == 0 || slices.ContainsFunc(placesLeft(view, drained), func(m api.MachineView) bool {
+	if !whole || len(view.Machines) == 0 {
+		return nil
+	}
+	w := wish{machines: placesLeft(view, drained)}
+	w.add(c.Spec.Name, 1, sizesOf(view)[c.Spec.Name], c.Members)
+	if slices.ContainsFunc(w.machines, func(m api.MachineView) bool {
 		return !slices.ContainsFunc(c.Members, func(member fleet.Member) bool { return member.Machine == m.ID })
 	}) {
-		return nil
+		return w.check(room.Choice)
 	}
 	return fleet.Refuse(fleet.Busy, "a new member of %s would have nowhere to go: it joins before the old one leaves, and every machine is full, is drained or has a member already", c.Spec.Name)
 }
 
 // checkRoomToRestore refuses to close a cluster that could not open whole again: its present volumes are kept, and hold their places.
 func checkRoomToRestore(c fleet.Cluster, view api.Overview, drained []fleet.MachineID) error {
-	live := slices.DeleteFunc(placesLeft(view, drained), func(m api.MachineView) bool { return m.Silent })
+	live := livePlacesLeft(view, drained)
 	if len(live) >= c.Spec.Members {
 		return nil
 	}

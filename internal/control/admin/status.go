@@ -73,7 +73,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 	slices.Sort(s.Unarchived)
 	var blocked []fleet.Cluster
 	var held holds
-	free := slices.DeleteFunc(placesLeft(view, settings.Drained), func(m api.MachineView) bool { return m.Silent })
+	free, sizes := livePlacesLeft(view, settings.Drained), sizesOf(view)
 	for _, c := range records {
 		state := states[c.Spec.Name]
 		if state == message.Blocked {
@@ -92,7 +92,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 				s.DrainingMirrors[m.Keeper]++
 			}
 		}
-		if unplaced(c, state, view.Machines, free) {
+		if unplaced(c, state, view.Machines, withBytesFor(c.Spec.Members, sizes[c.Spec.Name], free)) {
 			held.unplaced++
 		}
 		if c.Override != nil {
@@ -102,7 +102,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 			s.Disputed = append(s.Disputed, c.Spec.Name)
 		}
 	}
-	s.Missed = withMissedWrites(records)
+	s.Missed, s.Short = withMissedWrites(records), shortMachines(view, records)
 	s.Blocked, s.Unblockers = groupByCause(blocked), unblockers(blocked, view.Machines)
 
 	if !past.since.IsZero() {

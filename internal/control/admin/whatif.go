@@ -21,7 +21,10 @@ func (s *Server) whatIf(ctx context.Context, req api.WhatIfRequest) (api.Forecas
 	if err != nil {
 		return api.Forecast{}, fmt.Errorf("asking the scheduler for its volumes: %w", err)
 	}
-	return foresee(req, s.records(), view, s.Setup.Operators, volumes, s.Store.CachedSettings().Drained, s.Inspector.Floors)
+	records, drained := s.records(), s.Store.CachedSettings().Drained
+	f, err := foresee(req, records, view, s.Setup.Operators, volumes, drained, s.Inspector.Floors)
+	f.BytesNeeded, f.Bytes = foreseeBytes(req, records, view, volumes, drained)
+	return f, err
 }
 
 // foresee counts voters, volumes and mirrors by where they are. It takes every volume in reach to be sound.

@@ -39,7 +39,7 @@ func (o *Operator) overview(summarize func(fleet.Cluster) message.Summary) api.O
 	}
 	for id, m := range o.hints.machines() {
 		view.Machines = append(view.Machines, api.MachineView{
-			ID: id, Zone: m.Zone, Rack: m.Rack, Volumes: m.Volumes, Capacity: m.Capacity, Age: o.hints.sighting(id, "").Age, Silent: m.Silent,
+			ID: id, Zone: m.Zone, Rack: m.Rack, Volumes: m.Volumes, Capacity: m.Capacity, Room: m.Room, Age: o.hints.sighting(id, "").Age, Silent: m.Silent,
 			Why: o.hints.whySilent(m),
 		})
 	}
@@ -61,6 +61,7 @@ func (o *Operator) summarize(c fleet.Cluster) message.Summary {
 func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 	s := o.hints.survey(c)
 	row := message.Summary{Name: c.Spec.Name, UID: c.UID, Generation: c.Generation, Members: c.Spec.Members, Voters: s.Serving - s.Sick, Age: s.Age, NoSpace: s.NoSpace, NearQuota: s.Tight, Outdated: s.Outdated}
+	row.Bytes, row.Quota = o.databaseBytes(&c), c.Spec.Tuning.Quota()
 	row.OnTwoVoters, row.Unarchived = c.Phase == fleet.Open && s.Voters == 2, s.Unarchived
 	if s.ArchivedAt != 0 {
 		row.BackupAge = time.Since(s.ArchivedAt.Time())

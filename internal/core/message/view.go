@@ -41,9 +41,12 @@ type Summary struct {
 	Exposed []string `json:"exposed,omitempty"`
 	// Outdated counts the voters that have yet to be restarted after an upgrade.
 	Outdated int `json:"outdated,omitempty"`
+	// Bytes is the size of its database, and Quota the most that this may be.
+	Bytes int64 `json:"bytes"`
+	Quota int64 `json:"quota"`
 	// NearQuota is set while a voter's database is over 80% of the quota.
 	NearQuota bool `json:"nearQuota,omitempty"`
-	// NoSpace is set while the cluster refuses puts because it is over its quota.
+	// NoSpace is set while the cluster refuses puts because it is over its quota, or has outgrown a disk.
 	NoSpace bool `json:"noSpace,omitempty"`
 	// Unarchived is set while its log is not reaching the backup store.
 	Unarchived bool `json:"unarchived,omitempty"`

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,7 +22,15 @@ const segmentsAtOnce = 16
 
 // reconstruct checks all that a restore rests on before any cluster is touched. Its result is an
 // ordinary snapshot, so the rest is an import or an override.
-func (a *agent) reconstruct(ctx context.Context, req message.ReconstructRequest) (none fleet.Backup, _ error) {
+func (a *agent) reconstruct(ctx context.Context, req message.ReconstructRequest) (fleet.Backup, error) {
+	made, err := a.reconstructHere(ctx, req)
+	if failed, ok := errors.AsType[*fs.PathError](err); ok && strings.HasPrefix(failed.Path, a.spoolPath()) {
+		return made, fleet.Refuse(fleet.NotPlaced, "the disk of %s failed the restore: %v", a.machine, err) // so another machine is asked
+	}
+	return made, err
+}
+
+func (a *agent) reconstructHere(ctx context.Context, req message.ReconstructRequest) (none fleet.Backup, _ error) {
 	store, err := a.archiveStore()
 	if err != nil {
 		return none, err

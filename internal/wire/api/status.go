@@ -44,8 +44,10 @@ type Status struct {
 	Outdated int    `json:"outdated,omitempty"`
 	// Unproved are those that still serve, though a rebuilt ledger can't prove their state and gives them no new lease.
 	Unproved []fleet.ClusterName `json:"unproved,omitempty"`
-	// NoSpace are those that refuse puts because they are over their quota.
+	// NoSpace are those that refuse puts because they are over their quota, or have outgrown a disk.
 	NoSpace []fleet.ClusterName `json:"noSpace,omitempty"`
+	// Short are the machines that have run short of disk or memory.
+	Short []fleet.MachineID `json:"short,omitempty"`
 	// Missed are those with writes that a recovery missed, and that salvage has yet to print.
 	Missed []fleet.ClusterName `json:"missed,omitempty"`
 	// Unarchived are those whose logs are not reaching the backup store.

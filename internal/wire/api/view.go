@@ -5,6 +5,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/room"
 )
 
 // Overview is one operator's view of the whole fleet.
@@ -29,6 +30,8 @@ type MachineView struct {
 	Rack     fleet.Rack      `json:"rack"`
 	Volumes  int             `json:"volumes"`
 	Capacity int             `json:"capacity"`
+	// Room is its disk and memory, as last reported.
+	Room room.Machine `json:"room,omitzero"`
 	// Age is that of its last report. Silent is set if it answers no direct request either.
 	Age    time.Duration `json:"age"`
 	Silent bool          `json:"silent,omitempty"`

@@ -2,6 +2,7 @@ package api
 
 import (
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/room"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -44,4 +45,7 @@ type Forecast struct {
 	// RoomNeeded counts the members that would need another machine, and Room the places for them.
 	RoomNeeded int `json:"roomNeeded"`
 	Room       int `json:"room"`
+	// BytesNeeded and Bytes are the same in disk and memory. A volume that can move needs no disk.
+	BytesNeeded room.Need `json:"bytesNeeded"`
+	Bytes       room.Need `json:"bytes"`
 }

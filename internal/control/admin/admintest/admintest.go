@@ -266,6 +266,13 @@ func (w *world) Endpoint(context.Context, fleet.ClusterName) (string, error) {
 	return "127.0.0.1:2379", nil
 }
 
+func (w *world) Volumes(context.Context) (all []scheduling.Volume, _ error) {
+	for _, v := range w.volumes.Range {
+		all = append(all, v.(scheduling.Volume))
+	}
+	return all, nil
+}
+
 func (w *world) Volume(_ context.Context, id fleet.VolumeID) (scheduling.Volume, error) {
 	if v, placed := w.volumes.Load(id); placed {
 		return v.(scheduling.Volume), nil

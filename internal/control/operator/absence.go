@@ -56,6 +56,9 @@ func (p *peers) absences(working []fleet.OperatorID) (all []api.Absence) {
 		if id == p.o.id {
 			why = own
 		}
+		if p.o.hints.inSickZone(id) {
+			why = "its zone is sick"
+		}
 		if !slices.Contains(working, id) {
 			all = append(all, api.Absence{Kind: "operator", Names: []string{string(id)}, Cause: cmp.Or(why, starting)})
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -64,7 +65,7 @@ func newPeers(o *Operator) *peers {
 
 func (p *peers) pulse(_ context.Context, missed []fleet.MachineID) (api.Pulse, error) {
 	unable := *p.unable.Load()
-	return api.Pulse{Able: unable == "", Unable: unable, Queues: p.o.queues.summary(), Heard: p.o.hints.judge.Vouch(missed, time.Now()), CutOff: p.o.hints.cutOffFrom()}, nil
+	return api.Pulse{Able: unable == "", Unable: unable, Queues: p.o.queues.summary(), Heard: p.o.hints.judge.Vouch(missed, time.Now()), CutOff: p.o.hints.cutOffFrom(), View: p.o.hints.judge.View()}, nil
 }
 
 func (p *peers) run(ctx context.Context) {
@@ -94,7 +95,7 @@ func (p *peers) run(ctx context.Context) {
 		}
 		// It takes its share only when the others have had time to say that they can work too, and
 		// to let go of that share.
-		if alive, changed := p.recount(time.Since(unable) > takeOverAfter, p.o.hints.cutOffFrom()); changed {
+		if alive, changed := p.recount(time.Since(unable) > takeOverAfter, p.o.hints.cutOffFrom(), p.o.hints.inSickZone); changed {
 			slog.Info("the clusters are shared anew", "operators", alive, "unable", lacks, "cutOff", p.o.hints.cutOffFrom())
 			go p.o.crew.nudgeAll()
 		}
@@ -148,6 +149,7 @@ func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string, be
 	if err != nil {
 		return
 	}
+	p.o.hints.judge.TakeView(id, reply.View, time.Now())
 	if reply.Able { // one that can't act for a machine must not keep the others from acting
 		p.o.hints.judge.TakeWord(asked, reply.Heard)
 	}
@@ -157,17 +159,23 @@ func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string, be
 	p.o.queues.dispatchShared()
 }
 
-// recount shares the clusters among the able replicas that are cut off from the fewest machines.
-func (p *peers) recount(working bool, cutOff int) (alive []fleet.OperatorID, changed bool) {
+// recount shares the clusters among the able replicas that are cut off from the fewest machines. One in a sick zone comes last.
+func (p *peers) recount(working bool, cutOff int, sick func(fleet.OperatorID) bool) (alive []fleet.OperatorID, changed bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.pulses, func(_ fleet.OperatorID, last pulse) bool { return !last.Able || time.Since(last.at) > p.patience() })
 	byCutOff := map[int][]fleet.OperatorID{}
+	rank := func(id fleet.OperatorID, cutOff int) {
+		if sick(id) {
+			cutOff = math.MaxInt
+		}
+		byCutOff[cutOff] = append(byCutOff[cutOff], id)
+	}
 	for id, last := range p.pulses {
-		byCutOff[last.CutOff] = append(byCutOff[last.CutOff], id)
+		rank(id, last.CutOff)
 	}
 	if working {
-		byCutOff[cutOff] = append(byCutOff[cutOff], p.o.id)
+		rank(p.o.id, cutOff)
 	}
 	if len(byCutOff) > 0 {
 		alive = byCutOff[slices.Min(slices.Collect(maps.Keys(byCutOff)))]

@@ -16,6 +16,7 @@ type picture struct {
 	machines       map[fleet.MachineID]plan.Machine
 	zones          plan.Zones
 	silent, cutOff int
+	remainder      *plan.Remainder
 	// listed has them in the scheduler's order.
 	listed []fleet.MachineID
 	// verdicts has mirrorsDue's, and is handed on to the next picture if no machine's state has changed.
@@ -27,6 +28,11 @@ func (h *hints) publish() {
 	listed, drained := h.o.inventory.loads(), h.o.store.CachedSettings().Drained
 	p := &picture{machines: make(map[fleet.MachineID]plan.Machine, len(listed)), zones: plan.Zones{}, listed: make([]fleet.MachineID, len(listed)), drained: drained}
 	last, now := h.picture.Load(), time.Now()
+	for i := range listed {
+		listed[i].Drained = slices.Contains(drained, listed[i].ID)
+	}
+	h.weigh(now, listed)
+	judged := false
 	same := last.verdicts != nil && len(last.machines) == len(listed)
 	for i, m := range listed {
 		standing := h.judge.Of(m.ID, now)
@@ -35,8 +41,9 @@ func (h *hints) publish() {
 			h.endCalls(m.ID)
 		}
 		p.listed[i] = m.ID
-		m.Drained = slices.Contains(drained, m.ID)
 		was := last.machines[m.ID]
+		m.Health = h.judge.Verdict().Of(m.Site())
+		judged = judged || was.Health != m.Health
 		same = same && was.ID != "" && was.Silent == m.Silent && was.Suspect == m.Suspect && was.CutOff == m.CutOff && was.Drained == m.Drained && was.Leaving == m.Leaving
 		p.machines[m.ID] = m
 		p.zones.Add(m)
@@ -48,10 +55,14 @@ func (h *hints) publish() {
 		}
 	}
 	p.verdicts = last.verdicts
-	if !same {
+	if !same || judged {
 		p.verdicts = new(sync.Map)
 	}
+	p.remainder = plan.RemainderOf(p.machines)
 	h.picture.Store(p)
+	if judged {
+		go h.o.crew.wakeAll()
+	}
 }
 
 // pictureWith returns the picture with those machines drained. A drain that was accepted before a
@@ -69,6 +80,7 @@ func (h *hints) pictureWith(drained []fleet.MachineID) *picture {
 		p.machines[m.ID] = m
 		p.zones.Add(m)
 	}
+	p.remainder = plan.RemainderOf(p.machines)
 	h.picture.CompareAndSwap(last, &p)
 	return &p
 }

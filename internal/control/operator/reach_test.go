@@ -28,9 +28,11 @@ func TestTheReplicasThatReachTheMostMachinesDoTheWork(t *testing.T) {
 		"op2": {api.Pulse{Able: true, CutOff: 4}, time.Now().Add(time.Hour)},
 	}}
 	for cutOff, want := range map[int][]fleet.OperatorID{0: {"op0"}, 1: {"op0", "op1"}, 2: {"op1"}} {
-		alive, _ := p.recount(true, cutOff)
+		alive, _ := p.recount(true, cutOff, func(fleet.OperatorID) bool { return false })
 		require.Equal(t, want, alive)
 	}
+	alive, _ := p.recount(true, 0, func(id fleet.OperatorID) bool { return id == "op0" })
+	require.Equal(t, []fleet.OperatorID{"op1"}, alive, "its zone is sick")
 }
 
 func TestAnAgentThatRefusesThisOperatorIsNeverSilent(t *testing.T) {

@@ -40,6 +40,8 @@ func (h *hints) noteUnanswered(id fleet.MachineID) { h.judge.Unanswered(id, time
 func (h *hints) run(ctx context.Context) {
 	var due time.Time
 	var shownTo int64
+	go h.timeEchoes(ctx)
+	go h.o.leadFromWellZone(ctx)
 	every(ctx, detect.SweepEvery, func() {
 		if loads := h.o.store.Loads(); loads != shownTo {
 			shownTo = loads

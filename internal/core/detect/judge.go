@@ -19,7 +19,7 @@ const (
 	longestAnswer = 2 * Timeout
 )
 
-// Judge decides for one operator which machines have failed. It takes both a missed report and an unanswered
+// Judge decides for one operator which machines, racks and zones have failed. It takes both a missed report and an unanswered
 // probe to call a machine silent, and another operator's word that it has heard the machine since clears it.
 // It is safe for concurrent use.
 type Judge struct {
@@ -30,6 +30,10 @@ type Judge struct {
 	newcomer atomic.Pointer[time.Time]
 	lateness atomic.Pointer[lateness]
 	missed   atomic.Pointer[missed]
+	verdict  atomic.Pointer[Verdict]
+
+	placing sync.Mutex
+	places  places
 
 	// mu guards only the map. With one lock for all of its machines, a busy operator's goroutines
 	// queue behind whichever of them is waiting for a processor.
@@ -50,6 +54,7 @@ type entry struct {
 
 	sync.Mutex
 	machine
+	site fleet.Site
 }
 
 // NewJudge returns a judge that has heard nothing.
@@ -59,6 +64,8 @@ func NewJudge(t Timing, now time.Time) *Judge {
 	j.newcomer.Store(new(time.Time))
 	j.lateness.Store(new(lateness))
 	j.missed.Store(new(missed))
+	j.verdict.Store(new(Verdict))
+	j.places.zones, j.places.others = map[fleet.Zone]*zonePaths{}, map[fleet.OperatorID]heardView{}
 	return j
 }
 
@@ -109,8 +116,8 @@ func (j *Judge) Of(id fleet.MachineID, now time.Time) Standing {
 	}
 	m.Lock()
 	defer m.Unlock()
-	age := m.age(now, j.began)
-	return Standing{State: m.state, Age: age, Excused: m.heard.IsZero() || age <= j.Allowance(now), CutOff: m.cutOff}
+	age, health := m.age(now, j.began), j.Verdict().Of(m.site)
+	return Standing{State: m.state, Age: age, Excused: m.heard.IsZero() || age <= j.Allowance(now), CutOff: m.cutOff && health != Sick, Health: health}
 }
 
 // Heard takes a report that says what is happening now.
@@ -126,7 +133,7 @@ func (j *Judge) hear(m *entry, now time.Time, longestGap time.Duration) {
 	gap := min(m.age(now, j.began), longestGap)
 	if m.heard.IsZero() {
 		j.newcomer.Store(new(now))
-	} else if m.state != Silent && gap > j.Timing().LateAfter() {
+	} else if m.state != Silent && gap > j.Timing().LateAfter() && j.Verdict().Of(m.site) != Sick {
 		j.noteGap(gap, now)
 	}
 	m.heard = now

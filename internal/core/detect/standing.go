@@ -26,6 +26,8 @@ type Standing struct {
 	Excused bool
 	// CutOff is set if it is alive, and this operator's requests don't get through.
 	CutOff bool
+	// Health is that of its rack or zone.
+	Health Health
 }
 
 // SeemsDead reports whether no answer is to be expected from the machine.

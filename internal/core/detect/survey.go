@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -47,6 +46,9 @@ type Survey struct {
 	// Ailing is set if the leader is slow, or a voter is sick, lags or has restarted unseen, or the record disagrees with the alarm
 	// or with the voters' bound on leases.
 	Ailing bool
+	// Pressing is set if the cluster takes writes, and its clients wait for the operator all the same: its leader is slow
+	// or in a place that is not well, or a majority or a keeper is in a sick one.
+	Pressing bool
 	// Mistuned is set if a voter runs with another tuning than the spec's, or should be defragmented.
 	Mistuned bool
 	// Outdated counts those that run an earlier program.
@@ -61,6 +63,8 @@ type Survey struct {
 	hot   bool
 	// suspect counts the voters on such machines, and running the others that have a process.
 	suspect, running int
+	// inSick counts the voters in sick places.
+	inSick int
 	// These are set if any voter says so.
 	alarm, frozen bool
 	// keeperless is set if a voter that had booted is stalled, and a keeper is suspect.
@@ -111,11 +115,13 @@ func (s Survey) Hurried() bool {
 // SurveyOf sums up the sightings of a cluster's voters.
 func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 	s, bounded, halted := Survey{phase: c.Phase, hot: c.Origin.Hot}, 0, false
+	var ledFromUnwell, heirs bool
 	for _, m := range c.Members {
 		if m.Role != fleet.Voter {
 			continue
 		}
 		seen := sight(m.Machine, m.Volume)
+		ledFromUnwell, heirs = ledFromUnwell || seen.Leads && seen.Health != Well, heirs || seen.Serving && seen.Health == Well
 		s.countMachine(&seen)
 		if seen.SeemsDead() || seen.Known && (!seen.Running || seen.Member != m.ID) {
 			s.Absent++
@@ -147,14 +153,20 @@ func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 		}
 	}
 	s.Ailing = s.Ailing || s.Sick > 0 || s.Barred != (c.Dispute != "") || bounded > 0 && bounded == s.Voters && !c.LeaseBound.Known
-	s.keeperless = halted && slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool {
-		return m.Awaited() && m.Of.Generation() == c.Generation && sight(m.Keeper, "").State >= Suspect
-	})
+	for _, m := range c.Mirrors {
+		if m.Awaited() && m.Of.Generation() == c.Generation {
+			keeper := sight(m.Keeper, "")
+			s.keeperless, s.Pressing = s.keeperless || halted && keeper.State >= Suspect, s.Pressing || keeper.Health == Sick
+		}
+	}
+	s.Pressing = s.Pressing || s.inSick > s.spare() || ledFromUnwell && heirs
+	s.Ailing = s.Ailing || s.Pressing || s.inSick > 0
 	return s
 }
 
 func (s *Survey) countMachine(seen *Sighting) {
 	s.Voters++
+	s.inSick += count(seen.Health == Sick)
 	if seen.State >= Suspect {
 		s.suspect++
 		if s.suspect == 1 || seen.Age < s.Unheard {
@@ -172,7 +184,8 @@ func (s *Survey) countMachine(seen *Sighting) {
 }
 
 func (s *Survey) countMember(c *fleet.Cluster, m *fleet.Member, hint *message.VolumeHint) {
-	s.Ailing = s.Ailing || hint.Leads && hint.Latency >= Slow || hint.Lagging || hint.Floor.Starts > m.Starts
+	s.Pressing = s.Pressing || hint.Leads && hint.Latency >= Slow
+	s.Ailing = s.Ailing || hint.Lagging || hint.Floor.Starts > m.Starts
 	if hint.Tuning.Outdated {
 		s.Outdated++
 	}

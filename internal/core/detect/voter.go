@@ -46,6 +46,8 @@ type Word struct {
 	Stalled  bool           `json:"stalled,omitempty"`
 	Mirrored bool           `json:"mirrored,omitempty"`
 	Last     fleet.Position `json:"last"`
+	// Sick is set while its place is.
+	Sick bool `json:"sick,omitempty"`
 }
 
 // Situation is what a voter knows.
@@ -82,6 +84,9 @@ func Advise(s Situation) (a Advice) {
 	able := slices.DeleteFunc(append(slices.Clone(s.Others), s.Self), func(w Word) bool { return w.Stalled || w.Quiet < Slow })
 	if len(able) < fleet.Majority(s.Voters) {
 		return a
+	}
+	if well := slices.DeleteFunc(slices.Clone(able), func(w Word) bool { return w.Sick }); len(well) >= fleet.Majority(s.Voters) {
+		able = well
 	}
 	if slices.MaxFunc(able, fitter).ID == s.Self.ID {
 		a.Campaign = s.Leader == 0 || a.Forget

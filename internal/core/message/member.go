@@ -82,6 +82,8 @@ type ProposeRequest struct {
 type HandOverRequest struct {
 	Identity fleet.Identity `json:"identity"`
 	To       fleet.MemberID `json:"to"`
+	// Ignore is set in place of To if the member is a follower. It is the leader to take for dead.
+	Ignore fleet.MemberID `json:"ignore,omitzero"`
 }
 
 // HashReply is comparable with another only if both revisions are equal.

@@ -28,7 +28,7 @@ const (
 	retryWithin, retryTerms = 10 * time.Second, 3
 )
 
-// replaceBadLeader moves leadership off a member that is slow, or cut off from a follower. It
+// replaceBadLeader moves leadership off a member that is slow, cut off from a follower, or in a place that is not well. It
 // needs no proof of quorum, which such a leader may be too slow to give.
 func (p *planner) replaceBadLeader() {
 	voters := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter })
@@ -53,6 +53,10 @@ func (p *planner) replaceBadLeader() {
 	leader, known := p.leader()
 	heir, found := p.heir(leader)
 	if !known || !found {
+		return
+	}
+	moving := p.leadFromWellPlace(leader, heir)
+	if moving {
 		return
 	}
 	tooSlow := slowFor[leader.Volume] >= handOverGrace
@@ -96,13 +100,16 @@ func (p *planner) leader() (fleet.Member, bool) {
 	return fleet.Member{}, false
 }
 
-// heir picks the quickest follower that is well and caught up.
+// heir picks the quickest follower that is well and caught up, in a place that is well if there is one.
 func (p *planner) heir(leader fleet.Member) (fleet.Member, bool) {
 	heirs := p.members(func(m fleet.Member) bool {
 		return m.ID != leader.ID && m.Evict == nil && p.keepsUp(m) && !p.justCutOff(m, leader) && p.latency(m) < SlowLeader
 	})
 	if len(heirs) == 0 {
 		return fleet.Member{}, false
+	}
+	if placed := slices.DeleteFunc(slices.Clone(heirs), func(m fleet.Member) bool { return p.Machines[p.machineOf(m)].Health != detect.Well }); len(placed) > 0 {
+		heirs = placed
 	}
 	return slices.MinFunc(heirs, func(a, b fleet.Member) int { return cmp.Compare(p.latency(a), p.latency(b)) }), true
 }

@@ -3,6 +3,7 @@ package plan
 import (
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 )
 
@@ -53,17 +54,17 @@ const (
 // How long each condition must last before the planner acts on it. Safety rests on none of them.
 const (
 	// silentGrace: the machine of a member that the cluster can do without is silent.
-	silentGrace = 3 * time.Second
+	silentGrace = detect.Grace
 	// settleGrace: a machine has come that an override waited for. It may bring the volume that makes the override needless.
 	settleGrace = 5 * time.Second
 	// hungGrace: a member's process exists and does not answer, in a cluster that needs it.
-	hungGrace = 3 * time.Second
+	hungGrace = detect.Grace
 	// restartGrace: the same, in a cluster with a quorum.
-	restartGrace = 10 * time.Second
+	restartGrace = 10 * detect.Timeout
 	// electionGrace: enough members have booted, and they commit nothing.
-	electionGrace = 10 * time.Second
+	electionGrace = 10 * detect.Timeout
 	// proofGrace: a member says that it leads, and can't commit a barrier.
-	proofGrace = 3 * time.Second
+	proofGrace = detect.Grace
 	// absentGrace: a volume is not where the scheduler, whose reads are late, says that it is, or a machine is not in them.
 	absentGrace = 4 * time.Second
 	// replaceGrace: a volume is out of reach, or can't be read or rewritten.
@@ -76,9 +77,9 @@ const (
 	bootGrace = 40 * time.Second
 	// hedgeDelay: a cluster waits for volumes. Until then its hedges could take the scheduler's
 	// burst from clusters that the same fault took down, and that have yet to ask.
-	hedgeDelay = 900 * time.Millisecond
+	hedgeDelay = 9 * oneFault / 10
 	// oneFault: the clusters that one fault takes down are all noticed within this time.
-	oneFault = time.Second
+	oneFault = detect.Timeout
 	// SlowMove: a scheduler call has taken so long that its hedge goes before the others.
 	SlowMove = 5 * time.Second
 	// blockGrace: volumes that can't make a majority are still on their way.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/room"
@@ -33,6 +34,8 @@ type Observation struct {
 	Machines map[fleet.MachineID]Machine
 	// Zones indexes Machines, and is shared too. If nil, it is made from them.
 	Zones Zones
+	// Remainder is RemainderOf the Machines.
+	Remainder *Remainder
 	// Backup is the newest one, if the cluster was blocked and the store has any.
 	Backup *fleet.Backup
 	// Archive is how far the store can take the cluster, if a decision has asked.
@@ -82,15 +85,17 @@ type Machine struct {
 	// CutOff is set if it is alive, and this operator's requests don't get through to its agent.
 	CutOff  bool
 	Drained bool
+	// Health is that of its rack or zone.
+	Health detect.Health
 }
 
 // hasRoom reports whether another volume may go to the machine.
 func (m Machine) hasRoom() bool {
-	return !m.Silent && !m.CutOff && !m.shunned() && m.Volumes < m.Capacity
+	return !m.Silent && !m.CutOff && !m.Drained && !m.Leaving && m.Volumes < m.Capacity
 }
 
-// shunned machines get nothing new, and their mirrors are moved.
-func (m Machine) shunned() bool { return m.Drained || m.Leaving }
+// shunned machines get no new mirror, and those that they keep are moved.
+func (m Machine) shunned() bool { return m.Drained || m.Leaving || m.Health != detect.Well }
 
 // Seen is all that is known of one volume.
 type Seen struct {

@@ -151,6 +151,9 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 			if unwanted {
 				c.against++
 			}
+			if !machine.wellWithRoom() {
+				c.unwell++
+			}
 			if m.Fresh && p.gaveUpOn(id) {
 				c.doubt++
 			}
@@ -158,7 +161,7 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 				best, bestCost = id, c
 			}
 			// No other machine in the zone can beat such a one, except by its load.
-			if (!unwanted || wantsZone) && c.sharing+setbacks+c.inRack+c.doubt == 0 {
+			if (!unwanted || wantsZone) && c.sharing+c.unwell+setbacks+c.inRack+c.doubt == 0 {
 				ideal++
 				if ideal == candidates || asks.Large() && ideal == candidatesIfLarge {
 					break

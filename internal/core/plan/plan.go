@@ -34,6 +34,13 @@ type planner struct {
 
 // Next decides what to do about a cluster.
 func Next(o Observation, memory Memory) Decision {
+	if d, can := nextWithoutSick(o, memory); can {
+		return d
+	}
+	return next(o, memory)
+}
+
+func next(o Observation, memory Memory) Decision {
 	heard := o.Volumes
 	o.Volumes = withoutLeaving(heard)
 	if o.Zones == nil {
@@ -95,6 +102,10 @@ func (p *planner) followPhase(quorum *message.MemberState) {
 	case p.awaitsChoice():
 		p.disputed(quorum)
 		p.next.DownSince = cmp.Or(p.next.DownSince, p.Outage.Began(p.Now))
+	case p.mayLeaveHot():
+		p.noteDown()
+		p.noteShort()
+		p.close("The quorum needs a sick place, and a voter runs outside it")
 	case quorum == nil:
 		p.withoutQuorum()
 	default:
@@ -142,7 +153,7 @@ func (p *planner) do(v fleet.VolumeID, class admission.Class, s Step) {
 
 func (p *planner) testify(v fleet.VolumeID, seal fleet.Generation, class admission.Class) {
 	p.do(v, class, Step{Testify: &message.TestifyRequest{
-		VolumeRef: message.VolumeRef{UID: p.Cluster.UID, Volume: v}, Seal: seal, Freeze: seal != 0 && p.mayFreeze(v), Thorough: p.thorough(seal),
+		VolumeRef: message.VolumeRef{UID: p.Cluster.UID, Volume: v}, Seal: seal, Freeze: seal != 0 && p.mayFreeze(v) && !p.leftInSickPlace(v), Thorough: p.thorough(seal),
 		PutBack: p.toPutBack(v),
 	}})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/room"
 )
@@ -57,7 +58,7 @@ func (t Topology) For(databaseBytes int64) Topology {
 	return t
 }
 
-// Relocation returns the next move for a healthy cluster, or nil: off a drained or shared machine,
+// Relocation returns the next move for a healthy cluster, or nil: off a drained, shared or sick machine,
 // and then, if rebalancing, out of a zone or rack that holds a majority, or off a machine that is short of bytes.
 // It tries no machine that has lately failed it.
 func (t Topology) Relocation(c fleet.Cluster, rebalance bool, now time.Time) *Relocation {
@@ -66,7 +67,7 @@ func (t Topology) Relocation(c fleet.Cluster, rebalance bool, now time.Time) *Re
 		members.add(t.machines[m.Machine].Site())
 	}
 	free := func(id fleet.MachineID) bool {
-		return members.in(id.Place()) == 0 && t.machines[id].welcomes(t.databaseBytes)
+		return members.in(id.Place()) == 0 && t.machines[id].wellWithRoom() && t.machines[id].welcomes(t.databaseBytes)
 	}
 	untroubled := func(id fleet.MachineID) bool {
 		return free(id) && setbacksAt(t.machines[id].Site(), &c, false, t.machines, now) == 0
@@ -76,6 +77,14 @@ func (t Topology) Relocation(c fleet.Cluster, rebalance bool, now time.Time) *Re
 			if _, found := t.zones.emptiest(members, free); found {
 				return &Relocation{Volume: m.Volume, Why: unfitMachine}
 			}
+		}
+	}
+	for _, m := range c.Members {
+		if t.machines[m.Machine].Health != detect.Sick {
+			continue
+		}
+		if to, found := t.zones.emptiest(members, free); found {
+			return &Relocation{Volume: m.Volume, To: to.Path(), Why: "its place is sick"}
 		}
 	}
 	if !rebalance {

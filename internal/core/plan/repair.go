@@ -99,6 +99,10 @@ func (p *planner) tend(m fleet.Member, quorum message.MemberState, class admissi
 		p.evictDefective(m, defect)
 		return
 	}
+	if p.doomed(m) {
+		p.abandonDoomed(m)
+		return
+	}
 	p.evictIfAiling(m, quorum)
 	p.keepRunning(m, class)
 }

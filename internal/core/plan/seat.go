@@ -105,7 +105,7 @@ func (p *planner) destination(m fleet.Member) fleet.MachineID {
 	if unheardOf && !over {
 		return ""
 	}
-	if !seat.takes(p.demandOf(m)) || seat.Failing || zone != "" && zone != seat.Zone || p.neighbours(m).in(m.Seat.Place()) > 0 {
+	if !seat.wellWithRoom() || !seat.takes(p.demandOf(m)) || seat.Failing || zone != "" && zone != seat.Zone || p.neighbours(m).in(m.Seat.Place()) > 0 {
 		return p.choose(m)
 	}
 	p.bound[m.Volume] = m.Seat

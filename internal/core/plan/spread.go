@@ -42,6 +42,8 @@ func (s spread) in(place fleet.Place) (n int) {
 type cost struct {
 	// sharing, inZone and inRack count the cluster's other members.
 	sharing, inZone, inRack int
+	// unwell is set for a place that gets a member only if no other can.
+	unwell int
 	// against is what speaks against the machine more than a worse spread does, and doubt what speaks less.
 	against, doubt int
 	load           int
@@ -53,7 +55,7 @@ func (s spread) cost(at fleet.Site, load int) cost {
 
 func (a cost) compare(b cost) int {
 	return cmp.Or(
-		cmp.Compare(a.sharing, b.sharing), cmp.Compare(a.against, b.against),
+		cmp.Compare(a.sharing, b.sharing), cmp.Compare(a.unwell, b.unwell), cmp.Compare(a.against, b.against),
 		cmp.Compare(a.inZone, b.inZone), cmp.Compare(a.inRack, b.inRack), cmp.Compare(a.doubt, b.doubt), cmp.Compare(a.load, b.load),
 	)
 }

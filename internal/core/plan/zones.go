@@ -18,8 +18,8 @@ type zone struct {
 	machines []fleet.MachineID
 	// overdue says for each whether it is silent or suspect.
 	overdue []bool
-	// room is set if any of them has some, and live if any is heard.
-	room, live bool
+	// room is set if any of them has some, well if any of those is in a place that is, and live if any is heard.
+	room, well, live bool
 }
 
 // Add indexes a machine. Adding them in the same order each time keeps the choices steady.
@@ -30,6 +30,7 @@ func (zs Zones) Add(m Machine) {
 		zs[m.Zone] = z
 	}
 	z.overdue = append(z.overdue, m.Silent || m.Suspect)
+	z.well = z.well || m.wellWithRoom()
 	z.machines, z.room, z.live = append(z.machines, m.ID), z.room || m.hasRoom(), z.live || !m.Silent
 }
 

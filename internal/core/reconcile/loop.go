@@ -71,10 +71,11 @@ func (r *Reconciler) round() {
 		r.finish()
 		return
 	}
-	pause := max(routineDelay-r.now.Sub(r.since), r.view.Load().HoldRepairs(r.now, r.passed))
+	held := r.view.Load().HoldRepairs(r.now, r.passed)
+	pause := max(routineDelay-r.now.Sub(r.since), held)
 	urgent := r.urgent(&r.record.Cluster)
 	r.recount(standingOf(&r.record.Cluster, urgent))
-	if urgent || pause <= 0 {
+	if urgent || pause <= 0 || held <= 0 && r.survey(&r.record.Cluster).Pressing {
 		r.pass(urgent)
 	} else {
 		r.rest(pause)

@@ -108,13 +108,14 @@ func readGroup(v value) (g Group) {
 func readStep(v value) (s Step) {
 	v.Mapping(fields{
 		"at": duration(&s.At), "when": word(&s.When, phases...), "after": duration(&s.After),
-		"do": word(&s.Do, Kill, Pause, Revive, Resume, DelayStatus, Slow, Signal,
+		"do": word(&s.Do, Kill, Pause, Revive, Resume, DelayStatus, Slow, LosePackets, Signal, Stutter,
 			Wipe, Delete, Save, Rollback, Copy, Swap, Corrupt, AwaitBlocked, AwaitWhole, Override, Rebalance, WhatIf),
 		"target": word(&s.Target), "group": word(&s.Group), "members": word(&s.Members),
 		"count":   func(v value) { s.Count = v.Integer(1, 5) },
 		"volumes": word(&s.Volumes, sim.Keep, sim.Lose, sim.Unreachable),
 		"by":      duration(&s.By), "for": duration(&s.For),
-		"factor": func(v value) { s.Factor = v.Number(1, 1000) },
+		"percent": func(v value) { s.Percent = v.Integer(1, 100) },
+		"factor":  func(v value) { s.Factor = v.Number(1, 1000) },
 		"signal": func(v value) {
 			s.Signal = signals[strings.TrimPrefix(v.Word(), "sig")]
 			if s.Signal == 0 {

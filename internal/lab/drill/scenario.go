@@ -91,14 +91,17 @@ const (
 	Resume      Action = "resume"
 	DelayStatus Action = "delay-status"
 	Slow        Action = "slow"
+	LosePackets Action = "lose-packets"
 )
 
 // Faults by hand, on a Group's Members. The simulation is not told of them.
 const (
 	// Signal also takes a Target, for every process of the role in that place.
 	Signal Action = "signal"
-	Wipe   Action = "wipe"   // empties the volume's directory
-	Delete Action = "delete" // removes it
+	// Stutter stops them for By at a time, and lets them run for a moment in between.
+	Stutter Action = "stutter"
+	Wipe    Action = "wipe"   // empties the volume's directory
+	Delete  Action = "delete" // removes it
 	// Save keeps a copy for Rollback, and harms nothing.
 	Save     Action = "save"
 	Rollback Action = "rollback"
@@ -164,10 +167,11 @@ type Step struct {
 	Members string
 	Count   int
 
-	// Volumes is for Kill, Pause and WhatIf, By for DelayStatus, Factor for Slow, and For for those two.
+	// Volumes is for Kill, Pause and WhatIf, By for DelayStatus and Stutter, Factor for Slow, Percent for LosePackets, and For for those four.
 	Volumes sim.Volumes
 	By, For time.Duration
 	Factor  float64
+	Percent int
 	Signal  syscall.Signal
 	// Process defaults to MemberProcess.
 	Process string
@@ -179,7 +183,7 @@ type Step struct {
 }
 
 func (s Step) simulated() bool {
-	return slices.Contains([]Action{Kill, Pause, Revive, Resume, DelayStatus, Slow}, s.Do)
+	return slices.Contains([]Action{Kill, Pause, Revive, Resume, DelayStatus, Slow, LosePackets}, s.Do)
 }
 
 func (s Step) onDisk() bool {
@@ -275,7 +279,7 @@ var selectors = []string{All, Leader, Followers, Majority, Minority, Source, Lea
 func (sc *Scenario) checkStep(s Step) error {
 	custom := s.Func != nil || s.Each != nil
 	switch {
-	case custom != (s.Do == ""), !custom && !s.simulated() && !s.onDisk() && !s.byPerson() && s.Do != Signal && s.Do != WhatIf:
+	case custom != (s.Do == ""), !custom && !s.simulated() && !s.onDisk() && !s.byPerson() && s.Do != Signal && s.Do != Stutter && s.Do != WhatIf:
 		return errors.New("a step needs one action")
 	case s.Target != "" && !sc.hasPlace(s.Target) && !sc.hasOperator(s.Target):
 		return fmt.Errorf("%.60q is no zone, rack, machine or operator of this fleet", s.Target)
@@ -283,7 +287,7 @@ func (sc *Scenario) checkStep(s Step) error {
 		return fmt.Errorf("%s takes no target", s.Do)
 	case s.Target != "" && (s.Members != "" || s.Count != 0 || s.Group != "" && s.When == ""):
 		return errors.New("a step acts on a target or on a group's members, not on both")
-	case s.Target == "" && (s.Do == Revive || s.Do == Resume || s.Do == DelayStatus || s.Do == WhatIf || s.Process == OperatorProcess):
+	case s.Target == "" && (s.Do == Revive || s.Do == Resume || s.Do == LosePackets || s.Do == DelayStatus || s.Do == WhatIf || s.Process == OperatorProcess):
 		return fmt.Errorf("%s needs a target", s.Do)
 	case s.Target == "" && s.Group == "" && s.Members == "" && (s.Do == Kill || s.Do == Pause):
 		return fmt.Errorf("%s needs a target, or a group", s.Do)
@@ -297,8 +301,9 @@ func (sc *Scenario) checkStep(s Step) error {
 		return errors.New("signal, and no other action, needs a signal")
 	case (s.Do == Corrupt) != (s.Damage != ""):
 		return errors.New("corrupt, and no other action, needs a damage")
-	case (s.Do == DelayStatus) != (s.By > 0), (s.Do == Slow) != (s.Factor > 0), (s.Do == Slow || s.Do == DelayStatus) != (s.For > 0):
-		return errors.New("delay-status needs by and for, and slow needs factor and for; no other action takes them")
+	case (s.Do == DelayStatus || s.Do == Stutter) != (s.By > 0), (s.Do == Slow) != (s.Factor > 0), (s.Do == LosePackets) != (s.Percent > 0),
+		(s.By > 0 || s.Factor > 0 || s.Percent > 0) != (s.For > 0):
+		return errors.New("stutter or delay-status needs by and for, lose-packets needs percent and for, and slow needs factor and for; no other action takes them")
 	}
 	return sc.checkName(s.Group)
 }

@@ -88,6 +88,8 @@ func (d *Drill) act(ctx context.Context, s Step, clusters []*cluster) error {
 		err = each(ctx, clusters, len(clusters), func(ctx context.Context, c *cluster) error { return s.Each(ctx, d, c.spec.Name) })
 	case s.simulated():
 		victims, err = d.simulate(ctx, s, running, hit)
+	case s.Do == Stutter:
+		victims, err = stutter(ctx, s, running, hit)
 	case s.Do == Signal:
 		victims, err = signal(s, running, hit)
 	default:
@@ -224,6 +226,8 @@ func (d *Drill) simulate(ctx context.Context, s Step, running []sim.Process, hit
 				done <- d.Fleet.Revive(ctx, target)
 			case Resume:
 				done <- d.Fleet.Resume(ctx, target)
+			case LosePackets:
+				done <- d.Fleet.LosePackets(ctx, target, s.Percent, s.For)
 			case DelayStatus:
 				done <- d.Fleet.DelayStatus(ctx, target, s.By, s.For)
 			default:

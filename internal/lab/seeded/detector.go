@@ -143,6 +143,10 @@ func (o *operator) publish() {
 		s := o.judge.Of(m.ID, now)
 		seen := plan.Machine{
 			Machine: m.Machine, Silent: s.State == detect.Silent, Suspect: s.State >= detect.Suspect, CutOff: s.CutOff, Drained: o.w.upkeep.drained[m.host] > 0,
+			Health: o.healthOf(m),
+		}
+		if o.machines[m.ID].Health != seen.Health {
+			o.w.after(o.actor, 0, func() { o.tell(reconcile.News{}) })
 		}
 		if o.machines[m.ID] != seen {
 			o.machines = maps.Clone(o.machines)
@@ -162,6 +166,7 @@ func (o *operator) Sighting(on fleet.MachineID, v fleet.VolumeID) (s detect.Sigh
 		return s
 	}
 	s.Standing = o.judge.Of(on, o.time())
+	s.Health = o.machines[on].Health
 	s.Known = o.hints[m.host] != nil && s.State == detect.Heard
 	for _, hint := range o.hints[m.host] {
 		if hint.Volume == v {

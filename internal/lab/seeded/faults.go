@@ -93,6 +93,10 @@ var blows = slices.Concat([]fault{
 		}})
 		return onMajority((*world).death)(w, at)
 	}},
+	{"a place is called sick, and the recovery is troubled", func(w *world, at aim) bool {
+		w.setTrap(func(_ string, at aim) { w.inject(pick(w, slices.Concat(spoilers, keeperFaults, skews)), at) })
+		return verdicts[0].inject(w, at)
+	}},
 	{"majority dies and a volume is spoiled", func(w *world, at aim) bool {
 		return onMajority((*world).death)(w, at) && w.inject(pick(w, spoilers), at)
 	}},
@@ -144,7 +148,7 @@ var failings = []fault{
 // reshapes begin a membership change.
 var reshapes = []fault{{"eviction", evict}, {"eviction", evict}, {"resize", resize}}
 
-var faults = slices.Concat(spoilers, keeperFaults, skews, failings, requests, reshapes[1:], blows[1:3], []fault{
+var faults = slices.Concat(spoilers, keeperFaults, skews, verdicts, failings, requests, reshapes[1:], blows[1:3], []fault{
 	{"kill", onProcess(func(_ *world, p *process) { p.exit("killed") })},
 	{"power loss", onMachine((*world).powerLoss)},
 	{"machine dies", onMachine((*world).death)},

@@ -15,6 +15,7 @@ type upkeep struct {
 	// choosing is set while a person is there to end a dispute.
 	choosing bool
 	drained  [firstOperator]int
+	opinion  opinion
 	// copyTime, unless zero, is how long each snapshot takes to reach a learner.
 	copyTime time.Duration
 	// leader is the last member to be elected, and electedAt is when, unless it has been elected again.

@@ -27,6 +27,8 @@ func (k *worker) command(e reconcile.Command) {
 		toMember(*step.ClearAlarm, func(p *process, done func(*fleet.Refusal)) { p.setAlarm(false, done) })
 	case step.Propose != nil:
 		toMember(step.Propose.Identity, func(p *process, done func(*fleet.Refusal)) { p.changeMembership(step.Propose.Proposal, done) })
+	case step.HandOver != nil && step.HandOver.Ignore != 0:
+		toMember(step.HandOver.Identity, func(p *process, done func(*fleet.Refusal)) { p.ignore(step.HandOver.Ignore, done) })
 	case step.HandOver != nil:
 		toMember(step.HandOver.Identity, func(p *process, done func(*fleet.Refusal)) { p.handOver(step.HandOver.To, done) })
 	case step.Compare != nil:

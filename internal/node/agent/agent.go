@@ -30,6 +30,7 @@ import (
 	"requorum/internal/node/limits"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/echo"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/reporting"
 	"requorum/internal/wire/rpc"
@@ -82,6 +83,7 @@ type agent struct {
 	keeper    *keeper.Keeper
 	sharer    *sharer
 	reporters []signal
+	sickness  sickness
 	kernel    limits.Kernel
 	groups    limits.Groups
 	gauges    gauges
@@ -227,6 +229,7 @@ func (a *agent) routes() http.Handler {
 	api.Run.Handle(mux, a.run)
 	api.OpenGate.Handle(mux, a.openGate)
 	a.lease.Mount(mux)
+	echo.Mount(mux)
 	api.FollowFloors.HandleStream(mux, a.tellFloors)
 	api.SalvageVolume.HandleStream(mux, a.salvage)
 	api.StoreSealed.Handle(mux, a.storeSealed)
@@ -284,6 +287,7 @@ func (a *agent) keepTime() {
 		a.announce()
 		if n%beatsPerShare == 0 {
 			a.shareFloors()
+			a.spreadSickness()
 			save.raise()
 		}
 		if n%beatsPerSweep == 0 {

@@ -27,6 +27,7 @@ func (a *agent) report(i int, links *http.Client, calls http.Handler) {
 		known = a.Operators
 	}
 	sender.Opened = func(line *rpc.Line) func() { return a.lines.Keep(known[i], line) }
+	sender.Sick = func(sick bool) { a.hearOfPlace(i, sick) }
 	sender.Run(a.life)
 }
 

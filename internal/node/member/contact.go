@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -33,6 +34,9 @@ var ping = rpc.New[peerRef, detect.Word]("peer/ping", pki.Member)
 
 // hearing is when a member last heard from whom.
 type hearing struct {
+	// ignored is a leader that is taken for dead, whatever it says.
+	ignored atomic.Uint64
+
 	mu     sync.Mutex
 	leader api.Uptime
 	peers  map[fleet.MemberID]*heard
@@ -78,7 +82,7 @@ func (h *hearing) quiet(now api.Uptime) time.Duration {
 // word describes this member, and gives how long it has heard no majority by any means.
 func (m *member) word(others []fleet.MemberID) (w detect.Word, alone time.Duration) {
 	_, last, _ := m.log.Load().progress()
-	w = detect.Word{ID: m.Identity.Member, Leads: m.node.leads(), Stalled: m.stalled() >= detect.Slow, Mirrored: len(m.mirrors()) > 0, Last: last}
+	w = detect.Word{ID: m.Identity.Member, Leads: m.node.leads(), Stalled: m.stalled() >= detect.Slow, Mirrored: len(m.mirrors()) > 0, Last: last, Sick: m.inSickPlace()}
 	h, now := &m.node.port.hearing, api.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -159,7 +163,7 @@ func (m *member) ask(ctx context.Context, voters []fleet.MemberID) (words []dete
 	for _, id := range voters {
 		peer := h.of(id)
 		// One from before the leader was last heard is of an earlier trouble.
-		if age := api.Now().Sub(peer.answer); age < wordLife && peer.answer > h.leader {
+		if age := api.Now().Sub(peer.answer); age < wordLife && peer.answer > h.leader && !h.ignores(id) {
 			words = append(words, peer.word)
 		}
 		if voter, found := members.Find(id); found && !peer.asking && api.Now() >= peer.again {

@@ -30,6 +30,7 @@ func (m *member) controlCalls() http.Handler {
 	api.Fill.Handle(mux, m.fill)
 	api.FeedMember.HandleUpload(mux, m.feed)
 	api.HandOver.Handle(mux, m.handOver)
+	api.NoteSick.Handle(mux, m.noteSick)
 	api.RaiseAlarm.Handle(mux, m.raiseAlarm)
 	api.ClearAlarm.Handle(mux, m.clearAlarm)
 	api.NoteDispute.Handle(mux, m.noteDispute)

@@ -18,6 +18,9 @@ const transferWait = 3 * time.Second
 // handOver is Raft's own transfer, once the heir has caught up. Proposals wait for the new leader. Raft
 // would drop them, and take them again if the transfer is slow, so that the heir lacks an entry and loses.
 func (m *member) handOver(ctx context.Context, req message.HandOverRequest) (none rpc.None, err error) {
+	if req.Ignore != 0 {
+		return none, m.ignoreLeader(ctx, req.Identity, req.Ignore)
+	}
 	if err := m.expectLeader(req.Identity); err != nil {
 		return none, err
 	}

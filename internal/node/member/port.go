@@ -276,6 +276,9 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 	if g == 0 || term != 0 && term.Generation() != g || term == 0 && from.Generation() != g && !p.knows(from, g) {
 		return nil
 	}
+	if p.hearing.ignores(from) {
+		return nil
+	}
 	p.hearing.hear(m)
 	return p.step(ctx, m)
 }

@@ -3,6 +3,7 @@ package member
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -21,6 +22,9 @@ const (
 
 // pulse shows the troubles that leave a leader in office: Raft asks only for heartbeats.
 type pulse struct {
+	// sickUntil is the api.Uptime at which its agent's last word of a sick place runs out.
+	sickUntil atomic.Int64
+
 	mu      sync.Mutex
 	applied standstill
 	toil    toil

@@ -36,6 +36,9 @@ func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readi
 	if self, _ := m.word(m.otherVoters()); self.Quiet >= waitingAfter {
 		return api.IsWaiting, nil
 	}
+	if m.inSickPlace() {
+		return api.IsSlow, nil
+	}
 	// Its leader tells it of no commit that it lacks, so nothing else shows that it can apply no round.
 	if m.disk.transfer.underWay(api.Now()) {
 		return api.IsSlow, nil

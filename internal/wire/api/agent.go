@@ -85,6 +85,8 @@ type ReportAck struct {
 	WantFull bool `json:"wantFull,omitempty"`
 	// Rest, if set, asks for a report with no change in it only on every other beat.
 	Rest bool `json:"rest,omitempty"`
+	// Sick says that the machine's rack or zone is.
+	Sick bool `json:"sick,omitempty"`
 }
 
 // VolumeHint is the news of one volume.

@@ -15,7 +15,7 @@ var (
 	LookMember = rpc.New[LookRequest, message.MemberState]("member/look", pki.Operator, pki.Agent)
 	// Propose makes one membership change, and returns when the leader has applied it.
 	Propose = rpc.New[message.ProposeRequest, rpc.None]("member/propose", pki.Operator)
-	// HandOver asks the leader to pass leadership on.
+	// HandOver asks the leader to pass leadership on, or a follower to elect another.
 	HandOver = rpc.New[message.HandOverRequest, rpc.None]("member/hand-over", pki.Operator)
 	// RaiseAlarm commits etcd's CORRUPT alarm, which shuts every gate and freezes the keys.
 	RaiseAlarm = rpc.New[fleet.Identity, rpc.None]("member/raise-alarm", pki.Operator)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"requorum/internal/core/admission"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/pki"
@@ -34,6 +35,8 @@ type Pulse struct {
 	Heard map[fleet.MachineID]time.Duration `json:"heard,omitempty"`
 	// CutOff counts the live machines that it can't reach.
 	CutOff int `json:"cutOff,omitempty"`
+	// View is how well it hears each place.
+	View detect.View `json:"view,omitzero"`
 }
 
 // Queue is what waits for one resource at one replica.

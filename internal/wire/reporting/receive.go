@@ -42,6 +42,7 @@ func (rc *Receiver) serve(ctx context.Context, line *rpc.Line) {
 	defer rc.Lines.Keep(string(from), line)()
 	var frames api.ReportReader
 	var acked time.Time
+	var sick bool
 	// gap is set from a report that could not be used, until a full one can. Changes alone then say too little.
 	gap := true
 	err := line.Run(ctx, rc.Calls, func(ctx context.Context, note []byte) error {
@@ -62,8 +63,8 @@ func (rc *Receiver) serve(ctx context.Context, line *rpc.Line) {
 		ack := rc.Take(from, r)
 		ack.WantFull = ack.WantFull || asked
 		gap = ack.WantFull
-		if gap && !asked || time.Since(acked) > ackEvery {
-			acked = time.Now()
+		if gap && !asked || ack.Sick != sick || time.Since(acked) > ackEvery {
+			acked, sick = time.Now(), ack.Sick
 			text, _ := json.Marshal(ack) // numbers always encode
 			go line.Note(ctx, text)      //nolint:errcheck // a failure ends the line
 		}

@@ -41,6 +41,8 @@ type Sender struct {
 	// Due asks for a report, and Hints returns a map, never nil, that nobody changes afterwards.
 	Due   <-chan struct{}
 	Hints func() Hints
+	// Sick, if set, is told whether the operator finds the machine's place so.
+	Sick func(bool)
 	// Room, if set, returns the machine's disk and memory.
 	Room func() room.Machine
 
@@ -103,6 +105,9 @@ func (s *Sender) next(now Hints) api.Report {
 func (s *Sender) acknowledged(ack api.ReportAck, err error) {
 	if err == nil {
 		s.stamp, s.stamped, s.resting = ack.Stamp, time.Now(), ack.Rest
+	}
+	if err == nil && s.Sick != nil {
+		s.Sick(ack.Sick)
 	}
 	if err != nil || ack.WantFull {
 		s.known = nil

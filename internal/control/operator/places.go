@@ -1,0 +1,97 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"requorum/internal/core/detect"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
+	"requorum/internal/wire/echo"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// An agent of release 9e8158b answers no echo, and is asked again after upgradeWait.
+const upgradeWait = time.Minute
+
+// timeEchoes keeps a link to each machine that the judge samples.
+func (h *hints) timeEchoes(ctx context.Context) {
+	links, running := rpc.NewLinkClient(h.o.Credentials, pki.Agent), map[fleet.MachineID]context.CancelFunc{}
+	every(ctx, detect.Timeout, func() {
+		stale := running
+		running = map[fleet.MachineID]context.CancelFunc{}
+		for _, id := range h.judge.Sampled() {
+			running[id] = stale[id]
+			delete(stale, id)
+			if running[id] == nil {
+				sampling, stop := context.WithCancel(ctx)
+				running[id] = stop
+				go h.timeEchoesOf(sampling, links, id)
+			}
+		}
+		for _, stop := range stale {
+			stop()
+		}
+	})
+}
+
+func (h *hints) timeEchoesOf(ctx context.Context, links *http.Client, id fleet.MachineID) {
+	var again time.Time
+	every(ctx, detect.Beat, func() {
+		m := h.machine(id)
+		if m.Suspect || time.Now().Before(again) {
+			return
+		}
+		err := echo.Run(ctx, links, m.Agent, func(e detect.Echo) time.Duration { return h.judge.Echoed(id, e) })
+		slog.Debug("a machine's echoes ended", "machine", id, "why", err)
+		again = time.Now().Add(detect.Timeout)
+		if errors.Is(err, rpc.ErrNoSuchCall) {
+			again = time.Now().Add(upgradeWait)
+		}
+	})
+}
+
+// inSickZone reports whether an operator is.
+func (h *hints) inSickZone(id fleet.OperatorID) bool {
+	return h.judge.Verdict().Of(fleet.Site{Zone: fleet.Zone(h.o.Zones[id])}) == detect.Sick
+}
+
+// weigh has the judge go through the racks and zones.
+func (h *hints) weigh(now time.Time, machines []plan.Machine) {
+	sites := make([]fleet.Site, 0, len(machines))
+	for _, m := range machines {
+		if !m.Leaving && !m.Drained { // it is no sign of trouble when those go
+			sites = append(sites, m.Site())
+		}
+	}
+	changed := h.judge.Weigh(now, h.o.id, fleet.Zone(h.o.Zones[h.o.id]), sites)
+	if v := h.judge.Verdict(); changed && v.Health == detect.Well {
+		slog.Info("every place is well again")
+	} else if changed {
+		slog.Warn("a place is not well", "health", v.Health, "zone", v.Zone, "racks", v.Racks, "view", h.judge.View())
+	}
+}
+
+// leadFromWellZone has the first of the working operators take the ledger's lead out of a sick zone.
+func (o *Operator) leadFromWellZone(ctx context.Context) {
+	every(ctx, detect.Beat/2, func() {
+		if working := o.peers.living(); o.hints.judge.Verdict().Health != detect.Sick || len(working) > 0 && working[0] != o.id || o.hints.inSickZone(o.id) {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, detect.Beat)
+		defer cancel()
+		if err := o.store.LeadInsteadOf(ctx, o.hints.inSickZone); err != nil {
+			slog.Debug("the ledger is still led from a sick zone", "error", err)
+		}
+	})
+}
+
+func (c *crew) wakeAll() {
+	for r := range c.o.store.Each {
+		c.wake(r.Spec.Name)
+	}
+}

@@ -1,0 +1,198 @@
+package detect
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// An operator times echoes from a few machines of each rack, to learn which places the network serves poorly.
+
+const (
+	// perRack machines are sampled in each rack, and more where a zone would have fewer than perZone.
+	perRack, perZone = 2, 6
+	// An echo is bad if it is lost, or takes slowBy longer than the quickest from its zone. A write may cross
+	// to a zone and back three times. No zone is taken to be further away than furthest.
+	slowBy, furthest = 3 * Beat / 10, Timeout / 10
+	// Echoes are counted in rounds, of which the last few are kept. A place has a bad round if one echo in badShare is bad.
+	roundEvery, roundsKept, badShare = Timeout, 6, 50
+	// A place is poor once it has had badRounds, and most of its sampled machines have had badEchoes each. One break,
+	// however long, spoils one echo of each machine.
+	badRounds, badEchoes = 3, 2
+	// A zone gives calmRate echoes in a round, and up to alertRate for the two rounds after a bad one.
+	calmRate, alertRate = 12, 500
+)
+
+// Echo is one round trip to a machine, less the time that either end kept it waiting.
+type Echo struct {
+	Took time.Duration
+	// Least is the shortest round trip that the connection has seen.
+	Least time.Duration
+	Lost  bool
+}
+
+// View is what one operator makes of its own echoes. A zone in neither list is unmeasured, or in some trouble.
+type View struct {
+	// From is the operator's own zone, if that is known.
+	From fleet.Zone   `json:"from,omitempty"`
+	Well []fleet.Zone `json:"well,omitempty"`
+	Poor []fleet.Zone `json:"poor,omitempty"`
+	// PoorRacks are in the zones that are not poor as a whole.
+	PoorRacks map[fleet.Zone][]fleet.Rack `json:"poorRacks,omitempty"`
+}
+
+// tally counts the echoes of each round, the present one first.
+type tally [roundsKept]struct{ all, bad int }
+
+func (t tally) bad() (n int) {
+	for _, round := range t {
+		n += round.bad
+	}
+	return n
+}
+
+type path struct {
+	site fleet.Site
+	tally
+}
+
+type zonePaths struct {
+	sampled int
+	least   time.Duration
+	// alert is how many more rounds its echoes come quickly.
+	alert int
+}
+
+// paths has the sampled machines.
+type paths struct {
+	to    map[fleet.MachineID]*path
+	zones map[fleet.Zone]*zonePaths
+}
+
+// sample chooses the machines. Each operator has its own order, so together they sample more.
+// One that is silent is passed over while its rack has others.
+func (ps *paths) sample(by fleet.OperatorID, racks map[fleet.Place]*rack) {
+	racksIn, to := map[fleet.Zone]int{}, map[fleet.MachineID]*path{}
+	for _, r := range racks {
+		racksIn[r.zone]++
+	}
+	for zone := range racksIn {
+		ps.zones[zone] = cmp.Or(ps.zones[zone], &zonePaths{least: furthest})
+		ps.zones[zone].sampled = 0
+	}
+	for place, r := range racks {
+		first, sites := int(sha256.Sum256([]byte(string(by) + place.Path()))[0]), r.live
+		if len(sites) > 0 {
+			sites = slices.Concat(sites[first%len(sites):], sites[:first%len(sites)])
+		}
+		// Those that are sampled already come first, so that a rack's tallies outlast a change in it.
+		slices.SortStableFunc(sites, func(a, b fleet.Site) int {
+			return cmp.Compare(count(ps.to[b.Machine] != nil), count(ps.to[a.Machine] != nil))
+		})
+		sites = append(sites, r.silent...)
+		for _, site := range sites[:min(len(sites), max(perRack, (perZone-1)/racksIn[r.zone]+1))] {
+			to[site.Machine] = cmp.Or(ps.to[site.Machine], new(path))
+			to[site.Machine].site = site
+			ps.zones[r.zone].sampled++
+		}
+	}
+	ps.to = to
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+// take counts an echo, and returns the wait before the machine's next.
+func (ps *paths) take(id fleet.MachineID, e Echo) time.Duration {
+	p := ps.to[id]
+	if p == nil {
+		return roundEvery
+	}
+	zone := ps.zones[p.site.Zone]
+	if e.Least > 0 {
+		zone.least = min(zone.least, e.Least)
+	}
+	p.tally[0].all++
+	if e.Lost || e.Took > zone.least+slowBy {
+		p.tally[0].bad++
+		zone.alert = 3
+	}
+	all := time.Duration(zone.sampled) * roundEvery
+	if zone.alert > 0 {
+		return max(Beat/5, all/alertRate)
+	}
+	return min(max(Beat, all/calmRate), 2*roundEvery)
+}
+
+// endRound returns the view that the kept rounds give, and begins another.
+func (ps *paths) endRound(from fleet.Zone) View {
+	in := map[fleet.Zone]map[fleet.Rack][]tally{}
+	for _, p := range ps.to {
+		if in[p.site.Zone] == nil {
+			in[p.site.Zone] = map[fleet.Rack][]tally{}
+		}
+		if p.tally != (tally{}) {
+			in[p.site.Zone][p.site.Rack] = append(in[p.site.Zone][p.site.Rack], p.tally)
+		}
+		var next tally
+		copy(next[1:], p.tally[:])
+		p.tally = next
+	}
+	view := View{From: from, PoorRacks: map[fleet.Zone][]fleet.Rack{}}
+	for _, zone := range slices.Sorted(maps.Keys(in)) {
+		ps.zones[zone].alert = max(0, ps.zones[zone].alert-1)
+		well, poor := grade(slices.Concat(slices.Collect(maps.Values(in[zone]))...), badRounds)
+		if well {
+			view.Well = append(view.Well, zone)
+		}
+		if poor {
+			view.Poor = append(view.Poor, zone)
+		} else if racks := poorRacks(in[zone]); len(racks) > 0 {
+			view.PoorRacks[zone] = racks
+		}
+	}
+	return view
+}
+
+// poorRacks returns none while the zone's other machines have bad echoes too, since the whole of it may be falling sick.
+// For the same reason a rack takes one more round.
+func poorRacks(zone map[fleet.Rack][]tally) (racks []fleet.Rack) {
+	others, touched := 0, 0
+	for _, rack := range slices.Sorted(maps.Keys(zone)) {
+		if _, poor := grade(zone[rack], badRounds+1); poor {
+			racks = append(racks, rack)
+			continue
+		}
+		for _, t := range zone[rack] {
+			others, touched = others+1, touched+count(t.bad() > 0)
+		}
+	}
+	if 3*touched > others {
+		return nil
+	}
+	return racks
+}
+
+// grade judges a place by the tallies of its machines, and how many bad rounds are enough.
+func grade(machines []tally, enough int) (well, poor bool) {
+	var sum tally
+	troubled, rounds := 0, 0
+	for _, t := range machines {
+		for i, round := range t {
+			sum[i].all, sum[i].bad = sum[i].all+round.all, sum[i].bad+round.bad
+		}
+		troubled += count(t.bad() >= badEchoes)
+	}
+	for _, round := range sum {
+		rounds += count(round.bad > 0 && round.bad*badShare >= round.all)
+	}
+	return 3*troubled <= len(machines) && len(machines) > 0, 2*troubled > len(machines) && rounds >= enough
+}

@@ -1,0 +1,19 @@
+package api
+
+import (
+	"time"
+
+	"requorum/internal/core/detect"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// NoteSick tells a member for how long its place is to be taken for sick. Its clients then go to other members, if any is ready.
+var NoteSick = rpc.New[time.Duration, rpc.None]("member/note-sick", pki.Agent)
+
+// UnwellPlace is a zone or rack that is being left, or has yet to be well for long enough.
+type UnwellPlace struct {
+	Place  string        `json:"place"`
+	Health detect.Health `json:"health"`
+	Cause  string        `json:"cause"`
+}

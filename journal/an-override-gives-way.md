@@ -40,7 +40,9 @@ The ordinary lapse is wrong for it: that makes every generation void from the re
 | **Lapse when any missing volume returns with data, and leave the lower generations in doubt** | The same test as before the decision. The survey sets the lapse aside, restates the record, and puts the lapse back on top |
 
 Such a record is proved only once every volume is read, since the override may have replaced the store's word of a forgotten one. If one is still missing, the person gets a new plan that weighs those which returned.
-In 300 seeds of the aimed blow, 222 of 351 such overrides lapsed after their decision.
+
+My first version lost a write in one of 3,000 disasters. It offered the old plan again in the seconds before the next survey. A second override then began from the volume that had returned, which contradicted the record, and the survey
+replaced that record with the volume's own copy, which knew of no lapse. The first override's source passed for a generation that had opened. Now no plan is offered on a doubt that is out of date, and a lapse outlasts the record's replacement.
 
 **Wrong guess.** The first version put back every member. The seeds found within 300 runs that a blank volume is freed as soon as it is retired, and that the call then arrives after the lapse. Those stay retired.
 

@@ -95,16 +95,23 @@ func (p *planner) readMissing() (why string) {
 			missing = append(missing, fleet.Member{Volume: v})
 		}
 	}
+	p.returning = p.putBack() // the source of an earlier override, which may be among them
+	if p.returning {
+		return ""
+	}
 	p.dropFailedReads(missing)
 	heard := p.hear(missing, 0)
 	p.returning = !heard
-	for _, m := range missing {
-		t := p.Volumes[m.Volume].testimony()
-		if t != nil && t.Disk != nil && t.Identity.UID == c.UID && t.Identity.Volume == m.Volume && !c.Lapsed.Has(t.Identity.Generation()) {
-			return fmt.Sprintf("%s has returned, which plan %s could not read", m.Volume, c.Provisional.Before.Override.Plan)
-		}
+	if i := slices.IndexFunc(missing, func(m fleet.Member) bool { return p.showsData(m.Volume) }); i >= 0 {
+		return fmt.Sprintf("%s has returned, which plan %s could not read", missing[i].Volume, c.Provisional.Before.Override.Plan)
 	}
 	return ""
+}
+
+// showsData reports whether a volume has testified with data of the cluster's, in a generation that is not void.
+func (p *planner) showsData(v fleet.VolumeID) bool {
+	c, t := p.Cluster, p.Volumes[v].testimony()
+	return t != nil && t.Disk != nil && t.Identity.UID == c.UID && t.Identity.Volume == v && !c.Lapsed.Has(t.Identity.Generation())
 }
 
 // putBack has the source of a lapsed override put back while the record is unproved, and reports whether any is yet to be.
@@ -113,7 +120,7 @@ func (p *planner) putBack() (pending bool) {
 		if p.toPutBack(m.Volume) == 0 {
 			continue
 		}
-		p.testify(m.Volume, p.Cluster.Generation, admission.Down)
+		p.testify(m.Volume, p.Volumes[m.Volume].Agent.Identity.Generation(), admission.Down)
 		overdue := p.wait(p.watchOf(untestified, m.Volume, true, replaceGrace))
 		pending = pending || !overdue
 	}

@@ -163,4 +163,7 @@ func TestTheOverrideOfARebuiltRecordGivesWayToTheVolumesThatReturn(t *testing.T)
 	require.Equal(t, before.Members, s.Cluster.Members)
 	require.True(t, s.Cluster.WasSkipped(1001))
 	require.False(t, s.Cluster.WasSkipped(2), "the lost ledger may have opened it")
+
+	s.next()
+	require.Error(t, s.give(message.OverrideRequest{ConfirmedStopped: true}), "the doubt is out of date")
 }

@@ -131,19 +131,24 @@ func (p *planner) recallJoined() (corrected bool) {
 // volumes testify: they may be those of a generation that was replaced.
 func (p *planner) unproved() {
 	c, doubt := p.Cluster, p.Cluster.Unproved
+	// The ledger's next survey will read a volume that has returned, and may need no override.
+	stale := slices.ContainsFunc(doubt.Missing, p.showsData)
 	switch {
 	case c.Held():
 		p.blockOn(doubt)
 	case c.Override != nil:
 		testified := p.takeTestimony(c.Generation)
-		p.override(p.evidence(), testified, nil)
+		p.override(p.evidence(), testified && !stale, nil)
 	default:
 		var testified bool
 		pending := p.putBack()
 		if !pending {
 			testified = p.takeTestimony(0)
 		}
-		if !testified && c.Blocked != nil {
+		if stale {
+			p.blockOn(doubt)
+			return
+		} else if !testified && c.Blocked != nil {
 			p.blockOn(c.Blocked)
 			return
 		}

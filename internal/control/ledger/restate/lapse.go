@@ -13,7 +13,9 @@ import (
 // setLapseAside makes the reading begin from before a lapsed override. left is the running ledger's record. A volume
 // that has returned may have replaced it with a later one of the lost ledger's, which knows nothing of the lapse.
 func (r *reading) setLapseAside(left fleet.Cluster, all *Findings) {
-	if left.UID != r.old.UID || !left.LapsedInDoubt() {
+	// Another override may have been decided since, and held when its source contradicted it.
+	forgotten := slices.ContainsFunc(left.Lapsed, func(gap fleet.Gap) bool { return gap.Doubted != 0 && gap.Doubted >= r.old.Generation })
+	if left.UID != r.old.UID || !left.LapsedInDoubt() && !forgotten {
 		return
 	}
 	r.lapsed = &left
@@ -41,9 +43,11 @@ func (r *reading) setLapseAside(left fleet.Cluster, all *Findings) {
 
 // withLapse puts back what setLapseAside took off.
 func (r reading) withLapse(c fleet.Cluster) fleet.Cluster {
-	if r.lapsed != nil && c.Generation < r.lapsed.Generation {
-		c.RestateLapse(r.lapsed.Generation)
-		c.Serial = max(c.Serial, r.lapsed.Serial)
+	if r.lapsed == nil {
+		return c
+	}
+	if last := r.lapsed.Lapsed[len(r.lapsed.Lapsed)-1].Before - 1; c.Generation < last {
+		c.RestateLapse(last)
 	}
 	return c
 }

@@ -46,3 +46,14 @@ func TestALapsedOverrideIsOfferedAgainWhileAVolumeIsStillMissing(t *testing.T) {
 	require.Equal(t, []fleet.VolumeID{vol(3)}, c.Unproved.Missing)
 	require.Equal(t, c, restated(c, found), "a second look changes nothing")
 }
+
+func TestALapseOutlastsALaterOverrideThatIsHeld(t *testing.T) {
+	held := lapsedInDoubt()
+	void := held.Generation
+	held.Begin()
+	held.Hold("its source knows that generation 2 opened")
+	c := restated(held, []Finding{holding(1, void, 1), noted(holding(2, 2, 3), running(2, 3)), holding(3, 2, 3)})
+	require.Equal(t, fleet.Generation(2), c.Opened)
+	require.True(t, c.WasSkipped(void))
+	require.Greater(t, c.NextGeneration(), held.Generation)
+}

@@ -152,6 +152,9 @@ func (r reading) record(doubt *fleet.Block) fleet.Cluster {
 func (r reading) leap(c *fleet.Cluster, serial uint32) {
 	again := r.old.Unproved != nil && !r.old.Held()
 	seen, revision := max(serial, uint32(r.newest)), fleet.Revision(0)
+	if r.lapsed != nil {
+		seen = max(seen, r.lapsed.Serial)
+	}
 	if r.backup != nil {
 		seen, revision = max(seen, uint32(r.backup.Applied.Term.Generation())), r.backup.Revision
 	}

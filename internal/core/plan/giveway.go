@@ -117,10 +117,15 @@ func (p *planner) showsData(v fleet.VolumeID) bool {
 // putBack has the source of a lapsed override put back while the record is unproved, and reports whether any is yet to be.
 func (p *planner) putBack() (pending bool) {
 	for _, m := range slices.Concat(p.Cluster.Members, p.olderVolumes(), p.keptVolumes()) {
-		if p.toPutBack(m.Volume) == 0 {
+		s := p.Volumes[m.Volume]
+		switch t := s.testimony(); {
+		case p.toPutBack(m.Volume) != 0:
+			p.testify(m.Volume, s.Agent.Identity.Generation(), admission.Down)
+		case t != nil && t.Identity != s.Agent.Identity && p.Cluster.Lapsed.Has(t.Identity.Generation()):
+			p.testify(m.Volume, t.Identity.Generation(), admission.Down) // its rewrite was cut short, and a seal finishes that
+		default:
 			continue
 		}
-		p.testify(m.Volume, p.Volumes[m.Volume].Agent.Identity.Generation(), admission.Down)
 		overdue := p.wait(p.watchOf(untestified, m.Volume, true, replaceGrace))
 		pending = pending || !overdue
 	}

@@ -63,6 +63,14 @@ groups:
           summary: '{{ $value | printf "%.0f" }} clusters would be blocked by the loss of one machine, rack or zone with its disks'
           next: requorum list --exposed
 
+      - alert: RequorumPlaceUnwell
+        expr: quantile by (job, fleet, zone, health) (0.5, requorum_machines_unwell) >= 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} machines of zone {{ $labels.zone }} are in a {{ $labels.health }} place, and clusters are leaving it'
+          next: requorum status
+
       - alert: RequorumClustersNearQuota
         expr: quantile by (job, fleet) (0.5, requorum_clusters_near_quota) >= 1
         for: 15m

@@ -142,6 +142,8 @@ type machineRow struct {
 	hosts.MachineState
 	Disk   room.Disk   `json:"disk,omitzero"`
 	Memory room.Memory `json:"memory,omitzero"`
+	// Health is that of its rack or zone.
+	Health string `json:"health,omitempty"`
 }
 
 func withRoom(joined []hosts.MachineState, view api.Overview) []machineRow {
@@ -150,7 +152,7 @@ func withRoom(joined []hosts.MachineState, view api.Overview) []machineRow {
 		rooms[m.ID] = m.Room
 	}
 	for _, m := range joined {
-		rows = append(rows, machineRow{m, rooms[m.ID].Disk, rooms[m.ID].Memory})
+		rows = append(rows, machineRow{m, rooms[m.ID].Disk, rooms[m.ID].Memory, string(view.Verdict.Of(fleet.Site{Zone: m.Zone, Rack: m.Rack}))})
 	}
 	return rows
 }
@@ -164,12 +166,12 @@ func machinesCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return onlyOnHosts(err)
 			}
-			view, _ := client.Overview(cmd.Context()) // without it the bytes are left out
+			view, _ := client.Overview(cmd.Context()) // without it the bytes and the health are left out
 			all := withRoom(joined, view)
 			return g.print(cmd, all, func(w io.Writer) {
 				table := newColumns(w, "NAME", "ZONE", "RACK", "HOST", "VOLUMES", "STATE", "MIRRORS", "RELEASE", "DISK FREE", "MEMORY FREE")
 				for _, m := range all {
-					table.row(m.ID, m.Zone, m.Rack, m.Host, fmt.Sprintf("%d of %d", m.Volumes, m.Capacity), map[bool]string{true: "silent", false: "answers"}[m.Silent], m.Mirrors, orDash(m.Release),
+					table.row(m.ID, m.Zone, m.Rack, m.Host, fmt.Sprintf("%d of %d", m.Volumes, m.Capacity), map[bool]string{true: "silent", false: cmp.Or(m.Health, "answers")}[m.Silent], m.Mirrors, orDash(m.Release),
 						partOf(m.Disk.Free, m.Disk.Size), partOf(m.Memory.Free, m.Memory.Size))
 				}
 				table.flush()

@@ -173,6 +173,9 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 		machines += "; silent: " + firstFew(s.Silent, namesShown)
 	}
 	facts.row("Machines", machines)
+	for _, u := range s.Unwell {
+		facts.row("Avoided", fmt.Sprintf("%s is %s: %s, or lately did", u.Place, u.Health, u.Cause))
+	}
 	if m := s.Mirrors; m.InForce+m.Due > 0 {
 		mirrors := fmt.Sprintf("%d in force, for %s", m.InForce, counted(m.Clusters, "cluster"))
 		if m.Due > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
@@ -73,6 +74,7 @@ var (
 	behindMetric    = describe("backups_behind_seconds", "The longest that any of those has not.")
 	ageMetric       = describe("oldest_observation_seconds", "Age of the oldest observation behind any cluster's state.")
 	machinesMetric  = describe("machines", "Machines by zone, and by whether they are live or silent.", "zone", "state")
+	unwellMetric    = describe("machines_unwell", "Machines in a rack or zone that is sick or failing.", "zone", "health")
 	roomMetric      = describe("volume_room", "Further volumes that a zone's live machines can attach, less those that are drained.", "zone")
 	waitingMetric   = describe("waiting_steps", "Steps that admission holds back, by resource.", "resource")
 	operatorsMetric = describe("operators", "Operators that this one knows to be able to work, itself included.")
@@ -129,8 +131,12 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 
 	drained := c.Store.CachedSettings().Drained
 	all, silent, room := map[fleet.Zone]int{}, map[fleet.Zone]int{}, map[fleet.Zone]int{}
+	unwell := map[detect.Health]map[fleet.Zone]int{detect.Sick: {}, detect.Failing: {}}
 	for _, m := range view.Machines {
 		all[m.Zone]++
+		if health := view.Verdict.Of(m.Site()); health != detect.Well {
+			unwell[health][m.Zone]++
+		}
 		if m.Silent {
 			silent[m.Zone]++
 		} else if !slices.Contains(drained, m.ID) {
@@ -138,6 +144,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	for zone := range all {
+		for health, in := range unwell {
+			gauge(unwellMetric, in[zone], string(zone), string(health))
+		}
 		gauge(machinesMetric, all[zone]-silent[zone], string(zone), "live")
 		gauge(machinesMetric, silent[zone], string(zone), "silent")
 		gauge(roomMetric, room[zone], string(zone))

@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/control/ledger"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
@@ -165,12 +166,14 @@ func TestMetrics(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	bed.See(func(view *api.Overview) { view.Machines[0].Silent, view.Waiting = true, map[string]int{"attach": 7} })
+	bed.See(func(view *api.Overview) { view.Verdict = detect.Verdict{Health: detect.Sick, Zone: "z0"} })
 	code, _ := scrapeAs(t, bed, pki.Tenant)
 	require.Equal(t, http.StatusForbidden, code)
 	_, text := scrapeAs(t, bed, pki.Viewer)
 	for _, line := range []string{
 		`requorum_clusters{state="Blocked"} 1`, `requorum_clusters{state="Unknown"} 0`, `requorum_machines{state="silent",zone="z0"} 1`,
 		`requorum_volume_room{zone="z0"} 117`, `requorum_waiting_steps{resource="attach"} 7`, `requorum_ledger_loaded 1`,
+		`requorum_machines_unwell{health="sick",zone="z0"} 4`, `requorum_machines_unwell{health="failing",zone="z0"} 0`,
 		`requorum_fleet_paused 0`, `requorum_scheduler_silent 0`, `requorum_oldest_observation_seconds 0`,
 	} {
 		require.Contains(t, text, line+"\n")

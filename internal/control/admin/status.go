@@ -48,6 +48,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 		s.Oldest = new(slices.MaxFunc(view.Clusters, func(a, b message.Summary) int { return cmp.Compare(a.Age, b.Age) }))
 	}
 	s.Silent, s.SilentMachines = silentPlaces(view.Machines)
+	s.Unwell = unwellPlaces(view.Verdict)
 	s.Away = slices.Concat(view.Away, absentMachines(view))
 	if settings.Pause.Active(now) {
 		s.Pause = settings.Pause
@@ -162,6 +163,8 @@ func cause(s api.Status) string {
 		return "copies of the same data differ"
 	case s.SilentMachines == 0 && len(s.Blocked) == 1 && s.Blocked[0].Cause == fleet.OnlyInStore && s.Counts.Blocked == s.Counts.Down():
 		return "clusters that another fleet left in the backup store wait to be restored"
+	case s.SilentMachines == 0 && len(s.Unwell) > 0:
+		return fmt.Sprintf("%s is %s", s.Unwell[0].Place, s.Unwell[0].Health)
 	case s.SilentMachines == 0:
 		return "members or their volumes failed, and every machine answers now"
 	case s.SilentMachines == s.Machines:

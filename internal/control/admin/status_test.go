@@ -190,6 +190,8 @@ func TestWhatIfAZoneIsLost(t *testing.T) {
 	require.True(t, lose(inThree, "z0", "op2").LedgerLost)
 	view.Operators = view.Operators[:2]
 	require.True(t, lose(inThree, "z0").LedgerLost, "an operator that is down now counts")
+	view.Sidelined = []fleet.OperatorID{"op2"}
+	require.Equal(t, []fleet.OperatorID{"op0"}, lose(inThree, "z0").OperatorsLost, "one in a sick zone does not")
 }
 
 func BenchmarkStatusOf4000Clusters(b *testing.B) {

@@ -35,7 +35,7 @@ func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, 
 	f := api.Forecast{Degraded: none, Recover: none, Blocked: none, Shut: none, Concentration: operators.Concentration()}
 	named, lost, alive, zoneLives := map[string]bool{}, map[fleet.MachineID]bool{}, map[fleet.MachineID]bool{}, map[fleet.Zone]bool{}
 	for _, id := range slices.Sorted(maps.Keys(operators)) {
-		dies := !slices.Contains(view.Operators, id)
+		dies := !slices.Contains(view.Operators, id) && !slices.Contains(view.Sidelined, id)
 		for _, place := range req.Lose {
 			if place == string(id) || place != "" && place == operators[id] {
 				named[place], dies = true, true

@@ -31,7 +31,8 @@ func (o *Operator) overview(summarize func(fleet.Cluster) message.Summary) api.O
 	if view.SchedulerSilent {
 		view.Away = append(view.Away, api.Absence{Kind: "scheduler", Cause: "it gives " + string(o.id) + " no listing"})
 	}
-	view.Wardens = o.wardens.seen()
+	view.Wardens, view.Verdict = o.wardens.seen(), o.hints.judge.Verdict()
+	view.Sidelined = o.peers.sidelined()
 	records := slices.Collect(o.store.Each)
 	view.Clusters = slices.Grow(view.Clusters, len(records))
 	for _, r := range records {

@@ -95,3 +95,15 @@ func (c *crew) wakeAll() {
 		c.wake(r.Spec.Name)
 	}
 }
+
+// sidelined returns the replicas in a sick zone that have lately answered.
+func (p *peers) sidelined() (ids []fleet.OperatorID) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for id := range p.o.Peers {
+		if p.o.hints.inSickZone(id) && (id == p.o.id || time.Since(p.answered[id]) < rpc.LineSilence) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

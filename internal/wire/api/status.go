@@ -31,6 +31,8 @@ type Status struct {
 	SilentMachines int       `json:"silentMachines"`
 	Silent         []string  `json:"silent,omitempty"`
 	Incident       *Incident `json:"incident,omitempty"`
+	// Unwell are the zone or racks that are sick or failing.
+	Unwell []UnwellPlace `json:"unwell,omitempty"`
 	// Waiting counts the steps that admission holds back, by resource.
 	Waiting map[string]int `json:"waiting,omitempty"`
 

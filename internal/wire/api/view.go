@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/room"
@@ -12,10 +13,14 @@ import (
 type Overview struct {
 	Operator  fleet.OperatorID   `json:"operator"`
 	Operators []fleet.OperatorID `json:"operators"` // those alive
+	// Sidelined are those that answer, and have no share since their zone is sick.
+	Sidelined []fleet.OperatorID `json:"sidelined,omitempty"`
 	// Away has the other operators, and the scheduler if it does not answer.
 	Away     []Absence         `json:"away,omitempty"`
 	Clusters []message.Summary `json:"clusters"`
 	Machines []MachineView     `json:"machines"`
+	// Verdict names the zone or racks that are not well, if any.
+	Verdict detect.Verdict `json:"verdict,omitzero"`
 	// SchedulerSilent is set while this operator can get no listing.
 	SchedulerSilent bool        `json:"schedulerSilent,omitempty"`
 	Wardens         WardensView `json:"wardens"`

@@ -1,0 +1,20 @@
+package admin
+
+import (
+	"fmt"
+
+	"requorum/internal/core/detect"
+	"requorum/internal/wire/api"
+)
+
+// unwellPlaces names the zone or the racks that are not well, if any.
+func unwellPlaces(v detect.Verdict) (places []api.UnwellPlace) {
+	cause := map[detect.Health]string{detect.Sick: "its network loses or delays packets", detect.Failing: "it loses one rack after another"}[v.Health]
+	for _, rack := range v.Racks {
+		places = append(places, api.UnwellPlace{Place: fmt.Sprint("rack ", rack), Health: v.Health, Cause: cause})
+	}
+	if v.Health != detect.Well && len(places) == 0 {
+		places = append(places, api.UnwellPlace{Place: fmt.Sprint("zone ", v.Zone), Health: v.Health, Cause: cause})
+	}
+	return places
+}

@@ -15,8 +15,19 @@ That was wrong. The new database is a function of the old snapshot, the entries 
 
 The want of a snapshot was in one operator's memory, and a later recovery with a change of operator forgot it. It is now on record, as `Baseless`. Until it is met, a mirror that is released or whose member has left is kept, and can give part of a tail. That also ends [the gap after a rebuild from the archive](a-rebuilt-cluster-lost-the-mirror-that-joined-the-old-ones.md), where a successor could not reach back far enough.
 
-**No bridge is made** if the copies were in dispute or the survivor had a wrong row, since those rows follow from no log; if the survivor's log no longer reaches the archive, or the gap is over 128 MiB; if the override's first source was replaced after its rewrite; or if the upload fails or takes over 5 s. The cluster opens anyway, and the operator logs it. Until its snapshot is stored, the volumes may then be the only copies of some writes.
+**No entries will do** if the copies were in dispute or the survivor had a wrong row, since those rows follow from no log; if the survivor's log no longer reaches the archive, or the gap is over 128 MiB; or if the override's first source was replaced after its rewrite.
+At first the cluster then opened with no base, as it did if the upload failed once or took over 5 s.
+
+| option | against |
+| --- | --- |
+| Leave it so | The mirrors then hold acknowledged writes that nothing can be rebuilt from |
+| Take an ordinary snapshot before the opening | The override may yet lapse, and its snapshot would be the newest for good |
+| Wait only for a small database | It would help no cluster of the real sizes |
+| **Store the whole database as the bridge, and wait for it** | In these cases only, the outage grows by the copy and the upload. The upload alone is 24 to 94 s for 2 to 8 GB, by arithmetic |
+
+The upload goes on between the operator's passes, so an override still gives way to a majority that returns meanwhile. After three failures the cluster opens with no base.
+No design can do better there: a store that takes no database leaves only the choice between an outage with no end and a database whose copies are all on volumes.
 
 **Wrong guess.** The first run was still blocked: the new mirrors began at the members' floors, a few entries after the bridge's end. They now reach back to the first entry, as after a restore.
 
-**Tests.** `acceptance` `TestAnOverriddenClusterOutlivesItsVolumesBeforeItHasABase` and `plan` `TestARebuiltClusterKeepsAMirrorThatJoinsTheOldOnesOnceItsSourceHasMovedOn`, which were expected failures; `etcddir` `TestABridgeLeadsToTheDatabaseThatAnOverrideBeganWith`.
+**Tests.** `acceptance` `TestAnOverriddenClusterHasABaseThoughItsBridgeWasNotStored`, `TestAnOverriddenClusterOutlivesItsVolumesBeforeItHasABase` and `plan` `TestARebuiltClusterKeepsAMirrorThatJoinsTheOldOnesOnceItsSourceHasMovedOn`, which were expected failures; `etcddir` `TestABridgeLeadsToTheDatabaseThatAnOverrideBeganWith`.

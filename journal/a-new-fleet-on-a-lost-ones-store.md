@@ -18,6 +18,18 @@ With a new one, the cost of a false word is two clusters, each with whole backup
 | Put the revision into the printed command | It takes a listing of each archive inside one `apply`. `--latest` takes one when it runs |
 
 **While the store is away,** `apply` could either refuse or guess. Each operator remembers its last listing of names, and a lost fleet adds none, so it refuses only for a name in that listing, or if it has none.
-A fleet that has never had a store is the exception. It is about to mark whatever it finds, so a mount that is missing at its first start hides the lost fleet. A simulated fleet also goes on if its first store fails.
+A simulated fleet goes on if its first store fails.
+
+**A mount that is missing at the first start** hid the lost fleet, since a new fleet marked whatever it found.
+
+| option | |
+| --- | --- |
+| Have a person claim every first store | It breaks every install that follows the last release's pages, and the person is no better at seeing a missing mount |
+| Refuse a directory on the root file system | Tests and small fleets keep their store there, and a mount point may lie on a data disk |
+| **Ask `/etc/fstab`** | Chosen. It misses a mount that is made by hand or by a unit |
+| **Have two operators see each other's files** | Chosen. A store is shared between hosts, and a bare mount point is not |
+
+What is left is one host, with no entry for the mount. Take two such hosts: on one the directory is new and meant as the store, and on the other someone has yet to type `mount`.
+Every file and every answer of the kernel is the same on both, so a program does the same on both. It must open clusters on the first, so it opens them on the second.
 
 **A wrong guess.** The first version passed on the simulation, and would have stranded every `EtcdCluster`: the controller takes a new UID for a namesake's. It now notes no UID until the restore.

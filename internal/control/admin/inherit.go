@@ -17,7 +17,7 @@ import (
 )
 
 // namesTimeout keeps a store that hangs from holding up an apply that can do without it.
-const namesTimeout = 10 * time.Second
+const namesTimeout, markPoll = 10 * time.Second, 200 * time.Millisecond
 
 func newUID() fleet.ClusterUID { return fleet.ClusterUID(strings.ToLower(rand.Text())) }
 
@@ -55,11 +55,16 @@ func (s *Server) findInherited(ctx context.Context, created []fleet.ClusterName,
 func (s *Server) storedNames(ctx context.Context) (map[fleet.ClusterName]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, namesTimeout)
 	defer cancel()
+	began := time.Now()
 	names, err := s.Backups.Names(ctx)
 	_, onHosts := s.Scheduler.(orchestrator.Unrecorded)
-	// A new fleet is about to mark an empty place as its store. A simulated one runs without any.
-	founding := len(s.Store.CachedSettings().MarkedStores) == 0 && (errors.Is(err, backup.ErrUnmarked) || !onHosts)
-	if names == nil && !founding {
+	founding := len(s.Store.CachedSettings().MarkedStores) == 0 && !errors.Is(err, backup.ErrUnmounted)
+	// A new fleet marks an empty place as its store once it knows that it is no missing mount. A simulated one runs without any.
+	for onHosts && founding && errors.Is(err, backup.ErrUnmarked) && time.Since(began) < namesTimeout-time.Second {
+		time.Sleep(markPoll)
+		names, err = s.Backups.Names(ctx)
+	}
+	if names == nil && (onHosts || !founding) {
 		return nil, fmt.Errorf("only the backup store can show that no lost fleet had a cluster of that name: %w", err)
 	}
 	return names, nil

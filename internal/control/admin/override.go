@@ -71,7 +71,7 @@ func (s *Server) preferArchive(ctx context.Context, look message.Assessment) err
 
 // listOverrides says of each override what became of it.
 func (s *Server) listOverrides(ctx context.Context, _ rpc.None) ([]fleet.Override, error) {
-	all, err := s.Store.Overrides(ctx)
+	all, err := s.Store.OverridesWithLost(ctx)
 	if err != nil {
 		return nil, err
 	}

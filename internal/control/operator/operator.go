@@ -105,6 +105,7 @@ type Operator struct {
 	visits    visits
 
 	backupTurns backupTurns
+	bridges     bridges
 	standIns    standIns
 	// lateBackups are those of the whole fleet.
 	lateBackups atomic.Pointer[map[fleet.ClusterUID]time.Duration]

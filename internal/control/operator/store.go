@@ -29,7 +29,8 @@ func (o *Operator) keepStore(ctx context.Context) {
 	for wait := ownRetry; ; wait = min(2*wait, ownEvery) {
 		_, err := within(ctx, ownEvery, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.ownStore(ctx) })
 		if err == nil {
-			err = o.checkConditions(ctx)
+			_, err = within(ctx, ownEvery, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.store.ShareOverrides(ctx, "") })
+			err = errors.Join(err, o.checkConditions(ctx))
 		}
 		if names == nil {
 			names, _ = within(ctx, ownEvery, o.backups.Names) // the store remembers them, so that apply can do without it later
@@ -97,7 +98,7 @@ func hasHadNoStore(settings fleet.Settings, clusters []fleet.Cluster) bool {
 }
 
 func (o *Operator) foundStore(ctx context.Context) error {
-	if err := o.backups.Mark(ctx); err != nil {
+	if err := o.markFirstStore(ctx); err != nil {
 		return err
 	}
 	if err := o.backups.Own(ctx); err != nil {
@@ -108,6 +109,15 @@ func (o *Operator) foundStore(ctx context.Context) error {
 		return o.backups.MarkComplete(ctx, o.Credentials.Fleet)
 	}
 	return nil
+}
+
+// markFirstStore needs no witness in a simulated fleet, whose hosts share no directory.
+func (o *Operator) markFirstStore(ctx context.Context) error {
+	var witness fleet.OperatorID
+	if _, onHosts := o.Scheduler.(orchestrator.Unrecorded); onHosts && len(o.Peers) > 1 {
+		witness = o.id
+	}
+	return o.backups.Found(ctx, o.Credentials.Fleet, witness)
 }
 
 // claimStore needs no ledger, since a ledger may be waiting for the store.

@@ -10,7 +10,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/reconcile"
 	"requorum/internal/platform/orchestrator"
-	"requorum/internal/wire/api"
 )
 
 // tellStore copies a record to the backup store before it opens an override's generation (rule 16). The ledger may
@@ -33,27 +32,16 @@ func (o *Operator) tellStore(ctx context.Context, tell reconcile.TellStore) erro
 	if err := o.backups.PutRecordCopy(ctx, o.store.CopyOf(next)); err != nil {
 		return fmt.Errorf("generation %d stays shut until the backup store has its record: %w", next.Opened, err)
 	}
-	if tell.Override {
-		o.storeBridge(ctx, was)
+	if !tell.Override {
+		return nil
+	}
+	if err := o.store.ShareOverrides(ctx, was.Spec.Name); err != nil {
+		return fmt.Errorf("generation %d stays shut until the backup store has its override: %w", next.Opened, err)
+	}
+	if err := o.awaitBridge(ctx, was); err != nil {
+		return fmt.Errorf("generation %d stays shut until the backup store has a base for its history: %w", next.Opened, err)
 	}
 	return nil
-}
-
-// bridgeTimeout is for some seconds of a cluster's log.
-const bridgeTimeout = 5 * time.Second
-
-// storeBridge has an override's source upload the entries that the archive lacks, so that the store has a base for the
-// new history before its first snapshot. Rows that were in dispute, or were taken as they are, follow from no log.
-// The cluster opens in any case: a gap in the archive must not keep it down.
-func (o *Operator) storeBridge(ctx context.Context, c fleet.Cluster) {
-	source := c.Member(c.Origin.Source)
-	if source == nil || o.Backups.Every == 0 || c.Origin.Backup != nil || c.Origin.Resum || c.Dispute != "" {
-		return
-	}
-	agent := o.hints.machine(o.inventory.volume(source.Volume).Machine).Agent
-	if _, err := ask(ctx, bridgeTimeout, api.StoreBridge, o.Agents, agent, api.BridgeRequest{Source: c.Identity(*source), Origin: c.Origin}); err != nil {
-		slog.Warn("the cluster can't be rebuilt from the backup store until its next snapshot", "cluster", c.Spec.Name, "error", err)
-	}
 }
 
 // The deletions that the store has yet to hear of are looked for after tellEvery, or up to tellAtLeast while that fails.

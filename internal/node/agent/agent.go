@@ -234,6 +234,7 @@ func (a *agent) routes() http.Handler {
 	api.SalvageVolume.HandleStream(mux, a.salvage)
 	api.StoreSealed.Handle(mux, a.storeSealed)
 	api.StoreBridge.Handle(mux, a.storeBridge)
+	api.StoreWholeBridge.Handle(mux, a.storeWholeBridge)
 	api.AskReport.Handle(mux, func(context.Context, rpc.None) (api.Report, error) { return api.Changes(nil, a.hints()), nil })
 	api.Restart.Handle(mux, a.restartNow)
 	api.Stop.Handle(mux, a.stopToMove)

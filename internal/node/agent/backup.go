@@ -16,6 +16,7 @@ import (
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 const (
@@ -54,7 +55,7 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 		}
 	}
 	// Only the upload is throttled. While etcd is being read, it can't reuse the pages that it frees.
-	at, err := a.snapshot(ctx, p, spool)
+	at, err := a.snapshot(ctx, api.SnapshotMember, p, spool)
 	if err != nil {
 		return none, err
 	}
@@ -120,9 +121,9 @@ func (a *agent) takeSpool() (path string, release func(), _ error) {
 }
 
 // snapshot copies a member's database, and returns the time that the copy shows.
-func (a *agent) snapshot(ctx context.Context, p *process, path string) (at time.Time, _ error) {
+func (a *agent) snapshot(ctx context.Context, call rpc.Method[fleet.Identity, rpc.None], p *process, path string) (at time.Time, _ error) {
 	// A connection of its own keeps a large copy from delaying the member's lease and state.
-	stream, err := api.SnapshotMember.Open(ctx, a.snapshots, p.Address.Control, p.Identity())
+	stream, err := call.Open(ctx, a.snapshots, p.Address.Control, p.Identity())
 	if err != nil {
 		return at, err
 	}

@@ -51,6 +51,27 @@ func (a *agent) storeBridge(ctx context.Context, req api.BridgeRequest) (none rp
 	})
 }
 
+// storeWholeBridge uploads that database itself. It is not throttled, since the cluster waits for it.
+func (a *agent) storeWholeBridge(ctx context.Context, source fleet.Identity) (none rpc.None, _ error) {
+	p, err := a.processOf(source)
+	if err != nil {
+		return none, err
+	}
+	store, err := a.archiveStore()
+	if err != nil {
+		return none, err
+	}
+	spool, release, err := a.takeSpool()
+	if err != nil {
+		return none, err
+	}
+	defer release()
+	if _, err := a.snapshot(ctx, api.ExportMember, p, spool); err != nil {
+		return none, err
+	}
+	return none, store.PutWholeBridge(ctx, backup.Cluster{Name: source.Volume.Cluster(), UID: source.UID}, spool)
+}
+
 // crossBridge makes the snapshot that a bridge stands for, from all that leads to it.
 func (a *agent) crossBridge(ctx context.Context, store *backup.Store, cluster backup.Cluster, g backup.Segment, path string) error {
 	chain, err := store.Approach(ctx, cluster, g)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"requorum/internal/core/fleet"
 )
@@ -15,7 +16,10 @@ import (
 // were not all committed, and it is stored before anyone knows that the override will open. Its Last is the entry
 // that the new log begins after.
 
-const bridgeSuffix = ".v1.bridge"
+// Where no entries lead into the new history, the bridge is the source's whole database. Its suffix keeps it from being
+// listed as a snapshot, since its generation may never open.
+
+const bridgeSuffix, wholeSuffix = ".v1.bridge", ".bridge"
 
 // Crossing is what a bridge has beside its entries.
 type Crossing struct {
@@ -29,6 +33,12 @@ type Crossing struct {
 func (s *Store) PutBridge(ctx context.Context, c Cluster, g Segment, entries [][]byte, crossing Crossing) error {
 	g.bridge = true
 	return s.PutSegment(ctx, c, &g, Contents{Entries: entries, Crossing: &crossing})
+}
+
+// PutWholeBridge checks a snapshot file, and stores it durably as a bridge.
+func (s *Store) PutWholeBridge(ctx context.Context, c Cluster, path string) error {
+	_, err := s.putFile(ctx, c, path, record{Backup: fleet.Backup{At: time.Now().UTC()}, Bridge: true}, 0)
+	return err
 }
 
 // BridgeOf returns the bridge that a base stands for, if it is one.
@@ -83,6 +93,26 @@ func (s *Store) bridged(ctx context.Context, record fleet.Cluster) (*fleet.Backu
 		base := &fleet.Backup{Key: key, Bytes: chain.Base.Bytes + objects[key].Size, Applied: g.Last, Revision: g.Revision, At: began.At}
 		base.Became.Generation = began.Generation
 		return base, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.wholeBridge(ctx, c, began)
+}
+
+// wholeBridge returns the database that a generation stored before it opened, or nil.
+func (s *Store) wholeBridge(ctx context.Context, c Cluster, began fleet.OpenedAt) (*fleet.Backup, error) {
+	objects, err := s.list(ctx, c)
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
+		if !objects.isWhole(key, wholeSuffix) || c.appliedIn(key).Term.Generation() != began.Generation {
+			continue
+		}
+		if b, err := s.readRecord(ctx, objects[key], objects[key+recordSuffix]); err != nil {
+			return nil, err
+		} else if b != nil {
+			b.At = began.At
+			return &b.Backup, nil
+		}
 	}
 	return nil, err
 }

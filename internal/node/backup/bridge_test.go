@@ -3,17 +3,16 @@ package backup
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
 )
 
-// An override opens though its bridge was not stored, as when that upload fails.
-func TestAnOverriddenClusterHasABaseThoughItsBridgeWasNotStored(t *testing.T) {
+func TestOnlyABridgeOfTheGenerationThatOpenedIsABase(t *testing.T) {
 	s, c := open(t, t.TempDir()), Cluster{"shop", "u"}
 	old := putAt(t, s, c, fleet.Generation(1).FirstTerm(), 10, []byte("x"))
 	record := fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}, State: fleet.State{
@@ -30,8 +29,19 @@ func TestAnOverriddenClusterHasABaseThoughItsBridgeWasNotStored(t *testing.T) {
 		}
 		return nil
 	}
-	known.Bug{Name: "no base without a bridge", Symptom: "no base for the new history"}.Always(t, reaches())
+	putWhole(t, s, c, fleet.Position{Term: fleet.Generation(3).FirstTerm(), Index: 13})
+	require.Error(t, reaches())
+	whole := putWhole(t, s, c, first)
+	require.NoError(t, reaches())
+	require.Equal(t, []fleet.Backup{old}, listed(t, s, c), "a bridge is no snapshot")
+	require.NoError(t, s.Delete(t.Context(), whole))
 
 	require.NoError(t, s.PutBridge(t.Context(), c, Segment{After: old.Applied, Last: first, Revision: 1e9, At: time.Now()}, nil, Crossing{}))
 	require.NoError(t, reaches())
+}
+
+func putWhole(t *testing.T, s *Store, c Cluster, applied fleet.Position) fleet.Backup {
+	b, err := s.put(t.Context(), c, record{Backup: fleet.Backup{Applied: applied, Bytes: 1}, Bridge: true}, strings.NewReader("x"))
+	require.NoError(t, err)
+	return b
 }

@@ -20,6 +20,8 @@ type record struct {
 	Vouchers fleet.Vouchers `json:"vouchers,omitzero"`
 	// History is the number that the last override wrote into the database.
 	History fleet.Revision `json:"history,omitzero"`
+	// Bridge is set for a database whose generation had yet to open.
+	Bridge bool `json:"bridge,omitzero"`
 }
 
 // doubt is a dispute in the generations (after, through]. Its key says all of it, so that a listing needs no read.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -112,7 +113,7 @@ func (s *Store) pruneSnapshots(ctx context.Context, c Cluster, oldest fleet.Back
 		delete(objects, key+recordSuffix)
 	}
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		if _, isDoubt := parseDoubt(c, key); !isDoubt && time.Since(objects[key].ModTime) > abandonedAfter {
+		if _, isDoubt := parseDoubt(c, key); !isDoubt && time.Since(objects[key].ModTime) > abandonedAfter || strings.Contains(path.Base(key), wholeSuffix) && isStale(key) {
 			doomed = append(doomed, key)
 		}
 	}
@@ -192,11 +193,14 @@ func untilCurrent[T any](read func() (found T, outdated bool, _ error)) (none T,
 	return none, errors.New("the store keeps listing objects that it can't give")
 }
 
-// snapshots returns the keys of those that have their size, a record and no mark of damage, the freshest first.
+// isWhole reports whether a database, whose key may have a further suffix, has its size, a record and no mark of damage.
+func (l listing) isWhole(key, suffix string) bool {
+	return strings.HasSuffix(key, snapshotSuffix(l[key].Size)+suffix) && l[key+recordSuffix] != nil && l[key+damagedSuffix] == nil
+}
+
+// snapshots returns the keys of those that are whole, the freshest first.
 func (l listing) snapshots() []string {
-	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(l)), func(key string) bool {
-		return !strings.HasSuffix(key, snapshotSuffix(l[key].Size)) || l[key+recordSuffix] == nil || l[key+damagedSuffix] != nil
-	})
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(l)), func(key string) bool { return !l.isWhole(key, "") })
 	slices.Reverse(keys)
 	return keys
 }

@@ -36,6 +36,9 @@ func (s *Store) Mark(ctx context.Context) error {
 // marked fails unless the store shows its mark.
 func (s *Store) marked(ctx context.Context) error {
 	found, err := s.showsMark(ctx)
+	if errors.Is(err, ErrUnmounted) {
+		return fmt.Errorf("%s has %w: %w", s.name, ErrUnmarked, err)
+	}
 	if err == nil && !found {
 		return fmt.Errorf("%s has %w, so it may not be mounted, or may be the wrong place. If it is the right place, run `requorum store claim`", s.name, ErrUnmarked)
 	}
@@ -48,9 +51,11 @@ func (s *Store) showsMark(ctx context.Context) (bool, error) {
 		objects, err := s.objects(ctx, markKey)
 		return objects[markKey] != nil, err
 	}
-	info, err := watched(ctx, s, func(context.Context, *progress) (fs.FileInfo, error) { return os.Stat(filepath.Join(s.dir, markKey)) })
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil && !info.IsDir(), err
+	return watched(ctx, s, func(context.Context, *progress) (bool, error) {
+		info, err := os.Stat(filepath.Join(s.dir, markKey))
+		if errors.Is(err, fs.ErrNotExist) {
+			return false, checkMounts(s.dir)
+		}
+		return err == nil && !info.IsDir(), err
+	})
 }

@@ -27,8 +27,9 @@ import (
 const (
 	// paceBytes is the most that a throttled upload sends at once.
 	paceBytes = 256 << 10
-	// Two parts are in memory at once. They are larger where S3's limit of 10,000 needs it.
-	partBytes, maxParts = 8 << 20, 9000
+	// Two parts are in memory at once. Each is a request to pay for, so they grow up to largePartBytes to make fewParts,
+	// and further only where S3's limit of 10,000 needs it.
+	partBytes, largePartBytes, fewParts, maxParts = 8 << 20, 32 << 20, 200, 9000
 	// abortGrace is how long a cancelled upload has to tell the store to drop its parts.
 	abortGrace = 5 * time.Second
 	// maxDownloads bounds the tries at an object that comes back wrong.
@@ -45,6 +46,11 @@ func (s *Store) Put(ctx context.Context, c Cluster, path string, bytesPerSecond 
 
 // PutAsOf is Put for a snapshot of a cluster's copy, which shows an earlier time. A restore to that time takes it to lack no write.
 func (s *Store) PutAsOf(ctx context.Context, c Cluster, path string, at time.Time, vouchers fleet.Vouchers, bytesPerSecond int64) (fleet.Backup, error) {
+	return s.putFile(ctx, c, path, record{Backup: fleet.Backup{At: at.UTC()}, Vouchers: vouchers}, bytesPerSecond)
+}
+
+// putFile completes a record from its snapshot.
+func (s *Store) putFile(ctx context.Context, c Cluster, path string, b record, bytesPerSecond int64) (fleet.Backup, error) {
 	applied, revision, err := etcddir.ReadSnapshot(path)
 	if err != nil {
 		return fleet.Backup{}, err
@@ -62,7 +68,8 @@ func (s *Store) PutAsOf(ctx context.Context, c Cluster, path string, at time.Tim
 	if err != nil {
 		return fleet.Backup{}, err
 	}
-	return s.put(ctx, c, record{fleet.Backup{Applied: applied, Revision: revision, Bytes: info.Size(), At: at.UTC()}, vouchers, history}, pace(ctx, f, bytesPerSecond))
+	b.Applied, b.Revision, b.Bytes, b.History = applied, revision, info.Size(), history
+	return s.put(ctx, c, b, pace(ctx, f, bytesPerSecond))
 }
 
 func (s *Store) put(ctx context.Context, c Cluster, b record, snapshot io.Reader) (_ fleet.Backup, err error) {
@@ -71,6 +78,9 @@ func (s *Store) put(ctx context.Context, c Cluster, b record, snapshot io.Reader
 	}
 	// Keys sort by position in the log, so the newest backup is the freshest whatever the clocks say.
 	b.Key = fmt.Sprintf("%s%016x-%016x-%s%s", c.prefix(), b.Applied.Term, b.Applied.Index, b.At.Format("20060102T150405.000000000Z"), snapshotSuffix(b.Bytes))
+	if b.Bridge {
+		b.Key += wholeSuffix
+	}
 	// An upload under a missing mount would fill the local disk, and be no backup.
 	if err := s.marked(ctx); err != nil {
 		return fleet.Backup{}, err
@@ -96,7 +106,9 @@ func (s *Store) write(ctx context.Context, key string, content []byte) error {
 	return s.upload(ctx, key, bytes.NewReader(content), int64(len(content)))
 }
 
-func partSize(objectBytes int64) int { return int(max(partBytes, objectBytes/maxParts)) }
+func partSize(objectBytes int64) int {
+	return int(max(partBytes, min(objectBytes/fewParts, largePartBytes), objectBytes/maxParts))
+}
 
 func (s *Store) upload(ctx context.Context, key string, content io.Reader, size int64) error {
 	if err := s.checkOwner(ctx); err != nil {

@@ -25,12 +25,26 @@ func (m *member) snapshot(ctx context.Context, id fleet.Identity, w http.Respons
 	if err := m.gate.Enter(ctx); err != nil {
 		return fleet.Refuse(fleet.Busy, "%v", err)
 	}
-	snapshot, sum := m.export(), sha256.New()
+	snapshot := m.export()
 	defer snapshot.Close()
 	if err := m.gate.Leave(ctx); err != nil {
 		return fleet.Refuse(fleet.Busy, "%v", err)
 	}
-	out := impatientWriter{w}
+	return sendSnapshot(w, snapshot)
+}
+
+// exportUnopened passes no gate, since the copy is not said to be current. Only this machine's agent can ask, and it has the disk.
+func (m *member) exportUnopened(_ context.Context, id fleet.Identity, w http.ResponseWriter) error {
+	if err := m.expectBooted(id); err != nil {
+		return err
+	}
+	snapshot := m.export()
+	defer snapshot.Close()
+	return sendSnapshot(w, snapshot)
+}
+
+func sendSnapshot(w http.ResponseWriter, snapshot backend.Snapshot) error {
+	out, sum := impatientWriter{w}, sha256.New()
 	_, err := snapshot.WriteTo(io.MultiWriter(out, sum))
 	if err == nil {
 		_, err = out.Write(sum.Sum(nil))

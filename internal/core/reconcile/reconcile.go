@@ -33,14 +33,15 @@ type Reconciler struct {
 	knowledge
 	trail trail
 	// jobs has at most one for each lane, oldest first.
-	jobs []*job
+	jobs      []*job
+	permitted permitted
 	// acted is the record that the last steps followed from.
 	acted *Record
 }
 
 // New returns a reconciler that does nothing until it is given Start, Once or Inspect.
 func New(view View, planner Planner) *Reconciler {
-	return &Reconciler{view: view, planner: planner, knowledge: newKnowledge()}
+	return &Reconciler{view: view, planner: planner, knowledge: newKnowledge(), permitted: permitted{}}
 }
 
 // Step takes an event, and returns the effects to perform, in order. None may be waited for before the next is

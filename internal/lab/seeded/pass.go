@@ -39,6 +39,8 @@ type onlooker struct {
 	volumes  map[*fleet.Testimony]*witnessed
 	mirrored map[*fleet.Disk]mirrorFiles
 	permits  []issued
+	// started has where its permits have gone.
+	started map[placement]bool
 	// sent has the requests that have gone once, and askedPromise when each machine was last asked for one.
 	sent         map[*message.TestifyRequest]bool
 	askedPromise map[fleet.MachineID]time.Duration
@@ -53,7 +55,7 @@ type issued struct {
 func newOnlooker() onlooker {
 	return onlooker{
 		volumes: map[*fleet.Testimony]*witnessed{}, mirrored: map[*fleet.Disk]mirrorFiles{},
-		sent: map[*message.TestifyRequest]bool{}, askedPromise: map[fleet.MachineID]time.Duration{},
+		started: map[placement]bool{}, sent: map[*message.TestifyRequest]bool{}, askedPromise: map[fleet.MachineID]time.Duration{},
 	}
 }
 

@@ -57,6 +57,11 @@ func (w *world) keptPromise(c *contents, noted fleet.Promise) {
 	}
 }
 
+type placement struct {
+	volume  fleet.VolumeID
+	machine fleet.MachineID
+}
+
 // promiseFollows checks a command that has a moved volume read. The machine where its member last ran has the
 // newest promise. Whichever operator has the cluster by now must bring that, if the machine answers.
 func (k *worker) promiseFollows(c fleet.Cluster, step plan.Step) {
@@ -64,7 +69,7 @@ func (k *worker) promiseFollows(c fleet.Cluster, step plan.Step) {
 	var brought message.Promised
 	switch {
 	case step.Run != nil:
-		brought = step.Run.Promised
+		brought, k.started[placement{step.Volume, step.Machine}] = step.Run.Promised, true
 	case step.Testify != nil && !k.sent[step.Testify]:
 		brought, k.sent[step.Testify] = step.Testify.Promised, true
 	default:
@@ -72,6 +77,10 @@ func (k *worker) promiseFollows(c fleet.Cluster, step plan.Step) {
 	}
 	left := d.ranOn
 	if member == nil || left == nil || left.ID == step.Machine || w.truth.forgetful {
+		return
+	}
+	if left.ID != member.Machine && !k.started[placement{d.id, left.ID}] && d.manifest.Starts > member.Starts {
+		w.count("start that only another operator knew of") // it has moved twice, with no quorum to record the first
 		return
 	}
 	id, seen := c.Identity(*member), k.o.machines[left.ID]

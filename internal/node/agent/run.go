@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"requorum/internal/core/evidence"
@@ -194,14 +195,16 @@ func (a *agent) supervise(s *slot, p *process, spared bool) {
 	go func() {
 		exit := p.wait()
 		cancel()
+		// It would only end again, and each restart would read its whole database twice.
+		removed := gaveUp(exit) && strings.Contains(lastLine(a.logPath(s.id)), member.ErrRemoved.Error())
 		var crashes int
 		var watch *message.Permit
 		a.locked(func() {
 			s.proc, watch = nil, p.watch
 			if s.watch == watch {
 				s.crashes++
-				crashes, s.doubted = s.crashes, s.doubted || gaveUp(exit)
-				if p.needsPermit {
+				crashes, s.doubted = s.crashes, s.doubted || gaveUp(exit) && !removed
+				if p.needsPermit || removed {
 					s.watch = nil
 				}
 			}

@@ -25,6 +25,9 @@ import (
 // lockWait is how long the agent, or a killed process, may take to let go of the volume.
 const lockWait = 5 * time.Second
 
+// ErrRemoved ends a member that has learnt of its own removal.
+var ErrRemoved = errors.New("etcd stopped: the member was removed from its cluster")
+
 type member struct {
 	// Config.Identity is the one that it started with. The node has the current one.
 	Config
@@ -104,7 +107,7 @@ func Run(ctx context.Context, c Config) error {
 		close(m.booted)
 		m.seeStanding()
 		<-m.node.StoppingNotify()
-		end(errors.New("etcd stopped: the member was removed from its cluster"))
+		end(ErrRemoved)
 	}()
 	select {
 	case <-life.Done():

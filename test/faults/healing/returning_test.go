@@ -18,7 +18,7 @@ import (
 
 func TestAZoneThatReturnsIsNotCopiedAgain(t *testing.T) {
 	t.Parallel()
-	for _, volumes := range []string{"zonal", "regional"} {
+	for volumes, fault := range map[string][2]drill.Action{"zonal": {drill.Pause, drill.Resume}, "regional": {drill.Kill, drill.Revive}} {
 		t.Run(volumes, func(t *testing.T) {
 			var copied int64
 			count := func(then func(now int64)) drill.Step {
@@ -32,8 +32,8 @@ func TestAZoneThatReturnsIsNotCopiedAgain(t *testing.T) {
 fleet: {world: {volumes: %s}, topology: {machinesPerRack: 2}, clusters: [{name: a}]}
 traffic: {writesPerSecond: 20}
 groups: [{name: a, data: 20MB, generation: same}]
-faults: [{at: 2s, do: kill, target: z0}]
-`, volumes),
+faults: [{at: 2s, do: %s, target: z0}]
+`, volumes, fault[0]),
 				cases{"a": func(p patient) {
 					p.outrunTheLog()
 					p.until("it is whole without the zone", func() bool {
@@ -42,8 +42,13 @@ faults: [{at: 2s, do: kill, target: z0}]
 					})
 				}}.step(t),
 				count(func(now int64) { copied = now }),
-				drill.Step{Do: drill.Revive, Target: "z0"}, drill.Step{Do: drill.Rebalance},
+				drill.Step{Do: fault[1], Target: "z0"}, drill.Step{Do: drill.Rebalance},
 				count(func(now int64) { assert.Equal(t, copied, now, "bytes copied") }),
+				cases{"a": func(p patient) {
+					for _, m := range p.record().Members {
+						assert.LessOrEqual(p, m.Starts, fleet.Starts(map[string]int{"zonal": 2, "regional": 3}[volumes]), "%s was booted in vain", m.Volume)
+					}
+				}}.step(t),
 			)
 		})
 	}

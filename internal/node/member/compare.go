@@ -221,7 +221,9 @@ func (m *member) compareOnce(ctx context.Context, other fleet.MemberID) (sums.Ve
 		return sums.Different, theirs, nil
 	}
 	verdict := db.Compare(theirs.Mark)
-	if verdict == sums.Same && !keys.Comparable(theirs.Keys) { // a compaction is under way, so it is asked again
+	sweeping := verdict == sums.Same && !keys.Comparable(theirs.Keys)
+	m.node.sweeping.Store(sweeping)
+	if sweeping { // a compaction is under way, so it is asked again
 		verdict = sums.Unknown
 	}
 	return verdict, theirs, nil

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"encoding/gob"
 	"errors"
 	"io"
@@ -55,29 +56,28 @@ func writeCopy(w io.Writer, to peerRef, made outgoing, turn turns.Turn) error {
 	var rows []etcdhooks.IndexRow
 	var sent int64
 	buffer := make([]byte, partBytes)
-	// The last part is left to the end: it comes only once the source has proved the whole database.
-	sendUpTo := func(offset int64) error {
-		for sent+partBytes < offset {
-			pages := buffer[:min(partBytes, size-sent)]
-			if _, err := io.ReadFull(made.ReadCloser, pages); err != nil {
-				return err
-			}
-			rest(turn)
-			if err := out.Encode(copyPart{pages, rows}); err != nil {
-				return err
-			}
-			rows, sent = rows[:0], sent+partBytes
+	// send passes on at least so many bytes, with the rows that have gathered.
+	send := func(least int) error {
+		n, err := io.ReadAtLeast(made.ReadCloser, buffer, least)
+		if err != nil {
+			return err
 		}
-		return nil
-	}
-	err = made.keys.Each(func(revision, value []byte, done float64) error {
-		rows = append(rows, etcdhooks.NewIndexRow(revision, value))
-		return sendUpTo(int64(done * float64(size)))
-	})
-	if err != nil {
+		rest(turn)
+		err = out.Encode(copyPart{buffer[:n], rows})
+		rows, sent = rows[:0], sent+int64(n)
 		return err
 	}
-	return sendUpTo(size + partBytes)
+	err = made.keys.Each(func(revision, value []byte, done float64) (err error) {
+		rows = append(rows, etcdhooks.NewIndexRow(revision, value))
+		for err == nil && sent+partBytes < int64(done*float64(size)) {
+			err = send(partBytes)
+		}
+		return err
+	})
+	for err == nil && sent < size { // the last page comes a byte at a time, until the source has proved the whole database
+		err = send(1)
+	}
+	return err
 }
 
 // incoming reads as a copy's pages, and passes its keys on meanwhile.
@@ -86,6 +86,7 @@ type incoming struct {
 	message *raftpb.Message
 	rows    chan []etcdhooks.IndexRow
 
+	ctx    context.Context
 	in     *gob.Decoder
 	turn   turns.Turn
 	part   copyPart
@@ -93,8 +94,8 @@ type incoming struct {
 	read   int64
 }
 
-func openCopy(r io.Reader, turn turns.Turn) (*incoming, error) {
-	c := &incoming{in: gob.NewDecoder(r), turn: turn, message: new(raftpb.Message), rows: make(chan []etcdhooks.IndexRow, rowsAhead)}
+func openCopy(ctx context.Context, r io.Reader, turn turns.Turn) (*incoming, error) {
+	c := &incoming{ctx: ctx, in: gob.NewDecoder(r), turn: turn, message: new(raftpb.Message), rows: make(chan []etcdhooks.IndexRow, rowsAhead)}
 	if err := c.in.Decode(&c.heading); err != nil {
 		return nil, err
 	}
@@ -119,5 +120,5 @@ func (c *incoming) Read(p []byte) (int, error) {
 	}
 	n := copy(p, c.unread)
 	c.unread = c.unread[n:]
-	return n, nil
+	return n, c.ctx.Err()
 }

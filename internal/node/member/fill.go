@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -30,8 +31,18 @@ const (
 // filling is a joiner's side of a copy.
 type filling struct {
 	asking sync.Mutex
-	// turn is set while a source has been asked.
-	turn atomic.Pointer[turns.Turn]
+	// wanted is set from when the sources are asked until one's copy begins to arrive.
+	wanted atomic.Pointer[wantedCopy]
+}
+
+type wantedCopy struct {
+	ctx   context.Context
+	turn  turns.Turn
+	ended chan error
+	// The rest is set once it has ended well.
+	message *raftpb.Message
+	index   chan *etcdhooks.Index
+	took    time.Duration
 }
 
 // tryTurn uses the agent's directory, which all of a machine's members share.
@@ -46,6 +57,9 @@ func (m *member) tryTurn(way turns.Way, urgent bool) (turns.Turn, bool) {
 func (m *member) fill(ctx context.Context, req message.FillRequest) (none rpc.None, _ error) {
 	if err := m.expectJoiner(req.Identity); err != nil {
 		return none, err
+	}
+	if m.holdSnapshots() {
+		return none, fleet.Refuse(fleet.Diverged, "this copy is kept for a person to choose from")
 	}
 	if !m.filling.asking.TryLock() {
 		return none, fleet.Refuse(fleet.Busy, "a copy has been asked for already")
@@ -66,8 +80,28 @@ func (m *member) askSources(ctx context.Context, req message.FillRequest) error 
 		return fleet.Refuse(fleet.Busy, "its machine is receiving another copy")
 	}
 	defer turn.End()
-	m.filling.turn.Store(&turn)
-	defer m.filling.turn.Store(nil)
+	wanted := &wantedCopy{ctx: ctx, turn: turn, ended: make(chan error, 1)}
+	m.filling.wanted.Store(wanted)
+	err := m.orderCopy(ctx, req)
+	if err == nil {
+		select {
+		case err = <-wanted.ended:
+			wanted.ended <- err
+		case <-time.After(turnWait):
+			err = fleet.Refuse(fleet.OutOfReach, "its source has sent nothing")
+		}
+	}
+	if m.filling.wanted.Swap(nil) != nil {
+		return err
+	}
+	if err := <-wanted.ended; err != nil {
+		return err
+	}
+	return m.installCopy(context.WithoutCancel(ctx), wanted, len(req.Sources) > 1)
+}
+
+// orderCopy returns once a source has begun to send. It is refused as Busy if any source was.
+func (m *member) orderCopy(ctx context.Context, req message.FillRequest) error {
 	var failure error = fleet.Refuse(fleet.Invalid, "no source was named")
 	self := m.node.identity()
 	for _, source := range slices.DeleteFunc(slices.Clone(req.Sources), func(p fleet.Peer) bool { return len(p.URLs) == 0 }) {
@@ -77,51 +111,56 @@ func (m *member) askSources(ctx context.Context, req message.FillRequest) error 
 		} else if fleet.ReasonOf(failure) != fleet.Busy {
 			failure = err
 		}
-		if m.filling.turn.Load() == nil { // the copy began, and has used the turn
-			return err
-		}
 	}
 	return failure
 }
 
-// takeCopy stores a copy and indexes its keys meanwhile. It is then checked and installed like a snapshot from the leader.
-func (m *member) takeCopy(ctx context.Context, body io.Reader) (none rpc.None, _ error) {
-	began, turn := time.Now(), m.filling.turn.Swap(nil)
-	if turn == nil || m.holdSnapshots() {
+// takeCopy stores the copy that was asked for, and has its keys indexed meanwhile. The peer port ends it if its source falls silent.
+func (m *member) takeCopy(_ context.Context, body io.Reader) (none rpc.None, err error) {
+	c := m.filling.wanted.Swap(nil)
+	if c == nil {
 		return none, fleet.Refuse(fleet.Mismatch, "member %s has asked for no copy", m.Identity.Member)
 	}
-	in, err := openCopy(body, *turn)
+	defer func() { c.ended <- err }()
+	defer c.turn.End()
+	began := time.Now()
+	in, err := openCopy(c.ctx, body, c.turn)
 	if err != nil {
 		return none, err
 	}
 	if err := m.expectPeer(in.heading.To); err != nil {
 		return none, err
 	}
+	defer endTurnIfSlow(c.turn, in.heading.Bytes)()
+	defer close(in.rows)
 	hurry(in.heading.Bytes)
-	indexed := make(chan *etcdhooks.Index, 1)
-	go func() { indexed <- etcdhooks.BuildIndex(m.node.EtcdServer, in.rows) }()
-	at := in.message.GetSnapshot().GetMetadata()
-	err = m.storeCopy(in, at.GetIndex())
-	close(in.rows)
-	turn.End()
-	stored, index := time.Now(), <-indexed
-	if err != nil {
-		return none, err
-	}
+	c.message, c.index = in.message, make(chan *etcdhooks.Index, 1)
+	go func() { c.index <- etcdhooks.BuildIndex(m.node.EtcdServer, in.rows) }()
+	err = m.storeCopy(in, in.message.GetSnapshot().GetMetadata().GetIndex())
+	c.took = time.Since(began)
+	return none, err
+}
+
+// installCopy has it checked and installed like a snapshot from the leader. If a follower may have sent it, it is then compared.
+func (m *member) installCopy(ctx context.Context, c *wantedCopy, compare bool) error {
+	began, at := time.Now(), c.message.GetSnapshot().GetMetadata()
 	// Raft takes no snapshot that leaves the member out. The entry that adds it will make it a learner again.
 	if own := uint64(m.Identity.Member); !slices.Contains(at.ConfState.Learners, own) && !slices.Contains(at.ConfState.Voters, own) {
 		at.ConfState.Learners = append(at.ConfState.Learners, own)
 	}
+	index := <-c.index
 	etcdhooks.OfferIndex(m.node.EtcdServer, index)
 	defer etcdhooks.OfferIndex(m.node.EtcdServer, nil)
-	m.node.compared.Store(false) // its source may not be the leader
-	defer func() { go m.compareAfresh(context.WithoutCancel(ctx)) }()
-	if err := m.node.takeCommitted(context.WithoutCancel(ctx), position(at.GetTerm(), at.GetIndex()), in.message); err != nil {
-		m.disk.receiving.Store(0)
-		return none, err
+	if compare {
+		m.node.compared.Store(false)
+		defer func() { go m.compareAfresh(ctx) }()
 	}
-	slog.Info("received a copy", "bytes", in.heading.Bytes, "transfer", stored.Sub(began), "install", time.Since(stored), "indexedMeanwhile", index.Used())
-	return none, nil
+	if err := m.node.takeCommitted(ctx, position(at.GetTerm(), at.GetIndex()), c.message); err != nil {
+		m.disk.receiving.Store(0)
+		return err
+	}
+	slog.Info("received a copy", "bytes", m.node.Backend().Size(), "transfer", c.took, "install", time.Since(began), "indexedMeanwhile", index.Used())
+	return nil
 }
 
 func (m *member) storeCopy(pages io.Reader, index uint64) error {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/turns"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 func (p *process) fill(urgent bool, sources ...*process) error {
@@ -105,4 +107,28 @@ func TestAJoinerTakesArchivedEntriesOnlyAfterItsOwn(t *testing.T) {
 	}
 	serve(time.Hour, leader.join(away))
 	require.Equal(t, "yes", c.get(away.client(), "meanwhile"))
+}
+
+// A peer port closes a connection that has been silent for 5 s.
+func TestACopyThatGivesWayOutlastsThePeerPortsPatience(t *testing.T) {
+	t.Parallel()
+	c, state := newCluster(t), t.TempDir()
+	source, joiner := c.create(fleet.AsSource).run(), c.create(fleet.AsEmpty)
+	serve(time.Hour, source)
+	for i, client := 0, source.client(); i < 10; i++ {
+		c.put(client, fmt.Sprint("k", i), strings.Repeat("x", 1e6))
+	}
+	joiner.Promises = filepath.Join(state, "promises", "joiner")
+	require.NoError(t, os.Mkdir(filepath.Dir(joiner.Promises), 0o700))
+	joiner.run()
+	source.signal(syscall.SIGSTOP)
+	ended := make(chan error, 1)
+	go func() { ended <- joiner.fill(false, source) }()
+	eventually(t, func() error { return errOf(os.Stat(filepath.Join(state, string(turns.In)))) })
+	urgent, _ := turns.Try(state, turns.In, true)
+	source.signal(syscall.SIGCONT)
+	time.Sleep(2*rpc.RaftTimeout + time.Second)
+	require.Empty(t, ended)
+	urgent.End()
+	require.NoError(t, <-ended)
 }

@@ -37,6 +37,8 @@ type node struct {
 	full atomic.Bool
 	// compared is set once the comparison after its start has ended.
 	compared atomic.Bool
+	// sweeping is set if its last comparison found the same history, and a compaction kept it from comparing the keys.
+	sweeping atomic.Bool
 	// markDue asks the applier for a snapshot mark in the log.
 	markDue  atomic.Bool
 	raftTerm termReader

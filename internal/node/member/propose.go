@@ -213,7 +213,10 @@ func (m *member) holdEntry(ctx context.Context, req entryRequest) (none rpc.None
 		return none, ctx.Err()
 	}
 	// A learner that came with data of its own neither votes nor takes a voter's seat until that has been compared.
-	if err := poll(ctx, func() (bool, error) { return m.node.compared.Load(), nil }); err != nil {
+	// A lone voter does not wait for a compaction to end, which may take a minute.
+	if err := poll(ctx, func() (bool, error) {
+		return m.node.compared.Load() || m.node.sweeping.Load() && len(m.otherVoters()) == 1, nil
+	}); err != nil {
 		return none, fleet.Refuse(fleet.Behind, "its copy has yet to be compared")
 	}
 	// etcd may apply an entry before it has written it.

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"io"
+	"log/slog"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
@@ -16,11 +17,19 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// copySilence is how long a joiner may take no part of a copy before its source gives up.
+// slowestCopy is in bytes a second. A copy that is slower goes on, but no longer keeps others from their turns.
+const slowestCopy = 20 << 20
+
+// copySilence is how long a source waits for a part of a copy to be taken.
 const copySilence = 30 * time.Second
 
+// endTurnIfSlow returns what calls that off.
+func endTurnIfSlow(turn turns.Turn, bytes int64) (stop func() bool) {
+	return time.AfterFunc(copySilence+time.Duration(bytes/slowestCopy)*time.Second, turn.End).Stop
+}
+
 var (
-	// sendCopy asks a voter to copy its database to a joiner, by takeCopy. Both return when that has been installed.
+	// sendCopy asks a voter to copy its database to a joiner, by takeCopy. It returns when that has begun.
 	sendCopy = rpc.New[copyRequest, rpc.None]("peer/send-copy", pki.Member)
 	takeCopy = rpc.New[rpc.None, rpc.None]("peer/take-copy", pki.Member)
 )
@@ -54,24 +63,32 @@ func (m *member) sendCopy(ctx context.Context, req copyRequest) (none rpc.None, 
 	if !taken {
 		return none, fleet.Refuse(fleet.Busy, "the machine of each source is sending another copy")
 	}
-	defer turn.End()
 	made, err := m.node.committedSnapshot(ctx, req.To)
 	if err != nil {
+		turn.End()
 		return none, err
 	}
+	go m.upload(context.WithoutCancel(ctx), req, made, turn) // the peer port would close a call that waited in silence
+	return none, nil
+}
+
+func (m *member) upload(ctx context.Context, req copyRequest, made outgoing, turn turns.Turn) {
+	defer turn.End()
+	defer endTurnIfSlow(turn, made.TotalSize)()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, pipe := io.Pipe()
 	defer stream.Close()
 	go func() {
 		err := writeCopy(watchedWriter{pipe, cancel}, peerOf(m.node.identity(), req.To), made, turn)
-		turn.End()
 		made.end(err)
 		pipe.CloseWithError(err)
 	}()
 	client := rpc.NewLinkClient(m.creds, pki.Member) // a connection of its own, so that no call waits behind it
 	defer client.CloseIdleConnections()
-	return takeCopy.Upload(ctx, client, req.Address, stream)
+	if _, err := takeCopy.Upload(ctx, client, req.Address, stream); err != nil {
+		slog.Warn("a copy was not sent", "to", req.To, "err", err)
+	}
 }
 
 // watchedWriter gives up if a write hangs.

@@ -1,6 +1,6 @@
 # A zone is away until its members have been replaced, and returns with its disks. They rejoin with their data: `lost`
-# across a recovery, and `busy` from the archive, since its leader no longer has the entries. The bytes that
-# are copied are those of the stand-ins alone. With `volumes: regional` the volumes move out and back instead.
+# across a recovery, and the busiest from the archive, since their leaders no longer have the entries. The report's
+# bytes copied, about 760 MB, are those of the twelve replacements alone.
 fleet:
   world: {preset: reference, volumes: zonal}
   topology: {zones: 3, racksPerZone: 2, machinesPerRack: 2, operators: 3}

@@ -151,7 +151,7 @@ func (c *crew) comparisonDue(r fleet.Cluster) bool {
 		c.compared[r.UID] = last
 	}
 	// A change that is under way would soon void the result. One that waits for room may last.
-	if r.AwaitsComparison() && s.Serving == s.Voters && !r.HasLearner() {
+	if r.AwaitsComparison() && s.Serving == s.Voters && !slices.ContainsFunc(r.Members, plan.TakesData) {
 		return time.Since(last.at) >= compareRest+compareShare*last.took
 	}
 	return time.Since(last.at) > compareEvery

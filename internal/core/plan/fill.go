@@ -19,6 +19,11 @@ const smallDatabase = 16 << 20
 // fillTries is how many copies may fail, or come too late for the leader's log, before a joiner is left to Raft.
 const fillTries = 2
 
+// TakesData reports whether a member is a learner, or a joiner that has been told to get its data.
+func TakesData(m fleet.Member) bool {
+	return m.Role == fleet.Learner || m.Role == fleet.Joining && m.Starts > 0
+}
+
 // fillJoiners asks for the data of each joiner that the leader's log can't bring up to date.
 func (p *planner) fillJoiners(quorum message.MemberState, class admission.Class) {
 	ready := p.members(func(m fleet.Member) bool { return m.Evict == nil && p.readyToJoin(m, quorum) })
@@ -28,7 +33,7 @@ func (p *planner) fillJoiners(quorum message.MemberState, class admission.Class)
 		switch {
 		case p.awaitsArchive(m):
 			p.do(m.Volume, class, Step{Feed: new(p.Cluster.Identity(m))})
-		case p.awaitsCopy(m, quorum) && (rejoins(m) || len(withData) < p.Cluster.Spec.Members):
+		case p.awaitsCopy(m, quorum) && p.unfit(m) == "" && (rejoins(m) || len(withData) < p.Cluster.Spec.Members):
 			waiting = append(waiting, m)
 		}
 	}
@@ -39,7 +44,7 @@ func (p *planner) fillJoiners(quorum message.MemberState, class admission.Class)
 	if urgent { // a second copy from the same source would halve the speed of the first
 		received := func(m fleet.Member) int64 { return p.Volumes[m.Volume].Member.Bytes >> 20 }
 		waiting = []fleet.Member{slices.MaxFunc(waiting, func(a, b fleet.Member) int { return cmp.Compare(received(a), received(b)) })}
-		class = admission.OneCopy
+		class = min(class, admission.OneCopy)
 	}
 	for _, m := range waiting {
 		p.note(p.next.Member(m.Volume))
@@ -62,7 +67,10 @@ func (p *planner) awaitsCopy(m fleet.Member, quorum message.MemberState) bool {
 	return p.mayFill() && p.Volumes[m.Volume].Fills < fillTries && p.beyondTheLog(m) && quorum.Bytes >= smallDatabase
 }
 
-func (p *planner) mayFill() bool { return p.Cluster.Phase == fleet.Open && p.next.Dispute == "" }
+// mayFill leaves out a source that could open alone, since only a learner shows that it is not cut off.
+func (p *planner) mayFill() bool {
+	return (p.Cluster.Phase == fleet.Open || !opensAlone(p.Cluster)) && p.next.Dispute == ""
+}
 
 // beyondTheLog reports whether a member that has booted is empty, or lacks entries that the leader no longer has at hand.
 func (p *planner) beyondTheLog(m fleet.Member) bool {

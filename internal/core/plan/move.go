@@ -21,9 +21,18 @@ func Moves(m fleet.Member) bool { return m.Role == fleet.Voter && m.Want != "" &
 // relocate begins to move a member, or else to replace it. A small one is replaced, since its cluster is then never short of a voter.
 func (p *planner) relocate(r Relocation) {
 	m, s := p.next.Member(r.Volume), p.Volumes[r.Volume]
-	if r.To != "" && !s.Where.Local && s.Where.Zone == "" && s.Member.Bytes >= smallDatabase {
+	dear := r.To != "" && s.Member.Bytes >= smallDatabase
+	// A zone returns machine by machine, so a volume that is there gets as long as its copy would take.
+	there := slices.DeleteFunc(slices.Clone(p.next.Retired), func(old fleet.Retired) bool {
+		return !mayReturn(old) || p.gone(old.Volume) || !p.Machines[p.Volumes[old.Volume].Where.Machine].Site().In(r.To)
+	})
+	back := slices.ContainsFunc(there, func(old fleet.Retired) bool { return p.Volumes[old.Volume].atHand() })
+	over := p.wait(p.watchOf(awaited, r.Volume, len(there) > 0, zoneGrace+timeFor(s.Member.Bytes, copyBytesPerSecond)))
+	switch {
+	case back, dear && len(there) > 0 && !over:
+	case dear && !s.Where.Local && s.Where.Zone == "":
 		m.Want = r.To
-	} else {
+	default:
 		m.Evict = &fleet.Eviction{Why: r.Why, To: r.To}
 	}
 }

@@ -2,10 +2,12 @@ package plan
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 )
 
 // lopsided has just been told to take member 3 out of z2, with a large database.
@@ -43,4 +45,17 @@ func TestAMemberThatWasStoppedToMoveStartsAgainIfAnotherFails(t *testing.T) {
 	s.see(3, func(v *Seen) { v.Member, v.Agent.Running = nil, false })
 	s.kill(2)
 	require.Equal(t, []string{"run c.3 on m3"}, s.next())
+}
+
+func TestRebalancingWaitsAWhileForAVolumeInTheZoneThatIsBack(t *testing.T) {
+	s := returned()
+	s.kill(4)
+	s.see(4, func(v *Seen) { v.Where.Status = scheduling.Unreachable })
+	s.machine(5, func(m *Machine) { m.Zone = "z4" })
+	s.see(3, func(v *Seen) { v.Member.Bytes, v.Where.Local = 1000<<20, true })
+	s.Chores.Relocate = &Relocation{Volume: vol(3), To: "zone/z4"}
+	s.after(zoneGrace)
+	require.Empty(t, s.evicted())
+	s.after(10 * time.Second)
+	require.Equal(t, []fleet.VolumeID{vol(3)}, s.evicted())
 }

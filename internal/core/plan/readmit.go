@@ -43,8 +43,9 @@ func (p *planner) takeBack(class admission.Class) {
 			continue
 		}
 		t, why := s.testimony(), p.againstReturn(r)
-		read := t != nil && t.Identity == s.Agent.Identity && p.Now.Sub(s.TestifiedAt) < unreadGrace && (t.Fault == nil || definite(t.Fault.Reason))
-		overdue := p.wait(p.watchOf(untestified, r.Volume, why == "" && !read, unreadGrace))
+		grace := unreadGrace + timeFor(p.databaseBytes(), bootBytesPerSecond) // its machine's other volumes are booting
+		read := t != nil && t.Identity == s.Agent.Identity && p.Now.Sub(s.TestifiedAt) < grace && (t.Fault == nil || definite(t.Fault.Reason))
+		overdue := p.wait(p.watchOf(untestified, r.Volume, why == "" && !read, grace))
 		switch {
 		case why != "":
 		case overdue:

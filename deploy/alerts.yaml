@@ -102,7 +102,7 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: '{{ $value | printf "%.0f" }} machines have less {{ $labels.resource }} free than their reserve'
+          summary: '{{ $value | printf "%.0f" }} machines are down to their reserve of {{ $labels.resource }}'
           next: requorum machines
 
       # With less than a third free, two zones can't take in the members of a third.

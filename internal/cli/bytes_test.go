@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"context"
+	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/core/room"
 	"requorum/internal/wire/api"
 )
@@ -46,4 +51,18 @@ func TestQuotasReserveNothing(t *testing.T) {
 	o := withFree(t, 1<<30, 200<<20)
 	o.applyText(0, "clusters: [{name: billing}, {name: shop, count: 30, quota: 64GiB}]")
 	require.Contains(t, o.applyText(3, "clusters: [{name: shop, count: 100}]"), "that needs 3.5 GiB of memory, and the machines can spare 2.1 GiB, which is 1.5 GiB too little")
+}
+
+func TestARestoreThatOneMachinesDiskFailsGoesToAnother(t *testing.T) {
+	o, agents := newOnCall(t), http.NewServeMux()
+	var asked atomic.Int32
+	api.LookVolume.Handle(agents, func(context.Context, message.VolumeRef) (none message.VolumeState, _ error) { return none, nil })
+	api.Reconstruct.Handle(agents, func(_ context.Context, req message.ReconstructRequest) (fleet.Backup, error) {
+		if asked.Add(1) == 1 {
+			return fleet.Backup{}, fleet.Refuse(fleet.NotPlaced, "no space left on device")
+		}
+		return fleet.Backup{Key: "made", Revision: req.To.Revision}, nil
+	})
+	o.ServeAgents(agents)
+	o.run(0, "restore", "billing", "--accept-data-loss", "--reason", "a slip", "--wait", "0", "--to-revision", "2")
 }

@@ -10,7 +10,7 @@ import (
 var (
 	sizeMetric     = describe("machine_bytes", "Disk and memory of a zone's live machines.", "zone", "resource")
 	freeMetric     = describe("machine_free_bytes", "What is free of that.", "zone", "resource")
-	shortMetric    = describe("machines_short", "Live machines that have less free than their reserve.", "zone", "resource")
+	shortMetric    = describe("machines_short", "Live machines that are down to their reserve.", "zone", "resource")
 	databaseMetric = describe("database_bytes", "The sum of the clusters' databases, one copy of each.")
 )
 

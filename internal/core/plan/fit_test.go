@@ -113,7 +113,7 @@ func TestAMemberLeavesAMachineThatIsShortForOneOfItsZone(t *testing.T) {
 	s.leaveFree(4, 25*gib)
 	require.Nil(t, move(8*gib, true), "that one would soon be short too")
 	s.leaveFree(4, 200*gib)
-	s.machine(3, func(m *Machine) { m.Room.Going.Disk = 7 * gib })
+	s.machine(3, func(m *Machine) { m.Room.Going.Disk = 11 * gib })
 	require.Nil(t, move(8*gib, true), "another cluster is leaving it")
 }
 

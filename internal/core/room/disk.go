@@ -32,8 +32,10 @@ type Disk struct {
 // Reserve is what is kept free for recoveries, backups and the members' logs.
 func (d Disk) Reserve() int64 { return min(max(d.Size/10, min(d.Size/3, leastReserve)), mostReserve) }
 
-// Short reports whether some of the reserve is in use.
-func (d Disk) Short() bool { return d.Free < d.Reserve() }
+// Short reports whether little more than the reserve is free. Only then may a database be kept from growing.
+func (d Disk) Short() bool { return d.lessMargin().Free < d.Reserve() }
+
+func (d Disk) lessMargin() Disk { return Disk{d.Size, d.Free - d.Free/5} }
 
 // Spare is the most that may be taken.
 func (d Disk) Spare(p Purpose) int64 {

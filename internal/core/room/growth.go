@@ -30,6 +30,5 @@ func (g Growth) Stops(usedBytes int64, disk Disk) bool {
 
 // Resumes reports whether it may go on. The margin keeps the alarm from flapping.
 func (g Growth) Resumes(usedBytes int64, disk Disk) bool {
-	disk.Free -= disk.Free / 5
-	return !g.Stops(usedBytes, disk)
+	return !g.Stops(usedBytes, disk.lessMargin())
 }

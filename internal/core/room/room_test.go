@@ -72,3 +72,11 @@ func TestOnlyAMemberThatMattersIsEndedForMemory(t *testing.T) {
 	require.False(t, Memory{16 * gib, 0}.Ends(200*mib))
 	require.False(t, Memory{}.Ends(12*gib))
 }
+
+// A member's old log goes soon after it is stopped, which leaves its disk just above the reserve.
+func TestAMachineThatKeepsADatabaseStoppedIsRelievedOfIt(t *testing.T) {
+	for free := int64(0); free < 30*gib; free += 100 * mib {
+		m := Machine{Disk: Disk{400 * gib, free}}
+		require.Equal(t, !GrowthFrom(0).Resumes(12*gib, m.Disk), m.Relieved(ForMember(12*gib)), free)
+	}
+}

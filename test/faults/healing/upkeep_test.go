@@ -125,6 +125,9 @@ func scrapeWithNoQuorum(p patient) {
 	require.Equal(p, http.StatusForbidden, code)
 
 	_, own := get(viewer, pki.Operator, operator+"/metrics")
+	for _, measured := range []string{`machine_bytes\{resource="disk",zone="z0"\}`, `machine_bytes\{resource="memory",zone="z0"\}`} {
+		require.Regexp(p, `\nrequorum_`+measured+` [1-9]`, own)
+	}
 	dashboard, err := os.ReadFile("../../../deploy/dashboard.json")
 	require.NoError(p, err)
 	require.True(p, json.Valid(dashboard))

@@ -157,7 +157,7 @@ func (h *hints) update(m *report, r api.Report) (changed []fleet.VolumeID) {
 		if news || r.Full {
 			m.volumes[v.Volume] = was
 		}
-		was.Floor, was.Bytes, was.Latency = v.Floor, v.Bytes, v.Latency
+		was.Floor, was.Bytes, was.Latency, was.Archived = v.Floor, v.Bytes, v.Latency, v.Archived
 		h.credit(m, was)
 	}
 	for _, v := range r.Gone {

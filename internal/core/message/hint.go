@@ -6,7 +6,7 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// VolumeHint is the news of one volume. A change in Floor, Bytes or Latency alone is sent about
+// VolumeHint is the news of one volume. A change in Floor, Bytes, Latency or Archived alone is sent about
 // twice a second at most.
 type VolumeHint struct {
 	Volume fleet.VolumeID   `json:"volume"`
@@ -29,6 +29,8 @@ type VolumeHint struct {
 	// With it, ArchivedAt is since when at least, and ArchiveGap says that only a snapshot can end it.
 	ArchivedAt Stamp `json:"archivedAt,omitempty"`
 	ArchiveGap bool  `json:"archiveGap,omitempty"`
+	// Archived is the last entry that this agent has put in the store, unless the log is Unarchived.
+	Archived fleet.Index `json:"archived,omitzero"`
 	// Serving is set if the member answers its agent, is a voter, and has a leader and a lease. Its
 	// gate is then open, unless it is Barred because the copies differ.
 	Serving bool         `json:"serving,omitempty"`
@@ -60,6 +62,6 @@ func (h VolumeHint) Identity() fleet.Identity {
 
 // Gist is the hint without the figures that change all the time.
 func (h VolumeHint) Gist() VolumeHint {
-	h.Floor, h.Bytes, h.Latency = fleet.Floor{}, 0, 0
+	h.Floor, h.Bytes, h.Latency, h.Archived = fleet.Floor{}, 0, 0, 0
 	return h
 }

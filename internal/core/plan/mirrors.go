@@ -148,8 +148,23 @@ func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.
 			from = min(from, earlier.From)
 		}
 	}
+	if archived := p.ArchivedThrough; p.alone(m) && archived > 0 && archived+2*reachBack >= end && p.mustJoinArchive(m, keeper, archived) {
+		from = min(from, archived)
+	}
 	id := p.newMirrorID()
 	p.next.Mirrors = append(p.next.Mirrors, fleet.Mirror{ID: id, Of: p.next.Identity(m), Keeper: keeper, State: fleet.Attaching, From: from})
+}
+
+// mustJoinArchive reports whether a lone voter's new mirror has to reach back to the archive, which is seconds behind.
+// Two keepers must have those entries too, and as a rule the last generation's is one of them.
+func (p *planner) mustJoinArchive(m fleet.Member, keeper fleet.MachineID, archived fleet.Index) bool {
+	have := map[fleet.MachineID]bool{}
+	for _, mirror := range slices.Concat(p.donors(), p.mirrorsOf(m, fleet.Attaching, fleet.InForce)) {
+		if mirror.Awaited() && mirror.From <= archived && p.heard(mirror) {
+			have[mirror.Keeper] = true
+		}
+	}
+	return !have[keeper] && len(have) < fewestCopies
 }
 
 // release gives up the mirrors of a member whose volume is in reach and sound: those that are broken

@@ -42,6 +42,8 @@ type Observation struct {
 	Archive *fleet.Archive
 	// Archived is the same for a person who looks at a blocked cluster. No decision reads it.
 	Archived *fleet.Archived
+	// ArchivedThrough is the last entry that the members' agents have reported to be in the store, or zero.
+	ArchivedThrough fleet.Index
 	// AwaitsBase is set while the store may have no snapshot of a history that has begun again.
 	AwaitsBase bool
 	// Outage is the latest time in which no voter served, as their agents timed it.

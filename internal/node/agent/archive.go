@@ -52,6 +52,8 @@ type archive struct {
 
 	// gap is set if no snapshot leads to where the archive goes on.
 	gap atomic.Bool
+	// reached is end, for the reports.
+	reached atomic.Uint64
 
 	// Guarded by agent.mu. due is zero unless its log is being archived. whole is when the store last had all
 	// of that, or else when it began. Until standsIn it is archived even if the member does not lead.
@@ -64,6 +66,8 @@ func (r *archive) describe(h *api.VolumeHint, every time.Duration) {
 	h.Unarchived = !r.due.IsZero() && time.Since(r.whole) > every+archiveGrace
 	if h.Unarchived {
 		h.ArchivedAt, h.ArchiveGap = api.StampOf(r.whole), r.gap.Load()
+	} else {
+		h.Archived = fleet.Index(r.reached.Load())
 	}
 }
 
@@ -198,6 +202,7 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 
 // tellArchived needs archive.working.
 func (a *agent) tellArchived(p *process) {
+	p.archive.reached.Store(uint64(p.archive.end.Index))
 	if p.archive.told != (api.ArchivedRequest{Identity: p.Identity(), Through: p.archive.end.Index}) {
 		_, _ = a.noteArchived(p) // or after the next round
 	}

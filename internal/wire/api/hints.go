@@ -23,6 +23,7 @@ func figures(f *fields, h, was *VolumeHint) {
 	changeField(f, 5, &h.Floor.Revision, was.Floor.Revision)
 	changeField(f, 6, &h.Bytes, was.Bytes)
 	numberField(f, 7, &h.Latency)
+	changeField(f, 8, &h.Archived, was.Archived)
 }
 
 // whole writes or reads every field.

@@ -35,6 +35,8 @@ type MemberState struct {
 	Defragmenting bool `json:"defragmenting,omitempty"`
 	// NoSpace is set while etcd's NOSPACE alarm is raised.
 	NoSpace bool `json:"noSpace,omitempty"`
+	// OutOfDisk is set while this member keeps it raised, because its database has taken too much of a short disk.
+	OutOfDisk bool `json:"outOfDisk,omitempty"`
 	// Alarm is set while it is a voter that has heard no majority for AlarmAfter.
 	Alarm bool `json:"alarm,omitempty"`
 	// Quiet is how long it has heard no leader or, as one, no majority. It names a leader for a second more.

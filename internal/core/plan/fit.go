@@ -88,3 +88,13 @@ func (p *planner) unfit(m fleet.Member) string {
 	}
 	return ""
 }
+
+// outgrown returns a machine on whose disk the cluster may grow no more, or "".
+func (p *planner) outgrown() fleet.MachineID {
+	for _, m := range p.voters() {
+		if s := p.Volumes[m.Volume]; s.booted() && s.Member.OutOfDisk {
+			return s.Where.Machine
+		}
+	}
+	return ""
+}

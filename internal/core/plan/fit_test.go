@@ -125,3 +125,12 @@ func TestADrainWaitsForAMachineWithTheBytes(t *testing.T) {
 	require.Nil(t, NewTopology(s.Machines).For(8*gib).Relocation(s.Cluster, true, s.Now))
 	require.NotNil(t, NewTopology(s.Machines).For(gib).Relocation(s.Cluster, true, s.Now))
 }
+
+func TestAClusterThatHasOutgrownADiskIsNotToldToRaiseItsQuota(t *testing.T) {
+	s := large()
+	for v, seen := range s.Volumes {
+		seen.Member.NoSpace, seen.Member.OutOfDisk = true, v == vol(2)
+	}
+	s.next()
+	require.Contains(t, s.last.Conclusion, "the disk of m2 ran short")
+}

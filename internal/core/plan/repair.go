@@ -62,7 +62,9 @@ func (p *planner) withQuorum(quorum message.MemberState) {
 		p.out.Verdict = None
 		p.conclude("The cluster takes writes, with all %d voters running.", serving)
 	}
-	if quorum.NoSpace {
+	if at := p.outgrown(); quorum.NoSpace && at != "" {
+		p.conclude("The cluster has a quorum, and refuses puts because it has grown while the disk of %s ran short: make room there, add a machine to its zone, or have the tenant delete and compact. It then takes puts again by itself.", at)
+	} else if quorum.NoSpace {
 		p.conclude("The cluster has a quorum, and refuses puts because it is over its quota: raise the quota, or have the tenant delete or compact. It then takes puts again by itself.")
 	}
 	if slices.ContainsFunc(p.voters(), func(m fleet.Member) bool {

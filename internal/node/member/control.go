@@ -73,6 +73,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	}
 	s.NoSpace, s.Corrupt, s.Barred = m.node.alarmed(pb.AlarmType_NOSPACE), m.node.alarmed(pb.AlarmType_CORRUPT), m.notes.barred()
 	s.Tight, s.Bloated, s.Defragmenting = m.upkeep.tight.Load(), m.upkeep.bloated.Load(), m.upkeep.busy.Load()
+	s.OutOfDisk = m.growth.stopped.Load()
 	m.disk.describe(m.node, &s)
 	s.LeaseBound, s.WantedBound = m.node.bound.state()
 	s.Promise = m.log.Load().promised()

@@ -54,7 +54,7 @@ func TestADatabaseThatOutgrowsItsShareOfTheDiskIsStoppedWithNoOperator(t *testin
 
 	p.kill()
 	serve(time.Hour, p.run())
-	p.await(func(s message.MemberState) bool { return s.NoSpace })
+	p.await(func(s message.MemberState) bool { return s.NoSpace && s.OutOfDisk })
 
 	client = p.client()
 	deleted, err := client.Delete(ctx, "k", clientv3.WithPrefix())

@@ -19,7 +19,7 @@ import (
 
 const (
 	upkeepEvery = 2 * time.Second
-	// orphanWait is how long the leader leaves an alarm whose member has gone, or that a person raised.
+	// orphanWait is how long the leader leaves an alarm that names no member it knows of, such as one that a person raised.
 	orphanWait  = time.Minute
 	failureRest = time.Hour
 )
@@ -80,7 +80,8 @@ func (m *member) disarm(ctx context.Context, orphansToo bool) {
 	for _, a := range m.node.Alarms() {
 		id := fleet.MemberID(a.MemberID)
 		orphan := !slices.ContainsFunc(members, func(p fleet.Peer) bool { return p.ID == id })
-		if a.Alarm != pb.AlarmType_NOSPACE || id != m.Identity.Member && (!orphan || !orphansToo) {
+		replaced := m.node.leads() && m.node.IsIDRemoved(a.MemberID) // its disk may be all that was full
+		if a.Alarm != pb.AlarmType_NOSPACE || id != m.Identity.Member && !replaced && (!orphan || !orphansToo) {
 			continue
 		}
 		if _, err := m.node.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: a.MemberID, Alarm: a.Alarm}); err == nil {

@@ -15,7 +15,7 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// An agent of release 9e8158b answers no echo, and is asked again after upgradeWait.
+// An agent of release 9e8158b answers no echo. It is asked again after upgradeWait, and so is one whose certificate is refused.
 const upgradeWait = time.Minute
 
 // timeEchoes keeps a link to each machine that the judge samples.
@@ -39,18 +39,19 @@ func (h *hints) timeEchoes(ctx context.Context) {
 	})
 }
 
+// timeEchoesOf dials again only once the machine has been heard, so that one death or break loses one echo.
 func (h *hints) timeEchoesOf(ctx context.Context, links *http.Client, id fleet.MachineID) {
-	var again time.Time
+	var ended time.Time
 	every(ctx, detect.Beat, func() {
-		m := h.machine(id)
-		if m.Suspect || time.Now().Before(again) {
+		now := time.Now()
+		if s := h.judge.Of(id, now); s.State != detect.Heard || now.Add(-s.Age).Before(ended) {
 			return
 		}
-		err := echo.Run(ctx, links, m.Agent, func(e detect.Echo) time.Duration { return h.judge.Echoed(id, e) })
+		err := echo.Run(ctx, links, h.machine(id).Agent, func(e detect.Echo) time.Duration { return h.judge.Echoed(id, e) })
 		slog.Debug("a machine's echoes ended", "machine", id, "why", err)
-		again = time.Now().Add(detect.Timeout)
-		if errors.Is(err, rpc.ErrNoSuchCall) {
-			again = time.Now().Add(upgradeWait)
+		ended = time.Now()
+		if errors.Is(err, rpc.ErrNoSuchCall) || rpc.BadCertificate(err) {
+			ended = ended.Add(upgradeWait)
 		}
 	})
 }

@@ -55,6 +55,15 @@ func (t tally) bad() (n int) {
 	return n
 }
 
+// clean allows for one bad echo among several good ones.
+func (t tally) clean() bool {
+	all := 0
+	for _, round := range t {
+		all += round.all
+	}
+	return t.bad() < badEchoes && all > badRounds*t.bad()
+}
+
 type path struct {
 	site fleet.Site
 	tally
@@ -80,6 +89,7 @@ func (ps *paths) sample(by fleet.OperatorID, racks map[fleet.Place]*rack) {
 	for _, r := range racks {
 		racksIn[r.zone]++
 	}
+	maps.DeleteFunc(ps.zones, func(zone fleet.Zone, _ *zonePaths) bool { return racksIn[zone] == 0 })
 	for zone := range racksIn {
 		ps.zones[zone] = cmp.Or(ps.zones[zone], &zonePaths{least: furthest})
 		ps.zones[zone].sampled = 0
@@ -149,11 +159,11 @@ func (ps *paths) endRound(from fleet.Zone) View {
 	view := View{From: from, PoorRacks: map[fleet.Zone][]fleet.Rack{}}
 	for _, zone := range slices.Sorted(maps.Keys(in)) {
 		ps.zones[zone].alert = max(0, ps.zones[zone].alert-1)
-		well, poor := grade(slices.Concat(slices.Collect(maps.Values(in[zone]))...), badRounds)
-		if well {
+		measured := slices.Concat(slices.Collect(maps.Values(in[zone]))...)
+		if len(measured) > 0 && ps.clear(Verdict{Health: Sick, Zone: zone}) {
 			view.Well = append(view.Well, zone)
 		}
-		if poor {
+		if poor(measured, badRounds) {
 			view.Poor = append(view.Poor, zone)
 		} else if racks := poorRacks(in[zone]); len(racks) > 0 {
 			view.PoorRacks[zone] = racks
@@ -162,12 +172,24 @@ func (ps *paths) endRound(from fleet.Zone) View {
 	return view
 }
 
+// clear reports whether most of the sampled machines under a verdict have lately given echoes, and hardly a bad one.
+// A place that loses most packets gives few of either kind.
+func (ps *paths) clear(v Verdict) bool {
+	sampled, good := 0, 0
+	for _, p := range ps.to {
+		if v.Of(p.site) != Well {
+			sampled, good = sampled+1, good+count(p.clean())
+		}
+	}
+	return sampled == 0 || 2*good > sampled
+}
+
 // poorRacks returns none while the zone's other machines have bad echoes too, since the whole of it may be falling sick.
 // For the same reason a rack takes one more round.
 func poorRacks(zone map[fleet.Rack][]tally) (racks []fleet.Rack) {
 	others, touched := 0, 0
 	for _, rack := range slices.Sorted(maps.Keys(zone)) {
-		if _, poor := grade(zone[rack], badRounds+1); poor {
+		if poor(zone[rack], badRounds+1) {
 			racks = append(racks, rack)
 			continue
 		}
@@ -181,8 +203,8 @@ func poorRacks(zone map[fleet.Rack][]tally) (racks []fleet.Rack) {
 	return racks
 }
 
-// grade judges a place by the tallies of its machines, and how many bad rounds are enough.
-func grade(machines []tally, enough int) (well, poor bool) {
+// poor judges a place by the tallies of its machines, and how many bad rounds are enough.
+func poor(machines []tally, enough int) bool {
 	var sum tally
 	troubled, rounds := 0, 0
 	for _, t := range machines {
@@ -194,5 +216,5 @@ func grade(machines []tally, enough int) (well, poor bool) {
 	for _, round := range sum {
 		rounds += count(round.bad > 0 && round.bad*badShare >= round.all)
 	}
-	return 3*troubled <= len(machines) && len(machines) > 0, 2*troubled > len(machines) && rounds >= enough
+	return 2*troubled > len(machines) && rounds >= enough
 }

@@ -201,23 +201,36 @@ func (p *places) sick(now time.Time) Verdict {
 	for _, id := range slices.Sorted(maps.Keys(p.others)) {
 		views = append(views, p.others[id].View)
 	}
+	// From inside a sick zone, any other may look worst for a while.
+	views = slices.DeleteFunc(views, func(v View) bool { return p.verdict.Of(fleet.Site{Zone: v.From}) == Sick })
 	zones, mutual := accused(views), feud(views)
 	if mutual == "" {
 		p.mutualSince = time.Time{}
 	} else {
 		p.mutualSince = cmp.Or(p.mutualSince, now)
 	}
+	racks := accusedRacks(views)
 	switch v := p.verdict; {
 	case len(zones) == 1:
 		return Verdict{Health: Sick, Zone: zones[0]}
-	// It takes less to keep a verdict than to reach one, or the death of another zone would end it.
-	case v.Health == Sick && len(v.Racks) == 0 && slices.ContainsFunc(views, func(w View) bool { return slices.Equal(w.Poor, []fleet.Zone{v.Zone}) }):
+	case v.Health == Sick && !racks.covers(v) && !p.mended(v, views):
 		return v
 	// A zone that is falling sick can look like that for a round or two.
 	case mutual != "" && now.Sub(p.mutualSince) >= Grace:
 		return Verdict{Health: Sick, Zone: mutual}
 	}
-	return accusedRacks(views)
+	return racks
+}
+
+// mended reports whether a sick place has shown itself well. An operator inside it hears its own zone well all along.
+func (p *places) mended(v Verdict, views []View) bool {
+	if slices.ContainsFunc(views, func(w View) bool { return slices.Equal(w.Poor, []fleet.Zone{v.Zone}) }) {
+		return false
+	}
+	if len(v.Racks) > 0 || v.Zone != p.own.From {
+		return p.clear(v)
+	}
+	return p.zones[v.Zone] == nil || slices.ContainsFunc(views, func(w View) bool { return slices.Contains(w.Well, v.Zone) })
 }
 
 // witness reports whether the view shows two zones that hear each other, so that the fault is not its operator's own.

@@ -185,6 +185,24 @@ func TestAPlaceMustBeWellForLongerAfterEachRelapse(t *testing.T) {
 	}
 }
 
+func TestASickPlaceThatGivesNoEchoesStaysSick(t *testing.T) {
+	r := newRegion(3, 0)
+	r.loss = across("z0", 0.3)
+	require.Len(t, r.pass(10*time.Second), 3)
+	r.dead = []string{"z0"}
+	require.Empty(t, r.pass(2*firstHold))
+	r.dead, r.loss = nil, across("z0", 0.0)
+	require.Equal(t, thrice(Verdict{}), r.pass(firstHold+5*time.Second))
+}
+
+func TestAnOperatorInASickZoneAccusesNoOther(t *testing.T) {
+	r := newRegion(3, 0)
+	r.loss = across("z0", 0.3)
+	require.Len(t, r.pass(10*time.Second), 3)
+	r.judges, r.loss = r.judges[:1], across("z1", 0.3)
+	require.Empty(t, r.pass(2*firstHold))
+}
+
 func TestASickZonesLateReportsSlowNoOtherVerdict(t *testing.T) {
 	r := newRegion(3, 0)
 	r.loss = across("z0", 0.3)

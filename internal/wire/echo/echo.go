@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"syscall"
 	"time"
@@ -25,6 +26,9 @@ import (
 // open begins a link. On it each byte from the operator gets a reply, which says how long the agent kept the one before.
 // A reply can't say that of itself, since the agent may be held up just as it sends it.
 var open = rpc.New[rpc.None, rpc.None]("agent/echo", pki.Operator)
+
+// lostAfter is longer than a kernel delays an acknowledgement.
+const lostAfter = detect.Timeout / 2
 
 // Mount answers echoes.
 func Mount(mux *http.ServeMux) { open.HandleConn(mux, answer) }
@@ -47,9 +51,7 @@ func answer(ctx context.Context, conn *tls.Conn) {
 // Run times echoes from an agent until ctx ends or the connection fails. take gets each, and returns the wait
 // before the next. links is from rpc.NewLinkClient.
 func Run(ctx context.Context, links *http.Client, agent string, take func(detect.Echo) time.Duration) error {
-	dialling, cancel := context.WithTimeout(ctx, rpc.LineSilence)
-	defer cancel()
-	conn, err := open.DialConn(dialling, links, agent, rpc.None{})
+	conn, err := dial(ctx, links, agent, func() { take(detect.Echo{Lost: true}) })
 	if err != nil {
 		return err
 	}
@@ -76,6 +78,18 @@ func Run(ctx context.Context, links *http.Client, agent string, take func(detect
 	}
 }
 
+// dial calls lost if the agent's kernel does not take the connection in time.
+func dial(ctx context.Context, links *http.Client, agent string, lost func()) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, detect.Grace)
+	defer cancel()
+	unanswered := time.AfterFunc(time.Hour, func() { lost(); cancel() })
+	defer unanswered.Stop()
+	return open.DialConn(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectStart: func(_, _ string) { unanswered.Reset(lostAfter) },
+		ConnectDone:  func(_, _ string, _ error) { unanswered.Stop() },
+	}), links, agent, rpc.None{})
+}
+
 // exchange makes one round trip, and also returns how long the agent kept the one before. If the agent's
 // kernel does not acknowledge it in time, it calls lost and returns no echo.
 func exchange(conn *tls.Conn, lost func()) (_ *detect.Echo, kept time.Duration, _ error) {
@@ -86,14 +100,16 @@ func exchange(conn *tls.Conn, lost func()) (_ *detect.Echo, kept time.Duration, 
 	await := func(limit time.Duration) error {
 		return errors.Join(conn.SetReadDeadline(time.Now().Add(limit)), binary.Read(conn, binary.BigEndian, &kept))
 	}
-	err := await(detect.Timeout / 2)
+	err := await(lostAfter)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		_, info, failed := lastArrival(conn)
 		counted = failed == nil && info.Unacked > 0
+		limit := rpc.LineSilence
 		if counted {
 			lost()
+			limit = detect.Timeout // TCP tries ever more seldom, so a new connection says more
 		}
-		err = await(rpc.LineSilence)
+		err = await(limit)
 	}
 	if err != nil || counted {
 		return nil, kept, err

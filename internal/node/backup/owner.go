@@ -50,7 +50,8 @@ func (s *Store) WriteAs(id fleet.ID, installation string) {
 
 func (s *Store) owners(ctx context.Context) ([]string, error) {
 	objects, err := s.objects(ctx, s.writer.prefix())
-	return slices.Sorted(maps.Keys(objects)), err
+	// The simulated store also lists the file of an upload that is under way.
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(objects)), func(key string) bool { return !strings.HasSuffix(key, ownerSuffix) }), err
 }
 
 // checkOwner lets anyone write a part that has no owner, as one of an earlier release has none.

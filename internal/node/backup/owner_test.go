@@ -78,3 +78,10 @@ func TestAClaimMakesAStoreAndSaysWhy(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(text), "we moved")
 }
+
+func TestAnUnfinishedUploadIsNoOwner(t *testing.T) {
+	s := openAs(t, t.TempDir(), "fleet", "here")
+	require.NoError(t, s.Claim(t.Context(), ""))
+	require.NoError(t, s.write(t.Context(), s.writer.key(t.Context())+".1.tmp", nil))
+	require.NoError(t, s.Own(t.Context()))
+}

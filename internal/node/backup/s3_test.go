@@ -26,7 +26,7 @@ import (
 // realS3 is a server with the bucket backups, and a store in that.
 type realS3 struct {
 	*Store
-	host string
+	addr string
 }
 
 // startS3 needs SeaweedFS's weed on PATH.
@@ -39,9 +39,12 @@ func startS3(t testing.TB) realS3 {
 	log, err := os.Create(filepath.Join(dir, "weed.log"))
 	require.NoError(t, err)
 	defer log.Close()
+	// Its parts reach each other through sockets that are named for their ports, so two servers on the same ports would mix.
+	port := 2000 + 4*rand.N(1500)
 	weed := exec.Command("weed", "server", "-dir="+dir, "-ip="+host, "-ip.bind="+host, "-master.telemetry=false",
 		"-master.volumeSizeLimitMB=1024", "-volume.max=32", "-s3", "-s3.ip.bind="+host, "-s3.config="+users, "-s3.port.iceberg=0",
-		"-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock")
+		"-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
+		fmt.Sprint("-s3.port=", port), fmt.Sprint("-master.port=", port+1), fmt.Sprint("-volume.port=", port+2), fmt.Sprint("-filer.port=", port+3))
 	weed.Dir, weed.Stdout, weed.Stderr = dir, log, log
 	weed.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(t, weed.Start())
@@ -52,7 +55,8 @@ func startS3(t testing.TB) realS3 {
 		}
 	})
 
-	s := openUnmarked(t, "s3://backups/prod/etcd?region=us-east-1&use_path_style=true&endpoint=http://"+host+":8333")
+	addr := fmt.Sprint(host, ":", port)
+	s := openUnmarked(t, "s3://backups/prod/etcd?region=us-east-1&use_path_style=true&endpoint=http://"+addr)
 	var client *s3.Client
 	require.True(t, s.bucket.As(&client))
 	require.Eventually(t, func() bool {
@@ -60,12 +64,12 @@ func startS3(t testing.TB) realS3 {
 		return s.bucket.WriteAll(t.Context(), "ready", make([]byte, 1<<20), nil) == nil
 	}, 90*time.Second, 250*time.Millisecond)
 	require.NoError(t, s.Mark(t.Context()))
-	return realS3{s, host}
+	return realS3{s, addr}
 }
 
 // behind opens another store in the bucket, through a proxy that can answer in its place.
 func (server realS3) behind(t testing.TB, front fault, query string) *Store {
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.host + ":8333"})
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.addr})
 	listener := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !front(w, r) {
 			proxy.ServeHTTP(w, r)
@@ -87,7 +91,7 @@ func likeGoogle(w http.ResponseWriter, r *http.Request) bool {
 
 func TestS3(t *testing.T) {
 	server := startS3(t)
-	s, client, host := server.Store, server.raw.client, server.host
+	s, client, addr := server.Store, server.raw.client, server.addr
 	contract(t, s)
 
 	t.Run("with Google's differences", func(t *testing.T) {
@@ -114,7 +118,7 @@ func TestS3(t *testing.T) {
 	t.Run("a locked version fails an erasure", func(t *testing.T) {
 		_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("locked"), ObjectLockEnabledForBucket: new(true)})
 		require.NoError(t, err)
-		locked, c := open(t, "s3://locked?region=us-east-1&use_path_style=true&endpoint=http://"+host+":8333"), Cluster{"shop", "u"}
+		locked, c := open(t, "s3://locked?region=us-east-1&use_path_style=true&endpoint=http://"+addr), Cluster{"shop", "u"}
 		_, err = client.PutObjectLegalHold(t.Context(), &s3.PutObjectLegalHoldInput{
 			Bucket: new("locked"), Key: new(putAt(t, locked, c, 1, 1, []byte("a snapshot")).Key), LegalHold: &types.ObjectLockLegalHold{Status: types.ObjectLockLegalHoldStatusOn},
 		})

@@ -131,6 +131,14 @@ groups:
           summary: 'The logs of {{ $value | printf "%.0f" }} clusters are not reaching the backup store'
           next: requorum status
 
+      - alert: RequorumRestoreFailed
+        expr: quantile by (job, fleet) (0.5, requorum_clusters_unrestorable) >= 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: 'The backups of {{ $value | printf "%.0f" }} clusters failed a trial restore'
+          next: requorum status
+
       - alert: RequorumViewStale
         expr: min by (job, fleet) (requorum_oldest_observation_seconds) > 30
         for: 10m

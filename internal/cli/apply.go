@@ -78,6 +78,7 @@ func (g *globals) showInherited(w io.Writer, all []api.Inherited) {
 	for _, c := range all {
 		fmt.Fprintf(w, "  %s\n", g.command("%s", c.Restore))
 	}
+	fmt.Fprintf(w, "Or restore all that the store has: %s\n", g.command(restoreAllArguments))
 }
 
 // showFieldChanges has one row for all the clusters that change alike.

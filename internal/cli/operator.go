@@ -28,7 +28,7 @@ func operatorCommand(*globals) *cobra.Command {
 		Example: "  requorum operator --state /var/lib/requorum --credentials pki/op0 --authority pki/authority \\\n" +
 			"    --peers op0=a:7000,op1=b:7000,op2=c:7000 --scheduler s:7100 --backup-url s3://backups",
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if cfg.Lease < time.Second || cfg.SuspectAfter <= 0 || certLife <= 0 || cfg.Backups.Every < 0 || cfg.Backups.Keep < 1 {
+			if cfg.Lease < time.Second || cfg.SuspectAfter <= 0 || certLife <= 0 || cfg.Backups.Every < 0 || cfg.Backups.VerifyEvery < 0 || cfg.Backups.Keep < 1 {
 				return fleet.Refuse(fleet.Invalid, "--lease must be at least 1s, and --suspect-after, --certificate-life and --backup-keep above zero")
 			}
 			if cfg.Clocks != fleet.ClocksRun && cfg.Clocks != fleet.ClocksMayStop {
@@ -94,7 +94,8 @@ func operatorCommand(*globals) *cobra.Command {
 	f.StringVar(&cfg.Backups.URL, "backup-url", "", "the backup store, as a gocloud.dev/blob URL")
 	f.StringVar(&cfg.Installation, "installation", "", "a `NAME` that all replicas have, and a copy of the fleet would not; only one installation writes the fleet's backups")
 	f.DurationVar(&cfg.Backups.Every, "backup-every", time.Hour, "how often each cluster is backed up; 0 for never")
-	f.IntVar(&cfg.Backups.Keep, "backup-keep", 24, "how many of each cluster's backups are kept")
+	f.DurationVar(&cfg.Backups.VerifyEvery, "backup-verify-every", time.Hour, "how often one cluster's backups are restored and compared with it; 0 for never")
+	f.IntVar(&cfg.Backups.Keep, "backup-keep", 24, "how many periods' backups of each cluster are kept")
 	f.BoolVar(&admit, "admission", true, "order and pace the steps; false sends each at once, for comparison")
 	f.BoolVar(&shares, "shares", true, "share the clusters among the replicas; false leaves one active, for comparison")
 	f.BoolVar(&warm, "warm", true, "let surviving volumes rejoin with their data; false replaces them, for comparison")

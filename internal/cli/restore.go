@@ -26,6 +26,16 @@ func refTo(ctx context.Context, client *access.Client, name, uid string) (messag
 	return refOf(history.Record), err
 }
 
+// oneOrAll wants a cluster's name, unless --all is given.
+func oneOrAll(all *bool) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if *all {
+			return cobra.ExactArgs(0)(cmd, args)
+		}
+		return cobra.ExactArgs(1)(cmd, args)
+	}
+}
+
 const uidHelp = "the `UID` of a deleted cluster, as delete printed it"
 
 type restorable struct {
@@ -38,12 +48,21 @@ type restorable struct {
 
 func backupsCommand(g *globals) *cobra.Command {
 	var uid string
+	var all, verify bool
 	cmd := &cobra.Command{
-		Use: "backups CLUSTER", Short: "Show what can be restored of a cluster",
+		Use: "backups (CLUSTER [--verify] | --all)", Short: "Show what can be restored of a cluster",
 		Long:    "Show each unbroken era of a cluster's history that the store has. An override begins a new one.",
-		Example: "  requorum backups billing",
-		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
+		Example: "  requorum backups billing\n  requorum backups billing --verify\n  requorum backups --all",
+		Args:    oneOrAll(&all), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			switch {
+			case all && verify, uid != "" && (all || verify):
+				return fleet.Refuse(fleet.Invalid, "give only one of --all, --verify and --uid")
+			case all:
+				return g.showAllBackups(cmd, client)
+			case verify:
+				return g.asAdmin(g.verifyBackups)(cmd, args)
+			}
 			ref, err := refTo(cmd.Context(), client, args[0], uid)
 			if err != nil {
 				return err
@@ -77,6 +96,8 @@ func backupsCommand(g *globals) *cobra.Command {
 			})
 		}),
 	}
+	cmd.Flags().BoolVar(&all, "all", false, "list every cluster in the store, also those of a fleet that is gone")
+	cmd.Flags().BoolVar(&verify, "verify", false, "restore it in scratch space, and compare the result with the running cluster")
 	cmd.Flags().StringVar(&uid, "uid", "", uidHelp)
 	return cmd
 }
@@ -84,15 +105,16 @@ func backupsCommand(g *globals) *cobra.Command {
 func restoreCommand(g *globals) *cobra.Command {
 	var req message.RestoreRequest
 	var uid, at string
-	var accept, latest bool
+	var accept, latest, all bool
 	var wait time.Duration
 	cmd := &cobra.Command{
-		Use: "restore CLUSTER (--to-revision N | --to-time T | --latest) (--as NEW | --accept-data-loss --reason TEXT)", Short: "Bring back a cluster's keys as they were",
+		Use: "restore (CLUSTER | --all) (--to-revision N | --to-time T | --latest) (--as NEW | --accept-data-loss --reason TEXT)", Short: "Bring back a cluster's keys as they were",
 		Long: "Make a new cluster with the keys as they were at a revision or a time, or take the cluster itself back. That is an\n" +
 			"override: it is on record, the revision leaps forward, and every lease ends, with its keys.\n" +
-			"With --revoke-leases 0s every lease and key stays. A gap or a bad checksum is refused.",
+			"With --revoke-leases 0s every lease and key stays. A gap or a bad checksum is refused.\n" +
+			"With --all it restores, by priority, each cluster that a lost fleet left in the store. Make sure first that the fleet is off for good.",
 		Example: "  requorum restore billing --to-time 2027-01-06T09:30:00Z --as billing-before\n  requorum restore billing --to-revision 5120 --accept-data-loss --reason 'a mistaken delete'",
-		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
+		Args:    oneOrAll(&all), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) (err error) {
 			if at != "" {
 				if req.To.Time, err = time.Parse(time.RFC3339, at); err != nil {
@@ -100,6 +122,12 @@ func restoreCommand(g *globals) *cobra.Command {
 				}
 			}
 			switch {
+			case all && (!latest || at != "" || req.To.Revision != 0 || req.As != "" || uid != ""):
+				return fleet.Refuse(fleet.Invalid, "--all needs --latest, and takes no --to-revision, --to-time, --as or --uid")
+			case all && !accept:
+				return fleet.Refuse(fleet.Mismatch, "the store lacks a lost fleet's last writes, so --all needs --accept-data-loss and --reason")
+			case all:
+				return g.restoreAll(cmd, client, req, wait)
 			case req.As != "" && req.RevokeLeases != nil:
 				return fleet.Refuse(fleet.Invalid, "--as revokes no lease, so it takes no --%s", revokeFlag)
 			case at != "" && req.To.Revision != 0, latest == (at != "" || req.To.Revision != 0):
@@ -150,6 +178,7 @@ func restoreCommand(g *globals) *cobra.Command {
 	f := cmd.Flags()
 	f.Int64Var((*int64)(&req.To.Revision), "to-revision", 0, "the revision to go back to")
 	f.StringVar(&at, "to-time", "", "the `TIME` to go back to, in RFC 3339")
+	f.BoolVar(&all, "all", false, "restore each cluster that the store has and the fleet lacks")
 	f.BoolVar(&latest, "latest", false, "go to the last revision that the store has")
 	f.StringVar((*string)(&req.As), "as", "", "the `NEW` cluster's name")
 	f.BoolVar(&accept, "accept-data-loss", false, "restore in place, and give up every later write")

@@ -121,6 +121,9 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 		fmt.Fprintf(w, "BACKUPS ARE BEHIND for %s, by up to %s: its log or its snapshots are not reaching the store. Next: %s\n",
 			firstFew(s.Unarchived, namesShown), rounded(s.BackupAge), g.command("backup %s", s.Unarchived[0]))
 	}
+	if len(s.Unrestorable) > 0 {
+		fmt.Fprintf(w, "A TRIAL RESTORE FAILED for %s. Next: %s\n", firstFew(s.Unrestorable, namesShown), g.command("backups %s --verify", s.Unrestorable[0]))
+	}
 	if s.StoreBreaksNoTie != "" {
 		fmt.Fprintf(w, "THE STORE CAN'T BREAK A TIE: %s.\nSo a loss of half of the zones or more, with most of the operators, waits for a person.\n", oneLine(s.StoreBreaksNoTie))
 	}

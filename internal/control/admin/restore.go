@@ -102,7 +102,7 @@ func (s *Server) restore(ctx context.Context, req message.RestoreRequest) (none 
 	if err != nil {
 		return none, err
 	}
-	spec := fleet.Spec{Name: req.As, Members: old.Members, Priority: old.Priority, Tuning: old.Tuning, Mirror: old.Mirror, Retention: old.Retention}
+	spec := specLike(old, req.As)
 	switch _, err := s.get(ctx, req.As); {
 	case err == nil:
 		return none, fleet.Refuse(fleet.Invalid, "%s exists, and --as needs a new name", req.As)

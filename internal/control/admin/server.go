@@ -44,6 +44,8 @@ type Deps struct {
 	Backups         *backup.Store
 	// BackUp has a member of the cluster backed up now.
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
+	// Unrestorable, if set, returns the clusters whose last trial of a restore failed.
+	Unrestorable func() []fleet.ClusterName
 	// LendBackups lets a machine use the backups under some names until end is called.
 	LendBackups func(fleet.MachineID, ...fleet.ClusterName) (end func())
 }
@@ -86,6 +88,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.BackUp.Handle(mux, s.backUp)
 	api.ListBackups.Handle(mux, s.listBackups)
 	api.Erase.Handle(mux, s.erase)
+	api.ListStored.Handle(mux, s.listStored)
 	api.ListEras.Handle(mux, s.listEras)
 	api.Restore.Handle(mux, s.restore)
 	api.Drain.Handle(mux, s.drain)

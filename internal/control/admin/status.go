@@ -28,6 +28,7 @@ func (s *Server) status(_ context.Context, req api.StatusRequest) (api.Status, e
 	terrainOf(view, s.Inspector.Floors).expose(view.Clusters, records)
 	status := summarize(view, records, s.Store.CachedSettings(), past, now)
 	status.Concentration, status.Release = s.Setup.Operators.Concentration(), api.Release()
+	status.Unrestorable = s.unrestorable()
 	if _, fault := s.Backups.Conditional(); fault != nil {
 		status.StoreBreaksNoTie = fault.Error()
 	}

@@ -33,6 +33,8 @@ type Backups struct {
 	// Every is zero for never.
 	Every time.Duration
 	Keep  int
+	// VerifyEvery is how often each replica tries a restore. It is zero for never.
+	VerifyEvery time.Duration
 }
 
 // request has the retention of a cluster: its own time, or else the fleet's count and the time that those span.
@@ -89,13 +91,18 @@ func backupOrder(c fleet.Cluster, seen func(fleet.Member) (serves, leads bool)) 
 	return slices.Concat(followers, leaders, leaving)
 }
 
+// servingOrder is backupOrder by the agents' reports.
+func (o *Operator) servingOrder(c fleet.Cluster) []fleet.Member {
+	return backupOrder(c, func(m fleet.Member) (serves, leads bool) {
+		seen := o.hints.sighting(m.Machine, m.Volume)
+		return seen.Known && seen.Serving && !seen.Barred, seen.Leads
+	})
+}
+
 // backUp asks the serving members in turn.
 func (o *Operator) backUp(ctx context.Context, c fleet.Cluster, request api.BackupRequest) (fleet.Backup, error) {
 	var failure error
-	for _, m := range backupOrder(c, func(m fleet.Member) (serves, leads bool) {
-		seen := o.hints.sighting(m.Machine, m.Volume)
-		return seen.Known && seen.Serving && !seen.Barred, seen.Leads
-	}) {
+	for _, m := range o.servingOrder(c) {
 		request.Identity = c.Identity(m)
 		call, stop := o.untilSilent(ctx, m.Machine)
 		taken, err := ask(call, longTimeout, api.TakeBackup, o.Agents, o.hints.machine(m.Machine).Agent, request)

@@ -107,8 +107,9 @@ type Operator struct {
 	backupTurns backupTurns
 	bridges     bridges
 	standIns    standIns
-	// lateBackups are those of the whole fleet.
-	lateBackups atomic.Pointer[map[fleet.ClusterUID]time.Duration]
+	// lateBackups and failedTrials are those of the whole fleet.
+	failedTrials atomic.Pointer[[]backup.Cluster]
+	lateBackups  atomic.Pointer[map[fleet.ClusterUID]time.Duration]
 }
 
 // Run runs a replica until ctx ends.
@@ -157,9 +158,10 @@ func Run(ctx context.Context, cfg Config) error {
 	api.AskLateBackups.Handle(mux, o.tellLateBackups)
 	access := &storeAccess{o: o}
 	access.mount(mux)
+	api.VerifyBackups.Handle(mux, o.verifyBackups)
 	api.AskOwner.Handle(mux, o.assessHere)
 	setup := api.Setup{Operators: cfg.Zones, Lease: cfg.Lease, BackupURL: cfg.Backups.URL, BackupEvery: cfg.Backups.Every, BackupKeep: cfg.Backups.Keep}
-	deps := admin.Deps{Setup: setup, Backups: o.backups, BackUp: o.backUpNow, LendBackups: access.lend, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
+	deps := admin.Deps{Setup: setup, Backups: o.backups, BackUp: o.backUpNow, LendBackups: access.lend, Unrestorable: o.unrestorable, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
 	people := admin.Mount(mux, deps)
 
 	if resident, ok := cfg.Scheduler.(Resident); ok {
@@ -179,7 +181,7 @@ func Run(ctx context.Context, cfg Config) error {
 		func(ctx context.Context) { people.Sample(ctx, o.glance, o.crew.turns.backlog) },
 		func(ctx context.Context) { o.uploadKept(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
-		o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.keepStore, o.tellDeletions, o.keepBackups, o.keepArchives, o.gatherLateBackups,
+		o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

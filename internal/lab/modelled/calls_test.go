@@ -17,7 +17,7 @@ import (
 var unmodelled = map[string][]string{
 	"it is between machines, and the model does that in memory": {"FollowFloors", "KeeperLink", "ReadOwnMirror"},
 	"only a ledger that is in doubt or is rebuilt asks":         {"GetInventory", "ListDeletions", "ListMirrors", "ListRevoked", "ReadPolicy", "ReadRecordCopy"},
-	"it needs data, or a backup store":                          {"Feed", "PackVolume", "ReadOldCommit", "Reconstruct", "SalvageVolume", "ShowOldWrites", "Stop", "StoreBridge", "StoreSealed", "StoreWholeBridge", "TakeBackup"},
+	"it needs data, or a backup store":                          {"Feed", "ListRestoredRows", "PackVolume", "ReadOldCommit", "Reconstruct", "SalvageVolume", "ShowOldWrites", "Stop", "StoreBridge", "StoreSealed", "StoreWholeBridge", "TakeBackup"},
 	"no modelled cluster is deleted":                            {"NoteDeletion"},
 	"no modelled member hangs, and no volume goes back":         {"LastPromise", "Restart"},
 }

@@ -235,6 +235,7 @@ func (a *agent) routes() http.Handler {
 	api.StoreSealed.Handle(mux, a.storeSealed)
 	api.StoreBridge.Handle(mux, a.storeBridge)
 	api.StoreWholeBridge.Handle(mux, a.storeWholeBridge)
+	api.ListRestoredRows.HandleStream(mux, a.listRestoredRows)
 	api.AskReport.Handle(mux, func(context.Context, rpc.None) (api.Report, error) { return api.Changes(nil, a.hints()), nil })
 	api.Restart.Handle(mux, a.restartNow)
 	api.Stop.Handle(mux, a.stopToMove)

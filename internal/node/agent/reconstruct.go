@@ -45,25 +45,8 @@ func (a *agent) reconstructHere(ctx context.Context, req message.ReconstructRequ
 		return none, err
 	}
 	defer release()
-	if err := os.Mkdir(scratch, 0o700); err != nil {
-		return none, err
-	}
-	base, result := "", filepath.Join(scratch, "result.db")
-	if chain.Base.Key != "" {
-		base = filepath.Join(scratch, "base.db")
-		if err := a.fetchBackup(ctx, chain.Base, base); err != nil {
-			return none, err
-		}
-	}
-	replay, err := etcddir.NewReplay(base, scratch)
+	result, err := a.replayChain(ctx, store, cluster, chain, req.To, scratch)
 	if err != nil {
-		return none, err
-	}
-	defer replay.Close()
-	if err := addSegments(ctx, store, cluster, chain, req.To, chain.End().Index, replay); err != nil {
-		return none, err
-	}
-	if err := replay.Finish(result, req.To.Revision, chain.Newest); err != nil {
 		return none, err
 	}
 	made, err := store.Put(ctx, backup.Cluster{Name: req.As, UID: backup.Imported}, result, 0)
@@ -71,6 +54,29 @@ func (a *agent) reconstructHere(ctx context.Context, req message.ReconstructRequ
 		return none, fmt.Errorf("the archive led to revision %d, and not to %d", made.Revision, req.To.Revision)
 	}
 	return made, err
+}
+
+// replayChain makes a snapshot of a moment, or of the chain's end, in a new directory. It returns the file's path.
+func (a *agent) replayChain(ctx context.Context, store *backup.Store, cluster backup.Cluster, chain backup.Chain, to fleet.Moment, scratch string) (string, error) {
+	if err := os.Mkdir(scratch, 0o700); err != nil {
+		return "", err
+	}
+	base, result := "", filepath.Join(scratch, "result.db")
+	if chain.Base.Key != "" {
+		base = filepath.Join(scratch, "base.db")
+		if err := a.fetchBackup(ctx, chain.Base, base); err != nil {
+			return "", err
+		}
+	}
+	replay, err := etcddir.NewReplay(base, scratch)
+	if err != nil {
+		return "", err
+	}
+	defer replay.Close()
+	if err := addSegments(ctx, store, cluster, chain, to, chain.End().Index, replay); err != nil {
+		return "", err
+	}
+	return result, replay.Finish(result, to.Revision, chain.Newest)
 }
 
 // fetchOrigin downloads all that a source takes from the store into a scratch directory, for its target.

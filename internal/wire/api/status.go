@@ -56,6 +56,8 @@ type Status struct {
 	Unarchived []fleet.ClusterName `json:"unarchived,omitempty"`
 	// BackupAge is the longest that any of those has not.
 	BackupAge time.Duration `json:"backupAge,omitempty"`
+	// Unrestorable are those whose last trial of a restore failed.
+	Unrestorable []fleet.ClusterName `json:"unrestorable,omitempty"`
 	// StoreBreaksNoTie says why, if conditional writes were found not to work in the backup store.
 	StoreBreaksNoTie string `json:"storeBreaksNoTie,omitempty"`
 

@@ -7,15 +7,24 @@ import (
 )
 
 // A look leaves questions out on the strength of reports, and of earlier looks. Those may be out of date, as when
-// a partition has just ended. That must not close a generation whose members say that they have a leader (rule 1).
+// a partition has just ended, and they may permit nothing (rule 1).
 
-// needsSecondLook reports whether a decision closes a generation that a look with no short cut might find a quorum in.
-// A minority's own alarm settles that, so a hot recovery still takes one look.
+// needsSecondLook reports whether a look with no short cut might speak against a decision that can't be taken back.
 func (l *look) needsSecondLook(next *fleet.Cluster) bool {
-	closes := next != nil && l.cluster.Phase == fleet.Open && next.Phase == fleet.Closing && !next.Deleting
-	if !closes || !l.skimped && !l.hasty {
+	c := l.cluster
+	if next == nil || next.Deleting {
 		return false
 	}
+	if _, overridden := c.GivenUp(); overridden {
+		// In a storm, a member that it gives up may not have been asked for a minute (rule 10).
+		return l.skimped && (next.Generation != c.Generation || next.Opened != c.Opened)
+	}
+	return (l.skimped || l.hasty) && c.Phase == fleet.Open && next.Phase == fleet.Closing && l.hintsAtQuorum()
+}
+
+// hintsAtQuorum reports whether the voters that answered say that they have a leader. A minority's own alarm
+// outweighs that, so a hot recovery still takes one look.
+func (l *look) hintsAtQuorum() bool {
 	var voters, answered int
 	var led, alarm bool
 	for _, q := range l.inquiries {

@@ -47,7 +47,7 @@ var sections = []struct {
 	names []string
 }{
 	{"Start here:", []string{"demo", "up", "down", "env"}},
-	{"Run a fleet on your own hosts:", []string{"init", "token", "join", "serve", "machines", "operators", "exercise"}},
+	{"Run a fleet on your own hosts:", []string{"init", "token", "join", "serve", "stop-members", "machines", "operators", "exercise"}},
 	{"See what is happening:", []string{"status", "list", "explain", "plan", "console", "whatif"}},
 	{"Act in an incident:", []string{"override", "diff", "keep", "prioritize", "pause", "resume", "ledger"}},
 	{"Check afterwards:", []string{"verify", "report", "audit", "overrides", "salvage"}},

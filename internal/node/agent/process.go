@@ -20,6 +20,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/member"
+	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 )
 
@@ -134,16 +135,25 @@ func (p *process) wait() error {
 // adopt puts the members that an earlier agent left running under this one's watch. Their command
 // lines say all that there is to know, even if their volumes are gone.
 func (a *agent) adopt() error {
+	members, err := runningOn(a.Machine)
+	for _, p := range members {
+		a.adoptOne(p)
+	}
+	return err
+}
+
+// runningOn returns the members on a machine's volumes. Its path must be absolute, as theirs are.
+func runningOn(machine orchestrator.MachineDir) (members []*process, _ error) {
 	entries, err := os.ReadDir("/proc")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, entry := range entries {
 		pid, err := strconv.Atoi(entry.Name())
 		if err != nil {
 			continue
 		}
-		c, ok := a.memberOf(pid)
+		c, ok := memberOn(machine, pid)
 		if !ok {
 			continue
 		}
@@ -151,15 +161,15 @@ func (a *agent) adopt() error {
 		if errors.Is(err, unix.ESRCH) {
 			continue
 		} else if err != nil {
-			return err
+			return members, err
 		}
-		if again, _ := a.memberOf(pid); again != c { // it ended, and its ID may be another's now
+		if again, _ := memberOn(machine, pid); again != c { // it ended, and its ID may be another's now
 			_ = p.fd.Close() // never written to
 			continue
 		}
-		a.adoptOne(p)
+		members = append(members, p)
 	}
-	return nil
+	return members, nil
 }
 
 func (a *agent) adoptOne(p *process) {
@@ -209,8 +219,8 @@ func (a *agent) getOverLosses() {
 	}
 }
 
-// memberOf returns a process's configuration, if it is this user's member on one of this machine's volumes.
-func (a *agent) memberOf(pid int) (member.Config, bool) {
+// memberOn returns a process's configuration, if it is this user's member on one of a machine's volumes.
+func memberOn(machine orchestrator.MachineDir, pid int) (member.Config, bool) {
 	var c member.Config
 	var owner unix.Stat_t
 	proc := filepath.Join("/proc", strconv.Itoa(pid))
@@ -227,7 +237,7 @@ func (a *agent) memberOf(pid int) (member.Config, bool) {
 	flags.ParseErrorsAllowlist.UnknownFlags = true // it may be another release's
 	c.Bind(flags)
 	err = flags.Parse(args[2:])
-	return c, err == nil && validID(c.Identity.Volume) && c.Volume == a.Machine.Volume(c.Identity.Volume)
+	return c, err == nil && validID(c.Identity.Volume) && c.Volume == machine.Volume(c.Identity.Volume)
 }
 
 // sameProgram is true unless two files are known to differ. An upgrade puts a new file in the old one's place.

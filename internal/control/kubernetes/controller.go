@@ -84,6 +84,8 @@ type world struct {
 	machines []hosts.MachineState
 	// rebuilt is when the ledger was last rebuilt, or zero.
 	rebuilt time.Time
+	// unseen is set if the fleet said nothing.
+	unseen bool
 }
 
 // Run founds the fleet if need be, and then works until ctx ends.
@@ -181,11 +183,13 @@ func (c *Controller) pass(life context.Context) error {
 
 // act does a pass's work. With err set, nothing is known of the fleet.
 func (c *Controller) act(ctx, life context.Context, w world, err error) error {
-	failures := err
+	var failures error
 	c.oldGateways = slices.ContainsFunc(c.pods.all(), isOldGateway)
 	if err == nil {
 		// These rest on the fleet being as it was seen, so they don't wait behind thousands of statuses.
 		failures = errors.Join(c.pace(ctx, w), c.reseat(ctx, c.pods.all(), w, time.Now()))
+	} else { // a pod that can't start may be why
+		failures = errors.Join(err, c.evict(ctx, nextToReplace(c.statefulPods(), c.sets.all(), world{unseen: true})))
 	}
 	var work errgroup.Group
 	work.SetLimit(clustersAtOnce)

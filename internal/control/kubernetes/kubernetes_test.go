@@ -96,6 +96,26 @@ func TestOnePodIsReplacedAtATimeAndOperatorsFirst(t *testing.T) {
 	require.Same(t, machine, nextToReplace(pods, sets, calm))
 }
 
+func TestAPodThatARollBrokeGoesFirstOnceItIsRolledBack(t *testing.T) {
+	sets := []*appsv1.StatefulSet{{ObjectMeta: metav1.ObjectMeta{Name: "set"}, Spec: appsv1.StatefulSetSpec{Replicas: new(int32(3))}, Status: appsv1.StatefulSetStatus{UpdateRevision: "bad"}}}
+	degraded, recovering := worldWith(message.Degraded, "192.0.2.1"), worldWith(message.Recovering, "192.0.2.1")
+	sound, crashing, useless := pod("a", "machine", "good", corev1.PodReady), pod("b", "machine", "bad"), pod("c", "machine", "bad", corev1.ContainersReady)
+	next := func(w world, second, third *corev1.Pod) *corev1.Pod {
+		return nextToReplace([]*corev1.Pod{sound, second, third}, sets, w)
+	}
+	require.Nil(t, next(degraded, crashing, pod("d", "machine", "good")), "one that restarts must not get the bad release")
+
+	sets[0].Status.UpdateRevision = "good"
+	for _, w := range []world{degraded, recovering, {unseen: true}} {
+		require.Same(t, crashing, next(w, crashing, pod("0", "operator", "bad", corev1.PodReady)))
+	}
+	require.Same(t, useless, next(degraded, useless, sound))
+	require.Nil(t, next(recovering, useless, sound), "it may have a survivor")
+	require.Nil(t, next(world{unseen: true}, useless, sound))
+	require.Nil(t, next(world{unseen: true}, pod("e", "machine", "bad", corev1.PodReady), sound))
+	require.Nil(t, next(degraded, pod("f", "machine", "bad", corev1.ContainersReady, rejoined), sound), "its node is silent")
+}
+
 func TestAStatusSaysWhatIsKnownAndChangesOnlyWithNews(t *testing.T) {
 	is := func(s ClusterStatus, condition string) metav1.ConditionStatus {
 		return meta.FindStatusCondition(s.Conditions, condition).Status

@@ -25,7 +25,7 @@ const rejoined corev1.PodConditionType = group + "/rejoined"
 // pace opens the gates of the pods that have rejoined, and replaces one that is out of date. The
 // StatefulSets don't do that themselves, since each zone's would go at the same time.
 func (c *Controller) pace(ctx context.Context, w world) (failures error) {
-	pods := slices.DeleteFunc(c.pods.all(), func(p *corev1.Pod) bool { return len(p.Spec.ReadinessGates) == 0 })
+	pods := c.statefulPods()
 	for _, pod := range pods {
 		if !has(pod, rejoined) && hasRejoined(pod, w) {
 			next := pod.DeepCopy()
@@ -33,19 +33,28 @@ func (c *Controller) pace(ctx context.Context, w world) (failures error) {
 			failures = errors.Join(failures, about(pod.Name, c.pods.update(ctx, next, "status")))
 		}
 	}
-	if pod := nextToReplace(pods, c.sets.all(), w); pod != nil {
-		// An eviction respects the budget, and so a drain that is under way.
-		err := c.pods.create(ctx, &map[string]any{
-			"apiVersion": "policy/v1", "kind": "Eviction", "metadata": map[string]any{"name": pod.Name},
-			"deleteOptions": map[string]any{"preconditions": map[string]any{"uid": string(pod.UID)}},
-		}, "eviction")
-		if err == nil {
-			slog.Info("replacing a pod that is out of date", "pod", pod.Name)
-		} else if !apierrors.IsTooManyRequests(err) {
-			failures = errors.Join(failures, about(pod.Name, err))
-		}
+	return errors.Join(failures, c.evict(ctx, nextToReplace(pods, c.sets.all(), w)))
+}
+
+func (c *Controller) statefulPods() []*corev1.Pod {
+	return slices.DeleteFunc(c.pods.all(), func(p *corev1.Pod) bool { return len(p.Spec.ReadinessGates) == 0 })
+}
+
+// evict respects the budget, and so a drain that is under way. The pod may be nil.
+func (c *Controller) evict(ctx context.Context, pod *corev1.Pod) error {
+	if pod == nil {
+		return nil
 	}
-	return failures
+	err := c.pods.create(ctx, &map[string]any{
+		"apiVersion": "policy/v1", "kind": "Eviction", "metadata": map[string]any{"name": pod.Name},
+		"deleteOptions": map[string]any{"preconditions": map[string]any{"uid": string(pod.UID)}},
+	}, "eviction")
+	if err == nil {
+		slog.Info("replacing a pod that is out of date", "pod", pod.Name)
+	} else if apierrors.IsTooManyRequests(err) {
+		return nil
+	}
+	return about(pod.Name, err)
 }
 
 func has(pod *corev1.Pod, condition corev1.PodConditionType) bool {
@@ -77,10 +86,15 @@ func hasRejoined(pod *corev1.Pod, w world) bool {
 
 // unsettled is false for a cluster that waits for a person, which must not hold every other pod up.
 func unsettled(row message.Summary) bool {
-	return row.State == message.Degraded || row.State == message.Recovering || row.State == message.Unknown
+	return row.State == message.Degraded || lacksQuorum(row)
 }
 
-// nextToReplace returns an outdated pod, operators first, while nothing else is disturbed.
+func lacksQuorum(row message.Summary) bool {
+	return row.State == message.Recovering || row.State == message.Unknown
+}
+
+// nextToReplace returns an outdated pod, operators first, while nothing else is disturbed. A new pod that
+// fails stops the roll. Once the release is rolled back or mended, that pod is outdated too, and goes first.
 func nextToReplace(pods []*corev1.Pod, sets []*appsv1.StatefulSet, w world) *corev1.Pod {
 	wanted, revisions := 0, map[string]string{}
 	for _, set := range sets {
@@ -90,8 +104,18 @@ func nextToReplace(pods []*corev1.Pod, sets []*appsv1.StatefulSet, w world) *cor
 		owner := metav1.GetControllerOf(p)
 		return owner == nil || revisions[owner.Name] == "" || p.Labels[appsv1.StatefulSetRevisionLabel] == revisions[owner.Name]
 	})
-	ready := func(p *corev1.Pod) bool { return has(p, corev1.PodReady) && p.DeletionTimestamp == nil }
-	if len(outdated) == 0 || len(pods) < wanted || slices.ContainsFunc(w.Clusters, unsettled) || slices.ContainsFunc(pods, func(p *corev1.Pod) bool { return !ready(p) }) {
+	unready := slices.DeleteFunc(slices.Clone(pods), func(p *corev1.Pod) bool { return has(p, corev1.PodReady) && p.DeletionTimestamp == nil })
+	mustStay := func(p *corev1.Pod) bool {
+		// One that runs may have members that others depend on, though it has never rejoined.
+		spare := !has(p, corev1.ContainersReady) || !has(p, rejoined) && len(unready) == 1 && !w.unseen && !slices.ContainsFunc(w.Clusters, lacksQuorum)
+		return !spare || p.DeletionTimestamp != nil || !slices.Contains(outdated, p)
+	}
+	switch {
+	case len(outdated) == 0, len(pods) < wanted, slices.ContainsFunc(unready, mustStay):
+		return nil
+	case len(unready) > 0:
+		outdated = unready
+	case w.unseen, slices.ContainsFunc(w.Clusters, unsettled):
 		return nil
 	}
 	return slices.MinFunc(outdated, func(a, b *corev1.Pod) int {

@@ -3,6 +3,9 @@ image: localhost/requorum:dev
 imagePullPolicy: IfNotPresent
 imagePullSecrets: []
 
+# For every pod. With none, the chart makes a class of its own, of 1000000.
+priorityClassName: ""
+
 # Values of topology.kubernetes.io/zone. Each gets machines.
 zones: []
 # Each of these gets an operator: 3 or 5, and by default the zones. They can't change later.
@@ -26,6 +29,15 @@ machines:
   capacity: 39
   storage: 400Gi
   storageClass: ""
+  # For `requorum agent`, such as --archive-every=5s.
+  flags: []
+  # Machines and operators both use the backup store, so give both its cloud role.
+  serviceAccountAnnotations: {}
+  # These are added to the chart's own.
+  nodeSelector: {}
+  tolerations: []
+  podLabels: {}
+  podAnnotations: {}
   resources:
     requests: {cpu: "4", memory: 16Gi}
     limits: {memory: 16Gi}
@@ -35,6 +47,11 @@ operators:
   storageClass: ""
   # For `requorum operator`.
   flags: []
+  serviceAccountAnnotations: {}
+  nodeSelector: {}
+  tolerations: []
+  podLabels: {}
+  podAnnotations: {}
   resources:
     requests: {cpu: "1", memory: 2Gi}
     limits: {memory: 2Gi}
@@ -44,12 +61,18 @@ gateway:
   # How long a new one runs before the old one is told to stop.
   minReadySeconds: 2
   nodeSelector: {}
+  podLabels: {}
+  podAnnotations: {}
   resources:
     requests: {cpu: 100m, memory: 128Mi}
     limits: {memory: 1Gi}
 
 controller:
+  serviceAccountAnnotations: {}
   nodeSelector: {}
+  tolerations: []
+  podLabels: {}
+  podAnnotations: {}
   resources:
     requests: {cpu: 100m, memory: 128Mi}
     limits: {memory: 1Gi}

@@ -16,6 +16,7 @@
 
 {{- define "requorum.pod" -}}
 enableServiceLinks: false
+priorityClassName: {{ .Values.priorityClassName | default (print "requorum-" .Release.Namespace) | quote }}
 {{- with .Values.imagePullSecrets }}
 imagePullSecrets: {{ toJson . }}
 {{- end }}
@@ -26,6 +27,12 @@ securityContext:
   fsGroup: 65532
   fsGroupChangePolicy: OnRootMismatch
   seccompProfile: {type: RuntimeDefault}
+{{- end -}}
+
+{{/* It takes a part's values, and the labels that the chart itself needs. */}}
+{{- define "requorum.podMetadata" -}}
+labels: {{ merge (last .) ((first .).podLabels | default dict) | toJson }}
+annotations: {{ (first .).podAnnotations | default dict | toJson }}
 {{- end -}}
 
 {{- define "requorum.container" -}}
@@ -59,6 +66,9 @@ securityContext:
 tolerations:
   - {key: node.kubernetes.io/unreachable, operator: Exists, effect: NoExecute}
   - {key: node.kubernetes.io/not-ready, operator: Exists, effect: NoExecute}
+  {{- range .tolerations }}
+  - {{ toJson . }}
+  {{- end }}
 readinessGates: [{conditionType: requorum.dev/rejoined}]
 {{- end -}}
 

@@ -8,7 +8,7 @@ spec:
   selector: {matchLabels: {requorum.dev/part: controller}}
   template:
     metadata:
-      labels: {requorum.dev/part: controller}
+      {{- include "requorum.podMetadata" (list .Values.controller (dict "requorum.dev/part" "controller")) | nindent 6 }}
     spec:
       {{- include "requorum.pod" . | nindent 6 }}
       serviceAccountName: requorum-controller
@@ -16,6 +16,9 @@ spec:
       tolerations:
         - {key: node.kubernetes.io/unreachable, operator: Exists, effect: NoExecute, tolerationSeconds: 10}
         - {key: node.kubernetes.io/not-ready, operator: Exists, effect: NoExecute, tolerationSeconds: 10}
+        {{- range .Values.controller.tolerations }}
+        - {{ toJson . }}
+        {{- end }}
       containers:
         - name: controller
           {{- include "requorum.container" . | nindent 10 }}

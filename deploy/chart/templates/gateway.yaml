@@ -20,7 +20,7 @@ spec:
     rollingUpdate: {maxSurge: 10%, maxUnavailable: 0}
   template:
     metadata:
-      labels: {requorum.dev/part: gateway}
+      {{- include "requorum.podMetadata" (list .Values.gateway (dict "requorum.dev/part" "gateway")) | nindent 6 }}
     spec:
       {{- include "requorum.pod" . | nindent 6 }}
       automountServiceAccountToken: false

@@ -12,12 +12,13 @@ spec:
     matchLabels: {requorum.dev/part: machine, requorum.dev/zone: {{ $zone | quote }}}
   template:
     metadata:
-      labels: {requorum.dev/part: machine, requorum.dev/zone: {{ $zone | quote }}}
+      {{- include "requorum.podMetadata" (list $.Values.machines (dict "requorum.dev/part" "machine" "requorum.dev/zone" (toString $zone))) | nindent 6 }}
     spec:
       {{- include "requorum.pod" $ | nindent 6 }}
-      {{- include "requorum.stateful" $ | nindent 6 }}
+      {{- include "requorum.stateful" $.Values.machines | nindent 6 }}
+      serviceAccountName: requorum-machine
       automountServiceAccountToken: false
-      nodeSelector: {topology.kubernetes.io/zone: {{ $zone | quote }}}
+      nodeSelector: {{ merge (dict "topology.kubernetes.io/zone" (toString $zone)) ($.Values.machines.nodeSelector | default dict) | toJson }}
       affinity:
         podAntiAffinity:
           preferredDuringSchedulingIgnoredDuringExecution:
@@ -44,7 +45,8 @@ spec:
       containers:
         - name: machine
           {{- include "requorum.container" $ | nindent 10 }}
-          command: [requorum, serve, /data]
+          command: [requorum, serve, /data, --]
+          args: {{ $.Values.machines.flags | default list | toJson }}
           resources: {{ toJson $.Values.machines.resources }}
           {{- include "requorum.storeMounts" $ | nindent 10 }}
       volumes:

@@ -27,12 +27,12 @@ spec:
     matchLabels: {requorum.dev/part: operator, requorum.dev/zone: {{ $zone | quote }}}
   template:
     metadata:
-      labels: {requorum.dev/part: operator, requorum.dev/zone: {{ $zone | quote }}}
+      {{- include "requorum.podMetadata" (list $.Values.operators (dict "requorum.dev/part" "operator" "requorum.dev/zone" (toString $zone))) | nindent 6 }}
     spec:
       {{- include "requorum.pod" $ | nindent 6 }}
-      {{- include "requorum.stateful" $ | nindent 6 }}
+      {{- include "requorum.stateful" $.Values.operators | nindent 6 }}
       serviceAccountName: requorum-operator
-      nodeSelector: {topology.kubernetes.io/zone: {{ $zone | quote }}}
+      nodeSelector: {{ merge (dict "topology.kubernetes.io/zone" (toString $zone)) ($.Values.operators.nodeSelector | default dict) | toJson }}
       initContainers:
         {{- include "requorum.checkHome" (list $ $.Values.operators.resources) | nindent 8 }}
         - name: prepare

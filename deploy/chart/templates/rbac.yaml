@@ -1,8 +1,12 @@
-{{- range list "controller" "operator" }}
+{{- range $name, $part := dict "controller" .Values.controller "operator" .Values.operators "machine" .Values.machines }}
 apiVersion: v1
 kind: ServiceAccount
-metadata: {name: requorum-{{ . }}}
+metadata:
+  name: requorum-{{ $name }}
+  annotations: {{ $part.serviceAccountAnnotations | default dict | toJson }}
 ---
+{{- end }}
+{{- range list "controller" "operator" }}
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
 metadata: {name: requorum-{{ . }}}

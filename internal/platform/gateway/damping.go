@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"requorum/internal/wire/api"
+)
 
 const (
 	// A member that slows down after it was given another's clients keeps them until it has been slow for
@@ -20,28 +24,35 @@ type damping struct {
 	patience        time.Duration
 }
 
-// strain notes that a member with clients is slow.
-func (d damping) strain(now time.Duration) damping {
+// see takes the word of a member that has clients, and is not ready.
+func (d damping) see(w word, now time.Duration) damping {
 	if now-d.strained >= calmAfter {
 		d.patience = 0
 	}
-	d.strained = now
+	if w.strained(now) {
+		d.strained = now
+	}
 	return d
 }
 
-// explains reports whether the last move could be why a member has been slow since some time.
-func (d damping) explains(since time.Duration) bool {
-	return d.patience > 0 && since >= d.moved+loadShowsAfter
+// explains reports whether the last move could be why a member is no longer ready.
+func (d damping) explains(w word) bool {
+	return d.patience > 0 && w.unreadySince() >= d.moved+loadShowsAfter
 }
 
-func (d damping) allows(since, now time.Duration) bool {
-	return !d.explains(since) || now-since >= d.patience
+// holds reports whether a member keeps its clients for now. One that is overloaded may miss its leader's
+// heartbeats too, and say that it waits. It may as well be cut off, so it gets only the first patience.
+func (d damping) holds(w word, now time.Duration) bool {
+	lasted, waits := now-w.unreadySince(), w.readiness == api.IsWaiting && now-w.heard < silentAfter
+	return d.explains(w) && (w.strained(now) && lasted < d.patience || waits && lasted < firstPatience)
 }
 
-// move notes that clients leave a member that has been slow since some time.
-func (d damping) move(since, now time.Duration) damping {
-	if d.patience == 0 || d.explains(since) {
+// move notes that clients leave a member that is strained.
+func (d damping) move(w word, now time.Duration) damping {
+	if d.patience == 0 || d.explains(w) {
 		d.moved, d.patience = now, min(max(2*d.patience, firstPatience), maxPatience)
 	}
 	return d
 }
+
+func (w word) unreadySince() time.Duration { return w.wasReady + api.ReadinessEvery }

@@ -84,9 +84,21 @@ func TestEachDeathMovesClientsASecondAfterTheLastWord(t *testing.T) {
 
 func TestOnlySlownessThatAMoveExplainsIsWaitedOut(t *testing.T) {
 	const moved = time.Minute
-	d := damping{}.strain(moved).move(moved, moved)
-	require.True(t, d.allows(moved+loadShowsAfter/2, moved+loadShowsAfter/2), "two members of one sick zone")
-	require.False(t, d.allows(moved+2*time.Second, moved+3*time.Second))
-	require.True(t, d.allows(moved+2*time.Second, moved+2*time.Second+firstPatience))
-	require.True(t, d.strain(moved+calmAfter).allows(moved+calmAfter, moved+calmAfter))
+	says := func(said api.Readiness, since, now time.Duration) word {
+		return word{readiness: said, wasReady: moved + since - api.ReadinessEvery, heard: moved + now}
+	}
+	first := says(api.IsSlow, 0, 0)
+	d := damping{}.see(first, moved).move(first, moved)
+	holds := func(said api.Readiness, since, now time.Duration) bool {
+		w := says(said, since, now)
+		return d.see(w, moved+now).holds(w, moved+now)
+	}
+	for _, said := range []api.Readiness{api.IsSlow, api.IsWaiting} {
+		require.False(t, holds(said, loadShowsAfter/2, loadShowsAfter/2), "two members of one sick zone")
+		require.True(t, holds(said, 2*time.Second, 3*time.Second))
+		require.False(t, holds(said, 2*time.Second, 2*time.Second+firstPatience))
+		require.False(t, holds(said, calmAfter, calmAfter))
+	}
+	require.False(t, holds(api.IsSick, 2*time.Second, 3*time.Second))
+	require.False(t, holds(api.IsFrozen, 2*time.Second, 3*time.Second))
 }

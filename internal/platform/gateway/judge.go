@@ -19,6 +19,8 @@ const (
 	// Members that wake together may be of a generation that has been replaced. They say that they are
 	// ready until a write stalls, or an operator reaches them, which takes less than doubtFor.
 	doubtFor = 5 * time.Second
+	// In a cluster that is overloaded, each member is ready now and then. One is better only steadyAfter it was last slow.
+	steadyAfter = 5 * time.Second
 )
 
 // word is the last that a member said. Its times are the gateway's own, counted in ticks.
@@ -30,6 +32,8 @@ type word struct {
 	wasReady time.Duration
 	// doubted is when doubtFor has passed since its last silence.
 	doubted time.Duration
+	// steady is when steadyAfter has passed.
+	steady time.Duration
 	// answered is when it last sent a client anything.
 	answered time.Duration
 }
@@ -37,6 +41,9 @@ type word struct {
 func (w word) then(readiness api.Readiness, now time.Duration) word {
 	if w.readiness != 0 && now-w.heard >= silentAfter {
 		w.doubted = now + doubtFor
+	}
+	if readiness == api.IsSlow || w.busy(now) {
+		w.steady = now + steadyAfter
 	}
 	if w.readiness != readiness || !w.alive(now) {
 		w.since = now
@@ -59,19 +66,16 @@ func (w word) busy(now time.Duration) bool {
 	return now-w.heard >= silentAfter && w.answered-w.heard > lateAfter && now-w.answered < silentAfter
 }
 
-// strained reports whether a member answers late, by its own word or for want of one, and since when.
-func (w word) strained(now time.Duration) (since time.Duration, _ bool) {
-	if w.busy(now) {
-		return w.heard + silentAfter, true
-	}
-	return w.since, w.readiness == api.IsSlow && now-w.heard < silentAfter
+// strained is true of a member that answers late, by its own word or for want of one.
+func (w word) strained(now time.Duration) bool {
+	return w.busy(now) || w.readiness == api.IsSlow && now-w.heard < silentAfter
 }
 
 // yields reports whether a member's clients would be better off with another member. Where they would
 // not, they keep their connections: a survivor's watches then outlive a recovery.
 func (w word) yields(to word, now time.Duration) bool {
-	if w.busy(now) {
-		return to.trusted(now)
+	if w.strained(now) {
+		return to.trusted(now) && now >= to.steady
 	}
 	if now-w.heard >= silentAfter {
 		return to.alive(now)
@@ -84,11 +88,9 @@ func (w word) yields(to word, now time.Duration) bool {
 	switch w.readiness {
 	case api.IsSick:
 		return true
-	case api.IsSlow:
-		return to.trusted(now)
 	case api.IsFrozen:
 		// The news of its own freeze can come after the source's of being ready.
 		return to.since > w.wasReady || to.heard-w.since >= staleInFreeze
 	}
-	return now-to.since >= electionLag && (overtaken || to.heard-w.since >= staleInElection)
+	return now >= to.steady && now-to.since >= electionLag && (overtaken || to.heard-w.since >= staleInElection)
 }

@@ -37,6 +37,8 @@ func TestClientsAreCutOffOnlyWhereAnotherMemberIsBetter(t *testing.T) {
 		{"slow, beside one that is not", "rrll", "rrrr", 2},
 		{"slow, beside one that has just woken", "rrrrrlllllllllllllllllllllll", "r....rrrrrrrrrrrrrrrrrrrrrrr", 25},
 		{"all are slow", "rrllll", "rlllll", -1},
+		{"slow, beside one that has just been", "rrlllllllllllllllllllllll", "rllrrrrrrrrrrrrrrrrrrrrrr", 22},
+		{"all are overloaded by turns", "rrrlllrrwwwwrlll", "rlllrrlllrrrllrr", -1},
 		{"all are silent", "r..........r", "r..........r", -1},
 		{"the lone survivor, through a recovery", "rrrrwwffrr", "r.........", -1},
 		{"the source, which froze before the other survivor knew", "rrrrwwffrr", "rrrrrrrfff", -1},

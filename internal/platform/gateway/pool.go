@@ -18,7 +18,6 @@ import (
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
-	"requorum/internal/wire/tcp"
 )
 
 const (
@@ -58,7 +57,7 @@ type backend struct {
 	unfollow context.CancelFunc
 	// connections lasts as long as its clients' do. It is nil while it has had none since they were cut.
 	connections context.Context
-	cut         context.CancelFunc
+	cut         context.CancelCauseFunc
 	// from has the addresses that they come from, as the member sees them.
 	from map[string]bool
 	// answering is set when it sends a client anything, until the next tick.
@@ -163,11 +162,9 @@ func (p *pool) judge() {
 		if b.connections == nil || b.ready(p.now) {
 			continue
 		}
-		if since, strained := b.strained(p.now); strained {
-			p.damping = p.damping.strain(p.now)
-			if !p.damping.allows(since, p.now) {
-				continue
-			}
+		p.damping = p.damping.see(b.word, p.now)
+		if p.damping.holds(b.word, p.now) {
+			continue
 		}
 		for _, other := range p.backends {
 			if b.yields(other.word, p.now) {
@@ -183,15 +180,14 @@ func (p *pool) moveClients(address fleet.Address, b *backend) {
 	if len(b.from) > 0 && !p.passive {
 		slog.Info("moving clients to a better member", "cluster", p.cluster, "from", address.Client, "said", string(rune(b.readiness)), "ago", p.now-b.heard)
 	}
-	since, strained := b.strained(p.now)
-	if !strained || p.passive || len(b.from) == 0 {
+	if !b.strained(p.now) || p.passive || len(b.from) == 0 {
 		p.disconnect(b)
 		return
 	}
-	p.damping = p.damping.move(since, p.now)
+	p.damping = p.damping.move(b.word, p.now)
 	cut, req := b.cut, api.RedialRequest{From: slices.Collect(maps.Keys(b.from))}
 	b.connections = nil
-	time.AfterFunc(finishWait, cut)
+	time.AfterFunc(finishWait, func() { cut(errAskedToLeave) })
 	go func() {
 		ctx, cancel := context.WithTimeout(p.life, finishWait)
 		defer cancel()
@@ -202,7 +198,7 @@ func (p *pool) moveClients(address fleet.Address, b *backend) {
 // disconnect needs mu.
 func (p *pool) disconnect(b *backend) {
 	if b.connections != nil && !p.passive {
-		b.cut()
+		b.cut(nil)
 		b.connections = nil
 	}
 }
@@ -235,7 +231,7 @@ func (p *pool) pick() (address string, _ *backend, _ context.Context, woken <-ch
 	chosen := ready[rand.IntN(len(ready))]
 	b := p.backends[chosen]
 	if b.connections == nil {
-		b.connections, b.cut = context.WithCancel(p.life)
+		b.connections, b.cut = context.WithCancelCause(p.life)
 	}
 	return chosen.Client, b, b.connections, nil
 }
@@ -264,24 +260,10 @@ func (p *pool) serve(conn net.Conn, arrived func()) {
 		} else if member, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(life, "tcp", address); err == nil {
 			defer p.note(b, member.LocalAddr().String())()
 			arrived()
-			tcp.Join(life, conn, noted{member, &b.answering})
+			(&link{Conn: member, to: b, opened: time.Now()}).carry(life, conn)
 			return
 		} else {
 			sleep(held, redialAfter)
 		}
 	}
-}
-
-// noted is a connection that sets a flag whenever anything is read from it.
-type noted struct {
-	net.Conn
-	flag *atomic.Bool
-}
-
-func (c noted) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if n > 0 && !c.flag.Load() {
-		c.flag.Store(true)
-	}
-	return n, err
 }

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"requorum/internal/wire/tcp"
+)
+
+// answerWait is how much longer than finishWait a slow member may take over its last calls. By then etcd has given them up itself.
+const answerWait = 6 * time.Second
+
+// errAskedToLeave ends the connections of a member that has asked their clients to dial again.
+var errAskedToLeave = errors.New("its client was asked to dial again")
+
+// A link is one client's connection to its member.
+type link struct {
+	net.Conn
+	to     *backend
+	opened time.Time
+	// answered is when the member last sent anything, as the time since opened.
+	answered atomic.Int64
+}
+
+func (l *link) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	if n > 0 {
+		l.answered.Store(int64(time.Since(l.opened)))
+		if !l.to.answering.Load() {
+			l.to.answering.Store(true)
+		}
+	}
+	return n, err
+}
+
+func (l *link) quiet() time.Duration { return time.Since(l.opened) - time.Duration(l.answered.Load()) }
+
+// carry passes bytes both ways until life ends. A client that was asked to leave stays while its answers are still coming.
+func (l *link) carry(life context.Context, client net.Conn) {
+	ctx, end := context.WithCancel(context.Background())
+	defer end()
+	defer context.AfterFunc(life, func() {
+		defer end()
+		last, cancel := context.WithTimeout(ctx, answerWait)
+		defer cancel()
+		for errors.Is(context.Cause(life), errAskedToLeave) && l.quiet() < finishWait && last.Err() == nil {
+			sleep(last, finishWait-l.quiet())
+		}
+	})()
+	tcp.Join(ctx, client, l)
+}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
@@ -50,7 +51,11 @@ func gatewayCommand(*globals) *cobra.Command {
 	return cmd
 }
 
+// gatewayGCPercent keeps a storm of routes from doubling a gateway's memory. Passing bytes on makes no garbage.
+const gatewayGCPercent = 50
+
 func serveGateway(ctx context.Context, site hosts.Site, part hosts.Part, creds *pki.Credentials) error {
+	debug.SetGCPercent(gatewayGCPercent)
 	// It turns clients away before their connections would get it killed.
 	if _, err := memlimit.Set(); err != nil {
 		slog.Warn("can't read the memory limit; set GOMEMLIMIT if there is one", "err", err)

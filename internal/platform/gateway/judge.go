@@ -39,7 +39,8 @@ type word struct {
 }
 
 func (w word) then(readiness api.Readiness, now time.Duration) word {
-	if w.readiness != 0 && now-w.heard >= silentAfter {
+	// One that has been silent since before it was followed may have slept too, unless it is only starting.
+	if (w.readiness != 0 || readiness == api.IsReady) && now-w.heard >= silentAfter {
 		w.doubted = now + doubtFor
 	}
 	if readiness == api.IsSlow || w.busy(now) {

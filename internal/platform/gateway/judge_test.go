@@ -36,6 +36,7 @@ func TestClientsAreCutOffOnlyWhereAnotherMemberIsBetter(t *testing.T) {
 		{"late, and back in time", "r...rrr", "rrrrrrr", -1},
 		{"slow, beside one that is not", "rrll", "rrrr", 2},
 		{"slow, beside one that has just woken", "rrrrrlllllllllllllllllllllll", "r....rrrrrrrrrrrrrrrrrrrrrrr", 25},
+		{"slow, beside one that slept when it was first followed", "rrrrrlllllllllllllllllllllll", ".....rrrrrrrrrrrrrrrrrrrrrrr", 25},
 		{"all are slow", "rrllll", "rlllll", -1},
 		{"slow, beside one that has just been", "rrlllllllllllllllllllllll", "rllrrrrrrrrrrrrrrrrrrrrrr", 22},
 		{"all are overloaded by turns", "rrrlllrrwwwwrlll", "rlllrrlllrrrllrr", -1},

@@ -98,7 +98,7 @@ func (p *pool) place(members []fleet.Address) {
 	for _, address := range members {
 		if p.backends[address] == nil {
 			placed, unfollow := context.WithCancel(p.life)
-			p.backends[address] = &backend{unfollow: unfollow, from: map[string]bool{}}
+			p.backends[address] = &backend{word: word{heard: p.now}, unfollow: unfollow, from: map[string]bool{}}
 			go p.follow(placed, address, p.backends[address])
 		}
 	}

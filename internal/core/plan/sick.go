@@ -68,7 +68,9 @@ func nextWithoutSick(o Observation, memory Memory) (_ Decision, can bool) {
 		if !p.runsWithoutSick() && !p.mayLeaveHot() {
 			return Decision{}, false
 		}
-		return next(p.Observation, memory), true
+		// Voters outside may only have seemed to run, and a hint must take no quorum away.
+		d := next(p.Observation, memory)
+		return d, d.Verdict == None || d.Verdict == Repair || p.mayLeaveHot()
 	}
 	// The cluster is down, so a slow witness is better than any wait for a dead one. And a lone voter's mirror is its only other.
 	if p.age(Condition{timer: down}) >= detect.Grace || len(p.voters()) == 1 {

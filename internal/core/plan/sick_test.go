@@ -113,6 +113,16 @@ func TestAClusterThatNeedsASickZoneGoesOnThere(t *testing.T) {
 	}
 }
 
+func TestAReportThatIsOutOfDateCostsNoQuorumThatRestsOnASickPlace(t *testing.T) {
+	s := healthy(3)
+	s.judge(detect.Sick, 1)
+	s.see(2, func(v *Seen) {
+		v.Member, v.Vouched, v.Agent.Running, v.Agent.Fault = nil, true, false, fleet.Refuse(fleet.Empty, "it has just been wiped")
+	})
+	s.next()
+	require.Equal(t, Repair, s.last.Verdict)
+}
+
 func TestAMirrorLeavesAPlaceThatIsNotWell(t *testing.T) {
 	for health, old := range map[detect.Health]fleet.MirrorState{detect.Sick: fleet.Released, detect.Failing: fleet.InForce} {
 		s := mostlyInOneZone()

@@ -1,6 +1,8 @@
 package acceptance
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -20,7 +22,7 @@ clusters:
   - {name: kept, layout: [z0, z1, z1]}
 `
 
-func TestTwoZonesLoseTheirLedgerAndEveryCommandSaysSo(t *testing.T) {
+func TestTwoZonesWithNoStoreLoseTheirLedgerAndEveryCommandSaysSo(t *testing.T) {
 	t.Parallel()
 	const warning, down = "Zone z0 holds 2 of 3 operators", 25 * time.Second
 	u := up(t, twoZones+"topology: {zones: 2}")
@@ -28,6 +30,8 @@ func TestTwoZonesLoseTheirLedgerAndEveryCommandSaysSo(t *testing.T) {
 	f := report[api.Forecast](t, u, "whatif", "--lose", "z0")
 	require.Equal(t, [][]fleet.ClusterName{{"shop"}, {"kept"}, {}, {}}, [][]fleet.ClusterName{f.Blocked, f.Shut, f.Recover, f.Degraded})
 
+	store := filepath.Join(u.dir, "backups")
+	require.NoError(t, os.Rename(store, store+".away"))
 	killed := time.Now()
 	u.run("sim", "kill", "z0")
 	for _, command := range [][]string{{"status"}, {"ledger", "status"}} {

@@ -27,12 +27,15 @@ func TestAnUnprovedClusterIsBlockedOnlyOnceItShutsAndGoesOnWhenTheStoreIsRead(t 
 		require.NotEmpty(t, copies)
 	})
 	members := slices.DeleteFunc(report[[]sim.Process](t, u, "sim", "ps"), func(p sim.Process) bool { return p.Role != "member" })
+	u.run("sim", "kill", "op0")
+	require.NoError(t, os.RemoveAll(filepath.Join(u.dir, "operators", "op0", "ledger.held"))) // or it would take the ledger over
 	u.run("sim", "kill", "op1", "--volumes", "lose")
 	u.run("sim", "kill", "op2", "--volumes", "lose")
 	for _, m := range members[:2] {
 		u.run("sim", "kill", m.Machine, "--volumes", "unreachable")
 	}
 	require.NoError(t, os.Rename(store, store+".away"))
+	u.run("sim", "revive", "op0")
 	u.run("sim", "revive", "op1")
 	u.run("sim", "revive", "op2")
 	u.eventually(func(t *assert.CollectT) {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -10,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -131,7 +131,11 @@ func (s *Store) sync(ctx context.Context) error {
 		if err := server.LinearizableReadNotify(ctx); err != nil {
 			return err
 		}
-		return s.cache.await(ctx, server, server.KV().Rev())
+		revision := server.KV().Rev()
+		if err := s.cache.await(ctx, server, revision); err != nil {
+			return err
+		}
+		return s.awaitWithheld(ctx, server, revision)
 	})
 }
 
@@ -154,6 +158,9 @@ type cache struct {
 	listeners []func(fleet.ClusterName)
 	// held is nil in the cache of a ledger that nobody else can see.
 	held *held
+	// withheld is replaced, never changed. loading is set while events are not the changes since the records.
+	withheld map[fleet.ClusterName]withheld
+	loading  bool
 }
 
 func newCache() *cache {
@@ -218,9 +225,17 @@ func (c *cache) follow(ctx context.Context, server *etcdserver.EtcdServer) error
 		return err
 	}
 	for {
+		var again <-chan time.Time
+		if c.firstWithheld() <= c.version() {
+			again = time.After(stepEvery)
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
+		case <-again:
+			if err := c.apply(ctx, server, nil, c.version()); err != nil {
+				return err
+			}
 		case news, ok := <-stream.Chan():
 			if !ok || news.CompactRevision != 0 {
 				return mvcc.ErrCompacted
@@ -252,6 +267,8 @@ func (c *cache) load(ctx context.Context, server *etcdserver.EtcdServer) (int64,
 		events = append(events, &mvccpb.Event{Kv: kv})
 	}
 	defer c.loads.Add(1)
+	c.loading = true
+	defer func() { c.loading = false }()
 	return at.Revision, c.apply(ctx, server, events, at.Revision)
 }
 
@@ -294,15 +311,13 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 			return errors.Join(errUnreadable, err)
 		}
 	}
-	for name, r := range changed {
-		if c.held != nil && r != nil && r.NeedsHeldFloor(cmp.Or(c.record(name), new(Record)).Cluster) {
-			if err := c.held.await(ctx, int64(r.Version)); err != nil {
-				return err
-			}
-		}
+	withheld, err := c.admit(ctx, source, changed, revision)
+	if err != nil {
+		return err
 	}
 
 	c.mu.Lock()
+	c.withheld = withheld
 	for name, r := range changed {
 		old := c.records[name]
 		c.list.replace(old, r)

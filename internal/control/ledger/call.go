@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,13 +29,18 @@ var errUnopened = errors.New("its replica has yet to hear from a quorum, and fro
 
 func isFull(err error) bool { return errors.Is(err, etcderrors.ErrNoSpace) }
 
-// call runs an idempotent request on the replica until it is answered.
+// call runs a read on the replica until it is answered.
 func (s *Store) call(ctx context.Context, request func(context.Context, *etcdserver.EtcdServer) error) error {
-	return s.callOn(ctx, &s.replica.open, request)
+	return s.callOn(ctx, &s.replica.open, reading, request)
 }
 
-// callOn is call, on the run of etcd that the gate names.
-func (s *Store) callOn(ctx context.Context, gate *atomic.Pointer[etcdserver.EtcdServer], request func(context.Context, *etcdserver.EtcdServer) error) error {
+// access says whether a request writes. The holders are asked about a read while Raft is, and about a write once it is committed.
+type access bool
+
+const reading, writing access = false, true
+
+// callOn runs an idempotent request on the run of etcd that the gate names, until its answer may be shown (rule 19).
+func (s *Store) callOn(ctx context.Context, gate *atomic.Pointer[etcdserver.EtcdServer], kind access, request func(context.Context, *etcdserver.EtcdServer) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
@@ -42,7 +48,7 @@ func (s *Store) callOn(ctx context.Context, gate *atomic.Pointer[etcdserver.Etcd
 		if err == nil && gate.Load() != server {
 			err = errUnopened
 		} else if err == nil {
-			err = attempt(ctx, server, request)
+			err = s.answer(ctx, server, gate == &s.replica.open || !s.lacksPlaces(), kind, request)
 		}
 		switch {
 		case err == nil, fleet.ReasonOf(err) != "", errors.Is(err, errClosed), errors.Is(err, mvcc.ErrCompacted), isFull(err):
@@ -53,6 +59,19 @@ func (s *Store) callOn(ctx context.Context, gate *atomic.Pointer[etcdserver.Etcd
 			return fmt.Errorf("%w (%v)", s.unanswered(ctx), err) //nolint:errorlint // only the caller's context is for callers to test
 		}
 	}
+}
+
+// answer makes one attempt. If settled is set, it then waits for the holders' word.
+func (s *Store) answer(ctx context.Context, server *etcdserver.EtcdServer, settled bool, kind access, request func(context.Context, *etcdserver.EtcdServer) error) error {
+	settled = settled && s.replica.open.Load() == server
+	t := s.held.draw()
+	if settled && kind == reading {
+		_, _, _ = s.held.want(server, progress{stands: t}) // the wait fails too
+	}
+	if err := attempt(ctx, server, request); err != nil || !settled {
+		return err
+	}
+	return s.held.awaitAnswer(ctx, server, t)
 }
 
 func (s *Store) unanswered(ctx context.Context) error {
@@ -83,7 +102,7 @@ func (s *Store) read(ctx context.Context, keys *pb.RangeRequest) ([]*mvccpb.KeyV
 }
 
 func (s *Store) readOn(ctx context.Context, gate *atomic.Pointer[etcdserver.EtcdServer], keys *pb.RangeRequest) (kvs []*mvccpb.KeyValue, err error) {
-	err = s.callOn(ctx, gate, func(ctx context.Context, server *etcdserver.EtcdServer) error {
+	err = s.callOn(ctx, gate, reading, func(ctx context.Context, server *etcdserver.EtcdServer) error {
 		reply, err := server.Range(ctx, keys)
 		kvs = reply.GetKvs()
 		return err
@@ -93,7 +112,8 @@ func (s *Store) readOn(ctx context.Context, gate *atomic.Pointer[etcdserver.Etcd
 
 // write commits a transaction. After more than one attempt, an earlier one may have committed too.
 func (s *Store) write(ctx context.Context, txn *pb.TxnRequest) (reply *pb.TxnResponse, attempts int, err error) {
-	err = s.call(ctx, func(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
+	kind := access(slices.ContainsFunc(txn.Success, func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil }))
+	err = s.callOn(ctx, &s.replica.open, kind, func(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
 		attempts++
 		reply, err = server.Txn(ctx, txn)
 		return err

@@ -1,16 +1,19 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
+	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
 	"requorum/internal/core/place"
@@ -31,45 +34,74 @@ type confirmation struct {
 	generation fleet.Generation
 	// start is the ID under which this run goes on record. It is empty once that is done.
 	start string
+	// epoch is set if this run's start is to begin one.
+	epoch fleet.Epoch
+	// operators are all of them, as holders.
+	operators []place.Holder
 
 	calls   sync.WaitGroup
 	holders holders
-	stored  storedFloors
+	offers  offers
+	// beats counts the times that this replica has led a quorum.
+	beats  atomic.Uint64
+	stored storedFloors
 }
 
 // view is one linearizable read of all that the places are judged by.
 type view struct {
 	history fleet.LedgerHistory
 	places  places
+	heirs   place.Heirs
 	// floors were heard before the read. The store's is what it had when this run began.
 	floors place.Floors
 }
 
+// View is the part that package place judges.
+func (v view) View() place.View {
+	return place.View{History: v.history, Places: v.places.Record, Heirs: v.heirs}
+}
+
 // keepConfirmed runs beside etcd. It calls open once the replica may answer.
 func (s *Store) keepConfirmed(ctx context.Context, server *etcdserver.EtcdServer, open func()) {
-	c := &confirmation{store: s, server: server, generation: s.replica.notes.get().Member.Generation(), start: rand.Text()}
-	c.holders.init()
-	defer s.replica.waits.Store(nil)
+	r, m := s.replica, s.replica.notes.get()
+	c := &confirmation{store: s, server: server, generation: m.Member.Generation(), start: rand.Text(), epoch: fleet.Epoch(m.Begins)}
+	c.holders.contacts = contacts{}
+	for _, name := range r.peers.names() {
+		c.operators = append(c.operators, place.Holder{Operator: name})
+	}
+	defer r.outbid.Store(false)
+	defer r.waits.Store(nil)
+	defer s.held.end()
 	defer c.calls.Wait()
 	c.readStoreAtStart(ctx)
-	for c.confirm(ctx) != nil {
+	// A takeover has just read all places but one.
+	tookOver := s.tookOver.Swap(false)
+	for c.beginEpoch(ctx) != nil || !tookOver && c.confirm(ctx) != nil {
 		if !pause(ctx, retryPause) {
 			return
 		}
 	}
+	s.held.begin(server, server.KV().Rev())
 	open()
 	c.calls.Go(func() { c.keepChoosing(ctx) })
-	c.calls.Go(func() { c.keepStored(ctx) })
-	for ctx.Err() == nil {
-		if err := c.raise(ctx); err != nil && pause(ctx, retryPause) {
-			s.held.advance(0, 0) // which asks again if a decision is waiting
-		}
-		select {
-		case <-s.held.hurry:
-		case <-time.After(exchangeEvery):
-		case <-ctx.Done():
-		}
+	c.calls.Go(func() { c.keepBeating(ctx) })
+	c.keepRaising(ctx)
+}
+
+// beginEpoch puts a takeover or rebuild on record. That comes first, or the floors that it left behind would show an old copy.
+func (c *confirmation) beginEpoch(ctx context.Context) error {
+	if c.epoch == 0 {
+		return nil
 	}
+	leadAlone(ctx, c.server)
+	v, err := c.read(ctx)
+	if err == nil {
+		err = c.recordStart(ctx, v.history)
+	}
+	if err != nil || c.start != "" {
+		return cmp.Or(err, errors.New("the ledger is full"))
+	}
+	return c.store.replica.notes.update(func(m *manifest) { m.Begins = 0 })
 }
 
 // confirm returns nil once the places, or a replica that has read them, have shown that this one is no old copy.
@@ -122,7 +154,9 @@ func (c *confirmation) ask(ctx context.Context, v view) {
 		v.places.Agents = c.agentsNow(ctx, v.places.Agents)
 	}
 	for _, holder := range v.places.Holders() {
-		c.call(ctx, &asked, v.places, holder, fleet.LedgerHistory{Fleet: v.history.Fleet}, func() {})
+		if holder != place.TheStore {
+			c.call(ctx, &asked, holder, v.places.Agents[holder.Machine], &offer{view: view{history: fleet.LedgerHistory{Fleet: v.history.Fleet}}}, 0)
+		}
 	}
 	asked.Wait()
 	<-c.stored.asked
@@ -145,56 +179,25 @@ func (c *confirmation) admitMachines(ctx context.Context) error {
 	})
 }
 
-// raise calls each holder that is behind, and is not being called. A dead one holds up no other.
-func (c *confirmation) raise(ctx context.Context) error {
-	v, err := c.judge(ctx)
-	if err != nil {
-		return err
-	}
-	if err := c.recordStart(ctx, v.history); err != nil {
-		return err
-	}
-	advance := func() { c.advance(v) }
-	for _, holder := range v.places.Holders() {
-		if !c.holders.isAt(holder, v.history.Floor()) {
-			c.call(ctx, &c.calls, v.places, holder, v.history, advance)
-		}
-	}
-	advance()
-	return nil
-}
-
-// advance lets the decisions that two places have take effect, and notes whether the next would have to wait.
-func (c *confirmation) advance(v view) {
-	through := v.places.Held(v.history, c.holders.floors())
-	for _, a := range c.store.replica.answers.all() { // this operator may be the only one that is cut off from the places
-		if a.Member.Generation() == c.generation {
-			through = max(through, a.Held)
-		}
-	}
-	c.store.held.advance(through, v.history.Revision)
-	var wait *Wait
-	presumed := c.holders.presumed(v)
-	c.store.held.thin.Store(v.places.Thin(v.history, presumed))
-	if away := v.places.Away(v.history, presumed); len(away) > 0 {
-		wait = &Wait{Places: away}
-	}
-	c.store.replica.waits.Store(wait)
-	if v.places.Was == nil {
-		c.store.replica.places.Store(&v.places.Now)
-	}
-}
-
 // judge reads the ledger, and stops it if the floors that were heard before show it to be an old copy.
 func (c *confirmation) judge(ctx context.Context) (view, error) {
-	floors := c.holders.floors()
+	heard := c.holders.all()
+	floors := heard.replies(anyContact).Floors()
 	stored, whole := c.stored.floors()
 	v, err := c.read(ctx)
 	if err != nil {
 		return v, err
 	}
 	floors[place.TheStore] = place.Stored(v.history, stored, whole)
-	v.floors = floors
+	v.floors = maps.Clone(floors)
+	c.store.replica.outbid.Store(slices.ContainsFunc(append(v.places.Holders(), c.operators...), func(holder place.Holder) bool {
+		return heard[holder].Sealed > v.history.Epoch() && isPlausible(heard[holder].Sealed)
+	}))
+	// A ledger that was taken over gets no answer from its holders, which is all the stop that it needs. It may yet take
+	// over in its turn, if its successor has died.
+	maps.DeleteFunc(floors, func(_ place.Holder, f fleet.LedgerFloor) bool {
+		return f.Epoch() > v.history.Epoch() && f.Revision/restate.VersionsPerGeneration == v.history.Revision/restate.VersionsPerGeneration
+	})
 	why, reached := place.Refute(v.history, floors)
 	if why == "" {
 		return v, nil
@@ -203,11 +206,18 @@ func (c *confirmation) judge(ctx context.Context) (view, error) {
 	return v, c.store.distrust(c.generation, why)
 }
 
-// read is linearizable. The last start is stored without its revision, which is that of the write.
-func (c *confirmation) read(ctx context.Context) (v view, _ error) {
+// read is linearizable.
+func (c *confirmation) read(ctx context.Context) (view, error) { return c.readView(ctx, false) }
+
+// readView needs no quorum if local is set. The last start is stored without its revision, which is that of the write.
+func (c *confirmation) readView(ctx context.Context, local bool) (v view, _ error) {
+	txn := new(pb.TxnRequest)
+	for _, key := range []string{startsKey, placesKey, holdersKey, heirsKey} {
+		txn.Success = append(txn.Success, rangeOp(&pb.RangeRequest{Key: []byte(key), Serializable: local}))
+	}
 	var reply *pb.TxnResponse
 	err := attempt(ctx, c.server, func(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
-		reply, err = server.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{rangeOp(oneKey(startsKey)), rangeOp(oneKey(placesKey)), rangeOp(oneKey(holdersKey))}})
+		reply, err = server.Txn(ctx, txn)
 		return err
 	})
 	if err != nil {
@@ -222,6 +232,11 @@ func (c *confirmation) read(ctx context.Context) (v view, _ error) {
 			h.Starts[len(h.Starts)-1].Revision = kv.ModRevision
 		}
 	}
+	heirs, since, err := firstOf[place.Heirs](c.store, reply.Responses[3].GetResponseRange().Kvs)
+	if err != nil {
+		return v, err
+	}
+	v.heirs, v.heirs.Since = heirs, int64(since)
 	v.places, err = c.store.placesOf(reply.Responses[1].GetResponseRange().Kvs, reply.Responses[2].GetResponseRange().Kvs)
 	return v, err
 }
@@ -236,7 +251,7 @@ func (c *confirmation) recordStart(ctx context.Context, h fleet.LedgerHistory) e
 		version = Version(h.Starts[n-1].Revision)
 	}
 	// An ID that a lost reply has put on record is used again. It still names only this history.
-	starts := append(slices.Clone(h.Starts[max(0, len(h.Starts)+1-maxStarts):]), fleet.LedgerStart{ID: c.start})
+	starts := append(slices.Clone(h.Starts[max(0, len(h.Starts)+1-maxStarts):]), fleet.LedgerStart{ID: max(c.epoch, h.Epoch()).StartID(c.start)})
 	written, err := c.swap(ctx, startsKey, version, starts)
 	switch {
 	case isFull(err):

@@ -42,6 +42,8 @@ type answer struct {
 	// Leads is set by the leader, with the caller's entry in the membership, if it has one.
 	Leads bool       `json:"leads,omitempty"`
 	Seat  fleet.Peer `json:"seat,omitzero"`
+
+	at time.Time
 }
 
 func (r *replica) answer(ctx context.Context, n news) (answer, error) {
@@ -49,8 +51,9 @@ func (r *replica) answer(ctx context.Context, n news) (answer, error) {
 	if _, ok := r.peers[caller]; !ok {
 		return answer{}, fleet.Refuse(fleet.Denied, "%s is not a replica of this ledger", caller)
 	}
+	heeded := r.heed(n.Seal)
 	err := r.notes.update(func(m *manifest) {
-		m.Seal = m.Seal.merge(n.Seal)
+		m.Seal = m.Seal.merge(heeded)
 		if n.Floor.Member != 0 {
 			m.Heard[caller] = m.Heard[caller].merge(n.Floor)
 		}
@@ -59,13 +62,25 @@ func (r *replica) answer(ctx context.Context, n news) (answer, error) {
 	a := answer{Member: m.Member, Seal: m.Seal, Floor: m.Heard[caller], Witness: state.witness && !m.sealed()}
 	if state.server != nil {
 		_, a.Unchecked = m.Unchecked[caller]
-		a.Confirmed, a.Held, a.Waits = r.open.Load() == state.server, r.cache.held.reached(), r.waits.Load() != nil
-		a.Leads = leads(state.server)
+		have, _, _ := r.cache.held.want(state.server, progress{}) // a run that has ended has none
+		a.Member = fleet.MemberID(state.server.MemberID())
+		a.Confirmed, a.Held, a.Waits = r.open.Load() == state.server, have.held, r.waits.Load() != nil
+		a.Leads = leads(state.server) && m.Begins == 0 // nobody joins before the epoch is on record
 		if a.Leads {
 			a.Seat = r.seatOf(state.server, caller)
 		}
 	}
 	return a, err
+}
+
+// heed drops the seal of a rescue from disks that a takeover had left behind, while this ledger works. A true successor shows
+// itself at this operator's holder. keepWatch then takes a generation above the rescued one, whose replicas rejoin.
+func (r *replica) heed(s seal) seal {
+	server, v := r.open.Load(), r.places.Load()
+	if s.Distrust == "" && server != nil && server.Leader() != 0 && v != nil && v.History.Epoch() > 0 && !r.outbid.Load() && r.waits.Load() == nil {
+		return seal{}
+	}
+	return s
 }
 
 // converse exchanges news with one other replica until ctx ends.
@@ -84,8 +99,9 @@ func (r *replica) converse(ctx context.Context, peer fleet.OperatorID) {
 			r.answers.forget(peer)
 			continue
 		}
+		heeded := r.heed(a.Seal)
 		r.logFailure("could not write the ledger's manifest", r.notes.update(func(m *manifest) {
-			m.Seal = m.Seal.merge(a.Seal)
+			m.Seal = m.Seal.merge(heeded)
 			earlier, unchecked := m.Unchecked[peer]
 			if !unchecked || n.Floor.Member != 0 {
 				return
@@ -109,7 +125,14 @@ type answers struct {
 func (a *answers) set(peer fleet.OperatorID, latest answer) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	latest.at = time.Now()
 	a.last[peer] = latest
+}
+
+func (a *answers) forgetAll() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	clear(a.last)
 }
 
 func (a *answers) forget(peer fleet.OperatorID) {

@@ -3,143 +3,181 @@ package ledger
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"maps"
-	"os"
+	"net/http"
 	"sync"
 	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
-	"requorum/internal/durable"
 	"requorum/internal/wire/api"
-	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
 // holderTimeout ends a call to a holder, so that it can be made again. Nothing goes on because of it.
 const holderTimeout = time.Second
 
-// holders is what one run has heard from those that hold the ledger's floor.
-type holders struct {
-	mu    sync.Mutex
-	heard place.Floors
-	// silent are those whose last call failed, and asking those that are being called.
-	silent, asking map[place.Holder]bool
+// contact is what one run knows of a holder.
+type contact struct {
+	// Holding is its last reply, if it has given one. The call began at that turn and that beat.
+	api.Holding
+	replied bool
+	turn    turn
+	beat    uint64
+	// has is the last entry that it took.
+	has fleet.Index
+	// calling is when the call that is under way began, and called when the last one ended.
+	calling, called time.Time
+	// silent is since when its calls have failed. One that takes no floor is of no more use than that.
+	silent time.Time
+	// older is set if it is an operator of release 9e8158b.
+	older bool
 }
 
-func (hs *holders) init() {
-	hs.heard, hs.silent, hs.asking = place.Floors{}, map[place.Holder]bool{}, map[place.Holder]bool{}
+func (c contact) answers() bool { return c.replied && c.silent.IsZero() }
+
+// contacts has one for each holder.
+type contacts map[place.Holder]contact
+
+// replies returns the last replies of some holders.
+func (all contacts) replies(of func(contact) bool) place.Replies {
+	replies := make(place.Replies, len(all))
+	for holder, c := range all {
+		if c.replied && of(c) {
+			replies[holder] = c.Kept
+		}
+	}
+	return replies
+}
+
+func anyContact(contact) bool { return true }
+
+// holders is what one run has heard from those that hold the ledger.
+type holders struct {
+	mu       sync.Mutex
+	contacts contacts
+}
+
+func (hs *holders) all() contacts {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	return maps.Clone(hs.contacts)
 }
 
 // floors are the last replies, of those that have fallen silent since too.
-func (hs *holders) floors() place.Floors {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	return maps.Clone(hs.heard)
-}
+func (hs *holders) floors() place.Floors { return hs.all().replies(anyContact).Floors() }
 
 // answering are the last replies of those whose last call had one.
-func (hs *holders) answering() place.Floors {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	floors := maps.Clone(hs.heard)
-	maps.DeleteFunc(floors, func(holder place.Holder, _ fleet.LedgerFloor) bool { return hs.silent[holder] })
-	return floors
-}
+func (hs *holders) answering() place.Floors { return hs.all().replies(contact.answers).Floors() }
 
-// presumed supposes that each holder will take the floor, unless its last call failed. It permits nothing.
-func (hs *holders) presumed(v view) place.Floors {
+func (hs *holders) change(holder place.Holder, change func(*contact)) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	floors := place.Floors{}
-	for _, holder := range v.places.Holders() {
-		if !hs.silent[holder] {
-			floors[holder] = v.history.Floor()
-		}
-	}
-	return floors
-}
-
-func (hs *holders) isAt(holder place.Holder, floor fleet.LedgerFloor) bool {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	return hs.heard[holder] == floor && !hs.silent[holder]
+	c := hs.contacts[holder]
+	change(&c)
+	hs.contacts[holder] = c
 }
 
 // begin reports whether a call may be made. Each holder gets one at a time.
-func (hs *holders) begin(holder place.Holder) bool {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	busy := hs.asking[holder]
-	hs.asking[holder] = true
-	return !busy
-}
-
-// note takes the outcome of a call. One that did not take the floor that it was sent is of no more use than a silent one.
-func (hs *holders) note(holder place.Holder, sent fleet.LedgerHistory, floor fleet.LedgerFloor, err error) {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	if err == nil {
-		hs.heard[holder] = floor
-	}
-	hs.asking[holder], hs.silent[holder] = false, err != nil || floor.Revision < sent.Revision
+func (hs *holders) begin(holder place.Holder) (free bool) {
+	hs.change(holder, func(c *contact) {
+		free = c.calling.IsZero()
+		if free {
+			c.calling = time.Now()
+		}
+	})
+	return free
 }
 
 // forgetAllBut keeps machines that were once wrong from adding up to two over the years.
 func (hs *holders) forgetAllBut(kept map[place.Holder]bool) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	maps.DeleteFunc(hs.heard, func(holder place.Holder, _ fleet.LedgerFloor) bool { return !kept[holder] })
-	maps.DeleteFunc(hs.silent, func(holder place.Holder, _ bool) bool { return !kept[holder] })
-}
-
-// call sends a holder the history in the background, unless it is being called already. A history with no start only
-// asks for the floor. The store has a loop of its own.
-func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, p places, holder place.Holder, h fleet.LedgerHistory, then func()) {
-	if holder == place.TheStore || !c.holders.begin(holder) {
-		return
-	}
-	calls.Go(func() {
-		call, cancel := context.WithTimeout(ctx, c.store.holderTimeout)
-		defer cancel()
-		var floor fleet.LedgerFloor
-		var err error
-		if r := c.store.replica; holder.Operator != "" {
-			floor, err = raiseFloor.Call(call, r.client, r.peers[holder.Operator], h)
-		} else {
-			floor, err = api.RaiseLedgerFloor.Call(call, rpc.To(c.store.surveyor.Agents, string(holder.Machine)), p.Agents[holder.Machine], h)
-		}
-		c.holders.note(holder, h, floor, err)
-		if ctx.Err() == nil {
-			then()
-		}
+	maps.DeleteFunc(hs.contacts, func(holder place.Holder, c contact) bool {
+		return holder.Machine != "" && !kept[holder] && c.calling.IsZero()
 	})
 }
 
-// raiseFloor is api.RaiseLedgerFloor for an operator that stands in for a third zone.
-var raiseFloor = rpc.New[fleet.LedgerHistory, fleet.LedgerFloor]("ledger/floor", pki.Operator)
-
-// ownFloor is the floor that this operator holds. Its file is beside the replica's directory, so that it stays if only that is put back.
-type ownFloor struct {
-	mu   sync.Mutex
-	path string
+// call makes a holder an offer in the background, unless it is being called already. An offer whose history has no start
+// only asks for the floor. Every operator has the entries up to shared.
+func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, holder place.Holder, agent string, o *offer, shared fleet.Index) {
+	if !c.holders.begin(holder) {
+		return
+	}
+	calls.Go(func() {
+		t, beat := turn(c.store.held.turns.Load()), c.beats.Load()
+		req := api.HoldRequest{Offer: place.Offer{History: o.history, Note: o.note}}
+		c.holders.change(holder, func(was *contact) { req.Batches, req.Quorum = o.after(max(was.has, shared)), was.beat < beat })
+		reply, err := c.hold(ctx, holder, agent, o, req)
+		if err == nil && reply.Blank() && reply.ID != "" && o.note != nil {
+			o, reply, err = c.admit(ctx, holder, agent, reply.ID)
+		}
+		c.holders.change(holder, func(now *contact) {
+			now.calling, now.called, now.older = time.Time{}, time.Now(), errors.Is(err, rpc.ErrNoSuchCall)
+			if err == nil {
+				now.Holding, now.replied, now.turn, now.beat = reply, true, t, beat
+			}
+			if err == nil && o.history.Shared(reply.Floor) >= o.history.Revision && (o.note == nil || reply.Sealed <= o.history.Epoch()) {
+				now.silent, now.has = time.Time{}, o.last.Index
+			} else if now.silent.IsZero() {
+				now.silent = now.called
+			}
+		})
+		c.store.held.ask()
+	})
 }
 
-func (o *ownFloor) raise(_ context.Context, h fleet.LedgerHistory) (fleet.LedgerFloor, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	text, err := os.ReadFile(o.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fleet.LedgerFloor{}, err
+// admit gives a blank holder its first floor. It may have lost a seal, or a write that was counted as held. So the
+// other holders must first show that there has been no takeover, and the floor must be from after every write.
+func (c *confirmation) admit(ctx context.Context, holder place.Holder, agent, id string) (o *offer, reply api.Holding, err error) {
+	brief, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	t := c.store.held.draw()
+	v, err := c.read(brief)
+	if err == nil && v.heirs.Since != 0 {
+		err = c.store.held.awaitAnswer(brief, c.server, t)
 	}
-	was, _ := decodeFile[fleet.LedgerFloor]("floor", text) // one that is missing or damaged is zero, and vouches for nothing
-	floor := was.Raise(h)
-	if floor == was {
-		return was, nil
+	if err == nil {
+		o, err = c.offer(brief)
 	}
-	if text, err = encodeFile(floor); err != nil {
-		return was, err
+	if err == nil {
+		reply, err = c.hold(ctx, holder, agent, o, api.HoldRequest{Offer: place.Offer{History: o.history, Note: o.note, Admits: id}, Batches: o.batches})
 	}
-	return floor, durable.WriteFile(o.path, text, 0o600)
+	return o, reply, err
+}
+
+// hold makes one call. An agent of release 9e8158b takes only the floor. It can't be sealed, so no survivor counts on it.
+func (c *confirmation) hold(ctx context.Context, holder place.Holder, agent string, o *offer, req api.HoldRequest) (api.Holding, error) {
+	s := c.store
+	switch holder {
+	case place.TheStore:
+		return c.holdInStore(ctx, req, o.heirs.Store)
+	case s.ownHolder():
+		return s.holdOwn(ctx, req)
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.holderTimeout)
+	defer cancel()
+	client, address := s.route(holder, agent)
+	reply, err := api.HoldLedger.Call(ctx, client, address, req)
+	if errors.Is(err, rpc.ErrNoSuchCall) && holder.Machine != "" {
+		reply.Floor, err = api.RaiseLedgerFloor.Call(ctx, client, address, req.History)
+	}
+	return reply, err
+}
+
+// route says how to call a holder, so that no other answers for it.
+func (s *Store) route(holder place.Holder, agent string) (*http.Client, string) {
+	if r := s.replica; holder.Operator != "" {
+		return rpc.To(r.client, string(holder.Operator)), r.peers[holder.Operator]
+	}
+	return rpc.To(s.surveyor.Agents, string(holder.Machine)), agent
+}
+
+func (s *Store) ownHolder() place.Holder { return place.Holder{Operator: s.replica.self} }
+
+// holdOwn answers api.HoldLedger for this operator.
+func (s *Store) holdOwn(ctx context.Context, req api.HoldRequest) (api.Holding, error) {
+	reply, err := s.own.Hold(ctx, req)
+	reply.Shown = s.held.shown()
+	return reply, err
 }

@@ -18,7 +18,7 @@ import (
 func TestTheRenamesOfAnInstallAreSyncedBeforeItsManifestIsWritten(t *testing.T) {
 	const traced = "REQUORUM_TEST_INSTALL"
 	if dir := directory(os.Getenv(traced)); dir != "" {
-		require.NoError(t, (&replica{dir: dir, notes: &notebook{dir: dir}}).become(fleet.NewMemberID(1, 2)))
+		require.NoError(t, (&replica{dir: dir, notes: &notebook{dir: dir}}).become(fleet.NewMemberID(1, 2), 0))
 		return
 	}
 	dir := directory(filepath.Join(t.TempDir(), "ledger"))

@@ -83,6 +83,8 @@ type manifest struct {
 	// Unchecked has, for each replica that was absent at a start, the disk as it was at the first
 	// such start. That replica's floor is checked against it when it is back.
 	Unchecked map[fleet.OperatorID]claim `json:"unchecked,omitempty"`
+	// Begins is set from just before a takeover or rebuild makes the data that generation's, until its epoch is on record.
+	Begins fleet.Generation `json:"begins,omitzero"`
 	// Rescue is left by a rescue that used this disk. Unlike a seal, it is not passed on.
 	Rescue *rescueNote `json:"rescue,omitempty"`
 }
@@ -99,7 +101,7 @@ func (m manifest) clone() manifest {
 
 // succeed returns the manifest of a new member in the same place.
 func (m manifest) succeed(member fleet.MemberID) manifest {
-	m.Member, m.Starts, m.Out, m.Unchecked, m.Rescue = member, 0, nil, nil, nil
+	m.Member, m.Starts, m.Out, m.Unchecked, m.Rescue, m.Begins = member, 0, nil, nil, nil, 0
 	m.Seal = m.Seal.merge(seal{Through: member.Generation() - 1})
 	return m
 }

@@ -1,8 +1,8 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"strings"
@@ -22,6 +22,8 @@ const (
 	holdersKey = "holders"
 	// The places are chosen again after chooseEvery, and choosePerMachine for each machine that the scheduler had to list.
 	chooseEvery, choosePerMachine = time.Second, 15 * time.Millisecond
+	// dropAfter is how long a zone is silent before it is no longer a place. Until then, a second zone's loss stops the ledger.
+	dropAfter = 2 * time.Second
 )
 
 // places is the ledger's record of them. It has the machines' addresses, since the scheduler may be down.
@@ -57,19 +59,32 @@ type Wait struct {
 	// Starting is set if it answers nothing until all but one of them have been read. Otherwise it makes
 	// no decision until it has two places again.
 	Starting bool `json:"starting,omitempty"`
+	// Stopped is set if an operator is away too, and may have taken the ledger over. It then answers nothing.
+	Stopped bool `json:"stopped,omitempty"`
 }
 
 // String completes a sentence about the ledger or a replica.
 func (w Wait) String() string {
-	names := make([]string, len(w.Places))
-	for i, name := range w.Places {
+	switch names := joinNames(w.Places); {
+	case w.Starting:
+		return "answers nothing until it has read its floor from all but one of these places, to show that it is no old copy: " + names
+	case w.Stopped:
+		return "answers nothing until two places, or every operator, show that it has not been taken over, and waits for: " + names
+	default:
+		return "begins no recovery until two places can hold its floor, and waits for: " + names
+	}
+}
+
+func joinNames(places []place.Name) string {
+	names := make([]string, len(places))
+	for i, name := range places {
 		names[i] = string(name)
 	}
-	if w.Starting {
-		return fmt.Sprintf("answers nothing until it has read its floor from all but one of these places, to show that it is no old copy: %s", strings.Join(names, ", "))
-	}
-	return fmt.Sprintf("begins no recovery until two places can hold its floor, and waits for: %s", strings.Join(names, ", "))
+	return strings.Join(names, ", ")
 }
+
+// Places returns the places and heirs as this replica last saw them.
+func (s *Store) Places() place.View { return *cmp.Or(s.replica.places.Load(), new(place.View)) }
 
 // Waits returns the places that this replica waits for. It is nil if there are none, or if what it lacks is a quorum.
 func (s *Store) Waits() *Wait { return s.replica.waiting() }
@@ -122,15 +137,21 @@ func (c *confirmation) choose(ctx context.Context) (int, error) {
 	site := place.Site{Machines: machines, Operators: s.zones, Store: s.surveyor.Backups != nil}
 	ideal := site.Ideal(v.places.Now)
 	all := places{place.Record{Now: ideal, Was: v.places.Now}, agentsOf(machines, v.places.Agents)}
-	kept := map[place.Holder]bool{place.TheStore: true}
+	kept := map[place.Holder]bool{}
 	for _, holder := range append(all.Holders(), v.places.Holders()...) {
 		kept[holder] = true
 	}
 	c.holders.forgetAllBut(kept)
 	if v.places.Since == 0 || !ideal.Equal(v.places.Now) { // what a change relies on must have answered just now
+		o, err := c.offer(ctx)
+		if err != nil {
+			return len(machines), err
+		}
 		var called sync.WaitGroup
 		for _, holder := range all.Holders() {
-			c.call(ctx, &called, all, holder, v.history, func() {})
+			if holder != place.TheStore {
+				c.call(ctx, &called, holder, all.Agents[holder.Machine], o, c.holders.all().shared(c.operators))
+			}
 		}
 		called.Wait()
 	}
@@ -151,7 +172,12 @@ func (c *confirmation) change(ctx context.Context, site place.Site, agents map[f
 	if err != nil {
 		return err
 	}
-	record, changed := v.places.Changed(site.Wanted(v.places.Now, v.history, answering), v.history, answering)
+	heard := c.holders.all()
+	wanted := site.Wanted(v.places.Now, v.history, answering).Without(func(holder place.Holder) bool {
+		silent := heard[holder].silent
+		return !silent.IsZero() && (holder == place.TheStore || time.Since(silent) > c.store.dropAfter)
+	})
+	record, changed := v.places.Changed(wanted, v.history, answering)
 	if !changed {
 		record = v.places.Record
 	}

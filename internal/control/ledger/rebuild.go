@@ -80,7 +80,7 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	if err := s.mayRebuild(ctx, req); err != nil {
 		return Rebuilt{}, err
 	}
-	reached, err := s.highestFloor(ctx)
+	reached, epoch, err := s.highestFloor(ctx)
 	if err != nil {
 		return Rebuilt{}, err
 	}
@@ -98,7 +98,7 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	r.cache.forget()
 	r.idle(false, "is rebuilding the ledger for "+override.By)
 
-	seen := max(ended.Through, fleet.Generation(max(reached, s.reached.Load())/restate.VersionsPerGeneration))
+	seen := max(ended.Through, fleet.Generation(epoch), fleet.Generation(max(reached, s.reached.Load())/restate.VersionsPerGeneration))
 	out := Rebuilt{Operator: r.self, Generation: generationAfter(seen, time.Now(), uint32(slices.Index(r.peers.names(), r.self)))}
 	origin := fleet.Origin{MinRevision: fleet.Revision(out.Generation) * restate.VersionsPerGeneration}
 	if disk, err := r.remains(true); err != nil {
@@ -129,15 +129,18 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	if _, err := r.compareDisks(ctx, out.From); err != nil {
 		return Rebuilt{}, err
 	}
-	return out, r.become(member)
+	if epoch == 0 { // an operator of release 9e8158b may be left, whose starts have no epoch
+		return out, r.become(member, 0)
+	}
+	return out, r.become(member, out.Generation)
 }
 
-// highestFloor is a revision that a lost ledger is known to have reached. With no disk left, only that puts the new
+// highestFloor is a revision and an epoch that a lost ledger is known to have reached. With no disk left, only that puts the new
 // one above it: the clock may be in the same minute, or have gone back. A floor that is not heard shows later.
-func (s *Store) highestFloor(ctx context.Context) (int64, error) {
+func (s *Store) highestFloor(ctx context.Context) (int64, fleet.Epoch, error) {
 	machines, err := s.surveyor.Scheduler.Machines(ctx)
 	if err != nil {
-		return 0, fmt.Errorf("listing the fleet's machines: %w", err)
+		return 0, 0, fmt.Errorf("listing the fleet's machines: %w", err)
 	}
 	nothing := fleet.LedgerHistory{Fleet: s.replica.credentials.Fleet} // it raises no floor, and lacks every one
 	replies, stored := make([]fleet.LedgerFloor, len(machines)), new(storedFloors)
@@ -161,7 +164,14 @@ func (s *Store) highestFloor(ctx context.Context) (int64, error) {
 	}
 	_, reached := place.Refute(nothing, floors)
 	found, whole := stored.floors()
-	return max(reached, place.Stored(nothing, found, whole).Revision), nil
+	own, _ := s.own.Raise(ctx, nothing) // it never fails
+	var epoch fleet.Epoch
+	for _, f := range slices.Concat(replies, found, []fleet.LedgerFloor{own}) {
+		if f.Fleet == nothing.Fleet && isPlausible(f.Epoch()) {
+			epoch = max(epoch, f.Epoch())
+		}
+	}
+	return max(reached, place.Stored(nothing, found, whole).Revision), epoch, nil
 }
 
 // surveyAfterLease loads what is left of the ledger. It then reads the backup store and every volume,
@@ -251,7 +261,7 @@ func (r *replica) newestGeneration() fleet.Generation {
 	m := r.notes.get()
 	newest := max(m.Member.Generation(), m.Seal.Through)
 	for _, a := range r.answers.all() {
-		newest = max(newest, a.Member.Generation())
+		newest = max(newest, a.Member.Generation(), a.Seal.Through)
 	}
 	return newest
 }
@@ -264,7 +274,7 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 	}
 	deleted := deletedUIDs(tombstones.Kvs)
 	writes, err := recallDeletions(survey, deleted)
-	for _, key := range []string{startsKey, placesKey, holdersKey} { // which voids every floor, and waits for no place that is gone
+	for _, key := range []string{startsKey, placesKey, holdersKey, heirsKey} { // which voids every floor, and waits for no place that is gone
 		writes = append(writes, deleteOp(oneKey(key)))
 	}
 	put := func(key string, data any) {

@@ -59,15 +59,18 @@ func (r *replica) rejoin(ctx context.Context) error {
 	if err := etcddir.Rewrite(r.dir.staging(), t); err != nil {
 		return err
 	}
-	return r.become(member)
+	return r.become(member, 0)
 }
 
-// become installs the staged data as the given member.
-func (r *replica) become(member fleet.MemberID) error {
+// become installs the staged data as the given member. begins is as in the manifest.
+func (r *replica) become(member fleet.MemberID, begins fleet.Generation) error {
 	if err := r.dir.install(); err != nil {
 		return err
 	}
-	return r.notes.update(func(m *manifest) { *m = m.succeed(member) })
+	return r.notes.update(func(m *manifest) {
+		*m = m.succeed(member)
+		m.Begins = begins
+	})
 }
 
 // seekPromotion asks to vote once this replica has applied, and durably holds, a commit index that

@@ -31,6 +31,8 @@ type Status struct {
 	Waits *Wait `json:"waits,omitempty"`
 	// Places hold the ledger's floor. A new one is listed once it counts.
 	Places []place.Name `json:"places,omitempty"`
+	// Heir is set once its operator may take the ledger over.
+	Heir bool `json:"heir,omitempty"`
 	// Last is the last entry on its disk.
 	Last fleet.Position `json:"last,omitzero"`
 }
@@ -55,8 +57,11 @@ func (r *replica) status(context.Context, rpc.None) (Status, error) {
 	if now.server != nil {
 		s.Why, s.Waits = r.trouble(now.server), r.waiting()
 	}
-	if set := r.places.Load(); set != nil {
-		s.Places = slices.Sorted(maps.Keys(*set))
+	if v := r.places.Load(); v != nil {
+		s.Places, s.Heir = slices.Sorted(maps.Keys(v.Places.Now)), v.Heirs.IDs[r.self] == r.heir
+	}
+	if why := r.obstacle.Load(); why != nil {
+		s.Why = cmp.Or(s.Why, "has no quorum") + ", and can't take the ledger over: " + *why
 	}
 	// A rebuild goes to the freshest disk, which must not be one that it can't use. A replica that is
 	// barred may never have examined its own. Why has any fault.

@@ -55,8 +55,15 @@ type replica struct {
 	open, started atomic.Pointer[etcdserver.EtcdServer]
 	// waits is set while it lacks places.
 	waits atomic.Pointer[Wait]
-	// places is the last set that it saw in force, with no change under way.
-	places atomic.Pointer[place.Set]
+	// places is the last view that it had with no change of the set under way.
+	places atomic.Pointer[place.View]
+	// heir is the ID under which this operator is one.
+	heir string
+	// outbid is set if a holder is sealed against its epoch, and obstacle is why its last try at a takeover failed.
+	outbid   atomic.Bool
+	obstacle atomic.Pointer[string]
+	// interrupt ends the step that holds the data directory.
+	interrupt atomic.Pointer[context.CancelFunc]
 
 	// noMember is why the manifest was of no use, while it names no member.
 	noMember *fleet.Refusal
@@ -190,9 +197,12 @@ func (r *replica) serveRaft(w http.ResponseWriter, req *http.Request) {
 func (r *replica) supervise(ctx context.Context) {
 	began := time.Now()
 	for ok := true; ok; ok = pause(ctx, stepEvery) {
+		step, cancel := context.WithCancel(ctx)
 		r.data.Lock()
-		err := r.step(ctx, time.Since(began) > waitForAll)
+		r.interrupt.Store(&cancel)
+		err := r.step(step, time.Since(began) > waitForAll || r.notes.get().Begins != 0)
 		r.data.Unlock()
+		cancel()
 		if err != nil && ctx.Err() == nil {
 			r.logFailure("the ledger's replica can't go on yet", err)
 			pause(ctx, retryAfter)
@@ -202,6 +212,10 @@ func (r *replica) supervise(ctx context.Context) {
 
 // step does the next thing that the manifest, the disk and the others' answers allow.
 func (r *replica) step(ctx context.Context, impatient bool) error {
+	if err := r.finishTakeover(); err != nil {
+		r.idle(false, "can't finish taking the ledger over: "+err.Error())
+		return err
+	}
 	m := r.notes.get()
 	if why := r.barred(m); why != "" {
 		r.cache.forget()

@@ -18,7 +18,7 @@ const rowPrefix, rowsHead = "platform/", "platform-head"
 
 // Rows implements orchestrator.Table.
 func (s *Store) Rows(ctx context.Context, after int64) (rows []orchestrator.Row, through int64, err error) {
-	if !s.isStarting() {
+	if !s.lacksPlaces() {
 		if err := s.corroborate(ctx); err != nil {
 			return nil, 0, err
 		}
@@ -53,7 +53,7 @@ func (s *Store) PutRow(ctx context.Context, row orchestrator.Row) (int64, error)
 	if err != nil {
 		return 0, err
 	}
-	if s.isStarting() {
+	if s.lacksPlaces() {
 		return s.putRowEarly(ctx, row, putOp(rowsHead, head))
 	}
 	if err := s.corroborate(ctx); err != nil {
@@ -63,10 +63,10 @@ func (s *Store) PutRow(ctx context.Context, row orchestrator.Row) (int64, error)
 	return int64(version), err
 }
 
-// isStarting reports whether the replica waits to read its places. Its rows are kept even so, since they say where those are.
-func (s *Store) isStarting() bool {
+// lacksPlaces reports whether the replica answers nothing until it reaches its places. Its rows are kept even so, since they say where those are.
+func (s *Store) lacksPlaces() bool {
 	wait := s.Waits()
-	return wait != nil && wait.Starting
+	return wait != nil && (wait.Starting || wait.Stopped)
 }
 
 func (s *Store) putRowEarly(ctx context.Context, row orchestrator.Row, head *pb.RequestOp) (version int64, _ error) {
@@ -75,7 +75,7 @@ func (s *Store) putRowEarly(ctx context.Context, row orchestrator.Row, head *pb.
 		return 0, err
 	}
 	key := rowPrefix + row.Key
-	err = s.callOn(ctx, &s.replica.started, func(ctx context.Context, server *etcdserver.EtcdServer) error {
+	err = s.callOn(ctx, &s.replica.started, writing, func(ctx context.Context, server *etcdserver.EtcdServer) error {
 		reply, err := server.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{isAt(key, Version(row.Version))}, Success: []*pb.RequestOp{putOp(key, value), head}})
 		if err == nil && !reply.Succeeded {
 			return fleet.Refuse(fleet.Mismatch, "%s is no longer at version %d", key, row.Version)

@@ -22,7 +22,9 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
+	"requorum/internal/node/holder"
 	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -36,6 +38,8 @@ type Config struct {
 	Dir string
 	// Credentials are the operator's, and name the replica.
 	Credentials *pki.Credentials
+	// Authority gives the key to what holders keep of the ledger. Without it no operator can take the ledger over.
+	Authority *pki.Authority
 	// Peers has every operator's rpc host:port, this one's too. The ledger uses the next port.
 	Peers map[fleet.OperatorID]string
 	// Zones has their zones. One outside a site's only two is a place of its own.
@@ -53,6 +57,8 @@ type Config struct {
 	holderTimeout time.Duration
 	// storeTimeout, if set, replaces only that one.
 	storeTimeout time.Duration
+	// dropAfter, if set, replaces that constant.
+	dropAfter time.Duration
 }
 
 // Version changes with every write of a record. Zero is a record that does not exist.
@@ -80,7 +86,13 @@ type Store struct {
 	reached atomic.Int64
 	held    *held
 	// holderTimeout bounds a call to a machine that holds the ledger's floor, and storeTimeout one to the backup store.
-	holderTimeout, storeTimeout time.Duration
+	holderTimeout, storeTimeout, dropAfter time.Duration
+	// own is this operator as a holder. Its file is beside the replica's directory, so that it stays if only that is put back.
+	own    *holder.Holder
+	chains chains
+	packer packer
+	// tookOver is set from a takeover until its run of etcd begins.
+	tookOver atomic.Bool
 
 	zones      fleet.OperatorZones
 	suspects   suspects
@@ -101,10 +113,20 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	s.lease, s.zones = cfg.Lease, cfg.Zones
 	s.held, s.holderTimeout, s.storeTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout), cmp.Or(cfg.storeTimeout, cfg.holderTimeout, storeTimeout)
 	r.confirm, r.cache.held = s.keepConfirmed, s.held
+	s.dropAfter = cmp.Or(cfg.dropAfter, dropAfter)
+	if s.packer, err = newPacker(cfg.Authority); err != nil {
+		return nil, err
+	}
+	if s.own, err = holder.Open(filepath.Clean(cfg.Dir)+".held", cfg.Credentials.Fleet, string(r.self)); err != nil {
+		return nil, err
+	}
+	r.heir = s.own.ID()
+	s.chains = chains{store: cfg.Backups, fleet: cfg.Credentials.Fleet, own: s.own.ID()}
 	mux := http.NewServeMux()
 	rebuild.Handle(mux, s.rebuild)
-	raiseFloor.Handle(mux, (&ownFloor{path: filepath.Clean(cfg.Dir) + ".floor"}).raise)
-	if err := r.start(ctx, mux, s.keepProving); err != nil {
+	api.HoldLedger.Handle(mux, s.holdOwn)
+	api.ClaimLedger.Handle(mux, s.own.Claim)
+	if err := r.start(ctx, mux, s.keepProving, s.keepWatch); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -126,11 +148,10 @@ func (s *Store) Get(ctx context.Context, name fleet.ClusterName) (Record, error)
 		return Record{}, fleet.Refuse(fleet.NotFound, "there is no cluster named %q", name)
 	}
 	r, err := recordOf(kvs[0])
-	if err == nil {
-		err = s.awaitHeld(ctx, r)
-	}
 	if err != nil {
 		return Record{}, err
+	} else if s.isUnshown(r) { // the cache knows whether it may be
+		return s.Fresh(ctx, name)
 	}
 	return r, nil
 }
@@ -193,8 +214,10 @@ func (s *Store) put(ctx context.Context, r Record, cert *fleet.Certificate, also
 		return Record{}, err
 	}
 	r.Version = version
-	if err := s.awaitHeld(ctx, r); err != nil {
-		return Record{}, err
+	if s.isUnshown(r) {
+		if err := s.held.await(ctx, int64(version)); err != nil {
+			return Record{}, err
+		}
 	}
 	return r, nil
 }

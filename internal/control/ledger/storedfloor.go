@@ -9,24 +9,24 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/place"
 	"requorum/internal/node/backup"
+	"requorum/internal/wire/api"
 )
 
 // The backup store is one of the places (rule 17). Each operator has a floor of its own there, so that none lowers another's.
 
-const (
-	// storeTimeout is how long a start waits for a store that it does not need.
-	storeTimeout = 3 * time.Second
-	// probeStoreEvery is how soon a ledger that can't spare the store learns that it is down.
-	probeStoreEvery = 10 * time.Second
-)
+// storeTimeout is how long a start waits for a store that it does not need.
+const storeTimeout = 3 * time.Second
 
 // storedFloors is one run of etcd's reading of the store.
 type storedFloors struct {
 	// asked is closed when the first try to read them has ended.
 	asked chan struct{}
+	// written is the floor that this run last wrote. Only one call to the store is made at a time.
+	written fleet.LedgerFloor
 
 	mu     sync.Mutex
 	listed bool
@@ -105,45 +105,43 @@ func (c *confirmation) readStored(ctx context.Context) error {
 	return c.stored.read(ctx, c.store.surveyor.Backups, c.store.replica.credentials.Fleet)
 }
 
-// keepStored raises this operator's floor past each decision. Only a ledger with no place to spare hurries the store.
-func (c *confirmation) keepStored(ctx context.Context) {
-	s := c.store
-	for s.surveyor.Backups != nil && ctx.Err() == nil {
-		v, err := c.raiseStored(ctx)
-		c.holders.note(place.TheStore, v.history, v.history.Floor(), err)
-		if err != nil {
-			slog.Debug("the backup store does not have the ledger's floor", "error", err)
-			s.held.ask()
-			pause(ctx, chooseEvery)
-			continue
-		}
-		c.advance(v)
-		var probe <-chan time.Time
-		if v.places.HasSpare() {
-			pause(ctx, exchangeEvery)
-		} else {
-			probe = time.After(probeStoreEvery)
-		}
-		select {
-		case <-s.held.wantedAfter(v.history.Revision):
-		case <-probe:
-		case <-ctx.Done():
+// holdInStore writes the floor that a start reads and, if the store can be sealed, the chain that a survivor does.
+func (c *confirmation) holdInStore(ctx context.Context, req api.HoldRequest, sealable bool) (reply api.Holding, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply.Floor = req.History.Floor()
+	var beside errgroup.Group
+	if floor := reply.Floor; !sealable || floor != c.stored.written {
+		beside.Go(func() error { return c.raiseStored(ctx, floor) })
+	}
+	if sealable {
+		reply, err = c.store.chains.hold(ctx, req)
+		if errors.Is(err, errChainMoved) { // perhaps by this operator's own seal
+			reply, err = c.store.chains.hold(ctx, req)
 		}
 	}
+	err = errors.Join(err, beside.Wait())
+	if err != nil {
+		slog.Debug("the backup store does not have the ledger's floor", "error", err)
+	}
+	return reply, err
 }
 
 // raiseStored never replaces a floor that it has not read, or that the ledger lacks.
-func (c *confirmation) raiseStored(ctx context.Context) (view, error) {
+func (c *confirmation) raiseStored(ctx context.Context, floor fleet.LedgerFloor) error {
 	if self := c.store.replica.self; !c.stored.knows(self) {
 		if err := c.readStoredBriefly(ctx); !c.stored.knows(self) {
-			return view{}, err
+			return err
 		}
 	}
-	v, err := c.judge(ctx)
-	if err != nil {
-		return v, err
+	if c.stored.written == (fleet.LedgerFloor{}) {
+		if _, err := c.judge(ctx); err != nil {
+			return err
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return v, c.store.surveyor.Backups.PutLedgerFloor(ctx, c.store.replica.self, v.history.Floor())
+	err := c.store.surveyor.Backups.PutLedgerFloor(ctx, c.store.replica.self, floor)
+	if err == nil {
+		c.stored.written = floor
+	}
+	return err
 }

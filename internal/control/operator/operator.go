@@ -128,7 +128,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	o.store, err = ledger.Start(ctx, ledger.Config{
 		Dir: filepath.Join(cfg.State, "ledger"), Credentials: cfg.Credentials, Peers: cfg.Peers, Zones: cfg.Zones, Bind: cfg.Bind, Scheduler: cfg.Scheduler, Lease: cfg.Lease,
-		Backups: o.backups,
+		Backups: o.backups, Authority: cfg.Authority,
 	})
 	if err != nil {
 		return errors.Join(err, calls.Close(), metrics.Close())

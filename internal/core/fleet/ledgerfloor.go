@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // The ledger's replicas can't tell that they have all gone back together, and one cluster's volumes may be
@@ -17,9 +19,26 @@ type LedgerFloor struct {
 	Revision int64  `json:"revision"`
 }
 
-// Compare orders floors by revision.
+// Epoch is the generation of the ledger that its last takeover or rebuild began, and zero before the first (rule 19).
+// It leads the ID of each start, where parts of earlier releases carry it along unread.
+type Epoch Generation
+
+// StartID returns the ID of a start in this epoch.
+func (e Epoch) StartID(random string) string { return fmt.Sprintf("%d:%s", e, random) }
+
+// Epoch is that of the ledger which gave the floor.
+func (f LedgerFloor) Epoch() Epoch {
+	digits, _, found := strings.Cut(f.Start, ":")
+	if !found {
+		return 0
+	}
+	n, _ := strconv.ParseUint(digits, 10, 32) // a floor that no ledger gave has the lowest
+	return Epoch(n)
+}
+
+// Compare orders floors by epoch, and then by revision.
 func (f LedgerFloor) Compare(other LedgerFloor) int {
-	return cmp.Or(cmp.Compare(f.Revision, other.Revision), cmp.Compare(f.Start, other.Start))
+	return cmp.Or(cmp.Compare(f.Epoch(), other.Epoch()), cmp.Compare(f.Revision, other.Revision), cmp.Compare(f.Start, other.Start))
 }
 
 // Encode returns the floor's object in the backup store.
@@ -32,7 +51,7 @@ func ParseLedgerFloor(text []byte) (LedgerFloor, error) {
 
 // LedgerStart is one start of a replica. Each is on record before that replica writes anything else.
 type LedgerStart struct {
-	// ID is random.
+	// ID is from Epoch.StartID.
 	ID       string `json:"id"`
 	Revision int64  `json:"revision"`
 }
@@ -49,6 +68,9 @@ func (h LedgerHistory) Floor() LedgerFloor {
 	return LedgerFloor{h.Fleet, h.startOf(h.Revision), h.Revision}
 }
 
+// Epoch is that of its last start.
+func (h LedgerHistory) Epoch() Epoch { return h.Floor().Epoch() }
+
 func (h LedgerHistory) startOf(revision int64) string {
 	for _, start := range slices.Backward(h.Starts) {
 		if start.Revision <= revision {
@@ -63,6 +85,9 @@ func (h LedgerHistory) startOf(revision int64) string {
 func (h LedgerHistory) Lacks(f LedgerFloor) string {
 	switch start := h.startOf(f.Revision); {
 	case f.Fleet != h.Fleet:
+	case f.Epoch() < h.Epoch(): // whatever a takeover left behind had never taken effect
+	case f.Epoch() > h.Epoch():
+		return fmt.Sprintf("generation %d has replaced it", f.Epoch())
 	case f.Revision > h.Revision:
 		return fmt.Sprintf("it ends at revision %d, and once reached %d", h.Revision, f.Revision)
 	case start != "" && start != f.Start:
@@ -84,6 +109,10 @@ func (f LedgerFloor) Raise(h LedgerHistory) LedgerFloor {
 // of another history, and for one that is too old to be told from such.
 func (h LedgerHistory) Shared(f LedgerFloor) int64 {
 	revision := min(f.Revision, h.Revision)
+	if epoch := f.Epoch(); epoch < h.Epoch() {
+		next := slices.IndexFunc(h.Starts, func(s LedgerStart) bool { return LedgerFloor{Start: s.ID}.Epoch() > epoch })
+		revision = min(revision, h.Starts[next].Revision-1)
+	}
 	if f.Fleet != h.Fleet || f.Start == "" || f.Start != h.startOf(revision) {
 		return 0
 	}

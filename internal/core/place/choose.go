@@ -33,6 +33,19 @@ func (s Site) Wanted(now Set, h fleet.LedgerHistory, floors Floors) Set {
 	})
 }
 
+// Without returns the set less the zones whose holders are all gone, if three places remain. A takeover
+// needs all places but one, so this is what lets a second zone die. A zone is wanted again once it answers.
+func (s Set) Without(gone func(Holder) bool) Set {
+	left := maps.Clone(s)
+	maps.DeleteFunc(left, func(name Name, holders []Holder) bool {
+		return name != Store && !slices.ContainsFunc(holders, func(holder Holder) bool { return !gone(holder) })
+	})
+	if len(left) < fewest || len(left) == fewest && left.Has(TheStore) && gone(TheStore) {
+		return s
+	}
+	return left
+}
+
 // choose counts zones. A site with too few counts racks, and one with too few of those counts machines.
 func (s Site) choose(now Set, fit func(Holder) bool) Set {
 	zones := s.zones(now)

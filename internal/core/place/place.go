@@ -1,4 +1,5 @@
-// Package place says when the ledger's floor is safe, and when a ledger that has started is no old copy (rule 17).
+// Package place says when the ledger's floor is safe, when a ledger that has started is no old copy (rule 17),
+// and when one operator may take the ledger over (rule 19).
 //
 // A place is a part of the site that fails by itself: usually a zone, or the backup store. A decision takes effect once
 // two places have a floor from after it, and a ledger that starts reads all places but one. So the two always meet.
@@ -80,7 +81,18 @@ func (s Set) weigh(among func(Holder) bool) (places []Name, weight int) {
 // each. Otherwise one dead machine in each of two small zones could have held one, and would stop every start.
 func (s Set) enough(among func(Holder) bool) bool {
 	places, weight := s.weigh(among)
-	return len(places) >= toHold && weight > wholePlace
+	return len(places) >= toHold && weight > wholePlace || s.everywhere(among)
+}
+
+// everywhere reports whether some holders are in every place of four or more. That holds a decision too, so that a site
+// goes on with most machines of each zone dead. In a smaller set, a dead zone and two dead machines would stop a start.
+func (s Set) everywhere(among func(Holder) bool) bool {
+	for _, holders := range s {
+		if !slices.ContainsFunc(holders, among) {
+			return false
+		}
+	}
+	return len(s) > fewest
 }
 
 // held returns the last revision that enough holders have.
@@ -93,8 +105,12 @@ func (s Set) held(h fleet.LedgerHistory, floors Floors) (revision int64) {
 	return revision
 }
 
+// having counts no floor of an earlier epoch. One of an epoch in between, which lacks the revision, would outrank it.
 func having(h fleet.LedgerHistory, floors Floors, revision int64) func(Holder) bool {
-	return func(holder Holder) bool { return h.Shared(floors[holder]) >= revision }
+	epoch := h.Epoch()
+	return func(holder Holder) bool {
+		return floors[holder].Epoch() == epoch && h.Shared(floors[holder]) >= revision
+	}
 }
 
 // Record is the places as the ledger has them. Until a fleet has three it has none, and nothing waits.
@@ -134,16 +150,28 @@ func (r Record) Held(h fleet.LedgerHistory, floors Floors) int64 {
 // Unread returns the places that a ledger which has started still waits for: the holders that have not vouched for it could have
 // held a decision there. With none it is confirmed. The history must have been read after the floors.
 // Both sets count, since a change may have been lost and the old set have gone on.
-func (r Record) Unread(h fleet.LedgerHistory, floors Floors) (names []Name) {
+func (r Record) Unread(h fleet.LedgerHistory, floors Floors) []Name {
 	// A holder with no floor does not vouch, since each had one when it was named and so has lost it.
 	doubtful := func(holder Holder) bool { return h.Shared(floors[holder]) == 0 || h.Lacks(floors[holder]) != "" }
+	return r.CouldHold(doubtful)
+}
+
+// CouldHold returns the places in which some holders could have held a decision by themselves, if there are any.
+func (r Record) CouldHold(doubtful func(Holder) bool) (names []Name) {
 	for _, s := range []Set{r.Now, r.Was} {
 		if s.enough(doubtful) {
-			unread, _ := s.weigh(doubtful)
-			names = append(names, unread...)
+			names = append(names, s.blame(doubtful)...)
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// blame returns the places that make some holders enough.
+func (s Set) blame(among func(Holder) bool) []Name {
+	if places, _ := s.weigh(among); len(places) >= toHold {
+		return places
+	}
+	return slices.Collect(maps.Keys(s))
 }
 
 // Away returns the places that a decision would wait for, given the floors of the holders that still answer.

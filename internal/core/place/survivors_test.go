@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// This is a model of a design that is not built: the ledger's own recovery, as in journal/places.md. It shows that these
+// This is a model of a takeover (rule 19) that tries every order of messages. It shows that these
 // quorums are the ones which that needs. Generation 0 is the old ledger, and 1 and 2 are survivors that race to replace it.
 
 var largerShapes = flag.Bool("larger", false, "also explore sites of four holders, which takes 15 s")

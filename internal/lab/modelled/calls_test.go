@@ -16,7 +16,7 @@ import (
 // A run that makes one all the same reports it in MissingCalls.
 var unmodelled = map[string][]string{
 	"it is between machines, and the model does that in memory": {"FollowFloors", "KeeperLink", "ReadOwnMirror"},
-	"only a ledger that is in doubt or is rebuilt asks":         {"GetInventory", "ListDeletions", "ListMirrors", "ListRevoked", "ReadPolicy", "ReadRecordCopy"},
+	"only a ledger that is in doubt or is rebuilt asks":         {"ClaimLedger", "GetInventory", "ListDeletions", "ListMirrors", "ListRevoked", "RaiseLedgerFloor", "ReadPolicy", "ReadRecordCopy"},
 	"it needs data, or a backup store":                          {"Feed", "ListRestoredRows", "PackVolume", "ReadOldCommit", "Reconstruct", "SalvageVolume", "ShowOldWrites", "Stop", "StoreBridge", "StoreSealed", "StoreWholeBridge", "TakeBackup"},
 	"no modelled cluster is deleted":                            {"NoteDeletion"},
 	"no modelled member hangs, and no volume goes back":         {"LastPromise", "Restart"},

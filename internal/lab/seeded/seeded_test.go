@@ -59,6 +59,10 @@ func scriptOf(blow string) func(*world) {
 			w.tryWardens()
 			return
 		}
+		if blow == takeoversAlone {
+			w.tryTakeovers()
+			return
+		}
 		if blow == anyChronic {
 			w.afflict()
 			return
@@ -149,7 +153,7 @@ func TestAimedBlows(t *testing.T) {
 }
 
 func TestSeeds(t *testing.T) {
-	require.True(t, *blow == "" || *blow == anyDisaster || *blow == anyChronic || *blow == wardensAlone || named(slices.Concat(blows, aimed, disasters, []fault{overrideErased}), *blow) != nil, "there is no blow %q", *blow)
+	require.True(t, *blow == "" || *blow == anyDisaster || *blow == anyChronic || *blow == wardensAlone || *blow == takeoversAlone || named(slices.Concat(blows, aimed, disasters, []fault{overrideErased}), *blow) != nil, "there is no blow %q", *blow)
 	if *seed != 0 {
 		require.Nil(t, runWith(*blow, *seed, os.Stdout).Breach)
 		return
@@ -159,7 +163,7 @@ func TestSeeds(t *testing.T) {
 
 	// Runs in which little happened would prove little.
 	if *blow != "" {
-		require.True(t, *blow == anyDisaster || *blow == anyChronic || *blow == wardensAlone || sum.counts["fault "+*blow] > 0)
+		require.True(t, *blow == anyDisaster || *blow == anyChronic || *blow == wardensAlone || *blow == takeoversAlone || sum.counts["fault "+*blow] > 0)
 		return
 	}
 	for _, f := range slices.Concat(faults, blows) {

@@ -25,6 +25,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/holder"
 	"requorum/internal/node/keeper"
 	"requorum/internal/node/leasing"
 	"requorum/internal/node/limits"
@@ -78,7 +79,7 @@ type agent struct {
 	floors    *floors
 	seals     *seals
 	notes     *notes
-	ledger    ledgerFloor
+	ledger    *holder.Holder
 	deletions deletions
 	keeper    *keeper.Keeper
 	sharer    *sharer
@@ -143,7 +144,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	}
 	c.Machine = orchestrator.MachineDir(dir)
 	a := &agent{
-		Config: c, life: ctx, machine: fleet.MachineID(creds.Identity.Name),
+		Config: c, life: ctx, machine: fleet.MachineID(creds.Identity.Name), fleet: creds.Fleet,
 		members: rpc.NewClient(creds, pki.Member), reports: rpc.NewClient(creds, pki.Operator),
 		sharer: newSharer(creds), snapshots: rpc.NewClient(creds, pki.Member),
 		slots: map[fleet.VolumeID]*slot{}, signing: map[fleet.ClusterName]chan struct{}{},
@@ -158,7 +159,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 		return err
 	}
 	defer lock.Close()
-	a.fleet, a.grant = creds.Fleet, loadStoreGrant(a.Machine.State(), a.operators)
+	a.grant = loadStoreGrant(a.Machine.State(), a.operators)
 	etcddir.UseSmallSegments()
 	addCores(0)
 	a.findLimits()
@@ -204,7 +205,7 @@ func (a *agent) openState() (*flock.Flock, error) {
 		a.notes, err = loadNotes(filepath.Join(a.Machine.State(), "mirrors.json"), a.machine)
 	}
 	if err == nil {
-		err = a.ledger.load(filepath.Join(a.Machine.State(), "ledger.json"), a.machine)
+		a.ledger, err = openHolder(a.Machine.State(), a.fleet, a.machine)
 	}
 	if err == nil {
 		err = a.deletions.load(filepath.Join(a.Machine.State(), "deletions.json"), a.machine)
@@ -253,7 +254,9 @@ func (a *agent) routes() http.Handler {
 	api.PackVolume.HandleStream(mux, a.packVolume)
 	api.PutTail.HandleUpload(mux, a.putTail)
 	api.Carry.Handle(mux, a.carry)
-	api.RaiseLedgerFloor.Handle(mux, a.ledger.raise)
+	api.HoldLedger.Handle(mux, a.ledger.Hold)
+	api.ClaimLedger.Handle(mux, a.ledger.Claim)
+	api.RaiseLedgerFloor.Handle(mux, a.ledger.Raise)
 	api.NoteDeletion.Handle(mux, a.deletions.note)
 	api.ListDeletions.Handle(mux, a.deletions.list)
 	api.ReadPolicy.Handle(mux, a.policy.read)

@@ -47,34 +47,52 @@ func TestNoFlippedBitInTheAgentsFilesIsBelieved(t *testing.T) {
 
 func TestStateIsMigratedAndKnowsItsOwner(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "ledger.json")
-	load := func(owner fleet.MachineID) *ledgerFloor {
-		f := new(ledgerFloor)
+	load := func(owner fleet.MachineID) *stateFile[fleet.LedgerFloor] {
+		f := new(stateFile[fleet.LedgerFloor])
 		require.NoError(t, f.load(path, owner))
 		return f
 	}
-	require.NoError(t, os.WriteFile(path, []byte(`{"version":1,"value":{"revision":7}}`), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(`{"version":1,"value":{"fleet":"f","revision":7}}`), 0o600))
 	require.NoError(t, load("m").save())
 	require.EqualValues(t, 7, load("m").value.Revision)
 
 	load("another")
-	other := load("another") // a second restart forgets nothing
+	require.True(t, load("another").lost, "a second restart forgets nothing")
 	require.FileExists(t, path+".damaged")
-	floor, err := other.raise(t.Context(), fleet.LedgerHistory{})
-	require.NoError(t, err)
-	require.Zero(t, floor, "a lost floor must not vouch for a ledger")
+	require.Zero(t, floorIn(t, filepath.Dir(path), "another"), "a lost floor must not vouch for a ledger")
 	require.False(t, load("another").lost)
 
 	require.NoError(t, os.WriteFile(path, []byte(`{"version": 3, "value": 5}`), 0o600))
-	require.ErrorContains(t, new(ledgerFloor).load(path, "m"), "format 3")
+	_, err := openHolder(filepath.Dir(path), "f", "m")
+	require.ErrorContains(t, err, "format 3")
+}
+
+func floorIn(t *testing.T, dir string, machine fleet.MachineID) fleet.LedgerFloor {
+	h, err := openHolder(dir, "f", machine)
+	require.NoError(t, err)
+	floor, err := h.Raise(t.Context(), fleet.LedgerHistory{})
+	require.NoError(t, err)
+	return floor
+}
+
+func TestTheLastReleasesFloorIsInherited(t *testing.T) {
+	dir, floor := t.TempDir(), fleet.LedgerFloor{Fleet: "f", Start: "s", Revision: 7}
+	var earlier stateFile[fleet.LedgerFloor]
+	require.NoError(t, earlier.load(filepath.Join(dir, "ledger.json"), "m"))
+	earlier.value, earlier.dirty = floor, true
+	require.NoError(t, earlier.save())
+	require.Equal(t, floor, floorIn(t, dir, "m"))
+	require.NoFileExists(t, earlier.path)
+	require.Equal(t, floor, floorIn(t, dir, "m"))
 }
 
 func TestAFloorThatWasNotSavedIsNotReported(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "agent")
 	require.NoError(t, os.Mkdir(dir, 0o700))
-	var f ledgerFloor
-	require.NoError(t, f.load(filepath.Join(dir, "ledger.json"), "m"))
+	h, err := openHolder(dir, "f", "m")
+	require.NoError(t, err)
 	raiseTo := func(revision int64) int64 {
-		floor, err := f.raise(t.Context(), fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: "s", Revision: 1}}, Revision: revision})
+		floor, err := h.Raise(t.Context(), fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: "s", Revision: 1}}, Revision: revision})
 		require.NoError(t, err)
 		return floor.Revision
 	}

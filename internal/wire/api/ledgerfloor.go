@@ -1,10 +1,51 @@
 package api
 
 import (
+	"time"
+
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
-// RaiseLedgerFloor tells an agent how far the ledger has come, and returns the floor that it then holds (rule 17).
-var RaiseLedgerFloor = rpc.New[fleet.LedgerHistory, fleet.LedgerFloor]("agent/ledger-floor", pki.Operator)
+// The calls to a holder of the ledger (rules 17 and 19). Agents answer them, and operators do on the ledger's port.
+var (
+	HoldLedger  = rpc.New[HoldRequest, Holding]("ledger/hold", pki.Operator)
+	ClaimLedger = rpc.New[ClaimRequest, Claimed]("ledger/claim", pki.Operator)
+	// RaiseLedgerFloor is what release 9e8158b has in place of HoldLedger. It returns the floor that the agent then holds.
+	RaiseLedgerFloor = rpc.New[fleet.LedgerHistory, fleet.LedgerFloor]("agent/ledger-floor", pki.Operator)
+)
+
+// HoldRequest tells a holder how far the ledger has come.
+type HoldRequest struct {
+	place.Offer
+	// Batches are the entries that this caller has not given it before, if some operator may lack them.
+	Batches []place.Batch `json:"batches,omitzero"`
+	// Quorum says that the ledger has just shown one, so that nobody need take it over.
+	Quorum bool `json:"quorum,omitzero"`
+}
+
+// Holding is what the holder then has on its disk, without the note.
+type Holding struct {
+	place.Kept
+	// Shown is set by an operator. It has shown nobody a decision with a later revision.
+	Shown int64 `json:"shown,omitzero"`
+}
+
+// ClaimRequest is from an operator that may take the ledger over. The zero value only asks what the holder has.
+type ClaimRequest struct {
+	// Seal asks it to refuse every earlier epoch.
+	Seal fleet.Epoch `json:"seal,omitzero"`
+	// From asks for the batches that have this entry or a later one.
+	From fleet.Index `json:"from,omitzero"`
+}
+
+// Claimed is the holder's answer.
+type Claimed struct {
+	place.Kept
+	Granted bool `json:"granted,omitzero"`
+	// Quiet is how long ago it last heard of a quorum, or granted a seal. Safety does not rest on it.
+	Quiet   time.Duration `json:"quiet"`
+	Batches []place.Batch `json:"batches,omitzero"`
+}

@@ -131,6 +131,8 @@ operatorFlags: [--certificate-life=15s]`, func(s *stage) {
 		}
 
 		was := s.record("a")
+		store := filepath.Join(s.Fleet.Dir, "backups")
+		require.NoError(s, os.Rename(store, store+".away")) // or op2 would take the ledger over
 		s.kill(sim.Unreachable, "z0", "op1")
 		until := time.Now().Add(life)
 		for _, dir := range dirs {
@@ -142,6 +144,7 @@ operatorFlags: [--certificate-life=15s]`, func(s *stage) {
 			})
 		}
 		require.ElementsMatch(s, hosts, must(pki.Load(dirs[0]))(s).Hosts)
+		require.NoError(s, os.Rename(store+".away", store))
 		s.revive("op1")
 		s.kill(sim.Keep, "z0")
 		s.recovered(was)

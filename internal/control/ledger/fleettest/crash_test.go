@@ -3,6 +3,9 @@ package fleettest
 import (
 	"context"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -11,9 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/control/ledger"
 	"requorum/internal/lab/sim"
 )
+
+var barred = regexp.MustCompile(`(is out|has stopped) until .*`)
 
 // A false accusation would cost a replica its vote, or stop the whole ledger.
 func TestCrashesAccuseNoHonestDiskAndLoseNoDecision(t *testing.T) {
@@ -22,7 +26,7 @@ func TestCrashesAccuseNoHonestDiskAndLoseNoDecision(t *testing.T) {
 	t.Logf("the crashes' seed is %d", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
 	pass(t, by(t, func(p person) {
-		before := p.await(3, votes)
+		p.await(3, votes)
 		writing, stop := context.WithCancel(p.ctx)
 		var writer sync.WaitGroup
 		var acknowledged int
@@ -61,7 +65,15 @@ func TestCrashesAccuseNoHonestDiskAndLoseNoDecision(t *testing.T) {
 		p.await(2, votes)
 		require.GreaterOrEqual(t, p.record("kept").Spec.Priority, acknowledged)
 		p.revive("op1")
-		members := func(all []ledger.Status) []any { return []any{all[0].Member, all[1].Member, all[2].Member} }
-		require.Equal(t, members(before), members(p.await(3, votes)))
+		p.await(3, votes)
+		// A takeover gives every replica a new ID, so only the logs show why one rejoined.
+		for _, operator := range everyOperator {
+			log, err := os.ReadFile(filepath.Join(p.Fleet.Dir, "logs", "operator-"+operator+".log"))
+			require.NoError(t, err)
+			require.Contains(t, string(log), "the ledger's replica runs")
+			for _, why := range barred.FindAllString(string(log), -1) {
+				require.Regexp(t, `generation \d+ of the ledger has ended`, why, operator)
+			}
+		}
 	}), loseQuorum)
 }

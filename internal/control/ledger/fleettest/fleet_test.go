@@ -184,12 +184,26 @@ func TestARescuedLedgerCarriesARecovery(t *testing.T) {
 	}))
 }
 
+func TestTwoLostDisksNeedNoPerson(t *testing.T) {
+	pass(t, by(t, func(p person) {
+		p.await(3, func(s ledger.Status) bool { return s.Heir })
+		require.Zero(t, p.run(nil, "prioritize", "lost", "8"))
+		p.kill(sim.Lose, "op1", "op2")
+		p.revive("op1", "op2")
+		p.await(3, func(s ledger.Status) bool { return votes(s) && s.Heir })
+		require.Equal(t, 8, p.record("lost").Spec.Priority)
+		p.kill(sim.Keep, "op1")
+	}), loseZone)
+}
+
 func TestTwoLostDisksCostNoClusterAGeneration(t *testing.T) {
 	pass(t, by(t, func(p person) {
 		require.Equal(t, 3, p.run(nil, "ledger", "rebuild", "--accept-data-loss", "--reason", "needless"))
 		require.Equal(t, 2, p.run(nil, "ledger", "rebuild", "--reason", "not accepted"))
+		p.kill(sim.Keep, "op2")
+		require.NoError(t, os.RemoveAll(p.disk("op2")+".held")) // or it would take the ledger over
 		p.kill(sim.Lose, "op0", "op1")
-		p.revive("op0", "op1")
+		p.revive(everyOperator...)
 		p.await(3, answers)
 		rebuilt := p.rebuild()
 		require.Empty(t, rebuilt.Unproved)

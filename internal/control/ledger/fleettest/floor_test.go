@@ -1,6 +1,7 @@
 package fleettest
 
 import (
+	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -13,19 +14,22 @@ import (
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
 	"requorum/internal/lab/sim"
 )
 
 // floors reads the floor of the ledger from the disk of each machine that holds it.
 func (p person) floors() (all []fleet.LedgerFloor) {
-	paths, err := filepath.Glob(filepath.Join(p.Fleet.Dir, "machines", "*", "agent", "ledger.json"))
+	paths, err := filepath.Glob(filepath.Join(p.Fleet.Dir, "machines", "*", "agent", "ledger.held"))
 	require.NoError(p.t, err)
 	for _, path := range paths {
-		var file struct{ Value fleet.LedgerFloor }
+		var last struct{ Value struct{ Kept place.Kept } }
 		text, err := os.ReadFile(path)
 		require.NoError(p.t, err)
-		require.NoError(p.t, json.Unmarshal(text, &file))
-		all = append(all, file.Value)
+		for line := range bytes.Lines(text) {
+			_ = json.Unmarshal(line, &last) // some are empty
+		}
+		all = append(all, last.Value.Kept.Floor)
 	}
 	return all
 }

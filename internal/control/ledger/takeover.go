@@ -1,0 +1,214 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/mirror"
+	"requorum/internal/core/place"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/etcdhooks"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/saves"
+)
+
+// Rule 19: an operator whose replica has no quorum seals all places but one, and goes on as the only voter
+// of a new generation. The times here only keep it from doing so needlessly.
+
+const (
+	// beatEvery is how often a ledger with a quorum says so to the holders. One that has not heard that for quietAfter may be sealed.
+	beatEvery, quietAfter = 200 * time.Millisecond, 700 * time.Millisecond
+	// quietAfterRival replaces that for a holder which another survivor has sealed, so that two don't take turns.
+	quietAfterRival = 3 * time.Second
+	// electWithin is how long replicas that may yet elect a leader are left to: those that hear each other, or have just started.
+	electWithin = 5 * time.Second
+)
+
+// keepWatch takes the ledger over when it has lost its quorum. So does its leader if a survivor has sealed some
+// holders and got no further, since only a later epoch can use those again.
+func (s *Store) keepWatch(ctx context.Context) {
+	r := s.replica
+	var tried fleet.Epoch
+	for led := time.Now(); len(r.peers) > 1 && pause(ctx, stepEvery); {
+		server := r.state.Load().server
+		leaderless := server == nil || server.Leader() == 0
+		if !leaderless || r.barred(r.notes.get()) != "" {
+			led, leaderless = time.Now(), false
+			r.obstacle.Store(nil)
+		}
+		if leaderless && (time.Since(led) > electWithin || !r.mayElect(server)) || server != nil && leads(server) && r.hasRival() {
+			err := s.takeOver(ctx, !leaderless, &tried)
+			if err == nil {
+				led = time.Now()
+				continue
+			}
+			if was := r.obstacle.Swap(new(err.Error())); ctx.Err() == nil && (was == nil || *was != err.Error()) {
+				slog.Info("this operator can't take the ledger over yet", "operator", r.self, "why", err)
+			}
+			pause(ctx, stepEvery+rand.N(2*stepEvery))
+		}
+	}
+}
+
+// hasRival reports whether a holder or another replica is sealed against this generation.
+func (r *replica) hasRival() bool {
+	return r.outbid.Load() || r.newestGeneration() > r.notes.get().Member.Generation()
+}
+
+// noteStoreActivity reads the store at the first sign of a lost quorum. It has no clock, so only two readings show it to be quiet.
+func (s *Store) noteStoreActivity(ctx context.Context) {
+	if len(s.replica.peers) > 1 {
+		_, _ = (&claimant{Store: s}).call(ctx, place.TheStore, "", api.ClaimRequest{}, false) // the survey then takes longer
+	}
+}
+
+// mayElect reports whether the replica hears most voters, or has yet to start.
+func (r *replica) mayElect(server *etcdserver.EtcdServer) bool {
+	if server == nil {
+		return true
+	}
+	voters, heard, answers := 0, 0, r.answers.all()
+	for name := range r.peers {
+		if seat, a := r.seatOf(server, name), answers[name]; seat.ID != 0 && !seat.Learner {
+			voters++
+			if name == r.self || a.Witness && a.Member == seat.ID && time.Since(a.at) < 2*exchangeEvery {
+				heard++
+			}
+		}
+	}
+	return voters == 0 || heard >= fleet.Majority(voters)
+}
+
+// takeOver seals nothing until it has seen that it can finish. leading is set if the quorum that the holders hear of is
+// this replica's own. tried is the epoch of its last try.
+func (s *Store) takeOver(ctx context.Context, leading bool, tried *fleet.Epoch) error {
+	r, c, began := s.replica, &claimant{Store: s}, time.Now()
+	member := r.notes.get().Member
+	own, err := s.own.Claim(ctx, api.ClaimRequest{})
+	if err != nil {
+		return err
+	}
+	err = c.survey(ctx, func(reply api.Claimed) time.Duration {
+		switch {
+		case reply.Sealed > max(own.Floor.Epoch(), *tried):
+			return quietAfterRival
+		case leading:
+			return 0
+		}
+		return quietAfter
+	})
+	if err != nil {
+		return err
+	}
+	disk, err := etcddir.ReadRecent(r.dir.data())
+	if err == nil {
+		_, err = c.tail(ctx, *disk)
+	}
+	// Meanwhile it may have found a leader, or have rejoined.
+	if server := r.state.Load().server; r.notes.get().Member != member || !leading && server != nil && server.Leader() != 0 {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	generation := generationAfter(max(r.newestGeneration(), fleet.Generation(c.sealed)), time.Now(), uint32(slices.Index(r.peers.names(), r.self)))
+	*tried = fleet.Epoch(generation)
+	surveyed := time.Now()
+	if err := c.seal(ctx, *tried); err != nil {
+		return err
+	}
+	sealed := time.Now()
+	r.seize()
+	defer r.data.Unlock()
+	m := r.notes.get()
+	if why := r.barred(m); why != "" {
+		return fleet.Refuse(fleet.Sealed, "its replica %s", why)
+	}
+	if disk, err = examine(r.dir, m); err != nil {
+		return err
+	}
+	tail, err := c.tail(ctx, *disk)
+	if err == nil {
+		err = r.goOnAlone(generation, tail)
+	}
+	if err == nil {
+		s.tookOver.Store(true)
+		slog.Warn("this operator has taken the ledger over", "operator", r.self, "generation", generation, "fetched", len(tail.Entries),
+			"survey", surveyed.Sub(began), "seal", sealed.Sub(surveyed), "rewrite", time.Since(sealed))
+	}
+	return err
+}
+
+// seize stops etcd, and locks the data directory.
+func (r *replica) seize() {
+	for !r.data.TryLock() {
+		if interrupt := r.interrupt.Load(); interrupt != nil {
+			(*interrupt)()
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// goOnAlone makes the stopped replica, with a tail, the only voter of a generation. The database is not copied.
+func (r *replica) goOnAlone(generation fleet.Generation, tail mirror.Save) error {
+	r.disk = nil
+	t := target(fleet.AsSource, fleet.NewMemberID(generation, 1))
+	t.Name, t.PeerURL, t.Origin = string(r.self), r.peers.url(r.self), fleet.Origin{Log: fleet.LogAt(tail.Last())}
+	if len(tail.Entries) > 0 {
+		var text bytes.Buffer
+		_ = saves.WriteTail(&text, tail.After, tail.Entries) // a buffer takes everything
+		t.Tail, t.Origin.Tail = r.dir.path("tail"), []fleet.Stretch{{After: tail.After, Last: tail.Last()}}
+		defer os.Remove(t.Tail)
+		if err := os.WriteFile(t.Tail, text.Bytes(), 0o600); err != nil {
+			return err
+		}
+	}
+	if err := r.notes.update(func(m *manifest) { m.Begins = generation }); err != nil {
+		return err
+	}
+	if err := etcddir.Rewrite(r.dir.data(), t); err != nil {
+		return err
+	}
+	r.answers.forgetAll()
+	return r.finishTakeover()
+}
+
+// finishTakeover makes the manifest agree with the data, which a takeover that was killed may or may not have rewritten.
+func (r *replica) finishTakeover() error {
+	was := r.notes.get()
+	if was.Begins <= was.Member.Generation() {
+		return nil
+	}
+	owner, err := etcddir.Owner(r.dir.data())
+	if err == nil {
+		err = etcddir.EndRewrite(r.dir.data())
+	}
+	if unlessFinding(err) != nil {
+		return err
+	}
+	return r.notes.update(func(m *manifest) {
+		m.Begins = 0
+		if owner.Member.Generation() == was.Begins {
+			*m = m.succeed(owner.Member)
+			m.Begins = was.Begins
+		}
+	})
+}
+
+// leadAlone spares the only voter an election's time-out.
+func leadAlone(ctx context.Context, server *etcdserver.EtcdServer) {
+	node := *etcdhooks.RaftNode(server)
+	for ok := true; ok && server.Leader() == 0; ok = pause(ctx, 2*time.Millisecond) {
+		if s := node.Status(); s.RaftState == raft.StateFollower && len(s.Config.Voters.IDs()) == 1 && s.Applied >= s.GetCommit() {
+			_ = node.Campaign(ctx) // the time-out is still there
+		}
+	}
+}

@@ -1,0 +1,268 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/node/holder"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// site is a ledger with a backup store, and a real holder in each zone.
+type site struct {
+	*bed
+	away    []atomic.Bool
+	holders []*holder.Holder
+	store   string
+}
+
+func newSite(t *testing.T, operators, zones int) *site {
+	backups, dir := markedStore(t)
+	s := &site{bed: newBed(t, operators), away: make([]atomic.Bool, zones), store: dir}
+	id, scheduler := s.configs[0].Credentials.Fleet, new(listed)
+	require.NoError(t, backups.CheckConditions(t.Context(), id))
+	for i := range zones {
+		name, mux := fmt.Sprint("m", i), http.NewServeMux()
+		h, err := holder.Open(filepath.Join(dir, name), id, name)
+		require.NoError(t, err)
+		api.HoldLedger.Handle(mux, h.Hold)
+		api.ClaimLedger.Handle(mux, h.Claim)
+		api.RaiseLedgerFloor.Handle(mux, h.Raise)
+		l, err := net.Listen("tcp", s.host+":0")
+		require.NoError(t, err)
+		go rpc.Serve(t.Context(), l, s.credentials(pki.Agent, name), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { //nolint:errcheck // it ends with the test
+			if s.away[i].Load() {
+				panic(http.ErrAbortHandler)
+			}
+			mux.ServeHTTP(w, r)
+		}))
+		s.holders = append(s.holders, h)
+		scheduler.machines = append(scheduler.machines, scheduling.Machine{ID: fleet.MachineID(name), Zone: fleet.Zone(name), Agent: l.Addr().String(), Ready: true})
+	}
+	for i := range s.configs {
+		c := &s.configs[i]
+		c.Scheduler, c.Lease, c.Backups, c.Authority, c.holderTimeout = scheduler, time.Second, backups, s.authority, patience
+	}
+	s.start(s.all()...)
+	s.settles(zones + 1)
+	return s
+}
+
+// settles waits until the ledger has this many places, and each operator that runs could take it over.
+func (s *site) settles(places int) {
+	s.t.Helper()
+	require.EventuallyWithT(s.t, func(t *assert.CollectT) {
+		for _, store := range s.stores {
+			if store != nil {
+				v := store.replica.places.Load()
+				require.True(t, v != nil && v.Heirs.Store && v.Heirs.IDs[store.replica.self] == store.own.ID())
+				require.Len(t, v.Places.Now, places)
+				stored, err := store.chains.claim(s.t.Context(), api.ClaimRequest{}, false)
+				require.False(t, err != nil || stored.Blank())
+				require.NoError(t, store.Sync(s.t.Context()))
+			}
+		}
+	}, patience, 10*time.Millisecond)
+}
+
+// has requires a replica to answer with each record, at the version that it was written at.
+func (s *site) has(replica int, records ...Record) {
+	s.t.Helper()
+	require.Eventually(s.t, func() bool { return s.stores[replica].Sync(s.t.Context()) == nil }, patience, time.Millisecond)
+	for _, want := range records {
+		got, err := s.stores[replica].Get(s.t.Context(), want.Spec.Name)
+		require.NoError(s.t, err)
+		require.Equal(s.t, want.Version, got.Version)
+	}
+}
+
+func (s *site) answersNothing(replica int) {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+	defer cancel()
+	written := make(chan error)
+	go func() { _, err := s.stores[replica].Ticket(ctx); written <- err }()
+	require.Error(s.t, s.stores[replica].Sync(ctx))
+	require.Error(s.t, <-written)
+}
+
+func (s *site) storeIsAway(away bool) {
+	from, to := s.store+"/~operators", s.store+"/away"
+	if away {
+		require.NoError(s.t, os.Rename(from, to))
+		require.Eventually(s.t, func() bool { return os.RemoveAll(from) == nil && os.WriteFile(from, nil, 0o600) == nil }, patience, time.Millisecond)
+	} else {
+		require.Eventually(s.t, func() bool { return os.RemoveAll(from) == nil && os.Rename(to, from) == nil }, patience, time.Millisecond)
+	}
+}
+
+func TestASurvivorFetchesWhatItMissedAndTheOthersRejoin(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	a := s.put(0, "a")
+	s.stop(2)
+	b := s.put(0, "b")
+	s.stop(0, 1)
+	s.away[0].Store(true)
+	s.start(2)
+	s.has(2, a, b)
+	c := s.put(2, "c")
+	s.away[0].Store(false)
+	s.start(0, 1)
+	s.whole()
+	s.has(0, a, b, c)
+}
+
+// The other zone has heard of nothing since the survivor stopped.
+func TestOnTwoZonesTheStoreHasWhatASurvivorMissed(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 2)
+	s.stop(1)
+	s.away[1].Store(true)
+	a := s.put(0, "a")
+	s.stop(0, 2)
+	s.away[0].Store(true)
+	s.away[1].Store(false)
+	s.storeIsAway(true)
+	s.start(1)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		status, _ := s.stores[1].replica.status(t.Context(), rpc.None{})
+		require.Contains(c, status.Why, "the backup store, zone m0")
+	}, patience, 10*time.Millisecond)
+	s.answersNothing(1)
+	s.storeIsAway(false)
+	s.has(1, a)
+}
+
+func TestALedgerThatWasTakenOverAnswersOnlyWithItsSuccessorsWrites(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 2)
+	s.stop(0, 2)
+	s.away[0].Store(true)
+	s.has(1)
+	a := s.put(1, "a")
+	s.stop(1)
+	s.away[0].Store(false)
+	s.away[1].Store(true)
+	s.start(0, 2)
+	s.leader()
+	s.answersNothing(0)
+	s.away[1].Store(false)
+	s.start(1)
+	s.whole()
+	s.has(0, a)
+}
+
+func TestSealsStopALedgerWithAQuorumUntilItOutbidsThem(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 2)
+	a := s.put(0, "a")
+	s.stop(1)
+	seal := api.ClaimRequest{Seal: 1000}
+	_, err := s.holders[1].Claim(t.Context(), seal)
+	require.NoError(t, err)
+	rival := chains{store: s.configs[0].Backups, fleet: s.configs[0].Credentials.Fleet}
+	_, err = rival.claim(t.Context(), seal, false)
+	require.NoError(t, err)
+	s.has(0, a)
+	require.Greater(t, s.stores[0].replica.notes.get().Member.Generation(), fleet.Generation(seal.Seal), "it answered in the generation that was sealed")
+}
+
+func TestTwoZonesOfThreeDieOneAfterTheOther(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 5, 3)
+	s.stop(0, 3)
+	s.away[0].Store(true)
+	s.settles(3)
+	a := s.put(1, "a")
+	s.stop(1)
+	s.away[1].Store(true)
+	s.has(2, a)
+	s.has(4, a)
+	s.away[0].Store(false)
+	s.away[1].Store(false)
+	s.settles(4)
+}
+
+func TestARescueOfTheDisksThatATakeoverLeftBehindLosesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	s.stop(1, 2)
+	s.has(0)
+	a := s.put(0, "a")
+	rescued, err := Rescue(s.dirs(2, 1), "")
+	require.NoError(t, err)
+	s.start(1, 2)
+	require.Eventually(t, func() bool { return s.stores[2].replica.notes.get().Member.Generation() > rescued.Generation }, patience, 10*time.Millisecond)
+	s.has(2, a)
+}
+
+func TestALedgerIsRebuiltAfterATakeover(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	s.stop(0, 1)
+	s.has(2)
+	s.stop(2)
+	for _, c := range s.configs {
+		require.NoError(t, os.RemoveAll(c.Dir))
+		require.NoError(t, os.Remove(c.Dir+".held"))
+	}
+	s.start(0, 1, 2)
+	require.NoError(t, (&heldBed{bed: s.bed}).rebuild(RebuildRequest{Reason: "every disk is lost"}))
+	s.whole()
+	s.settles(4)
+	a := s.put(0, "a")
+	s.stop(0, 2)
+	s.has(1, a)
+}
+
+func TestADecisionThatNoPlacesHoldStopsNothingElse(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	a := s.put(0, "a")
+	s.has(1, a)
+	for i := range s.away {
+		s.away[i].Store(true)
+	}
+	opened := a.Clone()
+	opened.Opened++
+	_, err := s.stores[0].swap(t.Context(), clusterKey("a"), a.Version, opened, new(pb.TxnRequest))
+	require.NoError(t, err)
+	b := s.put(2, "b")
+	for i := range s.stores {
+		s.has(i, a, b)
+	}
+	s.away[0].Store(false)
+	require.Eventually(t, func() bool { r, _ := s.stores[1].Cached("a"); return r.Opened == opened.Opened }, patience, 10*time.Millisecond)
+}
+
+func TestHoldersCanNeitherReadNorForgeTheLedger(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	s.stop(2)
+	s.put(0, "a-tenants-name")
+	kept, err := s.stores[0].own.Claim(t.Context(), api.ClaimRequest{From: 1})
+	require.NoError(t, err)
+	stranger, err := newPacker(nil)
+	require.NoError(t, err)
+	for p, reads := range map[*packer]bool{&s.stores[1].packer: true, &stranger: false} {
+		_, sound := p.readNote(kept.Note)
+		require.Equal(t, reads, sound)
+		require.Equal(t, reads, len(p.readBatch(kept.Batches[0])) > 0)
+	}
+}

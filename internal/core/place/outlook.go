@@ -1,0 +1,28 @@
+package place
+
+// Outlook is what the ledger could still do with only some holders and operators.
+type Outlook struct {
+	// Answers is set if it would be read and written, and so would mint leases. TakesOver is set if that needs a takeover.
+	Answers, TakesOver bool
+	// Lacks are the places for want of which it would make no decision.
+	Lacks []Name
+}
+
+// Foresee applies rules 17 and 19 to the holders that live. quorum says whether most voters do.
+func (v View) Foresee(lives func(Holder) bool, quorum bool) Outlook {
+	replies, heirs := Replies{}, 0
+	for _, holder := range append(v.Places.Holders(), v.Heirs.Holders()...) {
+		if lives(holder) {
+			replies[holder] = Kept{ID: v.Heirs.IDs[holder.Operator], Floor: v.History.Floor()}
+		}
+		if replies[holder].ID != "" {
+			heirs++
+		}
+	}
+	o := Outlook{Answers: quorum && v.Stands(replies, v.History.Revision), Lacks: v.Places.Away(v.History, replies.Floors())}
+	if quorum || heirs == 0 {
+		return o
+	}
+	unread := v.Places.CouldHold(func(holder Holder) bool { return !lives(holder) || !v.canSeal(holder) })
+	return Outlook{Answers: len(unread) == 0, TakesOver: len(unread) == 0, Lacks: unread}
+}

@@ -1,0 +1,301 @@
+package seeded
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
+	"requorum/internal/core/scheduling"
+)
+
+// The ledger's replicas have trials of their own, with no cluster (rule 19). Every generation of the ledger keeps its Raft
+// quorum for ever, and survivors take over at any time, so nothing here rests on a time-out or on a death.
+
+const takeoversAlone, stepsPerTakeoverTrial = "operators take the ledger over", 3000
+
+// ledgerState is the ledger at one revision. writes names each revision's write.
+type ledgerState struct {
+	place.View
+	writes []uint64
+}
+
+// ledgerReplica is one operator's part in one generation of the ledger.
+type ledgerReplica struct {
+	// committed is shared by the generation's replicas, and applied may be behind it.
+	committed *ledgerState
+	applied   ledgerState
+	heard     place.Replies
+	held      int64
+	admits    map[place.Holder]string
+	read      *ledgerRead
+}
+
+// ledgerNote is a view that a holder keeps. A survivor's log may go on beyond it, with what that generation committed.
+type ledgerNote struct {
+	ledgerState
+	committed *ledgerState
+}
+
+// ledgerRead is a read that waits for the holders.
+type ledgerRead struct {
+	// shown had been shown to someone when it began, and found is what Raft gave it.
+	shown, found []uint64
+	replies      place.Replies
+	// blank are the holders that were known to be so when it began.
+	blank map[place.Holder]string
+}
+
+// claimant is an operator on its way to a takeover. Its disk may be one that has been replaced.
+type claimant struct {
+	self            fleet.OperatorID
+	own             *place.Kept
+	epoch           fleet.Epoch
+	granted, second place.Replies
+}
+
+type takeoverTrial struct {
+	w     *world
+	site  place.Site
+	disks map[place.Holder]*place.Kept
+	// all are the holders that there have ever been, and replaced the operators' earlier disks.
+	all      []place.Holder
+	replaced []claimant
+	notes    map[string]ledgerNote
+	// cut has the holders that each replica or claimant does not reach.
+	cut map[any]map[place.Holder]bool
+
+	replicas  []*ledgerReplica
+	claimants []*claimant
+	epoch     fleet.Epoch
+	// shown are the writes that anyone has been shown.
+	shown []uint64
+}
+
+var trialOperators = []fleet.OperatorID{"op0", "op1", "op2"}
+
+func (w *world) tryTakeovers() {
+	t := &takeoverTrial{w: w, disks: map[place.Holder]*place.Kept{}, notes: map[string]ledgerNote{}, cut: map[any]map[place.Holder]bool{}}
+	t.site = place.Site{Store: true, Operators: fleet.OperatorZones{"op0": "z0", "op1": "z1", "op2": pick(w, []string{"z0", "z2"})}}
+	t.all = []place.Holder{place.TheStore, {Operator: "op0"}, {Operator: "op1"}, {Operator: "op2"}}
+	t.moveSite()
+	t.begin(ledgerState{View: place.View{History: fleet.LedgerHistory{Fleet: fleetID}}}, 0)
+	troubles, often := filter(takeoverTroubles, func(func(*takeoverTrial)) bool { return w.chance(0.7) }), pick(w, []float64{0.03, 0.1, 0.3})
+	for range stepsPerTakeoverTrial {
+		switch trouble := pick(w, troubles); {
+		case trouble != nil && w.chance(often):
+			trouble(t)
+		case len(t.claimants) > 0 && w.chance(0.25):
+			t.claim(pick(w, t.claimants))
+		default:
+			t.step(pick(w, t.replicas))
+		}
+	}
+	w.end("takeovers tried")
+}
+
+func (t *takeoverTrial) unique() uint64 {
+	t.w.serial++
+	return t.w.serial
+}
+
+func (t *takeoverTrial) disk(holder place.Holder) *place.Kept {
+	if t.disks[holder] == nil {
+		t.disks[holder] = &place.Kept{ID: fmt.Sprint(t.unique())}
+	}
+	return t.disks[holder]
+}
+
+func (t *takeoverTrial) write(s *ledgerState) int64 {
+	s.writes = append(s.writes, t.unique())
+	s.History.Revision++
+	return s.History.Revision
+}
+
+// begin starts a generation with two replicas. The oldest generations stop, so that the newest get their turns.
+func (t *takeoverTrial) begin(s ledgerState, epoch fleet.Epoch) {
+	s.writes = slices.Clone(s.writes)
+	start := fleet.LedgerStart{ID: epoch.StartID(fmt.Sprint(t.unique())), Revision: t.write(&s)}
+	s.History.Starts = append(slices.Clip(s.History.Starts), start)
+	t.replicas = t.replicas[max(0, len(t.replicas)-4):]
+	for range 2 {
+		r := &ledgerReplica{committed: &s, applied: s, heard: place.Replies{}, admits: map[place.Holder]string{}}
+		t.replicas = append(t.replicas, r)
+		t.cutOff(r)
+	}
+}
+
+// reached returns the holders that some calls get through to.
+func (t *takeoverTrial) reached(by any, holders []place.Holder) []place.Holder {
+	share := pick(t.w, []float64{0.2, 0.6, 1})
+	return filter(holders, func(holder place.Holder) bool { return !t.cut[by][holder] && t.w.chance(share) })
+}
+
+// step has a replica call some holders, and then do what their replies allow.
+func (t *takeoverTrial) step(r *ledgerReplica) {
+	if r.read == nil {
+		t.beginRead(r)
+	}
+	if t.w.chance(0.6) {
+		r.applied = *r.committed
+	}
+	v := r.applied.View
+	note := fmt.Sprint(r.applied.writes[len(r.applied.writes)-1])
+	t.notes[note] = ledgerNote{r.applied, r.committed}
+	for _, holder := range t.reached(r, slices.Concat(v.Places.Holders(), place.Record{Now: t.site.Ideal(v.Places.Now)}.Holders(), t.all[1:4])) {
+		k := t.disk(holder)
+		*k = k.Take(place.Offer{History: v.History, Note: []byte(note), Admits: r.admits[holder]})
+		r.heard[holder], r.read.replies[holder] = *k, *k
+	}
+	r.held = max(r.held, v.Places.Held(v.History, r.heard.Floors()))
+	settled := v.Settled(r.heard, r.held)
+	t.show(r.applied.writes[:settled])
+	if settled >= int64(len(r.read.found)) && v.Stands(r.read.replies, r.held) {
+		t.endRead(r)
+	}
+	if v.History.Revision == r.committed.History.Revision {
+		t.decide(r)
+	}
+}
+
+func (t *takeoverTrial) beginRead(r *ledgerReplica) {
+	r.read = &ledgerRead{shown: t.shown, found: r.committed.writes, replies: place.Replies{}, blank: map[place.Holder]string{}}
+	for holder, k := range r.heard {
+		if k.Blank() {
+			r.read.blank[holder] = k.ID
+		}
+	}
+}
+
+func (t *takeoverTrial) endRead(r *ledgerReplica) {
+	t.w.count("ledger read with its holders' word")
+	if !goesOnFrom(r.read.found, r.read.shown) {
+		t.w.breach("a read of the ledger misses no write", "epoch %d answered with %d writes, after %d were shown", r.applied.History.Epoch(), len(r.read.found), len(r.read.shown))
+	}
+	r.admits, r.read = r.read.blank, nil
+}
+
+// goesOnFrom compares only one write, since each is made in one history.
+func goesOnFrom(writes, earlier []uint64) bool {
+	n := len(earlier)
+	return n == 0 || len(writes) >= n && writes[n-1] == earlier[n-1]
+}
+
+func (t *takeoverTrial) show(writes []uint64) {
+	if goesOnFrom(writes, t.shown) {
+		t.shown = writes
+	} else if !goesOnFrom(t.shown, writes) {
+		t.w.breach("the ledger has one history", "%d writes are shown, which part from the %d that were", len(writes), len(t.shown))
+	}
+}
+
+func (t *takeoverTrial) decide(r *ledgerReplica) {
+	s, floors := r.committed, r.heard.Floors()
+	heirs := map[fleet.OperatorID]string{}
+	for _, id := range trialOperators {
+		if k := r.heard[place.Holder{Operator: id}]; !k.Blank() {
+			heirs[id] = k.ID
+		}
+	}
+	wanted := t.site.Wanted(s.Places.Now, s.History, floors).Without(func(holder place.Holder) bool { return t.cut[r][holder] })
+	switch next, changed := s.Places.Changed(wanted, s.History, floors); {
+	case changed && t.w.chance(0.5):
+		next.Since = t.write(s)
+		s.Places = next
+	case len(heirs) == len(trialOperators) && !maps.Equal(heirs, s.Heirs.IDs):
+		s.Heirs = place.Heirs{IDs: heirs, Store: true, Since: t.write(s)}
+	case t.w.chance(0.4):
+		t.write(s)
+	}
+}
+
+// claim takes a claimant one step further.
+func (t *takeoverTrial) claim(c *claimant) {
+	for _, holder := range t.reached(c, t.all) {
+		k := t.disk(holder)
+		if holder.Operator == c.self {
+			k = c.own
+		}
+		if c.second != nil {
+			c.second[holder] = *k
+		} else if sealed, granted := k.Seal(c.epoch); granted {
+			*k, c.granted[holder] = sealed, sealed
+		}
+	}
+	claim := place.Claim{Self: c.self, Replies: c.granted, Read: func(note []byte) (place.View, bool) {
+		s, sound := t.notes[string(note)]
+		return s.View, sound
+	}}
+	if c.second == nil {
+		if claim.Judge() == nil {
+			c.second = place.Replies{}
+		}
+		return
+	}
+	claim.Replies = place.Confirmed(c.granted, c.second)
+	if claim.Judge() == nil {
+		t.w.count("ledger taken over")
+		freshest, _ := claim.Freshest()
+		note := t.notes[string(claim.Replies[freshest].Note)]
+		t.begin(pick(t.w, []ledgerState{note.ledgerState, *note.committed}), c.epoch)
+		t.claimants = filter(t.claimants, func(other *claimant) bool { return other != c })
+	}
+}
+
+// suspect has an operator begin a takeover. It may choose an epoch that another has.
+func (t *takeoverTrial) suspect() {
+	c := &claimant{self: pick(t.w, trialOperators)}
+	c.own = t.disk(place.Holder{Operator: c.self})
+	if len(t.replaced) > 0 && t.w.chance(0.5) {
+		*c = t.replaced[len(t.replaced)-1]
+	}
+	t.epoch += fleet.Epoch(min(1, t.w.rand.IntN(4)))
+	c.epoch, c.granted = t.epoch, place.Replies{}
+	t.claimants = append(t.claimants[max(0, len(t.claimants)-1):], c)
+	t.cutOff(c)
+	delete(t.cut[c], place.Holder{Operator: c.self})
+}
+
+// cutOff draws whom a replica or claimant does not reach: whole zones, and single holders.
+func (t *takeoverTrial) cutOff(who any) {
+	cut, zones, share := map[place.Holder]bool{}, t.w.rand.IntN(8)&t.w.rand.IntN(8), pick(t.w, []float64{0, 0.1, 0.4})
+	for _, holder := range t.all {
+		cut[holder] = t.w.chance(share) || holder.Machine != "" && zones>>(holder.Machine[1]-'0')&1 == 1
+	}
+	t.cut[who] = cut
+}
+
+// moveSite gives the site new machines. The old ones run on.
+func (t *takeoverTrial) moveSite() {
+	t.site.Machines = nil
+	for z := range 2 + t.w.rand.IntN(2) {
+		for range pick(t.w, []int{1, 1, 2, 4}) {
+			id := fmt.Sprint("z", z, "m", t.unique())
+			t.site.Machines = append(t.site.Machines, scheduling.Machine{ID: fleet.MachineID(id), Zone: fleet.Zone(id[:2]), Rack: fleet.Rack(id), Agent: id, Ready: true})
+			t.all = append(t.all, place.Holder{Machine: fleet.MachineID(id)})
+		}
+	}
+}
+
+// loseDisk empties a holder's disk. An operator's old one may run on.
+func (t *takeoverTrial) loseDisk(holder place.Holder) {
+	if holder.Operator != "" {
+		t.replaced = append(t.replaced, claimant{self: holder.Operator, own: t.disk(holder)})
+	}
+	delete(t.disks, holder)
+}
+
+var takeoverTroubles = []func(*takeoverTrial){
+	(*takeoverTrial).suspect,
+	(*takeoverTrial).suspect,
+	func(t *takeoverTrial) { t.cutOff(pick(t.w, t.replicas)) },
+	func(t *takeoverTrial) { delete(t.cut, pick(t.w, t.replicas)) },
+	func(t *takeoverTrial) { t.loseDisk(pick(t.w, pick(t.w, t.replicas).committed.Places.Holders())) },
+	func(t *takeoverTrial) { t.loseDisk(place.Holder{Operator: pick(t.w, trialOperators)}) },
+	func(t *takeoverTrial) {
+		if t.w.chance(0.2) {
+			t.moveSite()
+		}
+	},
+}

@@ -49,7 +49,9 @@ func evictionReason(m fleet.Member) string {
 func (p *planner) note(m *fleet.Member) {
 	s := p.Volumes[m.Volume]
 	// Until it has started on another machine, the record must say where it left its last promise (rule 7).
-	if !s.Agent.Running && !s.booted() && m.Starts > 0 && m.Machine != s.Where.Machine {
+	// What runs there may be an old process of the volume's.
+	started := s.booted() || s.Agent.Running && s.Agent.Starts > m.Starts
+	if !started && m.Starts > 0 && m.Machine != s.Where.Machine {
 		return
 	}
 	if s.Agent.Starts > m.Starts { // anything may have happened to a database that was closed

@@ -31,6 +31,11 @@ func (s *Store) Erase(ctx context.Context, c Cluster) (int, error) {
 	if err := errors.Join(purging, s.removeListed(ctx, c), aborting); err != nil {
 		return 0, fmt.Errorf("%s is not fully erased: %w", c.prefix(), err)
 	}
+	for _, prefix := range c.prefixes() {
+		if err := s.checkAzureErased(ctx, prefix); err != nil {
+			return 0, fmt.Errorf("%s is not fully erased: %w", c.prefix(), err)
+		}
+	}
 	for _, v := range versions {
 		keys = append(keys, v.key)
 	}

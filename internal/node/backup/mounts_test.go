@@ -8,6 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestADirectoryIsMarkedOnceTwoOperatorsShareIt(t *testing.T) {
+	s := openUnmarked(t, t.TempDir())
+	for range 2 {
+		require.ErrorIs(t, s.Found(t.Context(), "fleet", "op0"), ErrUnmarked)
+	}
+	require.NoError(t, s.Found(t.Context(), "fleet", "op1"))
+	require.NoError(t, s.marked(t.Context()))
+}
+
 func TestAMountPointWithNothingOnItIsNotMarked(t *testing.T) {
 	top := t.TempDir()
 	defer func(wanted, present string) { wantedMounts, presentMounts = wanted, present }(wantedMounts, presentMounts)

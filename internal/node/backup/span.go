@@ -56,6 +56,7 @@ func (s *Store) listBucket(ctx context.Context, p *progress, in span) (listing, 
 	objects := listing{}
 	list := s.bucket.List(&blob.ListOptions{Prefix: in.prefix, BeforeList: func(as func(any) bool) error {
 		s.startAfter(as, in.after)
+		widenAzurePage(as)
 		return checkPages(as)
 	}})
 	for !in.isFull(objects) {

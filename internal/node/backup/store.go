@@ -25,9 +25,10 @@ import (
 // Store is a backup store. It is safe for concurrent use.
 type Store struct {
 	bucket *blob.Bucket
-	// dir is set for a directory, and raw for S3.
-	dir string
-	raw *rawBucket
+	// dir is set for a directory, raw for S3, and azure for Azure.
+	dir   string
+	raw   *rawBucket
+	azure *azureContainer
 	// name is the location as errors give it.
 	name string
 	// keyFile is set if snapshots and segments are encrypted.
@@ -112,6 +113,9 @@ func openBucket(ctx context.Context, u url.URL) (*Store, error) {
 	showProgress(s.bucket)
 	if raw := (&rawBucket{name: u.Host, prefix: u.Query().Get("prefix")}); s.bucket.As(&raw.client) {
 		s.raw = raw
+	}
+	if azure := (&azureContainer{prefix: u.Query().Get("prefix")}); s.bucket.As(&azure.client) {
+		s.azure = azure
 	}
 	return s, nil
 }

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -161,6 +162,19 @@ func (m *member) installCopy(ctx context.Context, c *wantedCopy, compare bool) e
 	}
 	slog.Info("received a copy", "bytes", m.node.Backend().Size(), "transfer", c.took, "install", time.Since(began), "indexedMeanwhile", index.Used())
 	return nil
+}
+
+// withoutJoiner takes the member out of a snapshot's learners again, unless it has been added. A log that names
+// a member which its database never had is taken for another database's.
+func withoutJoiner(snapshot *raftpb.Snapshot, self fleet.MemberID, known fleet.Membership) *raftpb.Snapshot {
+	at := slices.Index(snapshot.GetMetadata().GetConfState().GetLearners(), uint64(self))
+	if _, added := known.Find(self); added || at < 0 {
+		return snapshot
+	}
+	snapshot = proto.CloneOf(snapshot)
+	state := snapshot.Metadata.ConfState
+	state.Learners = slices.Delete(state.Learners, at, at+1)
+	return snapshot
 }
 
 func (m *member) storeCopy(pages io.Reader, index uint64) error {

@@ -48,6 +48,7 @@ func TestJoinersAreFilledByFollowersBeforeTheyAreAdded(t *testing.T) {
 	}
 	require.Len(t, leader.state().Membership, 3)
 	joiners[1].kill()
+	require.NoError(t, errOf(etcddir.Read(joiners[1].dataDir())), "its agent would not start it")
 	joiners[1].run()
 	c.put(client, "later", "yes")
 	for _, joiner := range joiners {

@@ -28,6 +28,8 @@ type mirroredLog struct {
 	storage.Storage
 	memory  memoryLog
 	dataDir string
+	self    fleet.MemberID
+	members func() fleet.Membership
 	port    *raftPort
 	set     *mirrored.Set
 	saved   *notify.Notifier
@@ -77,7 +79,7 @@ func interposeLog(n *node, dataDir string) (*mirroredLog, mirror.State, error) {
 	}
 	whole.Hard, whole.After, whole.Config = hardOf(hard), position(baseTerm, base), config
 	state := mirror.State{}.Apply(whole)
-	l := &mirroredLog{Storage: *slot, memory: memory, dataDir: dataDir, port: &n.port, saved: notify.NewNotifier(), hard: whole.Hard, term: whole.Hard.Term, last: state.Log.Last}
+	l := &mirroredLog{Storage: *slot, memory: memory, dataDir: dataDir, self: n.id(), members: n.membership, port: &n.port, saved: notify.NewNotifier(), hard: whole.Hard, term: whole.Hard.Term, last: state.Log.Last}
 	l.bulky = make(chan struct{}, 1)
 	l.bulk.Store(n.Cfg.QuotaBackendBytes / quotaPart)
 	if n.endsAlarmed(index, entries) {
@@ -95,15 +97,16 @@ func (l *mirroredLog) SaveSnap(snapshot *raftpb.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	known := l.members
 	if uint64(at.Index) > own.GetMetadata().GetIndex() {
 		members, removed, err := etcddir.Received(l.dataDir, at.Index)
 		if err != nil {
 			return err
 		}
 		l.port.forgetWrites()
-		l.installing = &mirror.Config{At: at, Membership: members, Removed: removed}
+		l.installing, known = &mirror.Config{At: at, Membership: members, Removed: removed}, func() fleet.Membership { return members }
 	}
-	return l.Storage.SaveSnap(snapshot)
+	return l.Storage.SaveSnap(withoutJoiner(snapshot, l.self, known()))
 }
 
 func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) error {

@@ -17,6 +17,9 @@ const (
 	// in gapParts with each quick piece, so the limit is met again only after some seconds.
 	firstGap, longestGap = 2500 * time.Microsecond, 8 * time.Millisecond
 	gapParts             = 4000
+	// Each meeting with a cap holds every sync for up to 0.1 s, and a p99 allows that once in 10 s. So for calmPieces
+	// after one, which is 30 s, the gap is at least firstGap: that is just below the commonest cap.
+	calmPieces = 12_000
 )
 
 // nextGap is the time from one piece to the next, given how long the last one took.
@@ -25,6 +28,23 @@ func nextGap(gap, took time.Duration) time.Duration {
 		return gap - gap/gapParts
 	}
 	return min(max(gap*3/2, firstGap), longestGap)
+}
+
+// pace is a gap, and how many more pieces it stays at firstGap or above.
+type pace struct {
+	gap  time.Duration
+	calm int
+}
+
+func (p pace) after(took time.Duration) pace {
+	switch gap := nextGap(p.gap, took); {
+	case took >= slowPiece:
+		return pace{gap, calmPieces}
+	case p.calm > 0:
+		return pace{max(gap, firstGap), p.calm - 1}
+	default:
+		return pace{gap: gap}
+	}
 }
 
 // Trickle sends a large file to its disk while it is being written, and holds its writer just below the disk's
@@ -36,7 +56,7 @@ type Trickle struct {
 	// The bytes before begun are on their way, and those before done have arrived.
 	written, begun, done int64
 	// The next piece is due one gap after the last was.
-	gap time.Duration
+	pace
 	due time.Time
 }
 
@@ -69,7 +89,7 @@ func (t *Trickle) Reached(offset int64) error {
 		if err != nil {
 			return &os.PathError{Op: "write", Path: t.file.Name(), Err: err}
 		}
-		t.gap = nextGap(t.gap, time.Since(began))
+		t.pace = t.after(time.Since(began))
 		t.due = t.due.Add(t.gap)
 		if time.Since(t.due) > longestGap { // a late timer is made up for, and a pause is not
 			t.due = time.Now()

@@ -54,3 +54,20 @@ func TestATrickleSettlesJustBelowADisksLimitAndNeverStops(t *testing.T) {
 	}
 	require.Equal(t, longestGap, gap)
 }
+
+func TestATrickleSeldomMeetsTheCapOfACloudVolume(t *testing.T) {
+	const limit = trickleBytes * time.Second / 125e6
+	var p pace
+	met, pieces := 0, 0
+	for total := time.Duration(0); total < 5*time.Minute; total += max(p.gap, limit) {
+		var took time.Duration
+		if p.gap < limit {
+			took = slowPiece
+			met++
+		}
+		p = p.after(took)
+		pieces++
+	}
+	require.LessOrEqual(t, met, 10)
+	require.Greater(t, pieces*trickleBytes/300, 100_000_000)
+}

@@ -31,4 +31,6 @@ whenever one takes 10 ms, and shortens it by a tenth in about a second. Small st
 one of those in 10 s. Staying further below would miss the other target: the copies alone need 11.2 s of this disk, and full size already takes 1.5 times that, with
 the boots. A weight for each process in the kernel's I/O scheduler would meet both, where the platform has one and the cap is not beneath it.
 
+[Later](filling-joiners.md#other-clusters-writes) a copy came to stay below the cap for 30 s after each meeting.
+
 Reads are not paced: a boot keeps 4 MB in flight. Nor is a rewrite's copy of a database, or a defragmentation. `storm-real` itself was not run again.

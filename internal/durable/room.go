@@ -21,10 +21,13 @@ func DiskOf(path string) room.Disk {
 // ErrNoRoom ends a copy that would leave the other members on its disk too little.
 var ErrNoRoom = errors.New("the disk has too little room for this copy")
 
+// fstatfs is replaced by tests.
+var fstatfs = unix.Fstatfs
+
 // checkRoom refuses to go on with a file of which so much has been written.
 func checkRoom(f *os.File, written int64) error {
 	var fs unix.Statfs_t
-	if unix.Fstatfs(int(f.Fd()), &fs) == nil && diskFrom(&fs).Overdrawn(written, room.Recovery) {
+	if fstatfs(int(f.Fd()), &fs) == nil && diskFrom(&fs).Overdrawn(written, room.Recovery) {
 		return &os.PathError{Op: "write", Path: f.Name(), Err: ErrNoRoom}
 	}
 	return nil

@@ -34,7 +34,10 @@ func holding(t *testing.T, values int) *process {
 
 func TestManyListingsAtOnceTakeTheMemoryOfAFew(t *testing.T) {
 	t.Parallel()
-	const values, listings = 16, 96
+	values, listings := 16, 96
+	if testing.Short() {
+		values, listings = 9, 9
+	}
 	p := holding(t, values)
 	ctx, web := p.c.context(), webClient(p.c.tenant.Client(pki.Member))
 	var all errgroup.Group
@@ -47,7 +50,7 @@ func TestManyListingsAtOnceTakeTheMemoryOfAFew(t *testing.T) {
 					return err
 				}
 				defer reply.Body.Close()
-				_, err = io.CopyN(io.Discard, reply.Body, values<<20)
+				_, err = io.CopyN(io.Discard, reply.Body, int64(values)<<20)
 				return err
 			}
 			_, err := client.Do(ctx, []clientv3.Op{list, clientv3.OpTxn(nil, []clientv3.Op{list}, nil), clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut("a", "b"), list}, nil)}[i%3])
@@ -62,7 +65,9 @@ func TestManyListingsAtOnceTakeTheMemoryOfAFew(t *testing.T) {
 	}
 	require.NoError(t, <-done)
 	t.Logf("the member's peak was %d MiB", peak>>20)
-	require.Less(t, peak, int64(values*listings<<20)*3/4)
+	if !testing.Short() { // the race detector multiplies both the memory and the time
+		require.Less(t, peak, int64(values*listings<<20)*3/4)
+	}
 }
 
 // pausingConn stops reading in the middle of a large reply.

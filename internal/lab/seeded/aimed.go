@@ -23,6 +23,7 @@ var aimed = slices.Concat(oldLedgers, leaseBlows, returns, rarities, []fault{
 	{"ledger lost with an override's only volume", once(loseOverride)},
 	{"manifest goes back to before its mirrors", forgetMirrors},
 	{"every volume lost", loseEveryVolume},
+	{"lone voter burns, and then a keeper", burnLoneVoter},
 	{"majority dies with no room to spare", once(crowdSurvivors)},
 	{"majority pauses with no room to spare", once(crowdByAPause)},
 	{"old process hears its successor's commits", once(strandTail)},

@@ -64,3 +64,25 @@ func loseEveryVolume(w *world, _ aim) bool {
 	}
 	return true
 }
+
+// burnLoneVoter has the cluster rebuilt from the archive. As soon as that opens, its one volume is destroyed, and then
+// all that one of its keepers has.
+func burnLoneVoter(w *world, at aim) bool {
+	if !loseEveryVolume(w, at) {
+		return false
+	}
+	w.at("opened", func() {
+		c := w.ledger.record
+		source, mirrors := w.volume(c.Origin.Source), c.InForce(c.Generation)
+		if source == nil || !source.exists() || len(mirrors) < 2 {
+			return
+		}
+		w.count("lone voter burnt with a keeper")
+		w.stop(source)
+		w.destroy(source)
+		keeper := w.machine(pick(w, mirrors).Keeper)
+		w.death([]*machine{keeper})
+		keeper.kept = nil
+	})
+	return true
+}

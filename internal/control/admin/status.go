@@ -49,7 +49,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 		s.Oldest = new(slices.MaxFunc(view.Clusters, func(a, b message.Summary) int { return cmp.Compare(a.Age, b.Age) }))
 	}
 	s.Silent, s.SilentMachines = silentPlaces(view.Machines)
-	s.Unwell = unwellPlaces(view.Verdict)
+	s.Unwell, s.FailedUpgrades = unwellPlaces(view.Verdict), view.FailedUpgrades
 	s.Away = slices.Concat(view.Away, absentMachines(view))
 	if settings.Pause.Active(now) {
 		s.Pause = settings.Pause

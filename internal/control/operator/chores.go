@@ -86,6 +86,7 @@ func (c *crew) review() {
 			free.count(r.Cluster, c.o.databaseBytes(&r.Cluster), machines)
 		}
 	}
+	upgrades := c.reviewRollout(records).Allows()
 	chores, rebalance, topology := map[fleet.ClusterName]plan.Chores{}, c.o.store.CachedSettings().Policy().Rebalance, plan.NewTopology(machines)
 	for _, r := range records {
 		if !calm || r.Phase != fleet.Open || r.Dispute != "" || !c.mayWork(r.Cluster) {
@@ -96,7 +97,12 @@ func (c *crew) review() {
 			comparisons--
 		}
 		if s := c.o.hints.survey(r.Cluster); steady && free.left > 0 && s.Serving == r.Spec.Members && (r.Settled() || plan.AwaitsRoom(r.Cluster, c.o.databaseBytes(&r.Cluster), machines) || plan.AwaitsRetry(r.Cluster)) {
-			if todo.Retune = s.Mistuned; r.Settled() && (r.IsVerified() || todo.Compare) {
+			todo.Retune = s.Mistuned && (s.Outdated == 0 || upgrades > 0)
+			// One that still has its last turn has either used it well, or can't use it, and holds up no other.
+			if todo.Retune && s.Outdated > 0 && !(*c.chores.Load())[r.Spec.Name].Retune {
+				upgrades--
+			}
+			if r.Settled() && (r.IsVerified() || todo.Compare) {
 				// A cluster that can't be placed is left where it is.
 				todo.Relocate, _ = contain(slog.With("cluster", r.Spec.Name), func() *plan.Relocation {
 					return topology.For(c.o.databaseBytes(&r.Cluster)).Relocation(r.Cluster, rebalance && free.forRebalancing(), time.Now())
@@ -115,6 +121,16 @@ func (c *crew) review() {
 		c.wake(name)
 	}
 	c.nudgeAll()
+}
+
+func (c *crew) reviewRollout(records []*ledger.Record) detect.Rollout {
+	clusters, now := make([]*fleet.Cluster, len(records)), time.Now()
+	for i, r := range records {
+		clusters[i] = &r.Cluster
+	}
+	rollout := c.rollout.Load().Review(now, clusters, c.o.hints.sightAt(now))
+	c.rollout.Store(&rollout)
+	return rollout
 }
 
 // disturbances counts the clusters that an operator may yet disturb.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/reconcile"
@@ -30,7 +31,9 @@ type crew struct {
 	reviewed int
 	// chores are the clusters chosen for optional work.
 	chores atomic.Pointer[map[fleet.ClusterName]plan.Chores]
-	signal chan struct{}
+	// rollout is as of the last review.
+	rollout atomic.Pointer[detect.Rollout]
+	signal  chan struct{}
 	// held has the clusters that take writes and were woken during recoveries, since heldSince. They are run's own.
 	held      map[fleet.ClusterName]bool
 	heldSince time.Time
@@ -48,6 +51,7 @@ func newCrew(ctx context.Context, o *Operator) *crew {
 		woken: map[fleet.ClusterName]cause{}, workers: map[fleet.ClusterName]*worker{}, compared: map[fleet.ClusterUID]comparison{},
 	}
 	c.chores.Store(new(map[fleet.ClusterName]plan.Chores))
+	c.rollout.Store(new(detect.Rollout))
 	return c
 }
 

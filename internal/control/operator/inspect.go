@@ -32,7 +32,7 @@ func (o *Operator) overview(summarize func(fleet.Cluster) message.Summary) api.O
 		view.Away = append(view.Away, api.Absence{Kind: "scheduler", Cause: "it gives " + string(o.id) + " no listing"})
 	}
 	view.Wardens, view.Verdict = o.wardens.seen(), o.hints.judge.Verdict()
-	view.Sidelined = o.peers.sidelined()
+	view.Sidelined, view.FailedUpgrades = o.peers.sidelined(), o.crew.rollout.Load().Failed()
 	records := slices.Collect(o.store.Each)
 	view.Clusters = slices.Grow(view.Clusters, len(records))
 	for _, r := range records {

@@ -44,6 +44,8 @@ type Status struct {
 	// Release is this operator's. Outdated counts the voters that have yet to be restarted after an upgrade.
 	Release  string `json:"release,omitempty"`
 	Outdated int    `json:"outdated,omitempty"`
+	// FailedUpgrades is as in Overview.
+	FailedUpgrades []fleet.ClusterName `json:"failedUpgrades,omitempty"`
 	// Unproved are those that still serve, though a rebuilt ledger can't prove their state and gives them no new lease.
 	Unproved []fleet.ClusterName `json:"unproved,omitempty"`
 	// NoSpace are those that refuse puts because they are over their quota, or have outgrown a disk.

@@ -21,6 +21,8 @@ type Overview struct {
 	Machines []MachineView     `json:"machines"`
 	// Verdict names the zone or racks that are not well, if any.
 	Verdict detect.Verdict `json:"verdict,omitzero"`
+	// FailedUpgrades are the clusters in which a member has not come back on a new release, so that no more are restarted.
+	FailedUpgrades []fleet.ClusterName `json:"failedUpgrades,omitempty"`
 	// SchedulerSilent is set while this operator can get no listing.
 	SchedulerSilent bool        `json:"schedulerSilent,omitempty"`
 	Wardens         WardensView `json:"wardens"`

@@ -1,0 +1,111 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+const (
+	// firstRestarts is how many members an operator restarts on a new release before one has come back.
+	firstRestarts = 1
+	// A restart has failed once its member is being replaced, or has not served for failedAfter, which outlasts the boot of a large database.
+	failedAfter = 2 * time.Minute
+	// retryAfter is how long a failure stops the others after its cluster is whole again. Its cause may have been its own.
+	retryAfter = 10 * time.Minute
+)
+
+// Rollout follows the restarts of members on a new release, by their reports alone. It begins with one, allows another
+// at once for each that comes back, and stops at a failure. The zero value has seen none.
+type Rollout struct {
+	restarts map[fleet.ClusterName][]restart
+	// returned counts those that have come back, since there were last none to follow.
+	returned int
+}
+
+// A restart is that of a voter that was seen running an earlier program.
+type restart struct {
+	volume fleet.VolumeID
+	// from and to are when it was first and last seen missing.
+	from, to time.Time
+	failed   bool
+}
+
+// Review returns the rollout as of now. A cluster that is paused or being deleted holds up no other.
+func (r Rollout) Review(now time.Time, clusters []*fleet.Cluster, sight Sight) Rollout {
+	next := Rollout{restarts: map[fleet.ClusterName][]restart{}}
+	if len(r.restarts) > 0 {
+		next.returned = r.returned
+	}
+	for _, c := range clusters {
+		if c.Deleting || c.Pause.Active(now) {
+			continue
+		}
+		var open []restart
+		for _, m := range c.Members {
+			if seen := sight(m.Machine, m.Volume); m.Role == fleet.Voter && seen.Running && seen.Tuning.Outdated {
+				open = append(open, restart{volume: m.Volume})
+			}
+		}
+		for _, one := range r.restarts[c.Spec.Name] {
+			if slices.ContainsFunc(open, func(waiting restart) bool { return waiting.volume == one.volume }) {
+				continue
+			}
+			switch one, returned, pending := one.follow(now, c, sight); {
+			case returned:
+				next.returned++
+			case pending:
+				open = append(open, one)
+			}
+		}
+		if len(open) > 0 {
+			next.restarts[c.Spec.Name] = open
+		}
+	}
+	return next
+}
+
+// follow blames the release for nothing that a silent machine explains.
+func (r restart) follow(now time.Time, c *fleet.Cluster, sight Sight) (_ restart, returned, pending bool) {
+	m := c.Member(r.volume)
+	votes := m != nil && m.Role == fleet.Voter
+	if votes && sight(m.Machine, m.Volume).Serving {
+		return r, true, false
+	}
+	if s := SurveyOf(*c, sight); s.Serving+s.Silent >= c.Spec.Members {
+		return r, false, r.failed && now.Sub(r.to) < retryAfter
+	}
+	// One that is replaced by choice is missed only for a moment.
+	givenUp := !r.from.IsZero() && (!votes || m.Evict != nil)
+	if r.from.IsZero() {
+		r.from = now
+	}
+	r.to, r.failed = now, r.failed || givenUp || now.Sub(r.from) >= failedAfter
+	return r, false, true
+}
+
+// Allows is how many more clusters may restart a member now.
+func (r Rollout) Allows() int {
+	allowed := firstRestarts + r.returned
+	for _, open := range r.restarts {
+		for _, one := range open {
+			if one.failed {
+				return 0
+			}
+			allowed -= count(!one.from.IsZero())
+		}
+	}
+	return max(allowed, 0)
+}
+
+// Failed lists the clusters whose restarts have stopped the rollout.
+func (r Rollout) Failed() (names []fleet.ClusterName) {
+	for name, open := range r.restarts {
+		if slices.ContainsFunc(open, func(one restart) bool { return one.failed }) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}

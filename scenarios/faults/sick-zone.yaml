@@ -2,7 +2,6 @@
 # inside it is recovered hot. The cluster that has nothing outside must first copy a member out.
 fleet:
   rebalance: false
-  world: {volumes: zonal}
   topology: {zones: 3, racksPerZone: 2, machinesPerRack: 2, operators: 3}
   clusters:
     - {name: led, count: 2, layout: [z0, z1, z2]}

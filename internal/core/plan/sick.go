@@ -8,6 +8,7 @@ import (
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
 )
 
 // A cluster leaves a sick place as it would a dead one: the planner is shown the machines there as silent, and nothing
@@ -47,6 +48,9 @@ func (o Observation) withoutSick() Observation {
 	for v, s := range o.Volumes {
 		if o.sick(s.Where.Machine) {
 			s.Agent, s.Member, s.Relayed, s.Vouched, s.Alarm, s.BadCertificate = nil, nil, nil, false, false, false
+			if s.Where.Status == scheduling.Available {
+				s.Where.Status = scheduling.Unreachable // no volume is taken from a machine that answers
+			}
 			o.Volumes[v] = s
 		}
 	}

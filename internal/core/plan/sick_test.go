@@ -123,6 +123,15 @@ func TestAReportThatIsOutOfDateCostsNoQuorumThatRestsOnASickPlace(t *testing.T) 
 	require.Equal(t, Repair, s.last.Verdict)
 }
 
+func TestAMemberInASickPlaceIsReplacedSinceItsVolumeCantBeTaken(t *testing.T) {
+	s := healthy(3)
+	s.judge(detect.Sick, 3)
+	require.Empty(t, s.after(silentGrace))
+	s.after(replaceGrace)
+	s.next()
+	require.Equal(t, vol(4), s.step("create").Volume)
+}
+
 func TestAMirrorLeavesAPlaceThatIsNotWell(t *testing.T) {
 	for health, old := range map[detect.Health]fleet.MirrorState{detect.Sick: fleet.Released, detect.Failing: fleet.InForce} {
 		s := mostlyInOneZone()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
@@ -29,7 +30,7 @@ type inquiry struct {
 	member *fleet.Member
 	// id names no member unless that is to be asked.
 	id fleet.Identity
-	// silent is set if its machine is, and expected unless that seems dead.
+	// silent is set if its machine is, and expected unless that seems dead or is in a sick place.
 	silent, expected, givenUp bool
 	// agent and asking are the calls for a state. The agent has until patience ends to say where the member
 	// is, and a follower is deferring to its leader before proving.
@@ -56,7 +57,7 @@ func (q *inquiry) begin() {
 	if q.givenUp || machine.ID == "" || machine.Silent && (q.member == nil || q.member.Role == fleet.Joining) { // it can't join without its agent
 		return
 	}
-	q.silent, q.expected = machine.Silent, !r.view.Sighting(machine.ID, q.volume).SeemsDead()
+	q.silent, q.expected = machine.Silent, !r.view.Sighting(machine.ID, q.volume).SeemsDead() && machine.Health != detect.Sick
 	q.id = fleet.Identity{UID: c.UID, Volume: q.volume}
 	// A closed generation's members are asked only by askGivenUp, and a retired volume has none.
 	if q.member != nil && c.Phase != fleet.Closing {

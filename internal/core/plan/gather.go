@@ -164,8 +164,14 @@ func (p *planner) noteShort() {
 	}
 }
 
-func (p *planner) members(keep func(fleet.Member) bool) []fleet.Member {
-	return slices.DeleteFunc(slices.Clone(p.next.Members), func(m fleet.Member) bool { return !keep(m) })
+// members allocates nothing for an empty list. A pass asks for dozens, and many are.
+func (p *planner) members(keep func(fleet.Member) bool) (kept []fleet.Member) {
+	for i, m := range p.next.Members {
+		if keep(m) {
+			kept = append(slices.Grow(kept, len(p.next.Members)-i), m)
+		}
+	}
+	return kept
 }
 
 // resumable reports whether a member runs, or could, at the address that its peers know.

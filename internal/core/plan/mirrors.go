@@ -25,10 +25,13 @@ const (
 )
 
 // mirrorsOf returns a member's mirrors in the generation on record, in any of the states.
-func (p *planner) mirrorsOf(m fleet.Member, states ...fleet.MirrorState) []fleet.Mirror {
-	return slices.DeleteFunc(slices.Clone(p.next.Mirrors), func(mirror fleet.Mirror) bool {
-		return mirror.Of != p.next.Identity(m) || !slices.Contains(states, mirror.State)
-	})
+func (p *planner) mirrorsOf(m fleet.Member, states ...fleet.MirrorState) (found []fleet.Mirror) {
+	for i := range p.next.Mirrors {
+		if mirror := &p.next.Mirrors[i]; mirror.Of.Member == m.ID && slices.Contains(states, mirror.State) && mirror.Of == p.next.Identity(m) {
+			found = append(found, *mirror)
+		}
+	}
+	return found
 }
 
 // mirrored reports whether a member has a mirror in force on another machine that answers.

@@ -296,6 +296,8 @@ func (w *world) restated(c fleet.Cluster) {
 	}
 	switch last := t.opened(); {
 	case c.Deleting:
+	case c.Opened < last && w.erased(last):
+		w.end("with every trace of a generation erased")
 	case c.Opened < last:
 		w.breach("a rebuild finds the last generation that opened", "it has %d, and %d opened", c.Opened, last)
 	case c.Opened == last && t.tips[last] != nil && c.History < t.tips[last].history:

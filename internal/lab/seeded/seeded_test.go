@@ -32,7 +32,18 @@ func TestMain(m *testing.M) {
 	if testing.Short() {
 		*seeds, *healSeeds = min(*seeds, 500), min(*healSeeds, 5)
 	}
+	// Most runs make garbage fast and keep almost none, so the default would collect all the time. The limit is for the long ones.
+	debug.SetGCPercent(2000)
+	debug.SetMemoryLimit(1<<30 + int64(atOnce())<<28)
 	m.Run()
+}
+
+// atOnce leaves half of the cores to the package that runs beside a short test, or to the other searches for a breach.
+func atOnce() int {
+	if testing.Short() || *limit == 1 {
+		return max(runtime.GOMAXPROCS(0)/2, 1)
+	}
+	return runtime.GOMAXPROCS(0)
 }
 
 // tally is the sum of many runs.
@@ -80,15 +91,11 @@ func scriptOf(blow string) func(*world) {
 }
 
 func runSeeds(blow string, from, n uint64) tally {
-	atOnce := max(runtime.GOMAXPROCS(0)/2, 1) // the rest are for the package that runs beside this one
-	// Most runs make garbage fast and keep almost none, so the default would collect all the time. The limit is for the long ones.
-	defer debug.SetGCPercent(debug.SetGCPercent(2000))
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1<<30 + int64(atOnce)<<28))
 	sum := tally{counts: map[string]int{}, breaches: map[uint64]*Breach{}}
 	var taken atomic.Uint64
 	var mu sync.Mutex
 	var workers sync.WaitGroup
-	for range atOnce {
+	for range atOnce() {
 		workers.Go(func() {
 			for i := taken.Add(1); i <= n; i = taken.Add(1) {
 				result := runWith(blow, from+i-1, nil)

@@ -1,0 +1,31 @@
+package seeded
+
+import (
+	"slices"
+
+	"requorum/internal/core/fleet"
+)
+
+// erased reports whether storage has silently undone a generation: each volume that it began on is back in an
+// earlier one, and no volume, mirror or backup has a trace of it. Nothing can tell that it opened.
+// A volume that is lost, or out of reach, is no such case, since a rebuild sees that it is missing.
+func (w *world) erased(g fleet.Generation) bool {
+	knows := func(c contents) bool { return c.settled().Identity.Generation() >= g }
+	undone := 0
+	for _, d := range w.volumes {
+		switch {
+		case knows(d.contents), !d.exists() && !d.deleted:
+			return false
+		case !slices.ContainsFunc(d.past, knows):
+		case d.undone == nil || !d.own():
+			return false
+		default:
+			undone++
+		}
+	}
+	mirrored := slices.ContainsFunc(w.machines, func(m *machine) bool {
+		return slices.ContainsFunc(m.kept, func(k *kept) bool { return k.last != nil && k.ref.Of.Generation() >= g })
+	})
+	stored := w.backup != nil && w.backup.Applied.Term.Generation() >= g || w.truth.announced >= g
+	return undone > 0 && !mirrored && !stored
+}

@@ -58,4 +58,5 @@ The time is then the boots: each reads its database from a cold disk. 20 TB on 3
 
 - We took a removed member that still runs for harmless. After a partition it hears of its removal and ends. Its agent took that for a crash, read its whole database for damage, and restarted it, over and over.
 - Rebalancing begins 10 s after the last machine has returned, which we took to mean the zone. One rack can be later. It now waits for a volume in that zone for as long as the copy would take.
+- An order to rebalance stands until the operator's next review. That was harmless while it named a member that was replaced. One that moved in a second was moved again, to where it already was.
 - Waiting for a full comparison before each promotion held up a lone voter for as long as a compaction ran, about 9 s for each GB.

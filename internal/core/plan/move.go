@@ -29,6 +29,7 @@ func (p *planner) relocate(r Relocation) {
 	back := slices.ContainsFunc(there, func(old fleet.Retired) bool { return p.Volumes[old.Volume].atHand() })
 	over := p.wait(p.watchOf(awaited, r.Volume, len(there) > 0, zoneGrace+timeFor(s.Member.Bytes, copyBytesPerSecond)))
 	switch {
+	case r.To != "" && p.Machines[s.Where.Machine].Site().In(r.To): // the chore has outlasted its move
 	case back, dear && len(there) > 0 && !over:
 	case dear && !s.Where.Local && s.Where.Zone == "":
 		m.Want = r.To
@@ -41,6 +42,7 @@ func (p *planner) relocate(r Relocation) {
 // it is placed like any other whose volume is nowhere.
 func (p *planner) depart(m fleet.Member, class admission.Class) (leaving bool) {
 	s := p.Volumes[m.Volume]
+	overdue := p.wait(p.watchOf(moving, m.Volume, Moves(m), stopGrace))
 	if !Moves(m) || s.Where.Machine != m.Machine || s.Moving != nil {
 		return false
 	}
@@ -51,7 +53,6 @@ func (p *planner) depart(m fleet.Member, class admission.Class) (leaving bool) {
 	}
 	to := p.choose(m)
 	delete(p.bound, m.Volume)
-	overdue := p.wait(p.watchOf(moving, m.Volume, true, stopGrace))
 	switch kept := p.next.Member(m.Volume); {
 	case overdue || !p.Machines[to].Site().In(m.Want):
 		kept.Want, kept.Evict = "", &fleet.Eviction{Why: "its volume could not be moved to " + m.Want, To: m.Want}

@@ -59,3 +59,22 @@ func TestRebalancingWaitsAWhileForAVolumeInTheZoneThatIsBack(t *testing.T) {
 	s.after(10 * time.Second)
 	require.Equal(t, []fleet.VolumeID{vol(3)}, s.evicted())
 }
+
+// A chore stands until the operator's next review, and a move may be over sooner.
+func TestAMemberThatHasMovedIsNotMovedAgain(t *testing.T) {
+	s := lopsided(func(*Seen) {})
+	s.see(3, func(v *Seen) { v.Where.Machine = machineID(4) })
+	require.Empty(t, s.after(0))
+	require.False(t, Moves(*s.member(3)))
+}
+
+func TestAVolumeThatKeepsComingBackToItsMachineIsCopiedInTheEnd(t *testing.T) {
+	s := lopsided(func(*Seen) {})
+	s.see(3, func(v *Seen) { v.Member, v.Agent.Running = nil, false })
+	s.next()
+	attached := s.Volumes[vol(3)]
+	s.see(3, func(v *Seen) { v.Agent, v.Where.Machine = nil, "" })
+	s.after(stopGrace)
+	s.Volumes[vol(3)] = attached
+	require.Contains(t, s.next(), "run c.3 on m3")
+}

@@ -32,7 +32,9 @@ func TestRebalancing(t *testing.T) {
 		}}
 	}
 	moves := func(want int) func(patient) {
-		return func(p patient) { require.EqualValues(p, want, int(p.record().Serial)-p.record().Spec.Members) }
+		return func(p patient) { // a database that has grown large moves with its volume, and is not replaced
+			require.EqualValues(p, want, int(p.record().Serial)-p.record().Spec.Members+p.steps("stop"))
+		}
 	}
 	measure := func(what string) drill.Step {
 		return cases{fleet.ClusterName("wide"): func(p patient) { p.measure(what, began) }}.step(t)

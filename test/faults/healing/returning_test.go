@@ -35,7 +35,9 @@ groups: [{name: a, data: 20MB, generation: same}]
 faults: [{at: 2s, do: %s, target: z0}]
 `, volumes, fault[0]),
 				cases{"a": func(p patient) {
-					p.outrunTheLog()
+					if volumes == "zonal" { // a voter that moved out so far behind would rightly be sent a snapshot
+						p.outrunTheLog()
+					}
 					p.until("it is whole without the zone", func() bool {
 						r := p.record()
 						return r.Settled() && !slices.ContainsFunc(r.Members, func(m fleet.Member) bool { return strings.HasPrefix(string(m.Machine), "z0") })

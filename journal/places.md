@@ -33,7 +33,7 @@ what a decision may not rest on, so the decision had to ask for a third machine.
 
 **What the halves cost.** An independent model tester killed two of three machines in each of three zones, with every operator and the store alive. The last release freed a cluster from its dead
 keepers in 1 s. Now only the store was a place, and the cluster took no write until machines returned. Counting a zone on one holder would need a start to read all of that zone's holders, so one dead machine
-would make it unread. An operator's own synced floor could stand in for its zone, if it could be kept from going back with the ledger. That is open.
+would make it unread. So one holder in *every* place of four or more now holds a decision too. A start then waits in one more case: the store is away, and each zone has a dead holder.
 
 **A lost disk.** A machine is named a holder only once it has a floor. So one that shows none has lost it, and does not vouch. A ledger that is not confirmed only asks, and raises no floor. The earlier code raised them,
 so a blank machine vouched from the second round on. An agent whose disk is full now answers with the floor that it has saved, and no longer with one that is only in memory.
@@ -82,8 +82,7 @@ stop all recovery when a zone takes the store with it. That is by far the likeli
 That shows no difference, and would hide one of under a tenth of a second. A decision still makes one round of calls.
 It now waits for five replies of eight, once a zone is dead, and not for the two quickest of all.
 
-A decision that is on record and can't be held stops each operator's cache, and so the ledger's leases. To show the other records and hold that one back would make a read miss a write that another operator has finished. So once only two places
-answer, an operator tries them before it writes.
+A decision that was on record and could not be held stopped each operator's cache, and so the ledger's leases. [It no longer does](the-ledger-takes-itself-over.md#a-decision-that-waits).
 
 The seeds have the rule twice. Around a cluster, with a fixed set, a ledger that lacks a decision must never be confirmed. With no cluster, sites of every shape change their machines and have copies of many branches put back. Fourteen weakened forms are caught.
 
@@ -103,6 +102,6 @@ The floor says *that* a write was made. To recover the ledger from one operator,
 Two survivors can't both go on: each seals all places but one of three or more, so they share a place, and in it a holder, since those who read a place are always most of its holders. The later generation wins there, and the earlier can then get
 no two places to take a write. Two equal sides with no third place still wait for a person. With three zones a survivor seals all but one of four places, so it needs the store; a ledger that has kept its Raft quorum does not.
 
-None of that is built. `TestSurvivorsThatSealAllPlacesButOneLeaveOneHistory` is a model of it, with the old ledger and two survivors that race, and with the quorums of `core/place` itself. It tries every order and loss of messages: 97,983 states for three places, and
+[That is now built](the-ledger-takes-itself-over.md), with one more way for a write to take effect. `TestSurvivorsThatSealAllPlacesButOneLeaveOneHistory` is a model of it, with the old ledger and two survivors that race, and with the quorums of `core/place` itself. It tries every order and loss of messages: 97,983 states for three places, and
 with `-larger`, 2.7 million for four and 3.0 million for three of which one has two holders. No state has two histories. It catches a seal of too few places, a write in one, the longest log taken for the best, and a survivor that answers
-before two places have its log. It has no change of the set, no reads and no lost disk, so those need a model of their own first.
+before two places have its log. It has no change of the set, no reads and no lost disk, which the seeds have.

@@ -12,4 +12,5 @@ groups:
   - {name: kept, data: 1MB}
 faults:
   - {at: 5s, do: kill, target: op1}
-  - {at: 15s, do: kill, target: z0}
+  - {at: 15s, do: whatif, target: z0}
+  - {do: kill, target: z0}

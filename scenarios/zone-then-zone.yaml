@@ -12,4 +12,5 @@ groups:
   - {name: last, data: 1MB}
 faults:
   - {at: 10s, do: kill, target: z0}
-  - {at: 30s, do: kill, target: z1}
+  - {at: 30s, do: whatif, target: z1}
+  - {do: kill, target: z1}

@@ -11,4 +11,5 @@ groups:
   - {name: lost, data: 1MB, generation: new}
   - {name: kept, data: 1MB}
 faults:
-  - {at: 10s, do: kill, target: z0}
+  - {at: 10s, do: whatif, target: z0}
+  - {do: kill, target: z0}

@@ -49,7 +49,7 @@ func initCommand(g *globals) *cobra.Command {
 				table.flush()
 				fmt.Fprintf(w, "Start it there with: systemctl enable --now requorum@operator\nThen: %s\n", g.command("token"))
 				if c := part.Operator.Zones.Concentration(); c != nil {
-					fmt.Fprintf(w, "Zone %s holds %d of %s. If it dies, nothing is recovered.\n", c.Zone, c.Operators, counted(c.Of, "operator"))
+					fmt.Fprintf(w, "Zone %s holds %d of %s. If it dies, every recovery needs the backup store.\n", c.Zone, c.Operators, counted(c.Of, "operator"))
 				}
 			})
 		},

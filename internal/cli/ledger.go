@@ -21,7 +21,8 @@ func ledgerCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "ledger", Short: "Look at the operators' own ledger, and bring it back",
 		Long: "The operators act only while their ledger has a quorum. It replaces one lost or old replica by\n" +
-			"itself. With the disks of a majority, rescue loses nothing. With fewer, rebuild.",
+			"itself, and one operator that reaches all places but one takes it over. If none can, rescue loses\n" +
+			"nothing, given the disks of a majority. With fewer, rebuild.",
 		Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(ledgerStatusCommand(g), ledgerRescueCommand(g), ledgerRebuildCommand(g))

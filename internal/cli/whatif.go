@@ -28,8 +28,16 @@ func whatIfCommand(g *globals) *cobra.Command {
 			}
 			return g.print(cmd, f, func(w io.Writer) {
 				fmt.Fprintf(w, "Losing %s (%s):\n\n", firstFew(req.Lose, len(req.Lose)), counted(f.Machines, "machine"))
+				switch lost := firstFew(f.OperatorsLost, len(f.OperatorsLost)); {
+				case f.LedgerTakenOver:
+					fmt.Fprintf(w, "The ledger loses its quorum with %s, and another operator takes it over in about a second.\n\n", lost)
+				case f.LedgerLost:
+					fmt.Fprintf(w, "THE LEDGER LOSES ITS QUORUM with %s. Nothing is recovered until it is back, rescued or rebuilt.\n\n", lost)
+				}
+				if len(f.LedgerLacks) > 0 {
+					fmt.Fprintf(w, "THE LEDGER WAITS FOR PLACES. Nothing is recovered without one of: %s.\n\n", firstFew(f.LedgerLacks, len(f.LedgerLacks)))
+				}
 				if f.LedgerLost {
-					fmt.Fprintf(w, "THE LEDGER LOSES ITS QUORUM with %s. Nothing is recovered until it is back, rescued or rebuilt.\n\n", firstFew(f.OperatorsLost, len(f.OperatorsLost)))
 					if f.WardensLost {
 						fmt.Fprint(w, "TOO FEW WARDENS ARE LEFT to mint leases, so only whole clusters serve on.\n\n")
 					} else {
@@ -45,7 +53,7 @@ func whatIfCommand(g *globals) *cobra.Command {
 				if len(f.Hot) > 0 {
 					outcome("  of which at once, with no volume moved", f.Hot)
 				}
-				if f.LedgerLost {
+				if f.LedgerLost || len(f.Shut) > 0 {
 					outcome("lose members or keepers, and shut within one lease", f.Shut)
 				}
 				if len(f.Stall) > 0 {
@@ -68,7 +76,7 @@ func whatIfCommand(g *globals) *cobra.Command {
 			})
 		}),
 	}
-	cmd.Flags().StringSliceVar(&req.Lose, "lose", nil, "the zones, racks, machines or operators that die, as `PLACE`,PLACE,...")
+	cmd.Flags().StringSliceVar(&req.Lose, "lose", nil, "the zones, racks, machines or operators that die, as `PLACE`,PLACE,... The backup store is \"store\"")
 	cmd.Flags().BoolVar(&req.WithVolumes, "with-volumes", false, "their volumes are destroyed too")
 	_ = cmd.MarkFlagRequired("lose")
 	return cmd
@@ -76,7 +84,7 @@ func whatIfCommand(g *globals) *cobra.Command {
 
 func warnOfConcentration(w io.Writer, c *fleet.Concentration) {
 	if c != nil {
-		fmt.Fprintf(w, "Zone %s holds %d of %s. If it dies the ledger loses its quorum: nothing is recovered, and clusters that are short of a voter shut unless most of the fleet is left.\n"+
+		fmt.Fprintf(w, "Zone %s holds %d of %s. If it dies, another operator can take the ledger over only while the backup store and the other zones are in reach.\n"+
 			"Spread three operators over three zones: in a new fleet's file, topology: {operators: 3, operatorZones: 3}.\n", c.Zone, c.Operators, counted(c.Of, "operator"))
 	}
 }

@@ -10,7 +10,8 @@ traffic: {writesPerSecond: 100, spyEvery: 250ms}
 groups: [{name: lost, generation: new}]
 steady: 2s
 faults:
-  - {at: 3s, do: kill, target: op1}
+  - {at: 3s, do: kill, target: op0}
+  - {do: kill, target: op1}
   - {do: kill, target: op2}
   - {do: kill, target: z0}
   - {at: 153s, do: revive, target: op1}

@@ -27,7 +27,7 @@ func TestTwoZonesWithNoStoreLoseTheirLedgerAndEveryCommandSaysSo(t *testing.T) {
 	const warning, down = "Zone z0 holds 2 of 3 operators", 25 * time.Second
 	u := up(t, twoZones+"topology: {zones: 2}")
 	require.Contains(t, u.run("status"), warning)
-	f := report[api.Forecast](t, u, "whatif", "--lose", "z0")
+	f := report[api.Forecast](t, u, "whatif", "--lose", "z0,store")
 	require.Equal(t, [][]fleet.ClusterName{{"shop"}, {"kept"}, {}, {}}, [][]fleet.ClusterName{f.Blocked, f.Shut, f.Recover, f.Degraded})
 
 	store := filepath.Join(u.dir, "backups")
@@ -53,6 +53,28 @@ func TestTwoZonesWithNoStoreLoseTheirLedgerAndEveryCommandSaysSo(t *testing.T) {
 			require.True(t, o.UpAt.After(revived), o.Cluster)
 		}
 	})
+}
+
+func TestTwoZonesOutliveTheOneWithMostOperatorsAndThenTheOther(t *testing.T) {
+	t.Parallel()
+	u := up(t, twoZones+"topology: {zones: 2}")
+	u.eventually(func(t *assert.CollectT) {
+		f := report[api.Forecast](t, u, "whatif", "--lose", "z0")
+		require.True(t, f.LedgerTakenOver)
+		require.Equal(t, []fleet.ClusterName{"shop"}, f.Recover)
+	})
+	require.Contains(t, u.run("whatif", "--lose", "z1,store"), "WAITS FOR PLACES")
+	client := u.etcd()
+	u.run("sim", "kill", "z0")
+	u.put(client, "after z0")
+	u.run("sim", "revive", "z0")
+	u.eventually(func(t *assert.CollectT) {
+		f := report[api.Forecast](t, u, "whatif", "--lose", "z1")
+		require.False(t, f.LedgerLost || f.LedgerTakenOver, "op0 and op2 have yet to rejoin")
+		require.Empty(t, f.Blocked)
+	})
+	u.run("sim", "kill", "z1")
+	u.put(client, "after z1")
 }
 
 func TestAThirdPlaceForAnOperatorKeepsTheLedger(t *testing.T) {

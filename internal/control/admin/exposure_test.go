@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
@@ -66,7 +67,7 @@ func TestAForecastCountsMirrors(t *testing.T) {
 	}
 	type names = []fleet.ClusterName
 	lose := func(req api.WhatIfRequest) api.Forecast {
-		f, err := foresee(req, records, viewOf(nil), nil, volumes, nil, floorsAt100)
+		f, err := foresee(req, records, viewOf(nil), nil, ledger.Layout{}, volumes, nil, floorsAt100)
 		require.NoError(t, err)
 		return f
 	}
@@ -91,7 +92,7 @@ func TestAForecastTakesTheArchiveForABaseAndMovesNoLocalVolume(t *testing.T) {
 	blocked := func(unarchived bool, places ...string) bool {
 		view := viewOf(nil)
 		view.Clusters = []message.Summary{{Name: "a", Unarchived: unarchived}}
-		f, err := foresee(api.WhatIfRequest{Lose: places}, []fleet.Cluster{c}, view, nil, volumes, nil, floorsAt100)
+		f, err := foresee(api.WhatIfRequest{Lose: places}, []fleet.Cluster{c}, view, nil, ledger.Layout{}, volumes, nil, floorsAt100)
 		require.NoError(t, err)
 		require.Len(t, append(f.Blocked, f.Recover...), 1)
 		return len(f.Blocked) == 1

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
@@ -154,25 +155,25 @@ func TestWhatIfAZoneIsLost(t *testing.T) {
 		}
 	}
 	type names = []fleet.ClusterName
-	f, err := foresee(api.WhatIfRequest{Lose: []string{"z0"}}, records, viewOf(nil), nil, volumes, []fleet.MachineID{"z1r0m1"}, nil)
+	f, err := foresee(api.WhatIfRequest{Lose: []string{"z0"}}, records, viewOf(nil), nil, ledger.Layout{}, volumes, []fleet.MachineID{"z1r0m1"}, nil)
 	require.NoError(t, err)
 	require.Equal(t, api.Forecast{Machines: 6, Unaffected: 1, Degraded: names{"one"}, Recover: names{"two"}, Blocked: names{"zonal"}, Shut: names{}, WardensLost: true, RoomNeeded: 5, Room: 30}, f)
 
-	f, err = foresee(api.WhatIfRequest{Lose: []string{"z0"}, WithVolumes: true}, records, viewOf(nil), nil, volumes, nil, nil)
+	f, err = foresee(api.WhatIfRequest{Lose: []string{"z0"}, WithVolumes: true}, records, viewOf(nil), nil, ledger.Layout{}, volumes, nil, nil)
 	require.NoError(t, err)
 	require.Equal(t, names{"two", "zonal"}, f.Blocked)
 
-	f, err = foresee(api.WhatIfRequest{Lose: []string{"z0r0"}}, records, viewOf(nil, "z0r1"), nil, volumes, nil, nil)
+	f, err = foresee(api.WhatIfRequest{Lose: []string{"z0r0"}}, records, viewOf(nil, "z0r1"), nil, ledger.Layout{}, volumes, nil, nil)
 	require.NoError(t, err)
 	require.Equal(t, names{"two", "zonal"}, f.Recover, "the silent rack counts, and the zone lives")
 
-	_, err = foresee(api.WhatIfRequest{Lose: []string{"z0", "z9"}}, records, viewOf(nil), nil, volumes, nil, nil)
+	_, err = foresee(api.WhatIfRequest{Lose: []string{"z0", "z9"}}, records, viewOf(nil), nil, ledger.Layout{}, volumes, nil, nil)
 	require.Equal(t, fleet.NotFound, fleet.ReasonOf(err))
 
 	view := viewOf(nil)
 	view.Operators = []fleet.OperatorID{"op0", "op1", "op2"}
 	lose := func(zones fleet.OperatorZones, places ...string) api.Forecast {
-		f, err := foresee(api.WhatIfRequest{Lose: places}, records, view, zones, volumes, nil, nil)
+		f, err := foresee(api.WhatIfRequest{Lose: places}, records, view, zones, ledger.Layout{Voters: []fleet.OperatorID{"op0", "op1", "op2"}}, volumes, nil, nil)
 		require.NoError(t, err)
 		return f
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/cover"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
@@ -22,13 +23,13 @@ func (s *Server) whatIf(ctx context.Context, req api.WhatIfRequest) (api.Forecas
 		return api.Forecast{}, fmt.Errorf("asking the scheduler for its volumes: %w", err)
 	}
 	records, drained := s.records(), s.Store.CachedSettings().Drained
-	f, err := foresee(req, records, view, s.Setup.Operators, volumes, drained, s.Inspector.Floors)
+	f, err := foresee(req, records, view, s.Setup.Operators, s.Store.Layout(), volumes, drained, s.Inspector.Floors)
 	f.BytesNeeded, f.Bytes = foreseeBytes(req, records, view, volumes, drained)
 	return f, err
 }
 
 // foresee counts voters, volumes and mirrors by where they are. It takes every volume in reach to be sound.
-func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, operators fleet.OperatorZones, volumes []scheduling.Volume, drained []fleet.MachineID,
+func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, operators fleet.OperatorZones, layout ledger.Layout, volumes []scheduling.Volume, drained []fleet.MachineID,
 	floors func(fleet.ClusterUID) fleet.Floors,
 ) (api.Forecast, error) {
 	none := []fleet.ClusterName{}
@@ -47,7 +48,6 @@ func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, 
 			f.OperatorsUnplaced = append(f.OperatorsUnplaced, id)
 		}
 	}
-	f.LedgerLost = len(f.OperatorsLost) > len(operators)-fleet.Majority(len(operators)) && len(operators) > 0
 	for _, m := range view.Machines {
 		for _, place := range req.Lose {
 			if m.Site().In(place) {
@@ -63,10 +63,11 @@ func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, 
 		}
 	}
 	for _, place := range req.Lose {
-		if !named[place] {
+		if !named[place] && place != api.TheStore {
 			return api.Forecast{}, fleet.Refuse(fleet.NotFound, "this fleet has no zone, rack, machine or operator named %.80q", place)
 		}
 	}
+	decides := foreseeLedger(&f, layout, alive, slices.Contains(req.Lose, api.TheStore) && !named[api.TheStore])
 	wardens := view.Wardens
 	wardens.Ready = slices.DeleteFunc(slices.Clone(wardens.Ready), func(m fleet.MachineID) bool { return !alive[m] })
 	f.Machines, f.WardensLost = len(lost), !wardens.CanMint()
@@ -82,7 +83,7 @@ func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, 
 		f.RoomNeeded += n.voters - n.running
 		switch majority := fleet.Majority(n.voters); {
 		// With neither an operator nor the wardens, a lease takes every voter (rule 11). Only the ledger releases a mirror.
-		case n.running >= majority && f.LedgerLost && (f.WardensLost && n.running-n.stalled < n.voters || n.running-n.stalled < majority):
+		case n.running >= majority && (f.LedgerLost && f.WardensLost && n.running-n.stalled < n.voters || !decides && n.running-n.stalled < majority):
 			f.Shut = append(f.Shut, c.Spec.Name)
 		case n.running >= majority && n.running-n.stalled < majority:
 			f.Stall = append(f.Stall, c.Spec.Name)
@@ -90,7 +91,7 @@ func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, 
 			f.Unaffected++
 		case n.running >= majority:
 			f.Degraded = append(f.Degraded, c.Spec.Name)
-		case n.witnesses >= majority && n.base && !f.LedgerLost:
+		case n.witnesses >= majority && n.base && decides:
 			f.Recover = append(f.Recover, c.Spec.Name)
 			if n.running > 0 && n.atHand >= majority {
 				f.Hot = append(f.Hot, c.Spec.Name)

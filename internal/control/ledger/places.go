@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -82,9 +81,6 @@ func joinNames(places []place.Name) string {
 	}
 	return strings.Join(names, ", ")
 }
-
-// Places returns the places and heirs as this replica last saw them.
-func (s *Store) Places() place.View { return *cmp.Or(s.replica.places.Load(), new(place.View)) }
 
 // Waits returns the places that this replica waits for. It is nil if there are none, or if what it lacks is a quorum.
 func (s *Store) Waits() *Wait { return s.replica.waiting() }

@@ -1,16 +1,36 @@
 package ledger
 
-// Voters is how many replicas vote, as far as this one knows. After a rescue that is fewer than there
-// are operators. It is zero while the replica does not run.
-func (s *Store) Voters() (n int) {
-	server, err := s.replica.serving()
+import (
+	"cmp"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
+)
+
+// Layout is where the ledger is, as far as one replica knows.
+type Layout struct {
+	place.View
+	// Voters are fewer than the operators after a takeover or a rescue. There are none while the replica does not run.
+	Voters []fleet.OperatorID
+}
+
+// Layout needs no quorum.
+func (s *Store) Layout() Layout {
+	r := s.replica
+	l := Layout{View: *cmp.Or(r.places.Load(), new(place.View))}
+	server, err := r.serving()
 	if err != nil {
-		return 0
+		return l
 	}
 	for _, m := range server.Cluster().Members() {
-		if !m.IsLearner {
-			n++
+		if m.IsLearner {
+			continue
 		}
+		name, _ := r.peers.at(m.PeerURLs[0]) // one that is at no operator's address still counts
+		l.Voters = append(l.Voters, name)
 	}
-	return n
+	return l
 }
+
+// Voters is how many replicas vote.
+func (s *Store) Voters() int { return len(s.Layout().Voters) }

@@ -48,7 +48,9 @@ func (o *Operator) surroundings(seen *plan.Observation) {
 	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold}
 	seen.Policy.Retention, seen.Policy.Rebalance = o.Backups.request(seen.Cluster).Retain, settings.Policy().Rebalance
 	seen.Wardens = o.wardens.of(seen.Cluster.UID)
-	if most := o.Zones.Concentration(); most != nil {
+	// The ledger outlives that zone if an operator elsewhere can seal the store, and take it over.
+	_, unsealable := o.backups.Conditional()
+	if most := o.Zones.Concentration(); most != nil && (most.Operators == most.Of || unsealable != nil) {
 		seen.Policy.LedgerZone = fleet.Zone(most.Zone)
 	}
 }

@@ -3,14 +3,14 @@ package fleet
 // OperatorZones has the zone of every operator, dead ones included. It is empty where nobody said.
 type OperatorZones map[OperatorID]string
 
-// Concentration is a zone that holds most of the operators, so that the ledger dies with it.
+// Concentration is a zone that holds most of the operators, so that the ledger loses its quorum with it.
 type Concentration struct {
 	Zone      string `json:"zone"`
 	Operators int    `json:"operators"`
 	Of        int    `json:"of"`
 }
 
-// Concentration returns nil if the ledger outlives any one zone that is known.
+// Concentration returns nil if the ledger's quorum outlives any one zone that is known.
 func (zones OperatorZones) Concentration() *Concentration {
 	count := map[string]int{}
 	for _, zone := range zones {

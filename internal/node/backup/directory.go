@@ -35,7 +35,7 @@ func openDir(dir string) (*Store, error) {
 // error gives the object's name to whatever it had written.
 func (s *Store) writeFile(ctx context.Context, key string, content io.Reader, name func(f *renameio.PendingFile, path string) error) error {
 	path := filepath.Join(s.dir, key)
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := s.makeFolders(key); err != nil {
 		return err
 	}
 	f, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666))
@@ -54,6 +54,22 @@ func (s *Store) writeFile(ctx context.Context, key string, content io.Reader, na
 		return err
 	}
 	return s.syncName(key)
+}
+
+// makeFolders does not make the store's own for the ledger's objects. Those are written so often that one may be
+// under way when the store is moved, and would leave a second store in its place.
+func (s *Store) makeFolders(key string) error {
+	if !strings.HasPrefix(key, "~operators/") || !strings.HasSuffix(key, floorSuffix) && !strings.HasSuffix(key, onceSuffix) {
+		return os.MkdirAll(filepath.Join(s.dir, filepath.Dir(key)), 0o700)
+	}
+	path := s.dir
+	for folder := range strings.SplitSeq(filepath.Dir(key), "/") {
+		path = filepath.Join(path, folder)
+		if err := os.Mkdir(path, 0o700); err != nil && !os.IsExist(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 func replaceFile(f *renameio.PendingFile, _ string) error { return f.CloseAtomicallyReplace() }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
 	"requorum/internal/core/room"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -16,6 +17,9 @@ type WhatIfRequest struct {
 	// WithVolumes has their volumes die with them.
 	WithVolumes bool `json:"withVolumes,omitempty"`
 }
+
+// TheStore names the backup store among the places to lose.
+const TheStore = "store"
 
 // Forecast puts every cluster that has opened in one of five outcomes.
 type Forecast struct {
@@ -33,9 +37,13 @@ type Forecast struct {
 	// Shut keep their quorum, and stop answering because the ledger is lost: at once for a lost keeper, or after one lease with WardensLost.
 	Shut []fleet.ClusterName `json:"shut"`
 	// OperatorsLost are those in the places, and those that don't work now. With LedgerLost the rest
-	// are no majority, and nothing is recovered.
+	// can neither use the ledger nor take it over, and nothing is recovered.
 	OperatorsLost []fleet.OperatorID `json:"operatorsLost,omitempty"`
 	LedgerLost    bool               `json:"ledgerLost"`
+	// LedgerTakenOver is set if it loses its quorum, and an operator goes on with it alone.
+	LedgerTakenOver bool `json:"ledgerTakenOver,omitempty"`
+	// LedgerLacks are the places that it would wait for. Nothing is recovered until one is back.
+	LedgerLacks []place.Name `json:"ledgerLacks,omitempty"`
 	// WardensLost is set if too few of the wardens are left to mint leases.
 	WardensLost bool `json:"wardensLost"`
 	// OperatorsUnplaced were not told their zones, and are taken to survive.

@@ -13,7 +13,7 @@ import (
 // The ledger's replicas have trials of their own, with no cluster (rule 19). Every generation of the ledger keeps its Raft
 // quorum for ever, and survivors take over at any time, so nothing here rests on a time-out or on a death.
 
-const takeoversAlone, stepsPerTakeoverTrial = "operators take the ledger over", 3000
+const takeoversAlone, stepsPerTakeoverTrial = "operators take the ledger over", 2000
 
 // ledgerState is the ledger at one revision. writes names each revision's write.
 type ledgerState struct {
@@ -30,6 +30,8 @@ type ledgerReplica struct {
 	held      int64
 	admits    map[place.Holder]string
 	read      *ledgerRead
+	// hearsCut is set if the holders that it is cut off from still show their floors, as those with full disks do.
+	hearsCut bool
 }
 
 // ledgerNote is a view that a holder keeps. A survivor's log may go on beyond it, with what that generation committed.
@@ -71,6 +73,8 @@ type takeoverTrial struct {
 	epoch     fleet.Epoch
 	// shown are the writes that anyone has been shown.
 	shown []uint64
+	// idle keeps the replicas from writing.
+	idle bool
 }
 
 var trialOperators = []fleet.OperatorID{"op0", "op1", "op2"}
@@ -79,14 +83,19 @@ func (w *world) tryTakeovers() {
 	t := &takeoverTrial{w: w, disks: map[place.Holder]*place.Kept{}, notes: map[string]ledgerNote{}, cut: map[any]map[place.Holder]bool{}}
 	t.site = place.Site{Store: true, Operators: fleet.OperatorZones{"op0": "z0", "op1": "z1", "op2": pick(w, []string{"z0", "z2"})}}
 	t.all = []place.Holder{place.TheStore, {Operator: "op0"}, {Operator: "op1"}, {Operator: "op2"}}
-	t.moveSite()
 	t.begin(ledgerState{View: place.View{History: fleet.LedgerHistory{Fleet: fleetID}}}, 0)
+	if w.chance(0.3) {
+		t.stage(pick(w, takeoverRaces))
+	} else {
+		t.moveSite(2+w.rand.IntN(2), 1, 1, 2, 4)
+	}
 	troubles, often := filter(takeoverTroubles, func(func(*takeoverTrial)) bool { return w.chance(0.7) }), pick(w, []float64{0.03, 0.1, 0.3})
+	claimShare := pick(w, []float64{0.05, 0.25, 0.6})
 	for range stepsPerTakeoverTrial {
 		switch trouble := pick(w, troubles); {
 		case trouble != nil && w.chance(often):
 			trouble(t)
-		case len(t.claimants) > 0 && w.chance(0.25):
+		case len(t.claimants) > 0 && w.chance(claimShare):
 			t.claim(pick(w, t.claimants))
 		default:
 			t.step(pick(w, t.replicas))
@@ -120,7 +129,7 @@ func (t *takeoverTrial) begin(s ledgerState, epoch fleet.Epoch) {
 	s.History.Starts = append(slices.Clip(s.History.Starts), start)
 	t.replicas = t.replicas[max(0, len(t.replicas)-4):]
 	for range 2 {
-		r := &ledgerReplica{committed: &s, applied: s, heard: place.Replies{}, admits: map[place.Holder]string{}}
+		r := &ledgerReplica{committed: &s, applied: s, heard: place.Replies{}, admits: map[place.Holder]string{}, hearsCut: t.w.chance(0.3)}
 		t.replicas = append(t.replicas, r)
 		t.cutOff(r)
 	}
@@ -143,10 +152,13 @@ func (t *takeoverTrial) step(r *ledgerReplica) {
 	v := r.applied.View
 	note := fmt.Sprint(r.applied.writes[len(r.applied.writes)-1])
 	t.notes[note] = ledgerNote{r.applied, r.committed}
-	for _, holder := range t.reached(r, slices.Concat(v.Places.Holders(), place.Record{Now: t.site.Ideal(v.Places.Now)}.Holders(), t.all[1:4])) {
+	for _, holder := range t.reached(r, slices.Concat(v.Places.Holders(), t.all[:1+len(trialOperators)], t.all[len(t.all)-len(t.site.Machines):])) {
 		k := t.disk(holder)
 		*k = k.Take(place.Offer{History: v.History, Note: []byte(note), Admits: r.admits[holder]})
 		r.heard[holder], r.read.replies[holder] = *k, *k
+	}
+	for _, holder := range filter(v.Places.Holders(), func(holder place.Holder) bool { return r.hearsCut && t.cut[r][holder] }) {
+		r.heard[holder] = *t.disk(holder)
 	}
 	r.held = max(r.held, v.Places.Held(v.History, r.heard.Floors()))
 	settled := v.Settled(r.heard, r.held)
@@ -154,7 +166,7 @@ func (t *takeoverTrial) step(r *ledgerReplica) {
 	if settled >= int64(len(r.read.found)) && v.Stands(r.read.replies, r.held) {
 		t.endRead(r)
 	}
-	if v.History.Revision == r.committed.History.Revision {
+	if !t.idle && v.History.Revision == r.committed.History.Revision {
 		t.decide(r)
 	}
 }
@@ -198,16 +210,46 @@ func (t *takeoverTrial) decide(r *ledgerReplica) {
 			heirs[id] = k.ID
 		}
 	}
-	wanted := t.site.Wanted(s.Places.Now, s.History, floors).Without(func(holder place.Holder) bool { return t.cut[r][holder] })
-	switch next, changed := s.Places.Changed(wanted, s.History, floors); {
-	case changed && t.w.chance(0.5):
-		next.Since = t.write(s)
-		s.Places = next
-	case len(heirs) == len(trialOperators) && !maps.Equal(heirs, s.Heirs.IDs):
+	switch {
+	case t.w.chance(0.2):
+		wanted := t.site.Wanted(s.Places.Now, s.History, floors).Without(func(holder place.Holder) bool { return t.cut[r][holder] })
+		if next, changed := s.Places.Changed(wanted, s.History, floors); changed {
+			next.Since = t.write(s)
+			s.Places = next
+			t.strand(s, append(place.Record{Now: next.Was}.Holders(), t.anyOperator()))
+		}
+	case t.w.chance(0.1) && len(heirs) == len(trialOperators) && !maps.Equal(heirs, s.Heirs.IDs):
+		if s.Heirs.IDs != nil {
+			t.strand(s, s.Places.Holders())
+		}
 		s.Heirs = place.Heirs{IDs: heirs, Store: true, Since: t.write(s)}
 	case t.w.chance(0.4):
 		t.write(s)
 	}
+}
+
+func (t *takeoverTrial) anyOperator() place.Holder {
+	return place.Holder{Operator: pick(t.w, trialOperators)}
+}
+
+// strand may cut a whole generation off from some holders, and from no other.
+func (t *takeoverTrial) strand(generation *ledgerState, from []place.Holder) {
+	if t.w.chance(0.6) {
+		return
+	}
+	for _, r := range filter(t.replicas, func(r *ledgerReplica) bool { return r.committed == generation }) {
+		t.cut[r] = map[place.Holder]bool{}
+		for _, holder := range from {
+			t.cut[r][holder] = true
+		}
+	}
+}
+
+// strandWithOne leaves it one holder of its places, so that its writes reach some survivors and not others.
+func (t *takeoverTrial) strandWithOne(generation *ledgerState) {
+	holders := generation.Places.Holders()
+	one := pick(t.w, holders)
+	t.strand(generation, append(filter(holders, func(holder place.Holder) bool { return holder != one }), t.anyOperator()))
 }
 
 // claim takes a claimant one step further.
@@ -219,7 +261,7 @@ func (t *takeoverTrial) claim(c *claimant) {
 		}
 		if c.second != nil {
 			c.second[holder] = *k
-		} else if sealed, granted := k.Seal(c.epoch); granted {
+		} else if sealed, granted := k.Seal(c.epoch); granted && c.granted[holder].ID == "" {
 			*k, c.granted[holder] = sealed, sealed
 		}
 	}
@@ -254,7 +296,9 @@ func (t *takeoverTrial) suspect() {
 	c.epoch, c.granted = t.epoch, place.Replies{}
 	t.claimants = append(t.claimants[max(0, len(t.claimants)-1):], c)
 	t.cutOff(c)
-	delete(t.cut[c], place.Holder{Operator: c.self})
+	for _, id := range trialOperators {
+		t.cut[c][place.Holder{Operator: id}] = id != c.self && t.w.chance(0.7)
+	}
 }
 
 // cutOff draws whom a replica or claimant does not reach: whole zones, and single holders.
@@ -267,10 +311,10 @@ func (t *takeoverTrial) cutOff(who any) {
 }
 
 // moveSite gives the site new machines. The old ones run on.
-func (t *takeoverTrial) moveSite() {
+func (t *takeoverTrial) moveSite(zones int, sizes ...int) {
 	t.site.Machines = nil
-	for z := range 2 + t.w.rand.IntN(2) {
-		for range pick(t.w, []int{1, 1, 2, 4}) {
+	for z := range zones {
+		for range pick(t.w, sizes) {
 			id := fmt.Sprint("z", z, "m", t.unique())
 			t.site.Machines = append(t.site.Machines, scheduling.Machine{ID: fleet.MachineID(id), Zone: fleet.Zone(id[:2]), Rack: fleet.Rack(id), Agent: id, Ready: true})
 			t.all = append(t.all, place.Holder{Machine: fleet.MachineID(id)})
@@ -292,10 +336,15 @@ var takeoverTroubles = []func(*takeoverTrial){
 	func(t *takeoverTrial) { t.cutOff(pick(t.w, t.replicas)) },
 	func(t *takeoverTrial) { delete(t.cut, pick(t.w, t.replicas)) },
 	func(t *takeoverTrial) { t.loseDisk(pick(t.w, pick(t.w, t.replicas).committed.Places.Holders())) },
-	func(t *takeoverTrial) { t.loseDisk(place.Holder{Operator: pick(t.w, trialOperators)}) },
+	func(t *takeoverTrial) { t.loseDisk(t.anyOperator()) },
+	func(t *takeoverTrial) { t.strandWithOne(pick(t.w, t.replicas).committed) },
+	func(t *takeoverTrial) {
+		s := pick(t.w, t.replicas).committed
+		t.strand(s, s.Places.Holders())
+	},
 	func(t *takeoverTrial) {
 		if t.w.chance(0.2) {
-			t.moveSite()
+			t.moveSite(2+t.w.rand.IntN(2), 1, 1, 2, 4)
 		}
 	},
 }

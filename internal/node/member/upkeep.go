@@ -76,11 +76,12 @@ func (m *member) watchRoom(ctx context.Context) {
 func (m *member) disarm(ctx context.Context, orphansToo bool) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	members := m.node.membership()
+	members, db := m.node.membership(), m.room()
 	for _, a := range m.node.Alarms() {
 		id := fleet.MemberID(a.MemberID)
 		orphan := !slices.ContainsFunc(members, func(p fleet.Peer) bool { return p.ID == id })
-		replaced := m.node.leads() && m.node.IsIDRemoved(a.MemberID) // its disk may be all that was full
+		// So far from the quota, only the disk that a removed member has left can have been the cause.
+		replaced := m.node.leads() && m.node.IsIDRemoved(a.MemberID) && db.File <= db.Quota/2
 		if a.Alarm != pb.AlarmType_NOSPACE || id != m.Identity.Member && !replaced && (!orphan || !orphansToo) {
 			continue
 		}

@@ -74,19 +74,37 @@ func (f file) batches(from fleet.Index) (found []place.Batch) {
 	return found
 }
 
-// append writes kept twice. Damage to a last line looks like a torn write, and would otherwise take the holder back in time.
-func (f file) append(batches []place.Batch, kept place.Kept) error {
+// encode writes kept twice. Damage to a last line looks like a torn write, and would otherwise take the holder back in time.
+func (f file) encode(batches []place.Batch, kept place.Kept) (text []byte, _ error) {
 	var lines []line
 	for _, b := range batches {
 		lines = append(lines, line{Batch: &b})
 	}
-	var text []byte
 	for _, l := range append(lines, line{Kept: &kept}, line{Kept: &kept}) {
 		raw, err := f.envelope.Wrap(l)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		text = fmt.Appendf(text, "\n%s\n\n", raw) // so that neither a torn line nor a damaged end of one spoils the next
+	}
+	return text, nil
+}
+
+// shrink leaves only what safety rests on, which fits in one block.
+func (f file) shrink(kept place.Kept) error {
+	kept.Note = nil
+	text, err := f.encode(nil, kept)
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(f.before()) // which makes room, if it is there
+	return durable.WriteFile(f.path, text, 0o600)
+}
+
+func (f file) append(batches []place.Batch, kept place.Kept) error {
+	text, err := f.encode(batches, kept)
+	if err != nil {
+		return err
 	}
 	switch info, err := os.Stat(f.path); {
 	case errors.Is(err, fs.ErrNotExist):

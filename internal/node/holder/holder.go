@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -102,8 +103,12 @@ func (h *Holder) save(next place.Kept, batches []place.Batch) error {
 	if h.synced && len(batches) == 0 && next.Floor == h.kept.Floor && next.Sealed == h.kept.Sealed && bytes.Equal(next.Note, h.kept.Note) {
 		return nil
 	}
-	if err := h.file.append(batches, next); err != nil {
-		return err
+	// Disks that are nearly full must not stop every decision. Other holders, or the operators, have the entries.
+	if failed := h.file.append(batches, next); failed != nil {
+		if err := h.file.shrink(next); err != nil {
+			return errors.Join(failed, err)
+		}
+		batches, h.first, h.last = nil, 0, 0
 	}
 	h.kept, h.synced = next, true
 	for _, b := range batches {

@@ -40,3 +40,26 @@ Each operator now says how far it may have shown decisions, in the reply that a 
 A ledger with a quorum no longer answers if an operator is away and so are all places but one. That operator might have taken over, and nothing can tell. On two zones that is the loss of one zone and the store together.
 
 A decision used to wait for a read of the ledger, a round to the holders, and two syncs there. It now waits for the round and one sync. Any other write, such as the closing of a generation, gains that round and sync. A read makes its round beside Raft's own.
+
+`sim model --clusters 400`, one run each at a load of about 50 on 32 shared cores: p99 was 1.36 s before and 1.51 s after, with 1.3 and 1.8 core-seconds for the recovery. At 2,000 clusters, calling the holders and judging their replies was 12% of an operator's
+time in the storm, and did not show at rest. One pair of runs can't separate 0.15 s from noise.
+
+## Results
+
+One run each, on real processes and the same shared cores. No acknowledged write was lost, and every history passed.
+
+| fault | before | 2 clusters, probes only, load about 50 | 12 clusters, 300 writes/s, load 100 to 400 |
+| --- | --- | --- | --- |
+| An operator is down, and a zone dies | Never | 1.4 s | 1.8 s |
+| A zone dies, and 1.7 s later an operator | Not measured | | 3.5 s from the first fault, 1.8 s from the second |
+| The zone with two of three operators dies | Never | 1.7 s | 4.6 s |
+| A second zone of three dies | Never | 1.6 s | 7.2 s, for both outages together |
+
+On a small ledger the seals took 2 to 18 ms, and stopping etcd and rewriting its log 7 to 32 ms. The rest is waiting to be sure that it is needed, and half a second before an operator takes its share of the clusters.
+
+## What I got wrong
+
+- **Replicas that were taken over spoiled their own disks.** I took it to be rare that a survivor dies before the others have rejoined. An independent tester cut a site's power just after a takeover, and started all but the survivor. The two old replicas elected a leader,
+  which commits an entry, so they could never go on from the survivor's log, and nothing served. A replica now asks the holders before it starts. Two that were only paused or cut off still commit such entries. To undo those, a database would have to go back to a revision, which is not built.
+- **A file that only grows needs room.** The old floor was replaced in place, and so fitted in one free block. With every agent's files capped at 4 KB no decision took effect. A holder now drops its entries rather than refuse a floor.
+- **Random trouble missed six of sixteen weakened rules** in 600 seeds, and five in 1,000 with harsher partitions. Each takes four or more steps in order. Five staged races catch them.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -113,7 +114,7 @@ func (c *confirmation) confirm(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !c.vouchedFor() {
+		if !r.isVouchedFor(c.generation) {
 			c.ask(ctx, v)
 		}
 		if v, err = c.judge(ctx); err != nil {
@@ -123,7 +124,7 @@ func (c *confirmation) confirm(ctx context.Context) error {
 			return err
 		}
 		unread := v.places.Unread(v.history, v.floors)
-		if len(unread) == 0 || c.vouchedFor() {
+		if len(unread) == 0 || r.isVouchedFor(c.generation) {
 			r.waits.Store(nil)
 			return c.chooseFirst(ctx, v)
 		}
@@ -137,10 +138,10 @@ func (c *confirmation) confirm(ctx context.Context) error {
 	}
 }
 
-// vouchedFor reports whether another replica is confirmed. That one has the same log.
-func (c *confirmation) vouchedFor() bool {
-	for _, a := range c.store.replica.answers.all() {
-		if a.Confirmed && a.Member.Generation() == c.generation {
+// isVouchedFor reports whether another replica is confirmed. That one has the same log.
+func (r *replica) isVouchedFor(generation fleet.Generation) bool {
+	for _, a := range r.answers.all() {
+		if a.Confirmed && a.Member.Generation() == generation {
 			return true
 		}
 	}
@@ -197,6 +198,10 @@ func (c *confirmation) judge(ctx context.Context) (view, error) {
 	// over in its turn, if its successor has died.
 	maps.DeleteFunc(floors, func(_ place.Holder, f fleet.LedgerFloor) bool {
 		return f.Epoch() > v.history.Epoch() && f.Revision/restate.VersionsPerGeneration == v.history.Revision/restate.VersionsPerGeneration
+	})
+	// If one replica's disk is to blame, the operators' exchanges can say which. So those go first.
+	maps.DeleteFunc(floors, func(holder place.Holder, _ fleet.LedgerFloor) bool {
+		return holder.Operator != "" && !v.places.Now.Has(holder) && time.Since(heard[holder].risen) < exchangeTimeout
 	})
 	why, reached := place.Refute(v.history, floors)
 	if why == "" {

@@ -30,6 +30,8 @@ type contact struct {
 	calling, called time.Time
 	// silent is since when its calls have failed. One that takes no floor is of no more use than that.
 	silent time.Time
+	// risen is when its floor last changed.
+	risen time.Time
 	// older is set if it is an operator of release 9e8158b.
 	older bool
 }
@@ -114,6 +116,9 @@ func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, holder p
 		}
 		c.holders.change(holder, func(now *contact) {
 			now.calling, now.called, now.older = time.Time{}, time.Now(), errors.Is(err, rpc.ErrNoSuchCall)
+			if err == nil && reply.Floor != now.Floor {
+				now.risen = now.called
+			}
 			if err == nil {
 				now.Holding, now.replied, now.turn, now.beat = reply, true, t, beat
 			}

@@ -57,6 +57,9 @@ type replica struct {
 	waits atomic.Pointer[Wait]
 	// places is the last view that it had with no change of the set under way.
 	places atomic.Pointer[place.View]
+	// latestEpoch asks the holders before a start. latest is its last answer, and is guarded by data.
+	latestEpoch func(context.Context, manifest) fleet.Epoch
+	latest      fleet.Epoch
 	// heir is the ID under which this operator is one.
 	heir string
 	// outbid is set if a holder is sealed against its epoch, and obstacle is why its last try at a takeover failed.
@@ -247,6 +250,15 @@ func (r *replica) step(ctx context.Context, impatient bool) error {
 		r.idle(true, "waits for other replicas to confirm that its disk is not old")
 		return nil
 	}
+	if !r.isTakenOver(m) {
+		r.latest = r.latestEpoch(ctx, m)
+	}
+	if r.isTakenOver(m) {
+		r.idle(true, fmt.Sprintf("waits to rejoin generation %d, which has taken the ledger over, or to take it over in its turn", r.latest))
+	}
+	if r.isTakenOver(m) || ctx.Err() != nil {
+		return nil
+	}
 	err := r.notes.update(func(m *manifest) {
 		for peer := range r.peers {
 			_, heard := answers[peer]
@@ -261,6 +273,10 @@ func (r *replica) step(ctx context.Context, impatient bool) error {
 		return err
 	}
 	return r.run(ctx)
+}
+
+func (r *replica) isTakenOver(m manifest) bool {
+	return fleet.Generation(r.latest) > m.Member.Generation()
 }
 
 // barred says why the manifest's member may not run, or nothing.

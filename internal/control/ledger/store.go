@@ -120,7 +120,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	if s.own, err = holder.Open(filepath.Clean(cfg.Dir)+".held", cfg.Credentials.Fleet, string(r.self)); err != nil {
 		return nil, err
 	}
-	r.heir = s.own.ID()
+	r.heir, r.latestEpoch = s.own.ID(), s.latestEpoch
 	s.chains = chains{store: cfg.Backups, fleet: cfg.Credentials.Fleet, own: s.own.ID()}
 	mux := http.NewServeMux()
 	rebuild.Handle(mux, s.rebuild)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -31,6 +32,8 @@ const (
 	quietAfterRival = 3 * time.Second
 	// electWithin is how long replicas that may yet elect a leader are left to: those that hear each other, or have just started.
 	electWithin = 5 * time.Second
+	// askBeforeStart is how long a start waits for holders that are starting too. Some need the ledger in order to.
+	askBeforeStart = 3 * time.Second
 )
 
 // keepWatch takes the ledger over when it has lost its quorum. So does its leader if a survivor has sealed some
@@ -55,6 +58,24 @@ func (s *Store) keepWatch(ctx context.Context) {
 				slog.Info("this operator can't take the ledger over yet", "operator", r.self, "why", err)
 			}
 			pause(ctx, stepEvery+rand.N(2*stepEvery))
+		}
+	}
+}
+
+// latestEpoch looks for a takeover before a replica starts. Replicas that were taken over would otherwise elect a leader and
+// commit entries that their successor lacks, and then could never go on from its log if it has died.
+func (s *Store) latestEpoch(ctx context.Context, m manifest) fleet.Epoch {
+	if m.Begins != 0 || s.replica.isVouchedFor(m.Member.Generation()) {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, askBeforeStart)
+	defer cancel()
+	c := &claimant{Store: s}
+	for {
+		err := c.survey(ctx, func(api.Claimed) time.Duration { return 0 })
+		epoch := c.freshest.History.Epoch()
+		if err == nil || errors.Is(err, errNoHeir) || fleet.Generation(epoch) > m.Member.Generation() || !pause(ctx, 2*stepEvery) {
+			return epoch
 		}
 	}
 }

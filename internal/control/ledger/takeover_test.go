@@ -17,6 +17,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/known"
 	"requorum/internal/node/holder"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -149,7 +150,7 @@ func TestOnTwoZonesTheStoreHasWhatASurvivorMissed(t *testing.T) {
 	s.has(1, a)
 }
 
-func TestALedgerThatWasTakenOverAnswersOnlyWithItsSuccessorsWrites(t *testing.T) {
+func TestReplicasThatWereTakenOverGoOnFromTheirDeadSuccessorsWrites(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, 2)
 	s.stop(0, 2)
@@ -160,12 +161,38 @@ func TestALedgerThatWasTakenOverAnswersOnlyWithItsSuccessorsWrites(t *testing.T)
 	s.away[0].Store(false)
 	s.away[1].Store(true)
 	s.start(0, 2)
-	s.leader()
-	s.answersNothing(0)
+	s.has(0, a)
 	s.away[1].Store(false)
 	s.start(1)
 	s.whole()
 	s.has(0, a)
+}
+
+// They start where nothing knows of the takeover, and elect a leader. Two that were paused or cut off are in the same state.
+func TestReplicasThatRanOnAfterATakeoverGoOnFromTheirDeadSuccessorsWrites(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 2)
+	s.stop(0, 2)
+	s.away[0].Store(true)
+	s.has(1)
+	a := s.put(1, "a")
+	s.stop(1)
+	s.away[1].Store(true)
+	s.storeIsAway(true)
+	s.start(0, 2)
+	require.Eventually(t, func() bool { return s.stores[0].Waits() != nil && s.stores[2].Waits() != nil }, patience, 10*time.Millisecond)
+	s.away[0].Store(false)
+	s.away[1].Store(false)
+	s.storeIsAway(false)
+	s.stop(2)
+	var result error
+	require.Eventually(t, func() bool {
+		if why := s.stores[0].replica.obstacle.Load(); why != nil && *why == errGap.Error() {
+			result = errGap
+		}
+		return result != nil || s.stores[0].CachedVersion("a") == a.Version
+	}, patience, 10*time.Millisecond)
+	known.Bug{Name: "a ledger that ran on after a takeover waits for its successor", Symptom: "a later generation left behind"}.Always(t, result)
 }
 
 func TestSealsStopALedgerWithAQuorumUntilItOutbidsThem(t *testing.T) {
@@ -178,7 +205,9 @@ func TestSealsStopALedgerWithAQuorumUntilItOutbidsThem(t *testing.T) {
 	require.NoError(t, err)
 	rival := chains{store: s.configs[0].Backups, fleet: s.configs[0].Credentials.Fleet}
 	_, err = rival.claim(t.Context(), seal, false)
-	require.NoError(t, err)
+	if err != nil { // the ledger has outbid the first seal already
+		require.ErrorIs(t, err, errChainMoved)
+	}
 	s.has(0, a)
 	require.Greater(t, s.stores[0].replica.notes.get().Member.Generation(), fleet.Generation(seal.Seal), "it answered in the generation that was sealed")
 }

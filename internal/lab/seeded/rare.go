@@ -3,6 +3,9 @@ package seeded
 import (
 	"slices"
 	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 )
 
 // rarities are aimed at rules that chance tests in one seed of thousands. Any change moves the draws, and
@@ -12,6 +15,9 @@ var rarities = []fault{
 	{"only an old leader with a tail is left", once(leaveStaleLeader)},
 	{"majority paused out of reach with a reply in hand", once(pauseOutOfReach)},
 	{"lease arrives after a carry", once(leaseAcrossCarry)},
+	{"seal reaches a lone voter after it was replaced", once(sealLate)},
+	{"survivor is frozen amid a save", once(freezeAmidSave)},
+	{"rewrites come again after the next recovery", once(repeatRewrites)},
 }
 
 // undoAfterDeath leaves only the operators to know a volume's floor, and nobody to know its promise.
@@ -87,4 +93,54 @@ func leaseAcrossCarry(w *world, leader *process) {
 			})
 		})
 	}
+}
+
+// sealLate cuts a lone voter off with a write that waits for its mirrors. It is frozen once they have been recovered from.
+func sealLate(w *world, leader *process) {
+	machines := w.withFollowers(leader)
+	back := w.lasting("the partition", w.sever(machines, w.disksOn(machines)))
+	w.at("opened", func() {
+		back()
+		for _, p := range filter(w.processes, func(p *process) bool { return p.id.Generation() == w.truth.opened() }) {
+			w.after(nil, 20*ms, func() {
+				if w.calm != 0 {
+					return
+				}
+				w.disturbed = w.now
+				w.lasting("the lone voter's partition", w.sever([]*machine{p.machine}, []*disk{p.disk}))
+				w.askOnce(p, true, func() {})
+				seal := message.TestifyRequest{VolumeRef: ref(p.disk), Seal: p.id.Generation(), Freeze: true}
+				w.at("opened", func() {
+					w.after(p.machine.agent, 0, func() { p.machine.testify(p.disk, seal, func(fleet.Testimony, *fleet.Refusal) {}) })
+				})
+			})
+		}
+	})
+}
+
+// freezeAmidSave leaves only a leader whose disk is slow, and which is still given writes.
+func freezeAmidSave(w *world, leader *process) {
+	leader.slow++
+	w.lasting("the slow disk", func() { leader.slow-- })
+	w.death(filter(w.machinesOf(w.memberDisks()), func(m *machine) bool { return m != leader.machine }))
+	for range 20 {
+		w.after(nil, w.between(0, 2*time.Second), func() { w.askOnce(leader, true, func() {}) })
+	}
+}
+
+// repeatRewrites has the cluster recovered twice, and each rewrite of the first time arrive again after the second.
+func repeatRewrites(w *world, leader *process) {
+	var repeats []func()
+	w.repeatRewrite = func(again func()) { repeats = append(repeats, again) }
+	hide := func(w *world, leader *process) {
+		w.at("opened", w.lasting("the partition", w.sever(w.withFollowers(leader), nil)))
+	}
+	hide(w, leader)
+	w.after(nil, 12*time.Second, func() {
+		w.repeatRewrite = nil
+		w.inject(fault{"majority hidden again", onLeader(hide)}, aim{})
+		for _, again := range repeats {
+			w.after(nil, 12*time.Second, again)
+		}
+	})
 }

@@ -67,6 +67,9 @@ func (k *worker) serve(m *machine, e reconcile.Command, reply replier[reconcile.
 		m.carry(d, *step.Carry, runs)
 	case step.Rewrite != nil:
 		m.rewrite(d, *step.Rewrite, done)
+		if w.repeatRewrite != nil {
+			w.repeatRewrite(func() { w.after(m.agent, 0, func() { m.rewrite(d, *step.Rewrite, done) }) })
+		}
 	case step.Run != nil:
 		m.run(d, *step.Run, k.knownFor(*step.Run), done)
 	case step.Restart != nil:

@@ -14,6 +14,7 @@ etcd builds each reply whole, and its size is known only afterwards.
 
 gRPC ends a call when its reply is queued, so neither the handler's return nor the call's context says when the bytes have left. The return of a buffer to its pool does, which takes a codec of our own.
 A JSON reply is held until its HTTP request ends. A paused client would then hold up its cluster's listings for good, so one that makes no progress while others wait is disconnected.
+At first that took 5 s, counted from when etcd had made the reply, and under the race detector it cut off a live client. The time included the member's own encoding. It now starts after that, and is 15 s.
 
 | peak of one member, MiB, one run each | before | after |
 | --- | --- | --- |

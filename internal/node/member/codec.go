@@ -18,8 +18,8 @@ type replyCodec struct{}
 
 // leavingReply is also the pool of its own buffer.
 type leavingReply struct {
-	message proto.Message
-	sent    func()
+	message       proto.Message
+	encoded, sent func()
 }
 
 func (leavingReply) Get(length int) *[]byte { return new(make([]byte, length)) }
@@ -31,6 +31,7 @@ func (replyCodec) Marshal(v any) (mem.BufferSlice, error) {
 	var pool mem.BufferPool
 	if r, counted := v.(leavingReply); counted {
 		v, pool = r.message, r
+		defer r.encoded()
 	}
 	data, err := proto.Marshal(v.(proto.Message))
 	if err != nil && pool != nil {

@@ -33,13 +33,13 @@ const (
 	// keyBytes is assumed of a key that is listed without its value.
 	keyBytes = 1 << 10
 	// A client loses its connection if it takes less than leastTaken in takeWithin, while other replies wait.
-	leastTaken, takeWithin = 256 << 10, 5 * time.Second
+	leastTaken, takeWithin = 64 << 10, 15 * time.Second
 )
 
 // replies are those that the member is making or sending.
 type replies struct {
 	small, large *limits.Budget
-	// asJSON has the context of each HTTP request under way, by its exchangeField.
+	// asJSON has each HTTP request under way, by its exchangeField.
 	asJSON sync.Map
 }
 
@@ -138,15 +138,18 @@ func (r *replies) untilSent(ctx context.Context, clients *clientListener, reply 
 	}
 	share.Resize(size)
 	sending, sent := context.WithCancel(clients.leavingOf(address))
-	go func() {
-		defer share.Release()
-		clients.from(address).dropIfStalled(sending, share.Wanted)
-	}()
+	context.AfterFunc(sending, share.Release)
+	// Until a reply is encoded, any delay is the member's own.
+	encoded := func() { go clients.from(address).dropIfStalled(sending, share.Wanted) }
+	if clients.from(address) == nil { // it has been closed
+		sent()
+	}
 	if exchange != nil {
-		context.AfterFunc(exchange, sent)
+		context.AfterFunc(exchange.encoding, encoded)
+		context.AfterFunc(exchange.request, sent)
 		return reply
 	}
-	return leavingReply{reply, sent}
+	return leavingReply{reply, encoded, sent}
 }
 
 // dropIfStalled returns when sending has ended. A client that is paused would otherwise hold up its cluster's listings for good.
@@ -170,22 +173,41 @@ func (c *clientConn) Write(p []byte) (int, error) {
 // exchangeField names the HTTP request that a call inside the process is made for.
 const exchangeField = "requorum-exchange"
 
+// exchange is an HTTP request. Its encoding ends when the first of its reply is written.
+type exchange struct {
+	http.ResponseWriter
+	request, encoding context.Context
+	encoded           context.CancelFunc
+}
+
+func (e *exchange) Write(p []byte) (int, error) {
+	e.encoded()
+	return e.ResponseWriter.Write(p)
+}
+
+func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }
+
 // named lets the reply to an HTTP request be counted until the JSON has been written.
 func (r *replies) named(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		name := rand.Text()
-		r.asJSON.Store(name, req.Context())
+		if !slices.Contains([]string{"/v3/kv/range", "/v3/kv/txn", "/v3/kv/deleterange"}, req.URL.Path) || req.Header.Get("Upgrade") != "" {
+			next.ServeHTTP(w, req)
+			return
+		}
+		name, e := rand.Text(), &exchange{ResponseWriter: w, request: req.Context()}
+		e.encoding, e.encoded = context.WithCancel(e.request)
+		r.asJSON.Store(name, e)
 		defer r.asJSON.Delete(name)
 		req.Header.Set("Grpc-Metadata-"+exchangeField, name)
-		next.ServeHTTP(w, req)
+		next.ServeHTTP(e, req)
 	})
 }
 
 // exchangeOf returns nil for a call that did not come as JSON.
-func (r *replies) exchangeOf(ctx context.Context) context.Context {
+func (r *replies) exchangeOf(ctx context.Context) *exchange {
 	for _, name := range metadata.ValueFromIncomingContext(ctx, exchangeField) {
-		if exchange, found := r.asJSON.Load(name); found {
-			return exchange.(context.Context)
+		if e, found := r.asJSON.Load(name); found {
+			return e.(*exchange)
 		}
 	}
 	return nil

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 
 	"requorum/internal/node/limits"
 	"requorum/internal/wire/pki"
@@ -111,4 +116,27 @@ func TestAClientThatStopsReadingHoldsUpOnlyListingsAndNotForLong(t *testing.T) {
 	require.Len(t, p.c.get(client, "k1"), 1<<20)
 	require.Empty(t, listed)
 	require.NoError(t, <-listed)
+}
+
+func TestAClientIsNotCutOffWhileTheMemberEncodesItsReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, clients := newReplies(), &clientListener{leaving: t.Context()}
+		conn := &clientConn{of: clients}
+		conn.Conn, _ = net.Pipe()
+		conn.leaving, conn.leave = context.WithCancel(t.Context())
+		clients.conns.Store(conn.RemoteAddr().String(), conn)
+		share, err := r.take(t.Context(), replyBudget)
+		require.NoError(t, err)
+		go func() { _, _ = r.take(t.Context(), replyBudget) }()
+		r.named(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+			fields := metadata.Pairs(fromField, conn.RemoteAddr().String(), exchangeField, req.Header.Get("Grpc-Metadata-"+exchangeField))
+			call := peer.NewContext(metadata.NewIncomingContext(t.Context(), fields), &peer.Peer{Addr: conn.RemoteAddr()})
+			r.untilSent(call, clients, new(pb.RangeResponse), replyBudget, share)
+			time.Sleep(10 * takeWithin)
+			require.NoError(t, conn.leaving.Err())
+			_, _ = w.Write([]byte("{"))
+			time.Sleep(2 * takeWithin)
+			require.Error(t, conn.leaving.Err())
+		})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v3/kv/range", nil))
+	})
 }

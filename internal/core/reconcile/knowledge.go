@@ -18,7 +18,9 @@ type knowledge struct {
 	// mirrors has what keepers said in the generation mirrorsIn.
 	mirrors   map[fleet.MirrorID]fleet.MirrorTestimony
 	mirrorsIn fleet.Generation
-	mutes     mutes
+	// early marks those that were last read before their members may have made them, and were not found.
+	early map[fleet.MirrorID]bool
+	mutes mutes
 	// floorsRead is the generation in which the ledger's and the other operators' floors were last read.
 	floorsRead fleet.Generation
 	floorsAt   time.Time
@@ -61,7 +63,7 @@ func (r *Reconciler) Unopened() error { return r.unopened }
 // Borrow gives a reconciler that is about to Inspect what another has learned of the same cluster.
 func (r *Reconciler) Borrow(from *Reconciler) {
 	r.memory, r.mutes, r.unopened = from.memory, from.mutes.borrow(), from.unopened
-	r.mirrors, r.mirrorsIn = maps.Clone(from.mirrors), from.mirrorsIn
+	r.mirrors, r.mirrorsIn, r.early = maps.Clone(from.mirrors), from.mirrorsIn, maps.Clone(from.early)
 	for v, found := range from.results {
 		r.results[v] = new(*found)
 	}
@@ -78,14 +80,29 @@ func (k *knowledge) of(v fleet.VolumeID) *result {
 }
 
 // hearMirror keeps what a keeper said, for as long as the generation lasts.
-func (k *knowledge) hearMirror(g fleet.Generation, t fleet.MirrorTestimony) {
+func (k *knowledge) hearMirror(asked *fleet.Cluster, t fleet.MirrorTestimony) {
+	g, m := asked.Generation, asked.Mirror(t.ID)
 	if k.mirrorsIn < g || k.mirrors == nil {
-		k.mirrors, k.mirrorsIn = map[fleet.MirrorID]fleet.MirrorTestimony{}, g
+		k.mirrors, k.mirrorsIn, k.early = map[fleet.MirrorID]fleet.MirrorTestimony{}, g, map[fleet.MirrorID]bool{}
 	}
 	// A read that was overtaken by the seal says nothing new.
 	if k.mirrorsIn == g && (t.Sealed || t.Fault != nil || !k.mirrors[t.ID].Sealed) {
 		k.mirrors[t.ID] = t
+		k.early[t.ID] = m != nil && m.State == fleet.Attaching && asked.Phase != fleet.Closing && t.Fault != nil && t.Fault.Reason == fleet.Empty
 	}
+}
+
+// heardOfMirrors leaves out that a mirror was not there yet, once it is in force or must be sealed.
+func (k *knowledge) heardOfMirrors(c *fleet.Cluster) map[fleet.MirrorID]fleet.MirrorTestimony {
+	heard := map[fleet.MirrorID]fleet.MirrorTestimony{}
+	for id, t := range k.mirrors {
+		m := c.Mirror(id)
+		outdated := k.early[id] && (c.Phase == fleet.Closing || m != nil && m.State == fleet.InForce)
+		if k.mirrorsIn == c.Generation && !outdated {
+			heard[id] = t
+		}
+	}
+	return heard
 }
 
 // forgetTestimony is for when the logs have moved on. In the next outage, what a volume said before
@@ -155,9 +172,6 @@ func (r *Reconciler) complete(seen *plan.Observation, found fleet.Floors) {
 	}
 	r.view.Surround(seen)
 	seen.AwaitsBase, seen.Outage = r.view.AwaitsBase(c), detect.Outage(*c, r.now, r.view.Sighting)
-	seen.Now, seen.Floors, seen.Mirrors = r.now, r.view.Floors(c.UID), map[fleet.MirrorID]fleet.MirrorTestimony{}
+	seen.Now, seen.Floors, seen.Mirrors = r.now, r.view.Floors(c.UID), r.heardOfMirrors(c)
 	seen.Floors.Merge(found)
-	if r.mirrorsIn == c.Generation {
-		maps.Copy(seen.Mirrors, r.mirrors)
-	}
 }

@@ -162,10 +162,10 @@ func (r *Reconciler) keepFinding(j *job, found Reply) reply {
 		kept.testimony, kept.testifiedAt, kept.testifiedIn, kept.thorough = found.Testimony, r.now, c.Generation, s.Testify.Thorough
 		return testified(found.Testimony)
 	case s.TestifyMirror != nil:
-		r.hearMirror(c.Generation, *found.Mirror)
+		r.hearMirror(c, *found.Mirror)
 		return func(*plan.Observation) {}
 	case s.DeleteMirror != "":
-		r.hearMirror(c.Generation, fleet.MirrorTestimony{ID: s.DeleteMirror, Machine: s.Machine, Fault: fleet.Refuse(fleet.Empty, "it was deleted")})
+		r.hearMirror(c, fleet.MirrorTestimony{ID: s.DeleteMirror, Machine: s.Machine, Fault: fleet.Refuse(fleet.Empty, "it was deleted")})
 	case s.NoteMirrors != nil && found.Member != nil:
 		return runsAs(s.NoteMirrors.Identity, s.NoteMirrors.Notes, *found.Member)
 	case s.Carry != nil:

@@ -85,16 +85,19 @@ func (p patient) measure(what string, from time.Time) {
 	p.Logf("time to heal: %s: %s: %.1f s", p.name, what, time.Since(from).Seconds())
 }
 
-func (p patient) record() (r fleet.Cluster) {
+// record is read from the ledger. An operator's cache may lack what another has just written or shown.
+func (p patient) record() fleet.Cluster {
 	p.Helper()
+	var past api.History
 	var err error
 	for end := time.Now().Add(deadline); time.Now().Before(end); time.Sleep(pollEvery) {
-		if r, err = p.d.Record(p.ctx, p.name); err == nil {
+		past, err = access.Read(p.ctx, p.d.Admin, api.GetHistory, p.name)
+		if err == nil {
 			break
 		}
 	}
 	require.NoError(p, err)
-	return r
+	return past.Record
 }
 
 func (p patient) members(selector string) []drill.Member {

@@ -79,7 +79,10 @@ func TestADeadKeepersMirrorIsReleasedWithNoQuorum(t *testing.T) {
 	s.loseQuorum()
 	require.Contains(t, s.obey(), "note the mirrors of c.2 on m2")
 	require.Equal(t, fleet.Open, s.Cluster.Phase)
-	require.NotContains(t, s.Volumes[vol(2)].Member.Mirrors, dead)
+	for _, mirror := range s.Volumes[vol(2)].Member.Mirrors {
+		require.NotEqual(t, dead.ID, mirror.ID)
+		require.False(t, s.Machines[s.Cluster.Mirror(mirror.ID).Keeper].Silent)
+	}
 }
 
 func TestTheMirrorOfAMemberOutOfReachIsNeverReleased(t *testing.T) {

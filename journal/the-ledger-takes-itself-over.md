@@ -52,7 +52,7 @@ One run each, on real processes and the same shared cores. No acknowledged write
 | --- | --- | --- | --- |
 | An operator is down, and a zone dies | Never | 1.4 s | 1.8 s |
 | A zone dies, and 1.7 s later an operator | Not measured | | 3.5 s from the first fault, 1.8 s from the second |
-| The zone with two of three operators dies | Never | 1.7 s | 4.6 s |
+| The zone with two of three operators dies | Never | 1.7 s | 4.6 s, and 1.8 s at a load of 50 |
 | A second zone of three dies | Never | 1.6 s | 7.2 s, for both outages together |
 
 On a small ledger the seals took 2 to 18 ms, and stopping etcd and rewriting its log 7 to 32 ms. The rest is waiting to be sure that it is needed, and half a second before an operator takes its share of the clusters.
@@ -61,5 +61,6 @@ On a small ledger the seals took 2 to 18 ms, and stopping etcd and rewriting its
 
 - **Replicas that were taken over spoiled their own disks.** I took it to be rare that a survivor dies before the others have rejoined. An independent tester cut a site's power just after a takeover, and started all but the survivor. The two old replicas elected a leader,
   which commits an entry, so they could never go on from the survivor's log, and nothing served. A replica now asks the holders before it starts. Two that were only paused or cut off still commit such entries. To undo those, a database would have to go back to a revision, which is not built.
+- **A quorum is not a ledger that works.** Two operators that reached only each other and the store went on telling it so, and the third, with every other place in reach, never took over. A ledger that answers nothing now says nothing.
 - **A file that only grows needs room.** The old floor was replaced in place, and so fitted in one free block. With every agent's files capped at 4 KB no decision took effect. A holder now drops its entries rather than refuse a floor.
 - **Random trouble missed six of sixteen weakened rules** in 600 seeds, and five in 1,000 with harsher partitions. Each takes four or more steps in order. Five staged races catch them.

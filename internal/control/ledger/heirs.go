@@ -21,7 +21,8 @@ func (c *confirmation) keepBeating(ctx context.Context) {
 		if err != nil || c.recordStart(ctx, v.history) != nil || !leads(c.server) || len(c.operators) == 1 {
 			continue
 		}
-		if len(v.heirs.IDs) > 0 {
+		// A ledger that can answer nothing must not keep an operator that could from taking over.
+		if wait := c.store.Waits(); len(v.heirs.IDs) > 0 && (wait == nil || !wait.Stopped) {
 			c.beats.Add(1)
 			_, _, _ = c.store.held.want(c.server, progress{stands: c.store.held.draw()}) // which reaches the store, if the ledger rests on it
 		}

@@ -118,9 +118,10 @@ func (s *Store) takeOver(ctx context.Context, leading bool, tried *fleet.Epoch) 
 	if err != nil {
 		return err
 	}
+	ownEpoch := max(own.Floor.Epoch(), *tried)
 	err = c.survey(ctx, func(reply api.Claimed) time.Duration {
 		switch {
-		case reply.Sealed > max(own.Floor.Epoch(), *tried):
+		case reply.Sealed > ownEpoch:
 			return quietAfterRival
 		case leading:
 			return 0

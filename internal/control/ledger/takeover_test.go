@@ -241,6 +241,40 @@ func TestARescueOfTheDisksThatATakeoverLeftBehindLosesNothing(t *testing.T) {
 	s.has(2, a)
 }
 
+func TestALedgerThatAnswersNothingLetsTheStoreFallQuiet(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	s.stop(2)
+	for i := range s.away {
+		s.away[i].Store(true)
+	}
+	rival := chains{store: s.configs[0].Backups, fleet: s.configs[0].Credentials.Fleet}
+	require.Eventually(t, func() bool {
+		reply, err := rival.claim(t.Context(), api.ClaimRequest{}, false)
+		return err == nil && reply.Quiet > quietAfterRival
+	}, patience, stepEvery)
+}
+
+func TestALedgerIsRebuiltBesideAnOperatorThatRunsOnAndCannotTakeOver(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	s.has(2, s.put(0, "a"))
+	s.away[0].Store(true)
+	s.away[1].Store(true)
+	s.stop(0, 1)
+	for _, dir := range s.dirs(0, 1) {
+		require.NoError(t, os.RemoveAll(dir))
+	}
+	s.start(0, 1)
+	require.NoError(t, (&heldBed{bed: s.bed}).rebuild(RebuildRequest{Reason: "two disks are lost"}))
+	s.away[0].Store(false)
+	s.away[1].Store(false)
+	s.whole()
+	_, err := s.stores[2].Get(t.Context(), "a")
+	require.NoError(t, err)
+	s.has(0, s.put(2, "b"))
+}
+
 func TestALedgerIsRebuiltAfterATakeover(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, 3)

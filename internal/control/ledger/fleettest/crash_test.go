@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,13 @@ import (
 )
 
 var barred = regexp.MustCompile(`(is out|has stopped) until .*`)
+
+// accusations returns the reasons for which a replica has been out, but for takeovers. Those change every replica's ID, so only the log can tell.
+func (p person) accusations(operator string) []string {
+	log, err := os.ReadFile(filepath.Join(p.Fleet.Dir, "logs", "operator-"+operator+".log"))
+	require.NoError(p.t, err)
+	return slices.DeleteFunc(barred.FindAllString(string(log), -1), regexp.MustCompile(`generation \d+ of the ledger has ended`).MatchString)
+}
 
 // A false accusation would cost a replica its vote, or stop the whole ledger.
 func TestCrashesAccuseNoHonestDiskAndLoseNoDecision(t *testing.T) {
@@ -66,14 +74,12 @@ func TestCrashesAccuseNoHonestDiskAndLoseNoDecision(t *testing.T) {
 		require.GreaterOrEqual(t, p.record("kept").Spec.Priority, acknowledged)
 		p.revive("op1")
 		p.await(3, votes)
-		// A takeover gives every replica a new ID, so only the logs show why one rejoined.
 		for _, operator := range everyOperator {
-			log, err := os.ReadFile(filepath.Join(p.Fleet.Dir, "logs", "operator-"+operator+".log"))
-			require.NoError(t, err)
-			require.Contains(t, string(log), "the ledger's replica runs")
-			for _, why := range barred.FindAllString(string(log), -1) {
-				require.Regexp(t, `generation \d+ of the ledger has ended`, why, operator)
-			}
+			require.Empty(t, p.accusations(operator), operator)
 		}
+		p.kill(sim.Lose, "op1")
+		p.revive("op1")
+		p.await(3, votes)
+		require.NotEmpty(t, p.accusations("op1"), "a true one must show")
 	}), loseQuorum)
 }

@@ -167,3 +167,17 @@ func TestAVolumeThatIsTiedToAFailingZoneIsReplacedAndNotMoved(t *testing.T) {
 	s.after(detect.Timeout)
 	require.Equal(t, []string{"create c.4 on m5"}, s.after(silentGrace))
 }
+
+// Each of its saves is slow and none stalls, so the voters outside may never prove a quorum while it stays.
+func TestAMirrorInASickPlaceIsReleasedWithNoQuorum(t *testing.T) {
+	s := laidOut(3, 0, 1, 2, 0)
+	s.Cluster.Spec.Mirror = fleet.MirrorAll
+	require.Contains(t, s.settleMirrors(), "c.2 in-force on m5")
+	s.judge(detect.Sick, 1, 5)
+	s.loseQuorum()
+	s.next()
+	require.Equal(t, fleet.Open, s.Cluster.Phase)
+	for _, mirror := range s.Cluster.InForce(1) {
+		require.False(t, mirror.Of.Volume != vol(1) && s.sick(mirror.Keeper), mirror)
+	}
+}

@@ -12,13 +12,14 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/walfile"
 )
 
 // stoppedMember returns the data directory of a cluster of one.
 func stoppedMember(t *testing.T) string {
 	dir := filepath.Join(t.TempDir(), "it's old")
 	require.NoError(t, etcddir.Rewrite(dir, etcddir.Target{
-		Kind: fleet.AsSource, IDs: etcddir.IDs{Cluster: 1, Member: 1}, Generation: 1, PeerURL: "http://127.0.0.1:1",
+		Kind: fleet.AsSource, IDs: walfile.IDs{Cluster: 1, Member: 1}, Generation: 1, PeerURL: "http://127.0.0.1:1",
 	}))
 	return dir
 }
@@ -41,10 +42,10 @@ func TestInspectRescueAndUnsealKeepTheirExitCodesAndFields(t *testing.T) {
 	o.run(2, append(flags, old, "--accept-data-loss")...)
 	o.run(3, append(flags, empty, "--accept-data-loss", "--reason", "nothing is left")...)
 	require.Contains(t, o.run(0, append(flags, old)...), "etcd --data-dir")
-	require.True(t, etcddir.IsSealed(old))
+	require.True(t, walfile.IsSealed(old))
 	o.run(2, append(flags, old)...)
 	o.run(0, "unseal", old)
-	require.False(t, etcddir.IsSealed(old))
+	require.False(t, walfile.IsSealed(old))
 }
 
 func TestImportSeedsANewClusterAndSealsTheOldOne(t *testing.T) {
@@ -59,14 +60,14 @@ func TestImportSeedsANewClusterAndSealsTheOldOne(t *testing.T) {
 	require.NoError(t, os.Link(etcddir.DatabasePath(old), bare))
 	require.Contains(t, run(2, "legacy", bare), "snapshot save")
 	require.Contains(t, run(2, "legacy", old, "--quota", "1KiB"), "larger --quota")
-	require.False(t, etcddir.IsSealed(old))
+	require.False(t, walfile.IsSealed(old))
 
 	require.Contains(t, run(1, "legacy", old), "may not be mounted")
 	store, err := backup.Open(t.Context(), location)
 	require.NoError(t, err)
 	require.NoError(t, store.Mark(t.Context()))
 	run(0, "legacy", old, "--members", "5")
-	require.True(t, etcddir.IsSealed(old))
+	require.True(t, walfile.IsSealed(old))
 	require.Contains(t, run(3, "rival", old), "cluster legacy")
 	record, err := o.Store.Get(t.Context(), "legacy")
 	require.NoError(t, err)

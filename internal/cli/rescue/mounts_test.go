@@ -7,10 +7,10 @@ import (
 	"testing"
 	"unsafe"
 
+	"requorum/internal/node/walfile"
+
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"requorum/internal/node/etcddir"
 )
 
 // onThread runs the steps on a thread that nothing uses again, since it keeps their limits.
@@ -50,7 +50,7 @@ func TestAFileSystemWithNoExchangeIsSealedAllTheSame(t *testing.T) {
 		c[0].put("k", 5)
 		dirs := c.kill()
 		require.NoError(t, onThread(denyExchange, func() error { _, err := Rescue(next.request(dirs...)); return err }))
-		require.False(t, etcddir.IsSealed(dirs[0]), "only the log can have been sealed")
+		require.False(t, walfile.IsSealed(dirs[0]), "only the log can have been sealed")
 		c[0].requireRefusal()
 		_, err := Rescue(newServer(t, version, "rival").request(dirs...))
 		require.ErrorContains(t, err, next.dir)

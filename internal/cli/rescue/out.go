@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/walfile"
 )
 
 // recordName is the copy of the note in a rescued directory.
@@ -42,7 +43,7 @@ func checkEmpty(out string) error {
 	if etcddir.IsEmpty(out) {
 		return nil
 	}
-	if record := readRecord(out); record != nil && !etcddir.IsSealed(out) {
+	if record := readRecord(out); record != nil && !walfile.IsSealed(out) {
 		return fleet.Refuse(fleet.Invalid, "%s is not an empty directory: it has the complete result of the rescue at %s, for etcd to start on", out, record.At.Format(time.RFC3339))
 	}
 	return fleet.Refuse(fleet.Invalid, "%s exists, and is not an empty directory", out)

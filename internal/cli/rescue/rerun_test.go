@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/walfile"
 )
 
 func TestAFinishedRescueDoesNotRunAgain(t *testing.T) {
@@ -54,14 +55,14 @@ func TestAnEtcdThatStartsInAnEmptyDirectoryMeanwhileIsLeftAlone(t *testing.T) {
 	held, err := Hold(given(dirs[0], wiped.dir), Successor{next.dir, "first"})
 	require.NoError(t, err)
 	defer held.Release()
-	target := etcddir.Target{Kind: fleet.AsSource, Name: other.name, PeerURL: other.peer, Generation: 1, IDs: etcddir.IDs{Cluster: 1, Member: 1}}
+	target := etcddir.Target{Kind: fleet.AsSource, Name: other.name, PeerURL: other.peer, Generation: 1, IDs: walfile.IDs{Cluster: 1, Member: 1}}
 	target.Origin.Log = held.material.Disk.Log
 
 	for _, s := range []*server{next, wiped} {
 		s.start("--initial-cluster", s.name+"="+s.peer).put("k", 1)
 		require.Equal(t, fleet.Busy, fleet.ReasonOf(held.build(target, "")), s.name)
 		require.Equal(t, fleet.Busy, fleet.ReasonOf(etcddir.Reserve(s.dir, nil)))
-		require.False(t, etcddir.IsSealed(dirs[0]))
+		require.False(t, walfile.IsSealed(dirs[0]))
 		s.kill()
 		require.EqualValues(t, 1, s.start().get("").Count)
 		held.successor.Name = other.dir

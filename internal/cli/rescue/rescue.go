@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/walfile"
 )
 
 // Request asks for a single-member data directory made from stopped ones.
@@ -33,7 +34,7 @@ type Request struct {
 func Rescue(r Request) (Report, error) {
 	target := etcddir.Target{
 		Kind: fleet.AsSource, Name: r.Name, PeerURL: r.PeerURL, Generation: 1,
-		IDs: etcddir.IDs{Cluster: fleet.EtcdClusterID(randomID()), Member: fleet.MemberID(randomID())},
+		IDs: walfile.IDs{Cluster: fleet.EtcdClusterID(randomID()), Member: fleet.MemberID(randomID())},
 	}
 	out, err := r.check(target)
 	if err != nil {

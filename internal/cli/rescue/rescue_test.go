@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/walfile"
 )
 
 // grow adds a member in etcd's usual way, and returns once it has caught up.
@@ -207,7 +208,7 @@ func TestWhatCountsTowardAMajority(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(unrelated, "notes"), nil, 0o600))
 	_, err = Rescue(next.request(dirs[0], dirs[1], foreign, unrelated))
 	require.NoError(t, err)
-	require.Equal(t, []bool{true, false, false}, []bool{etcddir.IsSealed(dirs[1]), etcddir.IsSealed(foreign), etcddir.IsSealed(unrelated)})
+	require.Equal(t, []bool{true, false, false}, []bool{walfile.IsSealed(dirs[1]), walfile.IsSealed(foreign), walfile.IsSealed(unrelated)})
 	require.EqualValues(t, 11, next.start().get("").Count)
 }
 
@@ -222,7 +223,7 @@ func TestARescueThatWasKilledWhileItSealedAnEmptyDirectoryCanBeRunAgain(t *testi
 	}
 	_, err := Rescue(next.request(append(dirs, wiped)...))
 	require.NoError(t, err)
-	require.True(t, etcddir.IsSealed(wiped), "etcd would start a new cluster there, under the old ID")
+	require.True(t, walfile.IsSealed(wiped), "etcd would start a new cluster there, under the old ID")
 	require.Zero(t, next.start().get("").Count)
 }
 
@@ -283,7 +284,7 @@ func TestASnapshotOfAnyVersionSeedsTheCurrentOne(t *testing.T) {
 		snapshot := filepath.Join(t.TempDir(), "snapshot")
 		require.NoError(t, held.WriteSnapshot(snapshot))
 		require.NoError(t, etcddir.Rewrite(next.dir, etcddir.Target{
-			Kind: fleet.AsSource, IDs: etcddir.IDs{Cluster: 1, Member: fleet.NewMemberID(1, 1)}, Generation: 1, Name: next.name, PeerURL: next.peer, Snapshot: snapshot,
+			Kind: fleet.AsSource, IDs: walfile.IDs{Cluster: 1, Member: fleet.NewMemberID(1, 1)}, Generation: 1, Name: next.name, PeerURL: next.peer, Snapshot: snapshot,
 		}))
 		got := next.start().get("")
 		require.Equal(t, []int64{want.Count, want.Header.Revision}, []int64{got.Count, got.Header.Revision})

@@ -19,6 +19,7 @@ import (
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -40,10 +41,10 @@ const (
 // uid gives each generation of the ledger its own etcd cluster ID.
 const uid fleet.ClusterUID = "ledger"
 
-var useSmallSegments = sync.OnceFunc(etcddir.UseSmallSegments)
+var useSmallSegments = sync.OnceFunc(walfile.UseSmallSegments)
 
 func target(kind fleet.RewriteKind, member fleet.MemberID) etcddir.Target {
-	return etcddir.Target{Kind: kind, IDs: etcddir.IDsOf(fleet.Identity{UID: uid, Member: member}), Generation: member.Generation()}
+	return etcddir.Target{Kind: kind, IDs: walfile.IDsOf(fleet.Identity{UID: uid, Member: member}), Generation: member.Generation()}
 }
 
 func leads(server *etcdserver.EtcdServer) bool { return server.Leader() == server.MemberID() }
@@ -78,7 +79,7 @@ func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdSer
 		TickMs: uint(heartbeat.Milliseconds()), ElectionTicks: electionTicks, PreVote: true,
 		SnapshotCount: snapshotEvery, SnapshotCatchUpEntries: catchUpEntries,
 		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: history,
-		QuotaBackendBytes: r.quota, MaxRequestBytes: maxRequestBytes, MaxLearners: etcddir.MaxLearners,
+		QuotaBackendBytes: r.quota, MaxRequestBytes: maxRequestBytes, MaxLearners: walfile.MaxLearners,
 		BackendFreelistType: bbolt.FreelistMapType,
 
 		MaxSnapFiles: defaults.MaxSnapFiles, MaxWALFiles: defaults.MaxWalFiles, MaxTxnOps: defaults.MaxTxnOps,

@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -75,7 +76,7 @@ func (r *replica) become(member fleet.MemberID, begins fleet.Generation) error {
 
 // seekPromotion asks to vote once this replica has applied, and durably holds, a commit index that
 // it has just read from the leader. etcd by itself would promote a learner that lacks a tenth.
-func (r *replica) seekPromotion(ctx context.Context, server *etcdserver.EtcdServer, log *etcddir.Follower) error {
+func (r *replica) seekPromotion(ctx context.Context, server *etcdserver.EtcdServer, log *walfile.Follower) error {
 	leader, a, ok := r.leader()
 	if !ok || !a.Seat.Learner || a.Seat.ID != fleet.MemberID(server.MemberID()) {
 		return nil

@@ -20,6 +20,7 @@ import (
 	"requorum/internal/core/place"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -323,7 +324,7 @@ func (r *replica) run(ctx context.Context) error {
 	running.floor = floor{m.Member, fleet.Floor{Starts: m.Starts}}
 	r.state.Store(new(running))
 	slog.Info("the ledger's replica runs", "operator", r.self, "member", m.Member, "starts", m.Starts)
-	log := etcddir.Follow(r.dir.data())
+	log := walfile.Follow(r.dir.data())
 	ctx, cancel := context.WithCancel(ctx)
 	var wg, upkeep sync.WaitGroup
 	defer func() {

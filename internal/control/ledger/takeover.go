@@ -18,6 +18,7 @@ import (
 	"requorum/internal/core/place"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/saves"
 )
@@ -209,7 +210,7 @@ func (r *replica) finishTakeover() error {
 	if was.Begins <= was.Member.Generation() {
 		return nil
 	}
-	owner, err := etcddir.Owner(r.dir.data())
+	owner, err := walfile.Owner(r.dir.data())
 	if err == nil {
 		err = etcddir.EndRewrite(r.dir.data())
 	}

@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/walfile"
 )
 
 // A replica's care of its own database and disk.
@@ -25,7 +26,7 @@ const (
 	// The records are read once and cached, so only a scrub finds damage while the other replicas can mend it.
 	scrubEvery = time.Hour
 	// leastFree is what etcd needs to start: it ends the process if it can't make its log's next file.
-	leastFree = 4 * etcddir.SegmentBytes
+	leastFree = 4 * walfile.SegmentBytes
 )
 
 // giveUp ends the process from inside the read that met damage, so that nothing is done on the strength

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/etcddir"
 	product "requorum/internal/node/member"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -78,7 +78,7 @@ func RunMember(ctx context.Context, dir, text string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return rpc.Serve(ctx, control, creds, mux) })
 	group.Go(func() error {
-		etcddir.UseSmallSegments() // or 510 members would preallocate 65 GB
+		walfile.UseSmallSegments() // or 510 members would preallocate 65 GB
 		e, err := embed.StartEtcd(s.config(dir))
 		if err != nil {
 			return err

@@ -17,11 +17,11 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/world"
 	"requorum/internal/node/backup"
-	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 )
 
-var useSmallSegments = sync.OnceFunc(etcddir.UseSmallSegments)
+var useSmallSegments = sync.OnceFunc(walfile.UseSmallSegments)
 
 // backUp saves a snapshot just before the traffic begins. At the fault it is as old as the traffic,
 // which is the young end of a schedule of every five minutes.

@@ -7,7 +7,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
 	"requorum/internal/node/agent"
-	"requorum/internal/node/etcddir"
+	"requorum/internal/node/walfile"
 )
 
 // The destruction of copies (rule 18): the agent's and the operator's part, and the checks against the truth.
@@ -24,7 +24,7 @@ func (m *machine) clearForDeletion(ref message.VolumeRef) *fleet.Refusal {
 	case fault != nil && fault.Reason == fleet.Unchecked:
 		return fault
 	}
-	return agent.MayDestroy(manifest, etcddir.IDs{Cluster: d.cluster, Member: d.member}, ref)
+	return agent.MayDestroy(manifest, walfile.IDs{Cluster: d.cluster, Member: d.member}, ref)
 }
 
 // listFound puts a mirror that a keeper asked about on record, if it is not.

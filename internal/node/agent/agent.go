@@ -24,11 +24,11 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/backup"
-	"requorum/internal/node/etcddir"
 	"requorum/internal/node/holder"
 	"requorum/internal/node/keeper"
 	"requorum/internal/node/leasing"
 	"requorum/internal/node/limits"
+	"requorum/internal/node/walfile"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/echo"
@@ -160,7 +160,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	}
 	defer lock.Close()
 	a.grant = loadStoreGrant(a.Machine.State(), a.operators)
-	etcddir.UseSmallSegments()
+	walfile.UseSmallSegments()
 	addCores(0)
 	a.findLimits()
 	if err := errors.Join(a.adopt(), a.scan(false)); err != nil {

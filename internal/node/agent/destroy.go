@@ -10,8 +10,8 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/rpc"
 )
 
@@ -21,18 +21,18 @@ const lineageReach = 1 << 16
 
 // MayDestroy returns why an order to destroy one cluster's data does not cover a volume, or nil if it does.
 // log is zero if the volume has none that can be read.
-func MayDestroy(m volume.Manifest, log etcddir.IDs, order message.VolumeRef) *fleet.Refusal {
+func MayDestroy(m volume.Manifest, log walfile.IDs, order message.VolumeRef) *fleet.Refusal {
 	if held := cmp.Or(m.Identity, m.Becoming); held.UID != "" && held.UID != order.UID {
 		return fleet.Refuse(fleet.Foreign, "%s holds the data of %s, of cluster %s", order.Volume, held.Volume, held.UID)
 	}
-	if log != (etcddir.IDs{}) && !logOf(order.UID, log) {
+	if log != (walfile.IDs{}) && !logOf(order.UID, log) {
 		return fleet.Refuse(fleet.Foreign, "%s holds the log of another cluster, whose etcd ID is %x", order.Volume, log.Cluster)
 	}
 	return nil
 }
 
 // logOf reports whether a log is of some generation of a cluster. None is named after its member's ID is issued.
-func logOf(uid fleet.ClusterUID, log etcddir.IDs) bool {
+func logOf(uid fleet.ClusterUID, log walfile.IDs) bool {
 	issued := log.Member.Generation()
 	for back := range min(issued, lineageReach) {
 		if uid.EtcdClusterID(issued-back) == log.Cluster {
@@ -82,7 +82,7 @@ func checkOwner(dir string, order message.VolumeRef) error {
 	if fault != nil && fault.Reason == fleet.Unchecked {
 		return fault
 	}
-	log, err := etcddir.Owner(volume.DataDir(dir))
+	log, err := walfile.Owner(volume.DataDir(dir))
 	if reason := fleet.ReasonOf(err); err != nil && reason != fleet.Empty && reason != fleet.Damaged {
 		return unchecked(err)
 	}

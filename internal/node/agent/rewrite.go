@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/rpc"
 )
 
@@ -103,7 +104,7 @@ func (a *agent) mayRewrite(s *slot, m volume.Manifest, req message.RewriteReques
 	done, refusal := MayRewrite(m.Seal(a.seals.through(refOf(req.To))), contents, req)
 	if refusal == nil && contents.HasData {
 		// If the log's metadata can't be read, the rewrite itself says what that means.
-		if owner, err := etcddir.Owner(volume.DataDir(s.dir)); err == nil {
+		if owner, err := walfile.Owner(volume.DataDir(s.dir)); err == nil {
 			refusal = sameOwner(m.Identity, owner)
 		}
 	}
@@ -119,7 +120,7 @@ func (a *agent) rewriteData(s *slot, lock *volume.Lock, m volume.Manifest, req m
 		return err
 	}
 	target := etcddir.Target{
-		Kind: req.Kind, IDs: etcddir.IDsOf(req.To), Generation: req.To.Generation(),
+		Kind: req.Kind, IDs: walfile.IDsOf(req.To), Generation: req.To.Generation(),
 		Name: string(s.id), PeerURL: req.PeerURL, Origin: req.Origin, KeepFrom: req.KeepFrom, Shared: req.Shared, Tail: volume.TailPath(s.dir),
 		SetAside: note,
 	}

@@ -12,11 +12,12 @@ import (
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/member"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 )
 
 const (
 	// roomToStart is enough for the manifest, the next segments of the log and the database's first commits.
-	roomToStart = 4 * etcddir.SegmentBytes
+	roomToStart = 4 * walfile.SegmentBytes
 	// archivedPatience bounds the wait for the store, which holds the volume's turn.
 	archivedPatience = 3 * time.Second
 )

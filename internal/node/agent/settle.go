@@ -7,6 +7,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 )
 
 const (
@@ -58,11 +59,11 @@ func settle(dir string, m volume.Manifest) (volume.Manifest, error) {
 	if m.Becoming == (fleet.Identity{}) {
 		return m, nil
 	}
-	owner, err := etcddir.Owner(volume.DataDir(dir))
+	owner, err := walfile.Owner(volume.DataDir(dir))
 	if err != nil && fleet.ReasonOf(err) == "" {
 		return m, err
 	}
-	if owner != etcddir.IDsOf(m.Becoming) {
+	if owner != walfile.IDsOf(m.Becoming) {
 		return m.Settle(0), nil
 	}
 	return m.Settle(owner.Member), nil

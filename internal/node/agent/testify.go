@@ -10,6 +10,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 )
 
 func (a *agent) testify(ctx context.Context, req message.TestifyRequest) (fleet.Testimony, error) {
@@ -223,7 +224,7 @@ func (a *agent) read(s *slot, m volume.Manifest, read reader) fleet.Testimony {
 	}
 	// A log that is damaged from its first byte names nobody.
 	if disk != nil && (err == nil || disk.Member != 0) {
-		if refusal := sameOwner(m.Identity, etcddir.IDs{Cluster: disk.EtcdCluster, Member: disk.Member}); refusal != nil {
+		if refusal := sameOwner(m.Identity, walfile.IDs{Cluster: disk.EtcdCluster, Member: disk.Member}); refusal != nil {
 			t.Disk, t.Fault = nil, refusal
 		}
 	}
@@ -235,8 +236,8 @@ func (a *agent) read(s *slot, m volume.Manifest, read reader) fleet.Testimony {
 	return t
 }
 
-func sameOwner(id fleet.Identity, log etcddir.IDs) *fleet.Refusal {
-	if want := etcddir.IDsOf(id); log != want {
+func sameOwner(id fleet.Identity, log walfile.IDs) *fleet.Refusal {
+	if want := walfile.IDsOf(id); log != want {
 		return fleet.Refuse(fleet.Foreign, "the log on volume %s is that of member %s of etcd cluster %x, and its manifest says %s of %x",
 			id.Volume, log.Member, log.Cluster, want.Member, want.Cluster)
 	}
@@ -245,7 +246,7 @@ func sameOwner(id fleet.Identity, log etcddir.IDs) *fleet.Refusal {
 
 // hasData reports false only for a data directory that is known to hold nothing.
 func hasData(dir string) (bool, error) {
-	_, err := etcddir.Owner(volume.DataDir(dir))
+	_, err := walfile.Owner(volume.DataDir(dir))
 	if fleet.ReasonOf(err) == fleet.Empty { // no log, but there may be a database
 		_, err = etcddir.Read(volume.DataDir(dir))
 	}

@@ -21,6 +21,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
+	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
 )
 
@@ -55,7 +56,7 @@ func (s *Store) putFile(ctx context.Context, c Cluster, path string, b record, b
 	if err != nil {
 		return fleet.Backup{}, err
 	}
-	history, err := etcddir.HistoryOf(path)
+	history, err := etcddb.HistoryOf(path)
 	if err != nil {
 		return fleet.Backup{}, err
 	}

@@ -10,7 +10,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/node/etcddir"
+	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -107,7 +107,7 @@ func (m *member) look(ctx context.Context, req api.LookRequest) (message.MemberS
 		}
 		if s.Membership.Equal(before) {
 			s.Proved, s.Revision, s.LeaseWait = true, fleet.Revision(m.node.KV().Rev()), m.lessor.waitLeft()
-			s.Kept, err = etcddir.KeptRevisions(m.node.Backend())
+			s.Kept, err = etcddb.KeptRevisions(m.node.Backend())
 			return s, err
 		}
 		before = s.Membership

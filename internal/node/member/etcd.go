@@ -17,7 +17,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/etcddir"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
 )
 
@@ -61,7 +61,7 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 		return config.ServerConfig{}, fleet.Refuse(fleet.Invalid, "the peer address: %v", err)
 	}
 	kept := keptEntries(databaseBytes)
-	etcddir.UseSmallSegments()
+	walfile.UseSmallSegments()
 	rafthttp.ConnReadTimeout = streamSilence
 	hideRoundTrips()
 	d := embed.NewConfig()
@@ -79,7 +79,7 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 
 		// The planner judges membership changes, so etcd doesn't.
 		TickMs: d.TickMs, ElectionTicks: d.ElectionTicks(), PreVote: true, InitialElectionTickAdvance: false,
-		StrictReconfigCheck: false, MaxLearners: etcddir.MaxLearners,
+		StrictReconfigCheck: false, MaxLearners: walfile.MaxLearners,
 
 		SnapshotCount: d.SnapshotCount, SnapshotCatchUpEntries: uint64(kept), MaxSnapFiles: d.MaxSnapFiles,
 		MaxWALFiles: 0, // releaseLog purges instead
@@ -105,7 +105,7 @@ func keptEntries(databaseBytes int64) int64 {
 
 // KeptLogFiles is how many of its newest log files a member never deletes.
 func KeptLogFiles(databaseBytes int64) uint {
-	return embed.DefaultMaxWALs + uint(keptEntries(databaseBytes)*typicalEntryBytes/etcddir.SegmentBytes)
+	return embed.DefaultMaxWALs + uint(keptEntries(databaseBytes)*typicalEntryBytes/walfile.SegmentBytes)
 }
 
 // quiet drops the error that etcd logs on every new database, and puts right 4 s later.

@@ -27,6 +27,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -38,7 +39,7 @@ const soon = time.Minute
 // TestMain makes the test binary a member when it is started as one.
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != "member" {
-		etcddir.UseSmallSegments()
+		walfile.UseSmallSegments()
 		os.Exit(m.Run())
 	}
 	checkpointEvery, bodyTimeout = 2*time.Second, 10*time.Second
@@ -160,7 +161,7 @@ func (c *cluster) recover(old ...*process) []*process {
 func (p *process) rewrite(kind fleet.RewriteKind, origin fleet.Origin) *process {
 	g := p.Identity.Generation()
 	require.NoError(p.c.t, etcddir.Rewrite(p.dataDir(), etcddir.Target{
-		Kind: kind, IDs: etcddir.IDsOf(p.Identity), Generation: g,
+		Kind: kind, IDs: walfile.IDsOf(p.Identity), Generation: g,
 		Name: string(p.Identity.Volume), PeerURL: p.Address.PeerURL(), Origin: origin,
 	}))
 	p.writeManifest(volume.Manifest{Identity: p.Identity})

@@ -15,6 +15,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 )
 
@@ -85,7 +86,7 @@ func (m *member) noteArchived(_ context.Context, req api.ArchivedRequest) (none 
 // holdEarlier locks the files that an earlier process may have been holding back. It must be called before
 // the first purge. Their time begins afresh: a member that is down archives nothing.
 func (h *heldMarks) holdEarlier(dataDir string, now logMoment) error {
-	files, err := etcddir.LogFiles(dataDir)
+	files, err := walfile.LogFiles(dataDir)
 	if err != nil {
 		return err
 	}

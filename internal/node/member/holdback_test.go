@@ -14,8 +14,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 )
 
@@ -67,7 +67,7 @@ func (p *process) spareLogFiles() int {
 func (p *process) burst() {
 	serve(time.Hour, p)
 	client := p.client()
-	for range (int(KeptLogFiles(0))*etcddir.SegmentBytes + maxReplayBytes) >> 20 {
+	for range (int(KeptLogFiles(0))*walfile.SegmentBytes + maxReplayBytes) >> 20 {
 		p.c.put(client, "k", strings.Repeat("v", 1<<20))
 	}
 	indexOf := func(pattern string, fromEnd int) string { // in hex of one width
@@ -194,7 +194,7 @@ func TestAFollowerLetsGoOfTheLogThatItsLeadersAgentHasArchived(t *testing.T) {
 	t.Parallel()
 	c, members := whole(t)
 	follower := members[1]
-	files, err := etcddir.LogFiles(follower.dataDir())
+	files, err := walfile.LogFiles(follower.dataDir())
 	require.NoError(t, err)
 	follower.burst()
 	require.NoError(t, isHeld(t, files[0].Path))

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/etcddir"
+	"requorum/internal/node/etcddb"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -67,9 +67,9 @@ func (b *leaseBound) want(bound time.Duration) (withdraw func()) {
 
 // learn reads a database that has just been opened.
 func (b *leaseBound) learn(be backend.Backend, leases lease.Lessor) {
-	longest := etcddir.LongestGrant(be)
+	longest := etcddb.LongestGrant(be)
 	for _, l := range leases.Leases() {
-		if l.ID != etcddir.WaitLease {
+		if l.ID != etcddb.WaitLease {
 			longest = max(longest, ttlOf(l))
 		}
 	}
@@ -84,10 +84,10 @@ func (b *leaseBound) applied(r *pb.InternalRaftRequest, be backend.Backend, leas
 		return
 	}
 	granted := leases.Lookup(lease.LeaseID(r.LeaseGrant.ID))
-	if granted == nil || ttlOf(granted) <= max(fleet.OrdinaryLease, etcddir.LongestGrant(be)) {
+	if granted == nil || ttlOf(granted) <= max(fleet.OrdinaryLease, etcddb.LongestGrant(be)) {
 		return
 	}
-	etcddir.NoteLongestGrant(be, ttlOf(granted))
+	etcddb.NoteLongestGrant(be, ttlOf(granted))
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.granted = max(b.granted, ttlOf(granted))

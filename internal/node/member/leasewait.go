@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"requorum/internal/node/etcddb"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
@@ -14,17 +16,15 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"requorum/internal/node/etcddir"
 )
 
 // After an override, a client may believe in a lease that the database does not show, and the database may show one that was
 // released. So nothing is granted, renewed or put under a lease until all of those have run out (rule 10). The wait is
-// etcddir.WaitLease. Every database of the new history begins with it, so a member that is behind can only refuse for too long.
+// etcddb.WaitLease. Every database of the new history begins with it, so a member that is behind can only refuse for too long.
 
 // waitLeft is the most that is left of the wait, or zero once it has ended.
 func (l *tenantLessor) waitLeft() time.Duration {
-	wait := l.Lookup(etcddir.WaitLease)
+	wait := l.Lookup(etcddb.WaitLease)
 	if wait == nil {
 		return 0
 	}
@@ -42,12 +42,12 @@ func (l *tenantLessor) refusal() error {
 
 // awaitsOldLeases reports whether a lease is the wait, and must outlast others. They could otherwise be renewed.
 func (l *tenantLessor) awaitsOldLeases(expired *lease.Lease) bool {
-	return expired.ID == etcddir.WaitLease && len(l.Leases()) > 1
+	return expired.ID == etcddb.WaitLease && len(l.Leases()) > 1
 }
 
 // outsideLeaseWait refuses what the wait forbids, and hides its lease from the tenant.
 func (m *member) outsideLeaseWait(handler grpc.UnaryHandler) grpc.UnaryHandler {
-	const hidden = int64(etcddir.WaitLease)
+	const hidden = int64(etcddb.WaitLease)
 	return func(ctx context.Context, req any) (any, error) {
 		if usesLease(req) {
 			if err := m.lessor.refusal(); err != nil {

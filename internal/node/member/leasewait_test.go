@@ -18,6 +18,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 )
@@ -85,7 +86,7 @@ func TestAfterAnOverrideOnlyLeaseCallsAreRefused(t *testing.T) {
 	listed, err := client.Leases(c.context())
 	require.NoError(t, err)
 	require.Equal(t, []clientv3.LeaseStatus{{ID: lease}}, listed.Leases)
-	require.Error(t, errOf(client.Revoke(c.context(), clientv3.LeaseID(etcddir.WaitLease))), "the tenant can't end the wait")
+	require.Error(t, errOf(client.Revoke(c.context(), clientv3.LeaseID(etcddb.WaitLease))), "the tenant can't end the wait")
 
 	for _, p := range members {
 		p.kill()

@@ -15,9 +15,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -143,11 +143,11 @@ func open(c Config) (*member, error) {
 		return nil, fleet.Refuse(fleet.Mismatch, "the volume's start counter is %d, not %d", manifest.Starts, c.Starts)
 	}
 	// Without a log, etcd would make a new and empty cluster.
-	owner, err := etcddir.Owner(c.dataDir())
+	owner, err := walfile.Owner(c.dataDir())
 	if err != nil {
 		return nil, err
 	}
-	if want := etcddir.IDsOf(c.Identity); owner != want {
+	if want := walfile.IDsOf(c.Identity); owner != want {
 		return nil, fleet.Refuse(fleet.Foreign, "the log is of member %s in cluster %x, not %s in %x", owner.Member, owner.Cluster, want.Member, want.Cluster)
 	}
 	logDir, err := os.Stat(datadir.ToWALDir(c.dataDir()))

@@ -20,6 +20,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 )
 
 // imported returns the first member of a cluster that begins with a database of stock etcd's.
@@ -42,7 +43,7 @@ func (c *cluster) imported(fill func(backend.Backend)) *process {
 	p := c.place(1)
 	require.NoError(c.t, os.Mkdir(p.Volume, 0o700))
 	require.NoError(c.t, etcddir.Rewrite(p.dataDir(), etcddir.Target{
-		Kind: fleet.AsSource, IDs: etcddir.IDsOf(p.Identity), Generation: 1, Name: string(p.Identity.Volume), PeerURL: p.Address.PeerURL(), Snapshot: path,
+		Kind: fleet.AsSource, IDs: walfile.IDsOf(p.Identity), Generation: 1, Name: string(p.Identity.Volume), PeerURL: p.Address.PeerURL(), Snapshot: path,
 	}))
 	p.writeManifest(volume.Manifest{Identity: p.Identity})
 	return p

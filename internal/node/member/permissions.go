@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"requorum/internal/node/etcddir"
+	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -99,7 +99,7 @@ func (m *member) mayRead(ctx context.Context, keys []*mvccpb.KeyValue) bool {
 	})
 }
 
-// askReplaces is answered by a member that applies etcddir.MarkReplacing's grants. Release 9e8158b lacks the call.
+// askReplaces is answered by a member that applies etcddb.MarkReplacing's grants. Release 9e8158b lacks the call.
 var askReplaces = rpc.New[peerRef, rpc.None]("peer/replaces-permissions", pki.Member)
 
 // replacing has the IDs of the members that have answered it.
@@ -147,10 +147,10 @@ func (m *member) replacingPermission(grant grpc.UnaryHandler) grpc.UnaryHandler 
 			return grant(ctx, req)
 		}
 		all := m.askWhoReplaces(ctx)
-		if !all && etcddir.LeavesOldRights(m.permissionsOf(r.Name), r.Perm) {
+		if !all && etcddb.LeavesOldRights(m.permissionsOf(r.Name), r.Perm) {
 			return nil, errNotAllReplace
 		}
-		etcddir.MarkReplacing(r, all)
+		etcddb.MarkReplacing(r, all)
 		return grant(ctx, r)
 	}
 }

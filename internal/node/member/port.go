@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/etcddir"
+	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/fatal"
 	"requorum/internal/node/mirrored"
@@ -76,8 +76,8 @@ func (n *node) start(mirrors *mirrored.Set) {
 		if n.markDue.Swap(false) {
 			n.ForceSnapshot() // which only the applier may call
 		}
-		etcddir.NoteAuthSince(n.sums.Backend(), n.AuthStore(), r)
-		etcddir.ReadyReplacement(n.sums.Backend(), r)
+		etcddb.NoteAuthSince(n.sums.Backend(), n.AuthStore(), r)
+		etcddb.ReadyReplacement(n.sums.Backend(), r)
 		return fatal.Entry(r, n.KV(), leases)
 	}, func(r *pb.InternalRaftRequest) {
 		if err := n.orphans.Adopt(r, n.KV(), leases); err != nil {

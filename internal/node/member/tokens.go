@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"requorum/internal/node/etcddb"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/auth"
@@ -23,8 +25,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-
-	"requorum/internal/node/etcddir"
 )
 
 // etcd's own tokens live in memory, so a restart that the tenant never asked for would void them. These are
@@ -48,7 +48,7 @@ func (m *member) passwordHash(user string) (_ []byte, current bool) {
 func (m *member) sign(user, serial string, hash []byte) string {
 	claim, mac := base64.RawURLEncoding.EncodeToString([]byte(user))+"."+serial, hmac.New(sha256.New, hash)
 	mac.Write([]byte(string(m.Identity.UID) + "." + claim))
-	if history := etcddir.History(m.node.Backend()); history != 0 {
+	if history := etcddb.History(m.node.Backend()); history != 0 {
 		mac.Write(fmt.Appendf(nil, ".%d", history))
 	}
 	return claim + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
@@ -61,7 +61,7 @@ func newSerial(revision uint64) string { return fmt.Sprintf("%d-%s", revision, r
 func (m *member) outdated(serial string) bool {
 	number, _, _ := strings.Cut(serial, "-")
 	revision, _ := strconv.ParseUint(number, 10, 64) // a wrong one fails the signature
-	return revision < etcddir.AuthSince(m.node.Backend())
+	return revision < etcddb.AuthSince(m.node.Backend())
 }
 
 // token is what a call came with. It proves nothing until its signature is checked.

@@ -184,8 +184,7 @@ func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare, quorum bo
 		chosen := keeps(wanted, m, mirror.Keeper)
 		full := p.status(mirror).Full && !p.alone(m)
 		ahead := p.status(mirror).Ahead && !p.alone(m)
-		slows := !quorum && p.slowsQuorumOutside(m, mirror)
-		if (slows || p.broken(mirror) || full || ahead || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching && (!withheld || !p.mayBeInForce(mirror))) {
+		if (p.broken(mirror) || full || ahead || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching && (!withheld || !p.mayBeInForce(mirror))) {
 			p.next.Mirror(mirror.ID).State = fleet.Released
 			if p.broken(mirror) && !ahead {
 				p.noteKeeperSetback(mirror.Keeper)

@@ -128,12 +128,6 @@ func (p *planner) leftInSickPlace(v fleet.VolumeID) bool {
 	})
 }
 
-// slowsQuorumOutside reports whether a mirror is all that ties a voter of a well majority to a sick place. That can be
-// why the majority has no quorum, so it goes even while the cluster is planned with all that is known.
-func (p *planner) slowsQuorumOutside(m fleet.Member, mirror fleet.Mirror) bool {
-	return p.next.Phase == fleet.Open && p.sick(mirror.Keeper) && !p.sick(p.machineOf(m)) && !p.alone(m) && p.runsWithoutSick()
-}
-
 // leadFromWellPlace moves the lead out of a place that is not well, and reports whether it is there.
 func (p *planner) leadFromWellPlace(leader, heir fleet.Member) (moving bool) {
 	switch at := p.Machines[p.machineOf(leader)]; {

@@ -71,3 +71,4 @@ planner. Seeking an heir only for a voter that is slow took 8% off that.
 - I first took any process on the new machine for proof that the member had started there. A seed moved a volume back to a machine where its old process still ran.
 - I meant to turn promises off in some runs, so that the floors would still be tested alone. A blow that kills the machine, and its note with it, catches those weakened rules at the first seed.
 - I expected the weakened rules to be caught as easily as before. Some had only been lucky: eight needed from 800 to over 3,500 seeds once the draws had moved. Four aimed blows now catch them, seven within ten seeds.
+- One weakened rule of mine left a variable unused. The build that all of them share then failed, and each of 200 was built by itself, which slowed the run and failed only that rule.

@@ -33,11 +33,11 @@ func undoSightedSeals(w *world, leader *process) {
 	loseNewest(w, leader, 0, func(func()) {
 		w.every(nil, time.Second, func() {
 			c := w.ledger.record
+			seen := func(k *kept) bool { return k.sealed && c.Sighted.SawSeal(k.ref.Of) }
+			if w.calm != 0 || c.Override != nil || !slices.ContainsFunc(w.machines, func(m *machine) bool { return slices.ContainsFunc(m.kept, seen) }) {
+				return
+			}
 			for _, m := range w.machines {
-				seen := func(k *kept) bool { return k.sealed && c.Sighted.SawSeal(k.ref.Of) }
-				if w.calm != 0 || c.Override != nil || !slices.ContainsFunc(m.kept, seen) {
-					continue
-				}
 				m.kept = filter(m.kept, func(k *kept) bool { return k.ref.Of.Generation() <= closed })
 				for _, k := range filter(m.kept, seen) {
 					k.sealed = false

@@ -15,6 +15,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/mirrored"
+	"requorum/internal/node/pace"
 )
 
 // ackBed is a follower's transport and mirrors. Each save is of one entry, and has its index for a mark.
@@ -118,7 +119,7 @@ func TestAFollowerThatIsAheadOfItsMirrorClaimsNoFloorBeyondIt(t *testing.T) {
 	k.hang()
 	kept := k.read(id, true).Log.Last.Index
 	for range 2 {
-		require.NoError(t, poll(c.context(), func() (bool, error) { return errOf(kv.Put(c.context(), &pb.PutRequest{Key: key})) == nil, nil }))
+		require.NoError(t, pace.Poll(c.context(), func() (bool, error) { return errOf(kv.Put(c.context(), &pb.PutRequest{Key: key})) == nil, nil }))
 	}
 	p.await(func(s message.MemberState) bool { return s.Mirrors[0].Stalls })
 	require.LessOrEqual(t, p.state().Floor.Commit.Index, kept)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
 )
 
 // The calls are sent once auth is on, to a member that has yet to hear of that.
@@ -72,7 +73,7 @@ func TestAMemberThatCaughtUpBySnapshotJudgesTheQuotaByItsNewDatabase(t *testing.
 	load.SetLimit(200)
 	for range minKeptEntries + 1500 {
 		load.Go(func() error {
-			return poll(ctx, func() (bool, error) { return errOf(first.Put(ctx, "other", "")) == nil, nil })
+			return pace.Poll(ctx, func() (bool, error) { return errOf(first.Put(ctx, "other", "")) == nil, nil })
 		})
 	}
 	require.NoError(t, load.Wait())

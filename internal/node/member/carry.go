@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/saves"
 )
@@ -151,7 +152,7 @@ func (m *member) lead(ctx context.Context, g fleet.Generation, origin fleet.Orig
 		return fleet.Refuse(fleet.Invalid, "the generation's opening entries leave the membership %v", members)
 	}
 	// Raft drops the request until it has itself noted that the removals were applied.
-	if err := poll(ctx, func() (bool, error) {
+	if err := pace.Poll(ctx, func() (bool, error) {
 		if fleet.Term(raftStatus().GetTerm()) > term {
 			return true, nil
 		}

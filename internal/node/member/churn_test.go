@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/volume"
 )
 
@@ -66,7 +67,7 @@ func TestTheSumsRaiseNoFalseAlarm(t *testing.T) {
 }
 
 func leaderOf(members []*process) *process {
-	for ; ; time.Sleep(firstPoll) {
+	for ; ; time.Sleep(pace.FirstPoll) {
 		for _, p := range members {
 			if p.state().Leader == p.Identity.Member {
 				return p

@@ -28,6 +28,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"requorum/internal/node/jsonapi"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 )
 
@@ -59,7 +61,7 @@ func (m *member) serveClients(ctx context.Context, l net.Listener) error {
 		}
 		// The stop or removal that it made way for may not come.
 		<-s.closed.Done()
-		if !sleep(ctx, stayAway) {
+		if !pace.Sleep(ctx, stayAway) {
 			return ctx.Err()
 		}
 		m.upkeep.defragmenting.Lock()
@@ -78,7 +80,7 @@ func (m *member) openClientPort(ctx context.Context, l net.Listener) (*clientSer
 	s.leaving, s.leave = context.WithCancel(ctx)
 	s.listener = &clientListener{Listener: transport.LimitListener(l, max(1, int(min(files.Cur, math.MaxInt32))-reservedFiles)), leaving: s.leaving}
 	s.closed, s.markClosed = context.WithCancel(ctx)
-	web, inside := newHandoff(l.Addr()), newHandoff(l.Addr())
+	web, inside := jsonapi.NewHandoff(l.Addr()), jsonapi.NewHandoff(l.Addr())
 	config := m.admit(pki.Tenant)
 	config.NextProtos = []string{"h2", "http/1.1"}
 	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(config), config, web})
@@ -96,7 +98,7 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		ctx, end := context.WithCancel(s.Context())
 		defer end()
 		from, _ := peer.FromContext(ctx)
-		leaving := clients.leavingOf(cmp.Or(relayedFrom(ctx), from.Addr.String()))
+		leaving := clients.leavingOf(cmp.Or(jsonapi.RelayedFrom(ctx), from.Addr.String()))
 		served := ctx
 		switch {
 		case info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName:
@@ -174,7 +176,7 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 type clientPort struct {
 	credentials.TransportCredentials
 	config *tls.Config
-	web    *handoff
+	web    *jsonapi.Handoff
 }
 
 func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -195,7 +197,7 @@ func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 		raw.(*clientConn).frames.Store(frames)
 		return frames, loginOf(conn.ConnectionState()), nil
 	}
-	if err := errors.Join(conn.SetDeadline(time.Time{}), p.web.give(conn)); err != nil {
+	if err := errors.Join(conn.SetDeadline(time.Time{}), p.web.Give(conn)); err != nil {
 		return nil, nil, err
 	}
 	return nil, nil, credentials.ErrConnDispatched

@@ -6,10 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"time"
+
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"time"
 )
 
 // Each write logs enough to ask for a commit, and stores next to nothing.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -57,7 +58,7 @@ func (m *member) giveMark(_ context.Context, ref peerRef) (sample, error) {
 func (m *member) compareCopies(ctx context.Context) {
 	m.compareAfresh(ctx)
 	var agreed fleet.Index
-	for last := time.Now(); nextChore(ctx); {
+	for last := time.Now(); pace.NextChore(ctx); {
 		_, holdsLog := m.log.Load().held.word()
 		if time.Since(last) < compareEvery || fleet.Index(m.node.AppliedIndex()) == agreed && !holdsLog || m.node.Barred() || m.node.leads() {
 			continue
@@ -106,7 +107,7 @@ func (m *member) shutClusterSurely(ctx context.Context) {
 	for !m.node.Barred() && ctx.Err() == nil {
 		m.shutCluster(ctx)
 		if !m.node.Barred() {
-			nextChore(ctx)
+			pace.NextChore(ctx)
 		}
 	}
 }
@@ -166,7 +167,7 @@ func (m *member) vouch(ctx context.Context, id fleet.Identity) (none fleet.Vouch
 // awaitVerdict asks again while the other is behind this copy's database, which it soon won't be. With an error there is no verdict.
 func (m *member) awaitVerdict(ctx context.Context, other fleet.MemberID) (verdict sums.Verdict, theirs sample) {
 	deadline := time.Now().Add(markWait)
-	_ = poll(ctx, func() (_ bool, err error) {
+	_ = pace.Poll(ctx, func() (_ bool, err error) {
 		if verdict, theirs, err = m.compareWith(ctx, other); fleet.ReasonOf(err) == fleet.Busy {
 			err = nil
 		}

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -121,7 +122,7 @@ func (m *member) keepContact(ctx context.Context) {
 	// asked is how long it has been asking while it ran. A process that was paused has heard nothing either.
 	var asked, pause time.Duration
 	var stalled bool
-	for ; sleep(ctx, pause); pause = max(pause, time.Millisecond) {
+	for ; pace.Sleep(ctx, pause); pause = max(pause, time.Millisecond) {
 		began, others := api.Now(), m.otherVoters()
 		self, alone := m.word(others)
 		var advice detect.Advice
@@ -134,7 +135,7 @@ func (m *member) keepContact(ctx context.Context) {
 			leader := fleet.MemberID(m.node.Lead())
 			pause = detect.Rest(self.Quiet, alone, leader == 0)
 			if self.Quiet > longQuiet && alone > longQuiet {
-				pause = untilChore()
+				pause = pace.UntilChore()
 			}
 			words := m.ask(ctx, detect.Whom(self.Quiet, leader, others))
 			advice = detect.Advise(detect.Situation{Self: self, Voters: len(others) + 1, Leader: leader, Others: words})

@@ -12,6 +12,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -121,7 +122,7 @@ func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseW
 	}
 	out := json.NewEncoder(w)
 	for ctx.Err() == nil {
-		changed, due := m.gate.Changed(), time.Now().Add(untilChore())
+		changed, due := m.gate.Changed(), time.Now().Add(pace.UntilChore())
 		s, err := m.stateOf(m.node.identity())
 		if err != nil {
 			continue // it has just been carried
@@ -144,7 +145,7 @@ func (m *member) hash(ctx context.Context, req api.HashRequest) (message.HashRep
 	}
 	waiting, cancel := context.WithTimeout(ctx, hashWait)
 	defer cancel()
-	if poll(waiting, func() (bool, error) { return m.node.KV().Rev() >= int64(req.Revision), nil }) != nil {
+	if pace.Poll(waiting, func() (bool, error) { return m.node.KV().Rev() >= int64(req.Revision), nil }) != nil {
 		return message.HashReply{}, fleet.Refuse(fleet.Behind, "the member has not reached revision %d", req.Revision)
 	}
 	reply, err := m.node.hash(ctx, req.Revision)

@@ -17,6 +17,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 )
 
@@ -129,7 +130,7 @@ func (d *disk) read() {
 
 // followDisk returns when the volume or its log is gone.
 func (m *member) followDisk(ctx context.Context) error {
-	for nextChore(ctx) {
+	for pace.NextChore(ctx) {
 		if err := m.expectLog(); err != nil {
 			return err
 		}
@@ -154,14 +155,14 @@ func (m *member) expectLog() error {
 // follows the last mark, and etcd counts only entries: 10,000 large ones are gigabytes.
 func (m *member) boundReplay(ctx context.Context) {
 	var marked float64
-	for nextChore(ctx) {
+	for pace.NextChore(ctx) {
 		if written := logBytes().GetGauge().GetValue(); written-marked > maxReplayBytes {
 			m.node.markDue.Store(true)
 			m.boundKeptEntries()
 			marked = written
 		} else if m.node.markDue.Load() && m.node.HasLeader() { // the writes have ended, and a mark needs an entry
 			call, cancel := context.WithTimeout(ctx, tellWait)
-			_ = m.node.commitNothing(call) // or at the next chore
+			_ = m.node.CommitNothing(call) // or at the next chore
 			cancel()
 		}
 	}

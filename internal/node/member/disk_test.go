@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
 )
 
 func TestAFloorRisesWhileADefragmentationHoldsTheDatabase(t *testing.T) {
@@ -23,7 +24,7 @@ func TestAFloorRisesWhileADefragmentationHoldsTheDatabase(t *testing.T) {
 	}
 	// Nothing holds a defragmentation up, so one follows another until the test ends.
 	maintenance := pb.NewMaintenanceClient(follower.dial(c.tenant))
-	go poll(t.Context(), func() (bool, error) { //nolint:errcheck // it ends with the test
+	go pace.Poll(t.Context(), func() (bool, error) { //nolint:errcheck // it ends with the test
 		_, _ = maintenance.Defragment(t.Context(), &pb.DefragmentRequest{}) // its copy of the database shows that it ran
 		return false, nil
 	})

@@ -5,12 +5,14 @@ import (
 	"log/slog"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"requorum/internal/node/pace"
 )
 
 // cancelDowngrade ends one that came with an imported database. It would hold the cluster at an
 // older version for good, since no member ever runs that version and no tenant may cancel it.
 func (m *member) cancelDowngrade(ctx context.Context) {
-	for nextChore(ctx) {
+	for pace.NextChore(ctx) {
 		if !m.node.leads() || !m.node.DowngradeInfo().Enabled {
 			continue
 		}

@@ -20,6 +20,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/turns"
 	"requorum/internal/wire/rpc"
 )
@@ -68,7 +69,7 @@ func (m *member) fill(ctx context.Context, req message.FillRequest) (none rpc.No
 	defer m.filling.asking.Unlock()
 	for began := time.Now(); ; {
 		err := m.askSources(ctx, req)
-		if fleet.ReasonOf(err) != fleet.Busy || time.Since(began) > turnWait || !sleep(ctx, turnPoll) {
+		if fleet.ReasonOf(err) != fleet.Busy || time.Since(began) > turnWait || !pace.Sleep(ctx, turnPoll) {
 			return none, err
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/gate"
+	"requorum/internal/node/livegate"
 	"requorum/internal/wire/api"
 )
 
@@ -29,7 +30,7 @@ type standIn struct {
 	detached, deposed, barred, lapsed atomic.Bool
 }
 
-func (e *standIn) view() gate.View {
+func (e *standIn) View() gate.View {
 	v := gate.View{Generation: 1, Voter: true, Leader: true, Barred: e.barred.Load()}
 	if e.lapsed.Load() {
 		v.Now = api.Now().Add(time.Hour)
@@ -37,14 +38,14 @@ func (e *standIn) view() gate.View {
 	return v
 }
 
-func (e *standIn) terms() gate.Terms {
+func (e *standIn) Terms() gate.Terms {
 	if e.deposed.Load() {
 		return gate.Terms{Applied: 1, Current: 2}
 	}
 	return gate.Terms{Applied: 2, Current: 2}
 }
 
-func (e *standIn) commitNothing(ctx context.Context) error {
+func (e *standIn) CommitNothing(ctx context.Context) error {
 	if e.barriers.Add(1) <= e.lost.Load() || e.detached.Load() {
 		<-ctx.Done()
 		return ctx.Err()
@@ -55,10 +56,10 @@ func (e *standIn) commitNothing(ctx context.Context) error {
 }
 
 // withGate runs a test in virtual time, on a leased gate.
-func withGate(t *testing.T, test func(*testing.T, *liveGate, *standIn)) {
+func withGate(t *testing.T, test func(*testing.T, *livegate.Gate, *standIn)) {
 	synctest.Test(t, func(t *testing.T) {
 		e := &standIn{commitTime: time.Millisecond}
-		g := newGate(e)
+		g := livegate.New(e)
 		require.NoError(t, g.Grant(1, api.Now(), time.Hour))
 		test(t, g, e)
 		time.Sleep(2 * gate.RoundTimeout)
@@ -79,7 +80,7 @@ func during(happen ...*atomic.Bool) grpc.UnaryHandler {
 }
 
 func TestACommitJustBeforeAReadProvesNothing(t *testing.T) {
-	withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+	withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 		require.NoError(t, errOf(g.Unary(t.Context(), &pb.PutRequest{}, nil, during(&e.detached))))
 		require.Zero(t, e.barriers.Load(), "a write is its own round")
 		reply, err := g.Unary(t.Context(), &pb.RangeRequest{}, nil, during())
@@ -97,24 +98,24 @@ func TestEveryReplyIsCheckedAgainBeforeItLeaves(t *testing.T) {
 			gate.ErrBarred:   func(e *standIn) grpc.UnaryHandler { return during(&e.barred) },
 			gate.ErrNoQuorum: func(e *standIn) grpc.UnaryHandler { return during(&e.deposed, &e.detached) },
 		} {
-			withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+			withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 				reply, err := g.Unary(t.Context(), req, nil, trouble(e))
 				require.Nil(t, reply)
 				require.Equal(t, codes.Unavailable, status.Code(err))
 				require.ErrorContains(t, err, why.Error())
-				require.NotErrorIs(t, err, errNotSent)
+				require.NotErrorIs(t, err, livegate.ErrNotSent)
 			})
 		}
-		withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+		withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 			require.NoError(t, errOf(g.Unary(t.Context(), req, nil, during(&e.deposed))), "it stands if a later entry does")
 			e.lapsed.Store(true)
-			require.ErrorIs(t, errOf(g.Unary(t.Context(), &pb.PutRequest{}, nil, during())), errNotSent)
+			require.ErrorIs(t, errOf(g.Unary(t.Context(), &pb.PutRequest{}, nil, during())), livegate.ErrNotSent)
 		})
 	}
 }
 
 func TestReadersShareBarriersAndALostOneIsSentAgain(t *testing.T) {
-	withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+	withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 		e.lost.Store(2)
 		var readers sync.WaitGroup
 		for range 1000 {
@@ -126,7 +127,7 @@ func TestReadersShareBarriersAndALostOneIsSentAgain(t *testing.T) {
 }
 
 func TestAReadOutlastsCommitsThatAreSlowerThanTheRetries(t *testing.T) {
-	withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+	withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 		e.commitTime = 10 * gate.RetryEvery
 		require.NoError(t, g.Enter(t.Context()))
 	})
@@ -156,14 +157,14 @@ func (c *caller) SendMsg(m any) error {
 }
 
 func TestRenewalsOnOneStreamShareTheirRounds(t *testing.T) {
-	withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+	withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 		client := &caller{renewals: 20_000}
 		require.NoError(t, g.Stream(nil, client, nil, func(_ any, s grpc.ServerStream) error {
 			for id := range client.renewals {
 				var renewal pb.LeaseKeepAliveRequest
 				require.NoError(t, s.RecvMsg(&renewal))
 				require.Equal(t, id+1, renewal.ID)
-				require.LessOrEqual(t, client.taken.Load()-id, int64(aheadBytes/requestBytes))
+				require.LessOrEqual(t, client.taken.Load()-id, int64(livegate.AheadBytes/livegate.RequestBytes))
 			}
 			require.ErrorIs(t, s.RecvMsg(&pb.LeaseKeepAliveRequest{}), io.EOF)
 			return nil
@@ -173,7 +174,7 @@ func TestRenewalsOnOneStreamShareTheirRounds(t *testing.T) {
 }
 
 func TestARequestOnAStreamNeedsARoundAndAnEventDoesNot(t *testing.T) {
-	withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+	withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 		require.NoError(t, g.Enter(t.Context()))
 		e.detached.Store(true)
 		err := g.Stream(nil, &caller{renewals: 1}, nil, func(_ any, s grpc.ServerStream) error {
@@ -185,7 +186,7 @@ func TestARequestOnAStreamNeedsARoundAndAnEventDoesNot(t *testing.T) {
 }
 
 func TestAStreamSendsNothingAfterARefusal(t *testing.T) {
-	withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+	withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 		client := &caller{}
 		err := g.Stream(nil, client, nil, func(_ any, s grpc.ServerStream) error {
 			require.NoError(t, s.SendMsg(1))
@@ -201,7 +202,7 @@ func TestAStreamSendsNothingAfterARefusal(t *testing.T) {
 }
 
 func TestASilentStreamEndsWithoutAQuorum(t *testing.T) {
-	withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+	withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 		var cut time.Time
 		err := g.Stream(nil, &caller{}, nil, func(_ any, s grpc.ServerStream) error {
 			time.Sleep(time.Minute)
@@ -218,7 +219,7 @@ func TestASilentStreamEndsWithoutAQuorum(t *testing.T) {
 }
 
 func TestASlowClusterIsGivenNoMoreBarriersThanReads(t *testing.T) {
-	withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+	withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 		e.commitTime = 3 * gate.RetryEvery
 		require.NoError(t, g.Enter(t.Context()))
 		time.Sleep(time.Minute)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"requorum/internal/core/gate"
+	"requorum/internal/node/livegate"
 	"requorum/internal/wire/api"
 )
 
@@ -19,18 +20,18 @@ type survivor struct {
 	leaderless atomic.Bool
 }
 
-func (e *survivor) view() gate.View {
-	v := e.standIn.view()
+func (e *survivor) View() gate.View {
+	v := e.standIn.View()
 	v.Leader = !e.leaderless.Load()
 	return v
 }
 
 func TestAnIdleStreamOutlivesAnOutageWheneverThatBegins(t *testing.T) {
 	const outage = 8 * time.Second
-	for begins := time.Minute; begins < time.Minute+4*streamCheckEvery; begins += 250 * time.Millisecond {
+	for begins := time.Minute; begins < time.Minute+4*livegate.StreamCheckEvery; begins += 250 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
 			e := &survivor{standIn: standIn{commitTime: time.Millisecond}}
-			g := newGate(e)
+			g := livegate.New(e)
 			require.NoError(t, g.Grant(1, api.Now(), time.Hour))
 			lose := func() {
 				e.detached.Store(true)
@@ -51,11 +52,11 @@ func TestAnIdleStreamOutlivesAnOutageWheneverThatBegins(t *testing.T) {
 				lost := time.Now()
 				lose()
 				<-s.Context().Done()
-				require.LessOrEqual(t, time.Since(lost), time.Second+streamCheckEvery+streamPatience)
+				require.LessOrEqual(t, time.Since(lost), time.Second+livegate.StreamCheckEvery+livegate.StreamPatience)
 				return nil
 			})
 			require.ErrorContains(t, err, gate.ErrNoLeader.Error())
-			time.Sleep(barrierLife)
+			time.Sleep(livegate.BarrierLife)
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/rpc"
 )
 
@@ -34,13 +35,13 @@ func (m *member) handOver(ctx context.Context, req message.HandOverRequest) (non
 	if led.RaftState != raft.StateLeader {
 		return none, fleet.Refuse(fleet.NotLeader, "member %s does not lead", req.Identity.Member)
 	}
-	if poll(ctx, func() (bool, error) { return raftStatus().Progress[uint64(req.To)].Match >= led.GetCommit(), nil }) != nil {
+	if pace.Poll(ctx, func() (bool, error) { return raftStatus().Progress[uint64(req.To)].Match >= led.GetCommit(), nil }) != nil {
 		return none, fleet.Refuse(fleet.Behind, "member %s has not reached entry %d", req.To, led.GetCommit())
 	}
 	defer m.node.port.holdProposals()()
 	ctx, stop := context.WithTimeout(ctx, transferWait)
 	defer stop()
-	if poll(ctx, func() (bool, error) {
+	if pace.Poll(ctx, func() (bool, error) {
 		now := raftStatus()
 		if now.GetTerm() > led.GetTerm() {
 			return now.Lead != raft.None && m.node.Lead() == now.Lead, nil

@@ -15,6 +15,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 )
@@ -148,7 +149,7 @@ func (l *mirroredLog) Release(snapshot *raftpb.Snapshot) error {
 func (m *member) releaseLog(ctx context.Context) {
 	log, kept := m.log.Load(), KeptLogFiles(m.node.Backend().Size())
 	var purged time.Time
-	for ok := true; ok; ok = nextChore(ctx) {
+	for ok := true; ok; ok = pace.NextChore(ctx) {
 		now, spare := logNow(), m.spareBytes()
 		err := log.held.releaseDue(now, spare)
 		if spare < amplyFree || now.at.Sub(purged) >= purgeEvery {

@@ -22,6 +22,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
 	"requorum/internal/node/keeper"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -180,7 +181,7 @@ func (c *cluster) load(members ...*process) (stop func() []string) {
 			for n := 0; ctx.Err() == nil; n++ {
 				key := fmt.Sprintf("load/%p/%d/%d", &mu, i, n)
 				if errOf(kv.Put(ctx, &pb.PutRequest{Key: []byte(key)})) != nil {
-					sleep(ctx, 10*time.Millisecond)
+					pace.Sleep(ctx, 10*time.Millisecond)
 					continue
 				}
 				mu.Lock()

@@ -21,6 +21,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/livegate"
 	"requorum/internal/wire/api"
 )
 
@@ -332,7 +333,7 @@ func TestAWriteThatASnapshotMayHoldIsNotProposedAgain(t *testing.T) {
 	t.Parallel()
 	port := &raftPort{Node: swallower{}}
 	port.open.Store(1)
-	write := context.WithValue(t.Context(), tenantWrite{}, true)
+	write := context.WithValue(t.Context(), livegate.TenantWrite{}, true)
 	require.NoError(t, port.Propose(write, []byte("before")))
 	dir := t.TempDir()
 	c := newCluster(t)

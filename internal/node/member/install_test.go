@@ -20,6 +20,8 @@ import (
 	"go.uber.org/zap/zapcore"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/metadata"
+
+	"requorum/internal/node/pace"
 )
 
 // slowInstall is set in the environment of a member that stops for a while between a snapshot's keys and its roles.
@@ -107,7 +109,7 @@ func readDuringAnInstall(t *testing.T, env ...string) *process {
 
 	behind.signal(syscall.SIGSTOP)
 	put := func(key string) error {
-		return poll(ctx, func() (bool, error) {
+		return pace.Poll(ctx, func() (bool, error) {
 			return errOf(pb.NewKVClient(root).Put(ctx, &pb.PutRequest{Key: []byte(key)})) == nil, nil
 		})
 	}

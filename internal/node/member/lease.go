@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -38,11 +39,11 @@ func (m *member) takeLease(_ context.Context, l api.Lease) (none rpc.None, err e
 // renewLease keeps a whole cluster serving with no operator (rule 11).
 func (m *member) renewLease(ctx context.Context) {
 	failing, tried := false, time.Now()
-	for nextChore(ctx) {
+	for pace.NextChore(ctx) {
 		if m.notes.lease() == 0 && time.Since(tried) < unopenedEvery {
 			continue
 		}
-		if !m.gate.challengeDue(m.notes.lease()) {
+		if !m.gate.ChallengeDue(m.notes.lease()) {
 			continue
 		}
 		err := m.challengeVoters(ctx)

@@ -14,6 +14,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -133,10 +134,10 @@ func (m *member) awaitLeaseBound(ctx context.Context, ttl time.Duration) error {
 		return nil
 	}
 	defer b.want(boundFor(ttl))()
-	m.gate.changed.Notify() // so that the agent is sent the state now
+	m.gate.Announce() // so that the agent is sent the state now
 	ctx, cancel := context.WithTimeout(ctx, raiseWait)
 	defer cancel()
-	if poll(ctx, func() (bool, error) { return b.covers(ttl), nil }) != nil {
+	if pace.Poll(ctx, func() (bool, error) { return b.covers(ttl), nil }) != nil {
 		bound, _ := b.state()
 		return status.Errorf(codes.Unavailable, "requorum: a lease of over %s must first be put on record, and the ledger or the backup store did not answer", bound)
 	}

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -78,7 +79,7 @@ func (m *member) closeClientPort(ctx context.Context) {
 	}
 	defer s.markClosed()
 	s.givingNotice.Store(true)
-	sleep(ctx, noticeWait)
+	pace.Sleep(ctx, noticeWait)
 	ctx, cancel := context.WithTimeout(ctx, finishWait)
 	defer cancel()
 	s.leave()
@@ -107,7 +108,7 @@ func (s *finishing) RecvMsg(m any) error {
 
 // endIfOpen ends the stream if its client may still send more.
 func (s *finishing) endIfOpen(ctx context.Context, end func()) {
-	sleep(ctx, sendWait-time.Since(s.began))
+	pace.Sleep(ctx, sendWait-time.Since(s.began))
 	if !s.sentAll.Load() {
 		end()
 	}

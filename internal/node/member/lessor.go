@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 )
 
@@ -95,7 +96,7 @@ func (l *tenantLessor) leadsIn() fleet.Term {
 
 // settled reports whether the leases' times are true: no outage or pause is waiting to be repaid.
 func (l *tenantLessor) settled() bool {
-	return api.Now().Sub(api.Uptime(l.settledAt.Load())) < choreEvery+lastCall
+	return api.Now().Sub(api.Uptime(l.settledAt.Load())) < pace.ChoreEvery+lastCall
 }
 
 func ttlOf(l *lease.Lease) time.Duration { return time.Duration(l.TTL()) * time.Second }
@@ -169,7 +170,7 @@ func (l *tenantLessor) checkpointBy(every time.Duration, settled func() bool, pr
 		l.mu.Unlock()
 		err := propose(ctx, req)
 		// etcd hides a time-out. Once a later entry is applied, this one has been or never will be.
-		_ = poll(ctx, func() (bool, error) { return term == 0 || l.leadsIn() != term || l.node.Barrier(ctx) == nil, nil }) // ctx never ends
+		_ = pace.Poll(ctx, func() (bool, error) { return term == 0 || l.leadsIn() != term || l.node.Barrier(ctx) == nil, nil }) // ctx never ends
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.noting = nil

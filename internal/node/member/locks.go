@@ -20,6 +20,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/livegate"
+	"requorum/internal/node/pace"
 )
 
 // sessionSeconds is the TTL that etcd gives a Lock or a Campaign which names no lease.
@@ -126,7 +128,7 @@ func (q queues) leave(ctx context.Context, p *place) {
 		if _, err := q.local.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(p.key), "=", p.put)).Then(clientv3.OpDelete(p.key)).Commit(); err == nil {
 			return
 		}
-		sleep(ctx, briefWait)
+		pace.Sleep(ctx, livegate.BriefWait)
 	}
 }
 
@@ -149,7 +151,7 @@ func (q queues) await(ctx context.Context, p *place) error {
 		}
 	}
 	if err := q.member.gate.Enter(ctx); err != nil {
-		return unknownOutcome(err)
+		return livegate.UnknownOutcome(err)
 	}
 	if err := q.member.stillIn(ctx); err != nil {
 		return err

@@ -16,6 +16,8 @@ import (
 	"google.golang.org/grpc"
 
 	"requorum/internal/core/gate"
+	"requorum/internal/node/livegate"
+	"requorum/internal/node/pace"
 )
 
 func TestACancelledCallTakesOnlyItsOwnPlaceInTheQueue(t *testing.T) {
@@ -76,20 +78,20 @@ func TestAChangeThatReachedEtcdIsNeverCalledRefused(t *testing.T) {
 		&pb.AuthUserAddRequest{}, &pb.AuthUserDeleteRequest{}, &pb.AuthUserChangePasswordRequest{}, &pb.AuthUserGrantRoleRequest{}, &pb.AuthUserRevokeRoleRequest{},
 		&pb.AuthRoleAddRequest{}, &pb.AuthRoleDeleteRequest{}, &pb.AuthRoleGrantPermissionRequest{}, &pb.AuthRoleRevokePermissionRequest{},
 	} {
-		withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+		withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 			require.ErrorContains(t, errOf(g.Unary(t.Context(), req, nil, during(&e.lapsed))), "outcome is unknown", "%T", req)
-			require.ErrorIs(t, errOf(g.Unary(t.Context(), req, nil, during())), errNotSent, "%T", req)
+			require.ErrorIs(t, errOf(g.Unary(t.Context(), req, nil, during())), livegate.ErrNotSent, "%T", req)
 		})
 	}
 }
 
 func TestAWaitingLockEndsWhenItsGateStaysShut(t *testing.T) {
 	for _, req := range []any{&v3lockpb.LockRequest{}, &v3electionpb.CampaignRequest{}} {
-		withGate(t, func(t *testing.T, g *liveGate, e *standIn) {
+		withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 			err := errOf(g.Unary(t.Context(), req, nil, func(ctx context.Context, _ any) (any, error) {
-				require.True(t, sleep(ctx, time.Minute), "it waits while the gate is open")
+				require.True(t, pace.Sleep(ctx, time.Minute), "it waits while the gate is open")
 				e.lapsed.Store(true)
-				require.False(t, sleep(ctx, 2*streamPatience))
+				require.False(t, pace.Sleep(ctx, 2*livegate.StreamPatience))
 				return nil, ctx.Err()
 			}))
 			require.ErrorContains(t, err, "outcome is unknown: "+gate.ErrNoLease.Error())

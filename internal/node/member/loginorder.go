@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/pace"
 )
 
 // leaderJudges is the key of the token that a change must still be good for at its place in the log.
@@ -46,7 +47,7 @@ func (o *loginOrder) inTurn(ctx context.Context, m *raftpb.Message, step func(co
 	if token == "" && !slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return changesLogins(e.Data) }) {
 		return step(ctx, m)
 	}
-	return poll(ctx, func() (done bool, _ error) {
+	return pace.Poll(ctx, func() (done bool, _ error) {
 		term := o.leadsIn()
 		if token != "" && term == 0 {
 			return o.forward(m), nil

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -82,7 +83,7 @@ func (l *logins) takeNews(now time.Time) []string {
 
 // shareLogins keeps a token that is in use here good at the other members.
 func (m *member) shareLogins(ctx context.Context) {
-	for sleep(ctx, shareLoginsEvery) {
+	for pace.Sleep(ctx, shareLoginsEvery) {
 		if news := m.logins.takeNews(time.Now()); len(news) > 0 {
 			m.tellOfLogins(ctx, news, changeTimeout)
 		}

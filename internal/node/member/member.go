@@ -15,6 +15,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/livegate"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
@@ -38,7 +40,7 @@ type member struct {
 	peers  *http.Client
 	node   *node
 	lessor *tenantLessor
-	gate   *liveGate
+	gate   *livegate.Gate
 	disk   disk
 	pulse  pulse
 	// changing is held to change the manifest, and what follows from it. Nothing waits under it but for the volume.
@@ -69,12 +71,12 @@ type member struct {
 // Run serves as the member until it can't go on, or ctx ends and it has moved its clients off. It must be the whole work of
 // its process, which must exit when it returns: etcd is built to crash, and is not stopped.
 func Run(ctx context.Context, c Config) error {
-	beatWithNeighbours(c.Volume)
+	pace.BeatWithNeighbours(c.Volume)
 	m, err := open(c)
 	if err != nil {
 		return err
 	}
-	m.gate = newGate(m.node)
+	m.gate = livegate.New(m.node)
 	control, err1 := net.Listen("tcp", c.Address.Control)
 	clients, err2 := net.Listen("tcp", c.Address.Client)
 	peers, err3 := rpc.ListenForRaft(ctx, c.Address.Peer, rpc.RaftTimeout)
@@ -129,7 +131,7 @@ func open(c Config) (*member, error) {
 	}
 	lock, err := volume.Hold(c.Volume, c.Identity)
 	for deadline := time.Now().Add(lockWait); fleet.ReasonOf(err) == fleet.Busy && time.Now().Before(deadline); {
-		time.Sleep(firstPoll)
+		time.Sleep(pace.FirstPoll)
 		lock, err = volume.Hold(c.Volume, c.Identity)
 	}
 	if err != nil {

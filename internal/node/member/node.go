@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/gate"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/orphans"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/api"
 )
@@ -56,7 +57,7 @@ func (n *node) Voter() bool     { return n.voter.Load() }
 func (n *node) HasLeader() bool { return n.Lead() != raft.None && !n.port.frozen() }
 func (n *node) leads() bool     { return n.Lead() == uint64(n.id()) }
 
-func (n *node) view() gate.View {
+func (n *node) View() gate.View {
 	v := gate.View{Voter: n.Voter(), Full: n.full.Load(), Uncompared: !n.compared.Load()}
 	if v.Voter {
 		v.Leader, v.Barred, v.Frozen = n.HasLeader(), n.Barred(), n.port.frozen()
@@ -66,13 +67,13 @@ func (n *node) view() gate.View {
 	return v
 }
 
-func (n *node) terms() gate.Terms {
+func (n *node) Terms() gate.Terms {
 	applied := fleet.Term(n.Term())
 	return gate.Terms{Applied: applied, Current: fleet.Term(n.raftTerm.read())}
 }
 
-// commitNothing commits a request for the alarms. It changes nothing, needs no user, and no alarm stops it.
-func (n *node) commitNothing(ctx context.Context) error {
+// CommitNothing commits a request for the alarms. It changes nothing, needs no user, and no alarm stops it.
+func (n *node) CommitNothing(ctx context.Context) error {
 	_, err := n.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
 	return err
 }
@@ -92,7 +93,7 @@ func (n *node) followSnapshot(ctx context.Context) {
 // Barrier returns when an entry that is proposed now is applied, and known to be committed.
 func (n *node) Barrier(ctx context.Context) error {
 	for {
-		if err := n.commitNothing(ctx); err != nil || n.terms().Committed() {
+		if err := n.CommitNothing(ctx); err != nil || n.Terms().Committed() {
 			return err
 		}
 	}
@@ -139,7 +140,7 @@ func raftStatus() raft.Status { return runningRaft.Status() }
 // awaitSaved returns Raft's state once the entry at index is committed and in the synced log. Raft
 // calls an entry applied when etcd's loop asks for the next batch, which it does after the sync.
 func awaitSaved(ctx context.Context, index uint64) (status raft.Status, err error) {
-	err = poll(ctx, func() (bool, error) {
+	err = pace.Poll(ctx, func() (bool, error) {
 		status = raftStatus()
 		return status.Applied >= index, nil
 	})
@@ -152,7 +153,7 @@ func (n *node) settle(ctx context.Context) error {
 	if _, err := awaitSaved(ctx, raftStatus().GetCommit()); err != nil {
 		return err
 	}
-	return poll(ctx, func() (bool, error) {
+	return pace.Poll(ctx, func() (bool, error) {
 		if n.HasLeader() || !slices.Equal(n.membership().Voters(), []fleet.MemberID{n.id()}) {
 			return true, nil
 		}

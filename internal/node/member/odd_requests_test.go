@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/lab/known"
+	"requorum/internal/node/livegate"
 )
 
 var anySize = grpc.MaxCallRecvMsgSize(1 << 30)
@@ -241,11 +242,11 @@ func TestRolesDoNotGrowPastTheQuota(t *testing.T) {
 }
 
 func TestNoProgressPassesTheEventsOfAWatchThatIsBeingCreated(t *testing.T) {
-	var ids watchIDs
+	var ids livegate.WatchIDs
 	create, progress := &pb.WatchCreateRequest{}, &pb.WatchResponse{WatchId: clientv3.InvalidWatchID}
-	ids.request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
-	require.True(t, ids.misleads(progress))
-	require.False(t, ids.misleads(&pb.WatchResponse{WatchId: clientv3.InvalidWatchID, Created: true, Canceled: true}))
-	ids.response(&pb.WatchResponse{WatchId: create.WatchId, Created: true})
-	require.False(t, ids.misleads(progress))
+	ids.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+	require.True(t, ids.Misleads(progress))
+	require.False(t, ids.Misleads(&pb.WatchResponse{WatchId: clientv3.InvalidWatchID, Created: true, Canceled: true}))
+	ids.Response(&pb.WatchResponse{WatchId: create.WatchId, Created: true})
+	require.False(t, ids.Misleads(progress))
 }

@@ -13,6 +13,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/pace"
 )
 
 // partingWait is how long a stream that must end waits for its progress. etcd ignores the request for a watch that is behind, so it is repeated.
@@ -49,7 +50,7 @@ func (s *partingWatches) part(ctx context.Context, compacted func() fleet.Revisi
 	defer cancel()
 	go func() { // the store is locked for as long as a snapshot takes to apply
 		defer s.answer()
-		for due := s.begin(compacted()); due; due = sleep(ctx, askProgressEvery) {
+		for due := s.begin(compacted()); due; due = pace.Sleep(ctx, askProgressEvery) {
 			s.progress.Request()
 		}
 	}()

@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 )
 
@@ -123,7 +124,7 @@ func (m *member) unlessFrozen(next http.Handler) http.Handler {
 
 // turnAway is slow, since etcd would otherwise ask again ten times a second.
 func turnAway(w http.ResponseWriter, r *http.Request) {
-	sleep(r.Context(), strangerWait)
+	pace.Sleep(r.Context(), strangerWait)
 	http.Error(w, "this member has left your generation", http.StatusServiceUnavailable)
 }
 
@@ -157,7 +158,7 @@ func (m *member) streamGet(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), strangerWait)
 		defer cancel()
 		// If it stays unknown, etcd says so.
-		_ = poll(ctx, func() (bool, error) { return m.node.IsMemberExist(from) || m.node.IsIDRemoved(uint64(from)), nil })
+		_ = pace.Poll(ctx, func() (bool, error) { return m.node.IsMemberExist(from) || m.node.IsIDRemoved(uint64(from)), nil })
 	}
 	m.node.RaftHandler().ServeHTTP(w, r)
 }
@@ -172,7 +173,7 @@ func (m *member) probeGet(w http.ResponseWriter, r *http.Request) {
 // snapshotPost counts a snapshot as it arrives, so that a slow copy can be told from a stuck one.
 func (m *member) snapshotPost(w http.ResponseWriter, r *http.Request) {
 	if m.holdSnapshots() {
-		sleep(r.Context(), strangerWait)
+		pace.Sleep(r.Context(), strangerWait)
 		http.Error(w, "this copy is kept for a person to choose from", http.StatusConflict)
 		return
 	}

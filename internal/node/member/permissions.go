@@ -19,6 +19,8 @@ import (
 
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/livegate"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -51,7 +53,7 @@ func (m *member) whilePermitted(handler grpc.StreamHandler) grpc.StreamHandler {
 // outsideInstalls fails a read that met the install of a snapshot. Its keys may be newer than the roles that it was judged by.
 func (m *member) outsideInstalls(handler grpc.UnaryHandler) grpc.UnaryHandler {
 	return func(ctx context.Context, req any) (any, error) {
-		if changes(req) {
+		if livegate.Changes(req) {
 			return handler(ctx, req)
 		}
 		before := etcdhooks.Installs(m.node.EtcdServer)
@@ -133,7 +135,7 @@ func (m *member) askWhoReplaces(ctx context.Context) bool {
 
 // learnWhoReplaces asks ahead of need, so that a member which fails later holds no grant up.
 func (m *member) learnWhoReplaces(ctx context.Context) {
-	for sleep(ctx, askReplacesEvery) {
+	for pace.Sleep(ctx, askReplacesEvery) {
 		m.askWhoReplaces(ctx)
 	}
 }

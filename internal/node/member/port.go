@@ -17,6 +17,7 @@ import (
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/fatal"
+	"requorum/internal/node/livegate"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/wire/rpc"
 )
@@ -62,9 +63,6 @@ type proposal struct {
 	write []byte
 	lost  bool
 }
-
-// tenantWrite marks the context of a write that has passed the gate.
-type tenantWrite struct{}
 
 // lastCheck is the key of a func() error that can stop a write, once etcd has made its entry.
 type lastCheck struct{}
@@ -181,7 +179,7 @@ func (p *raftPort) Propose(ctx context.Context, data []byte) error {
 		m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), Context: []byte(token), Entries: []*raftpb.Entry{{Data: data}}}
 		hand = func(ctx context.Context) error { return p.logins.inTurn(ctx, m, p.Node.Step) }
 	}
-	if ctx.Value(tenantWrite{}) != nil {
+	if ctx.Value(livegate.TenantWrite{}) != nil {
 		entry.write = data
 	} else if own := leaseRequest(data); own != nil && own.LeaseGrant == nil {
 		hand = func(ctx context.Context) error { return p.proposeAsLeader(ctx, own) }
@@ -244,7 +242,7 @@ func (p *raftPort) enter(entry *proposal, hand func(context.Context) error) erro
 			return err
 		}
 	}
-	if entry.ctx.Value(tenantWrite{}) != nil {
+	if entry.ctx.Value(livegate.TenantWrite{}) != nil {
 		return nil
 	}
 	return raft.ErrProposalDropped

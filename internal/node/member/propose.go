@@ -14,6 +14,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -99,7 +100,7 @@ func (m *member) commitChange(ctx context.Context, p fleet.Proposal, entry *raft
 	if err := m.node.tell(ctx, m.Identity.Member, proposal); err != nil {
 		return err
 	}
-	err := poll(ctx, func() (bool, error) {
+	err := pace.Poll(ctx, func() (bool, error) {
 		if leads := m.node.leads(); made(p.Change, m.node.membership()) {
 			return true, nil
 		} else if !leads {
@@ -186,7 +187,7 @@ func (m *member) catchUp(ctx context.Context, members fleet.Membership, id fleet
 	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
 	defer cancel()
 	go func() {
-		for d := firstNudge; d < lastNudge && sleep(ctx, d); d *= 2 {
+		for d := firstNudge; d < lastNudge && pace.Sleep(ctx, d); d *= 2 {
 			m.nudge(ctx, id)
 		}
 	}()
@@ -214,7 +215,7 @@ func (m *member) holdEntry(ctx context.Context, req entryRequest) (none rpc.None
 	}
 	// A learner that came with data of its own neither votes nor takes a voter's seat until that has been compared.
 	// A lone voter does not wait for a compaction to end, which may take a minute.
-	if err := poll(ctx, func() (bool, error) {
+	if err := pace.Poll(ctx, func() (bool, error) {
 		return m.node.compared.Load() || m.node.sweeping.Load() && len(m.otherVoters()) == 1, nil
 	}); err != nil {
 		return none, fleet.Refuse(fleet.Behind, "its copy has yet to be compared")

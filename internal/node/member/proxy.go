@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+
+	"requorum/internal/node/pace"
 )
 
 const (
@@ -56,5 +58,5 @@ func (s *proxyWatches) SendMsg(m any) error {
 func (s *proxyWatches) fromProxy() bool {
 	ctx, cancel := context.WithDeadline(s.Context(), s.conn.accepted.Add(proxyShowsWithin))
 	defer cancel()
-	return poll(ctx, func() (bool, error) { return s.conn.proxy.Load(), nil }) == nil
+	return pace.Poll(ctx, func() (bool, error) { return s.conn.proxy.Load(), nil }) == nil
 }

@@ -9,6 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/node/livegate"
 )
 
 // maxRevoked bounds the IDs that a leaseOrder remembers.
@@ -58,14 +60,14 @@ func (o *leaseOrder) inTurn(ctx context.Context, entry []byte, hand func(context
 
 // awaitBarrier sends it again, ever more patiently, since one is lost with its leader and others wait for the turn.
 func awaitBarrier(ctx context.Context, barrier func(context.Context) error) error {
-	for wait := slowRound; ; wait *= 2 {
+	for wait := livegate.SlowRound; ; wait *= 2 {
 		own, cancel := context.WithTimeout(context.Background(), wait) // the values of ctx would make it a tenant's write
 		stop := context.AfterFunc(ctx, cancel)
 		err := barrier(own)
 		overdue := own.Err() != nil
 		stop()
 		cancel()
-		if ctx.Err() != nil || err == nil || !overdue || wait > patience {
+		if ctx.Err() != nil || err == nil || !overdue || wait > livegate.Patience {
 			return cmp.Or(ctx.Err(), err)
 		}
 	}

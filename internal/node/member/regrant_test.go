@@ -15,6 +15,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/node/livegate"
 )
 
 // laggingLog is a leader's log, which is applied only when it is told to be.
@@ -93,7 +95,7 @@ func TestAnOldLeasesEndOrCheckpointMeetsNoNewLeaseWithItsID(t *testing.T) {
 		return &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: id}}
 	}
 	direct := func(l *laggingLog, r *pb.InternalRaftRequest) {
-		require.NoError(l.t, l.port.Propose(context.WithValue(l.t.Context(), tenantWrite{}, true), l.encode(r)))
+		require.NoError(l.t, l.port.Propose(context.WithValue(l.t.Context(), livegate.TenantWrite{}, true), l.encode(r)))
 	}
 	forwarded := func(l *laggingLog, r *pb.InternalRaftRequest) {
 		require.NoError(l.t, l.port.step(l.t.Context(), &raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{{Data: l.encode(r)}}}))

@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/server/v3/lease"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/node/livegate"
 )
 
 // batchRenewals bounds the renewals of a stream that have had their round, and wait for the batch before them.
@@ -198,7 +200,7 @@ func (s *earlyRenewals) RecvMsg(m any) error {
 	}
 	u.count++
 	if u.timer == nil {
-		u.timer = time.AfterFunc(max(slowRound, time.Until(u.rested)), func() {
+		u.timer = time.AfterFunc(max(livegate.SlowRound, time.Until(u.rested)), func() {
 			began := time.Now()
 			ttl := s.renew(id, u)
 			s.mu.Lock()

@@ -15,6 +15,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
 )
 
 // delayedConn holds up what is written to it.
@@ -69,7 +70,7 @@ func TestAFollowerKeepsUpWithThousandsOfRenewalsOnOneStream(t *testing.T) {
 	for id := range int64(leases) {
 		if id+1 != missing {
 			calls.Go(func() error {
-				return poll(ctx, func() (bool, error) {
+				return pace.Poll(ctx, func() (bool, error) {
 					_, err := client.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: id + 1, TTL: 600})
 					return err == nil || errors.Is(err, rpctypes.ErrGRPCLeaseExist), nil
 				})

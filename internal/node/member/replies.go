@@ -17,7 +17,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"requorum/internal/node/jsonapi"
 	"requorum/internal/node/limits"
+	"requorum/internal/node/livegate"
+	"requorum/internal/node/pace"
 )
 
 // etcd makes every reply in memory, however many are asked for at once. Here a large one waits for its turn, and
@@ -54,7 +57,7 @@ func (m *member) boundReplies(clients *clientListener, next grpc.UnaryServerInte
 		inTurn := func(then grpc.UnaryHandler) grpc.UnaryHandler {
 			return func(ctx context.Context, req any) (_ any, err error) {
 				if share == nil {
-					share, err = m.replies.take(ctx, m.mostBytes(ctx, req, changes(req)))
+					share, err = m.replies.take(ctx, m.mostBytes(ctx, req, livegate.Changes(req)))
 				}
 				if err != nil {
 					return nil, status.FromContextError(err).Err()
@@ -62,7 +65,7 @@ func (m *member) boundReplies(clients *clientListener, next grpc.UnaryServerInte
 				return then(ctx, req)
 			}
 		}
-		if changes(req) { // the gate takes a write for a round, which must not wait
+		if livegate.Changes(req) { // the gate takes a write for a round, which must not wait
 			reply, err = inTurn(func(ctx context.Context, req any) (any, error) { return next(ctx, req, info, handler) })(ctx, req)
 		} else { // reads share their rounds, and then take turns
 			reply, err = next(ctx, req, info, inTurn(handler))
@@ -134,7 +137,7 @@ func (r *replies) untilSent(ctx context.Context, clients *clientListener, reply 
 	from, _ := peer.FromContext(ctx)
 	address, exchange := from.Addr.String(), r.exchangeOf(ctx)
 	if exchange != nil {
-		address, size = relayedFrom(ctx), jsonCopies*size
+		address, size = jsonapi.RelayedFrom(ctx), jsonCopies*size
 	}
 	share.Resize(size)
 	sending, sent := context.WithCancel(clients.leavingOf(address))
@@ -157,7 +160,7 @@ func (c *clientConn) dropIfStalled(sending context.Context, othersWait func() bo
 	if c == nil { // it has been closed
 		return
 	}
-	for before := c.written.Load(); sleep(sending, takeWithin); before = c.written.Load() {
+	for before := c.written.Load(); pace.Sleep(sending, takeWithin); before = c.written.Load() {
 		if c.written.Load()-before < leastTaken && othersWait() {
 			_ = c.Close() // which ends sending
 		}

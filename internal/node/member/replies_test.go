@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	"requorum/internal/node/jsonapi"
 	"requorum/internal/node/limits"
 	"requorum/internal/wire/pki"
 )
@@ -104,7 +105,7 @@ func TestAClientThatStopsReadingHoldsUpOnlyListingsAndNotForLong(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	go func() {
-		_, _ = pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")}, grpc.MaxCallRecvMsgSize(maxReplyBytes))
+		_, _ = pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")}, grpc.MaxCallRecvMsgSize(jsonapi.MaxReplyBytes))
 	}()
 	require.Eventually(t, func() bool { return read.Load() > freeReply/2 }, soon, time.Millisecond)
 
@@ -129,7 +130,7 @@ func TestAClientIsNotCutOffWhileTheMemberEncodesItsReply(t *testing.T) {
 		require.NoError(t, err)
 		go func() { _, _ = r.take(t.Context(), replyBudget) }()
 		r.named(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-			fields := metadata.Pairs(fromField, conn.RemoteAddr().String(), exchangeField, req.Header.Get("Grpc-Metadata-"+exchangeField))
+			fields := metadata.Pairs(jsonapi.FromField, conn.RemoteAddr().String(), exchangeField, req.Header.Get("Grpc-Metadata-"+exchangeField))
 			call := peer.NewContext(metadata.NewIncomingContext(t.Context(), fields), &peer.Peer{Addr: conn.RemoteAddr()})
 			r.untilSent(call, clients, new(pb.RangeResponse), replyBudget, share)
 			time.Sleep(10 * takeWithin)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"requorum/internal/node/pace"
 )
 
 const (
@@ -22,10 +24,10 @@ const (
 // scaleProcs gives the member as many cores as its load needs.
 func scaleProcs(ctx context.Context) {
 	used := cpuTime()
-	for nextChore(ctx) {
+	for pace.NextChore(ctx) {
 		before, procs := used, runtime.GOMAXPROCS(0)
 		used = cpuTime()
-		switch load := (used - before).Seconds() / choreEvery.Seconds() / float64(procs); {
+		switch load := (used - before).Seconds() / pace.ChoreEvery.Seconds() / float64(procs); {
 		case load > growAbove:
 			runtime.GOMAXPROCS(min(2*procs, maxProcs, runtime.NumCPU()))
 		case load < shrinkBelow:

@@ -122,7 +122,7 @@ func (n *node) committedSnapshot(ctx context.Context, to fleet.MemberID) (outgoi
 		n.port.ordered.Delete(order)
 		return outgoing{}, fleet.Refuse(fleet.Slow, "member %s has yet to make the snapshots that it was asked for", n.id())
 	}
-	if err := n.commitNothing(ctx); err != nil { // etcd looks for the order after it applies an entry
+	if err := n.CommitNothing(ctx); err != nil { // etcd looks for the order after it applies an entry
 		return outgoing{}, err
 	}
 	select {

@@ -6,6 +6,7 @@ import (
 
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -32,7 +33,7 @@ func (m *member) ignoreLeader(ctx context.Context, id fleet.Identity, leader fle
 	h.mu.Lock()
 	h.leader = api.Now().Add(-detect.Timeout)
 	h.mu.Unlock()
-	if poll(ctx, func() (bool, error) { return m.node.HasLeader() && fleet.MemberID(m.node.Lead()) != leader, nil }) != nil {
+	if pace.Poll(ctx, func() (bool, error) { return m.node.HasLeader() && fleet.MemberID(m.node.Lead()) != leader, nil }) != nil {
 		return fleet.Refuse(fleet.Behind, "no member was elected in place of %s", leader)
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/room"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/pace"
 )
 
 // snapshot sends the agent a snapshot file, for a backup.
@@ -102,7 +103,7 @@ var errOldFile = status.Error(codes.ResourceExhausted,
 // spare another such copy. It holds up no call meanwhile, nor another defragmentation.
 func (m *member) withRoom(ctx context.Context, limit time.Duration, defragment func() error) error {
 	began := time.Now()
-	err := poll(ctx, func() (bool, error) {
+	err := pace.Poll(ctx, func() (bool, error) {
 		if !m.upkeep.rewriting.TryLock() {
 			return false, nil
 		}

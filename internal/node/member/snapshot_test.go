@@ -27,6 +27,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/boltfile"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -79,7 +80,7 @@ func TestAMemberThatCaughtUpBySnapshotServesAnIdleCluster(t *testing.T) {
 	load.SetLimit(200)
 	for i := range minKeptEntries + 500 {
 		load.Go(func() error {
-			return poll(ctx, func() (bool, error) { return errOf(client.Put(ctx, fmt.Sprint(i), "v")) == nil, nil })
+			return pace.Poll(ctx, func() (bool, error) { return errOf(client.Put(ctx, fmt.Sprint(i), "v")) == nil, nil })
 		})
 	}
 	require.NoError(t, load.Wait())

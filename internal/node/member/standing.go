@@ -7,6 +7,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
 )
 
 // standing is the part of a member's state whose changes others want at once.
@@ -59,8 +60,8 @@ func (m *member) followRaft(ctx context.Context) {
 		case <-elected:
 		case <-applied:
 			applied = nil
-			sleep(ctx, firstPoll) // after a snapshot the applied index lags, and the wait ends at once
-		case <-time.After(untilChore()):
+			pace.Sleep(ctx, pace.FirstPoll) // after a snapshot the applied index lags, and the wait ends at once
+		case <-time.After(pace.UntilChore()):
 			m.node.followSnapshot(ctx)
 		case <-ctx.Done():
 			return

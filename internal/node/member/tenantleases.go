@@ -14,6 +14,8 @@ import (
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
+	"requorum/internal/node/livegate"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -34,8 +36,8 @@ func (m *member) holdTenantLeases(ctx context.Context) {
 	var outage gate.Outage
 	var applied, logged fleet.Index
 	for last, term := api.Now(), fleet.Term(0); ; {
-		due := min(api.Now().Add(untilChore()), last.Add(choreEvery)) // a pause may have come in the last beat
-		if !sleep(ctx, due.Sub(api.Now())) {
+		due := min(api.Now().Add(pace.UntilChore()), last.Add(pace.ChoreEvery)) // a pause may have come in the last beat
+		if !pace.Sleep(ctx, due.Sub(api.Now())) {
 			return
 		}
 		now := api.Now()
@@ -79,10 +81,10 @@ func (m *member) endLeases(ctx context.Context) {
 			expired = append(expired, <-found...)
 		}
 		term, began := m.lessor.leadsIn(), time.Now()
-		if term == 0 || m.node.Barrier(ctx) != nil || !sleep(ctx, lastCall) {
+		if term == 0 || m.node.Barrier(ctx) != nil || !pace.Sleep(ctx, lastCall) {
 			continue
 		}
-		if poll(ctx, func() (bool, error) { return m.lessor.settled() || m.lessor.leadsIn() != term, nil }) != nil {
+		if pace.Poll(ctx, func() (bool, error) { return m.lessor.settled() || m.lessor.leadsIn() != term, nil }) != nil {
 			return
 		}
 		m.lessor.noteServed(term, began)
@@ -98,9 +100,9 @@ func (m *member) endLeases(ctx context.Context) {
 
 // awaitSettled returns when the leases' times are true, or this member does not keep them.
 func (m *member) awaitSettled(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, livegate.Patience)
 	defer cancel()
-	if poll(ctx, func() (bool, error) { return m.lessor.settled() || m.lessor.leadsIn() == 0, nil }) != nil {
+	if pace.Poll(ctx, func() (bool, error) { return m.lessor.settled() || m.lessor.leadsIn() == 0, nil }) != nil {
 		return errUnsettled
 	}
 	return nil
@@ -111,7 +113,7 @@ func (m *member) awaitSettled(ctx context.Context) error {
 func (m *member) trueTimeLeft(handler grpc.UnaryHandler) grpc.UnaryHandler {
 	return func(ctx context.Context, req any) (any, error) {
 		if err := m.awaitSettled(ctx); err != nil {
-			return nil, refuse(ctx, err)
+			return nil, livegate.Refuse(ctx, err)
 		}
 		reply, err := handler(ctx, req)
 		if left, ok := reply.(*pb.LeaseTimeToLiveResponse); ok && left.GetGrantedTTL() > 0 {

@@ -26,6 +26,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 )
 
@@ -188,7 +189,7 @@ func TestEntriesInMemoryAreBoundedInBytes(t *testing.T) {
 		require.NoError(t, errOf(client.Txn(c.context()).If(clientv3.Compare(clientv3.Version("k"), "<", 0)).Then(clientv3.OpPut("k", value)).Commit()))
 	}
 	for range 2 { // each is a mark's worth of entries, and a beat
-		time.Sleep(2 * choreEvery)
+		time.Sleep(2 * pace.ChoreEvery)
 		for range maxReplayBytes / len(value) {
 			require.NoError(t, errOf(client.Txn(c.context()).If(clientv3.Compare(clientv3.Version("k"), "<", 0)).Then(clientv3.OpPut("k", value)).Commit()))
 		}

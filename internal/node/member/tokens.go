@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"requorum/internal/node/etcddb"
+	"requorum/internal/node/livegate"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -149,11 +150,11 @@ func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
 				return handler(context.WithValue(user, lastCheck{}, func() error { return m.signedWithAuthOn(t) }), req)
 			}
 		}
-		if changes(req) && m.gate.Enter(ctx) != nil {
-			return nil, errNotSent
+		if livegate.Changes(req) && m.gate.Enter(ctx) != nil {
+			return nil, livegate.ErrNotSent
 		}
 		user, in := m.logIn(ctx)
-		if !in || !changes(req) {
+		if !in || !livegate.Changes(req) {
 			return handler(user, req)
 		}
 		reply, err := handler(context.WithValue(user, leaderJudges{}, t.text), req)
@@ -173,7 +174,7 @@ func judgedAsApplied(req any) bool {
 	switch req.(type) {
 	case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.TxnRequest,
 		*v3lockpb.UnlockRequest, *v3electionpb.ProclaimRequest, *v3electionpb.ResignRequest:
-		return changes(req)
+		return livegate.Changes(req)
 	}
 	return false
 }
@@ -210,7 +211,7 @@ func (m *member) streamWithLogin(handler grpc.StreamHandler) grpc.StreamHandler 
 			return handler(srv, s)
 		}
 		if err := m.gate.Enter(s.Context()); err != nil {
-			return refuse(s.Context(), err)
+			return livegate.Refuse(s.Context(), err)
 		}
 		user, in := m.logIn(s.Context())
 		if !in {

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/pace"
 )
 
 func TestATokenFromEntriesThatWereLostIsRefusedAndNotWaitedFor(t *testing.T) {
@@ -188,7 +189,7 @@ func TestATokenThatEndedWithAuthStaysEndedAtAMemberThatCaughtUpBySnapshot(t *tes
 	load.SetLimit(200)
 	for range minKeptEntries + 1500 {
 		load.Go(func() error {
-			return poll(ctx, func() (bool, error) { return errOf(root.Put(ctx, &pb.PutRequest{Key: key})) == nil, nil })
+			return pace.Poll(ctx, func() (bool, error) { return errOf(root.Put(ctx, &pb.PutRequest{Key: key})) == nil, nil })
 		})
 	}
 	require.NoError(t, load.Wait())

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -48,7 +49,7 @@ func (m *member) room() fleet.Room {
 func (m *member) watchRoom(ctx context.Context) {
 	halfFreeSince, fullSince := time.Now(), time.Now()
 	m.checkGrowth(ctx)
-	for last := time.Now(); nextChore(ctx); {
+	for last := time.Now(); pace.NextChore(ctx); {
 		if time.Since(last) < upkeepEvery {
 			continue
 		}
@@ -118,7 +119,7 @@ func (m *member) defragment(ctx context.Context, id fleet.Identity) (none rpc.No
 	// The operator withdraws its call once it sees that this has begun.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*stayAway)
 	defer cancel()
-	return none, poll(ctx, func() (bool, error) { return m.clients.Load() != nil, nil })
+	return none, pace.Poll(ctx, func() (bool, error) { return m.clients.Load() != nil, nil })
 }
 
 // metricsHandler serves etcd's own to a viewer. They hold no key, so they need no gate and no quorum.

@@ -17,17 +17,18 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/websocket"
 
+	"requorum/internal/node/jsonapi"
 	"requorum/internal/wire/pki"
 )
 
 func TestBothEndsOfTheJSONGatewaysConnectionCanWriteBeforeEitherReads(t *testing.T) {
-	inside := newHandoff(nil)
+	inside := jsonapi.NewHandoff(nil)
 	accepted := make(chan net.Conn)
 	go func() {
 		server, _ := inside.Accept()
 		accepted <- server
 	}()
-	client, err := inside.dial(t.Context(), "")
+	client, err := inside.Dial(t.Context(), "")
 	require.NoError(t, err)
 	ends := []net.Conn{client, <-accepted}
 	var want strings.Builder
@@ -64,7 +65,7 @@ func TestAnHTTPRequestIsBoundedInTimeAndSize(t *testing.T) {
 	require.NotErrorIs(t, errOf(silent.ReadByte()), os.ErrDeadlineExceeded)
 
 	large := httptest.NewRecorder()
-	require.False(t, readWhole(large, httptest.NewRequest(http.MethodPost, "/v3/kv/put", strings.NewReader("{ }")), 2))
+	require.False(t, jsonapi.ReadWhole(large, httptest.NewRequest(http.MethodPost, "/v3/kv/put", strings.NewReader("{ }")), 2, bodyTimeout))
 	require.Equal(t, http.StatusRequestEntityTooLarge, large.Code)
 }
 

@@ -1,4 +1,4 @@
-package member
+package livegate
 
 import (
 	"context"
@@ -20,14 +20,14 @@ import (
 	"requorum/internal/node/fatal"
 )
 
-// errNotSent has the only words after which etcd's Go client sends a write again. It must never be
+// ErrNotSent has the only words after which etcd's Go client sends a write again. It must never be
 // the answer to a write that reached etcd.
-var errNotSent = status.Error(codes.Unavailable, "there is no connection available")
+var ErrNotSent = status.Error(codes.Unavailable, "there is no connection available")
 
 var errManaged = status.Error(codes.PermissionDenied, "requorum: the operator manages this cluster's members, leader and version")
 
 // Unary is the gate for single calls. A kind of call that it does not know is treated as a read.
-func (g *liveGate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (g *Gate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	switch req.(type) {
 	case *pb.StatusRequest:
 		return handler(ctx, req)
@@ -39,22 +39,22 @@ func (g *liveGate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, 
 		return nil, err
 	}
 	spellOutReads(req)
-	if changes(req) {
+	if Changes(req) {
 		return g.write(ctx, req, handler)
 	}
 	if err := g.Enter(ctx); err != nil {
-		return nil, refuse(ctx, err)
+		return nil, Refuse(ctx, err)
 	}
 	readLocally(req)
 	reply, err := handler(withoutLeader(ctx), req)
 	if shut := g.Leave(ctx); shut != nil {
-		return nil, refuse(ctx, shut)
+		return nil, Refuse(ctx, shut)
 	}
 	return reply, err
 }
 
-// changes reports whether a call goes through the log to change something.
-func changes(req any) bool {
+// Changes reports whether a call goes through the log to change something.
+func Changes(req any) bool {
 	switch r := req.(type) {
 	case *pb.TxnRequest:
 		return !txn.IsTxnReadonly(r)
@@ -80,17 +80,17 @@ func queuesUp(req any) bool {
 }
 
 // write runs a call that succeeds only by being committed, and so is a round itself.
-func (g *liveGate) write(ctx context.Context, req any, handler grpc.UnaryHandler) (any, error) {
-	if err := g.hold(ctx, patience); wantsNoLeader(ctx, err) {
+func (g *Gate) write(ctx context.Context, req any, handler grpc.UnaryHandler) (any, error) {
+	if err := g.hold(ctx, Patience); wantsNoLeader(ctx, err) {
 		return nil, rpctypes.ErrGRPCNoLeader
 	} else if err != nil {
-		return nil, errNotSent
+		return nil, ErrNotSent
 	}
 	round, err := g.beginWrite()
 	if err != nil {
 		return nil, status.Errorf(codes.ResourceExhausted, "requorum: %v", err)
 	}
-	running := context.WithValue(withoutLeader(ctx), tenantWrite{}, true)
+	running := context.WithValue(withoutLeader(ctx), TenantWrite{}, true)
 	if queuesUp(req) { // it waits for as long as a stream may
 		var end context.CancelCauseFunc
 		running, end = g.whileOpen(running)
@@ -98,7 +98,7 @@ func (g *liveGate) write(ctx context.Context, req any, handler grpc.UnaryHandler
 	}
 	reply, err := handler(running, req)
 	if shut, ended := errors.AsType[shutError](context.Cause(running)); ended {
-		return nil, unknownOutcome(shut)
+		return nil, UnknownOutcome(shut)
 	}
 	if err == nil && g.try(&round, g.applied(round)) == nil {
 		return reply, nil
@@ -108,17 +108,17 @@ func (g *liveGate) write(ctx context.Context, req any, handler grpc.UnaryHandler
 	}
 	// The term may have changed meanwhile, or etcd refused the write from its own state, which is a read.
 	if shut := g.pass(ctx, round); shut != nil {
-		return nil, unknownOutcome(shut)
+		return nil, UnknownOutcome(shut)
 	}
 	return reply, err
 }
 
-func unknownOutcome(why error) error {
+func UnknownOutcome(why error) error {
 	return status.Errorf(codes.Unavailable, "requorum: the write's outcome is unknown: %v", why)
 }
 
 // HTTP is the gate for plain HTTP requests that show no keys, such as /health and /metrics.
-func (g *liveGate) HTTP(next http.Handler) http.Handler {
+func (g *Gate) HTTP(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := g.Enter(r.Context()); err != nil {
 			http.Error(w, "requorum: "+err.Error(), http.StatusServiceUnavailable)
@@ -161,8 +161,8 @@ func readLocally(req any) {
 	}
 }
 
-// refuse turns a reason into an error after which etcd's clients try again, elsewhere if they can.
-func refuse(ctx context.Context, why error) error {
+// Refuse turns a reason into an error after which etcd's clients try again, elsewhere if they can.
+func Refuse(ctx context.Context, why error) error {
 	if wantsNoLeader(ctx, why) {
 		return rpctypes.ErrGRPCNoLeader
 	}
@@ -185,3 +185,6 @@ func withoutLeader(ctx context.Context) context.Context {
 	fields.Delete(rpctypes.MetadataRequireLeaderKey)
 	return metadata.NewIncomingContext(ctx, fields)
 }
+
+// TenantWrite marks the context of a write that has passed the gate.
+type TenantWrite struct{}

@@ -1,4 +1,4 @@
-package member
+package livegate
 
 import (
 	"context"
@@ -12,31 +12,32 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"requorum/internal/core/gate"
+	"requorum/internal/node/pace"
 )
 
 const (
 	// A silent stream ends when its gate has been shut for longer than a recovery should take, or when no round
 	// has succeeded since two checks ago, so that its client goes elsewhere.
-	streamCheckEvery, streamPatience = 2 * time.Second, 10 * time.Second
+	StreamCheckEvery, StreamPatience = 2 * time.Second, 10 * time.Second
 	// streamRoundWait is for a gate that stays open, and yet can commit nothing.
 	streamRoundWait = 3500 * time.Millisecond
-	// slowRound is how long a round may take before something is done about it.
-	slowRound = 500 * time.Millisecond
+	// SlowRound is how long a round may take before something is done about it.
+	SlowRound = 500 * time.Millisecond
 	// A stream reads up to aheadBytes of requests ahead of etcd, and each counts as requestBytes more than its size.
-	aheadBytes, requestBytes = 1 << 20, 256
+	AheadBytes, RequestBytes = 1 << 20, 256
 )
 
 // Stream is the gate for streams: it checks every message, in both directions.
-func (g *liveGate) Stream(srv any, inner grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if err := g.hold(inner.Context(), patience); err != nil {
-		return refuse(inner.Context(), err)
+func (g *Gate) Stream(srv any, inner grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if err := g.hold(inner.Context(), Patience); err != nil {
+		return Refuse(inner.Context(), err)
 	}
-	s := &gatedStream{ServerStream: inner, gate: g, room: semaphore.NewWeighted(aheadBytes)}
+	s := &gatedStream{ServerStream: inner, gate: g, room: semaphore.NewWeighted(AheadBytes)}
 	s.ctx, s.cancel = g.whileOpen(withoutLeader(inner.Context()))
 	defer s.cancel(nil)
 	err := handler(srv, s)
 	if shut, ok := errors.AsType[shutError](context.Cause(s.ctx)); ok {
-		return refuse(inner.Context(), shut.error)
+		return Refuse(inner.Context(), shut.error)
 	}
 	return err
 }
@@ -46,13 +47,13 @@ type shutError struct{ error }
 
 type gatedStream struct {
 	grpc.ServerStream
-	gate   *liveGate
+	gate   *Gate
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// next delivers the request that etcd has yet to ask for.
 	next    chan arrival
 	room    *semaphore.Weighted
-	watches watchIDs
+	watches WatchIDs
 }
 
 // arrival is a link in a stream's queue of requests. An idle stream so holds no buffer.
@@ -91,7 +92,7 @@ func (s *gatedStream) RecvMsg(m any) error {
 	spellOutReads(m)
 	readLocally(m)
 	if r, ok := m.(*pb.WatchRequest); ok {
-		s.watches.request(r)
+		s.watches.Request(r)
 	}
 	return nil
 }
@@ -103,7 +104,7 @@ func (s *gatedStream) readAhead(kind protoreflect.MessageType, to chan<- arrival
 		a := arrival{request: kind.New().Interface(), next: make(chan arrival, 1)}
 		a.err = s.ServerStream.RecvMsg(a.request)
 		if a.err == nil {
-			a.need, a.bytes = s.gate.arrive(), min(int64(proto.Size(a.request))+requestBytes, aheadBytes)
+			a.need, a.bytes = s.gate.arrive(), min(int64(proto.Size(a.request))+RequestBytes, AheadBytes)
 			a.err = s.room.Acquire(s.ctx, a.bytes)
 		}
 		to <- a
@@ -119,10 +120,10 @@ func (s *gatedStream) SendMsg(m any) error {
 		return err
 	}
 	if r, ok := m.(*pb.WatchResponse); ok {
-		if s.watches.misleads(r) {
+		if s.watches.Misleads(r) {
 			return nil
 		}
-		m = s.watches.response(r)
+		m = s.watches.Response(r)
 	}
 	return s.ServerStream.SendMsg(m)
 }
@@ -136,11 +137,11 @@ func (s *gatedStream) check(shut error) error {
 }
 
 // whileOpen returns a context that ends, with a shutError, when a silent stream must.
-func (g *liveGate) whileOpen(parent context.Context) (context.Context, context.CancelCauseFunc) {
+func (g *Gate) whileOpen(parent context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {
 		older := g.arrive()
-		for old := older; sleep(ctx, streamCheckEvery); {
+		for old := older; pace.Sleep(ctx, StreamCheckEvery); {
 			now := g.arrive()
 			if shut := g.awaitSince(ctx, older); shut != nil {
 				cancel(shutError{shut})
@@ -153,8 +154,8 @@ func (g *liveGate) whileOpen(parent context.Context) (context.Context, context.C
 
 // awaitSince waits for an open gate and that round. An idle cluster has no rounds but these, so one may
 // begin just as the quorum is lost. The gate then shuts, and the stream has the rest of its patience.
-func (g *liveGate) awaitSince(stream context.Context, round gate.Round) error {
-	for end := time.Now().Add(streamPatience); ; {
+func (g *Gate) awaitSince(stream context.Context, round gate.Round) error {
+	for end := time.Now().Add(StreamPatience); ; {
 		if err := g.hold(stream, time.Until(end)); err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package member
+package jsonapi
 
 import (
 	"bufio"
@@ -37,16 +37,16 @@ func (a *allowance) read(from io.Reader, p []byte) (int, error) {
 // socketAllowance is the key of a request's allowance for WebSocket frames.
 type socketAllowance struct{}
 
-// boundedStreams serves JSON and WebSocket, and ends a stream at a message of over limit bytes.
+// BoundedStreams serves JSON and WebSocket, and ends a stream at a message of over limit bytes.
 // The gateway must decode with boundedJSON.
-func boundedStreams(v3 http.Handler, limit int64) http.Handler {
+func BoundedStreams(v3 http.Handler, limit int64) http.Handler {
 	sockets := wsproxy.WebsocketProxy(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, end := context.WithCancel(r.Context())
 		defer end()
 		r = r.WithContext(ctx)
-		r.Body = &messages{ReadCloser: r.Body, text: &allowance{limit: limit}, frames: ctx.Value(socketAllowance{}).(*allowance), end: end, single: !streamed(r)}
+		r.Body = &messages{ReadCloser: r.Body, text: &allowance{limit: limit}, frames: ctx.Value(socketAllowance{}).(*allowance), end: end, single: !Streamed(r)}
 		v3.ServeHTTP(w, r)
-	}), wsproxy.WithMaxRespBodyBufferSize(maxReplyBytes), wsproxy.WithRequestMutator(func(_, r *http.Request) *http.Request {
+	}), wsproxy.WithMaxRespBodyBufferSize(MaxReplyBytes), wsproxy.WithRequestMutator(func(_, r *http.Request) *http.Request {
 		r.Method = http.MethodPost
 		return r
 	}))
@@ -88,10 +88,10 @@ func (m *messages) decoded() {
 	}
 }
 
-// boundedJSON gives each message of a body a new allowance.
-type boundedJSON struct{ *gateway.JSONPb }
+// BoundedJSON gives each message of a body a new allowance.
+type BoundedJSON struct{ *gateway.JSONPb }
 
-func (j boundedJSON) NewDecoder(r io.Reader) gateway.Decoder {
+func (j BoundedJSON) NewDecoder(r io.Reader) gateway.Decoder {
 	decoder := j.JSONPb.NewDecoder(r)
 	return gateway.DecoderFunc(func(v any) error {
 		if body, ok := r.(*messages); ok {

@@ -1,4 +1,4 @@
-package member
+package livegate
 
 import (
 	"slices"
@@ -8,9 +8,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// watchIDs gives etcd an ID for each watch of a stream that it has not seen before. It keeps a cancelled
+// WatchIDs gives etcd an ID for each watch of a stream that it has not seen before. It keeps a cancelled
 // watch's queued events, and would give them to the next watch with that ID.
-type watchIDs struct {
+type WatchIDs struct {
 	mu sync.Mutex
 	// last is the last ID that etcd was given, and free the next that a client who names none may get.
 	last, free int64
@@ -24,8 +24,8 @@ type watchIDs struct {
 
 type watchID struct{ outer, inner int64 }
 
-// request changes the client's ID to etcd's.
-func (w *watchIDs) request(r *pb.WatchRequest) {
+// Request changes the client's ID to etcd's.
+func (w *WatchIDs) Request(r *pb.WatchRequest) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.inner == nil {
@@ -51,16 +51,16 @@ func (w *watchIDs) request(r *pb.WatchRequest) {
 	}
 }
 
-// misleads reports whether a response must be left out. While 512 or more watches are behind, etcd repeats the news of
+// Misleads reports whether a response must be left out. While 512 or more watches are behind, etcd repeats the news of
 // a compaction. And it lets the progress of all pass the events that it holds for a watch that is being created.
-func (w *watchIDs) misleads(r *pb.WatchResponse) bool {
+func (w *WatchIDs) Misleads(r *pb.WatchResponse) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return r.CompactRevision != 0 && w.compacted[r.WatchId] || r.WatchId == clientv3.InvalidWatchID && !r.Created && len(w.creating) > 0
 }
 
-// response returns one with the client's ID. etcd reads its own again after it is sent.
-func (w *watchIDs) response(r *pb.WatchResponse) *pb.WatchResponse {
+// Response returns one with the client's ID. etcd reads its own again after it is sent.
+func (w *WatchIDs) Response(r *pb.WatchResponse) *pb.WatchResponse {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if r.Created {

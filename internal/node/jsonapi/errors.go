@@ -1,4 +1,4 @@
-package member
+package jsonapi
 
 import (
 	gateway "github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -16,7 +16,7 @@ type streamError struct {
 	HTTPCode int    `json:"http_code"`
 }
 
-func (j boundedJSON) Marshal(v any) ([]byte, error) {
+func (j BoundedJSON) Marshal(v any) ([]byte, error) {
 	chunk, _ := v.(map[string]proto.Message)
 	if e, failed := chunk["error"].(*spb.Status); failed {
 		v = map[string]streamError{"error": {e.Code, e.Message, e.Code, gateway.HTTPStatusFromCode(codes.Code(e.Code))}}

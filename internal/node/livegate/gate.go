@@ -1,4 +1,5 @@
-package member
+// Package livegate runs a member's gate: it holds each call and stream until package gate lets it through.
+package livegate
 
 import (
 	"context"
@@ -14,25 +15,25 @@ import (
 )
 
 const (
-	// patience is how long a call waits for a gate that an election or a recovery may be about to open.
-	patience = gate.RoundTimeout
-	// briefWait is for a gate that is shut for reasons of this member's own. Its clients had better go elsewhere.
-	briefWait = time.Second
-	// barrierLife bounds the barriers in flight.
-	barrierLife = 3 * time.Second
+	// Patience is how long a call waits for a gate that an election or a recovery may be about to open.
+	Patience = gate.RoundTimeout
+	// BriefWait is for a gate that is shut for reasons of this member's own. Its clients had better go elsewhere.
+	BriefWait = time.Second
+	// BarrierLife bounds the barriers in flight.
+	BarrierLife = 3 * time.Second
 )
 
 // gated is what the gate needs from etcd.
 type gated interface {
-	// view never blocks, and can be asked before etcd boots.
-	view() gate.View
-	terms() gate.Terms
-	// commitNothing proposes an entry, and returns when this member has applied it.
-	commitNothing(context.Context) error
+	// View never blocks, and can be asked before etcd boots.
+	View() gate.View
+	Terms() gate.Terms
+	// CommitNothing proposes an entry, and returns when this member has applied it.
+	CommitNothing(context.Context) error
 }
 
-// liveGate runs a gate in a process: it holds the calls, and proposes the barriers.
-type liveGate struct {
+// Gate runs a gate in a process: it holds the calls, and proposes the barriers.
+type Gate struct {
 	etcd            gated
 	changed, proved *notify.Notifier
 
@@ -43,12 +44,13 @@ type liveGate struct {
 	took time.Duration
 }
 
-func newGate(etcd gated) *liveGate {
-	return &liveGate{etcd: etcd, changed: notify.NewNotifier(), proved: notify.NewNotifier()}
+// New returns a gate that is shut.
+func New(etcd gated) *Gate {
+	return &Gate{etcd: etcd, changed: notify.NewNotifier(), proved: notify.NewNotifier()}
 }
 
 // Grant takes a lease that was asked for at the given time, from one who knows that the generation has opened.
-func (g *liveGate) Grant(opened fleet.Generation, asked fleet.Uptime, length time.Duration) error {
+func (g *Gate) Grant(opened fleet.Generation, asked fleet.Uptime, length time.Duration) error {
 	defer g.Wake()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -60,7 +62,7 @@ func (g *liveGate) Grant(opened fleet.Generation, asked fleet.Uptime, length tim
 }
 
 // Freeze voids every round so far.
-func (g *liveGate) Freeze() {
+func (g *Gate) Freeze() {
 	defer g.Wake()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -68,29 +70,29 @@ func (g *liveGate) Freeze() {
 }
 
 // Leased reports whether the member has a lease in its generation.
-func (g *liveGate) Leased() bool {
-	view := g.etcd.view()
+func (g *Gate) Leased() bool {
+	view := g.etcd.View()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.rules.Leased(view)
 }
 
 // LeaseLeft is how long the lease still runs. It is negative if there is none.
-func (g *liveGate) LeaseLeft() time.Duration {
+func (g *Gate) LeaseLeft() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.rules.LeaseLeft(api.Now())
 }
 
-func (g *liveGate) challengeDue(length time.Duration) bool {
-	view := g.etcd.view()
+func (g *Gate) ChallengeDue(length time.Duration) bool {
+	view := g.etcd.View()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.rules.ChallengeDue(view, length)
 }
 
 // Wake tells those who wait that the member's role, leader or lease may have changed.
-func (g *liveGate) Wake() {
+func (g *Gate) Wake() {
 	g.changed.Notify()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -100,19 +102,22 @@ func (g *liveGate) Wake() {
 	}
 }
 
-// Changed is closed by the next Wake.
-func (g *liveGate) Changed() <-chan struct{} { return g.changed.Receive() }
+// Announce tells those who follow the member's state that it has changed, and abandons no round.
+func (g *Gate) Announce() { g.changed.Notify() }
+
+// Changed is closed by the next Wake or Announce.
+func (g *Gate) Changed() <-chan struct{} { return g.changed.Receive() }
 
 // Shut returns why the gate is shut, or nil. An open gate still needs a round for each answer.
-func (g *liveGate) Shut() error {
-	view := g.etcd.view()
+func (g *Gate) Shut() error {
+	view := g.etcd.View()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.rules.Shut(view)
 }
 
 // Await waits up to limit for the gate to open, and returns why it is still shut.
-func (g *liveGate) Await(ctx context.Context, limit time.Duration) error {
+func (g *Gate) Await(ctx context.Context, limit time.Duration) error {
 	if g.Shut() == nil {
 		return nil
 	}
@@ -131,17 +136,17 @@ func (g *liveGate) Await(ctx context.Context, limit time.Duration) error {
 }
 
 // hold is Await for a client's call.
-func (g *liveGate) hold(ctx context.Context, limit time.Duration) error {
-	err := g.Await(ctx, briefWait)
+func (g *Gate) hold(ctx context.Context, limit time.Duration) error {
+	err := g.Await(ctx, BriefWait)
 	if err == nil || errors.Is(err, gate.ErrNotVoter) || errors.Is(err, gate.ErrBarred) {
 		return err
 	}
-	return g.Await(ctx, limit-briefWait)
+	return g.Await(ctx, limit-BriefWait)
 }
 
 // beginWrite numbers a tenant's write, unless the gate takes none.
-func (g *liveGate) beginWrite() (gate.Round, error) {
-	view := g.etcd.view()
+func (g *Gate) beginWrite() (gate.Round, error) {
+	view := g.etcd.View()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err := g.rules.Writes(view); err != nil {
@@ -150,34 +155,34 @@ func (g *liveGate) beginWrite() (gate.Round, error) {
 	return g.rules.Begin(), nil
 }
 
-func (g *liveGate) arrive() gate.Round {
+func (g *Gate) arrive() gate.Round {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.rules.Arrive()
 }
 
 // Enter admits a call that has just arrived, and does not go through the log.
-func (g *liveGate) Enter(ctx context.Context) error { return g.enter(ctx, g.arrive()) }
+func (g *Gate) Enter(ctx context.Context) error { return g.enter(ctx, g.arrive()) }
 
-func (g *liveGate) enter(ctx context.Context, need gate.Round) error {
-	if err := g.hold(ctx, patience); err != nil {
+func (g *Gate) enter(ctx context.Context, need gate.Round) error {
+	if err := g.hold(ctx, Patience); err != nil {
 		return err
 	}
 	return g.pass(ctx, need)
 }
 
 // Leave admits the reply to a call that has entered, or an event.
-func (g *liveGate) Leave(ctx context.Context) error { return g.pass(ctx, gate.AnyRound) }
+func (g *Gate) Leave(ctx context.Context) error { return g.pass(ctx, gate.AnyRound) }
 
-func (g *liveGate) pass(ctx context.Context, need gate.Round) error {
+func (g *Gate) pass(ctx context.Context, need gate.Round) error {
 	for {
 		if err := g.awaitRound(ctx, need); err != nil {
 			return err
 		}
-		switch err := g.try(&need, g.etcd.terms()); {
+		switch err := g.try(&need, g.etcd.Terms()); {
 		case errors.Is(err, gate.ErrFrozen), errors.Is(err, gate.ErrUnopened):
 			// The answer may leave if this member becomes the next generation.
-			if err := g.hold(ctx, patience); err != nil {
+			if err := g.hold(ctx, Patience); err != nil {
 				return err
 			}
 		case !errors.Is(err, gate.ErrNoQuorum):
@@ -186,15 +191,15 @@ func (g *liveGate) pass(ctx context.Context, need gate.Round) error {
 	}
 }
 
-func (g *liveGate) try(need *gate.Round, terms gate.Terms) error {
-	view := g.etcd.view()
+func (g *Gate) try(need *gate.Round, terms gate.Terms) error {
+	view := g.etcd.View()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.rules.Pass(need, view, terms)
 }
 
 // awaitRound returns nil once that round, or a later one, has succeeded.
-func (g *liveGate) awaitRound(ctx context.Context, need gate.Round) error {
+func (g *Gate) awaitRound(ctx context.Context, need gate.Round) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.rules.Ask(need) {
@@ -226,7 +231,7 @@ func (g *liveGate) awaitRound(ctx context.Context, need gate.Round) error {
 }
 
 // launch proposes a barrier if the gate wants one. The caller holds the lock.
-func (g *liveGate) launch(overdue gate.Round) {
+func (g *Gate) launch(overdue gate.Round) {
 	round, begun := g.rules.Barrier(overdue)
 	if !begun {
 		return
@@ -239,9 +244,9 @@ func (g *liveGate) launch(overdue gate.Round) {
 		g.launch(round)
 	})
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), barrierLife)
+		ctx, cancel := context.WithTimeout(context.Background(), BarrierLife)
 		defer cancel()
-		if g.etcd.commitNothing(ctx) != nil {
+		if g.etcd.CommitNothing(ctx) != nil {
 			return
 		}
 		if terms := g.applied(round); terms.Committed() {
@@ -254,8 +259,8 @@ func (g *liveGate) launch(overdue gate.Round) {
 }
 
 // applied notes that a round's entry has been applied, and returns the terms that it was judged by.
-func (g *liveGate) applied(round gate.Round) gate.Terms {
-	terms := g.etcd.terms()
+func (g *Gate) applied(round gate.Round) gate.Terms {
+	terms := g.etcd.Terms()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.rules.Applied(round, terms)

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/net/websocket"
+
+	"requorum/internal/node/jsonapi"
 )
 
 func TestOneMessageOfAStreamIsBoundedAndTheStreamIsNot(t *testing.T) {
@@ -23,9 +25,9 @@ func TestOneMessageOfAStreamIsBoundedAndTheStreamIsNot(t *testing.T) {
 		ended   bool
 	}
 	outcomes := make(chan outcome, 1)
-	server := httptest.NewServer(boundedStreams(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	server := httptest.NewServer(jsonapi.BoundedStreams(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		decoded := 0
-		for decoder := (boundedJSON{new(gateway.JSONPb)}).NewDecoder(r.Body); decoder.Decode(new(pb.LeaseKeepAliveRequest)) == nil; {
+		for decoder := (jsonapi.BoundedJSON{JSONPb: new(gateway.JSONPb)}).NewDecoder(r.Body); decoder.Decode(new(pb.LeaseKeepAliveRequest)) == nil; {
 			decoded++
 		}
 		outcomes <- outcome{decoded, r.Context().Err() != nil}

@@ -1,0 +1,55 @@
+// Package pace has a member's waits, and the one beat that all its periodic work shares.
+package pace
+
+import (
+	"context"
+	"hash/crc32"
+	"path/filepath"
+	"time"
+
+	"requorum/internal/wire/api"
+)
+
+const (
+	// A wait for something that etcd does not announce looks again after firstPoll, and then less often.
+	FirstPoll, lastPoll = time.Millisecond, 32 * time.Millisecond
+	ChoreEvery          = api.FollowEvery
+)
+
+// phase is where the beat falls on the machine's clock.
+var phase time.Duration
+
+// BeatWithNeighbours gives all of a machine's members one beat, so that their agent wakes once to
+// hear them all. The directory stands for the machine, since several may share a host.
+func BeatWithNeighbours(volume string) {
+	phase = time.Duration(crc32.ChecksumIEEE([]byte(filepath.Dir(volume))))
+}
+
+// UntilChore is the time to the process's next beat. All periodic work shares that beat, because a
+// wake-up costs a quiet member more than the work does.
+func UntilChore() time.Duration { return ChoreEvery - (time.Duration(api.Now())+phase)%ChoreEvery }
+
+// NextChore waits for the beat, and reports false if ctx ended first.
+func NextChore(ctx context.Context) bool { return Sleep(ctx, UntilChore()) }
+
+// Poll returns when done does, with true or an error, or when ctx ends.
+func Poll(ctx context.Context, done func() (bool, error)) error {
+	for pause := FirstPoll; ; pause = min(pause*3/2, lastPoll) {
+		if ok, err := done(); ok || err != nil {
+			return err
+		}
+		if !Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// Sleep reports false if ctx ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

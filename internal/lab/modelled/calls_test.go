@@ -22,7 +22,8 @@ var unmodelled = map[string][]string{
 	"no modelled member hangs, and no volume goes back":         {"LastPromise", "Restart"},
 }
 
-var handled = regexp.MustCompile(`\bapi\.(\w+)\.Handle\w*\(`)
+// handled matches a call, or a package or field that mounts calls of its own.
+var handled = regexp.MustCompile(`\bapi\.(\w+)\.Handle\w*\(|\b(\w+\.Mount)\(`)
 
 func callsHandledIn(t *testing.T, dirs ...string) map[string]bool {
 	calls := map[string]bool{}
@@ -33,7 +34,7 @@ func callsHandledIn(t *testing.T, dirs ...string) map[string]bool {
 			text, err := os.ReadFile(file)
 			require.NoError(t, err)
 			for _, match := range handled.FindAllSubmatch(text, -1) {
-				calls[string(match[1])] = true
+				calls[string(match[1])+string(match[2])] = true
 			}
 		}
 	}

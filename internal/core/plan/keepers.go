@@ -195,11 +195,14 @@ func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, placed []co
 		for id := range zones[name].walk(fleet.VolumeID(p.Nonce)+m.Volume.Short(), false) {
 			machine := p.Machines[id]
 			if id == at.Machine || machine.CutOff || machine.shunned() || !machine.Room.Disk.Takes(newMirrorBytes, room.Recovery) || keeps(placed, m, id) ||
-				slices.ContainsFunc(tried, func(mirror fleet.Mirror) bool { return mirror.Keeper == id }) {
+				slices.ContainsFunc(tried, func(mirror fleet.Mirror) bool { return mirror.Keeper == id && !p.mayKeepAgain(mirror) }) {
 				continue
 			}
-			place := p.placeOf(id)
-			cost := []int{0, unanswered + p.setbacksAt(machine.Site(), true), cover.Rank(place, at, near), cover.Nearest(place, keepers), hash(p.Nonce + string(id))}
+			place, again := p.placeOf(id), 0
+			if slices.ContainsFunc(tried, func(mirror fleet.Mirror) bool { return mirror.Keeper == id }) {
+				again = 1
+			}
+			cost := []int{0, unanswered + p.setbacksAt(machine.Site(), true), again, cover.Rank(place, at, near), cover.Nearest(place, keepers), hash(p.Nonce + string(id))}
 			if risky {
 				cost[0] = 1
 			}
@@ -207,12 +210,19 @@ func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, placed []co
 				best, bestCost, found = place, cost, true
 			}
 			// No other machine of the zone is further from the members and the other keepers.
-			if cost[1] == unanswered && cover.Nearest(place, near) <= 1 && cost[3] <= 1 {
+			if cost[1] == unanswered && again == 0 && cover.Nearest(place, near) <= 1 && cost[4] <= 1 {
 				break
 			}
 		}
 	}
 	return best, found
+}
+
+// mayKeepAgain reports whether a mirror was released through no fault of its keeper, as a full one is. That keeper is a
+// better place for the next than one that has failed, where each try stalls the member.
+func (p *planner) mayKeepAgain(mirror fleet.Mirror) bool {
+	keeper := p.Machines[mirror.Keeper]
+	return mirror.State == fleet.Released && keeper.blamable() && p.setbacksAt(keeper.Site(), true) == 0
 }
 
 // occupied are the places of the members, and of those that are about to join them. A mirror there would be lost

@@ -11,7 +11,9 @@ import (
 // release, or of a ledger that was lost (rule 10). It is known once every member has spoken, and one of them is up to date.
 func (p *planner) noteLeaseBound(quorum *message.MemberState) {
 	var longest time.Duration
-	allHeard := quorum != nil
+	// An override's source can't speak for the members that it gives up, and until it opens another override may take its place.
+	overriding := p.Cluster.Phase != fleet.Open && p.Cluster.Opened != 0 && p.Cluster.Origin.Kind() == fleet.NewHistory
+	allHeard := quorum != nil && !overriding
 	for _, m := range p.Cluster.Members {
 		switch s := p.Volumes[m.Volume]; {
 		case !s.booted():

@@ -64,3 +64,15 @@ func TestAnOverrideWaitsOutTheBoundUnlessAPersonShortensThat(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOverridesSourceMakesTheBoundKnownOnlyOnceItHasOpened(t *testing.T) {
+	for phase, known := range map[fleet.Phase]bool{fleet.Opening: false, fleet.Open: true} {
+		s := healthy(1)
+		s.Cluster.Phase, s.Cluster.Origin.MinRevision, s.Cluster.LeaseBound = phase, 1000, fleet.LeaseBound{}
+		source := s.Volumes[vol(1)].Member
+		source.LeaseBound = time.Minute
+		p := &planner{Observation: s.Observation, next: s.Cluster}
+		p.noteLeaseBound(source)
+		require.Equal(t, known, p.next.LeaseBound.Known, phase)
+	}
+}

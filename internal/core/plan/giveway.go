@@ -80,7 +80,9 @@ func (p *planner) judgeAgain() (why string) {
 			p.bring(m, admission.Down)
 		}
 	}
-	overdue := p.wait(p.watchOf(awaited, before.Override.Block.Source, enough, blockGrace))
+	// The wait does not run while only the operator's own detach keeps a volume that is back from testifying.
+	ownDelay := slices.ContainsFunc(coming, func(m fleet.Member) bool { return p.Volumes[m.Volume].backWhileLeaving })
+	overdue := p.wait(p.watchOf(awaited, before.Override.Block.Source, enough && !ownDelay, blockGrace))
 	p.returning = !heard || enough && !overdue
 	return ""
 }

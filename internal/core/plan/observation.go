@@ -144,6 +144,8 @@ type Seen struct {
 	// Fills counts the member's Fill steps that have had their turn, and Fed is set once a Feed step has ended, however they did.
 	Fills int
 	Fed   bool
+	// backWhileLeaving is set if its agent answers, and is not heard because the volume is being detached.
+	backWhileLeaving bool
 }
 
 // withoutLeaving leaves out what an agent says of a volume that is being detached. Its machine has
@@ -152,7 +154,7 @@ func withoutLeaving(volumes map[fleet.VolumeID]Seen) map[fleet.VolumeID]Seen {
 	volumes = maps.Clone(volumes)
 	for v, s := range volumes {
 		if s.Moving != nil && s.Moving.Verb == scheduling.Detach {
-			s.Agent = nil
+			s.Agent, s.backWhileLeaving = nil, s.Agent != nil
 			volumes[v] = s
 		}
 	}

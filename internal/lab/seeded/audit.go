@@ -228,7 +228,10 @@ func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, kept
 	}
 	if was.Unproved != nil {
 		w.count("override of what was unproved")
-		t.overriddenDoubt = &overriddenDoubt{cert.Origin.MinRevision, was.Unproved.Missing, w.ledger.rebuilds}
+		earlier, overrode, chosen := t.override, t.overrode, t.chosen
+		t.overriddenDoubt = &overriddenDoubt{cert.Origin.MinRevision, was.Unproved.Missing, w.ledger.rebuilds, func() {
+			t.override, t.overrode, t.chosen = earlier, overrode, chosen
+		}}
 	}
 	if o := cert.Override; o.Restore || o.Keep != "" {
 		t.yielding = nil

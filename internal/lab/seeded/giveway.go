@@ -78,7 +78,11 @@ func (w *world) lapsed(after fleet.Cluster) {
 	if o := t.override; o != nil && (o.Restore || o.Keep != "") && !t.forgetful {
 		w.breach("a person's choice never gives way", "%s did", o.Plan)
 	}
+	doubt := t.overriddenDoubt
 	t.override, t.yielding, t.overriddenDoubt = nil, nil, nil
+	if doubt != nil && after.LapsedInDoubt() {
+		doubt.undo()
+	}
 	maps.DeleteFunc(t.givenUp, func(_ fleet.VolumeID, by fleet.Generation) bool { return after.Lapsed.Has(by) })
 }
 

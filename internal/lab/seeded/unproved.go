@@ -60,6 +60,8 @@ type overriddenDoubt struct {
 	history  fleet.Revision
 	missing  []fleet.VolumeID
 	rebuilds int
+	// undo puts back the lost ledger's own override, if one had been decided. A rebuild takes that to have opened.
+	undo func()
 }
 
 // gaveWayInDoubt checks the pass that opens the override of an unproved record against the volumes that it had in reach.

@@ -56,10 +56,15 @@ func (s *Store) writeFile(ctx context.Context, key string, content io.Reader, na
 	return s.syncName(key)
 }
 
+// IsLedgers reports whether a key names one of the ledger's objects.
+func IsLedgers(key string) bool {
+	return strings.HasPrefix(key, "~operators/") && (strings.HasSuffix(key, floorSuffix) || strings.HasSuffix(key, onceSuffix))
+}
+
 // makeFolders does not make the store's own for the ledger's objects. Those are written so often that one may be
 // under way when the store is moved, and would leave a second store in its place.
 func (s *Store) makeFolders(key string) error {
-	if !strings.HasPrefix(key, "~operators/") || !strings.HasSuffix(key, floorSuffix) && !strings.HasSuffix(key, onceSuffix) {
+	if !IsLedgers(key) {
 		return os.MkdirAll(filepath.Join(s.dir, filepath.Dir(key)), 0o700)
 	}
 	path := s.dir

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/wire"
 	"requorum/internal/lab/world"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/leasing"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
@@ -72,6 +74,7 @@ type object struct {
 }
 
 type server struct {
+	dir       string
 	bucket    *blob.Bucket
 	permits   *permits
 	limits    func(context.Context) world.Limits
@@ -125,7 +128,7 @@ func newHandler(dir string, allowed *permits, limits func(context.Context) world
 	if err != nil {
 		return nil, err
 	}
-	s, mux := &server{bucket: bucket, permits: allowed, limits: limits, total: world.NewLink()}, http.NewServeMux()
+	s, mux := &server{dir: dir, bucket: bucket, permits: allowed, limits: limits, total: world.NewLink()}, http.NewServeMux()
 	stat.Handle(mux, s.stat)
 	list.Handle(mux, s.list)
 	read.HandleStream(mux, s.read)
@@ -202,6 +205,11 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) {
 	key := r.URL.Query().Get("key")
 	if caller, _ := pki.IdentityOf(r.TLS.PeerCertificates[0]); !slices.Contains(users, caller.Role) || s.permits.check(r.Context(), caller, key) != nil {
 		http.Error(w, "the certificate of "+caller.String()+" may not write that backup", http.StatusForbidden)
+		return
+	}
+	// The driver would make the directory again, where a real store does not.
+	if _, err := os.Stat(s.dir); err != nil && backup.IsLedgers(key) {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	ctx, abandon := context.WithCancel(r.Context())

@@ -291,7 +291,7 @@ func (w *world) restated(c fleet.Cluster) {
 		return
 	}
 	w.count("restated as " + string(c.Phase))
-	if c.Generation == t.opened() {
+	if c.Seated() == t.opened() {
 		t.override = nil // it is forgotten, and so must lose nothing
 	}
 	switch last := t.opened(); {

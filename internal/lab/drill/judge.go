@@ -153,13 +153,13 @@ func (d *Drill) result(c *cluster, h *history.History) report.Cluster {
 	if probes == nil {
 		probes = h.Ops // a step failed, and the fleet was not left to settle
 	}
-	outages := history.Outages(probes, history.Pinpoint(probes, fault), d.scenario.Steady)
+	outages := history.WithLate(history.Outages(probes, history.Pinpoint(probes, fault), d.scenario.Steady), probes)
 	r := report.Cluster{
 		Name: c.spec.Name, Group: c.group.Name, Expected: string(c.group.Outcome), Hit: c.hit, LostQuorum: c.lostQuorum,
 		Serves:  c.group.Outcome == Serves || c.group.Outcome == Degraded || c.group.Outcome == Either && h.Final != nil,
 		FaultAt: report.Seconds(fault.From), Writable: report.Seconds(history.Total(outages)), FullSize: report.Never,
 		LongestWait: report.Seconds(history.LongestWait(probes, d.first.From)),
-		Generations: []fleet.Generation{c.initial}, Blocked: c.guarantee, Requests: len(h.Ops),
+		Generations: []fleet.Generation{c.initial}, Blocked: c.guarantee,
 		OnTwoVoters: report.Seconds(c.onTwoVoters), Verdict: history.Check(h, checkPatience),
 	}
 	if c.whole() {
@@ -182,9 +182,7 @@ func (d *Drill) result(c *cluster, h *history.History) report.Cluster {
 		if g := o.Era.Term.Generation(); g != 0 && !slices.Contains(r.Generations, g) {
 			r.Generations = append(r.Generations, g)
 		}
-		if o.Kind.Writes() && !o.Answered {
-			r.FailedWrites++
-		}
+		r.Count(o)
 	}
 	slices.Sort(r.Generations)
 	r.Generations = slices.Compact(r.Generations)
@@ -216,7 +214,7 @@ func (c *cluster) shortfalls(r report.Cluster) (found []string) {
 // recordLatency sorts the writes of a cluster that kept quorum by when they were sent.
 func recordLatency(l *report.Latency, ops []history.Op, fault, led, repaired time.Duration) {
 	for _, o := range ops {
-		if !o.Kind.Writes() || o.Pinned {
+		if !o.Kind.Writes() || o.Pinned || o.Extra {
 			continue
 		}
 		took := traffic.Timeout

@@ -12,6 +12,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill/history"
 	"requorum/internal/lab/drill/report"
+	"requorum/internal/lab/drill/traffic"
 	"requorum/internal/lab/sim"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
@@ -20,6 +21,9 @@ import (
 // When another process injects a fault, this one lists the members that much before it is due, and
 // takes it to be done that much after.
 const outsideMargin = 2 * time.Second
+
+// outsideSkew is how long after it is due such a fault is looked for with extra probes.
+const outsideSkew = 300 * time.Millisecond
 
 // leastCalm is how long the traffic runs before any step. A run fails if nothing was answered before
 // its first fault, and a step with no time of its own would race the first request.
@@ -78,7 +82,7 @@ func (d *Drill) act(ctx context.Context, s Step, clusters []*cluster) error {
 		return err
 	}
 	d.meter.begin(ctx, d.Fleet, running)
-	when := history.Window{From: d.now()}
+	when, done := history.Window{From: d.now()}, d.strike()
 	d.note(when.From, what)
 	var victims []fleet.VolumeID
 	switch {
@@ -99,10 +103,20 @@ func (d *Drill) act(ctx context.Context, s Step, clusters []*cluster) error {
 		when.From = max(when.From, struck.Sub(d.epoch))
 	}
 	when.To = d.now()
+	done()
 	if s.Do != Save {
 		d.injected(s, running, victims, when)
 	}
 	return err
+}
+
+// strike starts every cluster's extra probes, for a fault that is injected until done is called.
+func (d *Drill) strike() (done func()) {
+	tenants := make([]*traffic.Tenant, len(d.clusters))
+	for i, c := range d.clusters {
+		tenants[i] = c.tenant
+	}
+	return traffic.StrikeAll(tenants)
 }
 
 // running lists the processes before a fault. Asking a thousand hosts would delay the first fault,
@@ -130,6 +144,7 @@ func (d *Drill) account(ctx context.Context, s Step) error {
 	if err := sleep(ctx, s.At-d.now()); err != nil {
 		return err
 	}
+	time.AfterFunc(outsideSkew, d.strike())
 	d.note(s.At, s.String())
 	d.injected(s, running, stopped(s, running, []string{s.Target}), history.Window{From: s.At, To: s.At + outsideMargin})
 	return nil

@@ -163,10 +163,14 @@ func (d *drill) exercise(ctx context.Context) error {
 		cmd := exec.CommandContext(ctx, "bash", "-c", step.Command)
 		cmd.Stdout, cmd.Stderr, cmd.WaitDelay = d.Log, d.Log, time.Second
 		d.starts, d.results = append(d.starts, from), append(d.results, StepResult{Name: step.Name, Fault: step.Fault, Failures: map[string]*Failures{}})
-		if err := cmd.Run(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+		done := traffic.StrikeAll(d.tenants)
+		err := cmd.Run()
+		ran := history.Window{From: from, To: time.Since(d.epoch)}
+		done()
+		if err != nil && !errors.Is(err, exec.ErrWaitDelay) {
 			return fmt.Errorf("%s: %w", step.Name, err)
 		}
-		if err := d.awaitWritable(ctx, history.Window{From: from, To: time.Since(d.epoch)}, &d.results[len(d.results)-1]); err != nil {
+		if err := d.awaitWritable(ctx, ran, &d.results[len(d.results)-1]); err != nil {
 			return fmt.Errorf("after %s, %w", step.Name, err)
 		}
 	}
@@ -189,7 +193,7 @@ func (d *drill) awaitWritable(ctx context.Context, ran history.Window, into *Ste
 				down = t.Cluster
 			}
 			if into.Fault {
-				times = append(times, history.Total(history.Outages(probes, ran, steady)))
+				times = append(times, history.Total(history.WithLate(history.Outages(probes, history.Pinpoint(probes, ran), steady), probes)))
 			} else {
 				times = append(times, history.LongestWait(probes, ran.From))
 			}
@@ -223,7 +227,7 @@ func (d *drill) judge(ctx context.Context) Result {
 		}
 		for _, o := range h.Ops {
 			// A request belongs to the step during which it ended, since that is what it may have met.
-			if begun, _ := slices.BinarySearch(d.starts, o.End); begun > 0 {
+			if begun, _ := slices.BinarySearch(d.starts, o.End); begun > 0 && !o.Extra {
 				r.Steps[begun-1].count(t.Cluster, o)
 			}
 		}

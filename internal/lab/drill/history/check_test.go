@@ -297,6 +297,24 @@ func TestAFaultThatIsSlowToInjectIsTimedByTheProbeThatMetIt(t *testing.T) {
 	require.Equal(t, Never, writable(probes("++..........")))
 }
 
+func TestALateAnswerIsAnOutage(t *testing.T) {
+	const ms = time.Millisecond
+	ops := probes("++.++++++++++")
+	ops[0].End, ops[8].End, ops[9].End, ops[11].End = 900*ms, 9400*ms, 9500*ms, 11250*ms
+	outages := Outages(ops, Window{1900 * ms, 1950 * ms}, 3*time.Second)
+	require.Equal(t, []Window{{1900 * ms, 3100 * ms}, {8000 * ms, 9500 * ms}}, WithLate(outages, ops))
+}
+
+func TestAFailureIsNamedByItsCause(t *testing.T) {
+	for text, want := range map[string]string{
+		"time-out": "time-out",
+		"rpc error: code = Unavailable desc = error reading from server: read tcp 127.0.0.1:4->127.0.0.1:5: read: connection reset by peer": "connection cut",
+		"rpc error: code = Unavailable desc = etcdserver: leader changed":                                                                   "etcdserver: leader changed",
+	} {
+		require.Equal(t, want, Op{Error: text}.Cause())
+	}
+}
+
 func TestLongestWait(t *testing.T) {
 	require.Equal(t, 3100*time.Millisecond, LongestWait(probes("+.+...++"), 0))
 	require.Equal(t, Never, LongestWait(probes("++."), 0))

@@ -46,6 +46,8 @@ type Era struct {
 type Op struct {
 	Kind Kind   `json:"kind"`
 	Key  string `json:"key"`
+	// Extra is set on a probe that only times an outage. It is not counted among the failed requests.
+	Extra bool `json:"extra,omitempty"`
 	// Pinned is set if it went to a member's own address.
 	Pinned bool           `json:"pinned,omitempty"`
 	Token  Token          `json:"token,omitempty"`

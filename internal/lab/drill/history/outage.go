@@ -36,6 +36,30 @@ func Outages(ops []Op, fault Window, steady time.Duration) []Window {
 	return outages
 }
 
+// Late is how long a probe may wait for its answer before that wait is an outage.
+const Late = 250 * time.Millisecond
+
+// WithLate adds to the outages the waits of the probes that were sent since the first began, and
+// were answered late. Windows that overlap become one.
+func WithLate(outages []Window, ops []Op) []Window {
+	all := slices.Clone(outages)
+	for _, o := range ops {
+		if o.Kind == Probe && o.Answered && o.Start >= outages[0].From && o.End-o.Start > Late {
+			all = append(all, Window{o.Start, o.End})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Window) int { return cmp.Compare(a.From, b.From) })
+	merged := all[:1]
+	for _, w := range all[1:] {
+		if last := &merged[len(merged)-1]; w.From <= last.To {
+			last.To = max(last.To, w.To)
+		} else {
+			merged = append(merged, w)
+		}
+	}
+	return merged
+}
+
 // Pinpoint narrows the window of a fault to the probe that met it: the one that waited longest, of those
 // sent in the window and the next. Outages looks at no earlier probe, so without this no outage could
 // be shorter than the time that the fault took to inject.

@@ -46,6 +46,9 @@ func (s Seconds) String() string {
 	if s == Never {
 		return "never"
 	}
+	if s > 0 && s < Seconds(time.Second) {
+		return fmt.Sprintf("%.2f s", time.Duration(s).Seconds())
+	}
 	return fmt.Sprintf("%.1f s", time.Duration(s).Seconds())
 }
 
@@ -87,7 +90,37 @@ type Cluster struct {
 	Blocked      *Guarantee `json:"blocked,omitempty"`
 	Requests     int        `json:"requests"`
 	FailedWrites int        `json:"failedWrites"`
+	// Failures counts the requests at the stable address that got no answer, by cause.
+	Failures map[string]int `json:"failures,omitempty"`
 	history.Verdict
+}
+
+// Count adds a request to the cluster's totals.
+func (c *Cluster) Count(o history.Op) {
+	if o.Extra {
+		return
+	}
+	c.Requests++
+	if !o.Answered && o.Kind.Writes() {
+		c.FailedWrites++
+	}
+	if !o.Answered && !o.Pinned {
+		add(&c.Failures, o.Cause(), 1)
+	}
+}
+
+func add[K comparable](counts *map[K]int, key K, n int) {
+	if *counts == nil {
+		*counts = map[K]int{}
+	}
+	(*counts)[key] += n
+}
+
+func (c Cluster) firstOutage() Seconds {
+	if len(c.Outages) < 2 {
+		return c.Writable
+	}
+	return c.Outages[0].To - c.Outages[0].From
 }
 
 // Guarantee is what the operator promised of a blocked cluster.
@@ -191,6 +224,11 @@ type Summary struct {
 	FailedWrites  int     `json:"failedWrites"`
 	Lost          int     `json:"lost"`
 	Discarded     int     `json:"discarded"`
+	// Failures adds up the clusters'.
+	Failures map[string]int `json:"failures,omitempty"`
+	// FirstOutage is the headline without the later outages, and LaterOutages is those, in any cluster that had some.
+	FirstOutage  Spread `json:"firstOutage,omitzero"`
+	LaterOutages Spread `json:"laterOutages,omitzero"`
 }
 
 // Requorum is the contender's name in a run of the product itself.
@@ -223,10 +261,10 @@ func (r *Report) Summarize() {
 			s.LongestOutage = max(s.LongestOutage, c.LongestWait)
 		}
 		for _, path := range c.Paths {
-			if s.Paths == nil {
-				s.Paths = map[fleet.Path]int{}
-			}
-			s.Paths[path]++
+			add(&s.Paths, path, 1)
+		}
+		for cause, n := range c.Failures {
+			add(&s.Failures, cause, n)
 		}
 		if c.ScheduledFirst {
 			s.ScheduledFirst++
@@ -240,6 +278,8 @@ func (r *Report) Summarize() {
 	if s.Passed {
 		s.Writable = new(spread(r.measured(), func(c Cluster) Seconds { return c.Writable }))
 	}
+	s.FirstOutage = spread(r.measured(), Cluster.firstOutage)
+	s.LaterOutages = spread(r.where(func(c Cluster) bool { return len(c.Outages) > 1 && c.Writable != Never }), func(c Cluster) Seconds { return c.Writable - c.firstOutage() })
 	s.TwoVoters = spread(r.where(func(c Cluster) bool { return c.TwoVoters != 0 }), func(c Cluster) Seconds { return c.TwoVoters })
 	s.OnTwoVoters = spread(r.where(func(c Cluster) bool { return c.OnTwoVoters != 0 }), func(c Cluster) Seconds { return c.OnTwoVoters })
 	s.Mirrored = spread(r.where(func(c Cluster) bool { return c.Mirrored != 0 }), func(c Cluster) Seconds { return c.Mirrored })

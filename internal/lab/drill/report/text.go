@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -51,6 +52,14 @@ func millis(s Seconds) string {
 	return fmt.Sprintf("%.1f ms", time.Duration(s).Seconds()*1000)
 }
 
+func counted[K ~string](counts map[K]int) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprint(counts[key], " ", key))
+	}
+	return strings.Join(parts, ", ")
+}
+
 // Text writes the report for people. The headline is its last line.
 func (r *Report) Text(w io.Writer) {
 	fmt.Fprintf(w, "%s, %s, seed %d", r.Scenario, r.Contender, r.Seed)
@@ -61,6 +70,7 @@ func (r *Report) Text(w io.Writer) {
 	r.groups(w)
 	table, s := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), r.Summary
 	fmt.Fprintf(table, "\ntraffic\t%d requests in %s; %d writes acknowledged, %d failed or unknown\n", s.Requests, r.Length, s.Acknowledged, s.FailedWrites)
+	fmt.Fprintf(table, "failed at the gateway\t%s\n", cmp.Or(counted(s.Failures), "none"))
 	fmt.Fprintf(table, "acknowledged writes\t%d lost, %d given up by an override\n", s.Lost, s.Discarded)
 	if s.KeptQuorum > 0 {
 		fmt.Fprintf(table, "kept quorum\t%d clusters; longest outage %s, worst 10 s write p99 %s\n", s.KeptQuorum, s.LongestOutage, millis(s.WorstP99))
@@ -86,11 +96,7 @@ func (r *Report) Text(w io.Writer) {
 		}
 	}
 	if len(s.Paths) > 0 {
-		var counts []string
-		for _, path := range slices.Sorted(maps.Keys(s.Paths)) {
-			counts = append(counts, fmt.Sprint(s.Paths[path], " ", path))
-		}
-		fmt.Fprintf(table, "new generations\t%s\n", strings.Join(counts, ", "))
+		fmt.Fprintf(table, "new generations\t%s\n", counted(s.Paths))
 	}
 	if s.TwoVoters.Clusters > 0 {
 		fmt.Fprintf(table, "time to two voters\t%s\n", s.TwoVoters)
@@ -106,6 +112,10 @@ func (r *Report) Text(w io.Writer) {
 	}
 	if s.Mirrored.Clusters > 0 {
 		fmt.Fprintf(table, "and mirrored again\t%s, over %d clusters\n", s.Mirrored, s.Mirrored.Clusters)
+	}
+	if s.LaterOutages.Clusters > 0 {
+		fmt.Fprintf(table, "later outages\t%s, over %d clusters\n", s.LaterOutages, s.LaterOutages.Clusters)
+		fmt.Fprintf(table, "first outage alone\t%s\n", s.FirstOutage)
 	}
 	if s.Writable != nil && s.Writable.Clusters > 0 {
 		which := "that lost quorum"

@@ -25,7 +25,7 @@ import (
 // to two minutes, and would be measured in place of the recovery.
 const redial = 100 * time.Millisecond
 
-// recentProbes is how many probes in a row must go unacknowledged for a cluster to look down.
+// recentProbes is how many regular probes in a row must go unacknowledged for a cluster to look down.
 const recentProbes = 3
 
 // Dial returns a stock client that redials quickly. It connects when it is first used.
@@ -72,8 +72,10 @@ type Tenant struct {
 	// first is the revision before the traffic began.
 	first     fleet.Revision
 	stopWatch func()
+	struck    chan struct{}
 
 	mu      sync.Mutex
+	chase   chase
 	token   history.Token
 	latest  map[string]fleet.Revision
 	ops     []*history.Op
@@ -88,7 +90,7 @@ func Connect(c Config) (*Tenant, error) {
 	t := &Tenant{
 		// The prefix is new even for a seed that has run on this fleet before.
 		Config: c, prefix: fmt.Sprintf("drill/%08x/", rand.Uint32()), stopWatch: func() {},
-		token: history.Token(rand.Uint32()>>1) << 32, latest: map[string]fleet.Revision{},
+		token: history.Token(rand.Uint32()>>1) << 32, latest: map[string]fleet.Revision{}, struck: make(chan struct{}, 1),
 	}
 	var err error
 	if c.Stock {
@@ -141,7 +143,9 @@ func (t *Tenant) Prepare(ctx context.Context) error {
 // Run sends the traffic from epoch until ctx ends, and then waits for the replies. It is open loop:
 // no request waits for another, and the time-out bounds how many are in flight.
 func (t *Tenant) Run(ctx context.Context, epoch time.Time) {
+	t.mu.Lock()
 	t.epoch = epoch
+	t.mu.Unlock()
 	var wg sync.WaitGroup
 	send := func(c *clientv3.Client, op history.Op, size int) {
 		record := t.begin(op, c)
@@ -165,6 +169,13 @@ func (t *Tenant) Run(ctx context.Context, epoch time.Time) {
 	pace("probes", func(*rand.Rand) time.Duration { return t.ProbeEvery }, func(_ *rand.Rand, due time.Duration) {
 		probes++
 		send(t.Client, history.Op{Kind: history.Probe, Key: fmt.Sprintf("probe/%d", probes), Due: due}, smallValue)
+	})
+	wg.Go(func() {
+		extras := 0
+		t.keepChasing(ctx, time.Duration(Random(t.Seed, string(t.Cluster)+"/extras").Int64N(int64(chaseEvery))), func() {
+			extras++
+			send(t.Client, history.Op{Kind: history.Probe, Extra: true, Key: fmt.Sprintf("extra/%d", extras), Due: time.Since(epoch)}, smallValue)
+		})
 	})
 	// Probes are writes, so they bring their share of reads.
 	rate := t.Writes + (t.Writes+1/t.ProbeEvery.Seconds())*readsPerWrite
@@ -299,7 +310,16 @@ func (t *Tenant) Probes() []history.Op {
 func (t *Tenant) Writable() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return slices.ContainsFunc(t.probes[max(len(t.probes)-recentProbes, 0):], func(p *history.Op) bool { return p.Answered })
+	missed := 0
+	for _, p := range slices.Backward(t.probes) {
+		if !p.Extra {
+			missed++
+		}
+		if p.Answered || missed == recentProbes {
+			return p.Answered
+		}
+	}
+	return false
 }
 
 // Acknowledged counts the writes acknowledged so far.

@@ -23,6 +23,13 @@ import (
 // maxSilencing bounds the machines whose sockets the host has open at once.
 const maxSilencing = 4
 
+// Ending more than manyProcesses is work enough to slow the survivors, which real machines that die
+// don't do. So it waits for survivorsFirst, while the processes are stopped and as silent as dead ones.
+const (
+	manyProcesses  = 100
+	survivorsFirst = time.Second
+)
+
 // targets are the nodes that a fault hits, by name.
 type targets map[string]*node
 
@@ -83,6 +90,9 @@ func (h *host) change(hit targets, change func(*wire.Condition)) {
 func (h *host) kill(hit targets, f wire.Fault) (time.Time, error) {
 	frozen, struck, err := proc.Freeze(h.Dir, hit.run)
 	h.change(hit, func(c *wire.Condition) { c.Dead, c.Paused, c.Unreachable = true, false, f.Volumes == wire.Unreachable })
+	if len(frozen) > manyProcesses {
+		time.Sleep(survivorsFirst)
+	}
 	var silencing errgroup.Group
 	silencing.SetLimit(maxSilencing)
 	for name := range hit {

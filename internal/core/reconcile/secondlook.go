@@ -34,7 +34,8 @@ func (l *look) hintsAtQuorum() bool {
 		voters++
 		if word := cmp.Or(q.Member, q.relayed); word != nil {
 			answered++
-			led, alarm = led || word.Leader != 0, alarm || word.Alarm
+			// An early look has the survivor's answer from before its alarm, which then comes in a report.
+			led, alarm = led || word.Leader != 0, alarm || word.Alarm || l.seen.Volumes[q.volume].Alarm
 		}
 	}
 	return led && (!alarm || answered >= fleet.Majority(voters))

@@ -135,6 +135,15 @@ func (p *planner) tailLost() string {
 		if p.Machines[s.Machine].Silent || s.Volume != "" && p.Volumes[s.Volume].Where.Machine != s.Machine {
 			return fmt.Sprintf("The entries after %v were lost with %s before the source had them", s.After, s.Machine)
 		}
+		if t, said := p.Mirrors[s.Mirror]; said && !gives(t, s) {
+			return fmt.Sprintf("Mirror %s can no longer give the entries after %v", s.Mirror, s.After)
+		}
 	}
 	return ""
+}
+
+// gives reports whether a mirror's keeper would hand a stretch over. One whose disk has gone back has lost the seal at least.
+func gives(t fleet.MirrorTestimony, s fleet.Stretch) bool {
+	has := func(l fleet.Log) bool { return l.Has(s.After) && l.Has(s.Last) }
+	return t.Sealed && t.Disk != nil && (has(t.Disk.Log) || slices.ContainsFunc(t.Earlier, has))
 }

@@ -219,6 +219,19 @@ func TestATailThatCannotBeHadLeadsToNewTestimony(t *testing.T) {
 	require.Equal(t, fleet.Closing, s.Cluster.Phase)
 }
 
+func TestAGenerationClosesOnceTheMirrorThatHadItsTailHasGoneBack(t *testing.T) {
+	s := struck()
+	s.next()
+	s.testify(3, 11, 1)
+	s.sealMirror(s.Cluster.Mirrors[0], logTo(14), s.membership())
+	s.next()
+	s.next()
+	require.Equal(t, fleet.Opening, s.Cluster.Phase)
+	s.sealMirror(s.Cluster.Mirrors[0], logTo(12), s.membership())
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+}
+
 func TestAGenerationOpensThoughItsSourceHasBeenReplaced(t *testing.T) {
 	s := healthy(2)
 	s.Cluster.Phase, s.Cluster.Origin.Source = fleet.Opening, vol(9)

@@ -36,6 +36,20 @@ func TestAnEarlyLookAsksNothingOfTheOverdueAndEndsWithTheAlarm(t *testing.T) {
 	require.True(t, one[Decided](g).Seen.Volumes[g.record.Members[2].Volume].Alarm)
 }
 
+func TestAnAlarmThatComesInAReportSparesAnEarlyLookASecond(t *testing.T) {
+	g := newRig(t)
+	closed := g.record.Clone()
+	closed.Phase = fleet.Closing
+	g.decision = plan.Decision{Record: &closed}
+	g.lose(detect.Suspect, "a", "b")
+	g.step(Start{})
+	g.beginLook()
+	g.step(leads(one[AskAgent](g)))
+	g.sightings["c"].Alarm = true
+	g.step(Report{})
+	require.Equal(t, fleet.Closing, one[Write](g).Next.Phase)
+}
+
 func TestOnlyAnAlarmAndAnOverdueMajorityTogetherEndALooksWaits(t *testing.T) {
 	g := newRig(t)
 	g.step(Start{})

@@ -85,7 +85,11 @@ func (r *Reconciler) relayAndCommand(j *job, to fleet.Identity, tail []fleet.Str
 }
 
 // failRelay keeps only the text of the failure. A refusal would be taken for a finding about the source.
-func (r *Reconciler) failRelay(j *job, err error) { r.take(j, Reply{}, errors.New(err.Error())) }
+// The keepers are asked again, since one may no longer have what it said.
+func (r *Reconciler) failRelay(j *job, err error) {
+	clear(r.mirrors)
+	r.take(j, Reply{}, errors.New(err.Error()))
+}
 
 // openGate tells a member's agent that the generation has opened, from the record that was last acted on.
 func (r *Reconciler) openGate(j *job) {

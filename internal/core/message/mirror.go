@@ -36,6 +36,8 @@ type MirrorStatus struct {
 	// Waited is how long it has lacked the newest save, or its alignment. Stalls is set if the member waits meanwhile.
 	Waited time.Duration `json:"waited,omitempty"`
 	Stalls bool          `json:"stalls,omitempty"`
+	// Down is set while the operators say that its keeper is, so that the next save would wait.
+	Down bool `json:"down,omitempty"`
 	// Sending is the size of the entries that are on their way to it, over a link that has not failed.
 	Sending int64 `json:"sending,omitempty"`
 	// Problem is why its link last failed, until it works again.

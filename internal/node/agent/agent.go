@@ -231,6 +231,7 @@ func (a *agent) routes() http.Handler {
 	api.OpenGate.Handle(mux, a.openGate)
 	a.lease.Mount(mux)
 	echo.Mount(mux)
+	api.TellDown.Handle(mux, a.tellDown)
 	api.FollowFloors.HandleStream(mux, a.tellFloors)
 	api.SalvageVolume.HandleStream(mux, a.salvage)
 	api.StoreSealed.Handle(mux, a.storeSealed)

@@ -60,6 +60,9 @@ type process struct {
 	frozen    bool
 	entering  fleet.Generation
 	retelling bool
+	// down is what it was last told is down, at toldDown.
+	down     message.Down
+	toldDown time.Time
 }
 
 // Identity is what the member is now.

@@ -37,10 +37,13 @@ var ping = rpc.New[peerRef, detect.Word]("peer/ping", pki.Member)
 type hearing struct {
 	// ignored is a leader that is taken for dead, whatever it says.
 	ignored atomic.Uint64
+	told    atomic.Pointer[told]
 
 	mu     sync.Mutex
 	leader api.Uptime
 	peers  map[fleet.MemberID]*heard
+	// rival has asked for a pre-vote since a leader was last heard.
+	rival detect.Candidate
 }
 
 type heard struct {
@@ -68,7 +71,9 @@ func (h *hearing) hear(m *raftpb.Message) {
 	peer := h.of(fleet.MemberID(m.GetFrom()))
 	peer.raft = now
 	if t := m.GetType(); t == raftpb.MsgApp || t == raftpb.MsgHeartbeat || t == raftpb.MsgSnap {
-		h.leader = now
+		h.leader, h.rival = now, detect.Candidate{}
+	} else if t == raftpb.MsgPreVote {
+		h.rival = detect.Candidate{ID: fleet.MemberID(m.GetFrom()), Last: fleet.Position{Term: fleet.Term(m.GetLogTerm()), Index: fleet.Index(m.GetIndex())}}
 	}
 }
 
@@ -188,19 +193,24 @@ func (m *member) ask(ctx context.Context, voters []fleet.MemberID) (words []dete
 	return words
 }
 
-// heed's messages are only short cuts, so their errors don't matter.
 func (m *member) heed(ctx context.Context, a detect.Advice) {
 	if !a.Forget && !a.Campaign {
 		return
 	}
+	status := raftStatus()
+	// Neither a vote that it has just given nor an election of its own is cut short.
+	a.Campaign = a.Campaign && status.RaftState != raft.StateCandidate && (status.Lead == raft.None || a.Forget)
+	m.tellRaft(ctx, a, status)
+}
+
+// tellRaft's messages are only short cuts, so their errors don't matter.
+func (m *member) tellRaft(ctx context.Context, a detect.Advice, status raft.Status) {
 	ctx, cancel := context.WithTimeout(ctx, wordLife)
 	defer cancel()
-	status := raftStatus()
 	if a.Forget {
 		_ = m.node.tell(ctx, m.Identity.Member, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(status.GetTerm())})
 	}
-	// Neither a vote that it has just given nor an election of its own is cut short.
-	if a.Campaign && status.RaftState != raft.StateCandidate && (status.Lead == raft.None || a.Forget) {
+	if a.Campaign {
 		_ = m.node.port.Campaign(ctx)
 	}
 }

@@ -32,6 +32,7 @@ func (m *member) controlCalls() http.Handler {
 	api.FeedMember.HandleUpload(mux, m.feed)
 	api.HandOver.Handle(mux, m.handOver)
 	api.NoteSick.Handle(mux, m.noteSick)
+	api.NoteDown.Handle(mux, m.noteDown)
 	api.RaiseAlarm.Handle(mux, m.raiseAlarm)
 	api.ClearAlarm.Handle(mux, m.clearAlarm)
 	api.NoteDispute.Handle(mux, m.noteDispute)
@@ -47,6 +48,7 @@ func (m *member) controlCalls() http.Handler {
 	mux.Handle("GET /metrics", metricsHandler())
 	api.Hash.Handle(mux, m.hash)
 	api.HandleReadiness(mux, m.readiness)
+	api.HandleNews(mux, m.readiness, m.lostAddresses, m.gate.Changed)
 	api.AskToRedial.Handle(mux, m.askToRedial)
 	api.SnapshotMember.HandleStream(mux, m.snapshot)
 	api.ExportMember.HandleStream(mux, m.exportUnopened)
@@ -88,6 +90,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	s.Alarm, s.Frozen, s.Mirrors = m.alarm.Load(), m.manifest.Load().Sealed(), m.mirrors()
 	word, _ := m.word(m.otherVoters())
 	s.Quiet, s.Alarm = word.Quiet, s.Alarm && word.Quiet >= message.AlarmAfter // it may have heard since it last looked
+	s.Alarm = s.Alarm || m.lostMajority()
 	return s, m.expect(id)
 }
 

@@ -52,7 +52,7 @@ func (m *member) dialKeeper(ctx context.Context, address string, ref mirror.Ref)
 // mirrors describes those that the volume notes.
 func (m *member) mirrors() (all []message.MirrorStatus) {
 	if log := m.log.Load(); log != nil {
-		return log.set.Status()
+		return m.markDownKeepers(log.set.Status())
 	}
 	for _, noted := range m.manifest.Load().Mirrors.Waits {
 		all = append(all, message.MirrorStatus{ID: noted.ID})

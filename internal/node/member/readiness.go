@@ -33,7 +33,7 @@ func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readi
 	case shut != nil, m.clients.Load() == nil:
 		return api.IsWaiting, nil
 	}
-	if self, _ := m.word(m.otherVoters()); self.Quiet >= waitingAfter {
+	if self, _ := m.word(m.otherVoters()); self.Quiet >= waitingAfter || m.lostMajority() {
 		return api.IsWaiting, nil
 	}
 	if m.inSickPlace() {

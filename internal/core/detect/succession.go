@@ -1,0 +1,80 @@
+package detect
+
+import (
+	"cmp"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// This file decides what a voter makes of the operators' word that others are down.
+
+const (
+	// DownLife is how long that word counts. By then the voter's own time-outs have taken over.
+	DownLife = 2 * Timeout
+	// heartbeat is Raft's. A peer that has gone unheard for overdue has missed one.
+	heartbeat = Timeout / 10
+	overdue   = heartbeat + heartbeat/10
+	// The voters that are left campaign rankApart from each other, and leave an election that is under way alone for yieldFor.
+	rankApart, yieldFor = Timeout / 100, Timeout / 20
+	// SuccessionEvery is how often a Succession wants to be asked.
+	SuccessionEvery = rankApart / 4
+)
+
+// Refuted reports whether word that a peer is down, which came so long ago, counts no more. Messages that came
+// just after it may have been sent before the end, and so refute nothing.
+func Refuted(told, unheard time.Duration) bool { return told >= DownLife || told-unheard > heartbeat }
+
+// Missed reports whether the voter's own ears bear such word out. The operators hear only agents, which can fail without their members.
+func Missed(told, unheard time.Duration) bool { return !Refuted(told, unheard) && unheard >= overdue }
+
+// Succession is one voter's part in replacing a leader that is known to be down. It asks only for pre-votes,
+// so a majority that has had no such word keeps its leader. It asks no other voter first, since that takes handshakes.
+type Succession struct {
+	// turn is how long it leaves to those of a better rank.
+	turn       time.Duration
+	term       fleet.Term
+	due        time.Duration
+	campaigned bool
+}
+
+// Candidate is a voter, and where its log ends.
+type Candidate struct {
+	ID   fleet.MemberID
+	Last fleet.Position
+}
+
+// Race is what a voter knows of the election.
+type Race struct {
+	// Since is the time since the succession began.
+	Since time.Duration
+	Term  fleet.Term
+	// Follows is set while its Raft still names the old leader, and Stalled while it can save nothing.
+	Follows, Stalled bool
+	// Rival, unless it is zero, has asked for a pre-vote since the last advice.
+	Self, Rival Candidate
+}
+
+// NewSuccession is for the voter with that rank among those that are left, counted from zero.
+func NewSuccession(rank int, term fleet.Term) *Succession {
+	turn := time.Duration(rank) * rankApart
+	return &Succession{turn: turn, term: term, due: turn}
+}
+
+// Next returns what to tell Raft now.
+func (s *Succession) Next(r Race) Advice {
+	// Of two equal logs, the first to ask goes on. If both have asked, the lower ID does.
+	tie := 1
+	if s.campaigned {
+		tie = cmp.Compare(r.Self.ID, r.Rival.ID)
+	}
+	if r.Term != s.term || r.Rival.ID != 0 && cmp.Or(r.Rival.Last.Compare(r.Self.Last), tie) > 0 {
+		// Each wait is longer than the last, so that slow disks get their time.
+		s.term, s.due = r.Term, 2*r.Since+yieldFor+3*s.turn
+	}
+	campaign := r.Since >= s.due && !r.Stalled
+	if campaign { // it asks again, since the others refuse until they have had the word too
+		s.due, s.campaigned = r.Since+max(rankApart/2, r.Since/4), true
+	}
+	return Advice{Forget: r.Follows, Campaign: campaign}
+}

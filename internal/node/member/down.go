@@ -1,0 +1,161 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"requorum/internal/core/detect"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// told is the operators' last word of what is down.
+type told struct {
+	message.Down
+	at api.Uptime
+}
+
+func (m *member) noteDown(ctx context.Context, down message.Down) (rpc.None, error) {
+	if m.isBooted() {
+		word := &told{down, api.Now()}
+		m.node.port.hearing.told.Store(word)
+		go m.heedDown(context.WithoutCancel(ctx), word)
+	}
+	return rpc.None{}, nil
+}
+
+// down returns the peers that are said to be down and have gone unheard here too, and those whose processes have ended.
+func (h *hearing) down() (missed, exited []fleet.MemberID) {
+	word, now := h.told.Load(), api.Now()
+	if word == nil {
+		return nil, nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	age := now.Sub(word.at)
+	unheard := func(id fleet.MemberID) time.Duration { return now.Sub(max(h.of(id).raft, h.of(id).answer)) }
+	missed = slices.DeleteFunc(slices.Clone(word.Members), func(id fleet.MemberID) bool { return !detect.Missed(age, unheard(id)) })
+	exited = slices.DeleteFunc(slices.Clone(word.Exited), func(id fleet.MemberID) bool { return detect.Refuted(age, unheard(id)) })
+	return missed, exited
+}
+
+// lostPeers are those that this member takes for dead. A follower hears only its leader, so while it does it knows of none.
+func (m *member) lostPeers() []fleet.MemberID {
+	missed, _ := m.node.port.hearing.down()
+	if len(missed) == 0 || m.node.HasLeader() && !m.node.leads() && !m.node.port.frozen() && !slices.Contains(missed, fleet.MemberID(m.node.Lead())) {
+		return nil
+	}
+	return missed
+}
+
+// lostAddresses are their peer addresses, by which a gateway knows them.
+func (m *member) lostAddresses() (addresses []string) {
+	for _, id := range m.lostPeers() {
+		if peer, found := m.node.membership().Find(id); found {
+			addresses = append(addresses, peerAddress(peer))
+		}
+	}
+	return addresses
+}
+
+// votersBut returns the voters that are not among those, and whether they are a majority.
+func (m *member) votersBut(gone []fleet.MemberID) (left []fleet.MemberID, enough bool) {
+	voters := m.node.membership().Voters()
+	needed := fleet.Majority(len(voters))
+	left = slices.DeleteFunc(voters, func(id fleet.MemberID) bool { return slices.Contains(gone, id) })
+	return left, len(left) >= needed
+}
+
+// lostMajority reports whether this voter has no need to wait for its own time-out before it raises the alarm.
+func (m *member) lostMajority() bool {
+	lost := m.lostPeers()
+	if len(lost) == 0 || !m.node.Voter() || m.node.port.frozen() {
+		return false
+	}
+	_, enough := m.votersBut(lost)
+	return !enough
+}
+
+// markDownKeepers marks the mirrors whose keepers are said to be down.
+func (m *member) markDownKeepers(all []message.MirrorStatus) []message.MirrorStatus {
+	if word := m.node.port.hearing.told.Load(); word != nil {
+		for i, s := range all {
+			all[i].Down = slices.ContainsFunc(m.manifest.Load().Mirrors.Waits, func(l fleet.MirrorLink) bool {
+				return l.ID == s.ID && slices.Contains(word.Keepers, l.Keeper)
+			})
+		}
+	}
+	return all
+}
+
+// heedDown acts on one word until that runs out, or the next has come.
+func (m *member) heedDown(ctx context.Context, word *told) {
+	h, generation := &m.node.port.hearing, m.node.identity().Generation()
+	defer m.gate.Announce()
+	defer h.told.CompareAndSwap(word, nil)
+	if len(word.Keepers) > 0 {
+		m.gate.Announce()
+	}
+	var said []fleet.MemberID
+	for age := time.Duration(0); age < detect.DownLife && h.told.Load() == word && m.node.identity().Generation() == generation; age = api.Now().Sub(word.at) {
+		if lost := m.lostPeers(); !slices.Equal(lost, said) {
+			said = lost
+			m.gate.Announce()
+		}
+		m.replaceLeader(ctx, word)
+		pace.Sleep(ctx, max(detect.SuccessionEvery, age/2))
+	}
+}
+
+// rank gives this voter's turn to campaign. It is false unless the leader is down, and a majority is not.
+func (m *member) rank(leader uint64) (_ int, wanted bool) {
+	missed, exited := m.node.port.hearing.down()
+	gone := slices.Concat(missed, exited)
+	if len(gone) == 0 || leader != raft.None && !slices.Contains(gone, fleet.MemberID(leader)) || m.node.port.frozen() {
+		return 0, false
+	}
+	left, enough := m.votersBut(gone)
+	rank := slices.Index(left, m.Identity.Member)
+	if rank >= 0 && len(m.mirrors()) > 0 { // it is better led by one whose writes wait for no mirror
+		rank += len(left)
+	}
+	return rank, enough && rank >= 0
+}
+
+// replaceLeader returns at once if there is no need.
+func (m *member) replaceLeader(ctx context.Context, word *told) {
+	rank, wanted := m.rank(m.node.Lead())
+	if !wanted {
+		return
+	}
+	h, began := &m.node.port.hearing, api.Now()
+	succession := detect.NewSuccession(rank, fleet.Term(raftStatus().GetTerm()))
+	for h.told.Load() == word {
+		status := raftStatus()
+		if _, wanted := m.rank(status.Lead); !wanted {
+			return
+		}
+		_, last, _ := m.log.Load().progress()
+		race := detect.Race{
+			Since: api.Now().Sub(began), Term: fleet.Term(status.GetTerm()), Follows: status.Lead != raft.None,
+			Stalled: slices.ContainsFunc(m.mirrors(), func(s message.MirrorStatus) bool { return s.Down }),
+			Self:    detect.Candidate{ID: m.Identity.Member, Last: last}, Rival: h.takeRival(),
+		}
+		m.tellRaft(ctx, succession.Next(race), status)
+		pace.Sleep(ctx, max(detect.SuccessionEvery, race.Since/16))
+	}
+}
+
+// takeRival returns the last voter that has asked for a pre-vote, once.
+func (h *hearing) takeRival() (rival detect.Candidate) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	rival, h.rival = h.rival, rival
+	return rival
+}

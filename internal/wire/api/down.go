@@ -1,0 +1,14 @@
+package api
+
+import (
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// Word of what is down goes from an operator to each agent that it concerns, and on to the members. A gateway has it from them.
+var (
+	TellDown = rpc.New[map[fleet.VolumeID]message.Down, rpc.None]("agent/down", pki.Operator)
+	NoteDown = rpc.New[message.Down, rpc.None]("member/down", pki.Agent)
+)

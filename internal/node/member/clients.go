@@ -33,6 +33,13 @@ import (
 	"requorum/internal/wire/pki"
 )
 
+const (
+	// With fixed windows gRPC sends no ping after each request to size them.
+	streamWindow, connectionWindow = 1 << 20, 16 << 20
+	// callWorkers keep their stacks from call to call. Further calls get goroutines of their own.
+	callWorkers = 4
+)
+
 // reservedFiles are kept from clients, as in stock etcd. A member that can't open its next log file dies.
 const reservedFiles = 150
 
@@ -133,6 +140,7 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 	}
 	// An interceptor given this way runs before etcd's own.
 	server := v3rpc.Server(m.node.EtcdServer, nil, m.passwordCalls, grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout),
+		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connectionWindow), grpc.NumStreamWorkers(callWorkers),
 		grpc.UnaryInterceptor(m.boundReplies(clients, m.unary)), grpc.ForceServerCodecV2(replyCodec{}), grpc.StreamInterceptor(stream),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
 	m.serveQueues(server)

@@ -5,14 +5,17 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// RestartRaft gives the server a new Raft node, for a MemoryLog that has changed since etcd made the first.
-// The settings are etcd's own. The process's variable raft.status goes on describing the first.
-func RestartRaft(s *etcdserver.EtcdServer) {
+// maxInflightBytes bounds what Raft reads at once for a follower that is behind. etcd allows 512 MB.
+const maxInflightBytes = 16 << 20
+
+// RestartRaft gives the server a new Raft node, which reads the log as it now is. That must end in the MemoryLog.
+// The other settings are etcd's own. The process's variable raft.status goes on describing the first node.
+func RestartRaft(s *etcdserver.EtcdServer, log raft.Storage) {
 	slot := RaftNode(s)
 	(*slot).Stop()
 	*slot = raft.RestartNode(&raft.Config{
-		ID: uint64(s.MemberID()), Storage: MemoryLog(s), ElectionTick: s.Cfg.ElectionTicks, HeartbeatTick: 1,
-		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512, CheckQuorum: true, PreVote: s.Cfg.PreVote,
+		ID: uint64(s.MemberID()), Storage: log, ElectionTick: s.Cfg.ElectionTicks, HeartbeatTick: 1,
+		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512, MaxInflightBytes: maxInflightBytes, CheckQuorum: true, PreVote: s.Cfg.PreVote,
 		Logger: etcdserver.NewRaftLoggerZap(s.Logger().Named("raft")),
 	})
 }

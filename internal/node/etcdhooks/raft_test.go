@@ -28,7 +28,7 @@ func TestARestartedRaftHasEtcdsSettings(t *testing.T) {
 		founding := <-old.Ready()
 		require.NoError(t, MemoryLog(s).Append(founding.Entries))
 		require.NoError(t, MemoryLog(s).SetHardState(founding.HardState))
-		RestartRaft(s)
+		RestartRaft(s, MemoryLog(s))
 		require.NotSame(t, old, *RaftNode(s))
 		require.Equal(t, want, raftSettings(s))
 	})

@@ -39,7 +39,7 @@ func (v startingVolume) Keep(save mirror.Save) error {
 	if err := l.memory.SetHardState(hard); err != nil {
 		return err
 	}
-	etcdhooks.RestartRaft(v.m.node.EtcdServer)
+	etcdhooks.RestartRaft(v.m.node.EtcdServer, l.memory.MemoryStorage)
 	l.mu.Lock()
 	l.hard, l.term, l.last = save.Hard, save.Hard.Term, save.Last()
 	l.mu.Unlock()

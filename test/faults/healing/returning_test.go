@@ -35,14 +35,13 @@ groups: [{name: a, data: 20MB, generation: same}]
 faults: [{at: 2s, do: %s, target: z0}]
 `, volumes, fault[0]),
 				cases{"a": func(p patient) {
-					if volumes == "zonal" { // a voter that moved out so far behind would rightly be sent a snapshot
-						p.outrunTheLog()
-					}
+					p.outrunTheLog()
 					p.until("it is whole without the zone", func() bool {
 						r := p.record()
 						return r.Settled() && !slices.ContainsFunc(r.Members, func(m fleet.Member) bool { return strings.HasPrefix(string(m.Machine), "z0") })
 					})
 				}}.step(t),
+				drill.Step{Do: drill.AwaitWhole}, // a voter that moved out so far behind is rightly sent a snapshot first
 				count(func(now int64) { copied = now }),
 				drill.Step{Do: fault[1], Target: "z0"}, drill.Step{Do: drill.Rebalance},
 				count(func(now int64) { assert.Equal(t, copied, now, "bytes copied") }),

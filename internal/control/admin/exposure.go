@@ -22,7 +22,7 @@ type terrain struct {
 func terrainOf(view api.Overview, floors func(fleet.ClusterUID) fleet.Floors) terrain {
 	t := terrain{make(map[fleet.MachineID]plan.Machine, len(view.Machines)), floors, make(map[fleet.ClusterName]bool, len(view.Clusters))}
 	for _, row := range view.Clusters {
-		t.archived[row.Name] = !row.Unarchived
+		t.archived[row.Name] = !row.Unarchived && !row.ArchiveOff
 	}
 	for _, m := range view.Machines {
 		t.machines[m.ID] = plan.Machine{Machine: scheduling.Machine{ID: m.ID, Zone: m.Zone, Rack: m.Rack}, Silent: m.Silent}

@@ -89,15 +89,17 @@ func TestAForecastTakesTheArchiveForABaseAndMovesNoLocalVolume(t *testing.T) {
 	for _, m := range c.Members {
 		volumes = append(volumes, scheduling.Volume{ID: m.Volume, Machine: m.Machine, Status: scheduling.Available, Zone: "z0", Local: true})
 	}
-	blocked := func(unarchived bool, places ...string) bool {
+	blocked := func(row message.Summary, places ...string) bool {
 		view := viewOf(nil)
-		view.Clusters = []message.Summary{{Name: "a", Unarchived: unarchived}}
+		view.Clusters = []message.Summary{row}
 		f, err := foresee(api.WhatIfRequest{Lose: places}, []fleet.Cluster{c}, view, nil, ledger.Layout{}, volumes, nil, floorsAt100)
 		require.NoError(t, err)
 		require.Len(t, append(f.Blocked, f.Recover...), 1)
 		return len(f.Blocked) == 1
 	}
-	require.False(t, blocked(false, "z0"))
-	require.True(t, blocked(true, "z0"))
-	require.True(t, blocked(false, "z0r0", "z0r1", "z1"), "their zone lives, and their disks can't leave their machines")
+	archived := message.Summary{Name: "a"}
+	require.False(t, blocked(archived, "z0"))
+	require.True(t, blocked(message.Summary{Name: "a", Unarchived: true}, "z0"))
+	require.True(t, blocked(message.Summary{Name: "a", ArchiveOff: true}, "z0"))
+	require.True(t, blocked(archived, "z0r0", "z0r1", "z1"), "their zone lives, and their disks can't leave their machines")
 }

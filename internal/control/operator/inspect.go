@@ -63,7 +63,7 @@ func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 	s := o.hints.survey(c)
 	row := message.Summary{Name: c.Spec.Name, UID: c.UID, Generation: c.Generation, Members: c.Spec.Members, Voters: s.Serving - s.Sick, Age: s.Age, NoSpace: s.NoSpace, NearQuota: s.Tight, Outdated: s.Outdated}
 	row.Bytes, row.Quota = o.databaseBytes(&c), c.Spec.Tuning.Quota()
-	row.OnTwoVoters, row.Unarchived = c.Phase == fleet.Open && s.Voters == 2, s.Unarchived
+	row.OnTwoVoters, row.Unarchived, row.ArchiveOff = c.Phase == fleet.Open && s.Voters == 2, s.Unarchived, s.ArchiveOff
 	if s.ArchivedAt != 0 {
 		row.BackupAge = time.Since(s.ArchivedAt.Time())
 	}

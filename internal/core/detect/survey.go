@@ -33,6 +33,8 @@ type Survey struct {
 	// These are as in the leader's hint.
 	Unarchived, ArchiveGap bool
 	ArchivedAt             message.Stamp
+	// ArchiveOff is set if the agent of any serving voter archives nothing.
+	ArchiveOff bool
 
 	Voters, Serving, Unknown int
 	// Sick counts the serving voters that are too slow to be of use, and Hung those that take no write: they seem to have stopped, or are out of mirror.
@@ -143,6 +145,7 @@ func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 		if !seen.Serving {
 			continue
 		}
+		s.ArchiveOff = s.ArchiveOff || seen.ArchiveOff
 		if seen.Unarchived {
 			s.Unarchived, s.ArchivedAt, s.ArchiveGap = true, seen.ArchivedAt, seen.ArchiveGap
 		}

@@ -29,6 +29,8 @@ type VolumeHint struct {
 	// With it, ArchivedAt is since when at least, and ArchiveGap says that only a snapshot can end it.
 	ArchivedAt Stamp `json:"archivedAt,omitempty"`
 	ArchiveGap bool  `json:"archiveGap,omitempty"`
+	// ArchiveOff is set if this agent archives no log at all.
+	ArchiveOff bool `json:"archiveOff,omitempty"`
 	// Archived is the last entry that this agent has put in the store, unless the log is Unarchived.
 	Archived fleet.Index `json:"archived,omitzero"`
 	// Serving is set if the member answers its agent, is a voter, and has a leader and a lease. Its

@@ -52,6 +52,8 @@ type Summary struct {
 	Unarchived bool `json:"unarchived,omitempty"`
 	// BackupAge is then how long that has lasted, at least.
 	BackupAge time.Duration `json:"backupAge,omitempty"`
+	// ArchiveOff is set if a voter's agent was told not to archive.
+	ArchiveOff bool `json:"archiveOff,omitempty"`
 	// Age is that of the oldest observation behind this row.
 	Age time.Duration `json:"age"`
 }

@@ -63,6 +63,7 @@ type archive struct {
 
 // describe reports a leader whose log has for some time not been restorable. It needs agent.mu.
 func (r *archive) describe(h *api.VolumeHint, every time.Duration) {
+	h.ArchiveOff = every <= 0
 	h.Unarchived = !r.due.IsZero() && time.Since(r.whole) > every+archiveGrace
 	if h.Unarchived {
 		h.ArchivedAt, h.ArchiveGap = api.StampOf(r.whole), r.gap.Load()

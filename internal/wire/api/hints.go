@@ -52,6 +52,7 @@ func whole(f *fields, h *VolumeHint) {
 	flagField(f, 45, &h.Unarchived)
 	numberField(f, 46, &h.ArchivedAt)
 	flagField(f, 47, &h.ArchiveGap)
+	flagField(f, 48, &h.ArchiveOff)
 	flagField(f, 50, &h.Tuning.Outdated)
 	numberField(f, 51, &h.Tuning.RequestBytes)
 	numberField(f, 52, &h.Tuning.TxnOps)

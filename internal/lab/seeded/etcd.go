@@ -199,6 +199,7 @@ func (p *process) save(rd raft.Ready) {
 		p.entries, p.state, p.applied, p.committed = []*entry{e}, e, e.Index, slices.Clone(rd.CommittedEntries)
 		p.files.diverged = rd.Snapshot.GetData()[8] == 1
 		p.w.count("snapshot installed")
+		p.sawSnapshot()
 	}
 	if len(rd.Entries) > 0 {
 		p.entries = append(p.entries[:p.newest.After.Index+1-p.entries[0].Index], p.newest.last.since(p.newest.After.Index)...)
@@ -265,6 +266,7 @@ func (p *process) apply() {
 		e := p.w.history.extend(p.state, raw)
 		p.state = e
 		p.w.committed(p, e)
+		p.sawApplied(e)
 		change := e.change()
 		if change != nil && !e.rejected {
 			p.node.ApplyConfChange(confChange(*change))

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 )
@@ -33,14 +31,6 @@ func (p *process) votes() bool {
 func (p *process) leased() bool { return p.gate.Leased(p.view()) }
 
 func (p *process) gateOpen() bool { return p.gate.Shut(p.view()) == nil }
-
-// propose sends an entry to the leader, and calls done if this process comes to apply it.
-func (p *process) propose(what payload) {
-	if p.node != nil && p.leader != 0 {
-		what.proposer = p
-		p.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(p.id.Member)), Entries: []*pb.Entry{p.w.history.encode(&what)}})
-	}
-}
 
 // barrier calls done once an entry that is proposed now is known to be committed.
 func (p *process) barrier(done func()) {
@@ -139,6 +129,7 @@ func (p *process) takeLease(id fleet.Identity, asked fleet.Uptime, length time.D
 	if p.gate.Open(id.Generation()); id == p.id {
 		p.leaseLength = length
 	}
+	p.proposeLost()
 	parked := p.parked
 	p.parked = nil
 	for _, c := range parked {

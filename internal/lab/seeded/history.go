@@ -22,6 +22,8 @@ type entry struct {
 	// committedIn is a generation that the checker knows to have committed it.
 	committedIn fleet.Generation
 
+	// repeats is set if its history has its write twice.
+	repeats bool
 	// rejected is set for a membership change that etcd refuses when it applies it.
 	rejected bool
 	// history is the number that the last override wrote into the database.
@@ -44,6 +46,8 @@ type payload struct {
 	// done is called by the proposer, when it has applied the entry.
 	proposer *process
 	done     func(*entry)
+	// logged has every entry that a write has become, in any history.
+	logged []*entry
 }
 
 // history names entries and payloads by number, since Raft carries only bytes.
@@ -99,6 +103,7 @@ func (h *history) extend(parent *entry, raw *pb.Entry) *entry {
 		e.longestLease = max(e.longestLease, p.lease)
 	case p.write:
 		e.revision++
+		e.noteLogged()
 	case p.change != nil:
 		e.rejected = !e.applyChange(*p.change)
 	}

@@ -58,6 +58,7 @@ type process struct {
 	gate    gate.Gate
 	// calls wait for a round, and parked for the next generation to open.
 	calls, parked []*call
+	awaited       []*awaited
 	// leaseLength is zero until it has had a lease, and so knows that its generation has opened.
 	leaseLength time.Duration
 	watched     bool

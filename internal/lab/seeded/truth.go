@@ -103,6 +103,7 @@ func (w *world) committed(p *process, e *entry) {
 	}
 	for marked := e; marked != nil && marked.committedIn != g; marked = marked.parent {
 		marked.committedIn = g
+		w.checkOnce(p, marked)
 	}
 	if next := w.truth.successor(g); next != nil && !next.overridden && !next.first.holds(e) {
 		w.lost("the old generation never commits again", p.String()+" did", e.firstMissing(next.first))

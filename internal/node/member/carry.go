@@ -4,18 +4,13 @@ import (
 	"bufio"
 	"context"
 	"os"
-	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
-	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/saves"
@@ -165,11 +160,10 @@ func (m *member) lead(ctx context.Context, g fleet.Generation, origin fleet.Orig
 	if err := m.node.awaitApplied(ctx, last.Index+1); err != nil {
 		return err
 	}
-	if raftStatus().RaftState != raft.StateLeader || !m.node.port.thaw(g, m.node.isAwaited) {
+	if raftStatus().RaftState != raft.StateLeader || !m.node.port.thaw(g) {
 		return fleet.Refuse(fleet.Sealed, "generation %d has been sealed", g)
 	}
 	m.seeStanding()
-	m.resumeWrites()
 	return nil
 }
 
@@ -199,15 +193,6 @@ func (m *member) topUp(g fleet.Generation, origin fleet.Origin) error {
 	return nil
 }
 
-// resumeWrites proposes the writes that the last generation lost, once this one has opened.
-func (m *member) resumeWrites() {
-	go func() {
-		if m.gate.Await(context.Background(), time.Minute) == nil {
-			m.node.port.proposeLost()
-		}
-	}()
-}
-
 func (n *node) append(g fleet.Generation, save mirror.Save, commit fleet.Index) error {
 	return n.inject(g, &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), Term: new(uint64(g.FirstTerm())), Entries: entriesOf(save), Commit: new(uint64(commit)),
@@ -228,29 +213,4 @@ func (n *node) awaitApplied(ctx context.Context, i fleet.Index) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// isAwaited reports whether a proposal of this member's is known not to have been applied.
-func (n *node) isAwaited(proposal []byte) bool {
-	return awaited(proposal, etcdhooks.Proposers(n.EtcdServer).IsRegistered, n.Backend().Size(), n.Cfg.QuotaBackendBytes)
-}
-
-// awaited goes by whether the proposer still waits. But etcd applies a write that crosses the quota, and
-// tells its proposer only once the alarm is committed, so nothing is known of one that may have crossed it.
-func awaited(proposal []byte, waits func(id uint64) bool, databaseBytes, quota int64) bool {
-	var request pb.InternalRaftRequest
-	if proto.Unmarshal(proposal, &request) != nil {
-		return false
-	}
-	var charged any
-	switch {
-	case request.Put != nil:
-		charged = request.Put
-	case request.Txn != nil:
-		charged = request.Txn
-	case request.LeaseGrant != nil:
-		charged = request.LeaseGrant
-	}
-	crosses := charged != nil && databaseBytes+int64(new(storage.BackendQuota).Cost(charged)) >= quota
-	return !crosses && waits(request.GetHeader().GetID())
 }

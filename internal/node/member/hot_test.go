@@ -19,6 +19,7 @@ import (
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/gate"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/livegate"
@@ -331,8 +332,8 @@ func (p *process) dropEntries() {
 
 func TestAWriteThatASnapshotMayHoldIsNotProposedAgain(t *testing.T) {
 	t.Parallel()
-	port := &raftPort{Node: swallower{}}
-	port.open.Store(1)
+	port := new(raftPort)
+	leadAlone(port, swallower{})
 	write := context.WithValue(t.Context(), livegate.TenantWrite{}, true)
 	require.NoError(t, port.Propose(write, []byte("before")))
 	dir := t.TempDir()
@@ -347,10 +348,11 @@ func TestAWriteThatASnapshotMayHoldIsNotProposedAgain(t *testing.T) {
 
 	port.freeze(1)
 	var lost []string
-	require.True(t, port.thaw(2, func(write []byte) bool {
-		lost = append(lost, string(write))
-		return true
-	}))
+	require.True(t, port.thaw(2))
+	next := fleet.Generation(2).FirstTerm() + 1
+	for _, write := range port.takeLost(gate.Terms{Applied: next, Current: next}, true) {
+		lost = append(lost, string(write.data))
+	}
 	require.Equal(t, []string{"after"}, lost)
 }
 
@@ -360,8 +362,8 @@ type swallower struct {
 	storage.Storage
 }
 
-func (swallower) Propose(context.Context, []byte) error { return nil }
-func (swallower) SaveSnap(*raftpb.Snapshot) error       { return nil }
+func (swallower) Step(context.Context, *raftpb.Message) error { return nil }
+func (swallower) SaveSnap(*raftpb.Snapshot) error             { return nil }
 
 func TestAMirrorFollowsASnapshot(t *testing.T) {
 	t.Parallel()

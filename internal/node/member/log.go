@@ -103,7 +103,7 @@ func (l *mirroredLog) SaveSnap(snapshot *raftpb.Snapshot) error {
 		if err != nil {
 			return err
 		}
-		l.port.forgetWrites()
+		l.port.sawSnapshot()
 		l.installing, known = &mirror.Config{At: at, Membership: members, Removed: removed}, func() fleet.Membership { return members }
 	}
 	return l.Storage.SaveSnap(withoutJoiner(snapshot, l.self, known()))

@@ -1,12 +1,14 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/auth"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -18,12 +20,14 @@ import (
 type leaderJudges struct{}
 
 // loginOrder keeps a change out of the log if an earlier entry ends its token. etcd sees to that only for keys, and
-// its way of applying an entry can't change. So the token goes to the leader as its message's context, which is never logged.
+// its way of applying an entry can't change. So the token goes to the leader beside the entry, and is never logged.
 type loginOrder struct {
 	// barrier is as in leaseOrder.
 	barrier func(context.Context) error
 	// leadsIn is this member's term as leader, once it has applied every earlier one. Otherwise it is zero.
 	leadsIn func() fleet.Term
+	// elected reports whether this member leads in that term, whatever it has applied.
+	elected func(fleet.Term) bool
 	// forward sends a message to the leader, if that is another.
 	forward func(*raftpb.Message) (sent bool)
 	ended   func(token string) bool
@@ -38,18 +42,34 @@ type loginOrder struct {
 func (m *member) orderLogins() {
 	o := &m.node.port.logins
 	o.barrier, o.leadsIn, o.turn = m.node.Barrier, m.lessor.leadsIn, make(chan struct{}, 1)
+	o.elected = func(term fleet.Term) bool {
+		status := raftStatus()
+		return status.RaftState == raft.StateLeader && fleet.Term(status.GetTerm()) == term
+	}
 	o.ended = func(text string) bool { return errors.Is(m.stillSigned(parseToken(text)), auth.ErrInvalidAuthToken) }
+}
+
+// attachToken puts the token where a member of release 9e8158b looks for it only if the proposal names no term.
+// Such a member would change the term of one that has a token. It leaves any other to Raft, which keeps to it.
+func attachToken(m *raftpb.Message, token string) {
+	if token != "" && m.GetTerm() != 0 {
+		m.Snapshot = &raftpb.Snapshot{Data: []byte(token)}
+	} else if token != "" {
+		m.Context = []byte(token)
+	}
 }
 
 // inTurn calls step, which gives Raft a proposal. Raft does not forward one with a token, since this member might lead by then.
 func (o *loginOrder) inTurn(ctx context.Context, m *raftpb.Message, step func(context.Context, *raftpb.Message) error) error {
-	token := string(m.Context)
+	token, named := cmp.Or(string(m.Context), string(m.GetSnapshot().GetData())), fleet.Term(m.GetTerm())
 	if token == "" && !slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return changesLogins(e.Data) }) {
 		return step(ctx, m)
 	}
 	return pace.Poll(ctx, func() (done bool, _ error) {
 		term := o.leadsIn()
-		if token != "" && term == 0 {
+		if token != "" && named != 0 && term != named {
+			return !o.elected(named), nil
+		} else if token != "" && term == 0 {
 			return o.forward(m), nil
 		}
 		select {
@@ -68,7 +88,7 @@ func (o *loginOrder) inTurn(ctx context.Context, m *raftpb.Message, step func(co
 				return false, nil
 			}
 			o.unsettled = false
-			m.Term, m.Context = new(uint64(term)), nil // so that no other leader takes it
+			m.Term, m.Context, m.Snapshot = new(uint64(term)), nil, nil // so that no other leader takes it
 			if o.ended(token) && len(m.Entries) > 0 {
 				m.Entries = []*raftpb.Entry{refusalOf(m.Entries[len(m.Entries)-1])}
 			}

@@ -95,6 +95,7 @@ func Run(ctx context.Context, c Config) error {
 		go func() { end(m.servePeers(life, peers)) }()
 		go func() { end(m.followDisk(life)) }()
 		go m.followRaft(life)
+		go m.proposeAgain(life)
 		go m.keepContact(life)
 		go m.shareLogins(life)
 		go m.commitOften(life)

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,13 +10,11 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/fatal"
-	"requorum/internal/node/livegate"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/wire/rpc"
 )
@@ -30,6 +27,9 @@ type raftPort struct {
 	// knows reports whether a message with no term is from a member of that generation.
 	knows   func(from fleet.MemberID, g fleet.Generation) bool
 	hearing hearing
+	leaders leaders
+	// forward sends a proposal to a peer, with no wait for Raft's loop.
+	forward func(*raftpb.Message)
 	// leaderOnly gives the only term in which one of etcd's own revocations or checkpoints may be logged. It may amend it.
 	leaderOnly func(*pb.InternalRaftRequest) fleet.Term
 	leases     leaseOrder
@@ -53,19 +53,6 @@ type raftPort struct {
 	holds    int
 	released chan struct{}
 }
-
-// proposal is an entry on its way into the log.
-type proposal struct {
-	ctx context.Context
-	// recall is set while it is being handed to Raft, which waits for as long as there is no leader.
-	recall context.CancelFunc
-	// write is set for a tenant's write. It is lost once that is known never to be applied.
-	write []byte
-	lost  bool
-}
-
-// lastCheck is the key of a func() error that can stop a write, once etcd has made its entry.
-type lastCheck struct{}
 
 // start starts etcd, with the port in its place.
 func (n *node) start(mirrors *mirrored.Set) {
@@ -93,13 +80,15 @@ func (n *node) start(mirrors *mirrored.Set) {
 	n.port.open.Store(uint32(n.identity().Generation()))
 	n.port.Node, n.port.leases.barrier = stamping{*slot}, n.Barrier
 	peers := *transport
+	n.port.leaders.etcd = n.EtcdServer
+	n.port.forward = func(m *raftpb.Message) { peers.Send([]*raftpb.Message{stamped(m)}) }
 	n.port.logins.forward = func(m *raftpb.Message) bool {
 		self, leader := uint64(n.id()), n.Lead()
 		if leader == raft.None || leader == self {
 			return false
 		}
 		m.From, m.To = &self, &leader
-		peers.Send([]*raftpb.Message{m})
+		n.port.forward(m)
 		return true
 	}
 	held := &acks{Transporter: *transport, mirrors: mirrors, generation: n.port.generation}
@@ -120,151 +109,25 @@ func (p *raftPort) freeze(through fleet.Generation) {
 	for _, waiting := range p.proposals {
 		if waiting.recall != nil {
 			waiting.recall()
+		} else {
+			waiting.park(p.through)
 		}
 	}
 	p.mu.Unlock()
 	p.entering.Wait()
 }
 
-// thaw lets the member take part in a generation, unless it has been frozen through that one too. The
-// whole history before it has been applied, so a write that still waits was never part of it.
-func (p *raftPort) thaw(g fleet.Generation, waits func(write []byte) bool) bool {
+// thaw lets the member take part in a generation, unless it has been frozen through that one too.
+func (p *raftPort) thaw(g fleet.Generation) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.through >= g {
 		return false
 	}
 	if p.frozen() {
-		for _, old := range p.proposals {
-			old.lost = old.write != nil && old.ctx.Err() == nil && waits(old.write)
-		}
 		p.open.Store(uint32(g))
 	}
 	return true
-}
-
-// forgetWrites is for an installed snapshot. It may hold a write whose proposer will never hear of that,
-// and which must not be taken for lost.
-func (p *raftPort) forgetWrites() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, old := range p.proposals {
-		old.write, old.lost = nil, false
-	}
-}
-
-// proposeLost proposes the lost writes again. Their clients would otherwise wait for a time-out, and
-// not know the outcome then.
-func (p *raftPort) proposeLost() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, old := range p.proposals {
-		if write := old.write; old.lost && !p.frozen() {
-			old.write, old.lost = nil, false
-			go p.Propose(old.ctx, write) //nolint:errcheck // its proposer then times out, as it would have
-		}
-	}
-}
-
-func (p *raftPort) Propose(ctx context.Context, data []byte) error {
-	entry := &proposal{ctx: ctx}
-	if check, found := ctx.Value(lastCheck{}).(func() error); found {
-		if err := check(); err != nil {
-			return err
-		}
-	}
-	hand := func(ctx context.Context) error { return p.Node.Propose(ctx, data) }
-	token, _ := ctx.Value(leaderJudges{}).(string)
-	if token != "" || changesLogins(data) {
-		m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), Context: []byte(token), Entries: []*raftpb.Entry{{Data: data}}}
-		hand = func(ctx context.Context) error { return p.logins.inTurn(ctx, m, p.Node.Step) }
-	}
-	if ctx.Value(livegate.TenantWrite{}) != nil {
-		entry.write = data
-	} else if own := leaseRequest(data); own != nil && own.LeaseGrant == nil {
-		hand = func(ctx context.Context) error { return p.proposeAsLeader(ctx, own) }
-	}
-	return p.enter(entry, func(ctx context.Context) error { return p.leases.inTurn(ctx, data, hand) })
-}
-
-// proposeAsLeader names the term, since Raft would pass a proposal with none on to the next leader.
-func (p *raftPort) proposeAsLeader(ctx context.Context, r *pb.InternalRaftRequest) error {
-	term := p.leaderOnly(r)
-	if term == 0 {
-		return raft.ErrProposalDropped
-	}
-	data, err := proto.Marshal(r)
-	if err != nil {
-		return err
-	}
-	return p.Node.Step(ctx, &raftpb.Message{Type: raftpb.MsgProp.Enum(), Term: new(uint64(term)), Entries: []*raftpb.Entry{{Data: data}}})
-}
-
-// enter hands a proposal to Raft, unless a freeze comes first. A tenant's write then waits for the
-// next generation, and any other is dropped.
-func (p *raftPort) enter(entry *proposal, hand func(context.Context) error) error {
-	ctx, recall := context.WithCancel(entry.ctx)
-	defer recall()
-	p.mu.Lock()
-	if len(p.proposals) >= p.pruneAt {
-		p.proposals = slices.DeleteFunc(p.proposals, func(old *proposal) bool {
-			return old.recall == nil && (old.write == nil || old.ctx.Err() != nil)
-		})
-		p.pruneAt = 2*len(p.proposals) + 8
-	}
-	p.proposals = append(p.proposals, entry)
-	frozen, released := p.frozen(), p.released
-	if !frozen {
-		entry.recall = recall
-		p.entering.Add(1)
-	}
-	p.mu.Unlock()
-
-	if !frozen {
-		if released != nil {
-			select {
-			case <-released:
-			case <-ctx.Done():
-			}
-		}
-		err := ctx.Err()
-		if err == nil {
-			err = hand(ctx)
-		}
-		p.mu.Lock()
-		entry.recall, frozen = nil, p.frozen()
-		if err != nil && !frozen {
-			entry.write = nil
-		}
-		p.mu.Unlock()
-		p.entering.Done()
-		if err == nil || !frozen {
-			return err
-		}
-	}
-	if entry.ctx.Value(livegate.TenantWrite{}) != nil {
-		return nil
-	}
-	return raft.ErrProposalDropped
-}
-
-// holdProposals makes proposals wait, this member's and those that others forward, until release is called.
-func (p *raftPort) holdProposals() (release func()) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.holds++
-	if p.holds == 1 {
-		p.released = make(chan struct{})
-	}
-	return func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.holds--
-		if p.holds == 0 {
-			close(p.released)
-			p.released = nil
-		}
-	}
 }
 
 // Step takes a peer's message, if that is of this member's generation. Streams outlive a freeze, and
@@ -278,6 +141,7 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 		return nil
 	}
 	p.hearing.hear(m)
+	p.leaders.hear(m)
 	return p.step(ctx, m)
 }
 
@@ -319,6 +183,7 @@ type portSender struct {
 // Send is called by Raft's loop, between saves.
 func (s portSender) Send(messages []*raftpb.Message) {
 	if !s.port.frozen() {
+		markHeartbeats(messages)
 		s.Transporter.Send(s.repeats.without(messages, time.Now()))
 	}
 }

@@ -48,8 +48,8 @@ func newLaggingLog(t *testing.T) *laggingLog {
 	etcds.SetRangeDeleter(func() lease.TxnDelete { return lockedBatch(be) })
 	etcds.Promote(0)
 	l := &laggingLog{t: t, lessor: &tenantLessor{Lessor: etcds, term: 1, doomed: map[*lease.Lease]bool{}}}
-	l.port.Node, l.port.leaderOnly, l.port.leases.barrier = l, l.lessor.termFor, l.apply
-	l.port.open.Store(1)
+	l.port.leaderOnly, l.port.leases.barrier = l.lessor.termFor, l.apply
+	leadAlone(&l.port, l)
 	return l
 }
 

@@ -14,11 +14,11 @@ import (
 // restored to a time. One that is forwarded gets the leader's time in the end.
 type stamping struct{ raft.Node }
 
-func (n stamping) Propose(ctx context.Context, data []byte) error {
-	return n.Node.Propose(ctx, etcddir.Stamp(data, time.Now()))
+func (n stamping) Step(ctx context.Context, m *raftpb.Message) error {
+	return n.Node.Step(ctx, stamped(m))
 }
 
-func (n stamping) Step(ctx context.Context, m *raftpb.Message) error {
+func stamped(m *raftpb.Message) *raftpb.Message {
 	if m.GetType() == raftpb.MsgProp {
 		for _, e := range m.Entries {
 			if e.GetType() == raftpb.EntryNormal && len(e.Data) > 0 {
@@ -26,5 +26,5 @@ func (n stamping) Step(ctx context.Context, m *raftpb.Message) error {
 			}
 		}
 	}
-	return n.Node.Step(ctx, m)
+	return m
 }

@@ -1,0 +1,22 @@
+package gate
+
+import "requorum/internal/core/fleet"
+
+// Sent is what a member knows of a proposal of its own that it has yet to apply (rule 20). The zero value is never lost.
+type Sent struct {
+	// last is the last term in which it can be logged.
+	last fleet.Term
+}
+
+// SentIn is for a proposal that names a term. Only that term's leader logs it, and nobody passes it on.
+func SentIn(term fleet.Term) Sent { return Sent{last: term} }
+
+// SentWithin is for a proposal that any leader of a generation may log.
+func SentWithin(g fleet.Generation) Sent { return Sent{last: (g + 1).FirstTerm() - 1} }
+
+// AfterSnapshot is what is known once a snapshot has arrived. That may hold the proposal, and nothing would show it.
+func (s Sent) AfterSnapshot() Sent { return Sent{} }
+
+// Lost reports whether the proposal can never be applied. A log's terms never fall, so it would have come before any
+// committed entry of a later term. The terms must be read before the proposal is seen not to have been applied.
+func (s Sent) Lost(t Terms) bool { return s.last != 0 && t.Committed() && t.Applied > s.last }

@@ -34,7 +34,7 @@ func applyCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			applied, err := client.Apply(cmd.Context(), api.ApplyRequest{Specs: file.Clusters, Rebalance: file.Rebalance, Mirror: file.StatedMirror(), DryRun: dryRun})
+			applied, err := client.Apply(cmd.Context(), api.ApplyRequest{Specs: file.Clusters, Rebalance: file.Rebalance, Mirror: file.StatedMirror(), SuspectAfter: file.SuspectAfter, DryRun: dryRun})
 			if err != nil {
 				return g.try(err, "list")
 			}

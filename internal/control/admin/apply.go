@@ -65,7 +65,7 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	if err != nil {
 		return api.Applied{}, err
 	}
-	if req.Rebalance != nil || req.Mirror != nil {
+	if req.Rebalance != nil || req.Mirror != nil || req.SuspectAfter != 0 {
 		if _, err := s.Store.CarryOnSettings(ctx, order, func(s *fleet.Settings) (bool, error) {
 			changes, err := adoptSettings(s, req)
 			return len(changes) > 0, err

@@ -42,6 +42,15 @@ func adoptSettings(s *fleet.Settings, req api.ApplyRequest) (all []api.FieldChan
 			all, s.Mirror = append(all, api.FieldChange{Field: "mirror", From: string(was), To: string(is)}), is
 		}
 	}
+	if was, is := s.Policy().SuspectsAfter(), req.SuspectAfter; is != 0 && is != was {
+		if is < fleet.LeastSuspectAfter || is > fleet.MostSuspectAfter {
+			return nil, fleet.Refuse(fleet.Invalid, "suspectAfter must be from %s to %s, not %s", fleet.LeastSuspectAfter, fleet.MostSuspectAfter, is)
+		}
+		all, s.SuspectAfter = append(all, api.FieldChange{Field: "suspectAfter", From: was.String(), To: is.String()}), is
+		if is == fleet.DefaultSuspectAfter {
+			s.SuspectAfter = 0 // so that release 9e8158b can read the settings again
+		}
+	}
 	return all, checkMirror(s.Mirror)
 }
 

@@ -270,6 +270,8 @@ type Settings struct {
 	Drained   []MachineID `json:"drained,omitempty"`
 	// Mirror is the policy of each cluster that has none of its own.
 	Mirror MirrorPolicy `json:"mirror,omitempty"`
+	// SuspectAfter is as in Policy.
+	SuspectAfter time.Duration `json:"suspectAfter,omitzero"`
 	// LongestLease is the longest that any operator has granted.
 	LongestLease time.Duration `json:"longestLease,omitempty"`
 	// Wardens mint leases while there is no ledger.

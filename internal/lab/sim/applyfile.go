@@ -25,7 +25,7 @@ func batches(file *fleetfile.File) (all []api.ApplyRequest) {
 	for first := 0; first == 0 || first < len(file.Clusters); first += applyBatch {
 		all = append(all, api.ApplyRequest{Specs: file.Clusters[first:min(first+applyBatch, len(file.Clusters))]})
 	}
-	all[0].Rebalance, all[0].Mirror = file.Rebalance, file.StatedMirror()
+	all[0].Rebalance, all[0].Mirror, all[0].SuspectAfter = file.Rebalance, file.StatedMirror(), file.SuspectAfter
 	return all
 }
 
@@ -73,7 +73,7 @@ func (f *Fleet) finishFirstFile(ctx context.Context, operators *access.Client) e
 	}
 	unsent := batches(&f.site.File)
 	if len(exists) > 0 {
-		unsent[0].Rebalance, unsent[0].Mirror = nil, nil
+		unsent[0].Rebalance, unsent[0].Mirror, unsent[0].SuspectAfter = nil, nil, 0
 	}
 	for i, request := range slices.Backward(unsent) {
 		if !slices.ContainsFunc(request.Specs, func(s fleet.Spec) bool { return exists[s.Name] }) {

@@ -23,7 +23,7 @@ import (
 
 // Options say what Up starts.
 type Options struct {
-	// File is needed for a new fleet. For one that exists, only its clusters, Rebalance and Mirror may differ.
+	// File is needed for a new fleet. For one that exists, only its clusters, Rebalance, Mirror and SuspectAfter may differ.
 	File *fleetfile.File
 	// Binary is the requorum executable; this process's own by default.
 	Binary string

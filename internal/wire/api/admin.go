@@ -58,6 +58,8 @@ type ApplyRequest struct {
 	// Rebalance and Mirror are left as they are if nil.
 	Rebalance *bool               `json:"rebalance,omitempty"`
 	Mirror    *fleet.MirrorPolicy `json:"mirror,omitempty"`
+	// SuspectAfter is left as it is if zero.
+	SuspectAfter time.Duration `json:"suspectAfter,omitzero"`
 	// DryRun reports what would change, and changes nothing.
 	DryRun bool `json:"dryRun,omitempty"`
 }

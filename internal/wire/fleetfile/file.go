@@ -26,11 +26,12 @@ type File struct {
 	Lease    time.Duration `json:"lease"`
 	// Clocks is empty unless the file states it, since the default is the platform's.
 	Clocks fleet.Clocks `json:"clocks,omitempty"`
-	// Mirror and Rebalance are empty unless the file states them. The fleet then keeps what it has.
-	Mirror    fleet.MirrorPolicy `json:"mirror,omitempty"`
-	Rebalance *bool              `json:"rebalance,omitempty"`
-	Backups   Backups            `json:"backups"`
-	Clusters  []fleet.Spec       `json:"clusters"`
+	// Mirror, Rebalance and SuspectAfter are empty unless the file states them. The fleet then keeps what it has.
+	Mirror       fleet.MirrorPolicy `json:"mirror,omitempty"`
+	Rebalance    *bool              `json:"rebalance,omitempty"`
+	SuspectAfter time.Duration      `json:"suspectAfter,omitzero"`
+	Backups      Backups            `json:"backups"`
+	Clusters     []fleet.Spec       `json:"clusters"`
 }
 
 // StatedMirror is nil if the file leaves the policy as it is.

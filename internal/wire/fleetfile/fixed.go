@@ -12,7 +12,7 @@ import (
 type Fixed map[string]string
 
 // changeable are the fields that the operators take from a file while they run.
-var changeable = []string{"clusters", "rebalance", "mirror"}
+var changeable = []string{"clusters", "rebalance", "mirror", "suspectAfter"}
 
 // Fixed returns them all, those left to their defaults too.
 func (f File) Fixed() Fixed {

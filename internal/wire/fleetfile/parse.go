@@ -110,14 +110,15 @@ func (v Value) Fleet() *File {
 				v.Fail("seed must be a whole number, 0 or more, not %.60q", v.Text())
 			}
 		},
-		"world":     f.World.read,
-		"topology":  func(v Value) { topology = v; f.Topology.read(v) },
-		"lease":     func(v Value) { f.Lease = v.AnyCaseDuration(time.Second, time.Hour) },
-		"clocks":    func(v Value) { f.Clocks = fleet.Clocks(v.OneOf(string(fleet.ClocksRun), string(fleet.ClocksMayStop))) },
-		"mirror":    func(v Value) { f.Mirror = v.mirror() },
-		"rebalance": func(v Value) { f.Rebalance = new(v.Boolean()) },
-		"backups":   f.Backups.read,
-		"clusters":  func(v Value) { v.List(func(v Value) { entries = append(entries, readEntry(v)) }) },
+		"world":        f.World.read,
+		"topology":     func(v Value) { topology = v; f.Topology.read(v) },
+		"lease":        func(v Value) { f.Lease = v.AnyCaseDuration(time.Second, time.Hour) },
+		"clocks":       func(v Value) { f.Clocks = fleet.Clocks(v.OneOf(string(fleet.ClocksRun), string(fleet.ClocksMayStop))) },
+		"mirror":       func(v Value) { f.Mirror = v.mirror() },
+		"rebalance":    func(v Value) { f.Rebalance = new(v.Boolean()) },
+		"suspectAfter": func(v Value) { f.SuspectAfter = v.Duration(fleet.LeastSuspectAfter, fleet.MostSuspectAfter) },
+		"backups":      f.Backups.read,
+		"clusters":     func(v Value) { v.List(func(v Value) { entries = append(entries, readEntry(v)) }) },
 	})
 	if t := f.Topology; t.Zones*t.RacksPerZone*t.MachinesPerRack > MaxMachines {
 		topology.Fail("the topology has over %d machines", MaxMachines)

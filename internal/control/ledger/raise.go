@@ -46,10 +46,10 @@ func (c *confirmation) raise(ctx context.Context, o *offer, sweep bool) (waiting
 	all, beat := c.holders.all(), c.beats.Load()
 	have, wanted := c.advance(o.view, all)
 	waiting = wanted.held > have.held || wanted.settled > have.settled || wanted.stands > have.stands || wanted.polled > have.polled
-	prompt := all.presumed(o.view, lateAfter)
+	prompt := c.store.withoutDown(all.presumed(o.view, lateAfter))
 	needMachines := wanted.held > have.held || waiting && o.View().WithHeirs(prompt, have.held) == 0
 	if o.places.HasSpare() {
-		prompt = all.presumed(o.view, lateWithSpare)
+		prompt = c.store.withoutDown(all.presumed(o.view, lateWithSpare))
 	}
 	needStore := needMachines && len(o.places.Away(o.history, without(prompt, place.TheStore).Floors())) > 0
 

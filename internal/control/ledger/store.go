@@ -96,6 +96,7 @@ type Store struct {
 
 	zones      fleet.OperatorZones
 	suspects   suspects
+	verdicts   verdicts
 	surveyor   restate.Surveyor
 	lease      time.Duration
 	rebuilding sync.Mutex

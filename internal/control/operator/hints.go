@@ -151,6 +151,9 @@ func (h *hints) update(m *report, r api.Report) (changed []fleet.VolumeID) {
 	for _, v := range r.Volumes {
 		was := old[v.Volume]
 		news := was == nil || detect.Gist(was.VolumeHint) != detect.Gist(v)
+		if was != nil && was.Leads && !v.Running {
+			go h.o.listener.tellOfExit(h.o.crew.ctx, v.Volume.Cluster())
+		}
 		if news {
 			was, changed = succeed(was, v), append(changed, v.Volume)
 		}

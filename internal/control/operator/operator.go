@@ -98,6 +98,7 @@ type Operator struct {
 	backups   *backup.Store
 	inventory *inventory
 	hints     *hints
+	listener  *listener
 	peers     *peers
 	queues    *queues
 	crew      *crew
@@ -141,6 +142,8 @@ func Run(ctx context.Context, cfg Config) error {
 	o.inventory.shown = o.store.ObserveVolumes
 	o.hints = newHints(o, o.store.Observe)
 	o.peers, o.wardens.o = newPeers(o), o
+	o.listener = newListener(o)
+	o.store.Heed(o.listener.holderDown)
 	o.queues = newQueues(o.peers.rivals, cfg.NoAdmission)
 	o.store.OnChange(o.crew.nudge)
 	go o.keepBooking(ctx)
@@ -154,6 +157,7 @@ func Run(ctx context.Context, cfg Config) error {
 	api.JudgeMirrors.Handle(mux, o.judgeMirrors)
 	api.SignCertificate.Handle(mux, o.sign)
 	api.Heartbeat.Handle(mux, o.peers.pulse)
+	api.TellSilent.Handle(mux, o.listener.takeFinding)
 	api.AskFloors.Handle(mux, o.hints.tellFloors)
 	api.AskLateBackups.Handle(mux, o.tellLateBackups)
 	access := &storeAccess{o: o}
@@ -181,7 +185,7 @@ func Run(ctx context.Context, cfg Config) error {
 		func(ctx context.Context) { people.Sample(ctx, o.glance, o.crew.turns.backlog) },
 		func(ctx context.Context) { o.uploadKept(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
-		o.hints.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.gatherLateBackups,
+		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
@@ -205,11 +209,15 @@ func (o *Operator) listen() (calls, metrics net.Listener, err error) {
 }
 
 // every calls f now and then after each period, until ctx ends.
-func every(ctx context.Context, period time.Duration, f func()) {
+func every(ctx context.Context, period time.Duration, f func()) { everyOr(ctx, period, nil, f) }
+
+// everyOr is like every, and also calls f when it is woken.
+func everyOr(ctx context.Context, period time.Duration, woken <-chan struct{}, f func()) {
 	for tick := time.Tick(period); ctx.Err() == nil; {
 		f()
 		select {
 		case <-tick:
+		case <-woken:
 		case <-ctx.Done():
 		}
 	}

@@ -87,7 +87,8 @@ func (p *peers) run(ctx context.Context) {
 		})
 	})
 	unable := time.Now()
-	every(ctx, detect.SweepEvery, func() {
+	everyOr(ctx, detect.SweepEvery, p.o.listener.recount, func() {
+		p.dropFallen(ctx)
 		lacks := p.whyUnable(time.Since(*synced.Load()) < ledgerTrusted+p.refreshSlack())
 		p.unable.Store(&lacks)
 		if lacks != "" {

@@ -2,9 +2,7 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"net/http"
 	"time"
 
 	"requorum/internal/core/detect"
@@ -15,44 +13,13 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// An agent of release 9e8158b answers no echo. It is asked again after upgradeWait, and so is one whose certificate is refused.
-const upgradeWait = time.Minute
-
 // timeEchoes keeps a link to each machine that the judge samples.
 func (h *hints) timeEchoes(ctx context.Context) {
-	links, running := rpc.NewLinkClient(h.o.Credentials, pki.Agent), map[fleet.MachineID]context.CancelFunc{}
-	every(ctx, detect.Timeout, func() {
-		stale := running
-		running = map[fleet.MachineID]context.CancelFunc{}
-		for _, id := range h.judge.Sampled() {
-			running[id] = stale[id]
-			delete(stale, id)
-			if running[id] == nil {
-				sampling, stop := context.WithCancel(ctx)
-				running[id] = stop
-				go h.timeEchoesOf(sampling, links, id)
-			}
-		}
-		for _, stop := range stale {
-			stop()
-		}
-	})
-}
-
-// timeEchoesOf dials again only once the machine has been heard, so that one death or break loses one echo.
-func (h *hints) timeEchoesOf(ctx context.Context, links *http.Client, id fleet.MachineID) {
-	var ended time.Time
-	every(ctx, detect.Beat, func() {
-		now := time.Now()
-		if s := h.judge.Of(id, now); s.State != detect.Heard || now.Add(-s.Age).Before(ended) {
-			return
-		}
-		err := echo.Run(ctx, links, h.machine(id).Agent, func(e detect.Echo) time.Duration { return h.judge.Echoed(id, e) })
-		slog.Debug("a machine's echoes ended", "machine", id, "why", err)
-		ended = time.Now()
-		if errors.Is(err, rpc.ErrNoSuchCall) || rpc.BadCertificate(err) {
-			ended = ended.Add(upgradeWait)
-		}
+	links := rpc.NewLinkClient(h.o.Credentials, pki.Agent)
+	keepEach(ctx, h.judge.Sampled, func(ctx context.Context, id fleet.MachineID) {
+		h.keepLink(ctx, id, func(agent string) error {
+			return echo.Run(ctx, links, agent, func(e detect.Echo) time.Duration { return h.judge.Echoed(id, e) })
+		})
 	})
 }
 

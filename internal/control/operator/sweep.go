@@ -42,7 +42,7 @@ func (h *hints) run(ctx context.Context) {
 	var shownTo int64
 	go h.timeEchoes(ctx)
 	go h.o.leadFromWellZone(ctx)
-	every(ctx, detect.SweepEvery, func() {
+	everyOr(ctx, detect.SweepEvery, h.o.listener.sweep, func() {
 		if loads := h.o.store.Loads(); loads != shownTo {
 			shownTo = loads
 			h.review(true)

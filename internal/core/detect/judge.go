@@ -35,6 +35,12 @@ type Judge struct {
 	placing sync.Mutex
 	places  places
 
+	// listening is taken before any other lock.
+	listening sync.Mutex
+	beats     beats
+	findings  findings
+	down      atomic.Pointer[Down]
+
 	// mu guards only the map. With one lock for all of its machines, a busy operator's goroutines
 	// queue behind whichever of them is waiting for a processor.
 	mu       sync.RWMutex
@@ -65,6 +71,8 @@ func NewJudge(t Timing, now time.Time) *Judge {
 	j.lateness.Store(new(lateness))
 	j.missed.Store(new(missed))
 	j.verdict.Store(new(Verdict))
+	j.down.Store(new(Down))
+	j.findings.others = map[fleet.OperatorID]finding{}
 	j.places.zones, j.places.others = map[fleet.Zone]*zonePaths{}, map[fleet.OperatorID]heardView{}
 	return j
 }

@@ -26,6 +26,8 @@ type machine struct {
 	heard, probed, missed time.Time
 	// vouched is the latest time at which another operator heard it.
 	vouched time.Time
+	// sparedUntil is kept ahead while its whole place is silent, and the fleet file gives that longer.
+	sparedUntil time.Time
 	// unanswered is when direct requests began to fail; zero once one is answered.
 	unanswered time.Time
 	// refused is set if the last one failed over a certificate.
@@ -79,7 +81,7 @@ func (m *machine) judge(at moment) (probe bool) {
 		m.state = Silent
 	case !m.missed.After(m.heard):
 		m.state = Heard
-	case m.heard.IsZero() || vouched:
+	case m.heard.IsZero() || vouched || at.now.Before(m.sparedUntil):
 		m.state = Late
 	default:
 		m.state = Suspect
@@ -126,7 +128,7 @@ func (m *machine) endProbe(began time.Time, outcome Outcome, at moment) (fell bo
 		return false
 	}
 	selfPaused := at.now.Sub(began) > 2*at.ProbeLimit()
-	fell = m.state != Silent && !m.vouchedFor(at) && !selfPaused && m.heard.Before(began) && m.age(at.now, at.began) > at.allowance && at.now.Sub(at.began) > Grace
+	fell = m.state != Silent && !m.vouchedFor(at) && !at.now.Before(m.sparedUntil) && !selfPaused && m.heard.Before(began) && m.age(at.now, at.began) > at.allowance && at.now.Sub(at.began) > Grace
 	if fell {
 		m.state = Silent
 	}

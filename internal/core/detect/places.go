@@ -125,6 +125,7 @@ func (j *Judge) Verdict() Verdict { return *j.verdict.Load() }
 // has changed. It is due every Beat, and when a machine falls silent.
 func (j *Judge) Weigh(now time.Time, self fleet.OperatorID, from fleet.Zone, sites []fleet.Site) (changed bool) {
 	racks := j.racksOf(sites)
+	j.chooseBeaters(now, racks)
 	j.placing.Lock()
 	defer j.placing.Unlock()
 	p := &j.places

@@ -31,6 +31,7 @@ import (
 	"requorum/internal/node/walfile"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/beats"
 	"requorum/internal/wire/echo"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/reporting"
@@ -231,6 +232,7 @@ func (a *agent) routes() http.Handler {
 	api.OpenGate.Handle(mux, a.openGate)
 	a.lease.Mount(mux)
 	echo.Mount(mux)
+	beats.Mount(mux)
 	api.TellDown.Handle(mux, a.tellDown)
 	api.FollowFloors.HandleStream(mux, a.tellFloors)
 	api.SalvageVolume.HandleStream(mux, a.salvage)

@@ -1,0 +1,53 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"requorum/internal/core/detect"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/rpc"
+)
+
+// An agent of release 9e8158b has no echoes or beats. It is asked again after upgradeWait, and so is one whose certificate is refused.
+const upgradeWait = time.Minute
+
+// keepEach keeps run going for each thing for as long as that is wanted.
+func keepEach[T comparable](ctx context.Context, wanted func() []T, run func(context.Context, T)) {
+	running := map[T]context.CancelFunc{}
+	every(ctx, detect.Timeout/2, func() {
+		stale := running
+		running = map[T]context.CancelFunc{}
+		for _, one := range wanted() {
+			running[one] = stale[one]
+			delete(stale, one)
+			if running[one] == nil {
+				life, stop := context.WithCancel(ctx)
+				running[one] = stop
+				go run(life, one)
+			}
+		}
+		for _, stop := range stale {
+			stop()
+		}
+	})
+}
+
+// keepLink dials again only once the machine has been heard, so that one death or break ends one link.
+func (h *hints) keepLink(ctx context.Context, id fleet.MachineID, link func(agent string) error) {
+	var ended time.Time
+	every(ctx, detect.Beat, func() {
+		now := time.Now()
+		if s := h.judge.Of(id, now); s.State != detect.Heard || now.Add(-s.Age).Before(ended) {
+			return
+		}
+		err := link(h.machine(id).Agent)
+		slog.Debug("a link to a machine ended", "machine", id, "why", err)
+		ended = time.Now()
+		if errors.Is(err, rpc.ErrNoSuchCall) || rpc.BadCertificate(err) {
+			ended = ended.Add(upgradeWait)
+		}
+	})
+}

@@ -1,0 +1,214 @@
+package detect
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// A few machines of each rack beat to every operator. A whole rack or zone that falls silent at once, while the others
+// go on, is a sign that needs no long wait. The judge counts that silence only while it hears the rest of the fleet
+// on time. So it blames nobody when it is itself stalled or cut off, or when everything is starved together.
+
+const (
+	// BeatEvery is the time between one machine's beats. Those of a rack take Turns, which are evenly spaced.
+	BeatEvery, Turns = 45 * time.Millisecond, 3
+	// ListenEvery is how often a judge counts the time. A longer gap, in which it may have been stalled, counts as longestStep.
+	ListenEvery, longestStep = BeatEvery / Turns, 2 * BeatEvery / Turns
+	// punctual is how lately a machine must have beaten to be on time.
+	punctual = BeatEvery + longestStep
+	// A smaller rack or zone keeps the slow path, since its silence is too often a stall.
+	smallestRack, smallestZone = Turns, 2
+	// zoneBeaters is as many as a zone needs. Beyond that, a rack that is too small to be judged has none.
+	zoneBeaters = 2 * Turns
+	// Machines fall silent at once if their last beats are within together.
+	together = 2 * Beat
+)
+
+// Beater is a machine whose beats a judge wants.
+type Beater struct {
+	Machine fleet.MachineID
+	Turn    int
+}
+
+// beats is what a judge has heard of them.
+type beats struct {
+	from   map[fleet.MachineID]*beater
+	places []*listened
+	// counted is when the time last was, and chosen when the beaters were.
+	counted, chosen time.Time
+}
+
+type beater struct {
+	turn  int
+	heard time.Time
+}
+
+// listened is a rack or a zone.
+type listened struct {
+	place    fleet.Place
+	zone     fleet.Zone
+	machines []fleet.MachineID
+	beaters  []*beater
+	// racks are a zone's.
+	racks []fleet.Place
+	silence
+}
+
+// silence is the time since a place was heard. It counts for lasted. For the rest, which is deaf, the judge heard too few others.
+type silence struct {
+	heard        time.Time
+	lasted, deaf time.Duration
+}
+
+func (j *Judge) chooseBeaters(now time.Time, racks map[fleet.Place]*rack) {
+	j.listening.Lock()
+	defer j.listening.Unlock()
+	if now.Sub(j.beats.chosen) >= Timeout || len(j.beats.from) == 0 {
+		j.beats.chosen = now
+		j.beats.choose(racks)
+	}
+}
+
+// choose picks the beaters. Every operator picks the same, so that a machine wakes once for all of them.
+func (b *beats) choose(racks map[fleet.Place]*rack) {
+	from, silences := b.from, map[fleet.Place]silence{}
+	for _, p := range b.places {
+		silences[p.place] = p.silence
+	}
+	b.from, b.places = map[fleet.MachineID]*beater{}, nil
+	add := func(place fleet.Place, zone fleet.Zone) *listened {
+		b.places = append(b.places, &listened{place: place, zone: zone, silence: silences[place]})
+		return b.places[len(b.places)-1]
+	}
+	zones := map[fleet.Zone]*listened{}
+	for _, place := range slices.SortedFunc(maps.Keys(racks), func(p, q fleet.Place) int {
+		return cmp.Or(cmp.Compare(racks[p].zone, racks[q].zone), cmp.Compare(p.Name(), q.Name()))
+	}) {
+		r := racks[place]
+		if zones[r.zone] == nil {
+			zones[r.zone] = add(r.zone.Place(), r.zone)
+		}
+		zone, own := zones[r.zone], new(listened)
+		if len(r.live) >= smallestRack {
+			own = add(place, r.zone)
+		}
+		for _, site := range r.live {
+			own.machines = append(own.machines, site.Machine)
+		}
+		slices.Sort(own.machines)
+		zone.machines, zone.racks = append(zone.machines, own.machines...), append(zone.racks, place)
+		for _, id := range own.machines[:min(Turns, len(own.machines))] {
+			if len(own.machines) >= smallestRack || len(zone.beaters) < zoneBeaters {
+				next := cmp.Or(from[id], new(beater))
+				next.turn, b.from[id] = len(zone.beaters)%Turns, next
+				own.beaters, zone.beaters = append(own.beaters, next), append(zone.beaters, next)
+			}
+		}
+	}
+}
+
+// Beaters returns the machines whose beats the judge wants.
+func (j *Judge) Beaters() (all []Beater) {
+	j.listening.Lock()
+	defer j.listening.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(j.beats.from)) {
+		all = append(all, Beater{id, j.beats.from[id].turn})
+	}
+	return all
+}
+
+// Beat takes one.
+func (j *Judge) Beat(id fleet.MachineID, now time.Time) {
+	j.listening.Lock()
+	defer j.listening.Unlock()
+	if b := j.beats.from[id]; b != nil {
+		b.heard = now
+	}
+}
+
+// heardSince counts the beaters that have been.
+func heardSince(beaters []*beater, t time.Time) (n int) {
+	for _, b := range beaters {
+		n += count(b.heard.After(t))
+	}
+	return n
+}
+
+// advance adds the time since its last call to each place's silence.
+func (b *beats) advance(now time.Time) {
+	step := min(now.Sub(b.counted), longestStep)
+	b.counted = now
+	lately, just := now.Add(-Timeout), now.Add(-punctual)
+	var living, onTime int
+	for _, p := range b.places {
+		if p.place.Level() == fleet.ZoneLevel {
+			living, onTime = living+heardSince(p.beaters, lately), onTime+heardSince(p.beaters, just)
+		}
+	}
+	for _, p := range b.places {
+		others, heard := living-heardSince(p.beaters, lately), onTime-heardSince(p.beaters, just)
+		if heard >= smallestZone && 3*heard >= 2*others {
+			p.lasted += step
+		} else {
+			p.deaf += step
+		}
+		for _, from := range p.beaters {
+			p.hear(from.heard, now)
+		}
+	}
+}
+
+func (p *listened) hear(at, now time.Time) {
+	if at.After(p.heard) {
+		p.silence = silence{heard: at, lasted: min(p.lasted, now.Sub(at))}
+	}
+}
+
+// fellAtOnce reports whether the place's silence means anything. After a break in the judge's own network, each
+// connection comes back in its own time, so a place must then be heard again before it is judged.
+func (p *listened) fellAtOnce() bool {
+	least := smallestRack
+	if p.place.Level() == fleet.ZoneLevel {
+		least = min(max(len(p.beaters), smallestZone), smallestRack)
+	}
+	return p.deaf <= Slow && !p.heard.IsZero() && heardSince(p.beaters, p.heard.Add(-together)) >= least
+}
+
+// Listen counts the time, and returns the paths of the places that this judge finds silent, in order. It is due every ListenEvery.
+func (j *Judge) Listen(now time.Time, suspectAfter time.Duration) (silent []string) {
+	j.listening.Lock()
+	defer j.listening.Unlock()
+	j.beats.advance(now)
+	j.findings.own = nil
+	for _, p := range j.beats.places {
+		if p.lasted < min(suspectAfter, Beat/2) || p.lasted > suspectAfter+DownLife || !p.fellAtOnce() {
+			continue
+		}
+		if v := j.Verdict(); v.Health == Sick && v.Zone == p.zone { // lost packets hold its beats up
+			continue
+		}
+		for _, id := range p.machines { // most don't beat, and any one's report speaks for the place
+			m := j.entry(id)
+			m.Lock()
+			p.hear(m.heard, now)
+			m.sparedUntil = now.Add(min(suspectAfter-now.Sub(p.heard), Beat))
+			m.Unlock()
+		}
+		if p.lasted >= suspectAfter {
+			j.findings.own = append(append(j.findings.own, p.place), p.racks...)
+		}
+	}
+	return pathsOf(j.findings.own)
+}
+
+func pathsOf(places []fleet.Place) (paths []string) {
+	for _, p := range places {
+		paths = append(paths, p.Path())
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
+}

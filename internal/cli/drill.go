@@ -96,7 +96,7 @@ func drillCommand(g *globals) *cobra.Command {
 				o.Dir = g.dir
 			}
 			if !cmd.Flags().Changed("seed") {
-				if o.Shards > 1 {
+				if o.Shards > 1 && !o.LoadOnly {
 					return fleet.Refuse(fleet.Invalid, "shards need a common --seed")
 				}
 				o.Seed = newSeed()
@@ -117,6 +117,7 @@ func drillCommand(g *globals) *cobra.Command {
 	flags.BoolVar(&o.Keep, "keep", false, "keep the fleet's directory, with its logs and every history")
 	flags.StringArrayVar(&operatorFlags, "operator-flag", nil, "a flag for the operators, such as --warm=false; may be repeated")
 	flags.StringVar(&shard, "shard", "", "with --dir: send the traffic of shard I/N, counted from 0; shard 0 injects the faults")
+	flags.BoolVar(&o.LoadOnly, "load-only", false, "with --dir: load the scenario's data and stop, so that a later run can start on time")
 	flags.StringVar(&start, "start", "", "when the traffic begins, as Unix seconds or RFC 3339 (default: once the data is loaded)")
 	flags.BoolVar(&o.Outside, "outside-faults", false, "with --dir and --start: inject nothing, since something else will, on time")
 	files.flags(cmd)

@@ -44,6 +44,8 @@ type cluster struct {
 	viewed, wholeSince time.Duration
 	// onTwoVoters is how long that word has been that it had only two, as of the look at looked.
 	onTwoVoters, looked time.Duration
+	// secondVoter is when that word first gave it two voters in a later generation, or zero.
+	secondVoter time.Duration
 	// mirroredSince is Never unless that word says that it is whole, with the mirrors that it should have.
 	mirroredSince time.Duration
 	// initial is its generation before the drill, and before is that before the current incident.
@@ -96,6 +98,9 @@ func (c *cluster) see(s message.Summary, now time.Duration) {
 		c.onTwoVoters += now - c.looked
 	}
 	c.view, c.viewed, c.looked = s, now-s.Age, now
+	if c.lostQuorum && c.secondVoter == 0 && s.Generation > c.initial && s.Voters >= 2 {
+		c.secondVoter = now
+	}
 	c.mirroredSince = min(c.mirroredSince, now)
 	if s.MirrorsDue || s.State != message.Healthy {
 		c.mirroredSince = history.Never
@@ -140,7 +145,7 @@ func (d *Drill) awaitHealthy(ctx context.Context) error {
 			stranger = fleet.Refuse(fleet.NotFound, "the fleet has no cluster called %s", d.clusters[i].spec.Name)
 			return nil
 		}
-		if d.original, err = d.Fleet.Ps(ctx); err != nil {
+		if d.original, err = d.processes(ctx); err != nil {
 			return err
 		}
 		members := membersByCluster(d.original)

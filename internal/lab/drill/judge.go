@@ -70,7 +70,7 @@ func (d *Drill) judge(ctx context.Context, length time.Duration) *report.Report 
 	if r.Costs, err = d.meter.end(ctx, d.Fleet); err != nil {
 		d.problem("the simulation's counters: %v", err)
 	}
-	running, err := d.Fleet.Ps(ctx)
+	running, err := d.processes(ctx)
 	if err != nil {
 		d.problem("listing the processes: %v", err)
 	}
@@ -173,6 +173,8 @@ func (d *Drill) result(c *cluster, h *history.History) report.Cluster {
 	}
 	if d.rival != nil && !d.rival.TwoVoters(r.Name).IsZero() {
 		r.TwoVoters = report.Seconds(d.rival.TwoVoters(r.Name).Sub(d.epoch) - fault.From)
+	} else if d.rival == nil && c.secondVoter > 0 {
+		r.TwoVoters = report.Seconds(c.secondVoter - fault.From)
 	}
 	for _, w := range outages {
 		r.Outages = append(r.Outages, report.Span{From: report.Seconds(w.From), To: report.Seconds(w.To)})

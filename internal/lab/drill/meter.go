@@ -57,6 +57,9 @@ type meter struct {
 }
 
 func (m *meter) begin(ctx context.Context, f *sim.Fleet, running []sim.Process) {
+	if f == nil {
+		return // only the simulation has counters
+	}
 	m.once.Do(func() {
 		m.counters, m.err = f.Counters(ctx)
 		m.mu.Lock()

@@ -45,6 +45,8 @@ type Options struct {
 	Keep bool
 	// Attach drills the fleet that is running in Dir, and leaves it running.
 	Attach bool
+	// LoadOnly ends the run, with no report, once that fleet has the scenario's data.
+	LoadOnly bool
 	// Shard, of Shards, takes every so-manyth cluster. Shard 0 injects the faults, unless Outside
 	// says that something else does, on the scenario's clock.
 	Shard, Shards int
@@ -59,6 +61,7 @@ type Options struct {
 
 // Drill is a scenario being run. A test's own faults use its exported parts.
 type Drill struct {
+	// Fleet is nil if the fleet is not simulated.
 	Fleet *sim.Fleet
 	// Admin is nil when another contender runs.
 	Admin *access.Client
@@ -107,7 +110,7 @@ func Run(ctx context.Context, sc Scenario, o Options) (r *report.Report, err err
 	if err := d.start(ctx); err != nil {
 		return nil, err
 	}
-	if err := d.prepare(ctx); err != nil {
+	if err := d.prepare(ctx); err != nil || o.LoadOnly {
 		return nil, err
 	}
 	length := d.exercise(ctx)
@@ -129,7 +132,9 @@ func (o Options) check(sc *Scenario) error {
 	switch {
 	case o.Shard < 0 || o.Shard >= o.Shards || o.Shards > len(sc.Fleet.Clusters):
 		return fleet.Refuse(fleet.Invalid, "there is no shard %d/%d of %d clusters; shards count from 0", o.Shard, o.Shards, len(sc.Fleet.Clusters))
-	case (o.Shards > 1 || o.Outside) && (!o.Attach || o.Start.IsZero()):
+	case o.LoadOnly && (!o.Attach || !o.Start.IsZero()):
+		return fleet.Refuse(fleet.Invalid, "only loading the data needs a running fleet, and takes no start time")
+	case (o.Shards > 1 || o.Outside) && !o.LoadOnly && (!o.Attach || o.Start.IsZero()):
 		return fleet.Refuse(fleet.Invalid, "shards and outside faults need a running fleet and a common start time")
 	case (o.Shards > 1 || o.Outside) && !timed:
 		return fleet.Refuse(fleet.Invalid, "with shards or outside faults, every fault needs `at`, of 1s or more, and none may have `after`")
@@ -233,6 +238,9 @@ func (d *Drill) prepare(ctx context.Context) error {
 		return err
 	}
 	d.logf("loaded in %s", report.Seconds(time.Since(began)))
+	if names := d.strayed(); len(names) > 0 {
+		d.logf("%d clusters no longer lie where their layouts say, such as %s", len(names), names[0])
+	}
 	// Add keeps the monotonic clock, which a time that was typed lacks.
 	d.epoch = time.Now()
 	if !d.options.Start.IsZero() {

@@ -35,6 +35,9 @@ func (d *Drill) step(ctx context.Context, s Step) error {
 	if s.simulated() && !d.injects() {
 		return d.account(ctx, s)
 	}
+	if s.Do == Kill && d.options.Shards > 1 {
+		return d.killOnTime(ctx, s)
+	}
 	if err := sleep(ctx, max(s.At, leastCalm)-d.now()); err != nil {
 		return err
 	}
@@ -125,7 +128,7 @@ func (d *Drill) running(ctx context.Context) ([]sim.Process, error) {
 	if d.options.Attach && d.first.To == 0 {
 		return d.original, nil
 	}
-	return d.Fleet.Ps(ctx)
+	return d.processes(ctx)
 }
 
 // account notes a fault that another process injects.
@@ -148,6 +151,17 @@ func (d *Drill) account(ctx context.Context, s Step) error {
 	d.note(s.At, s.String())
 	d.injected(s, running, stopped(s, running, []string{s.Target}), history.Window{From: s.At, To: s.At + outsideMargin})
 	return nil
+}
+
+// killOnTime tells the hosts of a kill before it is due. Every shard counts from when it is due, so the
+// time that it takes to reach them all would otherwise pass for an outage.
+func (d *Drill) killOnTime(ctx context.Context, s Step) error {
+	if err := sleep(ctx, s.At-outsideMargin-d.now()); err != nil {
+		return err
+	}
+	killed := make(chan error, 1)
+	go func() { killed <- d.Fleet.KillAt(ctx, s.Target, cmp.Or(s.Volumes, sim.Keep), d.epoch.Add(s.At)) }()
+	return errors.Join(d.account(ctx, s), <-killed)
 }
 
 func (d *Drill) note(at time.Duration, what string) {

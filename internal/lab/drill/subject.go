@@ -44,7 +44,7 @@ func (p product) Clusters(ctx context.Context) ([]message.Summary, error) {
 func (d *Drill) start(ctx context.Context) (err error) {
 	o, file, began := d.options, &d.scenario.Fleet, time.Now()
 	if o.Attach {
-		d.Fleet, err = sim.Open(o.Dir)
+		d.Fleet, err = attach(o)
 	} else {
 		members := 0
 		for _, spec := range file.Clusters {

@@ -144,10 +144,15 @@ func (f *Fleet) Ps(ctx context.Context) ([]Process, error) {
 
 // Kill makes the target's machines go silent and stay down.
 func (f *Fleet) Kill(ctx context.Context, target string, volumes Volumes) error {
+	return f.KillAt(ctx, target, volumes, time.Time{})
+}
+
+// KillAt is Kill at a time in the next few seconds. Many hosts that are told beforehand strike together.
+func (f *Fleet) KillAt(ctx context.Context, target string, volumes Volumes, at time.Time) error {
 	if volumes != Keep && volumes != Lose && volumes != Unreachable {
 		return fleet.Refuse(fleet.Invalid, "a killed machine's volumes are keep, lose or unreachable, not %.80q", volumes)
 	}
-	return f.inflict(ctx, wire.Fault{Action: wire.Kill, Target: target, Volumes: volumes})
+	return f.inflict(ctx, wire.Fault{Action: wire.Kill, Target: target, Volumes: volumes, At: at})
 }
 
 // Revive brings back what was killed in the target, and its volumes' reach.

@@ -70,7 +70,7 @@ type Cluster struct {
 	Serves  bool    `json:"serves"`
 	FaultAt Seconds `json:"faultAt"`
 	Outages []Span  `json:"outages"`
-	// These count from its fault. TwoVoters is measured only for a contender that opens on one.
+	// These count from its fault. TwoVoters is when a cluster that went on from one member had a second.
 	Writable  Seconds `json:"writable"`
 	TwoVoters Seconds `json:"twoVoters,omitempty"`
 	FullSize  Seconds `json:"fullSize"`

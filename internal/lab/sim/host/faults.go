@@ -35,7 +35,14 @@ type targets map[string]*node
 
 func (t targets) run(p proc.Process) bool { return t[p.Machine] != nil }
 
-func (h *host) inflict(_ context.Context, f wire.Fault) (struck time.Time, err error) {
+func (h *host) inflict(ctx context.Context, f wire.Fault) (struck time.Time, err error) {
+	if wait := time.Until(f.At); wait > 0 {
+		select {
+		case <-ctx.Done():
+			return struck, context.Cause(ctx)
+		case <-time.After(wait):
+		}
+	}
 	slog.Info("fault", "action", f.Action, "target", f.Target, "volumes", f.Volumes)
 	h.inflicting.Lock()
 	defer h.inflicting.Unlock()

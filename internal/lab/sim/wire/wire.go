@@ -115,6 +115,8 @@ type Fault struct {
 	By      time.Duration `json:"by,omitempty"`
 	For     time.Duration `json:"for,omitempty"`
 	Percent int           `json:"percent,omitempty"`
+	// At, if set, is when it is to strike, by the host's own clock.
+	At time.Time `json:"at,omitzero"`
 }
 
 // What the scheduler answers besides the orchestrator's interface.

@@ -3,11 +3,11 @@ package pace
 
 import (
 	"context"
-	"hash/crc32"
 	"path/filepath"
 	"time"
 
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/beat"
 )
 
 const (
@@ -16,18 +16,12 @@ const (
 	ChoreEvery          = api.FollowEvery
 )
 
-// phase is where the beat falls on the machine's clock.
-var phase time.Duration
-
 // BeatWithNeighbours gives all of a machine's members one beat, so that their agent wakes once to
 // hear them all. The directory stands for the machine, since several may share a host.
-func BeatWithNeighbours(volume string) {
-	phase = time.Duration(crc32.ChecksumIEEE([]byte(filepath.Dir(volume))))
-}
+func BeatWithNeighbours(volume string) { beat.Share(filepath.Dir(volume)) }
 
-// UntilChore is the time to the process's next beat. All periodic work shares that beat, because a
-// wake-up costs a quiet member more than the work does.
-func UntilChore() time.Duration { return ChoreEvery - (time.Duration(api.Now())+phase)%ChoreEvery }
+// UntilChore is the time to the next beat for chores.
+func UntilChore() time.Duration { return beat.Until(ChoreEvery) }
 
 // NextChore waits for the beat, and reports false if ctx ended first.
 func NextChore(ctx context.Context) bool { return Sleep(ctx, UntilChore()) }

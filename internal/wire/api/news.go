@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"requorum/internal/wire/beat"
 	"requorum/internal/wire/rpc"
 )
 
@@ -40,7 +41,7 @@ func HandleNews(mux *http.ServeMux, await func(context.Context, ReadyRequest) (R
 				if _, err = io.WriteString(w, line); err != nil || http.NewResponseController(w).Flush() != nil {
 					break
 				}
-				said, due = line, time.Now().Add(ReadinessEvery)
+				said, due = line, time.Now().Add(beat.Until(ReadinessEvery))
 			}
 			wait := time.Until(due)
 			if readiness == IsWaiting || readiness == IsFrozen {

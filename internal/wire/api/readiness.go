@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"requorum/internal/wire/beat"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -57,7 +58,7 @@ func HandleReadiness(mux *http.ServeMux, await func(context.Context, ReadyReques
 			if _, err = w.Write([]byte{byte(readiness)}); err != nil || http.NewResponseController(w).Flush() != nil {
 				break
 			}
-			due := time.Now().Add(ReadinessEvery)
+			due := time.Now().Add(beat.Until(ReadinessEvery))
 			for said := readiness; err == nil && readiness == said && time.Now().Before(due) && ctx.Err() == nil; {
 				readiness, err = sample(ctx, await, req, said, due)
 			}

@@ -10,6 +10,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"requorum/internal/wire/beat"
 )
 
 // expelEvery is how long a connection may outlast its certificate.
@@ -18,12 +20,7 @@ const expelEvery = time.Second
 // Expel closes each open connection whose client's certificate has run out or been revoked, until ctx
 // ends. TLS judges a certificate only in the handshake. A holder that has renewed its own dials again.
 func (c *Credentials) Expel(ctx context.Context, open iter.Seq2[net.Conn, *x509.Certificate]) {
-	for ticks := time.Tick(expelEvery); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	for beat.Next(ctx, expelEvery) {
 		revoked, _ := c.Dir.Revoked() // while it can't be read, handshakes fail and say why
 		for conn, cert := range open {
 			why := revoked.Check(cert)

@@ -40,7 +40,6 @@ running when the agent stops, and the next agent takes them over.`,
 			if c.Binary, err = os.Executable(); err != nil {
 				return err
 			}
-			agent.CoarsenTimers(c.Binary)
 			l, err := net.Listen("tcp", listen)
 			if err != nil {
 				return err

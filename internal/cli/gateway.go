@@ -37,6 +37,7 @@ func gatewayCommand(*globals) *cobra.Command {
 			cfg.Routes = func(ctx context.Context, after uint64) (orchestrator.RoutesReply, error) {
 				return orchestrator.Routes.Call(ctx, client, scheduler, orchestrator.RoutesRequest{Gateway: index, After: after})
 			}
+			fitCores(cmd.Context())
 			return gateway.Run(cmd.Context(), cfg)
 		},
 	}
@@ -55,6 +56,7 @@ func gatewayCommand(*globals) *cobra.Command {
 const gatewayGCPercent = 50
 
 func serveGateway(ctx context.Context, site hosts.Site, part hosts.Part, creds *pki.Credentials) error {
+	fitCores(ctx)
 	debug.SetGCPercent(gatewayGCPercent)
 	// It turns clients away before their connections would get it killed.
 	if _, err := memlimit.Set(); err != nil {

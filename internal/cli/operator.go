@@ -75,6 +75,7 @@ func operatorCommand(*globals) *cobra.Command {
 			if _, err := memlimit.Set(); err != nil {
 				slog.Warn("can't read the memory limit; set GOMEMLIMIT if there is one", "err", err)
 			}
+			fitCores(cmd.Context())
 			return operator.Run(cmd.Context(), cfg)
 		},
 	}

@@ -70,6 +70,7 @@ func (g *globals) print(cmd *cobra.Command, v any, text func(io.Writer)) error {
 
 // Main runs the command line and returns its exit code.
 func Main() int {
+	slowMonitor(os.Args[1:])
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	return execute(ctx, os.Args[1:], os.Stdout, os.Stderr)

@@ -10,6 +10,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/reconcile"
+	"requorum/internal/node/threads"
 )
 
 const (
@@ -154,6 +155,7 @@ func (c *crew) consider(name fleet.ClusterName, why cause, mayHold bool) {
 			c.steady.Store(false) // sooner than the next review would
 			c.turns.noteHurry()
 		}
+		threads.Hurry()
 		w := newWorker(c.o, name, plan.Next)
 		c.mu.Lock()
 		c.workers[name] = w

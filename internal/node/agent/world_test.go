@@ -21,6 +21,7 @@ import (
 	"requorum/internal/cli"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/agent"
+	"requorum/internal/node/threads"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -65,7 +66,7 @@ func mortalAgent(arg string) error {
 	if err := json.Unmarshal([]byte(arg), &c); err != nil {
 		return err
 	}
-	agent.CoarsenTimers(c.Binary)
+	threads.Restart(threads.OftenBlocks)
 	l, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return err

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"context"
+	"runtime"
+
+	"requorum/internal/node/threads"
+	"requorum/internal/platform/hosts"
+)
+
+// slowMonitor starts the program again with a slow monitor thread, if the arguments run an operator, an agent or a gateway.
+func slowMonitor(args []string) {
+	var part hosts.Part
+	if len(args) < 2 {
+		return
+	} else if args[0] == "serve" {
+		part, _ = hosts.Site(args[1]).Read() // the command says what is wrong
+	}
+	switch {
+	case args[0] == "gateway", part.Gateway != nil:
+		threads.Restart(threads.SeldomBlocks)
+	case args[0] == "operator", args[0] == "agent", args[0] == "serve":
+		threads.Restart(threads.OftenBlocks)
+	}
+}
+
+// fitCores gives an operator or a gateway as many of its cores as its load needs.
+func fitCores(ctx context.Context) {
+	go threads.Cores{Most: runtime.GOMAXPROCS(0), Busy: 0.4}.Fit(ctx)
+}

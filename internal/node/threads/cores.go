@@ -1,0 +1,82 @@
+package threads
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"requorum/internal/wire/beat"
+)
+
+const (
+	fitEvery = 500 * time.Millisecond
+	// hurryFor outlasts the pauses between the steps of a recovery.
+	hurryFor = 3 * time.Second
+)
+
+// Cores gives a process as many as its load needs. Each spare one costs wake-ups, as its thread looks for work.
+type Cores struct {
+	Most int
+	// Busy is the part of the time that its cores are in use when it doubles them. It halves them below a third of that.
+	Busy float64
+	// Blocked, if set, gives the running total of the time in system calls that keep a core while they wait.
+	Blocked func() time.Duration
+}
+
+// fitted is zero unless Fit runs.
+var fitted struct {
+	sync.Mutex
+	most    int
+	hurried time.Time
+}
+
+// Fit runs until ctx ends.
+func (c Cores) Fit(ctx context.Context) {
+	fitted.Lock()
+	fitted.most = min(c.Most, runtime.NumCPU())
+	fitted.Unlock()
+	Sharpen()
+	for at, used := time.Now(), c.used(); beat.Next(ctx, fitEvery); {
+		since, before := at, used
+		at, used = time.Now(), c.used()
+		c.fit((used - before).Seconds() / max(at.Sub(since), fitEvery).Seconds())
+		Sharpen()
+	}
+}
+
+func (c Cores) fit(load float64) {
+	fitted.Lock()
+	defer fitted.Unlock()
+	switch cores := runtime.GOMAXPROCS(0); {
+	case load > c.Busy*float64(cores):
+		runtime.GOMAXPROCS(min(2*cores, fitted.most))
+	case load < c.Busy/3*float64(cores) && time.Since(fitted.hurried) > hurryFor:
+		runtime.GOMAXPROCS(max(cores/2, 1))
+	}
+}
+
+// Hurry takes all the cores now, for work that can't wait for its load to be measured.
+func Hurry() {
+	fitted.Lock()
+	defer fitted.Unlock()
+	fitted.hurried = time.Now()
+	runtime.GOMAXPROCS(fitted.most) // zero changes nothing
+}
+
+func (c Cores) used() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // fails only for an unknown clock
+	if c.Blocked == nil {
+		return time.Duration(t.Nano())
+	}
+	return time.Duration(t.Nano()) + c.Blocked()
+}
+
+// Yield lets the goroutines that are ready run before a system call that will keep the only core.
+func Yield() {
+	runtime.Gosched()
+	runtime.Gosched() // the scheduler now and then resumes a goroutine at once, for fairness
+}

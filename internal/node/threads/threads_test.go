@@ -1,0 +1,67 @@
+package threads
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+const asChild = "THREADS_TEST_CHILD"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asChild) == "" {
+		os.Exit(m.Run())
+	}
+	fmt.Print(slack())
+	Sharpen()
+	// Each of these calls keeps the core until the monitor starts another thread.
+	const calls = 3 * spare
+	var blocked sync.WaitGroup
+	for range calls {
+		blocked.Go(func() { _ = unix.Nanosleep(&unix.Timespec{Sec: 1}, nil) })
+	}
+	blocked.Wait()
+	Sharpen()
+	var held sync.WaitGroup
+	held.Add(calls)
+	for range calls {
+		go func() {
+			runtime.LockOSThread()
+			if slack() != coarse {
+				fmt.Print(" and a thread with ", slack())
+			}
+			held.Done()
+			held.Wait()
+		}()
+	}
+	held.Wait()
+}
+
+func TestOnlyTheMonitorKeepsItsSlack(t *testing.T) {
+	child := exec.Command(os.Args[0])
+	var out bytes.Buffer
+	child.Env, child.Stdout = append(os.Environ(), asChild+"=1", "GOMAXPROCS=1"), &out
+	require.NoError(t, Start(child))
+	require.NoError(t, child.Wait())
+	require.Equal(t, SeldomBlocks.String(), out.String())
+}
+
+func TestAHurryKeepsItsCoresThroughALull(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	fitted.most, fitted.hurried = 8, time.Time{}
+	after := func(load float64) int {
+		Cores{Busy: 0.4}.fit(load)
+		return runtime.GOMAXPROCS(0)
+	}
+	require.Equal(t, []int{1, 1, 2, 2, 4}, []int{after(0.1), after(0.3), after(0.5), after(0.5), after(1.9)})
+	Hurry()
+	require.Equal(t, 8, after(0))
+}

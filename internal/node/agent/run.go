@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 	"time"
 
@@ -75,9 +76,10 @@ func (a *agent) start(s *slot, permit message.Permit) (*process, error) {
 		noted = a.notes.of(permit.Identity)
 	}
 	m = Started(m, permit, noted)
+	_, unmarked := os.Stat(a.Machine.LocalMark())
 	config := member.Config{
 		Volume: s.dir, Identity: permit.Identity, Starts: m.Starts, Address: v.address, Stable: v.stable,
-		Machine: a.machine, Tuning: permit.Tuning.Fresh(), Promises: a.promisePath(s.id),
+		Machine: a.machine, Tuning: permit.Tuning.Fresh(), Promises: a.promisePath(s.id), Local: unmarked == nil,
 	}
 	if config.Credentials, err = a.memberCredentials(a.life, s.id, false); err == nil {
 		if err = etcddir.Flush(volume.DataDir(s.dir)); err == nil {

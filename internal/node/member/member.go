@@ -196,6 +196,7 @@ func (m *member) boot(ctx context.Context) error {
 	}
 	m.lessor = interposeLessor(m.node)
 	m.orderLogins()
+	m.answerPolls()
 	if err := m.alignMirrors(ctx); err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ type raftPort struct {
 	// knows reports whether a message with no term is from a member of that generation.
 	knows   func(from fleet.MemberID, g fleet.Generation) bool
 	hearing hearing
+	polls   polls
 	leaders leaders
 	// forward sends a proposal to a peer, with no wait for Raft's loop.
 	forward func(*raftpb.Message)
@@ -80,6 +81,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 	n.port.open.Store(uint32(n.identity().Generation()))
 	n.port.Node, n.port.leases.barrier = stamping{*slot}, n.Barrier
 	peers := *transport
+	n.port.polls.send = peers.Send
 	n.port.leaders.etcd = n.EtcdServer
 	n.port.forward = func(m *raftpb.Message) { peers.Send([]*raftpb.Message{stamped(m)}) }
 	n.port.logins.forward = func(m *raftpb.Message) bool {
@@ -137,7 +139,7 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 	if g == 0 || term != 0 && term.Generation() != g || term == 0 && from.Generation() != g && !p.knows(from, g) {
 		return nil
 	}
-	if p.hearing.ignores(from) {
+	if p.hearing.ignores(from) || p.polls.hear(m) {
 		return nil
 	}
 	p.hearing.hear(m)

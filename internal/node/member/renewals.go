@@ -28,7 +28,8 @@ var spareLanes, earlyLanes = make(chan struct{}, 64), make(chan struct{}, 16)
 // call to the leader. Its Go client repeats every unanswered one twice a second, so a stream that fell behind stayed so.
 func (m *member) renewInBatches(handler grpc.StreamHandler) grpc.StreamHandler {
 	return func(srv any, s grpc.ServerStream) error {
-		return handler(batchingLeases{srv.(pb.LeaseServer), m.node, m.lessor}, s)
+		early := s.Context().Value(beforeGate{}).(*earlyRenewals)
+		return handler(batchingLeases{srv.(pb.LeaseServer), m.node, m.lessor, early}, s)
 	}
 }
 
@@ -36,6 +37,7 @@ type batchingLeases struct {
 	pb.LeaseServer
 	node   *node
 	lessor *tenantLessor
+	early  *earlyRenewals
 }
 
 func (b batchingLeases) LeaseKeepAlive(s pb.Lease_LeaseKeepAliveServer) error {
@@ -98,29 +100,20 @@ func (b batchingLeases) answer(ctx context.Context, s pb.Lease_LeaseKeepAliveSer
 	renewals := map[int64]*oneRenewal{}
 	var distinct []*oneRenewal
 	for _, id := range batch {
-		if renewals[id] == nil {
-			renewals[id] = &oneRenewal{ctx: ctx, id: id, done: make(chan struct{})}
-			distinct = append(distinct, renewals[id])
+		if renewals[id] != nil {
+			continue
+		}
+		r := &oneRenewal{ctx: ctx, id: id, done: make(chan struct{}), reply: b.polledReply(id)}
+		renewals[id] = r
+		if r.reply != nil {
+			close(r.done)
+		} else {
+			distinct = append(distinct, r)
 		}
 	}
-	go func() {
-		own := make(chan struct{}, 1)
-		for _, r := range distinct {
-			lane := own
-			select {
-			case own <- struct{}{}:
-			case spareLanes <- struct{}{}:
-				lane = spareLanes
-			case <-ctx.Done():
-				return
-			}
-			go func() {
-				r.err = b.LeaseServer.LeaseKeepAlive(r)
-				close(r.done)
-				<-lane
-			}()
-		}
-	}()
+	if len(distinct) > 0 {
+		go b.renewEach(ctx, distinct)
+	}
 	for _, id := range batch {
 		r := renewals[id]
 		select {
@@ -138,6 +131,37 @@ func (b batchingLeases) answer(ctx context.Context, s pb.Lease_LeaseKeepAliveSer
 		}
 	}
 	return nil
+}
+
+func (b batchingLeases) renewEach(ctx context.Context, distinct []*oneRenewal) {
+	own := make(chan struct{}, 1)
+	for _, r := range distinct {
+		lane := own
+		select {
+		case own <- struct{}{}:
+		case spareLanes <- struct{}{}:
+			lane = spareLanes
+		case <-ctx.Done():
+			return
+		}
+		go func() {
+			r.err = b.LeaseServer.LeaseKeepAlive(r)
+			close(r.done)
+			<-lane
+		}()
+	}
+}
+
+// polledReply is nil unless the stream's last request for a lease was made with its round.
+func (b batchingLeases) polledReply(id int64) *pb.LeaseKeepAliveResponse {
+	b.early.mu.Lock()
+	r := b.early.unanswered[id].polled
+	b.early.mu.Unlock()
+	if !r.stands(b.lessor) {
+		return nil
+	}
+	header := &pb.ResponseHeader{ClusterId: uint64(b.node.Cluster().ID()), MemberId: uint64(b.node.id()), RaftTerm: b.node.Term()}
+	return &pb.LeaseKeepAliveResponse{Header: header, ID: id, TTL: r.lease.TTL()}
 }
 
 // oneRenewal is a stream of one request, for etcd's own handler.
@@ -181,6 +205,14 @@ type unanswered struct {
 	timer *time.Timer
 	// rested is when the last has used up a third of the TTL. More would only hold up the answers.
 	rested time.Time
+	polled *polledRenewal
+}
+
+// beforeGate is the key of a stream's earlyRenewals.
+type beforeGate struct{}
+
+func (s *earlyRenewals) Context() context.Context {
+	return context.WithValue(s.ServerStream.Context(), beforeGate{}, s)
 }
 
 // onlyExtend marks the context of an early renewal.
@@ -191,6 +223,7 @@ func (s *earlyRenewals) RecvMsg(m any) error {
 		return err
 	}
 	id := m.(*pb.LeaseKeepAliveRequest).ID
+	polled := s.m.renewWithPoll(lease.LeaseID(id))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u := s.unanswered[id]
@@ -198,7 +231,7 @@ func (s *earlyRenewals) RecvMsg(m any) error {
 		u = new(unanswered)
 		s.unanswered[id] = u
 	}
-	u.count++
+	u.count, u.polled = u.count+1, polled
 	if u.timer == nil {
 		u.timer = time.AfterFunc(max(livegate.SlowRound, time.Until(u.rested)), func() {
 			began := time.Now()

@@ -140,11 +140,27 @@ func (l *Lock) Sync() error {
 // Prove makes a fresh synced write, and then checks that the volume is still attached, unsealed and
 // this member's. It is what a voter does before it renews a peer's lease (rule 11).
 func (l *Lock) Prove(id fleet.Identity) error {
-	if err := overwrite(filepath.Join(l.dir, proofName), []byte("\n")); err != nil {
+	if err := l.Touch(); err != nil {
 		return err
 	}
 	if err := l.admits(id); err != nil {
 		return err
+	}
+	return l.Attached()
+}
+
+// Touch makes a fresh synced write, which fails once the volume has been taken from this machine.
+func (l *Lock) Touch() error {
+	fd, err := unix.Open(filepath.Join(l.dir, proofName), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return &fs.PathError{Op: "touch", Path: l.dir, Err: err}
+	}
+	// The size stays as it is, so the file system's journal has nothing to commit.
+	if _, err = unix.Write(fd, []byte("\n")); err == nil {
+		err = unix.Fdatasync(fd)
+	}
+	if err := errors.Join(err, unix.Close(fd)); err != nil {
+		return &fs.PathError{Op: "touch", Path: l.dir, Err: err}
 	}
 	return l.Attached()
 }

@@ -1,0 +1,183 @@
+package member
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/gate"
+)
+
+// A poll's messages travel with Raft's, and never reach it. They borrow two types that Raft drops when they come from
+// a peer, so a member of an earlier release is only silent. Index names the poll, LogTerm has an answer's hold, and
+// Context the renewals.
+const (
+	pollQuestion = raftpb.MsgCheckQuorum
+	pollAnswer   = raftpb.MsgBeat
+)
+
+// maxTouches bounds the threads that polls can leave waiting for a disk that hangs.
+const maxTouches = 8
+
+// polls makes this member's polls, and answers those of others (rule 8).
+type polls struct {
+	node *node
+	send func([]*raftpb.Message)
+	// hold is the one that the member may claim, and touch makes the synced write that it may need.
+	hold     func() gate.Hold
+	touch    func() error
+	touching atomic.Int32
+	lessor   *tenantLessor
+
+	mu   sync.Mutex
+	last poll
+	// took is how long the answers last took.
+	took time.Duration
+	// renewals wait for the next round.
+	renewals polledRenewals
+}
+
+type poll struct {
+	*gate.Poll
+	// id is random, since an answer may be for an earlier process of this member.
+	id       uint64
+	began    time.Time
+	over     chan struct{}
+	renewals polledRenewals
+}
+
+// answerPolls must be called before the server starts.
+func (m *member) answerPolls() {
+	p := &m.node.port.polls
+	p.node, p.touch, p.lessor = m.node, m.lock.Touch, m.lessor
+	p.hold = func() gate.Hold { return gate.HoldOf(m.manifest.Load().Mirrors, m.Local) }
+}
+
+// Confirm makes a round: by a poll if that wins, and otherwise by a commit.
+func (n *node) Confirm(ctx context.Context) error {
+	if n.port.polls.win(ctx) {
+		return nil
+	}
+	return n.CommitNothing(ctx)
+}
+
+func (p *polls) win(ctx context.Context) bool {
+	n := p.node
+	asked, patience := p.begin()
+	if patience == 0 {
+		return false
+	}
+	select {
+	case <-asked.over:
+	case <-time.After(patience):
+		return false
+	}
+	if commit := uint64(asked.Commit()); n.AppliedIndex() < commit {
+		select {
+		case <-n.ApplyWait(commit):
+		case <-ctx.Done():
+		}
+	}
+	return asked.Won(fleet.Index(n.AppliedIndex()), n.Terms(), n.membership().Voters())
+}
+
+// begin asks the voters if that is due, and returns how long to wait for them, if at all.
+func (p *polls) begin() (_ poll, patience time.Duration) {
+	self, term, voters := p.node.id(), p.node.Term(), p.node.membership().Voters()
+	asked := poll{Poll: gate.NewPoll(fleet.Term(term), voters), id: rand.Uint64(), began: time.Now(), over: make(chan struct{})}
+	p.mu.Lock()
+	asked.renewals, p.renewals = p.renewals.wanted(), nil
+	due, wait := p.last.Next(asked.began.Sub(p.last.began))
+	if due {
+		p.last = asked
+	}
+	if wait {
+		patience = gate.PollPatience(p.took)
+	}
+	p.mu.Unlock()
+	if !due {
+		return asked, 0
+	}
+	leases := asked.renewals.question()
+	var questions []*raftpb.Message
+	for _, voter := range voters {
+		if voter != self {
+			questions = append(questions, &raftpb.Message{Type: pollQuestion.Enum(), From: new(uint64(self)), To: new(uint64(voter)), Term: &term, Index: &asked.id, Context: leases})
+		}
+	}
+	p.send(questions)
+	if len(questions) < len(voters) {
+		p.answer(leases, func(a gate.Answer, renewed []byte) { p.count(asked.id, self, a, renewed) })
+	}
+	return asked, patience
+}
+
+// hear takes a message of this generation, and reports whether it was a poll's. It waits for no disk.
+func (p *polls) hear(m *raftpb.Message) bool {
+	switch m.GetType() {
+	case pollQuestion:
+		self := uint64(p.node.id())
+		p.answer(m.Context, func(a gate.Answer, renewed []byte) {
+			p.send([]*raftpb.Message{{
+				Type: pollAnswer.Enum(), From: &self, To: m.From, Index: m.Index, Context: renewed,
+				Term: new(uint64(a.Term)), Commit: new(uint64(a.Commit)), LogTerm: new(uint64(a.Hold)),
+			}})
+		})
+	case pollAnswer:
+		a := gate.Answer{Term: fleet.Term(m.GetTerm()), Commit: fleet.Index(m.GetCommit()), Hold: gate.Hold(m.GetLogTerm())}
+		p.count(m.GetIndex(), fleet.MemberID(m.GetFrom()), a, m.Context)
+	default:
+		return false
+	}
+	return true
+}
+
+// answer asks Raft itself, whose term a freeze has stepped before the member testifies.
+func (p *polls) answer(leases []byte, reply func(_ gate.Answer, renewed []byte)) {
+	status := raftStatus()
+	a := gate.Answer{Term: fleet.Term(status.GetTerm()), Hold: p.hold()}
+	if status.RaftState == raft.StateLeader {
+		a.Commit = fleet.Index(status.GetCommit())
+	} else {
+		leases = nil
+	}
+	if a.Hold != gate.Synced && len(leases) == 0 {
+		reply(a, nil)
+		return
+	}
+	go func() {
+		renewed := p.lessor.renewPolled(leases)
+		if a.Hold == gate.Synced && !p.sync() {
+			a.Hold = gate.NoHold
+		}
+		reply(a, renewed)
+	}()
+}
+
+func (p *polls) sync() bool {
+	runtime.Gosched() // a member with one core would hold its own questions back for the sync
+	defer p.touching.Add(-1)
+	return p.touching.Add(1) <= maxTouches && p.touch() == nil
+}
+
+// count leaves a poll as it is once it is over, since its caller then reads it.
+func (p *polls) count(id uint64, from fleet.MemberID, a gate.Answer, renewed []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.last.Poll == nil || p.last.id != id || p.last.Over() {
+		return
+	}
+	p.last.Hear(from, a)
+	p.last.renewals.hear(renewed, a.Term)
+	if p.last.Over() {
+		p.took = time.Since(p.last.began)
+		close(p.last.over)
+	}
+}

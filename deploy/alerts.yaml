@@ -8,6 +8,11 @@ groups:
       - record: state:requorum_clusters:median
         expr: quantile by (job, fleet, state) (0.5, requorum_clusters)
 
+      - record: cluster:requorum_cluster_trouble:agreed
+        expr: |
+          count by (job, fleet, cluster, priority, trouble) (requorum_cluster_trouble)
+            >= on (job, fleet) group_left sum by (job, fleet) (requorum_ledger_loaded) / 2
+
       # The only page for an incident, however many clusters it has. A recovery that ends within two
       # minutes wakes nobody.
       - alert: RequorumClustersDown
@@ -16,7 +21,25 @@ groups:
         labels: { severity: page }
         annotations:
           summary: '{{ $value | printf "%.0f" }} clusters are not known to take writes'
+          clusters: >-
+            {{ range printf `topk(10, cluster:requorum_cluster_trouble:agreed{trouble="down",job=%q,fleet=%q})` $labels.job $labels.fleet
+            | query | sortByLabel "cluster" }}{{ .Labels.cluster }} {{ end }}
           next: requorum status
+
+      # One for each cluster, to route to its owner by the label.
+      - alert: RequorumTenantDown
+        expr: cluster:requorum_cluster_trouble:agreed{trouble=~"down|full|missed-writes"}
+        for: 2m
+        labels: { severity: tenant }
+        annotations: &tenant
+          summary: '{{ $labels.cluster }} is in trouble: {{ $labels.trouble }}'
+          next: requorum explain {{ $labels.cluster }}
+
+      - alert: RequorumTenantAtRisk
+        expr: cluster:requorum_cluster_trouble:agreed{trouble!~"down|full|missed-writes"}
+        for: 30m
+        labels: { severity: tenant }
+        annotations: *tenant
 
       - alert: RequorumControlPlaneDown
         expr: |

@@ -4,6 +4,12 @@ tests:
   - name: a zone loss that leaves 40 of 600 clusters blocked is one page
     interval: 1m
     input_series:
+      - { series: 'requorum_ledger_loaded{job="requorum",instance="op1"}', values: 1x11 }
+      - { series: 'requorum_cluster_trouble{job="requorum",instance="op1",cluster="billing",priority="9",trouble="down"}', values: _ 1x10 }
+      - { series: 'requorum_cluster_trouble{job="requorum",instance="op1",cluster="shop",priority="0",trouble="down"}', values: _ 1x10 }
+      - { series: 'requorum_ledger_loaded{job="requorum",instance="op2"}', values: 1x11 }
+      - { series: 'requorum_cluster_trouble{job="requorum",instance="op2",cluster="billing",priority="9",trouble="down"}', values: _ 1x10 }
+      - { series: 'requorum_cluster_trouble{job="requorum",instance="op2",cluster="shop",priority="0",trouble="down"}', values: _ 1x10 }
       - { series: 'requorum_clusters{job="requorum",instance="op1",state="Recovering"}', values: 0 560 0x9 }
       - { series: 'requorum_clusters{job="requorum",instance="op2",state="Recovering"}', values: 0 560 0x9 }
       - { series: 'requorum_clusters{job="requorum",instance="op1",state="Blocked"}', values: 0 40x10 }
@@ -22,7 +28,14 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: { severity: page, job: requorum }
-            exp_annotations: { summary: 40 clusters are not known to take writes, next: requorum status }
+            exp_annotations: { summary: 40 clusters are not known to take writes, clusters: "billing shop ", next: requorum status }
+      - alertname: RequorumTenantDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: tenant, job: requorum, cluster: billing, priority: 9, trouble: down }
+            exp_annotations: { summary: "billing is in trouble: down", next: requorum explain billing }
+          - exp_labels: { severity: tenant, job: requorum, cluster: shop, priority: 0, trouble: down }
+            exp_annotations: { summary: "shop is in trouble: down", next: requorum explain shop }
       - alertname: RequorumOperatorDown
         eval_time: 11m
         exp_alerts:

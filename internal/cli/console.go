@@ -37,7 +37,7 @@ func consoleCommand(g *globals) *cobra.Command {
 			client.Steady()
 			token := rand.Text()
 			url := fmt.Sprintf("http://%s/#token=%s", listener.Addr(), token)
-			server := &http.Server{Handler: console.Handler(consoleView{g, client}, token), ReadHeaderTimeout: 10 * time.Second}
+			server := &http.Server{Handler: console.Handler(consoleView{g, client, newPastOutages()}, token), ReadHeaderTimeout: 10 * time.Second}
 			defer context.AfterFunc(cmd.Context(), func() { _ = server.Close() })()
 			err = g.print(cmd, map[string]string{"url": url, "token": token}, func(w io.Writer) { fmt.Fprintf(w, "Open %s\nPress Ctrl-C to stop.\n", url) })
 			if err == nil {
@@ -57,6 +57,7 @@ func consoleCommand(g *globals) *cobra.Command {
 type consoleView struct {
 	g      *globals
 	client *access.Client
+	past   *pastOutages
 }
 
 func (v consoleView) Status(ctx context.Context) (any, error) {
@@ -76,7 +77,7 @@ func (v consoleView) Cluster(ctx context.Context, name fleet.ClusterName) (any, 
 	}
 	var words strings.Builder
 	v.g.showConclusion(&words, e.Assessment)
-	v.g.showSalvage(&words, e.Record, e.Certificates)
+	v.g.showSalvage(&words, e)
 	view := struct {
 		access.Explanation
 		Words          string       `json:"words"`

@@ -45,7 +45,7 @@ func (g *globals) showExplanation(w io.Writer, e access.Explanation) {
 	fmt.Fprintln(w)
 	showMirrors(w, e.Assessment)
 	g.showConclusion(w, e.Assessment)
-	g.showSalvage(w, e.Record, e.Certificates)
+	g.showSalvage(w, e)
 	if len(e.Certificates) > 0 {
 		fmt.Fprintln(w)
 		showCertificates(w, e.Certificates)
@@ -55,10 +55,14 @@ func (g *globals) showExplanation(w io.Writer, e access.Explanation) {
 	}
 }
 
-func (g *globals) showSalvage(w io.Writer, c fleet.Cluster, certificates []fleet.Certificate) {
+func (g *globals) showSalvage(w io.Writer, e access.Explanation) {
 	var kept []fleet.VolumeID
+	c := e.Record
 	for _, r := range c.Retired {
-		if _, givenUp := c.Losses.OfGiven(r.Volume, certificates); r.Keep && givenUp {
+		if slices.Contains(e.Destroyed, r.Volume) {
+			continue
+		}
+		if _, givenUp := c.Losses.OfGiven(r.Volume, e.Certificates); r.Keep && givenUp {
 			kept = append(kept, r.Volume)
 		} else if r.Keep {
 			fmt.Fprintf(w, "%s is kept: %s.\n", r.Volume, oneLine(r.Why))

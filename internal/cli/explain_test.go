@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/access"
 )
 
 func TestExplainNamesAnOverrideOnlyForTheVolumesThatOneGaveUp(t *testing.T) {
@@ -15,8 +16,15 @@ func TestExplainNamesAnOverrideOnlyForTheVolumesThatOneGaveUp(t *testing.T) {
 	}}}
 	ofFirstRelease := fleet.Certificate{Override: &fleet.Override{}, Case: fleet.Case{Witnesses: []fleet.Witness{{Volume: "a.2"}}}}
 	var out strings.Builder
-	new(globals).showSalvage(&out, c, []fleet.Certificate{ofFirstRelease})
+	e := access.Explanation{Certificates: []fleet.Certificate{ofFirstRelease}}
+	e.Record = c
+	new(globals).showSalvage(&out, e)
 	require.Contains(t, out.String(), "a.3 is kept: it holds the data of b.1.\n")
 	require.Regexp(t, `an override gave up may be on a\.1\D+a\.2\. `, out.String())
 	require.NotContains(t, out.String(), "a.4")
+
+	out.Reset()
+	e.Destroyed = []fleet.VolumeID{"a.1", "a.2"}
+	new(globals).showSalvage(&out, e)
+	require.NotContains(t, out.String(), "salvage")
 }

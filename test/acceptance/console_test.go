@@ -119,6 +119,24 @@ func TestTheConsoleAgreesWithTheCommands(t *testing.T) {
 	b.awaitText("No operator answers.")
 }
 
+func TestTheConsoleTellsOfAnIncidentThatEndedBeforeItBegan(t *testing.T) {
+	u := up(t, `{rebalance: false, clusters: [{name: shop, count: 2, layout: [z0, z0, z1]}, {name: spread}]}`)
+	u.run("sim", "kill", "z0")
+	u.eventually(func(t *assert.CollectT) {
+		require.Equal(t, make([]struct{ Ongoing bool }, 2), report[[]struct{ Ongoing bool }](t, u, "report", "shop-0", "shop-1"))
+	})
+	url, token, _ := u.console()
+	b := newBrowser(t)
+	b.do(chromedp.EmulateViewport(1280, 800), chromedp.Navigate(url+"/#token="+token+"&cluster=shop-0"))
+	b.await(`['shop-0', 'shop-1'].every(name => document.querySelector('#incidents').textContent.includes(name))`)
+	b.await(`document.querySelector('#history td:last-child').clientWidth > 150 && (card => card.scrollWidth <= card.clientWidth)(document.querySelector('#cluster'))`)
+
+	u.run("down")
+	b.do(chromedp.Evaluate[chromedp.Void]("sessionStorage.clear()"), chromedp.Navigate("about:blank"), chromedp.Navigate(url), chromedp.SendKeys("#token", token+"\r"))
+	b.awaitText("No operator answers.")
+	b.await(`document.querySelector('#login').hidden`)
+}
+
 func TestTheConsoleShowsAZoneLossOfThousands(t *testing.T) {
 	const clusters, lostQuorum, blocked, hurt = 4000, 600, 40, 1900
 	bed, order := admintest.Start(t), rand.New(rand.NewPCG(1, 1)).Perm(clusters)

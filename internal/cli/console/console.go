@@ -20,6 +20,7 @@ var assets embed.FS
 // Fleet is all that the console can do, which is to read. The page gets each reply as JSON.
 type Fleet interface {
 	Status(context.Context) (any, error)
+	Incidents(context.Context) (any, error)
 	Cluster(context.Context, fleet.ClusterName) (any, error)
 }
 
@@ -31,6 +32,9 @@ func Handler(source Fleet, token string) http.Handler {
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.Handle("GET /api/status", guarded(token, func(r *http.Request) (any, error) {
 		return source.Status(r.Context())
+	}))
+	mux.Handle("GET /api/incidents", guarded(token, func(r *http.Request) (any, error) {
+		return source.Incidents(r.Context())
 	}))
 	mux.Handle("GET /api/clusters/{name}", guarded(token, func(r *http.Request) (any, error) {
 		return source.Cluster(r.Context(), fleet.ClusterName(r.PathValue("name")))

@@ -18,6 +18,8 @@ type oneCluster struct{}
 
 func (oneCluster) Status(context.Context) (any, error) { return []string{"billing"}, nil }
 
+func (oneCluster) Incidents(context.Context) (any, error) { return []string{}, nil }
+
 func (oneCluster) Cluster(_ context.Context, name fleet.ClusterName) (any, error) {
 	if name != "billing" {
 		return nil, fleet.Refuse(fleet.NotFound, "there is no such cluster")
@@ -35,6 +37,7 @@ func TestDataNeedsTheTokenAndNothingCanBeWritten(t *testing.T) {
 		{"GET", "/api/status", "", http.StatusUnauthorized},
 		{"GET", "/api/status", "SESAM", http.StatusUnauthorized},
 		{"GET", "/api/clusters/billing", "", http.StatusUnauthorized},
+		{"GET", "/api/incidents", "", http.StatusUnauthorized},
 		{"GET", "/api/status", token, http.StatusOK},
 		{"GET", "/api/clusters/billing", token, http.StatusOK},
 		{"GET", "/api/clusters/other", token, http.StatusNotFound},

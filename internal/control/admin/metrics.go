@@ -25,12 +25,13 @@ func Metrics(deps Deps) http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /debug/pprof/", profiles)
 	mux.HandleFunc("GET /members", func(w http.ResponseWriter, _ *http.Request) {
-		if _, err := deps.overview(); err != nil {
+		view, err := deps.overview()
+		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable) // so that Prometheus keeps its last list
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(scrapeTargets(deps.records())) // the scraper may have gone
+		_ = json.NewEncoder(w).Encode(scrapeTargets(deps.records(), view.Machines)) // the scraper may have gone
 	})
 	return rpc.ForViewers(mux)
 }
@@ -42,12 +43,16 @@ type scrapeTarget struct {
 }
 
 // scrapeTargets lists where each member serves etcd's metrics.
-func scrapeTargets(records []fleet.Cluster) []scrapeTarget {
-	targets := []scrapeTarget{}
+func scrapeTargets(records []fleet.Cluster, machines []api.MachineView) []scrapeTarget {
+	targets, zones := []scrapeTarget{}, map[fleet.MachineID]fleet.Zone{}
+	for _, m := range machines {
+		zones[m.ID] = m.Zone
+	}
 	for _, c := range records {
 		for _, m := range c.Members {
 			if m.Address.Control != "" {
-				targets = append(targets, scrapeTarget{[]string{m.Address.Control}, map[string]string{"cluster": string(c.Spec.Name), "instance": string(m.Volume)}})
+				labels := map[string]string{"cluster": string(c.Spec.Name), "instance": string(m.Volume), "machine": string(m.Machine), "zone": string(zones[m.Machine])}
+				targets = append(targets, scrapeTarget{[]string{m.Address.Control}, labels})
 			}
 		}
 	}
@@ -58,7 +63,6 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("requorum_"+name, help, labels, nil)
 }
 
-// No metric has a cluster or machine label: the number of series does not grow with the fleet.
 var (
 	readyMetric     = describe("ledger_loaded", "Whether this operator has read the ledger. Until then it has no other fleet metric.")
 	clustersMetric  = describe("clusters", "Clusters by state.", "state")
@@ -154,6 +158,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		gauge(roomMetric, room[zone], string(zone))
 	}
 	collectBytes(view, gauge)
+	collectTenants(view.Clusters, records, c.unrestorable(), gauge)
 	for resource, steps := range view.Waiting {
 		gauge(waitingMetric, steps, resource)
 	}

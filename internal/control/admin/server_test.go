@@ -175,6 +175,7 @@ func TestMetrics(t *testing.T) {
 		`requorum_volume_room{zone="z0"} 117`, `requorum_waiting_steps{resource="attach"} 7`, `requorum_ledger_loaded 1`,
 		`requorum_machines_unwell{health="sick",zone="z0"} 4`, `requorum_machines_unwell{health="failing",zone="z0"} 0`,
 		`requorum_fleet_paused 0`, `requorum_scheduler_silent 0`, `requorum_oldest_observation_seconds 0`,
+		`requorum_cluster_trouble{cluster="billing",priority="0",trouble="down"} 1`, `requorum_cluster_bytes{cluster="billing"} 0`,
 	} {
 		require.Contains(t, text, line+"\n")
 	}

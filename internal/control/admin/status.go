@@ -33,9 +33,44 @@ func (s *Server) status(_ context.Context, req api.StatusRequest) (api.Status, e
 		status.StoreBreaksNoTie = fault.Error()
 	}
 	if req.Detail {
+		addFromRecords(view.Clusters, records)
 		status.Clusters, status.Timeline = view.Clusters, past.samples
 	}
 	return status, nil
+}
+
+// addFromRecords gives the rows what only a detailed status has.
+func addFromRecords(rows []message.Summary, records []fleet.Cluster) {
+	byName := make(map[fleet.ClusterName]*fleet.Cluster, len(records))
+	for i := range records {
+		byName[records[i].Spec.Name] = &records[i]
+	}
+	for i, row := range rows {
+		if c := byName[row.Name]; c != nil {
+			rows[i].LastDown = lastDown(c)
+		}
+	}
+}
+
+func lastDown(c *fleet.Cluster) time.Time {
+	times := []time.Time{c.DownSince}
+	if n := len(c.Openings); n > 0 && c.Opened > 1 {
+		times = append(times, c.Openings[n-1].At)
+	}
+	if n := len(c.Outages); n > 0 {
+		times = append(times, c.Outages[n-1].To)
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
+}
+
+// firstDown dates an incident that began before this operator did.
+func firstDown(since time.Time, records []fleet.Cluster) time.Time {
+	for _, c := range records {
+		if !c.DownSince.IsZero() && c.DownSince.Before(since) {
+			since = c.DownSince
+		}
+	}
+	return since
 }
 
 // summarize makes the status. The view must be the last one in past.
@@ -108,7 +143,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 	s.Blocked, s.Unblockers = groupByCause(blocked), unblockers(blocked, view.Machines)
 
 	if !past.since.IsZero() {
-		s.Incident = &api.Incident{Since: past.since, Peak: past.peak, Cause: cause(s), Limit: limit(s, view.Machines, held)}
+		s.Incident = &api.Incident{Since: firstDown(past.since, records), Peak: past.peak, Cause: cause(s), Limit: limit(s, view.Machines, held)}
 		if s.Pause == nil {
 			s.Incident.WritableIn = past.timeLeft(now, func(n api.Counts) int { return n.Recovering })
 			s.Incident.FullSizeIn = past.timeLeft(now, func(n api.Counts) int { return n.Recovering + n.Degraded })

@@ -39,6 +39,8 @@ type Summary struct {
 	OnTwoVoters bool `json:"onTwoVoters,omitempty"`
 	// Exposed are the places whose loss, with their disks, would block it. Only a Status has them.
 	Exposed []string `json:"exposed,omitempty"`
+	// LastDown is when its latest outage ended, or began if it has not. Only a Status has it.
+	LastDown time.Time `json:"lastDown,omitzero"`
 	// Outdated counts the voters that have yet to be restarted after an upgrade.
 	Outdated int `json:"outdated,omitempty"`
 	// Bytes is the size of its database, and Quota the most that this may be.
@@ -70,6 +72,8 @@ type Assessment struct {
 	Steps   []string     `json:"steps,omitempty"`
 	Place   int          `json:"place,omitempty"`
 	Volumes []VolumeLine `json:"volumes"`
+	// Destroyed are the retired volumes that are on record as kept, and no longer exist.
+	Destroyed []fleet.VolumeID `json:"destroyed,omitempty"`
 	// Mirrors has every mirror on record, of closed generations too.
 	Mirrors []MirrorLine `json:"mirrors,omitempty"`
 	// Block is set if the verdict is blocked. Backup is the newest, whether or not Block chose it.

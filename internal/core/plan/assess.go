@@ -27,6 +27,11 @@ func Assess(o Observation, memory Memory) message.Assessment {
 	if quorum := p.quorum(); quorum != nil {
 		a.LeaseWait = quorum.LeaseWait
 	}
+	for _, r := range o.Cluster.Retired {
+		if r.Keep && p.gone(r.Volume) {
+			a.Destroyed = append(a.Destroyed, r.Volume)
+		}
+	}
 	var weighed evidence.Verdict
 	if o.Cluster.Phase != fleet.Opening && (d.Verdict == Recover || d.Verdict == Blocked) {
 		weighed = evidence.Foresee(p.evidence())

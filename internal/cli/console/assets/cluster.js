@@ -28,8 +28,8 @@ export function showCluster({ summary, words, options, next, volumes, volumeVerd
       verdict(m, mirrorVerdicts[i]),
     ])),
     el('h3', {}, 'History'),
-    table(['Generation', 'Decided', 'Path', 'Source', 'Why'], (certificates ?? []).toReversed().map((c) => [
+    el('div', { id: 'history' }, table(['Generation', 'Decided', 'Path', 'Source', 'Why'], (certificates ?? []).toReversed().map((c) => [
       c.generation, dated(c.at), paths[c.generation], c.origin.backup ? 'a backup' : c.origin.source,
       [c.why, c.override && el('div', { class: 'problem' }, `Override by ${c.override.by}: ${c.override.reason}`)],
-    ])));
+    ]))));
 }

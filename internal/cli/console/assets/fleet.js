@@ -25,7 +25,6 @@ function showBanner({ at, banner, counts, incident, away, oldest, disputed, noSp
     ['Limited by', incident?.limit],
     ['Writable in', incident?.writableIn && `about ${fromNanoseconds(incident.writableIn)}`],
     ['Full size in', incident?.fullSizeIn && `about ${fromNanoseconds(incident.fullSizeIn)}`],
-    ['Most down at once', incident?.peak && number(incident.peak)],
     ['Machines that answer', `${number(machines - silentMachines)} of ${number(machines)}`],
     ['Operators working', operators?.join(', ') || el('span', { class: 'problem' }, 'none')],
     ['Oldest observation', oldest && `${fromNanoseconds(oldest.age)} ago`],

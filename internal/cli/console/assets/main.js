@@ -3,10 +3,11 @@
 import { showChart } from './chart.js';
 import { showCluster, showNoCluster } from './cluster.js';
 import { search, showFleet, showMap, showMatches } from './fleet.js';
+import { showIncidents } from './incidents.js';
 import { address, byId } from './page.js';
 
 // A cluster is refreshed less often, since each look reads its volumes.
-const fleetEvery = 1000, clusterEvery = 3000, patience = 15000;
+const fleetEvery = 1000, clusterEvery = 3000, incidentsEvery = 5000, patience = 15000;
 
 const fragment = () => new URLSearchParams(location.hash.slice(1));
 const chosen = () => fragment().get('cluster');
@@ -76,6 +77,9 @@ async function refreshCluster() {
   }
 }
 
+// The past stays true while it can't be read, and refreshFleet says what is wrong.
+const refreshIncidents = () => read('api/incidents').then((incidents) => showIncidents(incidents ?? []), () => {});
+
 async function keep(refresh, every) {
   if (sessionStorage.token && !document.hidden) await refresh();
   setTimeout(keep, every, refresh, every);
@@ -83,7 +87,8 @@ async function keep(refresh, every) {
 
 function logIn(token) {
   sessionStorage.token = token.trim();
-  refreshFleet().then(refreshCluster);
+  byId('login').hidden = true; // until the token is refused
+  refreshFleet().then(refreshCluster).then(refreshIncidents);
 }
 
 // The link's token is in the fragment, which no server sees, and it leaves the history at once.
@@ -115,3 +120,4 @@ takeTokenFromLink();
 if (!sessionStorage.token) askForToken('');
 keep(refreshFleet, fleetEvery);
 keep(refreshCluster, clusterEvery);
+keep(refreshIncidents, incidentsEvery);

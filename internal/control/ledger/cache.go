@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/warden"
@@ -114,31 +117,6 @@ func (s *Store) Ready() <-chan struct{} {
 	return s.cache.ready
 }
 
-// Sync returns when the cache reflects a linearizable read that began after the call. It fails
-// once the ledger has a value that is too new for this operator, which then leaves the work to the others.
-func (s *Store) Sync(ctx context.Context) error {
-	if why := s.outdated.Load(); why != nil {
-		return *why
-	}
-	if err := s.corroborate(ctx); err != nil {
-		return err
-	}
-	return s.sync(ctx)
-}
-
-func (s *Store) sync(ctx context.Context) error {
-	return s.call(ctx, func(ctx context.Context, server *etcdserver.EtcdServer) error {
-		if err := server.LinearizableReadNotify(ctx); err != nil {
-			return err
-		}
-		revision := server.KV().Rev()
-		if err := s.cache.await(ctx, server, revision); err != nil {
-			return err
-		}
-		return s.awaitWithheld(ctx, server, revision)
-	})
-}
-
 // cache holds the decoded records and settings.
 type cache struct {
 	mu sync.RWMutex
@@ -161,6 +139,8 @@ type cache struct {
 	// withheld is replaced, never changed. loading is set while events are not the changes since the records.
 	withheld map[fleet.ClusterName]withheld
 	loading  bool
+
+	syncs syncs
 }
 
 func newCache() *cache {
@@ -288,28 +268,9 @@ func (c *cache) deleteAll() []*mvccpb.Event {
 }
 
 func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events []*mvccpb.Event, revision int64) error {
-	changed := map[fleet.ClusterName]*Record{}
-	var settings *fleet.Settings
-	for _, event := range events {
-		var err error
-		deleted := event.Type == mvccpb.Event_DELETE
-		if name, ok := strings.CutPrefix(string(event.Kv.Key), clusterPrefix); ok {
-			var r *Record
-			if !deleted {
-				r = new(Record)
-				*r, err = recordOf(event.Kv)
-				r.Cluster = r.Clone() // without the room that decoding leaves in its slices
-			}
-			changed[fleet.ClusterName(name)] = r
-		} else if name == settingsKey {
-			settings = new(fleet.Settings)
-			if !deleted {
-				*settings, err = valueOf[fleet.Settings](event.Kv)
-			}
-		}
-		if err != nil {
-			return errors.Join(errUnreadable, err)
-		}
+	changed, settings, err := decodeEvents(events)
+	if err != nil {
+		return errors.Join(errUnreadable, err)
 	}
 	withheld, err := c.admit(ctx, source, changed, revision)
 	if err != nil {
@@ -354,5 +315,48 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 	}
 	return nil
 }
+
+// decodeEvents returns the records that changed, with nil for one that was deleted, and the settings if those did.
+// Every read waits for this, so a storm's records are decoded on all cores.
+func decodeEvents(events []*mvccpb.Event) (changed map[fleet.ClusterName]*Record, settings *fleet.Settings, _ error) {
+	changed = map[fleet.ClusterName]*Record{}
+	var jobs []func() error
+	for _, event := range events {
+		name, isCluster := strings.CutPrefix(string(event.Kv.Key), clusterPrefix)
+		switch deleted := event.Type == mvccpb.Event_DELETE; {
+		case isCluster && deleted:
+			changed[fleet.ClusterName(name)] = nil
+		case isCluster:
+			r := new(Record)
+			changed[fleet.ClusterName(name)] = r
+			jobs = append(jobs, func() (err error) {
+				*r, err = recordOf(event.Kv)
+				r.Cluster = r.Clone() // without the room that decoding leaves in its slices
+				return err
+			})
+		case name == settingsKey && deleted:
+			settings = new(fleet.Settings)
+		case name == settingsKey:
+			value, err := valueOf[fleet.Settings](event.Kv)
+			if err != nil {
+				return nil, nil, err
+			}
+			settings = &value
+		}
+	}
+	var decoding errgroup.Group
+	for some := range slices.Chunk(jobs, max(decodeTogether, len(jobs)/runtime.GOMAXPROCS(0))) {
+		decoding.Go(func() (err error) {
+			for _, job := range some {
+				err = cmp.Or(err, job())
+			}
+			return err
+		})
+	}
+	return changed, settings, decoding.Wait()
+}
+
+// decodeTogether is how many records it takes to repay the waking of a core.
+const decodeTogether = 8
 
 var errUnreadable = errors.New("the ledger holds a value that this operator can't read")

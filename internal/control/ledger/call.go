@@ -55,6 +55,7 @@ func (s *Store) callOn(ctx context.Context, gate *atomic.Pointer[etcdserver.Etcd
 			return err
 		case errors.Is(err, etcderrors.ErrRequestTooLarge):
 			return fleet.Refuse(fleet.Invalid, "a write to the ledger is limited to %d bytes", maxRequestBytes)
+		case errors.Is(err, etcderrors.ErrLeaderChanged) && ctx.Err() == nil: // recoveries have waited for that election
 		case !pause(ctx, retryPause):
 			return fmt.Errorf("%w (%v)", s.unanswered(ctx), err) //nolint:errorlint // only the caller's context is for callers to test
 		}
@@ -94,7 +95,15 @@ func attempt(ctx context.Context, server *etcdserver.EtcdServer, request func(co
 		case <-ctx.Done():
 		}
 	}()
-	return request(ctx, server)
+	err := request(ctx, server)
+	select {
+	case <-elected:
+		if errors.Is(err, context.Canceled) || errors.Is(err, etcderrors.ErrCanceled) {
+			return etcderrors.ErrLeaderChanged
+		}
+	default:
+	}
+	return err
 }
 
 func (s *Store) read(ctx context.Context, keys *pb.RangeRequest) ([]*mvccpb.KeyValue, error) {

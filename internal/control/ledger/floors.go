@@ -24,7 +24,7 @@ const (
 func (s *Store) Floors(ctx context.Context, uid fleet.ClusterUID) (fleet.Floors, error) {
 	floors := fleet.Floors{}
 	// Release 2d3517c kept each cluster's under a key of its own.
-	found, _, err := s.write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{rangeOp(under(pagesOf(uid))), rangeOp(oneKey(floorsKey(uid)))}})
+	found, err := s.readFloors(ctx, under(pagesOf(uid)), oneKey(floorsKey(uid)))
 	if err != nil {
 		return floors, err
 	}
@@ -43,6 +43,21 @@ func (s *Store) Floors(ctx context.Context, uid fleet.ClusterUID) (fleet.Floors,
 		floors.Merge(old)
 	}
 	return floors, nil
+}
+
+// readFloors shares its round with other reads. It may show a checkpoint that is not settled, whose floors are true all the same.
+func (s *Store) readFloors(ctx context.Context, ranges ...*pb.RangeRequest) (*pb.TxnResponse, error) {
+	txn := new(pb.TxnRequest)
+	for _, keys := range ranges {
+		keys.Serializable, txn.Success = true, append(txn.Success, rangeOp(keys))
+	}
+	server, err := s.synced(ctx)
+	if err != nil {
+		return nil, err
+	} else if s.replica.open.Load() != server {
+		return nil, errRestarted
+	}
+	return server.Txn(ctx, txn)
 }
 
 func (s *Store) readPage(kv *mvccpb.KeyValue, only fleet.ClusterUID) (page, error) {

@@ -31,6 +31,10 @@ type progress struct {
 	away bool
 }
 
+func (p progress) lacks(wanted progress) bool {
+	return wanted.held > p.held || wanted.settled > p.settled || wanted.stands > p.stands || wanted.polled > p.polled
+}
+
 // held is one run of etcd's progress. A takeover uses revisions again that were never settled, so each run begins with none.
 type held struct {
 	mu           sync.Mutex
@@ -69,6 +73,12 @@ func (h *held) progress() (have, wanted progress) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.have, h.wanted
+}
+
+// isAwaited reports whether anyone waits for the holders.
+func (h *held) isAwaited() bool {
+	have, wanted := h.progress()
+	return have.lacks(wanted)
 }
 
 func (h *held) reached() int64 {

@@ -38,6 +38,10 @@ type contact struct {
 
 func (c contact) answers() bool { return c.replied && c.silent.IsZero() }
 
+func (c contact) differs(was contact) bool {
+	return c.answers() != was.answers() || c.silent != was.silent || c.ID != was.ID || c.Floor != was.Floor || c.Sealed != was.Sealed || c.Shown != was.Shown
+}
+
 // contacts has one for each holder.
 type contacts map[place.Holder]contact
 
@@ -114,7 +118,9 @@ func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, holder p
 		if err == nil && reply.Blank() && reply.ID != "" && o.note != nil {
 			o, reply, err = c.admit(ctx, holder, agent, reply.ID)
 		}
+		var news bool
 		c.holders.change(holder, func(now *contact) {
+			was := *now
 			now.calling, now.called, now.older = time.Time{}, time.Now(), errors.Is(err, rpc.ErrNoSuchCall)
 			if err == nil && reply.Floor != now.Floor {
 				now.risen = now.called
@@ -127,8 +133,12 @@ func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, holder p
 			} else if now.silent.IsZero() {
 				now.silent = now.called
 			}
+			news = now.differs(was) || c.beats.Load() > beat
 		})
-		c.store.held.ask()
+		// Most replies to a beat come when nobody waits, and say what the last did.
+		if news || c.store.held.isAwaited() {
+			c.store.held.ask()
+		}
 	})
 }
 

@@ -118,3 +118,26 @@ func (t *trail) heed(said reply, err error) {
 		t.surprised = true
 	}
 }
+
+// awaitsMajority reports whether too few have testified for a verdict, and more are about to.
+func (r *Reconciler) awaitsMajority() bool {
+	c := &r.record.Cluster
+	if c.Phase != fleet.Closing || !onCourse(c) || c.Unopened() {
+		return false
+	}
+	voters, heard, coming := 0, len(r.mirrors), 0
+	for _, m := range c.Members {
+		if m.Role == fleet.Voter {
+			voters++
+		}
+		if r.of(m.Volume).testimony != nil {
+			heard++
+		}
+	}
+	for _, j := range r.jobs {
+		if j.state == running && (j.step.Testify != nil || j.step.TestifyMirror != nil) {
+			coming++
+		}
+	}
+	return heard < fleet.Majority(voters) && heard+coming >= fleet.Majority(voters)
+}

@@ -183,7 +183,9 @@ func (r *Reconciler) end(j *job, said reply, err error) {
 	if !errors.Is(err, errGivenUp) {
 		r.emit(StepEnded{j.step, j.record, j.began.Sub(j.request.Queued), j.took, err})
 	}
-	r.signal()
+	if r.trail.surprised || !r.awaitsMajority() {
+		r.signal()
+	}
 	if !r.reconciles {
 		r.after(&r.background, 0, r.finishIfStepsEnded)
 	}

@@ -133,3 +133,27 @@ func TestAMuteMemberIsAskedOnceAtATimeAndNotTooOften(t *testing.T) {
 	mute, _ := ms.judge(now, "m", true, time.Second)
 	require.False(t, mute, "it lives without its agent")
 }
+
+func TestAClosedGenerationIsNotPlannedForUntilAMajorityHasTestified(t *testing.T) {
+	g := newRig(t)
+	closed, survivor := g.record.Clone(), g.record.Members[2].Volume
+	closed.Phase = fleet.Closing
+	g.decision = plan.Decision{Record: &closed, Steps: []plan.Step{
+		{Volume: survivor, Machine: "c", Testify: &message.TestifyRequest{}},
+		{Machine: "d", TestifyMirror: &message.TestifyMirrorRequest{ID: "m"}},
+	}}
+	g.lose(detect.Suspect, "a", "b")
+	g.step(Start{})
+	g.beginLook()
+	g.step(leads(one[AskAgent](g)))
+	g.sightings["c"].Alarm = true
+	g.step(Report{})
+	one[Decided](g)
+	g.record, g.decision = &Record{closed, 2}, plan.Decision{}
+	g.step(one[Write](g).Answer(g.record, nil))
+	seals := take[Command](g)
+	g.step(seals[1].Answer(Reply{Mirror: &fleet.MirrorTestimony{ID: "m", Sealed: true}}, nil))
+	require.Empty(t, take[Decided](g))
+	g.step(seals[0].Answer(Reply{Testimony: &fleet.Testimony{Volume: survivor}}, nil))
+	require.False(t, one[Decided](g).Looked)
+}

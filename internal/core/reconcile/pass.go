@@ -138,6 +138,9 @@ func (r *Reconciler) tellStore(next *Record, then func()) {
 }
 
 func (r *Reconciler) write(d *decision, next *Record, pause time.Duration) {
+	if onCourse(&next.Cluster) && len(d.Steps) > 0 && len(r.trail.replies) == 0 && !r.trail.surprised {
+		r.following, r.signalled = true, false // their replies bring the next pass
+	}
 	r.emit(Write{call(r, &r.passing, 0, func(stored *Record, err error) {
 		if err != nil {
 			r.trail = trail{}

@@ -106,6 +106,7 @@ func (o *Operator) sign(ctx context.Context, request api.SignRequest) (pki.Signe
 func (o *Operator) checkpointFloors(ctx context.Context) {
 	var before map[fleet.ClusterUID]fleet.ClusterName
 	every(ctx, reconcile.CheckpointEvery, func() {
+		o.crew.turns.yield(ctx) // its pages would go to the ledger's holders ahead of the recoveries' decisions
 		batch, now := map[fleet.ClusterUID]fleet.Floors{}, map[fleet.ClusterUID]fleet.ClusterName{}
 		for r := range o.store.Each {
 			now[r.UID] = r.Spec.Name

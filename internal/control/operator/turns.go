@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,13 @@ func (t *turns) backlog() bool {
 }
 
 func (t *turns) noteHurry() { t.lastHurry.Store(new(time.Now())) }
+
+// yield returns when repairs would go on.
+func (t *turns) yield(ctx context.Context) {
+	for since := time.Now(); t.holdRepairs(since) > 0 && ctx.Err() == nil; {
+		time.Sleep(reconcile.CalmFor / 5)
+	}
+}
 
 func (t *turns) hurrying() bool { return t.holdRepairs(time.Now()) > 0 }
 

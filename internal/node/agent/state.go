@@ -38,7 +38,7 @@ func (f *stateFile[T]) load(path string, owner fleet.MachineID) error {
 	_, err := os.Lstat(f.lossPath())
 	f.lost = !errors.Is(err, fs.ErrNotExist)
 	var stored struct{ Value T }
-	text, err := os.ReadFile(path)
+	text, err := durable.ReadReplaced(path, func(text []byte) bool { return !errors.Is(f.envelope.Open(text, new(T)), durable.ErrDamaged) })
 	if err == nil {
 		err = f.envelope.Open(text, &stored.Value)
 	}
@@ -86,7 +86,7 @@ func (f *stateFile[T]) save() error {
 	f.dirty = false
 	f.mu.Unlock()
 	if err == nil {
-		err = durable.WriteFile(f.path, text, 0o600)
+		err = durable.Replace(f.path, text)
 	}
 	if err != nil {
 		f.mu.Lock()

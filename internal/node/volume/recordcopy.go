@@ -3,7 +3,6 @@ package volume
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"requorum/internal/core/fleet"
@@ -19,12 +18,15 @@ func WriteRecordCopy(dir string, c fleet.RecordCopy) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(RecordCopyPath(dir), text, 0o600)
+	return durable.Replace(RecordCopyPath(dir), text)
 }
 
 // ReadRecordCopy returns nil if the volume has no copy, or a damaged one.
 func ReadRecordCopy(dir string) (*fleet.RecordCopy, error) {
-	text, err := os.ReadFile(RecordCopyPath(dir))
+	text, err := durable.ReadReplaced(RecordCopyPath(dir), func(text []byte) bool {
+		_, err := fleet.ParseRecordCopy(text)
+		return fleet.ReasonOf(err) != fleet.Damaged
+	})
 	var c fleet.RecordCopy
 	if err == nil {
 		c, err = fleet.ParseRecordCopy(text)

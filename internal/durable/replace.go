@@ -1,0 +1,54 @@
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// WriteFile takes two syncs in series: the content's, and then the name's. Replace syncs both at once, under a second
+// name that readers look at first, and needs no sync for the renaming. So the file must have a checksum.
+
+func nextOf(path string) string { return path + ".next" }
+
+// Replace atomically replaces a file that is read with ReadReplaced. One call for a path may run at a time.
+func Replace(path string, text []byte) error {
+	if _, err := os.Lstat(path); err != nil {
+		return replaceSlowly(path, text) // so that a file which exists always has its own name too
+	}
+	f, err := os.OpenFile(nextOf(path), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return replaceSlowly(path, text) // that may be the only copy of the last write
+	} else if err != nil {
+		return err
+	}
+	named := make(chan error)
+	go func() { named <- Sync(filepath.Dir(path)) }()
+	_, err = f.Write(text)
+	if err := errors.Join(err, f.Sync(), f.Close(), <-named); err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	return os.Rename(f.Name(), path)
+}
+
+func replaceSlowly(path string, text []byte) error {
+	if err := WriteFile(path, text, 0o600); err != nil {
+		return err
+	}
+	if err := os.Remove(nextOf(path)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return Sync(filepath.Dir(path))
+}
+
+// ReadReplaced returns the content of the last Replace that ended, or of a later one. sound tests the checksum.
+func ReadReplaced(path string, sound func([]byte) bool) ([]byte, error) {
+	text, err := os.ReadFile(nextOf(path))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !sound(text) {
+		return os.ReadFile(path)
+	}
+	return text, err
+}

@@ -31,6 +31,7 @@ import (
 	"requorum/internal/node/walfile"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
+	shared "requorum/internal/wire/beat"
 	"requorum/internal/wire/beats"
 	"requorum/internal/wire/echo"
 	"requorum/internal/wire/pki"
@@ -163,6 +164,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	a.grant = loadStoreGrant(a.Machine.State(), a.operators)
 	walfile.UseSmallSegments()
 	addCores(0)
+	shared.Share(a.Machine.Volumes())
 	a.findLimits()
 	if err := errors.Join(a.adopt(), a.scan(false)); err != nil {
 		return err

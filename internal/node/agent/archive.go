@@ -14,6 +14,7 @@ import (
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
+	shared "requorum/internal/wire/beat"
 	"requorum/internal/wire/rpc"
 )
 
@@ -87,7 +88,7 @@ func (r *archive) begin() {
 
 // keepArchiving sends the committed log of each member that archives to the store.
 func (a *agent) keepArchiving() {
-	for a.ArchiveEvery > 0 && a.BackupURL != "" && sleep(a.life, archiveTick) {
+	for a.ArchiveEvery > 0 && a.BackupURL != "" && shared.Next(a.life, archiveTick) {
 		a.mu.Lock()
 		for _, s := range a.slots {
 			switch p := s.proc; {

@@ -6,6 +6,7 @@ import (
 
 	"requorum/internal/core/room"
 	"requorum/internal/durable"
+	shared "requorum/internal/wire/beat"
 )
 
 const (
@@ -33,7 +34,7 @@ func (g *gauges) read() (m room.Machine) {
 }
 
 func (a *agent) watchDisk() {
-	for again := true; again; again = sleep(a.life, measureEvery) {
+	for again := true; again; again = shared.Next(a.life, measureEvery) {
 		a.gauges.disk.Store(new(durable.DiskOf(a.Machine.Volumes())))
 	}
 }

@@ -168,6 +168,16 @@ func pack(to io.Writer, contents Contents) error {
 	return errors.Join(gob.NewEncoder(packer.Writer).Encode(contents), packer.Close())
 }
 
+// roughSize is enough for most contents when they are packed. A buffer that grew to it would leave as much garbage again.
+func (c Contents) roughSize() int {
+	const header, perEntry = 1024, 16
+	size := header
+	for _, entry := range c.Entries {
+		size += len(entry) + perEntry
+	}
+	return size
+}
+
 // PutSegment stores one durably, and gives it its checksum.
 func (s *Store) PutSegment(ctx context.Context, c Cluster, g *Segment, contents Contents) error {
 	if s.dir != "" { // a bucket can't come unmounted, and Segments has seen its mark
@@ -175,18 +185,20 @@ func (s *Store) PutSegment(ctx context.Context, c Cluster, g *Segment, contents 
 			return err
 		}
 	}
-	var packed bytes.Buffer
+	var packed, whole bytes.Buffer
+	packed.Grow(contents.roughSize())
 	if err := pack(&packed, contents); err != nil {
 		return err
 	}
-	encrypted, _, err := s.encrypt(ctx, c, &packed, int64(packed.Len()))
+	encrypted, size, err := s.encrypt(ctx, c, &packed, int64(packed.Len()))
 	if err != nil {
 		return err
 	}
-	stored, err := io.ReadAll(encrypted)
-	if err != nil {
+	whole.Grow(int(size) + bytes.MinRead)
+	if _, err := whole.ReadFrom(encrypted); err != nil {
 		return err
 	}
+	stored := whole.Bytes()
 	sum := sha256.Sum256(stored)
 	g.sum = sum[:segmentSumBytes]
 	// A chain would take a bad one before the retry's. After any other error it may be whole, and another leader may go on from it.

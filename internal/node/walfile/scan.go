@@ -15,7 +15,8 @@ import (
 // Scan reads the whole log. Where it is damaged, scan returns the first damage together with the
 // part that can be used: it goes past damage to entries that the database has applied already.
 func (m Dir) Scan(names []SegmentName, applied fleet.Index) (*History, error) {
-	h, buffer := &History{}, make([]byte, 0, ScanBuffer)
+	h, buffer := &History{}, borrowBuffer()
+	defer returnBuffer(buffer)
 	var previous *segment
 	var damage error
 	// goOn notes damage, and reports whether what follows could still be of use.
@@ -97,7 +98,8 @@ func (m Dir) Entries(l fleet.Log, visit func(e Entry, raw []byte) error) error {
 			break
 		}
 	}
-	buffer := make([]byte, 0, ScanBuffer)
+	buffer := borrowBuffer()
+	defer returnBuffer(buffer)
 	for _, name := range names {
 		s, err := m.OpenSegment(name, buffer)
 		if err != nil {

@@ -87,6 +87,25 @@ type segment struct {
 	windowAt int64
 }
 
+// spareBuffer saves a scan from making its own. An agent collects its garbage too often for a pool to keep one.
+var spareBuffer = make(chan []byte, 1)
+
+func borrowBuffer() []byte {
+	select {
+	case buffer := <-spareBuffer:
+		return buffer
+	default:
+		return make([]byte, 0, ScanBuffer)
+	}
+}
+
+func returnBuffer(buffer []byte) {
+	select {
+	case spareBuffer <- buffer:
+	default:
+	}
+}
+
 // OpenSegment opens one file of the log, to be read through buffer.
 func (m Dir) OpenSegment(name SegmentName, buffer []byte) (*segment, error) {
 	f, _, err := OpenRegular(filepath.Join(m.WAL(), name.String()))

@@ -45,6 +45,7 @@ func gatewayCommand(*globals) *cobra.Command {
 	f.StringVar(&credentials, "credentials", "", "the directory of a platform's certificate")
 	f.StringVar(&scheduler, "scheduler", "", "the scheduler's HOST:PORT")
 	f.IntVar(&index, "index", 0, "which of the scheduler's gateways this is")
+	f.StringVar((*string)(&cfg.Zone), "zone", "", "the `ZONE` that it runs in, whose members it prefers")
 	f.BoolVar(&cfg.Passive, "passive", false, "close no client's connection, as a plain load balancer does not; for comparison")
 	for _, name := range []string{"credentials", "scheduler"} {
 		_ = cmd.MarkFlagRequired(name) // fails only for a flag that does not exist
@@ -69,7 +70,7 @@ func serveGateway(ctx context.Context, site hosts.Site, part hosts.Part, creds *
 	go hosts.FollowMoves(ctx, client, creds, part.Operators)
 	follower := hosts.NewFollower(site, part, client)
 	defer follower.Save()
-	cfg := gateway.Config{Credentials: creds, Routes: follower.Routes}
+	cfg := gateway.Config{Credentials: creds, Routes: follower.Routes, Zone: part.Gateway.Zone}
 	if port := part.Gateway.SharedPort; port != 0 {
 		cfg.Shared = net.JoinHostPort(part.Gateway.Bind, fmt.Sprint(port))
 	}

@@ -59,10 +59,10 @@ func joinCommand(g *globals) *cobra.Command {
 	var name, bind, tokenFile string
 	var sharedPort uint16
 	cmd := &cobra.Command{
-		Use: "join DIR (--zone ZONE --host HOST | --gateway)", Short: "Enrol this host as a machine that runs members, or as a gateway",
+		Use: "join DIR (--zone ZONE --host HOST | --gateway [--zone ZONE])", Short: "Enrol this host as a machine that runs members, or as a gateway",
 		Long: "Read a token from standard input, and make DIR ready for `requorum serve`. A machine's volumes are\n" +
 			"directories in DIR. Run a gateway on each host that has clients. Joining again keeps the volumes.",
-		Example: "  requorum join /var/lib/requorum/machine --zone b --host 10.0.2.7 <token\n  requorum join /var/lib/requorum/gateway --gateway <token",
+		Example: "  requorum join /var/lib/requorum/machine --zone b --host 10.0.2.7 <token\n  requorum join /var/lib/requorum/gateway --gateway --zone b <token",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !gateway && (m.Zone == "" || m.Host == "") {
@@ -86,7 +86,7 @@ func joinCommand(g *globals) *cobra.Command {
 				m.ID, m.Rack = fleet.MachineID(name), cmp.Or(m.Rack, fleet.Rack(m.Zone)+"-rack")
 				part := hosts.Part{Machine: &m}
 				if gateway {
-					part = hosts.Part{Gateway: &hosts.Gateway{Name: name, Bind: bind, SharedPort: sharedPort}}
+					part = hosts.Part{Gateway: &hosts.Gateway{Name: name, Bind: bind, Zone: m.Zone, SharedPort: sharedPort}}
 				}
 				return site.Join(cmd.Context(), token, part, confirmedStopped)
 			}
@@ -107,7 +107,7 @@ func joinCommand(g *globals) *cobra.Command {
 	}
 	f := cmd.Flags()
 	f.StringVar(&name, "name", "", "its `NAME` in the fleet (default: the host's)")
-	f.StringVar((*string)(&m.Zone), "zone", "", "the machine's `ZONE`")
+	f.StringVar((*string)(&m.Zone), "zone", "", "its `ZONE`. A gateway prefers the members there")
 	f.StringVar((*string)(&m.Rack), "rack", "", "its `RACK` (default: one for the whole zone)")
 	f.StringVar(&m.Host, "host", "", "the IP address or name by which others reach it")
 	f.IntVar(&m.Port, "port", hosts.DefaultPort, "the first of its ports. It uses 10, and 6 more for each volume of its capacity")

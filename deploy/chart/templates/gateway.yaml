@@ -31,6 +31,9 @@ spec:
         - name: join
           {{- include "requorum.container" . | nindent 10 }}
           command: [requorum, join, /data, --token-file=/join/token, --gateway, --bind=0.0.0.0, --shared-port=2379]
+          # Kubernetes copies this label from the node, from 1.35 on. Before that the gateway has no zone.
+          args: ["--zone=$(ZONE)"]
+          env: [{name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}]
           resources: {{ toJson .Values.gateway.resources }}
           volumeMounts:
             - {name: data, mountPath: /data}

@@ -25,11 +25,13 @@ type Config struct {
 	Credentials *pki.Credentials
 	// Routes returns at least those that changed after a version. It may wait a while for a change.
 	Routes func(ctx context.Context, after uint64) (orchestrator.RoutesReply, error)
+	// Zone is where it runs, if that is known. Members there are preferred.
+	Zone fleet.Zone
 	// Shared, if set, is an address for the clients of every cluster. Each names its own in its TLS hello.
 	Shared string
 	// Handover, if set, keeps the ports open from one gateway to the next.
 	Handover *Handover
-	// Passive closes no connection, as a Kubernetes Service does not. It gains nothing: clients of a dead
+	// Passive closes no connection and prefers no member, as a Kubernetes Service does not. It gains nothing: clients of a dead
 	// member then wait for their own keep-alives. It is only for measuring that (journal/the-gateway.md).
 	Passive bool
 }
@@ -88,7 +90,9 @@ func (g *gateway) learn(routes []orchestrator.Route) {
 	for _, route := range routes {
 		g.place(route)
 		address := route.Listen
-		g.ports.want(address, func(conn net.Conn, arrived func()) { g.serve(g.holderOf(address), conn, arrived) })
+		g.ports.want(address, func(conn net.Conn, arrived func()) {
+			g.serve(g.holderOf(address), client{Conn: conn, arrived: arrived})
+		})
 	}
 	// It opens only with the first routes, so that a probe of it shows when this gateway can take over.
 	if g.Shared != "" {
@@ -106,7 +110,7 @@ func (g *gateway) place(route orchestrator.Route) {
 	}
 	g.holders[route.Listen], g.routes[route.Cluster] = route.Cluster, route
 	if p := g.pools[route.Cluster]; p != nil {
-		p.place(route.Members)
+		p.place(g.ranked(route))
 	}
 }
 
@@ -124,8 +128,16 @@ func (g *gateway) holderOf(address string) fleet.ClusterName {
 	return g.holders[address]
 }
 
-// serve calls arrived once the connection has reached a member.
-func (g *gateway) serve(cluster fleet.ClusterName, conn net.Conn, arrived func()) {
+// A client is a connection that has yet to reach a member.
+type client struct {
+	net.Conn
+	// read is what the gateway has taken from it so far.
+	read []byte
+	// arrived is called once it has reached one.
+	arrived func()
+}
+
+func (g *gateway) serve(cluster fleet.ClusterName, c client) {
 	release, admitted := g.shares.take(string(cluster))
 	if !admitted {
 		return
@@ -133,7 +145,7 @@ func (g *gateway) serve(cluster fleet.ClusterName, conn net.Conn, arrived func()
 	defer release()
 	if p := g.enter(cluster); p != nil {
 		defer p.count(-1)
-		p.serve(conn, arrived)
+		p.serve(c)
 	}
 }
 
@@ -148,7 +160,7 @@ func (g *gateway) enter(cluster fleet.ClusterName) *pool {
 	p := g.pools[cluster]
 	if p == nil {
 		p = newPool(g.life, cluster, membersClient(g.Credentials), g.Passive)
-		p.place(route.Members)
+		p.place(g.ranked(route))
 		g.pools[cluster] = p
 	}
 	p.count(1)

@@ -22,35 +22,31 @@ func (g *gateway) serveByName(conn net.Conn, arrived func()) {
 	if !admitted {
 		return
 	}
-	name, whole := serverName(conn)
+	name, hello := serverName(conn)
 	release()
 	label, _, _ := strings.Cut(strings.ToLower(name), ".")
-	g.serve(fleet.ClusterName(label), whole, arrived)
+	g.serve(fleet.ClusterName(label), client{conn, hello, arrived})
 }
 
-// serverName returns the name in a connection's TLS hello, or none, and the connection as if nothing had been read.
-func serverName(conn net.Conn) (name string, _ net.Conn) {
+// serverName returns the name in a connection's TLS hello, or none, and all that it has read.
+func serverName(conn net.Conn) (name string, _ []byte) {
 	_ = conn.SetReadDeadline(time.Now().Add(helloWait)) // if it is closed, the read fails too
 	defer func() { _ = conn.SetReadDeadline(time.Time{}) }()
 	var read bytes.Buffer
-	_ = tls.Server(overheard{reading{conn, io.TeeReader(conn, &read)}}, &tls.Config{
+	_ = tls.Server(overheard{conn, io.TeeReader(conn, &read)}, &tls.Config{
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			name = hello.ServerName
 			return nil, io.EOF
 		},
 	}).Handshake() // it always fails
-	return name, reading{conn, io.MultiReader(&read, conn)}
+	return name, read.Bytes()
 }
 
-// reading is a connection that is read through something else.
-type reading struct {
+// overheard keeps TLS's alert from the client, whose handshake is with a member.
+type overheard struct {
 	net.Conn
 	from io.Reader
 }
 
-func (c reading) Read(p []byte) (int, error) { return c.from.Read(p) }
-
-// overheard keeps TLS's alert from the client, whose handshake is with a member.
-type overheard struct{ net.Conn }
-
-func (overheard) Write(p []byte) (int, error) { return len(p), nil }
+func (c overheard) Read(p []byte) (int, error) { return c.from.Read(p) }
+func (overheard) Write(p []byte) (int, error)  { return len(p), nil }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"io"
 	"log/slog"
 	"maps"
 	"math"
@@ -29,8 +28,8 @@ const (
 	// followFor is how long members are followed after the last client has left. One that dials for each
 	// call then finds them known.
 	followFor = time.Minute
-	// spreadWait is how long a crowd of first clients waits for the other members, once one is ready.
-	spreadWait = 10 * time.Millisecond
+	// choiceWait is how long the first clients wait to hear from the other members, once one is ready.
+	choiceWait = 20 * time.Millisecond
 )
 
 // A pool is the members of one cluster that is in use.
@@ -48,20 +47,33 @@ type pool struct {
 	// clients counts those that wait too. used is when one last came or left.
 	clients int
 	used    time.Duration
-	// begun is set once a client has been given a member, and settled spreadWait later.
+	// begun is set once a client could have been given a member, and settled choiceWait later.
 	begun, settled bool
 }
 
 type backend struct {
 	word
+	rank rank
+	// down has the peers that it takes for dead, by their peer addresses. condemned is set while another says that of it.
+	down      []string
+	condemned bool
+	// missed is set if it could not be reached since its last word.
+	missed   bool
 	unfollow context.CancelFunc
 	// connections lasts as long as its clients' do. It is nil while it has had none since they were cut.
 	connections context.Context
 	cut         context.CancelCauseFunc
 	// from has the addresses that they come from, as the member sees them.
 	from map[string]bool
+	// lastGiven is when it last got a client. uninvited is set if some have yet to be invited to a better member.
+	lastGiven time.Duration
+	uninvited bool
 	// answering is set when it sends a client anything, until the next tick.
 	answering atomic.Bool
+}
+
+func (b *backend) clients() api.RedialRequest {
+	return api.RedialRequest{From: slices.Collect(maps.Keys(b.from))}
 }
 
 // membersClient keeps a connection only for as long as it takes to ask a member again.
@@ -85,47 +97,54 @@ func (p *pool) unused() bool {
 	return p.clients == 0 && p.now-p.used >= followFor
 }
 
-func (p *pool) place(members []fleet.Address) {
+func (p *pool) place(members map[fleet.Address]rank) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for address, b := range p.backends {
-		if !slices.Contains(members, address) {
+		if _, placed := members[address]; !placed {
 			b.unfollow()
 			p.disconnect(b)
 			delete(p.backends, address)
 		}
 	}
-	for _, address := range members {
+	for address, rank := range members {
 		if p.backends[address] == nil {
 			placed, unfollow := context.WithCancel(p.life)
 			p.backends[address] = &backend{word: word{heard: p.now}, unfollow: unfollow, from: map[string]bool{}}
 			go p.follow(placed, address, p.backends[address])
 		}
+		p.backends[address].rank = rank
 	}
 }
 
-// follow hears a member for as long as it is placed. Any failure shows as its silence.
+// follow hears a member for as long as it is placed.
 func (p *pool) follow(ctx context.Context, address fleet.Address, b *backend) {
 	for pause := time.Duration(0); sleep(ctx, pause); pause = redialAfter {
-		stream, err := api.FollowReadiness.Open(ctx, p.client, address.Control, api.ReadyRequest{Cluster: p.cluster})
-		if err != nil {
-			continue
-		}
-		for said := make([]byte, 1); err == nil; {
-			if _, err = io.ReadFull(stream, said); err == nil {
-				p.hear(b, api.Readiness(said[0]))
-			}
-		}
-		_ = stream.Close()
+		_ = api.FollowNews(ctx, p.client, address.Control, api.ReadyRequest{Cluster: p.cluster}, func(news api.News) { p.hearNews(b, news) })
+		p.miss(b)
 	}
+}
+
+// miss gives a member no new client until its next word. It keeps those that it has.
+func (p *pool) miss(b *backend) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !b.missed && !p.settled {
+		p.wake()
+	}
+	b.missed = true
 }
 
 func (p *pool) hear(b *backend, readiness api.Readiness) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if b.condemned {
+		return
+	}
+	unheard := b.readiness == 0 || b.missed
 	wasReady, wasSlow := b.ready(p.now), b.slow(p.now)
-	b.word = b.then(readiness, p.now)
-	if b.ready(p.now) && !wasReady || b.slow(p.now) && !wasSlow {
+	b.word, b.missed = b.then(readiness, p.now), false
+	if b.ready(p.now) && !wasReady || b.slow(p.now) && !wasSlow || unheard {
 		p.judge()
 		p.wake()
 	}
@@ -153,7 +172,9 @@ func (p *pool) advance() {
 		}
 	}
 	p.now += tick
+	p.heedVerdicts()
 	p.judge()
+	p.bringBack()
 }
 
 // judge needs mu.
@@ -185,14 +206,10 @@ func (p *pool) moveClients(address fleet.Address, b *backend) {
 		return
 	}
 	p.damping = p.damping.move(b.word, p.now)
-	cut, req := b.cut, api.RedialRequest{From: slices.Collect(maps.Keys(b.from))}
+	cut := b.cut
 	b.connections = nil
 	time.AfterFunc(finishWait, func() { cut(errAskedToLeave) })
-	go func() {
-		ctx, cancel := context.WithTimeout(p.life, finishWait)
-		defer cancel()
-		_, _ = api.AskToRedial.Call(ctx, p.client, address.Control, req) // those that stay are cut
-	}()
+	go p.ask(api.AskToRedial, address, b.clients()) // those that stay are cut
 }
 
 // disconnect needs mu.
@@ -203,32 +220,19 @@ func (p *pool) disconnect(b *backend) {
 	}
 }
 
-// pick returns a ready member at random, or failing that one that is slow or just back, and the life of its connections, or else a channel to wait on.
+// pick returns one of the best members at random, and the life of its connections, or else a channel to wait on.
 func (p *pool) pick() (address string, _ *backend, _ context.Context, woken <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var ready, slow []fleet.Address
-	unheard := false
-	for address, b := range p.backends {
-		unheard = unheard || b.readiness == 0
-		if b.trusted(p.now) {
-			ready = append(ready, address)
-		} else if b.ready(p.now) || b.slow(p.now) {
-			slow = append(slow, address)
-		}
+	best, unheard := p.best()
+	if len(best) > 0 && !p.begun {
+		p.begun = true
+		time.AfterFunc(choiceWait, p.settle)
 	}
-	if len(ready) == 0 {
-		ready = slow
-	}
-	// The first client takes the first member to answer. A crowd that did would stay on that one for good.
-	if len(ready) == 0 || p.begun && unheard && !p.settled {
+	if len(best) == 0 || unheard && !p.settled {
 		return "", nil, nil, p.woken
 	}
-	if !p.begun {
-		p.begun = true
-		time.AfterFunc(spreadWait, p.settle)
-	}
-	chosen := ready[rand.IntN(len(ready))]
+	chosen := best[rand.IntN(len(best))]
 	b := p.backends[chosen]
 	if b.connections == nil {
 		b.connections, b.cut = context.WithCancelCause(p.life)
@@ -240,7 +244,7 @@ func (p *pool) pick() (address string, _ *backend, _ context.Context, woken <-ch
 func (p *pool) note(b *backend, from string) (forget func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	b.from[from] = true
+	b.from[from], b.lastGiven, b.uninvited = true, p.now, true
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -248,7 +252,7 @@ func (p *pool) note(b *backend, from string) (forget func()) {
 	}
 }
 
-func (p *pool) serve(conn net.Conn, arrived func()) {
+func (p *pool) serve(c client) {
 	held, cancel := context.WithTimeout(p.life, holdFor)
 	defer cancel()
 	for held.Err() == nil {
@@ -259,11 +263,14 @@ func (p *pool) serve(conn net.Conn, arrived func()) {
 			}
 		} else if member, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(life, "tcp", address); err == nil {
 			defer p.note(b, member.LocalAddr().String())()
-			arrived()
-			(&link{Conn: member, to: b, opened: time.Now()}).carry(life, conn)
+			c.arrived()
+			if len(c.read) > 0 {
+				_, _ = member.Write(c.read) // the next write fails too
+			}
+			(&link{Conn: member, to: b, opened: time.Now()}).carry(life, c.Conn)
 			return
-		} else {
-			sleep(held, redialAfter)
+		} else if life.Err() == nil {
+			p.miss(b)
 		}
 	}
 }

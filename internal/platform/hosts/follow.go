@@ -148,7 +148,7 @@ func (f *Follower) reply(after uint64) orchestrator.RoutesReply {
 	}
 	reply.Routes = make([]orchestrator.Route, 0, len(f.known.Clusters))
 	for _, r := range f.known.Clusters {
-		reply.Routes = append(reply.Routes, orchestrator.Route{Cluster: r.Cluster, Listen: net.JoinHostPort(f.bind, strconv.Itoa(r.Port)), Members: r.Members})
+		reply.Routes = append(reply.Routes, orchestrator.Route{Cluster: r.Cluster, Listen: net.JoinHostPort(f.bind, strconv.Itoa(r.Port)), Members: r.Members, Zones: r.Zones})
 	}
 	return reply
 }

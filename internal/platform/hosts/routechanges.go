@@ -74,6 +74,9 @@ func tagOf(routes []Route) uint64 {
 		for _, m := range r.Members {
 			text = append(append(text, ' '), m.Client...) // its other ports follow from that
 		}
+		for _, zone := range r.Zones {
+			text = append(append(text, ' '), zone...)
+		}
 		sum := sha256.Sum256(text)
 		tag += binary.BigEndian.Uint64(sum[:])
 	}
@@ -101,17 +104,23 @@ func (d *Driver) routesWithin(age time.Duration) routeTable {
 // workOutRoutes needs mu.
 func (d *Driver) workOutRoutes() routeTable {
 	members, versions := make(map[fleet.ClusterName][]fleet.Address, len(d.ports)), make(map[fleet.ClusterName]int64, len(d.ports))
+	zones := make(map[string]fleet.Zone, len(d.volumes))
 	for id, v := range d.volumes {
 		cluster, m := id.Cluster(), d.machines[v.value.Machine]
 		versions[cluster] = max(versions[cluster], v.version, m.version)
 		if v.value.Stage == inUse && m.value.Host != "" && !m.value.Removed {
-			members[cluster] = append(members[cluster], m.value.address(v.value.Port))
+			address := m.value.address(v.value.Port)
+			members[cluster], zones[address.Client] = append(members[cluster], address), m.value.Zone
 		}
 	}
 	table := routeTable{outdated: d.changed}
 	for cluster, port := range d.ports {
 		slices.SortFunc(members[cluster], func(a, b fleet.Address) int { return cmp.Compare(a.Client, b.Client) })
-		table.Clusters = append(table.Clusters, Route{cluster, port, members[cluster]})
+		route := Route{Cluster: cluster, Port: port, Members: members[cluster]}
+		for _, address := range route.Members {
+			route.Zones = append(route.Zones, zones[address.Client])
+		}
+		table.Clusters = append(table.Clusters, route)
 	}
 	slices.SortFunc(table.Clusters, byPort)
 	for _, r := range table.Clusters {

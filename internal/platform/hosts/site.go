@@ -72,6 +72,8 @@ func (o Operator) Addresses() (all []string) {
 type Gateway struct {
 	Name string `json:"name"`
 	Bind string `json:"bind"`
+	// Zone, if set, is the one that it runs in.
+	Zone fleet.Zone `json:"zone,omitempty"`
 	// SharedPort, if set, takes the clients of every cluster, by the name that each has dialled.
 	SharedPort uint16 `json:"sharedPort,omitzero"`
 }

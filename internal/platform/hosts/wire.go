@@ -175,6 +175,8 @@ type Route struct {
 	Cluster fleet.ClusterName `json:"cluster"`
 	Port    int               `json:"port"`
 	Members []fleet.Address   `json:"members,omitempty"`
+	// Zones has each member's, in the same order.
+	Zones []fleet.Zone `json:"zones,omitempty"`
 }
 
 // announcement says that a machine is alive. Now and then it has all that the ledger should have of it:

@@ -61,6 +61,8 @@ type World struct {
 	OpsPerSecond float64 `json:"opsPerSecond,omitempty"`
 	Burst        int     `json:"burst,omitempty"`
 	Volumes      string  `json:"volumes"`
+	// GatewayZone, if set, is the zone that the gateways and their clients are taken to be in.
+	GatewayZone fleet.Zone `json:"gatewayZone,omitempty"`
 	// PassiveGateway stands for a load balancer that resets no connection.
 	PassiveGateway bool `json:"passiveGateway,omitempty"`
 }

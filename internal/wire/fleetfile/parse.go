@@ -123,6 +123,9 @@ func (v Value) Fleet() *File {
 	if t := f.Topology; t.Zones*t.RacksPerZone*t.MachinesPerRack > MaxMachines {
 		topology.Fail("the topology has over %d machines", MaxMachines)
 	}
+	if zone := string(f.World.GatewayZone); v.r.err == nil && zone != "" && newRoom(f.Topology).parent[zone] != anywhere {
+		topology.Fail("world.gatewayZone is %.60q, and the last zone is z%d", zone, f.Topology.Zones-1)
+	}
 	if v.r.err == nil {
 		f.expand(entries)
 	}
@@ -139,6 +142,7 @@ func (w *World) read(v Value) {
 		"opsPerSecond":   func(v Value) { w.OpsPerSecond = v.Number(0.1, 100_000) },
 		"burst":          func(v Value) { w.Burst = v.Integer(1, 1_000_000) },
 		"volumes":        func(v Value) { w.Volumes = v.OneOf(Regional, Zonal, Local) },
+		"gatewayZone":    func(v Value) { w.GatewayZone = fleet.Zone(v.Text()) },
 		"passiveGateway": func(v Value) { w.PassiveGateway = v.Boolean() },
 	})
 }

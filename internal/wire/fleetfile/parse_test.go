@@ -17,6 +17,7 @@ world:
   opsPerSecond: 6.5
   burst: 12
   volumes: zonal
+  gatewayZone: z1
   passiveGateway: true
 topology: {zones: 3, racksPerZone: 3, machinesPerRack: 4, operators: 5, operatorZones: 4, volumesPerMachine: 10}
 lease: 30s
@@ -40,7 +41,7 @@ clusters:
 func TestEveryFieldHoweverTheFileWasSaved(t *testing.T) {
 	near := []string{"z0", "z0r1m2", "z1r2"}
 	want := &File{
-		Seed: 7, World: World{Reference, 6.5, 12, Zonal, true}, Topology: Topology{3, 3, 4, 5, 10, 4}, Lease: 30 * time.Second, Clocks: fleet.ClocksMayStop,
+		Seed: 7, World: World{Reference, 6.5, 12, Zonal, "z1", true}, Topology: Topology{3, 3, 4, 5, 10, 4}, Lease: 30 * time.Second, Clocks: fleet.ClocksMayStop,
 		Mirror: fleet.MirrorNone, Rebalance: new(false), Backups: Backups{Every: 5 * time.Minute, Keep: 3},
 		Clusters: []fleet.Spec{
 			{Name: "billing", Members: 5, Priority: 10, Mirror: fleet.MirrorAll, Tuning: fleet.Tuning{QuotaBytes: 8 << 30, Compaction: time.Hour}},
@@ -83,6 +84,7 @@ func TestAWrongFileGetsItsLineAndCause(t *testing.T) {
 		"lease: 60":                                       "line 1: lease must be a time with its unit",
 		"world:\n  preset: fast":                          "line 2: preset must be instant or reference",
 		"world: {opsPerSecond: .nan}":                     "line 1: opsPerSecond needs one plain value",
+		"world: {gatewayZone: z3}":                        `line 1: world.gatewayZone is "z3", and the last zone is z2`,
 		"topology:\n  zones: 3.7":                         `line 2: zones must be a whole number from 1 to 100, not "3.7"`,
 		"topology: {operators: 2}":                        "line 1: operators must be 1 or 3 or 5",
 		"topology: {zones: 99, racksPerZone: 999}":        "line 1: the topology has over 10000 machines",

@@ -60,7 +60,7 @@ func (h *host) parts() []*part {
 		if g.Host == h.Self {
 			all = append(all, &part{Process: proc.Process{Role: proc.Gateway, Name: fmt.Sprint(proc.Gateway, i)}, args: []string{
 				proc.Gateway, "--credentials", string(h.Dir.Credentials("platform")), "--scheduler", h.Scheduler.Addr(),
-				"--index", fmt.Sprint(i), fmt.Sprint("--passive=", h.File.World.PassiveGateway),
+				"--index", fmt.Sprint(i), fmt.Sprint("--passive=", h.File.World.PassiveGateway), fmt.Sprint("--zone=", h.File.World.GatewayZone),
 			}})
 		}
 	}

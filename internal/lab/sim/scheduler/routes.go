@@ -3,8 +3,6 @@ package scheduler
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -23,22 +21,35 @@ type routes struct {
 }
 
 type route struct {
-	members map[fleet.VolumeID]fleet.Address
+	members map[fleet.VolumeID]routed
 	version uint64
+}
+
+type routed struct {
+	address fleet.Address
+	zone    fleet.Zone
+}
+
+func (r *route) to(cluster fleet.ClusterName, listen string) orchestrator.Route {
+	whole := orchestrator.Route{Cluster: cluster, Listen: listen}
+	for _, m := range r.members {
+		whole.Members, whole.Zones = append(whole.Members, m.address), append(whole.Zones, m.zone)
+	}
+	return whole
 }
 
 func (s *scheduler) route(v scheduling.Volume) {
 	cluster := v.ID.Cluster()
 	var known fleet.Address
 	if r := s.routes.clusters[cluster]; r != nil {
-		known = r.members[v.ID]
+		known = r.members[v.ID].address
 	}
 	switch v.Address {
 	case known:
 	case fleet.Address{}:
 		delete(s.reroute(cluster).members, v.ID)
 	default:
-		s.reroute(cluster).members[v.ID] = v.Address
+		s.reroute(cluster).members[v.ID] = routed{v.Address, fleet.Zone(s.machines[v.Machine].Zone)}
 	}
 }
 
@@ -46,7 +57,7 @@ func (s *scheduler) route(v scheduling.Volume) {
 func (s *scheduler) reroute(cluster fleet.ClusterName) *route {
 	r := s.routes.clusters[cluster]
 	if r == nil {
-		r = &route{members: map[fleet.VolumeID]fleet.Address{}}
+		r = &route{members: map[fleet.VolumeID]routed{}}
 		s.routes.clusters[cluster] = r
 	}
 	r.version = s.next()
@@ -89,7 +100,7 @@ func (s *scheduler) routesAfter(ctx context.Context, req orchestrator.RoutesRequ
 	for cluster, n := range s.journal.endpoints {
 		if r := s.routes.clusters[cluster]; r.version > req.After {
 			if gateway, addr := s.share(n); gateway == req.Gateway {
-				reply.Routes = append(reply.Routes, orchestrator.Route{Cluster: cluster, Listen: addr, Members: slices.Collect(maps.Values(r.members))})
+				reply.Routes = append(reply.Routes, r.to(cluster, addr))
 			}
 		}
 	}

@@ -437,7 +437,7 @@ func TestAGatewayHearsOnlyOfItsOwnSharesChanges(t *testing.T) {
 		r.placed("a.1", "z0r0m0")
 		placed := r.placed("d.1", "z0r0m0")
 		news, _ := r.routesAfter(t.Context(), orchestrator.RoutesRequest{Gateway: 1, After: all.Version})
-		require.Equal(t, []orchestrator.Route{{Cluster: "d", Listen: "g1:101", Members: []fleet.Address{placed.Address}}}, news.Routes)
+		require.Equal(t, []orchestrator.Route{{Cluster: "d", Listen: "g1:101", Members: []fleet.Address{placed.Address}, Zones: []fleet.Zone{"z0"}}}, news.Routes)
 	})
 }
 

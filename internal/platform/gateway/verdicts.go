@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"slices"
+
+	"requorum/internal/wire/api"
+)
+
+// A gateway learns of the operators' verdict on a rack or zone from the members that survive it.
+
+func (p *pool) hearNews(b *backend, news api.News) {
+	p.hear(b, news.Readiness)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	changed := !slices.Equal(b.down, news.Down)
+	b.down = news.Down
+	if changed {
+		p.heedVerdicts()
+		p.judge()
+	}
+}
+
+// heedVerdicts takes each member that a living one calls dead to have been silent for long enough. It needs mu.
+func (p *pool) heedVerdicts() {
+	for address, b := range p.backends {
+		b.condemned = false
+		for _, witness := range p.backends {
+			b.condemned = b.condemned || witness.alive(p.now) && slices.Contains(witness.down, address.Peer)
+		}
+		if b.condemned {
+			b.heard = min(b.heard, p.now-silentAfter)
+			b.answered = b.heard
+			b.answering.Store(false)
+		}
+	}
+}

@@ -51,6 +51,8 @@ type Survey struct {
 	// Pressing is set if the cluster takes writes, and its clients wait for the operator all the same: its leader is slow
 	// or in a place that is not well, or a majority or a keeper is in a sick one.
 	Pressing bool
+	// Holding is set if a member that ran through a hot recovery has yet to be added again. It holds its clients' calls until then.
+	Holding bool
 	// Mistuned is set if a voter runs with another tuning than the spec's, or should be defragmented.
 	Mistuned bool
 	// Outdated counts those that run an earlier program.
@@ -96,6 +98,9 @@ func (s Survey) Stricken() bool { return s.Absent > s.spare() || s.alarm && s.su
 // Urgent reports whether the cluster can't take writes without the operator.
 func (s Survey) Urgent() bool { return s.phase != fleet.Open || s.Stricken() || s.Stalled }
 
+// Presses reports whether a cluster that takes writes should be looked at now. Amid others' recoveries, only calls that are held are a reason.
+func (s Survey) Presses(amidRecoveries bool) bool { return s.Holding || s.Pressing && !amidRecoveries }
+
 // ExpectsAlarm reports whether a majority's machines have just gone quiet, and a voter runs elsewhere.
 func (s Survey) ExpectsAlarm() bool {
 	return s.phase == fleet.Open && s.suspect > s.spare() && s.running > 0 && s.Unheard < alarmWithin
@@ -120,6 +125,7 @@ func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 	var ledFromUnwell, heirs bool
 	for _, m := range c.Members {
 		if m.Role != fleet.Voter {
+			s.countRejoiner(&c, &m, sight)
 			continue
 		}
 		seen := sight(m.Machine, m.Volume)
@@ -165,6 +171,16 @@ func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 	s.Pressing = s.Pressing || s.inSick > s.spare() || ledFromUnwell && heirs
 	s.Ailing = s.Ailing || s.Pressing || s.inSick > 0
 	return s
+}
+
+// countRejoiner presses on with a member that needs neither a boot nor a copy.
+func (s *Survey) countRejoiner(c *fleet.Cluster, m *fleet.Member, sight Sight) {
+	if c.Phase != fleet.Open || !c.Origin.Hot || m.Former == 0 || m.Evict != nil {
+		return
+	}
+	if seen := sight(m.Machine, m.Volume); seen.Known && seen.Running && seen.State < Suspect {
+		s.Pressing, s.Holding = true, s.Holding || m.Role == fleet.Joining
+	}
 }
 
 func (s *Survey) countMachine(seen *Sighting) {

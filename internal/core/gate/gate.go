@@ -40,8 +40,11 @@ type View struct {
 	Now           fleet.Uptime
 	Generation    fleet.Generation
 	Voter, Leader bool
-	// Frozen is set from a freeze until it leads another generation.
+	// Frozen is set from a freeze until it leads or rejoins another generation.
 	Frozen bool
+	// Rejoined is set from when it is carried into a generation as a joiner, until it votes. It has kept
+	// its clients, and a learner's rounds show as much as a voter's.
+	Rejoined bool
 	// Full is set if it is the only voter, and a mirror of its log is at its size limit.
 	Full bool
 	// Barred is set once it has applied word that its cluster's copies differ.
@@ -93,7 +96,7 @@ func (g *Gate) marked(v View) bool { return g.opened != 0 && g.opened == v.Gener
 // mute returns why not even a finished call may be answered.
 func (g *Gate) mute(v View) error {
 	switch {
-	case !v.Voter:
+	case !v.Voter && !v.Rejoined:
 		return ErrNotVoter
 	case v.Barred:
 		return ErrBarred

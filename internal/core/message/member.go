@@ -65,6 +65,8 @@ type MemberState struct {
 	Toiling bool `json:"toiling,omitempty"`
 	// Uncompared is set from a start until its copy has been compared with another voter's. Its gate is shut meanwhile.
 	Uncompared bool `json:"uncompared,omitempty"`
+	// Rejoined is set if it has kept its clients from an earlier generation, and has yet to vote in this one.
+	Rejoined bool `json:"rejoined,omitempty"`
 	// LogBase is the last entry that it can no longer send to a follower. Only a leader gives it.
 	LogBase fleet.Index `json:"logBase,omitempty"`
 	// Corrupt is set while etcd's CORRUPT alarm is raised.

@@ -117,9 +117,12 @@ func (p *planner) wantedChange(quorum message.MemberState) *fleet.Proposal {
 		if s := p.Volumes[m.Volume]; s.placed() && p.holds(*m) && p.freeURL(quorum, s) {
 			return &fleet.Proposal{Change: fleet.Change{Kind: fleet.UpdateURL, Member: m.ID, URLs: []string{s.Agent.Address.PeerURL()}}}
 		}
-		if peer.Learner {
+		if peer.Learner && (learner == nil || !p.able(*learner)) {
 			learner = m
 		}
+	}
+	if holding := p.holdingJoiners(quorum); len(holding) > 0 {
+		return p.addLearner(holding[0])
 	}
 	if learner == nil {
 		// A surplus voter goes at once, since its machine may be the only room for the next joiner.

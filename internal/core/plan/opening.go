@@ -176,6 +176,7 @@ func (p *planner) open(quorum message.MemberState) {
 			p.do(m.Volume, admission.Down, Step{Renew: true})
 		}
 	}
+	p.rejoinFrozen()
 	p.conclude("Generation %d opens.", p.Cluster.Generation)
 }
 

@@ -45,7 +45,7 @@ func (p *planner) againstPromoting(learner fleet.Member) string {
 	before := p.voters()
 	after := append(slices.Clone(before), learner)
 	nextIsReady := slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
-		return m.Role == fleet.Joining && m.Evict == nil && p.Volumes[m.Volume].booted() || m.Role == fleet.Voter && m.Evict != nil
+		return m.Role != fleet.Voter && m.ID != learner.ID && m.Evict == nil && p.Volumes[m.Volume].booted() || m.Role == fleet.Voter && m.Evict != nil
 	})
 	switch {
 	case len(before) < enoughCopies && p.slowerThanOthers(learner, message.SickAfter):

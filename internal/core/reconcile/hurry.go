@@ -37,8 +37,20 @@ func (l *look) judgeHurry() {
 	l.early = !l.hurried && l.r.reconciles && survey.ExpectsAlarm()
 	if l.hurried || l.early {
 		l.cut()
+	} else if survey.Holding {
+		l.skipAbsentJoiners()
 	}
 	l.recheck()
+}
+
+// skipAbsentJoiners keeps the members that a recovery left behind from delaying one whose clients wait.
+func (l *look) skipAbsentJoiners() {
+	for _, q := range l.inquiries {
+		if (q.member == nil || q.member.Role == fleet.Joining) && l.r.view.Sighting(q.Where.Machine, "").State >= detect.Suspect {
+			l.skimped = true
+			q.giveUp()
+		}
+	}
 }
 
 func (l *look) recheck() {

@@ -75,7 +75,7 @@ func (r *Reconciler) round() {
 	pause := max(routineDelay-r.now.Sub(r.since), held)
 	urgent := r.urgent(&r.record.Cluster)
 	r.recount(standingOf(&r.record.Cluster, urgent))
-	if urgent || pause <= 0 || held <= 0 && r.survey(&r.record.Cluster).Pressing {
+	if urgent || pause <= 0 || r.survey(&r.record.Cluster).Presses(held > 0) {
 		r.pass(urgent)
 	} else {
 		r.rest(pause)

@@ -174,6 +174,10 @@ func (m *machine) rewrite(d *disk, req message.RewriteRequest, reply func(*fleet
 		reply(refusal)
 		return
 	}
+	if p := s.process; p != nil && d.manifest.Becoming == (fleet.Identity{}) && agent.MayRejoin(s.facts(), m.seals[d.id], req) {
+		m.rejoin(d, req, reply)
+		return
+	}
 	m.fence(d, req.To.Generation()-1)
 	if s.watch != nil && agent.Readmits(req, s.watch.Identity) {
 		s.watch = nil

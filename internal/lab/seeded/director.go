@@ -87,7 +87,7 @@ func (w *world) pace(d time.Duration) time.Duration {
 var allSteps = []string{
 	"decided", "recorded", "read", "seal", "rewrite", "run", "propose", "renew", "scheduled", "create", "detach", "attach", "start", "delete",
 	"stopped", "sealed", "intended", "swapped", "counted", "booted", "elected", "proposed", "changed", "closed", "certified", "opened",
-	"note the mirrors of", "seal mirror", "carry", "noted", "aligned", "frozen", "relayed", "entered", "topped up", "carried",
+	"note the mirrors of", "seal mirror", "carry", "noted", "aligned", "frozen", "relayed", "entered", "topped up", "carried", "rejoined",
 }
 
 // trap waits for a number of steps, and then springs on the part that took the last.

@@ -53,9 +53,9 @@ func (p *process) load() {
 	p.synced, p.syncedTerm = d.last, d.term
 }
 
-func (p *process) boot() {
+func (p *process) startRaft(applied fleet.Index) {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(p.id.Member), ElectionTick: electionTicks, HeartbeatTick: 1, Storage: storage{p}, Logger: quiet{},
+		ID: uint64(p.id.Member), ElectionTick: electionTicks, HeartbeatTick: 1, Storage: storage{p}, Logger: quiet{}, Applied: uint64(applied),
 		MaxSizePerMsg: p.w.mix.batchBytes, MaxCommittedSizePerReady: 1 << 30, MaxInflightMsgs: 64, CheckQuorum: true, PreVote: true,
 	})
 	if err != nil {
@@ -63,6 +63,10 @@ func (p *process) boot() {
 	}
 	p.node, p.inTouch = node, p.w.now
 	p.postponeCampaign()
+}
+
+func (p *process) boot() {
+	p.startRaft(0)
 	p.w.every(p.actor, tickEvery, p.tick)
 	p.pump()
 	if slices.Equal(p.state.members.Voters(), []fleet.MemberID{p.id.Member}) {

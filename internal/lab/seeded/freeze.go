@@ -26,6 +26,10 @@ type port struct {
 	// inTouch is when it last heard a leader, or could have heard a majority.
 	inTouch time.Duration
 	lonely  int
+	// rejoined is set once it has kept its clients as a joiner.
+	rejoined bool
+	// changing is set while it rewrites its own volume.
+	changing bool
 }
 
 func (p *process) frozen() bool { return p.open == 0 }
@@ -86,7 +90,7 @@ func (p *process) await(holds func() bool, then func()) { p.poll(math.MaxInt64, 
 // freeze is the member's half. It returns what it has synced.
 func (p *process) freeze(through fleet.Generation, reply func(*fleet.Disk)) {
 	id, lastTerm := p.id, (through+1).FirstTerm()-1
-	if p.update(p.files.manifest.Freeze(id, through)) != nil {
+	if p.changing || p.update(p.files.manifest.Freeze(id, through)) != nil {
 		reply(nil)
 		return
 	}
@@ -115,7 +119,7 @@ func (p *process) freeze(through fleet.Generation, reply func(*fleet.Disk)) {
 func (m *machine) freeze(d *disk, req message.TestifyRequest, reply func(fleet.Testimony), otherwise func()) {
 	w, s, life := m.w, m.slot(d), m.agent
 	p, was := s.process, s.identity
-	if p == nil || !agent.MayFreeze(agent.Running{Identity: was, Booted: p.node != nil, Doubted: s.doubted}, req) {
+	if p == nil || !agent.MayFreeze(s.facts(), req) {
 		otherwise()
 		return
 	}

@@ -19,7 +19,7 @@ func (p *process) terms() gate.Terms { return gate.Terms{Applied: p.state.Term, 
 func (p *process) view() gate.View {
 	return gate.View{
 		Now: p.machine.uptime(), Generation: p.id.Generation(), Voter: p.node != nil && p.votes(), Leader: p.leader != 0, Barred: p.state.alarm,
-		Frozen: p.frozen(), Full: slices.ContainsFunc(p.links, func(l *link) bool { return l.full }) && len(p.state.members.Voters()) == 1,
+		Frozen: p.frozen(), Rejoined: p.rejoining(), Full: slices.ContainsFunc(p.links, func(l *link) bool { return l.full }) && len(p.state.members.Voters()) == 1,
 	}
 }
 

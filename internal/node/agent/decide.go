@@ -151,15 +151,18 @@ func MayCarry(running fleet.Identity, sealed fleet.Generation, req message.Carry
 // Became returns what a live process is, by its manifest. Only a process that this agent has sealed can
 // have been carried, and any other change to its manifest is not its own.
 func Became(was fleet.Identity, starts fleet.Starts, m volume.Manifest, sealed fleet.Generation) fleet.Identity {
-	if sealed >= was.Generation() && m.Starts == starts && volume.CarriesTo(was, m.Identity) {
+	if sealed >= was.Generation() && m.Starts == starts && volume.GoesOnAs(was, m.Identity) {
 		return m.Identity
 	}
 	return was
 }
 
 // MayGoOn returns why a live process may not go on with this manifest. A seal that the agent has
-// recorded too is the process's own freeze.
+// recorded too is the process's own freeze, and so is a rewrite that follows it.
 func MayGoOn(id fleet.Identity, starts fleet.Starts, m volume.Manifest, sealed fleet.Generation) *fleet.Refusal {
+	if m.Sealed() && volume.RejoinsAs(id, m.Becoming) {
+		m = m.Settle(0)
+	}
 	if refusal := m.Admits(id); refusal != nil && (refusal.Reason != fleet.Sealed || sealed < id.Generation()) {
 		return refusal
 	}

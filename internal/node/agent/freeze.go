@@ -27,7 +27,7 @@ func (a *agent) freeze(s *slot, req message.TestifyRequest) (none fleet.Testimon
 	a.locked(func() {
 		p = s.proc
 		if p != nil {
-			running = Running{Identity: p.Identity(), Booted: p.state.Booted, Doubted: s.doubted || s.view.doubted}
+			running = s.facts()
 		}
 	})
 	if p == nil || !MayFreeze(running, req) {
@@ -37,12 +37,7 @@ func (a *agent) freeze(s *slot, req message.TestifyRequest) (none fleet.Testimon
 	a.reached("freeze: recorded")
 	ctx, cancel := context.WithTimeout(a.life, freezePatience)
 	defer cancel()
-	// Beside the member's own syncs. Without it, the next agent would take the mark for another's, and kill the member.
-	saved := make(chan struct{})
-	go func() {
-		defer close(saved)
-		_ = a.seals.save() // the agent's beat reports a failure, and the mark is the seal all the same
-	}()
+	saved := a.saveSeals()
 	disk, err := api.Freeze.Call(ctx, a.members, p.Address.Control, api.FreezeRequest{Identity: running.Identity, Through: req.Seal})
 	// Its word counts only if its volume is still here, and shows the mark.
 	v := a.glanceBriefly(a.life, s)
@@ -66,6 +61,16 @@ func (a *agent) freeze(s *slot, req message.TestifyRequest) (none fleet.Testimon
 	return fleet.Testimony{
 		Volume: s.id, Machine: a.machine, Identity: id, Starts: p.Starts, SealedThrough: v.manifest.SealedThrough, Running: true, Disk: &disk,
 	}, true
+}
+
+// saveSeals runs beside a member's own syncs. Without it, the next agent would take the member's mark for another's, and kill it.
+func (a *agent) saveSeals() <-chan struct{} {
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		_ = a.seals.save() // the agent's beat reports a failure, and the mark is the seal all the same
+	}()
+	return saved
 }
 
 // carry has a frozen member enter a new generation as its only voter (rule 14).
@@ -132,7 +137,7 @@ func (a *agent) catchUp(s *slot, p *process, was fleet.Identity, v view) fleet.I
 func (a *agent) become(s *slot, p *process, id fleet.Identity) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !volume.CarriesTo(p.Identity(), id) {
+	if !volume.GoesOnAs(p.Identity(), id) {
 		return
 	}
 	p.identity.Store(&id)

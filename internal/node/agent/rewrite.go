@@ -47,12 +47,18 @@ func (a *agent) rewriteInTurn(s *slot, req message.RewriteRequest) error {
 		if done, err := a.mayRewrite(s, v.manifest, req); done || err != nil {
 			return err
 		}
+		rejoined := a.rejoin(s, req)
+		if rejoined {
+			return nil
+		}
 		if err := a.stop(s, refOf(req.To), req.To.Generation()-1); err != nil {
 			return err
 		}
 		if err := a.endMember(s, func(p message.Permit) bool { return Readmits(req, p.Identity) }, (*process).kill); err != nil {
 			return err
 		}
+	} else if err := a.endMember(s, func(p message.Permit) bool { return p.Identity == v.manifest.Identity }, (*process).kill); err != nil {
+		return err // an earlier agent may have left one half rejoined
 	}
 	lock, m, err := a.lockSettled(s)
 	if err != nil {

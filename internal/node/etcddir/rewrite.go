@@ -246,6 +246,10 @@ func EndRewrite(dataDir string) error {
 	if err := syncDataDir(dataDir); err != nil {
 		return ignore(err, fs.ErrNotExist) // it had yet to make the directory
 	}
+	// A running member swaps only its log.
+	if err := ignore(durable.Sync(filepath.Join(dataDir, walfile.MemberName)), fs.ErrNotExist); err != nil {
+		return err
+	}
 	return Discard(dataDir)
 }
 

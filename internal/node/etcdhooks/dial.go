@@ -35,12 +35,16 @@ func NewServer(c config.ServerConfig) (*etcdserver.EtcdServer, error) {
 
 // Start lets a server from NewServer hear its peers, and starts it. Every hook must be in place.
 func Start(s *etcdserver.EtcdServer) {
+	addPeers(s)
+	s.Start()
+}
+
+func addPeers(s *etcdserver.EtcdServer) {
 	for _, m := range s.Cluster().Members() {
 		if m.ID != s.MemberID() {
 			(*Transport(s)).AddPeer(m.ID, m.PeerURLs)
 		}
 	}
-	s.Start()
 }
 
 // Dialler makes a connection to a peer.

@@ -13,9 +13,13 @@ const maxInflightBytes = 16 << 20
 func RestartRaft(s *etcdserver.EtcdServer, log raft.Storage) {
 	slot := RaftNode(s)
 	(*slot).Stop()
-	*slot = raft.RestartNode(&raft.Config{
+	*slot = raft.RestartNode(raftConfig(s, log))
+}
+
+func raftConfig(s *etcdserver.EtcdServer, log raft.Storage) *raft.Config {
+	return &raft.Config{
 		ID: uint64(s.MemberID()), Storage: log, ElectionTick: s.Cfg.ElectionTicks, HeartbeatTick: 1,
 		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512, MaxInflightBytes: maxInflightBytes, CheckQuorum: true, PreVote: s.Cfg.PreVote,
 		Logger: etcdserver.NewRaftLoggerZap(s.Logger().Named("raft")),
-	})
+	}
 }

@@ -143,7 +143,7 @@ func (m *member) lead(ctx context.Context, g fleet.Generation, origin fleet.Orig
 	if err := m.node.awaitApplied(ctx, last.Index); err != nil {
 		return err
 	}
-	if members := m.node.membership(); len(members.Voters()) != 1 || members.Voters()[0] != m.Identity.Member {
+	if members := m.node.membership(); len(members.Voters()) != 1 || members.Voters()[0] != m.node.id() {
 		return fleet.Refuse(fleet.Invalid, "the generation's opening entries leave the membership %v", members)
 	}
 	// Raft drops the request until it has itself noted that the removals were applied.

@@ -104,6 +104,7 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 	stream := func(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		ctx, end := context.WithCancel(s.Context())
 		defer end()
+		handler = m.streamEvenAsLearner(info, handler)
 		from, _ := peer.FromContext(ctx)
 		leaving := clients.leavingOf(cmp.Or(jsonapi.RelayedFrom(ctx), from.Addr.String()))
 		served := ctx
@@ -158,9 +159,10 @@ func (s streamIn) Context() context.Context { return s.ctx }
 func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if _, ok := req.(*pb.StatusRequest); ok && !m.node.IsMemberExist(m.node.MemberID()) {
 		// etcd panics if it is asked before it has learned of itself.
-		header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.Identity.Member)}
+		header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.node.id())}
 		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{"requorum: this member has not joined yet, or has been removed"}}, nil
 	}
+	handler = m.evenAsLearner(info, handler)
 	switch req.(type) {
 	case *pb.StatusRequest, *pb.AuthenticateRequest:
 		// These and the member list show no keys, and clients find a member and log in by them. Stock etcd answers them for any certificate.

@@ -46,7 +46,7 @@ func (m *member) giveMark(_ context.Context, ref peerRef) (sample, error) {
 	db := m.node.sums.Backend()
 	mark, ok := db.MarkAt(applied)
 	if !ok {
-		return sample{}, fleet.Refuse(fleet.Busy, "member %s is still catching up with its own database", m.Identity.Member)
+		return sample{}, fleet.Refuse(fleet.Busy, "member %s is still catching up with its own database", m.node.id())
 	}
 	archived, _ := m.log.Load().held.word()
 	return sample{mark, db.KeysThrough(mark.Revision), m.Identity.Volume, archived}, nil

@@ -88,7 +88,7 @@ func (h *hearing) quiet(now api.Uptime) time.Duration {
 // word describes this member, and gives how long it has heard no majority by any means.
 func (m *member) word(others []fleet.MemberID) (w detect.Word, alone time.Duration) {
 	_, last, _ := m.log.Load().progress()
-	w = detect.Word{ID: m.Identity.Member, Leads: m.node.leads(), Stalled: m.stalled() >= detect.Slow, Mirrored: len(m.mirrors()) > 0, Last: last, Sick: m.inSickPlace()}
+	w = detect.Word{ID: m.node.id(), Leads: m.node.leads(), Stalled: m.stalled() >= detect.Slow, Mirrored: len(m.mirrors()) > 0, Last: last, Sick: m.inSickPlace()}
 	h, now := &m.node.port.hearing, api.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -106,7 +106,7 @@ func (m *member) word(others []fleet.MemberID) (w detect.Word, alone time.Durati
 }
 
 func (m *member) otherVoters() []fleet.MemberID {
-	return slices.DeleteFunc(m.node.membership().Voters(), func(id fleet.MemberID) bool { return id == m.Identity.Member })
+	return slices.DeleteFunc(m.node.membership().Voters(), func(id fleet.MemberID) bool { return id == m.node.id() })
 }
 
 func (m *member) answerPing(_ context.Context, ref peerRef) (detect.Word, error) {
@@ -208,7 +208,7 @@ func (m *member) tellRaft(ctx context.Context, a detect.Advice, status raft.Stat
 	ctx, cancel := context.WithTimeout(ctx, wordLife)
 	defer cancel()
 	if a.Forget {
-		_ = m.node.tell(ctx, m.Identity.Member, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(status.GetTerm())})
+		_ = m.node.tell(ctx, m.node.id(), &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(status.GetTerm())})
 	}
 	if a.Campaign {
 		_ = m.node.port.Campaign(ctx)

@@ -43,6 +43,7 @@ func (m *member) controlCalls() http.Handler {
 	api.Freeze.Handle(mux, m.freeze)
 	api.ReadMemberTail.HandleStream(mux, m.readTail)
 	api.CarryMember.Handle(mux, m.carry)
+	api.RejoinMember.Handle(mux, m.rejoin)
 	api.NoteArchived.Handle(mux, m.noteArchived)
 	api.Defragment.Handle(mux, m.defragment)
 	mux.Handle("GET /metrics", metricsHandler())
@@ -83,6 +84,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	m.pulse.describe(&s)
 	m.node.port.pauses.describe(&s)
 	s.Toiling, s.Uncompared = m.pulse.toils(m.node), !m.node.compared.Load()
+	s.Rejoined = m.node.rejoined.Load()
 	m.latency.Store(int64(s.Latency))
 	if s.Floor.Commit.Term.Generation() != id.Generation() {
 		s.Floor = fleet.Floor{}

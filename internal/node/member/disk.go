@@ -38,6 +38,8 @@ type disk struct {
 	// receiving counts the bytes of a snapshot that has not yet become the database.
 	receiving atomic.Int64
 	transfer  transfer
+	// purging is held while old files of the log are deleted, and moving to compare or exchange its directory.
+	purging, moving sync.Mutex
 
 	mu sync.Mutex
 	// reading is of the log, and measuring of the database.
@@ -141,6 +143,8 @@ func (m *member) followDisk(ctx context.Context) error {
 // expectLog fails if the log is no longer on the volume. etcd would go on acknowledging writes to
 // deleted files, and pass for a copy.
 func (m *member) expectLog() error {
+	m.disk.moving.Lock()
+	defer m.disk.moving.Unlock()
 	now, err := os.Stat(datadir.ToWALDir(m.dataDir()))
 	if err != nil {
 		return fmt.Errorf("lost the volume: %w", err)

@@ -121,7 +121,7 @@ func (m *member) rank(leader uint64) (_ int, wanted bool) {
 		return 0, false
 	}
 	left, enough := m.votersBut(gone)
-	rank := slices.Index(left, m.Identity.Member)
+	rank := slices.Index(left, m.node.id())
 	if rank >= 0 && len(m.mirrors()) > 0 { // it is better led by one whose writes wait for no mirror
 		rank += len(left)
 	}
@@ -145,7 +145,7 @@ func (m *member) replaceLeader(ctx context.Context, word *told) {
 		race := detect.Race{
 			Since: api.Now().Sub(began), Term: fleet.Term(status.GetTerm()), Follows: status.Lead != raft.None,
 			Stalled: slices.ContainsFunc(m.mirrors(), func(s message.MirrorStatus) bool { return s.Down }),
-			Self:    detect.Candidate{ID: m.Identity.Member, Last: last}, Rival: h.takeRival(),
+			Self:    detect.Candidate{ID: m.node.id(), Last: last}, Rival: h.takeRival(),
 		}
 		m.tellRaft(ctx, succession.Next(race), status)
 		pace.Sleep(ctx, max(detect.SuccessionEvery, race.Since/16))

@@ -121,7 +121,7 @@ func (m *member) orderCopy(ctx context.Context, req message.FillRequest) error {
 func (m *member) takeCopy(_ context.Context, body io.Reader) (none rpc.None, err error) {
 	c := m.filling.wanted.Swap(nil)
 	if c == nil {
-		return none, fleet.Refuse(fleet.Mismatch, "member %s has asked for no copy", m.Identity.Member)
+		return none, fleet.Refuse(fleet.Mismatch, "member %s has asked for no copy", m.node.id())
 	}
 	defer func() { c.ended <- err }()
 	defer c.turn.End()
@@ -147,13 +147,14 @@ func (m *member) takeCopy(_ context.Context, body io.Reader) (none rpc.None, err
 func (m *member) installCopy(ctx context.Context, c *wantedCopy, compare bool) error {
 	began, at := time.Now(), c.message.GetSnapshot().GetMetadata()
 	// Raft takes no snapshot that leaves the member out. The entry that adds it will make it a learner again.
-	if own := uint64(m.Identity.Member); !slices.Contains(at.ConfState.Learners, own) && !slices.Contains(at.ConfState.Voters, own) {
+	if own := uint64(m.node.id()); !slices.Contains(at.ConfState.Learners, own) && !slices.Contains(at.ConfState.Voters, own) {
 		at.ConfState.Learners = append(at.ConfState.Learners, own)
 	}
 	index := <-c.index
 	etcdhooks.OfferIndex(m.node.EtcdServer, index)
 	defer etcdhooks.OfferIndex(m.node.EtcdServer, nil)
 	if compare {
+		m.node.trusted.Store(false)
 		m.node.compared.Store(false)
 		defer func() { go m.compareAfresh(ctx) }()
 	}

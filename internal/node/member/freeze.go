@@ -71,6 +71,7 @@ func (m *member) stopVoting(req api.FreezeRequest, lastTerm fleet.Term) (fleet.I
 	m.log.Load().set.Enter(fleet.Identity{})
 	// A stream to a dead peer can block for seconds, and applying that peer's removal would wait for it.
 	m.peerConns.closeAll()
+	go m.peers.CloseIdleConnections() // a peer's own freeze would fail the next call on one
 	return id, nil
 }
 
@@ -108,7 +109,7 @@ func (m *member) readTail(_ context.Context, req api.TailRequest, w http.Respons
 	if req.UID != m.Identity.UID || req.Stretch.Volume != m.Identity.Volume {
 		return fleet.Refuse(fleet.Mismatch, "this is volume %s of cluster %s, not %s of %s", m.Identity.Volume, m.Identity.UID, req.Stretch.Volume, req.UID)
 	} else if !m.isBooted() || !m.manifest.Load().Sealed() {
-		return fleet.Refuse(fleet.Unsealed, "member %s is not frozen", m.Identity.Member)
+		return fleet.Refuse(fleet.Unsealed, "member %s is not frozen", m.node.id())
 	}
 	err := m.log.Load().set.ReadTail(req.Stretch.After, req.Stretch.Last, w)
 	if err != nil && fleet.ReasonOf(err) == "" {

@@ -60,7 +60,7 @@ func (m *member) judgeGrowth(disk room.Disk) (stopped bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	db := m.room()
-	self, found := m.node.membership().Find(m.Identity.Member)
+	self, found := m.node.membership().Find(m.node.id())
 	switch {
 	case !found || self.Learner: // a copy that arrives is no doing of the tenant's
 		g.lately = room.GrowthFrom(db.File)

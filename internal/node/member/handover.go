@@ -26,7 +26,7 @@ func (m *member) handOver(ctx context.Context, req message.HandOverRequest) (non
 		return none, err
 	}
 	heir, ok := m.node.membership().Find(req.To)
-	if !ok || heir.Learner || heir.ID == m.Identity.Member {
+	if !ok || heir.Learner || heir.ID == m.node.id() {
 		return none, fleet.Refuse(fleet.Mismatch, "member %s is not another voter", req.To)
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)

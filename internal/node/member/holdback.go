@@ -163,6 +163,8 @@ func (m *member) releaseLog(ctx context.Context) {
 
 // purgeLog runs etcd's purge once. That leaves the newest files, and stops at the first that is locked.
 func (m *member) purgeLog(kept uint) error {
+	m.disk.purging.Lock()
+	defer m.disk.purging.Unlock()
 	if err := m.expectLog(); err != nil { // its locks protect no other log
 		return err
 	}

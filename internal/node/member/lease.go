@@ -69,7 +69,7 @@ func (m *member) challengeVoters(ctx context.Context) error {
 	for i, id := range voters {
 		all.Go(func() (err error) {
 			ref := peerOf(self, id)
-			if voter, _ := members.Find(id); id == m.Identity.Member {
+			if voter, _ := members.Find(id); id == m.node.id() {
 				lengths[i], err = m.answerChallenge(ctx, ref)
 			} else {
 				lengths[i], err = challenge.Call(ctx, m.peers, peerAddress(voter), ref)

@@ -56,7 +56,7 @@ func (m *member) stop(ctx context.Context) {
 func (m *member) warnOfRemoval(ctx context.Context, voter fleet.Peer) {
 	ctx, cancel := context.WithTimeout(ctx, noticeWait+finishWait)
 	defer cancel()
-	if voter.ID == m.Identity.Member {
+	if voter.ID == m.node.id() {
 		m.closeClientPort(ctx)
 	} else if m.node.port.hearing.lately(voter.ID) {
 		_, _ = seeOff.Call(ctx, m.peers, peerAddress(voter), peerOf(m.node.identity(), voter.ID)) // it is removed either way

@@ -10,7 +10,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
-	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/node/promised"
 	"requorum/internal/node/volume"
@@ -41,7 +40,7 @@ func (m *member) alignMirrors(ctx context.Context) error {
 		m.gate.Wake()
 		err = log.set.AlignedOrReleased(ctx)
 	}
-	runningRaft = *etcdhooks.RaftNode(m.node.EtcdServer) // which a top-up replaces
+	m.node.prepareToRejoin() // after a top-up, which replaces the Raft node
 	return err
 }
 

@@ -27,17 +27,22 @@ const snapshotGap = 4000
 // node is the etcd server, in Requorum's terms.
 type node struct {
 	*etcdserver.EtcdServer
-	// self changes its generation when the member is carried.
+	raft *etcdhooks.Raft
+	// self changes its generation when the member is carried, and its ID too when it rejoins.
 	self    atomic.Pointer[fleet.Identity]
 	sums    *sums.Guard
 	orphans orphans.Leases
 	bound   leaseBound
 	// voter stays false until the server is set, so the gate asks nothing else before then.
 	voter atomic.Bool
+	// rejoined is as in gate.View.
+	rejoined atomic.Bool
 	// full is set while it is the only voter and a mirror is full.
 	full atomic.Bool
 	// compared is set once the comparison after its start has ended.
 	compared atomic.Bool
+	// trusted is set while a copy that was compared before it rejoined is compared again. That holds back its vote, and not its gate.
+	trusted atomic.Bool
 	// sweeping is set if its last comparison found the same history, and a compaction kept it from comparing the keys.
 	sweeping atomic.Bool
 	// markDue asks the applier for a snapshot mark in the log.
@@ -58,8 +63,9 @@ func (n *node) HasLeader() bool { return n.Lead() != raft.None && !n.port.frozen
 func (n *node) leads() bool     { return n.Lead() == uint64(n.id()) }
 
 func (n *node) View() gate.View {
-	v := gate.View{Voter: n.Voter(), Full: n.full.Load(), Uncompared: !n.compared.Load()}
-	if v.Voter {
+	v := gate.View{Rejoined: n.rejoined.Load(), Voter: n.Voter(), Full: n.full.Load(), Uncompared: !n.compared.Load() && !n.trusted.Load()}
+	v.Rejoined = v.Rejoined || n.rejoined.Load() // each of the two is set before the other is cleared
+	if v.Voter || v.Rejoined {
 		v.Leader, v.Barred, v.Frozen = n.HasLeader(), n.Barred(), n.port.frozen()
 	}
 	v.Generation = n.identity().Generation() // after Frozen: a thaw comes after the change

@@ -58,7 +58,7 @@ func peerAddress(p fleet.Peer) string { return strings.TrimPrefix(p.URLs[0], "ht
 func (m *member) toPeers(call func(address string, ref peerRef)) {
 	var all sync.WaitGroup
 	for _, peer := range m.node.membership() {
-		if peer.ID != m.Identity.Member {
+		if peer.ID != m.node.id() {
 			all.Go(func() { call(peerAddress(peer), peerOf(m.node.identity(), peer.ID)) })
 		}
 	}
@@ -122,6 +122,13 @@ func (m *member) unlessFrozen(next http.Handler) http.Handler {
 	})
 }
 
+// hasLeft reports whether a peer is still in a generation that this member was carried out of. etcd's answer would
+// end that peer, which may yet rejoin or be the next source.
+func (n *node) hasLeft(from, to types.ID) bool {
+	self := n.identity()
+	return fleet.MemberID(to) != self.Member || fleet.MemberID(from).Generation() < self.Carried && n.IsIDRemoved(uint64(from))
+}
+
 // turnAway is slow, since etcd would otherwise ask again ten times a second.
 func turnAway(w http.ResponseWriter, r *http.Request) {
 	pace.Sleep(r.Context(), strangerWait)
@@ -150,8 +157,7 @@ func (c *connections) closeAll() {
 // again in 100 ms, and until then messages would take a path that drops all but 64 of a burst.
 func (m *member) streamGet(w http.ResponseWriter, r *http.Request) {
 	if from, err := types.IDFromString(r.Header.Get("X-Server-From")); err == nil {
-		// etcd would end a member that this one's carry removed, and that may yet be the next source.
-		if self := m.node.identity(); self.Carried != 0 && fleet.MemberID(from).Generation() < self.Carried && m.node.IsIDRemoved(uint64(from)) {
+		if to, _ := types.IDFromString(r.Header.Get("X-Raft-To")); m.node.hasLeft(from, to) {
 			turnAway(w, r)
 			return
 		}

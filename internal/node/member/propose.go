@@ -97,7 +97,7 @@ func (m *member) commitChange(ctx context.Context, p fleet.Proposal, entry *raft
 	// etcd's own calls would forward the change to a new leader, whose membership nobody checked.
 	// Raft drops a proposal that names a term unless this member still leads in it.
 	proposal := &raftpb.Message{Type: raftpb.MsgProp.Enum(), Term: new(uint64(term)), Entries: []*raftpb.Entry{entry}}
-	if err := m.node.tell(ctx, m.Identity.Member, proposal); err != nil {
+	if err := m.node.tell(ctx, m.node.id(), proposal); err != nil {
 		return err
 	}
 	err := pace.Poll(ctx, func() (bool, error) {

@@ -28,6 +28,8 @@ func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readi
 			return api.IsFrozen, nil
 		}
 		return api.IsWaiting, nil // it is being carried
+	case shut != nil && m.node.rejoined.Load():
+		return api.IsFrozen, nil // so that it keeps its clients for a moment longer
 	case errors.Is(shut, gate.ErrNotVoter), errors.Is(shut, gate.ErrBarred), errors.Is(shut, gate.ErrNoLease):
 		return api.IsSick, nil
 	case shut != nil, m.clients.Load() == nil:

@@ -57,7 +57,7 @@ func (m *member) sendCopy(ctx context.Context, req copyRequest) (none rpc.None, 
 		return none, err
 	}
 	if !m.node.Voter() || !m.node.compared.Load() || m.node.Barred() {
-		return none, fleet.Refuse(fleet.Mismatch, "member %s is no voter whose copy is known to be like the others", m.Identity.Member)
+		return none, fleet.Refuse(fleet.Mismatch, "member %s is no voter whose copy is known to be like the others", m.node.id())
 	}
 	turn, taken := m.tryTurn(turns.Out, req.Urgent)
 	if !taken {

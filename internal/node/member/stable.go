@@ -37,7 +37,7 @@ func (m *member) rollCall(ctx context.Context) map[fleet.MemberID]bool {
 	ctx, cancel := context.WithTimeout(ctx, rollCallWait)
 	defer cancel()
 	var mu sync.Mutex
-	open := map[fleet.MemberID]bool{m.Identity.Member: true}
+	open := map[fleet.MemberID]bool{m.node.id(): true}
 	m.toPeers(func(address string, ref peerRef) {
 		answer, _ := askOpen.Call(ctx, m.peers, address, ref) // one that is silent is not open
 		mu.Lock()

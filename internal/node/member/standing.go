@@ -35,10 +35,25 @@ func (m *member) seeStanding() {
 	defer m.seeing.Unlock()
 	if members := m.node.membership(); m.isBooted() {
 		voters := members.Voters()
-		m.node.voter.Store(slices.Contains(voters, m.Identity.Member))
+		m.node.voter.Store(slices.Contains(voters, m.node.id()))
+		if m.node.Voter() {
+			m.node.rejoined.Store(false)
+		}
 		m.node.full.Store(message.OutOfMirror(members, m.mirrors()))
 	}
 	m.gate.Wake()
+}
+
+// standAsJoiner gives the member a new ID, which is in no membership yet.
+func (m *member) standAsJoiner(id fleet.Identity) {
+	m.seeing.Lock()
+	defer m.seeing.Unlock()
+	n := m.node
+	n.rejoined.Store(n.rejoined.Load() || n.Voter()) // one that never voted has no clients to keep
+	n.trusted.Store(n.trusted.Load() || n.compared.Load())
+	n.compared.Store(false)
+	n.voter.Store(false)
+	n.self.Store(&id)
 }
 
 // followRaft tells the gate, and all who wait on it, of the member's standing. It sees a new leader

@@ -83,7 +83,8 @@ func (m *member) disarm(ctx context.Context, orphansToo bool) {
 		orphan := !slices.ContainsFunc(members, func(p fleet.Peer) bool { return p.ID == id })
 		// So far from the quota, only the disk that a removed member has left can have been the cause.
 		replaced := m.node.leads() && m.node.IsIDRemoved(a.MemberID) && db.File <= db.Quota/2
-		if a.Alarm != pb.AlarmType_NOSPACE || id != m.Identity.Member && !replaced && (!orphan || !orphansToo) {
+		own := id == m.node.id() || id == m.Identity.Member // etcd's services raise it under the ID that the process began with
+		if a.Alarm != pb.AlarmType_NOSPACE || !own && !replaced && (!orphan || !orphansToo) {
 			continue
 		}
 		if _, err := m.node.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: a.MemberID, Alarm: a.Alarm}); err == nil {

@@ -55,6 +55,9 @@ func (n *Note) Raise(p fleet.Promise) {
 	n.last, n.failing = p, err != nil
 }
 
+// Become makes the next promise that of a new member in the same process.
+func (n *Note) Become(id fleet.Identity) { n.Of, n.last = id, fleet.Promise{} }
+
 // Read returns the member's highest promise in any of the files. One that is missing, damaged or another member's shows none.
 func Read(id fleet.Identity, paths ...string) (highest fleet.Promise) {
 	for _, path := range paths {

@@ -13,9 +13,10 @@ const (
 	lateAfter, silentAfter = 2 * api.ReadinessEvery, time.Second
 	// electionLag is how much later than its leader a follower may be ready.
 	electionLag = 200 * time.Millisecond
-	// When a quorum is lost, one survivor can go on saying that it is ready for longer than another:
-	// for an election time-out, or until its own freeze arrives.
-	staleInElection, staleInFreeze = 2500 * time.Millisecond, 500 * time.Millisecond
+	// When a quorum is lost, one survivor can go on saying that it is ready for longer than another, for an election time-out.
+	staleInElection = 2500 * time.Millisecond
+	// rejoinWait is how long a frozen member has to follow another into the new generation, and answer the calls that it holds.
+	rejoinWait = 2 * time.Second
 	// Members that wake together may be of a generation that has been replaced. They say that they are
 	// ready until a write stalls, or an operator reaches them, which takes less than doubtFor.
 	doubtFor = 5 * time.Second
@@ -90,8 +91,7 @@ func (w word) yields(to word, now time.Duration) bool {
 	case api.IsSick:
 		return true
 	case api.IsFrozen:
-		// The news of its own freeze can come after the source's of being ready.
-		return to.since > w.wasReady || to.heard-w.since >= staleInFreeze
+		return to.heard-max(to.since, w.since) >= rejoinWait
 	}
 	return now >= to.steady && now-to.since >= electionLag && (overtaken || to.heard-w.since >= staleInElection)
 }

@@ -142,7 +142,7 @@ func (w *World) read(v Value) {
 		"opsPerSecond":   func(v Value) { w.OpsPerSecond = v.Number(0.1, 100_000) },
 		"burst":          func(v Value) { w.Burst = v.Integer(1, 1_000_000) },
 		"volumes":        func(v Value) { w.Volumes = v.OneOf(Regional, Zonal, Local) },
-		"gatewayZone":    func(v Value) { w.GatewayZone = fleet.Zone(v.Text()) },
+		"gatewayZone":    func(v Value) { w.GatewayZone = fleet.Zone(v.Word()) },
 		"passiveGateway": func(v Value) { w.PassiveGateway = v.Boolean() },
 	})
 }

@@ -26,6 +26,9 @@ const (
 	zoneBeaters = 2 * Turns
 	// Machines fall silent at once if their last beats are within together.
 	together = 2 * Beat
+	// Where many machines are late each by itself, as on a starved host, those of one place will be late together by chance.
+	// For Grace after that a silence must be starvedFactor times as long.
+	starvedFactor = 5
 )
 
 // Beater is a machine whose beats a judge wants.
@@ -37,6 +40,7 @@ type Beater struct {
 // beats is what a judge has heard of them.
 type beats struct {
 	from   map[fleet.MachineID]*beater
+	all    []*beater
 	places []*listened
 	// counted is when the time last was, and chosen when the beaters were.
 	counted, chosen time.Time
@@ -45,6 +49,34 @@ type beats struct {
 type beater struct {
 	turn  int
 	heard time.Time
+	// in is the smallest place of its that is judged. It has been late while another there was not since lateFrom.
+	in       *listened
+	lateFrom time.Time
+	// faltered is when that last went on for longer than a judge takes to read the beats that end a common stall.
+	faltered time.Time
+}
+
+func (b *beater) noteLateness(now time.Time) {
+	if age := now.Sub(b.heard); age <= punctual || age > Timeout || b.in.heard.Sub(b.heard) <= BeatEvery {
+		return
+	}
+	if b.lateFrom.Before(b.heard) {
+		b.lateFrom = now
+	}
+	if now.Sub(b.lateFrom) > ListenEvery/2 {
+		b.faltered = now
+	}
+}
+
+// headcount counts some beaters: those that have lately been heard, those that are on time, and those that have lately faltered.
+type headcount struct{ living, onTime, faltering int }
+
+func countHeads(beaters []*beater, now time.Time) (t headcount) {
+	for _, b := range beaters {
+		age := now.Sub(b.heard)
+		t = headcount{t.living + count(age < Timeout), t.onTime + count(age < punctual), t.faltering + count(age < Timeout && now.Sub(b.faltered) < Grace)}
+	}
+	return t
 }
 
 // listened is a rack or a zone.
@@ -79,7 +111,7 @@ func (b *beats) choose(racks map[fleet.Place]*rack) {
 	for _, p := range b.places {
 		silences[p.place] = p.silence
 	}
-	b.from, b.places = map[fleet.MachineID]*beater{}, nil
+	b.from, b.all, b.places = map[fleet.MachineID]*beater{}, nil, nil
 	add := func(place fleet.Place, zone fleet.Zone) *listened {
 		b.places = append(b.places, &listened{place: place, zone: zone, silence: silences[place]})
 		return b.places[len(b.places)-1]
@@ -105,7 +137,11 @@ func (b *beats) choose(racks map[fleet.Place]*rack) {
 			if len(own.machines) >= smallestRack || len(zone.beaters) < zoneBeaters {
 				next := cmp.Or(from[id], new(beater))
 				next.turn, b.from[id] = len(zone.beaters)%Turns, next
-				own.beaters, zone.beaters = append(own.beaters, next), append(zone.beaters, next)
+				next.in = zone
+				if len(own.machines) >= smallestRack {
+					next.in = own
+				}
+				own.beaters, zone.beaters, b.all = append(own.beaters, next), append(zone.beaters, next), append(b.all, next)
 			}
 		}
 	}
@@ -142,23 +178,23 @@ func heardSince(beaters []*beater, t time.Time) (n int) {
 func (b *beats) advance(now time.Time) {
 	step := min(now.Sub(b.counted), longestStep)
 	b.counted = now
-	lately, just := now.Add(-Timeout), now.Add(-punctual)
-	var living, onTime int
+	all := countHeads(b.all, now)
 	for _, p := range b.places {
-		if p.place.Level() == fleet.ZoneLevel {
-			living, onTime = living+heardSince(p.beaters, lately), onTime+heardSince(p.beaters, just)
-		}
-	}
-	for _, p := range b.places {
-		others, heard := living-heardSince(p.beaters, lately), onTime-heardSince(p.beaters, just)
-		if heard >= smallestZone && 3*heard >= 2*others {
-			p.lasted += step
-		} else {
+		own := countHeads(p.beaters, now)
+		switch others, onTime := all.living-own.living, all.onTime-own.onTime; {
+		case onTime < smallestZone || 3*onTime < 2*others:
 			p.deaf += step
+		case 3*(all.faltering-own.faltering) > others:
+			p.lasted += step / starvedFactor
+		default:
+			p.lasted += step
 		}
 		for _, from := range p.beaters {
 			p.hear(from.heard, now)
 		}
+	}
+	for _, from := range b.all {
+		from.noteLateness(now)
 	}
 }
 
@@ -185,20 +221,18 @@ func (j *Judge) Listen(now time.Time, suspectAfter time.Duration) (silent []stri
 	j.beats.advance(now)
 	j.findings.own = nil
 	for _, p := range j.beats.places {
-		if p.lasted < min(suspectAfter, Beat/2) || p.lasted > suspectAfter+DownLife || !p.fellAtOnce() {
-			continue
-		}
-		if v := j.Verdict(); v.Health == Sick && v.Zone == p.zone { // lost packets hold its beats up
+		if age := now.Sub(p.heard); age < min(suspectAfter, Beat) || age > suspectAfter+DownLife || len(p.machines) < smallestZone {
 			continue
 		}
 		for _, id := range p.machines { // most don't beat, and any one's report speaks for the place
 			m := j.entry(id)
 			m.Lock()
 			p.hear(m.heard, now)
-			m.sparedUntil = now.Add(min(suspectAfter-now.Sub(p.heard), Beat))
+			m.sparedUntil = now.Add(min(suspectAfter-now.Sub(p.heard), Timeout))
 			m.Unlock()
 		}
-		if p.lasted >= suspectAfter {
+		v := j.Verdict()
+		if sick := v.Health == Sick && v.Zone == p.zone; p.lasted >= suspectAfter && p.fellAtOnce() && !sick { // lost packets hold beats up
 			j.findings.own = append(append(j.findings.own, p.place), p.racks...)
 		}
 	}

@@ -145,7 +145,7 @@ func (h *hints) exited(member fleet.Member) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	v := m.volumes[member.Volume]
-	return v != nil && !v.Running
+	return v != nil && v.Exited
 }
 
 // operatorDown reports whether another operator fell with a place that is down.

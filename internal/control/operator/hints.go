@@ -151,7 +151,7 @@ func (h *hints) update(m *report, r api.Report) (changed []fleet.VolumeID) {
 	for _, v := range r.Volumes {
 		was := old[v.Volume]
 		news := was == nil || detect.Gist(was.VolumeHint) != detect.Gist(v)
-		if was != nil && was.Leads && !v.Running {
+		if was != nil && was.Leads && v.Exited {
 			go h.o.listener.tellOfExit(h.o.crew.ctx, v.Volume.Cluster())
 		}
 		if news {

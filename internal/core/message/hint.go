@@ -16,6 +16,8 @@ type VolumeHint struct {
 	Carried fleet.Generation `json:"carried,omitempty"`
 	Lineage fleet.Generation `json:"lineage,omitempty"`
 	Running bool             `json:"running,omitempty"`
+	// Exited is set while the agent knows that no etcd runs there: the process has ended, and any that it began since has yet to boot.
+	Exited bool `json:"exited,omitempty"`
 	// Alarm and Frozen are as in MemberState. Stalled is set while a mirror holds the member up, or is full.
 	Alarm   bool `json:"alarm,omitempty"`
 	Frozen  bool `json:"frozen,omitempty"`

@@ -74,6 +74,7 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 			p.archive.describe(&h, a.ArchiveEvery)
 		}
 	}
+	h.Exited = s.crashes > 0 && (s.proc == nil || !s.proc.state.Booted)
 	h.OutFrom, h.OutTo = s.service.latestBreak(h.Serving && !h.Alarm)
 	return h
 }

@@ -62,6 +62,7 @@ func whole(f *fields, h *VolumeHint) {
 	flagField(f, 56, &h.Bloated)
 	flagField(f, 57, &h.OutOfMirror)
 	flagField(f, 58, &h.Starting)
+	flagField(f, 64, &h.Exited)
 	numberField(f, 70, &h.LeaseBound)
 }
 

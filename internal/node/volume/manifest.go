@@ -17,6 +17,8 @@ import (
 
 const (
 	maxManifestBytes = 4 << 10
+	// sectorBytes is what a disk writes whole or not at all. etcd's log relies on that too.
+	sectorBytes = 512
 	// rereads is more than the writes that a member makes in a row: notes, a freeze and a carry.
 	rereads = 4
 
@@ -93,7 +95,7 @@ func (m Manifest) Admits(id fleet.Identity) *fleet.Refusal {
 // Damaged if it is wrong, and as Unchecked if it could not be read.
 func Read(dir string) (Manifest, *fleet.Refusal) {
 	m, fault := readOnce(dir)
-	// The file that was opened may since have become the spare, and been half overwritten.
+	// The file that was opened may be half overwritten, in its sector or as the spare.
 	for n := 0; n < rereads && fault != nil && fault.Reason == fleet.Damaged; n++ {
 		m, fault = readOnce(dir)
 	}

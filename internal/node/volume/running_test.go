@@ -1,6 +1,8 @@
 package volume_test
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +43,27 @@ func TestOnlyARewriteThatTookEffectDropsTheNotes(t *testing.T) {
 	m := volume.Manifest{Identity: id, Becoming: to, Mirrors: waitsFor("old")}
 	require.Equal(t, waitsFor("old"), m.Settle(id.Member).Mirrors)
 	require.Zero(t, m.Settle(to.Member).Mirrors)
+}
+
+func TestAManifestIsReplacedInItsSectorOnlyIfBothFitOne(t *testing.T) {
+	dir, lock := written(t, sample)
+	path := volume.ManifestPath(dir)
+	require.NoError(t, os.WriteFile(path, sample.Encode(), 0o600), "as earlier releases did, with no padding")
+	long := fleet.MirrorID(strings.Repeat("m", 400))
+	for i, step := range []struct {
+		notes   fleet.MirrorNotes
+		inPlace bool
+	}{{waitsFor("a"), false}, {waitsFor("b"), true}, {fleet.MirrorNotes{Released: []fleet.MirrorID{"a", "b"}}, true}, {waitsFor(long), false}} {
+		before, err := os.Stat(path)
+		require.NoError(t, err)
+		want, err := lock.Update(func(m volume.Manifest) (volume.Manifest, *fleet.Refusal) { return m.Note(id, step.notes) })
+		require.NoError(t, err)
+		after, err := os.Stat(path)
+		require.NoError(t, err)
+		require.Equal(t, step.inPlace, os.SameFile(before, after), "step %d", i)
+		require.True(t, !step.inPlace || before.Size() == 512 && after.Size() == 512, "step %d", i)
+		found, fault := volume.Read(dir)
+		require.Nil(t, fault)
+		require.True(t, want.Equal(found), "step %d", i)
+	}
 }

@@ -31,6 +31,8 @@ const (
 
 	maxRequestBytes = 4 << 20
 	quotaBytes      = 8 << 30
+	// commitEvery is for the database, whose two syncs hold up every write. The log has them meanwhile.
+	commitEvery = 500 * time.Millisecond
 	// history is how long replaced values are kept. Floors replace themselves all the time.
 	history = time.Minute
 	// A follower more than catchUpEntries behind gets a snapshot. The leader holds them in memory.
@@ -80,7 +82,7 @@ func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdSer
 		SnapshotCount: snapshotEvery, SnapshotCatchUpEntries: catchUpEntries,
 		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: history,
 		QuotaBackendBytes: r.quota, MaxRequestBytes: maxRequestBytes, MaxLearners: walfile.MaxLearners,
-		BackendFreelistType: bbolt.FreelistMapType,
+		BackendFreelistType: bbolt.FreelistMapType, BackendBatchInterval: commitEvery,
 
 		MaxSnapFiles: defaults.MaxSnapFiles, MaxWALFiles: defaults.MaxWalFiles, MaxTxnOps: defaults.MaxTxnOps,
 		AuthToken: defaults.AuthToken, BcryptCost: defaults.BcryptCost, TokenTTL: defaults.AuthTokenTTL,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -45,7 +46,7 @@ func (c *confirmation) keepRaising(ctx context.Context) {
 func (c *confirmation) raise(ctx context.Context, o *offer, sweep bool) (waiting bool) {
 	all, beat := c.holders.all(), c.beats.Load()
 	have, wanted := c.advance(o.view, all)
-	waiting = wanted.held > have.held || wanted.settled > have.settled || wanted.stands > have.stands || wanted.polled > have.polled
+	waiting = have.lacks(wanted)
 	prompt := c.store.withoutDown(all.presumed(o.view, lateAfter))
 	needMachines := wanted.held > have.held || waiting && o.View().WithHeirs(prompt, have.held) == 0
 	if o.places.HasSpare() {
@@ -148,10 +149,12 @@ func (all contacts) lastTurn(now turn, enough func(place.Replies) bool) turn {
 		turns = append(turns, c.turn)
 	}
 	slices.Sort(turns)
-	for _, t := range slices.Backward(slices.Compact(turns)) {
-		if enough(all.replies(func(c contact) bool { return c.turn >= t })) {
-			return t
-		}
+	turns = slices.Compact(turns)
+	tooFew := sort.Search(len(turns), func(i int) bool {
+		return !enough(all.replies(func(c contact) bool { return c.turn >= turns[i] }))
+	})
+	if tooFew == 0 {
+		return 0
 	}
-	return 0
+	return turns[tooFew-1]
 }

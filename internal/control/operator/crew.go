@@ -2,6 +2,9 @@ package operator
 
 import (
 	"context"
+	"maps"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +20,8 @@ const (
 	// reviewEvery is how often every cluster's hints are gone through, whatever has been reported.
 	// In a large fleet, reviews are reviewApart for each cluster.
 	reviewEvery, reviewApart = 5 * time.Second, 500 * time.Microsecond
+	// considerTogether is how many clusters it takes to repay the waking of a core.
+	considerTogether = 64
 )
 
 // crew runs a worker for each owned cluster that needs one. A healthy cluster has none.
@@ -36,7 +41,7 @@ type crew struct {
 	rollout atomic.Pointer[detect.Rollout]
 	signal  chan struct{}
 	// held has the clusters that take writes and were woken during recoveries, since heldSince. They are run's own.
-	held      map[fleet.ClusterName]bool
+	held      map[fleet.ClusterName]cause
 	heldSince time.Time
 
 	mu sync.Mutex
@@ -107,6 +112,7 @@ func (c *crew) nudgeAll() {
 func (c *crew) run(ctx context.Context) {
 	go c.o.notePausedBlocks(ctx)
 	go c.o.unstallPaused(ctx)
+	go c.turns.spaceCollections(ctx)
 	go func() {
 		var next time.Time
 		every(ctx, reviewEvery, func() {
@@ -124,33 +130,52 @@ func (c *crew) run(ctx context.Context) {
 		case <-tick:
 		}
 		if len(c.held) == 0 || c.turns.holdRepairs(c.heldSince) <= 0 {
-			for name := range c.held {
-				c.consider(name, grave, false)
-			}
-			c.held, c.heldSince = map[fleet.ClusterName]bool{}, time.Now()
+			c.considerAll(c.held, false)
+			c.held, c.heldSince = map[fleet.ClusterName]cause{}, time.Now()
 		}
 		c.mu.Lock()
 		woken := c.woken
 		c.woken = map[fleet.ClusterName]cause{}
 		c.mu.Unlock()
-		for name, why := range woken {
-			c.consider(name, why, true)
-		}
+		c.considerAll(woken, true)
 	}
 }
 
-func (c *crew) consider(name fleet.ClusterName, why cause, mayHold bool) {
+// considerAll uses every core, since the last of the clusters that a zone's loss wakes may be one that is down.
+func (c *crew) considerAll(woken map[fleet.ClusterName]cause, mayHold bool) {
+	names := slices.AppendSeq(make([]fleet.ClusterName, 0, len(woken)), maps.Keys(woken))
+	parts := slices.Collect(slices.Chunk(names, max(considerTogether, len(names)/runtime.GOMAXPROCS(0))))
+	keepHeld := func(i int) {
+		parts[i] = slices.DeleteFunc(parts[i], func(name fleet.ClusterName) bool { return !c.consider(name, woken[name], mayHold) })
+	}
+	var others sync.WaitGroup
+	for i := range slices.Backward(parts) {
+		if i > 0 {
+			others.Go(func() { keepHeld(i) })
+		} else {
+			keepHeld(i)
+		}
+	}
+	others.Wait()
+	for _, name := range slices.Concat(parts...) {
+		c.held[name] = grave
+	}
+}
+
+// consider reports whether the cluster is to be considered again once the recoveries are done.
+func (c *crew) consider(name fleet.ClusterName, why cause, mayHold bool) (held bool) {
 	if w := c.worker(name); w != nil {
 		w.tell(why.event())
-		return
+		return false
 	}
 	if c.o.peers.owner(name) != c.o.id {
-		return
+		return false
 	}
 	r, ok := c.o.store.Peek(name)
 	if ok && mayHold && c.turns.holdRepairs(c.heldSince) > 0 && (why&grave == 0 || !c.urgent(r.Cluster)) {
-		c.held[name] = true // a zone's loss wakes every cluster, and a worker for each would crowd out the few that are down
-	} else if ok && c.mayWork(r.Cluster) && reconcile.NeedsLook(view{c.o, name}, time.Now(), &r.Cluster) {
+		return true // a zone's loss wakes every cluster, and a worker for each would crowd out the few that are down
+	}
+	if ok && c.mayWork(r.Cluster) && reconcile.NeedsLook(view{c.o, name}, time.Now(), &r.Cluster) {
 		if r.Phase == fleet.Open && r.Blocked == nil && c.o.hints.survey(r.Cluster).Stricken() {
 			c.steady.Store(false) // sooner than the next review would
 			c.turns.noteHurry()
@@ -168,6 +193,7 @@ func (c *crew) consider(name fleet.ClusterName, why cause, mayHold bool) {
 			c.wake(name) // news may have come while it was leaving
 		}()
 	}
+	return false
 }
 
 func (c *crew) worker(name fleet.ClusterName) *worker {

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,11 +53,12 @@ func (a *floorsAsker) take() (uids []fleet.ClusterUID, answered chan struct{}) {
 func (p *peers) fetchFloors(ctx context.Context, uid fleet.ClusterUID) {
 	var answers []<-chan struct{}
 	p.mu.RLock()
-	for id := range p.pulses {
+	living := slices.Collect(maps.Keys(p.pulses))
+	p.mu.RUnlock()
+	for _, id := range slices.DeleteFunc(living, p.o.listener.operatorDown) {
 		asker, _ := p.askers.LoadOrStore(id, new(floorsAsker))
 		answers = append(answers, asker.(*floorsAsker).ask(uid, func(uids []fleet.ClusterUID) { p.askFloors(context.WithoutCancel(ctx), id, uids) }))
 	}
-	p.mu.RUnlock()
 	for _, answered := range answers {
 		select {
 		case <-answered:

@@ -21,10 +21,11 @@ type turns struct {
 	counts [reconcile.Down + 1]atomic.Int64
 	// lastHurry is when a cluster last took a step toward a hot recovery, or out of a stall.
 	lastHurry atomic.Pointer[time.Time]
+	hurried   chan struct{}
 }
 
 func newTurns() *turns {
-	t := &turns{line: newQueues(nil, false), idle: make(chan struct{}, idleLooks)}
+	t := &turns{line: newQueues(nil, false), idle: make(chan struct{}, idleLooks), hurried: make(chan struct{}, 1)}
 	t.lastHurry.Store(new(time.Time))
 	return t
 }
@@ -35,7 +36,10 @@ func (t *turns) backlog() bool {
 	return waiting.Length > 0 && waiting.First.Class <= admission.Down && t.hurrying()
 }
 
-func (t *turns) noteHurry() { t.lastHurry.Store(new(time.Now())) }
+func (t *turns) noteHurry() {
+	t.lastHurry.Store(new(time.Now()))
+	notify(t.hurried)
+}
 
 // yield returns when repairs would go on.
 func (t *turns) yield(ctx context.Context) {

@@ -1,33 +1,35 @@
-# The storm at real sizes, for separate hosts whose disks are capped at 125 MB/s. Of the 60 clusters that
-# lose quorum, six hold 8 GB and the rest 2 GB.
+# The storm at real sizes, on plain hosts: docs/many-hosts.md has the steps. Of the 60 clusters that lose quorum,
+# six hold 8 GB and the rest 2 GB. The zone's disks never return.
+# The racks are named so that no machine starts with more than 17 GB, which lets it run on disks of 24 GB.
 fleet:
-  world: {preset: reference, opsPerSecond: 5, burst: 10}
-  topology: {zones: 3, racksPerZone: 4, machinesPerRack: 4, operators: 3}
+  topology: {zones: 3, racksPerZone: 5, machinesPerRack: 8, operators: 3}
   rebalance: false
-  backups: {every: 24h}
   clusters:
-    - {name: lost3a, count: 15, members: 3, layout: [z0, z0, z1]}
-    - {name: lost3b, count: 5,  members: 3, layout: [z0, z0, z2]}
-    - {name: large3, count: 3,  members: 3, layout: [z0, z0, z2]}
-    - {name: lost5a, count: 30, members: 5, layout: [z0, z0, z0, z1, z2]}
-    - {name: lost5b, count: 4,  members: 5, layout: [z0, z0, z0, z1, z2]}
-    - {name: large5, count: 3,  members: 5, layout: [z0, z0, z0, z1, z2]}
-    - {name: kept3,  count: 22, members: 3, layout: [z0, z1, z2]}
-    - {name: kept5a, count: 22, members: 5, layout: [z0, z1, z1, z2, z2]}
-    - {name: kept5b, count: 8,  members: 5, layout: [z0, z0, z1, z1, z2]}
-    - {name: kept5c, count: 8,  members: 5, layout: [z0, z0, z1, z2, z2]}
+    - {name: large3,  count: 3,  members: 3, layout: [z0r0, z0r1, z2r0]}
+    - {name: large5a, count: 2,  members: 5, layout: [z0r0, z0r0, z0r1, z1r0, z2r1]}
+    - {name: large5b, count: 1,  members: 5, layout: [z0r0, z0r1, z0r1, z1r1, z2r2]}
+    - {name: lost3a,  count: 7,  members: 3, layout: [z0r2, z0r3, z1]}
+    - {name: lost3b,  count: 7,  members: 3, layout: [z0r3, z0r4, z1]}
+    - {name: lost3c,  count: 6,  members: 3, layout: [z0r4, z0r2, z2]}
+    - {name: lost5,   count: 34, members: 5, layout: [z0r2, z0r3, z0r4, z1, z2]}
+    - {name: kept3,   count: 22, members: 3, layout: [z0, z1, z2]}
+    - {name: kept5a,  count: 22, members: 5, layout: [z0, z1, z1, z2, z2]}
+    - {name: kept5b,  count: 8,  members: 5, layout: [z0, z0, z1, z1, z2]}
+    - {name: kept5c,  count: 8,  members: 5, layout: [z0, z0, z1, z2, z2]}
 traffic: {writesPerSecond: 900}
 groups:
-  - {name: lost3a, data: 2GB}
-  - {name: lost3b, data: 2GB}
-  - {name: lost5a, data: 2GB}
-  - {name: lost5b, data: 2GB}
-  - {name: large3, data: 8GB}
-  - {name: large5, data: 8GB}
-  - {name: kept3,  data: 1MB}
-  - {name: kept5a, data: 1MB}
-  - {name: kept5b, data: 4MB}
-  - {name: kept5c, data: 4MB}
+  - {name: large3,  data: 8GB}
+  - {name: large5a, data: 8GB}
+  - {name: large5b, data: 8GB}
+  - {name: lost3a,  data: 2GB}
+  - {name: lost3b,  data: 2GB}
+  - {name: lost3c,  data: 2GB}
+  - {name: lost5,   data: 2GB}
+  - {name: kept3,   data: 1MB}
+  - {name: kept5a,  data: 1MB}
+  - {name: kept5b,  data: 4MB}
+  - {name: kept5c,  data: 4MB}
 faults:
-  - {at: 20s, do: kill, target: z0}
+  - {at: 20s, do: kill, target: z0, volumes: lose}
 grace: 40m
+linger: 20s

@@ -231,6 +231,10 @@ func (d *Drill) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if d.options.LoadOnly { // repairs may be paused meanwhile, so the fleet need not be well
+		d.logf("loaded in %s", report.Seconds(time.Since(began)))
+		return nil
+	}
 	if err := d.subject.Arm(ctx); err != nil {
 		return err
 	}

@@ -15,6 +15,8 @@ const (
 	// batchKeys is the most operations that etcd allows in a transaction.
 	batchKeys       = 128
 	batchesInFlight = 16
+	// keysAhead is how many keys are written between two waits for every member.
+	keysAhead = 500 * batchKeys
 )
 
 func preloadKey(i int) string { return fmt.Sprintf("preload/%09d", i) }
@@ -29,11 +31,14 @@ func (t *Tenant) preloaded(i int) string {
 	return string(value)
 }
 
-// eachBatch calls do with the bounds of each batch of the numbers below preloadKeys.
-func (t *Tenant) eachBatch(ctx context.Context, do func(ctx context.Context, first, end int) error) error {
+// eachBatch calls do with the bounds of each batch of the numbers below preloadKeys, and pause after every keysAhead.
+func (t *Tenant) eachBatch(ctx context.Context, pause func(context.Context), do func(ctx context.Context, first, end int) error) error {
 	group, inner := errgroup.WithContext(ctx)
 	group.SetLimit(min(batchesInFlight, 2+t.preloadKeys()/batchKeys/100))
 	for first := 0; first < t.preloadKeys() && inner.Err() == nil; first += batchKeys {
+		if first > 0 && first%keysAhead == 0 {
+			pause(inner)
+		}
 		group.Go(func() error {
 			_, err := persist(inner, func(ctx context.Context) (struct{}, error) {
 				return struct{}{}, do(ctx, first, min(first+batchKeys, t.preloadKeys()))
@@ -47,6 +52,16 @@ func (t *Tenant) eachBatch(ctx context.Context, do func(ctx context.Context, fir
 	return context.Cause(ctx)
 }
 
+// awaitMembers waits until each member has applied what is committed. A write waits only for the member that
+// took it, so a slower one would fall gigabytes behind, and hold all of that in memory.
+func (t *Tenant) awaitMembers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	for _, member := range t.pinned {
+		_, _ = member.Get(ctx, t.prefix) // Prepare finds one that does not answer
+	}
+}
+
 func (t *Tenant) preload(ctx context.Context) error {
 	there, err := persist(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) {
 		return t.Client.Get(ctx, preloadKey(0), clientv3.WithRange(preloadKey(t.preloadKeys())), clientv3.WithCountOnly())
@@ -58,7 +73,7 @@ func (t *Tenant) preload(ctx context.Context) error {
 	order := Random(0, string(t.Cluster)+"/preload").Perm(t.preloadKeys())
 	first := slices.Index(order, 0) // key 0 stays the oldest, for faults that need an old page
 	order[0], order[first] = 0, order[0]
-	return t.eachBatch(ctx, func(ctx context.Context, first, end int) error {
+	return t.eachBatch(ctx, t.awaitMembers, func(ctx context.Context, first, end int) error {
 		var puts []clientv3.Op
 		for _, i := range order[first:end] {
 			puts = append(puts, clientv3.OpPut(preloadKey(i), t.preloaded(i)))
@@ -71,7 +86,7 @@ func (t *Tenant) preload(ctx context.Context) error {
 // checkPreload compares every byte, and counts the keys that are not as they were written.
 func (t *Tenant) checkPreload(ctx context.Context) (int, error) {
 	var bad atomic.Int64
-	err := t.eachBatch(ctx, func(ctx context.Context, first, end int) error {
+	err := t.eachBatch(ctx, func(context.Context) {}, func(ctx context.Context, first, end int) error {
 		reply, err := t.Client.Get(ctx, preloadKey(first), clientv3.WithRange(preloadKey(end)))
 		if err != nil {
 			return err

@@ -177,3 +177,11 @@ groups:
         annotations:
           summary: The fleet has been paused for 2 hours, and nothing recovers while it is
           next: requorum resume --fleet
+
+      # A certificate renews itself with 30 days left, so this one has failed to.
+      - alert: RequorumCertificateEnds
+        expr: max by (job, fleet, role, name) (requorum_certificate_end_timestamp_seconds) - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: 'The certificate of {{ $labels.role }} {{ $labels.name }} ends in {{ $value | humanizeDuration }}'
+          next: requorum status --dir ITS_DIRECTORY

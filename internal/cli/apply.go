@@ -2,12 +2,16 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/fleetfile"
@@ -17,16 +21,17 @@ func init() { register(applyCommand, drainCommand, undrainCommand) }
 
 func applyCommand(g *globals) *cobra.Command {
 	var path string
-	var dryRun bool
+	var dryRun, wait bool
+	var timeout time.Duration
 	cmd := &cobra.Command{
 		Use: "apply -f FLEET", Short: "Create and resize clusters from a fleet file",
 		Long: "Record a fleet file's clusters and its rebalance and mirror settings, and return; the operator does the rest.\n" +
 			"A cluster or setting that the file leaves out stays as it is. The other fields are those that the fleet's\n" +
 			"processes were started with: apply refuses a file that gives one of them another value.",
-		Example: "  requorum apply -f fleet.yaml --dry-run\n  requorum apply -f fleet.yaml && requorum status --watch",
+		Example: "  requorum apply -f fleet.yaml --dry-run\n  echo 'clusters: [{name: billing}]' | requorum apply -f - --wait",
 		Args:    cobra.NoArgs,
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, _ []string) error {
-			file, stated, err := fleetfile.LoadChange(path)
+			file, stated, err := loadChange(cmd.InOrStdin(), path)
 			if err != nil {
 				return err
 			}
@@ -41,7 +46,7 @@ func applyCommand(g *globals) *cobra.Command {
 			if len(unchecked) > 0 {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Ignored, since apply neither changes nor can check them from this directory: %s.\n", firstFew(unchecked, len(unchecked)))
 			}
-			return g.print(cmd, applied, func(w io.Writer) {
+			err = g.print(cmd, applied, func(w io.Writer) {
 				table := newColumns(w)
 				line := func(label string, names []fleet.ClusterName) {
 					if len(names) > 0 {
@@ -58,16 +63,59 @@ func applyCommand(g *globals) *cobra.Command {
 				g.showInherited(w, applied.Inherited)
 				if dryRun {
 					fmt.Fprintln(w, "This was a dry run: nothing was changed.")
-				} else if len(applied.Created)+len(applied.Changed) > 0 {
+				} else if !wait && len(applied.Created)+len(applied.Changed) > 0 {
 					fmt.Fprintf(w, "Follow it with: %s\n", g.command("status --watch"))
 				}
 			})
+			if err != nil || !wait || dryRun {
+				return err
+			}
+			return g.try(awaitHealthy(cmd.Context(), client, file.Clusters, timeout), "status")
 		}),
 	}
-	cmd.Flags().StringVarP(&path, "file", "f", "", "the `FLEET` file")
+	cmd.Flags().StringVarP(&path, "file", "f", "", "the `FLEET` file, or - for standard input")
+	cmd.Flags().BoolVar(&wait, "wait", false, "return only when every cluster in the file is healthy, at the size that it asks for")
+	cmd.Flags().DurationVar(&timeout, "timeout", 30*time.Minute, "how long --wait waits")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what would change, and change nothing")
 	_ = cmd.MarkFlagRequired("file")
 	return cmd
+}
+
+func loadChange(stdin io.Reader, path string) (*fleetfile.File, fleetfile.Fixed, error) {
+	read := fleetfile.ReadFile
+	if path == "-" {
+		path, read = "standard input", func(string) ([]byte, error) { return io.ReadAll(io.LimitReader(stdin, fleetfile.MaxBytes+1)) }
+	}
+	text, err := read(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	return fleetfile.ParseChange(path, text)
+}
+
+func awaitHealthy(ctx context.Context, client *access.Client, specs []fleet.Spec, timeout time.Duration) error {
+	const lookEvery = 500 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ctx.Err() == nil; time.Sleep(lookEvery) {
+		view, unseen := client.Overview(ctx)
+		voters := map[fleet.ClusterName]int{}
+		for _, c := range view.Clusters {
+			if c.State == message.Healthy {
+				voters[c.Name] = c.Voters
+			}
+		}
+		var waiting []fleet.ClusterName
+		for _, spec := range specs {
+			if voters[spec.Name] != spec.Members {
+				waiting = append(waiting, spec.Name)
+			}
+		}
+		if len(waiting) == 0 {
+			return nil
+		} else if time.Now().After(deadline) {
+			return errors.Join(fmt.Errorf("the file was applied, and after %s these are not yet healthy: %s", timeout, firstFew(waiting, namesShown)), unseen)
+		}
+	}
+	return context.Cause(ctx)
 }
 
 func (g *globals) showInherited(w io.Writer, all []api.Inherited) {

@@ -22,16 +22,17 @@ const personName = `^[\pL\pN][\pL\pN\pM._@+-]{0,47}$`
 func credentialsCommand(g *globals) *cobra.Command {
 	var authorityDir, out, role string
 	cmd := &cobra.Command{
-		Use: "credentials NAME --out DIR [--role viewer|admin]", Short: "Give a person credentials in their own name",
-		Long: "Write a directory that its holder passes as --dir. A viewer can read; an admin can also change things\n" +
+		Use: "credentials NAME --out DIR [--role viewer|provisioner|admin]", Short: "Give a person credentials in their own name",
+		Long: "Write a directory that its holder passes as --dir. A viewer can read. A provisioner can also\n" +
+			"create, change and delete clusters, and can open none. An admin can change everything\n" +
 			"and open any tenant's cluster, and overrides are recorded under NAME. This needs the authority's key:\n" +
 			"an admin's certificate is not enough, so one admin can't act in another's name.",
 		Example: "  requorum credentials dana --role admin --out dana && requorum status --dir dana\n  requorum credentials prometheus --out scraper",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			id := pki.Identity{Role: pki.Role(role), Name: args[0]}
-			if id.Role != pki.Viewer && id.Role != pki.Admin {
-				return fleet.Refuse(fleet.Invalid, "--role takes viewer or admin, not %q", role)
+			if !id.Role.Among(pki.Viewer, pki.Admin) {
+				return fleet.Refuse(fleet.Invalid, "--role takes viewer, provisioner or admin, not %q", role)
 			}
 			if !regexp.MustCompile(personName).MatchString(id.Name) {
 				return fleet.Refuse(fleet.Invalid, "%.80q is not a name: use up to 48 letters, digits and . _ @ + -", id.Name)
@@ -52,7 +53,7 @@ func credentialsCommand(g *globals) *cobra.Command {
 			})
 		},
 	}
-	cmd.Flags().StringVar(&role, "role", string(pki.Viewer), "viewer or admin")
+	cmd.Flags().StringVar(&role, "role", string(pki.Viewer), "viewer, provisioner or admin")
 	cmd.Flags().StringVar(&out, "out", "", "the new `DIR`")
 	cmd.Flags().StringVar(&authorityDir, "authority", "", "the `DIR` of the fleet's certificate authority (default: a local fleet's)")
 	_ = cmd.MarkFlagRequired("out")

@@ -111,17 +111,10 @@ func deleteCommand(g *globals) *cobra.Command {
 
 // whyNoLastBackup is empty for a cluster that must have one.
 func whyNoLastBackup(c fleet.Cluster, declined bool) string {
-	switch {
-	case declined:
+	if declined {
 		return "--no-backup was given"
-	case c.Deleting:
-		return "its deletion had begun already"
-	case c.Blocked != nil || c.Unproved != nil:
-		return "it is blocked"
-	case c.Opened == 0:
-		return "it never opened"
 	}
-	return ""
+	return c.WhyNoLastBackup()
 }
 
 // findLeftovers can't fail: the deletion is on record by now.

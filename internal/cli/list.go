@@ -22,7 +22,7 @@ var stateNames = []string{
 }
 
 func listCommand(g *globals) *cobra.Command {
-	var states []string
+	var states, labels []string
 	var exposed, nearQuota bool
 	among := func(names []string, state string) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, state) })
@@ -37,13 +37,16 @@ func listCommand(g *globals) *cobra.Command {
 					return fleet.Refuse(fleet.Invalid, "%q is not one of %s", state, strings.Join(stateNames, ", "))
 				}
 			}
+			if err := fleet.CheckSelectors(labels); err != nil {
+				return err
+			}
 			view, err := client.Status(cmd.Context(), api.StatusRequest{Detail: true})
 			if err != nil {
 				return err
 			}
 			rows := []message.Summary{}
 			for _, c := range sortedByName(view.Clusters) {
-				if (len(states) == 0 || among(states, string(c.State))) && (!exposed || len(c.Exposed) > 0) && (!nearQuota || c.NearQuota) {
+				if (len(states) == 0 || among(states, string(c.State))) && (!exposed || len(c.Exposed) > 0) && (!nearQuota || c.NearQuota) && c.Labels.Match(labels) {
 					rows = append(rows, c)
 				}
 			}
@@ -57,6 +60,7 @@ func listCommand(g *globals) *cobra.Command {
 		}),
 	}
 	cmd.Flags().StringSliceVar(&states, "state", nil, "only clusters in these `STATES`")
+	cmd.Flags().StringSliceVarP(&labels, "label", "l", nil, "only clusters with all these `LABELS`, each KEY=VALUE or KEY")
 	cmd.Flags().BoolVar(&exposed, "exposed", false, "only clusters that the loss of one machine, rack or zone with its disks would block")
 	cmd.Flags().BoolVar(&nearQuota, "near-quota", false, "only clusters that have used over 80% of their quota")
 	_ = cmd.RegisterFlagCompletionFunc("state", cobra.FixedCompletions(stateNames, cobra.ShellCompDirectiveNoFileComp))

@@ -22,7 +22,7 @@ func revokeCommand(g *globals) *cobra.Command {
 	var certificate string
 	cmd := &cobra.Command{
 		Use: "revoke (ROLE/NAME | --certificate FILE)", Short: "Shut a person, a gateway or a cluster's client out, for good",
-		Long: "Refuse every certificate of admin/NAME, viewer/NAME or platform/NAME, and the tokens that such an admin made.\n" +
+		Long: "Refuse every certificate of admin/NAME, provisioner/NAME, viewer/NAME or platform/NAME,\nand the tokens that such an admin made.\n" +
 			"The name can't be used again. Or refuse a client's certificate, and every other for the same key: `requorum env`\n" +
 			"then makes a new key. The operators refuse at once, and agents and members from their next lease.",
 		Example: "  requorum revoke admin/dana\n  requorum revoke --certificate tls.crt",

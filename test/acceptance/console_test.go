@@ -199,6 +199,7 @@ func TestTheConsoleShowsAZoneLossOfThousands(t *testing.T) {
 	b.awaitText("requorum plan " + string(name(0)))
 	b.awaitText("904@1.2")
 	if *picture != "" {
+		b.do(chromedp.Evaluate[chromedp.Void]("next.textContent = next.textContent.replace(/ --dir .*/, '')"))
 		png, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(*picture, png, 0o644))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
 
@@ -15,6 +14,7 @@ import (
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
@@ -37,6 +37,10 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	fleetWide, err := adoptSettings(&settings, req)
 	if err != nil {
 		return api.Applied{}, err
+	}
+	seeded := slices.ContainsFunc(req.Specs, func(spec fleet.Spec) bool { return spec.Seed != nil })
+	if rpc.Caller(ctx).Role == pki.Provisioner && (seeded || len(fleetWide) > 0) {
+		return api.Applied{}, fleet.Refuse(fleet.Denied, "only an admin may import data, or change a setting of the whole fleet")
 	}
 	applied.Fields = append(applied.Fields, fleetWide...)
 	specs := map[fleet.ClusterName]fleet.Spec{}
@@ -65,8 +69,9 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	if err != nil {
 		return api.Applied{}, err
 	}
+	deeds := describeChanges(applied.Fields)
 	if req.Rebalance != nil || req.Mirror != nil || req.SuspectAfter != 0 {
-		if _, err := s.Store.CarryOnSettings(ctx, order, func(s *fleet.Settings) (bool, error) {
+		if _, err := s.Store.CarryOnSettings(ctx, did(ctx, order, deeds[""]), func(s *fleet.Settings) (bool, error) {
 			changes, err := adoptSettings(s, req)
 			return len(changes) > 0, err
 		}); err != nil {
@@ -86,20 +91,19 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 			if err != nil {
 				return err
 			}
-			return s.create(writing, order, c)
+			return s.create(writing, did(ctx, order, fmt.Sprintf("created with %d members", c.Spec.Members)), c)
 		})
 	}
 	// Those that are unchanged note the order too, or an earlier one that is late would change them.
 	ordered := rpc.WithTicket(writing, order.Ticket)
 	for _, name := range slices.Concat(applied.Changed, applied.Unchanged) {
 		writes.Go(func() error {
-			return s.update(ordered, name, func(c *fleet.Cluster) (bool, error) { return adopt(c, specs[name]) }, aboutSpec)
+			return s.update(doing(ordered, "%s", cmp.Or(deeds[name], appliedMeanwhile)), name, func(c *fleet.Cluster) (bool, error) { return adopt(c, specs[name]) }, aboutSpec)
 		})
 	}
 	if err := writes.Wait(); err != nil {
 		return api.Applied{}, err
 	}
-	slog.Info("applied", "by", rpc.Caller(ctx), "created", len(applied.Created), "changed", len(applied.Changed))
 	return applied, nil
 }
 
@@ -126,7 +130,7 @@ func adopt(c *fleet.Cluster, spec fleet.Spec) (changed bool, err error) {
 	}
 	changed = len(changes(c.Spec, spec)) > 0
 	c.Spec.Members, c.Spec.Priority, c.Spec.Tuning, c.Spec.Mirror = spec.Members, spec.Priority, spec.Tuning, spec.Mirror
-	c.Spec.Retention = spec.Retention
+	c.Spec.Retention, c.Spec.Labels = spec.Retention, spec.Labels
 	return changed, nil
 }
 
@@ -182,7 +186,7 @@ func checkSpec(spec fleet.Spec) error {
 	case spec.Tuning.LogLevel != "" && !slices.Contains(fleet.LogLevels, spec.Tuning.LogLevel):
 		return fleet.Refuse(fleet.Invalid, "%q has the log level %.20q, which is not one of %v", spec.Name, spec.Tuning.LogLevel, fleet.LogLevels)
 	}
-	return cmp.Or(checkMirror(spec.Mirror), api.CheckName(spec.Name))
+	return cmp.Or(checkMirror(spec.Mirror), spec.Labels.Check(), api.CheckName(spec.Name))
 }
 
 // layOut seats the new clusters, if any has a layout. It refuses a place that the fleet does not have,
@@ -213,4 +217,18 @@ func (s *Server) layOut(ctx context.Context, created []fleet.ClusterName, specs 
 		existing = append(existing, r.Cluster)
 	}
 	return plan.Seat(fresh, existing, machines), nil
+}
+
+func (s *Server) export(ctx context.Context, _ rpc.None) (api.ApplyRequest, error) {
+	if err := s.Store.Sync(ctx); err != nil {
+		return api.ApplyRequest{}, err
+	}
+	settings := s.Store.CachedSettings()
+	all := api.ApplyRequest{Rebalance: new(settings.Policy().Rebalance), Mirror: new(cmp.Or(settings.Mirror, fleet.MirrorExposed)), SuspectAfter: settings.Policy().SuspectsAfter()}
+	for _, c := range s.records() {
+		if !c.Deleting {
+			all.Specs = append(all.Specs, c.Spec)
+		}
+	}
+	return all, nil
 }

@@ -20,6 +20,7 @@ func changes(was, is fleet.Spec) (all []api.FieldChange) {
 	}
 	field("members", was.Members, is.Members)
 	field("priority", was.Priority, is.Priority)
+	field("labels", cmp.Or(was.Labels.String(), "none"), cmp.Or(is.Labels.String(), "none"))
 	field("quota", quota(was.Tuning.QuotaBytes), quota(is.Tuning.QuotaBytes))
 	field("compaction", was.Tuning.Compaction, is.Tuning.Compaction)
 	field("retention", was.Retention, is.Retention)

@@ -29,6 +29,7 @@ func (s *Server) drain(ctx context.Context, req api.DrainRequest) (reply api.Dra
 		about = append(about, aboutDrainOf(m))
 	}
 	slog.Info("asked to drain", "by", rpc.Caller(ctx), "machines", req.Machines, "undo", req.Undo)
+	ctx = doing(ctx, "%s %s", map[bool]string{false: "drained", true: "undrained"}[req.Undo], req.Machines)
 	// The check is part of the update, so that of two drains the second sees the first.
 	_, err = s.updateSettings(ctx, func(settings *fleet.Settings) (bool, error) {
 		was := settings.Drained

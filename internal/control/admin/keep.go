@@ -21,7 +21,7 @@ func (s *Server) keep(ctx context.Context, req message.KeepRequest) (given fleet
 		return given, err
 	}
 	req.Volume = look.Record.Resolve(req.Volume)
-	err = s.update(ctx, req.Volume.Cluster(), func(c *fleet.Cluster) (bool, error) {
+	err = s.update(doing(ctx, "chose the copy %s: %s", req.Volume, req.Reason), req.Volume.Cluster(), func(c *fleet.Cluster) (bool, error) {
 		if c.Override != nil && c.Override.Keep == req.Volume {
 			given = *c.Override // an earlier copy of this call got there
 			return false, nil

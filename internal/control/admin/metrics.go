@@ -157,6 +157,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		gauge(machinesMetric, silent[zone], string(zone), "silent")
 		gauge(roomMetric, room[zone], string(zone))
 	}
+	gauge(endMetric, int(c.Authority.Ends().Unix()), "authority", "")
+	c.Callers.collect(time.Now(), gauge)
 	collectBytes(view, gauge)
 	collectTenants(view.Clusters, records, c.unrestorable(), gauge)
 	for resource, steps := range view.Waiting {

@@ -9,6 +9,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
@@ -17,6 +18,7 @@ const maxPause = 7 * 24 * time.Hour
 
 func (s *Server) setPause(ctx context.Context, req api.PauseRequest) (*fleet.Pause, error) {
 	var pause *fleet.Pause
+	ctx = doing(ctx, "resumed")
 	if !req.Resume {
 		if req.For <= 0 || req.For > maxPause {
 			return nil, fleet.Refuse(fleet.Invalid, "a pause lasts more than 0s and at most %s, not %s", maxPause, req.For)
@@ -25,6 +27,7 @@ func (s *Server) setPause(ctx context.Context, req api.PauseRequest) (*fleet.Pau
 			return nil, err
 		}
 		pause = &fleet.Pause{By: rpc.Caller(ctx).Name, Reason: req.Reason, Until: time.Now().Add(req.For).UTC()}
+		ctx = doing(ctx, "paused for %s: %s", req.For, req.Reason)
 	}
 	slog.Info("asked to pause or resume", "by", rpc.Caller(ctx), "cluster", req.Cluster, "resume", req.Resume, "for", req.For, "reason", req.Reason)
 	// Whoever gave a longer pause relies on it, and it covers this one too.
@@ -51,7 +54,7 @@ func (s *Server) setPause(ctx context.Context, req api.PauseRequest) (*fleet.Pau
 
 func (s *Server) prioritize(ctx context.Context, req api.PriorityRequest) (rpc.None, error) {
 	slog.Info("asked to prioritize", "by", rpc.Caller(ctx), "cluster", req.Cluster, "priority", req.Priority)
-	return rpc.None{}, s.update(ctx, req.Cluster, func(c *fleet.Cluster) (bool, error) {
+	return rpc.None{}, s.update(doing(ctx, "set priority to %d", req.Priority), req.Cluster, func(c *fleet.Cluster) (bool, error) {
 		changed := c.Spec.Priority != req.Priority
 		c.Spec.Priority = req.Priority
 		return changed, nil
@@ -64,7 +67,7 @@ func (s *Server) replace(ctx context.Context, req api.ReplaceRequest) (rpc.None,
 	}
 	slog.Warn("asked to replace", "by", rpc.Caller(ctx), "volume", req.Volume, "reason", req.Reason)
 	view := s.Inspector.Overview()
-	return rpc.None{}, s.update(ctx, req.Volume.Cluster(), func(c *fleet.Cluster) (bool, error) {
+	return rpc.None{}, s.update(doing(ctx, "asked to replace %s: %s", req.Volume, req.Reason), req.Volume.Cluster(), func(c *fleet.Cluster) (bool, error) {
 		room := checkRoomToReplace(*c, view, s.Store.CachedSettings().Drained)
 		changed, err := evict(c, req, rpc.Caller(ctx).Name)
 		if changed && room != nil {
@@ -94,7 +97,10 @@ func evict(c *fleet.Cluster, req api.ReplaceRequest, by string) (changed bool, e
 
 func (s *Server) delete(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
 	slog.Warn("asked to delete", "by", rpc.Caller(ctx), "cluster", req.Cluster, "uid", req.UID)
-	err := s.update(ctx, req.Cluster, func(c *fleet.Cluster) (bool, error) {
+	if req.ConfirmedStopped && rpc.Caller(ctx).Role == pki.Provisioner {
+		return rpc.None{}, fleet.Refuse(fleet.Denied, "only an admin may confirm that members are stopped")
+	}
+	err := s.update(doing(ctx, "deleted (UID %s)", req.UID), req.Cluster, func(c *fleet.Cluster) (bool, error) {
 		if c.UID != req.UID {
 			return false, fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", req.Cluster)
 		}

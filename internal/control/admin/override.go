@@ -33,7 +33,7 @@ func (s *Server) override(ctx context.Context, req message.OverrideRequest) (fle
 		return fleet.Override{}, err
 	}
 	var given fleet.Override
-	err = s.update(ctx, req.Cluster, func(c *fleet.Cluster) (bool, error) {
+	err = s.update(doing(ctx, "gave a data-loss override: %s", req.Reason), req.Cluster, func(c *fleet.Cluster) (bool, error) {
 		changed, err := plan.Accept(c, look, req, rpc.Caller(ctx).Name, time.Now().UTC())
 		if err == nil {
 			given = *c.Override

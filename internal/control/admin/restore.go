@@ -180,7 +180,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	for _, era := range stored.Eras {
 		reached = max(reached, era.To.Revision)
 	}
-	return made, s.update(ctx, req.Cluster, func(c *fleet.Cluster) (bool, error) {
+	return made, s.update(doing(ctx, "restored to revision %d: %s", made.Revision, req.Reason), req.Cluster, func(c *fleet.Cluster) (bool, error) {
 		if err := check(*c, look); err != nil {
 			return false, err
 		}

@@ -7,30 +7,32 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
-func (s *Server) revoke(ctx context.Context, id pki.Identity) (all []string, _ error) {
+func (s *Server) revoke(ctx context.Context, id pki.Identity) ([]string, error) {
 	const maxNameBytes = 256
 	revoked := []string{id.String()}
 	switch {
 	case id.Name == "" || len(id.Name) > maxNameBytes || strings.Contains(id.Name, "\n") ||
-		!slices.Contains([]pki.Role{pki.Admin, pki.Viewer, pki.Platform, pki.Key}, id.Role):
-		return nil, fleet.Refuse(fleet.Invalid, "name admin/NAME, viewer/NAME, or platform/NAME for a gateway, or give a client's --certificate. A machine is revoked by `requorum machines remove`")
+		!id.Role.Among(pki.Admin, pki.Viewer, pki.Platform, pki.Key):
+		return nil, fleet.Refuse(fleet.Invalid, "name admin/NAME, provisioner/NAME, viewer/NAME, or platform/NAME for a gateway, or give a client's --certificate. A machine is revoked by `requorum machines remove`")
 	case id == rpc.Caller(ctx):
 		return nil, fleet.Refuse(fleet.Invalid, "you are %s, and might leave the fleet with no admin: have another revoke you", id)
 	case id.Role == pki.Admin:
 		revoked = append(revoked, pki.Identity{Role: pki.Joining, Name: id.Name}.String()) // their tokens
 	}
 	slog.Warn("asked to revoke", "identity", id, "by", rpc.Caller(ctx))
-	err := s.Store.UpdateSettings(ctx, func(s *fleet.Settings) {
+	settings, err := s.updateSettings(doing(ctx, "revoked %s", id), func(s *fleet.Settings) (bool, error) {
+		before := len(s.Revoked)
 		s.Revoked = slices.Compact(slices.Sorted(slices.Values(append(s.Revoked, revoked...))))
-		all = s.Revoked
+		return len(s.Revoked) > before, nil
 	})
-	return all, err
+	return settings.Revoked, err
 }
 
 // checkKey refuses to certify a key that was revoked, so that its holder makes another.
@@ -52,6 +54,7 @@ func (d Deps) Guard(next http.Handler) http.Handler {
 			_ = json.NewEncoder(w).Encode(refusal) // the caller may have gone
 			return
 		}
+		d.Callers.note(r.TLS.PeerCertificates[0], time.Now())
 		next.ServeHTTP(w, r)
 	})
 }

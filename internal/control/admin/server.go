@@ -46,6 +46,8 @@ type Deps struct {
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
 	// Unrestorable, if set, returns the clusters whose last trial of a restore failed.
 	Unrestorable func() []fleet.ClusterName
+	// Callers is what Guard has seen.
+	Callers *Callers
 	// LendBackups lets a machine use the backups under some names until end is called.
 	LendBackups func(fleet.MachineID, ...fleet.ClusterName) (end func())
 }
@@ -98,6 +100,9 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.Salvage.HandleStream(mux, s.salvage)
 	api.SalvageRemnants.HandleStream(mux, s.salvageRemnants)
 	api.SalvageMirror.HandleStream(mux, s.salvageMirror)
+	api.ListEvents.Handle(mux, s.listEvents)
+	api.Export.Handle(mux, s.export)
+	s.mountAPI(mux)
 	return s
 }
 

@@ -170,6 +170,8 @@ func TestMetrics(t *testing.T) {
 	code, _ := scrapeAs(t, bed, pki.Tenant)
 	require.Equal(t, http.StatusForbidden, code)
 	_, text := scrapeAs(t, bed, pki.Viewer)
+	require.Contains(t, text, `requorum_certificate_end_timestamp_seconds{name="",role="authority"}`)
+	require.Regexp(t, `requorum_certificate_end_timestamp_seconds{name="\w+",role="viewer"}`, text)
 	for _, line := range []string{
 		`requorum_clusters{state="Blocked"} 1`, `requorum_clusters{state="Unknown"} 0`, `requorum_machines{state="silent",zone="z0"} 1`,
 		`requorum_volume_room{zone="z0"} 117`, `requorum_waiting_steps{resource="attach"} 7`, `requorum_ledger_loaded 1`,

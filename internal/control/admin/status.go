@@ -47,7 +47,7 @@ func addFromRecords(rows []message.Summary, records []fleet.Cluster) {
 	}
 	for i, row := range rows {
 		if c := byName[row.Name]; c != nil {
-			rows[i].LastDown = lastDown(c)
+			rows[i].LastDown, rows[i].Labels = lastDown(c), c.Spec.Labels
 		}
 	}
 }

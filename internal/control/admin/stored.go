@@ -89,7 +89,7 @@ func (s *Server) reachOf(ctx context.Context, h backup.Holding) (fleet.Moment, e
 
 // specLike leaves out what says only how the old cluster began.
 func specLike(old fleet.Spec, name fleet.ClusterName) fleet.Spec {
-	return fleet.Spec{Name: name, Members: old.Members, Priority: old.Priority, Tuning: old.Tuning, Mirror: old.Mirror, Retention: old.Retention}
+	return fleet.Spec{Name: name, Members: old.Members, Priority: old.Priority, Tuning: old.Tuning, Mirror: old.Mirror, Retention: old.Retention, Labels: old.Labels}
 }
 
 func (d Deps) unrestorable() []fleet.ClusterName {

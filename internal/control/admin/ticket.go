@@ -21,7 +21,7 @@ func aboutDrainOf(m fleet.MachineID) fleet.Subject { return "drain/" + fleet.Sub
 
 // order returns the call's identity. A caller of an earlier release has drawn no ticket, and gets one now.
 func (s *Server) order(ctx context.Context, about ...fleet.Subject) (o fleet.Order, err error) {
-	o = (fleet.Order{Ticket: rpc.TicketOf(ctx), About: about})
+	o = (fleet.Order{Ticket: rpc.TicketOf(ctx), About: about, Event: eventOf(ctx)})
 	if o.Ticket == 0 {
 		o.Ticket, err = s.Store.Ticket(ctx)
 	}

@@ -31,6 +31,7 @@ func (s *Store) Carry(ctx context.Context, o fleet.Order, name fleet.ClusterName
 	if err := s.corroborate(ctx); err != nil {
 		return fleet.Cluster{}, err
 	}
+	o.Event.Cluster = name
 	return carry(ctx, s, o, clusterKey(name), func(c *fleet.Cluster, o *fleet.Order) (bool, error) {
 		uid, deleting := c.UID, c.Deleting
 		changed, err := change(c)
@@ -56,7 +57,7 @@ func carry[T any](ctx context.Context, s *Store, given fleet.Order, key string,
 	change func(*T, *fleet.Order) (bool, error), write func(T, Version, *pb.TxnRequest) (Version, error),
 ) (none T, _ error) {
 	for range maxSwaps {
-		found, _, err := s.write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{rangeOp(oneKey(key)), rangeOp(oneKey(ticketsPrefix + key))}})
+		found, _, err := s.write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{rangeOp(oneKey(key)), rangeOp(oneKey(ticketsPrefix + key)), rangeOp(oneKey(eventsPrefix + key))}})
 		if err != nil {
 			return none, err
 		}
@@ -94,7 +95,16 @@ func carry[T any](ctx context.Context, s *Store, given fleet.Order, key string,
 			if outcome := s.commit(ctx, key, note); outcome.err != nil || outcome.succeeded {
 				return value, outcome.err
 			}
-		} else if version, err = write(value, version, note); err == nil {
+			continue
+		}
+		listed, err := s.listEvent(key, o.Event, found.Responses[2].GetResponseRange().Kvs)
+		if err != nil {
+			return none, err
+		}
+		note.Success = append(note.Success, listed...)
+		version, err = write(value, version, note)
+		if err == nil {
+			logEvent(o.Event)
 			return value, s.held.await(ctx, int64(version))
 		} else if fleet.ReasonOf(err) != fleet.Mismatch {
 			return none, err

@@ -10,6 +10,7 @@ type Spec struct {
 	Name     ClusterName `json:"name"`
 	Members  int         `json:"members"`
 	Priority int         `json:"priority,omitempty"`
+	Labels   Labels      `json:"labels,omitempty"`
 	// Layout has a zone, rack or machine for each first member.
 	Layout []string `json:"layout,omitempty"`
 	Tuning Tuning   `json:"tuning,omitzero"`
@@ -314,6 +315,19 @@ func (c Cluster) Settled() bool {
 	unsettled := slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role != Voter || m.Evict != nil })
 	down := !c.DownSince.IsZero() && c.Dispute == "" // a dispute waits for a person, and needs no look
 	return c.Phase == Open && len(c.Members) == c.Spec.Members && !unsettled && c.Blocked == nil && !down && !c.Deleting
+}
+
+// WhyNoLastBackup says why the cluster is deleted without one, or is empty.
+func (c Cluster) WhyNoLastBackup() string {
+	switch {
+	case c.Deleting:
+		return "its deletion had begun already"
+	case c.Blocked != nil || c.Unproved != nil:
+		return "it is blocked"
+	case c.Opened == 0:
+		return "it never opened"
+	}
+	return ""
 }
 
 // IsVerified reports whether every voter's keys were found equal to the others'.

@@ -15,6 +15,8 @@ const Everything Subject = "*"
 type Order struct {
 	Ticket Ticket
 	About  []Subject
+	// Event, unless zero, is listed if the order changes anything.
+	Event Event
 }
 
 // Tickets has the last order that was carried out on each subject of one record.

@@ -41,6 +41,8 @@ type Summary struct {
 	Exposed []string `json:"exposed,omitempty"`
 	// LastDown is when its latest outage ended, or began if it has not. Only a Status has it.
 	LastDown time.Time `json:"lastDown,omitzero"`
+	// Labels are its spec's. Only a Status has them.
+	Labels fleet.Labels `json:"labels,omitempty"`
 	// Outdated counts the voters that have yet to be restarted after an upgrade.
 	Outdated int `json:"outdated,omitempty"`
 	// Bytes is the size of its database, and Quota the most that this may be.

@@ -45,13 +45,15 @@ type Client struct {
 	located atomic.Bool
 }
 
-// Open returns a client with dir's admin credentials, or its viewer's if it has no others.
-func Open(dir string) (*Client, error) { return open(dir, pki.Admin, pki.Viewer) }
+// Open returns a client with the most privilege that dir offers.
+func Open(dir string) (*Client, error) { return open(dir, pki.Admin, pki.Provisioner, pki.Viewer) }
 
 // OpenViewer returns a client with the least privilege that dir offers.
-func OpenViewer(dir string) (*Client, error) { return open(dir, pki.Viewer, pki.Admin) }
+func OpenViewer(dir string) (*Client, error) {
+	return open(dir, pki.Viewer, pki.Provisioner, pki.Admin)
+}
 
-func open(dir string, preferred, otherwise pki.Role) (*Client, error) {
+func open(dir string, preferred ...pki.Role) (*Client, error) {
 	d, err := within(dir)
 	if err != nil {
 		return nil, err
@@ -60,9 +62,12 @@ func open(dir string, preferred, otherwise pki.Role) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	person := d.person(preferred)
-	if _, err := os.Stat(string(person)); errors.Is(err, os.ErrNotExist) {
-		person = d.person(otherwise)
+	var person pki.Dir
+	for _, role := range preferred {
+		person = d.person(role)
+		if _, err := os.Stat(string(person)); !errors.Is(err, os.ErrNotExist) {
+			break
+		}
 	}
 	creds, err := pki.Load(person)
 	if err != nil {

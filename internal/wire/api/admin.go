@@ -29,9 +29,9 @@ var (
 // What any operator answers for people who may change things. Each call is safe to repeat.
 var (
 	// DrawTicket gives an order its place, so that a late copy of it undoes nothing that came after.
-	DrawTicket = rpc.New[rpc.None, fleet.Ticket]("admin/ticket", pki.Admin)
+	DrawTicket = rpc.New[rpc.None, fleet.Ticket]("admin/ticket", pki.Admin, pki.Provisioner)
 	// Apply creates and changes clusters. It deletes none.
-	Apply = rpc.New[ApplyRequest, Applied]("admin/apply", pki.Admin).Ordered()
+	Apply = rpc.New[ApplyRequest, Applied]("admin/apply", pki.Admin, pki.Provisioner).Ordered()
 	// GetBackupURL says where the backup store is, which is where an import leaves its data.
 	GetBackupURL = rpc.New[rpc.None, string]("admin/backup-url", pki.Admin)
 	// AdmitTenant gives a cluster's stable address and a certificate that opens it.
@@ -47,7 +47,7 @@ var (
 	// Keep ends a dispute: the cluster is rebuilt from one copy, by an override.
 	Keep = rpc.New[message.KeepRequest, fleet.Override]("admin/keep", pki.Admin).Ordered()
 	// Delete marks a cluster for deletion, with all its data.
-	Delete = rpc.New[DeleteRequest, rpc.None]("admin/delete", pki.Admin).Ordered()
+	Delete = rpc.New[DeleteRequest, rpc.None]("admin/delete", pki.Admin, pki.Provisioner).Ordered()
 	// Drain empties machines and keeps them empty, or ends that.
 	Drain = rpc.New[DrainRequest, Drained]("admin/drain", pki.Admin).Ordered()
 )

@@ -52,9 +52,9 @@ type Inventory struct {
 var (
 	// BackUp returns when the store holds every write that was acknowledged before the call. It takes
 	// as long as the upload does.
-	BackUp = rpc.New[BackUpRequest, fleet.Backup]("admin/back-up", pki.Admin)
+	BackUp = rpc.New[BackUpRequest, fleet.Backup]("admin/back-up", pki.Admin, pki.Provisioner)
 	// ListBackups returns a cluster's backups, the freshest first. The cluster need not exist.
-	ListBackups = rpc.New[message.ClusterRef, []fleet.Backup]("admin/backups", pki.Admin)
+	ListBackups = rpc.New[message.ClusterRef, []fleet.Backup]("admin/backups", pki.Admin, pki.Provisioner)
 	// Erase removes all that the store has of a cluster that is not on record, and counts the objects.
 	Erase = rpc.New[message.ClusterRef, int]("admin/erase", pki.Admin)
 )

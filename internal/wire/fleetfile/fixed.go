@@ -48,14 +48,10 @@ func (fixed Fixed) Against(fleet Fixed) (differences, unknown []string) {
 	return differences, unknown
 }
 
-// LoadChange reads a file that is meant for a running fleet. It also returns the fixed fields that
+// ParseChange reads a file that is meant for a running fleet. It also returns the fixed fields that
 // the file states: one that it leaves out asks for nothing.
-func LoadChange(path string) (f *File, stated Fixed, _ error) {
-	text, err := ReadFile(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	err = Decode(path, text, func(root Value) {
+func ParseChange(name string, text []byte) (f *File, stated Fixed, _ error) {
+	err := Decode(name, text, func(root Value) {
 		root.r.change = true
 		f = root.Fleet()
 		stated = f.Fixed()

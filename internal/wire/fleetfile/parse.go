@@ -118,7 +118,7 @@ func (v Value) Fleet() *File {
 		"rebalance":    func(v Value) { f.Rebalance = new(v.Boolean()) },
 		"suspectAfter": func(v Value) { f.SuspectAfter = v.Duration(fleet.LeastSuspectAfter, fleet.MostSuspectAfter) },
 		"backups":      f.Backups.read,
-		"clusters":     func(v Value) { v.List(func(v Value) { entries = append(entries, readEntry(v)) }) },
+		"clusters":     func(v Value) { v.List(func(v Value) { entries = append(entries, readEntry(v, "")) }) },
 	})
 	if t := f.Topology; t.Zones*t.RacksPerZone*t.MachinesPerRack > MaxMachines {
 		topology.Fail("the topology has over %d machines", MaxMachines)
@@ -179,8 +179,25 @@ type entry struct {
 	layout Value
 }
 
-func readEntry(v Value) entry {
-	e := entry{Value: v, layout: v, spec: fleet.Spec{Members: 3}}
+// ParseCluster reads the fields of one cluster, whose name is known.
+func ParseCluster(name fleet.ClusterName, text []byte) (spec fleet.Spec, _ error) {
+	if !clusterName.MatchString(string(name)) || len(name) > MaxNameLength {
+		return spec, fleet.Refuse(fleet.Invalid, "a cluster's name is up to %d lower-case letters, digits and inner hyphens, not %.60q", MaxNameLength, name)
+	}
+	err := Decode("the request", text, func(root Value) {
+		root.r.change, root.key = true, "a cluster"
+		e := readEntry(root, name)
+		if e.count != 0 || e.spec.Name != name {
+			root.Fail("it is for the one cluster %s, so it takes no count and no other name", name)
+		}
+		new(File).expand([]entry{e})
+		spec = e.spec
+	})
+	return spec, err
+}
+
+func readEntry(v Value, name fleet.ClusterName) entry {
+	e := entry{Value: v, layout: v, spec: fleet.Spec{Name: name, Members: 3}}
 	v.Mapping(Fields{
 		"name": func(v Value) {
 			if !clusterName.MatchString(v.Word()) || len(v.Word()) > MaxNameLength {
@@ -191,6 +208,7 @@ func readEntry(v Value) entry {
 		"count":    func(v Value) { e.count = v.Integer(1, MaxClusters) },
 		"members":  func(v Value) { v.OneOf("3", "5"); e.spec.Members = v.Integer(3, 5) },
 		"priority": func(v Value) { e.spec.Priority = v.Integer(-1_000_000, 1_000_000) },
+		"labels":   func(v Value) { e.spec.Labels = v.labels() },
 		"layout": func(v Value) {
 			e.layout = v
 			v.List(func(v Value) { e.spec.Layout = append(e.spec.Layout, v.Word()) })

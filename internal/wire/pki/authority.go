@@ -69,6 +69,9 @@ func LoadAuthority(dir string) (*Authority, error) {
 	return &Authority{Life: DefaultLife, pair: pair, dir: Dir(dir)}, nil
 }
 
+// Ends is when the authority's own certificate does.
+func (a *Authority) Ends() time.Time { return a.pair.Leaf.NotAfter }
+
 // Signed is a certificate and its authority's, both as PEM.
 type Signed struct {
 	Cert []byte `json:"cert"`
@@ -87,12 +90,12 @@ func (a *Authority) Renew(publicKey []byte, old *x509.Certificate) (Signed, erro
 		return Signed{}, err
 	}
 	renewing := a.AskedBy(id)
-	if id.Role == Admin {
+	if id.Role.Among(Admin, Provisioner) {
 		if renewing.until, err = time.Parse(time.DateOnly, old.URIs[0].Query().Get(untilParameter)); err != nil {
 			renewing.until = old.NotBefore.Add(backdate + adminLife).Truncate(24 * time.Hour)
 		}
 		if !old.NotAfter.Before(renewing.until) {
-			return Signed{}, fleet.Refuse(fleet.Denied, "an admin's certificate renews itself for a year, and this one ends on %s: have whoever holds the authority run `requorum credentials %s --role admin --out DIR`", old.NotAfter.Format(time.DateOnly), id.Name)
+			return Signed{}, fleet.Refuse(fleet.Denied, "a certificate that can change things renews itself for a year, and this one ends on %s: have whoever holds the authority run `requorum credentials %s --role %s --out DIR`", old.NotAfter.Format(time.DateOnly), id.Name, id.Role)
 		}
 	}
 	return renewing.Sign(publicKey, id, HostsOf(old)...)

@@ -23,7 +23,14 @@ const (
 	Admin    Role = "admin"    // a person who may change things
 	Viewer   Role = "viewer"   // a person who may only read
 	Platform Role = "platform" // the orchestrator's own parts
+	// Provisioner is a viewer who may also create, change and delete clusters, and can open none.
+	Provisioner Role = "provisioner"
 )
+
+// Among reports whether the role has the rights of one of the others.
+func (r Role) Among(others ...Role) bool {
+	return slices.Contains(others, r) || r == Provisioner && slices.Contains(others, Viewer)
+}
 
 const scheme = "requorum"
 

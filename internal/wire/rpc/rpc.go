@@ -17,7 +17,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -183,13 +182,22 @@ func (m Method[Req, Reply]) HandleUpload(mux *http.ServeMux, handler func(contex
 	})
 }
 
+// Admit refuses a caller who may not make the call, or returns the context for its handler.
+func (m Method[Req, Reply]) Admit(r *http.Request) (context.Context, error) {
+	caller, err := pki.IdentityOf(r.TLS.PeerCertificates[0])
+	if err != nil || !caller.Role.Among(m.Callers...) {
+		return nil, fleet.Refuse(fleet.Denied, "the certificate of %s may not call %s", caller, r.URL.Path)
+	}
+	return context.WithValue(m.receiveTicket(r), callerKey{}, r.TLS.PeerCertificates[0]), nil
+}
+
 func (m Method[Req, Reply]) route(mux *http.ServeMux, handler func(context.Context, io.ReadCloser, http.ResponseWriter) error) {
 	serve := func(w http.ResponseWriter, r *http.Request) error {
-		caller, err := pki.IdentityOf(r.TLS.PeerCertificates[0])
-		if err != nil || !slices.Contains(m.Callers, caller.Role) {
-			return fleet.Refuse(fleet.Denied, "the certificate of %s may not call %s", caller, m.Path)
+		ctx, err := m.Admit(r)
+		if err != nil {
+			return err
 		}
-		return handler(context.WithValue(m.receiveTicket(r), callerKey{}, r.TLS.PeerCertificates[0]), r.Body, w)
+		return handler(ctx, r.Body, w)
 	}
 	mux.HandleFunc("POST "+m.Path, func(w http.ResponseWriter, r *http.Request) {
 		fail(w, serve(w, r))

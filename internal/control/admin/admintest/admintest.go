@@ -76,13 +76,13 @@ func Start(t testing.TB) *Bed {
 	require.NoError(t, err)
 	require.NoError(t, deps.Backups.Mark(t.Context()))
 	b.Backups = deps.Backups
-	deps.BackUp = b.world.backUp
+	deps.BackUp, deps.Callers = b.world.backUp, new(admin.Callers)
 	admin.Mount(mux, deps)
 	metrics := admin.Metrics(deps)
 	mux.Handle("/metrics", metrics)
 	mux.Handle("/debug/", metrics)
 	listener := b.listen()
-	go func() { _ = rpc.Serve(t.Context(), listener, creds, mux) }() // a failure fails every call
+	go func() { _ = rpc.Serve(t.Context(), listener, creds, deps.Guard(mux)) }() // a failure fails every call
 	b.Address = listener.Addr().String()
 	require.NoError(t, access.Write(b.Dir, []string{b.Address}, b.Authority, Person))
 	return b

@@ -1,0 +1,182 @@
+openapi: 3.1.0
+info:
+  title: Requorum
+  version: "1"
+  description: >-
+    Creates, changes and deletes the etcd clusters of a fleet. Any operator answers. The caller's TLS
+    certificate gives its role: a viewer reads, a provisioner also changes clusters, and an admin also
+    gets certificates that open them. Later releases may add paths and fields, and change none.
+servers:
+  - url: https://{operator}/api/v1
+    variables:
+      operator: {default: "localhost", description: An operator's host and port}
+security: [{certificate: []}]
+paths:
+  /clusters:
+    get:
+      operationId: listClusters
+      parameters:
+        - name: label
+          in: query
+          description: KEY=VALUE, or KEY for any value. A cluster must have them all.
+          schema: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: The clusters, in order of name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /clusters/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: getCluster
+      responses:
+        "200": {$ref: "#/components/responses/Cluster"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putCluster
+      description: Creates the cluster, or replaces its spec. It does not wait for the members.
+      parameters: [{$ref: "#/components/parameters/Ticket"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Spec"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Cluster"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteCluster
+      description: Takes a last backup, and begins to destroy the cluster. Its state is Deleting until it is gone.
+      parameters:
+        - {name: uid, in: query, required: true, description: The cluster's UID., schema: {type: string}}
+        - {$ref: "#/components/parameters/Ticket"}
+      responses:
+        "200":
+          description: It is being deleted, or is gone already.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+  /clusters/{name}/certificates:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: certify
+      description: Certifies a key for this cluster's clients. Only an admin may.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CertificateRequest"}}}
+      responses:
+        "200":
+          description: The endpoints and the certificate.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Certificate"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /events:
+    get:
+      operationId: listEvents
+      parameters:
+        - {name: cluster, in: query, description: Only this cluster's., schema: {type: string}}
+      responses:
+        "200":
+          description: The last 20 changes to each cluster and the last 200 to the fleet, from the oldest.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /tickets:
+    post:
+      operationId: drawTicket
+      responses:
+        "200":
+          description: A ticket for one change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Ticket"}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    certificate: {type: mutualTLS}
+  parameters:
+    Name: {name: name, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9]([a-z0-9-]*[a-z0-9])?$"}}
+    Ticket:
+      name: Requorum-Ticket
+      in: header
+      description: Send the same ticket with every attempt at one change. A copy that arrives late then undoes no later change.
+      schema: {type: string}
+  responses:
+    Cluster:
+      description: The cluster.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+    Error:
+      description: >-
+        400, 403, 404 and 409 are refusals, and changed nothing. After 503 a change may still take
+        effect, and is safe to repeat at another operator.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Spec:
+      type: object
+      description: A cluster's entry in a fleet file. A field that is left out takes its default.
+      additionalProperties: false
+      properties:
+        members: {type: integer, enum: [3, 5], default: 3}
+        priority: {type: integer, description: Higher recovers first.}
+        labels: {type: object, maxProperties: 16, additionalProperties: {type: string}}
+        layout: {type: array, items: {type: string}, description: "A zone, rack or machine for each first member."}
+        mirror: {type: string, enum: [exposed, all, none]}
+        quota: {type: string, examples: [8GiB]}
+        maxRequest: {type: string, examples: [2MiB]}
+        maxTxnOps: {type: integer}
+        compaction: {type: string, examples: [1h]}
+        retention: {type: string, examples: [720h]}
+        watchProgress: {type: string, examples: [5s]}
+        logLevel: {type: string, enum: [debug, info, warn, error]}
+    Status:
+      type: object
+      required: [state, generation, voters, bytes]
+      properties:
+        state: {type: string, examples: [Creating, Healthy, Degraded, Recovering, Blocked, Disputed, Full, Deleting, Unknown]}
+        generation: {type: integer, description: Rises with each recovery.}
+        voters: {type: integer, description: The members that vote and are caught up.}
+        bytes: {type: integer, format: int64, description: The size of the database.}
+    Cluster:
+      type: object
+      required: [name, uid, spec, status]
+      properties:
+        name: {type: string}
+        uid: {type: string}
+        spec: {$ref: "#/components/schemas/Spec"}
+        status: {$ref: "#/components/schemas/Status"}
+    ClusterList:
+      type: object
+      required: [clusters]
+      properties:
+        clusters: {type: array, items: {$ref: "#/components/schemas/Cluster"}}
+    CertificateRequest:
+      type: object
+      required: [publicKey]
+      additionalProperties: false
+      properties:
+        publicKey: {type: string, description: A PEM block of type PUBLIC KEY.}
+        user: {type: string, description: The etcd user that the certificate logs in as.}
+    Certificate:
+      type: object
+      required: [endpoints, cacert, cert]
+      properties:
+        endpoints: {type: array, items: {type: string}}
+        cacert: {type: string}
+        cert: {type: string}
+    Event:
+      type: object
+      required: [at, by, what]
+      properties:
+        at: {type: string, format: date-time}
+        by: {type: string, description: "A role and a name, with a slash between."}
+        cluster: {type: string}
+        what: {type: string}
+    EventList:
+      type: object
+      required: [events]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+    Ticket:
+      type: object
+      required: [ticket]
+      properties:
+        ticket: {type: string}
+    Error:
+      type: object
+      required: [reason, detail]
+      properties:
+        reason: {type: string}
+        detail: {type: string}

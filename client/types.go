@@ -1,0 +1,96 @@
+package client
+
+import "time"
+
+// Spec is what is wanted of a cluster. Its fields are those of a cluster in a fleet file, and a zero one means the default.
+type Spec struct {
+	Members  int               `json:"members,omitempty"`
+	Priority int               `json:"priority,omitempty"`
+	Labels   map[string]string `json:"labels,omitempty"`
+	// Layout has a zone, rack or machine for each member. It counts only when the cluster is created.
+	Layout []string `json:"layout,omitempty"`
+	// Mirror is exposed, all or none.
+	Mirror string `json:"mirror,omitempty"`
+	// Quota and MaxRequest are sizes, such as 8GiB.
+	Quota      string `json:"quota,omitempty"`
+	MaxRequest string `json:"maxRequest,omitempty"`
+	MaxTxnOps  int64  `json:"maxTxnOps,omitempty"`
+	// Compaction, Retention and WatchProgress are times, such as 720h.
+	Compaction    string `json:"compaction,omitempty"`
+	Retention     string `json:"retention,omitempty"`
+	WatchProgress string `json:"watchProgress,omitempty"`
+	LogLevel      string `json:"logLevel,omitempty"`
+}
+
+// Cluster is one etcd cluster of the fleet.
+type Cluster struct {
+	Name string `json:"name"`
+	// UID tells it from an earlier or later cluster with the same name.
+	UID    string `json:"uid"`
+	Spec   Spec   `json:"spec"`
+	Status Status `json:"status"`
+}
+
+// Healthy is the state of a cluster whose members all vote and are caught up.
+const Healthy = "Healthy"
+
+// Status is what the operator last saw of a cluster.
+type Status struct {
+	// State is Creating, Healthy, Degraded, Recovering, Blocked, Disputed, Full, Deleting or Unknown.
+	State string `json:"state"`
+	// Generation rises with each recovery.
+	Generation int `json:"generation"`
+	Voters     int `json:"voters"`
+	// Bytes is the size of the database.
+	Bytes int64 `json:"bytes"`
+}
+
+// ClusterList is the answer to a listing, in order of name.
+type ClusterList struct {
+	Clusters []Cluster `json:"clusters"`
+}
+
+// CertificateRequest asks for a certificate that opens one cluster.
+type CertificateRequest struct {
+	// PublicKey is a PEM block of type PUBLIC KEY. The private key is never sent.
+	PublicKey string `json:"publicKey"`
+	// User, if set, is the etcd user that the certificate logs in as.
+	User string `json:"user,omitempty"`
+}
+
+// Certificate is, with the private key, all that an etcd client needs. CACert and Cert are PEM.
+type Certificate struct {
+	Endpoints []string `json:"endpoints"`
+	CACert    string   `json:"cacert"`
+	Cert      string   `json:"cert"`
+}
+
+// Event is one change that a person or a program made.
+type Event struct {
+	At time.Time `json:"at"`
+	// By is a role and a name, such as admin/dana.
+	By string `json:"by"`
+	// Cluster is empty for a change to the whole fleet.
+	Cluster string `json:"cluster,omitempty"`
+	What    string `json:"what"`
+}
+
+// EventList has events from the oldest.
+type EventList struct {
+	Events []Event `json:"events"`
+}
+
+// Ticket gives a change its place among the others, so that a copy which arrives late undoes none that came after.
+type Ticket struct {
+	Ticket string `json:"ticket"`
+}
+
+// Error is an operator's refusal, or its failure to do the work.
+type Error struct {
+	// Status is the HTTP status. With 503 a change may still take effect, and is safe to repeat.
+	Status int    `json:"-"`
+	Reason string `json:"reason"`
+	Detail string `json:"detail"`
+}
+
+func (e *Error) Error() string { return e.Detail }

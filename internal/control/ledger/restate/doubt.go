@@ -38,7 +38,8 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 		b.Why = fmt.Sprintf("a %s has entry %v, and no volume in reach does", holder, r.floor())
 	case missing > 0 && r.storeUnread:
 		b.Why = "one of its volumes is missing, and the backup store can't be read"
-	case missing > 0 && !r.seenRunning():
+	// A seal shows that a recovery began. Its survivor may be the missing one, and its keepers' disks may have gone back.
+	case missing > 0 && !r.seenRunning(), missing > 0 && r.sealed && !r.neverSealed():
 		b.Why = fmt.Sprintf("one of its volumes is missing, and the others don't show that generation %d opened and was never closed", r.newest)
 	// Silent machines count as one volume and never as two, or a dead zone would block every cluster. An
 	// override that opened on two of them has said so in the store.

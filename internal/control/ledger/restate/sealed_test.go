@@ -1,0 +1,17 @@
+package restate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+)
+
+func TestAnUnsealedMirrorDoesNotRuleOutARecoveryThatASealShows(t *testing.T) {
+	first, kept := mirrored(noted(holding(1, 1, 5), running(1, 5)))
+	found := Findings{Volumes: []Finding{first, holding(2, 1, 5), holding(3, 1, 5), holding(4, 1, 5), unread(5)}, Mirrors: []fleet.MirrorTestimony{kept}}
+	require.Nil(t, with(nameOnly, found).Unproved)
+	found.Volumes[3] = sealed(found.Volumes[3])
+	require.NotNil(t, with(nameOnly, found).Unproved)
+}

@@ -150,6 +150,12 @@ func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
 				return handler(context.WithValue(user, lastCheck{}, func() error { return m.signedWithAuthOn(t) }), req)
 			}
 		}
+		if user, ready := m.judgedByLeader(ctx, req); ready {
+			// A refusal changed nothing, and is judged again after a round.
+			if reply, err := handler(user, req); !errors.Is(rpctypes.Error(err), rpctypes.ErrUserEmpty) {
+				return reply, err
+			}
+		}
 		if livegate.Changes(req) && m.gate.Enter(ctx) != nil {
 			return nil, livegate.ErrNotSent
 		}
@@ -177,6 +183,33 @@ func judgedAsApplied(req any) bool {
 		return livegate.Changes(req)
 	}
 	return false
+}
+
+// judgedByLeader prepares a call that needs no round first, because all that this member checks of it is that its
+// client is somebody, or that auth is off. The leader checks that again, at the entry's place in the log.
+func (m *member) judgedByLeader(ctx context.Context, req any) (_ context.Context, ready bool) {
+	on := m.node.AuthStore().IsAuthEnabled()
+	switch req.(type) {
+	case *pb.LeaseGrantRequest:
+	case *pb.LeaseRevokeRequest, *v3lockpb.LockRequest, *v3electionpb.CampaignRequest:
+		if on { // they name the users' revision, and would fail if that were old
+			return ctx, false
+		}
+	default:
+		return ctx, false
+	}
+	t, found := tokenOf(ctx)
+	switch {
+	case found && on:
+		user, in := m.logIn(ctx)
+		return context.WithValue(user, leaderJudges{}, t.text), in
+	case found:
+		return ctx, false
+	case on:
+		return ctx, m.node.AuthStore().AuthInfoFromTLS(ctx) != nil
+	}
+	// The leader refuses this token only if auth is on. A user's certificate would be good even then.
+	return context.WithValue(ctx, leaderJudges{}, voidToken), m.node.AuthStore().AuthInfoFromTLS(ctx) == nil
 }
 
 // signedWithAuthOn is for a change that has had no round. Auth may be on again by now, and enabling it raises no revision.

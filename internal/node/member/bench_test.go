@@ -35,6 +35,9 @@ var bootMB = flag.Int("boot-mb", 2000, "the size of the database in BenchmarkBoo
 type target struct {
 	clients []*clientv3.Client
 	pids    []int
+	// web has each member's URL for JSON.
+	web []string
+	c   *cluster
 }
 
 // contenders are stock etcd as it comes, stock etcd at its fastest (gRPC on a port of its own), and ours.
@@ -58,9 +61,13 @@ func ours(c *cluster, size int, prepare func([]*process)) (t target) {
 		states, err := api.FollowMember.Open(c.t.Context(), c.agent, p.Address.Control, p.Identity)
 		require.NoError(c.t, err)
 		go io.Copy(io.Discard, states) //nolint:errcheck // it ends with the member
-		t.clients, t.pids = append(t.clients, p.client()), append(t.pids, p.cmd.Process.Pid)
+		t.add(p, p.Address.ClientURL())
 	}
 	return t
+}
+
+func (t *target) add(p *process, web string) {
+	t.clients, t.pids, t.web, t.c = append(t.clients, p.client()), append(t.pids, p.cmd.Process.Pid), append(t.web, web), p.c
 }
 
 var stockPath = sync.OnceValues(exec.Command("go", "tool", "-n", "go.etcd.io/etcd/server/v3").Output)
@@ -90,11 +97,13 @@ func stock(b *testing.B, size int, split bool) (t target) {
 	}
 	for _, p := range members {
 		args := []string{"--initial-cluster", strings.Join(initial, ",")}
+		web := p.Address.ClientURL()
 		if split {
-			args = append(args, "--listen-client-http-urls", "https://"+p.Address.Control)
+			web = "https://" + p.Address.Control
+			args = append(args, "--listen-client-http-urls", web)
 		}
 		p.launch(stockCommand(b, p, args...))
-		t.clients, t.pids = append(t.clients, p.client()), append(t.pids, p.cmd.Process.Pid)
+		t.add(p, web)
 	}
 	for _, client := range t.clients {
 		c.put(client, "k", "v")
@@ -224,16 +233,7 @@ func BenchmarkBoot(b *testing.B) {
 	c := newCluster(b)
 	p := c.form(1)[0]
 	serve(time.Hour, p)
-	const batch = 100
-	loader := p.client()
-	// With its key and its share of a page, a value takes about a third more.
-	closedLoop(b, *bootMB*750/batch, 16, func(int) error {
-		var puts []clientv3.Op
-		for range batch {
-			puts = append(puts, clientv3.OpPut("/preload/"+rand.Text(), kilobyte()))
-		}
-		return errOf(loader.Txn(b.Context()).Then(puts...).Commit())
-	})
+	preload(b, p.client(), *bootMB)
 	time.Sleep(2 * BatchInterval)
 	b.Logf("the database has %d MB", p.state().Bytes>>20)
 	p.kill()

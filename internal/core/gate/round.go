@@ -18,8 +18,8 @@ const (
 func RetryAfter(took time.Duration) time.Duration { return min(max(RetryEvery, 2*took), longestRetry) }
 
 // Round numbers a process's attempts to show that a majority is not sealed, in the order in which they
-// begin. A round is an entry that the process proposes, a client's write or a barrier, and succeeds when
-// that commits. Heartbeats would not do: members whose volumes were taken away go on exchanging them.
+// begin. A round is a client's write, or else a barrier: a Poll, or an entry that changes nothing. An entry
+// succeeds when it commits. Heartbeats would not do: members whose volumes were taken away go on exchanging them.
 // No clock is involved, since a paused machine's may stand still.
 type Round uint64
 
@@ -35,7 +35,7 @@ func (g *Gate) Begin() Round {
 	return g.begun
 }
 
-// Applied notes that the process has applied a round's entry. The terms were read after that.
+// Applied notes that the process has applied a round's entry, or won its poll. The terms were read after that.
 func (g *Gate) Applied(r Round, t Terms) {
 	if t.Committed() && r > g.void {
 		g.proved = max(g.proved, r)

@@ -111,7 +111,7 @@ func (p *process) launch(overdue gate.Round) {
 	if !begun || p.dead {
 		return
 	}
-	p.propose(payload{done: func(*entry) { p.succeed(round) }})
+	p.confirm(overdue != 0, func() { p.succeed(round) })
 	p.w.after(p.actor, gate.RetryEvery, func() {
 		p.calls = filter(p.calls, func(c *call) bool { return p.machine.uptime().Sub(c.since) < gate.RoundTimeout })
 		if len(p.calls) == 0 {

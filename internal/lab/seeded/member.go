@@ -30,6 +30,7 @@ type process struct {
 	health
 	port
 	mirrorSet
+	polling
 	carrying *carrying
 	// manifest is the last that it read or wrote.
 	manifest volume.Manifest

@@ -30,6 +30,8 @@ type gated interface {
 	Terms() gate.Terms
 	// CommitNothing proposes an entry, and returns when this member has applied it.
 	CommitNothing(context.Context) error
+	// Confirm does that only if a poll does not win.
+	Confirm(context.Context) error
 }
 
 // Gate runs a gate in a process: it holds the calls, and proposes the barriers.
@@ -230,13 +232,16 @@ func (g *Gate) awaitRound(ctx context.Context, need gate.Round) error {
 	return nil
 }
 
-// launch proposes a barrier if the gate wants one. The caller holds the lock.
+// launch begins a barrier if the gate wants one. The caller holds the lock.
 func (g *Gate) launch(overdue gate.Round) {
 	round, begun := g.rules.Barrier(overdue)
 	if !begun {
 		return
 	}
-	began := time.Now()
+	began, prove := time.Now(), g.etcd.Confirm
+	if overdue != 0 {
+		prove = g.etcd.CommitNothing
+	}
 	retry := time.AfterFunc(gate.RetryAfter(g.took), func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
@@ -246,7 +251,7 @@ func (g *Gate) launch(overdue gate.Round) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), BarrierLife)
 		defer cancel()
-		if g.etcd.CommitNothing(ctx) != nil {
+		if prove(ctx) != nil {
 			return
 		}
 		if terms := g.applied(round); terms.Committed() {

@@ -45,6 +45,8 @@ func (e *standIn) Terms() gate.Terms {
 	return gate.Terms{Applied: 2, Current: 2}
 }
 
+func (e *standIn) Confirm(ctx context.Context) error { return e.CommitNothing(ctx) }
+
 func (e *standIn) CommitNothing(ctx context.Context) error {
 	if e.barriers.Add(1) <= e.lost.Load() || e.detached.Load() {
 		<-ctx.Done()

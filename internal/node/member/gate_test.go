@@ -242,14 +242,32 @@ func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
 	}
 	names := slices.Sorted(maps.Keys(kinds(nil, nil, 0)))
 	names = append(names, "open watch", "open keep alive")
-	for i, name := range slices.Concat(names, names) {
-		asked := i / len(names)
-		t.Run([]string{"leader: ", "follower: "}[asked]+name, func(t *testing.T) {
+	// The last two voters are detached, and the first leads.
+	shapes := []struct {
+		name          string
+		voters, asked int
+		local         bool
+	}{
+		{"leader of a whole cluster", 2, 0, false},
+		{"follower of a whole cluster", 2, 1, false},
+		{"leader that keeps its volume", 3, 0, false},
+		{"local disks moved by hand", 3, 1, true},
+	}
+	for i, name := range slices.Repeat(names, len(shapes)) {
+		shape := shapes[i/len(names)]
+		if shape.voters > 2 && strings.HasPrefix(name, "write") {
+			continue // those shapes differ only for a poll
+		}
+		t.Run(shape.name+": "+name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t)
-			members := c.form(2)
+			c.local = shape.local
+			members := c.form(shape.voters)
 			serve(time.Hour, members...)
-			p := members[asked]
+			p := members[shape.asked]
+			if shape.local {
+				members[0].handTo(p)
+			}
 			conn, lease := p.dial(c.tenant), int64(c.tenantLease(p.client(), 600))
 			call := kinds(p, conn, lease)[name]
 			switch name {
@@ -265,13 +283,17 @@ func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
 				call = func(context.Context) error { return ask(alive, &pb.LeaseKeepAliveRequest{ID: lease}) }
 				require.NoError(t, call(c.context()))
 			}
+			p.awaitPolls()
 			// With nothing left to write, they have no reason of their own to notice the cut.
 			revision := c.put(p.client(), "unwatched", "v")
 			for _, p := range members {
 				p.await(func(s message.MemberState) bool { return s.Floor.Revision >= fleet.Revision(revision) })
 			}
 			time.Sleep(BatchInterval + time.Second)
-			for _, p := range members {
+			if shape.local {
+				members[0].freeze(1)
+			}
+			for _, p := range members[shape.voters-2:] {
 				require.NoError(t, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 			}
 			c.refuses(calls{name: call})

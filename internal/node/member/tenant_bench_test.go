@@ -125,7 +125,9 @@ func (t *tenant) calls(b *testing.B) []tenantCall {
 	lease := t.c.tenantLease(client(0), 3600)
 	return []tenantCall{
 		{"get", func(i int) error { return errOf(client(i).Get(ctx, name(i))) }},
-		{"page", func(i int) error { return errOf(client(i).Get(ctx, "/", clientv3.WithPrefix(), clientv3.WithLimit(100))) }},
+		{"page", func(i int) error {
+			return errOf(client(i).Get(ctx, "/", clientv3.WithPrefix(), clientv3.WithLimit(100)))
+		}},
 		{"prefix", func(i int) error { return errOf(client(i).Get(ctx, "/k/", clientv3.WithPrefix())) }},
 		{"renew", func(i int) error { return errOf(client(i).KeepAliveOnce(ctx, lease)) }},
 		{"ttl", func(i int) error { return errOf(client(i).TimeToLive(ctx, lease)) }},

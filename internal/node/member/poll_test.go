@@ -1,0 +1,155 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/raft/v3"
+
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+)
+
+// withoutCommits repeats the calls until they add nothing to the log. On a busy machine a poll can be too slow.
+func (p *process) withoutCommits(call func()) {
+	p.c.t.Helper()
+	for began := time.Now(); ; {
+		before := p.state().Commit
+		call()
+		if p.state().Commit == before {
+			return
+		}
+		require.Less(p.c.t, time.Since(began), soon, "every try took a commit")
+	}
+}
+
+// awaitPolls returns when the member's next round will be a poll.
+func (p *process) awaitPolls() {
+	client := p.client()
+	p.withoutCommits(func() { p.c.get(client, "k") })
+}
+
+func (p *process) handTo(heir *process) {
+	eventually(p.c.t, func() error {
+		if heir.state().Leader == heir.Identity.Member {
+			return nil
+		}
+		return errOf(api.HandOver.Call(p.c.context(), p.c.operator, p.Address.Control, message.HandOverRequest{Identity: p.Identity, To: heir.Identity.Member}))
+	})
+}
+
+func onEachKindOfVolume(t *testing.T, test func(*testing.T, *cluster, []*process)) {
+	t.Parallel()
+	for _, local := range []bool{false, true} {
+		t.Run(fmt.Sprint("local: ", local), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			c.local = local
+			members := c.form(3)
+			serve(time.Hour, members...)
+			test(t, c, members)
+		})
+	}
+}
+
+func TestAnEarlierReleaseDropsAPollsMessages(t *testing.T) {
+	require.True(t, raft.IsLocalMsg(pollQuestion) && raft.IsLocalMsg(pollAnswer))
+}
+
+func TestReadsTakeNoCommitAndOutlastASilentVoter(t *testing.T) {
+	onEachKindOfVolume(t, func(t *testing.T, c *cluster, members []*process) {
+		c.newKeeper().attach(members[1])
+		for _, p := range members {
+			p.awaitPolls()
+		}
+		writer, reader := members[0].client(), members[1].client()
+		for i := range 200 {
+			if i == 100 {
+				members[2].signal(syscall.SIGSTOP)
+			}
+			c.put(writer, "k", fmt.Sprint(i))
+			require.Equal(t, fmt.Sprint(i), c.get(reader, "k"))
+		}
+		members[2].signal(syscall.SIGCONT)
+		members[1].awaitPolls()
+	})
+}
+
+// A rebuild from the archive reaches no member, and takes no volume.
+func TestAWholeClusterWhoseMirrorsAreSealedRefusesEveryRead(t *testing.T) {
+	onEachKindOfVolume(t, func(_ *testing.T, c *cluster, members []*process) {
+		k, lease := c.newKeeper(), int64(c.tenantLease(members[0].client(), 600))
+		var reads []calls
+		for _, p := range members {
+			p.awaitPolls()
+			reads = append(reads, p.reads(p.dial(c.tenant), lease))
+		}
+		one, other := k.attach(members[1]), k.attach(members[2])
+		k.read(one, true)
+		k.read(other, true)
+		c.refuses(reads...)
+	})
+}
+
+func TestAPolledRenewalHoldsForItsWholeTTL(t *testing.T) {
+	onEachKindOfVolume(t, func(t *testing.T, c *cluster, members []*process) {
+		const ttl = 2
+		p, client := members[1], members[0].client()
+		alive, err := pb.NewLeaseClient(p.dial(c.tenant)).LeaseKeepAlive(c.context())
+		require.NoError(t, err)
+		renew := func(id clientv3.LeaseID) *pb.LeaseKeepAliveResponse {
+			require.NoError(t, alive.Send(&pb.LeaseKeepAliveRequest{ID: int64(id)}))
+			reply, err := alive.Recv()
+			require.NoError(t, err)
+			return reply
+		}
+		// A lease that ran out would take a commit.
+		p.awaitPolls()
+		id := c.tenantLease(client, ttl)
+		var asked time.Time
+		p.withoutCommits(func() {
+			time.Sleep(ttl * time.Second / 2)
+			asked = time.Now()
+			if reply := renew(id); reply.TTL == 0 {
+				id = c.tenantLease(p.client(), ttl)
+			} else {
+				require.EqualValues(t, ttl, reply.TTL)
+				require.Equal(t, p.status().Header.String(), reply.Header.String())
+			}
+		})
+		eventually(t, func() error {
+			left, err := client.TimeToLive(c.context(), id)
+			if err == nil && left.TTL >= 0 {
+				err = fmt.Errorf("it has %d s left", left.TTL)
+			}
+			return err
+		})
+		require.GreaterOrEqual(t, time.Since(asked), ttl*time.Second)
+		require.Zero(t, renew(id).TTL)
+	})
+}
+
+func TestAMemberThatHasYetToHearOfAuthGrantsNoLease(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	leases := pb.NewLeaseClient(members[2].dial(c.tenant))
+	require.NoError(t, errOf(leases.LeaseGrant(c.context(), &pb.LeaseGrantRequest{ID: 1, TTL: 600})))
+	members[2].signal(syscall.SIGSTOP)
+	admin, ctx := members[0].client(), c.context()
+	require.NoError(t, errors.Join(errOf(admin.UserAdd(ctx, "root", "secret")), errOf(admin.UserGrantRole(ctx, "root", "root")), errOf(admin.AuthEnable(ctx))))
+	login := c.logInAsRoot(admin)
+	refused := make(chan error)
+	go func() { refused <- errOf(leases.LeaseGrant(c.context(), &pb.LeaseGrantRequest{ID: 2, TTL: 600})) }()
+	time.Sleep(100 * time.Millisecond)
+	members[2].signal(syscall.SIGCONT)
+	require.ErrorContains(t, <-refused, "user name is empty")
+	all, err := leases.LeaseLeases(login, &pb.LeaseLeasesRequest{})
+	require.NoError(t, err)
+	require.Len(t, all.Leases, 1)
+}

@@ -25,8 +25,8 @@ const (
 // mayFreeze reports whether a volume's member is worth keeping alive through its seal.
 func (p *planner) mayFreeze(v fleet.VolumeID) bool {
 	c, m := p.Cluster, p.Cluster.Member(v)
-	return m != nil && m.Role != fleet.Joining && !m.Short && !p.givenUp(*m) &&
-		c.Generation == c.Opened && c.Override == nil && !c.Deleting && c.Dispute == ""
+	mayLead := m != nil && m.Role != fleet.Joining && !m.Short && !p.givenUp(*m)
+	return (mayLead || p.mayReturnRunning(v)) && c.Generation == c.Opened && c.Override == nil && !c.Deleting && c.Dispute == ""
 }
 
 // waitForWitness holds a verdict that would do, for testimony that is on its way.

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -16,6 +18,12 @@ func (p *planner) rejoinFrozen() {
 			p.rewrite(m, admission.OneCopy)
 		}
 	}
+}
+
+// mayReturnRunning reports whether a retired volume may yet be readmitted with its process. One that is turned down is sealed again, which ends that.
+func (p *planner) mayReturnRunning(v fleet.VolumeID) bool {
+	c := p.Cluster
+	return c.Phase == fleet.Open && c.Origin.Hot && !c.Deleting && slices.ContainsFunc(c.Retired, func(r fleet.Retired) bool { return r.Volume == v && mayReturn(r) })
 }
 
 // holdingJoiners need only be added. They go before any change of the voters that is not on record yet, so there may be several learners.

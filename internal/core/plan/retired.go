@@ -25,7 +25,7 @@ func (p *planner) sealRetired() {
 		}
 		if mayReturn(r) && p.Cluster.Phase != fleet.Closing { // it may yet run in this generation
 			through = min(through, p.Cluster.Generation-1)
-			if s.Agent.Identity.Generation() > through {
+			if s.Agent.Identity.Generation() > through || p.mayReturnRunning(r.Volume) && s.Agent.SealedThrough >= through {
 				continue
 			}
 		}

@@ -27,4 +27,4 @@ Waiting 150 ms before it did not help, and the cause was not found.
 - The time on one database is already covered by the mirror and the old volumes. What staying would shorten is the window in which a second fault costs a cold boot, and not one in which it costs data.
 - It helps only clusters of five with two survivors, and needs a second kind of carry in the member, the agent and the seeded simulation.
 
-It is worth another look if large clusters of five are seen to fail twice within a boot.
+That survivor is still a learner, but [no longer restarts](every-member-is-carried.md).

@@ -12,6 +12,7 @@ gRPC 1.84.0 and gocloud.dev 0.51.0. Repeat this at each upgrade.
 | Committing the database every 3 s loses nothing | etcd commits it before it marks a snapshot on disk, sends one to a peer or opens one for a backup, and at once after a delete. The log always reaches back to the database | `TestAJoinerIsSentASnapshotAndHashesTheSame` |
 | A restart gets the membership back | `buildConfStateFromV3store` starts from the database, and committed changes after it are replayed. A removal is a delete, so it is committed at once | `TestAVoterMovesAsItselfAndTakesTheLead` covers a restart, but no kill inside the 3 s |
 | A leader can be made to step down before its heir campaigns | A reply from a later term makes it a follower that has not voted. `MsgTimeoutNow` starts an election at once on a follower, and a candidate ignores it | none: the hand-over [no longer steps down first](no-clock-decides-a-read.md) |
+| A running server can take another member ID | It is read afresh from `EtcdServer.memberID`, `RaftCluster.localID` and `Transport.ID`. Only the gRPC services, and the prefix of request IDs, keep a copy | `TestARenumberedServerOutlivesTheRemovalOfItsOldID` |
 | A forged heartbeat reply confirms no read | With no context, `stepLeader` returns before it counts the reply | none |
 | Every expiry passes through our lessor | `run` takes `ExpiredLeasesC` from the field after `Start`, and `Promote` and `Demote` go through the field too. The store and the applier keep the inner lessor, and need none of the three | `TestTheServerUsesWhatIsPutInItsSlots`, and the tests of tenant leases |
 | A read transaction keeps its pages with no hold on the mapping, and can end after its database is closed | The free list has its ID until `DB.removeTx`, which allows for a closed database. `defrag` writes to the old file only by an ordinary commit | `TestASnapshotOutlivesCommitsAndDefragmentations` |

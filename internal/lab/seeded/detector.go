@@ -31,6 +31,7 @@ func (o *operator) startDetector() {
 	for _, m := range o.w.machines {
 		o.listed = append(o.listed, m.ID)
 	}
+	o.learnPlaces()
 	o.publish()
 	o.w.every(o.actor, sweepEvery, o.sweep)
 }
@@ -99,6 +100,7 @@ func (o *operator) takeHints(m *machine, hints []message.VolumeHint) {
 
 func (o *operator) sweep() {
 	w := o.w
+	o.listen()
 	found := o.judge.Sweep(o.time(), o.listed, len(o.listed))
 	for _, id := range found.Probe {
 		o.probe(w.machine(id))

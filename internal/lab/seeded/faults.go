@@ -100,7 +100,7 @@ var blows = slices.Concat([]fault{
 	{"majority dies and a volume is spoiled", func(w *world, at aim) bool {
 		return onMajority((*world).death)(w, at) && w.inject(pick(w, spoilers), at)
 	}},
-}, races)
+}, races, downs)
 
 // skews make the members' logs, databases or views of the membership differ.
 var skews = []fault{

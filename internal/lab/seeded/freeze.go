@@ -69,7 +69,7 @@ func (p *process) keepInTouch() {
 
 // alarmed counts ticks too, since a process that was paused has heard nothing either.
 func (p *process) alarmed() bool {
-	return !p.frozen() && p.lonely >= 2 && p.w.now-p.inTouch >= message.AlarmAfter
+	return !p.frozen() && (p.lonely >= 2 && p.w.now-p.inTouch >= message.AlarmAfter || p.lostMajority())
 }
 
 // update is a running member's write of its manifest.

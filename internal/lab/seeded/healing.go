@@ -16,6 +16,8 @@ type upkeep struct {
 	choosing bool
 	drained  [firstOperator]int
 	opinion  opinion
+	// together are the machines that the judges take for a zone of their own.
+	together []*machine
 	// copyTime, unless zero, is how long each snapshot takes to reach a learner.
 	copyTime time.Duration
 	// leader is the last member to be elected, and electedAt is when, unless it has been elected again.
@@ -26,6 +28,7 @@ type upkeep struct {
 // health is what can be amiss with a running member, short of a crash.
 type health struct {
 	tuning fleet.Tuning
+	told   told
 	// A stubborn leader ignores requests to hand over.
 	stubborn bool
 	// A favoured leader wins the election that follows its next hand-over.

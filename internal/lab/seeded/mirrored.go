@@ -292,7 +292,7 @@ func (p *process) mirrors() (all []message.MirrorStatus) {
 		}
 	}
 	for _, l := range p.links {
-		status := message.MirrorStatus{ID: l.ID, Aligned: l.synced > 0, Ahead: l.ahead, Sealed: l.sealed, Lost: l.lost, Base: l.base, Full: l.full}
+		status := message.MirrorStatus{ID: l.ID, Aligned: l.synced > 0, Ahead: l.ahead, Sealed: l.sealed, Lost: l.lost, Base: l.base, Full: l.full, Down: p.keeperDown(l)}
 		if l.synced < p.count {
 			status.Waited, status.Stalls = p.w.now-l.since, l.binds
 		}
@@ -303,7 +303,9 @@ func (p *process) mirrors() (all []message.MirrorStatus) {
 
 // heldUp reports whether a mirror stalls the member, or soon will.
 func (p *process) heldUp() bool {
-	return slices.ContainsFunc(p.links, func(l *link) bool { return p.owes(l) && p.w.now-l.since >= stalledAfter || l.full || l.ahead || l.lost })
+	return slices.ContainsFunc(p.links, func(l *link) bool {
+		return p.owes(l) && p.w.now-l.since >= stalledAfter || p.keeperDown(l) || l.full || l.ahead || l.lost
+	})
 }
 
 // tell is the member's half of NoteMirrors.

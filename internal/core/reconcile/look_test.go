@@ -50,6 +50,19 @@ func TestAnAlarmThatComesInAReportSparesAnEarlyLookASecond(t *testing.T) {
 	require.Equal(t, fleet.Closing, one[Write](g).Next.Phase)
 }
 
+func TestAnAlarmFromBeforeTheLeadersLastReportSparesNoSecondLook(t *testing.T) {
+	g := newRig(t)
+	closed := g.record.Clone()
+	closed.Phase = fleet.Closing
+	g.decision = plan.Decision{Record: &closed}
+	g.lose(detect.Suspect, "a", "b")
+	g.sightings["a"].Leads, g.sightings["c"].Alarm = true, true
+	g.step(Start{})
+	g.beginLook()
+	g.step(one[AskAgent](g).Answer(AgentWord{&message.VolumeState{Running: true}, &message.MemberState{Alarm: true, Quiet: time.Minute}}, nil))
+	require.Empty(t, take[Write](g))
+}
+
 func TestOnlyAnAlarmAndAnOverdueMajorityTogetherEndALooksWaits(t *testing.T) {
 	g := newRig(t)
 	g.step(Start{})

@@ -2,7 +2,9 @@ package reconcile
 
 import (
 	"cmp"
+	"slices"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 )
 
@@ -19,7 +21,7 @@ func (l *look) needsSecondLook(next *fleet.Cluster) bool {
 		// In a storm, a member that it gives up may not have been asked for a minute (rule 10).
 		return l.skimped && (next.Generation != c.Generation || next.Opened != c.Opened)
 	}
-	return (l.skimped || l.hasty) && c.Phase == fleet.Open && next.Phase == fleet.Closing && l.hintsAtQuorum()
+	return (l.skimped || l.hasty) && c.Phase == fleet.Open && next.Phase == fleet.Closing && (l.hintsAtQuorum() || l.ledSinceAlarm())
 }
 
 // hintsAtQuorum reports whether the voters that answered say that they have a leader. A minority's own alarm
@@ -39,4 +41,17 @@ func (l *look) hintsAtQuorum() bool {
 		}
 	}
 	return led && (!alarm || answered >= fleet.Majority(voters))
+}
+
+// ledSinceAlarm reports whether a voter whose machine is missed still led well after each alarm began. Those alarms are
+// of another trouble, and bear nothing out: the majority may have lost only its agents.
+func (l *look) ledSinceAlarm() bool {
+	alarms := slices.DeleteFunc(slices.Clone(l.inquiries), func(q *inquiry) bool { return !l.seen.Volumes[q.volume].Alarm })
+	return len(alarms) > 0 && slices.ContainsFunc(l.cluster.Members, func(m fleet.Member) bool {
+		last := l.r.view.Sighting(m.Machine, m.Volume)
+		return last.Leads && last.State >= detect.Suspect && !slices.ContainsFunc(alarms, func(q *inquiry) bool {
+			word := cmp.Or(q.Member, q.relayed)
+			return word == nil || word.Quiet < last.Age+detect.Timeout/2
+		})
+	})
 }

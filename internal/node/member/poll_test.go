@@ -1,8 +1,11 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +17,7 @@ import (
 
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
 )
 
 // withoutCommits repeats the calls until they add nothing to the log. On a busy machine a poll can be too slow.
@@ -142,7 +146,7 @@ func TestAMemberThatHasYetToHearOfAuthGrantsNoLease(t *testing.T) {
 	require.NoError(t, errOf(leases.LeaseGrant(c.context(), &pb.LeaseGrantRequest{ID: 1, TTL: 600})))
 	members[2].signal(syscall.SIGSTOP)
 	admin, ctx := members[0].client(), c.context()
-	require.NoError(t, errors.Join(errOf(admin.UserAdd(ctx, "root", "secret")), errOf(admin.UserGrantRole(ctx, "root", "root")), errOf(admin.AuthEnable(ctx))))
+	require.NoError(t, turnAuthOn(ctx, admin))
 	login := c.logInAsRoot(admin)
 	refused := make(chan error)
 	go func() { refused <- errOf(leases.LeaseGrant(c.context(), &pb.LeaseGrantRequest{ID: 2, TTL: 600})) }()
@@ -152,4 +156,30 @@ func TestAMemberThatHasYetToHearOfAuthGrantsNoLease(t *testing.T) {
 	all, err := leases.LeaseLeases(login, &pb.LeaseLeasesRequest{})
 	require.NoError(t, err)
 	require.Len(t, all.Leases, 1)
+}
+
+func TestAPollRenewsNoLeaseForAUserWhoMayNotWriteItsKeys(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	admin, ctx, p := members[0].client(), c.context(), members[1]
+	id := c.tenantLease(admin, 600)
+	c.put(admin, "k", "v", clientv3.WithLease(id))
+	p.awaitPolls()
+	require.NoError(t, errors.Join(errOf(admin.UserAdd(ctx, "guest", "secret")), turnAuthOn(ctx, admin)))
+	require.ErrorContains(t, p.reads(p.dial(c.user("guest")), int64(id))["keep alive"](ctx), "permission denied")
+	noneRenewed := func() bool {
+		reply, err := webClient(c.tenant.Client(pki.Member)).Get(members[0].Address.ClientURL() + "/metrics")
+		require.NoError(t, err)
+		defer reply.Body.Close()
+		metrics, err := io.ReadAll(reply.Body)
+		require.NoError(t, err)
+		return strings.Contains(string(metrics), "etcd_debugging_lease_renewed_total 0\n")
+	}
+	require.True(t, noneRenewed())
+	require.NoError(t, p.reads(p.dial(c.user("root")), int64(id))["keep alive"](ctx))
+	require.False(t, noneRenewed())
+}
+
+func turnAuthOn(ctx context.Context, admin *clientv3.Client) error {
+	return errors.Join(errOf(admin.UserAdd(ctx, "root", "secret")), errOf(admin.UserGrantRole(ctx, "root", "root")), errOf(admin.AuthEnable(ctx)))
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -29,10 +30,11 @@ type polledRenewal struct {
 	term atomic.Uint64
 }
 
-// renewWithPoll returns nil if it won't. With auth on only etcd can judge a renewal, and only after a round.
-func (m *member) renewWithPoll(id lease.LeaseID) *polledRenewal {
+// renewWithPoll returns nil if it won't.
+func (m *member) renewWithPoll(stream context.Context, id lease.LeaseID) *polledRenewal {
 	r, p := &polledRenewal{arrived: time.Now(), lease: m.lessor.Lookup(id)}, &m.node.port.polls
-	if r.lease == nil || m.node.AuthStore().IsAuthEnabled() {
+	user, _ := m.logIn(stream)
+	if r.lease == nil || !m.node.mayRenew(user, r.lease) {
 		return nil
 	}
 	p.mu.Lock()
@@ -45,8 +47,22 @@ func (m *member) renewWithPoll(id lease.LeaseID) *polledRenewal {
 }
 
 // stands reports whether it is as good as a renewal made now, after the round: by the same leader, and of the same lease.
-func (r *polledRenewal) stands(l *tenantLessor) bool {
-	return r != nil && r.term.Load() == l.node.Term() && l.Lookup(r.lease.ID) == r.lease && !l.node.AuthStore().IsAuthEnabled()
+func (r *polledRenewal) stands(user context.Context, l *tenantLessor) bool {
+	return r != nil && r.term.Load() == l.node.Term() && l.Lookup(r.lease.ID) == r.lease && l.node.mayRenew(user, r.lease)
+}
+
+// mayRenew is etcd's rule, by the users that this member has applied. etcd itself words any refusal.
+func (n *node) mayRenew(ctx context.Context, l *lease.Lease) bool {
+	users := n.AuthStore()
+	if !users.IsAuthEnabled() {
+		return true
+	}
+	user, err := n.AuthInfoFromCtx(ctx)
+	if err != nil || user == nil {
+		return false
+	}
+	denied := func(key string) bool { return users.IsPutPermitted(user, []byte(key)) != nil }
+	return users.IsAdminPermitted(user) == nil || !slices.ContainsFunc(l.Keys(), denied)
 }
 
 type polledRenewals []*polledRenewal

@@ -103,7 +103,7 @@ func (b batchingLeases) answer(ctx context.Context, s pb.Lease_LeaseKeepAliveSer
 		if renewals[id] != nil {
 			continue
 		}
-		r := &oneRenewal{ctx: ctx, id: id, done: make(chan struct{}), reply: b.polledReply(id)}
+		r := &oneRenewal{ctx: ctx, id: id, done: make(chan struct{}), reply: b.polledReply(ctx, id)}
 		renewals[id] = r
 		if r.reply != nil {
 			close(r.done)
@@ -153,11 +153,11 @@ func (b batchingLeases) renewEach(ctx context.Context, distinct []*oneRenewal) {
 }
 
 // polledReply is nil unless the stream's last request for a lease was made with its round.
-func (b batchingLeases) polledReply(id int64) *pb.LeaseKeepAliveResponse {
+func (b batchingLeases) polledReply(ctx context.Context, id int64) *pb.LeaseKeepAliveResponse {
 	b.early.mu.Lock()
 	r := b.early.unanswered[id].polled
 	b.early.mu.Unlock()
-	if !r.stands(b.lessor) {
+	if !r.stands(ctx, b.lessor) {
 		return nil
 	}
 	header := &pb.ResponseHeader{ClusterId: uint64(b.node.Cluster().ID()), MemberId: uint64(b.node.id()), RaftTerm: b.node.Term()}
@@ -223,7 +223,7 @@ func (s *earlyRenewals) RecvMsg(m any) error {
 		return err
 	}
 	id := m.(*pb.LeaseKeepAliveRequest).ID
-	polled := s.m.renewWithPoll(lease.LeaseID(id))
+	polled := s.m.renewWithPoll(s.Context(), lease.LeaseID(id))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u := s.unanswered[id]

@@ -243,10 +243,14 @@ func (m *member) streamWithLogin(handler grpc.StreamHandler) grpc.StreamHandler 
 		if !found {
 			return handler(srv, s)
 		}
-		if err := m.gate.Enter(s.Context()); err != nil {
-			return livegate.Refuse(s.Context(), err)
-		}
+		// A token that passes here is checked again after each request's round.
 		user, in := m.logIn(s.Context())
+		if !in {
+			if err := m.gate.Enter(s.Context()); err != nil {
+				return livegate.Refuse(s.Context(), err)
+			}
+			user, in = m.logIn(s.Context())
+		}
 		if !in {
 			return handler(srv, streamIn{s, user})
 		}

@@ -11,4 +11,4 @@
 But its first reply is an answer too, and has a revision. A member that had been replaced while it was cut off from its disk woke up, and created a watch on an old stream
 (`faults/disks` `TestAMajorityCutOffFromItsDisksWakesAndRefusesEverything`). The client waits for that reply before it asks again, so no reply can both be proved and share a round.
 
-**Done.** [The tenants' guide](../docs/tenants.md#when-watches-resume) states the cost, and how to avoid it. The expected failure is `TestWatchesThatResumeOneAtATimeShareCommits`.
+**Done.** Each now takes [a poll](polls.md), and [the tenants' guide](../docs/tenants.md#when-watches-resume) states the cost that is left, and how to avoid it.

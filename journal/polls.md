@@ -1,0 +1,45 @@
+# Reads with no commit
+
+**Problem.** Since [no clock decides a read](no-clock-decides-a-read.md), each waited for a commit. With 1.35 ms between zones and syncs of 1.65 ms, a lone get cost
+1.3 to 1.9 times what it does on stock etcd, a grant 2.1 to 2.4 times, a renewal about 4 and a new watch 13.
+
+**The limit.** Call a round trip R and a sync S. At a follower a commit takes 2R+S, and stock's read 2R. Nothing without a clock takes less than R.
+
+## What no design can have
+
+The plan was to ask every voter from memory, on every platform, and to add two rules to the operator. A recovery would first silence one old voter's process, or a
+*witness* that every poll asks too. And a volume that moved would first be announced to one of those.
+
+A read can be right only if it touches something that each recovery has touched. Otherwise the run with that recovery and the run without it look the same to the reader.
+Where volumes can be detached, a recovery touches no old machine at all: it takes a majority of the volumes. In less than R+S a member can reach only the memory of some machines, and its own volume.
+So there, any read that is quicker than R+S forbids some recovery that works today.
+
+| option | a read takes | its price | verdict |
+| --- | --- | --- | --- |
+| Every voter and a witness, from memory | R | A cluster is blocked if those four machines are silent, with every volume sound and in reach | No |
+| Every voter from memory, while the asker syncs its own volume | The longer of R and S | Blocked if the three machines are silent and one volume can't be detached | No |
+| Every operator as a witness | R | Each read in the fleet goes to each operator, and all turn into commits when one dies, in the storm | No |
+| Each voter reads its volume with `O_DIRECT` | R and a read | A host's cache can answer after a detach. The scheduler promises only to cut writes | No |
+| A recovery waits out a short lease instead | R | A clock decides a read again | No |
+| **A majority syncs a byte where volumes can be detached, and answers from memory where they can't** | R+S, or R | Mirrored voters can't count | Chosen |
+
+Only the last was built. It changes nothing in the operator, so it can't block or slow a recovery, and an operator of an earlier release is as safe with it.
+The two rules became one check in the member. Plain hosts and Kubernetes never detach a volume, so both get R. The simulator's default volumes can be detached, and get R+S.
+
+On local volumes a majority would be enough too. Every voter is asked because `--fixed-volumes` once gave stale reads when its word was false. Now the platform gives that word, not a person,
+and a false one does harm only if no voter at all is left in reach.
+
+## Other calls
+
+| call | before | now |
+| --- | --- | --- |
+| A renewal | A round, and then an HTTP call to the leader | The poll names the leases, and the leader's answer says which it renewed. That stands if the term, the lease and the permission are the same after the round |
+| A grant, and with auth off a revocation, a lock or a campaign | A round, so that the caller was judged by current users, and then the commit | The leader judges the caller at the entry's place in the log, as it already did for tokens |
+| A stream with a token | A round for the token, and another for the first request | One |
+| A new watch | A commit | A poll. [Sharing the stream's round](watches-resume-at-one-commit-each.md) lets a fenced member confirm a watch, so it stays out |
+
+## Wrong guesses
+
+- **Asking everyone is what makes a poll safe.** It is the hold on the log. Three old processes that can all hear each other agree as readily as two.
+- **A deposed leader would be easy to catch.** The weakened rule that ignores a voter's term passed 1,500 seeds. The leader's own heartbeat always brought it the new term before a poll could end.
+  It took a blow that loses the answers to those heartbeats.

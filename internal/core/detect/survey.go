@@ -51,8 +51,9 @@ type Survey struct {
 	// Pressing is set if the cluster takes writes, and its clients wait for the operator all the same: its leader is slow
 	// or in a place that is not well, or a majority or a keeper is in a sick one.
 	Pressing bool
-	// Holding is set if a member that ran through a hot recovery has yet to be added again. It holds its clients' calls until then.
-	Holding bool
+	// Rejoining is set if a member that ran through a hot recovery has yet to vote again, and Holding if it has yet
+	// to be added. It holds its clients' calls until then.
+	Rejoining, Holding bool
 	// Mistuned is set if a voter runs with another tuning than the spec's, or should be defragmented.
 	Mistuned bool
 	// Outdated counts those that run an earlier program.
@@ -99,7 +100,9 @@ func (s Survey) Stricken() bool { return s.Absent > s.spare() || s.alarm && s.su
 func (s Survey) Urgent() bool { return s.phase != fleet.Open || s.Stricken() || s.Stalled }
 
 // Presses reports whether a cluster that takes writes should be looked at now. Amid others' recoveries, only calls that are held are a reason.
-func (s Survey) Presses(amidRecoveries bool) bool { return s.Holding || s.Pressing && !amidRecoveries }
+func (s Survey) Presses(amidRecoveries bool) bool {
+	return s.Holding || (s.Pressing || s.Rejoining) && !amidRecoveries
+}
 
 // ExpectsAlarm reports whether a majority's machines have just gone quiet, and a voter runs elsewhere.
 func (s Survey) ExpectsAlarm() bool {
@@ -173,13 +176,13 @@ func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 	return s
 }
 
-// countRejoiner presses on with a member that needs neither a boot nor a copy.
+// countRejoiner looks for a member that needs neither a boot nor a copy.
 func (s *Survey) countRejoiner(c *fleet.Cluster, m *fleet.Member, sight Sight) {
 	if c.Phase != fleet.Open || !c.Origin.Hot || m.Former == 0 || m.Evict != nil {
 		return
 	}
 	if seen := sight(m.Machine, m.Volume); seen.Known && seen.Running && seen.State < Suspect {
-		s.Pressing, s.Holding = true, s.Holding || m.Role == fleet.Joining
+		s.Rejoining, s.Holding = true, s.Holding || m.Role == fleet.Joining
 	}
 }
 

@@ -221,10 +221,10 @@ func (p *planner) checkOpening(quorum *message.MemberState) string {
 	return ""
 }
 
-// renewLeases opens the gates of the voters that hold no lease.
+// renewLeases opens the gates that lack only a lease.
 func (p *planner) renewLeases(class admission.Class) {
 	for _, m := range p.next.Members {
-		if s := p.Volumes[m.Volume]; m.Role == fleet.Voter && s.booted() && !s.Member.Leased {
+		if s := p.Volumes[m.Volume]; s.booted() && !s.Member.Leased && (m.Role == fleet.Voter || s.Member.Rejoined) {
 			p.do(m.Volume, class, Step{Renew: true})
 		}
 	}

@@ -37,13 +37,13 @@ func (l *look) judgeHurry() {
 	l.early = !l.hurried && l.r.reconciles && survey.ExpectsAlarm()
 	if l.hurried || l.early {
 		l.cut()
-	} else if survey.Holding {
+	} else if survey.Rejoining {
 		l.skipAbsentJoiners()
 	}
 	l.recheck()
 }
 
-// skipAbsentJoiners keeps the members that a recovery left behind from delaying one whose clients wait.
+// skipAbsentJoiners keeps the members that a recovery left behind from delaying one that still runs.
 func (l *look) skipAbsentJoiners() {
 	for _, q := range l.inquiries {
 		if (q.member == nil || q.member.Role == fleet.Joining) && l.r.view.Sighting(q.Where.Machine, "").State >= detect.Suspect {

@@ -63,7 +63,7 @@ func (m *machine) rejoin(d *disk, req message.RewriteRequest, reply func(*fleet.
 			m.rewrite(d, req, reply)
 			return
 		}
-		s.entering, m.renewAt = 0, 0
+		s.entering = 0
 		m.become(s, req.To)
 		reply(nil)
 	}

@@ -53,7 +53,6 @@ func (a *agent) rejoin(s *slot, req message.RewriteRequest) (rejoined bool) {
 	a.reached("rejoin: answered")
 	a.become(s, p, req.To)
 	a.hear(s, p, state)
-	a.leases.Soon(req.To)
 	slog.Info("rejoined", "volume", s.id, "member", req.To.Member, "took", time.Since(began))
 	return true
 }

@@ -3,13 +3,12 @@ package member
 
 import (
 	"os/exec"
-	"runtime"
 	"strconv"
 
 	"github.com/spf13/pflag"
-	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/threads"
 	"requorum/internal/wire/pki"
 )
 
@@ -54,21 +53,11 @@ func (c Config) Args() []string {
 // Env returns what to add to the environment of the member's process.
 func (Config) Env() []string {
 	// The Go runtime sizes itself before main runs. The member takes more cores when it needs them.
-	return []string{"GOMAXPROCS=" + strconv.Itoa(idleProcs)}
+	return []string{"GOMAXPROCS=1"}
 }
 
-// Start starts a member's process with a coarse timer. Go's monitor thread otherwise wakes every
-// 20 µs after each event, which is a quarter of a quiet member's CPU. Only a parent can set this for
-// that thread without privilege.
-func Start(cmd *exec.Cmd) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0); err != nil {
-		return err
-	}
-	defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) //nolint:errcheck // zero restores the default, and can't fail where the first call didn't
-	return cmd.Start()
-}
+// Start starts a member's process.
+func Start(cmd *exec.Cmd) error { return threads.Start(cmd) }
 
 // Bind declares the flags that Args writes.
 func (c *Config) Bind(f *pflag.FlagSet) {

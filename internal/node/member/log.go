@@ -20,6 +20,7 @@ import (
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/node/promised"
+	"requorum/internal/node/threads"
 	"requorum/internal/wire/api"
 )
 
@@ -133,7 +134,7 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 		saveEverywhere = l.set.Save
 	}
 	err = saveEverywhere(save, func() error {
-		if err := l.Storage.Save(hard, entries); err != nil || save.Config == nil {
+		if err := threads.Block(func() error { return l.Storage.Save(hard, entries) }); err != nil || save.Config == nil {
 			return err
 		}
 		return l.Sync() // a boot ignores the snapshot until the commit index is on disk too

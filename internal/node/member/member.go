@@ -18,6 +18,7 @@ import (
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/threads"
 	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
@@ -71,6 +72,7 @@ type member struct {
 // Run serves as the member until it can't go on, or ctx ends and it has moved its clients off. It must be the whole work of
 // its process, which must exit when it returns: etcd is built to crash, and is not stopped.
 func Run(ctx context.Context, c Config) error {
+	threads.Sharpen()
 	pace.BeatWithNeighbours(c.Volume)
 	m, err := open(c)
 	if err != nil {
@@ -106,7 +108,7 @@ func Run(ctx context.Context, c Config) error {
 		go m.compareCopies(life)
 		go m.watchRoom(life)
 		go m.cancelDowngrade(life)
-		go scaleProcs(life)
+		go cores.Fit(life)
 		close(m.booted)
 		m.seeStanding()
 		<-m.node.StoppingNotify()

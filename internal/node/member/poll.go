@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
+	"requorum/internal/node/threads"
 )
 
 // A poll's messages travel with Raft's, and never reach it. They borrow two types that Raft drops when they come from
@@ -162,9 +162,8 @@ func (p *polls) answer(leases []byte, reply func(_ gate.Answer, renewed []byte))
 }
 
 func (p *polls) sync() bool {
-	runtime.Gosched() // a member with one core would hold its own questions back for the sync
 	defer p.touching.Add(-1)
-	return p.touching.Add(1) <= maxTouches && p.touch() == nil
+	return p.touching.Add(1) <= maxTouches && threads.Block(p.touch) == nil
 }
 
 // count leaves a poll as it is once it is over, since its caller then reads it.

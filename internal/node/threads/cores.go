@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,8 +23,6 @@ type Cores struct {
 	Most int
 	// Busy is the part of the time that its cores are in use when it doubles them. It halves them below a third of that.
 	Busy float64
-	// Blocked, if set, gives the running total of the time in system calls that keep a core while they wait.
-	Blocked func() time.Duration
 }
 
 // fitted is zero unless Fit runs.
@@ -39,10 +38,10 @@ func (c Cores) Fit(ctx context.Context) {
 	fitted.most = min(c.Most, runtime.NumCPU())
 	fitted.Unlock()
 	Sharpen()
-	for at, used := time.Now(), c.used(); beat.Next(ctx, fitEvery); {
-		since, before := at, used
-		at, used = time.Now(), c.used()
-		c.fit((used - before).Seconds() / max(at.Sub(since), fitEvery).Seconds())
+	for at, total := time.Now(), used(); beat.Next(ctx, fitEvery); {
+		since, before := at, total
+		at, total = time.Now(), used()
+		c.fit((total - before).Seconds() / max(at.Sub(since), fitEvery).Seconds())
 		Sharpen()
 	}
 }
@@ -66,17 +65,22 @@ func Hurry() {
 	runtime.GOMAXPROCS(fitted.most) // zero changes nothing
 }
 
-func (c Cores) used() time.Duration {
+// blocked is the time spent in Block.
+var blocked atomic.Int64
+
+func used() time.Duration {
 	var t unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // fails only for an unknown clock
-	if c.Blocked == nil {
-		return time.Duration(t.Nano())
-	}
-	return time.Duration(t.Nano()) + c.Blocked()
+	return time.Duration(t.Nano() + blocked.Load())
 }
 
-// Yield lets the goroutines that are ready run before a system call that will keep the only core.
-func Yield() {
-	runtime.Gosched()
-	runtime.Gosched() // the scheduler now and then resumes a goroutine at once, for fairness
+// Block makes a sync, which keeps its core until the monitor wakes. So the goroutines that are ready
+// run first, if that is the only core, and its time counts as load.
+func Block(sync func() error) error {
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.Gosched()
+		runtime.Gosched() // the scheduler now and then resumes a goroutine at once, for fairness
+	}
+	defer func(began time.Time) { blocked.Add(int64(time.Since(began))) }(time.Now())
+	return sync()
 }

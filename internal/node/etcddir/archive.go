@@ -55,13 +55,7 @@ func scanFrom(m walfile.Dir, index fleet.Index) (*walfile.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	for i, name := range slices.Backward(names) {
-		if name.First <= index {
-			names = names[i:]
-			break
-		}
-	}
-	return m.Scan(names, 0)
+	return m.Scan(walfile.From(names, index), 0)
 }
 
 // Next reads on towards the same committed entry. ReadExcerpt would check all of a backlog again for each part.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +15,6 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 )
@@ -25,8 +23,6 @@ const (
 	// A reading of the disk that takes longer than reportWait is left to the next report.
 	reportWait     = 30 * time.Millisecond
 	maxReplayBytes = 32 << 20
-	// The entries in memory may take minKeptBytes, or one keptPart of the database's size.
-	minKeptBytes, keptPart = 64 << 20, 8
 	// The database is committed whenever one quotaPart of its quota has been written.
 	quotaPart = 32
 )
@@ -159,38 +155,16 @@ func (m *member) expectLog() error {
 // follows the last mark, and etcd counts only entries: 10,000 large ones are gigabytes.
 func (m *member) boundReplay(ctx context.Context) {
 	var marked float64
+	var applied fleet.Index
 	for pace.NextChore(ctx) {
+		applied = m.shedEntries(applied)
 		if written := logBytes().GetGauge().GetValue(); written-marked > maxReplayBytes {
 			m.node.markDue.Store(true)
-			m.boundKeptEntries()
 			marked = written
 		} else if m.node.markDue.Load() && m.node.HasLeader() { // the writes have ended, and a mark needs an entry
 			call, cancel := context.WithTimeout(ctx, tellWait)
 			_ = m.node.CommitNothing(call) // or at the next chore
 			cancel()
-		}
-	}
-}
-
-// boundKeptEntries drops the oldest entries from memory. etcd counts them, whatever their size.
-func (m *member) boundKeptEntries() {
-	// A carried source never boots again, so its count must follow the database as it grows. Otherwise
-	// the log moves past an old volume while that boots. etcd reads this one word afresh at each compaction.
-	if count, kept := &m.node.Cfg.SnapshotCatchUpEntries, uint64(keptEntries(m.node.Backend().Size())); kept > *count {
-		atomic.StoreUint64(count, kept)
-	}
-	if etcdhooks.SendsSnapshot(m.node.EtcdServer) {
-		return // its receiver needs all that follow it
-	}
-	log := m.log.Load().memory
-	mark, _ := log.Snapshot() // never fails
-	entries, _ := log.between(uint64(log.Base()), max(mark.GetMetadata().GetIndex(), uint64(log.Base())))
-	room := max(minKeptBytes, m.node.Backend().Size()/keptPart)
-	for _, e := range slices.Backward(entries) {
-		room -= int64(len(e.GetData()))
-		if room < 0 {
-			_ = log.Compact(e.GetIndex()) // fails only if etcd has just gone further
-			return
 		}
 	}
 }

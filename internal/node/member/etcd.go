@@ -22,11 +22,11 @@ import (
 )
 
 const (
-	// A member keeps entries in memory so that others can rejoin without a full copy. That is worth
+	// A member keeps entries so that others can rejoin without a full copy. That is worth
 	// more the larger the database: one entry for each bytesPerKeptEntry, within these bounds.
 	minKeptEntries, maxKeptEntries = 10_000, 50_000
 	bytesPerKeptEntry              = 32 << 10
-	// typicalEntryBytes sizes the log files to reach as far back as the entries in memory.
+	// typicalEntryBytes sizes the log files to reach as far back as those entries.
 	typicalEntryBytes = 4 << 10
 	// BatchInterval is how often the database is committed. A write is durable in the log, so this
 	// only bounds what a restart replays; at etcd's 100 ms, the database makes most of the syncs.

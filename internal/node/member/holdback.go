@@ -147,13 +147,13 @@ func (l *mirroredLog) Release(snapshot *raftpb.Snapshot) error {
 // releaseLog deletes the log that is held no longer. It takes the place of etcd's purge,
 // which can't be hurried, and which ends the process if another has removed a file first.
 func (m *member) releaseLog(ctx context.Context) {
-	log, kept := m.log.Load(), KeptLogFiles(m.node.Backend().Size())
-	var purged time.Time
+	log := m.log.Load()
+	var purged logMoment
 	for ok := true; ok; ok = pace.NextChore(ctx) {
 		now, spare := logNow(), m.spareBytes()
 		err := log.held.releaseDue(now, spare)
-		if spare < amplyFree || now.at.Sub(purged) >= purgeEvery {
-			purged, err = now.at, errors.Join(err, m.purgeLog(kept))
+		if spare < amplyFree || now.at.Sub(purged.at) >= purgeEvery || now.written-purged.written > maxReplayBytes {
+			purged, err = now, errors.Join(err, m.purgeLog())
 		}
 		if err != nil {
 			slog.Warn("the old log could not be released", "err", err)
@@ -162,10 +162,14 @@ func (m *member) releaseLog(ctx context.Context) {
 }
 
 // purgeLog runs etcd's purge once. That leaves the newest files, and stops at the first that is locked.
-func (m *member) purgeLog(kept uint) error {
+func (m *member) purgeLog() error {
 	m.disk.purging.Lock()
 	defer m.disk.purging.Unlock()
 	if err := m.expectLog(); err != nil { // its locks protect no other log
+		return err
+	}
+	kept, err := m.limitKeptLog()
+	if err != nil {
 		return err
 	}
 	once := make(chan struct{})

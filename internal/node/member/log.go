@@ -18,6 +18,7 @@ import (
 	"requorum/internal/core/mirror"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/keptlog"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/node/promised"
 	"requorum/internal/node/threads"
@@ -57,7 +58,8 @@ type mirroredLog struct {
 
 // interposeLog must be called before the server starts. It returns the state that the volume holds.
 func interposeLog(n *node, dataDir string) (*mirroredLog, mirror.State, error) {
-	slot, memory := etcdhooks.Storage(n.EtcdServer), memoryLog{etcdhooks.MemoryLog(n.EtcdServer)}
+	slot := etcdhooks.Storage(n.EtcdServer)
+	memory := memoryLog{keptlog.New(etcdhooks.MemoryLog(n.EtcdServer), dataDir, n.Cfg.SnapshotCatchUpEntries)}
 	hard, _, err := memory.InitialState()
 	if err != nil {
 		return nil, mirror.State{}, err
@@ -234,7 +236,7 @@ func saveOf(entries []*raftpb.Entry) (save mirror.Save, _ error) {
 }
 
 // memoryLog is Raft's log, as the mirrors read it.
-type memoryLog struct{ *raft.MemoryStorage }
+type memoryLog struct{ *keptlog.Log }
 
 func (l memoryLog) Base() fleet.Index {
 	first, _ := l.FirstIndex() // never fails
@@ -254,5 +256,5 @@ func (l memoryLog) between(after, last uint64) ([]*raftpb.Entry, error) {
 	if after == last {
 		return nil, nil
 	}
-	return l.MemoryStorage.Entries(after+1, last+1, math.MaxUint64)
+	return l.Log.Entries(after+1, last+1, math.MaxUint64)
 }

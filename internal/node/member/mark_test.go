@@ -14,6 +14,7 @@ import (
 	"go.uber.org/zap"
 
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/keptlog"
 )
 
 // etcd's applier reads and clears its flag with no lock. This server is never started, and so has no applier.
@@ -27,7 +28,7 @@ func TestAChoreLeavesForcingASnapshotToTheApplier(t *testing.T) {
 	defer server.Cleanup()
 	defer (*etcdhooks.RaftNode(server)).Stop()
 	m := &member{node: &node{EtcdServer: server}}
-	m.log.Store(&mirroredLog{memory: memoryLog{etcdhooks.MemoryLog(server)}})
+	m.log.Store(&mirroredLog{memory: memoryLog{keptlog.New(etcdhooks.MemoryLog(server), "", 0)}})
 
 	oneChore, end := context.WithCancel(t.Context())
 	defer func(etcds func() *dto.Metric) { logBytes = etcds }(logBytes)

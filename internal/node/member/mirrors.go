@@ -10,6 +10,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
+	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/node/promised"
 	"requorum/internal/node/volume"
@@ -40,7 +41,8 @@ func (m *member) alignMirrors(ctx context.Context) error {
 		m.gate.Wake()
 		err = log.set.AlignedOrReleased(ctx)
 	}
-	m.node.prepareToRejoin() // after a top-up, which replaces the Raft node
+	etcdhooks.RestartRaft(m.node.EtcdServer, log.memory.Log) // with whatever a mirror has added
+	m.node.prepareToRejoin()
 	return err
 }
 

@@ -84,7 +84,7 @@ func (m *member) becomeJoiner(ctx context.Context, from fleet.Identity, req mess
 		})
 	}
 	if err == nil {
-		err = m.node.raft.Renumber(context.WithoutCancel(ctx), types.ID(to.Member), uint64(g.FirstTerm()), m.log.Load().memory.MemoryStorage)
+		err = m.node.raft.Renumber(context.WithoutCancel(ctx), types.ID(to.Member), uint64(g.FirstTerm()), m.log.Load().memory.Log)
 	}
 	if err != nil {
 		m.node.Logger().Fatal("the member is neither what it was, nor what it was to become", zap.Error(err))
@@ -104,6 +104,7 @@ func (m *member) exchangeLog(staged etcddir.StagedLog, to fleet.Identity) error 
 	if err := log.held.releaseDue(logNow(), 0); err != nil {
 		return err
 	}
+	log.memory.Forget(staged.Base.Index)
 	mark := &walpb.Snapshot{Term: new(uint64(staged.Base.Term)), Index: new(uint64(staged.Base.Index))}
 	if err := etcdhooks.ReopenLog(m.node.EtcdServer, log.Storage, mark, func() error { return m.moveLog(staged.Exchange) }); err != nil {
 		return err

@@ -178,14 +178,15 @@ func TestTheQuotaIsKept(t *testing.T) {
 	require.Less(t, taken*len(value), 20<<20)
 }
 
-func TestEntriesInMemoryAreBoundedInBytes(t *testing.T) {
+func TestKeptEntriesAreBoundedInBytes(t *testing.T) {
 	t.Parallel()
+	const keptBytes = 64 << 20
 	c := newCluster(t)
 	p := c.form(1)[0]
 	serve(time.Hour, p)
 	client, value := p.client(), strings.Repeat("v", 1<<20)
 	// The condition is false, so the database stays small.
-	for range 3 * minKeptBytes / len(value) {
+	for range 3 * keptBytes / len(value) {
 		require.NoError(t, errOf(client.Txn(c.context()).If(clientv3.Compare(clientv3.Version("k"), "<", 0)).Then(clientv3.OpPut("k", value)).Commit()))
 	}
 	for range 2 { // each is a mark's worth of entries, and a beat
@@ -194,7 +195,7 @@ func TestEntriesInMemoryAreBoundedInBytes(t *testing.T) {
 			require.NoError(t, errOf(client.Txn(c.context()).If(clientv3.Compare(clientv3.Version("k"), "<", 0)).Then(clientv3.OpPut("k", value)).Commit()))
 		}
 	}
-	require.Greater(t, p.freeze(1).Log.Base.Index, fleet.Index(minKeptBytes/len(value)))
+	require.Greater(t, p.freeze(1).Log.Base.Index, fleet.Index(keptBytes/len(value)))
 }
 
 func TestALongLeaseKeepsItsTimeLeftThroughAHandOver(t *testing.T) {

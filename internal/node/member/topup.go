@@ -8,7 +8,6 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
-	"requorum/internal/node/etcdhooks"
 	"requorum/internal/wire/api"
 )
 
@@ -39,7 +38,6 @@ func (v startingVolume) Keep(save mirror.Save) error {
 	if err := l.memory.SetHardState(hard); err != nil {
 		return err
 	}
-	etcdhooks.RestartRaft(v.m.node.EtcdServer, l.memory.MemoryStorage)
 	l.mu.Lock()
 	l.hard, l.term, l.last = save.Hard, save.Hard.Term, save.Last()
 	l.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -154,6 +155,7 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 
 // align returns the save that makes the mirror equal to the member, a save in flight included, and whether it binds.
 func (s *Set) align(ctx context.Context, l *link, theirs mirror.Hello, starting bool) (save mirror.Save, count Mark, binds bool, err error) {
+	after, committed := s.committedFor(theirs)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ; starting && l.synced == 0 && !l.ahead && s.state.Outrun(theirs); s.moved.Wait() {
@@ -171,12 +173,27 @@ func (s *Set) align(ctx context.Context, l *link, theirs mirror.Hello, starting 
 		return save, 0, false, fleet.Refuse(fleet.Empty, "the mirror ends at %v, and once held %v", theirs.Log.Last, l.held)
 	}
 	save = s.trimmed().Align(theirs)
-	save.Entries, err = s.entries(save.After.Index)
+	if save.After.Index != after {
+		committed = nil
+	}
+	rest, err := s.entries(save.After.Index + fleet.Index(len(committed)))
+	save.Entries = slices.Concat(committed, rest)
 	l.aligning = sizeOf(save)
 	if err == nil && !l.binds && (l.primed || l.aligning <= primeBytes) {
 		l.binds, l.since = true, time.Now()
 	}
 	return save, s.count, l.binds, err
+}
+
+// committedFor returns the committed entries that a mirror lacks. They may be on disk, so no save waits while they are read.
+func (s *Set) committedFor(theirs mirror.Hello) (after fleet.Index, entries []mirror.Entry) {
+	s.mu.Lock()
+	after, last := s.trimmed().Align(theirs).After.Index, min(s.state.Hard.Commit, s.recent[s.count%window].After.Index)
+	s.mu.Unlock()
+	if after < last {
+		entries, _ = s.config.Log.Entries(after, last) // after a failure they are asked for again
+	}
+	return after, entries
 }
 
 // onItsWay is the size of the entries that a link is busy with.

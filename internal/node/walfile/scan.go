@@ -78,6 +78,16 @@ func (m Dir) Scan(names []SegmentName, applied fleet.Index) (*History, error) {
 	return h, damage
 }
 
+// From leaves out the files that end before an entry.
+func From(names []SegmentName, entry fleet.Index) []SegmentName {
+	for i, name := range slices.Backward(names) {
+		if name.First <= entry {
+			return names[i:]
+		}
+	}
+	return names
+}
+
 // ErrEnough ends a visit early.
 var ErrEnough = errors.New("enough")
 
@@ -92,12 +102,7 @@ func (m Dir) Entries(l fleet.Log, visit func(e Entry, raw []byte) error) error {
 	if err != nil {
 		return err
 	}
-	for i, name := range slices.Backward(names) {
-		if name.First <= next {
-			names = names[i:]
-			break
-		}
-	}
+	names = From(names, next)
 	buffer := borrowBuffer()
 	defer returnBuffer(buffer)
 	for _, name := range names {

@@ -1,0 +1,39 @@
+package member
+
+import (
+	"sync/atomic"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/walfile"
+)
+
+// The log that is kept for others may take one keptPart of the database's size, if that is more than KeptLogFiles.
+const keptPart = 8
+
+// shedEntries leaves to the log's files the entries that had been applied a chore ago, and returns how far that is now.
+func (m *member) shedEntries(earlier fleet.Index) fleet.Index {
+	if !etcdhooks.SendsSnapshot(m.node.EtcdServer) { // its receiver needs all that follow it, and the files may be purged
+		m.log.Load().memory.Shed(earlier)
+	}
+	applied := fleet.Index(m.node.AppliedIndex())
+	if applied == earlier {
+		return applied
+	}
+	return min(applied, fleet.Index(raftStatus().Applied)) // etcd may apply an entry before it has saved it
+}
+
+// limitKeptLog fits the entries that are kept to the database as it grows, and returns how many log files must stay.
+func (m *member) limitKeptLog() (files uint, _ error) {
+	size := m.node.Backend().Size()
+	// etcd reads this one word afresh at each compaction.
+	count := &m.node.Cfg.SnapshotCatchUpEntries
+	entries := max(atomic.LoadUint64(count), uint64(keptEntries(size)))
+	atomic.StoreUint64(count, entries)
+	files = KeptLogFiles(size)
+	if part := size / keptPart; m.spareBytes() > max(amplyFree, part) {
+		files = max(files, uint(part/walfile.SegmentBytes))
+	}
+	needed, err := m.log.Load().memory.Limit(entries, files)
+	return max(needed, KeptLogFiles(size)), err
+}

@@ -1,0 +1,67 @@
+package member
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
+	"requorum/internal/wire/pki"
+)
+
+// metric reads one of the member's, or sums those of one name.
+func (p *process) metric(name string) (sum float64) {
+	reply, err := webClient(p.c.tenant.Client(pki.Member)).Get(p.Address.ClientURL() + "/metrics")
+	require.NoError(p.c.t, err)
+	defer reply.Body.Close()
+	text, err := io.ReadAll(reply.Body)
+	require.NoError(p.c.t, err)
+	found := regexp.MustCompile(`(?m)^`+name+`(?:\{.*\})? (.+)$`).FindAllSubmatch(text, -1)
+	require.NotEmpty(p.c.t, found)
+	for _, line := range found {
+		value, err := strconv.ParseFloat(string(line[1]), 64)
+		require.NoError(p.c.t, err)
+		sum += value
+	}
+	return sum
+}
+
+func TestAFollowerCatchesUpOnEntriesThatHaveLeftTheLeadersMemory(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	leader, away := members[0], members[2]
+	away.kill()
+	database, err := os.Open(datadir.ToBackendFileName(away.dataDir())) // held open, so that no other file gets its number
+	require.NoError(t, err)
+	defer database.Close()
+	const rounds, each, valueBytes = 8, 16, 256 << 10
+	client, revision := leader.client(), int64(0)
+	for range rounds {
+		for i := range each {
+			// The condition is false, so that only the log has the value.
+			require.NoError(t, errOf(client.Txn(c.context()).If(clientv3.Compare(clientv3.Version("k"), "<", 0)).
+				Then(clientv3.OpPut("k", strings.Repeat("v", valueBytes))).Commit()))
+			revision = c.put(client, "k", fmt.Sprint(i))
+		}
+		time.Sleep(pace.ChoreEvery)
+	}
+	// Each reading makes garbage, so a collection comes.
+	require.Eventually(t, func() bool { return leader.metric("go_memstats_heap_alloc_bytes") < rounds*each*valueBytes }, soon, 10*time.Millisecond)
+
+	away.run().await(func(s message.MemberState) bool { return int64(s.Revision) >= revision })
+	before, err := database.Stat()
+	require.NoError(t, err)
+	after, err := os.Stat(database.Name())
+	require.NoError(t, err)
+	require.True(t, os.SameFile(before, after), "it was sent a copy of the database")
+}

@@ -17,6 +17,7 @@ import (
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/orphans"
 	"requorum/internal/node/pace"
+	"requorum/internal/node/peerlink"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/api"
 )
@@ -49,6 +50,7 @@ type node struct {
 	markDue  atomic.Bool
 	raftTerm termReader
 	port     raftPort
+	links    *peerlink.Transport
 	// barredByNotes is set if release 2d3517c barred this member.
 	barredByNotes bool
 	// disputed is the generation that an operator has said is in dispute.

@@ -19,7 +19,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/pace"
+	"requorum/internal/node/peerlink"
 	"requorum/internal/wire/pki"
 )
 
@@ -27,6 +29,8 @@ const headerTimeout, strangerWait = 10 * time.Second, time.Second
 
 const (
 	probeHold = 2 * time.Minute
+	// betweenCalls keeps a connection from one comparison of copies to the next, which saves a handshake.
+	betweenCalls = 3 * compareEvery
 	// A stream between peers carries a sign of life three times in streamSilence, beside Raft's own
 	// heartbeats. etcd means it as the reader's time-out too, but its dialler ignores that.
 	streamSilence = 30 * time.Second
@@ -78,6 +82,15 @@ func (m *member) admit(role pki.Role) *tls.Config {
 		return cmp.Or(err, unrevoked(s))
 	}
 	return config
+}
+
+// linkPeers must be called before the server starts, once its diallers are set.
+func (n *node) linkPeers() {
+	etcdhooks.StopProbing(n.EtcdServer)
+	streams, receiver := etcdhooks.Streams(n.EtcdServer)
+	transport := etcdhooks.Transport(n.EtcdServer)
+	n.links = &peerlink.Transport{Transporter: *transport, Streams: *streams, Raft: receiver}
+	*streams, *transport = n.links, n.links
 }
 
 // servePeers answers the cluster's own members, and nobody else.
@@ -135,13 +148,17 @@ func turnAway(w http.ResponseWriter, r *http.Request) {
 	http.Error(w, "this member has left your generation", http.StatusServiceUnavailable)
 }
 
-// connections are those that peers have open to this member. Raft's streams leave by them.
+// connections are those that peers have open to this member. The streams to a peer that has no links leave by them.
 type connections struct{ open sync.Map }
 
 func (c *connections) track(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		c.open.Store(conn, nil)
+	case http.StateIdle:
+		_ = conn.SetReadDeadline(time.Now().Add(betweenCalls)) // if it is closed, its read fails too
+	case http.StateActive:
+		_ = conn.SetReadDeadline(time.Time{}) // as above
 	case http.StateClosed, http.StateHijacked:
 		c.open.Delete(conn)
 	}
@@ -164,13 +181,15 @@ func (m *member) streamGet(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), strangerWait)
 		defer cancel()
 		// If it stays unknown, etcd says so.
-		_ = pace.Poll(ctx, func() (bool, error) { return m.node.IsMemberExist(from) || m.node.IsIDRemoved(uint64(from)), nil })
+		_ = pace.Poll(ctx, func() (bool, error) { return m.node.links.Knows(from) || m.node.IsIDRemoved(uint64(from)), nil })
 	}
-	m.node.RaftHandler().ServeHTTP(w, r)
+	if !m.node.links.Accept(w, r, m.node.Cluster().ID(), types.ID(m.node.id())) {
+		m.node.RaftHandler().ServeHTTP(w, r)
+	}
 }
 
-// probeGet answers late, so that the next probe comes late too. etcd would make a new TLS connection
-// to each peer every 4 s, only to time the round trip for a metric.
+// probeGet answers late, so that the next probe comes late too. A member of release 9e8158b would make a new
+// TLS connection to each peer every 4 s, only to time the round trip for a metric.
 func (m *member) probeGet(w http.ResponseWriter, r *http.Request) {
 	time.Sleep(probeHold)
 	m.node.RaftHandler().ServeHTTP(w, r)

@@ -73,6 +73,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 	})
 	n.followLeader()
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft, rpc.DialForSnapshot)
+	n.linkPeers()
 	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)
 	n.port.knows = func(from fleet.MemberID, g fleet.Generation) bool {
 		_, present := n.membership().Find(from)

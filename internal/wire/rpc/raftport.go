@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -108,24 +109,48 @@ func (l raftListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return raftConn{conn, l.readTimeout}, nil
+	return &raftConn{Conn: conn, readTimeout: l.readTimeout}, nil
 }
 
+// raftConn limits each read, unless its user has set a deadline.
 type raftConn struct {
 	net.Conn
 	readTimeout time.Duration
+
+	mu       sync.Mutex
+	deadline time.Time
 }
 
-func (c raftConn) Read(p []byte) (int, error) {
-	if c.readTimeout > 0 {
-		if err := c.SetReadDeadline(time.Now().Add(c.readTimeout)); err != nil {
-			return 0, err
-		}
+func (c *raftConn) SetDeadline(t time.Time) error {
+	return errors.Join(c.SetReadDeadline(t), c.SetWriteDeadline(t))
+}
+
+func (c *raftConn) SetReadDeadline(t time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.deadline = t
+	return c.limitRead()
+}
+
+// limitRead needs the lock.
+func (c *raftConn) limitRead() error {
+	if c.deadline.IsZero() && c.readTimeout > 0 {
+		return c.Conn.SetReadDeadline(time.Now().Add(c.readTimeout))
+	}
+	return c.Conn.SetReadDeadline(c.deadline)
+}
+
+func (c *raftConn) Read(p []byte) (int, error) {
+	c.mu.Lock()
+	err := c.limitRead()
+	c.mu.Unlock()
+	if err != nil {
+		return 0, err
 	}
 	return c.Conn.Read(p)
 }
 
-func (c raftConn) Write(p []byte) (int, error) {
+func (c *raftConn) Write(p []byte) (int, error) {
 	if err := c.SetWriteDeadline(time.Now().Add(RaftTimeout)); err != nil {
 		return 0, err
 	}

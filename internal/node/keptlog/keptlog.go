@@ -31,6 +31,8 @@ type Log struct {
 	mu sync.Mutex
 	// shed are the entries that Shed took from memory. They count only while the memory begins where they end.
 	shed fleet.Log
+	// forgotten is the last entry that the files may lack.
+	forgotten fleet.Index
 	// most is how many entries it offers.
 	most uint64
 }
@@ -155,7 +157,7 @@ func (l *Log) Shed(applied fleet.Index) {
 	for _, e := range entries {
 		older = older.Append(fleet.Term(e.GetTerm()))
 	}
-	l.shed = older
+	l.shed = older.After(l.forgotten)
 	_ = l.Compact(uint64(older.Last.Index)) // fails only if that has been done
 }
 
@@ -182,5 +184,5 @@ func (l *Log) Limit(entries uint64, files uint) (needed uint, _ error) {
 func (l *Log) Forget(through fleet.Index) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.shed = l.shed.After(through)
+	l.shed, l.forgotten = l.shed.After(through), max(l.forgotten, through)
 }

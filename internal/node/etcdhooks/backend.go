@@ -38,7 +38,7 @@ func UseBackend(s *etcdserver.EtcdServer, b backend.Backend, wrap func(backend.B
 	*field[backend.Backend](*lessor, "b") = b
 	pointOthers(s, b, s.Backend())
 	// An install calls these three in this order, on the goroutine that applies entries.
-	i := &install{server: s, wrap: wrap}
+	i := &install{server: s, wrap: wrap, behind: make(chan struct{}, 1)}
 	*lessor, *kv, *transport = installLessor{*lessor, i}, installKV{*kv, i}, installTransport{*transport, i}
 	*field[apply.UberApplier](s, "uberApply") = s.NewUberApplier() // as after an install, so that it has these too
 }
@@ -68,6 +68,7 @@ type install struct {
 	operations atomic.Uint64
 	// offered is an index that the next install may use.
 	offered atomic.Pointer[Index]
+	behind  chan struct{}
 }
 
 // Installs waits for the install of a snapshot to end, and counts them. One brings its keys before its users and roles.
@@ -96,6 +97,7 @@ type installKV struct {
 }
 
 func (kv installKV) Restore(backend.Backend) error {
+	defer kv.i.noteBehind()
 	kv.i.restoring.Lock()
 	defer kv.i.restoring.Unlock()
 	if index := kv.i.offered.Swap(nil); index != nil {

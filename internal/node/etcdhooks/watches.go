@@ -13,11 +13,15 @@ import (
 
 // OwnWatches returns a stream for use inside the process. The server's own is only for etcd's gRPC service, whose order of calls it relies on.
 func OwnWatches(s *etcdserver.EtcdServer) mvcc.WatchStream {
-	return s.KV().(installKV).WatchableKV.NewWatchStream()
+	return s.KV().(installKV).watches()
+}
+
+func (kv installKV) watches() mvcc.WatchStream {
+	return notedWatches{kv.WatchableKV.NewWatchStream(), kv.i}
 }
 
 func (kv installKV) NewWatchStream() mvcc.WatchStream {
-	return inOrder(&datedWatches{WatchStream: kv.WatchableKV.NewWatchStream(), restoring: &kv.i.restoring})
+	return inOrder(&datedWatches{WatchStream: kv.watches(), restoring: &kv.i.restoring})
 }
 
 // datedWatches gives a watch "from now" a revision that all its events follow. etcd begins the watch and

@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
 )
@@ -64,6 +65,7 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 	walfile.UseSmallSegments()
 	rafthttp.ConnReadTimeout = streamSilence
 	hideRoundTrips()
+	etcdhooks.StopWatchPoll()
 	d := embed.NewConfig()
 	if err := d.ServerFeatureGate.(featuregate.MutableFeatureGate).SetFromMap(map[string]bool{string(features.LeaseCheckpoint): true}); err != nil {
 		return config.ServerConfig{}, err

@@ -99,6 +99,7 @@ func Run(ctx context.Context, c Config) error {
 		go m.followRaft(life)
 		go m.proposeAgain(life)
 		go m.keepContact(life)
+		go m.catchUpWatches(life)
 		go m.shareLogins(life)
 		go m.commitOften(life)
 		go m.renewLease(life)

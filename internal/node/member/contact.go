@@ -15,6 +15,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/beat"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -131,13 +132,16 @@ func (m *member) keepContact(ctx context.Context) {
 		began, others := api.Now(), m.otherVoters()
 		self, alone := m.word(others)
 		var advice detect.Advice
-		if self.Quiet < detect.Slow || !m.node.Voter() || m.node.port.frozen() {
-			asked, pause = 0, detect.Slow-min(self.Quiet, detect.Slow)
-			if pause == 0 {
-				pause = detect.Slow
+		leader := fleet.MemberID(m.node.Lead())
+		left := detect.Worry(leader == 0) - self.Quiet
+		worried := left <= 0 && m.node.Voter() && !m.node.port.frozen()
+		m.paceTicks(self.Quiet)
+		if !worried {
+			asked, pause = 0, beat.Until(detect.Beat)
+			if left > 0 {
+				pause = min(pause, left)
 			}
 		} else {
-			leader := fleet.MemberID(m.node.Lead())
 			pause = detect.Rest(self.Quiet, alone, leader == 0)
 			if self.Quiet > longQuiet && alone > longQuiet {
 				pause = pace.UntilChore()
@@ -155,7 +159,7 @@ func (m *member) keepContact(ctx context.Context) {
 		if waited > 0 && !stalled {
 			pause = min(pause, stallNews-waited)
 		}
-		if self.Quiet >= detect.Slow && m.node.Voter() && !m.node.port.frozen() {
+		if worried {
 			asked += pause + min(api.Now().Sub(began), longestTurn)
 		}
 	}

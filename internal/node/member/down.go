@@ -25,6 +25,7 @@ func (m *member) noteDown(ctx context.Context, down message.Down) (rpc.None, err
 	if m.isBooted() {
 		word := &told{down, api.Now()}
 		m.node.port.hearing.told.Store(word)
+		m.askAfter(down.Members)
 		go m.heedDown(context.WithoutCancel(ctx), word)
 	}
 	return rpc.None{}, nil
@@ -109,7 +110,7 @@ func (m *member) heedDown(ctx context.Context, word *told) {
 			m.gate.Announce()
 		}
 		m.replaceLeader(ctx, word)
-		pace.Sleep(ctx, max(detect.SuccessionEvery, age/2))
+		pace.Sleep(ctx, detect.NextHeed(age))
 	}
 }
 

@@ -48,6 +48,7 @@ func (m *member) handOver(ctx context.Context, req message.HandOverRequest) (non
 		} else if now.LeadTransferee != raft.None {
 			return false, nil
 		}
+		m.node.port.ticks.stir() // Raft drops proposals until it gives the transfer up
 		// It names the term, so that Raft drops it if this member no longer leads in that one.
 		return false, m.node.tell(ctx, req.To, &raftpb.Message{Type: raftpb.MsgTransferLeader.Enum(), Term: new(led.GetTerm())})
 	}) != nil {

@@ -24,6 +24,7 @@ import (
 type raftPort struct {
 	raft.Node
 	pauses pauses
+	ticks  ticks
 	// knows reports whether a message with no term is from a member of that generation.
 	knows   func(from fleet.MemberID, g fleet.Generation) bool
 	hearing hearing
@@ -74,6 +75,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 	n.followLeader()
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft, rpc.DialForSnapshot)
 	n.linkPeers()
+	n.driveTicks()
 	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)
 	n.port.knows = func(from fleet.MemberID, g fleet.Generation) bool {
 		_, present := n.membership().Find(from)
@@ -141,6 +143,10 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 		return nil
 	}
 	if p.hearing.ignores(from) || p.polls.hear(m) {
+		return nil
+	}
+	if m.GetType() == wakeUp {
+		p.wake()
 		return nil
 	}
 	p.hearing.hear(m)

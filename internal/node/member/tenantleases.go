@@ -127,7 +127,7 @@ func (m *member) trueTimeLeft(handler grpc.UnaryHandler) grpc.UnaryHandler {
 func (m *member) hearsQuorum() bool {
 	self, _ := m.word(m.otherVoters())
 	_, _, saving := m.log.Load().progress()
-	return self.Quiet <= detect.Slow && (saving == 0 || api.Now().Sub(saving) < detect.Slow)
+	return self.Quiet <= detect.Beat+detect.Slow/2 && (saving == 0 || api.Now().Sub(saving) < detect.Slow)
 }
 
 // anyGateOpen asks the followers if the leader alone may be shut, since they pass their renewals on to it.

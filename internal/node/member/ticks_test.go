@@ -1,0 +1,68 @@
+package member
+
+import (
+	"math"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+)
+
+// heartbeats counts those that a follower of an idle cluster gets in a second, on the whole.
+func (p *process) heartbeats() float64 {
+	const name = "etcd_network_peer_received_bytes_total"
+	began, first := time.Now(), p.metric(name)
+	last, size := first, math.Inf(1)
+	for time.Since(began) < 2*time.Second {
+		now := p.metric(name)
+		if now > last {
+			size = min(size, now-last)
+		}
+		last = now
+		time.Sleep(50 * time.Millisecond)
+	}
+	return (last - first) / size / time.Since(began).Seconds()
+}
+
+// resting returns three voters whose leader, the first, has slowed its heartbeats.
+func resting(t *testing.T) (*cluster, []*process) {
+	c, members := whole(t)
+	members[1].awaitRest()
+	return c, members
+}
+
+func (p *process) awaitRest() {
+	require.Eventually(p.c.t, func() bool { beats := p.heartbeats(); return 0 < beats && beats < 5 }, soon, time.Millisecond)
+}
+
+func TestADeadFollowerKeepsNoLeaderAwake(t *testing.T) {
+	t.Parallel()
+	_, members := whole(t)
+	members[2].kill()
+	members[1].awaitRest()
+}
+
+func TestAStoppedLeaderIsReplacedAfterARest(t *testing.T) {
+	t.Parallel()
+	c, members := resting(t)
+	members[0].signal(syscall.SIGSTOP)
+	began := time.Now()
+	members[1].await(func(s message.MemberState) bool { return s.Leader != 0 && s.Leader != members[0].Identity.Member })
+	t.Log("it took", time.Since(began))
+	c.put(members[1].client(), "k", "v")
+}
+
+func TestWordThatARestingLeaderIsDownHasItHeard(t *testing.T) {
+	t.Parallel()
+	c, members := resting(t)
+	down := message.Down{Members: []fleet.MemberID{members[0].Identity.Member}}
+	require.Eventually(t, func() bool {
+		require.NoError(t, errOf(api.NoteDown.Call(c.context(), c.agent, members[1].Address.Control, down)))
+		return members[2].heartbeats() > 6
+	}, soon, time.Millisecond)
+}

@@ -31,8 +31,8 @@ type Log struct {
 	mu sync.Mutex
 	// shed are the entries that Shed took from memory. They count only while the memory begins where they end.
 	shed fleet.Log
-	// forgotten is the last entry that the files may lack.
-	forgotten fleet.Index
+	// forgotten is the last entry that the files may lack, and applied the last that Shed was given.
+	forgotten, applied fleet.Index
 	// most is how many entries it offers.
 	most uint64
 }
@@ -135,9 +135,10 @@ func (l *Log) Shed(applied fleet.Index) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	older := l.onDisk()
-	if applied <= older.Last.Index {
+	if applied <= max(older.Last.Index, l.applied) {
 		return
 	}
+	l.applied = applied
 	term, err1 := l.MemoryStorage.Term(uint64(older.Last.Index))
 	entries, err2 := l.MemoryStorage.Entries(uint64(older.Last.Index)+1, uint64(applied)+1, math.MaxUint64)
 	if err1 != nil || err2 != nil {

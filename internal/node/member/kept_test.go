@@ -3,6 +3,7 @@ package member
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"regexp"
 	"strconv"
@@ -17,11 +18,17 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
-// metric reads one of the member's, or sums those of one name.
-func (p *process) metric(name string) (sum float64) {
-	reply, err := webClient(p.c.tenant.Client(pki.Member)).Get(p.Address.ClientURL() + "/metrics")
+// meter returns what reads one of the member's metrics, or sums those of one name.
+func (p *process) meter(name string) func() float64 {
+	viewer := rpc.NewClient(p.c.issue(pki.Viewer, "test"), pki.Member)
+	return func() float64 { return p.metric(viewer, name) }
+}
+
+func (p *process) metric(viewer *http.Client, name string) (sum float64) {
+	reply, err := viewer.Get("https://" + p.Address.Control + "/metrics")
 	require.NoError(p.c.t, err)
 	defer reply.Body.Close()
 	text, err := io.ReadAll(reply.Body)
@@ -55,8 +62,8 @@ func TestAFollowerCatchesUpOnEntriesThatHaveLeftTheLeadersMemory(t *testing.T) {
 		}
 		time.Sleep(pace.ChoreEvery)
 	}
-	// Each reading makes garbage, so a collection comes.
-	require.Eventually(t, func() bool { return leader.metric("go_memstats_heap_alloc_bytes") < rounds*each*valueBytes }, soon, 10*time.Millisecond)
+	heap := leader.meter("go_memstats_heap_alloc_bytes") // each reading makes garbage, so a collection comes
+	require.Eventually(t, func() bool { return heap() < rounds*each*valueBytes }, soon, 10*time.Millisecond)
 
 	away.run().await(func(s message.MemberState) bool { return int64(s.Revision) >= revision })
 	before, err := database.Stat()

@@ -15,11 +15,11 @@ import (
 
 // heartbeats counts those that a follower of an idle cluster gets in a second, on the whole.
 func (p *process) heartbeats() float64 {
-	const name = "etcd_network_peer_received_bytes_total"
-	began, first := time.Now(), p.metric(name)
+	received := p.meter("etcd_network_peer_received_bytes_total")
+	began, first := time.Now(), received()
 	last, size := first, math.Inf(1)
 	for time.Since(began) < 2*time.Second {
-		now := p.metric(name)
+		now := received()
 		if now > last {
 			size = min(size, now-last)
 		}

@@ -21,7 +21,7 @@ func TestARaftConnectionGivesUpOnUnacknowledgedBytes(t *testing.T) {
 	accepted, err := l.Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
-	socket, err := accepted.(raftConn).Conn.(*net.TCPConn).SyscallConn()
+	socket, err := accepted.(*raftConn).Conn.(*net.TCPConn).SyscallConn()
 	require.NoError(t, err)
 	require.NoError(t, socket.Control(func(fd uintptr) {
 		limit, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)

@@ -11,8 +11,9 @@ import (
 
 func TestWordThatAPeerIsDownNeedsTheVotersOwnEars(t *testing.T) {
 	const ms = time.Millisecond
-	require.True(t, Missed(0, 150*ms))
-	require.False(t, Missed(0, 90*ms), "its next heartbeat is not due yet")
+	require.False(t, Missed(0, 150*ms), "it may be resting, and has yet to be asked")
+	require.True(t, Missed(20*ms, 150*ms))
+	require.False(t, Missed(20*ms, 90*ms), "its next heartbeat is not due yet")
 	require.True(t, Missed(130*ms, 120*ms), "a message that was on its way only delays it")
 	require.False(t, Missed(500*ms, 200*ms), "it was heard well after the word")
 	require.False(t, Missed(DownLife, time.Hour))

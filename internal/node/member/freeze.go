@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"net/http"
+	"runtime"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,6 +11,7 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
+	"requorum/internal/node/threads"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 )
@@ -19,6 +21,7 @@ func (m *member) freeze(ctx context.Context, req api.FreezeRequest) (fleet.Disk,
 	if err := m.expectBooted(m.node.identity()); err != nil {
 		return fleet.Disk{}, err
 	}
+	go addCarryCores()
 	lastTerm := (req.Through + 1).FirstTerm() - 1
 	id, err := m.stopVoting(req, lastTerm)
 	if err != nil {
@@ -42,6 +45,17 @@ func (m *member) freeze(ctx context.Context, req api.FreezeRequest) (fleet.Disk,
 	disk := asOf(state, applied).Disk(id)
 	disk.Revision, disk.Bytes = revision, bytes
 	return *disk, nil
+}
+
+// carryCores lets a carry sync its log while it aligns two mirrors. A sync keeps its core, so with one they would take turns.
+const carryCores = 4
+
+// addCarryCores lasts until the member next fits its cores to its load.
+func addCarryCores() {
+	if runtime.GOMAXPROCS(0) < carryCores {
+		runtime.GOMAXPROCS(carryCores)
+		threads.Sharpen()
+	}
 }
 
 // stopVoting takes the steps of a freeze whose order matters. A leader counts itself once its save

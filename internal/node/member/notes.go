@@ -16,6 +16,9 @@ import (
 
 const notesFile, notesVersion = "member.json", 2
 
+// afterFirstWrites keeps a carried member's note from taking the disk before the writes that waited at its gate.
+const afterFirstWrites = 500 * time.Millisecond
+
 // The value names the member whose notes they are.
 var notesEnvelope = durable.Envelope{Version: notesVersion, Owner: notesFile}
 
@@ -25,7 +28,9 @@ type notes struct {
 	identity fleet.Identity
 	// opened is how long a lease lasts, and zero until the generation is known to have opened.
 	opened atomic.Int64
-	// mu guards the identity, and writing the file.
+	// delay is how long that waits to be written.
+	delay time.Duration
+	// mu guards the identity and the delay, and writing the file.
 	mu, writing sync.Mutex
 	// ruling is odd if release 2d3517c barred the member. It then stays barred for as long as it has this ID.
 	ruling uint64
@@ -75,7 +80,7 @@ func (n *notes) enter(id fleet.Identity) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.identity != id {
-		n.identity = id
+		n.identity, n.delay = id, afterFirstWrites
 		n.opened.Store(0)
 	}
 }
@@ -86,7 +91,7 @@ func (n *notes) markOpened(id fleet.Identity, lease time.Duration) {
 	defer n.mu.Unlock()
 	if n.identity == id && n.lease() != lease {
 		n.opened.Store(int64(lease))
-		go n.write()
+		time.AfterFunc(n.delay, n.write)
 	}
 }
 

@@ -14,9 +14,6 @@ func nextOf(path string) string { return path + ".next" }
 
 // Replace atomically replaces a file that is read with ReadReplaced. One call for a path may run at a time.
 func Replace(path string, text []byte) error {
-	if _, err := os.Lstat(path); err != nil {
-		return replaceSlowly(path, text) // so that a file which exists always has its own name too
-	}
 	f, err := os.OpenFile(nextOf(path), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, fs.ErrExist) {
 		return replaceSlowly(path, text) // that may be the only copy of the last write
@@ -30,6 +27,16 @@ func Replace(path string, text []byte) error {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
 	return os.Rename(f.Name(), path)
+}
+
+// Jot has ReadReplaced return the text for as long as the machine keeps its power. It syncs nothing unless it has to.
+func Jot(path string, text []byte) error {
+	f, err := os.OpenFile(nextOf(path), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return Replace(path, text)
+	}
+	_, err = f.Write(text)
+	return errors.Join(err, f.Close())
 }
 
 func replaceSlowly(path string, text []byte) error {

@@ -37,3 +37,14 @@ func TestWhatALossOfPowerLeavesIsReadAndThenReplaced(t *testing.T) {
 		requireReads(t, path, "newest.")
 	}
 }
+
+func TestAJottingIsReadAndLeavesTheSyncedFileAlone(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "f")
+	require.NoError(t, Replace(path, []byte("old.")))
+	require.NoError(t, Jot(path, []byte("new.")))
+	requireReads(t, path, "new.")
+	require.NoError(t, os.Truncate(nextOf(path), 0))
+	requireReads(t, path, "old.")
+	require.NoError(t, Jot(path, []byte("newest.")))
+	requireReads(t, path, "newest.")
+}

@@ -64,11 +64,12 @@ func (a *agent) freeze(s *slot, req message.TestifyRequest) (none fleet.Testimon
 }
 
 // saveSeals runs beside a member's own syncs. Without it, the next agent would take the member's mark for another's, and kill it.
+// The mark is the seal, and a loss of power ends the member, so the sync is left to the agent's beat.
 func (a *agent) saveSeals() <-chan struct{} {
 	saved := make(chan struct{})
 	go func() {
 		defer close(saved)
-		_ = a.seals.save() // the agent's beat reports a failure, and the mark is the seal all the same
+		_ = a.seals.jot() // that beat reports a failure
 	}()
 	return saved
 }

@@ -73,6 +73,20 @@ func (f *stateFile[T]) getOver() {
 	}
 }
 
+// jot returns when the next agent would see every change made before the call, unless the machine loses power.
+func (f *stateFile[T]) jot() error {
+	f.saving.Lock()
+	defer f.saving.Unlock()
+	f.mu.Lock()
+	text, err := f.envelope.Wrap(f.value)
+	dirty := f.dirty
+	f.mu.Unlock()
+	if err != nil || !dirty {
+		return err
+	}
+	return durable.Jot(f.path, text)
+}
+
 // save returns when every change made before the call is durable.
 func (f *stateFile[T]) save() error {
 	f.saving.Lock()

@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"requorum/internal/core/fleet"
@@ -17,6 +18,9 @@ func WriteRecordCopy(dir string, c fleet.RecordCopy) error {
 	text, err := c.Encode()
 	if err != nil {
 		return err
+	}
+	if _, err := os.Lstat(RecordCopyPath(dir)); err != nil { // an agent looks for a copy under that name alone
+		return durable.WriteFile(RecordCopyPath(dir), text, 0o600)
 	}
 	return durable.Replace(RecordCopyPath(dir), text)
 }

@@ -183,7 +183,7 @@ func (r *Reconciler) end(j *job, said reply, err error) {
 	if !errors.Is(err, errGivenUp) {
 		r.emit(StepEnded{j.step, j.record, j.began.Sub(j.request.Queued), j.took, err})
 	}
-	if r.trail.surprised || !r.awaitsMajority() {
+	if r.trail.surprised || !r.awaitsEvidence() {
 		r.signal()
 	}
 	if !r.reconciles {

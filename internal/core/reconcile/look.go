@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,7 +26,8 @@ type look struct {
 	// skimped is set once it has left out any other question. A full one takes no short cut.
 	skimped, full bool
 	hurry
-	readsFloors bool
+	// unread is set if it reads nothing of the ledger.
+	readsFloors, unread bool
 
 	inquiries []*inquiry
 	// reads are of the ledger, and others are the questions to other operators and to members that were given up.
@@ -67,6 +69,11 @@ func (r *Reconciler) observe(thorough bool, done func(*look, error)) {
 
 func (l *look) readLedger() {
 	r, c := l.r, l.cluster
+	if l.mayGoAhead() {
+		l.unread, l.current = true, r.record
+		r.readFloorsAhead(c)
+		return
+	}
 	r.emit(ReadRecord{call(r, &l.reads, 0, func(current *Record, err error) { l.current, l.err = current, errors.Join(l.err, err) })})
 	// A recovery that follows from this look reads them no more.
 	l.readsFloors = r.floorsRead != c.Generation || c.Phase == fleet.Closing || l.thorough && r.now.Sub(r.floorsAt) > followFor
@@ -112,13 +119,13 @@ func (l *look) leaveTurn() {
 func (l *look) close() {
 	l.r.abandon(&l.timers)
 	l.r.look = nil
-	for key := range l.floors {
-		if key.Generation() == 0 {
-			delete(l.floors, key)
-		}
-	}
-	if len(l.floors) > 0 {
-		l.r.emit(RaiseFloors{l.cluster.UID, l.floors})
+	l.r.raiseFloors(l.cluster.UID, l.floors)
+}
+
+func (r *Reconciler) raiseFloors(uid fleet.ClusterUID, floors fleet.Floors) {
+	maps.DeleteFunc(floors, func(key fleet.FloorKey, _ fleet.Floor) bool { return key.Generation() == 0 })
+	if len(floors) > 0 {
+		r.emit(RaiseFloors{uid, floors})
 	}
 }
 
@@ -141,9 +148,8 @@ func (l *look) conclude() {
 		l.done(l, l.err)
 		return
 	}
-	r.floorsRead = c.Generation
 	if l.readsFloors {
-		r.floorsAt = r.now
+		r.floorsRead, r.floorsAt = c.Generation, r.now
 	}
 	l.askOwners(c.Retired)
 }

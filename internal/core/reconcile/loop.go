@@ -39,6 +39,9 @@ type loop struct {
 	// turn is its place among the looks. routine is set while it waits for one among the clusters that take writes.
 	turn    CallID
 	routine bool
+	// lastSurvey is of surveyed, which each Step clears.
+	lastSurvey detect.Survey
+	surveyed   *fleet.Cluster
 
 	resting, passing, background task
 }
@@ -170,8 +173,12 @@ func (r *Reconciler) recount(to Standing) {
 	}
 }
 
+// survey is asked for several times in one Step, and is made once.
 func (r *Reconciler) survey(c *fleet.Cluster) detect.Survey {
-	return detect.SurveyOf(*c, r.view.Sighting)
+	if r.surveyed != c {
+		r.surveyed, r.lastSurvey = c, detect.SurveyOf(*c, r.view.Sighting)
+	}
+	return r.lastSurvey
 }
 
 // urgent reports whether the cluster can't take writes without the operator.

@@ -97,6 +97,10 @@ func (r *Reconciler) act(d *decision) {
 		r.endPass(Passed{}, 0)
 		return
 	}
+	if d.look != nil && d.look.wentTooFar(d.Record) {
+		r.endPass(Passed{}, 0)
+		return
+	}
 	was := r.record
 	r.memory = d.Memory
 	r.emit(Decided{d.seen, was.Version, &d.Decision, d.look != nil})
@@ -140,6 +144,9 @@ func (r *Reconciler) tellStore(next *Record, then func()) {
 func (r *Reconciler) write(d *decision, next *Record, pause time.Duration) {
 	if onCourse(&next.Cluster) && len(d.Steps) > 0 && len(r.trail.replies) == 0 && !r.trail.surprised {
 		r.following, r.signalled = true, false // their replies bring the next pass
+	}
+	if d.Certificate != nil {
+		r.relayAhead(d.Steps)
 	}
 	r.emit(Write{call(r, &r.passing, 0, func(stored *Record, err error) {
 		if err != nil {

@@ -31,6 +31,7 @@ type Reconciler struct {
 	agenda
 	loop
 	knowledge
+	ahead
 	trail trail
 	// jobs has at most one for each lane, oldest first.
 	jobs      []*job
@@ -48,7 +49,7 @@ func New(view View, planner Planner) *Reconciler {
 // begun. The slice is the reconciler's own again at the next Step.
 func (r *Reconciler) Step(now time.Time, event Event) []Effect {
 	clear(r.effects)
-	r.now, r.effects = now, r.effects[:0]
+	r.now, r.effects, r.surveyed = now, r.effects[:0], nil
 	if r.finished {
 		return nil
 	}

@@ -74,7 +74,9 @@ func one[E any](g *rig) E {
 func (g *rig) beginLook() {
 	g.Helper()
 	g.step(one[AwaitTurn](g).Answer(None{}, nil))
-	g.step(one[ReadRecord](g).Answer(g.record, nil))
+	if !g.r.look.unread {
+		g.step(one[ReadRecord](g).Answer(g.record, nil))
+	}
 	for _, e := range take[ReadFloors](g) {
 		g.step(e.Answer(nil, nil))
 		g.step(one[AskOperators](g).Answer(None{}, nil))

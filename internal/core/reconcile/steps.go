@@ -57,7 +57,11 @@ func (r *Reconciler) begin(j *job) {
 			r.command(j, s, j.record)
 		})
 	case s.Carry != nil:
-		r.relayAndCommand(j, s.Carry.To, s.Carry.Origin.Tail)
+		relayed, tail := r.takeRelayed(), s.Carry.Origin.Tail
+		if relayed == s.Carry {
+			tail = nil
+		}
+		r.relayAndCommand(j, s.Carry.To, tail)
 	case s.Rewrite != nil && s.Rewrite.Kind == fleet.AsSource:
 		r.relayAndCommand(j, s.Rewrite.To, s.Rewrite.Origin.Tail)
 	case s.Renew:

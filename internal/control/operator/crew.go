@@ -176,24 +176,39 @@ func (c *crew) consider(name fleet.ClusterName, why cause, mayHold bool) (held b
 		return true // a zone's loss wakes every cluster, and a worker for each would crowd out the few that are down
 	}
 	if ok && c.mayWork(r.Cluster) && reconcile.NeedsLook(view{c.o, name}, time.Now(), &r.Cluster) {
-		if r.Phase == fleet.Open && r.Blocked == nil && c.o.hints.survey(r.Cluster).Stricken() {
-			c.steady.Store(false) // sooner than the next review would
-			c.turns.noteHurry()
-		}
-		threads.Hurry()
-		w := newWorker(c.o, name, plan.Next)
-		c.mu.Lock()
-		c.workers[name] = w
-		c.mu.Unlock()
-		go func() {
-			w.run(c.ctx, reconcile.Start{})
-			c.mu.Lock()
-			delete(c.workers, name)
-			c.mu.Unlock()
-			c.wake(name) // news may have come while it was leaving
-		}()
+		c.hire(&r.Cluster)
 	}
 	return false
+}
+
+// hire gives a cluster a worker. One that has just gone down waits for its turn among the recoveries.
+func (c *crew) hire(r *fleet.Cluster) {
+	threads.Hurry()
+	name := r.Spec.Name
+	w := newWorker(c.o, name, plan.Next)
+	c.mu.Lock()
+	c.workers[name] = w
+	c.mu.Unlock()
+	work := func() {
+		w.run(c.ctx, reconcile.Start{})
+		w.recovered()
+		c.mu.Lock()
+		delete(c.workers, name)
+		c.mu.Unlock()
+		c.wake(name) // news may have come while it was leaving
+	}
+	if r.Phase != fleet.Open || r.Blocked != nil || !c.o.hints.survey(*r).Stricken() {
+		go work()
+		return
+	}
+	c.steady.Store(false) // sooner than the next review would
+	c.turns.noteHurry()
+	now := time.Now()
+	c.turns.line.add(&ticket{Request: reconcile.NeedOf(r, true, true, now, now), resource: recovering, start: func(release func()) {
+		w.recovered = release
+		time.AfterFunc(recoveryTurn, release)
+		go work()
+	}})
 }
 
 func (c *crew) worker(name fleet.ClusterName) *worker {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -57,7 +58,6 @@ func (w *worker) callMachine(ctx context.Context, effect reconcile.Effect) bool 
 func (w *worker) callStore(ctx context.Context, effect reconcile.Effect) bool {
 	switch o := w.o; e := effect.(type) {
 	case reconcile.ReadRecord:
-		w.looks++
 		e.Limit = ledgerTimeout
 		start(ctx, w, e.Call, func(ctx context.Context) (*reconcile.Record, error) {
 			r, err := o.store.Fresh(ctx, w.name)
@@ -141,6 +141,12 @@ func (w *worker) note(ctx context.Context, effect reconcile.Effect) bool {
 			w.log.Info(e.Decision.Conclusion, "generation", e.Seen.Cluster.Generation, "verdict", e.Decision.Verdict)
 		}
 		w.conclusion = e.Decision.Conclusion
+		if e.Looked {
+			w.looks++
+		}
+		if cmp.Or(e.Decision.Record, &e.Seen.Cluster).Phase == fleet.Open {
+			w.recovered() // or it can't be recovered hot
+		}
 	case reconcile.Recorded:
 		w.recorded(ctx, e.Before, e.After)
 		w.noteStage(e.Before.Cluster, e.After.Cluster, e.At)

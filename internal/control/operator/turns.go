@@ -13,6 +13,12 @@ import (
 // idleLooks bounds the looks that have given up their turn to wait out a time-out. They cost sockets, and no CPU.
 const idleLooks = 512
 
+// recovering bounds the hot recoveries under way. With thousands at once each step takes so long that it is sent again,
+// and then looked at again, and they all end last. One that is not done after recoveryTurn goes on without its turn.
+var recovering = resource{Name: "recovery", Limit: 320}
+
+const recoveryTurn = time.Second
+
 // turns shares an operator's time among the clusters that want a look, in one queue by need.
 type turns struct {
 	line *queues
@@ -32,8 +38,12 @@ func newTurns() *turns {
 
 // backlog reports whether a hot recovery may be waiting for its turn.
 func (t *turns) backlog() bool {
-	waiting := t.line.summary()[reconcile.Looking.Name]
-	return waiting.Length > 0 && waiting.First.Class <= admission.Down && t.hurrying()
+	for _, waiting := range t.line.summary() {
+		if waiting.First.Class <= admission.Down {
+			return t.hurrying()
+		}
+	}
+	return false
 }
 
 func (t *turns) noteHurry() {

@@ -24,6 +24,8 @@ type worker struct {
 	log     *slog.Logger
 	lookups *lookups
 	inbox   inbox
+	// recovered ends its turn among the recoveries. It may be called again.
+	recovered func()
 	// show, if set, is given each effect after it has been performed.
 	show func(reconcile.Effect)
 
@@ -42,7 +44,7 @@ type worker struct {
 func newWorker(o *Operator, name fleet.ClusterName, planner reconcile.Planner) *worker {
 	w := &worker{
 		o: o, name: name, log: slog.With("cluster", name), lookups: new(lookups), inbox: inbox{signal: make(chan struct{}, 1)},
-		calls: map[reconcile.CallID]func(){}, claims: map[reconcile.CallID]*claim{},
+		calls: map[reconcile.CallID]func(){}, claims: map[reconcile.CallID]*claim{}, recovered: func() {},
 	}
 	w.reconciler = reconcile.New(view{o, name}, contained(w.log, planner))
 	return w

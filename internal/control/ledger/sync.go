@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 )
@@ -16,6 +17,24 @@ type syncs struct {
 	server           *etcdserver.EtcdServer
 	// ended is nil unless one is under way, and is closed after it.
 	ended chan struct{}
+	// routine is when the callers of AwaitCompany last went on, or next will.
+	routine time.Time
+}
+
+// routineApart spaces the reads that nobody is in a hurry for. Each costs every operator, and there are
+// two for each machine every ten seconds.
+const routineApart = 100 * time.Millisecond
+
+// AwaitCompany comes before such a Sync, so that many share one. It returns at once if none has been made lately.
+func (s *Store) AwaitCompany(ctx context.Context) {
+	all := &s.cache.syncs
+	all.mu.Lock()
+	if since := time.Since(all.routine); since > 0 {
+		all.routine = all.routine.Add(max(since, routineApart))
+	}
+	wait := time.Until(all.routine)
+	all.mu.Unlock()
+	pause(ctx, wait)
 }
 
 // Sync returns when the cache reflects a linearizable read that began after the call. It fails

@@ -52,6 +52,12 @@ func (r *replica) writable() error {
 }
 
 func (r *replica) keepUp(ctx context.Context, server *etcdserver.EtcdServer, db *sums.Guard) {
+	// etcd is about to record its version, which fails in a new database that has had no commit.
+	select {
+	case <-server.ReadyNotify():
+		server.Backend().ForceCommit()
+	case <-ctx.Done():
+	}
 	for scrubbed := time.Now(); pause(ctx, upkeepEvery); {
 		if err := r.makeRoom(ctx, server, db); err != nil && ctx.Err() == nil {
 			slog.Error("the ledger is at its quota, and could not make room", "operator", r.self, "error", err)

@@ -29,6 +29,7 @@ func (o *Operator) syncLedger(ctx context.Context) error {
 func (o *Operator) grantLease(ctx context.Context, request api.LeaseRequest) (api.LeaseGrant, error) {
 	grant := api.LeaseGrant{Duration: o.Lease, Agents: map[fleet.ClusterUID][]string{}, Copies: map[fleet.VolumeID]fleet.RecordCopy{}}
 	o.inventory.awaitFirst(ctx) // which may show that the ledger is an old copy, and lacks a fence
+	o.store.AwaitCompany(ctx)
 	if err := o.syncLedger(ctx); err != nil {
 		return grant, err
 	}

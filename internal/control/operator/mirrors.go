@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"requorum/internal/control/ledger"
@@ -22,6 +23,9 @@ import (
 // judgeMirrors answers a keeper from a read of the ledger that began after it asked (rule 12).
 func (o *Operator) judgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirror.Standing, error) {
 	o.inventory.awaitFirst(ctx) // which may show that the ledger is an old copy
+	if !slices.ContainsFunc(refs, o.mayBeNew) {
+		o.store.AwaitCompany(ctx)
+	}
 	if err := o.syncLedger(ctx); err != nil {
 		return nil, err
 	}
@@ -34,6 +38,13 @@ func (o *Operator) judgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirro
 		}
 	}
 	return standings, nil
+}
+
+// mayBeNew reports whether a generation's first write may be waiting for that mirror.
+func (o *Operator) mayBeNew(ref mirror.Ref) bool {
+	r, _ := o.store.Peek(ref.Of.Volume.Cluster())
+	m := r.Mirror(ref.ID)
+	return m == nil || m.State == fleet.Attaching
 }
 
 // nonce has 80 random bits.

@@ -30,7 +30,7 @@ func (s *Store) AwaitCompany(ctx context.Context) {
 	all := &s.cache.syncs
 	all.mu.Lock()
 	if since := time.Since(all.routine); since > 0 {
-		all.routine = all.routine.Add(max(since, routineApart))
+		all.routine = time.Now().Add(max(routineApart-since, 0))
 	}
 	wait := time.Until(all.routine)
 	all.mu.Unlock()

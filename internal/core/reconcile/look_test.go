@@ -22,6 +22,7 @@ func leads(e AskAgent) Event {
 
 func TestAnEarlyLookAsksNothingOfTheOverdueAndEndsWithTheAlarm(t *testing.T) {
 	g := newRig(t)
+	g.decision = closes(g)
 	g.lose(detect.Suspect, "a", "b")
 	g.step(Start{})
 	g.beginLook()

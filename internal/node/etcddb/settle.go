@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/coreos/go-semver/semver"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/wait"
@@ -29,6 +30,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
+	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/fatal"
 	"requorum/internal/node/orphans"
@@ -70,6 +72,10 @@ type Settlement struct {
 	Disarm bool
 	// Stock is set for a database that stock etcd will run on, which gets no sums.
 	Stock bool
+	// For, if set, is the version of that etcd.
+	For *semver.Version
+	// Following, if set, makes it the copy of a cluster that is being adopted.
+	Following *adoption.Copy
 	// MinRevision, if set, becomes the revision, and all history before it is compacted.
 	MinRevision fleet.Revision
 	// Members, if any, become the voters, and the only members that the database has ever known.
@@ -181,6 +187,12 @@ func (s *Settlement) settle() error {
 	tx.Unlock()
 	if err := s.changeKeys(lg, be); err != nil {
 		return err
+	}
+	if s.For != nil {
+		setVersion(be, *s.For)
+	}
+	if s.Following != nil {
+		noteFollowing(be, s.Following)
 	}
 	if s.NewHistory {
 		beginLeaseWait(be, s.Revoke.Bound)
@@ -330,6 +342,9 @@ func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 			if err := checkOlderRules(e.Index, r, users, lessor); err != nil {
 				return err
 			}
+		}
+		if errors.Is(TakeFed(be, r, e.Index), ErrOutOfOrder) {
+			return nil
 		}
 		NoteAuthSince(be, users, r)
 		ReadyReplacement(be, r)

@@ -142,7 +142,7 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 	// An interceptor given this way runs before etcd's own.
 	server := v3rpc.Server(m.node.EtcdServer, nil, m.passwordCalls, grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connectionWindow), grpc.NumStreamWorkers(callWorkers),
-		grpc.UnaryInterceptor(m.boundReplies(clients, m.unary)), grpc.ForceServerCodecV2(replyCodec{}), grpc.StreamInterceptor(stream),
+		grpc.UnaryInterceptor(m.relaying(m.boundReplies(clients, m.unary))), grpc.ForceServerCodecV2(replyCodec{}), grpc.StreamInterceptor(m.relayingStreams(clients, stream)),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
 	m.serveQueues(server)
 	return server

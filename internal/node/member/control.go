@@ -54,6 +54,7 @@ func (m *member) controlCalls() http.Handler {
 	api.SnapshotMember.HandleStream(mux, m.snapshot)
 	api.ExportMember.HandleStream(mux, m.exportUnopened)
 	api.Vouch.Handle(mux, m.vouch)
+	m.followingCalls(mux)
 	// An agent can give a lease and read the whole database.
 	return rpc.Only(pki.Identity{Role: pki.Agent, Name: string(m.Machine)}, mux)
 }

@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/oldetcd"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 )
@@ -30,6 +31,8 @@ type tenantLessor struct {
 	due chan []*lease.Lease
 	// settledAt is the last beat, if no outage was then left to repay.
 	settledAt atomic.Int64
+	// relay is set while the cluster is the copy of another, whose leader alone ends leases.
+	relay atomic.Pointer[oldetcd.Relay]
 
 	mu sync.Mutex
 	// term is the one in which it leads, or zero.
@@ -49,6 +52,7 @@ func interposeLessor(n *node) *tenantLessor {
 	slot := etcdhooks.Lessor(n.EtcdServer)
 	l := &tenantLessor{Lessor: *slot, node: n, clock: etcdhooks.Leases(n.EtcdServer), due: make(chan []*lease.Lease), doomed: map[*lease.Lease]bool{}}
 	n.bound.learn(n.Backend(), l.Lessor)
+	l.learnFollowing(n.Backend())
 	*slot, *l.clock.Checkpointer, n.port.leaderOnly = l, l.checkpointBy(checkpointEvery, l.settled, *l.clock.Checkpointer), l.termFor
 	return l
 }
@@ -59,6 +63,7 @@ func (l *tenantLessor) ExpiredLeasesC() <-chan []*lease.Lease { return l.due }
 func (l *tenantLessor) Recover(be backend.Backend, deleter lease.RangeDeleter) {
 	l.Lessor.Recover(be, deleter)
 	l.node.bound.learn(be, l.Lessor)
+	l.learnFollowing(be)
 }
 
 // Promote is called as a term's first entry is applied. Before its own, a revocation may yet be in the log.

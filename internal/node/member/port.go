@@ -63,6 +63,9 @@ func (n *node) start(mirrors *mirrored.Set) {
 		if n.markDue.Swap(false) {
 			n.ForceSnapshot() // which only the applier may call
 		}
+		if err := leases.(*tenantLessor).vetFed(r); err != nil {
+			return err
+		}
 		etcddb.NoteAuthSince(n.sums.Backend(), n.AuthStore(), r)
 		etcddb.ReadyReplacement(n.sums.Backend(), r)
 		return fatal.Entry(r, n.KV(), leases)

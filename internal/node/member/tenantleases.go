@@ -81,7 +81,7 @@ func (m *member) endLeases(ctx context.Context) {
 			expired = append(expired, <-found...)
 		}
 		term, began := m.lessor.leadsIn(), time.Now()
-		if term == 0 || m.node.Barrier(ctx) != nil || !pace.Sleep(ctx, lastCall) {
+		if term == 0 || m.lessor.following() || m.node.Barrier(ctx) != nil || !pace.Sleep(ctx, lastCall) {
 			continue
 		}
 		if pace.Poll(ctx, func() (bool, error) { return m.lessor.settled() || m.lessor.leadsIn() != term, nil }) != nil {

@@ -1,0 +1,140 @@
+package etcddb
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/lease/leasepb"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/boltfile"
+	"requorum/internal/node/sums"
+)
+
+// Since is how an earlier copy of a database stands.
+type Since struct {
+	Revision fleet.Revision
+	// Users is the revision of its users and roles, and Leases has each one's TTL.
+	Users  uint64
+	Leases map[int64]int64
+}
+
+// ChangesSince emits requests that give an earlier copy a snapshot's keys, revisions and leases.
+// It refuses with fleet.Diverged if no requests can.
+func ChangesSince(path string, since Since, emit func(*pb.InternalRaftRequest) error) error {
+	return boltfile.View(path, func(f *boltfile.File) error {
+		buckets, err := f.Buckets()
+		if err != nil {
+			return err
+		}
+		now, compacted, err := standingOf(f, buckets)
+		switch {
+		case err != nil:
+			return err
+		case compacted > since.Revision:
+			return fleet.Refuse(fleet.Diverged, "the copy fell behind the old cluster's log, which has also compacted its history past the copy's revision %d", since.Revision)
+		case max(now.Users, 1) != max(since.Users, 1):
+			return fleet.Refuse(fleet.Diverged, "the copy fell behind the old cluster's log, and its users changed meanwhile")
+		}
+		c := changes{emit: emit, users: since.Users, has: map[int64]int64{}}
+		maps.Copy(c.has, since.Leases)
+		for _, id := range slices.Sorted(maps.Keys(now.Leases)) {
+			c.grant(id, now.Leases[id])
+		}
+		err = f.Ascend(buckets[schema.Key.String()], binary.BigEndian.AppendUint64(nil, uint64(since.Revision)), func(key, value []byte) error {
+			return c.row(key, value, since.Revision)
+		})
+		if err != nil {
+			return err
+		}
+		c.endRevision()
+		for _, id := range slices.Sorted(maps.Keys(c.has)) {
+			if _, lives := now.Leases[id]; !lives { // its keys have been deleted by now, so this makes no revision
+				c.request(&pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: id}})
+			}
+		}
+		if compacted > 0 {
+			c.request(&pb.InternalRaftRequest{Compaction: &pb.CompactionRequest{Revision: int64(compacted)}})
+		}
+		return c.err
+	})
+}
+
+func standingOf(f *boltfile.File, buckets map[string]boltfile.Bucket) (now Since, compacted fleet.Revision, err error) {
+	now.Leases = map[int64]int64{}
+	number := func(bucket string, name []byte) (n uint64) {
+		err = cmp.Or(err, f.Ascend(buckets[bucket], nil, func(key, value []byte) error {
+			if bytes.Equal(key, name) && len(value) >= 8 {
+				n = binary.BigEndian.Uint64(value)
+			}
+			return nil
+		}))
+		return n
+	}
+	now.Users, compacted = number(schema.Auth.String(), schema.AuthRevisionKeyName), fleet.Revision(number(schema.Meta.String(), schema.ScheduledCompactKeyName))
+	err = cmp.Or(err, f.Ascend(buckets[schema.Lease.String()], nil, func(_, value []byte) error {
+		var l leasepb.Lease
+		err := proto.Unmarshal(value, &l)
+		now.Leases[l.ID] = l.TTL
+		return err
+	}))
+	return now, compacted, err
+}
+
+// changes turns the rows of each revision into one transaction of root's.
+type changes struct {
+	emit  func(*pb.InternalRaftRequest) error
+	err   error
+	users uint64
+	// has is the copy's leases, after the requests so far.
+	has      map[int64]int64
+	revision fleet.Revision
+	ops      []*pb.RequestOp
+}
+
+func (c *changes) request(r *pb.InternalRaftRequest) {
+	if c.err == nil {
+		r.Header = &pb.RequestHeader{Username: "root", AuthRevision: c.users}
+		c.err = c.emit(r)
+	}
+}
+
+func (c *changes) grant(id, ttl int64) {
+	if _, has := c.has[id]; !has && id != 0 {
+		c.has[id] = ttl
+		c.request(&pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: id, TTL: ttl}})
+	}
+}
+
+func (c *changes) row(key, value []byte, after fleet.Revision) error {
+	kv, deleted, err := sums.ParseRow(key, value)
+	revision, _, _ := sums.ParseRevision(key) // which ParseRow has checked
+	if err != nil || kv == nil || revision <= after {
+		return err
+	}
+	if revision != c.revision {
+		c.endRevision()
+		c.revision = revision
+	}
+	op := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: kv.Key, Value: kv.Value, Lease: kv.Lease}}}
+	if deleted {
+		op.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: kv.Key}}
+	}
+	c.grant(kv.Lease, int64(fleet.OrdinaryLease/time.Second)) // if it has come and gone
+	c.ops = append(c.ops, op)
+	return c.err
+}
+
+func (c *changes) endRevision() {
+	if len(c.ops) > 0 {
+		c.request(&pb.InternalRaftRequest{Txn: &pb.TxnRequest{Success: c.ops}})
+		c.ops = nil
+	}
+}

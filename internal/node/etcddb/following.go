@@ -1,0 +1,96 @@
+package etcddb
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+)
+
+// followingKey is a row of the meta bucket, in the copy of a cluster that is being adopted. It is null once that has opened,
+// since a reader would see its deletion only after the next commit.
+var followingKey = []byte("requorumFollowing")
+
+// markField holds a fed request's mark. Protobuf lets no message declare this number.
+const markField = protowire.LastReservedNumber
+
+// ErrOutOfOrder is the outcome of a fed request that changes nothing.
+var ErrOutOfOrder = errors.New("requorum: it does not follow the last request that was fed to this copy")
+
+// Following returns the database's note that it follows an old cluster, or nil.
+func Following(be backend.Backend) (c *adoption.Copy) {
+	tx := be.ReadTx()
+	tx.RLock()
+	defer tx.RUnlock()
+	if _, values := tx.UnsafeRange(schema.Meta, followingKey, nil, 0); len(values) > 0 {
+		_ = json.Unmarshal(values[0], &c) // the row has a checksum
+	}
+	return c
+}
+
+func noteFollowing(be backend.Backend, c *adoption.Copy) {
+	text, _ := json.Marshal(c) // it has no field that can fail
+	tx := be.BatchTx()
+	tx.LockOutsideApply() // a commit of this row alone must not count the request as applied
+	defer tx.Unlock()
+	tx.UnsafePut(schema.Meta, followingKey, text)
+}
+
+// Marked encodes a request for a copy. It keeps its user, and loses its ID, since nobody there waits for it.
+func Marked(r *pb.InternalRaftRequest, m adoption.Mark) ([]byte, error) {
+	r.ID, r.Header = 0, &pb.RequestHeader{Username: r.GetHeader().GetUsername(), AuthRevision: r.GetHeader().GetAuthRevision()}
+	mark, err := binary.Append(nil, binary.BigEndian, m)
+	if err != nil {
+		return nil, err
+	}
+	r.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, markField, protowire.BytesType), mark))
+	return proto.Marshal(r)
+}
+
+// MarkOf returns the mark of a fed request.
+func MarkOf(r *pb.InternalRaftRequest) (m adoption.Mark, found bool) {
+	for rest := r.ProtoReflect().GetUnknown(); len(rest) > 0; {
+		field, _, size := protowire.ConsumeField(rest)
+		if size < 0 {
+			break
+		}
+		if field == markField && size > binary.Size(m) {
+			_, err := binary.Decode(rest[size-binary.Size(m):size], binary.BigEndian, &m)
+			return m, err == nil
+		}
+		rest = rest[size:]
+	}
+	return m, false
+}
+
+// TakeFed must be called before each request is applied, with the index of its entry. It refuses a fed one that is not the next.
+func TakeFed(be backend.Backend, r *pb.InternalRaftRequest, entry fleet.Index) error {
+	if r.GetHeader().GetID() != 0 {
+		return nil
+	}
+	mark, fed := MarkOf(r)
+	if !fed {
+		return nil
+	}
+	was := Following(be)
+	if was == nil {
+		return ErrOutOfOrder
+	} else if mark.Opens {
+		noteFollowing(be, nil)
+		return nil
+	}
+	now, taken := was.Take(mark, entry)
+	if !taken {
+		return ErrOutOfOrder
+	}
+	noteFollowing(be, &now)
+	return nil
+}

@@ -1,0 +1,59 @@
+// Package oldetcd reaches the client ports of a stock etcd that is being adopted, and passes clients' calls on to it.
+package oldetcd
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+)
+
+// keepAlive is the least that gRPC allows between pings.
+const dialTimeout, keepAlive = 3 * time.Second, 10 * time.Second
+
+// TLS returns a client's configuration.
+func TLS(k adoption.Keys) (*tls.Config, error) {
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if k.CA != "" {
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM([]byte(k.CA)) {
+			return nil, fleet.Refuse(fleet.Invalid, "the old cluster's authority is not a PEM certificate")
+		}
+	}
+	if k.Cert != "" || k.Key != "" {
+		pair, err := tls.X509KeyPair([]byte(k.Cert), []byte(k.Key))
+		if err != nil {
+			return nil, fleet.Refuse(fleet.Invalid, "a certificate and key for the old cluster: %v", err)
+		}
+		config.Certificates = []tls.Certificate{pair}
+	}
+	return config, nil
+}
+
+// Dial returns a client of the source's endpoints. With a user it logs in first, which needs a quorum.
+func Dial(s adoption.Source) (*clientv3.Client, error) {
+	config, err := TLS(s.Client)
+	if err != nil {
+		return nil, err
+	}
+	if !strings.HasPrefix(s.Endpoints[0], "https:") {
+		config = nil
+	}
+	return Connect(clientv3.Config{Endpoints: s.Endpoints, TLS: config, Username: s.User, Password: s.Password})
+}
+
+// Connect returns a client that notices a dead member, and soon finds one that is back.
+func Connect(c clientv3.Config) (*clientv3.Client, error) {
+	again := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second}
+	c.Logger, c.DialTimeout, c.DialKeepAliveTime, c.DialKeepAliveTimeout = zap.NewNop(), dialTimeout, keepAlive, dialTimeout
+	c.DialOptions = []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: again, MinConnectTimeout: dialTimeout})}
+	return clientv3.New(c)
+}

@@ -1,0 +1,262 @@
+package oldetcd
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/pkg/v3/notify"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"requorum/internal/core/adoption"
+)
+
+const (
+	// usedFor is how long after a call its client is taken to rely on the relay.
+	usedFor = 10 * time.Minute
+	// drainWait bounds the wait for the calls in flight, since a Lock may wait for ever.
+	drainWait = 150 * time.Millisecond
+)
+
+// ErrOpened says that a call was not passed on, and that the member's own cluster now answers it.
+var ErrOpened = errors.New("the cluster has been cut over")
+
+var (
+	errCutOver = status.Error(codes.Unavailable, "requorum: the cluster was cut over while this was under way")
+	errNoUser  = status.Error(codes.PermissionDenied, "requorum: until the cutover, a certificate logs in only as root: give a password, or stay on the old address")
+	unbounded  = []grpc.CallOption{grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.MaxCallSendMsgSize(math.MaxInt32)}
+)
+
+// Relay passes a member's calls to the old cluster until its own has opened, so that clients can move first.
+type Relay struct {
+	shut    context.Context
+	open    context.CancelFunc
+	changed *notify.Notifier
+
+	mu     sync.Mutex
+	to     *target
+	held   time.Time
+	used   time.Time
+	active map[kind]int
+}
+
+type kind bool
+
+const single, stream kind = false, true
+
+// target has the connections to one source. The one for root logs in with the source's password, if it has one.
+type target struct {
+	adoption.Source
+	mu      sync.Mutex
+	clients map[bool]*clientv3.Client
+}
+
+// NewRelay returns one that keeps calls waiting until it is pointed somewhere.
+func NewRelay() *Relay {
+	r := &Relay{changed: notify.NewNotifier(), active: map[kind]int{}}
+	r.shut, r.open = context.WithCancel(context.Background())
+	return r
+}
+
+// Open ends the relay's streams and connections, and hands back the calls that wait.
+func (r *Relay) Open() { r.open() }
+
+// Pointed reports whether it knows where the old cluster is.
+func (r *Relay) Pointed() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.to != nil
+}
+
+// Point says where the old cluster is, and reports whether any client relies on the relay.
+func (r *Relay) Point(s adoption.Source) (inUse bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.to == nil || !reflect.DeepEqual(r.to.Source, s) {
+		r.to = &target{Source: s, clients: map[bool]*clientv3.Client{}}
+		r.changed.Notify()
+	}
+	return r.active[single]+r.active[stream] > 0 || time.Since(r.used) < usedFor
+}
+
+// Hold keeps new calls waiting for so long, and gives those in flight a moment to end. None is then caught behind the fence.
+func (r *Relay) Hold(d time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.held = time.Now().Add(d)
+	time.AfterFunc(d, r.changed.Notify)
+	for end := time.Now().Add(min(d, drainWait)); r.active[single] > 0 && time.Now().Before(end); {
+		r.mu.Unlock()
+		time.Sleep(time.Millisecond)
+		r.mu.Lock()
+	}
+}
+
+// enter returns once a call may be passed on. It counts as in flight until leave is called.
+func (r *Relay) enter(ctx context.Context, k kind) (*target, error) {
+	for {
+		changed := r.changed.Receive()
+		if r.shut.Err() != nil {
+			return nil, ErrOpened
+		}
+		r.mu.Lock()
+		to, free := r.to, r.to != nil && !time.Now().Before(r.held)
+		if free {
+			r.active[k]++
+		}
+		r.mu.Unlock()
+		if free {
+			return to, nil
+		}
+		select {
+		case <-changed:
+		case <-r.shut.Done():
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+func (r *Relay) leave(k kind) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.active[k]--
+	r.used = time.Now()
+}
+
+// pass runs a call on the old cluster, as the user that the client would be here.
+func (r *Relay) pass(ctx context.Context, k kind, call func(context.Context, *grpc.ClientConn) error) error {
+	to, err := r.enter(ctx, k)
+	if err != nil {
+		return err
+	}
+	defer r.leave(k)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.shut, cancel)()
+
+	fields, user := metadata.MD{}, certifiedUser(ctx)
+	for _, name := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
+		if token := metadata.ValueFromIncomingContext(ctx, name); len(token) > 0 {
+			fields[name], user = token, ""
+		}
+	}
+	if user != "root" {
+		fields.Set(ignoreCertificate, "*/*")
+	}
+	client, err := to.client(r.shut, user == "root" && to.User != "")
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "requorum: the old cluster does not answer: %v", err)
+	}
+	switch err = call(metadata.NewOutgoingContext(ctx, fields), client.ActiveConnection()); {
+	case err != nil && r.shut.Err() != nil:
+		return errCutOver
+	case user != "" && errors.Is(rpctypes.Error(err), rpctypes.ErrUserEmpty):
+		return errNoUser
+	}
+	return err
+}
+
+// ignoreCertificate is the header with which etcd's own JSON gateway keeps its certificate from logging a client in.
+const ignoreCertificate = "grpcgateway-accept"
+
+func certifiedUser(ctx context.Context) string {
+	from, _ := peer.FromContext(ctx)
+	if info, ok := from.AuthInfo.(credentials.TLSInfo); ok && len(info.State.VerifiedChains) > 0 {
+		return info.State.VerifiedChains[0][0].Subject.CommonName
+	}
+	return ""
+}
+
+func (t *target) client(life context.Context, loggedIn bool) (*clientv3.Client, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.clients[loggedIn] == nil {
+		s := t.Source
+		if !loggedIn {
+			s.User, s.Password = "", ""
+		}
+		client, err := Dial(s)
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(life, func() { _ = client.Close() })
+		t.clients[loggedIn] = client
+	}
+	return t.clients[loggedIn], nil
+}
+
+// Unary passes a single call on. A read that the cutover interrupts gets ErrOpened, and so is answered after all.
+func (r *Relay) Unary(ctx context.Context, method string, req any, changes bool) (any, error) {
+	makeLinearizable(req)
+	reply := new(emptypb.Empty) // which keeps the fields that it does not know, and so any message
+	err := r.pass(ctx, single, func(ctx context.Context, conn *grpc.ClientConn) error {
+		return conn.Invoke(ctx, method, req, reply, unbounded...)
+	})
+	if errors.Is(err, errCutOver) && !changes {
+		return nil, ErrOpened
+	}
+	return reply, err
+}
+
+// makeLinearizable keeps a fenced member from answering a read.
+func makeLinearizable(req any) {
+	switch r := req.(type) {
+	case *pb.RangeRequest:
+		if r != nil {
+			r.Serializable = false
+		}
+	case *pb.TxnRequest:
+		for _, op := range slices.Concat(r.Success, r.Failure) {
+			makeLinearizable(op.GetRequestRange())
+		}
+	}
+}
+
+// Stream passes a stream on, until either end closes it or the cluster opens.
+func (r *Relay) Stream(client grpc.ServerStream, info *grpc.StreamServerInfo) error {
+	return r.pass(client.Context(), stream, func(ctx context.Context, conn *grpc.ClientConn) error {
+		old, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, info.FullMethod, unbounded...)
+		if err != nil {
+			return err
+		}
+		go func() {
+			var req any = new(emptypb.Empty)
+			if info.FullMethod == pb.KV_RangeStream_FullMethodName {
+				req = new(pb.RangeRequest)
+			}
+			for client.RecvMsg(req) == nil {
+				makeLinearizable(req)
+				if old.SendMsg(req) != nil { // the receiving side learns why
+					return
+				}
+			}
+			_ = old.CloseSend() // it never fails
+		}()
+		for {
+			reply := new(emptypb.Empty)
+			if err := old.RecvMsg(reply); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if err := client.SendMsg(reply); err != nil {
+				return err
+			}
+		}
+	})
+}

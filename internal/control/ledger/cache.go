@@ -126,6 +126,7 @@ type cache struct {
 	// names has their keys in order, or is nil. It is replaced, never changed.
 	names    []fleet.ClusterName
 	loads    atomic.Int64
+	adoption atomic.Int64
 	opened   map[fleet.ClusterUID]fleet.Generation
 	settings fleet.Settings
 	list     listing
@@ -246,6 +247,7 @@ func (c *cache) load(ctx context.Context, server *etcdserver.EtcdServer) (int64,
 	for _, kv := range append(clusters.Kvs, settings.Kvs...) {
 		events = append(events, &mvccpb.Event{Kv: kv})
 	}
+	c.adoption.Store(0)
 	defer c.loads.Add(1)
 	c.loading = true
 	defer func() { c.loading = false }()
@@ -268,6 +270,7 @@ func (c *cache) deleteAll() []*mvccpb.Event {
 }
 
 func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events []*mvccpb.Event, revision int64) error {
+	c.noteAdoptions(events)
 	changed, settings, err := decodeEvents(events)
 	if err != nil {
 		return errors.Join(errUnreadable, err)

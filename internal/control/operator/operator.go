@@ -167,6 +167,7 @@ func Run(ctx context.Context, cfg Config) error {
 	setup := api.Setup{Operators: cfg.Zones, Lease: cfg.Lease, BackupURL: cfg.Backups.URL, BackupEvery: cfg.Backups.Every, BackupKeep: cfg.Backups.Keep}
 	deps := admin.Deps{Setup: setup, Callers: new(admin.Callers), Backups: o.backups, BackUp: o.backUpNow, LendBackups: access.lend, Unrestorable: o.unrestorable, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
 	people := admin.Mount(mux, deps)
+	adoptions := o.mountAdopter(mux, people)
 
 	if resident, ok := cfg.Scheduler.(Resident); ok {
 		resident.Mount(mux)
@@ -185,6 +186,7 @@ func Run(ctx context.Context, cfg Config) error {
 		func(ctx context.Context) { people.Sample(ctx, o.glance, o.crew.turns.backlog) },
 		func(ctx context.Context) { o.uploadKept(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
+		adoptions.Run,
 		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/url"
 	"os"
 	"regexp"
@@ -196,9 +197,12 @@ func ParseCluster(name fleet.ClusterName, text []byte) (spec fleet.Spec, _ error
 	return spec, err
 }
 
-func readEntry(v Value, name fleet.ClusterName) entry {
+func readEntry(v Value, name fleet.ClusterName) entry { return readEntryWith(v, name, Fields{}) }
+
+// readEntryWith reads an entry that has some fields besides a cluster's own.
+func readEntryWith(v Value, name fleet.ClusterName, fields Fields) entry {
 	e := entry{Value: v, layout: v, spec: fleet.Spec{Name: name, Members: 3}}
-	v.Mapping(Fields{
+	maps.Copy(fields, Fields{
 		"name": func(v Value) {
 			if !clusterName.MatchString(v.Word()) || len(v.Word()) > MaxNameLength {
 				v.Fail("name must be up to %d letters, digits and inner hyphens, not %.60q", MaxNameLength, v.Text())
@@ -222,6 +226,7 @@ func readEntry(v Value, name fleet.ClusterName) entry {
 		"retention":     func(v Value) { e.spec.Retention = v.Duration(time.Second, 365*24*time.Hour) },
 		"compaction":    func(v Value) { e.spec.Tuning.Compaction = v.AnyCaseDuration(time.Second, 365*24*time.Hour) },
 	})
+	v.Mapping(fields)
 	if e.spec.Name == "" {
 		v.Fail("a cluster needs a name")
 	}

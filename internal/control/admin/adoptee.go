@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"context"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+)
+
+// CheckAdoptee refuses a spec that is wrong, or that the fleet has no room for with a database of that size.
+func (s *Server) CheckAdoptee(ctx context.Context, spec fleet.Spec, bytes int64) error {
+	if err := checkSpec(spec); err != nil {
+		return err
+	}
+	spec.Seed = &fleet.Backup{Bytes: bytes}
+	specs := map[fleet.ClusterName]fleet.Spec{spec.Name: spec}
+	if _, err := s.layOut(ctx, []fleet.ClusterName{spec.Name}, specs); err != nil {
+		return err
+	}
+	return s.checkRoom(ctx, specs, s.Store.CachedSettings().Drained)
+}
+
+// CreateAdoptee makes a cluster from its seed. Unlike an import, it keeps the seed's revision even under a name that
+// was used before: its clients are the old cluster's, and no certificate of a namesake opens it.
+func (s *Server) CreateAdoptee(ctx context.Context, uid fleet.ClusterUID, spec fleet.Spec) error {
+	if _, err := s.apply(ctx, api.ApplyRequest{Specs: []fleet.Spec{spec}, DryRun: true}); err != nil {
+		return err
+	}
+	seats, err := s.layOut(ctx, []fleet.ClusterName{spec.Name}, map[fleet.ClusterName]fleet.Spec{spec.Name: spec})
+	if err != nil {
+		return err
+	}
+	order, err := s.order(ctx, aboutSpec)
+	if err != nil {
+		return err
+	}
+	c := fleet.NewCluster(uid, spec)
+	c.Seats = seats[spec.Name]
+	return s.create(ctx, order, c)
+}
+
+// DiscardAdoptee deletes the copy that an adoption has left.
+func (s *Server) DiscardAdoptee(ctx context.Context, name fleet.ClusterName, uid fleet.ClusterUID) error {
+	_, err := s.delete(ctx, api.DeleteRequest{Cluster: name, UID: uid})
+	return err
+}

@@ -1,0 +1,189 @@
+package adopter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddb"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/pace"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+const (
+	// feedTimeout spans the wait for a higher bound on the leases.
+	feedTimeout = 8 * time.Second
+	// pointEvery is how long a new member may take to learn where the old cluster is.
+	pointEvery = time.Second
+)
+
+// copyOf is what an attempt knows of the new cluster.
+type copyOf struct {
+	// state is nil while the last call has failed.
+	state   atomic.Pointer[api.CopyState]
+	failure atomic.Pointer[error]
+	inUse   atomic.Bool
+
+	// calling is held for a call, so that states are noted in order. It guards leader, the volume that answered last.
+	calling sync.Mutex
+	leader  fleet.VolumeID
+}
+
+// batch is marked requests, each of which follows the one before.
+type batch struct {
+	last     adoption.Link
+	requests [][]byte
+	bytes    int
+}
+
+// add takes nil for a request that changes nothing.
+func (b *batch) add(r *pb.InternalRaftRequest, mark adoption.Mark) error {
+	mark.After, mark.Link = b.last, adoption.Link(rand.Uint64())
+	data, err := etcddb.Marked(cmp.Or(r, &pb.InternalRaftRequest{Alarm: &pb.AlarmRequest{}}), mark)
+	b.last, b.requests, b.bytes = mark.Link, append(b.requests, data), b.bytes+len(data)
+	return err
+}
+
+// send gives requests to the copy's leader, and notes how the copy stands after them.
+func (t *attempt) send(ctx context.Context, requests [][]byte) (state api.CopyState, err error) {
+	t.copy.calling.Lock()
+	defer t.copy.calling.Unlock()
+	c := t.cluster(t.name)
+	voters := slices.DeleteFunc(slices.Clone(c.Members), func(m fleet.Member) bool { return m.Role != fleet.Voter || c.UID != t.claimed.UID })
+	first := max(0, slices.IndexFunc(voters, func(m fleet.Member) bool { return m.Volume == t.copy.leader }))
+	err = errors.New("the new cluster has no voter yet")
+	for i, m := range slices.Concat(voters[first:], voters[:first]) {
+		call, cancel := context.WithTimeout(ctx, feedTimeout)
+		state, err = api.FeedCopy.Call(call, t.Members, m.Address.Control, api.FeedCopyRequest{Identity: c.Identity(m), Requests: requests})
+		cancel()
+		if err == nil {
+			t.copy.leader = m.Volume
+			t.copy.state.Store(&state)
+			return state, nil
+		} else if i == 0 { // so that a dead one does not hold up every round
+			t.copy.leader = voters[(first+1)%len(voters)].Volume
+		}
+	}
+	t.copy.state.Store(nil)
+	t.copy.failure.Store(&err)
+	return state, err
+}
+
+// feed keeps the copy up with the tap. It returns only what ends the adoption.
+func (t *attempt) feed(ctx context.Context) error {
+	for ctx.Err() == nil && t.record().Stage.Undecided() {
+		var b batch
+		state := t.copy.state.Load()
+		switch {
+		case state == nil:
+		case state.Copy == nil:
+			return nil // a later attempt has opened it
+		case state.Full:
+			return fatal{fleet.Refuse(fleet.Busy, "the copy has run out of room, in its quota or on a disk")}
+		default:
+			t.tap.begin(state.Copy.At)
+			if err := t.gather(&b, *state.Copy); err != nil {
+				return err
+			}
+		}
+		if state != nil && len(b.requests) == 0 {
+			select {
+			case <-t.tap.news:
+			case <-ctx.Done():
+			}
+		} else if _, err := t.send(ctx, b.requests); err != nil {
+			pace.Sleep(ctx, reviewEvery)
+		}
+	}
+	return nil
+}
+
+// gather adds the tap's next entries to a batch.
+func (t *attempt) gather(b *batch, c adoption.Copy) error {
+	if c.At.Term == 0 {
+		return nil
+	}
+	b.last = c.Link
+	entries := t.tap.next(c.At.Index)
+	for i, e := range entries {
+		r, refusal := translate(e.Data)
+		if refusal != nil {
+			return fatal{refusal}
+		}
+		if r != nil || i == len(entries)-1 {
+			if err := b.add(r, adoption.Mark{At: e.Position}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// translate returns the request in an old entry, or nil if it changes nothing that the copy has.
+func translate(data []byte) (*pb.InternalRaftRequest, *fleet.Refusal) {
+	if key, writes := etcddir.V2Write(data); writes {
+		return nil, hasV2(key)
+	}
+	switch r := requestIn(data); {
+	case r == nil:
+	case r.GetAlarm().GetAction() == pb.AlarmRequest_ACTIVATE:
+		return nil, fleet.Refuse(fleet.Mismatch, "the old cluster has raised its %s alarm", r.Alarm.Alarm)
+	case r.Put != nil, r.DeleteRange != nil, r.Txn != nil, r.Compaction != nil, r.LeaseGrant != nil, r.LeaseRevoke != nil, r.LeaseCheckpoint != nil, changesUsers(r):
+		return r, nil
+	}
+	return nil, nil
+}
+
+// awaitCopy returns once the copy has an entry of the old log.
+func (t *attempt) awaitCopy(ctx context.Context, entry fleet.Index) (api.CopyState, error) {
+	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
+	defer cancel()
+	for {
+		if state := t.copy.state.Load(); state != nil && state.Copy != nil && state.Copy.At.Index >= entry {
+			return *state, nil
+		} else if !pace.Sleep(ctx, time.Millisecond) {
+			return api.CopyState{}, fleet.Refuse(fleet.Behind, "the copy has yet to take the old cluster's entry %d", entry)
+		}
+	}
+}
+
+// point tells the new members where the old cluster is. With hold they keep new calls waiting.
+// It returns only what ends the adoption.
+func (t *attempt) point(ctx context.Context, hold time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, pointEvery)
+	defer cancel()
+	c := t.cluster(t.name)
+	if c.UID != t.claimed.UID {
+		return nil
+	}
+	var calls errgroup.Group
+	var inUse atomic.Bool
+	for _, m := range c.Members {
+		if m.Role != fleet.Voter {
+			continue
+		}
+		calls.Go(func() error {
+			reply, err := api.RelayTo.Call(ctx, t.Members, m.Address.Control, api.RelayRequest{Identity: c.Identity(m), Source: t.claimed.Source, Hold: hold})
+			inUse.CompareAndSwap(false, reply.InUse)
+			if errors.Is(err, rpc.ErrNoSuchCall) { // it would take writes of its own
+				return fatal{fleet.Refuse(fleet.Mismatch, "the machine %s runs an earlier release of Requorum: finish the upgrade first", m.Machine)}
+			}
+			return nil
+		})
+	}
+	err := calls.Wait()
+	t.copy.inUse.Store(inUse.Load())
+	return err
+}

@@ -1,0 +1,169 @@
+package adopter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/oldetcd"
+)
+
+// callTimeout bounds a small call to either cluster. It spans an election.
+const callTimeout = 3 * time.Second
+
+// oldCluster makes calls at the old cluster's client ports.
+type oldCluster struct {
+	adoption.Source
+	// id is zero until one has answered. An address that has passed to another cluster is then never believed.
+	id    atomic.Uint64
+	life  context.Context
+	close context.CancelFunc
+	// clients are by their endpoints.
+	clients sync.Map
+}
+
+// oldMember is one member's own word, and a client of that member alone.
+type oldMember struct {
+	*pb.StatusResponse
+	url    string
+	client *clientv3.Client
+}
+
+func newOldCluster(s adoption.Source, id uint64) *oldCluster {
+	o := &oldCluster{Source: s}
+	o.life, o.close = context.WithCancel(context.Background())
+	o.id.Store(id)
+	return o
+}
+
+func (o *oldCluster) any() (*clientv3.Client, error) { return o.at(o.Endpoints...) }
+
+func (o *oldCluster) at(endpoints ...string) (*clientv3.Client, error) {
+	key := strings.Join(endpoints, ",")
+	if known, found := o.clients.Load(key); found {
+		return known.(*clientv3.Client), nil
+	}
+	s := o.Source
+	s.Endpoints = endpoints
+	client, err := oldetcd.Dial(s)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(o.life, func() { _ = client.Close() })
+	o.clients.Store(key, client)
+	return client, nil
+}
+
+// members lists them linearizably.
+func (o *oldCluster) members(ctx context.Context) (listed []adoption.Member, _ error) {
+	client, err := o.any()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply, err := client.MemberList(ctx)
+	if err != nil {
+		return nil, err
+	}
+	o.id.CompareAndSwap(0, reply.Header.ClusterId)
+	if id := o.id.Load(); reply.Header.ClusterId != id {
+		return nil, fmt.Errorf("the cluster %x answers there, and not %x", reply.Header.ClusterId, id)
+	}
+	return membersOf(reply.Members), nil
+}
+
+func membersOf(all []*pb.Member) (listed []adoption.Member) {
+	for _, m := range all {
+		listed = append(listed, adoption.Member{ID: fleet.MemberID(m.ID), Name: m.Name, Learner: m.IsLearner, Peers: m.PeerURLs, Clients: m.ClientURLs})
+	}
+	return listed
+}
+
+func peersOf(members []adoption.Member) (urls []string) {
+	for _, m := range members {
+		urls = append(urls, m.Peers[0])
+	}
+	return urls
+}
+
+// states asks each of some members about itself, and leaves out those that don't answer.
+func (o *oldCluster) states(ctx context.Context, of []adoption.Member) map[fleet.MemberID]oldMember {
+	states := map[fleet.MemberID]oldMember{}
+	o.askEach(ctx, of, func(m oldMember) bool {
+		states[fleet.MemberID(m.Header.MemberId)] = m
+		return slices.ContainsFunc(of, func(m adoption.Member) bool { return states[m.ID].client == nil })
+	})
+	return states
+}
+
+// leader returns the member that says that it leads.
+func (o *oldCluster) leader(ctx context.Context, among []adoption.Member) (leader oldMember, _ error) {
+	o.askEach(ctx, among, func(m oldMember) bool {
+		if m.Leader == m.Header.MemberId {
+			leader = m
+		}
+		return leader.client == nil
+	})
+	if leader.client == nil {
+		return leader, errors.New("no old member that answers is the leader")
+	}
+	return leader, nil
+}
+
+// askEach asks at every client URL at once, and goes on while more are wanted. The one that a member lists may be of no use from here.
+func (o *oldCluster) askEach(ctx context.Context, members []adoption.Member, wantsMore func(oldMember) bool) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	urls := slices.Clone(o.Endpoints)
+	for _, m := range members {
+		urls = append(urls, m.Clients...)
+	}
+	urls = slices.Compact(slices.Sorted(slices.Values(urls)))
+	answers := make(chan oldMember, len(urls))
+	for _, url := range urls {
+		go func() {
+			var m oldMember
+			if client, err := o.at(url); err == nil {
+				m, _ = oldMember{url: url, client: client}.again(ctx) // it then has no status
+			}
+			answers <- m
+		}()
+	}
+	for range urls {
+		if m := <-answers; m.GetHeader().GetClusterId() == o.id.Load() && !wantsMore(m) {
+			return
+		}
+	}
+}
+
+// again asks on the connection that there is. The client's own call would dial and log in anew, which needs a quorum.
+func (m oldMember) again(ctx context.Context) (_ oldMember, err error) {
+	m.StatusResponse, err = pb.NewMaintenanceClient(m.client.ActiveConnection()).Status(ctx, &pb.StatusRequest{})
+	return m, err
+}
+
+func (m oldMember) applied() fleet.Index { return fleet.Index(m.GetRaftAppliedIndex()) }
+
+// barrier commits an entry that changes nothing, and returns the member's state after it.
+func (m oldMember) barrier(ctx context.Context) (oldMember, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	// etcd answers a request before it counts it as applied, so it takes a second to be sure of the first.
+	for range 2 {
+		if _, err := m.client.AlarmList(ctx); err != nil {
+			return m, err
+		}
+	}
+	return m.again(ctx)
+}

@@ -1,0 +1,184 @@
+package adopter
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// askPeersFor bounds the wait for the other operators' progress, without which a listing still shows each stage.
+const askPeersFor = time.Second
+
+// Mount serves people's calls about adoptions.
+func (a *Adopter) Mount(mux *http.ServeMux) {
+	api.StartAdoption.Handle(mux, a.start)
+	api.CutOver.Handle(mux, func(ctx context.Context, name fleet.ClusterName) (rpc.None, error) {
+		slog.Info("asked to cut over", "by", rpc.Caller(ctx), "cluster", name)
+		return a.orderExisting(ctx, name, func(r *adoption.Record) *fleet.Refusal {
+			r.AskCutover()
+			return nil
+		})
+	})
+	api.AbortAdoption.Handle(mux, func(ctx context.Context, name fleet.ClusterName) (rpc.None, error) {
+		slog.Info("asked to abort an adoption", "by", rpc.Caller(ctx), "cluster", name)
+		cause := fleet.Refuse(fleet.Mismatch, "%s aborted it", rpc.Caller(ctx).Name)
+		return a.orderExisting(ctx, name, func(r *adoption.Record) *fleet.Refusal { return r.Abort(cause) })
+	})
+	api.ListAdoptions.Handle(mux, a.list)
+	api.AskAdopting.Handle(mux, func(context.Context, rpc.None) (map[fleet.ClusterName]api.Adopting, error) { return a.progress(), nil })
+}
+
+// order changes a record, unless this order or a later one has already.
+func (a *Adopter) order(ctx context.Context, name fleet.ClusterName, change func(*adoption.Record) *fleet.Refusal) (none rpc.None, err error) {
+	if err := api.CheckName(name); err != nil {
+		return none, err
+	}
+	ticket := rpc.TicketOf(ctx)
+	if ticket == 0 {
+		if ticket, err = a.Store.Ticket(ctx); err != nil {
+			return none, err
+		}
+	}
+	_, err = a.update(ctx, name, func(r *adoption.Record) error {
+		if r.Ordered == ticket {
+			return nil
+		} else if r.Ordered > ticket {
+			return fleet.Refuse(fleet.Mismatch, "a later order about the adoption of %s came first, and stands", name)
+		}
+		refusal := change(r)
+		r.Ordered = ticket
+		return asError(refusal)
+	})
+	return none, err
+}
+
+func asError(refusal *fleet.Refusal) error {
+	if refusal == nil {
+		return nil
+	}
+	return refusal
+}
+
+func (a *Adopter) orderExisting(ctx context.Context, name fleet.ClusterName, change func(*adoption.Record) *fleet.Refusal) (rpc.None, error) {
+	return a.order(ctx, name, func(r *adoption.Record) *fleet.Refusal {
+		if r.UID == "" {
+			return notAdopting(name)
+		}
+		return change(r)
+	})
+}
+
+func notAdopting(name fleet.ClusterName) *fleet.Refusal {
+	return fleet.Refuse(fleet.NotFound, "no cluster named %.80q is being adopted", name)
+}
+
+// start puts an adoption on record. A repeat gives one that is under way new addresses or credentials.
+func (a *Adopter) start(ctx context.Context, req api.AdoptRequest) (none rpc.None, _ error) {
+	name := req.Spec.Name
+	slog.Info("asked to adopt", "by", rpc.Caller(ctx), "cluster", name, "from", req.Source.Endpoints)
+	if err := cmp.Or(api.CheckName(name), checkSource(req.Source)); err != nil {
+		return none, err
+	}
+	if err := cmp.Or(a.Store.Sync(ctx), a.refresh(ctx)); err != nil {
+		return none, err
+	}
+	was, c := a.cached(name), a.cluster(name)
+	switch {
+	case c.UID == "" || c.Deleting || c.UID == was.UID && (was.Stage.Undecided() || was.Stage.GivenUp()):
+	case c.UID == was.UID && slices.Contains(was.Source.Endpoints, req.Source.Endpoints[0]):
+		return none, nil
+	default:
+		return none, fleet.Refuse(fleet.Invalid, "%s exists, and a cluster can be adopted only under a new name", name)
+	}
+	found, err := a.survey(ctx, req, was.Record)
+	if err != nil {
+		return none, err
+	}
+	if was.Stage == adoption.Aborted && c.UID == was.UID {
+		if err := a.DiscardAdoptee(ctx, name, was.UID); err != nil {
+			return none, err
+		}
+	}
+	found.UID, found.Stage = fleet.ClusterUID(strings.ToLower(rand.Text())), adoption.Copying
+	return a.order(ctx, name, func(r *adoption.Record) *fleet.Refusal {
+		switch {
+		case r.Stage.Seated() && r.OldID == found.OldID:
+			r.Source = found.Source
+		case r.Stage == "" || r.UID == was.UID && (was.Stage == adoption.Aborted || was.Stage == adoption.Adopted):
+			*r = found
+		default:
+			return fleet.Refuse(fleet.Mismatch, "%s is already being adopted from %s", name, r.Source.Endpoints[0])
+		}
+		return nil
+	})
+}
+
+func (a *Adopter) progress() map[fleet.ClusterName]api.Adopting {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	all := map[fleet.ClusterName]api.Adopting{}
+	for name, t := range a.running {
+		all[name] = t.progress()
+	}
+	return all
+}
+
+func (a *Adopter) list(ctx context.Context, names []fleet.ClusterName) ([]api.Adoption, error) {
+	if err := a.refresh(ctx); err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	records := maps.Clone(a.records)
+	a.mu.Unlock()
+	if len(names) == 0 {
+		names = slices.Collect(maps.Keys(records))
+	}
+	owners := map[fleet.OperatorID]bool{}
+	for _, name := range names {
+		if records[name].UID == "" {
+			return nil, notAdopting(name)
+		}
+		owners[records[name].Owner] = true
+	}
+	progress, all := a.askOwners(ctx, owners), []api.Adoption{}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		r := records[name]
+		all = append(all, api.Adoption{
+			Name: name, UID: r.UID, From: r.Source.Endpoints, Version: r.Version, Stage: r.Stage, Cutover: r.Cutover, Cause: r.Cause,
+			Revision: r.Revision, PauseSeconds: r.Pause.Seconds(), Stranded: r.Stranded, Operator: r.Owner, Adopting: progress[r.Owner][name],
+		})
+	}
+	return all, nil
+}
+
+func (a *Adopter) askOwners(ctx context.Context, owners map[fleet.OperatorID]bool) map[fleet.OperatorID]map[fleet.ClusterName]api.Adopting {
+	ctx, cancel := context.WithTimeout(ctx, askPeersFor)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	answers := map[fleet.OperatorID]map[fleet.ClusterName]api.Adopting{a.Self: a.progress()}
+	for id, address := range a.Peers {
+		if owners[id] && id != a.Self {
+			asking.Go(func() {
+				answer, _ := api.AskAdopting.Call(ctx, a.Operators, address, rpc.None{}) // another takes over from one that is silent
+				mu.Lock()
+				defer mu.Unlock()
+				answers[id] = answer
+			})
+		}
+	}
+	asking.Wait()
+	return answers
+}

@@ -1,0 +1,146 @@
+package adopter
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/oldetcd"
+)
+
+// peerPorts is how this operator and the old members' peer ports reach each other.
+type peerPorts struct {
+	oldID uint64
+	// host is the operator's address on the way to them.
+	host   string
+	secure bool
+	keys   adoption.Keys
+	config *tls.Config
+	client *http.Client
+}
+
+func newPeerPorts(r adoption.Record) (*peerPorts, error) {
+	first, err := url.Parse(r.OldPeers[0])
+	if err != nil {
+		return nil, err
+	}
+	route, err := net.Dial("udp", first.Host) // which sends nothing
+	if err != nil {
+		return nil, fleet.Refuse(fleet.OutOfReach, "there is no route to the old cluster's peer port: %v", err)
+	}
+	defer route.Close()
+	ip := route.LocalAddr().(*net.UDPAddr).IP
+	p := &peerPorts{oldID: r.OldID, host: ip.String(), secure: first.Scheme == "https"}
+	if p.secure {
+		peer, client := r.Source.Peer, r.Source.Client
+		p.keys, err = certify(adoption.Keys{CA: cmp.Or(peer.CA, client.CA), Cert: cmp.Or(peer.Cert, client.Cert), Key: cmp.Or(peer.Key, client.Key)}, ip)
+		if err != nil {
+			return nil, err
+		}
+	}
+	p.config, err = oldetcd.TLS(p.keys)
+	p.client = &http.Client{Transport: &http.Transport{TLSClientConfig: p.config}, Timeout: callTimeout}
+	return p, err
+}
+
+// certify returns keys for a peer at an address: those that it is given, or new ones if those are an authority's.
+func certify(k adoption.Keys, ip net.IP) (adoption.Keys, error) {
+	given, err := tls.X509KeyPair([]byte(k.Cert), []byte(k.Key))
+	if err != nil {
+		return k, fleet.Refuse(fleet.Invalid, "the old cluster's peer ports have TLS, so it takes a peer certificate and its key: %v", err)
+	}
+	wrongHost := given.Leaf.VerifyHostname(ip.String())
+	if wrongHost == nil {
+		return k, nil
+	} else if !given.Leaf.IsCA {
+		return k, fleet.Refuse(fleet.Invalid, "the peer certificate must name every operator's address, or be the old authority's own: %v", wrongHost)
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return k, err
+	}
+	cert, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		Subject: pkix.Name{CommonName: seatName}, IPAddresses: []net.IP{ip}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().AddDate(1, 0, 0),
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}, given.Leaf, key.Public(), given.PrivateKey)
+	if err != nil {
+		return k, err
+	}
+	private, err := x509.MarshalPKCS8PrivateKey(key)
+	k.Cert = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert})) + k.Cert
+	k.Key = string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}))
+	return k, err
+}
+
+// listen opens a port for one seat, and returns its URL.
+func (p *peerPorts) listen() (net.Listener, string, error) {
+	l, err := net.Listen("tcp", net.JoinHostPort(p.host, "0"))
+	if err != nil {
+		return nil, "", err
+	} else if !p.secure {
+		return l, "http://" + l.Addr().String(), nil
+	}
+	config := p.config.Clone()
+	config.ClientCAs, config.ClientAuth = config.RootCAs, tls.RequireAndVerifyClientCert
+	return tls.NewListener(l, config), "https://" + l.Addr().String(), nil
+}
+
+// view returns the membership that one member has applied. That needs neither a quorum nor a login.
+func (p *peerPorts) view(ctx context.Context, peer string) (listed []adoption.Member, _ error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peer+"/members", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := p.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if id := response.Header.Get("X-Etcd-Cluster-ID"); id != strconv.FormatUint(p.oldID, 16) {
+		return nil, fmt.Errorf("%s is no peer port of the cluster %x", peer, p.oldID)
+	}
+	var members []membership.Member
+	err = json.NewDecoder(response.Body).Decode(&members)
+	for _, m := range members {
+		listed = append(listed, adoption.Member{ID: fleet.MemberID(m.ID), Name: m.Name, Learner: m.IsLearner, Peers: m.PeerURLs, Clients: m.ClientURLs})
+	}
+	return listed, err
+}
+
+// widestView returns the one in which the most seats vote. While the old cluster has no quorum, it may be waiting for those.
+func (p *peerPorts) widestView(ctx context.Context, r adoption.Record) (widest adoption.Membership) {
+	const stragglers = 100 * time.Millisecond
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	views := make(chan adoption.Membership, len(r.OldPeers))
+	for _, peer := range r.OldPeers {
+		go func() {
+			listed, _ := p.view(ctx, peer) // one that is silent has none
+			views <- r.Split(listed)
+		}()
+	}
+	for range r.OldPeers {
+		if view := <-views; len(view.Real) > 0 && view.Votes() >= widest.Votes() {
+			widest = view
+			time.AfterFunc(stragglers, cancel)
+		}
+	}
+	return widest
+}

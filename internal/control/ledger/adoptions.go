@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+)
+
+// Adoptions are kept apart from their clusters' records, so that a rebuild of the ledger forgets them. An old copy of
+// one could lift a fence that a later one relied on.
+const adoptionPrefix = "adoption/"
+
+// Adoption is one as the ledger had it at one version.
+type Adoption struct {
+	adoption.Record
+	At Version
+}
+
+// LastAdoption is the version of the last write of one that the cache has seen since it was loaded.
+func (s *Store) LastAdoption() Version { return Version(s.cache.adoption.Load()) }
+
+func (c *cache) noteAdoptions(events []*mvccpb.Event) {
+	for _, event := range events {
+		if bytes.HasPrefix(event.Kv.Key, []byte(adoptionPrefix)) {
+			c.adoption.Store(event.Kv.ModRevision)
+		}
+	}
+}
+
+// Adoptions reads linearizably those that were written after a version.
+func (s *Store) Adoptions(ctx context.Context, after Version) (all []Adoption, _ error) {
+	changed := under(adoptionPrefix)
+	changed.MinModRevision = int64(after) + 1
+	kvs, err := s.read(ctx, changed)
+	for _, kv := range kvs {
+		r, err := valueOf[adoption.Record](kv)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, Adoption{r, Version(kv.ModRevision)})
+	}
+	return all, err
+}
+
+// UpdateAdoption changes one atomically, which is zero if there is none. It may call change more than once.
+func (s *Store) UpdateAdoption(ctx context.Context, name fleet.ClusterName, change func(*adoption.Record) error) (none Adoption, _ error) {
+	if err := s.corroborate(ctx); err != nil {
+		return none, err
+	}
+	for range maxSwaps {
+		r, version, err := get[adoption.Record](ctx, s, adoptionPrefix+string(name))
+		if err == nil {
+			err = change(&r)
+		}
+		if err != nil {
+			return none, err
+		}
+		version, err = s.swap(ctx, adoptionPrefix+string(name), version, r, new(pb.TxnRequest))
+		if fleet.ReasonOf(err) != fleet.Mismatch {
+			return Adoption{r, version}, err
+		}
+	}
+	return none, fmt.Errorf("the adoption of %s changed under %d attempts to update it", name, maxSwaps)
+}
+
+// AwaitHeld returns once no old copy of the ledger can be confirmed that lacks a write (rule 17).
+func (s *Store) AwaitHeld(ctx context.Context, v Version) error { return s.held.await(ctx, int64(v)) }

@@ -17,6 +17,7 @@ spec:
         - {name: Generation, type: integer, jsonPath: .status.generation}
         - {name: Synced, type: string, jsonPath: '.status.conditions[?(@.type=="Synced")].status'}
         - {name: Plan, type: string, jsonPath: .status.plan}
+        - {name: Adoption, type: string, jsonPath: .status.adoption.stage, priority: 1}
         - {name: Endpoint, type: string, jsonPath: .status.endpoint, priority: 1}
         - {name: Age, type: date, jsonPath: .metadata.creationTimestamp}
       schema:
@@ -62,8 +63,21 @@ spec:
                   enum: [Retain, Delete]
                   default: Retain
                   description: With Retain the cluster runs on when this is deleted, and a new EtcdCluster of its name takes it over.
+                adopt:
+                  type: object
+                  description: A running etcd 3.5 to 3.7 that this cluster takes over from.
+                  required: [from]
+                  properties:
+                    from: {type: array, minItems: 1, maxItems: 9, items: {type: string}, description: Its client URLs.}
+                    secretName: {type: string, description: 'A Secret with any of ca.crt, tls.crt, tls.key, peer-ca.crt, peer.crt, peer.key, username and password.'}
+                    goal:
+                      type: string
+                      enum: [Follow, Cutover, Abort]
+                      default: Follow
+                      description: With Follow, this cluster keeps a copy, and passes its clients' calls to the old one. Cutover can't be undone once it is done.
               x-kubernetes-validations:
                 - {rule: '!has(self.layout) || size(self.layout) == self.members || oldSelf.hasValue()', optionalOldSelf: true, message: the layout needs one place for each member}
+                - {rule: '!has(self.adopt) || has(oldSelf.adopt)', message: only a new cluster can adopt}
             status:
               type: object
               properties:
@@ -73,6 +87,12 @@ spec:
                 generation: {type: integer, description: Each recovery raises it.}
                 voters: {type: integer}
                 endpoint: {type: string}
+                adoption:
+                  type: object
+                  properties:
+                    orderedGeneration: {type: integer}
+                    stage: {type: string}
+                    message: {type: string}
                 plan: {type: string, description: 'While blocked, the plan that a DataLossOverride must name.'}
                 guaranteedIndex: {type: integer}
                 guaranteedRevision: {type: integer, description: Every write up to this survives that plan.}

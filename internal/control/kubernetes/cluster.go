@@ -37,6 +37,8 @@ func (c *Controller) tend(ctx, life context.Context, cluster *EtcdCluster, w wor
 		if problem == nil || apierrors.IsConflict(problem) {
 			return nil // the next pass has a newer copy
 		}
+	case cluster.isAdopting():
+		problem = c.adopt(ctx, life, cluster, w, &status)
 	default:
 		problem = c.sync(ctx, cluster, w, &status)
 	}

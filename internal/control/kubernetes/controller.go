@@ -74,6 +74,8 @@ type Controller struct {
 	rebuilt, rebuildsRead time.Time
 	// deleting has the UIDs of the EtcdClusters whose last backups are being taken.
 	deleting sync.Map
+	// adopting has the last *adoptionOrder of each whose status does not show it yet.
+	adopting sync.Map
 }
 
 // world is what the fleet said at the start of a pass.

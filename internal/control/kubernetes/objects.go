@@ -51,6 +51,7 @@ type ClusterSpec struct {
 	Layout         []string           `json:"layout,omitempty"`
 	Mirror         string             `json:"mirror,omitempty"`
 	DeletionPolicy string             `json:"deletionPolicy,omitempty"`
+	Adopt          *AdoptSpec         `json:"adopt,omitempty"`
 }
 
 // ClusterStatus changes only when there is news.
@@ -67,6 +68,7 @@ type ClusterStatus struct {
 	GuaranteedIndex    int64              `json:"guaranteedIndex,omitempty"`
 	GuaranteedRevision int64              `json:"guaranteedRevision,omitempty"`
 	Conditions         []metav1.Condition `json:"conditions,omitempty"`
+	Adoption           AdoptionStatus     `json:"adoption,omitzero"`
 }
 
 func (c *EtcdCluster) fleetSpec() (fleet.Spec, error) {

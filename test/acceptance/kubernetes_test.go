@@ -40,7 +40,12 @@ type configMap struct {
 
 // startAPIServer starts kube-apiserver on shop, once: nothing restarts it.
 func (u user) startAPIServer() apiServer {
-	t, tenant, own := u.t, report[access.Tenant](u.t, u, "env", "shop"), pki.Dir(u.t.TempDir())
+	tenant := report[access.Tenant](u.t, u, "env", "shop")
+	return u.startAPIServerOn("--etcd-servers", strings.Join(tenant.Endpoints, ","), "--etcd-cafile", tenant.CACert, "--etcd-certfile", tenant.Cert, "--etcd-keyfile", tenant.Key)
+}
+
+func (u user) startAPIServerOn(etcd ...string) apiServer {
+	t, own := u.t, pki.Dir(u.t.TempDir())
 	authority, err := pki.CreateAuthority(t.TempDir())
 	require.NoError(t, err)
 	require.NoError(t, authority.Issue(own, pki.Identity{Role: pki.Platform, Name: "kubernetes"}, "127.0.0.1"))
@@ -53,12 +58,11 @@ func (u user) startAPIServer() apiServer {
 	require.NoError(t, free.Close())
 
 	s := apiServer{"https://" + free.Addr().String(), rand.Text(), own.CA(), &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}}
-	log := background(t, exec.Command("kube-apiserver",
-		"--etcd-servers", strings.Join(tenant.Endpoints, ","), "--etcd-cafile", tenant.CACert, "--etcd-certfile", tenant.Cert, "--etcd-keyfile", tenant.Key,
+	log := background(t, exec.Command("kube-apiserver", append(etcd,
 		"--bind-address=127.0.0.1", fmt.Sprint("--secure-port=", free.Addr().(*net.TCPAddr).Port), "--advertise-address=127.0.0.1", "--endpoint-reconciler-type=none",
 		"--tls-cert-file", own.Cert(), "--tls-private-key-file", own.Key(), "--service-cluster-ip-range=10.0.0.0/24",
 		"--service-account-issuer=test", "--service-account-key-file", own.Key(), "--service-account-signing-key-file", own.Key(),
-		"--token-auth-file", u.file(s.token+",tester,1,system:masters\n"), "--authorization-mode=RBAC"))
+		"--token-auth-file", u.file(s.token+",tester,1,system:masters\n"), "--authorization-mode=RBAC")...))
 	t.Cleanup(func() {
 		if text := log(); t.Failed() {
 			t.Log(text[max(0, len(text)-6000):])

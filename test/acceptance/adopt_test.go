@@ -1,0 +1,198 @@
+package acceptance
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+)
+
+const emptyFleet = "topology: {zones: 3, racksPerZone: 2, machinesPerRack: 1, operators: 3}\nrebalance: false\n"
+
+const writerRest = 20 * time.Millisecond
+
+func (u user) adoptStart(old *oldCluster, more ...string) []string {
+	return append(append([]string{"adopt", "start", "shop"}, old.from...), more...)
+}
+
+func (u user) adoption(t require.TestingT) api.Adoption {
+	return report[[]api.Adoption](t, u, "adopt", "status", "shop")[0]
+}
+
+func (u user) requireExit(code int, text string, args ...string) {
+	u.t.Helper()
+	out, err := u.try(args...)
+	exit := new(exec.ExitError)
+	require.ErrorAs(u.t, err, &exit, out)
+	require.Equal(u.t, code, exit.ExitCode(), out)
+	require.Contains(u.t, out, text)
+}
+
+// follow starts an adoption under load, and then adds clients at the new address. Those at the old one stay.
+func (u user) follow(old *oldCluster, more ...string) *mover {
+	m, login := u.newMover(), ""
+	if old.tls != nil {
+		login = "app"
+	}
+	m.write(u.dial(old.urls, old.tls, login), false, writerRest)
+	m.awaitMore(20)
+	u.run(u.adoptStart(old, more...)...)
+	moved := u.dialShop(login)
+	m.hold(moved)
+	m.write(moved, true, writerRest)
+	m.write(moved, true, writerRest)
+	m.awaitMore(50)
+	return m
+}
+
+// cutOver requires that the new cluster has everything, and that the old one takes no write, even after a restart.
+func (u user) cutOver(old *oldCluster, m *mover) {
+	u.t.Log(u.run("adopt", "cutover", "shop"))
+	m.check(u.dialShop("", "--user", "root"))
+	for i := range old.members {
+		old.kill(i)
+		old.start(i)
+	}
+	u.run("verify", "shop")
+	for range 2 {
+		require.Error(u.t, old.write())
+	}
+	u.requireExit(3, "has been cut over", "adopt", "abort", "shop")
+}
+
+func TestAdoptWithTLSAndAuth(t *testing.T) {
+	t.Parallel()
+	u := up(t, emptyFleet)
+	old := u.startOld(ownEtcd(t), 3, true)
+	u.requireExit(3, "can't reach the old cluster", "adopt", "start", "shop", "--from", old.urls[0])
+	u.requireExit(2, "give a larger one", u.adoptStart(old, "--quota", "1KiB")...)
+	m := u.follow(old)
+
+	// The fleet's own way in is root's, and lends a client nothing.
+	_, err := u.dialShop("").Put(t.Context(), "app/anybody", "")
+	require.ErrorIs(t, err, rpctypes.ErrUserEmpty)
+	_, err = u.dialShop("app").Put(t.Context(), "elsewhere", "")
+	require.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
+	_, err = u.dialShop("", "--user", "app").Put(t.Context(), "elsewhere", "")
+	require.ErrorContains(t, err, "PermissionDenied")
+	root := u.dialShop("", "--user", "root")
+	u.run("backup", "shop")
+	before, err := root.Put(t.Context(), "elsewhere", "")
+	require.NoError(t, err)
+
+	u.cutOver(old, m)
+	u.eventually(func(t *assert.CollectT) {
+		left, err := root.Get(u.t.Context(), "app/expiring/", clientv3.WithPrefix(), clientv3.WithCountOnly())
+		require.NoError(t, err)
+		require.Zero(t, left.Count, "leases run out again")
+	})
+	// The archive replays what was fed, and what is restored from before the cutover is open.
+	to := fmt.Sprint(before.Header.Revision)
+	u.run("restore", "shop", "--to-revision", to, "--accept-data-loss", "--reason", "a test")
+	u.eventually(func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(u.t.Context(), 3*time.Second)
+		defer cancel()
+		again, err := root.Put(ctx, "elsewhere", "", clientv3.WithPrevKV())
+		require.NoError(t, err)
+		require.Equal(t, before.Header.Revision, again.PrevKv.GetCreateRevision())
+	})
+}
+
+// awaitVotes returns once so many of the fleet's seats vote in the old cluster.
+func (o *oldCluster) awaitVotes(votes int) {
+	require.Eventually(o.u.t, func() bool {
+		list, err := o.root.MemberList(o.u.t.Context(), clientv3.WithSerializable())
+		n := -len(o.members)
+		for i := 0; err == nil && i < len(list.Members); i++ {
+			if !list.Members[i].IsLearner {
+				n++
+			}
+		}
+		return n >= votes
+	}, patience, time.Millisecond)
+}
+
+// flood makes an etcd from 3.6 on drop all of its log so far.
+func (o *oldCluster) flood() {
+	var writers errgroup.Group
+	writers.SetLimit(100)
+	for i := range 6000 {
+		writers.Go(func() error {
+			_, err := o.root.Put(o.u.t.Context(), fmt.Sprint("flood/", i%500), "")
+			return err
+		})
+	}
+	require.NoError(o.u.t, writers.Wait())
+}
+
+func TestAdoptionOutlivesOperatorsAndTheOldLog(t *testing.T) {
+	t.Parallel()
+	u := up(t, emptyFleet)
+	old := u.startOld(ownEtcd(t), 3, false)
+	m := u.follow(old)
+	operators := []string{"op0", "op1", "op2"}
+	for _, op := range operators {
+		u.run("sim", "kill", op)
+	}
+	old.flood()
+	m.awaitMore(300) // among which leases come and go
+	for _, op := range operators {
+		u.run("sim", "revive", op)
+	}
+	u.eventually(func(t *assert.CollectT) {
+		out, err := u.try("adopt", "cutover", "shop", "--wait", "0")
+		require.NoError(t, err, out)
+	})
+
+	// The operator falls asleep when the old cluster can't do without it, and wakes when all is over.
+	old.awaitVotes(2)
+	sleeper := string(u.adoption(t).Operator)
+	old.awaitVotes(3)
+	u.run("sim", "pause", sleeper)
+	u.eventually(func(t *assert.CollectT) { require.Equal(t, adoption.Adopted, u.adoption(t).Stage) })
+	u.run("sim", "resume", sleeper)
+	u.cutOver(old, m)
+}
+
+func TestAbortAndAFileOfAdoptions(t *testing.T) {
+	t.Parallel()
+	u, program := up(t, emptyFleet), ownEtcd(t)
+	old, other := u.startOld(program, 3, false), u.startOld(program, 1, false)
+	m := u.follow(old)
+	u.requireExit(3, "already being adopted, as shop", "adopt", "start", "again", "--from", old.urls[0])
+	u.run("adopt", "cutover", "shop", "--wait", "0")
+	old.awaitVotes(1)
+	old.kill(0) // so that the cutover can't finish first
+	require.Contains(t, u.run("adopt", "abort", "shop", "--wait", "0"), "Abort")
+	old.start(0)
+	require.Contains(t, u.run("adopt", "abort", "shop"), "Clients reach it through shop")
+	old.requireAsItWas()
+	m.check(old.root)
+	u.requireExit(3, "aborted it", "adopt", "cutover", "shop")
+
+	file := u.file(fmt.Sprintf("clusters:\n- {name: shop, from: [%q]}\n- {name: other, members: 5, from: [%q]}\n", old.urls[1], other.urls[0]))
+	u.run("adopt", "start", "-f", file)
+	u.run("adopt", "abort", "other")
+	other.requireAsItWas()
+	u.eventually(func(t *assert.CollectT) { require.Len(t, report[[]message.Summary](t, u, "list"), 1) })
+	u.run("adopt", "start", "-f", file)
+	last, err := old.root.Put(t.Context(), "last", "")
+	require.NoError(t, err)
+	require.Equal(t, 2, strings.Count(u.run("adopt", "cutover", "-f", file), "takes writes"))
+	kept, err := u.dialShop("").Get(t.Context(), "last")
+	require.NoError(t, err)
+	require.Equal(t, last.Header.Revision, kept.Kvs[0].ModRevision)
+	require.Less(t, kept.Header.Revision, last.Header.Revision+1000, "a name that was used before makes no leap")
+}

@@ -40,7 +40,7 @@ func (h *hints) weigh(now time.Time, machines []plan.Machine) {
 	if v := h.judge.Verdict(); changed && v.Health == detect.Well {
 		slog.Info("every place is well again")
 	} else if changed {
-		slog.Warn("a place is not well", "health", v.Health, "zone", v.Zone, "racks", v.Racks, "view", h.judge.View())
+		slog.Warn("a place is not well", "health", v.Health, "zone", v.Zone, "racks", v.Racks, "view", h.judge.View(), "badEchoes", h.judge.BadEchoes())
 	}
 }
 

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -109,6 +110,21 @@ func (j *Judge) View() View {
 	j.placing.Lock()
 	defer j.placing.Unlock()
 	return j.places.own
+}
+
+// BadEchoes says for each sampled machine under the verdict how many of its echoes were, round by round with the latest first.
+func (j *Judge) BadEchoes() map[fleet.MachineID][]string {
+	j.placing.Lock()
+	defer j.placing.Unlock()
+	all := map[fleet.MachineID][]string{}
+	for id, p := range j.places.to {
+		for _, round := range p.tally {
+			if round.all > 0 && j.Verdict().Of(p.site) != Well {
+				all[id] = append(all[id], fmt.Sprintf("%d/%d", round.bad, round.all))
+			}
+		}
+	}
+	return all
 }
 
 // TakeView takes another operator's.

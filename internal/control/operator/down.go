@@ -93,7 +93,10 @@ func (l *listener) agree(ctx context.Context, now time.Time) {
 	go func() {
 		words := downWords{}
 		for r := range l.o.store.Each {
-			l.address(words, &r.Cluster)
+			// A zone may fall rack by rack, and most clusters have been told all that concerns them.
+			if !fallen.Of(&r.Cluster, l.o.hints.siteOf).Equal(message.Down{}) {
+				l.address(words, &r.Cluster)
+			}
 		}
 		l.send(ctx, words)
 		slog.Warn("a place is down", "places", fallen.Paths(), "told", len(words), "took", time.Since(now))
@@ -115,9 +118,11 @@ type downWords map[fleet.MachineID]map[fleet.VolumeID]message.Down
 
 func (l *listener) address(words downWords, c *fleet.Cluster) {
 	h := l.o.hints
-	word := h.judge.Down().Of(c, func(id fleet.MachineID) fleet.Site { return h.machine(id).Site() }, h.exited)
-	if word.Equal(message.Down{}) {
-		return
+	word := h.judge.Down().Of(c, h.siteOf)
+	for _, m := range c.Members {
+		if !slices.Contains(word.Members, m.ID) && h.exited(m) {
+			word.Exited = append(word.Exited, m.ID)
+		}
 	}
 	for _, m := range c.Members {
 		if m.Machine == "" || slices.Contains(word.Members, m.ID) {
@@ -135,6 +140,8 @@ func (l *listener) send(ctx context.Context, words downWords) {
 		go ask(ctx, detect.Timeout, api.TellDown, l.o.Agents, l.o.hints.machine(id).Agent, word) //nolint:errcheck // its members then wait for their own time-outs
 	}
 }
+
+func (h *hints) siteOf(id fleet.MachineID) fleet.Site { return h.machine(id).Site() }
 
 // exited reports whether a member's agent has said so.
 func (h *hints) exited(member fleet.Member) bool {
@@ -159,7 +166,7 @@ func (l *listener) holderDown(h place.Holder) bool {
 	if h.Operator != "" {
 		return l.operatorDown(h.Operator)
 	}
-	return h.Machine != "" && l.o.hints.judge.Down()[l.o.hints.machine(h.Machine).Site().RackPlace()]
+	return h.Machine != "" && l.o.hints.judge.Down()[l.o.hints.siteOf(h.Machine).RackPlace()]
 }
 
 func (p *peers) unheard(id fleet.OperatorID) time.Duration {

@@ -85,13 +85,11 @@ func (j *Judge) miss(machines []fleet.MachineID, now time.Time) {
 	}
 }
 
-// Of returns what a cluster's members are to be told. exited says whose process its agent has seen end.
-func (d Down) Of(c *fleet.Cluster, site func(fleet.MachineID) fleet.Site, exited func(fleet.Member) bool) (word message.Down) {
+// Of returns what a cluster's members are to be told.
+func (d Down) Of(c *fleet.Cluster, site func(fleet.MachineID) fleet.Site) (word message.Down) {
 	for _, m := range c.Members {
 		if d[site(m.Machine).RackPlace()] {
 			word.Members = append(word.Members, m.ID)
-		} else if exited(m) {
-			word.Exited = append(word.Exited, m.ID)
 		}
 	}
 	for _, m := range c.Mirrors {

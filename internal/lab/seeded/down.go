@@ -91,7 +91,7 @@ type told struct {
 
 func (o *operator) tellDown() {
 	w := o.w
-	word := o.judge.Down().Of(&w.ledger.record, w.siteOf, func(fleet.Member) bool { return false })
+	word := o.judge.Down().Of(&w.ledger.record, w.siteOf)
 	for _, p := range w.processes {
 		if p.dead || slices.Contains(word.Members, p.id.Member) || !w.answers(o.host, p.machine.agent) {
 			continue

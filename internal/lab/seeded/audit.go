@@ -89,7 +89,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 	t, was := &w.truth, p.Cluster
 	if was.Phase != fleet.Closing && d.Record.Phase == fleet.Closing && !was.Deleting {
 		w.count("closed while " + string(was.Phase))
-		if was.Phase == fleet.Open && p.steady != nil && p.steady == w.steadyLeader(o) && w.disturbed < p.began && !p.needsSickPlace() {
+		if was.Phase == fleet.Open && p.steady != nil && p.steady == w.steadyLeader(o) && w.disturbed < p.began && !p.needsSickPlace() && !o.takesForDead(p.steady) {
 			w.breach("a cluster with a quorum is not forced", "%v leads in plain sight", p.steady)
 		}
 	}

@@ -23,6 +23,13 @@ var downs = []fault{
 	{"a majority's place is cut off briefly", asOnePlace(func(w *world, machines []*machine) {
 		w.after(nil, w.between(100*ms, detect.Timeout), w.lasting("the break", w.sever(machines, nil)))
 	})},
+	{"the agents of a majority's place stall", asOnePlace(func(w *world, machines []*machine) {
+		var agents []*actor
+		for _, m := range machines {
+			agents = append(agents, m.agent)
+		}
+		w.after(nil, w.between(100*ms, detect.Timeout), w.lasting("the agents' stall", w.pause(agents...)))
+	})},
 }
 
 func asOnePlace(strike func(*world, []*machine)) func(*world, aim) bool {
@@ -83,6 +90,16 @@ func (o *operator) listen() {
 	}
 }
 
+// takesForDead reports whether all that the operator has says that a leader has just died: its whole place has fallen silent, and a voter
+// outside lost it at about the same time, or never had it. Only a question to the leader could tell, and no recovery waits for that.
+func (o *operator) takesForDead(leader *process) bool {
+	w := o.w
+	unreported := !o.Sighting(leader.machine.ID, leader.id.Volume).Leads
+	return o.judge.Down()[w.siteOf(leader.machine.ID).RackPlace()] && slices.ContainsFunc(w.processes, func(p *process) bool {
+		return p.awake() && p.alarmed() && (unreported || p.quietInAlarm() < detect.Timeout)
+	})
+}
+
 // told is a member's last word of what is down.
 type told struct {
 	message.Down
@@ -116,6 +133,14 @@ func (p *process) lostMajority() bool {
 	}
 	voters := p.state.members.Voters()
 	return p.votes() && len(voters)-len(filter(voters, p.takesForDown)) < fleet.Majority(len(voters))
+}
+
+// quietInAlarm tells an old alarm from one that a verdict has just raised.
+func (p *process) quietInAlarm() time.Duration {
+	if !p.alarmed() {
+		return 0
+	}
+	return p.w.now - p.inTouch
 }
 
 func (p *process) keeperDown(l *link) bool {

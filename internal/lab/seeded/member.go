@@ -145,7 +145,7 @@ func (p *process) status() message.MemberState {
 		Booted: true, Leader: p.leader, Term: p.hard.term, Commit: max(p.hard.commit, p.applied), Applied: p.applied,
 		LeaseBound: p.leaseBound(), Revision: p.state.revision, Membership: p.state.members, Leased: p.leased(), Floor: p.floor, Latency: p.delay(),
 		Corrupt: p.state.alarm, Bytes: p.w.mix.bytes + p.received(), Laggards: p.laggards(),
-		Alarm: p.alarmed(), Frozen: p.frozen(), Rejoined: p.rejoining(), Promise: p.promise, Uncompared: p.uncompared, LogBase: p.entries[0].Index, Mirrors: p.mirrors(),
+		Alarm: p.alarmed(), Quiet: p.quietInAlarm(), Frozen: p.frozen(), Rejoined: p.rejoining(), Promise: p.promise, Uncompared: p.uncompared, LogBase: p.entries[0].Index, Mirrors: p.mirrors(),
 	}
 }
 

@@ -79,7 +79,7 @@ func (k *worker) promiseFollows(c fleet.Cluster, step plan.Step) {
 	if member == nil || left == nil || left.ID == step.Machine || w.truth.forgetful {
 		return
 	}
-	if left.ID != member.Machine && !k.started[placement{d.id, left.ID}] && d.manifest.Starts > member.Starts {
+	if left.ID != member.Machine && !k.started[placement{d.id, left.ID}] && (d.manifest.Starts > member.Starts || d.manifest.Identity.Volume != d.id) {
 		w.count("start that only another operator knew of") // it has moved twice, with no quorum to record the first
 		return
 	}

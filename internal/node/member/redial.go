@@ -23,14 +23,23 @@ import (
 const idleFor = 50 * time.Millisecond
 
 func (m *member) askToRedial(_ context.Context, req api.RedialRequest) (none rpc.None, _ error) {
+	m.tellClients(req, (*clientConn).askToRedial)
+	return none, nil
+}
+
+func (m *member) inviteToRedial(_ context.Context, req api.RedialRequest) (none rpc.None, _ error) {
+	m.tellClients(req, (*clientConn).inviteToRedial)
+	return none, nil
+}
+
+func (m *member) tellClients(req api.RedialRequest, tell func(*clientConn)) {
 	if s := m.clients.Load(); s != nil {
 		for _, from := range req.From {
 			if c := s.listener.from(from); c != nil {
-				go c.askToRedial() // a client that does not read must not hold up the rest
+				go tell(c) // a client that does not read must not hold up the rest
 			}
 		}
 	}
-	return none, nil
 }
 
 // clientListener knows its connections by where they come from.
@@ -78,6 +87,8 @@ type clientConn struct {
 	written     atomic.Int64
 	// proxy is set once it is known to be `etcd grpc-proxy`'s.
 	proxy atomic.Bool
+	// invited is set once its client is wanted at another member.
+	invited atomic.Bool
 }
 
 func (c *clientConn) Close() error {
@@ -96,6 +107,20 @@ func (c *clientConn) askToRedial() {
 	case idle != nil:
 		c.leave()
 	}
+}
+
+// inviteToRedial leaves the connection open for the calls and streams that it has.
+func (c *clientConn) inviteToRedial() {
+	c.invited.Store(true)
+	if frames := c.frames.Load(); frames != nil {
+		frames.goAway(func() {})
+	}
+}
+
+// isLast reports whether an HTTP client's connection should end after the reply that it is about to get.
+func (l *clientListener) isLast(address string) bool {
+	c := l.from(address)
+	return c != nil && c.invited.Load() || l.leavingOf(address).Err() != nil
 }
 
 // noteIdle is an http.Server's ConnState.
@@ -147,6 +172,9 @@ func (f *framedConn) goAway(then func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.then = then
+	if f.gone {
+		then()
+	}
 	f.goAwayIfDue()
 }
 

@@ -32,7 +32,7 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *jsonapi.Hand
 	mux.Handle("/v3/", m.replies.named(jsonapi.BoundedStreams(v3, maxBody)))
 	s.web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A busy client must be told before its connection is closed, or it loses the call that it is just sending.
-		if s.givingNotice.Load() || s.listener.leavingOf(r.RemoteAddr).Err() != nil {
+		if s.givingNotice.Load() || s.listener.isLast(r.RemoteAddr) {
 			w.Header().Set("Connection", "close")
 		}
 		if r.ProtoMajor != 2 || !strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {

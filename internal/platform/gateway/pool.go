@@ -53,7 +53,8 @@ type pool struct {
 
 type backend struct {
 	word
-	rank rank
+	rank  rank
+	leads bool
 	// down has the peers that it takes for dead, by their peer addresses. condemned is set while another says that of it.
 	down      []string
 	condemned bool
@@ -135,9 +136,8 @@ func (p *pool) miss(b *backend) {
 	b.missed = true
 }
 
+// hear needs mu.
 func (p *pool) hear(b *backend, readiness api.Readiness) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	if b.condemned {
 		return
 	}

@@ -56,7 +56,8 @@ func rankOf(zone, own fleet.Zone, all []fleet.Zone) rank {
 }
 
 // best returns the best placed of the members that are ready, or failing that of those that are slow or just back.
-// It reports whether some member has yet to say anything. It needs mu.
+// Among equals that is the leader, where a write takes a round trip less. It reports whether some member
+// has yet to say anything. It needs mu.
 func (p *pool) best() (best []fleet.Address, unheard bool) {
 	var bar []int
 	for address, b := range p.backends {
@@ -64,7 +65,7 @@ func (p *pool) best() (best []fleet.Address, unheard bool) {
 		if b.missed || !b.ready(p.now) && !b.slow(p.now) {
 			continue
 		}
-		cost := []int{costOf(!b.trusted(p.now)), int(b.rank)}
+		cost := []int{costOf(!b.trusted(p.now)), int(b.rank), costOf(!b.leads)}
 		if bar == nil || slices.Compare(cost, bar) < 0 {
 			best, bar = nil, cost
 		}

@@ -72,6 +72,16 @@ func TestClientsGoToTheirOwnZoneOrElseOutsideTheMajoritys(t *testing.T) {
 	}
 }
 
+func TestTheLeaderIsPreferredOnlyAmongTheBestPlaced(t *testing.T) {
+	for own, want := range map[fleet.Zone]string{"": "1", "a": "0", "b": "1"} {
+		synctest.Test(t, func(t *testing.T) {
+			z := newZoned(t, own, "a", "b", "b", "c", "c")
+			z.hearNews(z.members[1], api.News{Readiness: api.IsReady, Leads: true})
+			require.Equal(t, []string{want}, z.picks())
+		})
+	}
+}
+
 func TestAFarMemberIsBetterThanASlowOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		z := newZoned(t, "a", "a", "b", "c")

@@ -9,9 +9,10 @@ import (
 // A gateway learns of the operators' verdict on a rack or zone from the members that survive it.
 
 func (p *pool) hearNews(b *backend, news api.News) {
-	p.hear(b, news.Readiness)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	b.leads = news.Leads
+	p.hear(b, news.Readiness)
 	changed := !slices.Equal(b.down, news.Down)
 	b.down = news.Down
 	if changed {

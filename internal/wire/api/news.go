@@ -13,19 +13,30 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// followNews streams a line for each News: its readiness, and then the addresses with spaces between them.
+// followNews streams a line for each News: its readiness, and then leadsWord and the addresses, with spaces between them.
 var followNews = FollowReadiness.Version(2)
+
+const leadsWord = "leads "
 
 // News is what a member tells a gateway: at once when it changes, and otherwise every ReadinessEvery.
 type News struct {
 	Readiness Readiness
+	Leads     bool
 	// Down has the peer addresses of the members that it takes for dead now. Most operators have stopped
 	// hearing their rack or zone, and it has missed them too.
 	Down []string
 }
 
-// HandleNews serves FollowNews. await is as for HandleReadiness, and changed is closed when it or down may have changed.
-func HandleNews(mux *http.ServeMux, await func(context.Context, ReadyRequest) (Readiness, error), down func() []string, changed func() <-chan struct{}) {
+func (n News) line() string {
+	line := string(rune(n.Readiness))
+	if n.Leads {
+		line += leadsWord
+	}
+	return line + strings.Join(n.Down, " ") + "\n"
+}
+
+// HandleNews serves FollowNews. await is as for HandleReadiness, and changed is closed when any of the three may have changed.
+func HandleNews(mux *http.ServeMux, await func(context.Context, ReadyRequest) (Readiness, error), leads func() bool, down func() []string, changed func() <-chan struct{}) {
 	followNews.HandleStream(mux, func(ctx context.Context, req ReadyRequest, w http.ResponseWriter) error {
 		var said string
 		var due time.Time
@@ -37,7 +48,7 @@ func HandleNews(mux *http.ServeMux, await func(context.Context, ReadyRequest) (R
 			} else if err != nil {
 				break
 			}
-			if line := string(rune(readiness)) + strings.Join(down(), " ") + "\n"; line != said || !time.Now().Before(due) {
+			if line := (News{readiness, leads(), down()}).line(); line != said || !time.Now().Before(due) {
 				if _, err = io.WriteString(w, line); err != nil || http.NewResponseController(w).Flush() != nil {
 					break
 				}
@@ -74,7 +85,8 @@ func FollowNews(ctx context.Context, c *http.Client, addr string, req ReadyReque
 	lines.Split(split)
 	for lines.Scan() {
 		if line := lines.Text(); line != "" {
-			hear(News{Readiness(line[0]), strings.Fields(line[1:])})
+			down, leads := strings.CutPrefix(line[1:], leadsWord)
+			hear(News{Readiness(line[0]), leads, strings.Fields(down)})
 		}
 	}
 	return lines.Err()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"strconv"
 )
 
 // ErrDamaged is for a file that is not what its owner wrote.
@@ -37,9 +38,17 @@ func (e Envelope) Wrap(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := wrapped{Version: e.Version, Owner: e.Owner, Value: text}
-	w.Checksum = new(w.sum())
-	return json.Marshal(w)
+	return e.Wrapper()(nil, text), nil
+}
+
+// Wrapper is Wrap for a file that is written often. Its result appends the file for a value's JSON.
+func (e Envelope) Wrapper() func(to, value []byte) []byte {
+	owner, _ := json.Marshal(e.Owner) // a string always encodes
+	head, headSum := fmt.Sprintf(`{"version":%d,"owner":%s,"value":`, e.Version, owner), wrapped{Version: e.Version, Owner: e.Owner}.sum()
+	return func(to, value []byte) []byte {
+		to = append(append(append(to, head...), value...), `,"checksum":`...)
+		return append(strconv.AppendUint(to, uint64(crc32.Update(headSum, crc32.IEEETable, value)), 10), '}')
+	}
 }
 
 // Open reads a file into value, which it leaves alone unless the checksum holds. Any error but ErrDamaged and

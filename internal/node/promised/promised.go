@@ -3,10 +3,11 @@
 package promised
 
 import (
-	"bytes"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
@@ -20,9 +21,14 @@ func envelope(id fleet.Identity) durable.Envelope {
 	return durable.Envelope{Version: version, Owner: fmt.Sprintf("%s/%s/%d", id.UID, id.Volume, uint64(id.Member))}
 }
 
-func encode(id fleet.Identity, p fleet.Promise) []byte {
-	text, _ := envelope(id).Wrap(p) // numbers always encode
-	return append(text, bytes.Repeat([]byte{' '}, max(noteBytes-len(text), 0))...)
+// encoder's results last until its next call.
+func encoder(id fleet.Identity) func(fleet.Promise) []byte {
+	wrap, note, spaces := envelope(id).Wrapper(), make([]byte, 0, noteBytes), strings.Repeat(" ", noteBytes)
+	return func(p fleet.Promise) []byte {
+		value, _ := json.Marshal(p) // numbers always encode
+		text := wrap(note, value)
+		return append(text, spaces[min(len(text), noteBytes):]...)
+	}
 }
 
 // Note is a running member's file. One with no path notes nothing.
@@ -31,6 +37,7 @@ type Note struct {
 	Of   fleet.Identity
 
 	file    *os.File
+	encode  func(fleet.Promise) []byte
 	last    fleet.Promise
 	failing bool
 }
@@ -42,12 +49,15 @@ func (n *Note) Raise(p fleet.Promise) {
 	if n.Path == "" || n.last.Keeps(p) {
 		return
 	}
+	if n.encode == nil {
+		n.encode = encoder(n.Of)
+	}
 	var err error
 	if n.file == nil {
 		n.file, err = os.OpenFile(n.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	}
 	if err == nil {
-		_, err = n.file.WriteAt(encode(n.Of, p), 0)
+		_, err = n.file.WriteAt(n.encode(p), 0)
 	}
 	if err != nil && !n.failing {
 		slog.Warn("can't note the member's last promise on its machine", "error", err)
@@ -56,7 +66,7 @@ func (n *Note) Raise(p fleet.Promise) {
 }
 
 // Become makes the next promise that of a new member in the same process.
-func (n *Note) Become(id fleet.Identity) { n.Of, n.last = id, fleet.Promise{} }
+func (n *Note) Become(id fleet.Identity) { n.Of, n.last, n.encode = id, fleet.Promise{}, nil }
 
 // Read returns the member's highest promise in any of the files. One that is missing, damaged or another member's shows none.
 func Read(id fleet.Identity, paths ...string) (highest fleet.Promise) {
@@ -71,5 +81,5 @@ func Read(id fleet.Identity, paths ...string) (highest fleet.Promise) {
 
 // Write durably replaces a file that no member has open.
 func Write(path string, id fleet.Identity, p fleet.Promise) error {
-	return durable.WriteFile(path, encode(id, p), 0o600)
+	return durable.WriteFile(path, encoder(id)(p), 0o600)
 }

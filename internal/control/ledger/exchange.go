@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/beat"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -85,7 +86,7 @@ func (r *replica) heed(s seal) seal {
 
 // converse exchanges news with one other replica until ctx ends.
 func (r *replica) converse(ctx context.Context, peer fleet.OperatorID) {
-	for ok := true; ok; ok = pause(ctx, exchangeEvery) {
+	for ok := true; ok; ok = beat.Next(ctx, exchangeEvery) {
 		m := r.notes.get()
 		n := news{Seal: m.Seal}
 		// The floor is read first, since a start notes whom it has not checked before it has a new floor.

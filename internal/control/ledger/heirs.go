@@ -7,6 +7,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
+	"requorum/internal/wire/beat"
 )
 
 // heirsKey is one that release 9e8158b does not read.
@@ -14,7 +15,7 @@ const heirsKey = "heirs"
 
 // keepBeating checks the ledger against the floors four times a second. Its leader then tells the holders that it has a quorum.
 func (c *confirmation) keepBeating(ctx context.Context) {
-	for ok := true; ok; ok = pause(ctx, beatEvery) {
+	for ok := true; ok; ok = beat.Next(ctx, beatEvery) {
 		late := time.AfterFunc(beatEvery, func() { c.store.noteStoreActivity(ctx) })
 		v, err := c.judge(ctx)
 		late.Stop()

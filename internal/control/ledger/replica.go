@@ -21,6 +21,7 @@ import (
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
+	"requorum/internal/wire/beat"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -200,7 +201,7 @@ func (r *replica) serveRaft(w http.ResponseWriter, req *http.Request) {
 
 func (r *replica) supervise(ctx context.Context) {
 	began := time.Now()
-	for ok := true; ok; ok = pause(ctx, stepEvery) {
+	for ok := true; ok; ok = beat.Next(ctx, stepEvery) {
 		step, cancel := context.WithCancel(ctx)
 		r.data.Lock()
 		r.interrupt.Store(&cancel)
@@ -346,13 +347,13 @@ func (r *replica) run(ctx context.Context) error {
 		})
 	})
 	wg.Go(func() {
-		for pause(ctx, exchangeEvery) {
+		for beat.Next(ctx, exchangeEvery) {
 			if err := r.seekPromotion(ctx, server, log); err != nil {
 				slog.Debug("the ledger's learner was not promoted", "error", err)
 			}
 		}
 	})
-	for pause(ctx, exchangeEvery) && !r.notes.get().sealed() {
+	for beat.Next(ctx, exchangeEvery) && !r.notes.get().sealed() {
 		select {
 		case <-server.StopNotify():
 			return r.retire(fleet.Refuse(fleet.RolledBack, "the others have removed member %s", m.Member))

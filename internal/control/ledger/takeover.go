@@ -20,6 +20,7 @@ import (
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/beat"
 	"requorum/internal/wire/saves"
 )
 
@@ -42,7 +43,7 @@ const (
 func (s *Store) keepWatch(ctx context.Context) {
 	r := s.replica
 	var tried fleet.Epoch
-	for led := time.Now(); len(r.peers) > 1 && pause(ctx, stepEvery); {
+	for led := time.Now(); len(r.peers) > 1 && beat.Next(ctx, stepEvery); {
 		server := r.state.Load().server
 		leaderless := server == nil || server.Leader() == 0
 		if !leaderless || r.barred(r.notes.get()) != "" {

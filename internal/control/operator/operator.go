@@ -25,6 +25,7 @@ import (
 	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/beat"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/reporting"
 	"requorum/internal/wire/rpc"
@@ -210,12 +211,13 @@ func (o *Operator) listen() (calls, metrics net.Listener, err error) {
 	return calls, metrics, nil
 }
 
-// every calls f now and then after each period, until ctx ends.
+// every calls f now and then on each beat of the period, until ctx ends.
 func every(ctx context.Context, period time.Duration, f func()) { everyOr(ctx, period, nil, f) }
 
 // everyOr is like every, and also calls f when it is woken.
 func everyOr(ctx context.Context, period time.Duration, woken <-chan struct{}, f func()) {
-	for tick := time.Tick(period); ctx.Err() == nil; {
+	for ctx.Err() == nil {
+		tick := time.After(beat.Until(period))
 		f()
 		select {
 		case <-tick:

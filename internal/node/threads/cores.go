@@ -3,6 +3,8 @@ package threads
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +18,8 @@ const (
 	fitEvery = 500 * time.Millisecond
 	// hurryFor outlasts the pauses between the steps of a recovery.
 	hurryFor = 3 * time.Second
+	// By burstOver a member has committed what a burst wrote. Collecting more than a smallHeap would be a burst of its own.
+	burstOver, smallHeap = 3 * time.Second, 32 << 20
 )
 
 // Cores gives a process as many as its load needs. Each spare one costs wake-ups, as its thread looks for work.
@@ -38,11 +42,27 @@ func (c Cores) Fit(ctx context.Context) {
 	fitted.most = min(c.Most, runtime.NumCPU())
 	fitted.Unlock()
 	Sharpen()
+	var busy time.Time
 	for at, total := time.Now(), used(); beat.Next(ctx, fitEvery); {
 		since, before := at, total
 		at, total = time.Now(), used()
 		c.fit((total - before).Seconds() / max(at.Sub(since), fitEvery).Seconds())
 		Sharpen()
+		if runtime.GOMAXPROCS(0) > 1 {
+			busy = at
+		} else if !busy.IsZero() && at.Sub(busy) > burstOver {
+			busy = time.Time{}
+			giveBack()
+		}
+	}
+}
+
+// giveBack frees the garbage of a burst, which a quiet process would keep for minutes.
+func giveBack() {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	if live[0].Value.Uint64() < smallHeap {
+		debug.FreeOSMemory()
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/place"
+	"requorum/internal/node/threads"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/beats"
 	"requorum/internal/wire/pki"
@@ -56,6 +57,10 @@ func (l *listener) run(ctx context.Context) {
 				notify(other)
 			}
 		}
+		if falling := h.judge.Falling(); falling != nil {
+			threads.Hurry()
+			go l.spread(ctx, falling, falling, true)
+		}
 		l.agree(ctx, now)
 	})
 }
@@ -90,24 +95,28 @@ func (l *listener) agree(ctx context.Context, now time.Time) {
 	l.fell.Store(&now)
 	notify(l.recount)
 	notify(l.sweep)
-	go func() {
-		words := downWords{}
-		for r := range l.o.store.Each {
-			// A zone may fall rack by rack, and most clusters have been told all that concerns them.
-			if !fallen.Of(&r.Cluster, l.o.hints.siteOf).Equal(message.Down{}) {
-				l.address(words, &r.Cluster)
-			}
+	go l.spread(ctx, fallen, judge.Down(), false)
+	slog.Warn("a place is down", "places", fallen.Paths())
+}
+
+// spread tells the clusters that the news concerns of all that is down. A zone may fall rack by rack, and the others know enough.
+func (l *listener) spread(ctx context.Context, news, down detect.Down, early bool) {
+	words := downWords{}
+	for r := range l.o.store.Each {
+		if !news.Of(&r.Cluster, l.o.hints.siteOf).Equal(message.Down{}) {
+			word := down.Of(&r.Cluster, l.o.hints.siteOf)
+			word.Early = early
+			l.address(words, &r.Cluster, word)
 		}
-		l.send(ctx, words)
-		slog.Warn("a place is down", "places", fallen.Paths(), "told", len(words), "took", time.Since(now))
-	}()
+	}
+	l.send(ctx, words)
 }
 
 // tellOfExit tells a cluster's members that their leader's process has ended.
 func (l *listener) tellOfExit(ctx context.Context, name fleet.ClusterName) {
 	if r, found := l.o.store.Peek(name); found {
 		words := downWords{}
-		l.address(words, &r.Cluster)
+		l.address(words, &r.Cluster, l.o.hints.judge.Down().Of(&r.Cluster, l.o.hints.siteOf))
 		l.send(ctx, words)
 	}
 }
@@ -116,11 +125,9 @@ func (l *listener) tellOfExit(ctx context.Context, name fleet.ClusterName) {
 // verdict grows no faster than the fleet.
 type downWords map[fleet.MachineID]map[fleet.VolumeID]message.Down
 
-func (l *listener) address(words downWords, c *fleet.Cluster) {
-	h := l.o.hints
-	word := h.judge.Down().Of(c, h.siteOf)
+func (l *listener) address(words downWords, c *fleet.Cluster, word message.Down) {
 	for _, m := range c.Members {
-		if !slices.Contains(word.Members, m.ID) && h.exited(m) {
+		if !slices.Contains(word.Members, m.ID) && l.o.hints.exited(m) {
 			word.Exited = append(word.Exited, m.ID)
 		}
 	}

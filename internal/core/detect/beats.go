@@ -94,6 +94,8 @@ type listened struct {
 type silence struct {
 	heard        time.Time
 	lasted, deaf time.Duration
+	// foretold is set once Falling has had it.
+	foretold bool
 }
 
 func (j *Judge) chooseBeaters(now time.Time, racks map[fleet.Place]*rack) {
@@ -219,9 +221,10 @@ func (j *Judge) Listen(now time.Time, suspectAfter time.Duration) (silent []stri
 	j.listening.Lock()
 	defer j.listening.Unlock()
 	j.beats.advance(now)
-	j.findings.own = nil
+	j.findings.own, j.findings.falling = nil, nil
+	early := min(suspectAfter, max(suspectAfter-AnswerWait-ListenEvery/2, punctual))
 	for _, p := range j.beats.places {
-		if age := now.Sub(p.heard); age < min(suspectAfter, Beat) || age > suspectAfter+DownLife || len(p.machines) < smallestZone {
+		if age := now.Sub(p.heard); age < min(early, Beat) || age > suspectAfter+DownLife || len(p.machines) < smallestZone {
 			continue
 		}
 		for _, id := range p.machines { // most don't beat, and any one's report speaks for the place
@@ -231,9 +234,13 @@ func (j *Judge) Listen(now time.Time, suspectAfter time.Duration) (silent []stri
 			m.sparedUntil = now.Add(min(suspectAfter-now.Sub(p.heard), Timeout))
 			m.Unlock()
 		}
-		v := j.Verdict()
-		if sick := v.Health == Sick && v.Zone == p.zone; p.lasted >= suspectAfter && p.fellAtOnce() && !sick { // lost packets hold beats up
+		if v := j.Verdict(); !p.fellAtOnce() || v.Health == Sick && v.Zone == p.zone { // lost packets hold beats up
+			continue
+		}
+		if p.lasted >= suspectAfter {
 			j.findings.own = append(append(j.findings.own, p.place), p.racks...)
+		} else if p.lasted >= early && !p.foretold {
+			p.foretold, j.findings.falling = true, append(append(j.findings.falling, p.place), p.racks...)
 		}
 	}
 	return pathsOf(j.findings.own)

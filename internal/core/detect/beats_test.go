@@ -161,6 +161,20 @@ func TestAPlaceThatFallsSilentIsDownAtOnce(t *testing.T) {
 	}
 }
 
+func TestMembersAreWarnedOnceAndInTimeToAskTheirPeers(t *testing.T) {
+	f := newBeating(3, 2, 3)
+	f.stopped = named("z0")
+	var warned []time.Time
+	for fallen := []string(nil); fallen == nil; {
+		fallen, _ = f.pass(time.Millisecond)
+		if f.due(ListenEvery, 0) && f.judges[2].Falling()[zone(0).Place()] {
+			warned = append(warned, f.now)
+		}
+	}
+	require.Len(t, warned, 1)
+	require.GreaterOrEqual(t, f.now.Sub(warned[0]), AnswerWait)
+}
+
 func TestSomeMachinesOfAPlaceKeepTheSlowPath(t *testing.T) {
 	require.Empty(t, newBeating(3, 2, 3).stall(Timeout, "z0r0m0", "z0r0m1", "z0r1m0", "z0r1m1"))
 	require.Empty(t, newBeating(3, 3, 2).stall(Timeout, "z0r0"), "a rack of two")

@@ -16,8 +16,8 @@ const RepeatEvery, findingLife = Beat / 2, 2 * Beat
 
 // findings has the places that each operator finds silent.
 type findings struct {
-	own    []fleet.Place
-	others map[fleet.OperatorID]finding
+	own, falling []fleet.Place
+	others       map[fleet.OperatorID]finding
 }
 
 type finding struct {
@@ -36,6 +36,19 @@ func (j *Judge) TakeFinding(of fleet.OperatorID, silent []string, now time.Time)
 	j.listening.Lock()
 	defer j.listening.Unlock()
 	j.findings.others[of] = finding{silent, now}
+}
+
+// Falling returns the places that the last Listen first found silent for nearly long enough. It is nil if there are none.
+func (j *Judge) Falling() (places Down) {
+	j.listening.Lock()
+	defer j.listening.Unlock()
+	if len(j.findings.falling) > 0 {
+		places = Down{}
+	}
+	for _, place := range j.findings.falling {
+		places[place] = true
+	}
+	return places
 }
 
 // Down is the verdict of the last Agree.

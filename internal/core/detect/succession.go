@@ -15,8 +15,8 @@ const (
 	// heartbeat is Raft's. A peer that has gone unheard for overdue has missed one.
 	heartbeat = Timeout / 10
 	overdue   = heartbeat + heartbeat/10
-	// AnswerWait is what a peer that may be resting gets to answer in. It is ten round trips between zones.
-	AnswerWait = Timeout / 50
+	// AnswerWait is what a peer that may be resting gets to answer in. It is asked that long before the verdict.
+	AnswerWait = Timeout / 20
 	// The voters that are left campaign rankApart from each other, and leave an election that is under way alone for yieldFor.
 	rankApart, yieldFor = Timeout / 100, Timeout / 20
 	// SuccessionEvery is how often a Succession wants to be asked.
@@ -28,17 +28,14 @@ const (
 func Refuted(told, unheard time.Duration) bool { return told >= DownLife || told-unheard > heartbeat }
 
 // Missed reports whether the voter's own ears bear such word out. The operators hear only agents, which can fail without their members.
-func Missed(told, unheard time.Duration) bool {
-	return !Refuted(told, unheard) && unheard >= overdue && (told >= AnswerWait || unheard >= Beat+AnswerWait)
+// asked is how long ago it asked the peer for a sign of life.
+func Missed(told, asked, unheard time.Duration) bool {
+	unanswered := asked >= AnswerWait && asked < unheard
+	return !Refuted(told, unheard) && (unanswered && unheard >= overdue || unheard >= Beat+AnswerWait)
 }
 
 // NextHeed is how long a voter leaves word of that age before it weighs it again.
-func NextHeed(told time.Duration) time.Duration {
-	if told < AnswerWait {
-		return min(AnswerWait-told, AnswerWait/2)
-	}
-	return told / 2
-}
+func NextHeed(told time.Duration) time.Duration { return max(rankApart/2, told/4) }
 
 // Succession is one voter's part in replacing a leader that is known to be down. It asks only for pre-votes,
 // so a majority that has had no such word keeps its leader. It asks no other voter first, since that takes handshakes.

@@ -11,12 +11,13 @@ import (
 
 func TestWordThatAPeerIsDownNeedsTheVotersOwnEars(t *testing.T) {
 	const ms = time.Millisecond
-	require.False(t, Missed(0, 150*ms), "it may be resting, and has yet to be asked")
-	require.True(t, Missed(20*ms, 150*ms))
-	require.False(t, Missed(20*ms, 90*ms), "its next heartbeat is not due yet")
-	require.True(t, Missed(130*ms, 120*ms), "a message that was on its way only delays it")
-	require.False(t, Missed(500*ms, 200*ms), "it was heard well after the word")
-	require.False(t, Missed(DownLife, time.Hour))
+	require.True(t, Missed(0, AnswerWait, 150*ms))
+	require.False(t, Missed(0, 0, 150*ms), "it may be resting, and has only just been asked")
+	require.False(t, Missed(0, AnswerWait, 90*ms), "its next heartbeat is not due yet")
+	require.False(t, Missed(130*ms, 130*ms, 120*ms), "it has answered, and its next heartbeat is a little late")
+	require.True(t, Missed(310*ms, 310*ms, 300*ms), "that message was only on its way")
+	require.False(t, Missed(600*ms, 600*ms, 300*ms), "it was heard well after the word")
+	require.False(t, Missed(DownLife, DownLife, time.Hour))
 }
 
 // firstCampaign returns when the voter next campaigns. It hears the rival once.

@@ -27,8 +27,8 @@ func TestARestDelaysNoTimeOut(t *testing.T) {
 }
 
 func TestAPeerThatMayBeRestingIsAskedBeforeItIsMissed(t *testing.T) {
-	require.False(t, Missed(0, Beat))
-	require.True(t, Missed(AnswerWait, overdue))
-	require.True(t, Missed(0, Beat+AnswerWait), "it has missed a beat")
-	require.False(t, Missed(AnswerWait, heartbeat))
+	require.False(t, Missed(0, 0, Beat))
+	require.True(t, Missed(AnswerWait, AnswerWait, overdue))
+	require.True(t, Missed(0, 0, Beat+AnswerWait), "it has missed a beat")
+	require.False(t, Missed(AnswerWait, AnswerWait, heartbeat))
 }

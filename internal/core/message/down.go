@@ -13,9 +13,11 @@ type Down struct {
 	Keepers []fleet.MachineID `json:"keepers,omitempty"`
 	// Exited are the members whose agents say that their processes have ended.
 	Exited []fleet.MemberID `json:"exited,omitempty"`
+	// Early is set if there is no verdict yet. The member only asks those peers for a sign of life, so that it has missed them by then.
+	Early bool `json:"early,omitempty"`
 }
 
 // Equal reports whether both name the same, in the same order.
 func (d Down) Equal(e Down) bool {
-	return slices.Equal(d.Members, e.Members) && slices.Equal(d.Keepers, e.Keepers) && slices.Equal(d.Exited, e.Exited)
+	return d.Early == e.Early && slices.Equal(d.Members, e.Members) && slices.Equal(d.Keepers, e.Keepers) && slices.Equal(d.Exited, e.Exited)
 }

@@ -50,8 +50,10 @@ type hearing struct {
 type heard struct {
 	// raft is its last message of Raft's, and answer its last word. It is not asked before again.
 	raft, answer, again api.Uptime
-	word                detect.Word
-	asking              bool
+	// sought is when it was asked for a sign of life, because it was said to be down.
+	sought api.Uptime
+	word   detect.Word
+	asking bool
 }
 
 // of is called with the lock held.

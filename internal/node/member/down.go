@@ -22,13 +22,29 @@ type told struct {
 }
 
 func (m *member) noteDown(ctx context.Context, down message.Down) (rpc.None, error) {
-	if m.isBooted() {
+	if !m.isBooted() {
+		return rpc.None{}, nil
+	}
+	m.node.port.hearing.seek(down.Members)
+	m.askAfter(down.Members)
+	if !down.Early {
 		word := &told{down, api.Now()}
 		m.node.port.hearing.told.Store(word)
-		m.askAfter(down.Members)
 		go m.heedDown(context.WithoutCancel(ctx), word)
 	}
 	return rpc.None{}, nil
+}
+
+// seek notes that those peers are being asked for a sign of life, unless a question of this trouble is still open.
+func (h *hearing) seek(peers []fleet.MemberID) {
+	now := api.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, id := range peers {
+		if peer := h.of(id); peer.sought <= max(peer.raft, peer.answer) || now.Sub(peer.sought) > detect.Timeout {
+			peer.sought = now
+		}
+	}
 }
 
 // down returns the peers that are said to be down and have gone unheard here too, and those whose processes have ended.
@@ -41,7 +57,9 @@ func (h *hearing) down() (missed, exited []fleet.MemberID) {
 	defer h.mu.Unlock()
 	age := now.Sub(word.at)
 	unheard := func(id fleet.MemberID) time.Duration { return now.Sub(max(h.of(id).raft, h.of(id).answer)) }
-	missed = slices.DeleteFunc(slices.Clone(word.Members), func(id fleet.MemberID) bool { return !detect.Missed(age, unheard(id)) })
+	missed = slices.DeleteFunc(slices.Clone(word.Members), func(id fleet.MemberID) bool {
+		return !detect.Missed(age, now.Sub(h.of(id).sought), unheard(id))
+	})
 	exited = slices.DeleteFunc(slices.Clone(word.Exited), func(id fleet.MemberID) bool { return detect.Refuted(age, unheard(id)) })
 	return missed, exited
 }

@@ -97,8 +97,14 @@ func (s apiServer) call(ctx context.Context, method, path, body string, read fun
 }
 
 func TestKubeAPIServerThroughAZoneLoss(t *testing.T) {
+	t.Run("three members", func(t *testing.T) { up(t, shopFleet).createThroughAZoneLoss() })
+	t.Run("five members", func(t *testing.T) { up(t, shopOfFive).createThroughAZoneLoss() })
+}
+
+// createThroughAZoneLoss requires that no request fails.
+func (u user) createThroughAZoneLoss() {
 	const writers, eachSide = 4, 200
-	u := up(t, shopFleet)
+	t := u.t
 	s := u.startAPIServer()
 	list := func() (all struct {
 		configMap
@@ -142,7 +148,7 @@ func TestKubeAPIServerThroughAZoneLoss(t *testing.T) {
 			for i := 0; writing.Err() == nil; i++ {
 				var made configMap
 				object := fmt.Sprintf(`{"metadata":{"name":"order-%d-%d"},"data":{"paid":"yes"}}`, w, i)
-				if s.call(writing, http.MethodPost, configMaps+"?timeout=2s", object, func(d *json.Decoder) error { return d.Decode(&made) }) == nil {
+				if err := s.call(t.Context(), http.MethodPost, configMaps, object, func(d *json.Decoder) error { return d.Decode(&made) }); assert.NoError(t, err) {
 					mu.Lock()
 					acknowledged[made.Metadata.Name] = made.Metadata.ResourceVersion
 					mu.Unlock()

@@ -139,7 +139,14 @@ func TestNoPatroniPrimaryStopsInAHotRecoveryOrARoll(t *testing.T) {
 		return pids
 	}
 	before := incumbents()
+	var earlier []int
+	for _, log := range logs {
+		earlier = append(earlier, len(log()))
+	}
 	u.loseTheZone()
+	for i, log := range logs {
+		require.NotRegexp(t, "ERROR|WARNING", log()[earlier[i]:])
+	}
 	old := members()
 	u.run("apply", "-f", u.file(strings.Replace(zonalShop, "name: shop", "name: shop, quota: 8GiB", 1)))
 	u.eventually(func(t *assert.CollectT) {

@@ -78,9 +78,16 @@ func (r *Reconciler) round() {
 	pause := max(routineDelay-r.now.Sub(r.since), held)
 	urgent := r.urgent(&r.record.Cluster)
 	r.recount(standingOf(&r.record.Cluster, urgent))
-	if urgent || pause <= 0 || r.survey(&r.record.Cluster).Presses(held > 0) {
+	if urgent || pause <= 0 {
 		r.pass(urgent)
-	} else {
+		return
+	}
+	switch survey := r.survey(&r.record.Cluster); {
+	case survey.Presses(held > 0):
+		r.pass(false)
+	case survey.Rejoining: // it is due as soon as the recoveries are over
+		r.rest(min(held, CatchUpEvery))
+	default:
 		r.rest(pause)
 	}
 }

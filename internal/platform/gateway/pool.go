@@ -47,6 +47,9 @@ type pool struct {
 	// clients counts those that wait too. used is when one last came or left.
 	clients int
 	used    time.Duration
+	// ticked is when now last moved. Until waryUntil no verdict on its own zone is heeded.
+	ticked    time.Time
+	waryUntil time.Duration
 	// begun is set once a client could have been given a member, and settled choiceWait later.
 	begun, settled bool
 }
@@ -173,6 +176,7 @@ func (p *pool) advance() {
 	}
 	p.now += tick
 	p.heedVerdicts()
+	p.ticked = time.Now()
 	p.judge()
 	p.bringBack()
 }

@@ -126,6 +126,24 @@ func TestAVerdictMovesClientsWithNoTick(t *testing.T) {
 	})
 }
 
+func TestAGatewayThatStalledWithItsZoneKeepsItsClientsThere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		z := newZoned(t, "a", "a", "a", "b")
+		woken, dead, survivor := z.members[0], z.members[1], z.members[2]
+		z.picks()
+		kept, cut := woken.connections, dead.connections
+		time.Sleep(stalledAfter)
+		z.hearNews(survivor, api.News{Readiness: api.IsWaiting, Down: []string{"0", "1"}})
+		for range api.ReadinessEvery/tick + 1 {
+			z.advance()
+			z.hear(woken, api.IsReady)
+			z.hearNews(survivor, api.News{Readiness: api.IsReady, Down: []string{"1"}})
+		}
+		require.NoError(t, kept.Err())
+		require.Error(t, cut.Err())
+	})
+}
+
 func TestAMemberThatRefusesConnectionsIsPassedOver(t *testing.T) {
 	b := newBed(t)
 	near, far := b.member("near"), b.member("far")

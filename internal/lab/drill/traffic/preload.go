@@ -74,6 +74,12 @@ func (t *Tenant) preload(ctx context.Context) error {
 	first := slices.Index(order, 0) // key 0 stays the oldest, for faults that need an old page
 	order[0], order[first] = 0, order[0]
 	return t.eachBatch(ctx, t.awaitMembers, func(ctx context.Context, first, end int) error {
+		if there.Count > 0 { // a load was interrupted, and a batch that is written twice takes twice the room
+			reply, err := t.Client.Get(ctx, preloadKey(order[first]), clientv3.WithCountOnly(), clientv3.WithSerializable())
+			if err != nil || reply.Count > 0 {
+				return err
+			}
+		}
 		var puts []clientv3.Op
 		for _, i := range order[first:end] {
 			puts = append(puts, clientv3.OpPut(preloadKey(i), t.preloaded(i)))

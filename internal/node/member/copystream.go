@@ -92,7 +92,11 @@ type incoming struct {
 	part   copyPart
 	unread []byte
 	read   int64
+	waited waits
 }
+
+// waits say what held a copy up. The rest of its time went on the disk.
+type waits struct{ source, index, turn time.Duration }
 
 func openCopy(ctx context.Context, r io.Reader, turn turns.Turn) (*incoming, error) {
 	c := &incoming{ctx: ctx, in: gob.NewDecoder(r), turn: turn, message: new(raftpb.Message), rows: make(chan []etcdhooks.IndexRow, rowsAhead)}
@@ -109,14 +113,18 @@ func openCopy(ctx context.Context, r io.Reader, turn turns.Turn) (*incoming, err
 func (c *incoming) Read(p []byte) (int, error) {
 	for len(c.unread) == 0 {
 		c.part = copyPart{Pages: c.part.Pages[:0]}
+		asked := time.Now()
 		if err := c.in.Decode(&c.part); errors.Is(err, io.EOF) && c.read != c.heading.Bytes {
 			return 0, io.ErrUnexpectedEOF
 		} else if err != nil {
 			return 0, err
 		}
+		arrived := time.Now()
 		c.rows <- c.part.Rows
+		handed := time.Now()
 		c.unread, c.read = c.part.Pages, c.read+int64(len(c.part.Pages))
 		rest(c.turn)
+		c.waited = waits{c.waited.source + arrived.Sub(asked), c.waited.index + handed.Sub(arrived), c.waited.turn + time.Since(handed)}
 	}
 	n := copy(p, c.unread)
 	c.unread = c.unread[n:]

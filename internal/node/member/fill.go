@@ -45,6 +45,7 @@ type wantedCopy struct {
 	message *raftpb.Message
 	index   chan *etcdhooks.Index
 	took    time.Duration
+	waited  waits
 }
 
 // tryTurn uses the agent's directory, which all of a machine's members share.
@@ -139,7 +140,7 @@ func (m *member) takeCopy(_ context.Context, body io.Reader) (none rpc.None, err
 	c.message, c.index = in.message, make(chan *etcdhooks.Index, 1)
 	go func() { c.index <- etcdhooks.BuildIndex(m.node.EtcdServer, in.rows) }()
 	err = m.storeCopy(in, in.message.GetSnapshot().GetMetadata().GetIndex())
-	c.took = time.Since(began)
+	c.took, c.waited = time.Since(began), in.waited
 	return none, err
 }
 
@@ -162,7 +163,8 @@ func (m *member) installCopy(ctx context.Context, c *wantedCopy, compare bool) e
 		m.disk.receiving.Store(0)
 		return err
 	}
-	slog.Info("received a copy", "bytes", m.node.Backend().Size(), "transfer", c.took, "install", time.Since(began), "indexedMeanwhile", index.Used())
+	slog.Info("received a copy", "bytes", m.node.Backend().Size(), "transfer", c.took, "install", time.Since(began), "indexedMeanwhile", index.Used(),
+		"waitedForSource", c.waited.source, "waitedForIndex", c.waited.index, "gaveWay", c.waited.turn)
 	return nil
 }
 

@@ -11,7 +11,9 @@ fleet:
     - {name: lost3a,  count: 7,  members: 3, layout: [z0r2, z0r3, z1]}
     - {name: lost3b,  count: 7,  members: 3, layout: [z0r3, z0r4, z1]}
     - {name: lost3c,  count: 6,  members: 3, layout: [z0r4, z0r2, z2]}
-    - {name: lost5,   count: 34, members: 5, layout: [z0r2, z0r3, z0r4, z1, z2]}
+    - {name: lost5a,  count: 11, members: 5, layout: [z0r2, z0r3, z0r4, z1, z2]}
+    - {name: lost5b,  count: 11, members: 5, layout: [z0r3, z0r4, z0r2, z1, z2]}
+    - {name: lost5c,  count: 12, members: 5, layout: [z0r4, z0r2, z0r3, z1, z2]}
     - {name: kept3,   count: 22, members: 3, layout: [z0, z1, z2]}
     - {name: kept5a,  count: 22, members: 5, layout: [z0, z1, z1, z2, z2]}
     - {name: kept5b,  count: 8,  members: 5, layout: [z0, z0, z1, z1, z2]}
@@ -24,7 +26,9 @@ groups:
   - {name: lost3a,  data: 2GB}
   - {name: lost3b,  data: 2GB}
   - {name: lost3c,  data: 2GB}
-  - {name: lost5,   data: 2GB}
+  - {name: lost5a,  data: 2GB}
+  - {name: lost5b,  data: 2GB}
+  - {name: lost5c,  data: 2GB}
   - {name: kept3,   data: 1MB}
   - {name: kept5a,  data: 1MB}
   - {name: kept5b,  data: 4MB}

@@ -40,6 +40,8 @@ type leaders struct {
 	last atomic.Pointer[office]
 	// heard is the term of the last message from a leader, and marked that of the last heartbeat with keepsTerms.
 	heard, marked atomic.Uint64
+	// latest is the highest that heard has been. It is raised before Raft has the message.
+	latest atomic.Uint64
 }
 
 // await returns the leader once there is one.
@@ -67,6 +69,9 @@ func (l *leaders) hear(m *raftpb.Message) {
 	kind := m.GetType()
 	if kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap {
 		l.heard.Store(m.GetTerm())
+		for was := l.latest.Load(); was < m.GetTerm(); was = l.latest.Load() {
+			l.latest.CompareAndSwap(was, m.GetTerm())
+		}
 	}
 	if kind == raftpb.MsgHeartbeat && m.GetVote() == keepsTerms {
 		l.marked.Store(m.GetTerm())

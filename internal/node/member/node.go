@@ -75,9 +75,14 @@ func (n *node) View() gate.View {
 	return v
 }
 
+// Terms is asked for each reply and event. Only a later leader can make Raft apply what is not committed, so until
+// one is heard Raft is not asked again.
 func (n *node) Terms() gate.Terms {
-	applied := fleet.Term(n.Term())
-	return gate.Terms{Applied: applied, Current: fleet.Term(n.raftTerm.read())}
+	applied, current := n.Term(), n.raftTerm.term.Load()
+	if current != applied || n.port.leaders.latest.Load() > applied {
+		current = n.raftTerm.read()
+	}
+	return gate.Terms{Applied: fleet.Term(applied), Current: fleet.Term(current)}
 }
 
 // CommitNothing commits a request for the alarms. It changes nothing, needs no user, and no alarm stops it.
@@ -111,7 +116,7 @@ func (n *node) Barrier(ctx context.Context) error {
 type termReader struct {
 	begun atomic.Uint64
 	mu    sync.Mutex
-	term  uint64
+	term  atomic.Uint64
 }
 
 // read returns Raft's term as of some time after the call.
@@ -120,9 +125,9 @@ func (r *termReader) read() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.begun.CompareAndSwap(before, before+1) {
-		r.term = raftStatus().GetTerm()
+		r.term.Store(raftStatus().GetTerm())
 	}
-	return r.term
+	return r.term.Load()
 }
 
 // membership is the one that this member has applied.

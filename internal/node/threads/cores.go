@@ -25,7 +25,7 @@ const (
 // Cores gives a process as many as its load needs. Each spare one costs wake-ups, as its thread looks for work.
 type Cores struct {
 	Most int
-	// Busy is the part of the time that its cores are in use when it doubles them. It halves them below a third of that.
+	// Busy is the part of the time that its cores are in use when it at least doubles them. It halves them below a third of that.
 	Busy float64
 }
 
@@ -71,7 +71,7 @@ func (c Cores) fit(load float64) {
 	defer fitted.Unlock()
 	switch cores := runtime.GOMAXPROCS(0); {
 	case load > c.Busy*float64(cores):
-		runtime.GOMAXPROCS(min(2*cores, fitted.most))
+		runtime.GOMAXPROCS(min(max(2*cores, int(load/c.Busy)), fitted.most))
 	case load < c.Busy/3*float64(cores) && time.Since(fitted.hurried) > hurryFor:
 		runtime.GOMAXPROCS(max(cores/2, 1))
 	}

@@ -65,3 +65,10 @@ func TestAHurryKeepsItsCoresThroughALull(t *testing.T) {
 	Hurry()
 	require.Equal(t, 8, after(0))
 }
+
+func TestABurstGetsItsCoresInOneStep(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	fitted.most = 8
+	Cores{Busy: 0.2}.fit(0.9)
+	require.Equal(t, 4, runtime.GOMAXPROCS(0))
+}

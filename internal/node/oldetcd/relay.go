@@ -23,13 +23,15 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"requorum/internal/core/adoption"
+	"requorum/internal/node/pace"
 )
 
 const (
 	// usedFor is how long after a call its client is taken to rely on the relay.
 	usedFor = 10 * time.Minute
 	// drainWait bounds the wait for the calls in flight, since a Lock may wait for ever.
-	drainWait = 150 * time.Millisecond
+	drainWait       = 150 * time.Millisecond
+	loginAgainAfter = 100 * time.Millisecond
 )
 
 // ErrOpened says that a call was not passed on, and that the member's own cluster now answers it.
@@ -159,14 +161,17 @@ func (r *Relay) pass(ctx context.Context, k kind, call func(context.Context, *gr
 		fields.Set(ignoreCertificate, "*/*")
 	}
 	client, err := to.client(r.shut, user == "root" && to.User != "")
-	if err != nil {
-		return status.Errorf(codes.Unavailable, "requorum: the old cluster does not answer: %v", err)
+	if err == nil {
+		err = call(metadata.NewOutgoingContext(ctx, fields), client.ActiveConnection())
 	}
-	switch err = call(metadata.NewOutgoingContext(ctx, fields), client.ActiveConnection()); {
+	switch {
 	case err != nil && r.shut.Err() != nil:
 		return errCutOver
 	case user != "" && errors.Is(rpctypes.Error(err), rpctypes.ErrUserEmpty):
 		return errNoUser
+	}
+	if _, isOldClusters := status.FromError(err); !isOldClusters { // the relay's own login has failed
+		return status.Errorf(codes.Unavailable, "requorum: the old cluster does not answer: %v", err)
 	}
 	return err
 }
@@ -205,7 +210,13 @@ func (r *Relay) Unary(ctx context.Context, method string, req any, changes bool)
 	makeLinearizable(req)
 	reply := new(emptypb.Empty) // which keeps the fields that it does not know, and so any message
 	err := r.pass(ctx, single, func(ctx context.Context, conn *grpc.ClientConn) error {
-		return conn.Invoke(ctx, method, req, reply, unbounded...)
+		for {
+			// etcd's client ends its watches for good if a login fails as it resumes them.
+			err := conn.Invoke(ctx, method, req, reply, unbounded...)
+			if method != pb.Auth_Authenticate_FullMethodName || status.Code(err) != codes.Unavailable || !pace.Sleep(ctx, loginAgainAfter) {
+				return err
+			}
+		}
 	})
 	if errors.Is(err, errCutOver) && !changes {
 		return nil, ErrOpened

@@ -179,6 +179,9 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 		machines += "; silent: " + firstFew(s.Silent, namesShown)
 	}
 	facts.row("Machines", machines)
+	if m := s.Maintenance; m != nil {
+		facts.row("Maintenance", fmt.Sprintf("%s until %s, by %s", m.Place, timestamp(m.Until), m.By))
+	}
 	for _, u := range s.Unwell {
 		facts.row("Avoided", fmt.Sprintf("%s is %s: %s, or lately did", u.Place, u.Health, u.Cause))
 	}

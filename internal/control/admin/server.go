@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"requorum/internal/control/ledger"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/backup"
@@ -38,6 +39,7 @@ type Deps struct {
 	Authority *pki.Authority
 	Scheduler orchestrator.Scheduler
 	Inspector Inspector
+	Sight     func(time.Time) detect.Sight
 	// Agents and Members are clients for those, with the operator's certificate.
 	Agents, Members *http.Client
 	Setup           api.Setup
@@ -94,6 +96,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.ListEras.Handle(mux, s.listEras)
 	api.Restore.Handle(mux, s.restore)
 	api.Drain.Handle(mux, s.drain)
+	s.mountMaintenance(mux)
 	api.Revoke.Handle(mux, s.revoke)
 	api.ListKept.Handle(mux, s.listKept)
 	api.StoreGivenUp.Handle(mux, s.storeGivenUp)

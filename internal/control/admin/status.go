@@ -86,6 +86,9 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 	s.Silent, s.SilentMachines = silentPlaces(view.Machines)
 	s.Unwell, s.FailedUpgrades = unwellPlaces(view.Verdict), view.FailedUpgrades
 	s.Away = slices.Concat(view.Away, absentMachines(view))
+	if settings.Maintenance.Active(now) {
+		s.Maintenance = settings.Maintenance
+	}
 	if settings.Pause.Active(now) {
 		s.Pause = settings.Pause
 	}
@@ -248,6 +251,8 @@ func limit(s api.Status, machines []api.MachineView, held holds) string {
 		return fmt.Sprintf("the queue for %s (%d waiting)", longest, s.Waiting[longest])
 	case held.overridden > 0 && held.overridden >= s.Counts.Recovering:
 		return "the overrides, which wait until the missing members can no longer answer"
+	case s.Maintenance != nil && s.Counts.Degraded > 0 && s.Counts.Down() == 0:
+		return "the maintenance of " + s.Maintenance.Place
 	case working > 0:
 		return "the steps under way; nothing is queued"
 	case len(s.Blocked) > 0 && s.Blocked[0].Cause != fleet.OutOfReach:

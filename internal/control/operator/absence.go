@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
 	"requorum/internal/wire/api"
@@ -71,9 +72,12 @@ func (p *peers) absences(working []fleet.OperatorID) (all []api.Absence) {
 
 // whySilent is empty if nothing is known but the silence.
 func (h *hints) whySilent(m plan.Machine) string {
-	if !m.Silent {
+	switch {
+	case !m.Silent:
 		return ""
-	} else if m.Leaving {
+	case m.Health == detect.Maintained:
+		return "it is in maintenance"
+	case m.Leaving:
 		return "it was stopped on purpose"
 	}
 	r := h.reportOf(m.ID)

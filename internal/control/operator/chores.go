@@ -78,6 +78,7 @@ func (c *crew) review() {
 	records, machines := slices.Collect(c.o.store.Each), c.o.hints.machines()
 	c.reviewed = len(records)
 	calm, steady := c.troubles.weigh(time.Now(), records, machines, c.o.hints.survey)
+	steady = steady && !c.o.store.CachedSettings().Maintenance.Active(time.Now())
 	c.calm.Store(calm)
 	c.steady.Store(steady)
 	free, comparisons := disturbances{left: max(disturbAtOnce, len(records)/disturbShare)}, compareAtOnce

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -22,6 +23,8 @@ type picture struct {
 	// verdicts has mirrorsDue's, and is handed on to the next picture if no machine's state has changed.
 	verdicts *sync.Map
 	drained  []fleet.MachineID
+	// maintenance may have run out.
+	maintenance *fleet.Maintenance
 }
 
 func (h *hints) publish() {
@@ -31,6 +34,8 @@ func (h *hints) publish() {
 	for i := range listed {
 		listed[i].Drained = slices.Contains(drained, listed[i].ID)
 	}
+	p.maintenance = h.o.store.CachedSettings().Maintenance
+	markMaintained(listed, p.maintenance, now)
 	h.weigh(now, listed)
 	judged := false
 	same := last.verdicts != nil && len(last.machines) == len(listed)
@@ -42,7 +47,7 @@ func (h *hints) publish() {
 		}
 		p.listed[i] = m.ID
 		was := last.machines[m.ID]
-		m.Health = h.judge.Verdict().Of(m.Site())
+		m.Health = cmp.Or(m.Health, h.judge.Verdict().Of(m.Site()))
 		judged = judged || was.Health != m.Health
 		same = same && was.ID != "" && was.Silent == m.Silent && was.Suspect == m.Suspect && was.CutOff == m.CutOff && was.Drained == m.Drained && was.Leaving == m.Leaving
 		p.machines[m.ID] = m

@@ -12,8 +12,12 @@ func (h *hints) sighting(id fleet.MachineID, v fleet.VolumeID) detect.Sighting {
 }
 
 func (h *hints) sightAt(now time.Time) detect.Sight {
+	ordered := h.picture.Load().maintenance
 	return func(id fleet.MachineID, v fleet.VolumeID) detect.Sighting {
 		s := detect.Sighting{Standing: h.judge.Of(id, now)}
+		if ordered.Covers(id, now) {
+			s.Health = detect.Maintained
+		}
 		if s.State == detect.Suspect && !h.machine(id).Suspect {
 			s.State = detect.Late // a look must not hurry before the planner's picture has that
 		}

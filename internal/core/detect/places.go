@@ -30,6 +30,8 @@ const (
 	Failing Health = "failing"
 	// Sick is a place whose network loses or delays packets. A cluster that can do without it takes it for dead.
 	Sick Health = "sick"
+	// Maintained is no verdict, but a person's word. It is left as a failing zone is, and its members are waited for.
+	Maintained Health = "maintenance"
 )
 
 // Verdict is the one zone, or the racks of one, that is not well. The zero value says that all are.

@@ -269,6 +269,8 @@ type Settings struct {
 	Rebalance *bool       `json:"rebalance,omitempty"`
 	Pause     *Pause      `json:"pause,omitempty"`
 	Drained   []MachineID `json:"drained,omitempty"`
+	// Maintenance is the last that began, until it is ended.
+	Maintenance *Maintenance `json:"maintenance,omitzero"`
 	// Mirror is the policy of each cluster that has none of its own.
 	Mirror MirrorPolicy `json:"mirror,omitempty"`
 	// SuspectAfter is as in Policy.

@@ -93,7 +93,10 @@ func (p *planner) secondCopy() fleet.VolumeID {
 
 // tend keeps one member running as itself if it can, and marks it for replacement if it can't.
 func (p *planner) tend(m fleet.Member, quorum message.MemberState, class admission.Class) {
-	waiting := p.waitForZone(m, quorum.Bytes)
+	waiting := p.waitForMaintenance(m)
+	if !waiting {
+		waiting = p.waitForZone(m, quorum.Bytes)
+	}
 	if waiting {
 		return
 	}

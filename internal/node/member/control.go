@@ -32,6 +32,7 @@ func (m *member) controlCalls() http.Handler {
 	api.FeedMember.HandleUpload(mux, m.feed)
 	api.HandOver.Handle(mux, m.handOver)
 	api.NoteSick.Handle(mux, m.noteSick)
+	api.SendClientsAway.Handle(mux, m.sendClientsAway)
 	api.NoteDown.Handle(mux, m.noteDown)
 	api.RaiseAlarm.Handle(mux, m.raiseAlarm)
 	api.ClearAlarm.Handle(mux, m.clearAlarm)

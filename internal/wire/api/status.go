@@ -66,6 +66,8 @@ type Status struct {
 	// Pause is the fleet's, and Paused has the clusters' own. Only pauses in force are listed.
 	Pause  *fleet.Pause                      `json:"pause,omitempty"`
 	Paused map[fleet.ClusterName]fleet.Pause `json:"paused,omitempty"`
+	// Maintenance is set while a place is in it.
+	Maintenance *fleet.Maintenance `json:"maintenance,omitzero"`
 	// Draining counts the volumes that each drained machine still has.
 	Draining map[fleet.MachineID]int `json:"draining,omitempty"`
 	// DrainingMirrors counts the mirrors that each still keeps, if it has any.

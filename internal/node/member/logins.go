@@ -38,6 +38,7 @@ type logins struct {
 	// began is when the process started. For tokenIdle it can't know which were in use then.
 	began     time.Time
 	passwords passwords
+	untold    untold
 
 	mu   sync.Mutex
 	used map[string]time.Time
@@ -81,21 +82,22 @@ func (l *logins) takeNews(now time.Time) []string {
 	return slices.Collect(maps.Keys(l.news))
 }
 
-// shareLogins keeps a token that is in use here good at the other members.
+// shareLogins keeps a token that is in use here good at the other members, and learns of their logins.
 func (m *member) shareLogins(ctx context.Context) {
+	go m.fetchMatches(ctx)
 	for pace.Sleep(ctx, shareLoginsEvery) {
 		if news := m.logins.takeNews(time.Now()); len(news) > 0 {
-			m.tellOfLogins(ctx, news, changeTimeout)
+			m.tellOfLogins(ctx, news)
 		}
 	}
 }
 
-// tellWait is how long a login waits for the other members to hear of it.
+// tellWait bounds a call that only passes news on, and is made again if it fails.
 const tellWait = 300 * time.Millisecond
 
-// tellOfLogins waits up to limit. A member that misses the news makes the client log in again, at worst.
-func (m *member) tellOfLogins(ctx context.Context, serials []string, limit time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+// tellOfLogins may fail. A member that misses the news makes the client log in again, at worst.
+func (m *member) tellOfLogins(ctx context.Context, serials []string) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	m.toPeers(func(address string, ref peerRef) {
 		_, _ = noteLogins.Call(ctx, m.peers, address, loginsRequest{ref, serials})

@@ -20,20 +20,41 @@ import (
 // and etcd's Go client logs in for every stream that it opens, so after an outage all come together.
 var hashing = make(chan struct{}, max(1, min(runtime.NumCPU(), maxProcs)/2))
 
-// passwords has, for each user, a keyed digest of the last password that matched and the hash that it
-// matched. That makes a repeated login cheap. It never leaves the process.
+// passwords has each user's last match, which makes a repeated login cheap. They are only ever in members' memory.
 type passwords struct{ matched sync.Map }
 
-var passwordKey = []byte(rand.Text())
+// match is a salted digest of a password, and of the hash that it matched.
+type match struct {
+	User   string `json:"user"`
+	Salt   string `json:"salt"`
+	Digest []byte `json:"digest"`
+}
+
+func digestOf(salt, password string, hash []byte) []byte {
+	mac, ofHash := hmac.New(sha256.New, []byte(salt)), sha256.Sum256(hash)
+	mac.Write(append(ofHash[:], password...))
+	return mac.Sum(nil)
+}
+
+// of returns a user's last match, or one that no password has.
+func (p *passwords) of(user string) match {
+	found, _ := p.matched.Load(user)
+	last, _ := found.(match)
+	return last
+}
+
+func (p *passwords) all() (all []match) {
+	for _, last := range p.matched.Range {
+		all = append(all, last.(match))
+	}
+	return all
+}
 
 // check calls compare unless this password is known to match that hash.
 func (p *passwords) check(ctx context.Context, user, password string, hash []byte, compare func() error) error {
-	mac, ofHash := hmac.New(sha256.New, passwordKey), sha256.Sum256(hash)
-	mac.Write(append(ofHash[:], password...))
-	digest := mac.Sum(nil)
 	known := func() bool {
-		last, found := p.matched.Load(user)
-		return found && hmac.Equal(last.([]byte), digest)
+		last := p.of(user)
+		return hmac.Equal(last.Digest, digestOf(last.Salt, password, hash))
 	}
 	if known() {
 		return nil
@@ -44,7 +65,8 @@ func (p *passwords) check(ctx context.Context, user, password string, hash []byt
 		}
 		err := compare()
 		if err == nil {
-			p.matched.Store(user, digest)
+			salt := rand.Text()
+			p.matched.Store(user, match{user, salt, digestOf(salt, password, hash)})
 		}
 		return err
 	})
@@ -104,7 +126,7 @@ func (m *member) authenticate(ctx context.Context, req *pb.AuthenticateRequest) 
 		return nil, err
 	}
 	m.logins.note(serial, true, time.Now())
-	m.tellOfLogins(ctx, []string{serial}, tellWait) // the client's next call may go to another
+	m.announce(serial, m.logins.passwords.of(req.Name))
 	header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.node.MemberID()), Revision: m.node.KV().Rev(), RaftTerm: m.node.Term()}
 	return &pb.AuthenticateResponse{Header: header, Token: m.sign(req.Name, serial, hash)}, nil
 }

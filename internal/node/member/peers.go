@@ -109,6 +109,7 @@ func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	seeOff.Handle(mux, m.seeClientsOff)
 	noteLogins.Handle(mux, m.noteLogins)
 	askLogin.Handle(mux, m.answerLogin)
+	swapMatches.Handle(mux, m.swapMatches)
 	askOpen.Handle(mux, m.answerOpen)
 	askReplaces.Handle(mux, m.answerReplaces)
 	ping.Handle(mux, m.answerPing)

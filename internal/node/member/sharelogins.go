@@ -1,0 +1,101 @@
+package member
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// etcd's Go client logs in for each stream that it opens, so all the clients of a dead member do so together at the
+// next. That one must not hash their passwords again, nor wait for the dead: their leases would run out meanwhile.
+
+// swapMatches tells a member of passwords that have matched, and may ask for all that it knows of.
+var swapMatches = rpc.New[matchesRequest, []match]("peer/matches", pki.Member)
+
+type matchesRequest struct {
+	peerRef
+	Matches []match `json:"matches"`
+	WantAll bool    `json:"wantAll"`
+}
+
+// untold are the logins here of which the other members have yet to hear.
+type untold struct {
+	mu      sync.Mutex
+	serials []string
+	matches map[string]match
+	// telling is set while a goroutine sends them.
+	telling bool
+}
+
+// announce has the others told of a login soon. Until then they would ask about its token.
+func (m *member) announce(serial string, password match) {
+	u := &m.logins.untold
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.matches == nil {
+		u.matches = map[string]match{}
+	}
+	u.serials, u.matches[password.User] = append(u.serials, serial), password
+	if !u.telling {
+		u.telling = true
+		go m.tellUntold()
+	}
+}
+
+func (u *untold) take() (serials []string, matches []match) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, password := range u.matches {
+		matches = append(matches, password)
+	}
+	serials, u.serials, u.matches, u.telling = u.serials, nil, nil, len(u.serials) > 0
+	return serials, matches
+}
+
+// tellUntold sends one batch at a time, so that a crowd of logins opens no crowd of connections.
+func (m *member) tellUntold() {
+	for serials, matches := m.logins.untold.take(); len(serials) > 0; serials, matches = m.logins.untold.take() {
+		ctx, cancel := context.WithTimeout(context.Background(), askWait)
+		m.toPeers(func(address string, ref peerRef) { // one that misses it asks about the token, and hashes the password
+			_, _ = noteLogins.Call(ctx, m.peers, address, loginsRequest{ref, serials})
+			_, _ = swapMatches.Call(ctx, m.peers, address, matchesRequest{peerRef: ref, Matches: matches})
+		})
+		cancel()
+	}
+}
+
+// fetchMatches learns of the passwords that matched before this member started.
+func (m *member) fetchMatches(ctx context.Context) {
+	if m.gate.Await(ctx, math.MaxInt64) != nil || !m.node.AuthStore().IsAuthEnabled() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	m.toPeers(func(address string, ref peerRef) {
+		matches, _ := swapMatches.Call(ctx, m.peers, address, matchesRequest{peerRef: ref, WantAll: true}) // another may answer
+		m.takeMatches(matches)
+	})
+}
+
+func (m *member) swapMatches(_ context.Context, req matchesRequest) ([]match, error) {
+	if err := m.expectPeer(req.peerRef); err != nil {
+		return nil, err
+	}
+	for _, password := range req.Matches {
+		m.logins.passwords.matched.Store(password.User, password)
+	}
+	if !req.WantAll {
+		return nil, nil
+	}
+	return m.logins.passwords.all(), nil
+}
+
+// takeMatches keeps what this member has, which is no older.
+func (m *member) takeMatches(matches []match) {
+	for _, password := range matches {
+		m.logins.passwords.matched.LoadOrStore(password.User, password)
+	}
+}

@@ -140,6 +140,7 @@ type framedConn struct {
 	// header is that of the last frame, of which have bytes are written. left are the bytes after it that are not.
 	header     [9]byte
 	have, left int
+	pings      bandwidthPings
 	// then is set while a GOAWAY is due, and gone once one has been written.
 	then func()
 	gone bool
@@ -148,8 +149,13 @@ type framedConn struct {
 func (f *framedConn) Write(p []byte) (int, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	n, err := f.Conn.Write(p)
-	for rest := p[:n]; len(rest) > 0; {
+	wire := f.pings.filter(p, f.betweenFrames())
+	if len(wire) == 0 {
+		return len(p), nil
+	} else if _, err := f.Conn.Write(wire); err != nil {
+		return 0, err
+	}
+	for rest := wire; len(rest) > 0; {
 		if f.have == len(f.header) && f.left == 0 {
 			f.have = 0
 		}
@@ -165,7 +171,7 @@ func (f *framedConn) Write(p []byte) (int, error) {
 		rest = rest[took:]
 	}
 	f.goAwayIfDue()
-	return n, err
+	return len(p), nil
 }
 
 func (f *framedConn) goAway(then func()) {
@@ -178,10 +184,14 @@ func (f *framedConn) goAway(then func()) {
 	f.goAwayIfDue()
 }
 
-func (f *framedConn) goAwayIfDue() {
+func (f *framedConn) betweenFrames() bool {
 	kind, flags := http2.FrameType(f.header[3]), http2.Flags(f.header[4])
 	midHeaders := (kind == http2.FrameHeaders || kind == http2.FrameContinuation) && !flags.Has(http2.FlagHeadersEndHeaders)
-	if f.then == nil || f.gone || f.have < len(f.header) || f.left > 0 || midHeaders {
+	return f.have == len(f.header) && f.left == 0 && !midHeaders
+}
+
+func (f *framedConn) goAwayIfDue() {
+	if f.then == nil || f.gone || !f.betweenFrames() {
 		return
 	}
 	// With the highest stream ID it refuses no call, not even one that is on its way.

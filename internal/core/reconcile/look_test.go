@@ -51,6 +51,21 @@ func TestAnAlarmThatComesInAReportSparesAnEarlyLookASecond(t *testing.T) {
 	require.Equal(t, fleet.Closing, one[Write](g).Next.Phase)
 }
 
+func TestTheAlarmOfABlockedClusterSparesNoSecondLook(t *testing.T) {
+	g := newRig(t)
+	g.record.Blocked = &fleet.Block{}
+	closed := g.record.Clone()
+	closed.Phase = fleet.Closing
+	g.decision = plan.Decision{Record: &closed}
+	g.lose(detect.Suspect, "a", "b")
+	g.sightings["c"].Alarm = true
+	g.step(Start{})
+	g.beginLook()
+	g.step(leads(one[AskAgent](g)))
+	g.step(one[FindBackup](g).Answer(nil, nil))
+	require.Empty(t, take[Write](g))
+}
+
 func TestAnAlarmFromBeforeTheLeadersLastReportSparesNoSecondLook(t *testing.T) {
 	g := newRig(t)
 	closed := g.record.Clone()

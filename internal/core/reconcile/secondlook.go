@@ -25,7 +25,7 @@ func (l *look) needsSecondLook(next *fleet.Cluster) bool {
 }
 
 // hintsAtQuorum reports whether the voters that answered say that they have a leader. A minority's own alarm
-// outweighs that, so a hot recovery still takes one look.
+// outweighs that, so a hot recovery still takes one look. In a cluster that was blocked, the alarm may be minutes old.
 func (l *look) hintsAtQuorum() bool {
 	var voters, answered int
 	var led, alarm bool
@@ -40,7 +40,7 @@ func (l *look) hintsAtQuorum() bool {
 			led, alarm = led || word.Leader != 0, alarm || word.Alarm || l.seen.Volumes[q.volume].Alarm
 		}
 	}
-	return led && (!alarm || answered >= fleet.Majority(voters))
+	return led && (!alarm || answered >= fleet.Majority(voters) || l.cluster.Blocked != nil)
 }
 
 // ledSinceAlarm reports whether a voter whose machine is missed still led well after each alarm began. Those alarms are

@@ -358,7 +358,7 @@ func (w *world) keptUnheld(p *pass, d plan.Decision) {
 }
 
 // decidedUnawares ends a run in which an old ledger begins a generation or releases a mirror, with volumes in reach and none
-// of them showing what it had missed, or with none left. Nothing can tell that from the truth.
+// of them showing what it had missed, or with only the archive left for a base. Nothing can tell that from the truth.
 func (w *world) decidedUnawares(p *pass) {
 	m, c := w.truth.missed, p.Cluster
 	looked := slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return p.Volumes[m.Volume].Agent != nil }) ||
@@ -369,7 +369,7 @@ func (w *world) decidedUnawares(p *pass) {
 		w.end("with an old ledger that lost a release, which no volume in reach showed")
 	}
 	noneLeft := !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return w.volume(m.Volume) != nil && w.volume(m.Volume).exists() })
-	if (m.generation > c.Generation || m.opened > c.Opened) && !m.shown && (looked || c.Override != nil || c.Opened != 0 && noneLeft) {
+	if (m.generation > c.Generation || m.opened > c.Opened) && !m.shown && (looked || c.Override != nil || c.Opened != 0 && (noneLeft || p.Archive != nil)) {
 		w.end("with an old ledger that no volume in reach showed, from phase " + string(m.phase))
 	}
 }

@@ -114,10 +114,7 @@ func (m *member) shutClusterSurely(ctx context.Context) {
 
 // verdictOfOthers takes the leader's word, or as the leader that of the first follower to give one.
 func (m *member) verdictOfOthers(ctx context.Context) sums.Verdict {
-	others := m.otherVoters()
-	if leader := fleet.MemberID(m.node.Lead()); slices.Contains(others, leader) {
-		others = []fleet.MemberID{leader}
-	}
+	others := referees(m.node.id(), fleet.MemberID(m.node.Lead()), m.otherVoters())
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	verdicts := make(chan sums.Verdict, len(others))
@@ -133,6 +130,11 @@ func (m *member) verdictOfOthers(ctx context.Context) sums.Verdict {
 		}
 	}
 	return sums.Unknown
+}
+
+// referees are none for a joiner that has yet to learn of its leader's entry. The voters that it knows may be long dead.
+func referees(self, leader fleet.MemberID, others []fleet.MemberID) []fleet.MemberID {
+	return slices.DeleteFunc(others, func(other fleet.MemberID) bool { return leader != self && other != leader })
 }
 
 // vouch asks every voter, since this copy and the leader's may be wrong alike.

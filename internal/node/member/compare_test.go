@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
@@ -40,4 +41,10 @@ func TestACopyThatGetsNoVerdictAnswersNobody(t *testing.T) {
 		require.False(t, wrong.answersWith("balance", wrongValue), "it answers with a value that nobody wrote")
 	}
 	require.False(t, wrong.state().Serving(wrong.Identity.Member), "so the operator restarts no other member meanwhile")
+}
+
+func TestAJoinerWaitsForNoVoterThatItsLeaderHasReplaced(t *testing.T) {
+	require.Equal(t, []fleet.MemberID{2, 3}, referees(1, 1, []fleet.MemberID{2, 3}))
+	require.Equal(t, []fleet.MemberID{3}, referees(1, 3, []fleet.MemberID{2, 3}))
+	require.Empty(t, referees(1, 4, []fleet.MemberID{2, 3}))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/cli/review"
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 )
 
@@ -58,7 +59,7 @@ func TestStockEtcdctlThroughARecovery(t *testing.T) {
 	u.run("sim", "kill", "z0")
 	u.await(message.Healthy, 2)
 	recovered := time.Now()
-	require.GreaterOrEqual(t, report[[]review.Outage](t, u, "report")[0].Seconds, message.AlarmAfter.Seconds()*3/4, "the second of suspicion is downtime too")
+	require.GreaterOrEqual(t, report[[]review.Outage](t, u, "report")[0].Seconds, fleet.DefaultSuspectAfter.Seconds(), "the time of suspicion is downtime too")
 	for i := range 10 {
 		order(10 + i)
 	}

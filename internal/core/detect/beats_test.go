@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 )
 
 // beating is a fleet that beats to three judges, of which the first is in z0. It moves a millisecond at a time.
@@ -159,6 +160,18 @@ func TestAPlaceThatFallsSilentIsDownAtOnce(t *testing.T) {
 			require.Empty(t, f.judges[2].Down())
 		})
 	}
+}
+
+func TestAnOutageIsDatedFromThePlacesLastBeat(t *testing.T) {
+	f := newBeating(3, 2, 3)
+	f.pass(Beat - time.Millisecond) // since the machine's last report
+	died := f.now
+	f.requireFastVerdict(t, "zone/z0", "z0")
+	c := fleet.Cluster{State: fleet.State{Members: []fleet.Member{{Role: fleet.Voter, Machine: "z0r0m0"}}}}
+	span := Outage(c, f.now, func(id fleet.MachineID, _ fleet.VolumeID) Sighting {
+		return Sighting{Standing: f.judges[2].Of(id, f.now), VolumeHint: message.VolumeHint{Serving: true}}
+	})
+	require.WithinDuration(t, died, span.From, ListenEvery)
 }
 
 func TestMembersAreWarnedOnceAndInTimeToAskTheirPeers(t *testing.T) {

@@ -80,20 +80,20 @@ func (j *Judge) Agree(now time.Time, operators int) (fallen Down) {
 	}
 	for _, p := range j.beats.places {
 		if fallen[p.place] {
-			j.miss(p.machines, now)
+			j.miss(p, now)
 		}
 	}
 	j.down.Store(&down)
 	return fallen
 }
 
-func (j *Judge) miss(machines []fleet.MachineID, now time.Time) {
+func (j *Judge) miss(p *listened, now time.Time) {
 	j.sweeping.Lock()
 	defer j.sweeping.Unlock()
-	for _, id := range machines {
+	for _, id := range p.machines {
 		m := j.entry(id)
 		m.Lock()
-		m.missed, m.skipUntil, m.sparedUntil = now, time.Time{}, time.Time{}
+		m.missed, m.fell, m.skipUntil, m.sparedUntil = now, p.heard, time.Time{}, time.Time{}
 		m.Unlock()
 	}
 }

@@ -22,6 +22,8 @@ type Standing struct {
 	State State
 	// Age is how long it has gone unheard.
 	Age time.Duration
+	// Outlived is the part of that in which its place still beat, if that has been taken for down since.
+	Outlived time.Duration
 	// Excused is set if that means nothing yet: the judge has never heard it, or hears live machines as late.
 	Excused bool
 	// CutOff is set if it is alive, and this operator's requests don't get through.

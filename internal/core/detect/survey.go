@@ -236,7 +236,7 @@ func Outage(c fleet.Cluster, now time.Time, sight Sight) fleet.Span {
 		seen := sight(m.Machine, m.Volume)
 		span := fleet.Span{From: seen.OutFrom.Time(), To: seen.OutTo.Time()}
 		if seen.State >= Suspect && seen.Serving {
-			span = fleet.Span{From: now.Add(-seen.Age).UTC()}
+			span = fleet.Span{From: now.Add(seen.Outlived - seen.Age).UTC()}
 		}
 		spans = append(spans, span)
 	}

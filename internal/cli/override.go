@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -94,6 +95,10 @@ type overrideResult struct {
 	refused bool
 }
 
+// adviceForFile replaces advice to add a flag that -f does not go with.
+var adviceForFile = strings.NewReplacer(
+	"add --confirm-stopped", "set its confirmStopped to true in the file", "add --accept-damage", "override it by itself, with --accept-damage")
+
 // overrideMany judges each plan by itself: one cluster's new evidence does not hold up the others.
 func (g *globals) overrideMany(cmd *cobra.Command, client *access.Client, file string, common message.OverrideRequest) error {
 	requests, err := readPlanFile(file)
@@ -107,7 +112,7 @@ func (g *globals) overrideMany(cmd *cobra.Command, client *access.Client, file s
 		if fleet.ReasonOf(err) == fleet.Denied || errors.Is(err, access.ErrNoOperator) {
 			return result, err
 		} else if err != nil {
-			result.Error = err.Error()
+			result.Error = adviceForFile.Replace(err.Error())
 		}
 		return result, nil
 	})

@@ -79,9 +79,12 @@ func importCommand(g *globals) *cobra.Command {
 			if im.scratch, err = os.MkdirTemp("", "requorum-import"); err != nil {
 				return err
 			}
-			if len(paths) == 1 && len(wals) == 0 && rescue.IsSnapshot(paths[0]) {
+			switch alone := len(paths) == 1 && len(wals) == 0; {
+			case alone && isPipe(paths[0]):
+				err = im.fromPipe(ctx, paths[0])
+			case alone && rescue.IsSnapshot(paths[0]):
 				err = im.fromSnapshot(ctx, paths[0])
-			} else {
+			default:
 				err = im.fromDirs(ctx, in, g.dir)
 			}
 			_ = os.RemoveAll(im.scratch)
@@ -110,6 +113,30 @@ func importCommand(g *globals) *cobra.Command {
 	f.StringVar(&im.backupURL, "backup-url", "", "the fleet's backup store, if this host reaches it by another `URL` than the operators do")
 	f.DurationVar(&wait, "wait", 30*time.Minute, "how long to wait for the cluster to take writes; 0 does not wait")
 	return cmd
+}
+
+func isPipe(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode()&os.ModeNamedPipe != 0
+}
+
+// fromPipe saves a snapshot first, since it is read several times.
+func (im *importer) fromPipe(ctx context.Context, path string) error {
+	pipe, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer pipe.Close()
+	defer context.AfterFunc(ctx, func() { _ = pipe.Close() })()
+	saved, err := os.Create(filepath.Join(im.scratch, "piped"))
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(saved, pipe)
+	if err := errors.Join(err, saved.Close()); err != nil {
+		return err
+	}
+	return im.fromSnapshot(ctx, saved.Name())
 }
 
 func (im *importer) fromSnapshot(ctx context.Context, path string) error {

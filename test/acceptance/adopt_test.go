@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -188,11 +189,27 @@ func TestAbortAndAFileOfAdoptions(t *testing.T) {
 	other.requireAsItWas()
 	u.eventually(func(t *assert.CollectT) { require.Len(t, report[[]message.Summary](t, u, "list"), 1) })
 	u.run("adopt", "start", "-f", file)
+	shop := u.dialShop("")
+	quiet := shop.Watch(t.Context(), "quiet", clientv3.WithCreatedNotify())
+	<-quiet
+	require.NoError(t, old.write())
 	last, err := old.root.Put(t.Context(), "last", "")
 	require.NoError(t, err)
+	_, err = old.root.Compact(t.Context(), last.Header.Revision)
+	require.NoError(t, err)
 	require.Equal(t, 2, strings.Count(u.run("adopt", "cutover", "-f", file), "takes writes"))
-	kept, err := u.dialShop("").Get(t.Context(), "last")
+	kept, err := shop.Get(t.Context(), "last")
 	require.NoError(t, err)
 	require.Equal(t, last.Header.Revision, kept.Kvs[0].ModRevision)
 	require.Less(t, kept.Header.Revision, last.Header.Revision+1000, "a name that was used before makes no leap")
+	_, err = shop.Put(t.Context(), "quiet", "")
+	require.NoError(t, err)
+	for news := <-quiet; len(news.Events) == 0; news = <-quiet {
+		require.True(t, news.IsProgressNotify(), "a watch that has been quiet since before a compaction resumes too: %v", news.Err())
+	}
+
+	saved := filepath.Join(t.TempDir(), "shop.db")
+	u.run("adopt", "export", "shop", saved, "--for", "3.7")
+	piped := must(t, exec.Command("sh", "-c", `cat "$1" | "$0" import piped /dev/stdin --wait 0 --dir "$2"`, u.binary, saved, u.dir))
+	require.Contains(t, piped, "Imported piped at revision")
 }

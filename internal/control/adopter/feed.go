@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coreos/go-semver/semver"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,9 @@ const (
 	// pointEvery is how long a new member may take to learn where the old cluster is.
 	pointEvery = time.Second
 )
+
+// trueProgressFrom is the first etcd that never reports a watch's progress ahead of its events.
+var trueProgressFrom = semver.Version{Major: 3, Minor: 5, Patch: 13}
 
 // copyOf is what an attempt knows of the new cluster.
 type copyOf struct {
@@ -168,6 +172,8 @@ func (t *attempt) point(ctx context.Context, hold time.Duration) error {
 	if c.UID != t.claimed.UID {
 		return nil
 	}
+	source, trueProgress := t.claimed.Source, !semver.New(t.claimed.Version).LessThan(trueProgressFrom)
+	source.Peer = adoption.Keys{} // which may be an authority's, and no member needs
 	var calls errgroup.Group
 	var inUse atomic.Bool
 	for _, m := range c.Members {
@@ -175,7 +181,7 @@ func (t *attempt) point(ctx context.Context, hold time.Duration) error {
 			continue
 		}
 		calls.Go(func() error {
-			reply, err := api.RelayTo.Call(ctx, t.Members, m.Address.Control, api.RelayRequest{Identity: c.Identity(m), Source: t.claimed.Source, Hold: hold})
+			reply, err := api.RelayTo.Call(ctx, t.Members, m.Address.Control, api.RelayRequest{Identity: c.Identity(m), Source: source, Hold: hold, TrueProgress: trueProgress})
 			inUse.CompareAndSwap(false, reply.InUse)
 			if errors.Is(err, rpc.ErrNoSuchCall) { // it would take writes of its own
 				return fatal{fleet.Refuse(fleet.Mismatch, "the machine %s runs an earlier release of Requorum: finish the upgrade first", m.Machine)}

@@ -81,7 +81,10 @@ func (a *Adopter) survey(ctx context.Context, req api.AdoptRequest, was adoption
 		if err := checkMember(m, s.StatusResponse); err != nil {
 			return r, err
 		}
-		r.Version, bytes = max(r.Version, s.Version), max(bytes, s.DbSize)
+		bytes = max(bytes, s.DbSize)
+		if r.Version == "" || semver.New(s.Version).LessThan(*semver.New(r.Version)) {
+			r.Version = s.Version
+		}
 		// So that one URL is enough to give, and its member may die.
 		if more := append(slices.Clip(r.Source.Endpoints), s.url); !slices.Contains(r.Source.Endpoints, s.url) && checkSource(adoption.Source{Endpoints: more}) == nil {
 			r.Source.Endpoints = more
@@ -103,7 +106,7 @@ func (a *Adopter) adopting(r adoption.Record) fleet.ClusterName {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for name, other := range a.records {
-		if name != r.Spec.Name && other.Stage.Seated() && other.OldID == r.OldID && slices.Contains(other.OldPeers, r.OldPeers[0]) {
+		if name != r.Spec.Name && other.Stage.Seated() && other.OldID == r.OldID && slices.Contains(r.OldPeers, other.OldPeers[0]) {
 			return name
 		}
 	}

@@ -64,7 +64,8 @@ type Record struct {
 	// OldID is the old cluster's own. OldPeers are its members' peer URLs, which answer even with no quorum.
 	OldID    uint64   `json:"oldID"`
 	OldPeers []string `json:"oldPeers"`
-	Version  string   `json:"version"`
+	// Version is the lowest that any of them runs.
+	Version string `json:"version"`
 	// Ordered is the ticket of a person's last order.
 	Ordered fleet.Ticket `json:"ordered"`
 

@@ -114,7 +114,7 @@ func (m *member) relayTo(_ context.Context, req api.RelayRequest) (reply api.Rel
 		return reply, fleet.Refuse(fleet.Invalid, "the old cluster has no address")
 	}
 	if relay := m.lessor.relay.Load(); relay != nil {
-		reply.InUse = relay.Point(req.Source)
+		reply.InUse = relay.Point(req.Source, req.TrueProgress)
 		if req.Hold > 0 {
 			relay.Hold(req.Hold)
 		}
@@ -178,7 +178,13 @@ func (m *member) relayingStreams(clients *clientListener, next grpc.StreamServer
 			ctx, end := context.WithCancel(s.Context())
 			defer end()
 			defer context.AfterFunc(clients.leaving, end)()
-			err := relay.Stream(streamIn{s, ctx}, info)
+			var relayed grpc.ServerStream = streamIn{s, ctx}
+			var part func(func())
+			if info.FullMethod == pb.Watch_Watch_FullMethodName {
+				watches := newPartingWatches(relayed)
+				relayed, part = watches, func(ask func()) { watches.partBy(ctx, m.compactedTo, ask) }
+			}
+			err := relay.Stream(relayed, info.FullMethod, part)
 			if err != nil && clients.leaving.Err() != nil {
 				return livegate.Refuse(ctx, errors.New("this member is stopping"))
 			} else if !errors.Is(err, oldetcd.ErrOpened) {

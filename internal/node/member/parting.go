@@ -46,12 +46,17 @@ func newPartingWatches(inner grpc.ServerStream) *partingWatches {
 
 // part returns when the stream may end.
 func (s *partingWatches) part(ctx context.Context, compacted func() fleet.Revision) {
+	s.partBy(ctx, compacted, s.progress.Request)
+}
+
+// partBy is part for any way of asking for the progress.
+func (s *partingWatches) partBy(ctx context.Context, compacted func() fleet.Revision, ask func()) {
 	ctx, cancel := context.WithTimeout(ctx, partingWait)
 	defer cancel()
 	go func() { // the store is locked for as long as a snapshot takes to apply
 		defer s.answer()
 		for due := s.begin(compacted()); due; due = pace.Sleep(ctx, askProgressEvery) {
-			s.progress.Request()
+			ask()
 		}
 	}()
 	select {

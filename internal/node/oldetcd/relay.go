@@ -3,11 +3,11 @@ package oldetcd
 import (
 	"context"
 	"errors"
-	"io"
 	"math"
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,6 +32,8 @@ const (
 	// drainWait bounds the wait for the calls in flight, since a Lock may wait for ever.
 	drainWait       = 150 * time.Millisecond
 	loginAgainAfter = 100 * time.Millisecond
+	// closeAfter leaves the streams time for their last words.
+	closeAfter = 5 * time.Second
 )
 
 // ErrOpened says that a call was not passed on, and that the member's own cluster now answers it.
@@ -48,6 +50,8 @@ type Relay struct {
 	shut    context.Context
 	open    context.CancelFunc
 	changed *notify.Notifier
+
+	trueProgress atomic.Bool
 
 	mu     sync.Mutex
 	to     *target
@@ -84,8 +88,9 @@ func (r *Relay) Pointed() bool {
 	return r.to != nil
 }
 
-// Point says where the old cluster is, and reports whether any client relies on the relay.
-func (r *Relay) Point(s adoption.Source) (inUse bool) {
+// Point says where the old cluster is, and whether its reports of progress can be trusted. It reports whether any client relies on the relay.
+func (r *Relay) Point(s adoption.Source, trueProgress bool) (inUse bool) {
+	r.trueProgress.Store(trueProgress)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.to == nil || !reflect.DeepEqual(r.to.Source, s) {
@@ -140,8 +145,8 @@ func (r *Relay) leave(k kind) {
 	r.used = time.Now()
 }
 
-// pass runs a call on the old cluster, as the user that the client would be here.
-func (r *Relay) pass(ctx context.Context, k kind, call func(context.Context, *grpc.ClientConn) error) error {
+// pass runs a call on the old cluster, as the user that the client would be here. The opening ends it, after lastWords.
+func (r *Relay) pass(ctx context.Context, k kind, lastWords func(), call func(context.Context, *grpc.ClientConn) error) error {
 	to, err := r.enter(ctx, k)
 	if err != nil {
 		return err
@@ -149,7 +154,10 @@ func (r *Relay) pass(ctx context.Context, k kind, call func(context.Context, *gr
 	defer r.leave(k)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(r.shut, cancel)()
+	defer context.AfterFunc(r.shut, func() {
+		lastWords()
+		cancel()
+	})()
 
 	fields, user := metadata.MD{}, certifiedUser(ctx)
 	for _, name := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
@@ -199,7 +207,10 @@ func (t *target) client(life context.Context, loggedIn bool) (*clientv3.Client, 
 		if err != nil {
 			return nil, err
 		}
-		context.AfterFunc(life, func() { _ = client.Close() })
+		context.AfterFunc(life, func() {
+			time.Sleep(closeAfter)
+			_ = client.Close()
+		})
 		t.clients[loggedIn] = client
 	}
 	return t.clients[loggedIn], nil
@@ -209,7 +220,7 @@ func (t *target) client(life context.Context, loggedIn bool) (*clientv3.Client, 
 func (r *Relay) Unary(ctx context.Context, method string, req any, changes bool) (any, error) {
 	makeLinearizable(req)
 	reply := new(emptypb.Empty) // which keeps the fields that it does not know, and so any message
-	err := r.pass(ctx, single, func(ctx context.Context, conn *grpc.ClientConn) error {
+	err := r.pass(ctx, single, func() {}, func(ctx context.Context, conn *grpc.ClientConn) error {
 		for {
 			// etcd's client ends its watches for good if a login fails as it resumes them.
 			err := conn.Invoke(ctx, method, req, reply, unbounded...)
@@ -236,38 +247,4 @@ func makeLinearizable(req any) {
 			makeLinearizable(op.GetRequestRange())
 		}
 	}
-}
-
-// Stream passes a stream on, until either end closes it or the cluster opens.
-func (r *Relay) Stream(client grpc.ServerStream, info *grpc.StreamServerInfo) error {
-	return r.pass(client.Context(), stream, func(ctx context.Context, conn *grpc.ClientConn) error {
-		old, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, info.FullMethod, unbounded...)
-		if err != nil {
-			return err
-		}
-		go func() {
-			var req any = new(emptypb.Empty)
-			if info.FullMethod == pb.KV_RangeStream_FullMethodName {
-				req = new(pb.RangeRequest)
-			}
-			for client.RecvMsg(req) == nil {
-				makeLinearizable(req)
-				if old.SendMsg(req) != nil { // the receiving side learns why
-					return
-				}
-			}
-			_ = old.CloseSend() // it never fails
-		}()
-		for {
-			reply := new(emptypb.Empty)
-			if err := old.RecvMsg(reply); errors.Is(err, io.EOF) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			if err := client.SendMsg(reply); err != nil {
-				return err
-			}
-		}
-	})
 }

@@ -40,10 +40,10 @@ func TestAnElectionInTheOldClusterEndsNoWatch(t *testing.T) {
 	defer old.Stop()
 	r, ctx := NewRelay(), peer.NewContext(t.Context(), new(peer.Peer))
 	defer r.Open()
-	r.Point(adoption.Source{Endpoints: []string{"http://" + l.Addr().String()}})
+	r.Point(adoption.Source{Endpoints: []string{"http://" + l.Addr().String()}}, true)
 
 	_, err = r.Unary(ctx, pb.Auth_Authenticate_FullMethodName, new(pb.AuthenticateRequest), false)
 	require.NoError(t, err)
-	err = r.pass(ctx, stream, func(context.Context, *grpc.ClientConn) error { return rpctypes.ErrLeaderChanged }) // as the relay's own login fails
+	err = r.pass(ctx, stream, func() {}, func(context.Context, *grpc.ClientConn) error { return rpctypes.ErrLeaderChanged }) // as the relay's own login fails
 	require.Equal(t, codes.Unavailable, status.Code(err))
 }

@@ -85,6 +85,8 @@ type RelayRequest struct {
 	Identity fleet.Identity  `json:"identity"`
 	Source   adoption.Source `json:"source"`
 	Hold     time.Duration   `json:"hold,omitzero"`
+	// TrueProgress is set unless the old etcd may report a watch's progress ahead of its events.
+	TrueProgress bool `json:"trueProgress,omitzero"`
 }
 
 // RelayReply says whether the member has lately passed on a call.

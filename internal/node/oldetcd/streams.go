@@ -1,0 +1,87 @@
+package oldetcd
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/emptypb"
+)
+
+// Stream passes a stream on, until either end closes it or the cluster opens. A stream of watches then first calls part,
+// which may ask the old member for their progress. That needs no quorum.
+func (r *Relay) Stream(client grpc.ServerStream, method string, part func(askProgress func())) error {
+	requests := make(chan any)
+	lastWords := func() {
+		if part == nil || !r.trueProgress.Load() {
+			return
+		}
+		part(func() {
+			select {
+			case requests <- &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}:
+			default: // it is asked again
+			}
+		})
+	}
+	return r.pass(client.Context(), stream, lastWords, func(ctx context.Context, conn *grpc.ClientConn) error {
+		old, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, unbounded...)
+		if err != nil {
+			return err
+		}
+		go sendRequests(ctx, old, requests)
+		go readRequests(ctx, client, method, requests)
+		for {
+			var reply any = new(emptypb.Empty)
+			if method == pb.Watch_Watch_FullMethodName {
+				reply = new(pb.WatchResponse)
+			}
+			if err := old.RecvMsg(reply); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if err := client.SendMsg(reply); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// readRequests ends them with nil.
+func readRequests(ctx context.Context, client grpc.ServerStream, method string, requests chan<- any) {
+	for more := true; more; {
+		var req any = new(emptypb.Empty)
+		switch method {
+		case pb.KV_RangeStream_FullMethodName:
+			req = new(pb.RangeRequest)
+		case pb.Watch_Watch_FullMethodName:
+			req = new(pb.WatchRequest)
+		}
+		if client.RecvMsg(req) != nil {
+			req, more = nil, false
+		}
+		makeLinearizable(req)
+		select {
+		case requests <- req:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sendRequests leaves any failure for the receiving side to learn.
+func sendRequests(ctx context.Context, old grpc.ClientStream, requests <-chan any) {
+	for {
+		select {
+		case req := <-requests:
+			if req == nil || old.SendMsg(req) != nil {
+				_ = old.CloseSend() // it never fails
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

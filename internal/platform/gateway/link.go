@@ -25,11 +25,15 @@ type link struct {
 	answered atomic.Int64
 }
 
-func (l *link) heard() {
-	l.answered.Store(int64(time.Since(l.opened)))
-	if !l.to.answering.Load() {
-		l.to.answering.Store(true)
+func (l *link) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	if n > 0 {
+		l.answered.Store(int64(time.Since(l.opened)))
+		if !l.to.answering.Load() {
+			l.to.answering.Store(true)
+		}
 	}
+	return n, err
 }
 
 func (l *link) quiet() time.Duration { return time.Since(l.opened) - time.Duration(l.answered.Load()) }
@@ -46,5 +50,5 @@ func (l *link) carry(life context.Context, client net.Conn) {
 			sleep(last, finishWait-l.quiet())
 		}
 	})()
-	tcp.JoinHearing(ctx, client, l.Conn, l.heard)
+	tcp.Join(ctx, client, l)
 }

@@ -3,13 +3,17 @@ package tcp
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"time"
 )
 
-// acceptPause follows a failed accept, which is most likely for want of descriptors.
-const acceptPause = 100 * time.Millisecond
+const (
+	bufferSize = 16 << 10
+	// acceptPause follows a failed accept, which is most likely for want of descriptors.
+	acceptPause = 100 * time.Millisecond
+)
 
 // Serve handles each connection in a goroutine of its own, until ctx ends.
 func Serve(ctx context.Context, l net.Listener, handle func(net.Conn)) {
@@ -28,17 +32,15 @@ func Serve(ctx context.Context, l net.Listener, handle func(net.Conn)) {
 }
 
 // Join copies both ways until either connection or ctx ends, and then closes both.
-func Join(ctx context.Context, a, b net.Conn) { JoinHearing(ctx, a, b, func() {}) }
-
-// JoinHearing is Join, and calls heard whenever b has sent something.
-func JoinHearing(ctx context.Context, a, b net.Conn, heard func()) {
+func Join(ctx context.Context, a, b net.Conn) {
 	ctx, end := context.WithCancel(ctx)
-	copyAll := func(to, from net.Conn, passing func()) {
+	pump := func(to io.Writer, from io.Reader) {
 		defer end()
-		pump(to, from, passing)
+		// The wrappers rule out splice, which holds four more descriptors for each idle connection.
+		_, _ = io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, make([]byte, bufferSize))
 	}
-	go copyAll(a, b, heard)
-	go copyAll(b, a, func() {})
+	go pump(a, b)
+	go pump(b, a)
 	<-ctx.Done()
 	_, _ = a.Close(), b.Close()
 }

@@ -34,10 +34,10 @@ func joined(ctx context.Context, t *testing.T) (a, b net.Conn) {
 	return a, b
 }
 
-// There are more of them than large buffers, and each sender has gone before its last bytes are read.
+// Each sender has gone before its last bytes are read.
 func TestEveryByteReachesAReaderThatIsLate(t *testing.T) {
 	var all sync.WaitGroup
-	for range largeBuffers + 2 {
+	for range 4 {
 		from, to := joined(t.Context(), t)
 		sent := make([]byte, 16<<20+1)
 		_, _ = rand.Read(sent)

@@ -86,10 +86,23 @@ func checkCommand() *cobra.Command {
 	return cmd
 }
 
+func zoneCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "note-zone DIR NODE", Short: "Give a gateway the zone of its node", Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := connect()
+			if err != nil {
+				return err
+			}
+			return kubernetes.NoteZone(cmd.Context(), client, hosts.Site(args[0]), args[1])
+		},
+	}
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "requorum-kubernetes", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(controllerCommand(), prepareCommand(), checkCommand())
+	root.AddCommand(controllerCommand(), prepareCommand(), checkCommand(), zoneCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {

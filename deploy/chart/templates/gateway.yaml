@@ -23,6 +23,7 @@ spec:
       {{- include "requorum.podMetadata" (list .Values.gateway (dict "requorum.dev/part" "gateway")) | nindent 6 }}
     spec:
       {{- include "requorum.pod" . | nindent 6 }}
+      serviceAccountName: requorum-gateway
       automountServiceAccountToken: false
       nodeSelector: {{ toJson .Values.gateway.nodeSelector }}
       tolerations: [{operator: Exists}]
@@ -31,14 +32,19 @@ spec:
         - name: join
           {{- include "requorum.container" . | nindent 10 }}
           command: [requorum, join, /data, --token-file=/join/token, --gateway, --bind=0.0.0.0, --shared-port=2379]
-          # Kubernetes copies this label from the node, from 1.35 on. Before that the gateway has no zone.
-          args: ["--zone=$(ZONE)"]
-          env: [{name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}]
           resources: {{ toJson .Values.gateway.resources }}
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: tmp, mountPath: /tmp}
             - {name: join, mountPath: /join, readOnly: true}
+        - name: note-zone
+          {{- include "requorum.container" . | nindent 10 }}
+          command: [requorum-kubernetes, note-zone, /data, "$(NODE)"]
+          env: [{name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
+          resources: {{ toJson .Values.gateway.resources }}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: account, mountPath: /var/run/secrets/kubernetes.io/serviceaccount, readOnly: true}
       containers:
         - name: gateway
           {{- include "requorum.container" . | nindent 10 }}
@@ -53,4 +59,10 @@ spec:
       volumes:
         - {name: data, emptyDir: {}}
         - {name: tmp, emptyDir: {}}
+        # The gateway itself, which faces clients, gets no token.
+        - name: account
+          projected:
+            sources:
+              - serviceAccountToken: {path: token}
+              - configMap: {name: kube-root-ca.crt}
         - {name: join, secret: {secretName: requorum-join}}

@@ -1,4 +1,4 @@
-{{- range $name, $part := dict "controller" .Values.controller "operator" .Values.operators "machine" .Values.machines }}
+{{- range $name, $part := dict "controller" .Values.controller "operator" .Values.operators "machine" .Values.machines "gateway" .Values.gateway }}
 apiVersion: v1
 kind: ServiceAccount
 metadata:
@@ -51,6 +51,19 @@ kind: ClusterRoleBinding
 metadata: {name: requorum-installation-{{ .Release.Namespace }}}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: requorum-installation-{{ .Release.Namespace }}}
 subjects: [{kind: ServiceAccount, name: requorum-operator, namespace: {{ .Release.Namespace | quote }}}]
+---
+# A gateway prefers the members in its node's zone.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: requorum-zones-{{ .Release.Namespace }}}
+rules:
+  - {apiGroups: [""], resources: [nodes], verbs: [get]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: requorum-zones-{{ .Release.Namespace }}}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: requorum-zones-{{ .Release.Namespace }}}
+subjects: [{kind: ServiceAccount, name: requorum-gateway, namespace: {{ .Release.Namespace | quote }}}]
 ---
 # Bind this to the people who may give up acknowledged writes.
 apiVersion: rbac.authorization.k8s.io/v1

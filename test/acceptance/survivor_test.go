@@ -38,7 +38,7 @@ func TestStreamsOnTheSurvivorOutliveAHotRecovery(t *testing.T) {
 	status, err := u.etcd().Status(ctx, processes[i].ClientURL)
 	require.NoError(t, err)
 
-	// etcd's own client would hide a stream's end, by opening another. The stable address picks a member at random.
+	// etcd's own client would hide a stream's end, by opening another.
 	var conn *grpc.ClientConn
 	var watch pb.Watch_WatchClient
 	for reached := uint64(0); reached != status.Header.MemberId; {

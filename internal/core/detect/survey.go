@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -72,7 +73,7 @@ type Survey struct {
 	inSick int
 	// These are set if any voter says so.
 	alarm, frozen bool
-	// keeperless is set if a voter that had booted is stalled, and a keeper is suspect.
+	// keeperless is set if a voter that had booted is stalled, and a keeper of its own is suspect.
 	keeperless bool
 }
 
@@ -124,7 +125,8 @@ func (s Survey) Hurried() bool {
 
 // SurveyOf sums up the sightings of a cluster's voters.
 func SurveyOf(c fleet.Cluster, sight Sight) Survey {
-	s, bounded, halted := Survey{phase: c.Phase, hot: c.Origin.Hot}, 0, false
+	s, bounded := Survey{phase: c.Phase, hot: c.Origin.Hot}, 0
+	var halted []fleet.VolumeID
 	var ledFromUnwell, heirs bool
 	for _, m := range c.Members {
 		if m.Role != fleet.Voter {
@@ -146,7 +148,9 @@ func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 			}
 			s.alarm, s.frozen, s.Stalled = s.alarm || seen.Alarm, s.frozen || seen.Frozen, s.Stalled || seen.Stalled
 			// A start that waits is no reason to hurry: its mirror is released only by the proof that a hurry would end.
-			halted = halted || seen.Stalled && !seen.Starting
+			if seen.Stalled && !seen.Starting {
+				halted = append(halted, m.Volume)
+			}
 		}
 		if seen.Member == m.ID {
 			s.countMember(&c, &m, &seen.VolumeHint)
@@ -168,7 +172,8 @@ func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 	for _, m := range c.Mirrors {
 		if m.Awaited() && m.Of.Generation() == c.Generation {
 			keeper := sight(m.Keeper, "")
-			s.keeperless, s.Pressing = s.keeperless || halted && keeper.State >= Suspect, s.Pressing || keeper.Health == Sick
+			s.keeperless = s.keeperless || keeper.State >= Suspect && slices.Contains(halted, m.Of.Volume)
+			s.Pressing = s.Pressing || keeper.Health == Sick
 		}
 	}
 	s.Pressing = s.Pressing || s.inSick > s.spare() || ledFromUnwell && heirs

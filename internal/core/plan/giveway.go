@@ -137,15 +137,20 @@ func (p *planner) putBack() (pending bool) {
 // failedReadLasts is how long a failure to read a volume that was given up stands, so that the opening rests on no old one.
 const failedReadLasts = time.Second
 
+// dropFailedReads has them all read again once any is old. Two that took turns would never be recent together.
 func (p *planner) dropFailedReads(volumes []fleet.Member) {
-	for _, m := range volumes {
+	unread := slices.DeleteFunc(slices.Clone(volumes), func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
 		t := s.Testimony
-		unread := t != nil && t.Fault != nil && (!definite(t.Fault.Reason) || t.Fault.Reason == fleet.Empty) // a mount may be missing
-		if s.atHand() && unread && p.Now.Sub(s.TestifiedAt) > failedReadLasts {
-			s.Testimony = nil
-			p.Volumes[m.Volume] = s
-		}
+		return !s.atHand() || t == nil || t.Fault == nil || definite(t.Fault.Reason) && t.Fault.Reason != fleet.Empty // a mount may be missing
+	})
+	if !slices.ContainsFunc(unread, func(m fleet.Member) bool { return p.Now.Sub(p.Volumes[m.Volume].TestifiedAt) > failedReadLasts }) {
+		return
+	}
+	for _, m := range unread {
+		s := p.Volumes[m.Volume]
+		s.Testimony = nil
+		p.Volumes[m.Volume] = s
 	}
 }
 

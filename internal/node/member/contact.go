@@ -39,6 +39,8 @@ type hearing struct {
 	// ignored is a leader that is taken for dead, whatever it says.
 	ignored atomic.Uint64
 	told    atomic.Pointer[told]
+	// electing is held while a leader that is down is being replaced.
+	electing sync.Mutex
 
 	mu     sync.Mutex
 	leader api.Uptime

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -27,12 +28,36 @@ func (m *member) noteDown(ctx context.Context, down message.Down) (rpc.None, err
 	}
 	m.node.port.hearing.seek(down.Members)
 	m.askAfter(down.Members)
-	if !down.Early {
-		word := &told{down, api.Now()}
-		m.node.port.hearing.told.Store(word)
-		go m.heedDown(context.WithoutCancel(ctx), word)
+	if down.Early {
+		return rpc.None{}, nil
 	}
+	go m.heedDown(context.WithoutCancel(ctx), m.node.port.hearing.add(down))
 	return rpc.None{}, nil
+}
+
+// add joins a word to what still stands of the last. A zone may fall in pieces, and the words on those come in any order.
+func (h *hearing) add(down message.Down) *told {
+	now := api.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if last := h.told.Load(); last != nil && now.Sub(last.at) < detect.Timeout {
+		standing := func(ids []fleet.MemberID) []fleet.MemberID {
+			return slices.DeleteFunc(slices.Clone(ids), func(id fleet.MemberID) bool { return detect.Refuted(now.Sub(last.at), h.unheard(id, now)) })
+		}
+		down = message.Down{Members: union(down.Members, standing(last.Members)), Exited: union(down.Exited, standing(last.Exited)), Keepers: union(down.Keepers, last.Keepers)}
+	}
+	word := &told{down, now}
+	h.told.Store(word)
+	return word
+}
+
+func union[T cmp.Ordered](a, b []T) []T {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// unheard is called with the lock held.
+func (h *hearing) unheard(id fleet.MemberID, now api.Uptime) time.Duration {
+	return now.Sub(max(h.of(id).raft, h.of(id).answer))
 }
 
 // seek notes that those peers are being asked for a sign of life, unless a question of this trouble is still open.
@@ -56,11 +81,10 @@ func (h *hearing) down() (missed, exited []fleet.MemberID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	age := now.Sub(word.at)
-	unheard := func(id fleet.MemberID) time.Duration { return now.Sub(max(h.of(id).raft, h.of(id).answer)) }
 	missed = slices.DeleteFunc(slices.Clone(word.Members), func(id fleet.MemberID) bool {
-		return !detect.Missed(age, now.Sub(h.of(id).sought), unheard(id))
+		return !detect.Missed(age, now.Sub(h.of(id).sought), h.unheard(id, now))
 	})
-	exited = slices.DeleteFunc(slices.Clone(word.Exited), func(id fleet.MemberID) bool { return detect.Refuted(age, unheard(id)) })
+	exited = slices.DeleteFunc(slices.Clone(word.Exited), func(id fleet.MemberID) bool { return detect.Refuted(age, h.unheard(id, now)) })
 	return missed, exited
 }
 
@@ -127,7 +151,7 @@ func (m *member) heedDown(ctx context.Context, word *told) {
 			said = lost
 			m.gate.Announce()
 		}
-		m.replaceLeader(ctx, word)
+		m.replaceLeader(ctx)
 		pace.Sleep(ctx, detect.NextHeed(age))
 	}
 }
@@ -147,15 +171,16 @@ func (m *member) rank(leader uint64) (_ int, wanted bool) {
 	return rank, enough && rank >= 0
 }
 
-// replaceLeader returns at once if there is no need.
-func (m *member) replaceLeader(ctx context.Context, word *told) {
+// replaceLeader returns at once if there is no need. It goes on through later words, since a new start would cut an election short.
+func (m *member) replaceLeader(ctx context.Context) {
+	h, began := &m.node.port.hearing, api.Now()
 	rank, wanted := m.rank(m.node.Lead())
-	if !wanted {
+	if !wanted || !h.electing.TryLock() {
 		return
 	}
-	h, began := &m.node.port.hearing, api.Now()
+	defer h.electing.Unlock()
 	succession := detect.NewSuccession(rank, fleet.Term(raftStatus().GetTerm()))
-	for h.told.Load() == word {
+	for {
 		status := raftStatus()
 		if _, wanted := m.rank(status.Lead); !wanted {
 			return

@@ -44,7 +44,10 @@ func sooner(t *testing.T, members []*process, stopped int, done func(down, left 
 			word.Members = append(word.Members, p.Identity.Member)
 		}
 		for _, p := range members[stopped:] {
-			require.NoError(t, errOf(api.NoteDown.Call(t.Context(), p.c.agent, p.Address.Control, word)))
+			// The word on the first rack to fall comes last.
+			for _, piece := range []message.Down{word, {Members: word.Members[:1]}} {
+				require.NoError(t, errOf(api.NoteDown.Call(t.Context(), p.c.agent, p.Address.Control, piece)))
+			}
 		}
 		for time.Since(began) < detect.Timeout*7/10 {
 			if done(members[:stopped], members[stopped:]) && time.Since(began) < detect.Timeout*7/10 {

@@ -9,8 +9,8 @@ import (
 
 // These choose between a poll and a commit. Neither decides whether a call is answered.
 const (
-	// pollPatience is the least that a poll's answers are waited for. It is longer than most commits take.
-	pollPatience = 20 * time.Millisecond
+	// PollPatience is the least that a poll's answers are waited for. It is longer than most commits take.
+	PollPatience = 10 * time.Millisecond
 	// pollRest spaces the polls that no call waits for, which only find out whether polls work again.
 	pollRest = time.Second
 )
@@ -52,17 +52,23 @@ type Poll struct {
 	term    fleet.Term
 	voters  []fleet.MemberID
 	answers map[fleet.MemberID]Answer
+	// most and last are how long a majority's answers took, and the last one.
+	most, last time.Duration
 }
 
 // NewPoll begins one with the term of the last entry that the member has applied, and the voters as of then or later.
 func NewPoll(term fleet.Term, voters []fleet.MemberID) *Poll {
-	return &Poll{term, voters, make(map[fleet.MemberID]Answer, len(voters))}
+	return &Poll{term: term, voters: voters, answers: make(map[fleet.MemberID]Answer, len(voters))}
 }
 
-// Hear takes an answer to this very poll.
-func (p *Poll) Hear(from fleet.MemberID, a Answer) {
-	if slices.Contains(p.voters, from) {
-		p.answers[from] = a
+// Hear takes an answer to this very poll, so long after it began.
+func (p *Poll) Hear(from fleet.MemberID, a Answer, since time.Duration) {
+	if !slices.Contains(p.voters, from) {
+		return
+	}
+	p.answers[from], p.last = a, since
+	if len(p.answers) == fleet.Majority(len(p.voters)) {
+		p.most = since
 	}
 }
 
@@ -101,14 +107,21 @@ func (p *Poll) Won(applied fleet.Index, t Terms, voters []fleet.MemberID) bool {
 	return commit != 0 && applied >= commit && t == Terms{p.term, p.term} && slices.Equal(voters, p.voters)
 }
 
-// Next says how the round after this poll is made. Late answers count. A call waits for a poll only if the last had
-// enough, so a silent voter holds up one round, and the rest commit at once. A nil poll is none so far.
-func (p *Poll) Next(since time.Duration) (poll, wait bool) {
-	wait = p == nil || p.Commit() != 0
-	return wait || since >= pollRest, wait
+// Late reports whether a commit would be quicker than waiting any longer. That needs only a majority, but needs it
+// twice, and a sync.
+func (p *Poll) Late(since time.Duration) bool {
+	if len(p.answers) < fleet.Majority(len(p.voters)) {
+		return since >= RetryEvery/2
+	}
+	return since >= max(PollPatience, 3*p.most)
 }
 
-// PollPatience is how long a call waits for answers before it commits instead, if the last poll's took so long.
-func PollPatience(took time.Duration) time.Duration {
-	return min(max(pollPatience, 2*took), RetryEvery)
+// Next says how the round after this poll is made. A call waits for a poll only if the last had enough answers in
+// time, so a slow or silent voter holds up one round, and the rest commit at once. A nil poll is none so far.
+func (p *Poll) Next(since time.Duration) (poll, wait bool) {
+	if p == nil {
+		return true, true
+	}
+	enough := p.Commit() != 0
+	return enough || since >= pollRest, enough && !p.Late(p.last)
 }

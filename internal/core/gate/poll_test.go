@@ -23,7 +23,7 @@ func pollOf(letters string) (*Poll, []fleet.MemberID) {
 			a.Commit = 9
 		}
 		if speaks {
-			p.Hear(voters[i], a)
+			p.Hear(voters[i], a, time.Millisecond)
 		}
 	}
 	return p, voters
@@ -43,8 +43,8 @@ func TestWhichAnswersWinAPoll(t *testing.T) {
 
 func TestAPollCountsEachVoterOnceAndNobodyElse(t *testing.T) {
 	p, _ := pollOf("S--")
-	p.Hear(1, Answer{2, 9, Synced})
-	p.Hear(4, Answer{2, 0, Synced})
+	p.Hear(1, Answer{2, 9, Synced}, time.Millisecond)
+	p.Hear(4, Answer{2, 0, Synced}, time.Millisecond)
 	require.Zero(t, p.Commit())
 }
 
@@ -65,6 +65,19 @@ func TestASilentVoterHoldsUpOneRound(t *testing.T) {
 	p, _ := pollOf("LL-")
 	require.Equal(t, [2]bool{false, false}, next(p, 0))
 	require.Equal(t, [2]bool{true, false}, next(p, time.Hour))
-	p.Hear(3, Answer{2, 0, Local})
+	p.Hear(3, Answer{2, 0, Local}, time.Millisecond)
 	require.Equal(t, [2]bool{true, true}, next(p, 0))
+}
+
+func TestNoCallWaitsForAVoterThatIsMuchFurtherThanAMajority(t *testing.T) {
+	const far = 60 * time.Millisecond
+	for near, waits := range map[time.Duration]bool{time.Millisecond: false, far / 2: true} {
+		p, _ := pollOf("L--")
+		p.Hear(2, Answer{2, 0, Local}, near)
+		require.Equal(t, !waits, p.Late(far/2))
+		p.Hear(3, Answer{2, 0, Local}, far)
+		poll, wait := p.Next(far)
+		require.True(t, poll)
+		require.Equal(t, waits, wait)
+	}
 }

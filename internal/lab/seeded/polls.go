@@ -14,7 +14,6 @@ import (
 type polling struct {
 	lastPoll *gate.Poll
 	polledAt fleet.Uptime
-	pollTook time.Duration
 }
 
 // confirm calls done after a poll if that wins, and otherwise after a commit.
@@ -27,7 +26,7 @@ func (p *process) confirm(overdue bool, done func()) {
 	if overdue || !asks {
 		return
 	}
-	poll := gate.NewPoll(p.state.Term, p.state.members.Voters())
+	poll, began := gate.NewPoll(p.state.Term, p.state.members.Voters()), p.w.now
 	p.lastPoll, p.polledAt = poll, p.machine.uptime()
 	finish := func() {
 		if !waits {
@@ -43,11 +42,11 @@ func (p *process) confirm(overdue bool, done func()) {
 			}
 		})
 	}
-	p.w.after(p.actor, gate.PollPatience(p.pollTook), finish)
+	p.await(func() bool { return !waits || poll.Late(p.w.now-began) }, finish)
 	for _, id := range p.state.members.Voters() {
 		p.question(id, func(a gate.Answer) {
-			if poll.Hear(id, a); poll.Over() {
-				p.pollTook = p.machine.uptime().Sub(p.polledAt)
+			poll.Hear(id, a, p.w.now-began)
+			if poll.Over() {
 				finish()
 			}
 		})

@@ -38,8 +38,6 @@ type polls struct {
 
 	mu   sync.Mutex
 	last poll
-	// took is how long the answers last took.
-	took time.Duration
 	// renewals wait for the next round.
 	renewals polledRenewals
 }
@@ -70,13 +68,8 @@ func (n *node) Confirm(ctx context.Context) error {
 
 func (p *polls) win(ctx context.Context) bool {
 	n := p.node
-	asked, patience := p.begin()
-	if patience == 0 {
-		return false
-	}
-	select {
-	case <-asked.over:
-	case <-time.After(patience):
+	asked, wait := p.begin()
+	if !wait || !p.endsInTime(asked) {
 		return false
 	}
 	if commit := uint64(asked.Commit()); n.AppliedIndex() < commit {
@@ -88,8 +81,22 @@ func (p *polls) win(ctx context.Context) bool {
 	return asked.Won(fleet.Index(n.AppliedIndex()), n.Terms(), n.membership().Voters())
 }
 
-// begin asks the voters if that is due, and returns how long to wait for them, if at all.
-func (p *polls) begin() (_ poll, patience time.Duration) {
+func (p *polls) endsInTime(asked poll) bool {
+	for late := false; !late; {
+		select {
+		case <-asked.over:
+			return true
+		case <-time.After(gate.PollPatience):
+		}
+		p.mu.Lock()
+		late = !asked.Over() && asked.Late(time.Since(asked.began))
+		p.mu.Unlock()
+	}
+	return false
+}
+
+// begin asks the voters if that is due, and says whether to wait for them.
+func (p *polls) begin() (_ poll, wait bool) {
 	self, term, voters := p.node.id(), p.node.Term(), p.node.membership().Voters()
 	asked := poll{Poll: gate.NewPoll(fleet.Term(term), voters), id: rand.Uint64(), began: time.Now(), over: make(chan struct{})}
 	p.mu.Lock()
@@ -98,12 +105,9 @@ func (p *polls) begin() (_ poll, patience time.Duration) {
 	if due {
 		p.last = asked
 	}
-	if wait {
-		patience = gate.PollPatience(p.took)
-	}
 	p.mu.Unlock()
 	if !due {
-		return asked, 0
+		return asked, false
 	}
 	leases := asked.renewals.question()
 	var questions []*raftpb.Message
@@ -116,7 +120,7 @@ func (p *polls) begin() (_ poll, patience time.Duration) {
 	if len(questions) < len(voters) {
 		p.answer(leases, func(a gate.Answer, renewed []byte) { p.count(asked.id, self, a, renewed) })
 	}
-	return asked, patience
+	return asked, wait
 }
 
 // hear takes a message of this generation, and reports whether it was a poll's. It waits for no disk.
@@ -173,10 +177,9 @@ func (p *polls) count(id uint64, from fleet.MemberID, a gate.Answer, renewed []b
 	if p.last.Poll == nil || p.last.id != id || p.last.Over() {
 		return
 	}
-	p.last.Hear(from, a)
+	p.last.Hear(from, a, time.Since(p.last.began))
 	p.last.renewals.hear(renewed, a.Term)
 	if p.last.Over() {
-		p.took = time.Since(p.last.began)
 		close(p.last.over)
 	}
 }

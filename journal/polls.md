@@ -43,5 +43,7 @@ and a false one does harm only if no voter at all is left in reach.
 - **Asking everyone is what makes a poll safe.** It is the hold on the log. Three old processes that can all hear each other agree as readily as two.
 - **A poll could be given twice as long as the last one took.** On local volumes, a voter 60 ms away would then have made every read take 60 ms, where a commit takes 4.
   The wait now follows the time that a majority took in the same poll, which is what a commit depends on.
+- **A read's commit did nothing else.** It also showed up a voter that the leader could not hear, and with few writes the healing seeds then missed their limits.
+  A member now proposes an entry a second after a poll, unless one has come by itself.
 - **A deposed leader would be easy to catch.** The weakened rule that ignores a voter's term passed 1,500 seeds. The leader's own heartbeat always brought it the new term before a poll could end.
   It took a blow that loses the answers to those heartbeats.

@@ -15,6 +15,10 @@ const (
 	pollRest = time.Second
 )
 
+// LongestLull is how long after a poll a member proposes an entry, if it has applied none. Only an entry shows up
+// a voter that can't be heard, or a disk that takes no writes.
+const LongestLull = time.Second
+
 // Hold is what a voter knows of its log being its own, so that no recovery or other process has read it.
 type Hold uint8
 

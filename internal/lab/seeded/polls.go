@@ -14,6 +14,7 @@ import (
 type polling struct {
 	lastPoll *gate.Poll
 	polledAt fleet.Uptime
+	lull     bool
 }
 
 // confirm calls done after a poll if that wins, and otherwise after a commit.
@@ -36,6 +37,7 @@ func (p *process) confirm(overdue bool, done func()) {
 		p.poll(p.w.now+gate.RetryEvery, func() bool { return p.applied >= poll.Commit() || p.won(poll) }, func() {
 			if p.won(poll) {
 				p.w.count("poll won")
+				p.endLull()
 				done()
 			} else {
 				commit()
@@ -51,6 +53,20 @@ func (p *process) confirm(overdue bool, done func()) {
 			}
 		})
 	}
+}
+
+func (p *process) endLull() {
+	if p.lull {
+		return
+	}
+	p.lull = true
+	applied := p.applied
+	p.w.after(p.actor, gate.LongestLull, func() {
+		p.lull = false
+		if p.applied == applied {
+			p.propose(payload{})
+		}
+	})
 }
 
 func (p *process) won(poll *gate.Poll) bool {

@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
+	"requorum/internal/node/livegate"
 	"requorum/internal/node/threads"
 )
 
@@ -35,6 +36,8 @@ type polls struct {
 	touch    func() error
 	touching atomic.Int32
 	lessor   *tenantLessor
+	// lull is set while endLull waits.
+	lull atomic.Bool
 
 	mu   sync.Mutex
 	last poll
@@ -61,6 +64,7 @@ func (m *member) answerPolls() {
 // Confirm makes a round: by a poll if that wins, and otherwise by a commit.
 func (n *node) Confirm(ctx context.Context) error {
 	if n.port.polls.win(ctx) {
+		n.port.polls.endLull()
 		return nil
 	}
 	return n.CommitNothing(ctx)
@@ -79,6 +83,22 @@ func (p *polls) win(ctx context.Context) bool {
 		}
 	}
 	return asked.Won(fleet.Index(n.AppliedIndex()), n.Terms(), n.membership().Voters())
+}
+
+// endLull sees that an entry follows soon. No call waits for it.
+func (p *polls) endLull() {
+	if p.lull.Swap(true) {
+		return
+	}
+	applied := p.node.AppliedIndex()
+	time.AfterFunc(gate.LongestLull, func() {
+		p.lull.Store(false)
+		if p.node.AppliedIndex() == applied {
+			ctx, cancel := context.WithTimeout(context.Background(), livegate.BarrierLife)
+			defer cancel()
+			_ = p.node.CommitNothing(ctx) // or after the next poll
+		}
+	})
 }
 
 func (p *polls) endsInTime(asked poll) bool {

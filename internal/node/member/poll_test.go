@@ -113,12 +113,11 @@ func TestAPolledRenewalHoldsForItsWholeTTL(t *testing.T) {
 			require.NoError(t, err)
 			return reply
 		}
-		// A lease that ran out would take a commit.
 		p.awaitPolls()
 		id := c.tenantLease(client, ttl)
 		var asked time.Time
+		time.Sleep(ttl * time.Second / 2)
 		p.withoutCommits(func() {
-			time.Sleep(ttl * time.Second / 2)
 			asked = time.Now()
 			if reply := renew(id); reply.TTL == 0 {
 				id = c.tenantLease(p.client(), ttl)

@@ -10,7 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc/metadata"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -54,6 +57,9 @@ func TestAMemberThatRejoinsAnswersItsClientsAsALearner(t *testing.T) {
 	calls := []func() error{
 		func() error { return errOf(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: key})) },
 		func() error { return errOf(pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: key})) },
+		func() error {
+			return errOf(v3lockpb.NewLockClient(conn).Lock(ctx, &v3lockpb.LockRequest{Name: []byte("lock"), Lease: int64(lease)}))
+		},
 		func() error {
 			alive, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
 			if err != nil {
@@ -110,6 +116,30 @@ func TestAMemberThatRejoinsAnswersItsClientsAsALearner(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestALoginOutlivesARejoin(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	k, source, second, ctx := c.newKeeper(), members[1], members[2], c.context()
+	old, client := k.attach(members[0]), second.client()
+	require.NoError(t, errOf(client.UserAdd(ctx, "root", "secret")))
+	require.NoError(t, errOf(client.UserGrantRole(ctx, "root", "root")))
+	require.NoError(t, errOf(client.AuthEnable(ctx)))
+	before, err := client.Authenticate(ctx, "root", "secret")
+	require.NoError(t, err)
+
+	members[0].kill()
+	second.freeze(1)
+	origin, _ := k.leadAlone(source, old)
+	require.NoError(t, second.rejoin(source, origin))
+	source.change(fleet.AddLearner, second)
+	after, err := client.Authenticate(ctx, "root", "secret")
+	require.NoError(t, err)
+	for _, token := range []string{before.Token, after.Token} {
+		require.NoError(t, errOf(client.Put(metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token), "k", "v")))
+	}
+	require.ErrorIs(t, errOf(client.Put(ctx, "k", "v")), rpctypes.ErrUserEmpty)
 }
 
 func TestAStalledMajorityRejoinsInItsOwnProcesses(t *testing.T) {

@@ -231,6 +231,19 @@ func (l *tenantLessor) noteServed(term fleet.Term, began time.Time) {
 	maps.DeleteFunc(l.doomed, func(doomed *lease.Lease, _ bool) bool { return l.Lookup(doomed.ID) != doomed })
 }
 
+// onlyRepeats begins no more revocations while some are under way. etcd works on each batch by itself, so on a
+// slow member the batches pile up, and every call waits behind them. It finds those that are left out again.
+func (l *tenantLessor) onlyRepeats(expired []*lease.Lease) []*lease.Lease {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for doomed := range l.doomed {
+		if l.Lookup(doomed.ID) == doomed {
+			return slices.DeleteFunc(expired, func(one *lease.Lease) bool { return !l.doomed[one] })
+		}
+	}
+	return expired
+}
+
 // repay gives the leases what an outage took from them.
 func (l *tenantLessor) repay(o gate.Outage) {
 	l.mu.Lock()

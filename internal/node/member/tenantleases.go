@@ -84,6 +84,9 @@ func (m *member) endLeases(ctx context.Context) {
 		if term == 0 || m.lessor.following() || m.node.Barrier(ctx) != nil || !pace.Sleep(ctx, lastCall) {
 			continue
 		}
+		if time.Since(began) >= livegate.SlowRound {
+			expired = m.lessor.onlyRepeats(expired)
+		}
 		if pace.Poll(ctx, func() (bool, error) { return m.lessor.settled() || m.lessor.leadsIn() != term, nil }) != nil {
 			return
 		}

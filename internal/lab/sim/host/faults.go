@@ -25,9 +25,11 @@ const maxSilencing = 4
 
 // Ending more than manyProcesses is work enough to slow the survivors, which real machines that die
 // don't do. So it waits for survivorsFirst, while the processes are stopped and as silent as dead ones.
+// Even then they end a few at a time, so as not to take every core.
 const (
 	manyProcesses  = 100
 	survivorsFirst = time.Second
+	endedAtOnce    = 4
 )
 
 // targets are the nodes that a fault hits, by name.
@@ -107,7 +109,11 @@ func (h *host) kill(hit targets, f wire.Fault) (time.Time, error) {
 			return h.holdSockets(name, slices.DeleteFunc(slices.Clone(frozen), func(p proc.Process) bool { return p.Machine != name }))
 		})
 	}
-	err = errors.Join(err, silencing.Wait(), proc.Kill(frozen...), proc.KillAll(h.Dir, hit.run))
+	err = errors.Join(err, silencing.Wait())
+	for few := range slices.Chunk(frozen, endedAtOnce) {
+		err = errors.Join(err, proc.Kill(few...))
+	}
+	err = errors.Join(err, proc.KillAll(h.Dir, hit.run))
 	if f.Volumes == wire.Lose {
 		for _, n := range hit {
 			err = errors.Join(err, h.lose(n, f.Target))

@@ -60,6 +60,7 @@ No such means lets it be somebody else, so a client that has only a certificate 
 
 etcd 3.5.16 allows a write-only user's put with `prev_kv` in a transaction, and 3.7 denies it. With no comparison the trial lost 777 of 4,013 writes that way.
 Hashes would find that, but name no key, and versions keep different rows after a compaction. So the keys are read page by page, and every later event is compared as it comes.
+At first both began at the copy's revision, and a tenant that compacted twice a second, at 4,000 writes a second, made that fail for 69 s. Now no old revision is read, and a key that changed meanwhile is left to the events.
 The fence then waits only for the last few, and one list of the leases. Users can't be read without a quorum, so they are compared just before, and the fence is lifted if the log shows a change since.
 
 ## What the tests found

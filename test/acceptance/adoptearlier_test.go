@@ -123,7 +123,11 @@ func TestAdoptionRefusesWhatWouldBeLost(t *testing.T) {
 	u.run(u.adoptStart(old)...)
 	_, err = blind.Txn(t.Context()).Then(clientv3.OpPut("blind", "", clientv3.WithPrevKV())).Commit()
 	require.NoError(t, err)
+	m := u.newMover() // each of whose writes differs too, by its revision
+	m.write(blind, false, writerRest)
+	m.awaitMore(20)
 	u.requireExit(3, `the key "blind" differs`, "adopt", "cutover", "shop")
+	m.stop()
 	old.requireAsItWas()
 
 	// The same, after the comparison of all keys.

@@ -1,7 +1,6 @@
 package adopter
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,16 +10,9 @@ import (
 	"slices"
 	"sync"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
@@ -28,9 +20,6 @@ import (
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
-
-// A page of keys is meant to have pageBytes. One of over mostPageBytes is asked for again, with fewer keys.
-const firstPageKeys, mostPageKeys, pageBytes, mostPageBytes = 16, 2048, 4 << 20, 64 << 20
 
 // compare reads both clusters whole while the old one serves, and leaves their later changes being compared.
 func (t *attempt) compare(life, ctx context.Context, old adoption.Membership) (err error) {
@@ -47,7 +36,7 @@ func (t *attempt) compare(life, ctx context.Context, old adoption.Membership) (e
 	}
 	err = t.comparing.follow(ctx, leader.client)
 	if err == nil {
-		err = compareKeys(ctx, leader.client, t.comparing.copy)
+		err = t.compareKeys(ctx, leader)
 	}
 	if err == nil {
 		err = t.compareLasting(ctx, leader, leasesWithTTLs)
@@ -92,99 +81,6 @@ func readingCopy(ctx context.Context) context.Context {
 
 func differ(what, old, fresh string) error {
 	return fatal{fleet.Refuse(fleet.Diverged, "%s differs: the old cluster has %s, and the copy %s", what, cmp.Or(old, "none"), cmp.Or(fresh, "none"))}
-}
-
-// keyDiffers takes nil for a side that lacks the key. If they are two keys, it names the lower.
-func keyDiffers(old, fresh *mvccpb.KeyValue) error {
-	if order := bytes.Compare(old.GetKey(), fresh.GetKey()); old != nil && fresh != nil && order < 0 {
-		fresh = nil
-	} else if old != nil && fresh != nil && order > 0 {
-		old = nil
-	}
-	describe := func(kv *mvccpb.KeyValue) string {
-		if kv == nil {
-			return ""
-		}
-		return fmt.Sprintf("version %d at revision %d (%d bytes, lease %x)", kv.Version, kv.ModRevision, len(kv.Value), kv.Lease)
-	}
-	return differ(fmt.Sprintf("the key %.200q", cmp.Or(old, fresh).Key), describe(old), describe(fresh))
-}
-
-func readPage(ctx context.Context, c *clientv3.Client, r *pb.RangeRequest) (*pb.RangeResponse, error) {
-	ctx, cancel := context.WithTimeout(readingCopy(ctx), stallAfter)
-	defer cancel()
-	return pb.NewKVClient(c.ActiveConnection()).Range(ctx, r, grpc.MaxCallRecvMsgSize(mostPageBytes))
-}
-
-// compareKeys reads each page at the revision that the copy has by then, so that no compaction overtakes it.
-func compareKeys(ctx context.Context, old, fresh *clientv3.Client) error {
-	const tries = 20
-	from, limit := []byte{0}, int64(firstPageKeys)
-	for missed := 0; ; {
-		page, err := readPage(ctx, fresh, &pb.RangeRequest{Key: from, RangeEnd: []byte{0}, Limit: limit})
-		if status.Code(err) == codes.ResourceExhausted && limit > 1 {
-			limit = max(1, limit/8)
-			continue
-		} else if err != nil {
-			return err
-		}
-		same := &pb.RangeRequest{Key: from, RangeEnd: []byte{0}, Limit: int64(len(page.Kvs)) + 1, Revision: page.Header.Revision}
-		if page.More {
-			same.RangeEnd = append(slices.Clip(page.Kvs[len(page.Kvs)-1].Key), 0)
-		}
-		was, err := readPage(ctx, old, same)
-		switch cause := rpctypes.Error(err); {
-		case errors.Is(cause, rpctypes.ErrCompacted) && missed < tries:
-			missed++
-			continue
-		case errors.Is(cause, rpctypes.ErrFutureRev):
-			return cmp.Or(findOldDifference(ctx, old, fresh), differ("the revision", "a lower one", fmt.Sprint(same.Revision)))
-		case errors.Is(cause, rpctypes.ErrCompacted):
-			return cmp.Or(findOldDifference(ctx, old, fresh), fmt.Errorf("the old cluster does not have the copy's revision %d: %w", same.Revision, cause))
-		case err != nil:
-			return err
-		}
-		for i := range max(len(was.Kvs), len(page.Kvs)) {
-			if a, b := nth(was.Kvs, i), nth(page.Kvs, i); !proto.Equal(a, b) {
-				return keyDiffers(a, b)
-			}
-		}
-		if !page.More {
-			return nil
-		}
-		from, missed = same.RangeEnd, 0
-		limit = max(1, min(2*limit, mostPageKeys, limit*pageBytes/int64(proto.Size(page))))
-	}
-}
-
-// findOldDifference names a key where the clusters share no revision. One that the old cluster last wrote at a
-// revision which the copy has reached must be the same there.
-func findOldDifference(ctx context.Context, old, fresh *clientv3.Client) error {
-	for from := []byte{0}; ; {
-		page, err := readPage(ctx, fresh, &pb.RangeRequest{Key: from, RangeEnd: []byte{0}, Limit: mostPageKeys, KeysOnly: true})
-		if err != nil || len(page.Kvs) == 0 {
-			return err
-		}
-		end := append(slices.Clip(page.Kvs[len(page.Kvs)-1].Key), 0)
-		was, err := readPage(ctx, old, &pb.RangeRequest{Key: from, RangeEnd: end, Limit: 2 * mostPageKeys, KeysOnly: true})
-		if err != nil {
-			return err
-		}
-		for _, kv := range was.Kvs {
-			i, found := slices.BinarySearchFunc(page.Kvs, kv.Key, func(kv *mvccpb.KeyValue, key []byte) int { return bytes.Compare(kv.Key, key) })
-			if kv.ModRevision <= page.Header.Revision && (!found || page.Kvs[i].ModRevision != kv.ModRevision) {
-				return keyDiffers(kv, nth(page.Kvs, i))
-			}
-		}
-		from = end
-	}
-}
-
-func nth[T any](all []*T, i int) *T {
-	if i < len(all) {
-		return all[i]
-	}
-	return nil
 }
 
 // facts describes some things that have no revisions, by their names.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,10 +23,13 @@ type comparison struct {
 	life context.Context
 	end  context.CancelCauseFunc
 	copy *clientv3.Client
+	// after is the revision that it began at, and deleted has the keys that were deleted since.
+	after   int64
+	deleted sync.Map
 	// through is the last revision that is alike in both.
 	through atomic.Int64
 	// ahead is the first change that only one has made so far.
-	ahead atomic.Pointer[[2]*mvccpb.KeyValue]
+	ahead atomic.Pointer[mismatch]
 }
 
 func (t *attempt) newComparison(life context.Context) (*comparison, error) {
@@ -35,7 +39,6 @@ func (t *attempt) newComparison(life context.Context) (*comparison, error) {
 	}
 	c := &comparison{copy: client}
 	c.life, c.end = context.WithCancelCause(readingCopy(life))
-	context.AfterFunc(c.life, func() { _ = client.Close() })
 	return c, nil
 }
 
@@ -51,21 +54,37 @@ func (c *comparison) failure() error {
 func (c *comparison) stop() {
 	if c != nil {
 		c.end(nil)
+		_ = c.copy.Close() // it has only read
 	}
 }
 
-// follow begins after the copy's revision. The old member's watch ends if that loses its leader, and so might fall silent.
+// follow watches both from now, and compares from the later of those revisions. The old member's watch ends if that
+// loses its leader, and so might fall silent.
 func (c *comparison) follow(ctx context.Context, old *clientv3.Client) error {
-	now, err := briefly(readingCopy(ctx), func(ctx context.Context) (*clientv3.GetResponse, error) { return c.copy.Get(ctx, "\x00") })
-	if err != nil {
-		return err
+	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, c.stop)()
+	all := []clientv3.OpOption{clientv3.WithPrefix(), clientv3.WithCreatedNotify()}
+	watches := []clientv3.WatchChan{old.Watch(clientv3.WithRequireLeader(c.life), "", all...), c.copy.Watch(c.life, "", all...)}
+	for _, watch := range watches {
+		created := <-watch
+		if !created.Created || created.Err() != nil {
+			return watchEnded(created)
+		}
+		c.after = max(c.after, created.Header.Revision)
 	}
-	c.through.Store(now.Header.Revision)
-	all := []clientv3.OpOption{clientv3.WithPrefix(), clientv3.WithRev(now.Header.Revision + 1)}
-	go func() {
-		c.end(c.match(old.Watch(clientv3.WithRequireLeader(c.life), "", all...), c.copy.Watch(c.life, "", all...)))
-	}()
+	c.through.Store(c.after)
+	go func() { c.end(c.match(watches[0], watches[1])) }()
 	return nil
+}
+
+func watchEnded(last clientv3.WatchResponse) error {
+	return fmt.Errorf("a watch of the comparison ended: %w", cmp.Or(last.Err(), errors.New("it was closed")))
+}
+
+func (c *comparison) wasDeleted(key string) bool {
+	_, found := c.deleted.Load(key)
+	return found
 }
 
 // match returns at the first difference, or when a watch ends. etcd never splits a revision's events.
@@ -81,10 +100,16 @@ func (c *comparison) match(old, fresh clientv3.WatchChan) error {
 			side = &is
 		}
 		if !open || news.Err() != nil {
-			return fmt.Errorf("a watch of the comparison ended: %w", cmp.Or(news.Err(), errors.New("it was closed")))
+			return watchEnded(news)
 		}
 		for _, event := range news.Events {
+			if event.Kv.ModRevision <= c.after {
+				continue
+			}
 			*side = append(*side, event.Kv) // a deletion has no version
+			if event.Type == mvccpb.Event_DELETE {
+				c.deleted.Store(string(event.Kv.Key), true)
+			}
 		}
 		for len(was) > 0 && len(is) > 0 {
 			revision := min(was[0].ModRevision, is[0].ModRevision)
@@ -98,7 +123,7 @@ func (c *comparison) match(old, fresh clientv3.WatchChan) error {
 			c.through.Store(revision)
 		}
 		if len(was)+len(is) > 0 {
-			c.ahead.Store(&[2]*mvccpb.KeyValue{nth(was, 0), nth(is, 0)})
+			c.ahead.Store(&mismatch{head(was), head(is)})
 		}
 	}
 }
@@ -108,12 +133,12 @@ func eventDiffers(old, fresh *mvccpb.KeyValue) error {
 	if old != nil && string(old.Key) != string(fresh.GetKey()) {
 		fresh = nil
 	}
-	return keyDiffers(old, fresh)
+	return mismatch{old, fresh}.err()
 }
 
 func headAt(changes []*mvccpb.KeyValue, revision int64) *mvccpb.KeyValue {
-	if head := nth(changes, 0); head.GetModRevision() == revision {
-		return head
+	if first := head(changes); first.GetModRevision() == revision {
+		return first
 	}
 	return nil
 }
@@ -128,7 +153,7 @@ func (c *comparison) reach(ctx context.Context, old, fresh fleet.Revision) error
 		if old == fresh && through >= old {
 			return nil
 		} else if through == min(old, fresh) && ahead != nil {
-			return keyDiffers(ahead[0], ahead[1])
+			return ahead.err()
 		}
 		if pace.Sleep(ctx, time.Millisecond) {
 			continue

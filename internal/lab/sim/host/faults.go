@@ -38,11 +38,9 @@ type targets map[string]*node
 func (t targets) run(p proc.Process) bool { return t[p.Machine] != nil }
 
 func (h *host) inflict(ctx context.Context, f wire.Fault) (struck time.Time, err error) {
-	if wait := time.Until(f.At); wait > 0 {
-		select {
-		case <-ctx.Done():
-			return struck, context.Cause(ctx)
-		case <-time.After(wait):
+	if time.Until(f.At) > 0 {
+		if err := h.stopOnTime(ctx, f); err != nil {
+			return struck, err
 		}
 	}
 	slog.Info("fault", "action", f.Action, "target", f.Target, "volumes", f.Volumes)
@@ -83,6 +81,21 @@ func (h *host) inflict(ctx context.Context, f wire.Fault) (struck time.Time, err
 	conditions := maps.Clone(h.conditions)
 	h.mu.Unlock()
 	return struck, errors.Join(err, layout.Write(h.Dir.Faults(), conditions))
+}
+
+// stopOnTime finds a kill's victims while it waits, since that takes a busy host most of a tenth of a second.
+func (h *host) stopOnTime(ctx context.Context, f wire.Fault) error {
+	victims, err := proc.Select(h.Dir, func(p proc.Process) bool { return h.nodes[p.Machine] != nil && h.nodes[p.Machine].In(f.Target) })
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(time.Until(f.At)):
+		proc.Signal(unix.SIGSTOP, victims...)
+		return nil
+	}
 }
 
 func (h *host) change(hit targets, change func(*wire.Condition)) {

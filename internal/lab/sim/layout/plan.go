@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"strings"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/fleetfile"
@@ -85,8 +86,15 @@ func Local(f fleetfile.File, block int) (*Layout, error) {
 
 // Spread lays a fleet out on many hosts. The first ones take the scheduler, the backup store and
 // the gateways (by default one for each 500 clusters, a host each); then comes one for each
-// operator. The rest are shared out among the racks, and none has machines of two racks.
-func Spread(f fleetfile.File, hosts []string, gateways int) (*Layout, error) {
+// operator. The rest are shared out among the racks, and none has machines of two racks. If they are
+// given as ZONE=HOST, each zone's are shared out among its own racks.
+func Spread(f fleetfile.File, given []string, gateways int) (*Layout, error) {
+	hosts, zones := slices.Clone(given), map[string]string{}
+	for i, text := range given {
+		if zone, host, found := strings.Cut(text, "="); found {
+			hosts[i], zones[host] = host, zone
+		}
+	}
 	if gateways == 0 {
 		gateways = gatewaysFor(f)
 	}
@@ -114,13 +122,35 @@ func Spread(f fleetfile.File, hosts []string, gateways int) (*Layout, error) {
 		p.Gateways = append(p.Gateways, p.spot(host, host, gatewayPorts))
 	}
 	rest := hosts[services+t.Operators:]
-	for i, m := range t.Machines() {
-		rack := i / t.MachinesPerRack
-		share := rest[rack*len(rest)/racks : (rack+1)*len(rest)/racks]
-		host := share[i%t.MachinesPerRack%len(share)]
-		p.machine(m, host, host)
+	if len(zones) == 0 {
+		p.shareOut(t.Machines(), rest)
+		return p.Layout, p.err
+	}
+	used := 0
+	for machines := range slices.Chunk(t.Machines(), t.RacksPerZone*t.MachinesPerRack) {
+		own := slices.DeleteFunc(slices.Clone(rest), func(host string) bool { return zones[host] != machines[0].Zone })
+		if len(own) < t.RacksPerZone {
+			return nil, fleet.Refuse(fleet.Invalid, "%s is given %d hosts for its %d racks", machines[0].Zone, len(own), t.RacksPerZone)
+		}
+		p.shareOut(machines, own)
+		used += len(own)
+	}
+	if used != len(rest) || used != len(zones) {
+		return nil, fleet.Refuse(fleet.Invalid, "give one of the fleet's zones for every host but the first %d, or for none", services+t.Operators)
 	}
 	return p.Layout, p.err
+}
+
+// shareOut puts whole racks on hosts, of which there are at least as many.
+func (p *planner) shareOut(machines []fleetfile.Place, hosts []string) {
+	perRack := p.File.Topology.MachinesPerRack
+	racks := len(machines) / perRack
+	for i, m := range machines {
+		rack := i / perRack
+		share := hosts[rack*len(hosts)/racks : (rack+1)*len(hosts)/racks]
+		host := share[i%perRack%len(share)]
+		p.machine(m, host, host)
+	}
 }
 
 func checkHosts(hosts []string) error {

@@ -17,8 +17,10 @@ const (
 	overdue   = heartbeat + heartbeat/10
 	// AnswerWait is what a peer that may be resting gets to answer in. It is asked that long before the verdict.
 	AnswerWait = Timeout / 20
-	// The voters that are left campaign rankApart from each other, and leave an election that is under way alone for yieldFor.
+	// The voters that are left campaign rankApart from each other, and make way for a fitter one for yieldFor.
 	rankApart, yieldFor = Timeout / 100, Timeout / 20
+	// The first election is left alone for firstRound, in which two disks must sync in turn. Each later one gets half as long again.
+	firstRound = Timeout / 8
 	// SuccessionEvery is how often a Succession wants to be asked.
 	SuccessionEvery = rankApart / 4
 )
@@ -43,7 +45,7 @@ type Succession struct {
 	// turn is how long it leaves to those of a better rank.
 	turn       time.Duration
 	term       fleet.Term
-	due        time.Duration
+	due, round time.Duration
 	campaigned bool
 }
 
@@ -67,7 +69,7 @@ type Race struct {
 // NewSuccession is for the voter with that rank among those that are left, counted from zero.
 func NewSuccession(rank int, term fleet.Term) *Succession {
 	turn := time.Duration(rank) * rankApart
-	return &Succession{turn: turn, term: term, due: turn}
+	return &Succession{turn: turn, term: term, due: turn, round: firstRound}
 }
 
 // Next returns what to tell Raft now.
@@ -77,13 +79,14 @@ func (s *Succession) Next(r Race) Advice {
 	if s.campaigned {
 		tie = cmp.Compare(r.Self.ID, r.Rival.ID)
 	}
-	if r.Term != s.term || r.Rival.ID != 0 && cmp.Or(r.Rival.Last.Compare(r.Self.Last), tie) > 0 {
-		// Each wait is longer than the last, so that slow disks get their time.
-		s.term, s.due = r.Term, 2*r.Since+yieldFor+3*s.turn
+	if r.Term != s.term {
+		s.term, s.due, s.round = r.Term, r.Since+s.round+2*s.turn, s.round*3/2
+	} else if r.Rival.ID != 0 && cmp.Or(r.Rival.Last.Compare(r.Self.Last), tie) > 0 {
+		s.due = max(s.due, r.Since+yieldFor+s.turn)
 	}
 	campaign := r.Since >= s.due && !r.Stalled
 	if campaign { // it asks again, since the others refuse until they have had the word too
-		s.due, s.campaigned = r.Since+max(rankApart/2, r.Since/4), true
+		s.due, s.campaigned = r.Since+max(rankApart/2, r.Since/8), true
 	}
 	return Advice{Forget: r.Follows, Campaign: campaign}
 }

@@ -37,7 +37,8 @@ func TestVotersCampaignInTurnAndMakeWayForAFitterOne(t *testing.T) {
 	require.Zero(t, firstCampaign(NewSuccession(0, 0), Race{Self: self}))
 	require.Equal(t, rankApart, firstCampaign(NewSuccession(1, 0), Race{Self: self, Rival: at(1, 9)}))
 	require.Equal(t, yieldFor, firstCampaign(NewSuccession(0, 0), Race{Self: self, Rival: at(3, 10)}), "the other asked first")
-	require.Equal(t, yieldFor, firstCampaign(NewSuccession(0, 0), Race{Self: self, Term: 1}), "an election is under way")
+	require.Equal(t, firstRound, firstCampaign(NewSuccession(0, 0), Race{Self: self, Term: 1}), "an election is under way")
+	require.Equal(t, Slow+firstRound, firstCampaign(NewSuccession(0, 0), Race{Self: self, Term: 1, Since: Slow}), "a wait for a mirror is no lost round")
 	require.Equal(t, Timeout, firstCampaign(NewSuccession(0, 0), Race{Self: self, Stalled: true}))
 
 	for rival, next := range map[Candidate]time.Duration{at(1, 10): yieldFor, at(3, 10): rankApart / 2, at(3, 11): yieldFor} {

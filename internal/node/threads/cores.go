@@ -82,7 +82,10 @@ func Hurry() {
 	fitted.Lock()
 	defer fitted.Unlock()
 	fitted.hurried = time.Now()
-	runtime.GOMAXPROCS(fitted.most) // zero changes nothing
+	had := runtime.GOMAXPROCS(fitted.most) // zero changes nothing
+	if had == 1 && fitted.most > 1 {
+		go Sharpen() // or each core would take a millisecond to find its work
+	}
 }
 
 // blocked is the time spent in Block.

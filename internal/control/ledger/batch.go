@@ -46,7 +46,10 @@ func (s *Store) commit(ctx context.Context, key string, txn *pb.TxnRequest) swap
 		b.writers++
 		go func() {
 			for batch := b.take(); batch != nil; batch = b.take() {
-				s.writeBatch(batch)
+				var committing sync.WaitGroup
+				committing.Add(1)
+				go s.writeBatch(batch, sync.OnceFunc(committing.Done))
+				committing.Wait()
 			}
 		}()
 	}
@@ -81,8 +84,10 @@ func (b *batcher) take() (batch []*pendingSwap) {
 	return batch
 }
 
-// writeBatch tries for as long as any of the callers waits.
-func (s *Store) writeBatch(batch []*pendingSwap) {
+// writeBatch tries for as long as any of the callers waits. It calls next when Raft has answered, so that the
+// next batch is committed while this one goes to the holders.
+func (s *Store) writeBatch(batch []*pendingSwap, next func()) {
+	defer next()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	var gone atomic.Int64
@@ -95,7 +100,7 @@ func (s *Store) writeBatch(batch []*pendingSwap) {
 		})()
 		all.Success = append(all.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: swap.txn}})
 	}
-	reply, attempts, err := s.write(ctx, all)
+	reply, attempts, err := s.writeAnd(ctx, all, next)
 	for i, swap := range batch {
 		switch {
 		case err != nil && swap.ctx.Err() != nil:

@@ -121,10 +121,18 @@ func (s *Store) readOn(ctx context.Context, gate *atomic.Pointer[etcdserver.Etcd
 
 // write commits a transaction. After more than one attempt, an earlier one may have committed too.
 func (s *Store) write(ctx context.Context, txn *pb.TxnRequest) (reply *pb.TxnResponse, attempts int, err error) {
+	return s.writeAnd(ctx, txn, func() {})
+}
+
+// writeAnd is write, and calls committed before each wait for the holders.
+func (s *Store) writeAnd(ctx context.Context, txn *pb.TxnRequest, committed func()) (reply *pb.TxnResponse, attempts int, err error) {
 	kind := access(slices.ContainsFunc(txn.Success, func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil }))
 	err = s.callOn(ctx, &s.replica.open, kind, func(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
 		attempts++
 		reply, err = server.Txn(ctx, txn)
+		if err == nil {
+			committed()
+		}
 		return err
 	})
 	return reply, attempts, err

@@ -166,9 +166,14 @@ func (c *cache) openedOf(uid fleet.ClusterUID) fleet.Generation {
 }
 
 func (c *cache) await(ctx context.Context, source *etcdserver.EtcdServer, revision int64) error {
+	return c.until(ctx, func() bool { return c.source == source && c.revision >= revision })
+}
+
+// until waits for a condition, which it tests under the lock.
+func (c *cache) until(ctx context.Context, holds func() bool) error {
 	for {
 		c.mu.RLock()
-		reached, advanced := c.source == source && c.revision >= revision, c.advanced
+		reached, advanced := holds(), c.advanced
 		c.mu.RUnlock()
 		if reached {
 			return nil

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"requorum/internal/core/fleet"
 )
 
 // syncs lets callers share one read of the ledger. Those that come during a read share the next, so a lone
@@ -102,4 +104,9 @@ func (s *Store) syncAlone(ctx context.Context) (on *etcdserver.EtcdServer, err e
 		return s.awaitWithheld(ctx, server, revision)
 	})
 	return on, err
+}
+
+// AwaitGeneration returns once the cache shows that a cluster has reached it.
+func (s *Store) AwaitGeneration(ctx context.Context, name fleet.ClusterName, g fleet.Generation) error {
+	return s.cache.until(ctx, func() bool { return s.cache.records[name] != nil && s.cache.records[name].Generation >= g })
 }

@@ -156,6 +156,7 @@ func Run(ctx context.Context, cfg Config) error {
 	api.RenewLease.Handle(mux, o.grantLease)
 	api.RaiseLeaseBound.Handle(mux, o.raiseLeaseBound)
 	api.JudgeMirrors.Handle(mux, o.judgeMirrors)
+	api.JudgeExpected.Handle(mux, o.judgeExpected)
 	api.SignCertificate.Handle(mux, o.sign)
 	api.Heartbeat.Handle(mux, o.peers.pulse)
 	api.TellSilent.Handle(mux, o.listener.takeFinding)

@@ -74,6 +74,9 @@ func (w *worker) callStore(ctx context.Context, effect reconcile.Effect) bool {
 	case reconcile.WasDeleted:
 		start(ctx, w, e.Call, func(ctx context.Context) (bool, error) { return o.wasDeleted(ctx, e.Identity), nil })
 	case reconcile.Write:
+		if e.Certificate != nil && e.Next.Origin.Hot {
+			o.forewarnKeepers(ctx, &e.Next.Cluster)
+		}
 		e.Limit = ledgerTimeout
 		start(ctx, w, e.Call, func(ctx context.Context) (*reconcile.Record, error) {
 			r, err := o.store.Put(ctx, toLedger(e.Next), e.Certificate)

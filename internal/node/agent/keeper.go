@@ -28,6 +28,9 @@ func (a *agent) openKeeper() (*keeper.Keeper, error) {
 // keeperRoutes are the calls for the mirrors of other machines' members.
 func (a *agent) keeperRoutes(mux *http.ServeMux) {
 	api.KeeperLink.HandleLink(mux, a.admitLink)
+	api.ExpectMirror.Handle(mux, func(ctx context.Context, ref mirror.Ref) (rpc.None, error) {
+		return rpc.None{}, a.keeper.Expect(a.life, ref, a.operators.JudgeExpectedBy(rpc.Caller(ctx).Name))
+	})
 	api.ReadOwnMirror.HandleStream(mux, func(ctx context.Context, req api.OwnMirrorRequest, w http.ResponseWriter) error {
 		if err := expectOwner(ctx, req.Ref); err != nil {
 			return err

@@ -26,7 +26,10 @@ func (a *agent) report(i int, links *http.Client, calls http.Handler) {
 	if len(a.Operators) == len(known) {
 		known = a.Operators
 	}
-	sender.Opened = func(line *rpc.Line) func() { return a.lines.Keep(known[i], line) }
+	sender.Opened = func(line *rpc.Line) func() {
+		a.operators.Meet(known[i], line.Peer())
+		return a.lines.Keep(known[i], line)
+	}
 	sender.Sick = func(sick bool) { a.hearOfPlace(i, sick) }
 	sender.Run(a.life)
 }

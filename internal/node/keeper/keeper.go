@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -66,7 +67,8 @@ type kept struct {
 	// link is the newest connection, and the only one that is heard.
 	link io.Closer
 	// heard is when a save last ended. It is zero until one has, since the keeper started.
-	heard time.Time
+	heard    time.Time
+	expected atomic.Pointer[expectation]
 }
 
 // Open returns a keeper for the mirrors in a directory. Each is read in the background, under its lock.
@@ -219,7 +221,7 @@ func (k *Keeper) Review(ctx context.Context) error {
 	}
 	standings, err := k.ask(ctx, refs)
 	for i, standing := range standings {
-		if m := mirrors[i]; standing.Unwanted {
+		if m := mirrors[i]; standing.Unwanted || !standing.Live && m.neverCame() {
 			err = errors.Join(err, k.delete(m))
 		} else if standing.Live {
 			err = errors.Join(err, m.spare(standing, k.config.FullBytes/reservePart))

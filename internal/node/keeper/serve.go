@@ -68,6 +68,7 @@ func (k *Keeper) take(ctx context.Context, ref mirror.Ref, link io.Closer) (*kep
 // standing asks the ledger once in a mirror's life here. From then on only a seal ends it, and so the
 // member can start again while there is no ledger.
 func (k *Keeper) standing(ctx context.Context, m *kept, ref mirror.Ref) (mirror.Standing, error) {
+	m.awaitExpected()
 	m.mu.Lock()
 	known, same := m.live, m.ref == ref
 	m.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,6 +91,13 @@ func ask[Req, Reply any](ctx context.Context, o *Operators, name string, hedge t
 	return none, errors.New("no operator answered: " + errors.Join(failures...).Error())
 }
 
+// Meet notes the name of the operator at an address.
+func (o *Operators) Meet(addr, name string) {
+	if i := slices.Index(o.addrs, addr); i >= 0 {
+		o.indexes.Store(name, i)
+	}
+}
+
 // meeting notes the name of the operator that a call reaches.
 func (o *Operators) meeting(ctx context.Context, i int) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
@@ -113,6 +121,13 @@ func (o *Operators) JudgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirr
 		hedge = 0
 	}
 	return ask(ctx, o, "", hedge, api.JudgeMirrors, refs)
+}
+
+// JudgeExpectedBy returns a question to the named operator, which has said that a mirror is about to go on record.
+func (o *Operators) JudgeExpectedBy(name string) func(context.Context, mirror.Ref) (mirror.Standing, error) {
+	return func(ctx context.Context, ref mirror.Ref) (mirror.Standing, error) {
+		return ask(ctx, o, name, askTimeout/3, api.JudgeExpected, ref)
+	}
 }
 
 // RaiseLeaseBound puts a member's bound on its tenant's leases on record.

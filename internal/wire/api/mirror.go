@@ -27,6 +27,8 @@ const AlignWait = 500 * time.Millisecond
 var (
 	// KeeperLink is a member's link to a mirror: after the request, the connection carries package saves' frames.
 	KeeperLink = rpc.New[mirror.Ref, rpc.None]("keeper/link", pki.Member)
+	// ExpectMirror names a mirror that is about to go on record. The keeper then makes its caller a JudgeExpected.
+	ExpectMirror = rpc.New[mirror.Ref, rpc.None]("keeper/expect", pki.Operator)
 	// ReadOwnMirror streams a stretch of a mirror to its member, as ReadTail does.
 	ReadOwnMirror = rpc.New[OwnMirrorRequest, rpc.None]("keeper/read-own", pki.Member)
 	// TestifyMirror reads a mirror, after sealing it if asked. Faults are in the testimony, not errors.
@@ -41,6 +43,9 @@ var (
 // JudgeMirrors is an operator's answer to a keeper: mirror.Judge for each, from a linearizable ledger
 // read begun after the request arrived.
 var JudgeMirrors = rpc.New[[]mirror.Ref, []mirror.Standing]("operator/mirrors", pki.Agent)
+
+// JudgeExpected is the same for one mirror, and waits for its generation to be on record.
+var JudgeExpected = rpc.New[mirror.Ref, mirror.Standing]("operator/expected-mirror", pki.Agent)
 
 // OwnMirrorRequest asks for the entries that follow After, up to Last.
 type OwnMirrorRequest struct {

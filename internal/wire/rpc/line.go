@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"requorum/internal/wire/pki"
 )
 
 // A line is a link that stays open between two parts, and carries short calls both ways, and notes.
@@ -133,6 +135,12 @@ func (l *Line) Run(ctx context.Context, calls http.Handler, note func(context.Co
 func (l *Line) cut() {
 	l.end()
 	_ = l.conn.NetConn().Close() // it may be closed already
+}
+
+// Peer is the name in the other end's certificate.
+func (l *Line) Peer() string {
+	id, _ := pki.IdentityOf(l.conn.ConnectionState().PeerCertificates[0]) // the handshake has read it
+	return id.Name
 }
 
 // quiet is how long ago the last frame came.

@@ -29,8 +29,11 @@ var errUnopened = errors.New("its replica has yet to hear from a quorum, and fro
 
 func isFull(err error) bool { return errors.Is(err, etcderrors.ErrNoSpace) }
 
+// asking makes a request of etcd, and returns the last revision that the answer shows.
+type asking func(context.Context, *etcdserver.EtcdServer) (revision int64, _ error)
+
 // call runs a read on the replica until it is answered.
-func (s *Store) call(ctx context.Context, request func(context.Context, *etcdserver.EtcdServer) error) error {
+func (s *Store) call(ctx context.Context, request asking) error {
 	return s.callOn(ctx, &s.replica.open, reading, request)
 }
 
@@ -40,7 +43,7 @@ type access bool
 const reading, writing access = false, true
 
 // callOn runs an idempotent request on the run of etcd that the gate names, until its answer may be shown (rule 19).
-func (s *Store) callOn(ctx context.Context, gate *atomic.Pointer[etcdserver.EtcdServer], kind access, request func(context.Context, *etcdserver.EtcdServer) error) error {
+func (s *Store) callOn(ctx context.Context, gate *atomic.Pointer[etcdserver.EtcdServer], kind access, request asking) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
@@ -63,16 +66,21 @@ func (s *Store) callOn(ctx context.Context, gate *atomic.Pointer[etcdserver.Etcd
 }
 
 // answer makes one attempt. If settled is set, it then waits for the holders' word.
-func (s *Store) answer(ctx context.Context, server *etcdserver.EtcdServer, settled bool, kind access, request func(context.Context, *etcdserver.EtcdServer) error) error {
+func (s *Store) answer(ctx context.Context, server *etcdserver.EtcdServer, settled bool, kind access, request asking) error {
 	settled = settled && s.replica.open.Load() == server
 	t := s.held.draw()
 	if settled && kind == reading {
 		_, _, _ = s.held.want(server, progress{stands: t}) // the wait fails too
 	}
-	if err := attempt(ctx, server, request); err != nil || !settled {
+	var revision int64
+	err := attempt(ctx, server, func(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
+		revision, err = request(ctx, server)
+		return err
+	})
+	if err != nil || !settled {
 		return err
 	}
-	return s.held.awaitAnswer(ctx, server, t)
+	return s.held.awaitAnswer(ctx, server, revision, t)
 }
 
 func (s *Store) unanswered(ctx context.Context) error {
@@ -111,10 +119,10 @@ func (s *Store) read(ctx context.Context, keys *pb.RangeRequest) ([]*mvccpb.KeyV
 }
 
 func (s *Store) readOn(ctx context.Context, gate *atomic.Pointer[etcdserver.EtcdServer], keys *pb.RangeRequest) (kvs []*mvccpb.KeyValue, err error) {
-	err = s.callOn(ctx, gate, reading, func(ctx context.Context, server *etcdserver.EtcdServer) error {
+	err = s.callOn(ctx, gate, reading, func(ctx context.Context, server *etcdserver.EtcdServer) (int64, error) {
 		reply, err := server.Range(ctx, keys)
 		kvs = reply.GetKvs()
-		return err
+		return reply.GetHeader().GetRevision(), err
 	})
 	return kvs, err
 }
@@ -127,13 +135,13 @@ func (s *Store) write(ctx context.Context, txn *pb.TxnRequest) (reply *pb.TxnRes
 // writeAnd is write, and calls committed before each wait for the holders.
 func (s *Store) writeAnd(ctx context.Context, txn *pb.TxnRequest, committed func()) (reply *pb.TxnResponse, attempts int, err error) {
 	kind := access(slices.ContainsFunc(txn.Success, func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil }))
-	err = s.callOn(ctx, &s.replica.open, kind, func(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
+	err = s.callOn(ctx, &s.replica.open, kind, func(ctx context.Context, server *etcdserver.EtcdServer) (_ int64, err error) {
 		attempts++
 		reply, err = server.Txn(ctx, txn)
 		if err == nil {
 			committed()
 		}
-		return err
+		return reply.GetHeader().GetRevision(), err
 	})
 	return reply, attempts, err
 }

@@ -145,9 +145,8 @@ func (h *held) await(ctx context.Context, revision int64) error {
 	return h.wait(ctx, nil, progress{held: revision}, func(p progress) bool { return p.held >= revision })
 }
 
-// awaitAnswer returns once all that the server has applied may be shown to a caller who drew the turn before it asked.
-func (h *held) awaitAnswer(ctx context.Context, server *etcdserver.EtcdServer, t turn) error {
-	revision := server.KV().Rev()
+// awaitAnswer returns once a revision may be shown to a caller who drew the turn before it asked.
+func (h *held) awaitAnswer(ctx context.Context, server *etcdserver.EtcdServer, revision int64, t turn) error {
 	return h.wait(ctx, server, progress{settled: revision, stands: t}, func(p progress) bool {
 		return p.settled >= revision && p.viewed >= revision && p.stands >= t
 	})

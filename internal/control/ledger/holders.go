@@ -150,7 +150,7 @@ func (c *confirmation) admit(ctx context.Context, holder place.Holder, agent, id
 	t := c.store.held.draw()
 	v, err := c.read(brief)
 	if err == nil && v.heirs.Since != 0 {
-		err = c.store.held.awaitAnswer(brief, c.server, t)
+		err = c.store.held.awaitAnswer(brief, c.server, c.server.KV().Rev(), t)
 	}
 	if err == nil {
 		o, err = c.offer(brief)

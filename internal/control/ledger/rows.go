@@ -75,13 +75,13 @@ func (s *Store) putRowEarly(ctx context.Context, row orchestrator.Row, head *pb.
 		return 0, err
 	}
 	key := rowPrefix + row.Key
-	err = s.callOn(ctx, &s.replica.started, writing, func(ctx context.Context, server *etcdserver.EtcdServer) error {
+	err = s.callOn(ctx, &s.replica.started, writing, func(ctx context.Context, server *etcdserver.EtcdServer) (int64, error) {
 		reply, err := server.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{isAt(key, Version(row.Version))}, Success: []*pb.RequestOp{putOp(key, value), head}})
 		if err == nil && !reply.Succeeded {
-			return fleet.Refuse(fleet.Mismatch, "%s is no longer at version %d", key, row.Version)
+			return 0, fleet.Refuse(fleet.Mismatch, "%s is no longer at version %d", key, row.Version)
 		}
 		version = reply.GetHeader().GetRevision()
-		return err
+		return version, err
 	})
 	return version, err
 }

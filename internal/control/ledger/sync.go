@@ -10,15 +10,19 @@ import (
 	"requorum/internal/core/fleet"
 )
 
+// syncsApart is the longest that a caller waits for a read which began too early for it, before it begins the next.
+const syncsApart = 5 * time.Millisecond
+
 // syncs lets callers share one read of the ledger. Those that come during a read share the next, so a lone
 // one waits for nothing, and a storm's thousands cost Raft and the holders a few dozen.
 type syncs struct {
 	mu sync.Mutex
-	// begun counts the reads. succeeded is the number of the last that did, on that run of etcd.
+	// begun counts the reads. succeeded is the highest number of any that did, on that run of etcd.
 	begun, succeeded uint64
 	server           *etcdserver.EtcdServer
-	// ended is nil unless one is under way, and is closed after it.
+	// ended is nil unless the last to begin is under way, and is closed after it. It began at began.
 	ended chan struct{}
+	began time.Time
 	// routine is when the callers of AwaitCompany last went on, or next will.
 	routine time.Time
 }
@@ -62,46 +66,58 @@ func (s *Store) synced(ctx context.Context) (*etcdserver.EtcdServer, error) {
 	defer cancel()
 	all := &s.cache.syncs
 	all.mu.Lock()
-	due := all.begun + 1
-	for all.succeeded < due && all.ended != nil {
-		ended := all.ended
+	defer all.mu.Unlock()
+	for due := all.begun + 1; all.succeeded < due; {
+		ended, wait := all.ended, callTimeout
+		if all.begun < due {
+			wait = syncsApart - time.Since(all.began)
+		}
+		if ended == nil || wait <= 0 {
+			return s.leadSync(ctx)
+		}
 		all.mu.Unlock()
 		select {
 		case <-ended:
+		case <-time.After(wait):
 		case <-ctx.Done():
-			return nil, s.unanswered(ctx)
 		}
 		all.mu.Lock()
+		if ctx.Err() != nil {
+			return nil, s.unanswered(ctx)
+		}
 	}
-	if all.succeeded >= due {
-		defer all.mu.Unlock()
-		return all.server, nil
-	}
-	all.begun, all.ended = all.begun+1, make(chan struct{})
-	all.mu.Unlock()
+	return all.server, nil
+}
 
+// leadSync makes a read for all who wait. It is called with their lock, and gives that up meanwhile.
+func (s *Store) leadSync(ctx context.Context) (*etcdserver.EtcdServer, error) {
+	all := &s.cache.syncs
+	number, ended := all.begun+1, make(chan struct{})
+	defer close(ended)
+	all.begun, all.ended, all.began = number, ended, time.Now()
+	all.mu.Unlock()
 	server, err := s.syncAlone(ctx)
 	all.mu.Lock()
-	defer all.mu.Unlock()
-	if err == nil {
-		all.succeeded, all.server = all.begun, server
+	if err == nil && number > all.succeeded {
+		all.succeeded, all.server = number, server
 	}
-	close(all.ended)
-	all.ended = nil
+	if all.ended == ended {
+		all.ended = nil
+	}
 	return server, err
 }
 
 func (s *Store) syncAlone(ctx context.Context) (on *etcdserver.EtcdServer, err error) {
-	err = s.call(ctx, func(ctx context.Context, server *etcdserver.EtcdServer) error {
+	err = s.call(ctx, func(ctx context.Context, server *etcdserver.EtcdServer) (int64, error) {
 		if err := server.LinearizableReadNotify(ctx); err != nil {
-			return err
+			return 0, err
 		}
 		revision := server.KV().Rev()
 		if err := s.cache.await(ctx, server, revision); err != nil {
-			return err
+			return 0, err
 		}
 		on = server
-		return s.awaitWithheld(ctx, server, revision)
+		return revision, s.awaitWithheld(ctx, server, revision)
 	})
 	return on, err
 }

@@ -20,19 +20,26 @@ type ahead struct {
 	relayed *message.CarryRequest
 }
 
-// mayGoAhead reports whether a look is expected to end in the close of a generation.
+// mayGoAhead reports whether a look is expected to end in the close of a generation, or the release of a dead keeper's mirror.
 func (l *look) mayGoAhead() bool {
 	r, c := l.r, l.cluster
 	if !r.reconciles || r.looked || l.full || c.Phase != fleet.Open || c.Blocked != nil {
 		return false
 	}
 	s := r.survey(c)
-	return s.ExpectsAlarm() || s.Stricken() && s.Hurried()
+	return s.ExpectsAlarm() || s.Hurried()
 }
 
 // wentTooFar reports whether a look that read nothing of the ledger has led to anything else.
-func (l *look) wentTooFar(next *fleet.Cluster) bool {
-	return l.unread && (next == nil || next.Phase != fleet.Closing || !onCourse(next))
+func (l *look) wentTooFar(d *plan.Decision) bool {
+	next := d.Record
+	if !l.unread || next == nil {
+		return l.unread
+	}
+	closes := next.Phase == fleet.Closing && onCourse(next)
+	releases := next.Phase == fleet.Open && next.Blocked == nil && next.NeedsHeldFloor(*l.cluster) &&
+		!slices.ContainsFunc(d.Steps, func(s plan.Step) bool { return s.NoteMirrors == nil })
+	return !closes && !releases
 }
 
 // readFloorsAhead brings them into the view. Until it has, follow stands in for no look.

@@ -97,7 +97,7 @@ func (r *Reconciler) act(d *decision) {
 		r.endPass(Passed{}, 0)
 		return
 	}
-	if d.look != nil && d.look.wentTooFar(d.Record) {
+	if d.look != nil && d.look.wentTooFar(&d.Decision) {
 		r.endPass(Passed{}, 0)
 		return
 	}

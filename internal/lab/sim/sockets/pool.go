@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,7 +110,7 @@ func (h *Host) open(ctx context.Context, k kind, address string) (*socket, error
 	return nil, errors.Join(err, s.Close())
 }
 
-// socket is a net.Listener or a net.Conn. It has no deadlines: HTTP/2 gives up by closing it.
+// socket is a net.Listener or a net.Conn. A write never waits, so only a read has a deadline.
 type socket struct {
 	host     *Host
 	id       id
@@ -122,6 +123,9 @@ type socket struct {
 	// unread is bounded by HTTP/2's flow control.
 	unread bytes.Buffer
 	over   bool
+	// alarm wakes the reader at the deadline. An HTTP server can hand a link over only by ending its own read so.
+	deadline time.Time
+	alarm    *time.Timer
 }
 
 func (s *socket) arrive(name id) {
@@ -160,6 +164,9 @@ func (s *socket) Read(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.unread.Len() == 0 && !s.over {
+		if !s.deadline.IsZero() && !time.Now().Before(s.deadline) {
+			return 0, os.ErrDeadlineExceeded
+		}
 		s.readable.Wait()
 	}
 	return s.unread.Read(p)
@@ -188,6 +195,23 @@ func (s *socket) Close() error {
 func (*socket) Addr() net.Addr                   { return new(net.TCPAddr) }
 func (*socket) LocalAddr() net.Addr              { return new(net.TCPAddr) }
 func (*socket) RemoteAddr() net.Addr             { return new(net.TCPAddr) }
-func (*socket) SetDeadline(time.Time) error      { return nil }
-func (*socket) SetReadDeadline(time.Time) error  { return nil }
 func (*socket) SetWriteDeadline(time.Time) error { return nil }
+
+func (s *socket) SetDeadline(t time.Time) error { return s.SetReadDeadline(t) }
+
+func (s *socket) SetReadDeadline(t time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.deadline = t
+	if s.alarm != nil {
+		s.alarm.Stop()
+	}
+	if !t.IsZero() {
+		s.alarm = time.AfterFunc(time.Until(t), func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.readable.Broadcast()
+		})
+	}
+	return nil
+}

@@ -56,3 +56,15 @@ func TestASilentHostSendsNothingAndResetsNothing(t *testing.T) {
 	_, err = theirs.Read(make([]byte, 1))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
+
+func TestADeadlineEndsAReadAndNotTheConnection(t *testing.T) {
+	_, ours, theirs := connect(t)
+	require.NoError(t, ours.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
+	_, err := ours.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.NoError(t, ours.SetReadDeadline(time.Time{}))
+	_, err = io.WriteString(theirs, "x")
+	require.NoError(t, err)
+	_, err = ours.Read(make([]byte, 1))
+	require.NoError(t, err)
+}

@@ -23,7 +23,7 @@ const (
 	// gatherChanges lets a storm of them arrive in batches. listTimeout bounds a batch, or a whole listing.
 	gatherChanges, listTimeout = 200 * time.Millisecond, time.Minute
 	// squareEvery is the pause between two comparisons with the records. In a large fleet it is squareRest times as long as the last took.
-	squareEvery, squareRest = time.Second, 20
+	squareEvery, squareRest = time.Second, 100
 	// listTrusted is how long a listing shows that the scheduler is in reach.
 	listTrusted = 30 * time.Second
 	// listSettled is well over the time of a listing, and what a scheduler that is back needs to finish its moves.

@@ -117,7 +117,9 @@ type Copy struct {
 }
 
 // Volumes returns them in no order.
-func (c *Copy) Volumes() []scheduling.Volume { return slices.Collect(maps.Values(c.volumes)) }
+func (c *Copy) Volumes() []scheduling.Volume {
+	return slices.AppendSeq(make([]scheduling.Volume, 0, len(c.volumes)), maps.Values(c.volumes))
+}
 
 // Distrust makes the next Update list everything.
 func (c *Copy) Distrust() { c.mark = Mark{} }

@@ -19,7 +19,9 @@ func slowMonitor(args []string) {
 	switch {
 	case args[0] == "gateway", part.Gateway != nil:
 		threads.Restart(threads.SeldomBlocks)
-	case args[0] == "operator", args[0] == "agent", args[0] == "serve":
+	case args[0] == "operator", part.Operator != nil:
+		threads.Restart(threads.SometimesBlocks)
+	case args[0] == "agent", part.Machine != nil: // each volume that hangs takes a turn at its core
 		threads.Restart(threads.OftenBlocks)
 	}
 }

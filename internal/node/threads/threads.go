@@ -17,7 +17,7 @@ import (
 
 // These are slacks for the monitor. A system call that blocks, or a goroutine that never yields, keeps its core for up
 // to twice as long. SeldomBlocks is twice the longest that the monitor sleeps by itself.
-const SeldomBlocks, OftenBlocks = 20 * time.Millisecond, 500 * time.Microsecond
+const SeldomBlocks, SometimesBlocks, OftenBlocks = 20 * time.Millisecond, 4 * time.Millisecond, 500 * time.Microsecond
 
 const (
 	// coarse lets timers that are due together share a wake-up. It suits one core only, since an idle core sleeps

@@ -7,7 +7,7 @@ import (
 )
 
 // At rest the agent trades a little CPU for a heap that stays near what is live.
-const restingGCPercent, workingGCPercent = 20, 100
+const restingGCPercent, workingGCPercent = 50, 100
 
 // cores gives the agent one core, and another for each volume that it is working on. At rest it
 // wakes some hundred times a second to do very little, and with spare cores most of that cost is

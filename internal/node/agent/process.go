@@ -20,6 +20,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/member"
+	"requorum/internal/node/threads"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 )
@@ -93,7 +94,7 @@ func spawn(binary string, c member.Config, logPath string) (*process, error) {
 	cmd.Env = append(os.Environ(), c.Env()...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := member.Start(cmd); err != nil {
+	if err := threads.Start(cmd); err != nil {
 		return nil, err
 	}
 	p, err := newProcess(cmd.Process.Pid, c)

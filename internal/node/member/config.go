@@ -2,13 +2,11 @@
 package member
 
 import (
-	"os/exec"
 	"strconv"
 
 	"github.com/spf13/pflag"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/threads"
 	"requorum/internal/wire/pki"
 )
 
@@ -55,9 +53,6 @@ func (Config) Env() []string {
 	// The Go runtime sizes itself before main runs. The member takes more cores when it needs them.
 	return []string{"GOMAXPROCS=1"}
 }
-
-// Start starts a member's process.
-func Start(cmd *exec.Cmd) error { return threads.Start(cmd) }
 
 // Bind declares the flags that Args writes.
 func (c *Config) Bind(f *pflag.FlagSet) {

@@ -26,6 +26,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/threads"
 	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
@@ -192,7 +193,7 @@ func (p *process) launch(cmd *exec.Cmd) *process {
 		cmd.Stderr = p.c.t.Output()
 	}
 	if cmd.Args[0] == os.Args[0] {
-		require.NoError(p.c.t, Start(cmd))
+		require.NoError(p.c.t, threads.Start(cmd))
 	} else {
 		require.NoError(p.c.t, cmd.Start()) // stock etcd, with the usual timer slack
 	}

@@ -18,12 +18,6 @@ func TestARestDelaysNoTimeOut(t *testing.T) {
 	woke := Calm{Quiet: Worry(false)}
 	require.EqualValues(t, woke.Quiet/heartbeat, int(woke.Quiet/Beat)+woke.MissedTicks())
 	require.Equal(t, woke.MissedTicks(), Calm{Quiet: time.Hour}.MissedTicks(), "a process that was paused blames no leader")
-
-	quiet := Worry(false)
-	for quiet < Timeout {
-		quiet += Rest(quiet, quiet, false)
-	}
-	require.Equal(t, Timeout, quiet)
 }
 
 func TestAPeerThatMayBeRestingIsAskedBeforeItIsMissed(t *testing.T) {

@@ -28,14 +28,6 @@ func Rest(quiet, alone time.Duration, leaderless bool) time.Duration {
 	return rest
 }
 
-// Whom returns the voters to ask. Most quiet leaders are only late, so at first the others are spared.
-func Whom(quiet time.Duration, leader fleet.MemberID, others []fleet.MemberID) []fleet.MemberID {
-	if quiet < Slow+AskEvery && slices.Contains(others, leader) {
-		return []fleet.MemberID{leader}
-	}
-	return others
-}
-
 // Word is what a voter says of itself.
 type Word struct {
 	ID    fleet.MemberID `json:"id"`

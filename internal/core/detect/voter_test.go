@@ -44,15 +44,10 @@ func TestSilence(t *testing.T) {
 
 func TestAQuietLeaderCostsFewQuestionsAndIsGivenUpOnTime(t *testing.T) {
 	var looks []time.Duration
-	questions := 0
-	for quiet := Slow; quiet <= Timeout; quiet += Rest(quiet, quiet, false) {
+	for quiet := Worry(false); quiet <= Timeout; quiet += Rest(quiet, quiet, false) {
 		looks = append(looks, quiet)
-		if quiet < Timeout {
-			questions += len(Whom(quiet, 1, []fleet.MemberID{1, 3, 4, 5}))
-		}
 	}
-	require.Equal(t, Timeout, looks[len(looks)-1])
-	require.Equal(t, 1+4+4, questions)
+	require.Equal(t, []time.Duration{550 * time.Millisecond, 800 * time.Millisecond, Timeout}, looks)
 	require.Equal(t, SweepEvery, Rest(Slow, 0, true), "one that has no leader need not wait for the time-out")
 	require.Equal(t, AskEvery, Rest(time.Minute, time.Minute, true))
 }

@@ -150,7 +150,7 @@ func (m *member) keepContact(ctx context.Context) {
 			if self.Quiet > longQuiet && alone > longQuiet {
 				pause = pace.UntilChore()
 			}
-			words := m.ask(ctx, detect.Whom(self.Quiet, leader, others))
+			words := m.ask(ctx, others)
 			advice = detect.Advise(detect.Situation{Self: self, Voters: len(others) + 1, Leader: leader, Others: words})
 			m.heed(ctx, advice)
 		}

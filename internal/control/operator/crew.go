@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,8 +19,6 @@ const (
 	// reviewEvery is how often every cluster's hints are gone through, whatever has been reported.
 	// In a large fleet, reviews are reviewApart for each cluster.
 	reviewEvery, reviewApart = 5 * time.Second, 500 * time.Microsecond
-	// considerTogether is how many clusters it takes to repay the waking of a core.
-	considerTogether = 64
 )
 
 // crew runs a worker for each owned cluster that needs one. A healthy cluster has none.
@@ -144,19 +141,9 @@ func (c *crew) run(ctx context.Context) {
 // considerAll uses every core, since the last of the clusters that a zone's loss wakes may be one that is down.
 func (c *crew) considerAll(woken map[fleet.ClusterName]cause, mayHold bool) {
 	names := slices.AppendSeq(make([]fleet.ClusterName, 0, len(woken)), maps.Keys(woken))
-	parts := slices.Collect(slices.Chunk(names, max(considerTogether, len(names)/runtime.GOMAXPROCS(0))))
-	keepHeld := func(i int) {
-		parts[i] = slices.DeleteFunc(parts[i], func(name fleet.ClusterName) bool { return !c.consider(name, woken[name], mayHold) })
-	}
-	var others sync.WaitGroup
-	for i := range slices.Backward(parts) {
-		if i > 0 {
-			others.Go(func() { keepHeld(i) })
-		} else {
-			keepHeld(i)
-		}
-	}
-	others.Wait()
+	parts := inParts(names, func(part []fleet.ClusterName) []fleet.ClusterName {
+		return slices.DeleteFunc(part, func(name fleet.ClusterName) bool { return !c.consider(name, woken[name], mayHold) })
+	})
 	for _, name := range slices.Concat(parts...) {
 		c.held[name] = grave
 	}

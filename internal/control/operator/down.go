@@ -3,10 +3,12 @@ package operator
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -93,6 +95,7 @@ func (l *listener) agree(ctx context.Context, now time.Time) {
 		return
 	}
 	l.fell.Store(&now)
+	l.o.crew.turns.noteHurry()
 	notify(l.recount)
 	notify(l.sweep)
 	go l.spread(ctx, fallen, judge.Down(), false)
@@ -101,13 +104,20 @@ func (l *listener) agree(ctx context.Context, now time.Time) {
 
 // spread tells the clusters that the news concerns of all that is down. A zone may fall rack by rack, and the others know enough.
 func (l *listener) spread(ctx context.Context, news, down detect.Down, early bool) {
-	words := downWords{}
-	for r := range l.o.store.Each {
-		if !news.Of(&r.Cluster, l.o.hints.siteOf).Equal(message.Down{}) {
-			word := down.Of(&r.Cluster, l.o.hints.siteOf)
-			word.Early = early
-			l.address(words, &r.Cluster, word)
+	parts := inParts(slices.Collect(l.o.store.Each), func(records []*ledger.Record) downWords {
+		part := downWords{}
+		for _, r := range records {
+			if !news.Of(&r.Cluster, l.o.hints.siteOf).Equal(message.Down{}) {
+				word := down.Of(&r.Cluster, l.o.hints.siteOf)
+				word.Early = early
+				l.address(part, &r.Cluster, word)
+			}
 		}
+		return part
+	})
+	words := downWords{}
+	for _, part := range parts {
+		words.add(part)
 	}
 	l.send(ctx, words)
 }
@@ -124,6 +134,16 @@ func (l *listener) tellOfExit(ctx context.Context, name fleet.ClusterName) {
 // downWords has what each machine is to pass on. It hears only of those that its own members work with, so the cost of a
 // verdict grows no faster than the fleet.
 type downWords map[fleet.MachineID]map[fleet.VolumeID]message.Down
+
+func (words downWords) add(more downWords) {
+	for id, word := range more {
+		if words[id] == nil {
+			words[id] = word
+		} else {
+			maps.Copy(words[id], word)
+		}
+	}
+}
 
 func (l *listener) address(words downWords, c *fleet.Cluster, word message.Down) {
 	for _, m := range c.Members {

@@ -29,6 +29,23 @@ The gRPC services keep the old ID, so replies are corrected on their way out.
 
 Rejoining at the decision, beside the source's carry, would save about 20 ms more. It was left: its syncs would compete with the recovery's, and a frozen member may be the one that the tail is read from.
 
+## Figures
+
+`requorum drill scenarios/faults/zone-stalls.yaml` stops a zone for 0.4 s under seven clusters, at 300 writes/s. Three runs each, in turn, with volumes in memory, on a 32-core VM that other work kept at a load of 75 to 90.
+The later build has other changes too, and the rows of the table above were not measured apart.
+
+| | restarted (3bec15f) | carried |
+| --- | --- | --- |
+| Writes that failed or ended unknown | 96, 51, 34 | **0, 0, 0** |
+| Full size after the zone woke, median | 2.4, 1.5, 1.6 s | **0.52, 0.45, 0.46 s** |
+| The same, for the last cluster | 4.3, 3.1, 2.9 s | 1.03, 1.04, 0.69 s |
+| The same, for the one with 256 MB | 4.3, 3.1, 2.9 s | 0.50, 0.38, 0.38 s |
+
+A rejoin itself took 17 to 40 ms in most traces, and at most 120. In `TestNoCallFailsAtEitherSurvivorOfFive` and the test after it, on the real disk, the second survivor answered 65 to 108 ms after the source, in four runs.
+That is a rejoin, a look, a write to the ledger and the change that adds it, one after another.
+
+**A wrong guess:** that only the others' clients were at risk. When a source was slow to open, the woken members still said that they were ready, and the gateway moved the source's clients to them. A source now counts as frozen until it opens.
+
 ## What the simulation showed
 
 - With two learners, each stayed one for good in 3 of 400 seeds. A fourth voter waits for a fifth to be ready, and only a joiner counted as that.

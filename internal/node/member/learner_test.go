@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 // leadAlone is recoverHot that returns the new generation's origin.
@@ -116,6 +118,21 @@ func TestAMemberThatRejoinsAnswersItsClientsAsALearner(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestASourceKeepsItsClientsUntilItsGenerationOpens(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	k, source := c.newKeeper(), members[1]
+	req, _ := k.prepare(source, k.attach(members[0]), 2)
+	require.NoError(t, errOf(source.carry(req)))
+	ctx, heard := context.WithCancel(c.context())
+	var said api.Readiness
+	_ = api.FollowNews(ctx, rpc.NewClient(c.issue(pki.Platform, "gateway"), pki.Member), source.Address.Control, api.ReadyRequest{Cluster: "shop"}, func(news api.News) {
+		said = news.Readiness
+		heard()
+	}) // it ends with the context
+	require.Equal(t, api.IsFrozen, said)
 }
 
 func TestALoginOutlivesARejoin(t *testing.T) {

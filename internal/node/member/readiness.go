@@ -23,13 +23,8 @@ func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readi
 	}
 	shut := m.gate.Await(ctx, req.Wait)
 	switch {
-	case errors.Is(shut, gate.ErrFrozen):
-		if m.manifest.Load().Sealed() {
-			return api.IsFrozen, nil
-		}
-		return api.IsWaiting, nil // it is being carried
-	case shut != nil && m.node.rejoined.Load():
-		return api.IsFrozen, nil // so that it keeps its clients for a moment longer
+	case m.isBeingCarried(shut):
+		return api.IsFrozen, nil
 	case errors.Is(shut, gate.ErrNotVoter), errors.Is(shut, gate.ErrBarred), errors.Is(shut, gate.ErrNoLease):
 		return api.IsSick, nil
 	case shut != nil, m.clients.Load() == nil, m.awaitsOldCluster():
@@ -49,4 +44,11 @@ func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readi
 		return api.IsSlow, nil
 	}
 	return api.IsReady, nil
+}
+
+// isBeingCarried is true from a freeze until the gate opens in the next generation. Members that have only
+// stalled may say meanwhile that they are ready, and must not get this one's clients.
+func (m *member) isBeingCarried(shut error) bool {
+	carried := m.node.identity() != m.Identity
+	return errors.Is(shut, gate.ErrFrozen) || carried && errors.Is(shut, gate.ErrUnopened) || shut != nil && m.node.rejoined.Load()
 }

@@ -33,7 +33,7 @@ const (
 	IsReady Readiness = 'r'
 	// IsWaiting can't answer for now, as in an election, and may be the one that answers next.
 	IsWaiting Readiness = 'w'
-	// IsFrozen answers again only if it becomes the source of the next generation.
+	// IsFrozen answers again only once it has been carried into the next generation.
 	IsFrozen Readiness = 'f'
 	// IsSlow answers, but late: its disk, database or CPU holds it up. It will do if no other is ready.
 	IsSlow Readiness = 'l'

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"math"
 	"syscall"
 	"testing"
@@ -15,7 +16,8 @@ import (
 
 // heartbeats counts those that a follower of an idle cluster gets in a second, on the whole.
 func (p *process) heartbeats() float64 {
-	received := p.meter("etcd_network_peer_received_bytes_total")
+	leader := p.await(func(s message.MemberState) bool { return s.Leader != 0 }).Leader
+	received := p.meter(fmt.Sprintf(`etcd_network_peer_received_bytes_total\{From="%x"\}`, uint64(leader)))
 	began, first := time.Now(), received()
 	last, size := first, math.Inf(1)
 	for time.Since(began) < 2*time.Second {

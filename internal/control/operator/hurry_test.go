@@ -77,6 +77,8 @@ func TestAStartThatWaitsForAnOverdueKeeperEndsNoProof(t *testing.T) {
 	report("c", api.VolumeHint{Stalled: true, Starting: true})
 	require.False(t, h.survey(c).Hurried(), "only the others' proof releases it")
 	report("b", api.VolumeHint{Stalled: true})
+	require.False(t, h.survey(c).Hurried(), "that one waits for another keeper")
+	c.Mirrors = append(c.Mirrors, fleet.Mirror{Of: c.Identity(c.Members[1]), Keeper: "k", State: fleet.InForce})
 	require.True(t, h.survey(c).Hurried())
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,4 +44,8 @@ func TestASettingThatAFileLeavesOutStaysAsItIs(t *testing.T) {
 	require.Regexp(t, change, o.run(0, "apply", "-f", on, "--dry-run"))
 	require.Regexp(t, change, o.run(0, "apply", "-f", on))
 	require.NotContains(t, o.run(0, "apply", "-f", on), "rebalance")
+
+	require.Equal(t, time.Second, policy("suspectAfter: 1s").SuspectsAfter())
+	require.Equal(t, time.Second, policy(clusters).SuspectsAfter())
+	require.Zero(t, policy("suspectAfter: 150ms").SuspectAfter, "the last release can read the default")
 }

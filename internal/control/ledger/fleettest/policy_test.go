@@ -23,9 +23,9 @@ func (p person) apply(text string, flags ...string) []api.FieldChange {
 }
 
 func TestTheFleetsPolicyOutlivesAFileWithoutItAndTheLedger(t *testing.T) {
-	const chosen = "{mirror: all, rebalance: false}"
+	const chosen = "{mirror: all, rebalance: false, suspectAfter: 400ms}"
 	pass(t, by(t, func(p person) {
-		require.Len(t, p.apply(chosen), 1)
+		require.Len(t, p.apply(chosen), 2)
 		require.Empty(t, p.apply("clusters: []"))
 		require.Empty(t, p.apply(chosen, "--dry-run"))
 

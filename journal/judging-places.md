@@ -26,7 +26,7 @@ So only a whole place is judged quickly, and only while the rest of the fleet is
 | Quicker reports on the agent's line | Nothing new | A beat waits behind frames of up to 1 MB, and every machine would pay |
 | **One byte on a TLS link of its own, from three machines of each rack** | The agent's port and certificates. 67 beats a second for a rack of any size | Lost packets hold beats up, so a sick zone gets no quick verdict |
 
-The other machines of a rack still count: any one's report speaks for it. With 3,024 modelled machines the busiest operator used 0.94 cores with beats and 0.88 without, in one run each on a busy host.
+The other machines of a rack still count: any one's report speaks for it. At 1,008 machines in racks of 16 an operator reads 4,200 beats a second. On our busy host, what that costs was lost in the noise between runs.
 
 ## How the verdict travels
 
@@ -44,6 +44,8 @@ a member drops it as soon as it hears the peer, and after 2 s in any case.
 - **Counting time by the others' beats was not enough for a starved host.** In a model where each agent waits its turn for 120 ms on average, zones of two had 36 false verdicts
   in two minutes, and zones of three had 7. Doubling the wait after each false verdict would have let jitter slow the next real death. What marks a starved host is machines that are late
   *each by itself*, so only that stretches the wait. The model then had none. A real fleet on two cores, beside 60 busy loops, had none even before.
+  At first we stretched the wait for every place. But a busy operator reads beats late too, and a modelled zone of 336 machines then fell after 0.8 s. So many are never late together by chance,
+  so only small places are stretched now, and that zone fell after 0.18 s.
 - **A large zone falls in pieces,** 9 ms apart in one storm. Members kept the last word that they got, which was sometimes the first rack's, and 12 of 60 clusters waited the full second. Words are now joined.
 - **Asking a resting peer after the verdict** added 20 ms to everything, and gave a live peer only those 20 ms. Members now ask 50 ms before it.
 - **Backing off by the time since the verdict** punished a voter for having waited for a dead keeper. On two zones one lost round then cost 0.7 s. It now backs off by rounds.

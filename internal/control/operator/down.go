@@ -52,8 +52,8 @@ func (l *listener) run(ctx context.Context) {
 		}
 	}
 	everyOr(ctx, detect.ListenEvery, l.found, func() {
-		now := time.Now()
-		silent := h.judge.Listen(now, l.o.store.CachedSettings().Policy().SuspectsAfter())
+		now, suspectAfter := time.Now(), l.o.store.CachedSettings().Policy().SuspectsAfter()
+		silent := h.judge.Listen(now, suspectAfter)
 		if was := l.silent.Swap(&silent); !slices.Equal(*was, silent) {
 			for _, other := range others {
 				notify(other)
@@ -64,6 +64,9 @@ func (l *listener) run(ctx context.Context) {
 			go l.spread(ctx, falling, falling, true)
 		}
 		l.agree(ctx, now)
+		if all := h.judge.Unjudged(now, suspectAfter); len(all) > 0 {
+			slog.Warn("a silent place is judged slowly, since the others' beats are late too", "place", all[0].Place.Path(), "counted", all[0].Counted, "deaf", all[0].Deaf, "places", len(all))
+		}
 	})
 }
 

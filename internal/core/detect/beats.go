@@ -26,8 +26,8 @@ const (
 	zoneBeaters = 2 * Turns
 	// Machines fall silent at once if their last beats are within together.
 	together = 2 * Beat
-	// Where many machines are late each by itself, as on a starved host, those of one place will be late together by chance.
-	// For Grace after that a silence must be starvedFactor times as long.
+	// Where many machines are late each by itself, as on a starved host, those of a small place will be late together by chance.
+	// For Grace after that its silence must be starvedFactor times as long.
 	starvedFactor = 5
 )
 
@@ -94,8 +94,8 @@ type listened struct {
 type silence struct {
 	heard        time.Time
 	lasted, deaf time.Duration
-	// foretold is set once Falling has had it.
-	foretold bool
+	// foretold is set once Falling has had it, found once Listen has, and explained once Unjudged has.
+	foretold, found, explained bool
 }
 
 func (j *Judge) chooseBeaters(now time.Time, racks map[fleet.Place]*rack) {
@@ -184,9 +184,11 @@ func (b *beats) advance(now time.Time) {
 	for _, p := range b.places {
 		own := countHeads(p.beaters, now)
 		switch others, onTime := all.living-own.living, all.onTime-own.onTime; {
+		case p.found: // the recoveries that follow make the judge hard of hearing
+			p.lasted += step
 		case onTime < smallestZone || 3*onTime < 2*others:
 			p.deaf += step
-		case 3*(all.faltering-own.faltering) > others:
+		case 3*(all.faltering-own.faltering) > others && len(p.beaters) < zoneBeaters:
 			p.lasted += step / starvedFactor
 		default:
 			p.lasted += step
@@ -238,12 +240,32 @@ func (j *Judge) Listen(now time.Time, suspectAfter time.Duration) (silent []stri
 			continue
 		}
 		if p.lasted >= suspectAfter {
-			j.findings.own = append(append(j.findings.own, p.place), p.racks...)
+			p.found, j.findings.own = true, append(append(j.findings.own, p.place), p.racks...)
 		} else if p.lasted >= early && !p.foretold {
 			p.foretold, j.findings.falling = true, append(append(j.findings.falling, p.place), p.racks...)
 		}
 	}
 	return pathsOf(j.findings.own)
+}
+
+// Unjudged is a place that has been silent for a Timeout, of which the judge counted too little. It was Deaf while it heard too few others.
+type Unjudged struct {
+	Place         fleet.Place
+	Counted, Deaf time.Duration
+}
+
+// Unjudged returns each such place once, so that people can learn why it took the slow path.
+func (j *Judge) Unjudged(now time.Time, suspectAfter time.Duration) (all []Unjudged) {
+	j.listening.Lock()
+	defer j.listening.Unlock()
+	for _, p := range j.beats.places {
+		p.explained = p.explained || j.Down()[p.place]
+		// After a stall of the judge's own, every place seems silent until its beats have been read.
+		if !p.explained && !p.heard.IsZero() && p.lasted+p.deaf > punctual && now.Sub(p.heard) >= Timeout && p.lasted < min(suspectAfter, Timeout/2) {
+			p.explained, all = true, append(all, Unjudged{p.place, p.lasted, p.deaf})
+		}
+	}
+	return all
 }
 
 func pathsOf(places []fleet.Place) (paths []string) {

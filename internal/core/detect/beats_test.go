@@ -227,9 +227,9 @@ func TestConnectionsThatComeBackOneByOneAfterABreakBringNoVerdict(t *testing.T) 
 
 // Each agent runs for some 50 ms at a time, and then waits its turn, for up to half a second. At worst the operators are spared.
 func TestAStarvedHostBringsNoVerdict(t *testing.T) {
-	for _, meanWait := range []float64{10, 30, 60, 120} {
-		for _, machines := range []int{2, 3} {
-			f, random := newBeating(3, 1, machines), rand.New(rand.NewPCG(1, 0))
+	for _, meanWait := range []float64{30, 60, 120} {
+		for _, machines := range []int{2, 3, zoneBeaters} {
+			f, random := newBeating(3, machines, 1), rand.New(rand.NewPCG(1, 0))
 			runs, waits := map[string]time.Time{}, map[string]time.Time{}
 			f.stopped = func(name string) bool {
 				if f.now.After(waits[name]) {

@@ -15,6 +15,10 @@ Figures are from `scripts/last-voters-drill`: one cluster of 1 MB at 100 writes/
 The target of 2 s is missed where the cluster is rebuilt from the archive. A second goes to detection and 0.4 s to the rebuild. In the traced shutdown, 0.7 s more
 passed before the first decision, probably because the ledger lost its leader with the zone. The slower shutdown was not traced.
 
+**The slower shutdown, traced later.** With verdicts on zones, the lost voter took 1.5 s and the shutdown 4.6 s, though its cluster had opened after 2.05 s. The gateway was waiting for routes
+from an operator that had died with the zone. It now asks a second one while clients have no member: 1.9, 2.1 and 2.3 s, on 32 cores at a load of 85. Asking two at all times would double
+what a storm of routes costs the operators, and giving up on the first would leave a sound operator for a dead one as often as the reverse.
+
 ## Who speaks for a lone voter
 
 | option | why not, or why |

@@ -70,7 +70,7 @@ func serveGateway(ctx context.Context, site hosts.Site, part hosts.Part, creds *
 	go hosts.FollowMoves(ctx, client, creds, part.Operators)
 	follower := hosts.NewFollower(site, part, client)
 	defer follower.Save()
-	cfg := gateway.Config{Credentials: creds, Routes: follower.Routes, Zone: part.Gateway.Zone}
+	cfg := gateway.Config{Credentials: creds, Routes: follower.Routes, Stranded: follower.Hurry, Zone: part.Gateway.Zone}
 	if port := part.Gateway.SharedPort; port != 0 {
 		cfg.Shared = net.JoinHostPort(part.Gateway.Bind, fmt.Sprint(port))
 	}

@@ -25,6 +25,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	// Routes returns at least those that changed after a version. It may wait a while for a change.
 	Routes func(ctx context.Context, after uint64) (orchestrator.RoutesReply, error)
+	// Stranded, if set, is called at each tick while some clients have no member that speaks. It must not block.
+	Stranded func()
 	// Zone is where it runs, if that is known. Members there are preferred.
 	Zone fleet.Zone
 	// Shared, if set, is an address for the clients of every cluster. Each names its own in its TLS hello.
@@ -187,6 +189,9 @@ func (g *gateway) advance() {
 	for cluster, p := range g.pools {
 		files += len(g.routes[cluster].Members)
 		p.advance()
+		if g.Stranded != nil && p.stranded() {
+			g.Stranded()
+		}
 		if p.unused() {
 			g.unfollow(cluster)
 		}

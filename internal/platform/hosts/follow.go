@@ -33,6 +33,7 @@ type Follower struct {
 	bind      string
 	path      string
 	asking    int
+	hurried   chan struct{}
 	started   bool
 	// known are the last routes, by port. through is as in routesHeld, and zero asks for them all.
 	known   Routes
@@ -46,7 +47,7 @@ type Follower struct {
 func NewFollower(s Site, p Part, client *http.Client) *Follower {
 	return &Follower{
 		client: client, operators: p.Operators, bind: p.Gateway.Bind, path: filepath.Join(string(s), "routes.json"), asking: rand.N(len(p.Operators)),
-		saves: rate.NewLimiter(rate.Every(saveRoutesEvery), savesInARow),
+		saves: rate.NewLimiter(rate.Every(saveRoutesEvery), savesInARow), hurried: make(chan struct{}),
 	}
 }
 
@@ -62,7 +63,7 @@ func (f *Follower) Routes(ctx context.Context, after uint64) (orchestrator.Route
 	}
 	ctx, cancel := context.WithTimeout(ctx, routesPoll+silentAfter)
 	defer cancel()
-	err := f.update(ctx, f.operators[f.asking])
+	err := f.update(ctx)
 	if f.saved != f.known.Tag && f.saves.Allow() {
 		f.Save()
 	}
@@ -86,14 +87,14 @@ func (f *Follower) Save() {
 	f.saved = f.known.Tag
 }
 
-func (f *Follower) update(ctx context.Context, operator string) error {
-	next, through, err := f.ask(ctx, operator, f.through)
+func (f *Follower) update(ctx context.Context) error {
+	next, through, err := f.askEither(ctx)
 	if err != nil {
 		return err
 	}
 	if next.Tag != f.known.Tag {
 		if lost := f.lostFrom(next); len(lost) > 0 {
-			_, err = putBackPorts.Call(ctx, f.client, operator, lost) // the next routes have them
+			_, err = putBackPorts.Call(ctx, f.client, f.operators[f.asking], lost) // the next routes have them
 			return err
 		}
 		f.known = next

@@ -268,7 +268,7 @@ func (w *world) steadyLeader(o *operator) *process {
 		return p.node != nil && p.awake() && p.attached() && p.writable() && p.stalled == 0 && p.slowness() == 0 && !p.frozen() && !o.yetToHear(p.machine) &&
 			!slices.ContainsFunc(p.links, func(l *link) bool {
 				k := l.keeper.keeps(l.ID)
-				return k == nil || k.conn != l.conn || !l.keeper.agent.awake() || !w.net.joins(p.host, l.keeper.host) || p.heldUp()
+				return k == nil || k.conn != l.conn || !l.keeper.agent.awake() || !w.net.joins(p.host, l.keeper.host) || p.stalledBy(l)
 			})
 	}
 	for _, leader := range w.processes {

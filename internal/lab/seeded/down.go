@@ -95,8 +95,10 @@ func (o *operator) listen() {
 func (o *operator) takesForDead(leader *process) bool {
 	w := o.w
 	unreported := !o.Sighting(leader.machine.ID, leader.id.Volume).Leads
-	return o.judge.Down()[w.siteOf(leader.machine.ID).RackPlace()] && slices.ContainsFunc(w.processes, func(p *process) bool {
-		return p.awake() && p.alarmed() && (unreported || p.quietInAlarm() < detect.Timeout)
+	down := func(p *process) bool { return o.judge.Down()[w.siteOf(p.machine.ID).RackPlace()] }
+	return down(leader) && !w.answers(o.host, leader.machine.agent) && slices.ContainsFunc(w.processes, func(p *process) bool {
+		outside := p.id.Generation() == leader.id.Generation() && p.node != nil && p.votes() && !down(p)
+		return outside && p.awake() && p.alarmed() && (unreported || p.quietInAlarm() < detect.Timeout)
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 // earlier one, and no volume, mirror or backup has a trace of it. Nothing can tell that it opened.
 // A volume that is lost, or out of reach, is no such case, since a rebuild sees that it is missing.
 func (w *world) erased(g fleet.Generation) bool {
-	knows := func(c contents) bool { return c.settled().Identity.Generation() >= g }
+	knows := func(c contents) bool { return c.settled().Identity.Generation() >= g || c.opened() >= g }
 	undone := 0
 	for _, d := range w.volumes {
 		switch {
@@ -26,6 +26,10 @@ func (w *world) erased(g fleet.Generation) bool {
 	mirrored := slices.ContainsFunc(w.machines, func(m *machine) bool {
 		return slices.ContainsFunc(m.kept, func(k *kept) bool { return k.last != nil && k.ref.Of.Generation() >= g })
 	})
-	stored := w.backup != nil && w.backup.Applied.Term.Generation() >= g || w.truth.announced >= g
-	return undone > 0 && !mirrored && !stored
+	return undone > 0 && !mirrored && !w.storeShows(g)
+}
+
+// storeShows reports whether the backup store has a trace of that generation, or of a later one.
+func (w *world) storeShows(g fleet.Generation) bool {
+	return w.backup != nil && w.backup.Applied.Term.Generation() >= g || w.archived != nil && w.archived.Term.Generation() >= g || w.truth.announced >= g
 }

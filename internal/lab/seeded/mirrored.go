@@ -303,9 +303,12 @@ func (p *process) mirrors() (all []message.MirrorStatus) {
 
 // heldUp reports whether a mirror stalls the member, or soon will.
 func (p *process) heldUp() bool {
-	return slices.ContainsFunc(p.links, func(l *link) bool {
-		return p.owes(l) && p.w.now-l.since >= stalledAfter || p.keeperDown(l) || l.full || l.ahead || l.lost
-	})
+	return slices.ContainsFunc(p.links, func(l *link) bool { return p.stalledBy(l) || p.keeperDown(l) })
+}
+
+// stalledBy goes by the mirror itself, and not by a verdict on its keeper.
+func (p *process) stalledBy(l *link) bool {
+	return p.owes(l) && p.w.now-l.since >= stalledAfter || l.full || l.ahead || l.lost
 }
 
 // tell is the member's half of NoteMirrors.

@@ -1,6 +1,7 @@
 package seeded
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -61,6 +62,16 @@ func newOnlooker() onlooker {
 
 func (k *worker) lookBegins() { k.look = outset{k.w.now, k.w.steadyLeader(k.o), k.w.audibleTo(k.o)} }
 
+// stillAudible leaves out the members that have since fallen silent, since the look's question may have come too late.
+func (k *worker) stillAudible() fleet.Floors {
+	both, now := maps.Clone(k.look.audible), k.w.audibleTo(k.o)
+	maps.DeleteFunc(both, func(id fleet.FloorKey, _ fleet.Floor) bool {
+		_, answers := now[id]
+		return !answers
+	})
+	return both
+}
+
 func (k *worker) decided(e reconcile.Decided) {
 	w := k.w
 	p := &pass{
@@ -70,10 +81,8 @@ func (k *worker) decided(e reconcile.Decided) {
 	w.count("passes")
 	if !e.Looked {
 		w.count("pass with no look")
-		p.outset = outset{began: w.now}
-	} else if w.disturbed >= p.began {
-		p.audible = nil // the question may have come too late
 	}
+	p.audible = k.stillAudible()
 	for v, s := range p.Volumes {
 		if s.Testimony != nil {
 			p.witnessed[v] = k.volumes[s.Testimony]

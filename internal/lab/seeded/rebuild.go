@@ -369,7 +369,8 @@ func (w *world) decidedUnawares(p *pass) {
 		w.end("with an old ledger that lost a release, which no volume in reach showed")
 	}
 	noneLeft := !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return w.volume(m.Volume) != nil && w.volume(m.Volume).exists() })
-	if (m.generation > c.Generation || m.opened > c.Opened) && !m.shown && (looked || c.Override != nil || c.Opened != 0 && (noneLeft || p.Archive != nil)) {
+	fromArchive := p.decision.Certificate != nil && p.decision.Certificate.Origin.FromArchive() && !w.storeShows(c.Opened+1)
+	if (m.generation > c.Generation || m.opened > c.Opened) && !m.shown && (looked || c.Override != nil || c.Opened != 0 && (noneLeft || fromArchive)) {
 		w.end("with an old ledger that no volume in reach showed, from phase " + string(m.phase))
 	}
 }

@@ -48,6 +48,9 @@ That has two prices.
 - A voter used to bear out the operators' word that a peer is down by 110 ms of silence. A resting peer is silent for longer, so the voter asks it for a heartbeat, and waits for the answer.
   At first that added 20 ms to every recovery. Now the operators send word of their doubt before their verdict, and the wait falls within theirs.
 
+Recoveries are no slower. A tenth of the storm ran three times each way, in turn, on a busy host with its disks in memory and the `instant` world. The p99 time to writable was
+0.37, 0.26 and 0.32 s with rest, and 0.38, 0.34 and 0.36 s without. An idle leader whose process was stopped was replaced in 0.81 to 0.94 s, in eight trials.
+
 Chores stay at twice a second, and the check for revoked clients at once a second. Slower ones would widen rule 7's window, unless a shared page carried the floor.
 On one beat they wake nobody, so that page was not built. It would save about 0.8 millicores, the cost of sending and reading the state.
 
@@ -76,6 +79,8 @@ are sent would have avoided that, but one path that forgot to fill them would co
 After 21,000 writes a member held 34 MB, which was more than we expected. A third was garbage, which a quiet process keeps until Go's collection two minutes later. Collecting once a burst has ended gives 25 MB.
 
 ## What we left
+
+Both targets for CPU are missed: under load narrowly, and idle by far. With 50 members the operators alone take most of what the idle target allows.
 
 | option | gain | why not |
 | --- | --- | --- |

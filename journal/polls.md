@@ -21,13 +21,24 @@ So there, any read that is quicker than R+S forbids some recovery that works tod
 | Every operator as a witness | R | Each read in the fleet goes to each operator, and all turn into commits when one dies, in the storm | No |
 | Each voter reads its volume with `O_DIRECT` | R and a read | A host's cache can answer after a detach. The scheduler promises only to cut writes | No |
 | A recovery waits out a short lease instead | R | A clock decides a read again | No |
-| **A majority syncs a byte where volumes can be detached, and answers from memory where they can't** | R+S, or R | Mirrored voters can't count | Chosen |
+| Every voter from memory, on platforms whose scheduler never detaches a volume | R | Stale reads if something else moves a disk | Built, and taken out |
+| **A majority of unmirrored voters syncs a byte** | R+S | A slow disk still slows reads | Chosen |
 
-Only the last was built. It changes nothing in the operator, so it can't block or slow a recovery, and an operator of an earlier release is as safe with it.
-The two rules became one check in the member. Plain hosts and Kubernetes never detach a volume, so both get R. The simulator's default volumes can be detached, and get R+S.
+The last changes nothing in the operator, so it can't block or slow a recovery, and an operator of an earlier release is as safe with it.
+The two rules became one check in the member, and a silent minority holds nothing up.
 
-On local volumes a majority would be enough too. Every voter is asked because `--fixed-volumes` once gave stale reads when its word was false. Now the platform gives that word, not a person,
-and a false one does harm only if no voter at all is left in reach.
+Polls from memory ran on plain hosts and Kubernetes, and bda9db0 has them. But a hypervisor that restarts a VM elsewhere, or a cloud's forced detach, asks no scheduler of ours.
+One such disk and one mirror are a majority. If the old voters were paused together, they then woke and answered every kind of read. Release 9e8158b survives that, so the gain had to go.
+
+| ratio to stock, three zones | by commit | by poll | by poll from memory |
+| --- | --- | --- | --- |
+| A lone get | 1.87 | 1.12 | 0.55 |
+| Its CPU | 1.51 | 0.54 | 0.31 |
+| A lone renewal | 4.53 | 2.06 | 1.01 |
+| New watches | 17.6 | 17.0 | 8.2 |
+| Geometric mean of [21 workloads](../docs/performance.md#against-stock-etcd) | 2.05 | 1.36 | 1.03 |
+
+The last two columns differ in nothing else. The first also lacks the gateway's choice of the leader, and the savings in a member's CPU. At the leader a commit takes R+S too, so there a poll saves work and not time.
 
 ## Other calls
 
@@ -38,10 +49,18 @@ and a false one does harm only if no voter at all is left in reach.
 | A stream with a token | A round for the token, and another for the first request | One |
 | A new watch | A commit | A poll. [Sharing the stream's round](watches-resume-at-one-commit-each.md) lets a fenced member confirm a watch, so it stays out |
 
+With only the grant's round gone, a lone grant fell from 2.44 to 1.25, which was what a put cost. Asking Raft for its term before each reply and event was about 8% of a member's
+profile under reads and watches, so it is now asked only once a later leader has been heard.
+
+`BenchmarkTenant` found no gap that was peculiar to JSON, five members or a database of 200 MB, on a busy host. With auth on, a renewal by JSON cost 1.5 to 2.1, which the first and third rows address.
+Bursts from 32 clients cost up to 3.2 with equal CPU, while a member doubled its cores twice a second, so it now takes as many as its load calls for. Neither gain was timed alone.
+`TimeToLive` still takes a round and then a call to the leader, and cost up to 1.7.
+
 ## Wrong guesses
 
 - **Asking everyone is what makes a poll safe.** It is the hold on the log. Three old processes that can all hear each other agree as readily as two.
-- **A poll could be given twice as long as the last one took.** On local volumes, a voter 60 ms away would then have made every read take 60 ms, where a commit takes 4.
+- **The seeds covered polls from memory.** They ended a process before its local disk moved, which assumed the very thing in question.
+- **A poll could be given twice as long as the last one took.** A voter that it needed, 60 ms away, would then have made every read take 60 ms, where a commit takes 4.
   The wait now follows the time that a majority took in the same poll, which is what a commit depends on.
 - **A read's commit did nothing else.** It also showed up a voter that the leader could not hear, and with few writes the healing seeds then missed their limits.
   A member now proposes an entry a second after a poll, unless one has come by itself.

@@ -1,4 +1,4 @@
-# Pauses on local volumes, where voters answer polls from memory. The members wake with their clients
+# Pauses on local volumes, so each recovery rests on mirrors. The members wake with their clients
 # still connected, and before the agents that would stop them.
 fleet:
   rebalance: false

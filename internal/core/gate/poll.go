@@ -19,36 +19,17 @@ const (
 // a voter that can't be heard, or a disk that takes no writes.
 const LongestLull = time.Second
 
-// Hold is what a voter knows of its log being its own, so that no recovery or other process has read it.
-type Hold uint8
-
-// The holds. They are sent between members, so their numbers are fixed.
-const (
-	// NoHold is a mirrored voter's: its keeper could testify for it, and it would not know.
-	NoHold Hold = iota
-	// Local is for a volume that never leaves its machine. It can't be read unless the voter is frozen or stopped first.
-	Local
-	// Synced is for any other volume, once it has taken a write that began after the question arrived.
-	Synced
-)
-
-// HoldOf returns the hold that a voter may claim. For Synced it must first write to its volume.
-func HoldOf(mirrors fleet.MirrorNotes, localVolume bool) Hold {
-	switch {
-	case len(mirrors.Waits) > 0:
-		return NoHold
-	case localVolume:
-		return Local
-	}
-	return Synced
-}
+// MayHold reports whether a voter can know that its log is its own. A mirror's keeper could testify without its knowledge.
+func MayHold(mirrors fleet.MirrorNotes) bool { return len(mirrors.Waits) == 0 }
 
 // Answer is what a member that is not frozen says to a poll.
 type Answer struct {
 	Term fleet.Term
 	// Commit is zero unless it leads.
 	Commit fleet.Index
-	Hold   Hold
+	// Holds is set if it may hold its log, and its volume has synced a write that began after the question arrived.
+	// Any disk can be taken from a live machine, if only by a hypervisor, and nothing but a write shows that.
+	Holds bool
 }
 
 // Poll is a round with no entry: the member asks every voter at once (rule 8).
@@ -78,27 +59,21 @@ func (p *Poll) Hear(from fleet.MemberID, a Answer, since time.Duration) {
 
 // Commit returns the leader's commit index, or zero until the answers show that no other leader or generation had
 // taken a write when the poll began. That takes a majority which holds its logs.
-//
-// A local volume is only the platform's word, and a person can move a disk all the same. So unless the majority
-// has synced, every voter must answer: any one that is frozen, stopped or in a later term then ends all polls.
 func (p *Poll) Commit() (commit fleet.Index) {
-	var agree, hold, synced int
+	var holders int
 	for _, a := range p.answers {
 		if a.Term != p.term {
 			continue
 		}
-		agree, commit = agree+1, max(commit, a.Commit)
-		if a.Hold == Local || a.Hold == Synced {
-			hold++
-		}
-		if a.Hold == Synced {
-			synced++
+		commit = max(commit, a.Commit)
+		if a.Holds {
+			holders++
 		}
 	}
-	if most := fleet.Majority(len(p.voters)); synced >= most || hold >= most && agree == len(p.voters) {
-		return commit
+	if holders < fleet.Majority(len(p.voters)) {
+		return 0
 	}
-	return 0
+	return commit
 }
 
 // Over reports whether there is no answer left to wait for.

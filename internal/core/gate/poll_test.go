@@ -9,7 +9,7 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// pollOf has a voter for each letter, of which the first leads at index 9. S has synced, L is local and M is mirrored.
+// pollOf has a voter for each letter, of which the first leads at index 9. S has synced and M is mirrored.
 // T has synced in a later term, and - is silent.
 func pollOf(letters string) (*Poll, []fleet.MemberID) {
 	var voters []fleet.MemberID
@@ -18,7 +18,7 @@ func pollOf(letters string) (*Poll, []fleet.MemberID) {
 	}
 	p := NewPoll(2, voters)
 	for i, letter := range letters {
-		a, speaks := map[rune]Answer{'S': {2, 0, Synced}, 'L': {2, 0, Local}, 'M': {2, 0, NoHold}, 'T': {3, 0, Synced}}[letter]
+		a, speaks := map[rune]Answer{'S': {2, 0, true}, 'M': {2, 0, false}, 'T': {3, 0, true}}[letter]
 		if i == 0 {
 			a.Commit = 9
 		}
@@ -31,8 +31,8 @@ func pollOf(letters string) (*Poll, []fleet.MemberID) {
 
 func TestWhichAnswersWinAPoll(t *testing.T) {
 	for wins, cases := range map[bool][]string{
-		true:  {"SSS", "SS-", "SST", "MSS", "LLL", "MLL", "SLM", "SSS--", "MMLLL"},
-		false: {"-SS", "TSS", "S--", "STT", "SM-", "SMM", "LL-", "LLT", "SL-", "LMM", "MM", "M", "SS--", "LLLL-", "MMMLL"},
+		true:  {"SSS", "SS-", "SST", "MSS", "SSM", "SSS--", "MMSSS"},
+		false: {"-SS", "TSS", "S--", "STT", "SM-", "SMM", "MM", "M", "SS--", "SSMM-", "MMMSS"},
 	} {
 		for _, letters := range cases {
 			p, voters := pollOf(letters)
@@ -43,8 +43,8 @@ func TestWhichAnswersWinAPoll(t *testing.T) {
 
 func TestAPollCountsEachVoterOnceAndNobodyElse(t *testing.T) {
 	p, _ := pollOf("S--")
-	p.Hear(1, Answer{2, 9, Synced}, time.Millisecond)
-	p.Hear(4, Answer{2, 0, Synced}, time.Millisecond)
+	p.Hear(1, Answer{2, 9, true}, time.Millisecond)
+	p.Hear(4, Answer{2, 0, true}, time.Millisecond)
 	require.Zero(t, p.Commit())
 }
 
@@ -62,20 +62,20 @@ func TestASilentVoterHoldsUpOneRound(t *testing.T) {
 		return [2]bool{poll, wait}
 	}
 	require.Equal(t, [2]bool{true, true}, next(nil, 0))
-	p, _ := pollOf("LL-")
+	p, _ := pollOf("SM-")
 	require.Equal(t, [2]bool{false, false}, next(p, 0))
 	require.Equal(t, [2]bool{true, false}, next(p, time.Hour))
-	p.Hear(3, Answer{2, 0, Local}, time.Millisecond)
+	p.Hear(3, Answer{2, 0, true}, time.Millisecond)
 	require.Equal(t, [2]bool{true, true}, next(p, 0))
 }
 
 func TestNoCallWaitsForAVoterThatIsMuchFurtherThanAMajority(t *testing.T) {
 	const far = 60 * time.Millisecond
 	for near, waits := range map[time.Duration]bool{time.Millisecond: false, far / 2: true} {
-		p, _ := pollOf("L--")
-		p.Hear(2, Answer{2, 0, Local}, near)
+		p, _ := pollOf("S--")
+		p.Hear(2, Answer{2, 0, false}, near)
 		require.Equal(t, !waits, p.Late(far/2))
-		p.Hear(3, Answer{2, 0, Local}, far)
+		p.Hear(3, Answer{2, 0, true}, far)
 		poll, wait := p.Next(far)
 		require.True(t, poll)
 		require.Equal(t, waits, wait)

@@ -13,8 +13,6 @@ type mix struct {
 	members, operators int
 	// racing operators all reconcile the cluster at once. A hasty person overrides at first sight.
 	racing, hasty, zonal, cold, backups bool
-	// local volumes are never taken from a live process.
-	local bool
 	// guarded agents kill a member whose volume has gone. Safety must not depend on it, so
 	// the others do that only once the faults have stopped.
 	guarded bool
@@ -57,7 +55,7 @@ func (w *world) drawMix() mix {
 	m := mix{
 		members: pick(w, []int{3, 3, 5}), operators: pick(w, []int{2, 2, 3}),
 		racing: w.chance(0.3), hasty: w.chance(0.4), zonal: w.chance(0.15), cold: w.chance(0.1), backups: w.chance(0.5), guarded: w.chance(0.5),
-		swift: w.chance(0.15), scrubs: w.chance(0.5), aloof: w.chance(0.5), local: w.chance(0.25),
+		swift: w.chance(0.15), scrubs: w.chance(0.5), aloof: w.chance(0.5),
 		reporting: w.chance(0.7), writes: pick(w, []float64{0.1, 0.6, 0.9}), lease: pick(w, []time.Duration{5 * time.Second, 8 * time.Second, 20 * time.Second}),
 		flush: pick(w, []float64{0.05, 0.5, 1}), logLength: pick(w, []fleet.Index{6, 40, 1000}), batchBytes: pick(w, []uint64{256, 1 << 20, 1 << 20}),
 		syncTimes: pick(w, [][]time.Duration{{3 * ms}, {3 * ms, 3 * ms, 40 * ms}, {3 * ms, 120 * ms}}),

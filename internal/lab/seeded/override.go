@@ -137,7 +137,7 @@ func (w *world) stopMembers(blocked fleet.Generation) {
 	}
 	through := w.ledger.record.NextGeneration() - 1
 	for _, p := range w.processes {
-		if w.mix.local || w.chance(0.5) {
+		if w.chance(0.5) {
 			p.exit("a person stopped it")
 		} else {
 			p.cutOff()

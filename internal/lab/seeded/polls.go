@@ -92,21 +92,16 @@ func (p *process) question(id fleet.MemberID, hear func(gate.Answer)) {
 
 func (p *process) answer(reply func(gate.Answer)) {
 	status := p.node.BasicStatus()
-	a := gate.Answer{Term: p.term(), Hold: gate.HoldOf(p.manifest.Mirrors, p.w.mix.local)}
+	a := gate.Answer{Term: p.term()}
 	if status.RaftState == raft.StateLeader {
 		a.Commit = fleet.Index(status.GetCommit())
 	}
-	if a.Hold != gate.Synced {
+	if !gate.MayHold(p.manifest.Mirrors) {
 		reply(a)
 		return
 	}
-	holds := p.writable() && p.attached() && !p.disk.hangs()
-	p.w.after(p.actor, p.w.between(ms/2, p.syncTime)+p.slowness(), func() {
-		if !holds {
-			a.Hold = gate.NoHold
-		}
-		reply(a)
-	})
+	a.Holds = p.writable() && p.attached() && !p.disk.hangs()
+	p.w.after(p.actor, p.w.between(ms/2, p.syncTime)+p.slowness(), func() { reply(a) })
 }
 
 // pollBlows leave old processes able to poll each other, and read from them while others take writes.

@@ -100,9 +100,7 @@ func (w *world) move(d *disk, call scheduling.Call) {
 		w.destroy(d)
 	case call.Verb == scheduling.Detach && d.on == m:
 		for _, p := range w.processes {
-			if p.disk == d && w.mix.local {
-				p.exit("its disk is moved only once it is off")
-			} else if p.disk == d && !p.detached {
+			if p.disk == d && !p.detached {
 				w.count("detached under a live process")
 				p.cutOff()
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"strings"
 	"time"
 
@@ -76,10 +75,9 @@ func (a *agent) start(s *slot, permit message.Permit) (*process, error) {
 		noted = a.notes.of(permit.Identity)
 	}
 	m = Started(m, permit, noted)
-	_, unmarked := os.Stat(a.Machine.LocalMark())
 	config := member.Config{
 		Volume: s.dir, Identity: permit.Identity, Starts: m.Starts, Address: v.address, Stable: v.stable,
-		Machine: a.machine, Tuning: permit.Tuning.Fresh(), Promises: a.promisePath(s.id), Local: unmarked == nil,
+		Machine: a.machine, Tuning: permit.Tuning.Fresh(), Promises: a.promisePath(s.id),
 	}
 	if config.Credentials, err = a.memberCredentials(a.life, s.id, false); err == nil {
 		if err = etcddir.Flush(volume.DataDir(s.dir)); err == nil {

@@ -15,8 +15,6 @@ type Config struct {
 	// Volume is the volume's directory, as an absolute path. The member takes its lock, so the agent
 	// lets go of it first; the member waits a few seconds for that.
 	Volume string
-	// Local is set if the platform never takes the volume from a live machine.
-	Local bool
 	// Identity and Starts must equal the manifest's. The agent bumps the start counter first.
 	Identity fleet.Identity
 	Starts   fleet.Starts
@@ -41,7 +39,7 @@ func (c Config) Args() []string {
 		"--id", strconv.FormatUint(uint64(c.Identity.Member), 10), "--starts", strconv.FormatUint(uint64(c.Starts), 10),
 		"--carried", strconv.Itoa(int(c.Identity.Carried)), "--lineage", strconv.Itoa(int(c.Identity.Lineage)),
 		"--client", c.Address.Client, "--peer", c.Address.Peer, "--control", c.Address.Control, "--stable", c.Stable,
-		"--machine", string(c.Machine), "--credentials", string(c.Credentials), "--promises", c.Promises, "--local=" + strconv.FormatBool(c.Local),
+		"--machine", string(c.Machine), "--credentials", string(c.Credentials), "--promises", c.Promises,
 		"--quota-bytes", strconv.FormatInt(c.Tuning.QuotaBytes, 10), "--compaction", c.Tuning.Compaction.String(),
 		"--request-bytes", strconv.FormatInt(c.Tuning.RequestBytes, 10), "--txn-ops", strconv.FormatInt(c.Tuning.TxnOps, 10),
 		"--watch-progress", c.Tuning.WatchProgress.String(), "--log-level", c.Tuning.LogLevel,
@@ -70,7 +68,6 @@ func (c *Config) Bind(f *pflag.FlagSet) {
 	f.StringVar((*string)(&c.Machine), "machine", "", "the machine whose agent started it")
 	f.StringVar((*string)(&c.Credentials), "credentials", "", "the directory of the member's certificate")
 	f.StringVar(&c.Promises, "promises", "", "the file, off the volume, in which to note what it has synced")
-	f.BoolVar(&c.Local, "local", false, "the volume is never taken from a live machine")
 	f.Bool("fixed-volumes", false, "ignored: an agent of release 9e8158b passes it until it is restarted")
 	f.Int64Var(&c.Tuning.QuotaBytes, "quota-bytes", 0, "the most that the database may grow to (default 16 GiB)")
 	f.Int64Var(&c.Tuning.RequestBytes, "request-bytes", 0, "the largest request (default 1.5 MiB)")

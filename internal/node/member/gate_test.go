@@ -242,16 +242,16 @@ func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
 	}
 	names := slices.Sorted(maps.Keys(kinds(nil, nil, 0)))
 	names = append(names, "open watch", "open keep alive")
-	// The last two voters are detached, and the first leads.
+	// The last two voters are detached, or else one's mirror is sealed, and the first leads.
 	shapes := []struct {
 		name          string
 		voters, asked int
-		local         bool
+		mirrored      bool
 	}{
 		{"leader of a whole cluster", 2, 0, false},
 		{"follower of a whole cluster", 2, 1, false},
 		{"leader that keeps its volume", 3, 0, false},
-		{"local disks moved by hand", 3, 1, true},
+		{"one disk and one mirror", 3, 0, true},
 	}
 	for i, name := range slices.Repeat(names, len(shapes)) {
 		shape := shapes[i/len(names)]
@@ -261,12 +261,14 @@ func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
 		t.Run(shape.name+": "+name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t)
-			c.local = shape.local
 			members := c.form(shape.voters)
 			serve(time.Hour, members...)
 			p := members[shape.asked]
-			if shape.local {
-				members[0].handTo(p)
+			detached, seal := members[shape.voters-2:], func() {}
+			if shape.mirrored {
+				k := c.newKeeper()
+				mirror := k.attach(detached[0])
+				detached, seal = detached[1:], func() { k.read(mirror, true) }
 			}
 			conn, lease := p.dial(c.tenant), int64(c.tenantLease(p.client(), 600))
 			call := kinds(p, conn, lease)[name]
@@ -290,10 +292,8 @@ func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
 				p.await(func(s message.MemberState) bool { return s.Floor.Revision >= fleet.Revision(revision) })
 			}
 			time.Sleep(BatchInterval + time.Second)
-			if shape.local {
-				members[0].freeze(1)
-			}
-			for _, p := range members[shape.voters-2:] {
+			seal()
+			for _, p := range detached {
 				require.NoError(t, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 			}
 			c.refuses(calls{name: call})

@@ -66,7 +66,6 @@ type cluster struct {
 	tuning          fleet.Tuning
 	// noBound leaves members with the least bound on leases. Otherwise they are told the highest.
 	noBound bool
-	local   bool
 	serial  uint32
 }
 
@@ -127,7 +126,7 @@ func newAddress() fleet.Address {
 // place returns a member of a generation, on a volume that the caller has yet to fill.
 func (c *cluster) place(g fleet.Generation) *process {
 	c.serial++
-	p := &process{c: c, Config: Config{Address: newAddress(), Machine: "m0", Tuning: c.tuning, Local: c.local}}
+	p := &process{c: c, Config: Config{Address: newAddress(), Machine: "m0", Tuning: c.tuning}}
 	p.Identity = fleet.Identity{UID: testUID, Volume: fleet.NewVolumeID("shop", c.serial), Member: fleet.NewMemberID(g, c.serial)}
 	p.Volume = filepath.Join(c.dir, string(p.Identity.Volume))
 	host, _, err := net.SplitHostPort(p.Address.Peer)

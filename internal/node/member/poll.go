@@ -17,8 +17,8 @@ import (
 )
 
 // A poll's messages travel with Raft's, and never reach it. They borrow two types that Raft drops when they come from
-// a peer, so a member of an earlier release is only silent. Index names the poll, LogTerm has an answer's hold, and
-// Context the renewals.
+// a peer, so a member of an earlier release is only silent. Index names the poll, Reject denies an answer's hold, and
+// Context has the renewals.
 const (
 	pollQuestion = raftpb.MsgCheckQuorum
 	pollAnswer   = raftpb.MsgBeat
@@ -31,8 +31,8 @@ const maxTouches = 8
 type polls struct {
 	node *node
 	send func([]*raftpb.Message)
-	// hold is the one that the member may claim, and touch makes the synced write that it may need.
-	hold     func() gate.Hold
+	// mirrors are those that the volume notes, and touch makes a synced write to it.
+	mirrors  func() fleet.MirrorNotes
 	touch    func() error
 	touching atomic.Int32
 	lessor   *tenantLessor
@@ -58,7 +58,7 @@ type poll struct {
 func (m *member) answerPolls() {
 	p := &m.node.port.polls
 	p.node, p.touch, p.lessor = m.node, m.lock.Touch, m.lessor
-	p.hold = func() gate.Hold { return gate.HoldOf(m.manifest.Load().Mirrors, m.Local) }
+	p.mirrors = func() fleet.MirrorNotes { return m.manifest.Load().Mirrors }
 }
 
 // Confirm makes a round: by a poll if that wins, and otherwise by a commit.
@@ -151,11 +151,11 @@ func (p *polls) hear(m *raftpb.Message) bool {
 		p.answer(m.Context, func(a gate.Answer, renewed []byte) {
 			p.send([]*raftpb.Message{{
 				Type: pollAnswer.Enum(), From: &self, To: m.From, Index: m.Index, Context: renewed,
-				Term: new(uint64(a.Term)), Commit: new(uint64(a.Commit)), LogTerm: new(uint64(a.Hold)),
+				Term: new(uint64(a.Term)), Commit: new(uint64(a.Commit)), Reject: new(!a.Holds),
 			}})
 		})
 	case pollAnswer:
-		a := gate.Answer{Term: fleet.Term(m.GetTerm()), Commit: fleet.Index(m.GetCommit()), Hold: gate.Hold(m.GetLogTerm())}
+		a := gate.Answer{Term: fleet.Term(m.GetTerm()), Commit: fleet.Index(m.GetCommit()), Holds: m.Reject != nil && !*m.Reject}
 		p.count(m.GetIndex(), fleet.MemberID(m.GetFrom()), a, m.Context)
 	default:
 		return false
@@ -166,21 +166,15 @@ func (p *polls) hear(m *raftpb.Message) bool {
 // answer asks Raft itself, whose term a freeze has stepped before the member testifies.
 func (p *polls) answer(leases []byte, reply func(_ gate.Answer, renewed []byte)) {
 	status := raftStatus()
-	a := gate.Answer{Term: fleet.Term(status.GetTerm()), Hold: p.hold()}
+	a := gate.Answer{Term: fleet.Term(status.GetTerm())}
 	if status.RaftState == raft.StateLeader {
 		a.Commit = fleet.Index(status.GetCommit())
 	} else {
 		leases = nil
 	}
-	if a.Hold != gate.Synced && len(leases) == 0 {
-		reply(a, nil)
-		return
-	}
 	go func() {
 		renewed := p.lessor.renewPolled(leases)
-		if a.Hold == gate.Synced && !p.sync() {
-			a.Hold = gate.NoHold
-		}
+		a.Holds = gate.MayHold(p.mirrors()) && p.sync()
 		reply(a, renewed)
 	}()
 }

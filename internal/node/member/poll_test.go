@@ -15,8 +15,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/raft/v3"
 
-	"requorum/internal/core/message"
-	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
 
@@ -39,103 +37,80 @@ func (p *process) awaitPolls() {
 	p.withoutCommits(func() { p.c.get(client, "k") })
 }
 
-func (p *process) handTo(heir *process) {
-	eventually(p.c.t, func() error {
-		if heir.state().Leader == heir.Identity.Member {
-			return nil
-		}
-		return errOf(api.HandOver.Call(p.c.context(), p.c.operator, p.Address.Control, message.HandOverRequest{Identity: p.Identity, To: heir.Identity.Member}))
-	})
-}
-
-func onEachKindOfVolume(t *testing.T, test func(*testing.T, *cluster, []*process)) {
-	t.Parallel()
-	for _, local := range []bool{false, true} {
-		t.Run(fmt.Sprint("local: ", local), func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t)
-			c.local = local
-			members := c.form(3)
-			serve(time.Hour, members...)
-			test(t, c, members)
-		})
-	}
-}
-
 func TestAnEarlierReleaseDropsAPollsMessages(t *testing.T) {
 	require.True(t, raft.IsLocalMsg(pollQuestion) && raft.IsLocalMsg(pollAnswer))
 }
 
 func TestReadsTakeNoCommitAndOutlastASilentVoter(t *testing.T) {
-	onEachKindOfVolume(t, func(t *testing.T, c *cluster, members []*process) {
-		c.newKeeper().attach(members[1])
-		for _, p := range members {
-			p.awaitPolls()
+	t.Parallel()
+	c, members := whole(t)
+	c.newKeeper().attach(members[1])
+	for _, p := range members {
+		p.awaitPolls()
+	}
+	writer, reader := members[0].client(), members[1].client()
+	for i := range 200 {
+		if i == 100 {
+			members[2].signal(syscall.SIGSTOP)
 		}
-		writer, reader := members[0].client(), members[1].client()
-		for i := range 200 {
-			if i == 100 {
-				members[2].signal(syscall.SIGSTOP)
-			}
-			c.put(writer, "k", fmt.Sprint(i))
-			require.Equal(t, fmt.Sprint(i), c.get(reader, "k"))
-		}
-		members[2].signal(syscall.SIGCONT)
-		members[1].awaitPolls()
-	})
+		c.put(writer, "k", fmt.Sprint(i))
+		require.Equal(t, fmt.Sprint(i), c.get(reader, "k"))
+	}
+	members[2].signal(syscall.SIGCONT)
+	members[1].awaitPolls()
 }
 
 // A rebuild from the archive reaches no member, and takes no volume.
 func TestAWholeClusterWhoseMirrorsAreSealedRefusesEveryRead(t *testing.T) {
-	onEachKindOfVolume(t, func(_ *testing.T, c *cluster, members []*process) {
-		k, lease := c.newKeeper(), int64(c.tenantLease(members[0].client(), 600))
-		var reads []calls
-		for _, p := range members {
-			p.awaitPolls()
-			reads = append(reads, p.reads(p.dial(c.tenant), lease))
-		}
-		one, other := k.attach(members[1]), k.attach(members[2])
-		k.read(one, true)
-		k.read(other, true)
-		c.refuses(reads...)
-	})
+	t.Parallel()
+	c, members := whole(t)
+	k, lease := c.newKeeper(), int64(c.tenantLease(members[0].client(), 600))
+	var reads []calls
+	for _, p := range members {
+		p.awaitPolls()
+		reads = append(reads, p.reads(p.dial(c.tenant), lease))
+	}
+	one, other := k.attach(members[1]), k.attach(members[2])
+	k.read(one, true)
+	k.read(other, true)
+	c.refuses(reads...)
 }
 
 func TestAPolledRenewalHoldsForItsWholeTTL(t *testing.T) {
-	onEachKindOfVolume(t, func(t *testing.T, c *cluster, members []*process) {
-		const ttl = 2
-		p, client := members[1], members[0].client()
-		alive, err := pb.NewLeaseClient(p.dial(c.tenant)).LeaseKeepAlive(c.context())
+	t.Parallel()
+	c, members := whole(t)
+	const ttl = 2
+	p, client := members[1], members[0].client()
+	alive, err := pb.NewLeaseClient(p.dial(c.tenant)).LeaseKeepAlive(c.context())
+	require.NoError(t, err)
+	renew := func(id clientv3.LeaseID) *pb.LeaseKeepAliveResponse {
+		require.NoError(t, alive.Send(&pb.LeaseKeepAliveRequest{ID: int64(id)}))
+		reply, err := alive.Recv()
 		require.NoError(t, err)
-		renew := func(id clientv3.LeaseID) *pb.LeaseKeepAliveResponse {
-			require.NoError(t, alive.Send(&pb.LeaseKeepAliveRequest{ID: int64(id)}))
-			reply, err := alive.Recv()
-			require.NoError(t, err)
-			return reply
+		return reply
+	}
+	p.awaitPolls()
+	id := c.tenantLease(client, ttl)
+	var asked time.Time
+	time.Sleep(ttl * time.Second / 2)
+	p.withoutCommits(func() {
+		asked = time.Now()
+		if reply := renew(id); reply.TTL == 0 {
+			id = c.tenantLease(p.client(), ttl)
+		} else {
+			require.EqualValues(t, ttl, reply.TTL)
+			require.Equal(t, p.status().Header.String(), reply.Header.String())
 		}
-		p.awaitPolls()
-		id := c.tenantLease(client, ttl)
-		var asked time.Time
-		time.Sleep(ttl * time.Second / 2)
-		p.withoutCommits(func() {
-			asked = time.Now()
-			if reply := renew(id); reply.TTL == 0 {
-				id = c.tenantLease(p.client(), ttl)
-			} else {
-				require.EqualValues(t, ttl, reply.TTL)
-				require.Equal(t, p.status().Header.String(), reply.Header.String())
-			}
-		})
-		eventually(t, func() error {
-			left, err := client.TimeToLive(c.context(), id)
-			if err == nil && left.TTL >= 0 {
-				err = fmt.Errorf("it has %d s left", left.TTL)
-			}
-			return err
-		})
-		require.GreaterOrEqual(t, time.Since(asked), ttl*time.Second)
-		require.Zero(t, renew(id).TTL)
 	})
+	eventually(t, func() error {
+		left, err := client.TimeToLive(c.context(), id)
+		if err == nil && left.TTL >= 0 {
+			err = fmt.Errorf("it has %d s left", left.TTL)
+		}
+		return err
+	})
+	require.GreaterOrEqual(t, time.Since(asked), ttl*time.Second)
+	require.Zero(t, renew(id).TTL)
 }
 
 func TestAMemberThatHasYetToHearOfAuthGrantsNoLease(t *testing.T) {

@@ -32,9 +32,7 @@ func BenchmarkTenant(b *testing.B) {
 		{"plain", 3, nil}, {"auth", 3, (*tenant).logIn}, {"five", 5, nil}, {"large", 3, (*tenant).fill},
 	} {
 		b.Run("shape="+shape.name, func(b *testing.B) {
-			local := newCluster(b)
-			local.local = true
-			tenants := []*tenant{{name: "stock", target: stock(b, shape.size, true)}, {name: "gate", target: ours(local, shape.size, nil)}}
+			tenants := []*tenant{{name: "stock", target: stock(b, shape.size, true)}, {name: "gate", target: ours(newCluster(b), shape.size, nil)}}
 			var all [][]tenantCall
 			for _, t := range tenants {
 				if shape.prepare != nil {

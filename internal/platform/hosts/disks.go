@@ -63,7 +63,6 @@ func OpenDisks(m Machine, dir orchestrator.MachineDir) (*Disks, error) {
 	if err := d.checkMounted(); err != nil {
 		return nil, err
 	}
-	_ = os.WriteFile(dir.LocalMark(), nil, 0o600) // without it reads are only slower, and a full disk must not stop the machine
 	entries, err := os.ReadDir(d.placements())
 	if err != nil {
 		return nil, err

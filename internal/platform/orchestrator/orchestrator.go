@@ -60,8 +60,5 @@ func (d MachineDir) Placement(v fleet.VolumeID) string {
 	return filepath.Join(string(d), "placements", string(v)+".json")
 }
 
-// LocalMark is an empty file that exists if the machine's volumes can't be detached from it.
-func (d MachineDir) LocalMark() string { return filepath.Join(string(d), "volumes-are-local.txt") }
-
 // State is the agent's own directory.
 func (d MachineDir) State() string { return filepath.Join(string(d), "agent") }

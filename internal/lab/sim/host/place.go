@@ -15,7 +15,6 @@ import (
 	"requorum/internal/lab/sim/proc"
 	"requorum/internal/lab/sim/wire"
 	"requorum/internal/platform/orchestrator"
-	"requorum/internal/wire/fleetfile"
 )
 
 // formerPlacement keeps the address that a volume had on a machine, until another needs it.
@@ -39,11 +38,6 @@ func (h *host) place(_ context.Context, m wire.Move) (address fleet.Address, err
 		}
 		if address, err = h.addressFor(n, m.Volume); err != nil {
 			return err
-		}
-		if h.File.World.Volumes == fleetfile.Local {
-			if err := os.WriteFile(dir.LocalMark(), nil, 0o644); err != nil {
-				return err
-			}
 		}
 		text, err := json.Marshal(orchestrator.Placement{Address: address, Stable: m.Stable})
 		if err != nil {

@@ -101,8 +101,6 @@ func (s suite) places() {
 	stable, err := s.Other.Endpoint(s.Context(), v.ID.Cluster())
 	require.NoError(s, err)
 	require.Equal(s, orchestrator.Placement{Address: v.Address, Stable: stable}, placement)
-	_, err = os.Stat(s.Dir(s.here).LocalMark())
-	require.Equal(s, v.Local, err == nil, "a false mark would allow stale reads")
 	require.Equal(s, v.Address, s.read(s.Other, v.ID).Address)
 	require.EventuallyWithT(s, func(t *assert.CollectT) {
 		all, err := s.Other.Volumes(s.Context())

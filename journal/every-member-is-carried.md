@@ -46,6 +46,9 @@ That is a rejoin, a look, a write to the ledger and the change that adds it, one
 
 **A wrong guess:** that only the others' clients were at risk. When a source was slow to open, the woken members still said that they were ready, and the gateway moved the source's clients to them. A source now counts as frozen until it opens.
 
+The same happened with no recovery. Followers that wake after 4 s read their leader's old heartbeats, and say for 0.6 s that they are ready, though it has stepped down. Its watches were cut in every run.
+So a member that has just woken now takes no clients from one that waits.
+
 ## What the simulation showed
 
 - With two learners, each stayed one for good in 3 of 400 seeds. A fourth voter waits for a fifth to be ready, and only a joiner counted as that.

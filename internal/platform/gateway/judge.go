@@ -33,6 +33,8 @@ type word struct {
 	wasReady time.Duration
 	// doubted is when doubtFor has passed since its last silence.
 	doubted time.Duration
+	// caughtUp is when one that was ready before that silence no longer goes by the heartbeats that it slept through.
+	caughtUp time.Duration
 	// steady is when steadyAfter has passed.
 	steady time.Duration
 	// answered is when it last sent a client anything.
@@ -43,6 +45,9 @@ func (w word) then(readiness api.Readiness, now time.Duration) word {
 	// One that has been silent since before it was followed may have slept too, unless it is only starting.
 	if (w.readiness != 0 || readiness == api.IsReady) && now-w.heard >= silentAfter {
 		w.doubted = now + doubtFor
+		if w.readiness == api.IsReady {
+			w.caughtUp = now + staleInElection
+		}
 	}
 	if readiness == api.IsSlow || w.busy(now) {
 		w.steady = now + steadyAfter
@@ -93,5 +98,5 @@ func (w word) yields(to word, now time.Duration) bool {
 	case api.IsFrozen:
 		return to.heard-max(to.since, w.since) >= rejoinWait
 	}
-	return now >= to.steady && now-to.since >= electionLag && (overtaken || to.heard-w.since >= staleInElection)
+	return now >= max(to.steady, to.caughtUp) && now-to.since >= electionLag && (overtaken || to.heard-w.since >= staleInElection)
 }

@@ -50,6 +50,8 @@ func TestClientsAreCutOffOnlyWhereAnotherMemberIsBetter(t *testing.T) {
 		{"a follower that hears of the new leader a moment late", "rrwwwrrr", "rrwwrrrr", -1},
 		{"a survivor that hears of its woken leader a moment late", "rwwwwwwwwwwwwwrr", "r............rrr", -1},
 		{"one that does not", "rrwwwwww", "rrwwrrrr", 5},
+		{"a leader that stepped down, beside followers that wake and still believe in it", "rwwwwwwwwwwwwwwwrr", "r.........wrrrwwrr", -1},
+		{"cut off from a quorum that has woken", "rwwwwwwwwwwwwwwwww", "r.....rrrrrrrrrrrr", 16},
 		{"cut off from a quorum that never wavered", "rwwwwwwwwwwww", "rrrrrrrrrrrrr", 11},
 		{"sick beside a ready one", "rrsss", "rrrrr", 2},
 		{"sick, with nowhere better", "rrsss", "rwwww", -1},

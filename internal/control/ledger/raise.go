@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -47,12 +46,13 @@ func (c *confirmation) raise(ctx context.Context, o *offer, sweep bool) (waiting
 	all, beat := c.holders.all(), c.beats.Load()
 	have, wanted := c.advance(o.view, all)
 	waiting = have.lacks(wanted)
-	prompt := c.store.withoutDown(all.presumed(o.view, lateAfter))
-	needMachines := wanted.held > have.held || waiting && o.View().WithHeirs(prompt, have.held) == 0
+	prompt := func(late time.Duration) place.Replies { return c.store.withoutDown(all.presumed(o.view, late)) }
+	needMachines := wanted.held > have.held || waiting && o.View().WithHeirs(prompt(lateAfter), have.held) == 0
+	late := lateAfter
 	if o.places.HasSpare() {
-		prompt = c.store.withoutDown(all.presumed(o.view, lateWithSpare))
+		late = lateWithSpare
 	}
-	needStore := needMachines && len(o.places.Away(o.history, without(prompt, place.TheStore).Floors())) > 0
+	needStore := needMachines && len(o.places.Away(o.history, without(prompt(late), place.TheStore).Floors())) > 0
 
 	shared := all.shared(c.operators)
 	for _, holder := range slices.Concat(c.operators, o.places.Holders(), []place.Holder{place.TheStore}) {
@@ -114,14 +114,19 @@ func (c *confirmation) advance(v view, all contacts) (have, wanted progress) {
 	h, r, judged, replies := c.store.held, c.store.replica, v.View(), all.replies(anyContact)
 	now := turn(h.turns.Load())
 	have, wanted = h.progress()
-	have.held = max(have.held, v.places.Held(v.history, replies.Floors()))
+	if have.held < v.history.Revision {
+		have.held = max(have.held, v.places.Held(v.history, replies.Floors()))
+	}
 	for _, a := range r.answers.all() { // this operator may be the only one that is cut off from the places
 		if a.Member.Generation() == c.generation {
 			have.held = max(have.held, a.Held)
 		}
 	}
+	if have.viewed != v.history.Revision {
+		have.stands = 0 // the places may have changed
+	}
 	have.settled, have.viewed = max(have.settled, judged.Settled(replies, have.held)), v.history.Revision
-	have.stands = all.lastTurn(max(now, wanted.stands), func(since place.Replies) bool { return judged.Stands(since, have.held) })
+	have.stands = all.lastTurn(have.stands, max(now, wanted.stands), func(since place.Replies) bool { return judged.Stands(since, have.held) })
 	have.polled, have.shown = math.MaxUint64, 0
 	for _, holder := range c.operators {
 		have.polled, have.shown = min(have.polled, all[holder].turn), max(have.shown, all[holder].Shown)
@@ -142,19 +147,18 @@ func (c *confirmation) advance(v view, all contacts) (have, wanted progress) {
 	return have, wanted
 }
 
-// lastTurn returns the latest, up to now, since which the replies are enough.
-func (all contacts) lastTurn(now turn, enough func(place.Replies) bool) turn {
+// lastTurn returns the latest, up to now, since which the replies are enough. They are known to have been for one.
+func (all contacts) lastTurn(known, now turn, enough func(place.Replies) bool) turn {
 	turns := []turn{now}
 	for _, c := range all {
 		turns = append(turns, c.turn)
 	}
 	slices.Sort(turns)
-	turns = slices.Compact(turns)
-	tooFew := sort.Search(len(turns), func(i int) bool {
-		return !enough(all.replies(func(c contact) bool { return c.turn >= turns[i] }))
-	})
-	if tooFew == 0 {
-		return 0
+	for _, t := range turns {
+		if t > known && !enough(all.replies(func(c contact) bool { return c.turn >= t })) {
+			break
+		}
+		known = max(known, t)
 	}
-	return turns[tooFew-1]
+	return known
 }

@@ -81,6 +81,10 @@ func (k *worker) decided(e reconcile.Decided) {
 	w.count("passes")
 	if !e.Looked {
 		w.count("pass with no look")
+		if w.disturbed >= p.began {
+			p.steady = nil
+		}
+		p.began = w.now
 	}
 	p.audible = k.stillAudible()
 	for v, s := range p.Volumes {

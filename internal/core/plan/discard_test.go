@@ -113,3 +113,18 @@ func TestAnOverrideKeepsTheSourceOfAnAbandonedRebuildFromTheArchive(t *testing.T
 	require.Equal(t, vol(1), s.Cluster.Retired[0].Volume, s.last.Conclusion)
 	require.True(t, s.Cluster.Retired[0].Keep)
 }
+
+// Every volume is lost before the generation opens, so its mirror has the last copy of the log that it began with.
+func TestAnOverrideKeepsTheMirrorOfAnAbandonedRecovery(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Generation, s.Cluster.Phase = 2, fleet.Closing
+	s.Cluster.Origin = fleet.Origin{After: 1, Source: vol(1), Log: logTo(30)}
+	s.Cluster.Mirrors = []fleet.Mirror{{ID: "last", Of: fleet.Identity{UID: s.Cluster.UID, Volume: vol(1), Member: fleet.NewMemberID(2, 4)}, Keeper: "m5", State: fleet.InForce}}
+	s.strand(1, 2, 3)
+	s.Cluster.Override = &fleet.Override{Block: fleet.Block{Backup: &fleet.Backup{Key: "older"}}, ConfirmedStopped: true, RevokeLeases: time.Second}
+	for i := 0; i < 5 && s.Cluster.Generation == 2; i++ {
+		s.after(time.Hour)
+	}
+	require.EqualValues(t, 3, s.Cluster.Generation, s.last.Conclusion)
+	require.True(t, s.Cluster.Mirror("last").Keep)
+}

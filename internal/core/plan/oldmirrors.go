@@ -109,21 +109,22 @@ func (p *planner) holdsLostWrites(mirror fleet.Mirror, d fleet.Disk) bool {
 }
 
 // sortMirrors says what becomes of the mirrors as a generation is decided. Those of a generation that
-// never opened have no write of their own. Any other may be part of a later tail (rule 15), or have writes that
-// an override gives up.
+// never opened have no write of their own, so they are redundant unless an override gives up the log that it began with.
+// Any other may be part of a later tail (rule 15), or have writes that an override gives up.
 func (p *planner) sortMirrors(overridden bool) {
 	c := p.Cluster
 	if p.next.Origin.Kind() == fleet.SameHistory {
 		p.noteBypassed(p.evidence())
 	}
+	fallsShort := overridden && c.Origin.Kind() == fleet.SameHistory && !p.next.Origin.Log.Holds(c.Origin.Log.Last)
 	for _, mirror := range c.Mirrors {
 		t, g := p.mirrorTestimony(mirror), mirror.Of.Generation()
-		unopened := g > c.Opened && c.Unproved == nil && !fleet.Gaps(c.Skipped).Has(g)
+		redundant := g > c.Opened && c.Unproved == nil && !fleet.Gaps(c.Skipped).Has(g) && !fallsShort
 		switch {
 		case mirror.Keep || mirror.State == fleet.Discarded:
-		case mirror.State != fleet.InForce && (unopened || p.emptied(mirror)):
+		case mirror.State != fleet.InForce && (redundant || p.emptied(mirror)):
 			p.discard(mirror.ID)
-		case overridden && !unopened:
+		case overridden && !redundant:
 			p.next.Mirror(mirror.ID).Keep = t == nil || t.Disk == nil || !p.next.Origin.Log.Has(t.Disk.Log.Last)
 		}
 	}

@@ -51,7 +51,7 @@ func replaceSlowly(path string, text []byte) error {
 	return Sync(filepath.Dir(path))
 }
 
-// ReadReplaced returns the content of the last Replace that ended, or of a later one. sound tests the checksum.
+// ReadReplaced returns the content of the last Replace that ended, or of a later one. If the second name exists, sound tests its checksum.
 func ReadReplaced(path string, sound func([]byte) bool) ([]byte, error) {
 	text, err := os.ReadFile(nextOf(path))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !sound(text) {

@@ -38,7 +38,10 @@ func (f *stateFile[T]) load(path string, owner fleet.MachineID) error {
 	_, err := os.Lstat(f.lossPath())
 	f.lost = !errors.Is(err, fs.ErrNotExist)
 	var stored struct{ Value T }
-	text, err := durable.ReadReplaced(path, func(text []byte) bool { return !errors.Is(f.envelope.Open(text, new(T)), durable.ErrDamaged) })
+	text, err := durable.ReadReplaced(path, func(text []byte) bool {
+		f.dirty = true // its writer may have died before the sync
+		return !errors.Is(f.envelope.Open(text, new(T)), durable.ErrDamaged)
+	})
 	if err == nil {
 		err = f.envelope.Open(text, &stored.Value)
 	}

@@ -102,3 +102,17 @@ func TestAFloorThatWasNotSavedIsNotReported(t *testing.T) {
 	require.NoError(t, os.Rename(dir+".away", dir))
 	require.EqualValues(t, 6, raiseTo(6))
 }
+
+// The last agent may not have synced it, and release 9e8158b would not read it.
+func TestAFileThatWasLeftUnderItsSecondNameIsSavedAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	var last, next stateFile[int]
+	require.NoError(t, last.load(path, "m"))
+	last.value, last.dirty = 7, true
+	require.NoError(t, last.jot())
+	require.NoError(t, next.load(path, "m"))
+	require.Equal(t, 7, next.value)
+	require.NoError(t, next.save())
+	require.FileExists(t, path)
+	require.NoFileExists(t, path+".next")
+}

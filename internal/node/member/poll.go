@@ -165,6 +165,7 @@ func (p *polls) hear(m *raftpb.Message) bool {
 
 // answer asks Raft itself, whose term a freeze has stepped before the member testifies.
 func (p *polls) answer(leases []byte, reply func(_ gate.Answer, renewed []byte)) {
+	mayHold := gate.MayHold(p.mirrors()) // before the term, since a member that rejoins forgets its sealed mirrors
 	status := raftStatus()
 	a := gate.Answer{Term: fleet.Term(status.GetTerm())}
 	if status.RaftState == raft.StateLeader {
@@ -174,7 +175,7 @@ func (p *polls) answer(leases []byte, reply func(_ gate.Answer, renewed []byte))
 	}
 	go func() {
 		renewed := p.lessor.renewPolled(leases)
-		a.Holds = gate.MayHold(p.mirrors()) && p.sync()
+		a.Holds = mayHold && p.sync()
 		reply(a, renewed)
 	}()
 }

@@ -88,7 +88,11 @@ func (d *Drill) act(ctx context.Context, s Step, clusters []*cluster) error {
 	when, done := history.Window{From: d.now()}, d.strike()
 	d.note(when.From, what)
 	var victims []fleet.VolumeID
+	// Ending a zone's processes takes seconds. It is as good as dead once they have stopped, and is timed from then.
+	stopsFirst := s.Do == Kill && !s.perCluster() && d.rival == nil
 	switch {
+	case stopsFirst:
+		victims, err = stopped(s, running, []string{s.Target}), d.Fleet.Pause(ctx, s.Target, untilKilled(s.Volumes))
 	case s.Func != nil:
 		err = s.Func(ctx, d)
 	case s.Each != nil:
@@ -107,10 +111,21 @@ func (d *Drill) act(ctx context.Context, s Step, clusters []*cluster) error {
 	}
 	when.To = d.now()
 	done()
+	if stopsFirst && err == nil {
+		_, err = d.simulate(ctx, s, running, hit)
+	}
 	if s.Do != Save {
 		d.injected(s, running, victims, when)
 	}
 	return err
+}
+
+// untilKilled keeps volumes that are about to be lost from being read meanwhile.
+func untilKilled(volumes sim.Volumes) sim.Volumes {
+	if volumes == sim.Lose {
+		return sim.Unreachable
+	}
+	return cmp.Or(volumes, sim.Keep)
 }
 
 // strike starts every cluster's extra probes, for a fault that is injected until done is called.

@@ -74,7 +74,13 @@ func (p *planner) judgeAgain() (why string) {
 		return fmt.Sprintf("the cluster has committed more since plan %s was accepted", before.Override.Plan)
 	}
 	coming := slices.DeleteFunc(away, func(m fleet.Member) bool { return !p.movable(m.Volume) })
-	enough := len(coming) >= verdict.Need
+	p.returning = !heard
+	p.awaitComing(coming, len(coming) >= verdict.Need)
+	return ""
+}
+
+// awaitComing brings volumes that an override gives up to where they can be read, if they are enough to matter. Its opening waits for them.
+func (p *planner) awaitComing(coming []fleet.Member, enough bool) {
 	if enough {
 		for _, m := range coming {
 			p.bring(m, admission.Down)
@@ -82,9 +88,8 @@ func (p *planner) judgeAgain() (why string) {
 	}
 	// The wait does not run while only the operator's own detach keeps a volume that is back from testifying.
 	ownDelay := slices.ContainsFunc(coming, func(m fleet.Member) bool { return p.Volumes[m.Volume].backWhileLeaving })
-	overdue := p.wait(p.watchOf(awaited, before.Override.Block.Source, enough && !ownDelay, blockGrace))
-	p.returning = !heard || enough && !overdue
-	return ""
+	overdue := p.wait(p.watchOf(awaited, p.Cluster.Provisional.Before.Override.Block.Source, enough && !ownDelay, blockGrace))
+	p.returning = p.returning || enough && !overdue
 }
 
 // readMissing is judgeAgain for a record that a rebuild left unproved. No majority proves that, so the override lapses
@@ -103,7 +108,10 @@ func (p *planner) readMissing() (why string) {
 	}
 	p.dropFailedReads(missing)
 	heard := p.hear(missing, 0)
+	// One on a silent machine has not returned. One that is on its way to a live machine has.
+	coming := slices.DeleteFunc(slices.Clone(missing), func(m fleet.Member) bool { return !p.movable(m.Volume) || p.silent(m.Volume) })
 	p.returning = !heard
+	p.awaitComing(coming, len(coming) > 0)
 	if i := slices.IndexFunc(missing, func(m fleet.Member) bool { return p.showsData(m.Volume) }); i >= 0 {
 		return fmt.Sprintf("%s has returned, which plan %s could not read", missing[i].Volume, c.Provisional.Before.Override.Plan)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
 )
 
 // decidedOverride has volume 1 rewritten as the source of an override. It returns the record from before the decision too.
@@ -140,7 +141,8 @@ func TestNoOverrideGoesOnWhileAMemberThatItGivesUpSaysThatItServes(t *testing.T)
 	require.Contains(t, s.last.Conclusion, "still serves")
 }
 
-func TestTheOverrideOfARebuiltRecordGivesWayToTheVolumesThatReturn(t *testing.T) {
+// decidedInDoubt is decidedOverride for a record that was rebuilt without volumes 2 and 3.
+func decidedInDoubt(t *testing.T) (*scene, fleet.Cluster) {
 	s := healthy(3)
 	s.strand(2, 3)
 	s.Cluster.Phase, s.Cluster.SkipTo = fleet.Closing, 1001
@@ -151,6 +153,25 @@ func TestTheOverrideOfARebuiltRecordGivesWayToTheVolumesThatReturn(t *testing.T)
 	before := s.Cluster
 	s.next()
 	require.NotNil(t, s.last.Certificate.Override)
+	return s, before
+}
+
+func TestTheOverrideOfARebuiltRecordWaitsForAVolumeThatReturnsAsItIsDetached(t *testing.T) {
+	for detaching, phase := range map[bool]fleet.Phase{false: fleet.Open, true: fleet.Opening} {
+		s, before := decidedInDoubt(t)
+		s.see(1, func(v *Seen) { v.Agent.Identity, v.Testimony = s.Cluster.Identity(*s.member(1)), nil })
+		s.aboutToOpen()
+		if detaching {
+			s.asOf(before, func() { s.arrive(2, 4) })
+			s.see(2, func(v *Seen) { v.Moving = &scheduling.Call{Verb: scheduling.Detach} })
+		}
+		s.next()
+		require.Equal(t, phase, s.Cluster.Phase, s.last.Conclusion)
+	}
+}
+
+func TestTheOverrideOfARebuiltRecordGivesWayToTheVolumesThatReturn(t *testing.T) {
+	s, before := decidedInDoubt(t)
 	s.asOf(before, func() {
 		for n := 2; n <= 3; n++ {
 			s.arrive(n, 4)

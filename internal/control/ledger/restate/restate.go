@@ -161,6 +161,11 @@ func (r reading) leap(c *fleet.Cluster, serial uint32) {
 	for _, m := range r.mirrors {
 		seen = max(seen, uint32(m.Of.Generation()), uint32(m.Of.Member))
 	}
+	for _, f := range r.found {
+		if t := f.Testimony; t != nil && t.Identity.UID == r.old.UID { // even if its data is on the wrong volume
+			seen = max(seen, uint32(t.Identity.Generation()), uint32(t.Identity.Member))
+		}
+	}
 	// Each generation takes a serial number, so with one leap for both, even a destroyed volume's name is
 	// above the generation that it was made for. That keeps a second rebuild from leaping where the first did.
 	if !again || seen > c.Serial {

@@ -15,3 +15,11 @@ func TestAnUnsealedMirrorDoesNotRuleOutARecoveryThatASealShows(t *testing.T) {
 	found.Volumes[3] = sealed(found.Volumes[3])
 	require.NotNil(t, with(nameOnly, found).Unproved)
 }
+
+func TestARebuildLeapsPastAGenerationThatIsOnTheWrongVolume(t *testing.T) {
+	const earlier = 3 + fleet.RebuildLeap
+	swapped := holding(1, earlier, 1)
+	swapped.Where = unread(2).Where
+	found := Findings{Volumes: []Finding{unread(1), swapped, holding(3, 1, 3)}}
+	require.Greater(t, with(nameOnly, found).NextGeneration(), fleet.Generation(earlier))
+}

@@ -79,6 +79,25 @@ func TestAnAlarmFromBeforeTheLeadersLastReportSparesNoSecondLook(t *testing.T) {
 	require.Empty(t, take[Write](g))
 }
 
+func TestAnothersAlarmDoesNotOutweighALeaderThatHasNone(t *testing.T) {
+	g := newRig(t)
+	for i, on := range []fleet.MachineID{"d", "e"} {
+		m := fleet.Member{Volume: fleet.NewVolumeID("x", uint32(3+i)), ID: fleet.NewMemberID(1, uint32(3+i)), Role: fleet.Voter, Machine: on}
+		g.record.Members = append(g.record.Members, m)
+		g.sightings[on] = &detect.Sighting{Known: true, VolumeHint: message.VolumeHint{Volume: m.Volume, UID: "u", Member: m.ID, Running: true, Alarm: true}}
+	}
+	closed := g.record.Clone()
+	closed.Phase = fleet.Closing
+	g.decision = plan.Decision{Record: &closed}
+	g.lose(detect.Suspect, "a", "b", "e")
+	g.step(Start{})
+	g.beginLook()
+	asked := take[AskAgent](g)
+	g.step(leads(asked[0]))
+	g.step(asked[1].Answer(AgentWord{&message.VolumeState{Running: true}, &message.MemberState{Alarm: true}}, nil))
+	require.Empty(t, take[Write](g))
+}
+
 func TestOnlyAnAlarmAndAnOverdueMajorityTogetherEndALooksWaits(t *testing.T) {
 	g := newRig(t)
 	g.step(Start{})

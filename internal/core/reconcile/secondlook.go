@@ -37,7 +37,11 @@ func (l *look) hintsAtQuorum() bool {
 		if word := cmp.Or(q.Member, q.relayed); word != nil {
 			answered++
 			// An early look has the survivor's answer from before its alarm, which then comes in a report.
-			led, alarm = led || word.Leader != 0, alarm || word.Alarm || l.seen.Volumes[q.volume].Alarm
+			own := word.Alarm || l.seen.Volumes[q.volume].Alarm
+			if word.Leader == q.member.ID && !own { // a leader that has lost its majority is the first to say so
+				return true
+			}
+			led, alarm = led || word.Leader != 0, alarm || own
 		}
 	}
 	return led && (!alarm || answered >= fleet.Majority(voters) || l.cluster.Blocked != nil)

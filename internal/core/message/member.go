@@ -41,6 +41,8 @@ type MemberState struct {
 	Alarm bool `json:"alarm,omitempty"`
 	// Quiet is how long it has heard no leader or, as one, no majority. It names a leader for a second more.
 	Quiet time.Duration `json:"quiet,omitempty"`
+	// Calls counts the tenant's calls that it has yet to answer.
+	Calls int `json:"calls,omitempty"`
 	// Frozen is set from a freeze until it is carried into another generation.
 	Frozen bool `json:"frozen,omitempty"`
 	// Mirrors is known before etcd runs.

@@ -113,6 +113,8 @@ type Seen struct {
 	// Relayed is the member's answer to its agent. It stands in for Member only in what it says of mirrors: an
 	// operator that reaches the agent alone can ask for no proof, but must still free a member from a dead keeper.
 	Relayed *message.MemberState
+	// Calls is as in Member, and is still known once the generation has closed.
+	Calls int
 	// BadCertificate is set if either of them, or this operator, refused a certificate.
 	BadCertificate bool
 	// CertificateError says whose, and why.

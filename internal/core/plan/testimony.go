@@ -117,7 +117,8 @@ func (p *planner) mayHaveData(r fleet.Retired) bool {
 func (p *planner) evidence() fleet.Case { return p.assemble(p.resting) }
 
 // assemble makes the case. Among equally fresh logs the first wins, so the volumes that could
-// start soonest come first. With resting, those that have failed as the source can't be it again.
+// start soonest come first, and of those the one that holds most calls, since the others answer later.
+// With resting, those that have failed as the source can't be it again.
 func (p *planner) assemble(resting bool) fleet.Case {
 	c := p.Cluster
 	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, History: p.soundFrom(), LeapPast: c.LeapPast, Disputed: c.Dispute != "", Floors: fleet.Floors{}}
@@ -138,7 +139,10 @@ func (p *planner) assemble(resting bool) fleet.Case {
 		}
 		return min(p.progress(m.Volume), 1)
 	}
-	for _, m := range slices.SortedStableFunc(slices.Values(p.asWitnesses()), func(a, b fleet.Member) int { return cmp.Compare(rank(a), rank(b)) }) {
+	order := func(a, b fleet.Member) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(p.Volumes[b.Volume].Calls, p.Volumes[a.Volume].Calls))
+	}
+	for _, m := range slices.SortedStableFunc(slices.Values(p.asWitnesses()), order) {
 		if m.Fresh && m.Role == fleet.Joining {
 			continue // it was never proposed as a member, so waiting for it could not help
 		}

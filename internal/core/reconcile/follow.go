@@ -95,6 +95,7 @@ func (r *Reconciler) follow() *plan.Observation {
 		if c.Phase != fleet.Closing { // a closed generation's members are not asked
 			s.Member = was.Member
 		}
+		s.Calls = was.Calls
 		volumes[v] = s
 	}
 	seen.Volumes = volumes

@@ -149,7 +149,7 @@ func (q *inquiry) hearMember(state *message.MemberState, err error) {
 		q.noteFailure(err)
 		return
 	}
-	q.Member = state
+	q.Member, q.Calls = state, state.Calls
 	q.look.takeFloor(q.id, state)
 	q.look.r.keepPromise(q.id, state.Promise)
 	if l := q.look; state.Proved {

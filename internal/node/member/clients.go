@@ -162,6 +162,8 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 		header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.node.id())}
 		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{"requorum: this member has not joined yet, or has been removed"}}, nil
 	}
+	m.calls.Add(1)
+	defer m.calls.Add(-1)
 	handler = m.evenAsLearner(info, handler)
 	switch req.(type) {
 	case *pb.StatusRequest, *pb.AuthenticateRequest:

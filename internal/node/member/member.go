@@ -56,8 +56,10 @@ type member struct {
 	logins    logins
 	// latency is the last that it reported.
 	latency atomic.Int64
-	alarm   atomic.Bool
-	seeing  sync.Mutex
+	// calls counts the tenant's that are under way.
+	calls  atomic.Int64
+	alarm  atomic.Bool
+	seeing sync.Mutex
 	// booted is closed when node may be used.
 	booted    chan struct{}
 	proposing atomic.Bool

@@ -227,24 +227,27 @@ func TestConnectionsThatComeBackOneByOneAfterABreakBringNoVerdict(t *testing.T) 
 
 // Each agent runs for some 50 ms at a time, and then waits its turn, for up to half a second. At worst the operators are spared.
 func TestAStarvedHostBringsNoVerdict(t *testing.T) {
-	for _, meanWait := range []float64{30, 60, 120} {
-		for _, machines := range []int{2, 3, zoneBeaters} {
-			f, random := newBeating(3, machines, 1), rand.New(rand.NewPCG(1, 0))
-			runs, waits := map[string]time.Time{}, map[string]time.Time{}
-			f.stopped = func(name string) bool {
-				if f.now.After(waits[name]) {
-					runs[name] = f.now.Add(time.Duration(min(random.ExpFloat64()*meanWait, 500) * 1e6))
-					waits[name] = runs[name].Add(time.Duration(random.ExpFloat64() * 50e6))
+	for _, meanWait := range []float64{10, 30, 60, 120} {
+		for _, zone := range []struct{ racks, machines int }{{1, 2}, {1, 3}, {2, 1}, {3, 1}, {zoneBeaters, 1}} {
+			t.Run(fmt.Sprintf("waits of %v ms in %+v", meanWait, zone), func(t *testing.T) {
+				t.Parallel()
+				f, random := newBeating(3, zone.racks, zone.machines), rand.New(rand.NewPCG(1, 0))
+				runs, waits := map[string]time.Time{}, map[string]time.Time{}
+				f.stopped = func(name string) bool {
+					if f.now.After(waits[name]) {
+						runs[name] = f.now.Add(time.Duration(min(random.ExpFloat64()*meanWait, 500) * 1e6))
+						waits[name] = runs[name].Add(time.Duration(random.ExpFloat64() * 50e6))
+					}
+					return f.now.Before(runs[name]) && !slices.Contains(operatorNames[:], name)
 				}
-				return f.now.Before(runs[name]) && !slices.Contains(operatorNames[:], name)
-			}
-			verdicts := 0
-			for end := f.now.Add(2 * time.Minute); f.now.Before(end); {
-				fallen, _ := f.pass(end.Sub(f.now))
-				verdicts += count(fallen != nil)
-				f.pass(time.Millisecond) // in which the other judges agree
-			}
-			assert.Zero(t, verdicts, "with waits of %v ms and zones of %d", meanWait, machines)
+				verdicts := 0
+				for end := f.now.Add(2 * time.Minute); f.now.Before(end); {
+					fallen, _ := f.pass(end.Sub(f.now))
+					verdicts += count(fallen != nil)
+					f.pass(time.Millisecond) // in which the other judges agree
+				}
+				assert.Zero(t, verdicts)
+			})
 		}
 	}
 }

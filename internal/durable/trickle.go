@@ -13,10 +13,13 @@ const (
 	// A piece that takes slowPiece shows that the disk is at its limit, and that others wait too. A cloud volume
 	// is instant below its cap, and makes everyone wait above it.
 	slowPiece = 10 * time.Millisecond
-	// The gap between pieces then grows, within these bounds: 105 and 33 MB/s. It shrinks by one part
-	// in gapParts with each quick piece, so the limit is met again only after some seconds.
+	// The gap between pieces then grows, within these bounds: 105 and 33 MB/s.
 	firstGap, longestGap = 2500 * time.Microsecond, 8 * time.Millisecond
-	gapParts             = 4000
+	// A wait of capWait, which is how long a cap holds a piece, adds half to the gap. A shorter one adds less, since a
+	// busy disk or CPU causes a few at any pace.
+	capWait = 100 * time.Millisecond
+	// While pieces are quick the gap shrinks by a tenth in a second, so the limit is met again only after some seconds.
+	shrinkTime = 10 * time.Second
 	// Each meeting with a cap holds every sync for up to 0.1 s, and a p99 allows that once in 10 s. So for calmPieces
 	// after one, which is 30 s, the gap is at least firstGap: that is just below the commonest cap.
 	calmPieces = 12_000
@@ -25,10 +28,12 @@ const (
 // nextGap is the time from one piece to the next, given how long the last one took.
 func nextGap(gap, took time.Duration) time.Duration {
 	if took < slowPiece {
-		return gap - gap/gapParts
+		return scaled(gap, 1-max(gap, firstGap).Seconds()/shrinkTime.Seconds())
 	}
-	return min(max(gap*3/2, firstGap), longestGap)
+	return min(max(scaled(gap, 1+min(took, capWait).Seconds()/capWait.Seconds()/2), firstGap), longestGap)
 }
+
+func scaled(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
 // pace is a gap, and how many more pieces it stays at firstGap or above.
 type pace struct {

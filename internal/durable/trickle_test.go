@@ -71,3 +71,32 @@ func TestATrickleSeldomMeetsTheCapOfACloudVolume(t *testing.T) {
 	require.LessOrEqual(t, met, 10)
 	require.Greater(t, pieces*trickleBytes/300, 100_000_000)
 }
+
+func TestATrickleIsNotSlowedByBriefWaitsThatItDoesNotCause(t *testing.T) {
+	var p pace
+	var pieces int
+	for total, next := time.Duration(0), time.Duration(0); total < time.Minute; pieces++ {
+		var took time.Duration
+		if total >= next { // another member's sync, whatever the pace
+			took, next = slowPiece*3/2, next+time.Second
+		}
+		p = p.after(took)
+		total += max(p.gap, took)
+	}
+	require.Greater(t, pieces*trickleBytes/60, 95_000_000)
+}
+
+func TestATrickleStillFindsALowCap(t *testing.T) {
+	const limit = trickleBytes * time.Second / 60e6
+	var p pace
+	var held, total time.Duration
+	for total < time.Minute {
+		var took time.Duration
+		if p.gap < limit {
+			took = 85 * time.Millisecond
+		}
+		p = p.after(took)
+		held, total = held+took, total+max(p.gap, took)
+	}
+	require.Less(t, held, total/30)
+}

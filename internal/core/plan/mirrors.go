@@ -161,6 +161,9 @@ func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.
 // mustJoinArchive reports whether a lone voter's new mirror has to reach back to the archive, which is seconds behind.
 // Two keepers must have those entries too, and as a rule the last generation's is one of them.
 func (p *planner) mustJoinArchive(m fleet.Member, keeper fleet.MachineID, archived fleet.Index) bool {
+	if archived < p.logBase(m) { // it would be sent the whole log, which can be a gigabyte, and still not meet the archive
+		return false
+	}
 	have := map[fleet.MachineID]bool{}
 	for _, mirror := range slices.Concat(p.donors(), p.mirrorsOf(m, fleet.Attaching, fleet.InForce)) {
 		if mirror.Awaited() && mirror.From <= archived && p.heard(mirror) {
@@ -168,6 +171,18 @@ func (p *planner) mustJoinArchive(m fleet.Member, keeper fleet.MachineID, archiv
 		}
 	}
 	return !have[keeper] && len(have) < fewestCopies
+}
+
+// logBase is the last entry that a member can no longer send, or zero if it has not said.
+func (p *planner) logBase(m fleet.Member) (base fleet.Index) {
+	s := p.Volumes[m.Volume]
+	if t := s.testimony(); t != nil && t.Running && t.Disk != nil {
+		base = t.Disk.Log.Base.Index
+	}
+	if s.word() != nil {
+		base = max(base, s.word().LogBase)
+	}
+	return base
 }
 
 // release gives up the mirrors of a member whose volume is in reach and sound: those that are broken

@@ -74,4 +74,21 @@ The seeded simulation (`internal/control/adopter`) runs the real decisions again
 
 ## Figures
 
-With 8 MB, the operator timed pauses of 0.02 to 0.05 s on 3.5.16, 3.6.18 and 3.7.4. Clients that had moved waited at most 0.23 s between two writes, and none failed.
+One run each, on a quiet 32-core AMD EPYC VM, with TLS and auth. Both clusters, the operators and the backup store shared its one disk.
+
+    go test -tags external -v ./test/acceptance -run 'TestAdoptEarlierVersions|TestAdoptWithTLS' -adopt-mb 2048
+
+| old etcd, and members | database | caught up in | pause | longest time between two writes of a client that had moved |
+| --- | --- | --- | --- | --- |
+| 3.7.4, 3 | under 1 MB | | 0.02 s | 0.14 s |
+| 3.6.18, 3 | 8 MB | 7 s | 0.02 s | 0.14 s |
+| 3.5.16, 5 | 8 MB | 7 s | 0.02 s | 0.14 s |
+| 3.6.18, 3 | 2 GB | 89 s | 0.02 s | 1.15 s |
+| 3.5.16, 5 | 2 GB | 115 s | 0.01 s | 3.11 s |
+
+The pause is the operator's, from holding the calls to the opening. No write at the new address failed, and none was lost. The last column includes a new login, and covers the whole run.
+I did not record when the two long waits came. With 350 MB on a busy machine the longest, 0.27 s, came 600 revisions before the cutover. So I take them for the old cluster's, whose disk was then busy
+with the copy's first backup and comparison, but that is not shown.
+
+A kube-apiserver that had moved failed no request, and waited at most 0.17 s between two. In two runs that killed the operator at each step that it was seen at, sometimes with its zone or an old member, no write was lost.
+A third such run ended a watch, since the relay passed on a login's failure in an old election with a code that clients take for final.

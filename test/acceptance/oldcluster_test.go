@@ -161,6 +161,7 @@ type mover struct {
 	watched      map[string]int64
 	failed       int
 	longest      time.Duration
+	longestAt    int64
 	broken       []string
 }
 
@@ -197,7 +198,10 @@ func (m *mover) write(c *clientv3.Client, timed bool, rest time.Duration) {
 				m.failed++
 			}
 			if err == nil && timed {
-				m.longest, last = max(m.longest, time.Since(last)), time.Now()
+				if time.Since(last) > m.longest {
+					m.longest, m.longestAt = time.Since(last), reply.Header.Revision
+				}
+				last = time.Now()
 			}
 			m.mu.Unlock()
 			time.Sleep(rest)
@@ -282,5 +286,6 @@ func (m *mover) check(c *clientv3.Client) {
 	held, err := c.Get(t.Context(), "app/held")
 	require.NoError(t, err)
 	require.Len(t, held.Kvs, 1)
-	t.Logf("%d writes were acknowledged. At the new address %d failed, and the longest wait was %s", len(m.acknowledged), m.failed, m.longest.Round(time.Millisecond))
+	t.Logf("%d writes were acknowledged. At the new address %d failed, and the longest wait was %s, for revision %d",
+		len(m.acknowledged), m.failed, m.longest.Round(time.Millisecond), m.longestAt)
 }

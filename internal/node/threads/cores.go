@@ -18,6 +18,8 @@ const (
 	fitEvery = 500 * time.Millisecond
 	// hurryFor outlasts the pauses between the steps of a recovery.
 	hurryFor = 3 * time.Second
+	// hurriedCores are enough for a zone's recoveries. With more, work waits on threads that have yet to be woken.
+	hurriedCores = 8
 	// By burstOver a member has committed what a burst wrote. Collecting more than a smallHeap would be a burst of its own.
 	burstOver, smallHeap = 3 * time.Second, 32 << 20
 )
@@ -77,12 +79,12 @@ func (c Cores) fit(load float64) {
 	}
 }
 
-// Hurry takes all the cores now, for work that can't wait for its load to be measured.
+// Hurry takes more cores now, for work that can't wait for its load to be measured.
 func Hurry() {
 	fitted.Lock()
 	defer fitted.Unlock()
 	fitted.hurried = time.Now()
-	had := runtime.GOMAXPROCS(fitted.most) // zero changes nothing
+	had := runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), min(fitted.most, hurriedCores)))
 	if had == 1 && fitted.most > 1 {
 		go Sharpen() // or each core would take a millisecond to find its work
 	}

@@ -65,4 +65,18 @@ Eight clusters, with disks in memory, on a shared 32-core host. One run each.
 | The same, for clients that were connected to a dead member | 0.84 s | 0.84 s |
 | With gateways that heed them, 5f8f53c: clusters of three | 0.29 s | 0.18 s |
 
-A leader whose process was killed was followed by a write in 26 ms. [Performance](../docs/performance.md) has the storms.
+A leader whose process was killed was followed by a write in 26 ms.
+
+## What it does not reach
+
+The target was a p99 of 0.3 s. Small fleets meet it, and the storms don't. These are two runs of each on a quiet 32-core AMD EPYC host, at 99c3cd44 and a12c90fa,
+with the fault at 8 s and no wait for full size.
+
+| p99 time to writable | lost quorum | kept quorum |
+| --- | --- | --- |
+| `storm` | 0.54, 0.82 s | 0.33, 0.34 s |
+| `storm-zonal` | 0.89, 1.2 s | 0.35, 0.42 s |
+| `two-zones` | 0.59, 0.87 s | 0.61, 0.79 s |
+
+Half of the 60 generations were chosen for closing within 30 to 50 ms of the verdict. The stages after that took another 0.25 to 0.45 s, against 0.07 s in a fleet of eight.
+So what is left is no wait for suspicion. It is 60 recoveries and as many elections on one host's processors and disk.

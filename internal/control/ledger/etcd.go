@@ -93,6 +93,7 @@ func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdSer
 		return nil, err
 	}
 	etcdhooks.RedirectPeers(server, func(address string) string { return rpc.MovesOf(creds).Follow(address) })
+	etcdhooks.EndCallsAtStop(server) // a takeover waits for the stop
 	etcdhooks.Start(server)
 	return server, nil
 }

@@ -83,12 +83,14 @@ func (p *planner) sickness(m fleet.Member, quorum *message.MemberState) watch {
 	slower := s.booted() && p.slowerThanOthers(m, message.SickAfter) && enough(p.ableWithout(m), quorum)
 	// A learner is slow while it takes in a copy, and is judged by its gap until then.
 	sick := slower && (m.Role == fleet.Voter || m.Role == fleet.Learner && s.Member.Applied+catchUpSlack >= quorum.Commit)
+	sick = sick || p.bootsSlowly(m) && enough(p.ableWithout(m), quorum)
 	w := p.watchOf(slow, m.Volume, sick, sickGrace)
 	if sick {
 		return w
 	}
 	unheard := s.Member == nil && (s.Agent == nil || s.Agent.Running)
-	if !unheard && (!s.booted() || p.latency(m) < message.SickAfter) {
+	untried := s.booted() && s.Member.Applied == 0
+	if !unheard && !untried && (!s.booted() || p.latency(m) < message.SickAfter) {
 		return w
 	}
 	fit := slices.DeleteFunc(p.voters(), func(other fleet.Member) bool { return other.ID == m.ID || p.latency(other) >= message.SickAfter })
@@ -163,6 +165,14 @@ func (p *planner) neverBoots(m fleet.Member) bool {
 	}
 	_, known := p.bootBytes()
 	return known
+}
+
+// bootsSlowly reports whether a joiner's boot is overdue. That is all that shows a slow disk until it has booted.
+func (p *planner) bootsSlowly(m fleet.Member) bool {
+	w := p.boot(m)
+	bytes, _ := p.bootBytes()
+	w.grace = message.HungAfter + timeFor(bytes, bootBytesPerSecond)
+	return m.Role != fleet.Voter && p.lasted(w)
 }
 
 // bootBytes is the size of the largest database that the cluster is known to have.

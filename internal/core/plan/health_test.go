@@ -287,6 +287,33 @@ func TestALookThatCannotJudgeASickMemberDoesNotRestartItsWait(t *testing.T) {
 	}
 }
 
+func TestASlowBootCountsTowardASickMembersWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		boot     time.Duration
+		applied  fleet.Index
+		replaced bool
+	}{
+		"its boot was slow":       {bootGrace - time.Second, 0, true},
+		"its boot was quick":      {time.Second, 0, false},
+		"it has since been quick": {bootGrace - time.Second, 10, false},
+	} {
+		s := healthy(3)
+		s.member(3).Evict = &fleet.Eviction{Why: "a person asked"}
+		s.add(fleet.Learner)
+		booted := *s.Volumes[vol(4)].Member
+		s.see(4, func(v *Seen) { v.Member = &message.MemberState{} })
+		for range 4 {
+			s.after(c.boot / 4)
+		}
+		booted.Applied = c.applied
+		s.see(4, func(v *Seen) { v.Member = &booted })
+		s.next()
+		s.see(4, func(v *Seen) { v.Member.Applied, v.Member.Latency = 10, 2*time.Second })
+		s.after(sickGrace * 2 / 3)
+		assert.Equal(t, c.replaced, s.member(4).Evict != nil, name)
+	}
+}
+
 func TestOneVoterIsRestartedWhenAllCommitAndNoneApplies(t *testing.T) {
 	s := healthy(3)
 	s.loseQuorum()

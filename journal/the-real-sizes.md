@@ -8,3 +8,4 @@
    taken for dead when nothing has failed?
 
 Each is first run at a tenth or less, to size the hosts.
+3. Asked after those runs: does a part of that fleet lose a write if the survivors lose their power, and their unsynced writes, in the middle of the recovery?

@@ -142,9 +142,6 @@ func (r *Reconciler) tellStore(next *Record, then func()) {
 }
 
 func (r *Reconciler) write(d *decision, next *Record, pause time.Duration) {
-	if onCourse(&next.Cluster) {
-		r.releaseTurn() // or a zone's recoveries would begin in waves, one for each of the ledger's commits
-	}
 	if onCourse(&next.Cluster) && len(d.Steps) > 0 && len(r.trail.replies) == 0 && !r.trail.surprised {
 		r.following, r.signalled = true, false // their replies bring the next pass
 	}

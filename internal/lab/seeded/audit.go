@@ -319,7 +319,7 @@ func (w *world) proposed(leader *process, proposal fleet.Proposal, commit fleet.
 }
 
 // deleting checks the decision to delete a volume (rules 1 and 6).
-func (w *world) deleting(c fleet.Cluster, v fleet.VolumeID) {
+func (w *world) deleting(c fleet.Cluster, v fleet.VolumeID, seenBlank bool) {
 	if d := w.volume(v); d != nil && d.anothers() {
 		w.breach("no other cluster's data is destroyed", "%s has some", d.id)
 	}
@@ -329,6 +329,11 @@ func (w *world) deleting(c fleet.Cluster, v fleet.VolumeID) {
 	}
 	// So may one whose first rewrite was cut short. It has only what it was given from the store, and no member ran on it.
 	if d := w.volume(v); c.HasRetired(v) && d != nil && d.manifest.Identity == (fleet.Identity{}) && d.manifest.Becoming.Volume == v && d.manifest.Starts == 0 {
+		return
+	}
+	// That rewrite may also end between the look and the order.
+	if d := w.volume(v); c.HasRetired(v) && d != nil && seenBlank && d.ranOn == nil && d.manifest.Starts == 0 && d.manifest.Identity.Volume == v {
+		w.count("unused source deleted as its rewrite ended")
 		return
 	}
 	if d := w.volume(v); d != nil && !c.Deleting && !w.truth.forgetful && w.unexamined(d) {

@@ -167,7 +167,7 @@ func (p *process) lookAndProve(wait time.Duration, reply replier[*message.Member
 func (k *worker) schedule(e reconcile.Schedule) {
 	w, o, call := k.w, k.o, e.Request
 	if call.Verb == scheduling.Delete {
-		w.deleting(e.Record.Cluster, call.Volume)
+		w.deleting(e.Record.Cluster, call.Volume, k.seenBlank[call.Volume])
 	}
 	w.log("%s: %s %s on %s", o.id, call.Verb, call.Volume.Short(), call.Machine)
 	w.reached("scheduled", w.volume(call.Volume), o)

@@ -30,7 +30,7 @@ func (w *world) consider(p *pass, block fleet.Block) {
 	w.count("blocked passes")
 	late := w.calm != 0 && p.began-max(w.calm, w.truth.progressed) > patience
 	if late {
-		w.stillBlocked(block)
+		w.stillBlocked(p.withMissing(block))
 	}
 	switch {
 	case c.Blocked == nil || c.Generation != p.Cluster.Generation || c.Opened != p.Cluster.Opened || c.Override != nil:
@@ -45,6 +45,20 @@ func (w *world) consider(p *pass, block fleet.Block) {
 			}
 		}
 	}
+}
+
+// withMissing adds the volumes that can't be counted to the block of a choice among copies. It names none, since
+// it was made before any was read.
+func (p *pass) withMissing(block fleet.Block) fleet.Block {
+	if given := p.Cluster.Override; given == nil || given.Keep == "" {
+		return block
+	}
+	for _, line := range plan.Assess(p.Observation, p.decision.Memory).Volumes {
+		if line.Problem != nil {
+			block.Missing = append(block.Missing, line.Volume)
+		}
+	}
+	return block
 }
 
 // giveOverride asks for the plan that was read. The operator may be held up between its look and its write.

@@ -10,6 +10,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/reconcile"
+	"requorum/internal/core/scheduling"
 )
 
 // pass is one of a reconciler's decisions, with what was true when it looked. Only the checks read it.
@@ -42,6 +43,8 @@ type onlooker struct {
 	permits  []issued
 	// started has where its permits have gone.
 	started map[placement]bool
+	// seenBlank says whether the last pass that ordered a volume's deletion was told that it held nothing.
+	seenBlank map[fleet.VolumeID]bool
 	// sent has the requests that have gone once, and askedPromise when each machine was last asked for one.
 	sent         map[*message.TestifyRequest]bool
 	askedPromise map[fleet.MachineID]time.Duration
@@ -55,7 +58,7 @@ type issued struct {
 
 func newOnlooker() onlooker {
 	return onlooker{
-		volumes: map[*fleet.Testimony]*witnessed{}, mirrored: map[*fleet.Disk]mirrorFiles{},
+		volumes: map[*fleet.Testimony]*witnessed{}, mirrored: map[*fleet.Disk]mirrorFiles{}, seenBlank: map[fleet.VolumeID]bool{},
 		started: map[placement]bool{}, sent: map[*message.TestifyRequest]bool{}, askedPromise: map[fleet.MachineID]time.Duration{},
 	}
 }
@@ -98,6 +101,9 @@ func (k *worker) decided(e reconcile.Decided) {
 	for _, s := range e.Decision.Steps {
 		if s.Run != nil {
 			k.permits = append(k.permits, issued{s.Run, p.knownFloors()})
+		}
+		if agent := p.Volumes[s.Volume].Agent; s.Schedule == scheduling.Delete {
+			k.seenBlank[s.Volume] = agent != nil && agent.Mounted && agent.Identity == (fleet.Identity{})
 		}
 	}
 	k.pass = p

@@ -67,4 +67,24 @@ An operator has at most 320 recoveries under way. In an overloaded run of 312 wi
 - **The disk is the limit.** With all data in memory the storm's stages were only a quarter shorter.
 - **The ledger is slow.** Alone it makes three writes for each of 60 clusters in 23 ms. In the storm each takes 40 to 80 ms, because it passes through a dozen goroutines and six processes that each wait for a core.
 - **The model had verdicts.** Its sockets ignored deadlines, so no link could be opened. It had never had an echo or a beat, and the operators dialled its machines again and again.
-- **Sharing the machines among the operators would save `tenfold`.** By the profile, reports are under a sixth of the CPU in a storm. It was not built.
+- **Only the recoveries matter to `tenfold`.** Reports are under a sixth of the CPU in a storm, so sharing the machines among the operators was not built. That profile had no beats.
+
+## Result
+
+Every target is missed. These ran on a 32-core host that ran nothing else, one run for each figure. The drills had their fault at 10 s and were ended 13 s later, before full size, so they give the slowest cluster and not the drill's own number.
+All recoveries were hot, and no acknowledged write was lost.
+
+| scenario | commit | slowest that lost quorum | p99 of those that kept it | target |
+| --- | --- | --- | --- | --- |
+| `storm` | f0c155db | 0.79 s | 0.48 s | 0.3 s |
+| | 394a71bc, on a busier host | 0.93 s | 0.33 s | |
+| `storm-zonal` | f0c155db | 0.52 s | 0.33 s | 0.3 s |
+| `two-zones` | 394a71bc | 0.81 s | 0.43 s | 0.3 s |
+| 600 of 4,000, modelled, p99 | 394a71bc | 0.92 and 0.90 s | | 0.6 s |
+| `tenfold` | f0c155db | no figure | | 3 s |
+
+The last gate opened 0.36 to 0.50 s after the verdict, against 0.55 s before. The three writes of the ledger are about half of that. The slowest clusters have five members, probably because clients of the second survivor wait until it has rejoined.
+
+In `tenfold` an operator saw all 40,000 clusters healthy, but only two operators were at work after 110 s, so the fault was never injected. The likely cause is that their 8 cores are full at rest. With beats and echoes an operator of
+4,000 clusters uses 0.82 cores, where it used 0.43 without, and `tenfold` has 41,000 beats a second for each operator. Fewer beats in a large fleet come first. After that the limit is a recovery's CPU, which is
+still about 8 ms with the verdict's own calls, against an aim of 3.

@@ -107,6 +107,9 @@ func (p *process) step(m *pb.Message) {
 	case p.frozen():
 	case m.GetType() == pb.MsgProp && p.holds > 0:
 		p.heldProposals = append(p.heldProposals, m)
+	case m.GetType() == pb.MsgSnap && changesMembers(p.committed): // as in package etcdhooks, which waits for other entries too
+		p.w.count("snapshot held for a change of membership")
+		p.w.after(p.actor, tickEvery, func() { p.step(m) })
 	default:
 		p.deliver(m)
 	}
@@ -225,11 +228,15 @@ func (p *process) advance(rd raft.Ready) {
 		p.saving = false
 	}
 	// Only a follower waits for membership changes to be applied.
-	if len(p.committed) > 0 && !p.leads() && slices.ContainsFunc(rd.CommittedEntries, func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }) {
+	if len(p.committed) > 0 && !p.leads() && changesMembers(rd.CommittedEntries) {
 		p.unblock = finish
 	} else {
 		finish()
 	}
+}
+
+func changesMembers(entries []*pb.Entry) bool {
+	return slices.ContainsFunc(entries, func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange })
 }
 
 func (p *process) syncLog(snapshot bool) {

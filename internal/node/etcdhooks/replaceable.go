@@ -2,6 +2,7 @@ package etcdhooks
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -15,6 +16,8 @@ type Raft struct {
 	replaceable
 	server    *etcdserver.EtcdServer
 	transport *rafthttp.Transport
+	// committing is shared by the calls that can move the commit index. A snapshot holds it alone.
+	committing sync.RWMutex
 }
 
 // ReplaceableRaft wraps the server's Raft node. Only UseBackend may have wrapped the transport.

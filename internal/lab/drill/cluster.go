@@ -50,6 +50,8 @@ type cluster struct {
 	mirroredSince time.Duration
 	// initial is its generation before the drill, and before is that before the current incident.
 	initial, before fleet.Generation
+	// struckIn is that as the latest fault began.
+	struckIn fleet.Generation
 
 	guarantee *report.Guarantee
 	overrides []history.Override
@@ -74,7 +76,7 @@ func (c *cluster) harm(running []sim.Process, victims []fleet.VolumeID, when his
 		return
 	}
 	if len(c.down) == 0 {
-		c.before = c.view.Generation
+		c.before = c.struckIn
 	}
 	for _, v := range victims {
 		c.down[v] = true

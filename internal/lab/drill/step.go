@@ -130,11 +130,21 @@ func untilKilled(volumes sim.Volumes) sim.Volumes {
 
 // strike starts every cluster's extra probes, for a fault that is injected until done is called.
 func (d *Drill) strike() (done func()) {
+	d.noteGenerations()
 	tenants := make([]*traffic.Tenant, len(d.clusters))
 	for i, c := range d.clusters {
 		tenants[i] = c.tenant
 	}
 	return traffic.StrikeAll(tenants)
+}
+
+// noteGenerations comes before a fault, since the recovery can end before the injection does.
+func (d *Drill) noteGenerations() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, c := range d.clusters {
+		c.struckIn = c.view.Generation
+	}
 }
 
 // running lists the processes before a fault. Asking a thousand hosts would delay the first fault,
@@ -224,6 +234,7 @@ func (d *Drill) Harm(ctx context.Context, victims []Member, fault func() error) 
 	if err != nil {
 		return err
 	}
+	d.noteGenerations()
 	from := d.now()
 	err = fault()
 	d.mu.Lock()

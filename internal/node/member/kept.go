@@ -1,8 +1,6 @@
 package member
 
 import (
-	"sync/atomic"
-
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/walfile"
@@ -26,10 +24,8 @@ func (m *member) shedEntries(earlier fleet.Index) fleet.Index {
 // limitKeptLog fits the entries that are kept to the database as it grows, and returns how many log files must stay.
 func (m *member) limitKeptLog() (files uint, _ error) {
 	size := m.node.Backend().Size()
-	// etcd reads this one word afresh at each compaction.
-	count := &m.node.Cfg.SnapshotCatchUpEntries
-	entries := max(atomic.LoadUint64(count), uint64(keptEntries(size)))
-	atomic.StoreUint64(count, entries)
+	entries := max(m.node.kept.Load(), uint64(keptEntries(size)))
+	m.node.kept.Store(entries)
 	files = KeptLogFiles(size)
 	if part := size / keptPart; m.spareBytes() > max(amplyFree, part) {
 		files = max(files, uint(part/walfile.SegmentBytes))

@@ -46,6 +46,8 @@ type node struct {
 	trusted atomic.Bool
 	// sweeping is set if its last comparison found the same history, and a compaction kept it from comparing the keys.
 	sweeping atomic.Bool
+	// kept is how many entries are kept for others. It only grows, and the applier passes it on to etcd.
+	kept atomic.Uint64
 	// markDue asks the applier for a snapshot mark in the log.
 	markDue  atomic.Bool
 	raftTerm termReader

@@ -59,7 +59,11 @@ type raftPort struct {
 // start starts etcd, with the port in its place.
 func (n *node) start(mirrors *mirrored.Set) {
 	leases := *etcdhooks.Lessor(n.EtcdServer)
+	n.kept.Store(n.Cfg.SnapshotCatchUpEntries)
 	etcdhooks.VetEntries(n.EtcdServer, func(r *pb.InternalRaftRequest) error {
+		if kept := n.kept.Load(); kept > n.Cfg.SnapshotCatchUpEntries {
+			n.Cfg.SnapshotCatchUpEntries = kept // which the applier reads at each compaction, with no lock
+		}
 		if n.markDue.Swap(false) {
 			n.ForceSnapshot() // which only the applier may call
 		}

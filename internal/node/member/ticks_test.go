@@ -2,12 +2,13 @@ package member
 
 import (
 	"fmt"
-	"math"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -16,19 +17,26 @@ import (
 
 // heartbeats counts those that a follower of an idle cluster gets in a second, on the whole.
 func (p *process) heartbeats() float64 {
-	leader := p.await(func(s message.MemberState) bool { return s.Leader != 0 }).Leader
-	received := p.meter(fmt.Sprintf(`etcd_network_peer_received_bytes_total\{From="%x"\}`, uint64(leader)))
-	began, first := time.Now(), received()
-	last, size := first, math.Inf(1)
-	for time.Since(began) < 2*time.Second {
-		now := received()
-		if now > last {
-			size = min(size, now-last)
-		}
-		last = now
-		time.Sleep(50 * time.Millisecond)
+	state := p.await(func(s message.MemberState) bool { return s.Leader != 0 })
+	received := p.meter(fmt.Sprintf(`etcd_network_peer_received_bytes_total\{From="%x"\}`, uint64(state.Leader)))
+	// The size can't be learned from the counter's steps, since a reading may take longer than several heartbeats.
+	// Four bytes of length go before each.
+	beat := &raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(state.Leader)), To: new(uint64(p.Identity.Member)),
+		Term: new(uint64(state.Term)), Commit: new(uint64(state.Applied)),
 	}
-	return (last - first) / size / time.Since(began).Seconds()
+	markHeartbeats([]*raftpb.Message{beat})
+	size := 4 + proto.Size(beat)
+	read := func() (float64, time.Time) {
+		asked := time.Now()
+		count := received() / float64(size)
+		return count, asked.Add(time.Since(asked) / 2)
+	}
+	first, began := read()
+	time.Sleep(2 * time.Second)
+	last, ended := read()
+	p.c.t.Log(last-first, "heartbeats in", ended.Sub(began))
+	return (last - first) / ended.Sub(began).Seconds()
 }
 
 // resting returns three voters whose leader, the first, has slowed its heartbeats.

@@ -76,12 +76,18 @@ func (r *replica) answer(ctx context.Context, n news) (answer, error) {
 
 // heed drops the seal of a rescue from disks that a takeover had left behind, while this ledger works. A true successor shows
 // itself at this operator's holder. keepWatch then takes a generation above the rescued one, whose replicas rejoin.
+// That takeover itself stops the ledger for a moment, so the seals that it outbids stay dropped.
 func (r *replica) heed(s seal) seal {
-	server, v := r.open.Load(), r.places.Load()
-	if s.Distrust == "" && server != nil && server.Leader() != 0 && v != nil && v.History.Epoch() > 0 && !r.outbid.Load() && r.waits.Load() == nil {
+	// The bid is read last, since it is made before the ledger stops.
+	if s.Distrust == "" && (r.worksAfterTakeover() || uint64(s.Through) < r.bid.Load()) {
 		return seal{}
 	}
 	return s
+}
+
+func (r *replica) worksAfterTakeover() bool {
+	server, v := r.open.Load(), r.places.Load()
+	return server != nil && server.Leader() != 0 && v != nil && v.History.Epoch() > 0 && !r.outbid.Load() && r.waits.Load() == nil
 }
 
 // converse exchanges news with one other replica until ctx ends.

@@ -67,6 +67,8 @@ type replica struct {
 	// outbid is set if a holder is sealed against its epoch, and obstacle is why its last try at a takeover failed.
 	outbid   atomic.Bool
 	obstacle atomic.Pointer[string]
+	// bid is the last generation that it set out to begin while its ledger worked.
+	bid atomic.Uint64
 	// interrupt ends the step that holds the data directory.
 	interrupt atomic.Pointer[context.CancelFunc]
 

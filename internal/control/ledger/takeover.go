@@ -145,6 +145,9 @@ func (s *Store) takeOver(ctx context.Context, leading bool, tried *fleet.Epoch) 
 	}
 	generation := generationAfter(max(r.newestGeneration(), fleet.Generation(c.sealed)), time.Now(), uint32(slices.Index(r.peers.names(), r.self)))
 	*tried = fleet.Epoch(generation)
+	if r.worksAfterTakeover() {
+		r.bid.Store(uint64(generation))
+	}
 	surveyed := time.Now()
 	if err := c.seal(ctx, *tried); err != nil {
 		return err

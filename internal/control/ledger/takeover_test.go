@@ -241,6 +241,24 @@ func TestARescueOfTheDisksThatATakeoverLeftBehindLosesNothing(t *testing.T) {
 	s.has(2, a)
 }
 
+func TestARescuesSealDoesNotStopTheTakeoverThatOutbidsIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	s.stop(1, 2)
+	s.has(0)
+	a := s.put(0, "a")
+	rescued, err := Rescue(s.dirs(2, 1), "")
+	require.NoError(t, err)
+	r := s.stores[0].replica
+	require.Eventually(t, r.worksAfterTakeover, patience, time.Millisecond)
+	s.start(1, 2)
+	// The seal arrives at every stage of the takeover, and not only when an exchange happens to.
+	require.Eventually(t, func() bool {
+		return r.seal(r.heed(seal{Through: rescued.Generation - 1})) == nil && r.notes.get().Member.Generation() > rescued.Generation
+	}, patience, time.Millisecond)
+	s.has(2, a)
+}
+
 func TestALedgerThatAnswersNothingLetsTheStoreFallQuiet(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, 3)

@@ -10,6 +10,7 @@ const maxInflightBytes = 16 << 20
 
 // RestartRaft gives the server a new Raft node, which reads the log as it now is. That must end in the MemoryLog.
 // The other settings are etcd's own. The process's variable raft.status goes on describing the first node.
+// Whatever wrapped the old node is dropped with it.
 func RestartRaft(s *etcdserver.EtcdServer, log raft.Storage) {
 	slot := RaftNode(s)
 	(*slot).Stop()

@@ -26,6 +26,7 @@ import (
 // prepareToRejoin must be called before the server starts.
 func (n *node) prepareToRejoin() {
 	n.raft = etcdhooks.ReplaceableRaft(n.EtcdServer)
+	n.sums.CheckSnapshots() // in front of it, so that every later node is guarded too
 	runningRaft = n.raft
 	etcdhooks.DropMessages(n.EtcdServer, n.hasLeft)
 }

@@ -63,12 +63,18 @@ func (g *Guard) NewServer(c config.ServerConfig) (_ *etcdserver.EtcdServer, err 
 	}
 	b := g.wrap(g.server.Backend(), p)
 	etcdhooks.UseBackend(g.server, b, func(raw backend.Backend) backend.Backend { return g.wrap(raw, g.received.Swap(nil)) })
-	node := etcdhooks.RaftNode(g.server)
-	*node = receiver{*node, g}
+	g.CheckSnapshots()
 	if b.digest.Swept < b.compacted {
 		err = etcdhooks.ResumeCompaction(g.server, int64(b.digest.Swept), int64(b.compacted))
 	}
 	return g.server, errors.Join(err, writeRequired(g.path))
+}
+
+// CheckSnapshots puts the guard before the server's Raft node. Whoever replaces that node must call
+// it again, before the server starts.
+func (g *Guard) CheckSnapshots() {
+	node := etcdhooks.RaftNode(g.server)
+	*node = receiver{*node, g}
 }
 
 func (g *Guard) must(err error) {

@@ -3,7 +3,6 @@
 package healing
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/lab/drill"
 	"requorum/internal/node/volume"
@@ -42,28 +40,6 @@ func (p patient) delay(m drill.Member, calls string, by time.Duration, flags ...
 		return err == nil && !strings.Contains(string(status), "TracerPid:\t0\n")
 	})
 	return stop
-}
-
-// outgrowLog commits more entries than a small cluster keeps, so that a new member needs a copy of the database.
-// They delete a key that isn't there, which leaves the database as it was.
-func (p patient) outgrowLog() {
-	p.Helper()
-	const entries, atOnce = 11_000, 200
-	ctx, cancel := context.WithTimeout(p.ctx, deadline)
-	defer cancel()
-	client := p.dial("")
-	var writers errgroup.Group
-	for range atOnce {
-		writers.Go(func() error {
-			for done := 0; done < entries/atOnce && ctx.Err() == nil; {
-				if _, err := client.Delete(ctx, "absent"); err == nil {
-					done++
-				}
-			}
-			return ctx.Err()
-		})
-	}
-	require.NoError(p, writers.Wait())
 }
 
 func TestSlowDisks(t *testing.T) {
@@ -95,7 +71,7 @@ groups: [{name: slow-copy, data: 3MB}]
 		// A full copy reads the database's file, 32 KiB at a time. etcd itself maps it.
 		"slow-copy": func(p patient) {
 			const copyTime = 70 * time.Second
-			p.outgrowLog()
+			p.outrunTheLog() // or the new member would need no copy
 			var delays []func()
 			for _, m := range p.members(drill.All) {
 				path := filepath.Join(volume.DataDir(m.Dir), "member", "snap", "db")

@@ -88,3 +88,9 @@ Both targets for CPU are missed: under load narrowly, and idle by far. With 50 m
 | Tell a follower of a commit with the next message | Up to a tenth, in a trial | Its floor would be older |
 | Send entries to a bare majority first | 15%, in a trial | An override could lose more |
 | Calls between operators on a line, not HTTP/2 | Up to a quarter of their 0.25 cores | That cost does not grow with the fleet |
+
+## What it broke
+
+Reading older entries from disk needs a new Raft node at each boot. The check of an arriving snapshot wrapped the first node, and was dropped with it, from commit 8a57d20 to 9034094.
+A wrong leader could then overwrite the last right copy. One fault test caught that in one of its two runs, since its member usually catches up from the log. The outside check did not: it
+has no wrong copies. `TestASnapshotIsCheckedBeforeRaftTakesIt` now sends a running member a bad snapshot.

@@ -33,7 +33,7 @@ One record was doctored in 15 ways, and the judge found each. Kubernetes, large 
 | how | fault | outcome |
 | --- | --- | --- |
 | Reading, then a test | On local volumes a poll needed no sync. With one disk taken from a live machine and one mirror sealed, the old voters answered reads. 9e8158b refused them | [Every poll syncs](polls.md), since 76df6a7 |
-| Three runs | A deposed leader was an override's source, and kept writes whose second proposals the majority had committed. One transaction took its other branch. `salvage` printed 28 such writes as lost, and exited 0 | Open. All were past the guarantee. Dropping the source's tail would lose more, and `salvage` would need the IDs of its requests |
+| Three runs | A deposed leader was an override's source, and kept writes whose second proposals the majority had committed. One transaction took its other branch. `salvage` printed 28 such writes as lost, and exited 0 | [Fixed](salvage-after-an-override-to-a-deposed-leader.md). All were past the guarantee |
 | Seeds | An override deleted the mirror of a generation that never opened, which was the last copy of acknowledged writes | Fixed in fee0782 |
 | Seeds | After a rebuild of the ledger, an override opened without reading a volume that had returned during its detach | Fixed in 81d3ca5 |
 | Seeds | A second rebuild used a generation's number again, since that one's data was on the wrong volume | Fixed in 394a71b. By reading, it still can if nothing in reach shows that generation |

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -98,10 +99,11 @@ func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, 
 				continue
 			}
 			lines, err := access.Stream(cmd.Context(), client, api.SalvageMirror, api.SalvageMirrorRequest{Cluster: name, Mirror: k.Mirror, After: after})
-			if _, err = export(cmd, k, lines, err); err != nil {
+			gap, err := export(cmd, k, lines, err)
+			if err != nil {
 				return err
 			}
-			after = k.Last
+			incomplete, after = errors.Join(incomplete, inexact(k, gap)), k.Last
 		}
 		incomplete = errors.Join(incomplete, disputed(given))
 		if short := shortfall(givenUpBy(override, kept), v, m); short != nil {
@@ -191,7 +193,7 @@ func inexact(k api.KeptVolume, gap etcddir.Gap) error {
 	if gap.Gap == "" {
 		return nil
 	}
-	return fleet.Refuse(fleet.Behind, "the export of %s is not exact: %s", k.Volume, gap.Gap)
+	return fleet.Refuse(fleet.Behind, "the export of %s is not exact: %s", keptName(k), gap.Gap)
 }
 
 func givenUpBy(override fleet.Generation, kept []api.KeptVolume) []api.KeptVolume {
@@ -247,19 +249,22 @@ func shortfall(given []api.KeptVolume, v, m api.KeptVolume) error {
 	return nil
 }
 
-// export prints the writes, and returns the gap that follows them, if any.
+// export prints the writes, and returns the gap that follows them, if any. Writes that may have been kept count as one.
 func export(cmd *cobra.Command, k api.KeptVolume, lines io.ReadCloser, err error) (last etcddir.Gap, _ error) {
 	if err != nil {
 		return last, err
 	}
 	defer lines.Close()
-	written, in, out := 0, bufio.NewReader(lines), bufio.NewWriter(cmd.OutOrStdout())
+	written, doubtful, in, out := 0, 0, bufio.NewReader(lines), bufio.NewWriter(cmd.OutOrStdout())
 	for err == nil {
 		var line []byte
 		if line, err = in.ReadBytes('\n'); err == nil && bytes.HasPrefix(line, []byte(`{"gap":`)) {
 			err = json.Unmarshal(line, &last)
 		} else if err == nil {
 			written++
+			if bytes.Contains(line, []byte(`"mayBeKept":true`)) { // in a key or a value, the quotes would be escaped
+				doubtful++
+			}
 			_, err = out.Write(line)
 		}
 	}
@@ -268,6 +273,11 @@ func export(cmd *cobra.Command, k api.KeptVolume, lines io.ReadCloser, err error
 	}
 	if err := cmp.Or(err, out.Flush()); err != nil {
 		return last, fmt.Errorf("the export of %s is incomplete: %w", keptName(k), err)
+	}
+	if doubtful > 0 {
+		written -= doubtful
+		doubt := fmt.Sprintf(`the cluster may have kept another proposal of %s marked "mayBeKept", so compare each with it first`, counted(doubtful, "write"))
+		last.Gap = strings.TrimPrefix(last.Gap+"; "+doubt, "; ")
 	}
 	switch {
 	case k.Override == 0:

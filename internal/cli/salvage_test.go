@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"bytes"
+	"encoding/json"
+	"io"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 )
 
@@ -31,6 +36,20 @@ func TestSalvageReadsWhatHoldsMostOfTheLostHistoryAndSaysWhatMayBeMissing(t *tes
 
 	given = append(given, api.KeptVolume{Volume: "a.3", Override: 3, Needed: true, Problem: fleet.Refuse(fleet.OutOfReach, "away")})
 	require.ErrorContains(t, shortfall(given, v, api.KeptVolume{}), "may be only on a.3")
+}
+
+func TestSalvageIsNotExactWithAWriteThatMayHaveBeenKept(t *testing.T) {
+	for _, doubtful := range []bool{false, true} {
+		var lines, out bytes.Buffer
+		require.NoError(t, json.NewEncoder(&lines).Encode(etcddir.Write{MayBeKept: doubtful, Operation: etcddir.Operation{Value: `"mayBeKept":true`}}))
+		want, cmd, k := lines.String(), &cobra.Command{}, api.KeptVolume{Volume: "a.1", Override: 2}
+		cmd.SetOut(&out)
+		cmd.SetErr(io.Discard)
+		gap, err := export(cmd, k, io.NopCloser(&lines), nil)
+		require.NoError(t, err)
+		require.Equal(t, want, out.String())
+		require.Equal(t, doubtful, fleet.ReasonOf(inexact(k, gap)) == fleet.Behind)
+	}
 }
 
 func TestSalvageWithNoBaseGoesBackToTheStoreOrNamesTheGap(t *testing.T) {

@@ -159,6 +159,10 @@ func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retir
 		k.Last, k.Holds = t.Disk.Log.Last, heldOf(loss.Opened, t.Disk.Log.Last, history.Certificates)
 		k.request.Loss = loss.For(k.Last, history.Certificates)
 		k.request.Loss.Kept = keptOf(loss, t.Disk.Log.Base, history.Certificates)
+		if log := t.Disk.Log; log.Shows(loss.Kept.Last, 0) || loss.Kept.Holds(log.Last) {
+			// Logs that never forked need no list, and an agent of release 9e8158b would refuse one.
+			k.request.Loss.Revisions.Requests, k.request.Loss.Revisions.AllRequests = "", false
+		}
 	}
 	return k
 }

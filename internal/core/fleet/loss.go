@@ -59,6 +59,10 @@ type KeptRevisions struct {
 	Certain  Revision   `json:"certain"`
 	Doubtful Revision   `json:"doubtful"`
 	Sum      uint64     `json:"sum"`
+	// Requests has a fingerprint of each request that took effect and was not known to be committed, with spaces between.
+	// AllRequests is set if there were such entries, and the list is whole. Earlier releases made no list.
+	Requests    string `json:"requests,omitzero"`
+	AllRequests bool   `json:"allRequests,omitzero"`
 }
 
 // Losses are a cluster's, oldest first.

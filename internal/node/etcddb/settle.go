@@ -321,6 +321,7 @@ func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		QuotaBackendBytesCfg: -1,
 	})
 	nobody := wait.New()
+	s.Kept.AllRequests = s.doubts(s.Tail.Last.Index)
 	return s.From.Entries(s.Tail, func(e walfile.Entry, _ []byte) error {
 		reached := s.Until != 0 && kv.Rev() >= int64(s.Until)
 		r := Request(e)
@@ -349,7 +350,10 @@ func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		NoteAuthSince(be, users, r)
 		ReadyReplacement(be, r)
 		if fatal.Entry(r, kv, lessor) == nil {
-			apply.Apply(lg, &raftpb.Entry{Data: e.Payload}, applier, nobody, membership.ApplyBoth)
+			result, _ := apply.Apply(lg, &raftpb.Entry{Data: e.Payload}, applier, nobody, membership.ApplyBoth)
+			if s.doubts(e.Index) {
+				listKept(&s.Kept, r, result)
+			}
 			if keys.dropped {
 				leaveOut()
 			}
@@ -360,12 +364,15 @@ func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 			}
 		}
 		s.Kept.Doubtful = fleet.Revision(kv.Rev())
-		if s.Committed == 0 || e.Index <= s.Committed {
+		if !s.doubts(e.Index) {
 			s.Kept.Certain = s.Kept.Doubtful
 		}
 		return nil
 	})
 }
+
+// doubts reports whether an entry may never have committed.
+func (s *Settlement) doubts(i fleet.Index) bool { return s.Committed != 0 && i > s.Committed }
 
 // Request returns what a client asked for in an entry, or nil if it concerns only the members.
 func Request(e walfile.Entry) *pb.InternalRaftRequest {

@@ -93,10 +93,11 @@ func SalvageRemnants(dataDir string, setAside bool, loss fleet.Loss, after fleet
 			return err
 		}
 	}
+	out := newLines(w)
+	lost := newSifter(loss, after, out)
 	if after.Compare(loss.Kept.Last) < 0 {
 		after = loss.Kept.Last
 	}
-	out := newLines(w)
 	var holes []string
 	for _, dir := range dirs {
 		r, err := findRemnants(dir, after)
@@ -113,7 +114,8 @@ func SalvageRemnants(dataDir string, setAside bool, loss fleet.Loss, after fleet
 				holes = append(holes, fmt.Sprintf("entries %d to %d", after.Index+1, e.Index-1))
 			}
 			after = e.Position
-			return salvageEntry(e, loss, r.commits[e.Term], out)
+			lost.blind = lost.blind || len(holes) > 0
+			return lost.sift(e, r.commits[e.Term])
 		})
 		if err != nil && !errors.Is(err, walfile.ErrEnough) {
 			return err

@@ -28,6 +28,8 @@ type Write struct {
 	Revision fleet.Revision `json:"revision,omitempty"`
 	// Committed is false where this directory does not show it. The client may still have had a reply.
 	Committed bool `json:"committed"`
+	// MayBeKept is set if the cluster may have applied another proposal of this request, perhaps with another result.
+	MayBeKept bool `json:"mayBeKept,omitempty"`
 	Operation
 }
 
@@ -80,13 +82,15 @@ func Salvage(dataDir string, loss fleet.Loss, w io.Writer) error {
 			return err
 		}
 	}
+	lost := newSifter(loss, log.Base, out)
 	err := c.dir.Entries(log, func(e walfile.Entry, _ []byte) error {
 		if e.Index <= db.Through {
 			if op, _ := describeRequest(etcddb.Request(e)); op.Op != "other" {
+				lost.pass(e.Position)
 				return nil
 			}
 		}
-		return salvageEntry(e, loss, c.disk.Commit.Index, out)
+		return lost.sift(e, c.disk.Commit.Index)
 	})
 	if err == nil && len(db.Gaps) > 0 {
 		err = out.Encode(Gap{Gap: fmt.Sprintf("its log has only the writes after entry %s, and %s", log.Base, strings.Join(db.Gaps, "; "))})
@@ -97,25 +101,14 @@ func Salvage(dataDir string, loss fleet.Loss, w io.Writer) error {
 // SalvageTail is Salvage for a tail that leads from after to last, such as a mirror's. Its entries are
 // known to be committed up to commit.
 func SalvageTail(tail io.Reader, after, last fleet.Position, commit fleet.Index, loss fleet.Loss, w io.Writer) error {
-	out := newLines(w)
-	return walfile.EachOfTail(tail, after, last, func(e walfile.Entry) error { return salvageEntry(e, loss, commit, out) })
+	lost := newSifter(loss, after, newLines(w))
+	return walfile.EachOfTail(tail, after, last, func(e walfile.Entry) error { return lost.sift(e, commit) })
 }
 
 func newLines(w io.Writer) *json.Encoder {
 	out := json.NewEncoder(w)
 	out.SetEscapeHTML(false)
 	return out
-}
-
-func salvageEntry(e walfile.Entry, loss fleet.Loss, commit fleet.Index, out *json.Encoder) error {
-	if !loss.Lacks(e.Position, commit) {
-		return nil
-	}
-	op, writes := describeRequest(etcddb.Request(e))
-	if !writes {
-		return nil
-	}
-	return out.Encode(Write{From: "log", Entry: e.Position, Committed: e.Index <= commit, Operation: op})
 }
 
 func salvageKeys(b *boltfile.File, above fleet.Revision, out *json.Encoder) error {

@@ -318,6 +318,10 @@ func Patience(c fleet.Cluster, latency time.Duration) time.Duration {
 	return min(2*latency, most)
 }
 
+// SharedPatience is the same for voters of which even the quickest has that latency. The others may take
+// heirFactor times as long before any counts as slower, so a shorter wait leaves the cluster with no repair at all.
+func SharedPatience(quickest time.Duration) time.Duration { return 2 * heirFactor * quickest }
+
 // tooSlow reports whether a member runs, and is slow enough to be why it proves no quorum.
 func (p *planner) tooSlow(m fleet.Member) bool {
 	s := p.Volumes[m.Volume]

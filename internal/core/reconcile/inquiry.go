@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"requorum/internal/core/detect"
@@ -14,6 +15,8 @@ const (
 	// leaderFirst is how long the leader has to prove a quorum, before each follower tries too.
 	leaderFirst = 100 * time.Millisecond
 	hastyProof  = 30 * time.Millisecond
+	// longestProof bounds the wait for voters that are all slow, so that the look ends within maxLook.
+	longestProof = 3 * time.Second
 	// forReply is how long a member that has tried to prove a quorum has to say how that went.
 	forReply = 50 * time.Millisecond
 )
@@ -129,7 +132,8 @@ func (q *inquiry) askMember(at fleet.Address, limit time.Duration, relayed *mess
 
 func (q *inquiry) prove(to addressee, deadline time.Time, relayed bool) {
 	l, r := q.look, q.look.r
-	wait := max(deadline.Sub(r.now)-forReply, leaderFirst) + plan.Patience(*l.cluster, q.Member.Latency)
+	usual := max(deadline.Sub(r.now)-forReply, leaderFirst)
+	wait := max(usual+plan.Patience(*l.cluster, q.Member.Latency), min(usual+plan.SharedPatience(l.sharedLatency()), longestProof))
 	if l.hasty && q.Member.Leader != q.member.ID { // a leader may have voters that the record lacks, and a slow disk
 		wait = hastyProof
 	}
@@ -142,6 +146,25 @@ func (q *inquiry) prove(to addressee, deadline time.Time, relayed bool) {
 			r.askState(&q.asking, to, q.hearMember)
 		}
 	}), to.address, q.id, wait})
+}
+
+// sharedLatency is that of the quickest voter that could take part in a commit, or zero if too few could.
+func (l *look) sharedLatency() time.Duration {
+	var voters int
+	var latencies []time.Duration
+	for _, m := range l.cluster.Members {
+		if m.Role != fleet.Voter {
+			continue
+		}
+		voters++
+		if s := l.r.view.Sighting(m.Machine, m.Volume); s.Running && !s.Alarm && !s.SeemsDead() {
+			latencies = append(latencies, s.Latency)
+		}
+	}
+	if len(latencies) < fleet.Majority(voters) {
+		return 0
+	}
+	return slices.Min(latencies)
 }
 
 func (q *inquiry) hearMember(state *message.MemberState, err error) {

@@ -109,9 +109,10 @@ func TestAnOperatorThatTakesOverAnOverrideWaitsAWholeLeaseAgain(t *testing.T) {
 }
 
 // No volume counts, and the best of them still has most of the writes.
+// The last survivor must be damaged before its cluster has recovered from the zone's loss, so suspectAfter holds that back.
 func TestAnOverrideWhenEveryVolumeIsBad(t *testing.T) {
 	sc := drilltest.Scenario(t, `
-fleet: {rebalance: false, lease: 5s, topology: {zones: 4, racksPerZone: 1, machinesPerRack: 2, operators: 3}, clusters: [
+fleet: {rebalance: false, lease: 5s, suspectAfter: 3s, topology: {zones: 4, racksPerZone: 1, machinesPerRack: 2, operators: 3}, clusters: [
   {name: old, layout: [z0, z1, z2]}, {name: flipped, layout: [z0, z1, z2]}, {name: cut, layout: [z0, z1, z2]}, {name: last, layout: [z3, z3, z1]}]}
 groups:
   - {name: old, outcome: overridden}

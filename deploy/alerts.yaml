@@ -41,6 +41,14 @@ groups:
         labels: { severity: tenant }
         annotations: *tenant
 
+      # A tenant's clients are cut off when their certificate ends, and only their owner can give them a new one.
+      - alert: RequorumTenantCertificateEnds
+        expr: min by (job, fleet, cluster) (requorum_cluster_certificate_end_timestamp_seconds) - time()
+        labels: { severity: tenant }
+        annotations:
+          summary: 'A client of {{ $labels.cluster }} uses a certificate that ends in {{ $value | humanizeDuration }}'
+          next: requorum env {{ $labels.cluster }}
+
       - alert: RequorumControlPlaneDown
         expr: |
           (count by (job, fleet) (up{job=~"requorum.*"})
@@ -50,7 +58,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: No operator is able to work, so nothing recovers, and degraded clusters rest on the wardens
+          summary: No operator is able to work, so nothing recovers, and degraded clusters serve only while most agents run
           next: requorum ledger status
 
       # Operators without a scheduler do no work. This is then the page, since it names the cause.
@@ -63,7 +71,9 @@ groups:
           next: requorum status
 
       - alert: RequorumOperatorDown
-        expr: count by (job, fleet) (up{job=~"requorum.*"} == 0) > 0
+        expr: |
+          count by (job, fleet) (up{job=~"requorum.*"} == 0)
+            unless count by (job, fleet) (up == 0) <= max by (job, fleet) (requorum_in_maintenance{kind="operators"})
         for: 10m
         labels: { severity: ticket }
         annotations:
@@ -71,7 +81,10 @@ groups:
           next: requorum status
 
       - alert: RequorumClustersShort
-        expr: sum by (job, fleet) (state:requorum_clusters:median{state=~"Degraded|Creating"}) >= 1
+        expr: |
+          sum by (job, fleet) (
+            state:requorum_clusters:median{state=~"Degraded|Creating"}
+              or -quantile by (job, fleet) (0.5, requorum_in_maintenance{kind="clusters"})) >= 1
         for: 30m
         labels: { severity: ticket }
         annotations:

@@ -73,7 +73,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, job: requorum }
             exp_annotations: &controlPlaneDown
-              summary: No operator is able to work, so nothing recovers, and degraded clusters rest on the wardens
+              summary: No operator is able to work, so nothing recovers, and degraded clusters serve only while most agents run
               next: requorum ledger status
 
   - name: so is no metric at all
@@ -164,3 +164,36 @@ tests:
         exp_samples:
           - { labels: '{job="requorum",fleet="ill"}', value: 11 } # all but the next two
           - { labels: '{job="requorum-dead"}', value: 2 } # no control plane, and an operator down
+
+  - name: maintenance raises no alert, and hides no other trouble
+    interval: 1m
+    input_series:
+      - { series: 'requorum_clusters{job="requorum",instance="op0",state="Degraded"}', values: 7x60 8x60 }
+      - { series: 'requorum_in_maintenance{job="requorum",instance="op0",kind="clusters"}', values: 7x121 }
+      - { series: 'requorum_in_maintenance{job="requorum",instance="op0",kind="operators"}', values: 1x121 }
+      - { series: 'requorum_operators{job="requorum",instance="op0"}', values: 2x121 }
+      - { series: 'up{job="requorum",instance="op0"}', values: 1x121 }
+      - { series: 'up{job="requorum",instance="op1"}', values: 1x60 0x60 }
+      - { series: 'up{job="requorum",instance="op2"}', values: 0x121 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 55m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 115m
+        exp_samples:
+          - { labels: '{alertname="RequorumClustersShort"}', value: 1 }
+          - { labels: '{alertname="RequorumOperatorDown"}', value: 1 }
+
+  - name: a tenant hears of its clients' certificate
+    interval: 1m
+    input_series:
+      - { series: 'requorum_cluster_certificate_end_timestamp_seconds{job="requorum",instance="op0",cluster="shop"}', values: 259260x5 }
+    alert_rule_test:
+      - alertname: RequorumTenantCertificateEnds
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: tenant, job: requorum, cluster: shop }
+            exp_annotations:
+              summary: A client of shop uses a certificate that ends in 3d 0h 0m 0s
+              next: requorum env shop

@@ -1,4 +1,4 @@
-# The storm at real sizes, on plain hosts: docs/many-hosts.md has the steps. Of the 60 clusters that lose quorum,
+# The storm at real sizes, on plain hosts: docs/internals/many-hosts.md has the steps. Of the 60 clusters that lose quorum,
 # six hold 8 GB and the rest 2 GB. The zone's disks never return.
 # The racks are named so that no machine starts with more than 17 GB, which lets it run on disks of 24 GB.
 fleet:

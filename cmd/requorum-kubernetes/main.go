@@ -5,13 +5,17 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
+	"github.com/go-logr/logr"
 	"github.com/spf13/cobra"
-	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/rest"
+	"sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/log"
 
 	"requorum/internal/control/kubernetes"
 	"requorum/internal/core/fleet"
@@ -21,35 +25,41 @@ import (
 // A zone's death changes the status of thousands of clusters.
 const requestsPerSecond = 100
 
+// requestTimeout bounds what no context does: the client's first question, of which kinds the API server has.
+const requestTimeout = 5 * time.Second
+
 // serverCAFile is where every pod with a service account has the API server's authority.
 const serverCAFile = "/var/run/secrets/kubernetes.io/serviceaccount/ca.crt"
 
-func connect() (dynamic.Interface, error) {
+// connect makes no call, so a pod that can do without the API server starts while that is away.
+func connect() (client.Client, error) {
 	config, err := rest.InClusterConfig()
 	if err != nil {
 		return nil, err
 	}
-	config.QPS, config.Burst = requestsPerSecond, 2*requestsPerSecond
-	return dynamic.NewForConfig(config)
+	config.Timeout = requestTimeout
+	return client.New(config, client.Options{Scheme: kubernetes.Scheme()})
 }
 
 func controllerCommand() *cobra.Command {
 	var c kubernetes.Controller
 	cmd := &cobra.Command{
-		Use: "controller DIR", Short: "Keep a namespace's objects and its fleet in step", Args: cobra.ExactArgs(1),
+		Use: "controller DIR", Short: "Keep Kubernetes' objects and the fleet in step", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := connect()
-			c.Dir = args[0]
+			config, err := rest.InClusterConfig()
 			if err != nil {
 				return err
 			}
+			c.Dir, config.QPS, config.Burst = args[0], requestsPerSecond, 2*requestsPerSecond
 			resolver, _ := os.ReadFile("/etc/resolv.conf") // without one, the domain is the usual
 			c.Domain = kubernetes.ClusterDomain(string(resolver), c.Namespace)
-			return c.Run(cmd.Context(), client)
+			return c.Run(cmd.Context(), config)
 		},
 	}
 	cmd.Flags().StringVar(&c.Namespace, "namespace", "", "the fleet's")
 	cmd.Flags().StringSliceVar(&c.OperatorZones, "operator-zones", nil, "the zones that have an operator")
+	cmd.Flags().BoolVar(&c.TenantNamespaces, "tenant-namespaces", false, "also serve the namespaces that are labelled for this fleet")
+	cmd.Flags().BoolVar(&c.ReleaseClusterIPs, "release-cluster-ips", false, "turn the clusters' Services that have IP addresses into names")
 	return cmd
 }
 
@@ -58,14 +68,14 @@ func prepareCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "prepare-operator DIR NAME", Short: "Make an operator's disk ready for `requorum serve`", Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := connect()
+			kube, err := connect()
 			if err != nil {
 				return err
 			}
 			if s.ServerCA, err = os.ReadFile(serverCAFile); err != nil {
 				return err
 			}
-			return kubernetes.PrepareOperator(cmd.Context(), client, s, hosts.Site(args[0]), fleet.OperatorID(args[1]))
+			return kubernetes.PrepareOperator(cmd.Context(), kube, s, hosts.Site(args[0]), fleet.OperatorID(args[1]))
 		},
 	}
 	cmd.Flags().StringVar(&s.Namespace, "namespace", "", "the fleet's")
@@ -90,16 +100,17 @@ func zoneCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "note-zone DIR NODE", Short: "Give a gateway the zone of its node", Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := connect()
+			kube, err := connect()
 			if err != nil {
 				return err
 			}
-			return kubernetes.NoteZone(cmd.Context(), client, hosts.Site(args[0]), args[1])
+			return kubernetes.NoteZone(cmd.Context(), kube, hosts.Site(args[0]), args[1])
 		},
 	}
 }
 
 func main() {
+	log.SetLogger(logr.FromSlogHandler(slog.Default().Handler()))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "requorum-kubernetes", SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(controllerCommand(), prepareCommand(), checkCommand(), zoneCommand())

@@ -1,5 +1,5 @@
 apiVersion: v2
 name: requorum
 description: etcd clusters that take writes again when they lose their quorum, with none lost
-version: 0.1.0
+version: 0.2.0
 kubeVersion: ">=1.30.0-0"

@@ -14,6 +14,16 @@ operatorZones: []
 # run, if the nodes' clocks go on through a pause. A paused VM's may-stop.
 clocks: may-stop
 
+# With true the fleet also serves each namespace with the label requorum.dev/fleet=THIS_NAMESPACE. For that,
+# the controller may read and write the Secrets and Services of every namespace.
+tenantNamespaces: false
+
+# It is made if the Prometheus operator's resources are installed. Set `enabled` to decide that yourself.
+serviceMonitor:
+  # Whichever your Prometheus selects by.
+  labels: {}
+  interval: 15s
+
 backups:
   # s3://BUCKET?region=..., or a claim that every node can mount.
   url: ""
@@ -35,6 +45,7 @@ machines:
   serviceAccountAnnotations: {}
   # These are added to the chart's own.
   nodeSelector: {}
+  affinity: {}
   tolerations: []
   podLabels: {}
   podAnnotations: {}
@@ -49,6 +60,7 @@ operators:
   flags: []
   serviceAccountAnnotations: {}
   nodeSelector: {}
+  affinity: {}
   tolerations: []
   podLabels: {}
   podAnnotations: {}
@@ -60,7 +72,11 @@ operators:
 gateway:
   # How long a new one runs before the old one is told to stop.
   minReadySeconds: 2
+  # Turns the clusters' Services that release 9e8158b made into names, so that gateways are replaced faster.
+  # Set it once the upgrade from that release is done, and no client uses their IP addresses.
+  releaseClusterIPs: false
   nodeSelector: {}
+  affinity: {}
   podLabels: {}
   podAnnotations: {}
   resources:
@@ -70,6 +86,7 @@ gateway:
 controller:
   serviceAccountAnnotations: {}
   nodeSelector: {}
+  affinity: {}
   tolerations: []
   podLabels: {}
   podAnnotations: {}

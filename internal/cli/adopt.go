@@ -211,11 +211,12 @@ func adoptStartCommand(g *globals) *cobra.Command {
 	f.StringVar(&s.Peer.Key, "peer-key", "", "the `FILE` of its key (default --key)")
 	f.StringVar(&s.User, "user", "", "the `NAME` of a user with root's rights, if auth is on and --cert is not one's")
 	f.StringVar(&s.Password, "password-file", "", "the `FILE` that has that user's password")
+	f.StringSliceVar(&s.Logins, "logins", nil, "`FILE`s for clients that log in by certificate, each with a certificate and its key: a user's, or the clients' authority's")
 	f.IntVar(&o.single.Spec.Members, "members", 3, "3 or 5")
 	f.IntVar(&o.single.Spec.Priority, "priority", 0, "higher is copied and recovered first")
 	f.StringVar(&quota, "quota", "", "the `SIZE` that the database may grow to (default 16GiB)")
 	f.DurationVar(&o.single.Spec.Tuning.Compaction, "compaction", 0, "how long history is kept after the cutover (default: until the tenant compacts it)")
-	for _, name := range []string{"from", "cacert", "cert", "key", "peer-cacert", "peer-cert", "peer-key", "user", "password-file", "members", "priority", "quota", "compaction"} {
+	for _, name := range []string{"from", "cacert", "cert", "key", "peer-cacert", "peer-cert", "peer-key", "user", "password-file", "logins", "members", "priority", "quota", "compaction"} {
 		cmd.MarkFlagsMutuallyExclusive("file", name)
 	}
 	return cmd
@@ -223,7 +224,11 @@ func adoptStartCommand(g *globals) *cobra.Command {
 
 // readSource replaces a source's paths, which may be relative to dir, with their contents.
 func readSource(s adoption.Source, dir string) (adoption.Source, error) {
-	for _, path := range []*string{&s.Client.CA, &s.Client.Cert, &s.Client.Key, &s.Peer.CA, &s.Peer.Cert, &s.Peer.Key, &s.Password} {
+	paths := []*string{&s.Client.CA, &s.Client.Cert, &s.Client.Key, &s.Peer.CA, &s.Peer.Cert, &s.Peer.Key, &s.Password}
+	for i := range s.Logins {
+		paths = append(paths, &s.Logins[i])
+	}
+	for _, path := range paths {
 		if *path == "" {
 			continue
 		} else if !filepath.IsAbs(*path) {
@@ -253,7 +258,7 @@ func adoptCutoverCommand(g *globals) *cobra.Command {
 		},
 	}
 	return o.command(g, &cobra.Command{
-		Use: "cutover (CLUSTER | -f FILE)", Short: "Fence the old cluster, and open the new one",
+		Use: "cutover (CLUSTER | -f FILE)", Short: "Stop the old cluster's writes, and open the new one",
 		Long: "Compare the two clusters, take the old one's quorum away for good, compare them again, and open the new one.\n" +
 			"If they differ it exits 3, and the old cluster serves on.",
 		Example: "  requorum adopt cutover shop",
@@ -261,7 +266,9 @@ func adoptCutoverCommand(g *globals) *cobra.Command {
 }
 
 func describeCutover(a api.Adoption) string {
-	if a.PauseSeconds == 0 {
+	if a.Revision == 0 {
+		return "cut over before the ledger was rebuilt"
+	} else if a.PauseSeconds == 0 {
 		return fmt.Sprintf("cut over at revision %d", a.Revision)
 	}
 	return fmt.Sprintf("cut over at revision %d, with a pause of %.2f s", a.Revision, a.PauseSeconds)
@@ -271,11 +278,14 @@ func adoptAbortCommand(g *globals) *cobra.Command {
 	o := &adoptOrder{
 		give: giveByName(api.AbortAdoption),
 		done: func(a api.Adoption) (bool, error) {
+			if a.Stage == adoption.Adopted {
+				return false, fleet.Refuse(fleet.Mismatch, "it was %s, and may have writes that the old cluster lacks", describeCutover(a))
+			}
 			return a.Stage == adoption.Aborted && (a.Operator == "" || a.Relaying), nil
 		},
 		tell: func(w io.Writer, a api.Adoption) {
 			if a.Stranded {
-				fmt.Fprintf(w, "The old cluster at %s does not answer. If it lists the learner requorum-seat-0, remove that.\n", a.From[0])
+				fmt.Fprintf(w, "The old cluster at %s does not answer. If it lists a learner whose name begins with %s, remove that.\n", a.From[0], adoption.SeatPrefix)
 			} else {
 				fmt.Fprintf(w, "The old cluster at %s is as it was.\n", a.From[0])
 			}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -183,18 +185,26 @@ func (g *globals) drainOrUndrain(undo bool, cmd *cobra.Command) *cobra.Command {
 		if view.SchedulerSilent && len(view.Machines) == 0 {
 			return g.try(fleet.Refuse(fleet.Busy, "%s has yet to get the list of machines", view.Operator), "status")
 		}
+		places := map[fleet.MachineID]bool{}
 		for _, place := range args {
 			before := len(req.Machines)
 			for _, m := range view.Machines {
-				if string(m.Zone) == place || string(m.Rack) == place {
-					req.Machines = append(req.Machines, m.ID)
+				for _, around := range []fleet.Place{m.Zone.Place(), m.Site().RackPlace()} {
+					if around.Is(place) {
+						req.Machines, places[around.AllMachines()] = append(req.Machines, m.ID), true
+						break
+					}
 				}
 			}
 			if len(req.Machines) == before {
 				req.Machines = append(req.Machines, fleet.MachineID(place))
 			}
 		}
-		drained, err := access.Change(cmd.Context(), client, api.Drain, req)
+		whole := api.DrainRequest{Machines: append(slices.Sorted(maps.Keys(places)), req.Machines...), Undo: undo}
+		drained, err := access.Change(cmd.Context(), client, api.Drain, whole)
+		if fleet.ReasonOf(err) == fleet.NotFound && len(places) > 0 { // an operator of release ddde32ba knows only machines
+			drained, err = access.Change(cmd.Context(), client, api.Drain, req)
+		}
 		if err != nil {
 			return g.try(err, "status")
 		}

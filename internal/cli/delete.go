@@ -65,13 +65,17 @@ type deletion struct {
 
 	// reached is the cluster's revision when it had the keys of the first of Backups.
 	reached fleet.Revision
+	// inherited is set if the record only stood for another fleet's cluster.
+	inherited bool
+	// values says whether they are encrypted, if that is known.
+	values string
 }
 
 func deleteCommand(g *globals) *cobra.Command {
 	var destroy, noBackup, stopped bool
 	cmd := &cobra.Command{
 		Use: "delete CLUSTER --destroy-data", Short: "Delete a cluster and its volumes",
-		Long: "Take a last backup, then stop the cluster's members and destroy its volumes and certificates. A cluster\n" +
+		Long: "Take a last backup, stop the cluster's members, store their last writes, and destroy its volumes and its records. A cluster\n" +
 			"that is blocked has no last backup. Its backups and its archived log stay in the store until `requorum erase`.",
 		Example: "  requorum delete shop-12 --destroy-data",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
@@ -87,7 +91,10 @@ func deleteCommand(g *globals) *cobra.Command {
 				refusal := fleet.Refuse(fleet.Mismatch, "deleting %s destroys its %s for good, so it needs --destroy-data", name, counted(len(own), "volume"))
 				return g.try(refusal, "delete %s --destroy-data", name)
 			}
-			d := deletion{ClusterRef: refOf(record), NoLastBackup: whyNoLastBackup(record, noBackup)}
+			d := deletion{ClusterRef: refOf(record)}
+			if d.NoLastBackup, err = whyNoLastBackup(ctx, client, record, noBackup); err != nil {
+				return err
+			}
 			if d.NoLastBackup == "" {
 				taken, err := access.Await(ctx, client, api.BackUp, api.BackUpRequest{ClusterRef: d.ClusterRef, KeepAll: true})
 				if err != nil {
@@ -95,7 +102,8 @@ func deleteCommand(g *globals) *cobra.Command {
 				}
 				d.LastBackup = &taken
 			}
-			if _, err := access.Change(ctx, client, api.Delete, api.DeleteRequest{Cluster: name, UID: record.UID, ConfirmedStopped: stopped}); err != nil {
+			order := api.DeleteRequest{Cluster: name, UID: record.UID, ConfirmedStopped: stopped, NoLastWrites: noBackup && record.OwesLastWrites()}
+			if err := client.Delete(ctx, order, d.LastBackup != nil, func() error { return nil }); err != nil {
 				return g.try(err, "explain %s", name)
 			}
 			g.findLeftovers(ctx, client, history, &d)
@@ -110,34 +118,34 @@ func deleteCommand(g *globals) *cobra.Command {
 }
 
 // whyNoLastBackup is empty for a cluster that must have one.
-func whyNoLastBackup(c fleet.Cluster, declined bool) string {
+func whyNoLastBackup(ctx context.Context, client *access.Client, c fleet.Cluster, declined bool) (string, error) {
 	if declined {
-		return "--no-backup was given"
+		return "--no-backup was given", nil
+	} else if c.Unproved == nil || c.Deleting || c.Opened == 0 {
+		return c.WhyNoLastBackup(false), nil
 	}
-	return c.WhyNoLastBackup()
+	look, err := client.Assess(ctx, c.Spec.Name)
+	return c.WhyNoLastBackup(look.Summary.State != message.Blocked), err
 }
 
 // findLeftovers can't fail: the deletion is on record by now.
 func (g *globals) findLeftovers(ctx context.Context, client *access.Client, h api.History, d *deletion) {
 	c := h.Record
 	d.Backups, d.Eras, d.Erase = []fleet.Backup{}, []fleet.Era{}, []string{}
+	if d.inherited = c.Inherited; d.inherited {
+		return
+	}
 	for _, uid := range []fleet.ClusterUID{c.UID, backup.Imported} {
 		found, err := access.Read(ctx, client, api.ListBackups, message.ClusterRef{Cluster: c.Spec.Name, UID: uid})
 		if err != nil {
 			d.Unlisted = err.Error()
 		}
-		if stored := len(found); uid == backup.Imported { // the clusters of a name share that folder
-			found = slices.DeleteFunc(found, func(b fleet.Backup) bool { return !names(h, b) })
-			if len(found) < stored {
-				d.Backups = append(d.Backups, found...)
-				continue // erasing it would take another's snapshot too
-			}
-		}
-		// A cluster that has opened may archive its log until its members stop.
-		d.Backups = append(d.Backups, found...)
-		if len(found) > 0 || uid == c.UID && c.Opened != 0 || err != nil && (uid == c.UID || c.Spec.Seed != nil) {
-			d.Erase = append(d.Erase, g.command("erase %s --uid %s --destroy-data", c.Spec.Name, uid))
-		}
+		// The clusters of a name share the folder of imports.
+		d.Backups = append(d.Backups, slices.DeleteFunc(found, func(b fleet.Backup) bool { return uid == backup.Imported && !names(h, b) })...)
+	}
+	// A cluster that has opened may archive its log until its members stop.
+	if len(d.Backups) > 0 || c.Opened != 0 || d.Unlisted != "" {
+		d.Erase = append(d.Erase, g.command("erase %s --uid %s --destroy-data", c.Spec.Name, c.UID))
 	}
 	d.putFreshestFirst(h)
 	if stored, err := access.Read(ctx, client, api.ListEras, d.ClusterRef); err != nil {
@@ -145,20 +153,24 @@ func (g *globals) findLeftovers(ctx context.Context, client *access.Client, h ap
 	} else {
 		d.Eras = append(d.Eras, stored.Eras...)
 	}
-	location, _ := access.Read(ctx, client, api.GetBackupURL, rpc.None{}) // if it is not known, the values are said to be in the clear
-	d.Encrypted = backup.Encrypts(location)
+	if c.History != 0 { // it may have been restored from a lost fleet's, which has the same tenant's values
+		earlier, err := access.Read(ctx, client, api.ListPredecessors, d.ClusterRef)
+		if err != nil {
+			d.Unlisted = err.Error()
+		}
+		for _, uid := range earlier {
+			d.Erase = append(d.Erase, g.command("erase %s --uid %s --destroy-data", c.Spec.Name, uid))
+		}
+	}
+	if encrypted, err := access.Read(ctx, client, api.IsStoreEncrypted, rpc.None{}); err == nil {
+		d.Encrypted, d.values = encrypted, map[bool]string{true: ", with its values encrypted", false: ", with its values unencrypted"}[encrypted]
+	}
 }
 
 // names reports whether a cluster was, or was about to be, imported or restored from a snapshot.
 func names(h api.History, b fleet.Backup) bool {
-	named := []*fleet.Backup{h.Record.Spec.Seed, h.Record.Origin.Backup}
-	if o := h.Record.Override; o != nil {
-		named = append(named, o.Block.Backup)
-	}
-	for _, certificate := range h.Certificates {
-		named = append(named, certificate.Origin.Backup)
-	}
-	return slices.ContainsFunc(named, func(from *fleet.Backup) bool { return from != nil && from.Key == b.Key })
+	return backup.NamesSeed(h.Record, b.Key) ||
+		slices.ContainsFunc(h.Certificates, func(c fleet.Certificate) bool { return c.Origin.Backup != nil && c.Origin.Backup.Key == b.Key })
 }
 
 // putFreshestFirst is for a cluster that has had no backup since a restore in place. Its own hold what that gave up.
@@ -188,20 +200,23 @@ func (g *globals) showDeletion(w io.Writer, d deletion) {
 	} else {
 		fmt.Fprintf(w, "NO LAST BACKUP was taken: %s.\n", d.NoLastBackup)
 	}
-	values := map[bool]string{true: "encrypted", false: "unencrypted"}[d.Encrypted]
 	switch {
+	case d.inherited:
+		fmt.Fprintln(w, "What the store has under that name is another fleet's, and is left alone.")
 	case d.Unlisted != "":
 		fmt.Fprintf(w, "Its backups stay in the store, which could not be listed: %s\n", oneLine(d.Unlisted))
 	case len(d.Erase) == 0:
 		fmt.Fprintln(w, "It leaves no backup.")
 	case len(d.Backups) == 0:
-		fmt.Fprintf(w, "It leaves no snapshot, but what was archived of its log stays in the store, with its values %s.\n", values)
+		fmt.Fprintf(w, "It leaves no snapshot, but what was archived of its log stays in the store%s.\n", d.values)
 	default:
-		fmt.Fprintf(w, "It leaves %s in the store, with its values %s. The freshest is of revision %d, at %s:\n  %s\n",
-			counted(len(d.Backups), "backup"), values, d.Backups[0].Revision, timestamp(d.Backups[0].At), oneLine(d.Backups[0].Key))
+		fmt.Fprintf(w, "It leaves %s in the store%s. The freshest is of revision %d, at %s:\n  %s\n",
+			counted(len(d.Backups), "backup"), d.values, d.Backups[0].Revision, timestamp(d.Backups[0].At), oneLine(d.Backups[0].Key))
 		fmt.Fprintf(w, "To undo the deletion, fetch that file and: %s\n", g.command("import %s FILE", d.Cluster))
 	}
-	if n := len(d.Eras); n > 0 && d.Eras[n-1].To.Revision > d.reached {
+	if d.LastBackup != nil {
+		fmt.Fprintf(w, "Any later write is stored too, once every operator is upgraded. To get back all of them, once it has left: %s\n", g.command("restore %s --uid %s --latest --as NEW", d.Cluster, d.UID))
+	} else if n := len(d.Eras); n > 0 && d.Eras[n-1].To.Revision > d.reached {
 		fmt.Fprintf(w, "To get back all that is archived: %s\n", g.command("restore %s --uid %s --to-revision %d --as NEW", d.Cluster, d.UID, d.Eras[n-1].To.Revision))
 	}
 	for _, command := range d.Erase {
@@ -210,12 +225,12 @@ func (g *globals) showDeletion(w io.Writer, d deletion) {
 }
 
 func eraseCommand(g *globals) *cobra.Command {
-	var destroy bool
+	var destroy, stopped bool
 	var uid string
 	cmd := &cobra.Command{
 		Use: "erase CLUSTER --uid UID --destroy-data", Short: "Remove a deleted cluster's backups",
-		Long: "Remove everything under CLUSTER/UID/ in the backup store. `requorum delete` prints the UID.\n" +
-			"It refuses the backups of a cluster that is on record. This can't be undone.",
+		Long: "Remove everything under CLUSTER/UID/ in the backup store, and the snapshots that it began from. `requorum delete` prints the UID.\n" +
+			"It refuses the backups of a cluster that may still run, in whichever fleet. This can't be undone.",
 		Example: "  requorum erase shop-12 --uid 5vkq3n6d2xw7 --destroy-data",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
@@ -223,7 +238,7 @@ func eraseCommand(g *globals) *cobra.Command {
 			if !destroy {
 				return fleet.Refuse(fleet.Mismatch, "erasing destroys the last copies of the cluster's data, so it needs --destroy-data")
 			}
-			objects, err := access.Await(cmd.Context(), client, api.Erase, ref)
+			objects, err := access.Await(cmd.Context(), client, api.Erase, api.EraseRequest{ClusterRef: ref, ConfirmedStopped: stopped})
 			if err != nil {
 				return err
 			}
@@ -234,6 +249,7 @@ func eraseCommand(g *globals) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&uid, "uid", "", "the deleted cluster's `UID`, which is its folder in the store")
 	cmd.Flags().BoolVar(&destroy, "destroy-data", false, "confirm that the backups are to be destroyed")
+	cmd.Flags().BoolVar(&stopped, "confirm-stopped", false, "you know that the cluster is off for good, though the store does not show its deletion")
 	_ = cmd.MarkFlagRequired("uid")
 	return cmd
 }

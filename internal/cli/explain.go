@@ -23,9 +23,9 @@ func init() { register(explainCommand) }
 func explainCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
 		Use: "explain CLUSTER", Short: "Show a cluster's evidence, the verdict and its past generations",
-		Long: "Take a fresh look at a cluster's volumes, and show the evidence, the verdict and the certificates\n" +
+		Long: "Take a fresh look at a cluster's volumes, and show the evidence, the verdict and the records\n" +
 			"of its generations. Nothing changes. An entry is written index@generation.term.",
-		Example: "  requorum explain billing\n  requorum explain billing -o json   # with all the testimony in each certificate",
+		Example: "  requorum explain billing\n  requorum explain billing -o json   # with all the evidence for each generation",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
 			e, err := client.Explain(cmd.Context(), fleet.ClusterName(args[0]))
@@ -99,7 +99,7 @@ func showMirrors(w io.Writer, a message.Assessment) {
 	if len(a.Mirrors) == 0 {
 		return
 	}
-	table := newColumns(w, "MIRROR OF", "GENERATION", "STATE", "KEEPER", "SEALED", "LAST ENTRY", "COMMIT", "VERDICT")
+	table := newColumns(w, "MIRROR OF", "GENERATION", "STATE", "MACHINE", "SEALED", "LAST ENTRY", "COMMIT", "VERDICT")
 	for _, m := range a.Mirrors {
 		sealed := "no"
 		if m.Sealed {
@@ -120,7 +120,7 @@ func mirrorVerdict(a message.Assessment, m message.MirrorLine) string {
 	case m.Problem != nil:
 		return strings.TrimSuffix(m.Problem.Error(), ": ")
 	case m.Of.Generation() < a.Record.Opened:
-		return "kept until it is read, and the cluster is whole"
+		return "kept until it is read, and the cluster is at full size"
 	case m.State != fleet.InForce:
 		return "no evidence"
 	case a.Verdict == "blocked" || a.Verdict == "recover":
@@ -148,7 +148,7 @@ func (g *globals) showConclusion(w io.Writer, a message.Assessment) {
 		fmt.Fprintf(w, "Once that fleet is off for good:\n  %s\n", g.command("%s", a.Record.RestoreArguments()))
 	}
 	if a.Record.Unproved != nil && a.Summary.State == message.Degraded {
-		fmt.Fprintln(w, "It still serves, but only until its leases end.")
+		fmt.Fprintln(w, "It still serves, but only until its permission to serve runs out.")
 	}
 	if a.LeaseWait > 0 {
 		fmt.Fprintf(w, "Leases and locks are refused for up to %s more, until every lease from before the override has ended.\n", a.LeaseWait)
@@ -182,7 +182,7 @@ func (g *globals) showConclusion(w io.Writer, a message.Assessment) {
 }
 
 func showCertificates(w io.Writer, certificates []fleet.Certificate) {
-	table := newColumns(w, "GENERATION", "DECIDED", "BY", "PATH", "SOURCE", "LAST ENTRY", "TESTIFIED", "WHY")
+	table := newColumns(w, "GENERATION", "DECIDED", "BY", "PATH", "SOURCE", "LAST ENTRY", "EVIDENCE", "WHY")
 	for _, c := range slices.Backward(certificates[max(0, len(certificates)-generationsShown):]) {
 		why := c.Why
 		if o := c.Override; o != nil {

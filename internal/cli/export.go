@@ -23,6 +23,8 @@ type exportedFleet struct {
 	Clusters     []exportedCluster  `json:"clusters"`
 }
 
+func (f exportedFleet) text() ([]byte, error) { return yaml.Marshal(f) }
+
 type exportedCluster struct {
 	Name        fleet.ClusterName `json:"name"`
 	client.Spec `yaml:",inline"`
@@ -49,7 +51,7 @@ func exportCommand(g *globals) *cobra.Command {
 					file.Clusters = append(file.Clusters, exportedCluster{spec.Name, fleetfile.Written(spec)})
 				}
 			}
-			text, err := yaml.Marshal(file)
+			text, err := file.text()
 			if err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
+	"requorum/internal/node/threads"
 	"requorum/internal/platform/gateway"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/platform/orchestrator"
@@ -23,7 +24,7 @@ import (
 func init() { register(gatewayCommand, holdPortsCommand) }
 
 func gatewayCommand(*globals) *cobra.Command {
-	var cfg gateway.Config
+	cfg := gateway.Config{Answered: threads.NoteMessage}
 	var credentials, scheduler string
 	var index int
 	cmd := &cobra.Command{
@@ -67,10 +68,10 @@ func serveGateway(ctx context.Context, site hosts.Site, part hosts.Part, creds *
 	go site.Credentials().KeepFresh(ctx, func(ctx context.Context, key []byte) (pki.Signed, error) {
 		return hosts.AskAny(ctx, client, part.Operators, api.SignCertificate, api.SignRequest{PublicKey: key})
 	})
-	go hosts.FollowMoves(ctx, client, creds, part.Operators)
+	go hosts.FollowMoves(ctx, client, creds, part.Operators, seekOperators(part, creds))
 	follower := hosts.NewFollower(site, part, client)
 	defer follower.Save()
-	cfg := gateway.Config{Credentials: creds, Routes: follower.Routes, Stranded: follower.Hurry, Zone: part.Gateway.Zone}
+	cfg := gateway.Config{Credentials: creds, Routes: follower.Routes, Stranded: follower.Hurry, Answered: threads.NoteMessage, Zone: part.Gateway.Zone}
 	if port := part.Gateway.SharedPort; port != 0 {
 		cfg.Shared = net.JoinHostPort(part.Gateway.Bind, fmt.Sprint(port))
 	}

@@ -180,6 +180,7 @@ func (im *importer) fromDirs(ctx context.Context, in rescue.Input, fleetDir stri
 		return err
 	}
 	if err := held.Seal(""); err != nil {
+		im.discard(ctx)
 		return err
 	}
 	im.report = held.Report
@@ -212,18 +213,36 @@ func (im *importer) upload(ctx context.Context, snapshot string) (err error) {
 	return errors.Join(err, store.Close())
 }
 
-func (im *importer) openStore(ctx context.Context) (_ *backup.Store, err error) {
-	if im.backupURL == "" {
-		if im.backupURL, err = access.Read(ctx, im.client, api.GetBackupURL, rpc.None{}); err != nil {
-			return nil, err
-		}
+func (im *importer) openStore(ctx context.Context) (*backup.Store, error) {
+	fleets, err := access.Read(ctx, im.client, api.GetBackupURL, rpc.None{})
+	if err != nil {
+		return nil, err
 	}
-	return backup.Open(ctx, im.backupURL)
+	location := cmp.Or(im.backupURL, fleets)
+	if backup.Encrypts(fleets) && !backup.Encrypts(location) {
+		return nil, fleet.Refuse(fleet.Invalid, "the fleet's backups are encrypted, so --backup-url must be a URL with key=FILE")
+	}
+	return backup.Open(ctx, location)
 }
 
 func (im *importer) create(ctx context.Context) error {
 	_, err := im.client.Apply(ctx, api.ApplyRequest{Specs: []fleet.Spec{im.spec}})
+	if fleet.ReasonOf(err) != "" {
+		im.discard(ctx)
+	}
 	return err
+}
+
+// discard deletes an upload that no cluster will begin from. If that fails, `backups --all` lists it.
+func (im *importer) discard(ctx context.Context) {
+	history, err := access.Read(ctx, im.client, api.GetHistory, im.spec.Name)
+	if err != nil && fleet.ReasonOf(err) != fleet.NotFound || backup.NamesSeed(history.Record, im.spec.Seed.Key) {
+		return
+	}
+	if store, err := im.openStore(ctx); err == nil {
+		defer store.Close()
+		_ = store.Delete(ctx, *im.spec.Seed)
+	}
 }
 
 // await returns once the cluster's first generation has opened.

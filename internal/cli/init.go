@@ -18,6 +18,7 @@ import (
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/storeurl"
 )
 
 func init() { register(initCommand) }
@@ -56,7 +57,7 @@ func initCommand(g *globals) *cobra.Command {
 	}
 	f := cmd.Flags()
 	f.StringArrayVar(&operators, "operator", nil, "an operator as `ZONE=HOST`[:PORT]; give 3 or 5. Each uses three ports, from "+defaultOperatorPort)
-	f.StringVar(&part.BackupURL, "backup-url", "", "the backup store: an s3:// `URL`, or a directory that every host mounts")
+	f.StringVar(&part.BackupURL, "backup-url", "", "the backup store: an s3:// or azblob:// `URL`, or a directory that every host mounts")
 	f.StringVar((*string)(&part.Operator.Clocks), "clocks", string(fleet.ClocksMayStop), "run, if the machines' clocks go on through a pause; a paused VM's may-stop")
 	f.StringVar(&part.Operator.Endpoint, "endpoint", hosts.DefaultEndpoint, "the `ADDRESS` by which clients reach their gateway")
 	for _, name := range []string{"operator", "backup-url"} {
@@ -91,10 +92,10 @@ func checkSetup(p hosts.Part) error {
 		return fleet.Refuse(fleet.Invalid, "--clocks must be %s or %s, not %.60q", fleet.ClocksRun, fleet.ClocksMayStop, clocks)
 	case port != "{port}" || hosts.CheckHost(host) != nil:
 		return fleet.Refuse(fleet.Invalid, "--endpoint must be like %s, not %.80q", hosts.DefaultEndpoint, p.Operator.Endpoint)
-	case !filepath.IsAbs(p.BackupURL) && !strings.HasPrefix(p.BackupURL, "s3://") && !strings.HasPrefix(p.BackupURL, "file:///"):
-		return fleet.Refuse(fleet.Invalid, "--backup-url must be s3://BUCKET or an absolute path, not %.80q", p.BackupURL)
+	case !filepath.IsAbs(p.BackupURL) && !storeurl.IsURL(p.BackupURL), strings.HasPrefix(p.BackupURL, "file:") && !strings.HasPrefix(p.BackupURL, "file:///"):
+		return fleet.Refuse(fleet.Invalid, "--backup-url must be an absolute path, %s, not %.80q", storeurl.Forms, p.BackupURL)
 	}
-	return nil
+	return storeurl.CheckKey(p.BackupURL)
 }
 
 // found builds the fleet in a draft, so that a failure leaves nothing.

@@ -18,8 +18,8 @@ func keepCommand(g *globals) *cobra.Command {
 	var req message.KeepRequest
 	cmd := &cobra.Command{
 		Use: "keep VOLUME --reason TEXT", Short: "Choose the copy that a disputed cluster goes on from",
-		Long: "Rebuild a cluster whose copies differ from the one that you name. This is an override: it is on record, the\n" +
-			"revision leaps forward, and the other volumes are kept. `requorum diff` shows how the copies differ.",
+		Long: "Recover a cluster whose copies differ from the one that you name. This is an override: it is on record, the\n" +
+			"revision jumps forward, and the other volumes are kept. `requorum diff` shows how the copies differ.",
 		Example: "  requorum keep billing.2 --reason 'the others lack /invoices/7'",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
@@ -29,7 +29,7 @@ func keepCommand(g *globals) *cobra.Command {
 				return g.try(err, "explain %s", req.Volume.Cluster())
 			}
 			return g.print(cmd, given, func(w io.Writer) {
-				fmt.Fprintf(w, "Rebuilding %s from %s.\n%s\nFollow it with: %s\n", given.Cluster, given.Keep, describeLeaseWait(given), g.command("explain %s", given.Cluster))
+				fmt.Fprintf(w, "Recovering %s from %s.\n%s\nFollow it with: %s\n", given.Cluster, given.Keep, describeLeaseWait(given), g.command("explain %s", given.Cluster))
 			})
 		}),
 	}

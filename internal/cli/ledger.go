@@ -20,8 +20,8 @@ func init() { register(ledgerCommand) }
 func ledgerCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "ledger", Short: "Look at the operators' own ledger, and bring it back",
-		Long: "The operators act only while their ledger has a quorum. It replaces one lost or old replica by\n" +
-			"itself, and one operator that reaches all places but one takes it over. If none can, rescue loses\n" +
+		Long: "The operators act only while their ledger has a quorum. An operator with a lost or old disk rejoins by\n" +
+			"itself, and one can take it over if at most one zone or the store is away. If none can, rescue loses\n" +
 			"nothing, given the disks of a majority. With fewer, rebuild.",
 		Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
@@ -37,8 +37,8 @@ func replicasOf(ctx context.Context, client *access.Client) (r ledger.Remote) {
 
 func ledgerStatusCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
-		Use: "status", Short: "Show each replica of the ledger, with or without a quorum",
-		Long:    "Show each replica of the ledger. It exits 1 if none of them has a leader.",
+		Use: "status", Short: "Show each operator's part in the ledger, with or without a quorum",
+		Long:    "Show each operator's part in the ledger. It exits 1 if none of them has a leader.",
 		Example: "  requorum ledger status", Args: cobra.NoArgs,
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
 			all := replicasOf(cmd.Context(), client).Status(cmd.Context())
@@ -98,9 +98,9 @@ func ledgerRebuildCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "rebuild --accept-data-loss --reason TEXT", Short: "Rebuild the ledger from what is left of it and from the volumes",
 		Long: "For a ledger that has lost most of its disks, or is an old copy. The operators must be running,\n" +
-			"on empty disks if need be. They wait out one lease, read the backup store and every volume, and\n" +
+			"on empty disks if need be. They wait about a minute, read the backup store and every volume, and\n" +
 			"record the override in the name on your certificate.\n\n" +
-			"The ledger's newest specs, certificates and overrides may be lost. Tenants' data is not touched,\n" +
+			"The ledger's newest settings, evidence and overrides may be lost. Tenants' data is not touched,\n" +
 			"and a cluster whose volumes don't prove its state stays blocked.",
 		Example: "  requorum ledger rebuild --accept-data-loss --reason 'the disks of op1 and op2 were destroyed'",
 		Args:    cobra.NoArgs,
@@ -111,7 +111,7 @@ func ledgerRebuildCommand(g *globals) *cobra.Command {
 			if err := message.CheckReason(req.Reason); err != nil {
 				return err
 			}
-			fmt.Fprintln(cmd.ErrOrStderr(), "A rebuild first waits out the leases that the old ledger granted (a minute by default).")
+			fmt.Fprintln(cmd.ErrOrStderr(), "A rebuild first waits out the permissions to serve that the old ledger granted (a minute by default).")
 			rebuilt, err := replicasOf(cmd.Context(), client).Rebuild(cmd.Context(), req)
 			if err != nil {
 				return g.try(err, "ledger status")

@@ -125,6 +125,6 @@ func TestADeletionOffersNoSnapshotThatANamesakeImported(t *testing.T) {
 		o.Add(look)
 		said := o.run(0, "delete", string(name), "--destroy-data", "--no-backup")
 		require.Equal(t, own, strings.Contains(said, seed.Key), said)
-		require.Equal(t, own, strings.Contains(said, "--uid imported"), said)
+		require.NotContains(t, said, "--uid imported", "the erase of its own UID takes its snapshot, and no other")
 	}
 }

@@ -152,7 +152,7 @@ func withRoom(joined []hosts.MachineState, view api.Overview) []machineRow {
 		rooms[m.ID] = m.Room
 	}
 	for _, m := range joined {
-		rows = append(rows, machineRow{m, rooms[m.ID].Disk, rooms[m.ID].Memory, string(view.Verdict.Of(fleet.Site{Zone: m.Zone, Rack: m.Rack}))})
+		rows = append(rows, machineRow{m, rooms[m.ID].Disk, rooms[m.ID].Memory, string(view.Verdict.Of(fleet.Site{Zone: m.Zone, Rack: m.Rack, Machine: m.ID}))})
 	}
 	return rows
 }

@@ -20,6 +20,9 @@ func init() { register(maintenanceCommand) }
 
 const maintenancePoll = 250 * time.Millisecond
 
+// lagWait is short, since a lag may have nothing to do with the place.
+const lagWait = 10 * time.Second
+
 func maintenanceCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "maintenance", Short: "Turn a machine, rack or zone off for a while, and copy nothing",
@@ -107,6 +110,9 @@ func maintenanceEndCommand(g *globals) *cobra.Command {
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
 			ctx, place := cmd.Context(), args[0]
 			s, err := awaitPlace(ctx, client, place, wait, func(s maintenance.Standing) bool { return len(s.Absent) == 0 })
+			if err == nil && len(s.Absent) == 0 { // or a begin that follows at once would be refused
+				_, err = awaitPlace(ctx, client, place, min(wait, lagWait), func(s maintenance.Standing) bool { return !s.Lagging })
+			}
 			if err != nil && fleet.ReasonOf(err) != fleet.NotFound {
 				return err
 			}

@@ -11,7 +11,7 @@ func init() { register(memberCommand) }
 func memberCommand(*globals) *cobra.Command {
 	var config member.Config
 	cmd := &cobra.Command{
-		Use: "member", Short: "Run one etcd member behind the gate (its agent starts it)", Args: cobra.NoArgs,
+		Use: "member", Short: "Run one etcd member (its agent starts it)", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return member.Run(cmd.Context(), config) },
 	}
 	config.Bind(cmd.Flags())

@@ -71,6 +71,9 @@ func (g *globals) nextAfter(cmd *cobra.Command, err error, began bool) string {
 	case strings.Contains(err.Error(), "`requorum "):
 		return ""
 	case errors.Is(err, access.ErrNoOperator):
+		if _, unread := keptPart(g.dir).Read(); unread == nil {
+			return "systemctl status requorum@operator, on those hosts"
+		}
 		return g.command("sim ps") + " to see what runs, or " + g.command("up --detach") + " if the fleet is down"
 	case errors.Is(err, access.ErrAllFailed):
 		return g.command("ledger status")

@@ -264,7 +264,7 @@ func TestNamedCredentials(t *testing.T) {
 }
 
 func TestAuditFailsAGenerationWithNoCertificate(t *testing.T) {
-	require.Contains(t, newOnCall(t).run(1, "audit", "billing"), "billing, generation 1: it has no certificate")
+	require.Contains(t, newOnCall(t).run(1, "audit", "billing"), "billing, generation 1: it has no record")
 }
 
 func TestCompletionOffersLiveNames(t *testing.T) {

@@ -24,7 +24,7 @@ func operatorCommand(*globals) *cobra.Command {
 	var certLife time.Duration
 	var admit, shares, warm bool
 	cmd := &cobra.Command{
-		Use: "operator", Short: "Run one replica of the operator, with its member of the ledger", Args: cobra.NoArgs,
+		Use: "operator", Short: "Run one operator, with its member of the ledger", Args: cobra.NoArgs,
 		Example: "  requorum operator --state /var/lib/requorum --credentials pki/op0 --authority pki/authority \\\n" +
 			"    --peers op0=a:7000,op1=b:7000,op2=c:7000 --scheduler s:7100 --backup-url s3://backups",
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -80,25 +80,25 @@ func operatorCommand(*globals) *cobra.Command {
 		},
 	}
 	f := cmd.Flags()
-	f.StringVar(&cfg.State, "state", "", "this replica's directory")
+	f.StringVar(&cfg.State, "state", "", "this operator's directory")
 	f.StringVar(&credentials, "credentials", "", "the directory of its certificate, which names it")
 	f.StringVar(&authority, "authority", "", "the directory of the fleet's certificate authority")
-	f.StringToStringVar(&peers, "peers", nil, "every replica as NAME=HOST:PORT; each also uses the next two ports")
-	f.StringToStringVar(&zones, "peer-zones", nil, "every replica's zone as NAME=ZONE, so that status and whatif know what the ledger survives")
+	f.StringToStringVar(&peers, "peers", nil, "every operator as NAME=HOST:PORT; each also uses the next two ports")
+	f.StringToStringVar(&zones, "peer-zones", nil, "every operator's zone as NAME=ZONE, so that status and whatif know what the ledger survives")
 	f.StringVar(&scheduler, "scheduler", "", "the scheduler's HOST:PORT; without one, volumes are directories on the machines that have joined")
 	f.StringVar(&endpoint, "endpoint", hosts.DefaultEndpoint, "with no scheduler, a cluster's address for clients; {cluster} and {port} are filled in")
 	f.StringVar(&cfg.Bind, "bind", "", "the `HOST` to listen on, if not its own in --peers")
-	f.DurationVar(&cfg.Lease, "lease", time.Minute, "how long a member serves without word from an operator, the wardens or all its peers")
+	f.DurationVar(&cfg.Lease, "lease", time.Minute, "how long a member's permission to serve lasts unless it is renewed")
 	f.StringVar((*string)(&cfg.Clocks), "clocks", string(fleet.ClocksMayStop), "run, if the machines' clocks go on through a pause; a paused VM's may-stop")
 	f.DurationVar(&cfg.SuspectAfter, "suspect-after", operator.DefaultSuspectAfter, "how long a machine may be silent before its volumes can be moved")
 	f.DurationVar(&certLife, "certificate-life", pki.DefaultLife, "how long the certificates that it signs last")
 	f.StringVar(&cfg.Backups.URL, "backup-url", "", "the backup store, as a gocloud.dev/blob URL")
-	f.StringVar(&cfg.Installation, "installation", "", "a `NAME` that all replicas have, and a copy of the fleet would not; only one installation writes the fleet's backups")
+	f.StringVar(&cfg.Installation, "installation", "", "a `NAME` that all operators have, and a copy of the fleet would not; only one installation writes the fleet's backups")
 	f.DurationVar(&cfg.Backups.Every, "backup-every", time.Hour, "how often each cluster is backed up; 0 for never")
 	f.DurationVar(&cfg.Backups.VerifyEvery, "backup-verify-every", time.Hour, "how often one cluster's backups are restored and compared with it; 0 for never")
 	f.IntVar(&cfg.Backups.Keep, "backup-keep", 24, "how many periods' backups of each cluster are kept")
 	f.BoolVar(&admit, "admission", true, "order and pace the steps; false sends each at once, for comparison")
-	f.BoolVar(&shares, "shares", true, "share the clusters among the replicas; false leaves one active, for comparison")
+	f.BoolVar(&shares, "shares", true, "share the clusters among the operators; false leaves one active, for comparison")
 	f.BoolVar(&warm, "warm", true, "let surviving volumes rejoin with their data; false replaces them, for comparison")
 	for _, name := range []string{"state", "credentials", "authority", "peers", "backup-url"} {
 		_ = cmd.MarkFlagRequired(name) // fails only for a flag that does not exist

@@ -45,7 +45,7 @@ func operatorsCommand(g *globals) *cobra.Command {
 			if err := hosts.CheckHost(host); err != nil && cmd.Flags().Changed("host") {
 				return err
 			}
-			part, err := operatorPart(ctx, client, g.dir)
+			part, answered, err := operatorPart(ctx, client, g.dir)
 			if err != nil {
 				return err
 			}
@@ -63,7 +63,14 @@ func operatorsCommand(g *globals) *cobra.Command {
 				return err
 			}
 			// The operators hear of a move only from the replacement, so a directory that is never started changes nothing.
-			address := rpc.MovesOf(site.Credentials()).Follow(part.Operator.Peers[id])
+			// If none is left to hear it, only this directory can tell later commands and replacements.
+			moves := rpc.MovesOf(site.Credentials())
+			if !answered {
+				if err := client.Learn(moves); err != nil {
+					return err
+				}
+			}
+			address := moves.Follow(part.Operator.Peers[id])
 			return g.print(cmd, map[string]any{"name": id, "dir": site, "address": address}, func(w io.Writer) {
 				fmt.Fprintf(w, "Made %s for %s, in zone %s. Move it to /var/lib/requorum/operator on that host.\n", site, address, part.Operator.Zones[id])
 				fmt.Fprintf(w, "Start it there with: systemctl enable --now requorum@operator\nThen: %s\n", g.command("ledger status"))
@@ -83,15 +90,15 @@ func operatorsCommand(g *globals) *cobra.Command {
 }
 
 // operatorPart prefers a live operator's settings, since a person may have changed them.
-func operatorPart(ctx context.Context, client *access.Client, dir string) (hosts.Part, error) {
+func operatorPart(ctx context.Context, client *access.Client, dir string) (_ hosts.Part, answered bool, _ error) {
 	part, err := access.Read(ctx, client, hosts.GetOperatorPart, rpc.None{})
 	if kept, unread := keptPart(dir).Read(); errors.Is(err, access.ErrNoOperator) && unread == nil {
-		return kept, nil
+		return kept, false, nil
 	}
 	if errors.Is(err, rpc.ErrNoSuchCall) {
-		return part, fleet.Refuse(fleet.Invalid, "this needs a fleet that `requorum init` made, with operators of this release")
+		return part, true, fleet.Refuse(fleet.Invalid, "this needs a fleet that `requorum init` made, with operators of this release")
 	}
-	return part, err
+	return part, true, err
 }
 
 func mayReplace(ctx context.Context, client *access.Client, all hosts.Operator, id fleet.OperatorID, host string) error {

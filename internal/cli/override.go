@@ -26,15 +26,15 @@ func overrideCommand(g *globals) *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "override {CLUSTER --plan ID | -f PLANS} --accept-data-loss --reason TEXT",
-		Short: "Rebuild a blocked cluster without a majority, and accept the loss",
+		Short: "Recover a blocked cluster without a majority, and accept the loss",
 		Long: "Record that you accept the loss in a plan, in the name on your certificate. The operator then\n" +
 			"carries it out. It is refused if the evidence is no longer what the plan showed.\n\n" +
 			"The members that are given up may be alive. Unless a majority can be sealed, the operator first\n" +
-			"waits out their lease. Where a lease would not stop them, the plan says so, and the override needs\n" +
+			"waits out their permission to serve. Where that would not stop them, the plan says so, and the override needs\n" +
 			"--confirm-stopped: your word that they are off, and not just paused. If that is not true, two\n" +
 			"copies can take writes. Where clocks run through a pause, it also ends the wait.\n\n" +
 			"Every lease of the tenant's ends, with its keys. Until the longest could have run out, leases and locks are\n" +
-			"refused, so that none has two holders. The override lapses if the cluster serves first.",
+			"refused, so that none has two holders. The override is withdrawn if the cluster serves first.",
 		Example: "  requorum override billing --plan 4f9a1c07 --accept-data-loss --reason 'z0 burned down'\n" +
 			"  requorum plan --blocked > plans.yaml   # then review it\n" +
 			"  requorum override -f plans.yaml --accept-data-loss --reason 'z0 burned down'",

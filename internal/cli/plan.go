@@ -215,7 +215,7 @@ func (p shownPlan) overridable() bool {
 	return slices.ContainsFunc(p.Options, func(o planOption) bool { return o.Override })
 }
 
-const lacksMachines = "An override opens on two voters, and too few live machines have room. It waits until you add one, and lapses if the cluster can be recovered first."
+const lacksMachines = "An override opens on two voters, and too few live machines have room. It waits until you add one, and is withdrawn if the cluster can be recovered first."
 
 func (g *globals) showPlan(w io.Writer, p shownPlan) {
 	fmt.Fprintf(w, "Plan %s for %s: %s\n", p.ID, p.Cluster, p.Verdict)
@@ -237,12 +237,12 @@ func (g *globals) showPlan(w io.Writer, p shownPlan) {
 		if p.look.Record.Unproved != nil { // it can't be restored in place
 			how = "--as NEW"
 		}
-		fmt.Fprintf(w, "\nThe archived log goes further than an override would, to revision %d. To rebuild from it:\n  %s\n",
+		fmt.Fprintf(w, "\nThe archived log goes further than an override would, to revision %d. To restore from it:\n  %s\n",
 			p.ArchivedRevision, g.command("restore %s --to-revision %d %s", p.Cluster, p.ArchivedRevision, how))
 	}
 	switch {
 	case !p.overridable():
-		fmt.Fprintf(w, "\nAn override has nothing to rebuild from. To see each volume: %s\n", g.command("explain %s", p.Cluster))
+		fmt.Fprintf(w, "\nAn override has nothing to go on from. To see each volume: %s\n", g.command("explain %s", p.Cluster))
 		if slices.ContainsFunc(p.look.Mirrors, func(m message.MirrorLine) bool { return m.Last.Index > 0 }) {
 			fmt.Fprintf(w, "A mirror has the latest writes, and no database to put them on. To export them: %s\n", g.command("salvage %s", p.Cluster))
 		}

@@ -20,7 +20,7 @@ func (g *globals) writePlanFile(w io.Writer, plans []shownPlan, revoke *time.Dur
 	for _, p := range plans {
 		fmt.Fprintf(w, "\n  # %s: %s\n", p.Cluster, oneLine(p.Conclusion))
 		if !p.overridable() {
-			fmt.Fprintln(w, "  # An override has nothing to rebuild from.")
+			fmt.Fprintln(w, "  # An override has nothing to go on from.")
 			continue
 		}
 		for _, o := range p.Options {

@@ -99,9 +99,9 @@ func showOutages(w io.Writer, outages []review.Outage) {
 
 func auditCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
-		Use: "audit [CLUSTER...]", Short: "Check every certificate again from its own testimony",
-		Long: "Fetch the certificates, and reach each verdict again here, from the testimony that it records.\n" +
-			"It exits 1 if one does not follow from its testimony.",
+		Use: "audit [CLUSTER...]", Short: "Judge every generation again from its recorded evidence",
+		Long: "Fetch the record of each generation, and reach its verdict again here, from the evidence in it.\n" +
+			"It exits 1 if one does not follow from its evidence.",
 		Example: "  requorum audit\n  requorum audit billing -o json", ValidArgsFunction: g.completeClusters(),
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
 			overrides, err := access.Read(cmd.Context(), client, api.ListOverrides, rpc.None{})
@@ -124,18 +124,18 @@ func auditCommand(g *globals) *cobra.Command {
 				for _, f := range findings {
 					kinds[f.Kind]++
 					if f.Kind == review.Lost {
-						fmt.Fprintf(w, "%s, generation %d: not checked, since its certificate was lost with the ledger\n", f.Cluster, f.Generation)
+						fmt.Fprintf(w, "%s, generation %d: not checked, since its evidence was lost with the ledger\n", f.Cluster, f.Generation)
 					}
 				}
 				for _, f := range wrong {
 					fmt.Fprintf(w, "%s, generation %d: %s\n", f.Cluster, f.Generation, oneLine(f.Problem))
 				}
 				checked := len(findings) - kinds[review.Lost]
-				fmt.Fprintf(w, "Certificates that follow from their testimony: %d of %d (%s, %s, %s).\n", checked-len(wrong), checked,
+				fmt.Fprintf(w, "Generations that follow from their evidence: %d of %d (%s, %s, %s).\n", checked-len(wrong), checked,
 					counted(kinds["creation"], "creation"), counted(kinds["recovery"], "recovery"), counted(kinds["override"], "override"))
 			})
 			if len(wrong) > 0 {
-				return advisedError{fmt.Errorf("%s failed the audit", counted(len(wrong), "certificate")), g.command("explain %s -o json", wrong[0].Cluster)}
+				return advisedError{fmt.Errorf("%s failed the audit", counted(len(wrong), "generation")), g.command("explain %s -o json", wrong[0].Cluster)}
 			}
 			return err
 		}),

@@ -79,7 +79,7 @@ func rescueCommand(g *globals) *cobra.Command {
 	var wals walFlag
 	var accept bool
 	cmd := &cobra.Command{
-		Use: "rescue DIR... --out NEW --name NAME --peer-url URL", Short: "Rebuild a one-member etcd from stopped data directories",
+		Use: "rescue DIR... --out NEW --name NAME --peer-url URL", Short: "Recover a one-member etcd from stopped data directories",
 		Long: "Seal the data directories of one etcd 3.5 to 3.7 cluster, so that etcd refuses to start on them, and\n" +
 			"write a new one with every acknowledged write, for the same version of etcd to start as the only member.\n" +
 			"Exits 3 and changes nothing if a directory is in use, or if inspect says blocked.",

@@ -36,7 +36,7 @@ func oneOrAll(all *bool) cobra.PositionalArgs {
 	}
 }
 
-const uidHelp = "the `UID` of a deleted cluster, as delete printed it"
+const uidHelp = "the `UID` of a deleted or lost cluster, as backups --all lists it"
 
 type restorable struct {
 	OldestRevision fleet.Revision `json:"oldestRevision"`
@@ -51,7 +51,7 @@ func backupsCommand(g *globals) *cobra.Command {
 	var all, verify bool
 	cmd := &cobra.Command{
 		Use: "backups (CLUSTER [--verify] | --all)", Short: "Show what can be restored of a cluster",
-		Long:    "Show each unbroken era of a cluster's history that the store has. An override begins a new one.",
+		Long:    "Show each unbroken stretch of a cluster's history that the store has. An override begins a new one.",
 		Example: "  requorum backups billing\n  requorum backups billing --verify\n  requorum backups --all",
 		Args:    oneOrAll(&all), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
@@ -76,6 +76,12 @@ func backupsCommand(g *globals) *cobra.Command {
 				r = restorable{eras[0].From.Revision, eras[n-1].To.Revision, eras[0].From.Time, eras[n-1].To.Time, stored}
 			}
 			return g.print(cmd, r, func(w io.Writer) {
+				if len(stored.Choices) > 0 {
+					defer fmt.Fprintf(w, "The store has more than one %s. See: %s\n", args[0], g.command("backups --all"))
+				}
+				if stored.Missing != "" {
+					defer fmt.Fprintf(w, "Its latest can't be restored: %s.\n", oneLine(stored.Missing))
+				}
 				if len(eras) == 0 {
 					fmt.Fprintf(w, "The store has nothing of %s yet. Next: %s\n", args[0], g.command("backup %s", args[0]))
 					return
@@ -104,15 +110,15 @@ func backupsCommand(g *globals) *cobra.Command {
 
 func restoreCommand(g *globals) *cobra.Command {
 	var req message.RestoreRequest
-	var uid, at string
+	var uid, at, authority string
 	var accept, latest, all bool
 	var wait time.Duration
 	cmd := &cobra.Command{
 		Use: "restore (CLUSTER | --all) (--to-revision N | --to-time T | --latest) (--as NEW | --accept-data-loss --reason TEXT)", Short: "Bring back a cluster's keys as they were",
 		Long: "Make a new cluster with the keys as they were at a revision or a time, or take the cluster itself back. That is an\n" +
-			"override: it is on record, the revision leaps forward, and every lease ends, with its keys.\n" +
+			"override: it is on record, the revision jumps forward, and every lease ends, with its keys.\n" +
 			"With --revoke-leases 0s every lease and key stays. A gap or a bad checksum is refused.\n" +
-			"With --all it restores, by priority, each cluster that a lost fleet left in the store. Make sure first that the fleet is off for good.",
+			"With --all it restores, by priority, each cluster that a lost fleet left in the store. That needs --confirm-stopped: make sure first that the fleet is off for good.",
 		Example: "  requorum restore billing --to-time 2027-01-06T09:30:00Z --as billing-before\n  requorum restore billing --to-revision 5120 --accept-data-loss --reason 'a mistaken delete'",
 		Args:    oneOrAll(&all), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) (err error) {
@@ -127,7 +133,9 @@ func restoreCommand(g *globals) *cobra.Command {
 			case all && !accept:
 				return fleet.Refuse(fleet.Mismatch, "the store lacks a lost fleet's last writes, so --all needs --accept-data-loss and --reason")
 			case all:
-				return g.restoreAll(cmd, client, req, wait)
+				return g.restoreAll(cmd, client, req, authority, wait)
+			case req.As != "" && authority != "":
+				return fleet.Refuse(fleet.Invalid, "a certificate names its cluster, so --as takes no --authority")
 			case req.As != "" && req.RevokeLeases != nil:
 				return fleet.Refuse(fleet.Invalid, "--as revokes no lease, so it takes no --%s", revokeFlag)
 			case at != "" && req.To.Revision != 0, latest == (at != "" || req.To.Revision != 0):
@@ -142,9 +150,20 @@ func restoreCommand(g *globals) *cobra.Command {
 				return err
 			}
 			if latest {
-				if req.To.Revision, err = newestRevision(ctx, client, req.ClusterRef); err != nil {
+				err = aimAtLatest(ctx, client, &req, uid != "")
+			} else if uid == "" {
+				err = checkChosen(ctx, client, req.ClusterRef)
+			}
+			if err != nil {
+				return err
+			}
+			if uid != "" && req.As == "" && req.ConfirmedStopped {
+				if err := holdChosen(ctx, client, req.ClusterRef); err != nil {
 					return err
 				}
+			}
+			if err := succeedFleet(ctx, client, authority); err != nil {
+				return err
 			}
 			made, err := access.Await(ctx, client, api.Restore, req)
 			if err != nil {
@@ -179,7 +198,8 @@ func restoreCommand(g *globals) *cobra.Command {
 	f.Int64Var((*int64)(&req.To.Revision), "to-revision", 0, "the revision to go back to")
 	f.StringVar(&at, "to-time", "", "the `TIME` to go back to, in RFC 3339")
 	f.BoolVar(&all, "all", false, "restore each cluster that the store has and the fleet lacks")
-	f.BoolVar(&latest, "latest", false, "go to the last revision that the store has")
+	f.StringVar(&authority, "authority", "", "the `DIR` of a lost fleet's authority, so that its clusters' clients keep their certificates")
+	f.BoolVar(&latest, "latest", false, "go to the last write that the store shows, or refuse")
 	f.StringVar((*string)(&req.As), "as", "", "the `NEW` cluster's name")
 	f.BoolVar(&accept, "accept-data-loss", false, "restore in place, and give up every later write")
 	f.StringVar(&req.Reason, "reason", "", "the `TEXT` that is kept with the override")
@@ -190,18 +210,40 @@ func restoreCommand(g *globals) *cobra.Command {
 	return cmd
 }
 
-// newestRevision refuses if the store may have a later one than it can show.
-func newestRevision(ctx context.Context, client *access.Client, ref message.ClusterRef) (fleet.Revision, error) {
-	stored, err := access.Await(ctx, client, api.ListEras, ref)
+// aimAtLatest refuses if the store may have more than it can show. chosen is set if the person has named the UID.
+func aimAtLatest(ctx context.Context, client *access.Client, req *message.RestoreRequest, chosen bool) error {
+	stored, err := access.Await(ctx, client, api.ListEras, req.ClusterRef)
 	switch {
 	case err != nil:
-		return 0, err
+		return err
+	case len(stored.Choices) > 0 && !chosen:
+		return mustChoose(req.Cluster, stored.Choices)
 	case stored.Unread != "":
-		return 0, fleet.Refuse(fleet.OutOfReach, "the store may have more of %s than it shows, so name a revision: %s", ref.Cluster, oneLine(stored.Unread))
+		return fleet.Refuse(fleet.OutOfReach, "the store may have more of %s than it shows, so name a revision: %s", req.Cluster, oneLine(stored.Unread))
+	case len(stored.Eras) == 0 && stored.Missing != "":
+		return fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored: %s", req.Cluster, oneLine(stored.Missing))
 	case len(stored.Eras) == 0:
-		return 0, fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored", ref.Cluster)
+		return fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored", req.Cluster)
 	}
-	return stored.Eras[len(stored.Eras)-1].To.Revision, nil
+	req.To.Revision, req.Latest = stored.Eras[len(stored.Eras)-1].To.Revision, stored.End.Index != 0
+	return nil
+}
+
+// checkChosen refuses to take an inherited cluster for one of several that it may stand for.
+func checkChosen(ctx context.Context, client *access.Client, ref message.ClusterRef) error {
+	if history, err := access.Read(ctx, client, api.GetHistory, ref.Cluster); !history.Record.Inherited {
+		return err
+	}
+	stored, err := access.Await(ctx, client, api.ListEras, ref)
+	if len(stored.Choices) > 0 {
+		return mustChoose(ref.Cluster, stored.Choices)
+	}
+	return err
+}
+
+func mustChoose(name fleet.ClusterName, among []fleet.ClusterUID) error {
+	return fleet.Refuse(fleet.Mismatch, "the store does not show which %s is the one to bring back, if any: it has %s. Compare them with `requorum backups --all`, and run "+
+		"`requorum restore %s --uid UID --latest --accept-data-loss --confirm-stopped --reason TEXT`", name, firstFew(among, len(among)), name)
 }
 
 // showRestoredLeases says what a restore in place does to the tenant's leases, if its certificate can be read.
@@ -217,7 +259,8 @@ func showRestoredLeases(ctx context.Context, w io.Writer, client *access.Client,
 
 // awaitRestored returns once a generation has opened that began at the snapshot.
 func awaitRestored(ctx context.Context, client *access.Client, name fleet.ClusterName, isNew bool, snapshot fleet.Backup, limit time.Duration) error {
-	for end := time.Now().Add(limit); limit > 0; time.Sleep(importPoll) {
+	// It asks ever less often, since hundreds may be waited for at once.
+	for began := time.Now(); limit > 0; time.Sleep(min(importPoll+time.Since(began)/20, 3*time.Second)) {
 		history, err := access.Read(ctx, client, api.GetHistory, name)
 		if err != nil {
 			return err
@@ -231,7 +274,7 @@ func awaitRestored(ctx context.Context, client *access.Client, name fleet.Cluste
 		if done || err != nil {
 			return err
 		}
-		if time.Now().After(end) {
+		if time.Since(began) > limit {
 			return fmt.Errorf("the restore is recorded, but %s did not take writes within %v; the operator goes on with it", name, limit)
 		}
 	}
@@ -254,7 +297,7 @@ func openedInPlace(h api.History, snapshot fleet.Backup) (bool, error) {
 	i := slices.IndexFunc(h.Certificates, func(c fleet.Certificate) bool { return chose(c.Override) })
 	if i < 0 {
 		if !chose(r.Override) {
-			return false, fmt.Errorf("the restore of %s lapsed before it was carried out", r.Spec.Name)
+			return false, fmt.Errorf("the restore of %s was withdrawn before it was carried out", r.Spec.Name)
 		}
 		return false, nil
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -15,15 +17,16 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
 const (
-	restoreAllArguments = "restore --all --latest --accept-data-loss --reason TEXT"
+	restoreAllArguments = "restore --all --latest --accept-data-loss --confirm-stopped --reason TEXT"
 	// restoresAtOnce keeps the reference store busy, at 85 MB/s a stream, while half of them replay or boot.
 	restoresAtOnce = 32
-	// A fleet that wrote to the store within recentlyAlive is watched for watchOthers, which is longer than a round of its archive.
-	recentlyAlive, watchOthers = 5 * time.Minute, 10 * time.Second
+	// Each then waits for over a minute where clocks may stop (rule 11), and needs no turn for that.
+	waitingAtOnce = 512
 )
 
 func (g *globals) showAllBackups(cmd *cobra.Command, client *access.Client) error {
@@ -41,7 +44,14 @@ func (g *globals) showAllBackups(cmd *cobra.Command, client *access.Client) erro
 			table.row(c.Name, orDash(c.UID), c.State, c.NewestRevision, at)
 		}
 		table.flush()
-		if n := len(missingAmong(all)); n > 0 {
+		for _, c := range all {
+			if c.State == api.StoredUnused {
+				fmt.Fprintf(w, "An import or restore of %s has not opened. If none is under way: %s\n", c.Name, g.command("erase %s --uid %s --destroy-data", c.Name, c.UID))
+			} else if c.Missing != "" && c.Successor == "" {
+				fmt.Fprintf(w, "The latest of %s (%s) can't be restored: %s.\n", c.Name, c.UID, oneLine(c.Missing))
+			}
+		}
+		if n := len(missingAmong(all)) + len(contestedAmong(all)); n > 0 {
 			fmt.Fprintf(w, "\nThis fleet lacks %s. Once their own is off for good: %s\n", counted(n, "cluster"), g.command(restoreAllArguments))
 		}
 	})
@@ -62,6 +72,31 @@ func missingAmong(all []api.Stored) []api.Stored {
 	return missing
 }
 
+// contestedAmong returns the UIDs of each name that a person must choose among.
+func contestedAmong(all []api.Stored) map[fleet.ClusterName][]fleet.ClusterUID {
+	choices := map[fleet.ClusterName][]fleet.ClusterUID{}
+	for _, c := range all {
+		if c.State == api.StoredContested {
+			choices[c.Name] = append(choices[c.Name], c.UID)
+		}
+	}
+	return choices
+}
+
+// showPassedOver names each cluster that was neither deleted nor restored, and is not restored now.
+func (g *globals) showPassedOver(w io.Writer, all []api.Stored) {
+	for _, c := range all {
+		switch {
+		case c.State != api.StoredNamesake || c.Successor != "":
+		case c.NewestTime.IsZero():
+			fmt.Fprintf(w, "NOT RESTORED: %s (%s) was never deleted, and the store has nothing of it that can be restored.\n", c.Name, c.UID)
+		default:
+			fmt.Fprintf(w, "NOT RESTORED: %s (%s) was never deleted, but this fleet has declined it, or has another of that name. To get it: %s\n",
+				c.Name, c.UID, g.command("restore %s --uid %s --latest --as NEW", c.Name, c.UID))
+		}
+	}
+}
+
 type restoredCluster struct {
 	Cluster  fleet.ClusterName `json:"cluster"`
 	Revision fleet.Revision    `json:"revision"`
@@ -69,15 +104,18 @@ type restoredCluster struct {
 }
 
 // restoreAll can be run again after any failure. It then takes those that are still missing.
-func (g *globals) restoreAll(cmd *cobra.Command, client *access.Client, req message.RestoreRequest, wait time.Duration) error {
+func (g *globals) restoreAll(cmd *cobra.Command, client *access.Client, req message.RestoreRequest, authority string, wait time.Duration) error {
 	ctx := cmd.Context()
 	if err := (message.OverrideRequest{Reason: req.Reason, RevokeLeases: req.RevokeLeases}).Check(); err != nil {
 		return err
 	}
+	if !req.ConfirmedStopped {
+		return fleet.Refuse(fleet.Unsealed, "the store can't show that the lost fleet's clusters have stopped, and two copies of one would both take writes. Once you know that it is off for good, add --confirm-stopped")
+	}
 	all, err := access.Await(ctx, client, api.ListStored, rpc.None{})
 	missing := missingAmong(all)
-	if err == nil && !req.ConfirmedStopped {
-		err = checkStill(ctx, client, missing)
+	if err == nil {
+		err = succeedFleet(ctx, client, authority)
 	}
 	if err == nil {
 		err = holdNames(ctx, client, missing)
@@ -85,17 +123,21 @@ func (g *globals) restoreAll(cmd *cobra.Command, client *access.Client, req mess
 	if err != nil {
 		return err
 	}
-	req.ConfirmedStopped = true // the command itself says that their fleet is gone
 	results, failures := make([]restoredCluster, len(missing)), make([]error, len(missing))
 	var restores sync.WaitGroup
 	var printing sync.Mutex
-	turns := make(chan struct{}, restoresAtOnce)
+	turns, unopened := make(chan struct{}, restoresAtOnce), make(chan struct{}, waitingAtOnce)
 	for i, c := range missing {
+		unopened <- struct{}{}
 		turns <- struct{}{}
 		restores.Go(func() {
-			defer func() { <-turns }()
-			results[i].Cluster = c.Name
-			results[i].Revision, failures[i] = restoreMissing(ctx, client, c, req, wait)
+			defer func() { <-unopened }()
+			made, err := restoreMissing(ctx, client, c, req, wait)
+			<-turns
+			if err == nil {
+				err = awaitRestored(ctx, client, c.Name, false, made, wait)
+			}
+			results[i].Cluster, results[i].Revision, failures[i] = c.Name, made.Revision, err
 			if failures[i] != nil {
 				results[i].Error = oneLine(failures[i].Error())
 			}
@@ -107,35 +149,59 @@ func (g *globals) restoreAll(cmd *cobra.Command, client *access.Client, req mess
 		})
 	}
 	restores.Wait()
+	contested := contestedAmong(all)
+	for _, name := range slices.Sorted(maps.Keys(contested)) {
+		refusal := mustChoose(name, contested[name])
+		results, failures = slices.Concat(results, []restoredCluster{{Cluster: name, Error: oneLine(refusal.Error())}}), slices.Concat(failures, []error{refusal})
+		if g.output == "text" {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", name, oneLine(refusal.Error()))
+		}
+	}
+	notices := cmd.ErrOrStderr()
+	if g.output == "text" {
+		notices = cmd.OutOrStdout()
+	}
+	g.showPassedOver(notices, all)
 	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 	err = g.print(cmd, results, func(w io.Writer) {
 		done := "Restored"
 		if wait <= 0 {
 			done = "Recorded the restores of"
 		}
-		fmt.Fprintf(w, "%s %d of %s that the fleet lacked.\n", done, len(missing)-len(failures), counted(len(missing), "cluster"))
+		fmt.Fprintf(w, "%s %d of %s that the fleet lacked.\n", done, len(results)-len(failures), counted(len(results), "cluster"))
 	})
 	return cmp.Or(cmp.Or(failures...), firstUnread(all), err)
 }
 
-// checkStill refuses if the store shows that another fleet still runs some of those clusters. It can't show that none does.
-func checkStill(ctx context.Context, client *access.Client, missing []api.Stored) error {
-	const watched = 8
-	recent := slices.DeleteFunc(slices.Clone(missing), func(c api.Stored) bool { return time.Since(c.NewestTime) > recentlyAlive })
-	if len(recent) == 0 {
+// succeedFleet does nothing with no directory. The key in it never leaves this machine.
+func succeedFleet(ctx context.Context, client *access.Client, dir string) error {
+	if dir == "" {
 		return nil
 	}
-	slices.SortFunc(recent, func(a, b api.Stored) int { return b.NewestTime.Compare(a.NewestTime) })
-	select {
-	case <-ctx.Done():
-	case <-time.After(watchOthers):
+	authority, err := pki.LoadAuthority(dir)
+	if err != nil {
+		return fleet.Refuse(fleet.Invalid, "%v", err)
 	}
-	for _, c := range recent[:min(len(recent), watched)] {
-		if now, err := newestRevision(ctx, client, message.ClusterRef{Cluster: c.Name, UID: c.UID}); err == nil && now > c.NewestRevision {
-			return fleet.Refuse(fleet.Unsealed, "another fleet is still writing to %s, so nothing was restored. Turn that fleet off for good, or restore the lost clusters by name", c.Name)
-		}
+	own, err := os.ReadFile(client.AuthorityFile())
+	if err != nil {
+		return err
 	}
-	return ctx.Err()
+	lost, err := authority.Vouch(own)
+	if err == nil {
+		_, err = access.Change(ctx, client, api.SucceedFleet, lost)
+	}
+	return err
+}
+
+// holdChosen gives a record to a lost fleet's cluster that has none, as --all does.
+func holdChosen(ctx context.Context, client *access.Client, ref message.ClusterRef) error {
+	if _, err := access.Read(ctx, client, api.GetHistory, ref.Cluster); fleet.ReasonOf(err) != fleet.NotFound {
+		return err
+	}
+	all, err := access.Await(ctx, client, api.ListStored, rpc.None{})
+	return cmp.Or(err, holdNames(ctx, client, slices.DeleteFunc(all, func(c api.Stored) bool {
+		return c.Name != ref.Cluster || c.UID != ref.UID || c.State != api.StoredMissing && c.State != api.StoredContested
+	})))
 }
 
 // holdNames gives a record to each that has none. It is blocked until it is restored.
@@ -151,20 +217,17 @@ func holdNames(ctx context.Context, client *access.Client, missing []api.Stored)
 	return err
 }
 
-func restoreMissing(ctx context.Context, client *access.Client, c api.Stored, req message.RestoreRequest, wait time.Duration) (_ fleet.Revision, err error) {
+func restoreMissing(ctx context.Context, client *access.Client, c api.Stored, req message.RestoreRequest, wait time.Duration) (made fleet.Backup, err error) {
 	req.ClusterRef = message.ClusterRef{Cluster: c.Name, UID: c.UID}
-	if req.To.Revision, err = newestRevision(ctx, client, req.ClusterRef); err != nil {
-		return 0, err
+	if err := aimAtLatest(ctx, client, &req, true); err != nil {
+		return made, err
 	}
-	made, err := access.Await(ctx, client, api.Restore, req)
+	made, err = access.Await(ctx, client, api.Restore, req)
 	// A machine replays one database at a time, and a small fleet has fewer machines than there are restores.
 	for end := time.Now().Add(max(wait, time.Minute)); fleet.ReasonOf(err) == fleet.Busy && time.Now().Before(end); time.Sleep(importPoll) {
 		made, err = access.Await(ctx, client, api.Restore, req)
 	}
-	if err != nil {
-		return 0, err
-	}
-	return made.Revision, awaitRestored(ctx, client, c.Name, false, made, wait)
+	return made, err
 }
 
 func (g *globals) verifyBackups(cmd *cobra.Command, client *access.Client, args []string) error {

@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
+	"github.com/agnivade/levenshtein"
 	"github.com/spf13/cobra"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 func init() { register(revokeCommand) }
@@ -24,7 +27,7 @@ func revokeCommand(g *globals) *cobra.Command {
 		Use: "revoke (ROLE/NAME | --certificate FILE)", Short: "Shut a person, a gateway or a cluster's client out, for good",
 		Long: "Refuse every certificate of admin/NAME, provisioner/NAME, viewer/NAME or platform/NAME,\nand the tokens that such an admin made.\n" +
 			"The name can't be used again. Or refuse a client's certificate, and every other for the same key: `requorum env`\n" +
-			"then makes a new key. The operators refuse at once, and agents and members from their next lease.",
+			"then makes a new key. Every part in reach refuses at once, and the rest when they next hear from an operator.",
 		Example: "  requorum revoke admin/dana\n  requorum revoke --certificate tls.crt",
 		Args:    cobra.MaximumNArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) (err error) {
@@ -37,7 +40,7 @@ func revokeCommand(g *globals) *cobra.Command {
 				if id, err = tenantKeyIn(certificate); err != nil {
 					return err
 				}
-				next = "Members cut its clients off with their next lease. Others that have that key need a new one from `requorum env`."
+				next = "Members in reach cut its clients off within a second. Others that have that key need a new one from `requorum env`."
 			default:
 				role, name, _ := strings.Cut(args[0], "/")
 				id = pki.Identity{Role: pki.Role(role), Name: name}
@@ -45,6 +48,9 @@ func revokeCommand(g *globals) *cobra.Command {
 			all, err := access.Change(cmd.Context(), client, api.Revoke, id)
 			if err != nil {
 				return err
+			}
+			if callers, err := access.Read(cmd.Context(), client, api.ListCallers, rpc.None{}); err == nil && id.Role != pki.Key {
+				fmt.Fprint(cmd.ErrOrStderr(), doubtAbout(id, callers))
 			}
 			return g.print(cmd, all, func(w io.Writer) { fmt.Fprintf(w, "Revoked %s. %s\n", oneLine(id.String()), next) })
 		}),
@@ -73,4 +79,17 @@ func tenantKeyIn(path string) (none pki.Identity, _ error) {
 		}
 	}
 	return none, fleet.Refuse(fleet.Invalid, "%s holds no certificate of a cluster's client, as `requorum env` writes one", path)
+}
+
+// doubtAbout warns of a name that may be a slip. Credentials are issued offline, so nothing proves that nobody has it.
+func doubtAbout(id pki.Identity, callers []pki.Identity) string {
+	distance := func(other pki.Identity) int {
+		return levenshtein.ComputeDistance(strings.ToLower(id.Name), strings.ToLower(other.Name))
+	}
+	callers = slices.DeleteFunc(callers, func(other pki.Identity) bool { return other.Role == pki.Agent })
+	if len(callers) == 0 || slices.ContainsFunc(callers, func(other pki.Identity) bool { return other.Role == id.Role && distance(other) == 0 }) {
+		return ""
+	}
+	nearest := slices.MinFunc(callers, func(a, b pki.Identity) int { return distance(a) - distance(b) })
+	return fmt.Sprintf("Check the name: nobody has called as %s lately. The nearest who has is %s.\n", oneLine(id.String()), oneLine(nearest.String()))
 }

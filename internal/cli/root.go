@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/api/v3/version"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/member"
 )
 
 // The exit codes that scripts rely on.
@@ -105,6 +106,8 @@ func execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	}
 	g.complain(stderr, err, g.nextAfter(cmd, err, began))
 	switch reason := fleet.ReasonOf(err); {
+	case errors.Is(err, member.ErrRemoved):
+		return member.ExitRemoved
 	case !began, reason == fleet.Invalid, reason == fleet.NotFound:
 		return exitUsage
 	case reason != "":

@@ -30,7 +30,7 @@ func salvageCommand(g *globals) *cobra.Command {
 		Long: "Print the writes that an override lost, in their order, as one JSON object a line. They come from\n" +
 			"the freshest of the volumes and mirrors that it gave up on and that are in reach now. For a cluster\n" +
 			"that is blocked with no volume left, they are all that its mirrors hold. It also prints those\n" +
-			"that a recovery missed because a keeper was away, which ends that incident. The cluster itself is\n" +
+			"that a recovery missed because a mirror was away, which ends that incident. The cluster itself is\n" +
 			"not changed: what to put back is the tenant's choice.",
 		Example: "  requorum salvage billing > lost.jsonl\n  requorum salvage billing --list",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),

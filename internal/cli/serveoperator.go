@@ -49,6 +49,7 @@ func serveOperator(ctx context.Context, operator *cobra.Command, site hosts.Site
 		defer stop()
 		return runPart(ctx, operator, append(flags, more...)...)
 	})
+	group.Go(func() error { return publishMoves(ctx, site, p) })
 	group.Go(func() error { return awaitReplacement(ctx, site, address) })
 	return group.Wait()
 }

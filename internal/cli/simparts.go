@@ -46,8 +46,8 @@ func layoutCommand(g *globals) *cobra.Command {
 				Runs []string `json:"runs"`
 			}
 			var shares []share
-			for _, name := range hosts {
-				shares = append(shares, share{name, filepath.Join(out, name), l.Share(name)})
+			for _, h := range l.Hosts {
+				shares = append(shares, share{h.Host, filepath.Join(out, h.Host), l.Share(h.Host)})
 			}
 			return g.print(cmd, shares, func(w io.Writer) {
 				table := newColumns(w, "DIRECTORY", "RUNS")

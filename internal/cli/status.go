@@ -83,6 +83,8 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 	case n.Full+n.Disputed+len(s.Missed)+len(s.FailedUpgrades) > 0: // the lines below say what is wrong
 	case n.Clusters == 0:
 		fmt.Fprintf(w, "The fleet has no clusters. Create some with: %s\n", g.command("apply -f FLEET"))
+	case s.Maintenance != nil && n.Writable == n.Clusters:
+		fmt.Fprintf(w, "%s is in maintenance, and every cluster is writable. At full size: %d of %d.\n", s.Maintenance.Place, n.Healthy, n.Clusters)
 	case n.Unknown == 0 && len(s.Away) > 0:
 		fmt.Fprintf(w, "Parts of the fleet are away. At full size: %d of %s.\n", n.Healthy, counted(n.Clusters, "cluster"))
 	case n.Healthy == n.Clusters:
@@ -112,7 +114,7 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 		fmt.Fprintf(w, "THE UPGRADE HAS STOPPED: a member of %s did not come back on the new release. Next: %s\n", firstFew(s.FailedUpgrades, namesShown), g.command("explain %s", s.FailedUpgrades[0]))
 	}
 	if len(s.Unproved) > 0 {
-		fmt.Fprintf(w, "UNPROVED, so serving only until their leases end: %s. Next: %s\n", firstFew(s.Unproved, namesShown), g.command("plan %s", s.Unproved[0]))
+		fmt.Fprintf(w, "UNPROVED, so serving only until their permission to serve runs out: %s. Next: %s\n", firstFew(s.Unproved, namesShown), g.command("plan %s", s.Unproved[0]))
 	}
 	if len(s.NoSpace) > 0 {
 		fmt.Fprintf(w, "OVER QUOTA or out of disk, and refusing puts: %s. Next: %s\n", firstFew(s.NoSpace, namesShown), g.command("explain %s", s.NoSpace[0]))
@@ -126,6 +128,9 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 	}
 	if len(s.Unrestorable) > 0 {
 		fmt.Fprintf(w, "A TRIAL RESTORE FAILED for %s. Next: %s\n", firstFew(s.Unrestorable, namesShown), g.command("backups %s --verify", s.Unrestorable[0]))
+	}
+	if len(s.CertificatesEnd) > 0 {
+		fmt.Fprintf(w, "A CLIENT'S CERTIFICATE ENDS within 14 days in %s. Renew it with: %s\n", firstFew(s.CertificatesEnd, namesShown), g.command("env %s", s.CertificatesEnd[0]))
 	}
 	if s.StoreBreaksNoTie != "" {
 		fmt.Fprintf(w, "THE STORE CAN'T BREAK A TIE: %s.\nSo a loss of half of the zones or more, with most of the operators, waits for a person.\n", oneLine(s.StoreBreaksNoTie))

@@ -27,6 +27,8 @@ func slowMonitor(args []string) {
 }
 
 // fitCores gives an operator or a gateway as many of its cores as its load needs.
+// Each works for many clusters at once, so it goes ahead of the members on its host.
 func fitCores(ctx context.Context) {
+	threads.GoFirst()
 	go threads.Cores{Most: runtime.GOMAXPROCS(0), Busy: 0.4}.Fit(ctx)
 }

@@ -12,11 +12,11 @@ func warnOfWardens(w io.Writer, s api.Status) {
 	switch ws := s.Wardens; {
 	case ws.Named == 0:
 	case !ws.CanMint():
-		fmt.Fprintf(w, "TOO FEW WARDENS: %d of %d are ready, and a lease takes %d. With no ledger, clusters that are short of a voter shut within one lease.\n", len(ws.Ready), ws.Named, ws.Quorum)
+		fmt.Fprintf(w, "TOO FEW AGENTS CAN STAND IN FOR THE LEDGER: %d of %d are ready, and it takes %d. With no ledger, clusters that are short of a voter soon stop serving.\n", len(ws.Ready), ws.Named, ws.Quorum)
 	case len(s.Operators) == 0:
-		fmt.Fprintf(w, "Clusters with a quorum serve on: %d of %d wardens are ready, and a lease takes %d. Restart no agent: it is mute until the ledger is back.\n", len(ws.Ready), ws.Named, ws.Quorum)
+		fmt.Fprintf(w, "Clusters with a quorum serve on: %d of %d agents stand in for the ledger, and it takes %d. Restart no agent: it could not help again until the ledger is back.\n", len(ws.Ready), ws.Named, ws.Quorum)
 	}
 	if s.Wardens.Named > 0 && !s.Wardens.CanFence {
-		fmt.Fprintln(w, "Wardens that are out of reach could be minting leases, so an override needs a sealed majority or --confirm-stopped.")
+		fmt.Fprintln(w, "Agents that are out of reach could be keeping members serving, so an override needs a sealed majority or --confirm-stopped.")
 	}
 }

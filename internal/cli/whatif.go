@@ -37,11 +37,14 @@ func whatIfCommand(g *globals) *cobra.Command {
 				if len(f.LedgerLacks) > 0 {
 					fmt.Fprintf(w, "THE LEDGER WAITS FOR PLACES. Nothing is recovered without one of: %s.\n\n", firstFew(f.LedgerLacks, len(f.LedgerLacks)))
 				}
+				if f.LedgerFragile {
+					fmt.Fprint(w, "If the other machines and operators restart as well, as after a power cut, the ledger waits until this is back.\n\n")
+				}
 				if f.LedgerLost {
 					if f.WardensLost {
-						fmt.Fprint(w, "TOO FEW WARDENS ARE LEFT to mint leases, so only whole clusters serve on.\n\n")
+						fmt.Fprint(w, "TOO FEW AGENTS ARE LEFT to stand in for the ledger, so only clusters with all their voters serve on.\n\n")
 					} else {
-						fmt.Fprint(w, "Enough wardens are left to mint leases, so clusters with a quorum serve on.\n\n")
+						fmt.Fprint(w, "Enough agents are left to stand in for the ledger, so clusters with a quorum serve on.\n\n")
 					}
 				}
 				table := newColumns(w)
@@ -54,10 +57,10 @@ func whatIfCommand(g *globals) *cobra.Command {
 					outcome("  of which at once, with no volume moved", f.Hot)
 				}
 				if f.LedgerLost || len(f.Shut) > 0 {
-					outcome("lose members or keepers, and shut within one lease", f.Shut)
+					outcome("lose members or mirrors, and soon stop serving", f.Shut)
 				}
 				if len(f.Stall) > 0 {
-					outcome("lose a keeper, and stall for a few seconds", f.Stall)
+					outcome("lose a mirror, and stall for a few seconds", f.Stall)
 				}
 				outcome("lose members, and stay writable", f.Degraded)
 				table.row("lose nothing", f.Unaffected)

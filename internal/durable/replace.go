@@ -5,10 +5,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // WriteFile takes two syncs in series: the content's, and then the name's. Replace syncs both at once, under a second
 // name that readers look at first, and needs no sync for the renaming. So the file must have a checksum.
+
+// freeAfter is how long the old file stays open. Freeing its blocks can take as long as a sync, and nobody need wait for that.
+const freeAfter = 500 * time.Millisecond
 
 func nextOf(path string) string { return path + ".next" }
 
@@ -26,6 +30,9 @@ func Replace(path string, text []byte) error {
 	if err := errors.Join(err, f.Sync(), f.Close(), <-named); err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
+	if old, err := os.Open(path); err == nil {
+		time.AfterFunc(freeAfter, func() { old.Close() })
+	}
 	return os.Rename(f.Name(), path)
 }
 
@@ -37,6 +44,16 @@ func Jot(path string, text []byte) error {
 	}
 	_, err = f.Write(text)
 	return errors.Join(err, f.Close())
+}
+
+// JotAgain is for a file that this process last wrote with Jot. It syncs nothing.
+func JotAgain(path string, text []byte) error {
+	f, err := os.OpenFile(nextOf(path), os.O_WRONLY, 0)
+	if err != nil {
+		return Jot(path, text)
+	}
+	_, err = f.Write(text)
+	return errors.Join(err, f.Truncate(int64(len(text))), f.Close())
 }
 
 func replaceSlowly(path string, text []byte) error {

@@ -48,3 +48,14 @@ func TestAJottingIsReadAndLeavesTheSyncedFileAlone(t *testing.T) {
 	require.NoError(t, Jot(path, []byte("newest.")))
 	requireReads(t, path, "newest.")
 }
+
+func TestFurtherJottingsLeaveItAloneToo(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "f")
+	require.NoError(t, Replace(path, []byte("old.")))
+	for _, text := range []string{"the first.", "less."} {
+		require.NoError(t, JotAgain(path, []byte(text)))
+		requireReads(t, path, text)
+	}
+	require.NoError(t, os.Truncate(nextOf(path), 0))
+	requireReads(t, path, "old.")
+}

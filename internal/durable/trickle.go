@@ -13,8 +13,8 @@ const (
 	// A piece that takes slowPiece shows that the disk is at its limit, and that others wait too. A cloud volume
 	// is instant below its cap, and makes everyone wait above it.
 	slowPiece = 10 * time.Millisecond
-	// The gap between pieces then grows, within these bounds: 105 and 33 MB/s.
-	firstGap, longestGap = 2500 * time.Microsecond, 8 * time.Millisecond
+	// The gap between pieces then grows, within these bounds: 116 and 33 MB/s.
+	firstGap, longestGap = 2250 * time.Microsecond, 8 * time.Millisecond
 	// A wait of capWait, which is how long a cap holds a piece, adds half to the gap. A shorter one adds less, since a
 	// busy disk or CPU causes a few at any pace.
 	capWait = 100 * time.Millisecond
@@ -22,7 +22,9 @@ const (
 	shrinkTime = 10 * time.Second
 	// Each meeting with a cap holds every sync for up to 0.1 s, and a p99 allows that once in 10 s. So for calmPieces
 	// after one, which is 30 s, the gap is at least firstGap: that is just below the commonest cap.
-	calmPieces = 12_000
+	calmPieces = 13_500
+	// If the cap is met even so, others use more of it, and the gap stays at sharedGap: 105 MB/s.
+	sharedGap = 2500 * time.Microsecond
 )
 
 // nextGap is the time from one piece to the next, given how long the last one took.
@@ -35,18 +37,20 @@ func nextGap(gap, took time.Duration) time.Duration {
 
 func scaled(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
-// pace is a gap, and how many more pieces it stays at firstGap or above.
+// pace is a gap, and for how many more pieces it may not fall below least.
 type pace struct {
-	gap  time.Duration
-	calm int
+	gap, least time.Duration
+	calm       int
 }
 
 func (p pace) after(took time.Duration) pace {
 	switch gap := nextGap(p.gap, took); {
+	case took >= capWait/3 && p.calm > 0:
+		return pace{gap, sharedGap, calmPieces}
 	case took >= slowPiece:
-		return pace{gap, calmPieces}
+		return pace{gap, max(p.least, firstGap), calmPieces}
 	case p.calm > 0:
-		return pace{max(gap, firstGap), p.calm - 1}
+		return pace{max(gap, p.least), p.least, p.calm - 1}
 	default:
 		return pace{gap: gap}
 	}
@@ -54,7 +58,7 @@ func (p pace) after(took time.Duration) pace {
 
 // Trickle sends a large file to its disk while it is being written, and holds its writer just below the disk's
 // speed. Left to the kernel, gigabytes would be queued at once, and every sync on that disk would wait
-// behind them (journal/pacing-repairs.md). It makes nothing durable: the writer still syncs.
+// behind them (journal/decisions/pacing-repairs.md). It makes nothing durable: the writer still syncs.
 // It fails with ErrNoRoom before the file fills the disk.
 type Trickle struct {
 	file *os.File

@@ -100,3 +100,18 @@ func TestATrickleStillFindsALowCap(t *testing.T) {
 	}
 	require.Less(t, held, total/30)
 }
+
+func TestATrickleLeavesMoreOfACapThatOthersUse(t *testing.T) {
+	const limit = trickleBytes * time.Second / 110e6
+	var p pace
+	met := 0
+	for total := time.Duration(0); total < 5*time.Minute; total += p.gap {
+		var took time.Duration
+		if p.gap < limit {
+			took = capWait
+			met++
+		}
+		p = p.after(took)
+	}
+	require.LessOrEqual(t, met, 20)
+}

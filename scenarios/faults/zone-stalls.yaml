@@ -14,7 +14,6 @@ groups:
   - {name: five, data: 4MB, generation: any}
   - {name: large, data: 256MB, generation: any}
 faults:
-  # By then the archive has the loaded data. A new mirror would otherwise have to copy it.
-  - {at: 20s, do: pause, target: z0}
+  - {at: 5s, do: pause, target: z0}
   - {after: 400ms, do: resume, target: z0}
 steady: 3s

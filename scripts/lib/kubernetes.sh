@@ -17,9 +17,13 @@ before() {
   fi
   mkdir "$BED/images"
   (cd "$REPO/test/kubernetes" && CGO_ENABLED=0 go build -o "$BED/bin/" ./...)
-  (cd "$REPO" && CGO_ENABLED=0 go build -o "$BED/bin/" ./cmd/requorum-kubernetes && go build -o "$BED/bin/etcd" go.etcd.io/etcd/server/v3)
+  (cd "$REPO" && CGO_ENABLED=0 go build -ldflags=-s -o "$BED/bin/" ./cmd/requorum-kubernetes filippo.io/age/cmd/age-keygen && go build -o "$BED/bin/etcd" go.etcd.io/etcd/server/v3)
+  # requorum-broken is the same program, but that its members end as they start.
+  echo 'package main; import "os"; func init() { if len(os.Args) > 1 && os.Args[1] == "member" { os.Exit(1) } }' >"$BED/broken.go"
+  echo "{\"Replace\": {\"$REPO/cmd/requorum/broken.go\": \"$BED/broken.go\"}}" >"$BED/broken.json"
+  (cd "$REPO" && CGO_ENABLED=0 go build -ldflags=-s -overlay "$BED/broken.json" -o "$BED/bin/requorum-broken" ./cmd/requorum)
   "$REPO/scripts/image" "$BED/images/pause.tar" localhost/pause:drill "$BED/bin/pause"
-  "$REPO/scripts/image" "$BED/images/requorum.tar" localhost/requorum:dev "$BED"/bin/requorum{,-kubernetes}
+  "$REPO/scripts/image" "$BED/images/requorum.tar" localhost/requorum:dev "$BED"/bin/requorum{,-kubernetes,-broken}
   [ -n "${FROM:-}" ] || return 0
   mkdir "$BED/from"
   git -C "$REPO" archive "$FROM" | tar -x -C "$BED/from"
@@ -85,6 +89,8 @@ add_nodes() {
     ip route add "198.19.$i.0/24" via "198.18.1.$i"
     ip -n "${names[i]}" route add 198.19.64.0/18 dev eth0
     for ((j = 1; j <= $#; j++)); do ((i == j)) || ip -n "${names[i]}" route add "198.19.$j.0/24" via "198.18.1.$j"; done
+    # Each container's end syncs the whole file system under its layers. On a disk that others write to, that can take a minute.
+    mount --mkdir -t tmpfs -o size=1g tmpfs "nodes/${names[i]}/lib/containerd/io.containerd.snapshotter.v1.overlayfs"
     boot "${names[i]}"
   done
   await 180 "the nodes" kubectl wait --for condition=Ready --timeout 20s "${@/#/node/}"

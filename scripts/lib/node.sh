@@ -7,7 +7,7 @@ hostname "$name"
 mkdir -p "$own"/{lib,log,etc/cni,sysctl}
 mount --make-rprivate /
 mount -t tmpfs tmpfs /run
-mount --bind "$own/lib" /var/lib
+mount --rbind "$own/lib" /var/lib
 mount --bind "$own/log" /var/log
 mount -t sysfs -o ro sysfs /sys
 mount -t tmpfs tmpfs /sys/fs/cgroup

@@ -44,6 +44,7 @@ func (u user) requireExit(code int, text string, args ...string) {
 // follow starts an adoption under load, and then adds clients at the new address. Those at the old one stay.
 func (u user) follow(old *oldCluster, more ...string) *mover {
 	m, login := u.newMover(), ""
+	m.after = old.filledTo
 	if old.tls != nil {
 		login = "app"
 	}
@@ -86,8 +87,14 @@ func TestAdoptWithTLSAndAuth(t *testing.T) {
 	require.ErrorIs(t, err, rpctypes.ErrUserEmpty)
 	_, err = u.dialShop("app").Put(t.Context(), "elsewhere", "")
 	require.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
-	_, err = u.dialShop("", "--user", "app").Put(t.Context(), "elsewhere", "")
-	require.ErrorContains(t, err, "PermissionDenied")
+	certified := u.dialShop("", "--user", "app")
+	_, err = certified.Put(t.Context(), "elsewhere", "")
+	require.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
+	_, err = certified.Put(t.Context(), "app/certified", "")
+	require.NoError(t, err)
+	m.write(certified, true, writerRest)
+	_, err = u.dialShop("", "--user", "stranger").Put(t.Context(), "app/certified", "")
+	require.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
 	root := u.dialShop("", "--user", "root")
 	u.run("backup", "shop")
 	before, err := root.Put(t.Context(), "elsewhere", "")
@@ -182,6 +189,7 @@ func TestAbortAndAFileOfAdoptions(t *testing.T) {
 	old.requireAsItWas()
 	m.check(old.root)
 	u.requireExit(3, "aborted it", "adopt", "cutover", "shop")
+	require.Regexp(t, "(?s)began its adoption from .*ordered its cutover.*aborted its adoption", u.run("events", "shop"))
 
 	file := u.file(fmt.Sprintf("clusters:\n- {name: shop, from: [%q]}\n- {name: other, members: 5, from: [%q]}\n", old.urls[1], other.urls[0]))
 	u.run("adopt", "start", "-f", file)

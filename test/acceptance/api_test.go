@@ -97,15 +97,16 @@ func TestAPlatformProvisionsClustersThatItCannotRead(t *testing.T) {
 
 	var deeds []string
 	for _, e := range report[[]fleet.Event](t, u, "events", "--by", "portal") {
-		deeds = append(deeds, e.By+" "+string(e.Cluster)+" "+e.What)
+		what, _, _ := strings.Cut(e.What, " at revision ")
+		deeds = append(deeds, e.By+" "+string(e.Cluster)+" "+what)
 	}
 	require.Equal(t, []string{
 		"provisioner/portal billing created with 3 members", "provisioner/portal other changed members from 3 to 5",
-		"provisioner/portal billing deleted (UID " + created.UID + ")",
+		"provisioner/portal billing took a backup", "provisioner/portal billing deleted (UID " + created.UID + ")",
 	}, deeds)
 	events, err := provisioner.Events(ctx, "billing")
 	require.NoError(t, err)
-	require.Len(t, events, 2)
+	require.Len(t, events, 3)
 
 	u.run("revoke", "provisioner/portal")
 	u.eventually(func(t *assert.CollectT) {

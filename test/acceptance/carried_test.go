@@ -71,7 +71,6 @@ func (u user) keepUsing(conns []*grpc.ClientConn) (stop func()) {
 				if took := time.Since(began); took > longest {
 					longest, ended = took, time.Now()
 				}
-				time.Sleep(5 * time.Millisecond)
 			}
 			u.t.Logf("the longest round of client %d took %s, and ended at %s", i, longest, ended.Format(time.StampMilli))
 			return nil

@@ -137,6 +137,22 @@ func TestTheConsoleTellsOfAnIncidentThatEndedBeforeItBegan(t *testing.T) {
 	b.await(`document.querySelector('#login').hidden`)
 }
 
+func TestTheConsoleKeepsAClusterInViewAsThePageAboveItGrows(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Add(admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0"))
+	url, token, _ := user{t, drilltest.Binary(t), bed.Dir}.console()
+	b := newBrowser(t)
+	b.do(chromedp.EmulateViewport(390, 700), chromedp.Navigate(url+"/#token="+token))
+	b.await(`!document.querySelector('#fleet').hidden`)
+	// The browser's own anchoring holds on to whatever is at the top of the screen, which need not be the cluster.
+	b.do(chromedp.Evaluate[chromedp.Void](`document.body.style.overflowAnchor = 'none'; location.hash = '#cluster=shop'`))
+	b.awaitText("Evidence")
+	const inView = `document.querySelector('#cluster').getBoundingClientRect().top < innerHeight / 2`
+	b.await(inView)
+	b.do(chromedp.Evaluate[chromedp.Void](`document.querySelector('#banner').style.minHeight = '2000px'`))
+	b.await(inView)
+}
+
 func TestTheConsoleShowsAZoneLossOfThousands(t *testing.T) {
 	const clusters, lostQuorum, blocked, hurt = 4000, 600, 40, 1900
 	bed, order := admintest.Start(t), rand.New(rand.NewPCG(1, 1)).Perm(clusters)

@@ -219,6 +219,6 @@ func TestAFleetOnPlainHostsOutlivesItsLedger(t *testing.T) {
 		require.NoError(t, err, out)
 		require.Contains(t, out, "hello")
 	})
-	require.Contains(t, u.run("audit"), "its certificate was lost with the ledger")
+	require.Contains(t, u.run("audit"), "its evidence was lost with the ledger")
 	require.True(t, slices.ContainsFunc(report[[]hosts.MachineState](t, u, "machines"), func(m hosts.MachineState) bool { return m.ID == "in-d" && m.Volumes == 1 }))
 }

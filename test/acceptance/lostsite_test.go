@@ -17,12 +17,12 @@ import (
 	"requorum/internal/wire/access"
 )
 
-// objectsOf returns the contents of every file in the store whose path has one of the UIDs.
+// objectsOf returns the contents of every file in the store that lies under one of the UIDs.
 func objectsOf(t *testing.T, store string, uids ...fleet.ClusterUID) map[string]string {
 	all := map[string]string{}
 	require.NoError(t, filepath.WalkDir(store, func(path string, entry fs.DirEntry, _ error) error {
 		for _, uid := range uids {
-			if strings.Contains(path, string(uid)) && !entry.IsDir() {
+			if strings.Contains(path, "/"+string(uid)) && !entry.IsDir() {
 				content, err := os.ReadFile(path)
 				all[path] = string(content)
 				return err

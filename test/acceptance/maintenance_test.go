@@ -62,10 +62,15 @@ func TestMaintenanceMovesTheLeadAndCopiesNothing(t *testing.T) {
 	u.run("sim", "kill", rack)
 	time.Sleep(16 * time.Second) // a member that had crashed would have been given up by now
 	require.Contains(t, u.run("status"), rack+" until")
+	u.eventually(func(t *assert.CollectT) {
+		out, _ := u.try("status")
+		require.Contains(t, out, rack+" is in maintenance, and every cluster is writable")
+	})
 	u.run("sim", "revive", rack)
 	u.run("maintenance", "end", rack, "--wait", "150s")
 	u.await(message.Healthy, 1)
 	require.ElementsMatch(t, before, volumes())
+	require.Contains(t, u.run("events"), "ended the maintenance of "+rack)
 
 	// One that stays off is replaced when its time is up.
 	begin(rack, "8s")

@@ -72,3 +72,42 @@ func TestEveryOperatorReturnsOnANewHost(t *testing.T) {
 	})
 	u.run("join", filepath.Join(sites, "newcomer"), "--token-file", u.file(u.run("token")), "--gateway", "--name", "newcomer")
 }
+
+func TestOperatorsThatAllGetNewHostsAtOnceAreFound(t *testing.T) {
+	t.Parallel()
+	u, host, sites := onHosts(t)
+	names, args := []string{"op0", "op1", "op2"}, []string{"init", "--backup-url", t.TempDir(), "--endpoint", host + ":{port}"}
+	for i := range names {
+		args = append(args, "--operator", fmt.Sprint("z", i, "=", host, ":", 5000+10*i))
+	}
+	u.run(args...)
+	var stops []func()
+	for _, name := range names {
+		stops = append(stops, u.serve(filepath.Join(u.dir, "operators", name)))
+	}
+	u.eventually(func(t *assert.CollectT) {
+		floors, _ := filepath.Glob(filepath.Join(args[2], "~operators", "*", "*.floor")) // the pattern is well formed
+		require.Len(t, floors, len(names))
+	})
+	machine := filepath.Join(sites, "machine")
+	u.run("join", machine, "--token-file", u.file(u.run("token")), "--name", "m", "--zone", "z0", "--host", host, "--port", "5100")
+	u.serve(machine)
+	for _, stop := range stops {
+		stop()
+	}
+
+	newHost := "127.127." + strings.SplitN(host, ".", 3)[2]
+	for _, name := range names {
+		u.run("operators", "replace", name, "--host", newHost, "--out", filepath.Join(sites, name))
+	}
+	for _, name := range names {
+		u.serve(filepath.Join(sites, name))
+	}
+	u.eventually(func(t *assert.CollectT) {
+		for _, part := range append(names, "machine") {
+			require.Len(t, rpc.MovesOf(hosts.Site(filepath.Join(sites, part)).Credentials()), 2*len(names), part)
+		}
+		out, _ := u.try("ledger", "status") // it has no quorum
+		require.Equal(t, len(names), strings.Count(out, "holds no replica"), out)
+	})
+}

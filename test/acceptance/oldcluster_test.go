@@ -35,6 +35,8 @@ type oldCluster struct {
 	// from has the flags of `adopt start`.
 	from []string
 	root *clientv3.Client
+	// filledTo is the revision that a mover's watch leaves out the history up to, or zero.
+	filledTo int64
 }
 
 // ownEtcd builds the stock program of the etcd that members are made of.
@@ -154,6 +156,8 @@ type mover struct {
 	working context.Context
 	stop    context.CancelFunc
 	writers sync.WaitGroup
+	// after is the revision that its watch follows.
+	after int64
 
 	mu sync.Mutex
 	// acknowledged has the revision of each key that was put. No key is put twice.
@@ -163,7 +167,11 @@ type mover struct {
 	longest      time.Duration
 	longestAt    int64
 	broken       []string
+	// waits has each write that took over longWait. Those at the old address show whether it was the old cluster that stalled.
+	waits []string
 }
+
+const longWait, toTheMillisecond = 200 * time.Millisecond, "15:04:05.000"
 
 func (u user) newMover() *mover {
 	m := &mover{u: u, acknowledged: map[string]int64{}, watched: map[string]int64{}}
@@ -180,6 +188,7 @@ func (m *mover) write(c *clientv3.Client, timed bool, rest time.Duration) {
 			key := fmt.Sprint("app/kept/", name, "/", i)
 			ops := []clientv3.Op{clientv3.OpPut(key, "paid"), clientv3.OpPut("app/last", key), clientv3.OpDelete(fmt.Sprint("app/brief/", name, "/", i-30))}
 			var err error
+			began := time.Now()
 			if i%20 == 0 {
 				var lease *clientv3.LeaseGrantResponse
 				if lease, err = c.Grant(ctx, 5); err == nil {
@@ -192,6 +201,9 @@ func (m *mover) write(c *clientv3.Client, timed bool, rest time.Duration) {
 			}
 			cancel()
 			m.mu.Lock()
+			if took := time.Since(began); took > longWait && err == nil {
+				m.waits = append(m.waits, fmt.Sprintf("%s from %s (moved: %t, revision %d)", took.Round(time.Millisecond), began.Format(toTheMillisecond), timed, reply.Header.Revision))
+			}
 			if err == nil {
 				m.acknowledged[key] = reply.Header.Revision
 			} else if timed && m.working.Err() == nil {
@@ -231,7 +243,7 @@ func (m *mover) hold(c *clientv3.Client) {
 	}()
 	go func() {
 		var last int64
-		for news := range c.Watch(t.Context(), "app/kept/", clientv3.WithPrefix(), clientv3.WithRev(1)) {
+		for news := range c.Watch(t.Context(), "app/kept/", clientv3.WithPrefix(), clientv3.WithRev(m.after+1)) {
 			if news.Err() != nil {
 				m.complain("the watch ended: %v", news.Err())
 			}
@@ -288,4 +300,5 @@ func (m *mover) check(c *clientv3.Client) {
 	require.Len(t, held.Kvs, 1)
 	t.Logf("%d writes were acknowledged. At the new address %d failed, and the longest wait was %s, for revision %d",
 		len(m.acknowledged), m.failed, m.longest.Round(time.Millisecond), m.longestAt)
+	t.Log("long waits:", strings.Join(m.waits, "; "))
 }

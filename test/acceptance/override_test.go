@@ -46,12 +46,14 @@ func TestAnOverrideLapsesWhenItsPausedClusterServesAgain(t *testing.T) {
 		require.NoError(t, etcdctl("put", "later", "yes").Run())
 	})
 	require.Regexp(t, `lapsed +nothing`, u.run("overrides"))
+	u.await(message.Healthy, 1)
 
 	u.run("sim", "kill", "z0", "--volumes", "unreachable")
 	u.run("resume", "shop")
 	u.await(message.Blocked, 1)
 	u.run("sim", "revive", "z0")
-	u.await(message.Healthy, 2)
+	u.await(message.Healthy, 1)
+	require.Equal(t, fleet.Lapsed, report[[]fleet.Override](t, u, "overrides")[0].Outcome)
 	require.Equal(t, "yes", strings.TrimSpace(must(t, etcdctl("get", "later", "--print-value-only"))))
 }
 

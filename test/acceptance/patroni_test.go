@@ -144,7 +144,14 @@ func TestNoPatroniPrimaryStopsInAHotRecoveryOrARoll(t *testing.T) {
 		earlier = append(earlier, len(log()))
 	}
 	u.loseTheZone()
+	// A call that hangs on a dead member is logged only when it times out, so each primary must get round its loop again.
+	rounds := func(log func() string) int { return strings.Count(log(), "the leader with the lock") }
+	var done []int
+	for _, log := range logs {
+		done = append(done, rounds(log))
+	}
 	for i, log := range logs {
+		u.eventually(func(t *assert.CollectT) { require.Greater(t, rounds(log), done[i]) })
 		require.NotRegexp(t, "ERROR|WARNING", log()[earlier[i]:])
 	}
 	old := members()

@@ -255,7 +255,7 @@ func TestAGapInTheArchiveEndsByItselfAndRetentionIsByTime(t *testing.T) {
 	require.NoError(t, os.Remove(segments[0]))
 	u.run("up", "--detach")
 	oldest := restorable()
-	require.Greater(t, oldest, int64(1), "it rests on a snapshot")
+	require.Equal(t, int64(1), oldest, "the members still had the lost entries")
 	u.eventually(func(c *assert.CollectT) { require.Empty(c, report[api.Status](c, u, "status").Unarchived) })
 
 	// Its retention is its own, and the fleet's 24 snapshots would keep all of these.

@@ -2,13 +2,10 @@ package acceptance
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -30,21 +27,12 @@ func TestOneCommandRestoresALostSite(t *testing.T) {
 	u := up(t, site+"clusters: []")
 	restoreAll := []string{"restore", "--all", "--latest", "--accept-data-loss", "--reason", "the site burnt"}
 
-	writing, stop := context.WithCancel(t.Context())
-	defer stop()
 	client := lost.etcd()
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		for ; writing.Err() == nil; time.Sleep(100 * time.Millisecond) {
-			_, _ = client.Put(writing, "busy", "value") // the refusal shows that some got through
-			_, _ = lost.try("backup", "shop")
-		}
-	})
 	out, err := u.try(restoreAll...)
-	stop()
-	writer.Wait()
-	require.ErrorContains(t, err, "exit status 3", out)
-	require.Contains(t, out, "still writing to shop")
+	require.ErrorContains(t, err, "exit status 3", "the fleet runs, though it takes no write")
+	require.Contains(t, out, "--confirm-stopped")
+	require.Empty(t, report[[]struct{ Name string }](t, u, "list"))
+	restoreAll = append(restoreAll, "--confirm-stopped")
 
 	reached := lost.put(client, "only in the archive")
 	lost.awaitArchived(reached)

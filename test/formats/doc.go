@@ -7,7 +7,7 @@
 //
 // Each release's sample has two clusters. shop was recovered from the loss of a zone, and bank was overridden, so that
 // two of its volumes are kept. The key /before was put in both at first, and then /after-recovery and /after-override.
-// In 9e8158b's, shop also has three mirrors, a lease that holds /leased, and /archived, which was put after its last snapshot.
+// From 9e8158b on, shop also has three mirrors, a lease that holds /leased, and /archived, which was put after its last snapshot.
 //
 // 9e8158b-midway has three paused clusters, each with the key /before. recovering is Opening after the loss of
 // its machines. accepted is Closing, with an override that waits for the members' leases. decided is Opening

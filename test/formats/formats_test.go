@@ -44,14 +44,21 @@ var releases = map[string]contents{
 		"shop": {"/before": "first", "/after-recovery": "second"},
 		"bank": {"/before": "first", "/after-override": "third"},
 	},
-	"9e8158b": {
-		"shop": {"/before": "first", "/after-recovery": "second", "/leased": "held", "/archived": "fourth"},
-		"bank": {"/before": "first", "/after-override": "third"},
-	},
+	"9e8158b":  withLeaseAndArchive,
+	"ddde32ba": withLeaseAndArchive,
+}
+
+var withLeaseAndArchive = contents{
+	"shop": {"/before": "first", "/after-recovery": "second", "/leased": "held", "/archived": "fourth"},
+	"bank": {"/before": "first", "/after-override": "third"},
+}
+
+var volumesOfShop = map[string][]fleet.VolumeID{
+	"2d3517c": {"shop.1", "shop.2", "shop.3"}, "9e8158b": {"shop.1", "shop.2", "shop.3"}, "ddde32ba": {"shop.2", "shop.3", "shop.6"},
 }
 
 // mostOfShop is the zone that has two of its three members.
-var mostOfShop = map[string]string{"2d3517c": "z2", "9e8158b": "z0"}
+var mostOfShop = map[string]string{"2d3517c": "z2", "9e8158b": "z0", "ddde32ba": "z2"}
 
 func TestMain(m *testing.M) { drilltest.Main(m) }
 
@@ -65,7 +72,7 @@ func TestAFleetThatAReleaseLeftComesBackWhole(t *testing.T) {
 			require.NoError(t, os.CopyFS(backups, os.DirFS(filepath.Join(f.dir, "backups", "shop"))))
 
 			f.run("up", "--detach")
-			for name, volumes := range map[fleet.ClusterName][]fleet.VolumeID{"shop": {"shop.1", "shop.2", "shop.3"}, "bank": {"bank.1", "bank.5", "bank.6"}} {
+			for name, volumes := range map[fleet.ClusterName][]fleet.VolumeID{"shop": volumesOfShop[release], "bank": {"bank.1", "bank.5", "bank.6"}} {
 				f.await(name, 2)
 				record := read[access.Explanation](t, f, "explain", string(name)).Record
 				require.EqualValues(t, 2, record.Generation, "%s needs no recovery", name)
@@ -112,7 +119,16 @@ func TestAFleetThatAReleaseLeftComesBackWhole(t *testing.T) {
 
 func TestTheLeaseMirrorsAndArchiveOfAReleaseStillServe(t *testing.T) {
 	t.Parallel()
-	f := unpack(t, "9e8158b", releases["9e8158b"])
+	for _, release := range []string{"9e8158b", "ddde32ba"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			useLeaseMirrorsAndArchive(t, release)
+		})
+	}
+}
+
+func useLeaseMirrorsAndArchive(t *testing.T, release string) {
+	f := unpack(t, release, releases[release])
 	f.run("up", "--detach")
 	f.await("shop", 2)
 	leased, err := f.client("shop").Get(t.Context(), "/leased")
@@ -127,7 +143,7 @@ func TestTheLeaseMirrorsAndArchiveOfAReleaseStillServe(t *testing.T) {
 	f.await("restored", 1)
 
 	t.Log("the old mirrors stand in for two lost volumes")
-	f.run("sim", "kill", "z0", "--volumes", "lose")
+	f.run("sim", "kill", mostOfShop[release], "--volumes", "lose")
 	f.await("shop", 3)
 	require.Len(t, read[[]fleet.Override](t, f, "overrides"), 1)
 	f.run("audit")

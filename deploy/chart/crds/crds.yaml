@@ -18,6 +18,7 @@ spec:
         - {name: Synced, type: string, jsonPath: '.status.conditions[?(@.type=="Synced")].status'}
         - {name: Plan, type: string, jsonPath: .status.plan}
         - {name: Adoption, type: string, jsonPath: .status.adoption.stage, priority: 1}
+        - {name: Lag, type: integer, jsonPath: .status.adoption.lag, priority: 1}
         - {name: Endpoint, type: string, jsonPath: .status.endpoint, priority: 1}
         - {name: Age, type: date, jsonPath: .metadata.creationTimestamp}
       schema:
@@ -34,6 +35,11 @@ spec:
               properties:
                 members: {type: integer, enum: [3, 5], default: 3}
                 priority: {type: integer, minimum: -1000000, maximum: 1000000, description: Higher recovers first.}
+                labels:
+                  type: object
+                  maxProperties: 14
+                  additionalProperties: {type: string, maxLength: 63}
+                  description: The cluster's labels in the fleet, by which the commands and the API select it.
                 quota:
                   type: string
                   pattern: '^[0-9]{1,12}(\.[0-9]{1,3})?(Ki|Mi|Gi|k|M|G)?$'
@@ -74,7 +80,7 @@ spec:
                       type: string
                       enum: [Follow, Cutover, Abort]
                       default: Follow
-                      description: With Follow, this cluster keeps a copy, and passes its clients' calls to the old one. Cutover can't be undone once it is done.
+                      description: With Follow, this cluster keeps a copy, and passes its clients' calls to the old one. It also takes back a Cutover that is not yet done.
               x-kubernetes-validations:
                 - {rule: '!has(self.layout) || size(self.layout) == self.members || oldSelf.hasValue()', optionalOldSelf: true, message: the layout needs one place for each member}
                 - {rule: '!has(self.adopt) || has(oldSelf.adopt)', message: only a new cluster can adopt}
@@ -82,6 +88,8 @@ spec:
               type: object
               properties:
                 observedGeneration: {type: integer}
+                fleet: {type: string, description: The namespace of the fleet that serves it.}
+                name: {type: string, description: 'What the commands, the alerts and a DataLossOverride call it.'}
                 uid: {type: string}
                 state: {type: string}
                 generation: {type: integer, description: Each recovery raises it.}
@@ -90,9 +98,14 @@ spec:
                 adoption:
                   type: object
                   properties:
+                    uid: {type: string}
                     orderedGeneration: {type: integer}
                     stage: {type: string}
-                    message: {type: string}
+                    message: {type: string, description: 'What it is doing, or why it failed.'}
+                    refusal: {type: string, description: Why the fleet has not taken the latest goal.}
+                    lag: {type: integer, description: How many of the old cluster's entries the copy lacks.}
+                    version: {type: string, description: The old cluster's.}
+                    revision: {type: integer, description: The old cluster's last.}
                 plan: {type: string, description: 'While blocked, the plan that a DataLossOverride must name.'}
                 guaranteedIndex: {type: integer}
                 guaranteedRevision: {type: integer, description: Every write up to this survives that plan.}
@@ -141,7 +154,7 @@ spec:
               x-kubernetes-validations:
                 - {rule: self == oldSelf, message: an override can't be changed}
               properties:
-                cluster: {type: string, maxLength: 48}
+                cluster: {type: string, maxLength: 63, description: The status.name of its EtcdCluster.}
                 plan: {type: string, maxLength: 80}
                 reason: {type: string, minLength: 1, maxLength: 1000}
                 author: {type: string, minLength: 1, maxLength: 256, description: Your name in `kubectl auth whoami`.}

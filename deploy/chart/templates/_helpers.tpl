@@ -35,6 +35,12 @@ labels: {{ merge (last .) ((first .).podLabels | default dict) | toJson }}
 annotations: {{ (first .).podAnnotations | default dict | toJson }}
 {{- end -}}
 
+{{- define "requorum.affinity" -}}
+{{- with .affinity -}}
+affinity: {{ toJson . }}
+{{- end -}}
+{{- end -}}
+
 {{- define "requorum.container" -}}
 image: {{ .Values.image | quote }}
 imagePullPolicy: {{ .Values.imagePullPolicy }}
@@ -101,7 +107,7 @@ volumeMounts:
     resources: {requests: {storage: {{ .storage }}}}
 {{- end -}}
 
-{{/* An old gateway stays until Kubernetes has led every Service to the new one. The last release had one for each cluster. */}}
+{{/* An old gateway stays until Kubernetes has led every Service to the new one. Release 9e8158b made one for each cluster. */}}
 {{- define "requorum.gatewayOverlap" -}}
 {{- $services := 0 -}}
 {{- range (lookup "v1" "Service" .Release.Namespace "").items -}}

@@ -13,6 +13,7 @@ spec:
       {{- include "requorum.pod" . | nindent 6 }}
       serviceAccountName: requorum-controller
       nodeSelector: {{ toJson .Values.controller.nodeSelector }}
+      {{- include "requorum.affinity" .Values.controller | nindent 6 }}
       tolerations:
         - {key: node.kubernetes.io/unreachable, operator: Exists, effect: NoExecute, tolerationSeconds: 10}
         - {key: node.kubernetes.io/not-ready, operator: Exists, effect: NoExecute, tolerationSeconds: 10}
@@ -26,6 +27,8 @@ spec:
           args:
             - --namespace=$(NAMESPACE)
             - {{ print "--operator-zones=" (include "requorum.operatorZones" .) | quote }}
+            - --tenant-namespaces={{ .Values.tenantNamespaces | default false }}
+            - --release-cluster-ips={{ .Values.gateway.releaseClusterIPs | default false }}
           env: [{name: REQUORUM_DIR, value: /tmp/fleet}, {{ include "requorum.namespace" . }}]
           resources: {{ toJson .Values.controller.resources }}
           volumeMounts: [{name: tmp, mountPath: /tmp}]

@@ -20,12 +20,15 @@ spec:
     rollingUpdate: {maxSurge: 10%, maxUnavailable: 0}
   template:
     metadata:
-      {{- include "requorum.podMetadata" (list .Values.gateway (dict "requorum.dev/part" "gateway")) | nindent 6 }}
+      {{- include "requorum.podMetadata" (list .Values.gateway (dict "requorum.dev/part" "gateway" "requorum.dev/serves-tenants" "true")) | nindent 6 }}
     spec:
       {{- include "requorum.pod" . | nindent 6 }}
       serviceAccountName: requorum-gateway
+      # Kubernetes fills this in otherwise, and it would outlast a rollback to a chart with no such account.
+      serviceAccount: requorum-gateway
       automountServiceAccountToken: false
       nodeSelector: {{ toJson .Values.gateway.nodeSelector }}
+      {{- include "requorum.affinity" .Values.gateway | nindent 6 }}
       tolerations: [{operator: Exists}]
       initContainers:
         {{- include "requorum.checkHome" (list $ $.Values.gateway.resources) | nindent 8 }}

@@ -17,15 +17,22 @@ spec:
       {{- include "requorum.pod" $ | nindent 6 }}
       {{- include "requorum.stateful" $.Values.machines | nindent 6 }}
       serviceAccountName: requorum-machine
+      # Kubernetes fills this in otherwise, and it would outlast a rollback to a chart with no such account.
+      serviceAccount: requorum-machine
       automountServiceAccountToken: false
       nodeSelector: {{ merge (dict "topology.kubernetes.io/zone" (toString $zone)) ($.Values.machines.nodeSelector | default dict) | toJson }}
       affinity:
+        {{- range $kind, $terms := $.Values.machines.affinity }}
+        {{ $kind }}: {{ toJson $terms }}
+        {{- end }}
+        {{- if not ($.Values.machines.affinity).podAntiAffinity }}
         podAntiAffinity:
           preferredDuringSchedulingIgnoredDuringExecution:
             - weight: 100
               podAffinityTerm:
                 topologyKey: kubernetes.io/hostname
                 labelSelector: {matchLabels: {requorum.dev/part: machine}}
+        {{- end }}
       initContainers:
         {{- include "requorum.checkHome" (list $ $.Values.machines.resources) | nindent 8 }}
         # Each pod joins again, since its address is new. Its node is its rack. Only one pod can have
@@ -60,5 +67,16 @@ apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: requorum-machines}
 spec:
-  maxUnavailable: 1
-  selector: {matchLabels: {requorum.dev/part: machine}}
+  # All but one. A pod that the controller has labelled counts as unavailable.
+  minAvailable: {{ max 0 (sub (mul (len .Values.zones) .Values.machines.perZone) 1) }}
+  selector:
+    matchLabels: {requorum.dev/part: machine}
+    matchExpressions: [{key: requorum.dev/eviction, operator: DoesNotExist}]
+---
+# These have a voter of a cluster that can spare none.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: requorum-held}
+spec:
+  minAvailable: {{ mul (len .Values.zones) .Values.machines.perZone }}
+  selector: {matchLabels: {requorum.dev/part: machine, requorum.dev/eviction: held}}

@@ -27,12 +27,13 @@ spec:
     matchLabels: {requorum.dev/part: operator, requorum.dev/zone: {{ $zone | quote }}}
   template:
     metadata:
-      {{- include "requorum.podMetadata" (list $.Values.operators (dict "requorum.dev/part" "operator" "requorum.dev/zone" (toString $zone))) | nindent 6 }}
+      {{- include "requorum.podMetadata" (list $.Values.operators (dict "requorum.dev/part" "operator" "requorum.dev/serves-tenants" "true" "requorum.dev/zone" (toString $zone))) | nindent 6 }}
     spec:
       {{- include "requorum.pod" $ | nindent 6 }}
       {{- include "requorum.stateful" $.Values.operators | nindent 6 }}
       serviceAccountName: requorum-operator
       nodeSelector: {{ merge (dict "topology.kubernetes.io/zone" (toString $zone)) ($.Values.operators.nodeSelector | default dict) | toJson }}
+      {{- include "requorum.affinity" $.Values.operators | nindent 6 }}
       initContainers:
         {{- include "requorum.checkHome" (list $ $.Values.operators.resources) | nindent 8 }}
         - name: prepare

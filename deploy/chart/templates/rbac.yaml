@@ -18,14 +18,15 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: Role
 metadata: {name: requorum-controller}
 rules:
-  - {apiGroups: [requorum.dev], resources: [etcdclusters], verbs: [get, list, watch, update]}
+  - {apiGroups: [requorum.dev], resources: [etcdclusters], verbs: [get, list, watch, patch]}
   - {apiGroups: [requorum.dev], resources: [datalossoverrides], verbs: [list, watch]}
   - {apiGroups: [requorum.dev], resources: [etcdclusters/status, datalossoverrides/status], verbs: [update]}
   - {apiGroups: [""], resources: [services, secrets], verbs: [get, list, watch, create, update]}
   - {apiGroups: [""], resources: [services], verbs: [delete]}
-  - {apiGroups: [""], resources: [pods], verbs: [list, watch]}
+  - {apiGroups: [""], resources: [pods], verbs: [list, watch, patch]}
   - {apiGroups: [""], resources: [pods/status], verbs: [update]}
-  - {apiGroups: [""], resources: [pods/eviction, events], verbs: [create]}
+  - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
+  - {apiGroups: [events.k8s.io], resources: [events], verbs: [create, patch]}
   - {apiGroups: [apps], resources: [statefulsets], verbs: [list, watch]}
   # To replace an operator that is stuck on a lost node. No machine's pod or disk is among these.
   {{- range splitList "," (include "requorum.operatorZones" .) }}

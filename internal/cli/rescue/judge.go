@@ -94,9 +94,9 @@ type Volume struct {
 }
 
 var notChecked = []string{
-	"that no directory is an older copy of itself, or has lost the end of its log: that needs a fleet's floors and start counters",
+	"that no directory is an older copy of itself, or has lost the end of its log: that needs a fleet's record of how far each log had reached",
 	"that each is the member's current disk, and that no later recovery replaced this cluster: that needs a fleet's ledger",
-	"that members which were not given are stopped: a fleet fences them with a lease",
+	"that members which were not given are stopped: in a fleet they would lose their permission to serve",
 }
 
 // ours reports whether the directory belongs, or may belong, to the cluster being rescued.

@@ -66,7 +66,7 @@ func Audit(h api.History, rebuilds ...time.Time) []Finding {
 	if h.Record.SkipTo > h.Record.Generation || slices.ContainsFunc(rebuilds, decided.Before) {
 		lostAt(h.Record.Generation)
 	} else if previous.Generation < h.Record.Generation && !h.Record.Inherited {
-		findings = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: h.Record.Generation, Kind: "recovery", Problem: "it has no certificate"})
+		findings = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: h.Record.Generation, Kind: "recovery", Problem: "it has no record"})
 	}
 	return findings
 }
@@ -94,11 +94,11 @@ func checkLineage(record fleet.Cluster, previous, c fleet.Certificate) string {
 	case c.Case.Opened < opened:
 		return fmt.Sprintf("it keeps the writes of generation %d, but generation %d had opened", c.Case.Opened, opened)
 	case previous.Generation != 0 && previous.Generation != follows && follows != 0:
-		return fmt.Sprintf("the certificate before it is of generation %d", previous.Generation)
+		return fmt.Sprintf("the record before it is of generation %d", previous.Generation)
 	case c.Case.Opened != 0 && c.Case.Closing != follows:
 		return fmt.Sprintf("its volumes were sealed for generation %d, not for the one before it", c.Case.Closing)
 	case c.Case.Earlier != nil && previous.Generation != 0 && !c.Case.Lapsed.Has(previous.Generation) && !same(*c.Case.Earlier, previous.Origin):
-		return fmt.Sprintf("it misquotes the certificate of generation %d", previous.Generation)
+		return fmt.Sprintf("it misquotes the record of generation %d", previous.Generation)
 	}
 	return ""
 }
@@ -122,7 +122,7 @@ func checkDecision(c fleet.Certificate) string {
 	default:
 		verdict := evidence.Judge(c.Case)
 		if verdict.Origin == nil {
-			return "its testimony proves no source, and it has no override: " + verdict.Why
+			return "its evidence proves no source, and it has no override: " + verdict.Why
 		}
 		proved = *verdict.Origin
 	}
@@ -130,19 +130,19 @@ func checkDecision(c fleet.Certificate) string {
 	case !same(took.Backup, proved.Backup):
 		return "it restores a backup other than the one that was approved"
 	case proved.Backup == nil && (took.Source != proved.Source || !same(took.Log, proved.Log)):
-		return fmt.Sprintf("it starts from %s at %v, and its testimony leads to %s at %v", took.Source, took.Log.Last, proved.Source, proved.Log.Last)
+		return fmt.Sprintf("it starts from %s at %v, and its evidence leads to %s at %v", took.Source, took.Log.Last, proved.Source, proved.Log.Last)
 	case took.Archived != proved.Archived || proved.FromArchive() && !same(took.Log, proved.Log):
-		return "it takes other entries from the archive than its testimony leads to"
+		return "it takes other entries from the archive than its evidence leads to"
 	case !same(took.Tail, proved.Tail):
-		return "its tail is not the one that its testimony leads to"
+		return "the entries that it adds are not those that its evidence leads to"
 	case took.Hot != proved.Hot || !same(took.Opening, proved.Opening):
 		return "its source can't keep running, or not with those opening entries"
 	case took.Committed != proved.Committed || !same(took.Memberships, proved.Memberships):
-		return "its committed entry or its memberships are not those in its testimony"
+		return "its committed entry or its memberships are not those in its evidence"
 	case max(took.Revoke.Bound, took.Revoke.UpTo) < proved.Revoke.Bound:
 		return fmt.Sprintf("it waits out leases of %s, and its override says %s", max(took.Revoke.Bound, took.Revoke.UpTo), proved.Revoke.Bound)
 	case took.MinRevision != proved.MinRevision:
-		return fmt.Sprintf("it moves the revision to %d, and its testimony calls for %d", took.MinRevision, proved.MinRevision)
+		return fmt.Sprintf("it moves the revision to %d, and its evidence calls for %d", took.MinRevision, proved.MinRevision)
 	}
 	return ""
 }

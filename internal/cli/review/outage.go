@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
 )
@@ -53,7 +54,11 @@ func Outages(h api.History) []Outage {
 		if record.Lapsed.Has(c.Generation) {
 			continue
 		}
-		o.To, o.Source, o.Backup, o.Override = c.Generation, c.Origin.Source, c.Origin.Backup, cmp.Or(c.Override, o.Override)
+		o.To, o.Source, o.Backup = c.Generation, c.Origin.Source, c.Origin.Backup
+		if c.Override != nil {
+			o.Override = new(*c.Override)
+			o.Override.Block = evidence.CarriedOut(c).Block
+		}
 		o.Path, o.Testified = c.Path(), Testified(c)
 		for _, opened := range record.Openings {
 			if opened.Generation == c.Generation {

@@ -75,7 +75,7 @@ func TestAuditTellsACertificateThatARebuildLostFromOneThatIsMissing(t *testing.T
 	require.Equal(t, append(want, Finding{"a", 1005, "recovery", ""}), Audit(h))
 
 	h.Record.Generation++
-	require.Equal(t, "it has no certificate", Audit(h)[3].Problem)
+	require.Equal(t, "it has no record", Audit(h)[3].Problem)
 	h.Certificates[1].Generation, h.Record.Generation = 4, 4
 	require.Contains(t, Audit(h)[1].Problem, "is of generation 1", "no rebuild explains the gap")
 }
@@ -91,11 +91,11 @@ func TestAuditKnowsARebuildByTheFirstReleaseFromItsTime(t *testing.T) {
 	require.Contains(t, Audit(h, noon.Add(2*time.Hour))[1].Problem, "is of generation 1", "the gap was there before")
 
 	h.Record.Generation++
-	require.Equal(t, "it has no certificate", Audit(h, rebuilt)[3].Problem, "a certificate was written since")
+	require.Equal(t, "it has no record", Audit(h, rebuilt)[3].Problem, "a certificate was written since")
 	h.Certificates, h.Record.Openings = nil, []fleet.OpenedAt{{Generation: 4, At: noon.Add(time.Hour)}}
-	require.Equal(t, "it has no certificate", Audit(h, rebuilt)[0].Problem, "it opened since")
+	require.Equal(t, "it has no record", Audit(h, rebuilt)[0].Problem, "it opened since")
 	h.Record.Openings, h.Record.Made = nil, 7
-	require.Equal(t, "it has no certificate", Audit(h, rebuilt)[0].Problem, "the first release never knew it")
+	require.Equal(t, "it has no record", Audit(h, rebuilt)[0].Problem, "the first release never knew it")
 }
 
 func TestAuditCatchesWrongDecisions(t *testing.T) {
@@ -115,7 +115,7 @@ func TestAuditCatchesWrongDecisions(t *testing.T) {
 		"generation 2 had opened":    func(c certificates) certificates { c[2].Case = fleet.Case{UID: "u"}; return c },
 		"about cluster other":        func(c certificates) certificates { c[0].Case.UID = "other"; return c },
 		"is of generation 1":         func(c certificates) certificates { return certificates{c[0], c[2]} },
-		"it has no certificate":      func(c certificates) certificates { return c[:2] },
+		"it has no record":           func(c certificates) certificates { return c[:2] },
 	} {
 		h := history(t)
 		h.Certificates = forge(h.Certificates)

@@ -7,10 +7,17 @@ import (
 	"requorum/internal/wire/api"
 )
 
-// CheckAdoptee refuses a spec that is wrong, or that the fleet has no room for with a database of that size.
+// CheckAdoptee refuses a spec that is wrong, that has a lost cluster's name, or that the fleet has no room for with a database of that size.
 func (s *Server) CheckAdoptee(ctx context.Context, spec fleet.Spec, bytes int64) error {
 	if err := checkSpec(spec); err != nil {
 		return err
+	}
+	// Its old etcd may have started again with no keys, and the lost data would pass for an earlier cluster's.
+	_, own := s.Store.Peek(spec.Name)
+	if lost, err := s.findInherited(ctx, []fleet.ClusterName{spec.Name}, map[fleet.ClusterName]fleet.Spec{spec.Name: spec}); err != nil {
+		return err
+	} else if len(lost) > 0 && !own {
+		return fleet.Refuse(fleet.Mismatch, "the backup store has a lost fleet's cluster named %s. Restore that, or adopt under another name. To free the name, `apply` it and then `delete` it", spec.Name)
 	}
 	spec.Seed = &fleet.Backup{Bytes: bytes}
 	specs := map[fleet.ClusterName]fleet.Spec{spec.Name: spec}
@@ -34,6 +41,11 @@ func (s *Server) CreateAdoptee(ctx context.Context, uid fleet.ClusterUID, spec f
 	if err != nil {
 		return err
 	}
+	release, err := s.claimRoom(ctx, map[fleet.ClusterName]fleet.Spec{spec.Name: spec})
+	if err != nil {
+		return err
+	}
+	defer release()
 	c := fleet.NewCluster(uid, spec)
 	c.Seats = seats[spec.Name]
 	return s.create(ctx, order, c)

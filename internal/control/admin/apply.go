@@ -14,6 +14,7 @@ import (
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -26,7 +27,7 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	if err := s.Store.Sync(ctx); err != nil {
 		return api.Applied{}, err
 	}
-	applied, err := compare(s.Store.All(), req.Specs)
+	applied, err := compare(slices.Collect(s.Store.Each), req.Specs)
 	if err != nil {
 		return api.Applied{}, err
 	}
@@ -39,7 +40,8 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 		return api.Applied{}, err
 	}
 	seeded := slices.ContainsFunc(req.Specs, func(spec fleet.Spec) bool { return spec.Seed != nil })
-	if rpc.Caller(ctx).Role == pki.Provisioner && (seeded || len(fleetWide) > 0) {
+	provisioner := rpc.Caller(ctx).Role == pki.Provisioner
+	if provisioner && (seeded || len(fleetWide) > 0) {
 		return api.Applied{}, fleet.Refuse(fleet.Denied, "only an admin may import data, or change a setting of the whole fleet")
 	}
 	applied.Fields = append(applied.Fields, fleetWide...)
@@ -57,10 +59,20 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	for _, name := range slices.Sorted(maps.Keys(inherited)) {
 		applied.Inherited = append(applied.Inherited, api.Inherited{Cluster: name, Restore: inherited[name].RestoreArguments()})
 	}
+	for _, name := range applied.Created {
+		if err := fleetfile.CheckNewName(name); err != nil && specs[name].Seed == nil && inherited[name].UID == "" {
+			return api.Applied{}, err
+		}
+	}
 	seats, err := s.layOut(ctx, applied.Created, specs)
 	if err != nil || req.DryRun {
 		return applied, err
 	}
+	release, err := s.claimRoom(ctx, specs)
+	if err != nil {
+		return api.Applied{}, err
+	}
+	defer release()
 	rebuilt, err := s.Store.WasRebuilt(ctx)
 	if err != nil {
 		return api.Applied{}, err
@@ -70,7 +82,8 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 		return api.Applied{}, err
 	}
 	deeds := describeChanges(applied.Fields)
-	if req.Rebalance != nil || req.Mirror != nil || req.SuspectAfter != 0 {
+	// A provisioner's file only repeats the settings, and an admin may have changed them since they were read.
+	if !provisioner && (req.Rebalance != nil || req.Mirror != nil || req.SuspectAfter != 0) {
 		if _, err := s.Store.CarryOnSettings(ctx, did(ctx, order, deeds[""]), func(s *fleet.Settings) (bool, error) {
 			changes, err := adoptSettings(s, req)
 			return len(changes) > 0, err
@@ -91,7 +104,7 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 			if err != nil {
 				return err
 			}
-			return s.create(writing, did(ctx, order, fmt.Sprintf("created with %d members", c.Spec.Members)), c)
+			return s.create(writing, did(ctx, order, describeCreation(c.Spec)), c)
 		})
 	}
 	// Those that are unchanged note the order too, or an earlier one that is late would change them.
@@ -135,10 +148,10 @@ func adopt(c *fleet.Cluster, spec fleet.Spec) (changed bool, err error) {
 }
 
 // compare sorts the specs by what applying them would do.
-func compare(records []ledger.Record, specs []fleet.Spec) (api.Applied, error) {
-	existing := map[fleet.ClusterName]fleet.Cluster{}
+func compare(records []*ledger.Record, specs []fleet.Spec) (api.Applied, error) {
+	existing := make(map[fleet.ClusterName]*ledger.Record, len(records))
 	for _, r := range records {
-		existing[r.Spec.Name] = r.Cluster
+		existing[r.Spec.Name] = r
 	}
 	none := []fleet.ClusterName{}
 	applied, listed := api.Applied{Created: none, Changed: none, Unchanged: none, Unlisted: none}, map[fleet.ClusterName]bool{}
@@ -150,11 +163,11 @@ func compare(records []ledger.Record, specs []fleet.Spec) (api.Applied, error) {
 			return api.Applied{}, fleet.Refuse(fleet.Invalid, "%s is listed twice", spec.Name)
 		}
 		listed[spec.Name] = true
-		c, exists := existing[spec.Name]
-		if !exists {
+		if existing[spec.Name] == nil {
 			applied.Created = append(applied.Created, spec.Name)
 			continue
 		}
+		c := existing[spec.Name].Cluster // adopt changes only this copy
 		if applied.Fields = append(applied.Fields, changes(c.Spec, spec)...); relaidOut(c.Spec, spec) {
 			applied.LayoutIgnored = append(applied.LayoutIgnored, spec.Name)
 		}

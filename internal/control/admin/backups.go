@@ -31,6 +31,7 @@ func (s *Server) backUp(ctx context.Context, req api.BackUpRequest) (fleet.Backu
 	}
 	taken, err := s.BackUp(ctx, req)
 	if err == nil {
+		s.Store.ListChange(ctx, req.Cluster, fmt.Sprintf("took a backup at revision %d", taken.Revision))
 		s.flush(ctx, req.ClusterRef) // the revisions before the snapshot, too
 	}
 	return taken, err
@@ -44,22 +45,73 @@ func (s *Server) listBackups(ctx context.Context, ref message.ClusterRef) ([]fle
 	return s.Backups.List(ctx, cluster)
 }
 
-func (s *Server) erase(ctx context.Context, ref message.ClusterRef) (int, error) {
-	cluster, err := inStore(ref)
+func (s *Server) erase(ctx context.Context, req api.EraseRequest) (int, error) {
+	cluster, err := inStore(req.ClusterRef)
 	if err != nil {
 		return 0, err
 	}
-	switch record, err := s.get(ctx, ref.Cluster); {
+	record, err := s.get(ctx, req.Cluster)
+	switch {
 	case fleet.ReasonOf(err) == fleet.NotFound:
 	case err != nil:
 		return 0, err
-	case record.UID == ref.UID && record.Deleting:
-		return 0, fleet.Refuse(fleet.Busy, "%s is still being deleted, and its backups can be erased once that is done", ref.Cluster)
-	case record.UID == ref.UID, restsOn(record.Cluster, cluster):
-		return 0, fleet.Refuse(fleet.Mismatch, "%s exists and rests on those backups: only a deleted cluster's can be erased", ref.Cluster)
+	case record.UID == req.UID && record.Deleting:
+		return 0, fleet.Refuse(fleet.Busy, "%s is still being deleted, and its backups can be erased once that is done", req.Cluster)
+	case record.UID == req.UID, restsOn(record.Cluster, cluster):
+		return 0, fleet.Refuse(fleet.Mismatch, "%s exists and rests on those backups: only a deleted cluster's can be erased", req.Cluster)
 	}
-	slog.Warn("asked to erase backups", "by", rpc.Caller(ctx), "cluster", ref.Cluster, "uid", ref.UID)
-	return s.Backups.Erase(ctx, cluster)
+	deleted, err := s.checkEnded(ctx, cluster, record.UID, req.ConfirmedStopped)
+	if err != nil {
+		return 0, err
+	}
+	slog.Warn("asked to erase backups", "by", rpc.Caller(ctx), "cluster", req.Cluster, "uid", req.UID)
+	erased, err := s.Backups.Erase(ctx, cluster, record.Cluster)
+	if !deleted && (err == nil || fleet.ReasonOf(err) == fleet.NotFound) {
+		return erased, s.Backups.NoteErased(ctx, cluster)
+	}
+	return erased, err
+}
+
+// checkEnded refuses to erase what a running cluster may need, in whichever fleet. It reports whether the store shows no undeleted cluster there.
+func (s *Server) checkEnded(ctx context.Context, c backup.Cluster, live fleet.ClusterUID, confirmedStopped bool) (deleted bool, _ error) {
+	mayRun := fleet.Refuse(fleet.Unsealed, "the store does not show that this %s was deleted, so another fleet may still run it. Once you know that it is off for good, add --confirm-stopped", c.Name)
+	if err := s.tellDeletions(ctx, c.Name); err != nil {
+		return false, err
+	}
+	if c.UID == backup.Imported {
+		inUse, _, err := s.Backups.Seeds(ctx, c.Name)
+		if len(inUse) > 0 && live != "" {
+			return true, fleet.Refuse(fleet.Mismatch, "%s exists and rests on those backups, until its retention gives them up", c.Name)
+		} else if len(inUse) > 0 && !confirmedStopped {
+			return true, mayRun
+		}
+		if err == nil {
+			err = s.Backups.CheckNoDeletedBase(ctx, c.Name)
+		}
+		return true, err
+	}
+	if a, err := s.Backups.Account(ctx, c); !a.Deleted.IsZero() {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	e, err := s.estateOf(ctx, c.Name)
+	left := e.find(c.UID)
+	if err == nil && left.UID != "" && left.Successor == "" && !confirmedStopped {
+		return false, mayRun
+	}
+	return left.UID == "", err
+}
+
+// tellDeletions gives the store those of a name that it has yet to hear of.
+func (s *Server) tellDeletions(ctx context.Context, name fleet.ClusterName) error {
+	untold, err := s.Store.UntoldDeletions(ctx)
+	for _, last := range untold {
+		if last.Record.Spec.Name == name {
+			_ = s.Backups.PutDeletion(ctx, last) // a full store takes none, and the person's word then stands in
+		}
+	}
+	return err
 }
 
 // restsOn reports whether a cluster was, or is about to be, imported or restored from one of those backups.

@@ -11,6 +11,8 @@ import (
 	"requorum/internal/wire/api"
 )
 
+const labelsField = "labels"
+
 // changes lists the fields of a cluster's spec that differ, by their names in a fleet file.
 func changes(was, is fleet.Spec) (all []api.FieldChange) {
 	field := func(name string, from, to any) {
@@ -20,7 +22,7 @@ func changes(was, is fleet.Spec) (all []api.FieldChange) {
 	}
 	field("members", was.Members, is.Members)
 	field("priority", was.Priority, is.Priority)
-	field("labels", cmp.Or(was.Labels.String(), "none"), cmp.Or(is.Labels.String(), "none"))
+	field(labelsField, cmp.Or(was.Labels.String(), "none"), cmp.Or(is.Labels.String(), "none"))
 	field("quota", quota(was.Tuning.QuotaBytes), quota(is.Tuning.QuotaBytes))
 	field("compaction", was.Tuning.Compaction, is.Tuning.Compaction)
 	field("retention", was.Retention, is.Retention)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"path"
 	"slices"
 
 	"requorum/internal/core/fleet"
@@ -36,14 +37,33 @@ func (s *Server) drain(ctx context.Context, req api.DrainRequest) (reply api.Dra
 		if err := cmp.Or(checkDrain(view.Machines, s.records(), was, req), checkBytesToDrain(s.records(), view, was, req)); err != nil {
 			return false, err
 		}
-		settings.Drained = slices.DeleteFunc(slices.Clone(was), func(m fleet.MachineID) bool { return slices.Contains(req.Machines, m) })
-		if !req.Undo {
-			settings.Drained = slices.Compact(slices.Sorted(slices.Values(append(settings.Drained, req.Machines...))))
-		}
+		settings.Drained = slices.Compact(slices.Sorted(slices.Values(drainedAfter(view.Machines, was, req))))
 		return !slices.Equal(was, settings.Drained), nil
 	}, about...)
 	return reply, err
 }
+
+// drainedAfter may list a machine twice. A zone or rack is no longer drained as a whole once one of its machines is
+// undrained, and its others stay drained.
+func drainedAfter(machines []api.MachineView, was []fleet.MachineID, req api.DrainRequest) []fleet.MachineID {
+	if !req.Undo {
+		return slices.Concat(was, req.Machines)
+	}
+	drained, undone := slices.Clone(was), slices.Clone(req.Machines)
+	for _, m := range machines {
+		if site := m.Site(); site.Among(req.Machines) {
+			undone = append(undone, m.ID, m.Zone.Place().AllMachines(), site.RackPlace().AllMachines())
+		} else if site.Among(was) {
+			drained = append(drained, m.ID)
+		}
+	}
+	return slices.DeleteFunc(drained, func(entry fleet.MachineID) bool {
+		return slices.Contains(undone, entry) || slices.Contains(req.Machines, nameOf(entry))
+	})
+}
+
+// nameOf is what people call a drained machine or place. One that has no machine left is known by nothing else.
+func nameOf(entry fleet.MachineID) fleet.MachineID { return fleet.MachineID(path.Base(string(entry))) }
 
 // toUpload returns the kept copies that can leave some machines only for the backup store.
 func (s *Server) toUpload(ctx context.Context, machines []fleet.MachineID) (all []fleet.Copy, _ error) {
@@ -60,8 +80,13 @@ func (s *Server) toUpload(ctx context.Context, machines []fleet.MachineID) (all 
 // checkDrain refuses unknown machines, and a drain that the others have no room for: it could
 // never finish, and would use up the room that a recovery needs.
 func checkDrain(machines []api.MachineView, clusters []fleet.Cluster, drained []fleet.MachineID, req api.DrainRequest) error {
+	present := map[fleet.MachineID]bool{}
+	for _, m := range machines {
+		present[m.ID], present[m.Zone.Place().AllMachines()], present[m.Site().RackPlace().AllMachines()] = true, true, true
+	}
 	for _, id := range req.Machines {
-		if !slices.Contains(drained, id) && !slices.ContainsFunc(machines, func(m api.MachineView) bool { return m.ID == id }) {
+		listed := slices.ContainsFunc(drained, func(entry fleet.MachineID) bool { return entry == id || req.Undo && nameOf(entry) == id })
+		if !listed && !present[id] {
 			return fleet.Refuse(fleet.NotFound, "this fleet has no machine named %.80q", id)
 		}
 	}
@@ -71,7 +96,7 @@ func checkDrain(machines []api.MachineView, clusters []fleet.Cluster, drained []
 	toMove, room, left := 0, 0, 0
 	var after []plan.Machine
 	for _, m := range machines {
-		emptied := slices.Contains(drained, m.ID) || slices.Contains(req.Machines, m.ID)
+		emptied := m.Site().Among(drained) || m.Site().Among(req.Machines)
 		if emptied {
 			toMove += m.Volumes
 		} else if !m.Silent {

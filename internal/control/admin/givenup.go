@@ -44,7 +44,7 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 	}
 	decided := slices.IndexFunc(history.Certificates, func(c fleet.Certificate) bool { return c.Case.Opened == loss.Opened })
 	if decided < 0 {
-		return none, fleet.Refuse(fleet.NotFound, "no certificate says when generation %d ended", loss.Opened)
+		return none, fleet.Refuse(fleet.NotFound, "no record says when generation %d ended", loss.Opened)
 	}
 	req := api.StoreSealedRequest{Identity: freshest.request.Identity, At: history.Certificates[decided].At}
 	for _, era := range stored.Eras {

@@ -9,12 +9,16 @@ import (
 
 // unwellPlaces names the zone or the racks that are not well, if any.
 func unwellPlaces(v detect.Verdict) (places []api.UnwellPlace) {
-	cause := map[detect.Health]string{detect.Sick: "its network loses or delays packets", detect.Failing: "it loses one rack after another"}[v.Health]
+	causes := map[detect.Health]string{detect.Sick: "its network loses or delays packets", detect.Failing: "it loses one rack after another"}
+	cause := causes[v.Health]
 	for _, rack := range v.Racks {
 		places = append(places, api.UnwellPlace{Place: fmt.Sprint("rack ", rack), Health: v.Health, Cause: cause})
 	}
 	if v.Health != detect.Well && len(places) == 0 {
 		places = append(places, api.UnwellPlace{Place: fmt.Sprint("zone ", v.Zone), Health: v.Health, Cause: cause})
+	}
+	for _, id := range v.Machines {
+		places = append(places, api.UnwellPlace{Place: fmt.Sprint("machine ", id), Health: detect.Sick, Cause: causes[detect.Sick]})
 	}
 	return places
 }

@@ -10,7 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
+	"net/url"
 
 	"requorum/client"
 	"requorum/internal/core/fleet"
@@ -75,47 +75,50 @@ func errorOf(err error) client.Error {
 	return client.Error{Status: cmp.Or(statuses[refusal.Reason], http.StatusConflict), Reason: string(refusal.Reason), Detail: refusal.Detail}
 }
 
+// onlyParameter keeps a mistyped filter from selecting everything.
+func onlyParameter(r *http.Request, name string) error {
+	given, err := url.ParseQuery(r.URL.RawQuery)
+	given.Del(name)
+	if err != nil || len(given) > 0 {
+		return fleet.Refuse(fleet.Invalid, "the only parameter of this call is %s, and it has %.80q", name, r.URL.RawQuery)
+	}
+	return nil
+}
+
 func nameIn(r *http.Request) fleet.ClusterName { return fleet.ClusterName(r.PathValue("name")) }
 
-// present returns the clusters that keep accepts, as of a time after the call began.
-func (s *Server) present(ctx context.Context, keep func(fleet.Spec) bool) ([]client.Cluster, error) {
-	if err := s.Store.Sync(ctx); err != nil {
-		return nil, err
+func (s *Server) present(c fleet.Cluster) client.Cluster {
+	row := s.Inspector.Summary(c)
+	return client.Cluster{
+		Name: string(c.Spec.Name), UID: string(c.UID), Spec: fleetfile.Written(c.Spec),
+		Status: client.Status{State: string(row.State), Generation: int(row.Generation), Voters: row.Voters, Bytes: row.Bytes},
 	}
-	records := slices.DeleteFunc(s.records(), func(c fleet.Cluster) bool { return !keep(c.Spec) })
-	view, err := s.overview()
-	rows := make(map[fleet.ClusterName]message.Summary, len(view.Clusters))
-	for _, row := range view.Clusters {
-		rows[row.Name] = row
-	}
-	clusters := []client.Cluster{}
-	for _, c := range records {
-		row := rows[c.Spec.Name]
-		clusters = append(clusters, client.Cluster{
-			Name: string(c.Spec.Name), UID: string(c.UID), Spec: fleetfile.Written(c.Spec),
-			Status: client.Status{State: string(cmp.Or(row.State, message.Unknown)), Generation: int(row.Generation), Voters: row.Voters, Bytes: row.Bytes},
-		})
-	}
-	return clusters, err
 }
 
 func (s *Server) listClusters(ctx context.Context, r *http.Request) (any, error) {
 	selectors := r.URL.Query()["label"]
-	if err := fleet.CheckSelectors(selectors); err != nil {
+	if err := cmp.Or(onlyParameter(r, "label"), fleet.CheckSelectors(selectors), s.Store.Sync(ctx)); err != nil {
 		return nil, err
 	}
-	clusters, err := s.present(ctx, func(spec fleet.Spec) bool { return spec.Labels.Match(selectors) })
-	return client.ClusterList{Clusters: clusters}, err
+	list := client.ClusterList{Clusters: []client.Cluster{}}
+	for record := range s.Store.Each {
+		if record.Spec.Labels.Match(selectors) {
+			list.Clusters = append(list.Clusters, s.present(record.Cluster))
+		}
+	}
+	return list, nil
 }
 
+// getCluster looks at no other, since a platform may poll each of thousands.
 func (s *Server) getCluster(ctx context.Context, r *http.Request) (any, error) {
-	found, err := s.present(ctx, func(spec fleet.Spec) bool { return spec.Name == nameIn(r) })
-	if err != nil {
+	if err := s.Store.Sync(ctx); err != nil {
 		return nil, err
-	} else if len(found) == 0 {
+	}
+	record, found := s.Store.Peek(nameIn(r))
+	if !found {
 		return nil, fleet.Refuse(fleet.NotFound, "there is no cluster named %.80q", nameIn(r))
 	}
-	return found[0], nil
+	return s.present(record.Cluster), nil
 }
 
 func (s *Server) putCluster(ctx context.Context, r *http.Request) (any, error) {
@@ -142,12 +145,13 @@ func (s *Server) deleteCluster(ctx context.Context, r *http.Request) (any, error
 	if err != nil && fleet.ReasonOf(err) != fleet.NotFound {
 		return nil, err
 	}
-	if record.UID == uid && record.WhyNoLastBackup() == "" {
+	backsUp := record.UID == uid && record.WhyNoLastBackup(s.Inspector.Summary(record.Cluster).State == message.Degraded) == ""
+	if backsUp {
 		if _, err := s.backUp(ctx, api.BackUpRequest{ClusterRef: message.ClusterRef{Cluster: nameIn(r), UID: uid}, KeepAll: true}); err != nil {
 			return nil, errors.New("it was not deleted, since its last backup failed: " + err.Error())
 		}
 	}
-	return s.delete(ctx, api.DeleteRequest{Cluster: nameIn(r), UID: uid})
+	return s.orderDeletion(ctx, api.DeleteRequest{Cluster: nameIn(r), UID: uid}, backsUp)
 }
 
 func (s *Server) certify(ctx context.Context, r *http.Request) (any, error) {
@@ -169,6 +173,9 @@ func (s *Server) certify(ctx context.Context, r *http.Request) (any, error) {
 }
 
 func (s *Server) getEvents(ctx context.Context, r *http.Request) (any, error) {
+	if err := onlyParameter(r, "cluster"); err != nil {
+		return nil, err
+	}
 	events, err := s.listEvents(ctx, fleet.ClusterName(r.URL.Query().Get("cluster")))
 	list := client.EventList{Events: []client.Event{}}
 	for _, e := range events {

@@ -3,8 +3,10 @@ package admin
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -70,21 +72,71 @@ func (s *Server) storedNames(ctx context.Context) (map[fleet.ClusterName]bool, e
 	return names, nil
 }
 
-// inherit returns nil if the name is free. It is once this fleet has deleted a cluster of it.
+// inherit returns nil if the name is free.
 func (s *Server) inherit(ctx context.Context, spec fleet.Spec) (*fleet.Cluster, error) {
-	if former, err := s.Store.FormerRevision(ctx, spec.Name); former != 0 || err != nil {
+	e, err := s.estateOf(ctx, spec.Name)
+	if err != nil || len(e.open) == 0 {
 		return nil, err
 	}
-	left, err := s.Backups.Survivor(ctx, spec.Name)
-	if err != nil {
-		return nil, fmt.Errorf("the backup store has something under the name %s, which may be a lost fleet's cluster: %w", spec.Name, err)
-	} else if left == nil {
-		return nil, nil
+	// This fleet has restored the name already, and has since deleted that cluster.
+	if heir := e.open[0].PossibleSuccessor; len(e.open) == 1 && heir != "" {
+		if deleted, err := s.Store.WasDeleted(ctx, spec.Name, heir); deleted || err != nil {
+			return nil, err
+		}
 	}
-	bound, reached := fleet.LeaseBound{Longest: left.LeaseBound}, left.Reached.Revision
-	if left.Copy != nil {
-		was := left.Copy.Record
-		bound, reached = fleet.LeaseBound{Longest: max(bound.Longest, was.LeaseBound.Longest), Known: was.LeaseBound.Known}, max(reached, was.History, was.LeapPast)
+	return new(fleet.Inherit(e.uid(), spec, e.open[0].Revision, e.open[0].LeaseBound)), nil
+}
+
+// estate is what the store has under a name. open are the clusters that this fleet could take over.
+type estate struct{ all, open []backup.Remains }
+
+// estateOf passes over what this fleet has declined, which it does by deleting the record that stands for it.
+func (s *Server) estateOf(ctx context.Context, name fleet.ClusterName) (e estate, err error) {
+	if e.all, err = s.Backups.Remains(ctx, name); err != nil {
+		return e, fmt.Errorf("the backup store has something under the name %s, which may be a lost fleet's cluster: %w", name, err)
 	}
-	return new(fleet.Inherit(left.UID, spec, reached, bound)), nil
+	for _, left := range e.all {
+		if !left.Survives() {
+			continue
+		} else if declined, err := s.Store.WasDeleted(ctx, name, left.UID); err != nil {
+			return e, err
+		} else if !declined {
+			e.open = append(e.open, left)
+		}
+	}
+	if len(e.open) > 1 {
+		if declined, err := s.Store.WasDeleted(ctx, name, e.uid()); declined || err != nil {
+			return estate{all: e.all}, err
+		}
+	}
+	return e, nil
+}
+
+// contested reports whether only a person can say which to take over.
+func (e estate) contested() bool {
+	return len(e.open) > 1 || len(e.open) == 1 && e.open[0].PossibleSuccessor != ""
+}
+
+func (e estate) choices() (uids []fleet.ClusterUID) {
+	for _, left := range e.open {
+		uids = append(uids, left.UID)
+	}
+	slices.Sort(uids)
+	return uids
+}
+
+// uid is that of the record which holds the name. For several clusters it is none of theirs, and stands for just those.
+func (e estate) uid() fleet.ClusterUID {
+	if len(e.open) == 1 {
+		return e.open[0].UID
+	}
+	sum := sha256.Sum256(fmt.Append(nil, e.choices()))
+	return fleet.ClusterUID(fmt.Sprintf("one-of-%x", sum[:10]))
+}
+
+func (e estate) find(uid fleet.ClusterUID) (left backup.Remains) {
+	if i := slices.IndexFunc(e.all, func(r backup.Remains) bool { return r.UID == uid }); i >= 0 {
+		return e.all[i]
+	}
+	return left
 }

@@ -27,7 +27,7 @@ func (s *Server) keep(ctx context.Context, req message.KeepRequest) (given fleet
 			return false, nil
 		}
 		if c.UID != look.Record.UID || c.Generation != look.Record.Generation {
-			return false, fleet.Refuse(fleet.Mismatch, "%s has been rebuilt meanwhile", c.Spec.Name)
+			return false, fleet.Refuse(fleet.Mismatch, "%s has been recovered meanwhile", c.Spec.Name)
 		}
 		look.Record = *c
 		choice, refusal := plan.Keep(look, req)

@@ -3,12 +3,17 @@ package admin
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/maintenance"
+	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -58,6 +63,8 @@ func (s *Server) maintain(ctx context.Context, req api.MaintainRequest) (*fleet.
 	m, err := s.placeNamed(ctx, req.Place)
 	if current := s.Store.CachedSettings().Maintenance; req.End && current != nil && current.Place == req.Place {
 		err = nil // its machines may have been removed
+	} else if err == nil && req.End && current.Active(time.Now()) && slices.ContainsFunc(m.Machines, current.Has) {
+		err = fleet.Refuse(fleet.Mismatch, "it is %s that is in maintenance, and not %s by itself: run `requorum maintenance end %[1]s`", current.Place, req.Place)
 	} else if err == nil && !req.End {
 		m.Until, err = time.Now().Add(req.For).UTC(), s.checkMaintenance(ctx, m)
 	}
@@ -65,6 +72,10 @@ func (s *Server) maintain(ctx context.Context, req api.MaintainRequest) (*fleet.
 		return nil, err
 	}
 	slog.Info("asked to begin or end maintenance", "by", rpc.Caller(ctx), "place", req.Place, "for", req.For, "end", req.End)
+	ctx = doing(ctx, "began the maintenance of %s, for %s", req.Place, req.For)
+	if req.End {
+		ctx = doing(ctx, "ended the maintenance of %s", req.Place)
+	}
 	settings, err := s.updateSettings(ctx, func(settings *fleet.Settings) (bool, error) {
 		was := settings.Maintenance
 		if !req.End {
@@ -87,11 +98,32 @@ func (s *Server) checkMaintenance(ctx context.Context, m *fleet.Maintenance) err
 	if refusal := maintenance.Survey(m, s.records(), s.Sight(time.Now())).Unsafe; refusal != nil {
 		return refusal
 	}
-	forecast, err := s.whatIf(ctx, api.WhatIfRequest{Lose: []string{m.Place}})
+	machines, err := s.Scheduler.Machines(ctx)
+	if err != nil {
+		return err
+	}
+	off := append([]string{m.Place}, operatorsBeside(m, machines, s.OperatorAddresses)...)
+	forecast, err := s.whatIf(ctx, api.WhatIfRequest{Lose: off})
 	if err == nil && (forecast.LedgerLost || forecast.LedgerTakenOver || len(forecast.LedgerLacks) > 0) {
-		return fleet.Refuse(fleet.Busy, "the ledger can't do without %s now: `requorum whatif --lose %[1]s` says why", m.Place)
+		return fleet.Refuse(fleet.Busy, "the ledger can't do without %s now: `requorum whatif --lose %s` says why", strings.Join(off, " and "), strings.Join(off, ","))
 	}
 	return err
+}
+
+// operatorsBeside returns those that go off with a place, since they share a host with it. A host that also has other machines stays on.
+func operatorsBeside(m *fleet.Maintenance, machines []scheduling.Machine, operators map[fleet.OperatorID]string) (beside []string) {
+	inside, outside := map[string]bool{}, map[string]bool{}
+	for _, machine := range machines {
+		host, _, _ := net.SplitHostPort(machine.Agent) // one with no address matches no operator
+		inside[host], outside[host] = inside[host] || m.Has(machine.ID), outside[host] || !m.Has(machine.ID)
+	}
+	for id, address := range operators {
+		if host, _, _ := net.SplitHostPort(address); inside[host] && !outside[host] {
+			beside = append(beside, string(id))
+		}
+	}
+	slices.Sort(beside)
+	return beside
 }
 
 func (s *Server) clearPlace(ctx context.Context, place string) (none rpc.None, _ error) {
@@ -113,4 +145,36 @@ func (s *Server) clearPlace(ctx context.Context, place string) (none rpc.None, _
 	}
 	members.Wait()
 	return none, nil
+}
+
+// withMaintenance marks what a place in maintenance accounts for, which is no incident and raises no alert.
+func (d Deps) withMaintenance(view api.Overview) api.Overview {
+	m, now := d.Store.CachedSettings().Maintenance, time.Now()
+	if !m.Active(now) {
+		return view
+	}
+	sight := d.Sight(now)
+	for i, row := range view.Clusters {
+		if row.State == message.Degraded {
+			r, _ := d.Store.Peek(row.Name)
+			view.Clusters[i].Maintained = maintenance.Explains(m, r.Cluster, sight)
+		}
+	}
+	return view
+}
+
+// maintainedOperators counts those that are off with their zone.
+func (d Deps) maintainedOperators(view api.Overview) (n int) {
+	m := d.Store.CachedSettings().Maintenance
+	for id, zone := range d.Setup.Operators {
+		n += oneIf(m.Active(time.Now()) && zone == m.Place && !slices.Contains(view.Operators, id))
+	}
+	return n
+}
+
+func countMaintained(rows []message.Summary) (n int) {
+	for i := range rows {
+		n += oneIf(rows[i].Maintained)
+	}
+	return n
 }

@@ -3,7 +3,6 @@ package admin
 import (
 	"encoding/json"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -87,6 +86,8 @@ var (
 	wardensMetric   = describe("wardens_spare", "Wardens that could be lost with leases still minted without the ledger. Below zero, too few are ready.")
 	fenceMetric     = describe("wardens_can_fence", "Whether enough wardens are in reach for an override to outwait members that are cut off.")
 	pausedMetric    = describe("fleet_paused", "Whether a person has paused the whole fleet.")
+
+	maintainedMetric = describe("in_maintenance", "Clusters that are degraded, and operators that are off, only because a place is in maintenance.", "kind")
 )
 
 // collector reads the overview at each scrape, so that metrics can't differ from `requorum status`.
@@ -104,7 +105,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if err != nil {
 		return
 	}
-	n := api.Count(view.Clusters)
+	view, n := c.withMaintenance(view), api.Count(view.Clusters)
 	for state, count := range map[message.State]int{
 		message.Healthy: n.Healthy, message.Degraded: n.Degraded, message.Recovering: n.Recovering, message.Deleting: n.Deleting,
 		message.Blocked: n.Blocked, message.Disputed: n.Disputed, message.Full: n.Full, message.Creating: n.Creating, message.Unknown: n.Unknown,
@@ -121,6 +122,14 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	records := c.records()
 	terrainOf(view, c.Inspector.Floors).expose(view.Clusters, records)
+	c.noteCertificateEnds(view.Clusters)
+	for i, row := range view.Clusters {
+		if row.Maintained { // it was meant to do without that place
+			view.Clusters[i].Exposed = nil
+		}
+	}
+	gauge(maintainedMetric, countMaintained(view.Clusters), "clusters")
+	gauge(maintainedMetric, c.maintainedOperators(view), "operators")
 	gauge(missedMetric, len(withMissedWrites(records)))
 	mirrors := countMirrors(view.Clusters)
 	gauge(mirrorsMetric, mirrors.InForce)
@@ -145,7 +154,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 		if m.Silent {
 			silent[m.Zone]++
-		} else if !slices.Contains(drained, m.ID) {
+		} else if !m.Site().Among(drained) {
 			room[m.Zone] += m.Capacity - m.Volumes
 		}
 	}

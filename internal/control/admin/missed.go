@@ -23,7 +23,7 @@ func withMissedWrites(records []fleet.Cluster) (names []fleet.ClusterName) {
 func lossOf(c fleet.Cluster, m fleet.Mirror) (_ fleet.Loss, found bool) {
 	g := m.Of.Generation()
 	loss, overridden := c.Losses.Ending(g)
-	if m.Keep && m.Bypassed != nil && (!overridden || loss.Opened != g) {
+	if m.Keep && m.WasNeeded() && (!overridden || loss.Opened != g) {
 		return fleet.Loss{Opened: g, Override: m.Bypassed.By, Kept: m.Bypassed.Kept}, true
 	}
 	return loss, overridden && (m.Keep || g == c.Opened)
@@ -35,7 +35,7 @@ func (s *Server) noteSalvaged(ctx context.Context, c fleet.Cluster, id fleet.Mir
 	if m == nil || !m.Unsalvaged() {
 		return
 	}
-	err := s.update(ctx, c.Spec.Name, func(now *fleet.Cluster) (bool, error) {
+	err := s.update(doing(ctx, "salvaged the writes that generation %d missed", m.Bypassed.By), c.Spec.Name, func(now *fleet.Cluster) (bool, error) {
 		return now.UID == c.UID && now.NoteSalvaged(m.Bypassed.By), nil
 	})
 	if err != nil {

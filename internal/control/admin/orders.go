@@ -9,6 +9,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -52,7 +53,15 @@ func (s *Server) setPause(ctx context.Context, req api.PauseRequest) (*fleet.Pau
 	return nil, nil
 }
 
+// paused reports whether the cluster's own pause holds it, or the fleet's.
+func (d Deps) paused(c fleet.Cluster) bool {
+	return c.Pause.Active(time.Now()) || d.Store.CachedSettings().Pause.Active(time.Now())
+}
+
 func (s *Server) prioritize(ctx context.Context, req api.PriorityRequest) (rpc.None, error) {
+	if err := fleetfile.CheckPriority(req.Priority); err != nil {
+		return rpc.None{}, err
+	}
 	slog.Info("asked to prioritize", "by", rpc.Caller(ctx), "cluster", req.Cluster, "priority", req.Priority)
 	return rpc.None{}, s.update(doing(ctx, "set priority to %d", req.Priority), req.Cluster, func(c *fleet.Cluster) (bool, error) {
 		changed := c.Spec.Priority != req.Priority
@@ -96,6 +105,14 @@ func evict(c *fleet.Cluster, req api.ReplaceRequest, by string) (changed bool, e
 }
 
 func (s *Server) delete(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
+	return s.orderDeletion(ctx, req, false)
+}
+
+func (s *Server) deleteBackedUp(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
+	return s.orderDeletion(ctx, req, true)
+}
+
+func (s *Server) orderDeletion(ctx context.Context, req api.DeleteRequest, backedUp bool) (rpc.None, error) {
 	slog.Warn("asked to delete", "by", rpc.Caller(ctx), "cluster", req.Cluster, "uid", req.UID)
 	if req.ConfirmedStopped && rpc.Caller(ctx).Role == pki.Provisioner {
 		return rpc.None{}, fleet.Refuse(fleet.Denied, "only an admin may confirm that members are stopped")
@@ -105,6 +122,12 @@ func (s *Server) delete(ctx context.Context, req api.DeleteRequest) (rpc.None, e
 			return false, fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", req.Cluster)
 		}
 		changed := !c.Deleting || req.ConfirmedStopped && !c.ConfirmedStopped
+		if backedUp && !c.Deleting && c.Opened != 0 {
+			c.OweLastWrites()
+		} else if req.NoLastWrites && c.OwesLastWrites() {
+			c.SettleLastWrites()
+			changed = true
+		}
 		c.Deleting, c.ConfirmedStopped = true, c.ConfirmedStopped || req.ConfirmedStopped
 		return changed, nil
 	}, aboutSpec) // whoever has applied it since takes it to be there

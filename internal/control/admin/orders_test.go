@@ -178,3 +178,46 @@ func TestADrainThatLeavesTooFewMachinesForAClusterIsRefused(t *testing.T) {
 	give(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z0r0m0"}})
 	require.ErrorContains(t, order(t, bed, api.Drain, api.DrainRequest{Machines: []fleet.MachineID{"z1r0m0"}})(), "a member of billing would have nowhere to go")
 }
+
+func TestALateDeletionGivesWayToALaterOrderOfAnyKind(t *testing.T) {
+	for name, later := range map[string]func(*testing.T, *admintest.Bed){
+		"an override": func(t *testing.T, bed *admintest.Bed) {
+			give(t, bed, api.GiveOverride, message.OverrideRequest{Cluster: "billing", Plan: "p-billing", Reason: "fire"})
+		},
+		"a pause": func(t *testing.T, bed *admintest.Bed) {
+			give(t, bed, api.SetPause, api.PauseRequest{Cluster: "billing", For: time.Hour, Reason: "work"})
+		},
+		"one with no subject": func(t *testing.T, bed *admintest.Bed) {
+			ticket, err := bed.Store.Ticket(t.Context())
+			require.NoError(t, err)
+			_, err = bed.Store.Carry(t.Context(), fleet.Order{Ticket: ticket}, "billing", func(c *fleet.Cluster) (bool, error) {
+				c.Members[0].Unwanted = "its disk is slow"
+				return true, nil
+			})
+			require.NoError(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bed := admintest.Start(t)
+			bed.Add(blockedBilling())
+			deletion := api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID}
+			late := order(t, bed, api.Delete, deletion)
+			later(t, bed)
+			require.ErrorContains(t, late(), "a later order")
+			require.False(t, bed.Record("billing").Deleting)
+			give(t, bed, api.Delete, deletion)
+			require.True(t, bed.Record("billing").Deleting)
+		})
+	}
+}
+
+func TestAMachinesMaintenanceDoesNotEndWithinItsZones(t *testing.T) {
+	t.Parallel()
+	bed := admintest.Start(t)
+	require.NoError(t, bed.Store.UpdateSettings(t.Context(), func(s *fleet.Settings) {
+		s.Maintenance = &fleet.Maintenance{Place: "z0", Machines: []fleet.MachineID{"z0r0m0"}, Until: time.Now().Add(time.Hour)}
+	}))
+	require.ErrorContains(t, order(t, bed, api.Maintain, api.MaintainRequest{Place: "z0r0m0", End: true})(), "maintenance end z0`")
+	require.NoError(t, order(t, bed, api.Maintain, api.MaintainRequest{Place: "z1", End: true})())
+}

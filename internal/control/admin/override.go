@@ -32,9 +32,16 @@ func (s *Server) override(ctx context.Context, req message.OverrideRequest) (fle
 	if err := s.preferArchive(ctx, look); err != nil {
 		return fleet.Override{}, err
 	}
+	if err := s.checkAgents(ctx, look.Record); err != nil {
+		return fleet.Override{}, err
+	}
 	var given fleet.Override
 	err = s.update(doing(ctx, "gave a data-loss override: %s", req.Reason), req.Cluster, func(c *fleet.Cluster) (bool, error) {
-		changed, err := plan.Accept(c, look, req, rpc.Caller(ctx).Name, time.Now().UTC())
+		accept := plan.Accept
+		if s.paused(*c) {
+			accept = plan.AcceptInPause
+		}
+		changed, err := accept(c, look, req, rpc.Caller(ctx).Name, time.Now().UTC())
 		if err == nil {
 			given = *c.Override
 		}
@@ -75,12 +82,20 @@ func (s *Server) listOverrides(ctx context.Context, _ rpc.None) ([]fleet.Overrid
 	if err != nil {
 		return nil, err
 	}
+	if err := s.Store.Sync(ctx); err != nil { // so that no record is older than the list
+		return nil, err
+	}
 	listed := slices.Clone(all)
 	for i, o := range all {
 		if o.Outcome == fleet.Replaced || o.Outcome == fleet.Lapsed {
 			continue
 		}
-		if o.Outcome == fleet.CarriedOut || o.Cluster == ledger.OverrideOfLedger {
+		record, _ := s.Store.Peek(o.Cluster)
+		if record.Withdrew(o) { // by a rebuild, before the store gave the override back
+			listed[i] = o.AsLapsed()
+			continue
+		}
+		if o.Outcome == fleet.CarriedOut && !record.AwaitsOverride() || o.Cluster == ledger.OverrideOfLedger {
 			listed[i].Outcome = fleet.CarriedOut
 			continue
 		}
@@ -91,10 +106,10 @@ func (s *Server) listOverrides(ctx context.Context, _ rpc.None) ([]fleet.Overrid
 		}
 		listed[i] = withOutcome(o, all[i+1:], history)
 	}
-	return listed, nil
+	return ledger.WithoutStandIns(listed), nil
 }
 
-// withOutcome completes an override that the ledger has not marked as carried out. later are those
+// withOutcome completes an override that is not known to have opened. later are those
 // given since. One that an earlier release recorded has no outcome at all.
 func withOutcome(o fleet.Override, later []fleet.Override, h api.History) fleet.Override {
 	next := slices.IndexFunc(h.Certificates, func(c fleet.Certificate) bool { return c.Case.Closing == o.Generation })
@@ -105,13 +120,19 @@ func withOutcome(o fleet.Override, later []fleet.Override, h api.History) fleet.
 	}
 	done := slices.IndexFunc(later, func(other fleet.Override) bool { return o.Same(&other) && other.Outcome == fleet.CarriedOut })
 	rebuilt := slices.ContainsFunc(later, func(other fleet.Override) bool { return other.Cluster == ledger.OverrideOfLedger })
+	unopened := h.Record.AwaitsOverride() && slices.ContainsFunc(h.Certificates, func(c fleet.Certificate) bool {
+		return o.Same(c.Override) && c.Generation > h.Record.Opened
+	})
 	switch {
+	case unopened:
+		o.Outcome, o.Block = fleet.Pending, later[done].Block
+	case o.Outcome == fleet.CarriedOut:
 	case done >= 0:
 		o.Outcome, o.Block = fleet.CarriedOut, later[done].Block
 	case o.Same(h.Record.Override):
 		o.Outcome = fleet.Pending
 	case o.Outcome == fleet.Pending && !rebuilt, next >= 0 && h.Certificates[0].At.Before(o.At):
-		o.Outcome, o.Block.LostEntries, o.Block.LostRevisions = fleet.Lapsed, 0, 0
+		o = o.AsLapsed()
 	default:
 		o.Outcome = fleet.Untraced
 	}

@@ -11,9 +11,14 @@ import (
 func profiles(w http.ResponseWriter, r *http.Request) {
 	if caller, _ := pki.IdentityOf(r.TLS.PeerCertificates[0]); caller.Role != pki.Admin {
 		http.Error(w, "this needs an admin's certificate", http.StatusForbidden)
-	} else if r.URL.Path == "/debug/pprof/profile" {
+		return
+	}
+	switch r.URL.Path {
+	case "/debug/pprof/profile":
 		pprof.Profile(w, r)
-	} else {
+	case "/debug/pprof/trace":
+		pprof.Trace(w, r)
+	default:
 		pprof.Index(w, r)
 	}
 }

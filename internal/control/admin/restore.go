@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -19,62 +18,16 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// A listing waits less for the archive than a restore does, since it changes nothing.
-const flushTimeout, listingFlushTimeout = 20 * time.Second, 2 * time.Second
-
-func (s *Server) listEras(ctx context.Context, ref message.ClusterRef) (none message.Restorable, _ error) {
-	cluster, err := inStore(ref)
-	if err != nil {
-		return none, err
-	}
-	began, unread := s.began(ctx, ref)
-	if unread != nil && !errors.Is(unread, backup.ErrSomeUnread) {
-		return none, unread
-	}
-	read := func() (message.Restorable, error) {
-		history, err := s.Backups.History(ctx, cluster, began)
-		if err = cmp.Or(err, unread); errors.Is(err, backup.ErrSomeUnread) && len(history) > 0 {
-			return message.Restorable{Eras: history.Eras(), Unread: err.Error()}, nil
-		}
-		return message.Restorable{Eras: history.Eras()}, err
-	}
-	found, err := read()
-	if n := len(found.Eras); err != nil || n < 2 || found.Eras[n-1].From != found.Eras[n-1].To {
-		return found, err
-	}
-	// A snapshot is ahead of the archive, as an idle cluster's are for hours. A restore would first close that gap.
-	brief, cancel := context.WithTimeout(ctx, listingFlushTimeout)
-	defer cancel()
-	s.flush(brief, ref)
-	return read()
-}
-
-// began returns the base of a cluster that is down, and has had no backup since it began from a snapshot. One
-// that serves will soon have a backup, which deletes that base.
-func (s *Server) began(ctx context.Context, ref message.ClusterRef) (*fleet.Backup, error) {
-	record, found := s.Store.Cached(ref.Cluster)
-	if !found || record.UID != ref.UID {
-		return nil, nil
-	}
-	began, err := s.Backups.Began(ctx, record.Cluster, s.Store.Certificates)
-	if began == nil || err != nil || record.Blocked != nil {
-		return began, err
-	}
-	look, err := s.assess(ctx, ref.Cluster) // the record may not have the block yet, and a paused cluster's never does
-	if look.Block == nil {
-		return nil, err
-	}
-	return began, err
-}
+const flushTimeout = 20 * time.Second
 
 // flush has the cluster's leader archive all that it has committed, if there is one. What can be
 // restored is read from the store either way.
-func (s *Server) flush(ctx context.Context, ref message.ClusterRef) {
+func (s *Server) flush(ctx context.Context, ref message.ClusterRef) (done bool) {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	look, err := s.assess(ctx, ref.Cluster)
 	if err != nil || look.Record.UID != ref.UID {
-		return
+		return false
 	}
 	machines, _ := s.Scheduler.Machines(ctx) // with none, nothing is asked
 	for _, line := range look.Volumes {
@@ -82,22 +35,46 @@ func (s *Server) flush(ctx context.Context, ref message.ClusterRef) {
 		if m := look.Record.Member(line.Volume); line.Leads && m != nil && i >= 0 {
 			if _, err := api.FlushArchive.Call(ctx, s.Agents, machines[i].Agent, look.Record.Identity(*m)); err != nil {
 				slog.Warn("the archive was not brought up to date", "cluster", ref.Cluster, "error", err)
+			} else {
+				done = true
 			}
 		}
 	}
+	return done
 }
 
 func (s *Server) restore(ctx context.Context, req message.RestoreRequest) (none fleet.Backup, _ error) {
 	if _, err := inStore(req.ClusterRef); err != nil {
 		return none, err
 	}
-	if req.To.Revision < 0 || (req.To.Revision == 0) == req.To.Time.IsZero() {
+	if !req.Latest && (req.To.Revision < 0 || (req.To.Revision == 0) == req.To.Time.IsZero()) {
 		return none, fleet.Refuse(fleet.Invalid, "give either a revision, from 1, or a time")
 	}
 	slog.Warn("asked to restore", "by", rpc.Caller(ctx), "cluster", req.Cluster, "to", req.To, "as", req.As)
+	carryOut := s.restoreAs
 	if req.As == "" {
-		return s.restoreInPlace(ctx, req)
+		carryOut = s.restoreInPlace
 	}
+	made, err := carryOut(ctx, req)
+	if made.Key != "" && fleet.ReasonOf(err) != "" { // after any other error it may yet come on record
+		s.discard(ctx, cmp.Or(req.As, req.Cluster), made)
+	}
+	return made, err
+}
+
+// discard deletes the snapshot of a restore that was refused. If that fails, `backups --all` lists it.
+func (s *Server) discard(ctx context.Context, name fleet.ClusterName, made fleet.Backup) {
+	record, err := s.get(ctx, name)
+	if fleet.ReasonOf(err) == fleet.NotFound || err == nil && !backup.NamesSeed(record.Cluster, made.Key) {
+		err = s.Backups.Delete(ctx, made)
+	}
+	if err != nil {
+		slog.Warn("the snapshot of a refused restore could not be deleted", "key", made.Key, "error", err)
+	}
+}
+
+func (s *Server) restoreAs(ctx context.Context, req message.RestoreRequest) (none fleet.Backup, _ error) {
+	req.Reason = "" // nothing is given up
 	old, err := s.specOf(ctx, req.ClusterRef)
 	if err != nil {
 		return none, err
@@ -109,7 +86,7 @@ func (s *Server) restore(ctx context.Context, req message.RestoreRequest) (none 
 	case fleet.ReasonOf(err) != fleet.NotFound:
 		return none, err
 	}
-	made, err := s.reconstruct(ctx, req.ReconstructRequest)
+	made, _, err := s.reconstruct(ctx, req)
 	if err != nil {
 		return none, err
 	}
@@ -118,18 +95,13 @@ func (s *Server) restore(ctx context.Context, req message.RestoreRequest) (none 
 	return made, err
 }
 
-// specOf looks in the store for that of a deleted cluster. One that left no record there gets the defaults.
+// specOf looks in the store for that of a deleted cluster.
 func (s *Server) specOf(ctx context.Context, ref message.ClusterRef) (fleet.Spec, error) {
 	if live, found := s.Store.Cached(ref.Cluster); found && live.UID == ref.UID {
 		return live.Spec, nil
 	}
-	holdings, err := s.Backups.Holdings(ctx, ref.Cluster)
-	for _, h := range holdings {
-		if h.UID == ref.UID && h.Copy != nil {
-			return h.Copy.Record.Spec, nil
-		}
-	}
-	return fleet.Spec{Members: 3}, err
+	account, err := s.Backups.Account(ctx, backup.Cluster{Name: ref.Cluster, UID: ref.UID})
+	return specIn(account), err
 }
 
 func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest) (made fleet.Backup, _ error) {
@@ -142,15 +114,15 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	}
 	asked := look.Record
 	check := func(c fleet.Cluster, look message.Assessment) error {
-		if c.UID != req.UID {
+		if c.UID != asked.UID || c.UID != req.UID && !c.Inherited {
 			return fleet.Refuse(fleet.Mismatch, "those are the backups of an earlier %s, which can be restored only with --as", req.Cluster)
 		} else if c.History != asked.History {
 			return fleet.Refuse(fleet.Mismatch, "another restore or override of %s was carried out meanwhile: look at it again, and repeat this one if it is still wanted", req.Cluster)
-		} else if now := time.Now(); c.Pause.Active(now) || s.Store.CachedSettings().Pause.Active(now) {
+		} else if s.paused(c) {
 			return fleet.Refuse(fleet.Busy, "%s is paused, and a restore would wait and then give up all that it took meanwhile: resume it first, or use --as", req.Cluster)
 		} else if refusal := plan.MayRestore(c, look, req.ConfirmedStopped); refusal != nil {
 			return refusal
-		} else if _, refusal := c.LeaseBound.Awaited(req.RevokeLeases); refusal != nil {
+		} else if _, refusal := c.LeaseBound.Awaited(req.RevokeLeases); refusal != nil && c.UID == req.UID {
 			return refusal
 		} else if look.Block != nil { // it is down already, and can open with fewer
 			return nil
@@ -158,9 +130,13 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		view, drained := s.Inspector.Overview(), s.Store.CachedSettings().Drained
 		return cmp.Or(checkRoomToRestore(c, view, drained), checkBytesToRestore(c, made, view, drained))
 	}
-	err = check(asked, look)
-	if req.As = req.Cluster; err == nil {
-		made, err = s.reconstruct(ctx, req.ReconstructRequest)
+	if err = check(asked, look); err == nil {
+		err = s.checkAgents(ctx, asked)
+	}
+	req.As, req.BeginsHere = req.Cluster, asked.Inherited
+	var restorer fleet.MachineID
+	if err == nil {
+		made, restorer, err = s.reconstruct(ctx, req)
 	}
 	if err != nil {
 		return made, err
@@ -170,6 +146,17 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	if err == nil {
 		look, err = s.assess(ctx, req.Cluster)
 	}
+	if err != nil {
+		return made, err
+	}
+	if err := s.Store.Sync(ctx); err != nil { // for the settings
+		return made, err
+	}
+	left, successor, err := s.prepareToLeave(ctx, req, asked, made)
+	if err != nil {
+		return made, err
+	}
+	former, err := s.Store.FormerRevision(ctx, req.Cluster)
 	if err != nil {
 		return made, err
 	}
@@ -184,12 +171,28 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		if err := check(*c, look); err != nil {
 			return false, err
 		}
+		if c.Inherited { // the record may have stood for a namesake, or for less than the store has by now
+			c.History, c.LeaseBound = max(left.Highest(), former), left.LeaseBound
+		}
+		if c.Dispute == "" && look.NewDispute != "" { // no later pass would note it
+			c.Dispute, c.Verified = look.NewDispute, nil
+		}
 		restore := plan.Restore(*c, look.Block, made, reached, req, rpc.Caller(ctx).Name, time.Now().UTC())
 		if refusal := restore.AwaitLeases(c.LeaseBound, req.RevokeLeases); refusal != nil {
 			return false, refusal
 		}
-		if c.CloseForOverride(restore); c.Inherited {
-			c.Succeed(newUID())
+		c.CloseForOverride(restore)
+		if c.Inherited {
+			if s.Store.CachedSettings().LostFleet != nil {
+				c.Predecessor = req.UID
+			}
+			c.Succeed(successor)
+			c.Seats = []fleet.MachineID{restorer}
+		}
+		lost := &c.Override.Block
+		lost.LostRevisions = max(lost.LostRevisions, left.RevisionsAfter(made.Revision))
+		if left.FallsShort() && left.History <= made.Revision && left.Ending.Last.Index > made.Applied.Index {
+			lost.LostEntries = uint64(left.Ending.Last.Index - made.Applied.Index)
 		}
 		if n := len(stored.Eras); n > 0 {
 			c.Override.Block.LostRevisions = max(c.Override.Block.LostRevisions, plan.LostOfEra(*c, made.Revision, stored.Eras[n-1]))
@@ -198,21 +201,41 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	}, aboutSource)
 }
 
+// prepareToLeave reads all that the store shows of the history that a restore gives up. If that is another fleet's, it
+// tells the store which UID is to take its place.
+func (s *Server) prepareToLeave(ctx context.Context, req message.RestoreRequest, c fleet.Cluster, made fleet.Backup) (left backup.Remains, successor fleet.ClusterUID, err error) {
+	if !c.Inherited { // what can't be read only goes uncounted
+		left.Account, _ = s.Backups.Account(ctx, backup.Cluster{Name: req.Cluster, UID: req.UID})
+		left.Ending, _ = s.Backups.Ending(ctx, left.Account)
+		left.History = c.History
+		return left, "", nil
+	}
+	e, err := s.estateOf(ctx, req.Cluster)
+	if left, successor = e.find(req.UID), newUID(); err != nil {
+		return left, "", err
+	}
+	if quota := cmp.Or(c.Spec.Tuning.QuotaBytes, fleet.DefaultQuotaBytes); !left.KnowsSpec && made.Bytes >= quota {
+		return left, "", fleet.Refuse(fleet.Mismatch, "%s has %d bytes, and would take no write under its quota of %d, which may be an old one: apply a larger quota, and restore it again", req.Cluster, made.Bytes, quota)
+	}
+	return left, successor, s.Backups.NoteSuccession(ctx, backup.Cluster{Name: req.Cluster, UID: req.UID}, left.Ending.Last, successor)
+}
+
 // reconstruct gives the work to a machine that answers, has the room, and is not copying another database.
-func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest) (none fleet.Backup, _ error) {
+func (s *Server) reconstruct(ctx context.Context, req message.RestoreRequest) (none fleet.Backup, _ fleet.MachineID, _ error) {
 	const tries, triesAtHome = 10, 3
-	s.flush(ctx, req.ClusterRef)
+	whole := s.flush(ctx, req.ClusterRef)
 	machines, err := s.Scheduler.Machines(ctx)
 	if err != nil {
-		return none, err
-	}
-	if req.Began, err = s.began(ctx, req.ClusterRef); err != nil && !errors.Is(err, backup.ErrSomeUnread) { // another base may do
-		return none, err
+		return none, "", err
 	}
 	if record, found := s.Store.Cached(req.Cluster); found && record.UID == req.UID {
 		if err := s.Backups.NoteDispute(ctx, record.Cluster); err != nil {
-			return none, err
+			return none, "", err
 		}
+	}
+	aimed, err := s.aim(ctx, req, whole)
+	if err != nil {
+		return none, "", err
 	}
 	machines = ableToRestore(machines, req.Cluster, s.Inspector.Overview())
 	for try := range tries {
@@ -223,7 +246,7 @@ func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest
 		}
 		var made fleet.Backup
 		endLoan := s.LendBackups(machine.ID, req.Cluster, req.As)
-		made, err = api.Reconstruct.Call(ctx, s.Agents, machine.Agent, req)
+		made, err = s.askToReplay(ctx, machine.Agent, aimed)
 		endLoan()
 		switch fleet.ReasonOf(err) {
 		case fleet.Busy:
@@ -231,10 +254,23 @@ func (s *Server) reconstruct(ctx context.Context, req message.ReconstructRequest
 		case fleet.NotPlaced:
 			machines = slices.DeleteFunc(machines, func(m scheduling.Machine) bool { return m.ID == machine.ID })
 		default:
-			return made, err
+			return made, machine.ID, err
 		}
 	}
-	return none, cmp.Or[error](err, fleet.Refuse(fleet.OutOfReach, "no agent answers"))
+	return none, "", cmp.Or[error](err, fleet.Refuse(fleet.OutOfReach, "no agent answers"))
+}
+
+// askToReplay asks again in plainer terms if the agent can't read the request, as one of release ddde32ba can't.
+func (s *Server) askToReplay(ctx context.Context, agent string, req message.ReconstructRequest) (fleet.Backup, error) {
+	made, err := api.Reconstruct.Call(ctx, s.Agents, agent, req)
+	plain := req
+	if plain.BeginsHere, plain.Through = false, (fleet.Position{}); fleet.ReasonOf(err) != fleet.Invalid || plain == req {
+		return made, err
+	}
+	if made, err = api.Reconstruct.Call(ctx, s.Agents, agent, plain); err == nil && req.Through.Index != 0 && made.Applied != req.Through {
+		return made, fleet.Refuse(fleet.Behind, "the archive was replayed to entry %s, and not to %s: upgrade the machines, and try again", made.Applied, req.Through)
+	}
+	return made, err
 }
 
 // ableToRestore leaves out the machines with no room for two copies of the cluster as it is now. If that

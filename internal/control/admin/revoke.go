@@ -1,15 +1,19 @@
 package admin
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -21,7 +25,7 @@ func (s *Server) revoke(ctx context.Context, id pki.Identity) ([]string, error) 
 	case id.Name == "" || len(id.Name) > maxNameBytes || strings.Contains(id.Name, "\n") ||
 		!id.Role.Among(pki.Admin, pki.Viewer, pki.Platform, pki.Key):
 		return nil, fleet.Refuse(fleet.Invalid, "name admin/NAME, provisioner/NAME, viewer/NAME, or platform/NAME for a gateway, or give a client's --certificate. A machine is revoked by `requorum machines remove`")
-	case id == rpc.Caller(ctx):
+	case pki.Revoked(revoked).Has(rpc.Caller(ctx).String()):
 		return nil, fleet.Refuse(fleet.Invalid, "you are %s, and might leave the fleet with no admin: have another revoke you", id)
 	case id.Role == pki.Admin:
 		revoked = append(revoked, pki.Identity{Role: pki.Joining, Name: id.Name}.String()) // their tokens
@@ -29,10 +33,44 @@ func (s *Server) revoke(ctx context.Context, id pki.Identity) ([]string, error) 
 	slog.Warn("asked to revoke", "identity", id, "by", rpc.Caller(ctx))
 	settings, err := s.updateSettings(doing(ctx, "revoked %s", id), func(s *fleet.Settings) (bool, error) {
 		before := len(s.Revoked)
-		s.Revoked = slices.Compact(slices.Sorted(slices.Values(append(s.Revoked, revoked...))))
+		s.Revoked = pki.Revoked(s.Revoked).With(revoked)
 		return len(s.Revoked) > before, nil
 	})
-	return settings.Revoked, err
+	if err != nil {
+		return nil, err
+	}
+	if id.Role == pki.Key {
+		brief, cancel := context.WithTimeout(ctx, listingFlushTimeout)
+		defer cancel()
+		_ = s.Backups.NoteRevokedClients(brief, s.Authority.Fleet(), revoked) // or the operators do once the store is back
+	}
+	return settings.Revoked, s.tellMachines(ctx, id, settings.Revoked)
+}
+
+// tellMachines returns once as many have saved a revocation as a rebuild of the ledger needs.
+func (s *Server) tellMachines(ctx context.Context, id pki.Identity, revoked pki.Revoked) error {
+	const patience, again = 30 * time.Second, time.Second // within a command's time, and long enough for a lease to bring it
+	for deadline := time.Now().Add(patience); ; time.Sleep(again) {
+		machines, err := s.Scheduler.Machines(ctx)
+		var saved atomic.Int64
+		var telling sync.WaitGroup
+		for _, m := range machines {
+			telling.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, agentPatience)
+				defer cancel()
+				_, _ = api.TellRevoked.Call(ctx, s.Agents, m.Agent, revoked) // only what it has on its disk counts
+				if held, _ := api.ListRevoked.Call(ctx, s.Agents, m.Agent, rpc.None{}); held.Has(id.String()) {
+					saved.Add(1)
+				}
+			})
+		}
+		telling.Wait()
+		if err == nil && int(saved.Load()) >= min(restate.Witnesses, len(machines)) {
+			return nil
+		} else if ctx.Err() != nil || time.Now().After(deadline) {
+			return fleet.Refuse(fleet.OutOfReach, "the operators refuse %s, but only %d machines have saved that, so a rebuild of the ledger could forget it: run this again when more are back", id, saved.Load())
+		}
+	}
 }
 
 // checkKey refuses to certify a key that was revoked, so that its holder makes another.
@@ -40,21 +78,27 @@ func (s *Server) checkKey(ctx context.Context, publicKey []byte) error {
 	if err := s.Store.Sync(ctx); err != nil {
 		return err
 	}
-	if key := pki.KeyOf(publicKey).String(); slices.Contains(s.Store.CachedSettings().Revoked, key) {
+	if key := pki.KeyOf(publicKey).String(); s.Credentials.Revoked().Has(key) {
 		return fleet.Refuse(fleet.Sealed, "%s was revoked", key)
 	}
 	return nil
 }
 
-// Guard turns away the identities that were revoked, so that they can't renew their certificates either.
+// grantsNothing has the calls that a person can make before the operator knows who was revoked. They find an operator, or keep a
+// certificate from running out, so that a lost ledger can still be brought back.
+var grantsNothing = []string{api.Ping.Path, api.ExchangeMoves.Path, api.SignCertificate.Path, "/metrics"}
+
+// Guard has an operator with a new disk read the ledger, and so who was revoked, before it does anything for a person.
 func (d Deps) Guard(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if refusal := pki.Revoked(d.Store.CachedSettings().Revoked).Check(r.TLS.PeerCertificates[0]); refusal != nil {
-			w.WriteHeader(http.StatusConflict)
-			_ = json.NewEncoder(w).Encode(refusal) // the caller may have gone
-			return
+	return rpc.Guarded(next, func(r *http.Request) error {
+		cert := r.TLS.PeerCertificates[0]
+		caller, _ := pki.IdentityOf(cert) // each method refuses a bad one
+		if caller.Role.Among(pki.Admin, pki.Provisioner, pki.Joining) && !slices.Contains(grantsNothing, r.URL.Path) && !d.Credentials.KnowsRevoked() {
+			if err := cmp.Or(d.Store.Sync(r.Context()), d.Credentials.Revoked().Check(cert)); err != nil {
+				return err
+			}
 		}
-		d.Callers.note(r.TLS.PeerCertificates[0], time.Now())
-		next.ServeHTTP(w, r)
+		d.Callers.note(cert, time.Now())
+		return nil
 	})
 }

@@ -5,48 +5,67 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/room"
+	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/api"
 )
 
 // checkRoom refuses more members than the fleet can hold. They would wait for ever, and take every place
 // that came free from a cluster that needs one to recover.
 func (s *Server) checkRoom(ctx context.Context, specs map[fleet.ClusterName]fleet.Spec, drained []fleet.MachineID) error {
-	held, more := 0, 0
-	for _, spec := range specs {
-		more += spec.Members
+	_, _, err := s.roomFor(ctx, specs, drained)
+	return err
+}
+
+// claimRoom checks again, and keeps the room from other calls until the specs are on record.
+func (s *Server) claimRoom(ctx context.Context, specs map[fleet.ClusterName]fleet.Spec) (release func(), _ error) {
+	return s.Store.ClaimRoom(ctx, func() (more, places int, _ error) { return s.roomFor(ctx, specs, s.Store.CachedSettings().Drained) })
+}
+
+// roomFor returns how many more volumes the specs need and, if any, how many the fleet has room for.
+func (s *Server) roomFor(ctx context.Context, specs map[fleet.ClusterName]fleet.Spec, drained []fleet.MachineID) (more, places int, _ error) {
+	records, sizes := s.records(), map[fleet.ClusterName]int{}
+	for _, c := range records {
+		sizes[c.Spec.Name], places = c.Spec.Members, places-c.Spec.Members
 	}
-	for _, c := range s.records() {
-		held += c.Spec.Members
-		if specs[c.Spec.Name].Name != "" {
-			more -= c.Spec.Members
+	var largest fleet.Spec // of those that grow
+	for name, spec := range specs {
+		more += spec.Members - sizes[name]
+		if spec.Members > max(sizes[name], largest.Members) {
+			largest = spec
 		}
 	}
-	if more <= 0 {
-		return nil
+	if largest.Members == 0 {
+		return 0, 0, nil
 	}
-	machines, err := s.Scheduler.Machines(ctx)
+	machines, err := s.awaitMachines(ctx, largest.Members)
 	if err != nil {
-		return fmt.Errorf("asking the scheduler for its machines: %w", err)
+		return 0, 0, fmt.Errorf("asking the scheduler for its machines: %w", err)
 	}
-	places := -held
+	usable := 0
 	for _, m := range machines {
-		if !slices.Contains(drained, m.ID) {
-			places += m.Capacity
+		if !m.Site().Among(drained) {
+			places, usable = places+m.Capacity, usable+1
 		}
 	}
-	if more > places {
-		return fleet.Refuse(fleet.Busy, "that needs %d more volumes, and the fleet has room for %d: add machines, or undrain some", more, max(places, 0))
+	switch {
+	case more > max(places, 0):
+		return 0, 0, fleet.Refuse(fleet.Busy, "that needs %d more volumes, and the fleet has room for %d: add machines, or undrain some", more, max(places, 0))
+	case largest.Members > usable:
+		return 0, 0, fleet.Refuse(fleet.Busy, "each of the %d members of %s needs a machine of its own, and the fleet has %d: add machines, or undrain some", largest.Members, largest.Name, usable)
+	case more <= 0:
+		return 0, 0, nil
 	}
-	return checkBytesToApply(specs, s.records(), s.Inspector.Overview(), drained)
+	return more, places, checkBytesToApply(specs, records, s.Inspector.Overview(), drained)
 }
 
 // placesLeft returns the machines that could take one more volume.
 func placesLeft(view api.Overview, drained []fleet.MachineID) []api.MachineView {
-	return slices.DeleteFunc(slices.Clone(view.Machines), func(m api.MachineView) bool { return m.Volumes >= m.Capacity || slices.Contains(drained, m.ID) })
+	return slices.DeleteFunc(slices.Clone(view.Machines), func(m api.MachineView) bool { return m.Volumes >= m.Capacity || m.Site().Among(drained) })
 }
 
 // checkRoomToReplace refuses to mark a member of a whole cluster that has nowhere to put another. The
@@ -98,4 +117,14 @@ func unplaced(c fleet.Cluster, state message.State, machines, free []api.Machine
 		able[m.ID] = true
 	}
 	return len(able) < wanted && (c.Override != nil || len(able) <= used)
+}
+
+// awaitMachines lists them, and waits a little for that many: one that has just joined at another operator may not show here yet.
+func (s *Server) awaitMachines(ctx context.Context, wanted int) ([]scheduling.Machine, error) {
+	const patience, again = 3 * time.Second, 50 * time.Millisecond
+	for deadline := time.Now().Add(patience); ; time.Sleep(again) {
+		if machines, err := s.Scheduler.Machines(ctx); err != nil || len(machines) >= wanted || time.Now().After(deadline) {
+			return machines, err
+		}
+	}
 }

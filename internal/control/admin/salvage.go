@@ -247,7 +247,7 @@ func (s *Server) reach(ctx context.Context, ref message.VolumeRef, world storage
 		if m.ID == v.Machine && s.answers(ctx, m, ref) {
 			return m, nil
 		}
-		machines = append(machines, plan.Machine{Machine: m, Volumes: load[m.ID], Drained: slices.Contains(s.Store.CachedSettings().Drained, m.ID)})
+		machines = append(machines, plan.Machine{Machine: m, Volumes: load[m.ID], Drained: m.Site().Among(s.Store.CachedSettings().Drained)})
 	}
 	if v.Status != scheduling.Available {
 		return none, fleet.Refuse(fleet.OutOfReach, "the volume can't be attached for now")

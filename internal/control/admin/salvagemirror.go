@@ -92,7 +92,7 @@ func (s *Server) examineAtKeepers(ctx context.Context, name fleet.ClusterName, c
 				k.Problem, k.speaks = undone, false
 			}
 		}
-		if m.Bypassed == nil { // or else it is that very recovery whose proof is in doubt
+		if !m.WasNeeded() { // or else it is that very recovery whose proof is in doubt
 			k.loss = k.loss.For(k.Last, history.Certificates)
 		}
 		kept = append(kept, k)

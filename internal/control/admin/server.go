@@ -27,7 +27,8 @@ import (
 type Inspector interface {
 	// Overview answers from memory.
 	Overview() api.Overview
-	// Floors answers from memory too.
+	// Summary and Floors answer from memory too.
+	Summary(fleet.Cluster) message.Summary
 	Floors(fleet.ClusterUID) fleet.Floors
 	// Assess takes a fresh look, and changes nothing.
 	Assess(ctx context.Context, name fleet.ClusterName) (message.Assessment, error)
@@ -44,10 +45,14 @@ type Deps struct {
 	Agents, Members *http.Client
 	Setup           api.Setup
 	Backups         *backup.Store
+	// OperatorAddresses has every operator's.
+	OperatorAddresses map[fleet.OperatorID]string
 	// BackUp has a member of the cluster backed up now.
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
 	// Unrestorable, if set, returns the clusters whose last trial of a restore failed.
 	Unrestorable func() []fleet.ClusterName
+	// Credentials are the operator's, and know who was revoked.
+	Credentials *pki.Credentials
 	// Callers is what Guard has seen.
 	Callers *Callers
 	// LendBackups lets a machine use the backups under some names until end is called.
@@ -89,15 +94,20 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.ShowDissent.Handle(mux, s.showDissent)
 	api.ExposeCopy.Handle(mux, s.exposeCopy)
 	api.Delete.Handle(mux, s.delete)
+	api.DeleteBackedUp.Handle(mux, s.deleteBackedUp)
 	api.BackUp.Handle(mux, s.backUp)
 	api.ListBackups.Handle(mux, s.listBackups)
+	api.IsStoreEncrypted.Handle(mux, func(context.Context, rpc.None) (bool, error) { return backup.Encrypts(deps.Setup.BackupURL), nil })
+	api.ListPredecessors.Handle(mux, s.listPredecessors)
 	api.Erase.Handle(mux, s.erase)
 	api.ListStored.Handle(mux, s.listStored)
 	api.ListEras.Handle(mux, s.listEras)
 	api.Restore.Handle(mux, s.restore)
+	api.SucceedFleet.Handle(mux, s.succeedFleet)
 	api.Drain.Handle(mux, s.drain)
 	s.mountMaintenance(mux)
 	api.Revoke.Handle(mux, s.revoke)
+	api.ListCallers.Handle(mux, deps.Callers.list)
 	api.ListKept.Handle(mux, s.listKept)
 	api.StoreGivenUp.Handle(mux, s.storeGivenUp)
 	api.Salvage.HandleStream(mux, s.salvage)
@@ -125,7 +135,9 @@ func (s *Server) ping(context.Context, rpc.None) (rpc.None, error) {
 func (d Deps) overview() (api.Overview, error) {
 	select {
 	case <-d.Store.Ready():
-		return d.Inspector.Overview(), nil
+		view := d.Inspector.Overview()
+		view.Maintenance = d.Store.CachedSettings().Maintenance
+		return view, nil
 	default:
 		if wait := d.Store.Waits(); wait != nil {
 			return api.Overview{}, errors.New("the ledger " + wait.String())

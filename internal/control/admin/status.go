@@ -22,13 +22,13 @@ func (s *Server) status(_ context.Context, req api.StatusRequest) (api.Status, e
 	if err != nil {
 		return api.Status{}, err
 	}
-	now := time.Now()
-	past := s.timeline.add(view, now)
+	view, now := s.withMaintenance(view), time.Now()
+	past := s.sample(view, now)
 	records := s.records()
 	terrainOf(view, s.Inspector.Floors).expose(view.Clusters, records)
 	status := summarize(view, records, s.Store.CachedSettings(), past, now)
 	status.Concentration, status.Release = s.Setup.Operators.Concentration(), api.Release()
-	status.Unrestorable = s.unrestorable()
+	status.Unrestorable, status.CertificatesEnd = s.unrestorable(), s.noteCertificateEnds(view.Clusters)
 	if _, fault := s.Backups.Conditional(); fault != nil {
 		status.StoreBreaksNoTie = fault.Error()
 	}
@@ -93,7 +93,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 		s.Pause = settings.Pause
 	}
 	for _, m := range view.Machines {
-		if slices.Contains(settings.Drained, m.ID) {
+		if m.Site().Among(settings.Drained) {
 			s.Draining[m.ID] = m.Volumes
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -38,53 +39,77 @@ func (s *Server) listStored(ctx context.Context, _ rpc.None) ([]api.Stored, erro
 }
 
 func (s *Server) storedUnder(ctx context.Context, name fleet.ClusterName) (all []api.Stored, _ error) {
-	holdings, err := s.Backups.Holdings(ctx, name)
+	e, err := s.estateOf(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	record, exists := s.Store.Cached(name)
-	if !exists {
-		if heir, err := s.inherit(ctx, fleet.Spec{Name: name}); err != nil {
-			return nil, err
-		} else if heir != nil {
-			record.Cluster = *heir
-		}
-	}
-	for _, h := range holdings {
-		row := api.Stored{Name: name, UID: h.UID, State: api.StoredNamesake, Spec: fleet.Spec{Name: name, Members: 3}}
-		if h.Copy != nil {
-			row.Spec = specLike(h.Copy.Record.Spec, name)
-		}
-		if exists && h.UID == record.UID {
-			row.Spec = record.Spec
-		}
-		switch {
-		case h.UID == record.UID && record.Inherited:
+	vacant := !exists || record.Inherited
+	for _, left := range e.all {
+		row := rowOf(left)
+		switch isOpen := vacant && slices.Contains(e.choices(), left.UID); {
+		case isOpen && e.contested():
+			row.State = api.StoredContested
+		case isOpen:
 			row.State = api.StoredMissing
-		case h.UID == record.UID:
+		case !vacant && left.UID == record.UID:
 			row.State = api.StoredLive
-		case h.Copy != nil && h.Copy.Record.Deleting:
+		case !left.Deleted.IsZero():
 			row.State = api.StoredDeleted
 		}
-		reached, err := s.reachOf(ctx, h)
-		if err != nil {
-			return nil, err
+		if exists && row.State != api.StoredNamesake && row.State != api.StoredDeleted {
+			row.Spec = record.Spec
 		}
-		row.NewestRevision, row.NewestTime = reached.Revision, reached.Time
-		if !reached.Time.IsZero() || h.UID == record.UID {
+		last := left.Account.Last()
+		isLost := last != nil && last.Record.Opened != 0 && left.Deleted.IsZero() && !left.Erased && left.Successor == ""
+		if left.HasData() || isLost || row.State == api.StoredLive {
 			all = append(all, row)
 		}
 	}
-	return all, nil
+	_, unused, err := s.Backups.Seeds(ctx, name)
+	if slices.ContainsFunc(unused, func(key string) bool { return !backup.NamesSeed(record.Cluster, key) }) {
+		all = append(all, api.Stored{Name: name, UID: backup.Imported, State: api.StoredUnused})
+	}
+	return all, err
 }
 
-func (s *Server) reachOf(ctx context.Context, h backup.Holding) (fleet.Moment, error) {
-	var base fleet.Backup
-	if h.Newest != nil {
-		base = *h.Newest
+func (s *Server) listPredecessors(ctx context.Context, ref message.ClusterRef) (withData []fleet.ClusterUID, _ error) {
+	if _, err := inStore(ref); err != nil {
+		return nil, err
 	}
-	chain, err := s.Backups.ChainFrom(ctx, h.Cluster, base)
-	return chain.Reaches(), err
+	all, err := s.Backups.Remains(ctx, ref.Cluster)
+	for uid := ref.UID; ; {
+		i := slices.IndexFunc(all, func(left backup.Remains) bool { return left.Successor == uid })
+		if i < 0 {
+			return withData, err
+		} else if uid = all[i].UID; all[i].HasData() {
+			withData = append(withData, uid)
+		}
+		all = slices.Delete(all, i, i+1)
+	}
+}
+
+func rowOf(left backup.Remains) api.Stored {
+	reached := left.Chain.Reaches()
+	row := api.Stored{
+		Name: left.Name, UID: left.UID, State: api.StoredNamesake, Spec: specLike(specIn(left.Account), left.Name),
+		NewestRevision: reached.Revision, NewestTime: reached.Time, Successor: left.Successor,
+	}
+	if last := left.Account.Last(); last != nil {
+		row.Fleet = last.Fleet
+	}
+	if left.FallsShort() {
+		row.Missing = left.Missing()
+	}
+	return row
+}
+
+// specIn has the defaults for a cluster that left no record in the store.
+func specIn(a backup.Account) fleet.Spec {
+	if last := a.Last(); last != nil {
+		return last.Record.Spec
+	}
+	return fleet.Spec{Members: 3}
 }
 
 // specLike leaves out what says only how the old cluster began.

@@ -15,6 +15,7 @@ var (
 	troubleMetric = describe("cluster_trouble", "One series for each thing that is wrong with a cluster.", "cluster", "priority", "trouble")
 	bytesMetric   = describe("cluster_bytes", "The size of a cluster's database.", "cluster")
 	quotaMetric   = describe("cluster_quota_bytes", "The most that it may be.", "cluster")
+	clientMetric  = describe("cluster_certificate_end_timestamp_seconds", "When a certificate ends that its clients use, if that is within 14 days.", "cluster")
 )
 
 func collectTenants(rows []message.Summary, records []fleet.Cluster, unrestorable []fleet.ClusterName, gauge func(*prometheus.Desc, int, ...string)) {
@@ -31,12 +32,15 @@ func collectTenants(rows []message.Summary, records []fleet.Cluster, unrestorabl
 			}
 		}
 		trouble("down", slices.Contains([]message.State{message.Recovering, message.Blocked, message.Disputed, message.Unknown}, row.State))
-		trouble("short", row.State == message.Degraded || row.State == message.Creating)
+		trouble("short", row.State == message.Degraded && !row.Maintained || row.State == message.Creating)
 		trouble("full", row.State == message.Full)
 		trouble("near-quota", row.NearQuota)
 		trouble("exposed", len(row.Exposed) > 0)
 		trouble("unarchived", row.Unarchived)
 		trouble("unrestorable", slices.Contains(unrestorable, row.Name))
 		trouble("missed-writes", slices.Contains(missed, row.Name))
+		if !row.CertificateEnds.IsZero() {
+			gauge(clientMetric, int(row.CertificateEnds.Unix()), string(row.Name))
+		}
 	}
 }

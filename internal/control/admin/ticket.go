@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
@@ -28,6 +29,14 @@ func (s *Server) order(ctx context.Context, about ...fleet.Subject) (o fleet.Ord
 	return o, err
 }
 
+// describedOrder fails for an order that would leave no event, so that the first test of a new one shows it.
+func (s *Server) describedOrder(ctx context.Context, about []fleet.Subject) (fleet.Order, error) {
+	if eventOf(ctx).What == "" {
+		return fleet.Order{}, errors.New("the order does not say what it is doing")
+	}
+	return s.order(ctx, about...)
+}
+
 // update changes a record by compare-and-swap, unless this order or a later one has already decided its
 // subjects. It calls change again after each lost race. change says whether there was anything to do.
 func (s *Server) update(ctx context.Context, name fleet.ClusterName, change func(*fleet.Cluster) (bool, error), about ...fleet.Subject) error {
@@ -40,7 +49,7 @@ func (s *Server) updated(ctx context.Context, name fleet.ClusterName, change fun
 	if err := api.CheckName(name); err != nil {
 		return none, err
 	}
-	o, err := s.order(ctx, about...)
+	o, err := s.describedOrder(ctx, about)
 	if err != nil {
 		return none, err
 	}
@@ -53,7 +62,7 @@ func (s *Server) updated(ctx context.Context, name fleet.ClusterName, change fun
 }
 
 func (s *Server) updateSettings(ctx context.Context, change func(*fleet.Settings) (bool, error), about ...fleet.Subject) (fleet.Settings, error) {
-	o, err := s.order(ctx, about...)
+	o, err := s.describedOrder(ctx, about)
 	if err != nil {
 		return fleet.Settings{}, err
 	}

@@ -48,15 +48,23 @@ func (s *Server) Sample(ctx context.Context, glance func() api.Overview, backlog
 			}
 			select {
 			case <-s.Store.Ready():
-				view := glance()
+				view := s.withMaintenance(glance())
 				s.idle.Store(!slices.Contains(view.Operators, view.Operator))
-				s.timeline.add(view, now)
+				s.sample(view, now)
 			default:
 				s.idle.Store(true)
 			}
 			rest = min(max(sampleEvery, sampleRest*time.Since(now)), maxSampleRest)
 		}
 	}
+}
+
+// sample leaves out the machines that are meant to be silent.
+func (s *Server) sample(view api.Overview, now time.Time) progress {
+	if planned := s.Store.CachedSettings().Maintenance; planned.Active(now) {
+		view.Machines = slices.DeleteFunc(slices.Clone(view.Machines), func(m api.MachineView) bool { return planned.Has(m.ID) })
+	}
+	return s.timeline.add(view, now)
 }
 
 // add records a view, and returns the progress up to it.
@@ -73,7 +81,7 @@ func (p progress) after(view api.Overview, now time.Time) progress {
 	if len(p.samples) == 0 || p.samples[len(p.samples)-1].Counts != n {
 		p.samples = append(slices.Clip(p.samples[max(0, len(p.samples)-maxSamples+1):]), api.Sample{At: now, Counts: n})
 	}
-	hurt := n.Down() + n.Degraded + n.Unknown
+	hurt := n.Down() + n.Degraded + n.Unknown - countMaintained(view.Clusters)
 	silence := slices.ContainsFunc(view.Machines, func(m api.MachineView) bool { return m.Silent })
 	switch {
 	case hurt == 0:

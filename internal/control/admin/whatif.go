@@ -23,12 +23,19 @@ func (s *Server) whatIf(ctx context.Context, req api.WhatIfRequest) (api.Forecas
 		return api.Forecast{}, fmt.Errorf("asking the scheduler for its volumes: %w", err)
 	}
 	records, drained := s.records(), s.Store.CachedSettings().Drained
+	for i := range records {
+		if !s.paused(records[i]) {
+			records[i].Pause = nil
+		} else if records[i].Pause == nil {
+			records[i].Pause = s.Store.CachedSettings().Pause
+		}
+	}
 	f, err := foresee(req, records, view, s.Setup.Operators, s.Store.Layout(), volumes, drained, s.Inspector.Floors)
 	f.BytesNeeded, f.Bytes = foreseeBytes(req, records, view, volumes, drained)
 	return f, err
 }
 
-// foresee counts voters, volumes and mirrors by where they are. It takes every volume in reach to be sound.
+// foresee counts voters, volumes and mirrors by where they are. It takes every volume in reach to be sound, and every pause to last.
 func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, operators fleet.OperatorZones, layout ledger.Layout, volumes []scheduling.Volume, drained []fleet.MachineID,
 	floors func(fleet.ClusterUID) fleet.Floors,
 ) (api.Forecast, error) {
@@ -58,7 +65,7 @@ func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, 
 			continue
 		}
 		alive[m.ID], zoneLives[m.Zone] = true, true
-		if !slices.Contains(drained, m.ID) {
+		if !m.Site().Among(drained) {
 			f.Room += m.Capacity - m.Volumes
 		}
 	}
@@ -82,6 +89,9 @@ func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, 
 		n := after.count(c, land)
 		f.RoomNeeded += n.voters - n.running
 		switch majority := fleet.Majority(n.voters); {
+		// These answer nobody now, and no loss changes that.
+		case c.Dispute != "" || c.Blocked != nil && c.Unproved == nil:
+			f.Blocked = append(f.Blocked, c.Spec.Name)
 		// With neither an operator nor the wardens, a lease takes every voter (rule 11). Only the ledger releases a mirror.
 		case n.running >= majority && (f.LedgerLost && f.WardensLost && n.running-n.stalled < n.voters || !decides && n.running-n.stalled < majority):
 			f.Shut = append(f.Shut, c.Spec.Name)
@@ -91,7 +101,7 @@ func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, 
 			f.Unaffected++
 		case n.running >= majority:
 			f.Degraded = append(f.Degraded, c.Spec.Name)
-		case n.witnesses >= majority && n.base && decides:
+		case n.witnesses >= majority && n.base && decides && c.Pause == nil:
 			f.Recover = append(f.Recover, c.Spec.Name)
 			if n.running > 0 && n.atHand >= majority {
 				f.Hot = append(f.Hot, c.Spec.Name)

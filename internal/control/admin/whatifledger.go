@@ -19,5 +19,6 @@ func foreseeLedger(f *api.Forecast, layout ledger.Layout, alive map[fleet.Machin
 		return alive[h.Machine] || h.Store && !storeLost || h.Operator != "" && !slices.Contains(f.OperatorsLost, h.Operator)
 	}, voters == len(layout.Voters) || voters >= fleet.Majority(len(layout.Voters)))
 	f.LedgerLost, f.LedgerTakenOver, f.LedgerLacks = !outlook.Answers, outlook.TakesOver, outlook.Lacks
+	f.LedgerFragile = outlook.Fragile
 	return outlook.Answers && len(outlook.Lacks) == 0
 }

@@ -40,6 +40,9 @@ type Adopter struct {
 	// Scratch is a directory for snapshots on their way.
 	Scratch string
 
+	// imported has the UIDs of clusters that have said that they never were a copy.
+	imported sync.Map
+
 	mu      sync.Mutex
 	records map[fleet.ClusterName]ledger.Adoption
 	// The records are complete up to through, as long as the ledger's cache has been loaded so many times.
@@ -53,6 +56,7 @@ func (a *Adopter) Run(ctx context.Context) {
 	_ = os.RemoveAll(a.Scratch) // what can't be removed takes only room
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
+	attempts.Go(func() { a.search(ctx) })
 	for pace.Sleep(ctx, reviewEvery) {
 		if a.outdated() && a.refresh(ctx) != nil {
 			continue
@@ -77,7 +81,7 @@ func (a *Adopter) outdated() bool {
 	return a.Store.Loads() != a.loads || a.Store.LastAdoption() > a.through
 }
 
-// refresh brings the records up to a linearizable read. After a rebuild of the ledger there are none.
+// refresh brings the records up to a linearizable read. A rebuild of the ledger may have lost some.
 func (a *Adopter) refresh(ctx context.Context) error {
 	a.mu.Lock()
 	after, loads := a.through, a.Store.Loads()
@@ -122,8 +126,8 @@ func (a *Adopter) cached(name fleet.ClusterName) ledger.Adoption {
 	return a.records[name]
 }
 
-func (a *Adopter) update(ctx context.Context, name fleet.ClusterName, change func(*adoption.Record) error) (ledger.Adoption, error) {
-	r, err := a.Store.UpdateAdoption(ctx, name, change)
+func (a *Adopter) update(ctx context.Context, name fleet.ClusterName, e fleet.Event, change func(*adoption.Record) error) (ledger.Adoption, error) {
+	r, err := a.Store.UpdateAdoption(ctx, name, e, change)
 	if err == nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()

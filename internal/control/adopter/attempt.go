@@ -60,7 +60,7 @@ func (t *attempt) record() adoption.Record { return t.cached(t.name).Record }
 
 // change writes the record, unless another attempt has claimed it.
 func (t *attempt) change(ctx context.Context, change func(*adoption.Record) *fleet.Refusal) error {
-	_, err := t.update(ctx, t.name, func(r *adoption.Record) error {
+	_, err := t.update(ctx, t.name, fleet.Event{}, func(r *adoption.Record) error {
 		if !r.HeldBy(t.claimed) {
 			return errSuperseded
 		}
@@ -94,7 +94,7 @@ func (t *attempt) progress() (p api.Adopting) {
 // run returns when no work is left, or another attempt must do it.
 func (t *attempt) run(ctx context.Context) error {
 	seen := t.record()
-	claimed, err := t.update(ctx, t.name, func(r *adoption.Record) error {
+	claimed, err := t.update(ctx, t.name, fleet.Event{}, func(r *adoption.Record) error {
 		if !r.HeldBy(seen) {
 			return errSuperseded
 		}
@@ -109,6 +109,7 @@ func (t *attempt) run(ctx context.Context) error {
 	if err := os.MkdirAll(t.dir, 0o700); err != nil {
 		return err
 	}
+	t.copy.use.Ever = claimed.Stage != adoption.Copying
 	t.old = newOldCluster(claimed.Source, claimed.OldID)
 	ctx, stop := context.WithCancel(ctx)
 	var beside sync.WaitGroup
@@ -180,7 +181,7 @@ func (t *attempt) pass(ctx context.Context) error {
 			t.heldUp = 0
 		}
 		return nil
-	case !errors.Is(err, errWaiting):
+	case !errors.Is(err, errWaiting) && !errors.As(err, new(fatal)): // which becomes the record's cause
 		if t.doing.Load().Problem != err.Error() {
 			slog.Info("a step of an adoption failed", "cluster", t.name, "step", step.Action, "error", err)
 		}
@@ -250,6 +251,9 @@ func (t *attempt) look(ctx context.Context, r adoption.Record) (seen adoption.Se
 	if !r.Stage.Seated() {
 		return seen, nil
 	}
+	if state := t.copy.state.Load(); state != nil && state.Copy == nil {
+		return adoption.Seen{Copy: adoption.Opened}, nil
+	}
 	c := t.cluster(t.name)
 	if c.UID != r.UID || r.Stage == adoption.Aborting {
 		t.tap.begin(fleet.Position{})
@@ -277,6 +281,9 @@ func (t *attempt) look(ctx context.Context, r adoption.Record) (seen adoption.Se
 }
 
 func (t *attempt) listOld(ctx context.Context, r adoption.Record) (_ []adoption.Member, err error) {
+	if r.Doubted {
+		return t.old.members(ctx)
+	}
 	if t.seats == nil {
 		seats, err := newSeats(r, t.tap, t.dir)
 		if err != nil {
@@ -286,8 +293,8 @@ func (t *attempt) listOld(ctx context.Context, r adoption.Record) (_ []adoption.
 	}
 	// The old cluster may have no quorum until its seats answer.
 	if last := t.doing.Load(); last == nil || last.Doing == adoption.AwaitOld {
-		if view := t.seats.widestView(ctx, r); len(view.Real) > 0 && len(view.Seats) >= len(t.seats.taken) {
-			err = t.seats.sit(view, r.Attempt)
+		if view := t.seats.widestView(ctx, r); len(view.Real) > 0 && len(view.Seats)+len(r.Forgotten(view.Real)) >= len(t.seats.taken) {
+			err = t.sit(ctx, r, view)
 		}
 	}
 	if err != nil {
@@ -298,13 +305,20 @@ func (t *attempt) listOld(ctx context.Context, r adoption.Record) (_ []adoption.
 		return nil, err
 	}
 	old := r.Split(listed)
-	if err := t.seats.sit(old, r.Attempt); err != nil {
+	if err := t.sit(ctx, r, old); err != nil {
 		return nil, err
 	}
 	if peers := peersOf(old.Real); !slices.Equal(peers, r.OldPeers) {
 		err = t.note(ctx, func(r *adoption.Record) { r.OldPeers = peers })
 	}
 	return listed, err
+}
+
+func (t *attempt) sit(ctx context.Context, r adoption.Record, old adoption.Membership) error {
+	if len(r.Forgotten(old.Real)) > 0 {
+		return cmp.Or(t.note(ctx, func(r *adoption.Record) { r.Recall(old.Real) }), errWaiting)
+	}
+	return t.seats.sit(old, r.Attempt)
 }
 
 // take carries out a step. ctx ends when that is no longer wanted, and life only with the attempt.
@@ -327,7 +341,7 @@ func (t *attempt) take(life, ctx context.Context, r adoption.Record, old adoptio
 		})
 	case adoption.NameSeat:
 		pace.Sleep(ctx, reviewEvery)
-		return t.seats.taken[step.Seat.ID].publish()
+		return t.seats.taken[step.Seat.ID].publish(r.SeatName(step.Seat.Rank))
 	case adoption.AddSeat, adoption.Promote, adoption.RemoveSeat:
 		return t.changeSeat(ctx, old, step)
 	case adoption.MakeCopy:
@@ -353,6 +367,14 @@ func (t *attempt) take(life, ctx context.Context, r adoption.Record, old adoptio
 		return t.note(ctx, func(r *adoption.Record) { r.Finish(0) })
 	case adoption.Discard:
 		return t.discard(ctx)
+	case adoption.Inquire:
+		return t.inquire(ctx)
+	case adoption.Concede:
+		return t.note(ctx, (*adoption.Record).Concede)
+	case adoption.StandDown: // the next attempt removes the votes
+		return errAfresh
+	case adoption.Resume:
+		return t.note(ctx, func(r *adoption.Record) { r.Resolve(false) })
 	}
 	return nil
 }
@@ -382,19 +404,15 @@ func (t *attempt) changeSeat(ctx context.Context, old adoption.Membership, step 
 	return err
 }
 
-// open ends the copy's following. The decision must outlast any old copy of the ledger, whose attempt would lift the fence.
+// open ends the copy's following, and then the adoption.
 func (t *attempt) open(ctx context.Context) error {
-	if err := cmp.Or(t.Store.AwaitHeld(ctx, t.cached(t.name).At), t.syncIfLacking(ctx)); err != nil {
+	if err := t.syncIfLacking(ctx); err != nil {
 		return err
 	}
 	c := t.cluster(t.name)
-	if c.UID == t.claimed.UID && !c.Deleting {
-		var b batch
-		if err := b.add(nil, adoption.Mark{Opens: true}); err != nil {
+	if t.claimed.Has(c) {
+		if err := t.removeNote(ctx); err != nil {
 			return err
-		}
-		if state, err := t.send(ctx, b.requests); err != nil || state.Copy != nil {
-			return cmp.Or(err, errWaiting)
 		}
 	}
 	var pause time.Duration
@@ -406,6 +424,29 @@ func (t *attempt) open(ctx context.Context) error {
 		r.Pause = cmp.Or(r.Pause, pause)
 		r.Finish(c.History)
 	})
+}
+
+// removeNote names a link that it learnt before its last write to the ledger, and so before any rebuild of that.
+// The decision must also outlast any old copy of the ledger, whose attempt would lift the fence.
+func (t *attempt) removeNote(ctx context.Context) error {
+	state, err := t.send(ctx, nil)
+	if err != nil || state.Copy == nil {
+		return err
+	}
+	if state, err = t.clearCheckpoints(ctx, state); err != nil {
+		return err
+	}
+	if err := t.confirm(ctx); err != nil {
+		return err
+	}
+	if err := t.Store.AwaitHeld(ctx, t.cached(t.name).At); err != nil {
+		return err
+	}
+	state, err = t.sendMark(ctx, state.Copy.Link, adoption.Mark{Opens: true})
+	if err == nil && state.Copy != nil {
+		return errWaiting
+	}
+	return err
 }
 
 // syncIfLacking makes sure that the cache lacks the cluster only if the ledger does.
@@ -422,13 +463,15 @@ func (t *attempt) discard(ctx context.Context) error {
 	if err := t.syncIfLacking(ctx); err != nil {
 		return err
 	}
-	if c := t.cluster(t.name); c.UID == t.claimed.UID && !c.Deleting {
+	if c := t.cluster(t.name); t.claimed.Has(c) {
 		_ = t.point(ctx, 0) // it has been given up already
 		if t.copy.inUse.Load() {
 			pace.Sleep(ctx, lookEvery)
 			return nil
 		}
-		if err := t.DiscardAdoptee(ctx, t.name, c.UID); err != nil {
+		if err := t.discardCopy(ctx, t.claimed); errors.Is(err, errOpened) {
+			return t.note(ctx, (*adoption.Record).Concede)
+		} else if err != nil {
 			return err
 		}
 	}

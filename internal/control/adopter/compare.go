@@ -28,6 +28,9 @@ func (t *attempt) compare(life, ctx context.Context, old adoption.Membership) (e
 	}
 	t.comparing.stop()
 	leader, err := t.old.leader(ctx, old.Real)
+	if err == nil {
+		err = t.old.learnLeastTTL(ctx) // which can't be done behind the fence
+	}
 	if err != nil {
 		return err
 	}
@@ -188,7 +191,7 @@ func leasesWithTTLs(ctx context.Context, c *clientv3.Client) (facts, error) {
 			if err == nil && left.GrantedTTL > 0 {
 				mu.Lock()
 				defer mu.Unlock()
-				all[leaseName(l.ID)] = fmt.Sprintf("a TTL of %d s", left.GrantedTTL)
+				all[leaseName(l.ID)] = fmt.Sprintf("a TTL of %d s", max(left.GrantedTTL, ownLeastTTL))
 			}
 			return err
 		})

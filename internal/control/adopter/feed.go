@@ -10,9 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coreos/go-semver/semver"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
@@ -20,24 +18,20 @@ import (
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
-	"requorum/internal/wire/rpc"
 )
 
-const (
-	// feedTimeout spans the wait for a higher bound on the leases.
-	feedTimeout = 8 * time.Second
-	// pointEvery is how long a new member may take to learn where the old cluster is.
-	pointEvery = time.Second
-)
-
-// trueProgressFrom is the first etcd that never reports a watch's progress ahead of its events.
-var trueProgressFrom = semver.Version{Major: 3, Minor: 5, Patch: 13}
+// feedTimeout spans the wait for a higher bound on the leases.
+const feedTimeout = 8 * time.Second
 
 // copyOf is what an attempt knows of the new cluster.
 type copyOf struct {
 	// state is nil while the last call has failed.
 	state   atomic.Pointer[api.CopyState]
 	failure atomic.Pointer[error]
+
+	// hearing guards use, whose last verdict is inUse.
+	hearing sync.Mutex
+	use     adoption.Use
 	inUse   atomic.Bool
 
 	// calling is held for a call, so that states are noted in order. It guards leader, the volume that answered last.
@@ -85,6 +79,24 @@ func (t *attempt) send(ctx context.Context, requests [][]byte) (state api.CopySt
 	return state, err
 }
 
+// sendWhole fails unless the copy has taken all of a batch.
+func (t *attempt) sendWhole(ctx context.Context, b batch) (api.CopyState, error) {
+	state, err := t.send(ctx, b.requests)
+	if err == nil && (state.Copy == nil || state.Copy.Link != b.last) {
+		err = errors.New("the copy did not take all that it was sent")
+	}
+	return state, err
+}
+
+// sendMark feeds the copy a request that changes nothing but its note.
+func (t *attempt) sendMark(ctx context.Context, after adoption.Link, mark adoption.Mark) (api.CopyState, error) {
+	b := batch{last: after}
+	if err := b.add(nil, mark); err != nil {
+		return api.CopyState{}, err
+	}
+	return t.send(ctx, b.requests)
+}
+
 // feed keeps the copy up with the tap. It returns only what ends the adoption.
 func (t *attempt) feed(ctx context.Context) error {
 	for ctx.Err() == nil && t.record().Stage.Undecided() {
@@ -98,8 +110,12 @@ func (t *attempt) feed(ctx context.Context) error {
 			return fatal{fleet.Refuse(fleet.Busy, "the copy has run out of room, in its quota or on a disk")}
 		default:
 			t.tap.begin(state.Copy.At)
-			if err := t.gather(&b, *state.Copy); err != nil {
+			err := t.gather(ctx, &b, *state.Copy)
+			if _, ends := errors.AsType[fatal](err); ends {
 				return err
+			} else if err != nil {
+				pace.Sleep(ctx, retryAfter)
+				continue
 			}
 		}
 		if state != nil && len(b.requests) == 0 {
@@ -115,7 +131,7 @@ func (t *attempt) feed(ctx context.Context) error {
 }
 
 // gather adds the tap's next entries to a batch.
-func (t *attempt) gather(b *batch, c adoption.Copy) error {
+func (t *attempt) gather(ctx context.Context, b *batch, c adoption.Copy) error {
 	if c.At.Term == 0 {
 		return nil
 	}
@@ -126,6 +142,9 @@ func (t *attempt) gather(b *batch, c adoption.Copy) error {
 		if refusal != nil {
 			return fatal{refusal}
 		}
+		if err := t.old.roundUp(ctx, r.GetLeaseGrant()); err != nil {
+			return err
+		}
 		if r != nil || i == len(entries)-1 {
 			if err := b.add(r, adoption.Mark{At: e.Position}); err != nil {
 				return err
@@ -135,7 +154,7 @@ func (t *attempt) gather(b *batch, c adoption.Copy) error {
 	return nil
 }
 
-// translate returns the request in an old entry, or nil if it changes nothing that the copy has.
+// translate returns the request in an old entry, or nil if it changes nothing that the copy keeps.
 func translate(data []byte) (*pb.InternalRaftRequest, *fleet.Refusal) {
 	if key, writes := etcddir.V2Write(data); writes {
 		return nil, hasV2(key)
@@ -144,7 +163,7 @@ func translate(data []byte) (*pb.InternalRaftRequest, *fleet.Refusal) {
 	case r == nil:
 	case r.GetAlarm().GetAction() == pb.AlarmRequest_ACTIVATE:
 		return nil, fleet.Refuse(fleet.Mismatch, "the old cluster has raised its %s alarm", r.Alarm.Alarm)
-	case r.Put != nil, r.DeleteRange != nil, r.Txn != nil, r.Compaction != nil, r.LeaseGrant != nil, r.LeaseRevoke != nil, r.LeaseCheckpoint != nil, changesUsers(r):
+	case r.Put != nil, r.DeleteRange != nil, r.Txn != nil, r.Compaction != nil, r.LeaseGrant != nil, r.LeaseRevoke != nil, changesUsers(r):
 		return r, nil
 	}
 	return nil, nil
@@ -161,35 +180,4 @@ func (t *attempt) awaitCopy(ctx context.Context, entry fleet.Index) (api.CopySta
 			return api.CopyState{}, fleet.Refuse(fleet.Behind, "the copy has yet to take the old cluster's entry %d", entry)
 		}
 	}
-}
-
-// point tells the new members where the old cluster is. With hold they keep new calls waiting.
-// It returns only what ends the adoption.
-func (t *attempt) point(ctx context.Context, hold time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, pointEvery)
-	defer cancel()
-	c := t.cluster(t.name)
-	if c.UID != t.claimed.UID {
-		return nil
-	}
-	source, trueProgress := t.claimed.Source, !semver.New(t.claimed.Version).LessThan(trueProgressFrom)
-	source.Peer = adoption.Keys{} // which may be an authority's, and no member needs
-	var calls errgroup.Group
-	var inUse atomic.Bool
-	for _, m := range c.Members {
-		if m.Role != fleet.Voter {
-			continue
-		}
-		calls.Go(func() error {
-			reply, err := api.RelayTo.Call(ctx, t.Members, m.Address.Control, api.RelayRequest{Identity: c.Identity(m), Source: source, Hold: hold, TrueProgress: trueProgress})
-			inUse.CompareAndSwap(false, reply.InUse)
-			if errors.Is(err, rpc.ErrNoSuchCall) { // it would take writes of its own
-				return fatal{fleet.Refuse(fleet.Mismatch, "the machine %s runs an earlier release of Requorum: finish the upgrade first", m.Machine)}
-			}
-			return nil
-		})
-	}
-	err := calls.Wait()
-	t.copy.inUse.Store(inUse.Load())
-	return err
 }

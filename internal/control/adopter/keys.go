@@ -81,18 +81,45 @@ type pager struct {
 	// from is nil after the last page.
 	from  []byte
 	limit int64
+	// until ends the stretch that the next page is in, or is nil if that has yet to be found.
+	until []byte
 	// revision is the later of the two that the last page was read at.
 	revision fleet.Revision
 }
 
+// stretchKeys bounds the range of a page. etcd counts every key in a range, whatever the limit, and its writes wait meanwhile.
+const stretchKeys = 32 * mostPageKeys
+
+var noEnd = []byte{0}
+
+// stretchEnd gives no end if it can't find one, which only costs time.
+func (p *pager) stretchEnd(ctx context.Context) []byte {
+	names, _ := readPage(ctx, p.fresh, &pb.RangeRequest{Key: p.from, RangeEnd: noEnd, Limit: stretchKeys, KeysOnly: true})
+	if !names.GetMore() {
+		return noEnd
+	}
+	return justAfter(names)
+}
+
+func justAfter(page *pb.RangeResponse) []byte {
+	return append(slices.Clip(page.Kvs[len(page.Kvs)-1].Key), 0)
+}
+
+func readPage(ctx context.Context, c *clientv3.Client, keys *pb.RangeRequest) (*pb.RangeResponse, error) {
+	ctx, cancel := context.WithTimeout(readingCopy(ctx), stallAfter)
+	defer cancel()
+	return pb.NewKVClient(c.ActiveConnection()).Range(ctx, keys, grpc.MaxCallRecvMsgSize(mostPageBytes))
+}
+
 func (p *pager) next(ctx context.Context) ([]mismatch, error) {
+	if p.until == nil || bytes.Equal(p.from, p.until) {
+		p.until = p.stretchEnd(ctx)
+	}
 	// Each read ends the range at its last key, if it has more.
-	keys, more := &pb.RangeRequest{Key: p.from, RangeEnd: []byte{0}, Limit: p.limit}, false
+	keys, more := &pb.RangeRequest{Key: p.from, RangeEnd: p.until, Limit: p.limit}, !bytes.Equal(p.until, noEnd)
 	var pages [2]*pb.RangeResponse
 	for i, c := range []*clientv3.Client{p.fresh, p.old} {
-		reading, cancel := context.WithTimeout(readingCopy(ctx), stallAfter)
-		page, err := pb.NewKVClient(c.ActiveConnection()).Range(reading, keys, grpc.MaxCallRecvMsgSize(mostPageBytes))
-		cancel()
+		page, err := readPage(ctx, c, keys)
 		if status.Code(err) == codes.ResourceExhausted && p.limit > 1 {
 			p.limit = max(1, p.limit/8)
 			return nil, nil
@@ -101,7 +128,7 @@ func (p *pager) next(ctx context.Context) ([]mismatch, error) {
 		}
 		pages[i] = page
 		if page.More {
-			keys.RangeEnd, more = append(slices.Clip(page.Kvs[len(page.Kvs)-1].Key), 0), true
+			keys.RangeEnd, more = justAfter(page), true
 		}
 	}
 	is, was := pages[0], pages[1]

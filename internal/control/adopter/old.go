@@ -1,9 +1,9 @@
 package adopter
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -24,10 +24,11 @@ const callTimeout = 3 * time.Second
 // oldCluster makes calls at the old cluster's client ports.
 type oldCluster struct {
 	adoption.Source
-	// id is zero until one has answered. An address that has passed to another cluster is then never believed.
-	id    atomic.Uint64
+	id    uint64
 	life  context.Context
 	close context.CancelFunc
+	// leastTTL is the shortest that it grants, or zero until that is known.
+	leastTTL atomic.Int64
 	// clients are by their endpoints.
 	clients sync.Map
 }
@@ -40,10 +41,24 @@ type oldMember struct {
 }
 
 func newOldCluster(s adoption.Source, id uint64) *oldCluster {
-	o := &oldCluster{Source: s}
+	o := &oldCluster{Source: s, id: id}
 	o.life, o.close = context.WithCancel(context.Background())
-	o.id.Store(id)
 	return o
+}
+
+// identify returns the ID of the one cluster that answers at a source's URLs, or zero if none does.
+func identify(ctx context.Context, s adoption.Source) (uint64, error) {
+	ids := make([]uint64, len(s.Endpoints))
+	var asking sync.WaitGroup
+	for i, url := range s.Endpoints {
+		asking.Go(func() { ids[i], _ = oldetcd.Identify(ctx, url, s.Client) }) // one that is silent is asked before any call
+	}
+	asking.Wait()
+	first := cmp.Or(ids...)
+	if i := slices.IndexFunc(ids, func(id uint64) bool { return id != 0 && id != first }); i >= 0 {
+		return 0, fleet.Refuse(fleet.Mismatch, "two clusters answer at those URLs: %x at %s, and %x at %s", first, s.Endpoints[slices.Index(ids, first)], ids[i], s.Endpoints[i])
+	}
+	return first, nil
 }
 
 func (o *oldCluster) any() (*clientv3.Client, error) { return o.at(o.Endpoints...) }
@@ -55,7 +70,7 @@ func (o *oldCluster) at(endpoints ...string) (*clientv3.Client, error) {
 	}
 	s := o.Source
 	s.Endpoints = endpoints
-	client, err := oldetcd.Dial(s)
+	client, err := oldetcd.Dial(s, o.id)
 	if err != nil {
 		return nil, err
 	}
@@ -65,20 +80,33 @@ func (o *oldCluster) at(endpoints ...string) (*clientv3.Client, error) {
 }
 
 // members lists them linearizably.
-func (o *oldCluster) members(ctx context.Context) (listed []adoption.Member, _ error) {
+func (o *oldCluster) members(ctx context.Context) ([]adoption.Member, error) {
 	client, err := o.any()
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	reply, err := client.MemberList(ctx)
+	return o.list(ctx, client)
+}
+
+// membersWithNoQuorum logs in, which needs one, only if the old cluster lists them for nobody else.
+func (o *oldCluster) membersWithNoQuorum(ctx context.Context) ([]adoption.Member, error) {
+	client, err := oldetcd.Dial(adoption.Source{Endpoints: o.Endpoints, Client: o.Client}, o.id)
 	if err != nil {
 		return nil, err
 	}
-	o.id.CompareAndSwap(0, reply.Header.ClusterId)
-	if id := o.id.Load(); reply.Header.ClusterId != id {
-		return nil, fmt.Errorf("the cluster %x answers there, and not %x", reply.Header.ClusterId, id)
+	defer client.Close()
+	if listed, err := o.list(ctx, client, clientv3.WithSerializable()); !isDenial(err) {
+		return listed, err
+	}
+	return o.members(ctx)
+}
+
+func (o *oldCluster) list(ctx context.Context, client *clientv3.Client, how ...clientv3.OpOption) ([]adoption.Member, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply, err := client.MemberList(ctx, how...)
+	if err != nil {
+		return nil, err
 	}
 	return membersOf(reply.Members), nil
 }
@@ -121,15 +149,19 @@ func (o *oldCluster) leader(ctx context.Context, among []adoption.Member) (leade
 	return leader, nil
 }
 
-// askEach asks at every client URL at once, and goes on while more are wanted. The one that a member lists may be of no use from here.
-func (o *oldCluster) askEach(ctx context.Context, members []adoption.Member, wantsMore func(oldMember) bool) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+func (o *oldCluster) clientURLs(members []adoption.Member) []string {
 	urls := slices.Clone(o.Endpoints)
 	for _, m := range members {
 		urls = append(urls, m.Clients...)
 	}
-	urls = slices.Compact(slices.Sorted(slices.Values(urls)))
+	return slices.Compact(slices.Sorted(slices.Values(urls)))
+}
+
+// askEach asks at every client URL at once, and goes on while more are wanted. The one that a member lists may be of no use from here.
+func (o *oldCluster) askEach(ctx context.Context, members []adoption.Member, wantsMore func(oldMember) bool) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	urls := o.clientURLs(members)
 	answers := make(chan oldMember, len(urls))
 	for _, url := range urls {
 		go func() {
@@ -141,7 +173,7 @@ func (o *oldCluster) askEach(ctx context.Context, members []adoption.Member, wan
 		}()
 	}
 	for range urls {
-		if m := <-answers; m.GetHeader().GetClusterId() == o.id.Load() && !wantsMore(m) {
+		if m := <-answers; m.StatusResponse != nil && !wantsMore(m) {
 			return
 		}
 	}
@@ -166,4 +198,20 @@ func (m oldMember) barrier(ctx context.Context) (oldMember, error) {
 		}
 	}
 	return m.again(ctx)
+}
+
+// committed returns an entry that is after every write so far.
+func (o *oldCluster) committed(ctx context.Context) (fleet.Index, error) {
+	listed, err := o.members(ctx)
+	if err != nil {
+		return 0, err
+	}
+	leader, err := o.leader(ctx, listed)
+	if err == nil {
+		leader, err = leader.barrier(ctx)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return leader.applied(), nil
 }

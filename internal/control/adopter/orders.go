@@ -12,9 +12,11 @@ import (
 	"sync"
 	"time"
 
+	"requorum/internal/control/admin"
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
@@ -26,22 +28,27 @@ func (a *Adopter) Mount(mux *http.ServeMux) {
 	api.StartAdoption.Handle(mux, a.start)
 	api.CutOver.Handle(mux, func(ctx context.Context, name fleet.ClusterName) (rpc.None, error) {
 		slog.Info("asked to cut over", "by", rpc.Caller(ctx), "cluster", name)
-		return a.orderExisting(ctx, name, func(r *adoption.Record) *fleet.Refusal {
+		return a.orderExisting(ctx, name, "ordered its cutover", func(r *adoption.Record) *fleet.Refusal {
 			r.AskCutover()
 			return nil
 		})
 	})
+	api.CallOffCutover.Handle(mux, func(ctx context.Context, name fleet.ClusterName) (rpc.None, error) {
+		slog.Info("asked to call a cutover off", "by", rpc.Caller(ctx), "cluster", name)
+		cause := fleet.Refuse(fleet.Mismatch, "%s called the cutover off", rpc.Caller(ctx).Name)
+		return a.orderExisting(ctx, name, "called its cutover off", func(r *adoption.Record) *fleet.Refusal { return r.CallOff(cause) })
+	})
 	api.AbortAdoption.Handle(mux, func(ctx context.Context, name fleet.ClusterName) (rpc.None, error) {
 		slog.Info("asked to abort an adoption", "by", rpc.Caller(ctx), "cluster", name)
 		cause := fleet.Refuse(fleet.Mismatch, "%s aborted it", rpc.Caller(ctx).Name)
-		return a.orderExisting(ctx, name, func(r *adoption.Record) *fleet.Refusal { return r.Abort(cause) })
+		return a.orderExisting(ctx, name, "aborted its adoption", func(r *adoption.Record) *fleet.Refusal { return r.Abort(cause) })
 	})
 	api.ListAdoptions.Handle(mux, a.list)
 	api.AskAdopting.Handle(mux, func(context.Context, rpc.None) (map[fleet.ClusterName]api.Adopting, error) { return a.progress(), nil })
 }
 
 // order changes a record, unless this order or a later one has already.
-func (a *Adopter) order(ctx context.Context, name fleet.ClusterName, change func(*adoption.Record) *fleet.Refusal) (none rpc.None, err error) {
+func (a *Adopter) order(ctx context.Context, name fleet.ClusterName, deed string, change func(*adoption.Record) *fleet.Refusal) (none rpc.None, err error) {
 	if err := api.CheckName(name); err != nil {
 		return none, err
 	}
@@ -51,7 +58,7 @@ func (a *Adopter) order(ctx context.Context, name fleet.ClusterName, change func
 			return none, err
 		}
 	}
-	_, err = a.update(ctx, name, func(r *adoption.Record) error {
+	_, err = a.update(ctx, name, admin.Deed(ctx, deed), func(r *adoption.Record) error {
 		if r.Ordered == ticket {
 			return nil
 		} else if r.Ordered > ticket {
@@ -71,8 +78,8 @@ func asError(refusal *fleet.Refusal) error {
 	return refusal
 }
 
-func (a *Adopter) orderExisting(ctx context.Context, name fleet.ClusterName, change func(*adoption.Record) *fleet.Refusal) (rpc.None, error) {
-	return a.order(ctx, name, func(r *adoption.Record) *fleet.Refusal {
+func (a *Adopter) orderExisting(ctx context.Context, name fleet.ClusterName, deed string, change func(*adoption.Record) *fleet.Refusal) (rpc.None, error) {
+	return a.order(ctx, name, deed, func(r *adoption.Record) *fleet.Refusal {
 		if r.UID == "" {
 			return notAdopting(name)
 		}
@@ -87,42 +94,50 @@ func notAdopting(name fleet.ClusterName) *fleet.Refusal {
 // start puts an adoption on record. A repeat gives one that is under way new addresses or credentials.
 func (a *Adopter) start(ctx context.Context, req api.AdoptRequest) (none rpc.None, _ error) {
 	name := req.Spec.Name
-	slog.Info("asked to adopt", "by", rpc.Caller(ctx), "cluster", name, "from", req.Source.Endpoints)
 	if err := cmp.Or(api.CheckName(name), checkSource(req.Source)); err != nil {
 		return none, err
 	}
-	if err := cmp.Or(a.Store.Sync(ctx), a.refresh(ctx)); err != nil {
+	slog.Info("asked to adopt", "by", rpc.Caller(ctx), "cluster", name, "from", req.Source.Endpoints)
+	id, err := identify(ctx, req.Source)
+	if id == 0 && err == nil { // a busy member may be slow to take a connection
+		id, err = identify(ctx, req.Source)
+	}
+	if err := cmp.Or(err, a.Store.Sync(ctx), a.refresh(ctx)); err != nil {
 		return none, err
 	}
 	was, c := a.cached(name), a.cluster(name)
 	switch {
 	case c.UID == "" || c.Deleting || c.UID == was.UID && (was.Stage.Undecided() || was.Stage.GivenUp()):
-	case c.UID == was.UID && slices.Contains(was.Source.Endpoints, req.Source.Endpoints[0]):
+	case c.UID == was.UID && slices.Contains(was.Source.Endpoints, req.Source.Endpoints[0]) && (id == 0 || id == was.OldID):
 		return none, nil
 	default:
-		return none, fleet.Refuse(fleet.Invalid, "%s exists, and a cluster can be adopted only under a new name", name)
+		return a.recall(ctx, c, req.Source, id)
 	}
-	found, err := a.survey(ctx, req, was.Record)
+	found, err := a.survey(ctx, req, id, was.Record)
 	if err != nil {
 		return none, err
 	}
-	if was.Stage == adoption.Aborted && c.UID == was.UID {
-		if err := a.DiscardAdoptee(ctx, name, was.UID); err != nil {
+	if was.Stage == adoption.Aborted && was.Has(c) {
+		if err := a.discardCopy(ctx, was.Record); err != nil {
 			return none, err
 		}
 	}
 	found.UID, found.Stage = fleet.ClusterUID(strings.ToLower(rand.Text())), adoption.Copying
-	return a.order(ctx, name, func(r *adoption.Record) *fleet.Refusal {
+	return a.order(ctx, name, "began its adoption from "+req.Source.Endpoints[0], func(r *adoption.Record) *fleet.Refusal {
 		switch {
 		case r.Stage.Seated() && r.OldID == found.OldID:
 			r.Source = found.Source
 		case r.Stage == "" || r.UID == was.UID && (was.Stage == adoption.Aborted || was.Stage == adoption.Adopted):
 			*r = found
 		default:
-			return fleet.Refuse(fleet.Mismatch, "%s is already being adopted from %s", name, r.Source.Endpoints[0])
+			return alreadyAdopting(*r)
 		}
 		return nil
 	})
+}
+
+func alreadyAdopting(r adoption.Record) *fleet.Refusal {
+	return fleet.Refuse(fleet.Mismatch, "%s is already being adopted from %s", r.Spec.Name, r.Source.Endpoints[0])
 }
 
 func (a *Adopter) progress() map[fleet.ClusterName]api.Adopting {
@@ -155,12 +170,26 @@ func (a *Adopter) list(ctx context.Context, names []fleet.ClusterName) ([]api.Ad
 	progress, all := a.askOwners(ctx, owners), []api.Adoption{}
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		r := records[name]
-		all = append(all, api.Adoption{
+		all = append(all, shownTo(rpc.Caller(ctx).Role, api.Adoption{
 			Name: name, UID: r.UID, From: r.Source.Endpoints, Version: r.Version, Stage: r.Stage, Cutover: r.Cutover, Cause: r.Cause,
 			Revision: r.Revision, PauseSeconds: r.Pause.Seconds(), Stranded: r.Stranded, Operator: r.Owner, Adopting: progress[r.Owner][name],
-		})
+		}))
 	}
 	return all, nil
+}
+
+// shownTo leaves out the words of a failure for all but an admin, since they may name a tenant's keys and users.
+func shownTo(role pki.Role, a api.Adoption) api.Adoption {
+	if role == pki.Admin {
+		return a
+	}
+	if a.Cause != nil {
+		a.Cause = fleet.Refuse(a.Cause.Reason, "only an admin is shown the cause")
+	}
+	if a.Problem != "" {
+		a.Problem = "it failed, and only an admin is shown why"
+	}
+	return a
 }
 
 func (a *Adopter) askOwners(ctx context.Context, owners map[fleet.OperatorID]bool) map[fleet.OperatorID]map[fleet.ClusterName]api.Adopting {

@@ -72,19 +72,28 @@ func certify(k adoption.Keys, ip net.IP) (adoption.Keys, error) {
 	} else if !given.Leaf.IsCA {
 		return k, fleet.Refuse(fleet.Invalid, "the peer certificate must name every operator's address, or be the old authority's own: %v", wrongHost)
 	}
+	signed, err := sign(given, "requorum-seat", ip)
+	signed.CA = k.CA
+	return signed, err
+}
+
+// sign returns new keys for a name, by an authority. They hold nothing of its own key.
+func sign(given tls.Certificate, name string, ips ...net.IP) (k adoption.Keys, _ error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return k, err
 	}
 	cert, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject: pkix.Name{CommonName: seatName}, IPAddresses: []net.IP{ip}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().AddDate(1, 0, 0),
+		Subject: pkix.Name{CommonName: name}, IPAddresses: ips, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().AddDate(1, 0, 0),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}, given.Leaf, key.Public(), given.PrivateKey)
 	if err != nil {
 		return k, err
 	}
 	private, err := x509.MarshalPKCS8PrivateKey(key)
-	k.Cert = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert})) + k.Cert
+	for _, link := range append([][]byte{cert}, given.Certificate...) {
+		k.Cert += string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: link}))
+	}
 	k.Key = string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}))
 	return k, err
 }
@@ -137,10 +146,14 @@ func (p *peerPorts) widestView(ctx context.Context, r adoption.Record) (widest a
 		}()
 	}
 	for range r.OldPeers {
-		if view := <-views; len(view.Real) > 0 && view.Votes() >= widest.Votes() {
+		if view := <-views; len(view.Real) > 0 && widthOf(r, view) >= widthOf(r, widest) {
 			widest = view
 			time.AfterFunc(stragglers, cancel)
 		}
 	}
 	return widest
+}
+
+func widthOf(r adoption.Record, view adoption.Membership) int {
+	return view.Votes() + len(r.Forgotten(view.Real))
 }

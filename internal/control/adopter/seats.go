@@ -30,9 +30,6 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// seatName begins the name under which the old cluster lists a seat.
-const seatName = "requorum-seat"
-
 // seats are an attempt's places in the old cluster, and those of earlier attempts that it has yet to remove.
 // Only the attempt's own goroutine calls its methods.
 type seats struct {
@@ -184,13 +181,13 @@ func (s *seat) connect(members []adoption.Member) {
 }
 
 // publish proposes the seat's name, as a member does when it starts.
-func (s *seat) publish() error {
+func (s *seat) publish(name string) error {
 	id, leader := uint64(s.ID), s.leader.Load()
 	if leader == raft.None {
 		return fmt.Errorf("the old leader has sent nothing to the seat at %s", s.URL)
 	}
 	data, err := proto.Marshal(&pb.InternalRaftRequest{Header: &pb.RequestHeader{ID: id}, ClusterMemberAttrSet: &membershippb.ClusterMemberAttrSetRequest{
-		Member_ID: id, MemberAttributes: &membershippb.Attributes{Name: fmt.Sprint(seatName, "-", s.Rank)},
+		Member_ID: id, MemberAttributes: &membershippb.Attributes{Name: name},
 	}})
 	if err == nil {
 		s.transport.Send([]*raftpb.Message{{Type: raftpb.MsgProp.Enum(), From: &id, To: &leader, Entries: []*raftpb.Entry{{Data: data}}}})
@@ -206,14 +203,10 @@ func (s *seat) Process(_ context.Context, m *raftpb.Message) error {
 	if m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat {
 		s.leader.Store(m.GetFrom())
 	}
-	var reply *raftpb.Message
 	if s.speaks.Load() {
-		reply = s.tap.answer(m)
+		s.transport.Send(s.tap.replies(m))
 	} else if s.learns.Load() {
-		reply = echo(m)
-	}
-	if reply != nil {
-		s.transport.Send([]*raftpb.Message{reply})
+		s.transport.Send(listOf(echo(m)))
 	}
 	return nil
 }

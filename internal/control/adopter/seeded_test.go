@@ -1,6 +1,7 @@
 package adopter
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -35,6 +36,8 @@ const (
 	anyAttemptDecides weakening = "an attempt that was superseded may decide"
 	aSeatTooFew       weakening = "the fence lacks a seat"
 	noMarks           weakening = "the copy takes whatever it is fed"
+	noDoubt           weakening = "a rebuilt ledger's record is believed"
+	anyOpening        weakening = "the copy takes an opening after a later mark"
 )
 
 func TestSeededAdoptions(t *testing.T) {
@@ -62,6 +65,26 @@ func TestSeededAdoptions(t *testing.T) {
 	}
 }
 
+// rebuilding is added to a seed whose ledger is also lost, and rebuilt from any of its earlier states.
+const rebuilding = 1 << 32
+
+func TestSeededAdoptionsWithRebuiltLedgers(t *testing.T) {
+	t.Parallel()
+	count, found := *seeds, map[bool]int{}
+	if testing.Short() {
+		count /= 10
+	}
+	for seed := range count {
+		w := simulate(rebuilding+uint64(seed), "")
+		require.Empty(t, w.breach, "seed %d", seed)
+		require.Equal(t, w.opened, w.record.Stage == adoption.Adopted, "seed %d", seed)
+		for _, opened := range w.inquiries {
+			found[opened]++
+		}
+	}
+	require.Len(t, found, 2, "copies are found both open and shut behind a fence")
+}
+
 func TestTheSeedsCatchEachWeakenedRule(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
@@ -69,10 +92,14 @@ func TestTheSeedsCatchEachWeakenedRule(t *testing.T) {
 	}
 	for weak, breach := range map[weakening]string{
 		everySeatSpeaks: oldLostAWrite, seatsAreInherited: twoWritable, anyAttemptDecides: twoWritable, aSeatTooFew: twoWritable, noMarks: copyDiffers,
+		noDoubt: twoWritable, anyOpening: twoWritable,
 	} {
 		t.Run(string(weak), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(500) {
+				if weak == noDoubt || weak == anyOpening {
+					seed += rebuilding
+				}
 				if strings.HasPrefix(simulate(seed, weak).breach, breach) {
 					t.Log("caught by seed", seed)
 					return
@@ -110,6 +137,11 @@ type world struct {
 	serial  int
 	crashes []adoption.Action
 	breach  string
+	// past has the states of the record that a disk of the ledger may be left with, and inquiries what copies have said of their opening.
+	past      []adoption.Record
+	inquiries []bool
+	// opening is one that is on its way, and may stay so for long.
+	opening *fedEntry
 }
 
 type fedEntry struct {
@@ -135,6 +167,11 @@ func simulate(seed uint64, weak weakening) (w *world) {
 		switch {
 		case step == abortAt:
 			_ = w.record.Abort(&fleet.Refusal{})
+		case step < stormy && seed >= rebuilding && (w.IntN(1500) == 0 || w.inRareStep() && w.IntN(20) == 0):
+			w.rebuildLedger()
+		case step < stormy && w.opening != nil && w.IntN(300) == 0:
+			w.take(*w.opening)
+			w.opening = nil
 		case step < stormy && w.IntN(every) == 0, step < stormy && w.inRareStep() && w.IntN(12) == 0:
 			w.strikeAttempt()
 		case step < stormy && w.IntN(100) == 0:
@@ -154,7 +191,7 @@ func simulate(seed uint64, weak weakening) (w *world) {
 
 func (w *world) step(stormy bool) {
 	w.record.AskCutover()
-	if !slices.ContainsFunc(w.attempts, func(a *simAttempt) bool { return w.record.HeldBy(a.known) }) && !w.record.Idle(fleet.Cluster{}) {
+	if !slices.ContainsFunc(w.attempts, func(a *simAttempt) bool { return w.record.HeldBy(a.known) }) && !w.record.Idle(fleet.Cluster{UID: "new"}) {
 		w.beginAttempt()
 	}
 	switch n := w.old[w.IntN(len(w.old))]; w.IntN(12) {
@@ -209,6 +246,22 @@ func (w *world) strikeAttempt() {
 	}
 	a.asleep = w.IntN(2) == 0
 	w.beginAttempt()
+}
+
+// rebuildLedger leaves the attempts running. The record goes back to a recent state or to any, or is lost and recalled by a person.
+func (w *world) rebuildLedger() {
+	switch n := len(w.past); {
+	case n == 0:
+		return
+	case w.IntN(4) == 0 && len(adoption.Record{UID: "new"}.Forgotten(w.members)) > 0 && w.record.Made:
+		w.record = adoption.Record{UID: "new", Stage: adoption.Copying, Made: true}
+	default:
+		w.record = w.past[n-1-w.IntN([]int{min(n, 3), n}[w.IntN(2)])]
+	}
+	w.serial++
+	if w.weak != noDoubt {
+		w.record.Doubt(fleet.Revision(w.serial))
+	}
 }
 
 func (w *world) strikeOld() {
@@ -343,8 +396,8 @@ func (w *world) apply(n *oldNode, e *raftpb.Entry) {
 
 // membersAfter refuses the changes that etcd does.
 func membersAfter(members []adoption.Member, e *raftpb.Entry) ([]adoption.Member, *raftpb.ConfChange) {
-	if name, names := strings.CutPrefix(string(e.Data), "name "); names {
-		if i := slices.IndexFunc(members, func(m adoption.Member) bool { return slices.Contains(m.Peers, name) }); i >= 0 {
+	if url, name, names := strings.Cut(string(e.Data), " is named "); names {
+		if i := slices.IndexFunc(members, func(m adoption.Member) bool { return slices.Contains(m.Peers, url) }); i >= 0 {
 			members = slices.Clone(members)
 			members[i].Name = name
 		}
@@ -386,9 +439,7 @@ func (w *world) deliver(stormy bool) {
 	default:
 		for _, a := range w.attempts {
 			if answer, speaks := a.speakers[fleet.MemberID(to)]; speaks && !a.asleep {
-				if reply := answer(m); reply != nil {
-					w.wire = append(w.wire, reply)
-				}
+				w.wire = append(w.wire, answer(m)...)
 			}
 		}
 	}
@@ -404,18 +455,27 @@ func (w *world) feedCopy(stormy bool) {
 	}
 	i := w.IntN(len(w.fed))
 	for _, e := range w.fed[i] {
-		w.serial++
-		if w.weak == noMarks {
-			e.After = w.note.Link
-		}
-		note, taken := w.note.Take(e.Mark, fleet.Index(w.serial))
-		w.note = &note
-		if taken && strings.HasPrefix(e.data, "write") {
-			w.copied = append(w.copied, e.data)
-		}
+		w.take(e)
 	}
 	if !stormy || w.IntN(5) > 0 {
 		w.fed = slices.Delete(w.fed, i, i+1)
+	}
+}
+
+func (w *world) take(e fedEntry) {
+	if w.note == nil {
+		return
+	}
+	w.serial++
+	if w.weak == noMarks || w.weak == anyOpening && e.Opens {
+		e.After = w.note.Link
+	}
+	note, taken := w.note.Take(e.Mark, fleet.Index(w.serial))
+	w.note = &note
+	if taken && e.Opens {
+		w.note, w.opened = nil, true
+	} else if taken && strings.HasPrefix(e.data, "write") {
+		w.copied = append(w.copied, e.data)
 	}
 }
 
@@ -424,7 +484,7 @@ type simAttempt struct {
 	*world
 	known    adoption.Record
 	tap      *tap
-	speakers map[fleet.MemberID]func(*raftpb.Message) *raftpb.Message
+	speakers map[fleet.MemberID]func(*raftpb.Message) []*raftpb.Message
 	compared bool
 	doing    adoption.Action
 	asleep   bool
@@ -507,12 +567,15 @@ func (a *simAttempt) await(done func() bool) bool {
 }
 
 func (a *simAttempt) change(change func(*adoption.Record)) {
+	uncommitted := a.known
+	change(&uncommitted)
+	a.past = append(a.past, uncommitted)
 	a.pause()
 	if !a.record.HeldBy(a.known) && (a.weak != anyAttemptDecides || a.doing != behindTheFence) {
 		panic(killed{})
 	}
 	change(&a.record)
-	a.known = a.record
+	a.known, a.past = a.record, append(a.past, a.record)
 	a.pause()
 }
 
@@ -530,15 +593,15 @@ func (a *simAttempt) barrier() *oldNode {
 }
 
 func (a *simAttempt) sit(m adoption.Membership) {
-	a.speakers = map[fleet.MemberID]func(*raftpb.Message) *raftpb.Message{}
+	a.speakers = map[fleet.MemberID]func(*raftpb.Message) []*raftpb.Message{}
 	for _, s := range m.Seats {
 		if slices.Contains(m.Speakers(), s.ID) || a.weak == everySeatSpeaks {
-			a.speakers[s.ID] = (*tap)(nil).answer
+			a.speakers[s.ID] = (*tap)(nil).replies
 			if s.Attempt == a.known.Attempt {
-				a.speakers[s.ID] = a.tap.answer
+				a.speakers[s.ID] = a.tap.replies
 			}
 		} else if s.Learner {
-			a.speakers[s.ID] = echo
+			a.speakers[s.ID] = func(m *raftpb.Message) []*raftpb.Message { return listOf(echo(m)) }
 		}
 	}
 }
@@ -555,14 +618,26 @@ func (a *simAttempt) look() (seen adoption.Seen) {
 	}
 	if a.barrier() != nil {
 		seen.Old = a.members
-		a.sit(a.known.Split(seen.Old))
-	} else {
+	}
+	if a.known.Doubted {
+		if a.note == nil && !a.opened {
+			seen.Copy = adoption.Missing
+		}
+		return seen
+	}
+	old := a.known.Split(seen.Old)
+	if seen.Old == nil {
 		views := make([]adoption.Membership, len(a.old))
 		for i, n := range a.old {
 			views[i] = a.known.Split(n.members)
 		}
-		a.sit(slices.MaxFunc(views, func(a, b adoption.Membership) int { return a.Votes() - b.Votes() }))
+		old = slices.MaxFunc(views, func(x, y adoption.Membership) int { return widthOf(a.known, x) - widthOf(a.known, y) })
 	}
+	if len(a.known.Forgotten(old.Real)) > 0 {
+		a.change(func(r *adoption.Record) { r.Recall(old.Real) })
+		return a.look()
+	}
+	a.sit(old)
 	seen.Tapped, _, _ = a.tap.standing(0)
 	if seen.Compared = a.compared; a.note != nil {
 		_, gap, lag := a.tap.standing(a.note.At.Index)
@@ -595,7 +670,7 @@ func (a *simAttempt) pass() {
 		change.Type = raftpb.ConfChangeRemoveNode.Enum()
 		a.propose(n, change)
 	case adoption.NameSeat:
-		_ = n.Propose([]byte("name " + step.Seat.URL))
+		_ = n.Propose([]byte(step.Seat.URL + " is named " + a.known.SeatName(step.Seat.Rank)))
 	case adoption.MakeCopy, adoption.FillGap:
 		if last := len(a.applied) - 1; !a.opened && (a.note == nil) == (step.Action == adoption.MakeCopy) {
 			a.note = &adoption.Copy{Link: adoption.Link(a.Uint64()), At: fleet.Position{Term: fleet.Term(a.applied[last].GetTerm()), Index: fleet.Index(last)}}
@@ -609,8 +684,11 @@ func (a *simAttempt) pass() {
 	case adoption.PutUpFence:
 		a.fence()
 	case adoption.Open:
-		a.note, a.opened = nil, true
-		a.change(func(r *adoption.Record) { r.Finish(0) })
+		a.open()
+	case adoption.Inquire:
+		a.inquire()
+	case adoption.Resume:
+		a.change(func(r *adoption.Record) { r.Resolve(false) })
 	case adoption.PutOff:
 		a.change(func(r *adoption.Record) { r.PutOff(step.Cause) })
 		panic(killed{})
@@ -619,6 +697,28 @@ func (a *simAttempt) pass() {
 	case adoption.Discard:
 		a.change((*adoption.Record).Forget)
 	}
+}
+
+func (a *simAttempt) open() {
+	if a.note != nil {
+		opening := fedEntry{Mark: adoption.Mark{After: a.note.Link, Opens: true}}
+		a.change(func(*adoption.Record) {})
+		a.opening = &opening
+		a.pause()
+		a.take(opening)
+	}
+	if a.opened {
+		a.change(func(r *adoption.Record) { r.Finish(0) })
+	}
+}
+
+func (a *simAttempt) inquire() {
+	if a.note != nil {
+		a.take(fedEntry{Mark: adoption.Mark{After: a.note.Link, Link: adoption.Link(a.Uint64()), At: a.note.At}})
+	}
+	opened := a.opened
+	a.inquiries = append(a.inquiries, opened)
+	a.change(func(r *adoption.Record) { r.Resolve(opened) })
 }
 
 func (a *simAttempt) propose(n *oldNode, change *raftpb.ConfChange) {
@@ -660,4 +760,38 @@ func (a *simAttempt) fence() {
 	if a.known.Stage != adoption.Opening {
 		a.tap.unseal()
 	}
+}
+
+func TestADeadAttemptsSeatVotesAgainWithoutASnapshot(t *testing.T) {
+	const seat = 100
+	w := &world{Rand: rand.New(rand.NewPCG(0, 0))}
+	w.found(3)
+	leader := w.old[0]
+	settle := func(err error) {
+		require.NoError(t, err)
+		for range 5 {
+			leader.Tick()
+			for w.drain(leader); len(w.wire) > 0; {
+				w.deliver(false)
+				for _, n := range w.old {
+					w.drain(n)
+				}
+			}
+		}
+	}
+	settle(leader.Campaign())
+	settle(leader.ProposeConfChange(&raftpb.ConfChange{NodeId: new(uint64(seat)), Type: raftpb.ConfChangeAddNode.Enum(), Context: []byte("port")}))
+	settle(leader.Propose([]byte("write 1")))
+	_, err := leader.log.CreateSnapshot(leader.applied, leader.conf, nil)
+	settle(cmp.Or(err, leader.log.Compact(leader.applied)))
+
+	w.old[2].cut = true
+	w.attempts = []*simAttempt{{speakers: map[fleet.MemberID]func(*raftpb.Message) []*raftpb.Message{seat: func(m *raftpb.Message) []*raftpb.Message {
+		if m.GetType() == raftpb.MsgSnap { // its port has gone
+			return nil
+		}
+		return (*tap)(nil).replies(m)
+	}}}}
+	settle(leader.Propose([]byte("write 2")))
+	require.Equal(t, []string{"write 1", "write 2"}, w.writes)
 }

@@ -18,11 +18,13 @@ import (
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/wire/api"
 )
 
 // stallAfter ends a download that has brought nothing for so long.
 const stallAfter = 30 * time.Second
+
+// mostBatchBytes is what one call to a member can carry.
+const mostBatchBytes = 23 << 19
 
 // download saves and checks a snapshot of the old leader's database. It reaches at least as far as where the tap began.
 func (t *attempt) download(ctx context.Context, r adoption.Record, old adoption.Membership, path string) (*etcddir.Copy, error) {
@@ -125,10 +127,10 @@ func (t *attempt) fillGap(ctx context.Context, r adoption.Record, old adoption.M
 	}
 	b, partly := batch{last: state.Copy.Link}, adoption.Mark{At: fleet.Position{Index: state.Copy.At.Index}}
 	flush := func() error {
-		var after api.CopyState
-		if after, err = t.send(ctx, b.requests); err == nil && (after.Copy == nil || after.Copy.Link != b.last) {
-			err = errors.New("the copy did not take all that it was sent")
+		if b.bytes > mostBatchBytes {
+			return fleet.Refuse(fleet.Diverged, "the copy fell behind the old cluster's log, and one revision since then is too large to send it")
 		}
+		_, err := t.sendWhole(ctx, b)
 		b = batch{last: b.last}
 		return err
 	}

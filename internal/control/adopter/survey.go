@@ -35,6 +35,9 @@ func checkSource(s adoption.Source) error {
 		return fleet.Refuse(fleet.Invalid, "give the old cluster's client URLs")
 	}
 	for _, endpoint := range s.Endpoints {
+		if strings.ContainsAny(endpoint, "@?") { // which is not repeated, since it may have a password
+			return fleet.Refuse(fleet.Invalid, "the old cluster's URLs can have no login and no query: give the user and the password by themselves")
+		}
 		u, err := url.Parse(endpoint)
 		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Port() == "" || endpoint != u.Scheme+"://"+u.Host || !strings.HasPrefix(s.Endpoints[0], u.Scheme+":") {
 			return fleet.Refuse(fleet.Invalid, "the old cluster's URLs must all look like http://HOST:PORT, or all like https://HOST:PORT, and one is %.80q", endpoint)
@@ -49,16 +52,19 @@ func checkSource(s adoption.Source) error {
 }
 
 // survey looks for any reason not to adopt the old cluster, and changes nothing there. was is the name's last adoption.
-func (a *Adopter) survey(ctx context.Context, req api.AdoptRequest, was adoption.Record) (adoption.Record, error) {
+func (a *Adopter) survey(ctx context.Context, req api.AdoptRequest, id uint64, was adoption.Record) (adoption.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	req.Spec.Seed = nil
-	r, old := adoption.Record{Spec: req.Spec, Source: req.Source}, newOldCluster(req.Source, 0)
+	r, old := adoption.Record{Spec: req.Spec, Source: req.Source}, newOldCluster(req.Source, id)
 	defer old.close()
-	if err := old.reachable(ctx); err != nil {
-		return r, fleet.Refuse(fleet.OutOfReach, "the operator %s can't reach the old cluster: %v", a.Self, err)
+	if id == 0 {
+		return r, fleet.Refuse(fleet.OutOfReach, "the operator %s can't reach the old cluster: %v", a.Self, cmp.Or(old.answers(ctx), errors.New("no etcd answers there")))
 	}
 	listed, err := old.members(ctx)
+	if errors.Is(err, context.DeadlineExceeded) { // the first call also waits for its connection
+		listed, err = old.members(ctx)
+	}
 	if err == nil {
 		err = old.checkRights(ctx)
 	}
@@ -70,7 +76,7 @@ func (a *Adopter) survey(ctx context.Context, req api.AdoptRequest, was adoption
 	if was.Stage.Seated() {
 		listed = was.Split(listed).Real
 	}
-	r.OldID, r.OldPeers = old.id.Load(), peersOf(listed)
+	r.OldID, r.OldPeers = id, peersOf(listed)
 	if other := a.adopting(r); other != "" {
 		return r, fleet.Refuse(fleet.Duplicate, "that cluster is already being adopted, as %s", other)
 	}
@@ -90,7 +96,8 @@ func (a *Adopter) survey(ctx context.Context, req api.AdoptRequest, was adoption
 			r.Source.Endpoints = more
 		}
 	}
-	if err := cmp.Or(old.checkV2(ctx), checkPeerPorts(ctx, r)); err != nil || was.Stage.Seated() {
+	r.Source.Logins, err = checkLogins(ctx, r.Source)
+	if err := cmp.Or(err, old.checkV2(ctx), checkPeerPorts(ctx, r)); err != nil || was.Stage.Seated() {
 		return r, err
 	}
 	return r, cmp.Or(a.checkSpace(r.Spec, bytes), a.CheckAdoptee(ctx, r.Spec, bytes))
@@ -116,7 +123,7 @@ func (a *Adopter) adopting(r adoption.Record) fleet.ClusterName {
 func checkMember(m adoption.Member, s *pb.StatusResponse) error {
 	name := cmp.Or(m.Name, fmt.Sprintf("%x", uint64(m.ID)))
 	switch {
-	case strings.HasPrefix(m.Name, seatName):
+	case strings.HasPrefix(m.Name, adoption.SeatPrefix):
 		return fleet.Refuse(fleet.Duplicate, "the old cluster's member %s belongs to another adoption. If that has ended, remove it with `etcdctl member remove %x`", name, uint64(m.ID))
 	case m.Learner:
 		return fleet.Refuse(fleet.Busy, "the old cluster has the learner %s, and etcd allows only one: promote or remove it", name)
@@ -179,10 +186,8 @@ func (o *oldCluster) get(ctx context.Context, url string, reply any) error {
 	return nil
 }
 
-func (o *oldCluster) reachable(ctx context.Context) (err error) {
-	if _, err := o.members(ctx); err == nil {
-		return nil
-	}
+// answers fails unless some member takes a connection.
+func (o *oldCluster) answers(ctx context.Context) (err error) {
 	for _, endpoint := range o.Endpoints {
 		if err = o.get(ctx, endpoint+"/version", new(any)); err == nil {
 			break
@@ -213,5 +218,5 @@ func (o *oldCluster) checkV2(ctx context.Context) error {
 }
 
 func hasV2(key string) *fleet.Refusal {
-	return fleet.Refuse(fleet.Mismatch, "the old cluster has keys of the v2 API, such as %.200q, which etcd 3.7 can't hold: move or delete them first", key)
+	return fleet.Refuse(fleet.Diverged, "the old cluster has keys of the v2 API, such as %.200q, which etcd 3.7 can't hold: move or delete them first", key)
 }

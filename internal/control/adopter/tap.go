@@ -1,6 +1,7 @@
 package adopter
 
 import (
+	"crypto/rand"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -67,6 +68,11 @@ func (t *tap) answer(m *raftpb.Message) *raftpb.Message {
 		a.After, a.Commit, a.Snapshot = &fleet.Position{Term: fleet.Term(at.GetTerm()), Index: fleet.Index(at.GetIndex())}, fleet.Index(at.GetIndex()), true
 		reply.Type, reply.Index = raftpb.MsgAppResp.Enum(), new(uint64(a.End()))
 		return t.step(a, reply)
+	case raftpb.MsgReadIndexResp:
+		if t != nil { // a later attempt has asked in this seat's name
+			return nil
+		}
+		reply.Type, reply.Index = raftpb.MsgAppResp.Enum(), m.Index
 	default:
 		return nil
 	}
@@ -74,6 +80,23 @@ func (t *tap) answer(m *raftpb.Message) *raftpb.Message {
 		return nil
 	}
 	return reply
+}
+
+// replies is answer, and for a nil tap also a question for the leader's commit index, which it will then agree to.
+// The leader may have dropped the entries that such a seat lacks, and would send its snapshot to a port that is gone.
+func (t *tap) replies(m *raftpb.Message) []*raftpb.Message {
+	replies := listOf(t.answer(m))
+	if t == nil && m.GetType() == raftpb.MsgHeartbeat && len(m.Context) == 0 { // the question sets off one that has a context
+		replies = append(replies, &raftpb.Message{Type: raftpb.MsgReadIndex.Enum(), From: m.To, To: m.From, Entries: []*raftpb.Entry{{Data: []byte(rand.Text())}}})
+	}
+	return replies
+}
+
+func listOf(m *raftpb.Message) []*raftpb.Message {
+	if m == nil {
+		return nil
+	}
+	return []*raftpb.Message{m}
 }
 
 // echo is the reply of a learner that is to be a silent voter. etcd promotes only one that keeps up, so it takes

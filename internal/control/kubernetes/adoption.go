@@ -1,9 +1,10 @@
 package kubernetes
 
 import (
+	"cmp"
 	"context"
-	"fmt"
-	"sync/atomic"
+	"errors"
+	"strings"
 	"time"
 
 	"requorum/internal/core/adoption"
@@ -15,8 +16,8 @@ import (
 // The goals of an AdoptSpec, besides Follow.
 const goalCutover, goalAbort = "Cutover", "Abort"
 
-// orderAgainAfter spaces the tries of an order that failed.
-const orderAgainAfter = 10 * time.Second
+// followAdoptionEvery is how often an adoption's progress is read.
+const followAdoptionEvery = 2 * time.Second
 
 // AdoptSpec names a running etcd that the cluster is to take over from.
 type AdoptSpec struct {
@@ -25,103 +26,117 @@ type AdoptSpec struct {
 	Goal       string   `json:"goal,omitempty"`
 }
 
-// AdoptionStatus is a row of `requorum adopt status`, without what changes all the time.
+// AdoptionStatus is a row of `requorum adopt status`.
 type AdoptionStatus struct {
+	// UID is that which its copy has, or will have.
+	UID string `json:"uid,omitempty"`
 	// OrderedGeneration is the last spec whose goal the fleet has been given. An adoption that fails is tried again only for a new one.
 	OrderedGeneration int64  `json:"orderedGeneration,omitempty"`
 	Stage             string `json:"stage,omitempty"`
 	Message           string `json:"message,omitempty"`
+	// Refusal is why the fleet has not taken the latest goal.
+	Refusal string `json:"refusal,omitempty"`
+	// Version is the old cluster's, and Revision its last. Lag counts its entries that the copy lacks.
+	Version  string `json:"version,omitempty"`
+	Revision int64  `json:"revision,omitempty"`
+	Lag      int64  `json:"lag"`
 }
 
-// adoptionOrder is given in the background, since the fleet first looks at the old cluster, which may not answer.
-type adoptionOrder struct {
-	generation int64
-	began      time.Time
-	// outcome is nil until it has ended. earlier is that of the try before it.
-	outcome atomic.Pointer[error]
-	earlier error
-}
+// inheritedStage is shown in place of an adoption's if a lost fleet had the cluster. Its manifest may still name the old etcd.
+const inheritedStage adoption.Stage = "Inherited"
 
+func (c *EtcdCluster) stage() adoption.Stage { return adoption.Stage(c.Status.Adoption.Stage) }
+
+// isAdopting stays true if the spec's adopt is taken out half way.
 func (c *EtcdCluster) isAdopting() bool {
-	return c.Spec.Adopt != nil && c.Status.Adoption.Stage != string(adoption.Adopted)
+	return (c.Spec.Adopt != nil || c.hasAdoptionUnderWay()) && c.stage() != adoption.Adopted && c.stage() != inheritedStage
 }
 
-// adopt takes the place of sync until the cutover. That would make an empty cluster where the copy is missing.
-func (c *Controller) adopt(ctx, life context.Context, cluster *EtcdCluster, w world, status *ClusterStatus) (problem error) {
-	name := fleet.ClusterName(cluster.Name)
-	if status.Adoption.OrderedGeneration == cluster.Generation {
-		c.adopting.Delete(cluster.UID)
-	} else {
-		problem = c.orderInBackground(life, cluster, &status.Adoption)
+func (c *EtcdCluster) hasAdoptionUnderWay() bool {
+	return c.stage().Seated() || c.stage() == adoption.Opening
+}
+
+// ownUID is that of the object's cluster, even if that is a copy which has yet to be made.
+func (c *EtcdCluster) ownUID() fleet.ClusterUID {
+	return fleet.ClusterUID(cmp.Or(c.Status.UID, c.Status.Adoption.UID))
+}
+
+// holds reports whether an adoption is the object's own. A status may lack the UID if an earlier release wrote it before the copy was made.
+func (c *EtcdCluster) holds(a api.Adoption) bool {
+	if c.ownUID() != "" {
+		return c.ownUID() == a.UID
 	}
-	if status.Adoption.OrderedGeneration == 0 {
-		return problem
-	}
+	return a.UID != "" && c.hasAdoptionUnderWay()
+}
+
+var (
+	errNoAdoption    = fleet.Refuse(fleet.Mismatch, "the fleet has no record of this adoption. Any change of the spec starts it again")
+	errOtherAdoption = fleet.Refuse(fleet.NotFound, "the fleet no longer has this adoption, but another of its name. To take that over, delete this EtcdCluster and create it again")
+)
+
+// adoptionOf is zero if the fleet has none of that name.
+func (c *Controller) adoptionOf(ctx context.Context, name fleet.ClusterName) (api.Adoption, error) {
 	all, err := access.Read(ctx, c.fleet, api.ListAdoptions, []fleet.ClusterName{name})
-	if err != nil {
-		return err
+	if fleet.ReasonOf(err) == fleet.NotFound {
+		err = nil
 	}
-	a := all[0]
-	status.Adoption.Stage, status.Adoption.Message = string(a.Stage), string(a.Doing)
-	if a.Cause != nil {
-		status.Adoption.Message = a.Cause.Detail
+	return append(all, api.Adoption{})[0], err
+}
+
+// wordsOf keeps the names of keys out of a status, which those may read who can't read the keys.
+func wordsOf(failure error) string {
+	switch refusal, refused := errors.AsType[*fleet.Refusal](failure); {
+	case !refused:
+		return failure.Error()
+	case refusal.Reason == fleet.Diverged:
+		return "the copy can't have the same data as the old cluster. `requorum adopt` shows an admin why"
+	default:
+		return refusal.Detail
 	}
-	if w.clusters[name].UID != a.UID {
+}
+
+// followAdoption stands before sync until the cutover. That would make an empty cluster where the copy is missing.
+func (c *Controller) followAdoption(ctx context.Context, cluster *EtcdCluster, s standing, status *ClusterStatus) (problem error) {
+	shown := &status.Adoption
+	if shown.Refusal != "" {
+		problem = errors.New(shown.Refusal)
+	}
+	if shown.OrderedGeneration == 0 && shown.Stage == "" {
 		return problem
 	}
-	status.UID = string(a.UID)
-	if err := c.expose(ctx, cluster, w.routes[name].Port, status); err != nil {
+	a, err := c.adoptionOf(ctx, s.name)
+	switch {
+	case err != nil:
 		return err
+	case a.UID == "":
+		problem = cmp.Or[error](problem, errNoAdoption)
+	case !cluster.holds(a):
+		return errOtherAdoption
+	default:
+		status.show(a)
 	}
-	return problem
+	if a.UID != "" && s.row.UID == a.UID || a.Stage.Decided() {
+		status.UID = string(a.UID)
+	}
+	if !s.exists || status.UID == "" || status.isNamesake(s.row) {
+		return problem
+	}
+	if a.Stage.GivenUp() { // its copy may be deleted at any moment
+		return cmp.Or(c.exposeAgain(ctx, cluster, s, status), problem)
+	}
+	return cmp.Or(c.sync(ctx, cluster, s, status), problem)
 }
 
-func (c *Controller) orderInBackground(ctx context.Context, cluster *EtcdCluster, status *AdoptionStatus) error {
-	next := &adoptionOrder{generation: cluster.Generation, began: time.Now()}
-	if found, begun := c.adopting.Load(cluster.UID); begun {
-		last := found.(*adoptionOrder)
-		switch outcome := last.outcome.Load(); {
-		case outcome == nil:
-			return last.earlier
-		case last.generation != cluster.Generation:
-		case *outcome == nil:
-			status.OrderedGeneration = cluster.Generation
-			return nil
-		case time.Since(last.began) < orderAgainAfter:
-			return *outcome
-		default:
-			next.earlier = *outcome
-		}
+func (s *ClusterStatus) show(a api.Adoption) {
+	shown := &s.Adoption
+	if s.UID != string(a.UID) { // the copy of an adoption that failed
+		s.UID = ""
 	}
-	c.adopting.Store(cluster.UID, next)
-	go func() { next.outcome.Store(new(c.orderAdoption(ctx, cluster))) }()
-	return next.earlier
-}
-
-func (c *Controller) orderAdoption(ctx context.Context, cluster *EtcdCluster) error {
-	spec, err := cluster.fleetSpec()
-	if err != nil {
-		return err
+	shown.UID, shown.Stage, shown.Message = string(a.UID), string(a.Stage), string(a.Doing)
+	shown.Version, shown.Lag, shown.Revision = a.Version, int64(a.Lag), int64(a.Revision)
+	if a.Cause != nil {
+		shown.Message = wordsOf(a.Cause)
+	} else if a.Problem != "" {
+		shown.Message = strings.TrimPrefix(shown.Message+": "+a.Problem, ": ")
 	}
-	wanted := cluster.Spec.Adopt
-	if wanted.Goal == goalAbort {
-		_, err := access.Change(ctx, c.fleet, api.AbortAdoption, spec.Name)
-		return err
-	}
-	source := adoption.Source{Endpoints: wanted.From}
-	if wanted.SecretName != "" {
-		secret, err := c.secrets.get(ctx, wanted.SecretName)
-		if err != nil {
-			return fmt.Errorf("read the old cluster's credentials: %w", err)
-		}
-		text := func(key string) string { return string(secret.Data[key]) }
-		source.Client = adoption.Keys{CA: text("ca.crt"), Cert: text("tls.crt"), Key: text("tls.key")}
-		source.Peer = adoption.Keys{CA: text("peer-ca.crt"), Cert: text("peer.crt"), Key: text("peer.key")}
-		source.User, source.Password = text("username"), text("password")
-	}
-	_, err = access.Change(ctx, c.fleet, api.StartAdoption, api.AdoptRequest{Spec: spec, Source: source})
-	if err == nil && wanted.Goal == goalCutover {
-		_, err = access.Change(ctx, c.fleet, api.CutOver, spec.Name)
-	}
-	return err
 }

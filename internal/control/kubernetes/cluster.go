@@ -19,65 +19,132 @@ import (
 	"requorum/internal/wire/api"
 )
 
-// tend takes one EtcdCluster a step further. life outlasts the pass.
-func (c *Controller) tend(ctx, life context.Context, cluster *EtcdCluster, w world) error {
-	name := fleet.ClusterName(cluster.Name)
-	row, exists := w.clusters[name]
-	status, problem := cluster.Status, error(nil)
+// standing is what the fleet has under an EtcdCluster's name.
+type standing struct {
+	fleetWide
+	name   fleet.ClusterName
+	row    message.Summary
+	exists bool
+	// port is the cluster's on every gateway, or zero while it has no member.
+	port int
+}
+
+// standingOf asks the ledger before it says that a cluster is gone, since the last pass may be older than the cluster.
+func (c *Controller) standingOf(ctx context.Context, cluster *EtcdCluster, w *world) (standing, error) {
+	s := standing{fleetWide: w.fleetWide, name: c.nameOf(cluster)}
+	s.row, s.exists = w.clusters[s.name]
+	s.port = w.routes[s.name].Port
+	if cluster.Status.UID == "" || s.exists && !cluster.Status.isNamesake(s.row) {
+		return s, nil
+	}
+	record, err := c.record(ctx, s.name)
+	if string(record.UID) == cluster.Status.UID {
+		s.row, s.exists = message.Summary{Name: s.name, UID: record.UID}, true
+	}
+	return s, err
+}
+
+// record is zero if the fleet has no cluster of that name.
+func (c *Controller) record(ctx context.Context, name fleet.ClusterName) (fleet.Cluster, error) {
+	record, err := access.Read(ctx, c.fleet, api.GetRecord, name)
+	if fleet.ReasonOf(err) == fleet.NotFound {
+		return fleet.Cluster{}, nil
+	}
+	return record, err
+}
+
+// tend takes one EtcdCluster a step further, and brings its status up to date.
+func (c *Controller) tend(ctx context.Context, cluster *EtcdCluster) (time.Duration, error) {
+	w := c.seen.Load()
+	if w == nil {
+		return 0, nil // the first pass wakes them all
+	} else if w.unseen { // what the status says may no longer be so
+		return 0, c.report(ctx, cluster, unknown(cluster, errNoFleet))
+	}
+	s, err := c.standingOf(ctx, cluster, w)
+	if err != nil {
+		return 0, err
+	}
+	row, status, problem, again := s.row, cluster.Status, error(nil), renewEvery
+	status.Fleet, status.Name = c.Namespace, string(s.name)
 	if status.isNamesake(row) {
 		row = message.Summary{State: message.Unknown}
 	}
-	switch held, wanted := slices.Contains(cluster.Finalizers, finalizer), cluster.Spec.DeletionPolicy == deleteData; {
-	case cluster.awaitsDeletion() && exists && status.UID != "":
-		c.deleteCluster(life, cluster)
+	switch held, wanted := slices.Contains(cluster.Finalizers, finalizer), cluster.needsFinalizer(); {
+	case cluster.awaitsDeletion() && s.exists && cluster.ownUID() != "": // deleteCluster has it
+	case cluster.DeletionTimestamp != nil && held && cluster.awaitsOrder(): // orderOnce has it
 	case cluster.DeletionTimestamp != nil && !held:
-		return nil
+		return 0, nil
 	case cluster.DeletionTimestamp != nil, held != wanted:
 		problem = c.hold(ctx, cluster, !held)
 		if problem == nil || apierrors.IsConflict(problem) {
-			return nil // the next pass has a newer copy
+			return passEvery, nil
 		}
 	case cluster.isAdopting():
-		problem = c.adopt(ctx, life, cluster, w, &status)
+		problem, again = c.followAdoption(ctx, cluster, s, &status), followAdoptionEvery
 	default:
-		problem = c.sync(ctx, cluster, w, &status)
+		problem = c.sync(ctx, cluster, s, &status)
+	}
+	if problem != nil {
+		again = min(again, retryWithin)
 	}
 	var block *fleet.Block
-	if row.State == message.Blocked {
-		record, err := access.Read(ctx, c.fleet, api.GetRecord, name)
-		block = record.Blocked
+	if row.State == message.Blocked { // its plan changes with no change of its row
+		record, err := c.record(ctx, s.name)
 		if err != nil {
-			return err
+			return 0, err
 		}
+		block, again = record.Blocked, passEvery
 	}
-	return c.report(ctx, cluster, describe(status, row, block, problem))
+	return again, c.report(ctx, cluster, describe(status, row, block, problem))
 }
 
 func (s ClusterStatus) isNamesake(row message.Summary) bool {
 	return s.UID != "" && row.UID != "" && s.UID != string(row.UID)
 }
 
+var errGone = fleet.Refuse(fleet.NotFound, "the fleet no longer has this cluster. To make an empty one, delete this EtcdCluster and create it again")
+
 // sync gives the fleet the spec, and clients their way in.
-func (c *Controller) sync(ctx context.Context, cluster *EtcdCluster, w world, status *ClusterStatus) (err error) {
-	name := fleet.ClusterName(cluster.Name)
-	row, exists := w.clusters[name]
+func (c *Controller) sync(ctx context.Context, cluster *EtcdCluster, s standing, status *ClusterStatus) (err error) {
 	switch {
-	case !exists && status.UID != "":
+	case !s.exists && status.UID != "":
 		// An empty cluster under its name would pass for the old one with its keys gone.
-		return fleet.Refuse(fleet.NotFound, "the fleet no longer has this cluster. To make an empty one, delete this EtcdCluster and create it again")
-	case status.isNamesake(row):
+		return errGone
+	case status.isNamesake(s.row):
 		// To follow it unasked would put it under this object's deletion policy, and give its keys to the old one's clients.
 		return fleet.Refuse(fleet.NotFound, "the fleet no longer has this cluster, but another of its name. To take that over, delete this EtcdCluster and create it again")
-	case status.UID == "" && status.ObservedGeneration == cluster.Generation && row.State == message.Blocked: // it is inherited
-	case status.ObservedGeneration != cluster.Generation || status.UID == "" || !status.appliedSince(w.rebuilt):
+	case status.UID == "" && status.ObservedGeneration == cluster.Generation && s.row.State == message.Blocked: // it is inherited
+	case status.ObservedGeneration != cluster.Generation || status.UID == "" || !status.appliedSince(s.rebuilt):
 		if err = c.apply(ctx, cluster, status); err == nil {
-			status.noteApplied(w.rebuilt)
+			status.noteApplied(s.rebuilt)
 		}
 	}
-	if err != nil || !exists || status.UID == "" {
+	if !s.exists || status.UID == "" {
 		return err
+	} else if err != nil {
+		return errors.Join(err, c.exposeAgain(ctx, cluster, s, status))
 	}
-	return c.expose(ctx, cluster, w.routes[name].Port, status)
+	return c.expose(ctx, cluster, s, status)
+}
+
+// exposeAgain keeps up the way in that clients have, whatever has become of the spec.
+func (c *Controller) exposeAgain(ctx context.Context, cluster *EtcdCluster, s standing, status *ClusterStatus) error {
+	if status.Endpoint == "" {
+		return nil
+	}
+	return c.expose(ctx, cluster, s, status)
+}
+
+var errChanged = errors.New("the EtcdCluster has changed meanwhile")
+
+// checkUnchanged asks the API server itself. A controller that is cut off from that keeps an old copy, and another has taken its place.
+func (c *Controller) checkUnchanged(ctx context.Context, cluster *EtcdCluster) error {
+	now, err := get[EtcdCluster](ctx, c.live, cluster.Namespace, cluster.Name)
+	if err == nil && (now.UID != cluster.UID || now.Generation != cluster.Generation) {
+		return errChanged
+	}
+	return err
 }
 
 // reapplied is the condition that names the last rebuild of the ledger since which the spec has been applied.
@@ -102,11 +169,19 @@ func (s *ClusterStatus) noteApplied(rebuilt time.Time) {
 
 // apply makes or changes the cluster. It adopts one of that name which an earlier EtcdCluster left.
 func (c *Controller) apply(ctx context.Context, cluster *EtcdCluster, status *ClusterStatus) error {
-	spec, err := cluster.fleetSpec()
+	spec, err := c.admit(ctx, cluster)
 	if err != nil {
 		return err
 	}
-	if _, err := c.fleet.Apply(ctx, api.ApplyRequest{Specs: []fleet.Spec{spec}}); err != nil {
+	_, err = access.ChangeIf(ctx, c.fleet, api.Apply, api.ApplyRequest{Specs: []fleet.Spec{spec}}, func() error {
+		if status.UID != "" { // the last pass may be older than its deletion
+			if record, err := c.record(ctx, spec.Name); string(record.UID) != status.UID || record.Deleting {
+				return cmp.Or[error](err, errGone)
+			}
+		}
+		return c.checkUnchanged(ctx, cluster)
+	})
+	if err != nil {
 		return err
 	}
 	record, err := access.Read(ctx, c.fleet, api.GetRecord, spec.Name)
@@ -115,7 +190,7 @@ func (c *Controller) apply(ctx context.Context, cluster *EtcdCluster, status *Cl
 	}
 	status.ObservedGeneration = cluster.Generation
 	if !record.Inherited { // its restore gives it the UID that lasts
-		status.UID = string(record.UID)
+		status.UID = cmp.Or(status.UID, string(record.UID))
 	}
 	return nil
 }
@@ -167,23 +242,24 @@ func unknown(cluster *EtcdCluster, why error) ClusterStatus {
 }
 
 func (c *Controller) report(ctx context.Context, cluster *EtcdCluster, status ClusterStatus) error {
-	was, next := cluster.Status, *cluster
-	next.Status = status
+	was := cluster.Status
 	if reflect.DeepEqual(was, status) {
 		return nil
 	}
-	if err := c.clusters.update(ctx, &next, "status"); err != nil {
+	next := deepCopy(cluster)
+	next.Status = status
+	if err := c.kube.Status().Update(ctx, next); err != nil {
 		return err
 	}
 	if was.Generation != 0 && status.Generation > was.Generation {
-		c.tell(ctx, cluster.TypeMeta, cluster.ObjectMeta, false, "Recovered", fmt.Sprintf("It lost its quorum, and generation %d has begun", status.Generation))
+		c.tell(next, false, "Recovered", fmt.Sprintf("It lost its quorum, and generation %d has begun", status.Generation))
 	}
 	if was.State != status.State {
 		text := fmt.Sprintf("%d of %d voters are running", status.Voters, cluster.Spec.Members)
 		if blocked := meta.FindStatusCondition(status.Conditions, "Blocked"); blocked.Message != "" {
 			text = blocked.Message
 		}
-		c.tell(ctx, cluster.TypeMeta, cluster.ObjectMeta, status.State != string(message.Healthy) && status.State != string(message.Creating), status.State, text)
+		c.tell(next, status.State != string(message.Healthy) && status.State != string(message.Creating), status.State, text)
 	}
 	return nil
 }

@@ -2,9 +2,10 @@ package kubernetes
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
-	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,18 +13,14 @@ import (
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/meta"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
-	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/apimachinery/pkg/types"
-	"k8s.io/client-go/dynamic/fake"
-	k8stesting "k8s.io/client-go/testing"
-	"k8s.io/client-go/tools/cache"
+	"sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/client/interceptor"
+	"sigs.k8s.io/controller-runtime/pkg/event"
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/message"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
@@ -34,64 +31,62 @@ import (
 // shop is a controller with one EtcdCluster, between a fake API server and a real ledger that has its cluster.
 type shop struct {
 	*Controller
-	t      *testing.T
-	bed    *admintest.Bed
-	client *fake.FakeDynamicClient
+	server
+	bed *admintest.Bed
+}
+
+// startFleet is admintest.Start with the calls of plain hosts. Each cluster has the port 20000.
+func startFleet(t *testing.T) *admintest.Bed {
+	bed := admintest.Start(t)
+	hosts.ListMachines.Handle(bed.Mux, func(context.Context, rpc.None) ([]hosts.MachineState, error) { return nil, nil })
+	hosts.GetRoutes.Handle(bed.Mux, func(context.Context, uint64) (all hosts.Routes, _ error) {
+		for _, record := range bed.Store.All() {
+			all.Clusters = append(all.Clusters, hosts.Route{Cluster: record.Spec.Name, Port: 20000})
+		}
+		return all, nil
+	})
+	return bed
+}
+
+func resourceOf(name string, spec map[string]any) *unstructured.Unstructured {
+	spec["members"] = int64(3)
+	return &unstructured.Unstructured{Object: map[string]any{
+		"apiVersion": version.String(), "kind": "EtcdCluster", "metadata": map[string]any{"name": name, "uid": rand.Text(), "generation": int64(1)}, "spec": spec,
+	}}
 }
 
 func startShop(t *testing.T, spec map[string]any) shop {
-	bed, client := admintest.Start(t), fake.NewSimpleDynamicClient(runtime.NewScheme())
-	bed.Add(admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0"))
-	c := &Controller{
-		Namespace: "etcd", clusters: kindOf[EtcdCluster](client, "etcd", group, "v1alpha1", "etcdclusters"), secrets: secretsIn(client, "etcd"),
-		services: kindOf[corev1.Service](client, "etcd", "", "v1", "services"), events: kindOf[corev1.Event](client, "etcd", "", "v1", "events"),
-	}
-	c.services.store, c.secrets.store = cache.NewStore(cache.MetaNamespaceKeyFunc), cache.NewStore(cache.MetaNamespaceKeyFunc)
+	kube := newServer(t, "etcd")
+	s := shop{kube.controller(), kube, startFleet(t)}
+	s.bed.Add(admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0"))
 	var err error
-	c.fleet, err = access.Open(bed.Dir)
+	s.fleet, err = access.Open(s.bed.Dir)
 	require.NoError(t, err)
-	t.Cleanup(c.fleet.Close)
-	spec["members"] = int64(3)
-	require.NoError(t, c.clusters.create(t.Context(), &map[string]any{
-		"apiVersion": group + "/v1alpha1", "kind": "EtcdCluster", "metadata": map[string]any{"name": "shop", "uid": "first"}, "spec": spec,
-	}))
-	return shop{c, t, bed, client}
+	t.Cleanup(s.fleet.Close)
+	s.add(resourceOf("shop", spec))
+	return s
 }
 
-func (s shop) object() *EtcdCluster {
-	cluster, err := s.clusters.get(s.t.Context(), "shop")
-	require.NoError(s.t, err)
-	return cluster
-}
+func (s shop) object() *EtcdCluster { return stored[EtcdCluster](s.server, "shop") }
 
 func (s shop) edit(change func(*EtcdCluster)) {
 	cluster := s.object()
 	change(cluster)
-	require.NoError(s.t, s.clusters.update(s.t.Context(), cluster))
+	require.NoError(s.t, s.Update(s.t.Context(), cluster))
 }
 
-// step is one pass, with the copies that the watches would have.
-func (s shop) step() error {
-	ctx := s.t.Context()
-	if service, err := s.services.get(ctx, "shop"); err == nil {
-		require.NoError(s.t, s.services.store.Add(service))
-	}
-	if secret, err := s.secrets.get(ctx, "shop"); err == nil {
-		require.NoError(s.t, s.secrets.store.Add(secret))
-	}
-	view, err := s.fleet.Overview(ctx)
+func (s shop) world() world {
+	w, err := s.look(s.t.Context())
 	require.NoError(s.t, err)
-	rebuilt, err := s.lastRebuild(ctx)
-	require.NoError(s.t, err)
-	return s.tend(ctx, ctx, s.object(), world{
-		rebuilt:  rebuilt,
-		clusters: map[fleet.ClusterName]message.Summary{"shop": view.Clusters[0]}, routes: map[fleet.ClusterName]hosts.Route{"shop": {Port: 20000}},
-	})
+	return w
 }
 
+// steps has the cluster tended after each of n passes.
 func (s shop) steps(n int) {
 	for range n {
-		require.NoError(s.t, s.step())
+		s.seen.Store(new(s.world()))
+		_, err := s.tend(s.t.Context(), s.object())
+		require.NoError(s.t, err)
 	}
 }
 
@@ -99,36 +94,34 @@ func (s shop) steps(n int) {
 func startDeleting(t *testing.T) shop {
 	s := startShop(t, map[string]any{"deletionPolicy": deleteData})
 	s.steps(2)
-	s.edit(func(c *EtcdCluster) { c.DeletionTimestamp = new(metav1.Now()) })
+	remove[EtcdCluster](s.server, "shop")
 	return s
 }
 
 func TestOnlyAnObjectThatStillAsksForItHasItsDataDeleted(t *testing.T) {
 	for name, meanwhile := range map[string]func(shop){
-		"nothing":             func(shop) {},
-		"Retain":              func(s shop) { s.edit(func(c *EtcdCluster) { c.Spec.DeletionPolicy = "Retain" }) },
-		"no finalizer":        func(s shop) { s.edit(func(c *EtcdCluster) { c.Finalizers = nil }) },
-		"another of its name": func(s shop) { s.edit(func(c *EtcdCluster) { c.UID = "second" }) },
-		"no object": func(s shop) {
-			require.NoError(s.t, s.clusters.client.Delete(s.t.Context(), "shop", metav1.DeleteOptions{}))
+		"nothing":      func(shop) {},
+		"Retain":       func(s shop) { s.edit(func(c *EtcdCluster) { c.Spec.DeletionPolicy = "Retain" }) },
+		"no finalizer": func(s shop) { s.edit(func(c *EtcdCluster) { c.Finalizers = []string{"example.com/other"} }) },
+		"no object":    func(s shop) { s.edit(func(c *EtcdCluster) { c.Finalizers = nil }) },
+		"another of its name": func(s shop) {
+			s.edit(func(c *EtcdCluster) { c.Finalizers = nil })
+			s.add(resourceOf("shop", map[string]any{"deletionPolicy": deleteData}))
+			s.steps(1)
+			remove[EtcdCluster](s.server, "shop")
 		},
 	} {
 		t.Run(name+" during the last backup", func(t *testing.T) {
 			t.Parallel()
-			s, backup := startDeleting(t), make(chan bool)
+			s, backups := startDeleting(t), new(atomic.Int32)
 			s.bed.OnBackUp(func(context.Context, api.BackUpRequest) (fleet.Backup, error) {
-				backup <- true
-				<-backup
+				backups.Add(1)
+				meanwhile(s)
 				return fleet.Backup{}, nil
 			})
-			s.steps(1)
-			<-backup
-			meanwhile(s)
-			close(backup)
-			require.Eventually(t, func() bool {
-				_, busy := s.deleting.Load(types.UID("first"))
-				return !busy
-			}, 30*time.Second, 10*time.Millisecond)
+			_, err := s.deleteCluster(t.Context(), s.object())
+			require.NoError(t, err)
+			require.EqualValues(t, 1, backups.Load())
 			require.Equal(t, name == "nothing", s.bed.Record("shop").Deleting)
 		})
 	}
@@ -140,7 +133,7 @@ func TestADeleteThatIsStillOnItsWayIsVoidOnceTheObjectIsLetGo(t *testing.T) {
 	require.NoError(t, err)
 	s.edit(func(c *EtcdCluster) { c.Spec.DeletionPolicy = "Retain" })
 	s.steps(1)
-	require.Empty(t, s.object().Finalizers)
+	require.True(t, isGone[EtcdCluster](s.server, "shop"))
 
 	late := rpc.NewClient(s.bed.Credentials(pki.Admin, person), pki.Operator)
 	_, err = api.Delete.Call(rpc.WithTicket(t.Context(), ticket), late, s.bed.Address, api.DeleteRequest{Cluster: "shop", UID: "uid-shop"})
@@ -151,10 +144,13 @@ func TestADeleteThatIsStillOnItsWayIsVoidOnceTheObjectIsLetGo(t *testing.T) {
 func TestAFinalizerLeavesTheSpecAsItWasWritten(t *testing.T) {
 	spec := map[string]any{"deletionPolicy": deleteData, "quota": "1.1Gi", "maxRequest": "1024Ki"}
 	s := startShop(t, spec)
+	var sent []byte
+	s.kube = interceptor.NewClient(s.server, interceptor.Funcs{Patch: func(ctx context.Context, c client.WithWatch, o client.Object, patch client.Patch, _ ...client.PatchOption) (err error) {
+		sent, err = patch.Data(o)
+		return errors.Join(err, c.Patch(ctx, o, patch))
+	}})
 	s.steps(1)
-	stored, err := s.clusters.client.Get(t.Context(), "shop", metav1.GetOptions{})
-	require.NoError(t, err)
-	require.Equal(t, []any{[]string{finalizer}, spec}, []any{stored.GetFinalizers(), stored.Object["spec"]})
+	require.JSONEq(t, `{"metadata": {"finalizers": ["requorum.dev/delete-data"], "resourceVersion": "1"}}`, string(sent))
 }
 
 func TestTheStatusFollowsTheFleetWhileAFinalizerIsRefusedOrWaits(t *testing.T) {
@@ -162,9 +158,9 @@ func TestTheStatusFollowsTheFleetWhileAFinalizerIsRefusedOrWaits(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	s.steps(1)
 	s.edit(func(c *EtcdCluster) { c.Spec.DeletionPolicy = deleteData })
-	s.client.PrependReactor("update", "etcdclusters", func(a k8stesting.Action) (bool, runtime.Object, error) {
-		return a.GetSubresource() == "", &unstructured.Unstructured{}, errors.New("a policy forbids it")
-	})
+	s.kube = interceptor.NewClient(s.server, interceptor.Funcs{Patch: func(context.Context, client.WithWatch, client.Object, client.Patch, ...client.PatchOption) error {
+		return errors.New("a policy forbids it")
+	}})
 	s.bed.Find(blocked)
 	s.steps(1)
 	status := s.object().Status
@@ -176,6 +172,8 @@ func TestTheStatusFollowsTheFleetWhileAFinalizerIsRefusedOrWaits(t *testing.T) {
 		return fleet.Backup{}, errors.New("no quorum")
 	})
 	s.bed.Find(blocked)
+	_, err := s.deleteCluster(t.Context(), s.object())
+	require.NoError(t, err)
 	s.steps(1)
 	require.Equal(t, "Blocked", s.object().Status.State)
 }
@@ -190,11 +188,7 @@ func (s shop) replace() {
 	s.bed.Add(look)
 }
 
-func (s shop) secret() map[string][]byte {
-	secret, err := s.secrets.get(s.t.Context(), "shop")
-	require.NoError(s.t, err)
-	return secret.Data
-}
+func (s shop) secret() map[string][]byte { return stored[corev1.Secret](s.server, "shop").Data }
 
 func TestASecretThatADeletedClusterLeftGetsANewCertificateAndKey(t *testing.T) {
 	s := startShop(t, map[string]any{})
@@ -204,7 +198,8 @@ func TestASecretThatADeletedClusterLeftGetsANewCertificateAndKey(t *testing.T) {
 	require.Equal(t, old, s.secret())
 
 	s.replace()
-	s.edit(func(c *EtcdCluster) { c.UID, c.Status = "second", ClusterStatus{} })
+	remove[EtcdCluster](s.server, "shop")
+	s.add(resourceOf("shop", map[string]any{}))
 	s.steps(1)
 	pair, err := tls.X509KeyPair(s.secret()[corev1.TLSCertKey], s.secret()[corev1.TLSPrivateKeyKey])
 	require.NoError(t, err)
@@ -252,25 +247,62 @@ func TestASpecIsAppliedAgainOnceAfterEachRebuildOfTheLedger(t *testing.T) {
 // Statuses can take a slow API server a minute, and by then the fleet may no longer be able to spare a pod.
 func TestAPodIsReplacedBeforeAnyStatusIsWritten(t *testing.T) {
 	s := startShop(t, map[string]any{})
-	s.pods, s.sets = kindOf[corev1.Pod](s.client, "etcd", "", "v1", "pods"), new(kind[appsv1.StatefulSet])
-	s.overrides = new(kind[DataLossOverride])
-	for _, store := range []*cache.Store{&s.pods.store, &s.sets.store, &s.overrides.store, &s.clusters.store} {
-		*store = cache.NewStore(cache.MetaNamespaceKeyFunc)
-	}
 	outdated := pod("m", "machine", "old", corev1.PodReady, rejoined)
 	outdated.Spec.ReadinessGates = []corev1.PodReadinessGate{{ConditionType: rejoined}}
-	require.NoError(t, s.pods.store.Add(outdated))
-	require.NoError(t, s.sets.store.Add(&appsv1.StatefulSet{
-		ObjectMeta: metav1.ObjectMeta{Name: "set"}, Spec: appsv1.StatefulSetSpec{Replicas: new(int32(1))}, Status: appsv1.StatefulSetStatus{UpdateRevision: "new"},
-	}))
-	for i := range 2 * clustersAtOnce {
-		require.NoError(t, s.clusters.store.Add(&EtcdCluster{ObjectMeta: metav1.ObjectMeta{Name: fmt.Sprint("gone-", i)}, Status: ClusterStatus{UID: "gone"}}))
+	s.add(outdated)
+	s.add(&appsv1.StatefulSet{ObjectMeta: s.named("set"), Spec: appsv1.StatefulSetSpec{Replicas: new(int32(1))}, Status: appsv1.StatefulSetStatus{UpdateRevision: "new"}})
+	s.renewed = time.Now()
+	news := make(chan event.GenericEvent)
+	go s.pass(t.Context(), news)
+	require.Eventually(t, func() bool { return isGone[corev1.Pod](s.server, "m") }, 30*time.Second, 10*time.Millisecond)
+	require.Equal(t, "shop", (<-news).Object.GetName())
+}
+
+func TestOnlyNewsWakesAClustersReconciler(t *testing.T) {
+	s := startShop(t, map[string]any{})
+	woken := func(w world) int {
+		clusters, err := s.publish(t.Context(), w)
+		require.NoError(t, err)
+		return len(clusters)
 	}
-	s.client.PrependReactor("*", "*", func(k8stesting.Action) (bool, runtime.Object, error) {
-		return true, &unstructured.Unstructured{}, errors.New("too slow")
-	})
-	s.client.ClearActions()
-	require.Error(t, s.act(t.Context(), t.Context(), worldWith(message.Healthy, "192.0.2.1"), nil))
-	require.Len(t, s.client.Actions(), 1+2*clustersAtOnce)
-	require.Equal(t, "eviction", s.client.Actions()[0].GetSubresource())
+	require.Equal(t, []int{1, 0}, []int{woken(s.world()), woken(s.world())})
+	s.bed.Find(admintest.Blocked("shop", fleet.NotFound, "z0r0m0", "z1r0m0", "z2r0m0"))
+	require.Equal(t, []int{1, 1, 0, 1}, []int{woken(s.world()), woken(unseen), woken(unseen), woken(s.world())})
+}
+
+func TestAClusterThatIsNewerThanTheLastPassIsNotTakenForGone(t *testing.T) {
+	s := startDeleting(t)
+	s.seen.Store(&world{})
+	_, err := s.tend(t.Context(), s.object())
+	require.NoError(t, err)
+	require.True(t, s.object().awaitsDeletion(), "its data has yet to go")
+}
+
+func TestAControllerThatIsCutOffAppliesNothing(t *testing.T) {
+	s := startShop(t, map[string]any{"priority": int64(7)})
+	s.live = deadServer()
+	s.steps(1)
+	require.Zero(t, s.bed.Record("shop").Spec.Priority)
+}
+
+func TestASecretIsKeptUpWhileTheSpecIsRefused(t *testing.T) {
+	s := startShop(t, map[string]any{})
+	s.steps(1)
+	s.edit(func(c *EtcdCluster) { c.Generation, c.Spec.Compaction = 2, "0s" })
+	remove[corev1.Secret](s.server, "shop")
+	require.Contains(t, s.problem(), "compaction must be")
+	require.NotEmpty(t, s.secret())
+}
+
+func TestAnEditJustAfterADeletionMakesNoEmptyCluster(t *testing.T) {
+	s := startShop(t, map[string]any{})
+	s.steps(1)
+	record, err := s.bed.Store.Get(t.Context(), "shop")
+	require.NoError(t, err)
+	require.NoError(t, s.bed.Store.Delete(t.Context(), record))
+	s.edit(func(c *EtcdCluster) { c.Generation++ })
+	_, err = s.tend(t.Context(), s.object())
+	require.NoError(t, err)
+	_, err = s.bed.Store.Get(t.Context(), "shop")
+	require.Equal(t, fleet.NotFound, fleet.ReasonOf(err))
 }

@@ -5,40 +5,46 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"path/filepath"
-	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/client-go/dynamic"
-	"k8s.io/client-go/tools/cache"
+	"k8s.io/apimachinery/pkg/labels"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/util/wait"
+	"k8s.io/client-go/rest"
+	"k8s.io/client-go/tools/events"
+	"k8s.io/client-go/util/workqueue"
+	"sigs.k8s.io/controller-runtime/pkg/builder"
+	"sigs.k8s.io/controller-runtime/pkg/cache"
+	"sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/controller"
+	"sigs.k8s.io/controller-runtime/pkg/event"
+	"sigs.k8s.io/controller-runtime/pkg/handler"
+	"sigs.k8s.io/controller-runtime/pkg/manager"
+	metricsserver "sigs.k8s.io/controller-runtime/pkg/metrics/server"
+	"sigs.k8s.io/controller-runtime/pkg/predicate"
+	"sigs.k8s.io/controller-runtime/pkg/reconcile"
+	"sigs.k8s.io/controller-runtime/pkg/source"
 
-	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/message"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
-	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
-	"requorum/internal/wire/rpc"
 )
 
 const (
-	passEvery, passTimeout = time.Second, time.Minute
-	clustersAtOnce         = 16
+	// waitingAtOnce is for work that mostly waits. What fails is tried again ever more slowly, down to retryWithin.
+	clustersAtOnce, waitingAtOnce, retryWithin = 16, 256, 10 * time.Second
 	// Machines and gateways join with the token in joinSecret whenever their pods start. It outlasts
 	// the controller by a day.
 	joinSecret, tokenLife = "requorum-join", 25 * time.Hour
 	renewEvery            = time.Hour
-	// Rebuilds are in the list of every override, which is too long to read on each pass.
-	readRebuildsEvery = 10 * time.Second
 	// person is who the fleet's records say that the controller is.
 	person = "kubernetes"
 )
@@ -49,73 +55,153 @@ type Controller struct {
 	OperatorZones []string
 	// Domain ends every Service's full name.
 	Domain string
+	// TenantNamespaces is set if the controller has rights in other namespaces.
+	TenantNamespaces bool
+	// ReleaseClusterIPs turns the Services that 9e8158b made into names, which that release's gateways can't serve.
+	ReleaseClusterIPs bool
 	// Dir gets an admin's credentials, for the controller and for commands that people run in its pod.
 	Dir string
 
-	clusters  *kind[EtcdCluster]
-	overrides *kind[DataLossOverride]
-	services  *kind[corev1.Service]
-	secrets   *kind[corev1.Secret]
-	pods      *kind[corev1.Pod]
-	sets      *kind[appsv1.StatefulSet]
-	events    *kind[corev1.Event]
-	claims    *kind[corev1.PersistentVolumeClaim]
+	// kube reads from the watches' cache, and live from the API server.
+	kube   client.Client
+	live   client.Reader
+	events events.EventRecorder
 
 	authority *pki.Authority
 	// home is what joinSecret has besides the token.
 	home      map[string][]byte
 	operators []string
 	fleet     *access.Client
-	renewed   time.Time
-	stuck     stuck
-	// oldGateways is set for a pass if any pod is as in isOldGateway.
-	oldGateways bool
-	// rebuilt is as in world, and was read at rebuildsRead.
-	rebuilt, rebuildsRead time.Time
-	// deleting has the UIDs of the EtcdClusters whose last backups are being taken.
-	deleting sync.Map
-	// adopting has the last *adoptionOrder of each whose status does not show it yet.
-	adopting sync.Map
-}
+	// seen is nil until the first pass.
+	seen atomic.Pointer[world]
 
-// world is what the fleet said at the start of a pass.
-type world struct {
-	api.Overview
-	clusters map[fleet.ClusterName]message.Summary
-	routes   map[fleet.ClusterName]hosts.Route
-	machines []hosts.MachineState
-	// rebuilt is when the ledger was last rebuilt, or zero.
-	rebuilt time.Time
-	// unseen is set if the fleet said nothing.
-	unseen bool
+	// Only the passes use these. rebuilt is as in world, and was read at rebuildsRead.
+	renewed, rebuilt, rebuildsRead time.Time
+	stuck                          stuck
+	// crashes has the last that was told of each pod.
+	crashes map[string]string
 }
 
 // Run founds the fleet if need be, and then works until ctx ends.
-func (c *Controller) Run(ctx context.Context, client dynamic.Interface) error {
-	c.clusters = kindOf[EtcdCluster](client, c.Namespace, group, "v1alpha1", "etcdclusters")
-	c.overrides = kindOf[DataLossOverride](client, c.Namespace, group, "v1alpha1", "datalossoverrides")
-	c.services, c.secrets = kindOf[corev1.Service](client, c.Namespace, "", "v1", "services"), secretsIn(client, c.Namespace)
-	c.pods, c.events = kindOf[corev1.Pod](client, c.Namespace, "", "v1", "pods"), kindOf[corev1.Event](client, c.Namespace, "", "v1", "events")
-	c.sets = kindOf[appsv1.StatefulSet](client, c.Namespace, "apps", "v1", "statefulsets")
-	c.claims = kindOf[corev1.PersistentVolumeClaim](client, c.Namespace, "", "v1", "persistentvolumeclaims")
-	if err := c.connect(ctx); fleet.ReasonOf(err) != "" {
-		return errors.Join(err, c.reportRefusal(ctx, err))
-	} else if err != nil {
+func (c *Controller) Run(ctx context.Context, config *rest.Config) error {
+	// It elects no leader, since it would then exit whenever the API server is away. Two at once do no harm, since each order is checked with that server.
+	m, err := manager.New(config, manager.Options{Scheme: Scheme(), Cache: c.watched(), Metrics: metricsserver.Options{BindAddress: "0"}})
+	if err != nil {
+		return err
+	}
+	c.kube, c.live, c.events, c.crashes = m.GetClient(), m.GetAPIReader(), m.GetEventRecorder("requorum"), map[string]string{}
+	if err := c.start(ctx); err != nil {
 		return err
 	}
 	defer c.fleet.Close()
-	cache.WaitForCacheSync(ctx.Done(), c.clusters.watch(ctx, ""), c.overrides.watch(ctx, ""), c.services.watch(ctx, clusterLabel),
-		c.secrets.watch(ctx, clusterLabel), c.pods.watch(ctx, partLabel), c.sets.watch(ctx, partLabel))
-	for tick := time.Tick(passEvery); ctx.Err() == nil; {
-		if err := c.pass(ctx); err != nil && ctx.Err() == nil {
-			slog.Warn("a pass did not finish", "error", err)
-		}
-		select {
-		case <-tick:
-		case <-ctx.Done():
-		}
+	news := make(chan event.GenericEvent)
+	follow := manager.RunnableFunc(func(ctx context.Context) error {
+		wait.NonSlidingUntilWithContext(ctx, func(ctx context.Context) { c.pass(ctx, news) }, passEvery)
+		return nil
+	})
+	if err := errors.Join(m.Add(follow), c.addReconcilers(m, news)); err != nil {
+		return err
 	}
-	return nil
+	return m.Start(ctx)
+}
+
+// scope is where the controller looks for EtcdClusters.
+func (c *Controller) scope() string {
+	if c.TenantNamespaces {
+		return metav1.NamespaceAll
+	}
+	return c.Namespace
+}
+
+// watched keeps other people's pods and Secrets out of the cache.
+func (c *Controller) watched() cache.Options {
+	in := func(namespace, label string) cache.ByObject {
+		selector, _ := labels.Parse(label) // it is a constant
+		return cache.ByObject{Namespaces: map[string]cache.Config{namespace: {}}, Label: selector}
+	}
+	return cache.Options{DefaultTransform: cache.TransformStripManagedFields(), ByObject: map[client.Object]cache.ByObject{
+		&corev1.Pod{}: in(c.Namespace, partLabel), &appsv1.StatefulSet{}: in(c.Namespace, partLabel), &DataLossOverride{}: in(c.Namespace, ""),
+		&corev1.Service{}: in(c.scope(), clusterLabel), &corev1.Secret{}: in(c.scope(), clusterLabel), &EtcdCluster{}: in(c.scope(), ""),
+	}}
+}
+
+// addReconcilers gives deletions and adoptions workers of their own, since a last backup or an old cluster can keep one for long.
+func (c *Controller) addReconcilers(m manager.Manager, news <-chan event.GenericEvent) error {
+	named := func(name string, workers int, timeout time.Duration) *builder.Builder {
+		return builder.ControllerManagedBy(m).Named(name).WithOptions(controller.Options{
+			MaxConcurrentReconciles: workers, ReconciliationTimeout: timeout, SkipNameValidation: new(true),
+			RateLimiter: workqueue.NewTypedItemExponentialFailureRateLimiter[reconcile.Request](passEvery, retryWithin),
+		})
+	}
+	byName, newSpec := &handler.EnqueueRequestForObject{}, builder.WithPredicates(predicate.Funcs{UpdateFunc: hasNewSpec})
+	// A status that differs each time, as an adoption's lag does, must not keep its reconciler spinning.
+	soon := handler.Funcs{UpdateFunc: func(_ context.Context, e event.UpdateEvent, queue workqueue.TypedRateLimitingInterface[reconcile.Request]) {
+		after := passEvery
+		if e.ObjectOld.(*EtcdCluster).needsFinalizer() != e.ObjectNew.(*EtcdCluster).needsFinalizer() {
+			after = 0
+		}
+		queue.AddAfter(reconcile.Request{NamespacedName: client.ObjectKeyFromObject(e.ObjectNew)}, after)
+	}}
+	ofClusters := func(b *builder.Builder) *builder.Builder {
+		if c.TenantNamespaces {
+			b = b.Watches(&corev1.Namespace{}, handler.EnqueueRequestsFromMapFunc(c.clustersIn))
+		}
+		return b.For(&EtcdCluster{}, newSpec)
+	}
+	clusters := ofClusters(named("clusters", clustersAtOnce, passTimeout)).Watches(&EtcdCluster{}, soon).
+		Watches(&corev1.Service{}, byName).Watches(&corev1.Secret{}, byName).WatchesRawSource(source.Channel(news, byName))
+	return errors.Join(
+		clusters.Complete(c.served(c.tend)),
+		ofClusters(named("deletions", waitingAtOnce, 0)).Complete(c.served(c.deleteCluster)),
+		ofClusters(named("adoptions", waitingAtOnce, 0)).Complete(c.served(c.orderOnce)),
+		named("overrides", clustersAtOnce, passTimeout).For(&DataLossOverride{}).Complete(reconciler(c, func(ctx context.Context, o *DataLossOverride) (time.Duration, error) {
+			return 0, c.give(ctx, o)
+		})),
+	)
+}
+
+// hasNewSpec looks at the UID too, since a watch that missed a deletion and a creation reports them as one update.
+func hasNewSpec(e event.UpdateEvent) bool {
+	return e.ObjectNew.GetGeneration() != e.ObjectOld.GetGeneration() || e.ObjectNew.GetUID() != e.ObjectOld.GetUID()
+}
+
+// A step takes an object further, and returns when it is due again even if nothing changes. Zero is never.
+type step[T client.Object] func(context.Context, T) (time.Duration, error)
+
+// Reconcile implements reconcile.ObjectReconciler.
+func (s step[T]) Reconcile(ctx context.Context, object T) (reconcile.Result, error) {
+	switch again, err := s(ctx, object); {
+	case apierrors.IsConflict(err): // it wrote from an old copy
+		return reconcile.Result{RequeueAfter: passEvery}, nil
+	case err != nil:
+		return reconcile.Result{}, err
+	default:
+		return reconcile.Result{RequeueAfter: again}, nil
+	}
+}
+
+func reconciler[T client.Object](c *Controller, s step[T]) reconcile.Reconciler {
+	return reconcile.AsReconciler[T](c.kube, s)
+}
+
+// start leaves no status that says a cluster is healthy, if the controller will not be there to follow it.
+func (c *Controller) start(ctx context.Context) error {
+	why := c.connect(ctx)
+	if fleet.ReasonOf(why) == "" {
+		return why
+	}
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	var clusters list[EtcdCluster]
+	failure := c.live.List(ctx, &clusters, client.InNamespace(c.scope()))
+	for _, cluster := range pointers(clusters.Items) {
+		ours, err := c.serves(ctx, c.live, cluster)
+		if ours {
+			err = c.report(ctx, cluster, unknown(cluster, why))
+		}
+		failure = cmp.Or(failure, about(cluster.Name, err))
+	}
+	return errors.Join(why, failure)
 }
 
 func (c *Controller) connect(ctx context.Context) error {
@@ -142,17 +228,6 @@ func (c *Controller) connect(ctx context.Context) error {
 	return err
 }
 
-// reportRefusal leaves no status that says a cluster is healthy, when the controller will not be there to follow it.
-func (c *Controller) reportRefusal(ctx context.Context, why error) (failures error) {
-	ctx, cancel := context.WithTimeout(ctx, passTimeout)
-	defer cancel()
-	cache.WaitForCacheSync(ctx.Done(), c.clusters.watch(ctx, ""))
-	for _, cluster := range c.clusters.all() {
-		failures = cmp.Or(failures, about(cluster.Name, c.report(ctx, cluster, unknown(cluster, why))))
-	}
-	return failures
-}
-
 // renew replaces the controller's own certificates, and the token.
 func (c *Controller) renew(ctx context.Context) error {
 	if time.Since(c.renewed) < renewEvery {
@@ -162,55 +237,22 @@ func (c *Controller) renew(ctx context.Context) error {
 	if err := errors.Join(err, access.Write(c.Dir, c.operators, c.authority, person)); err != nil {
 		return err
 	}
-	secret := &corev1.Secret{TypeMeta: core("Secret"), ObjectMeta: metav1.ObjectMeta{Name: joinSecret}, Data: map[string][]byte{"token": []byte(token)}}
+	secret := &corev1.Secret{ObjectMeta: metav1.ObjectMeta{Namespace: c.Namespace, Name: joinSecret}, Data: map[string][]byte{"token": []byte(token)}}
 	maps.Copy(secret.Data, c.home)
-	if err = c.secrets.update(ctx, secret); apierrors.IsNotFound(err) {
-		err = c.secrets.create(ctx, secret)
-	}
-	if err == nil {
-		c.renewed = time.Now()
-	}
-	return err
-}
-
-func (c *Controller) pass(life context.Context) error {
-	ctx, cancel := context.WithTimeout(life, passTimeout)
-	defer cancel()
-	if err := c.renew(ctx); err != nil {
+	if err := errors.Join(c.put(ctx, secret), c.renewScraper(ctx)); err != nil {
 		return err
 	}
-	w, err := c.look(ctx)
-	return errors.Join(c.act(ctx, life, w, err), c.dropEndpoints(ctx, time.Now()))
+	c.renewed = time.Now()
+	return nil
 }
 
-// act does a pass's work. With err set, nothing is known of the fleet.
-func (c *Controller) act(ctx, life context.Context, w world, err error) error {
-	var failures error
-	c.oldGateways = slices.ContainsFunc(c.pods.all(), isOldGateway)
-	if err == nil {
-		// These rest on the fleet being as it was seen, so they don't wait behind thousands of statuses.
-		failures = errors.Join(c.pace(ctx, w), c.reseat(ctx, c.pods.all(), w, time.Now()))
-	} else { // a pod that can't start may be why
-		failures = errors.Join(err, c.evict(ctx, nextToReplace(c.statefulPods(), c.sets.all(), world{unseen: true})))
+// put writes a Secret that is the controller's alone.
+func (c *Controller) put(ctx context.Context, secret *corev1.Secret) error {
+	err := c.kube.Update(ctx, secret)
+	if apierrors.IsNotFound(err) {
+		return c.kube.Create(ctx, secret)
 	}
-	var work errgroup.Group
-	work.SetLimit(clustersAtOnce)
-	for _, cluster := range c.clusters.all() {
-		work.Go(func() error {
-			if err != nil { // what the status says may no longer be so
-				return about(cluster.Name, c.report(ctx, cluster, unknown(cluster, errNoFleet)))
-			}
-			return about(cluster.Name, c.tend(ctx, life, cluster, w))
-		})
-	}
-	if err != nil {
-		c.stuck = stuck{}
-		return errors.Join(failures, work.Wait())
-	}
-	for _, override := range c.overrides.all() {
-		work.Go(func() error { return about(override.Name, c.give(ctx, override)) })
-	}
-	return errors.Join(failures, work.Wait())
+	return err
 }
 
 // about passes over a write that was made from an old copy. The next pass has a newer one.
@@ -221,52 +263,16 @@ func about(name string, err error) error {
 	return fmt.Errorf("%s: %w", name, err)
 }
 
-func (c *Controller) look(ctx context.Context) (w world, err error) {
-	if w.machines, err = access.Read(ctx, c.fleet, hosts.ListMachines, rpc.None{}); err != nil {
-		return w, err
-	}
-	if w.rebuilt, err = c.lastRebuild(ctx); err != nil {
-		slog.Warn("could not read whether the ledger was rebuilt", "error", err) // nothing else waits for that
-	}
-	routes, err := access.Read(ctx, c.fleet, hosts.GetRoutes, 0)
-	if err != nil {
-		return w, err
-	}
-	w.Overview, err = c.fleet.Overview(ctx)
-	w.clusters, w.routes = map[fleet.ClusterName]message.Summary{}, map[fleet.ClusterName]hosts.Route{}
-	for _, row := range w.Clusters {
-		w.clusters[row.Name] = row
-	}
-	for _, route := range routes.Clusters {
-		w.routes[route.Cluster] = route
-	}
-	return w, err
+// tell records an event, within the API server's limit of 1 KiB. One that is lost does no harm.
+func (c *Controller) tell(of runtime.Object, trouble bool, reason, message string) {
+	kind := map[bool]string{true: corev1.EventTypeWarning, false: corev1.EventTypeNormal}[trouble]
+	c.events.Eventf(of, nil, kind, reason, "Report", "%.900s", message)
 }
 
-func (c *Controller) lastRebuild(ctx context.Context) (time.Time, error) {
-	if time.Since(c.rebuildsRead) < readRebuildsEvery {
-		return c.rebuilt, nil
+func pointers[T any](items []T) []*T {
+	all := make([]*T, len(items))
+	for i := range items {
+		all[i] = &items[i]
 	}
-	given, err := access.Read(ctx, c.fleet, api.ListOverrides, rpc.None{})
-	if err != nil {
-		return time.Time{}, err
-	}
-	c.rebuilt, c.rebuildsRead = time.Time{}, time.Now()
-	for _, g := range given {
-		if g.Cluster == ledger.OverrideOfLedger {
-			c.rebuilt = g.At
-		}
-	}
-	return c.rebuilt, nil
-}
-
-// tell records an event. One that is lost does no harm.
-func (c *Controller) tell(ctx context.Context, t metav1.TypeMeta, of metav1.ObjectMeta, trouble bool, reason, message string) {
-	now := metav1.Now()
-	_ = c.events.create(ctx, &corev1.Event{
-		TypeMeta: core("Event"), ObjectMeta: metav1.ObjectMeta{GenerateName: of.Name + "."},
-		InvolvedObject: corev1.ObjectReference{APIVersion: t.APIVersion, Kind: t.Kind, Namespace: of.Namespace, Name: of.Name, UID: of.UID},
-		Type:           map[bool]string{true: corev1.EventTypeWarning, false: corev1.EventTypeNormal}[trouble],
-		Reason:         reason, Message: message, Source: corev1.EventSource{Component: "requorum"}, FirstTimestamp: now, LastTimestamp: now, Count: 1,
-	})
+	return all
 }

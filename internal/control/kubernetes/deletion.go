@@ -9,14 +9,15 @@ import (
 	"time"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/controller/controllerutil"
 
-	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 
-// finalizer holds an EtcdCluster whose data is to be deleted with it.
+// finalizer holds an EtcdCluster whose data is to be deleted with it, or whose adoption must first be stopped.
 const finalizer, deleteData = group + "/delete-data", "Delete"
 
 var errCalledOff = errors.New("its EtcdCluster no longer asks for its deletion")
@@ -25,17 +26,23 @@ func (c *EtcdCluster) awaitsDeletion() bool {
 	return c.DeletionTimestamp != nil && c.Spec.DeletionPolicy == deleteData && slices.Contains(c.Finalizers, finalizer)
 }
 
+func (c *EtcdCluster) needsFinalizer() bool {
+	return c.Spec.DeletionPolicy == deleteData || c.awaitsOrder() || c.stage().Undecided()
+}
+
 // hold puts the finalizer on or takes it off.
 func (c *Controller) hold(ctx context.Context, cluster *EtcdCluster, on bool) error {
-	finalizers := slices.DeleteFunc(slices.Clone(cluster.Finalizers), func(f string) bool { return f == finalizer })
+	next := deepCopy(cluster)
+	controllerutil.RemoveFinalizer(next, finalizer)
 	if on {
-		finalizers = append(finalizers, finalizer)
-	} else if cluster.DeletionTimestamp != nil && cluster.Spec.DeletionPolicy != deleteData {
+		controllerutil.AddFinalizer(next, finalizer)
+	} else if cluster.DeletionTimestamp != nil && cluster.Spec.DeletionPolicy != deleteData && cluster.Status.UID != "" {
 		if err := c.callOff(ctx, cluster); err != nil {
 			return fmt.Errorf("call its deletion off: %w", err)
 		}
 	}
-	if err := c.clusters.setFinalizers(ctx, cluster, finalizers); err != nil && !apierrors.IsNotFound(err) {
+	// An update would write each size out in other words, which the API server may refuse.
+	if err := c.kube.Patch(ctx, next, client.MergeFromWithOptions(cluster, client.MergeFromWithOptimisticLock{})); client.IgnoreNotFound(err) != nil {
 		return fmt.Errorf("change its finalizers: %w", err)
 	}
 	return nil
@@ -44,40 +51,34 @@ func (c *Controller) hold(ctx context.Context, cluster *EtcdCluster, on bool) er
 // callOff voids any order to delete the cluster that an operator has yet to act on. A later order about its
 // spec does that, even one that changes nothing. An apply would not do, since it makes a cluster that is gone.
 func (c *Controller) callOff(ctx context.Context, cluster *EtcdCluster) error {
-	record, err := access.Read(ctx, c.fleet, api.GetRecord, fleet.ClusterName(cluster.Name))
-	if err == nil && string(record.UID) == cluster.Status.UID {
+	record, err := c.record(ctx, c.nameOf(cluster))
+	if string(record.UID) == cluster.Status.UID {
 		_, err = access.Change(ctx, c.fleet, api.Prioritize, api.PriorityRequest{Cluster: record.Spec.Name, Priority: record.Spec.Priority})
-	}
-	if fleet.ReasonOf(err) == fleet.NotFound {
-		return nil
 	}
 	return err
 }
 
-// deleteCluster works in the background, since a last backup can take long. A cluster that can't be
+// deleteCluster deletes the data of an EtcdCluster that waits for that. A cluster that can't be
 // backed up stays until a person deletes it with the command, or changes the policy.
-func (c *Controller) deleteCluster(ctx context.Context, cluster *EtcdCluster) {
-	if _, begun := c.deleting.LoadOrStore(cluster.UID, true); begun {
-		return
+func (c *Controller) deleteCluster(ctx context.Context, cluster *EtcdCluster) (time.Duration, error) {
+	if !cluster.awaitsDeletion() {
+		return 0, nil
+	} else if cluster.awaitsOrder() { // or the old cluster could be fenced for a copy that is gone
+		return passEvery, nil
 	}
-	go func() {
-		defer c.deleting.Delete(cluster.UID)
-		if err := c.backUpAndDelete(ctx, cluster); err != nil && !errors.Is(err, errCalledOff) && !apierrors.IsConflict(err) {
-			slog.Warn("a cluster was not deleted", "cluster", cluster.Name, "error", err)
-			c.tell(ctx, cluster.TypeMeta, cluster.ObjectMeta, true, "NotDeleted", err.Error())
-			select {
-			case <-time.After(passTimeout):
-			case <-ctx.Done():
-			}
-		}
-	}()
+	if err := c.backUpAndDelete(ctx, cluster); err != nil && !errors.Is(err, errCalledOff) && !apierrors.IsConflict(err) {
+		slog.Warn("a cluster was not deleted", "cluster", c.nameOf(cluster), "error", err)
+		c.tell(cluster, true, "NotDeleted", err.Error())
+		return passTimeout, nil
+	}
+	return retryWithin, nil // until tend lets the object go
 }
 
 func (c *Controller) backUpAndDelete(ctx context.Context, cluster *EtcdCluster) error {
-	ref := message.ClusterRef{Cluster: fleet.ClusterName(cluster.Name), UID: fleet.ClusterUID(cluster.Status.UID)}
+	ref := message.ClusterRef{Cluster: c.nameOf(cluster), UID: cluster.ownUID()}
 	switch record, err := access.Read(ctx, c.fleet, api.GetRecord, ref.Cluster); {
-	case err != nil, record.Deleting:
-		return nil // the next pass looks again
+	case err != nil, record.Deleting, ref.UID == "":
+		return nil
 	case record.UID != ref.UID: // a namesake, which is not this object's to delete
 		return c.hold(ctx, cluster, false)
 	case record.Opened != 0:
@@ -87,12 +88,11 @@ func (c *Controller) backUpAndDelete(ctx context.Context, cluster *EtcdCluster) 
 	}
 	// The API server is asked itself, since a watch may be behind. A change of mind that comes after its answer
 	// leads to an order with a later ticket: callOff's, or the apply of the next EtcdCluster of this name.
-	_, err := access.ChangeIf(ctx, c.fleet, api.Delete, api.DeleteRequest{Cluster: ref.Cluster, UID: ref.UID}, func() error {
-		now, err := c.clusters.get(ctx, cluster.Name)
+	return c.fleet.Delete(ctx, api.DeleteRequest{Cluster: ref.Cluster, UID: ref.UID}, true, func() error {
+		now, err := get[EtcdCluster](ctx, c.live, cluster.Namespace, cluster.Name)
 		if apierrors.IsNotFound(err) || err == nil && (now.UID != cluster.UID || !now.awaitsDeletion()) {
 			return errCalledOff
 		}
 		return err
 	})
-	return err
 }

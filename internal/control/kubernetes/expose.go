@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"sigs.k8s.io/controller-runtime/pkg/client"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/pki"
@@ -18,58 +20,68 @@ import (
 // A tenant's certificate is replaced when it has this long left.
 const renewWithin = 30 * 24 * time.Hour
 
-// expose gives a cluster a Service and a Secret of its name. port is the cluster's on every gateway.
-func (c *Controller) expose(ctx context.Context, cluster *EtcdCluster, port int, status *ClusterStatus) error {
-	if port == 0 {
-		return nil // it has no member yet
+// expose gives a cluster a Service and a Secret, beside its EtcdCluster and of the same name.
+func (c *Controller) expose(ctx context.Context, cluster *EtcdCluster, s standing, status *ClusterStatus) error {
+	if s.port == 0 {
+		return nil
 	}
 	owned := metav1.ObjectMeta{
-		Name: cluster.Name, Labels: map[string]string{clusterLabel: cluster.Name},
-		OwnerReferences: []metav1.OwnerReference{{APIVersion: cluster.APIVersion, Kind: cluster.Kind, Name: cluster.Name, UID: cluster.UID, Controller: new(true)}},
+		Namespace: cluster.Namespace, Name: cluster.Name, Labels: map[string]string{clusterLabel: cluster.Name},
+		OwnerReferences: []metav1.OwnerReference{{APIVersion: version.String(), Kind: "EtcdCluster", Name: cluster.Name, UID: cluster.UID, Controller: new(true)}},
 	}
-	if err := errors.Join(c.keepService(ctx, owned, port), c.keepSecret(ctx, owned, fleet.ClusterUID(status.UID))); err != nil {
+	if err := errors.Join(c.keepService(ctx, owned, s), c.keepSecret(ctx, owned, s.name, fleet.ClusterUID(status.UID))); err != nil {
 		return err
 	}
-	status.Endpoint = fmt.Sprintf("https://%s.%s.svc:%d", cluster.Name, c.Namespace, clientPort)
+	status.Endpoint = fmt.Sprintf("https://%s.%s.svc:%d", cluster.Name, cluster.Namespace, clientPort)
 	return nil
 }
 
 // keepSecret also renews one that a deleted cluster of the same name left behind.
-func (c *Controller) keepSecret(ctx context.Context, owned metav1.ObjectMeta, uid fleet.ClusterUID) error {
-	was, holder := c.secrets.cached(c.Namespace, owned.Name), pki.TenantOf(fleet.ClusterName(owned.Name), uid)
-	if was != nil && time.Until(expiry(was.Data[corev1.TLSCertKey], holder)) > renewWithin {
-		return nil
+func (c *Controller) keepSecret(ctx context.Context, owned metav1.ObjectMeta, name fleet.ClusterName, uid fleet.ClusterUID) error {
+	holder := pki.TenantOf(name, uid)
+	secret, missing := get[corev1.Secret](ctx, c.kube, owned.Namespace, owned.Name)
+	if client.IgnoreNotFound(missing) != nil || time.Until(expiry(secret.Data[corev1.TLSCertKey], holder)) > renewWithin {
+		return missing
 	}
-	tenant, err := c.fleet.Tenant(ctx, fleet.ClusterName(owned.Name))
+	tenant, err := c.fleet.Tenant(ctx, name)
 	if err != nil {
 		return err
 	}
-	data := map[string][]byte{"endpoint": []byte(tenant.Endpoints[0])}
-	for key, path := range map[string]string{"ca.crt": tenant.CACert, corev1.TLSCertKey: tenant.Cert, corev1.TLSPrivateKeyKey: tenant.Key} {
-		if data[key], err = os.ReadFile(path); err != nil {
-			return err
+	data, err := tlsData(tenant.CACert, tenant.Cert, tenant.Key)
+	if err != nil {
+		return err
+	}
+	data["endpoint"] = []byte(tenant.Endpoints[0])
+	if expiry(data[corev1.TLSCertKey], holder).IsZero() {
+		return fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", name)
+	}
+	if missing != nil {
+		return createOwn(ctx, c, &corev1.Secret{ObjectMeta: owned, Type: corev1.SecretTypeTLS, Data: data})
+	}
+	secret.Data = data
+	return c.kube.Update(ctx, secret)
+}
+
+// tlsData reads the files of a TLS Secret.
+func tlsData(ca, cert, key string) (data map[string][]byte, err error) {
+	data = map[string][]byte{}
+	for name, path := range map[string]string{authorityKey: ca, corev1.TLSCertKey: cert, corev1.TLSPrivateKeyKey: key} {
+		if data[name], err = os.ReadFile(path); err != nil {
+			return nil, err
 		}
 	}
-	if expiry(data[corev1.TLSCertKey], holder).IsZero() {
-		return fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", owned.Name)
-	}
-	if was == nil {
-		return createOwn(ctx, c.secrets, owned.Name, &corev1.Secret{TypeMeta: core("Secret"), ObjectMeta: owned, Type: corev1.SecretTypeTLS, Data: data})
-	}
-	next := was.DeepCopy()
-	next.Data = data
-	return c.secrets.update(ctx, next)
+	return data, nil
 }
 
 // createOwn never takes over an object that someone else made under the cluster's name.
-func createOwn[T any](ctx context.Context, k *kind[T], name string, object *T) error {
-	err := k.create(ctx, object)
+func createOwn[T any, P object[T]](ctx context.Context, c *Controller, own P) error {
+	err := c.kube.Create(ctx, own)
 	if !apierrors.IsAlreadyExists(err) {
 		return err
 	}
-	other, err := k.client.Get(ctx, name, metav1.GetOptions{})
-	if err == nil && other.GetLabels()[clusterLabel] != name {
-		return fleet.Refuse(fleet.Duplicate, "the namespace has another %s named %s: remove it, or give the cluster another name", other.GetKind(), name)
+	other, err := get[T, P](ctx, c.live, own.GetNamespace(), own.GetName())
+	if err == nil && other.GetLabels()[clusterLabel] != own.GetName() {
+		return fleet.Refuse(fleet.Duplicate, "the namespace has another %s named %s: remove it, or give the cluster another name", reflect.TypeFor[T]().Name(), own.GetName())
 	}
 	return err
 }

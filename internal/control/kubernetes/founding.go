@@ -12,8 +12,8 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/util/retry"
+	"sigs.k8s.io/controller-runtime/pkg/client"
 
 	"requorum/internal/control/founding"
 	"requorum/internal/core/fleet"
@@ -41,10 +41,10 @@ type Settings struct {
 
 // found returns the fleet's Secret, and makes it if the namespace has never had one.
 func (c *Controller) found(ctx context.Context) (*corev1.Secret, error) {
-	if secret, err := c.secrets.get(ctx, fleetSecret); !apierrors.IsNotFound(err) {
+	if secret, err := get[corev1.Secret](ctx, c.live, c.Namespace, fleetSecret); !apierrors.IsNotFound(err) {
 		return secret, err
 	}
-	if _, err := c.secrets.get(ctx, joinSecret); err == nil {
+	if _, err := get[corev1.Secret](ctx, c.live, c.Namespace, joinSecret); err == nil {
 		return nil, secretLost("the Secret " + joinSecret)
 	} else if !apierrors.IsNotFound(err) {
 		return nil, err
@@ -52,7 +52,7 @@ func (c *Controller) found(ctx context.Context) (*corev1.Secret, error) {
 	// Services' addresses stay as pods come and go, and need no DNS server, which may die with a zone.
 	operators, data := hosts.Operator{Peers: map[fleet.OperatorID]string{}, Zones: fleet.OperatorZones{}}, map[string][]byte{}
 	for _, zone := range c.OperatorZones {
-		service, err := c.services.get(ctx, servicePrefix+zone)
+		service, err := get[corev1.Service](ctx, c.live, c.Namespace, servicePrefix+zone)
 		if err != nil {
 			return nil, err
 		}
@@ -77,9 +77,9 @@ func (c *Controller) found(ctx context.Context) (*corev1.Secret, error) {
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
-	secret := &corev1.Secret{TypeMeta: core("Secret"), ObjectMeta: metav1.ObjectMeta{Name: fleetSecret}, Data: data}
+	secret := &corev1.Secret{ObjectMeta: metav1.ObjectMeta{Namespace: c.Namespace, Name: fleetSecret}, Data: data}
 	slog.Info("founding a fleet", "operators", operators.Peers)
-	return secret, c.secrets.create(ctx, secret)
+	return secret, c.kube.Create(ctx, secret)
 }
 
 func secretLost(trace string) error {
@@ -98,17 +98,17 @@ func unpack(secret *corev1.Secret, dir pki.Dir) (operators hosts.Operator, err e
 }
 
 // PrepareOperator makes an operator's disk ready to serve. Only its first start in a Kubernetes cluster needs the API server.
-func PrepareOperator(ctx context.Context, client dynamic.Interface, s Settings, site hosts.Site, id fleet.OperatorID) error {
+func PrepareOperator(ctx context.Context, kube client.Client, s Settings, site hosts.Site, id fleet.OperatorID) error {
 	part, err := site.Read()
 	if fleet.ReasonOf(err) == fleet.NotFound {
-		err = firstStart(ctx, secretsIn(client, s.Namespace), s, site, id)
+		err = firstStart(ctx, kube, s, site, id)
 	} else if err == nil {
 		err = site.Write(s.part(*part.Operator))
 	}
 	if err != nil {
 		return err
 	}
-	return noteInstallation(ctx, client, s.ServerCA, site)
+	return noteInstallation(ctx, kube, s.ServerCA, site)
 }
 
 func (s Settings) part(o hosts.Operator) hosts.Part {
@@ -118,16 +118,16 @@ func (s Settings) part(o hosts.Operator) hosts.Part {
 
 // firstStart spends the operator's ticket before it makes a ledger. So a disk that is lost later
 // can't begin a second one, and gets a copy from the others.
-func firstStart(ctx context.Context, secrets *kind[corev1.Secret], s Settings, site hosts.Site, id fleet.OperatorID) error {
+func firstStart(ctx context.Context, kube client.Client, s Settings, site hosts.Site, id fleet.OperatorID) error {
 	var secret *corev1.Secret
 	var founder bool
 	patient := retry.DefaultRetry
 	patient.Steps = 20
 	err := retry.RetryOnConflict(patient, func() (err error) {
-		if secret, err = secrets.get(ctx, fleetSecret); err != nil {
+		if secret, err = get[corev1.Secret](ctx, kube, s.Namespace, fleetSecret); err != nil {
 			return err
 		}
-		if err := checkAuthority(ctx, secrets, secret); err != nil {
+		if err := checkAuthority(ctx, kube, secret); err != nil {
 			return err
 		}
 		founder = secret.Data[ticketPrefix+string(id)] != nil
@@ -135,7 +135,7 @@ func firstStart(ctx context.Context, secrets *kind[corev1.Secret], s Settings, s
 			return nil
 		}
 		delete(secret.Data, ticketPrefix+string(id))
-		return secrets.update(ctx, secret)
+		return kube.Update(ctx, secret)
 	})
 	if err != nil {
 		return fmt.Errorf("the Secret %s, which the controller makes: %w", fleetSecret, err)

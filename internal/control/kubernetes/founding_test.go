@@ -1,8 +1,6 @@
 package kubernetes
 
 import (
-	"context"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,94 +8,50 @@ import (
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
-	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/api/meta"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/apimachinery/pkg/runtime/schema"
-	"k8s.io/apimachinery/pkg/types"
-	"k8s.io/client-go/dynamic/fake"
-	"k8s.io/client-go/features"
-	featurestesting "k8s.io/client-go/features/testing"
-	k8stesting "k8s.io/client-go/testing"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/hosts"
 )
 
 // namespace is what the chart makes, on a fake API server, and an EtcdCluster that was last seen healthy.
-type namespace struct {
-	t        *testing.T
-	name     string
-	client   *fake.FakeDynamicClient
-	secrets  *kind[corev1.Secret]
-	services *kind[corev1.Service]
-	clusters *kind[EtcdCluster]
-}
+type namespace struct{ server }
 
 // install gives the Services the addresses from 127.0.0.first on.
 func install(t *testing.T, name string, first int) namespace {
-	featurestesting.SetFeatureDuringTest(t, features.WatchListClient, false) // the fake streams no list
-	client := fake.NewSimpleDynamicClientWithCustomListKinds(runtime.NewScheme(), map[schema.GroupVersionResource]string{
-		{Group: group, Version: "v1alpha1", Resource: "etcdclusters"}: "List", {Group: group, Version: "v1alpha1", Resource: "datalossoverrides"}: "List",
-		{Version: "v1", Resource: "services"}: "List", {Version: "v1", Resource: "secrets"}: "List", {Version: "v1", Resource: "pods"}: "List",
-		{Group: "apps", Version: "v1", Resource: "statefulsets"}: "List",
-	})
-	n := namespace{t, name, client, secretsIn(client, name), kindOf[corev1.Service](client, name, "", "v1", "services"), kindOf[EtcdCluster](client, name, group, "v1alpha1", "etcdclusters")}
-	makeSystemNamespace(t, client)
+	n := namespace{newServer(t, name)}
 	n.makeServices(first, "a", "b", "c")
-	require.NoError(t, n.clusters.create(t.Context(), &EtcdCluster{
-		TypeMeta: metav1.TypeMeta{APIVersion: group + "/v1alpha1", Kind: "EtcdCluster"}, ObjectMeta: metav1.ObjectMeta{Name: "shop"}, Status: ClusterStatus{State: "Healthy"},
-	}))
+	shop := &EtcdCluster{ObjectMeta: n.named("shop")}
+	n.add(shop)
+	shop.Status.State = "Healthy"
+	require.NoError(t, n.Status().Update(t.Context(), shop))
 	return n
-}
-
-func makeSystemNamespace(t *testing.T, client *fake.FakeDynamicClient) {
-	require.NoError(t, kindOf[corev1.Namespace](client, "", "", "v1", "namespaces").create(t.Context(), &corev1.Namespace{
-		TypeMeta: core("Namespace"), ObjectMeta: metav1.ObjectMeta{Name: metav1.NamespaceSystem, UID: types.UID(rand.Text())},
-	}))
-}
-
-func deadServer() *fake.FakeDynamicClient {
-	client := fake.NewSimpleDynamicClient(runtime.NewScheme())
-	client.PrependReactor("*", "*", func(k8stesting.Action) (bool, runtime.Object, error) { return true, nil, context.DeadlineExceeded })
-	return client
 }
 
 func (n namespace) makeServices(first int, zones ...string) {
 	for i, zone := range zones {
-		_ = n.services.client.Delete(n.t.Context(), "requorum-operator-"+zone, metav1.DeleteOptions{}) // there may be none
-		require.NoError(n.t, n.services.create(n.t.Context(), &corev1.Service{
-			TypeMeta: core("Service"), ObjectMeta: metav1.ObjectMeta{Name: "requorum-operator-" + zone}, Spec: corev1.ServiceSpec{ClusterIP: fmt.Sprint("127.0.0.", first+i)},
-		}))
+		service := &corev1.Service{ObjectMeta: n.named("requorum-operator-" + zone), Spec: corev1.ServiceSpec{ClusterIP: fmt.Sprint("127.0.0.", first+i)}}
+		_ = n.Delete(n.t.Context(), service.DeepCopy()) // there may be none
+		n.add(service)
 	}
 }
 
 // start runs a controller until it refuses, or is about to make its first pass. So it calls no operator.
 func (n namespace) start() error {
-	ctx, stop := context.WithCancel(n.t.Context())
-	defer stop()
-	n.client.Lock() // PrependReactor does not, and the last controller's watches may still be ending
-	n.client.PrependReactor("list", "pods", func(k8stesting.Action) (bool, runtime.Object, error) {
-		stop()
-		return true, nil, context.Canceled
-	})
-	n.client.Unlock()
-	return (&Controller{Namespace: n.name, OperatorZones: []string{"a", "b", "c"}, Dir: n.t.TempDir()}).Run(ctx, n.client)
+	c := n.controller()
+	err := c.start(n.t.Context())
+	if err == nil {
+		c.fleet.Close()
+	}
+	return err
 }
 
-func (n namespace) secret(name string) *corev1.Secret {
-	secret, err := n.secrets.get(n.t.Context(), name)
-	require.NoError(n.t, err)
-	secret.Namespace = ""
-	return secret
-}
+func (n namespace) secret(name string) *corev1.Secret { return stored[corev1.Secret](n.server, name) }
 
 // refuses requires the reason in the error, and in the status.
 func (n namespace) refuses(why string) {
 	require.ErrorContains(n.t, n.start(), why)
-	shop, err := n.clusters.get(n.t.Context(), "shop")
-	require.NoError(n.t, err)
+	shop := stored[EtcdCluster](n.server, "shop")
 	require.Equal(n.t, "Unknown", shop.Status.State)
 	require.Contains(n.t, meta.FindStatusCondition(shop.Status.Conditions, "Synced").Message, why)
 }
@@ -107,20 +61,19 @@ func TestNoSecondFleetIsFoundedWhenTheSecretIsLost(t *testing.T) {
 		"alone":                    func(namespace) {},
 		"with the Services' marks": func(n namespace) { n.makeServices(1, "a", "b", "c") },
 		"with every other Secret": func(n namespace) {
-			require.NoError(n.t, n.secrets.client.Delete(n.t.Context(), joinSecret, metav1.DeleteOptions{}))
+			remove[corev1.Secret](n.server, joinSecret)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := install(t, "etcd", 1)
 			require.NoError(t, n.start())
 			kept := n.secret(fleetSecret)
-			require.NoError(t, n.secrets.client.Delete(t.Context(), fleetSecret, metav1.DeleteOptions{}))
+			remove[corev1.Secret](n.server, fleetSecret)
 			also(n)
 			n.refuses("Put the Secret back")
-			_, err := n.secrets.get(t.Context(), fleetSecret)
-			require.True(t, apierrors.IsNotFound(err))
+			require.True(t, isGone[corev1.Secret](n.server, fleetSecret))
 
-			require.NoError(t, n.secrets.create(t.Context(), kept))
+			n.add(kept)
 			require.NoError(t, n.start())
 			require.Equal(t, kept.Data, n.secret(fleetSecret).Data)
 		})
@@ -133,17 +86,17 @@ func (n namespace) checkHome(disk hosts.Site) error {
 	for key, value := range n.secret(joinSecret).Data {
 		require.NoError(n.t, os.WriteFile(filepath.Join(join, key), value, 0o600))
 	}
-	return CheckHome(n.name, join, disk)
+	return CheckHome(n.namespace, join, disk)
 }
 
 func TestNothingRunsInACopyOfTheNamespace(t *testing.T) {
 	original, operator, empty := install(t, "etcd", 1), hosts.Site(t.TempDir()), hosts.Site(t.TempDir())
 	require.NoError(t, original.start())
-	require.NoError(t, PrepareOperator(t.Context(), original.client, Settings{Namespace: "etcd", Clocks: fleet.ClocksMayStop}, operator, "operator-a"))
+	require.NoError(t, PrepareOperator(t.Context(), original, Settings{Namespace: "etcd", Clocks: fleet.ClocksMayStop}, operator, "operator-a"))
 
 	copied := install(t, "copy", 11)
 	for _, name := range []string{fleetSecret, joinSecret} {
-		require.NoError(t, copied.secrets.create(t.Context(), original.secret(name)))
+		copied.add(original.secret(name))
 	}
 	copied.refuses("requorum-operator-a at 127.0.0.1")
 	for _, disk := range []hosts.Site{operator, empty} {
@@ -153,9 +106,10 @@ func TestNothingRunsInACopyOfTheNamespace(t *testing.T) {
 
 	late := install(t, "late", 31)
 	require.NoError(t, late.start())
-	require.NoError(t, late.secrets.update(t.Context(), original.secret(fleetSecret)))
+	remove[corev1.Secret](late.server, fleetSecret)
+	late.add(original.secret(fleetSecret))
 	require.NoError(t, late.checkHome(empty))
-	err := PrepareOperator(t.Context(), late.client, Settings{Namespace: "late", Clocks: fleet.ClocksMayStop}, empty, "operator-b")
+	err := PrepareOperator(t.Context(), late, Settings{Namespace: "late", Clocks: fleet.ClocksMayStop}, empty, "operator-b")
 	require.ErrorContains(t, err, "another fleet's", "its Secret was put in after the controller had founded one")
 	require.NoDirExists(t, empty.Authority())
 
@@ -176,7 +130,7 @@ func TestACopyInAnotherKubernetesClusterIsAnotherInstallation(t *testing.T) {
 	original, copied, disk := install(t, "etcd", 1), install(t, "etcd", 1), hosts.Site(t.TempDir())
 	require.NoError(t, original.start())
 	startIn := func(n namespace) string {
-		require.NoError(t, PrepareOperator(t.Context(), n.client, Settings{Namespace: "etcd", Clocks: fleet.ClocksMayStop}, disk, "operator-a"))
+		require.NoError(t, PrepareOperator(t.Context(), n, Settings{Namespace: "etcd", Clocks: fleet.ClocksMayStop}, disk, "operator-a"))
 		installation, err := os.ReadFile(disk.Installation())
 		require.NoError(t, err)
 		return string(installation)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
-	"k8s.io/client-go/dynamic"
+	"sigs.k8s.io/controller-runtime/pkg/client"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/hosts"
@@ -17,7 +17,7 @@ import (
 const zoneTimeout = 5 * time.Second
 
 // NoteZone gives a gateway that has joined the zone of its node. If that can't be read, it serves with none.
-func NoteZone(ctx context.Context, client dynamic.Interface, site hosts.Site, node string) error {
+func NoteZone(ctx context.Context, kube client.Reader, site hosts.Site, node string) error {
 	part, err := site.Read()
 	if err != nil {
 		return err
@@ -26,7 +26,7 @@ func NoteZone(ctx context.Context, client dynamic.Interface, site hosts.Site, no
 	}
 	ctx, cancel := context.WithTimeout(ctx, zoneTimeout)
 	defer cancel()
-	own, err := kindOf[corev1.Node](client, "", "", "v1", "nodes").get(ctx, node)
+	own, err := get[corev1.Node](ctx, kube, "", node)
 	if err != nil {
 		slog.Warn("the gateway will prefer no zone, since its node can't be read", "node", node, "error", err)
 		return nil

@@ -16,6 +16,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"sigs.k8s.io/controller-runtime/pkg/client"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/hosts"
@@ -34,14 +35,15 @@ func (c *Controller) claimServices(ctx context.Context, operators hosts.Operator
 	for _, id := range slices.Sorted(maps.Keys(operators.Peers)) {
 		name := servicePrefix + operators.Zones[id]
 		host, _, _ := net.SplitHostPort(operators.Peers[id]) // found joined it
-		switch service, err := c.services.get(ctx, name); {
+		switch service, err := get[corev1.Service](ctx, c.live, c.Namespace, name); {
 		case err != nil && !apierrors.IsNotFound(err):
 			return err
 		case err != nil || service.Spec.ClusterIP != host:
 			missing = append(missing, name+" at "+host)
-		case !metav1.HasAnnotation(service.ObjectMeta, foundedMark):
+		case !metav1.HasAnnotation(service.ObjectMeta, foundedMark), !metav1.HasAnnotation(service.ObjectMeta, metricsAddress):
+			metav1.SetMetaDataAnnotation(&service.ObjectMeta, metricsAddress, net.JoinHostPort(host, metricsPort))
 			metav1.SetMetaDataAnnotation(&service.ObjectMeta, foundedMark, "true")
-			if err := c.services.update(ctx, service); err != nil {
+			if err := c.kube.Update(ctx, service); err != nil {
 				return err
 			}
 		}
@@ -54,8 +56,8 @@ func (c *Controller) claimServices(ctx context.Context, operators hosts.Operator
 }
 
 // checkAuthority refuses a fleet's Secret that the controller has not shown to be its namespace's.
-func checkAuthority(ctx context.Context, secrets *kind[corev1.Secret], secret *corev1.Secret) error {
-	join, err := secrets.get(ctx, joinSecret)
+func checkAuthority(ctx context.Context, kube client.Reader, secret *corev1.Secret) error {
+	join, err := get[corev1.Secret](ctx, kube, secret.Namespace, joinSecret)
 	if err == nil && !bytes.Equal(join.Data[authorityKey], secret.Data["cert.pem"]) {
 		return fleet.Refuse(fleet.Foreign, "it is another fleet's than the one that the controller has named in the Secret %s. The controller's log says more", joinSecret)
 	}

@@ -29,6 +29,5 @@ func TestAnEtcdClusterFollowsAnInheritedClusterThroughItsRestore(t *testing.T) {
 	become(restored, message.Healthy)
 	require.EqualValues(t, restored.UID, s.object().Status.UID)
 	require.EqualValues(t, message.Healthy, s.object().Status.State)
-	_, err := s.secrets.get(t.Context(), "shop")
-	require.NoError(t, err)
+	require.NotEmpty(t, s.secret())
 }

@@ -9,7 +9,7 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/client-go/dynamic"
+	"sigs.k8s.io/controller-runtime/pkg/client"
 
 	"requorum/internal/durable"
 	"requorum/internal/platform/hosts"
@@ -21,11 +21,11 @@ const installationTimeout = 5 * time.Second
 // noteInstallation tells an operator which Kubernetes cluster it is in. A copy in another can have the same names and
 // addresses, but not the same UID for kube-system. If the API server does not answer, the disk's last note stands,
 // as long as that server has the same authority.
-func noteInstallation(ctx context.Context, client dynamic.Interface, serverCA []byte, site hosts.Site) error {
+func noteInstallation(ctx context.Context, kube client.Reader, serverCA []byte, site hosts.Site) error {
 	ctx, cancel := context.WithTimeout(ctx, installationTimeout)
 	defer cancel()
 	notedCA := site.Installation() + ".crt"
-	system, err := kindOf[corev1.Namespace](client, "", "", "v1", "namespaces").get(ctx, metav1.NamespaceSystem)
+	system, err := get[corev1.Namespace](ctx, kube, "", metav1.NamespaceSystem)
 	if err != nil {
 		if noted, unread := os.ReadFile(notedCA); unread == nil && bytes.Equal(noted, serverCA) {
 			return nil

@@ -11,8 +11,6 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/meta"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/client-go/dynamic/fake"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -21,14 +19,12 @@ import (
 )
 
 func TestAFleetAndEachReplicaOfItsLedgerAreFoundedOnce(t *testing.T) {
-	client, zones := fake.NewSimpleDynamicClient(runtime.NewScheme()), []string{"a", "b", "c"}
-	c := &Controller{Namespace: "etcd", OperatorZones: zones, secrets: secretsIn(client, "etcd"), services: kindOf[corev1.Service](client, "etcd", "", "v1", "services")}
+	kube := newServer(t, "etcd")
+	c := kube.controller()
 	settings := Settings{Namespace: "etcd", BackupURL: "s3://backups", Clocks: fleet.ClocksMayStop}
-	require.Error(t, PrepareOperator(t.Context(), client, settings, hosts.Site(t.TempDir()), "operator-a"), "there is no fleet yet")
-	for i, zone := range zones {
-		require.NoError(t, c.services.create(t.Context(), &corev1.Service{
-			TypeMeta: core("Service"), ObjectMeta: metav1.ObjectMeta{Name: "requorum-operator-" + zone}, Spec: corev1.ServiceSpec{ClusterIP: "192.0.2." + "123"[i:i+1]},
-		}))
+	require.Error(t, PrepareOperator(t.Context(), kube, settings, hosts.Site(t.TempDir()), "operator-a"), "there is no fleet yet")
+	for i, zone := range c.OperatorZones {
+		kube.add(&corev1.Service{ObjectMeta: kube.named("requorum-operator-" + zone), Spec: corev1.ServiceSpec{ClusterIP: "192.0.2." + "123"[i:i+1]}})
 	}
 	first, err := c.found(t.Context())
 	require.NoError(t, err)
@@ -36,14 +32,11 @@ func TestAFleetAndEachReplicaOfItsLedgerAreFoundedOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, first.Data, again.Data)
 
-	require.NoError(t, c.secrets.create(t.Context(), &corev1.Secret{
-		TypeMeta: core("Secret"), ObjectMeta: metav1.ObjectMeta{Name: joinSecret}, Data: map[string][]byte{authorityKey: first.Data["cert.pem"]},
-	}))
-	makeSystemNamespace(t, client)
+	kube.add(&corev1.Secret{ObjectMeta: kube.named(joinSecret), Data: map[string][]byte{authorityKey: first.Data["cert.pem"]}})
 	disk, replacement := hosts.Site(t.TempDir()), hosts.Site(t.TempDir())
-	require.NoError(t, PrepareOperator(t.Context(), client, settings, disk, "operator-a"))
+	require.NoError(t, PrepareOperator(t.Context(), kube, settings, disk, "operator-a"))
 	require.DirExists(t, disk.Ledger())
-	require.NoError(t, PrepareOperator(t.Context(), client, settings, replacement, "operator-a"))
+	require.NoError(t, PrepareOperator(t.Context(), kube, settings, replacement, "operator-a"))
 	require.NoDirExists(t, replacement.Ledger(), "a new disk must not begin a second ledger")
 
 	settings.BackupURL = "s3://other"
@@ -64,13 +57,12 @@ func pod(name, part, revision string, conditions ...corev1.PodConditionType) *co
 	return p
 }
 
+var unseen = world{fleetWide: fleetWide{unseen: true}}
+
 func worldWith(state message.State, member string) world {
 	row := message.Summary{Name: "shop", State: state}
-	return world{
-		Overview: api.Overview{Clusters: []message.Summary{row}}, clusters: map[fleet.ClusterName]message.Summary{"shop": row},
-		routes:   map[fleet.ClusterName]hosts.Route{"shop": {Members: []fleet.Address{{Client: member + ":7410"}}}},
-		machines: []hosts.MachineState{{Machine: hosts.Machine{Host: "192.0.2.1"}}},
-	}
+	w := world{Overview: api.Overview{Clusters: []message.Summary{row}}, machines: []hosts.MachineState{{Machine: hosts.Machine{ID: "z0r0m0", Zone: "a", Rack: "a1", Host: "192.0.2.1"}}}}
+	return w.indexed([]hosts.Route{{Cluster: "shop", Members: []fleet.Address{{Client: member + ":7410"}}}})
 }
 
 func TestAMachineCountsOnlyOnceItsClustersAreWhole(t *testing.T) {
@@ -106,13 +98,16 @@ func TestAPodThatARollBrokeGoesFirstOnceItIsRolledBack(t *testing.T) {
 	require.Nil(t, next(degraded, crashing, pod("d", "machine", "good")), "one that restarts must not get the bad release")
 
 	sets[0].Status.UpdateRevision = "good"
-	for _, w := range []world{degraded, recovering, {unseen: true}} {
+	for _, w := range []world{degraded, recovering, unseen} {
 		require.Same(t, crashing, next(w, crashing, pod("0", "operator", "bad", corev1.PodReady)))
 	}
+	mended := pod("g", "machine", "good", corev1.ContainersReady)
+	require.Same(t, crashing, next(degraded, mended, crashing), "the first that was mended waits for it")
+	require.Nil(t, next(degraded, mended, pod("h", "machine", "bad", rejoined)), "it has worked, and the other has yet to")
 	require.Same(t, useless, next(degraded, useless, sound))
 	require.Nil(t, next(recovering, useless, sound), "it may have a survivor")
-	require.Nil(t, next(world{unseen: true}, useless, sound))
-	require.Nil(t, next(world{unseen: true}, pod("e", "machine", "bad", corev1.PodReady), sound))
+	require.Nil(t, next(unseen, useless, sound))
+	require.Nil(t, next(unseen, pod("e", "machine", "bad", corev1.PodReady), sound))
 	require.Nil(t, next(degraded, pod("f", "machine", "bad", corev1.ContainersReady, rejoined), sound), "its node is silent")
 }
 
@@ -143,7 +138,7 @@ func TestASpecHasAFleetFilesTuningAndItsLimits(t *testing.T) {
 	read := func(text string) (fleet.Spec, error) {
 		var c EtcdCluster
 		require.NoError(t, json.Unmarshal([]byte(text), &c.Spec))
-		return c.fleetSpec()
+		return c.fleetSpec("shop")
 	}
 	spec, err := read(`{"quota": "8Gi", "compaction": "5m", "maxRequest": "1.5Mi", "maxTxnOps": 500, "watchProgress": "500ms", "logLevel": "warn"}`)
 	require.NoError(t, err)

@@ -6,18 +6,19 @@ package kubernetes
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"encoding/json"
+	"errors"
 	"time"
 
+	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
+	policyv1 "k8s.io/api/policy/v1"
 	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
-	"k8s.io/apimachinery/pkg/watch"
-	"k8s.io/client-go/dynamic"
-	"k8s.io/client-go/tools/cache"
+	utilruntime "k8s.io/apimachinery/pkg/util/runtime"
+	"sigs.k8s.io/controller-runtime/pkg/client"
 
 	"requorum/internal/core/fleet"
 )
@@ -28,6 +29,8 @@ const (
 	partLabel, clusterLabel = group + "/part", group + "/cluster"
 	zoneLabel               = group + "/zone"
 )
+
+var version = schema.GroupVersion{Group: group, Version: "v1alpha1"}
 
 // EtcdCluster is a cluster that a person asks for. The ledger stays the truth, and Status mirrors it.
 type EtcdCluster struct {
@@ -41,6 +44,7 @@ type EtcdCluster struct {
 type ClusterSpec struct {
 	Members        int                `json:"members"`
 	Priority       int                `json:"priority,omitempty"`
+	Labels         fleet.Labels       `json:"labels,omitempty"`
 	Quota          *resource.Quantity `json:"quota,omitempty"`
 	Compaction     string             `json:"compaction,omitempty"`
 	MaxRequest     *resource.Quantity `json:"maxRequest,omitempty"`
@@ -57,7 +61,9 @@ type ClusterSpec struct {
 // ClusterStatus changes only when there is news.
 type ClusterStatus struct {
 	ObservedGeneration int64 `json:"observedGeneration,omitempty"`
-	// UID is the cluster's in the ledger.
+	// Fleet is the namespace of the fleet that serves it. Name and UID are the cluster's in that one's ledger.
+	Fleet      string `json:"fleet,omitempty"`
+	Name       string `json:"name,omitempty"`
 	UID        string `json:"uid,omitempty"`
 	State      string `json:"state,omitempty"`
 	Generation int64  `json:"generation,omitempty"`
@@ -71,8 +77,8 @@ type ClusterStatus struct {
 	Adoption           AdoptionStatus     `json:"adoption,omitzero"`
 }
 
-func (c *EtcdCluster) fleetSpec() (fleet.Spec, error) {
-	s := fleet.Spec{Name: fleet.ClusterName(c.Name), Members: c.Spec.Members, Priority: c.Spec.Priority, Layout: c.Spec.Layout, Mirror: fleet.MirrorPolicy(c.Spec.Mirror)}
+func (c *EtcdCluster) fleetSpec(name fleet.ClusterName) (fleet.Spec, error) {
+	s := fleet.Spec{Name: name, Members: c.Spec.Members, Priority: c.Spec.Priority, Labels: c.Spec.Labels, Layout: c.Spec.Layout, Mirror: fleet.MirrorPolicy(c.Spec.Mirror)}
 	s.Tuning.TxnOps, s.Tuning.LogLevel = c.Spec.MaxTxnOps, c.Spec.LogLevel
 	err := cmp.Or(
 		readSize(&s.Tuning.QuotaBytes, "quota", c.Spec.Quota, "1Mi", "128Gi"), readSize(&s.Tuning.RequestBytes, "maxRequest", c.Spec.MaxRequest, "64Ki", "10Mi"),
@@ -124,105 +130,47 @@ type DataLossOverride struct {
 	} `json:"status"`
 }
 
-// kind is one kind of object in one namespace. The typed clients are left out for their size.
-type kind[T any] struct {
-	client dynamic.ResourceInterface
-	store  cache.Store
+// list is what the API server returns for many objects of a kind.
+type list[T any] struct {
+	metav1.TypeMeta `json:",inline"`
+	metav1.ListMeta `json:"metadata"`
+	Items           []T `json:"items"`
 }
 
-func kindOf[T any](c dynamic.Interface, namespace, group, version, plural string) *kind[T] {
-	return &kind[T]{client: c.Resource(schema.GroupVersionResource{Group: group, Version: version, Resource: plural}).Namespace(namespace)}
+// DeepCopyObject implements runtime.Object.
+func (l *list[T]) DeepCopyObject() runtime.Object { return deepCopy(l) }
+
+// DeepCopyObject implements runtime.Object.
+func (c *EtcdCluster) DeepCopyObject() runtime.Object { return deepCopy(c) }
+
+// DeepCopyObject implements runtime.Object.
+func (o *DataLossOverride) DeepCopyObject() runtime.Object { return deepCopy(o) }
+
+// deepCopy goes through JSON, so that a new field needs no generated code.
+func deepCopy[T any](object *T) (copied *T) {
+	text, err := json.Marshal(object)
+	utilruntime.Must(errors.Join(err, json.Unmarshal(text, &copied))) // it came from JSON
+	return copied
 }
 
-// watch keeps a copy of the objects that a label selector picks, and returns what tells when it is full.
-func (k *kind[T]) watch(ctx context.Context, selector string) cache.InformerSynced {
-	var informer cache.Controller
-	k.store, informer = cache.NewInformerWithOptions(cache.InformerOptions{
-		ObjectType: &unstructured.Unstructured{}, Handler: cache.ResourceEventHandlerFuncs{},
-		ListerWatcher: &cache.ListWatch{
-			ListWithContextFunc: func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
-				o.LabelSelector = selector
-				return k.client.List(ctx, o)
-			},
-			WatchFuncWithContext: func(ctx context.Context, o metav1.ListOptions) (watch.Interface, error) {
-				o.LabelSelector = selector
-				return k.client.Watch(ctx, o)
-			},
-		},
-		// Each is decoded once, and not on every pass.
-		Transform: func(object any) (any, error) {
-			if u, raw := object.(*unstructured.Unstructured); raw {
-				return decode[T](u, nil)
-			}
-			return object, nil
-		},
-	})
-	go informer.RunWithContext(ctx)
-	return informer.HasSynced
+// Scheme has every kind that this package reads or writes.
+func Scheme() *runtime.Scheme {
+	scheme := runtime.NewScheme()
+	utilruntime.Must(errors.Join(corev1.AddToScheme(scheme), appsv1.AddToScheme(scheme), policyv1.AddToScheme(scheme)))
+	scheme.AddKnownTypes(version, &EtcdCluster{}, &DataLossOverride{})
+	scheme.AddKnownTypeWithName(version.WithKind("EtcdClusterList"), &list[EtcdCluster]{})
+	scheme.AddKnownTypeWithName(version.WithKind("DataLossOverrideList"), &list[DataLossOverride]{})
+	metav1.AddToGroupVersion(scheme, version)
+	return scheme
 }
 
-// all returns the copies, which must not be changed.
-func (k *kind[T]) all() (objects []*T) {
-	for _, object := range k.store.List() {
-		objects = append(objects, object.(*T))
-	}
-	return objects
+// object is a pointer to one of the API's structs.
+type object[T any] interface {
+	*T
+	client.Object
 }
 
-func (k *kind[T]) cached(namespace, name string) *T {
-	if object, found, _ := k.store.GetByKey(namespace + "/" + name); found { // the store never fails
-		return object.(*T)
-	}
-	return nil
+func get[T any, P object[T]](ctx context.Context, from client.Reader, namespace, name string) (P, error) {
+	found := P(new(T))
+	return found, from.Get(ctx, client.ObjectKey{Namespace: namespace, Name: name}, found)
 }
-
-func decode[T any](u *unstructured.Unstructured, err error) (*T, error) {
-	if err != nil {
-		return nil, err
-	}
-	object := new(T)
-	if err := runtime.DefaultUnstructuredConverter.FromUnstructured(u.Object, object); err != nil {
-		return nil, fmt.Errorf("%s %s: %w", u.GetKind(), u.GetName(), err)
-	}
-	return object, nil
-}
-
-func (k *kind[T]) get(ctx context.Context, name string) (*T, error) {
-	return decode[T](k.client.Get(ctx, name, metav1.GetOptions{}))
-}
-
-// create also makes a subresource, such as a pod's eviction.
-func (k *kind[T]) create(ctx context.Context, object any, subresource ...string) error {
-	fields, err := runtime.DefaultUnstructuredConverter.ToUnstructured(object)
-	if err == nil {
-		_, err = k.client.Create(ctx, &unstructured.Unstructured{Object: fields}, metav1.CreateOptions{}, subresource...)
-	}
-	return err
-}
-
-// update fails if the object has changed since it was read.
-func (k *kind[T]) update(ctx context.Context, object *T, subresource ...string) error {
-	fields, err := runtime.DefaultUnstructuredConverter.ToUnstructured(object)
-	if err == nil {
-		_, err = k.client.Update(ctx, &unstructured.Unstructured{Object: fields}, metav1.UpdateOptions{}, subresource...)
-	}
-	return err
-}
-
-// setFinalizers fails if the object has changed since it was read. The rest goes back as it is stored,
-// since a decoded size is written out in other words, which the API server may refuse.
-func (k *kind[T]) setFinalizers(ctx context.Context, read metav1.Object, finalizers []string) error {
-	stored, err := k.client.Get(ctx, read.GetName(), metav1.GetOptions{})
-	if err == nil {
-		stored.SetResourceVersion(read.GetResourceVersion())
-		stored.SetFinalizers(finalizers)
-		_, err = k.client.Update(ctx, stored, metav1.UpdateOptions{})
-	}
-	return err
-}
-
-func secretsIn(c dynamic.Interface, namespace string) *kind[corev1.Secret] {
-	return kindOf[corev1.Secret](c, namespace, "", "v1", "secrets")
-}
-
-func core(kind string) metav1.TypeMeta { return metav1.TypeMeta{APIVersion: "v1", Kind: kind} }

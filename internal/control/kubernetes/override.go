@@ -20,13 +20,13 @@ func (c *Controller) give(ctx context.Context, o *DataLossOverride) error {
 		return nil
 	}
 	next := *o
-	if o.Status.Message == "" { // the next pass goes on
+	if o.Status.Message == "" { // that change of its status brings it back
 		before, err := c.precedent(ctx, o)
 		next.Status.Message = before
 		if err != nil {
 			return err
 		}
-		return c.overrides.update(ctx, &next, "status")
+		return c.kube.Status().Update(ctx, &next)
 	}
 	dir, err := os.MkdirTemp("", "requorum-override")
 	if err != nil {
@@ -60,10 +60,10 @@ func (c *Controller) give(ctx context.Context, o *DataLossOverride) error {
 			next.Status.Outcome, next.Status.Message = "Refused", refusal.Error()
 		}
 	}
-	if err := c.overrides.update(ctx, &next, "status"); err != nil {
+	if err := c.kube.Status().Update(ctx, &next); err != nil {
 		return err
 	}
-	c.tell(ctx, o.TypeMeta, o.ObjectMeta, true, next.Status.Outcome, next.Status.Message)
+	c.tell(o, true, next.Status.Outcome, next.Status.Message)
 	return nil
 }
 

@@ -1,13 +1,15 @@
 package kubernetes
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"k8s.io/apimachinery/pkg/runtime"
-	k8stesting "k8s.io/client-go/testing"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/client/interceptor"
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
@@ -15,14 +17,12 @@ import (
 
 func TestAnOverrideIsAcceptedOnlyIfItselfWasRecorded(t *testing.T) {
 	s := startShop(t, map[string]any{})
-	s.overrides = kindOf[DataLossOverride](s.client, "etcd", group, "v1alpha1", "datalossoverrides")
 	s.operators, s.authority = []string{s.bed.Address}, s.bed.Authority
 	s.bed.Find(admintest.Blocked("shop", fleet.NotFound, "z0r0m0", "z1r0m0", "z2r0m0"))
 	// passes returns the outcome after as many as it takes, unless each fails.
 	passes := func(name string) string {
 		for range 3 {
-			o, err := s.overrides.get(t.Context(), name)
-			require.NoError(t, err)
+			o := stored[DataLossOverride](s.server, name)
 			if o.Status.Outcome != "" {
 				return o.Status.Outcome
 			}
@@ -31,16 +31,19 @@ func TestAnOverrideIsAcceptedOnlyIfItselfWasRecorded(t *testing.T) {
 		return ""
 	}
 	for _, name := range []string{"first", "again"} {
-		require.NoError(t, s.overrides.create(t.Context(), &map[string]any{
+		s.add(&unstructured.Unstructured{Object: map[string]any{
 			"apiVersion": group + "/v1alpha1", "kind": "DataLossOverride", "metadata": map[string]any{"name": name},
-			"spec": map[string]any{"cluster": "shop", "plan": "p-shop", "reason": "a fire", "author": "dana", "confirmedStopped": true, "revokeLeasesSeconds": 30},
-		}))
+			"spec": map[string]any{"cluster": "shop", "plan": "p-shop", "reason": "a fire", "author": "dana", "confirmedStopped": true, "revokeLeasesSeconds": int64(30)},
+		}})
 	}
 
 	away := true
-	s.client.PrependReactor("update", "datalossoverrides", func(k8stesting.Action) (bool, runtime.Object, error) {
-		return away && s.bed.Record("shop").Override != nil, nil, errors.New("the API server is away")
-	})
+	s.kube = interceptor.NewClient(s.server, interceptor.Funcs{SubResourceUpdate: func(ctx context.Context, c client.Client, _ string, o client.Object, _ ...client.SubResourceUpdateOption) error {
+		if away && s.bed.Record("shop").Override != nil {
+			return errors.New("the API server is away")
+		}
+		return c.Status().Update(ctx, o)
+	}})
 	require.Empty(t, passes("first"))
 	record, err := s.bed.Store.Get(t.Context(), "shop")
 	require.NoError(t, err)

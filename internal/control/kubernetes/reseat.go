@@ -7,9 +7,9 @@ import (
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
-	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
+	"sigs.k8s.io/controller-runtime/pkg/client"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/hosts"
@@ -33,13 +33,14 @@ func (c *Controller) reseat(ctx context.Context, pods []*corev1.Pod, w world, no
 		return nil
 	}
 	// The claim goes first, or the next pod would wait for the lost node to give the disk up.
-	if err := c.claims.client.Delete(ctx, "data-"+pod.Name, metav1.DeleteOptions{}); err != nil && !apierrors.IsNotFound(err) {
+	claim := &corev1.PersistentVolumeClaim{ObjectMeta: metav1.ObjectMeta{Namespace: pod.Namespace, Name: "data-" + pod.Name}}
+	if err := c.kube.Delete(ctx, claim); client.IgnoreNotFound(err) != nil {
 		return about(pod.Name, err)
 	}
-	err := c.pods.client.Delete(ctx, pod.Name, metav1.DeleteOptions{GracePeriodSeconds: new(int64(0)), Preconditions: &metav1.Preconditions{UID: &pod.UID}})
+	err := c.kube.Delete(ctx, pod.DeepCopy(), client.GracePeriodSeconds(0), client.Preconditions{UID: &pod.UID})
 	if err == nil {
 		slog.Warn("replaced an operator that was stuck on a lost node", "pod", pod.Name, "node", pod.Spec.NodeName)
-		c.tell(ctx, core("Pod"), pod.ObjectMeta, true, "Replaced", "Its node was lost for "+reseatAfter.String()+", so it gets a new disk and a copy of the ledger")
+		c.tell(pod, true, "Replaced", "Its node was lost for "+reseatAfter.String()+", so it gets a new disk and a copy of the ledger")
 		c.stuck = stuck{}
 	}
 	return about(pod.Name, err)

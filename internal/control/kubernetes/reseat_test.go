@@ -6,10 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
-	apierrors "k8s.io/apimachinery/pkg/api/errors"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/client-go/dynamic/fake"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/hosts"
@@ -17,7 +13,7 @@ import (
 
 func onLostNode() (*corev1.Pod, world) {
 	p := pod("requorum-operator-a-0", "operator", "new", rejoined, corev1.ContainersReady)
-	p.TypeMeta, p.UID, p.Spec.NodeName = core("Pod"), "first", "lost"
+	p.UID, p.Spec.NodeName = "first", "lost"
 	w := world{machines: []hosts.MachineState{{Machine: hosts.Machine{Zone: "a"}}}}
 	w.Operators = []fleet.OperatorID{"operator-b", "operator-c"}
 	return p, w
@@ -43,22 +39,18 @@ func TestOnlyAnOperatorThatANewPodWouldBringBackIsReplaced(t *testing.T) {
 }
 
 func TestAnOperatorThatStaysStuckLosesItsPodAndItsClaim(t *testing.T) {
-	client := fake.NewSimpleDynamicClient(runtime.NewScheme())
-	c := &Controller{
-		OperatorZones: []string{"a", "b", "c"}, pods: kindOf[corev1.Pod](client, "etcd", "", "v1", "pods"), events: kindOf[corev1.Event](client, "etcd", "", "v1", "events"),
-		claims: kindOf[corev1.PersistentVolumeClaim](client, "etcd", "", "v1", "persistentvolumeclaims"),
-	}
+	kube := newServer(t, "etcd")
+	c := kube.controller()
 	p, w := onLostNode()
-	require.NoError(t, c.pods.create(t.Context(), p))
-	require.NoError(t, c.claims.create(t.Context(), &corev1.PersistentVolumeClaim{TypeMeta: core("PersistentVolumeClaim"), ObjectMeta: metav1.ObjectMeta{Name: "data-" + p.Name}}))
+	kube.add(p)
+	kube.add(&corev1.PersistentVolumeClaim{ObjectMeta: kube.named("data-" + p.Name)})
 	now := time.Now()
 	goneAfter := func(d time.Duration, w world) bool {
 		now = now.Add(d)
 		require.NoError(t, c.reseat(t.Context(), []*corev1.Pod{p}, w, now))
-		_, podErr := c.pods.get(t.Context(), p.Name)
-		_, claimErr := c.claims.get(t.Context(), "data-"+p.Name)
-		require.Equal(t, podErr == nil, claimErr == nil)
-		return apierrors.IsNotFound(podErr)
+		gone := isGone[corev1.Pod](kube, p.Name)
+		require.Equal(t, gone, isGone[corev1.PersistentVolumeClaim](kube, "data-"+p.Name))
+		return gone
 	}
 	require.False(t, goneAfter(0, w))
 	require.False(t, goneAfter(reseatAfter, world{}), "the ledger has no quorum, and the wait begins again")

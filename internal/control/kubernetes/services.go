@@ -13,10 +13,11 @@ import (
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/util/intstr"
+	"sigs.k8s.io/controller-runtime/pkg/client"
 )
 
 // A cluster's Service is only another name for gatewayService, which alone has endpoints. So replacing a gateway
-// changes one object. The last release gave each cluster endpoints of its own, and its gateways need those.
+// changes one object. Release 9e8158b gave each cluster endpoints of its own, and its gateways need those.
 
 const (
 	// gatewayService is the chart's. It leads to sharedPort of the gateway on the client's own node.
@@ -55,41 +56,66 @@ func isOldGateway(pod *corev1.Pod) bool {
 	})
 }
 
-// keepService leads clients to the gateway on their own node, which shares their fate. port is the cluster's on every gateway.
-func (c *Controller) keepService(ctx context.Context, owned metav1.ObjectMeta, port int) error {
-	was, spec := c.services.cached(c.Namespace, owned.Name), c.alias()
-	if was == nil {
-		if c.oldGateways {
+// needsOwnEndpoints reports whether the clusters' Services must be such as 9e8158b's gateways can serve. A fleet that
+// has any goes on with them, so that its clients keep their addresses, even through a rollback.
+func (c *Controller) needsOwnEndpoints(ctx context.Context, pods []*corev1.Pod) bool {
+	services, err := c.servicesWithEndpoints(ctx)
+	kept := !c.ReleaseClusterIPs && slices.ContainsFunc(services, func(s *corev1.Service) bool { return s.Labels[clusterLabel] == s.Name })
+	return err != nil || kept || slices.ContainsFunc(pods, isOldGateway)
+}
+
+// keepService leads clients to the gateway on their own node, which shares their fate.
+func (c *Controller) keepService(ctx context.Context, owned metav1.ObjectMeta, s standing) error {
+	spec := c.alias()
+	was, err := get[corev1.Service](ctx, c.kube, owned.Namespace, owned.Name)
+	if apierrors.IsNotFound(err) {
+		if s.ownEndpoints && owned.Namespace == c.Namespace {
 			spec = corev1.ServiceSpec{
-				Selector: map[string]string{partLabel: "gateway"}, Ports: clientPortAt(port), InternalTrafficPolicy: new(corev1.ServiceInternalTrafficPolicyLocal),
+				Selector: map[string]string{partLabel: "gateway"}, Ports: clientPortAt(s.port), InternalTrafficPolicy: new(corev1.ServiceInternalTrafficPolicyLocal),
 			}
 		}
-		return createOwn(ctx, c.services, owned.Name, &corev1.Service{TypeMeta: core("Service"), ObjectMeta: owned, Spec: spec})
+		return createOwn(ctx, c, &corev1.Service{ObjectMeta: owned, Spec: spec})
+	} else if err != nil {
+		return err
 	}
 	next := was.DeepCopy()
-	if was.Spec.Type == spec.Type {
+	switch {
+	case was.Spec.Type == spec.Type:
 		next.Spec.ExternalName = spec.ExternalName
-	} else {
-		next.Spec.Ports = clientPortAt(port)
+	case was.Namespace == c.Namespace:
+		next.Spec.Ports = clientPortAt(s.port)
+	default: // no selector finds the gateways from there
+		next.Spec = spec
 	}
 	if equality.Semantic.DeepEqual(next, was) {
 		return nil
 	}
-	return c.services.update(ctx, next)
+	return c.kube.Update(ctx, next)
 }
 
-// dropEndpoints turns a few of the Services that have endpoints into names, once no gateway needs them.
-func (c *Controller) dropEndpoints(ctx context.Context, now time.Time) (failures error) {
+// servicesWithEndpoints returns the clusters' Services that are more than names. They must not be changed.
+func (c *Controller) servicesWithEndpoints(ctx context.Context) ([]*corev1.Service, error) {
+	var all corev1.ServiceList
+	err := c.kube.List(ctx, &all, client.InNamespace(c.Namespace), client.HasLabels{clusterLabel}, client.UnsafeDisableDeepCopy)
+	return slices.DeleteFunc(pointers(all.Items), func(s *corev1.Service) bool { return s.Spec.Type == corev1.ServiceTypeExternalName }), err
+}
+
+// dropEndpoints turns a few of the Services that have endpoints into names, once nothing needs them.
+func (c *Controller) dropEndpoints(ctx context.Context, w world, now time.Time) error {
+	if w.ownEndpoints {
+		return nil
+	}
 	left := servicesPerPass
-	for _, service := range c.services.all() {
+	services, failures := c.servicesWithEndpoints(ctx)
+	for _, service := range services {
 		former := service.Labels[formerLabel] != ""
-		if c.oldGateways || left == 0 || service.Spec.Type == corev1.ServiceTypeExternalName || former && now.Sub(service.CreationTimestamp.Time) < keepFormerFor {
+		if left == 0 || former && now.Sub(service.CreationTimestamp.Time) < keepFormerFor {
 			continue
 		}
 		var err error
 		switch {
 		case former:
-			err = c.services.client.Delete(ctx, service.Name, metav1.DeleteOptions{})
+			err = c.kube.Delete(ctx, service.DeepCopy())
 		case service.Labels[clusterLabel] == service.Name:
 			err = c.turnIntoAlias(ctx, service)
 		default:
@@ -104,12 +130,12 @@ func (c *Controller) dropEndpoints(ctx context.Context, now time.Time) (failures
 }
 
 func (c *Controller) turnIntoAlias(ctx context.Context, was *corev1.Service) error {
-	next := was.DeepCopy()
+	was, next := was.DeepCopy(), was.DeepCopy()
 	next.Spec = c.alias()
-	if err := c.services.update(ctx, next); err != nil {
+	if err := c.kube.Update(ctx, next); err != nil {
 		return err
 	}
-	return c.services.create(ctx, &corev1.Service{TypeMeta: core("Service"), Spec: was.Spec, ObjectMeta: metav1.ObjectMeta{
-		Name: "requorum-was-" + string(was.UID), Labels: map[string]string{clusterLabel: was.Name, formerLabel: "true"}, OwnerReferences: was.OwnerReferences,
+	return c.kube.Create(ctx, &corev1.Service{Spec: was.Spec, ObjectMeta: metav1.ObjectMeta{
+		Namespace: was.Namespace, Name: "requorum-was-" + string(was.UID), Labels: map[string]string{clusterLabel: was.Name, formerLabel: "true"}, OwnerReferences: was.OwnerReferences,
 	}})
 }

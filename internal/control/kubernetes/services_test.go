@@ -6,15 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
-	apierrors "k8s.io/apimachinery/pkg/api/errors"
 )
 
-func (s shop) service(name string) *corev1.Service {
-	service, err := s.services.get(s.t.Context(), name)
-	require.NoError(s.t, err)
-	require.NoError(s.t, s.services.store.Add(service))
-	return service
-}
+func (s shop) service(name string) *corev1.Service { return stored[corev1.Service](s.server, name) }
 
 func TestAClustersServiceHasNoEndpointsOfItsOwn(t *testing.T) {
 	s := startShop(t, map[string]any{})
@@ -32,23 +26,26 @@ func TestAServiceKeepsItsEndpointsForOldGatewaysAndItsAddressForOldCaches(t *tes
 	require.False(t, isOldGateway(gateway))
 
 	s := startShop(t, map[string]any{})
-	s.oldGateways = true
+	s.add(pod("g", "gateway", "old"))
 	s.steps(2)
 	old := s.service("shop")
 	require.Equal(t, 20000, old.Spec.Ports[0].TargetPort.IntValue())
 	old.UID, old.Spec.ClusterIP = "first", "192.0.2.7"
-	require.NoError(t, s.services.update(t.Context(), old))
-	require.NoError(t, s.dropEndpoints(t.Context(), time.Time{}))
+	require.NoError(t, s.Update(t.Context(), old))
+	require.NoError(t, s.dropEndpoints(t.Context(), s.world(), time.Time{}))
 	require.Equal(t, old.Spec, s.service("shop").Spec)
 
-	s.oldGateways = false
-	require.NoError(t, s.dropEndpoints(t.Context(), time.Time{}))
+	remove[corev1.Pod](s.server, "g")
+	require.NoError(t, s.dropEndpoints(t.Context(), s.world(), time.Time{}))
+	require.Equal(t, old.Spec, s.service("shop").Spec, "a rollback would need it")
+
+	s.ReleaseClusterIPs = true
+	require.NoError(t, s.dropEndpoints(t.Context(), s.world(), time.Time{}))
 	s.steps(1)
 	require.Equal(t, s.alias(), s.service("shop").Spec)
 	made := s.service("requorum-was-first").CreationTimestamp
-	require.NoError(t, s.dropEndpoints(t.Context(), made.Add(keepFormerFor/2)))
+	require.NoError(t, s.dropEndpoints(t.Context(), s.world(), made.Add(keepFormerFor/2)))
 	require.Equal(t, old.Spec, s.service("requorum-was-first").Spec)
-	require.NoError(t, s.dropEndpoints(t.Context(), made.Add(keepFormerFor)))
-	_, err := s.services.get(t.Context(), "requorum-was-first")
-	require.True(t, apierrors.IsNotFound(err))
+	require.NoError(t, s.dropEndpoints(t.Context(), s.world(), made.Add(keepFormerFor)))
+	require.True(t, isGone[corev1.Service](s.server, "requorum-was-first"))
 }

@@ -7,13 +7,13 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 )
 
-// Adoptions are kept apart from their clusters' records, so that a rebuild of the ledger forgets them. An old copy of
-// one could lift a fence that a later one relied on.
+// Adoptions are kept apart from their clusters' records, whose copies on volumes and in backups must hold no credentials.
 const adoptionPrefix = "adoption/"
 
 // Adoption is one as the ledger had it at one version.
@@ -49,19 +49,26 @@ func (s *Store) Adoptions(ctx context.Context, after Version) (all []Adoption, _
 }
 
 // UpdateAdoption changes one atomically, which is zero if there is none. It may call change more than once.
-func (s *Store) UpdateAdoption(ctx context.Context, name fleet.ClusterName, change func(*adoption.Record) error) (none Adoption, _ error) {
+// An event that is not zero is listed if the change takes a new order.
+func (s *Store) UpdateAdoption(ctx context.Context, name fleet.ClusterName, e fleet.Event, change func(*adoption.Record) error) (none Adoption, _ error) {
 	if err := s.corroborate(ctx); err != nil {
 		return none, err
 	}
+	key := adoptionPrefix + string(name)
+	e.Cluster = name
 	for range maxSwaps {
-		r, version, err := get[adoption.Record](ctx, s, adoptionPrefix+string(name))
+		r, version, err := get[adoption.Record](ctx, s, key)
+		ordered, also := r.Ordered, new(pb.TxnRequest)
 		if err == nil {
 			err = change(&r)
+		}
+		if err == nil && r.Ordered != ordered {
+			also.Success, err = s.appendEvent(ctx, key, e)
 		}
 		if err != nil {
 			return none, err
 		}
-		version, err = s.swap(ctx, adoptionPrefix+string(name), version, r, new(pb.TxnRequest))
+		version, err = s.swap(ctx, key, version, r, also)
 		if fleet.ReasonOf(err) != fleet.Mismatch {
 			return Adoption{r, version}, err
 		}
@@ -71,3 +78,17 @@ func (s *Store) UpdateAdoption(ctx context.Context, name fleet.ClusterName, chan
 
 // AwaitHeld returns once no old copy of the ledger can be confirmed that lacks a write (rule 17).
 func (s *Store) AwaitHeld(ctx context.Context, v Version) error { return s.held.await(ctx, int64(v)) }
+
+// doubtAdoptions marks each one that a rebuild finds. If it were believed, it could lift a fence that a lost decision relies on (rule 21).
+func doubtAdoptions(ctx context.Context, staged *etcdserver.EtcdServer, put func(key string, data any)) error {
+	left, err := staged.Range(ctx, under(adoptionPrefix))
+	for _, kv := range left.GetKvs() {
+		r, err := valueOf[adoption.Record](kv)
+		if err != nil {
+			return err
+		}
+		r.Doubt(fleet.Revision(left.Header.Revision))
+		put(string(kv.Key), r)
+	}
+	return err
+}

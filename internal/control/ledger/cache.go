@@ -21,6 +21,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/warden"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/wire/pki"
 )
 
 // Cached returns a record as the replica last applied it. It may be old.
@@ -43,6 +44,13 @@ func (s *Store) CachedVersion(name fleet.ClusterName) Version {
 	return 0
 }
 
+// Count is the number of cached records.
+func (s *Store) Count() int {
+	s.cache.mu.RLock()
+	defer s.cache.mu.RUnlock()
+	return len(s.cache.records)
+}
+
 // All returns the cached records, by name.
 func (s *Store) All() []Record {
 	all := make([]Record, 0, len(s.cache.sortedNames()))
@@ -52,26 +60,41 @@ func (s *Store) All() []Record {
 	return all
 }
 
-// Each visits the cached records by name, without copying them. They must not be changed.
+// Each visits the cached records by name, without copying them. They must not be changed. None is older than the call.
 func (s *Store) Each(yield func(*Record) bool) {
-	for _, name := range s.cache.sortedNames() {
-		s.cache.mu.RLock()
-		r := s.cache.records[name]
-		s.cache.mu.RUnlock()
-		if r != nil && !yield(r) {
+	ordered := s.cache.inOrder().records
+	for i := range ordered {
+		if r := ordered[i].Load(); r != nil && !yield(r) {
 			return
 		}
 	}
 }
 
-func (c *cache) sortedNames() []fleet.ClusterName {
+// order has the records by name. A dozen chores go through all of them, and so need no lock or look-up for each.
+type order struct {
+	names   []fleet.ClusterName
+	records []atomic.Pointer[Record]
+}
+
+func (o *order) replace(name fleet.ClusterName, r *Record) {
+	if i, found := slices.BinarySearch(o.names, name); found {
+		o.records[i].Store(r)
+	}
+}
+
+func (c *cache) inOrder() *order {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.names == nil {
-		c.names = slices.Sorted(maps.Keys(c.records))
+	if c.order == nil {
+		c.order = &order{slices.Sorted(maps.Keys(c.records)), make([]atomic.Pointer[Record], len(c.records))}
+		for i, name := range c.order.names {
+			c.order.records[i].Store(c.records[name])
+		}
 	}
-	return c.names
+	return c.order
 }
+
+func (c *cache) sortedNames() []fleet.ClusterName { return c.inOrder().names }
 
 // Fresh is Get for a caller that treats the record as it does a cached one. It decodes nothing.
 func (s *Store) Fresh(ctx context.Context, name fleet.ClusterName) (Record, error) {
@@ -123,8 +146,8 @@ type cache struct {
 	// ready is closed while source is set.
 	ready   chan struct{}
 	records map[fleet.ClusterName]*Record
-	// names has their keys in order, or is nil. It is replaced, never changed.
-	names    []fleet.ClusterName
+	// order is nil once a record has come or gone, until it is next wanted.
+	order    *order
 	loads    atomic.Int64
 	adoption atomic.Int64
 	opened   map[fleet.ClusterUID]fleet.Generation
@@ -135,8 +158,9 @@ type cache struct {
 	revision  int64
 	advanced  chan struct{}
 	listeners []func(fleet.ClusterName)
-	// held is nil in the cache of a ledger that nobody else can see.
-	held *held
+	// held and ports are nil in the cache of a ledger that nobody else can see.
+	held  *held
+	ports *pki.Credentials
 	// withheld is replaced, never changed. loading is set while events are not the changes since the records.
 	withheld map[fleet.ClusterName]withheld
 	loading  bool
@@ -152,11 +176,15 @@ func newCache() *cache {
 	}
 }
 
-// setRevoked is for a cache that can't be loaded yet.
+// setRevoked has every port of the operator turn those away. It comes before the cache shows anything later, so a call
+// that has waited for the ledger finds its connection closed.
 func (c *cache) setRevoked(revoked []string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.settings.Revoked = revoked
+	if c.ports == nil {
+		return
+	}
+	if err := c.ports.Revoke(revoked); err != nil {
+		slog.Error("can't note who was revoked", "error", err)
+	}
 }
 
 func (c *cache) openedOf(uid fleet.ClusterUID) fleet.Generation {
@@ -287,6 +315,7 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 
 	c.mu.Lock()
 	c.withheld = withheld
+	visited := c.order
 	for name, r := range changed {
 		old := c.records[name]
 		c.list.replace(old, r)
@@ -299,11 +328,17 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 			delete(c.records, name)
 		}
 		if old == nil || r == nil {
-			c.names = nil
+			c.order = nil
+		}
+		if visited != nil {
+			visited.replace(name, r)
 		}
 	}
 	if settings != nil {
 		c.settings, c.list.stale = *settings, true
+	}
+	if settings != nil && source != nil {
+		c.setRevoked(settings.Revoked)
 	}
 	c.list.finish(revision, c.settings)
 	if c.source == nil && source != nil {

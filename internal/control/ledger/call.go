@@ -25,7 +25,7 @@ const (
 	retryPause     = 10 * time.Millisecond
 )
 
-var errUnopened = errors.New("its replica has yet to hear from a quorum, and from the places that hold its floor")
+var errUnopened = errors.New("its replica has yet to hear from a quorum, and from the places that can show it to be current")
 
 func isFull(err error) bool { return errors.Is(err, etcderrors.ErrNoSpace) }
 
@@ -51,7 +51,7 @@ func (s *Store) callOn(ctx context.Context, gate *atomic.Pointer[etcdserver.Etcd
 		if err == nil && gate.Load() != server {
 			err = errUnopened
 		} else if err == nil {
-			err = s.answer(ctx, server, gate == &s.replica.open || !s.lacksPlaces(), kind, request)
+			err = s.answer(ctx, server, gate == &s.replica.open || s.replica.open.Load() == server && !s.lacksPlaces(), kind, request)
 		}
 		switch {
 		case err == nil, fleet.ReasonOf(err) != "", errors.Is(err, errClosed), errors.Is(err, mvcc.ErrCompacted), isFull(err):
@@ -67,7 +67,12 @@ func (s *Store) callOn(ctx context.Context, gate *atomic.Pointer[etcdserver.Etcd
 
 // answer makes one attempt. If settled is set, it then waits for the holders' word.
 func (s *Store) answer(ctx context.Context, server *etcdserver.EtcdServer, settled bool, kind access, request asking) error {
-	settled = settled && s.replica.open.Load() == server
+	if kind == writing && s.onRecord.Load() != server {
+		if len(overQuota(server)) > 0 {
+			return etcderrors.ErrNoSpace
+		}
+		return errUnopened
+	}
 	t := s.held.draw()
 	if settled && kind == reading {
 		_, _, _ = s.held.want(server, progress{stands: t}) // the wait fails too

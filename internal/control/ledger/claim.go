@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
 	"requorum/internal/core/place"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 )
 
@@ -23,11 +24,14 @@ type claimant struct {
 	replies place.Replies
 	sealed  fleet.Epoch
 	pieces  []mirror.Save
+	// floorsUnread is set if the store may know of a rebuild, and so does not count.
+	floorsUnread bool
 }
 
 var (
-	errNoHeir = errors.New("the ledger has no places yet, or has yet to hear that every operator is upgraded and has the disk that it has now")
-	errGap    = errors.New("its disk lacks writes that the places no longer have, or has some that a later generation left behind")
+	errNoHeir  = errors.New("the ledger has no places yet, or has yet to hear that every operator is upgraded and has the disk that it has now")
+	errGap     = errors.New("its disk lacks writes that the places no longer have, or can't undo some that a later generation left behind")
+	errRebuilt = errors.New("the backup store says that a rebuild has replaced this ledger")
 )
 
 // question asks one holder. It fails unless the reply counts.
@@ -49,6 +53,30 @@ func (c *claimant) survey(ctx context.Context, quietFor func(api.Claimed) time.D
 		}
 		return reply, errors.Join(err, ctx.Err())
 	})
+}
+
+// checkNotRebuilt reads the store's floors, as a start does. A rebuilt ledger writes those at once, and may leave the chains as they were.
+func (c *claimant) checkNotRebuilt(ctx context.Context) error {
+	if c.chains.store == nil {
+		return nil
+	}
+	limit := c.storeTimeout
+	_, counted := c.replies[place.TheStore]
+	if counted {
+		limit = max(limit, callTimeout)
+	}
+	brief, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	var stored storedFloors
+	err := stored.read(brief, c.chains.store, c.chains.fleet)
+	found, _ := stored.floors()
+	if slices.ContainsFunc(found, func(f fleet.LedgerFloor) bool { return f.RebuiltSince(c.freshest.History.Revision) }) {
+		return errRebuilt
+	}
+	if c.floorsUnread = err != nil; c.floorsUnread && counted {
+		return c.survey(ctx, func(api.Claimed) time.Duration { return 0 })
+	}
+	return nil
 }
 
 // seal has the places refuse all earlier epochs. It ends with the freshest note of those that do.
@@ -105,7 +133,7 @@ func (c *claimant) round(ctx context.Context, ask question) error {
 		}
 		o := <-outcomes
 		plausible := c.hear(o.reply, notes)
-		if o.err == nil && plausible {
+		if o.err == nil && plausible && (o.holder != place.TheStore || !c.floorsUnread) {
 			judged.Replies[o.holder] = o.reply.Kept
 		}
 	}
@@ -157,6 +185,31 @@ func (c *claimant) call(ctx context.Context, holder place.Holder, agent string, 
 		return api.Claimed{}, errors.New("this operator has no backup store")
 	}
 	return c.chains.claim(ctx, req, check)
+}
+
+// topUp is how a disk reaches the freshest note.
+type topUp struct {
+	mirror.Save
+	// from is set if the disk must first go back, since it has committed entries that a takeover left behind.
+	from    *etcddir.Point
+	reaches fleet.Revision
+}
+
+func (c *claimant) topUp(ctx context.Context, disk fleet.Disk) (topUp, error) {
+	tail, err := c.tail(ctx, disk)
+	if err == nil {
+		return topUp{Save: tail}, nil
+	}
+	settled, unread := c.replica.dir.readSettled()
+	if unread != nil || !disk.Log.Has(settled.Applied) || c.freshest.Last.Term.Generation() <= settled.Applied.Term.Generation() {
+		return topUp{}, err
+	}
+	disk.Commit = fleet.Position{}
+	tail, err = c.tail(ctx, disk)
+	if tail.After.Index < settled.Applied.Index { // the successor has the point's revision, so the entries between wrote nothing
+		settled.Applied = tail.After
+	}
+	return topUp{tail, &settled, fleet.Revision(c.freshest.History.Revision)}, err
 }
 
 // tail returns the entries that a disk lacks of the freshest note's. It asks one holder after another, the freshest first and the store last.

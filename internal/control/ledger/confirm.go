@@ -14,7 +14,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
-	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
 	"requorum/internal/core/place"
@@ -35,8 +34,9 @@ type confirmation struct {
 	generation fleet.Generation
 	// start is the ID under which this run goes on record. It is empty once that is done.
 	start string
-	// epoch is set if this run's start is to begin one.
-	epoch fleet.Epoch
+	// epoch is set if this run's start is to begin one, and inherits if that follows a takeover.
+	epoch    fleet.Epoch
+	inherits fleet.LedgerFloor
 	// operators are all of them, as holders.
 	operators []place.Holder
 
@@ -51,10 +51,12 @@ type confirmation struct {
 // view is one linearizable read of all that the places are judged by.
 type view struct {
 	history fleet.LedgerHistory
-	places  places
-	heirs   place.Heirs
-	// floors were heard before the read. The store's is what it had when this run began.
-	floors place.Floors
+	// starts is the history's list as it is stored.
+	starts []byte
+	places places
+	heirs  place.Heirs
+	// replies were heard before the read. The store's is what it had when this run began.
+	replies place.Replies
 }
 
 // View is the part that package place judges.
@@ -65,7 +67,7 @@ func (v view) View() place.View {
 // keepConfirmed runs beside etcd. It calls open once the replica may answer.
 func (s *Store) keepConfirmed(ctx context.Context, server *etcdserver.EtcdServer, open func()) {
 	r, m := s.replica, s.replica.notes.get()
-	c := &confirmation{store: s, server: server, generation: m.Member.Generation(), start: rand.Text(), epoch: fleet.Epoch(m.Begins)}
+	c := &confirmation{store: s, server: server, generation: m.Member.Generation(), start: rand.Text(), epoch: fleet.Epoch(m.Begins), inherits: m.Inherits}
 	c.holders.contacts = contacts{}
 	for _, name := range r.peers.names() {
 		c.operators = append(c.operators, place.Holder{Operator: name})
@@ -86,6 +88,8 @@ func (s *Store) keepConfirmed(ctx context.Context, server *etcdserver.EtcdServer
 	open()
 	c.calls.Go(func() { c.keepChoosing(ctx) })
 	c.calls.Go(func() { c.keepBeating(ctx) })
+	c.calls.Go(func() { c.keepAdmitting(ctx) })
+	c.calls.Go(func() { c.keepSettling(ctx) })
 	c.keepRaising(ctx)
 }
 
@@ -96,13 +100,17 @@ func (c *confirmation) beginEpoch(ctx context.Context) error {
 	}
 	leadAlone(ctx, c.server)
 	v, err := c.read(ctx)
-	if err == nil {
-		err = c.recordStart(ctx, v.history)
+	if err != nil {
+		return err
 	}
-	if err != nil || c.start != "" {
+	// The logs were joined by term and index, and an old copy that has run on uses those again.
+	if why := v.history.Lacks(c.inherits); why != "" {
+		return c.store.distrust(c.generation, "its places say that "+why)
+	}
+	if err := c.recordStart(ctx, v); err != nil || c.start != "" {
 		return cmp.Or(err, errors.New("the ledger is full"))
 	}
-	return c.store.replica.notes.update(func(m *manifest) { m.Begins = 0 })
+	return c.store.replica.notes.update(func(m *manifest) { m.Begins, m.Inherits = 0, fleet.LedgerFloor{} })
 }
 
 // confirm returns nil once the places, or a replica that has read them, have shown that this one is no old copy.
@@ -120,10 +128,10 @@ func (c *confirmation) confirm(ctx context.Context) error {
 		if v, err = c.judge(ctx); err != nil {
 			return err
 		}
-		if err := c.recordStart(ctx, v.history); err != nil {
+		if err := c.recordStart(ctx, v); err != nil {
 			return err
 		}
-		unread := v.places.Unread(v.history, v.floors)
+		unread := v.View().Unread(v.replies)
 		if len(unread) == 0 || r.isVouchedFor(c.generation) {
 			r.waits.Store(nil)
 			return c.chooseFirst(ctx, v)
@@ -154,7 +162,11 @@ func (c *confirmation) ask(ctx context.Context, v view) {
 	if c.store.Waits() != nil {
 		v.places.Agents = c.agentsNow(ctx, v.places.Agents)
 	}
-	for _, holder := range v.places.Holders() {
+	holders := v.places.Holders()
+	if slices.ContainsFunc(holders, func(holder place.Holder) bool { return holder.Operator != "" }) {
+		holders = append(holders, c.operators...) // which speak for that one's disk
+	}
+	for _, holder := range holders {
 		if holder != place.TheStore {
 			c.call(ctx, &asked, holder, v.places.Agents[holder.Machine], &offer{view: view{history: fleet.LedgerHistory{Fleet: v.history.Fleet}}}, 0)
 		}
@@ -183,21 +195,21 @@ func (c *confirmation) admitMachines(ctx context.Context) error {
 // judge reads the ledger, and stops it if the floors that were heard before show it to be an old copy.
 func (c *confirmation) judge(ctx context.Context) (view, error) {
 	heard := c.holders.all()
-	floors := heard.replies(anyContact).Floors()
 	stored, whole := c.stored.floors()
 	v, err := c.read(ctx)
 	if err != nil {
 		return v, err
 	}
-	floors[place.TheStore] = place.Stored(v.history, stored, whole)
-	v.floors = maps.Clone(floors)
+	v.replies = heard.replies(anyContact)
+	v.replies[place.TheStore] = place.Kept{Floor: place.Stored(v.history, stored, whole)}
+	floors := v.replies.Floors()
 	c.store.replica.outbid.Store(slices.ContainsFunc(append(v.places.Holders(), c.operators...), func(holder place.Holder) bool {
 		return heard[holder].Sealed > v.history.Epoch() && isPlausible(heard[holder].Sealed)
 	}))
 	// A ledger that was taken over gets no answer from its holders, which is all the stop that it needs. It may yet take
 	// over in its turn, if its successor has died.
 	maps.DeleteFunc(floors, func(_ place.Holder, f fleet.LedgerFloor) bool {
-		return f.Epoch() > v.history.Epoch() && f.Revision/restate.VersionsPerGeneration == v.history.Revision/restate.VersionsPerGeneration
+		return f.Epoch() > v.history.Epoch() && !f.RebuiltSince(v.history.Revision) && !v.history.Floor().RebuiltSince(f.Revision)
 	})
 	// If one replica's disk is to blame, the operators' exchanges can say which. So those go first.
 	maps.DeleteFunc(floors, func(holder place.Holder, _ fleet.LedgerFloor) bool {
@@ -208,6 +220,10 @@ func (c *confirmation) judge(ctx context.Context) (view, error) {
 		return v, nil
 	}
 	c.store.reached.Store(reached)
+	if r := c.store.replica; r.runsApart(c.server) {
+		out := fleet.Refuse(fleet.RolledBack, "its disk is an old copy: %s", why)
+		return v, errors.Join(out, r.retire(out))
+	}
 	return v, c.store.distrust(c.generation, why)
 }
 
@@ -231,12 +247,14 @@ func (c *confirmation) readView(ctx context.Context, local bool) (v view, _ erro
 	h := &v.history
 	h.Fleet, h.Revision = c.store.replica.credentials.Fleet, reply.Header.Revision
 	for _, kv := range reply.Responses[0].GetResponseRange().Kvs {
+		v.starts = kv.Value
 		if h.Starts, err = valueOf[[]fleet.LedgerStart](kv); err != nil {
 			return v, err
 		} else if len(h.Starts) > 0 {
 			h.Starts[len(h.Starts)-1].Revision = kv.ModRevision
 		}
 	}
+	c.store.rebuilds.Store(uint32(h.Floor().Rebuilds()))
 	heirs, since, err := firstOf[place.Heirs](c.store, reply.Responses[3].GetResponseRange().Kvs)
 	if err != nil {
 		return v, err
@@ -246,18 +264,23 @@ func (c *confirmation) readView(ctx context.Context, local bool) (v view, _ erro
 	return v, err
 }
 
-// recordStart does nothing the second time. A ledger that is full must still be read, and can write nothing else either.
-func (c *confirmation) recordStart(ctx context.Context, h fleet.LedgerHistory) error {
+// recordStart does nothing the second time. A ledger that is full must still be read, so it goes on, and takes no write until this succeeds.
+func (c *confirmation) recordStart(ctx context.Context, v view) error {
 	if c.start == "" {
 		return nil
 	}
+	h := v.history
 	var version Version
+	var follows []*pb.Compare
 	if n := len(h.Starts); n > 0 {
 		version = Version(h.Starts[n-1].Revision)
+		// A takeover may replay this entry on a copy that has another start at that revision, and must not hide it.
+		follows = append(follows, &pb.Compare{Key: []byte(startsKey), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: v.starts}})
 	}
 	// An ID that a lost reply has put on record is used again. It still names only this history.
-	starts := append(slices.Clone(h.Starts[max(0, len(h.Starts)+1-maxStarts):]), fleet.LedgerStart{ID: max(c.epoch, h.Epoch()).StartID(c.start)})
-	written, err := c.swap(ctx, startsKey, version, starts)
+	id := max(c.epoch, h.Epoch()).StartID(h.Floor().Rebuilds().StartID(c.start))
+	starts := append(slices.Clone(h.Starts[max(0, len(h.Starts)+1-maxStarts):]), fleet.LedgerStart{ID: id})
+	written, err := c.swap(ctx, startsKey, version, starts, follows...)
 	switch {
 	case isFull(err):
 		return nil
@@ -265,18 +288,19 @@ func (c *confirmation) recordStart(ctx context.Context, h fleet.LedgerHistory) e
 		return errors.New("another replica started at the same time")
 	case err == nil:
 		c.start = ""
+		c.store.onRecord.Store(c.server)
 	}
 	return err
 }
 
 // swap writes on this run's replica, whether or not that may answer others yet.
-func (c *confirmation) swap(ctx context.Context, key string, from Version, data any) (written bool, _ error) {
+func (c *confirmation) swap(ctx context.Context, key string, from Version, data any, also ...*pb.Compare) (written bool, _ error) {
 	value, err := encode(data, "")
 	if err != nil {
 		return false, err
 	}
 	err = attempt(ctx, c.server, func(ctx context.Context, server *etcdserver.EtcdServer) error {
-		reply, err := server.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{isAt(key, from)}, Success: []*pb.RequestOp{putOp(key, value)}})
+		reply, err := server.Txn(ctx, &pb.TxnRequest{Compare: append(also, isAt(key, from)), Success: []*pb.RequestOp{putOp(key, value)}})
 		written = reply.GetSucceeded()
 		return err
 	})

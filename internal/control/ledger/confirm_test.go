@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -47,6 +48,13 @@ func (h *machine) raise(_ context.Context, history fleet.LedgerHistory) (fleet.L
 		h.floor = h.floor.Raise(history)
 	}
 	return h.floor, nil
+}
+
+// held takes the lock even when every replica has stopped, since a call that one gave up may still arrive.
+func (h *machine) held() fleet.LedgerFloor {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.floor
 }
 
 // listed is a scheduler with machines, which a test may change.
@@ -143,12 +151,7 @@ func (b *heldBed) rebuild(req RebuildRequest) error {
 func (b *heldBed) decide(name string) {
 	version := b.put(0, name).Version
 	for i := range b.holders {
-		h := &b.holders[i]
-		require.Eventually(b.t, func() bool {
-			h.mu.Lock()
-			defer h.mu.Unlock()
-			return h.floor.Revision >= int64(version)
-		}, patience, 10*time.Millisecond)
+		require.Eventually(b.t, func() bool { return b.holders[i].held().Revision >= int64(version) }, patience, 10*time.Millisecond)
 	}
 }
 
@@ -203,9 +206,17 @@ func TestAnOldCopyThatReachesNoMachineAnswersNothing(t *testing.T) {
 		"a record's read":  func(ctx context.Context) error { _, err := b.stores[0].Get(ctx, "a"); return err },
 		"a record's write": func(ctx context.Context) error { _, err := b.stores[0].Put(ctx, newRecord("c"), nil); return err },
 	} {
-		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-		require.ErrorContains(t, call(ctx), "zone m0, zone m1, zone m2", what)
-		cancel()
+		// Every try must fail. One that ends before its own commit can't say what it would have waited for.
+		for wait := 300 * time.Millisecond; ; wait *= 2 {
+			ctx, cancel := context.WithTimeout(t.Context(), wait)
+			err := call(ctx)
+			cancel()
+			require.Error(t, err, what)
+			if strings.Contains(err.Error(), "zone m0, zone m1, zone m2") {
+				break
+			}
+			require.Less(t, wait, 4*time.Second, "%s: %v", what, err)
+		}
 	}
 	require.Empty(t, b.stores[0].All())
 	b.sendAway(false)

@@ -43,7 +43,7 @@ func (s *Store) noteDeleted(ctx context.Context, r Record) ([]*pb.RequestOp, err
 		}
 	}
 	value, err := encode(highest, "")
-	writes := []*pb.RequestOp{putOp(deletedOf(c.Spec.Name)+string(c.UID), value)}
+	writes := []*pb.RequestOp{putOp(deletedOf(c.Spec.Name)+string(c.UID), value), deleteOp(oneKey(inferredOf(c.Spec.Name) + string(c.UID)))}
 	if err == nil && c.Deleting && c.KnowsUID() {
 		value, err = encode(s.CopyOf(r), "")
 		writes = append(writes, putOp(untoldKey(c), value))

@@ -33,8 +33,6 @@ const (
 	quotaBytes      = 8 << 30
 	// commitEvery is for the database, whose two syncs hold up every write. The log has them meanwhile.
 	commitEvery = 500 * time.Millisecond
-	// history is how long replaced values are kept. Floors replace themselves all the time.
-	history = time.Minute
 	// A follower more than catchUpEntries behind gets a snapshot. The leader holds them in memory.
 	catchUpEntries = 1000
 	snapshotEvery  = 2000
@@ -80,7 +78,6 @@ func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdSer
 		PeerURLs: []url.URL{{Scheme: "https", Host: r.peers[r.self]}}, PeerTLSInfo: tls,
 		TickMs: uint(heartbeat.Milliseconds()), ElectionTicks: electionTicks, PreVote: true,
 		SnapshotCount: snapshotEvery, SnapshotCatchUpEntries: catchUpEntries,
-		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: history,
 		QuotaBackendBytes: r.quota, MaxRequestBytes: maxRequestBytes, MaxLearners: walfile.MaxLearners,
 		BackendFreelistType: bbolt.FreelistMapType, BackendBatchInterval: commitEvery,
 
@@ -92,6 +89,7 @@ func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdSer
 	if err != nil {
 		return nil, err
 	}
+	etcdhooks.ReplaceableRaft(server) // so that no snapshot overtakes a change of membership
 	etcdhooks.RedirectPeers(server, func(address string) string { return rpc.MovesOf(creds).Follow(address) })
 	etcdhooks.EndCallsAtStop(server) // a takeover waits for the stop
 	etcdhooks.Start(server)

@@ -1,29 +1,70 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/rpc"
 )
 
 // eventsPrefix has the last changes that orders made to each record. They are written with the change, and outlive the record.
 const eventsPrefix = "events/"
 
+// othersPrefix has, under that, the changes that touch no record. They are kept apart, so that many backups push no order out.
+const othersPrefix = "others/"
+
 // Events returns those of a cluster, or with no name those of all and of the fleet, from the oldest.
 func (s *Store) Events(ctx context.Context, name fleet.ClusterName) ([]fleet.Event, error) {
 	if name != "" {
-		events, _, err := get[[]fleet.Event](ctx, s, eventsPrefix+clusterKey(name))
-		return events, err
+		own, _, ownErr := get[[]fleet.Event](ctx, s, eventsPrefix+clusterKey(name))
+		adopting, _, err := get[[]fleet.Event](ctx, s, eventsPrefix+adoptionPrefix+string(name))
+		others, _, othersErr := get[[]fleet.Event](ctx, s, eventsPrefix+othersPrefix+string(name))
+		return inOrder(adopting, own, others), cmp.Or(ownErr, err, othersErr)
 	}
 	each, err := list[[]fleet.Event](ctx, s, eventsPrefix)
+	return inOrder(each...), err
+}
+
+// ListChange lists a change that has been made outside the records. It can't be taken back, so if the ledger does
+// not answer, only the log has it.
+func (s *Store) ListChange(ctx context.Context, cluster fleet.ClusterName, what string) {
+	e, key := EventOf(ctx, what), eventsPrefix+othersPrefix+string(cluster)
+	e.Cluster = cluster
+	logEvent(e)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), afterwardsTimeout)
+	defer cancel()
+	if err := update(ctx, s, key, func(events *[]fleet.Event) { *events = e.After(*events) }); err != nil {
+		slog.Warn("a change was not listed among the events", "what", e.What, "error", err)
+	}
+}
+
+// EventOf says that the caller has done something now.
+func EventOf(ctx context.Context, what string) fleet.Event {
+	const maxRunes = 1200 // more than a change of every field takes
+	return fleet.Event{At: time.Now().UTC().Truncate(time.Millisecond), By: rpc.Caller(ctx).String(), What: fmt.Sprintf("%.*s", maxRunes, what)}
+}
+
+func inOrder(each ...[]fleet.Event) []fleet.Event {
 	events := slices.Concat(each...)
 	slices.SortStableFunc(events, func(a, b fleet.Event) int { return a.At.Compare(b.At) })
-	return events, err
+	return events
+}
+
+// appendEvent is listEvent for a caller that has not read the record's events.
+func (s *Store) appendEvent(ctx context.Context, key string, e fleet.Event) ([]*pb.RequestOp, error) {
+	kept, err := s.read(ctx, oneKey(eventsPrefix+key))
+	if err != nil {
+		return nil, err
+	}
+	return s.listEvent(key, e, kept)
 }
 
 // listEvent returns the write that adds an event to those of a record, if there is one.

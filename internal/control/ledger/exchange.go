@@ -60,7 +60,7 @@ func (r *replica) answer(ctx context.Context, n news) (answer, error) {
 		}
 	})
 	m, state := r.notes.get(), r.state.Load()
-	a := answer{Member: m.Member, Seal: m.Seal, Floor: m.Heard[caller], Witness: state.witness && !m.sealed()}
+	a := answer{Member: m.Member, Seal: m.Seal, Floor: m.Heard[caller], Witness: state.witness && !m.sealed() && m.Out == nil}
 	if state.server != nil {
 		_, a.Unchecked = m.Unchecked[caller]
 		have, _, _ := r.cache.held.want(state.server, progress{}) // a run that has ended has none
@@ -113,9 +113,13 @@ func (r *replica) converse(ctx context.Context, peer fleet.OperatorID) {
 			if !unchecked || n.Floor.Member != 0 {
 				return
 			}
-			if why := a.Floor.refute(peer, earlier); why == nil {
+			switch why, server := a.Floor.refute(peer, earlier), r.state.Load().server; {
+			case why == nil:
 				delete(m.Unchecked, peer)
-			} else if r.state.Load().server != nil {
+			case server == nil: // judge decides
+			case a.Floor.Member > earlier.Member || r.runsApart(server): // the first means that a quorum has replaced it
+				m.Out = why
+			default:
 				m.Seal = m.Seal.merge(r.forked(*m, why))
 			}
 		}))

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// pagesPerBatch keeps one log entry near 50 KB at 40,000 clusters, so that a decision behind it waits little.
-	pagesPerBatch = 8
+	// clustersPerBatch keeps one log entry near 50 KB, so that a decision behind it waits little.
+	clustersPerBatch = 400
 	// olderGenerations is how many generations before the newest keep their floors.
 	olderGenerations = 2
 )
@@ -83,6 +83,7 @@ func (s *Store) CheckpointFloors(ctx context.Context, floors map[fleet.ClusterUI
 		}
 		news[key][uid] = f
 	}
+	pagesPerBatch := max(1, clustersPerBatch*len(news)/max(1, len(floors)))
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(news)), pagesPerBatch) {
 		if err := s.checkpoint(ctx, keys, news); err != nil {
 			return err

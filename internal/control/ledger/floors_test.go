@@ -75,3 +75,16 @@ func TestAPageKeepsTheFloorsOfAnotherShareUntilTheirClusterIsDeleted(t *testing.
 	require.NoError(t, s.Delete(ctx, r))
 	require.Empty(t, afterAnother(2))
 }
+
+func TestASmallShareIsCheckpointedInOneWrite(t *testing.T) {
+	t.Parallel()
+	s, news := running(t, 1).stores[0], page{}
+	for i := range 120 {
+		news[fleet.ClusterUID(fmt.Sprint(i))] = fleet.Floors{someMember: {Starts: 1}}
+	}
+	require.NoError(t, s.CheckpointFloors(t.Context(), news))
+	kvs, err := s.read(t.Context(), under(pagePrefix))
+	require.NoError(t, err)
+	require.Greater(t, len(kvs), 50)
+	require.Equal(t, kvs[0].ModRevision, kvs[len(kvs)-1].ModRevision)
+}

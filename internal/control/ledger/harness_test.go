@@ -90,13 +90,16 @@ func (b *bed) start(replicas ...int) {
 	}
 }
 
+// stop closes them together, or the last could take the ledger over.
 func (b *bed) stop(replicas ...int) {
+	var closing sync.WaitGroup
 	for _, i := range replicas {
 		if b.stores[i] != nil {
-			b.stores[i].Close()
+			closing.Go(b.stores[i].Close)
 			b.stores[i] = nil
 		}
 	}
+	closing.Wait()
 }
 
 func (b *bed) ready(replicas ...int) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"time"
@@ -19,7 +20,7 @@ func (c *confirmation) keepBeating(ctx context.Context) {
 		late := time.AfterFunc(beatEvery, func() { c.store.noteStoreActivity(ctx) })
 		v, err := c.judge(ctx)
 		late.Stop()
-		if err != nil || c.recordStart(ctx, v.history) != nil || !leads(c.server) || len(c.operators) == 1 {
+		if err != nil || c.recordStart(ctx, v) != nil || !leads(c.server) || len(c.operators) == 1 {
 			continue
 		}
 		// A ledger that can answer nothing must not keep an operator that could from taking over.
@@ -33,27 +34,41 @@ func (c *confirmation) keepBeating(ctx context.Context) {
 	}
 }
 
-// nextHeirs names every operator or none. One of release 9e8158b shows what is not settled, so nobody may take over while it runs.
+// nextHeirs returns the record that is to replace the view's.
 func (c *confirmation) nextHeirs(v view) (next place.Heirs, changed bool) {
-	all, answering := c.holders.all(), 0
-	next = place.Heirs{IDs: map[fleet.OperatorID]string{}, Store: v.heirs.Store}
-	for _, holder := range c.operators {
-		switch now, was := all[holder], v.heirs.IDs[holder.Operator]; {
-		case now.answers() && !now.Blank():
-			next.IDs[holder.Operator] = now.ID
-			answering++
-		case !now.older && was != "":
-			next.IDs[holder.Operator] = was
+	held := c.store.held.reached()
+	ids, complete := c.heirsNow(v, held)
+	next = place.Heirs{IDs: ids, Store: v.heirs.Store}
+	if c.store.surveyor.Backups != nil {
+		works, fault := c.store.conditional()
+		// The store begins blank, and is admitted on the others' word.
+		next.Store = next.Store || works && complete && !c.store.held.thin.Load()
+		if fault != nil {
+			next = v.heirs.WithoutStore(ids, held)
 		}
-	}
-	if len(next.IDs) < len(c.operators) {
-		clear(next.IDs)
-	}
-	// The store begins blank, and is admitted on the operators' word.
-	if store := c.store.surveyor.Backups; store != nil && !next.Store && answering == len(c.operators) && !c.store.held.thin.Load() {
-		next.Store, _ = store.Conditional()
 	}
 	// Nothing is settled until two places have the change.
 	able := len(v.places.Now) > 0 && c.store.Waits() == nil
 	return next, able && (next.Store != v.heirs.Store || !maps.Equal(next.IDs, v.heirs.IDs))
+}
+
+// heirsNow names every operator or none. One of release 9e8158b shows what is not settled, so nobody may take over while it runs.
+// complete is set if all that have a replica answer.
+func (c *confirmation) heirsNow(v view, held int64) (ids map[fleet.OperatorID]string, complete bool) {
+	ids, complete = map[fleet.OperatorID]string{}, true
+	all := c.holders.all()
+	for _, holder := range c.operators {
+		name, now := holder.Operator, all[holder]
+		answers, seated := now.answers() && !now.Blank(), c.store.replica.seatOf(c.server, name).ID != 0
+		switch was := v.heirs.IDs[name]; {
+		case answers:
+			ids[name] = v.heirs.Next(name, now.ID, held)
+		case now.older, was == "" && (seated || now.silent.IsZero()):
+			return map[fleet.OperatorID]string{}, false
+		default: // one that has been away since a rebuild must not keep the others from taking over
+			ids[name] = cmp.Or(was, place.NoDisk)
+		}
+		complete = complete && (answers || !seated)
+	}
+	return ids, complete
 }

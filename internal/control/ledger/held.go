@@ -135,7 +135,7 @@ func (h *held) wait(ctx context.Context, server *etcdserver.EtcdServer, wanted p
 		select {
 		case <-advanced:
 		case <-ctx.Done():
-			return fmt.Errorf("a change takes effect once two places hold the ledger's floor, and they have yet to (see `requorum ledger status`): %w", ctx.Err())
+			return fmt.Errorf("a change takes effect once two places have noted it, and they have yet to (see `requorum ledger status`): %w", ctx.Err())
 		}
 	}
 }

@@ -93,6 +93,7 @@ func (b *heldBed) restartWithStore(t *testing.T) string {
 		b.configs[i].Backups, b.configs[i].holderTimeout = backups, patience
 	}
 	b.start(0, 1, 2)
+	b.ready(0, 1, 2)
 	b.decide("b")
 	b.hasPlaces("zone m0", "zone m1", "zone m2", place.Store)
 	return dir

@@ -34,12 +34,16 @@ type contact struct {
 	risen time.Time
 	// older is set if it is an operator of release 9e8158b.
 	older bool
+	// admitted is the last of its restarts that an offer may end, if it is from revision admittedAt or later.
+	admitted   string
+	admittedAt int64
 }
 
 func (c contact) answers() bool { return c.replied && c.silent.IsZero() }
 
 func (c contact) differs(was contact) bool {
-	return c.answers() != was.answers() || c.silent != was.silent || c.ID != was.ID || c.Floor != was.Floor || c.Sealed != was.Sealed || c.Shown != was.Shown
+	return c.answers() != was.answers() || c.silent != was.silent || c.ID != was.ID || c.Floor != was.Floor || c.Sealed != was.Sealed || c.Shown != was.Shown ||
+		c.Restarted != was.Restarted
 }
 
 // contacts has one for each holder.
@@ -72,9 +76,6 @@ func (hs *holders) all() contacts {
 
 // floors are the last replies, of those that have fallen silent since too.
 func (hs *holders) floors() place.Floors { return hs.all().replies(anyContact).Floors() }
-
-// answering are the last replies of those whose last call had one.
-func (hs *holders) answering() place.Floors { return hs.all().replies(contact.answers).Floors() }
 
 func (hs *holders) change(holder place.Holder, change func(*contact)) {
 	hs.mu.Lock()
@@ -113,10 +114,17 @@ func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, holder p
 	calls.Go(func() {
 		t, beat := turn(c.store.held.turns.Load()), c.beats.Load()
 		req := api.HoldRequest{Offer: place.Offer{History: o.history, Note: o.note}}
-		c.holders.change(holder, func(was *contact) { req.Batches, req.Quorum = o.after(max(was.has, shared)), was.beat < beat })
+		c.holders.change(holder, func(was *contact) {
+			req.Batches, req.Quorum = o.after(max(was.has, shared)), was.beat < beat
+			if was.Restarted != "" && o.history.Revision >= was.admittedAt {
+				req.Admits = was.admitted
+			}
+		})
 		reply, err := c.hold(ctx, holder, agent, o, req)
 		if err == nil && reply.Blank() && reply.ID != "" && o.note != nil {
 			o, reply, err = c.admit(ctx, holder, agent, reply.ID)
+		} else if err == nil && reply.Restarted != "" && o.note != nil && o.heirs.Since == 0 { // which waits for no holder, and so delays no first set
+			o, reply, err = c.admit(ctx, holder, agent, reply.Restarted)
 		}
 		var news bool
 		c.holders.change(holder, func(now *contact) {
@@ -140,25 +148,6 @@ func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, holder p
 			c.store.held.ask()
 		}
 	})
-}
-
-// admit gives a blank holder its first floor. It may have lost a seal, or a write that was counted as held. So the
-// other holders must first show that there has been no takeover, and the floor must be from after every write.
-func (c *confirmation) admit(ctx context.Context, holder place.Holder, agent, id string) (o *offer, reply api.Holding, err error) {
-	brief, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	t := c.store.held.draw()
-	v, err := c.read(brief)
-	if err == nil && v.heirs.Since != 0 {
-		err = c.store.held.awaitAnswer(brief, c.server, c.server.KV().Rev(), t)
-	}
-	if err == nil {
-		o, err = c.offer(brief)
-	}
-	if err == nil {
-		reply, err = c.hold(ctx, holder, agent, o, api.HoldRequest{Offer: place.Offer{History: o.history, Note: o.note, Admits: id}, Batches: o.batches})
-	}
-	return o, reply, err
 }
 
 // hold makes one call. An agent of release 9e8158b takes only the floor. It can't be sealed, so no survivor counts on it.

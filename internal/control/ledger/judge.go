@@ -55,6 +55,10 @@ type verdict struct {
 	forked *fleet.Refusal
 }
 
+// isMinority reports whether so few voters could run beside a majority of the operators, as a copy from just after a takeover can.
+// Their old disks then say nothing against the others'.
+func isMinority(voters, operators int) bool { return voters < fleet.Majority(operators) }
+
 // judge decides from the others' answers whether an intact disk is the newest that its replica had.
 // With impatient set, a majority's word will do; before that it waits for everyone.
 func judge(m manifest, disk fleet.Disk, answers map[fleet.OperatorID]answer, others int, impatient bool) verdict {
@@ -63,7 +67,7 @@ func judge(m manifest, disk fleet.Disk, answers map[fleet.OperatorID]answer, oth
 	witnesses, doubted := 1, false
 	for _, name := range slices.Sorted(maps.Keys(answers)) {
 		a := answers[name]
-		if earlier, ok := m.Unchecked[name]; ok && a.Floor.refute(name, earlier) != nil {
+		if earlier, ok := m.Unchecked[name]; ok && a.Floor.Member == earlier.Member && a.Floor.refute(name, earlier) != nil {
 			ranOld = a.Floor.refute(name, earlier)
 		} else if why := a.Floor.refute(name, now); why != nil {
 			old = why
@@ -86,7 +90,7 @@ func judge(m manifest, disk fleet.Disk, answers map[fleet.OperatorID]answer, oth
 		return verdict{out: old}
 	case !heardAll:
 		return verdict{}
-	case ranOld != nil && enough:
+	case ranOld != nil && enough && !isMinority(len(voters), others+1):
 		return verdict{forked: ranOld}
 	case ranOld != nil:
 		return verdict{out: ranOld}

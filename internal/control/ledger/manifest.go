@@ -85,6 +85,8 @@ type manifest struct {
 	Unchecked map[fleet.OperatorID]claim `json:"unchecked,omitempty"`
 	// Begins is set from just before a takeover or rebuild makes the data that generation's, until its epoch is on record.
 	Begins fleet.Generation `json:"begins,omitzero"`
+	// Inherits is the floor that such a takeover goes on from. The data must have it before the epoch begins.
+	Inherits fleet.LedgerFloor `json:"inherits,omitzero"`
 	// Rescue is left by a rescue that used this disk. Unlike a seal, it is not passed on.
 	Rescue *rescueNote `json:"rescue,omitempty"`
 }
@@ -102,6 +104,7 @@ func (m manifest) clone() manifest {
 // succeed returns the manifest of a new member in the same place.
 func (m manifest) succeed(member fleet.MemberID) manifest {
 	m.Member, m.Starts, m.Out, m.Unchecked, m.Rescue, m.Begins = member, 0, nil, nil, nil, 0
+	m.Inherits = fleet.LedgerFloor{}
 	m.Seal = m.Seal.merge(seal{Through: member.Generation() - 1})
 	return m
 }

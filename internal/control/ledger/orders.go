@@ -7,7 +7,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 // A person's order may reach several operators, and one of them may wake long after the person has ordered
@@ -53,62 +56,91 @@ func (s *Store) CarryOnSettings(ctx context.Context, o fleet.Order, change func(
 		})
 }
 
+// carry returns only once two places hold the outcome, even if another copy of the order wrote it (rule 17).
 func carry[T any](ctx context.Context, s *Store, given fleet.Order, key string,
 	change func(*T, *fleet.Order) (bool, error), write func(T, Version, *pb.TxnRequest) (Version, error),
-) (none T, _ error) {
+) (T, error) {
+	value, version, err := enact(ctx, s, given, key, change, write)
+	if err != nil {
+		return value, err
+	}
+	return value, s.held.await(ctx, int64(version))
+}
+
+// readFor reads keys for an order, unless its ticket is false or its giver was revoked. The comparison holds until the list of those changes.
+func (s *Store) readFor(ctx context.Context, o fleet.Order, keys ...string) (*pb.TxnResponse, *pb.Compare, error) {
+	var reads []*pb.RequestOp
+	for _, key := range append(keys, settingsKey) {
+		reads = append(reads, rangeOp(oneKey(key)))
+	}
+	found, _, err := s.write(ctx, &pb.TxnRequest{Success: reads})
+	if err != nil {
+		return nil, nil, err
+	}
+	if int64(o.Ticket) > found.Header.Revision {
+		return nil, nil, fleet.Refuse(fleet.Mismatch, "this ledger never gave out the order's ticket: give the order again")
+	}
+	settings, version, err := firstOf[fleet.Settings](s, found.Responses[len(keys)].GetResponseRange().Kvs)
+	if giver := rpc.CallerCertificate(ctx); err == nil && giver != nil {
+		err = pki.Revoked(settings.Revoked).Check(giver)
+	}
+	return found, isAt(settingsKey, version), err
+}
+
+func enact[T any](ctx context.Context, s *Store, given fleet.Order, key string,
+	change func(*T, *fleet.Order) (bool, error), write func(T, Version, *pb.TxnRequest) (Version, error),
+) (none T, _ Version, _ error) {
 	for range maxSwaps {
-		found, _, err := s.write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{rangeOp(oneKey(key)), rangeOp(oneKey(ticketsPrefix + key)), rangeOp(oneKey(eventsPrefix + key))}})
+		found, stillAllowed, err := s.readFor(ctx, given, key, ticketsPrefix+key, eventsPrefix+key)
 		if err != nil {
-			return none, err
-		}
-		if int64(given.Ticket) > found.Header.Revision {
-			return none, fleet.Refuse(fleet.Mismatch, "this ledger never gave out the order's ticket: give the order again")
+			return none, 0, err
 		}
 		value, version, err := firstOf[T](s, found.Responses[0].GetResponseRange().Kvs)
 		if err != nil {
-			return none, err
+			return none, 0, err
 		}
 		last, lastVersion, err := firstOf[fleet.Tickets](s, found.Responses[1].GetResponseRange().Kvs)
 		if err != nil {
-			return none, err
+			return none, 0, err
 		}
 		o := given
 		changed, err := change(&value, &o)
 		if err != nil {
-			return none, err
+			return none, 0, err
 		}
-		switch latest := last.Latest(o); {
-		case latest > o.Ticket && changed:
-			return none, fleet.Refuse(fleet.Mismatch, "a later order got to the ledger's %s first, and stands: give this one again if it is still wanted", key)
-		case latest >= o.Ticket, !changed && len(o.About) == 0:
-			value, _, err = firstOf[T](s, found.Responses[0].GetResponseRange().Kvs)
-			return value, err
+		switch {
+		case changed && last.Overtaken(o):
+			return none, 0, fleet.Refuse(fleet.Mismatch, "a later order got to the ledger's %s first, and stands: give this one again if it is still wanted", key)
+		case last.Latest(o) >= o.Ticket, !changed && len(o.About) == 0:
+			return firstOf[T](s, found.Responses[0].GetResponseRange().Kvs)
+		case changed && restate.RebuiltBetween(int64(o.Ticket), found.Header.Revision): // later tickets may have been lost
+			return none, 0, fleet.Refuse(fleet.Mismatch, "the ledger has been rebuilt since this order was given: give it again if it is still wanted")
 		}
 
 		// An order that changes nothing is noted too, since one before it may yet arrive.
 		tickets, err := encode(last.With(o), "")
 		if err != nil {
-			return none, err
+			return none, 0, err
 		}
-		note := &pb.TxnRequest{Compare: []*pb.Compare{isAt(ticketsPrefix+key, lastVersion)}, Success: []*pb.RequestOp{putOp(ticketsPrefix+key, tickets)}}
+		note := &pb.TxnRequest{Compare: []*pb.Compare{isAt(ticketsPrefix+key, lastVersion), stillAllowed}, Success: []*pb.RequestOp{putOp(ticketsPrefix+key, tickets)}}
 		if !changed {
 			if outcome := s.commit(ctx, key, note); outcome.err != nil || outcome.succeeded {
-				return value, outcome.err
+				return value, version, outcome.err
 			}
 			continue
 		}
 		listed, err := s.listEvent(key, o.Event, found.Responses[2].GetResponseRange().Kvs)
 		if err != nil {
-			return none, err
+			return none, 0, err
 		}
 		note.Success = append(note.Success, listed...)
 		version, err = write(value, version, note)
 		if err == nil {
 			logEvent(o.Event)
-			return value, s.held.await(ctx, int64(version))
+			return value, version, nil
 		} else if fleet.ReasonOf(err) != fleet.Mismatch {
-			return none, err
+			return none, 0, err
 		}
 	}
-	return none, fmt.Errorf("the ledger's %s changed under %d attempts to update it", key, maxSwaps)
+	return none, 0, fmt.Errorf("the ledger's %s changed under %d attempts to update it", key, maxSwaps)
 }

@@ -31,6 +31,29 @@ func copiesOf(name fleet.ClusterName) string {
 	return url.PathEscape(strings.Trim(string(name), "()")) + "."
 }
 
+// forgotten stands for the plan and the giver of an override whose order was lost with the ledger.
+const forgotten = "unknown"
+
+// standIn is the entry for an override that only the volumes have shown, and that has lapsed.
+func standIn(c fleet.Cluster, now time.Time) fleet.Override {
+	return fleet.Override{
+		Cluster: c.Spec.Name, Generation: c.Seated(), Plan: forgotten, By: forgotten, At: now, Outcome: fleet.Lapsed,
+		Reason: "its order was lost with the ledger, and the rebuild found that it had not opened",
+	}
+}
+
+// WithoutStandIns leaves out each stand-in whose override is listed after all. The list must have its outcomes, oldest first.
+func WithoutStandIns(all []fleet.Override) (listed []fleet.Override) {
+	for _, o := range all {
+		if o.Plan != forgotten || !slices.ContainsFunc(listed, func(given fleet.Override) bool {
+			return given.Cluster == o.Cluster && given.Outcome == fleet.Lapsed && given.Generation >= o.Generation
+		}) {
+			listed = append(listed, o)
+		}
+	}
+	return listed
+}
+
 // sharedWithin is how soon after a rebuild the operators have called ShareOverrides by themselves.
 const sharedWithin = 5 * time.Minute
 

@@ -66,11 +66,11 @@ type Wait struct {
 func (w Wait) String() string {
 	switch names := joinNames(w.Places); {
 	case w.Starting:
-		return "answers nothing until it has read its floor from all but one of these places, to show that it is no old copy: " + names
+		return "answers nothing until it has heard from all but one of these places, to show that it is no old copy: " + names
 	case w.Stopped:
 		return "answers nothing until two places, or every operator, show that it has not been taken over, and waits for: " + names
 	default:
-		return "begins no recovery until two places can hold its floor, and waits for: " + names
+		return "begins no recovery until two places can note its decisions, and waits for: " + names
 	}
 }
 
@@ -130,7 +130,7 @@ func (c *confirmation) choose(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	site := place.Site{Machines: machines, Operators: s.zones, Store: s.surveyor.Backups != nil}
+	site := place.Site{Machines: machines, Operators: s.zones, Store: s.surveyor.Backups != nil, Drained: s.CachedSettings().Drained}
 	ideal := site.Ideal(v.places.Now)
 	all := places{place.Record{Now: ideal, Was: v.places.Now}, agentsOf(machines, v.places.Agents)}
 	kept := map[place.Holder]bool{}
@@ -159,8 +159,9 @@ func (c *confirmation) choose(ctx context.Context) (int, error) {
 
 // change writes the next record, if there is one. It first waits for a change that is under way to be held.
 func (c *confirmation) change(ctx context.Context, site place.Site, agents map[fleet.MachineID]string) error {
-	answering := c.holders.answering()
+	replies := c.holders.all().replies(contact.answers)
 	v, err := c.judge(ctx)
+	answering := v.View().Trusted(replies)
 	if err == nil && v.places.Was != nil {
 		err = c.store.held.await(ctx, v.places.Since)
 		answering = c.holders.floors()
@@ -169,10 +170,10 @@ func (c *confirmation) change(ctx context.Context, site place.Site, agents map[f
 		return err
 	}
 	heard := c.holders.all()
-	wanted := site.Wanted(v.places.Now, v.history, answering).Without(func(holder place.Holder) bool {
+	wanted := site.Wanted(v.places.Now, v.history, answering).Without(site.Gone(func(holder place.Holder) bool {
 		silent := heard[holder].silent
 		return !silent.IsZero() && (holder == place.TheStore || time.Since(silent) > c.store.dropAfter)
-	})
+	}))
 	record, changed := v.places.Changed(wanted, v.history, answering)
 	if !changed {
 		record = v.places.Record

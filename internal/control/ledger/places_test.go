@@ -57,7 +57,7 @@ func TestAStartFindsItsHoldersAtNewAddresses(t *testing.T) {
 	b := newHeldBed(t)
 	b.decide("a")
 	b.stop(0, 1, 2)
-	moved := [2]*machine{{floor: b.holders[0].floor}, {floor: b.holders[1].floor}}
+	moved := [2]*machine{{floor: b.holders[0].held()}, {floor: b.holders[1].held()}}
 	b.sendAway(true)
 	b.start(0, 1, 2)
 	b.waitsFor(Wait{Places: []place.Name{"zone m0", "zone m1", "zone m2"}, Starting: true})
@@ -84,6 +84,7 @@ func TestAZoneThatIsRemovedIsNoLongerWaitedFor(t *testing.T) {
 	b.stop(0, 1, 2)
 	require.NoError(t, os.Rename(dir, dir+".away"))
 	b.start(0, 1, 2)
+	b.ready(0, 1, 2)
 	require.NoError(t, b.open(patience))
 }
 
@@ -98,10 +99,17 @@ func TestAnOperatorOutsideTwoZonesIsAPlace(t *testing.T) {
 	}
 	b.start(0, 1, 2)
 	b.hasPlaces("zone m0", "zone m1", "operator op2")
-	b.stop(0, 1, 2)
+	b.holds("a")
+	b.stop(1)
 	b.holders[1].away.Store(true)
 	b.holders[2].away.Store(true)
+	require.NoError(t, b.open(patience))
+
+	// op2 may now be on an old disk, and have forgotten what it decided with op1 and the other zone.
+	b.stop(0, 2)
 	b.start(0, 2)
+	b.waitsFor(Wait{Places: []place.Name{"operator op2", "zone m1"}, Starting: true})
+	b.holders[1].away.Store(false)
 	require.NoError(t, b.open(patience))
 }
 
@@ -127,4 +135,31 @@ func TestTheLastReleasesHoldersAreThePlacesAtAnUpgrade(t *testing.T) {
 	b.holders[1].away.Store(false)
 	require.NoError(t, b.open(patience))
 	b.hasPlaces("zone m0", "zone m1", "zone m2")
+}
+
+func TestADrainHandsOverTheFloor(t *testing.T) {
+	t.Parallel()
+	b := newHeldBed(t)
+	b.decide("a")
+	old := []fleet.MachineID{"m0", "m1", "m2"}
+	needs := func() string {
+		duty, err := b.stores[0].Needs(t.Context(), "m0", func(id fleet.MachineID) bool { return !slices.Contains(old, id) })
+		require.NoError(t, err)
+		return duty
+	}
+	require.NotEmpty(t, needs())
+	for _, zone := range old {
+		agent := b.serve("new-"+string(zone), new(machine))
+		b.scheduler.change(func(all []scheduling.Machine) []scheduling.Machine {
+			return append(all, scheduling.Machine{ID: "new-" + zone, Zone: fleet.Zone(zone), Agent: agent, Ready: true})
+		})
+	}
+	require.NoError(t, b.stores[0].UpdateSettings(t.Context(), func(s *fleet.Settings) { s.Drained = old }))
+	require.Eventually(t, func() bool {
+		p, _, err := get[places](t.Context(), b.stores[0], placesKey)
+		return err == nil && !slices.ContainsFunc(p.Holders(), func(h place.Holder) bool { return slices.Contains(old, h.Machine) })
+	}, patience, 10*time.Millisecond)
+	require.Empty(t, needs())
+	b.sendAway(true)
+	require.NoError(t, b.open(patience))
 }

@@ -216,7 +216,15 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 		if err != nil {
 			return survey, nil, err
 		}
+		inferred, err := s.read(ctx, under(inferredOf(name)))
+		if err == nil {
+			found.Inferred, err = readInferred(inferred)
+		}
+		if err != nil {
+			return survey, nil, err
+		}
 		found.Deleted, found.Version = deletedUIDs(deleted)[name], s.cache.version()
+		found.EarlierRebuilds = fleet.Rebuilds(max(s.rebuilds.Load(), 1) - 1)
 		if why := restate.ShowsOld(s.CopyOf(now), found); why != "" {
 			return survey, nil, s.distrust(generation, why)
 		}
@@ -281,12 +289,18 @@ func withRestated(old fleet.RecordCopy, next fleet.Cluster, found restate.Findin
 	}
 	for _, uid := range restate.Replaced(old, found) { // or what is left of it would return when next is deleted
 		add(deletedOf(found.Name)+string(uid), fleet.Revision(0))
+		served, failed := encode(found.Served(old, uid), "")
+		writes, err = append(writes, putOp(inferredOf(found.Name)+string(uid), served)), errors.Join(err, failed)
 	}
 	if next.UID == "" {
 		if old.Record.UID != "" {
 			writes = append(writes, deleteOp(oneKey(clusterKey(found.Name))), deleteOp(oneKey(floorsKey(old.Record.UID))))
 		}
 		return writes, err
+	}
+	if next.Lapsed.Has(next.Generation) && !old.Record.Lapsed.Has(next.Generation) {
+		lapsed := standIn(next, time.Now().UTC())
+		add(overrideKey(lapsed), lapsed)
 	}
 	rows := survey.Rows(next)
 	for _, row := range rows {

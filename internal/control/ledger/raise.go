@@ -52,7 +52,7 @@ func (c *confirmation) raise(ctx context.Context, o *offer, sweep bool) (waiting
 	if o.places.HasSpare() {
 		late = lateWithSpare
 	}
-	needStore := needMachines && len(o.places.Away(o.history, without(prompt(late), place.TheStore).Floors())) > 0
+	needStore := needMachines && len(o.View().Away(without(prompt(late), place.TheStore))) > 0
 
 	shared := all.shared(c.operators)
 	for _, holder := range slices.Concat(c.operators, o.places.Holders(), []place.Holder{place.TheStore}) {
@@ -60,7 +60,7 @@ func (c *confirmation) raise(ctx context.Context, o *offer, sweep bool) (waiting
 		has := o.history.Shared(was.Floor)
 		behind := has < o.history.Revision || !was.answers()
 		useful := behind || wanted.stands > have.stands && was.turn < wanted.stands || holder.Operator != "" && was.turn < wanted.polled
-		due, rest := sweep && behind, lateAfter
+		due, rest := sweep && (behind || was.Restarted != ""), lateAfter
 		switch {
 		case holder != place.TheStore:
 			due = due || was.beat < beat || useful && (needMachines || waiting && holder.Operator != "")
@@ -103,7 +103,7 @@ func (all contacts) presumed(v view, late time.Duration) place.Replies {
 			if c.replied {
 				id = c.ID
 			}
-			replies[holder] = place.Kept{ID: id, Floor: floor}
+			replies[holder] = place.Kept{ID: id, Floor: floor, Restarted: c.Restarted}
 		}
 	}
 	return replies
@@ -115,7 +115,7 @@ func (c *confirmation) advance(v view, all contacts) (have, wanted progress) {
 	now := turn(h.turns.Load())
 	have, wanted = h.progress()
 	if have.held < v.history.Revision {
-		have.held = max(have.held, v.places.Held(v.history, replies.Floors()))
+		have.held = max(have.held, judged.Held(replies))
 	}
 	for _, a := range r.answers.all() { // this operator may be the only one that is cut off from the places
 		if a.Member.Generation() == c.generation {
@@ -134,10 +134,10 @@ func (c *confirmation) advance(v view, all contacts) (have, wanted progress) {
 
 	var wait *Wait
 	presumed := all.presumed(v, math.MaxInt64)
-	h.thin.Store(v.places.Thin(v.history, presumed.Floors()))
-	if away := v.places.Away(v.history, presumed.Floors()); len(away) > 0 {
+	if away := judged.Away(presumed); len(away) > 0 {
 		wait = &Wait{Places: away, Stopped: !judged.Stands(presumed, have.held)}
 	}
+	h.thin.Store(wait != nil || v.places.Thin(v.history, presumed.Floors()))
 	r.waits.Store(wait)
 	if v.places.Was == nil {
 		r.places.Store(&judged)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -80,7 +81,7 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	if err := s.mayRebuild(ctx, req); err != nil {
 		return Rebuilt{}, err
 	}
-	reached, epoch, err := s.highestFloor(ctx)
+	lost, err := s.highestFloor(ctx)
 	if err != nil {
 		return Rebuilt{}, err
 	}
@@ -98,7 +99,7 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	r.cache.forget()
 	r.idle(false, "is rebuilding the ledger for "+override.By)
 
-	seen := max(ended.Through, fleet.Generation(epoch), fleet.Generation(max(reached, s.reached.Load())/restate.VersionsPerGeneration))
+	seen := max(ended.Through, fleet.Generation(lost.epoch), fleet.Generation(max(lost.revision, s.reached.Load())/restate.VersionsPerGeneration))
 	out := Rebuilt{Operator: r.self, Generation: generationAfter(seen, time.Now(), uint32(slices.Index(r.peers.names(), r.self)))}
 	origin := fleet.Origin{MinRevision: fleet.Revision(out.Generation) * restate.VersionsPerGeneration}
 	if disk, err := r.remains(true); err != nil {
@@ -117,7 +118,7 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	left := newCache()
 	survey, err := s.surveyAfterLease(ctx, server, left)
 	if err == nil {
-		err = s.restateAll(ctx, server, left, survey, override, &out)
+		err = s.restateAll(ctx, server, left, survey, lost.rebuilds, override, &out)
 	}
 	if server.HardStop(); err != nil {
 		return Rebuilt{}, err
@@ -129,27 +130,33 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	if _, err := r.compareDisks(ctx, out.From); err != nil {
 		return Rebuilt{}, err
 	}
-	if epoch == 0 { // an operator of release 9e8158b may be left, whose starts have no epoch
-		return out, r.become(member, 0)
-	}
 	return out, r.become(member, out.Generation)
 }
 
-// highestFloor is a revision and an epoch that a lost ledger is known to have reached. With no disk left, only that puts the new
+// reach is how far a lost ledger is known to have come.
+type reach struct {
+	revision int64
+	epoch    fleet.Epoch
+	rebuilds fleet.Rebuilds
+}
+
+// highestFloor asks the holders for that. With no disk left, only that puts the new
 // one above it: the clock may be in the same minute, or have gone back. A floor that is not heard shows later.
-func (s *Store) highestFloor(ctx context.Context) (int64, fleet.Epoch, error) {
+func (s *Store) highestFloor(ctx context.Context) (reach, error) {
 	machines, err := s.surveyor.Scheduler.Machines(ctx)
 	if err != nil {
-		return 0, 0, fmt.Errorf("listing the fleet's machines: %w", err)
+		return reach{}, fmt.Errorf("listing the fleet's machines: %w", err)
 	}
 	nothing := fleet.LedgerHistory{Fleet: s.replica.credentials.Fleet} // it raises no floor, and lacks every one
 	replies, stored := make([]fleet.LedgerFloor, len(machines)), new(storedFloors)
+	seals := make([]api.Claimed, len(machines)+1)
 	var asking sync.WaitGroup
 	for i, m := range machines {
 		asking.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, s.holderTimeout)
 			defer cancel()
 			replies[i], _ = api.RaiseLedgerFloor.Call(ctx, s.surveyor.Agents, m.Agent, nothing)
+			seals[i], _ = api.ClaimLedger.Call(ctx, s.surveyor.Agents, m.Agent, api.ClaimRequest{})
 		})
 	}
 	if s.surveyor.Backups != nil {
@@ -165,13 +172,23 @@ func (s *Store) highestFloor(ctx context.Context) (int64, fleet.Epoch, error) {
 	_, reached := place.Refute(nothing, floors)
 	found, whole := stored.floors()
 	own, _ := s.own.Raise(ctx, nothing) // it never fails
-	var epoch fleet.Epoch
+	lost := reach{revision: max(reached, place.Stored(nothing, found, whole).Revision)}
 	for _, f := range slices.Concat(replies, found, []fleet.LedgerFloor{own}) {
 		if f.Fleet == nothing.Fleet && isPlausible(f.Epoch()) {
-			epoch = max(epoch, f.Epoch())
+			lost.epoch, lost.rebuilds = max(lost.epoch, f.Epoch()), max(lost.rebuilds, f.Rebuilds())
 		}
 	}
-	return max(reached, place.Stored(nothing, found, whole).Revision), epoch, nil
+	// A survivor may have sealed holders and got no further. They take no floor until an epoch outbids that.
+	seals[len(machines)], _ = s.own.Claim(ctx, api.ClaimRequest{}) // it writes nothing
+	for _, held := range seals {
+		if isPlausible(held.Sealed) {
+			lost.epoch = max(lost.epoch, held.Sealed)
+		}
+	}
+	if lost.revision >= restate.VersionsPerGeneration { // release 9e8158b counted no rebuild
+		lost.rebuilds = max(lost.rebuilds, 1)
+	}
+	return lost, nil
 }
 
 // surveyAfterLease loads what is left of the ledger. It then reads the backup store and every volume,
@@ -267,21 +284,35 @@ func (r *replica) newestGeneration() fleet.Generation {
 }
 
 // restateAll corrects every record of a ledger that nobody else can see yet, and records the override.
-func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, left *cache, survey restate.Survey, override fleet.Override, out *Rebuilt) error {
+func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, left *cache, survey restate.Survey, earlier fleet.Rebuilds, override fleet.Override, out *Rebuilt) error {
 	tombstones, err := staged.Range(ctx, under(deletedPrefix))
+	if err != nil {
+		return err
+	}
+	notes, err := staged.Range(ctx, under(inferredPrefix))
+	if err != nil {
+		return err
+	}
+	inferred, err := readInferred(notes.Kvs)
 	if err != nil {
 		return err
 	}
 	deleted := deletedUIDs(tombstones.Kvs)
 	writes, err := recallDeletions(survey, deleted)
-	for _, key := range []string{startsKey, placesKey, holdersKey, heirsKey} { // which voids every floor, and waits for no place that is gone
-		writes = append(writes, deleteOp(oneKey(key)))
+	for key, fate := range fates {
+		if fate == dropped {
+			writes = append(writes, deleteOp(oneKey(key)))
+		}
 	}
 	put := func(key string, data any) {
 		value, failed := encode(data, "")
 		writes, err = append(writes, putOp(key, value)), errors.Join(err, failed)
 	}
+	put(startsKey, []fleet.LedgerStart{{ID: (earlier + 1).StartID(rand.Text())}}) // which voids every floor
 	put(overrideKey(override), override)
+	if err := doubtAdoptions(ctx, staged, put); err != nil {
+		return err
+	}
 	settings := left.settings
 	settings.Wardens.Lost = true
 	stored, failed := staged.Range(ctx, oneKey(settingsKey))
@@ -296,7 +327,11 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 	for _, name := range slices.Sorted(maps.Keys(survey.Clusters)) {
 		old, found := *cmp.Or(left.records[name], new(Record)), survey.Clusters[name]
 		found.Deleted, out.StoreUnread = deleted[name], out.StoreUnread || found.StoreUnread
+		found.EarlierRebuilds, found.Inferred = earlier, inferred
 		next, exists := restate.Record(s.CopyOf(old), found)
+		if len(restate.Destroyed(s.CopyOf(Record{next, old.Version}), found)) > 0 {
+			s.Suspect(name) // which takes them off the list
+		}
 		also, failed := withRestated(s.CopyOf(old), next, found, survey)
 		if writes, err = append(writes, also...), errors.Join(err, failed); !exists {
 			continue

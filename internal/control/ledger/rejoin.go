@@ -39,7 +39,7 @@ func (r *replica) leader() (fleet.OperatorID, answer, bool) {
 // a quorum of the others has committed its removal, since until then a rescue may need it.
 func (r *replica) rejoin(ctx context.Context) error {
 	leader, a, ok := r.leader()
-	if !ok {
+	if !ok || !a.Confirmed { // that leader may be an old copy, which this replica's data outranks
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -186,6 +186,7 @@ func TestRestartsKeepTheirMembers(t *testing.T) {
 	b.put(0, "b")
 	b.stop(0, 1)
 	b.start(0, 2) // two of three, and one of them far behind
+	b.ready(2)
 	b.put(2, "c")
 	b.stop(0, 2)
 	b.start(0, 1, 2)

@@ -115,6 +115,7 @@ func newReplica(cfg Config) (*replica, error) {
 		dir: directory(cfg.Dir), self: self, peers: p, bind: cfg.Bind, quota: cmp.Or(cfg.quota, quotaBytes), credentials: cfg.Credentials, cache: newCache(),
 		client: rpc.NewClient(cfg.Credentials, pki.Operator), answers: answers{last: map[fleet.OperatorID]answer{}},
 	}
+	r.cache.ports = cfg.Credentials
 	r.state.Store(&state{why: "is starting"})
 	return r, os.MkdirAll(cfg.Dir, 0o700)
 }
@@ -311,10 +312,10 @@ func examine(dir directory, m manifest) (*fleet.Disk, error) {
 	return disk, err
 }
 
-// run runs etcd until ctx ends, the generation is sealed or the member is removed.
+// run runs etcd until ctx ends, the generation is sealed or the member is out.
 func (r *replica) run(ctx context.Context) error {
 	m := r.notes.get()
-	if m.sealed() {
+	if r.barred(m) != "" {
 		return nil
 	}
 	db := &sums.Guard{Fail: giveUp}
@@ -355,7 +356,7 @@ func (r *replica) run(ctx context.Context) error {
 			}
 		}
 	})
-	for beat.Next(ctx, exchangeEvery) && !r.notes.get().sealed() {
+	for beat.Next(ctx, exchangeEvery) && r.barred(r.notes.get()) == "" {
 		select {
 		case <-server.StopNotify():
 			return r.retire(fleet.Refuse(fleet.RolledBack, "the others have removed member %s", m.Member))
@@ -386,6 +387,11 @@ func (r *replica) retire(why *fleet.Refusal) error {
 
 func (r *replica) seal(s seal) error {
 	return r.notes.update(func(m *manifest) { m.Seal = m.Seal.merge(s) })
+}
+
+// runsApart reports whether a run of etcd is a minority's own, and has answered nobody. If it is old, only it need stop.
+func (r *replica) runsApart(server *etcdserver.EtcdServer) bool {
+	return r.open.Load() != server && isMinority(len(r.votersOf(server)), len(r.peers))
 }
 
 func (r *replica) forked(m manifest, why *fleet.Refusal) seal {

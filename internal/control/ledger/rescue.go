@@ -49,6 +49,11 @@ func Rescue(dirs []string, address string) (Rescued, error) {
 	for ; err == nil && len(steps) > 0; steps = steps[1:] {
 		err = steps[0]()
 	}
+	for _, d := range r.Disks {
+		if failed := directory(d.Path).giveBack(d.Operator != ""); err == nil {
+			err = failed
+		}
+	}
 	return r.Rescued, err
 }
 

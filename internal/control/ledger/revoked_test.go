@@ -41,11 +41,31 @@ func TestARebuildWithNoDiskKeepsTheRevocationsThatMachinesHold(t *testing.T) {
 	b.configs[0].Scheduler, b.configs[0].Lease = scheduler, time.Second
 	b.wipe(0)
 	b.start(0)
+	eve := rpc.NewClient(b.credentials(pki.Admin, "eve"), pki.Operator)
+	_, err := rebuild.Call(t.Context(), eve, b.stores[0].replica.peers["op0"], RebuildRequest{Reason: "mine"})
+	require.Equal(t, fleet.Denied, fleet.ReasonOf(err), "only the machines know that she was revoked")
 	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{b.configs[0].Peers["op0"]}}
-	_, err := remote.Rebuild(t.Context(), RebuildRequest{Reason: "its disk burned"})
+	_, err = remote.Rebuild(t.Context(), RebuildRequest{Reason: "its disk burned"})
 	require.NoError(t, err)
 	b.ready(0)
 	settings, err := b.stores[0].Settings(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{"admin/eve"}, settings.Revoked, "one machine alone revokes nobody")
+}
+
+func TestAnOperatorThatRestartsWithNoQuorumStillKnowsWhoWasRevoked(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	b.start(0, 1, 2)
+	b.ready(0, 1, 2)
+	require.NoError(t, b.stores[0].UpdateSettings(t.Context(), func(s *fleet.Settings) { s.Revoked = []string{"admin/eve"} }))
+	require.NoError(t, b.stores[0].Sync(t.Context()))
+	b.stop(0, 1, 2)
+	var err error
+	b.configs[0].Credentials, err = pki.Load(b.configs[0].Credentials.Dir) // as a new process does
+	require.NoError(t, err)
+	b.start(0)
+	eve := rpc.NewClient(b.credentials(pki.Admin, "eve"), pki.Operator)
+	_, err = rebuild.Call(t.Context(), eve, b.stores[0].replica.peers["op0"], RebuildRequest{Reason: "mine", ConfirmedStopped: true})
+	require.Equal(t, fleet.Denied, fleet.ReasonOf(err), err)
 }

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
+	"requorum/internal/core/warden"
 	"requorum/internal/platform/orchestrator"
 )
 
@@ -112,4 +114,20 @@ func (s *Store) Mirrored(ctx context.Context) (map[fleet.MachineID][]fleet.Clust
 		}
 	}
 	return kept, nil
+}
+
+// Needs implements orchestrator.Table.
+func (s *Store) Needs(ctx context.Context, machine fleet.MachineID, stays func(fleet.MachineID) bool) (string, error) {
+	p, _, err := get[places](ctx, s, placesKey)
+	if err != nil {
+		return "", err
+	}
+	if p.Needs(place.Holder{Machine: machine}, func(h place.Holder) bool { return h.Machine == "" || stays(h.Machine) }) {
+		return "noting the ledger's decisions", nil
+	}
+	settings, err := s.Settings(ctx)
+	if err == nil && warden.Needs(settings.Wardens, machine, stays) {
+		return "standing in for the ledger", nil
+	}
+	return "", err
 }

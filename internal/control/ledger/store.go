@@ -17,10 +17,12 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/reconcile"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/holder"
 	"requorum/internal/platform/orchestrator"
@@ -57,12 +59,14 @@ type Config struct {
 	holderTimeout time.Duration
 	// storeTimeout, if set, replaces only that one.
 	storeTimeout time.Duration
-	// dropAfter, if set, replaces that constant.
-	dropAfter time.Duration
+	// dropAfter and history, if set, replace those constants.
+	dropAfter, history time.Duration
+	// conditional, if set, replaces the verdict of Backups.
+	conditional func() (bool, error)
 }
 
 // Version changes with every write of a record. Zero is a record that does not exist.
-type Version int64
+type Version = reconcile.Version
 
 // Record is a cluster as the ledger had it at one version.
 type Record struct {
@@ -85,14 +89,20 @@ type Store struct {
 	// reached is a revision that machines or the store have shown the ledger to have lost. A rebuild must pass it, whatever the clock says.
 	reached atomic.Int64
 	held    *held
+	// rebuilds is how many the running ledger follows.
+	rebuilds atomic.Uint32
 	// holderTimeout bounds a call to a machine that holds the ledger's floor, and storeTimeout one to the backup store.
-	holderTimeout, storeTimeout, dropAfter time.Duration
+	holderTimeout, storeTimeout, dropAfter, history time.Duration
 	// own is this operator as a holder. Its file is beside the replica's directory, so that it stays if only that is put back.
 	own    *holder.Holder
 	chains chains
 	packer packer
+	// conditional says whether the backup store can be sealed.
+	conditional func() (bool, error)
 	// tookOver is set from a takeover until its run of etcd begins.
 	tookOver atomic.Bool
+	// onRecord is the last run of etcd whose start is in the ledger. Only that one may write.
+	onRecord atomic.Pointer[etcdserver.EtcdServer]
 
 	zones      fleet.OperatorZones
 	suspects   suspects
@@ -114,7 +124,10 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	s.lease, s.zones = cfg.Lease, cfg.Zones
 	s.held, s.holderTimeout, s.storeTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout), cmp.Or(cfg.storeTimeout, cfg.holderTimeout, storeTimeout)
 	r.confirm, r.cache.held = s.keepConfirmed, s.held
-	s.dropAfter = cmp.Or(cfg.dropAfter, dropAfter)
+	s.dropAfter, s.history = cmp.Or(cfg.dropAfter, dropAfter), cmp.Or(cfg.history, history)
+	if s.conditional = cfg.conditional; s.conditional == nil {
+		s.conditional = cfg.Backups.Conditional
+	}
 	if s.packer, err = newPacker(cfg.Authority); err != nil {
 		return nil, err
 	}
@@ -124,7 +137,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	r.heir, r.latestEpoch = s.own.ID(), s.latestEpoch
 	s.chains = chains{store: cfg.Backups, fleet: cfg.Credentials.Fleet, own: s.own.ID()}
 	mux := http.NewServeMux()
-	rebuild.Handle(mux, s.rebuild)
+	rebuild.Handle(mux, s.rebuildUnlessRevoked)
 	api.HoldLedger.Handle(mux, s.holdOwn)
 	api.ClaimLedger.Handle(mux, s.own.Claim)
 	if err := r.start(ctx, mux, s.keepProving, s.keepWatch); err != nil {
@@ -258,11 +271,10 @@ func (s *Store) markLapsed(ctx context.Context, c fleet.Cluster) (writes []*pb.R
 	}
 	for _, o := range given {
 		withdrawn := func(cert fleet.Certificate) bool { return c.Lapsed.Has(cert.Generation) && o.Same(cert.Override) }
-		if o.Outcome == fleet.Lapsed || !slices.ContainsFunc(certificates, withdrawn) {
+		if o.Outcome == fleet.Lapsed || !slices.ContainsFunc(certificates, withdrawn) && !c.Withdrew(o) {
 			continue
 		}
-		o.Outcome, o.Block.LostEntries, o.Block.LostRevisions = fleet.Lapsed, 0, 0
-		value, err := encode(o, "")
+		value, err := encode(o.AsLapsed(), "")
 		if err != nil {
 			return nil, err
 		}
@@ -344,17 +356,21 @@ func (s *Store) Settings(ctx context.Context) (fleet.Settings, error) {
 
 // UpdateSettings changes the settings atomically. It may call change more than once.
 func (s *Store) UpdateSettings(ctx context.Context, change func(*fleet.Settings)) error {
+	return update(ctx, s, settingsKey, change)
+}
+
+func update[T any](ctx context.Context, s *Store, key string, change func(*T)) error {
 	for range maxSwaps {
-		settings, version, err := get[fleet.Settings](ctx, s, settingsKey)
+		value, version, err := get[T](ctx, s, key)
 		if err != nil {
 			return err
 		}
-		change(&settings)
-		if _, err := s.swap(ctx, settingsKey, version, settings, new(pb.TxnRequest)); fleet.ReasonOf(err) != fleet.Mismatch {
+		change(&value)
+		if _, err := s.swap(ctx, key, version, value, new(pb.TxnRequest)); fleet.ReasonOf(err) != fleet.Mismatch {
 			return err
 		}
 	}
-	return fmt.Errorf("the settings changed under %d attempts to update them", maxSwaps)
+	return fmt.Errorf("the ledger's %s changed under %d attempts to update it", key, maxSwaps)
 }
 
 // get returns the zero value for a key that is absent.

@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/mirror"
 	"requorum/internal/core/place"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/etcdhooks"
@@ -115,7 +114,7 @@ func (r *replica) mayElect(server *etcdserver.EtcdServer) bool {
 // this replica's own. tried is the epoch of its last try.
 func (s *Store) takeOver(ctx context.Context, leading bool, tried *fleet.Epoch) error {
 	r, c, began := s.replica, &claimant{Store: s}, time.Now()
-	member := r.notes.get().Member
+	member, newest := r.notes.get().Member, r.newestGeneration()
 	own, err := s.own.Claim(ctx, api.ClaimRequest{})
 	if err != nil {
 		return err
@@ -130,20 +129,25 @@ func (s *Store) takeOver(ctx context.Context, leading bool, tried *fleet.Epoch) 
 		}
 		return quietAfter
 	})
+	if err == nil {
+		err = c.checkNotRebuilt(ctx)
+	}
 	if err != nil {
 		return err
 	}
 	disk, err := etcddir.ReadRecent(r.dir.data())
 	if err == nil {
-		_, err = c.tail(ctx, *disk)
+		_, err = c.topUp(ctx, *disk)
 	}
-	// Meanwhile it may have found a leader, or have rejoined.
-	if server := r.state.Load().server; r.notes.get().Member != member || !leading && server != nil && server.Leader() != 0 {
+	// Meanwhile it may have found a leader, have rejoined, or have lost to a rival, whose new ledger its seals would stop.
+	m := r.notes.get()
+	overtaken := m.Member != member || r.barred(m) != "" || r.newestGeneration() > newest
+	if server := r.state.Load().server; overtaken || !leading && server != nil && server.Leader() != 0 {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	generation := generationAfter(max(r.newestGeneration(), fleet.Generation(c.sealed)), time.Now(), uint32(slices.Index(r.peers.names(), r.self)))
+	generation := generationAfter(max(newest, fleet.Generation(c.sealed)), time.Now(), uint32(slices.Index(r.peers.names(), r.self)))
 	*tried = fleet.Epoch(generation)
 	if r.worksAfterTakeover() {
 		r.bid.Store(uint64(generation))
@@ -155,20 +159,20 @@ func (s *Store) takeOver(ctx context.Context, leading bool, tried *fleet.Epoch) 
 	sealed := time.Now()
 	r.seize()
 	defer r.data.Unlock()
-	m := r.notes.get()
+	m = r.notes.get()
 	if why := r.barred(m); why != "" {
 		return fleet.Refuse(fleet.Sealed, "its replica %s", why)
 	}
 	if disk, err = examine(r.dir, m); err != nil {
 		return err
 	}
-	tail, err := c.tail(ctx, *disk)
+	tail, err := c.topUp(ctx, *disk)
 	if err == nil {
-		err = r.goOnAlone(generation, tail)
+		err = r.goOnAlone(generation, tail, c.freshest.History.Floor())
 	}
 	if err == nil {
 		s.tookOver.Store(true)
-		slog.Warn("this operator has taken the ledger over", "operator", r.self, "generation", generation, "fetched", len(tail.Entries),
+		slog.Warn("this operator has taken the ledger over", "operator", r.self, "generation", generation, "fetched", len(tail.Entries), "wentBack", tail.from != nil,
 			"survey", surveyed.Sub(began), "seal", sealed.Sub(surveyed), "rewrite", time.Since(sealed))
 	}
 	return err
@@ -184,11 +188,12 @@ func (r *replica) seize() {
 	}
 }
 
-// goOnAlone makes the stopped replica, with a tail, the only voter of a generation. The database is not copied.
-func (r *replica) goOnAlone(generation fleet.Generation, tail mirror.Save) error {
+// goOnAlone makes the stopped replica, with a tail, the only voter of a generation. The database is copied only if it must go back.
+func (r *replica) goOnAlone(generation fleet.Generation, tail topUp, inherits fleet.LedgerFloor) error {
 	r.disk = nil
 	t := target(fleet.AsSource, fleet.NewMemberID(generation, 1))
-	t.Name, t.PeerURL, t.Origin = string(r.self), r.peers.url(r.self), fleet.Origin{Log: fleet.LogAt(tail.Last())}
+	t.Name, t.PeerURL, t.Origin = string(r.self), r.peers.url(r.self), fleet.Origin{Log: fleet.LogAt(tail.Last()), Revision: tail.reaches}
+	t.From = tail.from
 	if len(tail.Entries) > 0 {
 		var text bytes.Buffer
 		_ = saves.WriteTail(&text, tail.After, tail.Entries) // a buffer takes everything
@@ -198,7 +203,7 @@ func (r *replica) goOnAlone(generation fleet.Generation, tail mirror.Save) error
 			return err
 		}
 	}
-	if err := r.notes.update(func(m *manifest) { m.Begins = generation }); err != nil {
+	if err := r.notes.update(func(m *manifest) { m.Begins, m.Inherits = generation, inherits }); err != nil {
 		return err
 	}
 	if err := etcddir.Rewrite(r.dir.data(), t); err != nil {
@@ -222,10 +227,10 @@ func (r *replica) finishTakeover() error {
 		return err
 	}
 	return r.notes.update(func(m *manifest) {
-		m.Begins = 0
+		m.Begins, m.Inherits = 0, fleet.LedgerFloor{}
 		if owner.Member.Generation() == was.Begins {
 			*m = m.succeed(owner.Member)
-			m.Begins = was.Begins
+			m.Begins, m.Inherits = was.Begins, was.Inherits
 		}
 	})
 }

@@ -16,8 +16,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/place"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/known"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/holder"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -28,31 +30,30 @@ import (
 type site struct {
 	*bed
 	away    []atomic.Bool
-	holders []*holder.Holder
+	holders []atomic.Pointer[holder.Holder]
 	store   string
 }
 
 func newSite(t *testing.T, operators, zones int) *site {
 	backups, dir := markedStore(t)
-	s := &site{bed: newBed(t, operators), away: make([]atomic.Bool, zones), store: dir}
+	s := &site{bed: newBed(t, operators), away: make([]atomic.Bool, zones), holders: make([]atomic.Pointer[holder.Holder], zones), store: dir}
 	id, scheduler := s.configs[0].Credentials.Fleet, new(listed)
 	require.NoError(t, backups.CheckConditions(t.Context(), id))
 	for i := range zones {
-		name, mux := fmt.Sprint("m", i), http.NewServeMux()
-		h, err := holder.Open(filepath.Join(dir, name), id, name)
-		require.NoError(t, err)
-		api.HoldLedger.Handle(mux, h.Hold)
-		api.ClaimLedger.Handle(mux, h.Claim)
-		api.RaiseLedgerFloor.Handle(mux, h.Raise)
+		name := fmt.Sprint("m", i)
+		s.restartHolder(i)
 		l, err := net.Listen("tcp", s.host+":0")
 		require.NoError(t, err)
 		go rpc.Serve(t.Context(), l, s.credentials(pki.Agent, name), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { //nolint:errcheck // it ends with the test
 			if s.away[i].Load() {
 				panic(http.ErrAbortHandler)
 			}
+			h, mux := s.holders[i].Load(), http.NewServeMux()
+			api.HoldLedger.Handle(mux, h.Hold)
+			api.ClaimLedger.Handle(mux, h.Claim)
+			api.RaiseLedgerFloor.Handle(mux, h.Raise)
 			mux.ServeHTTP(w, r)
 		}))
-		s.holders = append(s.holders, h)
 		scheduler.machines = append(scheduler.machines, scheduling.Machine{ID: fleet.MachineID(name), Zone: fleet.Zone(name), Agent: l.Addr().String(), Ready: true})
 	}
 	for i := range s.configs {
@@ -62,6 +63,14 @@ func newSite(t *testing.T, operators, zones int) *site {
 	s.start(s.all()...)
 	s.settles(zones + 1)
 	return s
+}
+
+func (s *site) holderFile(i int) string { return filepath.Join(s.store, fmt.Sprint("m", i)) }
+
+func (s *site) restartHolder(i int) {
+	h, err := holder.Open(s.holderFile(i), s.configs[0].Credentials.Fleet, fmt.Sprint("m", i))
+	require.NoError(s.t, err)
+	s.holders[i].Store(h)
 }
 
 // settles waits until the ledger has this many places, and each operator that runs could take it over.
@@ -185,14 +194,12 @@ func TestReplicasThatRanOnAfterATakeoverGoOnFromTheirDeadSuccessorsWrites(t *tes
 	s.away[1].Store(false)
 	s.storeIsAway(false)
 	s.stop(2)
-	var result error
-	require.Eventually(t, func() bool {
-		if why := s.stores[0].replica.obstacle.Load(); why != nil && *why == errGap.Error() {
-			result = errGap
-		}
-		return result != nil || s.stores[0].CachedVersion("a") == a.Version
-	}, patience, 10*time.Millisecond)
-	known.Bug{Name: "a ledger that ran on after a takeover waits for its successor", Symptom: "a later generation left behind"}.Always(t, result)
+	s.has(0, a)
+	b := s.put(0, "b")
+	s.start(1, 2)
+	s.whole()
+	s.has(1, a, b)
+	s.has(2, a, b)
 }
 
 func TestSealsStopALedgerWithAQuorumUntilItOutbidsThem(t *testing.T) {
@@ -200,16 +207,45 @@ func TestSealsStopALedgerWithAQuorumUntilItOutbidsThem(t *testing.T) {
 	s := newSite(t, 3, 2)
 	a := s.put(0, "a")
 	s.stop(1)
-	seal := api.ClaimRequest{Seal: 1000}
-	_, err := s.holders[1].Claim(t.Context(), seal)
-	require.NoError(t, err)
 	rival := chains{store: s.configs[0].Backups, fleet: s.configs[0].Credentials.Fleet}
-	_, err = rival.claim(t.Context(), seal, false)
-	if err != nil { // the ledger has outbid the first seal already
-		require.ErrorIs(t, err, errChainMoved)
-	}
+	// As a survivor does, it counts the store only if every chain has the seal at a second reading.
+	epoch := fleet.Epoch(s.member(0).Generation()) + 1000
+	bid := epoch
+	require.Eventually(t, func() bool {
+		bid++
+		_, _ = rival.claim(t.Context(), api.ClaimRequest{Seal: bid}, false) // the ledger may have outbid it
+		second, err := rival.claim(t.Context(), api.ClaimRequest{}, true)
+		return err == nil && second.Sealed >= epoch
+	}, patience, time.Millisecond)
+	_, err := s.holders[1].Load().Claim(t.Context(), api.ClaimRequest{Seal: epoch})
+	require.NoError(t, err)
 	s.has(0, a)
-	require.Greater(t, s.stores[0].replica.notes.get().Member.Generation(), fleet.Generation(seal.Seal), "it answered in the generation that was sealed")
+	require.Greater(t, s.member(0).Generation(), fleet.Generation(epoch), "it answered in the generation that was sealed")
+}
+
+// op1 begins its chain after the survivor has listed them, and before op0's is sealed.
+func TestAChainThatMissedTheSealKeepsTheStoreFromCounting(t *testing.T) {
+	t.Parallel()
+	backups, _ := markedStore(t)
+	hold := func(cs *chains) fleet.Epoch {
+		history := fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: "s", Revision: 1}}, Revision: 1}
+		reply, err := cs.hold(t.Context(), api.HoldRequest{Offer: place.Offer{History: history, Admits: storeID}})
+		require.NoError(t, err)
+		require.False(t, reply.Blank())
+		return reply.Sealed
+	}
+	survivor, late := &chains{store: backups, fleet: "f"}, &chains{store: backups, fleet: "f", own: "op1"}
+	hold(&chains{store: backups, fleet: "f", own: "op0"})
+	listed, err := survivor.heads(t.Context(), nil)
+	require.NoError(t, err)
+	hold(late)
+	_, err = survivor.seal(t.Context(), listed[0], 8)
+	require.NoError(t, err)
+
+	require.Zero(t, hold(late), "the old ledger still has the store")
+	second, err := survivor.claim(t.Context(), api.ClaimRequest{}, true)
+	require.NoError(t, err)
+	require.Zero(t, second.Sealed, "so the survivor must not")
 }
 
 func TestTwoZonesOfThreeDieOneAfterTheOther(t *testing.T) {
@@ -238,6 +274,7 @@ func TestARescueOfTheDisksThatATakeoverLeftBehindLosesNothing(t *testing.T) {
 	require.NoError(t, err)
 	s.start(1, 2)
 	require.Eventually(t, func() bool { return s.stores[2].replica.notes.get().Member.Generation() > rescued.Generation }, patience, 10*time.Millisecond)
+	known.Bug{Name: "a rescued replica rejoins slowly", Symptom: "its replica has yet to hear from a quorum"}.Sometimes(t, s.stores[2].Sync(t.Context()))
 	s.has(2, a)
 }
 
@@ -346,4 +383,36 @@ func TestHoldersCanNeitherReadNorForgeTheLedger(t *testing.T) {
 		require.Equal(t, reads, sound)
 		require.Equal(t, reads, len(p.readBatch(kept.Batches[0])) > 0)
 	}
+}
+
+func TestASurvivorThatHasLostToARivalSealsNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	s.stop(0, 1, 2)
+	m, err := directory(s.configs[0].Dir).read()
+	require.NoError(t, err)
+	m.Seal.Through = generationAfter(0, time.Now().Add(time.Hour), 0)
+	require.NoError(t, directory(s.configs[0].Dir).write(m))
+	s.start(0)
+	var tried fleet.Epoch
+	require.NoError(t, s.stores[0].takeOver(t.Context(), false, &tried))
+	require.Zero(t, tried)
+}
+
+func TestAStoreThatStopsBreakingTiesStaysAPlace(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 2)
+	s.stop(0, 1, 2)
+	for i := range s.configs {
+		s.configs[i].conditional = func() (bool, error) { return false, backup.ErrUnconditional }
+	}
+	s.start(0, 1, 2)
+	require.Eventually(t, func() bool {
+		heirs, _, err := get[place.Heirs](t.Context(), s.stores[0], heirsKey)
+		return err == nil && !heirs.Store && len(heirs.IDs) == 3
+	}, patience, 10*time.Millisecond)
+	s.whole()
+	s.away[1].Store(true)
+	s.stop(1)
+	s.has(2, s.put(0, "a"))
 }

@@ -49,7 +49,7 @@ func TestAReplicaWithOneAlteredByteIsReplaced(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(*bed){
 		"in a record":     func(b *bed) { b.alterRecord(2) },
-		"in its manifest": func(b *bed) { alter(b.t, directory(b.configs[2].Dir).manifest(), `"starts":1,"`, `"starts":9,"`) },
+		"in its manifest": func(b *bed) { alter(b.t, directory(b.configs[2].Dir).manifest(), `"starts":1`, `"starts":9`) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -3,6 +3,8 @@ package ledger
 import (
 	"cmp"
 
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
 )
@@ -18,18 +20,21 @@ type Layout struct {
 func (s *Store) Layout() Layout {
 	r := s.replica
 	l := Layout{View: *cmp.Or(r.places.Load(), new(place.View))}
-	server, err := r.serving()
-	if err != nil {
-		return l
+	if server, err := r.serving(); err == nil {
+		l.Voters = r.votersOf(server)
 	}
+	return l
+}
+
+func (r *replica) votersOf(server *etcdserver.EtcdServer) (voters []fleet.OperatorID) {
 	for _, m := range server.Cluster().Members() {
 		if m.IsLearner {
 			continue
 		}
 		name, _ := r.peers.at(m.PeerURLs[0]) // one that is at no operator's address still counts
-		l.Voters = append(l.Voters, name)
+		voters = append(voters, name)
 	}
-	return l
+	return voters
 }
 
 // Voters is how many replicas vote.

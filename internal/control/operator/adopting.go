@@ -1,11 +1,14 @@
 package operator
 
 import (
+	"context"
 	"net/http"
 	"path/filepath"
 
 	"requorum/internal/control/admin"
 	"requorum/internal/control/adopter"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 )
 
 // mountAdopter serves the calls about adoptions. Run the result to carry those out.
@@ -15,5 +18,14 @@ func (o *Operator) mountAdopter(mux *http.ServeMux, people *admin.Server) *adopt
 		Living: o.peers.living, Owner: o.peers.owner, Hurrying: o.crew.turns.hurrying,
 	}
 	a.Mount(mux)
+	backUp := people.BackUp
+	people.BackUp = func(ctx context.Context, req api.BackUpRequest) (fleet.Backup, error) {
+		if !req.KeepAll { // the last one before a deletion only keeps what that destroys
+			if err := a.AwaitCurrent(ctx, req.Cluster); err != nil {
+				return fleet.Backup{}, err
+			}
+		}
+		return backUp(ctx, req)
+	}
 	return a
 }

@@ -33,7 +33,7 @@ func (o *Operator) grantLease(ctx context.Context, request api.LeaseRequest) (ap
 	if err := o.syncLedger(ctx); err != nil {
 		return grant, err
 	}
-	grant.Revoked = o.store.CachedSettings().Revoked
+	grant.Revoked = o.Credentials.Revoked()
 	if o.Removed != nil {
 		grant.Revoked = append(o.Removed(), grant.Revoked...)
 	}
@@ -100,14 +100,25 @@ func (o *Operator) sign(ctx context.Context, request api.SignRequest) (pki.Signe
 	if err != nil {
 		return pki.Signed{}, err
 	}
-	return o.Authority.AskedBy(caller).Sign(request.PublicKey, pki.MemberOf(request.Volume.Cluster(), uid), append(rpc.CallerHosts(ctx), gateway)...)
+	record, _ := o.store.Peek(request.Volume.Cluster())
+	authority := o.Authority.AskedBy(caller).After(o.store.CachedSettings().LostFleet, record.Predecessor)
+	return authority.Sign(request.PublicKey, pki.MemberOf(request.Volume.Cluster(), uid), append(rpc.CallerHosts(ctx), gateway)...)
 }
 
-// checkpointFloors makes the floors of this replica's share outlive every operator (rule 7).
+func (o *Operator) extend(ctx context.Context, present []byte) (pki.Signed, error) {
+	select {
+	case <-o.store.Ready():
+		return pki.Signed{}, fleet.Refuse(fleet.Mismatch, "this operator signs for members by the ledger")
+	default:
+		return o.Authority.AskedBy(rpc.Caller(ctx)).ExtendMember(present, o.Credentials.Revoked())
+	}
+}
+
+// checkpointFloors makes the floors of this replica's share outlive every operator (rule 7). It gives way to
+// nothing, since its period is how far a disk can go back unseen.
 func (o *Operator) checkpointFloors(ctx context.Context) {
 	var before map[fleet.ClusterUID]fleet.ClusterName
 	every(ctx, reconcile.CheckpointEvery, func() {
-		o.crew.turns.yield(ctx) // its pages would go to the ledger's holders ahead of the recoveries' decisions
 		batch, now := map[fleet.ClusterUID]fleet.Floors{}, map[fleet.ClusterUID]fleet.ClusterName{}
 		for r := range o.store.Each {
 			now[r.UID] = r.Spec.Name

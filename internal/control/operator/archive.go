@@ -16,12 +16,12 @@ import (
 const archiveTimeout = 15 * time.Second
 
 // archive returns what a cluster with no database could be rebuilt on, or nil.
-func (w *worker) archive(ctx context.Context, c fleet.Cluster, yield func()) *fleet.Archive {
+func (w *worker) archive(ctx context.Context, c fleet.Cluster, yield func()) (*fleet.Archive, error) {
 	l := w.lookups.archive.get(ctx, c, patience{usual: archiveTimeout, yield: yield}, w.o.furthest)
 	if l.err != nil || l.found == nil || l.found.Last.Index == 0 {
-		return nil
+		return nil, l.unanswered()
 	}
-	return &l.found.Archive
+	return &l.found.Archive, nil
 }
 
 // furthest reads the newest snapshot and all that follows it.
@@ -37,16 +37,18 @@ func (o *Operator) furthest(ctx context.Context, c fleet.Cluster) (*fleet.Archiv
 // writes is archived seldom, and the archive would end before the mirror begins.
 func (o *Operator) archiveUpToMirrors(before, after fleet.Cluster) {
 	isNew := func(m fleet.Mirror) bool { was := before.Mirror(m.ID); return was == nil || was.State != fleet.InForce }
-	if before.Phase != fleet.Open || !slices.ContainsFunc(after.InForce(after.Generation), isNew) {
-		return
+	if before.Phase == fleet.Open && slices.ContainsFunc(after.InForce(after.Generation), isNew) {
+		go o.flushArchive(context.Background(), after)
 	}
-	for _, m := range after.Members {
+}
+
+// flushArchive has the leader archive all of its log.
+func (o *Operator) flushArchive(ctx context.Context, c fleet.Cluster) {
+	for _, m := range c.Members {
 		if seen := o.hints.sighting(m.Machine, m.Volume); seen.Known && seen.Leads {
-			go func() {
-				if _, err := ask(context.Background(), archiveTimeout, api.FlushArchive, o.Agents, o.hints.machine(m.Machine).Agent, after.Identity(m)); err != nil {
-					slog.Debug("the archive was not brought up to a new mirror", "volume", m.Volume, "error", err)
-				}
-			}()
+			if _, err := ask(ctx, archiveTimeout, api.FlushArchive, o.Agents, o.hints.machine(m.Machine).Agent, c.Identity(m)); err != nil {
+				slog.Debug("the archive was not brought up to date", "volume", m.Volume, "error", err)
+			}
 		}
 	}
 }

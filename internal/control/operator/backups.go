@@ -19,8 +19,6 @@ import (
 const (
 	// backupPatience is how long a person's backup waits for a member that can give it.
 	backupPatience = 30 * time.Second
-	// gapEvery is how often a cluster whose archive has a gap is backed up.
-	gapEvery = time.Minute
 	// tidyTimeout bounds the deletions that follow a backup.
 	tidyTimeout = 20 * time.Second
 	// undoFor is how long an override can be undone at least, unless its cluster has a retention. The default count spans as much.
@@ -62,12 +60,9 @@ func (b Backups) nextSlot(name fleet.ClusterName, after time.Time) time.Time {
 }
 
 // baseDue returns when a cluster needs a snapshot for its archive to go on from: soon after a generation
-// that began from one, or once its leader has reported a gap.
+// that began from one.
 func (o *Operator) baseDue(c fleet.Cluster, now time.Time) (_ time.Time, needed bool) {
 	const settled = 15 * time.Second
-	if o.hints.survey(c).ArchiveGap {
-		return Backups{Every: gapEvery}.nextSlot(c.Spec.Name, now), true
-	}
 	if len(c.Openings) == 0 || !beganFromSnapshot(c.Origin) {
 		return time.Time{}, false
 	}
@@ -107,6 +102,9 @@ func (o *Operator) backUp(ctx context.Context, c fleet.Cluster, request api.Back
 		call, stop := o.untilSilent(ctx, m.Machine)
 		taken, err := ask(call, longTimeout, api.TakeBackup, o.Agents, o.hints.machine(m.Machine).Agent, request)
 		stop()
+		if err == nil {
+			err = o.expectStored(ctx, c, m.Machine, taken)
+		}
 		if err == nil {
 			o.copyRecord(ctx, c)
 			o.dropSeed(ctx, c)
@@ -154,7 +152,7 @@ func (o *Operator) copyRecord(ctx context.Context, c fleet.Cluster) {
 	}
 }
 
-// dropSeed deletes the snapshots that a cluster was imported or restored from. It must have a backup of its own.
+// dropSeed deletes the snapshots that a cluster was imported or restored from, once its retention no longer needs them.
 func (o *Operator) dropSeed(ctx context.Context, c fleet.Cluster) {
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
 	defer cancel()
@@ -163,8 +161,8 @@ func (o *Operator) dropSeed(ctx context.Context, c fleet.Cluster) {
 	if len(c.Losses) > 0 {
 		certificates, err = o.store.Certificates(ctx, c.Spec.Name)
 	}
-	for _, seed := range seedsOf(c, certificates) {
-		err = errors.Join(err, o.backups.Delete(ctx, seed))
+	if seeds, kept := seedsOf(c, certificates), o.Backups.request(c); len(seeds) > 0 || c.History != 0 { // a rebuilt ledger has no certificates
+		err = errors.Join(err, o.backups.RetainSeeds(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, seeds, time.Now().Add(-kept.Retain), kept.Spare...))
 	}
 	if err != nil {
 		slog.Warn("the imported snapshot could not be deleted", "cluster", c.Spec.Name, "error", err)

@@ -103,3 +103,34 @@ func TestAHistoryThatBeganAgainGetsABaseAtOnceEvenInAnOutage(t *testing.T) {
 	b.end(b.begin(later, false)[0], later, later, nil)
 	require.Empty(t, b.begin(later, true))
 }
+
+func TestAGapIsShownAndGetsItsSnapshotAtOnceEvenAmidAnOutage(t *testing.T) {
+	b, c, slot := hourly()
+	b.own([]fleet.Cluster{c}, slot, noBase)
+	b.end(backupTurn{cluster: c}, slot, slot, nil)
+	now := slot.Add(time.Second)
+	require.Empty(t, b.begin(now, false))
+	b.noteGaps([]fleet.Cluster{c}, now)
+	require.Contains(t, b.late(now), c.UID)
+	begun := b.begin(now, false)
+	require.Len(t, begun, 1)
+	b.end(begun[0], now, now, nil)
+	require.Empty(t, b.begin(now.Add(time.Second), true), "the leader has yet to say that it is closed")
+	b.noteGaps(nil, now)
+	require.Empty(t, b.late(now))
+	require.Empty(t, b.begin(now.Add(time.Minute), true))
+}
+
+func TestASlowFailureDoesNotPutOffTheSnapshotThatARestoreNeeds(t *testing.T) {
+	for _, baseless := range []fleet.Generation{0, 1} {
+		b, c, slot := hourly()
+		c.Baseless = baseless
+		b.own([]fleet.Cluster{c}, slot, noBase)
+		if baseless == 0 {
+			b.noteGaps([]fleet.Cluster{c}, slot)
+		}
+		failed := slot.Add(time.Minute)
+		b.end(b.begin(slot, true)[0], slot, failed, errors.New("slow down"))
+		require.Len(t, b.begin(failed.Add(time.Minute), true), 1)
+	}
+}

@@ -2,10 +2,13 @@ package operator
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
+	"requorum/internal/wire/api"
 )
 
 func beganFromSnapshot(o fleet.Origin) bool { return o.Backup != nil && !o.FromArchive() }
@@ -21,7 +24,20 @@ func (o *Operator) takeBase(ctx context.Context, c fleet.Cluster) error {
 			return err
 		}
 	}
-	_, err = within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) {
+	return o.noteBased(ctx, c)
+}
+
+// storeLastWrites lets a deletion go on, once the store has all of a sealed volume's log.
+func (o *Operator) storeLastWrites(ctx context.Context, c fleet.Cluster, agent string, from fleet.Identity) error {
+	if _, err := api.StoreSealed.Call(ctx, o.Agents, agent, api.StoreSealedRequest{Identity: from, At: time.Now()}); err != nil {
+		return err
+	}
+	return o.noteBased(ctx, c)
+}
+
+// noteBased strikes off the snapshot that a record wanted, unless it has since come to want another.
+func (o *Operator) noteBased(ctx context.Context, c fleet.Cluster) error {
+	_, err := within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) {
 		now, err := o.store.Get(ctx, c.Spec.Name)
 		if err != nil || now.UID != c.UID || now.Baseless != c.Baseless {
 			return now, err
@@ -29,5 +45,14 @@ func (o *Operator) takeBase(ctx context.Context, c fleet.Cluster) error {
 		now.Baseless = 0
 		return o.store.Put(ctx, now, nil)
 	})
+	return err
+}
+
+// expectStored fails unless the operators' own store has a snapshot that a machine says it has stored.
+func (o *Operator) expectStored(ctx context.Context, c fleet.Cluster, by fleet.MachineID, taken fleet.Backup) error {
+	has, err := o.backups.StillHas(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, backup.Chain{Base: taken})
+	if err == nil && !has {
+		return fmt.Errorf("%s stored %s, and the operators' backup store lacks it: give that machine the same URL as theirs", by, taken.Key)
+	}
 	return err
 }

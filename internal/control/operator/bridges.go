@@ -26,6 +26,17 @@ var errBridging = errors.New("its source is still uploading")
 type bridges struct {
 	// ended maps the identity of each source to a channel, which is closed when its upload has ended.
 	ended sync.Map
+	// failed has those of the identities whose uploads were given up.
+	failed sync.Map
+}
+
+// retry has a bridge that was given up tried again. Its failures don't count if the store would not take a record either.
+func (b *bridges) retry(c fleet.Cluster) {
+	if source := c.Member(c.Origin.Source); source != nil {
+		if _, failed := b.failed.LoadAndDelete(c.Identity(*source)); failed {
+			b.ended.Delete(c.Identity(*source))
+		}
+	}
 }
 
 // awaitBridge fails while the upload for a generation that is ready to open goes on. One that began from a snapshot needs none.
@@ -43,9 +54,13 @@ func (o *Operator) awaitBridge(ctx context.Context, c fleet.Cluster) error {
 			defer cancel()
 			if err := o.storeBridge(ctx, c, id); err != nil {
 				slog.Warn("the cluster can't be rebuilt from the backup store until its next snapshot", "cluster", c.Spec.Name, "error", err)
+				o.bridges.failed.Store(id, true)
 			}
 			close(ended)
-			time.AfterFunc(longTimeout, func() { o.bridges.ended.Delete(id) })
+			time.AfterFunc(longTimeout, func() {
+				o.bridges.ended.CompareAndDelete(id, ended)
+				o.bridges.failed.Delete(id)
+			})
 		}()
 	}
 	select {

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/plan"
 	"requorum/internal/core/reconcile"
 	"requorum/internal/node/threads"
+	"requorum/internal/wire/beat"
 )
 
 const (
@@ -119,12 +120,12 @@ func (c *crew) run(ctx context.Context) {
 			}
 		})
 	}()
-	for tick := time.Tick(reconcile.CalmFor / 2); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.signal:
-		case <-tick:
+		case <-time.After(beat.Until(reconcile.CalmFor / 2)):
 		}
 		if len(c.held) == 0 || c.turns.holdRepairs(c.heldSince) <= 0 {
 			c.considerAll(c.held, false)

@@ -72,6 +72,10 @@ func (h *hints) credit(m *report, v *held) {
 		}
 	}
 	v.floor = h.floors.raise(v.floor, v.UID, v.Identity().FloorKey(), v.Floor)
+	if v.archived != v.Archived {
+		v.archived = v.Archived
+		h.archived.raise(v.Identity(), v.Archived)
+	}
 }
 
 // show tells the ledger of a member. An operator that has yet to hear the scheduler passes on every

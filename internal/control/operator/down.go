@@ -3,15 +3,13 @@ package operator
 import (
 	"context"
 	"log/slog"
-	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"requorum/internal/control/ledger"
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/message"
 	"requorum/internal/core/place"
 	"requorum/internal/node/threads"
 	"requorum/internal/wire/api"
@@ -26,6 +24,8 @@ type listener struct {
 	// silent is what this operator finds, and fell is when a place last did.
 	silent atomic.Pointer[[]string]
 	fell   atomic.Pointer[time.Time]
+	// wantsBeat is when the judge is next worth asking, as the time since the hints began.
+	wantsBeat atomic.Int64
 	// These wake the loops that would otherwise learn of a finding or a verdict at their next turn.
 	found, sweep, recount chan struct{}
 }
@@ -41,7 +41,7 @@ func (l *listener) run(ctx context.Context) {
 	h, links := l.o.hints, rpc.NewLinkClient(l.o.Credentials, pki.Agent)
 	go keepEach(ctx, h.judge.Beaters, func(ctx context.Context, b detect.Beater) {
 		h.keepLink(ctx, b.Machine, func(agent string) error {
-			return beats.Run(ctx, links, agent, b, func(at time.Time) { h.judge.Beat(b.Machine, at) })
+			return beats.Run(ctx, links, agent, b, func(at time.Time) { l.hear(b.Machine, at) })
 		})
 	})
 	var others []chan struct{}
@@ -51,7 +51,7 @@ func (l *listener) run(ctx context.Context) {
 			go l.shareFindings(ctx, addr, others[len(others)-1])
 		}
 	}
-	everyOr(ctx, detect.ListenEvery, l.found, func() {
+	l.onBeats(ctx, func() {
 		now, suspectAfter := time.Now(), l.o.store.CachedSettings().Policy().SuspectsAfter()
 		silent := h.judge.Listen(now, suspectAfter)
 		if was := l.silent.Swap(&silent); !slices.Equal(*was, silent) {
@@ -59,15 +59,39 @@ func (l *listener) run(ctx context.Context) {
 				notify(other)
 			}
 		}
+		if h.judge.Hushed() {
+			l.o.peers.pace.rouse()
+		}
 		if falling := h.judge.Falling(); falling != nil {
 			threads.Hurry()
-			go l.spread(ctx, falling, falling, true)
+			go l.spread(ctx, tidings{news: falling, down: falling, early: true, others: l.o.peers.prompt()})
 		}
 		l.agree(ctx, now)
 		if all := h.judge.Unjudged(now, suspectAfter); len(all) > 0 {
 			slog.Warn("a silent place is judged slowly, since the others' beats are late too", "place", all[0].Place.Path(), "counted", all[0].Counted, "deaf", all[0].Deaf, "places", len(all))
 		}
 	})
+}
+
+func (l *listener) hear(id fleet.MachineID, at time.Time) {
+	l.o.hints.judge.Beat(id, at)
+	if due := l.wantsBeat.Load(); int64(at.Sub(l.o.hints.began)) >= due && l.wantsBeat.CompareAndSwap(due, math.MaxInt64) {
+		notify(l.found)
+	}
+}
+
+// onBeats calls f about every ListenEvery. Beats wake the process that often, so its own timer is only for their gaps.
+func (l *listener) onBeats(ctx context.Context, f func()) {
+	const soonest, latest = detect.ListenEvery * 2 / 3, detect.ListenEvery * 4 / 3
+	for gap := time.NewTimer(latest); ctx.Err() == nil; gap.Reset(latest) {
+		l.wantsBeat.Store(int64(time.Since(l.o.hints.began) + soonest))
+		f()
+		select {
+		case <-gap.C:
+		case <-l.found:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // shareFindings tells another operator of each change, in order, and repeats any but an empty finding.
@@ -101,94 +125,18 @@ func (l *listener) agree(ctx context.Context, now time.Time) {
 	l.o.crew.turns.noteHurry()
 	notify(l.recount)
 	notify(l.sweep)
-	go l.spread(ctx, fallen, judge.Down(), false)
+	go l.spread(ctx, tidings{news: fallen, down: judge.Down(), others: judge.Witnesses(fallen, now)})
 	slog.Warn("a place is down", "places", fallen.Paths())
-}
-
-// spread tells the clusters that the news concerns of all that is down. A zone may fall rack by rack, and the others know enough.
-func (l *listener) spread(ctx context.Context, news, down detect.Down, early bool) {
-	parts := inParts(slices.Collect(l.o.store.Each), func(records []*ledger.Record) downWords {
-		part := downWords{}
-		for _, r := range records {
-			if !news.Of(&r.Cluster, l.o.hints.siteOf).Equal(message.Down{}) {
-				word := down.Of(&r.Cluster, l.o.hints.siteOf)
-				word.Early = early
-				l.address(part, &r.Cluster, word)
-			}
-		}
-		return part
-	})
-	words := downWords{}
-	for _, part := range parts {
-		words.add(part)
-	}
-	l.send(ctx, words)
-}
-
-// tellOfExit tells a cluster's members that their leader's process has ended.
-func (l *listener) tellOfExit(ctx context.Context, name fleet.ClusterName) {
-	if r, found := l.o.store.Peek(name); found {
-		words := downWords{}
-		l.address(words, &r.Cluster, l.o.hints.judge.Down().Of(&r.Cluster, l.o.hints.siteOf))
-		l.send(ctx, words)
-	}
-}
-
-// downWords has what each machine is to pass on. It hears only of those that its own members work with, so the cost of a
-// verdict grows no faster than the fleet.
-type downWords map[fleet.MachineID]map[fleet.VolumeID]message.Down
-
-func (words downWords) add(more downWords) {
-	for id, word := range more {
-		if words[id] == nil {
-			words[id] = word
-		} else {
-			maps.Copy(words[id], word)
-		}
-	}
-}
-
-func (l *listener) address(words downWords, c *fleet.Cluster, word message.Down) {
-	for _, m := range c.Members {
-		if !slices.Contains(word.Members, m.ID) && l.o.hints.exited(m) {
-			word.Exited = append(word.Exited, m.ID)
-		}
-	}
-	for _, m := range c.Members {
-		if m.Machine == "" || slices.Contains(word.Members, m.ID) {
-			continue
-		}
-		if words[m.Machine] == nil {
-			words[m.Machine] = map[fleet.VolumeID]message.Down{}
-		}
-		words[m.Machine][m.Volume] = word
-	}
-}
-
-func (l *listener) send(ctx context.Context, words downWords) {
-	for id, word := range words {
-		go ask(ctx, detect.Timeout, api.TellDown, l.o.Agents, l.o.hints.machine(id).Agent, word) //nolint:errcheck // its members then wait for their own time-outs
-	}
 }
 
 func (h *hints) siteOf(id fleet.MachineID) fleet.Site { return h.machine(id).Site() }
 
-// exited reports whether a member's agent has said so.
-func (h *hints) exited(member fleet.Member) bool {
-	m := h.find(member.Machine)
-	if m == nil {
-		return false
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	v := m.volumes[member.Volume]
-	return v != nil && v.Exited
-}
-
 // operatorDown reports whether another operator fell with a place that is down.
 func (l *listener) operatorDown(id fleet.OperatorID) bool {
-	down := l.o.hints.judge.Down()
-	return len(down) > 0 && id != l.o.id && detect.OperatorDown(l.o.peers.unheard(id), time.Since(*l.fell.Load()), down[fleet.Zone(l.o.Zones[id]).Place()])
+	judge := l.o.hints.judge
+	return len(judge.Down()) > 0 && id != l.o.id && judge.Down().Took(detect.Absence{
+		Zone: fleet.Zone(l.o.Zones[id]), Unheard: l.o.peers.unheard(id), SinceVerdict: time.Since(*l.fell.Load()), Agrees: slices.Contains(judge.Agreeing(), id),
+	})
 }
 
 // holderDown is the same for anything that holds the ledger's floor.
@@ -202,7 +150,7 @@ func (l *listener) holderDown(h place.Holder) bool {
 func (p *peers) unheard(id fleet.OperatorID) time.Duration {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	return time.Since(p.answered[id])
+	return p.answered[id].unheard()
 }
 
 // dropFallen takes their shares from the operators that fell with a place, and the ledger's lead too.

@@ -47,6 +47,8 @@ func (o *Operator) execute(ctx context.Context, s *plan.Step, r *reconcile.Recor
 		_, err = api.RaiseAlarm.Call(ctx, o.Members, member, *s.RaiseAlarm)
 	case s.Defragment != nil:
 		_, err = api.Defragment.Call(ctx, o.Members, member, *s.Defragment)
+	case s.StoreLastWrites != nil:
+		err = o.storeLastWrites(ctx, r.Cluster, agent, *s.StoreLastWrites)
 	case s.ClearAlarm != nil:
 		_, err = api.ClearAlarm.Call(ctx, o.Members, member, *s.ClearAlarm)
 	case s.Renew:

@@ -93,4 +93,5 @@ func (h *hints) pruneFloors(c fleet.Cluster) {
 
 func (h *hints) forgetFloors(uid fleet.ClusterUID) {
 	h.floors.drop(uid, func(fleet.FloorKey) bool { return true })
+	h.archived.forget(uid)
 }

@@ -24,6 +24,10 @@ type hints struct {
 	picture atomic.Pointer[picture]
 	floors  floors
 	judge   *detect.Judge
+	// archived outlasts the hints that it came in.
+	archived archiveEnds
+	// withExits has the report of each machine on which a member has ever exited, by its ID. They are few.
+	withExits sync.Map
 	// probes counts those under way.
 	probes atomic.Int64
 
@@ -51,6 +55,8 @@ type report struct {
 type held struct {
 	api.VolumeHint
 	floor *floor
+	// archived is the last Archived that was taken note of.
+	archived fleet.Index
 	// credited is set once the machine was known to have the volume.
 	credited bool
 	// followed is set if the hint before it was of the same member.
@@ -151,6 +157,9 @@ func (h *hints) update(m *report, r api.Report) (changed []fleet.VolumeID) {
 	for _, v := range r.Volumes {
 		was := old[v.Volume]
 		news := was == nil || detect.Gist(was.VolumeHint) != detect.Gist(v)
+		if v.Exited {
+			h.withExits.Store(m.id, m)
+		}
 		if was != nil && was.Leads && v.Exited {
 			go h.o.listener.tellOfExit(h.o.crew.ctx, v.Volume.Cluster())
 		}

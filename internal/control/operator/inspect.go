@@ -20,7 +20,7 @@ import (
 const assessTimeout = 5 * time.Second
 
 // Overview is the whole fleet as the hints and the ledger's cache show it.
-func (o *Operator) Overview() api.Overview { return o.overview(o.summarize) }
+func (o *Operator) Overview() api.Overview { return o.overview(o.Summary) }
 
 // glance is Overview without the mirrors that are due, which take a plan for each cluster once a machine has died.
 func (o *Operator) glance() api.Overview { return o.overview(o.stateOf) }
@@ -53,7 +53,8 @@ func (o *Operator) overview(summarize func(fleet.Cluster) message.Summary) api.O
 	return view
 }
 
-func (o *Operator) summarize(c fleet.Cluster) message.Summary {
+// Summary is one row of the Overview.
+func (o *Operator) Summary(c fleet.Cluster) message.Summary {
 	row := o.stateOf(c)
 	row.Mirrors, row.MirrorsDue = len(c.InForce(c.Generation)), o.mirrorsDue(c)
 	return row
@@ -64,7 +65,7 @@ func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 	row := message.Summary{Name: c.Spec.Name, UID: c.UID, Generation: c.Generation, Members: c.Spec.Members, Voters: s.Serving - s.Sick, Age: s.Age, NoSpace: s.NoSpace, NearQuota: s.Tight, Outdated: s.Outdated}
 	row.Bytes, row.Quota = o.databaseBytes(&c), c.Spec.Tuning.Quota()
 	row.OnTwoVoters, row.Unarchived, row.ArchiveOff = c.Phase == fleet.Open && s.Voters == 2, s.Unarchived, s.ArchiveOff
-	if s.ArchivedAt != 0 {
+	if row.Unarchived && s.ArchivedAt != 0 {
 		row.BackupAge = time.Since(s.ArchivedAt.Time())
 	}
 	if late := o.backupLateBy(c.UID); late > 0 {
@@ -139,7 +140,7 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (mess
 		a = message.Assessment{Record: record.Cluster, Verdict: string(plan.Blocked), Conclusion: plan.Halt(seen, err).Conclusion}
 	}
 	qualify(&a)
-	a.Summary, a.Place = o.summarize(record.Cluster), place
+	a.Summary, a.Place = o.Summary(record.Cluster), place
 	if unopened := w.reconciler.Unopened(); unopened != nil {
 		a.Conclusion = "It is ready, but " + unopened.Error()
 	}

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,7 @@ func (o *Operator) keepBackups(ctx context.Context) {
 				}
 			}
 			o.backupTurns.own(owned, time.Now(), o.baseDue)
+			o.backupTurns.noteGaps(slices.DeleteFunc(owned, func(c fleet.Cluster) bool { return !o.hasGap(c) }), time.Now())
 		}
 		for _, t := range o.backupTurns.begin(time.Now(), o.crew.calm.Load()) {
 			go func() {
@@ -51,10 +53,13 @@ func (o *Operator) keepBackups(ctx context.Context) {
 // takeTurn returns when the backup began, which may have been under another replica.
 func (o *Operator) takeTurn(ctx context.Context, t backupTurn) (time.Time, error) {
 	c, began := t.cluster, time.Now()
+	if t.hasGap() {
+		defer o.flushArchive(ctx, c) // the leader then sees that it is closed
+	}
 	if t.wantsBase() {
 		return began, o.takeBase(ctx, c)
 	}
-	if t.inherited {
+	if t.inherited && !t.hasGap() {
 		// A store that can't be listed is tried with a backup.
 		newest, _ := within(ctx, tidyTimeout, func(ctx context.Context) (*fleet.Backup, error) {
 			return o.backups.Newest(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
@@ -67,6 +72,7 @@ func (o *Operator) takeTurn(ctx context.Context, t backupTurn) (time.Time, error
 	request.Routine = !o.hints.survey(c).ArchiveGap // only a new snapshot ends a gap
 	_, err := o.backUp(ctx, c, request)
 	if err == nil {
+		o.flushArchive(ctx, c) // or an idle cluster would have nothing between its snapshots
 		o.dropStraySeeds(ctx, c)
 	}
 	return began, err

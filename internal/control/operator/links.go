@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"time"
 
@@ -38,6 +39,7 @@ func keepEach[T comparable](ctx context.Context, wanted func() []T, run func(con
 // keepLink dials again only once the machine has been heard, so that one death or break ends one link.
 func (h *hints) keepLink(ctx context.Context, id fleet.MachineID, link func(agent string) error) {
 	var ended time.Time
+	var pause time.Duration
 	every(ctx, detect.Beat, func() {
 		now := time.Now()
 		if s := h.judge.Of(id, now); s.State != detect.Heard || now.Add(-s.Age).Before(ended) {
@@ -46,8 +48,13 @@ func (h *hints) keepLink(ctx context.Context, id fleet.MachineID, link func(agen
 		err := link(h.machine(id).Agent)
 		slog.Debug("a link to a machine ended", "machine", id, "why", err)
 		ended = time.Now()
-		if errors.Is(err, rpc.ErrNoSuchCall) || rpc.BadCertificate(err) {
+		switch {
+		case errors.Is(err, rpc.ErrNoSuchCall) || rpc.BadCertificate(err):
 			ended = ended.Add(upgradeWait)
+		case errors.Is(err, io.EOF) && ended.Sub(now) < detect.Timeout: // an agent that keeps hanging up would cost a handshake each time
+			ended, pause = ended.Add(pause), min(2*pause+detect.Beat, upgradeWait)
+		default:
+			pause = 0
 		}
 	})
 }

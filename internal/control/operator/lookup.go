@@ -26,6 +26,16 @@ var errNoAnswerYet = errors.New("it has not answered yet")
 type listed[T any] struct {
 	found *T
 	err   error
+	// again is set if the reading before failed too.
+	again bool
+}
+
+// unanswered returns the error, unless it is all that the store will say: it can be listed, and one record stays unreadable.
+func (l listed[T]) unanswered() error {
+	if l.again && (errors.Is(l.err, backup.ErrNewestUnread) || errors.Is(l.err, backup.ErrSomeUnread)) {
+		return nil
+	}
+	return l.err
 }
 
 // lookups are a worker's, and it shares them with the looks that are taken for people.
@@ -103,7 +113,7 @@ func (l *lookup[T]) get(ctx context.Context, c fleet.Cluster, p patience, read f
 	}
 	l.mu.Lock()
 	if l.ended.IsZero() || l.opened != c.Opened {
-		return listed[T]{l.last.found, cmp.Or(l.last.err, errNoAnswerYet)}
+		return listed[T]{found: l.last.found, err: cmp.Or(l.last.err, errNoAnswerYet)}
 	}
 	return l.last
 }
@@ -120,7 +130,7 @@ func (l *lookup[T]) read(ctx context.Context, c fleet.Cluster, done chan struct{
 		}
 	}
 	if l.done == done {
-		l.last, l.ended = listed[T]{found, err}, time.Now()
+		l.last, l.ended = listed[T]{found, err, l.last.err != nil}, time.Now()
 	}
 }
 

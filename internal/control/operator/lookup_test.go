@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
 )
 
 func TestAStoreThatIsSlowerThanAnyLookIsHeard(t *testing.T) {
@@ -50,5 +51,20 @@ func TestAStoreThatIsSlowerThanAnyLookIsHeard(t *testing.T) {
 		time.Sleep(slow + relistAfter)
 		check(person(), new(1), failure, backupWait)
 		time.Sleep(slow)
+	})
+}
+
+// An override stays shut until the store has answered.
+func TestARecordThatStaysUnreadableIsTheStoresAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for failure, answers := range map[error]bool{backup.ErrNewestUnread: true, errors.New("it is down"): false} {
+			var l lookup[int]
+			look := func() error {
+				return l.get(t.Context(), fleet.Cluster{}, patience{usual: backupWait}, func(context.Context, fleet.Cluster) (*int, error) { return nil, failure }).unanswered()
+			}
+			require.Error(t, look(), "one failure may pass")
+			time.Sleep(relistAfter)
+			require.Equal(t, answers, look() == nil, failure)
+		}
 	})
 }

@@ -32,7 +32,12 @@ func (o *Operator) judgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirro
 	keeper, standings := fleet.MachineID(rpc.Caller(ctx).Name), make([]mirror.Standing, len(refs))
 	for i, ref := range refs {
 		if r, exists := o.store.Peek(ref.Of.Volume.Cluster()); exists && r.Mirror(ref.ID) != nil {
-			standings[i] = o.store.JudgeMirror(o.hints.floorsOf, keeper, ref)
+			standings[i] = o.store.JudgeMirror(o.hints.floorsOf, keeper, ref).ArchivedThrough(o.archiving(&r.Cluster).Spares())
+			for _, m := range r.Members {
+				if agent := o.hints.machine(m.Machine).Agent; standings[i].Live && agent != "" && m.Volume != ref.Of.Volume {
+					standings[i].Agents = append(standings[i].Agents, agent)
+				}
+			}
 		} else {
 			standings[i] = o.judgeUnlisted(ctx, keeper, ref)
 		}
@@ -56,7 +61,7 @@ func (o *Operator) surroundings(seen *plan.Observation) {
 	picture := o.hints.pictureWith(settings.Drained)
 	seen.Operator, seen.Machines, seen.Zones, seen.Nonce = o.id, picture.machines, picture.zones, nonce()
 	seen.Remainder = picture.remainder
-	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold}
+	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold, Clusters: o.store.Count()}
 	seen.Policy.Retention, seen.Policy.Rebalance = o.Backups.request(seen.Cluster).Retain, settings.Policy().Rebalance
 	seen.Wardens = o.wardens.of(seen.Cluster.UID)
 	// The ledger outlives that zone if an operator elsewhere can seal the store, and take it over.

@@ -109,6 +109,7 @@ type Operator struct {
 	backupTurns backupTurns
 	bridges     bridges
 	standIns    standIns
+	mendings    mendings
 	// lateBackups and failedTrials are those of the whole fleet.
 	failedTrials atomic.Pointer[[]backup.Cluster]
 	lateBackups  atomic.Pointer[map[fleet.ClusterUID]time.Duration]
@@ -158,6 +159,7 @@ func Run(ctx context.Context, cfg Config) error {
 	api.JudgeMirrors.Handle(mux, o.judgeMirrors)
 	api.JudgeExpected.Handle(mux, o.judgeExpected)
 	api.SignCertificate.Handle(mux, o.sign)
+	api.ExtendCertificate.Handle(mux, o.extend)
 	api.Heartbeat.Handle(mux, o.peers.pulse)
 	api.TellSilent.Handle(mux, o.listener.takeFinding)
 	api.AskFloors.Handle(mux, o.hints.tellFloors)
@@ -167,7 +169,7 @@ func Run(ctx context.Context, cfg Config) error {
 	api.VerifyBackups.Handle(mux, o.verifyBackups)
 	api.AskOwner.Handle(mux, o.assessHere)
 	setup := api.Setup{Operators: cfg.Zones, Lease: cfg.Lease, BackupURL: cfg.Backups.URL, BackupEvery: cfg.Backups.Every, BackupKeep: cfg.Backups.Keep}
-	deps := admin.Deps{Setup: setup, Callers: new(admin.Callers), Backups: o.backups, BackUp: o.backUpNow, LendBackups: access.lend, Unrestorable: o.unrestorable, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Sight: o.hints.sightAt, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
+	deps := admin.Deps{Setup: setup, OperatorAddresses: cfg.Peers, Credentials: cfg.Credentials, Callers: new(admin.Callers), Backups: o.backups, BackUp: o.backUpNow, LendBackups: access.lend, Unrestorable: o.unrestorable, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Sight: o.hints.sightAt, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
 	people := admin.Mount(mux, deps)
 	adoptions := o.mountAdopter(mux, people)
 
@@ -189,7 +191,7 @@ func Run(ctx context.Context, cfg Config) error {
 		func(ctx context.Context) { o.uploadKept(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
 		adoptions.Run,
-		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.gatherLateBackups,
+		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.mendArchives, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

@@ -29,6 +29,16 @@ func (o *Operator) pauseOf(c fleet.Cluster) (longest *fleet.Pause) {
 	return longest
 }
 
+// eachPaused visits the paused clusters of this replica's share.
+func (o *Operator) eachPaused(yield func(*ledger.Record) bool) {
+	all := o.store.CachedSettings().Pause.Active(time.Now())
+	for r := range o.store.Each {
+		if (all || r.Pause != nil) && o.pauseOf(r.Cluster) != nil && o.peers.owner(r.Spec.Name) == o.id && !yield(r) {
+			return
+		}
+	}
+}
+
 // notePausedBlocks keeps on record which paused clusters are down or blocked. No worker looks at them, and people
 // must still see which will not come back when the pause ends. It takes no step.
 func (o *Operator) notePausedBlocks(ctx context.Context) {
@@ -37,8 +47,8 @@ func (o *Operator) notePausedBlocks(ctx context.Context) {
 		var looks errgroup.Group
 		looks.SetLimit(pausedAtOnce)
 		stillDown := map[fleet.ClusterUID]time.Time{}
-		for r := range o.store.Each {
-			if o.pauseOf(r.Cluster) == nil || o.peers.owner(r.Spec.Name) != o.id || r.Unproved != nil || r.Deleting || r.Override != nil {
+		for r := range o.eachPaused {
+			if r.Unproved != nil || r.Deleting || r.Override != nil {
 				continue
 			}
 			if s := o.hints.survey(r.Cluster); r.Blocked == nil && r.DownSince.IsZero() && r.Phase == fleet.Open && !s.Down() && !s.Barred {

@@ -37,11 +37,12 @@ type peers struct {
 	// unable says why this replica can't work, and is empty if it can.
 	unable atomic.Pointer[string]
 	slack  atomic.Int64
+	pace   pace
 
 	mu     sync.RWMutex
 	pulses map[fleet.OperatorID]pulse
 	// answered is when each other replica last did, able or not.
-	answered map[fleet.OperatorID]time.Time
+	answered map[fleet.OperatorID]answer
 	// excuses has why each did not answer its last heartbeat, or said that it can't work.
 	excuses map[fleet.OperatorID]string
 	alive   []fleet.OperatorID
@@ -57,7 +58,7 @@ type pulse struct {
 func newPeers(o *Operator) *peers {
 	p := &peers{
 		o: o, client: rpc.NewClient(o.Credentials, pki.Operator),
-		pulses: map[fleet.OperatorID]pulse{}, answered: map[fleet.OperatorID]time.Time{}, excuses: map[fleet.OperatorID]string{},
+		pulses: map[fleet.OperatorID]pulse{}, answered: map[fleet.OperatorID]answer{}, excuses: map[fleet.OperatorID]string{},
 	}
 	p.unable.Store(new(starting))
 	return p
@@ -73,8 +74,7 @@ func (p *peers) run(ctx context.Context) {
 	defer group.Wait()
 	for id, addr := range p.o.Peers {
 		if id != p.o.id {
-			beat := 0
-			group.Go(func() { every(ctx, heartbeatEvery, func() { p.listen(ctx, id, addr, beat); beat++ }) })
+			group.Go(func() { p.pace.keep(ctx, func(beat int) { p.listen(ctx, id, addr, beat) }) })
 		}
 	}
 	var synced atomic.Pointer[time.Time]
@@ -89,6 +89,9 @@ func (p *peers) run(ctx context.Context) {
 	unable := time.Now()
 	everyOr(ctx, detect.SweepEvery, p.o.listener.recount, func() {
 		p.dropFallen(ctx)
+		if p.amiss() {
+			p.pace.rouse()
+		}
 		lacks := p.whyUnable(time.Since(*synced.Load()) < ledgerTrusted+p.refreshSlack())
 		p.unable.Store(&lacks)
 		if lacks != "" {
@@ -124,8 +127,8 @@ func (p *peers) amongMost() bool {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	heard := 1
-	for _, at := range p.answered {
-		if time.Since(at) <= p.patience() {
+	for _, last := range p.answered {
+		if last.unheard() <= p.patience() {
 			heard++
 		}
 	}
@@ -145,6 +148,7 @@ func (p *peers) patience() time.Duration { return takeOverAfter + time.Duration(
 
 func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string, beat int) {
 	asked := time.Now()
+	p.noteAsked(id, asked)
 	reply, err := ask(ctx, p.patience(), api.Heartbeat, p.client, addr, p.o.hints.judge.Missed(beat))
 	p.excuse(id, reply, err)
 	if err != nil {
@@ -155,7 +159,7 @@ func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string, be
 		p.o.hints.judge.TakeWord(asked, reply.Heard)
 	}
 	p.mu.Lock()
-	p.pulses[id], p.answered[id] = pulse{reply, time.Now()}, time.Now()
+	p.pulses[id], p.answered[id] = pulse{reply, time.Now()}, answer{at: time.Now()}
 	p.mu.Unlock()
 	p.o.queues.dispatchShared()
 }
@@ -164,7 +168,9 @@ func (p *peers) listen(ctx context.Context, id fleet.OperatorID, addr string, be
 func (p *peers) recount(working bool, cutOff int, sick func(fleet.OperatorID) bool) (alive []fleet.OperatorID, changed bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.pulses, func(_ fleet.OperatorID, last pulse) bool { return !last.Able || time.Since(last.at) > p.patience() })
+	maps.DeleteFunc(p.pulses, func(id fleet.OperatorID, last pulse) bool {
+		return !last.Able || p.answered[id].unheard() > p.patience()
+	})
 	byCutOff := map[int][]fleet.OperatorID{}
 	rank := func(id fleet.OperatorID, cutOff int) {
 		if sick(id) {
@@ -193,13 +199,17 @@ func (p *peers) living() []fleet.OperatorID {
 }
 
 // owner picks by rendezvous hashing, so that a replica's death moves only its own share.
-func (p *peers) owner(name fleet.ClusterName) (owner fleet.OperatorID) {
+func (p *peers) owner(name fleet.ClusterName) fleet.OperatorID {
 	if p.o.NoShares {
 		name = ""
 	}
+	return rendezvous(p.living(), string(name))
+}
+
+func rendezvous(among []fleet.OperatorID, name string) (owner fleet.OperatorID) {
 	var highest uint64
-	for _, id := range p.living() {
-		sum := sha256.Sum256([]byte(string(id) + "/" + string(name)))
+	for _, id := range among {
+		sum := sha256.Sum256([]byte(string(id) + "/" + name))
 		if weight := binary.BigEndian.Uint64(sum[:]); weight >= highest {
 			owner, highest = id, weight
 		}

@@ -96,7 +96,7 @@ func (w *worker) callStore(ctx context.Context, effect reconcile.Effect) bool {
 		start(ctx, w, e.Call, func(ctx context.Context) (*fleet.Backup, error) { return w.newestBackup(ctx, *e.Cluster), nil })
 	case reconcile.FindArchive:
 		yield := w.claims[e.Turn].yield
-		start(ctx, w, e.Call, func(ctx context.Context) (*fleet.Archive, error) { return w.archive(ctx, *e.Cluster, yield), nil })
+		start(ctx, w, e.Call, func(ctx context.Context) (*fleet.Archive, error) { return w.archive(ctx, *e.Cluster, yield) })
 	default:
 		return false
 	}
@@ -184,9 +184,7 @@ func (w *worker) recorded(ctx context.Context, before, after *reconcile.Record) 
 	w.o.archiveUpToMirrors(before.Cluster, after.Cluster)
 	if after.Opened != before.Opened {
 		w.o.hints.pruneFloors(after.Cluster)
-	}
-	if before.Opened == 0 && after.Opened != 0 {
-		go w.o.copyFirstRecord(ctx, toLedger(after))
+		go w.o.copyOpened(ctx, before.Cluster, toLedger(after))
 	}
 }
 
@@ -202,9 +200,9 @@ func (w *worker) stepEnded(e reconcile.StepEnded) {
 }
 
 func fromLedger(r *ledger.Record) *reconcile.Record {
-	return &reconcile.Record{Cluster: r.Cluster, Version: reconcile.Version(r.Version)}
+	return (*reconcile.Record)(r)
 }
 
 func toLedger(r *reconcile.Record) ledger.Record {
-	return ledger.Record{Cluster: r.Cluster, Version: ledger.Version(r.Version)}
+	return ledger.Record(*r)
 }

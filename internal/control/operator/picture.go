@@ -32,7 +32,7 @@ func (h *hints) publish() {
 	p := &picture{machines: make(map[fleet.MachineID]plan.Machine, len(listed)), zones: plan.Zones{}, listed: make([]fleet.MachineID, len(listed)), drained: drained}
 	last, now := h.picture.Load(), time.Now()
 	for i := range listed {
-		listed[i].Drained = slices.Contains(drained, listed[i].ID)
+		listed[i].Drained = listed[i].Site().Among(drained)
 	}
 	p.maintenance = h.o.store.CachedSettings().Maintenance
 	markMaintained(listed, p.maintenance, now)
@@ -81,7 +81,7 @@ func (h *hints) pictureWith(drained []fleet.MachineID) *picture {
 	p.machines, p.zones, p.verdicts, p.drained = make(map[fleet.MachineID]plan.Machine, len(last.machines)), plan.Zones{}, new(sync.Map), drained
 	for _, id := range last.listed {
 		m := last.machines[id]
-		m.Drained = slices.Contains(drained, m.ID)
+		m.Drained = m.Site().Among(drained)
 		p.machines[m.ID] = m
 		p.zones.Add(m)
 	}

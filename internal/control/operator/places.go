@@ -37,10 +37,10 @@ func (h *hints) weigh(now time.Time, machines []plan.Machine) {
 		}
 	}
 	changed := h.judge.Weigh(now, h.o.id, fleet.Zone(h.o.Zones[h.o.id]), sites)
-	if v := h.judge.Verdict(); changed && v.Health == detect.Well {
+	if v := h.judge.Verdict(); changed && v.Health == detect.Well && len(v.Machines) == 0 {
 		slog.Info("every place is well again")
 	} else if changed {
-		slog.Warn("a place is not well", "health", v.Health, "zone", v.Zone, "racks", v.Racks, "view", h.judge.View(), "badEchoes", h.judge.BadEchoes())
+		slog.Warn("a place is not well", "health", v.Health, "zone", v.Zone, "racks", v.Racks, "machines", v.Machines, "view", h.judge.View(), "badEchoes", h.judge.BadEchoes())
 	}
 }
 
@@ -69,7 +69,7 @@ func (p *peers) sidelined() (ids []fleet.OperatorID) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	for id := range p.o.Peers {
-		if p.o.hints.inSickZone(id) && (id == p.o.id || time.Since(p.answered[id]) < rpc.LineSilence) {
+		if p.o.hints.inSickZone(id) && (id == p.o.id || time.Since(p.answered[id].at) < rpc.LineSilence) {
 			ids = append(ids, id)
 		}
 	}

@@ -27,6 +27,7 @@ func TestTheReplicasThatReachTheMostMachinesDoTheWork(t *testing.T) {
 		"op1": {api.Pulse{Able: true, CutOff: 1}, time.Now().Add(time.Hour)},
 		"op2": {api.Pulse{Able: true, CutOff: 4}, time.Now().Add(time.Hour)},
 	}}
+	p.answered = map[fleet.OperatorID]answer{"op1": {at: time.Now().Add(time.Hour)}, "op2": {at: time.Now().Add(time.Hour)}}
 	for cutOff, want := range map[int][]fleet.OperatorID{0: {"op0"}, 1: {"op0", "op1"}, 2: {"op1"}} {
 		alive, _ := p.recount(true, cutOff, func(fleet.OperatorID) bool { return false })
 		require.Equal(t, want, alive)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -25,11 +26,16 @@ func (o *Operator) keepStore(ctx context.Context) {
 		return
 	case <-o.store.Ready():
 	}
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	telling.Go(func() { o.tellSpecs(ctx) })
 	var names map[fleet.ClusterName]bool
 	for wait := ownRetry; ; wait = min(2*wait, ownEvery) {
 		_, err := within(ctx, ownEvery, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.ownStore(ctx) })
 		if err == nil {
-			_, err = within(ctx, ownEvery, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.store.ShareOverrides(ctx, "") })
+			_, err = within(ctx, ownEvery, func(ctx context.Context) (rpc.None, error) {
+				return rpc.None{}, errors.Join(o.store.ShareOverrides(ctx, ""), o.backups.NoteRevokedClients(ctx, o.Authority.Fleet(), o.store.CachedSettings().Revoked))
+			})
 			err = errors.Join(err, o.checkConditions(ctx))
 		}
 		if names == nil {
@@ -75,7 +81,10 @@ func (o *Operator) ownStore(ctx context.Context) error {
 	}
 	var clusters []fleet.Cluster
 	for r := range o.store.Each {
-		clusters = append(clusters, r.Cluster)
+		if r.Made == 0 { // no other counts, and one is enough
+			clusters = append(clusters, r.Cluster)
+			break
+		}
 	}
 	if !rebuilt && hasHadNoStore(settings, clusters) {
 		err = o.foundStore(ctx)
@@ -127,5 +136,9 @@ func (o *Operator) claimStore(ctx context.Context, reason string) (none rpc.None
 	}
 	by := rpc.Caller(ctx)
 	slog.Warn("asked to claim the backup store", "by", by, "reason", reason)
-	return none, o.backups.Claim(ctx, fmt.Sprintf("%s claimed it: %q", by, reason))
+	if err := o.backups.Claim(ctx, fmt.Sprintf("%s claimed it: %q", by, reason)); err != nil {
+		return none, err
+	}
+	o.store.ListChange(ctx, "", "claimed the backup store: "+reason)
+	return none, nil
 }

@@ -21,7 +21,10 @@ func (o *Operator) dropStraySeeds(ctx context.Context, c fleet.Cluster) {
 	defer cancel()
 	seeds, err := o.backups.List(ctx, backup.Cluster{Name: c.Spec.Name, UID: backup.Imported})
 	for _, seed := range strayAmong(seeds, c, time.Now()) {
-		err = errors.Join(err, o.backups.Delete(ctx, seed))
+		_, unused, unread := o.backups.Seeds(ctx, c.Spec.Name)
+		if err = errors.Join(err, unread); slices.Contains(unused, seed.Key) {
+			err = errors.Join(err, o.backups.Delete(ctx, seed))
+		}
 	}
 	if err != nil {
 		slog.Warn("the snapshot of an unfinished restore could not be deleted", "cluster", c.Spec.Name, "error", err)

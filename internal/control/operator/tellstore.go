@@ -9,13 +9,14 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/reconcile"
+	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
 )
 
 // tellStore copies a record to the backup store before it opens an override's generation (rule 16). The ledger may
 // still refuse the record, so the copy says only that the generation may have opened. Where the platform's own records
 // are in the ledger, a cluster's first generation is told too. So is the end of a dispute, since the store may have
-// snapshots of the copies that lost. No other recovery waits for the store.
+// snapshots of the copies that lost. So is an import, whose archive has no other base. No other recovery waits for the store.
 func (o *Operator) tellStore(ctx context.Context, tell reconcile.TellStore) error {
 	was, next := tell.Was.Cluster, toLedger(tell.Next)
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
@@ -26,20 +27,28 @@ func (o *Operator) tellStore(ctx context.Context, tell reconcile.TellStore) erro
 		}
 	}
 	_, unrecorded := o.Scheduler.(orchestrator.Unrecorded)
-	if !tell.Override && (!tell.First || !unrecorded) {
+	begins := (tell.Override || tell.First && next.Origin.Backup != nil) && backup.BeginsHistory(next.Cluster)
+	if !tell.Override && !begins && (!tell.First || !unrecorded) {
 		return nil
 	}
+	if tell.Override {
+		if err := o.store.ShareOverrides(ctx, was.Spec.Name); err != nil {
+			return fmt.Errorf("generation %d stays shut until the backup store has its record and its override: %w", next.Opened, err)
+		}
+		if err := o.awaitBridge(ctx, was); err != nil {
+			return fmt.Errorf("generation %d stays shut until the backup store has a base for its history: %w", next.Opened, err)
+		}
+	}
+	if begins {
+		if err := o.backups.PutBeginning(ctx, o.store.CopyOf(next)); err != nil {
+			o.bridges.retry(was)
+			return fmt.Errorf("generation %d stays shut until the backup store has its record: %w", next.Opened, err)
+		}
+	}
+	// This comes last, since a rebuild that finds it must take the override for opened.
 	if err := o.backups.PutRecordCopy(ctx, o.store.CopyOf(next)); err != nil {
+		o.bridges.retry(was)
 		return fmt.Errorf("generation %d stays shut until the backup store has its record: %w", next.Opened, err)
-	}
-	if !tell.Override {
-		return nil
-	}
-	if err := o.store.ShareOverrides(ctx, was.Spec.Name); err != nil {
-		return fmt.Errorf("generation %d stays shut until the backup store has its override: %w", next.Opened, err)
-	}
-	if err := o.awaitBridge(ctx, was); err != nil {
-		return fmt.Errorf("generation %d stays shut until the backup store has a base for its history: %w", next.Opened, err)
 	}
 	return nil
 }

@@ -15,9 +15,10 @@ const idleLooks = 512
 
 // recovering bounds the hot recoveries under way. With thousands at once each step takes so long that it is sent again,
 // and then looked at again, and they all end last. One that is not done after recoveryTurn goes on without its turn.
-var recovering = resource{Name: "recovery", Limit: 320}
+var recovering = resource{Name: "recovery", Limit: 384}
 
-const recoveryTurn = time.Second
+// recoveryTurn outlasts a recovery on an operator that is short of CPU, or the bound would give way just when it is needed.
+const recoveryTurn = 3 * time.Second
 
 // turns shares an operator's time among the clusters that want a look, in one queue by need.
 type turns struct {

@@ -20,8 +20,8 @@ func (o *Operator) unstallPaused(ctx context.Context) {
 		var looks errgroup.Group
 		looks.SetLimit(pausedAtOnce)
 		stalled := map[fleet.ClusterUID]bool{}
-		for r := range o.store.Each {
-			if o.pauseOf(r.Cluster) == nil || o.peers.owner(r.Spec.Name) != o.id || r.Phase != fleet.Open {
+		for r := range o.eachPaused {
+			if r.Phase != fleet.Open {
 				continue
 			}
 			if s := o.hints.survey(r.Cluster); s.Stalled && !s.Stricken() {

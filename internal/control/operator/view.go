@@ -37,6 +37,8 @@ func (v view) Listed() (time.Duration, bool)              { return v.o.inventory
 func (v view) Machine(id fleet.MachineID) plan.Machine    { return v.o.hints.machine(id) }
 func (v view) Patience() time.Duration                    { return v.o.hints.timing().Patience() }
 
+func (v view) Archiving(c *fleet.Cluster) plan.Archiving { return v.o.archiving(c) }
+
 func (v view) Sighting(on fleet.MachineID, id fleet.VolumeID) detect.Sighting {
 	return v.o.hints.sighting(on, id)
 }

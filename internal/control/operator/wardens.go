@@ -126,9 +126,10 @@ func (ws *wardens) count(ctx context.Context, list *warden.List) {
 // name replaces the wardens that have been silent for a whole lease, and forgets the sets that can mint no more.
 func (ws *wardens) name(ctx context.Context, sets fleet.WardenSets) {
 	var machines []warden.Candidate
+	drained := ws.o.store.CachedSettings().Drained
 	for id, m := range ws.o.hints.machines() {
 		away := m.Agent == "" || m.Silent && ws.o.hints.sighting(id, "").Age > ws.o.Lease
-		machines = append(machines, warden.Candidate{Warden: fleet.Warden{Machine: id, Agent: m.Agent}, Zone: m.Zone, Rack: m.Rack, Away: away})
+		machines = append(machines, warden.Candidate{Warden: fleet.Warden{Machine: id, Agent: m.Agent}, Zone: m.Zone, Rack: m.Rack, Away: away, Drained: slices.Contains(drained, id)})
 	}
 	var next fleet.WardenSets
 	ws.locked(func() { next = ws.handover.Retire(sets) })

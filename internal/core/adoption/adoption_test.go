@@ -70,3 +70,69 @@ func TestTurnsGoByPriorityAndThenByAge(t *testing.T) {
 	require.Equal(t, []Record{urgent, early}, Admit([]Record{late, early, urgent}, 2))
 	require.Empty(t, Admit([]Record{late}, -1))
 }
+
+// A later attempt acknowledges everything for the same seat, and the leader's heartbeats then speak of entries that this tap never got.
+func TestAHeartbeatCommitsOnlyWhatItsLeaderHasSent(t *testing.T) {
+	start := fleet.Position{Term: 3, Index: 10}
+	tap := TapAfter(start)
+	tap.Step(Append{Term: 5, After: &start, Entries: []Entry{{Position: fleet.Position{Term: 5, Index: 11}}}, Commit: 10})
+	tap.Step(Append{Term: 6, Commit: 11})
+	require.Empty(t, tap.Committed(10, 1<<20))
+
+	kept := []Entry{{Position: fleet.Position{Term: 3, Index: 11}}}
+	tap.Step(Append{Term: 6, After: &start, Entries: kept, Commit: 10})
+	tap.Step(Append{Term: 6, Commit: 11})
+	require.Equal(t, kept, tap.Committed(10, 1<<20))
+}
+
+// A first rebuild lost the abort, and the adoption went on to take votes. A second has brought the abort back.
+func TestAFinishedAbortIsTakenUpAgainAfterARebuildIfItsCopyIsStillThere(t *testing.T) {
+	r := Record{UID: "copy", Stage: Aborted, Made: true}
+	r.Doubt(7)
+	require.True(t, r.Idle(fleet.Cluster{}))
+	require.False(t, r.Idle(fleet.Cluster{UID: "copy"}))
+	r.Claim("op")
+	require.Equal(t, Inquire, Next(r, Seen{}).Action)
+}
+
+func TestACopyThatHasOpenedOutweighsTheRecord(t *testing.T) {
+	for _, stage := range []Stage{Copying, Following, Aborting} {
+		require.Equal(t, Concede, Next(Record{Stage: stage}, Seen{Copy: Opened}).Action, stage)
+	}
+}
+
+func TestACutoverThatIsCalledOffGivesItsVotesBack(t *testing.T) {
+	r := Record{Stage: Following, Cutover: true, Voting: true, Seats: []Seat{{}}}
+	require.Nil(t, r.CallOff(&fleet.Refusal{}))
+	require.Equal(t, StandDown, Next(r, Seen{}).Action)
+	r.Claim("op")
+	require.Equal(t, RemoveSeat, Next(r, Seen{Old: []Member{{Peers: []string{""}}}}).Action)
+	require.NotNil(t, (&Record{Stage: Opening}).CallOff(&fleet.Refusal{}))
+}
+
+func TestAMemberThatMayHaveForgottenACallCountsAsInUse(t *testing.T) {
+	type round = map[fleet.VolumeID]Usage
+	idle, busy, fresh, began := Usage{Answered: true}, Usage{Answered: true, InUse: true}, Usage{Answered: true, Fresh: true}, time.Now()
+	for name, later := range map[string][2]round{
+		"silent":    {{"a": {}, "b": idle}, {"a": {}, "b": idle}},
+		"restarted": {{"a": fresh, "b": idle}, {"a": idle, "b": idle}},
+		"replaced":  {{"c": fresh, "b": idle}, {"c": idle, "b": idle}},
+	} {
+		for first, inUse := range map[Usage]bool{busy: true, idle: false} {
+			var u Use
+			require.Equal(t, inUse, u.Hear(round{"a": first, "b": fresh}, began), name)
+			require.Equal(t, inUse, u.Hear(later[0], began.Add(time.Second)), name)
+			require.Equal(t, inUse, u.Hear(later[1], began.Add(UsedFor-time.Second)), name)
+			require.False(t, u.Hear(later[1], began.Add(UsedFor+time.Second)), name)
+		}
+	}
+	require.True(t, (&Use{Ever: true}).Hear(round{"a": fresh}, began), "the operator has restarted too")
+	require.False(t, (&Use{Ever: true}).Hear(round{"a": idle}, began))
+}
+
+func TestASeatThatTheLastReleaseNamedIsStillASeat(t *testing.T) {
+	r := Record{UID: "copy", Seats: []Seat{{URL: "port"}}}
+	for name, seats := range map[string]int{"requorum-seat-0": 1, "requorum-seat-0-copy": 1, "requorum-seat-0-other": 0} {
+		require.Len(t, r.Split([]Member{{Name: name, Peers: []string{"port"}}}).Seats, seats, name)
+	}
+}

@@ -22,7 +22,8 @@ type Mark struct {
 	After Link           `json:"after"`
 	Link  Link           `json:"link"`
 	At    fleet.Position `json:"at"`
-	// Opens ends the following.
+	// Opens ends the following. The copy's leader proposes it only after the link that it names, so any other mark voids one
+	// that is on its way. It is always applied, as in release ddde32ba, whose openings name none.
 	Opens bool `json:"opens,omitzero"`
 }
 

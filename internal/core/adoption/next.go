@@ -17,6 +17,7 @@ const (
 	Gapped           // the tap lacks its next entry
 	Behind
 	Current
+	Opened // its database has no note
 )
 
 // closeEnough is how many entries a copy can take in well under a second.
@@ -71,6 +72,10 @@ const (
 	GiveUp     Action = "giving up"
 	Finish     Action = "finishing"
 	Discard    Action = "deleting the copy"
+	Inquire    Action = "asking the copy whether it was cut over"
+	Concede    Action = "noting that it was cut over"
+	StandDown  Action = "giving the votes back"
+	Resume     Action = "resuming"
 )
 
 // Step is the one thing to do next.
@@ -83,14 +88,20 @@ type Step struct {
 // Next returns the step for the attempt that holds the record.
 func Next(r Record, seen Seen) Step {
 	switch {
-	case r.Stage == Opening || r.Stage == Adopted:
+	case r.Stage.Decided():
 		return Step{Action: Open}
+	case seen.Copy == Opened:
+		return Step{Action: Concede}
 	case r.Stage == Aborted:
 		return Step{Action: Discard}
+	case r.Doubted:
+		return inDoubt(seen)
 	case r.Stage != Aborting && r.Made && seen.Copy == Missing:
 		return Step{Action: GiveUp, Cause: fleet.Refuse(fleet.Mismatch, "its copy was deleted")}
-	case r.Stage == Aborting && len(r.Seats) == 0:
+	case r.Stage == Aborting && len(r.Seats) == 0 && !r.Voting:
 		return Step{Action: Finish}
+	case r.Stage == Following && !r.Cutover && r.Voting && len(r.OwnSeats()) > 0:
+		return Step{Action: StandDown}
 	case seen.Old == nil:
 		return Step{Action: AwaitOld}
 	}

@@ -28,7 +28,7 @@ func HeldUp(r Record, action Action, d time.Duration) Resort {
 	switch {
 	case r.Voting && action == AwaitOld && d > cutOffAfter:
 		return PassOn
-	case d <= Patience:
+	case d <= Patience, action == Inquire: // a copy that may have opened must not be given up
 		return TryAgain
 	case r.Stage == Following && r.Cutover:
 		return Postpone

@@ -27,6 +27,9 @@ const (
 // Undecided reports whether the adoption can still end either way.
 func (s Stage) Undecided() bool { return s == Copying || s == Following }
 
+// Decided reports whether the new cluster is the one that goes on.
+func (s Stage) Decided() bool { return s == Opening || s == Adopted }
+
 // Seated reports whether the old cluster may have seats that an operator must answer for.
 func (s Stage) Seated() bool { return s.Undecided() || s == Aborting }
 
@@ -43,6 +46,8 @@ type Source struct {
 	// User has root's rights. It is needed if auth is on, and Client is not such a user's.
 	User     string `json:"user,omitzero"`
 	Password string `json:"password,omitzero"`
+	// Logins let clients move whose only login is a certificate. Each is a certificate with its key: a user's, or the authority's that signs those.
+	Logins []string `json:"logins,omitzero"`
 }
 
 // Keys are the contents of PEM files.
@@ -85,6 +90,10 @@ type Record struct {
 	Stranded bool `json:"stranded,omitzero"`
 	// Made is set once the copy has a record of its own.
 	Made bool `json:"made,omitzero"`
+	// Rebuilt names the last rebuild of the ledger that the record went through. Doubted is set from then until
+	// it is known whether the cutover was made.
+	Rebuilt fleet.Revision `json:"rebuilt,omitzero"`
+	Doubted bool           `json:"doubted,omitzero"`
 
 	// Revision is the old cluster's last.
 	Revision fleet.Revision `json:"revision,omitzero"`
@@ -95,11 +104,16 @@ type Record struct {
 }
 
 // Claim begins an attempt. No earlier one can decide anything after it.
-func (r *Record) Claim(by fleet.OperatorID) { r.Attempt, r.Owner = r.Attempt+1, by }
+func (r *Record) Claim(by fleet.OperatorID) {
+	r.Attempt, r.Owner = r.Attempt+1, by
+	if r.Doubted && r.Stage == Aborted {
+		r.Stage = Aborting
+	}
+}
 
 // HeldBy reports whether an attempt, which began with that record, is still the latest.
 func (r Record) HeldBy(claimed Record) bool {
-	return r.UID == claimed.UID && r.Attempt == claimed.Attempt
+	return r.UID == claimed.UID && r.Rebuilt == claimed.Rebuilt && r.Attempt == claimed.Attempt
 }
 
 // Reserve puts the attempt's next seat on record. Earlier seats stay there, since the request for one
@@ -150,6 +164,16 @@ func (r *Record) PutOff(cause *fleet.Refusal) {
 	}
 }
 
+// CallOff takes the order of a cutover back, unless that has been decided.
+func (r *Record) CallOff(cause *fleet.Refusal) *fleet.Refusal {
+	if r.Stage.Decided() {
+		return fleet.Refuse(fleet.Mismatch, "%s has been cut over already", r.Spec.Name)
+	} else if r.Cutover {
+		r.PutOff(cause)
+	}
+	return nil
+}
+
 // Decide makes the copy the cluster, if the fence shows that it has every write. The tap must stay sealed
 // unless it is known that this was not written.
 func (r *Record) Decide(f Fence) *fleet.Refusal {
@@ -173,7 +197,7 @@ func (r *Record) Finish(history fleet.Revision) {
 		r.Stage, r.History = Adopted, history
 		r.Forget()
 	case Aborting:
-		r.Stage, r.Voting = Aborted, false
+		r.Stage, r.Voting, r.Doubted = Aborted, false, false
 	}
 }
 
@@ -182,10 +206,13 @@ func (r *Record) Forget() { r.Source, r.Owner = Source{Endpoints: r.Source.Endpo
 
 // Idle reports whether an operator has nothing to do. c is the record of the cluster of that name, or zero.
 func (r Record) Idle(c fleet.Cluster) bool {
-	return (r.Stage == Adopted || r.Stage == Aborted) && r.Owner == "" && !r.MayBeShut(c)
+	return (r.Stage == Adopted || r.Stage == Aborted) && r.Owner == "" && !r.MayBeShut(c) && (!r.Doubted || !r.Has(c))
 }
+
+// Has reports whether a cluster is the adoption's, and is not being deleted.
+func (r Record) Has(c fleet.Cluster) bool { return c.UID == r.UID && !c.Deleting }
 
 // MayBeShut reports whether an adopted cluster has since gone back in time, perhaps to before it opened.
 func (r Record) MayBeShut(c fleet.Cluster) bool {
-	return r.Stage == Adopted && c.UID == r.UID && !c.Deleting && c.History != r.History
+	return r.Stage == Adopted && r.Has(c) && c.History != r.History
 }

@@ -2,6 +2,7 @@ package adoption
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"requorum/internal/core/fleet"
@@ -32,22 +33,33 @@ type Held struct {
 // Membership is the old cluster's, split into its real members and the fleet's seats.
 type Membership struct {
 	Real []Member
-	// Seats are in the order in which they were added.
+	// Seats are in the order of their ranks.
 	Seats []Held
 }
 
-// Split tells the record's seats from the real members.
+// Split tells the record's seats from the real members. Release ddde32ba left the UID out of their names.
 func (r Record) Split(listed []Member) (m Membership) {
 	for _, one := range listed {
-		if i := slices.IndexFunc(r.Seats, func(s Seat) bool { return slices.Contains(one.Peers, s.URL) }); i >= 0 {
+		is := func(s Seat) bool {
+			return slices.Contains(one.Peers, s.URL) && slices.Contains([]string{"", r.SeatName(s.Rank), fmt.Sprint(SeatPrefix, s.Rank)}, one.Name)
+		}
+		if i := slices.IndexFunc(r.Seats, is); i >= 0 {
 			m.Seats = append(m.Seats, Held{one, r.Seats[i]})
 		} else {
 			m.Real = append(m.Real, one)
 		}
 	}
-	slices.SortFunc(m.Seats, func(a, b Held) int { return cmp.Or(cmp.Compare(a.Attempt, b.Attempt), cmp.Compare(a.Rank, b.Rank)) })
+	slices.SortFunc(m.Seats, func(a, b Held) int { return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Attempt, b.Attempt)) })
 	return m
 }
+
+// SeatPrefix begins the name under which the old cluster lists a seat.
+const SeatPrefix = "requorum-seat-"
+
+const seatNames = SeatPrefix + "%d-%s"
+
+// SeatName is given to a seat before it votes. So the old cluster itself says which votes are this adoption's, even if the record is lost.
+func (r Record) SeatName(rank int) string { return fmt.Sprintf(seatNames, rank, r.UID) }
 
 // Voters returns the real members that vote.
 func (m Membership) Voters() []Member {

@@ -50,6 +50,8 @@ type Tap struct {
 	bytes             int
 	commit, unsettled fleet.Index
 	sealed            bool
+	// matched is how far the leader of term has shown its log to be the same. Its own count is no proof, since a later attempt may answer for this seat too.
+	matched fleet.Index
 }
 
 // TapAfter returns a tap that asks for the entries after a committed one. The zero tap begins wherever the leader is.
@@ -69,9 +71,11 @@ func (t *Tap) Step(a Append) Answer {
 	if t.sealed || a.Term < t.term {
 		return Answer{}
 	}
-	t.term = a.Term
+	if a.Term > t.term {
+		t.term, t.matched = a.Term, 0
+	}
 	if a.After == nil {
-		t.commit = max(t.commit, min(a.Commit, t.last().Index))
+		t.commit = max(t.commit, min(a.Commit, t.matched, t.last().Index))
 		return Answer{Accepts: true}
 	}
 	switch after, last := *a.After, t.last(); {
@@ -88,7 +92,7 @@ func (t *Tap) Step(a Append) Answer {
 	for _, e := range a.Entries {
 		t.add(e)
 	}
-	t.commit = max(t.commit, min(a.Commit, a.End()))
+	t.commit, t.matched = max(t.commit, min(a.Commit, a.End())), max(t.matched, a.End())
 	return Answer{Accepts: true}
 }
 

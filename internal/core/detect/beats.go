@@ -24,6 +24,9 @@ const (
 	smallestRack, smallestZone = Turns, 2
 	// zoneBeaters is as many as a zone needs. Beyond that, a rack that is too small to be judged has none.
 	zoneBeaters = 2 * Turns
+	// beatingRacks bounds a zone's beats, and so what they cost an operator. Its other racks are missed by their reports,
+	// unless one in lagShare is at once.
+	beatingRacks, lagShare = 24, 20
 	// Machines fall silent at once if their last beats are within together.
 	together = 2 * Beat
 	// Where many machines are late each by itself, as on a starved host, those of a small place will be late together by chance.
@@ -83,7 +86,7 @@ func countHeads(beaters []*beater, now time.Time) (t headcount) {
 type listened struct {
 	place    fleet.Place
 	zone     fleet.Zone
-	machines []fleet.MachineID
+	machines []*entry
 	beaters  []*beater
 	// racks are a zone's.
 	racks []fleet.Place
@@ -94,6 +97,8 @@ type listened struct {
 type silence struct {
 	heard        time.Time
 	lasted, deaf time.Duration
+	// overdue is set once a rack with no beats has missed enough reports.
+	overdue bool
 	// foretold is set once Falling has had it, found once Listen has, and explained once Unjudged has.
 	foretold, found, explained bool
 }
@@ -103,12 +108,12 @@ func (j *Judge) chooseBeaters(now time.Time, racks map[fleet.Place]*rack) {
 	defer j.listening.Unlock()
 	if now.Sub(j.beats.chosen) >= Timeout || len(j.beats.from) == 0 {
 		j.beats.chosen = now
-		j.beats.choose(racks)
+		j.beats.choose(racks, j.entry)
 	}
 }
 
 // choose picks the beaters. Every operator picks the same, so that a machine wakes once for all of them.
-func (b *beats) choose(racks map[fleet.Place]*rack) {
+func (b *beats) choose(racks map[fleet.Place]*rack, entryOf func(fleet.MachineID) *entry) {
 	from, silences := b.from, map[fleet.Place]silence{}
 	for _, p := range b.places {
 		silences[p.place] = p.silence
@@ -131,12 +136,13 @@ func (b *beats) choose(racks map[fleet.Place]*rack) {
 			own = add(place, r.zone)
 		}
 		for _, site := range r.live {
-			own.machines = append(own.machines, site.Machine)
+			own.machines = append(own.machines, entryOf(site.Machine))
 		}
-		slices.Sort(own.machines)
+		slices.SortFunc(own.machines, func(m, n *entry) int { return cmp.Compare(m.id, n.id) })
+		beats := len(own.machines) >= smallestRack && len(zone.beaters) < beatingRacks*Turns
 		zone.machines, zone.racks = append(zone.machines, own.machines...), append(zone.racks, place)
-		for _, id := range own.machines[:min(Turns, len(own.machines))] {
-			if len(own.machines) >= smallestRack || len(zone.beaters) < zoneBeaters {
+		for _, m := range own.machines[:min(Turns, len(own.machines))] {
+			if id := m.id; beats || len(zone.beaters) < zoneBeaters {
 				next := cmp.Or(from[id], new(beater))
 				next.turn, b.from[id] = len(zone.beaters)%Turns, next
 				next.in = zone
@@ -180,13 +186,13 @@ func heardSince(beaters []*beater, t time.Time) (n int) {
 func (b *beats) advance(now time.Time) {
 	step := min(now.Sub(b.counted), longestStep)
 	b.counted = now
-	all := countHeads(b.all, now)
+	all, reportsLag := countHeads(b.all, now), b.reportsLag(now)
 	for _, p := range b.places {
 		own := countHeads(p.beaters, now)
 		switch others, onTime := all.living-own.living, all.onTime-own.onTime; {
 		case p.found: // the recoveries that follow make the judge hard of hearing
 			p.lasted += step
-		case onTime < smallestZone || 3*onTime < 2*others:
+		case onTime < smallestZone || 3*onTime < 2*others, reportsLag && len(p.beaters) == 0:
 			p.deaf += step
 		case 3*(all.faltering-own.faltering) > others && len(p.beaters) < zoneBeaters:
 			p.lasted += step / starvedFactor
@@ -202,20 +208,70 @@ func (b *beats) advance(now time.Time) {
 	}
 }
 
+// reportsLag reports whether so many racks have just missed their reports that the judge may be behind with them, though not with the beats.
+func (b *beats) reportsLag(now time.Time) bool {
+	racks, overdue := 0, 0
+	for _, p := range b.places {
+		if len(p.beaters) == 0 && now.Sub(p.heard) < Timeout {
+			racks, overdue = racks+1, overdue+count(p.overdue)
+		}
+	}
+	return overdue > max(1, racks/lagShare)
+}
+
 func (p *listened) hear(at, now time.Time) {
 	if at.After(p.heard) {
-		p.silence = silence{heard: at, lasted: min(p.lasted, now.Sub(at))}
+		p.silence = silence{heard: at, lasted: min(p.lasted, max(0, now.Sub(at)))}
 	}
 }
 
-// fellAtOnce reports whether the place's silence means anything. After a break in the judge's own network, each
-// connection comes back in its own time, so a place must then be heard again before it is judged.
-func (p *listened) fellAtOnce() bool {
+// hearReports lets any machine's report speak for the place. It says whether enough of them fell silent at once for that to mean
+// anything. A rack with no beats must first miss as many reports as it would have beaters, and wait is how long that takes.
+func (p *listened) hearReports(now time.Time, t Timing) (wait time.Duration, atOnce bool) {
+	ages := make([]time.Duration, 0, 64)
+	for _, m := range p.machines {
+		m.Lock()
+		heard := m.heard
+		m.Unlock()
+		p.hear(heard, now)
+		if len(p.beaters) == 0 {
+			ages = append(ages, now.Sub(heard))
+		}
+	}
+	if p.heard.IsZero() || len(p.beaters) > 0 {
+		return 0, !p.heard.IsZero() && p.beatersFellAtOnce()
+	}
+	silence := now.Sub(p.heard)
+	ages = slices.DeleteFunc(ages, func(age time.Duration) bool { return age-silence > t.longestGap() })
+	if len(ages) < smallestRack {
+		return t.longestGap(), false
+	}
+	slices.Sort(ages)
+	return t.longestGap() - (ages[len(ages)-smallestRack] - silence), true
+}
+
+// unremarkable is a silence that is not worth going through the place's reports for.
+func (p *listened) unremarkable(early time.Duration) time.Duration {
+	if len(p.beaters) == 0 {
+		return min(2*early, Beat)
+	}
+	return min(early, Beat)
+}
+
+func (p *listened) beatersFellAtOnce() bool {
 	least := smallestRack
 	if p.place.Level() == fleet.ZoneLevel {
 		least = min(max(len(p.beaters), smallestZone), smallestRack)
 	}
-	return p.deaf <= Slow && !p.heard.IsZero() && heardSince(p.beaters, p.heard.Add(-together)) >= least
+	return heardSince(p.beaters, p.heard.Add(-together)) >= least
+}
+
+func (p *listened) spare(until time.Time) {
+	for _, m := range p.machines {
+		m.Lock()
+		m.sparedUntil = until
+		m.Unlock()
+	}
 }
 
 // Listen counts the time, and returns the paths of the places that this judge finds silent, in order. It is due every ListenEvery.
@@ -223,29 +279,42 @@ func (j *Judge) Listen(now time.Time, suspectAfter time.Duration) (silent []stri
 	j.listening.Lock()
 	defer j.listening.Unlock()
 	j.beats.advance(now)
-	j.findings.own, j.findings.falling = nil, nil
+	j.findings.own, j.findings.falling, j.findings.hushed = nil, nil, false
 	early := min(suspectAfter, max(suspectAfter-AnswerWait-ListenEvery/2, punctual))
 	for _, p := range j.beats.places {
-		if age := now.Sub(p.heard); age < min(early, Beat) || age > suspectAfter+DownLife || len(p.machines) < smallestZone {
+		over := func() bool { return now.Sub(p.heard) > suspectAfter+DownLife }
+		j.findings.hushed = j.findings.hushed || len(p.beaters) > 1 && now.Sub(p.heard) > BeatEvery+ListenEvery/2 && !over()
+		if now.Sub(p.heard) < p.unremarkable(early) || over() && len(p.beaters) > 0 || len(p.machines) < smallestZone {
 			continue
 		}
-		for _, id := range p.machines { // most don't beat, and any one's report speaks for the place
-			m := j.entry(id)
-			m.Lock()
-			p.hear(m.heard, now)
-			m.sparedUntil = now.Add(min(suspectAfter-now.Sub(p.heard), Timeout))
-			m.Unlock()
-		}
-		if v := j.Verdict(); !p.fellAtOnce() || v.Health == Sick && v.Zone == p.zone { // lost packets hold beats up
+		wait, atOnce := p.hearReports(now, j.Timing())
+		if now.Sub(p.heard) < wait || over() {
 			continue
 		}
-		if p.lasted >= suspectAfter {
+		p.overdue = true
+		if len(p.beaters) == 0 {
+			wait += j.Allowance(now) // reports have lately been no clock to go by
+		}
+		p.spare(now.Add(min(suspectAfter-now.Sub(p.heard), Timeout)))
+		// Lost packets hold beats up. And after a break in the judge's own network, each connection comes back in
+		// its own time, so a place must then be heard again before it is judged.
+		if v := j.Verdict(); !atOnce || p.deaf > Slow || v.Health == Sick && v.Zone == p.zone {
+			continue
+		}
+		if p.lasted >= wait+suspectAfter {
 			p.found, j.findings.own = true, append(append(j.findings.own, p.place), p.racks...)
-		} else if p.lasted >= early && !p.foretold {
+		} else if p.lasted >= wait+early && !p.foretold {
 			p.foretold, j.findings.falling = true, append(append(j.findings.falling, p.place), p.racks...)
 		}
 	}
 	return pathsOf(j.findings.own)
+}
+
+// Hushed reports whether the last Listen found a place that has missed a beat, or worse. A verdict may follow.
+func (j *Judge) Hushed() bool {
+	j.listening.Lock()
+	defer j.listening.Unlock()
+	return j.findings.hushed || len(j.findings.own)+len(j.findings.falling) > 0
 }
 
 // Unjudged is a place that has been silent for a Timeout, of which the judge counted too little. It was Deaf while it heard too few others.
@@ -261,7 +330,7 @@ func (j *Judge) Unjudged(now time.Time, suspectAfter time.Duration) (all []Unjud
 	for _, p := range j.beats.places {
 		p.explained = p.explained || j.Down()[p.place]
 		// After a stall of the judge's own, every place seems silent until its beats have been read.
-		if !p.explained && !p.heard.IsZero() && p.lasted+p.deaf > punctual && now.Sub(p.heard) >= Timeout && p.lasted < min(suspectAfter, Timeout/2) {
+		if !p.explained && len(p.beaters) > 0 && !p.heard.IsZero() && p.lasted+p.deaf > punctual && now.Sub(p.heard) >= Timeout && p.lasted < min(suspectAfter, Timeout/2) {
 			p.explained, all = true, append(all, Unjudged{p.place, p.lasted, p.deaf})
 		}
 	}

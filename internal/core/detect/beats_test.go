@@ -24,8 +24,10 @@ type beating struct {
 	// stopped says whether a machine or an operator is, and cut whether an operator misses a machine that runs.
 	stopped func(name string) bool
 	cut     func(operator int, machine string) bool
-	// owed has the machines whose beat fell due while they were stopped.
-	owed map[fleet.MachineID]bool
+	// unread is set while the judges take no report.
+	unread bool
+	// owed has the machines whose beat fell due while they were stopped, and owes those whose report did.
+	owed, owes map[fleet.MachineID]bool
 }
 
 var operatorNames = [3]string{"z0op", "z1op", "z2op"}
@@ -37,7 +39,7 @@ func named(prefixes ...string) func(string) bool {
 }
 
 func newBeating(zones, racks, machines int) *beating {
-	f := &beating{now: time.Unix(1e9, 0), suspectAfter: fleet.DefaultSuspectAfter, stopped: named(), owed: map[fleet.MachineID]bool{}}
+	f := &beating{now: time.Unix(1e9, 0), suspectAfter: fleet.DefaultSuspectAfter, stopped: named(), owed: map[fleet.MachineID]bool{}, owes: map[fleet.MachineID]bool{}}
 	f.cut = func(int, string) bool { return false }
 	for i := range zones * racks * machines {
 		rack := fmt.Sprint(zone(i/machines/racks), "r", i/machines%racks)
@@ -65,6 +67,8 @@ func (f *beating) speak() {
 	}
 	for n, site := range f.sites {
 		beats, reports := slices.Contains(beats, site.Machine), f.due(Beat, time.Duration(n)*Beat/5)
+		reports = reports || f.owes[site.Machine]
+		f.owes[site.Machine] = reports && f.stopped(string(site.Machine))
 		for i, j := range f.judges {
 			if !beats && !reports || f.stopped(string(site.Machine)) || f.stopped(operatorNames[i]) || f.cut(i, string(site.Machine)) {
 				continue
@@ -72,7 +76,7 @@ func (f *beating) speak() {
 			if beats {
 				j.Beat(site.Machine, f.now)
 			}
-			if reports {
+			if reports && !f.unread {
 				j.Heard(site.Machine, f.now)
 			}
 		}
@@ -268,4 +272,40 @@ func TestALongSuspectAfterHoldsTheSlowPathBackToo(t *testing.T) {
 func TestTheBeatsGrowOnlyWithTheRacks(t *testing.T) {
 	require.Len(t, newBeating(3, 2, 9).judges[0].Beaters(), 3*2*Turns)
 	require.Len(t, newBeating(3, 9, 1).judges[0].Beaters(), 3*zoneBeaters)
+}
+
+func TestTheBeatsOfALargeFleetAreBounded(t *testing.T) {
+	f := newBeating(3, beatingRacks+6, 5)
+	require.Len(t, f.judges[0].Beaters(), 3*beatingRacks*Turns)
+	const quiet = "z1r9m"
+	require.False(t, slices.ContainsFunc(f.judges[0].Beaters(), func(b Beater) bool { return named(quiet)(string(b.Machine)) }))
+	for range 8 {
+		require.Empty(t, f.stall(100*time.Millisecond, quiet))
+	}
+	require.Empty(t, f.stall(Timeout, quiet+"0", quiet+"1", quiet+"2", quiet+"3"), "one machine still reports")
+	f.unread = true
+	require.Empty(t, f.stall(2*Beat), "the operators are behind with all reports")
+	f.unread = false
+	require.Empty(t, f.stall(remembered+Beat))
+
+	f.stopped = named(quiet)
+	fallen, took := f.pass(Timeout)
+	require.Equal(t, []string{"rack/z1/z1r9"}, fallen, "a rack with no beats is missed by its reports")
+	require.LessOrEqual(t, took, fleet.DefaultSuspectAfter+Beat)
+	f.pass(time.Millisecond)
+	f.requireFastVerdict(t, "rack/z0/z0r9", quiet, "z0")
+}
+
+func TestOnlyAnOperatorThatFellWithAPlaceIsDown(t *testing.T) {
+	rack, whole := Down{fleet.Site{Zone: "z0", Rack: "r0"}.RackPlace(): true}, Down{zone(0).Place(): true}
+	assert.True(t, rack.Took(Absence{Zone: "z0", Unheard: Beat}), "its zone's last rack is not waited for")
+	assert.True(t, rack.Took(Absence{Unheard: Beat}))
+	assert.True(t, whole.Took(Absence{Zone: "z0", Unheard: Beat, SinceVerdict: Beat, Agrees: true}))
+	assert.False(t, rack.Took(Absence{Zone: "z1", Unheard: Beat}), "it is elsewhere, and only busy")
+	assert.False(t, whole.Took(Absence{Unheard: Beat, Agrees: true}), "it has just spoken")
+	assert.False(t, rack.Took(Absence{Zone: "z0", Unheard: Beat, SinceVerdict: Beat}))
+
+	f := newBeating(3, 2, 3)
+	f.requireFastVerdict(t, "zone/z0", "z0")
+	assert.Equal(t, []fleet.OperatorID{"z1op"}, f.judges[2].Agreeing())
 }

@@ -17,12 +17,18 @@ const RepeatEvery, findingLife = Beat / 2, 2 * Beat
 // findings has the places that each operator finds silent.
 type findings struct {
 	own, falling []fleet.Place
+	hushed       bool
 	others       map[fleet.OperatorID]finding
 }
 
 type finding struct {
 	paths []string
 	at    time.Time
+}
+
+func (f finding) has(path string, now time.Time) bool {
+	_, found := slices.BinarySearch(f.paths, path)
+	return found && now.Sub(f.at) < findingLife
 }
 
 // Down has the racks and zones that are. It is replaced, never changed.
@@ -63,17 +69,20 @@ func (j *Judge) Agree(now time.Time, operators int) (fallen Down) {
 	if len(was)+len(j.findings.own) == 0 {
 		return nil
 	}
+	var agreeing []fleet.OperatorID
 	down, fallen := Down{}, Down{}
 	for _, place := range j.findings.own {
-		votes, path := 1, place.Path()
-		for _, other := range j.findings.others {
-			_, agrees := slices.BinarySearch(other.paths, path)
-			votes += count(agrees && now.Sub(other.at) < findingLife)
+		var voters []fleet.OperatorID
+		path := place.Path()
+		for id, other := range j.findings.others {
+			if other.has(path, now) {
+				voters = append(voters, id)
+			}
 		}
-		if votes < fleet.Majority(operators) {
+		if 1+len(voters) < fleet.Majority(operators) {
 			continue
 		}
-		down[place] = true
+		down[place], agreeing = true, append(agreeing, voters...)
 		if !was[place] {
 			fallen[place] = true
 		}
@@ -83,6 +92,8 @@ func (j *Judge) Agree(now time.Time, operators int) (fallen Down) {
 			j.miss(p, now)
 		}
 	}
+	slices.Sort(agreeing)
+	j.agreeing.Store(new(slices.Compact(agreeing)))
 	j.down.Store(&down)
 	return fallen
 }
@@ -90,31 +101,76 @@ func (j *Judge) Agree(now time.Time, operators int) (fallen Down) {
 func (j *Judge) miss(p *listened, now time.Time) {
 	j.sweeping.Lock()
 	defer j.sweeping.Unlock()
-	for _, id := range p.machines {
-		m := j.entry(id)
+	for _, m := range p.machines {
 		m.Lock()
 		m.missed, m.fell, m.skipUntil, m.sparedUntil = now, p.heard, time.Time{}, time.Time{}
 		m.Unlock()
 	}
 }
 
-// Of returns what a cluster's members are to be told.
-func (d Down) Of(c *fleet.Cluster, site func(fleet.MachineID) fleet.Site) (word message.Down) {
-	for _, m := range c.Members {
-		if d[site(m.Machine).RackPlace()] {
+// WordFor returns what a cluster's members are to be told, given which machines are down.
+func WordFor(c *fleet.Cluster, down func(fleet.MachineID) bool) (word message.Down) {
+	for i := range c.Members {
+		if m := &c.Members[i]; down(m.Machine) {
 			word.Members = append(word.Members, m.ID)
 		}
 	}
-	for _, m := range c.Mirrors {
-		if m.Of.Generation() == c.Generation && d[site(m.Keeper).RackPlace()] {
+	for i := range c.Mirrors {
+		if m := &c.Mirrors[i]; m.Of.Generation() == c.Generation && down(m.Keeper) {
 			word.Keepers = append(word.Keepers, m.Keeper)
 		}
 	}
 	return word
 }
 
-// OperatorDown reports whether an operator that has gone unheard for so long fell with a place, so long ago. It need not be
-// known to be in that place: it will do that it fell silent before the verdict. Later on, any operator may be too busy to answer.
-func OperatorDown(unheard, sinceVerdict time.Duration, inPlace bool) bool {
-	return unheard >= overdue && (inPlace || unheard-sinceVerdict >= overdue)
+// Of is WordFor the machines in these places.
+func (d Down) Of(c *fleet.Cluster, site func(fleet.MachineID) fleet.Site) message.Down {
+	return WordFor(c, func(id fleet.MachineID) bool { return d[site(id).RackPlace()] })
+}
+
+// Absence is what one operator knows of another's.
+type Absence struct {
+	// Zone is the other's, if that is known.
+	Zone fleet.Zone
+	// Unheard is how long it has not answered, and SinceVerdict how long ago a place last fell.
+	Unheard, SinceVerdict time.Duration
+	// Agrees is set if its own finding is part of the verdict.
+	Agrees bool
+}
+
+// Took reports whether the other operator fell with a place. Unless its whole zone did, it must have fallen silent before
+// the verdict and have had no part in it, since the work that a verdict brings can make any operator too busy to answer.
+func (d Down) Took(a Absence) bool {
+	if len(d) == 0 || a.Unheard < overdue {
+		return false
+	}
+	if a.Zone != "" && d[a.Zone.Place()] {
+		return true
+	}
+	return !a.Agrees && a.Unheard-a.SinceVerdict >= overdue && (a.Zone == "" || d.touches(a.Zone))
+}
+
+func (d Down) touches(zone fleet.Zone) bool {
+	for place := range d {
+		if place.IsRackOf(zone) {
+			return true
+		}
+	}
+	return false
+}
+
+// Agreeing returns the other operators that had a part in the verdict of the last Agree.
+func (j *Judge) Agreeing() []fleet.OperatorID { return *j.agreeing.Load() }
+
+// Witnesses returns the other operators that find all of those places silent.
+func (j *Judge) Witnesses(of Down, now time.Time) (ids []fleet.OperatorID) {
+	j.listening.Lock()
+	defer j.listening.Unlock()
+	paths := of.Paths()
+	for id, other := range j.findings.others {
+		if !slices.ContainsFunc(paths, func(path string) bool { return !other.has(path, now) }) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

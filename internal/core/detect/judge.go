@@ -40,6 +40,7 @@ type Judge struct {
 	beats     beats
 	findings  findings
 	down      atomic.Pointer[Down]
+	agreeing  atomic.Pointer[[]fleet.OperatorID]
 
 	// mu guards only the map. With one lock for all of its machines, a busy operator's goroutines
 	// queue behind whichever of them is waiting for a processor.
@@ -72,6 +73,7 @@ func NewJudge(t Timing, now time.Time) *Judge {
 	j.missed.Store(new(missed))
 	j.verdict.Store(new(Verdict))
 	j.down.Store(new(Down))
+	j.agreeing.Store(new([]fleet.OperatorID))
 	j.findings.others = map[fleet.OperatorID]finding{}
 	j.places.zones, j.places.others = map[fleet.Zone]*zonePaths{}, map[fleet.OperatorID]heardView{}
 	return j

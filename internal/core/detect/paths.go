@@ -23,6 +23,8 @@ const (
 	// A place is poor once it has had badRounds, and most of its sampled machines have had badEchoes each. One break,
 	// however long, spoils one echo of each machine.
 	badRounds, badEchoes = 3, 2
+	// Lost echoes are in a row if no good one, and fewer than rowRounds rounds, come between them.
+	rowRounds = 20
 	// A zone gives calmRate echoes in a round, and up to alertRate for the two rounds after a bad one.
 	calmRate, alertRate = 12, 500
 )
@@ -43,6 +45,8 @@ type View struct {
 	Poor []fleet.Zone `json:"poor,omitempty"`
 	// PoorRacks are in the zones that are not poor as a whole.
 	PoorRacks map[fleet.Zone][]fleet.Rack `json:"poorRacks,omitempty"`
+	// PoorMachines have a bad link of their own.
+	PoorMachines []fleet.MachineID `json:"poorMachines,omitempty"`
 }
 
 // tally counts the echoes of each round, the present one first.
@@ -51,6 +55,14 @@ type tally [roundsKept]struct{ all, bad int }
 func (t tally) bad() (n int) {
 	for _, round := range t {
 		n += round.bad
+	}
+	return n
+}
+
+// badRounds counts those in which one echo in share was bad.
+func (t tally) badRounds(share int) (n int) {
+	for _, round := range t {
+		n += count(round.bad > 0 && round.bad*share >= round.all)
 	}
 	return n
 }
@@ -67,6 +79,12 @@ func (t tally) clean() bool {
 type path struct {
 	site fleet.Site
 	tally
+	// lostInARow outlasts the tally. A machine that loses nearly all packets is tried only each time that it is heard again, and a dead one just once.
+	lostInARow int
+	// rounds counts those since it was first sampled, and lostIn is the last with a lost echo.
+	rounds, lostIn int
+	// onTrial is set if it is sampled only for its own sake, and says nothing of its rack or zone.
+	onTrial bool
 }
 
 type zonePaths struct {
@@ -80,11 +98,13 @@ type zonePaths struct {
 type paths struct {
 	to    map[fleet.MachineID]*path
 	zones map[fleet.Zone]*zonePaths
+	// tried lets the machines that were late take turns.
+	tried int
 }
 
 // sample chooses the machines. Each operator has its own order, so together they sample more.
 // One that is silent is passed over while its rack has others.
-func (ps *paths) sample(by fleet.OperatorID, racks map[fleet.Place]*rack) {
+func (ps *paths) sample(by fleet.OperatorID, racks map[fleet.Place]*rack, sick sickMachines) {
 	racksIn, to := map[fleet.Zone]int{}, map[fleet.MachineID]*path{}
 	for _, r := range racks {
 		racksIn[r.zone]++
@@ -101,16 +121,21 @@ func (ps *paths) sample(by fleet.OperatorID, racks map[fleet.Place]*rack) {
 		}
 		// Those that are sampled already come first, so that a rack's tallies outlast a change in it.
 		slices.SortStableFunc(sites, func(a, b fleet.Site) int {
-			return cmp.Compare(count(ps.to[b.Machine] != nil), count(ps.to[a.Machine] != nil))
+			return cmp.Compare(count(ps.speaksForRack(b.Machine)), count(ps.speaksForRack(a.Machine)))
 		})
 		sites = append(sites, r.silent...)
 		for _, site := range sites[:min(len(sites), max(perRack, (perZone-1)/racksIn[r.zone]+1))] {
 			to[site.Machine] = cmp.Or(ps.to[site.Machine], new(path))
-			to[site.Machine].site = site
+			to[site.Machine].site, to[site.Machine].onTrial = site, false
 			ps.zones[r.zone].sampled++
 		}
 	}
+	ps.tryLate(to, racks, sick)
 	ps.to = to
+}
+
+func (ps *paths) speaksForRack(id fleet.MachineID) bool {
+	return ps.to[id] != nil && !ps.to[id].onTrial
 }
 
 func count(yes bool) int {
@@ -134,6 +159,11 @@ func (ps *paths) take(id fleet.MachineID, e Echo) time.Duration {
 	if e.Lost || e.Took > zone.least+slowBy {
 		p.tally[0].bad++
 		zone.alert = 3
+	} else {
+		p.lostInARow = 0
+	}
+	if e.Lost {
+		p.lostInARow, p.lostIn = p.lostInARow+1, p.rounds
 	}
 	all := time.Duration(zone.sampled) * roundEvery
 	if zone.alert > 0 {
@@ -144,19 +174,22 @@ func (ps *paths) take(id fleet.MachineID, e Echo) time.Duration {
 
 // endRound returns the view that the kept rounds give, and begins another.
 func (ps *paths) endRound(from fleet.Zone) View {
-	in := map[fleet.Zone]map[fleet.Rack][]tally{}
+	view := View{From: from, PoorRacks: map[fleet.Zone][]fleet.Rack{}, PoorMachines: ps.poorMachines()}
+	in := map[fleet.Zone]map[fleet.Rack][]path{}
 	for _, p := range ps.to {
 		if in[p.site.Zone] == nil {
-			in[p.site.Zone] = map[fleet.Rack][]tally{}
+			in[p.site.Zone] = map[fleet.Rack][]path{}
 		}
-		if p.tally != (tally{}) {
-			in[p.site.Zone][p.site.Rack] = append(in[p.site.Zone][p.site.Rack], p.tally)
+		if !p.onTrial && (p.tally != (tally{}) || p.lostInARow >= badEchoes) {
+			in[p.site.Zone][p.site.Rack] = append(in[p.site.Zone][p.site.Rack], *p)
 		}
 		var next tally
 		copy(next[1:], p.tally[:])
-		p.tally = next
+		p.tally, p.rounds = next, p.rounds+1
+		if p.rounds-p.lostIn >= rowRounds {
+			p.lostInARow = 0
+		}
 	}
-	view := View{From: from, PoorRacks: map[fleet.Zone][]fleet.Rack{}}
 	for _, zone := range slices.Sorted(maps.Keys(in)) {
 		ps.zones[zone].alert = max(0, ps.zones[zone].alert-1)
 		measured := slices.Concat(slices.Collect(maps.Values(in[zone]))...)
@@ -186,7 +219,7 @@ func (ps *paths) clear(v Verdict) bool {
 
 // poorRacks returns none while the zone's other machines have bad echoes too, since the whole of it may be falling sick.
 // For the same reason a rack takes one more round.
-func poorRacks(zone map[fleet.Rack][]tally) (racks []fleet.Rack) {
+func poorRacks(zone map[fleet.Rack][]path) (racks []fleet.Rack) {
 	others, touched := 0, 0
 	for _, rack := range slices.Sorted(maps.Keys(zone)) {
 		if poor(zone[rack], badRounds+1) {
@@ -204,17 +237,14 @@ func poorRacks(zone map[fleet.Rack][]tally) (racks []fleet.Rack) {
 }
 
 // poor judges a place by the tallies of its machines, and how many bad rounds are enough.
-func poor(machines []tally, enough int) bool {
+func poor(machines []path, enough int) bool {
 	var sum tally
-	troubled, rounds := 0, 0
+	troubled, faltering := 0, 0
 	for _, t := range machines {
-		for i, round := range t {
+		for i, round := range t.tally {
 			sum[i].all, sum[i].bad = sum[i].all+round.all, sum[i].bad+round.bad
 		}
-		troubled += count(t.bad() >= badEchoes)
+		troubled, faltering = troubled+count(t.bad() >= badEchoes), faltering+count(t.lostInARow >= enough)
 	}
-	for _, round := range sum {
-		rounds += count(round.bad > 0 && round.bad*badShare >= round.all)
-	}
-	return 2*troubled > len(machines) && rounds >= enough
+	return 2*troubled > len(machines) && sum.badRounds(badShare) >= enough || 2*faltering > len(machines)
 }

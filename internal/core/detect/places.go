@@ -40,10 +40,15 @@ type Verdict struct {
 	Zone   fleet.Zone `json:"zone"`
 	// Racks is empty if the verdict is on the whole zone.
 	Racks []fleet.Rack `json:"racks,omitempty"`
+	// Machines are sick by themselves, wherever they are.
+	Machines []fleet.MachineID `json:"machines,omitempty"`
 }
 
 // Of returns the health of a machine's place.
 func (v Verdict) Of(s fleet.Site) Health {
+	if slices.Contains(v.Machines, s.Machine) {
+		return Sick
+	}
 	if s.Zone == v.Zone && (len(v.Racks) == 0 || slices.Contains(v.Racks, s.Rack)) {
 		return v.Health
 	}
@@ -51,7 +56,7 @@ func (v Verdict) Of(s fleet.Site) Health {
 }
 
 func (v Verdict) equal(w Verdict) bool {
-	return v.Health == w.Health && v.Zone == w.Zone && slices.Equal(v.Racks, w.Racks)
+	return v.Health == w.Health && v.Zone == w.Zone && slices.Equal(v.Racks, w.Racks) && slices.Equal(v.Machines, w.Machines)
 }
 
 // covers reports whether v says all that w does.
@@ -72,7 +77,8 @@ type places struct {
 	// lost has when each silent rack fell so.
 	lost map[fleet.Place]time.Time
 
-	verdict Verdict
+	machines sickMachines
+	verdict  Verdict
 	// upheld is when the verdict last had evidence, and hold is how long it outlasts that.
 	upheld time.Time
 	hold   time.Duration
@@ -89,6 +95,8 @@ type heardView struct {
 type rack struct {
 	zone         fleet.Zone
 	live, silent []fleet.Site
+	// late are those that have lately both missed a report and been heard.
+	late []fleet.MachineID
 	// heard is set if any of them reports in time, known if any ever did, and unsuspected if any is no worse than late.
 	heard, known, unsuspected bool
 }
@@ -142,14 +150,14 @@ func (j *Judge) Verdict() Verdict { return *j.verdict.Load() }
 // Weigh judges the racks and zones of those machines, for an operator in a zone, and reports whether the verdict
 // has changed. It is due every Beat, and when a machine falls silent.
 func (j *Judge) Weigh(now time.Time, self fleet.OperatorID, from fleet.Zone, sites []fleet.Site) (changed bool) {
-	racks := j.racksOf(sites)
+	racks := j.racksOf(now, sites)
 	j.chooseBeaters(now, racks)
 	j.placing.Lock()
 	defer j.placing.Unlock()
 	p := &j.places
 	if now.Sub(p.rounded) > roundEvery-Beat/2 {
 		p.own, p.rounded = p.endRound(from), now
-		p.sample(self, racks)
+		p.sample(self, racks, p.machines)
 	}
 	was, found := j.Verdict(), p.sick(now)
 	failing, sure := p.failing(now, racks)
@@ -161,15 +169,17 @@ func (j *Judge) Weigh(now time.Time, self fleet.OperatorID, from fleet.Zone, sit
 	if verdict.Health == Well {
 		verdict = failing // which is not held, if its rack is heard again
 	}
+	p.machines = p.machines.after(now, p.views(), &p.paths, verdict)
+	verdict.Machines = slices.Sorted(maps.Keys(p.machines))
 	j.verdict.Store(&verdict)
-	if verdict.Health == Sick && was.Health != Sick {
+	if verdict.Health == Sick && was.Health != Sick || len(verdict.Machines) > len(was.Machines) {
 		j.lateness.Store(new(lateness)) // it was the place's, and not this operator's
 	}
 	return !verdict.equal(was)
 }
 
 // racksOf also notes where each machine is.
-func (j *Judge) racksOf(sites []fleet.Site) map[fleet.Place]*rack {
+func (j *Judge) racksOf(now time.Time, sites []fleet.Site) map[fleet.Place]*rack {
 	racks := map[fleet.Place]*rack{}
 	for _, site := range sites {
 		r := racks[site.RackPlace()]
@@ -185,6 +195,9 @@ func (j *Judge) racksOf(sites []fleet.Site) map[fleet.Place]*rack {
 			r.silent = append(r.silent, site)
 		} else {
 			r.live = append(r.live, site)
+		}
+		if now.Sub(m.heard) < lateLately && now.Sub(m.missed) < lateLately {
+			r.late = append(r.late, site.Machine)
 		}
 		m.Unlock()
 	}
@@ -213,15 +226,20 @@ func (p *places) rule(now time.Time, found Verdict) {
 	}
 }
 
-// sick returns the place that the operators' views accuse, if there is just one.
-func (p *places) sick(now time.Time) Verdict {
-	maps.DeleteFunc(p.others, func(_ fleet.OperatorID, v heardView) bool { return now.Sub(v.at) > viewLife })
+// views has this judge's own first.
+func (p *places) views() []View {
 	views := []View{p.own}
 	for _, id := range slices.Sorted(maps.Keys(p.others)) {
 		views = append(views, p.others[id].View)
 	}
+	return views
+}
+
+// sick returns the place that the operators' views accuse, if there is just one.
+func (p *places) sick(now time.Time) Verdict {
+	maps.DeleteFunc(p.others, func(_ fleet.OperatorID, v heardView) bool { return now.Sub(v.at) > viewLife })
 	// From inside a sick zone, any other may look worst for a while.
-	views = slices.DeleteFunc(views, func(v View) bool { return p.verdict.Of(fleet.Site{Zone: v.From}) == Sick })
+	views := slices.DeleteFunc(p.views(), func(v View) bool { return p.verdict.Of(fleet.Site{Zone: v.From}) == Sick })
 	zones, mutual := accused(views), feud(views)
 	if mutual == "" {
 		p.mutualSince = time.Time{}

@@ -126,10 +126,10 @@ func TestAZoneThatLosesOrDelaysPacketsIsSickAndNoOtherIs(t *testing.T) {
 
 func TestNoPlaceIsBlamedUnlessTheOthersHearEachOther(t *testing.T) {
 	for name, lossy := range map[string]func(fleet.Zone, fleet.Site) bool{
-		"every way is bad":      func(fleet.Zone, fleet.Site) bool { return true },
-		"every zone is far":     func(from fleet.Zone, to fleet.Site) bool { return from != to.Zone },
-		"one operator's own is": func(from fleet.Zone, _ fleet.Site) bool { return from == "z0" },
-		"one machine's is":      func(_ fleet.Zone, to fleet.Site) bool { return to.Machine == "z0r1m1" },
+		"every way is bad":       func(fleet.Zone, fleet.Site) bool { return true },
+		"every zone is far":      func(from fleet.Zone, to fleet.Site) bool { return from != to.Zone },
+		"one operator's own is":  func(from fleet.Zone, _ fleet.Site) bool { return from == "z0" },
+		"one way to one machine": func(from fleet.Zone, to fleet.Site) bool { return from == "z1" && to.Machine == "z0r1m1" },
 	} {
 		for seed := range uint64(10) {
 			r := newRegion(3, seed)

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,13 +15,16 @@ const (
 	failedAfter = 2 * time.Minute
 	// retryAfter is how long a failure stops the others after its cluster is whole again. Its cause may have been its own.
 	retryAfter = 10 * time.Minute
+	// A member that has come back is followed for retryAfter more, since a release may crash only at its first periodic job.
+	// It has failed after all if it starts relapses more times. Once may be a reboot, or a new quota.
+	relapses = 2
 )
 
 // Rollout follows the restarts of members on a new release, by their reports alone. It begins with one, allows another
 // at once for each that comes back, and stops at a failure. The zero value has seen none.
 type Rollout struct {
 	restarts map[fleet.ClusterName][]restart
-	// returned counts those that have come back, since there were last none to follow.
+	// returned counts those that have come back, since there were last none to wait for.
 	returned int
 }
 
@@ -30,13 +34,18 @@ type restart struct {
 	// from and to are when it was first and last seen missing.
 	from, to time.Time
 	failed   bool
+	// back is set once it has served. first is its start counter then, and latest the highest since.
+	back          bool
+	first, latest fleet.Starts
 }
 
 // Review returns the rollout as of now. A cluster that is paused or being deleted holds up no other.
 func (r Rollout) Review(now time.Time, clusters []*fleet.Cluster, sight Sight) Rollout {
 	next := Rollout{restarts: map[fleet.ClusterName][]restart{}}
-	if len(r.restarts) > 0 {
-		next.returned = r.returned
+	for _, open := range r.restarts {
+		if slices.ContainsFunc(open, func(one restart) bool { return !one.back }) {
+			next.returned = r.returned
+		}
 	}
 	for _, c := range clusters {
 		if c.Deleting || c.Pause.Active(now) {
@@ -52,11 +61,9 @@ func (r Rollout) Review(now time.Time, clusters []*fleet.Cluster, sight Sight) R
 			if slices.ContainsFunc(open, func(waiting restart) bool { return waiting.volume == one.volume }) {
 				continue
 			}
-			switch one, returned, pending := one.follow(now, c, sight); {
-			case returned:
-				next.returned++
-			case pending:
-				open = append(open, one)
+			if followed, pending := one.follow(now, c, sight); pending {
+				open = append(open, followed)
+				next.returned += count(followed.back && !one.back)
 			}
 		}
 		if len(open) > 0 {
@@ -67,14 +74,18 @@ func (r Rollout) Review(now time.Time, clusters []*fleet.Cluster, sight Sight) R
 }
 
 // follow blames the release for nothing that a silent machine explains.
-func (r restart) follow(now time.Time, c *fleet.Cluster, sight Sight) (_ restart, returned, pending bool) {
+func (r restart) follow(now time.Time, c *fleet.Cluster, sight Sight) (_ restart, pending bool) {
+	if r.back {
+		return r.followReturned(now, c, sight)
+	}
 	m := c.Member(r.volume)
 	votes := m != nil && m.Role == fleet.Voter
 	if votes && sight(m.Machine, m.Volume).Serving {
-		return r, true, false
+		starts := sight(m.Machine, m.Volume).Floor.Starts
+		return restart{volume: r.volume, to: now, back: true, first: starts, latest: starts}, true
 	}
-	if s := SurveyOf(*c, sight); s.Serving+s.Silent >= c.Spec.Members {
-		return r, false, r.failed && now.Sub(r.to) < retryAfter
+	if accountedFor(c, sight) {
+		return r, r.failed && now.Sub(r.to) < retryAfter
 	}
 	// One that is replaced by choice is missed only for a moment.
 	givenUp := !r.from.IsZero() && (!votes || m.Evict != nil)
@@ -82,7 +93,27 @@ func (r restart) follow(now time.Time, c *fleet.Cluster, sight Sight) (_ restart
 		r.from = now
 	}
 	r.to, r.failed = now, r.failed || givenUp || now.Sub(r.from) >= failedAfter
-	return r, false, true
+	return r, true
+}
+
+// followReturned watches for crashes. A failure stands for as long as its cluster is short of a voter, like any other.
+func (r restart) followReturned(now time.Time, c *fleet.Cluster, sight Sight) (_ restart, pending bool) {
+	if m := c.Member(r.volume); m != nil {
+		if starts := sight(m.Machine, m.Volume).Floor.Starts; starts > r.latest {
+			r.first, r.latest, r.to = cmp.Or(r.first, starts), starts, now
+		}
+	}
+	r.failed = r.latest >= r.first+relapses
+	if r.failed && !accountedFor(c, sight) {
+		r.to = now
+	}
+	return r, now.Sub(r.to) < retryAfter
+}
+
+// accountedFor reports whether every voter that the cluster should have serves, or is on a silent machine.
+func accountedFor(c *fleet.Cluster, sight Sight) bool {
+	s := SurveyOf(*c, sight)
+	return s.Serving+s.Silent >= c.Spec.Members
 }
 
 // Allows is how many more clusters may restart a member now.

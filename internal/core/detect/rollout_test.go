@@ -80,3 +80,16 @@ func TestAMachineThatDiesStopsNoRollout(t *testing.T) {
 	u.allowsAfter(time.Second)
 	require.Equal(t, 1, u.allowsAfter(time.Hour))
 }
+
+func TestARolloutStopsAtAMemberThatKeepsCrashingAfterItHasServed(t *testing.T) {
+	u, seen := newUpgrade(), servingAnew
+	u.allowsAfter(0)
+	for _, allowed := range []int{2, 2, 0, 0} {
+		seen.Floor.Starts++
+		u.seen["a.1"] = seen
+		require.Equal(t, allowed, u.allowsAfter(time.Minute), "at start %d", seen.Floor.Starts)
+	}
+	require.Equal(t, []fleet.ClusterName{"a"}, u.Failed())
+	require.Zero(t, u.allowsAfter(retryAfter/2))
+	require.Equal(t, 2, u.allowsAfter(retryAfter/2))
+}

@@ -62,8 +62,10 @@ type Race struct {
 	Term  fleet.Term
 	// Follows is set while its Raft still names the old leader, and Stalled while it can save nothing.
 	Follows, Stalled bool
-	// Rival, unless it is zero, has asked for a pre-vote since the last advice.
+	// Rival, unless it is zero, has asked for a vote or a pre-vote since the last advice.
 	Self, Rival Candidate
+	// Split is set if both have voted for themselves in this term.
+	Split bool
 }
 
 // NewSuccession is for the voter with that rank among those that are left, counted from zero.
@@ -79,10 +81,14 @@ func (s *Succession) Next(r Race) Advice {
 	if s.campaigned {
 		tie = cmp.Compare(r.Self.ID, r.Rival.ID)
 	}
+	outdone := r.Rival.ID != 0 && cmp.Or(r.Rival.Last.Compare(r.Self.Last), tie) > 0
 	if r.Term != s.term {
 		s.term, s.due, s.round = r.Term, r.Since+s.round+2*s.turn, s.round*3/2
-	} else if r.Rival.ID != 0 && cmp.Or(r.Rival.Last.Compare(r.Self.Last), tie) > 0 {
+	} else if outdone {
 		s.due = max(s.due, r.Since+yieldFor+s.turn)
+	}
+	if r.Split && !outdone { // the other waits out its round
+		s.due = r.Since
 	}
 	campaign := r.Since >= s.due && !r.Stalled
 	if campaign { // it asks again, since the others refuse until they have had the word too

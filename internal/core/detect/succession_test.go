@@ -23,7 +23,7 @@ func TestWordThatAPeerIsDownNeedsTheVotersOwnEars(t *testing.T) {
 // firstCampaign returns when the voter next campaigns. It hears the rival once.
 func firstCampaign(s *Succession, race Race) time.Duration {
 	for ; !s.Next(race).Campaign && race.Since < Timeout; race.Since += SuccessionEvery {
-		race.Rival = Candidate{}
+		race.Rival, race.Split = Candidate{}, false
 	}
 	return race.Since
 }
@@ -45,5 +45,13 @@ func TestVotersCampaignInTurnAndMakeWayForAFitterOne(t *testing.T) {
 		s := NewSuccession(0, 0)
 		s.Next(Race{Self: self})
 		require.Equal(t, next, firstCampaign(s, Race{Self: self, Rival: rival}), "both have asked, and the other is %v", rival)
+	}
+}
+
+func TestAfterASplitVoteOnlyTheFitterCampaignsAtOnce(t *testing.T) {
+	for rival, next := range map[fleet.MemberID]time.Duration{1: firstRound, 3: 0} {
+		s, self := NewSuccession(0, 0), Candidate{ID: 2}
+		s.Next(Race{Self: self})
+		require.Equal(t, next, firstCampaign(s, Race{Self: self, Term: 1, Rival: Candidate{ID: rival}, Split: true}))
 	}
 }

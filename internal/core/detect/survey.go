@@ -34,7 +34,7 @@ type Survey struct {
 	// These are as in the leader's hint.
 	Unarchived, ArchiveGap bool
 	ArchivedAt             message.Stamp
-	// ArchiveOff is set if the agent of any serving voter archives nothing.
+	// ArchiveOff is set if the agent of any voter archives nothing.
 	ArchiveOff bool
 
 	Voters, Serving, Unknown int
@@ -47,7 +47,7 @@ type Survey struct {
 	// Barred is set if a voter answers no client because the copies differ.
 	Barred bool
 	// Ailing is set if the leader is slow, or a voter is sick, lags or has restarted unseen, or the record disagrees with the alarm
-	// or with the voters' bound on leases.
+	// or with the voters' bound on leases, or the cluster is full and could be given room.
 	Ailing bool
 	// Pressing is set if the cluster takes writes, and its clients wait for the operator all the same: its leader is slow
 	// or in a place that is not well, or a majority or a keeper is in a sick one.
@@ -55,6 +55,8 @@ type Survey struct {
 	// Rejoining is set if a member that ran through a hot recovery has yet to vote again, and Holding if it has yet
 	// to be added. It holds its clients' calls until then.
 	Rejoining, Holding bool
+	// Attaching is set if a mirror on a keeper that answers has yet to be put in force. Until then it covers nothing.
+	Attaching bool
 	// Mistuned is set if a voter runs with another tuning than the spec's, or should be defragmented.
 	Mistuned bool
 	// Outdated counts those that run an earlier program.
@@ -100,9 +102,10 @@ func (s Survey) Stricken() bool { return s.Absent > s.spare() || s.alarm && s.su
 // Urgent reports whether the cluster can't take writes without the operator.
 func (s Survey) Urgent() bool { return s.phase != fleet.Open || s.Stricken() || s.Stalled }
 
-// Presses reports whether a cluster that takes writes should be looked at now. Amid others' recoveries, only calls that are held are a reason.
+// Presses reports whether a cluster that takes writes should be looked at now. Amid others' recoveries, only calls that are held
+// and cover that is missing are reasons.
 func (s Survey) Presses(amidRecoveries bool) bool {
-	return s.Holding || (s.Pressing || s.Rejoining) && !amidRecoveries
+	return s.Holding || s.Attaching || (s.Pressing || s.Rejoining) && !amidRecoveries
 }
 
 // ExpectsAlarm reports whether a majority's machines have just gone quiet, and a voter runs elsewhere.
@@ -136,6 +139,7 @@ func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 		seen := sight(m.Machine, m.Volume)
 		ledFromUnwell, heirs = ledFromUnwell || seen.Leads && seen.Health != Well, heirs || seen.Serving && seen.Health == Well
 		s.countMachine(&seen)
+		s.ArchiveOff = s.ArchiveOff || seen.ArchiveOff
 		if seen.SeemsDead() || seen.Known && (!seen.Running || seen.Member != m.ID) {
 			s.Absent++
 		}
@@ -158,9 +162,8 @@ func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 		if !seen.Serving {
 			continue
 		}
-		s.ArchiveOff = s.ArchiveOff || seen.ArchiveOff
-		if seen.Unarchived {
-			s.Unarchived, s.ArchivedAt, s.ArchiveGap = true, seen.ArchivedAt, seen.ArchiveGap
+		if seen.Unarchived || seen.ArchiveGap {
+			s.Unarchived, s.ArchivedAt, s.ArchiveGap = seen.Unarchived, seen.ArchivedAt, seen.ArchiveGap
 		}
 		s.NoSpace, s.Tight = s.NoSpace || seen.NoSpace, s.Tight || seen.Tight
 		if seen.LeaseBound != 0 {
@@ -174,10 +177,11 @@ func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 			keeper := sight(m.Keeper, "")
 			s.keeperless = s.keeperless || keeper.State >= Suspect && slices.Contains(halted, m.Of.Volume)
 			s.Pressing = s.Pressing || keeper.Health == Sick
+			s.Attaching = s.Attaching || m.State == fleet.Attaching && keeper.State < Suspect
 		}
 	}
 	s.Pressing = s.Pressing || s.inSick > s.spare() || ledFromUnwell && heirs
-	s.Ailing = s.Ailing || s.Pressing || s.inSick > 0
+	s.Ailing = s.Ailing || s.Pressing || s.inSick > 0 || s.NoSpace && s.Mistuned
 	return s
 }
 

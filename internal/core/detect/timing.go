@@ -44,6 +44,9 @@ func (t Timing) skipped() time.Duration {
 	return 0
 }
 
+// longestGap is the most that a punctual machine leaves between two reports. News just before a beat puts off the next but one.
+func (t Timing) longestGap() time.Duration { return Beat + t.skipped()*5/4 }
+
 // LateAfter is how long after a report the next is missed.
 func (t Timing) LateAfter() time.Duration { return 2*Beat + t.skipped() }
 

@@ -12,7 +12,7 @@ import (
 // only an operator can mend, from a lost leader, which the survivors replace at once.
 
 // AskEvery spaces a voter's questions to another. A starved machine makes hundreds of leaders seem quiet
-// at once, and questions that cost more than the heartbeats would keep it starved (journal/cost-under-load.md).
+// at once, and questions that cost more than the heartbeats would keep it starved (journal/decisions/cost-under-load.md).
 const AskEvery = Beat
 
 // Rest is how long a voter whose leader is quiet may go before it takes advice again. alone is how long it has

@@ -28,6 +28,17 @@ func (s source) lacks() fleet.Index {
 	return s.log.Last.Index - s.tail[0].After.Index
 }
 
+// shortTail is as many entries as may have been on their way to one survivor when another had them.
+const shortTail = 32
+
+// lag is lacks, but for a short tail of a base that keeps running. That is relayed while the verdict is written, and so costs no time.
+func (s source) lag() fleet.Index {
+	if s.base.Running && s.lacks() <= shortTail {
+		return 0
+	}
+	return s.lacks()
+}
+
 // material is what a source can be made from.
 type material struct {
 	// bases have a database. logs are all the sealed logs, the bases' too.
@@ -77,7 +88,7 @@ func usable(c fleet.Case, w fleet.Witness) bool {
 }
 
 // sourceFor picks the best base for a history, or nil if none can be brought up to it. One that has not failed
-// comes first, then one that can keep running, then the one that lacks least, then the first listed.
+// comes first, then one that can keep running, then the one that lags least, then the first listed.
 // The backup store is a base with no volume, and comes before only those that have failed.
 func (m material) sourceFor(history Copy, mayRun bool) *source {
 	var best *source
@@ -88,7 +99,7 @@ func (m material) sourceFor(history Copy, mayRun bool) *source {
 		}
 		s.base.Running = mayRun && base.Running && staysIn(base, history)
 		if best == nil || cmp.Or(
-			cmp.Compare(base.Failed, best.base.Failed), cmp.Compare(rank(s.base.Running), rank(best.base.Running)), cmp.Compare(s.lacks(), best.lacks()),
+			cmp.Compare(base.Failed, best.base.Failed), cmp.Compare(rank(s.base.Running), rank(best.base.Running)), cmp.Compare(s.lag(), best.lag()),
 		) < 0 {
 			best = &s
 		}

@@ -51,6 +51,19 @@ func TestRule14AMovedVolumeIsOnlyADonorForARunningSurvivor(t *testing.T) {
 	require.False(t, o.Hot)
 }
 
+func TestTheFirstRunningSurvivorGoesOnUnlessItIsFarBehind(t *testing.T) {
+	behind := func(last int) fleet.Case {
+		return caseOf(witness(1, running), absent(2), witness(3, running, tail(at(1, last))))
+	}
+	o := Judge(behind(12)).Origin
+	require.Equal(t, volume(1), o.Source)
+	require.Equal(t, []fleet.Stretch{{Volume: volume(3), After: at(1, 10), Last: at(1, 12)}}, o.Tail)
+	require.Equal(t, volume(3), Judge(behind(11+shortTail)).Origin.Source)
+
+	earlier := fleet.Certificate{Rules: 8, Case: behind(12), Origin: fleet.Origin{Source: volume(3), Hot: true}}
+	require.Equal(t, volume(3), Judge(AsJudged(earlier)).Origin.Source)
+}
+
 func TestRule12WhichMirrorsCount(t *testing.T) {
 	changed := func(change func(*fleet.MirrorWitness)) fleet.MirrorWitness { m := mirrorOf(1); change(&m); return m }
 	require.NotNil(t, Judge(withMirrors(onlyThird(), mirrorOf(1))).Origin)

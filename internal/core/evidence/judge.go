@@ -174,7 +174,7 @@ func vet(c fleet.Case, w fleet.Witness) *fleet.Refusal {
 	case w.Gone:
 		return fleet.Refuse(fleet.Empty, "the storage system says that it is destroyed")
 	case w.Testimony == nil:
-		return fleet.Refuse(fleet.OutOfReach, "it has not testified")
+		return fleet.Refuse(fleet.OutOfReach, "it has not been read")
 	case w.Crashing:
 		return failureOf(w)
 	case w.Unsound:

@@ -9,7 +9,7 @@ import (
 // vetMirror returns why a mirror of the generation that last opened does not speak for its member, or nil (rule 12).
 func vetMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
 	if w.State != fleet.InForce {
-		return fleet.Refuse(fleet.Unchecked, "it is %s, so its member may have promised more", w.State)
+		return fleet.Refuse(fleet.Unchecked, "it is %s, so its member may have acknowledged more", w.State)
 	}
 	return soundMirror(c, w)
 }
@@ -36,7 +36,7 @@ func soundMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
 func identifyMirror(c fleet.Case, w fleet.MirrorWitness) *fleet.Refusal {
 	switch t := w.Testimony; {
 	case t == nil:
-		return fleet.Refuse(fleet.OutOfReach, "its keeper has not testified")
+		return fleet.Refuse(fleet.OutOfReach, "it has not been read")
 	case t.Fault != nil:
 		return t.Fault
 	case t.Disk == nil:

@@ -58,7 +58,7 @@ func Weigh(copies []Copy, reported fleet.Position) Weight {
 func weighAgainst(copies []Copy, committed fleet.Position, memberships []fleet.Membership) Weight {
 	w := Weight{Source: freshest(copies), Committed: committed, Memberships: memberships}
 	if w.Source == nil || len(memberships) == 0 {
-		w.Need, w.Why = 1, "no sound volume has testified"
+		w.Need, w.Why = 1, "no sound volume has been read"
 		return w
 	}
 	var have, of int

@@ -59,13 +59,13 @@ func Judge(c Case) Fence {
 	case c.Confirmed && clocksRun:
 		return Fence{Kind: Holds, Why: "the missing members are confirmed to be stopped"}
 	case c.Confirmed:
-		return Fence{Kind: AfterLease, Why: "the missing members are confirmed to be off, and where clocks may stop their leases are waited out too"}
+		return Fence{Kind: AfterLease, Why: "the missing members are confirmed to be off, and where clocks may stop their permission to serve is waited out too"}
 	case c.Rebuilt:
 		return Fence{Kind: NeedsWord, Why: "the ledger was rebuilt without reading every volume, so members that it does not know may be serving"}
 	case !clocksRun:
-		return Fence{Kind: NeedsWord, Why: "no majority can be sealed, and this fleet's clocks may stop, so a paused member would wake with its lease still good"}
+		return Fence{Kind: NeedsWord, Why: "no majority can be sealed, and this fleet's clocks may stop, so a paused member would wake and go on serving"}
 	case !c.anchorSealed():
-		return Fence{Kind: NeedsWord, Why: "no voter can be sealed, so the missing members could go on renewing each other's leases"}
+		return Fence{Kind: NeedsWord, Why: "no voter can be sealed, so the missing members could go on renewing each other's permission to serve"}
 	}
 	return ByWardens(c.Wardens)
 }
@@ -73,9 +73,9 @@ func Judge(c Case) Fence {
 // ByWardens is the fence of members that can't renew each other's leases, on machines whose clocks run.
 func ByWardens(inReach bool) Fence {
 	if !inReach {
-		return Fence{Kind: NeedsWord, Why: "too few of the wardens are in reach, so the others could go on minting leases for the missing members"}
+		return Fence{Kind: NeedsWord, Why: "too few agents are in reach, so the others could keep the missing members serving"}
 	}
-	return Fence{Kind: AfterLease, Why: "a voter is sealed and enough wardens are in reach, so the missing members can't renew their leases", Wardens: true}
+	return Fence{Kind: AfterLease, Why: "a voter is sealed and enough agents are in reach, so the missing members can't renew their permission to serve", Wardens: true}
 }
 
 // fencedBefore reports whether the cluster never opened, or a certificate has fenced the generation

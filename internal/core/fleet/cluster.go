@@ -80,7 +80,7 @@ type State struct {
 	Mirrors []Mirror `json:"mirrors,omitempty"`
 	// VotersChanged is an entry by which the last change of the voters had been applied.
 	VotersChanged Index `json:"votersChanged,omitempty"`
-	// Seats are the machines picked for the first members, until those are on record.
+	// Seats are the machines picked for the first members, of a new cluster or an inherited one, until those are on record.
 	Seats []MachineID `json:"seats,omitempty"`
 	// History numbers the history that the cluster is on, by the revision that it began at. Each override begins one above
 	// every earlier revision, and so does a cluster that reuses a name. The database has the number too. The first is zero.
@@ -90,7 +90,7 @@ type State struct {
 	// Unconverted is found only in records of release 9e8158b, until Convert.
 	Unconverted Revision `json:"headroom,omitempty"`
 	// Baseless is a generation whose source changed its database outside the log, until the backup store has a
-	// snapshot from then or later. No mirror that has had entries is destroyed meanwhile (rule 15).
+	// snapshot from then or later. No mirror that has had entries is destroyed meanwhile (rule 15). See also OwesLastWrites.
 	Baseless Generation `json:"baseless,omitempty"`
 	// FenceThrough is the last generation that an override or a rebuild gave up. No lease covers it (rule 11).
 	FenceThrough Generation `json:"fenceThrough,omitempty"`
@@ -128,6 +128,8 @@ type State struct {
 	Sighted Sighted `json:"sighted,omitzero"`
 	// Inherited is set while the record only stands for a cluster that another fleet left in the backup store.
 	Inherited bool `json:"inherited,omitzero"`
+	// Predecessor is the UID that it had there, if its clients keep their certificates.
+	Predecessor ClusterUID `json:"predecessor,omitzero"`
 	// Pause stops all work on the cluster.
 	Pause *Pause `json:"pause,omitempty"`
 	Recovery
@@ -246,6 +248,8 @@ type Retired struct {
 	Deleting bool `json:"deleting,omitempty"`
 	// Keep is set for a volume that an override gave up on, and may hold the lost writes, or that could not be compared.
 	Keep bool `json:"keep,omitempty"`
+	// Foreign is set if it held another cluster's data when it was detached.
+	Foreign bool `json:"foreign,omitempty"`
 	// Until is how long it stays, if it agrees with the members in all that a compaction has left to compare.
 	Until time.Time `json:"until,omitzero"`
 	// Differs is set if its copy is sound, and is not what the members have.
@@ -287,6 +291,8 @@ type Settings struct {
 	MarkedStores []string `json:"markedStores,omitempty"`
 	// DoubtedStores are those of which a rebuild could not tell that. Such a place is marked only once it shows a cluster.
 	DoubtedStores []string `json:"doubtedStores,omitzero"`
+	// LostFleet is the last whose authority was given to a restore.
+	LostFleet *LostFleet `json:"lostFleet,omitzero"`
 }
 
 // Identity returns what the member's volume must say of itself.
@@ -316,15 +322,15 @@ func (c Cluster) Clone() Cluster {
 func (c Cluster) Settled() bool {
 	unsettled := slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role != Voter || m.Evict != nil })
 	down := !c.DownSince.IsZero() && c.Dispute == "" // a dispute waits for a person, and needs no look
-	return c.Phase == Open && len(c.Members) == c.Spec.Members && !unsettled && c.Blocked == nil && !down && !c.Deleting
+	return c.Phase == Open && len(c.Members) == c.Spec.Members && !unsettled && c.Blocked == nil && c.Override == nil && !down && !c.Deleting
 }
 
-// WhyNoLastBackup says why the cluster is deleted without one, or is empty.
-func (c Cluster) WhyNoLastBackup() string {
+// WhyNoLastBackup says why the cluster is deleted without one, or is empty. One whose record is unproved may still serve.
+func (c Cluster) WhyNoLastBackup(serves bool) string {
 	switch {
 	case c.Deleting:
 		return "its deletion had begun already"
-	case c.Blocked != nil || c.Unproved != nil:
+	case !serves && (c.Blocked != nil || c.Unproved != nil):
 		return "it is blocked"
 	case c.Opened == 0:
 		return "it never opened"

@@ -32,3 +32,10 @@ func (c Cluster) RestoreArguments() string {
 // Succeed makes an inherited cluster this fleet's. It gets a UID of its own, so that the other fleet stays the only one
 // that has written under the old one, even if it runs after all.
 func (c *Cluster) Succeed(uid ClusterUID) { c.UID, c.Inherited = uid, false }
+
+// LostFleet lets the clients of inherited clusters keep their certificates. It has two of its own, in DER: that fleet's
+// authority, and the one by which that vouches for this fleet's.
+type LostFleet struct {
+	Authority []byte `json:"authority"`
+	Voucher   []byte `json:"voucher"`
+}

@@ -38,6 +38,18 @@ func (s State) LapsedInDoubt() bool {
 // Unopened reports whether the members on record are those of a generation that no client has seen.
 func (s State) Unopened() bool { return s.Seated() != s.Opened }
 
+// AwaitsOverride reports whether an override has been decided, and has yet to open.
+func (s State) AwaitsOverride() bool {
+	return s.Opened != 0 && s.Unopened() && s.Origin.Kind() == NewHistory
+}
+
+// Withdrew reports whether the generations that followed an override's have lapsed. One from before the cluster's
+// openings may have been given for a namesake.
+func (c Cluster) Withdrew(o Override) bool {
+	return o.Cluster == c.Spec.Name && len(c.Openings) > 0 && o.At.After(c.Openings[0].At) &&
+		slices.ContainsFunc(c.Lapsed, func(gap Gap) bool { return gap.After <= o.Generation && o.Generation+1 < gap.Before })
+}
+
 // GivenUp returns the record whose members an override leaves behind, while they may still be serving.
 func (c Cluster) GivenUp() (was Cluster, found bool) {
 	if c.Provisional != nil {

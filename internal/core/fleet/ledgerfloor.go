@@ -36,6 +36,36 @@ func (f LedgerFloor) Epoch() Epoch {
 	return Epoch(n)
 }
 
+// Rebuilds counts the times that a fleet's ledger was rebuilt. It ends the ID of each start, as the epoch leads it.
+type Rebuilds uint32
+
+// StartID returns the ID of a start that follows so many.
+func (n Rebuilds) StartID(random string) string {
+	if n == 0 {
+		return random
+	}
+	return fmt.Sprintf("%s+%d", random, n)
+}
+
+// Rebuilds is that of the ledger which gave the floor.
+func (f LedgerFloor) Rebuilds() Rebuilds {
+	_, digits, _ := strings.Cut(f.Start, "+")
+	n, err := strconv.ParseUint(digits, 10, 10)
+	if err != nil { // no ledger gave a larger count, which would use up the generations
+		return 0
+	}
+	return Rebuilds(n)
+}
+
+// RevisionsPerRebuild spaces the revisions at which rebuilt ledgers begin. No ledger writes so many.
+const RevisionsPerRebuild = 1_000_000_000
+
+// RebuiltSince reports whether the floor is from a ledger that was rebuilt after a revision. Epochs can't tell,
+// since the ledger that was replaced may begin a later one.
+func (f LedgerFloor) RebuiltSince(revision int64) bool {
+	return f.Revision/RevisionsPerRebuild > revision/RevisionsPerRebuild
+}
+
 // Compare orders floors by epoch, and then by revision.
 func (f LedgerFloor) Compare(other LedgerFloor) int {
 	return cmp.Or(cmp.Compare(f.Epoch(), other.Epoch()), cmp.Compare(f.Revision, other.Revision), cmp.Compare(f.Start, other.Start))
@@ -85,7 +115,7 @@ func (h LedgerHistory) startOf(revision int64) string {
 func (h LedgerHistory) Lacks(f LedgerFloor) string {
 	switch start := h.startOf(f.Revision); {
 	case f.Fleet != h.Fleet:
-	case f.Epoch() < h.Epoch(): // whatever a takeover left behind had never taken effect
+	case f.Epoch() < h.Epoch() && !f.RebuiltSince(h.Revision): // whatever a takeover left behind had never taken effect
 	case f.Epoch() > h.Epoch():
 		return fmt.Sprintf("generation %d has replaced it", f.Epoch())
 	case f.Revision > h.Revision:

@@ -47,12 +47,15 @@ type Mirror struct {
 
 // Bypass is a recovery that did not read a mirror. It is replaced, and never changed, since copies of a record share it.
 type Bypass struct {
-	// By began from the history Kept.
+	// By began from the history Kept. It is zero if that recovery had its majority without the mirror's member.
 	By   Generation `json:"by"`
 	Kept Log        `json:"kept"`
 	// Unsalvaged is set from when the mirror is found to have more, until a person has been given those writes.
 	Unsalvaged bool `json:"unsalvaged,omitempty"`
 }
+
+// WasNeeded reports whether a recovery that did not read it could have gone otherwise if it had.
+func (m Mirror) WasNeeded() bool { return m.Bypassed != nil && m.Bypassed.By != 0 }
 
 // Unsalvaged reports whether it holds writes that a recovery missed, and that no person has seen.
 func (m Mirror) Unsalvaged() bool { return m.Bypassed != nil && m.Bypassed.Unsalvaged }

@@ -20,6 +20,14 @@ func (c *Cluster) NoteOpening(now time.Time) {
 	c.Openings = append(slices.Clone(kept), OpenedAt{c.Generation, now})
 }
 
+// OpenedAfter returns the first generation after g whose opening is still on record.
+func (c Cluster) OpenedAfter(g Generation) Generation {
+	if i := slices.IndexFunc(c.Openings, func(o OpenedAt) bool { return o.Generation > g }); i >= 0 {
+		return c.Openings[i].Generation
+	}
+	return c.Opened
+}
+
 // GivenUpSince returns the generations of each history that an override ended after a time, as far as the openings show.
 func (c Cluster) GivenUpSince(since time.Time) (histories []Gap) {
 	var before Generation

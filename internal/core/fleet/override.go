@@ -48,6 +48,12 @@ func (o *Override) AwaitLeases(bound LeaseBound, ordered *time.Duration) (refusa
 	return refusal
 }
 
+// AsLapsed returns the override as the list has it once it has lapsed.
+func (o Override) AsLapsed() Override {
+	o.Outcome, o.Block.LostEntries, o.Block.LostRevisions = Lapsed, 0, 0
+	return o
+}
+
 // Same reports whether two records are of one decision, as an override and its later confirmation are.
 func (o Override) Same(other *Override) bool {
 	return other != nil && o.Cluster == other.Cluster && o.Generation == other.Generation && o.Plan == other.Plan

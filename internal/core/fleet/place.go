@@ -40,6 +40,9 @@ func (p Place) Path() string {
 	return string(p.level) + "/" + p.name
 }
 
+// IsRackOf reports whether it is one of a zone's racks.
+func (p Place) IsRackOf(z Zone) bool { return p.level == RackLevel && p.zone == z }
+
 // Is reports whether the text is the place's name or its path.
 func (p Place) Is(text string) bool { return text == p.name || text == p.Path() }
 
@@ -73,3 +76,13 @@ func (s Site) In(text string) bool {
 	places := s.Places()
 	return slices.ContainsFunc(places[:], func(p Place) bool { return p.Is(text) })
 }
+
+// Among reports whether a list of machines has this one. An entry may be the path of a zone or rack, and stands
+// for every machine that is ever there.
+func (s Site) Among(machines []MachineID) bool {
+	return len(machines) > 0 && (slices.Contains(machines, s.Machine) ||
+		slices.Contains(machines, s.Zone.Place().AllMachines()) || slices.Contains(machines, s.RackPlace().AllMachines()))
+}
+
+// AllMachines is that entry for a zone or rack. No machine has such a name, so an earlier release ignores it.
+func (p Place) AllMachines() MachineID { return MachineID(p.Path()) }

@@ -9,6 +9,10 @@ import (
 // them above any that the lost decisions used.
 const RebuildLeap = 1000
 
+// Above is a number that no generation or serial number has passed unless the ledger was rebuilt more than n times. Two rebuilds
+// may see the same volumes, and must not leap to the same number.
+func (n Rebuilds) Above() uint32 { return uint32(n) * 100 * RebuildLeap }
+
 // NextGeneration is the number that the cluster's next certificate takes.
 func (c Cluster) NextGeneration() Generation { return max(c.Generation+1, c.SkipTo) }
 
@@ -48,8 +52,11 @@ func (c Cluster) WasSkipped(g Generation) bool {
 
 // Tries counts the generations that were begun since the last one opened. Those that a rebuild skipped were not.
 func (c Cluster) Tries() (n int) {
+	void := slices.Concat(c.Skipped, []Gap(c.Lapsed))
 	for g := c.Opened + 1; g <= c.Generation; g++ {
-		if !c.WasSkipped(g) {
+		if i := slices.IndexFunc(void, func(gap Gap) bool { return gap.Has(g) }); i >= 0 {
+			g = void[i].Before - 1
+		} else {
 			n++
 		}
 	}

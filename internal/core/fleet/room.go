@@ -30,8 +30,8 @@ func (r Room) Ample() bool { return r.File <= r.Quota/10*9 }
 // HalfFree reports whether a defragmentation would gain much.
 func (r Room) HalfFree() bool { return r.File-r.Used >= max(r.File/2, leastGain) }
 
-// Bloated reports whether a defragmentation pays, given how long the file has been HalfFree. Near
-// the quota it pays at once, if it would give a fifth of that back.
+// Bloated reports whether a defragmentation pays, given how long the file has been HalfFree. Past
+// the 80% of the quota at which people are warned, it pays at once, if it would give a fifth of that back.
 func (r Room) Bloated(halfFreeFor time.Duration) bool {
-	return r.HalfFree() && halfFreeFor >= idleFor || !r.Ample() && r.File-r.Used >= r.Quota/5
+	return r.HalfFree() && halfFreeFor >= idleFor || r.Tight() && r.File-r.Used >= r.Quota/5
 }

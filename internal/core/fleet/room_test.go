@@ -24,3 +24,8 @@ func TestWhenADefragmentationPays(t *testing.T) {
 		require.Equal(t, c.want, Room{File: c.file * mib, Used: c.used * mib, Quota: 1000 * mib}.Bloated(c.halfFreeFor), name)
 	}
 }
+
+func TestAMemberThatIsListedAsNearItsQuotaIsDefragmentedAtOnce(t *testing.T) {
+	require.True(t, Room{File: 850 << 20, Used: 600 << 20, Quota: 1000 << 20}.Bloated(0))
+	require.False(t, Room{File: 790 << 20, Used: 500 << 20, Quota: 1000 << 20}.Bloated(0))
+}

@@ -34,6 +34,11 @@ func (c *Cluster) Close() { c.Phase = Closing }
 // CloseForOverride ends the generation, and records the override that the next one is to carry out.
 func (c *Cluster) CloseForOverride(o Override) {
 	c.Close()
+	c.NoteOverride(o)
+}
+
+// NoteOverride records an override, and leaves it to the planner to close the generation.
+func (c *Cluster) NoteOverride(o Override) {
 	c.Override = &o
 	if o.RevokeLeases > OrdinaryLease { // so that another override, before this wait has ended, waits as long
 		c.LeaseBound = c.LeaseBound.Covering(o.RevokeLeases)

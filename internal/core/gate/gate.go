@@ -31,6 +31,8 @@ type Gate struct {
 	// Rounds are numbered as they begin. These are the latest that has begun, that has succeeded,
 	// that a call has waited for, and that was begun for such calls.
 	begun, proved, wanted, barrier Round
+	// earlier are the barriers before that one, the latest first.
+	earlier [Overlapping - 1]Round
 	// void is the last that began before a freeze.
 	void Round
 }

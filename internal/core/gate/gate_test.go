@@ -63,6 +63,24 @@ func TestOneBarrierAnswersAllWhoWait(t *testing.T) {
 	noBarrier(t, g, first)
 }
 
+func TestAFewBarriersOverlap(t *testing.T) {
+	g := leased(t)
+	overlaps := func() bool {
+		_, begun := g.Overlap()
+		return begun
+	}
+	var needs []Round
+	for i := range Overlapping + 1 {
+		require.False(t, overlaps(), "no call lacks a barrier")
+		needs = append(needs, g.Arrive())
+		require.False(t, g.Ask(needs[i]))
+		require.Equal(t, i < Overlapping, overlaps())
+	}
+	g.Applied(needs[0], inTerm)
+	require.False(t, g.Ask(needs[1]), "it arrived after the first began")
+	require.True(t, overlaps(), "there is room again")
+}
+
 func TestAnOverdueBarrierIsReplacedOnceAndStillCounts(t *testing.T) {
 	g := leased(t)
 	need := g.Arrive()

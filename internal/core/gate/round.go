@@ -11,7 +11,15 @@ const (
 	RetryEvery = 150 * time.Millisecond
 	// longestRetry bounds RetryAfter.
 	longestRetry = time.Second
+	// Overlapping is how many barriers may be under way, besides those that replace overdue ones.
+	Overlapping = 4
+	// leastStagger keeps barriers from overlapping where they are too quick for that to repay its work.
+	leastStagger = time.Millisecond
 )
+
+// Stagger is how long after a barrier the next may begin beside it, if the last one took so long. With no such
+// wait, the first calls of a burst would take one each, and all the others would wait for those to end.
+func Stagger(took time.Duration) time.Duration { return max(leastStagger, took/Overlapping) }
 
 // RetryAfter is when a barrier is overdue, if the one before it took so long, or has so far. A cluster
 // that is slow would otherwise be given more entries the slower it got.
@@ -43,7 +51,10 @@ func (g *Gate) Applied(r Round, t Terms) {
 }
 
 // Freeze voids every round so far. None counts in another generation.
-func (g *Gate) Freeze() { g.void, g.proved, g.barrier = g.begun, 0, 0 }
+func (g *Gate) Freeze() {
+	g.void, g.proved, g.barrier = g.begun, 0, 0
+	clear(g.earlier[:])
+}
 
 // Ask reports whether the round that a call needs, or a later one, has succeeded. If not, a barrier is wanted.
 func (g *Gate) Ask(need Round) bool {
@@ -61,9 +72,26 @@ func (g *Gate) Barrier(overdue Round) (r Round, begun bool) {
 	if g.wanted <= g.proved || g.barrier > g.proved && g.barrier != overdue {
 		return 0, false
 	}
+	return g.beginBarrier(), true
+}
+
+// Overlap begins a round for the calls that came too late for the barriers under way, unless there are too many of those.
+func (g *Gate) Overlap() (r Round, begun bool) {
+	if g.wanted <= max(g.proved, g.barrier) || g.earlier[len(g.earlier)-1] > g.proved {
+		return 0, false
+	}
+	return g.beginBarrier(), true
+}
+
+func (g *Gate) beginBarrier() Round {
+	copy(g.earlier[1:], g.earlier[:])
+	g.earlier[0] = g.barrier
 	g.barrier = g.Begin()
-	return g.barrier, true
+	return g.barrier
 }
 
 // Abandon forgets the calls that waited, and their barrier. The next to ask gets a new one at once.
-func (g *Gate) Abandon() { g.wanted, g.barrier = 0, 0 }
+func (g *Gate) Abandon() {
+	g.wanted, g.barrier = 0, 0
+	clear(g.earlier[:])
+}

@@ -91,7 +91,7 @@ type RewriteRequest struct {
 	Origin fleet.Origin `json:"origin"`
 	// PeerURL is the source's own.
 	PeerURL string `json:"peerURL,omitempty"`
-	// KeepFrom asks a source to keep the entries after this index, so that others can join warm.
+	// KeepFrom asks for the entries after this index to be kept, for the archive and for those who join warm.
 	KeepFrom fleet.Index `json:"keepFrom,omitempty"`
 	// Shared is the index up to which the data of a warm rewrite is known to have Origin's history. A
 	// later commit is refused with fleet.Diverged unless Origin.Log still has that very entry.

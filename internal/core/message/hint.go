@@ -28,12 +28,12 @@ type VolumeHint struct {
 	OutOfMirror bool `json:"outOfMirror,omitempty"`
 	// Unarchived is set while the member leads, and its log is not reaching the backup store.
 	Unarchived bool `json:"unarchived,omitempty"`
-	// With it, ArchivedAt is since when at least, and ArchiveGap says that only a snapshot can end it.
+	// ArchiveGap is set as soon as its agent finds one. With either, ArchivedAt is when the store last had all.
 	ArchivedAt Stamp `json:"archivedAt,omitempty"`
 	ArchiveGap bool  `json:"archiveGap,omitempty"`
 	// ArchiveOff is set if this agent archives no log at all.
 	ArchiveOff bool `json:"archiveOff,omitempty"`
-	// Archived is the last entry that this agent has put in the store, unless the log is Unarchived.
+	// Archived is the last entry that this agent has seen the store reach with no gap.
 	Archived fleet.Index `json:"archived,omitzero"`
 	// Serving is set if the member answers its agent, is a voter, and has a leader and a lease. Its
 	// gate is then open, unless it is Barred because the copies differ.
@@ -55,8 +55,9 @@ type VolumeHint struct {
 	Latency time.Duration `json:"latency,omitempty"`
 	Lagging bool          `json:"lagging,omitempty"`
 	Tuning  fleet.Tuning  `json:"tuning,omitzero"`
-	// LeaseBound is as in MemberState.
-	LeaseBound time.Duration `json:"leaseBound,omitzero"`
+	// CertificateEnds and LeaseBound are as in MemberState.
+	CertificateEnds Stamp         `json:"certificateEnds,omitzero"`
+	LeaseBound      time.Duration `json:"leaseBound,omitzero"`
 }
 
 // Identity is whose data the volume holds.

@@ -31,6 +31,8 @@ type MemberState struct {
 	// Tight is set while its database nears its quota, and Bloated while a defragmentation pays.
 	Tight   bool `json:"tight,omitempty"`
 	Bloated bool `json:"bloated,omitempty"`
+	// CertificateEnds is set while a client of the tenant uses one that ends soon.
+	CertificateEnds Stamp `json:"certificateEnds,omitzero"`
 	// Defragmenting is set from when it sees its clients off for one until it takes them again.
 	Defragmenting bool `json:"defragmenting,omitempty"`
 	// NoSpace is set while etcd's NOSPACE alarm is raised.
@@ -78,7 +80,7 @@ type MemberState struct {
 }
 
 // ProposeRequest is refused with NotLeader, Mismatch (the membership is not Proposal.From), Busy
-// (an earlier change is not applied) or Behind (Proposal.CaughtUp did not catch up in a second or two).
+// (an earlier change is not applied) or Behind (Proposal.CaughtUp, or the voters that a removal would leave, did not catch up in a second or two).
 type ProposeRequest struct {
 	Identity fleet.Identity `json:"identity"`
 	Proposal fleet.Proposal `json:"proposal"`

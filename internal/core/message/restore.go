@@ -13,6 +13,10 @@ type ReconstructRequest struct {
 	As fleet.ClusterName `json:"as"`
 	// Began is a base that no listing of the store shows. The operator sets it.
 	Began *fleet.Backup `json:"began,omitzero"`
+	// Through, if set, is the last entry to replay, in place of To. The operator sets it.
+	Through fleet.Position `json:"through,omitzero"`
+	// BeginsHere is set if the cluster's first member is to be on this machine, which then need not download the result.
+	BeginsHere bool `json:"beginsHere,omitzero"`
 }
 
 // RestoreRequest makes a new cluster if it has As, and otherwise is an override.
@@ -20,6 +24,8 @@ type RestoreRequest struct {
 	ReconstructRequest
 	Reason           string `json:"reason,omitempty"`
 	ConfirmedStopped bool   `json:"confirmedStopped,omitempty"`
+	// Latest asks for all that the cluster is known to have had, in place of To.
+	Latest bool `json:"latest,omitzero"`
 	// RevokeLeases is as in OverrideRequest.
 	RevokeLeases *time.Duration `json:"revokeLeases,omitzero"`
 }
@@ -35,4 +41,10 @@ type Restorable struct {
 	Eras []fleet.Era `json:"eras"`
 	// Unread names a backup whose record can't be read, so that the store may have more.
 	Unread string `json:"unread,omitempty"`
+	// End is the last entry that can be restored.
+	End fleet.Position `json:"end,omitzero"`
+	// Missing says what the store shows past that, and can't restore.
+	Missing string `json:"missing,omitempty"`
+	// Choices are the stored clusters that an inherited one may stand for, if a person must say which.
+	Choices []fleet.ClusterUID `json:"choices,omitempty"`
 }

@@ -41,6 +41,10 @@ type Summary struct {
 	Exposed []string `json:"exposed,omitempty"`
 	// LastDown is when its latest outage ended, or began if it has not. Only a Status has it.
 	LastDown time.Time `json:"lastDown,omitzero"`
+	// CertificateEnds is set while a client uses one that ends soon. Only a Status has it.
+	CertificateEnds time.Time `json:"certificateEnds,omitzero"`
+	// Maintained is set while it is Degraded only by a place that is in maintenance.
+	Maintained bool `json:"maintained,omitempty"`
 	// Labels are its spec's. Only a Status has them.
 	Labels fleet.Labels `json:"labels,omitempty"`
 	// Outdated counts the voters that have yet to be restarted after an upgrade.
@@ -66,6 +70,8 @@ type Summary struct {
 type Assessment struct {
 	Summary Summary       `json:"summary"`
 	Record  fleet.Cluster `json:"record"`
+	// NewDispute is one that this look found, and that the record lacks.
+	NewDispute string `json:"newDispute,omitzero"`
 	// Verdict is none, repair, recover or blocked.
 	Verdict string `json:"verdict"`
 	// Conclusion is one sentence; for a cluster that waits, it says what for.

@@ -1,6 +1,10 @@
 package mirror
 
-import "requorum/internal/core/fleet"
+import (
+	"cmp"
+
+	"requorum/internal/core/fleet"
+)
 
 // Hello is a keeper's answer to a new connection: what it holds, and where it should begin if that is no use.
 type Hello struct {
@@ -24,6 +28,12 @@ func (s State) Align(theirs Hello) Save {
 // in flight. It may have forgotten a seal too, so the member does not align it again.
 func (s State) Forgot(theirs Hello, held fleet.Position) bool {
 	return theirs.Log.Last != held && theirs.Log.Last != s.Log.Last
+}
+
+// ForgotFloor is Forgot for a member that is starting, and knows only its floor. With none it asks for the volume's commit,
+// and may so give up a mirror that lacks only the saves in flight. A keeper refuses an empty mirror by itself.
+func (s State) ForgotFloor(theirs Hello, floor fleet.Index) bool {
+	return theirs.Log.Last.Index != 0 && theirs.Log.Last.Index < cmp.Or(floor, s.Hard.Commit)
 }
 
 // Outrun reports whether a mirror has more than the volume of a member that is starting. That may be a save which

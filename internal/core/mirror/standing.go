@@ -24,11 +24,37 @@ type Standing struct {
 	From fleet.Index `json:"from,omitempty"`
 	// Spare lets it drop the entries up to this one.
 	Spare fleet.Index `json:"spare,omitempty"`
+	// Unarchived is how many of those, from the last one back, the store may lack. They stay while there is room.
+	Unarchived fleet.Index `json:"unarchived,omitzero"`
+	// Others are the members whose floors give Spare, and Agents are where to ask for those while there is no ledger.
+	Others []fleet.FloorKey `json:"others,omitzero"`
+	Agents []string         `json:"agents,omitzero"`
 }
 
 // Admits reports whether a keeper may answer for a live mirror, given whether it has that intact. One that
 // was in force is never made anew: its seal may have gone with it, and the record may be an old one.
 func (s Standing) Admits(intact bool) bool { return intact || !s.InForce }
+
+// ArchivedThrough returns the standing of a mirror whose cluster's archive ends at an entry.
+func (s Standing) ArchivedThrough(end fleet.Index) Standing {
+	s.Unarchived = s.Spare - min(s.Spare, end)
+	return s
+}
+
+// Raised returns the standing by later floors of the same members. One that has left since only keeps more.
+func (s Standing) Raised(floors fleet.Floors) Standing {
+	archived := s.Drops(false)
+	s.Spare = max(s.Spare, spare(s.Others, floors))
+	return s.ArchivedThrough(archived)
+}
+
+// Drops returns the last entry that a keeper drops. One that is short of room does not wait for the archive.
+func (s Standing) Drops(short bool) fleet.Index {
+	if short {
+		return s.Spare
+	}
+	return s.Spare - s.Unarchived
+}
 
 // Judge gives a mirror's standing at a keeper. The record must have been read after the keeper asked.
 // Floors may be old, which only keeps more.
@@ -42,22 +68,33 @@ func Judge(c fleet.Cluster, floors fleet.Floors, keeper fleet.MachineID, ref Ref
 	case !m.Awaited() || m.Of.Generation() != c.Generation || c.Phase == fleet.Closing:
 		return Standing{}
 	}
-	spare := spare(c, floors, m.Of)
-	from := max(m.From, spare)
+	var others []fleet.FloorKey
+	for _, other := range c.Members {
+		if other.Volume != m.Of.Volume {
+			others = append(others, c.Identity(other).FloorKey())
+		}
+	}
+	spare := spare(others, floors)
+	from := m.From
+	if !isLoneVoter(c, m.Of.Volume) { // whose learners are no reason to begin after the archive's end
+		from = max(from, spare)
+	}
 	if o := c.Origin; (o.Backup != nil || o.Kind() == fleet.NewHistory) && (c.Phase == fleet.Opening || m.From <= o.End().Index) {
 		from = min(from, o.End().Index) // nothing is archived yet, so it must reach back to the base in the store, or the old mirrors
 	}
-	return Standing{Live: true, InForce: m.State == fleet.InForce, From: from, Spare: spare}
+	return Standing{Live: true, InForce: m.State == fleet.InForce, From: from, Spare: spare, Others: others}
+}
+
+func isLoneVoter(c fleet.Cluster, v fleet.VolumeID) bool {
+	return !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Role == fleet.Voter && m.Volume != v })
 }
 
 // spare is the last entry that every other member's floor has (rule 15). A member with no floor in
 // this generation may be an old volume that needs all the rest, and with no other member that holds too.
-func spare(c fleet.Cluster, floors fleet.Floors, of fleet.Identity) fleet.Index {
+func spare(members []fleet.FloorKey, floors fleet.Floors) fleet.Index {
 	var others []fleet.Index
-	for _, m := range c.Members {
-		if m.Volume != of.Volume {
-			others = append(others, floors[c.Identity(m).FloorKey()].Commit.Index)
-		}
+	for _, m := range members {
+		others = append(others, floors[m].Commit.Index)
 	}
 	if len(others) == 0 {
 		return 0

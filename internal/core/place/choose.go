@@ -19,6 +19,7 @@ type Site struct {
 	Machines  []scheduling.Machine
 	Operators fleet.OperatorZones
 	Store     bool
+	Drained   []fleet.MachineID
 }
 
 // Ideal returns the set that the site would have if every holder answered.
@@ -46,9 +47,38 @@ func (s Set) Without(gone func(Holder) bool) Set {
 	return left
 }
 
-// choose counts zones. A site with too few counts racks, and one with too few of those counts machines.
+// Gone picks the silent holders, but none in an operator's zone while every operator answers. To drop a zone helps a takeover,
+// which is then not near. And it has a price: the zone can't be added again while two of the other places are away.
+func (s Site) Gone(silent func(Holder) bool) func(Holder) bool {
+	attended := map[fleet.Zone]bool{}
+	for id, zone := range s.Operators {
+		if silent(Holder{Operator: id}) {
+			return silent
+		}
+		attended[fleet.Zone(zone)] = true
+	}
+	return func(holder Holder) bool {
+		return silent(holder) && !slices.ContainsFunc(s.Machines, func(m scheduling.Machine) bool { return m.ID == holder.Machine && attended[m.Zone] })
+	}
+}
+
+// choose passes over drained machines, which may soon be gone, unless their zone or the site would then have too few.
 func (s Site) choose(now Set, fit func(Holder) bool) Set {
-	zones := s.zones(now)
+	zones, staying := s.zones(now), map[fleet.Zone][]scheduling.Machine{}
+	for zone, machines := range zones {
+		staying[zone] = slices.DeleteFunc(slices.Clone(machines), func(m scheduling.Machine) bool { return slices.Contains(s.Drained, m.ID) })
+		if len(holdersOf(staying[zone], fit)) == 0 {
+			staying[zone] = machines
+		}
+	}
+	if set := s.group(staying, fit); set != nil {
+		return set
+	}
+	return s.group(zones, fit)
+}
+
+// group counts zones. A site with too few counts racks, and one with too few of those counts machines.
+func (s Site) group(zones map[fleet.Zone][]scheduling.Machine, fit func(Holder) bool) Set {
 	var chosen []scheduling.Machine
 	for _, machines := range zones {
 		chosen = append(chosen, holdersOf(machines, fit)...)

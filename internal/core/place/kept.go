@@ -1,6 +1,10 @@
 package place
 
-import "requorum/internal/core/fleet"
+import (
+	"maps"
+
+	"requorum/internal/core/fleet"
+)
 
 // Kept is what one holder has synced.
 type Kept struct {
@@ -11,6 +15,9 @@ type Kept struct {
 	Sealed fleet.Epoch `json:"sealed,omitzero"`
 	// Note is the View that came with the floor, in a form that only operators can read or make.
 	Note []byte `json:"note,omitzero"`
+	// Restarted is drawn when the holder reads all this from its disk, which may be an old copy. It is never stored,
+	// and is empty once a ledger has admitted the holder again.
+	Restarted string `json:"restarted,omitzero"`
 }
 
 // Blank reports whether the holder has never had a floor, or has lost it. It may have lost a seal too.
@@ -20,7 +27,8 @@ func (k Kept) Blank() bool { return k.Floor == fleet.LedgerFloor{} }
 type Offer struct {
 	History fleet.LedgerHistory `json:"history"`
 	Note    []byte              `json:"note,omitzero"`
-	// Admits is the ID of a holder that was seen to be blank, before a read which showed that the ledger had not been taken over.
+	// Admits is the ID of a blank holder, or the Restarted of another. That was seen before a read which showed that the
+	// ledger had not been taken over, and the history is from after that read.
 	Admits string `json:"admits,omitzero"`
 }
 
@@ -32,6 +40,9 @@ func (k Kept) Take(o Offer) Kept {
 	}
 	if floor != k.Floor || k.Note == nil {
 		k.Floor, k.Sealed, k.Note = floor, floor.Epoch(), o.Note
+	}
+	if o.Admits == k.Restarted {
+		k.Restarted = ""
 	}
 	return k
 }
@@ -52,4 +63,10 @@ func (r Replies) Floors() Floors {
 		floors[holder] = k.Floor
 	}
 	return floors
+}
+
+func (r Replies) without(holder Holder) Replies {
+	others := maps.Clone(r)
+	delete(others, holder)
+	return others
 }

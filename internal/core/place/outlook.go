@@ -6,6 +6,8 @@ type Outlook struct {
 	Answers, TakesOver bool
 	// Lacks are the places for want of which it would make no decision.
 	Lacks []Name
+	// Fragile is set if it goes on, but would wait if those that live were to restart.
+	Fragile bool
 }
 
 // Foresee applies rules 17 and 19 to the holders that live. quorum says whether most voters do.
@@ -20,9 +22,22 @@ func (v View) Foresee(lives func(Holder) bool, quorum bool) Outlook {
 		}
 	}
 	o := Outlook{Answers: quorum && v.Stands(replies, v.History.Revision), Lacks: v.Places.Away(v.History, replies.Floors())}
+	restarted := Replies{}
+	for holder, k := range replies {
+		if holder != TheStore {
+			k.Restarted = "with the site"
+		}
+		restarted[holder] = k
+	}
 	if quorum || heirs == 0 {
+		o.Fragile = o.Answers && len(o.Lacks) == 0 && len(v.Unread(restarted))+len(v.Away(restarted)) > 0
 		return o
 	}
-	unread := v.Places.CouldHold(func(holder Holder) bool { return !lives(holder) || !v.canSeal(holder) })
-	return Outlook{Answers: len(unread) == 0, TakesOver: len(unread) == 0, Lacks: unread}
+	unread := func(r Replies) []Name {
+		return v.Places.CouldHold(func(holder Holder) bool { return r[holder].Blank() || !v.canSeal(holder) })
+	}
+	if lacks := unread(replies); len(lacks) > 0 {
+		return Outlook{Lacks: lacks}
+	}
+	return Outlook{Answers: true, TakesOver: true, Fragile: len(v.lacking(restarted, unread)) > 0}
 }

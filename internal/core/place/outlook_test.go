@@ -12,13 +12,15 @@ import (
 
 func TestWhatTheLedgerOutlives(t *testing.T) {
 	heirs := map[fleet.OperatorID]string{"op0": "x", "op1": "y", "op2": "z"}
-	takesOver := Outlook{Answers: true, TakesOver: true}
+	takesOver := Outlook{Answers: true, TakesOver: true, Fragile: true}
 	for _, c := range []struct {
 		machines, dead string
 		heirs          Heirs
 		want           Outlook
 	}{
-		{"a1 b1 c1", "a1 op0 store", Heirs{IDs: heirs, Store: true}, Outlook{Answers: true}},
+		{"a1 b1 c1", "a1 op0 store", Heirs{IDs: heirs, Store: true}, Outlook{Answers: true, Fragile: true}},
+		{"a1 b1 c1", "a1 op0", Heirs{IDs: heirs, Store: true}, Outlook{Answers: true}},
+		{"a1 b1 b2 b3", "a1 op0 op2", Heirs{IDs: heirs, Store: true}, Outlook{Answers: true, TakesOver: true}},
 		{"a1 b1 c1", "a1 op0 op1", Heirs{IDs: heirs, Store: true}, takesOver},
 		{"a1 b1 c1", "op0 op1 store", Heirs{IDs: heirs, Store: true}, takesOver},
 		{"a1 b1 c1", "a1 b1 op0 op1", Heirs{IDs: heirs, Store: true}, Outlook{Lacks: []Name{"zone a", "zone b"}}},

@@ -151,9 +151,12 @@ func (r Record) Held(h fleet.LedgerHistory, floors Floors) int64 {
 // held a decision there. With none it is confirmed. The history must have been read after the floors.
 // Both sets count, since a change may have been lost and the old set have gone on.
 func (r Record) Unread(h fleet.LedgerHistory, floors Floors) []Name {
-	// A holder with no floor does not vouch, since each had one when it was named and so has lost it.
-	doubtful := func(holder Holder) bool { return h.Shared(floors[holder]) == 0 || h.Lacks(floors[holder]) != "" }
-	return r.CouldHold(doubtful)
+	return r.CouldHold(doubtfulOf(h, floors))
+}
+
+// doubtfulOf picks the holders that don't vouch for a history. One with no floor has lost it, since each had one when it was named.
+func doubtfulOf(h fleet.LedgerHistory, floors Floors) func(Holder) bool {
+	return func(holder Holder) bool { return h.Shared(floors[holder]) == 0 || h.Lacks(floors[holder]) != "" }
 }
 
 // CouldHold returns the places in which some holders could have held a decision by themselves, if there are any.
@@ -188,6 +191,11 @@ func (r Record) Away(h fleet.LedgerHistory, answering Floors) (names []Name) {
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// Needs reports whether a holder is in a set in which those that stay could hold nothing, not even a change of the set.
+func (r Record) Needs(holder Holder, stays func(Holder) bool) bool {
+	return slices.ContainsFunc([]Set{r.Now, r.Was}, func(s Set) bool { return s.Has(holder) && !s.enough(stays) })
 }
 
 // Thin reports whether one more place that falls silent would stop decisions, or one has already.

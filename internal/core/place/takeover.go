@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 type Heirs struct {
 	// IDs has each operator's Kept.ID. An operator that was replaced, and wakes, is not among them.
 	IDs map[fleet.OperatorID]string `json:"ids"`
-	// Store is set once the backup store is written in a way that can be sealed. It is never cleared.
+	// Store is set while the backup store is written in a way that can be sealed.
 	Store bool `json:"store,omitzero"`
 	// Since is the revision at which the record was written.
 	Since int64 `json:"-"`
@@ -28,11 +29,45 @@ func (h Heirs) Holders() (all []Holder) {
 	return all
 }
 
+// NoDisk is an heir's ID while none of its disks counts.
+const NoDisk = "none"
+
+// Next returns the ID to give an heir that answers with a disk. held is how far two places have the ledger. They must first hear
+// that its last disk no longer counts. Otherwise both could speak for its place, one to the ledger and one to a survivor.
+func (h Heirs) Next(name fleet.OperatorID, disk string, held int64) string {
+	if was := h.IDs[name]; was == "" || was == disk || was == NoDisk && held >= h.Since {
+		return disk
+	}
+	return NoDisk
+}
+
+// WithoutStore returns the next record on the way to one with some IDs, and a store that can no longer be sealed. Nobody
+// is an heir until the other places have heard that. Otherwise a survivor could count on a seal that the ledger would not see.
+func (h Heirs) WithoutStore(ids map[fleet.OperatorID]string, held int64) Heirs {
+	switch {
+	case !h.Store || len(h.IDs) == 0 && h.Since <= held:
+		return Heirs{IDs: ids}
+	case len(h.IDs) > 0 && !maps.Equal(ids, h.IDs):
+		return Heirs{IDs: ids, Store: true}
+	}
+	return Heirs{Store: true}
+}
+
 // View is all that holders' replies are judged by, as the ledger had it at one revision.
 type View struct {
 	History fleet.LedgerHistory
 	Places  Record
 	Heirs   Heirs
+}
+
+// withoutStrangers leaves out each operator whose disk is not the one that the ledger names.
+func (v View) withoutStrangers(replies Replies) Replies {
+	for name, id := range v.Heirs.IDs {
+		if k, heard := replies[Holder{Operator: name}]; heard && k.ID != id {
+			replies = replies.without(Holder{Operator: name})
+		}
+	}
+	return replies
 }
 
 func (v View) canSeal(holder Holder) bool { return holder != TheStore || v.Heirs.Store }
@@ -46,13 +81,17 @@ func (v View) Settled(replies Replies, held int64) int64 {
 // WithHeirs returns the revision that every heir has. New heirs count only once the places know of them, or
 // one that they replaced could still take over.
 func (v View) WithHeirs(replies Replies, held int64) int64 {
+	return v.least(replies, func(r Replies) int64 { return v.withHeirs(r, held) })
+}
+
+func (v View) withHeirs(replies Replies, held int64) int64 {
 	if held < v.Heirs.Since {
 		return 0
 	}
 	revision := v.History.Revision
-	for name, id := range v.Heirs.IDs {
-		k := replies[Holder{Operator: name}]
-		if k.ID != id || k.Floor.Epoch() != v.History.Epoch() {
+	for name := range v.Heirs.IDs {
+		k, heard := replies[Holder{Operator: name}]
+		if !heard || k.Floor.Epoch() != v.History.Epoch() {
 			return 0
 		}
 		revision = min(revision, v.History.Shared(k.Floor))
@@ -65,7 +104,9 @@ func (v View) WithHeirs(replies Replies, held int64) int64 {
 func (v View) Stands(replies Replies, held int64) bool {
 	unsealed := maps.Clone(replies)
 	maps.DeleteFunc(unsealed, func(_ Holder, k Kept) bool { return k.Sealed > v.History.Epoch() })
-	return len(v.Places.Now) == 0 || v.WithHeirs(unsealed, held) > 0 || v.Places.both(having(v.History, unsealed.Floors(), 1))
+	return len(v.Places.Now) == 0 || !slices.ContainsFunc(v.doubts(unsealed), func(r Replies) bool {
+		return v.withHeirs(r, held) == 0 && !v.Places.both(having(v.History, r.Floors(), 1))
+	})
 }
 
 // both reports whether some holders are enough in each set.
@@ -89,6 +130,10 @@ func Confirmed(granted, second Replies) Replies {
 	maps.DeleteFunc(kept, func(holder Holder, k Kept) bool {
 		return k.ID != granted[holder].ID || k.Sealed != granted[holder].Sealed
 	})
+	for holder, k := range kept { // one that has been admitted since may still have granted the epoch twice
+		k.Restarted = cmp.Or(k.Restarted, granted[holder].Restarted)
+		kept[holder] = k
+	}
 	return kept
 }
 
@@ -122,7 +167,10 @@ func (c Claim) Judge() *Obstacle {
 	if len(v.Places.Now) == 0 || doubtful(own) || c.Replies[own].ID != v.Heirs.IDs[c.Self] {
 		return &Obstacle{NoHeir: true}
 	}
-	if unread := v.Places.CouldHold(doubtful); len(unread) > 0 {
+	unread := v.lacking(c.Replies, func(r Replies) []Name {
+		return v.Places.CouldHold(func(holder Holder) bool { _, counts := r[holder]; return !counts || doubtful(holder) })
+	})
+	if len(unread) > 0 {
 		return &Obstacle{Unread: unread}
 	}
 	return nil

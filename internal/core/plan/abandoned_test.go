@@ -202,7 +202,7 @@ func TestAVolumeThatWasSeenBehindItsMirrorDuringTheWaitIsNoEvidence(t *testing.T
 	s.testify(3, 10, 1)
 	s.mirrorTestifies(2, 15)
 	s.next()
-	require.Contains(t, s.last.Conclusion, "waits for a keeper")
+	require.Contains(t, s.last.Conclusion, "waits for a mirror")
 	keeper := s.Machines[s.Cluster.Mirror(id).Keeper]
 	keeper.Silent = true
 	s.Machines[keeper.ID] = keeper

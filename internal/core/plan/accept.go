@@ -11,6 +11,16 @@ import (
 // Accept puts a person's override into the record, if a fresh look supports it and the record is still
 // the one that was looked at (rules 10 and 11). A repeat of the same request changes nothing.
 func Accept(c *fleet.Cluster, look message.Assessment, req message.OverrideRequest, by string, now time.Time) (changed bool, err error) {
+	changed, err = AcceptInPause(c, look, req, by, now)
+	if changed {
+		c.Close()
+	}
+	return changed, err
+}
+
+// AcceptInPause leaves a generation that may serve again open until the pause ends. The override would then lapse,
+// and a closing can't be taken back (rule 2).
+func AcceptInPause(c *fleet.Cluster, look message.Assessment, req message.OverrideRequest, by string, now time.Time) (changed bool, err error) {
 	next := fleet.Override{
 		Cluster: req.Cluster, Plan: req.Plan, By: by, At: now, Reason: req.Reason,
 		Generation: c.Generation, ConfirmedStopped: req.ConfirmedStopped,
@@ -33,7 +43,10 @@ func Accept(c *fleet.Cluster, look message.Assessment, req message.OverrideReque
 	if amends && next.ConfirmedStopped == given.ConfirmedStopped && next.RevokeLeases == given.RevokeLeases {
 		return false, nil
 	}
-	c.CloseForOverride(next)
+	c.NoteOverride(next)
+	if c.Unproved != nil || c.Dispute != "" {
+		c.Close()
+	}
 	return true, nil
 }
 
@@ -49,7 +62,7 @@ func checkPlan(c fleet.Cluster, look message.Assessment, req message.OverrideReq
 	case block.Source == "" && block.Backup == nil && look.BackupsUnchecked:
 		return fleet.Refuse(fleet.Unchecked, "%s has no surviving volume in reach, and the backup store could not be listed", req.Cluster)
 	case block.Source == "" && block.Backup == nil:
-		return fleet.Refuse(fleet.Empty, "%s has no surviving volume in reach and no backup to rebuild from", req.Cluster)
+		return fleet.Refuse(fleet.Empty, "%s has no surviving volume in reach and no backup to go on from", req.Cluster)
 	case block.Altered && look.BackupsUnchecked:
 		return fleet.Refuse(fleet.Unchecked, "%s has only damaged volumes in reach, and the backup store could not be listed", req.Cluster)
 	case block.Altered && !req.AcceptDamage:

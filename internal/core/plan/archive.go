@@ -21,7 +21,7 @@ func (p *planner) orFromArchive(c fleet.Case, v evidence.Verdict, judge func(fle
 	if v.Origin != nil { // the two take turns, since the trouble of either may pass
 		wanted = p.failedIn(*v.Origin) != 0 && (c.Earlier == nil || !c.Earlier.FromArchive())
 	}
-	if !wanted || p.Cluster.Override != nil || len(p.coming(v)) > 0 {
+	if !wanted || !p.archiveIsNext(v) {
 		return c, v
 	}
 	with := c
@@ -34,6 +34,15 @@ func (p *planner) orFromArchive(c fleet.Case, v evidence.Verdict, judge func(fle
 	return c, v
 }
 
+// archiveIsNext reports whether nothing comes before the store. A volume on its way does, unless an override may not wait
+// for it. An override itself comes after (rule 10), unless it is a person's way out of a recovery from the store that fails.
+func (p *planner) archiveIsNext(v evidence.Verdict) bool {
+	if o := p.Cluster.Override; o != nil {
+		return o.GivesWay() && (!p.triedArchive() || !p.anyFailed())
+	}
+	return len(p.coming(v)) == 0
+}
+
 // triedArchive reports whether a generation has begun from the store since the cluster last opened.
 func (p *planner) triedArchive() bool { return p.Cluster.Baseless > p.Cluster.Opened }
 
@@ -42,7 +51,7 @@ func (p *planner) triedArchive() bool { return p.Cluster.Baseless > p.Cluster.Op
 func (p *planner) makeWay(problems map[fleet.VolumeID]*fleet.Refusal) {
 	for _, m := range p.members(func(fleet.Member) bool { return true }) {
 		if m.Fresh {
-			p.retire(m, "the cluster is rebuilt from the backup store", false)
+			p.retire(m, "the cluster is recovered from the backup store", false)
 		} else if problem := problems[m.Volume]; problem != nil {
 			p.evict(m, problem.Error())
 		}
@@ -53,7 +62,7 @@ func (p *planner) makeWay(problems map[fleet.VolumeID]*fleet.Refusal) {
 // that could say otherwise may yet be read. An old ledger would lose that generation's writes (rule 16).
 func (p *planner) abandonedUnseen() bool {
 	volumes := slices.Concat(p.Cluster.Members, p.olderVolumes())
-	return p.Cluster.Generation != p.Cluster.Opened &&
+	return p.Cluster.Unopened() &&
 		!slices.ContainsFunc(volumes, func(m fleet.Member) bool { return p.Volumes[m.Volume].Agent != nil }) &&
 		slices.ContainsFunc(volumes, func(m fleet.Member) bool { return p.Volumes[m.Volume].Where.Version != 0 && !p.gone(m.Volume) })
 }

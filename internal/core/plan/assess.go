@@ -12,17 +12,23 @@ import (
 // Assess describes for a person what Next would do.
 func Assess(o Observation, memory Memory) message.Assessment {
 	if o.Archived != nil { // a cluster that the archive will bring back is not blocked
-		o.Archive = &o.Archived.Archive
+		o.Archive, o.ArchiveListed = &o.Archived.Archive, true
+	}
+	if o.Cluster.Override != nil { // in a pause it has yet to be closed, and people are shown what follows that
+		o.Cluster.Close()
 	}
 	d := Next(o, memory)
 	a := message.Assessment{Record: o.Cluster, Verdict: string(d.Verdict), Conclusion: d.Conclusion, Block: d.Block, Backup: o.Backup}
 	if o.Cluster.Override != nil && o.Cluster.Phase == fleet.Closing && (d.Record == nil || d.Record.Override != nil) {
 		a.Block = &o.Cluster.Override.Block
 	}
+	if d.Record != nil && o.Cluster.Dispute == "" {
+		a.NewDispute = d.Record.Dispute
+	}
 	for _, s := range d.Steps {
 		a.Steps = append(a.Steps, s.String())
 	}
-	p := planner{Observation: o, next: o.Cluster, resting: true, out: Decision{Memory: Memory{}}}
+	p := planner{Observation: o.withMaintained(), next: o.Cluster, resting: true, out: Decision{Memory: Memory{}}}
 	leader, _ := p.leader()
 	if quorum := p.quorum(); quorum != nil {
 		a.LeaseWait = quorum.LeaseWait
@@ -95,7 +101,7 @@ func (p *planner) mirrorLine(mirror fleet.Mirror, weighed evidence.Verdict) mess
 		line.Sealed, line.Last, line.Commit = t.Sealed, t.Disk.Log.Last, t.Disk.Commit.Index
 	}
 	if !p.heard(mirror) {
-		line.Problem = fleet.Refuse(fleet.OutOfReach, "its keeper is silent")
+		line.Problem = fleet.Refuse(fleet.OutOfReach, "its machine is silent")
 	} else if trouble := p.status(mirror).Problem; trouble != "" && line.Problem == nil {
 		line.Problem = fleet.Refuse(fleet.Unchecked, "%s", trouble)
 	}

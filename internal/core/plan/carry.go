@@ -51,7 +51,10 @@ func (p *planner) testimonyDue(origin fleet.Origin) (due []watch) {
 	// A lone voter's volume is a majority, and its mirror the only other disk that would show it to have gone back.
 	lone := slices.ContainsFunc(origin.Memberships, func(m fleet.Membership) bool { return len(m.Voters()) == 1 })
 	for _, mirror := range p.Cluster.InForce(p.Cluster.Opened) {
-		if lone && p.heard(mirror) && p.mirrorTestimony(mirror) == nil && !p.Machines[mirror.Keeper].Suspect {
+		// A volume that lacks the tail must be known to be short or not, in case that tail is never fetched.
+		t := p.Volumes[mirror.Of.Volume].testimony()
+		behind := t != nil && !t.Running && t.Disk != nil && t.Disk.Log.Last.Compare(origin.Log.Last) < 0
+		if (lone || behind) && p.heard(mirror) && p.mirrorTestimony(mirror) == nil && !p.Machines[mirror.Keeper].Suspect {
 			due = append(due, p.silenceOfMirror(mirror, hungGrace))
 		}
 	}
@@ -92,9 +95,9 @@ func (p *planner) uncarried(m fleet.Member) string {
 	failed := s.RewriteFailed
 	switch {
 	case p.silent(m.Volume) && s.Member == nil, s.Where.Machine != m.Machine:
-		return fmt.Sprintf("%s fell silent before the gates opened", m.Volume)
+		return fmt.Sprintf("%s fell silent before the cluster opened", m.Volume)
 	case s.Agent != nil && (!s.Agent.Running || s.Agent.Starts != m.Starts):
-		return fmt.Sprintf("The process of %s ended before the gates opened", m.Volume)
+		return fmt.Sprintf("The process of %s ended before the cluster opened", m.Volume)
 	case failed != nil && (definite(failed.Reason) || failed.Reason == fleet.Mismatch), p.lasted(p.carryFailure(m)):
 		return fmt.Sprintf("%s could not be carried on (%v)", m.Volume, failed)
 	case p.lasted(p.carryStall(m)):

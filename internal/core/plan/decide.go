@@ -25,11 +25,8 @@ func (p *planner) closing() {
 		p.observe(watch{Condition: p.keeperWait(), holds: unknown})
 	}
 	testified := p.takeTestimony(c.Generation)
-	evidenceNow, verdict, premature := p.judge(testified)
-	if testified {
-		evidenceNow, verdict = p.orFromArchive(evidenceNow, verdict, evidence.Judge)
-	}
-	if c.Override != nil && (c.Override.Keep != "" || c.Override.Restore) {
+	evidenceNow, verdict, premature := p.judgeClosed(testified)
+	if c.Override != nil && !c.Override.GivesWay() {
 		verdict, premature = evidence.Verdict{Need: len(c.Members) + 1}, false // no majority speaks for copies that differ
 	}
 	waiting := false
@@ -37,10 +34,8 @@ func (p *planner) closing() {
 		waiting = p.waitForKeeper(evidenceNow, testified)
 	}
 	if waiting {
-		// A keeper that has answered may not last the wait. Only a mirror in force can stand in for its volume meanwhile.
-		evidenceNow.Mirrors = slices.DeleteFunc(slices.Clone(evidenceNow.Mirrors), func(m fleet.MirrorWitness) bool { return m.State != fleet.InForce })
-		p.noteOutrun(evidenceNow)
-		p.conclude("Generation %d is closed, and waits for a keeper, whose mirror would show if a volume has gone back.", c.Generation)
+		p.noteStandIns(evidenceNow) // a keeper that has answered may not last the wait
+		p.conclude("Generation %d is closed, and waits for a mirror, which would show if a volume has gone back.", c.Generation)
 		return
 	}
 	if verdict.Origin != nil {
@@ -53,19 +48,28 @@ func (p *planner) closing() {
 	coming := p.coming(verdict)
 	switch {
 	case verdict.Origin != nil:
-		p.conclude("Generation %d is closed, and waits a moment for one more testimony.", c.Generation)
+		p.conclude("Generation %d is closed, and waits a moment for one more log to be read.", c.Generation)
 	case !testified && c.Blocked == nil:
 		p.gather(coming, 0) // as hedges: one of those at hand may hang, or be too full to seal
 		p.conclude("Generation %d is closed, and its volumes are being sealed and read.", c.Generation)
 	case len(coming) >= verdict.Need:
 		p.gather(coming, verdict.Need)
 	case premature:
-		p.conclude("Generation %d is closed, and a volume that failed is tried again once the others have testified.", c.Generation)
+		p.conclude("Generation %d is closed, and a volume that failed is tried again once the others have been read.", c.Generation)
 	case c.Override != nil:
 		p.override(evidenceNow, testified, coming)
 	default:
 		p.block(verdict, testified)
 	}
+}
+
+// judgeClosed says whether a closed generation can go on with no loss, from its volumes or else from the store.
+func (p *planner) judgeClosed(testified bool) (_ fleet.Case, _ evidence.Verdict, premature bool) {
+	found, verdict, premature := p.judge(testified)
+	if testified {
+		found, verdict = p.orFromArchive(found, verdict, evidence.Judge)
+	}
+	return found, verdict, premature
 }
 
 // coming are the volumes that could be brought to testify. Retired ones are fetched only for want of a base.
@@ -193,6 +197,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	}
 	if old.Opened == 0 {
 		p.recruitFirst()
+		origin.Source = p.firstLeader()
 	} else if origin.Source == "" {
 		fresh := p.recruit("")
 		origin.Source = fresh.Volume

@@ -222,3 +222,11 @@ func TestAChoiceInAPauseIsNotToldThatTheCopiesAgree(t *testing.T) {
 	_, refusal := Keep(look, message.KeepRequest{Volume: vol(1)})
 	require.ErrorContains(t, refusal, "If it is paused, resume it first")
 }
+
+func TestALookNamesADisputeThatIsNotYetOnRecord(t *testing.T) {
+	s := healthy(3)
+	s.alarm(true)
+	require.NotEmpty(t, Assess(s.Observation, nil).NewDispute)
+	s.next()
+	require.Empty(t, Assess(s.Observation, nil).NewDispute)
+}

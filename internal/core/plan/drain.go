@@ -13,16 +13,28 @@ func Detachable(r fleet.Retired, where scheduling.Volume, on Machine) bool {
 	return r.Keep && on.Drained && where.Status == scheduling.Available && !where.Local
 }
 
+// Unwatched reports whether a kept volume with another cluster's data is on no machine. Only an agent could
+// show, once that cluster is deleted, that the volume may go too.
+func Unwatched(r fleet.Retired, where scheduling.Volume) bool {
+	return r.Foreign && where.Status == scheduling.Available && where.Machine == ""
+}
+
 // detachKept takes kept volumes off drained machines. Nothing runs on them, and whatever reads one attaches it again.
 func (p *planner) detachKept() {
 	if p.out.Verdict != None && p.out.Verdict != Repair || p.Cluster.Deleting || p.Cluster.Dispute != "" {
 		return // a recovery or a person may be reading them
 	}
-	for _, r := range p.Cluster.Retired {
+	for i, r := range p.next.Retired {
+		if !p.Cluster.HasRetired(r.Volume) {
+			continue
+		}
 		s := p.Volumes[r.Volume]
 		busy := s.Moving != nil || slices.ContainsFunc(p.out.Steps, func(step Step) bool { return step.Volume == r.Volume }) // as with its seal
 		if Detachable(r, s.Where, p.Machines[s.Where.Machine]) && !busy && (s.Agent != nil || p.silent(r.Volume)) {
 			p.do(r.Volume, admission.Background, Step{Schedule: scheduling.Detach, Machine: s.Where.Machine, Unused: true})
+			p.next.Retired[i].Foreign = r.Foreign || p.anothers(r.Volume) != ""
+		} else if Unwatched(r, s.Where) && !busy {
+			p.bring(fleet.Member{Volume: r.Volume}, admission.Background)
 		}
 	}
 }

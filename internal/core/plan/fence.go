@@ -66,11 +66,11 @@ func (p *planner) waitForFence(f fence.Fence) (holds bool) {
 		return f.Kind == fence.Holds
 	}
 	if f.Wardens && !p.wardensHold() {
-		p.conclude("The cluster waits for the wardens to hold its fence.")
+		p.conclude("The cluster waits until enough agents know that the missing members must stop.")
 		return false
 	}
 	waiting, wait := Condition{timer: fenced, Generation: p.Cluster.Generation}, withDrift(p.Policy.Lease)
-	p.conclude("The cluster waits %s more for the missing members' leases to run out.", p.left(waiting, wait))
+	p.conclude("The cluster waits %s more for the missing members' permission to serve to run out.", p.left(waiting, wait))
 	return p.wait(watch{waiting, yes, wait})
 }
 

@@ -41,14 +41,17 @@ func (p *planner) fillJoiners(quorum message.MemberState, class admission.Class)
 	if len(waiting) == 0 || len(sources) == 0 {
 		return
 	}
-	if urgent { // a second copy from the same source would halve the speed of the first
-		received := func(m fleet.Member) int64 { return p.Volumes[m.Volume].Member.Bytes >> 20 }
-		waiting = []fleet.Member{slices.MaxFunc(waiting, func(a, b fleet.Member) int { return cmp.Compare(received(a), received(b)) })}
-		class = min(class, admission.OneCopy)
-	}
+	received := func(m fleet.Member) int64 { return p.Volumes[m.Volume].Member.Bytes >> 20 }
+	first := slices.MaxFunc(waiting, func(a, b fleet.Member) int { return cmp.Compare(received(a), received(b)) })
 	for _, m := range waiting {
+		request, class := &message.FillRequest{Identity: p.Cluster.Identity(m), Sources: sources, Urgent: urgent && m.ID == first.ID}, class
+		if request.Urgent {
+			class = min(class, admission.OneCopy)
+		} else if urgent && received(first) == 0 { // once the first has the source's turn, it passes its copy on
+			continue
+		}
 		p.note(p.next.Member(m.Volume))
-		p.do(m.Volume, class, Step{Fill: &message.FillRequest{Identity: p.Cluster.Identity(m), Sources: sources, Urgent: urgent}})
+		p.do(m.Volume, class, Step{Fill: request})
 	}
 }
 

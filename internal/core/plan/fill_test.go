@@ -47,10 +47,15 @@ func TestJoinersAreFilledSideBySideFromVotersThatWereCompared(t *testing.T) {
 
 func TestALoneVoterSendsOneUrgentCopyFirst(t *testing.T) {
 	s := growing(1)
-	s.see(3, func(v *Seen) { v.Member.Bytes = 1 << 30 })
 	first := s.fills()
 	require.Len(t, first, 1)
-	require.Equal(t, []any{vol(3), admission.OneCopy, true}, []any{first[0].Volume, first[0].Class, first[0].Fill.Urgent})
+	require.Equal(t, []any{admission.OneCopy, true}, []any{first[0].Class, first[0].Fill.Urgent})
+
+	s.see(3, func(v *Seen) { v.Member.Bytes = 1 << 30 })
+	both := s.fills()
+	require.Len(t, both, 2)
+	require.Equal(t, []any{vol(3), admission.OneCopy, true}, []any{both[1].Volume, both[1].Class, both[1].Fill.Urgent})
+	require.False(t, both[0].Fill.Urgent, "so the source leaves it to the first")
 
 	s.see(3, func(v *Seen) { v.Member.Applied = 9 })
 	second := s.fills()

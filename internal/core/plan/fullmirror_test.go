@@ -1,14 +1,12 @@
 package plan
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
 )
 
 // fillMirror has the cluster's one mirror reach its size limit, and returns it with its successor.
@@ -43,9 +41,6 @@ func TestAFullMirrorsSuccessorHoldsLess(t *testing.T) {
 	for i, floor := range []fleet.Position{entry(2000), entry(2000), entry(10)} {
 		s.Floors[s.Cluster.Identity(*s.member(i + 1)).FloorKey()] = fleet.Floor{Commit: floor}
 	}
-	var result error
-	if full, next := s.fillMirror(t); next.From <= full.From {
-		result = errors.New("it reaches back as far, so it is full at once")
-	}
-	known.Bug{Name: "mirrors-that-begin-full", Symptom: "full at once"}.Always(t, result)
+	full, next := s.fillMirror(t)
+	require.Greater(t, next.From, full.From)
 }

@@ -93,7 +93,8 @@ func (p *planner) withoutQuorum() {
 		s, machine := p.Volumes[m.Volume], p.Machines[m.Machine]
 		moved := s.Where.Machine != m.Machine || s.Where.Address != m.Address
 		if len(voters) == 1 { // no other voter can say that it is gone, and its mirror alone would close the generation
-			return !p.learnerMisses(m) && !p.short(m) && !p.gone(m.Volume) && (s.Agent == nil || s.Agent.Fault == nil)
+			askedElsewhere := s.Where.Machine != m.Machine && !s.atHand()
+			return !p.learnerMisses(m) && !p.short(m) && !p.gone(m.Volume) && (s.Agent == nil || s.Agent.Fault == nil || askedElsewhere)
 		}
 		return moved && machine.ID != "" && (unheard || !machine.Silent) && !s.atHand() && !p.gone(m.Volume)
 	}) {

@@ -66,7 +66,8 @@ func (p *planner) judgeAgain() (why string) {
 	})
 	p.dropFailedReads(away)
 	heard := p.hear(away, before.Generation)
-	found, verdict, _ := closed.judge(heard)
+	found, verdict, _ := closed.judgeClosed(heard)
+	p.out.WantsArchive = closed.out.WantsArchive
 	switch {
 	case verdict.Origin != nil && heard: // a log that is yet to be read may show that this is no majority
 		return "the cluster can be recovered without loss"
@@ -74,7 +75,7 @@ func (p *planner) judgeAgain() (why string) {
 		return fmt.Sprintf("the cluster has committed more since plan %s was accepted", before.Override.Plan)
 	}
 	coming := slices.DeleteFunc(away, func(m fleet.Member) bool { return !p.movable(m.Volume) })
-	p.returning = !heard
+	p.returning = !heard || p.out.WantsArchive && !p.ArchiveListed
 	p.awaitComing(coming, len(coming) >= verdict.Need)
 	return ""
 }

@@ -188,3 +188,69 @@ func TestTheOverrideOfARebuiltRecordGivesWayToTheVolumesThatReturn(t *testing.T)
 	s.next()
 	require.Error(t, s.give(message.OverrideRequest{ConfirmedStopped: true}), "the doubt is out of date")
 }
+
+// overriddenFromABackup has lost its only volume while its keepers are away, and has an override on record.
+// The function brings the keepers back.
+func overriddenFromABackup(t *testing.T) (_ *scene, keepersReturn func()) {
+	s := loneVoter()
+	for _, n := range []int{4, 5} {
+		s.Machines[machineID(n)] = healthy(3).Machines[machineID(n)]
+	}
+	s.Backup = &fleet.Backup{Key: "b", Applied: entry(5), Revision: 5}
+	s.strand(1)
+	mirrors, membership := s.Cluster.InForce(1), s.membership()
+	silence := func(silent bool) {
+		for _, m := range mirrors {
+			keeper := s.Machines[m.Keeper]
+			keeper.Silent = silent
+			s.Machines[m.Keeper] = keeper
+		}
+	}
+	silence(true)
+	s.after(time.Minute)
+	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
+	s.Cluster.Override.Block.Reach = entry(14) // the plan knew of every write
+	return s, func() {
+		silence(false)
+		for _, m := range mirrors {
+			s.sealMirror(m, logTo(14), membership)
+		}
+	}
+}
+
+func TestAnOverrideGivesWayToMirrorsAndTheArchive(t *testing.T) {
+	for name, decided := range map[string]bool{"while it waits": false, "once it is decided": true} {
+		t.Run(name, func(t *testing.T) {
+			s, keepersReturn := overriddenFromABackup(t)
+			if decided {
+				s.next()
+				require.NotNil(t, s.Cluster.Provisional, s.last.Conclusion)
+			}
+			keepersReturn()
+			s.next()
+			if decided {
+				require.Nil(t, s.Cluster.Provisional, s.last.Conclusion)
+				s.see(2, func(v *Seen) { v.Where = scheduling.Volume{Version: 1, Status: scheduling.Gone} }) // the override's blank volume is freed
+				s.next()
+			}
+			require.NotNil(t, s.last.Certificate, s.last.Conclusion)
+			require.Nil(t, s.last.Certificate.Override)
+			require.True(t, s.Cluster.Origin.FromArchive())
+			require.Equal(t, entry(14), s.Cluster.Origin.Log.Last)
+		})
+	}
+}
+
+func TestAnOverrideStaysShutUntilTheStoreSaysThatItCannotHelpTheMirrors(t *testing.T) {
+	s, keepersReturn := overriddenFromABackup(t)
+	s.next()
+	keepersReturn()
+	s.Archive = nil
+	for _, listed := range []bool{false, true} {
+		s.ArchiveListed = listed
+		p := planner{Observation: s.Observation, next: s.Cluster.Clone(), out: Decision{Memory: Memory{}}}
+		require.Empty(t, p.judgeAgain())
+		require.True(t, p.out.WantsArchive)
+		require.Equal(t, !listed, p.returning)
+	}
+}

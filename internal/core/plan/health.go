@@ -334,7 +334,7 @@ func (p *planner) awaitedOf(voters []fleet.Member) string {
 		return fmt.Sprintf("commit in time, and %s is slow", voters[i].Volume)
 	}
 	if i := slices.IndexFunc(voters, p.uncompared); i >= 0 {
-		return fmt.Sprintf("elect a leader, and %s waits for the keeper of its mirror", voters[i].Volume)
+		return fmt.Sprintf("elect a leader, and %s waits for its mirror", voters[i].Volume)
 	}
 	return "elect a leader"
 }

@@ -194,7 +194,7 @@ func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, placed []co
 		}
 		for id := range zones[name].walk(fleet.VolumeID(p.Nonce)+m.Volume.Short(), false) {
 			machine := p.Machines[id]
-			if id == at.Machine || machine.CutOff || machine.shunned() || !machine.Room.Disk.Takes(newMirrorBytes, room.Recovery) || keeps(placed, m, id) ||
+			if id == at.Machine || !machine.mayKeep() || keeps(placed, m, id) ||
 				slices.ContainsFunc(tried, func(mirror fleet.Mirror) bool { return mirror.Keeper == id && !p.mayKeepAgain(mirror) }) {
 				continue
 			}
@@ -216,6 +216,11 @@ func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, placed []co
 		}
 	}
 	return best, found
+}
+
+// mayKeep reports whether the machine could be given a new mirror.
+func (m Machine) mayKeep() bool {
+	return !m.Silent && !m.Suspect && !m.CutOff && !m.shunned() && m.Room.Disk.Takes(newMirrorBytes, room.Recovery)
 }
 
 // mayKeepAgain reports whether a mirror was released through no fault of its keeper, as a full one is. That keeper is a

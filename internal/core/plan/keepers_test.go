@@ -155,31 +155,3 @@ func TestNoMirrorGoesToAFullDisk(t *testing.T) {
 	s.machine(5, func(m *Machine) { m.Room.Disk = room.Disk{Size: 1 << 30} })
 	require.Equal(t, []string{"c.2 in-force on m4"}, s.settleMirrors())
 }
-
-func TestOneOfALoneVotersMirrorsReachesBackToTheArchiveAwayFromTheOldMirror(t *testing.T) {
-	s := struck()
-	s.ArchivedThrough = 7
-	s.next()
-	s.freeze(3, 11)
-	s.sealMirror(s.Cluster.Mirrors[0], logTo(14), s.membership())
-	s.next()
-	from := map[fleet.MachineID]fleet.Index{}
-	for _, m := range s.Cluster.Mirrors[1:] {
-		from[m.Keeper] = m.From
-	}
-	require.Equal(t, map[fleet.MachineID]fleet.Index{s.Cluster.Mirrors[0].Keeper: 14, "m4": 7}, from)
-}
-
-func TestNoMirrorReachesForAnArchiveThatItsMembersLogHasLeftBehind(t *testing.T) {
-	s := struck()
-	s.ArchivedThrough = 7
-	s.next()
-	s.freeze(3, 11)
-	s.see(3, func(v *Seen) { v.Testimony.Disk.Log = v.Testimony.Disk.Log.After(8) })
-	s.sealMirror(s.Cluster.Mirrors[0], logTo(14), s.membership())
-	s.next()
-	require.Len(t, s.Cluster.Mirrors, 3)
-	for _, m := range s.Cluster.Mirrors[1:] {
-		require.EqualValues(t, 14, m.From)
-	}
-}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"requorum/internal/core/evidence"
@@ -28,6 +29,21 @@ func (p *planner) noteBypassed(c fleet.Case) {
 			p.next.Mirrors[i].Bypassed = &fleet.Bypass{By: p.next.Generation, Kept: mirror.Bypassed.Kept}
 		}
 	}
+}
+
+// noteEnded leaves the history that followed each older mirror with that mirror, as a new origin takes its place on record.
+func (p *planner) noteEnded() {
+	for i, mirror := range p.next.Mirrors {
+		if !p.Cluster.Unopened() && p.follows(mirror) && mirror.Bypassed == nil && mirror.State != fleet.Discarded {
+			p.next.Mirrors[i].Bypassed = &fleet.Bypass{Kept: p.Cluster.Origin.Log}
+		}
+	}
+}
+
+// follows reports whether the origin on record is the history that went on from a mirror's generation.
+func (p *planner) follows(mirror fleet.Mirror) bool {
+	o := p.Cluster.Origin
+	return o.After == mirror.Of.Generation() && o.Kind() == fleet.SameHistory && o.Log.Last.Index != 0
 }
 
 // unreadMirror is one that has not testified, and that could show a volume at rest to have gone back.
@@ -68,11 +84,12 @@ func standsWithout(c fleet.Case, unread []unreadMirror) bool {
 // its last entries are committed, so one that was bypassed counts if it would have been the freshest log.
 func (p *planner) missedWrites(mirror fleet.Mirror, d fleet.Disk) *fleet.Bypass {
 	c, bypass := p.Cluster, mirror.Bypassed
-	followed := c.Origin.After == mirror.Of.Generation() && c.Origin.Kind() == fleet.SameHistory && c.Origin.Log.Last.Index != 0
 	switch {
-	case bypass != nil && d.Log.Last.Compare(bypass.Kept.Last) > 0:
+	case mirror.WasNeeded() && d.Log.Last.Compare(bypass.Kept.Last) > 0:
 		return &fleet.Bypass{By: bypass.By, Kept: bypass.Kept, Unsalvaged: true}
-	case followed && !c.Origin.Log.Holds(d.Commit):
+	case bypass != nil && !bypass.Kept.Holds(d.Commit):
+		return &fleet.Bypass{By: cmp.Or(bypass.By, c.OpenedAfter(mirror.Of.Generation())), Kept: bypass.Kept, Unsalvaged: true}
+	case p.follows(mirror) && !c.Origin.Log.Holds(d.Commit):
 		return &fleet.Bypass{By: c.Generation, Kept: c.Origin.Log, Unsalvaged: true}
 	}
 	return nil

@@ -60,3 +60,22 @@ func TestAKeeperThatReturnsWithMoreThanTheHistoryRaisesAnIncident(t *testing.T) 
 		})
 	}
 }
+
+func TestAKeeperThatMissedTwoRecoveriesIsStillHeard(t *testing.T) {
+	for commit, lost := range map[int]bool{10: false, 11: true} {
+		s, first, _ := recoveredWithoutAKeeper(t, false)
+		for range 2 {
+			s.Cluster.Open(s.Now)
+			p := planner{Observation: s.Observation, next: s.Cluster.Clone(), out: Decision{Memory: Memory{}}}
+			p.next.Begin()
+			p.next.Origin = fleet.Origin{After: s.Cluster.Opened, Log: fleet.LogAt(fleet.Position{Term: s.Cluster.Opened.FirstTerm(), Index: 40})}
+			p.sortMirrors(false)
+			s.Cluster = p.next
+		}
+		mirror := s.returns(1, first, 15, commit)
+		require.Equal(t, []bool{lost, lost, !lost}, []bool{mirror.Keep, mirror.Unsalvaged(), mirror.State == fleet.Discarded})
+		if lost {
+			require.Equal(t, []any{fleet.Generation(2), entry(10)}, []any{mirror.Bypassed.By, mirror.Bypassed.Kept.Last})
+		}
+	}
+}

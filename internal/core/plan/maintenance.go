@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"maps"
 
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
@@ -16,4 +17,20 @@ func (p *planner) waitForMaintenance(m fleet.Member) (waiting bool) {
 	}
 	p.heldBack = fmt.Sprintf("%s waits for the maintenance of %s to end", m.Volume, s.Where.Machine)
 	return true
+}
+
+// withMaintained offers the machines in maintenance to a cluster that is down, and has too few others to open on.
+// If one is then turned off, the cluster is no worse off than it was.
+func (o Observation) withMaintained() Observation {
+	p := planner{Observation: o, next: o.Cluster}
+	if o.Cluster.Opened == 0 || o.Cluster.Deleting || o.Cluster.Phase == fleet.Open && p.quorum() != nil || !p.lacksMachines("") {
+		return o
+	}
+	o.Machines = maps.Clone(o.Machines)
+	for id, m := range o.Machines {
+		m.Leaving = m.Leaving && m.Health != detect.Maintained
+		o.Machines[id] = m
+	}
+	o.Zones, o.Remainder = zonesOf(o.Machines), RemainderOf(o.Machines)
+	return o
 }

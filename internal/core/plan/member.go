@@ -50,13 +50,13 @@ func (p *planner) awaitsRestore(m fleet.Member) bool {
 // rewrite makes a volume that has not been in this generation's membership into its new member.
 func (p *planner) rewrite(m fleet.Member, class admission.Class) {
 	s, c := p.Volumes[m.Volume], p.Cluster
-	r := message.RewriteRequest{Kind: fleet.AsWarm, From: s.Agent.Identity.Member, To: c.Identity(m), Origin: c.Origin}
+	r := message.RewriteRequest{Kind: fleet.AsWarm, From: s.Agent.Identity.Member, To: c.Identity(m), Origin: c.Origin, KeepFrom: p.keepsForArchive(p.machineOf(m))}
 	switch {
 	case p.unbornSource(m):
 		if !s.placed() {
 			return // its log must name its address
 		}
-		r.Kind, r.PeerURL, r.KeepFrom = fleet.AsSource, s.Agent.Address.PeerURL(), p.keepFrom()
+		r.Kind, r.PeerURL, r.KeepFrom = fleet.AsSource, s.Agent.Address.PeerURL(), min(r.KeepFrom, p.keepFrom())
 	case m.Role != fleet.Joining:
 		return
 	case s.RewriteFailed != nil && s.RewriteFailed.Reason == fleet.Diverged:

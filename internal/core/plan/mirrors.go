@@ -78,7 +78,7 @@ func (p *planner) filling(mirror fleet.Mirror) bool {
 
 // fillsMirror reports whether that is what a member waits for.
 func (p *planner) fillsMirror(m fleet.Member) bool {
-	return slices.ContainsFunc(p.mirrorsOf(m, fleet.Attaching, fleet.InForce), p.filling)
+	return slices.ContainsFunc(p.mirrorsOf(m, fleet.Attaching, fleet.InForce), func(mirror fleet.Mirror) bool { return p.filling(mirror) || p.takesBacklog(mirror) })
 }
 
 // confirmMirrors records what the members say of their mirrors. It comes before the rest of a pass.
@@ -114,22 +114,29 @@ func (p *planner) adjustMirrors(quorum *message.MemberState, mayAttach func(flee
 	if quorum != nil && !slices.Equal(votersOf(p.Cluster), votersOf(p.next)) {
 		p.next.VotersChanged = quorum.Applied
 	}
-	// A member that has left promises nothing more. Until the store has a base, its mirror may be all that leads to the others.
+	// A member that has left promises nothing more.
 	p.discardMirrors(func(mirror fleet.Mirror) bool {
-		return mirror.Of.Generation() == p.next.Generation && p.next.Member(mirror.Of.Volume) == nil && mirror.State != fleet.Idle && !p.AwaitsBase
+		return mirror.Of.Generation() == p.next.Generation && p.next.Member(mirror.Of.Volume) == nil && mirror.State != fleet.Idle && !p.storeNeeds(mirror)
 	})
 	wanted := p.wantedMirrors()
-	for _, offer := range wanted {
-		if m := p.memberByID(offer.Member); p.held(m, offer) == nil && mayAttach(m) {
-			p.attach(m, offer.Keeper.Machine, p.Cluster.Generation, p.Floors[p.next.Identity(m).FloorKey()].Commit.Index)
-		}
-	}
+	p.attachWanted(wanted, mayAttach)
 	spare := quorum != nil && p.allInForce(wanted) && p.membershipAtRest()
 	for _, m := range p.next.Members {
 		if s := p.Volumes[m.Volume]; s.atHand() && s.Agent.Identity == p.next.Identity(m) && s.Agent.Fault == nil {
 			// None is wanted for a member whose machine seems silent, even if it has just answered.
 			p.release(m, wanted, spare && p.inReach(m), p.quorum() != nil)
+			if p.overflowed(m) { // the next pass would no longer see why
+				p.attachWanted(p.wantedMirrors(), mayAttach)
+			}
 			p.tell(m, quorum)
+		}
+	}
+}
+
+func (p *planner) attachWanted(wanted []cover.Offer, mayAttach func(fleet.Member) bool) {
+	for _, offer := range wanted {
+		if m := p.memberByID(offer.Member); p.held(m, offer) == nil && mayAttach(m) {
+			p.attach(m, offer.Keeper.Machine, p.Cluster.Generation, p.Floors[p.next.Identity(m).FloorKey()].Commit.Index)
 		}
 	}
 }
@@ -139,7 +146,7 @@ func (p *planner) adjustMirrors(quorum *message.MemberState, mayAttach func(flee
 func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.Generation, end fleet.Index) {
 	from := end
 	for key, floor := range p.Floors {
-		if i := floor.Commit.Index; key.Generation() == floorsOf && i > 0 && i+reachBack >= end {
+		if i := floor.Commit.Index; key.Generation() == floorsOf && i > 0 && i+reachBack >= end && !p.overflowed(m) {
 			from = min(from, i)
 		}
 	}
@@ -151,38 +158,11 @@ func (p *planner) attach(m fleet.Member, keeper fleet.MachineID, floorsOf fleet.
 			from = min(from, earlier.From)
 		}
 	}
-	if archived := p.ArchivedThrough; p.alone(m) && archived > 0 && archived+2*reachBack >= end && p.mustJoinArchive(m, keeper, archived) {
-		from = min(from, archived)
+	if p.alone(m) { // either of its mirrors may be all that is left
+		from = min(from, p.keepsForArchive(keeper))
 	}
 	id := p.newMirrorID()
 	p.next.Mirrors = append(p.next.Mirrors, fleet.Mirror{ID: id, Of: p.next.Identity(m), Keeper: keeper, State: fleet.Attaching, From: from})
-}
-
-// mustJoinArchive reports whether a lone voter's new mirror has to reach back to the archive, which is seconds behind.
-// Two keepers must have those entries too, and as a rule the last generation's is one of them.
-func (p *planner) mustJoinArchive(m fleet.Member, keeper fleet.MachineID, archived fleet.Index) bool {
-	if archived < p.logBase(m) { // it would be sent the whole log, which can be a gigabyte, and still not meet the archive
-		return false
-	}
-	have := map[fleet.MachineID]bool{}
-	for _, mirror := range slices.Concat(p.donors(), p.mirrorsOf(m, fleet.Attaching, fleet.InForce)) {
-		if mirror.Awaited() && mirror.From <= archived && p.heard(mirror) {
-			have[mirror.Keeper] = true
-		}
-	}
-	return !have[keeper] && len(have) < fewestCopies
-}
-
-// logBase is the last entry that a member can no longer send, or zero if it has not said.
-func (p *planner) logBase(m fleet.Member) (base fleet.Index) {
-	s := p.Volumes[m.Volume]
-	if t := s.testimony(); t != nil && t.Running && t.Disk != nil {
-		base = t.Disk.Log.Base.Index
-	}
-	if s.word() != nil {
-		base = max(base, s.word().LogBase)
-	}
-	return base
 }
 
 // release gives up the mirrors of a member whose volume is in reach and sound: those that are broken
@@ -199,7 +179,7 @@ func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare, quorum bo
 		chosen := keeps(wanted, m, mirror.Keeper)
 		full := p.status(mirror).Full && !p.alone(m)
 		ahead := p.status(mirror).Ahead && !p.alone(m)
-		if (p.broken(mirror) || full || ahead || spare && !chosen) && (!lastResort || mirror.State == fleet.Attaching && (!withheld || !p.mayBeInForce(mirror))) {
+		if (p.broken(mirror) && !p.outlastsStall(m, mirror) || full || ahead || spare && !chosen || p.succeeded(m, mirror)) && (!lastResort || mirror.State == fleet.Attaching && (!withheld || !p.mayBeInForce(mirror))) {
 			p.next.Mirror(mirror.ID).State = fleet.Released
 			if p.broken(mirror) && !ahead {
 				p.noteKeeperSetback(mirror.Keeper)
@@ -227,7 +207,7 @@ func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
 		taken := slices.Contains(s.Agent.Mirrors.Released, mirror.ID) && p.status(mirror).ID == "" && (s.word() != nil || !s.Agent.Running)
 		switch {
 		case was == nil || was.State != fleet.Released || !taken:
-		case p.AwaitsBase: // its successor gets only the entries that the member still has in memory
+		case p.AwaitsBase, p.Archiving.Late && p.storeNeeds(mirror): // its successor begins after the archive's end
 			p.next.Mirror(mirror.ID).State = fleet.Idle
 		default:
 			p.discard(mirror.ID)

@@ -293,9 +293,9 @@ func TestTheMirrorOfARebuiltSourceOutlastsItUntilThereIsABase(t *testing.T) {
 	s.next()
 	require.Nil(t, s.member(1))
 	require.True(t, s.joinsOldMirrors())
-	require.True(t, HasOldMirrors(s.Cluster, func(fleet.MachineID) bool { return false }))
+	require.True(t, HasOldMirrors(s.Cluster, Archiving{}, func(fleet.MachineID) Machine { return Machine{} }))
 	s.AwaitsBase = false
 	s.obey()
 	s.obey()
-	require.False(t, HasOldMirrors(s.Cluster, func(fleet.MachineID) bool { return false }))
+	require.False(t, HasOldMirrors(s.Cluster, Archiving{}, func(fleet.MachineID) Machine { return Machine{} }))
 }

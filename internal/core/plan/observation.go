@@ -40,10 +40,12 @@ type Observation struct {
 	Backup *fleet.Backup
 	// Archive is how far the store can take the cluster, if a decision has asked.
 	Archive *fleet.Archive
+	// ArchiveListed is set if the store has answered, so that a nil Archive means that it has none.
+	ArchiveListed bool
 	// Archived is the same for a person who looks at a blocked cluster. No decision reads it.
 	Archived *fleet.Archived
-	// ArchivedThrough is the last entry that the members' agents have reported to be in the store, or zero.
-	ArchivedThrough fleet.Index
+	// Archiving is how far the log has reached the store.
+	Archiving Archiving
 	// AwaitsBase is set while the store may have no snapshot of a history that has begun again.
 	AwaitsBase bool
 	// Outage is the latest time in which no voter served, as their agents timed it.
@@ -69,6 +71,8 @@ type Policy struct {
 	Rebalance bool
 	// Cold replaces surviving volumes with empty ones, where they could rejoin warm.
 	Cold bool
+	// Clusters is how many the fleet has.
+	Clusters int
 }
 
 // Machine is a machine and how it seems to be doing.

@@ -92,6 +92,7 @@ func (p *planner) dispose(r *fleet.Retired) {
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it holds the data of %s, which can't be compared", r.Why, s.Agent.Identity.Volume)
 	case dispensable && s.Likeness != nil && s.Likeness.Partial && r.Until.IsZero():
 		r.Until = p.Now.Add(p.Policy.Retention)
+	case dispensable && p.Archiving.HoldsVolume(&p.next, *r, p.Machines[s.Where.Machine]):
 	case dispensable:
 		p.destroyOnceRead(r)
 	case overdue:

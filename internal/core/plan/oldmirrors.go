@@ -51,10 +51,11 @@ func (p *planner) emptied(mirror fleet.Mirror) bool {
 }
 
 // HasOldMirrors reports whether a whole cluster has mirrors that no member uses, and that could be disposed of now.
-func HasOldMirrors(c fleet.Cluster, silent func(fleet.MachineID) bool) bool {
+func HasOldMirrors(c fleet.Cluster, archiving Archiving, machine func(fleet.MachineID) Machine) bool {
 	return slices.ContainsFunc(c.Mirrors, func(m fleet.Mirror) bool {
 		old := m.Of.Generation() != c.Generation
-		return !m.Keep && (old && !silent(m.Keeper) || !old && (m.State == fleet.Idle || c.Member(m.Of.Volume) == nil))
+		unused := old && !machine(m.Keeper).Silent || !old && (m.State == fleet.Idle || c.Member(m.Of.Volume) == nil)
+		return !m.Keep && unused && (m.Bypassed != nil || !archiving.Holds(&c, machine(m.Keeper)))
 	})
 }
 
@@ -70,7 +71,7 @@ func (p *planner) disposeOfMirrors() {
 		case mirror.Keep || mirror.State == fleet.Discarded:
 		case mirror.Of.Generation() != p.Cluster.Generation:
 			p.disposeOfMirror(mirror)
-		case mirror.State == fleet.Idle: // all that it shows committed is in the log of this generation
+		case mirror.State == fleet.Idle && !p.storeNeeds(mirror): // all that it shows committed is in the log of this generation
 			p.discard(mirror.ID)
 		}
 	}
@@ -90,7 +91,7 @@ func (p *planner) disposeOfMirror(mirror fleet.Mirror) {
 	case p.missedWrites(mirror, *t.Disk) != nil:
 		kept := p.next.Mirror(mirror.ID)
 		kept.Keep, kept.Bypassed = true, p.missedWrites(mirror, *t.Disk)
-	default:
+	case !p.storeNeeds(mirror):
 		p.discard(mirror.ID)
 	}
 }
@@ -113,6 +114,7 @@ func (p *planner) holdsLostWrites(mirror fleet.Mirror, d fleet.Disk) bool {
 // Any other may be part of a later tail (rule 15), or have writes that an override gives up.
 func (p *planner) sortMirrors(overridden bool) {
 	c := p.Cluster
+	p.noteEnded()
 	if p.next.Origin.Kind() == fleet.SameHistory {
 		p.noteBypassed(p.evidence())
 	}

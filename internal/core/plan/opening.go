@@ -40,8 +40,9 @@ func (p *planner) opening(quorum *message.MemberState) {
 	p.observe(p.loneMirrorWait(quorum), p.pairMirrorsWait())
 	alone, patient := p.mayOpenAlone(quorum), p.mayAwaitMirrors()
 	unmirrored := p.wait(p.unmirroredSource(!alone && quorum != nil))
-	if unmirrored && p.cutOffAsSource() {
-		why := fleet.Refuse(fleet.OutOfReach, "it reaches no keeper and no other member")
+	hadCompany := p.wait(p.watchOf(roomy, source.Volume, quorum != nil && p.hasCompany(source), 3*attachGrace))
+	if unmirrored && hadCompany && p.cutOffAsSource() {
+		why := fleet.Refuse(fleet.OutOfReach, "it reaches no mirror and no other member")
 		closed, testified := p.giveWay(source, why)
 		if closed {
 			return
@@ -91,6 +92,9 @@ func (p *planner) opening(quorum *message.MemberState) {
 	p.changeMembership(*quorum, admission.Down)
 	if have := len(quorum.Membership.Voters()); have < fewestCopies {
 		p.conclude("Generation %d has %d of the %d voters that it needs to open.", p.Cluster.Generation, have, fewestCopies)
+		if !p.hasCompany(source) {
+			p.conclude("Generation %d opens once a second machine is live and has room, since no write may rest on one disk.", p.Cluster.Generation)
+		}
 		return
 	}
 	if patient && !p.allInForce(p.wantedMirrors()) {
@@ -123,12 +127,20 @@ func (p *planner) stillAlone() bool {
 }
 
 func (p *planner) loneMirrorWait(quorum *message.MemberState) watch {
-	return p.watchOf(unmirrored, "", p.stillAlone() && quorum != nil && !p.mirrored(p.source()), 2*attachGrace)
+	return p.watchOf(unmirrored, "", p.stillAlone() && quorum != nil && !p.mirrored(p.source()) && !p.fillsMirror(p.source()), 2*attachGrace)
 }
 
 // unmirroredSource goes on from that wait, once a source that leads has given up on opening alone.
 func (p *planner) unmirroredSource(givenUp bool) watch {
 	return p.watchOf(unmirrored, "", givenUp && opensAlone(p.Cluster) && len(p.voters()) == 1 && !p.mirrored(p.source()), 3*attachGrace)
+}
+
+// hasCompany reports whether there is any keeper or joiner for a source to reach. If not, no other source would do better.
+func (p *planner) hasCompany(source fleet.Member) bool {
+	return p.anyMachineBesides(source, func(m Machine) bool { return m.mayKeep() || m.hasRoom() }) ||
+		slices.ContainsFunc(p.next.Members, func(m fleet.Member) bool {
+			return p.Volumes[m.Volume].atHand() && p.machineOf(m) != p.machineOf(source)
+		})
 }
 
 // cutOffAsSource reports whether a source that has given up on a mirror has no learner that hears it either,
@@ -146,6 +158,10 @@ func (p *planner) openAlone(quorum message.MemberState) {
 		p.conclude("Generation %d opens once the mirror of %s is in force.", c.Generation, c.Origin.Source)
 		return
 	}
+	if slices.ContainsFunc(p.mirrorsOf(p.source(), fleet.Attaching), p.takesBacklog) {
+		p.conclude("Generation %d opens once its other mirror has the entries that the archive lacks.", p.Cluster.Generation)
+		return
+	}
 	p.open(quorum)
 }
 
@@ -161,7 +177,7 @@ func (p *planner) open(quorum message.MemberState) {
 		return
 	}
 	if p.returning {
-		p.conclude("Generation %d stays shut for a moment: volumes that the override gave up are back, and it may not be needed.", p.Cluster.Generation)
+		p.conclude("Generation %d stays shut for a moment: copies that the override gave up are in reach, and with those or the backup store it may not be needed.", p.Cluster.Generation)
 		return
 	}
 	if p.endsDispute() {
@@ -176,7 +192,7 @@ func (p *planner) open(quorum message.MemberState) {
 			p.do(m.Volume, admission.Down, Step{Renew: true})
 		}
 	}
-	p.rejoinFrozen()
+	p.rejoinFrozen(quorum)
 	p.conclude("Generation %d opens.", p.Cluster.Generation)
 }
 
@@ -200,14 +216,14 @@ func (p *planner) checkOpening(quorum *message.MemberState) string {
 			if m.Volume == p.Cluster.Origin.Source && !definite(defect.Reason) && defect.Reason != fleet.OutOfReach {
 				p.next.Member(m.Volume).Failed = p.Cluster.Generation
 			}
-			return fmt.Sprintf("%s failed before the gates opened (%v)", m.Volume, defect)
+			return fmt.Sprintf("%s failed before the cluster opened (%v)", m.Volume, defect)
 		case p.lasted(crawling):
 			p.giveUpOn(m, p.slowness(m).Error())
-			return fmt.Sprintf("%s is too slow for the gates to open", m.Volume)
+			return fmt.Sprintf("%s is too slow for the cluster to open", m.Volume)
 		case p.lasted(stopped):
 			return fmt.Sprintf("%s does not start", m.Volume)
 		case p.silent(m.Volume) && s.Member == nil && !m.Fresh, p.lasted(p.hang(m, restartGrace)):
-			return fmt.Sprintf("%s fell silent before the gates opened", m.Volume)
+			return fmt.Sprintf("%s fell silent before the cluster opened", m.Volume)
 		}
 	}
 	// A lone source that leads, or is slow, would be no better in another generation.

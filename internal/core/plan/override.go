@@ -51,7 +51,7 @@ func (p *planner) override(c fleet.Case, testified bool, coming []fleet.Member) 
 	case holds && p.stillServing() != "":
 		p.conclude("The override waits: %s, which it gives up, still serves. Stop it, or bring its agent back.", p.stillServing())
 	case cramped:
-		p.conclude("The override waits for machines: it opens on two voters, and too few live ones have room. It lapses if the cluster can be recovered first.")
+		p.conclude("The override waits for machines: it opens on two voters, and too few live ones have room. It is withdrawn if the cluster can be recovered first.")
 	case holds:
 		p.decide(c, origin, "overridden by "+o.By+": "+o.Block.Why, &o)
 	}

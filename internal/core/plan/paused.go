@@ -12,7 +12,7 @@ import (
 func Unstall(o Observation) Decision {
 	o.Volumes = withoutLeaving(o.Volumes)
 	p := &planner{Observation: o, next: o.Cluster.Clone(), out: Decision{Memory: Memory{}}}
-	if o.Cluster.Phase != fleet.Open || o.Cluster.Deleting {
+	if o.Cluster.Phase != fleet.Open || o.Cluster.Deleting || o.Cluster.Override != nil {
 		return p.out
 	}
 	p.confirmMirrors()

@@ -15,7 +15,7 @@ import (
 const scatter = 8
 
 // candidates is how many of a zone's machines, all as well spread as can be, are compared by load.
-// Large copies set loads further apart than scatter can blur, so those compare only a few (journal/placing-by-bytes.md).
+// Large copies set loads further apart than scatter can blur, so those compare only a few (journal/decisions/placing-by-bytes.md).
 const candidates, candidatesIfLarge = 32, 3
 
 // bring takes a member's volume one step toward being placed on a live machine. It is attached where
@@ -174,6 +174,17 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 	}
 	p.bound[m.Volume] = best
 	return best
+}
+
+// anyMachineBesides reports whether a machine other than a member's own will do.
+func (p *planner) anyMachineBesides(m fleet.Member, willDo func(Machine) bool) bool {
+	own := p.machineOf(m)
+	for id, machine := range p.Machines {
+		if id != own && willDo(machine) {
+			return true
+		}
+	}
+	return false
 }
 
 // gaveUpOn reports whether a machine has one of the cluster's retired volumes. What ailed that member

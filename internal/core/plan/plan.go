@@ -23,7 +23,7 @@ type planner struct {
 	bound map[fleet.VolumeID]fleet.MachineID
 	// resting is set while the members that have failed as the source are left out of the evidence.
 	resting bool
-	// returning is set while volumes that an override gave up are on their way back, or being read.
+	// returning is set while volumes that an override gave up are on their way back, or they or the archive are being read.
 	returning bool
 	// heldBack says why a change of membership waits, for people.
 	heldBack string
@@ -34,6 +34,7 @@ type planner struct {
 
 // Next decides what to do about a cluster.
 func Next(o Observation, memory Memory) Decision {
+	o = o.withMaintained()
 	if d, can := nextWithoutSick(o, memory); can {
 		return d
 	}
@@ -99,6 +100,8 @@ func (p *planner) followPhase(quorum *message.MemberState) {
 		p.unlessItLapses(func() { p.closing() })
 	case p.Cluster.Phase == fleet.Opening:
 		p.unlessItLapses(func() { p.opening(quorum) })
+	case p.Cluster.Override != nil:
+		p.close("An override was given during a pause")
 	case p.awaitsChoice():
 		p.disputed(quorum)
 		p.next.DownSince = cmp.Or(p.next.DownSince, p.Outage.Began(p.Now))
@@ -164,9 +167,10 @@ func (p *planner) thorough(seal fleet.Generation) bool { return seal == 0 || p.C
 // recruit adds a member on a volume that has yet to be created.
 func (p *planner) recruit(want string) *fleet.Member {
 	p.next.Serial++
+	seat := p.takeSeat()
 	p.next.Members = append(p.next.Members, fleet.Member{
 		Volume: fleet.NewVolumeID(p.next.Spec.Name, p.next.Serial).Of(p.next.UID), ID: fleet.NewMemberID(p.next.Generation, p.next.Serial),
-		Role: fleet.Joining, Fresh: true, Want: want,
+		Role: fleet.Joining, Fresh: true, Want: want, Seat: seat,
 	})
 	return &p.next.Members[len(p.next.Members)-1]
 }

@@ -134,7 +134,7 @@ func (p *planner) giveSeat() {
 	for _, m := range p.members(p.seatless) {
 		leaver, at := p.crowded(m.Volume, voters), p.Machines[p.machineOf(m)]
 		if leaver == nil || at.Drained {
-			p.evict(m, "the cluster is whole without it")
+			p.evict(m, "the cluster is at full size without it")
 			continue
 		}
 		s := p.Volumes[m.Volume]

@@ -64,6 +64,8 @@ func (p *planner) withQuorum(quorum message.MemberState) {
 	}
 	if at := p.outgrown(); quorum.NoSpace && at != "" {
 		p.conclude("The cluster has a quorum, and refuses puts because it has grown while the disk of %s ran short: make room there, add a machine to its zone, or have the tenant delete and compact. It then takes puts again by itself.", at)
+	} else if quorum.NoSpace && serving <= fleet.Majority(voters) {
+		p.conclude("The cluster has a quorum, and refuses puts because it is over its quota: have the tenant delete or compact. It then takes puts again by itself. A higher quota takes restarts, which wait until it has a voter to spare.")
 	} else if quorum.NoSpace {
 		p.conclude("The cluster has a quorum, and refuses puts because it is over its quota: raise the quota, or have the tenant delete or compact. It then takes puts again by itself.")
 	}

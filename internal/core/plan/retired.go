@@ -110,6 +110,10 @@ func (p *planner) deleteCluster() {
 			p.conclude("The cluster is being deleted, and its members are being sealed.")
 			return
 		}
+		if c.OwesLastWrites() {
+			p.storeLastWrites()
+			return
+		}
 		p.next.Fenced = p.fence(false).Kind == fence.Holds
 		for _, m := range c.Members {
 			p.retire(m, "the cluster was deleted", false)
@@ -138,7 +142,7 @@ func (p *planner) deleteCluster() {
 			p.conclude("The cluster's volumes are gone, but %s. Once they are off, delete it again with --confirm-stopped.", f.Why)
 		}
 	default:
-		p.conclude("The cluster's volumes are gone, but no majority of its members was sealed, and a paused one would wake with its lease still good. Once they are off, delete it again with --confirm-stopped.")
+		p.conclude("The cluster's volumes are gone, but no majority of its members was sealed, and a paused one would wake and go on serving. Once they are off, delete it again with --confirm-stopped.")
 	}
 }
 

@@ -158,7 +158,7 @@ func (p *planner) giveWay(source fleet.Member, why *fleet.Refusal) (closed, test
 			// The fault may lie with a log that the tail comes from, and only new testimony would show that.
 			closed = p.wait(p.turn(p.lacksTail()))
 			if closed {
-				p.close(fmt.Sprintf("%s can't be given its tail (%s)", source.Volume, why.Detail))
+				p.close(fmt.Sprintf("%s can't be given the entries that it lacks (%s)", source.Volume, why.Detail))
 			}
 			return closed, testified
 		}
@@ -195,7 +195,7 @@ func (p *planner) retrySource(source fleet.Member, why *fleet.Refusal) {
 func (p *planner) blockOnSource(source fleet.Member, why *fleet.Refusal, testified bool) {
 	cause := fmt.Sprintf("its source, %s, keeps failing: %s", source.Volume, why.Detail)
 	if p.Cluster.Origin.FromArchive() {
-		cause = "it can't be rebuilt from the backup store: " + why.Detail
+		cause = "it can't be recovered from the backup store: " + why.Detail
 	} else if backup := p.Cluster.Origin.Backup; backup != nil {
 		cause = fmt.Sprintf("the backup %s can't be restored: %s", backup.Key, why.Detail)
 		if p.Backup != nil && p.Backup.Key == backup.Key {

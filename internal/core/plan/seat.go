@@ -87,13 +87,18 @@ func bestSeat(choice []*loaded, taken spread) (best *loaded) {
 
 // recruitFirst adds the members of a cluster that has never opened.
 func (p *planner) recruitFirst() {
-	for i, want := range wants(p.Cluster.Spec) {
-		m := p.recruit(want)
-		if i < len(p.Cluster.Seats) {
-			m.Seat = p.Cluster.Seats[i]
-		}
+	for _, want := range wants(p.Cluster.Spec) {
+		p.recruit(want)
 	}
 	p.next.Seats = nil
+}
+
+// takeSeat returns the next machine that was picked for a first member, if one is left.
+func (p *planner) takeSeat() (seat fleet.MachineID) {
+	if len(p.next.Seats) > 0 {
+		seat, p.next.Seats = p.next.Seats[0], p.next.Seats[1:]
+	}
+	return seat
 }
 
 // destination is a member's seat if that can still take it, and otherwise the best machine now.

@@ -99,7 +99,7 @@ func (p *planner) runsWithoutSick() bool {
 	return len(p.runningOutside()) >= fleet.Majority(len(p.voters()))
 }
 
-// mayLeaveHot reports whether the quorum needs a sick place, and a voter that runs elsewhere could be carried on.
+// mayLeaveHot reports whether the quorum needs a sick place, and a voter that runs elsewhere could go on without it.
 // The evidence may have to come from that place. If it dies first, the cluster is no worse off for having closed.
 func (p *planner) mayLeaveHot() bool {
 	voters := p.voters()
@@ -117,8 +117,14 @@ func (p *planner) mayLeaveHot() bool {
 		witnesses := slices.DeleteFunc(p.promising(), func(m fleet.Member) bool {
 			return !p.testifies(m) && !slices.ContainsFunc(p.mirrorsOf(m, fleet.InForce), func(mirror fleet.Mirror) bool { return mirror.From <= s.Member.Commit })
 		})
-		return len(witnesses) >= fleet.Majority(len(voters))
+		return len(witnesses) >= fleet.Majority(len(voters)) && p.keeperAtHand(source)
 	})
+}
+
+// keeperAtHand reports whether a machine that has not just failed could keep a source's mirror. Without one, the next generation
+// could open only on a second voter in the sick place, and would be closed for it in turn.
+func (p *planner) keeperAtHand(source fleet.Member) bool {
+	return p.anyMachineBesides(source, func(m Machine) bool { return m.mayKeep() && p.setbacksAt(m.Site(), true) == 0 })
 }
 
 // leftInSickPlace reports whether a volume's member is not to be carried on, since one in a better place can be.

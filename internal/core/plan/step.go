@@ -54,6 +54,10 @@ type Step struct {
 	Class  admission.Class
 	// Version is the one that a scheduler call expects of the volume.
 	Version uint64
+	// Unawaited is set if few of the cluster's calls wait for it, or none.
+	Unawaited bool
+	// Then are wanted as soon as this one has succeeded.
+	Then []Step
 	// HeadStart is for admission, as the class is.
 	HeadStart time.Duration
 
@@ -85,6 +89,8 @@ type Step struct {
 	RaiseAlarm, ClearAlarm *fleet.Identity
 	// Defragment goes there too.
 	Defragment *fleet.Identity
+	// StoreLastWrites names a deleted cluster's sealed volume. The operator notes on the record that it is done.
+	StoreLastWrites *fleet.Identity
 	// Propose and HandOver go to the member on Volume, which leads.
 	Propose  *message.ProposeRequest
 	HandOver *message.HandOverRequest
@@ -130,6 +136,8 @@ func (s Step) Kind() string {
 		return "clear-alarm"
 	case s.Defragment != nil:
 		return "defragment"
+	case s.StoreLastWrites != nil:
+		return "store the last writes of"
 	case s.Compare != nil:
 		return "compare"
 	case s.CompareOld != nil:

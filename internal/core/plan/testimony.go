@@ -140,7 +140,7 @@ func (p *planner) assemble(resting bool) fleet.Case {
 		return min(p.progress(m.Volume), 1)
 	}
 	order := func(a, b fleet.Member) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(p.Volumes[b.Volume].Calls, p.Volumes[a.Volume].Calls))
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), p.byCalls(a, b), p.frozenAt(b).Compare(p.frozenAt(a)))
 	}
 	for _, m := range slices.SortedStableFunc(slices.Values(p.asWitnesses()), order) {
 		if m.Fresh && m.Role == fleet.Joining {

@@ -84,6 +84,19 @@ func (p *planner) closeDispute() (closed bool) {
 	return true
 }
 
+// noteStandIns is noteOutrun before a decision, when only a mirror in force can stand in for its volume. One that a rebuild
+// left unconfirmed is put in force if it has more, as the rebuild would have done had it read it (rule 16).
+func (p *planner) noteStandIns(c fleet.Case) {
+	for _, m := range c.Mirrors {
+		alone := c
+		alone.Mirrors = []fleet.MirrorWitness{m}
+		if m.Awaited() && p.mayBeInForce(m.Mirror) && len(evidence.Outrun(alone)) > 0 {
+			p.next.Mirror(m.ID).State = fleet.InForce
+			p.noteOutrun(alone)
+		}
+	}
+}
+
 // noteOutrun puts on record which volumes a case shows to be behind their mirrors. If a keeper falls silent,
 // a later decision would take them for sound.
 func (p *planner) noteOutrun(c fleet.Case) {

@@ -57,7 +57,7 @@ func TestAVoterThatAMajorityNeedsWaitsForItsKeeper(t *testing.T) {
 	s.after(keeperGrace - time.Second)
 	require.Equal(t, fleet.InForce, s.Cluster.Mirror(id).State)
 	require.Equal(t, fleet.Open, s.Cluster.Phase)
-	require.Contains(t, s.last.Conclusion, "waits for the keeper")
+	require.Contains(t, s.last.Conclusion, "waits for its mirror")
 }
 
 func TestNoKeeperIsAwaitedIfTheOthersHaveAQuorumOrItHasLostTheMirror(t *testing.T) {

@@ -37,7 +37,7 @@ func (p *planner) concludeBlocked(b fleet.Block) {
 	case b.Cause == fleet.NoBase:
 		p.conclude("The cluster is blocked: %s. It recovers by itself when one of its volumes, even an old one, is in reach, or the backup store shows an archive that reaches its mirrors.", b.Why)
 	case b.Need <= len(b.Missing):
-		p.conclude("The cluster is blocked: %s. It recovers by itself when %d of %v can testify.", b.Why, b.Need, b.Missing)
+		p.conclude("The cluster is blocked: %s. It recovers by itself when %d of %v can be read.", b.Why, b.Need, b.Missing)
 	case slices.ContainsFunc(unread, func(c fleet.Copy) bool { return c.Mirror != "" }):
 		p.conclude("The cluster is blocked: %s. Too few of its volumes still exist, so only a mirror can end the wait.", b.Why)
 	default:

@@ -20,6 +20,14 @@ func (p *planner) commitsWell(voters []fleet.Member) bool {
 	return len(able) >= fleet.Majority(len(voters))
 }
 
+// commitsWithout reports whether a majority of the other voters are able, and follow the present leader.
+// Just after a hand-over, one that can't hear it still names the last, and is not yet known to lag.
+func (p *planner) commitsWithout(m fleet.Member) bool {
+	leader, _ := p.leader()
+	following := slices.DeleteFunc(p.ableWithout(m), func(other fleet.Member) bool { return p.Volumes[other.Volume].Member.Leader != leader.ID })
+	return len(following) >= fleet.Majority(len(p.voters())-1)
+}
+
 // leaver picks an evicted voter that the cluster can lose now: one that is down, else one that is not
 // well, else one that the rest can do without.
 func (p *planner) leaver() *fleet.Member {
@@ -28,9 +36,7 @@ func (p *planner) leaver() *fleet.Member {
 	for _, mayGo := range []func(fleet.Member) bool{
 		func(m fleet.Member) bool { return !p.serving(m) },
 		func(m fleet.Member) bool { return allServe && !p.able(m) },
-		func(m fleet.Member) bool {
-			return allServe && p.commitsWell(slices.DeleteFunc(slices.Clone(voters), func(other fleet.Member) bool { return other.ID == m.ID }))
-		},
+		func(m fleet.Member) bool { return allServe && p.commitsWithout(m) },
 	} {
 		if i := slices.IndexFunc(voters, func(m fleet.Member) bool { return m.Evict != nil && mayGo(m) }); i >= 0 {
 			return &voters[i]

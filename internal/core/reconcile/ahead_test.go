@@ -20,7 +20,7 @@ func stricken(t *testing.T, decide func(*rig) plan.Decision) *rig {
 	g.sightings["c"].Alarm = true
 	g.step(Start{})
 	g.step(one[AwaitTurn](g).Answer(None{}, nil))
-	g.step(leads(one[AskAgent](g)))
+	g.step(alarmed(one[AskAgent](g)))
 	return g
 }
 

@@ -22,8 +22,7 @@ func NeedsLook(view View, now time.Time, c *fleet.Cluster) bool {
 	if c.LacksOutage(detect.Outage(*c, now, view.Sighting)) || view.MirrorsDue(c) {
 		return true
 	}
-	silent := func(id fleet.MachineID) bool { return view.Machine(id).Silent }
-	if plan.HasDiscarded(*c) || plan.HasOldMirrors(*c, silent) && c.IsVerified() && !view.AwaitsBase(c) {
+	if plan.HasDiscarded(*c) || plan.HasOldMirrors(*c, view.Archiving(c), view.Machine) && c.IsVerified() && !view.AwaitsBase(c) {
 		return true
 	}
 	return slices.ContainsFunc(c.Retired, func(retired fleet.Retired) bool {
@@ -32,6 +31,6 @@ func NeedsLook(view View, now time.Time, c *fleet.Cluster) bool {
 		unsealed := seen.Known && seen.Volume != "" && (seen.Running || seen.UID == c.UID && !seen.Sealed)
 		ownerless := seen.UID != "" && seen.UID != c.UID && !view.Lives(seen.UID) // its data may be a deleted cluster's
 		on := view.Machine(where.Machine)
-		return unsealed || ownerless || plan.Deletable(*c, retired, where) && !plan.Lingers(retired, on, now) || plan.Detachable(retired, where, on)
+		return unsealed || ownerless || plan.Unwatched(retired, where) || plan.Deletable(*c, retired, where) && !plan.Lingers(retired, on, now) || plan.Detachable(retired, where, on)
 	})
 }

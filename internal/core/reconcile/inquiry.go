@@ -35,6 +35,8 @@ type inquiry struct {
 	id fleet.Identity
 	// silent is set if its machine is, and expected unless that seems dead or is in a sick place.
 	silent, expected, givenUp bool
+	// wasAlarmed is set if a report had its alarm before it was asked. Its answer is then the later word.
+	wasAlarmed bool
 	// agent and asking are the calls for a state. The agent has until patience ends to say where the member
 	// is, and a follower is deferring to its leader before proving.
 	agent, patience, asking, deferring, proving task
@@ -61,6 +63,7 @@ func (q *inquiry) begin() {
 		return
 	}
 	q.silent, q.expected = machine.Silent, !r.view.Sighting(machine.ID, q.volume).SeemsDead() && machine.Health != detect.Sick
+	q.wasAlarmed = r.view.Sighting(machine.ID, q.volume).Alarm
 	q.id = fleet.Identity{UID: c.UID, Volume: q.volume}
 	// A closed generation's members are asked only by askGivenUp, and a retired volume has none.
 	if q.member != nil && c.Phase != fleet.Closing {

@@ -104,7 +104,6 @@ func (r *Reconciler) want(steps []plan.Step) (commanded bool) {
 		if j == nil {
 			continue
 		}
-		j.request = admission.Request{Class: s.Class, Priority: r.record.Spec.Priority, Since: r.since, HeadStart: s.HeadStart, Queued: r.now}
 		if first, ok := asked[l]; ok {
 			j.request.Queued = first
 		}
@@ -153,11 +152,16 @@ func (r *Reconciler) takeLane(l lane, s *plan.Step) *job {
 		r.jobs = slices.DeleteFunc(r.jobs, func(j *job) bool { return j == old })
 	}
 	j := &job{lane: l, step: s, record: r.record, resource: resourceOf(s, &r.record.Cluster), retry: retry, patience: patience}
+	j.request = admission.Request{Class: s.Class, Priority: r.record.Spec.Priority, Since: r.since, HeadStart: s.HeadStart, Queued: r.now}
 	r.jobs = append(r.jobs, j)
 	return j
 }
 
 func (r *Reconciler) enqueue(j *job) {
+	if others := r.view.Load().Down - 1; j.step.Unawaited && j.resource == noResource && others > 0 {
+		r.after(&j.calls, min(time.Duration(others)*pollApart, CalmFor/4), func() { r.begin(j) }) // their first writes go first
+		return
+	}
 	if j.resource == noResource {
 		r.begin(j)
 		return
@@ -183,12 +187,35 @@ func (r *Reconciler) end(j *job, said reply, err error) {
 	if !errors.Is(err, errGivenUp) {
 		r.emit(StepEnded{j.step, j.record, j.began.Sub(j.request.Queued), j.took, err})
 	}
-	if r.trail.surprised || !r.awaitsEvidence() {
+	goesOn := err == nil && r.goOn(j)
+	if !goesOn && (r.trail.surprised || !r.awaitsEvidence()) {
 		r.signal()
 	}
 	if !r.reconciles {
 		r.after(&r.background, 0, r.finishIfStepsEnded)
 	}
+}
+
+// goOn takes the steps that follow a job's, unless the record has changed since. Their ends bring the next look.
+func (r *Reconciler) goOn(done *job) (begun bool) {
+	if done.record.Version != r.record.Version {
+		return false
+	}
+	for _, s := range done.step.Then {
+		j := r.takeLane(laneOf(&s), &s)
+		if j != nil {
+			r.enqueue(j)
+			begun = true
+		}
+	}
+	return begun
+}
+
+// aboutToGoOn reports whether such steps wait for a job that has only just been asked for.
+func (r *Reconciler) aboutToGoOn() bool {
+	return slices.ContainsFunc(r.jobs, func(j *job) bool {
+		return j.state <= running && len(j.step.Then) > 0 && r.now.Sub(j.request.Queued) < routineDelay
+	})
 }
 
 func (r *Reconciler) jobIn(l lane) *job {

@@ -99,3 +99,35 @@ func TestALostCallIsSentAgainAndASlowOneIsNotCut(t *testing.T) {
 		})
 	}
 }
+
+func TestTheStepsThatFollowAnotherNeedItsSuccessAndNoLook(t *testing.T) {
+	for _, failure := range []error{nil, fleet.Refuse(fleet.Diverged, "no")} {
+		g := stricken(t, func(g *rig) plan.Decision {
+			d := closes(g)
+			d.Steps[0].Then = []plan.Step{{Volume: d.Steps[0].Volume, Machine: "c", Propose: new(message.ProposeRequest)}}
+			return d
+		})
+		g.store()
+		g.step(one[Command](g).Answer(Reply{Testimony: &fleet.Testimony{Volume: g.record.Members[2].Volume}}, failure))
+		if failure != nil {
+			require.Empty(t, take[Command](g))
+			continue
+		}
+		require.NotNil(t, one[Command](g).Step.Propose)
+		require.Empty(t, take[AwaitTurn](g))
+	}
+}
+
+func TestAStepThatNoClientAwaitsLetsOtherRecoveriesEndFirst(t *testing.T) {
+	for down, atOnce := range map[int64]int{1: 1, 5000: 0} {
+		g := stricken(t, func(g *rig) plan.Decision {
+			d := closes(g)
+			d.Steps[0].Unawaited, g.load.Down = true, down
+			return d
+		})
+		g.store()
+		require.Len(t, take[Command](g), atOnce)
+		g.sleep(CalmFor / 2)
+		require.Len(t, take[Command](g), 1-atOnce)
+	}
+}

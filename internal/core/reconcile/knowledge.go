@@ -167,11 +167,8 @@ func (r *Reconciler) complete(seen *plan.Observation, found fleet.Floors) {
 		s.Alarm = current && hint.Alarm || s.Member != nil && s.Member.Alarm
 		seen.Volumes[v] = s
 	}
-	for _, m := range c.Members { // by the record, since a volume that was destroyed is on no machine
-		seen.ArchivedThrough = max(seen.ArchivedThrough, r.view.Sighting(m.Machine, m.Volume).Archived)
-	}
 	r.view.Surround(seen)
-	seen.AwaitsBase, seen.Outage = r.view.AwaitsBase(c), detect.Outage(*c, r.now, r.view.Sighting)
+	seen.AwaitsBase, seen.Archiving, seen.Outage = r.view.AwaitsBase(c), r.view.Archiving(c), detect.Outage(*c, r.now, r.view.Sighting)
 	seen.Now, seen.Floors, seen.Mirrors = r.now, r.view.Floors(c.UID), r.heardOfMirrors(c)
 	seen.Floors.Merge(found)
 }

@@ -72,6 +72,7 @@ func (l *look) readLedger() {
 	if l.mayGoAhead() {
 		l.unread, l.current = true, r.record
 		r.readFloorsAhead(c)
+		r.emit(Yield{r.turn}) // it needs no handshake, and a zone's would otherwise wait for each other's round trips
 		return
 	}
 	r.emit(ReadRecord{call(r, &l.reads, 0, func(current *Record, err error) { l.current, l.err = current, errors.Join(l.err, err) })})

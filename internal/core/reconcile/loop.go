@@ -83,10 +83,12 @@ func (r *Reconciler) round() {
 		return
 	}
 	switch survey := r.survey(&r.record.Cluster); {
+	case r.aboutToGoOn(): // a look would only find the member between two steps
+		r.rest(max(CatchUpEvery, held/2))
 	case survey.Presses(held > 0):
 		r.pass(false)
 	case survey.Rejoining: // it is due as soon as the recoveries are over
-		r.rest(min(held, CatchUpEvery))
+		r.rest(min(held, max(CatchUpEvery, held/2)))
 	default:
 		r.rest(pause)
 	}
@@ -200,7 +202,8 @@ func (r *Reconciler) thorough() bool {
 
 func (r *Reconciler) awaitTurn(urgent bool, then func()) {
 	c := &r.record.Cluster
-	need := NeedOf(c, urgent, !r.looked || r.survey(c).Hurried(), r.since, r.now)
+	holding := r.survey(c).Holding && r.now.Sub(r.since) < LongestHold // one that can't be added must not stay ahead
+	need := NeedOf(c, urgent || holding, !r.looked || r.survey(c).Hurried() || holding, r.since, r.now)
 	turn := call(r, &r.passing, 0, func(None, error) {
 		r.routine = false
 		then()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 )
 
@@ -13,7 +14,7 @@ const (
 	urgentEvery, queuedEvery = 500 * time.Millisecond, 10 * time.Second
 	// RoutineEvery is the same for one that is blocked or takes writes.
 	RoutineEvery = time.Second
-	// CatchUpEvery is the pace while a learner catches up, which no report announces.
+	// CatchUpEvery is the pace while a learner or a new mirror catches up, which no report announces.
 	CatchUpEvery = 100 * time.Millisecond
 )
 
@@ -23,6 +24,8 @@ func (r *Reconciler) pace(d *decision, urgent bool) time.Duration {
 	switch {
 	case d.Verdict == plan.Blocked:
 		return pause
+	case aligns(d.seen):
+		return CatchUpEvery
 	case d.Verdict == plan.None && !d.Due.IsZero():
 		return min(pause, d.Due.Sub(r.now)) // such as a bad leader's grace
 	case c.HasLearner() && c.Proposal == nil:
@@ -40,6 +43,15 @@ func (r *Reconciler) pace(d *decision, urgent bool) time.Duration {
 		return poll
 	}
 	return pause
+}
+
+// aligns reports whether a member of an open generation is at work on a new mirror.
+func aligns(seen *plan.Observation) bool {
+	return seen.Cluster.Phase == fleet.Open && slices.ContainsFunc(seen.Cluster.Mirrors, func(m fleet.Mirror) bool {
+		state := seen.Volumes[m.Of.Volume].Member
+		return m.State == fleet.Attaching && state != nil &&
+			slices.ContainsFunc(state.Mirrors, func(s message.MirrorStatus) bool { return s.ID == m.ID && !s.Aligned && s.Problem == "" })
+	})
 }
 
 // awaitsScheduler reports whether nothing but the scheduler's calls can take the cluster further.

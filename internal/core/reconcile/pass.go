@@ -38,6 +38,9 @@ func (r *Reconciler) settle() {
 func (r *Reconciler) lookAndDecide(thorough bool) {
 	began := r.now
 	r.observe(thorough, func(l *look, err error) {
+		if err == nil && thorough {
+			l.passOverEdits()
+		}
 		switch {
 		case errors.Is(err, errNoAlarm):
 			r.endPass(Passed{}, 0)
@@ -69,13 +72,14 @@ func (r *Reconciler) decide(d *decision) {
 		r.weighBackup(d)
 		return
 	}
-	r.emit(FindArchive{call(r, &r.passing, 0, func(found *fleet.Archive, _ error) {
-		d.seen.Archive = found
-		if found != nil {
+	last, _ := r.record.GivenUp() // the archive is of the history that last opened
+	r.emit(FindArchive{call(r, &r.passing, 0, func(found *fleet.Archive, err error) {
+		d.seen.Archive, d.seen.ArchiveListed = found, err == nil
+		if err == nil {
 			d.Decision = r.planner(*d.seen, r.memory)
 		}
 		r.weighBackup(d)
-	}), &r.record.Cluster, r.turn})
+	}), &last, r.turn})
 }
 
 func (r *Reconciler) weighBackup(d *decision) {
@@ -142,6 +146,9 @@ func (r *Reconciler) tellStore(next *Record, then func()) {
 }
 
 func (r *Reconciler) write(d *decision, next *Record, pause time.Duration) {
+	if onCourse(&next.Cluster) {
+		r.releaseTurn() // or a zone's recoveries would begin in waves, one for each of the ledger's commits
+	}
 	if onCourse(&next.Cluster) && len(d.Steps) > 0 && len(r.trail.replies) == 0 && !r.trail.surprised {
 		r.following, r.signalled = true, false // their replies bring the next pass
 	}

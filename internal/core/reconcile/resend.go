@@ -14,11 +14,11 @@ import (
 // api.AlignWait, which a sound call may take, and below the second that the planner waits for a freeze.
 const ResendAfter = 750 * time.Millisecond
 
-// worthRepeating reports whether a command does no harm if repeated, and a cluster is down for it.
-// A thorough reading is rightly slow, and is asked for once.
+// worthRepeating reports whether a command does no harm if repeated, and a cluster may be waiting for it.
 func worthRepeating(s *plan.Step) bool {
-	harmless := s.Testify != nil && !s.Testify.Thorough || s.TestifyMirror != nil || s.Carry != nil || s.Renew
-	return harmless && s.Class == admission.Down || s.NoteMirrors != nil // an attach holds the lane that a release needs
+	// Whatever their class, these hold a lane that an override or a release may need.
+	always := s.Testify != nil || s.TestifyMirror != nil || s.NoteMirrors != nil
+	return always || (s.Carry != nil || s.Renew) && s.Class == admission.Down
 }
 
 // insist makes a call, and again after each wait with no answer and no progress, so that a lost request or reply

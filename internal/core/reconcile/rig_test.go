@@ -16,6 +16,7 @@ import (
 
 // rig drives a reconciler by hand, and is its view. The cluster has a voter that serves on each of the machines a, b and c.
 type rig struct {
+	load Load
 	*testing.T
 	r         *Reconciler
 	now       time.Time
@@ -105,17 +106,19 @@ func (g *rig) lose(state detect.State, machines ...fleet.MachineID) {
 	}
 }
 
-func (g *rig) Cached() *Record                      { return g.record }
-func (g *rig) Owns(*fleet.Cluster) bool             { return true }
-func (g *rig) Lives(fleet.ClusterUID) bool          { return true }
-func (g *rig) Load() Load                           { return Load{} }
-func (g *rig) Chores(*fleet.Cluster) plan.Chores    { return plan.Chores{} }
-func (g *rig) Floors(fleet.ClusterUID) fleet.Floors { return fleet.Floors{} }
-func (g *rig) Surround(*plan.Observation)           {}
-func (g *rig) MirrorsDue(*fleet.Cluster) bool       { return false }
-func (g *rig) AwaitsBase(*fleet.Cluster) bool       { return false }
-func (g *rig) Listed() (time.Duration, bool)        { return 0, false }
-func (g *rig) Patience() time.Duration              { return time.Second }
+func (g *rig) Cached() *Record                         { return g.record }
+func (g *rig) Owns(*fleet.Cluster) bool                { return true }
+func (g *rig) Lives(fleet.ClusterUID) bool             { return true }
+func (g *rig) Load() Load                              { return g.load }
+func (g *rig) Chores(*fleet.Cluster) plan.Chores       { return plan.Chores{} }
+func (g *rig) Floors(fleet.ClusterUID) fleet.Floors    { return fleet.Floors{} }
+func (g *rig) Surround(*plan.Observation)              {}
+func (g *rig) MirrorsDue(*fleet.Cluster) bool          { return false }
+func (g *rig) Archiving(*fleet.Cluster) plan.Archiving { return plan.Archiving{} }
+
+func (g *rig) AwaitsBase(*fleet.Cluster) bool { return false }
+func (g *rig) Listed() (time.Duration, bool)  { return 0, false }
+func (g *rig) Patience() time.Duration        { return time.Second }
 
 func (g *rig) TimeFor(fleet.MachineID) (limit, forAgent time.Duration) {
 	return time.Second, detect.AgentFirst

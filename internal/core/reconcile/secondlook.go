@@ -37,7 +37,7 @@ func (l *look) hintsAtQuorum() bool {
 		if word := cmp.Or(q.Member, q.relayed); word != nil {
 			answered++
 			// An early look has the survivor's answer from before its alarm, which then comes in a report.
-			own := word.Alarm || l.seen.Volumes[q.volume].Alarm
+			own := word.Alarm || l.seen.Volumes[q.volume].Alarm && !q.wasAlarmed
 			if word.Leader == q.member.ID && !own { // a leader that has lost its majority is the first to say so
 				return true
 			}

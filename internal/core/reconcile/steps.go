@@ -25,7 +25,7 @@ func limitOf(s *plan.Step) time.Duration {
 		return testifyTimeout
 	case s.Carry != nil:
 		return carryTimeout
-	case s.Rewrite != nil, s.Run != nil, s.Defragment != nil, s.Compare != nil, s.CompareOld != nil, s.Fill != nil, s.Feed != nil:
+	case s.Rewrite != nil, s.Run != nil, s.Defragment != nil, s.Compare != nil, s.CompareOld != nil, s.Fill != nil, s.Feed != nil, s.StoreLastWrites != nil:
 		return LongTimeout
 	}
 	return CommandTimeout

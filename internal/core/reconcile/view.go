@@ -28,9 +28,10 @@ type View interface {
 	Floors(fleet.ClusterUID) fleet.Floors
 	// Surround adds what an observation has of the operator and the fleet.
 	Surround(*plan.Observation)
-	// MirrorsDue is plan.MirrorsDue, and AwaitsBase is as in plan.Observation.
+	// MirrorsDue is plan.MirrorsDue, and AwaitsBase and Archiving are as in plan.Observation.
 	MirrorsDue(*fleet.Cluster) bool
 	AwaitsBase(*fleet.Cluster) bool
+	Archiving(*fleet.Cluster) plan.Archiving
 
 	// Volume is the scheduler's latest word, and Listed is as plan.Seen's WhereAge and WhereDoubted.
 	Volume(fleet.VolumeID) scheduling.Volume

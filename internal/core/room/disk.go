@@ -2,7 +2,7 @@
 //
 // One rule runs through it. A machine keeps a reserve, and nobody takes more than a third of what is left of that.
 // So large takers are stopped early, and small ones go on even on a disk that something else has nearly filled
-// (journal/sharing-a-disk.md). Safety rests on none of it, and a machine that has not been measured takes anything.
+// (journal/decisions/sharing-a-disk.md). Safety rests on none of it, and a machine that has not been measured takes anything.
 package room
 
 // Purpose is why bytes are wanted.

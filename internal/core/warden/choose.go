@@ -22,6 +22,8 @@ type Candidate struct {
 	Rack fleet.Rack
 	// Away is set once it has been silent for long.
 	Away bool
+	// Drained is set if it may soon be gone. It then sits only if too few others can.
+	Drained bool
 }
 
 // Renew returns the sets that a fleet of these machines should have, given those that it has.
@@ -35,7 +37,11 @@ func Renew(sets fleet.WardenSets, machines []Candidate) fleet.WardenSets {
 		}
 		sets.Earlier, sets.Lost = append(slices.Clone(sets.Earlier), anyone), false
 	}
-	next := choose(sets.Current, slices.DeleteFunc(machines, func(m Candidate) bool { return m.Away }))
+	machines = slices.DeleteFunc(machines, func(m Candidate) bool { return m.Away })
+	next := choose(sets.Current, slices.DeleteFunc(slices.Clone(machines), func(m Candidate) bool { return m.Drained }))
+	if len(next) < fewest {
+		next = choose(sets.Current, machines)
+	}
 	if len(next) < fewest || slices.Equal(next, sets.Current.Wardens) || len(sets.Earlier) >= maxEarlier {
 		return sets
 	}

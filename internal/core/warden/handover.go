@@ -81,6 +81,17 @@ func Suffice(sets fleet.WardenSets, among func(fleet.Warden) bool) bool {
 	return !sets.Lost && !slices.ContainsFunc(all(sets), func(set fleet.WardenSet) bool { return !stopped(set, among) })
 }
 
+// Needs reports whether a machine is in a set that the wardens who stay are too few to fence or replace.
+func Needs(sets fleet.WardenSets, machine fleet.MachineID, stays func(fleet.MachineID) bool) bool {
+	for _, set := range all(sets) {
+		sits := slices.ContainsFunc(set.Wardens, func(w fleet.Warden) bool { return w.Machine == machine })
+		if sits && !stopped(set, func(w fleet.Warden) bool { return stays(w.Machine) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // CanMint reports whether some wardens of a set are enough for a lease.
 func CanMint(set fleet.WardenSet, among func(fleet.Warden) bool) bool {
 	n := 0

@@ -39,7 +39,7 @@ var Names = []string{Restore, Force, Reattach}
 
 const (
 	// Detection is how long after a fault a contender learns of it: about when Requorum does.
-	Detection = 1200 * time.Millisecond
+	Detection = fleet.DefaultSuspectAfter
 	// fanOut bounds the clusters that are built or backed up at once.
 	fanOut = 16
 )

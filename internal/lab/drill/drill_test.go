@@ -188,7 +188,7 @@ func TestContenders(t *testing.T) {
 func TestShardsOfARunningFleetMerge(t *testing.T) {
 	t.Parallel()
 	drilltest.AwaitRoom(t)
-	sc, dir := drilltest.Scenario(t, zoneLoss), t.TempDir()
+	sc, dir := drilltest.Scenario(t, zoneLoss), drilltest.Dir(t)
 	f, err := sim.Up(t.Context(), dir, sim.Options{File: &sc.Fleet, Binary: drilltest.Binary(t)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, f.Down(context.Background())) })

@@ -153,7 +153,7 @@ func (d *Drill) result(c *cluster, h *history.History) report.Cluster {
 	if probes == nil {
 		probes = h.Ops // a step failed, and the fleet was not left to settle
 	}
-	outages := history.WithLate(history.Outages(probes, history.Pinpoint(probes, fault), d.scenario.Steady), probes)
+	outages := history.WithLate(history.Outages(probes, history.Pinpoint(probes, d.searched(c, fault)), d.scenario.Steady), probes)
 	r := report.Cluster{
 		Name: c.spec.Name, Group: c.group.Name, Expected: string(c.group.Outcome), Hit: c.hit, LostQuorum: c.lostQuorum,
 		Serves:  c.group.Outcome == Serves || c.group.Outcome == Degraded || c.group.Outcome == Either && h.Final != nil,
@@ -189,6 +189,16 @@ func (d *Drill) result(c *cluster, h *history.History) report.Cluster {
 	slices.Sort(r.Generations)
 	r.Generations = slices.Compact(r.Generations)
 	return r
+}
+
+// searched is the part of a fault's window in which the probe that met it is looked for. That is the one that waited longest,
+// and the outage runs from the fault to its answer. A cluster that kept its quorum may have had no outage at all, and
+// would be charged up to the whole of another process's margin for whichever probe was slowest by chance.
+func (d *Drill) searched(c *cluster, fault history.Window) history.Window {
+	if !c.lostQuorum && (d.options.Outside || d.options.Shards > 1) {
+		fault.To = min(fault.To, fault.From+outsideSkew)
+	}
+	return fault
 }
 
 // shortfalls compares a cluster's result with what its group expects.

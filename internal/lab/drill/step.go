@@ -38,6 +38,9 @@ func (d *Drill) step(ctx context.Context, s Step) error {
 	if s.Do == Kill && d.options.Shards > 1 {
 		return d.killOnTime(ctx, s)
 	}
+	if d.canPrepare(s) {
+		return d.killPrepared(ctx, s)
+	}
 	if err := sleep(ctx, max(s.At, leastCalm)-d.now()); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-// Package known marks the tests that show an open bug or a limit. docs/known-issues.md lists the bugs, and docs/promises.md the limits.
+// Package known marks the tests that show an open bug or a limit. docs/reference/known-issues.md lists the bugs, and docs/concepts/promises.md the limits.
 package known
 
 import "strings"
@@ -17,7 +17,7 @@ type Bug struct{ Name, Symptom string }
 func (b Bug) Always(t T, result error) {
 	t.Helper()
 	if result == nil {
-		t.Errorf("%s no longer shows: make this a plain test, and take it out of docs/known-issues.md", b.Name)
+		t.Errorf("%s no longer shows: make this a plain test, and take it out of docs/reference/known-issues.md", b.Name)
 	}
 	b.Sometimes(t, result)
 }

@@ -17,9 +17,10 @@ import (
 var unmodelled = map[string][]string{
 	"it is between machines, and the model does that in memory": {"FollowFloors", "KeeperLink", "ReadOwnMirror"},
 	"only a ledger that is in doubt or is rebuilt asks":         {"ClaimLedger", "GetInventory", "ListDeletions", "ListMirrors", "ListRevoked", "RaiseLedgerFloor", "ReadPolicy", "ReadRecordCopy"},
-	"it needs data, or a backup store":                          {"Feed", "ListRestoredRows", "PackVolume", "ReadOldCommit", "Reconstruct", "SalvageVolume", "ShowOldWrites", "Stop", "StoreBridge", "StoreSealed", "StoreWholeBridge", "TakeBackup"},
-	"no modelled cluster is deleted":                            {"NoteDeletion"},
-	"no modelled member hangs, and no volume goes back":         {"LastPromise", "Restart"},
+	"nobody is revoked":                                 {"TellRevoked"},
+	"it needs data, or a backup store":                  {"Feed", "FillArchive", "ListRestoredRows", "PackVolume", "ReadOldCommit", "Reconstruct", "SalvageVolume", "ShowOldWrites", "Stop", "StoreBridge", "StoreSealed", "StoreWholeBridge", "TakeBackup"},
+	"no modelled cluster is deleted":                    {"NoteDeletion"},
+	"no modelled member hangs, and no volume goes back": {"LastPromise", "Restart"},
 }
 
 // handled matches a call, or a package or field that mounts calls of its own.

@@ -30,22 +30,24 @@ func (s *site) measureHealthy(ctx context.Context, o Options, profiles *profiler
 		return err
 	}
 	client := rpc.NewClient(viewer, pki.Operator)
-	var healthy, working int
+	var healthy, working, unmirrored int
 	for name, address := range s.peers {
 		if !await(ctx, o.Patience, func() bool {
 			time.Sleep(time.Duration(o.Clusters) * askApart)
 			view := overview(ctx, client, address)
 			healthy, working = api.Count(view.Clusters).Healthy, len(view.Operators)
-			return healthy == o.Clusters && working == zones && !slices.ContainsFunc(view.Clusters, func(c message.Summary) bool { return c.MirrorsDue })
+			unmirrored = len(slices.DeleteFunc(view.Clusters, func(c message.Summary) bool { return !c.MirrorsDue }))
+			return healthy == o.Clusters && working == zones && unmirrored == 0
 		}) {
-			return cmp.Or(ctx.Err(), fmt.Errorf("with no fault, %s still sees %d of %d clusters healthy and %d operators at work after %s", name, healthy, o.Clusters, working, o.Patience))
+			return cmp.Or(ctx.Err(), fmt.Errorf("with no fault, %s still sees %d of %d clusters healthy, %d short of mirrors and %d operators at work after %s", name, healthy, o.Clusters, unmirrored, working, o.Patience))
 		}
 	}
 
 	o.Progress(fmt.Sprintf("measuring the healthy fleet for %s", o.Steady))
 	profiles.during(ctx, "rest", o.Steady)
-	operators := pidsOf(s.operators)
+	operators, accepted := pidsOf(s.operators), s.accepted.Load()
 	cores, err := coresDuring(slices.Concat(operators, pidsOf(s.holders), []int{os.Getpid()}), func() { await(ctx, o.Steady, func() bool { return false }) })
+	r.Handshakes = s.accepted.Load() - accepted
 	stats, errStats := usage(operators)
 	var allowed unix.CPUSet
 	if err := errors.Join(err, errStats, unix.SchedGetaffinity(operators[0], &allowed)); err != nil {

@@ -287,6 +287,7 @@ func (m *machine) run(d *disk, permit message.Permit, known fleet.Floors, reply 
 			machine: m, disk: d, files: d.files, born: w.now, syncTime: pick(w, w.mix.syncTimes),
 		}
 		p.tuning, d.ranOn = permit.Tuning, m
+		p.startFloor = m.floors[id.FloorKey()].Commit.Index
 		p.uncompared, p.cameDiverged = d.db.revision > 1 && !slices.Contains(d.last.members.Voters(), id.Member), d.diverged
 		p.state, w.processes = d.db, append(w.processes, p)
 		if s.supervise(p); !permit.Unopened {

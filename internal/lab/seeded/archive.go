@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
 )
 
 const archiveEvery = 3 * time.Second
@@ -44,13 +45,37 @@ func (w *world) archivedBy(origin fleet.Origin) *entry {
 	return w.history.entries[number]
 }
 
-// spareOf is a keeper's own judgement of what to drop. Half of the keepers have too little room to wait for the archive.
-func (m *machine) spareOf(spare fleet.Index) fleet.Index {
-	if m.w.mix.backups && m.w.archived != nil && m.host%2 == 0 {
-		return min(spare, m.w.archived.Index)
+// Archiving is what the leaders' agents have reported.
+func (o *operator) Archiving(c *fleet.Cluster) plan.Archiving {
+	a := plan.Archiving{On: o.w.mix.backups, Late: o.w.storeDown > 0}
+	if e := o.w.archived; e != nil && e.Term.Generation() > c.FenceThrough {
+		a.Through = e.Index
 	}
-	return spare
+	return a
 }
+
+// lastUnarchived returns the entry that the archive needs next, if only a retired volume's log has it. Members here hold no
+// log back, so it looks only at an archive that has yet to reach a member's promotion.
+func (w *world) lastUnarchived(c fleet.Copy, record fleet.Cluster) *entry {
+	tip, end := w.truth.tips[w.truth.opened()], w.archived
+	if c.Mirror != "" || end == nil || tip == nil || tip == end || !tip.holds(end) || len(record.Skipped) > 0 {
+		return nil
+	}
+	next := tip.at(end.Index + 1)
+	logs := filter(w.volumes, func(d *disk) bool {
+		return d.exists() && d.damage == intact && d.own() && d.last != nil && d.base.Index < next.Index && d.last.holds(next)
+	})
+	promoted := slices.ContainsFunc(record.Members, func(m fleet.Member) bool {
+		return m.Role == fleet.Voter && !slices.Contains(end.members.Voters(), m.ID)
+	})
+	if promoted && len(logs) == 1 && logs[0].id == c.Volume {
+		return next
+	}
+	return nil
+}
+
+// short is set for the half of the keepers that have too little room to wait for the archive.
+func (m *machine) short() bool { return m.host%2 == 1 }
 
 // loseEveryVolume destroys all of the cluster's databases at once, and no keeper's disk.
 func loseEveryVolume(w *world, _ aim) bool {

@@ -88,6 +88,10 @@ func (w *world) spared(of fleet.Identity, upTo fleet.Index) {
 func (w *world) mirrorsRecorded(before, after fleet.Cluster) {
 	for _, m := range after.Mirrors {
 		closed := before.Phase == fleet.Closing || m.Of.Generation() < before.Generation
+		// After a rebuild, one that has more than its volume takes that volume's place.
+		if was, of := before.Mirror(m.ID), after.Member(m.Of.Volume); before.SkipTo != 0 && was != nil && was.State == fleet.Attaching && m.State == fleet.InForce && of != nil && of.Short && w.outruns(m) {
+			continue
+		}
 		if was := before.Mirror(m.ID); was != nil && was.State != m.State && m.State != fleet.Discarded && (closed || was.State == fleet.Released && m.State != fleet.Idle) {
 			w.breach("a mirror that is closed or released stays as it is", "%s goes from %s to %s", m.ID, was.State, m.State)
 		}
@@ -159,4 +163,10 @@ func (w *world) wasMirrored(e *entry) bool {
 		}
 	}
 	return false
+}
+
+// outruns reports whether a mirror has truly synced more than its member's volume holds.
+func (w *world) outruns(m fleet.Mirror) bool {
+	held, d := w.truth.mirrored[m.ID].last, w.volume(m.Of.Volume)
+	return held != nil && (d == nil || d.last == nil || held.Compare(d.last.Position) > 0)
 }

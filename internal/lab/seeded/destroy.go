@@ -59,6 +59,9 @@ func (w *world) doomed(p *pass, next fleet.Cluster) {
 		if tip := w.truth.tips[w.truth.opened()]; e != nil && (!tip.holds(e) || w.disturbed < p.began) {
 			w.breach("no copy that alone holds an acknowledged write is destroyed", "%v alone has %v", c, e.Position)
 		}
+		if e := w.lastUnarchived(c, next); e != nil && p.Archiving.On && w.disturbed < p.began {
+			w.breach("the last log with an entry stays until the store has it", "%v alone has %v", c, e.Position)
+		}
 	}
 }
 

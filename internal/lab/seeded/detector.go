@@ -79,9 +79,6 @@ func (m *machine) hint(d *disk) message.VolumeHint {
 	h.Tuning, h.Frozen = p.tuning, p.frozen()
 	if p.awake() {
 		state := p.status()
-		if m.w.archived != nil && state.Leader == id.Member {
-			h.Archived = m.w.archived.Index
-		}
 		h.Bytes, h.Latency, h.Lagging, h.Barred = state.Bytes, state.Latency, len(state.Laggards) > 0, state.Corrupt
 		h.Serving, h.Leads, h.LeaseBound = state.Serving(id.Member) && !h.Frozen, state.Leader == id.Member, state.LeaseBound
 		h.Alarm, h.Stalled, h.Starting = state.Alarm, p.heldUp(), p.heldUp() && !state.Booted

@@ -183,7 +183,7 @@ func (w *world) rewritten(c *contents, req message.RewriteRequest) (data, *fleet
 	d.term = max(term, d.last.Term)
 	switch {
 	case !source:
-		d.base = d.db
+		d.base = d.last.at(max(min(req.KeepFrom, d.db.Index), d.base.Index))
 		return d, nil
 	case req.Origin.FromArchive():
 		d.base = w.archivedBy(req.Origin)

@@ -33,3 +33,19 @@ func (w *world) erased(g fleet.Generation) bool {
 func (w *world) storeShows(g fleet.Generation) bool {
 	return w.backup != nil && w.backup.Applied.Term.Generation() >= g || w.archived != nil && w.archived.Term.Generation() >= g || w.truth.announced >= g
 }
+
+// eraseAllButArchive undoes a generation on every volume and mirror, once the archive has it.
+func eraseAllButArchive(w *world, leader *process) {
+	w.mix.backups = true
+	closed := leader.id.Generation()
+	reviveMajority(w, leader, func(map[*machine][]*kept) {
+		if w.archived == nil || w.archived.Term.Generation() <= closed {
+			return
+		}
+		for _, d := range w.memberDisks() {
+			if i := slices.IndexFunc(d.past, func(c contents) bool { return c.manifest.SealedThrough >= closed }); i > 0 && d.own() {
+				w.undoTo(d, d.past[i-1])
+			}
+		}
+	})
+}

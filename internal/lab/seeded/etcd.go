@@ -105,6 +105,8 @@ func (p *process) tick() {
 func (p *process) step(m *pb.Message) {
 	switch {
 	case p.frozen():
+	case m.GetType() == offer:
+		p.countSelf(&p.tally.Offered, m.GetFrom(), m)
 	case m.GetType() == pb.MsgProp && p.holds > 0:
 		p.heldProposals = append(p.heldProposals, m)
 	case m.GetType() == pb.MsgSnap && changesMembers(p.committed): // as in package etcdhooks, which waits for other entries too
@@ -126,6 +128,8 @@ func (p *process) deliver(m *pb.Message) {
 		p.inTouch, p.lonely = p.w.now, 0
 	}
 	_ = p.node.Step(m)
+	p.noteProposer(m)
+	p.makeOffers()
 	p.pump()
 }
 
@@ -225,6 +229,7 @@ func (p *process) advance(rd raft.Ready) {
 			p.transmit(rd.Messages)
 		}
 		p.node.Advance(rd)
+		p.makeOffers()
 		p.saving = false
 	}
 	// Only a follower waits for membership changes to be applied.
@@ -280,7 +285,7 @@ func (p *process) apply() {
 		p.sawApplied(e)
 		change := e.change()
 		if change != nil && !e.rejected {
-			p.node.ApplyConfChange(confChange(*change))
+			p.checkVoters(p.node.ApplyConfChange(confChange(*change)))
 			if p.leads() {
 				p.w.reached("changed", p.disk, nil)
 			}
@@ -319,6 +324,12 @@ func (p *process) catchUp() {
 func (p *process) transmit(messages []*pb.Message) {
 	w := p.w
 	for _, m := range messages {
+		if string(m.Context) == ownCount {
+			continue
+		}
+		if m.GetType() == pb.MsgAppResp && !m.GetReject() && !p.frozen() {
+			p.countSelf(&p.tally.Acknowledged, m.GetTo(), m)
+		}
 		to := p.peer(fleet.MemberID(m.GetTo()))
 		arrives := !p.dead && !p.frozen() && to != nil && w.net.carries(p.host, to.host) && len(to.held) < maxBuffered && (w.net.lossy == 0 || !w.chance(0.15))
 		arrives = arrives && !to.refuses(m)

@@ -108,6 +108,9 @@ func (p *process) succeed(round gate.Round) {
 
 func (p *process) launch(overdue gate.Round) {
 	round, begun := p.gate.Barrier(overdue)
+	if !begun && overdue == 0 {
+		round, begun = p.gate.Overlap()
+	}
 	if !begun || p.dead {
 		return
 	}

@@ -118,6 +118,40 @@ func (w *world) gaveWay(p *pass) {
 	if freshest != nil && freshest.holds(tip) && was.Proposal == nil && withoutMajority(freshest.since(tip.Index-1), sound) == nil {
 		w.breach("an override gives way until it opens", "%v are sound and in reach", sound)
 	}
+	if whole := w.mirroredWhole(p, *was); len(whole) > 0 && was.Proposal == nil && withoutMajority(tip.since(tip.Index-1), whole) == nil {
+		w.breach("an override gives way until it opens", "the archive and the mirrors of %v have every write", whole)
+	}
+}
+
+// mirroredWhole returns the members whose mirrors the pass has read, and that lead from the archive's end to the last commit.
+// It returns none if the override followed a recovery that failed.
+func (w *world) mirroredWhole(p *pass, was fleet.Cluster) (members []fleet.MemberID) {
+	archive, tip := w.furthest(), w.truth.tips[was.Opened]
+	if archive == nil || tip == nil || was.Unopened() {
+		return nil
+	}
+	for _, m := range was.InForce(was.Opened) {
+		t, k := p.Mirrors[m.ID], w.machine(m.Keeper).keeps(m.ID)
+		read := t.Sealed && t.Fault == nil && !p.Machines[m.Keeper].Silent
+		if read && k != nil && !k.damaged && k.undone == nil && k.state.Log.Has(archive.Last) && k.state.Log.Has(tip.Position) {
+			members = append(members, m.Of.Member)
+		}
+	}
+	return members
+}
+
+// returnMirrorsLate destroys every volume while the keepers are hidden, and brings those back once an override has been decided.
+func returnMirrorsLate(w *world, at aim) bool {
+	mirrors := w.ledger.record.InForce(w.ledger.record.Generation)
+	if w.calmHeldUntil != 0 || w.backup == nil && w.mix.backups || !loseEveryVolume(w, at) {
+		return false
+	}
+	w.calmHeldUntil, w.mix.hasty = w.now+3*w.mix.lease+20*time.Second, true
+	keepers := filter(w.machines, func(m *machine) bool {
+		return slices.ContainsFunc(mirrors, func(mirror fleet.Mirror) bool { return mirror.Keeper == m.ID })
+	})
+	w.at(pick(w, []string{"closed", "certified", "booted"}), w.lasting("the partition", w.sever(keepers, nil)))
+	return true
 }
 
 // returnLate brings back all or part of a hidden majority once an override has been decided.
@@ -149,5 +183,35 @@ func wakeUnderHungAgents(w *world, leader *process) {
 			}
 			mend()
 		})
+	})
+}
+
+// overrideTwice hides an override's source before it opens, and brings back one that it gave up, for a second
+// override. Once that is decided, another returns.
+func overrideTwice(w *world, leader *process) {
+	hide := func(machines ...*machine) func() {
+		return w.lasting("the partition", w.sever(machines, w.disksOn(machines)))
+	}
+	w.courtOverride()
+	var mends []func()
+	for _, m := range w.withFollowers(leader) {
+		mends = append(mends, hide(m))
+	}
+	mendOne := func() {
+		i := w.rand.IntN(len(mends))
+		mends[i]()
+		mends = slices.Delete(mends, i, i+1)
+	}
+	afterDecision := func(do func()) {
+		w.at("certified", func() { w.at(pick(w, []string{"rewrite", "swapped", "booted", "changed"}), do) })
+	}
+	afterDecision(func() {
+		source := w.volume(w.ledger.record.Origin.Source)
+		if source == nil || w.ledger.record.Provisional == nil {
+			return
+		}
+		mendOne()
+		mends = append(mends, hide(w.machinesOf([]*disk{source})...))
+		afterDecision(mendOne)
 	})
 }

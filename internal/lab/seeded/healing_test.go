@@ -109,7 +109,7 @@ var ailments = map[string]func(*ward){
 	"a slow leader won't hand over": stubbornLeader,
 	"a hand-over is lost":           lostHandOver,
 	"a busy leader is cut off":      func(w *ward) { w.cut(w.follower, w.leader); busyHandOver(w) },
-	"a busy leader's disk is slow":  func(w *ward) { w.leader.slow++; busyHandOver(w) },
+	"a busy leader's disk is slow":  func(w *ward) { w.leader.disk.syncTime = 700 * ms; busyHandOver(w) },
 	"a follower's disk stalls for 40 s": func(w *ward) {
 		w.follower.stalled++
 		w.after(nil, 40*time.Second, func() {

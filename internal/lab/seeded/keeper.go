@@ -64,7 +64,7 @@ func (m *machine) judge(ref mirror.Ref, then func(mirror.Standing)) {
 	w.send(m.host, o.actor, func() {
 		var standing mirror.Standing
 		if o.hasLedger() {
-			standing = mirror.Judge(w.ledger.record, o.floors, m.ID, ref)
+			standing = mirror.Judge(w.ledger.record, o.floors, m.ID, ref).ArchivedThrough(o.Archiving(&w.ledger.record).Spares())
 			w.spared(ref.Of, standing.Spare)
 			w.listFound(m, ref)
 		}
@@ -195,7 +195,7 @@ func (m *machine) review() {
 				m.w.count("mirror deleted")
 				m.deleteMirror(k)
 			} else if standing.Live && !k.ended && !k.damaged {
-				k.live, k.state = standing, k.state.Trim(k.state.Spares(m.spareOf(standing.Spare)))
+				k.live, k.state = standing, k.state.Trim(k.state.Spares(standing.Drops(m.short())))
 			}
 		})
 	}

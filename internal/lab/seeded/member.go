@@ -31,6 +31,7 @@ type process struct {
 	port
 	mirrorSet
 	polling
+	offering
 	carrying *carrying
 	// manifest is the last that it read or wrote.
 	manifest volume.Manifest

@@ -41,6 +41,8 @@ func (e *entry) config() *mirror.Config {
 
 // mirrorSet follows every save of a process, with mirrors or without.
 type mirrorSet struct {
+	// startFloor is the floor that its agent knew as it started the process.
+	startFloor fleet.Index
 	// saved includes the newest save, which may be in flight, and count numbers that.
 	saved  mirror.State
 	newest save
@@ -224,7 +226,7 @@ func (c *connection) align(theirs mirror.Hello, held *entry) {
 			p.w.count("mirror ahead of its volume")
 			return
 		}
-		if l.synced > 0 && p.saved.Forgot(theirs, l.held) {
+		if l.synced > 0 && p.saved.Forgot(theirs, l.held) || l.starting && l.synced == 0 && p.saved.ForgotFloor(theirs, p.startFloor) {
 			c.lose()
 			return
 		}

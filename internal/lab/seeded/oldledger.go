@@ -30,20 +30,8 @@ var oldLedgers = []fault{
 			}
 		})
 	})},
-	{"ledger goes back with the keepers' disks", once(func(w *world, leader *process) {
-		earlier := map[*machine][]*kept{}
-		for _, m := range w.machines {
-			for _, k := range filter(m.kept, func(k *kept) bool { return len(k.past) > 0 && k.past[0].last != k.last }) {
-				earlier[m] = append(earlier[m], &kept{mirrorFiles: k.past[0], past: k.past[:1:1]})
-			}
-		}
-		reviveMajority(w, leader, func(map[*machine][]*kept) {
-			w.forgetLedgerFloors()
-			for _, m := range w.machines {
-				m.kept = append(m.kept, earlier[m]...)
-			}
-		})
-	})},
+	{"ledger goes back with the keepers' disks", once(func(w *world, leader *process) { undoKeepers(w, leader, func(*kept) {}) })},
+	{restartBlow, once(func(w *world, leader *process) { undoKeepers(w, leader, w.restartAbove) })},
 	{"ledger goes back to before a release", once(missRelease)},
 	{"ledger goes back to sealed mirrors", once(func(w *world, leader *process) {
 		reviveMajority(w, leader, func(sealed map[*machine][]*kept) {
@@ -55,6 +43,7 @@ var oldLedgers = []fault{
 	})},
 	{"a seal that a survey saw is undone", once(undoSightedSeals)},
 	{"lost generation returns after an override's decision", once(returnLost)},
+	{"ledger lost before an override opens", once(loseUnopened)},
 	{"ledger goes back to before a seal that left no mark", once(func(w *world, leader *process) {
 		was := w.watchLedger()
 		leader.machine.fence(leader.disk, leader.id.Generation())
@@ -62,6 +51,7 @@ var oldLedgers = []fault{
 	})},
 	{"ledger goes back to before a retired volume was taken back", once(missRecall)},
 	{"old majority returns to keepers that lost only the seals", once(undoSeals)},
+	{"later generation is left only in the archive", once(eraseAllButArchive)},
 	{"ledger goes back to before what no place heard", once(missUnheard)},
 	{"ledger goes back among places that change", once(tryPlaces)},
 	{lateDeleteBlow, once(lateDelete)},
@@ -96,6 +86,37 @@ func reviveMajority(w *world, leader *process, also func(lost map[*machine][]*ke
 			mend()
 		})
 	})
+}
+
+// undoKeepers is reviveMajority with the keepers' disks put back too. each is given every mirror that returns.
+func undoKeepers(w *world, leader *process, each func(*kept)) {
+	earlier := map[*machine][]*kept{}
+	for _, m := range w.machines {
+		for _, k := range filter(m.kept, func(k *kept) bool { return len(k.past) > 0 && k.past[0].last != k.last }) {
+			earlier[m] = append(earlier[m], &kept{mirrorFiles: k.past[0], past: k.past[:1:1]})
+		}
+	}
+	reviveMajority(w, leader, func(map[*machine][]*kept) {
+		w.forgetLedgerFloors()
+		for _, m := range w.machines {
+			m.kept = append(m.kept, earlier[m]...)
+			for _, k := range earlier[m] {
+				each(k)
+			}
+		}
+	})
+}
+
+const restartBlow, restartMet = "ledger goes back with the keepers' disks, and members restart", "restart above a mirror"
+
+// restartAbove kills a mirror's member, if its machine has a floor that the mirror lacks.
+func (w *world) restartAbove(k *kept) {
+	for _, p := range filter(w.processes, func(p *process) bool { return p.id == k.ref.Of }) {
+		if k.state.Log.Last.Index < p.machine.floors[p.id.FloorKey()].Commit.Index {
+			w.count(restartMet)
+			p.exit("killed")
+		}
+	}
 }
 
 func (t *truth) overriddenLast() bool {

@@ -34,6 +34,8 @@ type placesTrial struct {
 	// disks has each holder's floor.
 	disks place.Floors
 	away  map[place.Holder]bool
+	// restarted is the operator whose floor has gone back with the ledger, until it is raised again.
+	restarted place.Holder
 
 	branch
 	copies    []branch
@@ -96,7 +98,7 @@ func (t *placesTrial) step() {
 	w, h := t.w, t.history()
 	for _, holder := range filter(t.holders(), func(holder place.Holder) bool { return !t.away[holder] && w.chance(0.4) }) {
 		if t.confirmed {
-			t.disks[holder] = t.disks[holder].Raise(h)
+			t.raise(holder, h)
 		}
 		t.heard[holder] = t.disks[holder]
 	}
@@ -112,8 +114,19 @@ func (t *placesTrial) step() {
 	}
 }
 
+func (t *placesTrial) raise(holder place.Holder, h fleet.LedgerHistory) {
+	if t.disks[holder] = t.disks[holder].Raise(h); holder == t.restarted && t.disks[holder] == h.Floor() {
+		t.restarted = place.Holder{}
+	}
+}
+
 func (t *placesTrial) confirm() {
-	if t.confirmed = len(t.places.Unread(t.history(), t.heard)) == 0; !t.confirmed {
+	replies := place.Replies{}
+	for holder, floor := range t.heard {
+		replies[holder] = place.Kept{Floor: floor}
+	}
+	replies[t.restarted] = place.Kept{Floor: t.heard[t.restarted], Restarted: "with the ledger"}
+	if t.confirmed = len(place.View{History: t.history(), Places: t.places}.Unread(replies)) == 0; !t.confirmed {
 		if t.w.chance(0.05) {
 			t.giveUp()
 		}
@@ -181,6 +194,17 @@ func (t *placesTrial) putBack() {
 	t.start()
 }
 
+// putBackWithAnOperator takes the floor of the one that may be a place back too, since it is on the same disk as its replica.
+func (t *placesTrial) putBackWithAnOperator() {
+	t.putBack()
+	before := t.history()
+	before.Revision--
+	if t.wentBack {
+		t.restarted = place.Holder{Operator: "op2"}
+		t.disks[t.restarted] = before.Floor()
+	}
+}
+
 // keepCopy takes none from before the first set, which has no places to ask.
 func (t *placesTrial) keepCopy() {
 	if t.places.Now != nil {
@@ -202,6 +226,7 @@ var placeTroubles = []func(*placesTrial){
 	(*placesTrial).keepCopy,
 	(*placesTrial).keepCopy,
 	(*placesTrial).putBack,
+	(*placesTrial).putBackWithAnOperator,
 	(*placesTrial).start,
 	(*placesTrial).cutOff,
 	(*placesTrial).cutOff,

@@ -28,12 +28,15 @@ func (p *process) confirm(overdue bool, done func()) {
 		return
 	}
 	poll, began := gate.NewPoll(p.state.Term, p.state.members.Voters()), p.w.now
-	p.lastPoll, p.polledAt = poll, p.machine.uptime()
+	polledAt := p.machine.uptime()
+	if !waits {
+		p.lastPoll, p.polledAt = poll, polledAt
+	}
 	finish := func() {
 		if !waits {
 			return
 		}
-		waits = false
+		waits, p.lastPoll, p.polledAt = false, poll, polledAt
 		p.poll(p.w.now+gate.RetryEvery, func() bool { return p.applied >= poll.Commit() || p.won(poll) }, func() {
 			if p.won(poll) {
 				p.w.count("poll won")
@@ -94,7 +97,7 @@ func (p *process) answer(reply func(gate.Answer)) {
 	status := p.node.BasicStatus()
 	a := gate.Answer{Term: p.term()}
 	if status.RaftState == raft.StateLeader {
-		a.Commit = fleet.Index(status.GetCommit())
+		a.Commit = gate.Promised(a.Term, fleet.Index(status.GetCommit()), p.highestOffer)
 	}
 	if !gate.MayHold(p.manifest.Mirrors) {
 		reply(a)

@@ -64,7 +64,8 @@ type placement struct {
 
 // promiseFollows checks a command that has a moved volume read. The machine where its member last ran has the
 // newest promise. Whichever operator has the cluster by now must bring that, if the machine answers.
-func (k *worker) promiseFollows(c fleet.Cluster, step plan.Step) {
+// A stale view may send it where the volume has not gone. That reads nothing, unless the volume moves before it arrives.
+func (k *worker) promiseFollows(c fleet.Cluster, step plan.Step) (onArrival func()) {
 	w, d, member := k.w, k.w.volume(step.Volume), c.Member(step.Volume)
 	var brought message.Promised
 	switch {
@@ -73,27 +74,31 @@ func (k *worker) promiseFollows(c fleet.Cluster, step plan.Step) {
 	case step.Testify != nil && !k.sent[step.Testify]:
 		brought, k.sent[step.Testify] = step.Testify.Promised, true
 	default:
-		return
+		return nil
 	}
 	left := d.ranOn
 	if member == nil || left == nil || left.ID == step.Machine || w.truth.forgetful {
-		return
+		return nil
 	}
 	if left.ID != member.Machine && !k.started[placement{d.id, left.ID}] && (d.manifest.Starts > member.Starts || d.manifest.Identity.Volume != d.id) {
 		w.count("start that only another operator knew of") // it has moved twice, with no quorum to record the first
-		return
+		return nil
 	}
 	id, seen := c.Identity(*member), k.o.machines[left.ID]
 	noted := left.notedPromise(id)
 	asked, wasAsked := k.askedPromise[left.ID]
 	mayHaveFailed := wasAsked && w.now-asked <= reconcile.CommandTimeout && (w.disturbed >= asked || w.net.chaotic > 0)
 	if noted == (fleet.Promise{}) || seen.Silent || seen.CutOff || mayHaveFailed || !left.agent.awake() || !w.net.joins(k.o.host, left.host) {
-		return
+		return nil
 	}
 	w.count("promise brought")
-	if !promiseOf(id, brought).Keeps(noted) {
-		w.breach("a promise follows its volume", "%s is read on %s without %v, which %s has", d.id, step.Machine, noted, left.ID)
+	check := func() {
+		if !promiseOf(id, brought).Keeps(noted) && d.on != left {
+			w.breach("a promise follows its volume", "%s is read on %s without %v, which %s has", d.id, step.Machine, noted, left.ID)
+		}
 	}
+	check()
+	return check
 }
 
 // undoOnTheWay pauses machines until a volume has been taken from one. That goes back a little as they wake.

@@ -18,6 +18,7 @@ var rarities = []fault{
 	{"seal reaches a lone voter after it was replaced", once(sealLate)},
 	{"survivor is frozen amid a save", once(freezeAmidSave)},
 	{"rewrites come again after the next recovery", once(repeatRewrites)},
+	{"snapshot reaches a member whose applier lags", once(overtakeChange)},
 }
 
 // undoAfterDeath leaves only the operators to know a volume's floor, and nobody to know its promise.

@@ -164,7 +164,9 @@ func (w *world) endLedger(left fleet.RecordCopy, why string) {
 	l.down++
 	w.after(nil, w.mix.lease*11/10+w.between(0, 5*time.Second), func() {
 		w.voidCalls()
-		c, exists := restate.Record(left, w.survey(ledgerHost))
+		found := w.survey(ledgerHost)
+		found.EarlierRebuilds = fleet.Rebuilds(l.rebuilds)
+		c, exists := restate.Record(left, found)
 		if !exists {
 			if len(w.truth.openings) > 0 {
 				w.breach("a rebuild forgets no cluster", "it found nothing")
@@ -204,6 +206,12 @@ func (w *world) survey(from host) restate.Findings {
 		}
 		found.Stored[0].Copy = c
 	}
+	if w.archived != nil && !found.StoreUnread {
+		if found.Stored == nil {
+			found.Stored = []restate.Stored{{UID: uid}}
+		}
+		found.Stored[0].Archived = w.archived.Term.Generation()
+	}
 	for _, m := range w.machines {
 		if len(m.kept) > 0 && w.answers(from, m.agent) {
 			for _, k := range m.kept {
@@ -215,7 +223,7 @@ func (w *world) survey(from host) restate.Findings {
 		f := restate.Finding{Where: d.where()}
 		if m := d.on; m != nil && m.mounts(d) && w.answers(from, m.agent) && !m.slot(d).locked {
 			if t := m.read(d); t.Fault == nil || t.Fault.Reason != fleet.Unchecked {
-				f.Testimony, f.Copy, f.Mirrors = &t, d.copy, m.look(d).Mirrors
+				f.Testimony, f.Copy, f.Mirrors, f.Aside = &t, d.copy, m.look(d).Mirrors, d.asideIdentity()
 			}
 		}
 		found.Volumes = append(found.Volumes, f)
@@ -302,9 +310,19 @@ func (w *world) restated(c fleet.Cluster) {
 		w.breach("a rebuild finds the last generation that opened", "it has %d, and %d opened", c.Opened, last)
 	case c.Opened == last && t.tips[last] != nil && c.History < t.tips[last].history:
 		w.breach("a rebuild finds the history that is served", "it has %d, and generation %d is on %d", c.History, last, t.tips[last].history)
+	case c.Opened > last && t.override != nil && t.announced <= last && t.tips[last] != nil && c.History > t.tips[last].history && w.stillHeld(last):
+		w.breach("a rebuild opens no override", "it takes generation %d for opened, and the store was never told", c.Opened)
 	case c.Phase == fleet.Open && c.Opened > last:
 		w.opened(c.Opened)
 	}
+}
+
+// stillHeld reports whether a voter of a generation is intact on its volume.
+func (w *world) stillHeld(g fleet.Generation) bool {
+	return slices.ContainsFunc(w.volumes, func(d *disk) bool {
+		id := d.manifest.Identity
+		return d.exists() && d.own() && d.damage == intact && d.last != nil && d.opened() == g && id.Generation() == g && slices.Contains(w.truth.tips[g].members.Voters(), id.Member)
+	})
 }
 
 // missed is what the ledger had on record before it went back, while it has yet to notice.

@@ -185,7 +185,7 @@ func TestSeeds(t *testing.T) {
 		"closed while Opening", "blocked while Opening", "override with the old generation alive", "override from a backup", "lease from the voters", "warden's lease renewed", "wardens changed", "opened with no lease round", "clocks stopped", "events sent", "snapshot installed", "swap lost",
 		"freeze", "carry", "top-up", "rewrite with a tail", "tail from a mirror", "tail from a volume", "tail joined", "mirror testified",
 		"opened on a mirror", "mirror ahead of its volume", "mirror full", "mirror deleted", "call held through a recovery", "pass with no look", "poll won",
-		"write proposed again", "rejoin", "place taken for down",
+		"write proposed again", "commit by a follower's own count", "rejoin", "place taken for down",
 	} {
 		require.Positive(t, sum.counts[what], what)
 	}

@@ -12,7 +12,7 @@ func (k *worker) command(e reconcile.Command) {
 	w, step := k.w, e.Step
 	w.log("%s: %v", k.o.id, step)
 	w.reached(step.Kind(), w.volume(step.Volume), k.o)
-	k.promiseFollows(e.Record.Cluster, step)
+	onArrival := k.promiseFollows(e.Record.Cluster, step)
 	toMember := func(id fleet.Identity, do func(*process, func(*fleet.Refusal))) {
 		callMember(k, e.Call, step.Member, id, func(p *process, reply replier[reconcile.Reply]) {
 			do(p, func(refusal *fleet.Refusal) { reply(reconcile.Reply{}, refusal) })
@@ -34,7 +34,12 @@ func (k *worker) command(e reconcile.Command) {
 	case step.Compare != nil:
 		k.later(w.latency(), func() reconcile.Event { return e.Answer(k.o.hashes(e.Record.Cluster, *step.Compare)) })
 	default:
-		callAgent(k, e.Call, step.Machine, func(m *machine, reply replier[reconcile.Reply]) { k.serve(m, e, reply) })
+		callAgent(k, e.Call, step.Machine, func(m *machine, reply replier[reconcile.Reply]) {
+			if onArrival != nil {
+				onArrival()
+			}
+			k.serve(m, e, reply)
+		})
 	}
 }
 

@@ -45,8 +45,8 @@ type ledgerRead struct {
 	// shown had been shown to someone when it began, and found is what Raft gave it.
 	shown, found []uint64
 	replies      place.Replies
-	// blank are the holders that were known to be so when it began.
-	blank map[place.Holder]string
+	// admits has the holders that were known to be blank or restarted when it began.
+	admits map[place.Holder]string
 }
 
 // claimant is an operator on its way to a takeover. Its disk may be one that has been replaced.
@@ -65,6 +65,9 @@ type takeoverTrial struct {
 	all      []place.Holder
 	replaced []claimant
 	notes    map[string]ledgerNote
+	// copies are of machines' disks, and wentBack is the last machine to have been put back from one.
+	copies   map[place.Holder]place.Kept
+	wentBack place.Holder
 	// cut has the holders that each replica or claimant does not reach.
 	cut map[any]map[place.Holder]bool
 
@@ -75,12 +78,14 @@ type takeoverTrial struct {
 	shown []uint64
 	// idle keeps the replicas from writing.
 	idle bool
+	// tieless is set once the replicas can write no chain in the store. Survivors still can.
+	tieless bool
 }
 
 var trialOperators = []fleet.OperatorID{"op0", "op1", "op2"}
 
 func (w *world) tryTakeovers() {
-	t := &takeoverTrial{w: w, disks: map[place.Holder]*place.Kept{}, notes: map[string]ledgerNote{}, cut: map[any]map[place.Holder]bool{}}
+	t := &takeoverTrial{w: w, disks: map[place.Holder]*place.Kept{}, copies: map[place.Holder]place.Kept{}, notes: map[string]ledgerNote{}, cut: map[any]map[place.Holder]bool{}}
 	t.site = place.Site{Store: true, Operators: fleet.OperatorZones{"op0": "z0", "op1": "z1", "op2": pick(w, []string{"z0", "z2"})}}
 	t.all = []place.Holder{place.TheStore, {Operator: "op0"}, {Operator: "op1"}, {Operator: "op2"}}
 	t.begin(ledgerState{View: place.View{History: fleet.LedgerHistory{Fleet: fleetID}}}, 0)
@@ -154,13 +159,19 @@ func (t *takeoverTrial) step(r *ledgerReplica) {
 	t.notes[note] = ledgerNote{r.applied, r.committed}
 	for _, holder := range t.reached(r, slices.Concat(v.Places.Holders(), t.all[:1+len(trialOperators)], t.all[len(t.all)-len(t.site.Machines):])) {
 		k := t.disk(holder)
+		if holder == place.TheStore && t.tieless {
+			if v.Heirs.Store {
+				continue
+			}
+			k = &place.Kept{Floor: v.History.Floor()}
+		}
 		*k = k.Take(place.Offer{History: v.History, Note: []byte(note), Admits: r.admits[holder]})
 		r.heard[holder], r.read.replies[holder] = *k, *k
 	}
 	for _, holder := range filter(v.Places.Holders(), func(holder place.Holder) bool { return r.hearsCut && t.cut[r][holder] }) {
 		r.heard[holder] = *t.disk(holder)
 	}
-	r.held = max(r.held, v.Places.Held(v.History, r.heard.Floors()))
+	r.held = max(r.held, v.Held(r.heard))
 	settled := v.Settled(r.heard, r.held)
 	t.show(r.applied.writes[:settled])
 	if settled >= int64(len(r.read.found)) && v.Stands(r.read.replies, r.held) {
@@ -172,10 +183,12 @@ func (t *takeoverTrial) step(r *ledgerReplica) {
 }
 
 func (t *takeoverTrial) beginRead(r *ledgerReplica) {
-	r.read = &ledgerRead{shown: t.shown, found: r.committed.writes, replies: place.Replies{}, blank: map[place.Holder]string{}}
+	r.read = &ledgerRead{shown: t.shown, found: r.committed.writes, replies: place.Replies{}, admits: map[place.Holder]string{}}
 	for holder, k := range r.heard {
 		if k.Blank() {
-			r.read.blank[holder] = k.ID
+			r.read.admits[holder] = k.ID
+		} else {
+			r.read.admits[holder] = k.Restarted
 		}
 	}
 }
@@ -185,7 +198,7 @@ func (t *takeoverTrial) endRead(r *ledgerReplica) {
 	if !goesOnFrom(r.read.found, r.read.shown) {
 		t.w.breach("a read of the ledger misses no write", "epoch %d answered with %d writes, after %d were shown", r.applied.History.Epoch(), len(r.read.found), len(r.read.shown))
 	}
-	r.admits, r.read = r.read.blank, nil
+	r.admits, r.read = r.read.admits, nil
 }
 
 // goesOnFrom compares only one write, since each is made in one history.
@@ -203,12 +216,16 @@ func (t *takeoverTrial) show(writes []uint64) {
 }
 
 func (t *takeoverTrial) decide(r *ledgerReplica) {
-	s, floors := r.committed, r.heard.Floors()
+	s, floors := r.committed, r.committed.Trusted(r.heard)
 	heirs := map[fleet.OperatorID]string{}
 	for _, id := range trialOperators {
 		if k := r.heard[place.Holder{Operator: id}]; !k.Blank() {
-			heirs[id] = k.ID
+			heirs[id] = s.Heirs.Next(id, k.ID, r.held)
 		}
+	}
+	named := place.Heirs{IDs: heirs, Store: true}
+	if t.tieless {
+		named = s.Heirs.WithoutStore(heirs, r.held)
 	}
 	switch {
 	case t.w.chance(0.2):
@@ -218,11 +235,12 @@ func (t *takeoverTrial) decide(r *ledgerReplica) {
 			s.Places = next
 			t.strand(s, append(place.Record{Now: next.Was}.Holders(), t.anyOperator()))
 		}
-	case t.w.chance(0.1) && len(heirs) == len(trialOperators) && !maps.Equal(heirs, s.Heirs.IDs):
+	case t.w.chance(0.1) && len(heirs) == len(trialOperators) && !maps.Equal(named.IDs, s.Heirs.IDs):
 		if s.Heirs.IDs != nil {
 			t.strand(s, s.Places.Holders())
 		}
-		s.Heirs = place.Heirs{IDs: heirs, Store: true, Since: t.write(s)}
+		named.Since = t.write(s)
+		s.Heirs = named
 	case t.w.chance(0.4):
 		t.write(s)
 	}
@@ -330,7 +348,33 @@ func (t *takeoverTrial) loseDisk(holder place.Holder) {
 	delete(t.disks, holder)
 }
 
+// restart has a holder read its disk again.
+func (t *takeoverTrial) restart(holder place.Holder) {
+	if k := t.disk(holder); holder != place.TheStore && !k.Blank() {
+		k.Restarted = fmt.Sprint(t.unique())
+	}
+}
+
+func (t *takeoverTrial) keepCopy(holder place.Holder) { t.copies[holder] = *t.disk(holder) }
+
+// putBack restarts a machine on a copy of its disk, unless the last to go back has yet to be admitted. The rule covers one at a time.
+func (t *takeoverTrial) putBack(holder place.Holder) {
+	last := t.disks[t.wentBack]
+	if old := t.copies[holder]; holder.Machine != "" && !old.Blank() && (last == nil || last.Restarted == "") {
+		t.w.count("holder of the ledger put back")
+		t.disks[holder], t.wentBack = &old, holder
+		t.restart(holder)
+	}
+}
+
+func (t *takeoverTrial) anyHolder() place.Holder {
+	return pick(t.w, append(pick(t.w, t.replicas).committed.Places.Holders(), t.anyOperator()))
+}
+
 var takeoverTroubles = []func(*takeoverTrial){
+	func(t *takeoverTrial) {
+		pick(t.w, []func(place.Holder){t.restart, t.keepCopy, t.putBack})(t.anyHolder())
+	},
 	(*takeoverTrial).suspect,
 	(*takeoverTrial).suspect,
 	func(t *takeoverTrial) { t.cutOff(pick(t.w, t.replicas)) },

@@ -31,6 +31,19 @@ var takeoverRaces = []func(t *takeoverTrial, old *ledgerState, a, b place.Holder
 		t.run(old, old.Heirs.Holders()...)
 		t.run(t.press(replaced, a, b), a, b)
 	},
+	// An operator that is a place is replaced. Its new disk holds a write with one zone, and its old one takes over with the rest.
+	func(t *takeoverTrial, old *ledgerState, a, b place.Holder) {
+		op2 := place.Holder{Operator: "op2"}
+		t.site.Operators["op2"], t.idle = "z2", false
+		t.run(old, t.all...)
+		replaced := t.claimant("op2")
+		t.loseDisk(op2)
+		t.idle = true
+		t.run(old, t.all...)
+		t.idle = false
+		t.run(old, op2, b)
+		t.run(t.press(replaced, a, place.TheStore), a, place.TheStore)
+	},
 	// A ledger that was taken over moves to machines that have not heard of that.
 	func(t *takeoverTrial, old *ledgerState, a, b place.Holder) {
 		t.moveSite(2, 1)
@@ -46,6 +59,29 @@ var takeoverRaces = []func(t *takeoverTrial, old *ledgerState, a, b place.Holder
 		t.run(old, a, b)
 		t.loseDisk(b)
 		t.run(t.press(t.claimant("op1"), b, place.TheStore), a, place.TheStore)
+	},
+	// A holder is put back to before its seal, and the old ledger reaches it.
+	func(t *takeoverTrial, old *ledgerState, a, b place.Holder) {
+		t.keepCopy(b)
+		t.run(t.press(t.claimant("op1"), b, place.TheStore), b, place.TheStore)
+		t.putBack(b)
+		t.run(old, a, b)
+		t.write(old)
+		t.run(old, a, b)
+	},
+	// One of the two places that have a write is put back to before it.
+	func(t *takeoverTrial, old *ledgerState, a, b place.Holder) {
+		t.keepCopy(b)
+		t.write(old)
+		t.run(old, a, b)
+		t.putBack(b)
+		t.run(t.press(t.claimant("op1"), b, place.TheStore), a, place.TheStore)
+	},
+	// The store stops breaking ties for the ledger, and a survivor seals it even so.
+	func(t *takeoverTrial, old *ledgerState, a, b place.Holder) {
+		t.tieless, t.idle = true, false
+		t.run(old, a, pick(t.w, []place.Holder{a, b}), place.TheStore)
+		t.run(t.press(t.claimant("op1"), b, place.TheStore), a, b)
 	},
 	// Three epochs each reach one place, and the second lacks the write of the first.
 	func(t *takeoverTrial, old *ledgerState, a, b place.Holder) {

@@ -55,12 +55,28 @@ func returnLost(w *world, leader *process) {
 	})
 }
 
+// loseUnopened loses the ledger after an override's decision, and brings back the majority that it gave up.
+func loseUnopened(w *world, leader *process) {
+	was := w.watchLedger()
+	if w.backup == nil && w.announcement == nil && was.Record.Phase == fleet.Open {
+		w.announcement = &was // as a new cluster's first record is stored
+	}
+	mend := w.hideMajority(leader)
+	w.at(pick(w, []string{"certified", "swapped", "booted", "changed"}), func() {
+		w.after(nil, 0, func() {
+			if w.calm == 0 && loseLedger(w, aim{}) {
+				w.after(nil, w.between(0, 2*w.mix.lease), mend)
+			}
+		})
+	})
+}
+
 // overriddenDoubt is an override of an unproved record: the history that it begins, and the volumes that it gave up unread.
 type overriddenDoubt struct {
 	history  fleet.Revision
 	missing  []fleet.VolumeID
 	rebuilds int
-	// undo puts back the lost ledger's own override, if one had been decided. A rebuild takes that to have opened.
+	// undo puts back the lost ledger's own override, if one had been decided. A rebuild may have taken that to have opened.
 	undo func()
 }
 

@@ -127,6 +127,8 @@ func (k *worker) callStore(effect reconcile.Effect) bool {
 		k.later(0, func() reconcile.Event {
 			if e.Cluster.UID != uid {
 				return e.Answer(nil, nil)
+			} else if w.storeDown > 0 {
+				return e.Answer(nil, fleet.Refuse(fleet.OutOfReach, "the store is down"))
 			}
 			return e.Answer(w.furthest(), nil)
 		})

@@ -34,6 +34,9 @@ func (f *Fleet) applyFile(ctx context.Context, operators *access.Client, file *f
 }
 
 func (f *Fleet) apply(ctx context.Context, operators *access.Client, requests []api.ApplyRequest) error {
+	if err := f.until(ctx, func() error { return f.dealEndpoints(ctx, requests) }); err != nil {
+		return err
+	}
 	var inherited []api.Inherited
 	for _, request := range requests {
 		if err := f.until(ctx, func() error {
@@ -52,6 +55,23 @@ func (f *Fleet) apply(ctx context.Context, operators *access.Client, requests []
 		return err
 	}
 	return fmt.Errorf("%w: the backup store has another fleet's data for %d of its clusters, which are blocked. `requorum plan %s` names the restore", errAiling, len(inherited), inherited[0].Cluster)
+}
+
+// dealEndpoints gives the clusters to many hosts' gateways in the file's order, which is how a drill deals them to its shards.
+// A shard that runs on a gateway's host then uses that gateway alone, as a real client uses its own host's.
+func (f *Fleet) dealEndpoints(ctx context.Context, requests []api.ApplyRequest) error {
+	if len(f.site.Hosts) == 1 || len(f.site.Gateways) == 1 {
+		return nil
+	}
+	scheduler := f.Scheduler()
+	for _, request := range requests {
+		for _, spec := range request.Specs {
+			if _, err := scheduler.Endpoint(ctx, spec.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // finishFirstFile applies what an interrupted first `up` never sent. The fleet may have been used

@@ -162,10 +162,15 @@ func (f *Fleet) Revive(ctx context.Context, target string) error {
 
 // Pause stops the target's agents, members and operators.
 func (f *Fleet) Pause(ctx context.Context, target string, volumes Volumes) error {
+	return f.PauseAt(ctx, target, volumes, time.Time{})
+}
+
+// PauseAt is Pause at a time in the next few seconds. It misses a process that starts meanwhile, so a Kill should follow.
+func (f *Fleet) PauseAt(ctx context.Context, target string, volumes Volumes, at time.Time) error {
 	if volumes != Keep && volumes != Unreachable {
 		return fleet.Refuse(fleet.Invalid, "a paused machine's volumes are keep or unreachable, not %.80q", volumes)
 	}
-	return f.inflict(ctx, wire.Fault{Action: wire.Pause, Target: target, Volumes: volumes})
+	return f.inflict(ctx, wire.Fault{Action: wire.Pause, Target: target, Volumes: volumes, At: at})
 }
 
 // Resume undoes Pause.

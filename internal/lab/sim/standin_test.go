@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,13 +79,19 @@ func runStandIn() {
 		case "send", "rush":
 			conn := must(net.Dial("tcp", arg))
 			defer conn.Close()
-			// However slow the host is to notice the two copies, a send is timed only from then.
-			size := map[string]int{"send": snapshotBytes, "rush": 2 * snapshotBytes}[verb]
-			for rate := 0; verb == "send" && rate != 125e6/2; time.Sleep(time.Millisecond) {
+			// However slow the host is to notice the two copies, only a rush's head start passes before then.
+			// It looks for the rate meanwhile, since the other copy may end before a slow head start does.
+			var headStart sync.WaitGroup
+			size := snapshotBytes
+			if verb == "rush" {
+				headStart.Go(func() { size = 2*snapshotBytes - must(conn.Write(make([]byte, snapshotBytes/2))) })
+			}
+			for rate := 0; rate <= 0 || rate > 125e6/2; time.Sleep(time.Millisecond) {
 				must(0, must(conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
 					rate = must(unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE))
 				}))
 			}
+			headStart.Wait()
 			if _, err = conn.Write(make([]byte, size)); err == nil {
 				must(0, conn.(*net.TCPConn).CloseWrite())
 				_, err = io.ReadAll(conn)

@@ -287,7 +287,7 @@ func TestCopiesFromOneMachineShareItsRateAndAreCounted(t *testing.T) {
 
 func TestCopiesThatRunAheadOfTheHostAreHeldBack(t *testing.T) {
 	t.Parallel()
-	require.Greater(t, copyTwice(t, "rush", 2*snapshotBytes), 2*time.Second, "4 s at 125 MB/s, less what passes before the host notices")
+	require.Greater(t, copyTwice(t, "rush", 2*snapshotBytes), 2700*time.Millisecond, "4 s at 125 MB/s, less a head start of a quarter")
 }
 
 func TestDelayedReportsArriveLateEvenIfTheAgentGivesUp(t *testing.T) {

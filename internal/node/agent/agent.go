@@ -64,6 +64,7 @@ type Config struct {
 
 type agent struct {
 	Config
+	creds *pki.Credentials
 	// life ends when the agent stops. Work that has begun runs under it, not under its caller's context.
 	life    context.Context
 	tasks   sync.WaitGroup
@@ -146,7 +147,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	}
 	c.Machine = orchestrator.MachineDir(dir)
 	a := &agent{
-		Config: c, life: ctx, machine: fleet.MachineID(creds.Identity.Name), fleet: creds.Fleet,
+		Config: c, creds: creds, life: ctx, machine: fleet.MachineID(creds.Identity.Name), fleet: creds.Fleet,
 		members: rpc.NewClient(creds, pki.Member), reports: rpc.NewClient(creds, pki.Operator),
 		sharer: newSharer(creds), snapshots: rpc.NewClient(creds, pki.Member),
 		slots: map[fleet.VolumeID]*slot{}, signing: map[fleet.ClusterName]chan struct{}{},
@@ -201,6 +202,7 @@ func (a *agent) openState() (*flock.Flock, error) {
 		return nil, fmt.Errorf("another agent is running in %s", a.Machine)
 	}
 	_ = os.RemoveAll(a.spoolPath()) // there is one only if the last agent died while using it
+	_ = os.RemoveAll(a.restoredDir())
 	if a.floors, err = loadFloors(filepath.Join(a.Machine.State(), "floors.json"), a.machine); err == nil {
 		a.seals, err = loadSeals(filepath.Join(a.Machine.State(), "seals.json"), a.machine)
 	}
@@ -249,6 +251,7 @@ func (a *agent) routes() http.Handler {
 	api.GetInventory.Handle(mux, a.inventory)
 	api.TakeBackup.Handle(mux, a.takeBackup)
 	api.FlushArchive.Handle(mux, a.flushArchive)
+	api.FillArchive.Handle(mux, a.fillArchive)
 	api.Reconstruct.Handle(mux, a.reconstruct)
 	api.NoteMirrors.Handle(mux, a.noteMirrors)
 	api.ReadTail.HandleStream(mux, a.readTail)
@@ -265,6 +268,7 @@ func (a *agent) routes() http.Handler {
 	api.NoteDeletion.Handle(mux, a.deletions.note)
 	api.ListDeletions.Handle(mux, a.deletions.list)
 	api.ReadPolicy.Handle(mux, a.policy.read)
+	api.TellRevoked.Handle(mux, a.hearRevoked)
 	api.ListRevoked.Handle(mux, func(context.Context, rpc.None) (pki.Revoked, error) { return a.Credentials.Revoked() })
 	a.keeperRoutes(mux)
 	return mux

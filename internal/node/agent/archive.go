@@ -27,7 +27,7 @@ const (
 	segmentBytes = 8 << 20
 	// A cluster that takes no writes is archived only after this many of the gate's own entries.
 	maxIdleEntries = 5000
-	// unarchivedEntries is how many more a source keeps when it is rewritten, so that the archive can go on from its log.
+	// unarchivedEntries is the most that such a cluster's archive is behind.
 	unarchivedEntries = maxIdleEntries + 1000
 )
 
@@ -51,9 +51,12 @@ type archive struct {
 	reading chan storeNews
 	unread  error
 
-	// gap is set if no snapshot leads to where the archive goes on.
+	// skips is set from when the archive is to go on past entries that it lacks, until it has.
+	skips bool
+
+	// gap is set if it has done that, or no snapshot leads to where it goes on. The store then shows both ends of the gap.
 	gap atomic.Bool
-	// reached is end, for the reports.
+	// reached is end, as of when there was last no gap.
 	reached atomic.Uint64
 
 	// Guarded by agent.mu. due is zero unless its log is being archived. whole is when the store last had all
@@ -62,22 +65,23 @@ type archive struct {
 	running              bool
 }
 
-// describe reports a leader whose log has for some time not been restorable. It needs agent.mu.
+// describe reports how far the archive reaches, a gap, and a log that has for some time not been restorable. It needs agent.mu.
 func (r *archive) describe(h *api.VolumeHint, every time.Duration) {
-	h.ArchiveOff = every <= 0
-	h.Unarchived = !r.due.IsZero() && time.Since(r.whole) > every+archiveGrace
-	if h.Unarchived {
-		h.ArchivedAt, h.ArchiveGap = api.StampOf(r.whole), r.gap.Load()
-	} else {
-		h.Archived = fleet.Index(r.reached.Load())
+	h.Archived = fleet.Index(r.reached.Load())
+	if r.due.IsZero() {
+		return
+	}
+	h.Unarchived, h.ArchiveGap = time.Since(r.whole) > every+archiveGrace, r.gap.Load()
+	if h.Unarchived || h.ArchiveGap {
+		h.ArchivedAt = api.StampOf(r.whole)
 	}
 }
 
-// archives reports whether the member's log is the one to archive. It needs agent.mu.
+// archives reports whether the member's log is the one to archive. Copies that are in dispute still share their log. It needs agent.mu.
 func (p *process) archives() bool {
 	id := p.Identity().Member
 	chosen := p.state.Leader == id || time.Now().Before(p.archive.standsIn)
-	return chosen && p.state.Serving(id) && !p.state.Corrupt && !p.state.Frozen && p.state.Floor.Commit.Index != 0
+	return chosen && p.state.Serving(id) && !p.state.Frozen && p.state.Floor.Commit.Index != 0
 }
 
 // begin needs agent.mu.
@@ -155,6 +159,9 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 	}
 	cluster, dir := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}, volume.DataDir(p.Volume)
 	r.heed(floor.Commit, 0)
+	if all && r.gap.Load() { // it may just have been closed
+		r.resumed, r.reading = false, nil
+	}
 	if !r.resumed {
 		all = true // a new leader's mirror may begin after the last one's archive ends
 		if r.reading == nil {
@@ -179,22 +186,25 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		if err != nil {
 			return err
 		}
-		if x.Last == floor.Commit && x.Idle && !all && len(x.Entries) < maxIdleEntries && floor.Revision == r.revision {
+		if x.Last == floor.Commit && x.Idle && !all && !r.skips && len(x.Entries) < maxIdleEntries && floor.Revision == r.revision {
 			return nil
 		}
-		g, within := backup.Segment{After: x.After, Last: x.Last, Revision: r.revision}, marksOf(x, heard)
-		g.At, g.Untimed = within[len(within)-1].At, untimed(x, within)
-		if x.Last == floor.Commit {
-			g.Revision = floor.Revision
+		revision := floor.Revision
+		if x.Last != floor.Commit {
+			revision = r.revision
 		}
-		// A backlog can take far longer to read than this, so each upload has a limit of its own.
-		upload, cancel := context.WithTimeout(ctx, archiveTimeout)
-		err = store.PutSegment(upload, cluster, &g, backup.Contents{Entries: x.Entries, Marks: within})
-		cancel()
+		g, err := putExcerpt(ctx, store, cluster, x, revision, heard)
+		if notOurs(err) {
+			r.resumed, r.reading, r.unread = false, nil, err
+		}
 		if err != nil {
 			return err
 		}
 		r.end, r.revision = g.Last, g.Revision
+		if r.skips {
+			r.skips = false
+			r.gap.Store(true)
+		}
 		if len(r.root.Segments) == 0 {
 			r.root = backup.NewChain(r.root.Base, []backup.Segment{g})
 		}
@@ -202,10 +212,23 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 	return r.unread // an archive that can't be listed can't be restored
 }
 
+// putExcerpt stores entries that had reached a revision, and been committed, by a time.
+func putExcerpt(ctx context.Context, store *backup.Store, c backup.Cluster, x etcddir.Excerpt, revision fleet.Revision, by time.Time) (backup.Segment, error) {
+	// A backlog can take far longer to read than this, so each upload has a limit of its own.
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	marks := marksOf(x, by)
+	g := backup.Segment{After: x.After, Last: x.Last, Revision: revision, At: marks[len(marks)-1].At, Untimed: untimed(x, marks)}
+	err := store.PutSegment(ctx, c, &g, backup.Contents{Entries: x.Entries, Marks: marks})
+	return g, err
+}
+
 // tellArchived needs archive.working.
 func (a *agent) tellArchived(p *process) {
-	p.archive.reached.Store(uint64(p.archive.end.Index))
-	if p.archive.told != (api.ArchivedRequest{Identity: p.Identity(), Through: p.archive.end.Index}) {
+	if !p.archive.skips && !p.archive.gap.Load() {
+		p.archive.reached.Store(uint64(p.archive.end.Index))
+	}
+	if p.archive.told != (api.ArchivedRequest{Identity: p.Identity(), Through: fleet.Index(p.archive.reached.Load())}) {
 		_, _ = a.noteArchived(p) // or after the next round
 	}
 }
@@ -214,7 +237,7 @@ func (a *agent) tellArchived(p *process) {
 func (a *agent) noteArchived(p *process) (fleet.Index, error) {
 	ctx, cancel := context.WithTimeout(a.life, api.FollowEvery)
 	defer cancel()
-	req := api.ArchivedRequest{Identity: p.Identity(), Through: p.archive.end.Index}
+	req := api.ArchivedRequest{Identity: p.Identity(), Through: fleet.Index(p.archive.reached.Load())}
 	reply, err := api.NoteArchived.Call(ctx, a.members, p.Address.Control, req)
 	if err == nil {
 		p.archive.told = req

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -47,7 +48,12 @@ func (r *archive) heed(committed fleet.Position, patience time.Duration) {
 
 // refused reports whether the last reading showed that nothing may be uploaded.
 func (r *archive) refused() bool {
-	return errors.Is(r.unread, backup.ErrUnmarked) || fleet.ReasonOf(r.unread) == fleet.Behind
+	return notOurs(r.unread) || isOtherHistory(r.unread)
+}
+
+// notOurs reports whether an error says that others may be writing the store, or that another may take its place.
+func notOurs(err error) bool {
+	return errors.Is(err, backup.ErrUnmarked) || errors.Is(err, backup.ErrNotOwner) || errors.Is(err, backup.ErrMoved)
 }
 
 // check begins the check that is due, if any. One that fails has the archive resumed.
@@ -89,52 +95,37 @@ func (r *archive) check(ctx context.Context, store *backup.Store, c backup.Clust
 // findEnd begins to read where the archive ends.
 func (r *archive) findEnd(ctx context.Context, store *backup.Store, c backup.Cluster, dir string) {
 	r.read(func() storeNews {
-		base, segments, err := store.Latest(ctx, c)
+		end, err := readStoreEnd(ctx, store, c, dir)
 		return func(committed fleet.Position) error {
 			if err != nil {
 				return err
 			}
-			return r.resume(c, base, segments, dir, committed)
+			return r.resume(c, end, dir, committed)
 		}
 	})
 }
 
-// resume chooses where to go on from: the end of the archive, else the newest snapshot, else the first entry of the
-// cluster or of a generation. If the log has none of them there is a gap, which the next snapshot ends.
-func (r *archive) resume(c backup.Cluster, base fleet.Backup, segments []backup.Segment, dir string, committed fleet.Position) error {
-	starts := []backup.Segment{{}}
-	if n := len(segments); n > 0 {
-		starts[0] = segments[n-1]
+// resume chooses where to go on from: the end of the archive, else the newest snapshot, else the cluster's first entry.
+// If the log begins after that, all of it is archived, and the gap before it is left to the operators.
+func (r *archive) resume(c backup.Cluster, stored storeEnd, dir string, committed fleet.Position) error {
+	base, segments, start := stored.base, stored.segments, stored.lastSegment()
+	log, err := logAround(dir, start.Last)
+	if err != nil || !log.Has(committed) {
+		return cmp.Or(err, errUnwritten)
 	}
-	if base.Key != "" {
-		starts = append(starts, backup.Segment{Last: base.Applied, Revision: base.Revision})
-		if len(segments) == 0 && r.end.Index != 0 { // what retention has removed stays removed
-			starts = starts[1:]
-		}
+	// What retention has removed stays removed.
+	if len(segments) == 0 && base.Key != "" && (r.end.Index != 0 || !log.Has(start.Last)) {
+		start = backup.Segment{Last: base.Applied, Revision: base.Revision}
 	}
 	chain := backup.NewChain(base, segments)
 	r.root, r.checked = backup.Chain{Base: base, Segments: slices.Clone(chain.Segments[:min(1, len(chain.Segments))])}, time.Now()
 	r.listed, r.recent = r.checked, fleet.Position{}
-	// A snapshot that is later than the start is joined once the archive gets that far.
-	defer func() { r.gap.Store(r.resumed && chain.End().Compare(r.end) < 0) }()
-	for _, start := range starts {
-		if start.Last.Compare(committed) > 0 && start.Last.Index > committed.Index {
-			return fleet.Refuse(fleet.Behind, "the store is ahead of this member")
-		}
-		if _, err := etcddir.ReadExcerpt(dir, start.Last, committed, 0); fleet.ReasonOf(err) != fleet.Behind {
-			r.resumed, r.end, r.revision = err == nil, start.Last, start.Revision
-			return err
-		}
+	r.resumed, r.end, r.revision, r.skips = true, start.Last, start.Revision, !log.Has(start.Last)
+	r.gap.Store(chain.End().Compare(r.end) < 0) // a snapshot that is later than the start is joined once the archive gets that far
+	if r.skips {
+		r.end, r.revision = log.Base, 0
+		slog.Warn("the leader's log begins after the archive's end", "cluster", c.Name, "from", start.Last, "to", r.end)
 	}
-	first, err := etcddir.Beginning(dir)
-	if err != nil {
-		return err
-	}
-	r.resumed, r.end, r.revision = true, committed, 0
-	if first.Compare(starts[0].Last) > 0 && first.Compare(base.Applied) > 0 {
-		r.end = first // the snapshot that the generation began from leads to it
-	}
-	slog.Warn("the archive has a gap until the next snapshot", "cluster", c.Name, "from", starts[0].Last, "to", r.end)
 	return nil
 }
 
@@ -143,8 +134,8 @@ func (r *archive) resume(c backup.Cluster, base fleet.Backup, segments []backup.
 func (a *agent) guessEnd(p *process, dir string, committed fleet.Index) bool {
 	r := &p.archive
 	if heard, _ := a.noteArchived(p); heard > r.end.Index && heard <= committed {
-		if at, found := etcddir.PositionOf(dir, heard); found {
-			r.end, r.revision = at, 0
+		if log, _ := etcddir.LogFrom(dir, heard); log.Base.Index == heard {
+			r.end, r.revision = log.Base, 0
 		}
 	}
 	return r.end.Index != 0

@@ -12,9 +12,11 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/room"
 	"requorum/internal/durable"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -31,7 +33,7 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 	if err != nil {
 		return none, err
 	}
-	spool, release, err := a.takeSpool()
+	_, release, err := a.takeSpool()
 	if err != nil {
 		return none, err
 	}
@@ -43,6 +45,10 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 	}
 	defer store.Close()
 	cluster := backup.Cluster{Name: req.Identity.Volume.Cluster(), UID: req.Identity.UID}
+	// A store that can't be listed is tried all the same.
+	if _, err := readStoreEnd(ctx, store, cluster, volume.DataDir(p.Volume)); isOtherHistory(err) {
+		return none, err
+	}
 	if req.Routine && a.ArchiveEvery > 0 && backup.IsLarge(state.Bytes) {
 		// It has no snapshot for most periods, so a count of snapshots would reach back many times too far.
 		req.Keep = 1
@@ -50,12 +56,33 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 		if newest, err := standsIn(ctx, store, cluster, state, req.Retain); err != nil {
 			return none, err
 		} else if newest != nil {
-			a.prune(ctx, store, req, now)
+			a.prune(ctx, store.Retain, req, now)
 			return *newest, nil
 		}
 	}
+	taken, err := a.storeSnapshot(ctx, p, state.Bytes, store, cluster, cmp.Or(req.BytesPerSecond, defaultBackupRate))
+	if err != nil {
+		if fleet.ReasonOf(err) == "" && ctx.Err() == nil { // the store may be full
+			a.prune(ctx, store.RetainSound, req, time.Now())
+		}
+		return none, err
+	}
+	a.reached("backup: stored")
+	a.prune(ctx, store.Retain, req, taken.At)
+	return taken, nil
+}
+
+// storeSnapshot copies a database to the machine's disk first only if that is cheap, or the only way.
+func (a *agent) storeSnapshot(ctx context.Context, p *process, bytes int64, store *backup.Store, to backup.Cluster, bytesPerSecond int64) (none fleet.Backup, _ error) {
+	if backup.IsLarge(bytes) || !durable.DiskOf(a.Machine.State()).Takes(bytes, room.Choice) {
+		taken, err := a.streamBackup(ctx, p, store, to, bytesPerSecond)
+		if !errors.Is(err, errNoStream) || ctx.Err() != nil {
+			return taken, err
+		}
+		slog.Info("a backup is copied to the machine's disk first", "cluster", to.Name, "why", err)
+	}
 	// Only the upload is throttled. While etcd is being read, it can't reuse the pages that it frees.
-	at, err := a.snapshot(ctx, api.SnapshotMember, p, spool)
+	at, err := a.snapshot(ctx, api.SnapshotMember, p, a.spoolPath())
 	if err != nil {
 		return none, err
 	}
@@ -64,22 +91,16 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 	if err != nil {
 		return none, err
 	}
-	taken, err := store.PutAsOf(ctx, cluster, spool, at, vouchers, cmp.Or(req.BytesPerSecond, defaultBackupRate))
-	if err != nil {
-		return none, err
-	}
-	a.reached("backup: stored")
-	a.prune(ctx, store, req, taken.At)
-	return taken, nil
+	return store.PutAsOf(ctx, to, a.spoolPath(), at, vouchers, bytesPerSecond)
 }
 
 // prune deletes what the request's retention no longer needed at a time.
-func (a *agent) prune(ctx context.Context, store *backup.Store, req api.BackupRequest, at time.Time) {
+func (a *agent) prune(ctx context.Context, retain func(context.Context, backup.Cluster, int, time.Time, ...fleet.Gap) error, req api.BackupRequest, at time.Time) {
 	cluster := backup.Cluster{Name: req.Identity.Volume.Cluster(), UID: req.Identity.UID}
 	// If the cluster went down meanwhile, a plan or a recovery may have named an older backup.
 	if _, _, down := a.servingProcess(req.Identity); down != nil {
 		slog.Info("old backups are kept until the next one", "cluster", cluster.Name, "why", down)
-	} else if err := store.Retain(ctx, cluster, cmp.Or(req.Keep, defaultBackupsKept), at.Add(-req.Retain), req.Spare...); err != nil {
+	} else if err := retain(ctx, cluster, cmp.Or(req.Keep, defaultBackupsKept), at.Add(-req.Retain), req.Spare...); err != nil {
 		slog.Warn("can't delete old backups", "cluster", cluster.Name, "err", err)
 	}
 }

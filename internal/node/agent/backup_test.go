@@ -3,6 +3,7 @@ package agent_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -124,4 +126,36 @@ func TestASealedVolumesSnapshotHasTheTimeThatItsHistoryEnded(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, stored, 1)
 	require.WithinDuration(t, ended, stored[0].At, 0, "a restore to any later time would give this history")
+}
+
+func TestALargeDatabaseIsBackedUpWithNoCopyOnItsMachine(t *testing.T) {
+	w := newWorld(t)
+	c := w.newMachine().create("shop")
+	w.eventually("it is serving", func() bool { return w.operators[0].hint(c.id.Volume).Serving })
+	store, err := backup.Open(t.Context(), c.BackupURL)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Mark(t.Context()))
+	client := c.client()
+	for range 70 {
+		w.eventually("it takes a put", func() bool {
+			_, err := client.Put(t.Context(), "large", strings.Repeat("x", 1<<20))
+			return err == nil
+		})
+	}
+	w.eventually("it is large", func() bool { return backup.IsLarge(w.operators[0].hint(c.id.Volume).Bytes) })
+	allowNoCopy := func() { require.NoError(t, os.Mkdir(filepath.Join(c.Machine.State(), "spool"), 0o700)) }
+	allowNoCopy()
+	taken := must(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+	applied, revision, err := etcddir.ReadSnapshot(filepath.Join(c.BackupURL, taken.Key))
+	require.NoError(t, err)
+	require.Equal(t, []any{applied, revision}, []any{taken.Applied, taken.Revision})
+
+	allowNoCopy()
+	time.AfterFunc(500*time.Millisecond, func() { c.signal(syscall.SIGKILL) })
+	_, err = call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id, BytesPerSecond: 5e6})
+	require.Error(t, err)
+	kept, err := store.List(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID})
+	require.NoError(t, err)
+	require.Equal(t, []fleet.Backup{taken}, kept, "one that was cut short is no backup")
 }

@@ -60,7 +60,7 @@ func (a *agent) memberCredentials(ctx context.Context, id fleet.VolumeID, early 
 			of.UID = s.identity().UID
 		}
 	})
-	return dir, dir.Renew(ctx, a.operators.Signer(of))
+	return dir, dir.Renew(ctx, a.operators.MemberSigner(of, dir))
 }
 
 // keepCertified gets a volume's certificate ahead of need, and renews it while the volume is here.

@@ -13,6 +13,7 @@ import (
 
 // tellDown passes an operator's word on to the members. Each operator says the same, and a member hears it once.
 func (a *agent) tellDown(_ context.Context, words map[fleet.VolumeID]message.Down) (rpc.None, error) {
+	hurry()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for id, down := range words {

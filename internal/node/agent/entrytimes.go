@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,6 +45,15 @@ func marksOf(x etcddir.Excerpt, seen time.Time) (marks []backup.Mark) {
 	}
 	marks[len(marks)-1].Index = x.Last.Index
 	return marks
+}
+
+// committedBy returns when an excerpt that lies between two times is taken to have been seen. One that bears no time and
+// changes nothing must not seem later than the entries that follow it, or a restore to a time would stop there.
+func committedBy(x etcddir.Excerpt, earliest, latest time.Time) time.Time {
+	for range x.Times() {
+		return latest
+	}
+	return cmp.Or(earliest, latest)
 }
 
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }

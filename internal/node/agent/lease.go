@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -41,7 +42,7 @@ func (a *agent) beginLease() {
 	}
 	a.lease = leasing.NewLease(a.machine, a.wardens.value)
 	a.leases = leasing.NewKeeper(a.operators, a.lease, a.watched, a.takeGrant)
-	a.leases.Copies = a.copyVersions
+	a.leases.Copies, a.leases.Sooner = a.copyVersions, rand.Float64()
 }
 
 func (a *agent) saveWardens() error {
@@ -65,9 +66,7 @@ func (a *agent) openGate(ctx context.Context, o api.Opening) (none rpc.None, _ e
 }
 
 func (a *agent) takeGrant(grant api.LeaseGrant) {
-	if err := a.Credentials.Revoke(grant.Revoked); err != nil {
-		slog.Error("can't note who was revoked", "err", err)
-	}
+	a.revoke(grant.Revoked)
 	a.locked(func() {
 		for _, id := range grant.Unknown {
 			if s := a.slots[id.Volume]; s != nil {

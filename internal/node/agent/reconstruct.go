@@ -36,7 +36,10 @@ func (a *agent) reconstructHere(ctx context.Context, req message.ReconstructRequ
 		return none, err
 	}
 	cluster := backup.Cluster{Name: req.Cluster, UID: req.UID}
-	chain, err := store.ChainTo(ctx, cluster, req.Began, req.To)
+	if req.Through != (fleet.Position{}) {
+		req.To = fleet.Moment{}
+	}
+	chain, err := chainFor(ctx, store, cluster, req, nil)
 	if err != nil {
 		return none, err
 	}
@@ -46,14 +49,44 @@ func (a *agent) reconstructHere(ctx context.Context, req message.ReconstructRequ
 	}
 	defer release()
 	result, err := a.replayChain(ctx, store, cluster, chain, req.To, scratch)
+	for unread := []string{}; errors.Is(err, backup.ErrUnreadable); {
+		unread = append(unread, chain.Base.Key)
+		var noOther error
+		if chain, noOther = chainFor(ctx, store, cluster, req, unread); noOther != nil || os.RemoveAll(scratch) != nil {
+			break
+		}
+		result, err = a.replayChain(ctx, store, cluster, chain, req.To, scratch)
+	}
+	if err == nil {
+		err = checkRestoredCopy(req, result)
+	}
 	if err != nil {
 		return none, err
 	}
 	made, err := store.Put(ctx, backup.Cluster{Name: req.As, UID: backup.Imported}, result, 0)
 	if err == nil && req.To.Revision != 0 && made.Revision != req.To.Revision {
-		return none, fmt.Errorf("the archive led to revision %d, and not to %d", made.Revision, req.To.Revision)
+		return none, errors.Join(fmt.Errorf("the archive led to revision %d, and not to %d", made.Revision, req.To.Revision), store.Delete(ctx, made))
+	}
+	if err == nil && req.BeginsHere {
+		a.keepRestored(made, result)
 	}
 	return made, err
+}
+
+// chainFor returns the shortest chain for a request, among those whose base has not failed to be read.
+func chainFor(ctx context.Context, store *backup.Store, c backup.Cluster, req message.ReconstructRequest, unread []string) (backup.Chain, error) {
+	if req.Through == (fleet.Position{}) && len(unread) == 0 {
+		return store.ChainTo(ctx, c, req.Began, req.To)
+	}
+	history, err := store.History(ctx, c, req.Began)
+	if err != nil && !errors.Is(err, backup.ErrSomeUnread) {
+		return backup.Chain{}, err
+	}
+	history = slices.DeleteFunc(history, func(chain backup.Chain) bool { return slices.Contains(unread, chain.Base.Key) })
+	if req.Through == (fleet.Position{}) {
+		return history.To(req.To)
+	}
+	return history.Through(req.Through)
 }
 
 // replayChain makes a snapshot of a moment, or of the chain's end, in a new directory. It returns the file's path.
@@ -87,6 +120,8 @@ func (a *agent) fetchOrigin(ctx context.Context, id fleet.Identity, scratch stri
 	base := *t.Origin.Backup
 	if base.Key != "" {
 		t.Snapshot, t.Spend = filepath.Join(scratch, "base.db"), true
+	}
+	if base.Key != "" && !a.takeRestored(base, t.Snapshot) {
 		if err := a.fetchBackup(ctx, base, t.Snapshot); err != nil {
 			return err
 		}

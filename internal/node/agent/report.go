@@ -71,12 +71,14 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 		if time.Since(p.heard) < silentAfter {
 			h.Serving, h.Leads, h.NoSpace = p.state.Serving(id.Member) && !h.Frozen, p.state.Leader == id.Member, p.state.NoSpace
 			h.Tight, h.Bloated, h.LeaseBound = p.state.Tight, p.state.Bloated, p.state.LeaseBound
+			h.CertificateEnds = p.state.CertificateEnds
 			h.Alarm, h.Stalled = p.state.Alarm, stalled(p.state.Mirrors)
 			h.Starting = h.Stalled && !p.state.Booted
 			h.OutOfMirror = message.OutOfMirror(p.state.Membership, p.state.Mirrors)
 			p.archive.describe(&h, a.ArchiveEvery)
 		}
 	}
+	h.ArchiveOff = a.ArchiveEvery <= 0 || a.BackupURL == ""
 	h.Exited = s.crashes > 0 && (s.proc == nil || !s.proc.state.Booted)
 	h.OutFrom, h.OutTo = s.service.latestBreak(h.Serving && !h.Alarm)
 	return h

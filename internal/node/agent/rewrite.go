@@ -130,9 +130,6 @@ func (a *agent) rewriteData(s *slot, lock *volume.Lock, m volume.Manifest, req m
 		Name: string(s.id), PeerURL: req.PeerURL, Origin: req.Origin, KeepFrom: req.KeepFrom, Shared: req.Shared, Tail: volume.TailPath(s.dir),
 		SetAside: note,
 	}
-	if a.ArchiveEvery > 0 {
-		target.KeepFrom -= min(target.KeepFrom, unarchivedEntries)
-	}
 	if req.Kind == fleet.AsSource && req.Origin.Backup != nil {
 		scratch := filepath.Join(s.dir, restoreName)
 		defer os.RemoveAll(scratch)

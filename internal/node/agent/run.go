@@ -2,9 +2,10 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
+	"os/exec"
 	"time"
 
 	"requorum/internal/core/evidence"
@@ -78,6 +79,7 @@ func (a *agent) start(s *slot, permit message.Permit) (*process, error) {
 	config := member.Config{
 		Volume: s.dir, Identity: permit.Identity, Starts: m.Starts, Address: v.address, Stable: v.stable,
 		Machine: a.machine, Tuning: permit.Tuning.Fresh(), Promises: a.promisePath(s.id),
+		Mirrored: permit.Floor.Merge(a.floors.member(permit.Identity)).Commit.Index,
 	}
 	if config.Credentials, err = a.memberCredentials(a.life, s.id, false); err == nil {
 		if err = etcddir.Flush(volume.DataDir(s.dir)); err == nil {
@@ -196,7 +198,7 @@ func (a *agent) supervise(s *slot, p *process, spared bool) {
 		exit := p.wait()
 		cancel()
 		// It would only end again, and each restart would read its whole database twice.
-		removed := gaveUp(exit) && strings.Contains(lastLine(a.logPath(s.id)), member.ErrRemoved.Error())
+		removed := wasRemoved(exit)
 		var crashes int
 		var watch *message.Permit
 		a.locked(func() {
@@ -216,6 +218,12 @@ func (a *agent) supervise(s *slot, p *process, spared bool) {
 			a.restart(s, watch, backOff(crashes))
 		}
 	}()
+}
+
+// wasRemoved reports whether a member ended because it had learnt of its own removal.
+func wasRemoved(exit error) bool {
+	status, ok := errors.AsType[*exec.ExitError](exit)
+	return ok && status.ExitCode() == member.ExitRemoved
 }
 
 func backOff(crashes int) time.Duration {

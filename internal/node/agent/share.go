@@ -110,6 +110,23 @@ func (a *agent) hearFloors(ctx context.Context, addr string, clusters []fleet.Cl
 	}
 }
 
+// askFloors returns what those agents that answer in time say of a cluster. It is for a mirror, and is not kept.
+func (a *agent) askFloors(ctx context.Context, uid fleet.ClusterUID, agents []string) fleet.Floors {
+	ctx, cancel := context.WithTimeout(ctx, reviewEvery/2)
+	defer cancel()
+	all := fleet.Floors{}
+	for _, addr := range agents {
+		if stream, err := api.FollowFloors.Open(ctx, a.sharer.client, addr, []fleet.ClusterUID{uid}); err == nil {
+			var news floorsByCluster
+			if json.NewDecoder(stream).Decode(&news) == nil {
+				all.Merge(news[uid])
+			}
+			stream.Close()
+		}
+	}
+	return all
+}
+
 func (a *agent) tellFloors(ctx context.Context, clusters []fleet.ClusterUID, w http.ResponseWriter) error {
 	if len(clusters) > maxFollowed {
 		return fleet.Refuse(fleet.Invalid, "one stream has the floors of %d clusters at most, not %d", maxFollowed, len(clusters))

@@ -30,6 +30,8 @@ type stateFile[T any] struct {
 	saving, mu sync.Mutex
 	value      T
 	dirty      bool
+	// jotted is set if that was the last write. saving guards it.
+	jotted bool
 }
 
 // load fails only for a file that may well be sound. A damaged one must not keep the whole machine out of the fleet.
@@ -87,7 +89,12 @@ func (f *stateFile[T]) jot() error {
 	if err != nil || !dirty {
 		return err
 	}
-	return durable.Jot(f.path, text)
+	if f.jotted {
+		return durable.JotAgain(f.path, text)
+	}
+	err = durable.Jot(f.path, text)
+	f.jotted = err == nil
+	return err
 }
 
 // save returns when every change made before the call is durable.
@@ -100,7 +107,7 @@ func (f *stateFile[T]) save() error {
 		return nil
 	}
 	text, err := f.envelope.Wrap(f.value)
-	f.dirty = false
+	f.dirty, f.jotted = false, false
 	f.mu.Unlock()
 	if err == nil {
 		err = durable.Replace(f.path, text)

@@ -24,7 +24,7 @@ func (s *Store) onlyArchived(ctx context.Context, name fleet.ClusterName, known 
 	}
 	for _, uid := range uids {
 		c := Cluster{name, fleet.ClusterUID(uid)}
-		if known[c.UID] {
+		if known[c.UID] || !isPlain(uid) {
 			continue
 		}
 		// A directory may outlast all that was in it.

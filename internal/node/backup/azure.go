@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
 	_ "gocloud.dev/blob/azureblob" // registers azblob://
@@ -26,9 +28,12 @@ func widenAzurePage(as func(any) bool) {
 }
 
 // checkAzureErased fails while the account keeps a version or a soft-deleted blob. Only its own settings remove those.
-func (s *Store) checkAzureErased(ctx context.Context, prefix string) error {
+func (s *Store) checkAzureErased(ctx context.Context, prefix string, doomed func(key string) bool) error {
 	if s.azure == nil {
 		return nil
+	}
+	isLeft := func(b *container.BlobItem) bool {
+		return b.Name != nil && doomed(strings.TrimPrefix(*b.Name, s.azure.prefix))
 	}
 	_, err := watched(ctx, s, func(ctx context.Context, p *progress) (any, error) {
 		pages := s.azure.client.NewListBlobsFlatPager(&container.ListBlobsFlatOptions{
@@ -38,7 +43,7 @@ func (s *Store) checkAzureErased(ctx context.Context, prefix string) error {
 			p.moved.Store(true)
 			if page, err := pages.NextPage(ctx); err != nil {
 				return nil, err
-			} else if page.Segment != nil && len(page.Segment.BlobItems) > 0 {
+			} else if page.Segment != nil && slices.ContainsFunc(page.Segment.BlobItems, isLeft) {
 				return nil, fmt.Errorf("the account still keeps versions or soft-deleted blobs under %s, until its own retention removes them", prefix)
 			}
 		}

@@ -57,13 +57,8 @@ func (s *Store) Approach(ctx context.Context, c Cluster, bridge Segment) (Chain,
 	if err != nil && !errors.Is(err, ErrSomeUnread) {
 		return Chain{}, err
 	}
-	for _, chain := range slices.Backward(slices.Insert(history, 0, Chain{})) {
-		needed := 1 + slices.IndexFunc(chain.Segments, func(g Segment) bool { return g.Last == bridge.After || g.continues(bridge.After) })
-		if chain.Base.Applied == bridge.After {
-			return Chain{Base: chain.Base}, nil
-		} else if needed > 0 && chain.Base.Applied.Index < bridge.After.Index {
-			return Chain{Base: chain.Base, Segments: chain.Segments[:needed]}, nil
-		}
+	if chain, none := slices.Insert(history, 0, Chain{}).Through(bridge.After); none == nil {
+		return chain, nil
 	}
 	if err != nil { // an unread snapshot may be the base
 		return Chain{}, err

@@ -34,8 +34,11 @@ func openDir(dir string) (*Store, error) {
 // writeFile stores all of an object durably, or none of it. The driver syncs nothing, and after an
 // error gives the object's name to whatever it had written.
 func (s *Store) writeFile(ctx context.Context, key string, content io.Reader, name func(f *renameio.PendingFile, path string) error) error {
-	path := filepath.Join(s.dir, key)
-	if err := s.makeFolders(key); err != nil {
+	if err := s.mayWriteHere(ctx); err != nil {
+		return err
+	}
+	path, err := MakeFolders(s.dir, key, Founds(ctx))
+	if err != nil {
 		return err
 	}
 	f, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666))
@@ -43,11 +46,14 @@ func (s *Store) writeFile(ctx context.Context, key string, content io.Reader, na
 		return err
 	}
 	defer func() { _ = f.Cleanup() }() // dropLeftovers has another try
+	if err := handOver(s.dir, f.Name()); err != nil {
+		return err
+	}
 	if _, err := io.Copy(f, content); err != nil {
 		return err
 	}
-	// A write that was given up while the mount hung must not replace a later one.
-	if err := cmp.Or(f.Sync(), ctx.Err()); err != nil {
+	// The mount may have gone just before the file was made. A write that was given up while it hung must not replace a later one.
+	if err := cmp.Or(f.Sync(), s.mayWriteHere(ctx), ctx.Err()); err != nil {
 		return err
 	}
 	if err := name(f, path); err != nil {
@@ -56,23 +62,48 @@ func (s *Store) writeFile(ctx context.Context, key string, content io.Reader, na
 	return s.syncName(key)
 }
 
-// IsLedgers reports whether a key names one of the ledger's objects.
-func IsLedgers(key string) bool {
-	return strings.HasPrefix(key, "~operators/") && (strings.HasSuffix(key, floorSuffix) || strings.HasSuffix(key, onceSuffix))
+// mayWriteHere refuses a directory that is no store, unless the write is to make it one.
+func (s *Store) mayWriteHere(ctx context.Context) error {
+	if Founds(ctx) {
+		return nil
+	}
+	return s.unlessMarked(s.dirShowsMark())
 }
 
-// makeFolders does not make the store's own for the ledger's objects. Those are written so often that one may be
-// under way when the store is moved, and would leave a second store in its place.
-func (s *Store) makeFolders(key string) error {
-	if !IsLedgers(key) {
-		return os.MkdirAll(filepath.Join(s.dir, filepath.Dir(key)), 0o700)
+// MakeFolders returns the path for an object in a store's directory. It makes that directory only for a write that
+// founds the store. Any other may be under way when the store is moved, and would leave a second one in its place.
+func MakeFolders(dir, key string, founds bool) (string, error) {
+	if !filepath.IsLocal(key) {
+		return "", fmt.Errorf("%.200q lies outside the store", key)
 	}
-	path := s.dir
+	if founds {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return "", err
+		}
+	}
+	path := dir
 	for folder := range strings.SplitSeq(filepath.Dir(key), "/") {
 		path = filepath.Join(path, folder)
-		if err := os.Mkdir(path, 0o700); err != nil && !os.IsExist(err) {
-			return err
+		err := os.Mkdir(path, 0o700)
+		if err == nil {
+			err = handOver(dir, path)
 		}
+		if err != nil && !os.IsExist(err) {
+			return "", err
+		}
+	}
+	return filepath.Join(dir, key), nil
+}
+
+// handOver gives a new file or folder to the user that the operators run as, who could not read it otherwise.
+// If that is not allowed, it removes it.
+func handOver(dir, path string) error {
+	var operators, made syscall.Stat_t
+	if syscall.Stat(filepath.Join(dir, operatorsTop), &operators) != nil || operators.Uid == 0 || syscall.Stat(path, &made) != nil || made.Uid == operators.Uid {
+		return nil
+	}
+	if err := os.Lchown(path, int(operators.Uid), int(operators.Gid)); err != nil {
+		return errors.Join(fmt.Errorf("the fleet reads %s as user %d, so write there as that user: %w", dir, operators.Uid, err), os.Remove(path))
 	}
 	return nil
 }

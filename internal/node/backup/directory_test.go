@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -64,5 +65,32 @@ func TestARelativeStoreIsMadeAbsoluteForOtherProcesses(t *testing.T) {
 		"/srv/a%": "/srv/a%", "file:///srv": "file:///srv", "s3://bucket/path": "s3://bucket/path", "": "",
 	} {
 		require.Equal(t, want, Absolute(location, "/fleet"))
+	}
+}
+
+func TestNothingIsWrittenWhereAStoreWas(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "store")
+	s := open(t, dir)
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	require.ErrorIs(t, s.write(t.Context(), "a/u/record", nil), ErrUnmarked)
+	require.NoDirExists(t, dir)
+
+	require.NoError(t, os.Mkdir(dir, 0o700)) // a bare mount point
+	require.ErrorIs(t, s.write(t.Context(), "a/u/record", nil), ErrUnmarked)
+	require.NoDirExists(t, filepath.Join(dir, "a"))
+}
+
+func TestWhatRootWritesBelongsToTheFleetsUser(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can write as another user than the store's")
+	}
+	const nobody = 65534
+	s := open(t, t.TempDir())
+	require.NoError(t, s.MarkComplete(t.Context(), "fleet"))
+	require.NoError(t, os.Chown(filepath.Join(s.dir, "~operators"), nobody, nobody))
+	for key := putAt(t, s, Cluster{"shop", Imported}, 1, 1, nil).Key; key != "."; key = filepath.Dir(key) {
+		info, err := os.Stat(filepath.Join(s.dir, key))
+		require.NoError(t, err)
+		require.EqualValues(t, nobody, info.Sys().(*syscall.Stat_t).Uid, key)
 	}
 }

@@ -6,45 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"os"
-	"slices"
 	"strings"
 
 	"filippo.io/age"
 
-	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/durable"
 )
 
 const (
-	// keyParameter of a store's URL names a file of age identities. The first encrypts, and any decrypts.
-	keyParameter = "key"
 	// The age format begins with ageIntro, and adds a tag to each chunk.
 	ageIntro               = "age-encryption.org/v1\n"
 	ageChunkBytes, ageTags = 64 << 10, 16
 )
-
-// splitKey takes the key file out of a store's URL, and leaves the rest as it was written.
-func splitKey(location string) (rest, keyFile string, keyed bool) {
-	base, query, has := strings.Cut(location, "?")
-	if !has || !strings.Contains(base, "://") {
-		return location, "", false
-	}
-	others := slices.DeleteFunc(strings.Split(query, "&"), func(parameter string) bool {
-		name, value, _ := strings.Cut(parameter, "=")
-		if name == keyParameter {
-			keyed = true
-			keyFile, _ = url.QueryUnescape(value) // Open refuses an empty one
-		}
-		return name == keyParameter
-	})
-	if len(others) == 0 {
-		return base, keyFile, keyed
-	}
-	return base + "?" + strings.Join(others, "&"), keyFile, keyed
-}
 
 // identities are read at each use: a process that only lists needs no key, and a new key needs no restart.
 func (s *Store) identities() ([]age.Identity, error) {
@@ -141,7 +116,7 @@ func (s *Store) decrypt(ctx context.Context, key string, in io.ReadSeeker) (io.R
 
 func (s *Store) decryptWithFile(key string, in io.Reader) (io.Reader, error) {
 	if s.keyFile == "" {
-		return nil, fmt.Errorf("%s is encrypted, and the store's URL has no %s=FILE", key, keyParameter)
+		return nil, fmt.Errorf("%s is encrypted, and the store's URL has no key=FILE", key)
 	}
 	all, err := s.identities()
 	if err != nil {
@@ -211,11 +186,4 @@ func (s *Store) decryptTo(ctx context.Context, key, from, path string) error {
 		_ = os.Remove(path) // the first error says more
 	}
 	return err
-}
-
-func checkKeyFile(path string) error {
-	if !strings.HasPrefix(path, "/") {
-		return fleet.Refuse(fleet.Invalid, "the backup store's %s= must be the absolute path of a key file", keyParameter)
-	}
-	return nil
 }

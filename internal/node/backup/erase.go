@@ -13,8 +13,9 @@ import (
 )
 
 // Erase removes all of a cluster's objects, with their versions and unfinished uploads, and counts them.
+// That takes in its seeds, but none that a living cluster's record names.
 // It refuses with NotFound if it has none. It fails unless the store then shows that nothing is left.
-func (s *Store) Erase(ctx context.Context, c Cluster) (int, error) {
+func (s *Store) Erase(ctx context.Context, c Cluster, living ...fleet.Cluster) (int, error) {
 	keys, err := s.allKeys(ctx, c)
 	if err != nil {
 		return 0, err
@@ -28,11 +29,13 @@ func (s *Store) Erase(ctx context.Context, c Cluster) (int, error) {
 	}
 	versions, purging := s.allVersions(ctx, c)
 	purging = cmp.Or(purging, s.removeVersions(ctx, versions))
-	if err := errors.Join(purging, s.removeListed(ctx, c), aborting); err != nil {
+	seeds, unseeding := s.eraseSeeds(ctx, c, living)
+	keys = append(keys, seeds...)
+	if err := errors.Join(cmp.Or(purging, unseeding), s.removeListed(ctx, c), aborting); err != nil {
 		return 0, fmt.Errorf("%s is not fully erased: %w", c.prefix(), err)
 	}
 	for _, prefix := range c.prefixes() {
-		if err := s.checkAzureErased(ctx, prefix); err != nil {
+		if err := s.checkAzureErased(ctx, prefix, anyKey); err != nil {
 			return 0, fmt.Errorf("%s is not fully erased: %w", c.prefix(), err)
 		}
 	}
@@ -45,6 +48,11 @@ func (s *Store) Erase(ctx context.Context, c Cluster) (int, error) {
 		return 0, fleet.Refuse(fleet.NotFound, "the backup store has nothing under %s", c.prefix())
 	}
 	return erased, s.checkErased(ctx, c)
+}
+
+// NoteErased keeps a cluster that was erased, and never deleted, from being taken for one whose backups are lost.
+func (s *Store) NoteErased(ctx context.Context, c Cluster) error {
+	return s.writeIfMarked(ctx, c.keyWith(erasedSuffix), []byte("Its backups were erased.\n"))
 }
 
 func (s *Store) removeListed(ctx context.Context, c Cluster) error {

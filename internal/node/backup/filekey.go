@@ -39,7 +39,7 @@ func (s *Store) WriteFor(id fleet.ID, operators Operators) {
 
 // Grant is what an operator tells agents. The error says why its KeyMissing is set.
 func (s *Store) Grant(ctx context.Context) (g message.StoreGrant, err error) {
-	g.Installation = s.writer.installation(ctx)
+	g.Installation, g.Claim = s.writer.installation(ctx), s.writer.lastClaim()
 	if s.keyFile != "" {
 		g.Recipient, err = s.ownRecipient()
 	}
@@ -90,7 +90,7 @@ func (l labelReader) Unwrap(stanzas []*age.Stanza) ([]byte, error) {
 func (s *Store) FileKey(ctx context.Context, key string, header []byte) ([]byte, error) {
 	c, isClusters := ClusterOf(key)
 	if !isClusters || s.keyFile == "" {
-		return nil, fleet.Refuse(fleet.Invalid, "%.200q is no backup, or the operator's URL for the store has no %s=FILE", key, keyParameter)
+		return nil, fleet.Refuse(fleet.Invalid, "%.200q is no backup, or the operator's URL for the store has no key=FILE", key)
 	}
 	all, err := s.identities()
 	if err != nil {

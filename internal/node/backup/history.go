@@ -26,20 +26,30 @@ type Chain struct {
 // History is all of a cluster's chains, in the order of their bases.
 type History []Chain
 
-// History reads what can be restored of a cluster. began is as Began returned it, or nil. With ErrSomeUnread it returns the rest.
-func (s *Store) History(ctx context.Context, c Cluster, began *fleet.Backup) (History, error) {
+// History reads what can be restored of a cluster. began has what Began and Beginnings returned. With ErrSomeUnread it returns the rest.
+func (s *Store) History(ctx context.Context, c Cluster, began ...*fleet.Backup) (History, error) {
 	return s.historyFrom(ctx, c, began, func(fleet.Backup) bool { return false })
 }
 
+// withBases adds those that are set, and returns all in their order.
+func withBases(snapshots []fleet.Backup, bases []*fleet.Backup) []fleet.Backup {
+	for _, b := range bases {
+		if b != nil && !slices.ContainsFunc(snapshots, func(had fleet.Backup) bool { return had.Applied == b.Applied }) {
+			snapshots = append(snapshots, *b)
+		}
+	}
+	slices.SortStableFunc(snapshots, func(x, y fleet.Backup) int { return cmp.Or(x.Applied.Compare(y.Applied), cmp.Compare(x.Key, y.Key)) })
+	return snapshots
+}
+
 // historyFrom begins at the newest snapshot that is early enough, or else reads all.
-func (s *Store) historyFrom(ctx context.Context, c Cluster, began *fleet.Backup, isEarly func(fleet.Backup) bool) (History, error) {
+func (s *Store) historyFrom(ctx context.Context, c Cluster, began []*fleet.Backup, isEarly func(fleet.Backup) bool) (History, error) {
 	snapshots, unread := s.List(ctx, c)
 	if unread != nil && !errors.Is(unread, ErrSomeUnread) {
 		return nil, unread
 	}
-	if began != nil && (len(snapshots) == 0 || snapshots[0].Applied.Compare(began.Applied) < 0) {
-		snapshots = slices.Insert(snapshots, 0, *began)
-	}
+	snapshots = withBases(snapshots, began)
+	slices.Reverse(snapshots)
 	var from fleet.Position
 	if i := slices.IndexFunc(snapshots, isEarly); i >= 0 {
 		snapshots, from = snapshots[:i+1], snapshots[i].Applied
@@ -51,7 +61,7 @@ func (s *Store) historyFrom(ctx context.Context, c Cluster, began *fleet.Backup,
 
 // ChainTo reads the shortest chain that reaches a moment. It needs no record but that of the chain's base.
 func (s *Store) ChainTo(ctx context.Context, c Cluster, began *fleet.Backup, m fleet.Moment) (Chain, error) {
-	recent, unread := s.historyFrom(ctx, c, began, func(b fleet.Backup) bool {
+	recent, unread := s.historyFrom(ctx, c, []*fleet.Backup{began}, func(b fleet.Backup) bool {
 		return m.Revision >= b.Revision || m.Revision == 0 && !m.Time.Before(b.At)
 	})
 	if unread != nil && !errors.Is(unread, ErrSomeUnread) {
@@ -74,7 +84,7 @@ func (s *Store) ChainTo(ctx context.Context, c Cluster, began *fleet.Backup, m f
 func chains(snapshots []fleet.Backup, segments []Segment) (h History) {
 	for _, base := range append([]fleet.Backup{{Revision: 1}}, snapshots...) {
 		chain := NewChain(base, segments)
-		if base.Key == "" && len(chain.Segments) == 0 {
+		if base.Key == "" && len(chain.Segments) == 0 || chain.neverOpened(snapshots, segments) {
 			continue
 		} else if base.Key == "" {
 			chain.Base.At = chain.Segments[0].At
@@ -82,6 +92,52 @@ func chains(snapshots []fleet.Backup, segments []Segment) (h History) {
 		h = append(h, chain)
 	}
 	return h
+}
+
+// neverOpened reports whether the base is that of a generation which the cluster went on without. The store is told
+// of a beginning before the ledger has accepted it.
+func (c Chain) neverOpened(snapshots []fleet.Backup, segments []Segment) bool {
+	g := c.Base.Applied.Term.Generation()
+	if !IsBeginning(c.Base) {
+		return false
+	} else if len(c.Segments) > 0 {
+		first := c.Segments[0]
+		return first.After.Term.Generation() < g && g < first.Last.Term.Generation()
+	}
+	var shown []fleet.Generation
+	for _, b := range snapshots {
+		if b.Applied != c.Base.Applied {
+			shown = append(shown, b.Applied.Term.Generation())
+		}
+	}
+	for _, segment := range segments {
+		shown = append(shown, segment.Last.Term.Generation())
+	}
+	return !slices.Contains(shown, g) && slices.ContainsFunc(shown, func(other fleet.Generation) bool { return other > g })
+}
+
+// IsBeginning reports whether a base is one that no listing of snapshots shows.
+func IsBeginning(b fleet.Backup) bool {
+	return b.Became.Generation != 0 || strings.HasSuffix(b.Key, wholeSuffix)
+}
+
+// Uncounted reports whether the chain may end in revisions that no key shows. Only a backlog's last segment has its own.
+func (c Chain) Uncounted() bool {
+	n := len(c.Segments)
+	return n > 0 && c.Segments[n-1].Revision <= Chain{Base: c.Base, Segments: c.Segments[:n-1]}.Reaches().Revision
+}
+
+// Through returns the shortest chain that has an entry, cut after the segment with that.
+func (h History) Through(p fleet.Position) (Chain, error) {
+	for _, chain := range slices.Backward(h) {
+		needed := 1 + slices.IndexFunc(chain.Segments, func(g Segment) bool { return g.Last == p || g.continues(p) })
+		if chain.Base.Applied == p {
+			return Chain{Base: chain.Base}, nil
+		} else if needed > 0 && chain.Base.Applied.Index < p.Index {
+			return Chain{Base: chain.Base, Segments: chain.Segments[:needed]}, nil
+		}
+	}
+	return Chain{}, fleet.Refuse(fleet.Empty, "no snapshot and archive lead to entry %s", p)
 }
 
 // NewChain picks the segments that follow a base.
@@ -114,7 +170,7 @@ func (s *Store) Furthest(ctx context.Context, c Cluster, began *fleet.Backup) (*
 		newest = new(fleet.Backup)
 	}
 	sound, damaged, err := s.segments(ctx, c, newest.Applied)
-	chain := NewChain(*newest, sound)
+	chain := s.avoidUnreadable(ctx, c, NewChain(*newest, sound))
 	beyond := chain.beyond(append(damaged, sound...))
 	if err != nil || chain.End().Index == 0 && beyond == 0 {
 		return nil, err

@@ -142,6 +142,7 @@ func (s *Store) Clusters(ctx context.Context) ([]Cluster, error) {
 			clusters = append(clusters, Cluster{fleet.ClusterName(parts[0]), fleet.ClusterUID(uid)})
 		}
 	}
+	clusters = slices.DeleteFunc(clusters, func(c Cluster) bool { return !isPlain(string(c.Name)) || !isPlain(string(c.UID)) })
 	// Segments show nothing, since a bucket takes some before its agents notice that the mark is gone.
 	if len(clusters) == 0 {
 		if err := s.marked(ctx); err != nil {
@@ -151,7 +152,7 @@ func (s *Store) Clusters(ctx context.Context) ([]Cluster, error) {
 	names, err := s.folders(ctx, archiveTop)
 	for _, name := range names {
 		// Holdings finds the namesakes of those that are listed already.
-		if _, listed := slices.BinarySearchFunc(clusters, name+"/", func(c Cluster, folder string) int { return strings.Compare(string(c.Name)+"/", folder) }); !listed && err == nil {
+		if _, listed := slices.BinarySearchFunc(clusters, name+"/", func(c Cluster, folder string) int { return strings.Compare(string(c.Name)+"/", folder) }); !listed && isPlain(name) && err == nil {
 			var more []Cluster
 			more, err = s.onlyArchived(ctx, fleet.ClusterName(name), nil)
 			archived = append(archived, more...)

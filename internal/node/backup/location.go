@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"gocloud.dev/blob/fileblob"
+
+	"requorum/internal/wire/storeurl"
 )
 
 // Directory returns the path of a store that is a directory. A relative one begins at base.
@@ -42,6 +44,6 @@ func Absolute(location, base string) string {
 
 // Encrypts reports whether a location has a key.
 func Encrypts(location string) bool {
-	_, _, keyed := splitKey(location)
+	_, _, keyed := storeurl.SplitKey(location)
 	return keyed
 }

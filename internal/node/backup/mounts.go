@@ -64,7 +64,7 @@ func (s *Store) Found(ctx context.Context, id fleet.ID, witness fleet.OperatorID
 		return s.Mark(ctx)
 	}
 	prefix := operatorsPrefix(id) + "seen-by-"
-	if err := s.write(ctx, prefix+url.PathEscape(string(witness)), nil); err != nil {
+	if err := s.write(founding(ctx), prefix+url.PathEscape(string(witness)), nil); err != nil {
 		return err
 	}
 	witnesses, err := s.objects(ctx, prefix)

@@ -16,9 +16,9 @@ import (
 
 // What a fleet's operators keep in the store for themselves lies under ~operators/FLEET/.
 
-const floorSuffix = ".floor"
+const operatorsTop, floorSuffix = "~operators/", ".floor"
 
-func operatorsPrefix(id fleet.ID) string { return "~operators/" + url.PathEscape(string(id)) + "/" }
+func operatorsPrefix(id fleet.ID) string { return operatorsTop + url.PathEscape(string(id)) + "/" }
 
 func floorKey(id fleet.ID, by fleet.OperatorID) string {
 	return operatorsPrefix(id) + url.PathEscape(string(by)) + floorSuffix

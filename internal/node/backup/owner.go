@@ -35,6 +35,8 @@ type writer struct {
 	mu sync.Mutex
 	// ownedAt is when the store last showed it as the only owner.
 	ownedAt time.Time
+	// claim is as lastClaim returns it.
+	claim string
 }
 
 func (w *writer) prefix() string { return operatorsPrefix(w.fleet) + ownerPrefix }
@@ -59,6 +61,8 @@ func (s *Store) checkOwner(ctx context.Context) error {
 	w := s.writer
 	if w == nil {
 		return nil
+	} else if err := s.checkClaim(ctx); err != nil {
+		return err
 	}
 	w.mu.Lock()
 	ownedAt, asked := w.ownedAt, time.Now()
@@ -104,6 +108,9 @@ func (s *Store) Own(ctx context.Context) error {
 	if err := s.marked(ctx); err != nil {
 		return err
 	}
+	if err := s.readClaims(ctx); err != nil {
+		return err
+	}
 	if owned, err := s.isOwner(ctx); owned || err != nil {
 		return err
 	}
@@ -113,7 +120,7 @@ func (s *Store) Own(ctx context.Context) error {
 // Claim marks the place, and takes the fleet's part from any other owner. The store keeps why.
 func (s *Store) Claim(ctx context.Context, why string) error {
 	// The owner comes first, so that no copy finds a mark and a part that is free.
-	if err := s.putOwner(ctx, why); err != nil {
+	if err := s.putOwner(founding(ctx), why); err != nil {
 		return err
 	}
 	owners, err := s.owners(ctx)
@@ -131,7 +138,10 @@ func (s *Store) Claim(ctx context.Context, why string) error {
 	if _, err := s.isOwner(ctx); err != nil {
 		return err
 	}
-	return s.Mark(ctx)
+	if err := s.Mark(ctx); err != nil {
+		return err
+	}
+	return s.noteClaim(ctx, why)
 }
 
 func (s *Store) putOwner(ctx context.Context, why string) error {

@@ -75,9 +75,13 @@ func (s *Store) readRanges(ctx context.Context, key string, size, each int64) io
 // untilUncut reads again if the reply broke off. The SDK repeats no request whose body has begun, and a restore needs thousands.
 func untilUncut(ctx context.Context, read func(context.Context) ([]byte, error)) (data []byte, err error) {
 	for range maxDownloads {
-		if data, err = untilBrisk(ctx, read); !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, syscall.ECONNRESET) {
+		if data, err = untilBrisk(ctx, read); !isCut(err) {
 			break
 		}
 	}
 	return data, err
+}
+
+func isCut(err error) bool {
+	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
 }

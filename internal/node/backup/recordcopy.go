@@ -70,32 +70,40 @@ type Holding struct {
 	unread fleet.Index
 }
 
-// Holdings returns what the store has of each cluster that has had the name, deleted ones too.
-func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding, error) {
+// namesakes lists what lies under a name. It returns the UIDs there, in order, and the clusters that have only an archive.
+func (s *Store) namesakes(ctx context.Context, name fleet.ClusterName) (_ listing, _ []fleet.ClusterUID, archived []Cluster, _ error) {
 	prefix := string(name) + "/"
 	objects, err := s.objects(ctx, prefix)
 	if err == nil && len(objects) == 0 {
 		err = s.marked(ctx)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("list the backups of %s: %w", name, err)
+		return nil, nil, nil, fmt.Errorf("list the backups of %s: %w", name, err)
 	}
 	uids := map[fleet.ClusterUID]bool{}
 	for key := range objects {
 		first, _, nested := strings.Cut(strings.TrimPrefix(key, prefix), "/")
-		if uid, isCopy := cutCopySuffix(first); (nested || isCopy) && fleet.ClusterUID(uid) != Imported {
+		if uid, isCopy := cutCopySuffix(first); (nested || isCopy) && isPlain(uid) && fleet.ClusterUID(uid) != Imported {
 			uids[fleet.ClusterUID(uid)] = true
 		}
 	}
-	archived, err := s.onlyArchived(ctx, name, uids)
+	if archived, err = s.onlyArchived(ctx, name, uids); err != nil {
+		return nil, nil, nil, fmt.Errorf("list the archives of %s: %w", name, err)
+	}
+	return objects, slices.Sorted(maps.Keys(uids)), archived, nil
+}
+
+// Holdings returns what the store has of each cluster that has had the name, deleted ones too.
+func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding, error) {
+	objects, uids, archived, err := s.namesakes(ctx, name)
 	if err != nil {
-		return nil, fmt.Errorf("list the archives of %s: %w", name, err)
+		return nil, err
 	}
 	var all []Holding
 	for _, c := range archived {
 		all = append(all, Holding{Cluster: c, LeaseBound: objects.leaseBound(c)})
 	}
-	for _, uid := range slices.Sorted(maps.Keys(uids)) {
+	for _, uid := range uids {
 		h := Holding{Cluster: Cluster{name, uid}, LeaseBound: objects.leaseBound(Cluster{name, uid})}
 		if h.Copy, err = s.lastCopy(ctx, h.Cluster, objects); err != nil {
 			return nil, err

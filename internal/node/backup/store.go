@@ -11,6 +11,7 @@ package backup
 import (
 	"context"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	_ "gocloud.dev/blob/s3blob" // registers s3://
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/storeurl"
 )
 
 // Store is a backup store. It is safe for concurrent use.
@@ -38,6 +40,8 @@ type Store struct {
 	operators Operators
 	// names is what Names last read.
 	names atomic.Value
+	// listsRevoked is set once this process has written RevokedKey.
+	listsRevoked atomic.Bool
 	// conditions is what CheckConditions last found.
 	conditions atomic.Pointer[verdict]
 	// stallLimit replaces the constant, if it is set.
@@ -49,6 +53,9 @@ type Cluster struct {
 	Name fleet.ClusterName
 	UID  fleet.ClusterUID
 }
+
+// isPlain reports whether a folder's name can be a cluster's name or UID. Anybody may have put others in the store.
+var isPlain = regexp.MustCompile(`^[a-z0-9-]+$`).MatchString
 
 func (c Cluster) prefix() string {
 	return url.PathEscape(string(c.Name)) + "/" + url.PathEscape(string(c.UID)) + "/"
@@ -62,10 +69,10 @@ func BytesRead() int64 { return bytesRead.Load() }
 // Open opens the store at a gocloud.dev/blob URL, or in a directory. It touches neither, so a store that is
 // out of reach fails only the calls that need it.
 func Open(ctx context.Context, location string) (*Store, error) {
-	location, keyFile, keyed := splitKey(location)
-	if err := checkKeyFile(keyFile); keyed && err != nil {
+	if err := storeurl.CheckKey(location); err != nil {
 		return nil, err
 	}
+	location, keyFile, _ := storeurl.SplitKey(location)
 	s, err := openPlace(ctx, location)
 	if err == nil {
 		s.keyFile = keyFile
@@ -84,9 +91,9 @@ func openPlace(ctx context.Context, location string) (*Store, error) {
 	switch {
 	case err != nil:
 		return nil, fleet.Refuse(fleet.Invalid, "the backup store's URL: %v", err)
-	case u.Scheme == fileblob.Scheme && strings.Contains(strings.ToLower(u.RawQuery), keyParameter):
+	case u.Scheme == fileblob.Scheme && strings.Contains(strings.ToLower(u.RawQuery), "key"):
 		// The S3 driver refuses what it does not know. Here a misspelt key would leave backups in the clear.
-		return nil, fleet.Refuse(fleet.Invalid, "%s has an unknown parameter: write ?%s=FILE", u.Redacted(), keyParameter)
+		return nil, fleet.Refuse(fleet.Invalid, "%s has an unknown parameter: write ?key=FILE", u.Redacted())
 	case u.Scheme == fileblob.Scheme && u.Host == ".":
 		return openDir("." + u.Path)
 	case u.Scheme == fileblob.Scheme && (u.Host != "" && u.Host != "localhost" || u.Path == ""):

@@ -13,7 +13,7 @@ func (s *Store) Names(ctx context.Context) (map[fleet.ClusterName]bool, error) {
 	if err == nil {
 		var archived []string
 		archived, err = s.folders(ctx, archiveTop)
-		found = slices.DeleteFunc(append(found, archived...), func(name string) bool { return name == "lost+found" || name[0] == '~' })
+		found = slices.DeleteFunc(append(found, archived...), func(name string) bool { return !isPlain(name) })
 	}
 	if err == nil && len(found) == 0 {
 		err = s.marked(ctx)
@@ -30,34 +30,65 @@ func (s *Store) Names(ctx context.Context) (map[fleet.ClusterName]bool, error) {
 	return names, nil
 }
 
-// Survivor is a cluster that has data in the store, and was not deleted.
-type Survivor struct {
-	Holding
-	// Reached is its newest snapshot, or the end of its archive if it has none.
-	Reached fleet.Moment
+// Remains is what is left of one cluster.
+type Remains struct {
+	Account
+	Ending
+	LeaseBound fleet.LeaseBound
+	// Successor is the cluster that was restored in its place, if it has not been written since.
+	Successor fleet.ClusterUID
+	// PossibleSuccessor is a namesake that an earlier release restored, without saying from which.
+	PossibleSuccessor fleet.ClusterUID
 }
 
-// Survivor returns the latest of a name, or nil if it has none.
-func (s *Store) Survivor(ctx context.Context, name fleet.ClusterName) (latest *Survivor, _ error) {
-	holdings, err := s.Holdings(ctx, name)
+// HasData reports whether the store shows any of its history, sound or not.
+func (r Remains) HasData() bool { return r.Ending.Last.Index != 0 }
+
+// Highest is the highest revision that it is known to have reached.
+func (r Remains) Highest() fleet.Revision {
+	if last := r.Account.Last(); last != nil {
+		return max(r.Revision, last.Record.LeastReached())
+	}
+	return r.Revision
+}
+
+// Survives reports whether it has data, and nobody has deleted it or put another in its place.
+func (r Remains) Survives() bool { return r.HasData() && r.Deleted.IsZero() && r.Successor == "" }
+
+// Remains returns those of each cluster that has had a name.
+func (s *Store) Remains(ctx context.Context, name fleet.ClusterName) (all []Remains, _ error) {
+	accounts, objects, err := s.accounts(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	for _, h := range holdings {
-		if h.Copy != nil && h.Copy.Record.Deleting {
-			continue
-		}
-		found := Survivor{Holding: h}
-		if h.Newest != nil {
-			found.Reached = fleet.Moment{Revision: h.Newest.Revision, Time: h.Newest.At}
-		} else if segments, err := s.Segments(ctx, h.Cluster); err != nil {
+	for _, a := range accounts {
+		r := Remains{Account: a, LeaseBound: fleet.LeaseBound{Longest: objects.leaseBound(a.Cluster)}}
+		if r.Ending, err = s.Ending(ctx, a); err != nil && a.Deleted.IsZero() {
 			return nil, err
-		} else if n := len(segments); n > 0 {
-			found.Reached = fleet.Moment{Revision: segments[n-1].Revision, Time: segments[n-1].At}
 		}
-		if !found.Reached.Time.IsZero() && (latest == nil || found.Reached.Time.After(latest.Reached.Time)) {
-			latest = &found
+		if last := a.Last(); last != nil {
+			r.LeaseBound = fleet.LeaseBound{Longest: max(r.LeaseBound.Longest, last.Record.LeaseBound.Longest), Known: last.Record.LeaseBound.Known}
 		}
+		for _, other := range accounts {
+			r.compareWith(other)
+		}
+		all = append(all, r)
 	}
-	return latest, nil
+	return all, nil
+}
+
+func (r *Remains) compareWith(other Account) {
+	// An inherited cluster's first generation stands for the one in the store, and never opens.
+	last := other.Last()
+	if other.UID == r.UID || last == nil || len(last.Record.Openings) == 0 || last.Record.Openings[0].Generation == 1 {
+		return
+	}
+	own := r.Account.Last()
+	if end, noted := other.succeeds[r.UID]; noted {
+		if r.Ending.Last.Compare(end) <= 0 {
+			r.Successor = other.UID
+		}
+	} else if !other.hasBeginning && last.Record.History != 0 && (own == nil || own.Fleet != last.Fleet && own.Record.Made <= last.Record.Made) {
+		r.PossibleSuccessor = other.UID
+	}
 }

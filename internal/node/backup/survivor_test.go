@@ -9,25 +9,73 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-func TestTheSurvivorOfANameIsItsLatestClusterThatHasDataAndWasNotDeleted(t *testing.T) {
-	s, ctx := open(t, t.TempDir()), t.Context()
-	requireSurvivor := func(uid fleet.ClusterUID) {
-		t.Helper()
-		found, err := s.Survivor(ctx, "shop")
-		require.NoError(t, err)
-		require.Equal(t, uid, found.UID)
+// openedOn is the record with which a generation of a cluster named shop opened.
+func openedOn(uid fleet.ClusterUID, g fleet.Generation, seed *fleet.Backup) fleet.RecordCopy {
+	c := fleet.NewCluster(uid, fleet.Spec{Name: "shop"})
+	c.Generation, c.Opened, c.Openings = g, g, []fleet.OpenedAt{{Generation: g, At: time.Now()}}
+	if seed != nil {
+		c.History, c.Origin = 1e9, fleet.Origin{Backup: seed, MinRevision: 1e9}
 	}
-	record := func(uid fleet.ClusterUID) fleet.RecordCopy {
-		return fleet.RecordCopy{Record: fleet.NewCluster(uid, fleet.Spec{Name: "shop"})}
-	}
-	putAt(t, s, Cluster{"shop", "z-first"}, 9, 9, nil)
-	requireSurvivor("z-first")
-	require.NoError(t, s.PutSegment(ctx, Cluster{"shop", "young"}, &Segment{Last: at(1, 2), At: time.Now().Add(time.Second)}, Contents{}))
-	requireSurvivor("young")
+	return fleet.RecordCopy{Fleet: fleet.ID("of-" + uid), Version: int64(g), Record: c}
+}
 
-	require.NoError(t, s.PutRecordCopy(ctx, record("never-opened")))
-	deleted := record("young")
-	deleted.Record.Deleting = true
-	require.NoError(t, s.PutDeletion(ctx, deleted))
-	requireSurvivor("z-first")
+func archive(t *testing.T, s *Store, uid fleet.ClusterUID, after, last fleet.Position, revision fleet.Revision) Segment {
+	g := Segment{After: after, Last: last, Revision: revision, At: time.Now()}
+	require.NoError(t, s.PutSegment(t.Context(), Cluster{"shop", uid}, &g, Contents{}))
+	return g
+}
+
+func putDeleted(t *testing.T, s *Store, last fleet.RecordCopy) {
+	last.Record.Deleting = true
+	last.Version++
+	require.NoError(t, s.PutDeletion(t.Context(), last))
+}
+
+func survivors(t *testing.T, s *Store) (mayHaveSuccessor map[fleet.ClusterUID]bool) {
+	all, err := s.Remains(t.Context(), "shop")
+	require.NoError(t, err)
+	mayHaveSuccessor = map[fleet.ClusterUID]bool{}
+	for _, r := range all {
+		if r.Survives() {
+			mayHaveSuccessor[r.UID] = r.PossibleSuccessor != ""
+		}
+	}
+	return mayHaveSuccessor
+}
+
+func TestEachClusterSurvivesThatHasDataAndWasNotDeleted(t *testing.T) {
+	s := open(t, t.TempDir())
+	putAt(t, s, Cluster{"shop", "z-first"}, 9, 9, nil)
+	archive(t, s, "young", at(0, 0), at(1, 2), 1)
+	require.NoError(t, s.PutRecordCopy(t.Context(), fleet.RecordCopy{Record: fleet.NewCluster("never-opened", fleet.Spec{Name: "shop"})}))
+	require.Equal(t, map[fleet.ClusterUID]bool{"z-first": false, "young": false}, survivors(t, s))
+	putDeleted(t, s, openedOn("young", 1, nil))
+	require.Equal(t, map[fleet.ClusterUID]bool{"z-first": false}, survivors(t, s))
+}
+
+func TestASuccessorEndsAClusterOnceItOpensUnlessThatWritesOn(t *testing.T) {
+	s, ctx := open(t, t.TempDir()), t.Context()
+	archive(t, s, "old", at(0, 0), at(1, 9), 5)
+	require.NoError(t, s.NoteSuccession(ctx, Cluster{"shop", "old"}, at(1, 9), "new"))
+	require.Len(t, survivors(t, s), 1, "the restore may never open")
+
+	restored := openedOn("new", 2, &fleet.Backup{Key: "shop/imported/gone"})
+	require.NoError(t, s.PutBeginning(ctx, restored))
+	putDeleted(t, s, restored)
+	require.Empty(t, survivors(t, s))
+
+	archive(t, s, "old", at(1, 9), at(1, 12), 7)
+	require.Len(t, survivors(t, s), 1, "its fleet was not lost after all")
+}
+
+func TestARestoreByAnEarlierReleaseLeavesItsPredecessorInDoubt(t *testing.T) {
+	s := open(t, t.TempDir())
+	archive(t, s, "old", at(0, 0), at(1, 9), 5)
+	putDeleted(t, s, openedOn("new", 2, &fleet.Backup{Key: "shop/imported/gone"}))
+	require.Equal(t, map[fleet.ClusterUID]bool{"old": true}, survivors(t, s))
+
+	inPlace := openedOn("new", 3, &fleet.Backup{Key: "shop/imported/later"})
+	inPlace.Record.Openings = append([]fleet.OpenedAt{{Generation: 2}}, inPlace.Record.Openings...)
+	require.NoError(t, s.PutBeginning(t.Context(), inPlace))
+	require.Equal(t, map[fleet.ClusterUID]bool{"old": true}, survivors(t, s), "a later restore in place says nothing of the first")
 }

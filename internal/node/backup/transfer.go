@@ -35,6 +35,7 @@ const (
 	abortGrace = 5 * time.Second
 	// maxDownloads bounds the tries at an object that comes back wrong.
 	maxDownloads = 3
+	keyTime      = "20060102T150405.000000000Z"
 	contentType  = "application/octet-stream"
 )
 
@@ -48,6 +49,13 @@ func (s *Store) Put(ctx context.Context, c Cluster, path string, bytesPerSecond 
 // PutAsOf is Put for a snapshot of a cluster's copy, which shows an earlier time. A restore to that time takes it to lack no write.
 func (s *Store) PutAsOf(ctx context.Context, c Cluster, path string, at time.Time, vouchers fleet.Vouchers, bytesPerSecond int64) (fleet.Backup, error) {
 	return s.putFile(ctx, c, path, record{Backup: fleet.Backup{At: at.UTC()}, Vouchers: vouchers}, bytesPerSecond)
+}
+
+// PutStream is PutAsOf for a snapshot that its member describes, and proves as it sends it. The reader must fail unless it is whole.
+func (s *Store) PutStream(ctx context.Context, c Cluster, of fleet.Backup, history fleet.Revision, vouchers fleet.Vouchers, snapshot io.Reader, bytesPerSecond int64) (fleet.Backup, error) {
+	b := record{Backup: of, Vouchers: vouchers}
+	b.History = history
+	return s.put(ctx, c, b, pace(ctx, snapshot, bytesPerSecond))
 }
 
 // putFile completes a record from its snapshot.
@@ -78,7 +86,7 @@ func (s *Store) put(ctx context.Context, c Cluster, b record, snapshot io.Reader
 		return fleet.Backup{}, err
 	}
 	// Keys sort by position in the log, so the newest backup is the freshest whatever the clocks say.
-	b.Key = fmt.Sprintf("%s%016x-%016x-%s%s", c.prefix(), b.Applied.Term, b.Applied.Index, b.At.Format("20060102T150405.000000000Z"), snapshotSuffix(b.Bytes))
+	b.Key = fmt.Sprintf("%s%016x-%016x-%s%s", c.prefix(), b.Applied.Term, b.Applied.Index, b.At.Format(keyTime), snapshotSuffix(b.Bytes))
 	if b.Bridge {
 		b.Key += wholeSuffix
 	}
@@ -155,46 +163,76 @@ func (s *Store) send(ctx context.Context, key string, content io.Reader, size in
 // wrong in the store, and not just on the way here, is refused as Damaged and marked so that it is
 // not offered again. Any other error may pass.
 func (s *Store) Fetch(ctx context.Context, b fleet.Backup, path string) error {
-	var before download
-	for range maxDownloads {
-		got, err := untilBrisk(ctx, func(ctx context.Context) (download, error) { return s.download(ctx, b, path) })
-		if err == nil && got.sha256 == b.SHA256 {
-			return s.decryptFile(ctx, b.Key, path)
+	err := s.check(ctx, b, func(ctx context.Context) (download, error) {
+		out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		if err != nil {
+			return download{}, err
 		}
+		got, err := s.download(ctx, b, durable.NewTrickle(out))
+		return got, errors.Join(err, out.Close())
+	})
+	if err != nil {
 		_ = os.Remove(path) // it may not have been made
-		if err != nil && gcerrors.Code(err) != gcerrors.NotFound {
-			return err
+		return err
+	}
+	return s.decryptFile(ctx, b.Key, path)
+}
+
+// check downloads a backup until it has its checksum, and fails as Fetch does.
+func (s *Store) check(ctx context.Context, b fleet.Backup, get func(context.Context) (download, error)) error {
+	var before download
+	for try := range maxDownloads {
+		got, failure := untilBrisk(ctx, get)
+		switch {
+		case failure == nil && got.sha256 == b.SHA256:
+			return nil
+		case gcerrors.Code(failure) == gcerrors.NotFound:
+			failure = nil
+		case failure != nil && (!got.broke || ctx.Err() != nil):
+			return failure
 		}
 		objects, err := s.objects(ctx, b.Key)
 		switch listed := objects[b.Key]; {
 		case err != nil:
-			return err
+			return cmp.Or(failure, err)
 		case listed == nil:
 			return cmp.Or(s.marked(ctx), error(fleet.Refuse(fleet.Empty, "backup %s is not in the store", b.Key)))
-		case got.bytes == min(listed.Size, b.Bytes+1) && (listed.Size != b.Bytes || got == before):
+		case failure != nil && (!isCut(failure) || try == maxDownloads-1):
+			return s.noteUnreadable(ctx, b, failure)
+		case failure == nil && got.bytes == min(listed.Size, b.Bytes+1) && (listed.Size != b.Bytes || got == before):
 			return s.condemn(ctx, b)
 		}
 		before = got
 	}
-	return fmt.Errorf("%d downloads of backup %s came back wrong, though the store may have it whole", maxDownloads, b.Key)
+	return s.noteUnreadable(ctx, b, fmt.Errorf("%d downloads came back wrong, though the store may have it whole", maxDownloads))
 }
 
 type download struct {
 	bytes  int64
 	sha256 string
+	// broke is set if the store failed, and not what was written to.
+	broke bool
 }
 
-func (s *Store) download(ctx context.Context, b fleet.Backup, path string) (download, error) {
-	in := s.read(ctx, b.Key, b.Bytes)
-	defer in.Close()
-	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return download{}, err
-	}
-	sum := sha256.New()
-	n, err := io.Copy(io.MultiWriter(durable.NewTrickle(out), sum), io.LimitReader(in, b.Bytes+1))
+// breakable notes whether its reader has failed.
+type breakable struct {
+	io.Reader
+	broke bool
+}
+
+func (b *breakable) Read(buf []byte) (int, error) {
+	n, err := b.Reader.Read(buf)
+	b.broke = err != nil && err != io.EOF
+	return n, err
+}
+
+func (s *Store) download(ctx context.Context, b fleet.Backup, to io.Writer) (download, error) {
+	stored := s.read(ctx, b.Key, b.Bytes)
+	defer stored.Close()
+	in, sum := &breakable{Reader: stored}, sha256.New()
+	n, err := io.Copy(io.MultiWriter(to, sum), io.LimitReader(in, b.Bytes+1))
 	bytesRead.Add(n)
-	return download{n, hex.EncodeToString(sum.Sum(nil))}, errors.Join(err, out.Close())
+	return download{n, hex.EncodeToString(sum.Sum(nil)), in.broke}, err
 }
 
 func (s *Store) condemn(ctx context.Context, b fleet.Backup) error {

@@ -33,13 +33,22 @@ type State struct {
 	Root, Pages, TxID uint64
 }
 
+// Bytes is the size of its file, free pages included.
+func (s State) Bytes() int64 { return int64(s.Pages) * s.PageSize }
+
 // File reads one state of a file. Each bucket may be walked once.
 type File struct {
 	State
 	// OnPage, if set, is shown each page that a walk uses.
 	OnPage func(id uint64, page []byte)
+	// OnNode, if set, is shown each node's pages together, and may end the walk.
+	OnNode func(pages []byte) error
+	// ReadAhead is for walks that go to the end, of a file that may not be in memory.
+	ReadAhead bool
 
 	file *os.File
+	// pack is set in place of file if the state is Arriving.
+	pack *packer
 	// used has a bit for each page. A tree reaches each once, and bbolt would free a shared one twice.
 	used []uint64
 	// window holds the pages from windowAt on.

@@ -83,26 +83,45 @@ func (w walk) bucket(header Bucket) (err error) {
 	if len(header) < bucketHeadBytes {
 		return damaged("the database has a malformed bucket")
 	}
-	n := node(header[bucketHeadBytes:]) // a small bucket is stored inline
-	if root := native.Uint64(header); root != 0 {
-		if n, err = w.load(root, func() uint64 { return 1 }); err != nil {
-			return err
+	if root := native.Uint64(header); root == 0 { // a small bucket is stored inline, as one leaf
+		_, err = w.node(node(header[bucketHeadBytes:]), 1, nil, nil)
+	} else {
+		var packed uint64
+		packed, err = w.subtree(root, func() uint64 { return 1 }, maxDepth, nil, nil)
+		if packed != 0 {
+			w.pack.roots[root] = packed
 		}
 	}
-	if err = w.node(n, maxDepth, nil, nil); errors.Is(err, ErrEnough) {
+	if errors.Is(err, ErrEnough) {
 		return nil
 	}
 	return err
 }
 
+// subtree loads a node and walks it. If the file is being packed, it returns the node's new page.
+func (w walk) subtree(id uint64, run func() uint64, depth int, low, high []byte) (packed uint64, _ error) {
+	n, err := w.load(id, run)
+	if err == nil {
+		n, err = w.node(n, depth, low, high)
+	}
+	if err != nil || w.pack == nil || w.flags == bucketFlag { // Finish makes the list of buckets anew
+		return 0, err
+	}
+	return w.put(n)
+}
+
 // node walks a subtree whose keys must be at least low and, unless that is nil, below high. bbolt
 // finds a row by the keys in the branches, so a wrong one hides rows that a plain walk would see.
-func (w walk) node(n node, depth int, low, high []byte) error {
+// It returns the node as it is to be packed.
+func (w walk) node(n node, depth int, low, high []byte) (node, error) {
 	if depth == 0 || !n.wellFormed() {
-		return damaged(malformed)
+		return nil, damaged(malformed)
 	}
 	if n.isBranch() {
 		n = slices.Clone(n) // its children take over the window
+		if w.ReadAhead {
+			w.fetchChildren(n)
+		}
 	}
 	count := n.count()
 	for i := range count {
@@ -116,7 +135,7 @@ func (w walk) node(n node, depth int, low, high []byte) error {
 		}
 		if len(key) == 0 || bytes.Compare(key, low) < 0 || next != nil && bytes.Compare(key, next) >= 0 ||
 			high != nil && i+1 < count && bytes.Compare(key, high) >= 0 {
-			return damaged("the database has keys out of order")
+			return nil, damaged("the database has keys out of order")
 		}
 		var err error
 		switch {
@@ -125,16 +144,17 @@ func (w walk) node(n node, depth int, low, high []byte) error {
 		case !n.isBranch():
 			err = w.visit(key, value)
 		case next == nil || bytes.Compare(next, w.from) >= 0:
-			var child node
-			if child, err = w.load(n.child(i), func() uint64 { return w.run(n, i) }); err == nil {
-				err = w.node(child, depth-1, key, next)
+			var packed uint64
+			packed, err = w.subtree(n.child(i), func() uint64 { return w.run(n, i) }, depth-1, key, next)
+			if packed != 0 {
+				native.PutUint64(n.element(i)[8:], packed)
 			}
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return n, nil
 }
 
 // run is how many pages to read for a branch's child, to take in the siblings that follow it on disk.
@@ -178,10 +198,19 @@ func (f *File) load(id uint64, run func() uint64) (node, error) {
 		}
 		id++
 	}
-	return all, nil
+	if f.pack != nil {
+		f.pack.note(all, f.PageSize)
+	}
+	if f.OnNode != nil {
+		err = f.OnNode(all)
+	}
+	return all, err
 }
 
 func (f *File) pages(id, count uint64, run func() uint64) ([]byte, error) {
+	if f.pack != nil {
+		return f.arrive(id, count)
+	}
 	size := uint64(f.PageSize)
 	if id < f.windowAt || (id+count-f.windowAt)*size > uint64(len(f.window)) {
 		n := int(min(max(count, run()), f.Pages-id) * size)

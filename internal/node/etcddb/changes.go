@@ -43,9 +43,12 @@ func ChangesSince(path string, since Since, emit func(*pb.InternalRaftRequest) e
 		case max(now.Users, 1) != max(since.Users, 1):
 			return fleet.Refuse(fleet.Diverged, "the copy fell behind the old cluster's log, and its users changed meanwhile")
 		}
-		c := changes{emit: emit, users: since.Users, has: map[int64]int64{}}
+		c := changes{path: path, emit: emit, users: since.Users, has: map[int64]int64{}}
 		maps.Copy(c.has, since.Leases)
 		for _, id := range slices.Sorted(maps.Keys(now.Leases)) {
+			if ttl, has := c.has[id]; has && ttl < now.Leases[id] {
+				return fleet.Refuse(fleet.Diverged, "the copy fell behind the old cluster's log, and has the lease %x with a shorter TTL", id)
+			}
 			c.grant(id, now.Leases[id])
 		}
 		err = f.Ascend(buckets[schema.Key.String()], binary.BigEndian.AppendUint64(nil, uint64(since.Revision)), func(key, value []byte) error {
@@ -91,6 +94,7 @@ func standingOf(f *boltfile.File, buckets map[string]boltfile.Bucket) (now Since
 // changes turns the rows of each revision into one transaction of root's.
 type changes struct {
 	emit  func(*pb.InternalRaftRequest) error
+	path  string
 	err   error
 	users uint64
 	// has is the copy's leases, after the requests so far.
@@ -133,8 +137,54 @@ func (c *changes) row(key, value []byte, after fleet.Revision) error {
 }
 
 func (c *changes) endRevision() {
-	if len(c.ops) > 0 {
-		c.request(&pb.InternalRaftRequest{Txn: &pb.TxnRequest{Success: c.ops}})
-		c.ops = nil
+	txn := &pb.TxnRequest{Success: c.ops}
+	if c.ops = nil; proto.Size(txn) > joinAbove && slices.ContainsFunc(txn.Success, func(op *pb.RequestOp) bool { return op.GetRequestPut() == nil }) {
+		txn.Success = joinDeletions(txn.Success, c.keysOfRevision())
 	}
+	if len(txn.Success) > 0 {
+		c.request(&pb.InternalRaftRequest{Txn: txn})
+	}
+}
+
+// joinAbove is the size of a transaction that is worth a pass over the whole snapshot.
+const joinAbove = 1 << 20
+
+// keysOfRevision returns, in order, every key that existed at some point of the current revision.
+func (c *changes) keysOfRevision() []string {
+	live := map[string]bool{}
+	visit := func(key, value []byte) error {
+		kv, deleted, err := sums.ParseRow(key, value)
+		switch revision, _, _ := sums.ParseRevision(key); {
+		case err != nil || kv == nil:
+		case revision > c.revision:
+			return boltfile.ErrEnough
+		case deleted && revision < c.revision:
+			delete(live, string(kv.Key))
+		default:
+			live[string(kv.Key)] = true
+		}
+		return err
+	}
+	c.err = cmp.Or(c.err, boltfile.View(c.path, func(f *boltfile.File) error { // one view reads each page once
+		buckets, err := f.Buckets()
+		return cmp.Or(err, f.Ascend(buckets[schema.Key.String()], nil, visit))
+	}))
+	return slices.Sorted(maps.Keys(live))
+}
+
+// joinDeletions makes one range of each run of deletions that passes over none of the keys.
+func joinDeletions(ops []*pb.RequestOp, keys []string) (joined []*pb.RequestOp) {
+	var run *pb.DeleteRangeRequest
+	var next int
+	for _, op := range ops {
+		deletion := op.GetRequestDeleteRange()
+		at, _ := slices.BinarySearch(keys, string(deletion.GetKey()))
+		if run != nil && deletion != nil && at == next {
+			run.RangeEnd = append(slices.Clip(deletion.Key), 0)
+		} else {
+			joined, run = append(joined, op), deletion
+		}
+		next = at + 1
+	}
+	return joined
 }

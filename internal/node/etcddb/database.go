@@ -30,6 +30,8 @@ type Database struct {
 	History  fleet.Revision
 	Members  []*membership.Member
 	Removed  []fleet.MemberID
+	// Compacted is the last compaction that began, and Swept the last that etcd would not resume.
+	Compacted, Swept fleet.Revision
 	// Conf is the configuration that Raft last gave it, if any.
 	Conf *raftpb.ConfState
 	// Version is the cluster's, if it has been decided.
@@ -53,6 +55,12 @@ func Read(path string) (d *Database, err error) {
 		return nil, err
 	}
 	return d, nil
+}
+
+// ReadCommit is Read for one commit of the file at the path, whose pages the caller keeps from being overwritten.
+func ReadCommit(path string, commit *boltfile.File) (*Database, error) {
+	d := &Database{Path: path, Revision: 1}
+	return d, d.read(commit, sums.NewGlance(path))
 }
 
 // HistoryOf returns the number that the last override wrote into a database or snapshot file, or zero.
@@ -96,7 +104,7 @@ func (d *Database) read(b *boltfile.File, glance *sums.Glance) error {
 }
 
 // ReadMetaKey takes one row of the meta bucket.
-func (d *Database) ReadMetaKey(key, value []byte) error {
+func (d *Database) ReadMetaKey(key, value []byte) (err error) {
 	switch string(key) {
 	case string(schema.MetaConsistentIndexKeyName), string(schema.MetaTermKeyName):
 		if len(value) != 8 {
@@ -116,11 +124,12 @@ func (d *Database) ReadMetaKey(key, value []byte) error {
 		if json.Unmarshal(value, &d.Conf) != nil {
 			return fleet.Damage("the database has a malformed %s", key)
 		}
-	case string(schema.ScheduledCompactKeyName), string(schema.FinishedCompactKeyName):
-		// Compaction can remove the newest keys, if they are deletions.
-		return d.reach(value)
+	case string(schema.ScheduledCompactKeyName): // which can remove the newest keys, if they are deletions
+		d.Compacted, err = d.reach(value)
+	case string(schema.FinishedCompactKeyName):
+		d.Swept, err = d.reach(value)
 	}
-	return nil
+	return err
 }
 
 func (d *Database) readVersion(key, value []byte) (err error) {
@@ -155,16 +164,16 @@ func (d *Database) readRemoved(key, _ []byte) error {
 }
 
 func (d *Database) readNewestKey(key, _ []byte) error {
-	if err := d.reach(key); err != nil {
+	if _, err := d.reach(key); err != nil {
 		return err
 	}
 	return boltfile.ErrEnough
 }
 
-func (d *Database) reach(encoded []byte) error {
+func (d *Database) reach(encoded []byte) (fleet.Revision, error) {
 	revision, _, err := sums.ParseRevision(encoded)
 	d.Revision = max(d.Revision, revision)
-	return err
+	return revision, err
 }
 
 // Membership is the members bucket's.

@@ -1,6 +1,8 @@
 package etcddb
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -13,6 +15,7 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/boltfile"
 )
 
 // followingKey is a row of the meta bucket, in the copy of a cluster that is being adopted. It is null once that has opened,
@@ -26,14 +29,40 @@ const markField = protowire.LastReservedNumber
 var ErrOutOfOrder = errors.New("requorum: it does not follow the last request that was fed to this copy")
 
 // Following returns the database's note that it follows an old cluster, or nil.
-func Following(be backend.Backend) (c *adoption.Copy) {
+func Following(be backend.Backend) *adoption.Copy {
+	c, _ := readNote(be)
+	return c
+}
+
+// CutOver reports whether the database once followed an old cluster, and has opened.
+func CutOver(be backend.Backend) bool {
+	c, found := readNote(be)
+	return found && c == nil
+}
+
+func readNote(be backend.Backend) (c *adoption.Copy, found bool) {
 	tx := be.ReadTx()
 	tx.RLock()
 	defer tx.RUnlock()
-	if _, values := tx.UnsafeRange(schema.Meta, followingKey, nil, 0); len(values) > 0 {
+	_, values := tx.UnsafeRange(schema.Meta, followingKey, nil, 0)
+	if len(values) > 0 {
 		_ = json.Unmarshal(values[0], &c) // the row has a checksum
 	}
-	return c
+	return c, len(values) > 0
+}
+
+// FollowingIn is Following for a snapshot file.
+func FollowingIn(path string) (c *adoption.Copy, _ error) {
+	err := boltfile.View(path, func(f *boltfile.File) error {
+		buckets, err := f.Buckets()
+		return cmp.Or(err, f.Ascend(buckets[schema.Meta.String()], followingKey, func(key, value []byte) error {
+			if !bytes.Equal(key, followingKey) {
+				return nil
+			}
+			return json.Unmarshal(value, &c)
+		}))
+	})
+	return c, err
 }
 
 func noteFollowing(be backend.Backend, c *adoption.Copy) {
@@ -83,14 +112,14 @@ func TakeFed(be backend.Backend, r *pb.InternalRaftRequest, entry fleet.Index) e
 	was := Following(be)
 	if was == nil {
 		return ErrOutOfOrder
-	} else if mark.Opens {
+	}
+	switch now, taken := was.Take(mark, entry); {
+	case mark.Opens:
 		noteFollowing(be, nil)
-		return nil
-	}
-	now, taken := was.Take(mark, entry)
-	if !taken {
+	case !taken:
 		return ErrOutOfOrder
+	default:
+		noteFollowing(be, &now)
 	}
-	noteFollowing(be, &now)
 	return nil
 }

@@ -50,27 +50,35 @@ func LeavesOldRights(held []*authpb.Permission, granted *authpb.Permission) bool
 	})
 }
 
-// ReadyReplacement must be called before each request is applied. For a marked grant, it joins the role's permissions on that range
-// and puts them where etcd looks. That changes nobody's rights, so the grant is one step, and may be denied or applied again.
-func ReadyReplacement(be backend.Backend, r *pb.InternalRaftRequest) {
+// Replacement returns the change that must come before a marked grant is applied, and nil for any other request. It joins the role's
+// permissions on that range and puts them where etcd looks. That changes nobody's rights, so the grant may be denied or applied again.
+func Replacement(r *pb.InternalRaftRequest) func(backend.UnsafeReadWriter) {
 	if !IsReplacing(r) {
-		return
+		return nil
 	}
-	if moveFirst(be.BatchTx(), []byte(r.AuthRoleGrantPermission.Name), r.AuthRoleGrantPermission.Perm) {
+	grant := r.AuthRoleGrantPermission
+	return func(tx backend.UnsafeReadWriter) { moveFirst(tx, []byte(grant.Name), grant.Perm) }
+}
+
+// ReadyReplacement makes that change by itself, in a database that nobody compares meanwhile.
+func ReadyReplacement(be backend.Backend, r *pb.InternalRaftRequest) {
+	if change := Replacement(r); change != nil {
+		tx := be.BatchTx()
+		tx.LockOutsideApply()
+		change(tx)
+		tx.Unlock()
 		be.ForceCommit() // as etcd does after each change of a role
 	}
 }
 
-func moveFirst(tx backend.BatchTx, name []byte, granted *authpb.Permission) (changed bool) {
-	tx.LockOutsideApply() // a commit of this row alone must not count the request as applied
-	defer tx.Unlock()
+func moveFirst(tx backend.UnsafeReadWriter, name []byte, granted *authpb.Permission) {
 	var role authpb.Role
 	if _, rows := tx.UnsafeRange(schema.AuthRoles, name, nil, 0); len(rows) == 0 || proto.Unmarshal(rows[0], &role) != nil {
-		return false
+		return
 	}
 	first := comparedWith(role.KeyPermission, granted)
 	if !slices.ContainsFunc(role.KeyPermission[first+1:], func(p *authpb.Permission) bool { return sameRange(p, granted) }) {
-		return false
+		return
 	}
 	var joined *authpb.Permission
 	role.KeyPermission = slices.DeleteFunc(role.KeyPermission, func(p *authpb.Permission) bool {
@@ -86,5 +94,4 @@ func moveFirst(tx backend.BatchTx, name []byte, granted *authpb.Permission) (cha
 	})
 	role.KeyPermission = slices.Insert(role.KeyPermission, first, joined)
 	tx.UnsafePut(schema.AuthRoles, name, pbutil.MustMarshalMessage(&role))
-	return true
 }

@@ -159,7 +159,7 @@ func (s *Settlement) open(lg *zap.Logger) (backend.Backend, error) {
 	config := backend.DefaultBackendConfig(lg)
 	config.Path, config.UnsafeNoFsync = s.Database, true // the caller syncs it once
 	if s.Stock {
-		return backend.New(config), nil
+		return sums.Unsummed(backend.New(config)), nil
 	}
 	if s.Resum {
 		if err := sums.Resum(s.Database); err != nil {
@@ -253,15 +253,16 @@ func (s *Settlement) settle() error {
 		schema.MustUnsafeSaveConfStateToBackend(lg, tx, &raftpb.ConfState{Voters: voters})
 	}
 	if s.MinRevision != 0 {
-		// etcd boots at no less than its last compaction. A member sweeps the old revisions while it
-		// serves. Stock etcd is told that the sweep has ended, and keeps them until the next one.
+		// etcd boots at no less than its last compaction. A member sweeps the old revisions while it serves.
 		revision := int64(max(s.MinRevision, db.Revision+1))
 		mvcc.UnsafeSetScheduledCompact(tx, revision)
-		if s.Stock {
-			mvcc.UnsafeSetFinishedCompact(tx, revision)
-		} else {
+		if !s.Stock {
 			unsafeSetHistory(tx, uint64(revision))
 		}
+	}
+	// Stock etcd's sweep may drop a current value. It is told that the last has ended, and keeps the old revisions until the next.
+	if begun, found := mvcc.UnsafeReadScheduledCompact(tx); found && s.Stock {
+		mvcc.UnsafeSetFinishedCompact(tx, begun)
 	}
 	tx.Unlock()
 	return be.Close()

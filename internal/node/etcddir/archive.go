@@ -2,6 +2,7 @@ package etcddir
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,10 +44,29 @@ func ReadExcerpt(dataDir string, from, committed fleet.Position, maxBytes int) (
 	return x.Next(maxBytes)
 }
 
-// PositionOf returns the entry of a running member's log at an index that is known to be committed.
-func PositionOf(dataDir string, index fleet.Index) (_ fleet.Position, found bool) {
-	h, _ := scanFrom(walfile.Locate(dataDir), index) // it has all before any damage
-	return logOf(h).At(index)
+// LogFrom describes a member's log from an index on, or from where it begins. The member may be running.
+func LogFrom(dataDir string, index fleet.Index) (fleet.Log, error) {
+	h, err := scanFrom(walfile.Locate(dataDir), index)
+	log := logOf(h).After(index)
+	if log.Base.Term == 0 && log.Base.Index != 0 { // its term went with a file that was purged
+		log = log.After(log.Base.Index + 1)
+	}
+	return log, ignoreDamage(err) // a write in progress can look like damage
+}
+
+// EachExcerpt visits a tail in parts of about so many bytes.
+func EachExcerpt(tail io.Reader, after, last fleet.Position, maxBytes int, visit func(Excerpt) error) error {
+	x, bytes := Excerpt{After: after}, 0
+	return walfile.EachOfTail(tail, after, last, func(e walfile.Entry) error {
+		raw := e.Marshal()
+		x.Last, x.Entries, bytes = e.Position, append(x.Entries, raw), bytes+len(raw)
+		if bytes < maxBytes && x.Last != last {
+			return nil
+		}
+		part := x
+		x, bytes = Excerpt{After: part.Last}, 0
+		return visit(part)
+	})
 }
 
 // scanFrom passes over the files that end before an index.
@@ -85,6 +105,15 @@ func (x Excerpt) IdleBetween(above, through fleet.Index) bool {
 	return !slices.ContainsFunc(x.Entries, func(raw []byte) bool {
 		e, err := walfile.ParseEntry(raw)
 		return err != nil || e.Index > above && e.Index <= through && !idle(e)
+	})
+}
+
+// Ends reports whether the excerpt's entries are the last of some others.
+func (x Excerpt) Ends(others [][]byte) bool {
+	return slices.EqualFunc(x.Entries, others[max(0, len(others)-len(x.Entries)):], func(raw, other []byte) bool {
+		a, err1 := walfile.ParseEntry(raw)
+		b, err2 := walfile.ParseEntry(other)
+		return err1 == nil && err2 == nil && a.Position == b.Position && slices.Equal(a.Payload, b.Payload)
 	})
 }
 

@@ -3,7 +3,6 @@ package etcddir
 import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
-	"requorum/internal/node/walfile"
 )
 
 // BeginAgain makes a snapshot file into one of the database that a generation's source made of it, whose log began after first.
@@ -22,19 +21,4 @@ func BeginAgain(path string, first fleet.Position, b fleet.Beginning) error {
 
 func beginningOf(b fleet.Beginning) etcddb.Settlement {
 	return etcddb.Settlement{MinRevision: b.MinRevision, Revoke: b.Revoke, ForgetKept: true, NewHistory: true}
-}
-
-// Beginning returns where a member's log begins, if that is in the first term of a generation, as a source's
-// does that was made from a snapshot. Otherwise it is zero.
-func Beginning(dataDir string) (fleet.Position, error) {
-	m := walfile.Locate(dataDir)
-	names, err := m.Segments()
-	if err != nil || len(names) == 0 || names[0] != (walfile.SegmentName{}) {
-		return fleet.Position{}, err
-	}
-	h, err := m.Scan(names[:1], 0)
-	if base := logOf(h).Base; base.Term == base.Term.Generation().FirstTerm() {
-		return base, ignoreDamage(err) // a write in progress can look like damage
-	}
-	return fleet.Position{}, ignoreDamage(err)
 }

@@ -339,6 +339,8 @@ func TestSalvageGivesWhatAnotherHistoryLacks(t *testing.T) {
 		return []string{from + " put lost0=v 0", from + " put lost1=v 0", from + " put ff=fe 0", from + " delete kept0= 0", "log txn = 1", "log other = 0"}
 	}
 	require.Equal(t, want("log"), salvage())
-	n.become(n.target("warm", 2, 2, d.Log)) // which drops the applied entries
+	joiner := n.target("warm", 2, 2, d.Log)
+	joiner.KeepFrom = d.Applied.Index
+	n.become(joiner)
 	require.Equal(t, want("database"), salvage())
 }

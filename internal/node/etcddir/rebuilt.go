@@ -15,8 +15,8 @@ import (
 // rebuild applies a replay, and returns a log that goes on from the end of the archive as any cold source's would.
 // So the store and the old mirrors are a base for the new generation before it has a snapshot. An old volume can follow
 // that log too, which must therefore have entries for all that the replay did outside it.
-func (t Target) rebuild(job etcddb.Settlement, replayed contents) (newLog, error) {
-	d := &fleet.Disk{Log: walfile.After(replayed.disk.Log, t.Origin.Archived), Applied: replayed.disk.Log.Last}
+func (t Target) rebuild(job etcddb.Settlement, replayed contents, keepAfter fleet.Position) (newLog, error) {
+	d := &fleet.Disk{Log: walfile.After(replayed.disk.Log, keepAfter), Applied: replayed.disk.Log.Last}
 	old, err := namedMembers(replayed.log(), d.Log)
 	if err != nil {
 		return newLog{}, err

@@ -76,6 +76,9 @@ func (t Target) material(dataDir string) (from contents, whole bool, err error) 
 			return c, false, err
 		}
 		whole = err == nil
+		if t.From != nil {
+			c = c.asOf(*t.From)
+		}
 		if tail := t.Origin.Tail; t.Kind == fleet.AsSource && len(tail) > 0 {
 			if c, err = c.withTail(walfile.TailFile{Path: t.Tail, After: tail[0].After, Last: t.Origin.Log.Last}); err != nil {
 				return c, false, err
@@ -134,6 +137,8 @@ func buildDatabase(m walfile.Dir, t Target, from contents, place func(from, to s
 	job.NewHistory = t.Origin.Kind() == fleet.NewHistory || t.Snapshot != "" && !t.Origin.FromArchive()
 	var last fleet.Index
 	switch {
+	case t.From != nil:
+		return t.rewind(job, from)
 	case t.Kind == fleet.AsSource && (t.Snapshot != "" || t.Replay != nil):
 		restored, err := t.restore(m.DB())
 		if err != nil {
@@ -144,7 +149,7 @@ func buildDatabase(m walfile.Dir, t Target, from contents, place func(from, to s
 			job.Reaches, job.Shrink = t.Replay.Reaches, true
 		}
 		if t.Origin.FromArchive() {
-			return t.rebuild(job, restored)
+			return t.rebuild(job, restored, t.Origin.Archived)
 		}
 	case t.Kind == fleet.AsSource && (t.Origin.Kind() == fleet.NewHistory || t.settled):
 		var err error

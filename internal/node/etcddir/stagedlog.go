@@ -2,7 +2,6 @@ package etcddir
 
 import (
 	"errors"
-	"math"
 	"os"
 	"path/filepath"
 
@@ -22,7 +21,7 @@ type StagedLog struct {
 
 // StageLog changes nothing that the member uses. The member must save no entry from then until Exchange.
 func StageLog(dataDir string, t Target) (StagedLog, error) {
-	from, err := readFrom(dataDir, math.MaxUint64)
+	from, err := readFrom(dataDir, t.KeepFrom)
 	if err == nil {
 		err = t.accepts(from.disk)
 	}

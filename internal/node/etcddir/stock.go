@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/coreos/go-semver/semver"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -15,6 +16,7 @@ import (
 	serverversion "go.etcd.io/etcd/server/v3/etcdserver/version"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
@@ -47,15 +49,25 @@ func (c *Copy) Stage(out string, t Target, guaranteed fleet.Index) error {
 			return err
 		}
 	}
-	// Stock etcd must not meet an entry that would end it, or that it would apply otherwise.
+	// Stock etcd must not meet an entry that would end it, or that it would apply otherwise. Its compaction may drop a current value.
+	t.settled = t.settled || c.db.Swept < c.db.Compacted
+	known := slices.Concat(everyMember(c.Disk), c.Disk.Removed)
 	err = from.log().Entries(walfile.After(c.Disk.Log, c.Disk.Applied), func(e walfile.Entry, _ []byte) error {
-		t.settled = t.settled || fatal.Suspect(etcddb.Request(e)) || etcddb.IsReplacing(etcddb.Request(e)) || uncheckpoint && etcddb.Request(e).GetLeaseCheckpoint() != nil
+		r := etcddb.Request(e)
+		t.settled = t.settled || fatal.Suspect(r) || namesStranger(e, known) || etcddb.IsReplacing(r) || r.GetCompaction() != nil || uncheckpoint && r.GetLeaseCheckpoint() != nil
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	return build(walfile.Dir(filepath.Join(out, stagedName)), t, from, copyFile)
+}
+
+// namesStranger reports whether an entry gives the name and address of a member that the cluster never had.
+func namesStranger(e walfile.Entry, known []fleet.MemberID) bool {
+	var r pb.InternalRaftRequest
+	return e.Kind == raftpb.EntryNormal && proto.Unmarshal(e.Payload, &r) == nil && r.ClusterMemberAttrSet != nil &&
+		!slices.Contains(known, fleet.MemberID(r.ClusterMemberAttrSet.Member_ID))
 }
 
 // Publish puts what Stage built in the place of the directory's seal.

@@ -31,7 +31,9 @@ type Target struct {
 	Spend    bool
 	// Replay has the entries from Snapshot, or from nothing, up to Origin.Archived.
 	Replay *Replay
-	// KeepFrom asks a source to keep the entries after this index, where they are on disk.
+	// From, if set, has a source undo all that it applied after that point, so that its tail may replace committed entries.
+	From *Point
+	// KeepFrom asks for the entries after this index to be kept, where they are on disk.
 	KeepFrom fleet.Index
 	// Shared is as in message.RewriteRequest.
 	Shared fleet.Index
@@ -117,13 +119,13 @@ func everyMember(d *fleet.Disk) (ids []fleet.MemberID) {
 func (t Target) plan(from contents) newLog {
 	d := from.disk
 	l := newLog{Metadata: t.metadata(), from: from.log(), members: d.Membership, term: max(t.Generation.FirstTerm(), d.Log.Last.Term)}
-	if t.Kind != fleet.AsSource {
-		// It is in no membership, so it can't campaign. The leader's log or snapshot will add it.
-		l.kept, l.commit = walfile.After(d.Log, d.Applied), d.Commit.Index
-		return l
-	}
 	base, _ := d.Log.At(max(min(t.KeepFrom, d.Applied.Index), d.Log.Base.Index))
 	l.kept = walfile.After(d.Log, base)
+	if t.Kind != fleet.AsSource {
+		// It is in no membership, so it can't campaign. The leader's log or snapshot will add it.
+		l.commit = d.Commit.Index
+		return l
+	}
 	self, old := newMember(t.IDs.Member, t.Name, t.PeerURL), everyMember(d)
 	if len(old) == 0 {
 		l.change(raftpb.ConfChangeAddNode, t.IDs.Member, self)

@@ -68,7 +68,7 @@ func (s *sifter) unlisted(at fleet.Position, committed bool) bool {
 	switch {
 	case at.Term < log.Last.Term: // this is the deposed leader's log, and the second proposal may be anywhere in the kept one
 		return !committed
-	case s.joined, noted.AllRequests:
+	case s.joined, noted.AllRequests && etcddb.CanMatch(noted.Requests):
 		return false
 	}
 	return s.forked || noted.Doubtful > noted.Certain || noted.Of == 0 && log.Base != log.Last

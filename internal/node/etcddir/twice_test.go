@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,12 @@ func unlessExists(id uint64, other, key string, otherwise ...string) *pb.Interna
 	return &pb.InternalRaftRequest{ID: id, Txn: txn}
 }
 
+func stampedEntry(r *pb.InternalRaftRequest, second int64) *raftpb.Entry {
+	e := asEntry(r)
+	e.Data = Stamp(e.Data, time.Unix(second, 0))
+	return e
+}
+
 // deposed overrides to a leader that logged some requests alone. It returns a directory of the majority, which logged others in the next term.
 func deposed(t *testing.T, first, second []*pb.InternalRaftRequest) (majority string, _ fleet.Loss) {
 	n := alone(t, "a")
@@ -35,7 +42,7 @@ func deposed(t *testing.T, first, second []*pb.InternalRaftRequest) (majority st
 	fork := n.read().Log.Last
 	var tail []*raftpb.Entry
 	for _, r := range first {
-		tail = append(tail, asEntry(r))
+		tail = append(tail, stampedEntry(r, 1))
 	}
 	n.appendTail(tail...)
 	term, index := uint64(fork.Term), uint64(fork.Index)
@@ -44,7 +51,7 @@ func deposed(t *testing.T, first, second []*pb.InternalRaftRequest) (majority st
 		s.save(term, index, s.entries(term, 2, index-1, 1)...)
 		for _, r := range second {
 			index++
-			e := asEntry(r)
+			e := stampedEntry(r, 2)
 			e.Term, e.Index = new(term+1), new(index)
 			s.save(term+1, index, e)
 		}

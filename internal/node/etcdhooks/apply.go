@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
@@ -19,7 +20,9 @@ import (
 // committed to the database whole, and fails for lack of space only if it changed nothing. applied follows it, before its reply.
 func VetEntries(s *etcdserver.EtcdServer, vet func(*pb.InternalRaftRequest) error, applied func(*pb.InternalRaftRequest)) {
 	index := field[cindex.ConsistentIndexer](s, "consistIndex")
-	*index = beforeEntry{*index, s, field[apply.UberApplier](s, "uberApply"), vet, applied}
+	before := beforeEntry{*index, s, field[apply.UberApplier](s, "uberApply"), vet, applied}
+	before.wrap() // for the entries that a boot replays, and the database has already
+	*index = before
 }
 
 // beforeEntry wraps the applier anew when needed, since the last step of a snapshot's install replaces it.
@@ -31,10 +34,14 @@ type beforeEntry struct {
 	applied func(*pb.InternalRaftRequest)
 }
 
-func (b beforeEntry) SetConsistentApplyingIndex(index, term uint64) {
+func (b beforeEntry) wrap() {
 	if _, wrapped := (*b.applier).(vettedApplier); !wrapped {
 		*b.applier = vettedApplier{*b.applier, b.server, b.vet, b.applied}
 	}
+}
+
+func (b beforeEntry) SetConsistentApplyingIndex(index, term uint64) {
+	b.wrap()
 	b.ConsistentIndexer.SetConsistentApplyingIndex(index, term)
 }
 
@@ -46,6 +53,10 @@ type vettedApplier struct {
 }
 
 func (a vettedApplier) Apply(r *apply.InternalRaftRequestWrapper, fresh membership.ShouldApplyV3) *apply.Result {
+	// etcd panics at the name of a member that it never had, also when it replays an entry that it has applied.
+	if named := r.ClusterMemberAttrSet; named != nil && !a.server.IsMemberExist(types.ID(named.Member_ID)) {
+		return &apply.Result{}
+	}
 	if !fresh {
 		return a.UberApplier.Apply(r, fresh)
 	}

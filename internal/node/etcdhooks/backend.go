@@ -101,7 +101,7 @@ func (kv installKV) Restore(backend.Backend) error {
 	kv.i.restoring.Lock()
 	defer kv.i.restoring.Unlock()
 	if index := kv.i.offered.Swap(nil); index != nil {
-		return index.restore(kv.WatchableKV, kv.i.backend, kv.i.raw)
+		return index.restore(kv.WatchableKV, kv.i.backend)
 	}
 	return kv.WatchableKV.Restore(kv.i.backend)
 }

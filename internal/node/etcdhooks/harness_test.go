@@ -16,7 +16,7 @@ import (
 var never = types.MustNewURLs([]string{"http://127.0.0.1:1"})
 
 // configOfOne is for a new cluster whose only member is named "one".
-func configOfOne(t *testing.T) config.ServerConfig {
+func configOfOne(t testing.TB) config.ServerConfig {
 	d := embed.NewConfig()
 	return config.ServerConfig{
 		Name: "one", DataDir: t.TempDir(), PeerURLs: never, ClientURLs: never, NewCluster: true,
@@ -28,7 +28,7 @@ func configOfOne(t *testing.T) config.ServerConfig {
 }
 
 // serve runs a cluster of one until the test ends. hook is called before it starts.
-func serve(t *testing.T, hook func(*etcdserver.EtcdServer)) *etcdserver.EtcdServer {
+func serve(t testing.TB, hook func(*etcdserver.EtcdServer)) *etcdserver.EtcdServer {
 	t.Helper()
 	s, err := NewServer(configOfOne(t))
 	require.NoError(t, err)

@@ -2,13 +2,13 @@ package etcdhooks
 
 import (
 	"bytes"
-	"hash/maphash"
 	"maps"
-	"math"
 	"reflect"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/verify"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -18,19 +18,16 @@ import (
 )
 
 // etcd indexes a snapshot's keys only once it has all of the file, which takes half as long again as the transfer.
-// Here its own code builds that index from a list of the keys while the file arrives, and the install then takes it over.
+// Here its own code builds that index from the rows while the file arrives, and the install then takes it over.
 
 // The fields of etcd's KeyValue.
 const keyField, valueField, leaseField = 1, 5, 6
 
-// IndexRow is a row of the key bucket without the key's value. Its fields' names are part of a copy's format.
-type IndexRow struct{ Revision, KeyValue []byte }
-
-// NewIndexRow copies what it keeps of a row.
-func NewIndexRow(revision, value []byte) IndexRow {
-	f := split(value)
-	both := slices.Concat(revision, f.before, f.after)
-	return IndexRow{both[:len(revision):len(revision)], both[len(revision):]}
+// indexRow is a row of the key bucket without the key's value.
+type indexRow struct {
+	revision, keyValue []byte
+	// key is a part of keyValue.
+	key []byte
 }
 
 // rowFields are a KeyValue's bytes on each side of its value.
@@ -62,27 +59,46 @@ func split(row []byte) (f rowFields) {
 // Index is etcd's index of some rows.
 type Index struct {
 	store mvcc.KV
-	// sum covers the rows.
-	sum  maphash.Hash
+	// needed are the rows that etcd must still read: those that give keys their leases, and the last, which gives the revision.
+	needed []indexRow
+	// of reports whether a database is the one whose rows these are.
+	of   func(backend.Backend) bool
 	used atomic.Bool
 }
 
 // Used reports whether an install has taken the index over.
 func (x *Index) Used() bool { return x.used.Load() }
 
-// BuildIndex indexes rows until their channel is closed. It may be used at any time.
-func BuildIndex(s *etcdserver.EtcdServer, rows <-chan []IndexRow) *Index {
-	x := new(Index)
-	var waiting []IndexRow
-	next := func() (row IndexRow, found bool) {
-		for open := true; len(waiting) == 0; waiting, open = <-rows {
+// One thread builds the index, and with keys in no order it mostly waits for memory. etcd needs only each key's own rows in order.
+// So they go to it in batches that are sorted by key, each of fewestRows or one batchPart of those before it.
+const fewestRows, batchPart = 10_000, 16
+
+// An index that is batchesBehind slows its list down, by short rests: a copy that paused for a whole batch would pass for dead.
+const batchesBehind, indexRest = 4, 10 * time.Millisecond
+
+// BuildIndex indexes the rows that list adds, beside it. It may be used at any time.
+func BuildIndex(s *etcdserver.EtcdServer, list func(add func(revision, value []byte))) *Index {
+	x, unsorted, batches := new(Index), make(chan []indexRow, batchesBehind), make(chan []indexRow, batchesBehind)
+	var indexed atomic.Int64
+	go func() {
+		defer close(unsorted)
+		x.needed = gather(list, unsorted, &indexed)
+	}()
+	go func() {
+		defer close(batches)
+		for batch := range unsorted {
+			batches <- byKey(batch)
+		}
+	}()
+	var waiting []indexRow
+	next := func() (row indexRow, found bool) {
+		for open := true; len(waiting) == 0; waiting, open = <-batches {
 			if !open {
 				return row, false
 			}
 		}
 		row, waiting = waiting[0], waiting[1:]
-		_, _ = x.sum.Write(row.Revision) // never fails
-		_, _ = x.sum.Write(row.KeyValue)
+		indexed.Add(1)
 		return row, true
 	}
 	x.store = mvcc.NewStore(s.Logger(), listed{s.Backend(), listedTx{noRows{}, next}}, new(lease.FakeLessor), mvcc.StoreConfig{})
@@ -90,54 +106,65 @@ func BuildIndex(s *etcdserver.EtcdServer, rows <-chan []IndexRow) *Index {
 	return x
 }
 
-// OfferIndex has the next install use an index, if it is of the very rows that the snapshot has. With nil it
-// withdraws the offer. It may be used at any time after UseBackend.
-func OfferIndex(s *etcdserver.EtcdServer, x *Index) { s.KV().(installKV).i.offered.Store(x) }
-
-// needed returns the rows that etcd must still read: those that give keys their leases, and the last, which
-// gives the revision. It fails unless the database has exactly the rows that were indexed.
-func (x *Index) needed(db backend.Backend) (_ []IndexRow, same bool) {
-	const rowsAtOnce = 10_000
-	var sum maphash.Hash
-	sum.SetSeed(x.sum.Seed())
-	tx, leased := db.ReadTx(), map[string]IndexRow{}
-	tx.RLock()
-	defer tx.RUnlock()
-	from, end := mvcc.RevToBytes(mvcc.Revision{Main: 1}, mvcc.NewRevBytes()), mvcc.RevToBytes(mvcc.Revision{Main: math.MaxInt64}, mvcc.NewRevBytes())
-	var last IndexRow
-	for {
-		revisions, values := tx.UnsafeRange(schema.Key, from, end, rowsAtOnce)
-		if len(revisions) == 0 {
-			break
-		}
-		for i, revision := range revisions {
-			f := split(values[i])
-			for _, part := range [...][]byte{revision, f.before, f.after} {
-				_, _ = sum.Write(part) // never fails
+func byKey(rows []indexRow) []indexRow {
+	if !verify.IsVerificationEnabled("assert") { // a setting for etcd's own tests, which asks for the order of revisions
+		slices.SortFunc(rows, func(a, b indexRow) int {
+			if order := bytes.Compare(a.key, b.key); order != 0 {
+				return order
 			}
-			if f.leased {
-				leased[string(f.key)] = NewIndexRow(revision, values[i])
-			} else {
-				delete(leased, string(f.key))
-			}
-		}
-		last = NewIndexRow(revisions[len(revisions)-1], values[len(values)-1])
-		from = append(slices.Clone(last.Revision), 0)
+			return bytes.Compare(a.revision, b.revision)
+		})
 	}
-	if last.Revision != nil {
-		leased[string(split(last.KeyValue).key)] = last
-	}
-	inOrder := func(a, b IndexRow) int { return bytes.Compare(a.Revision, b.Revision) }
-	return slices.SortedFunc(maps.Values(leased), inOrder), sum.Sum64() == x.sum.Sum64()
+	return rows
 }
 
-// restore is the store's Restore, with this index if that fits. raw is b without its checks.
-func (x *Index) restore(kv mvcc.WatchableKV, b, raw backend.Backend) error {
-	rows, same := x.needed(raw)
-	if !same {
+// gather passes the rows on, and returns those that are needed again.
+func gather(list func(add func(revision, value []byte)), batches chan<- []indexRow, indexed *atomic.Int64) []indexRow {
+	batch := make([]indexRow, 0, fewestRows)
+	var last indexRow
+	var passed int
+	leased := map[string]indexRow{}
+	list(func(revision, value []byte) {
+		f := split(value)
+		both := slices.Concat(revision, f.before, f.after)
+		last = indexRow{both[:len(revision):len(revision)], both[len(revision):], split(both[len(revision):]).key}
+		if f.leased {
+			leased[string(f.key)] = last
+		} else {
+			delete(leased, string(f.key))
+		}
+		batch = append(batch, last)
+		for passed+len(batch)-int(indexed.Load()) > batchesBehind*cap(batch) {
+			time.Sleep(indexRest)
+		}
+		if len(batch) == cap(batch) {
+			batches <- batch
+			passed += len(batch)
+			batch = make([]indexRow, 0, max(fewestRows, passed/batchPart))
+		}
+	})
+	batches <- batch
+	if last.revision != nil {
+		leased[string(split(last.keyValue).key)] = last
+	}
+	return slices.SortedFunc(maps.Values(leased), func(a, b indexRow) int { return bytes.Compare(a.revision, b.revision) })
+}
+
+// Offer has the next install use the index, if its database is the one that the rows came from. It may be used at any time after UseBackend.
+func (x *Index) Offer(s *etcdserver.EtcdServer, of func(backend.Backend) bool) (withdraw func()) {
+	x.of = of
+	offered := &s.KV().(installKV).i.offered
+	offered.Store(x)
+	return func() { offered.Store(nil) }
+}
+
+// restore is the store's Restore, with this index if that fits.
+func (x *Index) restore(kv mvcc.WatchableKV, b backend.Backend) error {
+	if !x.of(b) {
 		return kv.Restore(b)
 	}
-	return kv.Restore(listed{b, listedTx{b.ReadTx(), func() (row IndexRow, found bool) {
+	rows := x.needed
+	return kv.Restore(listed{b, listedTx{b.ReadTx(), func() (row indexRow, found bool) {
 		// By now etcd has taken hold of the empty index, which gets these few rows, and has yet to resume a compaction.
 		if !x.used.Swap(true) {
 			private(kv, "store", "kvindex").Set(private(x.store, "kvindex"))
@@ -169,7 +196,7 @@ func (listed) ForceCommit()             {}
 
 type listedTx struct {
 	backend.ReadTx
-	next func() (IndexRow, bool)
+	next func() (indexRow, bool)
 }
 
 func (t listedTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
@@ -181,7 +208,7 @@ func (t listedTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int6
 		if !found {
 			break
 		}
-		keys, values = append(keys, row.Revision), append(values, row.KeyValue)
+		keys, values = append(keys, row.revision), append(values, row.keyValue)
 	}
 	return keys, values
 }

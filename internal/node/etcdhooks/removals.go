@@ -45,10 +45,16 @@ func (l *lateRemovals) MustDeleteMemberFromBackend(id types.ID) {
 	tx, key := l.backend.BatchTx(), schema.BackendMemberKey(id)
 	tx.LockInsideApply()
 	defer tx.Unlock()
-	deletions := field[int](l.raw.BatchTx(), "pendingDeleteOperations")
-	before := *deletions
-	tx.UnsafeDelete(schema.Members, key)
+	WithoutCommit(l.raw, func() { tx.UnsafeDelete(schema.Members, key) })
 	tx.UnsafePut(schema.MembersRemoved, key, []byte("removed"))
+}
+
+// WithoutCommit leaves deletions to the next commit of etcd's own backend, whose batch the caller has locked.
+// Until then only the batch sees that the rows have gone.
+func WithoutCommit(raw backend.Backend, deleteRows func()) {
+	deletions := field[int](raw.BatchTx(), "pendingDeleteOperations")
+	before := *deletions
+	deleteRows()
 	*deletions = before
 }
 

@@ -4,9 +4,12 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"requorum/internal/node/pace"
 )
 
 // orderedWatches keeps a stream's responses in order with the creation of its watches. etcd queues the
@@ -20,6 +23,8 @@ type orderedWatches struct {
 	ended    chan struct{}
 	// created lets the relay go on. etcd reads a revision for its reply, on the goroutine that called Watch, once it has noted all.
 	created func()
+	// owed counts the requests for progress that repeat has yet to make.
+	owed atomic.Int64
 
 	// mu keeps a request for progress from between the relay's count and the creation of a watch. It guards ids.
 	mu  sync.Mutex
@@ -52,6 +57,36 @@ func (p *Progress) Request() {
 		}
 	}
 }
+
+// RepeatProgress asks again for the progress of all, whose answer had to be left out so many times. The context is the stream's.
+func RepeatProgress(ctx context.Context, times int) {
+	if p, found := ctx.Value(progressKey{}).(*Progress); found {
+		if s := p.stream.Load(); s != nil {
+			s.repeat(times)
+		}
+	}
+}
+
+// repeat does not wait, since a creation that holds the lock may be waiting for the caller. A new watch
+// may begin behind, and etcd ignores the request until it has caught up.
+func (s *orderedWatches) repeat(times int) {
+	if s.owed.Add(int64(times)) > int64(times) {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), catchUpWait)
+		defer cancel()
+		for more := true; more; more = s.owed.Add(-1) > 0 {
+			_ = pace.Poll(ctx, func() (bool, error) { // one that starts in the future may never catch up
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				return len(s.ids) == 0 || s.RequestProgressAll(), nil
+			})
+		}
+	}()
+}
+
+const catchUpWait = time.Minute
 
 func inOrder(inner mvcc.WatchStream) *orderedWatches {
 	s := &orderedWatches{
@@ -120,7 +155,7 @@ func (s *orderedWatches) relay() {
 			stale := older > 0 && r.WatchID == clientv3.InvalidWatchID
 			older = max(0, older-1)
 			if stale {
-				s.RequestProgressAll()
+				s.repeat(1)
 			} else {
 				s.out <- r
 			}

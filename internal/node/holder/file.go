@@ -76,6 +76,7 @@ func (f file) batches(from fleet.Index) (found []place.Batch) {
 
 // encode writes kept twice. Damage to a last line looks like a torn write, and would otherwise take the holder back in time.
 func (f file) encode(batches []place.Batch, kept place.Kept) (text []byte, _ error) {
+	kept.Restarted = ""
 	var lines []line
 	for _, b := range batches {
 		lines = append(lines, line{Batch: &b})

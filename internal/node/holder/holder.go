@@ -38,6 +38,9 @@ func Open(path string, of fleet.ID, owner string) (*Holder, error) {
 	if h.kept.ID == "" {
 		h.kept.ID = rand.Text()
 	}
+	if !h.kept.Blank() {
+		h.kept.Restarted = rand.Text()
+	}
 	h.id = h.kept.ID
 	return h, err
 }
@@ -101,6 +104,7 @@ func (h *Holder) save(next place.Kept, batches []place.Batch) error {
 	}
 	batches = slices.DeleteFunc(slices.Clone(batches), func(b place.Batch) bool { return b.After.Index >= h.first && b.Last.Index <= h.last })
 	if h.synced && len(batches) == 0 && next.Floor == h.kept.Floor && next.Sealed == h.kept.Sealed && bytes.Equal(next.Note, h.kept.Note) {
+		h.kept = next
 		return nil
 	}
 	// Disks that are nearly full must not stop every decision. Other holders, or the operators, have the entries.

@@ -67,7 +67,9 @@ func TestNoDamagedByteOrTornWriteTakesAHolderBack(t *testing.T) {
 	for i := range sound {
 		bad := slices.Clone(sound)
 		bad[i] ^= 1 << (i % 8)
-		require.Equal(t, h.kept, reopen(bad).kept, "%s", bad)
+		got := reopen(bad).kept
+		got.Restarted = ""
+		require.Equal(t, h.kept, got, "%s", bad)
 	}
 	offer(t, reopen(append(sound, sound[:40]...)), 8, 6, "", 1)
 	require.EqualValues(t, 6, open(t, path).kept.Floor.Revision)
@@ -84,4 +86,17 @@ func TestAHolderKeepsOnlyItsNewestEntriesAndEachOnce(t *testing.T) {
 		kept = append(kept, b.Last.Index)
 	}
 	require.Equal(t, []fleet.Index{7, 8, 9, 10, 11, 12}, kept)
+}
+
+func TestAHolderSaysThatItRestartedUntilItIsAdmittedAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "held")
+	h := open(t, path)
+	offer(t, h, 0, 5, h.ID(), 1)
+	earlier := claim(t, open(t, path), api.ClaimRequest{}).Restarted
+	h = open(t, path)
+	offer(t, h, 0, 6, earlier, 1)
+	restarted := claim(t, h, api.ClaimRequest{}).Restarted
+	require.NotEmpty(t, restarted, "that admitted an earlier start")
+	offer(t, h, 0, 6, restarted, 1)
+	require.Empty(t, claim(t, h, api.ClaimRequest{}).Restarted)
 }

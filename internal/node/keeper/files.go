@@ -54,6 +54,8 @@ type files struct {
 	sealed   bool
 	// fault is why the files count for nothing.
 	fault *fleet.Refusal
+	// again is what failed, if that was for an error that may pass.
+	again func() error
 	// open is the last segment, once it has been appended to.
 	open *os.File
 }
@@ -70,9 +72,33 @@ func (f *files) bytes() (sum int64) {
 	return sum
 }
 
+// must does something that the files count for nothing without. Only a refusal is a finding. Any other error may pass.
+func (f *files) must(do func() error) {
+	err := do()
+	if f.fault != nil && f.again == nil {
+		return // an earlier finding stands
+	}
+	f.fault, _ = errors.AsType[*fleet.Refusal](err)
+	f.again = nil
+	if err != nil && f.fault == nil {
+		f.fault, f.again = fleet.Refuse(fleet.Unchecked, "%v", err), do
+	}
+}
+
+// recheck clears a fault whose cause has passed.
+func (f *files) recheck() {
+	if f.again != nil {
+		f.must(f.again)
+	}
+}
+
+func (f *files) atSegmentEnd() bool {
+	return len(f.segments) == 0 || f.segments[len(f.segments)-1].bytes >= f.segmentBytes
+}
+
 // append returns when the save is synced. After an error the mirror is as it was, or has a fault.
 func (f *files) append(frame saves.Frame, save mirror.Save) error {
-	if len(f.segments) == 0 || f.segments[len(f.segments)-1].bytes >= f.segmentBytes {
+	if f.atSegmentEnd() {
 		return f.beginSegment(frame, save)
 	}
 	last := &f.segments[len(f.segments)-1]
@@ -84,7 +110,7 @@ func (f *files) append(frame saves.Frame, save mirror.Save) error {
 		f.open = file
 	}
 	if err := writeSynced(f.open, frame, last.bytes); err != nil {
-		return f.undo(err, f.open.Truncate(last.bytes))
+		return f.undo(err, func() error { return os.Truncate(f.segmentPath(last.number), last.bytes) })
 	}
 	f.note(save, len(frame))
 	return nil
@@ -107,7 +133,7 @@ func (f *files) beginSegment(frame saves.Frame, save mirror.Save) error {
 	group.Go(func() error { return durable.Sync(f.dir) })
 	if err := group.Wait(); err != nil {
 		file.Close()
-		return f.undo(err, os.Remove(file.Name()))
+		return f.undo(err, func() error { return os.RemoveAll(file.Name()) })
 	}
 	f.close()
 	f.open, f.segments = file, append(f.segments, segment{number, int64(len(head))})
@@ -131,9 +157,10 @@ func writeSynced(file *os.File, data []byte, offset int64) error {
 }
 
 // undo ends an append that failed. What it left must go, since the page cache may show what the disk lacks.
-func (f *files) undo(failure, undoing error) error {
-	if undoing != nil || fleet.ReasonOf(failure) == fleet.Damaged {
-		f.fault = fleet.Refuse(fleet.Damaged, "%v", errors.Join(failure, undoing))
+func (f *files) undo(failure error, takeBack func() error) error {
+	f.must(takeBack)
+	if fleet.ReasonOf(failure) == fleet.Damaged {
+		f.must(func() error { return failure })
 	}
 	return failure
 }
@@ -203,7 +230,7 @@ func (f *files) remove() error {
 		}
 	}
 	if err != nil {
-		f.fault = fleet.Refuse(fleet.Damaged, "it is half deleted: %v", err)
+		f.fault, f.again = fleet.Refuse(fleet.Damaged, "it is half deleted: %v", err), nil
 		return err
 	}
 	*f = files{dir: f.dir, ref: f.ref, salt: f.salt, segmentBytes: f.segmentBytes}

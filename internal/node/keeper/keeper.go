@@ -18,8 +18,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
+	"requorum/internal/core/room"
 	"requorum/internal/durable"
 	"requorum/internal/wire/saves"
 )
@@ -31,6 +34,8 @@ const (
 	// A mirror must reach back to where the archive ends, some seconds ago. So it keeps its last reserveEntries
 	// though every member has them, in one reservePart of its limit at most: 40 s of the busiest tenant.
 	reserveEntries, reservePart = 20_000, 16
+	// A mirror of fewSegments is too small for a successor to take less.
+	fewSegments = 4
 )
 
 var (
@@ -44,8 +49,12 @@ type Config struct {
 	Machine fleet.MachineID
 	// Ask returns each mirror's standing, from a ledger read that begins after the call.
 	Ask func(context.Context, []mirror.Ref) ([]mirror.Standing, error)
+	// Floors asks agents for their members' floors. It may be nil.
+	Floors func(_ context.Context, _ fleet.ClusterUID, agents []string) fleet.Floors
 	// SegmentBytes and FullBytes are the size of one file and a mirror's limit. Zero is the default.
 	SegmentBytes, FullBytes int64
+	// Disk measures the one that Dir is on. Nil is the default.
+	Disk func() room.Disk
 }
 
 // Keeper is safe for concurrent use.
@@ -66,6 +75,8 @@ type kept struct {
 	ended bool
 	// link is the newest connection, and the only one that is heard.
 	link io.Closer
+	// crowds is set if, when it last began a segment or was trimmed, it had more than its share of a short disk.
+	crowds bool
 	// heard is when a save last ended. It is zero until one has, since the keeper started.
 	heard    time.Time
 	expected atomic.Pointer[expectation]
@@ -74,6 +85,9 @@ type kept struct {
 // Open returns a keeper for the mirrors in a directory. Each is read in the background, under its lock.
 func Open(c Config) (*Keeper, error) {
 	c.SegmentBytes, c.FullBytes = cmp.Or(c.SegmentBytes, defaultSegmentBytes), cmp.Or(c.FullBytes, defaultFullBytes)
+	if c.Disk == nil {
+		c.Disk = func() room.Disk { return durable.DiskOf(c.Dir) }
+	}
 	if err := errors.Join(os.MkdirAll(c.Dir, 0o700), durable.Sync(filepath.Dir(c.Dir))); err != nil {
 		return nil, err
 	}
@@ -139,6 +153,7 @@ func (k *Keeper) Testify(id fleet.MirrorID, seal bool) fleet.MirrorTestimony {
 	if seal {
 		m.end()
 	}
+	m.recheck()
 	if len(m.segments) == 0 && m.fault == nil {
 		return t
 	}
@@ -220,14 +235,32 @@ func (k *Keeper) Review(ctx context.Context) error {
 		m.mu.Unlock()
 	}
 	standings, err := k.ask(ctx, refs)
+	if err != nil && k.config.Floors != nil {
+		var trimming errgroup.Group
+		for _, m := range mirrors {
+			trimming.Go(func() error { return k.spareUnasked(ctx, m) })
+		}
+		return errors.Join(err, trimming.Wait())
+	}
 	for i, standing := range standings {
 		if m := mirrors[i]; standing.Unwanted || !standing.Live && m.neverCame() {
 			err = errors.Join(err, k.delete(m))
 		} else if standing.Live {
-			err = errors.Join(err, m.spare(standing, k.config.FullBytes/reservePart))
+			err = errors.Join(err, k.spare(m, standing))
 		}
 	}
 	return err
+}
+
+// spareUnasked goes by the ledger's last word, and the floors that the agents give now.
+func (k *Keeper) spareUnasked(ctx context.Context, m *kept) error {
+	m.mu.Lock()
+	standing, uid := m.live, m.ref.Of.UID
+	m.mu.Unlock()
+	if !standing.Live {
+		return nil
+	}
+	return k.spare(m, standing.Raised(k.config.Floors(ctx, uid, standing.Agents)))
 }
 
 func (k *Keeper) ask(ctx context.Context, refs []mirror.Ref) ([]mirror.Standing, error) {
@@ -244,12 +277,23 @@ func (k *Keeper) ask(ctx context.Context, refs []mirror.Ref) ([]mirror.Standing,
 }
 
 // spare trims a mirror, unless it has testified: a certificate may name any entry that it showed.
-func (m *kept) spare(standing mirror.Standing, reserve int64) error {
+func (k *Keeper) spare(m *kept, standing mirror.Standing) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.recheck()
 	if m.ended || m.fault != nil {
 		return nil
 	}
 	m.live = standing
-	return m.trim(m.state.Spares(standing.Spare), reserve)
+	defer k.measure(m)
+	short := k.config.Disk().Short() || m.bytes() >= k.config.FullBytes/2 // or it would soon be full
+	return m.trim(m.state.Spares(standing.Drops(short)), k.config.FullBytes/reservePart)
+}
+
+// measure reports whether a mirror must not grow, since the members beside it need what is left of the disk. Well before that it
+// counts as full, and is replaced if there is a ledger. Large mirrors get to both points first. It needs the mirror's lock.
+func (k *Keeper) measure(m *kept) (mustStop bool) {
+	disk := k.config.Disk()
+	m.crowds = m.bytes() > fewSegments*k.config.SegmentBytes && disk.Overdrawn(m.bytes(), room.Choice)
+	return m.crowds && disk.Overdrawn(m.bytes(), room.Recovery)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/mirror"
 	"requorum/internal/durable"
 	"requorum/internal/wire/saves"
 )
@@ -14,18 +15,15 @@ import (
 // load replays the numbered segments. A mirror that can't be read gets a fault.
 func (f *files) load(numbers []int) {
 	slices.Sort(numbers)
-	for i, n := range numbers {
-		err := f.loadSegment(n, i == len(numbers)-1)
-		if err == nil {
-			continue
+	f.must(func() error {
+		f.state, f.segments, f.spans = mirror.State{}, nil, nil
+		for i, n := range numbers {
+			if err := f.loadSegment(n, i == len(numbers)-1); err != nil {
+				return err
+			}
 		}
-		if refusal, ok := errors.AsType[*fleet.Refusal](err); ok {
-			f.fault = refusal
-		} else {
-			f.fault = fleet.Refuse(fleet.Unchecked, "%v", err)
-		}
-		return
-	}
+		return nil
+	})
 }
 
 // loadSegment cuts off a torn end, and syncs the rest: a killed keeper may have written and not synced

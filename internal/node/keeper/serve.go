@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
+	"requorum/internal/durable"
 	"requorum/internal/wire/saves"
 )
 
@@ -45,6 +46,7 @@ func (k *Keeper) take(ctx context.Context, ref mirror.Ref, link io.Closer) (*kep
 	standing, err := k.standing(ctx, m, ref)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.recheck()
 	switch {
 	case err != nil:
 		return nil, saves.Answer{}, err
@@ -95,9 +97,12 @@ func (k *Keeper) save(m *kept, link io.Closer, frame saves.Frame) (saves.Answer,
 	if refusal := m.state.Takes(save); refusal != nil {
 		return saves.Answer{}, refusal
 	}
+	if m.atSegmentEnd() && k.measure(m) {
+		return saves.Answer{}, durable.ErrNoRoom
+	}
 	if err := m.append(frame, save); err != nil {
 		return saves.Answer{}, err
 	}
 	m.heard = time.Now()
-	return saves.Answer{Base: m.state.Log.Base.Index, Full: m.bytes() >= k.config.FullBytes}, nil
+	return saves.Answer{Base: m.state.Log.Base.Index, Full: m.crowds || m.bytes() >= k.config.FullBytes}, nil
 }

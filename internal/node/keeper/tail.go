@@ -1,7 +1,9 @@
 package keeper
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -63,6 +65,7 @@ func (k *Keeper) readTail(id fleet.MirrorID, after, last fleet.Position, w io.Wr
 func (m *kept) spansOf(after, last fleet.Position, unsealed bool) ([]span, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.recheck()
 	switch {
 	case m.fault != nil:
 		return nil, m.fault
@@ -74,21 +77,40 @@ func (m *kept) spansOf(after, last fleet.Position, unsealed bool) ([]span, error
 	return slices.DeleteFunc(slices.Clone(m.spans), func(s span) bool { return s.last <= after.Index || s.after >= last.Index }), nil
 }
 
-// entriesOf reads a span. Damage makes the mirror count for nothing, so that it is not chosen again.
+// entriesOf reads a span. While that fails the mirror counts for nothing, so that it is not chosen again.
 func (m *kept) entriesOf(s span) ([]mirror.Entry, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if len(m.segments) == 0 || s.segment < m.segments[0].number {
+		return nil, fleet.Refuse(fleet.Mismatch, "mirror %s was trimmed or deleted while it was being read", m.ref.ID)
+	}
+	var read []mirror.Entry // a recheck sets it again
+	if m.fault == nil {
+		m.must(func() (err error) {
+			read, err = m.read(s)
+			return err
+		})
+	}
+	if m.fault != nil {
+		return nil, m.fault
+	}
+	return read, nil
+}
+
+func (f *files) read(s span) ([]mirror.Entry, error) {
 	data := make([]byte, s.bytes)
-	file, err := os.Open(m.segmentPath(s.segment))
+	file, err := os.Open(f.segmentPath(s.segment))
 	if err == nil {
 		defer file.Close()
 		_, err = file.ReadAt(data, s.offset)
 	}
-	if frame, ok := m.salt.Cut(data); ok && err == nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if frame, ok := f.salt.Cut(data); ok && err == nil {
 		if save, err := frame.Save(); err == nil && save.After.Index == s.after && save.Last().Index >= s.last {
 			return save.Entries, nil
 		}
 	}
-	m.fault = fleet.Refuse(fleet.Damaged, "the record at byte %d of %s can't be read back", s.offset, m.segmentPath(s.segment))
-	return nil, m.fault
+	return nil, fleet.Refuse(fleet.Damaged, "the record at byte %d of %s can't be read back", s.offset, f.segmentPath(s.segment))
 }

@@ -31,6 +31,9 @@ const (
 type Keeper struct {
 	// Copies, if set before Run, gives the versions for api.LeaseRequest.Copies.
 	Copies func([]fleet.Identity) map[fleet.VolumeID]int64
+	// Sooner, if set before Run, is the part of a period by which the second renewal comes early. Agents that
+	// start together must not renew together, since a grant can bring a write for each of their volumes.
+	Sooner float64
 
 	operators *Operators
 	members   func() []fleet.Identity
@@ -92,7 +95,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			retry = min(max(2*retry, firstRetry), period)
 			due = time.Now().Add(retry)
 		case all:
-			retry, due = 0, began.Add(period)
+			retry, due, k.Sooner = 0, began.Add(period-time.Duration(k.Sooner*float64(period))), 0
 		case began.Add(period).Before(due): // the lease is shorter than it was
 			due = began.Add(period)
 		}

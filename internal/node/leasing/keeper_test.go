@@ -114,3 +114,15 @@ func TestABusyOperatorIsNotAskedAroundAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheSecondRenewalComesSooner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &site{lease: time.Minute}
+		operators := NewOperators("m", &http.Client{Transport: s}, []string{"a:1"})
+		s.Keeper = NewKeeper(operators, NewLease("m", fleet.WardenSet{}), func() []fleet.Identity { return nil }, func(api.LeaseGrant) {})
+		s.Sooner = 0.75
+		go s.Run(t.Context())
+		require.Len(t, s.during(3*time.Second), 2)
+		require.Len(t, s.during(time.Minute), renewalsPerLease)
+	})
+}

@@ -1,11 +1,13 @@
 package leasing
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net/http"
 	"net/http/httptrace"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,6 +48,7 @@ func NewOperators(machine fleet.MachineID, client *http.Client, addrs []string) 
 
 // ask calls the operators in turn, one more after each hedge, and returns the first answer.
 // It begins with the named one, if any, and asks all at once if it has not met that one yet.
+// One that refuses may only be behind with its news, so it is asked again while the call waits for a silent one.
 func ask[Req, Reply any](ctx context.Context, o *Operators, name string, hedge time.Duration, m rpc.Method[Req, Reply], req Req) (none Reply, _ error) {
 	began := o.first.Load()
 	first := int(began)
@@ -64,15 +67,19 @@ func ask[Req, Reply any](ctx context.Context, o *Operators, name string, hedge t
 		err   error
 	}
 	answers := make(chan answer, len(o.addrs))
-	var failures []error
-	for asked := 0; len(failures) < len(o.addrs); {
+	call := func(i int, after time.Duration) {
+		select {
+		case <-time.After(after):
+		case <-ctx.Done():
+		}
+		reply, err := m.Call(o.meeting(ctx, i), o.client, o.addrs[i], req)
+		answers <- answer{i, reply, err}
+	}
+	failures := make([]error, len(o.addrs))
+	for asked := 0; slices.Contains(failures, nil); {
 		var next <-chan time.Time
 		if asked < len(o.addrs) {
-			i := (first + asked) % len(o.addrs)
-			go func() {
-				reply, err := m.Call(o.meeting(ctx, i), o.client, o.addrs[i], req)
-				answers <- answer{i, reply, err}
-			}()
+			go call((first+asked)%len(o.addrs), 0)
 			asked, next = asked+1, time.After(hedge)
 		}
 		select {
@@ -82,7 +89,10 @@ func ask[Req, Reply any](ctx context.Context, o *Operators, name string, hedge t
 				o.first.Store(int64(got.from))
 				return got.reply, nil
 			}
-			failures = append(failures, got.err)
+			failures[got.from] = cmp.Or(failures[got.from], got.err)
+			if fleet.ReasonOf(got.err) != "" {
+				go call(got.from, hedgeAfter)
+			}
 		}
 	}
 	// The last had the least time, so the next call begins elsewhere.
@@ -147,5 +157,18 @@ func (o *Operators) Signer(of message.VolumeRef) pki.Signer {
 			o.first.Add(1) // that operator's clock may be wrong
 		}
 		return signed, err
+	}
+}
+
+// MemberSigner is Signer, but shows the member's present certificate if no operator can vouch for its volume.
+func (o *Operators) MemberSigner(of message.VolumeRef, dir pki.Dir) pki.Signer {
+	return func(ctx context.Context, publicKey []byte) (pki.Signed, error) {
+		signed, refused := o.Signer(of)(ctx, publicKey)
+		if present, err := os.ReadFile(dir.Cert()); refused != nil && err == nil {
+			if extended, err := ask(ctx, o, "", hedgeAfter, api.ExtendCertificate, present); err == nil {
+				return extended, nil
+			}
+		}
+		return signed, refused
 	}
 }

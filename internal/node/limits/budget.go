@@ -3,6 +3,7 @@ package limits
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -12,7 +13,8 @@ import (
 type Budget struct {
 	limit int64
 	// turn is held by the first of those that wait.
-	turn *semaphore.Weighted
+	turn    *semaphore.Weighted
+	waiting atomic.Int64
 
 	mu   sync.Mutex
 	held int64
@@ -32,6 +34,8 @@ type Share struct {
 
 // Take waits for room, and then holds the most that the reply may need.
 func (b *Budget) Take(ctx context.Context, most int64) (*Share, error) {
+	b.waiting.Add(1)
+	defer b.waiting.Add(-1)
 	if err := b.turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -82,4 +86,11 @@ func (s *Share) Wanted() bool {
 	s.of.mu.Lock()
 	defer s.of.mu.Unlock()
 	return s.of.fell != nil
+}
+
+// Spent reports whether a reply would have to wait now.
+func (b *Budget) Spent() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.held >= b.limit || b.waiting.Load() > 0
 }

@@ -36,19 +36,23 @@ type gated interface {
 
 // Gate runs a gate in a process: it holds the calls, and proposes the barriers.
 type Gate struct {
-	etcd            gated
-	changed, proved *notify.Notifier
+	etcd    gated
+	changed *notify.Notifier
 
-	mu      sync.Mutex
-	rules   gate.Gate
-	waiting int
+	mu    sync.Mutex
+	rules gate.Gate
+	// waiting has the calls that wait, by the round that they need.
+	waiting map[gate.Round]*waiters
+	// launched is when the last barrier began. staggering is set while the next waits for its turn.
+	launched   time.Time
+	staggering bool
 	// took is how long the last barrier took to succeed, or to be overdue.
 	took time.Duration
 }
 
 // New returns a gate that is shut.
 func New(etcd gated) *Gate {
-	return &Gate{etcd: etcd, changed: notify.NewNotifier(), proved: notify.NewNotifier()}
+	return &Gate{etcd: etcd, changed: notify.NewNotifier(), waiting: map[gate.Round]*waiters{}}
 }
 
 // Grant takes a lease that was asked for at the given time, from one who knows that the generation has opened.
@@ -98,9 +102,9 @@ func (g *Gate) Wake() {
 	g.changed.Notify()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.waiting > 0 { // their barrier may have gone to a leader that is no more
+	if len(g.waiting) > 0 { // their barrier may have gone to a leader that is no more
 		g.rules.Abandon()
-		g.proved.Notify()
+		g.release()
 	}
 }
 
@@ -198,79 +202,4 @@ func (g *Gate) try(need *gate.Round, terms gate.Terms) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.rules.Pass(need, view, terms)
-}
-
-// awaitRound returns nil once that round, or a later one, has succeeded.
-func (g *Gate) awaitRound(ctx context.Context, need gate.Round) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.rules.Ask(need) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, gate.RoundTimeout)
-	defer cancel()
-	g.waiting++
-	defer func() {
-		g.waiting--
-		if g.waiting == 0 {
-			g.rules.Abandon()
-		}
-	}()
-	for !g.rules.Ask(need) {
-		if ctx.Err() != nil {
-			return gate.ErrNoQuorum
-		}
-		g.launch(0)
-		proved := g.proved.Receive()
-		g.mu.Unlock()
-		select {
-		case <-proved:
-		case <-ctx.Done():
-		}
-		g.mu.Lock()
-	}
-	return nil
-}
-
-// launch begins a barrier if the gate wants one. The caller holds the lock.
-func (g *Gate) launch(overdue gate.Round) {
-	round, begun := g.rules.Barrier(overdue)
-	if !begun {
-		return
-	}
-	began, prove := time.Now(), g.etcd.Confirm
-	if overdue != 0 {
-		prove = g.etcd.CommitNothing
-	}
-	retry := time.AfterFunc(gate.RetryAfter(g.took), func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.took = time.Since(began)
-		g.launch(round)
-	})
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), BarrierLife)
-		defer cancel()
-		if prove(ctx) != nil {
-			return
-		}
-		if terms := g.applied(round); terms.Committed() {
-			retry.Stop()
-			g.mu.Lock()
-			defer g.mu.Unlock()
-			g.took = time.Since(began)
-		}
-	}()
-}
-
-// applied notes that a round's entry has been applied, and returns the terms that it was judged by.
-func (g *Gate) applied(round gate.Round) gate.Terms {
-	terms := g.etcd.Terms()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.rules.Applied(round, terms)
-	if g.waiting > 0 {
-		g.proved.Notify()
-	}
-	return terms
 }

@@ -46,7 +46,7 @@ func (g *Gate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, hand
 		return nil, Refuse(ctx, err)
 	}
 	readLocally(req)
-	reply, err := handler(withoutLeader(ctx), req)
+	reply, err := handler(context.WithValue(withoutLeader(ctx), TenantWrite{}, true), req) // etcd reads users and alarms by an entry
 	if shut := g.Leave(ctx); shut != nil {
 		return nil, Refuse(ctx, shut)
 	}
@@ -154,6 +154,8 @@ func readLocally(req any) {
 	switch r := req.(type) {
 	case *pb.RangeRequest:
 		r.Serializable = true
+	case *pb.MemberListRequest:
+		r.Linearizable = false
 	case *pb.TxnRequest:
 		for _, op := range slices.Concat(r.Success, r.Failure) {
 			op.GetRequestRange().Serializable = true
@@ -186,5 +188,5 @@ func withoutLeader(ctx context.Context) context.Context {
 	return metadata.NewIncomingContext(ctx, fields)
 }
 
-// TenantWrite marks the context of a write that has passed the gate.
+// TenantWrite marks the context of a call that has passed the gate. Its entries outlast a freeze.
 type TenantWrite struct{}

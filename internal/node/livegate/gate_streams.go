@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"requorum/internal/core/gate"
+	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/pace"
 )
 
@@ -124,6 +125,9 @@ func (s *gatedStream) SendMsg(m any) error {
 			return nil
 		}
 		m = s.watches.Response(r)
+		if owed := s.watches.takeOwed(); owed > 0 {
+			etcdhooks.RepeatProgress(s.ctx, owed)
+		}
 	}
 	return s.ServerStream.SendMsg(m)
 }

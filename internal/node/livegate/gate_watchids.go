@@ -20,6 +20,8 @@ type WatchIDs struct {
 	creating []watchID
 	// compacted have been told so, and are yet to be cancelled. They go by etcd's ID.
 	compacted map[int64]bool
+	// owed counts the answers to requests for progress that were left out.
+	owed int
 }
 
 type watchID struct{ outer, inner int64 }
@@ -56,7 +58,21 @@ func (w *WatchIDs) Request(r *pb.WatchRequest) {
 func (w *WatchIDs) Misleads(r *pb.WatchResponse) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return r.CompactRevision != 0 && w.compacted[r.WatchId] || r.WatchId == clientv3.InvalidWatchID && !r.Created && len(w.creating) > 0
+	if r.WatchId == clientv3.InvalidWatchID && !r.Created && len(w.creating) > 0 {
+		w.owed++
+		return true
+	}
+	return r.CompactRevision != 0 && w.compacted[r.WatchId]
+}
+
+// takeOwed returns, once no watch is being created, how often the progress of all must be asked for again.
+func (w *WatchIDs) takeOwed() (owed int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.creating) == 0 {
+		owed, w.owed = w.owed, 0
+	}
+	return owed
 }
 
 // Response returns one with the client's ID. etcd reads its own again after it is sent.

@@ -41,6 +41,9 @@ type heldAck struct {
 // Send is called by Raft's loop, which saves a follower's entries first.
 func (a *acks) Send(messages []*raftpb.Message) {
 	a.Transporter.Send(slices.DeleteFunc(slices.Clone(messages), func(m *raftpb.Message) bool {
+		if answersOwnCount(m) {
+			return true
+		}
 		if m.GetType() == raftpb.MsgHeartbeatResp {
 			a.last = nil
 		}

@@ -28,6 +28,7 @@ func (m *member) proposeAgain(ctx context.Context) {
 				go m.node.repeat(lost)
 			}
 		}
+		m.vouchForTerm(ctx)
 		select {
 		case <-begun:
 		case <-changed:
@@ -65,6 +66,9 @@ func (p *raftPort) sawSnapshot() {
 func (n *node) repeat(lost proposal) {
 	err := checkLast(lost.ctx)
 	if err == nil {
+		if earlier, noted := lost.ctx.Value(proposedTwice{}).(*lostProposals); noted && lost.handed {
+			earlier.add(lost.sent)
+		}
 		_ = n.port.propose(lost.ctx, lost.data) // its proposer then times out, as it would have
 		return
 	}

@@ -89,10 +89,11 @@ func (m *member) openClientPort(ctx context.Context, l net.Listener) (*clientSer
 	s.closed, s.markClosed = context.WithCancel(ctx)
 	web, inside := jsonapi.NewHandoff(l.Addr()), jsonapi.NewHandoff(l.Addr())
 	config := m.admit(pki.Tenant)
+	m.creds.AdmitFormerClients(config, m.Identity.Volume.Cluster())
 	config.NextProtos = []string{"h2", "http/1.1"}
-	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(config), config, web})
+	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(config), config, web, &m.ending})
 	s.inner = m.newGRPCServer(s.listener, insidePort{insecure.NewCredentials()})
-	s.web = &http.Server{ReadHeaderTimeout: headerTimeout, ConnState: noteIdle}
+	s.web = &http.Server{ReadHeaderTimeout: headerTimeout, ConnState: noteIdle, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: int(min(m.node.Cfg.MaxConcurrentStreams, math.MaxInt32))}}
 	failed := make(chan error, 3)
 	go func() { failed <- s.direct.Serve(s.listener) }()
 	go func() { failed <- s.inner.Serve(inside) }()
@@ -106,7 +107,7 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		defer end()
 		handler = m.streamEvenAsLearner(info, handler)
 		from, _ := peer.FromContext(ctx)
-		leaving := clients.leavingOf(cmp.Or(jsonapi.RelayedFrom(ctx), from.Addr.String()))
+		leaving := clients.leavingFor(ctx)
 		served := ctx
 		switch {
 		case info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName:
@@ -131,11 +132,11 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		}
 		s = streamIn{s, served}
 		if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
-			s, handler = &earlyRenewals{ServerStream: s, m: m, unanswered: map[int64]*unanswered{}}, m.renewInBatches(handler)
+			s, handler = &earlyRenewals{ServerStream: s, m: m, extend: m.renewEarly, unanswered: map[int64]*unanswered{}}, m.renewInBatches(handler)
 		}
 		err := m.gate.Stream(srv, s, info, m.streamWithLogin(handler))
 		if ctx.Err() != nil && leaving.Err() != nil {
-			return status.Error(codes.Unavailable, "requorum: this member or its gateway is stopping")
+			return errLeaving
 		}
 		return err
 	}
@@ -148,6 +149,14 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 	return server
 }
 
+var errLeaving = status.Error(codes.Unavailable, "requorum: this member or its gateway is stopping")
+
+// leavingFor ends when the stream that has a context must.
+func (l *clientListener) leavingFor(ctx context.Context) context.Context {
+	from, _ := peer.FromContext(ctx)
+	return l.leavingOf(cmp.Or(jsonapi.RelayedFrom(ctx), from.Addr.String()))
+}
+
 // streamIn is a stream with another context.
 type streamIn struct {
 	grpc.ServerStream
@@ -157,15 +166,15 @@ type streamIn struct {
 func (s streamIn) Context() context.Context { return s.ctx }
 
 func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if _, ok := req.(*pb.StatusRequest); ok && !m.node.IsMemberExist(m.node.MemberID()) {
+	if _, ok := req.(*pb.StatusRequest); ok && m.node.isStranger() {
 		// etcd panics if it is asked before it has learned of itself.
 		header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.node.id())}
-		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{"requorum: this member has not joined yet, or has been removed"}}, nil
+		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{status.Convert(errStranger).Message()}}, nil
 	}
 	m.calls.Add(1)
 	defer m.calls.Add(-1)
 	handler = m.evenAsLearner(info, handler)
-	switch req.(type) {
+	switch r := req.(type) {
 	case *pb.StatusRequest, *pb.AuthenticateRequest:
 		// These and the member list show no keys, and clients find a member and log in by them. Stock etcd answers them for any certificate.
 		ctx = as(ctx, "")
@@ -174,7 +183,11 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 	case *pb.HashKVRequest:
 		handler = m.withLogin(hashCurrent(handler))
 	case *pb.LeaseTimeToLiveRequest:
-		handler = m.withLogin(m.trueTimeLeft(handler))
+		handler = m.withLogin(m.trueTimeLeft(m.timeLeftBesideRound(ctx, r, handler)))
+	case *pb.PutRequest, *pb.TxnRequest:
+		handler = m.node.sureOfOutcome(m.withLogin(handler))
+	case *pb.LeaseGrantRequest:
+		return m.grantInTime(ctx, func() (any, error) { return m.gate.Unary(ctx, req, info, m.withLogin(handler)) })
 	case *pb.DefragmentRequest:
 		handler = m.withLogin(m.defragmentAll(m.defragmentFor(handler)))
 	default:
@@ -189,6 +202,7 @@ type clientPort struct {
 	credentials.TransportCredentials
 	config *tls.Config
 	web    *jsonapi.Handoff
+	ending *endingCertificate
 }
 
 func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -204,6 +218,7 @@ func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 		return nil, nil, err
 	}
 	raw.(*clientConn).certificate.Store(conn.ConnectionState().PeerCertificates[0])
+	p.ending.watch(raw.(*clientConn))
 	if onlyGRPC {
 		frames := &framedConn{Conn: conn}
 		raw.(*clientConn).frames.Store(frames)

@@ -1,6 +1,9 @@
 package member
 
 import (
+	"context"
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -18,6 +21,7 @@ type replyCodec struct{}
 
 // leavingReply is also the pool of its own buffer.
 type leavingReply struct {
+	call          context.Context
 	message       proto.Message
 	encoded, sent func()
 }
@@ -28,17 +32,34 @@ func (r leavingReply) Put(*[]byte)          { r.sent() }
 func (replyCodec) Name() string { return "proto" }
 
 func (replyCodec) Marshal(v any) (mem.BufferSlice, error) {
-	var pool mem.BufferPool
-	if r, counted := v.(leavingReply); counted {
-		v, pool = r.message, r
+	r, counted := v.(leavingReply)
+	if counted {
+		v = r.message
 		defer r.encoded()
 	}
 	data, err := proto.Marshal(v.(proto.Message))
-	if err != nil && pool != nil {
-		pool.Put(nil)
-	}
 	sentBytes().(prometheus.Counter).Add(float64(len(data)))
-	return mem.BufferSlice{mem.NewBuffer(&data, pool)}, err
+	if !counted {
+		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	} else if err != nil {
+		r.sent()
+	}
+	return mem.BufferSlice{&leavingBuffer{Buffer: mem.NewBuffer(&data, r), of: r}}, err
+}
+
+// leavingBuffer covers a reply that gRPC queues just after its call was cancelled, and then drops without freeing it.
+type leavingBuffer struct {
+	mem.Buffer
+	of    leavingReply
+	freed atomic.Bool
+}
+
+// Free is first called once the reply is queued, and before gRPC itself ends the call. Only then does an end mean a cancellation.
+func (b *leavingBuffer) Free() {
+	if !b.freed.Swap(true) && b.of.call.Err() != nil {
+		b.of.sent()
+	}
+	b.Buffer.Free()
 }
 
 func (replyCodec) Unmarshal(data mem.BufferSlice, v any) error {

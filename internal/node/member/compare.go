@@ -226,7 +226,7 @@ func (m *member) compareOnce(ctx context.Context, other fleet.MemberID) (sums.Ve
 	verdict := db.Compare(theirs.Mark)
 	sweeping := verdict == sums.Same && !keys.Comparable(theirs.Keys)
 	m.node.sweeping.Store(sweeping)
-	if sweeping { // a compaction is under way, so it is asked again
+	if sweeping && (m.node.compared.Load() || !m.alikeOnceSwept(ctx, peer, theirs.Revision)) { // it is asked again
 		verdict = sums.Unknown
 	}
 	return verdict, theirs, nil

@@ -2,6 +2,7 @@
 package member
 
 import (
+	"os"
 	"strconv"
 
 	"github.com/spf13/pflag"
@@ -29,7 +30,14 @@ type Config struct {
 	// Promises is the file, off the volume, in which it notes its last promise.
 	Promises string
 	Tuning   fleet.Tuning
+	// Unbounded is set if its agent can't put a bound on leases on record.
+	Unbounded bool
+	// Mirrored is the entry of its floor, which each of its mirrors has held.
+	Mirrored fleet.Index
 }
+
+// mirroredVariable passes Mirrored. In a rollback an agent starts an earlier release's program, which would refuse a flag.
+const mirroredVariable = "REQUORUM_MEMBER_MIRRORED"
 
 // Args returns the arguments of the member's process, after the name of the binary.
 func (c Config) Args() []string {
@@ -47,13 +55,15 @@ func (c Config) Args() []string {
 }
 
 // Env returns what to add to the environment of the member's process.
-func (Config) Env() []string {
+func (c Config) Env() []string {
 	// The Go runtime sizes itself before main runs. The member takes more cores when it needs them.
-	return []string{"GOMAXPROCS=1"}
+	return []string{"GOMAXPROCS=1", mirroredVariable + "=" + strconv.FormatUint(uint64(c.Mirrored), 10)}
 }
 
-// Bind declares the flags that Args writes.
+// Bind declares the flags that Args writes, and reads what Env does.
 func (c *Config) Bind(f *pflag.FlagSet) {
+	mirrored, _ := strconv.ParseUint(os.Getenv(mirroredVariable), 10, 64) // an earlier agent sets none
+	c.Mirrored = fleet.Index(mirrored)
 	f.StringVar(&c.Volume, "volume", "", "the volume's directory")
 	f.StringVar((*string)(&c.Identity.UID), "uid", "", "the cluster's UID")
 	f.StringVar((*string)(&c.Identity.Volume), "name", "", "the volume's ID")
@@ -68,7 +78,7 @@ func (c *Config) Bind(f *pflag.FlagSet) {
 	f.StringVar((*string)(&c.Machine), "machine", "", "the machine whose agent started it")
 	f.StringVar((*string)(&c.Credentials), "credentials", "", "the directory of the member's certificate")
 	f.StringVar(&c.Promises, "promises", "", "the file, off the volume, in which to note what it has synced")
-	f.Bool("fixed-volumes", false, "ignored: an agent of release 9e8158b passes it until it is restarted")
+	f.BoolFunc("fixed-volumes", "only an agent of release 9e8158b passes it", func(string) error { c.Unbounded = true; return nil })
 	f.Int64Var(&c.Tuning.QuotaBytes, "quota-bytes", 0, "the most that the database may grow to (default 16 GiB)")
 	f.Int64Var(&c.Tuning.RequestBytes, "request-bytes", 0, "the largest request (default 1.5 MiB)")
 	f.Int64Var(&c.Tuning.TxnOps, "txn-ops", 0, "the most operations in a transaction (default 128)")

@@ -45,8 +45,14 @@ type hearing struct {
 	mu     sync.Mutex
 	leader api.Uptime
 	peers  map[fleet.MemberID]*heard
-	// rival has asked for a pre-vote since a leader was last heard.
-	rival detect.Candidate
+	// rival has asked for a vote or a pre-vote since a leader was last heard.
+	rival rival
+}
+
+type rival struct {
+	detect.Candidate
+	// standsIn is the term in which it has voted for itself, and zero for a pre-vote.
+	standsIn fleet.Term
 }
 
 type heard struct {
@@ -76,9 +82,12 @@ func (h *hearing) hear(m *raftpb.Message) {
 	peer := h.of(fleet.MemberID(m.GetFrom()))
 	peer.raft = now
 	if t := m.GetType(); t == raftpb.MsgApp || t == raftpb.MsgHeartbeat || t == raftpb.MsgSnap {
-		h.leader, h.rival = now, detect.Candidate{}
-	} else if t == raftpb.MsgPreVote {
-		h.rival = detect.Candidate{ID: fleet.MemberID(m.GetFrom()), Last: fleet.Position{Term: fleet.Term(m.GetLogTerm()), Index: fleet.Index(m.GetIndex())}}
+		h.leader, h.rival = now, rival{}
+	} else if t == raftpb.MsgPreVote || t == raftpb.MsgVote {
+		h.rival = rival{Candidate: detect.Candidate{ID: fleet.MemberID(m.GetFrom()), Last: position(m.GetLogTerm(), m.GetIndex())}}
+		if t == raftpb.MsgVote {
+			h.rival.standsIn = fleet.Term(m.GetTerm())
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/pace"
+	"requorum/internal/node/threads"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -26,6 +27,10 @@ func (m *member) controlCalls() http.Handler {
 	api.LookMember.Handle(mux, m.look)
 	api.FollowMember.HandleStream(mux, m.follow)
 	api.PushLease.Handle(mux, m.takeLease)
+	api.PushRevoked.Handle(mux, func(_ context.Context, revoked pki.Revoked) (none rpc.None, _ error) {
+		m.creds.TurnAway(revoked)
+		return none, nil
+	})
 	api.PushLeaseBound.Handle(mux, m.takeLeaseBound)
 	api.Propose.Handle(mux, m.propose)
 	api.Fill.Handle(mux, m.fill)
@@ -54,6 +59,7 @@ func (m *member) controlCalls() http.Handler {
 	api.AskToRedial.Handle(mux, m.askToRedial)
 	api.InviteToRedial.Handle(mux, m.inviteToRedial)
 	api.SnapshotMember.HandleStream(mux, m.snapshot)
+	api.StreamBackup.HandleStream(mux, m.backUp)
 	api.ExportMember.HandleStream(mux, m.exportUnopened)
 	api.Vouch.Handle(mux, m.vouch)
 	m.followingCalls(mux)
@@ -80,9 +86,11 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	}
 	s.NoSpace, s.Corrupt, s.Barred = m.node.alarmed(pb.AlarmType_NOSPACE), m.node.alarmed(pb.AlarmType_CORRUPT), m.notes.barred()
 	s.Tight, s.Bloated, s.Defragmenting = m.upkeep.tight.Load(), m.upkeep.bloated.Load(), m.upkeep.busy.Load()
-	s.OutOfDisk = m.growth.stopped.Load()
+	s.OutOfDisk, s.CertificateEnds = m.growth.stopped.Load(), m.ending.end(time.Now())
 	m.disk.describe(m.node, &s)
-	s.LeaseBound, s.WantedBound = m.node.bound.state()
+	if !m.Unbounded { // or else the record's bound is unknown, and an override asks for one
+		s.LeaseBound, s.WantedBound = m.node.bound.state()
+	}
 	s.Promise = m.log.Load().promised()
 	m.pulse.describe(&s)
 	m.node.port.pauses.describe(&s)
@@ -156,10 +164,12 @@ func (m *member) hash(ctx context.Context, req api.HashRequest) (message.HashRep
 	if pace.Poll(waiting, func() (bool, error) { return m.node.KV().Rev() >= int64(req.Revision), nil }) != nil {
 		return message.HashReply{}, fleet.Refuse(fleet.Behind, "the member has not reached revision %d", req.Revision)
 	}
-	reply, err := m.node.hash(ctx, req.Revision)
+	defer threads.Toil(1)()
+	paced := m.background()
+	reply, err := m.node.hash(ctx, req.Revision, paced.pass)
 	if err != nil {
 		return reply, err
 	}
 	// Old volumes are deleted on the strength of this, so the copy proves all of its rows.
-	return reply, m.node.sums.Backend().Scrub(ctx)
+	return reply, m.node.sums.Backend().ScrubAtPace(ctx, paced.pass)
 }

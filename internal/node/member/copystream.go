@@ -1,106 +1,70 @@
 package member
 
 import (
+	"bufio"
 	"context"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable"
+	"requorum/internal/node/boltfile"
 	"requorum/internal/node/etcdhooks"
-	"requorum/internal/node/turns"
+	"requorum/internal/node/sums"
 )
 
-// A copy is a heading and then parts, in Go's gob encoding. The database's pages are in no order that could be
-// indexed, so each part also has its share of the keys, in the order of their revisions and without their values.
+// A copy is a heading in Go's gob encoding, and then the database's nodes. Its receiver reads the network, proves
+// the rows, indexes them and writes the file side by side, so that nothing is left to do when the last has arrived.
 
-const (
-	partBytes = 256 << 10
-	// A copy that gives way looks again every restPoll, and passes one part after longestRest to show that it lives.
-	restPoll, longestRest = 20 * time.Millisecond, 500 * time.Millisecond
-	// rowsAhead is how many parts the transfer may be ahead of the index.
-	rowsAhead = 1024
-)
+// A copy that gives way looks again every restPoll, and passes one part after longestRest to show that it lives.
+const restPoll, longestRest = 20 * time.Millisecond, 500 * time.Millisecond
 
 type copyHeading struct {
 	To peerRef
 	// Message is Raft's, with the snapshot's entry and membership.
 	Message []byte
-	Bytes   int64
+	State   boltfile.State
 }
 
-type copyPart struct {
-	Pages []byte
-	Rows  []etcdhooks.IndexRow
-}
-
-func rest(turn turns.Turn) {
-	for began := time.Now(); turn.GivesWay() && time.Since(began) < longestRest; {
+func rest(givesWay func() bool) {
+	for began := time.Now(); givesWay() && time.Since(began) < longestRest; {
 		time.Sleep(restPoll)
 	}
 }
 
-func writeCopy(w io.Writer, to peerRef, made outgoing, turn turns.Turn) error {
-	text, err := proto.Marshal(made.Message.Message)
-	if err != nil {
+func writeCopy(w io.Writer, to peerRef, made outgoing) error {
+	made.heading.To = to
+	if err := gob.NewEncoder(w).Encode(made.heading); err != nil {
 		return err
 	}
-	out, size := gob.NewEncoder(w), made.TotalSize-int64(len(text))
-	if err := out.Encode(copyHeading{to, text, size}); err != nil {
-		return err
-	}
-	var rows []etcdhooks.IndexRow
-	var sent int64
-	buffer := make([]byte, partBytes)
-	// send passes on at least so many bytes, with the rows that have gathered.
-	send := func(least int) error {
-		n, err := io.ReadAtLeast(made.ReadCloser, buffer, least)
-		if err != nil {
-			return err
-		}
-		rest(turn)
-		err = out.Encode(copyPart{buffer[:n], rows})
-		rows, sent = rows[:0], sent+int64(n)
-		return err
-	}
-	err = made.keys.Each(func(revision, value []byte, done float64) (err error) {
-		rows = append(rows, etcdhooks.NewIndexRow(revision, value))
-		for err == nil && sent+partBytes < int64(done*float64(size)) {
-			err = send(partBytes)
-		}
-		return err
-	})
-	for err == nil && sent < size { // the last page comes a byte at a time, until the source has proved the whole database
-		err = send(1)
-	}
-	return err
+	return made.send(w)
 }
 
-// incoming reads as a copy's pages, and passes its keys on meanwhile.
+// incoming is a copy that arrives.
 type incoming struct {
 	heading copyHeading
 	message *raftpb.Message
-	rows    chan []etcdhooks.IndexRow
-
-	ctx    context.Context
-	in     *gob.Decoder
-	turn   turns.Turn
-	part   copyPart
-	unread []byte
-	read   int64
-	waited waits
+	nodes   io.Reader
+	// The rest is set once it has been stored.
+	arrival *arrival
+	table   *sums.Table
+	index   *etcdhooks.Index
+	// starved is how long the disk had nothing to write, and gaveWay how much of that was for a more urgent copy.
+	took, starved, gaveWay time.Duration
 }
 
-// waits say what held a copy up. The rest of its time went on the disk.
-type waits struct{ source, index, turn time.Duration }
-
-func openCopy(ctx context.Context, r io.Reader, turn turns.Turn) (*incoming, error) {
-	c := &incoming{ctx: ctx, in: gob.NewDecoder(r), turn: turn, message: new(raftpb.Message), rows: make(chan []etcdhooks.IndexRow, rowsAhead)}
-	if err := c.in.Decode(&c.heading); err != nil {
+func openCopy(r io.Reader) (*incoming, error) {
+	c := &incoming{message: new(raftpb.Message), nodes: bufio.NewReader(r)} // gob reads no further than it must from this
+	if err := gob.NewDecoder(c.nodes).Decode(&c.heading); err != nil {
 		return nil, err
 	}
 	err := proto.Unmarshal(c.heading.Message, c.message)
@@ -110,23 +74,77 @@ func openCopy(ctx context.Context, r io.Reader, turn turns.Turn) (*incoming, err
 	return c, nil
 }
 
-func (c *incoming) Read(p []byte) (int, error) {
-	for len(c.unread) == 0 {
-		c.part = copyPart{Pages: c.part.Pages[:0]}
-		asked := time.Now()
-		if err := c.in.Decode(&c.part); errors.Is(err, io.EOF) && c.read != c.heading.Bytes {
-			return 0, io.ErrUnexpectedEOF
-		} else if err != nil {
-			return 0, err
-		}
-		arrived := time.Now()
-		c.rows <- c.part.Rows
-		handed := time.Now()
-		c.unread, c.read = c.part.Pages, c.read+int64(len(c.part.Pages))
-		rest(c.turn)
-		c.waited = waits{c.waited.source + arrived.Sub(asked), c.waited.index + handed.Sub(arrived), c.waited.turn + time.Since(handed)}
+// storeCopy leaves it where etcd looks for the database of a snapshot.
+func (m *member) storeCopy(ctx context.Context, c *incoming, givesWay func() bool) error {
+	began, dir := time.Now(), datadir.ToSnapDir(m.dataDir())
+	file, err := os.CreateTemp(dir, "tmp")
+	if err != nil {
+		return err
 	}
-	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, c.ctx.Err()
+	defer file.Close()
+	defer func() { _ = os.Remove(file.Name()) }() // it has another name if all went well
+	c.arrival = &arrival{heading: c.heading, path: file.Name(), began: began}
+	m.filling.arriving.Store(c.arrival)
+	err = m.unpackCopy(ctx, c, file, givesWay)
+	m.filling.arriving.Store(nil)
+	c.arrival.end(err)
+	if err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), filepath.Join(dir, fmt.Sprintf("%016x.snap.db", c.message.GetSnapshot().GetMetadata().GetIndex()))); err != nil {
+		return err
+	}
+	m.node.sums.Proved(info, c.table)
+	c.took = time.Since(began)
+	return durable.Sync(dir)
+}
+
+// unpackCopy writes the file, and returns once the other stages have ended too.
+func (m *member) unpackCopy(ctx context.Context, c *incoming, file *os.File, givesWay func() bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	nodes := convey(ctx, func() {
+		began := time.Now()
+		rest(givesWay)
+		c.gaveWay += time.Since(began)
+	}, func(w io.Writer) error {
+		_, err := io.Copy(w, c.nodes)
+		return err
+	})
+	var head []byte
+	pages := convey(ctx, func() {}, func(w io.Writer) (err error) {
+		c.index = etcdhooks.BuildIndex(m.node.EtcdServer, func(add func(revision, value []byte)) {
+			c.table, head, err = sums.Unpack(c.heading.State, nodes, w, add, c.arrival.add)
+		})
+		if err != nil {
+			cancel()
+		}
+		_, unended := io.Copy(io.Discard, nodes) // the source ends it once its own proof has passed
+		return errors.Join(err, unended)
+	})
+	defer func() {
+		cancel()
+		_, _ = io.Copy(io.Discard, pages) // its error has been seen, or follows from another
+	}()
+	for out, part := durable.NewTrickle(file), make([]byte, partBytes); ; {
+		asked := time.Now()
+		n, err := pages.Read(part)
+		c.starved += time.Since(asked)
+		if err == io.EOF { //nolint:errorlint // a stream that was cut short wraps it
+			_, err = file.WriteAt(head, 0)
+			return err
+		} else if err != nil {
+			return err
+		}
+		if _, err := out.Write(part[:n]); err != nil {
+			return err
+		}
+		m.disk.receiving.Store(c.arrival.written.Add(int64(n)))
+	}
 }

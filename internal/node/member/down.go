@@ -28,6 +28,7 @@ func (m *member) noteDown(ctx context.Context, down message.Down) (rpc.None, err
 	}
 	m.node.port.hearing.seek(down.Members)
 	m.askAfter(down.Members)
+	m.brace(down.Members)
 	if down.Early {
 		return rpc.None{}, nil
 	}
@@ -152,7 +153,11 @@ func (m *member) heedDown(ctx context.Context, word *told) {
 			m.gate.Announce()
 		}
 		m.replaceLeader(ctx)
-		pace.Sleep(ctx, detect.NextHeed(age))
+		pause := detect.NextHeed(age)
+		if missed, _ := h.down(); len(missed) == len(word.Members) { // it is borne out, and only a refutation is left to see
+			pause = max(pause, detect.AnswerWait)
+		}
+		pace.Sleep(ctx, pause)
 	}
 }
 
@@ -181,6 +186,7 @@ func (m *member) replaceLeader(ctx context.Context) {
 	defer h.electing.Unlock()
 	succession := detect.NewSuccession(rank, fleet.Term(raftStatus().GetTerm()))
 	for {
+		rival := h.takeRival()
 		status := raftStatus()
 		if _, wanted := m.rank(status.Lead); !wanted {
 			return
@@ -189,17 +195,18 @@ func (m *member) replaceLeader(ctx context.Context) {
 		race := detect.Race{
 			Since: api.Now().Sub(began), Term: fleet.Term(status.GetTerm()), Follows: status.Lead != raft.None,
 			Stalled: slices.ContainsFunc(m.mirrors(), func(s message.MirrorStatus) bool { return s.Down }),
-			Self:    detect.Candidate{ID: m.node.id(), Last: last}, Rival: h.takeRival(),
+			Self:    detect.Candidate{ID: m.node.id(), Last: last}, Rival: rival.Candidate,
+			Split: status.RaftState == raft.StateCandidate && rival.standsIn == fleet.Term(status.GetTerm()),
 		}
 		m.tellRaft(ctx, succession.Next(race), status)
 		pace.Sleep(ctx, max(detect.SuccessionEvery, race.Since/16))
 	}
 }
 
-// takeRival returns the last voter that has asked for a pre-vote, once.
-func (h *hearing) takeRival() (rival detect.Candidate) {
+// takeRival returns the last voter that has asked for a vote or a pre-vote, once.
+func (h *hearing) takeRival() (last rival) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	rival, h.rival = h.rival, rival
-	return rival
+	last, h.rival = h.rival, last
+	return last
 }

@@ -41,6 +41,9 @@ const (
 // start it afresh, and Requorum moves leaders by itself. Tests shorten it.
 var checkpointEvery = time.Minute
 
+// compactionRest is etcd's own pause between the batches of a compaction. Tests lengthen it.
+var compactionRest = 10 * time.Millisecond
+
 // etcdConfig is embed's defaults with Requorum's changes. The member builds the server itself, as
 // embed does, because embed starts Raft at once and opens no client port without a quorum.
 func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
@@ -88,7 +91,7 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 
 		QuotaBackendBytes: m.Tuning.Quota(), BackendFreelistType: bbolt.FreelistMapType,
 		BackendBatchInterval: BatchInterval, BackendBatchLimit: batchLimit,
-		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction,
+		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction, CompactionSleepInterval: compactionRest,
 
 		LeaseCheckpointInterval: checkpointEvery,
 

@@ -103,6 +103,7 @@ func TestALoggedEntryThatWouldEndEtcdChangesNothing(t *testing.T) {
 	p.forward(&pb.InternalRaftRequest{Txn: &pb.TxnRequest{Success: deleteThenKeep()}})
 	harmless := []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("l"), Value: []byte("taken")}}}}
 	p.forward(&pb.InternalRaftRequest{Txn: &pb.TxnRequest{Success: harmless, Failure: deleteThenKeep()}})
+	c.put(p.client(), "after", "v") // those are only proposed so far, and a read need not wait for them
 	for range 2 {
 		client := p.client()
 		require.Equal(t, "taken", c.get(client, "l"), "any etcd applies the branch that is harmless")

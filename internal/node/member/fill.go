@@ -12,8 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +20,8 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/pace"
+	"requorum/internal/node/sums"
+	"requorum/internal/node/threads"
 	"requorum/internal/node/turns"
 	"requorum/internal/wire/rpc"
 )
@@ -28,32 +29,41 @@ import (
 const (
 	// A joiner looks for a free turn at both ends every turnPoll. After turnWait it asks to be told its sources afresh.
 	turnPoll, turnWait = 50 * time.Millisecond, 10 * time.Second
+	// copyStages are the network, the proof, the index and the disk.
+	copyStages = 4
 )
 
-// filling is a joiner's side of a copy.
+// filling has a member's copies that are under way.
 type filling struct {
 	asking sync.Mutex
 	// wanted is set from when the sources are asked until one's copy begins to arrive.
 	wanted atomic.Pointer[wantedCopy]
+	// arriving is set while it is written.
+	arriving atomic.Pointer[arrival]
+	sendsTo  atomic.Pointer[fleet.Peer]
 }
 
 type wantedCopy struct {
 	ctx   context.Context
 	turn  turns.Turn
 	ended chan error
-	// The rest is set once it has ended well.
-	message *raftpb.Message
-	index   chan *etcdhooks.Index
-	took    time.Duration
-	waited  waits
+	// in is set once it has ended well.
+	in *incoming
 }
 
-// tryTurn uses the agent's directory, which all of a machine's members share.
-func (m *member) tryTurn(way turns.Way, urgent bool) (turns.Turn, bool) {
+// turnsDir is the agent's directory, which all of a machine's members share. It is empty if there is no agent.
+func (m *member) turnsDir() string {
 	if m.Promises == "" {
+		return ""
+	}
+	return filepath.Dir(filepath.Dir(m.Promises))
+}
+
+func (m *member) tryTurn(way turns.Way, urgent bool) (turns.Turn, bool) {
+	if m.turnsDir() == "" {
 		return turns.Turn{}, true
 	}
-	return turns.Try(filepath.Dir(filepath.Dir(m.Promises)), way, urgent)
+	return turns.Try(m.turnsDir(), way, urgent)
 }
 
 // fill gets a copy of the database from the first source that is free while this machine is.
@@ -85,7 +95,7 @@ func (m *member) askSources(ctx context.Context, req message.FillRequest) error 
 	defer turn.End()
 	wanted := &wantedCopy{ctx: ctx, turn: turn, ended: make(chan error, 1)}
 	m.filling.wanted.Store(wanted)
-	err := m.orderCopy(ctx, req)
+	passedOn, err := m.orderCopy(ctx, req)
 	if err == nil {
 		select {
 		case err = <-wanted.ended:
@@ -97,25 +107,36 @@ func (m *member) askSources(ctx context.Context, req message.FillRequest) error 
 	if m.filling.wanted.Swap(nil) != nil {
 		return err
 	}
-	if err := <-wanted.ended; err != nil {
+	if err := <-wanted.ended; err != nil && passedOn { // which uses up none of its tries
+		return fleet.Refuse(fleet.Busy, "another joiner's copy could not be passed on: %v", err)
+	} else if err != nil {
 		return err
 	}
-	return m.installCopy(context.WithoutCancel(ctx), wanted, len(req.Sources) > 1)
+	return m.installCopy(context.WithoutCancel(ctx), wanted.in, passedOn || len(req.Sources) > 1)
 }
 
-// orderCopy returns once a source has begun to send. It is refused as Busy if any source was.
-func (m *member) orderCopy(ctx context.Context, req message.FillRequest) error {
-	var failure error = fleet.Refuse(fleet.Invalid, "no source was named")
-	self := m.node.identity()
-	for _, source := range slices.DeleteFunc(slices.Clone(req.Sources), func(p fleet.Peer) bool { return len(p.URLs) == 0 }) {
-		_, err := sendCopy.Call(ctx, m.peers, peerAddress(source), copyRequest{peerOf(self, source.ID), self.Member, m.Address.Peer, req.Urgent})
-		if err == nil {
-			return nil
-		} else if fleet.ReasonOf(failure) != fleet.Busy {
+// orderCopy returns once a source has begun to send, or else a joiner that one is busy with. It is refused as Busy if any source was.
+func (m *member) orderCopy(ctx context.Context, req message.FillRequest) (passedOn bool, failure error) {
+	failure = fleet.Refuse(fleet.Invalid, "no source was named")
+	self, sources := m.node.identity(), slices.Clone(req.Sources)
+	for i := 0; i < len(sources); i++ {
+		if len(sources[i].URLs) == 0 {
+			continue
+		}
+		busyWith, err := sendCopy.Call(ctx, m.peers, peerAddress(sources[i]), copyRequest{peerOf(self, sources[i].ID), self.Member, m.Address.Peer, req.Urgent})
+		switch {
+		case busyWith != nil:
+			failure = errSourcesBusy
+			if !slices.ContainsFunc(sources, func(p fleet.Peer) bool { return p.ID == busyWith.ID }) {
+				sources = append(sources, *busyWith)
+			}
+		case err == nil:
+			return i >= len(req.Sources), nil
+		case fleet.ReasonOf(failure) != fleet.Busy:
 			failure = err
 		}
 	}
-	return failure
+	return false, failure
 }
 
 // takeCopy stores the copy that was asked for, and has its keys indexed meanwhile. The peer port ends it if its source falls silent.
@@ -126,34 +147,37 @@ func (m *member) takeCopy(_ context.Context, body io.Reader) (none rpc.None, err
 	}
 	defer func() { c.ended <- err }()
 	defer c.turn.End()
-	began := time.Now()
-	in, err := openCopy(c.ctx, body, c.turn)
+	in, err := openCopy(body)
 	if err != nil {
 		return none, err
 	}
 	if err := m.expectPeer(in.heading.To); err != nil {
 		return none, err
 	}
-	defer endTurnIfSlow(c.turn, in.heading.Bytes)()
-	defer close(in.rows)
-	hurry(in.heading.Bytes)
-	c.message, c.index = in.message, make(chan *etcdhooks.Index, 1)
-	go func() { c.index <- etcdhooks.BuildIndex(m.node.EtcdServer, in.rows) }()
-	err = m.storeCopy(in, in.message.GetSnapshot().GetMetadata().GetIndex())
-	c.took, c.waited = time.Since(began), in.waited
-	return none, err
+	defer endTurnIfSlow(c.turn, in.heading.State.Bytes())()
+	defer threads.Toil(copyStages)()
+	c.in = in
+	m.disk.receiving.Store(0)
+	if err := m.storeCopy(c.ctx, in, c.turn.GivesWay); err != nil {
+		m.disk.receiving.Store(0)
+		return none, errors.Join(fmt.Errorf("storing the copy: %w", err), m.expectLog())
+	}
+	return none, nil
 }
 
 // installCopy has it checked and installed like a snapshot from the leader. If a follower may have sent it, it is then compared.
-func (m *member) installCopy(ctx context.Context, c *wantedCopy, compare bool) error {
+func (m *member) installCopy(ctx context.Context, c *incoming, compare bool) error {
 	began, at := time.Now(), c.message.GetSnapshot().GetMetadata()
 	// Raft takes no snapshot that leaves the member out. The entry that adds it will make it a learner again.
 	if own := uint64(m.node.id()); !slices.Contains(at.ConfState.Learners, own) && !slices.Contains(at.ConfState.Voters, own) {
 		at.ConfState.Learners = append(at.ConfState.Learners, own)
 	}
-	index := <-c.index
-	etcdhooks.OfferIndex(m.node.EtcdServer, index)
-	defer etcdhooks.OfferIndex(m.node.EtcdServer, nil)
+	defer c.index.Offer(m.node.EtcdServer, func(b backend.Backend) bool {
+		db := b.(*sums.Backend)
+		c.arrival.keepPages(db) // before etcd can change a key
+		return db.Table == c.table
+	})()
+	defer etcdhooks.MapLazily()()
 	if compare {
 		m.node.trusted.Store(false)
 		m.node.compared.Store(false)
@@ -163,8 +187,8 @@ func (m *member) installCopy(ctx context.Context, c *wantedCopy, compare bool) e
 		m.disk.receiving.Store(0)
 		return err
 	}
-	slog.Info("received a copy", "bytes", m.node.Backend().Size(), "transfer", c.took, "install", time.Since(began), "indexedMeanwhile", index.Used(),
-		"waitedForSource", c.waited.source, "waitedForIndex", c.waited.index, "gaveWay", c.waited.turn)
+	slog.Info("received a copy", "bytes", m.node.Backend().Size(), "transfer", c.took, "install", time.Since(began), "indexedMeanwhile", c.index.Used(),
+		"diskIdle", c.starved, "gaveWay", c.gaveWay)
 	return nil
 }
 
@@ -179,16 +203,4 @@ func withoutJoiner(snapshot *raftpb.Snapshot, self fleet.MemberID, known fleet.M
 	state := snapshot.Metadata.ConfState
 	state.Learners = slices.Delete(state.Learners, at, at+1)
 	return snapshot
-}
-
-func (m *member) storeCopy(pages io.Reader, index uint64) error {
-	dir := datadir.ToSnapDir(m.dataDir())
-	m.disk.receiving.Store(0)
-	arriving := newArrivingSnapshot(io.NopCloser(pages), dir, &m.disk.receiving)
-	defer arriving.end()
-	if _, err := snap.New(m.node.Logger(), dir).SaveDBFrom(arriving, index); err != nil {
-		m.disk.receiving.Store(0)
-		return errors.Join(fmt.Errorf("storing the copy: %w", err), m.expectLog())
-	}
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/gob"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -70,8 +71,10 @@ func TestOnlyAnUrgentCopyPassesOneThatItsSourceIsSending(t *testing.T) {
 	serve(time.Hour, source.run())
 	other, _ := turns.Try(state, turns.Out, false)
 	routine, ended := c.create(fleet.AsEmpty).run(), make(chan error, 1)
-	go func() { ended <- routine.fill(false, source) }()
 	require.NoError(t, c.create(fleet.AsEmpty).run().fill(true, source))
+	// Only now, or the urgent joiner could pass its own copy on.
+	go func() { ended <- routine.fill(false, source) }()
+	time.Sleep(2 * time.Second)
 	require.Zero(t, routine.state().Applied)
 	other.End()
 	if err := <-ended; err != nil { // its wait may have run out
@@ -132,4 +135,68 @@ func TestACopyThatGivesWayOutlastsThePeerPortsPatience(t *testing.T) {
 	require.Empty(t, ended)
 	urgent.End()
 	require.NoError(t, <-ended)
+}
+
+// onMachine gives a member that has yet to start a directory of turns.
+func (p *process) onMachine() (dir string) {
+	dir = p.c.t.TempDir()
+	p.Promises = filepath.Join(dir, "promises", "own")
+	require.NoError(p.c.t, os.Mkdir(filepath.Dir(p.Promises), 0o700))
+	return dir
+}
+
+func TestAJoinerPassesItsCopyOnEvenAfterItHasBegunToChangeIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	source, first, second := c.create(fleet.AsSource), c.create(fleet.AsEmpty), c.create(fleet.AsEmpty)
+	source.onMachine()
+	serve(time.Hour, source.run())
+	client := source.client()
+	for batch := range 100 {
+		var puts []clientv3.Op
+		for i := range 100 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("k", batch, "/", i), strings.Repeat("x", 10_000)))
+		}
+		eventually(t, func() error { return errOf(client.Txn(c.context()).Then(puts...).Commit()) })
+	}
+	// begin returns once the joiner's copy arrives, slowly until finish is called.
+	begin := func(joiner *process) (finish func()) {
+		dir, ended := joiner.onMachine(), make(chan error, 1)
+		joiner.run()
+		source.signal(syscall.SIGSTOP)
+		go func() { ended <- joiner.fill(false, source) }()
+		eventually(t, func() error { return errOf(os.Stat(filepath.Join(dir, string(turns.In)))) })
+		urgent, _ := turns.Try(dir, turns.In, true)
+		source.signal(syscall.SIGCONT)
+		joiner.await(func(s message.MemberState) bool { return s.Bytes > 500_000 })
+		return func() {
+			urgent.End()
+			require.NoError(t, <-ended)
+			source.signal(syscall.SIGCONT)
+			serve(time.Hour, source.join(joiner))
+		}
+	}
+	finishFirst, finishSecond := begin(first), begin(second) // the source's one turn is the first's
+	require.Zero(t, first.state().Applied)
+	finishFirst()
+	require.NoError(t, errOf(client.Delete(c.context(), "k5", clientv3.WithFromKey())))
+	require.NoError(t, errOf(first.client().Compact(c.context(), c.put(client, "later", "yes"), clientv3.WithCompactPhysical())))
+	for i := range 3 {
+		require.NoError(t, errOf(first.client().Compact(c.context(), c.put(client, fmt.Sprint("more", i), strings.Repeat("y", 1e6)), clientv3.WithCompactPhysical())))
+	}
+	source.signal(syscall.SIGSTOP) // so that it can't be asked instead
+	finishSecond()
+	require.Equal(t, "yes", c.get(second.client(), "later"))
+	require.Len(t, c.get(second.client(), "k49/0"), 10_000)
+}
+
+func TestAMemberNeitherSendsNorTakesACopyInTheEarlierFormat(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t).form(1)[0]
+	for _, call := range []string{"send-copy", "take-copy"} {
+		reply, err := p.peerClient().Post(p.Address.PeerURL()+"/v1/peer/"+call, "application/json", nil)
+		require.NoError(t, err)
+		require.NoError(t, reply.Body.Close())
+		require.Equal(t, http.StatusNotFound, reply.StatusCode)
+	}
 }

@@ -7,10 +7,15 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
@@ -46,6 +51,7 @@ func (l *tenantLessor) learnFollowing(be backend.Backend) {
 	}
 	l.noting, l.noted = nil, nil
 	l.mu.Unlock()
+	l.node.cutOver.Store(new(time.Now()))
 	l.relay.Store(nil)
 	relay.Open()
 }
@@ -72,6 +78,20 @@ func (l *tenantLessor) vetFed(r *pb.InternalRaftRequest) error {
 func (m *member) followingCalls(mux *http.ServeMux) {
 	api.FeedCopy.Handle(mux, m.feedCopy)
 	api.RelayTo.Handle(mux, m.relayTo)
+	api.AskCopy.Handle(mux, m.askCopy)
+}
+
+func (m *member) askCopy(_ context.Context, id fleet.Identity) (word api.CopyWord, _ error) {
+	if err := m.expectBooted(id); err != nil {
+		return word, err
+	} else if m.mayBeEmpty() {
+		return word, fleet.Refuse(fleet.Behind, "%s has yet to get its cluster's data", m.Identity.Volume)
+	}
+	if relay := m.lessor.relay.Load(); relay != nil {
+		source, old, _ := relay.Source()
+		return api.CopyWord{Follows: true, Source: source, OldID: old}, nil
+	}
+	return api.CopyWord{Opened: etcddb.CutOver(m.node.sums.Backend())}, nil
 }
 
 func (m *member) feedCopy(ctx context.Context, req api.FeedCopyRequest) (none api.CopyState, _ error) {
@@ -86,8 +106,7 @@ func (m *member) feedCopy(ctx context.Context, req api.FeedCopyRequest) (none ap
 				return none, err
 			}
 		}
-		// The old cluster has put it in order with its leases and logins already.
-		if err := m.node.port.enter(&proposal{ctx: ctx}, func(ctx context.Context) error { return m.node.port.Node.Propose(ctx, data) }); err != nil {
+		if err := m.proposeFed(ctx, data); err != nil {
 			return none, err
 		}
 	}
@@ -102,9 +121,37 @@ func (m *member) feedCopy(ctx context.Context, req api.FeedCopyRequest) (none ap
 		state.Leases = map[int64]int64{}
 		for _, l := range m.lessor.Leases() {
 			state.Leases[int64(l.ID)] = l.TTL()
+			if m.lessor.clock.Logged(l) != 0 {
+				state.Checkpointed = append(state.Checkpointed, int64(l.ID))
+			}
 		}
 	}
 	return state, nil
+}
+
+// proposeFed names its term, so that no other leader is passed the request. Nothing fed can then come between an opening's check and its entry.
+func (m *member) proposeFed(ctx context.Context, data []byte) error {
+	m.lessor.feeding.Lock()
+	defer m.lessor.feeding.Unlock()
+	term := m.lessor.leadsIn()
+	if term == 0 {
+		return fleet.Refuse(fleet.NotLeader, "%s has yet to begin its term, or has lost it", m.Identity.Volume)
+	}
+	r := new(pb.InternalRaftRequest)
+	if err := proto.Unmarshal(data, r); err != nil {
+		return err
+	}
+	if mark, _ := etcddb.MarkOf(r); mark.Opens && mark.After != 0 {
+		if err := m.node.Barrier(ctx); err != nil {
+			return err
+		} else if note := etcddb.Following(m.node.sums.Backend()); note == nil || note.Link != mark.After {
+			return nil // the answer shows how the copy stands
+		}
+	}
+	// The old cluster has put it in order with its leases and logins already.
+	return m.node.port.enter(&proposal{ctx: ctx}, func(ctx context.Context) error {
+		return m.node.port.Node.Step(ctx, &raftpb.Message{Type: raftpb.MsgProp.Enum(), Term: new(uint64(term)), Entries: []*raftpb.Entry{{Data: data}}})
+	})
 }
 
 func (m *member) relayTo(_ context.Context, req api.RelayRequest) (reply api.RelayReply, _ error) {
@@ -114,7 +161,10 @@ func (m *member) relayTo(_ context.Context, req api.RelayRequest) (reply api.Rel
 		return reply, fleet.Refuse(fleet.Invalid, "the old cluster has no address")
 	}
 	if relay := m.lessor.relay.Load(); relay != nil {
-		reply.InUse = relay.Point(req.Source, req.TrueProgress)
+		users, _ := m.node.AuthStore().UserList(nil) // it never fails
+		reply.Wants = relay.Certify(req.Logins, req.HasLogins && m.node.AuthStore().IsAuthEnabled(), users.GetUsers())
+		reply.Fresh = m.awaitsOldCluster()
+		reply.InUse = relay.Point(req.Source, req.OldID, req.TrueProgress)
 		if req.Hold > 0 {
 			relay.Hold(req.Hold)
 		}
@@ -125,7 +175,25 @@ func (m *member) relayTo(_ context.Context, req api.RelayRequest) (reply api.Rel
 // awaitsOldCluster reports whether the member has yet to be told where to pass its calls.
 func (m *member) awaitsOldCluster() bool {
 	relay := m.lessor.relay.Load()
-	return relay != nil && !relay.Pointed()
+	if relay == nil {
+		return false
+	}
+	_, _, pointed := relay.Source()
+	return !pointed
+}
+
+// mayBeEmpty reports whether the member may lack the database that says whether it follows. That comes before it learns of itself.
+func (m *member) mayBeEmpty() bool { return m.node.isStranger() }
+
+// catchUpFor has the member apply all that was committed before a call came. It fails as the gate would fail that call.
+func (m *member) catchUpFor(ctx context.Context, changes bool) error {
+	shut := m.gate.Enter(ctx)
+	if shut == nil {
+		return nil
+	} else if refusal := livegate.Refuse(ctx, shut); !changes || errors.Is(refusal, rpctypes.ErrGRPCNoLeader) {
+		return refusal
+	}
+	return livegate.ErrNotSent
 }
 
 // relayFor returns nil if the member answers a call itself.
@@ -140,14 +208,19 @@ func (m *member) relayFor(ctx context.Context, reads bool) *oldetcd.Relay {
 // relaying stands before all else that a single call passes.
 func (m *member) relaying(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		if _, ungated := req.(*pb.StatusRequest); !ungated && m.mayBeEmpty() {
+			if err := m.catchUpFor(ctx, livegate.Changes(req)); err != nil {
+				return nil, err
+			}
+		}
 		if !m.lessor.following() || m.concernsMembers(ctx, req) {
 			return next(ctx, req, info, handler)
 		}
 		changes := livegate.Changes(req)
 		// An old member answers most other reads from memory, even when it is fenced. So the member first makes sure that it has heard of any opening.
 		if _, ranges := req.(*pb.RangeRequest); !changes && !ranges {
-			if err := m.gate.Enter(ctx); err != nil {
-				return nil, livegate.Refuse(ctx, err)
+			if err := m.catchUpFor(ctx, false); err != nil {
+				return nil, err
 			}
 		}
 		if relay := m.relayFor(ctx, !changes); relay != nil {
@@ -174,23 +247,46 @@ func (m *member) concernsMembers(ctx context.Context, req any) bool {
 // relayingStreams is relaying for streams.
 func (m *member) relayingStreams(clients *clientListener, next grpc.StreamServerInterceptor) grpc.StreamServerInterceptor {
 	return func(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		if relay := m.relayFor(s.Context(), info.FullMethod == pb.Watch_Watch_FullMethodName); relay != nil {
-			ctx, end := context.WithCancel(s.Context())
-			defer end()
-			defer context.AfterFunc(clients.leaving, end)()
-			var relayed grpc.ServerStream = streamIn{s, ctx}
+		ctx, watching := s.Context(), info.FullMethod == pb.Watch_Watch_FullMethodName
+		// Another member may have opened already, and given the client a token that the old cluster would refuse.
+		if m.mayBeEmpty() || m.lessor.following() {
+			if err := m.catchUpFor(ctx, false); err != nil {
+				return err
+			}
+		}
+		if relay := m.relayFor(ctx, watching); relay != nil {
+			relayed, leaving := s, clients.leavingFor(ctx)
 			var part func(func())
-			if info.FullMethod == pb.Watch_Watch_FullMethodName {
-				watches := newPartingWatches(relayed)
+			if watching {
+				watches := newPartingWatches(s)
 				relayed, part = watches, func(ask func()) { watches.partBy(ctx, m.compactedTo, ask) }
 			}
-			err := relay.Stream(relayed, info.FullMethod, part)
-			if err != nil && clients.leaving.Err() != nil {
-				return livegate.Refuse(ctx, errors.New("this member is stopping"))
+			err := relay.Stream(leaving, relayed, info.FullMethod, part)
+			if err != nil && leaving.Err() != nil {
+				return errLeaving
 			} else if !errors.Is(err, oldetcd.ErrOpened) {
 				return err
 			}
 		}
+		if m.mayHaveOldLogin(ctx) {
+			return errOldLogin
+		}
 		return next(srv, s, info, handler)
 	}
+}
+
+// errOldLogin makes etcd's clients log in again, and resume. etcd's own refusal would end their watches for good.
+var errOldLogin = status.Error(codes.Unavailable, "requorum: the cluster has been cut over, and this stream has an invalid auth token")
+
+// mayHaveOldLogin reports whether a call's token may be one that the old cluster gave out just before the cutover.
+func (m *member) mayHaveOldLogin(ctx context.Context) bool {
+	if at := m.node.cutOver.Load(); at == nil || time.Since(*at) > tokenIdle || !m.node.AuthStore().IsAuthEnabled() {
+		return false
+	}
+	t, found := tokenOf(ctx)
+	if !found {
+		return false
+	}
+	signed, _ := m.signed(t)
+	return !signed
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -21,7 +22,7 @@ import (
 // forwardedBytes is more than any such call has.
 const forwardedBytes = 1 << 10
 
-// earlyHeader marks an early renewal, whose answer nobody needs. A leader of the first release ignores it.
+// earlyHeader marks an early renewal, whose answer waits for no log. A leader of the first release ignores it.
 const earlyHeader = "Requorum-Early"
 
 // followLeader must be called before the server starts.
@@ -67,14 +68,23 @@ func (t toLeader) RoundTrip(r *http.Request) (*http.Response, error) {
 func (m *member) forwardedRenewal(w http.ResponseWriter, r *http.Request) {
 	var renewal pb.LeaseKeepAliveRequest
 	body, err := io.ReadAll(io.LimitReader(r.Body, forwardedBytes))
+	var early pb.LeaseKeepAliveResponse
 	if err == nil && proto.Unmarshal(body, &renewal) == nil {
-		m.lessor.extend(lease.LeaseID(renewal.ID))
+		early.ID, early.TTL = renewal.ID, m.lessor.prolong(lease.LeaseID(renewal.ID))
 	}
 	if r.Header.Get(earlyHeader) != "" { // so that few connections serve many
-		_, _ = w.Write(body) // which reads as a reply with that ID. Its sender may have gone.
+		if !m.node.leads() {
+			http.Error(w, lease.ErrNotPrimary.Error(), http.StatusBadRequest)
+			return
+		}
+		reply, _ := proto.Marshal(&early) // it has no field that can fail
+		_, _ = w.Write(reply)             // its sender may have gone
 		return
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
+	if m.node.awaitOffered(r.Context()) != nil {
+		return
+	}
 	applied := m.node.ApplyWaitCommit()
 	select {
 	case <-applied:
@@ -86,7 +96,7 @@ func (m *member) forwardedRenewal(w http.ResponseWriter, r *http.Request) {
 // forwardedTimeLeft is the leader's part of trueTimeLeft.
 func (m *member) forwardedTimeLeft(etcds http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if err := m.awaitSettled(r.Context()); err != nil {
+		if err := cmp.Or(m.node.awaitOffered(r.Context()), m.awaitSettled(r.Context())); err != nil {
 			http.Error(w, err.Error(), http.StatusRequestTimeout)
 			return
 		}

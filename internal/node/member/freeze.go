@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"net/http"
-	"runtime"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,7 +10,6 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
-	"requorum/internal/node/threads"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 )
@@ -45,17 +43,6 @@ func (m *member) freeze(ctx context.Context, req api.FreezeRequest) (fleet.Disk,
 	disk := asOf(state, applied).Disk(id)
 	disk.Revision, disk.Bytes = revision, bytes
 	return *disk, nil
-}
-
-// carryCores lets a carry sync its log while it aligns two mirrors. A sync keeps its core, so with one they would take turns.
-const carryCores = 4
-
-// addCarryCores lasts until the member next fits its cores to its load.
-func addCarryCores() {
-	if runtime.GOMAXPROCS(0) < carryCores {
-		runtime.GOMAXPROCS(carryCores)
-		threads.Sharpen()
-	}
 }
 
 // stopVoting takes the steps of a freeze whose order matters. A leader counts itself once its save

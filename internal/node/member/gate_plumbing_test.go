@@ -128,6 +128,25 @@ func TestReadersShareBarriersAndALostOneIsSentAgain(t *testing.T) {
 	})
 }
 
+func TestAReadDoesNotWaitOutTheBarrierBeforeItsOwn(t *testing.T) {
+	withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
+		const rounds, readers = 10, 1000
+		e.commitTime = 8 * time.Millisecond
+		require.NoError(t, g.Enter(t.Context()))
+		var all sync.WaitGroup
+		for range readers {
+			time.Sleep(rounds * e.commitTime / readers)
+			all.Go(func() {
+				began := time.Now()
+				assert.NoError(t, g.Enter(t.Context()))
+				assert.LessOrEqual(t, time.Since(began), e.commitTime+e.commitTime/gate.Overlapping)
+			})
+		}
+		all.Wait()
+		require.LessOrEqual(t, e.barriers.Load(), int64((rounds+1)*gate.Overlapping))
+	})
+}
+
 func TestAReadOutlastsCommitsThatAreSlowerThanTheRetries(t *testing.T) {
 	withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
 		e.commitTime = 10 * gate.RetryEvery

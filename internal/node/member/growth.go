@@ -10,13 +10,16 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/room"
 	"requorum/internal/durable"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 const (
 	// Growth is also looked at whenever one freePart of the disk's free bytes has been written, so a burst can't outrun it.
-	// leastBulk is the least that this may be, and is used while it is stopped: a tenant can end the alarm.
+	// leastBulk is the least that this may be, and is used while it is stopped: a tenant can end the alarm while this member is out of reach.
 	freePart, leastBulk = 32, 256 << 10
 )
 
@@ -76,5 +79,31 @@ func (m *member) judgeGrowth(disk room.Disk) (stopped bool) {
 	}
 	stopped = g.lately.Stops(db.Used, disk) || g.stopped.Load() && !g.lately.Resumes(db.Used, disk)
 	g.stopped.Store(stopped)
+	return stopped
+}
+
+func (m *member) cramped(bytes int64) bool { return !diskOf(m.dataDir()).Takes(bytes, room.Choice) }
+
+var askOutOfDisk = rpc.New[peerRef, bool]("peer/out-of-disk", pki.Member)
+
+// outOfDiskWait leaves a call time to commit within etcdctl's default of 5 s.
+const outOfDiskWait = 3 * time.Second
+
+func (m *member) answerOutOfDisk(_ context.Context, ref peerRef) (bool, error) {
+	if err := m.expectPeer(ref); err != nil {
+		return false, err
+	}
+	return m.growth.stopped.Load(), nil
+}
+
+// isOutOfDisk reports whether a member says that it keeps its alarm raised for its disk's sake.
+func (m *member) isOutOfDisk(ctx context.Context, id fleet.MemberID) bool {
+	peer, found := m.node.membership().Find(id)
+	if !found || id == m.node.id() {
+		return found && m.growth.stopped.Load()
+	}
+	ctx, cancel := context.WithTimeout(ctx, outOfDiskWait)
+	defer cancel()
+	stopped, _ := askOutOfDisk.Call(ctx, m.peers, peerAddress(peer), peerOf(m.node.identity(), id)) // the alarm of one that is dead may be ended
 	return stopped
 }

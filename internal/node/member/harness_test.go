@@ -47,6 +47,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv(forgetful) != "" {
 		tokenIdle = time.Second
 	}
+	if os.Getenv(endlessCompaction) != "" {
+		compactionRest = time.Hour
+	}
 	var config Config
 	flags := pflag.NewFlagSet("member", pflag.ExitOnError)
 	config.Bind(flags)

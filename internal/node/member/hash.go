@@ -21,19 +21,21 @@ const hashPage = 128
 
 // hash sums the keys as of the last compaction, and every change from then up to a revision (zero for
 // the latest). etcd's own hash covers the same, but stops all writes until it has read the database.
-func (n *node) hash(ctx context.Context, at fleet.Revision) (message.HashReply, error) {
+// It tells pass of the bytes, between transactions.
+func (n *node) hash(ctx context.Context, at fleet.Revision, pass func(bytes int)) (message.HashReply, error) {
 	compacted := n.KV().FirstRev()
 	revision := cmp.Or(int64(at), n.KV().Rev())
 	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	var err error
 	if compacted > 0 {
 		err = n.eachKey(ctx, compacted, func(_ *mvccpb.KeyValue, encoded []byte) error {
+			pass(len(encoded))
 			_, err := sum.Write(encoded)
 			return err
 		})
 	}
 	for from := max(compacted, 0) + 1; from <= revision && err == nil; from += hashPage {
-		n.writeChanges(sum, from, min(from+hashPage, revision+1))
+		pass(n.writeChanges(sum, from, min(from+hashPage, revision+1)))
 		err = ctx.Err()
 	}
 	// etcd announces a compaction before it deletes anything.
@@ -64,7 +66,7 @@ func (n *node) eachKey(ctx context.Context, revision int64, visit func(kv *mvccp
 }
 
 // writeChanges covers the revisions from first up to, but without, end.
-func (n *node) writeChanges(sum io.Writer, first, end int64) {
+func (n *node) writeChanges(sum io.Writer, first, end int64) (written int) {
 	key := func(revision int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()) }
 	tx := n.Backend().ConcurrentReadTx()
 	defer tx.RUnlock()
@@ -76,7 +78,8 @@ func (n *node) writeChanges(sum io.Writer, first, end int64) {
 		if bytes.Compare(row, last) > 0 {
 			_, _ = sum.Write(row) // never fails
 			_, _ = sum.Write(values[i])
-			last = row
+			last, written = row, written+len(values[i])
 		}
 	}
+	return written
 }

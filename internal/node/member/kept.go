@@ -1,6 +1,8 @@
 package member
 
 import (
+	"go.etcd.io/raft/v3"
+
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/walfile"
@@ -11,8 +13,11 @@ const keptPart = 8
 
 // shedEntries leaves to the log's files the entries that had been applied a chore ago, and returns how far that is now.
 func (m *member) shedEntries(earlier fleet.Index) fleet.Index {
-	if !etcdhooks.SendsSnapshot(m.node.EtcdServer) { // its receiver needs all that follow it, and the files may be purged
-		m.log.Load().memory.Shed(earlier)
+	// The receiver of a snapshot needs all that follow it, and the files may be purged. Raft panics if it
+	// has lost an entry that way before etcd has made its first mark, which takes 100 entries.
+	memory := m.log.Load().memory
+	if mark, err := memory.Snapshot(); err == nil && !raft.IsEmptySnap(mark) && !etcdhooks.SendsSnapshot(m.node.EtcdServer) {
+		memory.Shed(earlier)
 	}
 	applied := fleet.Index(m.node.AppliedIndex())
 	if applied == earlier {

@@ -55,9 +55,10 @@ func TestAFollowerCatchesUpOnEntriesThatHaveLeftTheLeadersMemory(t *testing.T) {
 	client, revision := leader.client(), int64(0)
 	for range rounds {
 		for i := range each {
-			// The condition is false, so that only the log has the value.
-			require.NoError(t, errOf(client.Txn(c.context()).If(clientv3.Compare(clientv3.Version("k"), "<", 0)).
-				Then(clientv3.OpPut("k", strings.Repeat("v", valueBytes))).Commit()))
+			// The condition is false, so that only the log has the value. After an election its outcome is unknown.
+			eventually(t, func() error {
+				return errOf(client.Txn(c.context()).If(clientv3.Compare(clientv3.Version("k"), "<", 0)).Then(clientv3.OpPut("k", strings.Repeat("v", valueBytes))).Commit())
+			})
 			revision = c.put(client, "k", fmt.Sprint(i))
 		}
 		time.Sleep(pace.ChoreEvery)

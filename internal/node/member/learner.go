@@ -19,8 +19,9 @@ import (
 var streamingServices = []*grpc.ServiceDesc{&pb.KV_ServiceDesc, &pb.Watch_ServiceDesc, &pb.Lease_ServiceDesc, &v3electionpb.Election_ServiceDesc}
 
 func (m *member) evenAsLearner(info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) grpc.UnaryHandler {
-	return func(ctx context.Context, req any) (any, error) {
-		reply, err := handler(ctx, req)
+	return func(ctx context.Context, req any) (reply any, err error) {
+		defer refuseAsStranger(m.node.isStranger, &err)
+		reply, err = handler(ctx, req)
 		if errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner) {
 			reply, err = m.passwordCalls(ctx, req, info, func(ctx context.Context, req any) (any, error) {
 				method := reflect.ValueOf(info.Server).MethodByName(path.Base(info.FullMethod))
@@ -35,9 +36,10 @@ func (m *member) evenAsLearner(info *grpc.UnaryServerInfo, handler grpc.UnaryHan
 }
 
 func (m *member) streamEvenAsLearner(info *grpc.StreamServerInfo, handler grpc.StreamHandler) grpc.StreamHandler {
-	return func(srv any, s grpc.ServerStream) error {
+	return func(srv any, s grpc.ServerStream) (err error) {
+		defer refuseAsStranger(m.node.isStranger, &err)
 		s = signedStream{s, m.node}
-		err := handler(srv, s)
+		err = handler(srv, s)
 		if !errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner) {
 			return err
 		}

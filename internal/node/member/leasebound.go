@@ -130,7 +130,7 @@ const raiseWait = 5 * time.Second
 
 func (m *member) awaitLeaseBound(ctx context.Context, ttl time.Duration) error {
 	b := &m.node.bound
-	if b.covers(ttl) {
+	if m.Unbounded || b.covers(ttl) {
 		return nil
 	}
 	defer b.want(boundFor(ttl))()

@@ -47,7 +47,11 @@ func (m *member) stop(ctx context.Context) {
 		}
 		handing, cancel := context.WithTimeout(ctx, transferWait)
 		defer cancel()
-		_, _ = m.handOver(handing, message.HandOverRequest{Identity: m.node.identity(), To: heir}) // with no heir, an election follows
+		// With no heir, an election follows.
+		if _, err := m.handOver(handing, message.HandOverRequest{Identity: m.node.identity(), To: heir}); err == nil {
+			_ = pace.Poll(handing, func() (bool, error) { return m.node.Term() > status.GetTerm(), nil }) // or it can't vouch
+			m.vouchForTerm(handing)
+		}
 	}
 	m.closeClientPort(ctx)
 }

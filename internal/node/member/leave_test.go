@@ -32,13 +32,18 @@ func TestAStopAnswersNoSingleRenewalWithAnError(t *testing.T) {
 		client := &http.Client{Timeout: soon, Transport: &http.Transport{TLSClientConfig: c.tenant.Client(pki.Member)}}
 		renewers.Go(func() {
 			for {
+				asked := time.Now()
 				reply, err := client.Post(p.Address.ClientURL()+"/v3/lease/keepalive", "application/json", strings.NewReader(request))
 				if err != nil {
 					return
 				}
 				body, err := io.ReadAll(reply.Body)
 				_ = reply.Body.Close() // it has been read
-				if err != nil || !assert.Regexp(t, `^\{"result":.*"TTL": *"3600"\}\}\n$`, string(body)) {
+				ttls := "3600"
+				for late := range int(time.Since(asked).Round(time.Second).Seconds()) { // a delay comes off the TTL
+					ttls += fmt.Sprint("|", 3599-late)
+				}
+				if err != nil || !assert.Regexp(t, `^\{"result":.*"TTL": *"(`+ttls+`)"\}\}\n$`, string(body)) {
 					return
 				}
 				answered.Add(1)

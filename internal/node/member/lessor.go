@@ -33,6 +33,8 @@ type tenantLessor struct {
 	settledAt atomic.Int64
 	// relay is set while the cluster is the copy of another, whose leader alone ends leases.
 	relay atomic.Pointer[oldetcd.Relay]
+	// feeding is held while a fed request is checked and proposed.
+	feeding sync.Mutex
 
 	mu sync.Mutex
 	// term is the one in which it leads, or zero.
@@ -123,6 +125,16 @@ func (l *tenantLessor) extend(id lease.LeaseID) (extended, lasting bool) {
 	}
 	l.clock.Set(found, time.Now().Add(ttlOf(found)))
 	return true, l.noting[id] != found && l.clock.Logged(found) == 0
+}
+
+// prolong is extend for a caller that has made no round. It returns the TTL if that is known to hold, and otherwise zero.
+// A leader that has just woken from a pause may have been deposed.
+func (l *tenantLessor) prolong(id lease.LeaseID) int64 {
+	found := l.Lookup(id)
+	if _, lasting := l.extend(id); !lasting || found == nil || !l.settled() {
+		return 0
+	}
+	return found.TTL()
 }
 
 // Renew looks again after etcd's own, which may have waited for the log, and ignores a failure there.

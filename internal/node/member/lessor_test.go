@@ -233,17 +233,32 @@ func TestALeaseThatIsOverdueShowsNoNegativeTime(t *testing.T) {
 	require.NoError(t, grants.Wait())
 	var last *clientv3.LeaseGrantResponse
 	eventually(t, func() (err error) {
-		last, err = client.Grant(ctx, 2)
+		last, err = client.Grant(c.context(), 2)
 		return err
 	})
-	for ; ; time.Sleep(20 * time.Millisecond) {
+	// With 16 revocations to a commit, the whole takes as long as the machine makes it. Only a standstill is a failure.
+	for fewest, fell := leases+2, time.Now(); ; time.Sleep(20 * time.Millisecond) {
 		left := c.timeToLive(client, last.ID)
 		if left.GrantedTTL == 0 {
 			require.EqualValues(t, -1, left.TTL, "it has gone")
 			return
 		}
 		require.GreaterOrEqual(t, left.TTL, int64(0))
-		require.NoError(t, ctx.Err(), "it never ends")
+		if all, err := client.Leases(c.context()); err == nil && len(all.Leases) < fewest {
+			fewest, fell = len(all.Leases), time.Now()
+		}
+		require.Less(t, time.Since(fell), 2*soon, "it never ends")
+	}
+}
+
+func TestTheTimeLeftIsNegativeOnlyForALeaseThatHasGone(t *testing.T) {
+	m := &member{lessor: new(tenantLessor)}
+	for granted, want := range map[int64]int64{2: 0, 0: -1} {
+		reply, err := m.trueTimeLeft(func(context.Context, any) (any, error) {
+			return &pb.LeaseTimeToLiveResponse{GrantedTTL: granted, TTL: -1}, nil
+		})(t.Context(), nil)
+		require.NoError(t, err)
+		require.Equal(t, want, reply.(*pb.LeaseTimeToLiveResponse).TTL)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -43,10 +44,23 @@ type queues struct {
 }
 
 func (m *member) serveQueues(server *grpc.Server) {
-	local := v3client.New(m.node.EtcdServer)
+	local := m.localClient()
 	q := queues{v3lock.NewLockServer(local), v3election.NewElectionServer(local), m, local}
 	v3lockpb.RegisterLockServer(server, q)
 	v3electionpb.RegisterElectionServer(server, q)
+}
+
+// localClient is for calls that have passed the gate. Its reads skip etcd's own round, which fails at a change of leader.
+func (m *member) localClient() *clientv3.Client {
+	client := v3client.New(m.node.EtcdServer)
+	client.KV = localReads{client.KV}
+	return client
+}
+
+type localReads struct{ clientv3.KV }
+
+func (l localReads) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return l.KV.Get(ctx, key, append(slices.Clip(options), clientv3.WithSerializable())...)
 }
 
 // place is one call's claim on its key.
@@ -77,13 +91,13 @@ func (q queues) Campaign(ctx context.Context, req *v3electionpb.CampaignRequest)
 
 // Observe has a client of its own. A shared one watches for everybody as the user who came first.
 func (q queues) Observe(req *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
-	own := v3client.New(q.member.node.EtcdServer)
+	own := q.member.localClient()
 	defer own.Close()
 	if err := v3election.NewElectionServer(own).Observe(req, stream); err != nil {
 		return err
 	}
 	// etcd ends it without a word at any error, such as a denial or a compaction.
-	if _, err := own.Get(stream.Context(), string(req.Name)+"/", clientv3.WithPrefix(), clientv3.WithCountOnly(), clientv3.WithSerializable()); errors.Is(err, rpctypes.ErrPermissionDenied) {
+	if _, err := own.Get(stream.Context(), string(req.Name)+"/", clientv3.WithPrefix(), clientv3.WithCountOnly()); errors.Is(err, rpctypes.ErrPermissionDenied) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	return status.Error(codes.Unavailable, "requorum: this election can be followed no further from here: observe it again")
@@ -139,7 +153,7 @@ func (p *place) claim() clientv3.Op {
 // await waits for the older keys to go, and then makes sure that no other call can delete this one.
 func (q queues) await(ctx context.Context, p *place) error {
 	for p.created > 1 {
-		older, err := q.local.Get(ctx, p.prefix, append(clientv3.WithLastCreate(), clientv3.WithMaxCreateRev(p.created-1), clientv3.WithSerializable())...)
+		older, err := q.local.Get(ctx, p.prefix, append(clientv3.WithLastCreate(), clientv3.WithMaxCreateRev(p.created-1))...)
 		if err != nil {
 			return err
 		}
@@ -156,7 +170,7 @@ func (q queues) await(ctx context.Context, p *place) error {
 	if err := q.member.stillIn(ctx); err != nil {
 		return err
 	}
-	own, err := q.local.Get(ctx, p.key, clientv3.WithSerializable())
+	own, err := q.local.Get(ctx, p.key)
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,7 @@ type mirroredLog struct {
 	self    fleet.MemberID
 	members func() fleet.Membership
 	port    *raftPort
+	offers  *offers
 	set     *mirrored.Set
 	saved   *notify.Notifier
 	held    heldMarks
@@ -75,14 +76,14 @@ func interposeLog(n *node, dataDir string) (*mirroredLog, mirror.State, error) {
 	base := uint64(memory.Base())
 	baseTerm, err1 := memory.Term(base)
 	last, err2 := memory.LastIndex()
-	entries, err3 := memory.between(base, last)
+	entries, err3 := memory.between(base, last, math.MaxUint64)
 	whole, err := saveOf(entries)
 	if err := cmp.Or(err1, err2, err3, err); err != nil {
 		return nil, mirror.State{}, err
 	}
 	whole.Hard, whole.After, whole.Config = hardOf(hard), position(baseTerm, base), config
 	state := mirror.State{}.Apply(whole)
-	l := &mirroredLog{Storage: *slot, memory: memory, dataDir: dataDir, self: n.id(), members: n.membership, port: &n.port, saved: notify.NewNotifier(), hard: whole.Hard, term: whole.Hard.Term, last: state.Log.Last}
+	l := &mirroredLog{Storage: *slot, memory: memory, dataDir: dataDir, self: n.id(), members: n.membership, port: &n.port, offers: &n.offers, saved: notify.NewNotifier(), hard: whole.Hard, term: whole.Hard.Term, last: state.Log.Last}
 	l.bulky = make(chan struct{}, 1)
 	l.bulk.Store(n.Cfg.QuotaBackendBytes / quotaPart)
 	if n.endsAlarmed(index, entries) {
@@ -126,6 +127,9 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 	if save.Config != nil {
 		save.After = save.Config.At
 	}
+	if len(save.Changes) > 0 {
+		l.offers.changed.Store(uint64(save.Last().Index))
+	}
 	l.mu.Lock()
 	l.began = api.Now()
 	l.mu.Unlock()
@@ -154,6 +158,8 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 	l.mu.Unlock()
 	l.note.Raise(promise)
 	l.saved.Notify()
+	l.port.whole.noteSaved(entries)
+	l.port.unapplied.saved(entries, save.Config != nil)
 	for _, e := range entries {
 		l.since += int64(len(e.GetData()))
 	}
@@ -243,8 +249,8 @@ func (l memoryLog) Base() fleet.Index {
 	return fleet.Index(first - 1)
 }
 
-func (l memoryLog) Entries(after, last fleet.Index) ([]mirror.Entry, error) {
-	entries, err := l.between(uint64(after), uint64(last))
+func (l memoryLog) Entries(after, last fleet.Index, bytes int64) ([]mirror.Entry, error) {
+	entries, err := l.between(uint64(after), uint64(last), uint64(bytes))
 	if err != nil {
 		return nil, err
 	}
@@ -252,9 +258,9 @@ func (l memoryLog) Entries(after, last fleet.Index) ([]mirror.Entry, error) {
 	return save.Entries, err
 }
 
-func (l memoryLog) between(after, last uint64) ([]*raftpb.Entry, error) {
+func (l memoryLog) between(after, last, bytes uint64) ([]*raftpb.Entry, error) {
 	if after == last {
 		return nil, nil
 	}
-	return l.Log.Entries(after+1, last+1, math.MaxUint64)
+	return l.Log.Entries(after+1, last+1, bytes)
 }

@@ -31,6 +31,9 @@ const lockWait = 5 * time.Second
 // ErrRemoved ends a member that has learnt of its own removal.
 var ErrRemoved = errors.New("etcd stopped: the member was removed from its cluster")
 
+// ExitRemoved is the exit status for ErrRemoved. The agent goes by it, since any goroutine may have the log's last line.
+const ExitRemoved = 4
+
 type member struct {
 	// Config.Identity is the one that it started with. The node has the current one.
 	Config
@@ -54,6 +57,7 @@ type member struct {
 	peerConns connections
 	clients   atomic.Pointer[clientServers]
 	logins    logins
+	ending    endingCertificate
 	// latency is the last that it reported.
 	latency atomic.Int64
 	// calls counts the tenant's that are under way.
@@ -192,7 +196,7 @@ func (m *member) boot(ctx context.Context) error {
 		return err
 	}
 	config.Logger = m.node.orphans.Listen(config.Logger)
-	m.node.sums = &sums.Guard{Fail: m.giveUp, Admit: m.admitSnapshot}
+	m.node.sums = &sums.Guard{Fail: m.giveUp, Admit: m.admitSnapshot, Cramped: m.cramped}
 	if m.node.EtcdServer, err = m.node.sums.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)
 	}

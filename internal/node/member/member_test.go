@@ -240,7 +240,15 @@ func TestAVoterMovesAsItselfAndTakesTheLead(t *testing.T) {
 func TestALeaderCanRemoveItself(t *testing.T) {
 	t.Parallel()
 	c, members := whole(t)
-	members[0].change(fleet.Remove, members[0])
+	leader := members[0]
+	removal := fleet.Proposal{Change: fleet.Change{Kind: fleet.Remove, Member: leader.Identity.Member}, From: leader.state().Membership}
+	// Its process may end before its reply has left, so the others show the outcome, as they do to an operator.
+	eventually(t, func() error {
+		if err := leader.propose(removal); err != nil && !made(removal.Change, members[1].state().Membership) {
+			return err
+		}
+		return nil
+	})
 	c.put(members[1].client(), "k", "v")
 	require.Len(t, members[1].state().Membership, 2)
 }

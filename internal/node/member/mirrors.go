@@ -29,8 +29,10 @@ func (m *member) alignMirrors(ctx context.Context) error {
 	m.changing.Lock()
 	manifest := m.manifest.Load()
 	log.set = mirrored.New(mirrored.Config{
-		Log: log.memory, Volume: startingVolume{m, log}, Dial: m.dialKeeper, Changed: m.seeStanding,
-		Prove: func() error { return m.lock.Prove(m.node.identity()) },
+		Log: storedLog{log.memory, m.dataDir()}, Volume: startingVolume{m, log}, Dial: m.dialKeeper, Changed: m.seeStanding,
+		Floor:  m.Mirrored,
+		Prove:  m.proveToAlign,
+		Opened: func() bool { return m.notes.lease() != 0 },
 	}, manifest.Identity, state, manifest.Mirrors)
 	m.log.Store(log)
 	m.changing.Unlock()
@@ -44,6 +46,19 @@ func (m *member) alignMirrors(ctx context.Context) error {
 	etcdhooks.RestartRaft(m.node.EtcdServer, log.memory.Log) // with whatever a mirror has added
 	m.node.prepareToRejoin()
 	return err
+}
+
+// proveToAlign first lets a carry save its opening entries, so that the proof ends with its vote. A mirror that
+// was aligned sooner would sync each of the carry's saves in turn, and the carry would wait for each.
+func (m *member) proveToAlign() error {
+	self := m.node.identity()
+	if log := m.log.Load(); m.isBooted() && m.node.port.frozen() {
+		ctx, cancel := context.WithTimeout(context.Background(), api.AlignWait/2)
+		defer cancel()
+		first := self.Generation().FirstTerm()
+		_ = log.await(ctx, func(_ fleet.Term, last fleet.Position) bool { return last.Term >= first }) // or it is aligned all the same
+	}
+	return m.lock.Prove(self)
 }
 
 func (m *member) dialKeeper(ctx context.Context, address string, ref mirror.Ref) (io.ReadWriteCloser, error) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -28,12 +29,15 @@ const snapshotGap = 4000
 // node is the etcd server, in Requorum's terms.
 type node struct {
 	*etcdserver.EtcdServer
-	raft *etcdhooks.Raft
+	// cutOver is when this process saw its cluster stop following another, if it did.
+	cutOver atomic.Pointer[time.Time]
+	raft    *etcdhooks.Raft
 	// self changes its generation when the member is carried, and its ID too when it rejoins.
-	self    atomic.Pointer[fleet.Identity]
-	sums    *sums.Guard
-	orphans orphans.Leases
-	bound   leaseBound
+	self      atomic.Pointer[fleet.Identity]
+	sums      *sums.Guard
+	orphans   orphans.Leases
+	bound     leaseBound
+	alarmAges alarmAges
 	// voter stays false until the server is set, so the gate asks nothing else before then.
 	voter atomic.Bool
 	// rejoined is as in gate.View.
@@ -52,6 +56,7 @@ type node struct {
 	markDue  atomic.Bool
 	raftTerm termReader
 	port     raftPort
+	offers   offers
 	links    *peerlink.Transport
 	// barredByNotes is set if release 2d3517c barred this member.
 	barredByNotes bool

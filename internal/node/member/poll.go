@@ -13,7 +13,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/node/livegate"
-	"requorum/internal/node/threads"
 )
 
 // A poll's messages travel with Raft's, and never reach it. They borrow two types that Raft drops when they come from
@@ -24,23 +23,21 @@ const (
 	pollAnswer   = raftpb.MsgBeat
 )
 
-// maxTouches bounds the threads that polls can leave waiting for a disk that hangs.
-const maxTouches = 8
-
 // polls makes this member's polls, and answers those of others (rule 8).
 type polls struct {
 	node *node
 	send func([]*raftpb.Message)
-	// mirrors are those that the volume notes, and touch makes a synced write to it.
-	mirrors  func() fleet.MirrorNotes
-	touch    func() error
-	touching atomic.Int32
-	lessor   *tenantLessor
+	// mirrors are those that the volume notes.
+	mirrors func() fleet.MirrorNotes
+	touches *touches
+	lessor  *tenantLessor
 	// lull is set while endLull waits.
 	lull atomic.Bool
 
-	mu   sync.Mutex
-	last poll
+	mu sync.Mutex
+	// Calls wait for the awaited polls. None waits for last, which decides how the next round is made.
+	awaited map[uint64]poll
+	last    poll
 	// renewals wait for the next round.
 	renewals polledRenewals
 }
@@ -57,7 +54,7 @@ type poll struct {
 // answerPolls must be called before the server starts.
 func (m *member) answerPolls() {
 	p := &m.node.port.polls
-	p.node, p.touch, p.lessor = m.node, m.lock.Touch, m.lessor
+	p.node, p.touches, p.lessor, p.awaited = m.node, newTouches(m.lock.Touch), m.lessor, map[uint64]poll{}
 	p.mirrors = func() fleet.MirrorNotes { return m.manifest.Load().Mirrors }
 }
 
@@ -102,6 +99,12 @@ func (p *polls) endLull() {
 }
 
 func (p *polls) endsInTime(asked poll) bool {
+	defer func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.awaited, asked.id)
+		p.last = asked
+	}()
 	for late := false; !late; {
 		select {
 		case <-asked.over:
@@ -122,7 +125,9 @@ func (p *polls) begin() (_ poll, wait bool) {
 	p.mu.Lock()
 	asked.renewals, p.renewals = p.renewals.wanted(), nil
 	due, wait := p.last.Next(asked.began.Sub(p.last.began))
-	if due {
+	if wait {
+		p.awaited[asked.id] = asked
+	} else if due {
 		p.last = asked
 	}
 	p.mu.Unlock()
@@ -166,35 +171,35 @@ func (p *polls) hear(m *raftpb.Message) bool {
 // answer asks Raft itself, whose term a freeze has stepped before the member testifies.
 func (p *polls) answer(leases []byte, reply func(_ gate.Answer, renewed []byte)) {
 	mayHold := gate.MayHold(p.mirrors()) // before the term, since a member that rejoins forgets its sealed mirrors
+	offered := *p.node.offers.highest.Load()
 	status := raftStatus()
 	a := gate.Answer{Term: fleet.Term(status.GetTerm())}
 	if status.RaftState == raft.StateLeader {
-		a.Commit = fleet.Index(status.GetCommit())
+		a.Commit = gate.Promised(a.Term, fleet.Index(status.GetCommit()), offered)
 	} else {
 		leases = nil
 	}
 	go func() {
 		renewed := p.lessor.renewPolled(leases)
-		a.Holds = mayHold && p.sync()
+		a.Holds = mayHold && p.touches.sync()
 		reply(a, renewed)
 	}()
-}
-
-func (p *polls) sync() bool {
-	defer p.touching.Add(-1)
-	return p.touching.Add(1) <= maxTouches && threads.Block(p.touch) == nil
 }
 
 // count leaves a poll as it is once it is over, since its caller then reads it.
 func (p *polls) count(id uint64, from fleet.MemberID, a gate.Answer, renewed []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.last.Poll == nil || p.last.id != id || p.last.Over() {
+	asked, awaited := p.awaited[id]
+	if !awaited {
+		asked = p.last
+	}
+	if asked.Poll == nil || asked.id != id || asked.Over() {
 		return
 	}
-	p.last.Hear(from, a, time.Since(p.last.began))
-	p.last.renewals.hear(renewed, a.Term)
-	if p.last.Over() {
-		close(p.last.over)
+	asked.Hear(from, a, time.Since(asked.began))
+	asked.renewals.hear(renewed, a.Term)
+	if asked.Over() {
+		close(asked.over)
 	}
 }

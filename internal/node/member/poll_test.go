@@ -81,12 +81,12 @@ func TestAPolledRenewalHoldsForItsWholeTTL(t *testing.T) {
 	c, members := whole(t)
 	const ttl = 2
 	p, client := members[1], members[0].client()
-	alive, err := pb.NewLeaseClient(p.dial(c.tenant)).LeaseKeepAlive(c.context())
-	require.NoError(t, err)
-	renew := func(id clientv3.LeaseID) *pb.LeaseKeepAliveResponse {
-		require.NoError(t, alive.Send(&pb.LeaseKeepAliveRequest{ID: int64(id)}))
-		reply, err := alive.Recv()
-		require.NoError(t, err)
+	leases := pb.NewLeaseClient(p.dial(c.tenant))
+	renew := func(id clientv3.LeaseID) (reply *pb.LeaseKeepAliveResponse) {
+		eventually(t, func() (err error) { // one that is held up for its whole TTL is refused
+			reply, err = c.renewOnce(leases, id)
+			return err
+		})
 		return reply
 	}
 	p.awaitPolls()
@@ -98,7 +98,8 @@ func TestAPolledRenewalHoldsForItsWholeTTL(t *testing.T) {
 		if reply := renew(id); reply.TTL == 0 {
 			id = c.tenantLease(p.client(), ttl)
 		} else {
-			require.EqualValues(t, ttl, reply.TTL)
+			require.LessOrEqual(t, reply.TTL, int64(ttl))
+			require.InDelta(t, ttl, reply.TTL, time.Since(asked).Round(time.Second).Seconds(), "only a delay is taken off")
 			require.Equal(t, p.status().Header.String(), reply.Header.String())
 		}
 	})

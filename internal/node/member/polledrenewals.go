@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/etcd/server/v3/lease"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/livegate"
+	"requorum/internal/wire/api"
 )
 
 // A renewal needs a round and a call to the leader, and a poll asks the leader anyway. So its question names the
@@ -24,7 +24,7 @@ const (
 
 // polledRenewal is one that goes with the next poll.
 type polledRenewal struct {
-	arrived time.Time
+	arrived api.Uptime
 	lease   *lease.Lease
 	// term is that of the leader which has made it, or zero.
 	term atomic.Uint64
@@ -32,7 +32,7 @@ type polledRenewal struct {
 
 // renewWithPoll returns nil if it won't.
 func (m *member) renewWithPoll(stream context.Context, id lease.LeaseID) *polledRenewal {
-	r, p := &polledRenewal{arrived: time.Now(), lease: m.lessor.Lookup(id)}, &m.node.port.polls
+	r, p := &polledRenewal{arrived: api.Now(), lease: m.lessor.Lookup(id)}, &m.node.port.polls
 	user, _ := m.logIn(stream)
 	if r.lease == nil || !m.node.mayRenew(user, r.lease) {
 		return nil
@@ -46,9 +46,11 @@ func (m *member) renewWithPoll(stream context.Context, id lease.LeaseID) *polled
 	return r
 }
 
-// stands reports whether it is as good as a renewal made now, after the round: by the same leader, and of the same lease.
+func (r *polledRenewal) old() bool { return api.Now().Sub(r.arrived) > livegate.SlowRound }
+
+// stands reports whether it is as good as a renewal made now, after the round: recent, by the same leader, and of the same lease.
 func (r *polledRenewal) stands(user context.Context, l *tenantLessor) bool {
-	return r != nil && r.term.Load() == l.node.Term() && l.Lookup(r.lease.ID) == r.lease && l.node.mayRenew(user, r.lease)
+	return r != nil && !r.old() && r.term.Load() == l.node.Term() && l.Lookup(r.lease.ID) == r.lease && l.node.mayRenew(user, r.lease)
 }
 
 // mayRenew is etcd's rule, by the users that this member has applied. etcd itself words any refusal.
@@ -69,7 +71,7 @@ type polledRenewals []*polledRenewal
 
 // wanted leaves out the old ones. They were refused, or a write was their round, and a late poll must not prolong their leases.
 func (rs polledRenewals) wanted() polledRenewals {
-	return slices.DeleteFunc(rs, func(r *polledRenewal) bool { return time.Since(r.arrived) > livegate.SlowRound })
+	return slices.DeleteFunc(rs, (*polledRenewal).old)
 }
 
 func (rs polledRenewals) question() (ids []byte) {

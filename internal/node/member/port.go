@@ -23,19 +23,23 @@ import (
 // and then hears nothing of the generation that it left (rules 13 and 14).
 type raftPort struct {
 	raft.Node
-	pauses pauses
-	ticks  ticks
+	pauses    pauses
+	ticks     ticks
+	unapplied unapplied
 	// knows reports whether a message with no term is from a member of that generation.
 	knows   func(from fleet.MemberID, g fleet.Generation) bool
 	hearing hearing
 	polls   polls
 	leaders leaders
+	whole   wholeTerms
 	// forward sends a proposal to a peer, with no wait for Raft's loop.
 	forward func(*raftpb.Message)
 	// leaderOnly gives the only term in which one of etcd's own revocations or checkpoints may be logged. It may amend it.
 	leaderOnly func(*pb.InternalRaftRequest) fleet.Term
-	leases     leaseOrder
-	logins     loginOrder
+	// republish is the node's.
+	republish func(context.Context, []byte) ([]byte, error)
+	leases    leaseOrder
+	logins    loginOrder
 	// ordered has, for the message of each snapshot that is made for a joiner, the function that takes it.
 	ordered sync.Map
 	// yielding stops Raft's timer.
@@ -71,12 +75,17 @@ func (n *node) start(mirrors *mirrored.Set) {
 			return err
 		}
 		etcddb.NoteAuthSince(n.sums.Backend(), n.AuthStore(), r)
-		etcddb.ReadyReplacement(n.sums.Backend(), r)
-		return fatal.Entry(r, n.KV(), leases)
+		if err := fatal.Entry(r, n.KV(), leases); err != nil {
+			return err
+		}
+		n.sums.Backend().WithEntry(etcddb.Replacement(r))
+		return nil
 	}, func(r *pb.InternalRaftRequest) {
+		n.sums.Backend().EndEntry()
 		if err := n.orphans.Adopt(r, n.KV(), leases); err != nil {
 			n.sums.Fail(err)
 		}
+		n.alarmAges.applied(r.Alarm)
 		n.bound.applied(r, n.sums.Backend(), leases)
 	})
 	n.followLeader()
@@ -84,15 +93,16 @@ func (n *node) start(mirrors *mirrored.Set) {
 	n.linkPeers()
 	n.driveTicks()
 	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)
+	n.interposeOffers(slot, transport)
 	n.port.knows = func(from fleet.MemberID, g fleet.Generation) bool {
 		_, present := n.membership().Find(from)
 		return present && fleet.Term(n.Term()).Generation() == g
 	}
 	n.port.open.Store(uint32(n.identity().Generation()))
-	n.port.Node, n.port.leases.barrier = stamping{*slot}, n.Barrier
+	n.port.Node, n.port.leases.barrier, n.port.republish = stamping{*slot}, n.Barrier, n.republish
 	peers := *transport
 	n.port.polls.send = peers.Send
-	n.port.leaders.etcd = n.EtcdServer
+	n.port.leaders.etcd, n.port.unapplied.etcd = n.EtcdServer, n.EtcdServer
 	n.port.forward = func(m *raftpb.Message) { peers.Send([]*raftpb.Message{stamped(m)}) }
 	n.port.logins.forward = func(m *raftpb.Message) bool {
 		self, leader := uint64(n.id()), n.Lead()
@@ -156,8 +166,15 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 		p.wake()
 		return nil
 	}
+	if m.GetType() == wholeTerm {
+		p.whole.learn(fleet.Term(m.GetLogTerm()))
+		return nil
+	}
 	p.hearing.hear(m)
 	p.leaders.hear(m)
+	if p.unapplied.refuses(m) {
+		return nil
+	}
 	return p.step(ctx, m)
 }
 
@@ -169,7 +186,7 @@ func (p *raftPort) step(ctx context.Context, m *raftpb.Message) error {
 			data = m.Entries[0].GetData()
 		}
 		return p.enter(&proposal{ctx: ctx}, func(ctx context.Context) error {
-			return p.leases.inTurn(ctx, data, func(ctx context.Context) error { return p.logins.inTurn(ctx, m, p.Node.Step) })
+			return p.inTurn(ctx, data, func(ctx context.Context) error { return p.logins.inTurn(ctx, m, p.Node.Step) })
 		})
 	} else if p.frozen() {
 		return nil
@@ -198,6 +215,7 @@ type portSender struct {
 
 // Send is called by Raft's loop, between saves.
 func (s portSender) Send(messages []*raftpb.Message) {
+	s.port.whole.noteSent(messages)
 	if !s.port.frozen() {
 		markHeartbeats(messages)
 		s.Transporter.Send(s.repeats.without(messages, time.Now()))

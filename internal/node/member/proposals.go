@@ -54,6 +54,12 @@ func (p *raftPort) Propose(ctx context.Context, data []byte) error {
 	if err := checkLast(ctx); err != nil {
 		return err
 	}
+	if hasField(data, publicationField) {
+		var err error
+		if data, err = p.republish(ctx, data); err != nil {
+			return err
+		}
+	}
 	return p.propose(ctx, data)
 }
 
@@ -65,7 +71,15 @@ func (p *raftPort) propose(ctx context.Context, data []byte) error {
 			entry.data, hand = nil, func(ctx context.Context) error { return p.proposeAsLeader(ctx, own) }
 		}
 	}
-	return p.enter(entry, func(ctx context.Context) error { return p.leases.inTurn(ctx, data, hand) })
+	return p.enter(entry, func(ctx context.Context) error { return p.inTurn(ctx, data, hand) })
+}
+
+// inTurn hands a proposal on once nothing holds it back.
+func (p *raftPort) inTurn(ctx context.Context, data []byte, hand func(context.Context) error) error {
+	if err := p.unapplied.awaitRoom(ctx); err != nil {
+		return err
+	}
+	return p.leases.inTurn(ctx, data, hand)
 }
 
 // toLeader gives a proposal to the leader of one term (rule 20). Raft can't forward one that names a term, and

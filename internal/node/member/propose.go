@@ -85,12 +85,31 @@ func (m *member) propose(ctx context.Context, req message.ProposeRequest) (none 
 		}
 	}
 	if peer, _ := before.Find(p.Member); p.Kind == fleet.Remove && !peer.Learner {
+		if err := awaitRemaining(ctx, before, p.Member, commit); err != nil {
+			return none, err
+		}
 		m.warnOfRemoval(ctx, peer)
 	}
 	if err := m.expectLog(); err != nil {
 		return none, err
 	}
 	return none, m.commitChange(ctx, p, entry, term)
+}
+
+// awaitRemaining refuses to remove a voter until a majority of the others have acknowledged this leader's entry.
+// The one that leaves may be the only one that it hears.
+func awaitRemaining(ctx context.Context, members fleet.Membership, leaver fleet.MemberID, commit fleet.Index) error {
+	remaining := slices.DeleteFunc(members.Voters(), func(id fleet.MemberID) bool { return id == leaver })
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	if pace.Poll(ctx, func() (bool, error) {
+		progress := raftStatus().Progress
+		current := slices.DeleteFunc(slices.Clone(remaining), func(id fleet.MemberID) bool { return fleet.Index(progress[uint64(id)].Match) < commit })
+		return len(current) >= fleet.Majority(len(remaining)), nil
+	}) != nil {
+		return fleet.Refuse(fleet.Behind, "without member %s, no majority has acknowledged entry %d", leaver, commit)
+	}
+	return nil
 }
 
 func (m *member) commitChange(ctx context.Context, p fleet.Proposal, entry *raftpb.Entry, term fleet.Term) error {

@@ -69,7 +69,7 @@ func (m *member) becomeJoiner(ctx context.Context, from fleet.Identity, req mess
 	defer m.changing.Unlock()
 	to, g := req.To, req.To.Generation()
 	staged, err := etcddir.StageLog(m.dataDir(), etcddir.Target{
-		Kind: fleet.AsWarm, IDs: walfile.IDsOf(to), Generation: g, Name: string(to.Volume), Origin: req.Origin, Shared: req.Shared,
+		Kind: fleet.AsWarm, IDs: walfile.IDsOf(to), Generation: g, Name: string(to.Volume), Origin: req.Origin, KeepFrom: req.KeepFrom, Shared: req.Shared,
 	})
 	if err != nil {
 		return err

@@ -5,15 +5,13 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/lease"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"requorum/internal/node/livegate"
+	"requorum/internal/wire/api"
 )
 
 // batchRenewals bounds the renewals of a stream that have had their round, and wait for the batch before them.
@@ -103,7 +101,8 @@ func (b batchingLeases) answer(ctx context.Context, s pb.Lease_LeaseKeepAliveSer
 		if renewals[id] != nil {
 			continue
 		}
-		r := &oneRenewal{ctx: ctx, id: id, done: make(chan struct{}), reply: b.polledReply(ctx, id)}
+		r := &oneRenewal{ctx: ctx, id: id, done: make(chan struct{})}
+		r.reply, r.since = b.polledReply(ctx, id)
 		renewals[id] = r
 		if r.reply != nil {
 			close(r.done)
@@ -126,6 +125,7 @@ func (b batchingLeases) answer(ctx context.Context, s pb.Lease_LeaseKeepAliveSer
 		}
 		reply := proto.CloneOf(r.reply)
 		reply.Header.Revision = revision
+		b.early.noteRenewed(id, r.since)
 		if err := s.Send(reply); err != nil {
 			return err
 		}
@@ -145,7 +145,11 @@ func (b batchingLeases) renewEach(ctx context.Context, distinct []*oneRenewal) {
 			return
 		}
 		go func() {
+			r.since = api.Now()
 			r.err = b.LeaseServer.LeaseKeepAlive(r)
+			if r.err == nil && r.reply.TTL > 0 {
+				r.since = b.early.m.restartIfLate(ctx, lease.LeaseID(r.id), r.since)
+			}
 			close(r.done)
 			<-lane
 		}()
@@ -153,15 +157,14 @@ func (b batchingLeases) renewEach(ctx context.Context, distinct []*oneRenewal) {
 }
 
 // polledReply is nil unless the stream's last request for a lease was made with its round.
-func (b batchingLeases) polledReply(ctx context.Context, id int64) *pb.LeaseKeepAliveResponse {
+func (b batchingLeases) polledReply(ctx context.Context, id int64) (_ *pb.LeaseKeepAliveResponse, since api.Uptime) {
 	b.early.mu.Lock()
 	r := b.early.unanswered[id].polled
 	b.early.mu.Unlock()
 	if !r.stands(ctx, b.lessor) {
-		return nil
+		return nil, 0
 	}
-	header := &pb.ResponseHeader{ClusterId: uint64(b.node.Cluster().ID()), MemberId: uint64(b.node.id()), RaftTerm: b.node.Term()}
-	return &pb.LeaseKeepAliveResponse{Header: header, ID: id, TTL: r.lease.TTL()}
+	return &pb.LeaseKeepAliveResponse{Header: b.node.header(), ID: id, TTL: r.lease.TTL()}, r.arrived
 }
 
 // oneRenewal is a stream of one request, for etcd's own handler.
@@ -170,7 +173,8 @@ type oneRenewal struct {
 	ctx  context.Context
 	id   int64
 	done chan struct{}
-	// Once it is done it has an error, or else a reply.
+	// Once it is done it has an error, or else a reply, whose TTL began no earlier than since.
+	since api.Uptime
 	err   error
 	reply *pb.LeaseKeepAliveResponse
 }
@@ -187,102 +191,4 @@ func (r *oneRenewal) Recv() (*pb.LeaseKeepAliveRequest, error) {
 func (r *oneRenewal) Send(reply *pb.LeaseKeepAliveResponse) error {
 	r.reply = reply
 	return nil
-}
-
-// earlyRenewals stands before the gate. A lease must not run out while its renewal waits behind a backlog,
-// so after slowRound it is renewed with no answer, and again in its turn.
-type earlyRenewals struct {
-	grpc.ServerStream
-	m *member
-
-	mu         sync.Mutex
-	unanswered map[int64]*unanswered
-}
-
-// unanswered are a stream's requests for one lease. They have one early renewal at a time, which timer begins.
-type unanswered struct {
-	count int
-	timer *time.Timer
-	// rested is when the last has used up a third of the TTL. More would only hold up the answers.
-	rested time.Time
-	polled *polledRenewal
-}
-
-// beforeGate is the key of a stream's earlyRenewals.
-type beforeGate struct{}
-
-func (s *earlyRenewals) Context() context.Context {
-	return context.WithValue(s.ServerStream.Context(), beforeGate{}, s)
-}
-
-// onlyExtend marks the context of an early renewal.
-type onlyExtend struct{}
-
-func (s *earlyRenewals) RecvMsg(m any) error {
-	if err := s.ServerStream.RecvMsg(m); err != nil {
-		return err
-	}
-	id := m.(*pb.LeaseKeepAliveRequest).ID
-	polled := s.m.renewWithPoll(s.Context(), lease.LeaseID(id))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	u := s.unanswered[id]
-	if u == nil {
-		u = new(unanswered)
-		s.unanswered[id] = u
-	}
-	u.count, u.polled = u.count+1, polled
-	if u.timer == nil {
-		u.timer = time.AfterFunc(max(livegate.SlowRound, time.Until(u.rested)), func() {
-			began := time.Now()
-			ttl := s.renew(id, u)
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			u.timer, u.rested = nil, began.Add(ttl/3)
-		})
-	}
-	return nil
-}
-
-func (s *earlyRenewals) SendMsg(m any) error {
-	id := m.(*pb.LeaseKeepAliveResponse).ID
-	s.mu.Lock()
-	u := s.unanswered[id]
-	u.count--
-	if u.count == 0 {
-		delete(s.unanswered, id)
-		if u.timer != nil {
-			u.timer.Stop()
-		}
-	}
-	s.mu.Unlock()
-	return s.ServerStream.SendMsg(m)
-}
-
-// renew returns the lease's TTL, or zero if it is not known to have been renewed.
-func (s *earlyRenewals) renew(id int64, u *unanswered) time.Duration {
-	ctx := s.Context()
-	if ctx.Err() != nil {
-		return 0
-	}
-	user, _ := s.m.logIn(ctx)
-	if !s.m.node.leads() {
-		select {
-		case earlyLanes <- struct{}{}:
-			defer func() { <-earlyLanes }()
-		case <-ctx.Done():
-			return 0
-		}
-	}
-	s.mu.Lock()
-	waits := u.count > 0
-	s.mu.Unlock()
-	if !waits || s.m.gate.Shut() != nil {
-		return 0
-	}
-	_, err := s.m.node.LeaseRenew(context.WithValue(user, onlyExtend{}, true), lease.LeaseID(id))
-	if found := s.m.lessor.Lookup(lease.LeaseID(id)); err == nil && found != nil {
-		return ttlOf(found)
-	}
-	return 0
 }

@@ -3,14 +3,11 @@ package member
 import (
 	"context"
 	"crypto/rand"
-	"math"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -21,10 +18,11 @@ import (
 	"requorum/internal/node/limits"
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/pace"
+	"requorum/internal/node/threads"
 )
 
 // etcd makes every reply in memory, however many are asked for at once. Here a large one waits for its turn, and
-// holds its bytes until they have left the process (journal/sharing-memory.md).
+// holds its bytes until they have left the process (journal/decisions/sharing-memory.md).
 
 const (
 	// A reply of up to freeReply is not counted: a stream's own buffers are as large. Those of up to smallReply
@@ -57,7 +55,7 @@ func (m *member) boundReplies(clients *clientListener, next grpc.UnaryServerInte
 		inTurn := func(then grpc.UnaryHandler) grpc.UnaryHandler {
 			return func(ctx context.Context, req any) (_ any, err error) {
 				if share == nil {
-					share, err = m.replies.take(ctx, m.mostBytes(ctx, req, livegate.Changes(req)))
+					share, err = m.replies.take(ctx, m.replyBytes(ctx, req))
 				}
 				if err != nil {
 					return nil, status.FromContextError(err).Err()
@@ -83,53 +81,23 @@ func (m *member) boundReplies(clients *clientListener, next grpc.UnaryServerInte
 	}
 }
 
-// take returns nil for a reply that is not counted.
-func (r *replies) take(ctx context.Context, most int64) (*limits.Share, error) {
+// budgetFor returns nil for a reply that is not counted.
+func (r *replies) budgetFor(most int64) *limits.Budget {
 	switch {
 	case most <= freeReply:
-		return nil, nil
+		return nil
 	case most <= smallReply:
-		return r.small.Take(ctx, most)
+		return r.small
 	}
-	return r.large.Take(ctx, most)
+	return r.large
 }
 
-// mostBytes bounds the rows that a request loads, as if each were as large as the largest in the database.
-// Writes are applied one at a time, so only the rows that they return count.
-func (m *member) mostBytes(ctx context.Context, req any, write bool) (most int64) {
-	switch r := req.(type) {
-	case *pb.RangeRequest:
-		if r == nil || r.CountOnly {
-			return 0
-		}
-		each := m.node.sums.Backend().LargestRow()
-		if r.KeysOnly && r.SortTarget != pb.RangeRequest_VALUE {
-			each = min(each, keyBytes)
-		}
-		stopsEarly := write || txn.IsDefaultOrdering(r.SortTarget, r.SortOrder) && !txn.HasRevisionFilters(r)
-		if stopsEarly && len(r.RangeEnd) > 0 && r.Limit > 0 && r.Limit < math.MaxInt16 {
-			return each * r.Limit
-		}
-		return each * m.countKeys(ctx, r.Key, r.RangeEnd, r.Revision)
-	case *pb.DeleteRangeRequest:
-		if r.GetPrevKv() {
-			return m.mostBytes(ctx, &pb.RangeRequest{Key: r.Key, RangeEnd: r.RangeEnd}, write)
-		}
-	case *pb.TxnRequest:
-		for _, op := range slices.Concat(r.GetSuccess(), r.GetFailure()) {
-			most += m.mostBytes(ctx, op.GetRequestRange(), write) + m.mostBytes(ctx, op.GetRequestDeleteRange(), write) + m.mostBytes(ctx, op.GetRequestTxn(), write)
-		}
+// take returns nil for a reply that is not counted.
+func (r *replies) take(ctx context.Context, most int64) (*limits.Share, error) {
+	if budget := r.budgetFor(most); budget != nil {
+		return budget.Take(ctx, most)
 	}
-	return most
-}
-
-// countKeys reads only the index.
-func (m *member) countKeys(ctx context.Context, key, end []byte, revision int64) int64 {
-	if len(end) == 0 {
-		return 1
-	}
-	n, _ := txn.Count(ctx, m.node.Logger(), m.node.KV(), key, end, revision) // the request then fails in the same way
-	return n
+	return nil, nil
 }
 
 // untilSent keeps a reply's share until it has left, or its client has.
@@ -152,7 +120,7 @@ func (r *replies) untilSent(ctx context.Context, clients *clientListener, reply 
 		context.AfterFunc(exchange.request, sent)
 		return reply
 	}
-	return leavingReply{reply, encoded, sent}
+	return leavingReply{ctx, reply, encoded, sent}
 }
 
 // dropIfStalled returns when sending has ended. A client that is paused would otherwise hold up its cluster's listings for good.
@@ -170,6 +138,7 @@ func (c *clientConn) dropIfStalled(sending context.Context, othersWait func() bo
 func (c *clientConn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
 	c.written.Add(int64(n))
+	threads.NoteMessage()
 	return n, err
 }
 

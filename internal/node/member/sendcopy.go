@@ -4,14 +4,16 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net/http"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
-	"requorum/internal/node/sums"
+	"requorum/internal/node/threads"
 	"requorum/internal/node/turns"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -29,9 +31,10 @@ func endTurnIfSlow(turn turns.Turn, bytes int64) (stop func() bool) {
 }
 
 var (
-	// sendCopy asks a voter to copy its database to a joiner, by takeCopy. It returns when that has begun.
-	sendCopy = rpc.New[copyRequest, rpc.None]("peer/send-copy", pki.Member)
-	takeCopy = rpc.New[rpc.None, rpc.None]("peer/take-copy", pki.Member)
+	// sendCopy asks a voter to copy its database to a joiner, by takeCopy, or a joiner to pass its own copy on.
+	// It returns when that has begun, or names the joiner that the member is busy with.
+	sendCopy = rpc.New[copyRequest, *fleet.Peer]("peer/send-copy", pki.Member).Version(2)
+	takeCopy = rpc.New[rpc.None, rpc.None]("peer/take-copy", pki.Member).Version(2)
 )
 
 type copyRequest struct {
@@ -41,65 +44,65 @@ type copyRequest struct {
 	Urgent  bool           `json:"urgent,omitempty"`
 }
 
-// outgoing is a snapshot that etcd has made, and the keys that it has.
+// outgoing is a copy that is ready to be sent. end must be called.
 type outgoing struct {
-	*snap.Message
-	keys sums.KeyRows
+	heading copyHeading
+	send    func(io.Writer) error
+	end     func(error)
 }
 
-func (o outgoing) end(err error) {
-	o.keys.Close()
-	o.CloseWithError(err)
-}
+var errSourcesBusy = fleet.Refuse(fleet.Busy, "the machine of each source is sending another copy")
 
-func (m *member) sendCopy(ctx context.Context, req copyRequest) (none rpc.None, err error) {
+func (m *member) sendCopy(ctx context.Context, req copyRequest) (busyWith *fleet.Peer, err error) {
 	if err := m.expectPeer(req.peerRef); err != nil {
-		return none, err
+		return nil, err
 	}
-	if !m.node.Voter() || !m.node.compared.Load() || m.node.Barred() {
-		return none, fleet.Refuse(fleet.Mismatch, "member %s is no voter whose copy is known to be like the others", m.node.id())
+	begin := func() (outgoing, error) { return m.node.committedSnapshot(ctx, req.To) }
+	if arriving := m.filling.arriving.Load(); arriving != nil {
+		begin = arriving.passOn
+	} else if !m.node.Voter() || !m.node.compared.Load() || m.node.Barred() {
+		return nil, fleet.Refuse(fleet.Mismatch, "member %s is no voter whose copy is known to be like the others", m.node.id())
 	}
 	turn, taken := m.tryTurn(turns.Out, req.Urgent)
-	if !taken {
-		return none, fleet.Refuse(fleet.Busy, "the machine of each source is sending another copy")
+	if to := m.filling.sendsTo.Load(); !taken && to != nil && to.ID != req.To {
+		return to, nil
+	} else if !taken {
+		return nil, errSourcesBusy
 	}
-	made, err := m.node.committedSnapshot(ctx, req.To)
+	made, err := begin()
 	if err != nil {
 		turn.End()
-		return none, err
+		return nil, err
 	}
 	go m.upload(context.WithoutCancel(ctx), req, made, turn) // the peer port would close a call that waited in silence
-	return none, nil
+	return busyWith, nil
 }
 
 func (m *member) upload(ctx context.Context, req copyRequest, made outgoing, turn turns.Turn) {
 	defer turn.End()
-	defer endTurnIfSlow(turn, made.TotalSize)()
+	defer endTurnIfSlow(turn, made.heading.State.Bytes())()
+	to := &fleet.Peer{ID: req.To, URLs: []string{fleet.Address{Peer: req.Address}.PeerURL()}}
+	m.filling.sendsTo.Store(to)
+	defer m.filling.sendsTo.CompareAndSwap(to, nil)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, pipe := io.Pipe()
-	defer stream.Close()
-	go func() {
-		err := writeCopy(watchedWriter{pipe, cancel}, peerOf(m.node.identity(), req.To), made, turn)
+	defer threads.Toil(2)()
+	stuck := time.AfterFunc(copySilence, cancel)
+	defer stuck.Stop()
+	stream := convey(ctx, func() {
+		rest(turn.GivesWay)
+		stuck.Reset(copySilence)
+	}, func(w io.Writer) error {
+		err := writeCopy(w, peerOf(m.node.identity(), req.To), made)
 		made.end(err)
-		pipe.CloseWithError(err)
-	}()
+		stuck.Reset(copySilence + 2*conveyorParts*longestRest) // for what is still on its way
+		return err
+	})
 	client := rpc.NewLinkClient(m.creds, pki.Member) // a connection of its own, so that no call waits behind it
 	defer client.CloseIdleConnections()
 	if _, err := takeCopy.Upload(ctx, client, req.Address, stream); err != nil {
 		slog.Warn("a copy was not sent", "to", req.To, "err", err)
 	}
-}
-
-// watchedWriter gives up if a write hangs.
-type watchedWriter struct {
-	io.Writer
-	giveUp func()
-}
-
-func (w watchedWriter) Write(p []byte) (int, error) {
-	defer time.AfterFunc(copySilence, w.giveUp).Stop()
-	return w.Writer.Write(p)
 }
 
 // committedSnapshot has etcd make the snapshot that it would send a follower. The barrier after it shows that
@@ -109,7 +112,14 @@ func (n *node) committedSnapshot(ctx context.Context, to fleet.MemberID) (outgoi
 	defer cancel()
 	order, made := &raftpb.Message{Type: raftpb.MsgSnap.Enum(), To: new(uint64(to))}, make(chan outgoing)
 	n.port.ordered.Store(order, func(m *snap.Message) {
-		o := outgoing{m, n.sums.Backend().KeyRows()}
+		_ = m.ReadCloser.Close() // etcd's own stream is not sent, which is all that this error says
+		m.ReadCloser = http.NoBody
+		text, _ := proto.Marshal(m.Message) // it has no field that can fail
+		database := n.sums.Backend().Copy()
+		o := outgoing{copyHeading{Message: text, State: database.State()}, database.Send, func(err error) {
+			database.Close()
+			m.CloseWithError(err)
+		}}
 		go func() {
 			select {
 			case made <- o:

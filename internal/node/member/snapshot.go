@@ -16,22 +16,33 @@ import (
 	"requorum/internal/core/room"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/pace"
+	"requorum/internal/node/turns"
 )
 
 // snapshot sends the agent a snapshot file, for a backup.
 func (m *member) snapshot(ctx context.Context, id fleet.Identity, w http.ResponseWriter) error {
-	if err := m.expectBooted(id); err != nil {
+	snapshot, err := m.currentExport(ctx, id)
+	if err != nil {
 		return err
 	}
+	defer snapshot.Close()
+	return sendSnapshot(impatientWriter{w}, snapshot)
+}
+
+// currentExport passes the gate, as a read does.
+func (m *member) currentExport(ctx context.Context, id fleet.Identity) (backend.Snapshot, error) {
+	if err := m.expectBooted(id); err != nil {
+		return nil, err
+	}
 	if err := m.gate.Enter(ctx); err != nil {
-		return fleet.Refuse(fleet.Busy, "%v", err)
+		return nil, fleet.Refuse(fleet.Busy, "%v", err)
 	}
 	snapshot := m.export()
-	defer snapshot.Close()
 	if err := m.gate.Leave(ctx); err != nil {
-		return fleet.Refuse(fleet.Busy, "%v", err)
+		_ = snapshot.Close() // it only read
+		return nil, fleet.Refuse(fleet.Busy, "%v", err)
 	}
-	return sendSnapshot(w, snapshot)
+	return snapshot, nil
 }
 
 // exportUnopened passes no gate, since the copy is not said to be current. Only this machine's agent can ask, and it has the disk.
@@ -41,11 +52,11 @@ func (m *member) exportUnopened(_ context.Context, id fleet.Identity, w http.Res
 	}
 	snapshot := m.export()
 	defer snapshot.Close()
-	return sendSnapshot(w, snapshot)
+	return sendSnapshot(impatientWriter{w}, snapshot)
 }
 
-func sendSnapshot(w http.ResponseWriter, snapshot backend.Snapshot) error {
-	out, sum := impatientWriter{w}, sha256.New()
+func sendSnapshot(out io.Writer, snapshot backend.Snapshot) error {
+	sum := sha256.New()
 	_, err := snapshot.WriteTo(io.MultiWriter(out, sum))
 	if err == nil {
 		_, err = out.Write(sum.Sum(nil))
@@ -120,15 +131,41 @@ func (m *member) withRoom(ctx context.Context, limit time.Duration, defragment f
 		return err
 	}
 	defer m.upkeep.rewriting.Unlock()
-	if !diskOf(m.dataDir()).Takes(m.room().Used, room.Recovery) {
+	if !m.copyFits() {
 		return errNoRoomToDefragment
 	}
 	return defragment()
 }
 
+func (m *member) copyFits() bool { return diskOf(m.dataDir()).Takes(m.room().Used, room.Recovery) }
+
+// mostNeighbours is more members than one machine defragments at once.
+const mostNeighbours = 128
+
+// tryDefragmentTurn must come before the look at the disk's room, or all of a machine's members could count on the same bytes.
+// One so small that all could do that waits for nobody.
+func (m *member) tryDefragmentTurn() (turns.Turn, bool) {
+	if diskOf(m.dataDir()).Takes(mostNeighbours*m.room().Used, room.Choice) {
+		return turns.Turn{}, true
+	}
+	return m.tryTurn(turns.Within, false)
+}
+
+// withTurnAndRoom is for a defragmentation that the tenant has asked for.
+func (m *member) withTurnAndRoom(ctx context.Context, defragment func() error) error {
+	return pace.Poll(ctx, func() (bool, error) {
+		turn, taken := m.tryDefragmentTurn()
+		if !taken {
+			return false, nil
+		}
+		defer turn.End()
+		return true, m.withRoom(ctx, downloadWait, defragment)
+	})
+}
+
 func (m *member) defragmentFor(handler grpc.UnaryHandler) grpc.UnaryHandler {
 	return func(ctx context.Context, req any) (reply any, err error) {
-		err = m.withRoom(ctx, downloadWait, func() (err error) {
+		err = m.withTurnAndRoom(ctx, func() (err error) {
 			reply, err = handler(ctx, req)
 			return err
 		})

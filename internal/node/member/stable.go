@@ -99,7 +99,7 @@ func (m *member) defragmentForPeer(ctx context.Context, ref peerRef) (none rpc.N
 	if err := m.expectPeer(ref); err != nil {
 		return none, err
 	}
-	return none, m.withRoom(ctx, downloadWait, func() error {
+	return none, m.withTurnAndRoom(ctx, func() error {
 		compacted, room := m.compactedTo(), m.room()
 		if last := m.upkeep.packedAt; last != nil && *last == compacted && room.Used >= room.File/10*9 {
 			return nil

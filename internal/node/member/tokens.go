@@ -141,13 +141,15 @@ func (m *member) inAfterWait(ctx context.Context) context.Context {
 func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
 	handler = m.outsideLeaseWait(m.withinLeaseBound(m.withinQuota(m.replacingPermission(m.outsideInstalls(handler)))))
 	return func(ctx context.Context, req any) (any, error) {
-		t, found := tokenOf(ctx)
-		if judged := judgedAsApplied(req); judged && !found {
-			return handler(ctx, req)
-		} else if judged && m.node.AuthStore().IsAuthEnabled() {
-			// It needs no round first. It names the users' revision, and fails if that is old when it is applied.
-			if user, in := m.logIn(ctx); in {
-				return handler(context.WithValue(user, lastCheck{}, func() error { return m.signedWithAuthOn(t) }), req)
+		t, _ := tokenOf(ctx)
+		if user, ready := m.judgedByRevision(ctx, req); ready {
+			// A refusal changed nothing. This member may only have been behind a change that another had answered.
+			if reply, err := handler(user, req); !errors.Is(rpctypes.Error(err), rpctypes.ErrAuthOldRevision) {
+				return reply, err
+			} else if m.gate.Enter(ctx) != nil {
+				return nil, livegate.ErrNotSent
+			} else if user, ready = m.judgedByRevision(ctx, req); ready {
+				return handler(user, req)
 			}
 		}
 		if user, ready := m.judgedByLeader(ctx, req); ready {
@@ -172,6 +174,18 @@ func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
 		}
 		return reply, err
 	}
+}
+
+// judgedByRevision prepares a call that needs no round first. It names the users' revision, and fails if that is old when it is applied.
+func (m *member) judgedByRevision(ctx context.Context, req any) (_ context.Context, ready bool) {
+	t, found := tokenOf(ctx)
+	if judged := judgedAsApplied(req); !judged || !found {
+		return ctx, judged
+	} else if !m.node.AuthStore().IsAuthEnabled() {
+		return ctx, false
+	}
+	user, in := m.logIn(ctx)
+	return context.WithValue(user, lastCheck{}, func() error { return m.signedWithAuthOn(t) }), in
 }
 
 // judgedAsApplied reports whether a call changes only keys. etcd judges some others, such as a compaction, an alarm

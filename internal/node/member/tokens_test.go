@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -235,4 +236,30 @@ func TestNoTokenOutlivesAnOverride(t *testing.T) {
 	serve(time.Hour, p)
 	eventually(t, func() error { return errOf(p.client().Authenticate(c.context(), "root", "secret")) })
 	p.requireTakesOnly(p.login(), old)
+}
+
+func TestAMemberThatIsBehindAnAnsweredChangeOfRolesRefusesNoWriteForIt(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	c.enableAuth(members[0].client())
+	behind, admin := members[2], pb.NewAuthClient(members[0].dial(c.user("root")))
+	byToken, byCertificate := pb.NewKVClient(behind.dial(c.tenant)), pb.NewKVClient(behind.dial(c.user("root")))
+	for i := range 10 {
+		ctx, kv := c.context(), byCertificate
+		if i%2 == 0 {
+			ctx, kv = behind.login(), byToken
+		}
+		behind.halt()
+		eventually(t, func() error {
+			if _, err := admin.RoleAdd(c.context(), &pb.AuthRoleAddRequest{Name: strconv.Itoa(i)}); !errors.Is(err, rpctypes.ErrGRPCRoleAlreadyExist) {
+				return err
+			}
+			return nil
+		})
+		put := make(chan error, 1)
+		go func() { put <- errOf(kv.Put(ctx, &pb.PutRequest{Key: key})) }()
+		time.Sleep(20 * time.Millisecond)
+		behind.signal(syscall.SIGCONT)
+		require.Contains(t, []codes.Code{codes.OK, codes.Unavailable}, status.Code(<-put))
+	}
 }

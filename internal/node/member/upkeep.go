@@ -21,8 +21,9 @@ import (
 const (
 	upkeepEvery = 2 * time.Second
 	// orphanWait is how long the leader leaves an alarm that names no member it knows of, such as one that a person raised.
-	orphanWait  = time.Minute
-	failureRest = time.Hour
+	orphanWait = time.Minute
+	// The rest after a defragmentation that failed doubles from leastRest to mostRest.
+	leastRest, mostRest = 15 * time.Second, time.Hour
 )
 
 // upkeep is what the member last found of its database's size.
@@ -32,6 +33,8 @@ type upkeep struct {
 	busy atomic.Bool
 	// restUntil is the api.Uptime before which it is not tried again after a failure, such as a full disk.
 	restUntil atomic.Int64
+	// rest is how long that was. turn guards it.
+	rest time.Duration
 	// defragmenting keeps the client port closed. turn admits one request at a time.
 	defragmenting, turn sync.Mutex
 	// rewriting is held by any defragmentation, the tenant's too, from its look at the volume's room.
@@ -47,7 +50,7 @@ func (m *member) room() fleet.Room {
 
 // watchRoom says when a defragmentation pays, and lets puts go on once there is room for them.
 func (m *member) watchRoom(ctx context.Context) {
-	halfFreeSince, fullSince := time.Now(), time.Now()
+	halfFreeSince := time.Now()
 	m.checkGrowth(ctx)
 	for last := time.Now(); pace.NextChore(ctx); {
 		if time.Since(last) < upkeepEvery {
@@ -57,24 +60,23 @@ func (m *member) watchRoom(ctx context.Context) {
 		full := m.node.alarmed(pb.AlarmType_NOSPACE)
 		if full {
 			m.node.sums.Backend().ForceCommit() // bbolt counts pages as free only some commits later, and no put makes any
-		} else {
-			fullSince = last
 		}
+		aged := m.node.alarmAges.beyond(orphanWait, m.node.Alarms(), last)
 		m.checkGrowth(ctx)
 		room := m.room()
 		if !room.HalfFree() {
 			halfFreeSince = last
 		}
 		m.upkeep.tight.Store(room.Tight())
-		m.upkeep.bloated.Store(room.Bloated(last.Sub(halfFreeSince)) && api.Now() > api.Uptime(m.upkeep.restUntil.Load()))
+		m.upkeep.bloated.Store(room.Bloated(last.Sub(halfFreeSince)) && api.Now() > api.Uptime(m.upkeep.restUntil.Load()) && m.copyFits())
 		if full && room.Ample() && !m.growth.stopped.Load() {
-			m.disarm(ctx, m.node.leads() && last.Sub(fullSince) > orphanWait)
+			m.disarm(ctx, aged)
 		}
 	}
 }
 
 // disarm ends this member's own NOSPACE alarm. One that still lacks room raises its own at the next put.
-func (m *member) disarm(ctx context.Context, orphansToo bool) {
+func (m *member) disarm(ctx context.Context, aged []fleet.MemberID) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	members, db := m.node.membership(), m.room()
@@ -84,7 +86,7 @@ func (m *member) disarm(ctx context.Context, orphansToo bool) {
 		// So far from the quota, only the disk that a removed member has left can have been the cause.
 		replaced := m.node.leads() && m.node.IsIDRemoved(a.MemberID) && db.File <= db.Quota/2
 		own := id == m.node.id() || id == m.Identity.Member // etcd's services raise it under the ID that the process began with
-		if a.Alarm != pb.AlarmType_NOSPACE || !own && !replaced && (!orphan || !orphansToo) {
+		if a.Alarm != pb.AlarmType_NOSPACE || !own && !replaced && (!orphan || !m.node.leads() || !slices.Contains(aged, id)) {
 			continue
 		}
 		if _, err := m.node.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: a.MemberID, Alarm: a.Alarm}); err == nil {
@@ -104,6 +106,16 @@ func (m *member) defragment(ctx context.Context, id fleet.Identity) (none rpc.No
 	if before := m.room(); !before.HalfFree() && !before.Bloated(0) { // a repeat
 		return none, nil
 	}
+	// Its clients are not moved for a defragmentation that can't begin.
+	turn, taken := m.tryDefragmentTurn()
+	if !taken {
+		return none, fleet.Refuse(fleet.Busy, "another member on its machine is being defragmented")
+	}
+	defer turn.End()
+	if !m.copyFits() {
+		m.upkeep.bloated.Store(false)
+		return none, errNoRoomToDefragment
+	}
 	m.upkeep.busy.Store(true)
 	defer m.upkeep.busy.Store(false)
 	defer m.upkeep.bloated.Store(false)
@@ -113,10 +125,13 @@ func (m *member) defragment(ctx context.Context, id fleet.Identity) (none rpc.No
 	// A backup that has stalled ends within that time. One that is only slow must not keep the client port closed.
 	err := m.withRoom(context.WithoutCancel(ctx), 2*bodyTimeout, m.node.Defragment)
 	m.upkeep.defragmenting.Unlock()
+	turn.End()
 	if err != nil {
-		m.upkeep.restUntil.Store(int64(api.Now().Add(failureRest)))
+		m.upkeep.rest = min(max(2*m.upkeep.rest, leastRest), mostRest)
+		m.upkeep.restUntil.Store(int64(api.Now().Add(m.upkeep.rest)))
 		return none, err
 	}
+	m.upkeep.rest = 0
 	// The operator withdraws its call once it sees that this has begun.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*stayAway)
 	defer cancel()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -20,8 +21,8 @@ const (
 	// A link is given up when an answer takes answerWait, and a second more for each slowBytes that were
 	// sent. A keeper that lost power resets nothing. The member goes on waiting either way.
 	answerWait, slowBytes = 5 * time.Second, 4 << 20
-	// A new mirror that lacks more than primeBytes is sent them before the member begins to wait for it.
-	primeBytes = 16 << 20
+	// A new mirror that still lacks more than primeBytes after its backlog is sent them before the member begins to wait for it.
+	primeBytes = 4 << 20
 )
 
 // link is one noted mirror. The set's lock guards it.
@@ -41,7 +42,7 @@ type link struct {
 	ahead, full, sealed bool
 	base                fleet.Index
 	problem             string
-	// aligning is the size of the entries in the save that aligns it, until that is answered or the link fails.
+	// aligning is the size of the entries in the latest save on the way to its alignment, until that is done or the link fails.
 	aligning int64
 	// held is where its last answered save ended. lost is set while its keeper lacks that.
 	held fleet.Position
@@ -117,25 +118,43 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 	if err := s.config.Prove(); err != nil {
 		return err
 	}
-	save, count, binds, err := s.align(ctx, l, *first.Hello, starting)
-	if err != nil {
-		return err
-	}
 	write := func(save mirror.Save) error {
 		frame := salt.Encode(save)
 		overdue.Reset(answerWait + time.Duration(len(frame)/slowBytes)*time.Second)
 		_, err := conn.Write(frame)
 		return err
 	}
-	if !binds {
-		if err = write(save); err == nil {
-			_, err = salt.ReadAnswer(in)
+	exchange := func(save mirror.Save) error {
+		if err := write(save); err != nil {
+			return err
+		}
+		if _, err := salt.ReadAnswer(in); err != nil {
+			return err
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if err == nil {
-			l.primed, l.aligning, l.since = true, 0, time.Now()
-		}
+		l.since = time.Now()
+		return nil
+	}
+	theirs, err := s.recall(l, *first.Hello, exchange)
+	if err == nil {
+		theirs, err = s.sendBacklog(l, theirs, exchange)
+	}
+	if err == nil && theirs.Log.Last != first.Hello.Log.Last { // the volume may have been taken meanwhile
+		err = s.config.Prove()
+	}
+	if err != nil {
+		return err
+	}
+	save, count, binds, err := s.align(ctx, l, theirs, starting)
+	if err != nil {
+		return err
+	}
+	if !binds {
+		err = exchange(save)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		l.primed = err == nil
 		return err
 	}
 	// Reading at all times, so that a keeper's restart is mended before the next save needs it.
@@ -169,6 +188,9 @@ func (s *Set) align(ctx context.Context, l *link, theirs mirror.Hello, starting 
 	if l.ahead {
 		return save, 0, false, fleet.Refuse(fleet.Behind, "the mirror ends at %v, and the volume at %v", theirs.Log.Last, s.state.Log.Last)
 	}
+	if starting && l.synced == 0 && s.state.ForgotFloor(theirs, s.config.Floor) {
+		return save, 0, false, fleet.Refuse(fleet.Empty, "the mirror ends at %v, and lacks what the member had committed", theirs.Log.Last)
+	}
 	if l.synced > 0 && s.state.Forgot(theirs, l.held) && !s.unansweredEndsAt(l, theirs.Log.Last) {
 		return save, 0, false, fleet.Refuse(fleet.Empty, "the mirror ends at %v, and once held %v", theirs.Log.Last, l.held)
 	}
@@ -188,10 +210,10 @@ func (s *Set) align(ctx context.Context, l *link, theirs mirror.Hello, starting 
 // committedFor returns the committed entries that a mirror lacks. They may be on disk, so no save waits while they are read.
 func (s *Set) committedFor(theirs mirror.Hello) (after fleet.Index, entries []mirror.Entry) {
 	s.mu.Lock()
-	after, last := s.trimmed().Align(theirs).After.Index, min(s.state.Hard.Commit, s.recent[s.count%window].After.Index)
+	after, last := s.trimmed().Align(theirs).After.Index, s.settled()
 	s.mu.Unlock()
 	if after < last {
-		entries, _ = s.config.Log.Entries(after, last) // after a failure they are asked for again
+		entries, _ = s.config.Log.Entries(after, last, math.MaxInt64) // after a failure they are asked for again
 	}
 	return after, entries
 }

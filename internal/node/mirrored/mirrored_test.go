@@ -102,10 +102,13 @@ func (m *machine) dial(_ context.Context, _ string, ref mirror.Ref) (io.ReadWrit
 // member stands in for Raft's loop: it saves, and only then appends to the log in memory.
 type member struct {
 	*mirrored.Set
-	mu       sync.Mutex
-	base     fleet.Index
-	log      []mirror.Entry
+	mu   sync.Mutex
+	base fleet.Index
+	log  []mirror.Entry
+	// stored are the entries from first to base, which only its files have.
+	stored   []mirror.Entry
 	detached atomic.Bool
+	opening  atomic.Bool
 	// ahead makes it save as a follower does.
 	ahead  bool
 	keeper *machine
@@ -134,10 +137,17 @@ func (m *member) Base() fleet.Index {
 	return m.base
 }
 
-func (m *member) Entries(after, last fleet.Index) ([]mirror.Entry, error) {
+func (m *member) Entries(after, last fleet.Index, room int64) ([]mirror.Entry, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.Clone(m.log[after-m.base : last-m.base]), nil
+	entries := m.log[after-m.base : last-m.base]
+	for i, e := range entries {
+		room -= int64(len(e.Data))
+		if room < 0 && i > 0 {
+			return slices.Clone(entries[:i]), nil
+		}
+	}
+	return slices.Clone(entries), nil
 }
 
 func blank(voters fleet.Membership) mirror.State {
@@ -146,7 +156,7 @@ func blank(voters fleet.Membership) mirror.State {
 
 func boot(t *testing.T, k *machine, state mirror.State, log []mirror.Entry, notes fleet.MirrorNotes) *member {
 	m := &member{base: state.Log.Base.Index, log: slices.Clone(log), keeper: k}
-	m.Set = mirrored.New(mirrored.Config{Log: m, Volume: m, Dial: k.dial, Changed: func() {}, Prove: func() error {
+	m.Set = mirrored.New(mirrored.Config{Log: m, Volume: m, Dial: k.dial, Changed: func() {}, Opened: func() bool { return !m.opening.Load() }, Prove: func() error {
 		if m.detached.Load() {
 			return errors.New("detached")
 		}
@@ -513,4 +523,47 @@ func TestANewMirrorThatLacksMuchStallsNothingWhileItTakesThat(t *testing.T) {
 		require.Len(t, entries, 2)
 		require.Equal(t, "meanwhile", string(entries[1].Data))
 	})
+}
+
+// behindBy returns a member with so many committed entries of 100 KB, and no mirror.
+func behindBy(t *testing.T, k *machine, count int) *member {
+	entries := slices.Repeat([]mirror.Entry{{Term: 1, Data: make([]byte, 100_000)}}, count)
+	state := blank(three).Apply(mirror.Save{Hard: mirror.Hard{Term: 1, Commit: fleet.Index(1 + count)}, After: first, Entries: entries})
+	return boot(t, k, state, entries, fleet.MirrorNotes{})
+}
+
+func TestABacklogGoesInPiecesWhileTheMemberWritesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newMachine(t)
+		m := behindBy(t, k, 100)
+		k.slow = time.Second
+		m.Note(self, noted)
+		for range 8 {
+			synctest.Wait()
+			require.Equal(t, []any{int64(1e6), false}, []any{m.Status()[0].Sending, m.Status()[0].Stalls})
+			require.True(t, counts(m.put(t, 1, "meanwhile")))
+			time.Sleep(k.slow)
+		}
+		require.NoError(t, m.Aligned(t.Context()))
+		_, entries := k.sealed(first)
+		require.Equal(t, m.log, entries)
+	})
+}
+
+func TestAGenerationOpensOnlyOnAMirrorWithTheWholeBacklog(t *testing.T) {
+	for _, count := range []int{15, 300} {
+		synctest.Test(t, func(t *testing.T) {
+			k := newMachine(t)
+			m := behindBy(t, k, count)
+			m.opening.Store(true)
+			require.True(t, counts(m.put(t, 1<<32, "its own")))
+			k.slow = time.Second
+			m.Note(self, noted)
+			require.NoError(t, m.Aligned(t.Context()))
+			require.Equal(t, first.Index, m.Status()[0].Base)
+			_, entries := k.sealed(fleet.Position{Term: 1, Index: m.Status()[0].Base})
+			require.Len(t, entries, count+1)
+			require.Equal(t, "its own", string(entries[len(entries)-1].Data))
+		})
+	}
 }

@@ -5,6 +5,7 @@ package mirrored
 import (
 	"context"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -23,18 +24,26 @@ const window = 8
 type Log interface {
 	// Base is the index that they follow.
 	Base() fleet.Index
-	// Entries returns those that follow after, up to last.
-	Entries(after, last fleet.Index) ([]mirror.Entry, error)
+	// Entries returns those that follow after, up to last: at least one, and then as many as fit in the bytes.
+	Entries(after, last fleet.Index, bytes int64) ([]mirror.Entry, error)
+	// Stored describes what the log's files have after from. Of those before needed, it leaves out what exceeds about so many bytes.
+	Stored(from, needed fleet.Index, bytes int64) (fleet.Log, error)
+	// ReadStored returns the first entries of a part of that: at least one, and about so many bytes.
+	ReadStored(part fleet.Log, bytes int64) ([]mirror.Entry, error)
 }
 
 // Config is how a set reaches its member and its keepers.
 type Config struct {
 	Log    Log
 	Volume Volume
+	// Floor is the last entry that the member's earlier processes are known to have had on their mirrors.
+	Floor fleet.Index
 	// Dial opens a link to the keeper at an address.
 	Dial func(ctx context.Context, address string, ref mirror.Ref) (io.ReadWriteCloser, error)
 	// Prove syncs a write to the member's volume. A process whose volume was taken must not align a mirror.
 	Prove func() error
+	// Opened reports whether the member knows that its generation has opened.
+	Opened func() bool
 	// Changed is called, with no lock held, when Status has news.
 	Changed func()
 }
@@ -251,7 +260,7 @@ func (s *Set) trimmed() mirror.State {
 func (s *Set) entries(after fleet.Index) ([]mirror.Entry, error) {
 	last := s.recent[s.count%window]
 	if settled := last.After.Index; after < settled {
-		older, err := s.config.Log.Entries(after, settled)
+		older, err := s.config.Log.Entries(after, settled, math.MaxInt64)
 		return slices.Concat(older, last.Entries), err
 	}
 	return last.Entries[after-last.After.Index:], nil

@@ -38,8 +38,16 @@ func TLS(k adoption.Keys) (*tls.Config, error) {
 	return config, nil
 }
 
-// Dial returns a client of the source's endpoints. With a user it logs in first, which needs a quorum.
-func Dial(s adoption.Source) (*clientv3.Client, error) {
+// Dial returns a client of those endpoints at which the cluster of that ID answers, or with zero of all.
+// With a user it logs in first, which needs a quorum.
+func Dial(s adoption.Source, id uint64) (*clientv3.Client, error) {
+	if id == 0 {
+		return dial(s)
+	}
+	return dial(s, only(id, s)...)
+}
+
+func dial(s adoption.Source, options ...grpc.DialOption) (*clientv3.Client, error) {
 	config, err := TLS(s.Client)
 	if err != nil {
 		return nil, err
@@ -47,13 +55,13 @@ func Dial(s adoption.Source) (*clientv3.Client, error) {
 	if !strings.HasPrefix(s.Endpoints[0], "https:") {
 		config = nil
 	}
-	return Connect(clientv3.Config{Endpoints: s.Endpoints, TLS: config, Username: s.User, Password: s.Password})
+	return Connect(clientv3.Config{Endpoints: s.Endpoints, TLS: config, Username: s.User, Password: s.Password}, options...)
 }
 
 // Connect returns a client that notices a dead member, and soon finds one that is back.
-func Connect(c clientv3.Config) (*clientv3.Client, error) {
+func Connect(c clientv3.Config, options ...grpc.DialOption) (*clientv3.Client, error) {
 	again := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second}
 	c.Logger, c.DialTimeout, c.DialKeepAliveTime, c.DialKeepAliveTimeout = zap.NewNop(), dialTimeout, keepAlive, dialTimeout
-	c.DialOptions = []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: again, MinConnectTimeout: dialTimeout})}
+	c.DialOptions = append([]grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: again, MinConnectTimeout: 2 * dialTimeout})}, options...)
 	return clientv3.New(c)
 }

@@ -12,26 +12,20 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/pkg/v3/notify"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/node/pace"
 )
 
 const (
-	// usedFor is how long after a call its client is taken to rely on the relay.
-	usedFor = 10 * time.Minute
 	// drainWait bounds the wait for the calls in flight, since a Lock may wait for ever.
-	drainWait       = 150 * time.Millisecond
-	loginAgainAfter = 100 * time.Millisecond
+	drainWait  = 150 * time.Millisecond
+	againAfter = 100 * time.Millisecond
 	// closeAfter leaves the streams time for their last words.
 	closeAfter = 5 * time.Second
 )
@@ -41,7 +35,7 @@ var ErrOpened = errors.New("the cluster has been cut over")
 
 var (
 	errCutOver = status.Error(codes.Unavailable, "requorum: the cluster was cut over while this was under way")
-	errNoUser  = status.Error(codes.PermissionDenied, "requorum: until the cutover, a certificate logs in only as root: give a password, or stay on the old address")
+	errNoUser  = status.Error(codes.PermissionDenied, "requorum: until the cutover, this user needs a certificate of the old cluster's: give one to `requorum adopt start --logins`")
 	unbounded  = []grpc.CallOption{grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.MaxCallSendMsgSize(math.MaxInt32)}
 )
 
@@ -52,6 +46,7 @@ type Relay struct {
 	changed *notify.Notifier
 
 	trueProgress atomic.Bool
+	logins       logins
 
 	mu     sync.Mutex
 	to     *target
@@ -64,16 +59,10 @@ type kind bool
 
 const single, stream kind = false, true
 
-// target has the connections to one source. The one for root logs in with the source's password, if it has one.
-type target struct {
-	adoption.Source
-	mu      sync.Mutex
-	clients map[bool]*clientv3.Client
-}
-
 // NewRelay returns one that keeps calls waiting until it is pointed somewhere.
 func NewRelay() *Relay {
 	r := &Relay{changed: notify.NewNotifier(), active: map[kind]int{}}
+	r.logins.keys, r.logins.awaited = map[string]adoption.Keys{}, map[string]bool{}
 	r.shut, r.open = context.WithCancel(context.Background())
 	return r
 }
@@ -81,23 +70,26 @@ func NewRelay() *Relay {
 // Open ends the relay's streams and connections, and hands back the calls that wait.
 func (r *Relay) Open() { r.open() }
 
-// Pointed reports whether it knows where the old cluster is.
-func (r *Relay) Pointed() bool {
+// Source says where the old cluster is and its ID, if the relay has been told.
+func (r *Relay) Source() (_ adoption.Source, id uint64, pointed bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.to != nil
+	if r.to == nil {
+		return adoption.Source{}, 0, false
+	}
+	return r.to.Source, r.to.id, true
 }
 
-// Point says where the old cluster is, and whether its reports of progress can be trusted. It reports whether any client relies on the relay.
-func (r *Relay) Point(s adoption.Source, trueProgress bool) (inUse bool) {
+// Point says where the old cluster is, its ID, and whether its reports of progress can be trusted. It reports whether any client relies on the relay.
+func (r *Relay) Point(s adoption.Source, id uint64, trueProgress bool) (inUse bool) {
 	r.trueProgress.Store(trueProgress)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.to == nil || !reflect.DeepEqual(r.to.Source, s) {
-		r.to = &target{Source: s, clients: map[bool]*clientv3.Client{}}
+	if r.to == nil || r.to.id != id || !reflect.DeepEqual(r.to.Source, s) {
+		r.to = &target{Source: s, id: id, life: r.shut, logins: &r.logins}
 		r.changed.Notify()
 	}
-	return r.active[single]+r.active[stream] > 0 || time.Since(r.used) < usedFor
+	return r.active[single]+r.active[stream] > 0 || time.Since(r.used) < adoption.UsedFor
 }
 
 // Hold keeps new calls waiting for so long, and gives those in flight a moment to end. None is then caught behind the fence.
@@ -114,14 +106,14 @@ func (r *Relay) Hold(d time.Duration) {
 }
 
 // enter returns once a call may be passed on. It counts as in flight until leave is called.
-func (r *Relay) enter(ctx context.Context, k kind) (*target, error) {
+func (r *Relay) enter(ctx context.Context, k kind, user string) (*target, error) {
 	for {
 		changed := r.changed.Receive()
 		if r.shut.Err() != nil {
 			return nil, ErrOpened
 		}
 		r.mu.Lock()
-		to, free := r.to, r.to != nil && !time.Now().Before(r.held)
+		to, free := r.to, r.to != nil && !time.Now().Before(r.held) && r.logins.settled(user)
 		if free {
 			r.active[k]++
 		}
@@ -146,8 +138,16 @@ func (r *Relay) leave(k kind) {
 }
 
 // pass runs a call on the old cluster, as the user that the client would be here. The opening ends it, after lastWords.
-func (r *Relay) pass(ctx context.Context, k kind, lastWords func(), call func(context.Context, *grpc.ClientConn) error) error {
-	to, err := r.enter(ctx, k)
+func (r *Relay) pass(ctx context.Context, k kind, lastWords func(), call func(context.Context, *target, *grpc.ClientConn) error) error {
+	fields, user := metadata.MD{}, certifiedUser(ctx)
+	for _, name := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
+		if token := metadata.ValueFromIncomingContext(ctx, name); len(token) > 0 {
+			fields[name], user = token, nobody
+		}
+	}
+	// With that, an old member ends a stream when it loses its leader, and would otherwise fall silent.
+	fields.Set(rpctypes.MetadataRequireLeaderKey, metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)...)
+	to, err := r.enter(ctx, k, user)
 	if err != nil {
 		return err
 	}
@@ -159,23 +159,19 @@ func (r *Relay) pass(ctx context.Context, k kind, lastWords func(), call func(co
 		cancel()
 	})()
 
-	fields, user := metadata.MD{}, certifiedUser(ctx)
-	for _, name := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
-		if token := metadata.ValueFromIncomingContext(ctx, name); len(token) > 0 {
-			fields[name], user = token, ""
-		}
-	}
-	if user != "root" {
+	as := user
+	if _, found := r.logins.of(user); !found && user != root {
+		as = nobody
 		fields.Set(ignoreCertificate, "*/*")
 	}
-	client, err := to.client(r.shut, user == "root" && to.User != "")
+	client, err := to.client(as)
 	if err == nil {
-		err = call(metadata.NewOutgoingContext(ctx, fields), client.ActiveConnection())
+		err = call(metadata.NewOutgoingContext(ctx, fields), to, client.ActiveConnection())
 	}
 	switch {
 	case err != nil && r.shut.Err() != nil:
 		return errCutOver
-	case user != "" && errors.Is(rpctypes.Error(err), rpctypes.ErrUserEmpty):
+	case user != as && errors.Is(rpctypes.Error(err), rpctypes.ErrUserEmpty):
 		return errNoUser
 	}
 	if _, isOldClusters := status.FromError(err); !isOldClusters { // the relay's own login has failed
@@ -184,47 +180,18 @@ func (r *Relay) pass(ctx context.Context, k kind, lastWords func(), call func(co
 	return err
 }
 
-// ignoreCertificate is the header with which etcd's own JSON gateway keeps its certificate from logging a client in.
-const ignoreCertificate = "grpcgateway-accept"
-
-func certifiedUser(ctx context.Context) string {
-	from, _ := peer.FromContext(ctx)
-	if info, ok := from.AuthInfo.(credentials.TLSInfo); ok && len(info.State.VerifiedChains) > 0 {
-		return info.State.VerifiedChains[0][0].Subject.CommonName
-	}
-	return ""
-}
-
-func (t *target) client(life context.Context, loggedIn bool) (*clientv3.Client, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.clients[loggedIn] == nil {
-		s := t.Source
-		if !loggedIn {
-			s.User, s.Password = "", ""
-		}
-		client, err := Dial(s)
-		if err != nil {
-			return nil, err
-		}
-		context.AfterFunc(life, func() {
-			time.Sleep(closeAfter)
-			_ = client.Close()
-		})
-		t.clients[loggedIn] = client
-	}
-	return t.clients[loggedIn], nil
-}
+// anyReply has only the header that begins each of etcd's replies, and keeps the fields that it does not know.
+type anyReply = pb.CompactionResponse
 
 // Unary passes a single call on. A read that the cutover interrupts gets ErrOpened, and so is answered after all.
 func (r *Relay) Unary(ctx context.Context, method string, req any, changes bool) (any, error) {
 	makeLinearizable(req)
-	reply := new(emptypb.Empty) // which keeps the fields that it does not know, and so any message
-	err := r.pass(ctx, single, func() {}, func(ctx context.Context, conn *grpc.ClientConn) error {
+	reply := new(anyReply)
+	err := r.pass(ctx, single, func() {}, func(ctx context.Context, _ *target, conn *grpc.ClientConn) error {
 		for {
 			// etcd's client ends its watches for good if a login fails as it resumes them.
 			err := conn.Invoke(ctx, method, req, reply, unbounded...)
-			if method != pb.Auth_Authenticate_FullMethodName || status.Code(err) != codes.Unavailable || !pace.Sleep(ctx, loginAgainAfter) {
+			if method != pb.Auth_Authenticate_FullMethodName || status.Code(err) != codes.Unavailable || !pace.Sleep(ctx, againAfter) {
 				return err
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
@@ -40,10 +41,25 @@ func TestAnElectionInTheOldClusterEndsNoWatch(t *testing.T) {
 	defer old.Stop()
 	r, ctx := NewRelay(), peer.NewContext(t.Context(), new(peer.Peer))
 	defer r.Open()
-	r.Point(adoption.Source{Endpoints: []string{"http://" + l.Addr().String()}}, true)
+	r.Point(adoption.Source{Endpoints: []string{"http://" + l.Addr().String()}}, 0, true)
 
 	_, err = r.Unary(ctx, pb.Auth_Authenticate_FullMethodName, new(pb.AuthenticateRequest), false)
 	require.NoError(t, err)
-	err = r.pass(ctx, stream, func() {}, func(context.Context, *grpc.ClientConn) error { return rpctypes.ErrLeaderChanged }) // as the relay's own login fails
+	err = r.pass(ctx, stream, func() {}, func(context.Context, *target, *grpc.ClientConn) error { return rpctypes.ErrLeaderChanged }) // as the relay's own login fails
 	require.Equal(t, codes.Unavailable, status.Code(err))
+}
+
+func TestTheWishForALeaderIsPassedOn(t *testing.T) {
+	r := NewRelay()
+	defer r.Open()
+	r.Point(adoption.Source{Endpoints: []string{"http://" + serve(t, grpc.NewServer())}}, 0, true)
+	ctx := metadata.NewIncomingContext(peer.NewContext(t.Context(), new(peer.Peer)), metadata.Pairs(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader))
+	var sent metadata.MD
+	require.Eventually(t, func() bool {
+		return r.pass(ctx, stream, func() {}, func(ctx context.Context, _ *target, _ *grpc.ClientConn) error {
+			sent, _ = metadata.FromOutgoingContext(ctx)
+			return nil
+		}) == nil
+	}, adoption.Patience, againAfter)
+	require.Equal(t, []string{rpctypes.MetadataHasLeader}, sent.Get(rpctypes.MetadataRequireLeaderKey))
 }

@@ -1,6 +1,7 @@
 package oldetcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -8,11 +9,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	"requorum/internal/core/fleet"
 )
 
-// Stream passes a stream on, until either end closes it or the cluster opens. A stream of watches then first calls part,
-// which may ask the old member for their progress. That needs no quorum.
-func (r *Relay) Stream(client grpc.ServerStream, method string, part func(askProgress func())) error {
+// Stream passes a stream on, until either end closes it, the cluster opens or leaving ends. A stream of watches then
+// first calls part, which may ask the old member for their progress. That needs no quorum.
+func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method string, part func(askProgress func())) error {
 	requests := make(chan any)
 	lastWords := func() {
 		if part == nil || !r.trueProgress.Load() {
@@ -25,22 +28,35 @@ func (r *Relay) Stream(client grpc.ServerStream, method string, part func(askPro
 			}
 		})
 	}
-	return r.pass(client.Context(), stream, lastWords, func(ctx context.Context, conn *grpc.ClientConn) error {
+	ctx, end := context.WithCancel(client.Context())
+	defer end()
+	defer context.AfterFunc(leaving, func() {
+		lastWords()
+		end()
+	})()
+	return r.pass(ctx, stream, lastWords, func(ctx context.Context, to *target, conn *grpc.ClientConn) error {
 		old, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, unbounded...)
 		if err != nil {
 			return err
 		}
 		go sendRequests(ctx, old, requests)
-		go readRequests(ctx, client, method, requests)
+		watches := freshWatches{after: map[int64]fleet.Revision{}}
+		go readRequests(ctx, client, method, requests, func(create *pb.WatchCreateRequest) { watches.ask(ctx, to, create) })
 		for {
-			var reply any = new(emptypb.Empty)
-			if method == pb.Watch_Watch_FullMethodName {
+			var reply any = new(anyReply)
+			switch method {
+			case pb.KV_RangeStream_FullMethodName:
+				reply = new(pb.RangeStreamResponse)
+			case pb.Watch_Watch_FullMethodName:
 				reply = new(pb.WatchResponse)
 			}
 			if err := old.RecvMsg(reply); errors.Is(err, io.EOF) {
 				return nil
-			} else if err != nil {
+			} else if err := cmp.Or(err, checkSender(reply, to.id)); err != nil {
 				return err
+			}
+			if news, watching := reply.(*pb.WatchResponse); watching && !watches.amend(news) {
+				continue
 			}
 			if err := client.SendMsg(reply); err != nil {
 				return err
@@ -50,7 +66,7 @@ func (r *Relay) Stream(client grpc.ServerStream, method string, part func(askPro
 }
 
 // readRequests ends them with nil.
-func readRequests(ctx context.Context, client grpc.ServerStream, method string, requests chan<- any) {
+func readRequests(ctx context.Context, client grpc.ServerStream, method string, requests chan<- any, beforeWatch func(*pb.WatchCreateRequest)) {
 	for more := true; more; {
 		var req any = new(emptypb.Empty)
 		switch method {
@@ -63,6 +79,9 @@ func readRequests(ctx context.Context, client grpc.ServerStream, method string, 
 			req, more = nil, false
 		}
 		makeLinearizable(req)
+		if watch, _ := req.(*pb.WatchRequest); watch.GetCreateRequest() != nil {
+			beforeWatch(watch.GetCreateRequest())
+		}
 		select {
 		case requests <- req:
 		case <-ctx.Done():

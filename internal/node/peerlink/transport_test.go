@@ -53,7 +53,7 @@ func start(t *testing.T, cluster, id types.ID, linked bool) *member {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// As a real member does, it keeps a peer waiting that it is just learning of. That would get a stream for good.
 		from, _ := ends(r)
-		for deadline := time.Now().Add(5 * time.Second); linked && from != 0 && !m.links.Knows(from) && !m.IsIDRemoved(uint64(from)) && r.Context().Err() == nil && time.Now().Before(deadline); {
+		for deadline := time.Now().Add(time.Second); linked && from != 0 && !m.links.Knows(from) && !m.IsIDRemoved(uint64(from)) && r.Context().Err() == nil && time.Now().Before(deadline); {
 			time.Sleep(time.Millisecond)
 		}
 		if !linked || !strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) || !m.links.Accept(w, r, cluster, id) {

@@ -26,6 +26,8 @@ type Backend struct {
 	// applying returns the entry that is being applied.
 	applying func() uint64
 	files    openFiles
+	// cramped, if set, is as in Guard.
+	cramped func(bytes int64) bool
 	// inUse, if set, returns the backend that its server has by now.
 	inUse func() *Backend
 	// closing guards closed, which is set once bbolt's database is to be closed for good.
@@ -182,11 +184,36 @@ type batchTx struct {
 	writer writeTx
 	// published is the end of the key rows as of the last Unlock.
 	published keyRow
-	// sweeping is the revision of the compaction that holds the lock, or 0.
-	sweeping fleet.Revision
+	sweeping  sweeping
+	// lot is what that compaction has read and deleted under this lock.
+	lot lot
+	// first is the change that waits for the applier's next lock. Only the applier uses it.
+	first func(backend.UnsafeReadWriter)
+}
+
+// WithEntry makes a change part of the entry that is about to be applied, under the first lock that etcd takes for it.
+// Under a lock of its own it would be marked, and might be committed, as the state of the entry before.
+func (b *Backend) WithEntry(change func(backend.UnsafeReadWriter)) { b.batch.first = change }
+
+// EndEntry makes that change if etcd took no lock, as for a request that it denies.
+func (b *Backend) EndEntry() {
+	if b.batch.first != nil {
+		b.batch.LockInsideApply()
+		b.batch.Unlock()
+		b.ForceCommit()
+	}
+}
+
+func (t *batchTx) LockInsideApply() {
+	t.BatchTx.LockInsideApply()
+	if change := t.first; change != nil {
+		t.first = nil
+		change(t)
+	}
 }
 
 func (t *batchTx) Unlock() {
+	t.sweep()
 	b := t.writer.b
 	b.mu.Lock()
 	b.mark(fleet.Index(b.applying()))
@@ -201,17 +228,19 @@ func (t *batchTx) Unlock() {
 }
 
 func (t *batchTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
-	if isKeys(bucket) && len(end) == 8 { // only a compaction's bound stops after the revision
-		t.sweeping = place(end).revision - 1
+	t.sweeping.note(bucket, end)
+	keys, values = t.writer.UnsafeRange(bucket, key, end, limit)
+	if t.sweeping != 0 && isKeys(bucket) {
+		t.lot = lot{keys: keys, values: values}
 	}
-	return t.writer.UnsafeRange(bucket, key, end, limit)
+	return keys, values
 }
 
-// UnsafeDelete leaves a compaction the rows of its own revision. Where one transaction deleted a key and then
-// put it, etcd would keep the deletion and drop the current value. The next compaction judges them rightly.
 func (t *batchTx) UnsafeDelete(bucket backend.Bucket, key []byte) {
-	if !isKeys(bucket) || place(key).revision != t.sweeping {
+	if t.sweeping == 0 || !isKeys(bucket) {
 		t.writer.UnsafeDelete(bucket, key)
+	} else if !t.sweeping.spares(bucket, key) {
+		t.lot.doom(key)
 	}
 }
 
@@ -219,7 +248,11 @@ func (t *batchTx) UnsafeForEach(bucket backend.Bucket, visit func(key, value []b
 	return t.writer.UnsafeForEach(bucket, visit)
 }
 
-func (t *batchTx) UnsafePut(b backend.Bucket, key, value []byte) { t.writer.UnsafePut(b, key, value) }
+func (t *batchTx) UnsafePut(b backend.Bucket, key, value []byte) {
+	t.sweep() // before a compaction notes its end
+	t.writer.UnsafePut(b, key, value)
+}
+
 func (t *batchTx) UnsafeSeqPut(b backend.Bucket, key, value []byte) {
 	t.writer.UnsafeSeqPut(b, key, value)
 }
@@ -274,6 +307,11 @@ func (w writeTx) UnsafeDelete(bucket backend.Bucket, key []byte) {
 		w.b.delete(bucket.String(), key)
 	}
 	w.b.mu.Unlock()
+	// Leases are read only through the batch. With etcd's two syncs for each that ends, a crowd of them would hold up every call.
+	if bucket.ID() == schema.Lease.ID() {
+		etcdhooks.WithoutCommit(w.b.Backend, func() { w.raw.UnsafeDelete(bucket, key) })
+		return
+	}
 	w.raw.UnsafeDelete(bucket, key)
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"requorum/internal/node/boltfile"
 )
 
 // Export is a Snapshot for use outside the cluster, in which no lease has a checkpoint. Stock etcd would
@@ -15,6 +17,9 @@ import (
 func (b *Backend) Export() backend.Snapshot { return export{b.snapshot()} }
 
 type export struct{ snapshot }
+
+// FileOf reads the commit of a snapshot from Export.
+func FileOf(s backend.Snapshot) *boltfile.File { return s.(export).file() }
 
 // WriteTo changes rows on their way out, and keeps the length of each.
 func (e export) WriteTo(w io.Writer) (int64, error) {

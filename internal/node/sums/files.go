@@ -47,6 +47,12 @@ func (o *openFiles) share(bolts *os.File) (_ *os.File, done func(), _ error) {
 	}, nil
 }
 
+func (o *openFiles) any() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.of) > 0
+}
+
 // KeepsOldFile reports whether a snapshot still takes up the room of a file that a defragmentation has replaced.
 func (b *Backend) KeepsOldFile() bool {
 	b.files.mu.Lock()

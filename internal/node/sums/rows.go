@@ -32,7 +32,7 @@ func (t *Table) Heading() rows.Heading {
 // noteAccounts is called between entries, so that a heading never has half of a change of users or roles.
 func (t *Table) noteAccounts() {
 	sum := func(b backend.Bucket) uint64 { return t.digest.Buckets[b.String()].Sum }
-	t.accounts, t.accountsVersion = mix(sum(schema.AuthUsers))+sum(schema.AuthRoles), sum(schema.Auth)
+	t.accounts, t.accountsVersion = mix(sum(schema.AuthUsers))+t.rights.sum, sum(schema.Auth)+rightsFormat
 }
 
 func (r keyRow) place() rows.Place { return rows.Place{Revision: r.revision, Part: r.part} }

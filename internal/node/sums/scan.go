@@ -18,6 +18,8 @@ type scan struct {
 	table   *Table
 	// stored is nil if the file has no digest of its present state.
 	stored *digest
+	// show, if set, is given each row of the key bucket.
+	show func(key, value []byte)
 }
 
 // demand is what a scan asks of a file's digest.
@@ -32,7 +34,7 @@ const (
 	ignored
 )
 
-// beginScan reads every bucket but the keys.
+// beginScan reads every bucket but the keys. Its order is part of a copy's format.
 func beginScan(f *boltfile.File, want demand) (*scan, error) {
 	buckets, err := f.Buckets()
 	if err != nil {
@@ -126,6 +128,9 @@ func (s *scan) keys(ctx context.Context, keep func(keyRow)) error {
 		if keep != nil {
 			keep(last)
 			s.table.noteSize(value)
+		}
+		if s.show != nil {
+			s.show(key, value)
 		}
 		return err
 	})

@@ -25,6 +25,8 @@ type Guard struct {
 	Fail func(error)
 	// Admit, if set, may refuse a sound snapshot from the leader.
 	Admit func(*Table) error
+	// Cramped, if set, reports whether the disk can't spare so many bytes.
+	Cramped func(bytes int64) bool
 
 	path    string
 	server  *etcdserver.EtcdServer
@@ -33,6 +35,7 @@ type Guard struct {
 	// receiving is held while a snapshot's file is checked. Raft may be sent the same one twice.
 	receiving sync.Mutex
 	received  atomic.Pointer[proof]
+	unpacked  atomic.Pointer[proof]
 }
 
 // Backend returns the one in use.
@@ -102,7 +105,7 @@ func (g *Guard) wrap(raw backend.Backend, p *proof) *Backend {
 	}
 	b := Wrap(raw, p.table, g.Fail)
 	b.applying = etcdhooks.ConsistentIndex(g.server).ConsistentIndex
-	b.inUse = g.Backend
+	b.inUse, b.cramped = g.Backend, g.Cramped
 	g.current.Store(b)
 	return b
 }
@@ -127,7 +130,7 @@ func (g *Guard) receive(at fleet.Index) error {
 	g.receiving.Lock()
 	defer g.receiving.Unlock()
 	path := filepath.Join(filepath.Dir(g.path), fmt.Sprintf("%016x.snap.db", uint64(at)))
-	p, err := prove(path, demandOf(path))
+	p, err := g.proofOf(path)
 	switch t := p.table; {
 	case err != nil:
 	case t.digest.Applied < at:

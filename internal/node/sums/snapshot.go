@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -15,6 +16,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/boltfile"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/threads"
 )
 
 // snapshot is one commit, kept from being overwritten until it is closed. It outlives a defragmentation,
@@ -68,16 +70,25 @@ func (f *firstBytes) Write(p []byte) (int, error) {
 	return n, nil
 }
 
-func (s snapshot) Size() int64  { return int64(s.state.Pages) * s.state.PageSize }
+func (s snapshot) Size() int64  { return s.state.Bytes() }
 func (s snapshot) Close() error { return s.end() }
 
 // Scrub checks every row, while reads and writes go on. It fails only if ctx ends.
-func (b *Backend) Scrub(ctx context.Context) error {
+func (b *Backend) Scrub(ctx context.Context) error { return b.ScrubAtPace(ctx, func(int) {}) }
+
+// ScrubAtPace is Scrub, and tells pass of the bytes that it reads.
+func (b *Backend) ScrubAtPace(ctx context.Context, pass func(bytes int)) error {
 	s := b.snapshot()
-	return errors.Join(s.prove(ctx, s.file()), s.Close())
+	f := s.file()
+	f.OnPage = func(_ uint64, page []byte) { pass(len(page)) }
+	return errors.Join(s.prove(ctx, f), s.Close())
 }
 
-func (s snapshot) file() *boltfile.File { return boltfile.At(s.pages, s.state) }
+func (s snapshot) file() *boltfile.File {
+	f := boltfile.At(s.pages, s.state)
+	f.ReadAhead = true
+	return f
+}
 
 func (s snapshot) prove(ctx context.Context, f *boltfile.File) error {
 	found, err := beginScan(f, required)
@@ -98,11 +109,18 @@ func (s snapshot) prove(ctx context.Context, f *boltfile.File) error {
 func (s snapshot) WriteTo(w io.Writer) (int64, error) { return s.writeProved(w, s.prove) }
 
 func (s snapshot) writeProved(w io.Writer, prove func(context.Context, *boltfile.File) error) (int64, error) {
+	defer threads.Toil(2)()
 	f := s.file()
 	proved := make([]uint32, f.Pages) // zero for a free page
-	f.OnPage = func(id uint64, page []byte) { proved[id] = crc32.Checksum(page, castagnoli) }
 	out := &holder{w: w, pageSize: f.PageSize, free: s.Size() - f.PageSize, sums: make([]uint32, f.Pages)}
 	group, ctx := errgroup.WithContext(context.Background())
+	f.OnPage = func(id uint64, page []byte) {
+		proved[id] = crc32.Checksum(page, castagnoli)
+		out.behind.Add(f.PageSize)
+		for out.behind.Load() > proofLead && ctx.Err() == nil {
+			time.Sleep(proofRest)
+		}
+	}
 	proofEnded := make(chan struct{})
 	group.Go(func() error { defer close(proofEnded); return prove(ctx, f) })
 	group.Go(func() error {
@@ -126,6 +144,9 @@ func (s snapshot) writeProved(w io.Writer, prove func(context.Context, *boltfile
 	return out.free + int64(n), err
 }
 
+// The proof keeps within proofLead of what is sent. Left alone it would take all of the disk's speed, and its pages would be read twice.
+const proofLead, proofRest = 16 << 20, 10 * time.Millisecond
+
 // dripEvery is well within the 5 s after which a peer drops a silent connection. A page lasts for over an hour.
 const dripEvery = time.Second
 
@@ -135,9 +156,12 @@ type holder struct {
 	pageSize, free, taken int64
 	sums                  []uint32
 	held                  []byte
+	// behind is how many more bytes have been proved than taken.
+	behind atomic.Int64
 }
 
 func (h *holder) Write(p []byte) (int, error) {
+	h.behind.Add(-int64(len(p)))
 	pass := min(max(h.free-h.taken, 0), int64(len(p)))
 	for rest := p; len(rest) > 0; {
 		id, n := h.taken/h.pageSize, min(h.pageSize-h.taken%h.pageSize, int64(len(rest)))

@@ -18,6 +18,8 @@ var keyName, metaName, leaseName = schema.Key.String(), schema.Meta.String(), sc
 
 // Table has the checksum of each row that a database should hold. It does no I/O.
 type Table struct {
+	survivors survivors
+
 	mu     sync.RWMutex
 	digest digest
 	keys   keyRows
@@ -36,6 +38,7 @@ type Table struct {
 	// leases sums the leases' IDs. Their rows may differ between copies that stock etcd wrote: one entry can
 	// save the time left on many, and if it crashes part of the way through it does not do the rest.
 	leases uint64
+	rights rights
 	// term is that of the consistent index. The accounts are as in rows.Heading.
 	term                      fleet.Term
 	accounts, accountsVersion uint64
@@ -94,6 +97,9 @@ func (t *Table) load(bucket string, key, value []byte) {
 	if bucket == leaseName {
 		t.leases += checksumOf(key, nil).spread()
 	}
+	if bucket == roleName {
+		t.rights.put(key, value)
+	}
 	if bucket != metaName || len(value) < 8 {
 		return
 	}
@@ -118,6 +124,9 @@ func (t *Table) delete(bucket string, key []byte) {
 		was = append(was, c)
 		if bucket == leaseName {
 			t.leases -= checksumOf(key, nil).spread()
+		}
+		if bucket == roleName {
+			t.rights.delete(key)
 		}
 	}
 	t.earlier[name] = was

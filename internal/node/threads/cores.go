@@ -36,6 +36,8 @@ var fitted struct {
 	sync.Mutex
 	most    int
 	hurried time.Time
+	// toiling counts the cores that Toil has set aside.
+	toiling int
 }
 
 // Fit runs until ctx ends.
@@ -43,12 +45,13 @@ func (c Cores) Fit(ctx context.Context) {
 	fitted.Lock()
 	fitted.most = min(c.Most, runtime.NumCPU())
 	fitted.Unlock()
+	bursts.cores.Store(&c)
 	Sharpen()
 	var busy time.Time
 	for at, total := time.Now(), used(); beat.Next(ctx, fitEvery); {
 		since, before := at, total
 		at, total = time.Now(), used()
-		c.fit((total - before).Seconds() / max(at.Sub(since), fitEvery).Seconds())
+		c.fit(c.load(total-before, time.Duration(blocked.Swap(0)), max(at.Sub(since), fitEvery)))
 		Sharpen()
 		if runtime.GOMAXPROCS(0) > 1 {
 			busy = at
@@ -68,14 +71,21 @@ func giveBack() {
 	}
 }
 
+// load counts the waits for a disk only as far as there is work to do beside them, or else as enough for a second core.
+// A slow disk would otherwise give every member on it five, whose threads only look for work.
+func (c Cores) load(computed, waited, in time.Duration) float64 {
+	cpu := computed.Seconds() / in.Seconds()
+	return cpu + min(waited.Seconds()/in.Seconds(), max(cpu, c.Busy))
+}
+
 func (c Cores) fit(load float64) {
 	fitted.Lock()
 	defer fitted.Unlock()
 	switch cores := runtime.GOMAXPROCS(0); {
 	case load > c.Busy*float64(cores):
-		runtime.GOMAXPROCS(min(max(2*cores, int(load/c.Busy)), fitted.most))
+		runtime.GOMAXPROCS(max(min(max(2*cores, int(load/c.Busy)), fitted.most), fewestCores()))
 	case load < c.Busy/3*float64(cores) && time.Since(fitted.hurried) > hurryFor:
-		runtime.GOMAXPROCS(max(cores/2, 1))
+		runtime.GOMAXPROCS(max(cores/2, fewestCores()))
 	}
 }
 
@@ -90,13 +100,38 @@ func Hurry() {
 	}
 }
 
-// blocked is the time spent in Block.
+// Toil sets cores aside for long work, until the result is called. Such work keeps its core for a whole time slice, and
+// through each page fault, which shows as no load. So every step of a write that shared that core would wait for it.
+func Toil(cores int) (done func()) {
+	fitted.Lock()
+	defer fitted.Unlock()
+	fitted.toiling += cores
+	if runtime.GOMAXPROCS(0) < fewestCores() {
+		runtime.GOMAXPROCS(fewestCores())
+		go Sharpen()
+	}
+	return func() {
+		fitted.Lock()
+		defer fitted.Unlock()
+		fitted.toiling -= cores
+	}
+}
+
+// fewestCores may be more than the machine has, since the kernel shares those more fairly. It needs the lock.
+func fewestCores() int {
+	if fitted.most == 0 {
+		return 1
+	}
+	return 1 + min(fitted.toiling, hurriedCores)
+}
+
+// blocked is the time spent in Block since the last fit.
 var blocked atomic.Int64
 
 func used() time.Duration {
 	var t unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // fails only for an unknown clock
-	return time.Duration(t.Nano() + blocked.Load())
+	return time.Duration(t.Nano())
 }
 
 // Block makes a sync, which keeps its core until the monitor wakes. So the goroutines that are ready

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,7 +21,12 @@ type Way string
 const (
 	In  Way = "copy-in"
 	Out Way = "copy-out"
+	// Within is the copy that a defragmentation makes.
+	Within Way = "defragment"
 )
+
+// urgently ends the name of an urgent turn's file.
+const urgently = ".urgent"
 
 // Turn is a copy's place at one machine. The zero value never gives way.
 type Turn struct {
@@ -31,7 +37,7 @@ type Turn struct {
 
 // Try takes a turn if it is free. Turns only order copies, so in a directory that can't be used every turn is.
 func Try(dir string, way Way, urgent bool) (t Turn, taken bool) {
-	path := filepath.Join(dir, string(way)+".urgent")
+	path := filepath.Join(dir, string(way+urgently))
 	if !urgent {
 		t.rival, path = path, filepath.Join(dir, string(way))
 	}
@@ -53,11 +59,15 @@ func lock(path string, how int) (_ *os.File, free bool) {
 }
 
 // GivesWay reports whether a routine copy should rest now.
-func (t Turn) GivesWay() bool {
-	if t.rival == "" {
-		return false
-	}
-	file, free := lock(t.rival, unix.LOCK_SH)
+func (t Turn) GivesWay() bool { return t.rival != "" && isTaken(t.rival) }
+
+// AnyTaken reports whether the machine is sending or receiving a copy.
+func AnyTaken(dir string) bool {
+	return slices.ContainsFunc([]Way{In, Out, In + urgently, Out + urgently}, func(name Way) bool { return isTaken(filepath.Join(dir, string(name))) })
+}
+
+func isTaken(path string) bool {
+	file, free := lock(path, unix.LOCK_SH)
 	Turn{held: file}.End()
 	return !free
 }

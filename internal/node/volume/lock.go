@@ -1,14 +1,12 @@
 package volume
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -23,8 +21,6 @@ type Lock struct {
 	file *os.File
 	// updating orders the changes that a member makes.
 	updating sync.Mutex
-	// named is set while the manifest's name is known to be durable.
-	named atomic.Bool
 }
 
 // TryLock takes a volume's lock. It is refused as Empty if there is no such directory, and as Busy
@@ -98,14 +94,13 @@ func (l *Lock) Write(m Manifest) error {
 	if err := l.Attached(); err != nil {
 		return err
 	}
-	spare, path, text := filepath.Join(l.dir, spareName), ManifestPath(l.dir), padded(m.Encode())
+	spare, path, text := filepath.Join(l.dir, spareName), ManifestPath(l.dir), m.Encode()
 	if len(text) > maxManifestBytes {
 		return fleet.Refuse(fleet.Invalid, "a manifest is limited to %d bytes, and %d mirrors would take %d", maxManifestBytes, len(m.Mirrors.Waits), len(text))
 	}
 	if err := overwrite(spare, text); err != nil {
 		return err
 	}
-	l.named.Store(false)
 	err := unix.Renameat2(unix.AT_FDCWD, spare, unix.AT_FDCWD, path, unix.RENAME_EXCHANGE)
 	if errors.Is(err, unix.ENOENT) { // the first manifest: the next write leaves a spare
 		err = os.Rename(spare, path)
@@ -114,38 +109,6 @@ func (l *Lock) Write(m Manifest) error {
 		return fmt.Errorf("replace %s: %w", path, err)
 	}
 	return l.syncName()
-}
-
-// padded fills a sector, if the text is no longer. Every release reads past the spaces.
-func padded(text []byte) []byte {
-	return append(text, bytes.Repeat([]byte{' '}, max(sectorBytes-len(text), 0))...)
-}
-
-// replace is Write with one sync in place of two, if the old manifest and the new each fill a sector.
-func (l *Lock) replace(m Manifest) error {
-	path, text := ManifestPath(l.dir), padded(m.Encode())
-	if was, err := os.Stat(path); err != nil || was.Size() != sectorBytes || len(text) != sectorBytes || !l.named.Load() {
-		return l.Write(m)
-	}
-	if err := l.Attached(); err != nil {
-		return err
-	}
-	if err := writeSector(path, text); err != nil {
-		return err
-	}
-	return l.Attached()
-}
-
-// writeSector changes nothing but the file's data, so its sync waits for no other file's.
-func writeSector(path string, text []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	if _, err = f.Write(text); err == nil {
-		err = unix.Fdatasync(int(f.Fd()))
-	}
-	return errors.Join(err, f.Close())
 }
 
 // Update changes the manifest, unless change refuses, and returns it once it is durable. It is safe
@@ -164,21 +127,21 @@ func (l *Lock) Update(change func(Manifest) (Manifest, *fleet.Refusal)) (Manifes
 	case m.Equal(was):
 		return m, l.Sync() // the last write may have failed just short of that
 	}
-	return m, l.replace(m)
+	return m, l.Write(m)
 }
 
 // Sync makes the current manifest durable, in case its writer died just short of doing so.
-// One that may have been replaced in its sector is written again, since the page cache keeps what a failed sync never wrote.
 func (l *Lock) Sync() error {
 	if err := l.Attached(); err != nil {
 		return err
 	}
-	text, err := os.ReadFile(ManifestPath(l.dir))
-	if len(text) == sectorBytes && err == nil {
-		err = writeSector(ManifestPath(l.dir), text)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	// A member of release ddde32ba writes in place, and the page cache keeps what a failed sync never wrote.
+	if file, err := os.Stat(ManifestPath(l.dir)); err == nil && file.Size() == paddedBytes {
+		m, refusal := Read(l.dir)
+		if refusal != nil {
+			return refusal
+		}
+		return l.Write(m)
 	}
 	return l.syncName()
 }
@@ -187,7 +150,6 @@ func (l *Lock) syncName() error {
 	if err := l.file.Sync(); err != nil {
 		return err
 	}
-	l.named.Store(true)
 	return l.Attached()
 }
 

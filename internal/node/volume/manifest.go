@@ -17,8 +17,8 @@ import (
 
 const (
 	maxManifestBytes = 4 << 10
-	// sectorBytes is what a disk writes whole or not at all. etcd's log relies on that too.
-	sectorBytes = 512
+	// paddedBytes is the size of a manifest that release ddde32ba may have overwritten in place.
+	paddedBytes = 512
 	// rereads is more than the writes that a member makes in a row: notes, a freeze and a carry.
 	rereads = 4
 

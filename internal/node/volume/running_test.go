@@ -2,7 +2,6 @@ package volume_test
 
 import (
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,25 +44,19 @@ func TestOnlyARewriteThatTookEffectDropsTheNotes(t *testing.T) {
 	require.Zero(t, m.Settle(to.Member).Mirrors)
 }
 
-func TestAManifestIsReplacedInItsSectorOnlyIfBothFitOne(t *testing.T) {
+// A power cut can tear whatever is being written, so that must never be the manifest in force.
+func TestAManifestIsNeverOverwrittenInPlace(t *testing.T) {
 	dir, lock := written(t, sample)
-	path := volume.ManifestPath(dir)
-	require.NoError(t, os.WriteFile(path, sample.Encode(), 0o600), "as earlier releases did, with no padding")
-	long := fleet.MirrorID(strings.Repeat("m", 400))
-	for i, step := range []struct {
-		notes   fleet.MirrorNotes
-		inPlace bool
-	}{{waitsFor("a"), false}, {waitsFor("b"), true}, {fleet.MirrorNotes{Released: []fleet.MirrorID{"a", "b"}}, true}, {waitsFor(long), false}} {
-		before, err := os.Stat(path)
+	for _, notes := range []fleet.MirrorNotes{waitsFor("a"), waitsFor("b"), {Released: []fleet.MirrorID{"a", "b"}}} {
+		before, err := os.Stat(volume.ManifestPath(dir))
 		require.NoError(t, err)
-		want, err := lock.Update(func(m volume.Manifest) (volume.Manifest, *fleet.Refusal) { return m.Note(id, step.notes) })
+		want, err := lock.Update(func(m volume.Manifest) (volume.Manifest, *fleet.Refusal) { return m.Note(id, notes) })
 		require.NoError(t, err)
-		after, err := os.Stat(path)
+		after, err := os.Stat(volume.ManifestPath(dir))
 		require.NoError(t, err)
-		require.Equal(t, step.inPlace, os.SameFile(before, after), "step %d", i)
-		require.True(t, !step.inPlace || before.Size() == 512 && after.Size() == 512, "step %d", i)
+		require.False(t, os.SameFile(before, after))
 		found, fault := volume.Read(dir)
 		require.Nil(t, fault)
-		require.True(t, want.Equal(found), "step %d", i)
+		require.True(t, want.Equal(found))
 	}
 }

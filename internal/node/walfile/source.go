@@ -61,8 +61,11 @@ func (s Source) Entries(l fleet.Log, visit func(e Entry, raw []byte) error) erro
 		if e.Index <= l.Base.Index {
 			return nil
 		}
-		return visit(e, pbutil.MustMarshalMessage(&raftpb.Entry{
-			Term: new(uint64(e.Term)), Index: new(uint64(e.Index)), Type: e.Kind.Enum(), Data: e.Payload,
-		}))
+		return visit(e, e.Marshal())
 	})
+}
+
+// Marshal returns the entry as a log stores it.
+func (e Entry) Marshal() []byte {
+	return pbutil.MustMarshalMessage(&raftpb.Entry{Term: new(uint64(e.Term)), Index: new(uint64(e.Index)), Type: e.Kind.Enum(), Data: e.Payload})
 }

@@ -27,6 +27,8 @@ type Config struct {
 	Routes func(ctx context.Context, after uint64) (orchestrator.RoutesReply, error)
 	// Stranded, if set, is called at each tick while some clients have no member that speaks. It must not block.
 	Stranded func()
+	// Answered, if set, is called whenever a member sends a client something.
+	Answered func()
 	// Zone is where it runs, if that is known. Members there are preferred.
 	Zone fleet.Zone
 	// Shared, if set, is an address for the clients of every cluster. Each names its own in its TLS hello.
@@ -34,7 +36,7 @@ type Config struct {
 	// Handover, if set, keeps the ports open from one gateway to the next.
 	Handover *Handover
 	// Passive closes no connection and prefers no member, as a Kubernetes Service does not. It gains nothing: clients of a dead
-	// member then wait for their own keep-alives. It is only for measuring that (journal/the-gateway.md).
+	// member then wait for their own keep-alives. It is only for measuring that (journal/decisions/the-gateway.md).
 	Passive bool
 }
 
@@ -137,6 +139,8 @@ type client struct {
 	read []byte
 	// arrived is called once it has reached one.
 	arrived func()
+	// answered is as in Config.
+	answered func()
 }
 
 func (g *gateway) serve(cluster fleet.ClusterName, c client) {
@@ -147,6 +151,7 @@ func (g *gateway) serve(cluster fleet.ClusterName, c client) {
 	defer release()
 	if p := g.enter(cluster); p != nil {
 		defer p.count(-1)
+		c.answered = g.Answered
 		p.serve(c)
 	}
 }

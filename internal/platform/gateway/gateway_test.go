@@ -116,9 +116,9 @@ func helloTo(t *testing.T, name string) []byte {
 
 func TestTheSharedPortLeadsToTheClusterThatWasDialled(t *testing.T) {
 	b, shared := newBed(t), newAddress()
-	b.start(Config{Shared: shared}, routeTo("shop", b.member("shop.1")), routeTo("billing", b.member("billing.1")))
+	b.start(Config{Shared: shared}, routeTo("shop", b.member("shop.1")), routeTo("billing", b.member("billing.1")), routeTo("requorum-red--shop", b.member("red.1")))
 	b.dial(shared) // one that says nothing holds up no other
-	for name, member := range map[string]string{"shop.etcd.svc": "shop.1", "Billing.etcd.svc.cluster.local": "billing.1", "shop": "shop.1", "other.etcd.svc": "", "192.0.2.1": ""} {
+	for name, member := range map[string]string{"shop.etcd.svc": "shop.1", "Billing.etcd.svc.cluster.local": "billing.1", "shop": "shop.1", "shop.red.svc": "red.1", "other.etcd.svc": "", "192.0.2.1": ""} {
 		conn, hello := b.dial(shared), helloTo(t, name)
 		for _, part := range [][]byte{hello[:3], hello[3:]} {
 			_, err := conn.Write(part)

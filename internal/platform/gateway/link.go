@@ -23,6 +23,7 @@ type link struct {
 	opened time.Time
 	// answered is when the member last sent anything, as the time since opened.
 	answered atomic.Int64
+	onAnswer func()
 }
 
 func (l *link) Read(p []byte) (int, error) {
@@ -31,6 +32,9 @@ func (l *link) Read(p []byte) (int, error) {
 		l.answered.Store(int64(time.Since(l.opened)))
 		if !l.to.answering.Load() {
 			l.to.answering.Store(true)
+		}
+		if l.onAnswer != nil {
+			l.onAnswer()
 		}
 	}
 	return n, err

@@ -14,7 +14,7 @@ import (
 // helloWait is how long a client of the shared port has to name its cluster.
 const helloWait = 5 * time.Second
 
-// serveByName serves a client of the shared port. Its cluster is the first label of the host that it dialled.
+// serveByName serves a client of the shared port.
 func (g *gateway) serveByName(conn net.Conn, arrived func()) {
 	// Until it has said whose it is, it counts toward the share of the host that it comes from.
 	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // it is TCP's
@@ -24,8 +24,20 @@ func (g *gateway) serveByName(conn net.Conn, arrived func()) {
 	}
 	name, hello := serverName(conn)
 	release()
-	label, _, _ := strings.Cut(strings.ToLower(name), ".")
-	g.serve(fleet.ClusterName(label), client{conn, hello, arrived})
+	g.serve(g.clusterAt(name), client{Conn: conn, read: hello, arrived: arrived})
+}
+
+// clusterAt returns the first label of a host's name, unless the second is a Kubernetes namespace that has a cluster of its own by that name.
+func (g *gateway) clusterAt(host string) fleet.ClusterName {
+	first, rest, _ := strings.Cut(strings.ToLower(host), ".")
+	second, _, _ := strings.Cut(rest, ".")
+	namespaced, ok := fleet.InNamespace(second, first)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if _, known := g.routes[namespaced]; known && ok {
+		return namespaced
+	}
+	return fleet.ClusterName(first)
 }
 
 // serverName returns the name in a connection's TLS hello, or none, and all that it has read.

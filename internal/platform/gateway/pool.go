@@ -259,20 +259,24 @@ func (p *pool) note(b *backend, from string) (forget func()) {
 func (p *pool) serve(c client) {
 	held, cancel := context.WithTimeout(p.life, holdFor)
 	defer cancel()
-	for held.Err() == nil {
+	for arrived := sync.OnceFunc(c.arrived); held.Err() == nil; {
 		if address, b, life, woken := p.pick(); woken != nil {
 			select {
 			case <-woken:
 			case <-held.Done():
 			}
 		} else if member, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(life, "tcp", address); err == nil {
-			defer p.note(b, member.LocalAddr().String())()
-			c.arrived()
+			forget, greeting := p.note(b, member.LocalAddr().String()), &greeting{Conn: c.Conn, said: c.read}
+			arrived()
 			if len(c.read) > 0 {
 				_, _ = member.Write(c.read) // the next write fails too
 			}
-			(&link{Conn: member, to: b, opened: time.Now()}).carry(life, c.Conn)
-			return
+			(&link{Conn: member, to: b, opened: time.Now(), onAnswer: c.answered}).carry(life, greeting)
+			forget()
+			c.read = greeting.unanswered()
+			if c.read == nil || life.Err() == nil {
+				return
+			}
 		} else if life.Err() == nil {
 			p.miss(b)
 		}

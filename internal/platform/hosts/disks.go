@@ -41,6 +41,9 @@ func validVolume(id fleet.VolumeID) bool {
 
 // Disks makes and deletes the volumes of one machine, as directories where its agent looks for them.
 type Disks struct {
+	// Lost is given to FollowMoves.
+	Lost func(context.Context)
+
 	machine Machine
 	dir     orchestrator.MachineDir
 
@@ -171,7 +174,7 @@ func (d *Disks) Serve(ctx context.Context, l net.Listener, creds *pki.Credential
 	record := recordOf(d.machine, public)
 	client := rpc.NewClient(creds, pki.Operator)
 	defer client.CloseIdleConnections()
-	announcers.Go(func() { FollowMoves(ctx, client, creds, operators) })
+	announcers.Go(func() { FollowMoves(ctx, client, creds, operators, d.Lost) })
 	for _, operator := range operators {
 		// The list has its own turn, since the operator may need the ledger to answer that.
 		for period, list := range map[time.Duration]bool{announceEvery: false, listEvery: true} {

@@ -108,12 +108,13 @@ func (d *Driver) Run(ctx context.Context, table orchestrator.Table) {
 	var loops sync.WaitGroup
 	for period, step := range map[time.Duration]func(context.Context) error{
 		syncEvery: d.sync, restoreEvery: d.restore, portsEvery: d.givePorts, saveEvery: func(context.Context) error { return d.save() },
+		announceEvery: d.shareLeaves,
 	} {
 		loops.Go(func() { repeat(ctx, period, "the record of machines and volumes is not up to date", step) })
 	}
 	peers := rpc.NewClient(d.Credentials, pki.Operator)
 	defer peers.CloseIdleConnections()
-	FollowMoves(ctx, peers, d.Credentials, d.Operators)
+	FollowMoves(ctx, peers, d.Credentials, d.Operators, nil)
 	loops.Wait()
 	if err := d.save(); err != nil {
 		slog.Warn("the record of machines and volumes was not saved", "error", err)

@@ -150,6 +150,24 @@ func (d *Driver) keepsNoMirror(ctx context.Context, req Removal) error {
 	return nil
 }
 
+// canBeSpared refuses the removal of a machine that the ledger would wait for. A removed one can never answer again.
+func (d *Driver) canBeSpared(ctx context.Context, req Removal) error {
+	table, err := d.ledger()
+	if err != nil || req.Destroyed {
+		return err
+	}
+	duty, err := table.Needs(ctx, req.Machine, func(id fleet.MachineID) bool {
+		d.seen.Lock()
+		defer d.seen.Unlock()
+		return id != req.Machine && !d.machine(id).value.Removed && d.quiet(id) <= silentAfter
+	})
+	if err != nil || duty == "" {
+		return err
+	}
+	return fleet.Refuse(fleet.Busy, "too few other machines answer for %s. Start %s if it is off, run `requorum drain %[2]s`, and try again once others have taken its place. "+
+		"If its disk will never run again, add --destroyed", duty, req.Machine)
+}
+
 func (d *Driver) removeMachine(ctx context.Context, req Removal) (none rpc.None, _ error) {
 	if err := d.sync(ctx); err != nil {
 		return none, err
@@ -176,9 +194,19 @@ func (d *Driver) removeMachine(ctx context.Context, req Removal) (none rpc.None,
 	if err := d.keepsNoMirror(ctx, req); err != nil {
 		return none, err
 	}
+	if err := d.canBeSpared(ctx, req); err != nil {
+		return none, err
+	}
 	slog.Warn("a machine is removed", "machine", req.Machine, "by", rpc.Caller(ctx), "destroyed", req.Destroyed)
 	m.value.ID, m.value.Removed = req.Machine, true
-	return none, d.put(ctx, machineRow+string(req.Machine), m.version, m.value)
+	table, err := d.ledger()
+	if err == nil {
+		err = d.put(ctx, machineRow+string(req.Machine), m.version, m.value)
+	}
+	if err == nil {
+		table.ListChange(ctx, "", "removed the machine "+string(req.Machine)+map[bool]string{true: ", as destroyed"}[req.Destroyed])
+	}
+	return none, err
 }
 
 // Removed lists the agents of the machines that were removed.

@@ -53,6 +53,8 @@ func (d *Driver) hear(ctx context.Context, a announcement) error {
 			err = fleet.Refuse(fleet.Invalid, "%.80q is not a volume's ID", volume)
 		case v.version == 0: // its maker died, or the ledger has lost it
 			err = d.put(ctx, volumeRow+string(volume), 0, volumeRecord{Machine: id, Port: port, Stage: inUse})
+		case v.value == (volumeRecord{Machine: id, Port: leftOut, Stage: deleted}): // its machine was on an old disk
+			err = d.put(ctx, volumeRow+string(volume), v.version, volumeRecord{Machine: id, Port: port, Stage: inUse})
 		case v.value.Machine != id, v.value.Stage == deleted: // a late or second Create
 			_, err = dropVolume.Call(ctx, d.disks, a.Record.Disks(), drop{Volume: volume, IfBlank: true})
 		case v.value.Stage == inUse && v.value.Port != port: // it was placed again, and its port had been taken
@@ -115,12 +117,15 @@ func (d *Driver) Census(ctx context.Context) (c orchestrator.Census, _ error) {
 	return c, nil
 }
 
+// leftOut is the port of a volume that counts as deleted only since its machine left it out. It is listed again if it returns.
+const leftOut = -1
+
 func rowOf(v scheduling.Volume) orchestrator.Row {
 	_, number, _ := net.SplitHostPort(v.Address.Client) // Machine.address made it
 	port, _ := strconv.Atoi(number)
 	record := volumeRecord{Machine: v.Machine, Port: port, Stage: inUse}
 	if v.Status == scheduling.Gone {
-		record.Stage = deleted
+		record.Stage, record.Port = deleted, leftOut
 	}
 	value, _ := json.Marshal(record) // it has only strings and numbers
 	return orchestrator.Row{Key: volumeRow + string(v.ID), Value: value}

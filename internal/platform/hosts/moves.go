@@ -28,15 +28,22 @@ func (d *Driver) mountMoves(mux *http.ServeMux) {
 }
 
 // FollowMoves asks the operators in turn whether any of them has a new host, until ctx ends.
-func FollowMoves(ctx context.Context, client *http.Client, creds *pki.Credentials, operators []string) {
+// While none of them answers it also calls lost, if that is set.
+func FollowMoves(ctx context.Context, client *http.Client, creds *pki.Credentials, operators []string, lost func(context.Context)) {
+	failures := 0
 	period := movesEvery
 	if creds.Identity.Role == pki.Operator {
 		period = operatorMovesEvery
 	}
 	for turn, tick := rand.N(len(operators)), time.Tick(period); ctx.Err() == nil; turn++ {
 		call, cancel := context.WithTimeout(ctx, silentAfter)
-		_ = api.LearnMoves(call, client, operators[turn%len(operators)], creds.Dir) // one that has moved fails until another has answered
-		cancel()
+		// One that has moved fails until another has answered.
+		if failures++; api.LearnMoves(call, client, operators[turn%len(operators)], creds.Dir) == nil {
+			failures = 0
+		}
+		if cancel(); failures >= len(operators) && lost != nil {
+			lost(ctx)
+		}
 		select {
 		case <-tick:
 		case <-ctx.Done():

@@ -7,16 +7,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
 )
 
@@ -87,29 +84,16 @@ type registry struct {
 	read    time.Time
 }
 
-type savedRows struct {
-	Format int                `json:"format"`
-	Rows   []orchestrator.Row `json:"rows"`
-}
-
-const savedFormat = 1
-
 func openRegistry(path string) (*registry, error) {
 	r := &registry{
 		path: path, rows: map[string]orchestrator.Row{}, machines: map[fleet.MachineID]versioned[machineRecord]{},
 		volumes: map[fleet.VolumeID]versioned[volumeRecord]{}, ports: map[fleet.ClusterName]int{}, changed: make(chan struct{}),
 	}
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return r, nil
-	} else if err != nil {
+	rows, err := readRows(path)
+	if err != nil {
 		return nil, err
 	}
-	var saved savedRows
-	if err := json.Unmarshal(text, &saved); err != nil || saved.Format != savedFormat {
-		return nil, fmt.Errorf("%s is damaged, or from a later release. It is only a copy of part of the ledger, so it can be removed", path)
-	}
-	return r, r.learn(saved.Rows...)
+	return r, r.learn(rows...)
 }
 
 // learn keeps the later of two versions of each row.
@@ -286,10 +270,7 @@ func (r *registry) save() error {
 	}
 	rows := slices.Collect(maps.Values(r.rows))
 	r.mu.RUnlock()
-	text, err := json.Marshal(savedRows{savedFormat, rows})
-	if err == nil {
-		err = durable.WriteFile(r.path, text, 0o600)
-	}
+	err := writeRows(r.path, rows)
 	if err == nil {
 		r.saved = changes
 	}

@@ -37,6 +37,11 @@ func (d *Driver) Endpoint(ctx context.Context, cluster fleet.ClusterName) (strin
 }
 
 func (d *Driver) endpointAt(cluster fleet.ClusterName, port int) string {
+	// On Kubernetes, a tenant's cluster has its Service in the tenant's namespace.
+	_, servicePort, isService := strings.Cut(d.Config.Endpoint, ".svc:")
+	if namespace, name, ok := cluster.Namespace(); ok && isService {
+		return fmt.Sprintf("%s.%s.svc:%s", name, namespace, servicePort)
+	}
 	return strings.NewReplacer("{cluster}", string(cluster), "{port}", strconv.Itoa(port)).Replace(d.Config.Endpoint)
 }
 

@@ -16,10 +16,14 @@ type Table interface {
 	// PutRow writes a row if it is still at row.Version, which is zero for a new one, and returns its
 	// new version. It refuses with fleet.Mismatch otherwise.
 	PutRow(ctx context.Context, row Row) (int64, error)
+	// ListChange lists what the caller has done among the events of a cluster, or with no name those of the fleet.
+	ListChange(ctx context.Context, cluster fleet.ClusterName, what string)
 	// Clusters reads linearizably which names have a record.
 	Clusters(ctx context.Context) (map[fleet.ClusterName]bool, error)
 	// Mirrored reads linearizably the clusters that have a mirror on each machine, but for released ones.
 	Mirrored(ctx context.Context) (map[fleet.MachineID][]fleet.ClusterName, error)
+	// Needs reads linearizably what a machine does for the operators that those which stay could not take on without it. That is empty if nothing.
+	Needs(ctx context.Context, machine fleet.MachineID, stays func(fleet.MachineID) bool) (duty string, _ error)
 }
 
 // Row is a key of a Table, with its value.
@@ -58,4 +62,13 @@ func TakeCensus(ctx context.Context, s Scheduler) (c Census, err error) {
 		c.Machines, err = s.Machines(ctx)
 	}
 	return c, err
+}
+
+// EveryMachine is the machines of a census, for a caller that needs no volumes.
+func EveryMachine(ctx context.Context, s Scheduler) ([]scheduling.Machine, error) {
+	if unrecorded, ok := s.(Unrecorded); ok {
+		c, err := unrecorded.Census(ctx)
+		return c.Machines, err
+	}
+	return s.Machines(ctx)
 }

@@ -86,6 +86,9 @@ func (c *Client) Identity() pki.Identity { return c.creds.Identity }
 // Fleet is the fleet that the credentials are for.
 func (c *Client) Fleet() fleet.ID { return c.creds.Fleet }
 
+// AuthorityFile has the certificate of that fleet's authority.
+func (c *Client) AuthorityFile() string { return c.creds.Dir.CA() }
+
 // Close drops the client's connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

@@ -26,6 +26,16 @@ func (c *Client) Locate(ctx context.Context) {
 // Moves returns the operators' moves, as of the client's last call.
 func (c *Client) Moves() rpc.Moves { return rpc.MovesOf(c.creds.Dir) }
 
+// Learn keeps moves that no operator could tell it of, for each of the person's roles.
+func (c *Client) Learn(moves rpc.Moves) error {
+	for _, role := range []pki.Role{pki.Admin, pki.Provisioner, pki.Viewer} {
+		if err := moves.Teach(c.dir.person(role)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
 // CheckAuthority refuses a directory that does not hold the authority of the client's fleet.
 func (c *Client) CheckAuthority(dir pki.Dir) error {
 	given, err := os.ReadFile(dir.Cert())

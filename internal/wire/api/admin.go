@@ -48,6 +48,8 @@ var (
 	Keep = rpc.New[message.KeepRequest, fleet.Override]("admin/keep", pki.Admin).Ordered()
 	// Delete marks a cluster for deletion, with all its data.
 	Delete = rpc.New[DeleteRequest, rpc.None]("admin/delete", pki.Admin, pki.Provisioner).Ordered()
+	// DeleteBackedUp is Delete after a last backup. Nothing is destroyed until the store has the writes since, too.
+	DeleteBackedUp = rpc.New[DeleteRequest, rpc.None]("admin/delete-backed-up", pki.Admin, pki.Provisioner).Ordered()
 	// Drain empties machines and keeps them empty, or ends that.
 	Drain = rpc.New[DrainRequest, Drained]("admin/drain", pki.Admin).Ordered()
 )
@@ -142,6 +144,8 @@ type DeleteRequest struct {
 	UID     fleet.ClusterUID  `json:"uid"`
 	// ConfirmedStopped is a person's word that the members which can't be sealed are off.
 	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
+	// NoLastWrites lets a deletion that waits to store its last writes go on without them.
+	NoLastWrites bool `json:"noLastWrites,omitzero"`
 }
 
 // DrainRequest starts draining machines, or stops if Undo is set.

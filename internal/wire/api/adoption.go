@@ -10,10 +10,11 @@ import (
 )
 
 var (
-	// StartAdoption, CutOver and AbortAdoption return once the order is on record.
-	StartAdoption = rpc.New[AdoptRequest, rpc.None]("admin/adopt", pki.Admin).Ordered()
-	CutOver       = rpc.New[fleet.ClusterName, rpc.None]("admin/cut-over", pki.Admin).Ordered()
-	AbortAdoption = rpc.New[fleet.ClusterName, rpc.None]("admin/abort-adoption", pki.Admin).Ordered()
+	// StartAdoption, CutOver, CallOffCutover and AbortAdoption return once the order is on record.
+	StartAdoption  = rpc.New[AdoptRequest, rpc.None]("admin/adopt", pki.Admin).Ordered()
+	CutOver        = rpc.New[fleet.ClusterName, rpc.None]("admin/cut-over", pki.Admin).Ordered()
+	CallOffCutover = rpc.New[fleet.ClusterName, rpc.None]("admin/call-off-cutover", pki.Admin).Ordered()
+	AbortAdoption  = rpc.New[fleet.ClusterName, rpc.None]("admin/abort-adoption", pki.Admin).Ordered()
 	// ListAdoptions returns those that are named, or else all, by name.
 	ListAdoptions = rpc.New[[]fleet.ClusterName, []Adoption]("admin/adoptions", pki.Admin, pki.Viewer)
 	// AskAdopting asks another operator how those fare that it works on.
@@ -23,6 +24,8 @@ var (
 	FeedCopy = rpc.New[FeedCopyRequest, CopyState]("member/feed-copy", pki.Operator)
 	// RelayTo tells a member of such a copy where to pass its clients' calls.
 	RelayTo = rpc.New[RelayRequest, RelayReply]("member/relay-to", pki.Operator)
+	// AskCopy asks any member what it knows of its cluster's adoption. That needs no quorum.
+	AskCopy = rpc.New[fleet.Identity, CopyWord]("member/ask-copy", pki.Operator)
 )
 
 // ReadCopyHeader, on a client's read, asks for the copy's own answer, and not the old cluster's.
@@ -76,6 +79,8 @@ type CopyState struct {
 	Users uint64 `json:"users"`
 	// Leases has each one's TTL, in the answer to a call with no requests.
 	Leases map[int64]int64 `json:"leases,omitzero"`
+	// Checkpointed are those of them that would begin with less.
+	Checkpointed []int64 `json:"checkpointed,omitzero"`
 	// Full is set while it refuses puts for lack of space.
 	Full bool `json:"full,omitzero"`
 }
@@ -84,12 +89,28 @@ type CopyState struct {
 type RelayRequest struct {
 	Identity fleet.Identity  `json:"identity"`
 	Source   adoption.Source `json:"source"`
+	OldID    uint64          `json:"oldID,omitzero"`
 	Hold     time.Duration   `json:"hold,omitzero"`
 	// TrueProgress is set unless the old etcd may report a watch's progress ahead of its events.
 	TrueProgress bool `json:"trueProgress,omitzero"`
+	// HasLogins is set if the operator may have the old cluster's keys for a user. Logins has those that were wanted, or zero ones.
+	HasLogins bool                     `json:"hasLogins,omitzero"`
+	Logins    map[string]adoption.Keys `json:"logins,omitzero"`
 }
 
-// RelayReply says whether the member has lately passed on a call.
+// RelayReply says whether the member has lately passed on a call, and which users it wants keys for.
 type RelayReply struct {
-	InUse bool `json:"inUse"`
+	InUse bool     `json:"inUse"`
+	Wants []string `json:"wants,omitzero"`
+	// Fresh is set in a process's first reply. It knows of no call from before it started.
+	Fresh bool `json:"fresh,omitzero"`
+}
+
+// CopyWord is zero if the member's database was never a copy.
+type CopyWord struct {
+	Follows bool `json:"follows,omitzero"`
+	Opened  bool `json:"opened,omitzero"`
+	// Source and OldID are of the cluster that it passes its calls to, if it has been told.
+	Source adoption.Source `json:"source,omitzero"`
+	OldID  uint64          `json:"oldID,omitzero"`
 }

@@ -59,6 +59,9 @@ var (
 	// SignCertificate renews the caller's own certificate, or gives an agent one for a member whose
 	// volume is on its machine. It needs no ledger quorum.
 	SignCertificate = rpc.New[SignRequest, pki.Signed]("operator/sign", pki.Agent, pki.Admin, pki.Viewer, pki.Platform)
+	// ExtendCertificate renews the member's certificate that it is given. Only an operator that has never read the ledger
+	// does so, since it may not know where any volume is.
+	ExtendCertificate = rpc.New[[]byte, pki.Signed]("operator/extend", pki.Agent)
 )
 
 // ReportEvery is how often an agent reports, changes or not.

@@ -17,6 +17,9 @@ var (
 	// SnapshotMember is a member's call for its agent, read with Open. The stream is a snapshot file:
 	// the database as of one transaction, and then its SHA-256.
 	SnapshotMember = rpc.New[fleet.Identity, rpc.None]("member/snapshot", pki.Agent)
+	// StreamBackup is SnapshotMember after a line with its BackupHeading. It gives way to the machine's copies, and
+	// is cut short if the database grows too much meanwhile.
+	StreamBackup = rpc.New[fleet.Identity, rpc.None]("member/backup", pki.Agent)
 	// Vouch has a member compare itself with every other voter that answers soon. If one differs, it shuts the
 	// cluster and refuses with Diverged.
 	Vouch = rpc.New[fleet.Identity, fleet.Vouchers]("member/vouch", pki.Agent)
@@ -55,12 +58,30 @@ var (
 	BackUp = rpc.New[BackUpRequest, fleet.Backup]("admin/back-up", pki.Admin, pki.Provisioner)
 	// ListBackups returns a cluster's backups, the freshest first. The cluster need not exist.
 	ListBackups = rpc.New[message.ClusterRef, []fleet.Backup]("admin/backups", pki.Admin, pki.Provisioner)
+	// ListPredecessors returns the lost fleets' clusters that one was restored from, in turn, and that still have backups.
+	ListPredecessors = rpc.New[message.ClusterRef, []fleet.ClusterUID]("admin/predecessors", pki.Admin, pki.Provisioner)
+	// IsStoreEncrypted is for those who may not see the store's URL.
+	IsStoreEncrypted = rpc.New[rpc.None, bool]("admin/store-encrypted", pki.Admin, pki.Provisioner)
 	// Erase removes all that the store has of a cluster that is not on record, and counts the objects.
-	Erase = rpc.New[message.ClusterRef, int]("admin/erase", pki.Admin)
+	Erase = rpc.New[EraseRequest, int]("admin/erase", pki.Admin)
 )
 
 // BackUpRequest names the cluster. With KeepAll, no older backup makes way for this one.
 type BackUpRequest struct {
 	message.ClusterRef
 	KeepAll bool `json:"keepAll,omitempty"`
+}
+
+// BackupHeading is what the store's record needs to know of a snapshot.
+type BackupHeading struct {
+	Applied       fleet.Position `json:"applied"`
+	Revision      fleet.Revision `json:"revision"`
+	History       fleet.Revision `json:"history"`
+	DatabaseBytes int64          `json:"databaseBytes"`
+}
+
+// EraseRequest names the cluster. ConfirmedStopped is needed for one that is not known to have been deleted.
+type EraseRequest struct {
+	message.ClusterRef
+	ConfirmedStopped bool `json:"confirmedStopped,omitzero"`
 }

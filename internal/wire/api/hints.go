@@ -64,6 +64,7 @@ func whole(f *fields, h *VolumeHint) {
 	flagField(f, 58, &h.Starting)
 	flagField(f, 64, &h.Exited)
 	numberField(f, 70, &h.LeaseBound)
+	numberField(f, 90, &h.CertificateEnds)
 }
 
 // MarshalText packs the hints.

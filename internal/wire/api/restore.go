@@ -16,6 +16,8 @@ var (
 	// FlushArchive returns when the store has every entry that was committed before the call. The member must serve.
 	// If it is a follower, its agent goes on archiving for StandInFor.
 	FlushArchive = rpc.New[fleet.Identity, rpc.None]("agent/flush-archive", pki.Operator)
+	// FillArchive uploads what a volume or a mirror has of a gap, and returns the entry at which the gap then ends.
+	FillArchive = rpc.New[FillArchiveRequest, fleet.Position]("agent/fill-archive", pki.Operator)
 	// NoteArchived tells a member how far its cluster's log is in the store. It holds the rest back.
 	NoteArchived = rpc.New[ArchivedRequest, ArchivedReply]("member/archived", pki.Agent)
 	// Reconstruct has any agent replay a cluster's archive, and store the result as a snapshot to import.
@@ -26,6 +28,14 @@ var (
 	// Restore returns once the snapshot is made and the new cluster, or the override, is on record.
 	Restore = rpc.New[message.RestoreRequest, fleet.Backup]("admin/restore", pki.Admin).Ordered()
 )
+
+// FillArchiveRequest names a volume or, with Mirror, a mirror of its member.
+type FillArchiveRequest struct {
+	UID    fleet.ClusterUID `json:"uid"`
+	Volume fleet.VolumeID   `json:"volume"`
+	Mirror fleet.MirrorID   `json:"mirror,omitzero"`
+	Gap    fleet.ArchiveGap `json:"gap"`
+}
 
 // ArchivedRequest has a Through of zero if the agent has yet to read the store.
 type ArchivedRequest struct {

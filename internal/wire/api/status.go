@@ -60,6 +60,8 @@ type Status struct {
 	BackupAge time.Duration `json:"backupAge,omitempty"`
 	// Unrestorable are those whose last trial of a restore failed.
 	Unrestorable []fleet.ClusterName `json:"unrestorable,omitempty"`
+	// CertificatesEnd are those with a client whose certificate ends soon.
+	CertificatesEnd []fleet.ClusterName `json:"certificatesEnd,omitempty"`
 	// StoreBreaksNoTie says why, if conditional writes were found not to work in the backup store.
 	StoreBreaksNoTie string `json:"storeBreaksNoTie,omitempty"`
 

@@ -27,6 +27,12 @@ type Stored struct {
 	State          StoredState       `json:"state"`
 	// Spec is the fleet's, or else the last that the store was told.
 	Spec fleet.Spec `json:"spec"`
+	// Fleet is the one that it belongs to, if the store was told.
+	Fleet fleet.ID `json:"fleet,omitempty"`
+	// Successor is the cluster that was restored in its place.
+	Successor fleet.ClusterUID `json:"successor,omitempty"`
+	// Missing says what the store shows past NewestRevision, and can't restore.
+	Missing string `json:"missing,omitempty"`
 	// Unread says why the rest may be wrong or missing.
 	Unread string `json:"unread,omitempty"`
 }
@@ -40,5 +46,9 @@ const (
 	StoredMissing  StoredState = "missing"
 	StoredDeleted  StoredState = "deleted"
 	StoredNamesake StoredState = "namesake"
-	StoredUnknown  StoredState = "unknown"
+	// StoredContested is one that may be missing. A person must say which of its name to restore, if any.
+	StoredContested StoredState = "contested"
+	// StoredUnused stands for the snapshots of imports and restores that no cluster has opened on.
+	StoredUnused  StoredState = "unused"
+	StoredUnknown StoredState = "unknown"
 )

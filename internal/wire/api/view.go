@@ -23,6 +23,8 @@ type Overview struct {
 	Verdict detect.Verdict `json:"verdict,omitzero"`
 	// FailedUpgrades are the clusters in which a member has not come back on a new release, so that no more are restarted.
 	FailedUpgrades []fleet.ClusterName `json:"failedUpgrades,omitempty"`
+	// Maintenance is the last that was begun and not ended. It may have run out.
+	Maintenance *fleet.Maintenance `json:"maintenance,omitzero"`
 	// SchedulerSilent is set while this operator can get no listing.
 	SchedulerSilent bool        `json:"schedulerSilent,omitempty"`
 	Wardens         WardensView `json:"wardens"`

@@ -44,6 +44,8 @@ type Forecast struct {
 	LedgerTakenOver bool `json:"ledgerTakenOver,omitempty"`
 	// LedgerLacks are the places that it would wait for. Nothing is recovered until one is back.
 	LedgerLacks []place.Name `json:"ledgerLacks,omitempty"`
+	// LedgerFragile is set if it goes on, but would wait for what was lost if the rest of the site restarted too.
+	LedgerFragile bool `json:"ledgerFragile,omitempty"`
 	// WardensLost is set if too few of the wardens are left to mint leases.
 	WardensLost bool `json:"wardensLost"`
 	// OperatorsUnplaced were not told their zones, and are taken to survive.

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/detect"
+	"requorum/internal/wire/beat"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -41,7 +42,10 @@ func answer(ctx context.Context, conn *tls.Conn) {
 			return
 		}
 		arrived, _, err := lastArrival(conn)
-		if err != nil || binary.Write(conn, binary.BigEndian, kept) != nil {
+		if err != nil { // it can't tell its own delay from the network's, so it takes all the blame
+			arrived = time.Now().Add(-rpc.LineSilence)
+		}
+		if binary.Write(conn, binary.BigEndian, kept) != nil {
 			return
 		}
 		kept = time.Since(arrived)
@@ -57,19 +61,23 @@ func Run(ctx context.Context, links *http.Client, agent string, take func(detect
 	}
 	defer conn.NetConn().Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
-	for last := (*detect.Echo)(nil); ; {
+	var last *detect.Echo
+	for starved := false; ; {
 		pause := detect.Beat
 		this, kept, err := exchange(conn, func() { take(detect.Echo{Lost: true}) })
 		if err != nil {
 			return err
 		}
 		if last != nil {
-			last.Took = max(0, last.Took-kept)
+			last.Took, starved = max(0, last.Took-kept), last.Took > detect.SweepEvery && last.Took-kept <= detect.SweepEvery
 			pause = take(*last)
 		}
 		last = this
-		if this == nil || this.Took > detect.SweepEvery {
-			continue // only the next reply shows whose fault that was
+		if this == nil || this.Took > detect.SweepEvery && !starved {
+			continue // only the next reply shows whose fault that was, but an agent that was at fault just now is not pressed
+		}
+		if pause >= detect.Beat { // in calm times an operator's echoes share a wake-up
+			pause = pause.Truncate(detect.Beat) - detect.Beat + beat.Until(detect.Beat)
 		}
 		select {
 		case <-time.After(pause):

@@ -20,6 +20,7 @@ func ParseAdoptions(name string, text []byte) (all []Adoption, _ error) {
 		text := func(into *string) func(Value) { return func(v Value) { *into = v.Text() } }
 		e := readEntryWith(v, "", Fields{
 			"from":   func(v Value) { v.List(func(v Value) { s.Endpoints = append(s.Endpoints, v.Text()) }) },
+			"logins": func(v Value) { v.List(func(v Value) { s.Logins = append(s.Logins, v.Text()) }) },
 			"cacert": text(&s.Client.CA), "cert": text(&s.Client.Cert), "key": text(&s.Client.Key),
 			"peerCacert": text(&s.Peer.CA), "peerCert": text(&s.Peer.Cert), "peerKey": text(&s.Peer.Key),
 			"user": text(&s.User), "passwordFile": text(&s.Password),

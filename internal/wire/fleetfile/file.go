@@ -16,6 +16,7 @@ const (
 	MaxMachines          = 10_000
 	MaxVolumesPerMachine = 500
 	MaxNameLength        = 48
+	MaxPriority          = 1_000_000
 )
 
 // File is a fleet file, with its defaults filled in and its counts expanded.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/url"
 	"os"
 	"regexp"
 	"slices"
@@ -21,6 +20,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/storeurl"
 )
 
 var clusterName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?$`)
@@ -77,7 +77,12 @@ func (r *reader) document() Value {
 		r.at("", line, nil).Fail("%s", excess)
 		return root
 	}
-	parsed, err := parser.Parse(tokens, 0)
+	documents := documentsOf(tokens)
+	if len(documents) > 1 {
+		r.at("", documents[1][0].Position.Line, nil).Fail("a second YAML document begins; a fleet file has one")
+		return root
+	}
+	parsed, err := parser.Parse(slices.Concat(documents...), 0)
 	if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
 		r.at("", syntax.GetToken().Position.Line, nil).Fail("%.200s", syntax.GetMessage())
 		return root
@@ -86,7 +91,7 @@ func (r *reader) document() Value {
 		return root
 	}
 	for _, doc := range parsed.Docs {
-		if doc.Body == nil || doc.Body.Type() == ast.DirectiveType {
+		if doc.Body == nil {
 			continue
 		}
 		next := r.at("the file", doc.Body.GetToken().Position.Line, doc.Body)
@@ -163,8 +168,10 @@ func (b *Backups) read(v Value) {
 	v.Mapping(Fields{
 		"url": func(v Value) {
 			b.URL = v.Text()
-			if u, err := url.Parse(b.URL); err != nil || u.Scheme != "file" && u.Scheme != "s3" {
-				v.Fail("url must look like file:///path or s3://bucket")
+			if !storeurl.IsURL(b.URL) {
+				v.Fail("url must look like %s", storeurl.Forms)
+			} else if err := storeurl.CheckKey(b.URL); err != nil {
+				v.Fail("%v", err)
 			}
 		},
 		"every": func(v Value) { b.Every = v.AnyCaseDuration(time.Second, 30*24*time.Hour) },
@@ -182,7 +189,7 @@ type entry struct {
 
 // ParseCluster reads the fields of one cluster, whose name is known.
 func ParseCluster(name fleet.ClusterName, text []byte) (spec fleet.Spec, _ error) {
-	if !clusterName.MatchString(string(name)) || len(name) > MaxNameLength {
+	if !clusterName.MatchString(string(name)) || len(name) > maxStoredName {
 		return spec, fleet.Refuse(fleet.Invalid, "a cluster's name is up to %d lower-case letters, digits and inner hyphens, not %.60q", MaxNameLength, name)
 	}
 	err := Decode("the request", text, func(root Value) {
@@ -204,14 +211,14 @@ func readEntryWith(v Value, name fleet.ClusterName, fields Fields) entry {
 	e := entry{Value: v, layout: v, spec: fleet.Spec{Name: name, Members: 3}}
 	maps.Copy(fields, Fields{
 		"name": func(v Value) {
-			if !clusterName.MatchString(v.Word()) || len(v.Word()) > MaxNameLength {
+			if !clusterName.MatchString(v.Word()) || len(v.Word()) > v.r.longestName() {
 				v.Fail("name must be up to %d letters, digits and inner hyphens, not %.60q", MaxNameLength, v.Text())
 			}
 			e.spec.Name = fleet.ClusterName(v.Word())
 		},
 		"count":    func(v Value) { e.count = v.Integer(1, MaxClusters) },
 		"members":  func(v Value) { v.OneOf("3", "5"); e.spec.Members = v.Integer(3, 5) },
-		"priority": func(v Value) { e.spec.Priority = v.Integer(-1_000_000, 1_000_000) },
+		"priority": func(v Value) { e.spec.Priority = v.Integer(-MaxPriority, MaxPriority) },
 		"labels":   func(v Value) { e.spec.Labels = v.labels() },
 		"layout": func(v Value) {
 			e.layout = v

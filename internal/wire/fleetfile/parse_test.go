@@ -83,7 +83,7 @@ func TestAWrongFileGetsItsLineAndCause(t *testing.T) {
 		"seed: 1\nlease:\u00a060s":                        "no-break space",
 		"lease: 60":                                       "line 1: lease must be a time with its unit",
 		"world:\n  preset: fast":                          "line 2: preset must be instant or reference",
-		"world: {opsPerSecond: .nan}":                     "line 1: opsPerSecond needs one plain value",
+		"world: {opsPerSecond: .nan}":                     "line 1: opsPerSecond must be a number from 0.1 to 100000",
 		"world: {gatewayZone: z3}":                        `line 1: world.gatewayZone is "z3", and the last zone is z2`,
 		"topology:\n  zones: 3.7":                         `line 2: zones must be a whole number from 1 to 100, not "3.7"`,
 		"topology: {operators: 2}":                        "line 1: operators must be 1 or 3 or 5",
@@ -136,5 +136,17 @@ func TestMonthsAreNotTakenForMinutes(t *testing.T) {
 	}
 	for _, field := range []string{"retention: 6m", "retention: 48H", "watchProgress: 500MS", "compaction: 5M"} {
 		require.NoError(t, parse(field), field)
+	}
+}
+
+func TestAnEmptyDocumentHidesNothing(t *testing.T) {
+	for _, empty := range []string{"---\n---\n", "---\n# nothing yet\n---\n", "...\n---\n---\n", "---\n...\n"} {
+		_, err := Parse("f", []byte("seed: 1\n"+empty+"seed: 2\n"))
+		require.ErrorContains(t, err, "a second YAML document", empty)
+		for _, text := range []string{empty + "seed: 2\n" + empty, "%YAML 1.2\n---\nseed: 2\n" + empty} {
+			f, err := Parse("f", []byte(text))
+			require.NoError(t, err, text)
+			require.EqualValues(t, 2, f.Seed, text)
+		}
 	}
 }

@@ -127,7 +127,7 @@ func (v Value) List(each func(Value)) {
 // Text returns a scalar as it was typed, so that YAML's guess at its type changes nothing.
 func (v Value) Text() string {
 	switch v.node.(type) {
-	case *ast.StringNode, *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode:
+	case *ast.StringNode, *ast.IntegerNode, *ast.FloatNode, *ast.InfinityNode, *ast.NanNode, *ast.BoolNode:
 		return strings.TrimSpace(v.node.GetToken().Value)
 	}
 	v.Fail("%s needs one plain value", v.key)

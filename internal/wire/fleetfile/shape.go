@@ -83,3 +83,21 @@ func leavesEmpty(t *token.Token, column int) bool {
 	outdents := next.Position.Line > t.Position.Line && next.Position.Column <= column
 	return ends || outdents && (t.Type == token.SequenceEntryType || next.Position.Column < column || next.Type != token.SequenceEntryType)
 }
+
+// documentsOf returns the tokens of each document that has any content. The parser would drop all that follows an empty one.
+func documentsOf(tokens token.Tokens) (documents []token.Tokens) {
+	within, directiveLine := false, 0
+	for _, t := range tokens {
+		switch {
+		case t.Type == token.DocumentHeaderType || t.Type == token.DocumentEndType:
+			within = false
+		case within:
+			documents[len(documents)-1] = append(documents[len(documents)-1], t)
+		case t.Type == token.DirectiveType:
+			directiveLine = t.Position.Line
+		case t.Type != token.CommentType && t.Position.Line != directiveLine:
+			within, documents = true, append(documents, token.Tokens{t})
+		}
+	}
+	return documents
+}

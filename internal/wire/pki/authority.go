@@ -38,6 +38,9 @@ type Authority struct {
 	asker Identity
 	// until, unless zero, is when the holder must go back to whoever has the authority.
 	until time.Time
+	// predecessor and chain are set by After.
+	predecessor fleet.ClusterUID
+	chain       []byte
 }
 
 // CreateAuthority makes a new authority in dir.
@@ -71,6 +74,9 @@ func LoadAuthority(dir string) (*Authority, error) {
 
 // Ends is when the authority's own certificate does.
 func (a *Authority) Ends() time.Time { return a.pair.Leaf.NotAfter }
+
+// Fleet is the one that the authority is for.
+func (a *Authority) Fleet() fleet.ID { return fleetOf(a.pair.Leaf) }
 
 // Signed is a certificate and its authority's, both as PEM.
 type Signed struct {
@@ -116,6 +122,9 @@ func (a *Authority) sign(log *slog.Logger, publicKey []byte, id Identity, hosts 
 	if id.Role == Member && a.asker.Role == Agent {
 		notes.Set(byParameter, a.asker.String())
 	}
+	if a.predecessor != "" {
+		notes.Set(predecessorParameter, string(a.predecessor))
+	}
 	if !a.until.IsZero() {
 		notes.Set(untilParameter, a.until.UTC().Format(time.DateOnly))
 		if leaf.NotAfter.After(a.until) {
@@ -141,7 +150,7 @@ func (a *Authority) sign(log *slog.Logger, publicKey []byte, id Identity, hosts 
 		return Signed{}, err
 	}
 	a.note(log, leaf)
-	return Signed{Cert: certPEM(der), CA: certPEM(a.pair.Leaf.Raw)}, nil
+	return Signed{Cert: append(certPEM(der), a.chain...), CA: certPEM(a.pair.Leaf.Raw)}, nil
 }
 
 // Issue writes credentials for an identity into dir, and a line in the IssuedLog.

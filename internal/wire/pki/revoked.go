@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/google/renameio/v2"
 
@@ -29,6 +30,16 @@ func KeyOf(publicKey []byte) Identity {
 // Revoked lists the identities that are shut out for good, as strings.
 type Revoked []string
 
+// Has ignores letter case, since a person types the names.
+func (r Revoked) Has(identity string) bool {
+	return slices.ContainsFunc(r, func(revoked string) bool { return strings.EqualFold(revoked, identity) })
+}
+
+// With returns both lists as one, in order.
+func (r Revoked) With(more Revoked) Revoked {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(r, more))))
+}
+
 // Check refuses a verified certificate if its holder is revoked, or its key, or the agent that got it for a member.
 func (r Revoked) Check(cert *x509.Certificate) error {
 	id, err := IdentityOf(cert)
@@ -36,7 +47,7 @@ func (r Revoked) Check(cert *x509.Certificate) error {
 		return nil // whoever asks for its identity refuses one that has none
 	}
 	for _, name := range []string{id.String(), KeyOf(cert.RawSubjectPublicKeyInfo).String(), cert.URIs[0].Query().Get(byParameter)} {
-		if slices.Contains(r, name) {
+		if r.Has(name) {
 			return fleet.Refuse(fleet.Denied, "%s was revoked", name)
 		}
 	}
@@ -54,14 +65,16 @@ func (d Dir) Revoked() (Revoked, error) {
 	return strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' }), err
 }
 
+func (d Dir) hasList() bool {
+	_, err := os.Stat(d.revokedPath())
+	return err == nil
+}
+
 // Revoke adds to that list. Nothing leaves it, so a ledger that was rebuilt lets nobody back in here.
 func (d Dir) Revoke(more Revoked) error {
-	if len(more) == 0 {
-		return nil
-	}
 	had, err := d.Revoked()
-	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(had, more))))
-	if err != nil || len(all) == len(had) {
+	all := had.With(more)
+	if err != nil || len(all) == len(had) && d.hasList() {
 		return err
 	}
 	return durable.WriteFile(d.revokedPath(), []byte(strings.Join(all, "\n")+"\n"), 0o644)
@@ -79,4 +92,63 @@ func (d Dir) RevokeAs(other Dir) error {
 		return err
 	}
 	return errors.Join(list.Close(), os.MkdirAll(string(d), 0o700), renameio.Symlink(target, d.revokedPath()))
+}
+
+// shutOut is a process's own copy of the list, which neither a full disk nor a stopped ledger can take from it.
+type shutOut struct {
+	mu   sync.Mutex
+	list Revoked
+	// told is set once the process has been given a list, even an empty one.
+	told bool
+	// saving lets one caller at a time add to the file.
+	saving sync.Mutex
+	// ports has each running Expel's connections.
+	ports sync.Map
+}
+
+func (s *shutOut) add(more Revoked, told bool) (grew bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := len(s.list)
+	s.list, s.told = s.list.With(more), s.told || told
+	return len(s.list) > before
+}
+
+// Revoked returns whom this process turns away. It reads no file.
+func (c *Credentials) Revoked() Revoked {
+	c.shutOut.mu.Lock()
+	defer c.shutOut.mu.Unlock()
+	return c.shutOut.list
+}
+
+// KnowsRevoked reports whether this process, or an earlier one with its directory, has been given the list.
+func (c *Credentials) KnowsRevoked() bool {
+	c.shutOut.mu.Lock()
+	told := c.shutOut.told
+	c.shutOut.mu.Unlock()
+	return told || c.Dir.hasList()
+}
+
+// TurnAway shuts more out at every port of this process, and has closed their connections when it returns.
+func (c *Credentials) TurnAway(more Revoked) {
+	if c.shutOut.add(more, true) {
+		for port := range c.shutOut.ports.Range {
+			c.expel(*port.(*connections))
+		}
+	}
+}
+
+// Revoke is TurnAway, and saves the list. An error means only that a restart would forget them.
+func (c *Credentials) Revoke(more Revoked) error {
+	c.TurnAway(more)
+	c.shutOut.saving.Lock()
+	defer c.shutOut.saving.Unlock()
+	return c.Dir.Revoke(c.Revoked())
+}
+
+// readRevoked adds those in the file, which a member's agent writes.
+func (c *Credentials) readRevoked() error {
+	saved, err := c.Dir.Revoked()
+	c.shutOut.add(saved, false)
+	return err
 }

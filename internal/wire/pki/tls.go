@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
@@ -8,6 +9,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"sync/atomic"
 
 	"requorum/internal/core/fleet"
 )
@@ -20,6 +22,16 @@ type Credentials struct {
 	Hosts []string
 	Fleet fleet.ID
 	roots *x509.CertPool
+
+	shutOut shutOut
+}
+
+// lastPair is the pair that was last parsed, so that a handshake need only compare the files.
+var lastPair atomic.Pointer[parsedPair]
+
+type parsedPair struct {
+	tls.Certificate
+	cert, key []byte
 }
 
 // Load checks and opens the credentials in dir.
@@ -49,10 +61,16 @@ func fleetOf(leaf *x509.Certificate) fleet.ID {
 
 // pair reads the files at each handshake, so that a renewal takes effect at once.
 func (c *Credentials) pair() (*tls.Certificate, error) {
-	pair, err := tls.LoadX509KeyPair(c.Dir.Cert(), c.Dir.Key())
-	if err != nil {
+	cert, err1 := os.ReadFile(c.Dir.Cert())
+	key, err2 := os.ReadFile(c.Dir.Key())
+	if last := lastPair.Load(); last != nil && bytes.Equal(cert, last.cert) && bytes.Equal(key, last.key) {
+		return &last.Certificate, nil
+	}
+	pair, err3 := tls.X509KeyPair(cert, key)
+	if err := cmp.Or(err1, err2, err3); err != nil {
 		return nil, fmt.Errorf("credentials in %s: %w", c.Dir, err)
 	}
+	lastPair.Store(&parsedPair{pair, cert, key})
 	return &pair, nil
 }
 
@@ -62,10 +80,19 @@ func (c *Credentials) Server() *tls.Config {
 		MinVersion: tls.VersionTLS12, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: c.roots,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.pair() },
 		VerifyConnection: func(s tls.ConnectionState) error {
-			revoked, err := c.Dir.Revoked()
-			return cmp.Or(err, revoked.Check(s.PeerCertificates[0]))
+			return cmp.Or(c.readRevoked(), c.Revoked().Check(s.PeerCertificates[0]))
 		},
 	}
+}
+
+// ServerOfCalls is Server for a port that checks Revoked at each call. People call an operator, so there the handshake
+// passes, and they learn why they are refused.
+func (c *Credentials) ServerOfCalls() *tls.Config {
+	config := c.Server()
+	if c.Identity.Role == Operator {
+		config.VerifyConnection = func(tls.ConnectionState) error { return c.readRevoked() }
+	}
+	return config
 }
 
 // Client accepts only a server with the given role.

@@ -188,7 +188,7 @@ func (m Method[Req, Reply]) Admit(r *http.Request) (context.Context, error) {
 	if err != nil || !caller.Role.Among(m.Callers...) {
 		return nil, fleet.Refuse(fleet.Denied, "the certificate of %s may not call %s", caller, r.URL.Path)
 	}
-	return context.WithValue(m.receiveTicket(r), callerKey{}, r.TLS.PeerCertificates[0]), nil
+	return m.receiveTicket(context.WithValue(r.Context(), callerKey{}, r.TLS.PeerCertificates[0]), r.Header)
 }
 
 func (m Method[Req, Reply]) route(mux *http.ServeMux, handler func(context.Context, io.ReadCloser, http.ResponseWriter) error) {
@@ -215,9 +215,19 @@ func fail(w http.ResponseWriter, err error) {
 
 // Only refuses every caller that has the identity's role and another name.
 func Only(allowed pki.Identity, calls http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return Guarded(calls, func(r *http.Request) error {
 		if caller, _ := pki.IdentityOf(r.TLS.PeerCertificates[0]); caller.Role == allowed.Role && caller != allowed { // each method refuses a bad one
-			fail(w, fleet.Refuse(fleet.Denied, "the certificate of %s may not call here: only %s may", caller, allowed))
+			return fleet.Refuse(fleet.Denied, "the certificate of %s may not call here: only %s may", caller, allowed)
+		}
+		return nil
+	})
+}
+
+// Guarded passes on only the calls that the check lets through.
+func Guarded(calls http.Handler, check func(*http.Request) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := check(r); err != nil {
+			fail(w, err)
 			return
 		}
 		calls.ServeHTTP(w, r)
@@ -253,6 +263,7 @@ func CallerHosts(ctx context.Context) []string {
 
 // Serve answers calls on the listener until ctx ends.
 func Serve(ctx context.Context, l net.Listener, creds *pki.Credentials, handler http.Handler) error {
+	handler = Guarded(handler, func(r *http.Request) error { return creds.Revoked().Check(r.TLS.PeerCertificates[0]) })
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * idleTimeout,
 		BaseContext: func(net.Listener) context.Context { return ctx },
@@ -260,7 +271,7 @@ func Serve(ctx context.Context, l net.Listener, creds *pki.Credentials, handler 
 		ErrorLog:    slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(creds.Listen(ctx, l, creds.Server())); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(creds.Listen(ctx, l, creds.ServerOfCalls())); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

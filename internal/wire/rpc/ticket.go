@@ -36,10 +36,15 @@ func (m Method[Req, Reply]) sendTicket(ctx context.Context, header http.Header) 
 	}
 }
 
-func (m Method[Req, Reply]) receiveTicket(r *http.Request) context.Context {
-	if !m.NeedsTicket {
-		return r.Context()
+// receiveTicket refuses one that it can't read, since its sender counts on a repeat being harmless.
+func (m Method[Req, Reply]) receiveTicket(ctx context.Context, header http.Header) (context.Context, error) {
+	text := header.Get(ticketHeader)
+	if !m.NeedsTicket || text == "" {
+		return ctx, nil
 	}
-	t, _ := strconv.ParseInt(r.Header.Get(ticketHeader), 10, 64) // an earlier release sends none
-	return WithTicket(r.Context(), fleet.Ticket(t))
+	t, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || t <= 0 {
+		return nil, fleet.Refuse(fleet.Invalid, "the header %s must be a ticket's digits, with no quotes, and not %.40q", ticketHeader, text)
+	}
+	return WithTicket(ctx, fleet.Ticket(t)), nil
 }

@@ -121,9 +121,12 @@ groups: [{name: a, generation: new}]`, func(s *stage) {
 			})
 		}
 		require.EqualValues(s, held, get(alice, "app/held").Kvs[0].Lease)
-		require.EqualValues(s, 3600, try(s, func(ctx context.Context) (*clientv3.LeaseKeepAliveResponse, error) {
+		asked := time.Now()
+		renewed := try(s, func(ctx context.Context) (*clientv3.LeaseKeepAliveResponse, error) {
 			return alice.KeepAliveOnce(ctx, held)
-		}).TTL)
+		})
+		require.LessOrEqual(s, renewed.TTL, int64(3600))
+		require.InDelta(s, 3600, renewed.TTL, time.Since(asked).Round(time.Second).Seconds(), "only a delay is taken off")
 		_, err := alice.Put(ctx, "other", "1")
 		require.ErrorIs(s, err, rpctypes.ErrPermissionDenied)
 		s.eventually(func() error {

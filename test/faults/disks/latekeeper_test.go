@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,7 +45,9 @@ func TestAKeeperThatReturnsTooLateRaisesAnIncidentAndGivesUpItsWrite(t *testing.
 		outcome = errors.Join(d.Fleet.Revive(ctx, string(cut.behind.Machine)), d.Fleet.Revive(ctx, string(cut.undone.Machine)))
 		cut.wake()
 		outcome = errors.Join(outcome, until(func(c fleet.Cluster) bool { return c.Opened > 1 }), d.Fleet.Revive(ctx, drill.All), until(fleet.Cluster.HasUnsalvaged))
-		during, printed = run("status"), run("salvage", only)
+		// Any operator may give the status, from a replica that has yet to apply that record.
+		outcome = errors.Join(outcome, until(func(fleet.Cluster) bool { during = run("status"); return strings.Contains(during, "MISSED") }))
+		printed = run("salvage", only)
 		outcome = errors.Join(outcome, until(func(c fleet.Cluster) bool { return !c.HasUnsalvaged() }))
 		after = run("salvage", only)
 		return outcome

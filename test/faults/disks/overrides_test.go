@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -109,10 +110,9 @@ func TestAnOperatorThatTakesOverAnOverrideWaitsAWholeLeaseAgain(t *testing.T) {
 }
 
 // No volume counts, and the best of them still has most of the writes.
-// The last survivor must be damaged before its cluster has recovered from the zone's loss, so suspectAfter holds that back.
 func TestAnOverrideWhenEveryVolumeIsBad(t *testing.T) {
 	sc := drilltest.Scenario(t, `
-fleet: {rebalance: false, lease: 5s, suspectAfter: 3s, topology: {zones: 4, racksPerZone: 1, machinesPerRack: 2, operators: 3}, clusters: [
+fleet: {rebalance: false, lease: 5s, topology: {zones: 4, racksPerZone: 1, machinesPerRack: 2, operators: 3}, clusters: [
   {name: old, layout: [z0, z1, z2]}, {name: flipped, layout: [z0, z1, z2]}, {name: cut, layout: [z0, z1, z2]}, {name: last, layout: [z3, z3, z1]}]}
 groups:
   - {name: old, outcome: overridden}
@@ -124,10 +124,19 @@ faults:
   - {after: 5s, do: rollback, group: old}
   - {do: corrupt, damage: flip-log, group: flipped}
   - {do: corrupt, damage: cut-log, group: cut}
-  - {do: kill, target: z3, volumes: lose}
-  - {do: corrupt, damage: flip-log, group: last, members: z1}
   - {do: override}
 `)
+	sc.Faults = slices.Insert(sc.Faults, len(sc.Faults)-1, drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
+		lost, lostErr := d.Members(ctx, "last", "z3")
+		survivors, err := d.Members(ctx, "last", "z1")
+		if err = errors.Join(lostErr, err); err != nil {
+			return err
+		}
+		// The cluster would otherwise recover before its survivor is damaged.
+		wake, err := stop(ctx, d, controls)
+		defer wake()
+		return errors.Join(err, killMachines(ctx, d, sim.Lose, lost...), kill(ctx, d, survivors...), drill.FlipLog.Apply(survivors[0].Dir))
+	}})
 	for _, c := range pass(t, sc).Clusters {
 		require.Greater(t, c.Blocked.Revision, fleet.Revision(1), c.Name)
 	}

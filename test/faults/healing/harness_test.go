@@ -80,7 +80,7 @@ func (p patient) until(what string, holds func() bool) {
 	}
 }
 
-// measure logs a time for docs/performance.md. No test depends on one.
+// measure logs a time for docs/reference/performance.md. No test depends on one.
 func (p patient) measure(what string, from time.Time) {
 	p.Logf("time to heal: %s: %s: %.1f s", p.name, what, time.Since(from).Seconds())
 }

@@ -88,7 +88,7 @@ func rightCopyFallsBehind(p patient) {
 		look, err := p.d.Admin.Assess(p.ctx, p.name)
 		return err == nil && slices.ContainsFunc(look.Volumes, func(v message.VolumeLine) bool { return v.Volume == right.Volume && v.Disputed != nil })
 	})
-	require.Regexp(p, `(?s)has not caught up.*"[^"]*preload/.*keep `+string(right.Volume)+` --reason 'WHY' --accept-data-loss`, p.command("diff", "behind", "--limit", "1000"))
+	require.Regexp(p, `(?s)has not caught up.*"[^"]*preload/.*keep `+string(right.Volume)+` --reason 'WHY' --accept-data-loss`, p.command("diff", "behind", "--limit", "100000"))
 	p.keepsRight(right, "has not caught up")
 }
 

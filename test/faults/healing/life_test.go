@@ -112,7 +112,7 @@ func importAndDelete(p patient) {
 	uid = p.whole().UID
 
 	p.until("it has three backups", func() bool { return len(p.backups(uid)) >= 3 })
-	require.Empty(p, p.backups(imported), "the seed has done its work")
+	p.until("the retention gives the seed up", func() bool { return len(p.backups(imported)) == 0 })
 	oldest := p.backups(uid)[2]
 	p.until("the oldest makes way", func() bool {
 		found := p.backups(uid)

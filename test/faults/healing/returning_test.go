@@ -18,8 +18,9 @@ import (
 
 func TestAZoneThatReturnsIsNotCopiedAgain(t *testing.T) {
 	t.Parallel()
-	for volumes, fault := range map[string][2]drill.Action{"zonal": {drill.Pause, drill.Resume}, "regional": {drill.Kill, drill.Revive}} {
-		t.Run(volumes, func(t *testing.T) {
+	for name, fault := range map[string][2]drill.Action{"zonal": {drill.Pause, drill.Resume}, "zonal, killed": {drill.Kill, drill.Revive}, "regional": {drill.Kill, drill.Revive}} {
+		t.Run(name, func(t *testing.T) {
+			volumes, _, _ := strings.Cut(name, ",")
 			var copied int64
 			count := func(then func(now int64)) drill.Step {
 				return drill.Step{After: 2 * time.Second, Func: func(ctx context.Context, d *drill.Drill) error {

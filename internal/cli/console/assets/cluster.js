@@ -23,7 +23,7 @@ export function showCluster({ summary, words, options, next, volumes, volumeVerd
       v.volume, v.leads ? 'leader' : v.role, v.machine ?? '-', v.sealed ? 'yes' : 'no', entry(v.last), v.commit || '-',
       verdict(v, volumeVerdicts[i]),
     ])),
-    mirrors?.length > 0 && table(['Mirror of', 'State', 'Keeper', 'Sealed', 'Last entry', 'Commit', 'Verdict'], mirrors.map((m, i) => [
+    mirrors?.length > 0 && table(['Mirror of', 'State', 'Machine', 'Sealed', 'Last entry', 'Commit', 'Verdict'], mirrors.map((m, i) => [
       m.of.volume, m.state, m.keeper, m.sealed ? 'yes' : 'no', entry(m.last), m.commit || '-',
       verdict(m, mirrorVerdicts[i]),
     ])),

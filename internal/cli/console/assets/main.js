@@ -38,12 +38,15 @@ function redrawMap() {
   showMatches(clusters, byId('filter').value);
 }
 
-// reveal scrolls to a cluster once, when it is first shown: on a narrow screen it is far below the map.
+// reveal scrolls to a cluster, since on a narrow screen it is far below the map. What is above it can still grow,
+// so it is kept in view until the person scrolls.
+let revealedAt = 0;
 function reveal(name) {
-  if (name === revealed || byId('fleet').hidden) return;
+  if ((name === revealed && scrollY !== revealedAt) || byId('fleet').hidden) return;
   revealed = name;
   const { top } = byId('cluster').getBoundingClientRect();
-  if (top < 0 || top > innerHeight * 2 / 3) byId('cluster').scrollIntoView();
+  if (top < 0 || top >= innerHeight / 2) byId('cluster').scrollIntoView();
+  revealedAt = scrollY;
 }
 
 async function refreshFleet() {

@@ -43,13 +43,15 @@ type Bed struct {
 	Store     *ledger.Store
 
 	Backups *backup.Store
+	// Mux takes more calls for Address to serve.
+	Mux *http.ServeMux
 
 	t     testing.TB
 	world *world
 }
 
 // Start runs the operator until the test ends. It has three zones of two racks of two machines.
-func Start(t testing.TB) *Bed {
+func Start(t testing.TB, changes ...func(*api.Setup)) *Bed {
 	b := &Bed{Dir: t.TempDir(), AuthorityDir: t.TempDir(), t: t, world: &world{looks: map[fleet.ClusterName]message.Assessment{}}}
 	b.world.view = api.Overview{Operator: "op0", Operators: []fleet.OperatorID{"op0"}, Machines: Machines(2, 2)}
 	var err error
@@ -69,13 +71,16 @@ func Start(t testing.TB) *Bed {
 	t.Cleanup(b.Store.Close)
 	<-b.Store.Ready()
 
-	deps, mux := admin.Deps{Store: b.Store, Authority: b.Authority, Scheduler: b.world, Inspector: b.world, Agents: rpc.NewClient(creds, pki.Agent)}, http.NewServeMux()
+	deps, mux := admin.Deps{Store: b.Store, Credentials: creds, Authority: b.Authority, Scheduler: b.world, Inspector: b.world, Agents: rpc.NewClient(creds, pki.Agent)}, http.NewServeMux()
 	deps.Setup = api.Setup{Operators: fleet.OperatorZones{"op0": ""}, Lease: time.Minute, BackupEvery: time.Hour, BackupKeep: 24}
+	for _, change := range changes {
+		change(&deps.Setup)
+	}
 	deps.LendBackups = func(fleet.MachineID, ...fleet.ClusterName) func() { return func() {} }
 	deps.Backups, err = backup.Open(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	require.NoError(t, deps.Backups.Mark(t.Context()))
-	b.Backups = deps.Backups
+	b.Backups, b.Mux = deps.Backups, mux
 	deps.BackUp, deps.Callers = b.world.backUp, new(admin.Callers)
 	admin.Mount(mux, deps)
 	metrics := admin.Metrics(deps)
@@ -198,7 +203,7 @@ func Blocked(name fleet.ClusterName, cause fleet.Reason, machines ...fleet.Machi
 	}
 	look.Record.Blocked, look.Fence = look.Block, fence.Fence{Kind: fence.AfterLease, Why: "a voter is sealed"}
 	for i := range lines[:2] {
-		lines[i].Last, lines[i].Commit, lines[i].Problem = fleet.Position{}, 0, fleet.Refuse(cause, "it has not testified")
+		lines[i].Last, lines[i].Commit, lines[i].Problem = fleet.Position{}, 0, fleet.Refuse(cause, "it has not been read")
 	}
 	return look
 }
@@ -231,6 +236,15 @@ func (w *world) Overview() api.Overview {
 	view := w.view
 	view.Clusters, view.Machines = slices.Clone(view.Clusters), slices.Clone(view.Machines)
 	return view
+}
+
+func (w *world) Summary(c fleet.Cluster) message.Summary {
+	for _, row := range w.Overview().Clusters {
+		if row.Name == c.Spec.Name {
+			return row
+		}
+	}
+	return message.Summary{Name: c.Spec.Name, State: message.Unknown}
 }
 
 // Floors has every member of the first generation at the commit index that Healthy shows.

@@ -10,11 +10,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
@@ -79,9 +79,11 @@ func (p person) disk(operator string) string {
 }
 
 func (p person) kill(disk sim.Volumes, operators ...string) {
+	var kills errgroup.Group // the last would take the ledger over, if they died in turn
 	for _, operator := range operators {
-		require.NoError(p.t, p.Fleet.Kill(p.ctx, operator, disk))
+		kills.Go(func() error { return p.Fleet.Kill(p.ctx, operator, disk) })
 	}
+	require.NoError(p.t, kills.Wait())
 }
 
 func (p person) revive(operators ...string) {
@@ -244,9 +246,7 @@ func TestAnOldCopyOfEveryDiskIsNotTrusted(t *testing.T) {
 		current := p.record("lost")
 		p.kill(sim.Keep, everyOperator...)
 		restore()
-		p.revive(everyOperator...)
-		p.await(3, func(s ledger.Status) bool { return strings.Contains(s.Why, "old copy") })
-		require.Empty(t, p.rebuild().Unproved)
+		require.Empty(t, p.rebuild(p.startOldCopy("old copy")...).Unproved)
 		rebuilt := p.record("lost")
 		require.Equal(t, current.Generation, rebuilt.Generation)
 		require.Greater(t, rebuilt.Serial, current.Serial)
@@ -268,16 +268,15 @@ func TestEveryDiskIsLostAfterAHotRecovery(t *testing.T) {
 	}})
 }
 
-// The ledger dies with the machines, so nothing has moved their volumes, and two of "lost" are unread.
+// The ledger dies with the machines. Two volumes of "lost" are out of reach until the last step, and the operators then fetch them.
 func TestAnUnprovedClusterWaitsForItsVolumes(t *testing.T) {
-	pass(t, by(t, func(p person) { p.kill(sim.Lose, everyOperator...) }), loseZone, by(t, func(p person) {
+	pass(t, by(t, func(p person) { p.kill(sim.Lose, everyOperator...) }), drill.Step{Do: drill.Kill, Target: "z0", Volumes: sim.Unreachable}, by(t, func(p person) {
 		p.revive("op1", "op2")
 		p.await(2, answers)
 		require.Equal(t, 3, p.run(nil, "ledger", "rebuild", "--accept-data-loss", "--reason", "op0 is silent"))
 		require.Equal(t, []fleet.ClusterName{"lost"}, p.rebuild("--confirm-stopped").Unproved)
 	}), drill.Step{Do: drill.AwaitBlocked, Group: "lost"}, by(t, func(p person) {
-		// Ends the drill's check that the cluster is silent: the operators fetch its volumes once
-		// the scheduler gives up on their machines.
 		require.NotNil(t, p.record("lost").Unproved)
+		p.kill(sim.Keep, "z0")
 	}))
 }

@@ -36,6 +36,8 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 	case !r.holdsFloor(&r.history.Source.Disk):
 		holder := map[bool]string{true: "backup", false: "mirror"}[r.backup != nil && r.backup.Applied == r.floor()]
 		b.Why = fmt.Sprintf("a %s has entry %v, and no volume in reach does", holder, r.floor())
+	case r.mayBeLater(r.archived):
+		b.Why = fmt.Sprintf("the archive has entries of generation %d, and no volume in reach has that", r.archived)
 	case missing > 0 && r.storeUnread:
 		b.Why = "one of its volumes is missing, and the backup store can't be read"
 	// A seal shows that a recovery began. Its survivor may be the missing one, and its keepers' disks may have gone back.
@@ -47,6 +49,10 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 		b.Why = "a silent machine may have one of its volumes, and the backup store can't be read"
 	case r.unlisted && !r.seenRunning():
 		b.Why = fmt.Sprintf("a silent machine may have one of its volumes, and the others don't show that generation %d opened and was never closed", r.newest)
+	case r.unopened.generation != 0 && r.storeUnread:
+		b.Why = fmt.Sprintf("an override began generation %d, and the backup store, which would show whether that opened, can't be read", r.unopened.generation)
+	case r.unopened.generation != 0:
+		b.Why = fmt.Sprintf("an override began generation %d, and nothing shows that it opened", r.unopened.generation)
 	default:
 		return nil
 	}
@@ -65,7 +71,7 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 // One that was a guess, or was made as an override began, may have come after that override's.
 func (f Findings) showsOverrides(uid fleet.ClusterUID) bool {
 	return !f.StoreUnread && slices.ContainsFunc(f.Stored, func(s Stored) bool {
-		return s.UID == uid && s.Copy != nil && s.Copy.Record.Unproved == nil && s.Copy.Record.Override == nil
+		return s.UID == uid && s.Copy != nil && s.Copy.Record.Unproved == nil && s.Copy.Record.Override == nil && !s.Copy.Record.AwaitsOverride()
 	})
 }
 
@@ -137,7 +143,7 @@ func ShowsOld(now fleet.RecordCopy, found Findings) string {
 		case uid == c.UID:
 			why = c.Contradiction(fleet.Marks{Identity: f.Testimony.Identity, Opened: openedOn(f)}) // a seal may be a lost ledger's late call
 		// A rebuild may have missed a cluster, or its deletion. That says nothing against the ledger that it made.
-		case openedOn(f) != 0 && !rebuiltBetween(f.Copy.Version, found.Version) && !slices.Contains(c.Namesakes, uid):
+		case openedOn(f) != 0 && !RebuiltBetween(f.Copy.Version, found.Version) && !slices.Contains(c.Namesakes, uid):
 			why = fmt.Sprintf("it has never heard of the cluster on volume %s", f.Where.ID)
 		}
 		if why != "" && first != "" && first != f.Where.Machine {

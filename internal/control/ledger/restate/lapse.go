@@ -27,9 +27,18 @@ func (r *reading) setLapseAside(left fleet.Cluster, all *Findings) {
 			r.old.Lapsed = append(slices.Clip(r.old.Lapsed), gap)
 		}
 	}
+	r.old.Lapsed = slices.SortedStableFunc(slices.Values(r.old.Lapsed), byEnd)
 	for _, retired := range left.Retired {
 		if left.Lapsed.Has(retired.Member.Generation()) && !r.old.HasRetired(retired.Volume) {
 			r.old.Retired = append(r.old.Retired, retired)
+		}
+	}
+	for _, f := range all.Volumes {
+		if m := r.old.Member(f.Where.ID); (m == nil || m.ID == 0) && f.Aside.Member == 0 && !r.old.HasRetired(f.Where.ID) &&
+			all.holder(f) == r.old.UID && left.Lapsed.Has(f.Testimony.Identity.Generation()) {
+			r.old.Retired = append(r.old.Retired, fleet.Retired{
+				Volume: f.Where.ID, Member: f.Testimony.Identity.Member, Why: "it was made for an override that never opened", Keep: true,
+			})
 		}
 	}
 	// The source is unread until its agent has put it back.

@@ -13,13 +13,21 @@ import (
 
 // dead returns the clusters that are another fleet's or were deleted, but for the one on record.
 func (f Findings) dead(left fleet.RecordCopy) []fleet.ClusterUID {
-	dead := slices.Concat(f.Deleted, f.outlived(left))
+	dead := slices.Concat(f.stillDeleted(left), f.outlived(left))
 	for _, s := range f.Stored {
 		if s.Copy != nil && (s.Copy.Fleet != f.Fleet || s.Copy.Record.Deleting) {
 			dead = append(dead, s.UID)
 		}
 	}
 	return slices.DeleteFunc(dead, func(uid fleet.ClusterUID) bool { return uid == left.Record.UID })
+}
+
+// stillDeleted is Deleted, less those that have turned out to have served since their deletion was inferred.
+func (f Findings) stillDeleted(left fleet.RecordCopy) []fleet.ClusterUID {
+	return slices.DeleteFunc(slices.Clone(f.Deleted), func(uid fleet.ClusterUID) bool {
+		seen, inferred := f.Inferred[uid]
+		return inferred && RebuiltBetween(seen, f.Served(left, uid))
+	})
 }
 
 // belongs reports whether a volume's name or its manifest shows it to be of one of the clusters.
@@ -38,11 +46,11 @@ func (f Findings) spent(left fleet.RecordCopy) bool {
 	return len(c.Members) > 0 && !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return !f.belongs(m.Volume, dead) })
 }
 
-// Destroyed returns the volumes of deleted clusters that are listed, though their machines have them no more.
+// Destroyed returns the deleted volumes, and those of deleted clusters, that are listed, though their machines have them no more.
 func Destroyed(left fleet.RecordCopy, found Findings) (volumes []scheduling.Volume) {
 	dead := slices.Concat(found.dead(left), Replaced(left, found))
 	for _, f := range found.Volumes {
-		if f.Absent && found.belongs(f.Where.ID, dead) {
+		if f.Absent && found.belongs(f.Where.ID, dead) || found.wasDeleted(f, left.Record) {
 			volumes = append(volumes, f.Where)
 		}
 	}
@@ -185,6 +193,7 @@ func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) flee
 	c.Pause = nil // no copy is made when a pause ends
 	if was := left.Record; was.UID == uid || was.UID == fleet.UnknownUID(f.Name) && mayHold(was, uid) {
 		c.Deleting, c.Pause = c.Deleting || was.Deleting, was.Pause
+		c.LeaseBound.Longest = max(c.LeaseBound.Longest, was.LeaseBound.Longest) // a later generation's copy may be older than a raise
 	}
 	return c
 }

@@ -18,6 +18,7 @@ type reading struct {
 	backup              *fleet.Backup
 	stored, storeUnread bool
 	storedHistory       fleet.Revision
+	archived            fleet.Generation
 	// unlisted is set if a silent machine may have a volume that nothing lists.
 	unlisted bool
 	// contested is set until a person has chosen between it and a later cluster of its name.
@@ -40,6 +41,8 @@ type reading struct {
 	sighted fleet.Sighted
 	// lapsed is the running ledger's record, if its override has lapsed while it was unproved.
 	lapsed *fleet.Cluster
+	// unopened is an override that may never have opened.
+	unopened unopened
 }
 
 // read passes over a retired volume that is unread only while the newest generation is seen to run.
@@ -63,21 +66,33 @@ func read(left fleet.RecordCopy, all Findings) reading {
 	return readWith(left, all, true)
 }
 
+// readWith reads again without each override that turns out never to have opened.
 func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
+	var void []fleet.Generation
+	for {
+		r := readWithout(void, left, all, doubtRetired)
+		if !r.unopened.lapses || slices.Contains(void, r.unopened.generation) {
+			return r
+		}
+		void = append(void, r.unopened.generation)
+	}
+}
+
+func readWithout(void []fleet.Generation, left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 	all = all.living(left)
 	order := all.succession(left)
 	uid := cmp.Or(order.current, all.meant(left))
-	r := reading{old: all.newestRecord(left, uid), storeUnread: all.StoreUnread, unlisted: all.Unlisted, own: map[fleet.VolumeID]fleet.Testimony{}}
+	r := reading{old: all.newestRecord(left, uid), storeUnread: all.StoreUnread, unlisted: all.someSilent(), own: map[fleet.VolumeID]fleet.Testimony{}}
 	if i := slices.IndexFunc(all.Stored, func(s Stored) bool { return s.UID == uid }); i >= 0 {
 		r.backup, r.stored = all.Stored[i].Newest, all.Stored[i].Newest != nil || all.Stored[i].Copy == nil
-		r.storedHistory = all.Stored[i].History
+		r.storedHistory, r.archived = all.Stored[i].History, all.Stored[i].Archived
 	}
 	if !left.Record.KnowsUID() || left.Record.UID == uid {
 		r.sighted = left.Record.Sighted
 	}
-	r.setLapseAside(left.Record, &all)
+	r.setLapseAside(r.withdraw(void, left.Record, &all), &all)
 	r.disown(order, &all)
-	all.Volumes = slices.Concat(all.Volumes, all.forgotten(r.old))
+	all.Volumes = slices.DeleteFunc(slices.Concat(all.Volumes, all.forgotten(r.old)), func(f Finding) bool { return all.wasDeleted(f, r.old) })
 	givenUp, announced := all.onlyAnnounced(left, r.old)
 	// A retired volume can be taken back: as the source of a later generation, or as a member whose ID the record has yet to issue.
 	r.old.Retired = slices.DeleteFunc(slices.Clone(r.old.Retired), func(retired fleet.Retired) bool {
@@ -124,6 +139,9 @@ func readWith(left fleet.RecordCopy, all Findings, doubtRetired bool) reading {
 		}
 	}
 	r.history = evidence.Weigh(copies, r.floor())
+	if !r.old.Deleting {
+		r.unopened = r.findUnopened(left, all)
+	}
 	return r
 }
 
@@ -150,6 +168,18 @@ func (f Findings) forgotten(c fleet.Cluster) (unread []Finding) {
 		}
 	}
 	return unread
+}
+
+// wasDeleted reports whether only an old list has a volume: its machine lacks it, and a record had issued it and was done with it.
+func (f Findings) wasDeleted(v Finding, newest fleet.Cluster) bool {
+	id := v.Where.ID
+	done := func(c fleet.Cluster) bool {
+		return id.MadeFor(c.UID) && id.Serial() <= c.Serial && c.Member(id) == nil && !c.HasRetired(id)
+	}
+	// An unproved record has passed over numbers, and may have missed a volume that has one.
+	return v.Absent && v.Testimony == nil && done(newest) && slices.ContainsFunc(f.copies(), func(kept fleet.RecordCopy) bool {
+		return kept.Record.Unproved == nil && done(kept.Record)
+	})
 }
 
 func (r *reading) classify(f Finding, holder fleet.ClusterUID) {
@@ -182,7 +212,7 @@ func (r *reading) findGenerations() {
 			r.newest = max(r.newest, t.SealedThrough)
 		}
 		// A volume may have opened and failed to note it. Taking a generation for opened is the safe
-		// mistake, since it began with every write.
+		// mistake, since it began with every write. An override's did not, and findUnopened sees to that.
 		if !r.ruledOut(g) && (t.Disk == nil || votesIn(*t.Disk, g)) {
 			r.opened = max(r.opened, g)
 		}

@@ -31,13 +31,24 @@ type Findings struct {
 	Known map[fleet.MachineID]bool
 	// Deleted are the clusters of this name that the ledger knows to have been deleted.
 	Deleted []fleet.ClusterUID
+	// Inferred has those whose deletion a survey only inferred, each with what Served then said.
+	Inferred map[fleet.ClusterUID]int64
 	// Version is one that the running ledger has given out.
 	Version int64
+	// EarlierRebuilds are those before the one that began this ledger.
+	EarlierRebuilds fleet.Rebuilds
 }
 
 // Complete reports whether the store and every volume that exists were read.
 func (f Findings) Complete() bool {
-	return !f.StoreUnread && !f.Unlisted && !slices.ContainsFunc(f.Volumes, func(v Finding) bool { return v.Testimony == nil && v.Where.Status != scheduling.Gone })
+	return !f.StoreUnread && !f.someSilent() && !slices.ContainsFunc(f.Volumes, func(v Finding) bool { return v.Testimony == nil && v.Where.Status != scheduling.Gone })
+}
+
+// someSilent is Unlisted, or that a volume names a keeper which was forgotten with the ledger, and has not been heard since.
+func (f Findings) someSilent() bool {
+	return f.Unlisted || f.Known != nil && slices.ContainsFunc(f.Volumes, func(v Finding) bool {
+		return slices.ContainsFunc(v.Mirrors.Waits, func(link fleet.MirrorLink) bool { return !f.Known[link.Keeper] })
+	})
 }
 
 // Finding is a volume, and what it said. Testimony is nil if it could not be read.
@@ -46,6 +57,8 @@ type Finding struct {
 	Testimony *fleet.Testimony
 	Copy      *fleet.RecordCopy
 	Mirrors   fleet.MirrorNotes
+	// Aside is the member that the volume was, if it is the source of an override that it has not seen open.
+	Aside fleet.Identity
 	// Absent is set if its machine has said what it has, and left it out.
 	Absent bool
 }
@@ -57,6 +70,8 @@ type Stored struct {
 	Newest *fleet.Backup
 	// History is the number in Newest, if Copy may lack it.
 	History fleet.Revision
+	// Archived is the archive's last generation, if that is later than Copy's and Newest's.
+	Archived fleet.Generation
 }
 
 // Record returns what the ledger should say of a cluster, or false if there is no such cluster. left is
@@ -82,7 +97,7 @@ func (r reading) restate(found Findings) (fleet.Cluster, bool) {
 		r.old.Sighted = r.toRemember()
 		return r.old, true // the person accepted this very doubt, and the planner is carrying that out
 	}
-	c := r.record(doubt)
+	c := r.record(doubt, found.EarlierRebuilds)
 	c.LeaseBound = found.leaseBound(c)
 	if same {
 		c.Blocked = r.old.Blocked
@@ -97,7 +112,7 @@ func (f Findings) leaseBound(c fleet.Cluster) fleet.LeaseBound {
 
 // record keeps every volume that may matter. While there is a doubt, those that were not read are
 // members, so that an override or a deletion gives them up as it does any other.
-func (r reading) record(doubt *fleet.Block) fleet.Cluster {
+func (r reading) record(doubt *fleet.Block, earlier fleet.Rebuilds) fleet.Cluster {
 	c := r.old
 	c.Generation, c.Opened, c.Members = r.newest, r.opened, nil
 	c.Proposal, c.Override, c.Blocked, c.Unproved, c.ClearedBy = nil, nil, doubt, doubt, 0
@@ -120,7 +135,7 @@ func (r reading) record(doubt *fleet.Block) fleet.Cluster {
 		c.UID, c.FenceThrough = cmp.Or(c.UID, fleet.UnknownUID(c.Spec.Name)), 0
 	}
 
-	var serial uint32
+	serial := earlier.Above()
 	for _, v := range r.volumes() {
 		held, missing := r.own[v.ID].Identity.Member, r.isMissing(v.ID)
 		m, isMember := r.member(v)
@@ -151,7 +166,7 @@ func (r reading) record(doubt *fleet.Block) fleet.Cluster {
 // cluster that is still unproved moves them only for what is new.
 func (r reading) leap(c *fleet.Cluster, serial uint32) {
 	again := r.old.Unproved != nil && !r.old.Held()
-	seen, revision := max(serial, uint32(r.newest)), fleet.Revision(0)
+	seen, revision := max(serial, uint32(r.newest), uint32(r.archived)), fleet.Revision(0)
 	if r.lapsed != nil {
 		seen = max(seen, r.lapsed.Serial)
 	}

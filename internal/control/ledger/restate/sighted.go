@@ -21,6 +21,9 @@ func (r *reading) noteSeals() {
 // toRemember is what the next survey must still account for, whatever it can read.
 func (r reading) toRemember() fleet.Sighted {
 	s := r.sighted
+	if r.mayBeLater(r.archived) {
+		s.Later = max(s.Later, r.archived)
+	}
 	for _, m := range r.mirrors {
 		if r.mayBeLater(m.Of.Generation()) && wasLed(m) {
 			s.Later = max(s.Later, m.Of.Generation())

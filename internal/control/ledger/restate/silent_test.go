@@ -34,3 +34,23 @@ func TestAClusterThatLeftOnlyItsArchiveIsBlockedUntilItsVolumesReturn(t *testing
 	found.Volumes = whole(1, 3)
 	requireState(t, with(c, found), fleet.Open, 1, 1)
 }
+
+// The mirrors may have been sealed, for a recovery from the archive on machines that nothing lists.
+func TestAKeeperThatNothingListsIsASilentMachine(t *testing.T) {
+	found := Findings{Known: map[fleet.MachineID]bool{}}
+	for i, f := range whole(1, 3) {
+		if f = noted(f, running(1, 3)); i > 0 {
+			f.Mirrors.Waits = []fleet.MirrorLink{{ID: fleet.MirrorID(fmt.Sprint("mirror", i)), Keeper: "far"}}
+		}
+		found.Volumes = append(found.Volumes, f)
+	}
+	c := with(nameOnly, found)
+	require.NotNil(t, c.Unproved)
+	require.False(t, found.Complete())
+
+	found.Known["far"] = true
+	for _, f := range found.Volumes[1:] {
+		found.Mirrors = append(found.Mirrors, fleet.MirrorTestimony{ID: f.Mirrors.Waits[0].ID, Machine: "far", Of: f.Testimony.Identity, Disk: f.Testimony.Disk})
+	}
+	requireState(t, with(c, found), fleet.Open, 1, 1)
+}

@@ -2,6 +2,7 @@ package restate
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -49,7 +50,9 @@ func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findi
 			holdings, err := s.Backups.Holdings(ctx, found.Name)
 			found.LeaseBounds = map[fleet.ClusterUID]time.Duration{}
 			for _, h := range holdings {
-				found.Stored = append(found.Stored, Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest, History: h.History})
+				archived, failed := s.Backups.ArchivedBeyond(ctx, h)
+				err = errors.Join(err, failed)
+				found.Stored = append(found.Stored, Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest, History: h.History, Archived: archived})
 				found.LeaseBounds[h.UID] = h.LeaseBound
 			}
 			mu.Lock()

@@ -10,10 +10,10 @@ import (
 )
 
 // VersionsPerGeneration puts a rebuilt record above any version that the lost ledger gave out.
-const VersionsPerGeneration = 1_000_000_000
+const VersionsPerGeneration = fleet.RevisionsPerRebuild
 
-// rebuiltBetween reports whether a rebuild lies between two versions, so that the later ledger may not know all that the earlier did.
-func rebuiltBetween(earlier, later int64) bool {
+// RebuiltBetween reports whether a rebuild lies between two versions, so that the later ledger may not know all that the earlier did.
+func RebuiltBetween(earlier, later int64) bool {
 	return earlier/VersionsPerGeneration < later/VersionsPerGeneration
 }
 
@@ -44,6 +44,12 @@ func (f Findings) claims(left fleet.RecordCopy) map[fleet.ClusterUID]claim {
 		claims[c.UID] = claim
 	}
 	return claims
+}
+
+// Served is the last version at which a ledger is known to have taken a cluster for its name's.
+func (f Findings) Served(left fleet.RecordCopy, uid fleet.ClusterUID) int64 {
+	c := f.claims(left)[uid]
+	return max(c.made, c.served)
 }
 
 // succession is the order in which clusters had a name, as far as their records show it.
@@ -103,25 +109,28 @@ func ShowsNamesake(now fleet.RecordCopy, found Findings) string {
 	return "another cluster has had its name since it was made"
 }
 
-// Replaced returns the clusters that the findings prove deleted, since a ledger that knew them gave their name to another.
+// Replaced returns the clusters that the findings show to be deleted, since a ledger that knew them gave their name to another.
 // It leaves out those that the ledger knows to be.
 func Replaced(left fleet.RecordCopy, found Findings) []fleet.ClusterUID {
 	s := found.living(left).succession(left)
 	replaced := slices.DeleteFunc(s.earlier, func(uid fleet.ClusterUID) bool { return !s.claims[uid].gaveWay(s.claims[s.current].made) })
 	replaced = slices.Compact(slices.Sorted(slices.Values(append(replaced, found.outlived(left)...))))
-	return slices.DeleteFunc(replaced, func(uid fleet.ClusterUID) bool { return slices.Contains(found.Deleted, uid) })
+	return slices.DeleteFunc(replaced, func(uid fleet.ClusterUID) bool { return slices.Contains(found.stillDeleted(left), uid) })
 }
 
 // gaveWay reports whether the ledger that last knew the cluster went on to make another, with that ticket.
 func (c claim) gaveWay(next int64) bool {
 	last := max(c.made, c.served)
-	return last < next && !rebuiltBetween(last, next)
+	return last < next && !RebuiltBetween(last, next)
 }
 
 // outlived returns the clusters that gave way to one which has been deleted in its turn. It leaves out one that
 // may have served since, on volumes that were not read.
 func (f Findings) outlived(left fleet.RecordCopy) (uids []fleet.ClusterUID) {
 	for uid, c := range f.claims(left) {
+		if slices.ContainsFunc(f.Stored, func(s Stored) bool { return s.UID == uid && s.Copy != nil && s.Copy.Fleet != f.Fleet }) {
+			continue // another fleet's tickets say nothing of its order among ours
+		}
 		if slices.ContainsFunc(f.Stored, func(s Stored) bool {
 			return s.Copy != nil && s.Copy.Fleet == f.Fleet && s.Copy.Record.Deleting && c.gaveWay(int64(s.Copy.Record.Made))
 		}) && f.countUnread(f.newestRecord(left, uid)) == 0 { // one is enough, if the others have been lost since

@@ -189,3 +189,40 @@ func TestTheDeletionOfUnreadVolumesPassesOnlyToTheClusterThatTheyHold(t *testing
 	c, _ = Record(deleting, among(outOfReach(old[:1]), live))
 	require.Equal(t, []any{fleet.ClusterUID("second"), false}, []any{c.UID, c.Deleting})
 }
+
+func TestAVolumeThatTheSurveyMissedRefutesAnInferredDeletion(t *testing.T) {
+	_, old := madeAt("first", 10, 20)
+	_, revived := madeAt("first", 10, rebuilt+20)
+	inferred := map[fleet.ClusterUID]int64{"first": afterDeletion(50, old).Served(fleet.RecordCopy{}, "first")}
+	exists := func(volumes []Finding, inferred map[fleet.ClusterUID]int64) bool {
+		found := afterDeletion(50, volumes[2:])
+		found.Deleted, found.Inferred = []fleet.ClusterUID{"first"}, inferred
+		_, exists := Record(fleet.RecordCopy{}, found)
+		return exists
+	}
+	require.True(t, exists(revived, inferred))
+	require.False(t, exists(old, inferred), "it shows nothing new")
+	require.False(t, exists(revived, nil), "a person has deleted it since")
+}
+
+func TestAVolumeThatOnlyAnOldListHasIsNotWaitedFor(t *testing.T) {
+	_, volumes := madeAt("first", 10, 20)
+	for _, f := range volumes {
+		f.Copy.Record.Serial = 5
+	}
+	listing := func(absent bool, serials ...uint32) Findings {
+		found := among(volumes)
+		for _, n := range serials {
+			f := unread(n)
+			f.Where.ID, f.Absent = f.Where.ID.Of("first"), absent
+			found.Volumes = append(found.Volumes, f)
+		}
+		return found
+	}
+	c := with(nameOnly, listing(true, 4, 5))
+	requireState(t, c, fleet.Open, 1, 1)
+	require.Empty(t, c.Retired)
+	require.Len(t, Destroyed(fleet.RecordCopy{Record: c}, listing(true, 4, 5)), 2)
+	require.NotNil(t, with(nameOnly, listing(false, 4, 5)).Unproved, "their machines have not said so")
+	require.NotNil(t, with(nameOnly, listing(true, 6, 7)).Unproved, "their machines may have gone back")
+}

@@ -91,10 +91,15 @@ func (s Surveyor) SurveyAll(ctx context.Context, names []fleet.ClusterName) (Sur
 	// The store may hold anything beside backups.
 	stored = slices.DeleteFunc(stored, func(name fleet.ClusterName) bool { return api.CheckName(name) != nil })
 	survey, err := s.Survey(ctx, append(names, stored...), Survey{})
-	survey.Revoked = corroborated(askAll(ctx, s.Agents, survey.machines, api.ListRevoked))
+	survey.Revoked = s.Revoked(ctx, survey.machines)
 	survey.Policy = fleet.NewestPolicy(askAll(ctx, s.Agents, survey.machines, api.ReadPolicy))
 	survey.Deletions = corroborated(askAll(ctx, s.Agents, survey.machines, api.ListDeletions))
 	return survey, err
+}
+
+// Revoked returns the revocations that enough of the machines remember.
+func (s Surveyor) Revoked(ctx context.Context, machines []scheduling.Machine) pki.Revoked {
+	return corroborated(askAll(ctx, s.Agents, machines, api.ListRevoked))
 }
 
 // Survey reads the backup store, the keepers and then the volumes of the names, and changes nothing. In that
@@ -103,7 +108,7 @@ func (s Surveyor) Survey(ctx context.Context, names []fleet.ClusterName, earlier
 	out := Survey{Clusters: map[fleet.ClusterName]Findings{}, attached: map[fleet.MachineID]int{}}
 	for _, name := range names {
 		was, known := earlier.Clusters[name]
-		out.Clusters[name] = Findings{Name: name, Fleet: s.Fleet, Stored: was.Stored, StoreUnread: !known || was.StoreUnread}
+		out.Clusters[name] = Findings{Name: name, Fleet: s.Fleet, Stored: was.Stored, LeaseBounds: was.LeaseBounds, StoreUnread: !known || was.StoreUnread}
 	}
 	s.readStore(ctx, out.Clusters)
 	census, err := orchestrator.TakeCensus(ctx, s.Scheduler)
@@ -225,7 +230,7 @@ func (s Surveyor) read(ctx context.Context, agent string, f *Finding) (silent bo
 	}
 	t, err := api.Testify.Call(ctx, s.Agents, agent, message.TestifyRequest{VolumeRef: message.VolumeRef{UID: state.Identity.UID, Volume: v}})
 	if err == nil && (t.Fault == nil || t.Fault.Reason != fleet.Unchecked) {
-		f.Testimony, f.Copy, f.Mirrors = &t, record, state.Mirrors
+		f.Testimony, f.Copy, f.Mirrors, f.Aside = &t, record, state.Mirrors, state.Aside
 	}
 	return false
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,12 +39,13 @@ type targets map[string]*node
 func (t targets) run(p proc.Process) bool { return t[p.Machine] != nil }
 
 func (h *host) inflict(ctx context.Context, f wire.Fault) (struck time.Time, err error) {
-	if time.Until(f.At) > 0 {
-		if err := h.stopOnTime(ctx, f); err != nil {
+	slog.Info("fault", "action", f.Action, "target", f.Target, "volumes", f.Volumes)
+	if !f.At.IsZero() {
+		struck, err = h.stopOnTime(ctx, f)
+		if err != nil {
 			return struck, err
 		}
 	}
-	slog.Info("fault", "action", f.Action, "target", f.Target, "volumes", f.Volumes)
 	h.inflicting.Lock()
 	defer h.inflicting.Unlock()
 	hit := targets{}
@@ -56,11 +58,15 @@ func (h *host) inflict(ctx context.Context, f wire.Fault) (struck time.Time, err
 	}
 	switch f.Action {
 	case wire.Kill:
-		struck, err = h.kill(hit, f)
+		var swept time.Time
+		swept, err = h.kill(hit, f)
+		struck = cmp.Or(struck, swept)
 	case wire.Revive:
 		err = h.revive(hit)
 	case wire.Pause:
-		_, struck, err = proc.Freeze(h.Dir, hit.run)
+		if f.At.IsZero() {
+			_, struck, err = proc.Freeze(h.Dir, hit.run)
+		}
 		h.change(hit, func(c *wire.Condition) {
 			c.Paused, c.Unreachable = !c.Dead, c.Unreachable || f.Volumes == wire.Unreachable
 		})
@@ -83,19 +89,17 @@ func (h *host) inflict(ctx context.Context, f wire.Fault) (struck time.Time, err
 	return struck, errors.Join(err, layout.Write(h.Dir.Faults(), conditions))
 }
 
-// stopOnTime finds a kill's victims while it waits, since that takes a busy host most of a tenth of a second.
-func (h *host) stopOnTime(ctx context.Context, f wire.Fault) error {
+// stopOnTime finds a fault's victims while it waits, since that takes a busy host up to a second.
+func (h *host) stopOnTime(ctx context.Context, f wire.Fault) (time.Time, error) {
 	victims, err := proc.Select(h.Dir, func(p proc.Process) bool { return h.nodes[p.Machine] != nil && h.nodes[p.Machine].In(f.Target) })
 	if err != nil {
-		return err
+		return time.Time{}, err
 	}
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(time.Until(f.At)):
-		proc.Signal(unix.SIGSTOP, victims...)
-		return nil
+	first, last, err := proc.StopAt(ctx, f.At, victims)
+	if err == nil {
+		slog.Info("stopped", "processes", len(victims), "late", first.Sub(f.At), "took", last.Sub(first))
 	}
+	return first, err
 }
 
 func (h *host) change(hit targets, change func(*wire.Condition)) {

@@ -143,6 +143,9 @@ func (b bucket) NewTypedWriter(ctx context.Context, key, _ string, o *driver.Wri
 	if o.IfNotExist {
 		query.Set(onceParameter, "")
 	}
+	if backup.Founds(ctx) {
+		query.Set(foundsParameter, "")
+	}
 	body, pipe := io.Pipe()
 	w := writer{pipe, ctx, make(chan error, 1)}
 	go func() {

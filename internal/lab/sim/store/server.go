@@ -3,12 +3,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,8 +38,10 @@ const (
 	writePath = "/v1/store/write"
 	// With onceParameter, a write fails if the object exists.
 	onceParameter = "once"
-	maxPage       = 1000
-	bufferBytes   = 256 << 10
+	// With foundsParameter, it makes the store's directory if that is missing.
+	foundsParameter = "founds"
+	maxPage         = 1000
+	bufferBytes     = 256 << 10
 )
 
 var (
@@ -207,25 +211,33 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the certificate of "+caller.String()+" may not write that backup", http.StatusForbidden)
 		return
 	}
-	// The driver would make the directory again, where a real store does not.
-	if _, err := os.Stat(s.dir); err != nil && backup.IsLedgers(key) {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	ctx, abandon := context.WithCancel(r.Context())
-	defer abandon()
-	to, err := s.bucket.NewWriter(ctx, key, &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: r.URL.Query().Has(onceParameter)})
-	if err == nil {
-		if _, err = io.Copy(to, s.throttle(ctx, r.Body)); err != nil {
-			abandon() // so that Close stores nothing
-		}
-		s.names.Lock()
-		err = errors.Join(err, to.Close())
-		s.names.Unlock()
-	}
-	if gcerrors.Code(err) == gcerrors.FailedPrecondition {
+	query := r.URL.Query()
+	if err := s.writeFile(r.Context(), key, r.Body, query.Has(onceParameter), query.Has(foundsParameter)); errors.Is(err, os.ErrExist) {
 		w.WriteHeader(http.StatusPreconditionFailed)
 	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
+}
+
+// writeFile does without the bucket's driver, which would make the directory again if that has been moved.
+func (s *server) writeFile(ctx context.Context, key string, content io.Reader, once, founds bool) error {
+	path, err := backup.MakeFolders(s.dir, key, founds)
+	if err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, s.throttle(ctx, content))
+	s.names.Lock()
+	defer s.names.Unlock()
+	defer os.Remove(f.Name())
+	switch err = cmp.Or(err, f.Close(), ctx.Err()); {
+	case err != nil:
+		return err
+	case once:
+		return os.Link(f.Name(), path)
+	}
+	return os.Rename(f.Name(), path)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -18,6 +20,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/world"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
@@ -50,6 +53,16 @@ func TestAStreamGets85MBASecondAndAllOfThem1250(t *testing.T) {
 
 // serve starts a store, and returns the way to open it as somebody.
 func serve(t *testing.T) func(pki.Identity) *blob.Bucket {
+	urlFor := serveDir(t, t.TempDir())
+	return func(id pki.Identity) *blob.Bucket {
+		bucket, err := blob.OpenBucket(t.Context(), urlFor(id))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = bucket.Close() })
+		return bucket
+	}
+}
+
+func serveDir(t *testing.T, top string) (urlFor func(pki.Identity) string) {
 	authority, err := pki.CreateAuthority(t.TempDir())
 	require.NoError(t, err)
 	issue := func(id pki.Identity) pki.Dir {
@@ -70,17 +83,31 @@ func serve(t *testing.T) func(pki.Identity) *blob.Bucket {
 			return []scheduling.Volume{{ID: fleet.NewVolumeID("shop", 1), Machine: "m1"}, {ID: fleet.NewVolumeID("bank", 1), Machine: "m2"}}, nil
 		},
 	}
-	handler, err := newHandler(t.TempDir(), allowed, func(context.Context) world.Limits { return world.Limits{} })
+	handler, err := newHandler(top, allowed, func(context.Context) world.Limits { return world.Limits{} })
 	require.NoError(t, err)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = rpc.Serve(t.Context(), l, creds, handler) }()
-	return func(id pki.Identity) *blob.Bucket {
-		bucket, err := blob.OpenBucket(t.Context(), URL(l.Addr().String(), issue(id)))
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = bucket.Close() })
-		return bucket
+	return func(id pki.Identity) string { return URL(l.Addr().String(), issue(id)) }
+}
+
+func TestOnlyAClaimMakesAMovedStoreAgain(t *testing.T) {
+	ctx, dir := t.Context(), filepath.Join(t.TempDir(), "backups")
+	s, err := backup.Open(ctx, serveDir(t, dir)(pki.Identity{Role: pki.Operator, Name: "op0"}))
+	require.NoError(t, err)
+	defer s.Close()
+	s.WriteAs("fleet", "first")
+	require.NoError(t, s.Mark(ctx))
+	archive := func() error {
+		return s.PutSegment(ctx, backup.Cluster{Name: "shop", UID: "u"}, &backup.Segment{}, backup.Contents{})
 	}
+
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	require.Error(t, archive())
+	require.NoDirExists(t, dir)
+
+	require.NoError(t, s.Claim(ctx, "the store was lost"))
+	require.NoError(t, archive())
 }
 
 func TestAnAgentReadsNoBackupOfAClusterThatIsElsewhere(t *testing.T) {

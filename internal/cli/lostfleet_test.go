@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/control/admin/admintest"
+	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/node/backup"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+)
+
+func TestALostFleetsClientsAreLetInOnlyIfItListedThoseThatItRevoked(t *testing.T) {
+	o, dir := onCall{admintest.Start(t), t}, t.TempDir()
+	lost, err := pki.CreateAuthority(dir)
+	require.NoError(t, err)
+	restore := []string{"restore", "--all", "--latest", "--accept-data-loss", "--confirm-stopped", "--reason", "lost", "--authority", dir}
+	require.Contains(t, o.run(3, restore...), "revoked")
+	require.NoError(t, o.Backups.NoteRevokedClients(t.Context(), lost.Fleet(), nil))
+	o.run(0, restore...)
+}
+
+// A rebuilt ledger knows such a deletion from the machines alone, and has no revision for it.
+func TestADeletionThatOnlyTheLedgerKnowsFreesTheName(t *testing.T) {
+	o, c := onCall{admintest.Start(t), t}, backup.Cluster{Name: "shop", UID: "u"}
+	require.NoError(t, o.Backups.PutSegment(t.Context(), c, &backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}, backup.Contents{}))
+	apply := []string{"apply", "--dry-run", "-f", o.file("clusters: [{name: shop}]")}
+	require.Contains(t, o.run(0, apply...), "BLOCKED")
+	record, err := o.Store.Put(t.Context(), ledger.Record{Cluster: fleet.NewCluster(c.UID, fleet.Spec{Name: c.Name, Members: 3})}, nil)
+	require.NoError(t, err)
+	require.NoError(t, o.Store.Delete(t.Context(), record))
+	require.NotContains(t, o.run(0, apply...), "BLOCKED")
+}
+
+func TestAnAgentOfTheLastReleaseRestoresTheLatestOrNothing(t *testing.T) {
+	o, end, agents := onCall{admintest.Start(t), t}, fleet.Position{Term: 2, Index: 9}, http.NewServeMux()
+	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "u"}, &backup.Segment{Last: end, Revision: 1, At: time.Now()}, backup.Contents{}))
+	api.Reconstruct.Handle(agents, func(_ context.Context, req message.ReconstructRequest) (fleet.Backup, error) {
+		if req.Through.Index != 0 || req.To.Time.IsZero() {
+			return fleet.Backup{}, fleet.Refuse(fleet.Invalid, "unknown field")
+		} else if req.As == "short" {
+			return fleet.Backup{Applied: fleet.Position{Term: 2, Index: 8}}, nil
+		}
+		return fleet.Backup{Applied: end}, nil
+	})
+	api.LookVolume.Handle(agents, func(context.Context, message.VolumeRef) (none message.VolumeState, _ error) { return none, nil })
+	o.ServeAgents(agents)
+	require.Contains(t, o.run(3, "restore", "shop", "--uid", "u", "--latest", "--as", "short", "--wait", "0"), "upgrade the machines")
+	o.run(0, "restore", "shop", "--uid", "u", "--latest", "--as", "whole", "--wait", "0")
+}
+
+// deletedAfterARestore puts in the store the last record of a cluster that another fleet's was restored into.
+func (o onCall) deletedAfterARestore(seed string) fleet.Cluster {
+	c := fleet.NewCluster("restored", fleet.Spec{Name: "shop", Members: 3})
+	c.Generation, c.Opened, c.History, c.Deleting = 2, 2, 1e9, true
+	c.Openings, c.Origin = []fleet.OpenedAt{{Generation: 2}}, fleet.Origin{Backup: &fleet.Backup{Key: seed}, MinRevision: 1e9}
+	require.NoError(o.t, o.Backups.PutDeletion(o.t.Context(), fleet.RecordCopy{Fleet: o.Authority.Fleet(), Version: 9, Record: c}))
+	return c
+}
+
+func TestTheNameOfADeletedClusterThatTheLastReleaseRestoredIsFree(t *testing.T) {
+	o := onCall{admintest.Start(t), t}
+	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "u"}, &backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}, backup.Contents{}))
+	restored := o.deletedAfterARestore("shop/imported/gone")
+	apply := []string{"apply", "--dry-run", "-f", o.file("clusters: [{name: shop}]")}
+	require.Contains(t, o.run(0, apply...), "BLOCKED", "it was not this fleet that deleted it")
+	record, err := o.Store.Put(t.Context(), ledger.Record{Cluster: fleet.NewCluster(restored.UID, restored.Spec)}, nil)
+	require.NoError(t, err)
+	require.NoError(t, o.Store.Delete(t.Context(), record))
+	require.NotContains(t, o.run(0, apply...), "BLOCKED")
+}

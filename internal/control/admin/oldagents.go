@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+)
+
+// An agent that has not answered after agentsWithin is passed over, as a recovery would pass it over.
+const agentsWithin, agentsAtOnce = 2 * time.Second, 256
+
+// checkAgents refuses an override or a restore if an agent could not read its rewrite. Any machine may be given one,
+// and by then the cluster is sealed. Each is sent such a request for a volume that can't exist, so no list of releases is needed.
+func (s *Server) checkAgents(ctx context.Context, c fleet.Cluster) error {
+	machines, err := s.Scheduler.Machines(ctx)
+	if err != nil {
+		return nil //nolint:nilerr // the order can wait for the scheduler
+	}
+	silent := map[fleet.MachineID]bool{}
+	for _, m := range s.Inspector.Overview().Machines {
+		silent[m.ID] = m.Silent
+	}
+	trial := message.RewriteRequest{
+		To:     fleet.Identity{UID: c.UID, Volume: fleet.NewVolumeID(c.Spec.Name, 0)},
+		Origin: fleet.Origin{Revoke: fleet.Revocation{Bound: time.Minute}},
+	}
+	ctx, cancel := context.WithTimeout(ctx, agentsWithin)
+	defer cancel()
+	old := make([]fleet.MachineID, len(machines))
+	var asking errgroup.Group
+	asking.SetLimit(agentsAtOnce)
+	for i, m := range machines {
+		if silent[m.ID] {
+			continue
+		}
+		asking.Go(func() error {
+			if _, err := api.Rewrite.Call(ctx, s.Agents, m.Agent, trial); fleet.ReasonOf(err) == fleet.Invalid {
+				old[i] = m.ID
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
+	if old = slices.DeleteFunc(old, func(id fleet.MachineID) bool { return id == "" }); len(old) > 0 {
+		return fleet.Refuse(fleet.Mismatch, "the agents of %d machines, such as %s, are too old to carry this out, so %s was left as it is: upgrade them first",
+			len(old), slices.Min(old), c.Spec.Name)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/node/backup"
+)
+
+// A listing waits less for the archive than a restore does, since it changes nothing.
+const listingFlushTimeout = 2 * time.Second
+
+func isFailure(err error) bool { return err != nil && !errors.Is(err, backup.ErrSomeUnread) }
+
+func (s *Server) listEras(ctx context.Context, ref message.ClusterRef) (none message.Restorable, _ error) {
+	cluster, err := inStore(ref)
+	if err != nil {
+		return none, err
+	}
+	account, bases, unread := s.basesOf(ctx, cluster)
+	if isFailure(unread) {
+		return none, unread
+	}
+	read := func() (message.Restorable, error) {
+		history, err := s.Backups.History(ctx, cluster, bases...)
+		if err = cmp.Or(err, unread); errors.Is(err, backup.ErrSomeUnread) && len(history) > 0 {
+			return message.Restorable{Eras: history.Eras(), Unread: err.Error()}, nil
+		}
+		return message.Restorable{Eras: history.Eras()}, err
+	}
+	found, err := read()
+	if n := len(found.Eras); err == nil && n >= 2 && found.Eras[n-1].From == found.Eras[n-1].To {
+		// A snapshot is ahead of the archive. A restore would first close that gap.
+		brief, cancel := context.WithTimeout(ctx, listingFlushTimeout)
+		defer cancel()
+		s.flush(brief, ref)
+		found, err = read()
+	}
+	if err != nil || found.Unread != "" {
+		return found, err
+	}
+	ending, err := s.Backups.Ending(ctx, account, bases...)
+	if found.End = ending.Chain.End(); ending.FallsShort() {
+		found.Missing = ending.Missing()
+	}
+	if record, _ := s.Store.Cached(ref.Cluster); err == nil && record.Inherited && record.UID == ref.UID {
+		var e estate
+		if e, err = s.estateOf(ctx, ref.Cluster); e.contested() || len(e.open) == 1 && e.uid() != ref.UID {
+			found.Choices = e.choices()
+		}
+	}
+	return found, err
+}
+
+// basesOf returns those that a cluster's histories began from. Of one that an earlier release began, only the ledger may know.
+// With ErrSomeUnread it returns the rest.
+func (s *Server) basesOf(ctx context.Context, c backup.Cluster) (backup.Account, []*fleet.Backup, error) {
+	account, unread := s.Backups.Account(ctx, c)
+	if isFailure(unread) {
+		return account, nil, unread
+	}
+	bases, err := s.Backups.Beginnings(ctx, account, 0)
+	if record, found := s.Store.Cached(c.Name); !isFailure(err) && found && record.UID == c.UID && !record.Inherited {
+		began, failed := s.Backups.Began(ctx, record.Cluster, s.Store.Certificates)
+		bases, err = append(bases, began), cmp.Or(failed, err)
+	}
+	return account, bases, cmp.Or(err, unread)
+}
+
+// aim says what an agent is to replay. whole is set if the cluster has just archived all that it had.
+func (s *Server) aim(ctx context.Context, req message.RestoreRequest, whole bool) (message.ReconstructRequest, error) {
+	cluster, aimed := backup.Cluster{Name: req.Cluster, UID: req.UID}, req.ReconstructRequest
+	aimed.Began, aimed.Through = nil, fleet.Position{}
+	account, bases, err := s.basesOf(ctx, cluster)
+	if isFailure(err) || err != nil && req.Latest { // otherwise another base may do
+		return aimed, err
+	}
+	var chain backup.Chain
+	if req.Latest {
+		ending, err := s.Backups.Ending(ctx, account, bases...)
+		if err != nil {
+			return aimed, err
+		} else if err := checkReach(req, ending); err != nil {
+			return aimed, err
+		}
+		chain, aimed.To = ending.Chain, fleet.Moment{Revision: ending.Chain.Reaches().Revision}
+		if !whole && chain.Uncounted() {
+			aimed.Through, aimed.To = chain.End(), fleet.Moment{Time: chain.Reaches().Time}
+		}
+	} else if cmp.Or(bases...) != nil {
+		history, _ := s.Backups.History(ctx, cluster, bases...) // the agent reads it too, and says what is wrong
+		if chain, err = history.To(req.To); err != nil {
+			chain.Base = *cmp.Or(bases...)
+		}
+	}
+	if backup.IsBeginning(chain.Base) {
+		aimed.Began = &chain.Base
+	}
+	return aimed, nil
+}
+
+// checkReach refuses to take less for the latest than the store shows.
+func checkReach(req message.RestoreRequest, e backup.Ending) error {
+	if e.Chain.End().Index == 0 {
+		return fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored", req.Cluster)
+	} else if !e.FallsShort() {
+		return nil
+	}
+	command := fmt.Sprintf("restore %s --uid %s --to-revision %d", req.Cluster, req.UID, e.Chain.Reaches().Revision)
+	if req.Reason == "" {
+		command += " --as " + string(req.As)
+	} else {
+		command += " --accept-data-loss --reason TEXT"
+	}
+	if req.ConfirmedStopped {
+		command += " --confirm-stopped"
+	}
+	if req.RevokeLeases != nil {
+		command += fmt.Sprint(" --revoke-leases ", *req.RevokeLeases)
+	}
+	return fleet.Refuse(fleet.Behind, "the latest of %s can't be restored: %s. To do without that, run `requorum %s`", req.Cluster, e.Missing(), command)
+}

@@ -1,0 +1,92 @@
+package adopter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/pace"
+	"requorum/internal/wire/api"
+)
+
+// These questions are put to the copy itself, since only its database is sure to know whether it follows.
+
+// currentWithin is how long a person's backup waits for the copy to catch up.
+const currentWithin = 30 * time.Second
+
+var errOpened = fleet.Refuse(fleet.Mismatch, "the copy of that name's last adoption has been cut over after all, and may have writes of its own")
+
+// stateOf asks the copy's leader.
+func (a *Adopter) stateOf(ctx context.Context, r adoption.Record) (api.CopyState, error) {
+	return (&attempt{Adopter: a, name: r.Spec.Name, claimed: r}).send(ctx, nil)
+}
+
+// wordOf needs no quorum. It prefers a member that has opened, and then one that knows where the old cluster is.
+func (a *Adopter) wordOf(ctx context.Context, c fleet.Cluster) (best api.CopyWord, answered bool) {
+	for _, m := range c.Members {
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		word, err := api.AskCopy.Call(call, a.Members, m.Address.Control, c.Identity(m))
+		cancel()
+		if err == nil && !word.Follows {
+			return word, true
+		} else if err == nil && best.Source.Endpoints == nil {
+			best, answered = word, true
+		}
+	}
+	return best, answered
+}
+
+// discardCopy deletes the copy of an aborted adoption. It does without the copy's word only for a record that no rebuild has left.
+func (a *Adopter) discardCopy(ctx context.Context, r adoption.Record) error {
+	switch state, err := a.stateOf(ctx, r); {
+	case err == nil && state.Copy == nil:
+		return errOpened
+	case err != nil && r.Rebuilt != 0:
+		return fmt.Errorf("the copy is kept until it says that it was not cut over, or `requorum delete` deletes it: %w", err)
+	}
+	return a.DiscardAdoptee(ctx, r.Spec.Name, r.UID)
+}
+
+// AwaitCurrent returns once a cluster has every write that its address has acknowledged. Only a copy can lack one.
+func (a *Adopter) AwaitCurrent(ctx context.Context, name fleet.ClusterName) error {
+	if err := a.refresh(ctx); err != nil {
+		return err
+	}
+	const elsewhere = "%s passes its clients' calls to another etcd, and no longer gets that one's writes: back that etcd up instead"
+	switch r, c := a.cached(name).Record, a.cluster(name); {
+	case r.UID == c.UID && r.Stage.Undecided():
+		if err := a.awaitFed(ctx, r); err != nil {
+			return fleet.Refuse(fleet.Behind, "%s is being adopted, and may lack writes that the old cluster has acknowledged: %v", name, err)
+		}
+	case r.UID == c.UID && r.Stage.GivenUp():
+		return fleet.Refuse(fleet.Behind, elsewhere, name)
+	case a.mayBeForgotten(c):
+		if word, _ := a.wordOf(ctx, c); word.Follows { // members that are silent give no backup either
+			return fleet.Refuse(fleet.Behind, elsewhere, name)
+		}
+	}
+	return nil
+}
+
+func (a *Adopter) awaitFed(ctx context.Context, r adoption.Record) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, currentWithin)
+	defer cancel()
+	old := newOldCluster(r.Source, r.OldID)
+	defer old.close()
+	for goal, again := fleet.Index(0), true; again; again = pace.Sleep(ctx, retryAfter) {
+		var unreached error
+		if goal == 0 {
+			goal, unreached = old.committed(ctx)
+		}
+		state, silent := a.stateOf(ctx, r)
+		if silent == nil && (state.Copy == nil || goal != 0 && state.Copy.At.Index >= goal) {
+			return nil
+		}
+		err = cmp.Or(unreached, silent, errors.New("it has yet to catch up"))
+	}
+	return err
+}

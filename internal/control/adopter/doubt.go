@@ -1,0 +1,78 @@
+package adopter
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/coreos/go-semver/semver"
+	"go.etcd.io/etcd/api/v3/version"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/rpc"
+)
+
+// inquire asks the copy whether it has opened. If not, it feeds it one more mark, so that an opening which is still on its way fails.
+func (t *attempt) inquire(ctx context.Context) error {
+	state, err := t.send(ctx, nil)
+	if note := state.Copy; err == nil && note != nil {
+		state, err = t.sendMark(ctx, note.Link, adoption.Mark{At: note.At})
+		if err == nil && state.Copy != nil && state.Copy.Link == note.Link {
+			err = errWaiting
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return t.note(ctx, func(r *adoption.Record) { r.Resolve(state.Copy == nil) })
+}
+
+// recall puts an adoption back on record that was lost with the ledger. The names of the old cluster's seats show that c is its copy.
+func (a *Adopter) recall(ctx context.Context, c fleet.Cluster, source adoption.Source, id uint64) (none rpc.None, _ error) {
+	r := adoption.Record{UID: c.UID, Spec: c.Spec, Source: source, Stage: adoption.Copying, Made: true}
+	old := newOldCluster(source, id)
+	defer old.close()
+	var listed []adoption.Member
+	if id != 0 {
+		listed, _ = old.membersWithNoQuorum(ctx) // it then shows no seat
+	}
+	r.Recall(listed)
+	members := r.Split(listed)
+	if len(members.Seats) == 0 {
+		return none, fleet.Refuse(fleet.Invalid, "%s exists, and a cluster can be adopted only under a new name", c.Spec.Name)
+	}
+	r.Spec.Seed, r.OldID, r.OldPeers, r.Version = nil, id, peersOf(members.Real), old.lowestVersion(ctx, members.Real)
+	if r.Version == "" {
+		return none, fleet.Refuse(fleet.OutOfReach, "no old member says which version it runs")
+	}
+	logins, err := checkLogins(ctx, source)
+	if err := cmp.Or(err, checkPeerPorts(ctx, r)); err != nil {
+		return none, err
+	}
+	r.Source.Logins = logins
+	ticket, err := a.Store.Ticket(ctx)
+	if err != nil {
+		return none, err
+	}
+	r.Doubt(fleet.Revision(ticket))
+	return a.order(ctx, c.Spec.Name, "resumed its adoption from "+source.Endpoints[0], func(was *adoption.Record) *fleet.Refusal {
+		if was.Stage.Seated() && !was.Doubted && was.UID != r.UID {
+			return alreadyAdopting(*was)
+		} else if was.UID != r.UID {
+			*was = r
+		}
+		return nil
+	})
+}
+
+// lowestVersion needs neither a quorum nor a login. It is empty if no member answers.
+func (o *oldCluster) lowestVersion(ctx context.Context, members []adoption.Member) (lowest string) {
+	for _, url := range o.clientURLs(members) {
+		var said version.Versions
+		_ = o.get(ctx, url+"/version", &said) // it then says none
+		if v, err := semver.NewVersion(said.Server); err == nil && !semver.New(cmp.Or(lowest, said.Server)).LessThan(*v) {
+			lowest = said.Server
+		}
+	}
+	return lowest
+}

@@ -1,0 +1,81 @@
+package adopter
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/pace"
+)
+
+// A rebuild of the ledger may lose an adoption's record altogether. The members still know of it: their database
+// says whether it was cut over, and until then their memory says where the old cluster is.
+
+// After eagerRounds, a cluster is asked only once in that many.
+const searchEvery, searchesAtOnce, eagerRounds = time.Second, 16, 20
+
+// forgottenSource stands for the old cluster's address in the record of a cutover that only the members knew of.
+const forgottenSource = "unknown"
+
+// mayBeForgotten reports whether a cluster began from a snapshot of stock etcd's, as a copy does, and has no adoption on record.
+func (a *Adopter) mayBeForgotten(c fleet.Cluster) bool {
+	if c.Spec.Seed == nil || c.Spec.Seed.Applied.Term.Generation() != 0 || c.Deleting {
+		return false
+	}
+	_, imported := a.imported.Load(c.UID)
+	return !imported && a.cached(c.Spec.Name).UID != c.UID
+}
+
+// search asks this operator's share of such clusters until each has answered.
+func (a *Adopter) search(ctx context.Context) {
+	for rounds := map[fleet.ClusterUID]int{}; pace.Sleep(ctx, searchEvery); {
+		var asking errgroup.Group
+		asking.SetLimit(searchesAtOnce)
+		for r := range a.Store.Each {
+			if r.Phase != fleet.Open || !a.mayBeForgotten(r.Cluster) || a.outdated() || a.Owner(r.Spec.Name) != a.Self {
+				continue
+			}
+			rounds[r.UID]++
+			if n := rounds[r.UID]; n <= eagerRounds || n%eagerRounds == 0 {
+				asking.Go(func() error {
+					if err := a.remember(ctx, r.Cluster); err != nil && n == eagerRounds {
+						slog.Warn("a cluster follows another etcd, and its adoption was lost with the ledger: repeat `requorum adopt start`", "cluster", r.Spec.Name, "why", err)
+					}
+					return nil
+				})
+			}
+		}
+		_ = asking.Wait() // none fails
+	}
+}
+
+// remember puts a cluster's adoption back on record, if its members say that it had one.
+func (a *Adopter) remember(ctx context.Context, c fleet.Cluster) error {
+	switch word, answered := a.wordOf(ctx, c); {
+	case !answered:
+		return nil
+	case word.Opened: // so that it is opened again if it is restored to before its cutover
+		_, err := a.update(ctx, c.Spec.Name, fleet.Event{}, func(r *adoption.Record) error {
+			if r.Stage.Seated() {
+				return alreadyAdopting(*r)
+			} else if r.UID != c.UID {
+				*r = adoption.Record{UID: c.UID, Spec: c.Spec, Source: adoption.Source{Endpoints: []string{forgottenSource}}, Ordered: r.Ordered, Stage: adoption.Adopted, History: c.History}
+			}
+			return nil
+		})
+		return err
+	case !word.Follows:
+		a.imported.Store(c.UID, true)
+		return nil
+	case word.Source.Endpoints == nil:
+		return errors.New("no member knows where the old cluster is")
+	default:
+		_, err := a.recall(ctx, c, word.Source, word.OldID)
+		return err
+	}
+}

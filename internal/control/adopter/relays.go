@@ -1,0 +1,67 @@
+package adopter
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/coreos/go-semver/semver"
+	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
+)
+
+// pointEvery is how long a new member may take to learn where the old cluster is.
+const pointEvery = time.Second
+
+// trueProgressFrom is the first etcd that never reports a watch's progress ahead of its events.
+var trueProgressFrom = semver.Version{Major: 3, Minor: 5, Patch: 13}
+
+// point tells the new members where the old cluster is. With hold they keep new calls waiting.
+// It returns only what ends the adoption.
+func (t *attempt) point(ctx context.Context, hold time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, pointEvery)
+	defer cancel()
+	c := t.cluster(t.name)
+	if c.UID != t.claimed.UID {
+		return nil
+	}
+	source, trueProgress := t.claimed.Source, !semver.New(t.claimed.Version).LessThan(trueProgressFrom)
+	source.Peer, source.Logins = adoption.Keys{}, nil // which may be an authority's, and no member needs
+	var calls errgroup.Group
+	var mu sync.Mutex
+	round := map[fleet.VolumeID]adoption.Usage{}
+	for _, m := range c.Members {
+		if m.Role != fleet.Voter {
+			continue
+		}
+		calls.Go(func() error {
+			req := api.RelayRequest{Identity: c.Identity(m), Source: source, OldID: t.claimed.OldID, Hold: hold, TrueProgress: trueProgress, HasLogins: len(t.claimed.Source.Logins) > 0}
+			reply, err := api.RelayTo.Call(ctx, t.Members, m.Address.Control, req)
+			if fleet.ReasonOf(err) == fleet.Invalid { // a member that has yet to be upgraded must serve its clients too
+				req.OldID = 0
+				reply, err = api.RelayTo.Call(ctx, t.Members, m.Address.Control, req)
+			}
+			mu.Lock()
+			round[m.Volume] = adoption.Usage{Answered: err == nil, InUse: reply.InUse, Fresh: reply.Fresh}
+			mu.Unlock()
+			if req.HasLogins && len(reply.Wants) > 0 && hold == 0 {
+				req.Logins = loginsFor(t.claimed.Source, reply.Wants)
+				_, err = api.RelayTo.Call(ctx, t.Members, m.Address.Control, req)
+			}
+			if errors.Is(err, rpc.ErrNoSuchCall) { // it would take writes of its own
+				return fatal{fleet.Refuse(fleet.Mismatch, "the machine %s runs an earlier release of Requorum: finish the upgrade first", m.Machine)}
+			}
+			return nil
+		})
+	}
+	err := calls.Wait()
+	t.copy.hearing.Lock()
+	defer t.copy.hearing.Unlock()
+	t.copy.inUse.Store(t.copy.use.Hear(round, time.Now()))
+	return err
+}

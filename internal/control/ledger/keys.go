@@ -1,0 +1,37 @@
+package ledger
+
+// fate is what a rebuild does to what is left of some keys. That may be any number of decisions behind (rule 16).
+type fate uint8
+
+const (
+	keptAsItIs fate = iota + 1 // an old value is still true
+	restated                   // it is corrected from the fleet, or marked as doubtful
+	dropped
+)
+
+// fates has every key and prefix of the ledger.
+var fates = map[string]fate{
+	clusterPrefix:  restated, // from the volumes, the keepers and the store
+	adoptionPrefix: restated, // each is doubted until its two clusters have been asked
+	settingsKey:    restated, // from what machines remember, and the wardens are lost
+	startsKey:      restated, // a new start voids every floor of the ledger
+	rowPrefix:      restated, // volumes that were found are added, and those that were deleted are ended
+	rowsHead:       restated,
+
+	certificatePrefix: keptAsItIs, // unless the name has passed to another cluster
+	overridePrefix:    keptAsItIs, // the store gives back the lost ones, and later outcomes
+	deletedPrefix:     keptAsItIs, // machines give back the lost ones
+	inferredPrefix:    keptAsItIs,
+	untoldPrefix:      keptAsItIs,
+	floorsPrefix:      keptAsItIs, // an old floor is only lower
+	pagePrefix:        keptAsItIs,
+	eventsPrefix:      keptAsItIs,
+	othersPrefix:      keptAsItIs, // it lies under eventsPrefix
+	claimsPrefix:      keptAsItIs, // each ends by itself
+	ticketKey:         keptAsItIs, // a ticket is a revision, and the rebuild's is above them all
+	ticketsPrefix:     keptAsItIs,
+
+	placesKey:  dropped, // so that the ledger waits for no place that is gone
+	holdersKey: dropped,
+	heirsKey:   dropped,
+}

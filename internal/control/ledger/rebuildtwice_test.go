@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
+)
+
+// Both rebuilds begin from the same old disks, and no volume shows what was decided in between.
+func TestASecondRebuildUsesNoGenerationOfTheFirst(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	a := newRecord("a")
+	a.Generation, a.Opened = 1, 1
+	a, err := s.stores[0].Put(t.Context(), a, nil)
+	require.NoError(t, err)
+	s.stop(s.all()...)
+	old := t.TempDir()
+	require.NoError(t, os.CopyFS(old, os.DirFS(s.configs[0].Dir)))
+	m, err := directory(old).read()
+	require.NoError(t, err)
+	m.Seal = seal{m.Member.Generation(), "the ledger is an old copy"}
+	require.NoError(t, directory(old).write(m))
+
+	nextGeneration := func() fleet.Generation {
+		for _, c := range s.configs {
+			require.NoError(t, os.RemoveAll(c.Dir))
+			require.NoError(t, os.Remove(c.Dir+".held"))
+		}
+		require.NoError(t, os.CopyFS(s.configs[0].Dir, os.DirFS(old)))
+		s.start(s.all()...)
+		defer s.stop(s.all()...)
+		require.NoError(t, (&heldBed{bed: s.bed}).rebuild(RebuildRequest{Reason: "only an old disk is left", ConfirmedStopped: true}))
+		s.whole()
+		s.settles(4)
+		rebuilt, err := s.stores[0].Get(t.Context(), a.Spec.Name)
+		require.NoError(t, err)
+		return rebuilt.NextGeneration()
+	}
+	first := nextGeneration()
+	require.GreaterOrEqual(t, nextGeneration(), first+fleet.RebuildLeap)
+}
+
+// No floor shows the epoch of a survivor that sealed the holders and got no further.
+func TestARebuildOutbidsTheSealsOfAnUnfinishedTakeover(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	s.stop(s.all()...)
+	for i, c := range s.configs {
+		require.NoError(t, os.RemoveAll(c.Dir))
+		require.NoError(t, os.Remove(c.Dir+".held"))
+		_, err := s.holders[i].Load().Claim(t.Context(), api.ClaimRequest{Seal: fleet.Epoch(generationAfter(0, time.Now().Add(time.Hour), 0))})
+		require.NoError(t, err)
+	}
+	s.start(s.all()...)
+	require.NoError(t, (&heldBed{bed: s.bed}).rebuild(RebuildRequest{Reason: "every disk is lost"}))
+	s.whole()
+	s.settles(4)
+}

@@ -1,0 +1,16 @@
+package fleet
+
+import "math"
+
+// afterTheLast is what Baseless holds while a deletion waits for a snapshot from after the last generation has closed.
+// A field of its own would stop the operators of release ddde32ba, which just destroy such a cluster.
+const afterTheLast Generation = math.MaxUint32
+
+// OwesLastWrites reports whether the cluster is being deleted, and the store may lack writes that followed its last backup.
+func (c Cluster) OwesLastWrites() bool { return c.Deleting && c.Baseless == afterTheLast }
+
+// OweLastWrites keeps a deletion from destroying anything until SettleLastWrites.
+func (c *Cluster) OweLastWrites() { c.Baseless = afterTheLast }
+
+// SettleLastWrites is for when the store has them, or a person has given them up.
+func (c *Cluster) SettleLastWrites() { c.Baseless = 0 }

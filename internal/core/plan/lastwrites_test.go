@@ -1,0 +1,32 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestADeletionDestroysNothingUntilAMajoritysFreshestLogIsStored(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Deleting = true
+	s.Cluster.OweLastWrites()
+	s.strand(1, 3)
+	s.next()
+	s.testify(2, 11, 1)
+	s.next()
+	require.Equal(t, Blocked, s.last.Verdict)
+	require.Empty(t, s.Cluster.Retired)
+
+	s.arrive(3, 4)
+	s.testify(3, 12, 1)
+	require.Equal(t, []string{"store the last writes of c.3 on m4"}, s.next())
+	s.after(time.Hour)
+	require.Empty(t, s.Cluster.Retired)
+
+	s.Cluster.SettleLastWrites()
+	s.testify(2, 11, 1)
+	s.testify(3, 12, 1)
+	s.next()
+	require.Len(t, s.Cluster.Retired, 3)
+}

@@ -1,0 +1,36 @@
+package plan
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/detect"
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
+)
+
+func TestAVolumeThatCanMoveLeavesASickPlace(t *testing.T) {
+	s := healthy(3)
+	s.judge(detect.Sick, 3)
+	var result error
+	if steps := slices.Concat(s.after(silentGrace), s.after(replaceGrace), s.next()); slices.Contains(steps, "create c.4 on m4") || slices.Contains(steps, "create c.4 on m5") {
+		result = errors.New("its member is copied anew")
+	}
+	known.Bug{Name: "a-sick-place-keeps-its-volumes", Symptom: "copied anew"}.Always(t, result)
+}
+
+// The agent shows no owner for such a volume, so no look can find that the owner was deleted.
+func TestAKeptVolumeWithNoManifestIsAskedWhoseLogItHolds(t *testing.T) {
+	s := keepingB(t)
+	s.see(9, func(v *Seen) { v.Agent.Identity, v.Agent.Fault = fleet.Identity{}, fleet.Refuse(fleet.Damaged, "junk") })
+	var result error
+	if len(s.after(24*time.Hour)) == 0 {
+		result = errors.New("nothing asks for its owner")
+	}
+	require.True(t, s.Cluster.HasRetired(vol(9)))
+	known.Bug{Name: "deleted-values-stay-with-no-manifest", Symptom: "nothing asks"}.Always(t, result)
+}

@@ -1,0 +1,117 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
+	"requorum/internal/node/etcddir"
+)
+
+// A cluster that was copied, or put back, uses terms and indexes again for other entries. The store may then have writes
+// that the cluster lacks. Nothing is added to it, since a restore would splice the two histories, and retention would choose between them.
+
+var errUnwritten = errors.New("the log does not show the committed entry yet")
+
+// otherHistory is definite with Diverged. With Behind, the member may only be lagging.
+func otherHistory(reason fleet.Reason, c backup.Cluster, at fleet.Position) error {
+	return fleet.Refuse(reason, "the backup store has entry %[1]s of %[2]s, and this member does not. If the cluster was copied or put back, it is not backed up until you choose: "+
+		"`requorum restore %[2]s --latest` goes back to what the store has, and moving %[2]s/%[3]s/ and ~log/%[2]s/%[3]s/ out of the store keeps what the cluster has", at, c.Name, c.UID)
+}
+
+func isOtherHistory(err error) bool {
+	return fleet.ReasonOf(err) == fleet.Behind || fleet.ReasonOf(err) == fleet.Diverged
+}
+
+// storeEnd is the store's newest snapshot, and its archive from there or from where that ends.
+type storeEnd struct {
+	base     fleet.Backup
+	segments []backup.Segment
+}
+
+func (e storeEnd) lastSegment() (g backup.Segment) {
+	if n := len(e.segments); n > 0 {
+		return e.segments[n-1]
+	}
+	return g
+}
+
+// readStoreEnd refuses if the log in dir does not go on from what the store has.
+func readStoreEnd(ctx context.Context, store *backup.Store, c backup.Cluster, dir string) (end storeEnd, err error) {
+	if end.base, end.segments, err = store.Latest(ctx, c); err != nil {
+		return end, err
+	}
+	last := end.lastSegment()
+	newest := last.Last
+	if end.base.Applied.Compare(newest) > 0 {
+		newest = end.base.Applied
+	}
+	log, err := logAround(dir, newest)
+	switch {
+	case err != nil || log.Last.Index == 0:
+		return end, cmp.Or(err, errUnwritten)
+	case newest.Compare(log.Last) > 0:
+		return end, otherHistory(fleet.Behind, c, newest)
+	case newest.Compare(log.Base) > 0 && !log.Has(newest), len(end.segments) == 0 && writtenSince(dir, end.base):
+		return end, otherHistory(fleet.Diverged, c, newest)
+	case len(end.segments) == 0:
+		return end, nil
+	}
+	own, err := volumeLog(dir, last.After.Index)
+	if err != nil {
+		return end, err
+	}
+	return end, own.agreesWith(ctx, store, c, last)
+}
+
+// writtenSince reports whether a log's entry at a snapshot's term and index is younger than the snapshot. Retention leaves an idle
+// cluster no segment to compare, and its own last entry is then far older than any two clocks differ.
+func writtenSince(dir string, b fleet.Backup) bool {
+	const skew = 2 * time.Second
+	if b.Applied.Index == 0 {
+		return false
+	}
+	log, _ := etcddir.LogFrom(dir, b.Applied.Index-1) // a log that lacks the entry shows nothing
+	x, _ := etcddir.ReadExcerpt(dir, log.Base, b.Applied, segmentBytes)
+	for _, at := range x.Times() {
+		return at.Sub(b.At) > skew
+	}
+	return false
+}
+
+// logAround describes a log from an entry on, or all of it if it lacks that entry.
+func logAround(dir string, at fleet.Position) (fleet.Log, error) {
+	log, err := etcddir.LogFrom(dir, at.Index)
+	if err != nil || log.Has(at) || log.Base.Index > at.Index {
+		return log, err
+	}
+	return etcddir.LogFrom(dir, 0)
+}
+
+// agreesWith refuses if the copy has a segment's last term and index, and other entries than the segment. The time in
+// the segment's key nearly always shows that they are the same, which takes neither a download nor the backup key.
+func (l logCopy) agreesWith(ctx context.Context, store *backup.Store, c backup.Cluster, g backup.Segment) error {
+	from := l.After(g.After.Index).Base
+	if !l.Has(g.Last) || from == g.Last {
+		return nil
+	}
+	own := etcddir.Excerpt{After: from, Last: g.Last}
+	err := l.each(from, g.Last, func(x etcddir.Excerpt) error {
+		own.Entries = append(own.Entries, x.Entries...)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if marks := marksOf(own, g.At); marks[len(marks)-1].At.Equal(g.At) && (from.Index != g.After.Index || from == g.After) {
+		return nil
+	}
+	stored, err := store.ReadSegment(ctx, c, g)
+	if err == nil && !own.Ends(stored.Entries) {
+		return otherHistory(fleet.Diverged, c, g.Last)
+	}
+	return err
+}

@@ -1,0 +1,65 @@
+package agent_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/walfile"
+	"requorum/internal/wire/api"
+)
+
+func TestNothingIsAddedToAStoreThatHasAnotherHistory(t *testing.T) {
+	for name, ahead := range map[string]fleet.Position{"under the same term and index": {}, "of a later term": {Term: 3}, "that is longer": {Index: 1 << 20}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			m := w.newMachine()
+			m.ArchiveEvery = time.Second
+			m.restartAgent("")
+			require.NoError(t, os.RemoveAll(m.BackupURL))
+			c := m.create("shop")
+			log, err := etcddir.LogFrom(c.data(), c.state().Applied)
+			require.NoError(t, err)
+			last := fleet.Position{Term: log.Base.Term + ahead.Term, Index: log.Base.Index + ahead.Index}
+
+			cluster, originals := backup.Cluster{Name: "shop", UID: c.id.UID}, filepath.Join(w.dir, "originals")
+			store, err := backup.Open(t.Context(), originals)
+			require.NoError(t, err)
+			defer store.Close()
+			require.NoError(t, store.Mark(t.Context()))
+			g := backup.Segment{After: fleet.Position{Term: last.Term, Index: last.Index - 4}, Last: last, At: time.Now().Add(-time.Hour)}
+			var theirs backup.Contents
+			for i := g.After.Index + 1; i <= last.Index; i++ {
+				theirs.Entries = append(theirs.Entries, walfile.Entry{Position: fleet.Position{Term: last.Term, Index: i}}.Marshal())
+			}
+			require.NoError(t, store.PutSegment(t.Context(), cluster, &g, theirs))
+			require.NoError(t, os.Rename(originals, m.BackupURL))
+
+			c.write(5)
+			w.eventually("the archive is refused", func() bool {
+				_, err := call(m, api.FlushArchive, c.id)
+				require.Error(t, err)
+				return fleet.ReasonOf(err) != ""
+			})
+			_, err = call(m, api.TakeBackup, api.BackupRequest{Identity: c.id})
+			require.ErrorContains(t, err, "the backup store has entry")
+			if ahead == (fleet.Position{}) {
+				gap := fleet.ArchiveGap{After: last, Last: fleet.Position{Term: last.Term, Index: last.Index + 2}}
+				_, err = call(m, api.FillArchive, api.FillArchiveRequest{UID: c.id.UID, Volume: c.id.Volume, Gap: gap})
+				refused(t, fleet.Diverged, err)
+			}
+			objects, _ := filepath.Glob(m.BackupURL + "/~log/shop/*/*")
+			require.Len(t, objects, 1)
+
+			require.NoError(t, os.Remove(objects[0]))
+			c.flush()
+			must(m, api.TakeBackup, api.BackupRequest{Identity: c.id})
+		})
+	}
+}

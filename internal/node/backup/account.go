@@ -1,0 +1,170 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"requorum/internal/core/evidence"
+	"requorum/internal/core/fleet"
+)
+
+// A lost fleet has no ledger, so the store itself says what a restore must know of each cluster. These objects
+// follow CLUSTER/UID, as its record does, and outlast its backups.
+const (
+	// beganInfix and a generation name the record with which a history opened. That names the history's base.
+	beganInfix = ".began-"
+	// specSuffix names the record as of its last change of spec. It must not replace the one that rule 16 rests on.
+	specSuffix = ".spec"
+	// succeedsName says whose place the cluster was to take, and how far that one had come.
+	succeedsName = ".succeeds-%x-%x-of-%s"
+	// erasedSuffix says that a person has had its backups removed.
+	erasedSuffix = ".erased"
+)
+
+var copyName = regexp.MustCompile(`^\.(record|deleted|spec|began-\d+)$`)
+
+// PutBeginning keeps the record of a generation that is about to open a history on a snapshot or a bridge.
+func (s *Store) PutBeginning(ctx context.Context, c fleet.RecordCopy) error {
+	return s.putCopy(ctx, c, fmt.Sprintf("%s%d", beganInfix, c.Record.Opened))
+}
+
+// PutSpec keeps a cluster's present spec.
+func (s *Store) PutSpec(ctx context.Context, c fleet.RecordCopy) error {
+	return s.putCopy(ctx, c, specSuffix)
+}
+
+// NoteSuccession says that a cluster which ends at a position is being restored under a new UID.
+func (s *Store) NoteSuccession(ctx context.Context, c Cluster, end fleet.Position, by fleet.ClusterUID) error {
+	return s.writeIfMarked(ctx, Cluster{c.Name, by}.keyWith(fmt.Sprintf(succeedsName, uint64(end.Term), uint64(end.Index), c.UID)), []byte(c.UID+"\n"))
+}
+
+// Account is what the store has been told of a cluster.
+type Account struct {
+	Cluster
+	// Records has each copy that is sound, the oldest first.
+	Records []fleet.RecordCopy
+	// Deleted is when the store heard of its deletion, or zero.
+	Deleted time.Time
+	Erased  bool
+	// KnowsSpec is false if the spec may have changed since the last record, as under release ddde32ba.
+	KnowsSpec bool
+
+	// hasBeginning is set if its very first opening was noted, and so any cluster that it succeeds was.
+	hasBeginning bool
+	succeeds     map[fleet.ClusterUID]fleet.Position
+}
+
+// Last returns the newest record, or nil.
+func (a Account) Last() *fleet.RecordCopy {
+	if len(a.Records) == 0 {
+		return nil
+	}
+	return &a.Records[len(a.Records)-1]
+}
+
+// Account reads one. With ErrSomeUnread it has the rest.
+func (s *Store) Account(ctx context.Context, c Cluster) (_ Account, unread error) {
+	a := Account{Cluster: c, succeeds: map[fleet.ClusterUID]fleet.Position{}}
+	objects, err := s.objects(ctx, c.keyWith("."))
+	if err != nil {
+		return a, fmt.Errorf("list the records of %s: %w", c.Name, err)
+	}
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
+		suffix := strings.TrimPrefix(key, c.keyWith(""))
+		var end fleet.Position
+		var of fleet.ClusterUID
+		if _, err := fmt.Sscanf(suffix, succeedsName, &end.Term, &end.Index, &of); err == nil {
+			a.succeeds[of] = end
+		}
+		if a.Erased = a.Erased || suffix == erasedSuffix; !copyName.MatchString(suffix) {
+			continue
+		}
+		found, err := readChecked(ctx, s, key, fleet.ParseRecordCopy)
+		if err != nil {
+			unread = fmt.Errorf("%w: %s: %w", ErrSomeUnread, key, err)
+		}
+		if a.Deleted.IsZero() && (suffix == deletionSuffix || found != nil && found.Record.Deleting) {
+			a.Deleted = objects[key].ModTime
+		}
+		if found != nil {
+			a.Records = append(a.Records, *found)
+			a.KnowsSpec = a.KnowsSpec || suffix == specSuffix
+			a.hasBeginning = a.hasBeginning || strings.HasPrefix(suffix, beganInfix) && len(found.Record.Openings) <= 1
+		}
+	}
+	slices.SortStableFunc(a.Records, func(x, y fleet.RecordCopy) int {
+		return cmp.Or(cmp.Compare(x.Version, y.Version), cmp.Compare(x.Record.Opened, y.Record.Opened))
+	})
+	return a, unread
+}
+
+// Beginnings returns the base of each of a cluster's histories that opened after a generation, if the store still has it.
+// With ErrSomeUnread it returns the rest.
+func (s *Store) Beginnings(ctx context.Context, a Account, after fleet.Generation) (bases []*fleet.Backup, unread error) {
+	var stored []fleet.Backup
+	for _, held := range a.Records {
+		c := held.Record
+		if c.Opened <= after || !BeginsHistory(c) {
+			continue
+		}
+		var base *fleet.Backup
+		var err error
+		if after = c.Opened; c.Origin.Backup == nil {
+			base, err = s.bridged(ctx, c)
+		} else {
+			if stored == nil {
+				stored, err = s.withImports(ctx, a.Cluster)
+			}
+			base = evidence.Began(c, nil, stored)
+		}
+		switch {
+		case err != nil && !errors.Is(err, ErrSomeUnread):
+			return nil, err
+		case base == nil:
+			unread = cmp.Or(unread, err)
+		default:
+			bases = append(bases, base)
+		}
+	}
+	return bases, unread
+}
+
+// BeginsHistory reports whether a record's open generation does not follow from any log.
+func BeginsHistory(c fleet.Cluster) bool {
+	return c.Generation == c.Opened && !c.Origin.FromArchive() && (c.Origin.Backup != nil || c.Origin.Kind() == fleet.NewHistory)
+}
+
+func (s *Store) withImports(ctx context.Context, c Cluster) ([]fleet.Backup, error) {
+	own, unread := s.List(ctx, c)
+	if unread != nil && !errors.Is(unread, ErrSomeUnread) {
+		return nil, unread
+	}
+	imports, err := s.List(ctx, Cluster{c.Name, Imported})
+	return append(own, imports...), cmp.Or(err, unread)
+}
+
+// accounts reads that of each cluster that has had a name.
+func (s *Store) accounts(ctx context.Context, name fleet.ClusterName) (all []Account, _ listing, _ error) {
+	objects, uids, archived, err := s.namesakes(ctx, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, c := range archived {
+		uids = append(uids, c.UID)
+	}
+	for _, uid := range uids {
+		a, err := s.Account(ctx, Cluster{name, uid})
+		if err != nil && a.Deleted.IsZero() {
+			return nil, nil, err
+		}
+		all = append(all, a)
+	}
+	return all, objects, nil
+}

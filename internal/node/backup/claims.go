@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// A store that a fleet has moved from keeps its mark and its owner. So each claim leaves an object that is named
+// for its time, operators tell agents the newest, and an agent writes to no store that lacks it.
+
+const claimPrefix, claimName = "claim-", "20060102T150405.000000000Z.txt"
+
+// ErrMoved is why a machine that still has the old store's URL writes nothing.
+var ErrMoved = errors.New("the operators use another backup store")
+
+func (w *writer) claims() string { return operatorsPrefix(w.fleet) + claimPrefix }
+
+// lastClaim is the newest that the store has shown, or empty.
+func (w *writer) lastClaim() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.claim
+}
+
+func (s *Store) noteClaim(ctx context.Context, why string) error {
+	if err := s.write(ctx, s.writer.claims()+time.Now().UTC().Format(claimName), []byte(why+"\n")); err != nil {
+		return err
+	}
+	return s.readClaims(ctx)
+}
+
+func (s *Store) readClaims(ctx context.Context) error {
+	w := s.writer
+	objects, err := s.objects(ctx, w.claims())
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.claim = ""
+	for key := range objects {
+		name := strings.TrimPrefix(key, w.claims())
+		if _, err := time.Parse(claimName, name); err == nil {
+			w.claim = max(w.claim, name)
+		}
+	}
+	return nil
+}
+
+// checkClaim fails if an agent's store is not the one that its operators last claimed.
+func (s *Store) checkClaim(ctx context.Context) error {
+	if s.operators == nil {
+		return nil
+	}
+	theirs := s.operators.Grant(ctx).Claim
+	if s.writer.lastClaim() >= theirs {
+		return nil
+	}
+	if err := s.readClaims(ctx); err != nil || s.writer.lastClaim() >= theirs {
+		return err
+	}
+	return fmt.Errorf("%w, since %s lacks their %s: give this machine the operators' URL", ErrMoved, s.name, s.writer.claims()+theirs)
+}

@@ -1,0 +1,52 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"requorum/internal/core/fleet"
+)
+
+// A fleet that succeeds a lost one may accept its clients' certificates. So the store lists those that were revoked, with an object for each.
+
+// revokedClient begins the name of a client's key among the revoked identities.
+const revokedClient = "key/"
+
+func revokedPrefix(id fleet.ID) string { return operatorsPrefix(id) + "revoked/" }
+
+// RevokedClients returns the identities of those that a fleet has noted.
+func (s *Store) RevokedClients(ctx context.Context, id fleet.ID) (revoked []string, _ error) {
+	objects, err := s.objects(ctx, revokedPrefix(id))
+	for key := range objects {
+		revoked = append(revoked, revokedClient+strings.TrimPrefix(key, revokedPrefix(id)))
+	}
+	return revoked, err
+}
+
+// NoteRevokedClients adds those among some identities that the store lacks.
+func (s *Store) NoteRevokedClients(ctx context.Context, id fleet.ID, revoked []string) error {
+	if len(revoked) == 0 && s.listsRevoked.Load() {
+		return nil
+	}
+	noted, err := s.RevokedClients(ctx, id)
+	for _, identity := range revoked {
+		if key, isClient := strings.CutPrefix(identity, revokedClient); isClient && err == nil && !slices.Contains(noted, identity) {
+			err = s.writeIfMarked(ctx, revokedPrefix(id)+key, []byte("The client's key of this name was revoked.\n"))
+		}
+	}
+	if err == nil && !s.listsRevoked.Load() {
+		err = s.writeIfMarked(ctx, RevokedKey(id), []byte("The folder revoked/ has each client's key that this fleet has revoked.\n"))
+		s.listsRevoked.Store(err == nil)
+	}
+	return err
+}
+
+// RevokedKey names the object which says that a fleet keeps that list. Release ddde32ba kept none. Only its name counts.
+func RevokedKey(id fleet.ID) string { return operatorsPrefix(id) + "revoked.txt" }
+
+// ListsRevoked reports whether an empty list means that the fleet has revoked no client.
+func (s *Store) ListsRevoked(ctx context.Context, id fleet.ID) (bool, error) {
+	keys, err := s.operatorsKeys(ctx, id)
+	return slices.Contains(keys, RevokedKey(id)), err
+}

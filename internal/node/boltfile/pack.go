@@ -1,0 +1,119 @@
+package boltfile
+
+import (
+	"hash/fnv"
+	"io"
+	"maps"
+	"slices"
+)
+
+// A database is copied as the nodes that a walk of it loads, in that order. The receiver makes the same walk over the
+// stream, and so checks each node once, as it arrives. It numbers them afresh, and writes them one after another.
+
+const (
+	metaPage, freeListPage = 4, 16
+	// headPages are the meta pages, and the list of free pages. Without that list bbolt would read the whole file to make one.
+	headPages = MetaPages + 1
+)
+
+// packer writes the nodes that have been walked, each after its children.
+type packer struct {
+	in   io.Reader
+	out  io.Writer
+	next uint64
+	// roots has the new page of each bucket that has been walked to its end.
+	roots map[uint64]uint64
+	// piece gathers what onPiece is given next.
+	piece      Piece
+	onPiece    func(Piece)
+	leavesStay bool
+}
+
+// Arriving reads a state from what OnNode was shown, and must be walked in the same order. It writes
+// a file with no free pages to out, which Finish completes. The pieces make up the same stream again.
+func Arriving(s State, in io.Reader, out io.Writer, onPiece func(Piece)) (*File, error) {
+	if s.PageSize < minPageBytes || s.PageSize > maxPageBytes || s.Pages > 1<<32 {
+		return nil, damaged("no database has %d pages of %d bytes", s.Pages, s.PageSize)
+	}
+	f := At(nil, s)
+	f.pack = &packer{in: in, out: out, next: headPages, roots: map[uint64]uint64{}, onPiece: onPiece}
+	_, err := out.Write(make([]byte, headPages*s.PageSize))
+	return f, err
+}
+
+// arrive reads the next node's first page, or the rest of it.
+func (f *File) arrive(id, count uint64) ([]byte, error) {
+	if id != f.windowAt {
+		f.window, f.windowAt = f.window[:0], id
+	}
+	size := int(count) * int(f.PageSize)
+	if had := len(f.window); had < size {
+		f.window = slices.Grow(f.window, size-had)[:size]
+		if _, err := io.ReadFull(f.pack.in, f.window[had:]); err != nil {
+			return nil, err
+		}
+	}
+	native.PutUint64(f.window, id) // one that was passed on has a new number, and its place in the stream says which it is
+	return f.window[:size], nil
+}
+
+// put writes a node of whole pages, and returns the first.
+func (f *File) put(n node) (id uint64, _ error) {
+	id = f.pack.next
+	f.pack.next += uint64(int64(len(n)) / f.PageSize)
+	native.PutUint64(n, id)
+	_, err := f.pack.out.Write(n)
+	return id, err
+}
+
+// Finish writes the list of buckets, all of which must have been walked. It returns what belongs at the file's start.
+func (f *File) Finish(buckets map[string]Bucket) (head []byte, _ error) {
+	f.pack.endPiece()
+	top := make([]byte, pageHeadBytes+len(buckets)*elementBytes)
+	for i, name := range slices.Sorted(maps.Keys(buckets)) {
+		header := slices.Clone(buckets[name])
+		if root := native.Uint64(header); root != 0 {
+			if f.pack.roots[root] == 0 {
+				return nil, damaged("the copy lacks its %q bucket", name)
+			}
+			native.PutUint64(header, f.pack.roots[root])
+		}
+		element := node(top).element(i)
+		for field, value := range []int{bucketFlag, len(element), len(name), len(header)} {
+			native.PutUint32(element[4*field:], uint32(value))
+		}
+		top = slices.Concat(top, []byte(name), header)
+	}
+	size := int(f.PageSize)
+	overflow := (len(top) - 1) / size
+	top = slices.Concat(top, make([]byte, (overflow+1)*size-len(top)))
+	native.PutUint16(top[8:], leafPage)
+	native.PutUint16(top[10:], uint16(len(buckets)))
+	native.PutUint32(top[12:], uint32(overflow))
+	root, err := f.put(top)
+	return headOf(State{PageSize: f.PageSize, Root: root, Pages: f.pack.next}), err
+}
+
+func headOf(s State) []byte {
+	head := make([]byte, headPages*s.PageSize)
+	for id := range uint64(headPages) {
+		page := head[int64(id)*s.PageSize:]
+		native.PutUint64(page, id)
+		if id == MetaPages {
+			native.PutUint16(page[8:], freeListPage)
+			continue
+		}
+		native.PutUint16(page[8:], metaPage)
+		b, sum := page[pageHeadBytes:], fnv.New64a()
+		native.PutUint32(b, magic)
+		native.PutUint32(b[4:], version)
+		native.PutUint32(b[8:], uint32(s.PageSize))
+		native.PutUint64(b[16:], s.Root)
+		native.PutUint64(b[32:], MetaPages)
+		native.PutUint64(b[40:], s.Pages)
+		native.PutUint64(b[48:], id)
+		sum.Write(b[:56])
+		native.PutUint64(b[56:], sum.Sum64())
+	}
+	return head
+}

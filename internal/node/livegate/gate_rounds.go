@@ -1,0 +1,137 @@
+package livegate
+
+import (
+	"context"
+	"time"
+
+	"requorum/internal/core/gate"
+)
+
+// waiters are the calls that need the same round. A round wakes no others.
+type waiters struct {
+	count  int
+	proved chan struct{}
+}
+
+// awaitRound returns nil once that round, or a later one, has succeeded.
+func (g *Gate) awaitRound(ctx context.Context, need gate.Round) error {
+	w := g.join(need)
+	if w == nil {
+		return nil
+	}
+	timeout := time.NewTimer(gate.RoundTimeout)
+	defer timeout.Stop()
+	select {
+	case <-w.proved:
+		return nil
+	case <-timeout.C:
+	case <-ctx.Done():
+	}
+	return g.giveUp(need, w)
+}
+
+// join returns nil if there is nothing to wait for.
+func (g *Gate) join(need gate.Round) *waiters {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.rules.Ask(need) {
+		return nil
+	}
+	w := g.waiting[need]
+	if w == nil {
+		w = &waiters{proved: make(chan struct{})}
+		g.waiting[need] = w
+		g.launch()
+	}
+	w.count++
+	return w
+}
+
+func (g *Gate) giveUp(need gate.Round, w *waiters) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.waiting[need] != w {
+		return nil // it has just succeeded
+	}
+	w.count--
+	if w.count == 0 {
+		delete(g.waiting, need)
+	}
+	if len(g.waiting) == 0 {
+		g.rules.Abandon()
+	}
+	return gate.ErrNoQuorum
+}
+
+// release wakes the calls whose round has succeeded, and sees that the others get one. It needs mu.
+func (g *Gate) release() {
+	for need, w := range g.waiting {
+		if g.rules.Ask(need) {
+			close(w.proved)
+			delete(g.waiting, need)
+		}
+	}
+	if len(g.waiting) == 0 {
+		g.rules.Abandon()
+		return
+	}
+	g.launch()
+}
+
+// launch begins a barrier if the gate wants one: at once if none is under way, and otherwise in its turn. It needs mu.
+func (g *Gate) launch() {
+	round, begun := g.rules.Barrier(0)
+	wait := gate.Stagger(g.took) - time.Since(g.launched)
+	if !begun && wait <= 0 {
+		round, begun = g.rules.Overlap()
+	}
+	if begun {
+		g.prove(round, g.etcd.Confirm)
+	} else if wait > 0 && !g.staggering {
+		g.staggering = true
+		time.AfterFunc(wait, func() {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.staggering = false
+			g.launch()
+		})
+	}
+}
+
+// prove makes a barrier that has begun, and replaces it by a commit if it is overdue. It needs mu.
+func (g *Gate) prove(round gate.Round, by func(context.Context) error) {
+	began := time.Now()
+	g.launched = began
+	retry := time.AfterFunc(gate.RetryAfter(g.took), func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.took = time.Since(began)
+		next, begun := g.rules.Barrier(round)
+		if begun {
+			g.prove(next, g.etcd.CommitNothing)
+		}
+	})
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), BarrierLife)
+		defer cancel()
+		if by(ctx) != nil {
+			return
+		}
+		if terms := g.applied(round); terms.Committed() {
+			retry.Stop()
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.took = time.Since(began)
+		}
+	}()
+}
+
+// applied notes that a round's entry has been applied, and returns the terms that it was judged by.
+func (g *Gate) applied(round gate.Round) gate.Terms {
+	terms := g.etcd.Terms()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.rules.Applied(round, terms)
+	g.release()
+	return terms
+}

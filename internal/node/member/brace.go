@@ -1,0 +1,52 @@
+package member
+
+import (
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"requorum/internal/core/detect"
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/threads"
+)
+
+// bracedGCPercent keeps a collection, which takes a quiet member's only core for tens of milliseconds, out of an election or a recovery.
+const bracedGCPercent = 200
+
+// braced is held while that applies.
+var braced sync.Mutex
+
+// brace readies the process for the loss of those peers, in the lull before the verdict on them.
+func (m *member) brace(falling []fleet.MemberID) {
+	_, enough := m.votersBut(falling)
+	var spared time.Duration
+	if len(falling) > 0 && enough && m.node.HasLeader() && !slices.Contains(falling, fleet.MemberID(m.node.Lead())) {
+		spared = detect.Timeout / 2 // its cluster still takes writes, and others don't
+	}
+	threads.StandBack(spared)
+	if !enough {
+		go addCarryCores()
+	}
+	first := braced.TryLock()
+	if !first {
+		return
+	}
+	usual := debug.SetGCPercent(bracedGCPercent)
+	time.AfterFunc(detect.Timeout, func() {
+		debug.SetGCPercent(usual)
+		braced.Unlock()
+	})
+}
+
+// carryCores lets a carry sync its log while it aligns two mirrors. A sync keeps its core, so with one they would take turns.
+const carryCores = 4
+
+// addCarryCores lasts until the member next fits its cores to its load.
+func addCarryCores() {
+	if runtime.GOMAXPROCS(0) < carryCores {
+		runtime.GOMAXPROCS(carryCores)
+		threads.Sharpen()
+	}
+}

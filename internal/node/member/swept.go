@@ -1,0 +1,48 @@
+package member
+
+import (
+	"context"
+	"iter"
+
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/sums"
+	"requorum/internal/node/threads"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// A compaction can take minutes, and members are not equally far in it. One that has just started must be compared
+// before it answers, so it is compared by the rows that the compaction will leave. No client can read the others.
+
+type sweptRequest struct {
+	peerRef
+	Through fleet.Revision `json:"through"`
+}
+
+var askSwept = rpc.New[sweptRequest, *sums.KeySum]("peer/swept", pki.Member)
+
+func (m *member) giveSwept(_ context.Context, req sweptRequest) (*sums.KeySum, error) {
+	if err := m.expectPeer(req.peerRef); err != nil {
+		return nil, err
+	}
+	return m.keysOnceSwept(req.Through), nil
+}
+
+func (m *member) keysOnceSwept(through fleet.Revision) *sums.KeySum {
+	defer threads.Toil(1)()
+	return m.node.sums.Backend().KeysOnceSwept(through, func(at int64) iter.Seq[mvcc.Revision] { return etcdhooks.LiveRows(m.node.KV(), at) })
+}
+
+// alikeOnceSwept is for a revision that both have applied. A difference is left to the comparison after the compaction.
+func (m *member) alikeOnceSwept(ctx context.Context, peer fleet.Peer, through fleet.Revision) bool {
+	ours := make(chan *sums.KeySum, 1)
+	go func() { ours <- m.keysOnceSwept(through) }()
+	ctx, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	theirs, err := askSwept.Call(ctx, m.peers, peerAddress(peer), sweptRequest{peerOf(m.node.identity(), peer.ID), through})
+	own := <-ours
+	return err == nil && own.Comparable(theirs) && !own.Differs(theirs)
+}

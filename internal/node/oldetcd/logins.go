@@ -1,0 +1,111 @@
+package oldetcd
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
+	"requorum/internal/core/adoption"
+)
+
+// A client with no token is the user that its certificate names. etcd lets no caller speak for another,
+// so the relay needs a certificate of the old cluster's for each such user. For root it has the fleet's own way in.
+const nobody, root = "", "root"
+
+// ignoreCertificate is the header with which etcd's own JSON gateway keeps its certificate from logging a client in.
+const ignoreCertificate = "grpcgateway-accept"
+
+func certifiedUser(ctx context.Context) string {
+	from, _ := peer.FromContext(ctx)
+	if info, ok := from.AuthInfo.(credentials.TLSInfo); ok && len(info.State.VerifiedChains) > 0 {
+		return info.State.VerifiedChains[0][0].Subject.CommonName
+	}
+	return nobody
+}
+
+// logins has the keys that the operator has sent, by user. They are zero if it has none for that user.
+type logins struct {
+	mu   sync.Mutex
+	keys map[string]adoption.Keys
+	// awaited are the users whose calls wait for its answer. None does unless it has keys to offer.
+	awaited map[string]bool
+	offered bool
+}
+
+// Certify takes users' keys, and returns the users that it still lacks them for: of those given, and of any that have called.
+func (r *Relay) Certify(keys map[string]adoption.Keys, offered bool, users []string) (lacking []string) {
+	l := &r.logins
+	defer r.changed.Notify()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.offered = offered
+	maps.Copy(l.keys, keys)
+	for _, user := range users {
+		l.awaited[user] = true
+	}
+	for user := range l.awaited {
+		if user != root && l.keys[user].Cert == "" {
+			lacking = append(lacking, user)
+		}
+	}
+	return lacking
+}
+
+// settled reports whether a user's calls need wait no longer. If not, the operator is asked next.
+func (l *logins) settled(user string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, answered := l.keys[user]; answered || !l.offered || user == nobody || user == root {
+		return true
+	}
+	l.awaited[user] = true
+	return false
+}
+
+func (l *logins) of(user string) (_ adoption.Keys, found bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.keys[user], l.keys[user].Cert != ""
+}
+
+// target has the connections to one source, by user. They last a little longer than life.
+type target struct {
+	adoption.Source
+	id      uint64
+	life    context.Context
+	logins  *logins
+	mu      sync.Mutex
+	clients map[string]*clientv3.Client
+}
+
+func (t *target) client(user string) (*clientv3.Client, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.clients[user] != nil {
+		return t.clients[user], nil
+	} else if t.clients == nil {
+		t.clients = map[string]*clientv3.Client{}
+	}
+	s := t.Source
+	if user != root {
+		s.User, s.Password = "", ""
+	}
+	if keys, found := t.logins.of(user); found {
+		s.Client.Cert, s.Client.Key = keys.Cert, keys.Key
+	}
+	client, err := Dial(s, t.id)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(t.life, func() {
+		time.Sleep(closeAfter)
+		_ = client.Close()
+	})
+	t.clients[user] = client
+	return client, nil
+}

@@ -1,0 +1,97 @@
+package sums
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
+
+	"requorum/internal/node/boltfile"
+)
+
+func (s *store) sendCopy() (boltfile.State, []byte) {
+	c := s.backend.(*Backend).Copy()
+	defer c.Close()
+	var stream bytes.Buffer
+	require.NoError(s.t, c.Send(&stream))
+	return c.State(), stream.Bytes()
+}
+
+// boltRows are what bbolt itself finds in a file that passes its check.
+func boltRows(t *testing.T, path string) (rows []string) {
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, PreLoadFreelist: true})
+	require.NoError(t, err)
+	defer db.Close()
+	require.NoError(t, db.View(func(tx *bbolt.Tx) error {
+		require.NoError(t, <-tx.Check())
+		return tx.ForEach(func(name []byte, b *bbolt.Bucket) error {
+			rows = append(rows, string(name))
+			return b.ForEach(func(key, value []byte) error {
+				rows = append(rows, string(key), string(value))
+				return nil
+			})
+		})
+	}))
+	return rows
+}
+
+func TestACopyHasEveryRowAndNoFreePage(t *testing.T) {
+	for _, size := range [][2]int{{1, 10}, {40_000, 300}, {60, 100_000}} { // inline, three levels deep, and overflowing
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			from, to := newPath(t), filepath.Join(t.TempDir(), databaseName)
+			source := summed(t, from).fill(size[0], size[1]).fill(size[0], size[1])
+			<-source.compact(source.Rev())
+			state, stream := source.sendCopy()
+			used := source.backend.SizeInUse()
+			source.close()
+
+			var file, again, passedOn bytes.Buffer
+			var pieces []boltfile.Piece
+			shown := 0
+			table, head, err := Unpack(state, bytes.NewReader(stream), &file, func(_, _ []byte) { shown++ }, func(p boltfile.Piece) { pieces = append(pieces, p) })
+			require.NoError(t, err)
+			for _, p := range pieces {
+				again.Write(p.Bytes)
+				again.Write(file.Bytes()[p.At:][:p.Length])
+			}
+			_, _, err = Unpack(state, &again, &passedOn, func(_, _ []byte) {}, func(boltfile.Piece) {})
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(file.Bytes(), passedOn.Bytes()))
+			copy(file.Bytes(), head)
+			require.NoError(t, os.WriteFile(to, file.Bytes(), 0o600))
+			require.Equal(t, size[0], shown)
+			require.LessOrEqual(t, int64(file.Len()), used+pageBytes)
+			require.Equal(t, boltRows(t, from), boltRows(t, to))
+			read, err := Open(to)
+			require.NoError(t, err)
+			require.Equal(t, read, table)
+
+			summed(t, to).fill(size[0], size[1]).close()
+			require.NoError(t, Scrub(to))
+			require.NotEmpty(t, boltRows(t, to))
+		})
+	}
+}
+
+func TestACopyThatWasChangedOrCutOnItsWayIsRefused(t *testing.T) {
+	source := summed(t, newPath(t)).fill(2000, 100)
+	defer source.close()
+	state, stream := source.sendCopy()
+	unpack := func(stream []byte) error {
+		_, _, err := Unpack(state, bytes.NewReader(stream), io.Discard, func(_, _ []byte) {}, func(boltfile.Piece) {})
+		return err
+	}
+	for _, text := range []string{"value0001234", "text-lease.", ownName} {
+		changed := bytes.Clone(stream)
+		changed[bytes.Index(changed, []byte(text))+len(text)-1]++
+		requireDamaged(t, unpack(changed), text)
+	}
+	for _, kept := range []int{0, pageBytes, len(stream) - pageBytes, len(stream) - 1} {
+		require.Error(t, unpack(stream[:kept]))
+	}
+}

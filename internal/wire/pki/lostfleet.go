@@ -1,0 +1,98 @@
+package pki
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// A fleet that restores a lost one's clusters has an authority of its own, so the lost one's machines and admins have no
+// rights in it. Only its tenants' certificates still work. The members of a restored cluster get a chain that leads on to
+// the lost authority, which is all that those clients trust, and it names the UID that their certificates have.
+
+const predecessorParameter = "after"
+
+// Vouch has a lost fleet's authority certify a new one's, given as PEM, for as long as any certificate of its own can last.
+func (a *Authority) Vouch(heir []byte) (none fleet.LostFleet, _ error) {
+	block, _ := pem.Decode(heir)
+	if block == nil {
+		return none, errors.New("the fleet's authority is not a PEM certificate")
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return none, err
+	} else if cert.Equal(a.pair.Leaf) {
+		return none, fleet.Refuse(fleet.Invalid, "%s is this fleet's own authority, and not the lost one's", a.dir)
+	}
+	cert.SerialNumber, cert.NotAfter = nil, time.Now().Add(a.Life)
+	voucher, err := x509.CreateCertificate(rand.Reader, cert, a.pair.Leaf, cert.PublicKey, a.pair.PrivateKey)
+	return fleet.LostFleet{Authority: a.pair.Leaf.Raw, Voucher: voucher}, err
+}
+
+// Succeeds returns the ID of a lost fleet, if that vouches for this authority now.
+func (a *Authority) Succeeds(lost fleet.LostFleet) (fleet.ID, error) {
+	voucher, _, err := parseLost(lost.Voucher, lost.Authority)
+	if err != nil {
+		return "", err
+	}
+	return fleetOf(voucher), cmp.Or(a.pair.Leaf.CheckSignatureFrom(voucher), stillVouches(voucher))
+}
+
+func parseLost(voucherDER, authorityDER []byte) (voucher, authority *x509.Certificate, _ error) {
+	both, err := x509.ParseCertificates(slices.Concat(voucherDER, authorityDER))
+	if err != nil || len(both) != 2 {
+		return nil, nil, cmp.Or(err, errors.New("a lost fleet is given by two certificates"))
+	}
+	return both[0], both[1], both[0].CheckSignatureFrom(both[1])
+}
+
+func stillVouches(voucher *x509.Certificate) error {
+	if time.Now().After(voucher.NotAfter) {
+		return fmt.Errorf("the lost fleet's certificates were accepted until %s", voucher.NotAfter.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// After returns the authority for the members of a cluster that had another UID in a lost fleet. Either may be zero.
+func (a *Authority) After(lost *fleet.LostFleet, uid fleet.ClusterUID) *Authority {
+	if lost == nil || uid == "" {
+		return a
+	} else if _, err := a.Succeeds(*lost); err != nil {
+		return a
+	}
+	heir := *a
+	heir.predecessor, heir.chain = uid, slices.Concat(certPEM(lost.Voucher), certPEM(lost.Authority))
+	return &heir
+}
+
+// AdmitFormerClients widens the configuration of a member's client port, if its cluster was restored from a lost fleet.
+func (c *Credentials) AdmitFormerClients(config *tls.Config, name fleet.ClusterName) {
+	pair, err := c.pair()
+	if err != nil || len(pair.Certificate) != 3 {
+		return
+	}
+	voucher, lost, err := parseLost(pair.Certificate[1], pair.Certificate[2])
+	if err != nil {
+		return
+	}
+	former, verifyOwn := TenantOf(name, fleet.ClusterUID(pair.Leaf.URIs[0].Query().Get(predecessorParameter))), config.VerifyConnection
+	config.ClientCAs = config.ClientCAs.Clone()
+	config.ClientCAs.AddCert(lost)
+	config.VerifyConnection = func(s tls.ConnectionState) error {
+		if slices.ContainsFunc(s.VerifiedChains, func(chain []*x509.Certificate) bool { return !chain[len(chain)-1].Equal(lost) }) {
+			return verifyOwn(s)
+		}
+		if id, _ := IdentityOf(s.PeerCertificates[0]); id.As("") != former {
+			return fmt.Errorf("the lost fleet's certificate of %s does not open %s", id, name)
+		}
+		return cmp.Or(stillVouches(voucher), c.Server().VerifyConnection(s))
+	}
+}

@@ -1,0 +1,2 @@
+// Package docs checks the repository's Markdown files.
+package docs

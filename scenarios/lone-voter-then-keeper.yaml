@@ -1,7 +1,7 @@
 # A zone burns, and each cluster opens on one voter. At once that voter's disk is lost, and every operator
 # dies. Then one of the keepers burns too. Another must have every write that the archive lacks.
 fleet:
-  world: {volumes: local}
+  world: {preset: reference, volumes: local}
   topology: {zones: 3, racksPerZone: 3, machinesPerRack: 1}
   rebalance: false
   clusters:
@@ -10,7 +10,7 @@ traffic: {writesPerSecond: 200}
 groups:
   - {name: lone, data: 1MB, generation: new}
 faults:
-  - {at: 15s, do: kill, target: z0, volumes: lose}
+  - {at: 10s, do: kill, target: z0, volumes: lose}
   - {when: open, group: lone, do: signal, signal: STOP, members: source}
   - {do: kill, target: op1}
   - {do: kill, target: op2}

@@ -71,6 +71,6 @@ The first two are the price of fixes for lost writes and wrong answers.
 
 The old copy must now still be waiting 5 s later, the racy tests are mended, and the new excuse checks the mirror against the model. CI upgrades from 9e8158b again. That showed that a drain no longer ends under that release's agents, which don't say how far the archive has come. The changelog says so, and that drill upgrades the machines first.
 
-The scenarios of 49198750 and ccffddd9 have not been put back. Nor has a test taken the place of seed 806.
+The scenario that 49198750 rewrote is back, as `keepers-twice-then-members`, and `lone-voter-then-keeper` has the reference world and its fault at 10 s again. Each passed every check twice, on an overloaded host. No test has taken the place of seed 806.
 
 Another model read the later changes, and found three looser. The late keeper's test now asks `status` until it shows the incident, `TestTheLifeOfACluster` no longer ties an imported snapshot's removal to its backups, and three restarts of the ledger get more time. It accepted the last. The other two have not been put back.

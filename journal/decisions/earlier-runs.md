@@ -253,6 +253,31 @@ Three replicas in one process, on a busy 32-core AMD EPYC VM. The build is from 
 
 The rest of this page stood in the manual until newer code replaced it. "One host" is a 32-core AMD EPYC VM with one ext4 disk that ran nothing else. The "late" build is one from shortly before 9e8158b, and "earlier code" came between 2d3517c and that. The history does not keep those builds.
 
+## The storm at f10c872
+
+A zone and its operator die under 900 writes/s. Of 120 clusters with 510 members and 1 to 16 MB each, 60 lose quorum. Commit f10c872 and release 9e8158b, each ran this three times, in turn, on one host. Every check passed, and no acknowledged write was lost.
+
+```sh
+requorum drill scenarios/storm.yaml --seed 911   # and 912, 913
+```
+
+| | f10c872 | 9e8158b |
+| --- | --- | --- |
+| Time to writable: p50, s | 0.43, 0.40, 0.39 | 1.40, 1.40, 1.31 |
+| **p99, s** | **0.79, 0.42, 0.41** | **1.59, 1.65, 1.50** |
+| The p99 of the clusters that kept quorum, s | 1.22, 0.28, 0.24 | 1.28, 1.27, 1.25 |
+| Requests that failed at the gateway, all on cut connections | 18, 18, 40 | not counted apart |
+| Writes that failed, with those sent to dead members' own addresses | 1,138, 1,712, 1,145 | 1,966, 2,216, 1,864 |
+| All at full size, s | 55, 78, 63 | 62, 69, 62 |
+| The busiest operator's cores | 1.02, 0.71, 0.80 | 0.46, 0.45, 0.44 |
+| Its memory, MB | 222, 237, 219 | 130, 127, 130 |
+
+![Clusters writable over time, in three runs of each commit](storm-f10c872.svg)
+
+In the first pair of runs, other VMs took CPU from the host. All 60 clusters of f10c872 were back within 0.51 s, but nine of the 120 stalled during the repair, and those waits are added.
+
+The two commits don't face quite the same test. Each ran its own drill, and the older one probes only every 250 ms. New clusters' first leaders are also spread now, so the dead zone leads about a third of the clusters that keep quorum. In 9e8158b it led them all.
+
 ## The storm at 4d80c31
 
 A zone and its operator die under 900 writes/s. Of 120 clusters with 510 members and 1 to 16 MB each, 60 lose quorum. Commit 4d80c31 and the last release, 9e8158b, each ran that three times, in turn, on one host.

@@ -30,12 +30,20 @@ const (
 // queue lets one test of a package at a time ask for room, so that packages take turns.
 var queue sync.Mutex
 
+// placed has the tests that have a place.
+var placed sync.Map
+
 // AwaitRoom waits until the machine can take one more fleet, and keeps that room until the test ends.
-// The test's time limit starts then. With -short it skips the test.
+// The test's time limit starts then. With -short it skips the test. All of a test's fleets share one place,
+// since tests that each held one and waited for another would wait for ever.
 //
 // The packages of one `go test` share the room, and so do all with the same REQUORUM_TEST_RUN.
 func AwaitRoom(t testing.TB) {
 	skipIfShort(t)
+	if _, has := placed.LoadOrStore(t, true); has {
+		return
+	}
+	t.Cleanup(func() { placed.Delete(t) })
 	place, err := awaitPlace()
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = place.Close() }) // nothing was sent

@@ -6,6 +6,8 @@
 
 **Cause.** `apply` now refuses more members than machines. It counts those that its own operator knows of, which can lag a join at another.
 
-**Fix.** It waits up to 3 s for enough to show before it refuses. A listing that waits for the ledger would need no timer, and is still to do.
+**Fix.** It first reads the ledger's rows linearizably (`orchestrator.JoinedMachines`). A first fix waited up to 3 s for enough machines to show. That still missed a new machine's places and its name in a layout, and delayed every true refusal.
 
-**Test.** `admin` `TestApplyWaitsForAMachineThatHasJustJoined` covers the wait. The race itself was not reproduced.
+**Cost.** An `apply` that adds members reads the ledger twice more.
+
+**Test.** `hosts` `TestAMachineThatHasJustJoinedAtAnotherOperatorIsCounted`.

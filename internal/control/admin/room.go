@@ -5,12 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/room"
-	"requorum/internal/core/scheduling"
+	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 )
 
@@ -42,7 +41,7 @@ func (s *Server) roomFor(ctx context.Context, specs map[fleet.ClusterName]fleet.
 	if largest.Members == 0 {
 		return 0, 0, nil
 	}
-	machines, err := s.awaitMachines(ctx, largest.Members)
+	machines, err := orchestrator.JoinedMachines(ctx, s.Scheduler)
 	if err != nil {
 		return 0, 0, fmt.Errorf("asking the scheduler for its machines: %w", err)
 	}
@@ -117,14 +116,4 @@ func unplaced(c fleet.Cluster, state message.State, machines, free []api.Machine
 		able[m.ID] = true
 	}
 	return len(able) < wanted && (c.Override != nil || len(able) <= used)
-}
-
-// awaitMachines lists them, and waits a little for that many: one that has just joined at another operator may not show here yet.
-func (s *Server) awaitMachines(ctx context.Context, wanted int) ([]scheduling.Machine, error) {
-	const patience, again = 3 * time.Second, 50 * time.Millisecond
-	for deadline := time.Now().Add(patience); ; time.Sleep(again) {
-		if machines, err := s.Scheduler.Machines(ctx); err != nil || len(machines) >= wanted || time.Now().After(deadline) {
-			return machines, err
-		}
-	}
 }

@@ -270,6 +270,9 @@ func (d *Driver) Volumes(context.Context) (all []scheduling.Volume, _ error) {
 	return all, nil
 }
 
+// CatchUp implements orchestrator.Lagging.
+func (d *Driver) CatchUp(ctx context.Context) error { return d.sync(ctx) }
+
 // Machines implements orchestrator.Scheduler, from memory.
 func (d *Driver) Machines(context.Context) (all []scheduling.Machine, _ error) {
 	d.seen.Lock()

@@ -72,3 +72,19 @@ func EveryMachine(ctx context.Context, s Scheduler) ([]scheduling.Machine, error
 	}
 	return s.Machines(ctx)
 }
+
+// Lagging is a Scheduler that lists its machines from a copy of a Table.
+type Lagging interface {
+	// CatchUp returns when that copy has every row that was written before the call.
+	CatchUp(ctx context.Context) error
+}
+
+// JoinedMachines lists all that had joined before the call, at whichever operator. It needs the ledger.
+func JoinedMachines(ctx context.Context, s Scheduler) ([]scheduling.Machine, error) {
+	if lagging, ok := s.(Lagging); ok {
+		if err := lagging.CatchUp(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return s.Machines(ctx)
+}

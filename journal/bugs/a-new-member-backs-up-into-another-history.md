@@ -1,11 +1,17 @@
-# A new member backs up into another history
-
-This bug is open, and has no test yet.
+# A new member backed up into another history
 
 **Found by** a model tester of new fixes.
 
-**How it shows.** A copy of a fleet claims a store that has 20 later writes of its original's, and `backup` rightly exits 3. One member is then replaced. `backup` exits 0, and `restore --latest` gives the copy's history, without those 20. It showed in 4 of 4 runs.
+**How it showed.** A copy of a fleet claimed a store that had 20 later writes of its original's, and `backup` rightly exited 3. One member was then replaced. `backup` exited 0, and `restore --latest` gave the copy's history, without those 20. It showed in 4 of 4 runs.
 
-**Cause.** `readStoreEnd` compares the store with one member's log, and passes if that log begins after the store's end, as a new member's does. Nothing remembers the earlier finding.
+**Cause.** `readStoreEnd` compared the store with one member's log, and passed if that log began after the store's end, as a new member's does. Nothing remembered the earlier finding.
 
-**To try.** Leave the finding in the store, until a person has chosen.
+**Fix.** A member that can't compare asks the store for two reasons to doubt its last entry (`backup/otherhistory.go`). One is a note, which any member leaves that finds the entry to differ. The other is that the entry was stored before the store was claimed from another installation. A restore or an override in a later generation ends both, and so does any upload by a member that could compare.
+
+**Wrong guess.** That the note would do alone. A copy can write none before its claim, and its members may all be new by then. The claim alone would miss a fleet that is put back at its own addresses.
+
+**What remains.** Such a cluster goes on serving. To block it on the store's word would let any machine's credential stop every cluster. A fleet that is put back with no claim is still missed if a member joins and is backed up before any leader has read the store.
+
+**Cost.** A member that can't compare makes two more listings. After a claim from another installation, a cluster whose members are all too new is not backed up until a person chooses, even if its history is the store's.
+
+**Tests.** `agent` `TestAMemberThatIsTooNewToCompareAddsNothingToAnotherHistory`; `backup` `TestAFindingOfAnotherHistoryStandsUntilARestore` and `TestWhatAFormerOwnerStoredIsInDoubt`.

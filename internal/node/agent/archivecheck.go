@@ -41,7 +41,10 @@ func (r *archive) heed(committed fleet.Position, patience time.Duration) {
 	}
 	select {
 	case found := <-r.reading:
-		r.reading, r.unread = nil, found(committed)
+		r.reading = nil
+		if err := found(committed); err == nil || isOtherHistory(err) || !isOtherHistory(r.unread) { // a failure does not undo that finding
+			r.unread = err
+		}
 	case <-time.After(max(patience, time.Millisecond)):
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -16,7 +17,7 @@ import (
 
 var errUnwritten = errors.New("the log does not show the committed entry yet")
 
-// otherHistory is definite with Diverged. With Behind, the member may only be lagging.
+// otherHistory is definite with Diverged. With Behind, the member may only be lagging, or too new to compare.
 func otherHistory(reason fleet.Reason, c backup.Cluster, at fleet.Position) error {
 	return fleet.Refuse(reason, "the backup store has entry %[1]s of %[2]s, and this member does not. If the cluster was copied or put back, it is not backed up until you choose: "+
 		"`requorum restore %[2]s --latest` goes back to what the store has, and moving %[2]s/%[3]s/ and ~log/%[2]s/%[3]s/ out of the store keeps what the cluster has", at, c.Name, c.UID)
@@ -39,32 +40,50 @@ func (e storeEnd) lastSegment() (g backup.Segment) {
 	return g
 }
 
+func (e storeEnd) newest() fleet.Position {
+	return slices.MaxFunc([]fleet.Position{e.lastSegment().Last, e.base.Applied}, fleet.Position.Compare)
+}
+
 // readStoreEnd refuses if the log in dir does not go on from what the store has.
 func readStoreEnd(ctx context.Context, store *backup.Store, c backup.Cluster, dir string) (end storeEnd, err error) {
 	if end.base, end.segments, err = store.Latest(ctx, c); err != nil {
 		return end, err
 	}
-	last := end.lastSegment()
-	newest := last.Last
-	if end.base.Applied.Compare(newest) > 0 {
-		newest = end.base.Applied
+	err = end.compare(ctx, store, c, dir)
+	if fleet.ReasonOf(err) == fleet.Diverged {
+		_ = store.NoteOtherHistory(ctx, c, end.newest()) // or in the next round
 	}
+	return end, err
+}
+
+func (e storeEnd) compare(ctx context.Context, store *backup.Store, c backup.Cluster, dir string) error {
+	last, newest := e.lastSegment(), e.newest()
 	log, err := logAround(dir, newest)
 	switch {
 	case err != nil || log.Last.Index == 0:
-		return end, cmp.Or(err, errUnwritten)
+		return cmp.Or(err, errUnwritten)
 	case newest.Compare(log.Last) > 0:
-		return end, otherHistory(fleet.Behind, c, newest)
-	case newest.Compare(log.Base) > 0 && !log.Has(newest), len(end.segments) == 0 && writtenSince(dir, end.base):
-		return end, otherHistory(fleet.Diverged, c, newest)
-	case len(end.segments) == 0:
-		return end, nil
+		return otherHistory(fleet.Behind, c, newest)
+	case newest.Compare(log.Base) > 0 && !log.Has(newest), len(e.segments) == 0 && writtenSince(dir, e.base):
+		return otherHistory(fleet.Diverged, c, newest)
+	case newest.Index == 0:
+		return nil
 	}
-	own, err := volumeLog(dir, last.After.Index)
+	from := newest.Index - 1
+	if len(e.segments) > 0 {
+		from = min(from, last.After.Index)
+	}
+	own, err := volumeLog(dir, from)
 	if err != nil {
-		return end, err
+		return err
+	} else if newest.Compare(own.Base) > 0 {
+		return own.agreesWith(ctx, store, c, last)
 	}
-	return end, own.agreesWith(ctx, store, c, last)
+	doubted, err := store.MayEndOtherHistory(ctx, c, newest)
+	if doubted {
+		return otherHistory(fleet.Behind, c, newest)
+	}
+	return err
 }
 
 // writtenSince reports whether a log's entry at a snapshot's term and index is younger than the snapshot. Retention leaves an idle

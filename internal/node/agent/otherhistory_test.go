@@ -1,8 +1,10 @@
 package agent_test
 
 import (
+	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,4 +64,32 @@ func TestNothingIsAddedToAStoreThatHasAnotherHistory(t *testing.T) {
 			must(m, api.TakeBackup, api.BackupRequest{Identity: c.id})
 		})
 	}
+}
+
+func TestAMemberThatIsTooNewToCompareAddsNothingToAnotherHistory(t *testing.T) {
+	w := newWorld(t)
+	c := w.newMachine().create("shop")
+	store, err := backup.Open(t.Context(), c.BackupURL)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Mark(t.Context()))
+	log, err := etcddir.LogFrom(c.data(), c.state().Applied)
+	require.NoError(t, err)
+	g := backup.Segment{After: fleet.Position{Term: log.Base.Term, Index: log.Base.Index - 1}, Last: log.Base, At: time.Now().Add(-time.Hour)}
+	theirs := backup.Contents{Entries: [][]byte{walfile.Entry{Position: g.Last}.Marshal()}}
+	require.NoError(t, store.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID}, &g, theirs))
+	_, err = call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+	refused(t, fleet.Diverged, err)
+
+	c.write(5)
+	written := c.state().Applied
+	w.eventually("the database has the writes", func() bool { d, err := etcddir.Read(c.data()); return err == nil && d.Applied.Index >= written })
+	next := c.nextRewrite(c.seal())
+	next.KeepFrom = math.MaxInt64
+	c.resume(next)
+	w.eventually("the backup is refused", func() bool {
+		_, err := call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "the backup store has entry")
+	})
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,20 +35,51 @@ func (s *Store) noteClaim(ctx context.Context, why string) error {
 
 func (s *Store) readClaims(ctx context.Context) error {
 	w := s.writer
-	objects, err := s.objects(ctx, w.claims())
+	claim, err := s.newestTimed(ctx, w.claims())
 	if err != nil {
 		return err
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.claim = ""
+	w.claim = claim
+	return nil
+}
+
+// newestTimed returns what follows a prefix in the newest key that is named for its time, or nothing.
+func (s *Store) newestTimed(ctx context.Context, prefix string) (newest string, _ error) {
+	objects, err := s.objects(ctx, prefix)
 	for key := range objects {
-		name := strings.TrimPrefix(key, w.claims())
+		name := strings.TrimPrefix(key, prefix)
 		if _, err := time.Parse(claimName, name); err == nil {
-			w.claim = max(w.claim, name)
+			newest = max(newest, name)
 		}
 	}
-	return nil
+	return newest, err
+}
+
+func (w *writer) takeovers() string { return operatorsPrefix(w.fleet) + "taken-over-" }
+
+// noteTakeover keeps when the store was taken from another installation. That time is by the store's own clock, as its
+// objects' are. It is in the name, since a copy of the store gets new ones.
+func (s *Store) noteTakeover(ctx context.Context, why string) error {
+	key := s.writer.key(ctx)
+	own, err := s.objects(ctx, key)
+	if own[key] == nil {
+		return cmp.Or(err, fmt.Errorf("the store does not show %s, which it took", key))
+	}
+	return s.send(ctx, s.writer.takeovers()+own[key].ModTime.UTC().Format(claimName), strings.NewReader(why), int64(len(why)))
+}
+
+// takenOverAt is zero if the store has had no other owner. It fails while it has one, since a claim may be under way.
+func (s *Store) takenOverAt(ctx context.Context) (never time.Time, _ error) {
+	if err := s.checkOwner(ctx); err != nil || s.writer == nil {
+		return never, err
+	}
+	name, err := s.newestTimed(ctx, s.writer.takeovers())
+	if name == "" {
+		return never, err
+	}
+	return time.Parse(claimName, name)
 }
 
 // checkClaim fails if an agent's store is not the one that its operators last claimed.

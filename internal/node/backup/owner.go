@@ -127,10 +127,14 @@ func (s *Store) Claim(ctx context.Context, why string) error {
 	if err != nil {
 		return err
 	}
-	for _, key := range owners {
-		if key != s.writer.key(ctx) {
-			err = errors.Join(err, s.removeObject(ctx, key))
+	former := slices.DeleteFunc(owners, func(key string) bool { return key == s.writer.key(ctx) })
+	if len(former) > 0 {
+		if err := s.noteTakeover(founding(ctx), why); err != nil {
+			return err
 		}
+	}
+	for _, key := range former {
+		err = errors.Join(err, s.removeObject(ctx, key))
 	}
 	if err != nil {
 		return err

@@ -60,7 +60,7 @@ func TestAnAgentOfTheLastReleaseRestoresTheLatestOrNothing(t *testing.T) {
 func (o onCall) deletedAfterARestore(seed string) fleet.Cluster {
 	c := fleet.NewCluster("restored", fleet.Spec{Name: "shop", Members: 3})
 	c.Generation, c.Opened, c.History, c.Deleting = 2, 2, 1e9, true
-	c.Openings, c.Origin = []fleet.OpenedAt{{Generation: 2}}, fleet.Origin{Backup: &fleet.Backup{Key: seed}, MinRevision: 1e9}
+	c.Openings, c.Origin = []fleet.OpenedAt{{Generation: 2, At: time.Now()}}, fleet.Origin{Backup: &fleet.Backup{Key: seed}, MinRevision: 1e9}
 	require.NoError(o.t, o.Backups.PutDeletion(o.t.Context(), fleet.RecordCopy{Fleet: o.Authority.Fleet(), Version: 9, Record: c}))
 	return c
 }
@@ -74,5 +74,28 @@ func TestTheNameOfADeletedClusterThatTheLastReleaseRestoredIsFree(t *testing.T) 
 	record, err := o.Store.Put(t.Context(), ledger.Record{Cluster: fleet.NewCluster(restored.UID, restored.Spec)}, nil)
 	require.NoError(t, err)
 	require.NoError(t, o.Store.Delete(t.Context(), record))
+	require.NotContains(t, o.run(0, apply...), "BLOCKED")
+}
+
+func TestARehearsalUnderTheLastReleaseFreesNoNameThatWasWrittenLater(t *testing.T) {
+	o := onCall{admintest.Start(t), t}
+	rehearsed := o.deletedAfterARestore("shop/imported/gone")
+	record, err := o.Store.Put(t.Context(), ledger.Record{Cluster: fleet.NewCluster(rehearsed.UID, rehearsed.Spec)}, nil)
+	require.NoError(t, err)
+	require.NoError(t, o.Store.Delete(t.Context(), record))
+	later := backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now().Add(time.Minute)}
+	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "u"}, &later, backup.Contents{}))
+	require.Contains(t, o.run(0, "apply", "--dry-run", "-f", o.file("clusters: [{name: shop}]")), "BLOCKED")
+}
+
+func TestALostClusterThatLeftOnlyItsRecordIsNotOpenedEmpty(t *testing.T) {
+	o, lost := onCall{admintest.Start(t), t}, admintest.Healthy("shop", "a", "b", "c").Record
+	require.NoError(t, o.Backups.PutRecordCopy(t.Context(), fleet.RecordCopy{Fleet: "lost", Version: 9, Record: lost}))
+	apply := []string{"apply", "--dry-run", "-f", o.file("clusters: [{name: shop}]")}
+	require.Contains(t, o.run(0, apply...), "BLOCKED")
+	require.Contains(t, o.run(3, "restore", "--all", "--latest", "--accept-data-loss", "--confirm-stopped", "--reason", "lost"), "delete it and apply it again")
+	held, err := o.Store.Get(t.Context(), "shop")
+	require.NoError(t, err)
+	require.NoError(t, o.Store.Delete(t.Context(), held))
 	require.NotContains(t, o.run(0, apply...), "BLOCKED")
 }

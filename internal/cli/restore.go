@@ -223,7 +223,7 @@ func aimAtLatest(ctx context.Context, client *access.Client, req *message.Restor
 	case len(stored.Eras) == 0 && stored.Missing != "":
 		return fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored: %s", req.Cluster, oneLine(stored.Missing))
 	case len(stored.Eras) == 0:
-		return fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored", req.Cluster)
+		return fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored. If it is a lost fleet's, and an empty one will do, delete it and apply it again", req.Cluster)
 	}
 	req.To.Revision, req.Latest = stored.Eras[len(stored.Eras)-1].To.Revision, stored.End.Index != 0
 	return nil

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"slices"
+	"time"
 
 	"requorum/internal/core/fleet"
 )
@@ -52,8 +53,28 @@ func (r Remains) Highest() fleet.Revision {
 	return r.Revision
 }
 
-// Survives reports whether it has data, and nobody has deleted it or put another in its place.
-func (r Remains) Survives() bool { return r.HasData() && r.Deleted.IsZero() && r.Successor == "" }
+// Survives reports whether it may have taken writes, and nobody has deleted it or put another in its place. Release
+// ddde32ba left no note of an erasure, so a bare record counts for nothing beside a likely successor.
+func (r Remains) Survives() bool {
+	last := r.Account.Last()
+	opened := last != nil && last.Record.Opened != 0 && !r.Erased && r.PossibleSuccessor == ""
+	return (r.HasData() || opened) && r.Deleted.IsZero() && r.Successor == ""
+}
+
+// MayHaveOutlived reports whether it may have been written after another cluster had opened.
+func (r Remains) MayHaveOutlived(other Account) bool {
+	return r.FallsShort() || r.Chain.Reaches().Time.After(other.firstOpened())
+}
+
+// firstOpened is the earliest opening that a record shows, or zero.
+func (a Account) firstOpened() (never time.Time) {
+	for _, held := range a.Records {
+		if len(held.Record.Openings) > 0 {
+			return held.Record.Openings[0].At
+		}
+	}
+	return never
+}
 
 // Remains returns those of each cluster that has had a name.
 func (s *Store) Remains(ctx context.Context, name fleet.ClusterName) (all []Remains, _ error) {
@@ -88,7 +109,7 @@ func (r *Remains) compareWith(other Account) {
 		if r.Ending.Last.Compare(end) <= 0 {
 			r.Successor = other.UID
 		}
-	} else if !other.hasBeginning && last.Record.History != 0 && (own == nil || own.Fleet != last.Fleet && own.Record.Made <= last.Record.Made) {
+	} else if !other.hasBeginning && last.Record.History != 0 && (own == nil || own.Fleet != last.Fleet && !r.firstOpened().After(other.firstOpened())) {
 		r.PossibleSuccessor = other.UID
 	}
 }

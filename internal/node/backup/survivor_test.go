@@ -79,3 +79,13 @@ func TestARestoreByAnEarlierReleaseLeavesItsPredecessorInDoubt(t *testing.T) {
 	require.NoError(t, s.PutBeginning(t.Context(), inPlace))
 	require.Equal(t, map[fleet.ClusterUID]bool{"old": true}, survivors(t, s), "a later restore in place says nothing of the first")
 }
+
+func TestTwoFleetsTicketsDoNotSayWhichClusterCameFirst(t *testing.T) {
+	s, old, restored := open(t, t.TempDir()), openedOn("old", 1, nil), openedOn("new", 2, &fleet.Backup{Key: "shop/imported/gone"})
+	old.Record.Made, restored.Record.Made = 900, 20
+	require.NoError(t, s.PutRecordCopy(t.Context(), old))
+	putDeleted(t, s, restored)
+	require.Empty(t, survivors(t, s), "the last release has erased it")
+	archive(t, s, "old", at(0, 0), at(1, 9), 5)
+	require.Equal(t, map[fleet.ClusterUID]bool{"old": true}, survivors(t, s))
+}

@@ -1,11 +1,13 @@
-# A lost site undoes a waiting deletion
-
-This bug is open, and has no test yet. Release ddde32ba has it too.
+# A lost site undid a waiting deletion
 
 **Found by** a model tester of new fixes.
 
-**How it shows.** `delete` exits 0 while one volume is out of reach, and the deletion waits for it. The site is lost, and `restore --all` brings the cluster back.
+**How it showed.** `delete` exited 0 while one volume was out of reach, and the deletion waited for it. The site was lost, and `restore --all` brought the cluster back.
 
-**Cause.** The store hears of a deletion only when the record goes, and `tellSpecs` passes over one that is being deleted.
+**Cause.** The store heard of a deletion only when the record went, and `tellSpecs` passed over one that was being deleted.
 
-**To try.** `Account` already heeds a stored spec that says so. It must be written only after the cluster's last writes are stored.
+**Fix.** A deletion is told like a change of the spec, within about half a second.
+
+**Wrong guess.** That it must first wait for the cluster's last writes to be stored. No order undoes a deletion, the store takes those writes either way, and `erase` is refused while the record exists. To wait would have left the bug in just the deletions that wait longest.
+
+**Test.** `acceptance` `TestALostSiteUndoesNoDeletionThatStillWaits`.

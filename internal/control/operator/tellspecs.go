@@ -20,11 +20,12 @@ const (
 
 // toldSpec is a spec as this replica has last seen it.
 type toldSpec struct {
-	spec fleet.Spec
-	told bool
+	spec           fleet.Spec
+	deleting, told bool
 }
 
 // tellSpecs sees that the backup store has the present spec of each owned cluster, for the restore of a lost site.
+// So it does for a deletion, which may wait for long before its record goes.
 // A replica can't know what the last owner had yet to tell, so it tells each once.
 func (o *Operator) tellSpecs(ctx context.Context) {
 	known := map[fleet.ClusterUID]*toldSpec{}
@@ -33,13 +34,13 @@ func (o *Operator) tellSpecs(ctx context.Context) {
 		var changed, untold []ledger.Record
 		owned := make(map[fleet.ClusterUID]*toldSpec, len(known))
 		for r := range o.store.Each {
-			if r.Opened == 0 || r.Inherited || r.Deleting || r.Unproved != nil || o.peers.owner(r.Spec.Name) != o.id {
+			if r.Opened == 0 || r.Inherited || r.Unproved != nil && (!r.Deleting || !r.KnowsUID()) || o.peers.owner(r.Spec.Name) != o.id {
 				continue
 			}
 			if owned[r.UID] = known[r.UID]; owned[r.UID] == nil {
 				owned[r.UID] = &toldSpec{spec: r.Spec}
 			}
-			if last := owned[r.UID]; !reflect.DeepEqual(&last.spec, &r.Spec) {
+			if last := owned[r.UID]; last.deleting != r.Deleting || !reflect.DeepEqual(&last.spec, &r.Spec) {
 				changed = append(changed, *r)
 			} else if !last.told && len(untold) < untoldPerRound {
 				untold = append(untold, *r)
@@ -54,7 +55,7 @@ func (o *Operator) tellSpecs(ctx context.Context) {
 				return rpc.None{}, o.backups.PutSpec(ctx, o.store.CopyOf(r))
 			})
 			// One that fails goes behind the changes, so that it holds none up.
-			*known[r.UID] = toldSpec{r.Spec, err == nil}
+			*known[r.UID] = toldSpec{r.Spec, r.Deleting, err == nil}
 			if err != nil {
 				slog.Debug("the backup store has yet to hear of a spec", "cluster", r.Spec.Name, "error", err)
 				retry = time.Now().Add(tellEvery)

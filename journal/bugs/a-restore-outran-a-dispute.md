@@ -10,4 +10,6 @@ The first guess was that the archive now has a dispute's last writes, so that no
 
 **Fix.** The restore's own look at the members finds the alarm, and its order records the dispute.
 
-**Tests.** That one, and `plan` `TestALookNamesADisputeThatIsNotYetOnRecord`.
+**A second half,** which a model found by reading. The store was still told of the dispute from the cached record, so the restore itself could begin from a snapshot that no other copy had vouched for. It is now told from a fresh look, which costs each restore one more. A restore in place begins again if the dispute arises while it replays.
+
+**Tests.** That one, `cli` `TestARestoreHeedsADisputeThatIsNotYetOnRecord`, and `plan` `TestALookNamesADisputeThatIsNotYetOnRecord`.

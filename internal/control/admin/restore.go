@@ -112,7 +112,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	if err != nil {
 		return made, err
 	}
-	asked := look.Record
+	asked, wasDisputed := look.Record, disputeIn(look) != ""
 	check := func(c fleet.Cluster, look message.Assessment) error {
 		if c.UID != asked.UID || c.UID != req.UID && !c.Inherited {
 			return fleet.Refuse(fleet.Mismatch, "those are the backups of an earlier %s, which can be restored only with --as", req.Cluster)
@@ -148,6 +148,10 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	}
 	if err != nil {
 		return made, err
+	}
+	if !wasDisputed && disputeIn(look) != "" { // what was made may rest on a wrong copy
+		s.discard(ctx, req.Cluster, made)
+		return s.restoreInPlace(ctx, req)
 	}
 	if err := s.Store.Sync(ctx); err != nil { // for the settings
 		return made, err
@@ -228,10 +232,8 @@ func (s *Server) reconstruct(ctx context.Context, req message.RestoreRequest) (n
 	if err != nil {
 		return none, "", err
 	}
-	if record, found := s.Store.Cached(req.Cluster); found && record.UID == req.UID {
-		if err := s.Backups.NoteDispute(ctx, record.Cluster); err != nil {
-			return none, "", err
-		}
+	if err := s.noteDispute(ctx, req.ClusterRef); err != nil {
+		return none, "", err
 	}
 	aimed, err := s.aim(ctx, req, whole)
 	if err != nil {
@@ -258,6 +260,21 @@ func (s *Server) reconstruct(ctx context.Context, req message.RestoreRequest) (n
 		}
 	}
 	return none, "", cmp.Or[error](err, fleet.Refuse(fleet.OutOfReach, "no agent answers"))
+}
+
+// disputeIn counts one that the members have reported, and no pass has yet put on record.
+func disputeIn(look message.Assessment) string { return cmp.Or(look.Record.Dispute, look.NewDispute) }
+
+// noteDispute has the store withdraw the snapshots that may be of a wrong copy, if the cluster's copies differ now.
+func (s *Server) noteDispute(ctx context.Context, ref message.ClusterRef) error {
+	look, err := s.assess(ctx, ref.Cluster)
+	if fleet.ReasonOf(err) == fleet.NotFound {
+		return nil
+	} else if err != nil || look.Record.UID != ref.UID {
+		return err
+	}
+	look.Record.Dispute = disputeIn(look)
+	return s.Backups.NoteDispute(ctx, look.Record)
 }
 
 // askToReplay asks again in plainer terms if the agent can't read the request, as one of release ddde32ba can't.

@@ -36,7 +36,7 @@ const Person = "dana"
 
 // Bed is one operator, and a directory that reaches it.
 type Bed struct {
-	Dir, AuthorityDir string
+	Dir, AuthorityDir, BackupDir string
 	// Address serves the admin calls and /metrics.
 	Address   string
 	Authority *pki.Authority
@@ -52,7 +52,7 @@ type Bed struct {
 
 // Start runs the operator until the test ends. It has three zones of two racks of two machines.
 func Start(t testing.TB, changes ...func(*api.Setup)) *Bed {
-	b := &Bed{Dir: t.TempDir(), AuthorityDir: t.TempDir(), t: t, world: &world{looks: map[fleet.ClusterName]message.Assessment{}}}
+	b := &Bed{Dir: t.TempDir(), AuthorityDir: t.TempDir(), BackupDir: t.TempDir(), t: t, world: &world{looks: map[fleet.ClusterName]message.Assessment{}}}
 	b.world.view = api.Overview{Operator: "op0", Operators: []fleet.OperatorID{"op0"}, Machines: Machines(2, 2)}
 	var err error
 	b.Authority, err = pki.CreateAuthority(b.AuthorityDir)
@@ -77,7 +77,7 @@ func Start(t testing.TB, changes ...func(*api.Setup)) *Bed {
 		change(&deps.Setup)
 	}
 	deps.LendBackups = func(fleet.MachineID, ...fleet.ClusterName) func() { return func() {} }
-	deps.Backups, err = backup.Open(t.Context(), t.TempDir())
+	deps.Backups, err = backup.Open(t.Context(), b.BackupDir)
 	require.NoError(t, err)
 	require.NoError(t, deps.Backups.Mark(t.Context()))
 	b.Backups, b.Mux = deps.Backups, mux

@@ -3,6 +3,7 @@ package acceptance
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -81,4 +82,26 @@ func TestClientsKeepTheirCertificatesWhenPlainHostsRestoreALostSite(t *testing.T
 		}
 	}
 	require.Positive(t, restorers)
+}
+
+func TestARebuiltLedgerStillAcceptsALostFleetsClients(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 26000)
+	lost := up(t, siteOn(h.store)+"clusters: [{name: shop}]")
+	lost.awaitArchived(lost.put(lost.etcd(), "early"))
+	config, err := report[access.Tenant](t, lost, "env", "shop").TLS()
+	require.NoError(t, err)
+	lost.run("down")
+	h.run(append(restoreLostSite, "--authority", filepath.Join(lost.dir, "authority"))...)
+	h.await(message.Healthy, 2)
+	h.stop[h.operator]()
+	h.rebuild()
+	h.await(message.Healthy, 2)
+
+	// A restore in place gives it only new members.
+	h.run("restore", "shop", "--to-revision", fmt.Sprint(h.put(h.members(), "late")), "--accept-data-loss", "--revoke-leases", "1s", "--reason", "a slip")
+	h.await(message.Healthy, 3)
+	for _, url := range report[access.Tenant](t, h.user, "env", "shop").Members {
+		h.put(h.dial([]string{url}, config, ""), "with the old certificate")
+	}
 }

@@ -101,7 +101,7 @@ func (o *Operator) sign(ctx context.Context, request api.SignRequest) (pki.Signe
 		return pki.Signed{}, err
 	}
 	record, _ := o.store.Peek(request.Volume.Cluster())
-	authority := o.Authority.AskedBy(caller).After(o.store.CachedSettings().LostFleet, record.Predecessor)
+	authority := o.Authority.AskedBy(caller).After(o.lostFleetFor(ctx, record.Cluster), record.Predecessor)
 	return authority.Sign(request.PublicKey, pki.MemberOf(request.Volume.Cluster(), uid), append(rpc.CallerHosts(ctx), gateway)...)
 }
 

@@ -90,3 +90,18 @@ func (s *Store) operatorsKeys(ctx context.Context, id fleet.ID) ([]string, error
 		return keys, err
 	})
 }
+
+func lostFleetKey(id fleet.ID) string { return operatorsPrefix(id) + "succeeds.json" }
+
+// PutLostFleet keeps whose clients a fleet accepts, for a ledger that has to be rebuilt.
+func (s *Store) PutLostFleet(ctx context.Context, id fleet.ID, text []byte) error {
+	return s.writeIfMarked(ctx, lostFleetKey(id), text)
+}
+
+// LostFleet returns that text, or nil if there is none.
+func (s *Store) LostFleet(ctx context.Context, id fleet.ID) ([]byte, error) {
+	if found, err := s.objects(ctx, lostFleetKey(id)); found[lostFleetKey(id)] == nil {
+		return nil, err
+	}
+	return s.readAll(ctx, lostFleetKey(id))
+}

@@ -2,9 +2,11 @@ package pki
 
 import (
 	"cmp"
+	"crypto"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -59,6 +61,37 @@ func stillVouches(voucher *x509.Certificate) error {
 		return fmt.Errorf("the lost fleet's certificates were accepted until %s", voucher.NotAfter.Format(time.RFC3339))
 	}
 	return nil
+}
+
+// keptLost is a lost fleet with this one's signature. Anybody can make an authority that vouches for this one, so
+// only that signature shows that an admin accepted it.
+type keptLost struct {
+	fleet.LostFleet
+	Signature []byte `json:"signature"`
+}
+
+func signedPartOf(lost fleet.LostFleet) []byte {
+	return fmt.Appendf(nil, "requorum succeeds %x by %x", lost.Authority, lost.Voucher)
+}
+
+// Keep returns a text from which Recall gets a lost fleet back. It may lie where others can write.
+func (a *Authority) Keep(lost fleet.LostFleet) ([]byte, error) {
+	signature, err := crypto.SignMessage(a.pair.PrivateKey.(crypto.Signer), rand.Reader, signedPartOf(lost), crypto.SHA256)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(keptLost{lost, signature})
+}
+
+// Recall refuses a text that this authority did not make.
+func (a *Authority) Recall(text []byte) (none fleet.LostFleet, _ error) {
+	var kept keptLost
+	if err := json.Unmarshal(text, &kept); err != nil {
+		return none, err
+	} else if err := a.pair.Leaf.CheckSignature(x509.ECDSAWithSHA256, signedPartOf(kept.LostFleet), kept.Signature); err != nil {
+		return none, err
+	}
+	return kept.LostFleet, nil
 }
 
 // After returns the authority for the members of a cluster that had another UID in a lost fleet. Either may be zero.

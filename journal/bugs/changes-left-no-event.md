@@ -6,6 +6,6 @@
 
 **Cause.** An event was written only with a change to a record or the settings, and only if the handler had said what it was doing.
 
-**Fix.** An order that does not say so now fails. A change outside the records is listed by `ListChange` once it is made, under a key of its own, so that a provisioner's backups can't push its other changes out. That is a second write: if the ledger does not take it, only the log has the change. `restore --as` is still listed as a creation from a snapshot, with the revision but not the source.
+**Fix.** An order that does not say so now fails. A change outside the records is listed by `ListChange` once it is made, under a key of its own, so that a provisioner's backups can't push its other changes out. That is a second write: if the ledger does not take it, only the log has the change. `erase`, and the source of a `restore --as`, were missed at first, and are listed now.
 
-**Test.** `admin` `TestABackupIsListedWithWhoAskedForIt`, and `hosts` `TestARemovalIsListedAmongTheEvents`.
+**Test.** `admin` `TestABackupIsListedWithWhoAskedForIt`, `cli` `TestEventsNameTheSourceOfACopyAndAnErasure`, and `hosts` `TestARemovalIsListedAmongTheEvents`.

@@ -104,7 +104,7 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 			if err != nil {
 				return err
 			}
-			return s.create(writing, did(ctx, order, describeCreation(c.Spec)), c)
+			return s.create(writing, did(ctx, order, cmp.Or(order.Event.What, describeCreation(c.Spec))), c)
 		})
 	}
 	// Those that are unchanged note the order too, or an earlier one that is late would change them.

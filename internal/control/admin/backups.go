@@ -66,6 +66,11 @@ func (s *Server) erase(ctx context.Context, req api.EraseRequest) (int, error) {
 	}
 	slog.Warn("asked to erase backups", "by", rpc.Caller(ctx), "cluster", req.Cluster, "uid", req.UID)
 	erased, err := s.Backups.Erase(ctx, cluster, record.Cluster)
+	if err == nil {
+		s.Store.ListChange(ctx, req.Cluster, fmt.Sprintf("erased the backups of UID %s", req.UID))
+	} else if fleet.ReasonOf(err) != fleet.NotFound {
+		s.Store.ListChange(ctx, req.Cluster, fmt.Sprintf("began to erase the backups of UID %s, and did not finish", req.UID))
+	}
 	if !deleted && (err == nil || fleet.ReasonOf(err) == fleet.NotFound) {
 		return erased, s.Backups.NoteErased(ctx, cluster)
 	}

@@ -91,6 +91,7 @@ func (s *Server) restoreAs(ctx context.Context, req message.RestoreRequest) (non
 		return none, err
 	}
 	spec.Seed = &made
+	ctx = doing(ctx, "%s of %s (UID %s)", describeCreation(spec), req.Cluster, req.UID)
 	_, err = s.apply(ctx, api.ApplyRequest{Specs: []fleet.Spec{spec}})
 	return made, err
 }

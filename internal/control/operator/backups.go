@@ -120,6 +120,9 @@ func (o *Operator) backUp(ctx context.Context, c fleet.Cluster, request api.Back
 
 // backUpNow is for a person, so it does not wait for the cluster's turn or for calm.
 func (o *Operator) backUpNow(ctx context.Context, req api.BackUpRequest) (fleet.Backup, error) {
+	if len(o.store.CachedSettings().MarkedStores) == 0 { // a local fleet's clusters can open before its store is marked
+		_ = o.ownStore(ctx) // the backup then says what is wrong
+	}
 	for giveUp := time.Now().Add(backupPatience); ; time.Sleep(backupCheckEvery) {
 		record, err := o.store.Get(ctx, req.Cluster)
 		if err != nil {

@@ -38,8 +38,13 @@ func (u user) client(name string) *clientv3.Client {
 
 // contents returns a cluster's keys and values, and its revision.
 func (u user) contents(name string) (map[string]string, int64) {
-	reply, err := u.client(name).Get(u.t.Context(), "", clientv3.WithPrefix())
-	require.NoError(u.t, err)
+	var reply *clientv3.GetResponse
+	etcd := u.client(name)
+	u.eventually(func(t *assert.CollectT) { // an election or a recovery may come between
+		var err error
+		reply, err = etcd.Get(u.t.Context(), "", clientv3.WithPrefix())
+		require.NoError(t, err)
+	})
 	all := map[string]string{}
 	for _, kv := range reply.Kvs {
 		all[string(kv.Key)] = string(kv.Value)

@@ -10,7 +10,7 @@
 
 **Wrong guess.** That the note would do alone. A copy can write none before its claim, and its members may all be new by then. The claim alone would miss a fleet that is put back at its own addresses.
 
-**What remains.** Such a cluster goes on serving. To block it on the store's word would let any machine's credential stop every cluster. A fleet that is put back with no claim is still missed if a member joins and is backed up before any leader has read the store.
+**What remains.** Such a cluster goes on serving, which `acceptance` `TestAClusterThatTheStoreIsAheadOfStopsServing` shows as an expected failure. To block it on the store's word would let any machine's credential stop every cluster. It would also have answered by then, unless every start waited for the store. A fleet that is put back with no claim is still missed if a member joins and is backed up before any leader has read the store.
 
 **Cost.** A member that can't compare makes two more listings. After a claim from another installation, a cluster whose members are all too new is not backed up until a person chooses, even if its history is the store's.
 

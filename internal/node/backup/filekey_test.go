@@ -16,6 +16,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 )
 
 // operatorOf stands for the operators of an agent that has one cluster.
@@ -116,6 +117,23 @@ func TestAnAgentOpensAnEarlierReleasesBackupOnlyWhereItLies(t *testing.T) {
 	require.Equal(t, "secret", content)
 	_, err = operator.FileKey(t.Context(), own.Key, othersHeader)
 	require.Equal(t, fleet.Denied, fleet.ReasonOf(err))
+}
+
+func TestAnEarlierReleasesBackupInAnotherFolderIsNotOpened(t *testing.T) {
+	key, err := age.GenerateX25519Identity()
+	require.NoError(t, err)
+	operator, agentOf := keyed(t, key)
+	encrypted, err := age.EncryptReader(bytes.NewReader([]byte("the bank's")), key.Recipient())
+	require.NoError(t, err)
+	stored, err := io.ReadAll(encrypted)
+	require.NoError(t, err)
+	plain, shop := openUnmarked(t, operator.dir), Cluster{"shop", "u"}
+	putAt(t, plain, Cluster{"bank", "u"}, 1, 1, stored)
+	var result error
+	if content, err := fetched(t, agentOf(shop), putAt(t, plain, shop, 1, 1, stored)); err == nil {
+		result = fmt.Errorf("the shop's agent read %s", content)
+	}
+	known.Bug{Name: "an old backup opens in any folder", Symptom: "read the bank's"}.Always(t, result)
 }
 
 func TestAnAgentUsesItsOwnKeyFileWhileTheOperatorsHaveNone(t *testing.T) {

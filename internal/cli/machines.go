@@ -61,7 +61,8 @@ func joinCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "join DIR (--zone ZONE --host HOST | --gateway [--zone ZONE])", Short: "Enrol this host as a machine that runs members, or as a gateway",
 		Long: "Read a token from standard input, and make DIR ready for `requorum serve`. A machine's volumes are\n" +
-			"directories in DIR. Run a gateway on each host that has clients. Joining again keeps the volumes.",
+			"directories in DIR. Run a gateway on each host that has clients. Joining again keeps the volumes,\n" +
+			"and the name and settings that you leave out.",
 		Example: "  requorum join /var/lib/requorum/machine --zone b --host 10.0.2.7 <token\n  requorum join /var/lib/requorum/gateway --gateway --zone b <token",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -72,8 +73,12 @@ func joinCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			site := hosts.Site(args[0])
+			if err := defaultToSite(cmd, site, tag); err != nil {
+				return err
+			}
 			host, _ := os.Hostname() // an empty name is refused below
-			site, stem := hosts.Site(args[0]), cmp.Or(name, strings.ToLower(host))
+			stem := cmp.Or(name, strings.ToLower(host))
 			join := func() error {
 				name = stem
 				if tag {
@@ -119,6 +124,26 @@ func joinCommand(g *globals) *cobra.Command {
 	f.Uint16Var(&sharedPort, "shared-port", 0, "a `PORT` on which a gateway also serves every cluster, to clients that dial it as CLUSTER.DOMAIN")
 	f.StringVar(&tokenFile, "token-file", "", "read the token from a `FILE`")
 	return cmd
+}
+
+// defaultToSite gives the flags that were left out the values with which the site last joined.
+func defaultToSite(cmd *cobra.Command, site hosts.Site, tagged bool) (err error) {
+	was, _ := site.Read() // Join reports a failure
+	var had map[string]any
+	if m := was.Machine; m != nil {
+		had = map[string]any{"name": m.ID, "rack": m.Rack, "port": m.Port, "capacity": m.Capacity}
+	} else if g := was.Gateway; g != nil {
+		had = map[string]any{"name": g.Name, "zone": g.Zone, "bind": g.Bind, "shared-port": g.SharedPort}
+	}
+	if tagged { // pods always confirm that they have stopped, so one with a copy of another's disk must not take its name
+		delete(had, "name")
+	}
+	for flag, value := range had {
+		if !cmd.Flags().Changed(flag) {
+			err = errors.Join(err, cmd.Flags().Set(flag, fmt.Sprint(value)))
+		}
+	}
+	return err
 }
 
 // readToken takes none from the command line, which other users can see.

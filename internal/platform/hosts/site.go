@@ -115,8 +115,10 @@ func (s Site) Join(ctx context.Context, token Token, p Part, confirmedStopped bo
 	case fleet.ReasonOf(err) == fleet.NotFound:
 	case err != nil:
 		return err
-	case was.Operator != nil || (was.Machine == nil) != (p.Machine == nil) || was.Machine != nil && was.Machine.ID != p.Machine.ID:
-		return fleet.Refuse(fleet.Invalid, "%s belongs to another part of a fleet: give an empty directory", s)
+	case was.Operator != nil || (was.Machine == nil) != (p.Machine == nil):
+		return fleet.Refuse(fleet.Invalid, "%s belongs to another part of a fleet: give each part a directory of its own", s)
+	case was.Machine != nil && was.Machine.ID != p.Machine.ID:
+		return fleet.Refuse(fleet.Invalid, "%s has the volumes of the machine %s, whose name can't change: give --name %[2]s, and no --tag", s, was.Machine.ID)
 	}
 	request := Enrolment{Machine: p.Machine, ConfirmedStopped: confirmedStopped, Again: was.Machine != nil}
 	if p.Machine == nil {

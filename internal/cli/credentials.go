@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 
 	"github.com/spf13/cobra"
@@ -11,7 +14,9 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/wire/access"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 func init() { register(credentialsCommand) }
@@ -47,6 +52,9 @@ func credentialsCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if denial := deniedAt(cmd.Context(), out); denial != nil {
+				return errors.Join(fleet.Refuse(fleet.Duplicate, "the operators refuse that name, so give another: %v", denial), os.RemoveAll(filepath.Join(out, "access")))
+			}
 			reply := map[string]string{"identity": id.String(), "dir": out, "cacert": files.CA(), "cert": files.Cert(), "key": files.Key()}
 			return g.print(cmd, reply, func(w io.Writer) {
 				fmt.Fprintf(w, "Wrote credentials for %s, which renew themselves while they are used, an admin's for a year.\nUse them with: requorum status --dir %s\n", id, shellWord(out))
@@ -58,4 +66,18 @@ func credentialsCommand(g *globals) *cobra.Command {
 	cmd.Flags().StringVar(&authorityDir, "authority", "", "the `DIR` of the fleet's certificate authority (default: a local fleet's)")
 	_ = cmd.MarkFlagRequired("out")
 	return cmd
+}
+
+// deniedAt returns the operators' refusal of the credentials in a directory. It is nil if none answers, since
+// credentials can be made while the fleet is down.
+func deniedAt(ctx context.Context, dir string) *fleet.Refusal {
+	client, err := access.Open(dir)
+	if err == nil {
+		defer client.Close()
+		_, err = access.Read(ctx, client, api.Ping, rpc.None{})
+	}
+	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok && refusal.Reason == fleet.Denied {
+		return refusal
+	}
+	return nil
 }

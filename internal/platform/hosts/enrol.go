@@ -25,7 +25,11 @@ func (d *Driver) enrol(ctx context.Context, e Enrolment) (out Enrolled, err erro
 		if err := CheckName("the name", e.Gateway); err != nil {
 			return out, err
 		}
-		out.Signed, err = d.Authority.Sign(e.PublicKey, pki.Identity{Role: pki.Platform, Name: e.Gateway})
+		id := pki.Identity{Role: pki.Platform, Name: e.Gateway}
+		if d.Credentials.Revoked().Has(id.String()) {
+			return out, fleet.Refuse(fleet.Duplicate, "%s was revoked, and a name is not used twice: give another --name", id)
+		}
+		out.Signed, err = d.Authority.Sign(e.PublicKey, id)
 		return out, err
 	}
 	if err := e.Machine.Check(); err != nil {

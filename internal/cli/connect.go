@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8"
@@ -17,6 +19,7 @@ import (
 	"requorum/internal/lab/sim"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 // clusterFanOut bounds the clusters that one command asks about at once.
@@ -41,14 +44,31 @@ func (g *globals) connected(open func(string) (*access.Client, error), run fleet
 			return err
 		}
 		defer client.Close()
-		if err := run(cmd, client, args); err != nil {
-			return err
-		}
-		if err := client.Renew(cmd.Context()); err != nil {
+		return renewing(cmd.Context(), client, func() error { return run(cmd, client, args) })
+	}
+}
+
+// renewing renews the certificate while a command runs, which may be for months, and after it.
+func renewing(ctx context.Context, client *access.Client, run func() error) error {
+	renew := func(ctx context.Context) {
+		if err := client.Renew(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("could not renew your certificate, which expires soon", "error", err)
 		}
-		return nil
 	}
+	running, stop := context.WithCancel(ctx)
+	var meanwhile sync.WaitGroup
+	meanwhile.Go(func() {
+		for client.AwaitRenewal(running) {
+			renew(running)
+		}
+	})
+	err := run()
+	stop()
+	meanwhile.Wait()
+	if !errors.Is(err, access.ErrNoOperator) && !rpc.BadCertificate(err) {
+		renew(ctx)
+	}
+	return err
 }
 
 // complete offers names from the live fleet to the shell.

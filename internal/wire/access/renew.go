@@ -13,3 +13,6 @@ func (c *Client) Renew(ctx context.Context) error {
 		return Read(ctx, c, api.SignCertificate, api.SignRequest{PublicKey: publicKey})
 	})
 }
+
+// AwaitRenewal waits until Renew should be called. It reports false if ctx ended.
+func (c *Client) AwaitRenewal(ctx context.Context) bool { return c.creds.Dir.AwaitRenewal(ctx) }

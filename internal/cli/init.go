@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -59,7 +60,7 @@ func initCommand(g *globals) *cobra.Command {
 	f.StringArrayVar(&operators, "operator", nil, "an operator as `ZONE=HOST`[:PORT]; give 3 or 5. Each uses three ports, from "+defaultOperatorPort)
 	f.StringVar(&part.BackupURL, "backup-url", "", "the backup store: an s3:// or azblob:// `URL`, or a directory that every host mounts")
 	f.StringVar((*string)(&part.Operator.Clocks), "clocks", string(fleet.ClocksMayStop), "run, if the machines' clocks go on through a pause; a paused VM's may-stop")
-	f.StringVar(&part.Operator.Endpoint, "endpoint", hosts.DefaultEndpoint, "the `ADDRESS` by which clients reach their gateway")
+	f.StringVar(&part.Operator.Endpoint, "endpoint", hosts.DefaultEndpoint, "the `ADDRESS` by which clients reach their gateway, or {cluster}.DOMAIN:PORT for its shared port")
 	for _, name := range []string{"operator", "backup-url"} {
 		_ = cmd.MarkFlagRequired(name) // fails only for a flag that does not exist
 	}
@@ -86,16 +87,26 @@ func readOperators(given []string, into *hosts.Operator) error {
 }
 
 func checkSetup(p hosts.Part) error {
-	host, port, _ := net.SplitHostPort(p.Operator.Endpoint) // one that can't be split has no port
 	switch clocks := p.Operator.Clocks; {
 	case clocks != fleet.ClocksRun && clocks != fleet.ClocksMayStop:
 		return fleet.Refuse(fleet.Invalid, "--clocks must be %s or %s, not %.60q", fleet.ClocksRun, fleet.ClocksMayStop, clocks)
-	case port != "{port}" || hosts.CheckHost(host) != nil:
-		return fleet.Refuse(fleet.Invalid, "--endpoint must be like %s, not %.80q", hosts.DefaultEndpoint, p.Operator.Endpoint)
+	case !isEndpoint(p.Operator.Endpoint):
+		return fleet.Refuse(fleet.Invalid, "--endpoint must be like %s, or {cluster}.DOMAIN:PORT for a shared port, not %.80q", hosts.DefaultEndpoint, p.Operator.Endpoint)
 	case !filepath.IsAbs(p.BackupURL) && !storeurl.IsURL(p.BackupURL), strings.HasPrefix(p.BackupURL, "file:") && !strings.HasPrefix(p.BackupURL, "file:///"):
 		return fleet.Refuse(fleet.Invalid, "--backup-url must be an absolute path, %s, not %.80q", storeurl.Forms, p.BackupURL)
 	}
 	return storeurl.CheckKey(p.BackupURL)
+}
+
+// isEndpoint reports whether an address tells a gateway which cluster is meant, by its port or by its first label.
+func isEndpoint(address string) bool {
+	host, port, _ := net.SplitHostPort(address) // one that can't be split has no host
+	domain, named := strings.CutPrefix(host, "{cluster}.")
+	number, err := strconv.ParseUint(port, 10, 16)
+	if named && net.ParseIP(domain) != nil {
+		return false
+	}
+	return hosts.CheckHost(domain) == nil && (port == "{port}" || named && err == nil && number != 0)
 }
 
 // found builds the fleet in a draft, so that a failure leaves nothing.

@@ -121,7 +121,7 @@ func joinCommand(g *globals) *cobra.Command {
 	f.BoolVar(&confirmedStopped, "confirm-stopped", false, "for a new --host: confirm that neither the machine nor its members run at the old one")
 	f.BoolVar(&gateway, "gateway", false, "join as a gateway")
 	f.StringVar(&bind, "bind", "127.0.0.1", "the `ADDRESS` on which a gateway listens for clients")
-	f.Uint16Var(&sharedPort, "shared-port", 0, "a `PORT` on which a gateway also serves every cluster, to clients that dial it as CLUSTER.DOMAIN")
+	f.Uint16Var(&sharedPort, "shared-port", 0, "a `PORT` on which a gateway also serves every cluster, to clients that dial it as CLUSTER.DOMAIN. The fleet's --endpoint must have that form")
 	f.StringVar(&tokenFile, "token-file", "", "read the token from a `FILE`")
 	return cmd
 }

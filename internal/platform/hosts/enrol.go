@@ -137,16 +137,21 @@ func (d *Driver) mirrored(ctx context.Context) (map[fleet.MachineID][]fleet.Clus
 	return table.Mirrored(ctx)
 }
 
+// answers is false for a machine that has shut down, though its volumes are not yet out of reach.
+func (d *Driver) answers(id fleet.MachineID) bool {
+	d.seen.Lock()
+	defer d.seen.Unlock()
+	return d.quiet(id) <= silentAfter
+}
+
 // keepsNoMirror refuses the removal of a keeper. A mirror may be the only copy of its cluster's last writes.
 func (d *Driver) keepsNoMirror(ctx context.Context, req Removal) error {
 	mirrored, err := d.mirrored(ctx)
 	clusters := mirrored[req.Machine]
-	d.seen.Lock()
-	defer d.seen.Unlock()
 	switch {
 	case err != nil || len(clusters) == 0:
 		return err
-	case !d.outOfReach(req.Machine):
+	case d.answers(req.Machine):
 		return fleet.Refuse(fleet.Busy, "%s answers, and keeps mirrors, such as one of %s: run `requorum drain %s`, and wait until it has none", req.Machine, clusters[0], req.Machine)
 	case !req.Destroyed:
 		return fleet.Refuse(fleet.OutOfReach, "%s is silent, and its mirrors, such as one of %s, may hold writes that no others do. If its disk will never run again, add --destroyed", req.Machine, clusters[0])
@@ -161,9 +166,7 @@ func (d *Driver) canBeSpared(ctx context.Context, req Removal) error {
 		return err
 	}
 	duty, err := table.Needs(ctx, req.Machine, func(id fleet.MachineID) bool {
-		d.seen.Lock()
-		defer d.seen.Unlock()
-		return id != req.Machine && !d.machine(id).value.Removed && d.quiet(id) <= silentAfter
+		return id != req.Machine && !d.machine(id).value.Removed && d.answers(id)
 	})
 	if err != nil || duty == "" {
 		return err
@@ -186,7 +189,7 @@ func (d *Driver) removeMachine(ctx context.Context, req Removal) (none rpc.None,
 	for _, v := range volumes {
 		switch {
 		case v.Machine != req.Machine:
-		case v.Status == scheduling.Available:
+		case d.answers(req.Machine):
 			return none, fleet.Refuse(fleet.Busy, "%s answers, and has volumes: run `requorum drain %s`, and wait until it has none", req.Machine, req.Machine)
 		case !req.Destroyed:
 			return none, fleet.Refuse(fleet.OutOfReach, "%s is silent, and its volumes may hold writes that no others do. If its disk will never run again, add --destroyed", req.Machine)

@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 	"requorum/internal/platform/hosts"
+	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
 )
 
@@ -21,4 +24,29 @@ func TestARevokedGatewaysNameIsNotUsedAgain(t *testing.T) {
 	}
 	require.ErrorContains(t, join("clients"), "another --name")
 	require.NoError(t, join("clients2"))
+}
+
+func TestAMachineThatHasShutDownCanBeRemovedAsDestroyed(t *testing.T) {
+	b := newBed(t)
+	b.create("shop.1", "m1")
+	b.halt["m1"]()
+	site := b.sites["m1"]
+	part, err := site.Read()
+	require.NoError(t, err)
+	creds, err := pki.Load(site.Credentials())
+	require.NoError(t, err)
+	disks, err := hosts.OpenDisks(*part.Machine, orchestrator.MachineDir(site))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		disks.Leave(creds, b.operators)
+		all, err := b.drivers[0].Machines(t.Context())
+		return err == nil && all[0].Leaving
+	}, patience, poll)
+	remove := func(destroyed bool) error {
+		_, err := hosts.RemoveMachine.Call(t.Context(), b.admin, b.operators[0], hosts.Removal{Machine: "m1", Destroyed: destroyed})
+		return err
+	}
+	require.Eventually(t, func() bool { return fleet.ReasonOf(remove(false)) == fleet.OutOfReach }, patience, poll)
+	require.Eventually(t, func() bool { return remove(true) == nil }, patience, poll)
+	b.await("shop.1", scheduling.Gone)
 }

@@ -57,7 +57,11 @@ func credentialsCommand(g *globals) *cobra.Command {
 			}
 			reply := map[string]string{"identity": id.String(), "dir": out, "cacert": files.CA(), "cert": files.Cert(), "key": files.Key()}
 			return g.print(cmd, reply, func(w io.Writer) {
-				fmt.Fprintf(w, "Wrote credentials for %s, which renew themselves while they are used, an admin's for a year.\nUse them with: requorum status --dir %s\n", id, shellWord(out))
+				fmt.Fprintf(w, "Wrote credentials for %s, which renew themselves while they are used.\n", id)
+				if id.Role.RenewsForAYear() {
+					fmt.Fprintln(w, "They end in a year all the same, so issue them again before then.")
+				}
+				fmt.Fprintf(w, "Use them with: requorum status --dir %s\n", shellWord(out))
 			})
 		},
 	}

@@ -89,6 +89,9 @@ func (a *Authority) Sign(publicKey []byte, id Identity, hosts ...string) (Signed
 	return a.sign(slog.Default(), publicKey, id, hosts)
 }
 
+// RenewsForAYear reports whether the role's certificates stop renewing themselves, because they can change things.
+func (r Role) RenewsForAYear() bool { return r.Among(Admin, Provisioner) }
+
 // Renew certifies a key for the holder of a verified certificate, as that is.
 func (a *Authority) Renew(publicKey []byte, old *x509.Certificate) (Signed, error) {
 	id, err := IdentityOf(old)
@@ -96,7 +99,7 @@ func (a *Authority) Renew(publicKey []byte, old *x509.Certificate) (Signed, erro
 		return Signed{}, err
 	}
 	renewing := a.AskedBy(id)
-	if id.Role.Among(Admin, Provisioner) {
+	if id.Role.RenewsForAYear() {
 		if renewing.until, err = time.Parse(time.DateOnly, old.URIs[0].Query().Get(untilParameter)); err != nil {
 			renewing.until = old.NotBefore.Add(backdate + adminLife).Truncate(24 * time.Hour)
 		}

@@ -38,10 +38,21 @@ func verifyCommand(g *globals) *cobra.Command {
 					}
 					table.flush()
 				}
-				fmt.Fprintf(w, "%d of %s took a write and a read, with equal keys on every voter.\n", len(results)-len(failed), counted(len(results), "cluster"))
+				copies := 0
+				for _, v := range results {
+					if v.OK && v.Follows {
+						copies++
+						fmt.Fprintf(w, "%s is an adoption's copy. It took a read, with equal keys on every voter.\n", v.Cluster)
+					}
+				}
+				if rest := len(results) - copies; rest > 0 || copies == 0 {
+					fmt.Fprintf(w, "%d of %s took a write and a read, with equal keys on every voter.\n", rest-len(failed), counted(rest, "cluster"))
+				}
 			})
-			if len(failed) > 0 {
-				return advisedError{fmt.Errorf("%s failed", counted(len(failed), "cluster")), g.command("explain %s", failed[0].Cluster)}
+			if unsound := slices.DeleteFunc(slices.Clone(failed), func(v access.Verification) bool { return v.NoGateway }); len(unsound) > 0 {
+				return advisedError{fmt.Errorf("%s failed", counted(len(unsound), "cluster")), g.command("explain %s", unsound[0].Cluster)}
+			} else if len(failed) > 0 {
+				return fmt.Errorf("the stable address of %s was not checked: start a gateway on this host, or run this beside one", counted(len(failed), "cluster"))
 			}
 			return err
 		}),

@@ -7,12 +7,18 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/metadata"
 
+	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
@@ -40,6 +46,10 @@ type Verification struct {
 	Members  int            `json:"members"`
 	Revision fleet.Revision `json:"revision"`
 	Problem  string         `json:"problem,omitempty"`
+	// Follows is set for an adoption's copy. It is not written to, since it would pass the write to the old cluster.
+	Follows bool `json:"follows,omitempty"`
+	// NoGateway is set if the only failure is that its stable address can't be reached from here. Its members passed at their own.
+	NoGateway bool `json:"noGateway,omitempty"`
 }
 
 // Verify uses a cluster as its tenant would, and changes nothing that the tenant can see. What it
@@ -65,16 +75,42 @@ func (c *Client) Verify(ctx context.Context, name fleet.ClusterName) (Verificati
 		return Verification{}, err
 	}
 	v := Verification{Cluster: name, Generation: history.Record.Generation, Members: history.Record.Spec.Members}
+	if v.Follows, err = c.follows(ctx, history.Record); err != nil {
+		return Verification{}, err
+	}
 	members := rpc.NewClient(c.creds, pki.Member)
 	defer members.CloseIdleConnections()
 	hash := func(ctx context.Context, m fleet.Member, at fleet.Revision) (message.HashReply, error) {
 		return api.Hash.Call(ctx, members, m.Address.Control, api.HashRequest{Identity: history.Record.Identity(m), Revision: at})
 	}
-	if err := v.check(ctx, history.Record, tenant.Endpoints, config, hash); err != nil {
+	if err := v.check(ctx, history.Record, tenant.Endpoints, config, hash); err == nil {
+		v.OK = true
+	} else if unreached := reach(ctx, tenant.Endpoints[0]); unreached == nil {
 		v.Problem = err.Error()
+	} else if err := v.check(ctx, history.Record, tenant.Members, config, hash); err != nil {
+		v.Problem = fmt.Sprintf("no gateway answers here (%v), and at its members: %v", unreached, err)
+	} else {
+		v.Problem, v.NoGateway = fmt.Sprintf("its members pass, but no gateway answers here (%v)", unreached), true
 	}
-	v.OK = v.Problem == ""
 	return v, ctx.Err()
+}
+
+// follows reports whether a cluster is still the copy of one that is being adopted.
+func (c *Client) follows(ctx context.Context, record fleet.Cluster) (bool, error) {
+	all, err := Read(ctx, c, api.ListAdoptions, []fleet.ClusterName{record.Spec.Name})
+	if fleet.ReasonOf(err) == fleet.NotFound || errors.Is(err, rpc.ErrNoSuchCall) {
+		return false, nil
+	}
+	return slices.ContainsFunc(all, func(a api.Adoption) bool { return a.UID == record.UID && a.Stage != adoption.Adopted }), err
+}
+
+// reach says why no connection can be made, which etcd's client would report only as a time-out.
+func reach(ctx context.Context, endpoint string) error {
+	conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", strings.TrimPrefix(endpoint, "https://"))
+	if err != nil {
+		return err
+	}
+	return conn.Close()
 }
 
 func (v *Verification) check(ctx context.Context, record fleet.Cluster, endpoints []string, config *tls.Config, hash hasher) error {
@@ -85,25 +121,26 @@ func (v *Verification) check(ctx context.Context, record fleet.Cluster, endpoint
 	defer etcd.Close()
 	probe, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	// A put whose condition is false goes through the log and the quota like any write, and is synced
-	// by a majority, but makes no key, revision or watch event.
-	absent := "\x00requorum-verify/" + rand.Text()
-	wrote, err := etcd.Txn(probe).If(clientv3.Compare(clientv3.Version(absent), "<", 0)).Then(clientv3.OpPut(absent, "")).Commit()
-	if err != nil {
-		return fmt.Errorf("the write failed: %w", err)
+	absent, wroteAt := "\x00requorum-verify/"+rand.Text(), int64(0)
+	if !v.Follows {
+		// A put whose condition is false goes through the log and the quota like any write, and is synced
+		// by a majority, but makes no key, revision or watch event.
+		wrote, err := etcd.Txn(probe).If(clientv3.Compare(clientv3.Version(absent), "<", 0)).Then(clientv3.OpPut(absent, "")).Commit()
+		if err != nil {
+			return fmt.Errorf("the write failed: %w", err)
+		} else if err := checkOrigin(wrote.Header, record); err != nil {
+			return err
+		}
+		v.Wrote, wroteAt = true, wrote.Header.Revision
 	}
-	// A hot recovery keeps the etcd cluster's ID, so only the term tells its generations apart.
-	id, term := fleet.EtcdClusterID(wrote.Header.ClusterId), fleet.Term(wrote.Header.RaftTerm)
-	if id != record.UID.EtcdClusterID(cmp.Or(record.Lineage, record.Generation)) || term.Generation() != record.Generation {
-		return fmt.Errorf("etcd cluster %x answered, which is not generation %d", id, record.Generation)
-	}
-	v.Wrote = true
-	read, err := etcd.Get(probe, absent)
+	read, err := etcd.Get(metadata.AppendToOutgoingContext(probe, api.ReadCopyHeader, "yes"), absent)
 	if err != nil {
 		return fmt.Errorf("the read failed: %w", err)
+	} else if err := checkOrigin(read.Header, record); err != nil {
+		return err
 	}
-	if read.Header.Revision < wrote.Header.Revision {
-		return fmt.Errorf("the read saw revision %d after a write at %d", read.Header.Revision, wrote.Header.Revision)
+	if read.Header.Revision < wroteAt {
+		return fmt.Errorf("the read saw revision %d after a write at %d", read.Header.Revision, wroteAt)
 	}
 	v.Read, v.Revision = true, fleet.Revision(read.Header.Revision)
 	for attempt := 1; ; attempt++ {
@@ -113,6 +150,15 @@ func (v *Verification) check(ctx context.Context, record fleet.Cluster, endpoint
 		}
 		time.Sleep(hashRetryAfter)
 	}
+}
+
+func checkOrigin(header *pb.ResponseHeader, record fleet.Cluster) error {
+	// A hot recovery keeps the etcd cluster's ID, so only the term tells its generations apart.
+	id, term := fleet.EtcdClusterID(header.ClusterId), fleet.Term(header.RaftTerm)
+	if id != record.UID.EtcdClusterID(cmp.Or(record.Lineage, record.Generation)) || term.Generation() != record.Generation {
+		return fmt.Errorf("etcd cluster %x answered, which is not generation %d", id, record.Generation)
+	}
+	return nil
 }
 
 // hasher asks a member for its own hash. etcd's HashKV would stop its writes until it had read the database.

@@ -14,9 +14,11 @@ groups:
             >= on (job, fleet) group_left sum by (job, fleet) (requorum_ledger_loaded) / 2
 
       # The only page for an incident, however many clusters it has. A recovery that ends within two
-      # minutes wakes nobody.
+      # minutes wakes nobody. It gives way to a page that names the cause, but only while that one fires.
       - alert: RequorumClustersDown
-        expr: sum by (job, fleet) (state:requorum_clusters:median{state=~"Recovering|Blocked|Disputed|Unknown"}) >= 1
+        expr: |
+          sum by (job, fleet) (state:requorum_clusters:median{state=~"Recovering|Blocked|Disputed|Unknown"}) >= 1
+            unless on (job, fleet) ALERTS{alertname=~"RequorumControlPlaneDown|RequorumSchedulerDown",alertstate="firing"}
         for: 2m
         labels: { severity: page }
         annotations:
@@ -70,14 +72,18 @@ groups:
           summary: No operator can list the scheduler's volumes, so nothing is recovered or repaired
           next: requorum status
 
-      - alert: RequorumOperatorDown
+      # An operator that is cut off from the rest may still answer Prometheus.
+      - record: job:requorum_operators:away
         expr: |
-          count by (job, fleet) (up{job=~"requorum.*"} == 0)
-            unless count by (job, fleet) (up == 0) <= max by (job, fleet) (requorum_in_maintenance{kind="operators"})
+          count by (job, fleet) (up{job=~"requorum.*"}) - (max by (job, fleet) (requorum_operators) > 0) > sum by (job, fleet) (1 - up)
+            or count by (job, fleet) (up{job=~"requorum.*"} == 0)
+
+      - alert: RequorumOperatorDown
+        expr: job:requorum_operators:away unless job:requorum_operators:away <= max by (job, fleet) (requorum_in_maintenance{kind="operators"})
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: '{{ $value }} of the operators did not answer for 10 minutes'
+          summary: '{{ $value }} of the operators did not answer or work for 10 minutes'
           next: requorum status
 
       - alert: RequorumClustersShort

@@ -40,7 +40,7 @@ tests:
         eval_time: 11m
         exp_alerts:
           - exp_labels: { severity: ticket, job: requorum }
-            exp_annotations: { summary: 1 of the operators did not answer for 10 minutes, next: requorum status }
+            exp_annotations: { summary: 1 of the operators did not answer or work for 10 minutes, next: requorum status }
 
   - name: a quick recovery, and an operator that alone is cut off, wake nobody
     interval: 1m
@@ -58,7 +58,9 @@ tests:
       - { series: 'up{job="requorum",instance="op1"}', values: 1x11 }
       - { series: 'up{job="requorum",instance="op2"}', values: 1x11 }
     promql_expr_test:
-      - { expr: 'max_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: [] }
+      - expr: max by (alertname, severity) (max_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="RequorumOperatorDown",severity="ticket"}', value: 1 }]
 
   - name: two operators of three down is a page
     interval: 1m
@@ -162,7 +164,7 @@ tests:
       - expr: count by (job, fleet) (ALERTS{alertstate="firing"})
         eval_time: 125m
         exp_samples:
-          - { labels: '{job="requorum",fleet="ill"}', value: 11 } # all but the next two
+          - { labels: '{job="requorum",fleet="ill"}', value: 10 } # all but the next two, and the clusters' page, which gives way to the scheduler's
           - { labels: '{job="requorum-dead"}', value: 2 } # no control plane, and an operator down
 
   - name: maintenance raises no alert, and hides no other trouble
@@ -197,3 +199,38 @@ tests:
             exp_annotations:
               summary: A client of shop uses a certificate that ends in 3d 0h 0m 0s
               next: requorum env shop
+
+  - name: an operator that answers Prometheus and can't work is a ticket
+    interval: 1m
+    input_series:
+      - { series: 'requorum_operators{job="requorum",instance="op0"}', values: 3x14 2x15 }
+      - { series: 'requorum_operators{job="requorum",instance="op1"}', values: 3x14 2x15 }
+      - { series: 'requorum_operators{job="requorum",instance="op2"}', values: 3x14 0x15 }
+      - { series: 'up{job="requorum",instance="op0"}', values: 1x30 }
+      - { series: 'up{job="requorum",instance="op1"}', values: 1x30 }
+      - { series: 'up{job="requorum",instance="op2"}', values: 1x30 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 14m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: RequorumOperatorDown
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: requorum }
+            exp_annotations: { summary: 1 of the operators did not answer or work for 10 minutes, next: requorum status }
+
+  - name: clusters that are down with the operators are one page, and operators that come and go, or are another fleet's, hide none
+    interval: 30s
+    input_series:
+      - { series: 'requorum_clusters{job="requorum",fleet="dead",instance="a",state="Recovering"}', values: 9x10 }
+      - { series: 'requorum_operators{job="requorum",fleet="dead",instance="a"}', values: 0x10 }
+      - { series: 'up{job="requorum",fleet="dead",instance="a"}', values: 1x10 }
+      - { series: 'requorum_clusters{job="requorum",fleet="flapping",instance="b",state="Recovering"}', values: 9x10 }
+      - { series: 'requorum_operators{job="requorum",fleet="flapping",instance="b"}', values: 0 1 0 1 0 1 0 1 0 1 0 }
+      - { series: 'up{job="requorum",fleet="flapping",instance="b"}', values: 1x10 }
+      - { series: 'requorum_clusters{job="requorum",fleet="well",instance="c",state="Recovering"}', values: 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname, fleet) (max_over_time(ALERTS{alertstate="firing"}[5m]))
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="RequorumControlPlaneDown",fleet="dead"}', value: 1 }
+          - { labels: '{alertname="RequorumClustersDown",fleet="flapping"}', value: 1 }
